@@ -22,6 +22,8 @@ type checker struct {
 	// moveCounts counts how often each payment has moved money, and openExpiries holds the expiry of its open hold.
 	moveCounts   map[string]int
 	openExpiries map[string]int64
+	// paidIDs holds the ID under which each payment has moved money.
+	paidIDs map[string]string
 	// returnedNames holds the payment that the return at each position paid back.
 	returnedNames map[client.Position]string
 	// returnCounts counts the returns from files, by payment and RtrId.
@@ -36,7 +38,7 @@ type checker struct {
 func newChecker(f *fixture) *checker {
 	return &checker{
 		t: f.t, payee: apitest.NewClient(f.t, f.GetClientConfig(1)), nextHeight: 1,
-		moveCounts: make(map[string]int), openExpiries: make(map[string]int64),
+		moveCounts: make(map[string]int), openExpiries: make(map[string]int64), paidIDs: make(map[string]string),
 		returnedNames: make(map[client.Position]string), returnCounts: make(map[[2]string]int),
 		failures: make(map[string]bool), outcomeCounts: make(map[string]int), conflicts: make(map[[2]string]bool),
 	}
@@ -69,6 +71,12 @@ func (c *checker) checkChain() {
 	}
 }
 
+func (c *checker) noteMove(payment *client.Operation) {
+	name := c.getPaymentName(payment)
+	c.moveCounts[name]++
+	c.paidIDs[name] = payment.ID
+}
+
 func (c *checker) readBlock(block *client.CommittedBlock) error {
 	for _, batch := range block.Batches {
 		for index := range batch.Operations {
@@ -80,7 +88,7 @@ func (c *checker) readBlock(block *client.CommittedBlock) error {
 		payment := operation.GetContent()
 		switch entry.Kind {
 		case chain.KindTransfer:
-			c.moveCounts[c.getPaymentName(operation)]++
+			c.noteMove(operation)
 			c.originals = append(c.originals, payment)
 		case chain.KindHold:
 			name := c.getPaymentName(operation)
@@ -89,7 +97,7 @@ func (c *checker) readBlock(block *client.CommittedBlock) error {
 			c.holds = append(c.holds, payment)
 			c.originals = append(c.originals, payment)
 		case chain.KindAccept:
-			c.moveCounts[c.getPaymentName(&original)]++
+			c.noteMove(&original)
 			fallthrough
 		case chain.KindReject:
 			delete(c.openExpiries, c.getPaymentName(&original))
@@ -133,6 +141,9 @@ func (c *checker) checkResult(name string, result *Result, isConcurrent bool) {
 	case "conflict":
 		// A conflict is about one ID, and the payment may be paid under another after it. The conflict then stays.
 		key := [2]string{name, result.Operation.ID}
+		if result.Reason != ReasonPossibleDuplicate {
+			require.NotEqual(c.t, result.Operation.ID, c.paidIDs[name], "%s was paid under the ID of its conflict", name)
+		}
 		if result.Reason != ReasonPossibleDuplicate && !c.conflicts[key] {
 			require.True(c.t, isConcurrent || c.moveCounts[name] == 0,
 				"%s was paid, and is reported as rejected for its ID", name)
