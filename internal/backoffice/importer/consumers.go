@@ -48,16 +48,16 @@ func newConsumerReader(payer *client.Client, options *Options) *consumerReader {
 	}
 }
 
-// readFromBlock returns the receipt of the operation at the position of c, or nil if that block is unavailable or says
-// that it has not consumed the ID. For a repeated file, reading blocks is much faster than one request per payment.
+// readFromBlock returns the receipt of the operation at the position of c, or of the one that it is in conflict with.
+// It returns nil if a block is unavailable or says that the operation has not consumed the ID. For a repeated file,
+// reading blocks is much faster than one request per payment.
 func (r *consumerReader) readFromBlock(ctx context.Context, c *candidate) *client.Receipt {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	block := r.loadBlock(ctx, c.position.Height)
-	if block == nil {
-		return nil
+	receipt := r.loadReceipt(ctx, c.position)
+	if receipt != nil && receipt.Result.Outcome == chain.OutcomeConflict { // The index has given this position.
+		receipt = r.loadReceipt(ctx, receipt.GetPosition())
 	}
-	receipt := block.BuildReceipt(c.position.Index)
 	if receipt == nil || receipt.Result.IsRepeat() || receipt.Result.Outcome == chain.OutcomeRefused {
 		return nil
 	}
@@ -66,6 +66,14 @@ func (r *consumerReader) readFromBlock(ctx context.Context, c *candidate) *clien
 		return nil
 	}
 	return receipt
+}
+
+// loadReceipt returns nil if loadBlock does, or if no operation has that position. The caller holds the mutex.
+func (r *consumerReader) loadReceipt(ctx context.Context, position client.Position) *client.Receipt {
+	if block := r.loadBlock(ctx, position.Height); block != nil {
+		return block.BuildReceipt(position.Index)
+	}
+	return nil
 }
 
 // loadBlock returns nil for a block that is unreadable, or for which the caches have no room. fetchReceipt reports a

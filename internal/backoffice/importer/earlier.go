@@ -31,6 +31,8 @@ type paymentQuery struct {
 	payment        identity.Identity
 	encodedDetails []byte
 	records        []record
+	// secondIDCursors locates the indexed payments whose precondition has the payment's TxId.
+	secondIDCursors []client.Cursor
 	// unreadable is a payment in the index whose details could hide an identifier of this one, or nil.
 	unreadable *history.Payment
 	// isPaid means that the index has the same payment as settled or held, and that the ledger still has that outcome.
@@ -188,22 +190,23 @@ func (q *paymentQuery) adoptJournaledID(horizonMs int64, hasPreconditions bool) 
 	}
 }
 
-// adoptIndexedPosition takes the outcome of a payment that is too old to execute from the index, since the ledger may
-// have forgotten its ID, or have a later use of it. A file is repeated that late for the end of a long hold.
-func (q *paymentQuery) adoptIndexedPosition(horizonMs int64) {
-	for _, earlier := range q.records {
-		indexed := earlier.indexed
-		if indexed == nil || earlier.ID != q.own.id || earlier.relation != identity.Same || indexed.TimeMs >= horizonMs {
-			continue
-		}
-		if indexed.Failed == nil {
-			q.own.position = indexed.GetPosition()
-			return
-		}
-		if !q.own.isConsumed() {
-			q.own.position = indexed.GetPosition()
-		}
+// recordsForm reports whether the index finds earlier as the same payment by each identifier of q.
+func (s recordSearch) recordsForm(q *paymentQuery, earlier *record) bool {
+	indexed := earlier.indexed
+	if indexed == nil {
+		return false
 	}
+	isMissing := func(identifier string) bool {
+		if s.hasPublicMemos && identifier == cmp.Or(q.SecondID, q.Operation.ID) &&
+			slices.Contains(q.secondIDCursors, indexed.Cursor) {
+			return false
+		}
+		return !slices.ContainsFunc(q.records, func(other record) bool {
+			return other.identifier == identifier && other.indexed != nil && other.indexed.Cursor == indexed.Cursor
+		})
+	}
+	return earlier.relation == identity.Same && !slices.ContainsFunc(q.listIdentifiers(), isMissing) ||
+		s.hasPublicMemos && identity.ParseCopyMemo(indexed.Memo) == q.Operation.ID
 }
 
 func (s recordSearch) addRecordedCandidate(q *paymentQuery, earlier *record) error {
@@ -341,12 +344,7 @@ func (s recordSearch) describeUnknownHistory(q *paymentQuery) string {
 func (s recordSearch) applyIndexedRecord(q *paymentQuery, c *candidate, earlier *record) (err error) {
 	indexed := earlier.indexed
 	isSame := earlier.relation == identity.Same
-	c.isIndexed = c.isIndexed || isSame && !slices.ContainsFunc(q.listIdentifiers(), func(identifier string) bool {
-		return !slices.ContainsFunc(q.records, func(other record) bool {
-			return other.identifier == identifier && other.indexed != nil && other.indexed.Cursor == indexed.Cursor
-		})
-	})
-	c.isIndexed = c.isIndexed || s.hasPublicMemos && identity.ParseCopyMemo(indexed.Memo) == q.Operation.ID
+	c.isIndexed = c.isIndexed || s.recordsForm(q, earlier)
 	if c.position != indexed.GetPosition() {
 		return nil
 	}
@@ -364,19 +362,24 @@ func (s recordSearch) applyIndexedRecord(q *paymentQuery, c *candidate, earlier 
 	}
 	isPaid := indexed.Kind != chain.KindHold || c.hold.status == client.HoldOpen || c.hold.status == client.HoldAccepted
 	q.isPaid = q.isPaid || isSame && isPaid
-	if indexed.TimeMs >= s.horizonMs {
-		return nil
+	if indexed.TimeMs < s.horizonMs {
+		c.indexedOperation, err = s.findIndexedOperation(indexed)
 	}
-	receipt, err := s.options.Index.GetReceipt(indexed.Cursor)
+	return err
+}
+
+// findIndexedOperation returns the operation or leg of a paid or held payment, or nil if the index has no proof of it.
+func (s recordSearch) findIndexedOperation(payment *history.Payment) (*chain.Operation, error) {
+	receipt, err := s.options.Index.GetReceipt(payment.Cursor)
 	if errors.Is(err, history.ErrNoProof) {
-		return nil
+		return nil, nil
 	} else if err != nil {
-		return err
+		return nil, err
 	}
-	if operation, isFound := receipt.FindOperation(s.options.Signer, c.id); isFound {
-		c.indexedOperation = &operation
+	if operation, isFound := receipt.FindOperation(s.options.Signer, payment.ID); isFound {
+		return &operation, nil
 	}
-	return nil
+	return nil, nil
 }
 
 // isOtherPayment reports whether the index shows that a payment which is not related has consumed the ID of c, or was

@@ -104,7 +104,9 @@ func (v *fileValidator) finishQuery(q *paymentQuery) error {
 		q.adoptJournaledID(v.horizonMs, v.comparedHeight != 0)
 	}
 	if q.submittedAtMs < v.horizonMs {
-		q.adoptIndexedPosition(v.horizonMs)
+		if err := v.adoptIndexedPositions(q); err != nil {
+			return err
+		}
 	}
 	if err := cmp.Or(v.narrowCandidates(q), v.spoolJournalRecords(q)); err != nil {
 		return err

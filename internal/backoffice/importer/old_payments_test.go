@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -73,4 +74,55 @@ func TestReceiptOfAnEarlierUseIsNotTakenForTheKnownOne(t *testing.T) {
 	require.NotZero(t, keys[1].CreatedAtMs, "the client then skips a validator that shows a forgotten use")
 	_, err = readUse(3, 3)
 	require.ErrorIs(t, err, client.ErrPruned)
+}
+
+func TestUnchangedFileKeepsItsResultAfterTheRetention(t *testing.T) {
+	const rejected = "rejected insufficient_funds"
+	type form struct{ customer, identifiers, amount, expected string }
+	for name, forms := range map[string][]form{
+		"paid, UETR added":   {{"a", transactionID, "1", "settled"}, {"a", transactionID + firstUETR, "1", "settled"}},
+		"paid, UETR removed": {{"a", transactionID + firstUETR, "1", "settled"}, {"a", transactionID, "1", "settled"}},
+		"rejected, UETR added": {
+			{"a", transactionID, "9000000", rejected}, {"a", transactionID + firstUETR, "9000000", rejected},
+		},
+		"rejected, UETR removed": {
+			{"a", transactionID + firstUETR, "9000000", rejected}, {"a", transactionID, "9000000", rejected},
+		},
+		"conflict":                  {{"a", transactionID, "1", "settled"}, {"b", transactionID, "2", "conflict"}},
+		"conflict of a rejected ID": {{"a", transactionID, "9000000", rejected}, {"b", transactionID, "2", "conflict"}},
+		"conflict, UETR added": {
+			{"a", transactionID, "1", "settled"}, {"b", transactionID, "2", "conflict"},
+			{"b", transactionID + firstUETR, "2", "settled"},
+		},
+	} {
+		for _, isPublic := range []bool{false, true} {
+			t.Run(fmt.Sprint(name, ", public memos ", isPublic), func(t *testing.T) {
+				t.Parallel()
+				f := startXMLFixture(t)
+				importText := func(text string) string {
+					if isPublic {
+						f.publishMemos()
+					}
+					return strings.TrimSuffix(f.importText(text), " earlier")
+				}
+				texts := make([]string, len(forms))
+				for index, form := range forms {
+					texts[index] = f.buildPayment(form.customer, form.identifiers, form.amount)
+				}
+				requireResults := func(stage string) {
+					for index, text := range texts {
+						require.Equal(t, forms[index].expected, importText(text), "form %d %s", index, stage)
+					}
+				}
+				requireResults("at first")
+				requireResults("within the retention")
+				f.passTime(10 * day)
+				requireResults("after the retention")
+				require.Equal(t, "settled", importText(f.buildPayment("c", transactionID, "3")))
+				requireResults("after another use of the TxId")
+				f.moveToAnotherMachine()
+				requireResults("on another machine")
+			})
+		}
+	}
 }

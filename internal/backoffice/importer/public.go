@@ -18,6 +18,9 @@ func (s recordSearch) findPublicRecords(q *paymentQuery) error {
 		return nil
 	}
 	payments, err := s.options.Index.FindPaymentsBySecondID(cmp.Or(q.SecondID, q.Operation.ID), q.Operation.Amount)
+	for _, payment := range payments {
+		q.secondIDCursors = append(q.secondIDCursors, payment.Cursor)
+	}
 	if err == nil && q.payment.Content != 0 {
 		var sameMemo []*history.Payment
 		sameMemo, err = s.options.Index.FindPublicPayments(q.Operation.GetTerms(), q.Operation.Memo)
