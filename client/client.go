@@ -127,7 +127,7 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{config: config}
-	c.resolver = receiptResolver{c, semaphore.NewWeighted(maxResolverLookups)}
+	c.resolver = receiptResolver{c, semaphore.NewWeighted(maxResolverLookups), new(startHeightReader)}
 	c.answers.verifier, c.answers.timeout = config.Verifier, config.Timeout
 	c.answers.hasCacheFile = config.CacheFile != ""
 	c.answers.confirmCommit = func(ctx context.Context, commit Commit) error { return confirmEndedEpoch(ctx, c, commit) }

@@ -4,15 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
-
-	"github.com/wickerline/wickerline/chain"
 )
 
 // A block records settled for a hold that opens, as for a transfer that pays. The client returns OutcomeReleased in its
 // place once the hold has ended without a payment.
 
-// HoldStateError is the Cause of a PendingError for a hold that was opened, and whose present state is unknown.
+// HoldStateError is the Cause of a PendingError for a hold that was opened, and whose present state is unknown. For a
+// cancel it can also mean that the original, which may be such a hold, cannot be read.
 type HoldStateError struct {
 	// Receipt has the recorded outcome, which proves only the opening.
 	Receipt *Receipt
@@ -24,34 +24,43 @@ func (e *HoldStateError) Error() string {
 	if e.Cause == nil {
 		return "the hold has ended, and the ledger does not show whether it has paid"
 	}
+	if e.Receipt != nil && e.Receipt.Operation.Kind == KindCancel {
+		return fmt.Sprintf("the ID's operation has paid or has opened a hold, and its state cannot be read: %v", e.Cause)
+	}
 	return fmt.Sprintf("the hold was opened, and its present state cannot be read: %v", e.Cause)
 }
 
 func (e *HoldStateError) Unwrap() error { return e.Cause }
 
 // wrapReleaseCheck returns a callback that applies resolveRelease before onResult. It precedes the submission.
-func (r receiptResolver) wrapReleaseCheck(onResult resultCallback, receivedAt time.Time) resultCallback {
-	startHeight := r.client.GetVerifiedHeight()
+func (r receiptResolver) wrapReleaseCheck(kind Kind, onResult resultCallback, receivedAt time.Time) resultCallback {
+	c := r.client
+	if c.config.HoldOutcomes.IsRecorded() {
+		return onResult
+	}
+	var startHeight *atomic.Uint64
+	if kind == KindHold {
+		startHeight = r.startHeights.requestHeight(c)
+	}
 	return func(receipt *Receipt, err error) {
-		if err != nil || !r.mayBeReleased(receipt, startHeight, receivedAt) {
+		if err != nil || receipt.Result.Outcome != OutcomeSettled ||
+			kind == KindHold && r.isOpenedAfterStart(receipt, startHeight.Load(), receivedAt) {
 			onResult(receipt, err)
 			return
 		}
-		go func() { onResult(r.resolveRelease(receipt, receivedAt.Add(r.client.config.Timeout))) }()
+		go func() { onResult(r.resolveRelease(receipt, receivedAt.Add(c.config.Timeout))) }()
 	}
 }
 
-// mayBeReleased reports whether the receipt of an operation that was received at receivedAt and at the verified height
-// startHeight can concern a hold that had ended by then. A hold that has opened since then needs no read.
-func (r receiptResolver) mayBeReleased(receipt *Receipt, startHeight uint64, receivedAt time.Time) bool {
-	operation, header := &receipt.Operation, receipt.Commit.Header
-	if receipt.Result.Outcome != OutcomeSettled || r.client.config.HoldOutcomes.IsRecorded() {
-		return false
-	}
-	isNew := !receipt.Result.IsRepeat() && header.Height > startHeight &&
-		header.TimeMs >= receivedAt.UnixMilli()-chain.MaxCreationLeadMs &&
-		header.TimeMs <= time.Now().UnixMilli()+chain.MaxCreationLeadMs && operation.ExpiresAtMs > receivedAt.UnixMilli()
-	return operation.Kind == KindCancel || operation.Kind == KindHold && !isNew
+// isOpenedAfterStart reports whether the hold of receipt has opened after its submission began, so that it needs no
+// read. A validator answers a retry with the original's receipt, so only the block's position tells. startHeight bounds
+// the chain's height at receivedAt, or is 0.
+func (r receiptResolver) isOpenedAfterStart(receipt *Receipt, startHeight uint64, receivedAt time.Time) bool {
+	header := receipt.Commit.Header
+	// No height is confirmed in a stall. The margin exceeds every lag of the clock that GetClockLag ignores.
+	isMuchLater := time.UnixMilli(header.TimeMs).Sub(receivedAt) > defaultMaxBlockAge &&
+		r.client.config.Verifier.GetClockLag() == 0
+	return !receipt.Result.IsRepeat() && (startHeight != 0 && header.Height > startHeight || isMuchLater)
 }
 
 // resolveRelease takes the settled receipt of a hold, or of a cancel that came after its ID's operation.
@@ -63,18 +72,53 @@ func (r receiptResolver) resolveRelease(receipt *Receipt, deadline time.Time) (*
 		return nil, c.newPendingError(&receipt.Operation, err)
 	}
 	defer r.lookups.Release(1)
-	opening := receipt
-	if receipt.Operation.Kind == KindCancel {
-		var err error
-		opening, err = fetchRecordedReceipt(ctx, c, LookupKey{Signer: receipt.Signer, ID: receipt.Operation.ID})
-		switch {
-		case errors.Is(err, ErrPruned), errors.Is(err, errNoResult), err == nil && opening.Operation.Kind != KindHold:
-			return receipt, nil
-		case err != nil:
-			return nil, c.newPendingError(&receipt.Operation, fmt.Errorf("read the cancelled operation: %w", err))
-		}
+	if receipt.Operation.Kind == KindHold {
+		return applyHoldState(ctx, c, receipt, &receipt.Operation)
 	}
-	return applyHoldState(ctx, c, receipt, &opening.Operation)
+	hold, err := FetchOriginalHold(ctx, c, receipt)
+	switch {
+	case err != nil:
+		return nil, err
+	case hold == nil:
+		return receipt, nil
+	}
+	return applyHoldState(ctx, c, receipt, hold)
+}
+
+// FetchOriginalHold takes the receipt of a cancel whose recorded outcome is settled. It returns the hold that has
+// consumed the ID, or nil if that was another kind of operation. The error is a *PendingError with a *HoldStateError.
+func FetchOriginalHold(ctx context.Context, c *Client, cancel *Receipt) (*Operation, error) {
+	if !c.config.Verifier.getProtocol(cancel.GetPosition().Height).HasPaymentOperations {
+		return nil, nil
+	}
+	original, err := fetchCancelledReceipt(ctx, c, cancel)
+	if err != nil {
+		key := LookupKey{cancel.Signer, cancel.Operation.ID, cancel.Operation.CreatedAtMs}
+		return nil, &PendingError{Key: key, Cause: &HoldStateError{Receipt: cancel, Cause: err}}
+	} else if original.Operation.Kind != KindHold {
+		return nil, nil
+	}
+	return &original.Operation, nil
+}
+
+// fetchCancelledReceipt returns the receipt at the position that the result of cancel names.
+func fetchCancelledReceipt(ctx context.Context, c *Client, cancel *Receipt) (*Receipt, error) {
+	position := cancel.GetPosition()
+	key := LookupKey{Signer: cancel.Signer, ID: cancel.Operation.ID}
+	original, err := readWithFailover(ctx, c, func(ctx context.Context, e *endpoint) (*Receipt, error) {
+		return c.fetchStatus(ctx, e, key)
+	})
+	if err == nil && original != nil && original.GetPosition() == position {
+		return original, nil
+	}
+	// No lookup finds another member's group, or an ID that the ledger has forgotten since.
+	block, err := c.GetBlock(ctx, position.Height)
+	if err != nil {
+		return nil, err
+	} else if original = block.BuildReceipt(position.Index); original == nil {
+		return nil, fmt.Errorf("block %d has no operation %d", position.Height, position.Index)
+	}
+	return original, nil
 }
 
 // applyHoldState returns receipt, which reports the opening of its signer's hold, with the hold's present outcome.

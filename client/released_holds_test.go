@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -8,6 +10,9 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/store"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
 func TestReceiptOfAReleasedHoldDoesNotSaySettled(t *testing.T) {
@@ -51,4 +56,79 @@ func TestRetryOfAHoldWhoseEndIsNotRecordedHasAnUnknownOutcome(t *testing.T) {
 	var unknown *client.HoldStateError
 	require.ErrorAs(t, err, &unknown)
 	require.Equal(t, hold.ID, unknown.Receipt.Operation.ID)
+}
+
+func TestQuickRetryOfARejectedHoldByANewClientDoesNotSaySettled(t *testing.T) {
+	t.Parallel()
+	// The block time is ahead in the second case, so that the opening seems to follow the retry.
+	for _, clockOffset := range []time.Duration{0, 4 * time.Second} {
+		network := apitest.Start(t, apitest.Options{})
+		network.ClockOffsetMs.Store(clockOffset.Milliseconds())
+		hold := commitRejectedHold(t, network)
+		receipt, err := apitest.NewClient(t, network.GetClientConfig(0)).Submit(t.Context(), hold)
+		require.NoError(t, err)
+		require.Equal(t, client.OutcomeReleased, receipt.Result.Outcome, clockOffset)
+	}
+}
+
+// commitRejectedHold returns a hold that has opened and was rejected, and then keeps network committing.
+func commitRejectedHold(t *testing.T, network *apitest.Network) client.Operation {
+	hold := client.NewHold(payerFirm+"/account-0", payeeFirm+"/account-0", 10, "EUR", time.Hour)
+	reject, err := client.NewReject(hold)
+	require.NoError(t, err)
+	require.True(t, network.CommitBlock(network.SignBatch(0, hold)).Results[0].IsApplied())
+	require.True(t, network.CommitBlock(network.SignBatch(1, reject)).Results[0].IsApplied())
+	network.CommitContinuously(2 * time.Millisecond)
+	return hold
+}
+
+func TestNewHoldAboveTheConfirmedHeightNeedsNoStateRead(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{})
+	network.CommitContinuously(200 * time.Millisecond)
+	var readCount atomic.Int32
+	c := newClientOf(t, network, startProxy(t, network.Validators[0], func(method string) http.Handler {
+		if method == "GetPaymentState" {
+			readCount.Add(1)
+		}
+		return nil
+	}))
+	// A hold that commits before the height is confirmed takes the read.
+	for attemptCount := 1; ; attemptCount++ {
+		hold := client.NewHold(payerFirm+"/account-0", payeeFirm+"/account-0", 1, "EUR", time.Hour)
+		requireSettled(t, startSubmission(t, c, hold))
+		if readCount.Swap(0) == 0 {
+			return
+		}
+		require.Less(t, attemptCount, 50, "every new hold has taken a read of its state")
+	}
+}
+
+func TestCancelOfAPrunedHoldHasAnUnknownOutcome(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{Store: store.Options{SegmentBytes: 1}})
+	hold := commitRejectedHold(t, network)
+	var height uint64
+	for range 5 { // A validator keeps its last four blocks in memory.
+		height = network.CommitBlock().Header.Height
+	}
+	for _, validator := range network.Validators {
+		require.NoError(t, validator.Store.Prune(height))
+	}
+	_, err := apitest.NewClient(t, network.GetClientConfig(0)).Cancel(t.Context(), hold.ID, hold.CreatedAtMs)
+	var unknown *client.HoldStateError
+	require.ErrorAs(t, err, &unknown)
+	require.ErrorIs(t, err, client.ErrPruned)
+	require.Equal(t, client.KindCancel, unknown.Receipt.Operation.Kind)
+}
+
+func TestCancelFindsAReleasedHoldThatLookupsDeny(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{})
+	hold := commitRejectedHold(t, network)
+	denyLookups := overrideMethods(denyingServer{state: apiv1.State_STATE_PRUNED}, "GetOperationStatus")
+	c := newClientOf(t, network, startProxy(t, network.Validators[0], denyLookups))
+	receipt, err := c.Cancel(t.Context(), hold.ID, hold.CreatedAtMs)
+	require.NoError(t, err)
+	require.Equal(t, client.OutcomeReleased, receipt.Result.Outcome)
 }

@@ -30,8 +30,9 @@ func (e *HoldEndedError) Error() string {
 
 // receiptResolver replaces the receipts that are true of one operation's bytes and misleading about its payment.
 type receiptResolver struct {
-	client  *Client
-	lookups *semaphore.Weighted
+	client       *Client
+	lookups      *semaphore.Weighted
+	startHeights *startHeightReader
 }
 
 // submitEncrypted queues an operation that is ready for signing. Its timeout has started at receivedAt.
@@ -39,7 +40,7 @@ func (r receiptResolver) submitEncrypted(operation Operation, receivedAt time.Ti
 	hasDetails := operation.EncryptedDetails != "" || operation.Memo != "" || operation.Kind == KindGroup
 	isAnswer := operation.Kind.IsHoldAnswer()
 	if operation.Kind == KindHold || operation.Kind == KindCancel {
-		onResult = r.wrapReleaseCheck(onResult, receivedAt)
+		onResult = r.wrapReleaseCheck(operation.Kind, onResult, receivedAt)
 	}
 	if !hasDetails && !isAnswer {
 		return r.client.submitter.enqueue(operation, receivedAt, onResult)

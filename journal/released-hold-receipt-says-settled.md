@@ -13,10 +13,9 @@ was paid. The receipt still encodes and verifies as the opening. An unknown stat
 |---|---|
 | Another name for every hold's outcome | A program that compares with `settled`, as documented, would take an open hold for a failure and pay again. |
 | An error for the retry of a released hold | A program that retries on errors never ends. |
-| A read after every hold | It would limit holds to the rate of state proofs. A hold that opened above the client's verified height, at most 5 s before the call, needs none. |
+| A read after every hold | It would limit holds to the rate of state proofs. A hold that [has opened since the call began](quick-retry-of-rejected-hold-says-settled.md) needs none. |
 | The same reads in the command line and the importer | They read the state already, or take it from the index, which saves one proof for each repeated hold. They keep the recorded outcome. |
 
-Cost: a hold's lookup or retry takes a read of its state, and so is pending in a stall. A late cancel takes one more lookup. While the block time is over 5 s
-ahead of the client's clock, every hold takes that read.
+Cost: a hold's lookup or retry takes a read of its state, and so is pending in a stall. A late cancel takes one more lookup.
 
 Tests: `client/released_holds_test.go` and `clients/typescript/test/retries.test.ts`.

@@ -293,7 +293,11 @@ func (o *submitOptions) submitOperation(
 	if isRepeatedAnswer {
 		receipt = state.Answer
 	}
-	saveError := file.saveReceipt(receipt) // Before the output, which may block or be closed.
+	saveError := file.saveReceipt(receipt)                      // Before the output, which may block or be closed.
+	if stateErr != nil && operation.Kind == client.KindCancel { // The outcome "settled" may be that of a released hold.
+		err := fmt.Errorf("id %q is consumed, and whether it has paid is unknown: %w", key.ID, stateErr)
+		return reportUnknownOutcome(command.OutOrStdout(), "pending", key, o.isJSON, errors.Join(err, saveError))
+	}
 	view := session.buildReceiptView(ctx, receipt)
 	session.addPaymentState(ctx, &view, state)
 	if receipt.Result.Outcome != client.OutcomeConflict && !view.isLateCancel() {
@@ -304,6 +308,9 @@ func (o *submitOptions) submitOperation(
 		err = fmt.Errorf("the operation is %s, but its output is incomplete; repeat the command with %s: %w",
 			receipt.Result.Outcome, formatLookupFlags(operation.ID, receipt.Operation.CreatedAtMs), err)
 		return exitCodeError{err, exitPending}
+	}
+	if operation.Kind == client.KindCancel && state != nil && state.Status == client.HoldEnded {
+		return checkRepeatedHold(operation.ID, state, nil)
 	}
 	if err := checkOutcome(operation, receipt.Result.Outcome); err != nil {
 		return err

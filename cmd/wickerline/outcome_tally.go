@@ -67,12 +67,12 @@ func (s *clientSession) submitOperations(
 		if outcome == client.OutcomeCancelled {
 			tally.cancelHeights[receipt.Operation.ID] = receipt.GetPosition().Height
 		}
-		if outcome != expected || isReleasedHold(state) {
+		if state != nil && state.Status == client.HoldEnded {
+			return fmt.Errorf("hold %q has %s", receipt.Operation.ID, holdStateDescriptions[state.Status.String()])
+		} else if outcome != expected || isReleasedHold(state) {
 			view := s.buildReceiptView(ctx, receipt)
 			s.addPaymentState(ctx, &view, state)
 			tally.Unexpected = append(tally.Unexpected, view)
-		} else if state != nil && state.Status == client.HoldEnded {
-			return fmt.Errorf("hold %q has %s", receipt.Operation.ID, holdStateDescriptions[state.Status.String()])
 		}
 		return nil
 	}
@@ -102,8 +102,8 @@ func (s *clientSession) submitOperations(
 			}
 			stateReads.Go(func() error {
 				if receipt.Operation.Kind == client.KindCancel {
-					state, _ := s.findRelatedHoldState(ctx, receipt, true) // It only adds to the cancel's outcome.
-					return recordResult(terms.Credit, receipt, state, nil)
+					state, err := s.findRelatedHoldState(ctx, receipt, true)
+					return recordResult(terms.Credit, receipt, state, err)
 				}
 				key := client.LookupKey{Signer: receipt.Signer, ID: operation.ID, CreatedAtMs: operation.CreatedAtMs}
 				state, err := s.GetPaymentState(ctx, key)

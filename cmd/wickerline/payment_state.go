@@ -74,8 +74,7 @@ func (s *clientSession) findPaymentState(ctx context.Context, key client.LookupK
 }
 
 // findRelatedHoldState returns the state of the hold that a submitted operation has opened, or has failed to answer or
-// to cancel, or nil. The state decides the exit status of a repeated hold and of an answer, so those get the full
-// timeout.
+// to cancel, or nil. Only for a hold that has just opened is the state optional; the others get the full timeout.
 func (s *clientSession) findRelatedHoldState(
 	ctx context.Context, receipt *client.Receipt, isRepeat bool,
 ) (*client.PaymentState, error) {
@@ -89,14 +88,22 @@ func (s *clientSession) findRelatedHoldState(
 		key = client.LookupKey{Signer: operation.GetPayer(), ID: operation.ID, CreatedAtMs: operation.CreatedAtMs}
 	case outcome != client.OutcomeSettled || operation.Kind != client.KindHold && operation.Kind != client.KindCancel:
 		return nil, nil
-	case !isRepeat || operation.Kind == client.KindCancel:
+	case operation.Kind == client.KindCancel:
+		hold, err := client.FetchOriginalHold(ctx, s.Client, receipt)
+		if hold == nil {
+			return nil, err
+		}
+		operation = *hold
+		key.CreatedAtMs = hold.CreatedAtMs
+	case !isRepeat:
 		readState = s.findPaymentState
 	}
 	operation = operation.GetContent()
 	state, err := readState(ctx, key)
-	if err != nil || state.Operation.Kind != client.KindHold ||
-		operation.Kind == client.KindHold && state.Operation != operation {
+	if err != nil {
 		return nil, err
+	} else if state.Operation != operation {
+		return nil, fmt.Errorf("the state is that of another use of id %q", key.ID)
 	}
 	return state, nil
 }

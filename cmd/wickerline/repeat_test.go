@@ -61,6 +61,25 @@ func TestUnreadableStateIsNeverReportedAsUnchanged(t *testing.T) {
 	require.Equal(t, true, status["returned_is_lower_bound"])
 }
 
+func TestCancelOfARejectedHoldGivesItsStateOrAnUnknownOutcome(t *testing.T) {
+	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
+	payer, payee := network.Members[0].GetProfilePath(), network.Members[1].GetProfilePath()
+	requireOutcome(t, "settled", 0, payer, buildPaymentArguments("hold", "rejected")...)
+	requireOutcome(t, "settled", 0, payee, "reject", "firm-000", "rejected")
+	requireOutcome(t, "settled", 0, payer, buildPaymentArguments("transfer", "paid")...)
+
+	slow := startMethodProxy(t, network, "GetPaymentState", func() bool {
+		time.Sleep(optionalStateTimeout)
+		return true
+	})
+	cancel := requireOutcome(t, "settled", exitNotSettled, payer, "cancel", "rejected", "--endpoint", slow)
+	require.Equal(t, "hold_rejected", cancel["hold_state"])
+
+	failing := startMethodProxy(t, network, "GetPaymentState", func() bool { return false })
+	requireOutcome(t, "pending", exitPending, payer, "cancel", "rejected", "--endpoint", failing)
+	requireOutcome(t, "settled", exitNotSettled, payer, "cancel", "paid", "--endpoint", failing)
+}
+
 func TestRunThatAnotherOvertakesIsMarkedAsARepeat(t *testing.T) {
 	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
 	profile, transfer := network.Members[0].GetProfilePath(), buildPaymentArguments("transfer", "invoice-1")

@@ -77,6 +77,14 @@ async function fetchBlock(
   return { commit, receipts: selected };
 }
 
+/** Returns the receipt at index of the block at height, which it reads whole. */
+export async function fetchReceiptAt(network: Network, deadlineMs: number, height: bigint, index: number) {
+  const reader = new BlockReader(network, deadlineMs, (receipt) => receipt.index === index);
+  const [receipt] = (await reader.fetchBlocks(height, height))[0]!.receipts;
+  requireProof(receipt, `block ${height} has no operation ${index}`);
+  return receipt;
+}
+
 /** Reads consecutive blocks, several at a time. */
 export class BlockReader {
   #concurrentCount = 2;

@@ -43,7 +43,8 @@ import {
 } from "./operation.js";
 import { fetchPaymentState, fetchReceipt, type LookupKey, type PaymentState } from "./payment_state.js";
 import { findOperation, type Receipt } from "./receipt.js";
-import { applyHoldState, resolveReleases, type PaymentReader } from "./released_holds.js";
+import { applyHoldState, fetchOriginalHold, resolveReleases, type PaymentReader } from "./released_holds.js";
+import { StartHeightReader, type SubmissionStart } from "./start_height.js";
 import { getKeyRange, getPrefixRange } from "./state_proof.js";
 import { fetchAccounts, fetchMembers, type Account, type Member } from "./state_reads.js";
 import { BATCH_LIFETIME_MS, Submitter } from "./submitter.js";
@@ -119,6 +120,7 @@ export class Client {
   readonly #network: Network;
   readonly #submitter: Submitter;
   readonly #encryptor: Encryptor;
+  readonly #startHeights: StartHeightReader;
 
   constructor(options: ClientOptions) {
     this.#options = completeOptions(options);
@@ -126,6 +128,7 @@ export class Client {
     this.#directory = new Directory(this.#options, buildCredential(signer, key));
     this.#network = new Network(this.#options, this.#directory);
     this.#submitter = new Submitter(this.#network, signer, key);
+    this.#startHeights = new StartHeightReader(this.#network);
     this.#encryptor = new Encryptor(this.#options, this.#network);
   }
 
@@ -138,7 +141,7 @@ export class Client {
   async submitBatch(operations: readonly Operation[]): Promise<Receipt[]> {
     operations = structuredClone(operations); // The caller may reuse its objects while keys are fetched.
     const deadlineMs = this.#computeDeadlineMs();
-    const start = { height: this.#network.verifiedHeight, timeMs: BigInt(Date.now()) };
+    const start: SubmissionStart = { timeMs: BigInt(Date.now()) };
     // An earlier call with the same IDs may have been sent.
     const ready = await this.#prepareOperations(operations, deadlineMs).catch((error) =>
       throwWithIds(
@@ -146,6 +149,7 @@ export class Client {
         operations.map(({ id }) => id),
       ),
     );
+    if (ready.some(({ kind }) => kind === "hold")) this.#startHeights.requestHeight(start);
     const unresolvedIds: string[] = [];
     let cause: unknown;
     const receipts = await this.#submitter.submitOperations(ready, deadlineMs).catch((error: unknown) => {
@@ -170,7 +174,9 @@ export class Client {
       }
     }
     const finalReceipts: Receipt[] = [];
-    for (const [index, result] of (await resolveReleases(this.#createReader(deadlineMs), recorded, start)).entries()) {
+    const clockLagMs = this.#options.verifier.getClockLagMs();
+    const results = await resolveReleases(this.#createReader(deadlineMs), recorded, start, clockLagMs);
+    for (const [index, result] of results.entries()) {
       if (result.status === "fulfilled") finalReceipts.push(result.value);
       else recordFailure(recorded[index]!, result.reason);
     }
@@ -220,15 +226,15 @@ export class Client {
    * know none. That proves nothing: only the receipt of a cancel shows that an operation will never execute.
    */
   async getReceipt(id: string, signer = this.#options.signer): Promise<Receipt | undefined> {
-    const reader = this.#createReader(this.#computeDeadlineMs());
-    const receipt = await reader.findReceipt({ signer: validateName("signer", signer), id: validateId(id) });
+    const deadlineMs = this.#computeDeadlineMs();
+    const receipt = await this.#findReceipt({ signer: validateName("signer", signer), id: validateId(id) }, deadlineMs);
     const isOpening = receipt?.operation.kind === "hold" && receipt.result.outcome === "settled";
-    return isOpening ? applyHoldState(reader, receipt, receipt.operation) : receipt;
+    return isOpening ? applyHoldState(this.#createReader(deadlineMs), receipt, receipt.operation) : receipt;
   }
 
   #createReader(deadlineMs: number): PaymentReader {
     return {
-      findReceipt: (key) => this.#findReceipt(key, deadlineMs),
+      findOriginalHold: (cancel) => fetchOriginalHold(this.#network, deadlineMs, cancel),
       findPaymentState: (key) => this.#findPaymentState(key, deadlineMs),
     };
   }

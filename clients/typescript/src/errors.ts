@@ -121,7 +121,10 @@ export class HoldEndedError extends Error {
   }
 }
 
-/** The cause of a PendingError for a hold that was opened, and whose present state is unknown. */
+/**
+ * The cause of a PendingError for a hold that was opened, and whose present state is unknown. For a cancel it can also
+ * mean that the original, which may be such a hold, cannot be read.
+ */
 export class HoldStateError extends Error {
   override name = "HoldStateError";
 
@@ -134,7 +137,9 @@ export class HoldStateError extends Error {
     super(
       cause === undefined
         ? "the hold has ended, and the ledger does not show whether it has paid"
-        : `the hold was opened, and its present state cannot be read: ${String(cause)}`,
+        : receipt.operation.kind === "cancel"
+          ? `the ID's operation has paid or has opened a hold, and its state cannot be read: ${String(cause)}`
+          : `the hold was opened, and its present state cannot be read: ${String(cause)}`,
       { cause },
     );
   }

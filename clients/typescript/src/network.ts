@@ -72,9 +72,14 @@ export class Network {
   confirmHeight(deadlineMs: number): Promise<void> {
     return (this.#nextHeightCheck ??= new Promise(setImmediate).then(async () => {
       this.#nextHeightCheck = undefined;
-      await this.collectAnswers({ deadlineMs, needsWitness: true }, (attempt) => this.#checkLatestBlock(attempt));
-      this.verifier.heightConfirmedAtMs = performance.now();
+      await this.checkHeight(deadlineMs);
     }));
+  }
+
+  /** Is confirmHeight with a check of its own, whose deadline no other call inherits. */
+  async checkHeight(deadlineMs: number): Promise<void> {
+    await this.collectAnswers({ deadlineMs, needsWitness: true }, (attempt) => this.#checkLatestBlock(attempt));
+    this.verifier.heightConfirmedAtMs = performance.now();
   }
 
   /** Calls method with min_height set, on a server that holds a consensus key or one of observerKeys. */

@@ -4,8 +4,15 @@ import { after, before, describe, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Connection } from "../src/connection.js";
 import { encodeReceipt } from "../src/receipt.js";
-import { PendingError, PrunedError, type Client, type ClientOptions, type Receipt } from "../src/index.js";
-import { createTransfer, startDevnet, type Devnet } from "./devnet.js";
+import {
+  HoldStateError,
+  PendingError,
+  PrunedError,
+  type Client,
+  type ClientOptions,
+  type Receipt,
+} from "../src/index.js";
+import { createIdentity, createTransfer, startDevnet, type Devnet } from "./devnet.js";
 import { startValidator } from "./mock_validator.js";
 
 type Message = Record<string, unknown>;
@@ -115,6 +122,23 @@ describe("proxies", { timeout: 300_000 }, () => {
     ]);
     const error = await client.getReceipt(credits[0]!.operation.id).catch((cause) => cause);
     assert.ok(error instanceof PendingError && error.cause instanceof PrunedError, String(error));
+  });
+
+  test("a cancel of a rejected hold needs the hold's block, and without it has an unknown outcome", async (context) => {
+    const original = { ...createTransfer(1n), kind: "hold", expiresAtMs: BigInt(Date.now() + 3_600_000) } as const;
+    await createClient(addresses).submitOperation(original);
+    const payee = devnet.createClient("firm-001", { endpoints: addresses });
+    await payee.submitOperation({ kind: "reject", ...createIdentity(), original });
+    const cancelHold = async (rules: Record<string, Rule>) => {
+      const client = createClient([await startProxy(context, 0, { GetOperationStatus: refuseAsPruned, ...rules })]);
+      return client.submitOperation({ kind: "cancel", id: original.id, createdAtMs: original.createdAtMs });
+    };
+    assert.equal((await cancelHold({})).result.outcome, "released");
+    const GetBlock: Rule = (forward, request) => (request.header_only ? forward() : refuseAsPruned(forward, request));
+    await assert.rejects(
+      cancelHold({ GetBlock }),
+      ({ cause }) => cause instanceof HoldStateError && cause.cause instanceof PrunedError,
+    );
   });
 
   for (const witness of ["slow validator", "observer", "second address"]) {

@@ -103,6 +103,25 @@ describe("retries", { timeout: 300_000 }, () => {
     }
   });
 
+  test("a new client's quick retry of a rejected hold does not say settled", async () => {
+    const hold = createHold();
+    await devnet.createClient().submitOperation(hold);
+    await devnet.createClient("firm-001").submitOperation({ kind: "reject", ...generateIdentity(), original: hold });
+    assert.equal((await devnet.createClient().submitOperation(hold)).result.outcome, "released");
+  });
+
+  test("a new hold above the confirmed height needs no read of its state", async (context) => {
+    const client = devnet.createClient();
+    const calls = context.mock.method(Endpoint.prototype, "callMethod").mock;
+    // A hold that commits before the height is confirmed takes the read.
+    for (let attemptCount = 1; ; attemptCount++) {
+      assert.equal((await client.submitOperation(createHold())).result.outcome, "settled");
+      if (!calls.calls.some((call) => call.arguments[0] === "GetPaymentState")) break;
+      assert.ok(attemptCount < 200, "every new hold has taken a read of its state");
+      calls.resetCalls();
+    }
+  });
+
   test("the receipts of a PendingError show a retry under another encryption key as settled", async () => {
     const refused = createTransfer(1n, generateIdentity(BigInt(Date.now() + 3_600_000)));
     const batch = [createTransfer(1n, { credit: "firm-002/EUR", memo: "invoice 17" }), refused];
