@@ -85,10 +85,10 @@ groups:
         annotations:
           summary: "The local clock differs from the validators' median by over 0.5 s."
       - alert: WickerlineDuplicateInstance
-        expr: increase(wickerline_refused_as_duplicate_total[5m]) > 0
+        expr: increase(wickerline_refused_as_duplicate_total[5m]) > 0 or wickerline_duplicate_found == 1
         labels: {severity: critical}
         annotations:
-          summary: "Another process runs with this validator's consensus key."
+          summary: "Another process runs, or has voted, with this validator's consensus key."
       - alert: WickerlineDiskLow
         expr: wickerline_disk_free_bytes / wickerline_disk_size_bytes < 0.1
         for: 5m
@@ -130,7 +130,8 @@ groups:
         annotations:
           summary: "{{ $labels.firm }} exceeds its share of the consensus thread, and is slowed down."
       - alert: WickerlineProtocolScheduled
-        expr: wickerline_pending_protocol_version > wickerline_supported_protocol_version
+        # The last samples keep the alert firing after the binary has exited at the activation.
+        expr: last_over_time(wickerline_pending_protocol_version[1d]) > last_over_time(wickerline_supported_protocol_version[1d])
         labels: {severity: critical}
         annotations:
           summary: "A scheduled protocol version needs a newer binary."

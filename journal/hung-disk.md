@@ -14,6 +14,9 @@ catch-up had a bound on unapplied blocks. The signing delay sampled only syncs t
 64 wait ([storage recovery](storage-recovery.md)). After 10 s in one sync of the signing log it reports that it does not vote, signs nothing more, and
 drops queued votes that are 256 heights old.
 
+**The diagnosis.** A later lead, confirmed on real processes: with only the block log hung, `diagnose` said that the validator was catching up, and never
+named the disk. It now has the critical finding `disk_behind` in place of `behind` (`TestDiagnosisNamesTheCause`).
+
 **Cost.** A validator whose syncs all take seconds, beside faster peers, now falls behind instead of following in memory.
 
 **Tests.** `TestValidatorWithAHungDiskIsNotReadyAndHoldsABoundedNumberOfBlocks` and `TestHungSigningLogIsReportedAndQueuesABoundedNumberOfVotes`.

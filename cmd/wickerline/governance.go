@@ -210,7 +210,10 @@ func newGovernanceCheckCommand() *cobra.Command {
 			_, err = snapshot.State.ApplyChange(snapshot.ChainID, change, snapshot.Height+1, time.Now().UnixMilli(),
 				new(chain.Ed25519Verifier))
 		}
-		if err != nil {
+		if errors.Is(err, governance.ErrInsufficientApproval) {
+			return exitCodeError{fmt.Errorf("the actions are valid, so the change may be signed; "+
+				"with its present signatures it would be rejected: %w", err), exitNegativeAnswer}
+		} else if err != nil {
 			return exitCodeError{fmt.Errorf("the change would be rejected: %w", err), exitNegativeAnswer}
 		}
 		fmt.Fprintf(command.ErrOrStderr(), "the change would apply at height %d\n", snapshot.Height+1)

@@ -39,7 +39,9 @@ func TestVotersSeeTheBalancesThatAnAdmittedNameInherits(t *testing.T) {
 	}
 	const balance = "firm-003/EUR holds 1000000.00 EUR"
 	removalPath, _ := proposeChange("remove_firm", "firm-003")
-	require.Contains(t, checkChange(removalPath), balance)
+	require.Regexp(t, balance+`(?s:.*)the actions are valid.*stake 0 of 4 has signed`, checkChange(removalPath))
+	invalidPath, _ := proposeChange("remove_firm", "firm-009")
+	require.NotContains(t, checkChange(invalidPath), "the actions are valid")
 	for _, authorization := range []string{"", "Bearer ", "Bearer wrong"} {
 		url := "http://" + voter.AdminAddress + "/governance/funded-accounts?member=firm-003"
 		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)

@@ -149,6 +149,26 @@ func TestImportKeepsTheStoredBlocksAndTheirGapIsNoDamage(t *testing.T) {
 	require.NoFileExists(t, cachePath)
 }
 
+func TestImportIntoAnEmptyDirectoryIsNoDamage(t *testing.T) {
+	c := startCluster(t, devnet.Options{})
+	validator, donor := c.Validators[3], c.Validators[0]
+	c.waitUntilVoting(donor)
+	path := filepath.Join(t.TempDir(), "state.snapshot")
+	runCommand(t, "snapshot", "export", "--home", donor.Directory, path)
+	require.NoError(t, validator.Stop())
+	require.NoError(t, validator.Wipe())
+	runCommand(t, "snapshot", "import", "--home", validator.Directory, path)
+	require.Contains(t, runCommand(t, "data", "verify", "--home", validator.Directory), "No damage found")
+
+	require.NoError(t, validator.Start())
+	c.waitUntilVoting(validator)
+	require.NoError(t, validator.Stop())
+	require.NoError(t, os.RemoveAll(filepath.Join(validator.Directory, "data", "signing")))
+	output, err := devnettest.RunCommand(t, "data", "verify", "--home", validator.Directory)
+	require.Error(t, err)
+	require.Contains(t, output, "signing log")
+}
+
 func TestReceiptsSurviveTheReplacementOfEveryDiskInTurn(t *testing.T) {
 	c := startCluster(t, devnet.Options{ConfigOverrides: smallSegments})
 	operation := client.NewTransfer("firm-000/EUR", "firm-000/EUR", 1, "EUR")

@@ -20,7 +20,7 @@ const (
 )
 
 // ConfirmSafeToStop is monitor.WaitUntilSafeToStop, except that a safe verdict rests on votes that were
-// cast after the call: it must hold confirmationHeights after the first safe one. That may exceed
+// cast after the call: it must hold confirmationHeights after the first safe one in its epoch. That may exceed
 // timeout. A stalled chain ends the wait, since it makes the verdict unsafe.
 //
 // From the first safe verdict it reserves the stop, so of two concurrent callers at least one counts the other as
@@ -29,7 +29,7 @@ func ConfirmSafeToStop(
 	ctx context.Context, address string, marginStake uint64, timeout time.Duration,
 ) (monitor.StopVerdict, error) {
 	deadline := time.Now().Add(timeout)
-	var requiredHeight uint64
+	var requiredHeight, observedEpoch uint64
 	var reservedAt time.Time
 	for isConfirmed := false; ; {
 		waitDuration := time.Until(deadline)
@@ -55,7 +55,8 @@ func ConfirmSafeToStop(
 		if err != nil {
 			return monitor.StopVerdict{}, err
 		}
-		if requiredHeight == 0 {
+		if requiredHeight == 0 || report.Epoch != observedEpoch {
+			observedEpoch = report.Epoch
 			requiredHeight = report.Height + confirmationHeights
 		}
 		isObserved := report.Height >= requiredHeight && time.Since(reservedAt) >= reservationDelay

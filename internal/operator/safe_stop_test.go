@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/internal/ledger/governance"
@@ -26,6 +27,16 @@ func TestStopIsNotSafeRightAfterAPeerOfAnIdleChainFreezes(t *testing.T) {
 	_, err := devnettest.RunCommand(t, "safe-to-stop", "--admin", observer.AdminAddress)
 	require.NoError(t, peer.Resume())
 	require.ErrorContains(t, err, "not safe to stop")
+}
+
+func TestStopIsNotSafeBetweenARemovalAndItsEpoch(t *testing.T) {
+	c := startCluster(t, devnet.Options{ValidatorCount: 4})
+	c.waitUntilVoting(c.Validators...)
+	c.applyChange(c.signByAll(c.proposeChange(governance.RemoveFirm, c.Validators[3].Name)))
+	c.waitForReport(c.Validators[0], "the epoch has started", func(r *monitor.Report) bool {
+		assert.False(t, r.EvaluateStop(0).Safe, "height %d", r.Height)
+		return r.Epoch == 1
+	})
 }
 
 func TestOnlyOneOfTwoConcurrentCallersMayStop(t *testing.T) {

@@ -78,7 +78,11 @@ func VerifyData(
 		verifier: new(chain.Ed25519Verifier), report: DataReport{FirstHeight: 1, Problems: []string{}},
 	}
 	v.addProblems(v.verifyFileNames())
-	v.addProblems(v.verifySigningLog())
+	_, err = v.fs.ListDirectory(signer.Directory)
+	hasSigningDirectory := !errors.Is(err, iofs.ErrNotExist)
+	if hasSigningDirectory {
+		v.addProblems(v.verifySigningLog())
+	}
 	_, err = ledger.ResumeInstallation(v.fs, validatorHome.ChainID, func(header *chain.Header) (bool, error) {
 		return store.HasSkippedTo(v.fs, header)
 	})
@@ -86,7 +90,20 @@ func VerifyData(
 	checkpoint, err := v.verifyLedger()
 	v.addProblems(err)
 	v.addProblems(v.verifyBlockLog(ctx, checkpoint, onProgress))
+	if !hasSigningDirectory && !v.endsAtSnapshot(checkpoint) {
+		v.addProblems(v.verifySigningLog())
+	}
 	return v.report, errors.Join(v.accessError, ctx.Err())
+}
+
+// endsAtSnapshot reports whether no block follows the last installed snapshot. After an import into an empty directory
+// only the first start creates a signing log.
+func (v *dataVerifier) endsAtSnapshot(checkpoint *chain.Header) bool {
+	if checkpoint == nil || checkpoint.Height != v.report.LastHeight {
+		return false
+	}
+	hasSkipped, err := store.HasSkippedTo(v.fs, checkpoint)
+	return hasSkipped && err == nil
 }
 
 func (v *dataVerifier) addProblems(err error) {

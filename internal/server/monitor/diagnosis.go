@@ -30,6 +30,9 @@ const (
 const cutOffText = "This validator answers no reads, because the chain can commit without its knowledge: " +
 	"it is not a member, or the validators that it cannot reach are a quorum."
 
+const diskBehindText = "This node falls behind and answers no reads, because a decided block has waited for seconds " +
+	"for its disk. Check the data directory's disk."
+
 // Finding is one observed problem.
 type Finding struct {
 	Code     string `json:"code"`
@@ -83,6 +86,9 @@ func (r *Report) diagnose() []Finding {
 		r.checkQuotas,
 		r.checkPeerVersions,
 	}
+	if r.IsDiskBehind {
+		findings.add(SeverityCritical, "disk_behind", "%s", diskBehindText)
+	}
 	if r.IsObserver {
 		checks = []func(*findingList){r.checkObserver, r.checkResources}
 	} else if r.isStarting() { // The others would blame peers that it has not heard from yet.
@@ -125,7 +131,7 @@ func (r *Report) describeValidators(matches func(ValidatorReport) bool) (descrip
 
 func (r *Report) checkProgress(findings *findingList) {
 	isBehind := r.isBehind()
-	if isBehind {
+	if isBehind && !r.IsDiskBehind {
 		findings.add(SeverityWarning, "behind",
 			"This validator is at height %d and the network is at %d; it is catching up.", r.Height, r.NetworkHeight)
 	}
@@ -191,6 +197,10 @@ func (r *Report) checkProcess(findings *findingList) {
 		findings.add(SeverityCritical, "duplicate_self",
 			"Peers refuse this process because another one runs as %s. Stop one of the two, and rotate the "+
 				"consensus key if the other is not yours.", r.Name)
+	} else if r.HasFoundDuplicate {
+		findings.add(SeverityCritical, "duplicate_self",
+			"Another process has voted as %s, and may have ended since. Make sure that it stays stopped, rotate the "+
+				"consensus key if it is not yours, and restart this validator.", r.Name)
 	}
 	if len(r.Duplicates.Peers) > 0 {
 		findings.add(SeverityWarning, "duplicate_peer", "Two processes run as each of these validators: %s.",

@@ -87,6 +87,8 @@ func convertBool(value bool) float64 {
 func (s metricSink) addState(r *Report) {
 	s.addGauge("ready", convertBool(r.Ready), "1 if the validator is level with its peers and serves clients.")
 	s.addGauge("fork_detected", convertBool(r.Fork != nil), "1 if two conflicting blocks are certified.")
+	s.addGauge("duplicate_found", convertBool(r.HasFoundDuplicate),
+		"1 if a vote of another process with this validator's key has stopped it from signing.")
 	s.addGauge("height", float64(r.Height), "Last committed height.")
 	s.addGauge("network_height", float64(r.NetworkHeight), "Highest height that more than one third of stake reports.")
 	s.addGauge("round", float64(r.Round), "Round of the lowest undecided height.")

@@ -188,6 +188,17 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 		"duplicates that have ended": {
 			func(f *fixture) { f.counters = transport.Counters{RefusedAsDuplicate: 1, DuplicateInstances: 1} }, nil,
 		},
+		"vote of a duplicate that has ended": {
+			func(f *fixture) { f.status.HasFoundDuplicate = true },
+			map[string]string{"duplicate_self": "has voted as firm-0"},
+		},
+		"hung block log": {
+			func(f *fixture) {
+				f.status.IsDiskBehind = true
+				f.status.NetworkHeight = 200
+			},
+			map[string]string{"disk_behind": "Check the data directory's disk"},
+		},
 		"duplicate": {
 			func(f *fixture) { f.resources.Duplicates.IsRefused = true },
 			map[string]string{"duplicate_self": "another one runs as firm-0"},

@@ -20,13 +20,17 @@ type Report struct {
 	Verdict Verdict    `json:"verdict"`
 	Ready   bool       `json:"ready"`
 	// IsCutOff means that the chain can commit without this validator's knowledge.
-	IsCutOff      bool   `json:"cut_off,omitempty"`
-	Signing       bool   `json:"signing"`
-	SigningDetail string `json:"signing_detail,omitempty"`
+	IsCutOff bool `json:"cut_off,omitempty"`
+	// IsDiskBehind means that a decided block has waited for seconds for this validator's disk.
+	IsDiskBehind bool `json:"disk_behind,omitempty"`
+	// HasFoundDuplicate means that a vote of another process with its key has stopped this validator from signing.
+	HasFoundDuplicate bool   `json:"duplicate_found,omitempty"`
+	Signing           bool   `json:"signing"`
+	SigningDetail     string `json:"signing_detail,omitempty"`
 	// SigningDelayMs is the least that each of the latest ballots has waited for the remote signer or the disk.
 	SigningDelayMs int64 `json:"signing_delay_ms"`
 	Roles
-	// IsRemoved means that this validator has committed its own removal from the validator set.
+	// IsRemoved means that this validator has committed its own removal from the validator set, and no readmission.
 	IsRemoved bool `json:"removed,omitempty"`
 	// Fork, if present, has stopped the validator.
 	Fork *fork.Summary `json:"fork,omitempty"`
@@ -45,6 +49,8 @@ type Report struct {
 	Epoch           uint64                `json:"epoch"`
 	ProtocolVersion uint32                `json:"protocol_version"`
 	PendingProtocol governance.Activation `json:"pending_protocol,omitzero"`
+	// NextEpochHeight is the first height of the next epoch, if a committed block has announced one.
+	NextEpochHeight uint64 `json:"next_epoch_height,omitempty"`
 
 	// Round, Step, Proposer and HasProposal describe the lowest undecided height.
 	Round       int32  `json:"round"`
@@ -133,6 +139,9 @@ func (m *Monitor) buildReport(status replica.Status) *Report {
 		MempoolBytes:       status.MempoolBytes,
 		DuplicateInstances: counters.DuplicateInstances, RefusedAsDuplicate: counters.RefusedAsDuplicate,
 	}
+	r.IsDiskBehind = status.IsDiskBehind
+	r.HasFoundDuplicate = status.HasFoundDuplicate
+	r.addUpcomingEpochs(status.UpcomingEpochs, state.Protocol.Version)
 	if status.Height > 0 && status.BlockTimeMs > 0 {
 		r.BlockAgeMs = max(time.Now().UnixMilli()-status.BlockTimeMs, 0)
 		r.BlockLeadMs = max(status.BlockTimeMs-time.Now().UnixMilli(), 0)

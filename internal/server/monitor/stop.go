@@ -45,6 +45,9 @@ func (r *Report) EvaluateStop(marginStake int64) StopVerdict {
 			formatMs(r.CommitAgeMs))
 	case !r.Ready:
 		verdict.Reason = "This validator is not ready, so its view of the quorum may be outdated."
+	case r.NextEpochHeight > 0:
+		verdict.Reason = fmt.Sprintf("A new epoch starts at height %d, and its quorum may need this validator. "+
+			"Ask again then, or use --wait.", r.NextEpochHeight)
 	default:
 		verdict.Safe = verdict.SpareStakeAfterStop >= marginStake
 		verdict.Reason = fmt.Sprintf(
@@ -59,8 +62,31 @@ func (r *Report) EvaluateStop(marginStake int64) StopVerdict {
 			verdict.isFinal = true
 			verdict.Reason += fmt.Sprintf(" With these stakes it is at most %d, so waiting cannot help.", maxSpareStake)
 		}
+		r.applyPendingProtocol(&verdict, *self, marginStake)
 	}
 	return verdict
+}
+
+// applyPendingProtocol withdraws a safe verdict if the quorum of the scheduled protocol version needs self. Its height
+// does not matter, since neither the future block rate nor the duration of the stop is known.
+func (r *Report) applyPendingProtocol(verdict *StopVerdict, self ValidatorReport, marginStake int64) {
+	pending := r.PendingProtocol
+	lacksVersion := func(v ValidatorReport) bool { return v.Connected && v.SupportedProtocol < pending.Version }
+	names, lackingStake := r.describeValidators(lacksVersion)
+	// If the others are no quorum, the version does not start, or stops the chain even with self.
+	if !verdict.Safe || lacksVersion(self) || r.Quorum.TotalStake-lackingStake < r.Quorum.RequiredStake {
+		return
+	}
+	_, exitingStake := r.countValidators(func(v ValidatorReport) bool {
+		return v.Voting && !v.HasReservedStop && lacksVersion(v)
+	})
+	verdict.SpareStakeAfterStop -= exitingStake
+	if verdict.SpareStakeAfterStop < marginStake {
+		verdict.Safe = false
+		verdict.Reason += fmt.Sprintf(" But protocol version %d is scheduled for height %d, from which the spare stake is "+
+			"%d, because these have not upgraded: %s. Wait for their upgrade, or stop without this check if the validator "+
+			"will be back before that height.", pending.Version, pending.Height, verdict.SpareStakeAfterStop, names)
+	}
 }
 
 // WaitUntilSafeToStop returns the verdict of the validator at the admin address once it is safe or

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
 )
 
 func TestStopVerdictCountsNoValidatorWhoseClockRefusesProposals(t *testing.T) {
@@ -17,4 +20,48 @@ func TestStopVerdictCountsNoValidatorWhoseClockRefusesProposals(t *testing.T) {
 		require.Equal(t, expectedStake, verdict.Quorum.VotingStake, offset)
 		require.Equal(t, expectedStake == 9, verdict.Safe, offset)
 	}
+}
+
+func TestStopIsNotSafeWhileAnEpochIsAboutToStart(t *testing.T) {
+	f := newFixture(t)
+	f.status.UpcomingEpochs = []*chain.Epoch{{Number: 1, StartHeight: 103, Parameters: f.status.Epoch.Parameters}}
+	verdict := f.buildReport(f.status).EvaluateStop(0)
+	require.False(t, verdict.Safe)
+	require.False(t, verdict.isFinal)
+	require.Contains(t, verdict.Reason, "starts at height 103")
+}
+
+func TestStopVerdictCountsNoValidatorThatExitsAtAScheduledActivation(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		oldIndexes     []int
+		isSafeExpected bool
+	}{
+		"all have upgraded":          {nil, true},
+		"a quorum remains":           {[]int{1}, true},
+		"the quorum needs self":      {[]int{1, 2}, false},
+		"self stops for its upgrade": {[]int{0, 1}, true},
+		"no quorum has upgraded":     {[]int{1, 2, 3}, true},
+	} {
+		f := newFixture(t)
+		report := f.buildReport(f.status)
+		for _, index := range testCase.oldIndexes {
+			report.Validators[index].SupportedProtocol--
+		}
+		require.True(t, report.EvaluateStop(0).Safe, name)
+		report.PendingProtocol = governance.Activation{Version: chain.LatestProtocolVersion, Height: 500}
+		require.Equal(t, testCase.isSafeExpected, report.EvaluateStop(0).Safe, name)
+	}
+}
+
+func TestRemovedValidatorMayStopUnlessAnUpcomingEpochReadmitsIt(t *testing.T) {
+	f := newFixture(t)
+	readmission := f.status.Epoch
+	f.status.Epoch = newSizedFixture(t, 8).status.Epoch
+	f.status.Name = "firm-8"
+	f.status.Peers = f.status.Peers[:8]
+	f.status.IsRemoved = true
+	f.status.UpcomingEpochs = []*chain.Epoch{f.status.Epoch}
+	require.True(t, f.buildReport(f.status).EvaluateStop(0).Safe)
+	f.status.UpcomingEpochs = append(f.status.UpcomingEpochs, readmission)
+	require.False(t, f.buildReport(f.status).EvaluateStop(0).Safe)
 }

@@ -55,6 +55,8 @@ func (r *Report) buildChainVerdict() Verdict {
 		return Verdict{State: StateForked, Text: "The chain has forked, and this validator has stopped."}
 	case r.IsObserver:
 		return r.buildObserverVerdict()
+	case r.IsDiskBehind:
+		return Verdict{State: StateDegraded, Text: "This validator is falling behind, because its disk is slow or hung."}
 	case r.isStarting():
 		return Verdict{State: StateStarting, Text: "This validator has just started and is connecting to its peers."}
 	case r.isBehind():

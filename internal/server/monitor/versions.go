@@ -6,6 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/server/transport"
 )
 
@@ -16,6 +18,22 @@ func (r *Report) addVersions(getPeerVersion func(name string) transport.Version)
 			version = getPeerVersion(v.Name)
 		}
 		v.Release, v.SupportedProtocol = version.Release, version.Protocol
+	}
+}
+
+// addUpcomingEpochs keeps a protocol version pending until its first block has committed. The ledger drops the schedule
+// pipeline_depth blocks earlier, when it announces that epoch.
+func (r *Report) addUpcomingEpochs(epochs []*chain.Epoch, activeVersion uint32) {
+	if len(epochs) > 0 {
+		r.NextEpochHeight = epochs[0].StartHeight
+	}
+	for _, epoch := range epochs {
+		if _, isMember := epoch.FindValidator(r.Name); isMember {
+			r.IsRemoved = false
+		}
+		if version := epoch.Parameters.ProtocolVersion; version > max(activeVersion, r.PendingProtocol.Version) {
+			r.PendingProtocol = governance.Activation{Version: version, Height: epoch.StartHeight}
+		}
 	}
 }
 

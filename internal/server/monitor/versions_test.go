@@ -30,3 +30,14 @@ func TestProtocolIsSupportedOnceAQuorumRunsIt(t *testing.T) {
 	report.PendingProtocol = governance.Activation{Version: chain.ProtocolV2, Height: 500}
 	require.Equal(t, "peers_not_upgraded", report.diagnose()[0].Code)
 }
+
+func TestProtocolStaysPendingUntilItsFirstBlock(t *testing.T) {
+	f := newFixture(t)
+	next := &chain.Epoch{Number: 1, StartHeight: 103, Parameters: f.status.Epoch.Parameters}
+	f.status.UpcomingEpochs = []*chain.Epoch{next}
+	require.Zero(t, f.buildReport(f.status).PendingProtocol)
+	next.Parameters.ProtocolVersion++
+	report := f.buildReport(f.status)
+	require.Equal(t, governance.Activation{Version: chain.LatestProtocolVersion + 1, Height: 103}, report.PendingProtocol)
+	require.Equal(t, "upgrade_required", report.Findings[0].Code)
+}

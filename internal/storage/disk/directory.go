@@ -18,7 +18,7 @@ const lockFileName = "LOCK"
 // ErrLocked means that another process has the directory open.
 var ErrLocked = errors.New("directory is in use by another process")
 
-// Directory is an FS on the operating system. It holds an exclusive lock until Close or process exit.
+// Directory is an FS on the operating system. It holds a lock until Close or process exit.
 type Directory struct {
 	root     string
 	lockFile *os.File
@@ -42,10 +42,11 @@ func OpenDirectory(root string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	return lockDirectory(root, lockFile, os.O_RDWR)
+	return lockDirectory(root, lockFile, os.O_RDWR, syscall.LOCK_EX)
 }
 
 // OpenDirectoryReadOnly locks an existing directory, which may be on a read-only file system. Its files refuse writes.
+// The lock is shared, so readers do not exclude each other, and it needs no write access to the lock file.
 func OpenDirectoryReadOnly(root string) (*Directory, error) {
 	lockFile, err := os.Open(filepath.Join(root, lockFileName))
 	if errors.Is(err, os.ErrNotExist) { // A backup may omit the file.
@@ -54,11 +55,11 @@ func OpenDirectoryReadOnly(root string) (*Directory, error) {
 	if err != nil {
 		return nil, err
 	}
-	return lockDirectory(root, lockFile, os.O_RDONLY)
+	return lockDirectory(root, lockFile, os.O_RDONLY, syscall.LOCK_SH)
 }
 
-func lockDirectory(root string, lockFile *os.File, accessMode int) (*Directory, error) {
-	if err := syscall.Flock(int(lockFile.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+func lockDirectory(root string, lockFile *os.File, accessMode, lockMode int) (*Directory, error) {
+	if err := syscall.Flock(int(lockFile.Fd()), lockMode|syscall.LOCK_NB); err != nil {
 		if errors.Is(err, syscall.EWOULDBLOCK) {
 			err = ErrLocked
 		}

@@ -143,3 +143,19 @@ func TestRootCannotOpenTheDirectoryOfAnotherUser(t *testing.T) {
 	_, err = OpenDirectory(root)
 	require.ErrorContains(t, err, "sudo -u '#1'")
 }
+
+func TestReadOnlyDirectoryExcludesOnlyWriters(t *testing.T) {
+	root := t.TempDir()
+	writer, err := OpenDirectory(root)
+	require.NoError(t, err)
+	_, err = OpenDirectoryReadOnly(root)
+	require.ErrorIs(t, err, ErrLocked)
+	require.NoError(t, writer.Close())
+	for range 2 {
+		reader, err := OpenDirectoryReadOnly(root)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, reader.Close()) })
+	}
+	_, err = OpenDirectory(root)
+	require.ErrorIs(t, err, ErrLocked)
+}

@@ -49,4 +49,6 @@ func TestValidatorFindsADuplicateInstanceInTheTurnThatDecidesThatHeight(t *testi
 		s.waitUntil("it decides", time.Second, func() bool { return victim.getHeight() == height })
 	})
 	require.Equal(t, 1, s.countEvents(event.DuplicateInstance{}))
+	require.True(t, victim.process.replica.GetStatus().HasFoundDuplicate)
+	require.False(t, proposer.process.replica.GetStatus().HasFoundDuplicate)
 }

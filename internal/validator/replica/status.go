@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -46,6 +47,8 @@ type Status struct {
 	SigningDetail string
 	// IsSigningLogLost means that the log may lack ballots that the key has signed.
 	IsSigningLogLost bool
+	// HasFoundDuplicate means that another process has voted with the key, so this one signs nothing until a restart.
+	HasFoundDuplicate bool
 	// HasRemoteSigner means that the keys are in another process. SignerFailure is why it does not sign, or "".
 	HasRemoteSigner bool
 	SignerFailure   string
@@ -68,6 +71,9 @@ type Status struct {
 	BlockTimeMs int64
 	// NetworkHeight is the highest height that peers with more than one third of stake report.
 	NetworkHeight uint64
+
+	// UpcomingEpochs are the known epochs that start above Height, in ascending order.
+	UpcomingEpochs []*chain.Epoch
 
 	// The remaining consensus fields describe the lowest undecided height.
 	Epoch         *chain.Epoch
@@ -162,6 +168,17 @@ func isRemoved(view component.View, name string) bool {
 	return false
 }
 
+// listEpochsAbove returns the epochs after the first one that start above height, in ascending order.
+func listEpochsAbove(view component.View, height uint64) (epochs []*chain.Epoch) {
+	epoch := view.Epochs.GetAt(view.Height + chain.MaxPipelineDepth)
+	for epoch.Number > 0 && epoch.StartHeight > height {
+		epochs = append(epochs, epoch)
+		epoch = view.Epochs.GetAt(epoch.StartHeight - 1)
+	}
+	slices.Reverse(epochs)
+	return epochs
+}
+
 // GetStatus returns a snapshot that shares no mutable state with the replica.
 func (r *Replica) GetStatus() Status {
 	view, applied, progress := r.getView(), r.log.GetApplied(), r.pipeline.GetProgress()
@@ -185,6 +202,8 @@ func (r *Replica) GetStatus() Status {
 		status.SigningDetail = cmp.Or(r.snapshots.DescribeProgress(view), r.voter.DescribeSigning(view))
 	}
 	status.IsRemoved = isRemoved(view, r.config.Name)
+	status.HasFoundDuplicate = r.voter.Rejoin.HasFoundDuplicate()
+	status.UpcomingEpochs = listEpochsAbove(view, applied.Height)
 	status.SigningDelay = r.voter.GetSigningDelay()
 	status.IsCutOff = !status.Ready && r.hasCaughtUp(view) && r.isCutOff(view, r.peers)
 	status.IsDiskBehind = r.isDiskBehind(view, r.peers)

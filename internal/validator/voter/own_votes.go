@@ -56,6 +56,9 @@ func (r *Rejoin) findCurrentKey(view component.View, height uint64) (key chain.P
 	return key, slices.Contains(r.keys, key)
 }
 
+// HasFoundDuplicate reports whether CheckOwnVote has stopped this process from signing.
+func (r *Rejoin) HasFoundDuplicate() bool { return r.phase == phaseDuplicate }
+
 // CheckOwnVote reacts to a vote of this firm's key that the signing log lacks. Votes at or below the
 // log's floor prove nothing, since any peer can replay them. isForged means that a check failed.
 func (r *Rejoin) CheckOwnVote(view component.View, vote chain.Vote) (isForged bool) {

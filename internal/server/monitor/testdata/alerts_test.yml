@@ -30,3 +30,23 @@ tests:
           - {labels: '{alertname="WickerlineStalled"}', value: 1}
           - {labels: '{alertname="WickerlineQuorumThin"}', value: 1}
           - {labels: '{alertname="WickerlineSiteDown", site="west"}', value: 1}
+  - name: a binary that exits at an activation needs its upgrade until it has had it
+    interval: 1m
+    input_series:
+      - {series: 'wickerline_pending_protocol_version{instance="v"}', values: 5 5 stale _x20 5}
+      - {series: 'wickerline_supported_protocol_version{instance="v"}', values: 4 4 stale _x20 5}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="WickerlineProtocolScheduled"}', value: 1}
+      - {expr: ALERTS, eval_time: 24m, exp_samples: []}
+  - name: a duplicate that has ended
+    interval: 10s
+    input_series:
+      - {series: 'wickerline_duplicate_found{instance="v"}', values: 1x12}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="WickerlineDuplicateInstance"}', value: 1}
