@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -183,4 +184,26 @@ func TestChangeOfAnotherBranchIsReportedAlthoughBothHaveTheSameEpochNumber(t *te
 	other.attachNode(outsider)
 	waitUntil(t, "a change is rejected", func() bool { return len(rejectedHeights) > 0 })
 	require.EqualValues(t, 210, <-rejectedHeights)
+}
+
+// Expected: both ends receive the conflicting commit. Only the end that does not know the remote key requests changes,
+// so a validator that has rotated its key on an abandoned branch gets no evidence.
+func TestKnownIssueValidatorWithAnUnknownKeyReceivesNoConflictingChange(t *testing.T) {
+	var keptRejectionCount, rotatedRejectionCount atomic.Int64
+	startCountingNode := func(name string, rejectionCount *atomic.Int64) *testNode {
+		return startConfiguredNode(t, Config{
+			ListenAddress: "127.0.0.1:0", ChainID: testChainID, Name: name, Keys: convertKeys(chain.GeneratePrivateKey()),
+			OnRejectedChange: func(chain.Commit) { rejectionCount.Add(1) },
+		})
+	}
+	kept, rotated := startCountingNode("kept", &keptRejectionCount), startCountingNode("rotated", &rotatedRejectionCount)
+	beforeRotation := rotated.describe()
+	beforeRotation.ConsensusKey = chain.GeneratePrivateKey().GetPublicKey()
+	keptBranch, abandonedBranch := newTestChain(t), newTestChain(t)
+	keptBranch.addEpoch(100, kept.describe(), beforeRotation)
+	abandonedBranch.addEpoch(110, kept.describe(), rotated.describe())
+	keptBranch.attachNode(kept)
+	abandonedBranch.attachNode(rotated)
+	waitUntil(t, "three exchanges have ended", func() bool { return keptRejectionCount.Load() >= 3 })
+	require.Zero(t, rotatedRejectionCount.Load(), "the bug is fixed; require a rejected change at both ends")
 }
