@@ -66,6 +66,19 @@ func ResolveFork(validatorHome *home.Home, resolution ForkResolution) (err error
 	return fork.Resolve(directory, wire.Resolution(resolved))
 }
 
+// ListResolutions returns the resolutions in a stopped node's config.toml, and those that it has adopted from peers.
+func ListResolutions(validatorHome *home.Home) ([]wire.Resolution, error) {
+	directory, err := disk.OpenDirectory(validatorHome.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
+	resolutions, err := fork.ReadResolutions(directory)
+	for _, resolved := range validatorHome.Config.ResolvedForks {
+		resolutions = append(resolutions, wire.Resolution(resolved))
+	}
+	return resolutions, errors.Join(err, directory.Close())
+}
+
 // checkEvidence refuses values that the validator's own evidence contradicts. Damaged evidence contradicts nothing.
 func checkEvidence(directory disk.FS, resolution ForkResolution) error {
 	log, err := fork.Open(directory)

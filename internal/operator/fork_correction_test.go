@@ -7,10 +7,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/operator"
 	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 	"github.com/wickerline/wickerline/internal/validator/fork"
+	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
 func TestRepeatedResolveForkReplacesAKeptHeightThatWasTooLow(t *testing.T) {
@@ -31,4 +34,21 @@ func TestRepeatedResolveForkReplacesAKeptHeightThatWasTooLow(t *testing.T) {
 	paths, err := filepath.Glob(filepath.Join(validatorHome.DataDirectory, fork.Directory, "*.resolution"))
 	require.NoError(t, err)
 	require.Len(t, paths, 2)
+}
+
+func TestListedResolutionsIncludeConfiguredAndAdoptedOnes(t *testing.T) {
+	t.Parallel()
+	validatorHome, err := home.LoadWithoutAccounts(
+		devnettest.Create(t, devnet.Options{ValidatorCount: 1}).Validators[0].Directory)
+	require.NoError(t, err)
+	adopted := wire.Resolution{Height: 3, BlockHash: chain.Hash{1}, ThroughHeight: 9}
+	configured := wire.Resolution{Height: 20, BlockHash: chain.Hash{2}, ThroughHeight: 30}
+	validatorHome.Config.ResolvedForks = []home.ResolvedFork{home.ResolvedFork(configured)}
+	directory, err := disk.OpenDirectory(validatorHome.DataDirectory)
+	require.NoError(t, err)
+	require.NoError(t, fork.Resolve(directory, adopted))
+	require.NoError(t, directory.Close())
+	resolutions, err := operator.ListResolutions(validatorHome)
+	require.NoError(t, err)
+	require.Equal(t, []wire.Resolution{adopted, configured}, resolutions)
 }

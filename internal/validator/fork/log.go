@@ -93,6 +93,13 @@ func Open(directory disk.FS, configured ...wire.Resolution) (*Log, error) {
 	return l, nil
 }
 
+// ReadResolutions returns the resolutions that directory holds, and changes nothing.
+func ReadResolutions(directory disk.FS) ([]wire.Resolution, error) {
+	l := &Log{fs: directory}
+	err := l.readResolutions()
+	return l.resolutions, err
+}
+
 // readResolutions skips a damaged file, since the configuration or the peers supply its resolution again.
 func (l *Log) readResolutions() error {
 	heights, err := listHeights(l.fs, legacyResolutionSuffix, 0)
@@ -136,23 +143,29 @@ func (l *Log) Record(evidence *wire.Fork) error {
 	return writeFile(l.fs, buildPath(l.summary.Height, evidenceSuffix), evidence)
 }
 
-// addResolution durably stores resolution. Evidence at and above its height stays on disk under another name.
-func (l *Log) addResolution(resolution wire.Resolution) error {
-	heights, err := listHeights(l.fs, evidenceSuffix, resolution.Height)
+// retireEvidence renames the evidence at and above minHeight, which stays on disk and no longer stops the node.
+func (l *Log) retireEvidence(minHeight uint64) error {
+	heights, err := listHeights(l.fs, evidenceSuffix, minHeight)
 	for _, height := range heights {
 		err = errors.Join(err, l.fs.Rename(buildPath(height, evidenceSuffix), buildPath(height, resolvedEvidenceSuffix)))
 	}
 	if err == nil && len(heights) > 0 {
 		err = l.fs.SyncDirectory(Directory)
 	}
+	if err == nil && l.summary != nil && l.summary.Height >= minHeight {
+		*l = Log{fs: l.fs, legacyHeight: l.legacyHeight, resolutions: l.resolutions}
+	}
+	return err
+}
+
+// addResolution durably stores resolution, and retires the evidence at and above its height.
+func (l *Log) addResolution(resolution wire.Resolution) error {
+	err := l.retireEvidence(resolution.Height)
 	if err == nil {
 		err = writeFile(l.fs, buildPath(resolution.Height, resolutionSuffix), resolution)
 	}
 	if err != nil {
 		return fmt.Errorf("save the resolution of the fork at height %d: %w", resolution.Height, err)
-	}
-	if l.summary != nil && l.summary.Height >= resolution.Height {
-		*l = Log{fs: l.fs, legacyHeight: l.legacyHeight, resolutions: l.resolutions}
 	}
 	l.resolutions = slices.DeleteFunc(l.resolutions, func(r wire.Resolution) bool { return r.Height == resolution.Height })
 	l.resolutions = append(l.resolutions, resolution)

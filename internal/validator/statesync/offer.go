@@ -43,7 +43,10 @@ func (o *Offer) checkIsNewer(target *ledger.Ledger, blockLog *store.Store) error
 			max(storedHeight, target.GetHeight()),
 		)
 	}
-	return o.checkExtends(blockLog)
+	if err := o.checkExtends(blockLog); err != nil {
+		return err
+	}
+	return o.checkSameBlock(blockLog)
 }
 
 // checkExtends refuses a snapshot whose epochs differ from those of blockLog, through the last height that both
