@@ -34,6 +34,8 @@ type peerState struct {
 	hasAbandonedBlock bool
 	// abandonment is set, at an observer, if one of resolutions keeps another block than the local one.
 	abandonment *Summary
+	// confirmedEvidence is, at an observer, the evidence whose local block the peer has confirmed.
+	confirmedEvidence *wire.Fork
 }
 
 // Detector finds a fork in three ways: a certified block does not extend the tip; a new connection shows that a
@@ -147,6 +149,9 @@ func (d *Detector) sendEvidence(view component.View, p *peers.Peer) {
 	if d.firstEvidence != d.evidence {
 		d.env.SendControl(p.Name, d.firstEvidence)
 	}
+	if d.siteResolution != nil {
+		d.env.SendControl(p.Name, d.buildEvidenceTip())
+	}
 }
 
 func (d *Detector) sendProbe(name string, height uint64) {
@@ -193,7 +198,7 @@ func (d *Detector) HandleTip(view component.View, sender *peers.Peer, tip *wire.
 	d.findConflict(view, sender, *tip, func(_ component.View, state *peerState, local chain.Commit) {
 		d.env.SendControl(sender.Name, &wire.ConflictingCommit{Commit: local})
 		d.startSearch(state, tip.Height, false)
-	}, func(view component.View) { d.confirmBranch(view, sender.Name, tip) })
+	}, func(view component.View) { d.confirmBranch(view, sender, tip) })
 }
 
 // HandleConflictingCommit takes the answer to a wire.Tip, which is a block of the sender's own chain.
@@ -227,7 +232,9 @@ func (d *Detector) compareCommit(view component.View, sender *peers.Peer, other 
 
 // HandleAnonymousCommit takes a commit from a sender that is not a peer.
 func (d *Detector) HandleAnonymousCommit(view component.View, other chain.Commit) {
-	d.compareCommit(view, d.anonymous, other, false)
+	if !d.lacksSiteResolution(d.anonymous.Name) {
+		d.compareCommit(view, d.anonymous, other, false)
+	}
 }
 
 // findConflict reads the block log off the validator's thread, and calls onConflict if it holds another block at

@@ -34,6 +34,9 @@ type Resolver struct {
 	abandonment *Summary
 	// reportedAbandonment is the result of updateReportedAbandonment.
 	reportedAbandonment *Summary
+	// siteResolution is the result of updateSiteResolution for a site with siteValidatorCount; nil at a validator.
+	siteResolution     *wire.Resolution
+	siteValidatorCount int
 	// unknownBranch is set while the block log lacks the height of the latest resolution, and no peer has confirmed it.
 	unknownBranch *Summary
 	// unverifiedHeight is the tip at StartSnapshotWait, and 0 outside that wait.
@@ -88,6 +91,9 @@ func (r *Resolver) ForgetPeer(name string) {
 	if r.reportedAbandonment != nil {
 		r.updateReportedAbandonment()
 	}
+	if r.siteResolution != nil {
+		r.updateSiteResolution()
+	}
 }
 
 // getPeerState returns a state that is not kept for a sender without a connection.
@@ -141,7 +147,7 @@ func (r *Resolver) HasAbandonedVotes(height uint64) bool {
 func (r *Resolver) IsResolvedBlock(commit chain.Commit, tipHash chain.Hash, name string) bool {
 	header := commit.Header
 	if header.ParentHash != tipHash {
-		return r.isResolvedHeight(header.Height-1, r.peers[name])
+		return r.isResolvedHeight(header.Height-1, r.peers[name]) || name != "" && r.lacksSiteResolution(name)
 	}
 	keptHash, isKeptHeight := r.keptBlocks[header.Height]
 	return isKeptHeight && keptHash != commit.Certificate.BlockHash
@@ -151,6 +157,9 @@ func (r *Resolver) IsResolvedBlock(commit chain.Commit, tipHash chain.Hash, name
 // which has valid certificates. Such a peer is still served, since it may have to catch up before it can adopt the
 // resolution.
 func (r *Resolver) IsDistrusted(name string, tipHeight uint64) bool {
+	if r.lacksSiteResolution(name) {
+		return true
+	}
 	if !r.HasResolvedFork() {
 		return false
 	}
@@ -270,18 +279,19 @@ func (r *Resolver) recordKeptBranch(view component.View, resolution wire.Resolut
 }
 
 // confirmBranch takes a peer's tip that is also a local block. From a follower it ends unknownBranch; should that peer be
-// faulty, the honest ones become witnesses. To a peer that may wait for it, a follower returns the tip.
-func (r *Resolver) confirmBranch(view component.View, name string, tip *wire.Tip) {
+// faulty, the honest ones become witnesses. To a peer or an observer that may wait for it, a follower returns the tip.
+func (r *Resolver) confirmBranch(view component.View, sender *peers.Peer, tip *wire.Tip) {
 	if len(r.resolutions) == 0 {
 		return
 	}
-	latest, state := r.resolutions[len(r.resolutions)-1], r.getPeerState(name)
+	latest, state := r.resolutions[len(r.resolutions)-1], r.getPeerState(sender.Name)
+	acceptsTip := sender.Protocol >= wire.ResolutionsPeerProtocol
 	switch {
 	case tip.Height < latest.Height:
 	case r.isFollower(state) && r.unknownBranch != nil:
 		r.recordKeptBranch(view, latest)
-	case !r.isFollower(state) && state.acceptsResolutions && r.checkedHeights[latest.Height] && r.GetSummary() == nil:
-		r.env.SendControl(name, tip)
+	case !r.isFollower(state) && acceptsTip && r.checkedHeights[latest.Height] && r.GetSummary() == nil:
+		r.env.SendControl(sender.Name, tip)
 	}
 }
 
