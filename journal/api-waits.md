@@ -17,8 +17,14 @@ Cases: `retry-after-restart-stays-pending`, `retry-ignores-wait-limit`, `submit-
 refused. The ledger already records the height at which it charged each batch, so the search now starts from that record, at one lookup per submitted batch.
 `TestUnchangedRetryOfARepeatAfterARestartGetsItsResult` shows it.
 
-**Limit.** Protocol 1 has no such record, nor has a batch that was too old when it committed. After a restart the unchanged retry of such repeats, like one whose
-block is missing, waits for this validator's own proposal. A lookup or a newly signed batch gets the result, and the SDKs sign anew within 20 s.
+**Batches without a record.** Protocol 1 has no such record, nor has a batch that was too old when it committed, so their retries still stayed pending; the author
+of the follow-up, a model, noted that. For such a batch the API now reads the blocks from before its start backwards, down to the batch's earliest creation time, and
+keeps the location of every batch in them. All callers share one cursor, so each block is read about once per start, as a costly read of the caller who needs it.
+The scan ends at 80,000 batches, more than a mempool remembers; an older batch is proposed again. A search per batch was rejected, since it would repeat the same reads
+and could time out before it got deep enough. Reading at the start would delay every start. `TestUnchangedRetryOfAnUnrecordedBatchAfterARestartGetsItsResult` shows it.
+
+**Limit.** A retry whose block is missing waits for this validator's own proposal, as does one of protocol 1 that was wholly dated ahead or is retried under a later
+protocol. A lookup or a newly signed batch gets the result, and the SDKs sign anew within 20 s.
 
 **Cost.** Two ID lookups for each batch whose operations were created before the validator's start. A `Submit` that would have committed during a
 graceful stop is now answered `STATE_PENDING`, as documented.

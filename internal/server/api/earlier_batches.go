@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/prepared"
 )
 
 const (
@@ -19,10 +20,13 @@ const (
 func searchEarlierBlocks(ctx context.Context, s *Server, batch *chain.Batch) {
 	q := getCaller(ctx).quota
 	height := s.backend.Ledger.FindBatchHeight(batch)
+	scanLimitMs := prepared.GetEarliestCreationMs(batch) - chain.MaxCreationLeadMs
+	needsScan := height == 0 && mayCommitUnrecorded(s, batch) &&
+		s.feed.getScanHeight(s.backend.Ledger.GetHeight(), scanLimitMs) > 0
 	if height == 0 {
 		height = findHeightByOperations(s, batch)
 	}
-	if height == 0 || !q.searchSlots.TryAcquire(1) {
+	if height == 0 && !needsScan || !q.searchSlots.TryAcquire(1) {
 		return
 	}
 	batchID := batch.ID
@@ -37,8 +41,16 @@ func searchEarlierBlocks(ctx context.Context, s *Server, batch *chain.Batch) {
 		defer cancel()
 		if location, found := findBatch(ctx, s, batchID, height); found {
 			s.feed.publishEarlierBatch(batchID, location)
+		} else if needsScan {
+			scanForBatch(ctx, s, batchID, scanLimitMs)
 		}
 	})
+}
+
+// mayCommitUnrecorded reports whether the ledger keeps no record of the block that holds batch.
+func mayCommitUnrecorded(s *Server, batch *chain.Batch) bool {
+	rules, _ := s.backend.Ledger.GetGovernance()
+	return !rules.Protocol.HasQuotas || prepared.GetLatestCreationMs(batch) < s.backend.Ledger.GetIDHorizonMs()
 }
 
 // findHeightByOperations returns the unpublished block that may hold a batch without a record in the ledger, or 0.
@@ -59,21 +71,26 @@ func findHeightByOperations(s *Server, batch *chain.Batch) (height uint64) {
 
 // findBatch returns the location of a batch in the block at height, if that holds it and can be read.
 func findBatch(ctx context.Context, s *Server, batchID chain.Hash, height uint64) (batchLocation, bool) {
-	endRead, err := s.reads.beginCostlyRead(ctx)
-	if err != nil {
-		return batchLocation{}, false
-	}
-	defer endRead()
-	block, refusal := s.readBlock(height)
-	if refusal != nil {
-		return batchLocation{}, false
-	}
-	firstIndex := 0
-	for batchIndex, batch := range block.Batches {
-		if batch.ID == batchID {
-			return batchLocation{height, uint32(batchIndex), uint32(firstIndex)}, true
+	if block := readEarlierBlock(ctx, s, height); block != nil {
+		for id, location := range iterateLocations(block) {
+			if id == batchID {
+				return location, true
+			}
 		}
-		firstIndex += len(batch.Operations)
 	}
 	return batchLocation{}, false
+}
+
+// readEarlierBlock reads a block as a costly read. It returns nil if height is 0 or the read fails.
+func readEarlierBlock(ctx context.Context, s *Server, height uint64) *chain.CommittedBlock {
+	if height == 0 {
+		return nil
+	}
+	endRead, err := s.reads.beginCostlyRead(ctx)
+	if err != nil {
+		return nil
+	}
+	defer endRead()
+	block, _ := s.readBlock(height)
+	return block
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
 	"sync"
 
@@ -75,6 +76,7 @@ type commitFeed struct {
 	waiters      map[chain.Hash]batchWaiters
 	// locations is keyed by the first 8 bytes of the batch ID; its reader checks the full ID.
 	locations recent.Map[uint64, batchLocation]
+	scan      locationScan
 	sweptAtMs int64
 }
 
@@ -84,21 +86,33 @@ func newCommitFeed() *commitFeed {
 
 func getLocationKey(batchID chain.Hash) uint64 { return binary.BigEndian.Uint64(batchID[:]) }
 
+// iterateLocations yields the ID and the location of each batch of block.
+func iterateLocations(block *chain.CommittedBlock) iter.Seq2[chain.Hash, batchLocation] {
+	return func(yield func(chain.Hash, batchLocation) bool) {
+		firstIndex := 0
+		for batchIndex, batch := range block.Batches {
+			if !yield(batch.ID, batchLocation{block.Header.Height, uint32(batchIndex), uint32(firstIndex)}) {
+				return
+			}
+			firstIndex += len(batch.Operations)
+		}
+	}
+}
+
 func (f *commitFeed) publishBlock(block *chain.CommittedBlock) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	header := block.Header
 	if f.latestBlock == nil || header.Height != f.latestBlock.Header.Height+1 {
 		f.firstHeader = header
+		f.scan = locationScan{lowestHeader: header}
 	}
+	f.scan.batchCount += len(block.Batches)
 	f.recentBlocks[header.Height%recentBlockCount], f.latestBlock = block, block
 	f.locations.Rotate(locationGenerationSize)
-	firstIndex := 0
-	for batchIndex, batch := range block.Batches {
-		location := batchLocation{header.Height, uint32(batchIndex), uint32(firstIndex)}
-		f.locations.Put(getLocationKey(batch.ID), location)
-		f.notifyWaiters(batchEvent{batchID: batch.ID, location: location})
-		firstIndex += len(batch.Operations)
+	for batchID, location := range iterateLocations(block) {
+		f.locations.Put(getLocationKey(batchID), location)
+		f.notifyWaiters(batchEvent{batchID: batchID, location: location})
 	}
 	if header.TimeMs >= f.sweptAtMs+expirySweepIntervalMs {
 		f.sweptAtMs = header.TimeMs
@@ -142,6 +156,10 @@ func (f *commitFeed) hasLocation(batchID chain.Hash) bool {
 func (f *commitFeed) publishEarlierBatch(batchID chain.Hash, location batchLocation) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.addEarlierLocation(batchID, location)
+}
+
+func (f *commitFeed) addEarlierLocation(batchID chain.Hash, location batchLocation) {
 	f.locations.Put(getLocationKey(batchID), location)
 	f.notifyWaiters(batchEvent{batchID: batchID, location: location, isResubmission: true})
 }

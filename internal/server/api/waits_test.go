@@ -50,6 +50,39 @@ func TestUnchangedRetryOfARepeatAfterARestartGetsItsResult(t *testing.T) {
 	require.Len(t, response.GetOperations(), 2)
 }
 
+func TestUnchangedRetryOfAnUnrecordedBatchAfterARestartGetsItsResult(t *testing.T) {
+	t.Parallel()
+	expected := map[uint32]string{chain.ProtocolV1: "settled", chain.ProtocolV4: "refused"}
+	for version, ageMs := range map[uint32]int64{chain.ProtocolV1: 0, chain.ProtocolV4: 30 * 24 * 3_600_000} {
+		for _, laterBlockCount := range []int{0, 1} {
+			network := apitest.Start(t, apitest.Options{ProtocolVersion: version})
+			validator := network.Validators[0]
+			var retries []*chain.Batch
+			for range 2 {
+				transfer := apitest.NewTransfer(0, 1)
+				transfer.CreatedAtMs -= ageMs
+				network.CommitBlock(network.SignBatch(0, transfer))
+				repeat := network.SignBatch(0, transfer, transfer)
+				network.CommitBlock(network.SignBatch(1, apitest.NewTransfer(1, 1)), repeat)
+				retries = append([]*chain.Batch{repeat}, retries...)
+				network.CommitBlock()
+			}
+			validator.Stop()
+			validator.Start()
+			for range laterBlockCount {
+				network.CommitBlock()
+			}
+			for _, retry := range retries { // The second continues the scan of the first.
+				response, err := newService(t, validator, "", nil).Submit(t.Context(), &apiv1.SubmitRequest{Batch: retry.Encoded})
+				require.NoError(t, err)
+				require.Equal(t, apiv1.State_STATE_COMMITTED, response.GetState(), "protocol %d", version)
+				require.Equal(t, retry.ID[:], response.GetResult().GetBatchId())
+				require.Equal(t, expected[version], response.GetOperations()[1].GetOutcome())
+			}
+		}
+	}
+}
+
 func TestLaterHeartbeatIntervalAppliesToABatchThatIsAlreadyUnanswered(t *testing.T) {
 	t.Parallel()
 	for _, firstIntervalMs := range []uint32{0, 3_600_000} {
