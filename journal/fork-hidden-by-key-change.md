@@ -13,5 +13,5 @@ An independent test of the fixes for forks, by a model, found `fork-hidden-by-ke
 
 **Test.** `TestChangeOfAnotherBranchIsReportedAlthoughBothHaveTheSameEpochNumber`.
 
-**Still open.** That commit is evidence only if the validator has a block of the same height and epoch. Otherwise the peer would have to serve other blocks
-to a validator that does not accept its keys, which was not attempted. `TestKnownIssueRejectedChangeAboveTheTipShowsNoFork` shows it.
+**Later.** That commit is evidence only if the validator has a block of the same height and epoch, and the refused end got none.
+Both ends now [compare blocks in the refused handshake](abandoned-validator-with-rotated-key-never-stops.md).

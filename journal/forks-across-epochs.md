@@ -25,7 +25,7 @@ chain. And an epoch change from an unknown dialer that did not continue the loca
 
 A peer with at most a third of stake, and a certificate that retired keys could have completed, is exactly what a forger has. So the
 majority logs the refusal and goes on. The minority sees the majority's witnesses, stops and raises the alert, and the runbook stops the
-rest. Validators that share no key with each other's branch cannot connect, and compare [only their epoch changes](fork-hidden-by-key-change.md).
+rest. Validators that cannot connect [compare their branches in the handshake](abandoned-validator-with-rotated-key-never-stops.md), if one knows the other's key.
 
 ## Cost
 

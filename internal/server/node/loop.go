@@ -10,6 +10,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/server/inbox"
 	"github.com/wickerline/wickerline/internal/validator/replica"
+	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
 const (
@@ -152,6 +153,18 @@ func (l *loop) handleRejectedChange(commit chain.Commit) {
 		l.replica.HandleRejectedChange(commit)
 		return true
 	})
+}
+
+// handleRefusalFrame is transport.Config.OnRefusalFrame. It waits, as handleRejectedChange does.
+func (l *loop) handleRefusalFrame(peer string, frame []byte) {
+	callOnLoop(l, false, func() bool {
+		replica.NewRefusalHandler(l.replica).HandleFrame(peer, frame)
+		return true
+	})
+}
+
+func (l *loop) listResolutions() []wire.Resolution {
+	return callOnLoop(l, nil, func() []wire.Resolution { return replica.NewRefusalHandler(l.replica).ListResolutions() })
 }
 
 func (l *loop) reserveStop(isActive bool) {

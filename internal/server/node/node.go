@@ -100,6 +100,7 @@ func runValidator(
 		Keys: n.credentialKeys, BootNonce: bootNonce, Logger: log, Handler: peerHandler{n.loop, n.repair},
 		PeerAddresses: validatorHome.Config.Peer.Addresses, APIAddresses: apiAddresses,
 		OnlySite: validatorHome.Config.GetObserverSite(), OnRejectedChange: n.loop.handleRejectedChange,
+		ListResolutions: n.loop.listResolutions, OnRefusalFrame: n.loop.handleRefusalFrame,
 	}); err != nil {
 		return fmt.Errorf("peer.listen_address: %w", err)
 	}

@@ -36,6 +36,12 @@ const (
 	comparedChangeCount = 8
 )
 
+var (
+	// errEmptyPayload is a length of 0: the sender has no further epoch change, or cannot read the requested commit.
+	errEmptyPayload   = errors.New("it has sent an empty payload")
+	errRejectedChange = errors.New("its epoch change is rejected")
+)
+
 // unknownKeyError is the refusal of a certificate of this chain whose keys no admitted epoch gives to its firm.
 type unknownKeyError struct {
 	remote *identity
@@ -63,6 +69,8 @@ type epochExchange struct {
 	limiter  *rate.Limiter
 	// comparisons admits the exchanges that start below the latest epoch.
 	comparisons *rate.Limiter
+	// requestedComparisons and answeredComparisons admit the comparisons of blocks; see branch_comparison.go.
+	requestedComparisons, answeredComparisons *rate.Limiter
 
 	mutex  sync.Mutex // Taken after that of the Mesh.
 	epochs *ProvenEpochs
@@ -73,7 +81,8 @@ func (m *Mesh) StartEpochExchange(epochs *ProvenEpochs) {
 	m.exchange.Store(&epochExchange{
 		blockLog: epochs.blockLog, epochs: epochs, readers: connlimit.NewPool(maxConcurrentChanges),
 		turn: make(chan struct{}, 1), limiter: rate.NewLimiter(changesPerSecond, changeBurst),
-		comparisons: rate.NewLimiter(rate.Every(comparisonInterval), 1),
+		comparisons:          rate.NewLimiter(rate.Every(comparisonInterval), 1),
+		requestedComparisons: newBranchComparisonLimiter(), answeredComparisons: newBranchComparisonLimiter(),
 	})
 }
 
@@ -126,21 +135,31 @@ func (cancel cancelCloser) Close() error {
 
 // sendEpochChanges answers refusal, and returns the error that ends the exchange.
 func (m *Mesh) sendEpochChanges(c *connection, refusal notAdmittedError) error {
+	comparison := newBranchComparison(m, c)
+	var expectedKinds []greetingKind
+	if c.peer != nil && m.IsValidator(c.peer.name) && comparison.canCompareBranches() {
+		expectedKinds = []greetingKind{greetingCompare}
+	}
 	for exchange := m.exchange.Load(); exchange != nil; {
-		changes := exchange.blockLog.ListEpochChanges(refusal.epochNumber)
-		if len(changes) == 0 {
+		commonNumber := refusal.epochNumber
+		var encoded []byte
+		if changes := exchange.blockLog.ListEpochChanges(commonNumber); len(changes) > 0 {
+			encoded = codec.Encode(changes[0])
+		} else if expectedKinds == nil {
 			break
 		}
 		c.socket.handshakeByteCount = 0 // The remote end is authenticated.
-		var w codec.Writer
-		w.PutBytes32(codec.Encode(changes[0]))
-		if _, err := c.tls.Write(w.Buffer); err != nil {
+		if err := c.writePayload(encoded); err != nil {
 			return err
 		}
-		if _, err := c.readGreeting(); !errors.As(err, &refusal) {
+		request, err := c.readGreeting(expectedKinds...)
+		if err == nil {
+			comparison.answerComparison(request, commonNumber)
+			break
+		} else if !errors.As(err, &refusal) {
 			return err
 		}
-		if refusal.epochNumber < changes[0].Epoch.Number {
+		if encoded == nil || refusal.epochNumber <= commonNumber {
 			break
 		}
 	}
@@ -164,11 +183,17 @@ func (m *Mesh) receiveEpochChanges(c *connection, isListener bool) error {
 		if err := c.writeGreeting(greeting{greetingUnknown, number}); err != nil {
 			return err
 		}
-		var length uint32
-		if err := binary.Read(c.tls, binary.BigEndian, &length); err != nil {
-			return err
+		err := m.receivePayload(c, func(ctx context.Context, encoded []byte) error {
+			return m.handleEpochChange(ctx, encoded, number+1)
+		})
+		isComplete := errors.Is(err, errEmptyPayload)
+		comparison := newBranchComparison(m, c)
+		if (isComplete || errors.Is(err, errRejectedChange)) && comparison.canCompareBranches() {
+			comparison.compareBranches(number)
 		}
-		if err := m.receiveEpochChange(c, length, number+1); err != nil {
+		if isComplete {
+			return io.EOF
+		} else if err != nil {
 			return err
 		}
 		m.mutex.Lock()
@@ -181,31 +206,74 @@ func (m *Mesh) receiveEpochChanges(c *connection, isListener bool) error {
 	}
 }
 
-func (m *Mesh) receiveEpochChange(c *connection, length uint32, expectedNumber uint64) error {
-	if length > maxEpochChangeBytes {
-		return fmt.Errorf("epoch change has %d bytes; the limit is %d", length, maxEpochChangeBytes)
+func (c *connection) writePayload(payload []byte) error {
+	var w codec.Writer
+	w.PutBytes32(payload)
+	_, err := c.tls.Write(w.Buffer)
+	return err
+}
+
+func (c *connection) readPayloadLength() (length uint32, err error) {
+	if err = binary.Read(c.tls, binary.BigEndian, &length); err == nil && length > maxEpochChangeBytes {
+		err = fmt.Errorf("payload has %d bytes; the limit is %d", length, maxEpochChangeBytes)
 	}
-	exchange := m.exchange.Load()
+	return length, err
+}
+
+// readPayloadBytes allocates only as much as has arrived.
+func (c *connection) readPayloadBytes(length uint32) ([]byte, error) {
+	c.socket.handshakeByteCount = -int(length)
+	var payload bytes.Buffer
+	_, err := io.CopyN(&payload, c.tls, int64(length))
+	return payload.Bytes(), err
+}
+
+func (c *connection) readAuthenticatedPayload() ([]byte, error) {
+	length, err := c.readPayloadLength()
+	if err != nil {
+		return nil, err
+	}
+	return c.readPayloadBytes(length)
+}
+
+// receivePayload passes the next payload of an unauthenticated sender to handle, whose context ends with an eviction.
+func (m *Mesh) receivePayload(c *connection, handle func(context.Context, []byte) error) error {
+	length, err := c.readPayloadLength()
+	if err != nil {
+		return err
+	} else if length == 0 {
+		return errEmptyPayload
+	}
 	ctx, cancel := context.WithCancel(m.ctx)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { _ = c.socket.Close() })()
-	slot := exchange.readers.Add(cancelCloser(cancel), connlimit.Group{Owner: connlimit.GetSource(c.socket.RemoteAddr())})
+	group := connlimit.Group{Owner: connlimit.GetSource(c.socket.RemoteAddr())}
+	slot := m.exchange.Load().readers.Add(cancelCloser(cancel), group)
 	defer slot.Release()
-	c.socket.handshakeByteCount = -int(length)
-	var encoded bytes.Buffer
-	if _, err := io.CopyN(&encoded, c.tls, int64(length)); err != nil {
+	payload, err := c.readPayloadBytes(length)
+	if err != nil {
 		return err
 	}
-	change, err := codec.Decode(encoded.Bytes(), chain.ReadEpochChange)
+	return handle(ctx, payload)
+}
+
+func (m *Mesh) handleEpochChange(ctx context.Context, encoded []byte, expectedNumber uint64) error {
+	change, err := codec.Decode(encoded, chain.ReadEpochChange)
 	if err != nil {
 		return fmt.Errorf("decode epoch change: %w", err)
 	}
 	if change.Epoch.Number != expectedNumber {
 		return fmt.Errorf("change proves epoch %d; expected epoch %d", change.Epoch.Number, expectedNumber)
 	}
-	err = exchange.addChange(ctx, change)
-	if err != nil && ctx.Err() == nil && m.config.OnRejectedChange != nil {
-		m.config.OnRejectedChange(change.Commit)
+	if err = m.exchange.Load().addChange(ctx, change); err == nil || ctx.Err() != nil {
+		return err
 	}
-	return err
+	m.reportConflictingCommit(change.Commit)
+	return fmt.Errorf("%w: %w", errRejectedChange, err)
+}
+
+func (m *Mesh) reportConflictingCommit(commit chain.Commit) {
+	if m.config.OnRejectedChange != nil {
+		m.config.OnRejectedChange(commit)
+	}
 }

@@ -2,9 +2,9 @@ package transport
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"slices"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,6 +21,8 @@ type testChain struct {
 	latest  *chain.Epoch
 	height  uint64
 	changes []chain.EpochChange
+	// forkHeight, if not 0, is the first height of the blocks that differ from those of other chains.
+	forkHeight uint64
 }
 
 func newTestChain(t *testing.T) *testChain {
@@ -37,22 +39,52 @@ func (c *testChain) ListEpochChanges(afterNumber uint64) []chain.EpochChange {
 	return c.changes[min(afterNumber, uint64(len(c.changes))):]
 }
 
+// ReadHeader returns a header whose hash and ParentHash differ from those of other chains as those of a branch do.
+func (c *testChain) ReadHeader(height uint64) (*chain.Header, error) {
+	if height == 0 || height > c.height {
+		return nil, fmt.Errorf("height %d is not stored", height)
+	}
+	return c.buildHeader(height), nil
+}
+
+func (c *testChain) buildHeader(height uint64) *chain.Header {
+	epochHash := c.openEpochs().buildHistory().GetAt(height).GetHash()
+	header := &chain.Header{ChainID: testChainID, Height: height, EpochHash: epochHash, NextEpochHash: epochHash}
+	if c.forkHeight > 0 && height >= c.forkHeight {
+		header.TimeMs = 1
+	}
+	if c.forkHeight > 0 && height > c.forkHeight {
+		header.ParentHash = chain.Hash{1}
+	}
+	return header
+}
+
+func (c *testChain) ReadCertificate(height uint64) (*chain.Certificate, error) {
+	header, err := c.ReadHeader(height)
+	if err != nil {
+		return nil, err
+	}
+	return c.certifyHeader(header), nil
+}
+
+func (c *testChain) certifyHeader(header *chain.Header) *chain.Certificate {
+	certificate := &chain.Certificate{Ballot: chain.Ballot{
+		Step: chain.StepPrecommit, Height: header.Height, BlockHash: header.ComputeHash(), ValidRound: -1,
+	}}
+	certificate.Signers.Set(0)
+	key := ledgertest.GetConsensusKey(c.openEpochs().buildHistory().GetAt(header.Height).Validators[0].Name)
+	certificate.Signatures = []chain.Signature{key.Sign(certificate.BuildMessage(testChainID))}
+	return certificate
+}
+
 // addEpoch announces validators at height. The first validator of the epoch at that height must be a quorum.
 func (c *testChain) addEpoch(height uint64, validators ...chain.Validator) chain.EpochChange {
 	next, err := chain.NewEpoch(
 		c.latest.Number+1, height+uint64(c.genesis.PipelineDepth), c.latest.Parameters, nil, validators)
 	require.NoError(c.t, err)
-	current := c.openEpochs().buildHistory().GetAt(height)
-	header := &chain.Header{
-		ChainID: testChainID, Height: height, EpochHash: current.GetHash(), NextEpochHash: next.GetHash(),
-	}
-	certificate := &chain.Certificate{
-		Ballot: chain.Ballot{Step: chain.StepPrecommit, Height: height, BlockHash: header.ComputeHash(), ValidRound: -1},
-	}
-	certificate.Signers.Set(0)
-	key := ledgertest.GetConsensusKey(current.Validators[0].Name)
-	certificate.Signatures = []chain.Signature{key.Sign(certificate.BuildMessage(testChainID))}
-	change := chain.EpochChange{Commit: chain.Commit{Header: header, Certificate: certificate}, Epoch: next}
+	header := c.buildHeader(height)
+	header.NextEpochHash = next.GetHash()
+	change := chain.EpochChange{Commit: chain.Commit{Header: header, Certificate: c.certifyHeader(header)}, Epoch: next}
 	c.changes = append(c.changes, change)
 	c.latest = next
 	c.height = height
@@ -184,26 +216,4 @@ func TestChangeOfAnotherBranchIsReportedAlthoughBothHaveTheSameEpochNumber(t *te
 	other.attachNode(outsider)
 	waitUntil(t, "a change is rejected", func() bool { return len(rejectedHeights) > 0 })
 	require.EqualValues(t, 210, <-rejectedHeights)
-}
-
-// Expected: both ends receive the conflicting commit. Only the end that does not know the remote key requests changes,
-// so a validator that has rotated its key on an abandoned branch gets no evidence.
-func TestKnownIssueValidatorWithAnUnknownKeyReceivesNoConflictingChange(t *testing.T) {
-	var keptRejectionCount, rotatedRejectionCount atomic.Int64
-	startCountingNode := func(name string, rejectionCount *atomic.Int64) *testNode {
-		return startConfiguredNode(t, Config{
-			ListenAddress: "127.0.0.1:0", ChainID: testChainID, Name: name, Keys: convertKeys(chain.GeneratePrivateKey()),
-			OnRejectedChange: func(chain.Commit) { rejectionCount.Add(1) },
-		})
-	}
-	kept, rotated := startCountingNode("kept", &keptRejectionCount), startCountingNode("rotated", &rotatedRejectionCount)
-	beforeRotation := rotated.describe()
-	beforeRotation.ConsensusKey = chain.GeneratePrivateKey().GetPublicKey()
-	keptBranch, abandonedBranch := newTestChain(t), newTestChain(t)
-	keptBranch.addEpoch(100, kept.describe(), beforeRotation)
-	abandonedBranch.addEpoch(110, kept.describe(), rotated.describe())
-	keptBranch.attachNode(kept)
-	abandonedBranch.attachNode(rotated)
-	waitUntil(t, "three exchanges have ended", func() bool { return keptRejectionCount.Load() >= 3 })
-	require.Zero(t, rotatedRejectionCount.Load(), "the bug is fixed; require a rejected change at both ends")
 }

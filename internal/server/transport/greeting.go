@@ -33,6 +33,7 @@ const (
 	greetingDuplicate
 	greetingBulk
 	greetingUnknown // Its sessionID is an epoch number; see epoch_exchange.go.
+	greetingCompare // Its sessionID is a height; see branch_comparison.go.
 )
 
 const greetingBytes = 9

@@ -19,6 +19,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/server/connlimit"
+	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
 // Lane selects the connection that carries a frame, so that votes never queue behind bulk data.
@@ -64,8 +65,12 @@ type Config struct {
 	Logger   *slog.Logger
 	Handler  Handler
 	// OnRejectedChange, if not nil, takes the commit of an epoch change that an unknown dialer has sent, and that does
-	// not continue the local chain. It is not verified.
+	// not continue the local chain, and that dialer's other conflicting commits. They may be invalid.
 	OnRejectedChange func(chain.Commit)
+	// ListResolutions, if not nil, returns the resolutions to announce to a remote end whose key is unknown.
+	ListResolutions func() []wire.Resolution
+	// OnRefusalFrame, if not nil, takes a frame from an authenticated validator that does not know the local keys.
+	OnRefusalFrame func(peer string, frame []byte)
 	// dialInNamespace, if set, replaces dialer.DialContext, so that one process can hold meshes in several sites.
 	dialInNamespace func(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error)
 }

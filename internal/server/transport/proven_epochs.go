@@ -11,6 +11,8 @@ type BlockLog interface {
 	// GetEpochHeight returns the height through which ListEpochChanges is complete.
 	GetEpochHeight() uint64
 	ListEpochChanges(afterNumber uint64) []chain.EpochChange
+	ReadHeader(height uint64) (*chain.Header, error)
+	ReadCertificate(height uint64) (*chain.Certificate, error)
 }
 
 // ProvenEpochs continues the epochs of a block log with changes from any source. A validator that has missed the
@@ -69,6 +71,11 @@ func (e *ProvenEpochs) AddChange(change chain.EpochChange) error {
 	})
 	e.proven = append(e.proven, change)
 	return nil
+}
+
+// verifyCommit checks commit against the local epoch of its height. It may be of another branch.
+func (e *ProvenEpochs) verifyCommit(commit chain.Commit) error {
+	return commit.Verify(e.chainID, e.buildHistory().GetAt(commit.Header.Height), e.verifier)
 }
 
 // ListPeerEpochs returns the epochs that start above the block log and may still have to decide a height, the latest

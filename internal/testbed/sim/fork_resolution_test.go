@@ -11,6 +11,7 @@ import (
 	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/fork"
+	"github.com/wickerline/wickerline/internal/validator/replica"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -392,16 +393,27 @@ func TestKnownIssueReplayedVotesAboveTheThroughHeightStopAValidatorFromSigning(t
 	require.False(t, victim.process.replica.GetStatus().Signing, "the bug is fixed; require the validator to sign")
 }
 
-// The holder is expected to report the fork. A dialer with unknown keys can send only the commit of an epoch change, and
-// the holder has no block at that height.
-func TestKnownIssueRejectedChangeAboveTheTipShowsNoFork(t *testing.T) {
+// refuseSession passes holder what sender adds to the refusal of a session.
+func refuseSession(sender, holder *machine, message wire.Message) {
+	p, frame := holder.process, wire.EncodeFrame(0, message)
+	p.deliverInput(func() { replica.NewRefusalHandler(p.replica).HandleFrame(sender.name, frame) })
+}
+
+func TestValidatorWithoutSessionsAdoptsTheResolutionOfMoreThanAThirdOfStake(t *testing.T) {
 	t.Parallel()
-	s, holder := buildFork(t, newConfig(1, 4, 2), 5*time.Second, 2*time.Minute)
-	block, err := s.machines[0].process.replica.GetStore().ReadBlock(s.machines[0].getHeight())
-	require.NoError(t, err)
+	s, holder := buildFork(t, newConfig(1, 4, 2), 5*time.Second, 20*time.Second)
+	holder.takeBackup()
+	resolution := s.resolveFork(holder)
 	s.killAll()
+	holder.restoreBackup()
 	holder.start()
-	holder.process.deliverInput(func() { holder.process.replica.HandleRejectedChange(block.GetCommit()) })
-	s.runDespiteViolations(5 * time.Second)
-	require.Nil(t, holder.process.replica.GetStatus().Fork, "the bug is fixed; require the fork to be reported")
+	announcement := &wire.Resolutions{List: []wire.Resolution{resolution}}
+	for range 2 {
+		refuseSession(s.machines[0], holder, announcement)
+	}
+	s.runDespiteViolations(time.Second)
+	require.Nil(t, holder.process.replica.GetStatus().Fork)
+	refuseSession(s.machines[1], holder, announcement)
+	s.runDespiteViolations(time.Second)
+	require.True(t, holder.process.replica.GetStatus().Fork.IsAbandoned)
 }

@@ -26,6 +26,8 @@ type Resolver struct {
 	env      *component.Environment
 	blockLog *store.Store
 	peers    map[string]*peerState
+	// refusingPeers holds the validators without a session that have sent a frame with their refusal of one.
+	refusingPeers map[string]*refusingPeer
 
 	keptBlocks map[uint64]chain.Hash
 	// checkedHeights holds the heights of the resolutions that have been compared with the block log.
@@ -49,7 +51,8 @@ type Resolver struct {
 func newResolver(env *component.Environment, log *Log, blockLog *store.Store) *Resolver {
 	r := &Resolver{
 		Log: log, env: env, blockLog: blockLog, peers: map[string]*peerState{},
-		keptBlocks: map[uint64]chain.Hash{}, checkedHeights: map[uint64]bool{},
+		refusingPeers: map[string]*refusingPeer{},
+		keptBlocks:    map[uint64]chain.Hash{}, checkedHeights: map[uint64]bool{},
 	}
 	for _, resolution := range log.resolutions {
 		r.keptBlocks[resolution.Height] = resolution.BlockHash
@@ -81,6 +84,7 @@ func (r *Resolver) HasResolvedFork() bool { return len(r.resolutions) > 0 || r.l
 
 // AddPeer records a new connection, and announces the resolutions on it.
 func (r *Resolver) AddPeer(name string, acceptsResolutions bool) {
+	delete(r.refusingPeers, name)
 	r.peers[name] = &peerState{acceptsResolutions: acceptsResolutions}
 	r.sendResolutions(name)
 }
@@ -98,7 +102,7 @@ func (r *Resolver) ForgetPeer(name string) {
 
 // getPeerState returns a state that is not kept for a sender without a connection.
 func (r *Resolver) getPeerState(name string) *peerState {
-	if state := r.peers[name]; state != nil {
+	if state := r.findPeerState(name); state != nil {
 		return state
 	}
 	return new(peerState)
@@ -106,7 +110,7 @@ func (r *Resolver) getPeerState(name string) *peerState {
 
 func (r *Resolver) sumStake(epoch *chain.Epoch, matches func(*peerState) bool) (stake uint64) {
 	for _, validator := range epoch.Validators {
-		if state := r.peers[validator.Name]; state != nil && matches(state) {
+		if state := r.findPeerState(validator.Name); state != nil && matches(state) {
 			stake += validator.Stake
 		}
 	}
@@ -331,6 +335,9 @@ func (r *Resolver) adoptResolution(view component.View, resolution wire.Resoluti
 	r.keptBlocks[resolution.Height] = resolution.BlockHash
 	for _, state := range r.peers {
 		state.isWitness = false
+	}
+	for _, refusing := range r.refusingPeers {
+		refusing.state.isWitness = false
 	}
 	r.CheckBranch(view)
 }

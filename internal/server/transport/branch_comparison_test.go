@@ -1,0 +1,124 @@
+package transport
+
+import (
+	"slices"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+var testResolution = wire.Resolution{Height: 37, BlockHash: chain.Hash{37}, ThroughHeight: 300}
+
+// comparingNode announces testResolution, and records the results of its comparisons.
+type comparingNode struct {
+	*testNode
+	mutex             sync.Mutex
+	conflictHeights   []uint64
+	announcementCount int
+}
+
+func startComparingNode(t *testing.T, name string) *comparingNode {
+	n := new(comparingNode)
+	recordMessage := func(message wire.Message) {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		switch message := message.(type) {
+		case *wire.ConflictingCommit:
+			n.conflictHeights = append(n.conflictHeights, message.Header.Height)
+		case *wire.Resolutions:
+			if slices.Equal(message.List, []wire.Resolution{testResolution}) {
+				n.announcementCount++
+			}
+		}
+	}
+	n.testNode = startConfiguredNode(t, Config{
+		ListenAddress: "127.0.0.1:0", ChainID: testChainID, Name: name, Keys: convertKeys(chain.GeneratePrivateKey()),
+		ListResolutions:  func() []wire.Resolution { return []wire.Resolution{testResolution} },
+		OnRejectedChange: func(commit chain.Commit) { recordMessage(&wire.ConflictingCommit{Commit: commit}) },
+		OnRefusalFrame: func(_ string, data []byte) {
+			frame, _ := wire.DecodeFrame(data)
+			for _, message := range frame.Messages {
+				recordMessage(message)
+			}
+		},
+	})
+	return n
+}
+
+func (n *comparingNode) getResults() (conflictHeights []uint64, announcementCount int) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return slices.Clone(n.conflictHeights), n.announcementCount
+}
+
+// connectBranches lets refused dial refusing, which does not know its key.
+func connectBranches(refusing, refused *comparingNode, refusingBranch, refusedBranch *testChain) {
+	refusingBranch.attachNode(refusing.testNode)
+	refused.StartEpochExchange(refusedBranch.openEpochs())
+	refused.SetPeers(buildEpoch(refusedBranch.t, refusing.describe(), refused.describe()))
+}
+
+func TestBothEndsOfARefusedHandshakeGetTheFirstDifferingBlock(t *testing.T) {
+	// A change height of 0 leaves the branch in its first epoch.
+	type branch struct{ changeHeight, tipHeight uint64 }
+	for name, test := range map[string]struct{ refusing, refused branch }{
+		"both have changes":                    {branch{100, 200}, branch{110, 200}},
+		"only the refused end has a change":    {branch{0, 200}, branch{110, 200}},
+		"only the refusing end has a change":   {branch{100, 200}, branch{0, 200}},
+		"the change is above the refusing tip": {branch{50, 60}, branch{110, 200}},
+		"the change is above the refused tip":  {branch{100, 200}, branch{50, 60}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			buildBranch := func(b branch, forkHeight uint64) *testChain {
+				c := newTestChain(t)
+				c.forkHeight = forkHeight
+				if b.changeHeight > 0 {
+					c.addEpoch(b.changeHeight, describeStoppedFirm("other"))
+				}
+				c.height = b.tipHeight
+				return c
+			}
+			refusing, refused := startComparingNode(t, "refusing"), startComparingNode(t, "refused")
+			connectBranches(refusing, refused, buildBranch(test.refusing, 0), buildBranch(test.refused, testResolution.Height))
+			for _, n := range []*comparingNode{refusing, refused} {
+				waitUntil(t, "the first differing block has arrived", func() bool {
+					conflictHeights, _ := n.getResults()
+					return slices.Contains(conflictHeights, testResolution.Height)
+				})
+			}
+			_, announcementCount := refused.getResults()
+			require.NotZero(t, announcementCount)
+		})
+	}
+}
+
+func TestRefusedEndGetsNoCommitWithoutAValidConflictingOne(t *testing.T) {
+	for name, alterBranch := range map[string]func(*testChain){
+		"same branch": func(*testChain) {},
+		"other signer": func(c *testChain) {
+			c.forkHeight = testResolution.Height
+			c.genesis.Firms[0].Name = "forger"
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			refusing, refused := startComparingNode(t, "refusing"), startComparingNode(t, "refused")
+			refusingBranch, refusedBranch := newTestChain(t), newTestChain(t)
+			refusingBranch.height = 200
+			refusedBranch.height = 200
+			alterBranch(refusedBranch)
+			connectBranches(refusing, refused, refusingBranch, refusedBranch)
+			waitUntil(t, "three comparisons have started", func() bool {
+				_, announcementCount := refused.getResults()
+				return announcementCount >= 3
+			})
+			for _, n := range []*comparingNode{refusing, refused} {
+				conflictHeights, _ := n.getResults()
+				require.Empty(t, conflictHeights)
+			}
+		})
+	}
+}
