@@ -11,5 +11,5 @@ A confirmation ends the distrust, and counts toward no adoption. Adopting the re
 
 **Cost.** One read of a certificate per connection. A peer that has neither the block nor any record of the resolution cannot confirm, and must run `resolve-fork`.
 
-**Test.** `TestValidatorCatchesUpFromPeersThatHaveNotRecordedItsResolution`. A related stop remains, for a validator that shares no block with any peer, as after the import of an old snapshot:
-`TestKnownIssueValidatorWithoutTheForkHeightStopsIfItsPeersHavePrunedItsTip`. Nothing shows its branch, and `diagnose` tells it to start with an empty data directory.
+**Test.** `TestValidatorCatchesUpFromPeersThatHaveNotRecordedItsResolution`. A related stop, of a validator that shares no block with any peer,
+[was fixed later](resolve-fork-fails-after-pruning.md).

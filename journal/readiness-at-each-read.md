@@ -30,3 +30,10 @@ A shorter pause is not noticed, nor one in which the monotonic clock stops.
 
 **Limit.** A pause of under 2 s is not noticed, as `TestKnownIssueValidatorIsReadyAfterAPauseOfUnderTwoSeconds` shows. A lower limit would refuse reads
 whenever a healthy validator waits for the processor. The SDKs take the higher of two validators' heights, and other callers pass `min_height`.
+
+**A lower limit was tried, and only moves the fault.** At 400 ms, just above the tick, that test's pause of 1.5 s is noticed. But in the simulator a validator
+was 2 blocks behind and ready after a pause of 20 ms, and 9 after 290 ms. With no pause at all it was ready and behind a peer in 276 of 1,000 samples.
+
+No rule on local state can fix it. Take a run in which the others commit a block without this validator and their messages are still in flight, and one in which
+they are idle. The validator has the same state and clock in both, and must answer in the second. Only a round trip to a quorum after each request tells them
+apart, which [was rejected](stale-answers.md) in favour of `min_height`.

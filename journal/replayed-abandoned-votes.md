@@ -21,4 +21,10 @@ Dropping every vote for a block that is not valid yet was rejected: votes often 
 **Cost.** A replay costs the round that it names. Within those heights a second instance is not recognized by its nil votes.
 
 **Tests.** `TestReplayedVotesOfTheAbandonedBranchDoNotStopAValidatorFromSigning`. If the operators' `--through-height` was too low, a replay above it still
-looks like a second instance: `TestKnownIssueReplayedVotesAboveTheThroughHeightStopAValidatorFromSigning`. A range without an end would weaken that check permanently.
+looks like a second instance: `TestKnownIssueReplayedVotesAboveTheThroughHeightStopAValidatorFromSigning`.
+
+**A range without an end was tried.** The replay then stopped nobody. But on a chain with a resolution, a real second instance's nil prevote no longer stopped the
+validator, as it does in `TestSecondInstanceOfAKeyStopsSigning`, so both would go on signing. That trades a stop for a double signature, permanently.
+
+No check of the vote can do better. A nil vote signs the chain, the step, the height and the round, so that of the abandoned branch and that of a second instance
+are the same bytes. Only the operators know where that branch ends, and repeating `resolve-fork` with that height ends the fault.

@@ -20,7 +20,15 @@ The simulator allowed a lag of one height, and of the pipeline depth in a stall.
 **Limit.** A validator that keeps running through a stall stays ready if it hears more than a third of stake, although a dead peer may have
 completed a certificate that it lacks. Refusing there would end submissions and diagnosis in most stalls. A client that holds the receipt
 passes its height as `min_height`, and the SDKs refuse once the block is 10 s old.
-`TestKnownIssueValidatorsInAStallAreReadyWithoutABlockOfDeadPeers` shows it.
+`TestKnownIssueValidatorsInAStallAreReadyWithoutABlockOfDeadPeers` shows it. Two fixes were tried.
+
+| Attempt | Result |
+|---|---|
+| Not ready if it has precommitted the next block and hears no quorum | That test's survivors refuse. But one that had missed the prevotes stayed ready, below a block that the other three had certified. Asking its peers does not help, since a faulty one denies its precommit. |
+| Not ready in any stall in which it hears no quorum | Both refuse, after 1.5 s. A stalled chain then takes no submissions, which the API documents. `TestBacklogOfALongStallIsBroadcastInBoundedBytesAndCommits` and `TestValidatorIsNotReadyOnlyWhileThoseThatItDoesNotHearAreAQuorum` failed. |
+
+A survivor cannot tell a stall before a certificate from one after it, so any complete rule refuses in both. Refusing only the reads of present state was not
+built. It would keep submissions, but withdraw the documented reads for the whole of every such stall, and the first 1.5 s would stay as they are.
 
 **Cost.** A validator that starts while a height is in flight is ready one block later. In a stall with lost signing logs, it serves no
 reads if the next height has precommits, nor under protocol 1, whose answers do not say.
