@@ -181,7 +181,11 @@ func (o *submitOptions) writeUnsent(command *cobra.Command, session *clientSessi
 	if err := o.requireCreationTime(session, operation); err != nil {
 		return err
 	}
-	err := o.checkForgottenIDs(command, session, session.profile.Signer, o.computeDeadline(session), operation)
+	var checkedDeadline time.Time
+	err := o.checkForgottenIDs(command, session, session.profile.Signer, func() time.Time {
+		checkedDeadline = o.computeDeadline(session)
+		return checkedDeadline
+	}, operation)
 	if err != nil {
 		return err
 	}
@@ -192,7 +196,7 @@ func (o *submitOptions) writeUnsent(command *cobra.Command, session *clientSessi
 	if !o.isSignOnly {
 		return session.prepareOperation(command, o.preparedPath, operation, o.isJSON)
 	}
-	deadlineMs := o.computeDeadline(session).UnixMilli()
+	deadlineMs := checkedDeadline.UnixMilli()
 	var attempt externalkey.Attempt
 	batch, err := chain.SignBatch(session.verifier.GetChainID(), session.profile.Signer, attempt.Wrap(session.key),
 		deadlineMs, []client.Operation{operation})
@@ -251,7 +255,7 @@ func (o *submitOptions) submitOperation(
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
 	key := client.LookupKey{Signer: session.profile.Signer, ID: operation.ID, CreatedAtMs: operation.CreatedAtMs}
-	file, err := session.openReceiptFile(o.receiptPath, key)
+	file, err := session.openAnswerReceiptFile(o.receiptPath, key, findAnsweredHold(&operation))
 	if err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)
 	}

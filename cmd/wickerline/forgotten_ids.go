@@ -60,7 +60,8 @@ func (o *submitOptions) checkIDsBeforeSending(
 			return err
 		}
 	}
-	return o.checkForgottenIDs(command, session, session.profile.Signer, o.computeDeadline(session), operations...)
+	computeDeadline := func() time.Time { return o.computeDeadline(session) }
+	return o.checkForgottenIDs(command, session, session.profile.Signer, computeDeadline, operations...)
 }
 
 // checkIDsBeforeApproving covers the signer's legs in another firm's group, which can be sent until it expires.
@@ -70,20 +71,35 @@ func (o *submitOptions) checkIDsBeforeApproving(
 	if _, err := session.FetchLatestEpoch(command.Context()); err != nil {
 		return err
 	}
-	deadline := time.UnixMilli(group.Operation.ExpiresAtMs)
-	return o.checkForgottenIDs(command, session, group.Submitter, deadline, group.Operation)
+	getDeadline := func() time.Time { return time.UnixMilli(group.Operation.ExpiresAtMs) }
+	return o.checkForgottenIDs(command, session, group.Submitter, getDeadline, group.Operation)
 }
 
-// checkForgottenIDs refuses the signer's chosen IDs in submitter's operations if a block up to deadline could execute
-// them a second time, or report a settled one as cancelled. It applies the session's verified epochs.
+// checkForgottenIDs refuses the signer's chosen IDs in submitter's operations if a block up to the deadline could
+// execute them a second time, or report a settled one as cancelled. It applies the session's verified epochs.
 func (o *submitOptions) checkForgottenIDs(
-	command *cobra.Command, session *clientSession, submitter string, deadline time.Time,
+	command *cobra.Command, session *clientSession, submitter string, computeDeadline func() time.Time,
 	operations ...client.Operation,
 ) error {
 	search := &idSearch{acceptsIncompleteHistory: o.acceptsIncompleteHistory, session: &indexSession{
 		clientSession: session, command: command, options: &indexOptions{clientOptions: o.clientOptions},
 	}}
 	defer search.session.closeIndex()
+	err := o.searchForgottenIDs(search, submitter, computeDeadline(), operations)
+	if err != nil || search.session.index == nil {
+		return err
+	}
+	// Waiting for the index and catching it up take an unbounded time, in which the horizon moves.
+	if _, err := session.FetchLatestEpoch(command.Context()); err != nil {
+		return err
+	}
+	return o.searchForgottenIDs(search, submitter, computeDeadline(), operations)
+}
+
+func (o *submitOptions) searchForgottenIDs(
+	search *idSearch, submitter string, deadline time.Time, operations []client.Operation,
+) error {
+	session := search.session
 	for index := range operations {
 		operation := &operations[index]
 		keys := slices.DeleteFunc(client.ListChosenIDs(session.profile.Signer, submitter, operation),

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoffice/btree"
+	"github.com/wickerline/wickerline/internal/submission"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 
@@ -68,4 +70,33 @@ func TestEveryPathRefusesAForgottenID(t *testing.T) {
 	requireCommandError(t, "belongs to the issue", issuer, appendPresentTime("cancel", "issue-17")...)
 	requireCommandError(t, "belongs to the issue", issuer, appendPresentTime(issue...)...)
 	requireBalance(t, "999970.00", payer, "firm-000/EUR")
+}
+
+func TestIDIsCheckedAgainAfterAWaitForTheIndex(t *testing.T) {
+	const timeout, margin = 20 * time.Second, 10 * time.Second
+	network := startMemberPair(t, chain.LatestProtocolVersion, timeout+submission.GetDefaultConfig().BatchLifetime+margin)
+	payer := network.Members[0].GetProfilePath()
+	requireOutcome(t, "settled", 0, payer, buildInvoicePayment("invoice-17")...)
+	paidAt := time.Now()
+	lock, err := btree.LockFile(t.Context(), filepath.Join(filepath.Dir(payer), "firm-000"+indexExtension), func() {})
+	require.NoError(t, err)
+	c := devnettest.NewClient(t, network, 0)
+	waitForAge := func(age time.Duration) {
+		require.Eventually(t, func() bool {
+			commit, err := c.GetCommit(t.Context(), 0)
+			return err == nil && commit.Header.TimeMs > paidAt.Add(age).UnixMilli()
+		}, time.Minute, 100*time.Millisecond)
+	}
+
+	// The command now needs the index, and the ledger remembers the ID beyond the command's deadline.
+	waitForAge(margin)
+	commandErr := make(chan error, 1)
+	go func() {
+		_, err := devnettest.RunCommand(t, "transfer", "firm-000/EUR", "firm-001/EUR", "10", "EUR", "--id", "invoice-17",
+			"--created-at", formatTimeMs(paidAt.Add(time.Hour).UnixMilli()), "--timeout", timeout.String(), "--profile", payer)
+		commandErr <- err
+	}()
+	waitForAge(margin + chain.MaxCreationLeadMs*time.Millisecond + 2*time.Second)
+	require.NoError(t, lock.Close())
+	require.ErrorContains(t, <-commandErr, `id "invoice-17" belongs to the transfer`)
 }

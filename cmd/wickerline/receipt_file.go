@@ -30,6 +30,8 @@ type receiptFile struct {
 	path     string
 	key      client.LookupKey
 	verifier *client.Verifier
+	// hold is the one that the operation of key answers, or zero. The receipt of its first answer stands for that of key.
+	hold client.LookupKey
 	// stream is open if path names a pipe or a device.
 	stream    *os.File
 	isCreated bool
@@ -37,11 +39,25 @@ type receiptFile struct {
 
 // openReceiptFile refuses a file that holds anything but a receipt for key.
 func (s *clientSession) openReceiptFile(path string, key client.LookupKey) (*receiptFile, error) {
+	return s.openAnswerReceiptFile(path, key, client.LookupKey{})
+}
+
+// findAnsweredHold returns the key of the hold that an accept or reject answers, and otherwise the zero key.
+func findAnsweredHold(operation *client.Operation) client.LookupKey {
+	if operation.Kind != client.KindAccept && operation.Kind != client.KindReject {
+		return client.LookupKey{}
+	}
+	hold := operation.GetOriginal()
+	return client.LookupKey{Signer: hold.GetPayer(), ID: hold.ID, CreatedAtMs: hold.CreatedAtMs}
+}
+
+// openAnswerReceiptFile is openReceiptFile, and also accepts the receipt of any answer to hold, unless that is zero.
+func (s *clientSession) openAnswerReceiptFile(path string, key, hold client.LookupKey) (*receiptFile, error) {
 	if path == "" {
 		return nil, nil
 	}
 	information, err := os.Stat(path)
-	f := &receiptFile{path: path, key: key, verifier: s.verifier, isCreated: errors.Is(err, fs.ErrNotExist)}
+	f := &receiptFile{path: path, key: key, hold: hold, verifier: s.verifier, isCreated: errors.Is(err, fs.ErrNotExist)}
 	isRegular := f.isCreated || err == nil && information.Mode().IsRegular()
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644)
 	if err != nil {
@@ -86,7 +102,8 @@ func (f *receiptFile) readExisting(file *os.File) (*client.Receipt, error) {
 	if err != nil {
 		return nil, errors.New("which is not a receipt of this chain")
 	}
-	if existing.Signer != f.key.Signer || existing.Operation.ID != f.key.ID {
+	_, hasID := existing.FindOperation(f.key.Signer, f.key.ID)
+	if !hasID && (f.hold.ID == "" || findAnsweredHold(&existing.Operation) != f.hold) {
 		return nil, fmt.Errorf("the receipt of operation %q of %s", existing.Operation.ID, existing.Signer)
 	}
 	return existing, nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
 )
@@ -75,4 +76,25 @@ func TestReceiptOfTheKeptBranchReplacesThatOfTheAbandonedOne(t *testing.T) {
 			require.Equal(t, expected.Commit.Certificate.BlockHash, saved.Commit.Certificate.BlockHash)
 		}
 	}
+}
+
+func TestRepeatedCommandAcceptsTheReceiptThatItSaved(t *testing.T) {
+	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
+	payer := network.Members[0].GetProfilePath()
+	payee := network.Members[1].GetProfilePath()
+	directory := t.TempDir()
+	legPath := filepath.Join(directory, "leg.json")
+	requireCommandSuccess(t, payer, buildInvoicePayment("leg-17", "--prepare", legPath)...)
+	requireCommandSuccess(t, payer, "group", legPath)
+	holdID := requireOutcome(t, "settled", 0, payer, "hold", "firm-000/EUR", "firm-001/EUR", "10", "EUR")["id"].(string)
+	requireCommandSuccess(t, payee, "accept", "firm-000", holdID)
+	legReceipt := filepath.Join(directory, "leg-receipt.json")
+	answerReceipt := filepath.Join(directory, "answer-receipt.json")
+	secondAccept := appendPresentTime("accept", "firm-000", holdID, "--id", "accept-2", "--receipt", answerReceipt)
+	for range 2 {
+		requireCommandSuccess(t, payer, "status", "leg-17", "--receipt", legReceipt)
+		requireCommandSuccess(t, payee, secondAccept...)
+	}
+	requireCommandError(t, "would replace", payer, "status", "leg-18", "--receipt", legReceipt)
+	requireCommandError(t, "would replace", payer, "status", "leg-17", "--receipt", answerReceipt)
 }

@@ -1,0 +1,9 @@
+# A repeated command refused the receipt that it had saved
+
+Case `receipt-file-refuses-own-receipt`, found by an independent test of the firms' tools, by a model.
+
+Steps: run `status LEG --receipt FILE` twice, or a second `accept --receipt FILE` of one hold twice.
+
+Cause: the file holds the receipt of the group or of the first answer, and only its top-level ID was compared.
+
+Fix: a receipt fits if its operation consumed the ID, or answers the same hold. Test: `TestRepeatedCommandAcceptsTheReceiptThatItSaved`.
