@@ -1,6 +1,6 @@
 # An unchanged file lost its result after the retention period
 
-Case `old-unchanged-file-loses-result`, found by an independent test of the importer, by a model.
+Cases `old-unchanged-file-loses-result` and `old-public-file-loses-result`, found by two independent tests of the importer, each by a model.
 
 Steps: import a payment, and then the same one with its `UETR` added or removed. After the retention period, the repeated file was invalid. A payment with a final
 `AM05` became `pending`, although an archive had its blocks.

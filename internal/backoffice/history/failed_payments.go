@@ -40,6 +40,7 @@ func (c *changes) addFailedPayments(block *client.CommittedBlock, keyring *clien
 				c.addPublicPayments(operation, cursor, block.Header.TimeMs, prefixIdentifier)
 			case result.Outcome == chain.OutcomeConflict && operation.Kind != chain.KindGroup:
 				c.addFailedOperation(operation, cursor, block.Header.TimeMs, keyring, prefixConflictID)
+				c.addPublicPayments(operation, cursor, block.Header.TimeMs, prefixConflictID)
 			}
 		}
 		batchStart += len(batch.Operations)

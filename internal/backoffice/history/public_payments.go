@@ -12,7 +12,7 @@ import (
 // A payment with a UETR as its ID and no private details does not state its TxId. Its precondition has the hash of
 // that. Without a precondition, it may have had any.
 
-// The first bytes of further keys. Each value is 'i' or 'j', and the account.
+// The first bytes of further keys. Each value is the prefix of the payment's other keys, and the account.
 const (
 	prefixSecondKey     = 'm' // Hash of the second key of the precondition and the amount, cursor.
 	prefixUnconditional = 'n' // Hash of the terms, block time, cursor: a payment without a precondition.
@@ -26,7 +26,7 @@ func buildUnconditionalPrefix(terms chain.Terms) []byte {
 	return buildIdentifierPrefix(prefixUnconditional, buildPublicText(terms, ""))
 }
 
-// addPublicPayments adds those keys for the firm's payments in operation. prefix is prefixIdentifier or prefixFailedID.
+// addPublicPayments adds those keys for the firm's payments in operation. prefix says how the operation ended.
 func (c *changes) addPublicPayments(operation *client.Operation, cursor client.Cursor, timeMs int64, prefix byte) {
 	// RestoreFailedPayments also reads the blocks before a snapshot, of which the index has no entries.
 	if operation.Kind == chain.KindReturn || operation.EncryptedDetails != "" || timeMs < c.state.StartMs {
@@ -36,7 +36,8 @@ func (c *changes) addPublicPayments(operation *client.Operation, cursor client.C
 	for index, payment := range operation.ListPayments() {
 		terms := payment.GetTerms()
 		_, isUETR := identity.NormalizeIdentifier(payment.ID)
-		if !isUETR || payment.EncryptedDetails != "" || chain.GetAccountFirm(terms.Debit) != c.state.Firm {
+		hasUETR := isUETR || identity.ParseCopyMemo(payment.Memo) != ""
+		if !hasUETR || payment.EncryptedDetails != "" || chain.GetAccountFirm(terms.Debit) != c.state.Firm {
 			continue
 		}
 		if operation.Kind == chain.KindGroup {
@@ -46,7 +47,7 @@ func (c *changes) addPublicPayments(operation *client.Operation, cursor client.C
 		switch {
 		case secondKeys != nil && secondKeys[index] != "":
 			key = buildSecondKeyPrefix(secondKeys[index], terms.Amount)
-		case secondKeys == nil && payment.Memo != "" && prefix == prefixIdentifier:
+		case secondKeys == nil && prefix == prefixIdentifier && !client.IsGeneratedID(payment.ID, payment.CreatedAtMs):
 			key = binary.BigEndian.AppendUint64(buildUnconditionalPrefix(terms), uint64(timeMs))
 		default:
 			continue
@@ -67,14 +68,14 @@ func loadPayments(x *Index, prefix, first []byte) (payments []*Payment, err erro
 	return payments, nil
 }
 
-// FindPaymentsBySecondID returns the firm's own payments of amount that have a UETR as their ID, no private details,
-// and a precondition with secondID.
+// FindPaymentsBySecondID returns the firm's own payments of amount that have a UETR as their ID or in the memo
+// of a copy, no private details, and a precondition with secondID.
 func (x *Index) FindPaymentsBySecondID(secondID string, amount int64) ([]*Payment, error) {
 	return loadPayments(x, buildSecondKeyPrefix(chain.ComputeIDKey(x.state.Firm, secondID), amount), nil)
 }
 
-// FindUnconditionalPayments returns the firm's own transfers and holds with terms that have a UETR as their ID, a
-// public memo and no precondition, and that executed at sinceMs or later. They are in the order of their blocks.
+// FindUnconditionalPayments returns the firm's own transfers and holds with terms that have a UETR as their ID, no
+// private details and no precondition, and that executed at sinceMs or later. They are in the order of their blocks.
 func (x *Index) FindUnconditionalPayments(terms chain.Terms, sinceMs int64) ([]*Payment, error) {
 	prefix := buildUnconditionalPrefix(terms)
 	payments, err := loadPayments(x, prefix, binary.BigEndian.AppendUint64(slices.Clip(prefix), uint64(max(sinceMs, 0))))

@@ -93,6 +93,8 @@ type Identity struct {
 
 	// kind covers the kind of operation and its original. It is 0 if unknown.
 	kind Digest
+	// originalAtMs is the creation time of the original, which tells the uses of its ID apart. It is 0 if unknown.
+	originalAtMs int64
 	// message covers the MsgId of a partial return without RtrId, which has no other identifier.
 	message Digest
 	// isTimeUpperBound means that CreatedAtMs is the time of the block that executed the payment.
@@ -128,6 +130,7 @@ func IdentifyOperation(operation *chain.Operation, details *chain.Details) Ident
 	i := computeIdentity(operation.ID, operation.CreatedAtMs, operation.GetTerms(),
 		cmp.Or(details, &chain.Details{Memo: operation.Memo}))
 	i.kind = hashKind(operation.Kind, original.GetPayer(), original.ID)
+	i.originalAtMs = original.CreatedAtMs
 	i.isUnreadable = details == nil && operation.EncryptedDetails != ""
 	if operation.Kind == chain.KindReturn && operation.Amount < original.Amount && IsDerivedReturnID(operation.ID) {
 		i.message = HashTexts(details.GetText("MsgId"))
@@ -314,9 +317,18 @@ func (i *Identity) hasTimeOf(earlier *Identity) bool {
 	return i.Date != 0 && earlier.Date != 0 || i.isWithinWindow(earlier, regenerationWindowMs)
 }
 
+// hasOtherOriginalThan reports whether the originals are two uses of one ID: they have two creation times, or earlier
+// executed before the original of i could.
+func (i *Identity) hasOtherOriginalThan(earlier *Identity) bool {
+	if earlier.originalAtMs != 0 {
+		return i.originalAtMs != 0 && i.originalAtMs != earlier.originalAtMs
+	}
+	return earlier.isTimeUpperBound && earlier.CreatedAtMs+chain.MaxCreationLeadMs < i.originalAtMs
+}
+
 // CompareWith returns the relation of i to an earlier payment with which it shares an identifier, or may share one.
 func (i *Identity) CompareWith(earlier *Identity) Relation {
-	if i.Amount != earlier.Amount || areDifferent(i.kind, earlier.kind) {
+	if i.Amount != earlier.Amount || areDifferent(i.kind, earlier.kind) || i.hasOtherOriginalThan(earlier) {
 		return Different
 	}
 	mayBeEqual := earlier.isUnreadable || i.Summary == earlier.Summary && !areDifferent(i.Content, earlier.Content)

@@ -55,8 +55,10 @@ func (r *run) recordFinding(ctx context.Context, i *instruction, best finding) (
 	if best.precedence != sameAndPaid || best.isRecorded || best.candidate.isIndexed {
 		return best.Result, nil
 	}
-	// The index finds a payment that has a UETR as its ID and a public memo by that memo, in place of its TxId.
-	if r.file.hasPublicMemos && i.findAddedUETR(best.candidate) == "" {
+	// Without details, only a precondition can record a TxId. Before those, the index finds the payment by its memo.
+	canRecordTransactionID := r.file.comparedHeight != 0 && i.original == nil &&
+		i.getSharedIdentifier(best.candidate.id) != best.candidate.id
+	if r.file.hasPublicMemos && i.findAddedUETR(best.candidate) == "" && !canRecordTransactionID {
 		return best.Result, nil
 	}
 	// The copy has the ID that is paid, so that a lookup of the instruction's own ID never says that it has failed.

@@ -20,6 +20,8 @@ type record struct {
 	indexed *history.Payment
 	// identifier is the one by which it was found, or "".
 	identifier string
+	// isMemoMatch means that it shares no known identifier with the instruction, but its terms and public memo.
+	isMemoMatch bool
 }
 
 // recordSearch finds the earlier forms of the payments of a file in its journal and its index.
@@ -75,7 +77,12 @@ func (s recordSearch) findRecords(q *paymentQuery, identifier string) error {
 		if earlier.ID != q.Operation.ID && q.payment.SharesUETR(&earlier) { // No other payment has this UETR.
 			relation = max(relation, identity.Unclear)
 		}
-		q.records = append(q.records, record{earlier, relation, indexed, identifier})
+		// A forgotten return that is dated before the original is that of an earlier use of the original's ID.
+		if indexed == nil && q.original != nil && earlier.CreatedAtMs < min(s.horizonMs, q.original.CreatedAtMs) {
+			relation = identity.Different
+		}
+		q.records = append(q.records,
+			record{Identity: earlier, relation: relation, indexed: indexed, identifier: identifier})
 	}
 	if s.options.Journal != nil {
 		journaled, err := s.options.Journal.findPayments(identifier, &q.payment)
@@ -112,6 +119,7 @@ func (s recordSearch) findCandidates(q *paymentQuery) error {
 		}
 	}
 	q.removeReissues()
+	q.removeMemoMatches()
 	q.adoptJournaledTime(s.horizonMs)
 	for index := range q.records {
 		if err := s.addRecordedCandidate(q, &q.records[index]); err != nil {
@@ -196,17 +204,17 @@ func (s recordSearch) recordsForm(q *paymentQuery, earlier *record) bool {
 	if indexed == nil {
 		return false
 	}
+	isPublicCopy := s.hasPublicMemos && identity.ParseCopyMemo(indexed.Memo) == q.Operation.ID
 	isMissing := func(identifier string) bool {
 		if s.hasPublicMemos && identifier == cmp.Or(q.SecondID, q.Operation.ID) &&
-			slices.Contains(q.secondIDCursors, indexed.Cursor) {
+			(slices.Contains(q.secondIDCursors, indexed.Cursor) || isPublicCopy && s.comparedHeight == 0) {
 			return false
 		}
 		return !slices.ContainsFunc(q.records, func(other record) bool {
 			return other.identifier == identifier && other.indexed != nil && other.indexed.Cursor == indexed.Cursor
 		})
 	}
-	return earlier.relation == identity.Same && !slices.ContainsFunc(q.listIdentifiers(), isMissing) ||
-		s.hasPublicMemos && identity.ParseCopyMemo(indexed.Memo) == q.Operation.ID
+	return (earlier.relation == identity.Same || isPublicCopy) && !slices.ContainsFunc(q.listIdentifiers(), isMissing)
 }
 
 func (s recordSearch) addRecordedCandidate(q *paymentQuery, earlier *record) error {
@@ -259,7 +267,8 @@ func (s recordSearch) spoolJournalRecords(q *paymentQuery) error {
 	if q.hasIDCollision || isUnproven || s.options.Journal == nil {
 		return nil
 	}
-	if q.Original == nil && q.SecondID != "" && s.hasPublicMemos {
+	// A repeat may have another TxId than the form that consumed the UETR.
+	if q.Original == nil && q.SecondID != "" && s.hasPublicMemos && !q.own.isConsumed() {
 		encoded := s.options.Journal.buildTransactionIDRecord(q.Operation.ID)
 		if err := s.journalRecords.appendRecord(encoded); err != nil {
 			return err

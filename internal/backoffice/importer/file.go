@@ -307,6 +307,8 @@ func (v *fileValidator) checkDailyLimit(i *instruction) {
 
 func (v *fileValidator) describeNewPaymentProblem(i *instruction) string {
 	switch createdAtMs := i.Operation.CreatedAtMs; {
+	case i.original != nil && !v.protocol.HasPaymentOperations:
+		return fmt.Sprintf("is a return, and %v, which has no returns; pay it back as a new payment", client.ErrProtocolV1)
 	case i.hasOldOriginal:
 		return fmt.Sprintf("returns the payment %q, which %s", i.Original.GetReference(), v.describeOldOriginal())
 	case i.NotBeforeMs > v.blockTimeMs:

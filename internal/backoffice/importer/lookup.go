@@ -100,7 +100,8 @@ func (v *fileValidator) finishQuery(q *paymentQuery) error {
 	if q.isAnswer() {
 		return v.spoolInstruction(q)
 	}
-	if v.options.Client != nil {
+	// Without details, the form's ID would replace the payment's UETR.
+	if v.options.Client != nil && (!v.hasPublicMemos || q.payment.UETR == 0) {
 		q.adoptJournaledID(v.horizonMs, v.comparedHeight != 0)
 	}
 	if q.submittedAtMs < v.horizonMs {

@@ -184,16 +184,16 @@ func startModel(t *testing.T, seed uint64, hasVariations bool) *model {
 	return m
 }
 
-func (m *model) newOperation(kind client.Kind) client.Operation {
+func (f *fixture) newOperation(kind client.Kind) client.Operation {
 	operation := client.NewOperation(kind)
-	operation.CreatedAtMs = m.getTime().UnixMilli()
+	operation.CreatedAtMs = f.getTime().UnixMilli()
 	return operation
 }
 
 // countSubmissions also counts a batch that the pool has already. While the chain's time is ahead and no block is
 // committed, an import signs the same bytes as a crashed one.
-func (m *model) countSubmissions() (count int64) {
-	for _, validator := range m.Validators {
+func (f *fixture) countSubmissions() (count int64) {
+	for _, validator := range f.Validators {
 		count += validator.SubmitCount.Load()
 	}
 	return count

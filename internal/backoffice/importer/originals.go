@@ -27,6 +27,8 @@ type originalSearch struct {
 	hasMismatch bool
 	// isAmbiguous means that several payments of the index fit.
 	isAmbiguous bool
+	// isOnlyIndexed means that no validator proves the indexed payment, which is pruned or forgotten.
+	isOnlyIndexed bool
 	// problem completes the sentence "it names a payment, which ...".
 	problem string
 }
@@ -64,7 +66,7 @@ func (v *fileValidator) findOriginals() error {
 		return err
 	}
 	for _, s := range searches {
-		if s.hasOldOriginal && s.original == nil && s.problem == "" {
+		if s.isOnlyIndexed && s.problem == "" {
 			if err := v.loadOldOriginal(s); err != nil {
 				return err
 			}
@@ -174,25 +176,43 @@ func (v *fileValidator) searchLedger(ctx context.Context, s *originalSearch) err
 			return nil
 		}
 	}
-	s.hasOldOriginal = s.indexed != nil
-	if !s.hasOldOriginal {
+	s.isOnlyIndexed = s.indexed != nil
+	if !s.isOnlyIndexed {
 		s.problem = "the network does not know; check its references"
 	}
 	return nil
 }
 
-// loadOldOriginal sets an original that only the index still has. A return of it may have an outcome.
+// loadOldOriginal sets an original that only the index still has. It can be recent, as a hold counts from its accept.
+// Otherwise a return of it may have an outcome.
 func (v *fileValidator) loadOldOriginal(s *originalSearch) error {
 	receipt, err := v.options.Index.GetReceipt(s.indexed.Cursor)
 	if errors.Is(err, history.ErrNoProof) {
-		s.problem = v.describeOldOriginal()
+		s.problem = "is in a pruned block, and the index has no proof of it; pass an archive validator as --endpoint"
+		if cmp.Or(s.hold.acceptedAtMs, s.indexed.TimeMs) < v.horizonMs {
+			s.problem = v.describeOldOriginal()
+		}
 		return nil
 	} else if err != nil {
 		return err
 	}
 	original, _ := receipt.FindOperation(s.indexed.Signer, s.indexed.ID)
 	s.original = new(original.GetContent())
+	s.hasOldOriginal = cmp.Or(s.hold.acceptedAtMs, original.CreatedAtMs) < v.horizonMs
+	s.problem = describeUnpaidHold(s.hold.status)
 	return nil
+}
+
+// describeUnpaidHold returns "" unless status is that of an open or released hold.
+func describeUnpaidHold(status client.PaymentStatus) string {
+	switch status {
+	case client.HoldOpen:
+		return "is an open hold, and has paid nothing yet; reject it, or accept it first"
+	case client.HoldRejected, client.HoldExpired:
+		return "is a hold that was rejected or has expired, and has paid nothing"
+	default:
+		return ""
+	}
 }
 
 func (v *fileValidator) describeOldOriginal() string {
@@ -208,10 +228,8 @@ func (v *fileValidator) checkOriginal(s *originalSearch, state *client.PaymentSt
 		s.selected = v.buildReceivedPayment(state)
 	}
 	switch status := hold.status; {
-	case status == client.HoldOpen:
-		s.problem = "is an open hold, and has paid nothing yet; reject it, or accept it first"
-	case status == client.HoldRejected || status == client.HoldExpired:
-		s.problem = "is a hold that was rejected or has expired, and has paid nothing"
+	case describeUnpaidHold(status) != "":
+		s.problem = describeUnpaidHold(status)
 	case !status.IsPaid() || original.Kind != chain.KindTransfer && !isHold:
 		s.problem = fmt.Sprintf("is a %s with the status %s", original.Kind, status)
 	default:

@@ -34,23 +34,43 @@ func (s recordSearch) findPublicRecords(q *paymentQuery) error {
 		if q.payment.SharesUETR(&earlier) || q.payment.CompareWith(&earlier) == identity.Different {
 			continue
 		}
-		if isExplained, err := s.isExplainedByJournal(q, &earlier); err != nil {
+		isMemoMatch := !slices.Contains(q.secondIDCursors, payment.Cursor)
+		if isExplained, err := s.isExplainedByJournal(q, &earlier, isMemoMatch); err != nil {
 			return err
 		} else if !isExplained {
-			q.records = append(q.records, record{Identity: earlier, relation: identity.Unclear, indexed: payment})
+			q.records = append(q.records,
+				record{Identity: earlier, relation: identity.Unclear, indexed: payment, isMemoMatch: isMemoMatch})
 		}
 	}
 	return nil
 }
 
+// removeMemoMatches keeps a failure under the payment's own ID final. It drops the records that share only the memo, and
+// that follow the failure or that its import has compared the payment with.
+func (q *paymentQuery) removeMemoMatches() {
+	index := slices.IndexFunc(q.records, func(earlier record) bool {
+		return earlier.ID == q.own.id && earlier.relation == identity.Same && earlier.indexed != nil &&
+			earlier.indexed.Failed != nil && !earlier.indexed.IsConflict
+	})
+	if index < 0 {
+		return
+	}
+	failure := q.records[index].indexed
+	comparedHeight := failure.Failed.GetPrecondition().Height
+	q.records = slices.DeleteFunc(q.records, func(other record) bool {
+		return other.isMemoMatch &&
+			(other.indexed.Cursor.Height > failure.Cursor.Height || other.indexed.Cursor.Height <= comparedHeight)
+	})
+}
+
 // isExplainedByJournal reports whether the journal has the TxId of a payment with a public memo, under which
-// findRecords finds it, or shows that it is another payment.
-func (s recordSearch) isExplainedByJournal(q *paymentQuery, public *identity.Identity) (bool, error) {
+// findRecords finds it, or shows that it is another payment. Another TxId explains only a match by the memo.
+func (s recordSearch) isExplainedByJournal(q *paymentQuery, public *identity.Identity, isMemoMatch bool) (bool, error) {
 	journal := s.options.Journal
 	if journal == nil {
 		return false, nil
 	}
-	if hasTransactionID, err := journal.hasTransactionID(public.ID); hasTransactionID || err != nil {
+	if hasTransactionID, err := journal.hasTransactionID(public.ID); hasTransactionID && isMemoMatch || err != nil {
 		return hasTransactionID, err
 	}
 	sharing, err := journal.findPayments(cmp.Or(q.SecondID, q.Operation.ID), &q.payment)
@@ -85,6 +105,9 @@ func (v *fileValidator) findUnlinkedRecord(q *paymentQuery) error {
 	for _, payment := range slices.Backward(payments) {
 		if payment.TimeMs+identity.ReexportWindowMs <= q.Operation.CreatedAtMs {
 			break
+		}
+		if payment.Memo == "" && q.Operation.Memo != "" && !v.hasPublicMemos {
+			continue // Only a firm that publishes memos sends a transaction without its details.
 		}
 		if len(payment.forms) == 0 || slices.ContainsFunc(payment.forms, mayBeSame) {
 			earlier := record{Identity: payment.ComputeIdentity(), relation: identity.Unclear, indexed: payment.Payment}

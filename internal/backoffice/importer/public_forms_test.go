@@ -1,0 +1,122 @@
+package importer
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/server/api/apitest"
+)
+
+const (
+	secondTransactionID = "<TxId>2</TxId>"
+	possibleDuplicate   = "conflict possible_duplicate"
+)
+
+func runWithPublicMemos(t *testing.T, versions []uint32, test func(*fixture)) {
+	for _, version := range versions {
+		t.Run(fmt.Sprint("protocol ", version), func(t *testing.T) {
+			t.Parallel()
+			f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: version})
+			f.publishMemos()
+			test(f)
+		})
+	}
+}
+
+func TestTransactionIDAddedToAPublicPaymentIsNotPaidAgain(t *testing.T) {
+	for name, paidForms := range map[string][]string{
+		"added":   {firstUETR},
+		"changed": {transactionID + firstUETR},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithPublicMemos(t, []uint32{chain.ProtocolV3, chain.ProtocolV4}, func(f *fixture) {
+				now := time.Now()
+				for _, identifiers := range append(paidForms, secondTransactionID+firstUETR) {
+					require.Contains(f.t, f.importText(buildCreditTransfer(now, identifiers, "")), "settled")
+				}
+				submissionCount := f.countSubmissions()
+				require.Equal(f.t, "settled earlier", f.importText(buildCreditTransfer(now, secondTransactionID+firstUETR, "")))
+				require.Equal(f.t, submissionCount, f.countSubmissions(), "one copy is enough")
+				f.moveToAnotherMachine()
+				require.Equal(f.t, possibleDuplicate, f.importText(changeMemo(buildCreditTransfer(now, secondTransactionID, ""))))
+				f.requireCredited(25)
+			})
+		})
+	}
+}
+
+func TestJournalOfARepeatDoesNotExplainAPublicPayment(t *testing.T) {
+	runWithPublicMemos(t, []uint32{chain.ProtocolV1, chain.ProtocolV4}, func(f *fixture) {
+		now := time.Now()
+		require.Equal(f.t, "settled", f.importText(buildCreditTransfer(now, transactionID+firstUETR, "")))
+		f.moveToAnotherMachine()
+		require.Equal(f.t, "settled earlier", f.importText(buildCreditTransfer(now, secondTransactionID+firstUETR, "")))
+		withoutUETR := buildCreditTransfer(now, transactionID, "")
+		require.Equal(f.t, possibleDuplicate, f.importText(withoutUETR))
+		require.Equal(f.t, possibleDuplicate, f.importText(changeMemo(withoutUETR)))
+		f.requireCredited(25)
+	})
+}
+
+func TestJournalOfAnUnsentFormDoesNotOverrideAPrecondition(t *testing.T) {
+	runWithPublicMemos(t, []uint32{chain.ProtocolV4}, func(f *fixture) {
+		now := time.Now()
+		require.NoError(f.t, f.validate(buildCreditTransfer(now, secondTransactionID+firstUETR, "")).recordPayments())
+		machine := f.machine
+		f.moveToAnotherMachine()
+		require.Equal(f.t, "settled", f.importText(buildCreditTransfer(now, transactionID+firstUETR, "")))
+		f.machine = machine
+		require.Equal(f.t, possibleDuplicate, f.importText(buildCreditTransfer(now, transactionID, "")))
+		f.requireCredited(25)
+	})
+}
+
+func TestPublicPaymentKeepsItsUETRAfterAnUnsentForm(t *testing.T) {
+	runWithPublicMemos(t, []uint32{chain.ProtocolV1, chain.ProtocolV2}, func(f *fixture) {
+		now := time.Now()
+		unsent := buildCreditTransfer(now, transactionID, "")
+		require.NoError(f.t, f.validate(unsent).recordPayments())
+		require.Equal(f.t, "settled", f.importText(buildCreditTransfer(now, transactionID+firstUETR, "")))
+		require.Equal(f.t, "settled earlier", f.importText(unsent))
+		f.moveToAnotherMachine()
+		require.Equal(f.t, "settled earlier", f.importText(buildCreditTransfer(now, secondTransactionID+firstUETR, "")))
+		require.Equal(f.t, possibleDuplicate, f.importText(unsent))
+		f.requireCredited(25)
+	})
+}
+
+func TestPublicPaymentWithoutAMemoIsNotPaidAgain(t *testing.T) {
+	runWithPublicMemos(t, []uint32{chain.ProtocolV1, chain.ProtocolV2}, func(f *fixture) {
+		now := time.Now()
+		removeMemo := strings.NewReplacer("<EndToEndId>customer-a</EndToEndId>", "",
+			"<RmtInf><Ustrd>Fee</Ustrd></RmtInf>", "").Replace
+		require.Equal(f.t, "settled", f.importText(removeMemo(buildCreditTransfer(now, transactionID+firstUETR, ""))))
+		withoutUETR := buildCreditTransfer(now, transactionID, "")
+		for _, text := range []string{removeMemo(withoutUETR), withoutUETR} {
+			f.moveToAnotherMachine()
+			require.Equal(f.t, possibleDuplicate, f.importText(text))
+		}
+		f.requireCredited(25)
+	})
+}
+
+func TestPublicRejectionStaysAfterItsReissue(t *testing.T) {
+	runWithPublicMemos(t, []uint32{chain.ProtocolV1, chain.ProtocolV4}, func(f *fixture) {
+		account, _, err := f.options.Client.GetAccount(f.t.Context(), debitAccount)
+		require.NoError(f.t, err)
+		amount := fmt.Sprint(account.Balance/100 + 1)
+		rejected := f.buildPayment("a", transactionID, amount)
+		require.Equal(f.t, "rejected insufficient_funds", f.importText(rejected))
+		funding := f.newOperation(chain.KindTransfer)
+		funding.Debit, funding.Credit, funding.Currency, funding.Amount = creditAccount, debitAccount, "EUR", 500
+		require.Equal(f.t, chain.OutcomeSettled, f.commitOperation(1, funding).Outcome)
+		require.Equal(f.t, "settled", f.importText(f.buildPayment("a", secondTransactionID+firstUETR, amount)))
+		f.moveToAnotherMachine()
+		require.Equal(f.t, "rejected insufficient_funds earlier", f.importText(rejected))
+	})
+}

@@ -1,0 +1,12 @@
+# A reissue turned a public rejection into a possible duplicate
+
+Case `public-rejection-becomes-pending`, found by an independent test of the firms' tools, by a model.
+
+Steps: with `--public-memo`, a payment is rejected, and then settles with a new `TxId` and `UETR`. On a second machine the first file became `possible_duplicate`.
+
+Cause: the reissue has the same terms and memo, and such a match outranked the payment's own rejection.
+
+Fix: a match by the memo alone is dropped if it follows that rejection, or if the rejected operation's precondition shows that its import had compared the two.
+Dropping every match whose precondition has another `TxId` was rejected, since it would pay a re-export that is a possible duplicate today.
+
+Test: `TestPublicRejectionStaysAfterItsReissue`.
