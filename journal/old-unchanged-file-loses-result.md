@@ -15,10 +15,11 @@ Neighbours, all fixed:
 
 - A rejection became a `conflict` once another payment had used the `TxId` again.
 - With `--public-memo`, even a plain paid file was invalid. An entry has the block's time, and only the creation time identifies such a payment. It now comes from the index's proof.
+  The first fix required the content's offset in that time, which a payment near the end of the retention lacks; the case's script showed that.
 - With `--public-memo`, a form without the `UETR` found the paid form only in the journal, which has no position.
 
 Wrong guess: taking unclear failures under other IDs from the index would be enough for public memos. The search does not return a record that the journal explains.
 
 Cost: an old payment with an unclear earlier record reads that record's proof from the index. Not measured.
 
-Test: `TestUnchangedFileKeepsItsResultAfterTheRetention`.
+Tests: `TestUnchangedFileKeepsItsResultAfterTheRetention`, `TestPublicPaymentWithoutAnOffsetKeepsItsResult`.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
 )
@@ -41,7 +42,7 @@ func (s recordSearch) recognizePublicRecords(q *paymentQuery) error {
 		if err != nil {
 			return err
 		}
-		if operation != nil && operation.CreatedAtMs == q.payment.PublicAtMs &&
+		if operation != nil && q.isOnlyPaymentAt(operation) &&
 			q.payment.CompareWith(new(identity.IdentifyOperation(operation, earlier.indexed.Details))) == identity.Same {
 			earlier.relation = identity.Same
 			if err := s.addRecordedCandidate(q, earlier); err != nil {
@@ -50,6 +51,16 @@ func (s recordSearch) recognizePublicRecords(q *paymentQuery) error {
 		}
 	}
 	return nil
+}
+
+// isOnlyPaymentAt reports whether no other payment is known that would have had the ID and creation time of operation.
+// Without the offset of q's content, two customers' payments can share those.
+func (q *paymentQuery) isOnlyPaymentAt(operation *chain.Operation) bool {
+	return operation.CreatedAtMs == q.payment.PublicAtMs || operation.ID == q.own.id &&
+		!slices.ContainsFunc(q.records, func(other record) bool {
+			return other.indexed == nil && other.relation != identity.Same && other.ID == operation.ID &&
+				other.CreatedAtMs == operation.CreatedAtMs
+		})
 }
 
 // linkJournaledForms adds the indexed records of the forms that only the journal relates to q, since they were sent with

@@ -120,3 +120,19 @@ func TestPublicRejectionStaysAfterItsReissue(t *testing.T) {
 		require.Equal(f.t, "rejected insufficient_funds earlier", f.importText(rejected))
 	})
 }
+
+func TestPublicPaymentWithoutAnOffsetKeepsItsResult(t *testing.T) {
+	runWithPublicMemos(t, []uint32{chain.ProtocolV4}, func(f *fixture) {
+		text := buildCreditTransfer(time.Now(), transactionID, "")
+		file := f.validate(text)
+		instructions, err := file.listInstructions()
+		require.NoError(f.t, err)
+		require.NoError(f.t, file.options.Journal.Close())
+		operation := instructions[0].Operation
+		operation.Details = nil
+		require.Equal(f.t, chain.OutcomeSettled, f.commitOperation(0, operation).Outcome)
+		f.passTime(10 * day)
+		f.publishMemos()
+		require.Equal(f.t, "settled earlier", f.importText(text))
+	})
+}
