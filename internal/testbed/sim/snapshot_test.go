@@ -96,10 +96,9 @@ func TestValidatorJoinsDespiteAPeerThatNeverServesAndPeersThatPruned(t *testing.
 	})
 	startHeight := s.history.getHeight()
 	joiner.start()
-	s.waitUntil("the validator is ready and at most 16 blocks behind", 15*time.Second, func() bool {
-		require.True(t, !joiner.isReady() || joiner.getHeight() >= startHeight, "it is ready below the height at its start")
-		return joiner.isReady() && joiner.getHeight()+16 >= s.history.getHeight()
-	})
+	s.waitUntil("the validator is ready", 15*time.Second, joiner.isReady)
+	require.GreaterOrEqual(t, joiner.getHeight(), startHeight)
+	require.InDelta(t, s.history.getHeight(), joiner.getHeight(), 16)
 	require.NotZero(t, countSnapshots(joiner))
 	s.requireRecovery()
 }

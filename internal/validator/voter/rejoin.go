@@ -51,6 +51,9 @@ type Rejoin struct {
 	// readyHeight is the highest block that may have had a certificate at the start. Clients get answers once it is
 	// applied.
 	readyHeight uint64
+	// catchUpHeight is the network's height when this validator was last far behind it. Clients wait for it too, since
+	// catch-up decides many blocks before the first of them is applied.
+	catchUpHeight uint64
 	// passedHeight is the highest height at which the key had passed a round when the validator rejoined.
 	passedHeight uint64
 	// isChainBounded means that the answers have shown a height to have had no certificate, which sets readyHeight.
@@ -76,7 +79,8 @@ func (r *Rejoin) hasRejoined() bool { return r.phase >= phaseFenced }
 
 // CanAnswerClients reports whether the validator has established that it has caught up with its peers.
 func (r *Rejoin) CanAnswerClients(view component.View) bool {
-	return r.isChainBounded && view.AppliedHeight >= r.readyHeight && !r.remote.mayBeAhead(view.AppliedHeight)
+	return r.isChainBounded && view.AppliedHeight >= max(r.readyHeight, r.catchUpHeight) &&
+		!r.remote.mayBeAhead(view.AppliedHeight)
 }
 
 // IsStalledWithPeers reports whether the signing log is intact, and the chain has stalled at the applied height as far
@@ -158,6 +162,10 @@ func (r *Rejoin) Advance(view component.View, table *peers.Table) {
 		r.updateFences(view, table)
 	}
 	r.boundChain(view, table)
+	// The network's height falls if its peers disconnect or their branch is abandoned.
+	if networkHeight := table.GetNetworkHeight(); table.IsFarBehind(view) || networkHeight < r.catchUpHeight {
+		r.catchUpHeight = networkHeight
+	}
 }
 
 func (r *Rejoin) updateFences(view component.View, table *peers.Table) {
