@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/testbed/workload"
 )
 
 // Expected: the chain carries less of the load, and no gap between blocks is much longer than a full block's execution,
@@ -12,4 +14,24 @@ import (
 func TestKnownIssueBatchChecksDelayVotesUnderAHeavyOverload(t *testing.T) {
 	result := runWithSlowProcessors(t, 45)
 	require.Greater(t, result.MaxCommitGap, 4*time.Second)
+}
+
+// The transfers are sampled, so no limit in bytes bounds a block. Expected: with a third less processor time, the chain
+// keeps at least a quarter of its heights, and no gap between blocks exceeds 5 s.
+func TestKnownIssueChainCollapsesWhenProcessorTimeIsShort(t *testing.T) {
+	options := newOptions(t, workload.ScenarioSteady, 15*time.Second)
+	options.CostFactor = 20
+	saturated := runAtDesignRate(t, options)
+	options.CostFactor = 30
+	overloaded := runAtDesignRate(t, options)
+	require.Less(t, 4*overloaded.HeightCount, saturated.HeightCount)
+	require.Greater(t, overloaded.MaxCommitGap, 5*time.Second)
+}
+
+// Expected: the blocks after a failed round drain the backlog, so no transfer waits much longer than the longest gap
+// between two blocks and one block interval.
+func TestKnownIssueLateProposalsLeaveABacklogThatOutlastsEveryStall(t *testing.T) {
+	const blockInterval = 2 * time.Second
+	result := runLateProposals(t)
+	require.Greater(t, result.Uncovered.Max, 3*(result.MaxCommitGap+blockInterval)/2)
 }

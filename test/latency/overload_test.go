@@ -15,8 +15,12 @@ const designRate = 4000
 
 // runUnsampled executes every transfer, so that the limits in bytes apply as in production.
 func runUnsampled(t *testing.T, options sim.LatencyOptions) *sim.LatencyResult {
-	options.Scenario.Rate = designRate
 	options.SampleRate = 0
+	return runAtDesignRate(t, options)
+}
+
+func runAtDesignRate(t *testing.T, options sim.LatencyOptions) *sim.LatencyResult {
+	options.Scenario.Rate = designRate
 	result, err := sim.RunLatency(options)
 	require.NoError(t, err)
 	require.NoError(t, result.Violation)
@@ -39,14 +43,19 @@ func TestChainSlowsDownWithoutAStallWhenProcessorTimeIsShort(t *testing.T) {
 	require.Less(t, result.MaxCommitGap, 5*time.Second)
 }
 
-// The scenario's block interval of 2 s limits the chain to about the offered load, so its backlog lasts until the load
-// ends. No block may add to it.
-func TestBlocksAreFullAfterLateProposals(t *testing.T) {
-	const offeredPerBlock = 2 * designRate
+// runLateProposals has a block interval of 2 s, which limits the chain to about the offered load.
+func runLateProposals(t *testing.T) *sim.LatencyResult {
 	options := newOptions(t, workload.ScenarioLateProposal, 45*time.Second)
 	options.ValidatorCount = 6
 	result := runUnsampled(t, options)
 	require.Zero(t, result.Uncovered.PendingCount)
+	return result
+}
+
+// No block may add to the backlog of a failed round.
+func TestBlocksAreFullAfterLateProposals(t *testing.T) {
+	const offeredPerBlock = 2 * designRate
+	result := runLateProposals(t)
 	first := slices.IndexFunc(result.Timeline, func(second sim.TimelineSecond) bool { return second.FailedRoundCount > 0 })
 	require.Positive(t, first)
 	var blockCount, operationCount int
