@@ -343,7 +343,8 @@ func (r *Replica) advanceRemoteSigner() {
 	view, snapshot := r.getView(), r.snapshots.Syncer.GetProgress()
 	r.voter.UpdateFailoverTimer(view, voter.BlockAvailability{
 		LacksLockedBlock: r.pipeline.LacksLockedBlock(), SnapshotBytes: snapshot.StoredBytes,
-		HasSource: snapshot.Height > 0 || r.peers.GetClaimedHeight() > view.Height,
+		IsListingParts: r.snapshots.Syncer.IsListingParts(),
+		HasSource:      snapshot.Height > 0 || r.peers.GetClaimedHeight() > view.Height,
 		HasHonestSource: func(height uint64) bool {
 			stake := r.peers.SumStake(view.Epoch, func(p *peers.Peer) bool { return p.Height >= height })
 			return view.Epoch.ExceedsOneThird(stake)

@@ -79,6 +79,7 @@ func (s *Syncer) beginDownload(origin string, offer *Offer) {
 		missing, err = s.config.Ledger.BeginDownload(offer.Manifest)
 		return err
 	}, func(error) {
+		s.hasListedParts = true
 		d.isListed, d.progress.TotalBytes = true, sumSizes(offer.Manifest.ListParts())
 		d.progress.StoredBytes = d.progress.TotalBytes - sumSizes(missing)
 		for _, part := range missing {

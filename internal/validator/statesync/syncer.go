@@ -70,7 +70,8 @@ type Syncer struct {
 	originCount uint64 // The results of chooseOrigin so far.
 	download    *download
 	// runningJobs counts unfinished writes. A new download waits for them, since it lists the files.
-	runningJobs int
+	runningJobs    int
+	hasListedParts bool
 }
 
 // NewSyncer returns an idle Syncer.
@@ -135,6 +136,10 @@ func (s *Syncer) Stop() {
 
 // IsIdle reports whether no job writes to the ledger's files.
 func (s *Syncer) IsIdle() bool { return s.runningJobs == 0 }
+
+// IsListingParts reports whether the first download has yet to find out which of its parts are stored. Later ones read
+// few parts, and a faulty origin can cause any number of them.
+func (s *Syncer) IsListingParts() bool { return s.download != nil && !s.hasListedParts }
 
 // GetProgress returns the state of the download.
 func (s *Syncer) GetProgress() Progress {

@@ -13,9 +13,6 @@ const (
 	// failoverTimeoutWithSource leaves time for a slow download. A peer's claim may be false, so the failover must still
 	// complete within the 30 s after which blocks must commit.
 	failoverTimeoutWithSource = 2 * failoverTimeout
-	// minSnapshotProgressBytes restarts the timer also without an honest source. Two machines that both need a large
-	// snapshot would otherwise interrupt each other's download.
-	minSnapshotProgressBytes = 1 << 20
 )
 
 // BlockAvailability is what the voter does not know itself about the blocks that the validator lacks.
@@ -27,11 +24,15 @@ type BlockAvailability struct {
 	HasHonestSource func(height uint64) bool
 	// SnapshotBytes counts the stored bytes of a snapshot download.
 	SnapshotBytes int64
+	// IsListingParts means that a snapshot download verifies the parts on the local disk. That time does not count: two
+	// machines that both need a large snapshot pass the signer back and forth, and each process must add to those parts.
+	IsListingParts bool
 }
 
 // failoverTimer measures how long the validator has lacked a block without progress.
 type failoverTimer struct {
 	startedAt     time.Duration
+	updatedAt     time.Duration
 	height        uint64
 	snapshotBytes int64
 	isExpired     bool
@@ -44,13 +45,13 @@ func (v *Voter) UpdateFailoverTimer(view component.View, blocks BlockAvailabilit
 	lacksBlock := v.remote.isOpen &&
 		(view.Height < v.remote.appliedHeight || blocks.LacksLockedBlock || !v.Rejoin.canReportPassedRounds(view))
 	hasProgress := view.Height != timer.height || blocks.SnapshotBytes != timer.snapshotBytes
-	if lacksBlock && !blocks.HasHonestSource(max(view.Height, v.remote.appliedHeight)) {
-		// A faulty peer could send one block or chunk just before each timeout.
-		hasProgress = blocks.SnapshotBytes >= timer.snapshotBytes+minSnapshotProgressBytes
-	}
-	if !lacksBlock || hasProgress {
+	// Progress needs an honest source, since a faulty peer could send a block or a part just before each timeout.
+	if !lacksBlock || hasProgress && blocks.HasHonestSource(max(view.Height, v.remote.appliedHeight)) {
 		*timer = failoverTimer{startedAt: view.Now, height: view.Height, snapshotBytes: blocks.SnapshotBytes}
+	} else if blocks.IsListingParts {
+		timer.startedAt += view.Now - timer.updatedAt
 	}
+	timer.updatedAt = view.Now
 	timeout := failoverTimeout
 	if blocks.HasSource {
 		timeout = failoverTimeoutWithSource

@@ -1,0 +1,81 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// snapshotSourceFirm is the only firm without a remote signer, and the only source of the others.
+const snapshotSourceFirm = 3
+
+// startSnapshotOnlySource returns a network in which snapshotSourceFirm serves no blocks, and a snapshot's chunk
+// only if isServed.
+func startSnapshotOnlySource(
+	t *testing.T, config config, isServed func(scenario, *machine, *wire.PartChunk) bool,
+) scenario {
+	config.remoteSignerFirms = []int{0, 1, 2}
+	s := startScenario(t, config)
+	s.waitForBlocks(40, recoveryTimeout)
+	s.clients.stopLoad()
+	s.waitUntilIdle()
+	s.addLinkFault(linkFault{
+		selects: func(from, _ *machine) bool { return from.firm == snapshotSourceFirm },
+		rewrite: func(_, to *machine, message wire.Message) wire.Message {
+			chunk, isChunk := message.(*wire.PartChunk)
+			if _, isBlocks := message.(*wire.BlocksResponse); isBlocks || isChunk && !isServed(s, to, chunk) {
+				return nil
+			}
+			return message
+		},
+	})
+	s.clients.startLoad(100 * time.Millisecond)
+	return s
+}
+
+// The state has over 1 MiB. The source serves it shortly before the standbys' timeout, without its last part.
+func TestSourceOfALargeSnapshotCannotDelayAFailoverBeyondThePromisedTime(t *testing.T) {
+	t.Parallel()
+	config := newConfig(1, 4, 1)
+	config.diskAuditRate = 0
+	config.accounts = config.buildGenesis().Accounts
+	for index := range 20_000 {
+		name := fmt.Sprint(getFirmName(0), "/", strings.Repeat("a", 30), index)
+		config.accounts = append(config.accounts, chain.GenesisAccount{Account: name, Currency: currencies[0]})
+	}
+	s := startSnapshotOnlySource(t, config, func(s scenario, _ *machine, chunk *wire.PartChunk) bool {
+		return !slices.Contains(s.history.hashes, chunk.Request.Digest)
+	})
+	s.scheduleAfter(15*time.Second, s.dropMessages(wire.TypeSnapshotOffer, selectAllLinks))
+	for _, m := range s.machines[:snapshotSourceFirm] {
+		m.restart()
+	}
+	s.waitForBlocks(2*uint64(config.pipelineDepth), recoveryTimeout)
+	require.Positive(t, s.coverage["requested failovers"])
+}
+
+// No machine of three firms has a block. Each process gets three parts before it passes the signer on.
+func TestMachinesThatBothNeedASnapshotCompleteItAcrossFailovers(t *testing.T) {
+	t.Parallel()
+	config := newConfig(1, 4, 1)
+	config.options.Ledger.CheckpointBlocks = 4
+	config.options.Ledger.SegmentRecords = 4
+	chunkCounts := map[*process]int{}
+	s := startSnapshotOnlySource(t, config, func(_ scenario, to *machine, _ *wire.PartChunk) bool {
+		chunkCounts[to.process]++
+		return chunkCounts[to.process] <= 3
+	})
+	for _, m := range s.machines[:snapshotSourceFirm] {
+		m.wipeDisk()
+		m.restart()
+	}
+	s.waitForBlocks(2*uint64(config.pipelineDepth), 10*time.Minute)
+	require.GreaterOrEqual(t, s.coverage["requested failovers"], 2*snapshotSourceFirm)
+}
