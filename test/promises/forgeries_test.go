@@ -99,6 +99,13 @@ var allForgeries = []forgery{
 			}
 		}
 	}},
+	{"outcome settled of a released hold", "payment states follow from the chain", func(r *record) {
+		r.PaymentStateReads = nil
+		for key := range listConsumers(r) {
+			r.PaymentStateReads = append(r.PaymentStateReads,
+				paymentStateRead{Key: key, Height: uint64(len(r.Chain)), Status: statusUnreleased})
+		}
+	}},
 	{"wrong returned amount", "payment states follow from the chain", func(r *record) {
 		read := r.PaymentStateReads[0]
 		read.ReturnedAmount += 2 * maxAmount

@@ -66,16 +66,24 @@ func (a *reader) pollPaymentStates(ctx context.Context, random *rand.Rand) {
 	}
 }
 
-// statusReleased is the Status of a paymentStateRead that stands for a receipt with the outcome released.
-const statusReleased = "released"
+// These are the Status of a paymentStateRead that stands for a receipt of the SDK with the outcome released or settled.
+const statusReleased, statusUnreleased = "released", "unreleased"
 
-// recordRelease records the outcome released as a statement about the verified height of sdk.
-func (a *audit) recordRelease(sdk *client.Client, r *client.Receipt) {
-	if r.Result.Outcome == client.OutcomeReleased {
-		addEntry(&a.recorder, &a.record.PaymentStateReads, paymentStateRead{
-			Key: operationKey{r.Signer, r.Operation.ID}, Height: sdk.GetVerifiedHeight(), Status: statusReleased,
-		})
+// recordRelease records the outcome released as a statement about the verified height of sdk, and the outcome settled
+// of a hold or a cancel as one about startHeight, its verified height before the call.
+func (a *audit) recordRelease(sdk *client.Client, r *client.Receipt, startHeight uint64) {
+	read := paymentStateRead{Key: operationKey{r.Signer, r.Operation.ID}}
+	switch kind := r.Operation.Kind; {
+	case r.Result.Outcome == client.OutcomeReleased:
+		read.Status = statusReleased
+		read.Height = sdk.GetVerifiedHeight()
+	case r.Result.Outcome == client.OutcomeSettled && (kind == client.KindHold || kind == client.KindCancel):
+		read.Status = statusUnreleased
+		read.Height = startHeight
+	default:
+		return
 	}
+	addEntry(&a.recorder, &a.record.PaymentStateReads, read)
 }
 
 // listAllowedStatuses returns the true status of the ID that consumer consumed, and hold_ended where the ledger may
@@ -108,6 +116,8 @@ func checkPaymentStates(r *record, report reporter) {
 		allowed := model.listAllowedStatuses(consumer)
 		if slices.Contains(allowed, "hold_rejected") || slices.Contains(allowed, "hold_expired") {
 			allowed = append(allowed, statusReleased)
+		} else {
+			allowed = append(allowed, statusUnreleased)
 		}
 		if !slices.Contains(allowed, read.Status) {
 			report("%v has status %s at height %d, expected one of %q", read.Key, read.Status, read.Height, allowed)

@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -127,7 +128,7 @@ func (a *reader) pollBySDK(ctx context.Context, random *rand.Rand, firm string) 
 			client.LookupKey{Signer: o.Signer, ID: o.ID, CreatedAtMs: o.CreatedAtMs})
 		if err == nil { // A *PendingError may be a timeout, and so states nothing.
 			l.Receipt = convertReceipt(found)
-			a.recordRelease(sdk, found)
+			a.recordRelease(sdk, found, l.TipHeight)
 			addEntry(&a.recorder, &a.record.Lookups, l)
 		}
 		addHeight(sdk.GetVerifiedHeight())
@@ -241,14 +242,32 @@ func (a *reader) readFinalStateOf(ctx context.Context, random *rand.Rand, valida
 	}
 	for count := 0; err == nil && count < finalBlockCount && status.BaseHeight <= status.Height; count++ {
 		blockHeight := status.BaseHeight + random.Uint64N(status.Height-status.BaseHeight+1)
-		err = retryFinalRead(ctx, func() error {
-			if _, err := c.fetchBlock(ctx, validator, blockHeight); err != nil && !a.isExpectedPruning(err, blockHeight) {
-				return fmt.Errorf("block %d: %w", blockHeight, err)
-			}
-			return nil
+		err = a.readFinalBlock(ctx, blockHeight, func() error {
+			_, err := c.fetchBlock(ctx, validator, blockHeight)
+			return err
 		})
 	}
 	return err
+}
+
+// readFinalBlock takes the block's age at the first refusal. Otherwise the retries would last until a block that was
+// pruned too early has expired.
+func (a *reader) readFinalBlock(ctx context.Context, height uint64, fetchBlock func() error) error {
+	var refusedAt time.Time
+	return retryFinalRead(ctx, func() error {
+		err := fetchBlock()
+		if refusal, isRefused := errors.AsType[*statusError](err); isRefused &&
+			strings.Contains(refusal.Body, "out_of_range") {
+			refusedAt = cmp.Or(refusedAt, time.Now())
+			if a.isExpectedPruning(height, refusedAt) {
+				return nil
+			}
+		}
+		if err != nil {
+			return fmt.Errorf("block %d: %w", height, err)
+		}
+		return nil
+	})
 }
 
 // retryFinalRead returns the last error of read if it has not succeeded within recoveryLimit.
@@ -260,14 +279,11 @@ func retryFinalRead(ctx context.Context, read func() error) error {
 	return err
 }
 
-// isExpectedPruning reports whether err is the refusal PRUNED, and the block at height is older than -id-retention.
-func (a *reader) isExpectedPruning(err error, height uint64) (isExpired bool) {
-	var refusal *statusError
-	if !errors.As(err, &refusal) || !strings.Contains(refusal.Body, "out_of_range") {
-		return false
-	}
+// isExpectedPruning reports whether the block at height was older than -id-retention at refusedAt.
+func (a *reader) isExpectedPruning(height uint64, refusedAt time.Time) (isExpired bool) {
 	a.update(func(r *record) {
-		isExpired = height <= uint64(len(r.Chain)) && time.Since(time.UnixMilli(r.Chain[height-1].TimeMs)) > *idRetention
+		isExpired = height <= uint64(len(r.Chain)) &&
+			refusedAt.Sub(time.UnixMilli(r.Chain[height-1].TimeMs)) > *idRetention
 	})
 	return isExpired
 }

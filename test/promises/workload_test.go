@@ -116,6 +116,7 @@ func (a *audit) submitBySDK(o operation) <-chan submission {
 	if o.Memo != "" && !o.IsEncrypted {
 		sdk = a.clients[o.Signer].publicSDK
 	}
+	startHeight := sdk.GetVerifiedHeight()
 	onResult := func(r *client.Receipt, err error) {
 		defer a.submitters.Done()
 		a.backlogCount.Add(-1)
@@ -131,8 +132,10 @@ func (a *audit) submitBySDK(o operation) <-chan submission {
 		}
 		if r != nil {
 			s.Receipt = convertReceipt(r)
-			a.recordRelease(sdk, r)
 			a.saveReceipt(r)
+		}
+		if err == nil {
+			a.recordRelease(sdk, r, startHeight)
 		}
 		_, isPending := errors.AsType[*client.PendingError](err)
 		if err != nil && (!isPending || isRefused) && (r == nil || !isModelledRefusal(uint8(r.Result.Reason))) {
