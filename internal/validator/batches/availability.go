@@ -45,6 +45,16 @@ func (p *Pool) markSigner(now time.Duration, signer string) {
 	}
 }
 
+// isHeldAtProposerSite reports whether the site of the latest proposer holds the batch of e. Its omission then shows
+// that proposer's own mark, and no failed delivery. If it marked the signer here, marks would renew each other.
+func (p *Pool) isHeldAtProposerSite(view component.View, e *entry) bool {
+	if p.latestProposer >= len(view.Epoch.Validators) {
+		return false
+	}
+	site := view.Epoch.GetSiteIndex(p.latestProposer)
+	return site == p.peers.Mesh.GetSite() || e.holderSites.Has(site)
+}
+
 // CountMarkedSigners returns the number of signers without an allowance.
 func (p *Pool) CountMarkedSigners(now time.Duration) (markedCount int) {
 	for _, mark := range p.marks {

@@ -118,17 +118,24 @@ func TestSignerOfALateBatchHasNoAllowanceForAWhile(t *testing.T) {
 	require.Equal(t, 2, f.countSelected())
 }
 
-// The proposer has omitted the batch because of its own mark. Expected: the mark ends after firstMarkDuration.
-func TestKnownIssueBatchOmittedDuringAMarkRenewsTheMark(t *testing.T) {
-	f := newFixture(t)
-	batch := f.SignBatch(2, "omitted")
-	f.pool.markSigner(f.View.Now, batch.Signer)
-	f.poolBatches(batch)
-	f.View.Now += firstMarkDuration
-	require.Zero(t, f.pool.CountMarkedSigners(f.View.Now))
-	f.pool.RecordProposal(f.View.Now, f.View.Now)
-	f.runRound(reportInterval)
-	require.Equal(t, 1, f.pool.CountMarkedSigners(f.View.Now+3*firstMarkDuration))
+func TestBatchOmittedDuringAMarkRenewsItOnlyIfTheProposersSiteLacksTheBatch(t *testing.T) {
+	for name, test := range map[string]struct{ proposer, reporter, expectedMarkCount int }{
+		"the proposer has reported it": {proposer: 1, reporter: 1},
+		"the proposer is local":        {proposer: 0, reporter: 3},
+		"only another site holds it":   {proposer: 1, reporter: 3, expectedMarkCount: 1},
+		"the proposer is no validator": {proposer: 4, reporter: 3, expectedMarkCount: 1},
+	} {
+		f := newFixture(t)
+		batch := f.SignBatch(2, "omitted")
+		f.pool.markSigner(f.View.Now, batch.Signer)
+		f.poolBatches(batch)
+		f.receiveReport(test.reporter, batch)
+		f.View.Now += firstMarkDuration
+		f.pool.RecordProposal(f.View.Now, f.View.Now, test.proposer)
+		reports, _ := componenttest.ListMessages[*wire.Holdings](f.runRound(reportInterval))
+		require.NotEmpty(t, reports, name)
+		require.Equal(t, test.expectedMarkCount, f.pool.CountMarkedSigners(f.View.Now), name)
+	}
 }
 
 func TestOnlyBatchesThatNeedAConfirmationAreReportedAndEachOncePerPeer(t *testing.T) {
@@ -146,7 +153,7 @@ func TestOnlyBatchesThatNeedAConfirmationAreReportedAndEachOncePerPeer(t *testin
 	require.Len(t, reports[0].ShortIDs, len(large))
 	require.Empty(t, f.runRound(reportInterval))
 
-	f.pool.RecordProposal(f.View.Now, f.View.Now)
+	f.pool.RecordProposal(f.View.Now, f.View.Now, 1)
 	reports, _ = componenttest.ListMessages[*wire.Holdings](f.runRound(reportInterval))
 	require.Equal(t, []chain.ShortID{small.GetShortID()}, reports[0].ShortIDs, "a proposal has passed it over")
 }

@@ -80,14 +80,14 @@ func TestAcceptedBatchIsSentAgainOnlyAfterABlockHasOmittedItAndUntilItIsCommitte
 
 	f.View.Now += 2 * component.TickInterval
 	require.Empty(t, f.admission.ResendBatches(f.View).Repeated, "the chain has not moved")
-	f.pool.RecordProposal(f.View.Now, f.View.Now-2*component.TickInterval)
+	f.pool.RecordProposal(f.View.Now, f.View.Now-2*component.TickInterval, 1)
 	require.Empty(t, f.admission.ResendBatches(f.View).Repeated, "the block was proposed before the batch could arrive")
-	f.pool.RecordProposal(f.View.Now, f.View.Now)
+	f.pool.RecordProposal(f.View.Now, f.View.Now, 1)
 	require.NotEmpty(t, f.admission.ResendBatches(f.View).Repeated)
 
 	f.admission.RecordCommit(f.View, []*chain.Batch{batch}, 0)
 	f.View.Now += confirmationTimeout
-	f.pool.RecordProposal(f.View.Now, f.View.Now)
+	f.pool.RecordProposal(f.View.Now, f.View.Now, 1)
 	require.Empty(t, f.admission.ResendBatches(f.View).Repeated)
 	f.receiveBatches(batch.Encoded)
 	require.Zero(t, f.countPooled(), "a late copy of a committed batch is dropped")
@@ -100,7 +100,7 @@ func TestAcceptedBatchIsSentAgainLaterWhileMoreThanABlockIsPending(t *testing.T)
 	require.NoError(t, err)
 	for _, isResent := range []bool{false, true} {
 		f.View.Now += confirmationTimeout / 2
-		f.pool.RecordProposal(f.View.Now, f.View.Now)
+		f.pool.RecordProposal(f.View.Now, f.View.Now, 1)
 		require.Equal(t, isResent, len(f.admission.ResendBatches(f.View).Repeated) > 0)
 	}
 }

@@ -182,7 +182,9 @@ func (r *Reporter) listReportable(view component.View) (entries []*entry) {
 		isPassedOver := e.createdAt < passedOverAt
 		if isPassedOver {
 			e.reportedTo.Set(view.Self)
-			pool.markSigner(view.Now, batch.Signer)
+			if !pool.isHeldAtProposerSite(view, e) {
+				pool.markSigner(view.Now, batch.Signer)
+			}
 		}
 		return isPassedOver
 	}

@@ -38,9 +38,11 @@ type Pool struct {
 	epoch   *chain.Epoch
 	// offeredBefore is the time before which a batch must have arrived here to be offered to the latest proposer.
 	offeredBefore time.Duration
-	marks         map[string]backoff.Period // By signer.
-	nextReviewAt  time.Duration
-	CreditOptions mempool.Options
+	// latestProposer is the index that the header of that proposal names.
+	latestProposer int
+	marks          map[string]backoff.Period // By signer.
+	nextReviewAt   time.Duration
+	CreditOptions  mempool.Options
 	// IsProposerSoon means that this validator builds one of the next blocks. The pipeline sets it.
 	IsProposerSoon bool
 	// LocalAnswerAt is when a member of the local site last delivered a batch that a proposed block lacked.
@@ -117,10 +119,13 @@ func (p *Pool) RunTick(now time.Duration) {
 	maps.DeleteFunc(p.marks, func(_ string, mark backoff.Period) bool { return now > mark.Until+firstMarkDuration })
 }
 
-// RecordProposal takes a block that has just arrived, and that its proposer claims to have built at proposedAt.
-func (p *Pool) RecordProposal(now, proposedAt time.Duration) {
+// RecordProposal takes a block that has just arrived, and that proposer claims to have built at proposedAt.
+func (p *Pool) RecordProposal(now, proposedAt time.Duration, proposer int) {
 	oneWayDelay := p.peers.GetNetworkRoundTrip() / 2
-	p.offeredBefore = max(p.offeredBefore, min(proposedAt, now-oneWayDelay)-oneWayDelay-2*arrivalMargin)
+	if offeredBefore := min(proposedAt, now-oneWayDelay) - oneWayDelay - 2*arrivalMargin; offeredBefore > p.offeredBefore {
+		p.offeredBefore = offeredBefore
+		p.latestProposer = proposer
+	}
 }
 
 // OpenAssembly returns an empty assembly, which gets each batch that arrives until CloseAssembly.

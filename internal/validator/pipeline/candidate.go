@@ -87,7 +87,7 @@ func (a assembler) recordArrival(now time.Duration, c *candidate, header *chain.
 		c.arrivedAt.Set(now)
 		c.TimeMs = header.TimeMs
 		c.ProposedAt = commitlog.EstimateProposalTime(a.env, now, header.TimeMs)
-		a.pool.RecordProposal(now, c.ProposedAt)
+		a.pool.RecordProposal(now, c.ProposedAt, header.Proposer)
 	}
 }
 
