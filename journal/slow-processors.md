@@ -25,3 +25,18 @@ signatures of relayed batches, which have the same priority as votes. No fix was
 **Cost.** Where execution is slow, a silent proposer is skipped that much later. With two unshared cores a full block takes about 22 ms, below the earlier margin.
 
 **Tests.** `TestChainSlowsDownWithoutAStallWhenProcessorTimeIsShort`, and `TestKnownIssueBatchChecksDelayVotesUnderAHeavyOverload` for what remains.
+
+## Restored bounds
+
+The fix above also replaced two tests whose faults were not gone. Both are back, unchanged.
+
+**`TestKnownIssueChainCollapsesWhenProcessorTimeIsShort`.** With 24 validators and sampled transfers, a factor of 20 gives 67 heights, and 30 gives 4 with a gap of 10 s.
+The work then exceeds the core for background jobs, so each block is larger than the last. With real sizes `max_block_bytes` ends that growth, and one seed met the same bounds: 19 and 6 heights, and a gap of 4.1 s.
+
+A failed attempt limited a block to what its proposer executes in 200 ms. With real sizes that gave 13 heights and a gap of 3.0 s, but the first five
+heights failed a round each as before. It cannot act on the sampled run, whose blocks have fewer bytes than the one full batch that any limit must admit.
+I did not keep it: the measured time includes the wait for a processor, so a busy machine would get small blocks when it needs large ones, and I could not measure that at scale.
+
+**`TestKnownIssueLateProposalsLeaveABacklogThatOutlastsEveryStall`.** A transfer waits 18.8 s, against a bound of 11 s. No fix is possible within the chain's parameters:
+blocks are full at about 8,100 transfers, the load brings 8,000 per `min_block_interval`, and failed rounds lose 11 s. A drain needs larger blocks, or block times
+closer together than that interval, and the members have voted on both. Dating blocks back into the lost time would keep the rule but misstate their time.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wickerline/wickerline/internal/testbed/sim"
 	"github.com/wickerline/wickerline/internal/testbed/workload"
+	"github.com/wickerline/wickerline/internal/validator/event"
 )
 
 var crossSiteBytes = figure[float64]{"bytes per second across sites", func(r *sim.LatencyResult) float64 {
@@ -67,4 +68,17 @@ func TestShortageOfProcessorTimeAddsFewCopies(t *testing.T) {
 	require.Greater(t, p50.getMedian(overloaded), 3*p50.getMedian(healthy)/2, "the processors are not the limit")
 	limit := 1.25 * crossSiteBytes.getMedian(healthy)
 	crossSiteBytes.assertAtMost(overloaded, limit, limit)
+}
+
+// At this rate a batch takes one path and has no backup carrier, so only pulls and fetches replace a dropped one.
+func TestSilentRelayUnderHighLoadKeepsP99BelowTwoSeconds(t *testing.T) {
+	options := newOptions(t, workload.ScenarioSteady, 3*time.Second)
+	options.ValidatorCount = 12
+	options.Scenario.Rate = 36_000
+	options.SampleRate = 0
+	options.Strategy = "drop"
+	options.FaultyCount = 1
+	result := runOneSeed(t, options)
+	require.Positive(t, result.CountEvents(event.BatchesPulled{}))
+	require.LessOrEqual(t, result.Covered.P99, 2*time.Second)
 }

@@ -21,6 +21,10 @@ func runUnsampled(t *testing.T, options sim.LatencyOptions) *sim.LatencyResult {
 
 func runAtDesignRate(t *testing.T, options sim.LatencyOptions) *sim.LatencyResult {
 	options.Scenario.Rate = designRate
+	return runOneSeed(t, options)
+}
+
+func runOneSeed(t *testing.T, options sim.LatencyOptions) *sim.LatencyResult {
 	result, err := sim.RunLatency(options)
 	require.NoError(t, err)
 	require.NoError(t, result.Violation)

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/wickerline/wickerline/internal/testbed/workload"
 )
 
@@ -62,4 +64,14 @@ func TestReplayedProposalsAreNotMultiplied(t *testing.T) {
 	options.Strategy = "replay-proposals"
 	options.FaultyCount = 1
 	frames.assertAtMost(runSweep(t, options), 2*healthy, 2*healthy)
+}
+
+// One seed, so that every run of the tests covers a replaced proposer whose block arrives with its substitute's.
+func TestReplacedProposerThatRacesWithItsSubstituteKeepsP99BelowOneSecond(t *testing.T) {
+	options := newOptions(t, workload.ScenarioSteady, 12*time.Second)
+	options.Strategy = "race"
+	options.FaultyCount = 1
+	result := runOneSeed(t, options)
+	require.Positive(t, skips.getValue(result))
+	require.LessOrEqual(t, result.Covered.P99, time.Second)
 }
