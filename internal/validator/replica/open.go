@@ -83,6 +83,9 @@ func (r *Replica) openStorage() (err error) {
 		return err
 	}
 	r.forks = fork.NewDetector(r.env, forkLog, r.storage.Store)
+	if err := r.forks.PruneUnverifiedBlocks(); err != nil {
+		return fmt.Errorf("prune the blocks below the snapshot: %w", err)
+	}
 	return nil
 }
 
