@@ -7,10 +7,32 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/storage/store"
 )
+
+// maxDescentsPerGap bounds the time that a gap with many epoch changes can delay other work.
+const maxDescentsPerGap = 8
+
+// blockReference identifies a block, or at height 0 the genesis.
+type blockReference struct {
+	height uint64
+	hash   chain.Hash
+}
+
+// readReference returns the reference to the stored block at height.
+func (s *Service) readReference(blocks *store.Store, height uint64) (blockReference, error) {
+	if height == 0 {
+		return blockReference{hash: s.config.ChainID}, nil
+	}
+	header, err := blocks.ReadHeader(height)
+	if err != nil {
+		return blockReference{}, err
+	}
+	return blockReference{height, header.ComputeHash()}, nil
+}
 
 // listKnownHashes returns the block hashes, by height, that the stored epoch changes and the resolved forks state.
 func (s *Service) listKnownHashes(blocks *store.Store) map[uint64]chain.Hash {
@@ -24,24 +46,48 @@ func (s *Service) listKnownHashes(blocks *store.Store) map[uint64]chain.Hash {
 	return hashes
 }
 
-// restoreThroughKnownHash fetches and stores up to one extent of the blocks of gap through the lowest one whose hash is
-// known. It returns the number of blocks stored.
-func (s *Service) restoreThroughKnownHash(ctx context.Context, blocks *store.Store, gap store.Gap) int {
-	var child *chain.Header
-	for height, hash := range s.listKnownHashes(blocks) {
-		if gap.Contains(height) && (child == nil || height < child.Height) {
-			child = &chain.Header{Height: height + 1, ParentHash: hash}
+// restoreWithoutChild fetches and stores up to one extent of the blocks of gap, whose last block cannot be obtained. It
+// returns the number of blocks stored.
+func (s *Service) restoreWithoutChild(ctx context.Context, blocks *store.Store, gap store.Gap) int {
+	if count := s.restoreThroughKnownHashes(ctx, blocks, gap); count > 0 {
+		return count
+	}
+	return s.restoreDescendants(ctx, blocks, gap)
+}
+
+// restoreThroughKnownHashes splits gap at the heights whose hash is known, and descends in the parts that have not
+// failed for the longest time, until one yields blocks. It returns their number.
+func (s *Service) restoreThroughKnownHashes(ctx context.Context, blocks *store.Store, gap store.Gap) int {
+	hashes := s.listKnownHashes(blocks)
+	var parts []store.Gap
+	first := gap.First
+	for _, height := range slices.Sorted(maps.Keys(hashes)) {
+		if gap.Contains(height) {
+			parts = append(parts, store.Gap{First: first, Last: height})
+			first = height + 1
 		}
 	}
-	if child == nil {
-		return 0
+	slices.SortStableFunc(parts, func(a, b store.Gap) int {
+		return s.descentFailedAt[a.Last].Compare(s.descentFailedAt[b.Last])
+	})
+	for _, part := range parts[:min(len(parts), maxDescentsPerGap)] {
+		if count := s.restoreThroughHash(ctx, blocks, part, hashes[part.Last]); count > 0 {
+			return count
+		}
+		s.descentFailedAt[part.Last] = time.Now()
 	}
+	return 0
+}
+
+// restoreThroughHash is restoreAncestors for gap, whose last block has lastHash.
+func (s *Service) restoreThroughHash(ctx context.Context, blocks *store.Store, gap store.Gap, lastHash chain.Hash) int {
+	child := &chain.Header{Height: gap.Last + 1, ParentHash: lastHash}
 	// Earlier calls may have stored the blocks directly below child.
 	lowestStored := gap.First + uint64(sort.Search(int(child.Height-gap.First), func(offset int) bool {
 		_, err := blocks.ReadStored(gap.First + uint64(offset))
 		return err == nil
 	}))
-	if header, err := blocks.ReadHeader(lowestStored); err == nil {
+	if header, err := blocks.ReadHeader(lowestStored); err == nil && lowestStored <= gap.Last {
 		child = header
 	}
 	return s.restoreAncestors(ctx, blocks, child, gap.First, math.MinInt64)
@@ -68,7 +114,7 @@ func (s *Service) restoreDescendants(ctx context.Context, blocks *store.Store, g
 			return 0
 		}
 	}
-	parent, err := blocks.ReadHeader(gap.First - 1)
+	parent, err := s.readReference(blocks, gap.First-1)
 	if err != nil {
 		return 0
 	}
@@ -76,7 +122,7 @@ func (s *Service) restoreDescendants(ctx context.Context, blocks *store.Store, g
 	provenCount := 0
 	// A peer answers downward from the requested height, so count adapts to the blocks that it has and to their size.
 	for count, byteCount := uint64(1), 0; (byteCount < maxExtentBytes || provenCount == 0) && ctx.Err() == nil; {
-		count = min(count, gap.Last-parent.Height, maxResponseBlocks, uint64(store.MaxRestoredBlocks-len(fetched)))
+		count = min(count, gap.Last-parent.height, maxResponseBlocks, uint64(store.MaxRestoredBlocks-len(fetched)))
 		nextHeight := gap.First + uint64(provenCount)
 		isProvable := hasCurrentSigners(epochs, nextHeight) || hasCurrentSigners(epochs, nextHeight+chain.MaxPipelineDepth)
 		if count == 0 || !isProvable || len(fetched)-provenCount > chain.MaxPipelineDepth {
@@ -90,13 +136,15 @@ func (s *Service) restoreDescendants(ctx context.Context, blocks *store.Store, g
 		for _, block := range descendants {
 			byteCount += block.CountBytes()
 		}
-		fetched, parent, count = append(fetched, descendants...), highest, 2*count
+		fetched = append(fetched, descendants...)
+		parent = blockReference{highest.Height, highest.ComputeHash()}
+		count *= 2
 		if hasCurrentSigners(epochs, highest.Height) {
 			provenCount = len(fetched)
 		}
 	}
-	if child := findChild(blocks, gap.Last); parent.Height == gap.Last && child != nil &&
-		child.ParentHash != parent.ComputeHash() {
+	if child := findChild(blocks, gap.Last); parent.height == gap.Last && child != nil &&
+		child.ParentHash != parent.hash {
 		s.config.Logger.Error("the peers' blocks do not lead to the stored ones", "height", gap.Last)
 		return 0
 	}
@@ -113,9 +161,9 @@ func (s *Service) restoreDescendants(ctx context.Context, blocks *store.Store, g
 // fetchDescendants returns the count verified blocks above parent, lowest first, and the header of the highest. It
 // returns none if a peer's answer has fewer.
 func (f *fetcher) fetchDescendants(
-	ctx context.Context, parent *chain.Header, count int, epochs *chain.EpochHistory,
+	ctx context.Context, parent blockReference, count int, epochs *chain.EpochHistory,
 ) (descendants []store.StoredBlock, highest *chain.Header) {
-	query := request{parent.Height + uint64(count), uint16(count)}
+	query := request{parent.height + uint64(count), uint16(count)}
 	descendants = f.fetchBlocks(ctx, query, func(received []store.StoredBlock) (err error) {
 		highest, err = f.verifyDescendants(received, query, parent, epochs)
 		return err
@@ -129,7 +177,7 @@ func (f *fetcher) fetchDescendants(
 
 // verifyDescendants checks the answer to query, which is not empty, and returns the header of its first block.
 func (f *fetcher) verifyDescendants(
-	received []store.StoredBlock, query request, parent *chain.Header, epochs *chain.EpochHistory,
+	received []store.StoredBlock, query request, parent blockReference, epochs *chain.EpochHistory,
 ) (*chain.Header, error) {
 	highest, err := received[0].Verify(f.config.ChainID, nil, epochs, f.config.Verifier)
 	if err != nil {
@@ -141,8 +189,8 @@ func (f *fetcher) verifyDescendants(
 		return nil, err
 	case highest.Height != query.height:
 		return nil, fmt.Errorf("block has height %d; expected %d", highest.Height, query.height)
-	case len(received) == int(query.count) && lowest.ParentHash != parent.ComputeHash():
-		return nil, fmt.Errorf("block %d is not the child of block %d", lowest.Height, parent.Height)
+	case len(received) == int(query.count) && lowest.ParentHash != parent.hash:
+		return nil, fmt.Errorf("block %d is not the child of block %d", lowest.Height, parent.height)
 	}
 	return highest, nil
 }

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -144,5 +145,97 @@ func TestDamagedBlockBelowAnUnfillableGapIsRepaired(t *testing.T) {
 		status := f.runFor(time.Minute)
 		require.Zero(t, status.DamagedBlocks)
 		require.EqualValues(t, 1, status.RepairedBlocks)
+	})
+}
+
+func (f *fixture) requireBlocks(first, last uint64) {
+	f.t.Helper()
+	for height := first; height <= last; height++ {
+		header, err := f.blocks.ReadHeader(height)
+		require.NoError(f.t, err)
+		require.Equal(f.t, f.chain[height-1].Header.ComputeHash(), header.ComputeHash())
+	}
+}
+
+// limitPeerTo leaves one peer, which has the blocks from first through last.
+func (f *fixture) limitPeerTo(first, last uint64) {
+	f.peers = map[string]func(*response) bool{"honest": func(answer *response) bool {
+		if answer.height < first || answer.height > last {
+			answer.blocks = nil
+		} else {
+			answer.blocks = answer.blocks[:min(uint64(len(answer.blocks)), answer.height-first+1)]
+		}
+		return true
+	}}
+}
+
+func TestNewArchiveFetchesEachBlockBelowItsBaseOnceAndServesIt(t *testing.T) {
+	for _, changeHeight := range []uint64{0, 100} {
+		runWithFixture(t, 1, 0, func(f *fixture) {
+			f.openArchiveWithGap()
+			skip := store.Skip{Height: lastSkippedHeight, Certificate: f.chain[lastSkippedHeight-1].Certificate}
+			expectedLast := uint64(lastSourceHeight)
+			if changeHeight > 0 {
+				skip.Changes = []chain.EpochChange{f.buildEpochChange(changeHeight, true)}
+				expectedLast = changeHeight
+			}
+			f.fs = disk.NewMemory()
+			f.reopenStore()
+			require.NoError(t, f.blocks.SkipTo(skip))
+			f.peers["honest"] = func(*response) bool { return f.requestCount.Load() < 1000 } // This ends a livelock.
+			status := f.runFor(time.Minute)
+			require.Equal(t, expectedLast, status.BackfilledBlocks)
+			require.Zero(t, status.DamagedBlocks)
+			f.reopenStore()
+			f.requireBlocks(1, expectedLast)
+			f.requireGapFrom(expectedLast + 1)
+		})
+	}
+}
+
+func TestDamagedRangeIsRepairedAsFarAsAPeerHasIt(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		peerFirst, peerLast uint64
+		keptHeight          uint64
+	}{"from below": {1, 60, 0}, "from a known hash": {40, 60, 60}} {
+		t.Run(name, func(t *testing.T) {
+			runWithFixture(t, 1, 0, func(f *fixture) {
+				for height := 20; height < 100; height++ {
+					_ = f.fs.Remove(fmt.Sprintf("%s/%020d.log", store.Directory, height)) // Few heights start a segment.
+				}
+				if height := testCase.keptHeight; height > 0 {
+					f.keptBlocks = map[uint64]chain.Hash{height: f.chain[height-1].Header.ComputeHash()}
+				}
+				f.limitPeerTo(testCase.peerFirst, testCase.peerLast)
+				require.Positive(t, f.runFor(time.Minute).DamagedBlocks)
+				f.requireBlocks(testCase.peerFirst, testCase.peerLast)
+			})
+		})
+	}
+}
+
+func TestArchiveDescendsFromEveryKnownHashOfAGap(t *testing.T) {
+	runWithFixture(t, 1, 0, func(f *fixture) {
+		f.openArchiveWithGap()
+		f.keptBlocks = map[uint64]chain.Hash{}
+		for height := uint64(30); height <= 120; height += 2 {
+			f.keptBlocks[height] = f.chain[height-1].Header.ComputeHash()
+		}
+		f.limitPeerTo(100, 120)
+		require.EqualValues(t, 21, f.runFor(10*time.Minute).BackfilledBlocks)
+		f.requireBlocks(100, 120)
+	})
+}
+
+func TestArchiveFillsAGapBelowADamagedBlock(t *testing.T) {
+	runWithFixture(t, 1, 0, func(f *fixture) {
+		f.openArchiveWithGap()
+		f.storeFrames(firstSkippedHeight - 1)
+		require.NoError(t, f.blocks.SkipTo(store.Skip{Height: lastSkippedHeight}))
+		f.blocks.AppendCommit(f.chain[lastSkippedHeight], nil)
+		require.NoError(t, f.blocks.SkipTo(store.Skip{Height: lastSkippedHeight + 2}))
+		require.NoError(t, f.fs.Remove(fmt.Sprintf("%s/%020d.log", store.Directory, lastSkippedHeight+1)))
+		f.runFor(time.Minute)
+		f.requireBlocks(1, lastSourceHeight)
 	})
 }

@@ -88,6 +88,8 @@ type Service struct {
 	logSampler  rate.Sometimes
 	// salvagedRanges holds the arguments of salvageBlocks. Only restoreUntilDone uses it.
 	salvagedRanges map[store.Gap]bool
+	// descentFailedAt holds when the descent from each known hash last yielded no block. Only restoreUntilDone uses it.
+	descentFailedAt map[uint64]time.Time
 
 	mutex   sync.Mutex
 	damaged map[uint64]struct{}
@@ -100,6 +102,7 @@ func New(config Config) *Service {
 		config: config, fetcher: newFetcher(config), server: newServer(config.Send),
 		damageFound: make(chan struct{}, 1), damaged: map[uint64]struct{}{},
 		logSampler: rate.Sometimes{First: 3, Interval: time.Minute}, salvagedRanges: map[store.Gap]bool{},
+		descentFailedAt: map[uint64]time.Time{},
 	}
 }
 

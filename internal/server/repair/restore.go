@@ -66,10 +66,12 @@ func (s *Service) repairDamage(ctx context.Context, blocks *store.Store) (repair
 // repairRange restores up to one extent of damaged, and returns the number of blocks stored. The log's last block has
 // to wait for a child by which a peer's copy can be verified.
 func (s *Service) repairRange(ctx context.Context, blocks *store.Store, damaged store.Gap) (count int) {
-	if child, err := blocks.ReadHeader(damaged.Last + 1); err == nil {
+	child, err := blocks.ReadHeader(damaged.Last + 1)
+	if err == nil {
 		count = s.restoreAncestors(ctx, blocks, child, damaged.First, math.MinInt64)
-	} else if errors.Is(err, store.ErrSkipped) {
-		count = s.restoreDescendants(ctx, blocks, damaged)
+	}
+	if count == 0 && (err == nil || errors.Is(err, store.ErrSkipped)) {
+		count = s.restoreWithoutChild(ctx, blocks, damaged)
 	}
 	if count == 0 {
 		count = s.salvageBlocks(ctx, blocks, damaged)
@@ -96,20 +98,19 @@ func (s *Service) backfillBlocks(ctx context.Context, blocks *store.Store) (coun
 	defer publishStatus()
 	for _, gap := range slices.Backward(gaps) {
 		child := findChild(blocks, gap.Last)
-		if child == nil || child.TimeMs < oldestTimeMs {
+		if !s.config.IsArchive && (child == nil || child.TimeMs < oldestTimeMs) {
 			continue
 		}
 		isIncomplete = true
-		if backfillBelow == 0 && child.TimeMs >= retainedFromMs {
-			backfillBelow = child.Height
-			publishStatus()
+		if child != nil {
+			if backfillBelow == 0 && child.TimeMs >= retainedFromMs {
+				backfillBelow = child.Height
+				publishStatus()
+			}
+			count = s.restoreAncestors(ctx, blocks, child, gap.First, oldestTimeMs)
 		}
-		count = s.restoreAncestors(ctx, blocks, child, gap.First, oldestTimeMs)
 		if count == 0 && s.config.IsArchive {
-			count = s.restoreThroughKnownHash(ctx, blocks, gap)
-		}
-		if count == 0 && s.config.IsArchive {
-			count = s.restoreDescendants(ctx, blocks, gap)
+			count = s.restoreWithoutChild(ctx, blocks, gap)
 		}
 		if count > 0 {
 			s.updateStatus(func(status *Status) { status.BackfilledBlocks += uint64(count) })

@@ -11,7 +11,8 @@ import (
 // ErrSkipped is the ErrPruned of a height in a Gap.
 var ErrSkipped = fmt.Errorf("%w: a snapshot has skipped it", ErrPruned)
 
-// Gap is a range of heights that SkipTo has left between two segments. RestoreBlocks can fill it.
+// Gap is a range of heights that SkipTo has left between two segments, or that lies between an extent and the first
+// segment. RestoreBlocks can fill it.
 type Gap struct {
 	First uint64 `json:"first_height"`
 	Last  uint64 `json:"last_height"`
@@ -57,8 +58,12 @@ func (s *Store) loadGaps() {
 func (s *Store) ListGaps() (gaps []Gap) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	candidates := []Gap{{First: s.base, Last: s.logBase - 1}}
 	for _, gap := range s.gaps {
-		unfilled := Gap{First: max(gap.First, s.base), Last: extendDownward(s.extents, gap.Last+1) - 1}
+		candidates = append(candidates, Gap{First: max(gap.First, s.logBase), Last: gap.Last})
+	}
+	for _, gap := range candidates {
+		unfilled := Gap{First: gap.First, Last: extendDownward(s.extents, gap.Last+1) - 1}
 		for _, e := range s.extents {
 			if e.first <= unfilled.First {
 				unfilled.First = max(unfilled.First, e.last+1)

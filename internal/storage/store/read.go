@@ -118,9 +118,12 @@ func (s *Store) readFromSegment(height uint64) (StoredBlock, error) {
 func (s *Store) readCommitBody(height uint64) (commitBody, error) {
 	s.mutex.Lock()
 	segments, activeCommits, gaps := s.segments, s.activeCommits, s.gaps
+	isBelowSegments := s.base <= height && height < s.logBase
 	s.mutex.Unlock()
 	count, _ := slices.BinarySearch(segments, height+1)
 	switch {
+	case isBelowSegments:
+		return commitBody{}, ErrSkipped
 	case count == 0:
 		return commitBody{}, ErrPruned
 	case slices.ContainsFunc(gaps, func(gap Gap) bool { return gap.Contains(height) }):

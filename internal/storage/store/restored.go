@@ -67,7 +67,7 @@ func listExtents(fs disk.FS) (extents []extent, err error) {
 }
 
 // RestoreBlocks durably stores committed blocks of consecutive heights from firstHeight, which the caller
-// has verified. Reads use them where the log is damaged, and they lower the base if they reach it.
+// has verified. Reads use them where the log is damaged, and they lower the base if they start below it.
 func (s *Store) RestoreBlocks(firstHeight uint64, blocks []StoredBlock) error {
 	if firstHeight == 0 || len(blocks) == 0 || len(blocks) > MaxRestoredBlocks {
 		return fmt.Errorf("restore %d blocks from height %d; expected 1 to %d blocks from a positive height",
@@ -103,10 +103,14 @@ func (s *Store) RestoreBlocks(firstHeight uint64, blocks []StoredBlock) error {
 	return nil
 }
 
-// setLogBase sets the first height of the segments, and the base. The caller holds mutex.
+// setLogBase sets the first height of the segments, and the base. A height between the two that no extent holds is in
+// a gap. The caller holds mutex.
 func (s *Store) setLogBase(height uint64) {
 	s.logBase = height
-	s.base = extendDownward(s.extents, height)
+	s.base = height
+	if len(s.extents) > 0 {
+		s.base = min(height, s.extents[0].first)
+	}
 }
 
 // extendDownward returns the lowest height from which extents hold every block below height.

@@ -49,14 +49,20 @@ func TestRestoredBlocksReplaceALostSegmentAndADamagedCopyOfThemselves(t *testing
 	requireBase(t, openStore(t, fs, smallOptions), 1)
 }
 
-func TestRestoredBlocksLowerTheBaseOnlyWithoutAGapAndArePruned(t *testing.T) {
+func TestRestoredBlocksLowerTheBaseAndArePruned(t *testing.T) {
 	fs := disk.NewMemory()
 	s := openStore(t, fs, smallOptions)
 	commitBlocks(t, s, 30)
 	require.NoError(t, s.Prune(25))
 	base, _ := s.GetRange()
 	require.NoError(t, restoreFrom(t, s, 3, 9))
-	requireBase(t, s, base)
+	require.Equal(t, []Gap{{First: 10, Last: base - 1}}, s.ListGaps())
+	_, err := s.ReadStored(9)
+	require.NoError(t, err)
+	for height := uint64(10); height < base; height++ {
+		_, err = s.ReadStored(height)
+		require.ErrorIs(t, err, ErrSkipped)
+	}
 	require.NoError(t, restoreFrom(t, s, 10, base-1))
 	requireBase(t, s, 3)
 	require.NoError(t, s.Close())
