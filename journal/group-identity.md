@@ -79,4 +79,6 @@ A cancel writes two permanent records instead of one, and one with a future time
 
 `groups_test.go` of `internal/ledger` and `client`, `groups.test.ts`, the model test under protocol 4, and `TestPayeeWithdrawalDoesNotTrustAPendingStatus`.
 `TestCancelAnswersAgreeWithThePaymentsInEveryOrder` runs random orders of a transfer, two groups and delayed cancels with one ID, and compares
-each answer with what has paid. `known_issues_test.go` of `internal/ledger` shows what remains.
+each answer with what has paid. In `internal/ledger`, these show the rows of what remains, in order:
+`TestKnownIssuePayersRecentCancelRejectsAnUnrelatedGroup`, `TestKnownIssuePayeesCancelWithoutTheTimeMissesAGroupDatedAhead` and, for the last two,
+`TestKnownIssueCancelSaysSettledForEitherOfTwoOperationsWithOneID`.

@@ -25,3 +25,4 @@ resubmission, which is refused with the cause. After the activation such a group
 
 **Tests.** `TestProposerOfProtocolV3LeavesOutAPooledGroupOnceAnApproverUsesItsID`, `TestProposerOfProtocolV3IncludesAGroupThatCannotSettleAgain` and
 `TestGroupThatProtocolV3LeftOutDoesNotSettleAfterTheActivation` in `internal/ledger`.
+`TestKnownIssueGroupOfProtocolV3SettlesAfterTheCancelOfAUsedID` shows what remains.

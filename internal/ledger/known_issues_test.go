@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -50,6 +51,26 @@ func TestKnownIssueCancelSaysSettledForEitherOfTwoOperationsWithOneID(t *testing
 	pending, _, _ := h.buildTrade("18", 2)
 	require.Equal(t, chain.OutcomeSettled, h.submitCancel(firmB, "18", pending.CreatedAtMs).Outcome)
 	h.requireReason(chain.ReasonWithdrawn, firmA, pending)
+}
+
+// Expected: a conflict, as for a group that settles under protocol 4.
+func TestKnownIssuePayeesCancelSaysCancelledForAGroupSettledBeforeProtocolV4(t *testing.T) {
+	h := newSmallHarnessAt(t, chain.ProtocolV3)
+	group, _, _ := h.buildTrade("17", 2)
+	h.requireReason(chain.ReasonNone, firmA, group)
+	h.activateProtocol(chain.ProtocolV4)
+	require.Equal(t, chain.OutcomeCancelled, h.submitCancel(firmC, "17", group.CreatedAtMs).Outcome)
+}
+
+// Expected: the group is withdrawn. Only a faulty or older proposer includes it, unless the cancel is a payee's.
+func TestKnownIssueGroupOfProtocolV3SettlesAfterTheCancelOfAUsedID(t *testing.T) {
+	h := newSmallHarnessAt(t, chain.ProtocolV3)
+	for _, party := range []string{firmB, firmC} {
+		group, _, _ := h.buildTrade(party, 2)
+		h.submit(party, h.buildOwnTransfer(party, group.ID, math.MaxInt64))
+		require.Equal(t, chain.OutcomeRejected, h.submitCancel(party, group.ID, group.CreatedAtMs).Outcome)
+		h.requireReason(chain.ReasonNone, firmA, group)
+	}
 }
 
 // Expected: the vote is rejected, as it is under protocol 4, since the activation that it would postpone is final. Only
