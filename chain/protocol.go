@@ -83,6 +83,8 @@ type Protocol struct {
 	RejectsLateSchedules bool
 	// MigratesCancels makes the cancels of protocol 1 permanent that the ledger remembers at the activation.
 	MigratesCancels bool
+	// SharesVolumeRate bounds the sum of the default volume refills of all members.
+	SharesVolumeRate bool
 }
 
 var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
@@ -109,6 +111,7 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 			RecordsRejectedChanges: isV4,
 			RejectsLateSchedules:   isV4,
 			MigratesCancels:        isV4,
+			SharesVolumeRate:       isV4,
 		}
 	}
 	return table

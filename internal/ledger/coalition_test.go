@@ -8,8 +8,6 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
-	"github.com/wickerline/wickerline/internal/ledger/prepared"
-	"github.com/wickerline/wickerline/internal/ledger/quota"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
@@ -25,8 +23,6 @@ type coalitionFlood struct {
 	*harness
 	batches   []*chain.Batch
 	nextIndex int
-	// volume is the sum over the coalition's selected batches.
-	volume int64
 }
 
 func newCoalitionFlood(t *testing.T) *coalitionFlood {
@@ -57,10 +53,7 @@ func (f *coalitionFlood) meterBlock(honestBatches []*chain.Batch) {
 	for range floodBatchCount {
 		batch := f.batches[f.nextIndex%coalitionSize]
 		f.nextIndex++
-		if selection.Add(batch) == nil {
-			cost, _ := prepared.GetCost(batch)
-			f.volume += cost[quota.Volume]
-		}
+		_ = selection.Add(batch) // A batch beyond its quota is left out.
 	}
 	for _, batch := range honestBatches {
 		require.NoError(f.t, selection.Add(batch))
@@ -81,16 +74,4 @@ func TestCoalitionWithinItsQuotasTakesNoQuotaFromOtherMembers(t *testing.T) {
 	for range 60_000 / floodIntervalMs {
 		f.meterBlock(honestBatches)
 	}
-}
-
-// Expected: what a coalition under a third adds within the retention fits a disk of the documented size.
-func TestKnownIssueCoalitionWithinItsQuotasCanFillEveryDisk(t *testing.T) {
-	const durationMs, diskBytes = 100_000, 2_500_000_000_000
-	f := newCoalitionFlood(t)
-	for range durationMs / (2 * floodIntervalMs) {
-		f.timeMs += floodIntervalMs
-		f.meterBlock(nil)
-	}
-	require.Less(t, f.getUsedFraction(f.batches[0].Signer, quota.Volume), 0.0001, "the refill sustains this rate")
-	require.Greater(t, f.volume/durationMs*7*dayMs, int64(5*diskBytes))
 }

@@ -54,18 +54,27 @@ func setQuota(s *State, a *Action, _ uint64) error {
 // indexQuotas derives limits from Quotas, in which the settings for all members come first.
 func (s *State) indexQuotas() {
 	s.limits = map[string]*quota.Limits{"": new(quota.GetDefaults())}
+	s.hasVolumeRate = map[string]bool{}
 	for _, setting := range s.Quotas {
 		if s.limits[setting.Member] == nil {
 			s.limits[setting.Member] = new(*s.limits[""])
 		}
 		if limit, err := quota.ParseLimit(setting.Name); err == nil {
 			s.limits[setting.Member][limit] = int64(setting.Value)
+			if limit == quota.VolumeRate {
+				s.hasVolumeRate[setting.Member] = true
+			}
 		}
 	}
 }
 
 // GetQuotas returns the limits of a signer, or those for all signers if signer is empty.
 func (s *State) GetQuotas(signer string) *quota.Limits { return cmp.Or(s.limits[signer], s.limits[""]) }
+
+// SharesVolume reports whether the volume of signer refills from a common rate, as it does until a vote sets its own.
+func (s *State) SharesVolume(signer string) bool {
+	return s.Protocol.SharesVolumeRate && !s.hasVolumeRate[""] && !s.hasVolumeRate[signer]
+}
 
 // CountMembers returns the number of firms and issuers.
 func (s *State) CountMembers() int { return len(s.Firms) + len(s.Issuers) }

@@ -33,6 +33,8 @@ type State struct {
 	keys        keySettings
 	paymentKeys map[string][]chain.PublicKey // Derived from Firms and Issuers.
 	limits      map[string]*quota.Limits     // Derived from Quotas.
+	// hasVolumeRate holds the Member of each setting of quota.VolumeRate in Quotas.
+	hasVolumeRate map[string]bool
 }
 
 // appliedChange prevents the replay of a change and counts toward its author's rate limit.

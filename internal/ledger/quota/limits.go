@@ -38,6 +38,9 @@ func (b Bucket) String() string { return bucketNames[b] }
 // Limit identifies one governed value. Each bucket has two, its refill per second and its burst.
 type Limit int
 
+// VolumeRate is the refill of Volume per second.
+const VolumeRate = Limit(2 * Volume)
+
 // The limits that are not buckets.
 const (
 	// Accounts bounds an owner's accounts, closed ones included.
@@ -111,4 +114,6 @@ type Rules interface {
 	// GetQuotas returns the limits of a signer, or those for all signers if signer is empty.
 	GetQuotas(signer string) *Limits
 	CountValidators() int
+	// SharesVolume reports whether the Volume of signer refills from SharedVolumePerSecond.
+	SharesVolume(signer string) bool
 }

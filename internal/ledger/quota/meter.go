@@ -18,6 +18,8 @@ type Meter struct {
 	rules    Rules
 	timeMs   int64
 	payers   map[string]*payer
+	// volumeShare is the result of computeVolumeShare for this block.
+	volumeShare int64
 	// operationCount and load are the sums over all payers.
 	operationCount, load int64
 }
@@ -29,13 +31,16 @@ type payer struct {
 
 // BeginBlock returns the meter of the block with timeMs that follows u, under the rules at its start.
 func (u Usage) BeginBlock(rules Rules, timeMs int64) *Meter {
-	return &Meter{previous: u, rules: rules, timeMs: timeMs, payers: make(map[string]*payer, len(u.signers))}
+	return &Meter{
+		previous: u, rules: rules, timeMs: timeMs, payers: make(map[string]*payer, len(u.signers)),
+		volumeShare: u.computeVolumeShare(rules, timeMs-u.timeMs),
+	}
 }
 
 func (m *Meter) getPayer(name string) *payer {
 	p := m.payers[name]
 	if p == nil {
-		p = &payer{signerBuckets: m.previous.getBuckets(m.rules, name, m.timeMs)}
+		p = &payer{signerBuckets: m.previous.refillBuckets(m.rules, name, m.timeMs, m.volumeShare)}
 		m.payers[name] = p
 	}
 	return p

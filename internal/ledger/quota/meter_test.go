@@ -16,6 +16,8 @@ func (r *defaultRules) GetQuotas(string) *Limits { return &r.limits }
 
 func (r *defaultRules) CountValidators() int { return 120 }
 
+func (r *defaultRules) SharesVolume(string) bool { return true }
+
 // stream is one firm's transfers of 250 bytes, in batches of at most 100.
 type stream struct {
 	perSecond, backlog, wastedPercent int

@@ -57,6 +57,11 @@ type signerBuckets struct {
 
 // getBuckets returns the buckets of signer at timeMs.
 func (u Usage) getBuckets(rules Rules, signer string, timeMs int64) signerBuckets {
+	return u.refillBuckets(rules, signer, timeMs, u.computeVolumeShare(rules, timeMs-u.timeMs))
+}
+
+// refillBuckets is getBuckets with the result of computeVolumeShare for timeMs.
+func (u Usage) refillBuckets(rules Rules, signer string, timeMs, volumeShare int64) signerBuckets {
 	b := signerBuckets{signerUsage{signer: signer}, rules.GetQuotas(signer), int64(rules.CountValidators())}
 	index, found := slices.BinarySearchFunc(u.signers, signer, func(s signerUsage, signer string) int {
 		return strings.Compare(s.signer, signer)
@@ -69,6 +74,9 @@ func (u Usage) getBuckets(rules Rules, signer string, timeMs int64) signerBucket
 		if rate := b.getRate(Bucket(bucket)); used > 0 && elapsedMs <= used/rate {
 			b.used[bucket] = used - elapsedMs*rate
 		}
+	}
+	if used := u.signers[index].used[Volume]; used > volumeShare && rules.SharesVolume(signer) {
+		b.used[Volume] = max(b.used[Volume], used-volumeShare)
 	}
 	return b
 }
@@ -112,8 +120,12 @@ func (u Usage) ClampToLimits(previous, next Rules) Usage {
 
 // CanPay reports whether every bucket of signer from which cost takes has a positive level at timeMs.
 func (u Usage) CanPay(rules Rules, signer string, cost Cost, timeMs int64) bool {
-	b := u.getBuckets(rules, signer, timeMs)
-	_, found := b.findEmptyBucket(cost)
+	b := u.refillBuckets(rules, signer, timeMs, 0)
+	bucket, found := b.findEmptyBucket(cost)
+	if found && bucket == Volume { // Only then is the share worth computing.
+		b = u.getBuckets(rules, signer, timeMs)
+		_, found = b.findEmptyBucket(cost)
+	}
 	return !found
 }
 
@@ -141,7 +153,11 @@ func (u Usage) CheckPayable(rules Rules, signer string, cost, pending Cost, peri
 	b := u.getBuckets(rules, signer, u.timeMs)
 	for bucket := range BucketCount {
 		refill := min(b.getRate(bucket), maxValue*scale/periodMs) * periodMs
-		if cost[bucket] > 0 && pending[bucket]*scale >= b.getLevel(bucket)+refill {
+		deficit := pending[bucket]*scale - b.getLevel(bucket)
+		if bucket == Volume && deficit >= 0 && rules.SharesVolume(signer) {
+			refill = min(refill, u.computeVolumeShare(rules, periodMs))
+		}
+		if cost[bucket] > 0 && deficit >= refill {
 			return &ExceededError{signer, bucket.String()}
 		}
 	}

@@ -34,7 +34,7 @@ func (r *Report) checkQuotas(findings *findingList) {
 			findings.add(
 				SeverityWarning,
 				"quota_exhausted",
-				"%s has used %.0f%% of its quota %s. That limits no other member. Ask the firm if it is intended.",
+				"%s has used %.0f%% of its quota %s. Ask the firm if it is intended; a vote can give it another quota.",
 				q.Member,
 				100*min(q.UsedFraction, 1),
 				q.Quota,
