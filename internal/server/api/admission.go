@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// ioTimeout is how long a client may take to send a request, or to read one large response or streamed block.
+	// ioTimeout is how long a client may take to send a request, or to read a small response or a part of a large one.
 	ioTimeout = 30 * time.Second
 	// heightWaitTimeout is how long a read waits for its min_height.
 	heightWaitTimeout = 2 * time.Second

@@ -162,7 +162,6 @@ func (s *Server) StreamBlocks(
 		if err != nil {
 			return err
 		}
-		_ = c.response.SetWriteDeadline(time.Now().Add(ioTimeout))
 		if err := stream.Send(&apiv1.StreamBlocksResponse{Block: block}); err != nil {
 			return err
 		}

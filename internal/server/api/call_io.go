@@ -5,12 +5,18 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 )
 
-// envelopeBytes precede each message of a stream.
-const envelopeBytes = 5
+const (
+	// envelopeBytes precede each message of a stream.
+	envelopeBytes = 5
+	// minProgressBytes of a large response must leave within each ioTimeout, which is 17 kbit/s.
+	minProgressBytes = 64 << 10
+)
 
 // meteredBody charges a request body to callMemory as it arrives, and turns its timeout into a refusal.
 type meteredBody struct {
@@ -88,7 +94,10 @@ func (w *meteredWriter) Write(data []byte) (int, error) {
 	if w.isBodyReplaced {
 		return len(data), nil
 	}
-	if w.memory != nil && len(data) > callBaseBytes/memoryPerMessageByte { // callBaseBytes covers a smaller one.
+	if w.memory == nil {
+		return w.writeInParts(data)
+	}
+	if len(data) > callBaseBytes/memoryPerMessageByte { // callBaseBytes covers a smaller one.
 		if refusal := w.memory.chargeBytes(w.caller, len(data)*memoryPerMessageByte); refusal != nil {
 			w.caller.closeConnection() // A status or a part of the message may have been written.
 			return 0, convertRefusal(refusal)
@@ -96,6 +105,19 @@ func (w *meteredWriter) Write(data []byte) (int, error) {
 		defer w.memory.releaseBytes(w.caller, len(data)*memoryPerMessageByte)
 	}
 	return w.ResponseWriter.Write(data)
+}
+
+// writeInParts renews the write deadline for each part of a large response, so that a slow link can carry a full block.
+// responseMemory evicts a slow reader whose memory another needs.
+func (w *meteredWriter) writeInParts(data []byte) (byteCount int, err error) {
+	for part := range slices.Chunk(data, minProgressBytes) {
+		_ = w.caller.response.SetWriteDeadline(time.Now().Add(ioTimeout))
+		partBytes, err := w.ResponseWriter.Write(part)
+		if byteCount += partBytes; err != nil {
+			return byteCount, err
+		}
+	}
+	return byteCount, nil
 }
 
 func (w *meteredWriter) Flush() {
