@@ -11,4 +11,4 @@ paces its blocks just below a far one's round trip would win it for ever.
 
 Cost: a second slow validator in a row holds a stream for 12 s, and each further one for 48 s. One that sends nothing is left as soon as before.
 
-Test: `TestStreamRarelySwitchesIfEveryEndpointIsEquallySlow` in `client`. The TypeScript client has no such rule.
+Test: `TestStreamRarelySwitchesIfEveryEndpointIsEquallySlow` in `client`. The TypeScript client has [a similar rule](typescript-block-stream.md).

@@ -9,8 +9,8 @@ witness had passed before a third was asked. The guard against short pages count
 
 The first fix took a page from whole blocks only if no second validator gave one. Two faulty validators, or the only configured one, could then still
 omit entries, which a reading of the documents against the promises showed. Every page now comes from whole blocks, whose operations and results the
-client hashes to the certified root. The client no longer calls `ListEntries`, so no validator supplies a cursor. It reads up to 8 blocks at a
-time, and keeps the entries beyond a full page for the next.
+client hashes to the certified root. The client no longer calls `ListEntries`, so no validator supplies a cursor. It [streams the
+blocks](typescript-block-stream.md), and keeps the entries beyond a full page for the next.
 
 Cost: the client downloads every block, and polls for new ones every 200 ms. On four local validators with 4,000 transfers/s in blocks of 150 ms, a
 reader without entries kept up with a quarter of a core, and one that received all 80,000 transfers with half of one; no entry was over 335 ms old.

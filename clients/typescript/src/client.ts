@@ -4,7 +4,7 @@ import { buildCredential } from "./credential.js";
 import type { Details } from "./details.js";
 import { Directory } from "./directory.js";
 import { Encryptor } from "./encryptor.js";
-import { checkBranch, fetchEntries, type Entry, type EntryPage, type EntryQuery } from "./entries.js";
+import { checkBranch, closeIdleScans, fetchEntries, type Entry, type EntryPage, type EntryQuery } from "./entries.js";
 import type { Currency } from "./epoch.js";
 import {
   FormatError,
@@ -383,6 +383,7 @@ export class Client {
 
   /** Idle connections also close by themselves, and keep no process alive. */
   closeConnections(): void {
+    closeIdleScans(this.#network);
     this.#directory.closeConnections();
   }
 

@@ -1,29 +1,19 @@
-// Unary Connect calls with JSON bodies, all on one HTTP/2 connection.
+// Connect calls with JSON bodies, all on one HTTP/2 connection.
 import { once } from "node:events";
 import http2 from "node:http2";
 import type { TLSSocket } from "node:tls";
 import type { Credential } from "./credential.js";
-import { requireProof } from "./errors.js";
+import { encodeEnvelope, readEnvelopes, ResponseBuffer, type Envelope } from "./framing.js";
 import { readServerKey } from "./server_key.js";
 
 const SERVICE_PATH = "/wickerline.v1.SettlementService/";
-const MAX_RESPONSE_BYTES = 24 << 20;
-/** Bounds the objects that JSON.parse allocates. A full page of entries with memos of commas has fewer. */
-const MAX_JSON_SEPARATORS = 1 << 20;
-const [COMMA, OPENING_BRACKET, OPENING_BRACE] = Buffer.from(",[{");
 const WINDOW_BYTES = 4 << 20;
 const IDLE_TIMEOUT_MS = 30_000;
 const PING_INTERVAL_MS = 50;
 /** The silence after which a connection is replaced, since a lost route may never report an error. */
 const ABANDON_TIMEOUT_MS = 5000;
-
-function countSeparators(json: Buffer): number {
-  let count = 0;
-  for (let index = 0; index < json.length; index++) {
-    if (json[index] === COMMA || json[index] === OPENING_BRACKET || json[index] === OPENING_BRACE) count++;
-  }
-  return count;
-}
+/** A server closes a connection on which it has received nothing for a minute, as during a long download. */
+const KEEPALIVE_INTERVAL_MS = 15_000;
 
 /**
  * A connection to one validator: plaintext without credential, otherwise mutual TLS. It keeps no idle process alive.
@@ -122,23 +112,44 @@ export class Connection {
     this.#session.close();
   }
 
-  async #exchangeMessages(method: string, body: object, signal: AbortSignal) {
-    const headers = { ":method": "POST", ":path": SERVICE_PATH + method, "content-type": "application/json" };
+  /** Returns once the handshake is complete. From then on the connection keeps no process alive. */
+  async connectInBackground(): Promise<void> {
+    await this.#connected;
+    this.#session.unref();
+  }
+
+  /** Yields the messages of a server stream, which ends with the connection. onBytes learns of each chunk. */
+  async *streamResponses(method: string, body: object, onBytes: (byteCount: number) => void): AsyncGenerator<Envelope> {
+    const stream = this.#startRequest(method, "application/connect+json");
+    stream.once("response", ({ ":status": status }) => {
+      if (status !== 200) stream.destroy(new Error(`${method} was answered with HTTP status ${status}`));
+    });
+    stream.end(encodeEnvelope(JSON.stringify(body)));
+    const keepalive = setInterval(() => this.isUsable && this.#session.ping(() => {}), KEEPALIVE_INTERVAL_MS).unref();
+    stream.once("close", () => clearInterval(keepalive));
+    try {
+      yield* readEnvelopes(stream, onBytes);
+    } catch (error) {
+      throw this.#error ?? error;
+    }
+  }
+
+  #startRequest(method: string, contentType: string, signal?: AbortSignal): http2.ClientHttp2Stream {
+    const headers = { ":method": "POST", ":path": SERVICE_PATH + method, "content-type": contentType };
     const stream = this.#session.request({ ...headers, "connect-protocol-version": "1" }, { signal });
-    stream.on("error", () => {}); // The loop below reports it. An abort can also come after the last chunk.
+    return stream.on("error", () => {}); // Its reader reports it. An abort can also come after the last chunk.
+  }
+
+  async #exchangeMessages(method: string, body: object, signal: AbortSignal) {
+    const stream = this.#startRequest(method, "application/json", signal);
     let status = 0;
     stream.once("response", (response) => (status = response[":status"] ?? 0)).end(JSON.stringify(body));
-    const chunks: Buffer[] = [];
-    let [byteCount, separatorCount] = [0, 0];
+    const response = new ResponseBuffer();
     for await (const chunk of stream as AsyncIterable<Buffer>) {
       this.#arrivalAtMs = performance.now();
-      byteCount += chunk.length;
-      requireProof(byteCount <= MAX_RESPONSE_BYTES, `response exceeds ${MAX_RESPONSE_BYTES} bytes`);
-      separatorCount += countSeparators(chunk);
-      requireProof(separatorCount <= MAX_JSON_SEPARATORS, `response exceeds ${MAX_JSON_SEPARATORS} JSON values`);
-      chunks.push(chunk);
+      response.appendChunk(chunk);
     }
     if (status === 0) throw Object.assign(new Error("the connection ended without a response"), { code: "ECONNRESET" });
-    return { status, text: Buffer.concat(chunks).toString() };
+    return { status, text: response.decodeText() };
   }
 }

@@ -54,6 +54,7 @@ export class Directory implements EndpointSource {
   ) {
     const urls = new Set(options.endpoints.map((address) => parseEndpoint(address).href));
     this.#ranked = this.#configured = [...urls].map((url) => new Endpoint(new URL(url), credential));
+    for (const endpoint of this.#configured) endpoint.isConfigured = true;
   }
 
   get isSearching(): boolean {

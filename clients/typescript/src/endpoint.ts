@@ -1,6 +1,7 @@
 import { Connection } from "./connection.js";
 import type { Credential } from "./credential.js";
 import { PrunedError, RefusalError, requireFormat, VerificationError } from "./errors.js";
+import type { Envelope } from "./framing.js";
 
 /** The Connect codes with which the same request fails on every validator. */
 const FINAL_CODES = ["invalid_argument", "permission_denied", "unauthenticated"];
@@ -55,7 +56,7 @@ export function parseEndpoint(address: string): URL {
   return new URL(url);
 }
 
-/** One validator's API and its health. It holds at most one connection. */
+/** One validator's API and its health. Its unary calls share one connection. */
 export class Endpoint {
   /** The distance that the validators have reported, until a ping measures it. */
   estimatedRoundTripMs = 0;
@@ -68,8 +69,11 @@ export class Endpoint {
   /** What a plaintext server calls itself, or "" if it has not said. */
   serverName: string | undefined;
   isObserver = false;
+  /** Whether it is among the endpoints of the options, and not only published. */
+  isConfigured = false;
   readonly #credential: Credential | undefined;
   #connection: Connection | undefined;
+  readonly #streamConnections = new Set<Connection>();
   /** That of the last TLS server that has answered, in hexadecimal. */
   serverKey: string | undefined;
   #demotionCount = 0;
@@ -93,10 +97,7 @@ export class Endpoint {
     if (this.#connection?.serverKey && !isTrustedKey(this.#connection.serverKey)) this.#connection.closeWhenIdle();
     if (!this.#connection?.isUsable) this.#connection = new Connection(this.url, this.#credential);
     const [connection, { origin }] = [this.#connection, this.url];
-    const checkServer = () => {
-      if (!this.#credential || (connection.serverKey && isTrustedKey(connection.serverKey))) return;
-      throw new UnknownServerError(`${origin} does not hold a known consensus key`);
-    };
+    const checkServer = () => this.#checkServer(connection, isTrustedKey);
     const { status, text } = await connection.sendRequest(method, body, signal, checkServer).catch((error) => {
       throw this.#explainError(error);
     });
@@ -104,9 +105,41 @@ export class Endpoint {
     if (!text.startsWith("{")) throw new Error(`${origin} answered ${method} with HTTP status ${status} and no JSON`);
     const message = JSON.parse(text);
     if (status === 200) return message;
-    const [code, description] = [String(message.code), JSON.stringify(message.message)];
-    if (FINAL_CODES.includes(code)) throw new RefusalError(origin, code, description);
-    throw new (ERROR_CLASSES.get(code) ?? Error)(`${origin} answered ${JSON.stringify(code)}: ${description}`);
+    throw this.#buildStatusError(message);
+  }
+
+  /**
+   * Is callMethod for a server stream, which lasts until signal aborts. It has a connection of its own, so that its
+   * backlog delays no other call, and ends with it.
+   */
+  async openStream<Response>(
+    method: string,
+    body: object,
+    signal: AbortSignal,
+    isTrustedKey: (key: Buffer) => boolean,
+    onBytes: (byteCount: number) => void,
+  ): Promise<AsyncGenerator<Response>> {
+    signal.throwIfAborted();
+    const connection = new Connection(this.url, this.#credential);
+    this.#streamConnections.add(connection);
+    const closeConnection = () => {
+      this.#streamConnections.delete(connection);
+      connection.close();
+    };
+    signal.addEventListener("abort", closeConnection);
+    try {
+      await connection.connectInBackground();
+      this.#checkServer(connection, isTrustedKey);
+    } catch (error) {
+      closeConnection();
+      throw this.#explainError(error as Error);
+    }
+    return this.#parseResponses(connection.streamResponses(method, body, onBytes));
+  }
+
+  /** The measured round trip, or else its estimate. */
+  get roundTripMs(): number {
+    return this.#connection?.roundTripMs ?? this.estimatedRoundTripMs;
   }
 
   /** Equal for two addresses of one server. */
@@ -124,7 +157,7 @@ export class Endpoint {
     const connection = this.#connection;
     if (!connection) return false;
     const minTimeoutMs = connection.roundTripMs === undefined ? MIN_HANDSHAKE_TIMEOUT_MS : MIN_RESPONSE_TIMEOUT_MS;
-    return connection.measureSilenceMs() > minTimeoutMs + 3 * (connection.roundTripMs ?? this.estimatedRoundTripMs);
+    return connection.measureSilenceMs() > minTimeoutMs + 3 * this.roundTripMs;
   }
 
   /** The failures of concurrent calls count as one. */
@@ -140,6 +173,36 @@ export class Endpoint {
 
   closeConnection(): void {
     this.#connection?.close();
+    for (const connection of this.#streamConnections) connection.close();
+  }
+
+  #checkServer({ serverKey }: Connection, isTrustedKey: (key: Buffer) => boolean): void {
+    if (!this.#credential || (serverKey && isTrustedKey(serverKey))) return;
+    throw new UnknownServerError(`${this.url.origin} does not hold a known consensus key`);
+  }
+
+  async *#parseResponses<Response>(envelopes: AsyncGenerator<Envelope>): AsyncGenerator<Response> {
+    let status: { error?: object } | undefined;
+    try {
+      for await (const { isEnd, text } of envelopes) {
+        if (!isEnd) {
+          yield JSON.parse(text);
+          continue;
+        }
+        status = JSON.parse(text);
+        break;
+      }
+    } catch (error) {
+      throw this.#explainError(error as Error);
+    }
+    if (status?.error) throw this.#buildStatusError(status.error);
+  }
+
+  #buildStatusError(status: { code?: unknown; message?: unknown }): Error {
+    const { origin } = this.url;
+    const [code, description] = [String(status.code), JSON.stringify(status.message)];
+    if (FINAL_CODES.includes(code)) return new RefusalError(origin, code, description);
+    return new (ERROR_CLASSES.get(code) ?? Error)(`${origin} answered ${JSON.stringify(code)}: ${description}`);
   }
 
   #explainError(error: NodeJS.ErrnoException): Error {

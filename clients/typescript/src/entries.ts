@@ -1,7 +1,7 @@
 import { setTimeout as waitForDelay } from "node:timers/promises";
-import { BlockReader } from "./block.js";
+import { BlockReader } from "./block_reader.js";
 import type { Details } from "./details.js";
-import { OtherBranchError, requireFormat } from "./errors.js";
+import { OtherBranchError, PendingError, PrunedError, requireFormat } from "./errors.js";
 import type { Keyring } from "./keyring.js";
 import type { Network } from "./network.js";
 import { getAccountOwner, getTerms, type Operation, type OperationFields } from "./operation.js";
@@ -12,6 +12,11 @@ const MAX_WAIT_MS = 15_000;
 const POLL_INTERVAL_MS = 200;
 /** The time after which a page that is not full reads no further block. */
 const MAX_SCAN_MS = 2000;
+/** How long a scan with a backlog goes without a check of the chain's height, which also shows the end of an epoch. */
+const MAX_CONFIRMATION_AGE_MS = 10_000;
+/** The stream of an idle scan takes one of the signer's 16 subscriptions at its validator. */
+const MAX_IDLE_SCANS = 4;
+const IDLE_STREAM_TIMEOUT_MS = 2000;
 /** The one spelling of a cursor that validators accept. */
 const CURSOR_PATTERN = /^(0|[1-9]\d{0,18})(?:-(0|[1-9]\d{0,9})(?:\.([1-9]\d{0,9}))?-(debit|credit))?$/;
 
@@ -144,49 +149,97 @@ function concernsFirm({ operation }: Receipt, firm: string): boolean {
     .some(({ debit, credit }) => [debit, credit].some((account) => account && getAccountOwner(account) === firm));
 }
 
-/** The entries that a client has proven beyond its last full page, so that the next does not read their blocks again. */
-const remainders = new WeakMap<Network, { queryKey: string; entries: Entry[]; endHeight: bigint }>();
+/** The position of a query in the chain. The next page continues it, so that no block is downloaded twice. */
+class EntryScan {
+  /** The proven entries that no page has returned yet. */
+  #entries: Entry[] = [];
+  readonly #reader: BlockReader;
+  /** The chain's height at confirmedAtMs. */
+  #targetHeight = 0n;
+  #confirmedAtMs = -Infinity;
+
+  constructor(
+    private readonly network: Network,
+    private readonly keyring: Keyring,
+    { after, firm }: CompleteQuery,
+  ) {
+    const afterHeight = getCursorHeight(after);
+    const firstHeight = after.includes("-") && afterHeight > 0n ? afterHeight : afterHeight + 1n;
+    this.#reader = new BlockReader(network, firstHeight, (receipt) => concernsFirm(receipt, firm));
+  }
+
+  /** Returns a page from whole blocks. Only one that ends the backlog needs the chain's present height. */
+  async provePage(deadlineMs: number, query: CompleteQuery): Promise<EntryPage> {
+    const { after, limit } = query;
+    const hasBacklog = () => this.#entries.length > limit || this.#reader.nextHeight <= this.#targetHeight;
+    const isRecent = performance.now() - this.#confirmedAtMs < MAX_CONFIRMATION_AGE_MS;
+    if (isRecent) await this.#readBlocks(deadlineMs, query);
+    if (!isRecent || !hasBacklog()) {
+      await this.network.confirmHeight(deadlineMs);
+      this.#targetHeight = this.network.verifiedHeight;
+      this.#confirmedAtMs = performance.now();
+      await this.#readBlocks(deadlineMs, query);
+    }
+    const hasMore = hasBacklog();
+    const entries = this.#entries.splice(0, limit);
+    const end = this.#entries.length > 0 ? entries.at(-1)!.cursor : String(this.#reader.nextHeight - 1n);
+    return { entries, next: compareCursors(end, after) > 0 ? end : after, hasMore };
+  }
+
+  closeStream(): void {
+    this.#reader.closeStream();
+  }
+
+  /** Adds the entries of further blocks. It throws if it has nothing to return, unless a block is still arriving. */
+  async #readBlocks(deadlineMs: number, { firm, after, limit, incomingOnly }: CompleteQuery): Promise<void> {
+    const reader = this.#reader;
+    const firstHeight = reader.nextHeight;
+    const scanEndMs = performance.now() + Math.min(MAX_SCAN_MS, (deadlineMs - performance.now()) / 4);
+    while (reader.nextHeight <= this.#targetHeight && this.#entries.length < limit) {
+      const hasProgress = reader.nextHeight > firstHeight || this.#entries.length > 0;
+      if (hasProgress && performance.now() >= scanEndMs) break;
+      const block = await reader.readBlock(hasProgress ? scanEndMs : deadlineMs).catch((error: unknown) => {
+        // The next page reports the pruned block.
+        if (!(hasProgress && error instanceof PendingError && error.cause instanceof PrunedError)) throw error;
+      });
+      if (!block && (hasProgress || reader.isReceiving)) break;
+      if (!block) throw reader.buildTimeoutError();
+      const selected = block.receipts
+        .flatMap((receipt) => listReceiptEntries(receipt, firm, this.keyring))
+        .filter((entry) => (!incomingOnly || isIncoming(entry)) && compareCursors(entry.cursor, after) > 0);
+      this.#entries = this.#entries.concat(selected);
+    }
+    // A block that arrives just before deadlineMs must not fail its page.
+    const confirmationEndMs = Math.max(deadlineMs, performance.now() + this.network.attemptTimeoutMs);
+    if (reader.nextHeight > firstHeight) await reader.confirmBlocks(confirmationEndMs);
+  }
+}
+
+/** The scans of each client that wait for their next page, by query, the oldest first. */
+const idleScans = new WeakMap<Network, Map<string, { scan: EntryScan; timer: NodeJS.Timeout }>>();
 
 function getQueryKey({ firm, incomingOnly, after }: CompleteQuery): string {
   return `${firm} ${incomingOnly} ${after}`;
 }
 
-function takeRemainder(network: Network, query: CompleteQuery): { entries: Entry[]; endHeight: bigint } | undefined {
-  const remainder = remainders.get(network);
-  return remainder?.queryKey === getQueryKey(query) && remainders.delete(network) ? remainder : undefined;
+function takeScan(network: Network, queryKey: string): EntryScan | undefined {
+  const idle = idleScans.get(network)?.get(queryKey);
+  idleScans.get(network)?.delete(queryKey);
+  clearTimeout(idle?.timer);
+  return idle?.scan;
 }
 
-/** Returns a page from whole blocks up to the verified height. */
-async function provePage(
-  network: Network,
-  deadlineMs: number,
-  keyring: Keyring,
-  query: CompleteQuery,
-): Promise<EntryPage> {
-  const { firm, after, limit, incomingOnly } = query;
-  const { verifiedHeight } = network;
-  const afterHeight = getCursorHeight(after);
-  const startHeight = after.includes("-") && afterHeight > 0n ? afterHeight - 1n : afterHeight;
-  let { entries, endHeight } = takeRemainder(network, query) ?? { entries: [], endHeight: startHeight };
-  const reader = new BlockReader(network, deadlineMs, (receipt) => concernsFirm(receipt, firm));
-  const scanEndMs = performance.now() + Math.min(MAX_SCAN_MS, (deadlineMs - performance.now()) / 4);
-  while (endHeight < verifiedHeight && entries.length < limit) {
-    const blocks = await reader.fetchBlocks(endHeight + 1n, verifiedHeight);
-    const selected = blocks
-      .flatMap(({ receipts }) => receipts)
-      .flatMap((receipt) => listReceiptEntries(receipt, firm, keyring))
-      .filter((entry) => (!incomingOnly || isIncoming(entry)) && compareCursors(entry.cursor, after) > 0);
-    entries = entries.concat(selected);
-    endHeight += BigInt(blocks.length);
-    if (performance.now() >= scanEndMs) break;
-  }
-  let next = endHeight > startHeight ? String(endHeight) : after;
-  if (entries.length > limit) {
-    next = entries[limit - 1]!.cursor;
-    const queryKey = getQueryKey({ ...query, after: next });
-    remainders.set(network, { queryKey, entries: entries.splice(limit), endHeight });
-  }
-  return { entries, next, hasMore: compareCursors(next, String(verifiedHeight)) < 0 };
+function storeScan(network: Network, queryKey: string, scan: EntryScan): void {
+  const scans = idleScans.get(network) ?? new Map();
+  idleScans.set(network, scans);
+  takeScan(network, queryKey)?.closeStream();
+  if (scans.size >= MAX_IDLE_SCANS) takeScan(network, [...scans.keys()][0])!.closeStream();
+  scans.set(queryKey, { scan, timer: setTimeout(() => scan.closeStream(), IDLE_STREAM_TIMEOUT_MS).unref() });
+}
+
+/** Ends the downloads that wait for a next page. */
+export function closeIdleScans(network: Network): void {
+  for (const queryKey of idleScans.get(network)?.keys() ?? []) takeScan(network, queryKey)!.closeStream();
 }
 
 /** Receipts prove entries, but not that none is missing. So a page comes from whole blocks. */
@@ -204,13 +257,21 @@ export async function fetchEntries(
     `waitMs ${waitMs} must be from 0 to ${MAX_WAIT_MS}`,
   );
   const waitEndMs = performance.now() + waitMs;
-  for (let { after } = query; ;) {
-    await network.confirmHeight(deadlineMs + waitMs);
-    const page = await provePage(network, deadlineMs + waitMs, keyring, { ...query, after });
-    const remainingMs = waitEndMs - performance.now();
-    if (page.entries.length > 0 || page.hasMore || remainingMs <= 0) return page;
-    after = page.next;
-    await waitForDelay(Math.min(POLL_INTERVAL_MS, remainingMs));
+  const scan = takeScan(network, getQueryKey(query)) ?? new EntryScan(network, keyring, query);
+  try {
+    for (let { after } = query; ;) {
+      const page = await scan.provePage(deadlineMs + waitMs, { ...query, after });
+      const remainingMs = waitEndMs - performance.now();
+      after = page.next;
+      if (page.entries.length > 0 || page.hasMore || remainingMs <= 0) {
+        storeScan(network, getQueryKey({ ...query, after }), scan);
+        return page;
+      }
+      await waitForDelay(Math.min(POLL_INTERVAL_MS, remainingMs));
+    }
+  } catch (error) {
+    scan.closeStream();
+    throw error;
   }
 }
 

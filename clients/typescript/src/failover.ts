@@ -52,6 +52,7 @@ export class FailoverCall<T> {
   readonly #running = new Map<Endpoint, RunningAttempt>();
   readonly #answers = new Map<Endpoint, T>();
   readonly #triedInRound = new Set<Endpoint>();
+  readonly #failed = new Set<Endpoint>();
   readonly #nonRetryable = new Map<Endpoint, NonRetryableError>();
   #isEveryFailureARefusal = true;
   #lastError: unknown = new Error("no validator has answered in time");
@@ -112,7 +113,7 @@ export class FailoverCall<T> {
     if (timelyCount >= missingCount) return false;
     const endpoints = this.#listEndpoints(nowMs);
     const requiredCount = Math.min(NON_RETRYABLE_LIMIT, this.source.isSearching ? Infinity : endpoints.length);
-    if (this.#answers.size === 0 && this.#nonRetryable.size >= requiredCount) {
+    if (this.#answers.size === 0 && this.#nonRetryable.size >= requiredCount && !this.#expectsArchive(endpoints)) {
       if (this.#running.size > 0) return false;
       const error = [...this.#nonRetryable.values()].at(-1);
       throw this.#isEveryFailureARefusal ? error : new PendingError([], error);
@@ -140,6 +141,15 @@ export class FailoverCall<T> {
     if (!this.policy.isSubmission) return endpoints;
     const getRank = ({ submissionDemotedUntilMs }: Endpoint) => Number(submissionDemotedUntilMs > nowMs);
     return endpoints.toSorted((left, right) => getRank(left) - getRank(right));
+  }
+
+  /** Reports whether a record that others have pruned may still come from a configured endpoint. */
+  #expectsArchive(endpoints: readonly Endpoint[]): boolean {
+    const mayAnswer = (endpoint: Endpoint) => !this.#failed.has(endpoint) || this.#overloaded.has(endpoint);
+    return (
+      [...this.#nonRetryable.values()].some((error) => error instanceof PrunedError) &&
+      endpoints.some((endpoint) => endpoint.isConfigured && !this.#running.has(endpoint) && mayAnswer(endpoint))
+    );
   }
 
   #lacksWitness(): boolean {
@@ -204,6 +214,7 @@ export class FailoverCall<T> {
 
   #recordError(endpoint: Endpoint, error: unknown): void {
     this.#lastError = error;
+    this.#failed.add(endpoint);
     this.#isEveryFailureARefusal &&= error instanceof RefusalError;
     if (error instanceof OverloadError) this.#overloaded.add(endpoint);
     else this.#overloaded.delete(endpoint);

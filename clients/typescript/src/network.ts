@@ -31,7 +31,7 @@ export class Network {
 
   constructor(
     private readonly options: NetworkOptions,
-    private readonly source: EndpointSource,
+    readonly source: EndpointSource,
   ) {
     this.verifier = options.verifier;
     this.attemptTimeoutMs = options.attemptTimeoutMs;
@@ -84,20 +84,16 @@ export class Network {
 
   /** Calls method with min_height set, on a server that holds a consensus key or one of observerKeys. */
   callMethod<Response>(attempt: Attempt, method: string, request: object): Promise<Response> {
-    const { verifier } = this;
-    // The latest epoch may not have started yet, so the one before its start is accepted too.
-    const isTrustedKey = (key: Buffer) => {
-      if (this.#isObserverKey(key.toString("hex"))) return true;
-      const latest = verifier.getLatestEpoch();
-      const current =
-        verifier.getLatestHeight() >= latest.startHeight ? latest : verifier.getEpochAt(latest.startHeight - 1n);
-      return [latest, current].some(({ validators }) =>
-        validators.some(({ consensusKey }) => consensusKey.equals(key)),
-      );
-    };
     const body = { min_height: String(this.verifiedHeight), ...request };
     return this.#retryWithLaterEpochs(attempt, () =>
-      attempt.endpoint.callMethod<Response>(method, body, attempt.signal, isTrustedKey),
+      attempt.endpoint.callMethod<Response>(method, body, attempt.signal, (key) => this.#isTrustedKey(key)),
+    );
+  }
+
+  /** Opens a server stream on a server that callMethod would accept. onBytes learns of each chunk. */
+  openStream<Response>(attempt: Attempt, method: string, request: object, onBytes: (byteCount: number) => void) {
+    return this.#retryWithLaterEpochs(attempt, () =>
+      attempt.endpoint.openStream<Response>(method, request, attempt.signal, (key) => this.#isTrustedKey(key), onBytes),
     );
   }
 
@@ -151,6 +147,16 @@ export class Network {
     const minHeight = this.verifiedHeight;
     const { block } = await this.callMethod<GetBlockResponse>(attempt, "GetBlock", { header_only: true });
     return this.verifyCommit(attempt, block?.commit, minHeight);
+  }
+
+  /** The latest epoch may not have started yet, so the one before its start is accepted too. */
+  #isTrustedKey(key: Buffer): boolean {
+    if (this.#isObserverKey(key.toString("hex"))) return true;
+    const { verifier } = this;
+    const latest = verifier.getLatestEpoch();
+    const current =
+      verifier.getLatestHeight() >= latest.startHeight ? latest : verifier.getEpochAt(latest.startHeight - 1n);
+    return [latest, current].some(({ validators }) => validators.some(({ consensusKey }) => consensusKey.equals(key)));
   }
 
   #isObserverKey(key: string): boolean {

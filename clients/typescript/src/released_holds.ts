@@ -1,6 +1,6 @@
 // A block records settled for a hold that opens, as for a transfer that pays. The client returns the outcome released in
 // its place once the hold has ended without a payment.
-import { fetchReceiptAt } from "./block.js";
+import { fetchReceiptAt } from "./block_reader.js";
 import { HoldStateError, PendingError } from "./errors.js";
 import type { Network } from "./network.js";
 import { encodeContent, type Operation } from "./operation.js";

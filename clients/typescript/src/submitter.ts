@@ -28,7 +28,7 @@ const MAX_PENDING_OPERATIONS = 65_536;
 const MIN_HEDGE_DELAY_MS = 300;
 const INITIAL_LATENCY_MS = 1000;
 /** setTimeout fires at once for a longer delay. */
-const MAX_TIMER_MS = 2 ** 31 - 1;
+export const MAX_TIMER_MS = 2 ** 31 - 1;
 
 /** The operations of one call, which stay together in one batch. */
 interface Submission {

@@ -107,6 +107,43 @@ describe("proxies", { timeout: 300_000 }, () => {
     ]);
   });
 
+  for (const [name, prunedCount, delayMs] of [
+    ["is the fifth endpoint", 4, 0],
+    ["takes 600 ms for a block", 3, 600],
+  ] as const) {
+    test(`pruned blocks come from an archive that ${name}`, async (context) => {
+      const refuseHistory: Rule = (forward, request) => (request.height ? refuseAsPruned(forward, request) : forward());
+      const pruning = { GetBlock: refuseHistory, GetOperationStatus: refuseAsPruned };
+      const endpoints = await Promise.all(
+        Array.from({ length: prunedCount }, (_, index) => startProxy(context, (index + 1) % 4, pruning)),
+      );
+      const GetBlock: Rule = async (forward, { height }) => (await sleep(height ? delayMs : 0), forward());
+      await assert.rejects(createClient(endpoints).listEntries(), ({ cause }) => cause instanceof PrunedError);
+      endpoints.splice(delayMs ? 0 : prunedCount, 0, await startProxy(context, 0, { GetBlock }));
+      const client = createClient(endpoints);
+      const { operation, commit } = credits[0]!;
+      const query = { firm: "firm-001", after: String(commit.header.height), afterBlockHash: commit.header.hash };
+      const { commit: lastCommit } = await createClient(addresses).submitOperation(createTransfer(6n));
+      let next = String(lastCommit.header.height > 12n ? lastCommit.header.height - 12n : 0n);
+      while (BigInt(next) < lastCommit.header.height) next = (await client.listEntries({ after: next })).next;
+      await client.listEntries(query);
+      assert.equal((await client.getReceipt(operation.id))?.result.outcome, "settled");
+    });
+  }
+
+  test("a stream leaves endpoints that are silent or slow", async (context) => {
+    const delayBlocks =
+      (delayMs: number): Rule =>
+      async (forward, { height }) => (await sleep(height ? delayMs : 0, undefined, { ref: false }), forward());
+    let isAsked = false;
+    const client = createClient([
+      await startProxy(context, 0, { GetBlock: delayBlocks(3_600_000) }),
+      await startProxy(context, 1, { GetBlock: delayBlocks(1200) }),
+      await startProxy(context, 2, { GetBlock: (forward, { height }) => ((isAsked ||= Boolean(height)), forward()) }),
+    ]);
+    for (let next = "0"; !isAsked;) next = (await client.listEntries({ after: next, waitMs: 1000 })).next;
+  });
+
   test("copies of one receipt do not hold the cursor", async (context) => {
     let index = 0;
     const receipts = Array(3).fill(encodeReceipt(credits[0]!).toString("base64"));
@@ -141,7 +178,7 @@ describe("proxies", { timeout: 300_000 }, () => {
     );
   });
 
-  for (const witness of ["slow validator", "observer", "second address"]) {
+  for (const witness of ["slow validator", "slow validator behind an observer", "observer", "second address"]) {
     test(`a read does not take an old height beside a ${witness}`, async (context) => {
       const answers = new Map<string, Promise<Message>>();
       const replay =
@@ -149,11 +186,12 @@ describe("proxies", { timeout: 300_000 }, () => {
         (forward) =>
           answers.get(method) ?? answers.set(method, forward()).get(method)!;
       const rules = { GetBlock: replay("GetBlock"), GetAccount: replay("GetAccount") };
-      const endpoints = [await startProxy(context, 0, rules)];
+      const firstName = witness.endsWith("behind an observer") ? "observer-1" : "firm-000";
+      const endpoints = [await startProxy(context, 0, { ...rules, GetNodeStatus: async () => ({ name: firstName }) })];
       await createClient(endpoints).getAccount("firm-000/EUR");
       const { commit } = await createClient(addresses).submitOperation(createTransfer(6n));
       const name = witness === "observer" ? "observer-1" : "firm-000";
-      const delayMs = witness === "slow validator" ? 2500 : 0;
+      const delayMs = witness.startsWith("slow validator") ? 2500 : 0;
       if (!delayMs) endpoints.push(await startProxy(context, 0, { ...rules, GetNodeStatus: async () => ({ name }) }));
       const GetBlock: Rule = async (forward) => {
         await sleep(delayMs);
