@@ -152,7 +152,11 @@ func (s *blockStream[T]) runRound(ctx context.Context) (failures []error, isPerm
 			}
 			continue
 		}
-		if err := s.readFrom(ctx, e); err != nil && ctx.Err() == nil {
+		attemptCtx, closeConnection := traceConnection(ctx)
+		if err := s.readFrom(attemptCtx, e); err != nil && ctx.Err() == nil {
+			if s.transfer.level > 0 || errors.Is(err, ErrStale) {
+				closeConnection() // The blocks that are buffered on it would share the link with the next attempt.
+			}
 			e.demote()
 			failures = append(failures, convertError(e.url, err))
 			refusal, isRefusal := errors.AsType[*RefusalError](failures[len(failures)-1])
@@ -164,12 +168,21 @@ func (s *blockStream[T]) runRound(ctx context.Context) (failures []error, isPerm
 	return failures, refusalCount == len(c.endpoints.configuredURLs) && !slices.ContainsFunc(failures, isRetryable)
 }
 
+// computeBlockTimeout also doubles with each attempt that has ended in the middle of a block, since the next needs a
+// handshake on a link that may be slow.
 func (s *blockStream[T]) computeBlockTimeout() time.Duration {
-	timeout := backoff.ComputeDelay(minBlockTimeout, maxBlockTimeout, s.idleRoundCount)
+	timeout := backoff.ComputeDelay(minBlockTimeout, maxBlockTimeout, s.idleRoundCount+s.transfer.level)
 	if s.nextHeight > s.client.GetVerifiedHeight() {
 		timeout += idleBlockInterval
 	}
 	return min(timeout, s.getRemainingTime())
+}
+
+// endAttempt counts a partly received block as progress, so that the next attempt gets all of Config.Timeout to start.
+func (s *blockStream[T]) endAttempt() {
+	if s.transfer.endAttempt() && !s.transfer.isExhausted() {
+		s.progressAt = time.Now()
+	}
 }
 
 // readFrom delivers blocks from e. It returns nil at the end height or after a failure of deliver.
@@ -182,7 +195,7 @@ func (s *blockStream[T]) readFrom(ctx context.Context, e *endpoint) error {
 	)
 	defer timer.Stop()
 	s.transfer.startBlock()
-	defer s.transfer.endAttempt()
+	defer s.endAttempt()
 	streamCtx := observeResponseBytes(ctx, func(byteCount int) {
 		if ctx.Err() == nil && s.transfer.addBytes(byteCount) {
 			if !s.transfer.isExhausted() {
@@ -195,7 +208,7 @@ func (s *blockStream[T]) readFrom(ctx context.Context, e *endpoint) error {
 	if s.nextHeight == 0 {
 		request.MinHeight = s.client.GetVerifiedHeight()
 	}
-	stream, err := e.getService().StreamBlocks(streamCtx, request)
+	stream, err := e.getStreamService().StreamBlocks(streamCtx, request)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}

@@ -32,3 +32,21 @@ func TestStreamRarelySwitchesIfEveryEndpointIsEquallySlow(t *testing.T) {
 		require.Equal(t, 1, countSwitches(&pace, int(10*time.Second/waitDuration), waitDuration))
 	}
 }
+
+func TestPartlyReceivedBlockGivesTheNextAttemptMoreTimeToStart(t *testing.T) {
+	c := &Client{config: Config{Timeout: time.Hour}}
+	c.AdvanceHeight(1)
+	stream := c.newBlockStream(1, 1, nil)
+	runAttempt := func(byteCount int) time.Duration {
+		stream.progressAt = time.Now().Add(-c.config.Timeout)
+		stream.transfer.startBlock()
+		stream.transfer.addBytes(byteCount)
+		stream.endAttempt()
+		return stream.computeBlockTimeout()
+	}
+	require.LessOrEqual(t, runAttempt(minProgressBytes-1), time.Duration(0))
+	for level := 1; level <= maxTransferLevel; level++ {
+		require.Equal(t, minBlockTimeout<<level, runAttempt(minProgressBytes))
+	}
+	require.LessOrEqual(t, runAttempt(minProgressBytes), time.Duration(0))
+}

@@ -35,6 +35,8 @@ type endpoint struct {
 	url string
 	// getService builds the service at its first call. One takes about 200 KB, and a client knows an endpoint per firm.
 	getService func() apiv1.SettlementServiceClient
+	// getStreamService is getService for block streams, with a connection that they can close without failing a call.
+	getStreamService func() apiv1.SettlementServiceClient
 	// demotedAt is when it last failed a read.
 	demotedAt atomic.Pointer[time.Time]
 	// unresponsiveAt is when it last left a round without its witness.
@@ -122,6 +124,7 @@ func (s *endpointSet) newEndpoint(address string) (*endpoint, error) {
 	case isLoopback && scheme != "https":
 		e := &endpoint{url: "http://" + hostPort}
 		e.getService = s.deferService(e, nil, nil)
+		e.getStreamService = s.deferService(e, nil, nil)
 		return e, nil
 	case scheme == "http":
 		return nil, fmt.Errorf("endpoint %q is not on loopback, so it requires https://", address)
@@ -130,6 +133,7 @@ func (s *endpointSet) newEndpoint(address string) (*endpoint, error) {
 	}
 	e := &endpoint{url: "https://" + hostPort}
 	e.getService = s.deferPinnedService(e)
+	e.getStreamService = s.deferPinnedService(e)
 	return e, nil
 }
 
@@ -138,12 +142,14 @@ func (s *endpointSet) newEndpoint(address string) (*endpoint, error) {
 func (s *endpointSet) deferPinnedService(e *endpoint) func() apiv1.SettlementServiceClient {
 	// Epoch changes prove themselves, so they can come from a server whose key is not yet trusted.
 	getUnpinned := s.deferService(e, s.tlsConfig, func(context.Context, tls.ConnectionState) error { return nil })
+	var pinnedKey atomic.Pointer[PublicKey]
 	checkPeer := func(ctx context.Context, state tls.ConnectionState) error {
 		key, err := credential.ReadServerKey(state)
 		if err == nil {
 			err = s.checkValidatorKey(ctx, key, getUnpinned())
 		}
 		if err == nil {
+			pinnedKey.Store(&key)
 			e.serverKey.Store(&key)
 		}
 		return err
@@ -153,8 +159,9 @@ func (s *endpointSet) deferPinnedService(e *endpoint) func() apiv1.SettlementSer
 	return func() apiv1.SettlementServiceClient {
 		mutex.Lock()
 		defer mutex.Unlock()
-		if key := e.serverKey.Load(); service == nil || key != nil && !s.isTrustedKey(*key) {
-			e.serverKey.Store(nil)
+		if key := pinnedKey.Load(); service == nil || key != nil && !s.isTrustedKey(*key) {
+			pinnedKey.Store(nil)
+			e.serverKey.CompareAndSwap(key, nil)
 			service = s.newService(e, s.tlsConfig, checkPeer)
 		}
 		return service

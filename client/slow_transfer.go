@@ -3,7 +3,10 @@ package client
 import (
 	"context"
 	"io"
+	"net"
 	"net/http"
+	"net/http/httptrace"
+	"sync/atomic"
 	"time"
 )
 
@@ -44,10 +47,23 @@ func (l *transferLimit) endBlock() {
 	l.byteCount = 0
 }
 
-// endAttempt raises the level if the attempt ended in the middle of a block.
-func (l *transferLimit) endAttempt() {
-	if l.byteCount >= minProgressBytes {
+// endAttempt reports whether the attempt ended in the middle of a block, and then raises the level.
+func (l *transferLimit) endAttempt() (isPartial bool) {
+	isPartial = l.byteCount >= minProgressBytes
+	if isPartial {
 		l.level++
+	}
+	return isPartial
+}
+
+// traceConnection returns a context, and a function that closes the connection of the first request with it.
+func traceConnection(ctx context.Context) (tracedCtx context.Context, closeConnection func()) {
+	var used atomic.Pointer[net.Conn]
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { used.CompareAndSwap(nil, &info.Conn) }}
+	return httptrace.WithClientTrace(ctx, trace), func() {
+		if connection := used.Load(); connection != nil {
+			(*connection).Close()
+		}
 	}
 }
 
