@@ -16,7 +16,7 @@ Before protocol 3 no block has the link. A new transaction without a `UETR` is a
 accounts and amount for 6 days, unless the journal shows the other's `TxId` or another customer. A payment that the index already
 has keeps its result, so that a later payment cannot turn a failure into `PDNG`.
 
-What remains before protocol 3 is a repeat after those 6 days, or as a CSV row, on a machine without the journal. Its bytes can equal
+What remains before protocol 3 is a repeat with another memo after those 6 days, or as a CSV row, on a machine without the journal. Its bytes can equal
 those of a new payment, so no comparison can tell them apart. Two ways around that were rejected without being built:
 
 | Option | Objection |

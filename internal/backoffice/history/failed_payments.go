@@ -127,7 +127,10 @@ func (x *Index) RestoreFailedPayments(ctx context.Context, source Source) error 
 	for err == nil && restoredHeight < lastHeight {
 		err = source.Client.ReadBlocks(ctx, restoredHeight+1, lastHeight, addBlock)
 		if IsPrunedEverywhere(err) {
-			restoredHeight, err = findLastPrunedHeight(ctx, source.Client, restoredHeight+1, lastHeight)
+			firstHeight := restoredHeight + 1
+			if restoredHeight, err = findLastPrunedHeight(ctx, source.Client, firstHeight, lastHeight); err == nil {
+				err = pending.addPrunedPublicPayments(firstHeight, restoredHeight)
+			}
 			followsPrunedBlock = true
 		}
 	}

@@ -56,6 +56,29 @@ func (c *changes) addPublicPayments(operation *client.Operation, cursor client.C
 	}
 }
 
+// addPrunedPublicPayments records the payments with a public memo at firstHeight to lastHeight as unconditional, since
+// only their blocks had their preconditions.
+func (c *changes) addPrunedPublicPayments(firstHeight, lastHeight uint64) error {
+	return c.rewriteKeys(prefixEntry, func(key, value []byte) error {
+		cursor := decodeCursor(key)
+		if cursor.Height < firstHeight || cursor.Height > lastHeight || cursor.Side != client.SideDebit {
+			return nil
+		}
+		entry, err := decodeEntry(string(key[1:len(key)-cursorBytes-1]), key, value, true)
+		if err != nil {
+			return err
+		}
+		_, isUETR := identity.NormalizeIdentifier(entry.ID)
+		isPayment := entry.Kind == chain.KindTransfer || entry.Kind == chain.KindHold
+		if isUETR && isPayment && entry.Memo != "" && entry.Details == nil {
+			prefix := buildUnconditionalPrefix(identity.GetEntryTerms(&entry.Entry))
+			c.batch.Put(appendCursor(binary.BigEndian.AppendUint64(prefix, uint64(entry.TimeMs)), cursor),
+				append([]byte{prefixIdentifier}, entry.Account...))
+		}
+		return nil
+	})
+}
+
 func loadPayments(x *Index, prefix, first []byte) (payments []*Payment, err error) {
 	err = x.tree.Ascend(prefix, first, func(key, value []byte) (bool, error) {
 		payment, err := x.loadPayment(value[0], value[1:], decodeCursor(key))
@@ -75,7 +98,7 @@ func (x *Index) FindPaymentsBySecondID(secondID string, amount int64) ([]*Paymen
 }
 
 // FindUnconditionalPayments returns the firm's own transfers and holds with terms that have a UETR as their ID, no
-// private details and no precondition, and that executed at sinceMs or later. They are in the order of their blocks.
+// private details and no known precondition, and that executed at sinceMs or later. They are in the order of their blocks.
 func (x *Index) FindUnconditionalPayments(terms chain.Terms, sinceMs int64) ([]*Payment, error) {
 	prefix := buildUnconditionalPrefix(terms)
 	payments, err := loadPayments(x, prefix, binary.BigEndian.AppendUint64(slices.Clip(prefix), uint64(max(sinceMs, 0))))

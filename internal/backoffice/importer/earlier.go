@@ -37,6 +37,8 @@ type paymentQuery struct {
 	secondIDCursors []client.Cursor
 	// unreadable is a payment in the index whose details could hide an identifier of this one, or nil.
 	unreadable *history.Payment
+	// pruned is a payment with a public memo whose pruned block could have had the TxId of this one, or nil.
+	pruned *history.Payment
 	// isPaid means that the index has the same payment as settled or held, and that the ledger still has that outcome.
 	isPaid bool
 }
@@ -340,6 +342,12 @@ func (s recordSearch) describeUnknownHistory(q *paymentQuery) string {
 			"configured key decrypts; add that key with --encryption-key or, if it is lost and this is another "+
 			"payment, pass --%s",
 			q.Operation.ID, q.unreadable.ID, formatTime(q.unreadable.TimeMs), IncompleteHistoryFlag)
+	}
+	if q.pruned != nil {
+		return fmt.Sprintf("id %q may be the TxId of the payment %q of %s, which has its accounts and amount, a public "+
+			"memo, and a block that an earlier release indexed and no endpoint has; build a new index from an archive "+
+			"validator or, if this is another payment, give it a UETR or pass --%s",
+			q.Operation.ID, q.pruned.ID, formatTime(q.pruned.TimeMs), IncompleteHistoryFlag)
 	}
 	if s.coverage.mayLackFailureOf(q.instruction) && !q.own.isConsumed() && !q.isAnswered && len(q.own.groupIDs) == 0 {
 		return fmt.Sprintf("id %q may have been rejected before %s, in blocks that an earlier release indexed and no "+

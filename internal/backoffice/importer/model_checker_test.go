@@ -14,9 +14,10 @@ import (
 // checker compares the answers of imports with the blocks. It names a payment by its memo, which the payee decrypts,
 // and uses none of the importer's notions of identity.
 type checker struct {
-	t          *testing.T
-	payee      *client.Client
-	nextHeight uint64
+	t              *testing.T
+	payee          *client.Client
+	nextHeight     uint64
+	hasPublicMemos bool
 	// holds has every hold that opened, and originals every transfer, leg and hold.
 	holds, originals []client.Operation
 	// moveCounts counts how often each payment has moved money, and openExpiries holds the expiry of its open hold.
@@ -79,7 +80,7 @@ func (c *checker) noteMove(payment *client.Operation) {
 
 func (c *checker) readBlock(block *client.CommittedBlock) error {
 	for _, batch := range block.Batches {
-		for index := range batch.Operations {
+		for index := 0; index < len(batch.Operations) && !c.hasPublicMemos; index++ {
 			require.NotContains(c.t, string(codec.Encode(&batch.Operations[index])), privateText)
 		}
 	}

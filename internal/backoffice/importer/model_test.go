@@ -84,13 +84,15 @@ type model struct {
 	delayedCount atomic.Int64
 	// hasVariations adds the steps and forms of model_variations_test.go.
 	hasVariations bool
+	// hasPublicMemos makes the payer send its payments without details.
+	hasPublicMemos bool
 }
 
 // TestModel checks that no payment moves money twice, that every final answer stays true, and that no private text
 // reaches a block. For a long run: go test -run TestModel -seeds 2000 -first-seed 100000
-func TestModel(t *testing.T) { runModel(t, regressionSeeds, false) }
+func TestModel(t *testing.T) { runModel(t, regressionSeeds, false, false) }
 
-func runModel(t *testing.T, fixedSeeds []uint64, hasVariations bool) {
+func runModel(t *testing.T, fixedSeeds []uint64, hasVariations, hasPublicMemos bool) {
 	var mutex sync.Mutex
 	outcomeCounts := make(map[string]int)
 	t.Run("seed", func(t *testing.T) {
@@ -102,6 +104,8 @@ func runModel(t *testing.T, fixedSeeds []uint64, hasVariations bool) {
 			t.Run(fmt.Sprint(seed), func(t *testing.T) {
 				t.Parallel()
 				m := startModel(t, seed, hasVariations)
+				m.hasPublicMemos = hasPublicMemos
+				m.checker.hasPublicMemos = hasPublicMemos
 				for range modelStepCount {
 					if hasVariations {
 						m.runVariationStep()
@@ -148,6 +152,7 @@ func startModel(t *testing.T, seed uint64, hasVariations bool) *model {
 	if seed%2 == 1 {
 		m.pruning = rand.New(rand.NewPCG(seed, 1))
 	}
+	t.Log("protocol", version)
 	m.options.Agents = readAgents(t)
 	m.checker = newChecker(m.fixture)
 	for number := range modelPaymentCount {
@@ -330,7 +335,11 @@ func (m *model) buildPaymentFile(payments []*modelPayment) string {
 		memo := fmt.Sprint(privateText, payment.number)
 		rows = append(rows, buildRow(id, createdAt, debitAccount, creditAccount, amount+",EUR,"+memo))
 		name := drawElement(m, "a", "a", "a", "a", "a", "a", "a", "corrected")
-		transaction := buildTransaction(identifiers, "<Cdtr><Nm>"+privateText+name+"</Nm></Cdtr>")
+		party := "<Cdtr><Nm>" + privateText + name + "</Nm></Cdtr>"
+		if m.hasPublicMemos { // A public memo cannot carry parties.
+			party = ""
+		}
+		transaction := buildTransaction(identifiers, party)
 		transactions = append(transactions,
 			strings.NewReplacer("customer-a", memo, "Fee", memo, "0.25", amount).Replace(transaction))
 		m.t.Log("  payment", payment.number, identifiers, name, id, amount)
@@ -373,7 +382,10 @@ func (m *model) importOnOtherMachine(payments []*modelPayment) {
 
 func (m *model) importOnMachine(payments []*modelPayment, isOvertaken bool) {
 	keys := drawElement(m, m.keys, m.keys, m.keys, m.keys, m.keys, m.keys[len(m.keys)-1:], nil)
-	m.useClient(0, func(config *client.Config) { config.EncryptionKeys = keys })
+	m.useClient(0, func(config *client.Config) {
+		config.EncryptionKeys = keys
+		config.PublicMemos = m.hasPublicMemos
+	})
 	defer m.options.Client.Close()
 	m.options.IsAtomic = m.drawChance(35)
 	m.options.IsHeld = !m.options.IsAtomic && m.drawChance(25)
@@ -437,7 +449,7 @@ func (m *model) submitFile(file *File) []Result {
 		results = append(results, *result)
 		return nil
 	})
-	if ctx.Err() == nil && (!m.isPruned || !errors.Is(err, client.ErrPruned)) {
+	if ctx.Err() == nil && (!m.mayBeForgotten() || !errors.Is(err, client.ErrPruned)) {
 		require.NoError(m.t, err)
 	}
 	return results
@@ -457,9 +469,15 @@ func (m *model) prepareFile(file *File, payments []*modelPayment) {
 	}
 }
 
+// mayBeForgotten reports whether an outcome may be unknown: after pruning or, with public memos, once the ledger
+// forgets IDs.
+func (m *model) mayBeForgotten() bool {
+	return m.isPruned || m.hasPublicMemos && m.options.Verifier.ComputeIDHorizonMs(m.getTime().UnixMilli()) != 0
+}
+
 // requireRefusal requires that err contains expected or, once blocks are pruned, expectedIfPruned.
 func (m *model) requireRefusal(err error, expected, expectedIfPruned string) {
-	if !m.isPruned || !strings.Contains(err.Error(), expectedIfPruned) {
+	if !m.mayBeForgotten() || !strings.Contains(err.Error(), expectedIfPruned) {
 		require.ErrorContains(m.t, err, expected)
 	}
 }
@@ -487,7 +505,8 @@ func (m *model) finishPrepared() {
 	m.useClient(0, func(config *client.Config) { config.EncryptionKeys = m.keys })
 	if err := m.checkPrepared(file.operations); err != nil {
 		m.t.Log("refuse prepared:", err)
-		if !m.hasVariations || !strings.Contains(err.Error(), "was already imported") {
+		isHidden := m.hasPublicMemos && strings.Contains(err.Error(), "a memo is public")
+		if !isHidden && (!m.hasVariations || !strings.Contains(err.Error(), "was already imported")) {
 			m.requireRefusal(err, "may be the one that was submitted", "cannot tell whether")
 		}
 		return

@@ -25,7 +25,14 @@ type paymentVariation struct {
 // TestModelWithVariations is TestModel with counters that restart, both cases of a UUID, changed TxIds, discarded and
 // withdrawn prepared files, and changes of the ID retention. The firm pays again after every final failure, so the
 // failed payment must never move money. For a long run, use several processes of at most 300 seeds.
-func TestModelWithVariations(t *testing.T) { runModel(t, []uint64{118, 10301, 10468, 10507}, true) }
+func TestModelWithVariations(t *testing.T) {
+	runModel(t, []uint64{118, 10301, 10468, 10507}, true, false)
+}
+
+// TestModelWithPublicMemos is TestModelWithVariations for a payer that sends no details.
+func TestModelWithPublicMemos(t *testing.T) {
+	runModel(t, []uint64{112, 129, 368, 1026, 1050, 1142, 3128, 3180}, true, true)
+}
 
 func (m *model) startVariations(version uint32) {
 	m.hasVariations = true

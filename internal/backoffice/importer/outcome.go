@@ -391,6 +391,17 @@ func (r *run) fenceJournaledForms(ctx context.Context, i *instruction, best *fin
 	return nil
 }
 
+// findUndecidedForm returns the ID of a recorded form that may be in flight, or "". Unlike a rejection, a conflict fails
+// no precondition. A form that follows a recorded conflict is a reissue.
+func (i *instruction) findUndecidedForm() string {
+	for _, c := range i.others {
+		if !i.own.isIndexed && c.isRecorded && !c.isConsumed() && !c.isRetry {
+			return c.id
+		}
+	}
+	return ""
+}
+
 // findEarlierResult returns the result of an instruction that has an outcome, or may have one, under any of its IDs.
 // If it finds none, the instruction's own ID is the only one under which the payment can still execute.
 func (r *run) findEarlierResult(ctx context.Context, i *instruction) (result Result, isFound bool, err error) {
@@ -410,6 +421,9 @@ func (r *run) findEarlierResult(ctx context.Context, i *instruction) (result Res
 		return Result{}, false, err
 	case best.precedence == irrelevant && (i.isAnswered || i.own.isConsumed()):
 		return Result{}, false, fmt.Errorf("the earlier outcome of id %q has changed", i.Operation.ID)
+	case best.Outcome == client.OutcomeConflict.String() && best.isFinalFailure() && i.findUndecidedForm() != "":
+		return i.buildPendingResult(ReasonPossibleDuplicate, fmt.Sprintf("its ID is used, and it may still be paid as "+
+			"id %q; import that file again, or cancel that ID", i.findUndecidedForm())), true, nil
 	case best.precedence == irrelevant, r.file.options.IsPrepared && best.isFinalFailure(): // It reports no failure.
 		return best.Result, best.precedence != irrelevant, nil
 	}

@@ -21,10 +21,13 @@ func (s recordSearch) findPublicRecords(q *paymentQuery) error {
 	for _, payment := range payments {
 		q.secondIDCursors = append(q.secondIDCursors, payment.Cursor)
 	}
-	if err == nil && q.payment.Content != 0 {
+	if err == nil && q.Operation.Memo != "" {
 		var sameMemo []*history.Payment
 		sameMemo, err = s.options.Index.FindPublicPayments(q.Operation.GetTerms(), q.Operation.Memo)
-		payments = append(payments, sameMemo...)
+		payments = append(payments, slices.DeleteFunc(sameMemo, func(payment *history.Payment) bool {
+			// From protocol 3, the precondition shows whether the ID of a CSV row was its TxId.
+			return q.payment.Content == 0 && s.options.findProtocol(payment.Cursor.Height).HasPreconditions
+		})...)
 	}
 	if err != nil {
 		return err
@@ -79,37 +82,40 @@ func (s recordSearch) isExplainedByJournal(q *paymentQuery, public *identity.Ide
 	}
 	forms, err := journal.findPayments(public.ID, public)
 	return len(forms) > 0 && !slices.ContainsFunc(forms, func(form identity.Identity) bool {
-		return q.payment.CompareWith(&form) != identity.Different
+		areCSVRows := form.Content == 0 && q.payment.Content == 0
+		return q.payment.CompareWith(&form) != identity.Different && (!isMemoMatch || !areCSVRows)
 	}), err
 }
 
-// unlinkedPayment is a paid or held payment with a UETR and a public memo, from before protocol 3, whose TxId neither
-// the chain nor the journal has.
+// unlinkedPayment is a paid or held payment with a UETR and a public memo, whose TxId neither the index nor the journal
+// has. It is from before protocol 3, or else isPruned.
 type unlinkedPayment struct {
 	*history.Payment
 	// forms holds what the journal has under its UETR.
 	forms []identity.Identity
+	// isPruned means that its block had the TxId's hash, and that an earlier release has indexed it without that.
+	isPruned bool
 }
 
-// findUnlinkedRecord adds, for a new transaction without a UETR, the latest recent unlinkedPayment that it may repeat
-// with another remittance text. It follows findCandidates.
+// findUnlinkedRecord adds, for a new payment without a UETR, the latest unlinkedPayment that it may repeat. It follows
+// findCandidates.
 func (v *fileValidator) findUnlinkedRecord(q *paymentQuery) error {
 	isIndexed := slices.ContainsFunc(q.records, func(earlier record) bool {
-		return earlier.indexed != nil && earlier.relation != identity.Different
+		return earlier.indexed != nil &&
+			(earlier.relation == identity.Same || earlier.relation == identity.Unclear && earlier.indexed.Failed == nil)
 	})
-	if v.options.Index == nil || q.Original != nil || q.payment.Content == 0 || q.payment.UETR != 0 || isIndexed {
+	if v.options.Index == nil || q.Original != nil || q.payment.UETR != 0 || isIndexed {
 		return nil
 	}
 	payments, err := v.listUnlinkedPayments(q.Operation.GetTerms())
-	mayBeSame := func(form identity.Identity) bool { return q.payment.CompareWith(&form) != identity.Different }
 	for _, payment := range slices.Backward(payments) {
-		if payment.TimeMs+identity.ReexportWindowMs <= q.Operation.CreatedAtMs {
-			break
-		}
-		if payment.Memo == "" && q.Operation.Memo != "" && !v.hasPublicMemos {
-			continue // Only a firm that publishes memos sends a transaction without its details.
-		}
-		if len(payment.forms) == 0 || slices.ContainsFunc(payment.forms, mayBeSame) {
+		switch {
+		case len(payment.forms) > 0 && !slices.ContainsFunc(payment.forms, func(form identity.Identity) bool {
+			return q.payment.CompareWith(&form) != identity.Different
+		}):
+		case payment.isPruned:
+			q.pruned = payment.Payment
+		case payment.TimeMs+identity.ReexportWindowMs > q.Operation.CreatedAtMs && v.mayRepeatMemo(q, payment.Memo):
 			earlier := record{Identity: payment.ComputeIdentity(), relation: identity.Unclear, indexed: payment.Payment}
 			q.records = append(q.records, earlier)
 			return v.addRecordedCandidate(q, &earlier)
@@ -118,22 +124,40 @@ func (v *fileValidator) findUnlinkedRecord(q *paymentQuery) error {
 	return err
 }
 
-// listUnlinkedPayments returns those with terms that a new payment can follow within identity.ReexportWindowMs.
+// mayRepeatMemo reports whether q may be a transaction that was sent with only memo. A transaction can have a corrected
+// remittance text. A payment without any memo is more often a plain transfer, unless the firm publishes its memos.
+func (s recordSearch) mayRepeatMemo(q *paymentQuery, memo string) bool {
+	return q.payment.Content != 0 && (memo != "" || q.Operation.Memo == "" || s.hasPublicMemos)
+}
+
+// listUnlinkedPayments returns those with terms that are pruned, or that a new payment can follow within
+// identity.ReexportWindowMs.
 func (v *fileValidator) listUnlinkedPayments(terms chain.Terms) (unlinked []unlinkedPayment, err error) {
 	if cached, isCached := v.unlinkedPayments[terms]; isCached {
 		return cached, nil
 	}
-	payments, err := v.options.Index.FindUnconditionalPayments(terms, v.horizonMs-identity.ReexportWindowMs)
+	sinceMs := v.horizonMs - identity.ReexportWindowMs
+	if v.coverage.unrestoredUntilMs != 0 {
+		sinceMs = min(sinceMs, v.coverage.acceptedUntilMs)
+	}
+	payments, err := v.options.Index.FindUnconditionalPayments(terms, sinceMs)
 	if err != nil {
 		return nil, err
 	}
 	for _, payment := range payments {
+		// From protocol 3, an import has stated the TxId in a precondition.
+		hasPreconditions := v.options.findProtocol(payment.Cursor.Height).HasPreconditions
+		isPruned := hasPreconditions && payment.TimeMs <= v.coverage.unrestoredUntilMs &&
+			payment.TimeMs > v.coverage.acceptedUntilMs
+		if hasPreconditions && !isPruned {
+			continue
+		}
 		forms, isUnlinked, err := v.checkIsUnlinked(payment)
 		if err != nil {
 			return nil, err
 		}
 		if isUnlinked {
-			unlinked = append(unlinked, unlinkedPayment{payment, forms})
+			unlinked = append(unlinked, unlinkedPayment{payment, forms, isPruned})
 		}
 	}
 	v.unlinkedPayments[terms] = unlinked
@@ -141,9 +165,6 @@ func (v *fileValidator) listUnlinkedPayments(terms chain.Terms) (unlinked []unli
 }
 
 func (s recordSearch) checkIsUnlinked(payment *history.Payment) (forms []identity.Identity, isUnlinked bool, err error) {
-	if s.options.findProtocol(payment.Cursor.Height).HasPreconditions { // An import would have stated its TxId.
-		return nil, false, nil
-	}
 	if payment.Kind == chain.KindHold {
 		state, err := findIndexedHoldState(s.options.Index, payment)
 		if err != nil || state.status == client.HoldRejected || state.status == client.HoldExpired {

@@ -2,6 +2,8 @@ package importer
 
 import (
 	"fmt"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,7 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoffice/btree"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/store"
 )
 
 const (
@@ -135,4 +139,45 @@ func TestPublicPaymentWithoutAnOffsetKeepsItsResult(t *testing.T) {
 		f.publishMemos()
 		require.Equal(f.t, "settled earlier", f.importText(text))
 	})
+}
+
+// removeSecondKeys leaves the payer's index as commit 84036ec wrote it: without second keys and a restored height.
+func (f *fixture) removeSecondKeys() {
+	file, err := btree.LockFile(f.t.Context(), filepath.Join(f.machine, "firm-000"), func() {})
+	require.NoError(f.t, err)
+	defer file.Close()
+	tree, err := btree.OpenFile(file)
+	require.NoError(f.t, err)
+	var batch btree.Batch
+	for _, prefix := range []byte("mr") {
+		require.NoError(f.t, tree.Ascend([]byte{prefix}, nil, func(key, _ []byte) (bool, error) {
+			batch.Delete(slices.Clone(key))
+			return true, nil
+		}))
+	}
+	require.NoError(f.t, tree.Commit(&batch))
+}
+
+func TestPrunedPublicPaymentOfAReleasedIndexIsNotPaidAgain(t *testing.T) {
+	f := startXMLFixtureWith(t,
+		apitest.Options{ProtocolVersion: chain.ProtocolV3, Store: store.Options{SegmentBytes: 4096}})
+	f.publishMemos()
+	require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID+firstUETR, "1")))
+	f.moveToAnotherMachine()
+	f.passTime(10 * day)
+	for range 50 {
+		f.CommitBlock()
+	}
+	f.runIndex()
+	for _, validator := range f.Validators {
+		require.NoError(t, validator.Store.Prune(f.options.Client.GetVerifiedHeight()-10))
+	}
+	f.removeSecondKeys()
+	f.passTime(time.Hour)
+	f.publishMemos()
+	require.Contains(t, f.importText(changeMemo(f.buildPayment("a", transactionID, "1"))), "may be the TxId")
+	require.Equal(t, "settled", f.importText(f.buildPayment("b", secondTransactionID, "2")))
+	f.options.AcceptedUntilMs = f.getTime().UnixMilli()
+	require.Equal(t, "settled", f.importText(changeMemo(f.buildPayment("c", "<TxId>3</TxId>", "1"))))
+	f.requireCredited(400)
 }
