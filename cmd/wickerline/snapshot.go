@@ -87,6 +87,9 @@ func exportSnapshot(command *cobra.Command, validatorHome *home.Home, path strin
 	err = disk.StreamSystemFile(path, 0o600, func(file io.Writer) (err error) {
 		output := bufio.NewWriterSize(file, 1<<20)
 		offer, err = readSnapshot(command, validatorHome, io.TeeReader(stream, output), (*statesync.FileReader).Verify)
+		if errors.Is(err, io.ErrUnexpectedEOF) {
+			err = fmt.Errorf("the validator ended the export; see its log, and repeat the command: %w", err)
+		}
 		return errors.Join(err, output.Flush())
 	})
 	return offer, err

@@ -42,6 +42,7 @@ type stateFiles struct {
 	pinned     []*StateManifest // Those of unreleased snapshots.
 	// downloadParts tells for each part of the latest download whether its file is intact. Ledger.partsMutex guards it.
 	downloadParts map[chain.Hash]bool
+	requestCounts requestCounts
 }
 
 func (f *stateFiles) getCheckpointHeight() uint64 {
@@ -139,6 +140,7 @@ func (f *stateFiles) removeUnusedParts(stored map[string]bool, download *StateMa
 		if err := f.fs.Remove(partDirectory + "/" + name); err != nil && !errors.Is(err, iofs.ErrNotExist) {
 			return err
 		}
+		f.requestCounts.deleteCount(name)
 	}
 	return nil
 }

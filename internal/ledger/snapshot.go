@@ -87,8 +87,8 @@ func (s *Snapshot) CountEncodedBytes(digest chain.Hash) int {
 	return 0
 }
 
-// ReadPart returns up to maxBytes from offset of the part with digest, unverified, from snapshot
-// (which may be nil) or from the files. It returns nothing if neither has the part.
+// ReadPart returns up to maxBytes from offset of the part with digest, from snapshot (which may be nil) or from the
+// files. It returns nothing if neither has the part. It verifies a file only once the requests add up to its size.
 func (l *Ledger) ReadPart(snapshot *Snapshot, digest chain.Hash, offset int64, maxBytes int) (data []byte, err error) {
 	if snapshot != nil {
 		if data = snapshot.findPartData(digest); data != nil {
@@ -107,7 +107,11 @@ func (l *Ledger) ReadPart(snapshot *Snapshot, digest chain.Hash, offset int64, m
 		data = make([]byte, min(int64(maxBytes), size-offset))
 		_, err = file.ReadAt(data, offset)
 	}
-	if err = errors.Join(err, file.Close()); err != nil {
+	err = errors.Join(err, file.Close())
+	if err != nil || l.files.requestCounts.addRequest(digest.String(), int64(maxBytes), size) {
+		err = errors.Join(err, verifyServedPart(l, digest))
+	}
+	if err != nil {
 		return nil, fmt.Errorf("read part %s: %w", digest, err)
 	}
 	return data, nil

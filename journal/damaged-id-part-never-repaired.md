@@ -1,0 +1,22 @@
+# A damaged ID segment invalidated every snapshot of its validator
+
+Case: `damaged-id-part-never-repaired`, found by two independent tests, each by a model.
+
+**How it showed.** One bit of an ID segment was flipped. Every `snapshot export` then failed with "unexpected EOF", and an observer with no other source stayed at
+height 0. The validator reported nothing and never repaired the file.
+
+**Cause.** A start reads no ID segment, and a lookup checks only the record that it reads. Parts were served unverified, and the export verified them without telling the ledger.
+
+**Fix.** `ReadPart` verifies a file of the checkpoint each time the requests for it add up to its size, and after a read error. It discards a damaged one. For a sealed ID
+segment the process then ends, as after a lookup, and the start rebuilds the state. Any other part is in memory, and the next checkpoint writes it again.
+
+| Option | Why not |
+|---|---|
+| Verify at each request, or at offset 0 | A request for one byte would cost a read of 3.4 MB |
+| Verify once per start | It misses later damage |
+| A background scan | Every use now checks what it reads. A scan would add a rebuild for each damaged segment that would have expired unused. |
+
+**Cost.** A served part is read twice and hashed once more. Damage that a peer or an export finds costs a restart and a rebuild from blocks or a snapshot. As after a lookup,
+the only validator of a network cannot rebuild without its blocks or a backup. The export that finds the damage fails, and must be repeated.
+
+**Tests.** `TestServingADamagedIDSegmentMakesTheNextStartRebuildIt` and `TestServingADamagedPartThatIsInMemoryNeedsNoRestart` in `internal/ledger`.
