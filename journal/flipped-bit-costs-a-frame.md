@@ -16,6 +16,15 @@ pass the same verification. The signing log is still marked lost.
 
 **Tests.** `TestFlippedBitCostsOneCommitOfItsFrameWithoutAnyPeer`, and `TestIntactCommitOfAnInvalidLastFrameIsKept` in the simulator.
 
-**Limit.** In the last frame, the commits above a damaged one come from peers, like those of a torn write
-(`TestKnownIssueDamagedCommitOfTheLastFrameCostsTheLaterOnes`). So do all, if the frame held its segment's first commit. Keeping them was not tried:
-the ledger cannot replay across the hole, so a download of a few blocks could turn into a snapshot.
+## The commits above a damaged one of the last frame
+
+The first fix ended the log at the damaged commit, and kept nothing if the frame held its segment's first commit. Now the damaged commit becomes a gap, which
+backfill fetches, and the later ones are appended on the strength of their certificates. A segment without a valid commit is searched before it is cut.
+
+**Considered.** Keeping the later blocks as restored ones above the log's end: they would be served by nobody, and could contradict what the log later holds there.
+
+**Cost.** As for damage in an earlier frame, the replay stops at the gap, so the validator waits for that block or takes a snapshot.
+
+**Limit.** A crash in the middle of that start leaves the later commits to the peers.
+
+**Test.** `TestDamagedCommitOfTheLastFrameCostsNoOtherOne`.

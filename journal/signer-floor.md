@@ -43,4 +43,6 @@ progress and without such a block it asks the signer for a failover, and exits i
   receive and sync each block before its precommit, which was not attempted. `TestKnownIssueLockWithoutItsBlockStallsTheChainIfEveryPrevoterIsLost` shows it.
 - **A false applied height** from a compromised validator. A limit on each step only slows the intruder. So does dropping only the heights at which the signer
   has signed, since the intruder can have any height signed, and the log must stay bounded. The signer would have to verify certificates and epochs,
-  for which it lacks the genesis file. That was not attempted. `TestKnownIssueFalseAppliedHeightRaisesTheFloor` shows it.
+  for which it lacks the genesis file. `TestKnownIssueFalseAppliedHeightRaisesTheFloor` shows it. Both simpler rules were built, and failed. With steps of 256
+  heights, a client raised the floor to 7.9 million in one second. Limited to signed heights, it needed two requests to reach 2^40, although that
+  test no longer showed the bug. Verification was not built: it needs a new protocol, and an intruder could use that of earlier releases while they are supported.

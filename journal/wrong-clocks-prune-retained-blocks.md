@@ -12,6 +12,10 @@ than the retention's worth. The pauses are found by bisection at each check, so 
 
 **Failed attempt.** A first version ignored a pause that ends after the local clock. It pruned everything if that clock had made a smaller step than the chain.
 
+**Backfill** (`backfill-ignores-clock-step`, found by an independent test of the core, by a model, on real processes) still stopped at the step, so each
+replaced disk lost a copy. Where a descent would end, it now applies the same pauses, once per height
+(`TestBackfillCoversWhatAPauseAddsToTheRetentionPeriod`).
+
 **Limit.** A smaller step prunes that much earlier (`TestKnownIssueSmallStepOfAllClocksPrunesThatMuchEarlier`), and so may one within a gap. A lower
 threshold would only move the limit: clocks that run fast together write the same log as right ones.
 

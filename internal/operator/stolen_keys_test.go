@@ -9,7 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/server/monitor"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
@@ -59,4 +62,37 @@ func TestRunbookForStolenKeyFilesHidesLaterDetails(t *testing.T) {
 	require.Contains(t, runCommand(t, lookUp...), "secret")
 	require.NoError(t, os.Remove(filepath.Join(directory, "next-encryption.key")))
 	require.NotContains(t, runCommand(t, append(lookUp, "--encryption-key", stolenPath)...), "secret")
+}
+
+// The test takes the steps after the change from the runbook. The quorum of two firms needs the victim's old key until
+// the new epoch, which an idle chain reaches only seconds after the change.
+func TestRunbookForAStolenConsensusKeyStallsNoChainThatNeedsTheFirm(t *testing.T) {
+	t.Parallel()
+	c := &cluster{Network: devnettest.Start(t, devnet.Options{ValidatorCount: 2}), t: t}
+	victim := c.Validators[1]
+	stagedPath := filepath.Join(victim.Directory, home.KeyDirectoryName, "consensus-next.key")
+	path := c.proposeChange("--author", victim.Name, governance.SetConsensusKey, victim.Name, generateKey(t, stagedPath))
+	signChange(t, path, getConsensusKeyPath(victim), victim.GetPaymentKeyPath(), stagedPath)
+	c.applyChange(path)
+	changeHeight := c.waitForReport(c.Validators[0], "running", func(*monitor.Report) bool { return true }).Height
+	waitForBlocks := func(count uint64) {
+		c.waitForReport(victim, "blocks commit", func(r *monitor.Report) bool { return r.Height >= changeHeight+count })
+	}
+
+	runbooks, err := os.ReadFile("../../docs/operators/runbooks.md")
+	require.NoError(t, err)
+	section := regexp.MustCompile(`(?s)\*\*Consensus key.*?\n\*\*`).FindString(string(runbooks))
+	for _, step := range regexp.MustCompile("(?i)start (it|your validator)|`mv |8 heights above").FindAllString(section, -1) {
+		switch step {
+		case "8 heights above":
+			waitForBlocks(8)
+		case "`mv ":
+			require.NoError(t, os.Rename(stagedPath, getConsensusKeyPath(victim)))
+		default:
+			require.NoError(t, victim.Stop())
+			require.NoError(t, victim.Start())
+		}
+	}
+	require.NoFileExists(t, stagedPath)
+	waitForBlocks(chain.MaxPipelineDepth + 2)
 }

@@ -43,6 +43,10 @@ func (n *node) newRepairService() *repair.Service {
 			state, tipTimeMs := n.loop.replica.GetLedger(), n.loop.getStatus().BlockTimeMs
 			return commitlog.ComputeOldestTimeMs(state, tipTimeMs, time.Now().UnixMilli(), storage.BlockRetention.Duration)
 		},
+		ExtendRetention: func(oldestTimeMs int64) (int64, bool) {
+			nowMs := min(n.loop.getStatus().BlockTimeMs, time.Now().UnixMilli())
+			return commitlog.ExtendRetention(n.loop.replica.GetStore(), oldestTimeMs, nowMs)
+		},
 		GetKeptBlocks:   func() map[uint64]chain.Hash { return n.loop.getStatus().KeptBlocks },
 		IsAuthenticated: func(peer string) bool { return n.mesh.IsAuthenticated(peer) },
 	})

@@ -117,17 +117,23 @@ func TestFlippedBitCostsOneCommitOfItsFrameWithoutAnyPeer(t *testing.T) {
 	})
 }
 
-// Expected: a flipped bit costs one block. Block 6 is intact, but the log ends before the damaged block 5.
-func TestKnownIssueDamagedCommitOfTheLastFrameCostsTheLaterOnes(t *testing.T) {
-	runWithFixture(t, 1, 0, func(f *fixture) {
-		f.storeFrames(2, 6)
-		f.flipBitIn(f.chain[4].Certificate.Signatures[0][:])
-		f.reopenStore()
-		require.NoError(t, store.RecoverLastCommits(f.blocks, f.genesis, f.service.config.Verifier))
-		f.runFor(time.Minute)
-		_, storedHeight := f.blocks.GetRange()
-		require.EqualValues(t, 4, storedHeight)
-	})
+func TestDamagedCommitOfTheLastFrameCostsNoOtherOne(t *testing.T) {
+	for _, lastHeights := range [][]int{{2, 6}, {6}} {
+		runWithFixture(t, 1, 0, func(f *fixture) {
+			f.storeFrames(lastHeights...)
+			f.flipBitIn(f.chain[4].Certificate.Signatures[0][:])
+			f.reopenStore()
+			require.NoError(t, store.RecoverLastCommits(f.blocks, f.genesis, f.service.config.Verifier))
+			f.reopenStore()
+			require.Equal(t, []store.Gap{{First: 5, Last: 5}}, f.blocks.ListGaps())
+			f.requireBlocks(1, 4)
+			f.requireBlocks(6, 6)
+
+			f.peers = map[string]func(*response) bool{"honest": answerHonestly}
+			f.runFor(time.Minute)
+			f.requireBlocks(1, 6)
+		})
+	}
 }
 
 func TestDamagedBlockBelowAnUnfillableGapIsRepaired(t *testing.T) {

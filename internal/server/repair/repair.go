@@ -52,8 +52,10 @@ type Config struct {
 	ListPeers func() []string
 	IsNearby  func(peer string) bool
 	Send      func(peer string, frame []byte)
-	// GetOldestTimeMs returns the time of the oldest block that pruning would keep.
+	// GetOldestTimeMs returns the time of the oldest block that pruning would keep, if the log had no pause.
 	GetOldestTimeMs func() int64
+	// ExtendRetention lowers that time by the pauses between the stored blocks, which costs tens of reads.
+	ExtendRetention func(oldestTimeMs int64) (extendedTimeMs int64, isKnown bool)
 	// IsArchive continues the backfill beyond that time, as far as peers have blocks.
 	IsArchive bool
 	// GetKeptBlocks returns, by height, the block that the resolution of each fork has kept.
@@ -90,6 +92,8 @@ type Service struct {
 	salvagedRanges map[store.Gap]bool
 	// descentFailedAt holds when the descent from each known hash last yielded no block. Only restoreUntilDone uses it.
 	descentFailedAt map[uint64]time.Time
+	// expiredHeight is the highest that findOldestTime has found outside the retention. Only restoreUntilDone uses it.
+	expiredHeight uint64
 
 	mutex   sync.Mutex
 	damaged map[uint64]struct{}

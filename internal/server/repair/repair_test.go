@@ -106,6 +106,7 @@ func runWithFixture(t *testing.T, firstHeight uint64, oldestTimeMs int64, test f
 			),
 			Send:            f.answerRequest,
 			GetOldestTimeMs: func() int64 { return oldestTimeMs },
+			ExtendRetention: func(timeMs int64) (int64, bool) { return timeMs, true },
 			ListPeers:       func() []string { return slices.Collect(maps.Keys(f.peers)) },
 			IsNearby:        func(peer string) bool { return peer != "honest" },
 			GetKeptBlocks:   func() map[uint64]chain.Hash { return f.keptBlocks },
@@ -313,6 +314,22 @@ func TestBackfillCoversTheRetentionPeriodAndThenStops(t *testing.T) {
 			require.Equal(t, requestCount, f.requestCount.Load())
 		})
 	}
+}
+
+func TestBackfillCoversWhatAPauseAddsToTheRetentionPeriod(t *testing.T) {
+	runWithFixture(t, 290, 295, func(f *fixture) {
+		f.peers = map[string]func(*response) bool{"honest": answerHonestly}
+		f.service.config.ExtendRetention = func(int64) (int64, bool) { return math.MinInt64, false }
+		require.Zero(t, f.runFor(time.Minute).BackfilledBlocks)
+		searchCount := 0
+		f.service.config.ExtendRetention = func(timeMs int64) (int64, bool) {
+			searchCount++
+			return timeMs - 195, true
+		}
+		f.runFor(time.Minute)
+		f.requireCompleteFrom(290 - maxResponseBlocks)
+		require.Equal(t, 2, searchCount)
+	})
 }
 
 func TestRequestsOfAllPeersShareOneByteRate(t *testing.T) {

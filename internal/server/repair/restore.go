@@ -89,16 +89,16 @@ func (s *Service) backfillBlocks(ctx context.Context, blocks *store.Store) (coun
 	if base, _ := blocks.GetRange(); base > 1 {
 		gaps = slices.Insert(gaps, 0, store.Gap{First: 1, Last: base - 1})
 	}
-	retainedFromMs, backfillBelow := s.config.GetOldestTimeMs(), uint64(0)
-	oldestTimeMs := retainedFromMs
-	if s.config.IsArchive {
-		oldestTimeMs = math.MinInt64
-	}
+	var backfillBelow uint64
 	publishStatus := func() { s.updateStatus(func(status *Status) { status.BackfillBelow = backfillBelow }) }
 	defer publishStatus()
 	for _, gap := range slices.Backward(gaps) {
 		child := findChild(blocks, gap.Last)
-		if !s.config.IsArchive && (child == nil || child.TimeMs < oldestTimeMs) {
+		retainedFromMs := s.findOldestTime(child)
+		oldestTimeMs := retainedFromMs
+		if s.config.IsArchive {
+			oldestTimeMs = math.MinInt64
+		} else if child == nil || child.TimeMs < oldestTimeMs {
 			continue
 		}
 		isIncomplete = true
@@ -118,6 +118,23 @@ func (s *Service) backfillBlocks(ctx context.Context, blocks *store.Store) (coun
 		}
 	}
 	return count, isIncomplete
+}
+
+// findOldestTime returns the start of the retention period for a descent from child, which may be nil. It searches for
+// pauses only where the descent would otherwise end, and not again for a block that has expired despite them.
+func (s *Service) findOldestTime(child *chain.Header) int64 {
+	oldestTimeMs := s.config.GetOldestTimeMs()
+	if child == nil || child.TimeMs >= oldestTimeMs || child.Height <= s.expiredHeight {
+		return oldestTimeMs
+	}
+	extendedTimeMs, isKnown := s.config.ExtendRetention(oldestTimeMs)
+	if !isKnown {
+		return oldestTimeMs
+	}
+	if child.TimeMs < extendedTimeMs {
+		s.expiredHeight = child.Height
+	}
+	return extendedTimeMs
 }
 
 // findChild returns a header whose ParentHash identifies the block at height, or nil. Until a block follows a

@@ -169,6 +169,9 @@ func (s *Store) recoverLastSegment() error {
 	}
 	salvaged, isComplete, err := salvageSegment(s.fs, getSegmentPath(firstHeight), firstHeight)
 	isComplete = isComplete && !disk.IsUnreadable(damage) // recoverRetainedSegments decides whether a record is lost.
+	if err == nil && len(salvaged.commits) == 0 {
+		s.cutCommits = collectUncheckedCommits(s.fs, firstHeight)
+	}
 	switch {
 	case err != nil:
 		return err

@@ -72,6 +72,8 @@ type Store struct {
 	syncMutex      sync.Mutex // Held while the log is written.
 	active         *segment
 	syncedSequence Sequence
+	// cutCommits passes the unverified blocks of a segment that Open has cut or replaced to RecoverLastCommits.
+	cutCommits []StoredBlock
 
 	mutex sync.Mutex // Never held during I/O.
 	// The state of appends.

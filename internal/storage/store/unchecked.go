@@ -3,11 +3,15 @@ package store
 import (
 	"bytes"
 	"iter"
+	"slices"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
+
+// maxCutCommitBytes exceeds the blocks of any frame. It bounds the memory that imitated records can take.
+const maxCutCommitBytes = 1 << 30
 
 // commitRecordPrefix starts the commit record of every height below 2^40.
 var commitRecordPrefix = []byte{recordCommit, 0, 0, 0}
@@ -24,18 +28,8 @@ func FindUncheckedCommits(s *Store, heights Gap) iter.Seq2[uint64, StoredBlock] 
 			if firstHeight > heights.Last || index+1 < len(segments) && segments[index+1] < heights.First {
 				continue
 			}
-			data, err := disk.ReadFile(s.fs, getSegmentPath(firstHeight))
-			if err != nil {
-				continue
-			}
-			for offset := bytes.Index(data, commitRecordPrefix); offset >= 0; offset = bytes.Index(data, commitRecordPrefix) {
-				data = data[offset+1:]
-				commit, isCommit := decodeUncheckedCommit(data, heights)
-				if !isCommit {
-					continue
-				}
-				block, err := commit.block.readBody(s.fs)
-				if err == nil && !yield(commit.height, StoredBlock{block, commit.certificate, commit.results}) {
+			for height, block := range scanUncheckedCommits(s.fs, firstHeight, heights) {
+				if !yield(height, block) {
 					return
 				}
 			}
@@ -43,29 +37,86 @@ func FindUncheckedCommits(s *Store, heights Gap) iter.Seq2[uint64, StoredBlock] 
 	}
 }
 
-// RecoverLastCommits appends the commits of an invalid last frame that continue the log and pass verification.
-// Nothing may have been appended since Open.
+// scanUncheckedCommits is FindUncheckedCommits for one segment.
+func scanUncheckedCommits(fs disk.FS, segment uint64, heights Gap) iter.Seq2[uint64, StoredBlock] {
+	return func(yield func(uint64, StoredBlock) bool) {
+		data, err := disk.ReadFile(fs, getSegmentPath(segment))
+		if err != nil {
+			return
+		}
+		for offset := bytes.Index(data, commitRecordPrefix); offset >= 0; offset = bytes.Index(data, commitRecordPrefix) {
+			data = data[offset+1:]
+			commit, isCommit := decodeUncheckedCommit(data, heights)
+			if !isCommit {
+				continue
+			}
+			block, err := commit.block.readBody(fs)
+			if err == nil && !yield(commit.height, StoredBlock{block, commit.certificate, commit.results}) {
+				return
+			}
+		}
+	}
+}
+
+// collectUncheckedCommits reads those of a segment that has no valid commit.
+func collectUncheckedCommits(fs disk.FS, segment uint64) (blocks []StoredBlock) {
+	byteCount := 0
+	for _, block := range scanUncheckedCommits(fs, segment, Gap{First: segment, Last: segment + MaxRestoredBlocks}) {
+		byteCount += block.CountBytes()
+		if byteCount > maxCutCommitBytes {
+			break
+		}
+		blocks = append(blocks, block)
+	}
+	return blocks
+}
+
+// takeLastCommits yields the unchecked commits above storedHeight, and releases cutCommits.
+func takeLastCommits(s *Store, storedHeight uint64) iter.Seq[StoredBlock] {
+	cutCommits := s.cutCommits
+	s.cutCommits = nil
+	if len(cutCommits) > 0 {
+		return slices.Values(cutCommits)
+	}
+	return func(yield func(StoredBlock) bool) {
+		for _, block := range FindUncheckedCommits(s, Gap{First: storedHeight + 1, Last: storedHeight + MaxRestoredBlocks}) {
+			if !yield(block) {
+				return
+			}
+		}
+	}
+}
+
+// RecoverLastCommits appends the commits of an invalid last frame that pass verification. A damaged one between them
+// becomes a gap. Nothing may have been appended since Open.
 func RecoverLastCommits(s *Store, genesis *chain.Genesis, verifier chain.Verifier) error {
 	epochs, err := s.BuildEpochHistory(genesis)
 	if err != nil {
 		return err
 	}
+	for _, change := range s.Epochs.listChanges() { // An epoch change was synced before its commit.
+		if change.Epoch.Number > epochs.GetLatest().Number {
+			epochs.AppendTrusted(change.Epoch)
+		}
+	}
 	_, storedHeight := s.GetRange()
 	parent, _ := s.ReadHeader(storedHeight)
-	if parent == nil {
-		return nil
-	}
-	for _, stored := range FindUncheckedCommits(s, Gap{First: storedHeight + 1, Last: storedHeight + MaxRestoredBlocks}) {
+	for stored := range takeLastCommits(s, storedHeight) {
 		header, err := stored.Verify(s.chainID, nil, epochs, verifier)
-		if err != nil || header.ParentHash != parent.ComputeHash() {
+		if err != nil || header.Height <= storedHeight ||
+			parent != nil && header.Height == storedHeight+1 && header.ParentHash != parent.ComputeHash() {
 			continue
 		}
 		block, err := stored.Decode()
+		if err == nil && header.Height > storedHeight+1 {
+			err = s.SkipTo(Skip{Height: header.Height - 1})
+		}
 		if err != nil {
 			return err
 		}
-		s.AppendCommit(block, nil) // An epoch change was synced before its commit.
+		s.AppendCommit(block, nil)
 		parent = header
+		storedHeight = header.Height
 	}
 	_, err = s.Sync()
 	return err

@@ -83,6 +83,13 @@ func ComputeOldestTimeMs(state *ledger.Ledger, lastBlockTimeMs, wallTimeMs int64
 	return min(state.GetIDHorizonMs()-ledger.MaxClockSkewMs, lastBlockTimeMs-blockRetention.Milliseconds()) - aheadMs
 }
 
+// ExtendRetention applies the pauses in blockLog to a result of ComputeOldestTimeMs, as pruning does. isKnown is false
+// until the log has a readable last block.
+func ExtendRetention(blockLog *store.Store, oldestTimeMs, nowMs int64) (extendedTimeMs int64, isKnown bool) {
+	extendedTimeMs = excludePauses(blockLog, oldestTimeMs, nowMs)
+	return extendedTimeMs, extendedTimeMs != math.MinInt64
+}
+
 // excludePauses lowers oldestTimeMs by each pause between it and nowMs: a long interval between consecutive blocks. A
 // step of all clocks looks like one, and a real one has added no block, so pauses do not count toward the retention.
 // The bisection ends at intervals that are too short for a pause, so it reads few blocks.
