@@ -72,7 +72,8 @@ const (
 var stableValueTokens = regexp.MustCompile(`(?i)^(` + strings.Join([]string{
 	// No symbol, two numbers, a weekday without a date, and an E that is no exponent.
 	`\w+`, `\d+[-/]\d+`, `(mon|tue|wed|thu|fri|sat|sun)[-/.]\d+`, `e.*`, `\d+[-/.]e`,
-	// More fields than a date has.
+	// A UUID, and other IDs with more fields than a date has.
+	`[\da-f]{8}(-[\da-f]{4}){3}-[\da-f]{12}`,
 	`\d+([-/.]\d+){3,}`, `(` + dateField + `-){3,}\d+`,
 	// Two numbers of over two digits, of which only one could be the year.
 	`(\w+[-/.])*[a-z]*\d{3,}[-/.]((\d|\w\w+)[-/.])*\d{3,}([-/.]\w+)*`,
