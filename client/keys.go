@@ -3,6 +3,7 @@ package client
 import (
 	"crypto"
 	"crypto/ed25519"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -53,6 +54,8 @@ type paymentKey struct {
 	signer    crypto.Signer
 	publicKey PublicKey
 	local     *PrivateKey // nil for Config.KeySigner.
+	// isRandomized makes each batch of local unique, also among other processes with the same key.
+	isRandomized bool
 	// abandonedCall is closed when the last signature of a batch that has timed out returns. Only signBatch uses it.
 	abandonedCall chan struct{}
 }
@@ -63,6 +66,7 @@ func newPaymentKey(config Config) (*paymentKey, error) {
 	case config.Key != nil:
 		return &paymentKey{
 			signer: credential.ConvertKey(config.Key), publicKey: config.Key.GetPublicKey(), local: config.Key,
+			isRandomized: config.OnBatchSigned != nil,
 		}, nil
 	case config.KeySigner == nil:
 		return nil, nil
@@ -113,7 +117,11 @@ func (s timedSigner) Sign(random io.Reader, message []byte, options crypto.Signe
 func (k *paymentKey) signBatch(
 	chainID Hash, signer string, deadlineMs int64, operations []Operation, expiresAt time.Time,
 ) (*Batch, error) {
-	if k.local != nil {
+	if k.isRandomized {
+		key := chain.RandomizedKey{PrivateKey: k.local}
+		_, _ = rand.Read(key.Entropy[:]) // crypto/rand.Read never returns an error.
+		return chain.SignBatch(chainID, signer, key, deadlineMs, operations)
+	} else if k.local != nil {
 		return chain.SignBatch(chainID, signer, k.local, deadlineMs, operations)
 	}
 	var attempt externalkey.Attempt

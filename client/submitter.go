@@ -170,7 +170,8 @@ func (s *submitter) CloseSession(id submission.SessionID) {
 
 func (s *submitter) SignBatch(deadlineMs int64, operations []Operation, expiresAt time.Time) (*Batch, error) {
 	config := &s.client.config
-	if config.OnBatchSigned != nil { // Two processes that sign in one millisecond would otherwise have one batch ID.
+	// A KeySigner may be deterministic, so two processes that sign in one millisecond would have one batch ID.
+	if config.OnBatchSigned != nil && config.KeySigner != nil {
 		deadlineMs -= rand.Int64N(config.BatchLifetime.Milliseconds()/8 + 1)
 	}
 	batch, err := s.client.key.signBatch(config.Verifier.chainID, config.Signer, deadlineMs, operations, expiresAt)

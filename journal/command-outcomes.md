@@ -10,9 +10,15 @@ Independent tests of the command line, by a model, found these five.
 | `overlapping-repeat-unmarked` | Two overlapping runs both looked like the first. | A validator answers a repeat with the original's receipt, and only an earlier height marked it. | With a chosen ID and time, the command reads the block and checks that the batch at that position is its own. |
 | `missing-signature-consumes-id` | `prepared submit` spent a group's IDs on `hold_required`. | Only payers' signatures were checked. | It also checks screened payees, and the second key that ends a hold requirement. Only a receipt excuses a failed check, no longer two validators' word. |
 
-Signatures are deterministic, so two runs that sign in one millisecond have one batch, and neither is a repeat to the ledger. A command therefore takes a random
-time of up to 3.75 s off its batch's deadline, which leaves one such pair in 3,750 (`TestKnownIssueOverlappingCommandsCanSignTheSameBatch`).
-A batch has no nonce, so ending that needs a new format. If the block cannot be read, the command warns.
+With deterministic signatures, two runs that sign in one millisecond have one batch, and neither is a repeat to the ledger. The first fix took a random
+time of up to 3.75 s off the batch's deadline, which leaves one such pair in 3,750. That a full fix needs a new format was a wrong guess: a batch's ID covers its
+signature, and verifiers accept any Ed25519 nonce. With a key file, a command now adds randomness to that nonce
+(`TestOverlappingCommandsWithAKeyFileNeverSignTheSameBatch`).
+
+A token chooses its own nonce, so it keeps the random deadline (`TestKnownIssueOverlappingCommandsWithADeterministicTokenCanSignTheSameBatch`). A nonce as an
+extra operation was tried: a cancel with a random ID and an old time, which the ledger refuses without consuming anything. With it the accept of a screening-only
+key stayed pending, and every command would add a refused operation to the chain. A nonce field in a new batch format was not tried.
+If the block cannot be read, the command warns.
 
 Cost: a command with `--id` and `--created-at` downloads the block that executed it.
 
