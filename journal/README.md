@@ -119,28 +119,42 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [one-machine-scenarios](one-machine-scenarios.md) | What did it take for every scenario to pass with 120 validators on one machine? |
 | [launcher-settings](launcher-settings.md) | What does the launcher set for validators that share cores, and what does it gain? |
 | **Bugs** | |
+| [abandoned-stream-occupies-link](abandoned-stream-occupies-link.md) | An abandoned Go stream occupied a slow link |
 | [abandoned-temporary-files](abandoned-temporary-files.md) | Killed commands left temporary files, and a new profile was not synced |
+| [abandoned-validator-stops-kept-observer](abandoned-validator-stops-kept-observer.md) | A validator of the abandoned branch stopped an observer of the kept branch |
+| [abandoned-validator-with-rotated-key-never-stops](abandoned-validator-with-rotated-key-never-stops.md) | A validator that rotated its key on the abandoned branch reported no fork |
+| [accepted-long-hold-cannot-be-returned](accepted-long-hold-cannot-be-returned.md) | A hold that had just been accepted could not be returned by file |
 | [account-list-misstates-height](account-list-misstates-height.md) | A page of accounts had several heights |
+| [added-txid-of-public-payment-unrecorded](added-txid-of-public-payment-unrecorded.md) | A TxId that was added to a public payment was paid again |
 | [admin-host-name-refuses-commands](admin-host-name-refuses-commands.md) | A host name in the admin address locked out the operator's commands |
 | [api-waits](api-waits.md) | Submissions that waited too long |
 | [applied-change-reported-rejected](applied-change-reported-rejected.md) | An applied change was reported as rejected |
 | [archive-gap-not-filled-from-below](archive-gap-not-filled-from-below.md) | An archive fetched nothing of a gap whose last block was lost |
+| [archive-refetches-blocks-forever](archive-refetches-blocks-forever.md) | A new archive fetched the same blocks forever, and a damaged range needed its last block |
 | [backlog-of-hold-answers](backlog-of-hold-answers.md) | A read for each unopened hold delayed a backlog |
 | [block-time-ahead](block-time-ahead.md) | A block time in the future stopped payments and passed for fresh |
 | [blocked-log-prevents-exit](blocked-log-prevents-exit.md) | A failed validator with a blocked log never exited |
 | [btree-lost-headers](btree-lost-headers.md) | An index or journal lost a commit with both headers |
 | [byte-order-mark-garbles-names](byte-order-mark-garbles-names.md) | XML was decoded twice, and ordinary files were refused |
+| [cancel-of-released-hold-says-settled](cancel-of-released-hold-says-settled.md) | A cancel of a released hold said `settled` |
 | [change-of-previous-release-reported-rejected](change-of-previous-release-reported-rejected.md) | An earlier release's applied change was reported as rejected |
 | [changes-before-an-activation](changes-before-an-activation.md) | Changes in the last heights before an activation |
 | [client-deadlines](client-deadlines.md) | Calls that ended after or before their timeout |
 | [client-endpoints](client-endpoints.md) | Endpoints that a client kept, or lost, for too long |
 | [clock-jump-prunes-history](clock-jump-prunes-history.md) | Five seconds of a wrong year pruned the retained blocks |
+| [column-exemptions-pay-deferred-rows](column-exemptions-pay-deferred-rows.md) | Column exemptions paid deferred rows |
 | [command-outcomes](command-outcomes.md) | Commands that took an unknown state for a known one |
+| [compromised-key-runbook-stalls-chain](compromised-key-runbook-stalls-chain.md) | The runbook for a stolen consensus key overwrote a key that the chain still needed |
 | [conflict-and-reissue](conflict-and-reissue.md) | A conflict turned into the result of its reissue |
+| [crash-before-the-end-of-a-snapshot-wait](crash-before-the-end-of-a-snapshot-wait.md) | A crash after a snapshot left the blocks of an unknown branch |
+| [csv-row-repeats-public-payment](csv-row-repeats-public-payment.md) | A CSV row repeated a public payment before protocol 3 |
 | [damage-keeps-blocks](damage-keeps-blocks.md) | One damaged frame deleted all later blocks, or all blocks |
 | [damaged-block-below-a-gap](damaged-block-below-a-gap.md) | A damaged block directly below an unfillable gap was never repaired |
+| [damaged-id-part-never-repaired](damaged-id-part-never-repaired.md) | A damaged ID segment invalidated every snapshot of its validator |
 | [damaged-parts-are-reused](damaged-parts-are-reused.md) | Each damaged part that a snapshot reused cost one exit |
+| [data-verify-false-alarms](data-verify-false-alarms.md) | `data verify` failed on intact directories |
 | [diagnose-counts-waiting-process-as-voting](diagnose-counts-waiting-process-as-voting.md) | `diagnose` counted a process that waits below its signer's height as voting |
+| [duplicate-self-not-reported](duplicate-self-not-reported.md) | A validator that had seen a duplicate's vote did not report `duplicate_self` |
 | [ended-epoch-misstates-older-operation](ended-epoch-misstates-older-operation.md) | Keys of an ended epoch misstated an older operation |
 | [excused-faults](excused-faults.md) | Checks that excused a fault |
 | [expired-certificate-keeps-stream](expired-certificate-keeps-stream.md) | A stream outlived its client certificate |
@@ -155,6 +169,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [gap-before-an-epoch-change-or-fork](gap-before-an-epoch-change-or-fork.md) | An archive fetched nothing below an epoch change or a fork in its gap |
 | [go-details-read-after-return](go-details-read-after-return.md) | `SubmitAsync` sent one payee another's details |
 | [go-errclosed-after-send](go-errclosed-after-send.md) | A sent operation was reported as not sent |
+| [governance-check-before-sign](governance-check-before-sign.md) | `governance check` seemed to reject every unsigned change |
 | [governance-show-refused-on-stale-observer](governance-show-refused-on-stale-observer.md) | `governance show` refused the nodes whose runbooks need it |
 | [group-identity](group-identity.md) | A group's ID in the scopes of its parties |
 | [handshakes-from-own-address](handshakes-from-own-address.md) | A flood of handshakes from a member's own address |
@@ -162,11 +177,14 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [holds-output-replaces-index](holds-output-replaces-index.md) | `holds --output` replaced the index |
 | [hung-disk](hung-disk.md) | A validator with a hung disk stayed ready, and kept every block in memory |
 | [hung-token-exceeds-timeout](hung-token-exceeds-timeout.md) | A hung token held a call for 20 s, whatever its timeout |
+| [import-accepts-other-branch](import-accepts-other-branch.md) | `snapshot import` accepted a snapshot of another branch |
 | [import-order-and-groups](import-order-and-groups.md) | Order, accounts and groups in an import |
 | [importer-second-test](importer-second-test.md) | A second test of the importer |
 | [incomplete-candidates](incomplete-candidates.md) | A reference selected a payment among incomplete candidates |
 | [index-during-an-outage](index-during-an-outage.md) | The index with slow, stopped or stalled validators |
 | [index-from-a-snapshot](index-from-a-snapshot.md) | An index that starts at a snapshot |
+| [index-wait-pays-forgotten-id](index-wait-pays-forgotten-id.md) | A wait for the index let a forgotten ID pay twice |
+| [journal-with-other-txid-pays-public-twice](journal-with-other-txid-pays-public-twice.md) | A repeat with another TxId switched off the duplicate check |
 | [key-queue-settles-after-deadline](key-queue-settles-after-deadline.md) | An imported payment settled after its deadline |
 | [keyless-handshakes-occupy-token](keyless-handshakes-occupy-token.md) | Callers without a key occupied a validator's token |
 | [killed-init-cannot-be-repeated](killed-init-cannot-be-repeated.md) | A killed `init` could not be repeated |
@@ -181,25 +199,36 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [observer-archive-serves-no-repair](observer-archive-serves-no-repair.md) | A validator could not repair a block that only an observer held |
 | [old-binary-exits-too-soon](old-binary-exits-too-soon.md) | An old binary exited before its peers had the last block |
 | [old-payments-in-imports](old-payments-in-imports.md) | Old payments, old receipts and rounded amounts in imports |
-| [open-finds](open-finds.md) | Finds without a fix or a test |
+| [old-unchanged-file-loses-result](old-unchanged-file-loses-result.md) | An unchanged file lost its result after the retention period |
 | [others-values-in-xml](others-values-in-xml.md) | Another firm's values in `holds.xml` and camt.053 |
+| [payee-cancels-group-settled-before-activation](payee-cancels-group-settled-before-activation.md) | A payee's cancel denies a group that settled before protocol 4 |
 | [payment-replaces-index](payment-replaces-index.md) | One payment replaced the payee's index |
+| [plain-transfer-blocks-returns](plain-transfer-blocks-returns.md) | A transfer without a memo made returns invalid |
 | [planted-ids](planted-ids.md) | IDs planted under 0.2.0 slowed blocks after the upgrade |
+| [pooled-group-settles-after-cancel](pooled-group-settles-after-cancel.md) | A group in the mempool settled after its payer's cancel |
 | [precondition-misses-open-hold](precondition-misses-open-hold.md) | A precondition passed for a forgotten ID |
 | [private-txid](private-txid.md) | A private TxId can be guessed |
+| [protocol-alert-resolves-early](protocol-alert-resolves-early.md) | The alert for a scheduled protocol resolved just before the binary exited |
 | [pruned-rejections](pruned-rejections.md) | Rejections in pruned blocks that an earlier release indexed |
+| [public-payment-under-journaled-id-loses-uetr](public-payment-under-journaled-id-loses-uetr.md) | A public payment was sent without its UETR |
+| [public-payment-without-memo-paid-twice](public-payment-without-memo-paid-twice.md) | A public payment without a memo was paid again without its UETR |
 | [public-payments](public-payments.md) | Payments with a public memo on two machines |
+| [public-rejection-becomes-pending](public-rejection-becomes-pending.md) | A reissue turned a public rejection into a possible duplicate |
+| [quick-retry-of-rejected-hold-says-settled](quick-retry-of-rejected-hold-says-settled.md) | A quick retry of a rejected hold said `settled` |
 | [read-error-loses-signing-log](read-error-loses-signing-log.md) | One start during temporary read errors lost an intact signing log |
 | [read-only-first-release-index](read-only-first-release-index.md) | A write-protected index of release 0.1.0 did not open |
 | [read-only-key-locks-out-firm](read-only-key-locks-out-firm.md) | One key took all connections of its firm |
 | [read-only-key-replays-lock-out-firm](read-only-key-replays-lock-out-firm.md) | A read-only key used up the payment key's reserve |
 | [read-witnesses](read-witnesses.md) | Reads that one validator decided |
 | [readiness-at-each-read](readiness-at-each-read.md) | Paused and cut-off nodes stayed ready |
+| [ready-before-catch-up-is-applied](ready-before-catch-up-is-applied.md) | A validator was ready 28 blocks behind |
 | [receipt-file-after-a-fork](receipt-file-after-a-fork.md) | `--receipt` kept the receipt of an abandoned branch |
 | [receipt-file-overlap](receipt-file-overlap.md) | Overlapping commands deleted or corrupted a receipt file |
+| [receipt-file-refuses-own-receipt](receipt-file-refuses-own-receipt.md) | A repeated command refused the receipt that it had saved |
 | [references-must-agree](references-must-agree.md) | Returns and answers reached a payment that they did not name |
 | [relayed-batches-block-thread](relayed-batches-block-thread.md) | Work of one peer that was not charged to it |
 | [released-hold-receipt-says-settled](released-hold-receipt-says-settled.md) | The receipt of a released hold says `settled` |
+| [repeated-answer-accepts-later-hold](repeated-answer-accepts-later-hold.md) | A repeated answer accepted a later hold |
 | [replay-buckets-emptied](replay-buckets-emptied.md) | One member emptied every proposer's replay bucket |
 | [replay-not-resumed-after-repair](replay-not-resumed-after-repair.md) | A replay did not continue after its damaged block was repaired |
 | [replayed-abandoned-votes](replayed-abandoned-votes.md) | Replayed votes of an abandoned branch stopped the kept one |
@@ -211,15 +240,19 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [restored-founder-with-used-replica-forks](restored-founder-with-used-replica-forks.md) | A founder forked if its signer's backup was older than its own |
 | [retired-keys-forge-new-receipt](retired-keys-forge-new-receipt.md) | Retired keys forged a receipt for an offline verifier |
 | [retry-answers](retry-answers.md) | Retries and late answers with a misleading result |
+| [return-file-pending-under-protocol-1](return-file-pending-under-protocol-1.md) | A return file stayed pending under protocol 1 |
+| [reused-id-blocks-return](reused-id-blocks-return.md) | One return prevented that of every later payment with its ID and amount |
 | [revoked-key-unlimited](revoked-key-unlimited.md) | A revoked key had no limits |
 | [runbook-leaves-stolen-encryption-key](runbook-leaves-stolen-encryption-key.md) | Two guides forgot the encryption key |
 | [safe-to-stop-counts-wrong-clock](safe-to-stop-counts-wrong-clock.md) | Operators' checks answered from what they did not know |
+| [safe-to-stop-ignores-next-epoch](safe-to-stop-ignores-next-epoch.md) | `safe-to-stop` said yes just before the validator became necessary |
 | [screening-key-blocks-revocation](screening-key-blocks-revocation.md) | A payment key spent what its revocation costs |
 | [sdk-pays-forgotten-id](sdk-pays-forgotten-id.md) | An SDK paid a forgotten ID again |
 | [serial-lookups](serial-lookups.md) | Lookups that ran in series |
 | [shorter-kept-branch-stalls](shorter-kept-branch-stalls.md) | The kept branch stayed stalled if it was the shorter one |
 | [signer-cannot-return-to-previous-release](signer-cannot-return-to-previous-release.md) | An upgraded signer could not return to the previous release |
 | [signer-floor](signer-floor.md) | The signer's floor kept a key from voting where the chain needed it |
+| [signer-key-runbook-omits-restart](signer-key-runbook-omits-restart.md) | The runbook for a signer without the key omitted the validator's restart |
 | [simulator-storage-checks](simulator-storage-checks.md) | The simulator excused the loss of blocks |
 | [site-leader-throttles-catch-up](site-leader-throttles-catch-up.md) | A site's leader set the speed of its catch-up |
 | [slow-link-catch-up-wastes-bandwidth](slow-link-catch-up-wastes-bandwidth.md) | A stream on a slow link discarded most of what it downloaded |
@@ -227,6 +260,8 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [slow-syncs-stall-chain](slow-syncs-stall-chain.md) | Slow syncs on every validator failed round after round |
 | [snapshot-file-lacks-last-blocks](snapshot-file-lacks-last-blocks.md) | A snapshot file lacked the blocks that only its origin may have |
 | [snapshot-loses-decided-blocks](snapshot-loses-decided-blocks.md) | A snapshot passed blocks whose certificates only its origin knew |
+| [snapshot-return-by-uetr-pays-other-firm](snapshot-return-by-uetr-pays-other-firm.md) | A return by UETR paid another firm |
+| [snapshot-source-delays-failover](snapshot-source-delays-failover.md) | A faulty source of a large snapshot delayed a failover |
 | [snapshot-tools](snapshot-tools.md) | Smaller faults around snapshots |
 | [snapshots-hid-forks](snapshots-hid-forks.md) | A snapshot hid a fork, and the node served both branches |
 | [snapshots-keep-blocks](snapshots-keep-blocks.md) | Snapshots deleted committed blocks |
@@ -237,14 +272,20 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [storage-recovery](storage-recovery.md) | Damage that a start could not pass, or that no tool reported |
 | [stream-ignores-resend-after-snapshot](stream-ignores-resend-after-snapshot.md) | A stream ignored the resend of a dropped batch |
 | [temporary-read-errors](temporary-read-errors.md) | A start deleted files that it had merely failed to read |
+| [test-network-read-behind-receipt](test-network-read-behind-receipt.md) | The back office's model test failed once in CI |
 | [token-failures](token-failures.md) | Failures of a PKCS#11 token reached too far, and wrong PINs were repeated |
+| [typescript-block-stream](typescript-block-stream.md) | The TypeScript entry stream fell behind, stopped, or missed an archive |
 | [typescript-entry-pages](typescript-entry-pages.md) | One validator moved or held the TypeScript entry cursor |
 | [typescript-large-answer-exhausts-memory](typescript-large-answer-exhausts-memory.md) | One answer exhausted the TypeScript client's memory |
 | [unpayable-batches-stay-in-pools](unpayable-batches-stay-in-pools.md) | Batches that nobody could pay for stayed in every mempool |
 | [unread-small-responses](unread-small-responses.md) | Calls held memory that nobody was charged for |
 | [unreadable-details](unreadable-details.md) | Queries that decrypt details again |
+| [upgraded-index-lacks-second-ids](upgraded-index-lacks-second-ids.md) | An index of an earlier release let a public payment be paid again |
+| [uuid-taken-for-a-date](uuid-taken-for-a-date.md) | A random UUID made a CSV file invalid |
 | [watch-height-resumes-on-other-branch](watch-height-resumes-on-other-branch.md) | A checkpoint's cursor resumed on another branch |
 | [watch-omits-expiry](watch-omits-expiry.md) | A resumed `watch` omitted an expiry |
 | [watch-receipts-memory](watch-receipts-memory.md) | One block of groups ended `watch --receipts` |
 | [watch-resumes-after-hole](watch-resumes-after-hole.md) | `watch --output` resumed after a hole, and not after a long line |
+| [when-column-ignores-time-of-day](when-column-ignores-time-of-day.md) | A time column ignored the time of day |
+| [write-deadline-cuts-large-block](write-deadline-cuts-large-block.md) | A validator cut off a block that was still being read |
 | [wrong-clocks-prune-retained-blocks](wrong-clocks-prune-retained-blocks.md) | Clocks that stayed wrong together pruned the retained blocks |
