@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/wickerline/wickerline/internal/credential"
 	"github.com/wickerline/wickerline/internal/externalkey"
 	"github.com/wickerline/wickerline/internal/pkcs11"
+	"github.com/wickerline/wickerline/internal/server/transport"
 	"github.com/wickerline/wickerline/internal/storage/signer"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/voter"
@@ -55,6 +57,8 @@ type keeper struct {
 	chainID    chain.Hash
 	keys       map[chain.PublicKey]signFunction
 	publicKeys []chain.PublicKey
+	// guards has an element for each of publicKeys.
+	guards     [transport.MaxIdentityKeys]keyGuard
 	logger     *slog.Logger
 	logSampler *rate.Sometimes
 	// pinRejection stops all keys, since several may share a token that counts each wrong PIN. It ends the signer.
@@ -91,17 +95,28 @@ func (k *keeper) signMessage(publicKey chain.PublicKey, message []byte) (chain.S
 	return signature, err
 }
 
+// signWithTimeout is signMessage for a key that the validator may not need. Ballots have no timeout, since nothing can
+// replace their key.
+func (k *keeper) signWithTimeout(publicKey chain.PublicKey, message []byte) (chain.Signature, error) {
+	sign := func() (chain.Signature, error) { return k.signMessage(publicKey, message) }
+	index := slices.Index(k.publicKeys, publicKey)
+	if index < 0 {
+		return sign()
+	}
+	return k.guards[index].signWithTimeout(sign)
+}
+
 func (k *keeper) signStatement(request statementRequest) (chain.Signature, error) {
 	if err := checkStatement(request.message, statementTags...); err != nil {
 		return chain.Signature{}, err
 	}
-	return k.signMessage(request.key, request.message)
+	return k.signWithTimeout(request.key, request.message)
 }
 
 // checkKeys refuses a session while no key works, so that the validator does not tell its peers that it votes.
 func (k *keeper) checkKeys() (failures error) {
 	for _, key := range k.publicKeys {
-		_, err := k.signMessage(key, []byte(credential.TagAuthorityKey))
+		_, err := k.signWithTimeout(key, []byte(credential.TagAuthorityKey))
 		if err == nil || isFatal(err) {
 			return err
 		}

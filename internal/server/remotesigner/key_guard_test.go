@@ -1,0 +1,56 @@
+package remotesigner
+
+import (
+	"crypto"
+	"io"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/credential"
+)
+
+// hungKey is a key whose calls return only after resumed is closed.
+type hungKey struct {
+	crypto.Signer
+	resumed   chan struct{}
+	callCount atomic.Int64
+}
+
+func (k *hungKey) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	k.callCount.Add(1)
+	<-k.resumed
+	return k.Signer.Sign(random, message, options)
+}
+
+func TestHungTokenOfAnInactiveKeyBlocksNeitherSessionsNorTheOtherKey(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.stop()
+	inactiveKey := chain.GeneratePrivateKey()
+	hung := &hungKey{Signer: credential.ConvertKey(inactiveKey), resumed: make(chan struct{})}
+	resumeToken := sync.OnceFunc(func() { close(hung.resumed) })
+	defer resumeToken()
+	f.keys = []crypto.Signer{hung, credential.ConvertKey(f.consensusKey)}
+	f.startServer()
+	c := f.newIdleClient(f.config)
+	f.waitForSession(c)
+	statement := []byte(credential.TagAuthorityKey)
+	for range maxConnections {
+		_, err := c.SignStatement(inactiveKey.GetPublicKey(), statement)
+		require.ErrorContains(t, err, errKeyTimeout.Error())
+	}
+	require.EqualValues(t, 1, hung.callCount.Load())
+	f.waitForSession(c)
+	require.Empty(t, f.signBallot(c, f.buildRequest(chain.StepPrevote, 0, chain.Hash{7})).Refusal)
+
+	resumeToken()
+	require.Eventually(t, func() bool {
+		_, err := c.SignStatement(inactiveKey.GetPublicKey(), statement)
+		return err == nil
+	}, time.Minute, 10*time.Millisecond)
+}
