@@ -102,9 +102,10 @@ func excludePauses(blockLog *store.Store, oldestTimeMs, nowMs int64) int64 {
 		if upper.TimeMs <= oldestTimeMs || lower.TimeMs >= nowMs || intervalMs <= minPauseMs {
 			return
 		}
-		middle := findReadableHeader(blockLog, gaps, (lower.Height+upper.Height+1)/2, upper.Height-1)
+		middleHeight := (lower.Height + upper.Height + 1) / 2
+		middle := findReadableHeader(blockLog, gaps, middleHeight, upper.Height-1)
 		if middle == nil {
-			middle = findReadableHeader(blockLog, gaps, lower.Height+1, upper.Height-1)
+			middle = findLastReadableHeader(blockLog, gaps, lower.Height+1, middleHeight-1)
 		}
 		if middle != nil {
 			searchBetween(middle, upper)
@@ -128,6 +129,19 @@ func findReadableHeader(blockLog *store.Store, gaps []store.Gap, firstHeight, la
 	for height := firstHeight; height <= lastHeight; height++ {
 		if index := slices.IndexFunc(gaps, func(gap store.Gap) bool { return gap.Contains(height) }); index >= 0 {
 			height = gaps[index].Last
+		} else if header, err := blockLog.ReadHeader(height); err == nil {
+			return header
+		}
+	}
+	return nil
+}
+
+// findLastReadableHeader returns the highest readable header from firstHeight, which is above 0, through lastHeight, or
+// nil.
+func findLastReadableHeader(blockLog *store.Store, gaps []store.Gap, firstHeight, lastHeight uint64) *chain.Header {
+	for height := lastHeight; height >= firstHeight; height-- {
+		if index := slices.IndexFunc(gaps, func(gap store.Gap) bool { return gap.Contains(height) }); index >= 0 {
+			height = max(gaps[index].First, firstHeight)
 		} else if header, err := blockLog.ReadHeader(height); err == nil {
 			return header
 		}

@@ -85,3 +85,48 @@ func TestBlockIsPrunedOnlyIfItHasExpiredAtTwoChecks(t *testing.T) {
 		require.Equal(t, times[1], p.confirmOldestTime(times[0]))
 	}
 }
+
+// readCountingFS counts the reads of its files.
+type readCountingFS struct {
+	disk.FS
+	readCount *int
+}
+
+type readCountingFile struct {
+	disk.File
+	readCount *int
+}
+
+func (fs readCountingFS) Create(path string) (disk.File, error) {
+	file, err := fs.FS.Create(path)
+	return readCountingFile{file, fs.readCount}, err
+}
+
+func (fs readCountingFS) Open(path string) (disk.File, error) {
+	file, err := fs.FS.Open(path)
+	return readCountingFile{file, fs.readCount}, err
+}
+
+func (f readCountingFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	*f.readCount++
+	return f.File.ReadAt(buffer, offset)
+}
+
+func TestSearchForPausesReadsFewBlocksBelowALongGap(t *testing.T) {
+	const intervalMs = 2000
+	for _, pauseMs := range []int64{0, 24 * 3600 * 1000} {
+		var readCount int
+		blockLog, err := store.Open(readCountingFS{disk.NewMemory(), &readCount}, chain.Hash{1}, store.Options{})
+		require.NoError(t, err)
+		commitBlocks(t, blockLog, 1, 1500, 0, intervalMs)
+		commitBlocks(t, blockLog, 1501, 2000, pauseMs, intervalMs)
+		require.NoError(t, blockLog.SkipTo(store.Skip{Height: 6000}))
+		commitBlocks(t, blockLog, 6001, 6010, pauseMs, intervalMs)
+
+		readCount = 0
+		oldestTimeMs := pauseMs + 100*intervalMs
+		require.InDelta(t, 100*intervalMs, excludePauses(blockLog, oldestTimeMs, pauseMs+6010*intervalMs), intervalMs)
+		require.Positive(t, readCount)
+		require.Less(t, readCount, 100)
+	}
+}
