@@ -1,9 +1,17 @@
-# The runbook for a signer without the key omitted the validator's restart
+# A validator did not use a key that its signer had gained
 
 Case: `signer-key-runbook-omits-restart`. **Found by** an independent test of the operator's tools, by a model, on real processes.
 
-**How it showed.** After the key was added and the signer restarted, the validator still did not vote.
+**How it showed.** After the key was added and the signer restarted, as the runbook says, the validator still did not vote.
 
-**Cause.** A validator reads its signer's list of keys only at its start.
+**Cause.** A validator read its signer's list of keys only at its start.
 
-**Fix.** The runbook has that restart, with which the finder's control voted after 2 s. No test covers this row.
+**First attempt.** The runbook got a restart of the validator. That left false the promise that it votes again by itself.
+
+**Fix.** Each session's list is compared with the first. If it has a new key and the validator does not sign or is not ready, the validator restarts
+within its process, as it does after temporary read errors. The peer identity, the API's certificates and the voter all take the keys at the start,
+so one restart is simpler than three updates. It does not wait for the validator set to name the key: peers refuse a validator that has missed that change.
+
+**Cost.** Up to 5 s until the check. The restart closes the API's connections, and a standby may take over. A validator that is in service is not restarted.
+
+**Test.** `TestValidatorVotesOnceItsSignerHasTheKeyThatTheValidatorSetNames`.

@@ -116,3 +116,26 @@ func TestSlowSignerIsAFindingWhileItLasts(t *testing.T) {
 		return r.Signing && !hasFinding(r, "signing_slow")
 	})
 }
+
+func TestValidatorVotesOnceItsSignerHasTheKeyThatTheValidatorSetNames(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Create(t, devnet.Options{HasRemoteSigners: true})
+	validator := network.Validators[0]
+	keyPath := filepath.Join(validator.Signer.Directory, home.ConsensusKeyPath)
+	require.NoError(t, os.Rename(keyPath, keyPath+".right"))
+	runCommand(t, "keys", "generate", keyPath)
+	for _, member := range network.Validators {
+		require.NoError(t, member.Start())
+	}
+	waitUntilSigning(t, network.Validators[1:]...)
+	devnettest.WaitForReport(t, validator, "it does not sign", func(r *monitor.Report) bool { return !r.Signing })
+	processID := validator.GetPID()
+
+	require.NoError(t, validator.Signer.Stop())
+	require.NoError(t, os.Rename(keyPath+".right", keyPath))
+	require.NoError(t, validator.Signer.Start())
+	waitUntilSigning(t, validator)
+	require.NoError(t, network.Validators[3].Kill())
+	devnettest.StartLoad(t, network, 1).WaitForTransfers(50)
+	require.Equal(t, processID, validator.GetPID())
+}

@@ -11,28 +11,31 @@ import (
 // recoveryCheckInterval also bounds the rate of restarts while read errors come and go.
 const recoveryCheckInterval = 5 * time.Second
 
-var errFilesReadable = errors.New("the retained files are readable")
+// FilesReadableMessage is the log message of a restart that a signer.LossRecovery requests.
+const FilesReadableMessage = "the files that this start failed to read are readable; restarting to recover them"
 
-// WatchRecoveryFunc starts to poll isRestartUseful, which is that of a signer.LossRecovery.
-type WatchRecoveryFunc func(isRestartUseful func() bool)
+var errRestartRequested = errors.New("a restart is requested")
 
-// RunWithRecovery calls run until it fails or ctx ends. It stops and repeats run once the watched signing log can be
-// recovered from temporary read errors, which only a start does.
+// WatchRecoveryFunc starts to poll isRestartUseful. logMessage gives the reason for the restart.
+type WatchRecoveryFunc func(logMessage string, isRestartUseful func() bool)
+
+// RunWithRecovery calls run until it fails or ctx ends. It stops and repeats run once a watched condition holds, for
+// the recoveries that only a start performs.
 func RunWithRecovery(ctx context.Context, log *slog.Logger, run func(context.Context, WatchRecoveryFunc) error) error {
 	for {
 		running, stop := context.WithCancelCause(ctx)
 		var watchers sync.WaitGroup
-		err := run(running, func(isRestartUseful func() bool) {
+		err := run(running, func(logMessage string, isRestartUseful func() bool) {
 			watchers.Go(func() {
 				if waitUntil(running, isRestartUseful) {
-					log.Warn("the files that this start failed to read are readable; restarting to recover them")
-					stop(errFilesReadable)
+					log.Warn(logMessage)
+					stop(errRestartRequested)
 				}
 			})
 		})
 		stop(nil)
 		watchers.Wait()
-		if err != nil || ctx.Err() != nil || !errors.Is(context.Cause(running), errFilesReadable) {
+		if err != nil || ctx.Err() != nil || !errors.Is(context.Cause(running), errRestartRequested) {
 			return err
 		}
 	}

@@ -20,7 +20,7 @@ func TestRunIsRepeatedOnlyWhenARestartIsUseful(t *testing.T) {
 			func(ctx context.Context, watchRecovery WatchRecoveryFunc) error {
 				startTimes = append(startTimes, time.Now())
 				isLost := time.Now().Before(readableAt)
-				watchRecovery(func() bool { return isLost && !time.Now().Before(readableAt) })
+				watchRecovery(FilesReadableMessage, func() bool { return isLost && !time.Now().Before(readableAt) })
 				<-ctx.Done()
 				return nil
 			}))

@@ -37,6 +37,16 @@ func (n *node) openKeys(ctx context.Context) error {
 	return err
 }
 
+// needsNewSignerKey reports whether the remote signer has gained a key since the start while this validator is out of
+// service. It does not consult the validator set, since peers refuse a validator that has missed the change of its key.
+func (n *node) needsNewSignerKey() bool {
+	if n.remoteSigner == nil || !n.remoteSigner.HasNewKey() {
+		return false
+	}
+	status := n.loop.getStatus()
+	return !status.Signing || !status.Ready
+}
+
 func (n *node) closeKeys() {
 	if n.remoteSigner != nil {
 		n.remoteSigner.Close()

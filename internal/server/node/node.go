@@ -114,7 +114,8 @@ func runValidator(
 		stopInputs()
 		return err
 	}
-	watchRecovery(n.loop.replica.LossRecovery.IsRestartUseful)
+	watchRecovery(home.FilesReadableMessage, n.loop.replica.LossRecovery.IsRestartUseful)
+	watchRecovery("the remote signer has a new consensus key; restarting to load it", n.needsNewSignerKey)
 	err = n.serve(ctx)
 	stopInputs()
 	if err = errors.Join(err, n.loop.replica.Close()); err == nil {

@@ -11,6 +11,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,6 +55,8 @@ type Client struct {
 	// Each has its own connection, so that no handshake of the API delays a vote or a skip request.
 	session, skips, credentials channel
 	hasSession                  atomic.Bool
+	// sessionKeys are the keys that the signer listed for the latest session.
+	sessionKeys atomic.Pointer[[]chain.PublicKey]
 	// The mutex of session guards these. nextToken stays the same until the signer confirms it.
 	token, nextToken sessionToken
 	lastCallAt       time.Time
@@ -118,6 +121,13 @@ func (c *Client) Close() { c.cancel() }
 
 // ListKeys returns the keys that the signer had at Connect.
 func (c *Client) ListKeys() []chain.PublicKey { return c.keys }
+
+// HasNewKey reports whether the signer listed a key for the latest session that ListKeys lacks.
+func (c *Client) HasNewKey() bool {
+	return slices.ContainsFunc(*c.sessionKeys.Load(), func(key chain.PublicKey) bool {
+		return !slices.Contains(c.keys, key)
+	})
+}
 
 func (h *channel) closeConnection() {
 	if h.connection != nil {
@@ -200,7 +210,10 @@ func (c *Client) requestSession() (response sessionResponse, err error) {
 		return response, err
 	}
 	c.token = c.nextToken
-	return codec.Decode(body, readSessionResponse)
+	if response, err = codec.Decode(body, readSessionResponse); err == nil {
+		c.sessionKeys.Store(new(response.keys))
+	}
+	return response, err
 }
 
 // SignBallots implements component.RemoteSigner. It never dials, since a new connection may have missed records.

@@ -105,7 +105,7 @@ func Run(ctx context.Context, directory string, logger *slog.Logger) error {
 			if err != nil {
 				return fmt.Errorf("listen_address: %w", err)
 			}
-			watchRecovery(log.Recovery.IsRestartUseful)
+			watchRecovery(home.FilesReadableMessage, log.Recovery.IsRestartUseful)
 			serverConfig.Log = log
 			return Serve(ctx, listener, serverConfig)
 		})
