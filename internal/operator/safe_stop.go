@@ -13,8 +13,8 @@ const (
 	// confirmationHeights is how many commits it takes at most until a frozen peer counts as absent: the
 	// peer may be one height ahead, may have voted in every height in flight, and must then miss three.
 	confirmationHeights = 1 + chain.MaxPipelineDepth + 3
-	// reservationDelay exceeds the time in which a reservation reaches the peers, and a concurrent one this validator.
-	reservationDelay = time.Second
+	// acknowledgementTimeout bounds the wait for the peers' answers to a reservation.
+	acknowledgementTimeout = 15 * time.Second
 	// maxPollInterval bounds a random interval, so that waiting firms do not all stop together.
 	maxPollInterval = 2 * time.Second
 )
@@ -23,8 +23,9 @@ const (
 // cast after the call: it must hold confirmationHeights after the first safe one in its epoch. That may exceed
 // timeout. A stalled chain ends the wait, since it makes the verdict unsafe.
 //
-// From the first safe verdict it reserves the stop, so of two concurrent callers at least one counts the other as
-// stopped. A caller whose verdict turns unsafe ends its reservation, and waits for a random time.
+// From the first safe verdict it reserves the stop, and the last one counts only the peers that have acknowledged that.
+// So of two concurrent callers at least one counts the other as stopped. A caller whose verdict turns unsafe ends its
+// reservation, and waits for a random time.
 func ConfirmSafeToStop(
 	ctx context.Context, address string, marginStake uint64, timeout time.Duration,
 ) (monitor.StopVerdict, error) {
@@ -40,11 +41,16 @@ func ConfirmSafeToStop(
 		if err != nil || !verdict.Safe && reservedAt.IsZero() {
 			return verdict, err
 		}
+		isAwaiting := verdict.AwaitsAcknowledgement() &&
+			(reservedAt.IsZero() || time.Since(reservedAt) < acknowledgementTimeout)
+		if !isAwaiting {
+			verdict = verdict.RequireAcknowledgements()
+		}
 		if err := monitor.ReserveStop(ctx, address, verdict.Safe); err != nil {
 			return monitor.StopVerdict{}, err
 		}
 		switch {
-		case verdict.Safe && isConfirmed, !verdict.Safe && !time.Now().Before(deadline):
+		case verdict.Safe && isConfirmed && !isAwaiting, !verdict.Safe && !time.Now().Before(deadline):
 			return verdict, nil
 		case !verdict.Safe:
 			reservedAt = time.Time{}
@@ -59,7 +65,7 @@ func ConfirmSafeToStop(
 			observedEpoch = report.Epoch
 			requiredHeight = report.Height + confirmationHeights
 		}
-		isObserved := report.Height >= requiredHeight && time.Since(reservedAt) >= reservationDelay
+		isObserved := report.Height >= requiredHeight && !isAwaiting
 		// The verdict for a validator outside the set depends on no vote.
 		if isConfirmed = verdict.Safe && (isObserved || report.FindValidator(report.Name) == nil); isConfirmed {
 			continue

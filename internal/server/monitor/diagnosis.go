@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/replica"
 )
 
 // Thresholds of the diagnosis.
@@ -88,6 +89,9 @@ func (r *Report) diagnose() []Finding {
 	}
 	if r.IsDiskBehind {
 		findings.add(SeverityCritical, "disk_behind", "%s", diskBehindText)
+	} else if r.BlockSyncDelayMs >= replica.SlowDelay.Milliseconds() {
+		findings.add(SeverityWarning, "disk_slow", "Each sync of this node's block log takes at least %s. Blocks slow "+
+			"down as soon as a quorum needs it. Check the data directory's disk.", formatMs(r.BlockSyncDelayMs))
 	}
 	if r.IsObserver {
 		checks = []func(*findingList){r.checkObserver, r.checkResources}

@@ -199,6 +199,10 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 			},
 			map[string]string{"disk_behind": "Check the data directory's disk"},
 		},
+		"slow block log that the quorum waits for": {
+			func(f *fixture) { f.status.BlockSyncDelay = 4 * time.Second },
+			map[string]string{"disk_slow": "takes at least 4s"},
+		},
 		"duplicate": {
 			func(f *fixture) { f.resources.Duplicates.IsRefused = true },
 			map[string]string{"duplicate_self": "another one runs as firm-0"},

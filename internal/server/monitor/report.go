@@ -29,6 +29,8 @@ type Report struct {
 	SigningDetail     string `json:"signing_detail,omitempty"`
 	// SigningDelayMs is the least that each of the latest ballots has waited for the remote signer or the disk.
 	SigningDelayMs int64 `json:"signing_delay_ms"`
+	// BlockSyncDelayMs is the least that each of the latest syncs of the block log has taken.
+	BlockSyncDelayMs int64 `json:"block_sync_delay_ms,omitempty"`
 	Roles
 	// IsRemoved means that this validator has committed its own removal from the validator set, and no readmission.
 	IsRemoved bool `json:"removed,omitempty"`
@@ -89,6 +91,10 @@ type ValidatorReport struct {
 	MayStop bool `json:"may_stop"`
 	// HasReservedStop means that its operator is asking whether it is safe to stop, or has just been told so.
 	HasReservedStop bool `json:"stop_reserved,omitempty"`
+	// IsStopUnacknowledged means that it has answered no active stop reservation of the reporting validator.
+	IsStopUnacknowledged bool `json:"stop_unacknowledged,omitempty"`
+	// IsSlow means that its answer to that reservation reports a slow disk or signer.
+	IsSlow bool `json:"slow,omitempty"`
 	// Voting means that the validator says that it signs and its recent votes have arrived, or that it has voted in
 	// the round in which the chain is stalled. It is false if its clock makes it refuse proposals.
 	Voting        bool   `json:"voting"`
@@ -140,6 +146,7 @@ func (m *Monitor) buildReport(status replica.Status) *Report {
 		DuplicateInstances: counters.DuplicateInstances, RefusedAsDuplicate: counters.RefusedAsDuplicate,
 	}
 	r.IsDiskBehind = status.IsDiskBehind
+	r.BlockSyncDelayMs = status.BlockSyncDelay.Milliseconds()
 	r.HasFoundDuplicate = status.HasFoundDuplicate
 	r.addUpcomingEpochs(status.UpcomingEpochs, state.Protocol.Version)
 	if status.Height > 0 && status.BlockTimeMs > 0 {
@@ -186,6 +193,8 @@ func (r *Report) addValidators(status *replica.Status) {
 			v.Connected, v.Height, v.ClockOffsetMs = peer.Connected, peer.Height, peer.ClockOffset.Milliseconds()
 			v.Silent = peer.IsSilent
 			v.HasReservedStop = peer.HasReservedStop
+			v.IsStopUnacknowledged = peer.IsStopUnacknowledged
+			v.IsSlow = peer.IsSlow
 			v.Voting = !v.Silent && peer.Signing && !status.Absent.Has(index)
 		}
 		if index == status.Proposer {

@@ -22,6 +22,23 @@ type StopVerdict struct {
 
 	// isFinal means that the stop stays unsafe even if every other validator votes.
 	isFinal bool
+	// unconfirmedReason is empty if Safe holds without the validators that have not confirmed the reservation.
+	unconfirmedReason string
+	// awaitsAcknowledgement means that further acknowledgements can empty unconfirmedReason.
+	awaitsAcknowledgement bool
+}
+
+// AwaitsAcknowledgement reports whether RequireAcknowledgements withdraws v only for lack of answers.
+func (v StopVerdict) AwaitsAcknowledgement() bool { return v.Safe && v.awaitsAcknowledgement }
+
+// RequireAcknowledgements returns v, withdrawn if it needs a validator that has not acknowledged the reporting one's
+// reservation, or that has answered that it is slow.
+func (v StopVerdict) RequireAcknowledgements() StopVerdict {
+	if v.Safe && v.unconfirmedReason != "" {
+		v.Safe = false
+		v.Reason += v.unconfirmedReason
+	}
+	return v
 }
 
 // EvaluateStop returns the verdict. marginStake is the spare stake that must remain, beyond that of the
@@ -63,8 +80,26 @@ func (r *Report) EvaluateStop(marginStake int64) StopVerdict {
 			verdict.Reason += fmt.Sprintf(" With these stakes it is at most %d, so waiting cannot help.", maxSpareStake)
 		}
 		r.applyPendingProtocol(&verdict, *self, marginStake)
+		r.applyAcknowledgements(&verdict, marginStake)
 	}
 	return verdict
+}
+
+// applyAcknowledgements prepares verdict for RequireAcknowledgements.
+func (r *Report) applyAcknowledgements(verdict *StopVerdict, marginStake int64) {
+	isCounted := func(v ValidatorReport) bool { return v.Voting && !v.HasReservedStop }
+	slowNames, slowStake := r.describeValidators(func(v ValidatorReport) bool { return isCounted(v) && v.IsSlow })
+	pendingNames, pendingStake := r.describeValidators(func(v ValidatorReport) bool {
+		return isCounted(v) && v.IsStopUnacknowledged
+	})
+	switch spareStake := verdict.SpareStakeAfterStop - slowStake; {
+	case spareStake < marginStake:
+		verdict.unconfirmedReason = fmt.Sprintf(" But that counts these, which report a slow disk or signer: %s.", slowNames)
+	case spareStake-pendingStake < marginStake:
+		verdict.awaitsAcknowledgement = true
+		verdict.unconfirmedReason = fmt.Sprintf(
+			" But that counts these, which have not acknowledged the reservation and may be about to stop: %s.", pendingNames)
+	}
 }
 
 // applyPendingProtocol withdraws a safe verdict if the quorum of the scheduled protocol version needs self. Its height

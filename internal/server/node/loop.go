@@ -170,6 +170,7 @@ func (l *loop) listResolutions() []wire.Resolution {
 func (l *loop) reserveStop(isActive bool) {
 	callOnLoop(l, false, func() bool {
 		l.replica.ReserveStop(isActive)
+		l.publishStatus() // The previous status may hold the acknowledgements of an earlier reservation.
 		return true
 	})
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/recent"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/component"
@@ -37,6 +38,8 @@ type Storage struct {
 	options Options
 	sync    component.LogSync[store.Sequence]
 	pruner  pruner
+	// syncDurations are those of the latest syncs of the block log.
+	syncDurations []time.Duration
 }
 
 // OpenStorage opens the ledger's checkpoint and the block log. Call FindLoss and then New.
@@ -46,7 +49,10 @@ func OpenStorage(env *component.Environment, fs disk.FS, genesis *chain.Genesis,
 	s := &Storage{env: env, fs: fs, genesis: genesis, options: options}
 	s.sync = component.LogSync[store.Sequence]{
 		Environment: env, Name: "block log", Sync: func() (store.Sequence, error) { return s.Store.Sync() },
-		BuildEvent: func(duration time.Duration) event.Event { return event.BlockLogSynced{Duration: duration} },
+		BuildEvent: func(duration time.Duration) event.Event {
+			s.syncDurations = recent.Append(s.syncDurations, duration, syncSampleCount)
+			return event.BlockLogSynced{Duration: duration}
+		},
 	}
 	height, err := ledger.ResumeInstallation(fs, env.ChainID, func(header *chain.Header) (bool, error) {
 		return store.HasSkippedTo(fs, header)

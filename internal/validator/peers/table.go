@@ -32,6 +32,8 @@ type Peer struct {
 	Protocol uint32
 	// StopReservedUntil is the end of the period in which its operator may stop it.
 	StopReservedUntil time.Duration
+	// StopAcknowledgement is its latest answer to a reservation of this validator. Its ID is 0 if there is none.
+	StopAcknowledgement wire.StopAcknowledgement
 	// ClockOffset is the peer's clock minus the local clock, from the last probe.
 	ClockOffset time.Duration
 
@@ -65,6 +67,8 @@ type Table struct {
 	HasOnlyLocalPeers bool
 	// OwnStopReservedUntil is this validator's Peer.StopReservedUntil.
 	OwnStopReservedUntil time.Duration
+	// OwnStopReservationID identifies this validator's latest reservation. The first is 1.
+	OwnStopReservationID uint32
 
 	claimedHeight, networkHeight uint64
 	heightProof                  heightProof

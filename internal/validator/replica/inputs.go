@@ -46,7 +46,7 @@ func (r *Replica) HandlePeerUp(name string) {
 		return
 	}
 	if r.now < r.peers.OwnStopReservedUntil { // It precedes the probe by which the peer counts this validator.
-		sendStopReservation(r.env, name, protocol, true)
+		sendStopReservation(r.env, name, protocol, r.peers.OwnStopReservationID, true)
 	}
 	r.forks.AddPeer(name, protocol >= wire.ResolutionsPeerProtocol)
 	peer := r.peers.AddPeer(view, name)
@@ -114,7 +114,10 @@ func (r *Replica) handleStateless(sender *peers.Peer, message wire.Message) bool
 		sender.StopReservedUntil = 0
 		if message.IsActive {
 			sender.StopReservedUntil = r.now + stopReservationDuration
+			r.env.SendControl(sender.Name, r.buildStopAcknowledgement(r.getView(), r.peers, message.ID))
 		}
+	case *wire.StopAcknowledgement:
+		sender.StopAcknowledgement = *message
 	case *wire.Suspicion:
 		r.peers.HandleSuspicion(r.getView(), sender, message)
 	case *wire.SnapshotRequest:

@@ -54,6 +54,8 @@ type Status struct {
 	SignerFailure   string
 	// SigningDelay is the least that each of the latest ballots has waited for the remote signer or the disk.
 	SigningDelay time.Duration
+	// BlockSyncDelay is the least that each of the latest syncs of the block log has taken.
+	BlockSyncDelay time.Duration
 	// IsObserver means that the node has no stake. Staleness is why it is not ready.
 	IsObserver bool
 	Staleness  string
@@ -123,7 +125,11 @@ type PeerStatus struct {
 	Signing bool
 	// HasReservedStop means that its operator has asked whether it is safe to stop, and may do so now.
 	HasReservedStop bool
-	Height          uint64
+	// IsStopUnacknowledged means that it could answer a stop reservation, and has answered no active one of this validator.
+	IsStopUnacknowledged bool
+	// IsSlow means that its answer to the active reservation reports a slow disk or signer.
+	IsSlow bool
+	Height uint64
 	// ClockOffset is the peer's clock minus the local clock, from the last probe.
 	ClockOffset time.Duration
 }
@@ -205,6 +211,7 @@ func (r *Replica) GetStatus() Status {
 	status.HasFoundDuplicate = r.voter.Rejoin.HasFoundDuplicate()
 	status.UpcomingEpochs = listEpochsAbove(view, applied.Height)
 	status.SigningDelay = r.voter.GetSigningDelay()
+	status.BlockSyncDelay = r.log.GetSyncDelay()
 	status.IsCutOff = !status.Ready && r.hasCaughtUp(view) && r.isCutOff(view, r.peers)
 	status.IsDiskBehind = r.isDiskBehind(view, r.peers)
 	status.IsStalled = !status.Ready && !r.config.IsObserver && !view.IsSuspended && !view.IsStopping && !r.hasFailed() &&
@@ -214,10 +221,11 @@ func (r *Replica) GetStatus() Status {
 		if p := r.peers.FindPeer(validator.Name); p != nil {
 			status.Peers[index] = PeerStatus{
 				Connected: true, Signing: p.FenceHeight <= p.Height && !p.IsStopping, Height: p.Height,
-				ClockOffset: p.ClockOffset, IsSilent: p.IsSilent(view), HasReservedStop: view.Now < p.StopReservedUntil,
+				ClockOffset: p.ClockOffset, IsSilent: p.IsSilent(view),
 				HasFence:     p.FenceHeight < component.StandbyFence && !p.IsStopping,
 				HasIntactLog: r.voter.Rejoin.HasIntactLog(view, p.Name),
 			}
+			status.Peers[index].addStopState(view.Now, r.peers, p)
 		}
 		if r.peers.Participation.IsAbsent(view, index) {
 			status.Absent.Set(index)

@@ -17,22 +17,47 @@ const maxAnnouncementDelay = 500 * time.Millisecond
 // stopReservationDuration covers the time from the last renewal of a reservation to the operator's stop.
 const stopReservationDuration = 30 * time.Second
 
+// SlowDelay is the Status.BlockSyncDelay or Status.SigningDelay from which no peer's stop may rely on a validator.
+const SlowDelay = time.Second
+
 // ReserveStop tells the peers that this validator may stop within stopReservationDuration, or that it will not.
 func (r *Replica) ReserveStop(isActive bool) {
 	r.readClock()
+	if r.now >= r.peers.OwnStopReservedUntil {
+		r.peers.OwnStopReservationID++
+	}
 	r.peers.OwnStopReservedUntil = 0
 	if isActive {
 		r.peers.OwnStopReservedUntil = r.now + stopReservationDuration
 	}
 	for _, p := range r.peers.ListPeers() {
-		sendStopReservation(r.env, p.Name, p.Protocol, isActive)
+		sendStopReservation(r.env, p.Name, p.Protocol, r.peers.OwnStopReservationID, isActive)
 	}
 }
 
-func sendStopReservation(env *component.Environment, name string, protocol uint32, isActive bool) {
+func sendStopReservation(env *component.Environment, name string, protocol, id uint32, isActive bool) {
 	if protocol >= wire.StopReservationPeerProtocol {
-		env.SendControl(name, &wire.StopReservation{IsActive: isActive})
+		env.SendControl(name, &wire.StopReservation{IsActive: isActive, ID: id})
 	}
+}
+
+// buildStopAcknowledgement returns the answer to a peer's reservation with id.
+func (c *components) buildStopAcknowledgement(
+	view component.View, table *peers.Table, id uint32,
+) *wire.StopAcknowledgement {
+	return &wire.StopAcknowledgement{
+		ID: id, HasReservation: view.Now < table.OwnStopReservedUntil,
+		IsSlow: c.isDiskBehind(view, table) || max(c.log.GetSyncDelay(), c.voter.GetSigningDelay()) >= SlowDelay,
+	}
+}
+
+// addStopState sets the fields of the status of p that describe its reservation, and its answer to the local one.
+func (s *PeerStatus) addStopState(now time.Duration, table *peers.Table, p *peers.Peer) {
+	answer := p.StopAcknowledgement
+	isCurrent := now < table.OwnStopReservedUntil && answer.ID == table.OwnStopReservationID
+	s.HasReservedStop = now < p.StopReservedUntil || isCurrent && answer.HasReservation
+	s.IsStopUnacknowledged = !isCurrent && p.Protocol >= wire.StopReservationPeerProtocol
+	s.IsSlow = isCurrent && answer.IsSlow
 }
 
 // BeginStop announces a shutdown. The validator refuses submissions but keeps voting until

@@ -1,0 +1,78 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/validator/replica"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+func (s scenario) reserveStop(index int, isActive bool) {
+	p := s.machines[index].process
+	p.deliverInput(func() { p.replica.ReserveStop(isActive) })
+}
+
+func (s scenario) getPeerStatus(index, peerIndex int) replica.PeerStatus {
+	return s.machines[index].process.replica.GetStatus().Peers[peerIndex]
+}
+
+func TestConcurrentStopReservationsAreNeverBothAcknowledgedAsAlone(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newConfig(1, 4, 4))
+	first, second := s.machines[0], s.machines[1]
+	s.addLinkFault(linkFault{delay: 2 * time.Second, selects: func(from, to *machine) bool {
+		return from == first && to == second || from == second && to == first
+	}})
+	s.reserveStop(0, true)
+	s.runFor(5 * time.Second)
+	require.False(t, s.getPeerStatus(0, 1).IsStopUnacknowledged)
+	require.False(t, s.getPeerStatus(0, 1).HasReservedStop)
+	s.reserveStop(0, false)
+	s.runFor(5 * time.Second)
+
+	s.reserveStop(0, true)
+	s.reserveStop(1, true)
+	for range 50 {
+		s.runFor(100 * time.Millisecond)
+		for _, status := range []replica.PeerStatus{s.getPeerStatus(0, 1), s.getPeerStatus(1, 0)} {
+			require.True(t, status.IsStopUnacknowledged || status.HasReservedStop)
+		}
+	}
+	require.False(t, s.getPeerStatus(0, 1).IsStopUnacknowledged)
+}
+
+func TestAcknowledgementReportsAReservationThatWasLost(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newConfig(1, 4, 2))
+	s.addLinkFault(linkFault{selects: selectAllLinks, rewrite: func(from, _ *machine, message wire.Message) wire.Message {
+		if _, isReservation := message.(*wire.StopReservation); isReservation && from == s.machines[1] {
+			return nil
+		}
+		return message
+	}})
+	s.reserveStop(1, true)
+	s.runFor(time.Second)
+	require.False(t, s.getPeerStatus(0, 1).HasReservedStop)
+	s.reserveStop(0, true)
+	s.runFor(time.Second)
+	require.True(t, s.getPeerStatus(0, 1).HasReservedStop)
+}
+
+func TestSlowDiskIsReportedAlsoWhileTheQuorumWaitsForIt(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newConfig(1, 4, 2))
+	slow := s.machines[3].process
+	s.machines[2].kill()
+	for _, syncTime := range []time.Duration{2 * time.Second, 0} {
+		slow.syncTime = syncTime
+		s.waitForBlocks(20, 5*time.Minute)
+		require.Equal(t, syncTime > 0, slow.replica.GetStatus().BlockSyncDelay >= replica.SlowDelay)
+		s.reserveStop(0, true)
+		s.runFor(time.Second)
+		require.Equal(t, syncTime > 0, s.getPeerStatus(0, 3).IsSlow)
+		require.False(t, s.getPeerStatus(0, 1).IsSlow)
+	}
+}
