@@ -112,6 +112,7 @@ func TestRunbookCompromisedConsensusKey(t *testing.T) {
 	require.NoError(t, victim.Stop())
 	require.NoError(t, victim.Start())
 	c.waitForReport(c.Validators[0], "the new epoch has started", func(r *monitor.Report) bool { return r.Epoch == 1 })
+	c.waitForReport(victim, "it has reached the epoch with both keys", func(r *monitor.Report) bool { return r.Epoch == 1 })
 	require.NoError(t, victim.Stop())
 	require.NoError(t, os.Rename(stagedPath, getConsensusKeyPath(victim)))
 	require.NoError(t, victim.Start())
