@@ -3,6 +3,7 @@ package repair
 import (
 	"cmp"
 	"context"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/recent"
 	"github.com/wickerline/wickerline/internal/storage/store"
 )
 
@@ -23,6 +25,8 @@ const (
 	maxPeersPerFetch = 8
 	// verificationIdleFactor is the idle time per unit of verification time, which leaves the CPU to consensus.
 	verificationIdleFactor = 3
+	// trackedQueryCount is the least number of failed queries for which the fetcher remembers whom it has asked.
+	trackedQueryCount = 1024
 )
 
 type pendingRequest struct {
@@ -36,6 +40,8 @@ type fetcher struct {
 	config    Config
 	pending   atomic.Pointer[pendingRequest]
 	demotedAt map[string]time.Time
+	// failedPeers holds the peers that have not answered a query with a block, until all have failed.
+	failedPeers recent.Map[request, map[string]bool]
 }
 
 func newFetcher(config Config) *fetcher {
@@ -53,12 +59,18 @@ func (f *fetcher) deliverResponse(peer string, answer response) (isExpected bool
 }
 
 // listSources returns nearby peers, then the others, then the demoted ones with the earliest demotion first.
-func (f *fetcher) listSources() []string {
+// Those in failed come last, so that repetitions of a query reach every peer. It clears failed once that has all.
+func (f *fetcher) listSources(failed map[string]bool) []string {
 	peers := f.config.ListPeers()
+	if !slices.ContainsFunc(peers, func(peer string) bool { return !failed[peer] }) {
+		clear(failed)
+	}
 	rand.Shuffle(len(peers), func(a, b int) { peers[a], peers[b] = peers[b], peers[a] })
 	ranks := map[string]int64{}
 	for _, peer := range peers {
-		if demotedAt := f.demotedAt[peer]; time.Since(demotedAt) < demotionPeriod {
+		if failed[peer] {
+			ranks[peer] = math.MaxInt64
+		} else if demotedAt := f.demotedAt[peer]; time.Since(demotedAt) < demotionPeriod {
 			ranks[peer] = demotedAt.UnixNano()
 		} else if f.config.IsNearby(peer) {
 			ranks[peer] = -1
@@ -84,7 +96,11 @@ func (f *fetcher) fetchAncestors(
 func (f *fetcher) fetchBlocks(
 	ctx context.Context, query request, verify func([]store.StoredBlock) error,
 ) (blocks []store.StoredBlock) {
-	for _, peer := range f.listSources() {
+	failed, isKnown := f.failedPeers.Get(query)
+	if !isKnown {
+		failed = map[string]bool{}
+	}
+	for _, peer := range f.listSources(failed) {
 		requestedAt := time.Now()
 		received := f.requestBlocks(ctx, peer, query)
 		receivedAt := time.Now()
@@ -97,9 +113,14 @@ func (f *fetcher) fetchBlocks(
 		if len(blocks) == 0 || receivedAt.Sub(requestedAt) > slowResponseTime {
 			f.demotedAt[peer] = receivedAt
 		}
+		failed[peer] = len(blocks) == 0
 		if !sleep(ctx, verificationIdleFactor*time.Since(receivedAt)) || len(blocks) > 0 {
 			break
 		}
+	}
+	if len(blocks) == 0 {
+		f.failedPeers.Rotate(trackedQueryCount)
+		f.failedPeers.Put(query, failed)
 	}
 	return blocks
 }

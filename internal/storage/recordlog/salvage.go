@@ -12,7 +12,7 @@ import (
 // Salvage passes every valid frame of the file at name to visit, also those after damage. It changes nothing.
 // isComplete is false if a page was unreadable or the salt is unknown, so that the file may hold further frames.
 func Salvage(fs disk.FS, name string, visit Visitor) (isComplete bool, err error) {
-	data, hasUnreadablePage, err := readIntactPages(fs, name)
+	data, hasUnreadablePage, err := ReadIntactPages(fs, name)
 	if err != nil {
 		return false, err
 	}
@@ -34,8 +34,8 @@ func Salvage(fs disk.FS, name string, visit Visitor) (isComplete bool, err error
 	return salt != nil && !hasUnreadablePage, nil
 }
 
-// readIntactPages returns the contents of a file, with zeros for each page that the disk cannot read.
-func readIntactPages(fs disk.FS, name string) (data []byte, hasUnreadablePage bool, err error) {
+// ReadIntactPages returns the contents of a file, with zeros for each page that the disk cannot read.
+func ReadIntactPages(fs disk.FS, name string) (data []byte, hasUnreadablePage bool, err error) {
 	file, err := fs.Open(name)
 	if err != nil {
 		return nil, false, err

@@ -8,6 +8,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/recordlog"
 )
 
 // maxCutCommitBytes exceeds the blocks of any frame. It bounds the memory that imitated records can take.
@@ -19,6 +20,12 @@ var commitRecordPrefix = []byte{recordCommit, 0, 0, 0}
 // FindUncheckedCommits yields, by height, whatever has the form of a commit of heights in the segments, also in invalid
 // frames. No checksum covers the certificates and results, so the caller must verify each block.
 func FindUncheckedCommits(s *Store, heights Gap) iter.Seq2[uint64, StoredBlock] {
+	return scanSegments(s, heights, true)
+}
+
+// scanSegments is FindUncheckedCommits. Unless acceptsUnreadablePages, it omits each segment that has one: a start
+// leaves those to recoverRetainedSegments, since the error may be temporary.
+func scanSegments(s *Store, heights Gap, acceptsUnreadablePages bool) iter.Seq2[uint64, StoredBlock] {
 	return func(yield func(uint64, StoredBlock) bool) {
 		s.mutex.Lock()
 		segments := s.segments
@@ -28,7 +35,7 @@ func FindUncheckedCommits(s *Store, heights Gap) iter.Seq2[uint64, StoredBlock] 
 			if firstHeight > heights.Last || index+1 < len(segments) && segments[index+1] < heights.First {
 				continue
 			}
-			for height, block := range scanUncheckedCommits(s.fs, firstHeight, heights) {
+			for height, block := range scanUncheckedCommits(s.fs, firstHeight, heights, acceptsUnreadablePages) {
 				if !yield(height, block) {
 					return
 				}
@@ -37,11 +44,13 @@ func FindUncheckedCommits(s *Store, heights Gap) iter.Seq2[uint64, StoredBlock] 
 	}
 }
 
-// scanUncheckedCommits is FindUncheckedCommits for one segment.
-func scanUncheckedCommits(fs disk.FS, segment uint64, heights Gap) iter.Seq2[uint64, StoredBlock] {
+// scanUncheckedCommits is scanSegments for one segment.
+func scanUncheckedCommits(
+	fs disk.FS, segment uint64, heights Gap, acceptsUnreadablePages bool,
+) iter.Seq2[uint64, StoredBlock] {
 	return func(yield func(uint64, StoredBlock) bool) {
-		data, err := disk.ReadFile(fs, getSegmentPath(segment))
-		if err != nil {
+		data, hasUnreadablePage, err := recordlog.ReadIntactPages(fs, getSegmentPath(segment))
+		if err != nil || hasUnreadablePage && !acceptsUnreadablePages {
 			return
 		}
 		for offset := bytes.Index(data, commitRecordPrefix); offset >= 0; offset = bytes.Index(data, commitRecordPrefix) {
@@ -61,7 +70,7 @@ func scanUncheckedCommits(fs disk.FS, segment uint64, heights Gap) iter.Seq2[uin
 // collectUncheckedCommits reads those of a segment that has no valid commit.
 func collectUncheckedCommits(fs disk.FS, segment uint64) (blocks []StoredBlock) {
 	byteCount := 0
-	for _, block := range scanUncheckedCommits(fs, segment, Gap{First: segment, Last: segment + MaxRestoredBlocks}) {
+	for _, block := range scanUncheckedCommits(fs, segment, Gap{First: segment, Last: segment + MaxRestoredBlocks}, false) {
 		byteCount += block.CountBytes()
 		if byteCount > maxCutCommitBytes {
 			break
@@ -79,7 +88,7 @@ func takeLastCommits(s *Store, storedHeight uint64) iter.Seq[StoredBlock] {
 		return slices.Values(cutCommits)
 	}
 	return func(yield func(StoredBlock) bool) {
-		for _, block := range FindUncheckedCommits(s, Gap{First: storedHeight + 1, Last: storedHeight + MaxRestoredBlocks}) {
+		for _, block := range scanSegments(s, Gap{First: storedHeight + 1, Last: storedHeight + MaxRestoredBlocks}, false) {
 			if !yield(block) {
 				return
 			}
