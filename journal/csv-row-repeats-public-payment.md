@@ -14,3 +14,10 @@ In seeds 14, 2204 and 3196 an `--atomic` or `--prepare` import of a file older t
 Cost: before protocol 3, a row with the terms and the public memo of a payment with a UUID needs another memo on another machine.
 
 Test: `TestModelWithPublicMemos`, which keeps those seeds.
+
+That fix had two faults, found by an independent test of these fixes, by a model:
+
+- `distinct-row-reported-settled`: a row with the time of the other payment was reported as `settled`, since two payments without elements are comparable. A match by the memo alone is now at most a possible duplicate.
+- `plain-transfer-blocks-csv-series`: one `transfer` with a generated ID blocked every later row with its memo. Such IDs are now left out, and the refusal names the remedy. A time limit was rejected, since it pays seeds 1026 and 3128 twice.
+
+Tests: `TestRowThatSharesOnlyAPublicMemoIsNotReportedAsSettled`, `TestTransferWithAGeneratedIDDoesNotBlockRowsWithItsMemo`.

@@ -23,3 +23,6 @@ Wrong guess: taking unclear failures under other IDs from the index would be eno
 Cost: an old payment with an unclear earlier record reads that record's proof from the index. Not measured.
 
 Tests: `TestUnchangedFileKeepsItsResultAfterTheRetention`, `TestPublicPaymentWithoutAnOffsetKeepsItsResult`.
+
+`old-corrected-file-loses-conflict`, found by an independent test of these fixes, by a model: if the conflict's cause was a similar hold, that counted as forgotten. The index now supplies it and its state.
+Test: `TestConflictWithAReleasedHoldStaysAfterTheRetention`.

@@ -10,3 +10,6 @@ Fix: a match by the memo alone is dropped if it follows that rejection, or if th
 Dropping every match whose precondition has another `TxId` was rejected, since it would pay a re-export that is a possible duplicate today.
 
 Test: `TestPublicRejectionStaysAfterItsReissue`.
+
+`released-public-hold-becomes-pending`, found by an independent test of these fixes, by a model: a released hold has entries and no failure, so the rule missed it. It now applies to any outcome under the payment's own ID.
+Test: `TestReleasedPublicHoldStaysAfterItsReissue`.

@@ -12,3 +12,5 @@ A window of 6 days, as before protocol 3, would do nothing, since pruned blocks 
 
 Cost: one scan of the entries for each range of pruned blocks, at the first import. A firm with both kinds of payment needs a new index or `--accept-incomplete-history-until`.
 Test: `TestPrunedPublicPaymentOfAReleasedIndexIsNotPaidAgain`.
+
+`pruned-public-payment-without-memo-paid-twice`, found by an independent test of these fixes, by a model: the scan skipped payments without a memo. The same test covers those now.

@@ -255,7 +255,7 @@ func (o *submitOptions) submitOperation(
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
 	key := client.LookupKey{Signer: session.profile.Signer, ID: operation.ID, CreatedAtMs: operation.CreatedAtMs}
-	file, err := session.openAnswerReceiptFile(o.receiptPath, key, findAnsweredHold(&operation))
+	file, err := session.openAnswerReceiptFile(o.receiptPath, key, findHoldAnswer(&operation))
 	if err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)
 	}

@@ -30,8 +30,9 @@ type receiptFile struct {
 	path     string
 	key      client.LookupKey
 	verifier *client.Verifier
-	// hold is the one that the operation of key answers, or zero. The receipt of its first answer stands for that of key.
-	hold client.LookupKey
+	// answer is what the operation of key says about a hold, or zero. The receipt of the equal answer that has settled
+	// stands for that of key.
+	answer holdAnswer
 	// stream is open if path names a pipe or a device.
 	stream    *os.File
 	isCreated bool
@@ -39,25 +40,37 @@ type receiptFile struct {
 
 // openReceiptFile refuses a file that holds anything but a receipt for key.
 func (s *clientSession) openReceiptFile(path string, key client.LookupKey) (*receiptFile, error) {
-	return s.openAnswerReceiptFile(path, key, client.LookupKey{})
+	return s.openAnswerReceiptFile(path, key, holdAnswer{})
 }
 
-// findAnsweredHold returns the key of the hold that an accept or reject answers, and otherwise the zero key.
-func findAnsweredHold(operation *client.Operation) client.LookupKey {
+// holdAnswer is an accept or a reject without its own ID.
+type holdAnswer struct {
+	kind client.Kind
+	hold client.LookupKey
+}
+
+// findHoldAnswer returns the zero holdAnswer unless operation is an accept or a reject.
+func findHoldAnswer(operation *client.Operation) holdAnswer {
 	if operation.Kind != client.KindAccept && operation.Kind != client.KindReject {
-		return client.LookupKey{}
+		return holdAnswer{}
 	}
 	hold := operation.GetOriginal()
-	return client.LookupKey{Signer: hold.GetPayer(), ID: hold.ID, CreatedAtMs: hold.CreatedAtMs}
+	return holdAnswer{operation.Kind, client.LookupKey{Signer: hold.GetPayer(), ID: hold.ID, CreatedAtMs: hold.CreatedAtMs}}
 }
 
-// openAnswerReceiptFile is openReceiptFile, and also accepts the receipt of any answer to hold, unless that is zero.
-func (s *clientSession) openAnswerReceiptFile(path string, key, hold client.LookupKey) (*receiptFile, error) {
+// isEqualAnswer reports whether receipt is that of a settled answer that says what the file's operation says.
+func (f *receiptFile) isEqualAnswer(receipt *client.Receipt) bool {
+	return f.answer != holdAnswer{} && f.answer == findHoldAnswer(&receipt.Operation) &&
+		receipt.Result.Outcome == client.OutcomeSettled
+}
+
+// openAnswerReceiptFile is openReceiptFile, and also accepts the receipt of a settled answer that equals answer.
+func (s *clientSession) openAnswerReceiptFile(path string, key client.LookupKey, answer holdAnswer) (*receiptFile, error) {
 	if path == "" {
 		return nil, nil
 	}
 	information, err := os.Stat(path)
-	f := &receiptFile{path: path, key: key, hold: hold, verifier: s.verifier, isCreated: errors.Is(err, fs.ErrNotExist)}
+	f := &receiptFile{path: path, key: key, answer: answer, verifier: s.verifier, isCreated: errors.Is(err, fs.ErrNotExist)}
 	isRegular := f.isCreated || err == nil && information.Mode().IsRegular()
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644)
 	if err != nil {
@@ -103,7 +116,7 @@ func (f *receiptFile) readExisting(file *os.File) (*client.Receipt, error) {
 		return nil, errors.New("which is not a receipt of this chain")
 	}
 	_, hasID := existing.FindOperation(f.key.Signer, f.key.ID)
-	if !hasID && (f.hold.ID == "" || findAnsweredHold(&existing.Operation) != f.hold) {
+	if !hasID && !f.isEqualAnswer(existing) {
 		return nil, fmt.Errorf("the receipt of operation %q of %s", existing.Operation.ID, existing.Signer)
 	}
 	return existing, nil
@@ -128,8 +141,8 @@ func areFromTwoBranches(a, b *client.Receipt) bool {
 	if a.Commit.Header.Height == b.Commit.Header.Height {
 		return a.Commit.Certificate.BlockHash != b.Commit.Certificate.BlockHash
 	}
-	return min(rankReceipt(a), rankReceipt(b)) >= 2 && a.Operation.CreatedAtMs == b.Operation.CreatedAtMs &&
-		a.GetPosition() != b.GetPosition()
+	return min(rankReceipt(a), rankReceipt(b)) >= 2 && a.Operation.ID == b.Operation.ID &&
+		a.Operation.CreatedAtMs == b.Operation.CreatedAtMs && a.GetPosition() != b.GetPosition()
 }
 
 // saveReceipt replaces an existing receipt only with one that proves more, or that is from another branch. In that case
@@ -158,6 +171,8 @@ func (f *receiptFile) saveReceipt(receipt *client.Receipt) error {
 			if err := disk.ReplaceSystemFile(f.path+".abandoned", abandoned, information.Mode().Perm()); err != nil {
 				return err
 			}
+		case f.isEqualAnswer(existing) && receipt.Result.Outcome != client.OutcomeSettled:
+			return nil
 		case rankReceipt(existing) > 0 && existing.GetPosition() != receipt.GetPosition():
 			return fmt.Errorf("%s holds the receipt of an earlier use of this ID; choose another file", f.path)
 		case rankReceipt(receipt) <= rankReceipt(existing):

@@ -95,6 +95,7 @@ func TestRepeatedCommandAcceptsTheReceiptThatItSaved(t *testing.T) {
 		requireCommandSuccess(t, payer, "status", "leg-17", "--receipt", legReceipt)
 		requireCommandSuccess(t, payee, secondAccept...)
 	}
+	requireCommandError(t, "would replace", payee, "reject", "firm-000", holdID, "--receipt", answerReceipt)
 	requireCommandError(t, "would replace", payer, "status", "leg-18", "--receipt", legReceipt)
 	requireCommandError(t, "would replace", payer, "status", "leg-17", "--receipt", answerReceipt)
 }

@@ -255,7 +255,7 @@ func (x *Index) FindSentPaymentsByID(id string) ([]*Payment, error) {
 
 // FindPublicPayments returns the firm's own payments that have a UETR as their ID, terms and the public memo.
 func (x *Index) FindPublicPayments(terms chain.Terms, memo string) ([]*Payment, error) {
-	return x.findPayments(buildPublicText(terms, memo), prefixIdentifier, prefixFailedID)
+	return x.findPayments(buildPublicText(terms, memo), prefixIdentifier, prefixFailedID, prefixConflictID)
 }
 
 // FindReceivedPayments returns the transfers and holds to the firm that have reference as their ID, UETR, TxId,

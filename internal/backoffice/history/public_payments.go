@@ -56,7 +56,7 @@ func (c *changes) addPublicPayments(operation *client.Operation, cursor client.C
 	}
 }
 
-// addPrunedPublicPayments records the payments with a public memo at firstHeight to lastHeight as unconditional, since
+// addPrunedPublicPayments records the payments without details at firstHeight to lastHeight as unconditional, since
 // only their blocks had their preconditions.
 func (c *changes) addPrunedPublicPayments(firstHeight, lastHeight uint64) error {
 	return c.rewriteKeys(prefixEntry, func(key, value []byte) error {
@@ -70,7 +70,7 @@ func (c *changes) addPrunedPublicPayments(firstHeight, lastHeight uint64) error 
 		}
 		_, isUETR := identity.NormalizeIdentifier(entry.ID)
 		isPayment := entry.Kind == chain.KindTransfer || entry.Kind == chain.KindHold
-		if isUETR && isPayment && entry.Memo != "" && entry.Details == nil {
+		if isUETR && isPayment && entry.Details == nil && !entry.HasUnreadableDetails {
 			prefix := buildUnconditionalPrefix(identity.GetEntryTerms(&entry.Entry))
 			c.batch.Put(appendCursor(binary.BigEndian.AppendUint64(prefix, uint64(entry.TimeMs)), cursor),
 				append([]byte{prefixIdentifier}, entry.Account...))

@@ -121,7 +121,9 @@ func (s recordSearch) findCandidates(q *paymentQuery) error {
 		}
 	}
 	q.removeReissues()
-	q.removeMemoMatches()
+	if err := s.removeMemoMatches(q); err != nil {
+		return err
+	}
 	q.adoptJournaledTime(s.horizonMs)
 	for index := range q.records {
 		if err := s.addRecordedCandidate(q, &q.records[index]); err != nil {
@@ -224,6 +226,7 @@ func (s recordSearch) addRecordedCandidate(q *paymentQuery, earlier *record) err
 		return nil
 	}
 	c := q.addCandidate(earlier.ID)
+	c.sharesOnlyMemo = earlier.isMemoMatch && (c.sharesOnlyMemo || !c.isRecorded)
 	c.isRecorded = true
 	c.relation = max(c.relation, earlier.relation)
 	c.isRetry = c.isRetry || q.payment.IsRetryOf(&earlier.Identity) || earlier.IsRetryOf(&q.payment)
@@ -231,8 +234,8 @@ func (s recordSearch) addRecordedCandidate(q *paymentQuery, earlier *record) err
 	switch indexed := earlier.indexed; {
 	case earlier.relation == identity.Different:
 	case indexed != nil:
-		c.hasConflict = c.hasConflict ||
-			indexed.IsConflict && earlier.relation == identity.Same && q.payment.UETR == 0 && earlier.UETR != 0
+		c.hasConflict = c.hasConflict || indexed.IsConflict && q.payment.UETR == 0 && earlier.UETR != 0 &&
+			q.payment.CompareWith(&earlier.Identity) == identity.Same
 		if indexed.Failed != nil && indexed.GroupID != "" {
 			c.groupIDs = append(c.groupIDs, indexed.GroupID)
 		}
@@ -332,6 +335,11 @@ func (s recordSearch) describeUnknownHistory(q *paymentQuery) string {
 		}
 		if (earlier.relation != identity.Different || q.payment.SharesUETR(&earlier.Identity)) &&
 			s.isForgotten(q, earlier) {
+			if earlier.isMemoMatch {
+				return fmt.Sprintf("id %q has the accounts, amount and public memo of the payment %q of %s, and may be "+
+					"its TxId; check a statement, and give it another memo only if it is to be paid now",
+					q.Operation.ID, earlier.ID, formatTime(earlier.CreatedAtMs))
+			}
 			return fmt.Sprintf("id %q was already imported as id %q, dated %s, and the network has forgotten the "+
 				"outcome; check a statement, and give the payment new identifiers only if it is to be paid now",
 				q.Operation.ID, earlier.ID, formatTime(earlier.CreatedAtMs))

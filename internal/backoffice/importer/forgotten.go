@@ -30,27 +30,31 @@ func (s recordSearch) adoptIndexedPositions(q *paymentQuery) error {
 	return nil
 }
 
-// recognizePublicRecords finds the paid records that are the payment of q without its details. Only the creation time
-// shows that, which an entry lacks.
+// recognizePublicRecords finds the paid records that are the payment of q without its details.
 func (s recordSearch) recognizePublicRecords(q *paymentQuery) error {
 	for index := range q.records {
 		earlier := &q.records[index]
-		if earlier.indexed == nil || earlier.indexed.Failed != nil || earlier.relation != identity.Unclear {
-			continue
+		isSame, err := s.isSamePublicPayment(q, earlier)
+		if isSame {
+			earlier.relation = identity.Same
+			err = s.addRecordedCandidate(q, earlier)
 		}
-		operation, err := s.findIndexedOperation(earlier.indexed)
 		if err != nil {
 			return err
 		}
-		if operation != nil && q.isOnlyPaymentAt(operation) &&
-			q.payment.CompareWith(new(identity.IdentifyOperation(operation, earlier.indexed.Details))) == identity.Same {
-			earlier.relation = identity.Same
-			if err := s.addRecordedCandidate(q, earlier); err != nil {
-				return err
-			}
-		}
 	}
 	return nil
+}
+
+// isSamePublicPayment reports whether an unclear record of a paid or held payment is that of q. Only the creation time
+// shows that, which an entry lacks.
+func (s recordSearch) isSamePublicPayment(q *paymentQuery, earlier *record) (bool, error) {
+	if earlier.indexed == nil || earlier.indexed.Failed != nil || earlier.relation != identity.Unclear {
+		return false, nil
+	}
+	operation, err := s.findIndexedOperation(earlier.indexed)
+	return operation != nil && q.isOnlyPaymentAt(operation) &&
+		q.payment.CompareWith(new(identity.IdentifyOperation(operation, earlier.indexed.Details))) == identity.Same, err
 }
 
 // isOnlyPaymentAt reports whether no other payment is known that would have had the ID and creation time of operation.
@@ -109,6 +113,12 @@ func (s recordSearch) adoptIndexedPosition(q *paymentQuery, c *candidate, includ
 		}
 	}
 	c.position = failure.GetPosition()
+	for _, earlier := range q.records { // The index has the state of a similar payment that has caused the conflict.
+		if cause := earlier.indexed; failure.IsConflict && cause != nil && earlier.ID == c.id && cause.Failed == nil &&
+			earlier.relation == identity.Unclear && cause.Cursor.Height <= failure.Cursor.Height {
+			c.position = cause.GetPosition()
+		}
+	}
 	return nil
 }
 

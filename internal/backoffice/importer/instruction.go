@@ -47,6 +47,8 @@ type candidate struct {
 	sharesUETR bool
 	// hasConflict means that the payment has had a conflict under id, a UETR that it now lacks.
 	hasConflict bool
+	// sharesOnlyMemo means that no record under id has an identifier of the payment.
+	sharesOnlyMemo bool
 	// isRetry means that one of the two payments may be a new attempt after the failure of the other.
 	isRetry bool
 	// isUnconditional means that the journal has a form under id that may have been sent without a precondition.
@@ -73,6 +75,7 @@ func (c candidate) EncodeTo(w *codec.Writer) {
 	w.PutBool(c.isIndexed)
 	w.PutBool(c.sharesUETR)
 	w.PutBool(c.hasConflict)
+	w.PutBool(c.sharesOnlyMemo)
 	w.PutBool(c.isRetry)
 	w.PutBool(c.isUnconditional)
 	codec.PutEach(w, c.groupIDs, w.PutString8)
@@ -105,6 +108,7 @@ func readCandidate(r *codec.Reader) candidate {
 		isIndexed:       r.ReadBool(),
 		sharesUETR:      r.ReadBool(),
 		hasConflict:     r.ReadBool(),
+		sharesOnlyMemo:  r.ReadBool(),
 		isRetry:         r.ReadBool(),
 		isUnconditional: r.ReadBool(),
 		groupIDs:        codec.ReadList(r, 1, (*codec.Reader).ReadString8),

@@ -142,7 +142,7 @@ func compareWithLedger(
 	case operation.Kind == chain.KindCancel: // A cancel has no content to compare.
 		relation = identity.Unclear
 	case (isOwnID && i.hasIDCollision || !isOwnID && c.isRecorded && c.relation != identity.Same) &&
-		!payment.IsComparableWith(&earlier):
+		!payment.IsComparableWith(&earlier), c.sharesOnlyMemo:
 		relation = min(relation, identity.Unclear)
 	}
 	if c.sharesUETR && !isOwnID {

@@ -37,33 +37,64 @@ func (s recordSearch) findPublicRecords(q *paymentQuery) error {
 		if q.payment.SharesUETR(&earlier) || q.payment.CompareWith(&earlier) == identity.Different {
 			continue
 		}
-		isMemoMatch := !slices.Contains(q.secondIDCursors, payment.Cursor)
-		if isExplained, err := s.isExplainedByJournal(q, &earlier, isMemoMatch); err != nil {
+		found := record{
+			Identity: earlier, relation: identity.Unclear, indexed: payment,
+			isMemoMatch: !slices.Contains(q.secondIDCursors, payment.Cursor),
+		}
+		if isRelevant, err := s.isRelevantPublicRecord(q, &found); err != nil {
 			return err
-		} else if !isExplained {
-			q.records = append(q.records,
-				record{Identity: earlier, relation: identity.Unclear, indexed: payment, isMemoMatch: isMemoMatch})
+		} else if isRelevant {
+			q.records = append(q.records, found)
 		}
 	}
 	return nil
 }
 
-// removeMemoMatches keeps a failure under the payment's own ID final. It drops the records that share only the memo, and
-// that follow the failure or that its import has compared the payment with.
-func (q *paymentQuery) removeMemoMatches() {
-	index := slices.IndexFunc(q.records, func(earlier record) bool {
-		return earlier.ID == q.own.id && earlier.relation == identity.Same && earlier.indexed != nil &&
-			earlier.indexed.Failed != nil && !earlier.indexed.IsConflict
-	})
-	if index < 0 {
-		return
+// isRelevantPublicRecord reports whether public may be a form of q about which the journal says less.
+func (s recordSearch) isRelevantPublicRecord(q *paymentQuery, public *record) (bool, error) {
+	if public.indexed.IsConflict {
+		if isSame := q.payment.CompareWith(&public.Identity) == identity.Same; isSame || public.isMemoMatch {
+			return isSame, nil
+		}
 	}
-	failure := q.records[index].indexed
-	comparedHeight := failure.Failed.GetPrecondition().Height
-	q.records = slices.DeleteFunc(q.records, func(other record) bool {
-		return other.isMemoMatch &&
-			(other.indexed.Cursor.Height > failure.Cursor.Height || other.indexed.Cursor.Height <= comparedHeight)
-	})
+	isExplained, err := s.isExplainedByJournal(q, &public.Identity, public.isMemoMatch)
+	if err != nil || isExplained || !public.isMemoMatch {
+		return !isExplained, err
+	}
+	operation := public.indexed.Failed
+	if operation == nil {
+		operation, err = s.findIndexedOperation(public.indexed)
+	}
+	return operation == nil || !client.IsGeneratedID(operation.ID, operation.CreatedAtMs), err // No file has that ID.
+}
+
+// removeMemoMatches keeps an outcome under the payment's own ID final. It drops the records that share only the memo,
+// and that follow that outcome or that its import has compared the payment with.
+func (s recordSearch) removeMemoMatches(q *paymentQuery) error {
+	if !slices.ContainsFunc(q.records, func(other record) bool { return other.isMemoMatch }) {
+		return nil
+	}
+	for _, earlier := range q.records {
+		own := earlier.indexed
+		if earlier.ID != q.own.id || own == nil || own.IsConflict {
+			continue
+		}
+		if isSame, err := s.isSamePublicPayment(q, &earlier); err != nil {
+			return err
+		} else if !isSame && earlier.relation != identity.Same {
+			continue
+		}
+		var comparedHeight uint64
+		if own.Failed != nil {
+			comparedHeight = own.Failed.GetPrecondition().Height
+		}
+		q.records = slices.DeleteFunc(q.records, func(other record) bool {
+			return other.isMemoMatch &&
+				(other.indexed.Cursor.Height > own.Cursor.Height || other.indexed.Cursor.Height <= comparedHeight)
+		})
+		break
+	}
+	return nil
 }
 
 // isExplainedByJournal reports whether the journal has the TxId of a payment with a public memo, under which
@@ -114,7 +145,9 @@ func (v *fileValidator) findUnlinkedRecord(q *paymentQuery) error {
 			return q.payment.CompareWith(&form) != identity.Different
 		}):
 		case payment.isPruned:
-			q.pruned = payment.Payment
+			if payment.Memo != "" || v.hasPublicMemos || v.mayRepeatMemo(q, "") {
+				q.pruned = payment.Payment
+			}
 		case payment.TimeMs+identity.ReexportWindowMs > q.Operation.CreatedAtMs && v.mayRepeatMemo(q, payment.Memo):
 			earlier := record{Identity: payment.ComputeIdentity(), relation: identity.Unclear, indexed: payment.Payment}
 			q.records = append(q.records, earlier)

@@ -21,6 +21,11 @@ const (
 	possibleDuplicate   = "conflict possible_duplicate"
 )
 
+func removeMemo(text string) string {
+	return strings.NewReplacer("<EndToEndId>customer-a</EndToEndId>", "", "<RmtInf><Ustrd>Fee</Ustrd></RmtInf>", "").
+		Replace(text)
+}
+
 func runWithPublicMemos(t *testing.T, versions []uint32, test func(*fixture)) {
 	for _, version := range versions {
 		t.Run(fmt.Sprint("protocol ", version), func(t *testing.T) {
@@ -97,8 +102,6 @@ func TestPublicPaymentKeepsItsUETRAfterAnUnsentForm(t *testing.T) {
 func TestPublicPaymentWithoutAMemoIsNotPaidAgain(t *testing.T) {
 	runWithPublicMemos(t, []uint32{chain.ProtocolV1, chain.ProtocolV2}, func(f *fixture) {
 		now := time.Now()
-		removeMemo := strings.NewReplacer("<EndToEndId>customer-a</EndToEndId>", "",
-			"<RmtInf><Ustrd>Fee</Ustrd></RmtInf>", "").Replace
 		require.Equal(f.t, "settled", f.importText(removeMemo(buildCreditTransfer(now, transactionID+firstUETR, ""))))
 		withoutUETR := buildCreditTransfer(now, transactionID, "")
 		for _, text := range []string{removeMemo(withoutUETR), withoutUETR} {
@@ -159,10 +162,15 @@ func (f *fixture) removeSecondKeys() {
 }
 
 func TestPrunedPublicPaymentOfAReleasedIndexIsNotPaidAgain(t *testing.T) {
+	checkPrunedPublicPayment(t, strings.Clone)
+	checkPrunedPublicPayment(t, removeMemo)
+}
+
+func checkPrunedPublicPayment(t *testing.T, changeFirst func(string) string) {
 	f := startXMLFixtureWith(t,
 		apitest.Options{ProtocolVersion: chain.ProtocolV3, Store: store.Options{SegmentBytes: 4096}})
 	f.publishMemos()
-	require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID+firstUETR, "1")))
+	require.Equal(t, "settled", f.importText(changeFirst(f.buildPayment("customer-a", transactionID+firstUETR, "1"))))
 	f.moveToAnotherMachine()
 	f.passTime(10 * day)
 	for range 50 {
@@ -175,7 +183,7 @@ func TestPrunedPublicPaymentOfAReleasedIndexIsNotPaidAgain(t *testing.T) {
 	f.removeSecondKeys()
 	f.passTime(time.Hour)
 	f.publishMemos()
-	require.Contains(t, f.importText(changeMemo(f.buildPayment("a", transactionID, "1"))), "may be the TxId")
+	require.Contains(t, f.importText(changeMemo(f.buildPayment("customer-a", transactionID, "1"))), "may be the TxId")
 	require.Equal(t, "settled", f.importText(f.buildPayment("b", secondTransactionID, "2")))
 	f.options.AcceptedUntilMs = f.getTime().UnixMilli()
 	require.Equal(t, "settled", f.importText(changeMemo(f.buildPayment("c", "<TxId>3</TxId>", "1"))))

@@ -1,0 +1,89 @@
+package importer
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+)
+
+func buildRentRow(id string, createdAt time.Time) string {
+	return strings.Replace(csvHeader, "\n", ",memo\n", 1) + buildRow(id, createdAt, debitAccount, creditAccount, "1,EUR,Rent")
+}
+
+func TestRowThatSharesOnlyAPublicMemoIsNotReportedAsSettled(t *testing.T) {
+	runWithPublicMemos(t, []uint32{chain.ProtocolV1, chain.ProtocolV2}, func(f *fixture) {
+		now := time.Now()
+		require.Equal(f.t, "settled", f.importText(buildRentRow(firstUETRText, now)))
+		f.moveToAnotherMachine()
+		require.Equal(f.t, possibleDuplicate, f.importText(buildRentRow("rent-2", now)))
+		f.passTime(month)
+		f.publishMemos()
+		require.Contains(f.t, f.importText(buildRentRow("rent-3", f.getTime())), "give it another memo")
+	})
+}
+
+func TestTransferWithAGeneratedIDDoesNotBlockRowsWithItsMemo(t *testing.T) {
+	runWithPublicMemos(t, []uint32{chain.ProtocolV1}, func(f *fixture) {
+		transfer := client.NewTransfer(debitAccount, creditAccount, 100, "EUR")
+		transfer.Memo = "Rent"
+		require.Equal(f.t, chain.OutcomeSettled, f.commitOperation(0, transfer).Outcome)
+		require.Equal(f.t, "settled", f.importText(buildRentRow("rent-2", time.Now())))
+	})
+}
+
+func TestPublicConflictStaysWithoutTheUETR(t *testing.T) {
+	for _, isOtherMachine := range []bool{false, true} {
+		runWithPublicMemos(t, []uint32{chain.ProtocolV1, chain.ProtocolV4}, func(f *fixture) {
+			require.Equal(f.t, "settled", f.importText(f.buildPayment("a", transactionID+firstUETR, "1")))
+			text := f.buildPayment("b", secondTransactionID+firstUETR, "2")
+			require.Equal(f.t, "conflict", f.importText(text))
+			if isOtherMachine {
+				f.moveToAnotherMachine()
+			}
+			require.Equal(f.t, "conflict", f.importText(strings.Replace(text, firstUETR, "", 1)))
+			expected := "conflict"
+			if f.Genesis.Parameters.ProtocolVersion == chain.ProtocolV1 { // A cancel has recorded the TxId.
+				expected = "cancelled earlier"
+			}
+			require.Equal(f.t, expected, f.importText(text))
+			f.requireCredited(100)
+		})
+	}
+}
+
+func TestReleasedPublicHoldStaysAfterItsReissue(t *testing.T) {
+	runWithPublicMemos(t, []uint32{chain.ProtocolV4}, func(f *fixture) {
+		f.options.IsHeld = true
+		f.options.HoldLifetime = time.Hour
+		text := f.buildPayment("a", transactionID, "1")
+		require.Equal(f.t, "held", f.importText(text))
+		f.rejectHold("1")
+		require.Equal(f.t, "held", f.importText(f.buildPayment("a", secondTransactionID+firstUETR, "1")))
+		f.moveToAnotherMachine()
+		require.Equal(f.t, "rejected hold_released earlier", f.importText(text))
+	})
+}
+
+func (f *fixture) rejectHold(id string) {
+	f.answerHold(id, func(hold client.Operation) (client.Operation, error) {
+		return chain.BuildReject("reject", f.getTime().UnixMilli(), hold)
+	})
+}
+
+func TestConflictWithAReleasedHoldStaysAfterTheRetention(t *testing.T) {
+	f := startXMLFixture(t)
+	f.options.IsHeld = true
+	f.options.HoldLifetime = time.Hour
+	text := f.buildPayment("a", transactionID, "1")
+	require.Equal(t, "held", f.importText(text))
+	f.rejectHold("1")
+	require.Equal(t, "conflict", f.importText(changeMemo(text)))
+	f.passTime(10 * day)
+	require.Equal(t, "conflict", f.importText(changeMemo(text)))
+	require.Equal(t, "rejected hold_released earlier", f.importText(text))
+}
