@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -12,6 +13,7 @@ import (
 	"github.com/wickerline/wickerline/internal/operator"
 	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/server/monitor"
+	"github.com/wickerline/wickerline/internal/server/remotesigner"
 )
 
 func init() {
@@ -81,7 +83,7 @@ func writeDiagnosis(w io.Writer, report *monitor.Report) {
 	if verdict := report.Verdict; verdict.Text != "" { // Release 0.1.0 sends none.
 		fmt.Fprintln(w, strings.TrimSpace(verdict.Text+" "+verdict.Margin))
 	}
-	if !report.IsObserver {
+	if !report.IsObserver && !report.IsRemoved {
 		fmt.Fprintf(w, "%s is at height %d. Stake %d of %d votes, and a quorum is %d.\n",
 			report.Name, report.Height, quorum.VotingStake, quorum.TotalStake, quorum.RequiredStake)
 	}
@@ -104,6 +106,7 @@ func newSafeToStopCommand() *cobra.Command {
 
 Before it answers "safe", it observes 12 further blocks, which take about 25 s on an idle chain.
 Meanwhile, and for 30 s after that answer, the other firms' calls count this validator as stopped.
+A standby is safe to stop while another process holds the remote signer.
 
 Exit status: 0 safe; 2 not safe; 1 the validator does not answer.`,
 		Example: "  wickerline safe-to-stop --wait 30m && systemctl restart wickerline",
@@ -113,6 +116,9 @@ Exit status: 0 safe; 2 not safe; 1 the validator does not answer.`,
 	command.Flags().DurationVar(&timeout, "wait", 0, "wait up to this long for the stop to become safe")
 	return options.attach(command, func(command *cobra.Command, address string, _ []string) error {
 		verdict, err := operator.ConfirmSafeToStop(command.Context(), address, marginStake, timeout)
+		if errors.Is(err, syscall.ECONNREFUSED) && monitor.IsStandby(address) {
+			verdict, err = monitor.ConfirmStandbyStop(command.Context(), address, remotesigner.MaxTakeoverTime)
+		}
 		switch {
 		case err != nil:
 			return err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wickerline/wickerline/internal/credential"
 	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/server/monitor"
 	"github.com/wickerline/wickerline/internal/server/remotesigner"
 )
 
@@ -28,8 +29,11 @@ func (n *node) openKeys(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	marker := monitor.StandbyMarker{AdminAddress: n.home.Config.Admin.ListenAddress}
+	defer marker.SetStandby(false)
 	n.remoteSigner, err = remotesigner.Connect(ctx, remotesigner.ClientConfig{
 		ChainID: n.home.ChainID, Address: config.Address, TLSKey: tlsKey, SignerKey: config.TLSKey, Logger: n.log,
+		IsDiskHung: n.isBlockedByDisk, OnAttempt: marker.SetStandby,
 	})
 	if err == nil {
 		n.credentialKeys = n.remoteSigner.ListCredentialKeys()

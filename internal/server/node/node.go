@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -48,6 +49,8 @@ type node struct {
 	// credentialKeys are the consensus keys, for everything but the replica.
 	credentialKeys []crypto.Signer
 	remoteSigner   *remotesigner.Client // nil with local keys.
+	diskWatch      diskWatch            // Used only with remoteSigner.
+	committedAt    atomic.Int64         // The time of the last commit, as a time.Duration of the loop's clock.
 	// observerKeys are the observers of this site and distantObserverKeys the others, as of observerSource.
 	observerKeys, distantObserverKeys map[string]chain.PublicKey
 	observerSource                    *governance.State
@@ -125,6 +128,10 @@ func runValidator(
 }
 
 func (n *node) openReplica(directory disk.FS, watermark disk.File, bootNonce uint64) (err error) {
+	if n.remoteSigner != nil {
+		directory = watchedFS{directory, &n.diskWatch}
+		watermark = n.diskWatch.wrapFile(watermark)
+	}
 	config := replica.Config{
 		Name: n.home.Config.Name, Genesis: n.home.Genesis, ChainID: n.home.ChainID, BootNonce: bootNonce,
 		Options: buildReplicaOptions(n.home.Config), IsObserver: n.home.Config.Observer != nil,
@@ -267,6 +274,7 @@ func (n *node) logHostLimits() {
 // publishCommit updates the status first, so that no client sees a block above the status height.
 func (n *node) publishCommit(block *chain.CommittedBlock) {
 	n.loop.publishStatus()
+	n.committedAt.Store(int64(n.loop.clock.GetMonotonic()))
 	n.api.PublishCommit(block)
 	n.monitor.ObserveCommit(block)
 	n.admitObservers()

@@ -27,11 +27,14 @@ const (
 	standbyPollInterval = 200 * time.Millisecond
 	// releasePeriod is how long a process leaves the session of a signer before protocolV3 free for a standby.
 	releasePeriod = reconnectPeriod + time.Second
+	// MaxTakeoverTime bounds the time from the failure of the session's holder until a standby has the session.
+	MaxTakeoverTime = sessionTimeout + reconnectPeriod + time.Second
 )
 
 var (
 	errNoSession = errors.New("no session with the remote signer")
-	errReleased  = errors.New("no peer supplies a block that this process lacks, so it offers the session to a standby")
+	errReleased  = errors.New("this process lacks a block or its disk hangs, so it offers the session to a standby")
+	errDiskHung  = fmt.Errorf("the disk has hung, so this process has asked for a failover: %w", component.ErrSignerInUse)
 )
 
 // ClientConfig is a validator's access to its signer.
@@ -41,16 +44,24 @@ type ClientConfig struct {
 	TLSKey    *chain.PrivateKey
 	SignerKey chain.PublicKey
 	Logger    *slog.Logger
+	// IsDiskHung, if not nil, is called before each request of the session, and must not block. While it is true, the
+	// client offers the session to a standby.
+	IsDiskHung func() bool
+	// OnAttempt, if not nil, is called after each attempt of Connect. isStandby means that the signer has refused it in
+	// favour of another process.
+	OnAttempt func(isStandby bool)
 }
 
 // Client implements component.RemoteSigner. It is safe for concurrent use.
 type Client struct {
-	chainID chain.Hash
-	dialer  tls.Dialer
-	address string
-	keys    []chain.PublicKey
-	ctx     context.Context // Ends with Close.
-	cancel  context.CancelFunc
+	chainID    chain.Hash
+	dialer     tls.Dialer
+	address    string
+	keys       []chain.PublicKey
+	ctx        context.Context // Ends with Close.
+	cancel     context.CancelFunc
+	logger     *slog.Logger
+	isDiskHung func() bool
 
 	// Each has its own connection, so that no handshake of the API delays a vote or a skip request.
 	session, skips, credentials channel
@@ -64,6 +75,8 @@ type Client struct {
 	lacksRecords bool
 	// isReplaced means that the signer's last answer gave the session to another process.
 	isReplaced bool
+	// hasFailedOver means that IsDiskHung has passed the session to a standby. This process never requests it again.
+	hasFailedOver bool
 	// releasedUntil is the time before which this process requests no session.
 	releasedUntil time.Time
 }
@@ -80,7 +93,7 @@ func newClient(ctx context.Context, config ClientConfig) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{chainID: config.ChainID, address: config.Address}
+	c := &Client{chainID: config.ChainID, address: config.Address, logger: config.Logger, isDiskHung: config.IsDiskHung}
 	c.dialer = tls.Dialer{NetDialer: &net.Dialer{Timeout: callTimeout}, Config: tlsConfig}
 	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	return c, nil
@@ -95,6 +108,9 @@ func Connect(ctx context.Context, config ClientConfig) (*Client, error) {
 	standbyNotices, failureNotices := rate.Sometimes{Interval: time.Minute}, rate.Sometimes{Interval: 10 * time.Second}
 	for {
 		response, err := c.openSession()
+		if config.OnAttempt != nil {
+			config.OnAttempt(errors.Is(err, component.ErrSignerInUse))
+		}
 		switch {
 		case err == nil:
 			c.keys = response.keys
@@ -184,6 +200,9 @@ func (c *Client) openSession() (sessionResponse, error) {
 
 // requestSession is called under the mutex of session.
 func (c *Client) requestSession() (response sessionResponse, err error) {
+	if c.hasFailedOver {
+		return response, errDiskHung
+	}
 	if time.Now().Before(c.releasedUntil) {
 		return response, errReleased
 	}
@@ -233,10 +252,14 @@ func (c *Client) signBallots(request *component.SigningRequest) (results []compo
 	if request.ReportsRollback {
 		return nil, c.reportRollback()
 	}
-	if request.RequestsFailover {
+	if isDiskHung := c.isDiskHung != nil && c.isDiskHung(); isDiskHung || request.RequestsFailover {
 		if err := c.requestFailover(); err != nil {
 			c.isReplaced = errors.Is(err, component.ErrSignerInUse)
 			c.hasSession.Store(false)
+			if c.hasFailedOver = isDiskHung && c.isReplaced; c.hasFailedOver {
+				c.logger.Error("the disk hangs; the standby takes over, and this process exits once the disk answers")
+				return nil, errNoSession // OpenSession reports the cause.
+			}
 			return nil, err
 		}
 	}
