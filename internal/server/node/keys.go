@@ -42,13 +42,18 @@ func (n *node) openKeys(ctx context.Context) error {
 }
 
 // needsNewSignerKey reports whether the remote signer has gained a key since the start while this validator is out of
-// service. It does not consult the validator set, since peers refuse a validator that has missed the change of its key.
+// service. A ready validator needs only the key that the validator set names: a restart with a wrong one would cost
+// it its peers. Any other may have missed the change of its key, since peers then refuse it.
 func (n *node) needsNewSignerKey() bool {
 	if n.remoteSigner == nil || !n.remoteSigner.HasNewKey() {
 		return false
 	}
 	status := n.loop.getStatus()
-	return !status.Signing || !status.Ready
+	if !status.Ready {
+		return true
+	}
+	index, isMember := status.Epoch.FindValidator(status.Name)
+	return isMember && !status.Signing && n.remoteSigner.IsNewKey(status.Epoch.Validators[index].ConsensusKey)
 }
 
 func (n *node) closeKeys() {

@@ -139,10 +139,11 @@ func (c *Client) Close() { c.cancel() }
 func (c *Client) ListKeys() []chain.PublicKey { return c.keys }
 
 // HasNewKey reports whether the signer listed a key for the latest session that ListKeys lacks.
-func (c *Client) HasNewKey() bool {
-	return slices.ContainsFunc(*c.sessionKeys.Load(), func(key chain.PublicKey) bool {
-		return !slices.Contains(c.keys, key)
-	})
+func (c *Client) HasNewKey() bool { return slices.ContainsFunc(*c.sessionKeys.Load(), c.IsNewKey) }
+
+// IsNewKey reports whether the signer listed key for the latest session, and ListKeys lacks it.
+func (c *Client) IsNewKey(key chain.PublicKey) bool {
+	return slices.Contains(*c.sessionKeys.Load(), key) && !slices.Contains(c.keys, key)
 }
 
 func (h *channel) closeConnection() {
