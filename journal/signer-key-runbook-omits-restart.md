@@ -10,7 +10,10 @@ Case: `signer-key-runbook-omits-restart`. **Found by** an independent test of th
 
 **Fix.** Each session's list is compared with the first. If it has a new key and the validator does not sign or is not ready, the validator restarts
 within its process, as it does after temporary read errors. The peer identity, the API's certificates and the voter all take the keys at the start,
-so one restart is simpler than three updates. It does not wait for the validator set to name the key: peers refuse a validator that has missed that change.
+so one restart is simpler than three updates. Only a ready validator waits for the validator set to name the key: peers refuse one that has missed that change.
+
+**A regression.** At first a ready validator restarted for any new key. After a signer's start with a wrong key it then lost its peers, and
+`TestValidatorWhoseSignerHasAWrongKeyNeverCountsAsVoting` failed in most runs.
 
 **Cost.** Up to 5 s until the check. The restart closes the API's connections, and a standby may take over. A validator that is in service is not restarted.
 

@@ -95,6 +95,8 @@ func (r *Report) diagnose() []Finding {
 	}
 	if r.IsObserver {
 		checks = []func(*findingList){r.checkObserver, r.checkResources}
+	} else if r.IsRemoved { // The members disconnect it, so it knows nothing of them or of the chain.
+		checks = []func(*findingList){r.checkProcess, r.checkResources}
 	} else if r.isStarting() { // The others would blame peers that it has not heard from yet.
 		findings.add(SeverityWarning, "starting", "This validator has just started; ask again in a few seconds.")
 		checks = []func(*findingList){r.checkProcess, r.checkResources}

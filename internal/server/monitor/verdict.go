@@ -62,7 +62,7 @@ func (r *Report) buildChainVerdict() Verdict {
 	case r.isBehind():
 		return Verdict{State: StateCatchingUp, Text: fmt.Sprintf(
 			"This validator is catching up: it is at height %d and the network is at %d.", r.Height, r.NetworkHeight)}
-	case len(r.Validators) > 0 && r.FindValidator(r.Name) == nil && r.IsCutOff:
+	case r.IsRemoved || len(r.Validators) > 0 && r.FindValidator(r.Name) == nil && r.IsCutOff:
 		return Verdict{
 			State: StateIsolated,
 			Text:  "This validator is not in the validator set, so its view may be outdated.",
