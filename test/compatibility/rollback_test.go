@@ -27,9 +27,7 @@ func TestKnownIssuePreviousReleaseTreatsASnapshotGapAsDamage(t *testing.T) {
 	u.waitForReport(source.AdminAddress, func(r *monitor.Report) bool { return r.Height > report.Height+30 })
 	u.current.run("snapshot", "export", "--home", source.Directory, u.getPath(snapshotFileName))
 	u.current.run("snapshot", "import", "--home", lagging.Directory, u.getPath(snapshotFileName))
-	output, err := devnettest.RunCommand(t, "data", "verify", "--home", lagging.Directory)
-	require.NoError(t, err)
-	require.Contains(t, output, "A snapshot has skipped blocks")
+	require.Contains(t, u.current.run("data", "verify", "--home", lagging.Directory), "A snapshot has skipped blocks")
 	_, err = devnettest.RunProgram(t, u.previous.path, "data", "verify", "--home", lagging.Directory)
 	require.ErrorContains(t, err, "damaged")
 
