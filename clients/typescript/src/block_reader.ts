@@ -25,6 +25,9 @@ const MAX_BACKOFF_MS = 1000;
 /** A block counts as arriving from this many bytes on, and for at most MAX_TRANSFER_MS. */
 const MIN_PROGRESS_BYTES = 4096;
 const MAX_TRANSFER_MS = 1_200_000;
+/** Half of a signer's default subscriptions. Further streams to one endpoint are open only while they are read. */
+const MAX_RETAINED_STREAMS = 8;
+const REFUSAL_POLL_INTERVAL_MS = 50;
 
 /** The read of one block, which can outlast a call. */
 interface BlockRequest {
@@ -77,9 +80,24 @@ export class BlockReader {
 
   /** The disclosed keys of an ended epoch can certify any block. Through its parents, the last confirms them all. */
   async confirmBlocks(deadlineMs: number): Promise<void> {
-    await confirmEndedEpochs(this.network, [this.#lastBlock!], deadlineMs).catch((cause: unknown) => {
-      throw new PendingError([], cause);
-    });
+    await this.runHeaderCheck(() => confirmEndedEpochs(this.network, [this.#lastBlock!], deadlineMs)).catch(
+      (cause: unknown) => {
+        throw new PendingError([], cause);
+      },
+    );
+  }
+
+  /**
+   * Runs check, whose GetBlock calls need a subscription as the stream does. It closes the stream if the client has too
+   * many at that endpoint, or once the endpoint refuses such a call, since other clients may hold the rest.
+   */
+  async runHeaderCheck(check: () => Promise<void>): Promise<void> {
+    const startMs = performance.now();
+    if (this.#stream && !this.#pending && this.#stream.endpoint.streamCount > MAX_RETAINED_STREAMS) this.closeStream();
+    const timer = setInterval(() => {
+      if (this.#stream && this.#stream.endpoint.blockReadRefusedAtMs >= startMs) this.closeStream();
+    }, REFUSAL_POLL_INTERVAL_MS).unref();
+    await check().finally(() => clearInterval(timer));
   }
 
   /** Whether the block for which readBlock has waited in vain is arriving on a slow link. */

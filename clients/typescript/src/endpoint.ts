@@ -66,6 +66,8 @@ export class Endpoint {
   submissionDemotedUntilMs = 0;
   /** Until this time, a call that has one answer waits only briefly for this endpoint's. */
   unresponsiveUntilMs = 0;
+  /** When the server last refused a GetBlock call as overloaded. That call shares its limit with streams. */
+  blockReadRefusedAtMs = -Infinity;
   /** What a plaintext server calls itself, or "" if it has not said. */
   serverName: string | undefined;
   isObserver = false;
@@ -105,7 +107,9 @@ export class Endpoint {
     if (!text.startsWith("{")) throw new Error(`${origin} answered ${method} with HTTP status ${status} and no JSON`);
     const message = JSON.parse(text);
     if (status === 200) return message;
-    throw this.#buildStatusError(message);
+    const error = this.#buildStatusError(message);
+    if (method === "GetBlock" && error instanceof OverloadError) this.blockReadRefusedAtMs = performance.now();
+    throw error;
   }
 
   /**
@@ -135,6 +139,10 @@ export class Endpoint {
       throw this.#explainError(error as Error);
     }
     return this.#parseResponses(connection.streamResponses(method, body, onBytes));
+  }
+
+  get streamCount(): number {
+    return this.#streamConnections.size;
   }
 
   /** The measured round trip, or else its estimate. */

@@ -175,7 +175,7 @@ class EntryScan {
     const isRecent = performance.now() - this.#confirmedAtMs < MAX_CONFIRMATION_AGE_MS;
     if (isRecent) await this.#readBlocks(deadlineMs, query);
     if (!isRecent || !hasBacklog()) {
-      await this.network.confirmHeight(deadlineMs);
+      await this.#reader.runHeaderCheck(() => this.network.confirmHeight(deadlineMs));
       this.#targetHeight = this.network.verifiedHeight;
       this.#confirmedAtMs = performance.now();
       await this.#readBlocks(deadlineMs, query);

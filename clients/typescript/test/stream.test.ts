@@ -2,6 +2,7 @@
 import assert from "node:assert/strict";
 import { Readable } from "node:stream";
 import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Endpoint } from "../src/endpoint.js";
 import { encodeEnvelope, readEnvelopes } from "../src/framing.js";
 import type { Client, ClientOptions, Receipt } from "../src/index.js";
@@ -54,6 +55,26 @@ describe("streams", { timeout: 600_000 }, () => {
     await checkCredits(reader, receipts);
     assert.ok(calls.callCount() < receipts.length / 2, `${calls.callCount()} requests`);
   });
+
+  for (const clientCount of [1, 20]) {
+    test(`20 streams of ${clientCount} clients of one signer leave subscriptions for their height checks`, async () => {
+      const options = { endpoints: devnet.endpoints.slice(0, 1), disableFallback: true };
+      const readers = Array.from({ length: clientCount }, () => devnet.createClient("firm-001", options));
+      const payer = devnet.createClient();
+      const first = await payer.submitOperation(createTransfer(1n));
+      const query = { after: String(first.commit.header.height - 1n), incomingOnly: true };
+      const streams = Array.from({ length: 20 }, (_, index) => readers[index % clientCount]!.streamEntries(query));
+      const readIds = () => Promise.all(streams.map(async (stream) => (await stream.next()).value.operation.id));
+      assert.deepEqual(await readIds(), Array(20).fill(first.operation.id));
+      for (let roundCount = 0; roundCount < 2; roundCount++) {
+        const transfer = createTransfer(1n);
+        // The streams wait at the chain's end, where each has read an empty block.
+        const [ids] = await Promise.all([readIds(), sleep(3000).then(() => payer.submitOperation(transfer))]);
+        assert.deepEqual(ids, Array(20).fill(transfer.id));
+      }
+      for (const reader of readers) reader.closeConnections();
+    });
+  }
 
   test("a block that takes longer than every timeout arrives on a slow link", async (context) => {
     const payer = devnet.createClient("firm-000", { publicMemos: true });
