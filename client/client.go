@@ -9,8 +9,6 @@ import (
 	"net"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/submission"
 )
@@ -127,7 +125,7 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{config: config}
-	c.resolver = receiptResolver{c, semaphore.NewWeighted(maxResolverLookups), new(startHeightReader)}
+	c.resolver = newReceiptResolver(c)
 	c.answers.verifier, c.answers.timeout = config.Verifier, config.Timeout
 	c.answers.hasCacheFile = config.CacheFile != ""
 	c.answers.confirmCommit = func(ctx context.Context, commit Commit) error { return confirmEndedEpoch(ctx, c, commit) }

@@ -41,6 +41,14 @@ func (c *Client) GetPaymentState(ctx context.Context, key LookupKey) (*PaymentSt
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
+	return c.readPaymentState(ctx, key, readCurrent)
+}
+
+// readPaymentState takes readCurrent as read, or readWithFailover if the caller has confirmed the height.
+func (c *Client) readPaymentState(
+	ctx context.Context, key LookupKey,
+	read func(context.Context, *Client, readAttempt[*chain.PaymentState]) (*chain.PaymentState, error),
+) (*PaymentState, error) {
 	attempt := func(ctx context.Context, e *endpoint) (*chain.PaymentState, error) {
 		state, err := c.answers.fetchPaymentState(ctx, e, key)
 		if err == nil && state != nil {
@@ -48,7 +56,7 @@ func (c *Client) GetPaymentState(ctx context.Context, key LookupKey) (*PaymentSt
 		}
 		return state, err
 	}
-	proven, err := readCurrent(ctx, c, attempt)
+	proven, err := read(ctx, c, attempt)
 	if err == nil && proven == nil {
 		proven, err = readAgainstDenial(ctx, c, attempt)
 	}

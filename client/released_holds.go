@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 )
 
@@ -38,51 +37,55 @@ func (r receiptResolver) wrapReleaseCheck(kind Kind, onResult resultCallback, re
 	if c.config.HoldOutcomes.IsRecorded() {
 		return onResult
 	}
-	var startHeight *atomic.Uint64
-	if kind == KindHold {
-		startHeight = r.startHeights.requestHeight(c)
+	if kind == KindCancel {
+		return func(receipt *Receipt, err error) {
+			if err != nil || receipt.Result.Outcome != OutcomeSettled {
+				onResult(receipt, err)
+				return
+			}
+			go func() { onResult(r.resolveCancel(receipt, receivedAt.Add(c.config.Timeout))) }()
+		}
 	}
+	start := submissionStart{receivedAt, r.startHeights.requestHeight(c)}
 	return func(receipt *Receipt, err error) {
-		if err != nil || receipt.Result.Outcome != OutcomeSettled ||
-			kind == KindHold && r.isOpenedAfterStart(receipt, startHeight.Load(), receivedAt) {
+		if err != nil || receipt.Result.Outcome != OutcomeSettled || start.precedesByHeight(receipt) {
 			onResult(receipt, err)
 			return
 		}
-		go func() { onResult(r.resolveRelease(receipt, receivedAt.Add(c.config.Timeout))) }()
+		go func() { onResult(r.resolveOpening(receipt, start)) }()
 	}
 }
 
-// isOpenedAfterStart reports whether the hold of receipt has opened after its submission began, so that it needs no
-// read. A validator answers a retry with the original's receipt, so only the block's position tells. startHeight bounds
-// the chain's height at receivedAt, or is 0.
-func (r receiptResolver) isOpenedAfterStart(receipt *Receipt, startHeight uint64, receivedAt time.Time) bool {
-	header := receipt.Commit.Header
-	// No height is confirmed in a stall. The margin exceeds every lag of the clock that GetClockLag ignores.
-	isMuchLater := time.UnixMilli(header.TimeMs).Sub(receivedAt) > defaultMaxBlockAge &&
-		r.client.config.Verifier.GetClockLag() == 0
-	return !receipt.Result.IsRepeat() && (startHeight != 0 && header.Height > startHeight || isMuchLater)
+// resolveOpening takes the settled receipt of a hold that may have opened before start.
+func (r receiptResolver) resolveOpening(receipt *Receipt, start submissionStart) (*Receipt, error) {
+	ctx, cancel := context.WithDeadline(r.client.ctx, start.receivedAt.Add(r.client.config.Timeout))
+	defer cancel()
+	hold := &receipt.Operation
+	state, err := r.fetchHoldState(ctx, LookupKey{receipt.Signer, hold.ID, hold.CreatedAtMs}, receipt, &start)
+	if errors.Is(err, errReceiptIsCurrent) {
+		return receipt, nil
+	}
+	return buildHoldReceipt(receipt, hold, state, err)
 }
 
-// resolveRelease takes the settled receipt of a hold, or of a cancel that came after its ID's operation.
-func (r receiptResolver) resolveRelease(receipt *Receipt, deadline time.Time) (*Receipt, error) {
+// resolveCancel takes the settled receipt of a cancel that came after its ID's operation.
+func (r receiptResolver) resolveCancel(receipt *Receipt, deadline time.Time) (*Receipt, error) {
 	c := r.client
 	ctx, cancel := context.WithDeadline(c.ctx, deadline)
 	defer cancel()
 	if err := r.lookups.Acquire(ctx, 1); err != nil {
 		return nil, c.newPendingError(&receipt.Operation, err)
 	}
-	defer r.lookups.Release(1)
-	if receipt.Operation.Kind == KindHold {
-		return applyHoldState(ctx, c, receipt, &receipt.Operation)
-	}
 	hold, err := FetchOriginalHold(ctx, c, receipt)
+	r.lookups.Release(1)
 	switch {
 	case err != nil:
 		return nil, err
 	case hold == nil:
 		return receipt, nil
 	}
-	return applyHoldState(ctx, c, receipt, hold)
+	state, err := r.fetchHoldState(ctx, LookupKey{receipt.Signer, hold.ID, hold.CreatedAtMs}, receipt, nil)
+	return buildHoldReceipt(receipt, hold, state, err)
 }
 
 // FetchOriginalHold takes the receipt of a cancel whose recorded outcome is settled. It returns the hold that has
@@ -123,8 +126,13 @@ func fetchCancelledReceipt(ctx context.Context, c *Client, cancel *Receipt) (*Re
 
 // applyHoldState returns receipt, which reports the opening of its signer's hold, with the hold's present outcome.
 func applyHoldState(ctx context.Context, c *Client, receipt *Receipt, hold *Operation) (*Receipt, error) {
+	state, err := c.GetPaymentState(ctx, LookupKey{receipt.Signer, hold.ID, hold.CreatedAtMs})
+	return buildHoldReceipt(receipt, hold, state, err)
+}
+
+// buildHoldReceipt is applyHoldState for the result of a read, state or err.
+func buildHoldReceipt(receipt *Receipt, hold *Operation, state *PaymentState, err error) (*Receipt, error) {
 	key := LookupKey{receipt.Signer, hold.ID, hold.CreatedAtMs}
-	state, err := c.GetPaymentState(ctx, key)
 	if pending, isPending := errors.AsType[*PendingError](err); isPending {
 		err = pending.Cause
 	} else if err == nil && state.Operation != hold.GetContent() {

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -84,24 +85,83 @@ func commitRejectedHold(t *testing.T, network *apitest.Network) client.Operation
 
 func TestNewHoldAboveTheConfirmedHeightNeedsNoStateRead(t *testing.T) {
 	t.Parallel()
+	requireCallWithoutStateRead(t, 0, func(c *client.Client) {
+		hold := client.NewHold(payerFirm+"/account-0", payeeFirm+"/account-0", 1, "EUR", time.Hour)
+		requireSettled(t, startSubmission(t, c, hold))
+	})
+}
+
+// requireCallWithoutStateRead repeats submit, with a client of the member at memberIndex, until it has read no state.
+// An operation that commits before the height is confirmed takes the read.
+func requireCallWithoutStateRead(t *testing.T, memberIndex int, submit func(*client.Client)) {
 	network := apitest.Start(t, apitest.Options{})
 	network.CommitContinuously(200 * time.Millisecond)
 	var readCount atomic.Int32
-	c := newClientOf(t, network, startProxy(t, network.Validators[0], func(method string) http.Handler {
+	config := network.GetClientConfig(memberIndex)
+	config.DialContext = nil
+	config.Endpoints = []string{startProxy(t, network.Validators[0], func(method string) http.Handler {
 		if method == "GetPaymentState" {
 			readCount.Add(1)
 		}
 		return nil
-	}))
-	// A hold that commits before the height is confirmed takes the read.
+	})}
+	c := apitest.NewClient(t, config)
 	for attemptCount := 1; ; attemptCount++ {
-		hold := client.NewHold(payerFirm+"/account-0", payeeFirm+"/account-0", 1, "EUR", time.Hour)
-		requireSettled(t, startSubmission(t, c, hold))
+		submit(c)
 		if readCount.Swap(0) == 0 {
 			return
 		}
-		require.Less(t, attemptCount, 50, "every new hold has taken a read of its state")
+		require.Less(t, attemptCount, 50, "every new operation has taken a read of its hold's state")
 	}
+}
+
+func TestReadsOfHoldStatesShareAHeightCheck(t *testing.T) {
+	t.Parallel()
+	const holdCount = 480
+	network := apitest.Start(t, apitest.Options{})
+	var holds []client.Operation
+	for range holdCount {
+		holds = append(holds, client.NewHold(payerFirm+"/account-0", payeeFirm+"/account-0", 1, "EUR", time.Hour))
+	}
+	for batch := range slices.Chunk(holds, 20) {
+		network.CommitBlock(network.SignBatch(0, batch...))
+	}
+	network.CommitContinuously(200 * time.Millisecond)
+	var checkCount atomic.Int32
+	c := newClientOf(t, network, startProxy(t, network.Validators[0], func(method string) http.Handler {
+		if method == "GetBlock" {
+			checkCount.Add(1)
+			time.Sleep(time.Second) // The round trip to a distant witness.
+		}
+		return nil
+	}))
+	var results []<-chan submissionResult
+	for _, hold := range holds { // Each retry needs a read.
+		results = append(results, startSubmission(t, c, hold))
+	}
+	for _, result := range results {
+		requireSettled(t, result)
+	}
+	require.Less(t, int(checkCount.Load()), holdCount/20)
+}
+
+func TestRetryOfARejectedHoldWithASlowClockAndAnOutageDoesNotSaySettled(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{})
+	network.ClockOffsetMs.Store(13_000)
+	hold := commitRejectedHold(t, network)
+	// After the outage the opening is no longer in the client's future. Its receipt precedes every later header.
+	outageEnd := time.Now().Add(9 * time.Second)
+	c := newClientOf(t, network, startProxy(t, network.Validators[0], func(method string) http.Handler {
+		time.Sleep(time.Until(outageEnd))
+		if method != "SubmitStream" {
+			time.Sleep(time.Until(outageEnd.Add(2 * time.Second)))
+		}
+		return nil
+	}))
+	receipt, err := c.Submit(t.Context(), hold)
+	require.NoError(t, err)
+	require.Equal(t, client.OutcomeReleased, receipt.Result.Outcome)
 }
 
 func TestCancelOfAPrunedHoldHasAnUnknownOutcome(t *testing.T) {

@@ -13,6 +13,12 @@ import (
 // maxResolverLookups bounds the concurrent reads of a receiptResolver.
 const maxResolverLookups = 16
 
+// maxHoldStateReads bounds its concurrent reads of holds' states. It is a quarter of a signer's concurrent_requests.
+const maxHoldStateReads = 64
+
+// errReceiptIsCurrent means that a receipt is from after the start of its submission, and so needs no read.
+var errReceiptIsCurrent = errors.New("the receipt's block was committed during the submission")
+
 // HoldEndedError is the Cause of a PendingError for an accept or reject that came after the end of a hold which has
 // paid or may have. Its Receipt has the reason expired or hold_not_open, and that operation moved nothing.
 type HoldEndedError struct {
@@ -32,7 +38,17 @@ func (e *HoldEndedError) Error() string {
 type receiptResolver struct {
 	client       *Client
 	lookups      *semaphore.Weighted
+	stateReads   *semaphore.Weighted
 	startHeights *startHeightReader
+}
+
+func newReceiptResolver(c *Client) receiptResolver {
+	return receiptResolver{
+		client:       c,
+		lookups:      semaphore.NewWeighted(maxResolverLookups),
+		stateReads:   semaphore.NewWeighted(maxHoldStateReads),
+		startHeights: new(startHeightReader),
+	}
 }
 
 // submitEncrypted queues an operation that is ready for signing. Its timeout has started at receivedAt.
@@ -46,38 +62,68 @@ func (r receiptResolver) submitEncrypted(operation Operation, receivedAt time.Ti
 		return r.client.submitter.enqueue(operation, receivedAt, onResult)
 	}
 	deadline := receivedAt.Add(r.client.config.Timeout)
+	start := submissionStart{receivedAt: receivedAt}
+	if isAnswer {
+		start.height = r.startHeights.requestHeight(r.client)
+	}
 	return r.client.submitter.enqueue(operation, receivedAt, func(receipt *Receipt, err error) {
 		switch {
 		case err == nil && hasDetails && receipt.Result.Outcome == OutcomeConflict:
 			go func() { onResult(r.resolveConflict(receipt, deadline)) }()
-		case err == nil && isAnswer && provesUnpaidHold(r.client.config.Verifier, receipt, receivedAt):
+		case err == nil && isAnswer && provesUnpaidHold(r.client.config.Verifier, receipt):
+			if !start.precedesByHeight(receipt) { // The hold may have opened and paid after an earlier execution.
+				go func() { onResult(r.resolveLateAnswer(receipt, &start, deadline)) }()
+				return
+			}
 			onResult(receipt, nil)
 		case err == nil && isAnswer && (receipt.Result.Reason == ReasonExpired || receipt.Result.Reason == ReasonHoldNotOpen):
-			go func() { onResult(r.resolveLateAnswer(receipt, deadline)) }()
+			go func() { onResult(r.resolveLateAnswer(receipt, nil, deadline)) }()
 		default:
 			onResult(receipt, err)
 		}
 	})
 }
 
+// fetchHoldState returns the present state of the hold with key. If start is not nil and is found to precede receipt,
+// it returns errReceiptIsCurrent without a read.
+func (r receiptResolver) fetchHoldState(
+	ctx context.Context, key LookupKey, receipt *Receipt, start *submissionStart,
+) (*PaymentState, error) {
+	c, checkedAt := r.client, time.Now()
+	// The check takes no slot, so that any number of receipts share one round trip to the witness.
+	if err := c.confirmHeight(ctx); err != nil {
+		return nil, err
+	}
+	confirmedHeight := c.GetVerifiedHeight()
+	if err := r.stateReads.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer r.stateReads.Release(1)
+	latest := c.config.Verifier.getLatestCommit().Header
+	if start != nil && latest != nil && start.precedesByAge(receipt, checkedAt, confirmedHeight, latest) {
+		return nil, errReceiptIsCurrent
+	}
+	return c.readPaymentState(ctx, key, readWithFailover)
+}
+
 // resolveLateAnswer takes the receipt of an accept or reject with the reason expired or hold_not_open, which the ledger
 // also gives for an answered hold whose record it no longer has, or never had. It returns late only if the hold never
-// paid.
-func (r receiptResolver) resolveLateAnswer(late *Receipt, deadline time.Time) (*Receipt, error) {
+// paid. start is nil unless provesUnpaidHold accepts late.
+func (r receiptResolver) resolveLateAnswer(late *Receipt, start *submissionStart, deadline time.Time) (*Receipt, error) {
 	c := r.client
 	hold := late.Operation.GetOriginal()
 	ctx, cancel := context.WithDeadline(c.ctx, deadline)
 	defer cancel()
 	ended := &HoldEndedError{Receipt: late}
-	if r.lookups.Acquire(ctx, 1) == nil {
-		defer r.lookups.Release(1)
-		state, err := c.GetPaymentState(ctx, LookupKey{hold.GetPayer(), hold.ID, hold.CreatedAtMs})
-		if err == nil && state.Operation == hold {
-			ended.State = state
-		} else if (err == nil || errors.Is(err, errNoResult)) && late.Result.Reason == ReasonHoldNotOpen &&
-			hold.CreatedAtMs >= c.config.Verifier.ComputeIDHorizonMs(late.Commit.Header.TimeMs) {
-			return late, nil // The ledger still remembers every operation of that time, so this hold has never opened.
-		}
+	state, err := r.fetchHoldState(ctx, LookupKey{hold.GetPayer(), hold.ID, hold.CreatedAtMs}, late, start)
+	switch {
+	case errors.Is(err, errReceiptIsCurrent):
+		return late, nil
+	case err == nil && state.Operation == hold:
+		ended.State = state
+	case (err == nil || errors.Is(err, errNoResult)) && late.Result.Reason == ReasonHoldNotOpen &&
+		hold.CreatedAtMs >= c.config.Verifier.ComputeIDHorizonMs(late.Commit.Header.TimeMs):
+		return late, nil // The ledger still remembers every operation of that time, so this hold has never opened.
 	}
 	if state := ended.State; state != nil && !state.Status.IsPaid() && state.Status != HoldEnded {
 		return late, nil

@@ -4,7 +4,39 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
 )
+
+// blockTimeMargin covers the difference between the clocks of two proposers.
+const blockTimeMargin = chain.MaxCreationLeadMs * time.Millisecond
+
+// submissionStart tells whether a receipt's block was committed after its submission began. A validator answers a retry
+// with the original's receipt, so only the block's position shows that. The local wall clock may be wrong, and is not
+// compared with block times.
+type submissionStart struct {
+	receivedAt time.Time
+	// height is an upper bound of the chain's height at receivedAt, or 0.
+	height *atomic.Uint64
+}
+
+// precedesByHeight reports whether the operation of receipt was executed above the start height.
+func (s submissionStart) precedesByHeight(receipt *Receipt) bool {
+	height := s.height.Load()
+	return !receipt.Result.IsRepeat() && height != 0 && receipt.Commit.Header.Height > height
+}
+
+// precedesByAge serves a submission that began in a stall, when no height is confirmed. confirmedHeight bounds the
+// chain's height at checkedAt, so a block beyond the heights then in flight was proposed after checkedAt. If latest is
+// such a block, its time bounds the age that the block of receipt had at checkedAt.
+func (s submissionStart) precedesByAge(
+	receipt *Receipt, checkedAt time.Time, confirmedHeight uint64, latest *chain.Header,
+) bool {
+	maxAge := time.UnixMilli(latest.TimeMs).Sub(time.UnixMilli(receipt.Commit.Header.TimeMs))
+	return !receipt.Result.IsRepeat() && latest.Height > confirmedHeight+chain.MaxPipelineDepth &&
+		maxAge < checkedAt.Sub(s.receivedAt)-blockTimeMargin
+}
 
 // startHeightReader confirms the chain's height in the background, concurrently with submissions. It runs one check at
 // a time, which all requests from before its start share.

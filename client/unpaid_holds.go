@@ -1,20 +1,14 @@
 package client
 
-import (
-	"time"
-
-	"github.com/wickerline/wickerline/chain"
-)
+import "github.com/wickerline/wickerline/chain"
 
 // provesUnpaidHold reports whether the receipt of an accept or reject shows, without a read, that its hold had not paid
-// at receivedAt. From protocol 3 on, the reason is hold_accepted for as long as the ledger remembers the accept.
-func provesUnpaidHold(v *Verifier, answer *Receipt, receivedAt time.Time) bool {
+// at its block. From protocol 3 on, the reason is hold_accepted for as long as the ledger remembers the accept.
+func provesUnpaidHold(v *Verifier, answer *Receipt) bool {
 	header := answer.Commit.Header
-	// The hold may have opened and paid after an earlier execution of this answer.
-	isCurrent := !answer.Result.IsRepeat() && header.TimeMs >= receivedAt.UnixMilli()
 	// An epoch that is announced and not yet verified may have shortened the ID retention.
 	knowsRetention := header.NextEpochHash == header.EpochHash
 	earliestAcceptMs := answer.Operation.GetOriginal().CreatedAtMs - chain.MaxCreationLeadMs
-	return answer.Result.Reason == ReasonHoldNotOpen && isCurrent && knowsRetention &&
+	return answer.Result.Reason == ReasonHoldNotOpen && knowsRetention &&
 		v.getProtocol(header.Height).HasPaymentRecords && earliestAcceptMs >= v.ComputeIDHorizonMs(header.TimeMs)
 }

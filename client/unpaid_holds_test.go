@@ -1,8 +1,6 @@
 package client_test
 
 import (
-	"net/http"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -10,32 +8,30 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
 )
 
 func TestAnswerToAnUnopenedHoldNeedsNoRead(t *testing.T) {
-	p := startHoldParties(t, chain.LatestProtocolVersion)
-	var readCount atomic.Int32
-	config := p.network.GetClientConfig(1)
-	config.DialContext = nil
-	config.Endpoints = []string{startProxy(t, p.network.Validators[0], func(method string) http.Handler {
-		if method == "GetPaymentState" {
-			readCount.Add(1)
-		}
-		return nil
-	})}
-	hold := p.openHold("opened", time.Hour)
-	hold.ID = "never-opened"
-	accept, err := client.NewAccept(hold)
-	require.NoError(t, err)
-	receipt, err := apitest.NewClient(t, config).Submit(t.Context(), accept)
-	require.NoError(t, err)
-	require.Equal(t, client.ReasonHoldNotOpen, receipt.Result.Reason)
-	require.Zero(t, readCount.Load())
+	t.Parallel()
+	requireCallWithoutStateRead(t, 1, func(c *client.Client) {
+		accept, err := client.NewAccept(client.NewHold(payerFirm+"/account-0", payeeFirm+"/account-0", 1, "EUR", time.Hour))
+		require.NoError(t, err)
+		receipt, err := c.Submit(t.Context(), accept)
+		require.NoError(t, err)
+		require.Equal(t, client.ReasonHoldNotOpen, receipt.Result.Reason)
+	})
 }
 
 func TestRetryOfAnEarlyAnswerIsNotFinalOnceItsHoldHasPaid(t *testing.T) {
+	checkRetryOfEarlyAnswer(t, 0)
+}
+
+func TestRetryOfAnEarlyAnswerWithASlowClockIsNotFinalOnceItsHoldHasPaid(t *testing.T) {
+	checkRetryOfEarlyAnswer(t, 4*time.Second)
+}
+
+func checkRetryOfEarlyAnswer(t *testing.T, clockLag time.Duration) {
 	p := startHoldParties(t, chain.LatestProtocolVersion)
+	p.network.ClockOffsetMs.Store(clockLag.Milliseconds())
 	hold := p.openHold("opened", time.Hour)
 	hold.ID = "opened-later"
 	early, err := client.NewAccept(hold)

@@ -14,6 +14,6 @@ for a receipt from before the call, since the hold may have opened and paid sinc
 
 **Runs.** Seed 901, on 5 to 8 cores of a busy machine. Before: three of four failed, with 4,438, 1 and 11,153 operations. After: two of two passed with a first form of the fix, and two of two with the last.
 
-**Cost.** None known. A client whose clock is ahead of the block time still reads.
+**Cost.** None known. A client whose clock is ahead of the block time still reads. [A later fix](slow-clock-retry-of-rejected-hold-says-settled.md) replaced that comparison of clocks.
 
 **Tests.** `client/unpaid_holds_test.go`, and `clients/typescript/test/retries.test.ts`.

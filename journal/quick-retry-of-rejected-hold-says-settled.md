@@ -8,7 +8,7 @@ their verified height and at most 5 s older than the call. A new or idle client'
 
 **Fix.** Beside each submission of a hold, the client confirms the chain's height with two validators. Concurrent holds share the check, and the submission
 does not wait for it. Only a hold in a later block skips the read. No height is confirmed in a stall, so a block that is over 10 s younger than the call
-also counts, unless the client has seen that its clock is behind.
+also counts, unless the client has seen that its clock is behind. [That rule was wrong](slow-clock-retry-of-rejected-hold-says-settled.md), and has been replaced.
 
 | Rejected design | Why |
 |---|---|

@@ -43,8 +43,9 @@ import {
 } from "./operation.js";
 import { fetchPaymentState, fetchReceipt, type LookupKey, type PaymentState } from "./payment_state.js";
 import { findOperation, type Receipt } from "./receipt.js";
-import { applyHoldState, fetchOriginalHold, resolveReleases, type PaymentReader } from "./released_holds.js";
-import { StartHeightReader, type SubmissionStart } from "./start_height.js";
+import { applyHoldState, fetchOriginalHold, resolveRelease, type PaymentReader } from "./released_holds.js";
+import { Semaphore } from "./semaphore.js";
+import { StartHeightReader, SubmissionStart } from "./start_height.js";
 import { getKeyRange, getPrefixRange } from "./state_proof.js";
 import { fetchAccounts, fetchMembers, type Account, type Member } from "./state_reads.js";
 import { BATCH_LIFETIME_MS, Submitter } from "./submitter.js";
@@ -91,6 +92,9 @@ const DEFAULT_OPTIONS = {
 const ACCOUNT_PAGE_SIZE = 1000;
 const STREAM_WAIT_MS = 2000;
 const EXPIRY_POLL_INTERVAL_MS = 1000;
+/** Bound the reads that follow submissions. Together they are under half of a signer's concurrent_requests. */
+const MAX_CONCURRENT_LOOKUPS = 16;
+const MAX_HOLD_STATE_READS = 64;
 /** The age of the latest verified block beyond which the client reads the ID retention again. */
 const MAX_EPOCH_AGE_MS = 60_000;
 
@@ -121,6 +125,8 @@ export class Client {
   readonly #submitter: Submitter;
   readonly #encryptor: Encryptor;
   readonly #startHeights: StartHeightReader;
+  readonly #lookups = new Semaphore(MAX_CONCURRENT_LOOKUPS);
+  readonly #stateReads = new Semaphore(MAX_HOLD_STATE_READS);
 
   constructor(options: ClientOptions) {
     this.#options = completeOptions(options);
@@ -141,7 +147,7 @@ export class Client {
   async submitBatch(operations: readonly Operation[]): Promise<Receipt[]> {
     operations = structuredClone(operations); // The caller may reuse its objects while keys are fetched.
     const deadlineMs = this.#computeDeadlineMs();
-    const start: SubmissionStart = { timeMs: BigInt(Date.now()) };
+    const start = new SubmissionStart(this.#network);
     // An earlier call with the same IDs may have been sent.
     const ready = await this.#prepareOperations(operations, deadlineMs).catch((error) =>
       throwWithIds(
@@ -149,7 +155,7 @@ export class Client {
         operations.map(({ id }) => id),
       ),
     );
-    if (ready.some(({ kind }) => kind === "hold")) this.#startHeights.requestHeight(start);
+    if (ready.some(({ kind }) => ["hold", "accept", "reject"].includes(kind))) this.#startHeights.requestHeight(start);
     const unresolvedIds: string[] = [];
     let cause: unknown;
     const receipts = await this.#submitter.submitOperations(ready, deadlineMs).catch((error: unknown) => {
@@ -162,23 +168,19 @@ export class Client {
       unresolvedIds.push(operation.id);
       cause ??= error instanceof PendingError ? error.cause : error;
     };
-    const recorded: Receipt[] = [];
     const futureCancels = operations.filter(({ createdAtMs }, index) => createdAtMs > ready[index]!.createdAtMs);
     const completions = receipts.map((receipt) => this.#completeCancel(receipt, futureCancels, deadlineMs));
     await Promise.allSettled(completions);
-    for (const [index, receipt] of receipts.entries()) {
-      try {
-        recorded.push(await this.#resolveReceipt(await completions[index]!, start.timeMs, deadlineMs));
-      } catch (error) {
-        recordFailure(receipt, error);
-      }
-    }
+    const reader = this.#createSubmissionReader(start, deadlineMs);
+    const results = await Promise.allSettled(
+      completions.map(async (completion) =>
+        resolveRelease(reader, await this.#resolveReceipt(await completion, reader, deadlineMs)),
+      ),
+    );
     const finalReceipts: Receipt[] = [];
-    const clockLagMs = this.#options.verifier.getClockLagMs();
-    const results = await resolveReleases(this.#createReader(deadlineMs), recorded, start, clockLagMs);
     for (const [index, result] of results.entries()) {
       if (result.status === "fulfilled") finalReceipts.push(result.value);
-      else recordFailure(recorded[index]!, result.reason);
+      else recordFailure(receipts[index]!, result.reason);
     }
     if (unresolvedIds.length > 0) throw new PendingError(unresolvedIds, cause, finalReceipts);
     return finalReceipts;
@@ -229,13 +231,23 @@ export class Client {
     const deadlineMs = this.#computeDeadlineMs();
     const receipt = await this.#findReceipt({ signer: validateName("signer", signer), id: validateId(id) }, deadlineMs);
     const isOpening = receipt?.operation.kind === "hold" && receipt.result.outcome === "settled";
-    return isOpening ? applyHoldState(this.#createReader(deadlineMs), receipt, receipt.operation) : receipt;
+    const findPaymentState = (key: LookupKey) => this.#findPaymentState(key, deadlineMs);
+    return isOpening ? applyHoldState({ findPaymentState }, receipt, receipt.operation) : receipt;
   }
 
-  #createReader(deadlineMs: number): PaymentReader {
+  #createSubmissionReader(start: SubmissionStart, deadlineMs: number): PaymentReader {
+    const confirmHeight = () => start.confirmHeight(deadlineMs);
     return {
-      findOriginalHold: (cancel) => fetchOriginalHold(this.#network, deadlineMs, cancel),
-      findPaymentState: (key) => this.#findPaymentState(key, deadlineMs),
+      findOriginalHold: (cancel) => this.#lookups.runTask(() => fetchOriginalHold(this.#network, deadlineMs, cancel)),
+      findPaymentState: async (key, receipt) => {
+        const isCurrent = () => receipt !== undefined && start.precedesReceipt(receipt);
+        if (isCurrent()) return "current";
+        // The check takes no slot, so that any number of receipts share one round trip to the witness.
+        await confirmHeight();
+        return this.#stateReads.runTask(async () =>
+          isCurrent() ? "current" : this.#findPaymentState(key, deadlineMs, confirmHeight),
+        );
+      },
     };
   }
 
@@ -264,7 +276,11 @@ export class Client {
     return this.#findPaymentState(key, this.#computeDeadlineMs());
   }
 
-  async #findPaymentState(key: LookupKey, deadlineMs: number): Promise<PaymentState | undefined> {
+  async #findPaymentState(
+    key: LookupKey,
+    deadlineMs: number,
+    confirmHeight = () => this.#network.confirmHeight(deadlineMs),
+  ): Promise<PaymentState | undefined> {
     const { createdAtMs } = key;
     const fetchOnce = async (attempt: Attempt) => {
       const state = await fetchPaymentState(this.#network, attempt, key);
@@ -272,7 +288,7 @@ export class Client {
       return state;
     };
     try {
-      await this.#network.confirmHeight(deadlineMs);
+      await confirmHeight();
       if (createdAtMs !== undefined) await this.#confirmEpochs(deadlineMs);
       const state =
         (await this.#network.fetchAnswer(deadlineMs, fetchOnce)) ??
@@ -487,7 +503,7 @@ export class Client {
     );
   }
 
-  async #resolveReceipt(receipt: Receipt, startMs: bigint, deadlineMs: number): Promise<Receipt> {
+  async #resolveReceipt(receipt: Receipt, reader: PaymentReader, deadlineMs: number): Promise<Receipt> {
     const { operation, result, commit } = receipt;
     if (result.outcome === "conflict") return this.#resolveConflict(receipt, deadlineMs);
     // The ledger also gives these reasons for an answered hold whose record it no longer has, or never had.
@@ -496,11 +512,13 @@ export class Client {
     const hold = operation.original;
     const horizonMs = this.#options.verifier.computeIdHorizonMs(commit.header.timeMs) ?? 0n;
     const protocolVersion = this.#network.getProtocolVersion(commit.header.height);
-    if (provesUnpaidHold(receipt, hold, { startMs, horizonMs, protocolVersion })) return receipt;
+    // Such a proof counts only if it is current: the hold may have opened and paid after an earlier execution.
+    const proof = provesUnpaidHold(receipt, hold, { horizonMs, protocolVersion }) ? receipt : undefined;
     const key = { signer: getAccountOwner(hold.debit), id: hold.id, createdAtMs: hold.createdAtMs };
-    const state = await this.#findPaymentState(key, deadlineMs).catch(() => {
+    const state = await reader.findPaymentState(key, proof).catch(() => {
       throw new HoldEndedError(receipt, undefined);
     });
+    if (state === "current") return receipt;
     const isSameHold = state !== undefined && encodeContent(state.operation).equals(encodeContent(hold));
     if (isSameHold && !state.isPaid && state.status !== "hold_ended") return receipt;
     // The ledger still remembers every operation of that time, so this hold has never opened.
@@ -517,7 +535,7 @@ export class Client {
     const { signer, operation } = conflict;
     const { memo, encryptedDetails, legs }: OperationFields = operation;
     if (!memo && !encryptedDetails && !legs) return conflict;
-    const original = await this.#findReceipt({ signer, id: operation.id }, deadlineMs);
+    const original = await this.#lookups.runTask(() => this.#findReceipt({ signer, id: operation.id }, deadlineMs));
     const { height, index } = conflict.result.original!;
     if (original?.commit.header.height !== height || original.index !== index)
       throw new Error("no validator shows the operation that consumed the ID");

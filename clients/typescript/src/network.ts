@@ -24,6 +24,8 @@ export class Network {
   readonly verifier: Verifier;
   readonly attemptTimeoutMs: number;
   verifiedHeight = 0n;
+  /** The header at verifiedHeight. */
+  latestHeader: Header | undefined;
   /** The check of confirmHeight that has not started yet, which concurrent reads share. */
   #nextHeightCheck: Promise<void> | undefined;
   /** The latest block of each endpoint that has shown one with a time in the future. */
@@ -103,7 +105,7 @@ export class Network {
     const { height } = commit.header;
     requireProof(height >= minHeight, `answer is from height ${height}, below the verified height ${minHeight}`);
     await this.#retryWithLaterEpochs(attempt, async () => this.verifier.verifyCommit(commit));
-    this.#recordHeight(height);
+    this.#recordHeight(commit.header);
     return commit.header;
   }
 
@@ -115,7 +117,7 @@ export class Network {
     await this.#retryWithLaterEpochs(attempt, async () => {
       for (const receipt of receipts) this.verifier.verifyDecodedReceipt(receipt);
     });
-    for (const { commit } of receipts) this.#recordHeight(commit.header.height);
+    for (const { commit } of receipts) this.#recordHeight(commit.header);
   }
 
   /** Epoch changes prove themselves, so they may come from a server whose key is not yet trusted. */
@@ -212,8 +214,10 @@ export class Network {
     );
   }
 
-  #recordHeight(height: bigint): void {
-    if (height > this.verifiedHeight) this.verifiedHeight = height;
+  #recordHeight(header: Header): void {
+    if (header.height <= this.verifiedHeight) return;
+    this.verifiedHeight = header.height;
+    this.latestHeader = header;
   }
 
   async #retryWithLaterEpochs<T>(attempt: Attempt, action: () => Promise<T>): Promise<T> {

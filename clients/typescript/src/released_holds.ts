@@ -6,29 +6,12 @@ import type { Network } from "./network.js";
 import { encodeContent, type Operation } from "./operation.js";
 import { fetchReceipt, type LookupKey, type PaymentState } from "./payment_state.js";
 import type { Receipt } from "./receipt.js";
-import type { SubmissionStart } from "./start_height.js";
-import { MAX_CREATION_LEAD_MS } from "./verifier.js";
-
-const MAX_CONCURRENT_READS = 16;
 
 export interface PaymentReader {
   /** Returns the hold whose position the result of a settled cancel names, or undefined for another operation. */
   findOriginalHold(cancel: Receipt): Promise<Operation | undefined>;
-  findPaymentState(key: LookupKey): Promise<PaymentState | undefined>;
-}
-
-/** A validator answers a retry with the original's receipt, so only the block's position shows that a hold is new. */
-function isOpenedAfterStart({ result, commit: { header } }: Receipt, start: SubmissionStart, clockLagMs: number) {
-  // No height is confirmed in a stall. The margin exceeds every lag of the clock that getClockLagMs ignores.
-  const isMuchLater = header.timeMs > start.timeMs + 2n * MAX_CREATION_LEAD_MS && clockLagMs === 0;
-  return !result.original && ((start.height !== undefined && header.height > start.height) || isMuchLater);
-}
-
-/** Reports whether receipt can concern a hold that had ended at start. One that has opened since needs no read. */
-function mayBeReleased(receipt: Receipt, start: SubmissionStart, clockLagMs: number): boolean {
-  if (receipt.result.outcome !== "settled") return false;
-  const { kind } = receipt.operation;
-  return kind === "cancel" || (kind === "hold" && !isOpenedAfterStart(receipt, start, clockLagMs));
+  /** Returns "current" without a read if receipt is given, and was executed after the start of its submission. */
+  findPaymentState(key: LookupKey, receipt?: Receipt): Promise<PaymentState | "current" | undefined>;
 }
 
 function buildStateError(receipt: Receipt, error?: unknown): PendingError {
@@ -37,11 +20,17 @@ function buildStateError(receipt: Receipt, error?: unknown): PendingError {
 }
 
 /** Returns receipt, which reports the opening of its signer's hold, with the hold's present outcome. */
-export async function applyHoldState(reader: PaymentReader, receipt: Receipt, hold: Operation): Promise<Receipt> {
+export async function applyHoldState(
+  reader: Pick<PaymentReader, "findPaymentState">,
+  receipt: Receipt,
+  hold: Operation,
+): Promise<Receipt> {
   const key = { signer: receipt.signer, id: hold.id, createdAtMs: hold.createdAtMs };
-  const state = await reader.findPaymentState(key).catch((error: unknown) => {
+  const opening = receipt.operation.kind === "hold" ? receipt : undefined;
+  const state = await reader.findPaymentState(key, opening).catch((error: unknown) => {
     throw buildStateError(receipt, error);
   });
+  if (state === "current") return receipt;
   if (!state || !encodeContent(state.operation).equals(encodeContent(hold)))
     throw buildStateError(receipt, "no validator shows this use of the ID");
   if (state.status === "hold_ended") throw buildStateError(receipt);
@@ -68,28 +57,13 @@ export async function fetchOriginalHold(
   return original.operation.kind === "hold" ? original.operation : undefined;
 }
 
-async function resolveRelease(reader: PaymentReader, receipt: Receipt): Promise<Receipt> {
-  const { operation } = receipt;
+/** Returns a receipt of a submission with the present outcome of its hold, if it concerns one. */
+export async function resolveRelease(reader: PaymentReader, receipt: Receipt): Promise<Receipt> {
+  const { operation, result } = receipt;
+  if (result.outcome !== "settled" || (operation.kind !== "hold" && operation.kind !== "cancel")) return receipt;
   if (operation.kind === "hold") return applyHoldState(reader, receipt, operation);
   const hold = await reader.findOriginalHold(receipt).catch((error: unknown) => {
     throw buildStateError(receipt, error);
   });
   return hold ? applyHoldState(reader, receipt, hold) : receipt;
-}
-
-/** Returns each of a submission's receipts with the present outcome of its hold, or the reason why that is unknown. */
-export async function resolveReleases(
-  reader: PaymentReader,
-  receipts: readonly Receipt[],
-  start: SubmissionStart,
-  clockLagMs: number,
-): Promise<PromiseSettledResult<Receipt>[]> {
-  const results = receipts.map((value): PromiseSettledResult<Receipt> => ({ status: "fulfilled", value }));
-  const indexes = [...receipts.keys()].filter((index) => mayBeReleased(receipts[index]!, start, clockLagMs));
-  const resolveIndexes = async () => {
-    for (let index; (index = indexes.pop()) !== undefined;)
-      [results[index]!] = await Promise.allSettled([resolveRelease(reader, receipts[index]!)]);
-  };
-  await Promise.all(Array.from({ length: Math.min(indexes.length, MAX_CONCURRENT_READS) }, resolveIndexes));
-  return results;
 }

@@ -3,19 +3,16 @@ import type { Identity } from "./id_reuse.js";
 import type { Receipt } from "./receipt.js";
 import { MAX_CREATION_LEAD_MS } from "./verifier.js";
 
-/** The start of a call, and the ID horizon and the protocol of its receipt's block. */
+/** The ID horizon and the protocol of a receipt's block. */
 interface AnswerContext {
-  startMs: bigint;
   horizonMs: bigint;
   protocolVersion: number;
 }
 
-/** Reports whether the receipt of an accept or reject shows, without a read, that hold had not paid at startMs. */
+/** Reports whether the receipt of an accept or reject shows, without a read, that hold had not paid at its block. */
 export function provesUnpaidHold({ result, commit }: Receipt, hold: Identity, context: AnswerContext): boolean {
-  // The hold may have opened and paid after an earlier execution of this answer.
-  const isCurrent = result.original === undefined && commit.header.timeMs >= context.startMs;
   // An epoch that is announced and not yet verified may have shortened the ID retention.
   const knowsRetention = commit.header.nextEpochHash.equals(commit.header.epochHash);
   const isRemembered = context.protocolVersion >= 3 && hold.createdAtMs - MAX_CREATION_LEAD_MS >= context.horizonMs;
-  return result.reason === "hold_not_open" && isCurrent && knowsRetention && isRemembered;
+  return result.reason === "hold_not_open" && knowsRetention && isRemembered;
 }

@@ -1,7 +1,8 @@
 // Retries, late answers and connections across changes of keys.
 import assert from "node:assert/strict";
 import { join } from "node:path";
-import { after, before, describe, test } from "node:test";
+import { after, before, describe, test, type TestContext } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { buildCredential } from "../src/credential.js";
 import { Endpoint, parseEndpoint } from "../src/endpoint.js";
 import { checkEarlierUse, getHoldEndMs } from "../src/id_reuse.js";
@@ -15,11 +16,19 @@ import {
   type Group,
   type Hold,
 } from "../src/index.js";
+import { Network } from "../src/network.js";
 import { createTransfer, startDevnet, type Devnet } from "./devnet.js";
 import { startValidator } from "./mock_validator.js";
 
 function createHold(): Hold {
   return { ...createTransfer(1n), kind: "hold", expiresAtMs: BigInt(Date.now() + 3_600_000) };
+}
+
+/** Makes Date.now continue from timeMs. */
+function setClock(context: TestContext, timeMs: number): void {
+  const getRealTimeMs = Date.now;
+  const offsetMs = timeMs - getRealTimeMs();
+  context.mock.method(Date, "now", () => getRealTimeMs() + offsetMs);
 }
 
 test("a connection whose key has retired gets a new handshake", async (context) => {
@@ -64,11 +73,17 @@ describe("retries", { timeout: 300_000 }, () => {
 
   test("an answer to an unopened hold needs a read only when it is repeated", async (context) => {
     const payee = devnet.createClient("firm-001");
-    const original = createHold();
-    const early = { kind: "accept", ...generateIdentity(), original } as const;
     const calls = context.mock.method(Endpoint.prototype, "callMethod").mock;
-    assert.equal((await payee.submitOperation(early)).result.reason, "hold_not_open");
-    assert.ok(!calls.calls.some((call) => call.arguments[0] === "GetPaymentState"));
+    let early;
+    // An answer that commits before the height is confirmed takes the read.
+    for (let attemptCount = 1; ; attemptCount++) {
+      early = { kind: "accept", ...generateIdentity(), original: createHold() } as const;
+      assert.equal((await payee.submitOperation(early)).result.reason, "hold_not_open");
+      if (!calls.calls.some((call) => call.arguments[0] === "GetPaymentState")) break;
+      assert.ok(attemptCount < 200, "every new answer has taken a read of its hold's state");
+      calls.resetCalls();
+    }
+    const { original } = early;
     await devnet.createClient("firm-000").submitOperation(original);
     await payee.submitOperation({ kind: "accept", ...generateIdentity(), original });
     await assert.rejects(payee.submitOperation(early), ({ cause }) => cause instanceof HoldEndedError);
@@ -108,6 +123,45 @@ describe("retries", { timeout: 300_000 }, () => {
     await devnet.createClient().submitOperation(hold);
     await devnet.createClient("firm-001").submitOperation({ kind: "reject", ...generateIdentity(), original: hold });
     assert.equal((await devnet.createClient().submitOperation(hold)).result.outcome, "released");
+  });
+
+  test("a slow clock does not make the retry of an early answer final", async (context) => {
+    const [payee, original] = [devnet.createClient("firm-001"), createHold()];
+    const early = { kind: "accept", ...generateIdentity(), original } as const;
+    const { timeMs } = (await payee.submitOperation(early)).commit.header;
+    await devnet.createClient().submitOperation(original);
+    await payee.submitOperation({ kind: "accept", ...generateIdentity(), original });
+    setClock(context, Number(timeMs) - 2000);
+    await assert.rejects(payee.submitOperation(early), ({ cause }) => cause instanceof HoldEndedError);
+  });
+
+  test("a slow clock and an outage do not make the retry of a rejected hold say settled", async (context) => {
+    const hold = createHold();
+    const { timeMs } = (await devnet.createClient().submitOperation(hold)).commit.header;
+    await devnet.createClient("firm-001").submitOperation({ kind: "reject", ...generateIdentity(), original: hold });
+    setClock(context, Number(timeMs) - 13_000);
+    // After the outage the opening is no longer in the client's future. Its receipt precedes every later header.
+    const [submissionOutage, readOutage] = [sleep(9000), sleep(11_000)];
+    const { callMethod } = Endpoint.prototype;
+    context.mock.method(
+      Endpoint.prototype,
+      "callMethod",
+      async function (this: Endpoint, ...call: Parameters<typeof callMethod>) {
+        await (call[0] === "Submit" ? submissionOutage : readOutage);
+        return callMethod.apply(this, call);
+      },
+    );
+    const client = devnet.createClient("firm-000", { acceptsIncompleteHistory: true });
+    assert.equal((await client.submitOperation(hold)).result.outcome, "released");
+  });
+
+  test("the reads of a batch's hold states share a height check", async (context) => {
+    const holds = Array.from({ length: 320 }, createHold);
+    await devnet.createClient().submitBatch(holds);
+    const checks = context.mock.method(Network.prototype, "confirmHeight").mock;
+    const receipts = await devnet.createClient().submitBatch(holds); // Each retry needs a read.
+    assert.ok(receipts.every(({ result }) => result.outcome === "settled"));
+    assert.ok(checks.callCount() < holds.length / 16, `${checks.callCount()} checks`);
   });
 
   test("a new hold above the confirmed height needs no read of its state", async (context) => {
