@@ -175,7 +175,9 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [handshakes-from-own-address](handshakes-from-own-address.md) | A flood of handshakes from a member's own address |
 | [history-lost-without-index](history-lost-without-index.md) | A firm without an index loses its history |
 | [holds-output-replaces-index](holds-output-replaces-index.md) | `holds --output` replaced the index |
+| [hung-disk-keeps-signer](hung-disk-keeps-signer.md) | A validator with a hung disk kept the signer from its standby |
 | [hung-disk](hung-disk.md) | A validator with a hung disk stayed ready, and kept every block in memory |
+| [hung-inactive-token-blocks-sessions](hung-inactive-token-blocks-sessions.md) | The hung token of an inactive key blocked the signer's sessions |
 | [hung-token-exceeds-timeout](hung-token-exceeds-timeout.md) | A hung token held a call for 20 s, whatever its timeout |
 | [import-accepts-other-branch](import-accepts-other-branch.md) | `snapshot import` accepted a snapshot of another branch |
 | [import-order-and-groups](import-order-and-groups.md) | Order, accounts and groups in an import |
@@ -196,11 +198,13 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [mistyped-fork-height-stays](mistyped-fork-height-stays.md) | A mistyped kept height could not be corrected |
 | [mixed-resolution-blocks-catch-up](mixed-resolution-blocks-catch-up.md) | A validator distrusted all peers after a fork that was resolved during an upgrade |
 | [needless-takeovers](needless-takeovers.md) | A standby replaced a healthy validator |
+| [new-holds-time-out-with-distant-witness](new-holds-time-out-with-distant-witness.md) | New holds timed out if the second validator was distant |
 | [observer-archive-serves-no-repair](observer-archive-serves-no-repair.md) | A validator could not repair a block that only an observer held |
 | [old-binary-exits-too-soon](old-binary-exits-too-soon.md) | An old binary exited before its peers had the last block |
 | [old-payments-in-imports](old-payments-in-imports.md) | Old payments, old receipts and rounded amounts in imports |
 | [old-unchanged-file-loses-result](old-unchanged-file-loses-result.md) | An unchanged file lost its result after the retention period |
 | [others-values-in-xml](others-values-in-xml.md) | Another firm's values in `holds.xml` and camt.053 |
+| [patch-day-skips-standby](patch-day-skips-standby.md) | Patch day never restarted a standby |
 | [payee-cancels-group-settled-before-activation](payee-cancels-group-settled-before-activation.md) | A payee's cancel denies a group that settled before protocol 4 |
 | [payment-replaces-index](payment-replaces-index.md) | One payment replaced the payee's index |
 | [plain-transfer-blocks-returns](plain-transfer-blocks-returns.md) | A transfer without a memo made returns invalid |
@@ -210,10 +214,12 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [private-txid](private-txid.md) | A private TxId can be guessed |
 | [protocol-alert-resolves-early](protocol-alert-resolves-early.md) | The alert for a scheduled protocol resolved just before the binary exited |
 | [pruned-rejections](pruned-rejections.md) | Rejections in pruned blocks that an earlier release indexed |
+| [pruning-check-reads-every-block](pruning-check-reads-every-block.md) | Below a long gap, each pruning check read the stored blocks one by one |
 | [public-payment-under-journaled-id-loses-uetr](public-payment-under-journaled-id-loses-uetr.md) | A public payment was sent without its UETR |
 | [public-payment-without-memo-paid-twice](public-payment-without-memo-paid-twice.md) | A public payment without a memo was paid again without its UETR |
 | [public-payments](public-payments.md) | Payments with a public memo on two machines |
 | [public-rejection-becomes-pending](public-rejection-becomes-pending.md) | A reissue turned a public rejection into a possible duplicate |
+| [public-uetr-conflict-is-paid](public-uetr-conflict-is-paid.md) | A public payment with a conflict was paid without its UETR |
 | [quick-retry-of-rejected-hold-says-settled](quick-retry-of-rejected-hold-says-settled.md) | A quick retry of a rejected hold said `settled` |
 | [read-error-loses-signing-log](read-error-loses-signing-log.md) | One start during temporary read errors lost an intact signing log |
 | [read-only-first-release-index](read-only-first-release-index.md) | A write-protected index of release 0.1.0 did not open |
@@ -228,6 +234,8 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [references-must-agree](references-must-agree.md) | Returns and answers reached a payment that they did not name |
 | [relayed-batches-block-thread](relayed-batches-block-thread.md) | Work of one peer that was not charged to it |
 | [released-hold-receipt-says-settled](released-hold-receipt-says-settled.md) | The receipt of a released hold says `settled` |
+| [removed-firm-blames-members](removed-firm-blames-members.md) | The diagnosis of a removed firm blamed the members |
+| [repair-never-asks-the-only-source](repair-never-asks-the-only-source.md) | Repair could miss the only peer that has a block |
 | [repeated-answer-accepts-later-hold](repeated-answer-accepts-later-hold.md) | A repeated answer accepted a later hold |
 | [replay-buckets-emptied](replay-buckets-emptied.md) | One member emptied every proposer's replay bucket |
 | [replay-not-resumed-after-repair](replay-not-resumed-after-repair.md) | A replay did not continue after its damaged block was repaired |
@@ -243,9 +251,11 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [return-file-pending-under-protocol-1](return-file-pending-under-protocol-1.md) | A return file stayed pending under protocol 1 |
 | [reused-id-blocks-return](reused-id-blocks-return.md) | One return prevented that of every later payment with its ID and amount |
 | [revoked-key-unlimited](revoked-key-unlimited.md) | A revoked key had no limits |
+| [rollback-with-snapshot-gap](rollback-with-snapshot-gap.md) | Earlier releases take a snapshot's gap for damage |
 | [runbook-leaves-stolen-encryption-key](runbook-leaves-stolen-encryption-key.md) | Two guides forgot the encryption key |
 | [safe-to-stop-counts-wrong-clock](safe-to-stop-counts-wrong-clock.md) | Operators' checks answered from what they did not know |
 | [safe-to-stop-ignores-next-epoch](safe-to-stop-ignores-next-epoch.md) | `safe-to-stop` said yes just before the validator became necessary |
+| [safe-to-stop-twice-on-slow-link](safe-to-stop-twice-on-slow-link.md) | Two calls of `safe-to-stop` both said yes across a slow link |
 | [screening-key-blocks-revocation](screening-key-blocks-revocation.md) | A payment key spent what its revocation costs |
 | [sdk-pays-forgotten-id](sdk-pays-forgotten-id.md) | An SDK paid a forgotten ID again |
 | [serial-lookups](serial-lookups.md) | Lookups that ran in series |
@@ -255,6 +265,8 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [signer-key-runbook-omits-restart](signer-key-runbook-omits-restart.md) | The runbook for a signer without the key omitted the validator's restart |
 | [simulator-storage-checks](simulator-storage-checks.md) | The simulator excused the loss of blocks |
 | [site-leader-throttles-catch-up](site-leader-throttles-catch-up.md) | A site's leader set the speed of its catch-up |
+| [slow-clock-retry-of-rejected-hold-says-settled](slow-clock-retry-of-rejected-hold-says-settled.md) | With a slow clock, the retry of a rejected hold said `settled` |
+| [slow-disk-reported-healthy](slow-disk-reported-healthy.md) | A validator with a slow disk counted as healthy |
 | [slow-link-catch-up-wastes-bandwidth](slow-link-catch-up-wastes-bandwidth.md) | A stream on a slow link discarded most of what it downloaded |
 | [slow-processors](slow-processors.md) | Slow processors made every proposer overdue |
 | [slow-syncs-stall-chain](slow-syncs-stall-chain.md) | Slow syncs on every validator failed round after round |
@@ -277,9 +289,11 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [typescript-block-stream](typescript-block-stream.md) | The TypeScript entry stream fell behind, stopped, or missed an archive |
 | [typescript-entry-pages](typescript-entry-pages.md) | One validator moved or held the TypeScript entry cursor |
 | [typescript-large-answer-exhausts-memory](typescript-large-answer-exhausts-memory.md) | One answer exhausted the TypeScript client's memory |
+| [typescript-streams-take-all-subscriptions](typescript-streams-take-all-subscriptions.md) | 16 TypeScript entry streams blocked each other |
 | [unpayable-batches-stay-in-pools](unpayable-batches-stay-in-pools.md) | Batches that nobody could pay for stayed in every mempool |
 | [unread-small-responses](unread-small-responses.md) | Calls held memory that nobody was charged for |
 | [unreadable-details](unreadable-details.md) | Queries that decrypt details again |
+| [unreadable-sector-prevents-salvage](unreadable-sector-prevents-salvage.md) | One unreadable sector prevented the salvage of its segment |
 | [upgraded-index-lacks-second-ids](upgraded-index-lacks-second-ids.md) | An index of an earlier release let a public payment be paid again |
 | [uuid-taken-for-a-date](uuid-taken-for-a-date.md) | A random UUID made a CSV file invalid |
 | [watch-height-resumes-on-other-branch](watch-height-resumes-on-other-branch.md) | A checkpoint's cursor resumed on another branch |
