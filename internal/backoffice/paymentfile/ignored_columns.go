@@ -9,6 +9,8 @@ import (
 const scheduleWords = `value|execution|execute|settlement|settle|payment|payout|pay|due|release|send|effective|` +
 	`processing|process|transfer|disbursement|remittance|debit|credit`
 
+const timeUnits = `[mµun]?s|(milli|micro|nano)(s|secs?|seconds)|m?secs?|seconds`
+
 // Names are matched after normalizeInstructionName.
 var (
 	// instructionColumn matches the names of columns and envelope elements that say when or whether to pay.
@@ -26,7 +28,7 @@ var (
 	endColumn      = regexp.MustCompile(`((^|\PL)(?i:end)|\p{Ll}End)\PL*(?i:date)?\PL*(\(.*\)|\[.*\])?$`)
 	nameDecoration = regexp.MustCompile(`\(.*?\)|\[.*?\]|[^\pL]`)
 	// durationColumn matches the names that instructionColumn takes for a time of payment, and that state none.
-	durationColumn = regexp.MustCompile(`^creditdays|time(ms|millis(econds)?|s|secs?|seconds|zone|out)$`)
+	durationColumn = regexp.MustCompile(`^creditdays|time(` + timeUnits + `|zone|out)$`)
 	// wordBoundary matches where a word in camel case starts.
 	wordBoundary = regexp.MustCompile(`(\p{Ll})(\p{Lu})`)
 )
@@ -57,7 +59,12 @@ var (
 	// statusNameColumn matches the exceptions to termsColumn.
 	statusNameColumn = regexp.MustCompile(`(status|state|stage) ?((display|code) ?)?name $`)
 	// timeUnitSuffix matches the unit of a duration or Unix time at the end of a name.
-	timeUnitSuffix = regexp.MustCompile(`( |time)(ms|millis(econds)?|s|secs?|seconds) $`)
+	timeUnitSuffix = regexp.MustCompile(`( |time)(` + timeUnits + `) $`)
+	// unixTimeWord matches a word that says that the values are Unix times.
+	unixTimeWord = regexp.MustCompile(`\b((unix|epoch|posix)(time(stamp)?)?|ts) `)
+	// elapsedTimeColumn matches the names under which a duration is a measurement, and no delay.
+	elapsedTimeColumn = regexp.MustCompile(
+		`^(payment )?(processing|process|execution|settlement|transfer|payment) ?time ?(in )?(` + timeUnits + `) $`)
 )
 
 // buildWordPattern matches requiredWords among any number of otherWords and fillerWords.
@@ -72,11 +79,16 @@ func splitName(name string) string {
 	return strings.ToLower(strings.Join(words, " ")) + " "
 }
 
-// isTimeColumnWithUnit reports whether words, a result of splitName, is a payment time followed by a timeUnitSuffix.
+// isTimeColumnWithUnit reports whether words, a result of splitName, is a payment time with a timeUnitSuffix or a
+// unixTimeWord.
 func isTimeColumnWithUnit(words string) bool {
-	prefix := splitName(timeUnitSuffix.ReplaceAllString(words, "$1"))
-	return prefix != words &&
-		(timeColumn.MatchString(prefix) || instructionColumn.MatchString(normalizeInstructionName(prefix)))
+	if strings.HasSuffix(words, " on us ") { // An on-us payment stays within one bank.
+		return false
+	}
+	unitless := splitName(timeUnitSuffix.ReplaceAllString(words, "$1"))
+	prefix := unixTimeWord.ReplaceAllString(unitless, "")
+	return prefix != words && (timeColumn.MatchString(unixTimeWord.ReplaceAllString(unitless, "time ")) ||
+		instructionColumn.MatchString(normalizeInstructionName(prefix)))
 }
 
 // normalizeInstructionName makes "Value Date (UTC)" equal to "valuedate".

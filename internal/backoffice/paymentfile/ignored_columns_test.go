@@ -104,3 +104,46 @@ func TestTimeColumnComparesTimeOfDay(t *testing.T) {
 	requireProblems(t, readFurtherColumn(t, "when", "01-Feb-27 11:00 EST"), "line 2: the value")
 	requireProblems(t, readFurtherColumn(t, "when", "30-Jan-27 11:00 EST", "2027-02-01Z", "2027-02-01+01:00"))
 }
+
+func TestTimeColumnRejectsFutureUnixTimeInAnyUnit(t *testing.T) {
+	for _, name := range []string{
+		"execute_at_unix", "execute_at_us", "pay_at_epoch_ms", "pay_at_ns", "unix_send_at", "releaseEpochMicros",
+		"valid_from_unixtime", "execute_ts", "execution_time_us",
+	} {
+		for _, fraction := range []string{"", "000", "000000", "000000000"} {
+			requireProblems(t, readFurtherColumn(t, name, "1803859200"+fraction), "line 2: the value")
+			requireProblems(t, readFurtherColumn(t, name, "0", "1798761600"+fraction))
+		}
+	}
+	for name, value := range map[string]string{"payment_on_us": "Y", "epoch": "12", "created_ts": "1803859200"} {
+		requireProblems(t, readFurtherColumn(t, name, value))
+	}
+}
+
+func TestDurationIsAcceptedOnlyAsElapsedTime(t *testing.T) {
+	for _, value := range []string{"86400", "120ms", "1.5 s", "1m30s"} {
+		for _, name := range []string{"scheduled_time_seconds", "not_before_time_ms", "release_time_s"} {
+			requireProblems(t, readFurtherColumn(t, name, value), "line 2: the value")
+		}
+		for _, name := range []string{"processing_time_ms", "executionTimeSeconds", "PROCESSINGTIMEMS"} {
+			requireProblems(t, readFurtherColumn(t, name, value))
+		}
+	}
+}
+
+func TestTimeColumnAppliesZoneName(t *testing.T) {
+	for _, value := range []string{
+		"2027-02-01 13:01 CET", "2027-02-01 02:01 HST", "2027-02-01 7:01 AM EST", "2027-02-01 07:01 GMT-5",
+		"2027-02-01 00:01 Pacific/Pago_Pago", "2027-02-01 1:00 PM", "2027-02-01 1:00PM",
+	} {
+		requireProblems(t, readFurtherColumn(t, "when", value), "line 2: the value")
+	}
+	requireProblems(t, readFurtherColumn(t, "when", "2027-02-01 12:59 CET", "2027-02-01 01:59 HST",
+		"2027-02-01 6:59 AM EST", "2027-02-01 17:29 UTC+5:30", "2027-02-01 11:00 AM", "2027-01-31 23:00 XYZ"))
+
+	options := Options{NowMs: time.Date(2027, 2, 1, 8, 0, 0, 0, time.UTC).UnixMilli(), TimeZone: time.UTC}
+	for _, clock := range []string{"23:00 HST", "23:00 GMT-10", "23:00 Pacific/Honolulu", "11 PM Hawaii time"} {
+		text := strings.TrimSpace(csvHeader) + ",when\n0" + plainRow + ",2027-01-31 " + clock + "\n"
+		requireProblems(t, readText(t, text, options), "line 2: the value")
+	}
+}

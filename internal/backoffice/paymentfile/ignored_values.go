@@ -22,10 +22,10 @@ var (
 	deferringValue   = regexp.MustCompile(`(?i)^(later|hold|wait|skip|stop|tomorrow|not .*|next .*)$`)
 	// immediateValue matches what a timeColumn may hold besides a past time.
 	immediateValue = regexp.MustCompile(`(?i)^(|-|n/a|null|now|today|asap|immediate(ly)?)$`)
-	// durationValue matches a number with too few digits for a date or Unix time.
-	durationValue = regexp.MustCompile(`^\d{1,7}([.,]\d+)?$`)
-	// unixTimeValue matches a Unix time in seconds or milliseconds. Its group is the seconds.
-	unixTimeValue = regexp.MustCompile(`^(\d{10})(?:\d{3})?(?:\.\d+)?$`)
+	// durationValue matches a number with too few digits for a date or Unix time, or any number with a unit.
+	durationValue = regexp.MustCompile(`(?i)^(\d{1,7}([.,]\d+)?|(\d+([.,]\d+)? ?(` + timeUnits + `|m|min|h) ?)+)$`)
+	// unixTimeValue matches a Unix time in seconds, milli-, micro- or nanoseconds. Its group is the seconds.
+	unixTimeValue = regexp.MustCompile(`^(\d{10})(?:\d{3}){0,3}(?:\.\d+)?$`)
 	// compactClock matches a time of day without separators. Its groups are the hour, minute and optional second.
 	compactClock = regexp.MustCompile(`^(\d\d)(\d\d)(\d\d)?`)
 
@@ -78,7 +78,7 @@ func newIgnoredCellChecker(rows *table, options Options, handler Handler) *ignor
 			isTime:      hasTimeUnit || timeColumn.MatchString(words), isCode: codeColumn.MatchString(words),
 			isPermission: permissionColumn.MatchString(words), isExclusion: exclusionColumn.MatchString(words),
 			isTerms:     termsColumn.MatchString(words) && !statusNameColumn.MatchString(words),
-			hasTimeUnit: hasTimeUnit, allowsDuration: durationColumn.MatchString(normalizeInstructionName(name)),
+			hasTimeUnit: hasTimeUnit, allowsDuration: elapsedTimeColumn.MatchString(words),
 		})
 	}
 	for _, index := range rows.unnamedIndexes {
@@ -130,6 +130,9 @@ func (c *ignoredCellChecker) isDeferring(column *ignoredColumn, value string) bo
 		return false
 	}
 	if column.hasTimeUnit {
+		if value == "0" { // As a delay and as a Unix time, it is not in the future.
+			return false
+		}
 		if match := unixTimeValue.FindStringSubmatch(value); match != nil {
 			seconds, err := strconv.ParseInt(match[1], 10, 64)
 			return err != nil || seconds > c.now.Unix()
@@ -162,7 +165,8 @@ func (c *ignoredCellChecker) isFutureTime(column *ignoredColumn, text string) (b
 	return timeMs > c.now.UnixMilli() || column.times.checkLocalTime(c.zone, c.now.UnixMilli()) != nil, nil
 }
 
-// mayBeFuture reports whether clock on date may be after c.now. An unparsable clock counts as the end of date.
+// mayBeFuture reports whether clock on date may be after c.now. An unparsable clock counts as the end of date, in
+// the last zone to reach it if clock may name a zone.
 func (c *ignoredCellChecker) mayBeFuture(column *ignoredColumn, date time.Time, clock string) bool {
 	day, today := date.Format(time.DateOnly), c.now.In(cmp.Or(c.zone, time.Local)).Format(time.DateOnly)
 	if clock == "" {
@@ -170,6 +174,9 @@ func (c *ignoredCellChecker) mayBeFuture(column *ignoredColumn, date time.Time, 
 	}
 	if isFuture, err := c.isFutureTime(column, day+" "+clock); err == nil {
 		return isFuture
+	}
+	if zoneCharacter.MatchString(clock) {
+		today = c.now.In(time.FixedZone("", latestOffsetHours*3600)).Format(time.DateOnly)
 	}
 	return day >= today
 }
@@ -188,7 +195,7 @@ func extractClock(value string) string {
 	if match := compactClock.FindStringSubmatch(clock); match != nil {
 		clock = match[1] + ":" + match[2] + ":" + cmp.Or(match[3], "00") + clock[len(match[0]):]
 	}
-	return strings.Replace(clock, " GMT", "Z", 1)
+	return normalizeZone(clock)
 }
 
 // parseLeadingDate returns the start at UTC+14 of each reading of the date with which value starts. isComplete means
