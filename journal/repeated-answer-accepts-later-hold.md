@@ -7,4 +7,5 @@ Steps: accept a hold by `OrgnlTxId`, start an index at a later snapshot, wait fo
 
 Cause: the index had to cover only the retention period, but an answer has no age limit.
 
-Fix: it must also cover the answer's `CreDtTm`. An answer by `OrgnlUETR` is still exempt from this check.
+Fix: it must also cover the answer's `CreDtTm`. An answer by `OrgnlUETR` stayed exempt from this check.
+That exemption was a bug too: see [repeated-return-pays-other-firm](repeated-return-pays-other-firm.md).

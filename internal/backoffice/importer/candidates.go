@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
@@ -15,7 +16,8 @@ import (
 
 // A TxId, an EndToEndId or an InstrId recurs, so it selects a payment only among candidates that are known to be
 // complete: the index has every block of the retention period, and no other payment of that period may have had the
-// stated references in details that are unreadable, or that a public memo has dropped.
+// stated references in details that are unreadable, or that a public memo has dropped. The period counts back
+// from the CreDtTm of the return or answer, since its file can be repeated at any later time.
 
 // maxOpaquePayments bounds the memory of receivedPayments, at about 150 bytes for each.
 const maxOpaquePayments = 2_000_000
@@ -46,18 +48,25 @@ type opaqueGroup struct {
 // receivedPayments caches, for one file, what the lookup keys of the index do not find.
 type receivedPayments struct {
 	*File
+	retention     time.Duration
 	snapshotHolds history.SnapshotHolds
 	// opaqueGroups has every opaquePayment under "", and also under its ID or, if that is a UETR, under uetrGroupKey.
 	// It is nil until a search needs it.
 	opaqueGroups map[string][]*opaqueGroup
 	isTruncated  bool
+	// opaqueGroups starts at sinceMs, and omits the payments before ignoredUntilMs that no key decrypts.
+	sinceMs, ignoredUntilMs int64
+	// extended is the cache for the searches that have selected a payment later than their CreDtTm, or nil.
+	extended *receivedPayments
 }
 
 // uetrGroupKey is no valid TxId.
 const uetrGroupKey = "\x00"
 
-func newReceivedPayments(file *File) (r *receivedPayments, err error) {
-	r = &receivedPayments{File: file}
+func newReceivedPayments(file *File, retention time.Duration) (r *receivedPayments, err error) {
+	r = &receivedPayments{
+		File: file, retention: retention, sinceMs: file.horizonMs, ignoredUntilMs: file.coverage.acceptedUntilMs,
+	}
 	if file.options.Index != nil {
 		r.snapshotHolds, err = history.LoadSnapshotHolds(file.options.Index)
 	}
@@ -85,7 +94,7 @@ func (r *receivedPayments) classifyPayment(payment *history.Payment) (class opaq
 		state, err = findIndexedHoldState(r.options.Index, payment)
 		class.isReleased = state.status == client.HoldRejected || state.status == client.HoldExpired
 	}
-	return class, !class.lacksKey || payment.TimeMs >= r.coverage.acceptedUntilMs, err
+	return class, !class.lacksKey || payment.TimeMs >= r.ignoredUntilMs, err
 }
 
 // hasGeneratedID reports whether the index proves that the ID of payment is from client.GenerateID, and so no UETR.
@@ -96,7 +105,8 @@ func (r *receivedPayments) hasGeneratedID(payment *history.Payment) (bool, error
 	} else if err != nil {
 		return false, err
 	}
-	return client.IsGeneratedID(payment.ID, receipt.Operation.GetContent().CreatedAtMs), nil
+	operation, found := receipt.FindOperation(payment.Signer, payment.ID)
+	return found && client.IsGeneratedID(payment.ID, operation.GetContent().CreatedAtMs), nil
 }
 
 func (r *receivedPayments) loadOpaquePayments() error {
@@ -107,7 +117,7 @@ func (r *receivedPayments) loadOpaquePayments() error {
 	groups := make(map[groupKey]*opaqueGroup)
 	r.opaqueGroups = make(map[string][]*opaqueGroup)
 	count := 0
-	err := history.ReadReceivedPayments(r.options.Index, r.horizonMs, func(payment *history.Payment) error {
+	err := history.ReadReceivedPayments(r.options.Index, r.sinceMs, func(payment *history.Payment) error {
 		class, isOpaque, err := r.classifyPayment(payment)
 		if err != nil || !isOpaque {
 			return err
@@ -191,6 +201,30 @@ func (r *receivedPayments) describeOpaqueCandidate(s *originalSearch) (string, e
 	return "", nil
 }
 
+// predatesPayment reports whether the CreDtTm of i, which may be truncated to a second, is before the block of payment.
+// That alone does not exclude payment: clocks differ, and a CreDtTm without a zone is read up to 26 hours early.
+func (i *instruction) predatesPayment(payment *history.Payment) bool {
+	return payment != nil && payment.TimeMs >= i.WrittenAtMs+time.Second.Milliseconds()
+}
+
+// computePeriodStart returns the earliest time of a payment that s could name at its CreDtTm or later.
+func (r *receivedPayments) computePeriodStart(s *originalSearch) int64 {
+	return min(r.horizonMs, s.WrittenAtMs-r.retention.Milliseconds())
+}
+
+// selectOpaqueCache returns the cache that has the opaque candidates of s.
+func (r *receivedPayments) selectOpaqueCache(s *originalSearch) *receivedPayments {
+	if !s.predatesPayment(s.selected) {
+		return r
+	}
+	// The truncation bounds the number of reloads for a file with many messages.
+	sinceMs := time.UnixMilli(r.computePeriodStart(s)).Truncate(time.Hour).UnixMilli()
+	if r.extended == nil || sinceMs < r.extended.sinceMs {
+		r.extended = &receivedPayments{File: r.File, retention: r.retention, snapshotHolds: r.snapshotHolds, sinceMs: sinceMs}
+	}
+	return r.extended
+}
+
 // isIndexCurrent reports whether the index has the latest block.
 func (r *receivedPayments) isIndexCurrent() bool {
 	return r.options.Index != nil && r.options.Index.GetState().Height >= r.latestHeight
@@ -199,15 +233,13 @@ func (r *receivedPayments) isIndexCurrent() bool {
 // describeMissingBlocks returns which blocks that the index lacks may have the payment of s, or "".
 func (r *receivedPayments) describeMissingBlocks(s *originalSearch) string {
 	const remedy = " (use the firm's complete index, or an archive validator as --endpoint"
-	sinceMs := r.horizonMs
-	if s.isAnswer() { // An answer has no age limit, and names a hold that was open at its CreDtTm.
-		sinceMs = min(sinceMs, s.WrittenAtMs)
-	}
+	// A repeated file would select any later payment with its references, which no check of a statement can foresee.
+	acceptsGap := r.options.AcceptsIncompleteHistory && !s.predatesPayment(s.selected)
 	switch index := r.options.Index; {
-	case !r.isIndexCurrent() && (s.isAnswer() || !r.options.AcceptsIncompleteHistory):
+	case !r.isIndexCurrent() && (s.isAnswer() || !acceptsGap):
 		return "may be in the blocks after the end of the index, which no endpoint has" + remedy +
 			", or start a new index with `wickerline index --snapshot FILE`)"
-	case !r.options.AcceptsIncompleteHistory && !history.HasReceivedPaymentsSince(index, sinceMs):
+	case !acceptsGap && !history.HasReceivedPaymentsSince(index, r.computePeriodStart(s)):
 		return "may precede the index, which starts only at " + formatTime(index.GetState().StartMs) + remedy + ")"
 	}
 	return ""
@@ -219,8 +251,9 @@ func (r *receivedPayments) checkCandidates(s *originalSearch) (err error) {
 	// A payer can repeat the UETR of a hold that has ended, and the result of an answer is the state in the index.
 	// A UETR is unique only for one payer, so a return must also determine the payer's account.
 	isUETRUnique := r.options.Index == nil || s.Operation.Credit != ""
-	if s.isAnswer() {
-		isUETRUnique = r.isIndexCurrent()
+	if s.isAnswer() { // An index that starts by the CreDtTm has every hold that was open then.
+		isUETRUnique = r.isIndexCurrent() && !s.predatesPayment(s.selected) &&
+			history.HasReceivedPaymentsSince(r.options.Index, s.WrittenAtMs+time.Second.Milliseconds())
 	}
 	isUnique := first.name == holdReferenceName || first.name == uetrName && isUETRUnique
 	if s.selected != nil && (isUnique || s.Original.ClearingReference == formatClearingReference(s.selected)) {
@@ -228,7 +261,7 @@ func (r *receivedPayments) checkCandidates(s *originalSearch) (err error) {
 	}
 	var problem string
 	if r.options.Index != nil && !first.isUnique() {
-		problem, err = r.describeOpaqueCandidate(s)
+		problem, err = r.selectOpaqueCache(s).describeOpaqueCandidate(s)
 	}
 	if problem == "" && (s.selected != nil || s.isAnswer() && !s.hasMismatch) {
 		problem = r.describeMissingBlocks(s)

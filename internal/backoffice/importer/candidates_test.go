@@ -11,6 +11,7 @@ import (
 
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
+	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
 	"github.com/wickerline/wickerline/internal/storage/store"
 )
@@ -43,6 +44,25 @@ func (f *fixture) sendOtherPayersRow(id, expectedOutcome, machine string) {
 		f.importText(csvHeader+buildRow(id, time.Now(), "firm-002/account-0", creditAccount, "5,EUR")))
 	f.useClient(1, nil)
 	f.machine = machine
+}
+
+func buildAnswersAt(createdAt time.Time, content string) string {
+	return strings.Replace(buildAnswers(content), "2027-01-06T09:30:00Z", createdAt.Format(time.RFC3339), 1)
+}
+
+// importAsOtherPayer imports a pacs.008 text from firm-002, and leaves f with the payee's client on its machine.
+func (f *fixture) importAsOtherPayer(text string) string {
+	machine := f.machine
+	f.useClient(2, nil)
+	f.moveToAnotherMachine()
+	agents, err := paymentfile.ReadAgentMap(strings.NewReader(
+		"agent,currency,account\nPAYRDEFF,EUR,firm-002/account-0\nPAYEFRPP,EUR," + creditAccount))
+	require.NoError(f.t, err)
+	f.options.Agents = agents
+	outcome := f.importText(text)
+	f.useClient(1, nil)
+	f.machine = machine
+	return outcome
 }
 
 func TestHoldOfASnapshotIsACandidateAndCanBeAnswered(t *testing.T) {
@@ -122,8 +142,7 @@ func TestPaymentWithAPublicMemoStaysACandidate(t *testing.T) {
 
 func TestAnswerThatPrecedesTheIndexDoesNotAcceptALaterHold(t *testing.T) {
 	f := startXMLFixture(t)
-	answer := strings.Replace(buildAnswers(buildAnswer("1", "ACCP")), "2027-01-06T09:30:00Z",
-		time.Now().Add(-time.Minute).Format(time.RFC3339), 1)
+	answer := buildAnswersAt(time.Now().Add(-time.Minute), buildAnswer("1", "ACCP"))
 	machine := f.startPayeeIndexAtSnapshot()
 	f.advanceTime(month)
 	f.useClient(0, nil)
@@ -158,4 +177,88 @@ func TestTransferWithAGeneratedIDDoesNotPreventAReturn(t *testing.T) {
 	f.moveToAnotherMachine()
 	require.Equal(t, "settled", f.importText(buildBareReturn(time.Now(), "<OrgnlTxId>1</OrgnlTxId>", "0.25")))
 	f.requireCredited(500)
+}
+
+func TestLegWithAGeneratedIDDoesNotPreventAReturn(t *testing.T) {
+	f := startXMLFixture(t)
+	require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), transactionID, "")))
+	group, err := client.NewGroup(time.Hour, client.NewTransfer("firm-002/account-0", creditAccount, 500, "EUR"))
+	require.NoError(t, err)
+	group.CreatedAtMs++
+	require.Equal(t, client.OutcomeSettled, f.commitOperation(2, group).Outcome)
+	f.useClient(1, nil)
+	f.moveToAnotherMachine()
+	require.Equal(t, "settled", f.importText(buildBareReturn(time.Now(), "<OrgnlTxId>1</OrgnlTxId>", "0.25")))
+	f.requireCredited(500)
+}
+
+func TestRepeatedReturnDoesNotSelectALaterPaymentAfterASnapshot(t *testing.T) {
+	f := startXMLFixture(t)
+	require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), transactionID, "")))
+	snapshotMachine := f.startPayeeIndexAtSnapshot()
+	f.options.AcceptedUntilMs = time.Now().Add(time.Minute).UnixMilli()
+	f.advanceTime(5 * day)
+	f.useClient(1, nil)
+	f.moveToAnotherMachine()
+	refund := buildBareReturn(f.getTime(), "<OrgnlTxId>1</OrgnlTxId>", "0.25")
+	require.Equal(t, "settled", f.importText(refund))
+	f.advanceTime(4 * day)
+	require.Equal(t, "settled", f.importAsOtherPayer(f.buildPayment("b", transactionID, "7")))
+	f.machine = snapshotMachine
+	for _, f.options.AcceptsIncompleteHistory = range []bool{false, true} {
+		require.Contains(t, f.importText(refund), "may precede the index")
+	}
+	f.requireCredited(700)
+	f.options.AcceptsIncompleteHistory = false
+	require.Equal(t, "settled", f.importText(buildBareReturn(f.getTime(), "<OrgnlTxId>1</OrgnlTxId>", "7")))
+}
+
+func TestRepeatedAnswerByUETRDoesNotAcceptALaterHold(t *testing.T) {
+	f := startXMLFixture(t)
+	f.options.IsHeld = true
+	f.options.HoldLifetime = day
+	require.Equal(t, "held", f.importText(f.buildPayment("a", transactionID+firstUETR, "1")))
+	f.useClient(1, nil)
+	content := "<OrgnlUETR>" + firstUETRText + "</OrgnlUETR><TxSts>ACCP</TxSts>"
+	answer := buildAnswersAt(f.getTime(), content)
+	require.Equal(t, "settled", f.importText(answer))
+	f.advanceTime(month)
+	f.startPayeeIndexAtSnapshot()
+	require.Equal(t, "held", f.importAsOtherPayer(f.buildPayment("b", transactionID+firstUETR, "7")))
+	for _, f.options.AcceptsIncompleteHistory = range []bool{false, true} {
+		require.Contains(t, f.importText(answer), "may precede the index")
+	}
+	f.requireCredited(100)
+	f.options.AcceptsIncompleteHistory = false
+	f.advanceTime(time.Minute)
+	f.useClient(1, nil)
+	require.Equal(t, "settled", f.importText(buildAnswersAt(f.getTime(), content)))
+}
+
+func TestOpaquePaymentBeforeTheHorizonIsACandidateOfAnOlderReturn(t *testing.T) {
+	f := startXMLFixture(t)
+	f.publishMemos()
+	require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID+firstUETR, "1")))
+	f.advanceTime(5 * day)
+	refund := buildBareReturn(f.getTime(), "<OrgnlTxId>1</OrgnlTxId>", "1")
+	f.advanceTime(4 * day)
+	require.Equal(t, "settled", f.importAsOtherPayer(f.buildPayment("b", transactionID, "7")))
+	f.moveToAnotherMachine()
+	require.Contains(t, f.importText(refund), "may be the payment \""+firstUETRText)
+	f.requireCredited(800)
+}
+
+func TestLaterPaymentWithTheStatedInstrIdDoesNotDisplaceAnEarlierOne(t *testing.T) {
+	f := startXMLFixture(t)
+	require.Equal(t, "settled", f.importText(f.buildPayment("a", "<InstrId>i1</InstrId>"+transactionID+firstUETR, "1")))
+	f.advanceTime(time.Minute)
+	f.useClient(1, nil)
+	refund := buildBareReturn(f.getTime(),
+		"<OrgnlInstrId>i2</OrgnlInstrId>"+strings.ReplaceAll(firstUETR, "UETR", "OrgnlUETR"), "1")
+	require.Equal(t, "settled", f.importText(refund))
+	f.advanceTime(time.Hour)
+	later := f.buildPayment("b", "<InstrId>i2</InstrId>"+transactionID+firstUETR, "7")
+	require.Equal(t, "settled", f.importAsOtherPayer(later))
+	require.Contains(t, f.importText(refund), "fits 2 payments")
+	f.requireCredited(700)
 }

@@ -92,7 +92,7 @@ func (v *fileValidator) findOriginals() error {
 // searchIndex finds the payment by its references, of which the ledger knows only the one that is its ID.
 func (v *fileValidator) searchIndex(s *originalSearch) (err error) {
 	if v.received == nil {
-		if v.received, err = newReceivedPayments(v.File); err != nil {
+		if v.received, err = newReceivedPayments(v.File, v.retention); err != nil {
 			return err
 		}
 	}
@@ -109,9 +109,13 @@ func (v *fileValidator) searchIndex(s *originalSearch) (err error) {
 		return err
 	}
 	payments = append(payments, v.received.snapshotHolds.FindHolds(texts...)...)
-	matches, mismatch := s.selectOriginals(slices.DeleteFunc(payments, func(payment *history.Payment) bool {
+	payments = slices.DeleteFunc(payments, func(payment *history.Payment) bool {
 		return s.isAnswer() && payment.Kind != chain.KindHold
-	}))
+	})
+	matches, mismatch := s.selectOriginals(slices.Clone(payments))
+	if len(matches) == 1 && s.predatesPayment(matches[0]) {
+		matches = append(s.selectEarlierOriginals(payments), matches[0])
+	}
 	// For an answer, a released hold may be the one that the same file has rejected before.
 	if !s.isAnswer() {
 		matches, err = v.removeReleasedHolds(matches)
@@ -135,6 +139,13 @@ func (v *fileValidator) searchIndex(s *originalSearch) (err error) {
 		}
 	}
 	return err
+}
+
+// selectEarlierOriginals returns the payments that s could select at its CreDtTm, which a later payment must not
+// displace by agreeing with more of the stated elements.
+func (s *originalSearch) selectEarlierOriginals(payments []*history.Payment) []*history.Payment {
+	matches, _ := s.selectOriginals(slices.DeleteFunc(slices.Clone(payments), s.predatesPayment))
+	return slices.DeleteFunc(matches, func(payment *history.Payment) bool { return s.describeContradiction(payment) != "" })
 }
 
 // removeReleasedHolds leaves out the holds that were rejected or have expired, unless matches has only such.
