@@ -7,8 +7,8 @@ height 0. The validator reported nothing and never repaired the file.
 
 **Cause.** A start reads no ID segment, and a lookup checks only the record that it reads. Parts were served unverified, and the export verified them without telling the ledger.
 
-**Fix.** `ReadPart` verifies a file of the checkpoint each time the requests for it add up to its size, and after a read error. It discards a damaged one. For a sealed ID
-segment the process then ends, as after a lookup, and the start rebuilds the state. Any other part is in memory, and the next checkpoint writes it again.
+**Fix.** `ReadPart` verifies a file of the checkpoint each time the requests for it add up to its size, and after a read error. A damaged sealed ID
+segment is [fetched from the peers](exports-of-damaged-parts-stop-chain.md). Any other part is discarded, and the next checkpoint writes it again from memory.
 
 | Option | Why not |
 |---|---|
@@ -16,7 +16,6 @@ segment the process then ends, as after a lookup, and the start rebuilds the sta
 | Verify once per start | It misses later damage |
 | A background scan | Every use now checks what it reads. A scan would add a rebuild for each damaged segment that would have expired unused. |
 
-**Cost.** A served part is read twice and hashed once more. Damage that a peer or an export finds costs a restart and a rebuild from blocks or a snapshot. As after a lookup,
-the only validator of a network cannot rebuild without its blocks or a backup. The export that finds the damage fails, and must be repeated.
+**Cost.** A served part is read twice and hashed once more. The export that finds the damage fails, and must be repeated.
 
-**Tests.** `TestServingADamagedIDSegmentMakesTheNextStartRebuildIt` and `TestServingADamagedPartThatIsInMemoryNeedsNoRestart` in `internal/ledger`.
+**Tests.** `TestServingADamagedIDSegmentKeepsTheLedgerUntilACopyRepairsIt` and `TestServingADamagedPartThatIsInMemoryNeedsNoRestart` in `internal/ledger`.

@@ -43,6 +43,8 @@ type stateFiles struct {
 	// downloadParts tells for each part of the latest download whether its file is intact. Ledger.partsMutex guards it.
 	downloadParts map[chain.Hash]bool
 	requestCounts requestCounts
+	// damagedDigests has a chain.Hash key for each sealed ID segment that awaits RepairPart.
+	damagedDigests sync.Map
 }
 
 func (f *stateFiles) getCheckpointHeight() uint64 {

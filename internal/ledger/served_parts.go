@@ -1,10 +1,14 @@
 package ledger
 
 import (
+	"bytes"
+	"fmt"
 	"slices"
 	"sync"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/idindex"
+	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
 // Open reads no ID segment, and a lookup only single records. So ReadPart verifies the files that it serves, or their
@@ -51,20 +55,58 @@ func (m *StateManifest) findPart(digest chain.Hash) (part Part, found bool) {
 	return Part{}, false
 }
 
-// verifyServedPart discards the file of the checkpoint's part with digest if it is damaged. The next checkpoint writes
-// it again from memory, except a sealed ID segment, which only a restart can rebuild.
+// verifyServedPart checks the file of the checkpoint's part with digest. A damaged sealed ID segment stays in use until
+// RepairPart replaces it, since each lookup checks the record that it reads. Any other damaged part is discarded, and
+// the next checkpoint writes it again from memory.
 func verifyServedPart(l *Ledger, digest chain.Hash) error {
 	part, found := l.files.checkpoint.Load().findPart(digest)
 	if !found {
 		return nil
 	}
-	_, err := l.files.readPartFile(part)
+	if part.kind != partSegment || !part.IsFinal {
+		_, err := l.files.readPartFile(part)
+		return err
+	}
+	path := getPartPath(digest)
+	data, err := disk.ReadFile(l.files.fs, path)
 	if err == nil {
+		err = part.Verify(data)
+	} else if !disk.IsUnreadable(err) {
+		return err
+	}
+	if err == nil {
+		l.files.damagedDigests.Delete(digest)
 		return nil
 	}
-	// A checkpoint may have removed the part during the read.
-	if part, found = l.files.checkpoint.Load().findPart(digest); found && part.kind == partSegment && part.IsFinal {
-		l.recordDamage("serve a snapshot part", err)
+	l.files.damagedDigests.Store(digest, nil)
+	return fmt.Errorf("%w %s, which is requested from the peers: %w", idindex.ErrDamaged, path, err)
+}
+
+// ListDamagedParts returns the checkpoint's sealed ID segments that ReadPart has found damaged, ordered by digest.
+func ListDamagedParts(l *Ledger) (parts []Part) {
+	for digest := range l.files.damagedDigests.Range {
+		if part, found := l.files.checkpoint.Load().findPart(digest.(chain.Hash)); found {
+			parts = append(parts, part)
+		} else {
+			l.files.damagedDigests.Delete(digest)
+		}
 	}
-	return err
+	slices.SortFunc(parts, func(a, b Part) int { return bytes.Compare(a.Digest[:], b.Digest[:]) })
+	return parts
+}
+
+// RepairPart verifies data and replaces the file of part with it, unless the checkpoint no longer has that part.
+func RepairPart(l *Ledger, part Part, data []byte) error {
+	if err := part.Verify(data); err != nil {
+		return err
+	}
+	l.partsMutex.Lock()
+	defer l.partsMutex.Unlock()
+	if _, found := l.files.checkpoint.Load().findPart(part.Digest); found {
+		if err := disk.ReplaceFile(l.files.fs, getPartPath(part.Digest), data); err != nil {
+			return err
+		}
+	}
+	l.files.damagedDigests.Delete(part.Digest)
+	return nil
 }

@@ -22,7 +22,7 @@ func (h *harness) readInChunks(snapshot *Snapshot, part Part, chunkBytes int) (d
 	return data, nil
 }
 
-func TestServingADamagedIDSegmentMakesTheNextStartRebuildIt(t *testing.T) {
+func TestServingADamagedIDSegmentKeepsTheLedgerUntilACopyRepairsIt(t *testing.T) {
 	for name, damage := range map[string]func([]byte) []byte{
 		"flipped bit": func(data []byte) []byte { return append([]byte{data[0] ^ 1}, data[1:]...) },
 		"truncated":   func(data []byte) []byte { return data[:len(data)/2] },
@@ -40,9 +40,16 @@ func TestServingADamagedIDSegmentMakesTheNextStartRebuildIt(t *testing.T) {
 
 			_, err = h.readInChunks(snapshot, part, chunkBytes)
 			require.ErrorIs(t, err, idindex.ErrDamaged, name)
-			require.ErrorIs(t, h.replayBlock(testBlock{input: Input{Height: 9, TimeMs: h.timeMs}}), idindex.ErrDamaged)
-			require.Zero(t, h.restart())
+			h.commitTransfers(1)
 			h.writeCheckpoint()
+			require.Equal(t, h.GetHeight(), h.restart())
+			_, err = h.readInChunks(nil, part, chunkBytes)
+			require.ErrorIs(t, err, idindex.ErrDamaged, name)
+			require.ErrorIs(t, RepairPart(h.Ledger, part, damage(intact)), ErrInvalidPart)
+			require.Equal(t, []Part{part}, ListDamagedParts(h.Ledger))
+
+			require.NoError(t, RepairPart(h.Ledger, part, intact))
+			require.Empty(t, ListDamagedParts(h.Ledger))
 			repaired, err := h.readInChunks(nil, part, chunkBytes)
 			require.NoError(t, err)
 			require.Equal(t, intact, repaired)

@@ -129,6 +129,7 @@ func (r *Replica) handleStateless(sender *peers.Peer, message wire.Message) bool
 		r.updatePeerEpochs()
 	case *wire.PartChunk:
 		r.snapshots.Syncer.HandleChunk(r.now, sender.Name, message)
+		r.repair.HandleChunk(r.now, sender.Name, message)
 	default:
 		return false
 	}

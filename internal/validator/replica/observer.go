@@ -16,6 +16,7 @@ var ErrObserver = errors.New("this node is an observer, which takes no submissio
 func (r *Replica) advanceObserver() time.Duration {
 	if r.now >= r.nextTick {
 		r.nextTick = r.now + observerTickInterval
+		r.repair.RunTick(r.now, r.peers.ListPeers())
 		r.snapshots.RunTick(r.getView())
 		r.log.PruneBlocks(r.getView())
 		r.forks.ProbeGaps(r.getView(), r.peers.ListPeers())

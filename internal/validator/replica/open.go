@@ -37,6 +37,7 @@ func Open(config Config, host Environment) (*Replica, error) {
 	}
 	r.peers = peers.NewTable(r.env, r.storage.Store)
 	r.peers.HasOnlyLocalPeers = config.IsObserver
+	r.repair = catchup.NewPartRepair(r.env, r.storage.Ledger, r.host.Logger)
 	r.server = catchup.NewServer(r.env, host.Network, r.storage.Store, r.storage.Ledger, host.Logger)
 	r.feed = observation.NewFeed(r.env, r.server, r.storage.Store, r.forks)
 	r.follower = observation.NewFollower(r.env)

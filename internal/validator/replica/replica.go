@@ -60,6 +60,7 @@ type Replica struct {
 	storage  *commitlog.Storage
 	peers    *peers.Table
 	server   *catchup.Server
+	repair   *catchup.PartRepair
 	forks    *fork.Detector
 	feed     *observation.Feed
 	follower *observation.Follower // Used only by an observer.
@@ -157,6 +158,7 @@ func (r *Replica) runTick() {
 	r.forks.ProbeGaps(view, r.peers.ListPeers())
 	r.forks.RepeatGreeting(view, r.peers.ListPeers(), r.log.GetApplied().Hash)
 	r.server.RunTick(r.now)
+	r.repair.RunTick(r.now, r.peers.ListPeers())
 	r.snapshots.RunTick(view)
 	r.log.PruneBlocks(view)
 }
