@@ -1,6 +1,6 @@
 # A few members can fill every disk, and a common bound let them stop payments
 
-Case: `flood-starves-network-volume`, found by an independent test of faulty members, by a model. A review of the documents, by a model, had listed the
+Cases: `shared-volume-throttles-design-load` (see the last section), and `flood-starves-network-volume`, found by an independent test of faulty members, by a model. A review of the documents, by a model, had listed the
 first fault. The first bound for it was undone; the second holds, at a cost that stays a known issue.
 
 **How the first showed.** Quotas bound each member, at 664 GB of disk and 7.6 GB of memory in a week, and nothing bounds their sum. With the volume quota at an
@@ -63,5 +63,23 @@ instead of 135 ms, and a flooder's slowest cancel 41 ms instead of 37 ms, in one
 avoids that. A network whose honest mean exceeds 3 MiB/s, about 7,800 public transfers a second or 2,300 with large private details, needs such a vote too, and larger disks. While a member is slowed, an overdraft
 takes longer to repay. The sum of the holds and of the permanent cancels is still bounded only per member, and a flood of small operations can need 27 GB of memory.
 
-**Tests.** `shared_volume_test.go` of `internal/ledger` has the table's rows for 1, 5 and 39, with `TestKnownIssueCoalitionSlowsTheLargestFirmsWithoutTheirOwnRateAfterHours` for the cost.
+## The bound of 3 MiB/s was below the design load
+
+An independent test of the ledger, by a model, imported ordinary pacs.008 files for six firms with drained bursts. Protocol 4 settled 3,065 payments a second, and protocol 3 over 6,000.
+The bound was sized for public transfers, with a volume of 400. The importer sends private details by default, which make it 1,026, or about 1,220 with two postal addresses.
+
+**Fix.** The bound is 7 MiB/s, and the figures here replace those above. The busiest firm's own 1 MiB/s sustains a volume of 1,407 per transfer, under protocol 3 too. The design load of such transfers is 5.4 MiB/s.
+6 MiB/s would carry it, but one flooder could then slow the largest firm. No bound that fits 2.5 TB carries it: the honest imports alone have a volume of 2.48 TB a week.
+
+| Volume per transfer | Most flooders that slow nobody within a week | Volume with 39 flooders | Firms that 39 slow |
+|---|---|---|---|
+| 400 | 20 | 4.78 TB | The largest, after 16 h |
+| 1,026 | 4 | 4.82 TB | The five largest, after 3.7 to 73 h; none once they have their own rate |
+| 1,407 | 1 | 4.85 TB | The eight largest, after 2.5 to 95 h; likewise |
+
+**Cost.** 39 flooders need 5.0 TB of disk instead of 2.4 TB, and up to 57 GB of memory for IDs instead of 27 GB. All 120 have a volume of 5.47 TB. They fill a disk of 2.5 TB in about three days,
+against six hours without a bound. Details can have 16,000 bytes; a firm whose mean volume exceeds its own 1 MiB/s still needs a vote, as under protocol 3.
+
+**Tests.** `TestDesignLoadWithPrivateDetailsIsNeverThrottled` fails at 3 MiB/s. The limit of `TestCoalitionWithinItsQuotasCannotFillTheDisks` rose from 2.5 to 5 TB with the sizing, 0.4% above its result. Its two mempool probes, either side of the share, moved with the rate from 10,000 and 100,000 to 50,000 and 150,000.
+`shared_volume_test.go` of `internal/ledger` also has the last table's second column, with `TestKnownIssueCoalitionSlowsTheLargestFirmsWithoutTheirOwnRateAfterHours` for the cost.
 `TestCoalitionWithinItsQuotasTakesNoQuotaFromOtherMembers` meters a flood of 39 members beside four times the design load.

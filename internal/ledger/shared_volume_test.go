@@ -16,10 +16,15 @@ import (
 )
 
 const (
-	// busiestFirmVolume is that of 745 transfers a second. The other firms follow a Zipf distribution.
-	busiestFirmVolume = 745 * 400
-	// maxDiskVolume is the volume that fits 2.5 TB, at the 664 GB of disk that one member's 643 GB take at most.
-	maxDiskVolume = 2_500_000_000_000 / 664 * 643
+	// busiestFirmRate is in transfers a second. The other firms follow a Zipf distribution, and the sum is 4,000.
+	busiestFirmRate = 745
+	// The volumes of one transfer: public, imported from an ordinary pacs.008 file with its private details, and the
+	// largest that the busiest firm's own default rate sustains.
+	publicTransferVolume   = 400
+	importedTransferVolume = 1026
+	maxTransferVolume      = 1 << 20 / busiestFirmRate
+	// maxDiskVolume is the volume that fits 5 TB, at the 664 GB of disk that one member's 643 GB take at most.
+	maxDiskVolume = 5_000_000_000_000 / 664 * 643
 )
 
 func newReferenceHarness(t *testing.T, version uint32) *harness {
@@ -44,7 +49,9 @@ func (h *harness) voteDefaultVolumeRate(members ...string) {
 
 // meterWeek meters the design load for a week, in blocks of a minute, while the last flooderCount firms take all volume
 // that they get. It returns the sum of the volume, and by index when each honest firm was first refused.
-func (h *harness) meterWeek(flooderCount int) (totalVolume int64, refusalTimes map[int]time.Duration) {
+func (h *harness) meterWeek(
+	flooderCount int, transferVolume int64,
+) (totalVolume int64, refusalTimes map[int]time.Duration) {
 	const blockSeconds, floodBatchVolume = 60, 16 << 20
 	refusalTimes = map[int]time.Duration{}
 	for elapsed := time.Duration(0); elapsed < 7*24*time.Hour; elapsed += blockSeconds * time.Second {
@@ -63,7 +70,7 @@ func (h *harness) meterWeek(flooderCount int) (totalVolume int64, refusalTimes m
 				for isCharged := true; isCharged; {
 					isCharged = tryCharge(floodBatchVolume)
 				}
-			} else if !tryCharge(blockSeconds*busiestFirmVolume/int64(index+1)) && refusalTimes[index] == 0 {
+			} else if !tryCharge(blockSeconds*busiestFirmRate*transferVolume/int64(index+1)) && refusalTimes[index] == 0 {
 				refusalTimes[index] = elapsed
 			}
 		}
@@ -72,9 +79,20 @@ func (h *harness) meterWeek(flooderCount int) (totalVolume int64, refusalTimes m
 	return totalVolume, refusalTimes
 }
 
+func TestDesignLoadWithPrivateDetailsIsNeverThrottled(t *testing.T) {
+	for _, transferVolume := range []int64{importedTransferVolume, maxTransferVolume} {
+		_, refusalTimes := newReferenceHarness(t, chain.ProtocolV4).meterWeek(0, transferVolume)
+		require.Empty(t, refusalTimes, "a volume of %d per transfer", transferVolume)
+	}
+	// The refill alone must suffice, since the bursts can hide a deficit for longer than a week.
+	require.Less(t, 4000*maxTransferVolume, quota.SharedVolumePerSecond)
+}
+
 func TestCoalitionWithinItsQuotasCannotFillTheDisks(t *testing.T) {
+	totalVolume, _ := newReferenceHarness(t, chain.ProtocolV4).meterWeek(coalitionSize, importedTransferVolume)
+	require.Less(t, totalVolume, int64(maxDiskVolume))
 	h := newReferenceHarness(t, chain.ProtocolV4)
-	totalVolume, _ := h.meterWeek(coalitionSize)
+	totalVolume, _ = h.meterWeek(coalitionSize, publicTransferVolume)
 	require.Less(t, totalVolume, int64(maxDiskVolume))
 
 	// A mempool admits what the share of half a second pays for, and not what the member's own rate would.
@@ -85,13 +103,14 @@ func TestCoalitionWithinItsQuotasCannotFillTheDisks(t *testing.T) {
 		h.timeMs += 100
 	}
 	usage = usage.BeginBlock(rules, h.timeMs).Finish()
-	require.NoError(t, usage.CheckPending(rules, flooder, cost, quota.Cost{quota.Volume: 10_000}))
-	require.Error(t, usage.CheckPending(rules, flooder, cost, quota.Cost{quota.Volume: 100_000}))
+	require.NoError(t, usage.CheckPending(rules, flooder, cost, quota.Cost{quota.Volume: 50_000}))
+	require.Error(t, usage.CheckPending(rules, flooder, cost, quota.Cost{quota.Volume: 150_000}))
 }
 
-func TestFiveFloodersDelayNoFirmAtTheDesignLoad(t *testing.T) {
-	for _, flooderCount := range []int{1, 5} {
-		_, refusalTimes := newReferenceHarness(t, chain.ProtocolV4).meterWeek(flooderCount)
+func TestFewFloodersDelayNoFirmAtTheDesignLoad(t *testing.T) {
+	transferVolumes := map[int]int64{1: maxTransferVolume, 4: importedTransferVolume, 20: publicTransferVolume}
+	for flooderCount, transferVolume := range transferVolumes {
+		_, refusalTimes := newReferenceHarness(t, chain.ProtocolV4).meterWeek(flooderCount, transferVolume)
 		require.Empty(t, refusalTimes, "%d flooders", flooderCount)
 	}
 }
@@ -103,7 +122,7 @@ func TestCoalitionDelaysNoFirmOnceTheLargestHaveTheirOwnRate(t *testing.T) {
 		largest = append(largest, ledgertest.GetFirmName(index))
 	}
 	h.voteDefaultVolumeRate(largest...)
-	_, refusalTimes := h.meterWeek(coalitionSize)
+	_, refusalTimes := h.meterWeek(coalitionSize, importedTransferVolume)
 	require.Empty(t, refusalTimes)
 }
 
@@ -112,7 +131,7 @@ func TestVolumeIsNotSharedUnderProtocolV3OrAfterAVoteForAllMembers(t *testing.T)
 	voted.voteDefaultVolumeRate("")
 	limits := quota.GetDefaults()
 	for _, h := range []*harness{newReferenceHarness(t, chain.ProtocolV3), voted} {
-		totalVolume, refusalTimes := h.meterWeek(coalitionSize)
+		totalVolume, refusalTimes := h.meterWeek(coalitionSize, publicTransferVolume)
 		require.Greater(t, totalVolume, coalitionSize*limits.GetRate(quota.Volume)*7*dayMs/1000)
 		require.Empty(t, refusalTimes)
 	}
@@ -120,7 +139,11 @@ func TestVolumeIsNotSharedUnderProtocolV3OrAfterAVoteForAllMembers(t *testing.T)
 
 // Expected: no honest firm is refused.
 func TestKnownIssueCoalitionSlowsTheLargestFirmsWithoutTheirOwnRateAfterHours(t *testing.T) {
-	_, refusalTimes := newReferenceHarness(t, chain.ProtocolV4).meterWeek(coalitionSize)
-	require.Equal(t, []int{0, 1, 2, 3}, slices.Sorted(maps.Keys(refusalTimes)))
-	require.Greater(t, slices.Min(slices.Collect(maps.Values(refusalTimes))), 9*time.Hour)
+	_, refusalTimes := newReferenceHarness(t, chain.ProtocolV4).meterWeek(coalitionSize, publicTransferVolume)
+	require.Equal(t, []int{0}, slices.Sorted(maps.Keys(refusalTimes)))
+	require.Greater(t, refusalTimes[0], 16*time.Hour)
+
+	_, refusalTimes = newReferenceHarness(t, chain.ProtocolV4).meterWeek(coalitionSize, importedTransferVolume)
+	require.Equal(t, []int{0, 1, 2, 3, 4}, slices.Sorted(maps.Keys(refusalTimes)))
+	require.Greater(t, slices.Min(slices.Collect(maps.Values(refusalTimes))), 210*time.Minute)
 }

@@ -6,9 +6,10 @@ import (
 )
 
 // SharedVolumePerSecond bounds the sum of the Volume refills of the signers for which Rules.SharesVolume is true. Each
-// keeps its own bucket, so what they add together is at most their bursts and this rate. See
+// keeps its own bucket, so what they add together is at most their bursts and this rate. It covers the design load at
+// the largest transfer that the busiest firm's own rate sustains, plus the whole rate of one faulty member. See
 // journal/members-fill-disks.md.
-const SharedVolumePerSecond = 3 << 20
+const SharedVolumePerSecond = 7 << 20
 
 // computeVolumeShare returns the most that one sharing signer's Volume gains within elapsedMs after u, times scale. The
 // division is max-min fair: what one signer does not need goes to the others in equal parts.
