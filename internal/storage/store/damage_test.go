@@ -171,3 +171,25 @@ func TestTruncatedCopyOfTheEpochChangesIsReported(t *testing.T) {
 	requireHeight(t, openStore(t, memory, Options{Logger: slog.New(slog.NewTextHandler(&output, nil))}), 11)
 	require.Contains(t, output.String(), "truncated")
 }
+
+// The first commits of a segment refer to blocks in earlier segments, and only its first frame lists them.
+func TestDamagedFirstFrameOfAPrunedLogDoesNotLowerTheBase(t *testing.T) {
+	for _, segmentBytes := range []int64{1, smallOptions.SegmentBytes} {
+		for belowHeight := uint64(10); belowHeight <= 20; belowHeight++ {
+			memory := disk.NewMemory()
+			options := smallOptions
+			options.SegmentBytes = segmentBytes
+			s := openStore(t, memory, options)
+			commitBlocks(t, s, 20)
+			require.NoError(t, s.Prune(belowHeight))
+			expectedBase, _ := s.GetRange()
+			require.Greater(t, expectedBase, s.segments[0])
+			for _, segment := range s.segments {
+				require.NoError(t, memory.FlipBit(getSegmentPath(segment), 8*recordlog.FirstFrameOffset))
+				base, height := verifyContents(t, openStore(t, memory.Clone(), options))
+				require.Equal(t, expectedBase, base, "segments through %d are damaged", segment)
+				require.EqualValues(t, 20, height)
+			}
+		}
+	}
+}

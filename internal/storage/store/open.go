@@ -74,6 +74,7 @@ func Open(fs disk.FS, chainID chain.Hash, options Options) (*Store, error) {
 	s.publishView()
 	s.sealedBytes.Store(int64(len(s.segments)-1) * options.SegmentBytes)
 	s.loadGaps()
+	recoverLogBase(s)
 	if err := recoverRetainedSegments(s); err != nil {
 		return nil, errors.Join(fmt.Errorf("open block log: %w", err), s.closeFiles())
 	}
@@ -115,6 +116,28 @@ func (s *Store) recoverFiles() error {
 		return s.startLog(s.active.getNextHeight())
 	}
 	return s.loadTentativeBlocks()
+}
+
+// recoverLogBase derives the base from the commits if damage has cost the first frame of the first segment. That frame
+// lists the blocks that are in pruned segments.
+func recoverLogBase(s *Store) {
+	firstSegment := s.segments[0]
+	if _, err := readBase(s.fs, firstSegment); err == nil {
+		return
+	}
+	lastHeight := s.height
+	for _, segment := range s.segments[1:] {
+		if base, err := readBase(s.fs, segment); err == nil {
+			lastHeight = min(lastHeight, base-1)
+			break
+		}
+	}
+	for height := lastHeight; height >= s.logBase; height-- {
+		if commit, err := s.readCommitBody(height); err == nil && commit.block.segment < firstSegment {
+			s.setLogBase(height + 1)
+			return
+		}
+	}
 }
 
 // listFiles finds the segments and the ends of the gaps, and removes what an interrupted operation left.
