@@ -79,3 +79,66 @@ func TestMachinesThatBothNeedASnapshotCompleteItAcrossFailovers(t *testing.T) {
 	s.waitForBlocks(2*uint64(config.pipelineDepth), 10*time.Minute)
 	require.GreaterOrEqual(t, s.coverage["requested failovers"], 2*snapshotSourceFirm)
 }
+
+// startFailoverIntoAGap returns a network in which two standbys have just taken over. Their next block is in a gap of
+// firm 0, and only the replaced machines and firm 2, which is left running, have their locked block.
+func startFailoverIntoAGap(t *testing.T) scenario {
+	config := newConfig(1, 4, 2)
+	config.remoteSignerFirms = []int{1, 3}
+	config.oneWayDelays[0][1] = 140 * time.Millisecond
+	config.oneWayDelays[1][0] = 140 * time.Millisecond
+	config.options.Ledger.CheckpointBlocks = 4
+	config.options.Ledger.SegmentRecords = 8
+	s := startScenario(t, config)
+	source, replaced := s.machines[0], []*machine{s.machines[1], s.machines[3]}
+	source.kill()
+	s.waitForBlocks(5, recoveryTimeout)
+	for _, m := range replaced {
+		m.partner.disk = m.disk.Clone()
+	}
+	s.waitForBlocks(30, time.Minute)
+	allowBlocks := s.dropMessages(wire.TypeBlocksResponse, selectAllLinks)
+	source.options.SnapshotGap = 8
+	source.start()
+	s.waitUntil("it has a gap", time.Minute, func() bool { return countSnapshots(source) > 0 })
+	allowBlocks()
+	s.waitForBlocks(20, time.Minute)
+	s.clients.stopLoad()
+	s.waitUntilIdle()
+
+	source.kill()
+	allowPrecommits := s.dropStep(chain.StepPrecommit)
+	s.clients.startLoad(100 * time.Millisecond)
+	s.runFor(3 * time.Second)
+	for _, m := range replaced {
+		m.restart()
+	}
+	source.start()
+	allowPrecommits()
+	return s
+}
+
+// The wait for a snapshot and the wait for the locked block follow each other.
+func TestStandbysWhoseNextBlockIsInAGapReturnTheSignersWithinThePromisedTime(t *testing.T) {
+	t.Parallel()
+	s := startFailoverIntoAGap(t)
+	s.machines[2].isKeptDown = true
+	s.machines[2].kill()
+	s.waitForBlocks(1, recoveryTimeout)
+	require.Positive(t, s.coverage["requested failovers"])
+}
+
+// Firm 2 announces its height in empty frames and serves nothing, which lengthens both waits.
+// Expected: blocks commit within recoveryTimeout, since three of four firms are honest and run.
+func TestKnownIssueFaultyPeerDelaysStandbysThatNeedASnapshotAndALockedBlock(t *testing.T) {
+	t.Parallel()
+	s := startFailoverIntoAGap(t)
+	s.addLinkFault(linkFault{
+		selects: func(from, _ *machine) bool { return from.firm == 2 },
+		rewrite: func(_, _ *machine, _ wire.Message) wire.Message { return nil },
+	})
+	height := s.history.getHeight()
+	hasCommitted := func() bool { return s.machines[0].getHeight() > height }
+	require.False(t, s.runUntil(recoveryTimeout, hasCommitted))
+	s.waitUntil("blocks commit", recoveryTimeout, hasCommitted)
+}

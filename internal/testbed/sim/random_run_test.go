@@ -29,7 +29,7 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{
 		2375, 2641, 3147, 3424, 5559, 5662, 6201, 6498, 6752, 7039, 7595, 7599, 7786, 7962, 11777, 14448, 17819, 174497,
-		299792, 514379, 938383, 5029339, 7001390, 7038946,
+		299792, 514379, 938383, 941565, 5029339, 7001390, 7038946,
 	} {
 		require.NoError(t, RunSeed(seed, nil).Violation, "seed %d", seed)
 	}

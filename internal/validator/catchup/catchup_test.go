@@ -185,3 +185,39 @@ func TestStalledValidatorAsksForASnapshotIfOnlyOnePeerIsAhead(t *testing.T) {
 	f.View.Now += time.Millisecond
 	require.Equal(t, snapshotNeed{minHeight: f.View.Height + 1, isFallback: true}, snapshots.findNeed(f.View))
 }
+
+func TestSnapshotIsRequestedEarlyOnlyIfNoPeerOfAConnectedQuorumServesTheNextBlock(t *testing.T) {
+	for name, test := range map[string]struct {
+		probedPeerCount, aheadPeerCount, refusalCount int
+		isInFlight, isExpected                        bool
+	}{
+		"the only source refuses":  {probedPeerCount: 2, aheadPeerCount: 1, refusalCount: 1, isExpected: true},
+		"both sources refuse":      {probedPeerCount: 2, aheadPeerCount: 2, refusalCount: 2, isExpected: true},
+		"another source may serve": {probedPeerCount: 2, aheadPeerCount: 2, refusalCount: 1},
+		"no quorum is connected":   {probedPeerCount: 1, aheadPeerCount: 1, refusalCount: 1},
+		"the height is in flight":  {probedPeerCount: 2, aheadPeerCount: 1, refusalCount: 1, isInFlight: true},
+	} {
+		f := newFixture(t)
+		snapshots, err := NewSnapshots(f.Env, f.table, SnapshotConfig{
+			Genesis: f.Genesis, BlockLog: f.server.blockLog, Ledger: f.OpenLedger(),
+		})
+		require.NoError(t, err)
+		claimedHeight := f.View.Height + f.Env.PipelineDepth
+		if !test.isInFlight {
+			claimedHeight++
+		}
+		f.reportState(test.probedPeerCount, 1, f.View.Height)
+		f.reportState(test.aheadPeerCount, 1, claimedHeight)
+		for _, p := range f.table.ListPeers()[:test.refusalCount] {
+			f.downloader.HandleResponse(f.View, p, &wire.BlocksResponse{Height: f.View.Height + 1})
+		}
+		snapshots.RunTick(f.View)
+		require.Zero(t, snapshots.findNeed(f.View), name)
+		f.View.Now += progressTimeout
+		var expected snapshotNeed
+		if test.isExpected {
+			expected = snapshotNeed{minHeight: claimedHeight, isFallback: true}
+		}
+		require.Equal(t, expected, snapshots.findNeed(f.View), name)
+	}
+}

@@ -51,6 +51,9 @@ func (d *Downloader) ForgetPeer(now time.Duration, name string) { d.requests.For
 func (d *Downloader) HandleResponse(view component.View, sender *peers.Peer, response *wire.BlocksResponse) {
 	d.env.Emit(event.BlocksReceived{Peer: sender.Name, Height: response.Height, Count: len(response.Blocks)})
 	d.requests.HandleResponse(view.Now, view.Height, sender.Name, response)
+	if response.Height == view.Height+1 && len(response.Blocks) == 0 {
+		sender.RefusedHeight = response.Height
+	}
 	d.nextPlan = view.Now
 }
 

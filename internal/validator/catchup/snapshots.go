@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -65,7 +66,9 @@ type Snapshots struct {
 	need   snapshotNeed
 	// behindSince is when a peer first claimed a height above the tip, if one does, and prunedSince is when peers first
 	// reported the next block as pruned.
-	behindSince, prunedSince  monotonic.Optional
+	behindSince, prunedSince monotonic.Optional
+	// unavailableSince is when isNextBlockUnavailable became true.
+	unavailableSince          monotonic.Optional
 	nextReport                time.Duration
 	isInstalling, isInstalled bool
 	isRequired                bool
@@ -130,6 +133,22 @@ func (s *Snapshots) recordClaims(view component.View) {
 	}
 	trackCondition(&s.prunedSince, view.Now, isPruned)
 	trackCondition(&s.behindSince, view.Now, s.peers.GetClaimedHeight() > view.Height)
+	trackCondition(&s.unavailableSince, view.Now, s.isNextBlockUnavailable(view))
+}
+
+// isNextBlockUnavailable reports whether a quorum, with this validator, is connected and no peer serves the next block,
+// although one claims a height beyond those in flight. A peer's BaseHeight does not show its gaps, but its answers do.
+func (s *Snapshots) isNextBlockUnavailable(view component.View) bool {
+	if view.Self == component.NoValidator || s.peers.GetClaimedHeight() <= view.Height+s.env.PipelineDepth {
+		return false
+	}
+	nextHeight := view.Height + 1
+	mayServe := func(p *peers.Peer) bool {
+		return p.BaseHeight <= nextHeight && nextHeight <= p.Height && p.RefusedHeight != nextHeight
+	}
+	hasSentProbe := func(p *peers.Peer) bool { return p.BaseHeight > 0 }
+	stake := s.peers.SumStake(view.Epoch, hasSentProbe) + view.Epoch.Validators[view.Self].Stake
+	return view.Epoch.IsQuorum(stake) && !slices.ContainsFunc(s.peers.ListPeers(), mayServe)
 }
 
 // trackCondition keeps in since the time from which a condition has been met without interruption.
@@ -170,6 +189,9 @@ func (s *Snapshots) findNeed(view component.View) snapshotNeed {
 	}
 	if hasLasted(view, s.behindSince, stallTimeout) {
 		return snapshotNeed{minHeight: view.Height + 1, isFallback: true}
+	}
+	if hasLasted(view, s.unavailableSince, progressTimeout) {
+		return snapshotNeed{minHeight: view.Height + s.env.PipelineDepth + 1, isFallback: true}
 	}
 	return snapshotNeed{}
 }

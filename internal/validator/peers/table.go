@@ -26,6 +26,8 @@ type Peer struct {
 	BaseHeight  uint64
 	FenceHeight uint64
 	IsStopping  bool
+	// RefusedHeight is the last height after the local tip for which it has answered a request with no block.
+	RefusedHeight uint64
 	// IsLegacy means that the peer implements only peer protocol 1.
 	IsLegacy bool
 	// Protocol is its peer protocol.
