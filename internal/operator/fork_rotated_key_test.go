@@ -14,6 +14,12 @@ import (
 // The holder has only a key that the kept branch does not name, so it gets no session.
 func TestValidatorThatRotatedItsKeyOnAnotherBranchReportsTheForkAndItsResolution(t *testing.T) {
 	t.Parallel()
+	t.Run("below the kept tip", func(t *testing.T) { checkForkWithRotatedKey(t, false) })
+	t.Run("above the kept tip", func(t *testing.T) { checkForkWithRotatedKey(t, true) })
+}
+
+func checkForkWithRotatedKey(t *testing.T, isRotationAboveTip bool) {
+	t.Parallel()
 	c := &cluster{Network: devnettest.Start(t, devnet.Options{Stakes: []uint64{3, 3, 3, 1}}), t: t}
 	kept, holder := c.Validators[:3], c.Validators[3]
 	c.waitUntilVoting(c.Validators...)
@@ -23,6 +29,14 @@ func TestValidatorThatRotatedItsKeyOnAnotherBranchReportsTheForkAndItsResolution
 		images = append(images, readHome(t, validator))
 	}
 	c.applyToEach((*devnet.Validator).Resume, c.Validators...)
+	commitTwoBlocks := func() {
+		for _, verb := range [][]string{{"open", "firm-001/new", "EUR"}, {"close", "firm-001/new"}} {
+			runCommand(t, append([]string{"account", "--profile", kept[1].GetProfilePath()}, verb...)...)
+		}
+	}
+	for count := 0; count < 35 && isRotationAboveTip; count++ {
+		commitTwoBlocks()
+	}
 	c.rotateConsensusKey(holder)
 	holderHeight := c.waitForReport(holder, "runs", func(*monitor.Report) bool { return true }).Height
 	c.applyToEach(killValidator, c.Validators...)
@@ -31,11 +45,19 @@ func TestValidatorThatRotatedItsKeyOnAnotherBranchReportsTheForkAndItsResolution
 		restoreHome(t, validator, images[index], true)
 	}
 	c.applyToEach(startValidator, kept...)
-	// Below the height of the rotation, the kept validators would accept it as a later epoch.
-	for c.waitForReport(kept[0], "is ready", func(r *monitor.Report) bool { return r.Ready }).Height <= holderHeight {
-		for _, verb := range [][]string{{"open", "firm-001/new", "EUR"}, {"close", "firm-001/new"}} {
-			runCommand(t, append([]string{"account", "--profile", kept[1].GetProfilePath()}, verb...)...)
+	// Below the height of the rotation, the kept validators would accept it as a later epoch, unless they have their own.
+	if isRotationAboveTip {
+		c.waitUntilVoting(kept...)
+		path := c.proposeChange("set_parameter", "max_block_bytes", "2000000")
+		signChange(t, path, getConsensusKeyPath(kept[0]), getConsensusKeyPath(kept[1]), getConsensusKeyPath(kept[2]))
+		c.applyChange(path)
+		for range 6 { // Their epoch starts.
+			commitTwoBlocks()
 		}
+	}
+	isReady := func(r *monitor.Report) bool { return r.Ready }
+	for !isRotationAboveTip && c.waitForReport(kept[0], "is ready", isReady).Height <= holderHeight {
+		commitTwoBlocks()
 	}
 	c.waitUntilVoting(kept...)
 

@@ -57,12 +57,14 @@ func TestRestoredBlocksLowerTheBaseAndArePruned(t *testing.T) {
 	base, _ := s.GetRange()
 	require.NoError(t, restoreFrom(t, s, 3, 9))
 	require.Equal(t, []Gap{{First: 10, Last: base - 1}}, s.ListGaps())
-	_, err := s.ReadStored(9)
-	require.NoError(t, err)
+	var skippedHeights []uint64
 	for height := uint64(10); height < base; height++ {
-		_, err = s.ReadStored(height)
+		_, err := s.ReadStored(height)
 		require.ErrorIs(t, err, ErrSkipped)
+		skippedHeights = append(skippedHeights, height)
 	}
+	loweredBase, _ := verifyContents(t, s, skippedHeights...)
+	require.EqualValues(t, 3, loweredBase)
 	require.NoError(t, restoreFrom(t, s, 10, base-1))
 	requireBase(t, s, 3)
 	require.NoError(t, s.Close())
