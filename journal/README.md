@@ -150,6 +150,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [csv-row-repeats-public-payment](csv-row-repeats-public-payment.md) | A CSV row repeated a public payment before protocol 3 |
 | [damage-keeps-blocks](damage-keeps-blocks.md) | One damaged frame deleted all later blocks, or all blocks |
 | [damaged-block-below-a-gap](damaged-block-below-a-gap.md) | A damaged block directly below an unfillable gap was never repaired |
+| [damaged-first-frame-lowers-base](damaged-first-frame-lowers-base.md) | Damage to the first segment's first frame made pruned blocks look damaged |
 | [damaged-id-part-never-repaired](damaged-id-part-never-repaired.md) | A damaged ID segment invalidated every snapshot of its validator |
 | [damaged-parts-are-reused](damaged-parts-are-reused.md) | Each damaged part that a snapshot reused cost one exit |
 | [data-verify-false-alarms](data-verify-false-alarms.md) | `data verify` failed on intact directories |
@@ -158,8 +159,10 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [ended-epoch-misstates-older-operation](ended-epoch-misstates-older-operation.md) | Keys of an ended epoch misstated an older operation |
 | [excused-faults](excused-faults.md) | Checks that excused a fault |
 | [expired-certificate-keeps-stream](expired-certificate-keeps-stream.md) | A stream outlived its client certificate |
+| [exports-of-damaged-parts-stop-chain](exports-of-damaged-parts-stop-chain.md) | Exports that found damaged ID segments stopped the chain |
 | [failover-stalls](failover-stalls.md) | Stalls after a failover that the simulator excused |
 | [final-results](final-results.md) | Final results of an import |
+| [flaky-tests-under-load](flaky-tests-under-load.md) | Two tests failed on a loaded machine |
 | [flipped-bit-costs-a-frame](flipped-bit-costs-a-frame.md) | One flipped bit cost every commit of its frame |
 | [forgotten-ids](forgotten-ids.md) | Forgotten IDs paid twice |
 | [fork-height-above-divergence](fork-height-above-divergence.md) | The reported height of a fork was above its first block |
@@ -167,6 +170,8 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [forks-across-epochs](forks-across-epochs.md) | A fork across a change of keys or stake went unreported |
 | [forms-before-an-activation](forms-before-an-activation.md) | Two forms in flight before a protocol's activation |
 | [gap-before-an-epoch-change-or-fork](gap-before-an-epoch-change-or-fork.md) | An archive fetched nothing below an epoch change or a fork in its gap |
+| [gap-delays-snapshot-and-failover](gap-delays-snapshot-and-failover.md) | A peer's gap delayed a snapshot, and the failover after it |
+| [generated-leg-blocks-returns](generated-leg-blocks-returns.md) | A third firm's leg without a memo made a return invalid |
 | [go-details-read-after-return](go-details-read-after-return.md) | `SubmitAsync` sent one payee another's details |
 | [go-errclosed-after-send](go-errclosed-after-send.md) | A sent operation was reported as not sent |
 | [governance-check-before-sign](governance-check-before-sign.md) | `governance check` seemed to reject every unsigned change |
@@ -237,6 +242,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [removed-firm-blames-members](removed-firm-blames-members.md) | The diagnosis of a removed firm blamed the members |
 | [repair-never-asks-the-only-source](repair-never-asks-the-only-source.md) | Repair could miss the only peer that has a block |
 | [repeated-answer-accepts-later-hold](repeated-answer-accepts-later-hold.md) | A repeated answer accepted a later hold |
+| [repeated-return-pays-other-firm](repeated-return-pays-other-firm.md) | A repeated return or answer selected another firm's later payment |
 | [replay-buckets-emptied](replay-buckets-emptied.md) | One member emptied every proposer's replay bucket |
 | [replay-not-resumed-after-repair](replay-not-resumed-after-repair.md) | A replay did not continue after its damaged block was repaired |
 | [replayed-abandoned-votes](replayed-abandoned-votes.md) | Replayed votes of an abandoned branch stopped the kept one |
@@ -285,6 +291,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [stream-ignores-resend-after-snapshot](stream-ignores-resend-after-snapshot.md) | A stream ignored the resend of a dropped batch |
 | [temporary-read-errors](temporary-read-errors.md) | A start deleted files that it had merely failed to read |
 | [test-network-read-behind-receipt](test-network-read-behind-receipt.md) | The back office's model test failed once in CI |
+| [time-column-units-and-zones](time-column-units-and-zones.md) | Rows with a later time in another unit or a named zone were paid at once |
 | [token-failures](token-failures.md) | Failures of a PKCS#11 token reached too far, and wrong PINs were repeated |
 | [typescript-block-stream](typescript-block-stream.md) | The TypeScript entry stream fell behind, stopped, or missed an archive |
 | [typescript-entry-pages](typescript-entry-pages.md) | One validator moved or held the TypeScript entry cursor |

@@ -176,7 +176,8 @@ func TestRunbookStallWithLostSigningLogs(t *testing.T) {
 	lost := c.Validators[2:]
 	c.applyToEach(killValidator, c.Validators[1], lost[1])
 	c.waitForReport(c.Validators[0], "holds a vote that will be forgotten", func(r *monitor.Report) bool {
-		return r.CommitAgeMs > 1000 && r.FindValidator(lost[0].Name).Prevoted
+		voter := r.FindValidator(lost[0].Name) // A prevote that the quorum did not need may never arrive.
+		return r.CommitAgeMs > 1000 && (voter.Prevoted || voter.Precommitted)
 	})
 	require.NoError(t, lost[0].Kill())
 	c.applyToEach(wipeValidator, lost...)

@@ -80,6 +80,7 @@ type audit struct {
 	submitters     sync.WaitGroup
 	httpSlots      chan struct{}
 	idCounts       map[string]int
+	idCountMutex   sync.Mutex
 	probeCount     int
 	upgradeCount   int         // Upgrades that every validator has completed.
 	upgradeCounts  map[int]int // The same for each validator index.

@@ -186,6 +186,8 @@ func (a *audit) pickFirm(random *rand.Rand) string {
 // buildTransfer numbers IDs per signer, so that different signers use equal IDs.
 func (a *audit) buildTransfer(random *rand.Rand, signer string) operation {
 	currency := currencies[random.IntN(len(currencies))]
+	a.idCountMutex.Lock()
+	defer a.idCountMutex.Unlock()
 	a.idCounts[signer]++
 	return operation{Signer: signer, ID: fmt.Sprint("op-", a.idCounts[signer]), Kind: kindTransfer,
 		CreatedAtMs: time.Now().UnixMilli(),
