@@ -16,4 +16,4 @@ reads the damaged record itself still ends the process.
 **Cost.** At most one chunk of 512 KiB per second until the repair succeeds.
 
 **Tests.** `TestDamagedIDSegmentsThatExportsFindAreRepairedWithoutARestart` in the simulator. `TestServingADamagedIDSegmentKeepsTheLedgerUntilACopyRepairsIt` replaces a
-test that asserted the end of the process.
+test that asserted the end of the process. `TestKnownIssueIDSegmentThatIsDamagedOnEveryValidatorIsNotRepaired` shows the limit.
