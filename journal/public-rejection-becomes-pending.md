@@ -13,3 +13,5 @@ Test: `TestPublicRejectionStaysAfterItsReissue`.
 
 `released-public-hold-becomes-pending`, found by an independent test of these fixes, by a model: a released hold has entries and no failure, so the rule missed it. It now applies to any outcome under the payment's own ID.
 Test: `TestReleasedPublicHoldStaysAfterItsReissue`.
+
+`released-public-hold-pending-after-earlier-memo`, found by an independent test of that fix, by a model: a match before the hold remained. From protocol 3 it is dropped too, since the hold had a precondition.

@@ -10,3 +10,7 @@ Fix: the index finds a conflict by its `TxId`'s hash or its memo, and one with t
 Under protocol 1 a cancel records the `TxId`, so the first file then says `cancelled`. Both results are final and unpaid.
 
 Test: `TestPublicConflictStaysWithoutTheUETR`.
+
+That bound too much, as an independent test of that fix, by a model, found: another customer's payment with the same memo and `CreDtTm` got the conflict
+(`public-conflict-rejects-distinct-payment`), and so did a row under its new ID (`public-csv-conflict-cannot-be-reissued`). The memo alone now binds only a transaction, before protocol 3,
+and only if the journal does not show another customer. Test: `TestPublicConflictBindsNoOtherPaymentWithItsMemo`.

@@ -52,9 +52,14 @@ func (s recordSearch) findPublicRecords(q *paymentQuery) error {
 
 // isRelevantPublicRecord reports whether public may be a form of q about which the journal says less.
 func (s recordSearch) isRelevantPublicRecord(q *paymentQuery, public *record) (bool, error) {
-	if public.indexed.IsConflict {
-		if isSame := q.payment.CompareWith(&public.Identity) == identity.Same; isSame || public.isMemoMatch {
-			return isSame, nil
+	if conflict := public.indexed; conflict.IsConflict {
+		isSame := q.payment.CompareWith(&public.Identity) == identity.Same
+		if public.isMemoMatch && (!isSame || q.payment.Content == 0 || conflict.Failed.Precondition != "") {
+			return false, nil // A row has no other ID, and the precondition has another TxId.
+		}
+		// The journal has no outcomes, so its record of the form does not show the conflict.
+		if isJournaled, err := s.isJournaledForm(q, public.ID); isSame && (isJournaled || !public.isMemoMatch) || err != nil {
+			return true, err
 		}
 	}
 	isExplained, err := s.isExplainedByJournal(q, &public.Identity, public.isMemoMatch)
@@ -87,6 +92,8 @@ func (s recordSearch) removeMemoMatches(q *paymentQuery) error {
 		var comparedHeight uint64
 		if own.Failed != nil {
 			comparedHeight = own.Failed.GetPrecondition().Height
+		} else if s.options.findProtocol(own.Cursor.Height).HasPreconditions { // An entry omits its precondition.
+			comparedHeight = own.Cursor.Height
 		}
 		q.records = slices.DeleteFunc(q.records, func(other record) bool {
 			return other.isMemoMatch &&
@@ -95,6 +102,15 @@ func (s recordSearch) removeMemoMatches(q *paymentQuery) error {
 		break
 	}
 	return nil
+}
+
+// isJournaledForm reports whether the journal has a payment under id with the TxId of q.
+func (s recordSearch) isJournaledForm(q *paymentQuery, id string) (bool, error) {
+	if s.options.Journal == nil {
+		return false, nil
+	}
+	forms, err := s.options.Journal.findPayments(cmp.Or(q.SecondID, q.Operation.ID), &q.payment)
+	return slices.ContainsFunc(forms, func(form identity.Identity) bool { return form.ID == id }), err
 }
 
 // isExplainedByJournal reports whether the journal has the TxId of a payment with a public memo, under which
@@ -107,9 +123,8 @@ func (s recordSearch) isExplainedByJournal(q *paymentQuery, public *identity.Ide
 	if hasTransactionID, err := journal.hasTransactionID(public.ID); hasTransactionID && isMemoMatch || err != nil {
 		return hasTransactionID, err
 	}
-	sharing, err := journal.findPayments(cmp.Or(q.SecondID, q.Operation.ID), &q.payment)
-	if err != nil || slices.ContainsFunc(sharing, func(form identity.Identity) bool { return form.ID == public.ID }) {
-		return err == nil, err
+	if isJournaled, err := s.isJournaledForm(q, public.ID); isJournaled || err != nil {
+		return isJournaled, err
 	}
 	forms, err := journal.findPayments(public.ID, public)
 	return len(forms) > 0 && !slices.ContainsFunc(forms, func(form identity.Identity) bool {

@@ -58,6 +58,7 @@ func TestPublicConflictStaysWithoutTheUETR(t *testing.T) {
 
 func TestReleasedPublicHoldStaysAfterItsReissue(t *testing.T) {
 	runWithPublicMemos(t, []uint32{chain.ProtocolV4}, func(f *fixture) {
+		require.Equal(f.t, "settled", f.importText(f.buildPayment("z", "<TxId>0</TxId>"+secondUETR, "1")))
 		f.options.IsHeld = true
 		f.options.HoldLifetime = time.Hour
 		text := f.buildPayment("a", transactionID, "1")
@@ -86,4 +87,19 @@ func TestConflictWithAReleasedHoldStaysAfterTheRetention(t *testing.T) {
 	f.passTime(10 * day)
 	require.Equal(t, "conflict", f.importText(changeMemo(text)))
 	require.Equal(t, "rejected hold_released earlier", f.importText(text))
+}
+
+func TestPublicConflictBindsNoOtherPaymentWithItsMemo(t *testing.T) {
+	runWithPublicMemos(t, []uint32{chain.ProtocolV1, chain.ProtocolV4}, func(f *fixture) {
+		require.Equal(f.t, "settled", f.importText(f.buildPayment("a", transactionID+firstUETR, "3")))
+		text := f.buildPayment("customer-b", secondTransactionID+firstUETR, "2")
+		require.Equal(f.t, "conflict", f.importText(text))
+		other := strings.NewReplacer(secondTransactionID+firstUETR, "<TxId>3</TxId>", "customer-b", "customer-c")
+		require.Equal(f.t, "settled", f.importText(other.Replace(text)))
+
+		now := time.Now()
+		require.Equal(f.t, "conflict", f.importText(buildRentRow(firstUETRText, now)))
+		require.Equal(f.t, "settled", f.importText(buildRentRow("rent-2", now)))
+		f.requireCredited(600)
+	})
 }
