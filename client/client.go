@@ -116,7 +116,9 @@ type Client struct {
 	keyring                         *Keyring
 	encryptor                       encryptor
 	keyQueue, unknownRecipientQueue keyQueue
-	resolver                        receiptResolver
+	// holdQueue is separate, so that a slow height check delays no other kind of operation.
+	holdQueue keyQueue
+	resolver  receiptResolver
 }
 
 // New returns a client. It connects on first use; WaitUntilReady connects in advance.
@@ -141,6 +143,7 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	c.encryptor.client, c.keyQueue.client, c.unknownRecipientQueue.client = c, c, c
+	c.holdQueue.client = c
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.submitter, c.directory, c.cache = newSubmitter(c), newDirectory(c), &cacheFile{client: c}
 	c.cache.load()
@@ -174,8 +177,10 @@ func (c *Client) SubmitAsync(operation Operation, onResult func(*Receipt, error)
 
 // WaitForCapacity blocks while SubmitAsync would return ErrQueueFull.
 func (c *Client) WaitForCapacity(ctx context.Context) error {
-	if err := cmp.Or(c.keyQueue.waitForCapacity(ctx), c.unknownRecipientQueue.waitForCapacity(ctx)); err != nil {
-		return err
+	for _, queue := range []*keyQueue{&c.keyQueue, &c.unknownRecipientQueue, &c.holdQueue} {
+		if err := queue.waitForCapacity(ctx); err != nil {
+			return err
+		}
 	}
 	select {
 	case <-c.submitter.getCapacitySignal():

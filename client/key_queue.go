@@ -8,13 +8,20 @@ import (
 	"time"
 )
 
+// startHeightTimeoutDivisor limits a hold's wait for its start height to that fraction of Config.Timeout. In a stall no
+// height is confirmed, and the hold is sent without one.
+const startHeightTimeoutDivisor = 4
+
 type queuedOperation struct {
 	operation  Operation
 	onResult   resultCallback
 	receivedAt time.Time
+	// startHeight is set only for a prepared hold, which waits for that check.
+	startHeight *startHeight
 }
 
-// keyQueue holds operations until the encryptor has their recipients' keys, and sends them in order.
+// keyQueue holds operations until the encryptor has their recipients' keys, or until their start height is known, and
+// sends them in order.
 type keyQueue struct {
 	client *Client
 	// isDraining is set, under mutex, while the goroutine of drainQueue runs.
@@ -48,7 +55,7 @@ func (c *Client) encryptAndEnqueue(operation Operation, receivedAt time.Time, on
 		}
 	}
 	operation.Details = operation.Details.Clone() // The caller may change its own before they are encrypted.
-	return queue.enqueue(queuedOperation{operation, onResult, receivedAt})
+	return queue.enqueue(queuedOperation{operation: operation, onResult: onResult, receivedAt: receivedAt})
 }
 
 // tryPrepare checks and encrypts a valid operation. It uses no network, and reports false if it needs
@@ -126,23 +133,36 @@ func (q *keyQueue) drainQueue() {
 	}
 }
 
+// tryForward reports false if next was not prepared. It has then tried to fetch the prerequisites.
+func (q *keyQueue) tryForward(ctx context.Context, next *queuedOperation) (isDone bool, err error) {
+	c := q.client
+	if next.startHeight != nil {
+		return true, c.submitter.enqueue(next.operation, next.receivedAt, next.onResult)
+	}
+	isDone, err = c.tryPrepare(&next.operation, next.receivedAt)
+	if errors.Is(err, ErrKeyCannotSign) {
+		err = excuseConsumedID(ctx, c, &next.operation, err)
+	}
+	if isDone && err == nil {
+		err = c.resolver.submitEncrypted(next.operation, next.receivedAt, next.onResult)
+	} else if !isDone {
+		err = c.fetchPrerequisites(ctx, &next.operation, next.receivedAt)
+	}
+	return isDone, err
+}
+
 // forwardOperation retries until the operation's timeout. That ends with a *PendingError, because an
 // earlier attempt with the same ID may have been sent.
 func (q *keyQueue) forwardOperation(next queuedOperation) error {
 	c := q.client
 	ctx, cancel := context.WithDeadline(c.ctx, next.receivedAt.Add(c.config.Timeout))
 	defer cancel()
+	if next.startHeight != nil {
+		next.startHeight.waitForCheck(ctx, next.receivedAt.Add(c.config.Timeout/startHeightTimeoutDivisor))
+	}
 	var cause error
 	for failureCount := 0; ctx.Err() == nil; {
-		isDone, err := c.tryPrepare(&next.operation, next.receivedAt)
-		if errors.Is(err, ErrKeyCannotSign) {
-			err = excuseConsumedID(ctx, c, &next.operation, err)
-		}
-		if isDone && err == nil {
-			err = c.resolver.submitEncrypted(next.operation, next.receivedAt, next.onResult)
-		} else if !isDone {
-			err = c.fetchPrerequisites(ctx, &next.operation, next.receivedAt)
-		}
+		isDone, err := q.tryForward(ctx, &next)
 		switch {
 		case errors.Is(err, ErrClosed):
 			return c.newPendingError(&next.operation, err)

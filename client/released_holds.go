@@ -31,8 +31,8 @@ func (e *HoldStateError) Error() string {
 
 func (e *HoldStateError) Unwrap() error { return e.Cause }
 
-// wrapReleaseCheck returns a callback that applies resolveRelease before onResult. It precedes the submission.
-func (r receiptResolver) wrapReleaseCheck(kind Kind, onResult resultCallback, receivedAt time.Time) resultCallback {
+// wrapReleaseCheck returns a callback that applies resolveOpening or resolveCancel before onResult.
+func (r receiptResolver) wrapReleaseCheck(kind Kind, onResult resultCallback, start submissionStart) resultCallback {
 	c := r.client
 	if c.config.HoldOutcomes.IsRecorded() {
 		return onResult
@@ -43,10 +43,9 @@ func (r receiptResolver) wrapReleaseCheck(kind Kind, onResult resultCallback, re
 				onResult(receipt, err)
 				return
 			}
-			go func() { onResult(r.resolveCancel(receipt, receivedAt.Add(c.config.Timeout))) }()
+			go func() { onResult(r.resolveCancel(receipt, start.receivedAt.Add(c.config.Timeout))) }()
 		}
 	}
-	start := submissionStart{receivedAt, r.startHeights.requestHeight(c)}
 	return func(receipt *Receipt, err error) {
 		if err != nil || receipt.Result.Outcome != OutcomeSettled || start.precedesByHeight(receipt) {
 			onResult(receipt, err)

@@ -85,34 +85,58 @@ func commitRejectedHold(t *testing.T, network *apitest.Network) client.Operation
 
 func TestNewHoldAboveTheConfirmedHeightNeedsNoStateRead(t *testing.T) {
 	t.Parallel()
-	requireCallWithoutStateRead(t, 0, func(c *client.Client) {
-		hold := client.NewHold(payerFirm+"/account-0", payeeFirm+"/account-0", 1, "EUR", time.Hour)
-		requireSettled(t, startSubmission(t, c, hold))
+	network := apitest.Start(t, apitest.Options{})
+	network.CommitContinuously(20 * time.Millisecond)
+	c, readCount := newStateReadCountingClient(t, network, 0, func(method string) {
+		if method == "GetBlock" {
+			time.Sleep(500 * time.Millisecond) // The height check takes longer than a commit.
+		}
 	})
+	var results []<-chan submissionResult
+	for range 20 {
+		hold := client.NewHold(payerFirm+"/account-0", payeeFirm+"/account-0", 1, "EUR", time.Hour)
+		results = append(results, startSubmission(t, c, hold))
+	}
+	for _, result := range results {
+		requireSettled(t, result)
+	}
+	require.Zero(t, readCount.Load())
 }
 
-// requireCallWithoutStateRead repeats submit, with a client of the member at memberIndex, until it has read no state.
-// An operation that commits before the height is confirmed takes the read.
-func requireCallWithoutStateRead(t *testing.T, memberIndex int, submit func(*client.Client)) {
+func TestHoldThatWaitsForItsStartHeightDelaysNoTransferAndEndsAtClose(t *testing.T) {
+	t.Parallel()
 	network := apitest.Start(t, apitest.Options{})
-	network.CommitContinuously(200 * time.Millisecond)
+	network.CommitContinuously(20 * time.Millisecond)
+	c, _ := newStateReadCountingClient(t, network, 0, func(method string) {
+		if method == "GetBlock" {
+			<-t.Context().Done()
+		}
+	})
+	debit, credit := payerFirm+"/account-0", payeeFirm+"/account-0"
+	holdResult := startSubmission(t, c, client.NewHold(debit, credit, 1, "EUR", time.Hour))
+	requireSettled(t, startSubmission(t, c, client.NewTransfer(debit, credit, 1, "EUR")))
+	require.Empty(t, holdResult)
+	c.Close()
+	require.ErrorAs(t, (<-holdResult).err, new(*client.PendingError))
+}
+
+// newStateReadCountingClient returns a client of the member at memberIndex, and its number of GetPaymentState calls.
+// onRequest runs before each request is forwarded.
+func newStateReadCountingClient(
+	t *testing.T, network *apitest.Network, memberIndex int, onRequest func(method string),
+) (*client.Client, *atomic.Int32) {
 	var readCount atomic.Int32
 	config := network.GetClientConfig(memberIndex)
 	config.DialContext = nil
+	config.Timeout = 4 * time.Minute
 	config.Endpoints = []string{startProxy(t, network.Validators[0], func(method string) http.Handler {
 		if method == "GetPaymentState" {
 			readCount.Add(1)
 		}
+		onRequest(method)
 		return nil
 	})}
-	c := apitest.NewClient(t, config)
-	for attemptCount := 1; ; attemptCount++ {
-		submit(c)
-		if readCount.Swap(0) == 0 {
-			return
-		}
-		require.Less(t, attemptCount, 50, "every new operation has taken a read of its hold's state")
-	}
+	return apitest.NewClient(t, config), &readCount
 }
 
 func TestReadsOfHoldStatesShareAHeightCheck(t *testing.T) {

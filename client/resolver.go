@@ -55,18 +55,30 @@ func newReceiptResolver(c *Client) receiptResolver {
 func (r receiptResolver) submitEncrypted(operation Operation, receivedAt time.Time, onResult resultCallback) error {
 	hasDetails := operation.EncryptedDetails != "" || operation.Memo != "" || operation.Kind == KindGroup
 	isAnswer := operation.Kind.IsHoldAnswer()
-	if operation.Kind == KindHold || operation.Kind == KindCancel {
-		onResult = r.wrapReleaseCheck(operation.Kind, onResult, receivedAt)
-	}
-	if !hasDetails && !isAnswer {
-		return r.client.submitter.enqueue(operation, receivedAt, onResult)
-	}
-	deadline := receivedAt.Add(r.client.config.Timeout)
+	isCheckedHold := operation.Kind == KindHold && !r.client.config.HoldOutcomes.IsRecorded()
 	start := submissionStart{receivedAt: receivedAt}
-	if isAnswer {
+	if isAnswer || isCheckedHold {
 		start.height = r.startHeights.requestHeight(r.client)
 	}
-	return r.client.submitter.enqueue(operation, receivedAt, func(receipt *Receipt, err error) {
+	if operation.Kind == KindHold || operation.Kind == KindCancel {
+		onResult = r.wrapReleaseCheck(operation.Kind, onResult, start)
+	}
+	if hasDetails || isAnswer {
+		onResult = r.wrapResolution(hasDetails, isAnswer, onResult, start)
+	}
+	if isCheckedHold {
+		// A hold that is sent after the check opens above start.height, and so needs no read of its state.
+		return r.client.holdQueue.enqueue(queuedOperation{operation, onResult, receivedAt, start.height})
+	}
+	return r.client.submitter.enqueue(operation, receivedAt, onResult)
+}
+
+// wrapResolution returns a callback that applies resolveConflict or resolveLateAnswer before onResult.
+func (r receiptResolver) wrapResolution(
+	hasDetails, isAnswer bool, onResult resultCallback, start submissionStart,
+) resultCallback {
+	deadline := start.receivedAt.Add(r.client.config.Timeout)
+	return func(receipt *Receipt, err error) {
 		switch {
 		case err == nil && hasDetails && receipt.Result.Outcome == OutcomeConflict:
 			go func() { onResult(r.resolveConflict(receipt, deadline)) }()
@@ -81,7 +93,7 @@ func (r receiptResolver) submitEncrypted(operation Operation, receivedAt time.Ti
 		default:
 			onResult(receipt, err)
 		}
-	})
+	}
 }
 
 // fetchHoldState returns the present state of the hold with key. If start is not nil and is found to precede receipt,

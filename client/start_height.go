@@ -12,18 +12,34 @@ import (
 // blockTimeMargin covers the difference between the clocks of two proposers.
 const blockTimeMargin = chain.MaxCreationLeadMs * time.Millisecond
 
+// startHeight is the result of one check of a startHeightReader.
+type startHeight struct {
+	// value is an upper bound of the chain's height at the request. It is 0 until the check succeeds.
+	value atomic.Uint64
+	// done is closed when the check has succeeded or failed.
+	done chan struct{}
+}
+
+// waitForCheck returns when the check or ctx has ended, and at the latest at deadline.
+func (h *startHeight) waitForCheck(ctx context.Context, deadline time.Time) {
+	select {
+	case <-h.done:
+	case <-ctx.Done():
+	case <-time.After(time.Until(deadline)):
+	}
+}
+
 // submissionStart tells whether a receipt's block was committed after its submission began. A validator answers a retry
 // with the original's receipt, so only the block's position shows that. The local wall clock may be wrong, and is not
 // compared with block times.
 type submissionStart struct {
 	receivedAt time.Time
-	// height is an upper bound of the chain's height at receivedAt, or 0.
-	height *atomic.Uint64
+	height     *startHeight
 }
 
 // precedesByHeight reports whether the operation of receipt was executed above the start height.
 func (s submissionStart) precedesByHeight(receipt *Receipt) bool {
-	height := s.height.Load()
+	height := s.height.value.Load()
 	return !receipt.Result.IsRepeat() && height != 0 && receipt.Commit.Header.Height > height
 }
 
@@ -44,16 +60,15 @@ type startHeightReader struct {
 	mutex     sync.Mutex
 	isRunning bool
 	// next receives the result of the check that has not started yet. It is nil without a request.
-	next *atomic.Uint64
+	next *startHeight
 }
 
-// requestHeight returns a value that becomes an upper bound of the chain's present height. It is 0 until then, and
-// stays 0 if the check fails.
-func (r *startHeightReader) requestHeight(c *Client) *atomic.Uint64 {
+// requestHeight returns the result of a check that starts after the call.
+func (r *startHeightReader) requestHeight(c *Client) *startHeight {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.next == nil {
-		r.next = new(atomic.Uint64)
+		r.next = &startHeight{done: make(chan struct{})}
 	}
 	if !r.isRunning {
 		r.isRunning = true
@@ -66,13 +81,14 @@ func (r *startHeightReader) runChecks(c *Client) {
 	for height := r.takeRequest(); height != nil; height = r.takeRequest() {
 		ctx, cancel := context.WithTimeout(c.ctx, c.config.Timeout)
 		if c.confirmHeight(ctx) == nil {
-			height.Store(c.GetVerifiedHeight())
+			height.value.Store(c.GetVerifiedHeight())
 		}
+		close(height.done)
 		cancel()
 	}
 }
 
-func (r *startHeightReader) takeRequest() *atomic.Uint64 {
+func (r *startHeightReader) takeRequest() *startHeight {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	height := r.next

@@ -8,17 +8,29 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/server/api/apitest"
 )
 
 func TestAnswerToAnUnopenedHoldNeedsNoRead(t *testing.T) {
 	t.Parallel()
-	requireCallWithoutStateRead(t, 1, func(c *client.Client) {
-		accept, err := client.NewAccept(client.NewHold(payerFirm+"/account-0", payeeFirm+"/account-0", 1, "EUR", time.Hour))
-		require.NoError(t, err)
-		receipt, err := c.Submit(t.Context(), accept)
-		require.NoError(t, err)
-		require.Equal(t, client.ReasonHoldNotOpen, receipt.Result.Reason)
+	network := apitest.Start(t, apitest.Options{})
+	network.CommitContinuously(20 * time.Millisecond)
+	// An answer is sent concurrently with its height check, so the proxy fixes their order.
+	heightConfirmed := make(chan struct{})
+	c, readCount := newStateReadCountingClient(t, network, 1, func(method string) {
+		if method == "SubmitStream" {
+			<-heightConfirmed
+		}
 	})
+	accept, err := client.NewAccept(client.NewHold(payerFirm+"/account-0", payeeFirm+"/account-0", 1, "EUR", time.Hour))
+	require.NoError(t, err)
+	results := startSubmission(t, c, accept)
+	client.WaitForStartHeights(c)
+	close(heightConfirmed)
+	result := <-results
+	require.NoError(t, result.err)
+	require.Equal(t, client.ReasonHoldNotOpen, result.receipt.Result.Reason)
+	require.Zero(t, readCount.Load())
 }
 
 func TestRetryOfAnEarlyAnswerIsNotFinalOnceItsHoldHasPaid(t *testing.T) {

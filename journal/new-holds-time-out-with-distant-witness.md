@@ -16,5 +16,6 @@ These reads have 64 slots per client, apart from the 16 for other lookups. Cance
 height that it confirms can spare the read.
 
 **Cost.** Without a near witness, each hold still takes one or two round trips to it and a state read, which bound the rate of holds.
+[A later fix](new-holds-time-out-with-distant-endpoint.md) has removed that read.
 
 **Tests.** `TestReadsOfHoldStatesShareAHeightCheck` in `client`, and "the reads of a batch's hold states share a height check" in `clients/typescript/test/retries.test.ts`.

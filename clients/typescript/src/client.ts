@@ -92,8 +92,10 @@ const DEFAULT_OPTIONS = {
 const ACCOUNT_PAGE_SIZE = 1000;
 const STREAM_WAIT_MS = 2000;
 const EXPIRY_POLL_INTERVAL_MS = 1000;
-/** Bound the reads that follow submissions. Together they are under half of a signer's concurrent_requests. */
-const MAX_CONCURRENT_LOOKUPS = 16;
+/** Limits a hold's wait for its start height to that fraction of its remaining time. A stall confirms no height. */
+const START_HEIGHT_TIMEOUT_DIVISOR = 4;
+/** Bound the reads that follow submissions. With the outstanding batches they are under a signer's concurrent_requests. */
+const MAX_CONCURRENT_LOOKUPS = 128;
 const MAX_HOLD_STATE_READS = 64;
 /** The age of the latest verified block beyond which the client reads the ID retention again. */
 const MAX_EPOCH_AGE_MS = 60_000;
@@ -155,7 +157,12 @@ export class Client {
         operations.map(({ id }) => id),
       ),
     );
-    if (ready.some(({ kind }) => ["hold", "accept", "reject"].includes(kind))) this.#startHeights.requestHeight(start);
+    if (ready.some(({ kind }) => kind === "hold")) {
+      // A hold that is sent after the check opens above start.height, and so needs no read of its state.
+      await this.#startHeights.waitForHeight(start, (deadlineMs - performance.now()) / START_HEIGHT_TIMEOUT_DIVISOR);
+    } else if (ready.some(({ kind }) => kind === "accept" || kind === "reject")) {
+      void this.#startHeights.requestHeight(start);
+    }
     const unresolvedIds: string[] = [];
     let cause: unknown;
     const receipts = await this.#submitter.submitOperations(ready, deadlineMs).catch((error: unknown) => {

@@ -1,5 +1,6 @@
 import type { Network } from "./network.js";
 import type { Receipt } from "./receipt.js";
+import { MAX_TIMER_MS } from "./submitter.js";
 import { MAX_CREATION_LEAD_MS } from "./verifier.js";
 
 /** The most heights that are proposed and not yet committed. */
@@ -42,29 +43,44 @@ export class SubmissionStart {
   }
 }
 
-/** Confirms the chain's height concurrently with submissions. The requests from before a check share it. */
+/** Confirms the chain's height for submissions. The requests from before a check share it. */
 export class StartHeightReader {
-  readonly #requests: SubmissionStart[] = [];
+  readonly #requests: { start: SubmissionStart; resolve: () => void }[] = [];
   #isRunning = false;
 
   constructor(private readonly network: Network) {}
 
-  /** Sets start.height in the background. It stays undefined if the check fails. */
-  requestHeight(start: SubmissionStart): void {
-    this.#requests.push(start);
-    if (!this.#isRunning) void this.#runChecks();
+  /** Sets start.height, which stays undefined if the check fails. The promise resolves in both cases. */
+  requestHeight(start: SubmissionStart): Promise<void> {
+    return new Promise((resolve) => {
+      this.#requests.push({ start, resolve });
+      if (!this.#isRunning) void this.#runChecks();
+    });
+  }
+
+  /** Is requestHeight, but resolves after timeoutMs at the latest. The check then continues. */
+  async waitForHeight(start: SubmissionStart, timeoutMs: number): Promise<void> {
+    let timer: NodeJS.Timeout | undefined;
+    await new Promise<void>((resolve) => {
+      timer = setTimeout(resolve, Math.min(timeoutMs, MAX_TIMER_MS));
+      void this.requestHeight(start).then(resolve);
+    });
+    clearTimeout(timer);
   }
 
   async #runChecks(): Promise<void> {
     const { network } = this;
     this.#isRunning = true;
     while (this.#requests.length > 0) {
-      const starts = this.#requests.splice(0);
+      const requests = this.#requests.splice(0);
       const isConfirmed = await network.checkHeight(performance.now() + network.attemptTimeoutMs).then(
         () => true,
         () => false,
       );
-      if (isConfirmed) for (const start of starts) start.height = network.verifiedHeight;
+      for (const { start, resolve } of requests) {
+        if (isConfirmed) start.height = network.verifiedHeight;
+        resolve();
+      }
     }
     this.#isRunning = false;
   }

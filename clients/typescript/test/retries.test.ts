@@ -17,11 +17,27 @@ import {
   type Hold,
 } from "../src/index.js";
 import { Network } from "../src/network.js";
+import { StartHeightReader } from "../src/start_height.js";
 import { createTransfer, startDevnet, type Devnet } from "./devnet.js";
 import { startValidator } from "./mock_validator.js";
 
 function createHold(): Hold {
   return { ...createTransfer(1n), kind: "hold", expiresAtMs: BigInt(Date.now() + 3_600_000) };
+}
+
+const LONG_TIMEOUTS = { timeoutMs: 120_000, attemptTimeoutMs: 60_000 };
+
+/** Makes each call of an endpoint await the result of getDelay, and returns the record of the calls. */
+function delayCalls(context: TestContext, getDelay: (method: string, request: object) => unknown) {
+  const { callMethod } = Endpoint.prototype;
+  return context.mock.method(
+    Endpoint.prototype,
+    "callMethod",
+    async function (this: Endpoint, ...call: Parameters<typeof callMethod>) {
+      await getDelay(call[0], call[1]);
+      return callMethod.apply(this, call);
+    },
+  ).mock;
 }
 
 /** Makes Date.now continue from timeMs. */
@@ -72,18 +88,14 @@ describe("retries", { timeout: 300_000 }, () => {
   }
 
   test("an answer to an unopened hold needs a read only when it is repeated", async (context) => {
-    const payee = devnet.createClient("firm-001");
-    const calls = context.mock.method(Endpoint.prototype, "callMethod").mock;
-    let early;
-    // An answer that commits before the height is confirmed takes the read.
-    for (let attemptCount = 1; ; attemptCount++) {
-      early = { kind: "accept", ...generateIdentity(), original: createHold() } as const;
-      assert.equal((await payee.submitOperation(early)).result.reason, "hold_not_open");
-      if (!calls.calls.some((call) => call.arguments[0] === "GetPaymentState")) break;
-      assert.ok(attemptCount < 200, "every new answer has taken a read of its hold's state");
-      calls.resetCalls();
-    }
-    const { original } = early;
+    const payee = devnet.createClient("firm-001", LONG_TIMEOUTS);
+    // An answer is sent concurrently with its height check, so the test fixes their order.
+    const checks = context.mock.method(StartHeightReader.prototype, "requestHeight").mock;
+    const calls = delayCalls(context, (method) => method === "Submit" && checks.calls[0]?.result);
+    const original = createHold();
+    const early = { kind: "accept", ...generateIdentity(), original } as const;
+    assert.equal((await payee.submitOperation(early)).result.reason, "hold_not_open");
+    assert.ok(!calls.calls.some((call) => call.arguments[0] === "GetPaymentState"));
     await devnet.createClient("firm-000").submitOperation(original);
     await payee.submitOperation({ kind: "accept", ...generateIdentity(), original });
     await assert.rejects(payee.submitOperation(early), ({ cause }) => cause instanceof HoldEndedError);
@@ -142,15 +154,7 @@ describe("retries", { timeout: 300_000 }, () => {
     setClock(context, Number(timeMs) - 13_000);
     // After the outage the opening is no longer in the client's future. Its receipt precedes every later header.
     const [submissionOutage, readOutage] = [sleep(9000), sleep(11_000)];
-    const { callMethod } = Endpoint.prototype;
-    context.mock.method(
-      Endpoint.prototype,
-      "callMethod",
-      async function (this: Endpoint, ...call: Parameters<typeof callMethod>) {
-        await (call[0] === "Submit" ? submissionOutage : readOutage);
-        return callMethod.apply(this, call);
-      },
-    );
+    delayCalls(context, (method) => (method === "Submit" ? submissionOutage : readOutage));
     const client = devnet.createClient("firm-000", { acceptsIncompleteHistory: true });
     assert.equal((await client.submitOperation(hold)).result.outcome, "released");
   });
@@ -165,16 +169,37 @@ describe("retries", { timeout: 300_000 }, () => {
   });
 
   test("a new hold above the confirmed height needs no read of its state", async (context) => {
-    const client = devnet.createClient();
-    const calls = context.mock.method(Endpoint.prototype, "callMethod").mock;
-    // A hold that commits before the height is confirmed takes the read.
-    for (let attemptCount = 1; ; attemptCount++) {
-      assert.equal((await client.submitOperation(createHold())).result.outcome, "settled");
-      if (!calls.calls.some((call) => call.arguments[0] === "GetPaymentState")) break;
-      assert.ok(attemptCount < 200, "every new hold has taken a read of its state");
-      calls.resetCalls();
-    }
+    const client = devnet.createClient("firm-000", LONG_TIMEOUTS);
+    // The height check takes longer than a commit.
+    const calls = delayCalls(context, (method) => method === "GetBlock" && sleep(1000));
+    const receipts = await Promise.all(Array.from({ length: 20 }, () => client.submitOperation(createHold())));
+    assert.ok(receipts.every(({ result }) => result.outcome === "settled"));
+    assert.ok(!calls.calls.some((call) => call.arguments[0] === "GetPaymentState"));
   });
+
+  for (const outcome of ["settled", "conflict"]) {
+    test(`128 calls with the outcome ${outcome} look up their originals in one round trip`, async (context) => {
+      const client = devnet.createClient("firm-000", LONG_TIMEOUTS);
+      const transfers = Array.from({ length: 128 }, () => createTransfer(1n, { memo: "invoice 18" }));
+      await client.submitBatch(transfers);
+      // No lookup is answered before all have started.
+      const requestedIds = new Set<string>();
+      let releaseLookups = () => {};
+      const barrier = new Promise<void>((resolve) => (releaseLookups = resolve));
+      delayCalls(context, (method, request) => {
+        if (method !== "GetOperationStatus") return;
+        if (requestedIds.add((request as { id: string }).id).size === transfers.length) releaseLookups();
+        return barrier;
+      });
+      const receipts = await Promise.all(
+        transfers.map((transfer) => {
+          const cancel = { kind: "cancel", id: transfer.id, createdAtMs: transfer.createdAtMs } as const;
+          return client.submitOperation(outcome === "settled" ? cancel : { ...transfer, amount: 2n });
+        }),
+      );
+      assert.ok(receipts.every(({ result }) => result.outcome === outcome));
+    });
+  }
 
   test("the receipts of a PendingError show a retry under another encryption key as settled", async () => {
     const refused = createTransfer(1n, generateIdentity(BigInt(Date.now() + 3_600_000)));
