@@ -66,7 +66,10 @@ func TestOrdinaryFurtherColumnsAreAccepted(t *testing.T) {
 
 // Expected: these rows are refused, since their authors meant them to be paid later or not at all.
 func TestKnownIssueInstructionInAnUnknownColumnAndFormIsIgnored(t *testing.T) {
-	for name, value := range map[string]string{"zahlen": "nein", "note": "wait for the delivery", "Termin": "46447"} {
+	for name, value := range map[string]string{
+		"zahlen": "nein", "note": "wait for the delivery", "Termin": "46447",
+		"execution_time_seconds": "86400", "execution_time_ms": "3600000", // Delays that are read as elapsed times.
+	} {
 		require.Len(t, readFurtherColumn(t, name, value).payments, 1)
 	}
 }
@@ -122,10 +125,17 @@ func TestTimeColumnRejectsFutureUnixTimeInAnyUnit(t *testing.T) {
 
 func TestDurationIsAcceptedOnlyAsElapsedTime(t *testing.T) {
 	for _, value := range []string{"86400", "120ms", "1.5 s", "1m30s"} {
-		for _, name := range []string{"scheduled_time_seconds", "not_before_time_ms", "release_time_s"} {
+		for _, name := range []string{
+			"scheduled_time_seconds", "not_before_time_ms", "release_time_s", "scheduled_execution_time_s",
+			"requested_execution_time_ms", "next_run_time_s", "DELAYEDPAYMENTTIMEMS", "earliest_settlement_time_s",
+		} {
 			requireProblems(t, readFurtherColumn(t, name, value), "line 2: the value")
 		}
-		for _, name := range []string{"processing_time_ms", "executionTimeSeconds", "PROCESSINGTIMEMS"} {
+		for _, name := range []string{
+			"processing_time_ms", "executionTimeSeconds", "PROCESSINGTIMEMS", "total_processing_time_ms",
+			"avg_processing_time_ms", "bank_processing_time_ms", "run_time_ms", "request_processing_time_ms",
+			"avg_send_time_ms",
+		} {
 			requireProblems(t, readFurtherColumn(t, name, value))
 		}
 	}

@@ -78,7 +78,7 @@ func newIgnoredCellChecker(rows *table, options Options, handler Handler) *ignor
 			isTime:      hasTimeUnit || timeColumn.MatchString(words), isCode: codeColumn.MatchString(words),
 			isPermission: permissionColumn.MatchString(words), isExclusion: exclusionColumn.MatchString(words),
 			isTerms:     termsColumn.MatchString(words) && !statusNameColumn.MatchString(words),
-			hasTimeUnit: hasTimeUnit, allowsDuration: elapsedTimeColumn.MatchString(words),
+			hasTimeUnit: hasTimeUnit, allowsDuration: elapsedTimeColumn.MatchString(words) && !delayWord.MatchString(words),
 		})
 	}
 	for _, index := range rows.unnamedIndexes {
