@@ -113,12 +113,14 @@ func (v *fileValidator) searchIndex(s *originalSearch) (err error) {
 		return s.isAnswer() && payment.Kind != chain.KindHold
 	})
 	matches, mismatch := s.selectOriginals(slices.Clone(payments))
-	if len(matches) == 1 && s.predatesPayment(matches[0]) {
-		matches = append(s.selectEarlierOriginals(payments), matches[0])
-	}
 	// For an answer, a released hold may be the one that the same file has rejected before.
 	if !s.isAnswer() {
 		matches, err = v.removeReleasedHolds(matches)
+	}
+	if err == nil && len(matches) == 1 {
+		var displaced []*history.Payment
+		displaced, err = v.received.findDisplacedOriginals(s, matches[0], payments)
+		matches = append(displaced, matches[0])
 	}
 	switch {
 	case err != nil:
@@ -139,13 +141,6 @@ func (v *fileValidator) searchIndex(s *originalSearch) (err error) {
 		}
 	}
 	return err
-}
-
-// selectEarlierOriginals returns the payments that s could select at its CreDtTm, which a later payment must not
-// displace by agreeing with more of the stated elements.
-func (s *originalSearch) selectEarlierOriginals(payments []*history.Payment) []*history.Payment {
-	matches, _ := s.selectOriginals(slices.DeleteFunc(slices.Clone(payments), s.predatesPayment))
-	return slices.DeleteFunc(matches, func(payment *history.Payment) bool { return s.describeContradiction(payment) != "" })
 }
 
 // removeReleasedHolds leaves out the holds that were rejected or have expired, unless matches has only such.

@@ -1,0 +1,101 @@
+package importer
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/client"
+)
+
+const (
+	firstSeriesPayment  = "<InstrId>i1</InstrId>" + transactionID + firstUETR
+	secondSeriesPayment = "<InstrId>i2</InstrId>" + transactionID + secondUETR
+	secondReferences    = "<OrgnlInstrId>i2</OrgnlInstrId><OrgnlEndToEndId>a</OrgnlEndToEndId><OrgnlTxId>1</OrgnlTxId>"
+	// zonelessError is how early a CreDtTm in UTC is read if it has no zone.
+	zonelessError = 14 * time.Hour
+)
+
+func (f *fixture) advanceTimeAsPayee(duration time.Duration) {
+	f.advanceTime(duration)
+	f.useClient(1, nil)
+}
+
+func TestRepeatedReturnWithAnEarlyCreationTimeDoesNotPayALaterPayer(t *testing.T) {
+	for name, isPublic := range map[string]bool{"private details": false, "public memo": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startXMLFixture(t)
+			require.Equal(t, "settled", f.importText(f.buildPayment("a", firstSeriesPayment, "1")))
+			f.advanceTime(time.Minute)
+			f.useClient(1, func(config *client.Config) { config.PublicMemos = isPublic })
+			refund := buildBareReturn(f.getTime().Add(-zonelessError), secondReferences, "1")
+			require.Equal(t, "settled", f.importText(refund))
+			f.advanceTime(time.Hour)
+			require.Equal(t, "settled", f.importAsOtherPayer(f.buildPayment("a", secondSeriesPayment, "7")))
+			require.Contains(t, f.importText(refund), "fits 2 payments")
+			f.requireCredited(700)
+		})
+	}
+}
+
+func TestRepeatedAnswerWithAnEarlyCreationTimeDoesNotAcceptALaterHold(t *testing.T) {
+	f := startXMLFixture(t)
+	f.options.IsHeld = true
+	f.options.HoldLifetime = day
+	require.Equal(t, "held", f.importText(f.buildPayment("a", firstSeriesPayment, "1")))
+	f.advanceTimeAsPayee(time.Minute)
+	answer := buildAnswersAt(f.getTime().Add(-zonelessError), secondReferences+"<TxSts>ACCP</TxSts>")
+	require.Equal(t, "settled", f.importText(answer))
+	f.advanceTime(time.Hour)
+	require.Equal(t, "held", f.importAsOtherPayer(f.buildPayment("a", secondSeriesPayment, "7")))
+	require.Contains(t, f.importText(answer), "fits 2 payments")
+	f.requireCredited(100)
+}
+
+func TestReleasedHoldDoesNotLetALaterPaymentDisplaceAnOriginal(t *testing.T) {
+	f := startXMLFixture(t)
+	require.Equal(t, "settled", f.importText(f.buildPayment("a", firstSeriesPayment, "1")))
+	f.advanceTime(time.Minute)
+	refund := buildBareReturn(f.getTime(), secondReferences, "1")
+	f.advanceTime(time.Hour)
+	f.options.IsHeld = true
+	f.options.HoldLifetime = time.Hour
+	require.Equal(t, "held", f.importAsOtherPayer(f.buildPayment("a", secondSeriesPayment, "7")))
+	f.advanceTime(day)
+	f.options.IsHeld = false
+	retry := "<InstrId>i2</InstrId>" + transactionID + "<UETR>3f2b8c1e-5d4a-4b6c-9e7f-0a1b2c3d4e5f</UETR>"
+	require.Equal(t, "settled", f.importAsOtherPayer(f.buildPayment("a", retry, "8")))
+	require.Contains(t, f.importText(refund), "fits 2 payments")
+	f.requireCredited(900)
+}
+
+func TestOldPaymentOfASeriesDoesNotPreventAReturnWithAnEarlyCreationTime(t *testing.T) {
+	f := startXMLFixture(t)
+	require.Equal(t, "settled", f.importText(f.buildPayment("a", firstSeriesPayment, "1")))
+	f.advanceTimeAsPayee(time.Minute)
+	require.Equal(t, "settled",
+		f.importText(buildBareReturn(f.getTime(), strings.Replace(secondReferences, "i2", "i1", 1), "1")))
+	f.passTime(month)
+	require.Equal(t, "settled", f.importText(f.buildPayment("a", secondSeriesPayment, "1")))
+	f.advanceTimeAsPayee(time.Minute)
+	refund := buildBareReturn(f.getTime().Add(-zonelessError), secondReferences, "1")
+	for _, expected := range []string{"settled", "settled earlier"} {
+		require.Equal(t, expected, f.importText(refund))
+		f.requireCredited(0)
+	}
+}
+
+func TestReturnOfAnotherPaymentOfASeriesDoesNotPreventAReturn(t *testing.T) {
+	f := startXMLFixture(t)
+	require.Equal(t, "settled", f.importText(f.buildPayment("a", firstSeriesPayment, "1")))
+	require.Equal(t, "settled", f.importAsOtherPayer(f.buildPayment("a", secondSeriesPayment, "1")))
+	createdAt := f.getTime().Add(-zonelessError)
+	for _, expected := range []string{"settled", "settled earlier"} {
+		for _, references := range []string{strings.Replace(secondReferences, "i2", "i1", 1), secondReferences} {
+			require.Equal(t, expected, f.importText(buildBareReturn(createdAt, references, "1")))
+		}
+		f.requireCredited(0)
+	}
+}
