@@ -15,3 +15,7 @@ Test: `TestPublicRejectionStaysAfterItsReissue`.
 Test: `TestReleasedPublicHoldStaysAfterItsReissue`.
 
 `released-public-hold-pending-after-earlier-memo`, found by an independent test of that fix, by a model: a match before the hold remained. From protocol 3 it is dropped too, since the hold had a precondition.
+
+The rule had a fault, which seed 41051 of the model found. Before protocol 3, an import cancels an undecided form and pays the one with a `UETR`. The first form then fails, and another machine reported that failure.
+A failure without a precondition now counts only if it consumed the ID itself. Cost: there, a cancelled payment or a rejected leg is a possible duplicate of its reissue on other machines.
+Test: `TestCancelledFormDoesNotHideItsPaidPublicForm`.

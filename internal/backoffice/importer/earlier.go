@@ -2,6 +2,7 @@ package importer
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -106,7 +107,7 @@ func (s recordSearch) findRecords(q *paymentQuery, identifier string) error {
 }
 
 // findCandidates collects, from the journal and the index, the IDs under which a payment may have an outcome.
-func (s recordSearch) findCandidates(q *paymentQuery) error {
+func (s recordSearch) findCandidates(ctx context.Context, q *paymentQuery) error {
 	q.own.id = q.Operation.ID
 	q.submittedAtMs = q.Operation.CreatedAtMs
 	if s.hasPublicMemos {
@@ -121,7 +122,7 @@ func (s recordSearch) findCandidates(q *paymentQuery) error {
 		}
 	}
 	q.removeReissues()
-	if err := s.removeMemoMatches(q); err != nil {
+	if err := s.removeMemoMatches(ctx, q); err != nil {
 		return err
 	}
 	q.adoptJournaledTime(s.horizonMs)

@@ -90,7 +90,7 @@ func (v *fileValidator) startQuery(q *paymentQuery) error {
 	if err := v.findPublicRecords(q); err != nil {
 		return err
 	}
-	if err := v.findCandidates(q); err != nil {
+	if err := v.findCandidates(v.ctx, q); err != nil {
 		return err
 	}
 	return v.findUnlinkedRecord(q)

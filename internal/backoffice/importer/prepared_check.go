@@ -207,7 +207,7 @@ func (c *preparedChecker) comparePayments(payments []*preparedPayment) error {
 	for _, p := range payments {
 		// Its preparation, which is no earlier than its creation, has checked the time before.
 		c.coverage.acceptedUntilMs = p.Operation.CreatedAtMs
-		if err := c.findCandidates(p.paymentQuery); err != nil {
+		if err := c.findCandidates(c.ctx, p.paymentQuery); err != nil {
 			return err
 		}
 		c.queue = append(c.queue, p.paymentQuery)

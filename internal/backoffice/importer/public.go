@@ -2,6 +2,7 @@ package importer
 
 import (
 	"cmp"
+	"context"
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
@@ -75,7 +76,7 @@ func (s recordSearch) isRelevantPublicRecord(q *paymentQuery, public *record) (b
 
 // removeMemoMatches keeps an outcome under the payment's own ID final. It drops the records that share only the memo,
 // and that follow that outcome or that its import has compared the payment with.
-func (s recordSearch) removeMemoMatches(q *paymentQuery) error {
+func (s recordSearch) removeMemoMatches(ctx context.Context, q *paymentQuery) error {
 	if !slices.ContainsFunc(q.records, func(other record) bool { return other.isMemoMatch }) {
 		return nil
 	}
@@ -94,6 +95,13 @@ func (s recordSearch) removeMemoMatches(q *paymentQuery) error {
 			comparedHeight = own.Failed.GetPrecondition().Height
 		} else if s.options.findProtocol(own.Cursor.Height).HasPreconditions { // An entry omits its precondition.
 			comparedHeight = own.Cursor.Height
+		}
+		// Without preconditions, an import cancels an undecided form, which then fails, and pays it under its UETR.
+		if own.Failed != nil && comparedHeight == 0 && s.options.Client != nil {
+			positions, err := s.options.Client.FindConsumedIDs(ctx, s.options.Signer, []string{own.ID})
+			if err != nil || positions[0] != own.GetPosition() {
+				return err
+			}
 		}
 		q.records = slices.DeleteFunc(q.records, func(other record) bool {
 			return other.isMemoMatch &&

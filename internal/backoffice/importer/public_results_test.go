@@ -103,3 +103,22 @@ func TestPublicConflictBindsNoOtherPaymentWithItsMemo(t *testing.T) {
 		f.requireCredited(600)
 	})
 }
+
+func TestCancelledFormDoesNotHideItsPaidPublicForm(t *testing.T) {
+	runWithPublicMemos(t, []uint32{chain.ProtocolV1, chain.ProtocolV2}, func(f *fixture) {
+		now := time.Now()
+		text := buildCreditTransfer(now, transactionID, "")
+		delayed := f.validate(text)
+		instructions, err := delayed.listInstructions()
+		require.NoError(f.t, err)
+		require.NoError(f.t, delayed.recordPayments())
+		operation := delayed.buildTransfer(instructions[0])
+		require.Equal(f.t, client.OutcomeCancelled, f.cancelID("1").Outcome)
+		require.Equal(f.t, client.OutcomeCancelled, f.commitOperation(0, operation).Outcome)
+		// An import that had sent that cancel itself would now pay the form with the UETR.
+		operation.ID = firstUETRText
+		require.Equal(f.t, client.OutcomeSettled, f.commitOperation(0, operation).Outcome)
+		f.moveToAnotherMachine()
+		require.Equal(f.t, possibleDuplicate, f.importText(text))
+	})
+}
