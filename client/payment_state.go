@@ -41,12 +41,12 @@ func (c *Client) GetPaymentState(ctx context.Context, key LookupKey) (*PaymentSt
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
-	return c.readPaymentState(ctx, key, readCurrent)
+	return readPaymentState(ctx, c, key, readCurrent)
 }
 
 // readPaymentState takes readCurrent as read, or readWithFailover if the caller has confirmed the height.
-func (c *Client) readPaymentState(
-	ctx context.Context, key LookupKey,
+func readPaymentState(
+	ctx context.Context, c *Client, key LookupKey,
 	read func(context.Context, *Client, readAttempt[*chain.PaymentState]) (*chain.PaymentState, error),
 ) (*PaymentState, error) {
 	attempt := func(ctx context.Context, e *endpoint) (*chain.PaymentState, error) {

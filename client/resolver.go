@@ -115,7 +115,7 @@ func (r receiptResolver) fetchHoldState(
 	if start != nil && latest != nil && start.precedesByAge(receipt, checkedAt, confirmedHeight, latest) {
 		return nil, errReceiptIsCurrent
 	}
-	return c.readPaymentState(ctx, key, readWithFailover)
+	return readPaymentState(ctx, c, key, readWithFailover)
 }
 
 // resolveLateAnswer takes the receipt of an accept or reject with the reason expired or hold_not_open, which the ledger
