@@ -156,6 +156,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [data-verify-false-alarms](data-verify-false-alarms.md) | `data verify` failed on intact directories |
 | [diagnose-counts-waiting-process-as-voting](diagnose-counts-waiting-process-as-voting.md) | `diagnose` counted a process that waits below its signer's height as voting |
 | [duplicate-self-not-reported](duplicate-self-not-reported.md) | A validator that had seen a duplicate's vote did not report `duplicate_self` |
+| [elapsed-time-column-invalidates-file](elapsed-time-column-invalidates-file.md) | A column with a measured duration made a file invalid |
 | [ended-epoch-misstates-older-operation](ended-epoch-misstates-older-operation.md) | Keys of an ended epoch misstated an older operation |
 | [excused-faults](excused-faults.md) | Checks that excused a fault |
 | [expired-certificate-keeps-stream](expired-certificate-keeps-stream.md) | A stream outlived its client certificate |
@@ -203,6 +204,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [mistyped-fork-height-stays](mistyped-fork-height-stays.md) | A mistyped kept height could not be corrected |
 | [mixed-resolution-blocks-catch-up](mixed-resolution-blocks-catch-up.md) | A validator distrusted all peers after a fork that was resolved during an upgrade |
 | [needless-takeovers](needless-takeovers.md) | A standby replaced a healthy validator |
+| [new-holds-time-out-with-distant-endpoint](new-holds-time-out-with-distant-endpoint.md) | New holds timed out if every endpoint was distant |
 | [new-holds-time-out-with-distant-witness](new-holds-time-out-with-distant-witness.md) | New holds timed out if the second validator was distant |
 | [observer-archive-serves-no-repair](observer-archive-serves-no-repair.md) | A validator could not repair a block that only an observer held |
 | [old-binary-exits-too-soon](old-binary-exits-too-soon.md) | An old binary exited before its peers had the last block |
@@ -242,6 +244,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [removed-firm-blames-members](removed-firm-blames-members.md) | The diagnosis of a removed firm blamed the members |
 | [repair-never-asks-the-only-source](repair-never-asks-the-only-source.md) | Repair could miss the only peer that has a block |
 | [repeated-answer-accepts-later-hold](repeated-answer-accepts-later-hold.md) | A repeated answer accepted a later hold |
+| [repeated-return-keeps-its-original](repeated-return-keeps-its-original.md) | A later payment still displaced the original of a repeated return |
 | [repeated-return-pays-other-firm](repeated-return-pays-other-firm.md) | A repeated return or answer selected another firm's later payment |
 | [replay-buckets-emptied](replay-buckets-emptied.md) | One member emptied every proposer's replay bucket |
 | [replay-not-resumed-after-repair](replay-not-resumed-after-repair.md) | A replay did not continue after its damaged block was repaired |
@@ -294,6 +297,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [time-column-units-and-zones](time-column-units-and-zones.md) | Rows with a later time in another unit or a named zone were paid at once |
 | [token-failures](token-failures.md) | Failures of a PKCS#11 token reached too far, and wrong PINs were repeated |
 | [typescript-block-stream](typescript-block-stream.md) | The TypeScript entry stream fell behind, stopped, or missed an archive |
+| [typescript-cancels-time-out-with-distant-endpoint](typescript-cancels-time-out-with-distant-endpoint.md) | TypeScript cancels timed out if every endpoint was distant |
 | [typescript-entry-pages](typescript-entry-pages.md) | One validator moved or held the TypeScript entry cursor |
 | [typescript-large-answer-exhausts-memory](typescript-large-answer-exhausts-memory.md) | One answer exhausted the TypeScript client's memory |
 | [typescript-streams-take-all-subscriptions](typescript-streams-take-all-subscriptions.md) | 16 TypeScript entry streams blocked each other |

@@ -26,6 +26,7 @@ Cost: one index lookup for each further payment that fits. If the `CreDtTm` is r
 `EndToEndId` still needs `OrgnlUETR` or `OrgnlClrSysRef` while another of its payments could be returned then, and its answers need the hold's
 reference after another one was answered since.
 
-Limit, by reading: an answer or a return with a public memo is recognized only by time, so not if its `CreDtTm` is ahead of the later payment.
+An answer, or a return with a public memo, is recognized only by time. An answer from a clock that was two hours ahead accepted a later hold when it was repeated.
+Such an answer is now refused until its `CreDtTm`, as a return is. By reading, a payment that arrives within the second of the `CreDtTm` still does not count as later.
 
 Tests: those of `importer/displaced_test.go`.

@@ -91,6 +91,9 @@ func (v *fileValidator) checkAnswer(i *instruction) {
 	if i.own.hold.status != client.HoldOpen {
 		return
 	}
+	if i.WrittenAtMs > v.nowMs { // Only that time keeps a repeat of the file from answering a later hold.
+		v.reportProblem(i.Line, "the answer has the creation time %s, which is in the future", formatTime(i.WrittenAtMs))
+	}
 	if v.options.KeyRole.IsReadOnly {
 		v.reportProblem(i.Line, "a read-only key cannot answer the hold %q", i.original.ID)
 	}

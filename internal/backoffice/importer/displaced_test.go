@@ -99,3 +99,18 @@ func TestReturnOfAnotherPaymentOfASeriesDoesNotPreventAReturn(t *testing.T) {
 		f.requireCredited(0)
 	}
 }
+
+func TestAnswerIsRefusedBeforeItsCreationTime(t *testing.T) {
+	f := startXMLFixture(t)
+	f.options.IsHeld = true
+	f.options.HoldLifetime = day
+	require.Equal(t, "held", f.importText(f.buildPayment("a", firstSeriesPayment, "1")))
+	f.advanceTimeAsPayee(time.Minute)
+	answer := buildAnswersAt(f.getTime().Add(2*time.Hour), secondReferences+"<TxSts>ACCP</TxSts>")
+	require.Contains(t, f.importText(answer), "is in the future")
+	f.advanceTimeAsPayee(3 * time.Hour)
+	require.Equal(t, "settled", f.importText(answer))
+	require.Equal(t, "held", f.importAsOtherPayer(f.buildPayment("a", secondSeriesPayment, "7")))
+	require.Contains(t, f.importText(answer), "fits 2 payments")
+	f.requireCredited(100)
+}
