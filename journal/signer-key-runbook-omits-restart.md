@@ -8,9 +8,9 @@ Case: `signer-key-runbook-omits-restart`. **Found by** an independent test of th
 
 **First attempt.** The runbook got a restart of the validator. That left false the promise that it votes again by itself.
 
-**Fix.** Each session's list is compared with the first. If it has a new key and the validator does not sign or is not ready, the validator restarts
+**Fix.** Each session's list is compared with the first. If it has gained the key that the validator set names, the validator restarts
 within its process, as it does after temporary read errors. The peer identity, the API's certificates and the voter all take the keys at the start,
-so one restart is simpler than three updates. Only a ready validator waits for the validator set to name the key: peers refuse one that has missed that change.
+so one restart is simpler than three updates. [No other key](wrong-signer-key-restart-loses-peers.md) causes a restart.
 
 **A regression.** At first a ready validator restarted for any new key. After a signer's start with a wrong key it then lost its peers, and
 `TestValidatorWhoseSignerHasAWrongKeyNeverCountsAsVoting` failed in most runs.

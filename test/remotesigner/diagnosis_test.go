@@ -23,16 +23,40 @@ func hasFinding(report *monitor.Report, code string) bool {
 	return slices.ContainsFunc(report.Findings, func(finding monitor.Finding) bool { return finding.Code == code })
 }
 
-func TestValidatorWhoseSignerHasAWrongKeyNeverCountsAsVoting(t *testing.T) {
-	t.Parallel()
-	network := startNetwork(t)
-	validator, peer := network.Validators[0], network.Validators[1]
+// restartSignerWithWrongKey returns the path of the key file. The right key is at that path with the suffix ".right".
+func restartSignerWithWrongKey(t *testing.T, validator *devnet.Validator) string {
 	keyPath := filepath.Join(validator.Signer.Directory, home.ConsensusKeyPath)
 	require.NoError(t, validator.Signer.Kill())
 	require.NoError(t, os.Rename(keyPath, keyPath+".right"))
 	runCommand(t, "keys", "generate", keyPath)
 	require.NoError(t, validator.Signer.Start())
 	waitForLogLine(t, validator.Signer, "does not have the key")
+	return keyPath
+}
+
+func TestValidatorWhoseSignerHasAWrongKeyFollowsTheChainAfterALossOfItsPeers(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t)
+	validator, peers := network.Validators[0], network.Validators[1:4]
+	restartSignerWithWrongKey(t, validator)
+	for _, peer := range peers {
+		require.NoError(t, peer.Pause())
+	}
+	stalled := devnettest.WaitForReport(t, validator, "it is not ready", func(r *monitor.Report) bool { return !r.Ready })
+	time.Sleep(11 * time.Second) // Two of the checks for a restart.
+	for _, peer := range peers {
+		require.NoError(t, peer.Resume())
+	}
+	devnettest.WaitForReport(t, validator, "it follows the chain", func(r *monitor.Report) bool {
+		return r.Ready && r.Height >= stalled.Height+3
+	})
+}
+
+func TestValidatorWhoseSignerHasAWrongKeyNeverCountsAsVoting(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t)
+	validator, peer := network.Validators[0], network.Validators[1]
+	keyPath := restartSignerWithWrongKey(t, validator)
 
 	first := devnettest.WaitForReport(t, validator, "it names the key", func(r *monitor.Report) bool {
 		return strings.Contains(r.SigningDetail, "does not have the key")

@@ -41,19 +41,15 @@ func (n *node) openKeys(ctx context.Context) error {
 	return err
 }
 
-// needsNewSignerKey reports whether the remote signer has gained a key since the start while this validator is out of
-// service. A ready validator needs only the key that the validator set names: a restart with a wrong one would cost
-// it its peers. Any other may have missed the change of its key, since peers then refuse it.
+// needsNewSignerKey reports whether the remote signer has gained the key that the validator set names since the start.
+// A restart for any other key could replace the peer identity with one that the peers refuse.
 func (n *node) needsNewSignerKey() bool {
-	if n.remoteSigner == nil || !n.remoteSigner.HasNewKey() {
+	if n.remoteSigner == nil {
 		return false
 	}
 	status := n.loop.getStatus()
-	if !status.Ready {
-		return true
-	}
 	index, isMember := status.Epoch.FindValidator(status.Name)
-	return isMember && !status.Signing && n.remoteSigner.IsNewKey(status.Epoch.Validators[index].ConsensusKey)
+	return isMember && n.remoteSigner.IsNewKey(status.Epoch.Validators[index].ConsensusKey)
 }
 
 func (n *node) closeKeys() {
