@@ -8,7 +8,7 @@
 
 **Fix.** With a remote signer, the node counts its running calls to the data directory and the watermark. Once one has run for 10 s, and the validator does not vote or has
 committed nothing for as long, each request to the signer asks for a failover. The heartbeat does too, so this covers a hang on the replica's thread or during the replay.
-Without a waiting standby nothing changes. After a failover the process never requests the session again, and exits when the disk answers.
+Without a waiting standby nothing changes, except with [an earlier signer](old-signer-released-for-background-call.md). After a failover the process never requests the session again, and exits when the disk answers.
 
 **Considered.** The replica's own timers see only the syncs of its two logs, and stop when its thread blocks. A probe file would miss a hang of one file, and add syncs.
 

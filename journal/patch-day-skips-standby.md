@@ -7,7 +7,7 @@
 **Cause.** A standby opens no port, so the command could not tell it from a validator that does not answer.
 
 **Fix.** While the signer refuses it in favour of another process, a standby listens on an abstract Unix socket that is named after its admin address. If that address refuses
-the connection and the socket stays open for 5.5 s, which exceeds a takeover, the answer is yes.
+the connection and the socket stays open for 25.5 s, which exceeds a takeover, the answer is yes.
 
 **Considered.** Opening the admin port would break the promise that a standby opens none, on which TCP health checks rely. A file in the home is not readable for the command,
 which patch day runs without `--home` or `sudo`. A yes for every refused connection would stop an active validator after a mistake in `--admin`.

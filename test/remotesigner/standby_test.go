@@ -1,8 +1,10 @@
 package remotesigner
 
 import (
+	"bytes"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"strconv"
 	"testing"
@@ -52,10 +54,17 @@ func TestValidatorWithAHungDiskPassesTheSignerToItsStandby(t *testing.T) {
 	original, load := network.Validators[0], devnettest.StartLoad(t, network, 1)
 	require.NoError(t, network.Validators[3].Kill()) // Every quorum now needs the first firm.
 	load.WaitForTransfers(20)
-	tracer := exec.CommandContext(t.Context(), "strace", "-f", "-qq", "-o", os.DevNull, "-e", "trace=fsync,fdatasync",
+	tracePath := filepath.Join(t.TempDir(), "trace")
+	tracer := exec.CommandContext(t.Context(), "strace", "-f", "-qq", "-o", tracePath, "-e", "trace=fsync,fdatasync",
 		"-e", "inject=fsync,fdatasync:delay_enter=1000000000", "-p", strconv.Itoa(original.GetPID()))
 	require.NoError(t, tracer.Start())
 	t.Cleanup(func() { _ = tracer.Wait() })
+	devnettest.WaitUntil(t, "a sync hangs", func() bool {
+		trace, _ := os.ReadFile(tracePath)
+		return bytes.Contains(trace, []byte("sync("))
+	})
+	_, err := devnettest.RunCommand(t, "safe-to-stop", "--admin", standby.AdminAddress)
+	require.Error(t, err, "the chain needs the standby")
 	waitUntilSigning(t, standby)
 	load.WaitForTransfers(100)
 

@@ -28,7 +28,8 @@ const (
 	// releasePeriod is how long a process leaves the session of a signer before protocolV3 free for a standby.
 	releasePeriod = reconnectPeriod + time.Second
 	// MaxTakeoverTime bounds the time from the failure of the session's holder until a standby has the session.
-	MaxTakeoverTime = sessionTimeout + reconnectPeriod + time.Second
+	// The slowest case is a holder that stays connected until it asks for a failover.
+	MaxTakeoverTime = component.MaxFailoverDelay + sessionTimeout + reconnectPeriod + time.Second
 )
 
 var (
@@ -137,9 +138,6 @@ func (c *Client) Close() { c.cancel() }
 
 // ListKeys returns the keys that the signer had at Connect.
 func (c *Client) ListKeys() []chain.PublicKey { return c.keys }
-
-// HasNewKey reports whether the signer listed a key for the latest session that ListKeys lacks.
-func (c *Client) HasNewKey() bool { return slices.ContainsFunc(*c.sessionKeys.Load(), c.IsNewKey) }
 
 // IsNewKey reports whether the signer listed key for the latest session, and ListKeys lacks it.
 func (c *Client) IsNewKey(key chain.PublicKey) bool {
@@ -253,7 +251,10 @@ func (c *Client) signBallots(request *component.SigningRequest) (results []compo
 	if request.ReportsRollback {
 		return nil, c.reportRollback()
 	}
-	if isDiskHung := c.isDiskHung != nil && c.isDiskHung(); isDiskHung || request.RequestsFailover {
+	// A release interrupts the votes, which IsDiskHung takes for an effect of the disk. So after one that no standby
+	// has used, the validator gets time to vote and commit again.
+	isDiskHung := c.isDiskHung != nil && c.isDiskHung() && time.Since(c.releasedUntil) >= component.MaxFailoverDelay
+	if isDiskHung || request.RequestsFailover {
 		if err := c.requestFailover(); err != nil {
 			c.isReplaced = errors.Is(err, component.ErrSignerInUse)
 			c.hasSession.Store(false)

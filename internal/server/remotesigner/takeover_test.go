@@ -193,6 +193,24 @@ func TestRequestForAFailoverReleasesTheSessionOfAnEarlierSigner(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond)
 }
 
+func TestHungDiskDoesNotReleaseAnEarlierSignerAgainBeforeTheValidatorCanVote(t *testing.T) {
+	f := newFixture(t)
+	config := f.config
+	config.IsDiskHung = func() bool { return true }
+	holder := f.newIdleClient(config)
+	holder.dialer.Config.NextProtos = []string{protocolV2}
+	f.waitForSession(holder)
+	for range 2 {
+		_, err := holder.SignBallots(new(component.SigningRequest))
+		require.ErrorIs(t, err, errReleased)
+
+		f.waitForSession(holder)
+		holder.releasedUntil = time.Now() // Excludes the duration of waitForSession.
+		require.Empty(t, f.signBallot(holder, f.buildRequest(chain.StepPrevote, 0, chain.Hash{7})).Refusal)
+		holder.releasedUntil = holder.releasedUntil.Add(-component.MaxFailoverDelay)
+	}
+}
+
 // The signer verifies no certificate, so it cannot tell a false applied height. Expected: it still signs at height 5.
 func TestKnownIssueFalseAppliedHeightRaisesTheFloor(t *testing.T) {
 	f := newFixture(t)

@@ -2,12 +2,17 @@ package component
 
 import (
 	"errors"
+	"time"
 
 	"github.com/wickerline/wickerline/chain"
 )
 
 // ErrSignerInUse means that another process of this validator holds the remote signer's session.
 var ErrSignerInUse = errors.New("another process of this validator holds the remote signer's session")
+
+// MaxFailoverDelay is the longest time for which a validator that makes no progress keeps the session of its
+// RemoteSigner before it asks for a failover.
+const MaxFailoverDelay = 20 * time.Second
 
 // RemoteSigner holds the consensus keys and their signing log in another process. Every method but ListKeys blocks,
 // so it is called only in a job of Environment.RunAsync.

@@ -12,7 +12,7 @@ const (
 	failoverTimeout = 10 * time.Second
 	// failoverTimeoutWithSource leaves time for a slow download. A peer's claim may be false, so the failover must still
 	// complete within the 30 s after which blocks must commit.
-	failoverTimeoutWithSource = 2 * failoverTimeout
+	failoverTimeoutWithSource = component.MaxFailoverDelay
 )
 
 // BlockAvailability is what the voter does not know itself about the blocks that the validator lacks.
