@@ -63,7 +63,7 @@ func (s recordSearch) isRelevantPublicRecord(q *paymentQuery, public *record) (b
 			return true, err
 		}
 	}
-	isExplained, err := s.isExplainedByJournal(q, &public.Identity, public.isMemoMatch)
+	isExplained, err := s.isExplainedByJournal(q, public)
 	if err != nil || isExplained || !public.isMemoMatch {
 		return !isExplained, err
 	}
@@ -121,23 +121,28 @@ func (s recordSearch) isJournaledForm(q *paymentQuery, id string) (bool, error) 
 	return slices.ContainsFunc(forms, func(form identity.Identity) bool { return form.ID == id }), err
 }
 
-// isExplainedByJournal reports whether the journal has the TxId of a payment with a public memo, under which
+// isExplainedByJournal reports whether the journal has a payment with a public memo under the TxId of q, where
 // findRecords finds it, or shows that it is another payment. Another TxId explains only a match by the memo.
-func (s recordSearch) isExplainedByJournal(q *paymentQuery, public *identity.Identity, isMemoMatch bool) (bool, error) {
+func (s recordSearch) isExplainedByJournal(q *paymentQuery, found *record) (bool, error) {
 	journal := s.options.Journal
 	if journal == nil {
 		return false, nil
 	}
-	if hasTransactionID, err := journal.hasTransactionID(public.ID); hasTransactionID && isMemoMatch || err != nil {
-		return hasTransactionID, err
-	}
-	if isJournaled, err := s.isJournaledForm(q, public.ID); isJournaled || err != nil {
+	public := &found.Identity
+	// The journal may have only a later export, whose date does not show that the ledger has forgotten the payment.
+	isJournaled, err := s.isJournaledForm(q, public.ID)
+	if err != nil || isJournaled && found.indexed.TimeMs >= s.horizonMs {
 		return isJournaled, err
+	}
+	if found.isMemoMatch && !isJournaled {
+		if hasTransactionID, err := journal.hasTransactionID(public.ID); hasTransactionID || err != nil {
+			return hasTransactionID, err
+		}
 	}
 	forms, err := journal.findPayments(public.ID, public)
 	return len(forms) > 0 && !slices.ContainsFunc(forms, func(form identity.Identity) bool {
 		areCSVRows := form.Content == 0 && q.payment.Content == 0
-		return q.payment.CompareWith(&form) != identity.Different && (!isMemoMatch || !areCSVRows)
+		return q.payment.CompareWith(&form) != identity.Different && (!found.isMemoMatch || !areCSVRows)
 	}), err
 }
 

@@ -122,3 +122,17 @@ func TestCancelledFormDoesNotHideItsPaidPublicForm(t *testing.T) {
 		require.Equal(f.t, possibleDuplicate, f.importText(text))
 	})
 }
+
+func TestRedatedRepeatDoesNotHideAForgottenPublicPayment(t *testing.T) {
+	runWithPublicMemos(t, []uint32{chain.ProtocolV1, chain.ProtocolV4}, func(f *fixture) {
+		require.Equal(f.t, "settled", f.importText(f.buildPayment("a", transactionID+firstUETR, "1")))
+		f.moveToAnotherMachine()
+		f.passTime(4 * day)
+		f.publishMemos()
+		require.Equal(f.t, "settled earlier", f.importText(f.buildPayment("a", transactionID+firstUETR, "1")))
+		f.passTime(4 * day)
+		f.publishMemos()
+		require.Contains(f.t, f.importText(f.buildPayment("a", transactionID, "1")), "check a statement")
+		f.requireCredited(100)
+	})
+}
