@@ -208,7 +208,9 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [new-holds-time-out-with-distant-witness](new-holds-time-out-with-distant-witness.md) | New holds timed out if the second validator was distant |
 | [observer-archive-serves-no-repair](observer-archive-serves-no-repair.md) | A validator could not repair a block that only an observer held |
 | [old-binary-exits-too-soon](old-binary-exits-too-soon.md) | An old binary exited before its peers had the last block |
+| [old-cancel-races-a-new-form](old-cancel-races-a-new-form.md) | An old file says `cancelled` while another machine pays its new form |
 | [old-payments-in-imports](old-payments-in-imports.md) | Old payments, old receipts and rounded amounts in imports |
+| [old-signer-released-for-background-call](old-signer-released-for-background-call.md) | A hung background call made a validator release an earlier signer without end |
 | [old-unchanged-file-loses-result](old-unchanged-file-loses-result.md) | An unchanged file lost its result after the retention period |
 | [others-values-in-xml](others-values-in-xml.md) | Another firm's values in `holds.xml` and camt.053 |
 | [patch-day-skips-standby](patch-day-skips-standby.md) | Patch day never restarted a standby |
@@ -238,6 +240,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [receipt-file-after-a-fork](receipt-file-after-a-fork.md) | `--receipt` kept the receipt of an abandoned branch |
 | [receipt-file-overlap](receipt-file-overlap.md) | Overlapping commands deleted or corrupted a receipt file |
 | [receipt-file-refuses-own-receipt](receipt-file-refuses-own-receipt.md) | A repeated command refused the receipt that it had saved |
+| [redated-repeat-hides-public-payment](redated-repeat-hides-public-payment.md) | A redated repeat hid a forgotten public payment |
 | [references-must-agree](references-must-agree.md) | Returns and answers reached a payment that they did not name |
 | [relayed-batches-block-thread](relayed-batches-block-thread.md) | Work of one peer that was not charged to it |
 | [released-hold-receipt-says-settled](released-hold-receipt-says-settled.md) | The receipt of a released hold says `settled` |
@@ -287,6 +290,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [snapshots-hid-forks](snapshots-hid-forks.md) | A snapshot hid a fork, and the node served both branches |
 | [snapshots-keep-blocks](snapshots-keep-blocks.md) | Snapshots deleted committed blocks |
 | [stall-with-lost-logs-refuses-receipts](stall-with-lost-logs-refuses-receipts.md) | In a stall with lost signing logs no validator served a receipt |
+| [standby-safe-to-stop-during-hang](standby-safe-to-stop-during-hang.md) | `safe-to-stop` said yes for a standby that a stalled chain needed |
 | [standbys-and-peers](standbys-and-peers.md) | Peers did not find or accept the process that held the signer |
 | [status-replays-earlier-use](status-replays-earlier-use.md) | A replayed receipt answered for a later use of its ID |
 | [stop-reservation-lost-on-reconnect](stop-reservation-lost-on-reconnect.md) | A reconnection erased a stop reservation |
@@ -314,3 +318,4 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [when-column-ignores-time-of-day](when-column-ignores-time-of-day.md) | A time column ignored the time of day |
 | [write-deadline-cuts-large-block](write-deadline-cuts-large-block.md) | A validator cut off a block that was still being read |
 | [wrong-clocks-prune-retained-blocks](wrong-clocks-prune-retained-blocks.md) | Clocks that stayed wrong together pruned the retained blocks |
+| [wrong-signer-key-restart-loses-peers](wrong-signer-key-restart-loses-peers.md) | A validator restarted with its signer's wrong key and lost its peers |
