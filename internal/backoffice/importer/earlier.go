@@ -236,7 +236,7 @@ func (s recordSearch) addRecordedCandidate(q *paymentQuery, earlier *record) err
 	case earlier.relation == identity.Different:
 	case indexed != nil:
 		c.hasConflict = c.hasConflict || indexed.IsConflict && q.payment.UETR == 0 && earlier.UETR != 0 &&
-			q.payment.CompareWith(&earlier.Identity) == identity.Same
+			(earlier.relation == identity.Same || earlier.identifier == "")
 		if indexed.Failed != nil && indexed.GroupID != "" {
 			c.groupIDs = append(c.groupIDs, indexed.GroupID)
 		}

@@ -53,15 +53,8 @@ func (s recordSearch) findPublicRecords(q *paymentQuery) error {
 
 // isRelevantPublicRecord reports whether public may be a form of q about which the journal says less.
 func (s recordSearch) isRelevantPublicRecord(q *paymentQuery, public *record) (bool, error) {
-	if conflict := public.indexed; conflict.IsConflict {
-		isSame := q.payment.CompareWith(&public.Identity) == identity.Same
-		if public.isMemoMatch && (!isSame || q.payment.Content == 0 || conflict.Failed.Precondition != "") {
-			return false, nil // A row has no other ID, and the precondition has another TxId.
-		}
-		// The journal has no outcomes, so its record of the form does not show the conflict.
-		if isJournaled, err := s.isJournaledForm(q, public.ID); isSame && (isJournaled || !public.isMemoMatch) || err != nil {
-			return true, err
-		}
+	if public.indexed.IsConflict {
+		return s.isConflictOfForm(q, public)
 	}
 	isExplained, err := s.isExplainedByJournal(q, public)
 	if err != nil || isExplained || !public.isMemoMatch {
@@ -72,6 +65,27 @@ func (s recordSearch) isRelevantPublicRecord(q *paymentQuery, public *record) (b
 		operation, err = s.findIndexedOperation(public.indexed)
 	}
 	return operation == nil || !client.IsGeneratedID(operation.ID, operation.CreatedAtMs), err // No file has that ID.
+}
+
+// isConflictOfForm reports whether a conflict without details may be that of a form of q. The journal has no outcomes,
+// so its record of that form does not replace it.
+func (s recordSearch) isConflictOfForm(q *paymentQuery, conflict *record) (bool, error) {
+	if !conflict.isMemoMatch || conflict.indexed.Failed.Precondition != "" {
+		return !conflict.isMemoMatch, nil // The precondition has its TxId.
+	}
+	if isJournaled, err := s.isJournaledForm(q, conflict.ID); isJournaled || err != nil {
+		return isJournaled, err
+	}
+	var forms []identity.Identity
+	var err error
+	if s.options.Journal != nil {
+		forms, err = s.options.Journal.findPayments(conflict.ID, &conflict.Identity)
+	}
+	// This machine has sent it, with another TxId or none.
+	isOtherForm := slices.ContainsFunc(forms, func(form identity.Identity) bool {
+		return form.Amount == conflict.Amount && form.Summary == conflict.Summary
+	})
+	return !isOtherForm && conflict.CreatedAtMs+identity.ReexportWindowMs > q.Operation.CreatedAtMs, err
 }
 
 // removeMemoMatches keeps an outcome under the payment's own ID final. It drops the records that share only the memo,

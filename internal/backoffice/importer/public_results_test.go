@@ -136,3 +136,29 @@ func TestRedatedRepeatDoesNotHideAForgottenPublicPayment(t *testing.T) {
 		f.requireCredited(100)
 	})
 }
+
+func TestPublicConflictBindsEveryFormWithItsTransactionID(t *testing.T) {
+	for _, machineIndex := range []int{0, 1, 2} {
+		for _, isRow := range []bool{false, true} {
+			runWithPublicMemos(t, []uint32{chain.ProtocolV2, chain.ProtocolV4}, func(f *fixture) {
+				machines := []string{f.machine, f.t.TempDir(), f.t.TempDir()}
+				require.Equal(f.t, "settled", f.importText(f.buildPayment("a", transactionID+firstUETR, "3")))
+				f.machine = machines[1]
+				text := strings.Replace(f.buildPayment("b", secondTransactionID+firstUETR, "1"), "Fee", "Rent", 1)
+				file := f.validate(text)
+				instructions, err := file.listInstructions()
+				require.NoError(f.t, err)
+				_, results := f.submit(f.t.Context(), file)
+				require.Equal(f.t, "conflict", results[0].Outcome)
+				f.machine = machines[machineIndex]
+				later := strings.Replace(buildCreditTransfer(time.Now(), secondTransactionID, ""), "Fee", "Rent", 1)
+				later = strings.NewReplacer("customer-a", "b", "0.25", "1").Replace(later)
+				if isRow {
+					later = strings.Replace(buildRentRow("2", time.Now()), "Rent", instructions[0].Operation.Memo, 1)
+				}
+				require.Equal(f.t, "conflict", f.importText(later), "machine %d, row %t", machineIndex, isRow)
+				f.requireCredited(300)
+			})
+		}
+	}
+}
