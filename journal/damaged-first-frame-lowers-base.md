@@ -10,6 +10,7 @@ No retained block was lost, but the validator offered up to a pipeline's depth o
 
 **Fix.** `Open` then derives the base from the commits: it lies above the highest one that refers to a removed segment. The next intact first frame bounds the search.
 
-**Cost.** With such damage, each start reads the commits of one segment, until that segment is pruned.
+**Cost.** With such damage, each start reads up to 1,024 commits, until that segment is pruned. At first it read the whole segment, and its index again for each damaged commit:
+50 s for 80,698 heights (`damaged-first-segment-delays-start`, found by an independent test, by a model; `TestSearchForTheBaseOfADamagedLogIsBounded`).
 
 **Tests.** `TestDamagedFirstFrameOfAPrunedLogDoesNotLowerTheBase`, and the seed in `TestSeedsThatOnceFailed`.

@@ -193,3 +193,31 @@ func TestDamagedFirstFrameOfAPrunedLogDoesNotLowerTheBase(t *testing.T) {
 		}
 	}
 }
+
+type openCountingFS struct {
+	disk.FS
+	openCount int
+}
+
+func (fs *openCountingFS) Open(name string) (disk.File, error) {
+	fs.openCount++
+	return fs.FS.Open(name)
+}
+
+func TestSearchForTheBaseOfADamagedLogIsBounded(t *testing.T) {
+	countOpens := func(blockCount int) int {
+		memory := disk.NewMemory()
+		s := openStore(t, memory, Options{})
+		commitBlocks(t, s, blockCount)
+		require.NoError(t, s.Close())
+		options := Options{SegmentBytes: 1}
+		s = openStore(t, memory, options)
+		commitBlocks(t, s, 2)
+		require.Greater(t, len(s.segments), 1)
+		require.NoError(t, memory.FlipBit(getSegmentPath(1), 8*recordlog.FirstFrameOffset))
+		fs := &openCountingFS{FS: memory.Clone()}
+		openStore(t, fs, options)
+		return fs.openCount
+	}
+	require.Equal(t, countOpens(2048), countOpens(4096))
+}

@@ -118,6 +118,9 @@ func (s *Store) recoverFiles() error {
 	return s.loadTentativeBlocks()
 }
 
+// maxBaseSearchHeights far exceeds the distance between a block and its commit, which the pipeline depth determines.
+const maxBaseSearchHeights = 1024
+
 // recoverLogBase derives the base from the commits if damage has cost the first frame of the first segment. That frame
 // lists the blocks that are in pruned segments.
 func recoverLogBase(s *Store) {
@@ -125,7 +128,7 @@ func recoverLogBase(s *Store) {
 	if _, err := readBase(s.fs, firstSegment); err == nil {
 		return
 	}
-	lastHeight := s.height
+	lastHeight := min(s.height, firstSegment+maxBaseSearchHeights)
 	for _, segment := range s.segments[1:] {
 		if base, err := readBase(s.fs, segment); err == nil {
 			lastHeight = min(lastHeight, base-1)
