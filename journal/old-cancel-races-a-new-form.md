@@ -1,14 +1,22 @@
-# An old file says `cancelled` while another machine pays its new form
+# An old file said `cancelled`, and another machine paid its new form
 
-Open. Found by seed 43118 of the back office's model, in a run of 1,000 fresh seeds for each of its three modes.
+Found by seed 43118 of the back office's model, and confirmed on real processes with a retention of 15 s.
 
-Steps: cancel a `TxId`. After the retention, one machine validates the payment with a `UETR` and a new date. Another then imports the old file for the first time, and reports `cancelled`. The first machine pays.
+**How it showed.** A `TxId` is cancelled. After the retention period, its file is imported for the first time, and says `cancelled`. Another machine pays
+the payment with a `UETR` and a new date.
 
-Cause: a cancel that is older than the retention binds no new payment, since counters restart. The old file's copy records the link, but it is a repeat, and a repeat fails no precondition.
+**Wrong guess.** The first entry here took it for a race, in which the copy was recorded but failed no precondition, and proposed a rule of protocol 4.
+The ledger has recorded the alias of a cancelled copy since protocol 3, and the bug needs no race.
 
-No fix has been tried. A repeat that fails preconditions would be a rule of protocol 4. Test: `TestKnownIssueOldFileSaysCancelledWhileAnotherMachinePaysItsNewForm`.
+**Cause.** The copy had the file's creation time, so the ledger refused it as too old. The import reported `cancelled` regardless if the payment had only
+one identifier, although a later form can add another. No block related the payment to the cancel, and a cancel alone binds nothing after the retention period.
 
-Three more seeds of that run fail, as they did before the changes that it tested. No checker was changed for them.
+**Fix.** The copy for a cancelled ID takes the time of the latest block if the file's is too old, as the copy for a paid ID already did. No failure is final
+if its copy is refused. The index now relates the old file to its copy only as unclear, so such a cancel ranks with the unclear failures of other forms.
+Without that, the first attempt changed `cancelled` to `conflict` once a form with a public memo had been imported.
 
-- 43006 and 44210, by their logs: a killed import had recorded a conflict that it never reported. The payment was then paid with a `UETR`, and its first form kept the conflict, as documented for a reissue.
-- 44152: an `--atomic` import of a changed file that is older than the retention ends with "outcome unknown", and sends nothing.
+**Cost.** The payment counts as created at that import. For 6 days, the next payment of a series with its `TxId`, `EndToEndId` and amount is a `conflict`,
+even with a `UETR` and another remittance text. A repeat of the old file may send another copy. Protocol 1 has no such copy, and says `pending`.
+
+**Tests.** In `internal/backoffice/importer`: `TestCancelOfAnOldFileBindsItsNewForm` and `TestCancelOfAnOldFileAndItsConcurrentNewFormExcludeEachOther`.
+`TestCancelledUETROfAnOldFileBindsItsTransactionID` replaces a test that expected `pending` for a payment with two identifiers, whose copy was refused.

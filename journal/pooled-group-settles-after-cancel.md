@@ -20,6 +20,9 @@ These are the groups that protocol 3 refuses. Without the limit on the creation 
 are frozen, and refusing for payees would keep any firm from paying one with serial IDs. A group that is dated after the activation is not stopped by such a cancel
 from before it; a cancel under protocol 4 stops it.
 
+A model suspected that the payer's ID could be forgotten while the group is still valid. A cancel renews that record, so it outlasts every group that was created
+up to 5 s after the cancel: `TestCancelUnderProtocolV3RenewsThePayersIDForTheLifetimeOfTheGroup`. By reading, a group that is dated later can outlast it, with or without the activation.
+
 **Cost.** Under protocol 3 a proposer makes two lookups for each approval of a group. The other operations of a batch that is left out wait for its
 resubmission, which is refused with the cause. After the activation such a group is `withdrawn` even if nobody cancelled it, and must be made again.
 

@@ -96,3 +96,16 @@ func TestGroupThatProtocolV3LeftOutDoesNotSettleAfterTheActivation(t *testing.T)
 	createdLater, _, _ := h.buildTrade("created later", 2)
 	h.requireReason(chain.ReasonNone, firmA, createdLater)
 }
+
+func TestCancelUnderProtocolV3RenewsThePayersIDForTheLifetimeOfTheGroup(t *testing.T) {
+	h := newSmallHarnessAt(t, chain.ProtocolV3)
+	stepMs := h.genesis.Parameters.IDRetentionMs * 9 / 10
+	h.requireReason(chain.ReasonInsufficientFunds, firmB, h.buildOwnTransfer(firmB, "17", math.MaxInt64))
+	h.advanceTime(stepMs)
+	group, _, _ := h.buildTrade("17", 2)
+	require.Equal(t, chain.OutcomeRejected, h.submitCancel(firmB, group.ID, group.CreatedAtMs).Outcome)
+	h.activateProtocol(chain.ProtocolV4)
+	h.advanceTime(stepMs)
+	h.submit(firmC, h.buildOwnTransfer(firmC, "unrelated", 1))
+	h.requireReason(chain.ReasonWithdrawn, firmA, group)
+}

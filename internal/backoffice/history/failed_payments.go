@@ -32,6 +32,8 @@ func (c *changes) addFailedPayments(block *client.CommittedBlock, keyring *clien
 			operation := &batch.Operations[offset]
 			cursor := client.Cursor{Height: block.Header.Height, Index: batchStart + offset, Side: client.SideDebit}
 			switch {
+			case operation.Kind == chain.KindGroup && result.Outcome == chain.OutcomeRejected &&
+				!result.Reason.ConsumesLegs(): // Its legs have no outcome.
 			case result.Outcome == chain.OutcomeRejected && !result.IsRepeat(),
 				result.Outcome == chain.OutcomeCancelled:
 				c.addFailedOperation(operation, cursor, block.Header.TimeMs, keyring, prefixFailedID)

@@ -58,6 +58,13 @@ func (r *consumerReader) readFromBlock(ctx context.Context, c *candidate) *clien
 	if receipt != nil && receipt.Result.Outcome == chain.OutcomeConflict { // The index has given this position.
 		receipt = r.loadReceipt(ctx, receipt.GetPosition())
 	}
+	// The index also gives the position of a failed group that has not consumed the IDs of its legs.
+	if receipt != nil && receipt.Signer == r.signer && hasGroupFailed(receipt) &&
+		slices.ContainsFunc(receipt.Operation.ListLegs(), func(leg client.Operation) bool {
+			return leg.ID == c.id && leg.GetPayer() == r.signer
+		}) {
+		return receipt
+	}
 	if receipt == nil || receipt.Result.IsRepeat() || receipt.Result.Outcome == chain.OutcomeRefused {
 		return nil
 	}

@@ -44,9 +44,6 @@ func (i *instruction) hasIdentifiersIn(operation *client.Operation, details *cha
 			func(identifier string) bool { return !slices.Contains(recorded, identifier) })
 }
 
-// hasSecondIdentifier reports whether another form of the payment can have another ID, as a return always can.
-func (i *instruction) hasSecondIdentifier() bool { return i.original != nil || i.SecondID != "" }
-
 // recordFinding returns the result of best, once a block has the instruction with each of its identifiers.
 func (r *run) recordFinding(ctx context.Context, i *instruction, best finding) (Result, error) {
 	if best.isFinalFailure() {
@@ -102,8 +99,6 @@ func (r *run) recordFailure(ctx context.Context, i *instruction, best finding) (
 	switch {
 	case isRefused && refusal.Receipt.Result.Reason == chain.ReasonPreconditionFailed:
 		return Result{}, err
-	case isRefused && i.own.isCancelled && !i.hasSecondIdentifier():
-		return best.Result, nil
 	case isRefused:
 		return i.buildPendingResult(refusal.Receipt.Result.Reason.String(),
 			"it cannot settle in this form, but a copy with a later date could; import that for the result"), nil
@@ -136,7 +131,7 @@ func (r *run) submitCopy(ctx context.Context, i *instruction, c *candidate) (*cl
 	}
 	switch {
 	case r.canSendExpiredCopy(i):
-		if c != &i.own && operation.CreatedAtMs < r.file.horizonMs { // The ledger would refuse it.
+		if (c != &i.own || c.isCancelled) && operation.CreatedAtMs < r.file.horizonMs { // The ledger would refuse it.
 			operation.CreatedAtMs = r.file.blockTimeMs - expiredCopyLifetimeMs
 		}
 		operation.Kind = chain.KindHold

@@ -61,18 +61,3 @@ func TestKnownIssuePublicPaymentOfAnEarlierReleaseAnswersForAnotherCustomer(t *t
 	}
 	f.requireCredited(25)
 }
-
-// Expected: the payment that was reported as cancelled is not paid. Its copy is a repeat of the cancel, which fails no
-// precondition.
-func TestKnownIssueOldFileSaysCancelledWhileAnotherMachinePaysItsNewForm(t *testing.T) {
-	f := startXMLFixture(t)
-	old := f.buildPayment("a", transactionID, "1")
-	require.Equal(t, chain.OutcomeCancelled, f.cancelID("1").Outcome)
-	f.passTime(8 * day)
-	concurrent := f.validate(f.buildPayment("a", transactionID+firstUETR, "1"))
-	f.moveToAnotherMachine()
-	require.Equal(t, "cancelled earlier", f.importText(old))
-	_, results := f.submit(t.Context(), concurrent)
-	require.Equal(t, "settled", results[0].Outcome)
-	f.requireCredited(100)
-}

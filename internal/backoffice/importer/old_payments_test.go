@@ -126,3 +126,79 @@ func TestUnchangedFileKeepsItsResultAfterTheRetention(t *testing.T) {
 		}
 	}
 }
+
+func TestCancelOfAnOldFileBindsItsNewForm(t *testing.T) {
+	for _, hasPublicMemos := range []bool{false, true} {
+		runForEachProtocol(t, fmt.Sprint("public memos ", hasPublicMemos), func(f *fixture) {
+			old := f.buildPayment("a", transactionID, "1")
+			require.Equal(f.t, chain.OutcomeCancelled, f.cancelID("1").Outcome)
+			f.passTime(8 * day)
+			expected := "cancelled earlier"
+			if hasPublicMemos {
+				f.publishMemos()
+				expected = "conflict"
+			}
+			for range 2 {
+				require.Equal(f.t, "cancelled earlier", f.importText(old))
+				f.moveToAnotherMachine()
+				require.Equal(f.t, expected, f.importText(f.buildPayment("a", transactionID+firstUETR, "1")))
+			}
+			require.Equal(f.t, "settled", f.importText(f.buildPayment("b", transactionID+secondUETR, "2")))
+			f.requireCredited(200)
+		})
+	}
+}
+
+func TestCancelOfAnOldFileAndItsConcurrentNewFormExcludeEachOther(t *testing.T) {
+	for _, isOldFirst := range []bool{true, false} {
+		f := startXMLFixture(t)
+		old := f.buildPayment("a", transactionID, "1")
+		require.Equal(t, chain.OutcomeCancelled, f.cancelID("1").Outcome)
+		f.passTime(8 * day)
+		first := f.buildPayment("a", transactionID+firstUETR, "1")
+		second := old
+		expected := "settled"
+		if isOldFirst {
+			first, second = second, first
+			expected = "cancelled earlier"
+		}
+		concurrent := f.validate(second)
+		f.moveToAnotherMachine()
+		require.Equal(t, expected, f.importText(first))
+		f.requirePreconditionFailure(concurrent)
+	}
+}
+
+func TestOldLegOfAGroupThatMetAUsedIDHasNoOutcome(t *testing.T) {
+	runForEachProtocol(t, "used leg", func(f *fixture) {
+		f.options.IsAtomic = true
+		rows := strings.SplitAfter(buildFile(2), "\n")
+		group := f.prepareText(strings.Join(rows, ""))[0]
+		f.cancelID("row-0")
+		require.Equal(f.t, chain.ReasonLegIDUsed, f.commitOperation(0, group).Reason)
+		f.passTime(8 * day)
+		for _, f.options.IsAtomic = range []bool{false, true} {
+			require.Contains(f.t, f.importText(rows[0]+rows[2]), "before you give it a new date")
+		}
+	})
+}
+
+func TestOldLegWithAnUnusedIDKeepsTheFailureOfItsGroup(t *testing.T) {
+	for _, isCancelled := range []bool{false, true} {
+		runForEachProtocol(t, fmt.Sprint("cancelled ", isCancelled), func(f *fixture) {
+			f.options.IsAtomic = true
+			text := f.buildPayment("a", transactionID, "20000")
+			group := f.prepareText(text)[0]
+			expected := "^rejected (insufficient_funds|group_rejected) earlier$"
+			if isCancelled {
+				f.cancelID(group.ID)
+				expected = "^cancelled earlier$"
+			}
+			f.commitOperation(0, group)
+			f.passTime(8 * day)
+			for _, f.options.IsAtomic = range []bool{false, true} {
+				require.Regexp(f.t, expected, f.importText(text))
+			}
+		})
+	}
+}

@@ -241,6 +241,9 @@ func (r *run) evaluateReceipt(
 	case isOwnID && receipt.Result.Outcome == client.OutcomeCancelled:
 		found.Result = result
 		found.precedence = usedOwnID
+		if c.relation == identity.Unclear { // The copy of an old payment has a later creation time.
+			found.precedence = unclearAndFailed
+		}
 	case relation == identity.Different:
 		found.precedence = usedOwnID
 	case isUnknownCancel:

@@ -60,11 +60,16 @@ func (s recordSearch) isRelevantPublicRecord(q *paymentQuery, public *record) (b
 	if err != nil || isExplained || !public.isMemoMatch {
 		return !isExplained, err
 	}
-	operation := public.indexed.Failed
+	return s.mayBeImported(public.indexed)
+}
+
+// mayBeImported returns false if the index proves that the ID of payment is from client.GenerateID, and so in no file.
+func (s recordSearch) mayBeImported(payment *history.Payment) (_ bool, err error) {
+	operation := payment.Failed
 	if operation == nil {
-		operation, err = s.findIndexedOperation(public.indexed)
+		operation, err = s.findIndexedOperation(payment)
 	}
-	return operation == nil || !client.IsGeneratedID(operation.ID, operation.CreatedAtMs), err // No file has that ID.
+	return operation == nil || !client.IsGeneratedID(operation.ID, operation.CreatedAtMs), err
 }
 
 // isConflictOfForm reports whether a conflict without details may be that of a form of q. The journal has no outcomes,
@@ -240,6 +245,9 @@ func (v *fileValidator) listUnlinkedPayments(terms chain.Terms) (unlinked []unli
 }
 
 func (s recordSearch) checkIsUnlinked(payment *history.Payment) (forms []identity.Identity, isUnlinked bool, err error) {
+	if mayBeImported, err := s.mayBeImported(payment); err != nil || !mayBeImported {
+		return nil, false, err
+	}
 	if payment.Kind == chain.KindHold {
 		state, err := findIndexedHoldState(s.options.Index, payment)
 		if err != nil || state.status == client.HoldRejected || state.status == client.HoldExpired {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/btree"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
 	"github.com/wickerline/wickerline/internal/storage/store"
@@ -171,6 +172,16 @@ func checkPrunedPublicPayment(t *testing.T, changeFirst func(string) string) {
 		apitest.Options{ProtocolVersion: chain.ProtocolV3, Store: store.Options{SegmentBytes: 4096}})
 	f.publishMemos()
 	require.Equal(t, "settled", f.importText(changeFirst(f.buildPayment("customer-a", transactionID+firstUETR, "1"))))
+	f.pruneBlocksOfReleasedIndex()
+	require.Contains(t, f.importText(changeMemo(f.buildPayment("customer-a", transactionID, "1"))), "may be the TxId")
+	require.Equal(t, "settled", f.importText(f.buildPayment("b", secondTransactionID, "2")))
+	f.options.AcceptedUntilMs = f.getTime().UnixMilli()
+	require.Equal(t, "settled", f.importText(changeMemo(f.buildPayment("c", "<TxId>3</TxId>", "1"))))
+	f.requireCredited(400)
+}
+
+// pruneBlocksOfReleasedIndex moves to a machine without a journal, whose index an earlier release has built.
+func (f *fixture) pruneBlocksOfReleasedIndex() {
 	f.moveToAnotherMachine()
 	f.passTime(10 * day)
 	for range 50 {
@@ -178,14 +189,19 @@ func checkPrunedPublicPayment(t *testing.T, changeFirst func(string) string) {
 	}
 	f.runIndex()
 	for _, validator := range f.Validators {
-		require.NoError(t, validator.Store.Prune(f.options.Client.GetVerifiedHeight()-10))
+		require.NoError(f.t, validator.Store.Prune(f.options.Client.GetVerifiedHeight()-10))
 	}
 	f.removeSecondKeys()
 	f.passTime(time.Hour)
 	f.publishMemos()
-	require.Contains(t, f.importText(changeMemo(f.buildPayment("customer-a", transactionID, "1"))), "may be the TxId")
-	require.Equal(t, "settled", f.importText(f.buildPayment("b", secondTransactionID, "2")))
-	f.options.AcceptedUntilMs = f.getTime().UnixMilli()
-	require.Equal(t, "settled", f.importText(changeMemo(f.buildPayment("c", "<TxId>3</TxId>", "1"))))
-	f.requireCredited(400)
+}
+
+func TestPrunedTransferWithAGeneratedIDBlocksNoRow(t *testing.T) {
+	f := startXMLFixtureWith(t,
+		apitest.Options{ProtocolVersion: chain.ProtocolV3, Store: store.Options{SegmentBytes: 4096}})
+	f.publishMemos()
+	transfer := client.NewTransfer(debitAccount, creditAccount, 100, "EUR")
+	require.Equal(t, chain.OutcomeSettled, f.commitOperation(0, transfer).Outcome)
+	f.pruneBlocksOfReleasedIndex()
+	require.Equal(t, "settled", f.importText(csvHeader+buildRow("rent", f.getTime(), debitAccount, creditAccount, "1,EUR")))
 }

@@ -191,20 +191,18 @@ func TestCancelOfASecondIdentifierDoesNotDenyAPayment(t *testing.T) {
 	}
 }
 
-func TestCancelIsNotFinalForAPaymentThatIsTooOldToReachTheIndex(t *testing.T) {
+func TestCancelledUETROfAnOldFileBindsItsTransactionID(t *testing.T) {
 	f := startXMLFixture(t)
 	text := buildCreditTransfer(f.getTime(), transactionID+firstUETR, "")
 	f.advanceTime(8 * 24 * time.Hour)
 	f.useClient(0, nil)
 	uetr := strings.TrimSuffix(strings.TrimPrefix(firstUETR, "<UETR>"), "</UETR>")
 	require.Equal(t, client.OutcomeCancelled, f.cancelID(uetr).Outcome)
-	// Another machine would pay it with a new date and without its UETR.
-	require.Equal(t, "pending created_too_long_ago", f.importText(text))
-
-	f.moveToAnotherMachine()
-	require.Regexp(t, "^cancelled", f.importText(buildCreditTransfer(f.getTime(), transactionID+firstUETR, "")))
-	f.moveToAnotherMachine()
-	require.Regexp(t, "^cancelled", f.importText(buildCreditTransfer(f.getTime(), transactionID, "")))
+	require.Equal(t, "cancelled earlier", f.importText(text))
+	for _, identifiers := range []string{transactionID, transactionID + firstUETR} {
+		f.moveToAnotherMachine()
+		require.Regexp(t, "^cancelled", f.importText(buildCreditTransfer(f.getTime(), identifiers, "")))
+	}
 	f.requireCredited(0)
 }
 
