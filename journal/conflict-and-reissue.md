@@ -21,5 +21,10 @@ The same holds if two machines import both forms at the same time.
 **The model** required the changing result, so seed 118 of `TestModelWithVariations` failed after the fix. Its checker now accepts the repeat of a
 conflict that was reported for the same ID.
 
+Seed 43006 of that test and seed 44210 of `TestModel` have the same steps, except that the first import crashes once it has sent its copy. The checker knew only of reported
+conflicts, and failed. No import can do better: the blocks are the same whether the first one crashes just before or just after it writes its results, and in the second case the conflict must
+stay. A record that the results were written would only move that instant. So the checker now also counts a conflict that a block has for a crashed import's payment and ID, on the condition that it
+applies to a reported one: the payment was unpaid at that position, or another machine was paying it concurrently.
+
 **Tests.** In `internal/backoffice/importer`: `TestConflictOfATransactionIDIsFinalAfterItsReissue`, `TestConflictOfAReturnIDIsFinalAfterItsReissue`,
 and for the opposite order `TestUsedTransactionIDGetsTheResultOfAnEarlierFormWithAUETR`.

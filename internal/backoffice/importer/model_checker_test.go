@@ -29,8 +29,14 @@ type checker struct {
 	returnedNames map[client.Position]string
 	// returnCounts counts the returns from files, by payment and RtrId.
 	returnCounts map[[2]string]int
-	// conflicts holds the final conflicts that an import has reported, by payment and ID.
+	// movePositions holds the position at which each payment has moved money.
+	movePositions map[string]client.Position
+	// conflicts holds, by payment and ID, the final conflicts that an import has reported, or recorded in a block
+	// before it crashed.
 	conflicts map[[2]string]bool
+	// unreported holds the same keys for the results that a crash has lost, while the import's batches are in flight.
+	// Each value is the isConcurrent of checkResult.
+	unreported map[[2]string]bool
 	// failures holds the payments that an import has called rejected or cancelled.
 	failures      map[string]bool
 	outcomeCounts map[string]int
@@ -42,6 +48,7 @@ func newChecker(f *fixture) *checker {
 		moveCounts: make(map[string]int), openExpiries: make(map[string]int64), paidIDs: make(map[string]string),
 		returnedNames: make(map[client.Position]string), returnCounts: make(map[[2]string]int),
 		failures: make(map[string]bool), outcomeCounts: make(map[string]int), conflicts: make(map[[2]string]bool),
+		movePositions: make(map[string]client.Position), unreported: make(map[[2]string]bool),
 	}
 }
 
@@ -72,10 +79,31 @@ func (c *checker) checkChain() {
 	}
 }
 
-func (c *checker) noteMove(payment *client.Operation) {
+func (c *checker) noteMove(payment *client.Operation, cursor client.Cursor) {
 	name := c.getPaymentName(payment)
 	c.moveCounts[name]++
 	c.paidIDs[name] = payment.ID
+	c.movePositions[name] = client.Position{Height: cursor.Height, Index: cursor.Index}
+}
+
+// noteUnreportedConflicts finds the conflicts of a crashed import that checkResult would have accepted at their
+// positions in block. The blocks are the same whether an import crashes before or after it writes its results.
+func (c *checker) noteUnreportedConflicts(block *client.CommittedBlock) {
+	for index, result := range block.Results {
+		if result.Outcome != chain.OutcomeConflict || len(c.unreported) == 0 {
+			continue
+		}
+		operation := block.BuildReceipt(index).Operation
+		if operation.Kind != chain.KindTransfer && operation.Kind != chain.KindHold {
+			continue
+		}
+		key := [2]string{c.getPaymentName(&operation), operation.ID}
+		move, isPaid := c.movePositions[key[0]]
+		isPaidEarlier := isPaid && (move.Height < block.Header.Height || move.Index < index)
+		if isConcurrent, isUnreported := c.unreported[key]; isUnreported && (isConcurrent || !isPaidEarlier) {
+			c.conflicts[key] = true
+		}
+	}
 }
 
 func (c *checker) readBlock(block *client.CommittedBlock) error {
@@ -89,7 +117,7 @@ func (c *checker) readBlock(block *client.CommittedBlock) error {
 		payment := operation.GetContent()
 		switch entry.Kind {
 		case chain.KindTransfer:
-			c.noteMove(operation)
+			c.noteMove(operation, entry.Cursor)
 			c.originals = append(c.originals, payment)
 		case chain.KindHold:
 			name := c.getPaymentName(operation)
@@ -98,7 +126,7 @@ func (c *checker) readBlock(block *client.CommittedBlock) error {
 			c.holds = append(c.holds, payment)
 			c.originals = append(c.originals, payment)
 		case chain.KindAccept:
-			c.noteMove(&original)
+			c.noteMove(&original, entry.Cursor)
 			fallthrough
 		case chain.KindReject:
 			delete(c.openExpiries, c.getPaymentName(&original))
@@ -111,6 +139,7 @@ func (c *checker) readBlock(block *client.CommittedBlock) error {
 		default:
 		}
 	})
+	c.noteUnreportedConflicts(block)
 	return nil
 }
 

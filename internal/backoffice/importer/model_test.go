@@ -29,7 +29,7 @@ var (
 )
 
 // regressionSeeds have found faults that no scripted test covers.
-var regressionSeeds = []uint64{5138, 200768, 201354, 7310268, 8200702}
+var regressionSeeds = []uint64{5138, 44210, 50066, 200768, 201354, 7310268, 8200702}
 
 const (
 	modelStepCount    = 40
@@ -250,6 +250,10 @@ func (m *model) runStep() {
 func (m *model) finishStep() {
 	if m.GetPendingCount() == 0 {
 		m.delayedCount.Store(0)
+		if len(m.checker.unreported) > 0 {
+			m.checker.checkChain()
+			clear(m.checker.unreported)
+		}
 		for _, payment := range m.payments {
 			payment.lockedMachine = ""
 			payment.activeMachines = nil
@@ -413,12 +417,23 @@ func (m *model) importOnMachine(payments []*modelPayment, isOvertaken bool) {
 		m.prepareFile(file, payments)
 		return
 	}
-	for index, result := range m.submitFile(file) {
-		payment := payments[index]
+	instructions, err := file.listInstructions()
+	require.NoError(m.t, err)
+	results, hasCrashed := m.submitFile(file)
+	isConcurrent := make([]bool, len(payments))
+	for index, payment := range payments {
 		name := fmt.Sprint(privateText, payment.number)
 		isActiveElsewhere := slices.ContainsFunc(payment.activeMachines,
 			func(other string) bool { return other != m.machine })
-		m.checker.checkResult(name, &result, isActiveElsewhere && earlierMoveCounts[name] == 0)
+		isConcurrent[index] = isActiveElsewhere && earlierMoveCounts[name] == 0
+		if hasCrashed && (index >= len(results) || !results[index].IsFinal()) {
+			m.checker.unreported[[2]string{name, instructions[index].Operation.ID}] = isConcurrent[index]
+		}
+	}
+	for index, result := range results {
+		payment := payments[index]
+		name := fmt.Sprint(privateText, payment.number)
+		m.checker.checkResult(name, &result, isConcurrent[index])
 		if m.hasVariations {
 			m.noteFinalResult(payment, name, &result)
 		}
@@ -428,7 +443,7 @@ func (m *model) importOnMachine(payments []*modelPayment, isOvertaken bool) {
 }
 
 // submitFile returns the results of an import, which may crash with its batches in flight.
-func (m *model) submitFile(file *File) []Result {
+func (m *model) submitFile(file *File) (results []Result, hasCrashed bool) {
 	ctx, crash := context.WithCancel(m.t.Context())
 	defer crash()
 	if m.drawChance(15) {
@@ -444,7 +459,6 @@ func (m *model) submitFile(file *File) []Result {
 		}()
 		defer m.options.Client.Close()
 	}
-	var results []Result
 	_, err := file.Submit(ctx, m.options.Client, func(result *Result) error {
 		results = append(results, *result)
 		return nil
@@ -452,7 +466,7 @@ func (m *model) submitFile(file *File) []Result {
 	if ctx.Err() == nil && (!m.mayBeForgotten() || !errors.Is(err, client.ErrPruned)) {
 		require.NoError(m.t, err)
 	}
-	return results
+	return results, ctx.Err() != nil
 }
 
 func (m *model) prepareFile(file *File, payments []*modelPayment) {
