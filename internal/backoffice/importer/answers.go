@@ -136,6 +136,7 @@ func (r *run) evaluateAnswer(ctx context.Context, i *instruction, receipt *clien
 		return Result{}, err
 	}
 	result := r.buildAnswerResult(i, state, false)
+	result.IsRepeat = result.IsFinal() // This answer has failed, so it has not ended the hold.
 	if state.status == client.HoldOpen {
 		result.Reason = receipt.Result.Reason.String()
 	}

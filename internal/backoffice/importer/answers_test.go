@@ -109,3 +109,19 @@ func TestAnswerMayStateTheRoundedAmountOfItsHold(t *testing.T) {
 	require.Equal(t, "settled", importAnswer("small", "0.00000"))
 	f.requireCredited(79)
 }
+
+func TestAnswerAfterAConcurrentAnswerIsMarkedAsARepeat(t *testing.T) {
+	f := startXMLFixture(t)
+	f.options.IsHeld = true
+	require.Equal(t, "held, held", f.importText(buildFile(2)))
+	f.useClient(1, nil)
+	answers := buildAnswers(buildAnswer("row-0", "ACCP"), buildAnswer("row-1", "RJCT"))
+	concurrent := f.validate(answers)
+	f.moveToAnotherMachine()
+	require.Equal(t, "settled, rejected hold_released", f.importText(answers))
+	summary, results := f.submit(t.Context(), concurrent)
+	require.Equal(t, Summary{Outcomes: map[string]int{"settled": 1, "rejected": 1}, RepeatCount: 1}, summary)
+	require.True(t, results[0].IsRepeat)
+	require.True(t, results[1].IsRepeat)
+	f.requireCredited(1)
+}
