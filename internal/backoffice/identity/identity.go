@@ -95,7 +95,7 @@ type Identity struct {
 	kind Digest
 	// originalAtMs is the creation time of the original, which tells the uses of its ID apart. It is 0 if unknown.
 	originalAtMs int64
-	// message covers the MsgId of a partial return without RtrId, which has no other identifier.
+	// message covers the MsgId of a partial return without RtrId, which has no other identifier. It is 0 if unknown.
 	message Digest
 	// isTimeUpperBound means that CreatedAtMs is the time of the block that executed the payment.
 	isTimeUpperBound bool
@@ -133,22 +133,28 @@ func IdentifyOperation(operation *chain.Operation, details *chain.Details) Ident
 	i.originalAtMs = original.CreatedAtMs
 	i.isUnreadable = details == nil && operation.EncryptedDetails != ""
 	if operation.Kind == chain.KindReturn && operation.Amount < original.Amount && IsDerivedReturnID(operation.ID) {
-		i.message = HashTexts(details.GetText("MsgId"))
+		if messageID := details.GetText("MsgId"); messageID != "" {
+			i.message = HashTexts(messageID)
+		}
 	}
 	return i
 }
+
+// IsIdentifiedByMessage reports whether only its MsgId tells i from another partial return. No journal stores that.
+func (i *Identity) IsIdentifiedByMessage() bool { return i.message != 0 }
 
 // SetWrittenTime takes the time that the payment's file states. Files with one such time, or for one later date, have
 // the same creation time, so without details the payments of two customers could be one operation. An offset that
 // follows from the content tells them apart, on every machine.
 func (i *Identity) SetWrittenTime(writtenAtMs int64) {
 	i.WrittenAtMs = writtenAtMs
+	content := i.Content ^ i.message
 	switch {
 	case i.Content == 0:
 	case writtenAtMs < i.CreatedAtMs:
-		i.PublicAtMs = i.CreatedAtMs + 1 + int64(i.Content%maxContentOffsetMs)
-	case i.isPayment():
-		i.PublicAtMs = i.CreatedAtMs - 1 - int64(i.Content%maxBackdatingMs)
+		i.PublicAtMs = i.CreatedAtMs + 1 + int64(content%maxContentOffsetMs)
+	case i.isPayment() || i.IsIdentifiedByMessage():
+		i.PublicAtMs = i.CreatedAtMs - 1 - int64(content%maxBackdatingMs)
 	}
 }
 
@@ -350,7 +356,7 @@ func (i *Identity) CompareWith(earlier *Identity) Relation {
 		(i.SharesUETR(earlier) || i.WrittenAtMs == earlier.CreatedAtMs || i.PublicAtMs == earlier.CreatedAtMs)
 	switch {
 	case mayBeEqual && isProven && (i.SharesUETR(earlier) || i.hasTimeOf(earlier)) &&
-		!areDifferent(i.message, earlier.message):
+		!areDifferent(i.message, earlier.message) && !i.IsRetryOf(earlier):
 		return Same
 	case !i.SharesUETR(earlier) && areDifferent(i.Customers, earlier.Customers) &&
 		(i.isPayment() || earlier.kind == 0):

@@ -135,12 +135,13 @@ func (s recordSearch) findCandidates(ctx context.Context, q *paymentQuery) error
 }
 
 // findConflictHeight returns the height up to which the first import that met another payment under the payment's own
-// ID has compared it with its other forms. It returns 0 if no block records such a conflict.
+// ID has compared it with its other forms. It returns 0 if no block records such a conflict. For a return without
+// RtrId every failure counts, since each form under another ID is its retry.
 func (q *paymentQuery) findConflictHeight() (height uint64) {
 	for _, earlier := range q.records {
 		switch indexed := earlier.indexed; {
 		case indexed == nil || earlier.ID != q.own.id || earlier.relation == identity.Different:
-		case !indexed.IsConflict:
+		case indexed.Failed == nil || !indexed.IsConflict && !identity.IsDerivedReturnID(q.own.id):
 			return 0 // The ID may have the payment's own outcome.
 		case earlier.relation == identity.Same:
 			comparedHeight := cmp.Or(indexed.Failed.GetPrecondition().Height, indexed.Cursor.Height-1)
@@ -173,6 +174,8 @@ func (q *paymentQuery) adoptJournaledTime(horizonMs int64) {
 	for _, earlier := range q.records {
 		switch {
 		case earlier.indexed != nil || earlier.CreatedAtMs < horizonMs || earlier.ID != q.own.id:
+		case earlier.relation == identity.Same && q.payment.IsIdentifiedByMessage():
+			return // The record may be that of another message.
 		case earlier.relation == identity.Same:
 			q.submittedAtMs = earlier.CreatedAtMs
 			q.isJournaled = true
