@@ -114,6 +114,10 @@ func fetchCancelledReceipt(ctx context.Context, c *Client, cancel *Receipt) (*Re
 		return original, nil
 	}
 	// No lookup finds another member's group, or an ID that the ledger has forgotten since.
+	if err := c.resolver.blockReads.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer c.resolver.blockReads.Release(1)
 	block, err := c.GetBlock(ctx, position.Height)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"context"
 	"net/http"
 	"slices"
 	"sync/atomic"
@@ -159,13 +160,7 @@ func TestReadsOfHoldStatesShareAHeightCheck(t *testing.T) {
 		}
 		return nil
 	}))
-	var results []<-chan submissionResult
-	for _, hold := range holds { // Each retry needs a read.
-		results = append(results, startSubmission(t, c, hold))
-	}
-	for _, result := range results {
-		requireSettled(t, result)
-	}
+	requireAllSettled(t, c, holds) // Each retry needs a read.
 	require.Less(t, int(checkCount.Load()), holdCount/20)
 }
 
@@ -215,4 +210,71 @@ func TestCancelFindsAReleasedHoldThatLookupsDeny(t *testing.T) {
 	receipt, err := c.Cancel(t.Context(), hold.ID, hold.CreatedAtMs)
 	require.NoError(t, err)
 	require.Equal(t, client.OutcomeReleased, receipt.Result.Outcome)
+}
+
+// commitTransfersAndBuildCancels returns the cancels of count settled transfers, and then keeps network committing.
+func commitTransfersAndBuildCancels(network *apitest.Network, count int) (cancels []client.Operation) {
+	for range count {
+		transfer := client.NewTransfer(payerFirm+"/account-0", payeeFirm+"/account-0", 1, "EUR")
+		network.CommitBlock(network.SignBatch(0, transfer))
+		cancel := client.Operation{Kind: client.KindCancel, ID: transfer.ID, CreatedAtMs: transfer.CreatedAtMs}
+		cancels = append(cancels, cancel)
+	}
+	network.CommitContinuously(20 * time.Millisecond)
+	return cancels
+}
+
+func TestCancelsLookUpTheirOriginalsInOneRoundTrip(t *testing.T) {
+	t.Parallel()
+	const cancelCount = 128
+	network := apitest.Start(t, apitest.Options{})
+	cancels := commitTransfersAndBuildCancels(network, cancelCount)
+	var lookupCount atomic.Int32
+	barrier, releaseBarrier := context.WithCancel(t.Context())
+	defer releaseBarrier()
+	c := newClientOf(t, network, startProxy(t, network.Validators[0], func(method string) http.Handler {
+		if method == "GetOperationStatus" {
+			if lookupCount.Add(1) == cancelCount {
+				releaseBarrier()
+			}
+			<-barrier.Done()
+		}
+		return nil
+	}))
+	requireAllSettled(t, c, cancels)
+}
+
+func TestCancelsBoundTheirConcurrentBlockReads(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{})
+	cancels := commitTransfersAndBuildCancels(network, 64)
+	denyLookups := overrideMethods(denyingServer{state: apiv1.State_STATE_PRUNED}, "GetOperationStatus")
+	var readCount atomic.Int32
+	var isLimitExceeded atomic.Bool
+	config := network.GetClientConfig(0)
+	config.DialContext = nil
+	config.DisableFallback = true // A hedged read would release its slot while the proxy still counts it.
+	config.Endpoints = []string{startProxy(t, network.Validators[0], func(method string) http.Handler {
+		if method == "GetBlock" {
+			if readCount.Add(1) > 20 { // 16 blocks, and the headers that height checks read.
+				isLimitExceeded.Store(true)
+			}
+			time.Sleep(300 * time.Millisecond) // The round trip to a distant validator.
+			readCount.Add(-1)
+		}
+		return denyLookups(method)
+	})}
+	requireAllSettled(t, apitest.NewClient(t, config), cancels)
+	require.False(t, isLimitExceeded.Load())
+}
+
+// requireAllSettled submits operations concurrently.
+func requireAllSettled(t *testing.T, c *client.Client, operations []client.Operation) {
+	var results []<-chan submissionResult
+	for _, operation := range operations {
+		results = append(results, startSubmission(t, c, operation))
+	}
+	for _, result := range results {
+		requireSettled(t, result)
+	}
 }

@@ -10,8 +10,11 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// maxResolverLookups bounds the concurrent reads of a receiptResolver.
-const maxResolverLookups = 16
+// maxResolverLookups bounds the concurrent reads of a receiptResolver. It is half of a signer's concurrent_requests.
+const maxResolverLookups = 128
+
+// maxResolverBlockReads bounds those that read a whole block. It is a signer's limit of subscriptions.
+const maxResolverBlockReads = 16
 
 // maxHoldStateReads bounds its concurrent reads of holds' states. It is a quarter of a signer's concurrent_requests.
 const maxHoldStateReads = 64
@@ -38,6 +41,7 @@ func (e *HoldEndedError) Error() string {
 type receiptResolver struct {
 	client       *Client
 	lookups      *semaphore.Weighted
+	blockReads   *semaphore.Weighted
 	stateReads   *semaphore.Weighted
 	startHeights *startHeightReader
 }
@@ -46,6 +50,7 @@ func newReceiptResolver(c *Client) receiptResolver {
 	return receiptResolver{
 		client:       c,
 		lookups:      semaphore.NewWeighted(maxResolverLookups),
+		blockReads:   semaphore.NewWeighted(maxResolverBlockReads),
 		stateReads:   semaphore.NewWeighted(maxHoldStateReads),
 		startHeights: new(startHeightReader),
 	}
