@@ -10,10 +10,10 @@ snapshot, and every peer had done the same.
 **Fix.** The segment stays in use, since a lookup checks each record that it reads. The node requests it from its peers in turn, by digest, with the messages of
 a snapshot download, verifies it and replaces the file.
 
-**Limit.** If no peer has an intact copy, as with a sole validator, exports fail until the segment expires, and the chain keeps running. A lookup that
+**Limit.** This needed a peer with an intact copy, until [a later fix](id-segment-damaged-on-every-validator.md). A lookup that
 reads the damaged record itself still ends the process.
 
 **Cost.** At most one chunk of 512 KiB per second until the repair succeeds.
 
 **Tests.** `TestDamagedIDSegmentsThatExportsFindAreRepairedWithoutARestart` in the simulator. `TestServingADamagedIDSegmentKeepsTheLedgerUntilACopyRepairsIt` replaces a
-test that asserted the end of the process. `TestKnownIssueIDSegmentThatIsDamagedOnEveryValidatorIsNotRepaired` shows the limit.
+test that asserted the end of the process.

@@ -9,6 +9,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
 	"github.com/wickerline/wickerline/internal/ledger/statetree"
+	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
 // Snapshot is an immutable view of the committed state at one height. It is safe for concurrent use.
@@ -89,6 +90,7 @@ func (s *Snapshot) CountEncodedBytes(digest chain.Hash) int {
 
 // ReadPart returns up to maxBytes from offset of the part with digest, from snapshot (which may be nil) or from the
 // files. It returns nothing if neither has the part. It verifies a file only once the requests add up to its size.
+// With the error for a damaged sealed ID segment it returns what is readable, for the SegmentRecovery of a peer.
 func (l *Ledger) ReadPart(snapshot *Snapshot, digest chain.Hash, offset int64, maxBytes int) (data []byte, err error) {
 	if snapshot != nil {
 		if data = snapshot.findPartData(digest); data != nil {
@@ -105,14 +107,19 @@ func (l *Ledger) ReadPart(snapshot *Snapshot, digest chain.Hash, offset int64, m
 	size, err := file.GetSize()
 	if err == nil && offset < size {
 		data = make([]byte, min(int64(maxBytes), size-offset))
-		_, err = file.ReadAt(data, offset)
+		if _, err = file.ReadAt(data, offset); disk.IsUnreadable(err) {
+			err = errors.Join(err, readAvailablePages(file, data, offset))
+		}
 	}
 	err = errors.Join(err, file.Close())
 	if err != nil || l.files.requestCounts.addRequest(digest.String(), int64(maxBytes), size) {
 		err = errors.Join(err, verifyServedPart(l, digest))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("read part %s: %w", digest, err)
+		if _, isDamagedSegment := l.files.damagedDigests.Load(digest); !isDamagedSegment {
+			data = nil
+		}
+		return data, fmt.Errorf("read part %s: %w", digest, err)
 	}
 	return data, nil
 }

@@ -30,7 +30,6 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/mempool"
 	"github.com/wickerline/wickerline/internal/validator/relay"
 	"github.com/wickerline/wickerline/internal/validator/replica"
-	"github.com/wickerline/wickerline/internal/validator/statesync"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -215,7 +214,7 @@ func (n *node) serve(ctx context.Context) error {
 		GetPeerVersion: n.mesh.GetPeerVersion, ListQuotaStatuses: ledger.ListQuotaStatuses,
 		GetResourceState: n.getResourceState, GetBlockLogBytes: n.loop.replica.GetStore().GetSize,
 		ReserveStop:    n.loop.reserveStop,
-		ExportSnapshot: func(output io.Writer) error { return statesync.Export(ledger, n.loop.replica.GetStore(), output) },
+		ExportSnapshot: func(output io.Writer) error { return n.exportSnapshot(ctx, output) },
 	})
 	admin := n.monitor.NewServer(connlimit.GetBudget().AdminConnections, n.log)
 	defer admin.Close()

@@ -87,7 +87,7 @@ func (m *machine) checkHeightCanBeServed(image *disk.Memory, storedHeight uint64
 		}
 	}
 	if err == nil {
-		err = statesync.Export(started.GetLedger(), started.GetStore(), io.Discard)
+		err = statesync.Export(started.GetLedger(), started.GetStore(), io.Discard, nil)
 	}
 	if err != nil || started.GetLedger().GetHeight() < storedHeight {
 		c.reportViolation(promiseLiveness,

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -24,14 +25,18 @@ func startWithSealedIDSegments(t *testing.T) scenario {
 	return s
 }
 
-// damageIDSegment flips a bit in one record on m, and serves the part once. readPart serves and verifies it again.
+// damageIDSegment flips two bits in one record on m, which its checksum cannot correct, and serves the part once.
+// readPart serves and verifies it again.
 func damageIDSegment(t *testing.T, m *machine, partIndex, recordIndex int) (readPart func() error) {
 	state := m.process.replica.GetLedger()
 	snapshot := state.TakeSnapshot()
 	part := snapshot.Manifest.ListParts()[partIndex]
 	state.ReleaseSnapshot(snapshot)
 	require.True(t, part.IsFinal)
-	require.NoError(t, m.disk.FlipBit("ledger/parts/"+part.Digest.String(), int64(240+8*idindex.RecordBytes*recordIndex)))
+	path := "ledger/parts/" + part.Digest.String()
+	for _, bitIndex := range []int{240, 241} {
+		require.NoError(t, m.disk.FlipBit(path, int64(bitIndex+8*idindex.RecordBytes*recordIndex)))
+	}
 	readPart = func() error {
 		data, err := state.ReadPart(nil, part.Digest, 0, part.Size)
 		if err != nil {
@@ -73,21 +78,51 @@ func TestDamagedIDSegmentsThatExportsFindAreRepairedWithoutARestart(t *testing.T
 	s.requireRecovery()
 }
 
-// Expected: the segment is restored, since each of its records is intact on three validators. A repair accepts only one
-// peer's whole copy, so exports fail until the segment expires.
-func TestKnownIssueIDSegmentThatIsDamagedOnEveryValidatorIsNotRepaired(t *testing.T) {
-	t.Parallel()
+// damageIDSegmentOnAll damages the record at recordIndexes[i] of one segment on machine i, and runs the chain for three
+// minutes without a restart. It returns the result of then serving the segment on each machine.
+func damageIDSegmentOnAll(t *testing.T, recordIndexes ...int) (readErrors []error) {
 	s := startWithSealedIDSegments(t)
 	var readParts []func() error
 	var processes []*process
 	for index, m := range s.machines {
-		readParts = append(readParts, damageIDSegment(t, m, 0, index))
+		readParts = append(readParts, damageIDSegment(t, m, 0, recordIndexes[index]))
 		processes = append(processes, m.process)
 	}
 	s.runFor(3 * time.Minute)
 	s.waitForBlocks(5, time.Minute)
 	for index, m := range s.machines {
 		require.Same(t, processes[index], m.process)
-		require.ErrorIs(t, readParts[index](), idindex.ErrDamaged)
+		readErrors = append(readErrors, readParts[index]())
 	}
+	return readErrors
+}
+
+func TestIDSegmentThatIsDamagedOnEveryValidatorIsRepaired(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, errors.Join(damageIDSegmentOnAll(t, 0, 1, 2, 3)...))
+	require.NoError(t, errors.Join(damageIDSegmentOnAll(t, 0, 0, 0, 1)...))
+}
+
+// Expected: the segment is restored. No copy of the record is left, so exports fail until the segment expires.
+func TestKnownIssueIDRecordThatIsDestroyedOnEveryValidatorIsNotRepaired(t *testing.T) {
+	t.Parallel()
+	for _, err := range damageIDSegmentOnAll(t, 0, 0, 0, 0) {
+		require.ErrorIs(t, err, idindex.ErrDamaged)
+	}
+}
+
+func TestValidatorWithoutPeersCorrectsAFlippedBitInAnIDSegment(t *testing.T) {
+	t.Parallel()
+	s := startWithSealedIDSegments(t)
+	for _, peer := range s.machines[1:] {
+		peer.kill()
+	}
+	s.runFor(time.Minute)
+	m := s.machines[0]
+	readPart := damageIDSegment(t, m, 0, 0)
+	part := ledger.ListDamagedParts(m.process.replica.GetLedger())[0]
+	require.NoError(t, m.disk.FlipBit("ledger/parts/"+part.Digest.String(), 241)) // One flipped bit remains.
+	require.Error(t, readPart())
+	s.runFor(time.Minute)
+	require.NoError(t, readPart())
 }

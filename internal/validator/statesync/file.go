@@ -26,7 +26,10 @@ const (
 )
 
 // Export writes a snapshot of the committed state of source to output. The validator may keep running.
-func Export(source *ledger.Ledger, blockLog *store.Store, output io.Writer) error {
+// A part that fails is read once more if waitForRepair, which may be nil, returns true for it.
+func Export(
+	source *ledger.Ledger, blockLog *store.Store, output io.Writer, waitForRepair func(ledger.Part) bool,
+) error {
 	snapshot := source.TakeSnapshot()
 	if snapshot == nil {
 		return errors.New("the ledger is at genesis, so there is nothing to export")
@@ -49,9 +52,9 @@ func Export(source *ledger.Ledger, blockLog *store.Store, output io.Writer) erro
 		return err
 	}
 	for _, part := range snapshot.Manifest.ListParts() {
-		data, err := source.ReadPart(snapshot, part.Digest, 0, part.Size)
-		if err == nil {
-			err = part.Verify(data)
+		data, err := readVerifiedPart(source, snapshot, part)
+		if err != nil && waitForRepair != nil && waitForRepair(part) {
+			data, err = readVerifiedPart(source, snapshot, part)
 		}
 		if err == nil {
 			_, err = output.Write(data)
@@ -61,6 +64,14 @@ func Export(source *ledger.Ledger, blockLog *store.Store, output io.Writer) erro
 		}
 	}
 	return nil
+}
+
+func readVerifiedPart(source *ledger.Ledger, snapshot *ledger.Snapshot, part ledger.Part) ([]byte, error) {
+	data, err := source.ReadPart(snapshot, part.Digest, 0, part.Size)
+	if err != nil {
+		return nil, err
+	}
+	return data, part.Verify(data)
 }
 
 // FileReader reads a snapshot file whose offer has been verified.

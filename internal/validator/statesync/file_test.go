@@ -13,7 +13,7 @@ import (
 
 func (c *testChain) exportFile() []byte {
 	var file bytes.Buffer
-	require.NoError(c.t, Export(c.nodes[0].ledger, c.nodes[0].blockLog, &file))
+	require.NoError(c.t, Export(c.nodes[0].ledger, c.nodes[0].blockLog, &file, nil))
 	return file.Bytes()
 }
 
@@ -92,7 +92,7 @@ func TestOneImportReplacesEveryDamagedPart(t *testing.T) {
 	require.NoError(t, c.importFile(n, c.exportFile()))
 	c.requireChainState(n)
 	var exported bytes.Buffer
-	require.NoError(t, Export(n.ledger, n.blockLog, &exported))
+	require.NoError(t, Export(n.ledger, n.blockLog, &exported, nil))
 	require.NoError(t, c.verifyFile(exported.Bytes()))
 }
 

@@ -2,6 +2,8 @@ package statesync_test
 
 import (
 	"context"
+	"crypto/sha256"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,6 +14,8 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
@@ -142,4 +146,45 @@ func TestRetryAfterSnapshotReturnsTheOriginalOutcome(t *testing.T) {
 	conflict, err := restored.Submit(c.ctx, transfer)
 	require.NoError(t, err)
 	require.Equal(t, chain.OutcomeConflict, conflict.Result.Outcome)
+}
+
+// findSealedIDSegment returns the path of the oldest sealed ID segment in the checkpoint of validator, or "".
+func (c *cluster) findSealedIDSegment(validator *devnet.Validator) string {
+	directory, err := validator.GetDataDirectory()
+	require.NoError(c.t, err)
+	checkpoint, err := os.ReadFile(filepath.Join(directory, "ledger", "checkpoint"))
+	if os.IsNotExist(err) {
+		return ""
+	}
+	require.NoError(c.t, err)
+	manifest, err := codec.Decode(checkpoint[:len(checkpoint)-sha256.Size], ledger.ReadStateManifest)
+	require.NoError(c.t, err)
+	if part := manifest.ListParts()[0]; part.IsFinal {
+		return filepath.Join(directory, "ledger", "parts", part.Digest.String())
+	}
+	return ""
+}
+
+func TestExportWaitsForTheRepairOfADamagedIDSegment(t *testing.T) {
+	c := startCluster(t, 4*time.Minute, "storage.checkpoint_blocks = 20")
+	var segmentPath string
+	c.transferUntil(func(*client.Receipt) bool {
+		segmentPath = c.findSealedIDSegment(c.Validators[0])
+		return segmentPath != ""
+	})
+	intact, err := os.ReadFile(segmentPath)
+	require.NoError(t, err)
+	file, err := os.OpenFile(segmentPath, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.Write([]byte{^intact[0]})
+	require.NoError(t, errors.Join(err, file.Close()))
+
+	path, home := filepath.Join(t.TempDir(), "state.snapshot"), c.Members[0].Directory
+	for _, command := range []string{"export", "verify"} {
+		_, err = devnettest.RunCommand(t, "snapshot", command, "--home", home, path)
+		require.NoError(t, err, command)
+	}
+	repaired, err := os.ReadFile(segmentPath)
+	require.NoError(t, err)
+	require.Equal(t, intact, repaired)
 }

@@ -301,7 +301,7 @@ func (v *Validator) submitBatch(batch *chain.Batch) error {
 // ExportSnapshot returns a snapshot file of the validator's state.
 func (v *Validator) ExportSnapshot() []byte {
 	var file bytes.Buffer
-	require.NoError(v.network.t, statesync.Export(v.ledger, v.Store, &file))
+	require.NoError(v.network.t, statesync.Export(v.ledger, v.Store, &file, nil))
 	return file.Bytes()
 }
 

@@ -1,0 +1,89 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/ledger/idindex"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+)
+
+// sealedSegment is an ID segment of several disk pages in the checkpoint of a ledger.
+type sealedSegment struct {
+	*harness
+	memory *disk.Memory
+	part   Part
+	intact []byte
+}
+
+func newSealedSegment(t *testing.T) sealedSegment {
+	memory := disk.NewMemory()
+	h := newHarness(t, memory, ledgertest.NewGenesis(testFirmCount, 8), Options{SegmentRecords: 200})
+	h.commitTransfers(201)
+	h.writeCheckpoint()
+	part := h.TakeSnapshot().Manifest.ListParts()[0]
+	intact, err := h.ReadPart(nil, part.Digest, 0, part.Size)
+	require.NoError(t, err)
+	require.Greater(t, len(intact), 2*diskPageBytes)
+	return sealedSegment{h, memory, part, intact}
+}
+
+// invertBits returns a copy of records with the bits of mask inverted in one byte of each record in recordIndexes.
+func invertBits(records []byte, mask byte, recordIndexes ...int) []byte {
+	records = slices.Clone(records)
+	for _, index := range recordIndexes {
+		records[index*idindex.RecordBytes+index%idindex.RecordBytes] ^= mask
+	}
+	return records
+}
+
+func TestSegmentRecoveryMergesDamagedCopies(t *testing.T) {
+	s := newSealedSegment(t)
+	damage := func(recordIndexes ...int) []byte { return invertBits(s.intact, 0xff, recordIndexes...) }
+	// Each record of forged is wrong and passes its checksum.
+	forged := slices.Concat(s.intact[idindex.RecordBytes:], s.intact[:idindex.RecordBytes])
+	// The first copy is the local one. Only the last peer's copy completes the segment.
+	for name, copies := range map[string][][]byte{
+		"different records":          {damage(0), damage(1)},
+		"overlapping records":        {damage(0, 1), damage(0, 2), damage(1, 2)},
+		"empty local file":           {nil, damage(0), damage(1)},
+		"truncated peer copy":        {damage(3), nil, s.intact[:100], s.intact[:1000]},
+		"misdirected local write":    {forged, damage(0), damage(1)},
+		"faulty peer":                {damage(0, 1), forged, damage(0, 2), damage(1, 2)},
+		"single bits without a peer": {invertBits(s.intact, 4, 0, 7, idindex.RecordBytes-1), nil},
+		"single bit and faulty peer": {invertBits(s.intact, 4, 0), forged},
+		"shared single bit":          {invertBits(damage(1), 4, 0), invertBits(damage(2), 4, 0)},
+	} {
+		path := getPartPath(s.part.Digest)
+		requireFile := func(expected []byte) {
+			stored, err := disk.ReadFile(s.fs, path)
+			require.NoError(t, err, name)
+			require.Equal(t, expected, stored, name)
+		}
+		require.NoError(t, disk.ReplaceFile(s.fs, path, copies[0]))
+		recovery := NewSegmentRecovery(s.Ledger, s.part)
+		for _, peerCopy := range copies[1 : len(copies)-1] {
+			require.ErrorIs(t, recovery.MergeCopy(peerCopy), ErrInvalidPart, name)
+			requireFile(copies[0])
+		}
+		require.NoError(t, recovery.MergeCopy(copies[len(copies)-1]), name)
+		requireFile(s.intact)
+	}
+}
+
+func TestSegmentRecoveryMergesCopiesWithUnreadablePages(t *testing.T) {
+	s := newSealedSegment(t)
+	require.NoError(t, s.memory.MarkUnreadable(getPartPath(s.part.Digest), 0))
+	peerCopy, err := s.ReadPart(nil, s.part.Digest, 0, s.part.Size)
+	require.ErrorIs(t, err, idindex.ErrDamaged)
+
+	s.memory.ClearReadErrors()
+	require.NoError(t, s.memory.MarkUnreadable(getPartPath(s.part.Digest), 2*diskPageBytes))
+	require.NoError(t, NewSegmentRecovery(s.Ledger, s.part).MergeCopy(peerCopy))
+	repaired, err := s.ReadPart(nil, s.part.Digest, 0, s.part.Size)
+	require.NoError(t, err)
+	require.Equal(t, s.intact, repaired)
+}
