@@ -16,9 +16,13 @@ than the retention's worth. The pauses are found by bisection at each check, so 
 replaced disk lost a copy. Where a descent would end, it now applies the same pauses, once per height
 (`TestBackfillCoversWhatAPauseAddsToTheRetentionPeriod`).
 
-**Limit.** A smaller step prunes that much earlier (`TestKnownIssueSmallStepOfAllClocksPrunesThatMuchEarlier`), and so may one within a gap. A lower
-threshold would only move the limit: clocks that run fast together write the same log as right ones.
+**Smaller steps** still pruned that much early, up to 10.5 hours with the default retention. A review of the known issues, by a model, noted that the argument below
+does not cover one step. The threshold is now a 256th of the retention, and at least 10 minutes, and blocks are kept for one threshold longer. So a step is either found or within
+that margin (`TestStepOfAllClocksOfAnySizePrunesNoRetainedBlock`; not run on real processes). A margin alone would have cost 6% of the disk, and a lower threshold alone only moves the limit.
 
-**Cost.** Some tens of block reads per check, in the background. After a long stall, blocks stay for that much longer.
+**Limit.** Clocks that run fast together, or make many small steps, write the same log as right ones on a chain with fewer blocks, so no fix is possible
+(`TestKnownIssueClocksThatRunFastTogetherPruneEarly`). A step within a gap looks the same. A retention of under 10 minutes has no margin, which would multiply its disk use.
+
+**Cost.** Up to about 512 block reads per check, in the background, and 40 minutes of further blocks with the default retention. After a long stall, blocks stay for that much longer.
 
 **Tests.** `TestClocksThatStayWrongTogetherPruneNoRetainedBlock` in the simulator, and `TestOnlyPausesWithinTheRetentionExtendIt`.

@@ -20,6 +20,13 @@ const (
 	maxPruneInterval   = 10 * time.Minute
 )
 
+// A pause is longer than minPause and than the retention divided by pausesPerRetention. The search for pauses reads
+// about 2*pausesPerRetention headers at most.
+const (
+	minPause           = 10 * time.Minute
+	pausesPerRetention = 256
+)
+
 type pruner struct {
 	checkedAt monotonic.Optional
 	isRunning bool
@@ -55,7 +62,7 @@ func (l *Log) PruneBlocks(view component.View) {
 	p.isRunning = true
 	nowMs := min(l.applied.TimeMs, l.env.GetWallMs())
 	l.env.RunAsync(func() func(component.View) {
-		oldestTimeMs := excludePauses(l.Store, oldestTimeMs, nowMs)
+		oldestTimeMs, _ := ExtendRetention(l.Store, oldestTimeMs, nowMs)
 		err := l.Store.Prune(findFirstBlockSince(l.Store, oldestTimeMs, l.Ledger.GetCheckpointHeight()))
 		return func(component.View) {
 			p.isRunning = false
@@ -83,18 +90,22 @@ func ComputeOldestTimeMs(state *ledger.Ledger, lastBlockTimeMs, wallTimeMs int64
 	return min(state.GetIDHorizonMs()-ledger.MaxClockSkewMs, lastBlockTimeMs-blockRetention.Milliseconds()) - aheadMs
 }
 
-// ExtendRetention applies the pauses in blockLog to a result of ComputeOldestTimeMs, as pruning does. isKnown is false
-// until the log has a readable last block.
+// ExtendRetention lowers a result of ComputeOldestTimeMs by the pauses in blockLog, and by a margin for one step of all
+// clocks that is too short for a pause. A retention below minPause has no margin. Until the log has a readable last
+// block, isKnown is false and extendedTimeMs precedes every block.
 func ExtendRetention(blockLog *store.Store, oldestTimeMs, nowMs int64) (extendedTimeMs int64, isKnown bool) {
+	if retentionMs := nowMs - oldestTimeMs; retentionMs >= minPause.Milliseconds() {
+		oldestTimeMs -= max(minPause.Milliseconds(), retentionMs/(pausesPerRetention-1))
+	}
 	extendedTimeMs = excludePauses(blockLog, oldestTimeMs, nowMs)
 	return extendedTimeMs, extendedTimeMs != math.MinInt64
 }
 
 // excludePauses lowers oldestTimeMs by each pause between it and nowMs: a long interval between consecutive blocks. A
 // step of all clocks looks like one, and a real one has added no block, so pauses do not count toward the retention.
-// The bisection ends at intervals that are too short for a pause, so it reads few blocks.
+// The bisection ends at intervals that are too short for a pause.
 func excludePauses(blockLog *store.Store, oldestTimeMs, nowMs int64) int64 {
-	minPauseMs := max(maxPruneInterval.Milliseconds(), (nowMs-oldestTimeMs)/prunesPerRetention)
+	minPauseMs := max(minPause.Milliseconds(), (nowMs-oldestTimeMs)/pausesPerRetention)
 	gaps := blockLog.ListGaps()
 	var searchBetween func(lower, upper *chain.Header)
 	searchBetween = func(lower, upper *chain.Header) {

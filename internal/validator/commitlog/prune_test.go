@@ -1,6 +1,7 @@
 package commitlog
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -57,15 +58,40 @@ func TestOnlyPausesWithinTheRetentionExtendIt(t *testing.T) {
 	requireFirstRetained(235, 2*pauseMs+335*minuteMs)
 }
 
-// Expected: block 100 is retained. A step of less than a sixteenth of the retention is not searched for, and clocks that
-// run fast together leave no step.
-func TestKnownIssueSmallStepOfAllClocksPrunesThatMuchEarlier(t *testing.T) {
-	const minuteMs, stepMs, nowMs = 60_000, 5 * 60_000, 205 * 60_000
+// findFirstRetainedAfterSteps returns the pruning height of a log with one block per minute, in which block 1000 is
+// exactly as old as retention. All clocks have made steps, one before each of the last blocks.
+func findFirstRetainedAfterSteps(t *testing.T, retention time.Duration, steps ...time.Duration) uint64 {
+	const minuteMs = 60_000
 	blockLog, err := store.Open(disk.NewMemory(), chain.Hash{1}, store.Options{})
 	require.NoError(t, err)
-	commitBlocks(t, blockLog, 1, 150, 0, minuteMs)
-	commitBlocks(t, blockLog, 151, 200, stepMs, minuteMs)
-	require.EqualValues(t, 105, findFirstBlockSince(blockLog, excludePauses(blockLog, nowMs-100*minuteMs, nowMs), 200))
+	height := 1000 + uint64(retention/time.Minute) - uint64(len(steps))
+	commitBlocks(t, blockLog, 1, height, 0, minuteMs)
+	var offsetMs int64
+	for _, step := range steps {
+		height++
+		offsetMs += step.Milliseconds()
+		commitBlocks(t, blockLog, height, height, offsetMs, minuteMs)
+	}
+	nowMs := offsetMs + int64(height)*minuteMs
+	oldestTimeMs, isKnown := ExtendRetention(blockLog, nowMs-retention.Milliseconds(), nowMs)
+	require.True(t, isKnown)
+	return findFirstBlockSince(blockLog, oldestTimeMs, height)
+}
+
+func TestStepOfAllClocksOfAnySizePrunesNoRetainedBlock(t *testing.T) {
+	for _, retention := range []time.Duration{100 * time.Minute, 7 * 24 * time.Hour} {
+		for _, stepMinutes := range []int{0, 5, 9, 10, 38, 39, 40, 60, 600, 100_000} {
+			height := findFirstRetainedAfterSteps(t, retention, time.Duration(stepMinutes)*time.Minute)
+			require.LessOrEqual(t, height, uint64(1000), "retention %s, step of %d minutes", retention, stepMinutes)
+			require.GreaterOrEqual(t, height, uint64(960), "retention %s, step of %d minutes", retention, stepMinutes)
+		}
+	}
+}
+
+// Expected: block 1000 is retained. Clocks that run fast together write the same log as a chain with fewer blocks.
+func TestKnownIssueClocksThatRunFastTogetherPruneEarly(t *testing.T) {
+	steps := slices.Repeat([]time.Duration{time.Minute}, 100)
+	require.EqualValues(t, 1061, findFirstRetainedAfterSteps(t, 7*24*time.Hour, steps...))
 }
 
 func TestPruningHeightPassesAGapThatIsLongerThanTheStoredBlocks(t *testing.T) {
