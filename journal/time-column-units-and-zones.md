@@ -11,6 +11,6 @@ duration, and none allowed one with a unit. A time with a zone name counted as t
 Fix: the names and values cover micro- and nanoseconds and the words for a Unix time. A duration passes only under a name for an elapsed
 time, such as `processing_time_ms`. A zone name is converted to its offset, an ambiguous one to the lowest, and an unknown one to UTC-12.
 
-Limit: a duration under `execution_time_seconds` or `settlement_time_ms` is still read as a measurement, although it could mean a delay.
+A delay under `execution_time_seconds` or `settlement_time_ms` needed [a later fix](elapsed-time-column-invalidates-file.md).
 
 Tests: `TestTimeColumnRejectsFutureUnixTimeInAnyUnit`, `TestDurationIsAcceptedOnlyAsElapsedTime`, `TestTimeColumnAppliesZoneName`.

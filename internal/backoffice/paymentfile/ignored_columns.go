@@ -63,10 +63,12 @@ var (
 	// unixTimeWord matches a word that says that the values are Unix times.
 	unixTimeWord = regexp.MustCompile(`\b((unix|epoch|posix)(time(stamp)?)?|ts) `)
 	// elapsedTimeColumn matches the names under which a duration is a measurement, and no delay.
-	elapsedTimeColumn = regexp.MustCompile(`((processing|process|execution|settlement|transfer|payment|\brun) ?|` +
+	elapsedTimeColumn = regexp.MustCompile(`((processing|process|\brun) ?|` +
 		`\b(total|avg|average|mean|median|elapsed|measured) ?(` + scheduleWords + `|` + paymentVerbs + `) ?)` +
 		`time ?(in )?(` + timeUnits + `) $`)
-	// delayWord matches the exceptions to elapsedTimeColumn, also in a name without word boundaries.
+	// ambiguousTimeColumn matches the names under which a duration may be either, and captures their unit.
+	ambiguousTimeColumn = regexp.MustCompile(`(?:execution|settlement|transfer|payment) ?time ?(?:in )?(` + timeUnits + `) $`)
+	// delayWord matches the exceptions to both, also in a name without word boundaries.
 	delayWord = regexp.MustCompile(`schedul|delay|defer|postpon|wait|hold|until|before|after|earliest|start|next|` +
 		`plan|request(ed|.?(exec|settle|pay|transfer))|reqd|desired|target|future|offset|\b(due|till|not|to|at|from) `)
 )

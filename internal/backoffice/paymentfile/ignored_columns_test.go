@@ -68,7 +68,6 @@ func TestOrdinaryFurtherColumnsAreAccepted(t *testing.T) {
 func TestKnownIssueInstructionInAnUnknownColumnAndFormIsIgnored(t *testing.T) {
 	for name, value := range map[string]string{
 		"zahlen": "nein", "note": "wait for the delivery", "Termin": "46447",
-		"execution_time_seconds": "86400", "execution_time_ms": "3600000", // Delays that are read as elapsed times.
 	} {
 		require.Len(t, readFurtherColumn(t, name, value).payments, 1)
 	}
@@ -132,12 +131,25 @@ func TestDurationIsAcceptedOnlyAsElapsedTime(t *testing.T) {
 			requireProblems(t, readFurtherColumn(t, name, value), "line 2: the value")
 		}
 		for _, name := range []string{
-			"processing_time_ms", "executionTimeSeconds", "PROCESSINGTIMEMS", "total_processing_time_ms",
+			"processing_time_ms", "totalExecutionTimeSeconds", "PROCESSINGTIMEMS", "total_processing_time_ms",
 			"avg_processing_time_ms", "bank_processing_time_ms", "run_time_ms", "request_processing_time_ms",
 			"avg_send_time_ms",
 		} {
 			requireProblems(t, readFurtherColumn(t, name, value))
 		}
+	}
+}
+
+func TestColumnThatMayHoldADelayAcceptsOnlyShortDurations(t *testing.T) {
+	for _, name := range []string{"execution_time_seconds", "executionTimeSeconds", "bank_settlement_time_secs"} {
+		requireProblems(t, readFurtherColumn(t, name, "0", "5", "0.125", "120ms", "1,5 s", "800 Milliseconds"))
+		for _, value := range []string{"6", "86400", "3,600", "3.600", "1m30s", "2 h", "6000 ms"} {
+			requireProblems(t, readFurtherColumn(t, name, value), "line 2: the value")
+		}
+	}
+	for _, name := range []string{"execution_time_ms", "transfer_time_millis", "PAYMENTTIMEMS"} {
+		requireProblems(t, readFurtherColumn(t, name, "120", "5000", "1,200"))
+		requireProblems(t, readFurtherColumn(t, name, "3600000"), "line 2: the value")
 	}
 }
 

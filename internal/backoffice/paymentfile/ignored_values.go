@@ -56,7 +56,9 @@ type ignoredColumn struct {
 	label       string
 	needsNotice bool
 	// These say which patterns match the name.
-	isPeriodEnd, isTime, isPermission, isExclusion, isCode, isTerms, hasTimeUnit, allowsDuration bool
+	isPeriodEnd, isTime, isPermission, isExclusion, isCode, isTerms, hasTimeUnit bool
+	// isElapsedTime, if not nil, reports whether a value is a measured duration.
+	isElapsedTime func(value string) bool
 	// hasMark and hasBlank mean that a row so far has an affirmativeValue, and an empty one.
 	hasMark, hasBlank bool
 	times             creationTimeParser
@@ -78,7 +80,7 @@ func newIgnoredCellChecker(rows *table, options Options, handler Handler) *ignor
 			isTime:      hasTimeUnit || timeColumn.MatchString(words), isCode: codeColumn.MatchString(words),
 			isPermission: permissionColumn.MatchString(words), isExclusion: exclusionColumn.MatchString(words),
 			isTerms:     termsColumn.MatchString(words) && !statusNameColumn.MatchString(words),
-			hasTimeUnit: hasTimeUnit, allowsDuration: elapsedTimeColumn.MatchString(words) && !delayWord.MatchString(words),
+			hasTimeUnit: hasTimeUnit, isElapsedTime: buildElapsedTimeCheck(words),
 		})
 	}
 	for _, index := range rows.unnamedIndexes {
@@ -126,7 +128,7 @@ func (c *ignoredColumn) isWithholding(value string) bool {
 // past. Elsewhere it is a date that has not begun in any zone, under any reading.
 func (c *ignoredCellChecker) isDeferring(column *ignoredColumn, value string) bool {
 	if column.isPeriodEnd || immediateValue.MatchString(value) ||
-		column.allowsDuration && durationValue.MatchString(value) {
+		column.isElapsedTime != nil && column.isElapsedTime(value) {
 		return false
 	}
 	if column.hasTimeUnit {
