@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/storage/store"
 )
 
@@ -93,17 +94,40 @@ func (s *Service) restoreThroughHash(ctx context.Context, blocks *store.Store, g
 	return s.restoreAncestors(ctx, blocks, child, gap.First, math.MinInt64)
 }
 
-// hasCurrentSigners reports whether the validators at height have the keys and stakes of the latest epoch. Otherwise
-// retired keys could certify any block there.
-func hasCurrentSigners(epochs *chain.EpochHistory, height uint64) bool {
+// canProveBlock reports whether precommits of signers in epoch exclude any other block at their height, although
+// retired keys and one third of the stake of latest may sign anything. The other signers were locked on the block, so
+// the rest of epoch must be no quorum.
+func canProveBlock(epoch, latest *chain.Epoch, signers chain.Bitmap) bool {
+	currentStakes := make(map[chain.PublicKey]uint64, len(latest.Validators))
+	for _, validator := range latest.Validators {
+		currentStakes[validator.ConsensusKey] = validator.Stake
+	}
+	var retainedStake uint64
+	for index, validator := range epoch.Validators {
+		if signers.Has(index) {
+			retainedStake += min(validator.Stake, currentStakes[validator.ConsensusKey])
+		}
+	}
+	honestStake := retainedStake - min(retainedStake, latest.GetTotalStake()/3)
+	return !epoch.IsQuorum(epoch.GetTotalStake() - honestStake)
+}
+
+// isProvableHeight reports whether any certificate at height satisfies canProveBlock.
+func isProvableHeight(epochs *chain.EpochHistory, height uint64) bool {
 	epoch := epochs.GetAt(height)
-	return epoch != nil && slices.EqualFunc(epoch.Validators, epochs.GetLatest().Validators,
-		func(a, b chain.Validator) bool { return a.ConsensusKey == b.ConsensusKey && a.Stake == b.Stake })
+	if epoch == nil {
+		return false
+	}
+	var signers chain.Bitmap
+	for index := range epoch.Validators {
+		signers.Set(index)
+	}
+	return canProveBlock(epoch, epochs.GetLatest(), signers)
 }
 
 // restoreDescendants fetches and stores up to one extent from the start of gap, whose last block cannot be obtained. It
-// returns the number of blocks stored. No stored child vouches for these blocks, so the highest needs a certificate of
-// current signers. The blocks between an epoch change and the start of its epoch are thus proved by a later one.
+// returns the number of blocks stored. No stored child vouches for these blocks, so the highest needs a certificate that
+// satisfies canProveBlock. The blocks between an epoch change and the start of its epoch can be proved by a later one.
 func (s *Service) restoreDescendants(ctx context.Context, blocks *store.Store, gap store.Gap) int {
 	epochs, err := blocks.BuildEpochHistory(s.config.Genesis)
 	if err != nil || blocks.GetEpochHeight() < gap.Last {
@@ -124,7 +148,7 @@ func (s *Service) restoreDescendants(ctx context.Context, blocks *store.Store, g
 	for count, byteCount := uint64(1), 0; (byteCount < maxExtentBytes || provenCount == 0) && ctx.Err() == nil; {
 		count = min(count, gap.Last-parent.height, maxResponseBlocks, uint64(store.MaxRestoredBlocks-len(fetched)))
 		nextHeight := gap.First + uint64(provenCount)
-		isProvable := hasCurrentSigners(epochs, nextHeight) || hasCurrentSigners(epochs, nextHeight+chain.MaxPipelineDepth)
+		isProvable := isProvableHeight(epochs, nextHeight) || isProvableHeight(epochs, nextHeight+chain.MaxPipelineDepth)
 		if count == 0 || !isProvable || len(fetched)-provenCount > chain.MaxPipelineDepth {
 			break
 		}
@@ -139,7 +163,8 @@ func (s *Service) restoreDescendants(ctx context.Context, blocks *store.Store, g
 		fetched = append(fetched, descendants...)
 		parent = blockReference{highest.Height, highest.ComputeHash()}
 		count *= 2
-		if hasCurrentSigners(epochs, highest.Height) {
+		certificate, err := codec.Decode(descendants[len(descendants)-1].Certificate, chain.ReadCertificate)
+		if err == nil && canProveBlock(epochs.GetAt(highest.Height), epochs.GetLatest(), certificate.Signers) {
 			provenCount = len(fetched)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/store"
 )
@@ -46,6 +47,48 @@ func TestGapBeforeAnEpochChangeIsFilledFromBelow(t *testing.T) {
 		f.runFor(10 * time.Minute)
 		f.requireGapFrom(101)
 	})
+}
+
+// admitValidators returns the successor of epoch with count further validators, each with the stake of its first.
+func admitValidators(t *testing.T, epoch *chain.Epoch, count int) *chain.Epoch {
+	validators := slices.Clone(epoch.Validators)
+	for range count {
+		validator := validators[0]
+		validator.Name = ledgertest.GetFirmName(len(validators))
+		validator.ConsensusKey = ledgertest.GetConsensusKey(validator.Name).GetPublicKey()
+		validators = append(validators, validator)
+	}
+	next, err := chain.NewEpoch(1, lastSkippedHeight, epoch.Parameters, nil, validators)
+	require.NoError(t, err)
+	return next
+}
+
+func TestGapBeforeAnAdmissionIsFilledUnlessItsSignersMayAllBeFaulty(t *testing.T) {
+	for admittedCount, expectedFirst := range map[int]uint64{1: lastSourceHeight + 1, 2: firstSkippedHeight} {
+		runWithFixture(t, 1, 0, func(f *fixture) {
+			first, err := f.genesis.BuildEpoch()
+			require.NoError(f.t, err)
+			change := f.buildEpochChange(lastSourceHeight+20, false)
+			change.Epoch = admitValidators(f.t, first, admittedCount)
+			f.openArchiveWithGap(change)
+			f.requireGapFrom(expectedFirst)
+		})
+	}
+}
+
+func TestCertificateProvesABlockOnlyIfItsHonestSignersLeaveNoQuorum(t *testing.T) {
+	epoch, err := ledgertest.NewGenesis(4, 0).BuildEpoch()
+	require.NoError(t, err)
+	firstThree, lastThree := chain.Bitmap{0b0111}, chain.Bitmap{0b1110}
+	require.True(t, canProveBlock(epoch, epoch, firstThree))
+	require.True(t, canProveBlock(epoch, admitValidators(t, epoch, 1), firstThree))
+	require.False(t, canProveBlock(epoch, admitValidators(t, epoch, 2), firstThree))
+	require.True(t, canProveBlock(epoch, admitValidators(t, epoch, 2), chain.Bitmap{0b1111}))
+
+	rotated := admitValidators(t, epoch, 0)
+	rotated.Validators[0].ConsensusKey = chain.GeneratePrivateKey().GetPublicKey()
+	require.False(t, canProveBlock(epoch, rotated, firstThree))
+	require.True(t, canProveBlock(epoch, rotated, lastThree))
 }
 
 // Expected: the archive fetches the blocks that its peer has. The peer lacks the blocks up to the key rotation or the
