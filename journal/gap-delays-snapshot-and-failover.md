@@ -18,11 +18,29 @@ The seed recovers in 26.2 s, and the script in 26.3 s instead of 34 s.
 **Tests.** `TestStandbysWhoseNextBlockIsInAGapReturnTheSignersWithinThePromisedTime`,
 `TestSnapshotIsRequestedEarlyOnlyIfNoPeerOfAConnectedQuorumServesTheNextBlock`, and the seed in `TestSeedsThatOnceFailed`.
 
-## Still open: the fourth firm is faulty instead of down
+## The fourth firm is faulty instead of down
 
-If it claims the blocks and answers nothing, the script takes 53.7 s, with or without the fix: 11 s until the request for a snapshot, 10 s for a download in which two
-requests to that firm time out, 22 s until the failover, and 11 s for late rounds. Removing any one wait leaves over 30 s.
-`TestKnownIssueFaultyPeerDelaysStandbysThatNeedASnapshotAndALockedBlock` shows it.
+If it claimed the blocks and answered nothing, the script took 53.7 s: 11 s until the request for a snapshot, 10 s for a download in which two
+requests to that firm timed out, 22 s until the failover, and 11 s for late rounds.
 
-**Not tried.** The failover timer could ignore the standby's own progress while the chain stalls, and outlast the installation of a snapshot. The replaced machines would
-then return after 20 s in all, but would also interrupt an honest download that is nearly complete.
+**Cause.** The standby's progress restarted the failover timer although the chain waited for its firm. The claim of the honest peer with the gap made even the faulty firm's
+blocks count. The timer restarted again between the download and the rejoin, which loads the lock.
+
+**Fix.** The timer restarts only as of the last time that the network's height rose above the replaced machine's, so one timeout covers all waits of a stall.
+A standby that has caught up gets the shorter timeout unless over one third of stake claims its next block, but at least 1 s to fetch that block. That also holds after a
+long installation of a snapshot, which could expire the timer at once.
+
+| Seconds to the next block, over 8 seeds | Before | One timeout of 20 s, 2 s to fetch | 10 s once caught up, 2 s to fetch | The same, 1 s to fetch |
+|---|---|---|---|---|
+| The firm serves nothing | 48 to 54 | 23 to 27 | 23 to 27 | 23 to 27 |
+| At most one block in 4 s | Over 120 | 23 to 27 | 23 to 27 | 23 to 27 |
+| All but the locked block | 30 to 44 | 25 to 32 | 15 to 19 | 15 to 19 |
+| The same after 12 s | 42 to 48 | 25 to 31 | 24 to 29.9 | 23 to 26 |
+
+The first attempt failed because standbys that have caught up pass rounds, and their successors inherit the longer timeouts.
+
+**Cost.** In a stall, a standby returns the signer to a waiting machine after 20 s even if its honest download is nearly complete. If both machines need that download, they take turns.
+With a signer of an earlier release, it closes its session for 2.5 s at those times.
+
+**Tests.** `TestFaultyPeerCannotDelayStandbysThatNeedASnapshotAndALockedBlock`, `TestLongInstallationOfASnapshotLeavesTimeToFetchTheLockedBlock`, and the stalled chain in
+`TestSnapshotDownloadPostponesAFailoverOnlyWithAnHonestSourceOrWhileItListsParts`.

@@ -82,8 +82,8 @@ func TestMachinesThatBothNeedASnapshotCompleteItAcrossFailovers(t *testing.T) {
 
 // startFailoverIntoAGap returns a network in which two standbys have just taken over. Their next block is in a gap of
 // firm 0, and only the replaced machines and firm 2, which is left running, have their locked block.
-func startFailoverIntoAGap(t *testing.T) scenario {
-	config := newConfig(1, 4, 2)
+func startFailoverIntoAGap(t *testing.T, seed uint64) scenario {
+	config := newConfig(seed, 4, 2)
 	config.remoteSignerFirms = []int{1, 3}
 	config.oneWayDelays[0][1] = 140 * time.Millisecond
 	config.oneWayDelays[1][0] = 140 * time.Millisecond
@@ -121,24 +121,48 @@ func startFailoverIntoAGap(t *testing.T) scenario {
 // The wait for a snapshot and the wait for the locked block follow each other.
 func TestStandbysWhoseNextBlockIsInAGapReturnTheSignersWithinThePromisedTime(t *testing.T) {
 	t.Parallel()
-	s := startFailoverIntoAGap(t)
+	s := startFailoverIntoAGap(t, 1)
 	s.machines[2].isKeptDown = true
 	s.machines[2].kill()
 	s.waitForBlocks(1, recoveryTimeout)
 	require.Positive(t, s.coverage["requested failovers"])
 }
 
-// Firm 2 announces its height in empty frames and serves nothing, which lengthens both waits.
-// Expected: blocks commit within recoveryTimeout, since three of four firms are honest and run.
-func TestKnownIssueFaultyPeerDelaysStandbysThatNeedASnapshotAndALockedBlock(t *testing.T) {
+// Firm 2 announces its height in empty frames, and sends nothing but the blocks below the locked one.
+func TestFaultyPeerCannotDelayStandbysThatNeedASnapshotAndALockedBlock(t *testing.T) {
 	t.Parallel()
-	s := startFailoverIntoAGap(t)
-	s.addLinkFault(linkFault{
-		selects: func(from, _ *machine) bool { return from.firm == 2 },
-		rewrite: func(_, _ *machine, _ wire.Message) wire.Message { return nil },
-	})
-	height := s.history.getHeight()
-	hasCommitted := func() bool { return s.machines[0].getHeight() > height }
-	require.False(t, s.runUntil(recoveryTimeout, hasCommitted))
-	s.waitUntil("blocks commit", recoveryTimeout, hasCommitted)
+	for name, test := range map[string]struct {
+		seed                             uint64
+		firstAnswerDelay, answerInterval time.Duration
+	}{
+		"no blocks":      {seed: 1, firstAnswerDelay: time.Hour},
+		"slow blocks":    {seed: 1, answerInterval: 4 * time.Second},
+		"prompt blocks":  {seed: 2},
+		"delayed blocks": {seed: 1, firstAnswerDelay: 12 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startFailoverIntoAGap(t, test.seed)
+			height := s.history.getHeight()
+			nextAnswerAt := map[int]time.Duration{1: s.now + test.firstAnswerDelay, 3: s.now + test.firstAnswerDelay}
+			s.addLinkFault(linkFault{
+				selects: func(from, _ *machine) bool { return from.firm == 2 },
+				rewrite: func(_, to *machine, message wire.Message) wire.Message {
+					response, isResponse := message.(*wire.BlocksResponse)
+					if !isResponse || response.Height > height || s.now < nextAnswerAt[to.firm] {
+						return nil
+					}
+					nextAnswerAt[to.firm] = s.now + test.answerInterval
+					blockCount := int(height + 1 - response.Height)
+					if test.answerInterval > 0 {
+						blockCount = 1
+					}
+					response.Blocks = response.Blocks[:min(blockCount, len(response.Blocks))]
+					return response
+				},
+			})
+			s.waitUntil("blocks commit", recoveryTimeout, func() bool { return s.machines[0].getHeight() > height })
+			require.Positive(t, s.coverage["requested failovers"])
+		})
+	}
 }

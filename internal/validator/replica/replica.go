@@ -346,6 +346,7 @@ func (r *Replica) advanceRemoteSigner() {
 	r.voter.UpdateFailoverTimer(view, voter.BlockAvailability{
 		LacksLockedBlock: r.pipeline.LacksLockedBlock(), SnapshotBytes: snapshot.StoredBytes,
 		IsListingParts: r.snapshots.Syncer.IsListingParts(),
+		NetworkHeight:  r.peers.GetNetworkHeight(),
 		HasSource:      snapshot.Height > 0 || r.peers.GetClaimedHeight() > view.Height,
 		HasHonestSource: func(height uint64) bool {
 			stake := r.peers.SumStake(view.Epoch, func(p *peers.Peer) bool { return p.Height >= height })

@@ -3,6 +3,7 @@ package voter
 import (
 	"time"
 
+	"github.com/wickerline/wickerline/internal/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/component"
 )
 
@@ -13,6 +14,8 @@ const (
 	// failoverTimeoutWithSource leaves time for a slow download. A peer's claim may be false, so the failover must still
 	// complete within the 30 s after which blocks must commit.
 	failoverTimeoutWithSource = component.MaxFailoverDelay
+	// minFetchTime is left for a block in flight, even if the download of the blocks below it has used up the timeout.
+	minFetchTime = time.Second
 )
 
 // BlockAvailability is what the voter does not know itself about the blocks that the validator lacks.
@@ -22,6 +25,8 @@ type BlockAvailability struct {
 	HasSource bool
 	// HasHonestSource reports whether connected peers with more than one third of stake claim the block at height.
 	HasHonestSource func(height uint64) bool
+	// NetworkHeight is the highest height that an honest validator is known to have.
+	NetworkHeight uint64
 	// SnapshotBytes counts the stored bytes of a snapshot download.
 	SnapshotBytes int64
 	// IsListingParts means that a snapshot download verifies the parts on the local disk. That time does not count: two
@@ -29,32 +34,55 @@ type BlockAvailability struct {
 	IsListingParts bool
 }
 
-// failoverTimer measures how long the validator has lacked a block without progress.
+// failoverTimer measures the time in a session since both the validator and the chain made progress. While the chain
+// stalls it may need this firm, so one timeout covers the download and the wait for a locked block.
 type failoverTimer struct {
-	startedAt     time.Duration
-	updatedAt     time.Duration
-	height        uint64
-	snapshotBytes int64
-	isExpired     bool
+	startedAt time.Duration
+	updatedAt time.Duration
+	// fetchStartedAt is when the validator, with every applied block, began to lack one in flight.
+	fetchStartedAt monotonic.Optional
+	// chainProgressAt is when networkHeight last rose above the heights that these keys had applied.
+	chainProgressAt time.Duration
+	networkHeight   uint64
+	height          uint64
+	snapshotBytes   int64
+	isExpired       bool
 }
 
 // UpdateFailoverTimer decides whether the next request to the remote signer asks for a failover.
 func (v *Voter) UpdateFailoverTimer(view component.View, blocks BlockAvailability) {
 	timer := &v.remote.failoverTimer
-	// In each case another process with these keys had a block that this one lacks.
-	lacksBlock := v.remote.isOpen &&
-		(view.Height < v.remote.appliedHeight || blocks.LacksLockedBlock || !v.Rejoin.canReportPassedRounds(view))
-	hasProgress := view.Height != timer.height || blocks.SnapshotBytes != timer.snapshotBytes
-	// Progress needs an honest source, since a faulty peer could send a block or a part just before each timeout.
-	if !lacksBlock || hasProgress && blocks.HasHonestSource(max(view.Height, v.remote.appliedHeight)) {
-		*timer = failoverTimer{startedAt: view.Now, height: view.Height, snapshotBytes: blocks.SnapshotBytes}
-	} else if blocks.IsListingParts {
+	if !v.remote.isOpen {
+		*timer = failoverTimer{startedAt: view.Now, updatedAt: view.Now, height: view.Height}
+		return
+	}
+	if blocks.NetworkHeight > max(timer.networkHeight, v.remote.appliedHeight) {
+		timer.networkHeight = blocks.NetworkHeight
+		timer.chainProgressAt = view.Now
+	}
+	if blocks.IsListingParts {
 		timer.startedAt += view.Now - timer.updatedAt
 	}
 	timer.updatedAt = view.Now
+	// In each case another process with these keys had a block that this one lacks.
+	isBehind := view.Height < v.remote.appliedHeight
+	lacksBlock := isBehind || blocks.LacksLockedBlock || !v.Rejoin.canReportPassedRounds(view)
+	hasProgress := view.Height != timer.height || blocks.SnapshotBytes != timer.snapshotBytes
+	// Progress needs an honest source, since a faulty peer could send a block or a part just before each timeout.
+	if !lacksBlock || hasProgress && blocks.HasHonestSource(max(view.Height, v.remote.appliedHeight)) {
+		timer.startedAt = max(timer.startedAt, timer.chainProgressAt)
+		timer.height = view.Height
+		timer.snapshotBytes = blocks.SnapshotBytes
+	}
 	timeout := failoverTimeout
-	if blocks.HasSource {
+	// A validator that is not behind passes rounds while it waits, whose growing timeouts would delay its successor.
+	if blocks.HasSource && (isBehind || lacksBlock && blocks.HasHonestSource(view.Height+1)) {
 		timeout = failoverTimeoutWithSource
 	}
-	timer.isExpired = view.Now-timer.startedAt >= timeout
+	timer.isExpired = lacksBlock && view.Now-timer.startedAt >= timeout
+	if isBehind || !lacksBlock {
+		timer.fetchStartedAt.Clear()
+	} else if view.Now < timer.fetchStartedAt.SetIfAbsent(view.Now)+minFetchTime {
+		timer.isExpired = false
+	}
 }
