@@ -417,3 +417,19 @@ func TestValidatorWithoutSessionsAdoptsTheResolutionOfMoreThanAThirdOfStake(t *t
 	s.runDespiteViolations(time.Second)
 	require.True(t, holder.process.replica.GetStatus().Fork.IsAbandoned)
 }
+
+// The first firm may have stopped to correct its resolution.
+func TestResolutionOfARefusingPeerThatHasStoppedDoesNotCount(t *testing.T) {
+	t.Parallel()
+	s, holder := buildFork(t, newConfig(1, 4, 2), 5*time.Second, 20*time.Second)
+	holder.takeBackup()
+	announcement := &wire.Resolutions{List: []wire.Resolution{s.resolveFork(holder)}}
+	s.killAll()
+	holder.restoreBackup()
+	holder.start()
+	for _, sender := range s.machines[:2] {
+		refuseSession(sender, holder, announcement)
+		s.runDespiteViolations(time.Minute)
+	}
+	require.Nil(t, holder.process.replica.GetStatus().Fork)
+}

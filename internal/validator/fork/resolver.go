@@ -304,6 +304,7 @@ func (r *Resolver) confirmBranch(view component.View, sender *peers.Peer, tip *w
 func (r *Resolver) HandleResolutions(
 	view component.View, sender *peers.Peer, message *wire.Resolutions,
 ) (adopted []wire.Resolution) {
+	r.expireRefusals(view.Now)
 	r.getPeerState(sender.Name).resolutions = message.List
 	if !sender.TryServe(view.Now, peers.RequestCostBytes) {
 		return nil

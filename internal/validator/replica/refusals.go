@@ -19,7 +19,7 @@ func (h RefusalHandler) HandleFrame(name string, data []byte) {
 		return
 	}
 	r.readClock()
-	sender := r.forks.AddRefusingPeer(name)
+	sender := r.forks.AddRefusingPeer(r.now, name)
 	frame, err := wire.DecodeFrame(data)
 	if err != nil {
 		sender.RejectMessage(r.now, err)
