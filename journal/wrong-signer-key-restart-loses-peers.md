@@ -9,6 +9,6 @@ the change of its own. The restart discarded the identity that the peers accept.
 
 **Fix.** It restarts only for the key that its own epoch names, whether or not it is ready.
 
-**Cost.** A validator that has not loaded its next key, and has also missed the block that activates it, needs a restart by its operator, as in the earlier releases. The runbook says so.
+**Cost.** A validator that has not loaded its next key, and has also missed the block that activates it, needed a restart by its operator, until [it could ask for that change](missed-key-change-needs-restart.md).
 
 **Test.** `TestValidatorWhoseSignerHasAWrongKeyFollowsTheChainAfterALossOfItsPeers`.

@@ -1,7 +1,6 @@
 package remotesigner
 
 import (
-	"bytes"
 	"fmt"
 	"os"
 	"os/exec"
@@ -17,7 +16,6 @@ import (
 	"github.com/wickerline/wickerline/internal/pkcs11"
 	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/server/monitor"
-	"github.com/wickerline/wickerline/internal/server/remotesigner"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
@@ -111,11 +109,7 @@ func TestConsensusKeyMovesToASignerAndRotatesIntoAnHSM(t *testing.T) {
 	runCommand(t, initArguments...)
 	require.NoFileExists(t, filepath.Join(validator.Directory, home.ConsensusKeyPath))
 
-	configPath := filepath.Join(directory, remotesigner.ConfigFileName)
-	config, err := os.ReadFile(configPath)
-	require.NoError(t, err)
-	config = bytes.Replace(config, []byte("consensus_keys = ["), []byte("consensus_keys = ['"+uri+"', "), 1)
-	require.NoError(t, os.WriteFile(configPath, config, 0o644))
+	addSignerKey(t, directory, uri)
 	signer := exec.CommandContext(t.Context(), devnettest.BuildBinary(t), "signer", "run", "--home", directory)
 	require.NoError(t, signer.Start())
 	t.Cleanup(func() { _ = signer.Wait() })

@@ -4,7 +4,9 @@ import (
 	"context"
 	"crypto"
 	"path/filepath"
+	"slices"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/credential"
 	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/server/monitor"
@@ -48,8 +50,10 @@ func (n *node) needsNewSignerKey() bool {
 		return false
 	}
 	status := n.loop.getStatus()
-	index, isMember := status.Epoch.FindValidator(status.Name)
-	return isMember && n.remoteSigner.IsNewKey(status.Epoch.Validators[index].ConsensusKey)
+	return slices.ContainsFunc(append(n.mesh.ListProvenEpochs(), status.Epoch), func(epoch *chain.Epoch) bool {
+		index, isMember := epoch.FindValidator(status.Name)
+		return isMember && n.remoteSigner.IsNewKey(epoch.Validators[index].ConsensusKey)
+	})
 }
 
 func (n *node) closeKeys() {

@@ -137,10 +137,13 @@ func (m *Mesh) openConnection(ctx context.Context, tcp *net.TCPConn, expectedPee
 		return nil, err
 	}
 	if refusal != nil {
-		if unknown, _ := errors.AsType[unknownKeyError](refusal); unknown.observer != nil && expectedPeer == nil {
+		switch unknown, _ := errors.AsType[unknownKeyError](refusal); {
+		case expectedPeer != nil:
+			err = m.receiveEpochChanges(c)
+		case unknown.observer != nil:
 			err = m.serveDistantObserver(c, unknown.observer)
-		} else {
-			err = m.receiveEpochChanges(c, expectedPeer == nil)
+		default:
+			err = m.serveUnknownDialer(c, unknown.remote)
 		}
 		if errors.Is(err, errEpochsServed) {
 			return nil, err

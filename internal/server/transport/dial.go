@@ -164,6 +164,9 @@ func (p *peer) dialSessionAt(ctx context.Context, gate *dialGate, address string
 		}
 		return err
 	})
+	if refusal, isRefused := errors.AsType[notAdmittedError](err); isRefused {
+		p.requestMissedEpochs(ctx, gate, resolvedAddress, refusal)
+	}
 	// The session depends on its bulk lane, so a lost packet or a slow link gets a second attempt.
 	for bulkAttempt := 0; opened != nil && opened.ctx.Err() == nil; bulkAttempt++ {
 		err = p.dialLane(ctx, resolvedAddress, LaneBulk, gate, func(c *connection) error {

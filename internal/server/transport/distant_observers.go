@@ -55,7 +55,7 @@ func (m *Mesh) serveDistantObserver(c *connection, observer *distantObserver) er
 	_, err := c.readGreeting()
 	request, isRequest := errors.AsType[notAdmittedError](err)
 	if !isRequest { // It takes this validator for one of its site, and may know a later epoch.
-		return m.receiveEpochChanges(c, false)
+		return m.receiveEpochChanges(c)
 	}
 	if !observer.limiter.Allow() {
 		return fmt.Errorf("it exceeds one request for epochs in %s", epochRequestInterval)
@@ -98,7 +98,7 @@ func (m *Mesh) listEpochSources() (sources []chain.Validator) {
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	for _, epoch := range slices.Concat(m.epochs, m.listProvenEpochs()) {
+	for _, epoch := range slices.Concat(m.epochs, m.ListProvenEpochs()) {
 		for _, validator := range epoch.Validators {
 			if validator.Site != m.config.OnlySite {
 				sources = append(sources, validator)

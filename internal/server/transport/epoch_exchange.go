@@ -86,7 +86,8 @@ func (m *Mesh) StartEpochExchange(epochs *ProvenEpochs) {
 	})
 }
 
-func (m *Mesh) listProvenEpochs() []*chain.Epoch {
+// ListProvenEpochs returns the result of ProvenEpochs.ListPeerEpochs, or nil before StartEpochExchange.
+func (m *Mesh) ListProvenEpochs() []*chain.Epoch {
 	exchange := m.exchange.Load()
 	if exchange == nil {
 		return nil
@@ -166,14 +167,20 @@ func (m *Mesh) sendEpochChanges(c *connection, refusal notAdmittedError) error {
 	return refusal
 }
 
-// receiveEpochChanges serves a remote end with an unknown key until it closes the connection.
-func (m *Mesh) receiveEpochChanges(c *connection, isListener bool) error {
-	exchange := m.exchange.Load()
-	if isListener {
-		if _, err := io.ReadFull(c.tls, make([]byte, greetingBytes)); err != nil {
-			return err
-		}
+// serveUnknownDialer answers the first greeting of remote, and returns the error that ends the connection.
+func (m *Mesh) serveUnknownDialer(c *connection, remote *identity) error {
+	first, err := c.readGreeting(greetingOpen, greetingOffer, greetingDuplicate, greetingBulk, greetingUnknown)
+	if err != nil {
+		return err
+	} else if first.kind == greetingUnknown {
+		return m.serveRetiredKey(c, remote, first.sessionID)
 	}
+	return m.receiveEpochChanges(c)
+}
+
+// receiveEpochChanges requests epoch changes until the remote end has no more, or closes the connection.
+func (m *Mesh) receiveEpochChanges(c *connection) error {
+	exchange := m.exchange.Load()
 	number := exchange.getLatestNumber()
 	isComparing := number > 0 && exchange.comparisons.Allow()
 	if isComparing {

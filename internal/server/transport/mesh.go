@@ -193,7 +193,7 @@ func (m *Mesh) updatePeers() {
 		return
 	}
 	previous, next := *m.peers.Load(), map[string]*peer{}
-	for name, record := range m.buildPeerRecords(slices.Concat(m.epochs, m.listProvenEpochs())) {
+	for name, record := range m.buildPeerRecords(slices.Concat(m.epochs, m.ListProvenEpochs())) {
 		if next[name] = previous[name]; next[name] == nil {
 			next[name] = newPeer(m, name)
 		}

@@ -39,6 +39,7 @@ type peer struct {
 	// inboundLimiter bounds the sessions, and so the events and log lines, that a faulty peer causes.
 	inboundLimiter     *rate.Limiter
 	locationLimiter    *rate.Limiter
+	retiredKeyLimiter  *rate.Limiter
 	isDialingLocations atomic.Bool
 	// unansweredSince is when dials began to get no prompt answer, or nil.
 	unansweredSince atomic.Pointer[time.Time]
@@ -67,8 +68,9 @@ func newPeer(mesh *Mesh, name string) *peer {
 	const connectionsPerSecond, connectionBurst = 4, 32
 	p := &peer{
 		mesh: mesh, name: name, changed: make(chan struct{}), redial: make(chan struct{}, 1), cancelDial: func() {},
-		inboundLimiter:  rate.NewLimiter(connectionsPerSecond, connectionBurst),
-		locationLimiter: rate.NewLimiter(rate.Every(locationRequestInterval/2), locationRequestBurst),
+		inboundLimiter:    rate.NewLimiter(connectionsPerSecond, connectionBurst),
+		locationLimiter:   rate.NewLimiter(rate.Every(locationRequestInterval/2), locationRequestBurst),
+		retiredKeyLimiter: rate.NewLimiter(rate.Every(epochRequestInterval), epochRequestBurst),
 	}
 	p.ctx, p.cancel = context.WithCancel(mesh.ctx)
 	return p

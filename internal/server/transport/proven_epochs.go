@@ -78,6 +78,18 @@ func (e *ProvenEpochs) verifyCommit(commit chain.Commit) error {
 	return commit.Verify(e.chainID, e.buildHistory().GetAt(commit.Header.Height), e.verifier)
 }
 
+// findLastAdmission returns the number of the last epoch that gives a key of remote to its firm.
+func (e *ProvenEpochs) findLastAdmission(remote *identity) (number uint64, isFound bool) {
+	keys := remote.listKeys()
+	for _, epoch := range e.buildHistory().IterateBackward() {
+		index, isMember := epoch.FindValidator(remote.name)
+		if isMember && slices.Contains(keys, epoch.Validators[index].ConsensusKey) {
+			return epoch.Number, true
+		}
+	}
+	return 0, false
+}
+
 // ListPeerEpochs returns the epochs that start above the block log and may still have to decide a height, the latest
 // first. The signers of the last change had synced the height that is the pipeline depth below it.
 func (e *ProvenEpochs) ListPeerEpochs() (epochs []*chain.Epoch) {

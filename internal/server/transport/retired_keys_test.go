@@ -1,0 +1,80 @@
+package transport
+
+import (
+	"crypto/ed25519"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// dialUnknownListener completes one exchange with a listener whose key dialer does not know.
+func dialUnknownListener(t *testing.T, dialer, listener *testNode) {
+	p := newPeer(dialer.Mesh, listener.config.Name)
+	defer p.cancel()
+	err := p.dialLane(t.Context(), listener.GetAddress(), LaneConsensus, new(dialGate), nil)
+	require.ErrorAs(t, err, new(unknownKeyError))
+}
+
+func TestOnlyARetiredKeyReadsEpochChangesAndNoneAfterItsRetirement(t *testing.T) {
+	for name, test := range map[string]struct {
+		isOtherKey, isProofInvalid bool
+		expectedNumber             uint64
+	}{
+		"retired key":   {expectedNumber: 3},
+		"other key":     {isOtherKey: true},
+		"invalid proof": {isProofInvalid: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			absent := startNode(t, "absent")
+			member := startNode(t, "member")
+			founder := describeStoppedFirm("a-founder")
+			founder.Stake = 100
+			ahead := newTestChain(t)
+			ahead.addEpoch(100, founder, absent.describe())
+			ahead.addEpoch(200, founder, absent.describe())
+			ahead.addEpoch(300, founder, describeStoppedFirm("absent"))
+			ahead.addEpoch(400, founder, describeStoppedFirm("absent"), member.describe())
+			ahead.attachNode(member)
+			if test.isOtherKey {
+				absent = startNode(t, "absent")
+			}
+			if test.isProofInvalid {
+				corruptIdentityProof(t, absent)
+			}
+			newTestChain(t).attachNode(absent)
+			for range 2 {
+				dialUnknownListener(t, absent, member)
+				require.Equal(t, test.expectedNumber, absent.exchange.Load().getLatestNumber())
+			}
+		})
+	}
+}
+
+func corruptIdentityProof(t *testing.T, node *testNode) {
+	local := *node.local.Load()
+	local.proofs = []keyProof{{key: local.proofs[0].key}}
+	var err error
+	local.certificate, err = wrapIdentity(&local.identity, local.certificate.PrivateKey.(ed25519.PrivateKey))
+	require.NoError(t, err)
+	node.local.Store(&local)
+}
+
+// Each has replaced its key on its own branch, and deleted the old one.
+// Expected: both get a conflicting commit.
+func TestKnownIssueValidatorsThatKnowNoKeyOfEachOtherCompareNoBranches(t *testing.T) {
+	nodes := []*comparingNode{startComparingNode(t, "first"), startComparingNode(t, "second")}
+	for index, node := range nodes {
+		branch := newTestChain(t)
+		branch.forkHeight = uint64(index) * testResolution.Height
+		branch.addEpoch(100, node.describe())
+		branch.height = 200
+		branch.attachNode(node.testNode)
+	}
+	for index, node := range nodes {
+		dialUnknownListener(t, node.testNode, nodes[1-index].testNode)
+	}
+	for _, node := range nodes {
+		conflictHeights, _ := node.getResults()
+		require.Empty(t, conflictHeights)
+	}
+}
