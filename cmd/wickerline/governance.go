@@ -238,7 +238,7 @@ func newGovernanceSubmitCommand() *cobra.Command {
 			return err
 		}
 		session.deadline.startTimer(command, options.timeout)
-		id, applied := selectChangeID(command.Context(), session, change)
+		id, applied := selectChangeID(command.Context(), session, change, options.timeout/2)
 		if applied != nil {
 			return reportAppliedChange(command, session, options, applied)
 		}

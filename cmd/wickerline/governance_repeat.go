@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -22,22 +23,22 @@ const maxChangeLookups = 16
 // findChangeAttempt returns the receipt with which signer has applied change, or else the ID of signer's next attempt.
 // The IDs follow from the digest, which no further signature changes. Earlier releases derived them from the payload.
 func findChangeAttempt(
-	ctx context.Context, c *client.Client, signer string, change *governance.Change,
+	ctx context.Context, session *clientSession, signer string, change *governance.Change,
 ) (id string, applied *client.Receipt) {
 	digest := change.ComputeDigest()
-	if id, applied = scanChangeIDs(ctx, c, signer, digest, digest); applied == nil {
-		_, applied = scanChangeIDs(ctx, c, signer, sha256.Sum256([]byte(change.EncodePayload())), digest)
+	if id, applied = scanChangeIDs(ctx, session, signer, digest, digest); applied == nil {
+		_, applied = scanChangeIDs(ctx, session, signer, sha256.Sum256([]byte(change.EncodePayload())), digest)
 	}
 	return id, applied
 }
 
 // scanChangeIDs returns the first ID from idHash that signer has not used, or that has applied the change with digest.
 func scanChangeIDs(
-	ctx context.Context, c *client.Client, signer string, idHash, digest chain.Hash,
+	ctx context.Context, session *clientSession, signer string, idHash, digest chain.Hash,
 ) (id string, applied *client.Receipt) {
 	for attemptNumber := 1; ; attemptNumber++ {
 		id = fmt.Sprintf("change-%x-%d", idHash[:10], attemptNumber)
-		receipt, err := c.GetOperationStatus(ctx, client.LookupKey{Signer: signer, ID: id})
+		receipt, err := fetchChangeReceipt(ctx, session, signer, id)
 		if err != nil {
 			return id, nil
 		}
@@ -49,12 +50,25 @@ func scanChangeIDs(
 	}
 }
 
+// fetchChangeReceipt returns the receipt of the operation that has consumed signer's id. Without a creation time, an
+// unused ID counts as pruned on a chain that is older than its ID retention, and the lookup waits for every endpoint.
+func fetchChangeReceipt(ctx context.Context, session *clientSession, signer, id string) (*client.Receipt, error) {
+	nowMs := time.Now().Add(session.verifier.GetClockLag()).UnixMilli()
+	receipt, err := session.GetOperationStatus(ctx, client.LookupKey{Signer: signer, ID: id, CreatedAtMs: nowMs})
+	if errors.Is(err, client.ErrPruned) { // A validator may still have a use from before the ID horizon.
+		return session.GetOperationStatus(ctx, client.LookupKey{Signer: signer, ID: id})
+	}
+	return receipt, err
+}
+
 // selectChangeID returns the ID of the session's next attempt to submit change, or the receipt with which any member
-// has applied it. The ledger rejects a repeat like an invalid change.
+// has applied it. The ledger rejects a repeat like an invalid change. scanTimeout bounds the session's own lookups.
 func selectChangeID(
-	ctx context.Context, session *clientSession, change *governance.Change,
+	ctx context.Context, session *clientSession, change *governance.Change, scanTimeout time.Duration,
 ) (id string, applied *client.Receipt) {
-	if id, applied = findChangeAttempt(ctx, session.Client, session.profile.Signer, change); applied != nil {
+	scanCtx, cancelScan := context.WithTimeout(ctx, scanTimeout)
+	defer cancelScan()
+	if id, applied = findChangeAttempt(scanCtx, session, session.profile.Signer, change); applied != nil {
 		return id, applied
 	}
 	members, _ := session.ListMembers(ctx) // Protocol 1 lists none, and the submission reports any other failure.
@@ -66,7 +80,7 @@ func selectChangeID(
 	group.SetLimit(maxChangeLookups)
 	for index, name := range slices.Sorted(maps.Keys(members)) {
 		group.Go(func() error {
-			_, receipts[index] = findChangeAttempt(ctx, session.Client, name, change)
+			_, receipts[index] = findChangeAttempt(ctx, session, name, change)
 			return nil
 		})
 	}

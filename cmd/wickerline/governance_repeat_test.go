@@ -2,10 +2,15 @@ package main
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
@@ -14,6 +19,7 @@ import (
 	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
 func TestAppliedChangeIsARepeatWithMoreSignaturesAndForAnotherMember(t *testing.T) {
@@ -82,4 +88,41 @@ func TestVoteUndoesARetentionThatIsShorterThanTheBlockInterval(t *testing.T) {
 		require.NoError(t, err)
 	}
 	requireOutcome(t, "settled", 0, member.GetProfilePath(), "governance", "submit", path)
+}
+
+// startUnreadyEndpoint returns the URL of a server that refuses every request as a validator that is not ready does.
+func startUnreadyEndpoint(t *testing.T) string {
+	detail, err := connect.NewErrorDetail(&apiv1.Refusal{Code: apiv1.RefusalCode_REFUSAL_CODE_NOT_READY, Retryable: true})
+	require.NoError(t, err)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		refusal := connect.NewError(connect.CodeUnavailable, errors.New("validator is not ready"))
+		refusal.AddDetail(detail)
+		_ = connect.NewErrorWriter().Write(w, request, refusal) // The client may have cancelled the request.
+	}))
+	server.Config.Protocols = new(http.Protocols)
+	server.Config.Protocols.SetUnencryptedHTTP2(true)
+	server.Start()
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestChangeAppliesOnAnOldChainWithAnUnreadyEndpoint(t *testing.T) {
+	network := startMemberPair(t, chain.LatestProtocolVersion, time.Second)
+	member := network.Members[0]
+	require.Eventually(t, func() bool {
+		output, _ := runClientCommand(t, member.GetProfilePath(), "status", "unused")
+		return output["outcome"] == "pruned"
+	}, time.Minute, 100*time.Millisecond)
+	path := filepath.Join(t.TempDir(), "change.json")
+	for _, arguments := range [][]string{
+		{"propose", "--genesis", network.GetGenesisPath(), "--output", path, "set_parameter", "id_retention_ms", "3600000"},
+		{"sign", path, "--key", filepath.Join(member.Directory, home.ConsensusKeyPath)},
+		{"sign", path, "--key", filepath.Join(network.Members[1].Directory, home.ConsensusKeyPath)},
+	} {
+		_, err := devnettest.RunCommand(t, append([]string{"governance"}, arguments...)...)
+		require.NoError(t, err)
+	}
+	requireOutcome(t, "settled", 0, member.GetProfilePath(), "governance", "submit", path,
+		"--endpoint", "http://"+member.APIAddress, "--endpoint", "http://"+network.Members[1].APIAddress,
+		"--endpoint", startUnreadyEndpoint(t))
 }
