@@ -168,14 +168,20 @@ func (q *paymentQuery) removeReissues() {
 }
 
 // adoptJournaledTime submits a payment that the journal has under its own ID with its earlier creation time, so that
-// both imports send one operation.
+// both imports send one operation. A payment whose file and outcome both precede horizonMs keeps its time, so that the
+// index answers for it.
 func (q *paymentQuery) adoptJournaledTime(horizonMs int64) {
+	hasOldOutcome := q.submittedAtMs < horizonMs && slices.ContainsFunc(q.records, func(earlier record) bool {
+		return earlier.indexed != nil && earlier.indexed.TimeMs < horizonMs &&
+			(earlier.relation == identity.Same || earlier.relation == identity.Unclear && earlier.ID == q.own.id)
+	})
 	hasIDCollision := false
 	for _, earlier := range q.records {
 		switch {
 		case earlier.indexed != nil || earlier.CreatedAtMs < horizonMs || earlier.ID != q.own.id:
 		case earlier.relation == identity.Same && q.payment.IsIdentifiedByMessage():
 			return // The record may be that of another message.
+		case earlier.relation == identity.Same && hasOldOutcome:
 		case earlier.relation == identity.Same:
 			q.submittedAtMs = earlier.CreatedAtMs
 			q.isJournaled = true

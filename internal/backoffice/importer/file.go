@@ -277,7 +277,8 @@ func (v *fileValidator) checkNewPayment(i *instruction) {
 			demand.newCreditCount++
 		}
 	}
-	if details := i.Operation.Details; details.FindElement("Dbtr") != nil || details.FindElement("Cdtr") != nil {
+	hasElement := func(path string) bool { return i.Operation.Details.FindElement(path) != nil }
+	if slices.ContainsFunc([]string{"Dbtr", "Cdtr", "RtrChain/Dbtr", "RtrChain/Cdtr"}, hasElement) {
 		v.firstPartyLine = cmp.Or(v.firstPartyLine, i.Line)
 	}
 	if problem := v.describeNewPaymentProblem(i); problem != "" {

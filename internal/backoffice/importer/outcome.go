@@ -114,6 +114,15 @@ func (f *finding) isFinalFailure() bool {
 	return f.IsFinal() && f.Outcome != client.OutcomeSettled.String()
 }
 
+// isPublicPaymentAfter reports whether f is unclear, has no details, and was paid or held after the operation of
+// rejection, which has failed as the same payment. The import that sent f has compared the two. A cancel has no content
+// to compare.
+func (f *finding) isPublicPaymentAfter(rejection *finding) bool {
+	return f.precedence == unclearAndPaid && f.operation.EncryptedDetails == "" &&
+		rejection.precedence == sameAndFailed && rejection.operation.Kind != chain.KindCancel &&
+		f.Position.Height > rejection.Position.Height
+}
+
 // keepBest replaces f by other if that has a higher precedence.
 func (f *finding) keepBest(other finding) {
 	if other.precedence > f.precedence {
@@ -370,7 +379,7 @@ func (r *run) compareCandidates(ctx context.Context, i *instruction) (best findi
 	for index := 0; index < len(i.others) && err == nil && best.precedence < sameAndPaid; index++ {
 		var found finding
 		found, err = r.evaluateCandidate(ctx, i, &i.others[index])
-		if found.precedence != retryAndPaid || !isRecordedConflict {
+		if (found.precedence != retryAndPaid || !isRecordedConflict) && !found.isPublicPaymentAfter(&best) {
 			best.keepBest(found)
 		}
 	}
