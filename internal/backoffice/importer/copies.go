@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/chain/encryption"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
 )
@@ -46,6 +47,10 @@ func (i *instruction) hasIdentifiersIn(operation *client.Operation, details *cha
 
 // recordFinding returns the result of best, once a block has the instruction with each of its identifiers.
 func (r *run) recordFinding(ctx context.Context, i *instruction, best finding) (Result, error) {
+	// No index finds a private payment by its memo, so before preconditions only details can add a TxId to it.
+	i.needsPrivateCopy = r.file.hasPublicMemos && !r.file.protocol.HasPreconditions && i.original == nil &&
+		i.Operation.Details != nil && (best.precedence == sameAndPaid || best.precedence == sameAndFailed) &&
+		best.operation.EncryptedDetails != ""
 	if best.isFinalFailure() {
 		return r.recordFailure(ctx, i, best)
 	}
@@ -55,7 +60,7 @@ func (r *run) recordFinding(ctx context.Context, i *instruction, best finding) (
 	// Without details, only a precondition can record a TxId. Before those, the index finds the payment by its memo.
 	canRecordTransactionID := r.file.comparedHeight != 0 && i.original == nil &&
 		i.getSharedIdentifier(best.candidate.id) != best.candidate.id
-	if r.file.hasPublicMemos && i.findAddedUETR(best.candidate) == "" && !canRecordTransactionID {
+	if r.file.hasPublicMemos && !i.needsPrivateCopy && i.findAddedUETR(best.candidate) == "" && !canRecordTransactionID {
 		return best.Result, nil
 	}
 	// The copy has the ID that is paid, so that a lookup of the instruction's own ID never says that it has failed.
@@ -146,10 +151,32 @@ func (r *run) submitCopy(ctx context.Context, i *instruction, c *candidate) (*cl
 		return nil, errNoCopy
 	}
 	operation, err := r.file.completeOperation(i, operation)
+	if err == nil && i.needsPrivateCopy {
+		err = r.encryptCopy(i, &operation)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return r.payer.Submit(ctx, operation)
+}
+
+// encryptCopy gives operation the memo and the details of an instruction, encrypted for the signer's firm alone.
+func (r *run) encryptCopy(i *instruction, operation *client.Operation) error {
+	members, err := r.listMembers()
+	if err != nil {
+		return fmt.Errorf("read the members' encryption keys: %w", err)
+	}
+	operation.Memo = i.Operation.Memo
+	operation.Details = i.Operation.Details
+	signer := r.file.options.Signer
+	ownKey, err := encryption.ConvertPublicKey(members[signer].EncryptionKey)
+	if err == nil {
+		err = r.payer.GetKeyring().Encrypt(signer, operation, ownKey, ownKey)
+	}
+	if err != nil {
+		return fmt.Errorf("encrypt the copy of the payment on line %d with the key of %s: %w", i.Line, signer, err)
+	}
+	return nil
 }
 
 // blockClock is the time of the latest block that a run has read.

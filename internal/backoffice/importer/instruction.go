@@ -29,6 +29,8 @@ type instruction struct {
 	isJournaled bool
 	// isAnswered means that the index and the ledger show an outcome of the payment, so that it is never submitted.
 	isAnswered bool
+	// needsPrivateCopy means that its copy is encrypted although the client publishes memos. It is not spooled.
+	needsPrivateCopy bool
 	// preparedIdentity is set for a payment of a prepared file, whose details are encrypted. It is not spooled.
 	preparedIdentity *identity.Identity
 }

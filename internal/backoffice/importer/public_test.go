@@ -154,3 +154,25 @@ func TestContentOffsetMakesNoPublicPaymentTooOld(t *testing.T) {
 		require.Equal(t, expected, payment.SelectPublicTime(horizonMs))
 	}
 }
+
+func TestPublicImportRecordsTheAddedTransactionIDOfAPrivatePayment(t *testing.T) {
+	for amount, expected := range map[string]string{"1": "settled", "20000": "rejected insufficient_funds"} {
+		for _, remittance := range []string{"<RmtInf><Ustrd>Fee</Ustrd></RmtInf>", ""} {
+			t.Run(fmt.Sprint(expected, " with remittance text ", remittance != ""), func(t *testing.T) {
+				f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV2})
+				importForm := func(identifiers string) string {
+					return f.importText(strings.Replace(f.buildPayment("a", identifiers, amount),
+						"<RmtInf><Ustrd>Fee</Ustrd></RmtInf>", remittance, 1))
+				}
+				require.Equal(t, expected, importForm(firstUETR))
+				f.publishMemos()
+				for range 2 {
+					require.Equal(t, expected+" earlier", importForm(transactionID+firstUETR))
+				}
+				f.moveToAnotherMachine()
+				f.useClient(0, nil)
+				require.Equal(t, expected+" earlier", importForm(transactionID))
+			})
+		}
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -46,6 +47,8 @@ type run struct {
 	// isReadOnly means that the run only compares, and submits no cancel or copy.
 	isReadOnly bool
 	blockClock blockClock
+	// listMembers returns the result of one Client.ListMembers call. It is nil if isReadOnly.
+	listMembers func() (map[string]client.Member, error)
 }
 
 // submission has its result once done is closed.
@@ -100,6 +103,7 @@ func (f *File) startRun(ctx context.Context, payer *client.Client) (*run, error)
 		file: f, payer: payer, startHeight: start.Header.Height,
 		consumers: newConsumerReader(payer, &f.options), searches: semaphore.NewWeighted(maxSearches),
 	}
+	r.listMembers = sync.OnceValues(func() (map[string]client.Member, error) { return payer.ListMembers(ctx) })
 	r.blockClock.timeMs = start.Header.TimeMs
 	r.submitCtx, r.stopSubmitting = context.WithCancelCause(ctx)
 	return r, nil
