@@ -172,6 +172,35 @@ func TestSnapshotIsNeededOnlyIfOverOneThirdOfStakeHasPrunedTheNextOne(t *testing
 	}
 }
 
+func TestUnsupportedEpochIsReportedOnlyIfAnHonestPeerHasPrunedTheNextBlock(t *testing.T) {
+	for name, test := range map[string]struct {
+		version     uint32
+		prunedCount int
+		isExpected  bool
+	}{
+		"later protocol":     {chain.LatestProtocolVersion + 1, 2, true},
+		"supported protocol": {chain.LatestProtocolVersion, 2, false},
+		"one peer's claim":   {chain.LatestProtocolVersion + 1, 1, false},
+		"no snapshot needed": {chain.LatestProtocolVersion + 1, 0, false},
+	} {
+		f := newFixture(t)
+		snapshots, err := NewSnapshots(f.Env, f.table, SnapshotConfig{
+			Genesis: f.Genesis, BlockLog: f.server.blockLog, Ledger: f.OpenLedger(),
+		})
+		require.NoError(t, err)
+		parameters := f.View.Epoch.Parameters
+		parameters.ProtocolVersion = test.version
+		epoch, err := chain.NewEpoch(1, 20, parameters, nil, f.View.Epoch.Validators)
+		require.NoError(t, err)
+		require.NoError(t, snapshots.Syncer.TrustChanges([]chain.EpochChange{{Epoch: epoch}}))
+		f.reportState(test.prunedCount, 50, 100)
+		snapshots.RunTick(f.View)
+		f.View.Now += stallTimeout
+		snapshots.RunTick(f.View)
+		require.Equal(t, test.isExpected, snapshots.FindUnsupportedEpoch() != nil, name)
+	}
+}
+
 func TestStalledValidatorAsksForASnapshotIfOnlyOnePeerIsAhead(t *testing.T) {
 	f := newFixture(t)
 	snapshots, err := NewSnapshots(f.Env, f.table, SnapshotConfig{

@@ -119,6 +119,18 @@ func (s *Snapshots) RunTick(view component.View) {
 	}
 }
 
+// FindUnsupportedEpoch returns the latest proven epoch if the validator needs a snapshot, and this binary does not
+// implement that epoch's protocol. It returns nil otherwise, during a download, and for a need that one faulty peer can
+// cause.
+func (s *Snapshots) FindUnsupportedEpoch() *chain.Epoch {
+	epoch := s.Syncer.GetLatestEpoch()
+	if s.need.minHeight == 0 || s.need.isFallback || s.isInstalling || s.Syncer.GetProgress().Height != 0 ||
+		epoch.Parameters.ProtocolVersion <= chain.LatestProtocolVersion {
+		return nil
+	}
+	return epoch
+}
+
 func (s *Snapshots) countStoredBlocks() uint64 {
 	baseHeight, storedHeight := s.config.BlockLog.GetRange()
 	return storedHeight + 1 - baseHeight

@@ -229,10 +229,15 @@ const unsupportedDrainPeriod = 5 * time.Second
 // stopIfUnsupported ends the validator once the last block that it understands is applied, and was decided by decidedBy.
 func (l *Log) stopIfUnsupported(decidedBy time.Duration) {
 	if !l.isVersionSupported() && len(l.unapplied) == 0 && l.progressAt <= decidedBy {
-		l.env.RecordFailure(fmt.Errorf("%w: protocol version %d is active from height %d, and this binary implements "+
-			"up to version %d; upgrade wickerline and start it again",
-			ErrBinaryTooOld, l.nextEpoch.Parameters.ProtocolVersion, l.tip.Height+1, chain.LatestProtocolVersion))
+		l.env.RecordFailure(BuildBinaryTooOldError(l.nextEpoch))
 	}
+}
+
+// BuildBinaryTooOldError returns the ErrBinaryTooOld for the protocol of epoch.
+func BuildBinaryTooOldError(epoch *chain.Epoch) error {
+	return fmt.Errorf("%w: protocol version %d is active from height %d, and this binary implements "+
+		"up to version %d; upgrade wickerline and start it again",
+		ErrBinaryTooOld, epoch.Parameters.ProtocolVersion, epoch.StartHeight, chain.LatestProtocolVersion)
 }
 
 // ListPeerEpochs returns the epochs whose validators are peers, the current one first: those of the

@@ -160,6 +160,9 @@ func (r *Replica) runTick() {
 	r.server.RunTick(r.now)
 	r.repair.RunTick(r.now, r.peers.ListPeers())
 	r.snapshots.RunTick(view)
+	if epoch := r.snapshots.FindUnsupportedEpoch(); epoch != nil {
+		r.env.RecordFailure(commitlog.BuildBinaryTooOldError(epoch))
+	}
 	r.log.PruneBlocks(view)
 }
 
