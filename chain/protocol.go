@@ -85,6 +85,8 @@ type Protocol struct {
 	MigratesCancels bool
 	// SharesVolumeRate bounds the sum of the default volume refills of all members.
 	SharesVolumeRate bool
+	// DelaysShortenedRetention keeps IDs by the earlier retention while an operation from before its vote can execute.
+	DelaysShortenedRetention bool
 }
 
 var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
@@ -112,6 +114,8 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 			RejectsLateSchedules:   isV4,
 			MigratesCancels:        isV4,
 			SharesVolumeRate:       isV4,
+
+			DelaysShortenedRetention: isV4,
 		}
 	}
 	return table

@@ -112,6 +112,42 @@ func TestNewClientLearnsAShortenedRetentionBeforeItSendsAChosenID(t *testing.T) 
 	require.ErrorIs(t, err, client.ErrNoIDHistory)
 }
 
+// repeatAfterShortening returns the result of a repeat that has passed the check of a client, which does not see a
+// vote for a retention of one hour. Both delays count from that vote.
+func repeatAfterShortening(t *testing.T, version uint32, creationDelay, executionDelay time.Duration) client.Result {
+	network := apitest.Start(t, apitest.Options{Age: dayDuration, ProtocolVersion: version})
+	repeat := commitPastTransfer(network, "invoice-17", 5)
+	advanceToPresent(network)
+	repeat.CreatedAtMs = time.Now().Add(creationDelay).UnixMilli()
+	config := network.GetClientConfig(0)
+	_, err := apitest.NewClient(t, config).FetchLatestEpoch(t.Context())
+	require.NoError(t, err)
+	deadline := time.Now().Add(dayDuration)
+	keys := client.ListChosenIDs(config.Signer, config.Signer, &repeat)
+	require.Len(t, keys, 1)
+	require.NoError(t, config.Verifier.CheckIDReuse(keys, deadline, nil))
+	batch, err := chain.SignBatch(network.ChainID, config.Signer, config.Key, deadline.UnixMilli(),
+		[]client.Operation{repeat})
+	require.NoError(t, err)
+
+	commitRetention(t, network, 2*time.Hour)
+	commitRetention(t, network, time.Hour)
+	network.ClockOffsetMs.Store(executionDelay.Milliseconds())
+	network.CommitBlock()
+	return network.CommitBlock(batch).Results[0]
+}
+
+func TestRetentionThatIsShortenedAfterTheClientsCheckPaysNothingAgain(t *testing.T) {
+	for _, creationDelay := range []time.Duration{0, time.Minute} {
+		for executionDelay, expected := range map[time.Duration]client.Outcome{
+			time.Minute: client.OutcomeConflict, 50 * time.Minute: client.OutcomeConflict,
+			70 * time.Minute: client.OutcomeRefused,
+		} {
+			require.Equal(t, expected, repeatAfterShortening(t, chain.ProtocolV4, creationDelay, executionDelay).Outcome)
+		}
+	}
+}
+
 func TestHorizonStandsStillAfterTheRetentionIsLengthened(t *testing.T) {
 	network := apitest.Start(t, apitest.Options{Age: 9 * dayDuration})
 	advanceToPresent(network)

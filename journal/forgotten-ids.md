@@ -49,8 +49,7 @@ if an earlier release wrote it.
 Each submitting command reads the latest epoch once more. `--id` needs `--created-at` from one minute before the chain reaches the age
 of its retention. The index grows by one record per operation that is not a payment.
 
-A vote that shortens the retention between the check and the execution is not covered, nor is one that a `--sign-only` machine has not
-seen. An index from an earlier release has no record of issues, so an issuer's counts as incomplete, and none of a group in which its submitter had no leg.
+A vote that shortens the retention between the check and the execution needed [a later fix](retention-shortened-after-check.md). An index from an earlier release has no record of issues, so an issuer's counts as incomplete, and none of a group in which its submitter had no leg.
 
 ## Tests
 

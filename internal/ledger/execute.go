@@ -133,6 +133,7 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 	for _, batch := range input.Batches {
 		run.executeBatch(batch)
 	}
+	updateShortenedRetention(run, base)
 	if err := run.finishBlock(input); err != nil {
 		return nil, fmt.Errorf("execute block %d: %w", input.Height, err)
 	}
@@ -232,8 +233,8 @@ func (l *Ledger) beginState(base *state, input Input) (*state, *governance.State
 	retentionMs := rules.Parameters.IDRetentionMs
 	next.height, next.groups = input.Height, slices.Clone(base.groups)
 	next.horizonMs = max(base.horizonMs, input.TimeMs-retentionMs)
-	next.logs = base.logs.advance(input.TimeMs, next.horizonMs, retentionMs, l.options.SegmentRecords,
-		countRetainedRecords(base, &next))
+	next.logs = base.logs.advance(input.TimeMs, computeExpiryHorizon(base, &next, input.TimeMs), retentionMs,
+		l.options.SegmentRecords, countRetainedRecords(base, &next))
 	return &next, rules
 }
 
