@@ -17,7 +17,9 @@ signature, and verifiers accept any Ed25519 nonce. With a key file, a command no
 
 A token chooses its own nonce, so it keeps the random deadline (`TestKnownIssueOverlappingCommandsWithADeterministicTokenCanSignTheSameBatch`). A nonce as an
 extra operation was tried: a cancel with a random ID and an old time, which the ledger refuses without consuming anything. With it the accept of a screening-only
-key stayed pending, and every command would add a refused operation to the chain. A nonce field in a new batch format was not tried.
+key stayed pending, and every command would add a refused operation to the chain. A nonce field in a second batch format was then built, and run on four real validators.
+The transfer settled, but a third firm's `index` of release 84036ec, which had followed the chain until then, failed at that block. One firm's token would so stop every
+program that reads blocks by the documented format, to correct a mark that moves no money. It was not kept.
 If the block cannot be read, the command warns.
 
 Cost: a command with `--id` and `--created-at` downloads the block that executed it.

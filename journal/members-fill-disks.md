@@ -83,3 +83,4 @@ against six hours without a bound. Details can have 16,000 bytes; a firm whose m
 **Tests.** `TestDesignLoadWithPrivateDetailsIsNeverThrottled` fails at 3 MiB/s. The limit of `TestCoalitionWithinItsQuotasCannotFillTheDisks` rose from 2.5 to 5 TB with the sizing, 0.4% above its result. Its two mempool probes, either side of the share, moved with the rate from 10,000 and 100,000 to 50,000 and 150,000.
 `shared_volume_test.go` of `internal/ledger` also has the last table's second column, with `TestKnownIssueCoalitionSlowsTheLargestFirmsWithoutTheirOwnRateAfterHours` for the cost.
 `TestCoalitionWithinItsQuotasTakesNoQuotaFromOtherMembers` meters a flood of 39 members beside four times the design load.
+`TestKnownIssueMembersWithinTheirQuotasExceedTheDiskOfTheDesignLoad` and `TestKnownIssueSmallestCoalitionsThatSlowTheLargestFirm` show the remaining volume, and how few members suffice.

@@ -149,7 +149,7 @@ Some blocks still leave 5 to 10% unused in a backlog, and a half while only the 
 the blocks after a failed round; the others were not traced. With six simulated validators a transfer waits 19 s, while no gap between blocks exceeds 5.4 s.
 A trace shows no fault of logic there. The scenario sets a block interval of 2 s, and blocks hold about 8,100 transfers, so the chain's capacity is the
 offered load. Failed rounds lose 11 s, and every later block is full, with 7,768 to 8,281. Only a shorter `min_block_interval` or larger blocks drain
-that backlog sooner. `TestBlocksAreFullAfterLateProposals` replaces a test that expected it to drain.
+that backlog sooner. `TestBlocksAreFullAfterLateProposals` shows that, and the backlog is a [known issue](slow-processors.md#restored-bounds).
 
 | Quiet, full length | p99, s | p50, s | Pending rows | Vote and proposal messages per height |
 |---|---|---|---|---|

@@ -17,5 +17,7 @@ batches pass. A faulty or older proposer can still include the batch until the a
 
 **Tests.** `TestChangeAppliesToTheKeyOfItsOwnBatch`, `TestProtocolV3KeepsOutAPaymentBehindAChangeOfALimitedKey` and `TestChangeLeavesInABatchOfItsOwn`.
 
+`TestKnownIssueLimitedKeyOfProtocolV3PaysAnyAmountInTheBatchThatRevokesIt` shows what remains until the activation.
+
 **Script.** It took the revocation from a block that had refused it, which no longer happens, so its set-up fails. With a copy that reads the
 revocation from its file, the key pays 900,000.00 EUR on 84036ec, and nothing now.

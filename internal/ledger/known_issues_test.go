@@ -89,3 +89,14 @@ func TestKnownIssueLatePostponementOfProtocolV2OrV3SettlesWithoutEffect(t *testi
 		require.Equal(t, version, epoch.Parameters.ProtocolVersion)
 	}
 }
+
+// Expected: the transfer is refused, as under protocol 4. This release's proposers leave the batch out.
+func TestKnownIssueLimitedKeyOfProtocolV3PaysAnyAmountInTheBatchThatRevokesIt(t *testing.T) {
+	h := newSmallHarnessAt(t, chain.ProtocolV3)
+	h.registerTestKeys()
+	role := chain.KeyRole{Limits: []chain.KeyLimit{{Currency: "EUR", MaxAmount: 10}}}
+	h.requireReason(chain.ReasonNone, firmA, h.buildRoleChange(firmA, 1, role))
+	batch := h.signWithKey(1, h.buildRevocation(), h.buildTransfer("above the limit", 1000))
+	require.NoError(t, h.checkProposal(batch))
+	require.Equal(t, chain.OutcomeSettled, h.commitInput(Input{Batches: []*chain.Batch{batch}}).Results[1].Outcome)
+}
