@@ -9,7 +9,7 @@
 **Fix.** Protocol 4 expires IDs by the earlier retention until the horizon has passed the vote. An operation from before the vote then finds its ID or is too old, whatever its deadline.
 A margin of a sixteenth of the new retention, at most 10 minutes, covers the minute for which an SDK caches the retention.
 
-**Failed attempt.** A first version kept the IDs for 10 minutes. A batch's deadline can be later than that.
+**Dropped.** A first version kept the IDs for 10 minutes. It fixed that case, but a batch's deadline can be later than that.
 
 **Cost.** Two records, and a shorter retention frees the memory of IDs only once it has passed. Blocks are pruned by the new one at once.
 
@@ -18,3 +18,4 @@ A margin of a sixteenth of the new retention, at most 10 minutes, covers the min
 `TestKnownIssueClientThatHasNotSeenAShortenedRetentionPaysAgain` shows the first two.
 
 **Test.** `TestRetentionThatIsShortenedAfterTheClientsCheckPaysNothingAgain` in `client`.
+On four real validators, a `--sign-only` repeat that was submitted after a vote from 5 minutes to 10 s paid twice before the fix, and once with it.
