@@ -131,6 +131,14 @@ func VerifyAll(verifier Verifier, checks ...SignatureCheck) bool {
 	return !slices.Contains(verifier.VerifyEach(checks), false)
 }
 
+// VerifyAllInOnePass is VerifyAll for checks that a quota charges equally whether or not they are valid.
+func VerifyAllInOnePass(verifier Verifier, checks ...SignatureCheck) bool {
+	if batchVerifier, hasMethod := verifier.(interface{ VerifyBatch([]SignatureCheck) bool }); hasMethod {
+		return batchVerifier.VerifyBatch(checks)
+	}
+	return VerifyAll(verifier, checks...)
+}
+
 // maxExpandedKeys bounds the key cache of an Ed25519Verifier; an entry takes about 1.5 KB.
 const maxExpandedKeys = 4096
 
@@ -159,17 +167,31 @@ func (v *Ed25519Verifier) VerifyEach(checks []SignatureCheck) []bool {
 	}) {
 		return slices.Repeat([]bool{true}, len(checks))
 	}
-	if check := &checks[0]; len(checks) == 1 {
-		key, signature := v.expandKey(check.Key), check.Signature[:]
-		return []bool{key != nil && ed25519.VerifyExpandedWithOptions(key, check.Message, signature, zip215Options)}
+	if len(checks) == 1 {
+		return []bool{v.VerifyBatch(checks)}
 	}
+	_, validity := v.buildBatch(checks).Verify(nil)
+	return validity
+}
+
+// VerifyBatch reports whether every check is valid, in one pass of the general library. VerifyEach is faster for
+// valid checks, but takes up to three passes if one is invalid.
+func (v *Ed25519Verifier) VerifyBatch(checks []SignatureCheck) bool {
+	if len(checks) == 1 {
+		check := &checks[0]
+		key := v.expandKey(check.Key)
+		return key != nil && ed25519.VerifyExpandedWithOptions(key, check.Message, check.Signature[:], zip215Options)
+	}
+	return len(checks) == 0 || v.buildBatch(checks).VerifyBatchOnly(nil)
+}
+
+func (v *Ed25519Verifier) buildBatch(checks []SignatureCheck) *ed25519.BatchVerifier {
 	batch := ed25519.NewBatchVerifierWithCapacity(len(checks))
 	for index := range checks {
 		check := &checks[index]
 		batch.AddExpandedWithOptions(v.expandKey(check.Key), check.Message, check.Signature[:], zip215Options)
 	}
-	_, validity := batch.Verify(nil)
-	return validity
+	return batch
 }
 
 // expandKey returns nil if key is not a curve point.

@@ -146,8 +146,11 @@ func TestVerifierAgreesWithReferenceSinglyAndInBatches(t *testing.T) {
 		"the 196 cases of ZIP-215, 14 small-order nonce points, and the ordinary and torsion signatures")
 	for expected, checks := range map[bool][]chain.SignatureCheck{true: valid, false: invalid} {
 		require.Equal(t, slices.Repeat([]bool{expected}, len(checks)), verifier.VerifyEach(checks))
+		require.Equal(t, expected, chain.VerifyAllInOnePass(verifier, checks...))
 		for _, check := range checks {
 			require.Equal(t, expected, chain.VerifyAll(verifier, check), "%x", check)
+			require.Equal(t, expected, chain.VerifyAllInOnePass(verifier, check), "%x", check)
+			require.Equal(t, expected, chain.VerifyAllInOnePass(verifier, valid[len(valid)-2], check), "%x", check)
 			require.Equal(t, []bool{true, expected},
 				verifier.VerifyEach([]chain.SignatureCheck{valid[len(valid)-2], check}), "%x", check)
 		}
@@ -159,6 +162,7 @@ func TestVerifierAgreesWithReferenceSinglyAndInBatches(t *testing.T) {
 			expected = append(expected, verifyWithReference(check))
 		}
 		require.Equal(t, expected, verifier.VerifyEach(checks))
+		require.Equal(t, !slices.Contains(expected, false), chain.VerifyAllInOnePass(verifier, checks...))
 	})
 }
 
@@ -171,6 +175,7 @@ func TestBatchRefusesSignaturesWhoseErrorsCancel(t *testing.T) {
 		copy(checks[index].Signature[32:], scalar.Add(scalar, difference.Negate(difference)).Bytes())
 	}
 	require.Equal(t, []bool{false, false}, verifier.VerifyEach(checks))
+	require.False(t, chain.VerifyAllInOnePass(verifier, checks...))
 }
 
 func TestValidateRefusesExactlyTheSmallOrderKeys(t *testing.T) {

@@ -30,7 +30,7 @@ func (r *blockRun) verifyApprovals(batch *chain.Batch, operation *chain.Operatio
 			signers[approval.Approver] = append(signers[approval.Approver], approval.Key)
 		}
 	}
-	if !chain.VerifyAll(r.ledger.options.Verifier, checks...) {
+	if !chain.VerifyAllInOnePass(r.ledger.options.Verifier, checks...) {
 		return nil
 	}
 	return signers
