@@ -108,7 +108,11 @@ func fetchCancelledReceipt(ctx context.Context, c *Client, cancel *Receipt) (*Re
 	position := cancel.GetPosition()
 	key := LookupKey{Signer: cancel.Signer, ID: cancel.Operation.ID}
 	original, err := readWithFailover(ctx, c, func(ctx context.Context, e *endpoint) (*Receipt, error) {
-		return c.fetchStatus(ctx, e, key)
+		receipt, err := c.fetchStatus(ctx, e, key)
+		if errors.Is(err, ErrPruned) { // A failure would wait for every endpoint, and leave GetBlock no time.
+			return nil, nil
+		}
+		return receipt, err
 	})
 	if err == nil && original != nil && original.GetPosition() == position {
 		return original, nil

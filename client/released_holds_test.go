@@ -212,6 +212,26 @@ func TestCancelFindsAReleasedHoldThatLookupsDeny(t *testing.T) {
 	require.Equal(t, client.OutcomeReleased, receipt.Result.Outcome)
 }
 
+func TestCancelFindsItsOriginalAfterAPrunedLookupWhileAValidatorDoesNotAnswer(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{})
+	cancels := commitTransfersAndBuildCancels(network, 1)
+	denyLookups := overrideMethods(denyingServer{state: apiv1.State_STATE_PRUNED}, "GetOperationStatus")
+	config := network.GetClientConfig(0)
+	config.DialContext = nil
+	config.DisableFallback = true
+	config.Endpoints = []string{
+		startProxy(t, network.Validators[0], denyLookups),
+		startProxy(t, network.Validators[1], func(method string) http.Handler {
+			if method != "GetOperationStatus" {
+				return nil
+			}
+			return http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
+		}),
+	}
+	requireAllSettled(t, apitest.NewClient(t, config), cancels)
+}
+
 // commitTransfersAndBuildCancels returns the cancels of count settled transfers, and then keeps network committing.
 func commitTransfersAndBuildCancels(network *apitest.Network, count int) (cancels []client.Operation) {
 	for range count {

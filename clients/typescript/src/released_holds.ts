@@ -1,7 +1,7 @@
 // A block records settled for a hold that opens, as for a transfer that pays. The client returns the outcome released in
 // its place once the hold has ended without a payment.
 import { fetchReceiptAt } from "./block_reader.js";
-import { HoldStateError, PendingError } from "./errors.js";
+import { HoldStateError, PendingError, PrunedError } from "./errors.js";
 import type { Network } from "./network.js";
 import { encodeContent, type Operation } from "./operation.js";
 import { fetchReceipt, type LookupKey, type PaymentState } from "./payment_state.js";
@@ -48,7 +48,13 @@ export async function fetchOriginalHold(
   if (network.getProtocolVersion(height) < 2) return undefined;
   const key = { signer: cancel.signer, id: cancel.operation.id };
   let original = await network
-    .fetchAnswer(deadlineMs, (attempt) => fetchReceipt(network, attempt, key))
+    .fetchAnswer(deadlineMs, (attempt) =>
+      fetchReceipt(network, attempt, key).catch((error: unknown) => {
+        // A failure would wait for every endpoint, and leave fetchReceiptAt no time.
+        if (error instanceof PrunedError) return undefined;
+        throw error;
+      }),
+    )
     .catch(() => undefined);
   if (original?.commit.header.height !== height || original.index !== index) {
     // No lookup finds another member's group, or an ID that the ledger has forgotten since.

@@ -178,6 +178,15 @@ describe("proxies", { timeout: 300_000 }, () => {
     );
   });
 
+  test("a cancel finds its original after a pruned lookup while a validator does not answer", async (context) => {
+    const { id, createdAtMs } = credits[0]!.operation;
+    const client = createClient([
+      await startProxy(context, 0, { GetOperationStatus: refuseAsPruned }),
+      await startProxy(context, 1, { GetOperationStatus: async () => undefined }),
+    ]);
+    assert.equal((await client.submitOperation({ kind: "cancel", id, createdAtMs })).result.outcome, "settled");
+  });
+
   for (const witness of ["slow validator", "slow validator behind an observer", "observer", "second address"]) {
     test(`a read does not take an old height beside a ${witness}`, async (context) => {
       const answers = new Map<string, Promise<Message>>();
