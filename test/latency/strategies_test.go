@@ -12,13 +12,14 @@ import (
 func TestOneFaultyFirmKeepsP99BelowOneSecond(t *testing.T) {
 	for _, name := range []string{
 		"forge", "drop", "race", "equivocate", "withhold", "false-height", "false-routes", "slow-probes", "untimely",
+		"wrong-parent",
 	} {
 		t.Run(name, func(t *testing.T) { p99.assertAtMost(runStrategy(t, name, 1), time.Second, time.Second) })
 	}
 }
 
 func TestCoalitionBelowAThirdKeepsP99BelowFiveSeconds(t *testing.T) {
-	for _, name := range []string{"censor", "abstain", "mute", "false-height"} {
+	for _, name := range []string{"censor", "abstain", "mute", "false-height", "wrong-parent"} {
 		t.Run(name, func(t *testing.T) { p99.assertAtMost(runStrategy(t, name, 7), 5*time.Second, 5*time.Second) })
 	}
 }

@@ -20,6 +20,7 @@ import (
 //   - race: proposes when the substitute does, to split the prevotes.
 //   - equivocate: gives half of the sites another block.
 //   - withhold: proposes a batch that nobody has, or a wrong state.
+//   - wrong-parent: proposes a child of a block that nobody has proposed.
 //   - drop: votes and answers probes, but relays and serves nothing.
 //   - hide-batches: sends its batches only to the next proposer.
 //   - tamper: forwards proposals with added short IDs, ahead of the relays.
@@ -50,6 +51,7 @@ var strategies = map[string]*strategy{
 	"race":         {changeProposal: raceWithSubstitute},
 	"equivocate":   {changeProposal: proposeTwoBlocks},
 	"withhold":     {changeProposal: proposeUnusableBlock},
+	"wrong-parent": {changeProposal: proposeOnUnknownParent},
 	"drop":         {isSent: isOwnMessage},
 	"hide-batches": {actPeriodically: sendBatchToNextProposer, interval: 80 * time.Millisecond},
 	"tamper":       {onProposal: forwardAlteredProposal},
@@ -153,6 +155,10 @@ func proposeUnusableBlock(_ *coalition, p *process, _ *machine, own *wire.Propos
 			compact.ShortIDs = append(compact.ShortIDs, 1)
 		}
 	}), 0
+}
+
+func proposeOnUnknownParent(_ *coalition, p *process, _ *machine, own *wire.Proposal) (*wire.Proposal, time.Duration) {
+	return p.alterProposal(own, func(compact *wire.CompactBlock) { compact.Header.ParentHash[0]++ }), 0
 }
 
 // isOwnMessage drops the votes, proposals and batches that the member should pass on or serve.
