@@ -20,11 +20,27 @@ It takes the median of three blocks. Silent proposers cannot raise it.
 | 24, 30 | 1 | 22 | 30 | 2.4 | 4.2 |
 
 **What remains.** At a factor of 45, one vote takes up to 4 s to leave all validators, rounds fail, and gaps reach 6 s. By reading, their consensus threads are busy with the
-signatures of relayed batches, which have the same priority as votes. No fix was tried. The one run with 24 validators got worse, and was not traced. None of this ran on real processes.
+signatures of relayed batches, which have the same priority as votes. Two fixes failed; see below. The one run with 24 validators got worse, and was not traced. None of this ran on real processes.
 
 **Cost.** Where execution is slow, a silent proposer is skipped that much later. With two unshared cores a full block takes about 22 ms, below the earlier margin.
 
 **Tests.** `TestChainSlowsDownWithoutAStallWhenProcessorTimeIsShort`, and `TestKnownIssueBatchChecksDelayVotesUnderAHeavyOverload` for what remains.
+
+## Batch checks off the consensus thread
+
+At a factor of 45, one validator's consensus thread worked for 38 s of a run of 51 s: 20 s on frames, 7.5 s on the signatures of batches, 5 s on the API and 2.5 s on commits.
+Prototypes, with 12 validators and seeds 1 to 3:
+
+| Variant | Longest gap, s | p99, s | Pending at the end |
+|---|---|---|---|
+| Unchanged | 7.3, 5.0, 8.4 | Not reached | 45 to 70% |
+| Checks of batches cost nothing, as a bound | 1.2, 1.4, 2.8 | 11, 12, 13 | 0 |
+| A relay verifies in a background job, and forwards after it | 3.4, 5.4, 4.5 | 22, 25, 25 | 0 |
+| Also the checks that a block or a proposer waits for | 6.9, 3.9, 6.1 | 30, 24, 26 | 0 |
+
+So the checks are the cause, but moving them leaves gaps above 4 s, probably because they then wait behind executions on the other core. The first prototype does help: at a
+factor of 30 its p99 was 4 to 5 s. It was not kept. It leaves the fault, its queue had no bound, and it takes the checks out of the sender's share of the thread.
+Its cost at normal speed was not measured.
 
 ## Restored bounds
 
