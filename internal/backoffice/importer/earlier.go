@@ -274,10 +274,13 @@ func (s recordSearch) findUnreadablePayment(q *paymentQuery) (err error) {
 }
 
 func (s recordSearch) spoolJournalRecords(q *paymentQuery) error {
-	// A record would later pass for proof that the operation without details under this ID is this payment.
+	// A record would later pass for proof that the operation without details under this ID is this payment or, for a
+	// CSV row with a UETR, that it had no TxId.
 	isUnproven := q.own.isConsumed() && !q.isJournaled && slices.ContainsFunc(q.records, func(earlier record) bool {
-		return earlier.ID == q.own.id && earlier.relation == identity.Unclear &&
-			!q.payment.IsComparableWith(&earlier.Identity)
+		mayHideTransactionID := q.payment.UETR != 0 && q.payment.Content == 0 && earlier.Content == 0 &&
+			earlier.relation != identity.Different
+		return earlier.ID == q.own.id && (mayHideTransactionID ||
+			earlier.relation == identity.Unclear && !q.payment.IsComparableWith(&earlier.Identity))
 	})
 	if q.hasIDCollision || isUnproven || s.options.Journal == nil {
 		return nil

@@ -31,7 +31,7 @@ func TestModelWithVariations(t *testing.T) {
 
 // TestModelWithPublicMemos is TestModelWithVariations for a payer that sends no details.
 func TestModelWithPublicMemos(t *testing.T) {
-	runModel(t, []uint64{112, 129, 368, 1026, 1050, 1142, 3128, 3180, 41051, 42096}, true, true)
+	runModel(t, []uint64{112, 129, 368, 1026, 1050, 1142, 3128, 3180, 41051, 42096, 52222}, true, true)
 }
 
 func (m *model) startVariations(version uint32) {

@@ -81,16 +81,28 @@ func (s recordSearch) isConflictOfForm(q *paymentQuery, conflict *record) (bool,
 	if isJournaled, err := s.isJournaledForm(q, conflict.ID); isJournaled || err != nil {
 		return isJournaled, err
 	}
-	var forms []identity.Identity
-	var err error
-	if s.options.Journal != nil {
-		forms, err = s.options.Journal.findPayments(conflict.ID, &conflict.Identity)
-	}
-	// This machine has sent it, with another TxId or none.
-	isOtherForm := slices.ContainsFunc(forms, func(form identity.Identity) bool {
-		return form.Amount == conflict.Amount && form.Summary == conflict.Summary
-	})
+	forms, err := s.findJournaledForms(conflict.indexed)
+	isOtherForm := len(forms) > 0 // This machine has sent it, with another TxId or none.
 	return !isOtherForm && conflict.CreatedAtMs+identity.ReexportWindowMs > q.Operation.CreatedAtMs, err
+}
+
+// findJournaledForms returns the records of the journal that have the ID, terms and public memo of payment. The memo of
+// a copy is that of no file. A CSV row, which shows that there was no TxId, also needs the operation's creation time.
+func (s recordSearch) findJournaledForms(payment *history.Payment) ([]identity.Identity, error) {
+	if s.options.Journal == nil {
+		return nil, nil
+	}
+	public := payment.ComputeIdentity()
+	forms, err := s.options.Journal.findPayments(payment.ID, &public)
+	operation := payment.Failed
+	if err == nil && len(forms) > 0 && operation == nil {
+		operation, err = s.findIndexedOperation(payment)
+	}
+	return slices.DeleteFunc(forms, func(form identity.Identity) bool {
+		isOtherRow := form.Content == 0 && operation != nil && form.CreatedAtMs != operation.CreatedAtMs
+		return isOtherRow || form.Amount != public.Amount ||
+			form.Summary != public.Summary && identity.ParseCopyMemo(payment.Memo) == ""
+	}), err
 }
 
 // removeMemoMatches keeps an outcome under the payment's own ID final. It drops the records that share only the memo,
@@ -158,7 +170,7 @@ func (s recordSearch) isExplainedByJournal(q *paymentQuery, found *record) (bool
 			return hasTransactionID, err
 		}
 	}
-	forms, err := journal.findPayments(public.ID, public)
+	forms, err := s.findJournaledForms(found.indexed)
 	return len(forms) > 0 && !slices.ContainsFunc(forms, func(form identity.Identity) bool {
 		areCSVRows := form.Content == 0 && q.payment.Content == 0
 		return q.payment.CompareWith(&form) != identity.Different && (!found.isMemoMatch || !areCSVRows)
@@ -261,7 +273,7 @@ func (s recordSearch) checkIsUnlinked(payment *history.Payment) (forms []identit
 	if hasTransactionID, err := journal.hasTransactionID(payment.ID); hasTransactionID || err != nil {
 		return nil, false, err
 	}
-	forms, err = journal.findPayments(payment.ID, new(payment.ComputeIdentity()))
+	forms, err = s.findJournaledForms(payment)
 	isCSVRow := len(forms) > 0 && !slices.ContainsFunc(forms, func(form identity.Identity) bool { return form.Content != 0 })
 	return forms, !isCSVRow, err
 }

@@ -205,3 +205,52 @@ func TestPrunedTransferWithAGeneratedIDBlocksNoRow(t *testing.T) {
 	f.pruneBlocksOfReleasedIndex()
 	require.Equal(t, "settled", f.importText(csvHeader+buildRow("rent", f.getTime(), debitAccount, creditAccount, "1,EUR")))
 }
+
+func TestRowWithAConsumedUETRDoesNotHideItsTransactionID(t *testing.T) {
+	for _, amount := range []string{"0.25", "0.30"} {
+		runForEachProtocol(t, amount, func(f *fixture) {
+			f.publishMemos()
+			require.Equal(f.t, "settled", f.importText(f.buildPayment("a", transactionID+firstUETR, "0.25")))
+			f.moveToAnotherMachine()
+			importRow := func(id, amount string) string {
+				return f.importText(buildFileWithMemo(id, f.getTime().Add(-time.Second), amount))
+			}
+			require.Regexp(f.t, "^(settled earlier|conflict)$", importRow(firstUETRText, amount))
+			require.Equal(f.t, "conflict possible_duplicate", importRow("1", "0.25"))
+			require.Equal(f.t, "conflict possible_duplicate",
+				f.importText(changeMemo(f.buildPayment("a", transactionID, "0.25"))))
+			f.requireCredited(25)
+		})
+	}
+}
+
+func TestDiscardedRowWithAnotherTimeDoesNotHideATransactionID(t *testing.T) {
+	require.Equal(t, "conflict possible_duplicate", importRowAfterDiscardedRow(t, time.Hour))
+}
+
+// importRowAfterDiscardedRow prepares a row with a UETR, which another machine pays as a transaction that is created
+// later by delay. It returns the first machine's result for a row with the TxId of that transaction.
+func importRowAfterDiscardedRow(t *testing.T, delay time.Duration) string {
+	f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV2})
+	f.publishMemos()
+	createdAt := f.getTime().Add(-2 * time.Hour).Truncate(time.Second)
+	require.Len(t, f.prepareText(buildFileWithMemo(firstUETRText, createdAt, "0.25")), 1)
+	firstMachine := f.machine
+	f.moveToAnotherMachine()
+	f.options.IsPrepared = false
+	require.Equal(t, "settled", f.importText(buildCreditTransfer(createdAt.Add(delay), transactionID+firstUETR, "")))
+	f.machine = firstMachine
+	return f.importText(buildFileWithMemo("1", createdAt, "0.25"))
+}
+
+// buildFileWithMemo returns a CSV file with one row that has the accounts and the memo of buildTransaction.
+func buildFileWithMemo(id string, createdAt time.Time, amount string) string {
+	return strings.Replace(csvHeader, "\n", ",memo\n", 1) +
+		buildRow(id, createdAt, debitAccount, creditAccount, amount+",EUR,Fee")
+}
+
+// Expected: the last row is a possible duplicate. With one creation time, the discarded row and the paid transaction
+// are the same operation, so the blocks and this journal are as if the row had been paid, which has no TxId.
+func TestKnownIssueDiscardedRowHidesTheTransactionIDOfAPublicPaymentOfProtocolV2(t *testing.T) {
+	require.Equal(t, "settled", importRowAfterDiscardedRow(t, 0))
+}
