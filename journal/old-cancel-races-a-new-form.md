@@ -15,6 +15,10 @@ one identifier, although a later form can add another. No block related the paym
 if its copy is refused. The index now relates the old file to its copy only as unclear, so such a cancel ranks with the unclear failures of other forms.
 Without that, the first attempt changed `cancelled` to `conflict` once a form with a public memo had been imported.
 
+**A regression.** Seed 53634 of `TestModelWithVariations` showed that the refused copy had hidden another fault. A payment was paid under its `TxId`, and a copy recorded its `UETR`. Both IDs
+were cancelled, the first once it was forgotten. An old file with that `UETR` but not that `TxId` found only the copy, took the later cancel for its outcome, and said `cancelled`. A use of an ID
+that follows a conflict no longer answers for it, so that file is invalid: `TestLaterCancelOfAForgottenIDDoesNotDenyItsPayment`.
+
 **Cost.** The payment counts as created at that import. For 6 days, the next payment of a series with its `TxId`, `EndToEndId` and amount is a `conflict`,
 even with a `UETR` and another remittance text. A repeat of the old file may send another copy. Protocol 1 has no such copy, and says `pending`.
 

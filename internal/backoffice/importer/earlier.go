@@ -323,8 +323,13 @@ func (s recordSearch) isForgotten(q *paymentQuery, earlier *record) bool {
 func (q *paymentQuery) isStillAnswered(earlier *record) bool {
 	c := q.findCandidate(earlier.ID)
 	indexed := earlier.indexed
-	return c != nil && c.isConsumed() &&
-		(indexed == nil || indexed.Failed != nil || indexed.GetPosition() == c.position)
+	switch {
+	case c == nil || !c.isConsumed():
+		return false
+	case indexed != nil && indexed.IsConflict && c != &q.own: // It may be the copy of a paid payment.
+		return c.position.Height <= indexed.Cursor.Height
+	}
+	return indexed == nil || indexed.Failed != nil || indexed.GetPosition() == c.position
 }
 
 func (q *paymentQuery) hasSettledUnderOwnID() bool {

@@ -26,7 +26,7 @@ type paymentVariation struct {
 // withdrawn prepared files, and changes of the ID retention. The firm pays again after every final failure, so the
 // failed payment must never move money. For a long run, use several processes of at most 300 seeds.
 func TestModelWithVariations(t *testing.T) {
-	runModel(t, []uint64{118, 10301, 10468, 10507, 43006, 44152}, true, false)
+	runModel(t, []uint64{118, 10301, 10468, 10507, 43006, 44152, 53634}, true, false)
 }
 
 // TestModelWithPublicMemos is TestModelWithVariations for a payer that sends no details.

@@ -202,3 +202,18 @@ func TestOldLegWithAnUnusedIDKeepsTheFailureOfItsGroup(t *testing.T) {
 		})
 	}
 }
+
+func TestLaterCancelOfAForgottenIDDoesNotDenyItsPayment(t *testing.T) {
+	runForEachProtocol(t, "cancel", func(f *fixture) {
+		createdAt := f.getTime()
+		require.Equal(f.t, "settled", f.importText(buildCreditTransfer(createdAt, transactionID, "")))
+		require.Equal(f.t, "settled earlier", f.importText(buildCreditTransfer(createdAt, transactionID+firstUETR, "")))
+		f.cancelID(firstUETRText)
+		f.passTime(month)
+		require.Equal(f.t, chain.OutcomeCancelled, f.cancelID("1").Outcome)
+		for _, identifiers := range []string{firstUETR, secondTransactionID + firstUETR} {
+			require.Contains(f.t, f.importText(buildCreditTransfer(createdAt, identifiers, "")), "forgotten the outcome")
+		}
+		require.Equal(f.t, "settled earlier", f.importText(buildCreditTransfer(createdAt, transactionID+firstUETR, "")))
+	})
+}
