@@ -27,6 +27,9 @@ const (
 	standbyPollInterval = 200 * time.Millisecond
 	// releasePeriod is how long a process leaves the session of a signer before protocolV3 free for a standby.
 	releasePeriod = reconnectPeriod + time.Second
+	// replacementTimeout exceeds the time for which the signer still counts a dead process as the session's holder: the
+	// duration of its last request, and then sessionTimeout.
+	replacementTimeout = callTimeout + sessionTimeout
 	// MaxTakeoverTime bounds the time from the failure of the session's holder until a standby has the session.
 	// The slowest case is a holder that stays connected until it asks for a failover.
 	MaxTakeoverTime = component.MaxFailoverDelay + sessionTimeout + reconnectPeriod + time.Second
@@ -34,7 +37,7 @@ const (
 
 var (
 	errNoSession = errors.New("no session with the remote signer")
-	errReleased  = errors.New("this process lacks a block or its disk hangs, so it offers the session to a standby")
+	errReleased  = errors.New("this process cannot vote with its blocks or disk, so it offers the session to a standby")
 	errDiskHung  = fmt.Errorf("the disk has hung, so this process has asked for a failover: %w", component.ErrSignerInUse)
 )
 
@@ -183,10 +186,26 @@ func (c *Client) callSigner(h *channel, kind byte, request []byte) (response []b
 	return nil, err
 }
 
-// OpenSession implements component.RemoteSigner.
+// OpenSession implements component.RemoteSigner. component.ErrSignerInUse ends the validator, so a previous holder
+// repeats a refused request for replacementTimeout: the process that has replaced it may be dead already.
 func (c *Client) OpenSession() ([]byte, error) {
 	response, err := c.openSession()
+	deadline := time.Now().Add(replacementTimeout)
+	for errors.Is(err, component.ErrSignerInUse) && c.canRegainSession() && time.Now().Before(deadline) {
+		select {
+		case <-c.ctx.Done():
+			return nil, err
+		case <-time.After(standbyPollInterval):
+		}
+		response, err = c.openSession()
+	}
 	return response.records, err
+}
+
+func (c *Client) canRegainSession() bool {
+	c.session.mutex.Lock()
+	defer c.session.mutex.Unlock()
+	return c.token != sessionToken{} && !c.hasFailedOver
 }
 
 func (c *Client) openSession() (sessionResponse, error) {

@@ -221,6 +221,7 @@ func TestOnlyOneProcessHoldsTheSession(t *testing.T) {
 	clone.token, clone.nextToken = original.token, original.token
 	_, err = clone.OpenSession()
 	require.NoError(t, err)
+	go clone.sendHeartbeats()
 	_, err = original.SignBallots(request)
 	require.Error(t, err)
 	_, err = original.OpenSession()

@@ -245,3 +245,19 @@ func TestReportedRollbackMakesOnlyAnUnusedLogLost(t *testing.T) {
 		require.Equal(t, !isUsed, summary.IsLost)
 	}
 }
+
+// The signer still counts the standby as the holder, as it does until it reads the end of a killed process's connection.
+func TestReplacedProcessRegainsTheSessionFromAHolderThatMakesNoFurtherRequest(t *testing.T) {
+	f := newFixture(t)
+	original, standby := f.newIdleClient(f.config), f.newIdleClient(f.config)
+	f.waitForSession(original)
+	original.session.closeConnection()
+	f.waitForSession(standby)
+	request := f.buildRequest(chain.StepPrevote, 0, chain.Hash{7})
+	f.signBallot(standby, request)
+
+	records, err := original.OpenSession()
+	require.NoError(t, err)
+	log, _ := f.importRecords(records)
+	require.True(t, log.HasSigned(request.Ballots[0].Vote.Ballot))
+}
