@@ -180,7 +180,8 @@ func (k *keeper) releaseToStandby(connection io.Closer) error {
 	if k.holder != connection || time.Since(k.standbyRefusedAt) > reconnectPeriod {
 		return nil
 	}
-	k.logger.Warn("the validator lacks a block that no peer supplies, or its disk hangs; passing the session to its standby")
+	k.logger.Warn("the validator lacks a block that no peer supplies, has stopped for a resolved fork, or its disk " +
+		"hangs; passing the session to its standby")
 	k.holder = nil
 	k.isReserved = false
 	return component.ErrSignerInUse

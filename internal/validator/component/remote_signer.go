@@ -35,8 +35,8 @@ type SigningRequest struct {
 	// Fence, if not 0, is a height fence that was found after the session opened. A lost log needs one.
 	Fence   uint64
 	Ballots []BallotRequest
-	// RequestsFailover means that the validator lacks a block that only another process with these keys may have. If
-	// one stands by, the signer signs nothing and fails with ErrSignerInUse.
+	// RequestsFailover means that the validator lacks a block that only another process with these keys may have, or
+	// may be on an abandoned branch. If one stands by, the signer signs nothing and fails with ErrSignerInUse.
 	RequestsFailover bool
 	// ReportsRollback means that the session's records have caused signer.ErrRolledBack. The signer marks its log lost,
 	// and ignores the other fields.

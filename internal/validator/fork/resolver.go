@@ -69,6 +69,11 @@ func (r *Resolver) GetSummary() *Summary {
 	return cmp.Or(r.reportedAbandonment, r.summary, r.unknownBranch)
 }
 
+// IsStoppedByResolution reports whether the block log is on an abandoned branch, or not confirmed to be on a kept one.
+func (r *Resolver) IsStoppedByResolution() bool {
+	return r.abandonment != nil || r.unknownBranch != nil
+}
+
 // reportFork logs the fork that stops the validator, if there is one.
 func (r *Resolver) reportFork() {
 	if summary := r.GetSummary(); summary != nil {

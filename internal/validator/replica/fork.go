@@ -26,6 +26,10 @@ func (r *Replica) advanceForked() time.Duration {
 		r.peers.RunTick(r.getView())
 		r.forks.RepeatGreeting(r.getView(), r.peers.ListPeers(), r.log.GetApplied().Hash)
 	}
+	// A fork that is not resolved causes no failover, since a standby without the evidence would sign.
+	if r.forks.IsStoppedByResolution() {
+		r.voter.AdvanceForkFailover(r.getView())
+	}
 	r.env.WakeAt(r.nextTick)
 	r.env.WakeAt(r.env.Outbox.Flush(r.now))
 	return r.env.GetDeadline()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/monotonic"
 	"github.com/wickerline/wickerline/internal/storage/signer"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
@@ -33,8 +34,10 @@ const (
 type remoteSession struct {
 	signer component.RemoteSigner
 	isOpen bool
-	// hasOpened means that floor and appliedHeight are known.
+	// hasOpened means that floor, appliedHeight and startHeight are known.
 	hasOpened bool
+	// startHeight is the local tip when the first session opened.
+	startHeight uint64
 	// failure is why the session is not open.
 	failure error
 	// ballotFailure is why the last ballot was not signed, or nil. A session may open although no ballot is signed in it.
@@ -48,6 +51,8 @@ type remoteSession struct {
 	// appliedHeight is the highest height that a process with these keys had reported as applied by then.
 	appliedHeight uint64
 	failoverTimer failoverTimer
+	// forkFailoverAt is when AdvanceForkFailover makes its next request.
+	forkFailoverAt monotonic.Optional
 	// unknownVote is a vote of these keys that the local log lacked, to check again with the signer's records.
 	unknownVote *chain.Vote
 }
@@ -147,6 +152,9 @@ func (v *Voter) importRecords(view component.View, records []byte) error {
 			vote.BlockHash = chain.Hash{}
 		}
 	}
+	if !v.remote.hasOpened {
+		v.remote.startHeight = view.Height
+	}
 	v.remote.isOpen = true
 	v.remote.hasOpened = true
 	v.remote.floor = max(summary.Floor, v.signer.GetFloor())
@@ -233,8 +241,17 @@ func (m *queuedMessage) awaitsParentV1(view component.View) bool {
 		!view.Epochs.GetAt(m.state.height).Parameters.GetProtocol().HasRoundFence
 }
 
+// canReportAppliedHeight reports whether peers have answered this process or extended its blocks. Until then these may
+// be of an abandoned branch, whose height would raise the signer's floor above the tip of the kept one.
+func (r *Rejoin) canReportAppliedHeight(view component.View) bool {
+	return r.hasRejoined() || r.isChainBounded || view.Height > r.remote.startHeight
+}
+
 func (v *Voter) callRemoteSigner(view component.View, messages []queuedMessage) {
-	request := &component.SigningRequest{AppliedHeight: view.AppliedHeight, Fence: v.Rejoin.fence}
+	request := &component.SigningRequest{Fence: v.Rejoin.fence}
+	if len(messages) > 0 || v.Rejoin.canReportAppliedHeight(view) {
+		request.AppliedHeight = view.AppliedHeight
+	}
 	request.RequestsFailover = v.remote.failoverTimer.isExpired
 	if v.Rejoin.phase == phaseDuplicate {
 		request.Fence = 0 // It bounds nothing while another process signs.
