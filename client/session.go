@@ -137,6 +137,8 @@ func classifyRefusal(refusal *RefusalError) submission.RefusalKind {
 		return submission.RefusalExpired
 	case apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED:
 		return submission.RefusalOverloaded
+	case apiv1.RefusalCode_REFUSAL_CODE_MALFORMED:
+		return submission.RefusalMalformed
 	}
 	if refusal.Retryable {
 		return submission.RefusalRetryable

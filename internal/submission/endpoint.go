@@ -56,6 +56,8 @@ type session struct {
 	// silentSince is the time of its last message, or of the request that ended its idleness.
 	silentSince time.Time
 	pingedAt    time.Time
+	// refusedAt is the time of its last permanent refusal.
+	refusedAt time.Time
 	// pingHeight was the verified height at pingedAt.
 	pingHeight    uint64
 	isPingPending bool

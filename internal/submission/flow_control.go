@@ -22,8 +22,8 @@ const (
 
 // batchLoad is what flow control knows of a batch.
 type batchLoad struct {
-	byteCount      int
-	hasOnlyCancels bool
+	byteCount int
+	class     quotaClass
 }
 
 // flowControl limits the load that the client puts on the network to the credit that its validator advertises. A
@@ -32,11 +32,15 @@ type batchLoad struct {
 type flowControl struct {
 	minGap time.Duration
 	// credit is the latest of the endpoint in use, and zero before its first response.
-	credit                                                         Credit
-	outstandingBytes, outstandingBatches, outstandingCancelBatches int
-	lastBatchAt, pausedUntil                                       time.Time
-	// timeoutCount and pauseCount count result timeouts and pauses since the last result.
-	timeoutCount, pauseCount int
+	credit                               Credit
+	outstandingBytes, outstandingBatches int
+	outstandingClassBatches              [classCount]int
+	lastBatchAt                          time.Time
+	// pause applies to all batches, and each of classPauses to those of one class.
+	pause       sendPause
+	classPauses [classCount]sendPause
+	// timeoutCount counts result timeouts since the last result.
+	timeoutCount int
 	// isFullyRefused means that a validator has refused every outstanding batch as overloaded since the last result.
 	isFullyRefused bool
 }
@@ -44,9 +48,9 @@ type flowControl struct {
 // getSendTime returns the earliest time for the next batch. canGrow means that more operations may still join it.
 func (f *flowControl) getSendTime(canGrow bool) time.Time {
 	if !canGrow {
-		return f.pausedUntil
+		return f.pause.endsAt
 	}
-	return getLater(f.pausedUntil, f.lastBatchAt.Add(max(f.minGap, min(f.credit.BatchGap, maxBatchGap))))
+	return getLater(f.pause.endsAt, f.lastBatchAt.Add(max(f.minGap, min(f.credit.BatchGap, maxBatchGap))))
 }
 
 // getMaxBatchBytes returns the size of the operations at which a batch ends.
@@ -56,13 +60,13 @@ func (f *flowControl) getMaxBatchBytes() int {
 	return max(smallBatchBytes, int(byteCount))
 }
 
-// hasCapacity reports whether a further batch may be outstanding. A stall or a full refusal allows only one batch.
-// One batch of cancels is always allowed: the ledger admits it when the signer's other batches wait for its quota.
-func (f *flowControl) hasCapacity(load batchLoad) bool {
-	if f.outstandingBatches == 0 || load.hasOnlyCancels && f.outstandingCancelBatches == 0 {
+// hasCapacity reports whether a further batch may be outstanding. A stall or a full refusal allows only one batch
+// of each class, since the ledger admits one class while another waits for its quota.
+func (f *flowControl) hasCapacity(load batchLoad, isCreditReserved bool) bool {
+	if f.outstandingClassBatches[load.class] == 0 {
 		return true
 	}
-	return f.timeoutCount < stallTimeoutCount && !f.isFullyRefused &&
+	return f.timeoutCount < stallTimeoutCount && !f.isFullyRefused && !isCreditReserved &&
 		uint64(f.outstandingBytes+load.byteCount+batchOverheadBytes) <= max(f.credit.ByteCount, minCreditBytes)
 }
 
@@ -70,14 +74,13 @@ func (f *flowControl) hasCapacity(load batchLoad) bool {
 func (f *flowControl) addOutstanding(load batchLoad, countChange int) {
 	f.outstandingBatches += countChange
 	f.outstandingBytes += countChange * (load.byteCount + batchOverheadBytes)
-	if load.hasOnlyCancels {
-		f.outstandingCancelBatches += countChange
-	}
+	f.outstandingClassBatches[load.class] += countChange
 }
 
-func (f *flowControl) recordResult() {
+func (f *flowControl) recordResult(class quotaClass) {
 	f.timeoutCount = 0
-	f.pauseCount = 0
+	f.pause.count = 0
+	f.classPauses[class].count = 0
 	f.isFullyRefused = false
 }
 
@@ -86,11 +89,4 @@ func (f *flowControl) recordResultTimeout() { f.timeoutCount++ }
 // recordChainProgress ends a stall, since a validator has committed a further block.
 func (f *flowControl) recordChainProgress() {
 	f.timeoutCount = min(f.timeoutCount, stallTimeoutCount-1)
-}
-
-func (f *flowControl) pauseSending(now time.Time, backoff *Backoff) {
-	if !now.Before(f.pausedUntil) {
-		f.pauseCount++
-		f.pausedUntil = now.Add(backoff.ComputeDelay(f.pauseCount, MaxRetryDelay))
-	}
 }

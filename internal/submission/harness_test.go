@@ -35,8 +35,18 @@ type fakeValidator struct {
 	isStopped, isFrozen, isCutOff, isNotReady, dropsBatches bool
 	refusal                                                 *RefusalKind
 	credit                                                  Credit
+	// affectsBatch, if set, limits refusal and dropsBatches to some batches.
+	affectsBatch func(*chain.Batch) bool
 
 	batchCount, pingCount, sessionCount int
+}
+
+func (v *fakeValidator) isAffected(batch *chain.Batch) bool {
+	return v.affectsBatch == nil || v.affectsBatch(batch)
+}
+
+func (v *fakeValidator) isDropped(batch *chain.Batch) bool {
+	return v.dropsBatches && v.isAffected(batch)
 }
 
 type fakeSession struct {
@@ -247,7 +257,7 @@ func (n *fakeNetwork) serveSession(s *fakeSession) {
 	var response Response
 	s.waiting = slices.DeleteFunc(s.waiting, func(batch *chain.Batch) bool {
 		height, isCommitted := n.committedAt[batch.ID]
-		if isCommitted = isCommitted && height <= v.height && !v.dropsBatches; isCommitted {
+		if isCommitted = isCommitted && height <= v.height && !v.isDropped(batch); isCommitted {
 			response.Results = append(
 				response.Results,
 				BatchResult{batch.ID, make([]chain.Receipt, len(batch.Operations))},
@@ -272,7 +282,7 @@ func (n *fakeNetwork) serveRequest(s *fakeSession, request Request) {
 		return
 	}
 	id := request.Batch.ID
-	if v.batchCount++; v.refusal != nil {
+	if v.batchCount++; v.refusal != nil && v.isAffected(request.Batch) {
 		n.writeResponse(s, Response{Refusals: []Refusal{{id, *v.refusal, errors.New("refused")}}})
 		return
 	}
@@ -281,7 +291,7 @@ func (n *fakeNetwork) serveRequest(s *fakeSession, request Request) {
 	}
 	s.waiting = append(s.waiting, request.Batch)
 	_, isCommitted := n.committedAt[id]
-	if _, isPending := n.mempool[id]; !isPending && !isCommitted && !v.isCutOff && !v.dropsBatches {
+	if _, isPending := n.mempool[id]; !isPending && !isCommitted && !v.isCutOff && !v.isDropped(request.Batch) {
 		n.mempool[id] = n.now
 	}
 }

@@ -198,22 +198,35 @@ func (m *Machine[Token]) requeueFailedBatches() {
 	m.selector.failedSessions = nil
 }
 
-// sendSubmissions sends in order, as far as flow control allows. It schedules sendAlarm if only time is missing.
+// sendSubmissions sends in order, as far as flow control allows, and skips the cancels and changes that must wait. It
+// schedules sendAlarm if only time is missing.
 func (m *Machine[Token]) sendSubmissions(now time.Time, sendAlarm *alarm) {
 	if current := m.selector.current; current != nil && current.session != nil && current.session.hasResponded {
 		m.flow.credit = current.session.credit
 	}
-	for q := &m.queue; len(q.unsent) > 0; q.unsent[0], q.unsent = nil, q.unsent[1:] {
-		next := q.unsent[0]
+	q := &m.queue
+	isCreditReserved := false // For a submission that was skipped.
+	for index := 0; index < len(q.unsent); {
+		next := q.unsent[index]
 		// A submission that would time out before its result is left to time out unsent.
 		if next.element == nil || next.expiresAt.Sub(now) < min(m.latency.mean, m.config.Timeout/2) {
+			q.removeUnsent(index)
 			continue
 		}
-		canGrow := len(q.unsent) == 1 && next.batches == nil && len(next.operations) < m.config.MaxBatchOperations
-		if m.selector.current == nil || !m.flow.hasCapacity(next.batchLoad) ||
-			!sendAlarm.checkDue(now, m.flow.getSendTime(canGrow)) {
+		hasCapacity := m.flow.hasCapacity(next.batchLoad, isCreditReserved)
+		if m.selector.current == nil || !hasCapacity && next.class == classPayments {
 			return
 		}
+		if isPaused := !sendAlarm.checkDue(now, m.flow.classPauses[next.class].endsAt); isPaused || !hasCapacity {
+			isCreditReserved = isCreditReserved || !isPaused
+			index = max(index+1, q.countUnsentCancels())
+			continue
+		}
+		canGrow := index == len(q.unsent)-1 && next.sendCount == 0 && len(next.operations) < m.config.MaxBatchOperations
+		if !sendAlarm.checkDue(now, m.flow.getSendTime(canGrow)) {
+			return
+		}
+		q.removeUnsent(index)
 		if err := m.signIfNeeded(now, next); err != nil {
 			// A refusal is no proof: a faulty validator can refuse a batch and still forward it.
 			m.finishSubmission(next, Completion[Token]{Cause: err, IsPending: next.sendCount > 0})

@@ -43,9 +43,9 @@ func (s *submission[Token]) getBatch() *chain.Batch { return s.batches[len(s.bat
 // compareKinds orders the submissions of cancels before the others.
 func compareKinds[Token any](a, b *submission[Token]) int {
 	switch {
-	case a.hasOnlyCancels == b.hasOnlyCancels:
+	case (a.class == classCancels) == (b.class == classCancels):
 		return 0
-	case a.hasOnlyCancels:
+	case a.class == classCancels:
 		return -1
 	}
 	return 1
@@ -71,19 +71,18 @@ func (q *queue[Token]) addOperation(
 	q.scratch.Buffer = q.scratch.Buffer[:0]
 	operation.EncodeTo(&q.scratch)
 	var last *submission[Token]
-	isCancel := operation.Kind == chain.KindCancel
+	class := getQuotaClass(&operation)
 	endIndex := len(q.unsent)
-	if isCancel {
-		endIndex = sort.Search(len(q.unsent), func(index int) bool { return !q.unsent[index].hasOnlyCancels })
+	if class == classCancels {
+		endIndex = q.countUnsentCancels()
 	}
-	if endIndex > 0 && q.unsent[endIndex-1].hasOnlyCancels == isCancel && operation.Kind != chain.KindGovern &&
-		q.unsent[endIndex-1].operations[0].Kind != chain.KindGovern {
+	if endIndex > 0 && q.unsent[endIndex-1].class == class && class != classChanges {
 		last = q.unsent[endIndex-1]
 	}
-	if last == nil || last.element == nil || last.batches != nil || len(last.operations) >= config.MaxBatchOperations ||
+	if last == nil || last.element == nil || last.sendCount > 0 || len(last.operations) >= config.MaxBatchOperations ||
 		last.byteCount+len(q.scratch.Buffer) > maxBatchBytes || receivedAt.Before(last.openedAt) ||
 		receivedAt.Sub(last.openedAt) > min(config.Timeout/16, maxOpenDuration) {
-		last = &submission[Token]{openedAt: receivedAt, batchLoad: batchLoad{hasOnlyCancels: isCancel}}
+		last = &submission[Token]{openedAt: receivedAt, batchLoad: batchLoad{class: class}}
 		q.insertWaiting(last)
 		q.unsent = slices.Insert(q.unsent, endIndex, last)
 	}
@@ -93,6 +92,38 @@ func (q *queue[Token]) addOperation(
 		last.expiresAt = expiresAt
 	}
 	q.pendingCount++
+}
+
+// countUnsentCancels returns the number of submissions of cancels, which lead unsent.
+func (q *queue[Token]) countUnsentCancels() int {
+	return sort.Search(len(q.unsent), func(index int) bool { return q.unsent[index].class != classCancels })
+}
+
+// removeUnsent takes time in proportion to index, which is usually 0.
+func (q *queue[Token]) removeUnsent(index int) {
+	copy(q.unsent[1:], q.unsent[:index])
+	q.unsent[0] = nil
+	q.unsent = q.unsent[1:]
+}
+
+// splitSubmission replaces sub, whose callers wait and which is not outstanding, by one submission per operation.
+func (q *queue[Token]) splitSubmission(sub *submission[Token]) {
+	q.removeSubmission(sub)
+	for index, operation := range sub.operations {
+		q.scratch.Buffer = q.scratch.Buffer[:0]
+		operation.EncodeTo(&q.scratch)
+		single := &submission[Token]{
+			operations:   []chain.Operation{operation},
+			tokens:       []Token{sub.tokens[index]},
+			batchLoad:    batchLoad{byteCount: len(q.scratch.Buffer), class: sub.class},
+			openedAt:     sub.openedAt,
+			expiresAt:    sub.expiresAt,
+			sendCount:    sub.sendCount,
+			refusalCount: sub.refusalCount,
+		}
+		q.insertWaiting(single)
+		q.insertUnsent(single)
+	}
 }
 
 func (q *queue[Token]) insertWaiting(sub *submission[Token]) {

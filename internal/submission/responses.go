@@ -79,7 +79,7 @@ func (m *Machine[Token]) handleReceipts(
 		sender.endpoint.failureCount = 0
 	}
 	sender.resultAt, m.selector.lastFailure = now, nil
-	m.flow.recordResult()
+	m.flow.recordResult(sub.class)
 	m.finishSubmission(sub, Completion[Token]{Receipts: receipts})
 }
 
@@ -92,29 +92,36 @@ func (m *Machine[Token]) handleRefusal(now time.Time, sender *session, sub *subm
 	} else {
 		sub.refusalCount++
 	}
+	isPermanent := refusal.Kind == RefusalPermanent || refusal.Kind == RefusalMalformed
+	if isPermanent && !slices.Contains(sub.refusingEndpoints, sender.endpoint) {
+		sender.refusedAt = now
+		sub.refusingEndpoints = append(sub.refusingEndpoints, sender.endpoint)
+	}
 	switch {
 	case sub.session != sender: // The submission is queued, or outstanding elsewhere.
 	case sub.isExpired:
 		m.delaySubmission(now, sub, refusal.Cause)
+	case refusal.Kind == RefusalOverloaded && sub.class != classPayments:
+		m.delayClass(now, sub, refusal.Cause)
 	case refusal.Kind == RefusalOverloaded:
 		m.delaySubmission(now, sub, refusal.Cause)
 		m.flow.isFullyRefused = m.flow.isFullyRefused || m.flow.outstandingBatches == 0
 	case refusal.Kind == RefusalRetryable:
 		m.selector.failEndpoint(now, sender.endpoint, failureUnreliable, refusal.Cause)
 	default:
-		m.handlePermanentRefusal(now, sub, refusal.Cause)
+		m.handlePermanentRefusal(now, sub, refusal)
 	}
 }
 
 // handlePermanentRefusal asks further validators, since one may be misconfigured or faulty.
-func (m *Machine[Token]) handlePermanentRefusal(now time.Time, sub *submission[Token], cause error) {
-	e := sub.session.endpoint
-	if !slices.Contains(sub.refusingEndpoints, e) {
-		sub.refusingEndpoints = append(sub.refusingEndpoints, e)
-	}
+func (m *Machine[Token]) handlePermanentRefusal(now time.Time, sub *submission[Token], refusal Refusal) {
+	cause := refusal.Cause
 	switch {
 	case len(sub.refusingEndpoints) < min(permanentRefusalLimit, len(m.selector.ranked)):
-		m.selector.failEndpoint(now, e, failureUnreliable, cause)
+		m.selector.failEndpoint(now, sub.session.endpoint, failureUnreliable, cause)
+	case refusal.Kind == RefusalMalformed && len(sub.tokens) > 1:
+		m.releaseSession(sub)
+		m.queue.splitSubmission(sub)
 	case sub.refusalCount < sub.sendCount:
 		m.finishPending(sub, errors.New(cause.Error()+"; an earlier copy was not refused"))
 	default:
@@ -126,15 +133,33 @@ func (m *Machine[Token]) handlePermanentRefusal(now time.Time, sub *submission[T
 func (m *Machine[Token]) delaySubmission(now time.Time, sub *submission[Token], cause error) {
 	m.selector.lastFailure = cause
 	if receiver := sub.session; receiver != nil {
-		m.releaseSession(sub)
-		if receiver.outstandingBatches == 0 && m.flow.pauseCount >= maxPauseCount {
+		m.requeueSubmission(sub, cause)
+		if receiver.outstandingBatches == 0 && m.flow.pause.count >= maxPauseCount {
 			m.selector.failEndpoint(now, receiver.endpoint, failureUnreliable, cause)
 		}
-		if sub.tokens == nil {
-			m.finishPending(sub, cause)
-		} else {
-			m.queue.insertUnsent(sub)
-		}
 	}
-	m.flow.pauseSending(now, m.backoff)
+	m.flow.pause.startNext(now, m.backoff)
+}
+
+// delayClass queues the outstanding sub to be sent again after a pause of its class alone. The refusals may be false,
+// so after every maxPauseCount pauses the next endpoint is asked at once.
+func (m *Machine[Token]) delayClass(now time.Time, sub *submission[Token], cause error) {
+	m.selector.lastFailure = cause
+	refusing := sub.session.endpoint
+	m.requeueSubmission(sub, cause)
+	pause := &m.flow.classPauses[sub.class]
+	if pause.startNext(now, m.backoff) && pause.count%(maxPauseCount+1) == 0 {
+		m.selector.failEndpoint(now, refusing, failureUnreliable, cause)
+		pause.endsAt = now
+	}
+}
+
+// requeueSubmission takes sub from its session, and queues it unless it has timed out.
+func (m *Machine[Token]) requeueSubmission(sub *submission[Token], cause error) {
+	m.releaseSession(sub)
+	if sub.tokens == nil {
+		m.finishPending(sub, cause)
+	} else {
+		m.queue.insertUnsent(sub)
+	}
 }

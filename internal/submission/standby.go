@@ -15,6 +15,8 @@ const (
 	// stagnationDelay is the time without a new height, on an endpoint that owes results, after which the standbys
 	// are asked whether the chain has moved on.
 	stagnationDelay = 200 * time.Millisecond
+	// refusalDrainDuration keeps a session open for further refusals, without which their batches would stay pending.
+	refusalDrainDuration = time.Second
 	// idleTimeout is the time without a submission after which the client stops its pings.
 	idleTimeout = 30 * time.Second
 	// Sessions beyond the preferred ranks open at openInterval, after a burst. In a partition no validator is ready,
@@ -56,7 +58,8 @@ func (s *selector) maintainStandbys(now time.Time) {
 	}
 	for _, open := range slices.Clone(s.sessions) {
 		e := open.endpoint
-		isNeeded := e.rank <= lastRank && (e.failure == nil || open.isPingPending && !open.hasResponded)
+		isNeeded := e.rank <= lastRank && (e.failure == nil || open.isPingPending && !open.hasResponded) ||
+			now.Sub(open.refusedAt) < refusalDrainDuration
 		if !isNeeded && e.rank >= preferredCount && e != s.current && open.outstandingBatches == 0 {
 			if e.failure != nil && !now.Before(e.failure.retryAt) {
 				s.failEndpoint(now, e, failureUnavailable, e.failure.cause) // Its ping did not restore it.

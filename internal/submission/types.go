@@ -113,6 +113,8 @@ const (
 	RefusalExpired
 	// RefusalPermanent means that no honest validator accepts it.
 	RefusalPermanent
+	// RefusalMalformed is RefusalPermanent for a cause that may lie in only some of the batch's operations.
+	RefusalMalformed
 )
 
 // Refusal is a validator's unproven statement that it gives no result for a batch.

@@ -1,6 +1,6 @@
 import { decode } from "./codec.js";
 import { confirmEndedEpochs } from "./ended_epochs.js";
-import { PendingError, QueueFullError, RefusedCopyError, requireFormat } from "./errors.js";
+import { PendingError, QueueFullError, RefusalError, RefusedCopyError, requireFormat } from "./errors.js";
 import { BatchExpiredError } from "./endpoint.js";
 import type { Attempt } from "./failover.js";
 import type { SigningKey } from "./keys.js";
@@ -39,6 +39,8 @@ interface Submission {
   receipts: Receipt[];
   /** Whether its caller has had an answer. */
   isFinished: boolean;
+  /** Whether it needs a batch of its own, since validators have refused one that it shared. */
+  isIsolated?: boolean;
   /** The failure of its latest attempt. */
   lastError: unknown;
   resolve: (receipts: Receipt[]) => void;
@@ -57,8 +59,9 @@ function hasOnlyCancels({ operations }: Submission): boolean {
   return operations.every(({ kind }) => kind === "cancel");
 }
 
-function hasChange({ operations }: Submission): boolean {
-  return operations.some(({ kind }) => kind === "govern");
+/** A change may replace the key, so its call has a batch of its own. */
+function needsOwnBatch({ operations, isIsolated = false }: Submission): boolean {
+  return isIsolated || operations.some(({ kind }) => kind === "govern");
 }
 
 /** Signs the operations that are waiting as one batch, with a bounded number of batches outstanding. */
@@ -69,6 +72,7 @@ export class Submitter {
   readonly #maxOperationBytes: number;
   #pendingOperationCount = 0;
   #outstandingBatchCount = 0;
+  #outstandingCancelBatchCount = 0;
   #isFlushScheduled = false;
   #meanLatencyMs: number | undefined;
 
@@ -123,7 +127,9 @@ export class Submitter {
     this.#isFlushScheduled = true;
     setImmediate(() => {
       this.#isFlushScheduled = false;
-      while (this.#queue.length > 0 && this.#outstandingBatchCount < MAX_OUTSTANDING_BATCHES) {
+      // Cancels that wait for their quota leave one batch to the other operations.
+      const limit = Math.max(MAX_OUTSTANDING_BATCHES, this.#outstandingCancelBatchCount + 1);
+      while (this.#queue.length > 0 && this.#outstandingBatchCount < limit) {
         void this.#sendBatch(this.#takeSubmissions(this.#queue));
       }
       while (this.#cancelQueue.length > 0 && this.#outstandingBatchCount <= MAX_OUTSTANDING_BATCHES) {
@@ -135,8 +141,7 @@ export class Submitter {
   #takeSubmissions(queue: Submission[]): Submission[] {
     let [operationCount, byteCount] = [0, 0];
     const excessIndex = queue.findIndex((next, index) => {
-      // A change may replace the key, so its call has a batch of its own.
-      if (index > 0 && (hasChange(next) || hasChange(queue[0]!))) return true;
+      if (index > 0 && (needsOwnBatch(next) || needsOwnBatch(queue[0]!))) return true;
       operationCount += next.operations.length;
       byteCount += next.byteCount;
       return operationCount > MAX_BATCH_OPERATIONS || byteCount > this.#maxOperationBytes;
@@ -151,7 +156,9 @@ export class Submitter {
       Math.max(2 * (this.#meanLatencyMs ?? INITIAL_LATENCY_MS), MIN_HEDGE_DELAY_MS) + minBlockIntervalMs;
     const deadlineMs = Math.max(...submissions.map((submission) => submission.deadlineMs));
     let signed = { submissions, batch: "", atMs: -Infinity };
+    const isCancelBatch = submissions.every(hasOnlyCancels);
     this.#outstandingBatchCount++;
+    if (isCancelBatch) this.#outstandingCancelBatchCount++;
     try {
       await this.network.collectAnswers({ deadlineMs, hedgeDelayMs, isSubmission: true }, async (attempt) => {
         if (submissions.every(({ isFinished }) => isFinished)) return;
@@ -169,9 +176,16 @@ export class Submitter {
         }
       });
     } catch (error) {
-      for (const submission of submissions) this.#rejectSubmission(submission, error);
+      if (submissions.length > 1 && error instanceof RefusalError && error.code === "invalid_argument") {
+        // The cause may lie in one call's operations.
+        for (const submission of submissions) submission.isIsolated = true;
+        (isCancelBatch ? this.#cancelQueue : this.#queue).unshift(...submissions);
+      } else {
+        for (const submission of submissions) this.#rejectSubmission(submission, error);
+      }
     } finally {
       this.#outstandingBatchCount--;
+      if (isCancelBatch) this.#outstandingCancelBatchCount--;
       this.#scheduleFlush();
     }
   }

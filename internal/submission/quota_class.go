@@ -1,0 +1,45 @@
+package submission
+
+import (
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+// quotaClass selects the ledger's quota that a batch costs. A class that waits for its quota must not stop the others.
+type quotaClass uint8
+
+const (
+	classPayments quotaClass = iota
+	classCancels
+	classChanges
+	classCount
+)
+
+func getQuotaClass(operation *chain.Operation) quotaClass {
+	switch operation.Kind {
+	case chain.KindCancel:
+		return classCancels
+	case chain.KindGovern:
+		return classChanges
+	default:
+		return classPayments
+	}
+}
+
+// sendPause is the backoff after refusals.
+type sendPause struct {
+	endsAt time.Time
+	// count counts the pauses since the last result.
+	count int
+}
+
+// startNext starts a longer pause than the last, unless that one still lasts.
+func (p *sendPause) startNext(now time.Time, backoff *Backoff) (isStarted bool) {
+	if now.Before(p.endsAt) {
+		return false
+	}
+	p.count++
+	p.endsAt = now.Add(backoff.ComputeDelay(p.count, MaxRetryDelay))
+	return true
+}
