@@ -12,3 +12,4 @@ A new rejection reason would have helped only under protocol 4.
 **Cost.** One lookup per member, for at most 3 s. A change that another program, or an [earlier release](change-of-previous-release-reported-rejected.md) with other signatures, submitted under another ID is still reported as rejected; `governance check` says that it has applied.
 
 **Test.** `TestAppliedChangeIsARepeatWithMoreSignaturesAndForAnotherMember`.
+`TestKnownIssueChangeThatAnotherProgramHasAppliedIsReportedAsRejected` shows what remains.

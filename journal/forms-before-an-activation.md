@@ -49,3 +49,4 @@ as before protocol 3. A time limit after the activation was rejected, since an i
 
 Cost: an earlier release's form without an outcome can be cancelled, as that release would have done. Machines with separate journals are not
 covered, as before protocol 3. Test: `TestFormInFlightAtTheActivationIsNotPaidBesideALaterForm` in `internal/backoffice/importer`.
+`TestKnownIssueTwoMachinesPayTwoFormsInFlightUnderProtocolV2` shows those machines. Only the ledger sees both forms, and its results before protocol 3 are frozen.

@@ -20,3 +20,4 @@ A third independent test, by a model, then paid it with a later `CreDtTm` (`publ
 
 The present rule asks only which `TxId` the conflict had: the precondition shows it, or else the journal of the machine that sent it. If neither does, the memo binds for 6 days.
 Cost: before protocol 3, on another machine, a distinct payment without a `UETR` that has its terms and memo gets `conflict` for that time. Test: `TestPublicConflictBindsEveryFormWithItsTransactionID`.
+`TestKnownIssuePublicConflictOfProtocolV2RejectsAnotherPaymentOnAnotherMachine` shows that cost.

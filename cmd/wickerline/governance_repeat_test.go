@@ -46,8 +46,8 @@ func TestAppliedChangeIsARepeatWithMoreSignaturesAndForAnotherMember(t *testing.
 	require.Equal(t, position, output["position"])
 }
 
-func TestChangeThatAppliedUnderTheIDOfAnEarlierReleaseIsARepeat(t *testing.T) {
-	t.Parallel()
+// applyChangeWithSDK applies a change under idFormat, which takes a hash of its payload.
+func applyChangeWithSDK(t *testing.T, idFormat string) (profilePath, changePath string) {
 	network := devnettest.Start(t, devnet.Options{ValidatorCount: 1})
 	member, path := network.Members[0], filepath.Join(t.TempDir(), "change.json")
 	for _, arguments := range [][]string{
@@ -62,14 +62,28 @@ func TestChangeThatAppliedUnderTheIDOfAnEarlierReleaseIsARepeat(t *testing.T) {
 	operation := client.NewOperation(client.KindGovern)
 	operation.Payload = change.EncodePayload()
 	payloadHash := sha256.Sum256([]byte(operation.Payload))
-	operation.ID = fmt.Sprintf("change-%x-1", payloadHash[:10])
+	operation.ID = fmt.Sprintf(idFormat, payloadHash[:10])
 	submitter, err := client.New(network.GetClientConfig(0))
 	require.NoError(t, err)
 	defer submitter.Close()
 	receipt, err := submitter.Submit(devnettest.NewContext(t), operation)
 	require.NoError(t, err)
 	require.True(t, receipt.Result.IsApplied())
-	requireOutcome(t, "settled", 0, member.GetProfilePath(), "governance", "submit", path)
+	return member.GetProfilePath(), path
+}
+
+func TestChangeThatAppliedUnderTheIDOfAnEarlierReleaseIsARepeat(t *testing.T) {
+	t.Parallel()
+	profilePath, path := applyChangeWithSDK(t, "change-%x-1")
+	requireOutcome(t, "settled", 0, profilePath, "governance", "submit", path)
+}
+
+// Expected: the command reports the change as applied. The ledger rejects a repeat like an invalid change.
+func TestKnownIssueChangeThatAnotherProgramHasAppliedIsReportedAsRejected(t *testing.T) {
+	t.Parallel()
+	profilePath, path := applyChangeWithSDK(t, "other-%x")
+	output, _ := runClientCommand(t, profilePath, "governance", "submit", path)
+	require.Equal(t, "rejected", output["outcome"])
 }
 
 func TestVoteUndoesARetentionThatIsShorterThanTheBlockInterval(t *testing.T) {

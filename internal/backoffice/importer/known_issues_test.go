@@ -61,3 +61,36 @@ func TestKnownIssuePublicPaymentOfAnEarlierReleaseAnswersForAnotherCustomer(t *t
 	}
 	f.requireCredited(25)
 }
+
+// Expected: the form in flight fails its precondition, as from protocol 3 on.
+func TestKnownIssueTwoMachinesPayTwoFormsInFlightUnderProtocolV2(t *testing.T) {
+	f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV2})
+	now := time.Now()
+	concurrent := f.validate(buildCreditTransfer(now, transactionID+firstUETR, ""))
+	f.moveToAnotherMachine()
+	require.Equal(t, "settled", f.importText(buildCreditTransfer(now, transactionID, "")))
+	_, results := f.submit(t.Context(), concurrent)
+	require.Equal(t, "settled", results[0].Outcome)
+	f.requireCredited(50)
+}
+
+// Expected: a new export of a paid payment is not paid. The next payment of a weekly series has the same bytes.
+func TestKnownIssueExportWithANewUETRAndDateIsPaidAgainAfterSixDays(t *testing.T) {
+	f := startXMLFixture(t)
+	require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID+firstUETR, "1")))
+	f.passTime(6*day + time.Hour)
+	require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID+secondUETR, "1")))
+	f.requireCredited(200)
+}
+
+// Expected: the other customer's payment settles, as on the first machine. No block has the TxId of the conflict.
+func TestKnownIssuePublicConflictOfProtocolV2RejectsAnotherPaymentOnAnotherMachine(t *testing.T) {
+	runWithPublicMemos(t, []uint32{chain.ProtocolV2}, func(f *fixture) {
+		require.Equal(f.t, "settled", f.importText(f.buildPayment("a", transactionID+firstUETR, "3")))
+		text := f.buildPayment("customer-b", secondTransactionID+firstUETR, "2")
+		require.Equal(f.t, "conflict", f.importText(text))
+		f.moveToAnotherMachine()
+		other := strings.NewReplacer(secondTransactionID+firstUETR, "<TxId>3</TxId>", "customer-b", "customer-c")
+		require.Equal(f.t, "conflict", strings.TrimSuffix(f.importText(other.Replace(text)), " earlier"))
+	})
+}
