@@ -6,8 +6,8 @@ import (
 	"github.com/wickerline/wickerline/internal/storage/store"
 )
 
-// salvageBlocks restores the blocks of damaged whose own bytes are intact in an invalid frame, and returns their number.
-// It reads whole segments, so it tries each range once.
+// salvageBlocks restores the blocks of damaged whose own bytes are intact in an invalid frame or in an extent with a
+// damaged index, and returns their number. It reads whole files, so it tries each range once.
 func (s *Service) salvageBlocks(ctx context.Context, blocks *store.Store, damaged store.Gap) (count int) {
 	epochs, err := blocks.BuildEpochHistory(s.config.Genesis)
 	if err != nil || s.salvagedRanges[damaged] {
@@ -26,7 +26,7 @@ func (s *Service) salvageBlocks(ctx context.Context, blocks *store.Store, damage
 			continue
 		}
 		if err := blocks.RestoreBlocks(height, []store.StoredBlock{block}); err != nil {
-			s.config.Logger.Error("cannot store a block from a damaged frame", "height", height, "error", err)
+			s.config.Logger.Error("cannot store a block from a damaged file", "height", height, "error", err)
 			break
 		}
 		count++

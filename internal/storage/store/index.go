@@ -35,6 +35,11 @@ func readIndexEntry(fs disk.FS, name string, index uint64) (location, error) {
 		return location{}, fmt.Errorf("%s is %w: it has version %d; expected %d", name, ErrDamaged, version[0],
 			indexVersion)
 	}
+	return readLocationAt(fs, name, index)
+}
+
+// readLocationAt reads the entry at index of an index or extent, without the file's version.
+func readLocationAt(fs disk.FS, name string, index uint64) (location, error) {
 	data, err := readRange(fs, name, 1+int64(index)*locationBytes, locationBytes)
 	if err != nil {
 		return location{}, err

@@ -33,8 +33,9 @@ func compareExtents(a, b extent) int {
 	return cmp.Or(cmp.Compare(a.first, b.first), cmp.Compare(a.last, b.last))
 }
 
+// readBlock ignores the version, which no checksum covers. The entry's height and checksum validate the block.
 func (e extent) readBlock(fs disk.FS, height uint64) (StoredBlock, error) {
-	entry, err := readIndexEntry(fs, e.getPath(), height-e.first)
+	entry, err := readLocationAt(fs, e.getPath(), height-e.first)
 	if err != nil {
 		return StoredBlock{}, err
 	}
@@ -45,7 +46,11 @@ func (e extent) readBlock(fs disk.FS, height uint64) (StoredBlock, error) {
 	if err != nil {
 		return StoredBlock{}, err
 	}
-	return codec.Decode(body, ReadStoredBlock)
+	block, err := codec.Decode(body, ReadStoredBlock)
+	if err != nil {
+		err = fmt.Errorf("%s is %w: %w", e.getPath(), ErrDamaged, err)
+	}
+	return block, err
 }
 
 // listExtents finds the extents and removes what an interrupted write left.
@@ -141,18 +146,21 @@ func (s *Store) readRestored(height uint64, cause error) (StoredBlock, error) {
 }
 
 // pruneExtents removes the extents that end below both belowHeight and the segments. Any other may replace a damaged or
-// skipped block that is still within the log's range. The caller holds pruneMutex.
+// skipped block that is still within the log's range, and so may one that starts within a retained extent.
+// The caller holds pruneMutex.
 func (s *Store) pruneExtents(belowHeight uint64) error {
 	s.mutex.Lock()
 	belowHeight = min(belowHeight, s.logBase)
 	previous := s.extents
-	s.extents = slices.DeleteFunc(slices.Clone(previous), func(e extent) bool { return e.last < belowHeight })
+	firstRetainedHeight := belowHeight
+	if index := slices.IndexFunc(previous, func(e extent) bool { return e.last >= belowHeight }); index >= 0 {
+		firstRetainedHeight = previous[index].first
+	}
+	obsoleteCount, _ := slices.BinarySearchFunc(previous, extent{first: firstRetainedHeight}, compareExtents)
+	s.extents = previous[obsoleteCount:]
 	s.setLogBase(s.logBase)
 	s.mutex.Unlock()
-	for _, e := range previous {
-		if e.last >= belowHeight {
-			continue
-		}
+	for _, e := range previous[:obsoleteCount] {
 		s.sealedBytes.Add(-readFileSize(s.fs, e.getPath()))
 		if err := s.fs.Remove(e.getPath()); err != nil && !errors.Is(err, iofs.ErrNotExist) {
 			return fmt.Errorf("prune restored blocks: %w", err)

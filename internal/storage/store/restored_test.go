@@ -118,3 +118,47 @@ func TestGrowthOfTheSizeIsThatOfTheFilesAfterASnapshotAndBackfill(t *testing.T) 
 	require.NoError(t, s.SkipTo(Skip{Height: 200}))
 	require.InDelta(t, fs.GetUsedBytes()-usedBytes, s.GetSize()-size, 100)
 }
+
+// openStoreWithExtent returns a log whose blocks 1 to 10 are in one extent, and whose blocks 11 to 13 are in segments.
+func openStoreWithExtent(t *testing.T, fs disk.FS) *Store {
+	t.Helper()
+	s := openStore(t, fs, smallOptions)
+	require.NoError(t, s.SkipTo(Skip{Height: 10}))
+	commitBlocks(t, s, 3)
+	require.NoError(t, restoreFrom(t, s, 1, 10))
+	return s
+}
+
+func TestDamagedVersionOfAnExtentCostsNoBlock(t *testing.T) {
+	fs := disk.NewMemory()
+	s := openStoreWithExtent(t, fs)
+	require.NoError(t, fs.FlipBit(extent{1, 10}.getPath(), 0))
+	require.Empty(t, listUnreadableHeights(t, s, 13))
+}
+
+// The checksum of an empty body is zero, so such an entry passes its checksum.
+func TestExtentEntryWithZeroLengthAndChecksumIsDamage(t *testing.T) {
+	fs := disk.NewMemory()
+	s := openStoreWithExtent(t, fs)
+	name := extent{1, 10}.getPath()
+	data := readFile(t, fs, name)
+	clear(data[1+locationBytes-8 : 1+locationBytes])
+	require.NoError(t, disk.ReplaceFile(fs, name, data))
+	_, err := s.ReadStored(1)
+	require.ErrorIs(t, err, ErrDamaged)
+}
+
+func TestPruningKeepsTheRepairedBlocksOfARetainedExtent(t *testing.T) {
+	fs := disk.NewMemory()
+	s := openStoreWithExtent(t, fs)
+	for index := range uint64(2) {
+		require.NoError(t, fs.FlipBit(extent{1, 10}.getPath(), int64(8*(1+index*locationBytes))))
+		require.NoError(t, restoreFrom(t, s, index+1, index+1))
+	}
+	require.NoError(t, s.Prune(5))
+	require.Empty(t, listUnreadableHeights(t, s, 13))
+	require.NoError(t, s.Prune(11))
+	names, err := fs.ListDirectory(restoredDirectory)
+	require.NoError(t, err)
+	require.Empty(t, names)
+}

@@ -18,13 +18,55 @@ const maxCutCommitBytes = 1 << 30
 var commitRecordPrefix = []byte{recordCommit, 0, 0, 0}
 
 // FindUncheckedCommits yields, by height, whatever has the form of a commit of heights in the segments, also in invalid
-// frames. No checksum covers the certificates and results, so the caller must verify each block.
+// frames, and in the extents, whatever their indexes hold. No checksum covers the certificates and results, so the
+// caller must verify each block.
 func FindUncheckedCommits(s *Store, heights Gap) iter.Seq2[uint64, StoredBlock] {
-	return scanSegments(s, heights, true)
+	return func(yield func(uint64, StoredBlock) bool) {
+		s.mutex.Lock()
+		extents := s.extents
+		s.mutex.Unlock()
+		scans := []iter.Seq2[uint64, StoredBlock]{scanSegments(s, heights, true)}
+		for _, e := range extents {
+			if overlap := (Gap{max(e.first, heights.First), min(e.last, heights.Last)}); overlap.First <= overlap.Last {
+				scans = append(scans, scanExtent(s, e, overlap))
+			}
+		}
+		for _, scan := range scans {
+			for height, block := range scan {
+				if !yield(height, block) {
+					return
+				}
+			}
+		}
+	}
 }
 
-// scanSegments is FindUncheckedCommits. Unless acceptsUnreadablePages, it omits each segment that has one: a start
-// leaves those to recoverRetainedSegments, since the error may be temporary.
+// scanExtent is FindUncheckedCommits for one extent. It locates each block by the chain ID in its header, so a damaged
+// length prefix costs no later block.
+func scanExtent(s *Store, e extent, heights Gap) iter.Seq2[uint64, StoredBlock] {
+	const chainIDOffset = 5 // The length prefix of StoredBlock.Block and the header's version precede it.
+	return func(yield func(uint64, StoredBlock) bool) {
+		data, _, err := recordlog.ReadIntactPages(s.fs, e.getPath())
+		if err != nil {
+			return
+		}
+		for len(data) > chainIDOffset {
+			offset := bytes.Index(data[chainIDOffset:], s.chainID[:])
+			if offset < 0 {
+				return
+			}
+			block := ReadStoredBlock(codec.NewReader(data[offset:]))
+			height := chain.ReadHeader(codec.NewReader(block.Block)).Height
+			if heights.Contains(height) && !yield(height, block) {
+				return
+			}
+			data = data[offset+1:]
+		}
+	}
+}
+
+// scanSegments is FindUncheckedCommits for the segments. Unless acceptsUnreadablePages, it omits each segment that has
+// one: a start leaves those to recoverRetainedSegments, since the error may be temporary.
 func scanSegments(s *Store, heights Gap, acceptsUnreadablePages bool) iter.Seq2[uint64, StoredBlock] {
 	return func(yield func(uint64, StoredBlock) bool) {
 		s.mutex.Lock()
