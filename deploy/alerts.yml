@@ -119,7 +119,13 @@ groups:
         annotations:
           summary: "Stored blocks are unreadable, and no peer has supplied them. Follow the runbook for damaged data."
       - alert: WickerlineBlocksRepaired
-        expr: increase(wickerline_repaired_blocks_total[1h]) > 0 or increase(wickerline_damaged_files_total[1h]) > 0
+        # A repair at a start or takeover precedes the first scrape, so a new series or process needs no increase.
+        expr: >-
+          increase(wickerline_repaired_blocks_total[1h]) > 0 or increase(wickerline_damaged_files_total[1h]) > 0
+          or (wickerline_repaired_blocks_total > 0 unless last_over_time(wickerline_repaired_blocks_total[1h] offset 1h))
+          or (wickerline_damaged_files_total > 0 unless last_over_time(wickerline_damaged_files_total[1h] offset 1h))
+          or ((wickerline_repaired_blocks_total > 0 or wickerline_damaged_files_total > 0)
+          and time() - process_start_time_seconds < 3600)
         labels: {severity: warning}
         annotations:
           summary: "Damaged blocks or files were repaired. Check the disk."

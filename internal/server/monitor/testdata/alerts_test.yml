@@ -50,3 +50,27 @@ tests:
         eval_time: 1m
         exp_samples:
           - {labels: '{alertname="WickerlineDuplicateInstance"}', value: 1}
+  - name: a repair that precedes the first scrape of a process alerts for an hour
+    interval: 1m
+    input_series:
+      - {series: 'wickerline_damaged_files_total{instance="file"}', values: _x70 1x80}
+      - {series: 'process_start_time_seconds{instance="file"}', values: _x70 4190x80}
+      - {series: 'wickerline_repaired_blocks_total{instance="block"}', values: _x70 1x80}
+      - {series: 'process_start_time_seconds{instance="block"}', values: _x70 4190x80}
+      - {series: 'wickerline_damaged_files_total{instance="standby"}', values: _x70 1x80}
+      - {series: 'process_start_time_seconds{instance="standby"}', values: 0x150}
+      - {series: 'wickerline_damaged_files_total{instance="restarted"}', values: 1x150}
+      - {series: 'process_start_time_seconds{instance="restarted"}', values: 0x69 4190x80}
+      - {series: 'wickerline_damaged_files_total{instance="intact"}', values: _x70 0x80}
+      - {series: 'process_start_time_seconds{instance="intact"}', values: _x70 4190x80}
+      - {series: 'wickerline_damaged_files_total{instance="missed-scrapes"}', values: 1x74 stale _x10 1x65}
+      - {series: 'process_start_time_seconds{instance="missed-scrapes"}', values: 0x74 stale _x10 0x65}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="WickerlineBlocksRepaired"})
+        eval_time: 72m
+        exp_samples:
+          - {labels: '{instance="file"}', value: 1}
+          - {labels: '{instance="block"}', value: 1}
+          - {labels: '{instance="standby"}', value: 1}
+          - {labels: '{instance="restarted"}', value: 1}
+      - {expr: ALERTS, eval_time: 140m, exp_samples: []}
