@@ -95,6 +95,8 @@ type ValidatorReport struct {
 	IsStopUnacknowledged bool `json:"stop_unacknowledged,omitempty"`
 	// IsSlow means that its answer to that reservation reports a slow disk or signer.
 	IsSlow bool `json:"slow,omitempty"`
+	// UnreachablePeers holds the indexes in Report.Validators that it does not reach, according to that answer.
+	UnreachablePeers chain.Bitmap `json:"unreachable_peers,omitempty"`
 	// Voting means that the validator says that it signs and its recent votes have arrived, or that it has voted in
 	// the round in which the chain is stalled. It is false if its clock makes it refuse proposals.
 	Voting        bool   `json:"voting"`
@@ -195,6 +197,7 @@ func (r *Report) addValidators(status *replica.Status) {
 			v.HasReservedStop = peer.HasReservedStop
 			v.IsStopUnacknowledged = peer.IsStopUnacknowledged
 			v.IsSlow = peer.IsSlow
+			v.UnreachablePeers = peer.UnreachablePeers
 			v.Voting = !v.Silent && peer.Signing && !status.Absent.Has(index)
 		}
 		if index == status.Proposer {

@@ -32,7 +32,7 @@ type StopVerdict struct {
 func (v StopVerdict) AwaitsAcknowledgement() bool { return v.Safe && v.awaitsAcknowledgement }
 
 // RequireAcknowledgements returns v, withdrawn if it needs a validator that has not acknowledged the reporting one's
-// reservation, or that has answered that it is slow.
+// reservation, or that has answered that it is slow or does not reach another one.
 func (v StopVerdict) RequireAcknowledgements() StopVerdict {
 	if v.Safe && v.unconfirmedReason != "" {
 		v.Safe = false
@@ -92,6 +92,12 @@ func (r *Report) applyAcknowledgements(verdict *StopVerdict, marginStake int64) 
 	pendingNames, pendingStake := r.describeValidators(func(v ValidatorReport) bool {
 		return isCounted(v) && v.IsStopUnacknowledged
 	})
+	disconnected := r.findDisconnectedValidators(func(v ValidatorReport) bool {
+		return isCounted(v) && !v.IsSlow && !v.IsStopUnacknowledged && v.Name != r.Name
+	})
+	disconnectedNames, disconnectedStake := r.describeValidators(func(v ValidatorReport) bool {
+		return disconnected[v.Name]
+	})
 	switch spareStake := verdict.SpareStakeAfterStop - slowStake; {
 	case spareStake < marginStake:
 		verdict.unconfirmedReason = fmt.Sprintf(" But that counts these, which report a slow disk or signer: %s.", slowNames)
@@ -99,6 +105,44 @@ func (r *Report) applyAcknowledgements(verdict *StopVerdict, marginStake int64) 
 		verdict.awaitsAcknowledgement = true
 		verdict.unconfirmedReason = fmt.Sprintf(
 			" But that counts these, which have not acknowledged the reservation and may be about to stop: %s.", pendingNames)
+	case spareStake-pendingStake-disconnectedStake < marginStake:
+		verdict.awaitsAcknowledgement = spareStake-disconnectedStake >= marginStake
+		verdict.unconfirmedReason = fmt.Sprintf(
+			" But that counts these, which lack a working connection to another remaining validator: %s.", disconnectedNames)
+	}
+}
+
+// findDisconnectedValidators returns the names of validators without which all that match isCounted reach each other.
+// The minimal such set is a vertex cover. This greedy approximation can only be larger, which refuses a stop.
+func (r *Report) findDisconnectedValidators(isCounted func(ValidatorReport) bool) map[string]bool {
+	unreachableIndexes := make([][]int, len(r.Validators))
+	unreachableStakes := make([]uint64, len(r.Validators))
+	for index, v := range r.Validators {
+		for peerIndex, peer := range r.Validators {
+			isLinkDown := v.UnreachablePeers.Has(peerIndex) || peer.UnreachablePeers.Has(index)
+			if isLinkDown && isCounted(v) && isCounted(peer) {
+				unreachableIndexes[index] = append(unreachableIndexes[index], peerIndex)
+				unreachableStakes[index] += peer.Stake
+			}
+		}
+	}
+	disconnected := map[string]bool{}
+	for {
+		var worstIndex int
+		var worstRatio float64
+		for index, v := range r.Validators {
+			if ratio := float64(unreachableStakes[index]) / float64(v.Stake); !disconnected[v.Name] && ratio > worstRatio {
+				worstIndex = index
+				worstRatio = ratio
+			}
+		}
+		if worstRatio == 0 {
+			return disconnected
+		}
+		disconnected[r.Validators[worstIndex].Name] = true
+		for _, peerIndex := range unreachableIndexes[worstIndex] {
+			unreachableStakes[peerIndex] -= r.Validators[worstIndex].Stake
+		}
 	}
 }
 

@@ -65,3 +65,29 @@ func TestRemovedValidatorMayStopUnlessAnUpcomingEpochReadmitsIt(t *testing.T) {
 	f.status.UpcomingEpochs = append(f.status.UpcomingEpochs, readmission)
 	require.False(t, f.buildReport(f.status).EvaluateStop(0).Safe)
 }
+
+func TestStopNeedsAQuorumWhoseMembersReachEachOther(t *testing.T) {
+	// Validator 0 of 9 stops, and a quorum is 7.
+	for name, testCase := range map[string]struct {
+		unreachableIndexes map[int][]int
+		isSafe             bool
+	}{
+		"one failed link":                 {map[int][]int{1: {2}, 2: {1}}, true},
+		"two disjoint failed links":       {map[int][]int{1: {2}, 3: {4}}, false},
+		"one peer reaches no other":       {map[int][]int{8: {1, 2, 3, 4, 5, 6, 7}}, true},
+		"several report the same peer":    {map[int][]int{1: {8}, 2: {8}, 3: {8}}, true},
+		"two peers form a partition":      {map[int][]int{7: {1, 2, 3, 4, 5, 6}, 8: {1, 2, 3, 4, 5, 6}}, false},
+		"link to the validator that asks": {map[int][]int{1: {0}, 3: {4}}, true},
+		"index beyond the epoch":          {map[int][]int{1: {100}, 2: {101}}, true},
+	} {
+		f := newFixture(t)
+		for index, peerIndexes := range testCase.unreachableIndexes {
+			for _, peerIndex := range peerIndexes {
+				f.status.Peers[index].UnreachablePeers.Set(peerIndex)
+			}
+		}
+		verdict := f.buildReport(f.status).EvaluateStop(0)
+		require.False(t, verdict.AwaitsAcknowledgement(), name)
+		require.Equal(t, testCase.isSafe, verdict.RequireAcknowledgements().Safe, name)
+	}
+}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -75,4 +76,35 @@ func TestSlowDiskIsReportedAlsoWhileTheQuorumWaitsForIt(t *testing.T) {
 		require.Equal(t, syncTime > 0, s.getPeerStatus(0, 3).IsSlow)
 		require.False(t, s.getPeerStatus(0, 1).IsSlow)
 	}
+}
+
+// startPartialPartition returns four validators, of which 3 exchanges frames only with 0.
+func startPartialPartition(t *testing.T, fault linkFault) scenario {
+	s := startScenario(t, newConfig(1, 4, 4))
+	fault.selects = func(from, to *machine) bool {
+		return from != s.machines[0] && to != s.machines[0] && (from == s.machines[3] || to == s.machines[3])
+	}
+	s.addLinkFault(fault)
+	s.runFor(25 * time.Second)
+	return s
+}
+
+func TestAcknowledgementReportsUnreachablePeers(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []linkFault{{isCut: true}, {lossRate: 1}} {
+		s := startPartialPartition(t, fault)
+		s.reserveStop(0, true)
+		s.runFor(time.Second)
+		for index, expected := range map[int][]int{1: {3}, 2: {3}, 3: {1, 2}} {
+			require.Equal(t, expected, slices.Collect(s.getPeerStatus(0, index).UnreachablePeers.IterateIndexes()))
+		}
+	}
+}
+
+// diagnose and the status page reserve no stop, so their margin assumes that the peers reach each other.
+func TestKnownIssueFailedLinkBetweenPeersIsUnknownWithoutAReservation(t *testing.T) {
+	t.Parallel()
+	status := startPartialPartition(t, linkFault{isCut: true}).getPeerStatus(0, 3)
+	require.True(t, status.Signing)
+	require.Empty(t, status.UnreachablePeers)
 }

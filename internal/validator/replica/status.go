@@ -129,7 +129,9 @@ type PeerStatus struct {
 	IsStopUnacknowledged bool
 	// IsSlow means that its answer to the active reservation reports a slow disk or signer.
 	IsSlow bool
-	Height uint64
+	// UnreachablePeers holds the indexes of the validators that it does not reach, according to that answer.
+	UnreachablePeers chain.Bitmap
+	Height           uint64
 	// ClockOffset is the peer's clock minus the local clock, from the last probe.
 	ClockOffset time.Duration
 }
@@ -225,7 +227,7 @@ func (r *Replica) GetStatus() Status {
 				HasFence:     p.FenceHeight < component.StandbyFence && !p.IsStopping,
 				HasIntactLog: r.voter.Rejoin.HasIntactLog(view, p.Name),
 			}
-			status.Peers[index].addStopState(view.Now, r.peers, p)
+			status.Peers[index].addStopState(view, r.peers, p)
 		}
 		if r.peers.Participation.IsAbsent(view, index) {
 			status.Absent.Set(index)

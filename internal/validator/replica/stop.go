@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/internal/validator/component"
@@ -45,18 +46,29 @@ func sendStopReservation(env *component.Environment, name string, protocol, id u
 func (c *components) buildStopAcknowledgement(
 	view component.View, table *peers.Table, id uint32,
 ) *wire.StopAcknowledgement {
-	return &wire.StopAcknowledgement{
+	answer := &wire.StopAcknowledgement{
 		ID: id, HasReservation: view.Now < table.OwnStopReservedUntil,
 		IsSlow: c.isDiskBehind(view, table) || max(c.log.GetSyncDelay(), c.voter.GetSigningDelay()) >= SlowDelay,
 	}
+	answer.EpochNumber = view.Epoch.Number
+	for index, validator := range view.Epoch.Validators {
+		if p := table.FindPeer(validator.Name); index != view.Self && (p == nil || p.IsSilent(view)) {
+			answer.UnreachablePeers.Set(index)
+		}
+	}
+	return answer
 }
 
 // addStopState sets the fields of the status of p that describe its reservation, and its answer to the local one.
-func (s *PeerStatus) addStopState(now time.Duration, table *peers.Table, p *peers.Peer) {
+func (s *PeerStatus) addStopState(view component.View, table *peers.Table, p *peers.Peer) {
 	answer := p.StopAcknowledgement
-	isCurrent := now < table.OwnStopReservedUntil && answer.ID == table.OwnStopReservationID
-	s.HasReservedStop = now < p.StopReservedUntil || isCurrent && answer.HasReservation
-	s.IsStopUnacknowledged = !isCurrent && p.Protocol >= wire.StopReservationPeerProtocol
+	isCurrent := view.Now < table.OwnStopReservedUntil && answer.ID == table.OwnStopReservationID
+	s.HasReservedStop = view.Now < p.StopReservedUntil || isCurrent && answer.HasReservation
+	isAcknowledged := isCurrent && answer.EpochNumber == view.Epoch.Number
+	if isAcknowledged {
+		s.UnreachablePeers = slices.Clone(answer.UnreachablePeers)
+	}
+	s.IsStopUnacknowledged = !isAcknowledged && p.Protocol >= wire.StopReservationPeerProtocol
 	s.IsSlow = isCurrent && answer.IsSlow
 }
 

@@ -1,6 +1,9 @@
 package wire
 
-import "github.com/wickerline/wickerline/internal/codec"
+import (
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+)
 
 const (
 	// TypeStopReservation goes only to peers with at least StopReservationPeerProtocol.
@@ -16,7 +19,7 @@ func init() {
 		return &StopReservation{r.ReadBool(), r.ReadUint32()}
 	})
 	registerReader(TypeStopAcknowledgement, func(r *codec.Reader) *StopAcknowledgement {
-		return &StopAcknowledgement{r.ReadUint32(), r.ReadBool(), r.ReadBool()}
+		return &StopAcknowledgement{r.ReadUint32(), r.ReadBool(), r.ReadBool(), r.ReadUint64(), chain.ReadBitmap(r)}
 	})
 }
 
@@ -45,6 +48,10 @@ type StopAcknowledgement struct {
 	HasReservation bool
 	// IsSlow means that the sender's disk or signer would delay each block that needs its vote by seconds.
 	IsSlow bool
+	// EpochNumber identifies the epoch whose validator indexes UnreachablePeers holds.
+	EpochNumber uint64
+	// UnreachablePeers are disconnected from the sender, or do not answer it.
+	UnreachablePeers chain.Bitmap
 }
 
 // GetType implements Message.
@@ -55,4 +62,6 @@ func (m *StopAcknowledgement) EncodeTo(w *codec.Writer) {
 	w.PutUint32(m.ID)
 	w.PutBool(m.HasReservation)
 	w.PutBool(m.IsSlow)
+	w.PutUint64(m.EpochNumber)
+	m.UnreachablePeers.EncodeTo(w)
 }
