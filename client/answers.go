@@ -47,14 +47,8 @@ func (a *answerChecker) acceptEncodedCommit(ctx context.Context, e *endpoint, en
 
 // acceptCommit verifies a commit from e, with e's epoch changes if needed, and advances the height.
 func (a *answerChecker) acceptCommit(ctx context.Context, e *endpoint, commit Commit) error {
-	if startHeight := a.verifier.findUntimedStart(commit.Header.Height); startHeight != 0 {
-		ctx, cancel := context.WithTimeout(ctx, a.timeout)
-		defer cancel()
-		query := blockQuery{height: startHeight, isHeaderOnly: true}
-		if _, err := fetchBlock(ctx, e, query, a.acceptEpochStart); err != nil {
-			return fmt.Errorf("read block %d, before which the epoch of block %d ended: %w",
-				startHeight, commit.Header.Height, err)
-		}
+	if err := a.fetchTimeBound(ctx, e, commit.Header); err != nil {
+		return err
 	}
 	err := a.verifier.VerifyCommit(commit)
 	if errors.Is(err, chain.ErrUnknownEpoch) {
@@ -65,6 +59,42 @@ func (a *answerChecker) acceptCommit(ctx context.Context, e *endpoint, commit Co
 	if err == nil {
 		a.advanceHeight(commit.Header.Height)
 		a.fetchEpochStarts(ctx, e, commit.Header.Height)
+	}
+	return err
+}
+
+// fetchTimeBound verifies the first block of the current epoch, if header is of an ended one. An archive can have that
+// block in a gap. A faulty validator can claim the same, so header must then be older than the ID retention, as is
+// every block before one that all validators have pruned.
+func (a *answerChecker) fetchTimeBound(ctx context.Context, e *endpoint, header *Header) error {
+	startHeight := a.verifier.findUntimedStart(header.Height)
+	if startHeight == 0 || e.prunedStartHeight.Load() == startHeight && a.verifier.isBeyondRetention(header) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+	defer cancel()
+	_, err := fetchBlock(ctx, e, blockQuery{height: startHeight, isHeaderOnly: true}, a.acceptEpochStart)
+	if err != nil && errors.Is(convertError(e.url, err), ErrPruned) {
+		e.prunedStartHeight.Store(startHeight)
+		err = a.checkBeyondRetention(ctx, e, header)
+	}
+	if err != nil {
+		return fmt.Errorf("read block %d, before which the epoch of block %d ended: %w", startHeight, header.Height, err)
+	}
+	return nil
+}
+
+// checkBeyondRetention fails unless header is older than the ID retention, at e's latest block if necessary.
+func (a *answerChecker) checkBeyondRetention(ctx context.Context, e *endpoint, header *Header) error {
+	if a.verifier.isBeyondRetention(header) {
+		return nil
+	}
+	if err := a.fetchEpochChanges(ctx, e.getService()); err != nil {
+		return err
+	}
+	_, err := fetchBlock(ctx, e, blockQuery{isHeaderOnly: true}, a.acceptEpochStart)
+	if err == nil && !a.verifier.isBeyondRetention(header) {
+		err = fmt.Errorf("the endpoint lacks it, and block %d is within the ID retention; use another one", header.Height)
 	}
 	return err
 }

@@ -143,6 +143,11 @@ func (v *Verifier) findUntimedStart(height uint64) uint64 {
 	return startHeight
 }
 
+// isBeyondRetention reports whether the latest verified block, which must exist, is the ID retention after header.
+func (v *Verifier) isBeyondRetention(header *Header) bool {
+	return header.TimeMs <= v.getLatestCommit().Header.TimeMs-v.GetLatestEpoch().Parameters.IDRetentionMs
+}
+
 // listFirstCommits returns the values of firstCommits in order of height.
 func (v *Verifier) listFirstCommits() (commits []Commit) {
 	v.mutex.Lock()

@@ -23,7 +23,7 @@ Each command was a new verifier, so none of this would have protected the CLI; i
 
 The time rule is only as tight as the earliest header that the verifier has seen in a later epoch, and for a client that has just
 started that is the present. So before the SDK accepts a commit of an ended epoch, it reads the first block of the current one,
-once. A validator that has the older block has that one too.
+once. A validator that has the older block has that one too, [except in a gap](archive-gap-hides-earlier-blocks.md).
 
 **What remains.** A verifier that knows only an old epoch trusts its keys. An ended epoch can still misstate an operation that was
 created before it ended, in a single receipt [that no validator can contradict](ended-epoch-misstates-older-operation.md). A stream detects forged old blocks only where they should join the real ones.

@@ -2,7 +2,7 @@ import { setTimeout as waitForDelay } from "node:timers/promises";
 import { decode } from "./codec.js";
 import { readCommit, type Header } from "./commit.js";
 import { UnknownServerError, type Endpoint } from "./endpoint.js";
-import { NonRetryableError, requireProof, StaleError, UnknownEpochError } from "./errors.js";
+import { NonRetryableError, PrunedError, requireProof, StaleError, UnknownEpochError } from "./errors.js";
 import { FailoverCall, type Attempt, type EndpointSource, type FailoverPolicy } from "./failover.js";
 import { decodeBase64, type GetBlockResponse, type ListEpochChangesResponse } from "./messages.js";
 import type { Receipt } from "./receipt.js";
@@ -30,6 +30,8 @@ export class Network {
   #nextHeightCheck: Promise<void> | undefined;
   /** The latest block of each endpoint that has shown one with a time in the future. */
   readonly #futureTips = new WeakMap<Endpoint, { height: bigint; seenAtMs: number; createdAfterMs: number }>();
+  /** For each endpoint, the last start height of an epoch whose block it has refused as pruned. */
+  readonly #prunedStartHeights = new WeakMap<Endpoint, bigint>();
 
   constructor(
     private readonly options: NetworkOptions,
@@ -112,7 +114,7 @@ export class Network {
   async verifyReceipts(attempt: Attempt, receipts: readonly Receipt[]): Promise<void> {
     for (const { commit } of receipts) {
       const startHeight = this.verifier.findUntimedStart(commit.header.height);
-      if (startHeight) await this.#verifyEpochStart(attempt, startHeight);
+      if (startHeight) await this.#verifyEpochStart(attempt, startHeight, commit.header);
     }
     await this.#retryWithLaterEpochs(attempt, async () => {
       for (const receipt of receipts) this.verifier.verifyDecodedReceipt(receipt);
@@ -182,8 +184,25 @@ export class Network {
       : Boolean(serverName) && !validators.some(({ name }) => name === serverName);
   }
 
-  async #verifyEpochStart(attempt: Attempt, startHeight: bigint): Promise<void> {
-    await this.fetchHeader(attempt, startHeight).catch((cause: unknown) => {
+  /**
+   * An archive can have block startHeight in a gap. A faulty validator can claim the same, so header must then be older
+   * than the ID retention, as is every block before one that all validators have pruned.
+   */
+  async #fetchTimeBound(attempt: Attempt, startHeight: bigint, header: Header): Promise<void> {
+    const { verifier } = this;
+    if (this.#prunedStartHeights.get(attempt.endpoint) === startHeight && verifier.isBeyondRetention(header)) return;
+    try {
+      await this.fetchHeader(attempt, startHeight);
+    } catch (error) {
+      if (!(error instanceof PrunedError)) throw error;
+      this.#prunedStartHeights.set(attempt.endpoint, startHeight);
+      if (!verifier.isBeyondRetention(header)) await this.fetchLatestHeader(attempt);
+      if (!verifier.isBeyondRetention(header)) throw error;
+    }
+  }
+
+  async #verifyEpochStart(attempt: Attempt, startHeight: bigint, header: Header): Promise<void> {
+    await this.#fetchTimeBound(attempt, startHeight, header).catch((cause: unknown) => {
       if (!(cause instanceof NonRetryableError)) throw cause;
       // A refusal here concerns this request, not the operations, which may have executed.
       throw new Error(`read block ${startHeight}, the first of the current epoch: ${String(cause)}`, { cause });

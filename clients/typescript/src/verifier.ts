@@ -138,6 +138,12 @@ export class Verifier {
     return horizonMs > this.#passedHorizonMs ? horizonMs : this.#passedHorizonMs;
   }
 
+  /** @internal Reports whether the latest verified block is at least the ID retention after header. */
+  isBeyondRetention(header: Header): boolean {
+    const retentionMs = BigInt(this.getLatestEpoch().parameters.idRetentionMs);
+    return this.#latestHeader !== undefined && header.timeMs <= this.#latestHeader.timeMs - retentionMs;
+  }
+
   /** @internal Returns the height of a block to verify before one at height, if there is one. */
   findUntimedStart(height: bigint): bigint | undefined {
     return this.#history.findUntimedStart(height);
