@@ -73,3 +73,7 @@ The `steady` row decides nothing on that machine. Under loss, BBR is what matter
 and 280 ms a loss-based connection carries about 60 KB/s. Striping bulk data over many connections, or a transport over
 UDP, could; neither was built. With twelve validators each connection carries more than with 120, so the factor is
 probably smaller there. The unit's dependency was not run, since the machine has no systemd.
+
+A later check of `lossy` on twelve real validators, with one seed and a build that cannot select BBR, gave a p99 of 28.5 s against 1.2 s. It breaks no
+guarantee: the longest gap between blocks was 3.6 s, all 159,679 transfers got an outcome, and the audit found no violation. The
+network carried about 2,500 of the 4,000 transfers a second, so the wait is a backlog. The README names BBR as a requirement for such links.

@@ -81,6 +81,13 @@ func (q *queue) pop() Input {
 	return input
 }
 
+func (q *queue) chargeShare(cost, now time.Duration) {
+	q.repaidAt = max(q.repaidAt, now) + cost*peerShareDivisor
+	if q.repaidAt-now > peerBurst*peerShareDivisor {
+		q.isRateLimited, q.rateLimitedAt = true, now
+	}
+}
+
 // queueHeap orders the queues that have inputs by virtual time.
 type queueHeap []*queue
 
@@ -222,12 +229,18 @@ func (b *Inbox) takeInput() (*queue, Input) {
 
 func (b *Inbox) chargeQueue(q *queue, cost, now time.Duration) {
 	q.virtualTime += cost
-	q.repaidAt = max(q.repaidAt, now) + cost*peerShareDivisor
-	if q.repaidAt-now > peerBurst*peerShareDivisor {
-		q.isRateLimited, q.rateLimitedAt = true, now
-	}
+	q.chargeShare(cost, now)
 	if q.isActive = q.countInputs() > 0; q.isActive {
 		heap.Push(&b.active, q)
+	}
+}
+
+// ChargePeer counts cost, which an input of the peer with name has caused after its turn, toward that peer's share.
+func (b *Inbox) ChargePeer(name string, cost time.Duration) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if q := b.peers[name]; q != nil {
+		q.chargeShare(min(cost, maxInputCost), b.getTime())
 	}
 }
 

@@ -83,6 +83,21 @@ func TestOnePeerUsesAtMostItsShareOfTheThread(t *testing.T) {
 	}
 }
 
+func TestDeferredWorkCountsTowardThePeersShare(t *testing.T) {
+	runWithInbox(t, func(Input) {}, func(b *Inbox) {
+		b.PushFromPeer(Input{Peer: "honest"})
+		b.PushFromPeer(Input{Peer: "faulty"})
+		time.Sleep(time.Second)             // Simulated time, in which both inputs are served.
+		b.ChargePeer("honest", time.Minute) // One pause of the process.
+		for range 1000 {
+			b.ChargePeer("faulty", time.Millisecond)
+		}
+		require.Equal(t, []string{"faulty"}, b.ListRateLimitedPeers(time.Minute))
+		delay := measureDelay(func(run func()) { b.PushFromPeer(Input{Peer: "faulty", Run: run}) })
+		require.GreaterOrEqual(t, delay, (time.Second-peerBurst)*peerShareDivisor)
+	})
+}
+
 func TestAPauseDuringOneInputDoesNotRateLimitItsSender(t *testing.T) {
 	runWithInbox(t, func(Input) {}, func(b *Inbox) {
 		b.PushFromPeer(Input{Peer: "honest", Run: func() { time.Sleep(time.Minute) }})

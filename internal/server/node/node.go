@@ -149,6 +149,7 @@ func (n *node) openReplica(directory disk.FS, watermark disk.File, bootNonce uin
 	if n.loop.replica, err = replica.Open(config, replica.Environment{
 		Clock: n.loop.clock, Network: meshNetwork{n.mesh}, Disk: directory, Verifier: n.verifier, Logger: n.log,
 		RunAsync: n.loop.runAsync, OnCommit: n.publishCommit, OnEpochs: n.mesh.SetPeers,
+		ChargePeer:   n.loop.inputs.ChargePeer,
 		IsLegacyPeer: n.mesh.IsLegacyPeer, GetPeerProtocol: n.mesh.GetPeerProtocol, IsValidatorPeer: n.mesh.IsValidator,
 	}); err != nil {
 		return err

@@ -80,6 +80,8 @@ type Environment struct {
 	IsValidatorPeer func(name string) bool
 	// DecodeBatch, if not nil, replaces chain.DecodeBatchCopy, so that the replicas of one thread can share batches.
 	DecodeBatch func(encoded []byte) (*chain.Batch, error)
+	// ChargePeer, if not nil, takes the thread time that a message of the peer with name has cost outside HandleFrame.
+	ChargePeer func(name string, cost time.Duration)
 	// OnEvent, if not nil, is called for each event of a component. It must not block.
 	OnEvent func(event.Event)
 }

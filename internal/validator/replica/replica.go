@@ -253,8 +253,12 @@ func (r *Replica) moveWindow() {
 	r.voter.Rejoin.Advance(view, r.peers)
 	r.updateSigning()
 	for _, message := range futureMessages {
+		startedAt := r.env.Clock.GetMonotonic()
 		if err := r.handleConsensusMessage(message.Sender, message.DecodeMessage(), message.ArrivalMs); err != nil {
 			message.Sender.RejectMessage(r.now, err)
+		}
+		if r.host.ChargePeer != nil {
+			r.host.ChargePeer(message.Sender.Name, r.env.Clock.GetMonotonic()-startedAt)
 		}
 	}
 }
