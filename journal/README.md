@@ -129,6 +129,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [admin-host-name-refuses-commands](admin-host-name-refuses-commands.md) | A host name in the admin address locked out the operator's commands |
 | [api-waits](api-waits.md) | Submissions that waited too long |
 | [applied-change-reported-rejected](applied-change-reported-rejected.md) | An applied change was reported as rejected |
+| [archive-gap-hides-earlier-blocks](archive-gap-hides-earlier-blocks.md) | An epoch that started in an archive's gap hid every earlier block |
 | [archive-gap-not-filled-from-below](archive-gap-not-filled-from-below.md) | An archive fetched nothing of a gap whose last block was lost |
 | [archive-refetches-blocks-forever](archive-refetches-blocks-forever.md) | A new archive fetched the same blocks forever, and a damaged range needed its last block |
 | [backlog-of-hold-answers](backlog-of-hold-answers.md) | A read for each unopened hold delayed a backlog |
@@ -137,6 +138,8 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [btree-lost-headers](btree-lost-headers.md) | An index or journal lost a commit with both headers |
 | [byte-order-mark-garbles-names](byte-order-mark-garbles-names.md) | XML was decoded twice, and ordinary files were refused |
 | [cancel-of-released-hold-says-settled](cancel-of-released-hold-says-settled.md) | A cancel of a released hold said `settled` |
+| [cancel-over-quota-blocks-transfers](cancel-over-quota-blocks-transfers.md) | A cancel over its quota stopped a client's transfers |
+| [cancel-waits-for-every-endpoint](cancel-waits-for-every-endpoint.md) | A cancel waited for every endpoint |
 | [change-of-previous-release-reported-rejected](change-of-previous-release-reported-rejected.md) | An earlier release's applied change was reported as rejected |
 | [changes-before-an-activation](changes-before-an-activation.md) | Changes in the last heights before an activation |
 | [client-deadlines](client-deadlines.md) | Calls that ended after or before their timeout |
@@ -145,11 +148,13 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [column-exemptions-pay-deferred-rows](column-exemptions-pay-deferred-rows.md) | Column exemptions paid deferred rows |
 | [command-outcomes](command-outcomes.md) | Commands that took an unknown state for a known one |
 | [compromised-key-runbook-stalls-chain](compromised-key-runbook-stalls-chain.md) | The runbook for a stolen consensus key overwrote a key that the chain still needed |
+| [concurrent-answer-imports-both-unmarked](concurrent-answer-imports-both-unmarked.md) | Two imports of one pacs.002 both reported that they had ended the hold |
 | [conflict-and-reissue](conflict-and-reissue.md) | A conflict turned into the result of its reissue |
 | [crash-before-the-end-of-a-snapshot-wait](crash-before-the-end-of-a-snapshot-wait.md) | A crash after a snapshot left the blocks of an unknown branch |
 | [csv-row-repeats-public-payment](csv-row-repeats-public-payment.md) | A CSV row repeated a public payment before protocol 3 |
 | [damage-keeps-blocks](damage-keeps-blocks.md) | One damaged frame deleted all later blocks, or all blocks |
 | [damaged-block-below-a-gap](damaged-block-below-a-gap.md) | A damaged block directly below an unfillable gap was never repaired |
+| [damaged-extent-index](damaged-extent-index.md) | One flipped bit in an extent hid all of its intact blocks |
 | [damaged-first-frame-lowers-base](damaged-first-frame-lowers-base.md) | Damage to the first segment's first frame made pruned blocks look damaged |
 | [damaged-id-part-never-repaired](damaged-id-part-never-repaired.md) | A damaged ID segment invalidated every snapshot of its validator |
 | [damaged-parts-are-reused](damaged-parts-are-reused.md) | Each damaged part that a snapshot reused cost one exit |
@@ -168,11 +173,14 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [forgotten-ids](forgotten-ids.md) | Forgotten IDs paid twice |
 | [fork-height-above-divergence](fork-height-above-divergence.md) | The reported height of a fork was above its first block |
 | [fork-hidden-by-key-change](fork-hidden-by-key-change.md) | A fork went unreported if one branch had new keys and the other a new epoch |
+| [forked-standby-keeps-signer](forked-standby-keeps-signer.md) | A standby on an abandoned branch kept the signer |
 | [forks-across-epochs](forks-across-epochs.md) | A fork across a change of keys or stake went unreported |
 | [forms-before-an-activation](forms-before-an-activation.md) | Two forms in flight before a protocol's activation |
+| [future-queue-replays](future-queue-replays.md) | Replays from the future queue were charged to no peer's share |
 | [gap-before-an-epoch-change-or-fork](gap-before-an-epoch-change-or-fork.md) | An archive fetched nothing below an epoch change or a fork in its gap |
 | [gap-delays-snapshot-and-failover](gap-delays-snapshot-and-failover.md) | A peer's gap delayed a snapshot, and the failover after it |
 | [generated-leg-blocks-returns](generated-leg-blocks-returns.md) | A third firm's leg without a memo made a return invalid |
+| [go-cancels-time-out-with-distant-endpoint](go-cancels-time-out-with-distant-endpoint.md) | Go cancels timed out if every endpoint was distant |
 | [go-details-read-after-return](go-details-read-after-return.md) | `SubmitAsync` sent one payee another's details |
 | [go-errclosed-after-send](go-errclosed-after-send.md) | A sent operation was reported as not sent |
 | [governance-check-before-sign](governance-check-before-sign.md) | `governance check` seemed to reject every unsigned change |
@@ -185,6 +193,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [hung-disk](hung-disk.md) | A validator with a hung disk stayed ready, and kept every block in memory |
 | [hung-inactive-token-blocks-sessions](hung-inactive-token-blocks-sessions.md) | The hung token of an inactive key blocked the signer's sessions |
 | [hung-token-exceeds-timeout](hung-token-exceeds-timeout.md) | A hung token held a call for 20 s, whatever its timeout |
+| [id-segment-damaged-on-every-validator](id-segment-damaged-on-every-validator.md) | An ID segment that was damaged on every validator was not repaired |
 | [import-accepts-other-branch](import-accepts-other-branch.md) | `snapshot import` accepted a snapshot of another branch |
 | [import-order-and-groups](import-order-and-groups.md) | Order, accounts and groups in an import |
 | [importer-second-test](importer-second-test.md) | A second test of the importer |
@@ -192,15 +201,19 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [index-during-an-outage](index-during-an-outage.md) | The index with slow, stopped or stalled validators |
 | [index-from-a-snapshot](index-from-a-snapshot.md) | An index that starts at a snapshot |
 | [index-wait-pays-forgotten-id](index-wait-pays-forgotten-id.md) | A wait for the index let a forgotten ID pay twice |
+| [invalid-approvals-exceed-their-weight](invalid-approvals-exceed-their-weight.md) | Invalid approvals cost more than their weight |
 | [journal-with-other-txid-pays-public-twice](journal-with-other-txid-pays-public-twice.md) | A repeat with another TxId switched off the duplicate check |
+| [journaled-repeat-hides-txid](journaled-repeat-hides-txid.md) | A repeat in the journal hid the `TxId` of a public payment |
 | [key-queue-settles-after-deadline](key-queue-settles-after-deadline.md) | An imported payment settled after its deadline |
 | [keyless-handshakes-occupy-token](keyless-handshakes-occupy-token.md) | Callers without a key occupied a validator's token |
 | [killed-init-cannot-be-repeated](killed-init-cannot-be-repeated.md) | A killed `init` could not be repeated |
+| [later-export-invalidates-old-file](later-export-invalidates-old-file.md) | A later export made an old file invalid |
 | [long-hold-before-activation](long-hold-before-activation.md) | A long hold was sent just before protocol 3 |
 | [marks-renew-each-other](marks-renew-each-other.md) | After a flood's onset, honest signers stay marked |
 | [members-fill-disks](members-fill-disks.md) | A few members could fill every disk |
 | [minimum-parameters](minimum-parameters.md) | No vote could undo a retention of one second |
 | [misread-csv-files](misread-csv-files.md) | CSV files that were paid otherwise than their author meant |
+| [missed-key-change-needs-restart](missed-key-change-needs-restart.md) | A validator that missed the change of its own key needed a restart |
 | [mistyped-fork-height-stays](mistyped-fork-height-stays.md) | A mistyped kept height could not be corrected |
 | [mixed-resolution-blocks-catch-up](mixed-resolution-blocks-catch-up.md) | A validator distrusted all peers after a fork that was resolved during an upgrade |
 | [needless-takeovers](needless-takeovers.md) | A standby replaced a healthy validator |
@@ -208,10 +221,13 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [new-holds-time-out-with-distant-witness](new-holds-time-out-with-distant-witness.md) | New holds timed out if the second validator was distant |
 | [observer-archive-serves-no-repair](observer-archive-serves-no-repair.md) | A validator could not repair a block that only an observer held |
 | [old-binary-exits-too-soon](old-binary-exits-too-soon.md) | An old binary exited before its peers had the last block |
-| [old-cancel-races-a-new-form](old-cancel-races-a-new-form.md) | An old file says `cancelled` while another machine pays its new form |
+| [old-binary-retries-snapshot](old-binary-retries-snapshot.md) | An old binary that needed a snapshot never exited |
+| [old-cancel-races-a-new-form](old-cancel-races-a-new-form.md) | An old file said `cancelled`, and another machine paid its new form |
+| [old-leg-without-an-outcome](old-leg-without-an-outcome.md) | An old leg was called pruned although every block was kept |
 | [old-payments-in-imports](old-payments-in-imports.md) | Old payments, old receipts and rounded amounts in imports |
 | [old-signer-released-for-background-call](old-signer-released-for-background-call.md) | A hung background call made a validator release an earlier signer without end |
 | [old-unchanged-file-loses-result](old-unchanged-file-loses-result.md) | An unchanged file lost its result after the retention period |
+| [other-customer-makes-public-rejection-pending](other-customer-makes-public-rejection-pending.md) | Another customer's payment made a public rejection pending |
 | [others-values-in-xml](others-values-in-xml.md) | Another firm's values in `holds.xml` and camt.053 |
 | [patch-day-skips-standby](patch-day-skips-standby.md) | Patch day never restarted a standby |
 | [payee-cancels-group-settled-before-activation](payee-cancels-group-settled-before-activation.md) | A payee's cancel denies a group that settled before protocol 4 |
@@ -222,12 +238,16 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [precondition-misses-open-hold](precondition-misses-open-hold.md) | A precondition passed for a forgotten ID |
 | [private-txid](private-txid.md) | A private TxId can be guessed |
 | [protocol-alert-resolves-early](protocol-alert-resolves-early.md) | The alert for a scheduled protocol resolved just before the binary exited |
+| [pruned-generated-id-blocks-rows](pruned-generated-id-blocks-rows.md) | A pruned plain transfer blocked rows with its terms |
 | [pruned-rejections](pruned-rejections.md) | Rejections in pruned blocks that an earlier release indexed |
 | [pruning-check-reads-every-block](pruning-check-reads-every-block.md) | Below a long gap, each pruning check read the stored blocks one by one |
+| [public-partial-return-repeat-is-duplicate](public-partial-return-repeat-is-duplicate.md) | A public partial return was a possible duplicate of itself |
 | [public-payment-under-journaled-id-loses-uetr](public-payment-under-journaled-id-loses-uetr.md) | A public payment was sent without its UETR |
 | [public-payment-without-memo-paid-twice](public-payment-without-memo-paid-twice.md) | A public payment without a memo was paid again without its UETR |
 | [public-payments](public-payments.md) | Payments with a public memo on two machines |
 | [public-rejection-becomes-pending](public-rejection-becomes-pending.md) | A reissue turned a public rejection into a possible duplicate |
+| [public-repeat-of-private-payment-pays-twice](public-repeat-of-private-payment-pays-twice.md) | A public import left the added TxId of a private payment unrecorded |
+| [public-return-drops-parties](public-return-drops-parties.md) | A public memo dropped the parties of a return |
 | [public-uetr-conflict-is-paid](public-uetr-conflict-is-paid.md) | A public payment with a conflict was paid without its UETR |
 | [quick-retry-of-rejected-hold-says-settled](quick-retry-of-rejected-hold-says-settled.md) | A quick retry of a rejected hold said `settled` |
 | [read-error-loses-signing-log](read-error-loses-signing-log.md) | One start during temporary read errors lost an intact signing log |
@@ -242,9 +262,12 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [receipt-file-refuses-own-receipt](receipt-file-refuses-own-receipt.md) | A repeated command refused the receipt that it had saved |
 | [redated-repeat-hides-public-payment](redated-repeat-hides-public-payment.md) | A redated repeat hid a forgotten public payment |
 | [references-must-agree](references-must-agree.md) | Returns and answers reached a payment that they did not name |
+| [refused-group-fails-unrelated-transfers](refused-group-fails-unrelated-transfers.md) | One unacceptable group failed the other operations of its batch |
+| [rejected-return-becomes-pending](rejected-return-becomes-pending.md) | A rejected return became a possible duplicate of its retry |
 | [relayed-batches-block-thread](relayed-batches-block-thread.md) | Work of one peer that was not charged to it |
 | [released-hold-receipt-says-settled](released-hold-receipt-says-settled.md) | The receipt of a released hold says `settled` |
 | [removed-firm-blames-members](removed-firm-blames-members.md) | The diagnosis of a removed firm blamed the members |
+| [repair-alert-misses-damage-at-start](repair-alert-misses-damage-at-start.md) | The repair alert missed damage that was repaired before the first scrape |
 | [repair-never-asks-the-only-source](repair-never-asks-the-only-source.md) | Repair could miss the only peer that has a block |
 | [repeated-answer-accepts-later-hold](repeated-answer-accepts-later-hold.md) | A repeated answer accepted a later hold |
 | [repeated-return-keeps-its-original](repeated-return-keeps-its-original.md) | A later payment still displaced the original of a repeated return |
@@ -258,6 +281,8 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [restored-founder-forks](restored-founder-forks.md) | A restored founder started a second chain |
 | [restored-founder-with-signer-forks](restored-founder-with-signer-forks.md) | A founder with a remote signer still started a second chain |
 | [restored-founder-with-used-replica-forks](restored-founder-with-used-replica-forks.md) | A founder forked if its signer's backup was older than its own |
+| [resumed-validator-exits-for-dead-holder](resumed-validator-exits-for-dead-holder.md) | A resumed validator exited in favour of a dead process |
+| [retention-shortened-after-check](retention-shortened-after-check.md) | A vote between a client's check and the execution paid an ID again |
 | [retired-keys-forge-new-receipt](retired-keys-forge-new-receipt.md) | Retired keys forged a receipt for an offline verifier |
 | [retry-answers](retry-answers.md) | Retries and late answers with a misleading result |
 | [return-file-pending-under-protocol-1](return-file-pending-under-protocol-1.md) | A return file stayed pending under protocol 1 |
@@ -267,6 +292,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [runbook-leaves-stolen-encryption-key](runbook-leaves-stolen-encryption-key.md) | Two guides forgot the encryption key |
 | [safe-to-stop-counts-wrong-clock](safe-to-stop-counts-wrong-clock.md) | Operators' checks answered from what they did not know |
 | [safe-to-stop-ignores-next-epoch](safe-to-stop-ignores-next-epoch.md) | `safe-to-stop` said yes just before the validator became necessary |
+| [safe-to-stop-ignores-relayed-peer](safe-to-stop-ignores-relayed-peer.md) | `safe-to-stop` said yes for the only validator that reached a needed peer |
 | [safe-to-stop-twice-on-slow-link](safe-to-stop-twice-on-slow-link.md) | Two calls of `safe-to-stop` both said yes across a slow link |
 | [screening-key-blocks-revocation](screening-key-blocks-revocation.md) | A payment key spent what its revocation costs |
 | [sdk-pays-forgotten-id](sdk-pays-forgotten-id.md) | An SDK paid a forgotten ID again |
@@ -294,6 +320,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [standbys-and-peers](standbys-and-peers.md) | Peers did not find or accept the process that held the signer |
 | [status-replays-earlier-use](status-replays-earlier-use.md) | A replayed receipt answered for a later use of its ID |
 | [stop-reservation-lost-on-reconnect](stop-reservation-lost-on-reconnect.md) | A reconnection erased a stop reservation |
+| [stopped-refusing-peer-still-counts](stopped-refusing-peer-still-counts.md) | The resolution of a refusing peer counted after that peer had stopped |
 | [storage-recovery](storage-recovery.md) | Damage that a start could not pass, or that no tool reported |
 | [stream-ignores-resend-after-snapshot](stream-ignores-resend-after-snapshot.md) | A stream ignored the resend of a dropped batch |
 | [temporary-read-errors](temporary-read-errors.md) | A start deleted files that it had merely failed to read |
@@ -309,6 +336,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [unread-small-responses](unread-small-responses.md) | Calls held memory that nobody was charged for |
 | [unreadable-details](unreadable-details.md) | Queries that decrypt details again |
 | [unreadable-sector-prevents-salvage](unreadable-sector-prevents-salvage.md) | One unreadable sector prevented the salvage of its segment |
+| [unready-endpoint-blocks-governance](unready-endpoint-blocks-governance.md) | One unready validator blocked every `governance submit` |
 | [upgraded-index-lacks-second-ids](upgraded-index-lacks-second-ids.md) | An index of an earlier release let a public payment be paid again |
 | [uuid-taken-for-a-date](uuid-taken-for-a-date.md) | A random UUID made a CSV file invalid |
 | [watch-height-resumes-on-other-branch](watch-height-resumes-on-other-branch.md) | A checkpoint's cursor resumed on another branch |
@@ -318,4 +346,5 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [when-column-ignores-time-of-day](when-column-ignores-time-of-day.md) | A time column ignored the time of day |
 | [write-deadline-cuts-large-block](write-deadline-cuts-large-block.md) | A validator cut off a block that was still being read |
 | [wrong-clocks-prune-retained-blocks](wrong-clocks-prune-retained-blocks.md) | Clocks that stayed wrong together pruned the retained blocks |
+| [wrong-parent-is-not-penalized](wrong-parent-is-not-penalized.md) | A proposal with a wrong parent is not penalized |
 | [wrong-signer-key-restart-loses-peers](wrong-signer-key-restart-loses-peers.md) | A validator restarted with its signer's wrong key and lost its peers |
