@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -27,4 +29,29 @@ func TestKnownIssueClientThatHasNotSeenAShortenedRetentionPaysAgain(t *testing.T
 	require.Equal(t, client.Result{Outcome: client.OutcomeSettled}, repeatAfterShortening(t, chain.ProtocolV3, 0, 0))
 	require.Equal(t, client.Result{Outcome: client.OutcomeSettled},
 		repeatAfterShortening(t, chain.ProtocolV4, 2*time.Hour, 2*time.Hour))
+}
+
+// Expected: the read ends with the answers of the ready validators. The unready one may be the only archive.
+func TestKnownIssueReadOfPrunedDataWaitsForAnUnreadyEndpoint(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{Age: 9 * dayDuration})
+	commitPastTransfer(network, "invoice-17", 5)
+	advanceToPresent(network)
+	network.CommitContinuously(blockInterval)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	config := network.GetClientConfig(0)
+	key := client.LookupKey{Signer: payerFirm, ID: "unused"}
+	_, err := apitest.NewClient(t, config).GetOperationStatus(ctx, key)
+	require.ErrorIs(t, err, client.ErrPruned)
+
+	network.Validators[2].IsNotReady.Store(true)
+	config.OnRetry = func(cause error) {
+		if errors.Is(cause, client.ErrPruned) {
+			cancel() // Otherwise the retries continue until config.Timeout.
+		}
+	}
+	_, err = apitest.NewClient(t, config).GetOperationStatus(ctx, key)
+	require.ErrorIs(t, err, client.ErrPruned)
+	require.ErrorIs(t, err, context.Canceled)
 }

@@ -24,7 +24,7 @@ The scan ends at 80,000 batches, more than a mempool remembers; an older batch i
 and could time out before it got deep enough. Reading at the start would delay every start. `TestUnchangedRetryOfAnUnrecordedBatchAfterARestartGetsItsResult` shows it.
 
 **Limit.** A retry whose block is missing waits for this validator's own proposal, as does one of protocol 1 that was wholly dated ahead or is retried under a later
-protocol. A lookup or a newly signed batch gets the result, and the SDKs sign anew within 20 s.
+protocol. A lookup or a newly signed batch gets the result, and the SDKs sign anew within 20 s. `TestKnownIssueUnchangedRetryWhoseBlockIsMissingStaysPending` shows the first case.
 
 **Cost.** Two ID lookups for each batch whose operations were created before the validator's start. A `Submit` that would have committed during a
 graceful stop is now answered `STATE_PENDING`, as documented.

@@ -20,6 +20,7 @@ one never repaired the 40 blocks of a lost segment that its peer had, because th
 **Considered.** Not descending below the base would have ended the loop, but left the archive without blocks that its peer has.
 
 **Limit.** Peers answer downward from a height. Blocks that adjoin neither end of a range nor a known hash are not found.
+`TestKnownIssueBlocksThatAdjoinNoEndOfAGapAndNoKnownHashAreNotFetched` shows it.
 
 **Cost.** Up to 9 more requests to up to eight peers per minute and range that cannot be filled. An archive with such old blocks reports `archive_gap`.
 No format changes; an earlier release hides those extents again.

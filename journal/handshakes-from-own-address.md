@@ -23,6 +23,7 @@ A larger weight was rejected: with many addresses, started handshakes would fill
 
 Before its handshake a member cannot be told from others at the same address. An attempt so gets the turn with the same chance as theirs, and clients
 and peers repeat it. Established connections are not affected.
+`TestKnownIssueFloodFromAMembersAddressEvictsItsWaitingHandshake` shows the eviction.
 
 ## Test
 

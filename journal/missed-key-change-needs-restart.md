@@ -16,6 +16,7 @@ retired it. The validator verifies them, and restarts for the key that they name
 
 **Cost.** One more handshake for each such refusal. A retired key reads one epoch that it was not part of, and its thief can use up that firm's requests.
 A validator that has missed two changes of its key learns only the first, and needs a restart if its signer lacks that key.
+`TestKnownIssueValidatorThatMissedTwoChangesOfItsKeyLearnsOnlyTheFirst` shows the cause. On real processes, such a validator did not sign 30 s after it resumed, and did after a restart.
 
 **Tests.** `TestValidatorThatMissedTheChangeOfItsKeyLoadsTheNextOneFromItsSigner` on real processes, and `TestOnlyARetiredKeyReadsEpochChangesAndNoneAfterItsRetirement`.
 

@@ -18,5 +18,6 @@ file never got a final result.
 
 **Cost.** The creation time of such a return is up to a minute before its `CreDtTm`. One that an earlier release sent has no offset, so another message with its
 exact `CreDtTm`, original, amount and memo is taken for it, as for the public payments of those releases.
+`TestKnownIssuePublicPartialReturnOfAnEarlierReleaseAnswersForAnotherMessage` commits such a return without an offset: the second message is reported as settled, and not paid.
 
 **Test.** In `internal/backoffice/importer`: `TestPublicPartialReturnIsRepeatedOnlyByItsOwnMessage`.

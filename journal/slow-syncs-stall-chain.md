@@ -15,6 +15,20 @@ before a skip, and to the age that a proposal's time may have. No peer can influ
 
 **Wrong guess.** The first test still failed round 0, because it delayed executions as well as syncs.
 
-**Cost.** A validator with a slow disk waits that much longer for a dead proposer. Syncs above 8 s, and slow remote signers, are not covered.
+**Cost.** A validator with a slow disk waits that much longer for a dead proposer.
 
 **Test.** `TestHeightsDecideInTheFirstRoundsIfEverySyncIsSlow`, with syncs of 1, 4 and 7 s.
+
+## Still open: slower syncs, and slow remote signers
+
+Each row is one run with the delay on all four validators.
+
+| Delay | Result | Test |
+|---|---|---|
+| Syncs of 9, 12, 16 and 20 s, simulated | 18, 8, 6 and 5 blocks in 15 minutes, in rounds up to 7 | |
+| Syncs of 25 to 60 s, simulated | No block in 15 minutes | `TestKnownIssueChainStallsWhileEverySyncTakesThirtySeconds` |
+| Signers of 1 s, real processes | A block per 2.4 s | |
+| Signers of 1.8 s | No block in 50 s on real processes. Simulated, 11 in 5 minutes, most in rounds 5 and 6. | `TestKnownIssueRoundsFailIfEveryRemoteSignerIsSlow` |
+| Signers of 2.2 s, real processes | No block in 50 s. A call times out after 2 s. | `TestKnownIssueTokenSlowerThanTwoSecondsNeverSigns` |
+
+The real processes committed within 10 s of the delay's end. Adding the signer's delay to the estimate of the syncs may fix the fourth row. It was not tried.

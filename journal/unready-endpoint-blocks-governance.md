@@ -12,6 +12,6 @@ pruned. The read then retried for the one endpoint that might still have it, unt
 of a change from before the horizon. An attempt whose block is pruned can still cause that wait, so the member's own lookups get half of the timeout.
 
 **Not changed.** A read of pruned data, such as `status` of an unknown ID without `--created-at`, still waits for an unready endpoint, which may be the
-only archive.
+only archive. `TestKnownIssueReadOfPrunedDataWaitsForAnUnreadyEndpoint` in `client` shows it.
 
 **Test.** In `cmd/wickerline`: `TestChangeAppliesOnAnOldChainWithAnUnreadyEndpoint`.

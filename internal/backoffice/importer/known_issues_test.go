@@ -94,3 +94,24 @@ func TestKnownIssuePublicConflictOfProtocolV2RejectsAnotherPaymentOnAnotherMachi
 		require.Equal(f.t, "conflict", strings.TrimSuffix(f.importText(other.Replace(text)), " earlier"))
 	})
 }
+
+// Expected: the second message is a possible duplicate. An earlier release sent the first with its CreDtTm as the
+// creation time, so nothing in the block depends on the MsgId.
+func TestKnownIssuePublicPartialReturnOfAnEarlierReleaseAnswersForAnotherMessage(t *testing.T) {
+	f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV3})
+	f.receivePayment(true)
+	createdAt := f.getTime().Truncate(time.Second)
+	text := buildReturn(createdAt, originalReference, "0.4")
+	file := f.validate(text)
+	instructions, err := file.listInstructions()
+	require.NoError(t, err)
+	instructions[0].submittedAtMs = createdAt.UnixMilli()
+	operation, err := file.buildOperation(instructions[0])
+	require.NoError(t, err)
+	require.Equal(t, chain.OutcomeSettled, f.commitOperation(1, operation).Outcome)
+	for _, text := range []string{text, changeMessageID(text)} {
+		f.moveToAnotherMachine()
+		require.Equal(t, "settled earlier", f.importText(text))
+	}
+	f.requireCredited(60)
+}

@@ -168,3 +168,22 @@ func (f blockingFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	defer f.blocker.mutex.RUnlock()
 	return f.File.ReadAt(buffer, offset)
 }
+
+// Expected: the retry gets its result, which the ledger still records, without a further block.
+func TestKnownIssueUnchangedRetryWhoseBlockIsMissingStaysPending(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{Store: store.Options{SegmentBytes: 1}})
+	validator := network.Validators[0]
+	batch := network.SignBatch(0, apitest.NewTransfer(0, 1))
+	height := network.CommitBlock(batch).Header.Height
+	for range 10 {
+		network.CommitBlock()
+	}
+	require.NoError(t, validator.Store.Prune(height+5))
+	validator.Stop()
+	validator.Start()
+	request := &apiv1.SubmitRequest{Batch: batch.Encoded, WaitMs: 2500} // The search for its block starts after 1 s.
+	response, err := newService(t, validator, "", nil).Submit(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, apiv1.State_STATE_PENDING, response.GetState())
+}

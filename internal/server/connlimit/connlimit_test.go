@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"os"
 	"testing"
 	"time"
 
@@ -168,4 +169,33 @@ func TestWaitingHandshakesDoNotEvictAStartedOneFromTheSameAddress(t *testing.T) 
 	}
 	require.Eventually(t, func() bool { return gate.CountEvictions() > 4*capacity }, time.Minute, time.Millisecond)
 	requireEcho(t, member)
+}
+
+// Expected: the member's connection stays open until its handshake starts. Only that handshake identifies the member.
+func TestKnownIssueFloodFromAMembersAddressEvictsItsWaitingHandshake(t *testing.T) {
+	const capacity = 8
+	gate := NewGate(capacity)
+	gate.TrustAddress("member", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	gate.trustedQueue.turn <- struct{}{} // An earlier connection waits for the rate limiter.
+	defer func() { <-gate.trustedQueue.turn }()
+	dial := serveEcho(t, gate)
+	var waiting []net.Conn
+	for range capacity {
+		connection := dial()
+		waiting = append(waiting, connection)
+		_, err := connection.Write([]byte{1})
+		require.NoError(t, err)
+		require.Eventually(t, func() bool {
+			gate.Pool.mutex.Lock()
+			defer gate.Pool.mutex.Unlock()
+			slots := gate.groups[Group{Owner: "127.0.0.1", IsActive: true, IsTrusted: true}]
+			return slots != nil && slots.Len() == len(waiting)
+		}, time.Minute, time.Millisecond)
+	}
+	dial()
+	member := waiting[0]
+	require.NoError(t, member.SetReadDeadline(time.Now().Add(time.Minute)))
+	_, err := member.Read(make([]byte, 1))
+	require.Error(t, err)
+	require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
 }

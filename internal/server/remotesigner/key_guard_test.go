@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -53,4 +54,20 @@ func TestHungTokenOfAnInactiveKeyBlocksNeitherSessionsNorTheOtherKey(t *testing.
 		_, err := c.SignStatement(inactiveKey.GetPublicKey(), statement)
 		return err == nil
 	}, time.Minute, 10*time.Millisecond)
+}
+
+// Expected: a slow token delays its validator's votes, but the validator still votes.
+func TestKnownIssueTokenSlowerThanTwoSecondsNeverSigns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const signingTime = 2100 * time.Millisecond
+		var guard keyGuard
+		for range 10 {
+			_, err := guard.signWithTimeout(func() (chain.Signature, error) {
+				time.Sleep(signingTime)
+				return chain.Signature{1}, nil
+			})
+			time.Sleep(signingTime) // The call ends in the background.
+			require.ErrorIs(t, err, errKeyTimeout)
+		}
+	})
 }

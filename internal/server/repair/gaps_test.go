@@ -288,3 +288,16 @@ func TestArchiveFillsAGapBelowADamagedBlock(t *testing.T) {
 		f.requireBlocks(1, lastSourceHeight)
 	})
 }
+
+// Expected: the archive fetches heights 100 to 120 before it knows the hash of one of them.
+func TestKnownIssueBlocksThatAdjoinNoEndOfAGapAndNoKnownHashAreNotFetched(t *testing.T) {
+	runWithFixture(t, 1, 0, func(f *fixture) {
+		f.openArchiveWithGap()
+		f.limitPeerTo(100, 120)
+		require.Zero(t, f.runFor(10*time.Minute).BackfilledBlocks)
+
+		f.keptBlocks = map[uint64]chain.Hash{120: f.chain[119].Header.ComputeHash()}
+		f.runFor(10 * time.Minute)
+		f.requireBlocks(100, 120)
+	})
+}

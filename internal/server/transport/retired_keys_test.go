@@ -78,3 +78,26 @@ func TestKnownIssueValidatorsThatKnowNoKeyOfEachOtherCompareNoBranches(t *testin
 		require.Empty(t, conflictHeights)
 	}
 }
+
+// Expected: the validator learns the epoch of its current key. It loads a key from its remote signer only if one of
+// ListProvenEpochs names it, so it needs a restart if the signer lacks the intermediate key.
+func TestKnownIssueValidatorThatMissedTwoChangesOfItsKeyLearnsOnlyTheFirst(t *testing.T) {
+	absent := startNode(t, "absent")
+	restarted := startNode(t, "absent")
+	intermediate := describeStoppedFirm("absent")
+	member := startNode(t, "member")
+	founder := describeStoppedFirm("a-founder")
+	founder.Stake = 100
+	ahead := newTestChain(t)
+	ahead.addEpoch(100, founder, absent.describe())
+	ahead.addEpoch(200, founder, intermediate)
+	ahead.addEpoch(300, founder, restarted.describe(), member.describe())
+	ahead.attachNode(member)
+	for index, node := range []*testNode{absent, restarted} {
+		newTestChain(t).attachNode(node)
+		dialUnknownListener(t, node, member)
+		require.EqualValues(t, 2+index, node.exchange.Load().getLatestNumber())
+	}
+	dialUnknownListener(t, absent, member)
+	require.EqualValues(t, 2, absent.exchange.Load().getLatestNumber())
+}

@@ -6,6 +6,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/server/remotesigner"
 )
 
 func TestHeightsDecideInTheFirstRoundsIfEverySyncIsSlow(t *testing.T) {
@@ -32,4 +35,57 @@ func TestHeightsDecideInTheFirstRoundsIfEverySyncIsSlow(t *testing.T) {
 			s.requireRecovery()
 		})
 	}
+}
+
+// Expected: blocks commit, however slowly. The timeouts allow for a sync of at most 8 s.
+func TestKnownIssueChainStallsWhileEverySyncTakesThirtySeconds(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newConfig(1, 4, 2))
+	s.waitUntilIdle()
+	for _, m := range s.machines {
+		m.syncTime = 30 * time.Second
+	}
+	s.runFor(4 * time.Minute) // Heights that began earlier may still commit.
+	height := s.history.getHeight()
+	s.runFor(10 * time.Minute)
+	require.Equal(t, height, s.history.getHeight())
+
+	for _, m := range s.machines {
+		m.syncTime = 0
+	}
+	s.waitForBlocks(1, 2*time.Minute)
+	s.requireRecovery()
+}
+
+// delaySignatures adds delay to each call in which the remote signer of m signs, and to no other background job.
+func delaySignatures(m *machine, delay time.Duration) {
+	host := m.signerHost
+	key := observedKey{listConsensusKeys(m.name)[0], func(message []byte, signature chain.Signature) {
+		holder := host.holder
+		holder.recordSignature(message, signature)
+		holder.syncCount++
+		holder.syncTime = delay
+		m.cluster.scheduleAfter(0, func() { holder.syncTime = 0 })
+	}}
+	host.rules = remotesigner.NewLocalSession(m.cluster.chainID, host.log, []chain.SigningKey{key})
+}
+
+// Expected: heights decide in round 0 or 1, as with equally slow syncs. No timeout allows for the signer's delay.
+func TestKnownIssueRoundsFailIfEveryRemoteSignerIsSlow(t *testing.T) {
+	t.Parallel()
+	config := newConfig(1, 4, 2)
+	config.remoteSignerFirms = []int{0, 1, 2, 3}
+	s := startScenario(t, config)
+	s.waitUntilIdle()
+	for _, firm := range config.remoteSignerFirms {
+		delaySignatures(s.machines[firm], 1800*time.Millisecond)
+	}
+	s.waitForBlocks(2*uint64(s.config.pipelineDepth), 10*time.Minute)
+	first := len(s.history.blocks)
+	s.waitForBlocks(3, 10*time.Minute)
+	var highestRound int32
+	for _, block := range s.history.blocks[first:] {
+		highestRound = max(highestRound, block.Certificate.Round)
+	}
+	require.GreaterOrEqual(t, highestRound, int32(4))
 }
