@@ -47,7 +47,7 @@ func (a *answerChecker) acceptEncodedCommit(ctx context.Context, e *endpoint, en
 
 // acceptCommit verifies a commit from e, with e's epoch changes if needed, and advances the height.
 func (a *answerChecker) acceptCommit(ctx context.Context, e *endpoint, commit Commit) error {
-	if err := a.fetchTimeBound(ctx, e, commit.Header); err != nil {
+	if err := a.fetchTimeBound(ctx, e, commit); err != nil {
 		return err
 	}
 	err := a.verifier.VerifyCommit(commit)
@@ -63,40 +63,29 @@ func (a *answerChecker) acceptCommit(ctx context.Context, e *endpoint, commit Co
 	return err
 }
 
-// fetchTimeBound verifies the first block of the current epoch, if header is of an ended one. An archive can have that
-// block in a gap. A faulty validator can claim the same, so header must then be older than the ID retention, as is
-// every block before one that all validators have pruned.
-func (a *answerChecker) fetchTimeBound(ctx context.Context, e *endpoint, header *Header) error {
-	startHeight := a.verifier.findUntimedStart(header.Height)
-	if startHeight == 0 || e.prunedStartHeight.Load() == startHeight && a.verifier.isBeyondRetention(header) {
+// fetchTimeBound verifies the first block of the current epoch, if commit is of an ended one. An archive can have that
+// block in a gap, or damaged. A faulty validator can claim the same, so current keys must then bound commit's time.
+func (a *answerChecker) fetchTimeBound(ctx context.Context, e *endpoint, commit Commit) error {
+	height := commit.Header.Height
+	startHeight := a.verifier.findUntimedStart(height)
+	if startHeight == 0 || e.failedStartHeight.Load() == startHeight && a.verifier.hasTimeBound(commit, startHeight) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, a.timeout)
 	defer cancel()
 	_, err := fetchBlock(ctx, e, blockQuery{height: startHeight, isHeaderOnly: true}, a.acceptEpochStart)
-	if err != nil && errors.Is(convertError(e.url, err), ErrPruned) {
-		e.prunedStartHeight.Store(startHeight)
-		err = a.checkBeyondRetention(ctx, e, header)
-	}
-	if err != nil {
-		return fmt.Errorf("read block %d, before which the epoch of block %d ended: %w", startHeight, header.Height, err)
-	}
-	return nil
-}
-
-// checkBeyondRetention fails unless header is older than the ID retention, at e's latest block if necessary.
-func (a *answerChecker) checkBeyondRetention(ctx context.Context, e *endpoint, header *Header) error {
-	if a.verifier.isBeyondRetention(header) {
+	if err == nil {
 		return nil
 	}
-	if err := a.fetchEpochChanges(ctx, e.getService()); err != nil {
-		return err
+	if a.verifier.hasTimeBound(commit, startHeight) {
+		e.failedStartHeight.Store(startHeight)
+		return nil
 	}
-	_, err := fetchBlock(ctx, e, blockQuery{isHeaderOnly: true}, a.acceptEpochStart)
-	if err == nil && !a.verifier.isBeyondRetention(header) {
-		err = fmt.Errorf("the endpoint lacks it, and block %d is within the ID retention; use another one", header.Height)
+	if errors.Is(convertError(e.url, err), ErrPruned) {
+		// ErrPruned would state that the requested block is pruned.
+		err = errors.New("the endpoint lacks it, and too few current keys certify the time of the requested block")
 	}
-	return err
+	return fmt.Errorf("read block %d, before which the epoch of block %d ended: %w", startHeight, height, err)
 }
 
 // fetchEpochStarts verifies the first block of each epoch up to height, whose time is the end of the epoch before. An

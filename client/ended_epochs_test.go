@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -35,13 +36,12 @@ func TestKnownIssueEndedEpochMisstatesAnOlderOperationOffline(t *testing.T) {
 	require.NoError(t, config.Verifier.VerifyReceipt(forged))
 }
 
-// gapServer serves commits by requested height, where 0 is the latest, and refuses every other height as pruned.
+// gapServer serves commits by requested height, where 0 is the latest, and refuses every other height with refusalCode.
 type gapServer struct {
 	apiv1.UnimplementedSettlementServiceHandler
 	commits      map[uint64]chain.Commit
+	refusalCode  apiv1.RefusalCode
 	refusalCount atomic.Int64
-
-	genuineHeight, forgedHeight uint64
 }
 
 func (s *gapServer) GetBlock(_ context.Context, request *apiv1.GetBlockRequest) (*apiv1.GetBlockResponse, error) {
@@ -49,11 +49,14 @@ func (s *gapServer) GetBlock(_ context.Context, request *apiv1.GetBlockRequest) 
 		return &apiv1.GetBlockResponse{Block: &apiv1.Block{Height: commit.Header.Height, Commit: codec.Encode(commit)}}, nil
 	}
 	s.refusalCount.Add(1)
-	detail, err := connect.NewErrorDetail(&apiv1.Refusal{Code: apiv1.RefusalCode_REFUSAL_CODE_PRUNED})
+	detail, err := connect.NewErrorDetail(&apiv1.Refusal{Code: s.refusalCode})
 	if err != nil {
 		return nil, err
 	}
 	refusal := connect.NewError(connect.CodeOutOfRange, errors.New("pruned"))
+	if s.refusalCode == apiv1.RefusalCode_REFUSAL_CODE_INTERNAL {
+		refusal = connect.NewError(connect.CodeInternal, errors.New("damaged"))
+	}
 	refusal.AddDetail(detail)
 	return nil, refusal
 }
@@ -64,30 +67,78 @@ func (*gapServer) ListEpochChanges(
 	return new(apiv1.ListEpochChangesResponse), nil
 }
 
-// startGapServer returns a server that lacks the first block of the current epoch, and its client. The keys of the
-// ended epoch have dated the block at forgedHeight forgedOffsetMs after the start of the ID retention.
-func startGapServer(t *testing.T, forgedOffsetMs int64) (*gapServer, *client.Client) {
-	network := apitest.Start(t, apitest.Options{})
-	config := network.GetClientConfig(0)
-	endedEpoch := config.Verifier.GetLatestEpoch()
-	genuine := network.CommitBlock().GetCommit()
-	forged := *network.CommitBlock().Header
-	rotateConsensusKey(t, network, 0)
-	network.CommitBlock()
-	// The verifier's only block of the new epoch is an hour after its start.
-	network.ClockOffsetMs.Add(time.Hour.Milliseconds())
-	earlier := apitest.NewClient(t, config)
-	_, err := earlier.GetCommit(t.Context(), network.CommitBlock().Header.Height)
-	require.NoError(t, err)
-	earlier.Close()
-	network.ClockOffsetMs.Add(endedEpoch.Parameters.IDRetentionMs + 60_000)
-	latest := network.CommitBlock().GetCommit()
-	forged.TimeMs = latest.Header.TimeMs - endedEpoch.Parameters.IDRetentionMs + forgedOffsetMs
-	server := &gapServer{genuineHeight: genuine.Header.Height, forgedHeight: forged.Height}
-	server.commits = map[uint64]chain.Commit{
-		0:                     latest,
-		genuine.Header.Height: genuine,
-		forged.Height:         {Header: &forged, Certificate: network.CertifyHeader(&forged, endedEpoch)},
+// gapChain has four validators and three epochs. Epoch 1 replaces every key of epoch 0.
+type gapChain struct {
+	config  client.Config
+	keys    map[chain.PublicKey]*chain.PrivateKey
+	epochs  []*chain.Epoch
+	startMs int64
+}
+
+const (
+	gapEpochLength   = 100
+	gapPipelineDepth = 4
+	gapStartHeight   = 2*gapEpochLength + 1
+	gapChangeHeight  = gapStartHeight - gapPipelineDepth
+)
+
+// newGapChain returns a chain whose epoch 2 replaces the first replacedCount keys of epoch 1.
+func newGapChain(t *testing.T, replacedCount int) *gapChain {
+	g := &gapChain{keys: map[chain.PublicKey]*chain.PrivateKey{}}
+	g.config = apitest.Start(t, apitest.Options{}).GetClientConfig(0)
+	previous := g.config.Verifier.GetLatestEpoch()
+	g.startMs = time.Now().UnixMilli() - 2*previous.Parameters.IDRetentionMs
+	for number, newKeyCount := range []int{4, 4, replacedCount} {
+		validators := slices.Clone(previous.Validators)
+		for index := range newKeyCount {
+			key := chain.GeneratePrivateKey()
+			g.keys[key.GetPublicKey()] = key
+			validators[index].ConsensusKey = key.GetPublicKey()
+		}
+		startHeight := uint64(number*gapEpochLength + 1)
+		epoch, err := chain.NewEpoch(uint64(number), startHeight, previous.Parameters, nil, validators)
+		require.NoError(t, err)
+		g.epochs = append(g.epochs, epoch)
+		previous = epoch
+	}
+	return g
+}
+
+// signCommit certifies a block with the first three keys of its epoch. Blocks are 1 ms apart, and offset is added.
+func (g *gapChain) signCommit(height uint64, offset time.Duration) chain.Commit {
+	epoch := g.epochs[(height-1)/gapEpochLength]
+	header := &chain.Header{
+		ChainID: g.config.Verifier.GetChainID(), Height: height, TimeMs: g.startMs + int64(height) + offset.Milliseconds(),
+		EpochHash: epoch.GetHash(), NextEpochHash: g.epochs[(height-1+gapPipelineDepth)/gapEpochLength].GetHash(),
+	}
+	certificate := &chain.Certificate{
+		Ballot: chain.Ballot{Step: chain.StepPrecommit, Height: height, BlockHash: header.ComputeHash()},
+	}
+	for index, validator := range epoch.Validators[:3] {
+		certificate.Signers.Set(index)
+		signature := g.keys[validator.ConsensusKey].Sign(certificate.BuildMessage(header.ChainID))
+		certificate.Signatures = append(certificate.Signatures, signature)
+	}
+	return chain.Commit{Header: header, Certificate: certificate}
+}
+
+// startServer serves commits, but not block gapStartHeight. Its client has verified the changes, the last one with
+// changeOffset added to its time, and one block of epoch 2, which has the present time.
+func (g *gapChain) startServer(
+	t *testing.T, refusalCode apiv1.RefusalCode, changeOffset time.Duration, commits ...chain.Commit,
+) (*gapServer, *client.Client) {
+	latest := g.signCommit(gapStartHeight+10, time.Since(time.UnixMilli(g.startMs)))
+	config := g.config
+	config.Verifier = client.NewCheckpointVerifier(latest.Header.ChainID, g.epochs[0])
+	for index, offset := range []time.Duration{0, changeOffset} {
+		epoch := g.epochs[index+1]
+		commit := g.signCommit(epoch.StartHeight-gapPipelineDepth, offset)
+		require.NoError(t, config.Verifier.AddEpochChange(chain.EpochChange{Commit: commit, Epoch: epoch}))
+	}
+	require.NoError(t, config.Verifier.VerifyCommit(latest))
+	server := &gapServer{commits: map[uint64]chain.Commit{0: latest}, refusalCode: refusalCode}
+	for _, commit := range commits {
+		server.commits[commit.Header.Height] = commit
 	}
 	_, handler := apiv1.NewSettlementServiceHandler(server)
 	config.Endpoints = []string{startMockServer(t, handler)}
@@ -96,24 +147,53 @@ func startGapServer(t *testing.T, forgedOffsetMs int64) (*gapServer, *client.Cli
 	return server, apitest.NewClient(t, config)
 }
 
-func TestPrunedEpochStartAllowsOnlyBlocksOlderThanTheIDRetention(t *testing.T) {
+func TestMissingEpochStartHidesNoEarlierBlock(t *testing.T) {
 	t.Parallel()
-	server, c := startGapServer(t, 1)
-	for range 2 {
-		commit, err := c.GetCommit(t.Context(), server.genuineHeight)
-		require.NoError(t, err)
-		require.Equal(t, server.genuineHeight, commit.Header.Height)
+	g := newGapChain(t, 1)
+	// Only retired keys have signed the first commit, and the last one is later than the change.
+	commits := []chain.Commit{g.signCommit(5, 0), g.signCommit(gapChangeHeight, 0), g.signCommit(gapStartHeight-1, 0)}
+	for _, refusalCode := range []apiv1.RefusalCode{
+		apiv1.RefusalCode_REFUSAL_CODE_PRUNED, apiv1.RefusalCode_REFUSAL_CODE_INTERNAL,
+	} {
+		server, c := g.startServer(t, refusalCode, 0, commits...)
+		for _, expected := range commits {
+			commit, err := c.GetCommit(t.Context(), expected.Header.Height)
+			require.NoError(t, err, refusalCode)
+			require.Equal(t, expected.Header.ComputeHash(), commit.Header.ComputeHash())
+		}
+		require.EqualValues(t, 1, server.refusalCount.Load())
 	}
-	require.EqualValues(t, 1, server.refusalCount.Load())
-	_, err := c.GetCommit(t.Context(), server.forgedHeight)
-	require.ErrorContains(t, err, "within the ID retention")
-	require.NotErrorIs(t, err, client.ErrPruned)
 }
 
-// Expected: the client refuses a block that is dated after the end of its epoch.
-func TestKnownIssuePrunedEpochStartAllowsForgeryOlderThanTheIDRetention(t *testing.T) {
+func TestMissingEpochStartAllowsNoBlockAfterTheEndOfItsEpoch(t *testing.T) {
 	t.Parallel()
-	server, c := startGapServer(t, -30*time.Minute.Milliseconds())
-	_, err := c.GetCommit(t.Context(), server.forgedHeight)
-	require.NoError(t, err)
+	for name, testCase := range map[string]struct {
+		replacedCount int
+		forgedHeight  uint64
+		changeOffset  time.Duration
+	}{
+		"keys of an earlier epoch":             {1, 5, 0},
+		"genuine change":                       {4, gapEpochLength + 5, 0},
+		"change with a forged time":            {4, gapEpochLength + 5, 2 * time.Hour},
+		"forged with one faulty validator key": {2, gapEpochLength + 5, 2 * time.Hour},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := newGapChain(t, testCase.replacedCount)
+			forged := g.signCommit(testCase.forgedHeight, time.Hour)
+			_, c := g.startServer(t, apiv1.RefusalCode_REFUSAL_CODE_PRUNED, testCase.changeOffset, forged)
+			_, err := c.GetCommit(t.Context(), testCase.forgedHeight)
+			require.ErrorContains(t, err, "too few current keys")
+			require.NotErrorIs(t, err, client.ErrPruned)
+		})
+	}
+}
+
+// Expected: the client reads a genuine block, although the change that replaced half of the keys starts in a gap.
+func TestKnownIssueMissingEpochStartAfterManyKeyChangesHidesEarlierBlocks(t *testing.T) {
+	t.Parallel()
+	g := newGapChain(t, 2)
+	_, c := g.startServer(t, apiv1.RefusalCode_REFUSAL_CODE_PRUNED, 0, g.signCommit(5, 0))
+	_, err := c.GetCommit(t.Context(), 5)
+	require.ErrorContains(t, err, "too few current keys")
 }

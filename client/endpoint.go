@@ -48,8 +48,8 @@ type endpoint struct {
 	connectionCount atomic.Int64
 	// refusesSubmissions means that its submission stream last said that it is not ready.
 	refusesSubmissions atomic.Bool
-	// prunedStartHeight is the last StartHeight of an epoch whose block it has refused as pruned, or 0.
-	prunedStartHeight atomic.Uint64
+	// failedStartHeight is the last StartHeight of an epoch whose block it has failed to serve, or 0.
+	failedStartHeight atomic.Uint64
 }
 
 // endpointSet creates and holds a client's endpoints.

@@ -143,9 +143,35 @@ func (v *Verifier) findUntimedStart(height uint64) uint64 {
 	return startHeight
 }
 
-// isBeyondRetention reports whether the latest verified block, which must exist, is the ID retention after header.
-func (v *Verifier) isBeyondRetention(header *Header) bool {
-	return header.TimeMs <= v.getLatestCommit().Header.TimeMs-v.GetLatestEpoch().Parameters.IDRetentionMs
+// hasTimeBound reports whether keys with over one third of the stake of the epoch at startHeight have signed commit,
+// which precedes that epoch, or a change to that epoch with no earlier time. One such signer is honest, so retired keys
+// have not chosen the bound. The caller must still verify commit's signatures.
+func (v *Verifier) hasTimeBound(commit Commit, startHeight uint64) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	current := v.history.GetAt(startHeight)
+	hasCurrentSigners := func(signed Commit) bool {
+		epoch := v.history.GetAt(signed.Header.Height)
+		return epoch != nil && current.ExceedsOneThird(sumCurrentStake(signed.Certificate.Signers, epoch, current))
+	}
+	return hasCurrentSigners(commit) || slices.ContainsFunc(v.changes, func(change EpochChange) bool {
+		return change.Epoch.StartHeight == startHeight && commit.Header.TimeMs <= change.Commit.Header.TimeMs &&
+			hasCurrentSigners(change.Commit)
+	})
+}
+
+// sumCurrentStake returns the stake in current of the keys of signers, which are indexes in ended.
+func sumCurrentStake(signers chain.Bitmap, ended, current *Epoch) (stake uint64) {
+	hasSigned := map[PublicKey]bool{}
+	for index, validator := range ended.Validators {
+		hasSigned[validator.ConsensusKey] = signers.Has(index)
+	}
+	for _, validator := range current.Validators {
+		if hasSigned[validator.ConsensusKey] {
+			stake += validator.Stake
+		}
+	}
+	return stake
 }
 
 // listFirstCommits returns the values of firstCommits in order of height.

@@ -11,12 +11,26 @@ the time. Go returned the refusal of that block as the refusal of the requested 
 **Options.** Ignoring the refusal would let a faulty validator with retired keys claim a gap, move the bound to the present, and reject a new payment.
 The first block after the gap is its choice too. Asking other endpoints does not help, since nobody has the block.
 
-**Fix.** After that refusal both clients accept a block that is at least the ID retention older than the latest verified one. Validators keep
-blocks for at least that long, so every block before a gap that cannot be filled qualifies. For a younger block the error is not "pruned".
+**First fix, withdrawn.** After that refusal both clients accepted a block that was at least the ID retention older than the latest one. That was a new
+bug: a faulty endpoint with a quorum of retired keys could claim a gap, and date a block anywhere from the end of their epoch to the start of the retention.
+Before, it could date none after the current epoch's first block. That fix also missed [a damaged first block](damaged-epoch-start-hides-earlier-blocks.md).
 
-**Cost.** A faulty endpoint with a quorum of an ended epoch's keys can date a block between the end of that epoch and the start of the retention.
-A client cannot tell it from an archive with a gap. A receipt is still compared with a second validator's block, if one has it.
-After a vote lengthens the retention, the last blocks before such a gap are refused until they have that age.
+**The time of the epoch change alone** is no bound either. The ending epoch certifies the change, so its keys can certify the same epoch again with a later time.
 
-**Tests.** `TestPrunedEpochStartAllowsOnlyBlocksOlderThanTheIDRetention`, `pruned_epoch_start.test.ts`, and for the cost
-`TestKnownIssuePrunedEpochStartAllowsForgeryOlderThanTheIDRetention`.
+**Fix.** A time is reliable if an honest validator has signed it, and keys with over one third of the current stake include one. If the first block cannot be read,
+both clients accept a commit in two cases.
+
+- Such keys have signed the change to the current epoch, and the commit is no later. This covers all history up to the change, whatever keys were replaced before it.
+- Such keys have signed the commit itself. This covers the blocks between the change and the start.
+
+Retired keys add nothing to that stake. A validator that is still at the old height trusts them, so it counts
+among the faulty third here. [Misstating an operation of their own time](ended-epoch-misstates-older-operation.md) is as possible for retired keys as before.
+
+**Cost.** Without the first block, the bound holds while at most one third of the current stake is faulty, which is the fault model. With it, forging the bound takes over two thirds.
+
+**What remains.** If the signers of that one change keep at most one third of the stake, as after replacing two of four keys at once, and its first block is lost, earlier
+blocks with too few current signers are refused until another epoch starts. The error is not "pruned", and nothing is deleted. All of those signers can be retired or faulty, and the endpoint
+chooses the end of the gap, so a forger can give the same evidence as the archive.
+
+**Tests.** `TestMissingEpochStartHidesNoEarlierBlock`, `TestMissingEpochStartAllowsNoBlockAfterTheEndOfItsEpoch`, `pruned_epoch_start.test.ts`, and for what remains
+`TestKnownIssueMissingEpochStartAfterManyKeyChangesHidesEarlierBlocks`.

@@ -1,8 +1,8 @@
 import { setTimeout as waitForDelay } from "node:timers/promises";
 import { decode } from "./codec.js";
-import { readCommit, type Header } from "./commit.js";
+import { readCommit, type Commit, type Header } from "./commit.js";
 import { UnknownServerError, type Endpoint } from "./endpoint.js";
-import { NonRetryableError, PrunedError, requireProof, StaleError, UnknownEpochError } from "./errors.js";
+import { NonRetryableError, requireProof, StaleError, UnknownEpochError } from "./errors.js";
 import { FailoverCall, type Attempt, type EndpointSource, type FailoverPolicy } from "./failover.js";
 import { decodeBase64, type GetBlockResponse, type ListEpochChangesResponse } from "./messages.js";
 import type { Receipt } from "./receipt.js";
@@ -30,8 +30,8 @@ export class Network {
   #nextHeightCheck: Promise<void> | undefined;
   /** The latest block of each endpoint that has shown one with a time in the future. */
   readonly #futureTips = new WeakMap<Endpoint, { height: bigint; seenAtMs: number; createdAfterMs: number }>();
-  /** For each endpoint, the last start height of an epoch whose block it has refused as pruned. */
-  readonly #prunedStartHeights = new WeakMap<Endpoint, bigint>();
+  /** For each endpoint, the last start height of an epoch whose block it has failed to serve. */
+  readonly #failedStartHeights = new WeakMap<Endpoint, bigint>();
 
   constructor(
     private readonly options: NetworkOptions,
@@ -114,7 +114,7 @@ export class Network {
   async verifyReceipts(attempt: Attempt, receipts: readonly Receipt[]): Promise<void> {
     for (const { commit } of receipts) {
       const startHeight = this.verifier.findUntimedStart(commit.header.height);
-      if (startHeight) await this.#verifyEpochStart(attempt, startHeight, commit.header);
+      if (startHeight) await this.#verifyEpochStart(attempt, startHeight, commit);
     }
     await this.#retryWithLaterEpochs(attempt, async () => {
       for (const receipt of receipts) this.verifier.verifyDecodedReceipt(receipt);
@@ -185,24 +185,15 @@ export class Network {
   }
 
   /**
-   * An archive can have block startHeight in a gap. A faulty validator can claim the same, so header must then be older
-   * than the ID retention, as is every block before one that all validators have pruned.
+   * An archive can have block startHeight in a gap, or damaged. A faulty validator can claim the same, so current keys
+   * must then bound commit's time.
    */
-  async #fetchTimeBound(attempt: Attempt, startHeight: bigint, header: Header): Promise<void> {
-    const { verifier } = this;
-    if (this.#prunedStartHeights.get(attempt.endpoint) === startHeight && verifier.isBeyondRetention(header)) return;
-    try {
-      await this.fetchHeader(attempt, startHeight);
-    } catch (error) {
-      if (!(error instanceof PrunedError)) throw error;
-      this.#prunedStartHeights.set(attempt.endpoint, startHeight);
-      if (!verifier.isBeyondRetention(header)) await this.fetchLatestHeader(attempt);
-      if (!verifier.isBeyondRetention(header)) throw error;
-    }
-  }
-
-  async #verifyEpochStart(attempt: Attempt, startHeight: bigint, header: Header): Promise<void> {
-    await this.#fetchTimeBound(attempt, startHeight, header).catch((cause: unknown) => {
+  async #verifyEpochStart(attempt: Attempt, startHeight: bigint, commit: Commit): Promise<void> {
+    const hasFailed = this.#failedStartHeights.get(attempt.endpoint) === startHeight;
+    if (hasFailed && this.verifier.hasTimeBound(commit, startHeight)) return;
+    await this.fetchHeader(attempt, startHeight).catch((cause: unknown) => {
+      this.#failedStartHeights.set(attempt.endpoint, startHeight);
+      if (this.verifier.hasTimeBound(commit, startHeight)) return;
       if (!(cause instanceof NonRetryableError)) throw cause;
       // A refusal here concerns this request, not the operations, which may have executed.
       throw new Error(`read block ${startHeight}, the first of the current epoch: ${String(cause)}`, { cause });

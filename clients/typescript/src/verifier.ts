@@ -138,10 +138,30 @@ export class Verifier {
     return horizonMs > this.#passedHorizonMs ? horizonMs : this.#passedHorizonMs;
   }
 
-  /** @internal Reports whether the latest verified block is at least the ID retention after header. */
-  isBeyondRetention(header: Header): boolean {
-    const retentionMs = BigInt(this.getLatestEpoch().parameters.idRetentionMs);
-    return this.#latestHeader !== undefined && header.timeMs <= this.#latestHeader.timeMs - retentionMs;
+  /**
+   * @internal Reports whether keys with over one third of the stake of the epoch at startHeight have signed commit,
+   * which precedes that epoch, or a change to that epoch with no earlier time. One such signer is honest, so retired
+   * keys have not chosen the bound. The caller must still verify commit's signatures.
+   */
+  hasTimeBound(commit: Commit, startHeight: bigint): boolean {
+    const current = this.getEpochAt(startHeight);
+    if (this.#hasCurrentSigners(commit, current)) return true;
+    const change = decode(this.#changes[Number(current.number) - 1]!, readEpochChange);
+    return commit.header.timeMs <= change.commit.header.timeMs && this.#hasCurrentSigners(change.commit, current);
+  }
+
+  #hasCurrentSigners({ header, certificate }: Commit, current: Epoch): boolean {
+    const { validators } = this.getEpochAt(header.height);
+    const signerKeys = new Set(
+      certificate.votes.map(({ validatorIndex }) => validators[validatorIndex]?.consensusKey.toString("hex")),
+    );
+    let signedStake = 0n;
+    let totalStake = 0n;
+    for (const { consensusKey, stake } of current.validators) {
+      totalStake += stake;
+      if (signerKeys.has(consensusKey.toString("hex"))) signedStake += stake;
+    }
+    return 3n * signedStake > totalStake;
   }
 
   /** @internal Returns the height of a block to verify before one at height, if there is one. */
