@@ -58,3 +58,12 @@ Calling it doubtful elsewhere would turn every unchanged repeat from `ACSC` into
 
 Tests: `TestConcurrentPublicPaymentsOfTwoCustomersHaveTwoResults`, `TestContentOffsetMakesNoPublicPaymentTooOld`, and for the rest
 `TestKnownIssuePublicPaymentOfAnEarlierReleaseAnswersForAnotherCustomer`.
+
+## Two customers, one offset
+
+`TestKnownIssuePublicPaymentsWithAnEqualTimeOffsetShareOneResult` searches for two such customers. The first machine's journal tells them apart; another machine
+reports the second as settled. Both are one operation, byte for byte, so no comparison with the chain can differ between them. A wider offset would only lower the
+chance, and shorten the time in which the ID is remembered. It was not built.
+
+An earlier draft of that test never ended. It is lost, but one way to block is in the fixture: a valid file that is not submitted holds the journal's lock,
+and the next validation on that machine waits for it, as a second import should. The colliding payments themselves block nothing.

@@ -27,6 +27,10 @@ Cost: one index lookup for each further payment that fits. If the `CreDtTm` is r
 reference after another one was answered since.
 
 An answer, or a return with a public memo, is recognized only by time. An answer from a clock that was two hours ahead accepted a later hold when it was repeated.
-Such an answer is now refused until its `CreDtTm`, as a return is. By reading, a payment that arrives within the second of the `CreDtTm` still does not count as later.
+Such an answer is now refused until its `CreDtTm`, as a return is.
+
+A payment that arrived within the second of the `CreDtTm` did not count as later, so a repeated answer accepted it, and a repeated public return paid its payer.
+A model found that by reading, and tests reproduced both. Where another payment that fits has been answered or returned from the `CreDtTm` on, that second now counts as later.
+The cost is that of a clock that is one second early.
 
 Tests: those of `importer/displaced_test.go`.

@@ -63,11 +63,13 @@ func (r *receivedPayments) mayBeApplied(s *originalSearch, payment, selected *hi
 	if len(s.selectConsistentOriginals([]*history.Payment{payment})) == 0 {
 		return false, nil
 	}
+	// A CreDtTm that is truncated to a second may precede every block of that second.
+	mayPredateSelected := selected != nil && selected.TimeMs >= s.WrittenAtMs
 	if !s.isAnswer() {
-		return r.hasMatchingReturn(s, payment, s.predatesPayment(selected))
+		return r.hasMatchingReturn(s, payment, mayPredateSelected)
 	}
 	end, err := r.options.Index.FindHoldEnd(&payment.Entry)
-	if err != nil || end.Answer == nil || end.Answer.TimeMs < s.WrittenAtMs || !s.predatesPayment(selected) {
+	if err != nil || end.Answer == nil || end.Answer.TimeMs < s.WrittenAtMs || !mayPredateSelected {
 		return false, err
 	}
 	if end.Answer.TimeMs <= selected.TimeMs {

@@ -114,3 +114,33 @@ func TestAnswerIsRefusedBeforeItsCreationTime(t *testing.T) {
 	require.Contains(t, f.importText(answer), "fits 2 payments")
 	f.requireCredited(100)
 }
+
+// advanceToNextSecond returns the start of a second that follows every block so far, and has just begun.
+func (f *fixture) advanceToNextSecond() time.Time {
+	start := f.getTime().Truncate(time.Second).Add(time.Minute)
+	f.advanceTimeAsPayee(start.Sub(f.getTime()) + time.Millisecond)
+	return start
+}
+
+// On a slow machine the later hold misses the second of the CreDtTm, with the same expected result.
+func TestRepeatedAnswerDoesNotAcceptAHoldFromTheSecondOfItsCreationTime(t *testing.T) {
+	f := startXMLFixture(t)
+	f.options.IsHeld = true
+	require.Equal(t, "held", f.importText(f.buildPayment("a", firstSeriesPayment, "1")))
+	answer := buildAnswersAt(f.advanceToNextSecond(), secondReferences+"<TxSts>ACCP</TxSts>")
+	require.Equal(t, "settled", f.importText(answer))
+	require.Equal(t, "held", f.importAsOtherPayer(f.buildPayment("a", secondSeriesPayment, "7")))
+	require.Contains(t, f.importText(answer), "fits 2 payments")
+	f.requireCredited(100)
+}
+
+func TestRepeatedPublicReturnDoesNotSelectAPaymentFromTheSecondOfItsCreationTime(t *testing.T) {
+	f := startXMLFixture(t)
+	require.Equal(t, "settled", f.importText(f.buildPayment("a", firstSeriesPayment, "1")))
+	refund := buildBareReturn(f.advanceToNextSecond(), secondReferences, "1")
+	f.useClient(1, func(config *client.Config) { config.PublicMemos = true })
+	require.Equal(t, "settled", f.importText(refund))
+	require.Equal(t, "settled", f.importAsOtherPayer(f.buildPayment("a", secondSeriesPayment, "7")))
+	require.Contains(t, f.importText(refund), "fits 2 payments")
+	f.requireCredited(700)
+}
