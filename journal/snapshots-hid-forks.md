@@ -18,7 +18,19 @@ An observer does not adopt a resolution: its site may hold less than a third of 
 It is stopped while half of its connected validators contradict one of its blocks.
 
 **Cost.** One block read at one peer every 3 s, per node with a gap that peers still cover. One of a site's two validators can stop its observers while it is connected.
-Between the start and the first answer, a node can still serve a block of the other branch.
 
 **Tests.** `TestForkBelowASnapshotIsReported`, `TestObserverReportsAForkBelowItsSnapshot`, `TestObserverOnAnAbandonedBranchStopsAlthoughItsPeersHavePrunedTheFork`
 and `TestBackfillDoesNotJoinTwoBranches`.
+
+## Before the first answer
+
+Between its start and a peer's first answer, a node still served the blocks of the other branch. A `Tip` that agrees gets no answer, so there was nothing to wait for.
+
+**Fix.** After each start or snapshot, a node asks its peers for their hash of the block below each gap. The API refuses the blocks through that height as not ready
+until peers with over a third of stake, or half of an observer's validators, report the same hash or that they lack the block. Without the latter answer, an archive would
+withhold its oldest blocks permanently. A peer of an earlier release counts as lacking the block.
+
+**Cost.** Those blocks are unavailable for a few ticks per gap, and while a node that has restarted is cut off. One block read per peer, gap and start.
+If that many peers lack the block and another has it, the blocks are served until the `Tip` reaches that one.
+
+**Tests.** `TestBlocksBelowASnapshotAreWithheldUntilPeersAnswer`, `TestUnconfirmedBlockIsRefused`, and a new assertion in the first two tests above.

@@ -20,6 +20,9 @@ func (s *Server) readBlock(height uint64) (*chain.CommittedBlock, *apiv1.Refusal
 	if block := s.feed.getRecentBlock(height); block != nil {
 		return block, nil
 	}
+	if refusal := s.backend.checkBranchConfirmed(height); refusal != nil {
+		return nil, refusal
+	}
 	block, err := s.backend.Store.ReadBlock(height)
 	if err != nil {
 		return nil, s.convertStoreError(height, err)
@@ -33,6 +36,9 @@ func (s *Server) readCommit(height uint64) (*chain.Header, []byte, *apiv1.Refusa
 	if block := s.feed.getRecentBlock(height); block != nil {
 		return block.Header, encodeCommit(block), nil
 	}
+	if refusal := s.backend.checkBranchConfirmed(height); refusal != nil {
+		return nil, nil, refusal
+	}
 	block, certificate, err := s.backend.Store.ReadEncoded(height)
 	if err != nil {
 		return nil, nil, s.convertStoreError(height, err)
@@ -43,6 +49,16 @@ func (s *Server) readCommit(height uint64) (*chain.Header, []byte, *apiv1.Refusa
 		return nil, nil, s.convertStoreError(height, r.GetError())
 	}
 	return header, slices.Concat(r.GetBytesFrom(0), certificate), nil
+}
+
+// checkBranchConfirmed returns a refusal if the stored block at height may be of an abandoned branch.
+func (b *Backend) checkBranchConfirmed(height uint64) *apiv1.Refusal {
+	unconfirmedHeight := b.GetStatus().UnconfirmedHeight
+	if base, _ := b.Store.GetRange(); height < base || height > unconfirmedHeight {
+		return nil
+	}
+	return newRefusal(codeNotReady, "peers have not confirmed this validator's blocks through height %d, "+
+		"which precede a snapshot", unconfirmedHeight)
 }
 
 func (s *Server) convertStoreError(height uint64, err error) *apiv1.Refusal {

@@ -21,6 +21,7 @@ func (s scenario) startAfterSnapshot(m *machine) {
 	s.runDespiteViolations(20 * time.Second)
 	require.NotZero(s.t, countSnapshots(m))
 	require.Nil(s.t, m.process.replica.GetStatus().Fork)
+	require.NotZero(s.t, m.process.replica.GetStatus().UnconfirmedHeight, "the abandoned blocks are served")
 	allowTips()
 	allowBlocks()
 }
@@ -35,8 +36,37 @@ func TestForkBelowASnapshotIsReported(t *testing.T) {
 	s.requireFirstDifference(holder, holder, s.machines[0])
 }
 
-// buildObserverFork returns a stopped observer that alone holds a branch, which all validators have left.
-func buildObserverFork(t *testing.T) (s scenario, observer *machine) {
+func TestBlocksBelowASnapshotAreWithheldUntilPeersAnswer(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		machineIndex int
+		isPruned     bool
+	}{"validator": {3, false}, "validator with pruned peers": {3, true}, "observer": {4, false}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, _ := startPrunableScenarioWithObserver(t)
+			m := s.machines[test.machineIndex]
+			height := m.getHeight()
+			m.kill()
+			s.clients.stopLoad()
+			s.runFor(time.Minute)
+			if test.isPruned {
+				for _, peer := range s.machines[:3] {
+					s.pruneAboveFork(peer, height+chain.MaxPipelineDepth)
+				}
+			}
+			allowResponses := s.dropMessages(wire.TypeBlockHashResponse, func(_, to *machine) bool { return to == m })
+			s.startAfterSnapshot(m)
+			allowResponses()
+			s.waitUntil("the blocks are confirmed", time.Minute, func() bool {
+				return m.process.replica.GetStatus().UnconfirmedHeight == 0
+			})
+			require.NotEmpty(t, m.process.replica.GetStore().ListGaps())
+		})
+	}
+}
+
+func startPrunableScenarioWithObserver(t *testing.T) (s scenario, observer *machine) {
 	config := newPrunableConfig()
 	config.options.SnapshotGap = 8
 	config.observers = []int{config.addCandidate(0)}
@@ -47,6 +77,12 @@ func buildObserverFork(t *testing.T) (s scenario, observer *machine) {
 		Key: listConsensusKeys(observer.name)[0].GetPublicKey(),
 	}), nil)
 	s.waitUntil("the observer is ready", time.Minute, observer.isReady)
+	return s, observer
+}
+
+// buildObserverFork returns a stopped observer that alone holds a branch, which all validators have left.
+func buildObserverFork(t *testing.T) (s scenario, observer *machine) {
+	s, observer = startPrunableScenarioWithObserver(t)
 	s.killAll()
 	for _, m := range s.machines[:4] {
 		m.takeBackup()

@@ -49,6 +49,8 @@ type Detector struct {
 	nextGreeting  time.Duration
 	greetingCount int
 	gapProber     gapProber
+	// gapConfirmations determines GetUnconfirmedHeight.
+	gapConfirmations gapConfirmations
 	// isSearching is set once a peer has claimed another block.
 	isSearching bool
 	// anonymous holds the budgets of all senders that are not peers.

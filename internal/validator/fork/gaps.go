@@ -16,6 +16,7 @@ type gapProber struct {
 // ProbeGaps compares the block below a gap with that of one of connected, once per broadcastInterval. A snapshot does not
 // name its ancestors, so the blocks that precede it may be of another branch.
 func (d *Detector) ProbeGaps(view component.View, connected []*peers.Peer) {
+	d.confirmGaps(view, connected)
 	p := &d.gapProber
 	if len(connected) == 0 || view.Now < p.nextProbe {
 		return

@@ -24,6 +24,7 @@ type Server interface {
 // Forks lets an observer find out that its blocks are of another branch.
 type Forks interface {
 	HandleTip(view component.View, sender *peers.Peer, tip *wire.Tip)
+	HandleBlockHashRequest(view component.View, sender *peers.Peer, request *wire.BlockHashRequest)
 	ListFollowed() []wire.Resolution
 }
 
@@ -99,6 +100,8 @@ func (f *Feed) HandleFrame(view component.View, name string, data []byte) {
 			f.server.AnswerPartRequest(view, sender, message)
 		case *wire.Tip:
 			f.forks.HandleTip(view, sender, message)
+		case *wire.BlockHashRequest:
+			f.forks.HandleBlockHashRequest(view, sender, message)
 		case *wire.Probe, *wire.ConflictingCommit, *wire.Fork: // Any replica may send these.
 		default:
 			sender.RejectMessage(view.Now, fmt.Errorf("an observer sent message type %d", message.GetType()))

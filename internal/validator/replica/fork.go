@@ -100,6 +100,10 @@ func (r *Replica) handleForkMessage(sender *peers.Peer, message wire.Message) bo
 		return r.hasForked()
 	case *wire.Tip:
 		r.forks.HandleTip(r.getView(), sender, message)
+	case *wire.BlockHashRequest:
+		r.forks.HandleBlockHashRequest(r.getView(), sender, message)
+	case *wire.BlockHashResponse:
+		r.forks.HandleBlockHashResponse(r.getView(), sender, message)
 	case *wire.ConflictingCommit:
 		r.forks.HandleConflictingCommit(r.getView(), sender, message.Commit)
 	case *wire.Fork:

@@ -39,7 +39,7 @@ func (r *Replica) HandlePeerUp(name string) {
 	}
 	if r.config.IsObserver {
 		r.forks.AddPeer(name, false) // Validators take no resolutions from an observer.
-		r.peers.AddPeer(view, name)
+		r.peers.AddPeer(view, name).Protocol = protocol
 		return
 	} else if r.host.IsValidatorPeer != nil && !r.host.IsValidatorPeer(name) {
 		r.feed.AddObserver(name, protocol)

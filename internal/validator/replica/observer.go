@@ -54,6 +54,8 @@ func (r *Replica) handleAsObserver(sender *peers.Peer, message wire.Message) {
 			r.host.Logger.Warn("the validators of this site have resolved the fork, and this observer is on the kept branch")
 			r.handleJobResults()
 		}
+	case *wire.BlockHashResponse:
+		r.forks.HandleBlockHashResponse(r.getView(), sender, message)
 	case *wire.ConflictingCommit:
 		r.forks.HandleConflictingCommit(r.getView(), sender, message.Commit)
 	case *wire.SnapshotOffer, *wire.PartChunk:

@@ -65,6 +65,8 @@ type Status struct {
 	IsRemoved bool
 	// Fork, if not nil, has stopped the validator.
 	Fork *fork.Summary
+	// UnconfirmedHeight is the height through which the stored blocks may be of an abandoned branch, or 0.
+	UnconfirmedHeight uint64
 	// KeptBlocks is a copy of component.View.KeptBlocks, or nil if no fork is resolved.
 	KeptBlocks map[uint64]chain.Hash
 
@@ -209,6 +211,7 @@ func (r *Replica) GetStatus() Status {
 	} else if !status.Signing {
 		status.SigningDetail = cmp.Or(r.snapshots.DescribeProgress(view), r.voter.DescribeSigning(view))
 	}
+	status.UnconfirmedHeight = r.forks.GetUnconfirmedHeight()
 	status.IsRemoved = isRemoved(view, r.config.Name)
 	status.HasFoundDuplicate = r.voter.Rejoin.HasFoundDuplicate()
 	status.UpcomingEpochs = listEpochsAbove(view, applied.Height)

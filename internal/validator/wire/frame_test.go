@@ -72,6 +72,7 @@ func listSampleMessages() []Message {
 		&RoundAnswer{RejoinAnswer{1, 7, []chain.Vote{vote}}, []int32{2, 0}, true}, &Abstention{7, 2},
 		&Tip{7, chain.Hash{1}}, &ConflictingCommit{commit}, &Fork{commit, commit},
 		&Resolutions{[]Resolution{{7, chain.Hash{1}, 9}}}, &StopReservation{true, 7},
+		&BlockHashRequest{7}, &BlockHashResponse{7, chain.Hash{1}},
 		&StopAcknowledgement{7, true, false, 2, chain.Bitmap{5}},
 		&SnapshotRequest{7, 1}, &SnapshotOffer{[][]byte{data}, data[1:], data[2:]}, &partRequest,
 		&PartChunk{partRequest, data},

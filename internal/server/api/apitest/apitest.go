@@ -103,6 +103,8 @@ type Validator struct {
 	IsFull        atomic.Bool
 	// IsCutOff makes the validator accept batches without forwarding them, and receive no blocks.
 	IsCutOff atomic.Bool
+	// UnconfirmedHeight is that of the reported status.
+	UnconfirmedHeight atomic.Uint64
 
 	network *Network
 	ledger  *ledger.Ledger
@@ -331,6 +333,7 @@ func (v *Validator) Start() {
 			return replica.Status{
 				Name: v.Name, Ready: !v.IsNotReady.Load(), IsCutOff: v.ReportsCutOff.Load(), Height: height,
 				Epoch: v.epoch.Load(), Counters: replica.Counters{HeightsDecided: height}, IsStalled: v.ReportsStall.Load(),
+				UnconfirmedHeight: v.UnconfirmedHeight.Load(),
 			}
 		},
 	})
