@@ -302,6 +302,9 @@ func (o *submitOptions) submitOperation(
 		err := fmt.Errorf("id %q is consumed, and whether it has paid is unknown: %w", key.ID, stateErr)
 		return reportUnknownOutcome(command.OutOrStdout(), "pending", key, o.isJSON, errors.Join(err, saveError))
 	}
+	if err := checkRejectedChange(ctx, session, receipt); err != nil {
+		return reportUnknownOutcome(command.OutOrStdout(), "pending", key, o.isJSON, errors.Join(err, saveError))
+	}
 	view := session.buildReceiptView(ctx, receipt)
 	session.addPaymentState(ctx, &view, state)
 	if receipt.Result.Outcome != client.OutcomeConflict && !view.isLateCancel() {

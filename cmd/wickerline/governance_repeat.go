@@ -88,6 +88,25 @@ func selectChangeID(
 	return id, cmp.Or(receipts...)
 }
 
+// checkRejectedChange returns an error if receipt rejects a change that may have applied under another program's ID.
+func checkRejectedChange(ctx context.Context, session *clientSession, receipt *client.Receipt) error {
+	if receipt.Result.Reason != client.ReasonInvalidChange {
+		return nil
+	}
+	change, err := governance.DecodePayload(receipt.Operation.Payload)
+	if err != nil {
+		return fmt.Errorf("decode the rejected change: %w", err)
+	}
+	const advice = `"wickerline governance check" on your own validator shows whether it has applied`
+	switch isApplied, err := client.IsChangeApplied(ctx, session.Client, change.ComputeDigest()); {
+	case err != nil:
+		return fmt.Errorf("this submission had no effect, and the change is invalid or a repeat; %s: %w", advice, err)
+	case isApplied:
+		return errors.New("a validator reports, without a proof, that the change has applied under another ID; " + advice)
+	}
+	return nil
+}
+
 // reportAppliedChange saves and prints the receipt of a change that has applied earlier.
 func reportAppliedChange(
 	command *cobra.Command, session *clientSession, options *submitOptions, receipt *client.Receipt,

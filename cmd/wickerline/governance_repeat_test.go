@@ -46,17 +46,22 @@ func TestAppliedChangeIsARepeatWithMoreSignaturesAndForAnotherMember(t *testing.
 	require.Equal(t, position, output["position"])
 }
 
-// applyChangeWithSDK applies a change under idFormat, which takes a hash of its payload.
-func applyChangeWithSDK(t *testing.T, idFormat string) (profilePath, changePath string) {
+func startWithSignedChange(t *testing.T, action ...string) (*devnet.Network, string) {
 	network := devnettest.Start(t, devnet.Options{ValidatorCount: 1})
 	member, path := network.Members[0], filepath.Join(t.TempDir(), "change.json")
 	for _, arguments := range [][]string{
-		{"propose", "--genesis", network.GetGenesisPath(), "--output", path, "add_currency", "KWD", "3"},
+		append([]string{"propose", "--genesis", network.GetGenesisPath(), "--output", path}, action...),
 		{"sign", path, "--key", filepath.Join(member.Directory, home.ConsensusKeyPath)},
 	} {
 		_, err := devnettest.RunCommand(t, append([]string{"governance"}, arguments...)...)
 		require.NoError(t, err)
 	}
+	return network, path
+}
+
+// applyChangeWithSDK applies a change under idFormat, which takes a hash of its payload.
+func applyChangeWithSDK(t *testing.T, idFormat string) (profilePath, changePath string) {
+	network, path := startWithSignedChange(t, "add_currency", "KWD", "3")
 	change, err := operator.ReadChange(path)
 	require.NoError(t, err)
 	operation := client.NewOperation(client.KindGovern)
@@ -69,7 +74,7 @@ func applyChangeWithSDK(t *testing.T, idFormat string) (profilePath, changePath 
 	receipt, err := submitter.Submit(devnettest.NewContext(t), operation)
 	require.NoError(t, err)
 	require.True(t, receipt.Result.IsApplied())
-	return member.GetProfilePath(), path
+	return network.Members[0].GetProfilePath(), path
 }
 
 func TestChangeThatAppliedUnderTheIDOfAnEarlierReleaseIsARepeat(t *testing.T) {
@@ -78,12 +83,19 @@ func TestChangeThatAppliedUnderTheIDOfAnEarlierReleaseIsARepeat(t *testing.T) {
 	requireOutcome(t, "settled", 0, profilePath, "governance", "submit", path)
 }
 
-// Expected: the command reports the change as applied. The ledger rejects a repeat like an invalid change.
-func TestKnownIssueChangeThatAnotherProgramHasAppliedIsReportedAsRejected(t *testing.T) {
+func TestChangeThatAnotherProgramHasAppliedIsNotReportedAsRejected(t *testing.T) {
 	t.Parallel()
 	profilePath, path := applyChangeWithSDK(t, "other-%x")
-	output, _ := runClientCommand(t, profilePath, "governance", "submit", path)
-	require.Equal(t, "rejected", output["outcome"])
+	requireOutcome(t, "pending", exitPending, profilePath, "governance", "submit", path)
+}
+
+func TestChangeWithInvalidActionsIsRejectedOnEachSubmission(t *testing.T) {
+	t.Parallel()
+	network, path := startWithSignedChange(t, "remove_firm", "unknown")
+	for range 2 {
+		output, _ := runClientCommand(t, network.Members[0].GetProfilePath(), "governance", "submit", path)
+		require.Equal(t, "invalid_change", output["reason"])
+	}
 }
 
 func TestVoteUndoesARetentionThatIsShorterThanTheBlockInterval(t *testing.T) {

@@ -97,6 +97,13 @@ func (s *State) IsAuthorized(change *Change, timeMs int64) bool {
 	return err == nil
 }
 
+// HasAppliedChange reports whether s has the replay record of an applied change with digest.
+func (s *State) HasAppliedChange(digest chain.Hash) bool {
+	return slices.ContainsFunc(s.applied, func(record appliedChange) bool {
+		return record.digest == digest && !strings.HasPrefix(record.author, rejectedPrefix)
+	})
+}
+
 // recordRejection returns the state in which change can no longer apply. An author has at most maxAuthorRecords such
 // records, apart from those of its applied changes.
 func (s *State) recordRejection(change *Change, timeMs int64) *State {

@@ -168,7 +168,7 @@ func (s *Server) StreamBlocks(
 	}
 	for ; ; height++ {
 		_ = c.response.SetWriteDeadline(time.Time{})
-		if err := s.waitForStreamedHeight(ctx, height); err != nil {
+		if err := waitForStreamedHeight(ctx, s, height); err != nil {
 			return err
 		}
 		if err := s.checkCredential(c); err != nil {
@@ -186,7 +186,7 @@ func (s *Server) StreamBlocks(
 }
 
 // waitForStreamedHeight waits for as long as the validator stays ready, so that a cut-off one ends the stream.
-func (s *Server) waitForStreamedHeight(ctx context.Context, height uint64) error {
+func waitForStreamedHeight(ctx context.Context, s *Server, height uint64) error {
 	for {
 		if err := s.admitHistoryRead(ctx, height); err == nil || s.checkReady() != nil || ctx.Err() != nil {
 			return err

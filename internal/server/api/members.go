@@ -37,3 +37,18 @@ func (s *Server) ListMembers(
 	response.Tip, err = s.buildTip(proof.Header.Height, 0)
 	return response, err
 }
+
+// GetChangeStatus implements the RPC.
+func (s *Server) GetChangeStatus(
+	ctx context.Context, request *apiv1.GetChangeStatusRequest,
+) (*apiv1.GetChangeStatusResponse, error) {
+	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
+		return nil, err
+	}
+	digest := request.GetDigest()
+	if len(digest) != len(chain.Hash{}) {
+		return nil, newRefusalError(codeMalformed, "digest has %d bytes; expected %d", len(digest), len(chain.Hash{}))
+	}
+	state, _ := s.backend.Ledger.GetGovernance()
+	return &apiv1.GetChangeStatusResponse{Applied: state.HasAppliedChange(chain.Hash(digest))}, nil
+}

@@ -76,6 +76,9 @@ const (
 	// SettlementServiceListEpochChangesProcedure is the fully-qualified name of the SettlementService's
 	// ListEpochChanges RPC.
 	SettlementServiceListEpochChangesProcedure = "/wickerline.v1.SettlementService/ListEpochChanges"
+	// SettlementServiceGetChangeStatusProcedure is the fully-qualified name of the SettlementService's
+	// GetChangeStatus RPC.
+	SettlementServiceGetChangeStatusProcedure = "/wickerline.v1.SettlementService/GetChangeStatus"
 	// SettlementServiceListEvidenceProcedure is the fully-qualified name of the SettlementService's
 	// ListEvidence RPC.
 	SettlementServiceListEvidenceProcedure = "/wickerline.v1.SettlementService/ListEvidence"
@@ -112,6 +115,8 @@ type SettlementServiceClient interface {
 	// Sends every committed block from a height on, in order and without gaps.
 	StreamBlocks(context.Context, *StreamBlocksRequest) (*connect.ServerStreamForClient[StreamBlocksResponse], error)
 	ListEpochChanges(context.Context, *ListEpochChangesRequest) (*ListEpochChangesResponse, error)
+	// Whether a governance change has applied, under any ID. The answer has no proof.
+	GetChangeStatus(context.Context, *GetChangeStatusRequest) (*GetChangeStatusResponse, error)
 	ListEvidence(context.Context, *ListEvidenceRequest) (*ListEvidenceResponse, error)
 	// Lists the API addresses that firms have published, on which a client can fall back.
 	ListApiAddresses(context.Context, *ListApiAddressesRequest) (*ListApiAddressesResponse, error)
@@ -214,6 +219,12 @@ func NewSettlementServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(settlementServiceMethods.ByName("ListEpochChanges")),
 			connect.WithClientOptions(opts...),
 		),
+		getChangeStatus: connect.NewClient[GetChangeStatusRequest, GetChangeStatusResponse](
+			httpClient,
+			baseURL+SettlementServiceGetChangeStatusProcedure,
+			connect.WithSchema(settlementServiceMethods.ByName("GetChangeStatus")),
+			connect.WithClientOptions(opts...),
+		),
 		listEvidence: connect.NewClient[ListEvidenceRequest, ListEvidenceResponse](
 			httpClient,
 			baseURL+SettlementServiceListEvidenceProcedure,
@@ -251,6 +262,7 @@ type settlementServiceClient struct {
 	getBlock           *connect.Client[GetBlockRequest, GetBlockResponse]
 	streamBlocks       *connect.Client[StreamBlocksRequest, StreamBlocksResponse]
 	listEpochChanges   *connect.Client[ListEpochChangesRequest, ListEpochChangesResponse]
+	getChangeStatus    *connect.Client[GetChangeStatusRequest, GetChangeStatusResponse]
 	listEvidence       *connect.Client[ListEvidenceRequest, ListEvidenceResponse]
 	listApiAddresses   *connect.Client[ListApiAddressesRequest, ListApiAddressesResponse]
 	getNodeStatus      *connect.Client[GetNodeStatusRequest, GetNodeStatusResponse]
@@ -374,6 +386,15 @@ func (c *settlementServiceClient) ListEpochChanges(ctx context.Context, req *Lis
 	return nil, err
 }
 
+// GetChangeStatus calls wickerline.v1.SettlementService.GetChangeStatus.
+func (c *settlementServiceClient) GetChangeStatus(ctx context.Context, req *GetChangeStatusRequest) (*GetChangeStatusResponse, error) {
+	response, err := c.getChangeStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListEvidence calls wickerline.v1.SettlementService.ListEvidence.
 func (c *settlementServiceClient) ListEvidence(ctx context.Context, req *ListEvidenceRequest) (*ListEvidenceResponse, error) {
 	response, err := c.listEvidence.CallUnary(ctx, connect.NewRequest(req))
@@ -426,6 +447,8 @@ type SettlementServiceHandler interface {
 	// Sends every committed block from a height on, in order and without gaps.
 	StreamBlocks(context.Context, *StreamBlocksRequest, *connect.ServerStream[StreamBlocksResponse]) error
 	ListEpochChanges(context.Context, *ListEpochChangesRequest) (*ListEpochChangesResponse, error)
+	// Whether a governance change has applied, under any ID. The answer has no proof.
+	GetChangeStatus(context.Context, *GetChangeStatusRequest) (*GetChangeStatusResponse, error)
 	ListEvidence(context.Context, *ListEvidenceRequest) (*ListEvidenceResponse, error)
 	// Lists the API addresses that firms have published, on which a client can fall back.
 	ListApiAddresses(context.Context, *ListApiAddressesRequest) (*ListApiAddressesResponse, error)
@@ -524,6 +547,12 @@ func NewSettlementServiceHandler(svc SettlementServiceHandler, opts ...connect.H
 		connect.WithSchema(settlementServiceMethods.ByName("ListEpochChanges")),
 		connect.WithHandlerOptions(opts...),
 	)
+	settlementServiceGetChangeStatusHandler := connect.NewUnaryHandlerSimple(
+		SettlementServiceGetChangeStatusProcedure,
+		svc.GetChangeStatus,
+		connect.WithSchema(settlementServiceMethods.ByName("GetChangeStatus")),
+		connect.WithHandlerOptions(opts...),
+	)
 	settlementServiceListEvidenceHandler := connect.NewUnaryHandlerSimple(
 		SettlementServiceListEvidenceProcedure,
 		svc.ListEvidence,
@@ -572,6 +601,8 @@ func NewSettlementServiceHandler(svc SettlementServiceHandler, opts ...connect.H
 			settlementServiceStreamBlocksHandler.ServeHTTP(w, r)
 		case SettlementServiceListEpochChangesProcedure:
 			settlementServiceListEpochChangesHandler.ServeHTTP(w, r)
+		case SettlementServiceGetChangeStatusProcedure:
+			settlementServiceGetChangeStatusHandler.ServeHTTP(w, r)
 		case SettlementServiceListEvidenceProcedure:
 			settlementServiceListEvidenceHandler.ServeHTTP(w, r)
 		case SettlementServiceListApiAddressesProcedure:
@@ -641,6 +672,10 @@ func (UnimplementedSettlementServiceHandler) StreamBlocks(context.Context, *Stre
 
 func (UnimplementedSettlementServiceHandler) ListEpochChanges(context.Context, *ListEpochChangesRequest) (*ListEpochChangesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wickerline.v1.SettlementService.ListEpochChanges is not implemented"))
+}
+
+func (UnimplementedSettlementServiceHandler) GetChangeStatus(context.Context, *GetChangeStatusRequest) (*GetChangeStatusResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wickerline.v1.SettlementService.GetChangeStatus is not implemented"))
 }
 
 func (UnimplementedSettlementServiceHandler) ListEvidence(context.Context, *ListEvidenceRequest) (*ListEvidenceResponse, error) {
