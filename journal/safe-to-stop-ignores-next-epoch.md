@@ -22,4 +22,4 @@ names the height instead.
 release does not report an announced epoch, so the command sees one only when it starts. A change that commits after the yes cannot be foreseen.
 
 **Tests.** `TestStopIsNotSafeBetweenARemovalAndItsEpoch` in `internal/operator`; `TestStopIsNotSafeWhileAnEpochIsAboutToStart`,
-`TestStopVerdictCountsNoValidatorThatExitsAtAScheduledActivation` and `TestRemovedValidatorMayStopUnlessAnUpcomingEpochReadmitsIt`.
+`TestStopVerdictCountsNoValidatorThatExitsAtAScheduledActivation` and `TestStopVerdictRefusesARemovedValidatorWhetherOrNotItKnowsOfAReadmission`.

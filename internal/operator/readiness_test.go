@@ -22,7 +22,8 @@ func TestRemovedValidatorIsNotReadyAndItsClientsReadElsewhere(t *testing.T) {
 		func(r *monitor.Report) bool { return r.FindValidator(removed.Name) == nil },
 	)
 	require.Error(t, removed.CheckReady(t.Context()))
-	runCommand(t, "safe-to-stop", "--admin", removed.AdminAddress)
+	_, err := devnettest.RunCommand(t, "safe-to-stop", "--admin", removed.AdminAddress)
+	require.ErrorContains(t, err, "a later block may have admitted it")
 
 	profile := network.Members[0].GetProfilePath()
 	runCommand(t, "transfer", "firm-000/EUR", "firm-001/EUR", "1.00", "EUR", "--profile", profile)
@@ -32,7 +33,7 @@ func TestRemovedValidatorIsNotReadyAndItsClientsReadElsewhere(t *testing.T) {
 		runCommand(t, append(showAccount, "--endpoint", network.Members[1].APIAddress)...),
 		"999999.00 EUR",
 	)
-	_, err := devnettest.RunCommand(t, append(showAccount, "--timeout", "1s")...)
+	_, err = devnettest.RunCommand(t, append(showAccount, "--timeout", "1s")...)
 	require.ErrorContains(t, err, "no longer in the validator set")
 }
 

@@ -52,9 +52,9 @@ func (r *Report) EvaluateStop(marginStake int64) StopVerdict {
 	_, reservedStake := r.countValidators(func(v ValidatorReport) bool { return v.Voting && v.HasReservedStop })
 	verdict.SpareStakeAfterStop -= reservedStake
 	switch {
-	case self == nil && (r.IsObserver || r.IsRemoved):
+	case self == nil && r.IsObserver:
 		verdict.Safe, verdict.Reason = true, fmt.Sprintf("%s is not in the validator set.", r.Name)
-	case self == nil:
+	case self == nil: // A removed validator has no peers, so it cannot rule out its readmission either.
 		verdict.Reason = fmt.Sprintf("%s is not in the validator set at height %d, but a later block may have admitted it. "+
 			`If "wickerline governance show" at another firm does not list it, stop it without this check.`, r.Name, r.Height)
 	case r.isStalled():

@@ -53,7 +53,7 @@ func TestStopVerdictCountsNoValidatorThatExitsAtAScheduledActivation(t *testing.
 	}
 }
 
-func TestRemovedValidatorMayStopUnlessAnUpcomingEpochReadmitsIt(t *testing.T) {
+func TestStopVerdictRefusesARemovedValidatorWhetherOrNotItKnowsOfAReadmission(t *testing.T) {
 	f := newFixture(t)
 	readmission := f.status.Epoch
 	f.status.Epoch = newSizedFixture(t, 8).status.Epoch
@@ -61,8 +61,11 @@ func TestRemovedValidatorMayStopUnlessAnUpcomingEpochReadmitsIt(t *testing.T) {
 	f.status.Peers = f.status.Peers[:8]
 	f.status.IsRemoved = true
 	f.status.UpcomingEpochs = []*chain.Epoch{f.status.Epoch}
-	require.True(t, f.buildReport(f.status).EvaluateStop(0).Safe)
+	verdict := f.buildReport(f.status).EvaluateStop(0)
+	require.False(t, verdict.Safe)
+	require.Contains(t, verdict.Reason, "governance show")
 	f.status.UpcomingEpochs = append(f.status.UpcomingEpochs, readmission)
+	require.False(t, f.buildReport(f.status).IsRemoved)
 	require.False(t, f.buildReport(f.status).EvaluateStop(0).Safe)
 }
 
