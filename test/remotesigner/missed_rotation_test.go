@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/server/monitor"
@@ -23,29 +24,58 @@ func TestValidatorThatMissedTheChangeOfItsKeyLoadsTheNextOneFromItsSigner(t *tes
 	processID := absent.GetPID()
 	require.NoError(t, absent.Pause())
 
-	keyPath := filepath.Join(absent.Signer.Directory, home.KeyDirectoryName, "consensus-next.key")
-	runCommand(t, "keys", "generate", keyPath)
-	addSignerKey(t, absent.Signer.Directory, keyPath)
-	require.NoError(t, absent.Signer.Stop())
-	require.NoError(t, absent.Signer.Start())
-	key, err := home.ReadKey(keyPath)
-	require.NoError(t, err)
+	key := generateSignerKey(t, absent)
 	rotation := governance.Action{Kind: governance.SetConsensusKey, Name: absent.Name, ConsensusKey: key.GetPublicKey()}
 	require.NoError(t, network.ApplyVote(devnettest.NewContext(t), rotation, key))
 
 	devnettest.StartLoad(t, network, 1)
-	peers := network.Validators[:3]
+	waitForKeyRetirement(t, network.Validators[:3])
+	require.NoError(t, absent.Resume())
+	devnettest.WaitForReport(t, absent, "it signs in epoch 1", func(r *monitor.Report) bool {
+		return r.Epoch == 1 && r.Signing
+	})
+	require.Equal(t, processID, absent.GetPID())
+}
+
+func TestReadmittedValidatorLoadsItsNewKeyFromItsSigner(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, devnet.Options{HasRemoteSigners: true})
+	removed := network.Validators[3]
+	removal := governance.Action{Kind: governance.RemoveFirm, Name: removed.Name}
+	require.NoError(t, network.ApplyVote(devnettest.NewContext(t), removal))
+	devnettest.StartLoad(t, network, 1)
+	waitForKeyRetirement(t, network.Validators[:3])
+
+	key := generateSignerKey(t, removed)
+	require.NoError(t, network.ApplyVote(devnettest.NewContext(t), governance.Action{
+		Kind: governance.AdmitFirm, Name: removed.Name, Site: removed.Site, Stake: 1, ConsensusKey: key.GetPublicKey(),
+		PeerAddress: removed.PeerAddress, PaymentKeys: []chain.PublicKey{removed.PaymentKey.GetPublicKey()},
+	}, key, removed.PaymentKey))
+	devnettest.WaitForReport(t, removed, "it signs in epoch 2", func(r *monitor.Report) bool {
+		return r.Epoch == 2 && r.Signing
+	})
+}
+
+// waitForKeyRetirement returns once peers refuse the keys that only epoch 0 names.
+func waitForKeyRetirement(t *testing.T, peers []*devnet.Validator) {
 	rotated := devnettest.WaitForReport(t, peers[0], "epoch 1 starts", func(r *monitor.Report) bool { return r.Epoch == 1 })
 	for _, peer := range peers {
 		devnettest.WaitForReport(t, peer, "it admits no key of epoch 0", func(r *monitor.Report) bool {
 			return r.Height > rotated.Height+30
 		})
 	}
-	require.NoError(t, absent.Resume())
-	devnettest.WaitForReport(t, absent, "it signs in epoch 1", func(r *monitor.Report) bool {
-		return r.Epoch == 1 && r.Signing
-	})
-	require.Equal(t, processID, absent.GetPID())
+}
+
+// generateSignerKey restarts the signer of validator with an additional consensus key, and returns that key.
+func generateSignerKey(t *testing.T, validator *devnet.Validator) *chain.PrivateKey {
+	keyPath := filepath.Join(validator.Signer.Directory, home.KeyDirectoryName, "consensus-next.key")
+	runCommand(t, "keys", "generate", keyPath)
+	addSignerKey(t, validator.Signer.Directory, keyPath)
+	require.NoError(t, validator.Signer.Stop())
+	require.NoError(t, validator.Signer.Start())
+	key, err := home.ReadKey(keyPath)
+	require.NoError(t, err)
+	return key
 }
 
 // addSignerKey adds reference, a path or a URI, to consensus_keys in the signer's home at directory.

@@ -11,6 +11,7 @@ import (
 	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/server/monitor"
 	"github.com/wickerline/wickerline/internal/server/remotesigner"
+	"github.com/wickerline/wickerline/internal/validator/replica"
 )
 
 // openKeys sets the keys of the node's credentials. With a remote signer it waits for that signer's session, so a
@@ -44,13 +45,19 @@ func (n *node) openKeys(ctx context.Context) error {
 }
 
 // needsNewSignerKey reports whether the remote signer has gained the key that the validator set names since the start.
-// A restart for any other key could replace the peer identity with one that the peers refuse.
+// A restart for any other key could replace the peer identity with one that the peers refuse. The exception is a firm
+// outside the set and without peers: it has no accepted identity, and cannot learn which key its admission names.
 func (n *node) needsNewSignerKey() bool {
 	if n.remoteSigner == nil {
 		return false
 	}
 	status := n.loop.getStatus()
-	return slices.ContainsFunc(append(n.mesh.ListProvenEpochs(), status.Epoch), func(epoch *chain.Epoch) bool {
+	epochs := append(n.mesh.ListProvenEpochs(), status.Epoch) // The latest is first.
+	hasPeer := slices.ContainsFunc(status.Peers, func(peer replica.PeerStatus) bool { return peer.Connected })
+	if _, isMember := epochs[0].FindValidator(status.Name); !isMember && !hasPeer && !status.IsObserver {
+		return n.remoteSigner.HasNewKey()
+	}
+	return slices.ContainsFunc(epochs, func(epoch *chain.Epoch) bool {
 		index, isMember := epoch.FindValidator(status.Name)
 		return isMember && n.remoteSigner.IsNewKey(epoch.Validators[index].ConsensusKey)
 	})

@@ -147,6 +147,9 @@ func (c *Client) IsNewKey(key chain.PublicKey) bool {
 	return slices.Contains(*c.sessionKeys.Load(), key) && !slices.Contains(c.keys, key)
 }
 
+// HasNewKey reports whether IsNewKey holds for any key.
+func (c *Client) HasNewKey() bool { return slices.ContainsFunc(*c.sessionKeys.Load(), c.IsNewKey) }
+
 func (h *channel) closeConnection() {
 	if h.connection != nil {
 		h.unregister()
