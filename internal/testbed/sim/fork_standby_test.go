@@ -7,16 +7,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
 // The standby has missed the resolution, and takes over while every quorum needs its firm.
 func TestStandbyOnTheAbandonedBranchReturnsAUsableSigner(t *testing.T) {
 	t.Parallel()
-	for name, test := range map[string]struct{ isLonger, isPruned, isEarlierSigner bool }{
+	for name, test := range map[string]struct{ isLonger, isPruned, isEarlierSigner, hasOnePeer bool }{
 		"abandoned branch is shorter": {},
 		"abandoned branch is longer":  {isLonger: true},
 		"standby has pruned the fork": {isLonger: true, isPruned: true},
 		"signer of protocol 1":        {isLonger: true, isEarlierSigner: true},
+		// As after key changes of the other firms, the standby has too few peers to adopt the resolution.
+		"one peer, shorter branch": {hasOnePeer: true},
+		"one peer, longer branch":  {hasOnePeer: true, isLonger: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			abandonedDuration := 5 * time.Second
@@ -45,6 +49,11 @@ func TestStandbyOnTheAbandonedBranchReturnsAUsableSigner(t *testing.T) {
 			keptHeight := validator.getHeight()
 			require.Equal(t, test.isLonger, abandonedHeight > keptHeight+20, "%d and %d", abandonedHeight, keptHeight)
 
+			if test.hasOnePeer {
+				s.addLinkFault(linkFault{isCut: true, selects: func(from, to *machine) bool {
+					return from == standby && to == s.machines[0] || from == s.machines[0] && to == standby
+				}})
+			}
 			validator.kill()
 			standby.start()
 			validator.start()
@@ -66,4 +75,27 @@ func TestUnresolvedForkCausesNoFailover(t *testing.T) {
 	holder.partner.start()
 	s.runDespiteViolations(time.Minute)
 	s.requireStoppedByFork(holder)
+}
+
+func TestFalseResolutionOfOnePeerCausesNoFailoverOfAProcessThatHasStoredBlocks(t *testing.T) {
+	t.Parallel()
+	s, holder := buildFork(t, newConfig(1, 4, 2), 5*time.Second, 30*time.Second)
+	validator := s.machines[3]
+	height := validator.getHeight()
+	validator.kill()
+	s.addStandby(validator)
+	validator.signerHost.log.RecordAppliedHeight(height) // An unused log would count as lost.
+	validator.start()
+	validator.partner.start()
+	s.runDespiteViolations(30 * time.Second)
+	require.Greater(t, validator.getHeight(), height)
+	holder.start()
+	s.runDespiteViolations(8 * time.Second)
+	resolution := s.findFirstDifference(validator, holder)
+	for range 30 {
+		deliverMessages(holder, validator, &wire.Resolutions{List: []wire.Resolution{resolution}})
+		s.runDespiteViolations(time.Second)
+		require.NoError(t, validator.exitError)
+	}
+	s.requireStoppedByFork(validator)
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/component/componenttest"
 	"github.com/wickerline/wickerline/internal/validator/peers"
@@ -16,7 +17,9 @@ func TestStalledValidatorRepeatsItsTipToEachPeerInTurn(t *testing.T) {
 	f := componenttest.New(t, 1, 4)
 	log, err := Open(f.Disk)
 	require.NoError(t, err)
-	detector := NewDetector(f.Env, log, nil)
+	blockLog, err := store.Open(f.Disk, f.Env.ChainID, store.Options{})
+	require.NoError(t, err)
+	detector := NewDetector(f.Env, log, blockLog)
 	connected := []*peers.Peer{{Name: "a"}, {Name: "b"}}
 	f.View.AppliedHeight = 5
 	listGreetedPeers := func(isProgressing bool) (names []string) {

@@ -29,6 +29,9 @@ type Resolver struct {
 	// refusingPeers holds the validators without a session that have sent a frame with their refusal of one.
 	refusingPeers map[string]*refusingPeer
 
+	// startHeight is the last height of blockLog when the process started.
+	startHeight uint64
+
 	keptBlocks map[uint64]chain.Hash
 	// checkedHeights holds the heights of the resolutions that have been compared with the block log.
 	checkedHeights map[uint64]bool
@@ -54,6 +57,7 @@ func newResolver(env *component.Environment, log *Log, blockLog *store.Store) *R
 		refusingPeers: map[string]*refusingPeer{},
 		keptBlocks:    map[uint64]chain.Hash{}, checkedHeights: map[uint64]bool{},
 	}
+	_, r.startHeight = blockLog.GetRange()
 	for _, resolution := range log.resolutions {
 		r.keptBlocks[resolution.Height] = resolution.BlockHash
 		r.checkedHeights[resolution.Height] = log.isChecked(resolution)
@@ -71,7 +75,31 @@ func (r *Resolver) GetSummary() *Summary {
 
 // IsStoppedByResolution reports whether the block log is on an abandoned branch, or not confirmed to be on a kept one.
 func (r *Resolver) IsStoppedByResolution() bool {
-	return r.abandonment != nil || r.unknownBranch != nil
+	return r.abandonment != nil || r.unknownBranch != nil || r.mayHaveMissedResolution()
+}
+
+// mayHaveMissedResolution reports whether a peer follows a resolution of the recorded fork that is not adopted here.
+// After key changes on the kept branch, the local epoch may authenticate too few followers for an adoption. One peer may
+// be faulty, so this excludes a process that has stored a block, whose standby may lack the evidence.
+func (r *Resolver) mayHaveMissedResolution() bool {
+	if _, storedHeight := r.blockLog.GetRange(); r.summary == nil || storedHeight > r.startHeight {
+		return false
+	}
+	isMissed := func(resolution wire.Resolution) bool {
+		_, isKnown := r.keptBlocks[resolution.Height]
+		return !isKnown && resolution.Height <= r.summary.Height
+	}
+	for _, state := range r.peers {
+		if slices.ContainsFunc(state.resolutions, isMissed) {
+			return true
+		}
+	}
+	for _, refusing := range r.refusingPeers {
+		if slices.ContainsFunc(refusing.state.resolutions, isMissed) {
+			return true
+		}
+	}
+	return false
 }
 
 // reportFork logs the fork that stops the validator, if there is one.
