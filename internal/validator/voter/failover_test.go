@@ -33,6 +33,9 @@ func TestSnapshotDownloadPostponesAFailoverOnlyWithAnHonestSourceOrWhileItListsP
 		"long listing":  {listingTime: time.Minute, expectedDelay: time.Minute + failoverTimeoutWithSource},
 		"honest source": {hasHonestSource: true, expectedDelay: time.Hour},
 		"stalled chain": {hasHonestSource: true, isChainStalled: true, expectedDelay: failoverTimeoutWithSource},
+		"long listing on a stalled chain": {
+			isChainStalled: true, listingTime: time.Minute, expectedDelay: time.Minute + failoverTimeoutWithSource,
+		},
 	} {
 		f := newStandbyFixture(t)
 		start := f.View.Now

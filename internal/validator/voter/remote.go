@@ -295,8 +295,8 @@ func (v *Voter) callRemoteSigner(view component.View, messages []queuedMessage) 
 func (v *Voter) handleCallFailure(view component.View, err error, hadBallots bool) {
 	v.Rejoin.closeSession(err)
 	if errors.Is(err, component.ErrSignerInUse) {
-		v.env.RecordFailure(fmt.Errorf("no peer supplies a block that this process lacks, so it has asked for a failover: %w",
-			err))
+		v.env.RecordFailure(fmt.Errorf("this process has not received a missing block within the failover timeout, "+
+			"so it has asked for a failover: %w", err))
 	}
 	if v.remote.isFailing() {
 		v.remote.nextCallAt = view.Now + sessionRetryInterval
