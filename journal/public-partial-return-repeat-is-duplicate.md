@@ -16,8 +16,7 @@ file never got a final result.
 | Both messages have one `CreDtTm`, or one later settlement date | The offset of the public creation time covers the `MsgId`, and such a return is backdated like a payment |
 | One machine imports both. The journal has no `MsgId`, so it gave the second the creation time of the first. | Such a return never takes its creation time from the journal |
 
-**Cost.** The creation time of such a return is up to a minute before its `CreDtTm`. One that an earlier release sent has no offset, so another message with its
-exact `CreDtTm`, original, amount and memo is taken for it, as for the public payments of those releases.
-`TestKnownIssuePublicPartialReturnOfAnEarlierReleaseAnswersForAnotherMessage` commits such a return without an offset: the second message is reported as settled, and not paid.
+**Cost.** The creation time of such a return is up to a minute before its `CreDtTm`. One that an earlier release sent has no offset, so it
+[stays a possible duplicate](earlier-public-return-answers-for-second.md).
 
 **Test.** In `internal/backoffice/importer`: `TestPublicPartialReturnIsRepeatedOnlyByItsOwnMessage`.

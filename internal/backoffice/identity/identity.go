@@ -352,8 +352,10 @@ func (i *Identity) CompareWith(earlier *Identity) Relation {
 	}
 	// Where only one side has elements, a UETR or the exact time of the file shows that both come from that file. The
 	// creation time of a forward-dated payment shows that only with its offset, since all files for its date have it.
+	// So does that of a return that only its MsgId identifies.
+	hasWrittenTime := i.WrittenAtMs == earlier.CreatedAtMs && !i.IsIdentifiedByMessage()
 	isProven := i.IsComparableWith(earlier) || !earlier.isUnreadable &&
-		(i.SharesUETR(earlier) || i.WrittenAtMs == earlier.CreatedAtMs || i.PublicAtMs == earlier.CreatedAtMs)
+		(i.SharesUETR(earlier) || hasWrittenTime || i.PublicAtMs == earlier.CreatedAtMs)
 	switch {
 	case mayBeEqual && isProven && (i.SharesUETR(earlier) || i.hasTimeOf(earlier)) &&
 		!areDifferent(i.message, earlier.message) && !i.IsRetryOf(earlier):

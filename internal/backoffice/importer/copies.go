@@ -48,17 +48,20 @@ func (i *instruction) hasIdentifiersIn(operation *client.Operation, details *cha
 // recordFinding returns the result of best, once a block has the instruction with each of its identifiers.
 func (r *run) recordFinding(ctx context.Context, i *instruction, best finding) (Result, error) {
 	// No index finds a private payment by its memo, so before preconditions only details can add a TxId to it.
-	i.needsPrivateCopy = r.file.hasPublicMemos && !r.file.protocol.HasPreconditions && i.original == nil &&
-		i.Operation.Details != nil && (best.precedence == sameAndPaid || best.precedence == sameAndFailed) &&
-		best.operation.EncryptedDetails != ""
+	mayAddTransactionID := r.file.hasPublicMemos && !r.file.protocol.HasPreconditions && i.original == nil &&
+		i.Operation.Details != nil && (best.precedence == sameAndPaid || best.precedence == sameAndFailed)
+	i.needsPrivateCopy = mayAddTransactionID && best.operation.EncryptedDetails != ""
+	// The machine that sent a public payment ignores a match by its memo, since its journal has another TxId or none.
+	i.needsTransactionIDCopy = mayAddTransactionID && !i.needsPrivateCopy && best.candidate == &i.own &&
+		best.operation.Kind != chain.KindCancel && i.getSharedIdentifier(i.own.id) != i.own.id
 	if best.isFinalFailure() {
 		return r.recordFailure(ctx, i, best)
 	}
 	if best.precedence != sameAndPaid || best.isRecorded || best.candidate.isIndexed {
 		return best.Result, nil
 	}
-	// Without details, only a precondition can record a TxId. Before those, the index finds the payment by its memo.
-	canRecordTransactionID := r.file.comparedHeight != 0 && i.original == nil &&
+	// Without details, a precondition records a TxId or, before protocol 3, the memo of the copy.
+	canRecordTransactionID := i.needsTransactionIDCopy || r.file.comparedHeight != 0 && i.original == nil &&
 		i.getSharedIdentifier(best.candidate.id) != best.candidate.id
 	if r.file.hasPublicMemos && !i.needsPrivateCopy && i.findAddedUETR(best.candidate) == "" && !canRecordTransactionID {
 		return best.Result, nil
@@ -77,6 +80,12 @@ func (r *run) recordFinding(ctx context.Context, i *instruction, best finding) (
 	return i.buildPendingResult(ReasonPossibleDuplicate, fmt.Sprintf(
 		"it is %s as id %q, and no block records its other identifier; import the file again, or the earlier one",
 		best.Outcome, best.candidate.id)), nil
+}
+
+// buildTransactionIDMemo returns the public memo of a copy that records transactionID before protocol 3. It has the hash
+// that a precondition would have.
+func buildTransactionIDMemo(signer, transactionID string) string {
+	return fmt.Sprintf("wickerline copy with TxId hash %x", chain.ComputeIDKey(signer, transactionID))
 }
 
 // findAddedUETR returns the UETR of the instruction unless that is the ID of c, or "".
@@ -133,6 +142,8 @@ func (r *run) submitCopy(ctx context.Context, i *instruction, c *candidate) (*cl
 	operation.ID = c.id
 	if uetr := i.findAddedUETR(c); uetr != "" && r.file.hasPublicMemos && c != &i.own {
 		operation.Memo = identity.CopyMemoPrefix + uetr
+	} else if i.needsTransactionIDCopy {
+		operation.Memo = buildTransactionIDMemo(r.file.options.Signer, i.getSharedIdentifier(c.id))
 	}
 	switch {
 	case r.canSendExpiredCopy(i):

@@ -34,7 +34,7 @@ type paymentQuery struct {
 	payment        identity.Identity
 	encodedDetails []byte
 	records        []record
-	// secondIDCursors locates the indexed payments whose precondition has the payment's TxId.
+	// secondIDCursors locates the indexed payments whose precondition or memo has the hash of the payment's TxId.
 	secondIDCursors []client.Cursor
 	// unreadable is a payment in the index whose details could hide an identifier of this one, or nil.
 	unreadable *history.Payment
@@ -228,7 +228,10 @@ func (s recordSearch) recordsForm(q *paymentQuery, earlier *record) bool {
 			return other.identifier == identifier && other.indexed != nil && other.indexed.Cursor == indexed.Cursor
 		})
 	}
-	return (earlier.relation == identity.Same || isPublicCopy) && !slices.ContainsFunc(q.listIdentifiers(), isMissing)
+	isTransactionIDCopy := indexed.ID == q.Operation.ID && slices.Contains(q.secondIDCursors, indexed.Cursor) &&
+		indexed.Memo == buildTransactionIDMemo(s.options.Signer, q.getSharedIdentifier(indexed.ID))
+	return (earlier.relation == identity.Same || isPublicCopy || isTransactionIDCopy) &&
+		!slices.ContainsFunc(q.listIdentifiers(), isMissing)
 }
 
 func (s recordSearch) addRecordedCandidate(q *paymentQuery, earlier *record) error {
@@ -296,7 +299,16 @@ func (s recordSearch) spoolJournalRecords(q *paymentQuery) error {
 	submitted.ID = q.own.id
 	submitted.HasPrecondition = s.comparedHeight != 0
 	submitted.CreatedAtMs = q.submittedAtMs
+	// Under the UETR, a record would pass for the details of the public payment that has consumed it.
+	isPublicRepeat := q.payment.UETR != 0 && q.payment.Content != 0 && q.Original == nil &&
+		slices.ContainsFunc(q.records, func(earlier record) bool {
+			return earlier.indexed != nil && earlier.ID == q.Operation.ID && earlier.Content == 0 &&
+				earlier.relation == identity.Same
+		})
 	for _, identifier := range q.listIdentifiers() {
+		if isPublicRepeat && identifier == q.Operation.ID {
+			continue
+		}
 		if err := s.journalRecords.appendRecord(s.options.Journal.buildRecord(identifier, &submitted)); err != nil {
 			return err
 		}

@@ -31,6 +31,8 @@ type instruction struct {
 	isAnswered bool
 	// needsPrivateCopy means that its copy is encrypted although the client publishes memos. It is not spooled.
 	needsPrivateCopy bool
+	// needsTransactionIDCopy means that its copy has the memo of buildTransactionIDMemo. It is not spooled.
+	needsTransactionIDCopy bool
 	// preparedIdentity is set for a payment of a prepared file, whose details are encrypted. It is not spooled.
 	preparedIdentity *identity.Identity
 }

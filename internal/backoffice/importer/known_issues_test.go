@@ -95,23 +95,27 @@ func TestKnownIssuePublicConflictOfProtocolV2RejectsAnotherPaymentOnAnotherMachi
 	})
 }
 
-// Expected: the second message is a possible duplicate. An earlier release sent the first with its CreDtTm as the
-// creation time, so nothing in the block depends on the MsgId.
-func TestKnownIssuePublicPartialReturnOfAnEarlierReleaseAnswersForAnotherMessage(t *testing.T) {
-	f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV3})
-	f.receivePayment(true)
-	createdAt := f.getTime().Truncate(time.Second)
-	text := buildReturn(createdAt, originalReference, "0.4")
-	file := f.validate(text)
-	instructions, err := file.listInstructions()
-	require.NoError(t, err)
-	instructions[0].submittedAtMs = createdAt.UnixMilli()
-	operation, err := file.buildOperation(instructions[0])
-	require.NoError(t, err)
-	require.Equal(t, chain.OutcomeSettled, f.commitOperation(1, operation).Outcome)
-	for _, text := range []string{text, changeMessageID(text)} {
+// Expected: the repeated file is settled. Nothing in the block depends on its MsgId, so another message's return would
+// be reported as settled too.
+func TestKnownIssuePublicPartialReturnOfAnEarlierReleaseIsAPossibleDuplicateOfItself(t *testing.T) {
+	f, text := commitPublicReturnWithoutOffset(t)
+	require.Equal(t, possibleDuplicate, f.importText(text))
+}
+
+// Expected: the first machine gives the corrected export no other result. Its journal has another EndToEndId, as it
+// would for another customer's payment, and no block shows the import on the second machine.
+func TestKnownIssueFirstMachineSubmitsCorrectedPublicPaymentWithANewUETROrAfterARejection(t *testing.T) {
+	for _, c := range []struct{ amount, identifiers, outcome string }{
+		{"1", transactionID + secondUETR, "settled"},
+		{"20000", transactionID, "rejected insufficient_funds"},
+	} {
+		f := startXMLFixture(t)
+		f.publishMemos()
+		require.Equal(t, c.outcome, f.importText(f.buildPayment("a", transactionID+firstUETR, c.amount)))
+		firstMachine := f.machine
 		f.moveToAnotherMachine()
-		require.Equal(t, "settled earlier", f.importText(text))
+		require.Equal(t, c.outcome+" earlier", f.importText(f.buildPayment("b", transactionID+firstUETR, c.amount)))
+		f.machine = firstMachine
+		require.Equal(t, c.outcome, f.importText(f.buildPayment("b", c.identifiers, c.amount)))
 	}
-	f.requireCredited(60)
 }

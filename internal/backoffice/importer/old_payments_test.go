@@ -217,3 +217,19 @@ func TestLaterCancelOfAForgottenIDDoesNotDenyItsPayment(t *testing.T) {
 		require.Equal(f.t, "settled earlier", f.importText(buildCreditTransfer(createdAt, transactionID+firstUETR, "")))
 	})
 }
+
+// Protocol 1 has no holds, so no copy with a later creation time can record the cancel for the other forms.
+func TestOldCancelledFileIsPendingUnderProtocolV1(t *testing.T) {
+	runWithPublicMemos(t, []uint32{chain.ProtocolV1}, func(f *fixture) {
+		old := f.buildPayment("a", transactionID, "1")
+		f.passTime(2 * day)
+		require.Equal(f.t, chain.OutcomeCancelled, f.cancelID("1").Outcome)
+		f.passTime(6 * day)
+		f.publishMemos()
+		for range 2 {
+			require.Equal(f.t, "pending created_too_long_ago", f.importText(old))
+			f.moveToAnotherMachine()
+		}
+		f.requireCredited(0)
+	})
+}

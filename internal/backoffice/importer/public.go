@@ -19,13 +19,18 @@ func (s recordSearch) findPublicRecords(q *paymentQuery) error {
 		return nil
 	}
 	payments, err := s.options.Index.FindPaymentsBySecondID(cmp.Or(q.SecondID, q.Operation.ID), q.Operation.Amount)
+	var copies, sameMemo []*history.Payment
+	if err == nil && !s.options.Genesis.Parameters.GetProtocol().HasPreconditions {
+		memo := buildTransactionIDMemo(s.options.Signer, q.getSharedIdentifier(q.Operation.ID))
+		copies, err = s.options.Index.FindPublicPayments(q.Operation.GetTerms(), memo)
+		payments = append(payments, copies...)
+	}
 	for _, payment := range payments {
 		q.secondIDCursors = append(q.secondIDCursors, payment.Cursor)
 	}
 	if err == nil && q.Operation.Memo != "" {
-		var sameMemo []*history.Payment
 		sameMemo, err = s.options.Index.FindPublicPayments(q.Operation.GetTerms(), q.Operation.Memo)
-		payments = append(payments, slices.DeleteFunc(sameMemo, func(payment *history.Payment) bool {
+		payments = append(payments, slices.DeleteFunc(slices.Clone(sameMemo), func(payment *history.Payment) bool {
 			// From protocol 3, the precondition shows whether the ID of a CSV row was its TxId.
 			return q.payment.Content == 0 && s.options.findProtocol(payment.Cursor.Height).HasPreconditions
 		})...)
@@ -35,6 +40,10 @@ func (s recordSearch) findPublicRecords(q *paymentQuery) error {
 	}
 	for _, payment := range payments {
 		earlier := payment.ComputeIdentity()
+		if slices.Contains(copies, payment) &&
+			slices.ContainsFunc(sameMemo, func(copied *history.Payment) bool { return copied.ID == payment.ID }) {
+			earlier.Summary = q.payment.Summary // A copy is compared by the memo of its payment.
+		}
 		if q.payment.SharesUETR(&earlier) || q.payment.CompareWith(&earlier) == identity.Different {
 			continue
 		}
@@ -143,13 +152,15 @@ func (s recordSearch) removeMemoMatches(ctx context.Context, q *paymentQuery) er
 	return nil
 }
 
-// isJournaledForm reports whether the journal has a payment under id with the TxId of q.
+// isJournaledForm reports whether the journal has a payment under id with the TxId of q, which q may repeat.
 func (s recordSearch) isJournaledForm(q *paymentQuery, id string) (bool, error) {
 	if s.options.Journal == nil {
 		return false, nil
 	}
 	forms, err := s.options.Journal.findPayments(cmp.Or(q.SecondID, q.Operation.ID), &q.payment)
-	return slices.ContainsFunc(forms, func(form identity.Identity) bool { return form.ID == id }), err
+	return slices.ContainsFunc(forms, func(form identity.Identity) bool {
+		return form.ID == id && q.payment.CompareWith(&form) != identity.Different
+	}), err
 }
 
 // isExplainedByJournal reports whether the journal has a payment with a public memo under the TxId of q, where
@@ -165,6 +176,12 @@ func (s recordSearch) isExplainedByJournal(q *paymentQuery, found *record) (bool
 	if err != nil || isJournaled && found.indexed.TimeMs >= s.horizonMs {
 		return isJournaled, err
 	}
+	if !found.isMemoMatch && q.payment.UETR == 0 {
+		// Another machine may have reported it as paid with this TxId and other details.
+		if isPaid, err := s.isPaidOrHeld(found.indexed); isPaid || err != nil {
+			return false, err
+		}
+	}
 	if found.isMemoMatch && !isJournaled {
 		if hasTransactionID, err := journal.hasTransactionID(public.ID); hasTransactionID || err != nil {
 			return hasTransactionID, err
@@ -175,6 +192,15 @@ func (s recordSearch) isExplainedByJournal(q *paymentQuery, found *record) (bool
 		areCSVRows := form.Content == 0 && q.payment.Content == 0
 		return q.payment.CompareWith(&form) != identity.Different && (!found.isMemoMatch || !areCSVRows)
 	}), err
+}
+
+// isPaidOrHeld reports whether payment has neither failed nor been released.
+func (s recordSearch) isPaidOrHeld(payment *history.Payment) (bool, error) {
+	if payment.Failed != nil || payment.Kind != chain.KindHold {
+		return payment.Failed == nil, nil
+	}
+	state, err := findIndexedHoldState(s.options.Index, payment)
+	return state.status != client.HoldRejected && state.status != client.HoldExpired, err
 }
 
 // unlinkedPayment is a paid or held payment with a UETR and a public memo, whose TxId neither the index nor the journal
@@ -260,11 +286,8 @@ func (s recordSearch) checkIsUnlinked(payment *history.Payment) (forms []identit
 	if mayBeImported, err := s.mayBeImported(payment); err != nil || !mayBeImported {
 		return nil, false, err
 	}
-	if payment.Kind == chain.KindHold {
-		state, err := findIndexedHoldState(s.options.Index, payment)
-		if err != nil || state.status == client.HoldRejected || state.status == client.HoldExpired {
-			return nil, false, err
-		}
+	if isPaid, err := s.isPaidOrHeld(payment); err != nil || !isPaid {
+		return nil, false, err
 	}
 	journal := s.options.Journal
 	if journal == nil {

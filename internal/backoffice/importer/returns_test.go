@@ -8,9 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/server/api/apitest"
 )
 
 const originalReference = "<OrgnlTxId>1</OrgnlTxId>"
@@ -110,4 +112,36 @@ func TestReturnThatIsWithdrawnAfterAFormWithAReturnIDIsAPossibleDuplicate(t *tes
 		require.NotEqual(f.t, client.OutcomeSettled, f.commitOperation(1, prepared).Outcome)
 		require.Equal(f.t, "conflict possible_duplicate", f.importText(text))
 	})
+}
+
+// commitPublicReturnWithoutOffset settles a partial return with its CreDtTm as the creation time, as earlier releases
+// did, and returns its file.
+func commitPublicReturnWithoutOffset(t *testing.T) (*fixture, string) {
+	f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV3})
+	f.receivePayment(true)
+	createdAt := f.getTime().Truncate(time.Second)
+	text := buildReturn(createdAt, originalReference, "0.4")
+	file := f.validate(text)
+	instructions, err := file.listInstructions()
+	require.NoError(t, err)
+	instructions[0].submittedAtMs = createdAt.UnixMilli()
+	operation, err := file.buildOperation(instructions[0])
+	require.NoError(t, err)
+	require.NoError(t, file.options.Journal.Close())
+	require.Equal(t, chain.OutcomeSettled, f.commitOperation(1, operation).Outcome)
+	return f, text
+}
+
+func TestPublicPartialReturnOfAnEarlierReleaseDoesNotAnswerForAnotherMessage(t *testing.T) {
+	f, text := commitPublicReturnWithoutOffset(t)
+	for range 2 {
+		require.Equal(t, possibleDuplicate, f.importText(changeMessageID(text)))
+	}
+	f.advanceTime(month)
+	f.usePayeeClient(true)
+	for range 2 {
+		require.NotRegexp(t, "^settled", f.importText(changeMessageID(text)))
+		f.moveToAnotherMachine()
+	}
+	f.requireCredited(60)
 }
