@@ -13,7 +13,6 @@ The message belongs to peer protocol 3, which no release has.
 
 **Cost.** The answer can be no where relays would have sustained the chain. A link between two validators of earlier releases stays unknown.
 
-**What remains.** The margin in `diagnose` and on the status page uses only local connections. Correcting it needs every validator to broadcast
-each change of its connections, which was not attempted: `TestKnownIssueFailedLinkBetweenPeersIsUnknownWithoutAReservation`.
+The margin in `diagnose` and on the status page had [the same cause](margin-ignores-failed-links.md).
 
 **Tests.** `TestStopNeedsAQuorumWhoseMembersReachEachOther`, and `TestAcknowledgementReportsUnreachablePeers` in the simulator.

@@ -87,7 +87,7 @@ type ValidatorReport struct {
 	Connected bool   `json:"connected"`
 	// Silent means that the validator is connected but does not answer, as when it is paused.
 	Silent bool `json:"silent"`
-	// MayStop means that the other voting validators are a quorum.
+	// MayStop means that the other voting validators include a quorum whose members reach each other.
 	MayStop bool `json:"may_stop"`
 	// HasReservedStop means that its operator is asking whether it is safe to stop, or has just been told so.
 	HasReservedStop bool `json:"stop_reserved,omitempty"`
@@ -95,7 +95,7 @@ type ValidatorReport struct {
 	IsStopUnacknowledged bool `json:"stop_unacknowledged,omitempty"`
 	// IsSlow means that its answer to that reservation reports a slow disk or signer.
 	IsSlow bool `json:"slow,omitempty"`
-	// UnreachablePeers holds the indexes in Report.Validators that it does not reach, according to that answer.
+	// UnreachablePeers holds the indexes in Report.Validators that it has last reported as unreachable.
 	UnreachablePeers chain.Bitmap `json:"unreachable_peers,omitempty"`
 	// Voting means that the validator says that it signs and its recent votes have arrived, or that it has voted in
 	// the round in which the chain is stalled. It is false if its clock makes it refuse proposals.
@@ -227,9 +227,27 @@ func (r *Report) addQuorum(status *replica.Status) {
 		_, reachableStake := r.countValidators(ValidatorReport.isReachable)
 		r.Quorum.SpareStake = reachableStake - r.Quorum.RequiredStake
 	}
+	disconnectedStake := r.sumDisconnectedStake(func(v ValidatorReport) bool { return v.Voting })
 	for index, v := range r.Validators {
-		r.Validators[index].MayStop = !v.Voting || int64(v.Stake) <= r.Quorum.SpareStake
+		r.Validators[index].MayStop = !v.Voting ||
+			r.hasQuorumWithout(func(other ValidatorReport) bool { return other.Name == v.Name }, disconnectedStake)
 	}
+}
+
+// sumDisconnectedStake returns the stake of findDisconnectedValidators.
+func (r *Report) sumDisconnectedStake(isCounted func(ValidatorReport) bool) int64 {
+	disconnected := r.findDisconnectedValidators(isCounted)
+	_, stake := r.countValidators(func(v ValidatorReport) bool { return disconnected[v.Name] })
+	return stake
+}
+
+// hasQuorumWithout reports whether the voters that do not match isStopped include a quorum whose members reach each
+// other. disconnectedStake is sumDisconnectedStake of all voters, which usually decides it without another search.
+func (r *Report) hasQuorumWithout(isStopped func(ValidatorReport) bool, disconnectedStake int64) bool {
+	_, stoppedStake := r.countValidators(func(v ValidatorReport) bool { return v.Voting && isStopped(v) })
+	spareStake := r.Quorum.SpareStake - stoppedStake
+	return spareStake >= disconnectedStake || spareStake >= 0 &&
+		spareStake >= r.sumDisconnectedStake(func(v ValidatorReport) bool { return v.Voting && !isStopped(v) })
 }
 
 // markWaitingValidators sets IsWaiting unless a quorum can answer a validator that rejoins.

@@ -103,26 +103,36 @@ func (r *Report) buildChainVerdict() Verdict {
 	return Verdict{StateHealthy, fmt.Sprintf("The chain is healthy: %s.", voting), r.describeMargin()}
 }
 
-// describeMargin says which voting validators, and which sites, may stop without a stall.
+// describeMargin adds the failed links between voters to describePermittedStops.
 func (r *Report) describeMargin() string {
+	text := r.describePermittedStops()
+	disconnected := r.findDisconnectedValidators(func(v ValidatorReport) bool { return v.Voting })
+	if names, stake := r.describeValidators(func(v ValidatorReport) bool { return disconnected[v.Name] }); stake > 0 {
+		text += fmt.Sprintf(" These lack a working connection to another validator that votes: %s.", names)
+	}
+	return text
+}
+
+// describePermittedStops says which voting validators, and which sites, may stop without a stall.
+func (r *Report) describePermittedStops() string {
 	voters := slices.DeleteFunc(slices.Clone(r.Validators), func(v ValidatorReport) bool { return !v.Voting })
 	slices.SortFunc(voters, func(a, b ValidatorReport) int { return cmp.Compare(b.Stake, a.Stake) })
 	count := 0
-	for spare := r.Quorum.SpareStake; count < len(voters) && spare >= int64(voters[count].Stake); count++ {
+	disconnectedStake := r.sumDisconnectedStake(func(v ValidatorReport) bool { return v.Voting })
+	spare := r.Quorum.SpareStake - disconnectedStake
+	for ; count < len(voters) && spare >= int64(voters[count].Stake); count++ {
 		spare -= int64(voters[count].Stake)
 	}
-	if count == 0 {
-		names, stake := r.describeValidators(func(v ValidatorReport) bool { return v.Voting && !v.MayStop })
+	if names, stake := r.describeValidators(func(v ValidatorReport) bool { return v.Voting && !v.MayStop }); stake > 0 {
 		if stake == r.Quorum.VotingStake {
 			return "No further validator may stop."
 		}
 		return fmt.Sprintf("These must not stop: %s. Any other one may.", names)
 	}
-	text := fmt.Sprintf("Any %d of them may stop without halting it.", count)
+	text := fmt.Sprintf("Any %d of them may stop without halting it.", max(count, 1))
 	var requiredSites []string
 	for _, site := range r.Sites {
-		_, stake := r.countValidators(func(v ValidatorReport) bool { return v.Voting && v.Site == site })
-		if stake > r.Quorum.SpareStake {
+		if !r.hasQuorumWithout(func(v ValidatorReport) bool { return v.Site == site }, disconnectedStake) {
 			requiredSites = append(requiredSites, site)
 		}
 	}

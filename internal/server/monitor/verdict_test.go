@@ -26,6 +26,16 @@ func TestTheVerdictStatesTheChainAndItsMargin(t *testing.T) {
 		"healthy": {func(*fixture) {}, StateHealthy,
 			"9 of 9 validators vote. Any 2 of them may stop without halting it. " +
 				"The loss of one of these sites would halt it: east, west, south."},
+		"one failed link": {func(f *fixture) { f.status.Peers[1].UnreachablePeers.Set(2) }, StateHealthy,
+			"Any 1 of them may stop without halting it."},
+		"failed link and a stopped validator": {func(f *fixture) {
+			f.disconnect(8)
+			f.status.Peers[1].UnreachablePeers.Set(2)
+		}, StateDegraded, "Any other one may. These lack a working connection to another validator that votes: firm-1 in"},
+		"failed link to a stopped validator": {func(f *fixture) {
+			f.disconnect(8)
+			f.status.Peers[1].UnreachablePeers.Set(8)
+		}, StateDegraded, "Any 1 of them may stop without halting it."},
 		"no margin": {func(f *fixture) { f.disconnect(1, 2) }, StateDegraded,
 			"7 of 9 validators vote. No further validator may stop."},
 		"one large stake": {func(f *fixture) { f.status.Epoch = buildEpochWithStake(t, f, 4, 6) }, StateHealthy,

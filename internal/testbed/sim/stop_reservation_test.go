@@ -101,10 +101,16 @@ func TestAcknowledgementReportsUnreachablePeers(t *testing.T) {
 	}
 }
 
-// diagnose and the status page reserve no stop, so their margin assumes that the peers reach each other.
-func TestKnownIssueFailedLinkBetweenPeersIsUnknownWithoutAReservation(t *testing.T) {
+func TestFailedLinkBetweenPeersIsKnownWithoutAReservation(t *testing.T) {
 	t.Parallel()
-	status := startPartialPartition(t, linkFault{isCut: true}).getPeerStatus(0, 3)
-	require.True(t, status.Signing)
-	require.Empty(t, status.UnreachablePeers)
+	for _, fault := range []linkFault{{isCut: true}, {lossRate: 1}} {
+		s := startPartialPartition(t, fault)
+		require.Equal(t, []int{1, 2}, slices.Collect(s.getPeerStatus(0, 3).UnreachablePeers.IterateIndexes()))
+		s.network.faults = nil
+		s.updateAllConnections()
+		s.runFor(25 * time.Second)
+		for index := 1; index < 4; index++ {
+			require.Empty(t, s.getPeerStatus(0, index).UnreachablePeers)
+		}
+	}
 }

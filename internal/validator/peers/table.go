@@ -34,8 +34,10 @@ type Peer struct {
 	Protocol uint32
 	// StopReservedUntil is the end of the period in which its operator may stop it.
 	StopReservedUntil time.Duration
-	// StopAcknowledgement is its latest answer to a reservation of this validator. Its ID is 0 if there is none.
+	// StopAcknowledgement is its latest one. Its ID is 0 unless it answers a reservation of this validator.
 	StopAcknowledgement wire.StopAcknowledgement
+	// announcedVersion is the last reachability.version that was announced to it.
+	announcedVersion uint64
 	// ClockOffset is the peer's clock minus the local clock, from the last probe.
 	ClockOffset time.Duration
 
@@ -74,6 +76,7 @@ type Table struct {
 
 	claimedHeight, networkHeight uint64
 	heightProof                  heightProof
+	reachability                 reachability
 	isAnyWaiting                 bool
 	networkRoundTrip             time.Duration
 	announcedFence               uint64

@@ -152,6 +152,7 @@ func (r *Replica) runTick() {
 	r.nextTick = r.now + component.TickInterval
 	view := r.getView()
 	r.peers.RunTick(view)
+	r.peers.AnnounceUnreachablePeers(view)
 	r.sendBatches(r.admission.ResendBatches(view))
 	r.pool.RunTick(r.now)
 	r.voter.Rejoin.RepeatRequests(view, r.peers)

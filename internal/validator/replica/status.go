@@ -131,7 +131,7 @@ type PeerStatus struct {
 	IsStopUnacknowledged bool
 	// IsSlow means that its answer to the active reservation reports a slow disk or signer.
 	IsSlow bool
-	// UnreachablePeers holds the indexes of the validators that it does not reach, according to that answer.
+	// UnreachablePeers holds the indexes of the validators that it has last reported as unreachable.
 	UnreachablePeers chain.Bitmap
 	Height           uint64
 	// ClockOffset is the peer's clock minus the local clock, from the last probe.

@@ -51,11 +51,7 @@ func (c *components) buildStopAcknowledgement(
 		IsSlow: c.isDiskBehind(view, table) || max(c.log.GetSyncDelay(), c.voter.GetSigningDelay()) >= SlowDelay,
 	}
 	answer.EpochNumber = view.Epoch.Number
-	for index, validator := range view.Epoch.Validators {
-		if p := table.FindPeer(validator.Name); index != view.Self && (p == nil || p.IsSilent(view)) {
-			answer.UnreachablePeers.Set(index)
-		}
-	}
+	answer.UnreachablePeers = table.SampleUnreachablePeers(view)
 	return answer
 }
 
@@ -65,7 +61,7 @@ func (s *PeerStatus) addStopState(view component.View, table *peers.Table, p *pe
 	isCurrent := view.Now < table.OwnStopReservedUntil && answer.ID == table.OwnStopReservationID
 	s.HasReservedStop = view.Now < p.StopReservedUntil || isCurrent && answer.HasReservation
 	isAcknowledged := isCurrent && answer.EpochNumber == view.Epoch.Number
-	if isAcknowledged {
+	if answer.EpochNumber == view.Epoch.Number {
 		s.UnreachablePeers = slices.Clone(answer.UnreachablePeers)
 	}
 	s.IsStopUnacknowledged = !isAcknowledged && p.Protocol >= wire.StopReservationPeerProtocol

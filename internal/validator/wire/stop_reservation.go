@@ -42,6 +42,7 @@ func (m *StopReservation) EncodeTo(w *codec.Writer) {
 
 // StopAcknowledgement answers the active StopReservation with ID, with the sender's state when that arrived. Of two
 // validators that reserve, the later one therefore learns of the other, whatever their link delays or loses.
+// With ID 0 it answers no reservation, and only announces a change of UnreachablePeers.
 type StopAcknowledgement struct {
 	ID uint32
 	// HasReservation means that the sender has an active reservation of its own.
