@@ -16,3 +16,7 @@ Such a session now stays open for a second, and a refusal counts also if its bat
 
 **Tests.** `TestMalformedOperationsFailNoOtherOperationOfTheirBatch`, `TestSplitOperationStaysPendingIfACopyOfItsBatchWasNotRefused`, and in TypeScript
 "a malformed operation fails no other call of its batch".
+
+**With a validator down.** An independent test of this fix, by a model, found `refused-group-fails-transfers-if-validator-is-down`: the split waited for refusals that could not come.
+Both SDKs now also split once the refusals repeat, and TypeScript after other failures too. Tests: `TestMalformedBatchIsSplitWhileAnEndpointIsDown` and
+"a malformed batch is split with one failed endpoint".

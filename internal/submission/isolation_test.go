@@ -101,3 +101,44 @@ func TestSplitOperationStaysPendingIfACopyOfItsBatchWasNotRefused(t *testing.T) 
 	require.Len(t, n.failures, 2)
 	require.True(t, n.failures[0].IsPending && n.failures[1].IsPending)
 }
+
+func TestChangePassesPaymentsThatWaitForTheirQuota(t *testing.T) {
+	for _, refusal := range []*RefusalKind{new(RefusalOverloaded), nil} {
+		n := newFakeNetwork(t, 4, 4, withSingleOperationBatches)
+		refuseAffectedBatches(refusal, n.validators...)
+		n.enqueueAffected(chain.Operation{Kind: chain.KindCloseAccount, Debit: "a/b"}, 3)
+		n.advanceMachine()
+		n.runFor(20 * time.Second)
+		change := chain.Operation{Kind: chain.KindGovern, ID: "change", CreatedAtMs: 1}
+		require.NoError(t, n.machine.Enqueue(n.now, change, n.now))
+		n.advanceMachine()
+		n.runFor(5 * time.Second)
+		require.Len(t, n.latencies, 1)
+	}
+}
+
+func TestMalformedBatchIsSplitWhileAnEndpointIsDown(t *testing.T) {
+	n := newFakeNetwork(t, 2, 2)
+	n.validators[1].isStopped = true
+	refuseAffectedBatches(new(RefusalMalformed), n.validators...)
+	n.enqueueAffected(chain.Operation{Kind: chain.KindCloseAccount, Debit: "a/b"}, 1)
+	n.submitOperations(1)
+	n.runFor(5 * time.Second)
+	require.Len(t, n.latencies, 1)
+	require.Empty(t, n.failures, "one endpoint's refusal is not final")
+}
+
+func TestKnownIssueManyMalformedOperationsDelayValidOnes(t *testing.T) {
+	const affectedCount = 3000
+	n := newFakeNetwork(t, 4, 4)
+	for _, v := range n.validators {
+		v.credit.ByteCount = minCreditBytes
+	}
+	n.runLoad(time.Second)
+	n.finishLoad()
+	refuseAffectedBatches(new(RefusalMalformed), n.validators...)
+	n.enqueueAffected(chain.Operation{Kind: chain.KindCloseAccount, Debit: "a/b"}, affectedCount)
+	n.submitOperations(1)
+	n.runFor(2 * time.Second)
+	require.Empty(t, n.latencies, "the known issue is gone; remove it from the README")
+}

@@ -198,7 +198,7 @@ func (m *Machine[Token]) requeueFailedBatches() {
 	m.selector.failedSessions = nil
 }
 
-// sendSubmissions sends in order, as far as flow control allows, and skips the cancels and changes that must wait. It
+// sendSubmissions sends in order, as far as flow control allows, and skips the classes that must wait. It
 // schedules sendAlarm if only time is missing.
 func (m *Machine[Token]) sendSubmissions(now time.Time, sendAlarm *alarm) {
 	if current := m.selector.current; current != nil && current.session != nil && current.session.hasResponded {
@@ -214,7 +214,9 @@ func (m *Machine[Token]) sendSubmissions(now time.Time, sendAlarm *alarm) {
 			continue
 		}
 		hasCapacity := m.flow.hasCapacity(next.batchLoad, isCreditReserved)
-		if m.selector.current == nil || !hasCapacity && next.class == classPayments {
+		// Only a change can pass a payment.
+		if m.selector.current == nil ||
+			!hasCapacity && next.class == classPayments && q.pendingClassCounts[classChanges] == 0 {
 			return
 		}
 		if isPaused := !sendAlarm.checkDue(now, m.flow.classPauses[next.class].endsAt); isPaused || !hasCapacity {

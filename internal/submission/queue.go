@@ -58,9 +58,10 @@ type queue[Token any] struct {
 	unsent    []*submission[Token] // Those without a session, in sending order; finished ones are skipped.
 	byBatchID map[chain.Hash]*submission[Token]
 	// pendingCount counts the operations whose callers wait.
-	pendingCount int
-	completions  []Completion[Token]
-	scratch      codec.Writer
+	pendingCount       int
+	pendingClassCounts [classCount]int
+	completions        []Completion[Token]
+	scratch            codec.Writer
 }
 
 // addOperation appends to the last submission while that is unsigned and has space, or else to a new one. Cancels have
@@ -92,6 +93,7 @@ func (q *queue[Token]) addOperation(
 		last.expiresAt = expiresAt
 	}
 	q.pendingCount++
+	q.pendingClassCounts[class]++
 }
 
 // countUnsentCancels returns the number of submissions of cancels, which lead unsent.
@@ -167,6 +169,7 @@ func (q *queue[Token]) answerCallers(sub *submission[Token], completion Completi
 	if sub.tokens != nil {
 		completion.Tokens, completion.Operations, sub.tokens = sub.tokens, sub.operations, nil
 		q.pendingCount -= len(completion.Tokens)
+		q.pendingClassCounts[sub.class] -= len(completion.Tokens)
 		q.completions = append(q.completions, completion)
 	}
 }

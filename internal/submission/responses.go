@@ -93,7 +93,8 @@ func (m *Machine[Token]) handleRefusal(now time.Time, sender *session, sub *subm
 		sub.refusalCount++
 	}
 	isPermanent := refusal.Kind == RefusalPermanent || refusal.Kind == RefusalMalformed
-	if isPermanent && !slices.Contains(sub.refusingEndpoints, sender.endpoint) {
+	isRepeated := slices.Contains(sub.refusingEndpoints, sender.endpoint)
+	if isPermanent && !isRepeated {
 		sender.refusedAt = now
 		sub.refusingEndpoints = append(sub.refusingEndpoints, sender.endpoint)
 	}
@@ -109,19 +110,23 @@ func (m *Machine[Token]) handleRefusal(now time.Time, sender *session, sub *subm
 	case refusal.Kind == RefusalRetryable:
 		m.selector.failEndpoint(now, sender.endpoint, failureUnreliable, refusal.Cause)
 	default:
-		m.handlePermanentRefusal(now, sub, refusal)
+		m.handlePermanentRefusal(now, sub, refusal, isRepeated)
 	}
 }
 
-// handlePermanentRefusal asks further validators, since one may be misconfigured or faulty.
-func (m *Machine[Token]) handlePermanentRefusal(now time.Time, sub *submission[Token], refusal Refusal) {
+// handlePermanentRefusal asks further validators, since one may be misconfigured or faulty. isRepeated means that the
+// endpoint has refused sub before, and so that too few others answer.
+func (m *Machine[Token]) handlePermanentRefusal(
+	now time.Time, sub *submission[Token], refusal Refusal, isRepeated bool,
+) {
 	cause := refusal.Cause
+	isConfirmed := len(sub.refusingEndpoints) >= min(permanentRefusalLimit, len(m.selector.ranked))
 	switch {
-	case len(sub.refusingEndpoints) < min(permanentRefusalLimit, len(m.selector.ranked)):
-		m.selector.failEndpoint(now, sub.session.endpoint, failureUnreliable, cause)
-	case refusal.Kind == RefusalMalformed && len(sub.tokens) > 1:
+	case refusal.Kind == RefusalMalformed && len(sub.tokens) > 1 && (isConfirmed || isRepeated):
 		m.releaseSession(sub)
 		m.queue.splitSubmission(sub)
+	case !isConfirmed:
+		m.selector.failEndpoint(now, sub.session.endpoint, failureUnreliable, cause)
 	case sub.refusalCount < sub.sendCount:
 		m.finishPending(sub, errors.New(cause.Error()+"; an earlier copy was not refused"))
 	default:

@@ -25,6 +25,8 @@ const BATCH_OVERHEAD_BYTES = 142;
 /** An eighth of a firm's default limit of concurrent requests, which its other clients share. */
 const MAX_OUTSTANDING_BATCHES = 32;
 const MAX_PENDING_OPERATIONS = 65_536;
+/** Further refusals of one batch come from the same endpoints, since too few others answer. */
+const MAX_SHARED_REFUSALS = 3;
 const MIN_HEDGE_DELAY_MS = 300;
 const INITIAL_LATENCY_MS = 1000;
 /** setTimeout fires at once for a longer delay. */
@@ -41,6 +43,8 @@ interface Submission {
   isFinished: boolean;
   /** Whether it needs a batch of its own, since validators have refused one that it shared. */
   isIsolated?: boolean;
+  /** Whether a copy of that shared batch was not refused. */
+  mayHaveExecuted?: boolean;
   /** The failure of its latest attempt. */
   lastError: unknown;
   resolve: (receipts: Receipt[]) => void;
@@ -51,12 +55,12 @@ function isFinal(receipt: Receipt | undefined): boolean {
   return receipt !== undefined && receipt.result.outcome !== "refused";
 }
 
-function listOperations(submissions: readonly Submission[]): Operation[] {
-  return submissions.flatMap(({ operations }) => operations);
+function isMalformed(error: unknown): boolean {
+  return error instanceof RefusalError && error.code === "invalid_argument";
 }
 
-function hasOnlyCancels({ operations }: Submission): boolean {
-  return operations.every(({ kind }) => kind === "cancel");
+function listOperations(submissions: readonly Submission[]): Operation[] {
+  return submissions.flatMap(({ operations }) => operations);
 }
 
 /** A change may replace the key, so its call has a batch of its own. */
@@ -69,10 +73,11 @@ export class Submitter {
   readonly #queue: Submission[] = [];
   /** Cancels have batches of their own, which the ledger admits when the firm's other batches wait for its quota. */
   readonly #cancelQueue: Submission[] = [];
+  readonly #changeQueue: Submission[] = [];
+  /** The queue of each outstanding batch. */
+  readonly #outstandingQueues: Submission[][] = [];
   readonly #maxOperationBytes: number;
   #pendingOperationCount = 0;
-  #outstandingBatchCount = 0;
-  #outstandingCancelBatchCount = 0;
   #isFlushScheduled = false;
   #meanLatencyMs: number | undefined;
 
@@ -113,7 +118,7 @@ export class Submitter {
           () => this.#rejectSubmission(submission, new PendingError([], submission.lastError)),
           Math.min(Math.ceil(deadlineMs - performance.now()) + 1, MAX_TIMER_MS),
         );
-        (hasOnlyCancels(submission) ? this.#cancelQueue : this.#queue).push(submission);
+        this.#selectQueue(submission).push(submission);
         this.#scheduleFlush();
       });
     } finally {
@@ -127,13 +132,12 @@ export class Submitter {
     this.#isFlushScheduled = true;
     setImmediate(() => {
       this.#isFlushScheduled = false;
-      // Cancels that wait for their quota leave one batch to the other operations.
-      const limit = Math.max(MAX_OUTSTANDING_BATCHES, this.#outstandingCancelBatchCount + 1);
-      while (this.#queue.length > 0 && this.#outstandingBatchCount < limit) {
-        void this.#sendBatch(this.#takeSubmissions(this.#queue));
-      }
-      while (this.#cancelQueue.length > 0 && this.#outstandingBatchCount <= MAX_OUTSTANDING_BATCHES) {
-        void this.#sendBatch(this.#takeSubmissions(this.#cancelQueue));
+      // Each queue has its own quota in the ledger, and so may always have one outstanding batch.
+      const outstanding = this.#outstandingQueues;
+      for (const queue of [this.#queue, this.#cancelQueue, this.#changeQueue]) {
+        while (queue.length > 0 && (outstanding.length < MAX_OUTSTANDING_BATCHES || !outstanding.includes(queue))) {
+          void this.#sendBatch(queue);
+        }
       }
     });
   }
@@ -149,16 +153,16 @@ export class Submitter {
     return queue.splice(0, excessIndex < 0 ? queue.length : excessIndex);
   }
 
-  async #sendBatch(submissions: readonly Submission[]): Promise<void> {
+  async #sendBatch(queue: Submission[]): Promise<void> {
+    const submissions = this.#takeSubmissions(queue);
     const { verifier } = this.network;
     const { minBlockIntervalMs } = verifier.getLatestEpoch().parameters;
     const hedgeDelayMs =
       Math.max(2 * (this.#meanLatencyMs ?? INITIAL_LATENCY_MS), MIN_HEDGE_DELAY_MS) + minBlockIntervalMs;
     const deadlineMs = Math.max(...submissions.map((submission) => submission.deadlineMs));
     let signed = { submissions, batch: "", atMs: -Infinity };
-    const isCancelBatch = submissions.every(hasOnlyCancels);
-    this.#outstandingBatchCount++;
-    if (isCancelBatch) this.#outstandingCancelBatchCount++;
+    let refusalCount = 0;
+    this.#outstandingQueues.push(queue);
     try {
       await this.network.collectAnswers({ deadlineMs, hedgeDelayMs, isSubmission: true }, async (attempt) => {
         if (submissions.every(({ isFinished }) => isFinished)) return;
@@ -170,24 +174,37 @@ export class Submitter {
           this.#deliverReceipts(sent.submissions, receipts);
         } catch (error) {
           for (const submission of sent.submissions) submission.lastError = error;
+          if (submissions.length > 1 && isMalformed(error) && ++refusalCount > MAX_SHARED_REFUSALS) return;
           // The latest block's time may explain an expired batch.
           if (error instanceof BatchExpiredError) await this.network.fetchLatestHeader(attempt).catch(() => {});
           throw error;
         }
       });
+      const unfinished = submissions.filter(({ isFinished }) => !isFinished);
+      this.#isolateSubmissions(unfinished, true);
     } catch (error) {
-      if (submissions.length > 1 && error instanceof RefusalError && error.code === "invalid_argument") {
-        // The cause may lie in one call's operations.
-        for (const submission of submissions) submission.isIsolated = true;
-        (isCancelBatch ? this.#cancelQueue : this.#queue).unshift(...submissions);
+      if (submissions.length > 1 && isMalformed(error instanceof PendingError ? error.cause : error)) {
+        this.#isolateSubmissions(submissions, error instanceof PendingError);
       } else {
         for (const submission of submissions) this.#rejectSubmission(submission, error);
       }
     } finally {
-      this.#outstandingBatchCount--;
-      if (isCancelBatch) this.#outstandingCancelBatchCount--;
+      this.#outstandingQueues.splice(this.#outstandingQueues.indexOf(queue), 1);
       this.#scheduleFlush();
     }
+  }
+
+  /** Queues each call of a refused batch for a batch of its own, since the cause may lie in one of them. */
+  #isolateSubmissions(submissions: readonly Submission[], mayHaveExecuted: boolean): void {
+    for (const submission of submissions.toReversed()) {
+      Object.assign(submission, { isIsolated: true, mayHaveExecuted });
+      this.#selectQueue(submission).unshift(submission);
+    }
+  }
+
+  #selectQueue({ operations }: Submission): Submission[] {
+    if (operations.every(({ kind }) => kind === "cancel")) return this.#cancelQueue;
+    return operations.every(({ kind }) => kind === "govern") ? this.#changeQueue : this.#queue;
   }
 
   /** A call that has timed out gets no later batch deadline. */
@@ -237,6 +254,7 @@ export class Submitter {
   #rejectSubmission(submission: Submission, error: unknown): void {
     const { operations, receipts, reject } = submission;
     submission.isFinished = true;
+    if (submission.mayHaveExecuted && !(error instanceof PendingError)) error = new PendingError([], error);
     if (!(error instanceof PendingError)) return reject(error);
     const ids = operations.filter((_, index) => !isFinal(receipts[index])).map(({ id }) => id);
     const refused = receipts.find((receipt) => !isFinal(receipt));
