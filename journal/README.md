@@ -150,10 +150,12 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [compromised-key-runbook-stalls-chain](compromised-key-runbook-stalls-chain.md) | The runbook for a stolen consensus key overwrote a key that the chain still needed |
 | [concurrent-answer-imports-both-unmarked](concurrent-answer-imports-both-unmarked.md) | Two imports of one pacs.002 both reported that they had ended the hold |
 | [conflict-and-reissue](conflict-and-reissue.md) | A conflict turned into the result of its reissue |
+| [corrected-export-hides-public-payment](corrected-export-hides-public-payment.md) | A corrected export hid a public payment |
 | [crash-before-the-end-of-a-snapshot-wait](crash-before-the-end-of-a-snapshot-wait.md) | A crash after a snapshot left the blocks of an unknown branch |
 | [csv-row-repeats-public-payment](csv-row-repeats-public-payment.md) | A CSV row repeated a public payment before protocol 3 |
 | [damage-keeps-blocks](damage-keeps-blocks.md) | One damaged frame deleted all later blocks, or all blocks |
 | [damaged-block-below-a-gap](damaged-block-below-a-gap.md) | A damaged block directly below an unfillable gap was never repaired |
+| [damaged-epoch-start-hides-earlier-blocks](damaged-epoch-start-hides-earlier-blocks.md) | A damaged first block of the current epoch hid every earlier block |
 | [damaged-extent-index](damaged-extent-index.md) | One flipped bit in an extent hid all of its intact blocks |
 | [damaged-first-frame-lowers-base](damaged-first-frame-lowers-base.md) | Damage to the first segment's first frame made pruned blocks look damaged |
 | [damaged-id-part-never-repaired](damaged-id-part-never-repaired.md) | A damaged ID segment invalidated every snapshot of its validator |
@@ -161,7 +163,9 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [data-verify-false-alarms](data-verify-false-alarms.md) | `data verify` failed on intact directories |
 | [diagnose-counts-waiting-process-as-voting](diagnose-counts-waiting-process-as-voting.md) | `diagnose` counted a process that waits below its signer's height as voting |
 | [duplicate-self-not-reported](duplicate-self-not-reported.md) | A validator that had seen a duplicate's vote did not report `duplicate_self` |
+| [earlier-public-return-answers-for-second](earlier-public-return-answers-for-second.md) | An earlier release's public return answered for a second one |
 | [elapsed-time-column-invalidates-file](elapsed-time-column-invalidates-file.md) | A column with a measured duration made a file invalid |
+| [empty-standby-prolongs-stall](empty-standby-prolongs-stall.md) | An empty standby prolongs a stall |
 | [ended-epoch-misstates-older-operation](ended-epoch-misstates-older-operation.md) | Keys of an ended epoch misstated an older operation |
 | [excused-faults](excused-faults.md) | Checks that excused a fault |
 | [expired-certificate-keeps-stream](expired-certificate-keeps-stream.md) | A stream outlived its client certificate |
@@ -173,6 +177,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [forgotten-ids](forgotten-ids.md) | Forgotten IDs paid twice |
 | [fork-height-above-divergence](fork-height-above-divergence.md) | The reported height of a fork was above its first block |
 | [fork-hidden-by-key-change](fork-hidden-by-key-change.md) | A fork went unreported if one branch had new keys and the other a new epoch |
+| [forked-standby-keeps-signer-after-key-changes](forked-standby-keeps-signer-after-key-changes.md) | A standby on an abandoned branch kept the signer after key changes |
 | [forked-standby-keeps-signer](forked-standby-keeps-signer.md) | A standby on an abandoned branch kept the signer |
 | [forks-across-epochs](forks-across-epochs.md) | A fork across a change of keys or stake went unreported |
 | [forms-before-an-activation](forms-before-an-activation.md) | Two forms in flight before a protocol's activation |
@@ -202,6 +207,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [index-from-a-snapshot](index-from-a-snapshot.md) | An index that starts at a snapshot |
 | [index-wait-pays-forgotten-id](index-wait-pays-forgotten-id.md) | A wait for the index let a forgotten ID pay twice |
 | [invalid-approvals-exceed-their-weight](invalid-approvals-exceed-their-weight.md) | Invalid approvals cost more than their weight |
+| [journal-hides-added-txid](journal-hides-added-txid.md) | The journal hid a `TxId` that another machine had added |
 | [journal-with-other-txid-pays-public-twice](journal-with-other-txid-pays-public-twice.md) | A repeat with another TxId switched off the duplicate check |
 | [journaled-repeat-hides-txid](journaled-repeat-hides-txid.md) | A repeat in the journal hid the `TxId` of a public payment |
 | [key-queue-settles-after-deadline](key-queue-settles-after-deadline.md) | An imported payment settled after its deadline |
@@ -209,6 +215,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [killed-init-cannot-be-repeated](killed-init-cannot-be-repeated.md) | A killed `init` could not be repeated |
 | [later-export-invalidates-old-file](later-export-invalidates-old-file.md) | A later export made an old file invalid |
 | [long-hold-before-activation](long-hold-before-activation.md) | A long hold was sent just before protocol 3 |
+| [margin-ignores-failed-links](margin-ignores-failed-links.md) | The margin ignored failed links between peers |
 | [marks-renew-each-other](marks-renew-each-other.md) | After a flood's onset, honest signers stay marked |
 | [members-fill-disks](members-fill-disks.md) | A few members could fill every disk |
 | [minimum-parameters](minimum-parameters.md) | No vote could undo a retention of one second |
@@ -256,6 +263,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [read-only-key-replays-lock-out-firm](read-only-key-replays-lock-out-firm.md) | A read-only key used up the payment key's reserve |
 | [read-witnesses](read-witnesses.md) | Reads that one validator decided |
 | [readiness-at-each-read](readiness-at-each-read.md) | Paused and cut-off nodes stayed ready |
+| [readmitted-validator-ignores-new-signer-key](readmitted-validator-ignores-new-signer-key.md) | A readmitted validator did not load its new key from its signer |
 | [ready-before-catch-up-is-applied](ready-before-catch-up-is-applied.md) | A validator was ready 28 blocks behind |
 | [receipt-file-after-a-fork](receipt-file-after-a-fork.md) | `--receipt` kept the receipt of an abandoned branch |
 | [receipt-file-overlap](receipt-file-overlap.md) | Overlapping commands deleted or corrupted a receipt file |
@@ -263,6 +271,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [redated-repeat-hides-public-payment](redated-repeat-hides-public-payment.md) | A redated repeat hid a forgotten public payment |
 | [references-must-agree](references-must-agree.md) | Returns and answers reached a payment that they did not name |
 | [refused-group-fails-unrelated-transfers](refused-group-fails-unrelated-transfers.md) | One unacceptable group failed the other operations of its batch |
+| [refused-operations-stall-go-client](refused-operations-stall-go-client.md) | Many refused operations delay a Go client's valid ones (open) |
 | [rejected-return-becomes-pending](rejected-return-becomes-pending.md) | A rejected return became a possible duplicate of its retry |
 | [relayed-batches-block-thread](relayed-batches-block-thread.md) | Work of one peer that was not charged to it |
 | [released-hold-receipt-says-settled](released-hold-receipt-says-settled.md) | The receipt of a released hold says `settled` |
@@ -290,6 +299,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [revoked-key-unlimited](revoked-key-unlimited.md) | A revoked key had no limits |
 | [rollback-with-snapshot-gap](rollback-with-snapshot-gap.md) | Earlier releases take a snapshot's gap for damage |
 | [runbook-leaves-stolen-encryption-key](runbook-leaves-stolen-encryption-key.md) | Two guides forgot the encryption key |
+| [safe-to-stop-before-readmission](safe-to-stop-before-readmission.md) | `safe-to-stop` said yes for a member that had missed its readmission |
 | [safe-to-stop-counts-wrong-clock](safe-to-stop-counts-wrong-clock.md) | Operators' checks answered from what they did not know |
 | [safe-to-stop-ignores-next-epoch](safe-to-stop-ignores-next-epoch.md) | `safe-to-stop` said yes just before the validator became necessary |
 | [safe-to-stop-ignores-relayed-peer](safe-to-stop-ignores-relayed-peer.md) | `safe-to-stop` said yes for the only validator that reached a needed peer |
