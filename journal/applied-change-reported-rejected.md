@@ -22,3 +22,5 @@ A proof would need the whole registry and two further preimages of the state has
 The cost is one read per such rejection. The outcome is still `rejected` if the change has expired and its record is gone, or if that validator is faulty or of an earlier release.
 
 Tests: `TestChangeThatAnotherProgramHasAppliedIsNotReportedAsRejected` and `TestChangeWithInvalidActionsIsRejectedOnEachSubmission`.
+`TestKnownIssueAppliedChangeIsReportedAsRejectedThroughAFaultyOrEarlierValidator` shows what remains, with a proxy as that validator.
+`TestKnownIssueForgottenChangeIsRejectedLikeOneThatNeverApplied` shows the lost record in the ledger alone, since a record lasts at least a day.

@@ -21,3 +21,6 @@ have obtained the signer at that start.
 
 **Tests.** The "one peer" cases of `TestStandbyOnTheAbandonedBranchReturnsAUsableSigner`, which cut a link instead of changing keys and fail without the fix, and
 `TestFalseResolutionOfOnePeerCausesNoFailoverOfAProcessThatHasStoredBlocks`.
+
+**What remains.** A standby that already stores the evidence and authenticates no follower of the resolution sees an unresolved fork, and keeps the signer:
+`TestKnownIssueStandbyWithForkEvidenceAndNoFollowerOfTheResolutionKeepsTheSigner`, which also cuts links instead of changing keys.

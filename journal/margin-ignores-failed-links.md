@@ -15,3 +15,4 @@ reach each other. A peer with a reservation gets no announcement, which would re
 lower it by false reports. A link between two validators of earlier releases stays unknown.
 
 **Tests.** `TestFailedLinkBetweenPeersIsKnownWithoutAReservation` in the simulator, and three cases of `TestTheVerdictStatesTheChainAndItsMargin`.
+`TestKnownIssueSafeToStopIgnoresAFailedLinkBetweenEarlierReleases` shows what remains. It simulates those releases by removing the unreachable peers from their messages.

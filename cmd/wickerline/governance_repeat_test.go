@@ -60,8 +60,8 @@ func startWithSignedChange(t *testing.T, action ...string) (*devnet.Network, str
 }
 
 // applyChangeWithSDK applies a change under idFormat, which takes a hash of its payload.
-func applyChangeWithSDK(t *testing.T, idFormat string) (profilePath, changePath string) {
-	network, path := startWithSignedChange(t, "add_currency", "KWD", "3")
+func applyChangeWithSDK(t *testing.T, idFormat string) (network *devnet.Network, path string) {
+	network, path = startWithSignedChange(t, "add_currency", "KWD", "3")
 	change, err := operator.ReadChange(path)
 	require.NoError(t, err)
 	operation := client.NewOperation(client.KindGovern)
@@ -74,19 +74,38 @@ func applyChangeWithSDK(t *testing.T, idFormat string) (profilePath, changePath 
 	receipt, err := submitter.Submit(devnettest.NewContext(t), operation)
 	require.NoError(t, err)
 	require.True(t, receipt.Result.IsApplied())
-	return network.Members[0].GetProfilePath(), path
+	return network, path
 }
 
 func TestChangeThatAppliedUnderTheIDOfAnEarlierReleaseIsARepeat(t *testing.T) {
 	t.Parallel()
-	profilePath, path := applyChangeWithSDK(t, "change-%x-1")
-	requireOutcome(t, "settled", 0, profilePath, "governance", "submit", path)
+	network, path := applyChangeWithSDK(t, "change-%x-1")
+	requireOutcome(t, "settled", 0, network.Members[0].GetProfilePath(), "governance", "submit", path)
 }
 
 func TestChangeThatAnotherProgramHasAppliedIsNotReportedAsRejected(t *testing.T) {
 	t.Parallel()
-	profilePath, path := applyChangeWithSDK(t, "other-%x")
-	requireOutcome(t, "pending", exitPending, profilePath, "governance", "submit", path)
+	network, path := applyChangeWithSDK(t, "other-%x")
+	requireOutcome(t, "pending", exitPending, network.Members[0].GetProfilePath(), "governance", "submit", path)
+}
+
+// Expected: the outcome is not "rejected". The command trusts one validator's GetChangeStatus, which has no proof.
+func TestKnownIssueAppliedChangeIsReportedAsRejectedThroughAFaultyOrEarlierValidator(t *testing.T) {
+	t.Parallel()
+	network, path := applyChangeWithSDK(t, "other-%x")
+	member := network.Members[0]
+	// An earlier release lacks the procedure. An empty message with status 200 means applied = false.
+	for name, statusCode := range map[string]int{"earlier release": http.StatusNotFound, "faulty": http.StatusOK} {
+		endpoint := startInterceptingProxy(t, member.APIAddress, "GetChangeStatus", func(w http.ResponseWriter) bool {
+			w.Header().Set("Content-Type", "application/proto")
+			w.WriteHeader(statusCode)
+			return true
+		})
+		output, _ := runClientCommand(t, member.GetProfilePath(), "governance", "submit", path, "--endpoint", endpoint)
+		require.Equal(t, "rejected", output["outcome"], name)
+		require.Equal(t, "invalid_change", output["reason"], name)
+	}
+	requireOutcome(t, "pending", exitPending, member.GetProfilePath(), "governance", "submit", path)
 }
 
 func TestChangeWithInvalidActionsIsRejectedOnEachSubmission(t *testing.T) {

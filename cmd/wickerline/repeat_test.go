@@ -22,14 +22,24 @@ import (
 // startMethodProxy returns the address of a proxy for the first validator. It calls admit before each call of method,
 // and refuses the call if that reports false.
 func startMethodProxy(t *testing.T, network *devnet.Network, method string, admit func() bool) string {
+	return startInterceptingProxy(t, network.Members[0].APIAddress, method, func(w http.ResponseWriter) bool {
+		isRefused := !admit()
+		if isRefused {
+			w.WriteHeader(http.StatusBadGateway)
+		}
+		return isRefused
+	})
+}
+
+// startInterceptingProxy returns the URL of a proxy for address. It forwards a call of method unless writeResponse
+// reports true.
+func startInterceptingProxy(t *testing.T, address, method string, writeResponse func(http.ResponseWriter) bool) string {
 	protocols := new(http.Protocols)
 	protocols.SetUnencryptedHTTP2(true)
-	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: network.Members[0].APIAddress})
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
 	proxy.Transport, proxy.FlushInterval = &http.Transport{Protocols: protocols}, -1
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		if strings.HasSuffix(request.URL.Path, "/"+method) && !admit() {
-			w.WriteHeader(http.StatusBadGateway)
-		} else {
+		if !strings.HasSuffix(request.URL.Path, "/"+method) || !writeResponse(w) {
 			proxy.ServeHTTP(w, request)
 		}
 	}))

@@ -350,3 +350,17 @@ func BenchmarkRejectInvalidAction(b *testing.B) {
 		require.Equal(b, chain.ReasonInvalidChange, reason)
 	}
 }
+
+// Expected: HasAppliedChange stays true. With false and ReasonInvalidChange, "governance submit" reports "rejected".
+func TestKnownIssueForgottenChangeIsRejectedLikeOneThatNeverApplied(t *testing.T) {
+	change := buildChange("", allFirms, Action{Kind: AddCurrency, Name: "JPY"})
+	state := requireReason(t, chain.ReasonNone, buildState(), change, testTime)
+	require.True(t, state.HasAppliedChange(change.ComputeDigest()))
+
+	now := testTime.Add(minRecordLifetime + time.Second)
+	laterChange := buildChange("", nil, Action{Kind: AddCurrency, Name: "KWD"})
+	laterChange.ExpiresAt = now.Add(time.Hour)
+	state = requireReason(t, chain.ReasonNone, state, signChange(laterChange, allFirms...), now)
+	requireReason(t, chain.ReasonInvalidChange, state, change, now)
+	require.False(t, state.HasAppliedChange(change.ComputeDigest()))
+}

@@ -159,3 +159,27 @@ func TestPeerThatWaitsBelowItsSignersHeightHasNoFence(t *testing.T) {
 	s.runFor(5 * time.Second)
 	require.False(t, receiver.process.replica.GetStatus().Peers[1].HasFence)
 }
+
+// Expected: the abandoned block stays unconfirmed. Validator 3 has the other block, but 0 and 1 lack it and suffice.
+func TestKnownIssueAbandonedBlockBelowAGapIsServedIfOverAThirdOfStakeLacksIt(t *testing.T) {
+	t.Parallel()
+	config := newPrunableConfig()
+	config.options.SnapshotGap = 8
+	s, holder := buildFork(t, config, 5*time.Second, 2*time.Minute)
+	allowResponses := s.dropMessages(wire.TypeBlockHashResponse, selectAllLinks)
+	s.startAfterSnapshot(holder)
+	height := holder.process.replica.GetStatus().UnconfirmedHeight
+	for _, peer := range s.machines[:2] {
+		s.pruneAboveFork(peer, height)
+	}
+	allowTips := s.dropMessages(wire.TypeTip, selectAllLinks)
+	allowResponses()
+	s.runDespiteViolations(5 * time.Second)
+	require.LessOrEqual(t, s.findFirstDifference(holder, s.machines[3]).Height, height)
+	require.True(t, holder.isReady())
+	require.Zero(t, holder.process.replica.GetStatus().UnconfirmedHeight, "the bug is fixed; require height")
+
+	allowTips()
+	s.runDespiteViolations(20 * time.Second)
+	require.NotNil(t, holder.process.replica.GetStatus().Fork)
+}

@@ -99,3 +99,31 @@ func TestFalseResolutionOfOnePeerCausesNoFailoverOfAProcessThatHasStoredBlocks(t
 	}
 	s.requireStoppedByFork(validator)
 }
+
+// Expected: the standby passes the signer on. It stores the evidence, and as after key changes of all other firms it
+// has no connection on which to learn of the resolution.
+func TestKnownIssueStandbyWithForkEvidenceAndNoFollowerOfTheResolutionKeepsTheSigner(t *testing.T) {
+	t.Parallel()
+	s, standby := buildFork(t, newConfig(1, 4, 2), 5*time.Second, 30*time.Second)
+	s.resolveFork(standby, s.machines[:2]...)
+	s.killAll()
+	s.addStandby(standby)
+	for _, m := range s.selectMachines(func(m *machine) bool { return m != standby }) {
+		m.start()
+	}
+	s.requireKeptBranchCommits(standby)
+	restoreLinks := s.addLinkFault(linkFault{isCut: true, selects: func(from, to *machine) bool {
+		return from == standby || to == standby
+	}})
+	standby.partner.kill()
+	standby.start()
+	standby.partner.start()
+	s.runDespiteViolations(2 * time.Minute)
+	require.NoError(t, standby.exitError, "the bug is fixed; require the failover")
+	s.requireStoppedByFork(standby)
+	require.Nil(t, standby.partner.process)
+
+	restoreLinks()
+	s.runDespiteViolations(30 * time.Second)
+	require.ErrorIs(t, standby.exitError, component.ErrSignerInUse)
+}

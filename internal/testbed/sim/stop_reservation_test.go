@@ -1,12 +1,16 @@
 package sim
 
 import (
+	"net/http/httptest"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/internal/ledger/quota"
+	"github.com/wickerline/wickerline/internal/server/monitor"
+	peertransport "github.com/wickerline/wickerline/internal/server/transport"
 	"github.com/wickerline/wickerline/internal/validator/replica"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
@@ -113,4 +117,47 @@ func TestFailedLinkBetweenPeersIsKnownWithoutAReservation(t *testing.T) {
 			require.Empty(t, s.getPeerStatus(0, index).UnreachablePeers)
 		}
 	}
+}
+
+// evaluateStop reserves a stop of the validator with index, and returns the verdict of safe-to-stop on its status.
+func (s scenario) evaluateStop(index int) monitor.StopVerdict {
+	s.reserveStop(index, true)
+	s.runFor(time.Second)
+	validator := s.machines[index].process.replica
+	status := validator.GetStatus()
+	status.BlockTimeMs = 0 // The monitor would compare the simulated time with the system clock.
+	server := httptest.NewServer(monitor.New(monitor.Sources{
+		GetStatus:            func() replica.Status { return status },
+		GetGovernance:        validator.GetLedger().GetGovernance,
+		GetTransportCounters: func() peertransport.Counters { return peertransport.Counters{} },
+		GetPeerVersion:       func(string) peertransport.Version { return peertransport.Version{} },
+		ListQuotaStatuses:    func() []quota.Status { return nil },
+		GetResourceState:     func() monitor.ResourceState { return monitor.ResourceState{} },
+	}))
+	defer server.Close()
+	report, err := monitor.FetchReport(s.t.Context(), server.Listener.Addr().String())
+	require.NoError(s.t, err)
+	return report.EvaluateStop(0).RequireAcknowledgements()
+}
+
+// Expected: the stop is refused. A peer of an earlier release has the status of one that acknowledges the reservation
+// without unreachable peers, which is how the test simulates it.
+func TestKnownIssueSafeToStopIgnoresAFailedLinkBetweenEarlierReleases(t *testing.T) {
+	t.Parallel()
+	s := startPartialPartition(t, linkFault{isCut: true})
+	require.False(t, s.evaluateStop(0).Safe)
+	s.rewriteTo(s.machines[0], func(_ *machine, message wire.Message) wire.Message {
+		if acknowledgement, isAcknowledgement := message.(*wire.StopAcknowledgement); isAcknowledgement {
+			acknowledgement.UnreachablePeers = nil
+		}
+		return message
+	})
+	verdict := s.evaluateStop(0)
+	require.True(t, verdict.Safe, verdict.Reason)
+
+	s.machines[0].kill()
+	s.runFor(5 * time.Second)
+	height := s.machines[1].getHeight()
+	s.runFor(30 * time.Second)
+	require.Equal(t, height, s.machines[1].getHeight())
 }
