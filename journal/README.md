@@ -246,6 +246,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [private-txid](private-txid.md) | A private TxId can be guessed |
 | [protocol-alert-resolves-early](protocol-alert-resolves-early.md) | The alert for a scheduled protocol resolved just before the binary exited |
 | [pruned-generated-id-blocks-rows](pruned-generated-id-blocks-rows.md) | A pruned plain transfer blocked rows with its terms |
+| [pruned-rejected-atomic-import-exits-1](pruned-rejected-atomic-import-exits-1.md) | A rejected atomic file gives no results after pruning (open) |
 | [pruned-rejections](pruned-rejections.md) | Rejections in pruned blocks that an earlier release indexed |
 | [pruning-check-reads-every-block](pruning-check-reads-every-block.md) | Below a long gap, each pruning check read the stored blocks one by one |
 | [public-partial-return-repeat-is-duplicate](public-partial-return-repeat-is-duplicate.md) | A public partial return was a possible duplicate of itself |
@@ -275,6 +276,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [rejected-return-becomes-pending](rejected-return-becomes-pending.md) | A rejected return became a possible duplicate of its retry |
 | [relayed-batches-block-thread](relayed-batches-block-thread.md) | Work of one peer that was not charged to it |
 | [released-hold-receipt-says-settled](released-hold-receipt-says-settled.md) | The receipt of a released hold says `settled` |
+| [removed-archive-withholds-blocks](removed-archive-withholds-blocks.md) | A removed firm's archive withholds the blocks below its gap (open) |
 | [removed-firm-blames-members](removed-firm-blames-members.md) | The diagnosis of a removed firm blamed the members |
 | [repair-alert-misses-damage-at-start](repair-alert-misses-damage-at-start.md) | The repair alert missed damage that was repaired before the first scrape |
 | [repair-never-asks-the-only-source](repair-never-asks-the-only-source.md) | Repair could miss the only peer that has a block |

@@ -2,7 +2,7 @@
 // clients. Each directory in testdata holds one version's files. A released set
 // never changes. This command writes the set of the current version, and replaces an unreleased one:
 //
-//	go test ./test/compatibility -run GenerateFixtures -generate v4
+//	go test ./test/compatibility -run GenerateFixtures -generate v5
 //
 // The upgrade tests also run the earlier releases, if $WICKERLINE_FIRST_BINARY, $WICKERLINE_PREVIOUS_BINARY and
 // $WICKERLINE_THIRD_BINARY name their programs.
