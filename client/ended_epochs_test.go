@@ -187,6 +187,26 @@ func TestMissingEpochStartAllowsNoBlockAfterTheEndOfItsEpoch(t *testing.T) {
 			require.NotErrorIs(t, err, client.ErrPruned)
 		})
 	}
+	t.Run("1 ms after the change, with and without a cached refusal", func(t *testing.T) {
+		t.Parallel()
+		g := newGapChain(t, 1)
+		// Only retired keys sign both blocks. Block 5 has the time of the change, and block 6 is 1 ms later.
+		const offset = (gapChangeHeight - 5) * time.Millisecond
+		server, c := g.startServer(
+			t, apiv1.RefusalCode_REFUSAL_CODE_PRUNED, 0, g.signCommit(5, offset), g.signCommit(6, offset),
+		)
+		_, err := c.GetCommit(t.Context(), 6)
+		require.ErrorContains(t, err, "too few current keys")
+		_, err = c.GetCommit(t.Context(), 5)
+		require.NoError(t, err)
+		refusalCount := server.refusalCount.Load()
+		_, err = c.GetCommit(t.Context(), 5)
+		require.NoError(t, err)
+		require.Equal(t, refusalCount, server.refusalCount.Load(), "the refusal of gapStartHeight must be cached")
+		_, err = c.GetCommit(t.Context(), 6)
+		require.ErrorContains(t, err, "too few current keys")
+		require.NotErrorIs(t, err, client.ErrPruned)
+	})
 }
 
 // Expected: the client reads a genuine block, although the change that replaced half of the keys starts in a gap.

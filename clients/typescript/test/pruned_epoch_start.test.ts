@@ -92,3 +92,13 @@ for (const [name, replacedCount, forgedHeight, changeOffsetMs] of [
     await assert.rejects(verifyReceiptAt(forgedHeight, HOUR_MS), /read block 201/);
   });
 }
+
+test("a pruned epoch start allows no receipt 1 ms after the change, even with a cached refusal", async (context) => {
+  const { fetchHeader, verifyReceiptAt } = createGapNetwork(context, 1, new PrunedError("pruned"));
+  // Only retired keys sign both blocks. Block 5 has the time of the change, and block 6 is 1 ms later.
+  const offsetMs = START_HEIGHT - PIPELINE_DEPTH - 5;
+  await assert.rejects(verifyReceiptAt(6, offsetMs), /read block 201/);
+  await verifyReceiptAt(5, offsetMs);
+  assert.equal(fetchHeader.mock.callCount(), 1, "the refusal of START_HEIGHT must be cached");
+  await assert.rejects(verifyReceiptAt(6, offsetMs), /read block 201/);
+});
