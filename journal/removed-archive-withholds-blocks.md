@@ -7,3 +7,4 @@ Case: `removed-archive-withholds-blocks`. Found by an independent test of the fo
 **Cause.** It is a regression: a node [serves those blocks only once peers have compared them](snapshots-hid-forks.md). The confirmations are in memory, and this archive has no peers.
 
 No fix was tried. The earlier fix stays, since serving an abandoned block is worse than this refusal.
+`TestKnownIssueRemovedArchiveWithholdsBlocksBelowItsGapAfterARestart` reproduces it.

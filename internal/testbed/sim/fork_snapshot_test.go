@@ -183,3 +183,34 @@ func TestKnownIssueAbandonedBlockBelowAGapIsServedIfOverAThirdOfStakeLacksIt(t *
 	s.runDespiteViolations(20 * time.Second)
 	require.NotNil(t, holder.process.replica.GetStatus().Fork)
 }
+
+// Expected: UnconfirmedHeight is 0 after the restart too, since peers have confirmed the blocks before the removal.
+func TestKnownIssueRemovedArchiveWithholdsBlocksBelowItsGapAfterARestart(t *testing.T) {
+	t.Parallel()
+	config := newConfig(1, 6, 2)
+	config.options.SnapshotGap = 8
+	s := startScenario(t, config)
+	archive := s.machines[5]
+	isConfirmed := func() bool { return archive.process.replica.GetStatus().UnconfirmedHeight == 0 }
+	restartArchive := func() {
+		archive.kill()
+		archive.start()
+		s.runFor(30 * time.Second)
+		require.NotEmpty(t, archive.process.replica.GetStore().ListGaps())
+	}
+	archive.kill()
+	s.clients.stopLoad()
+	s.runFor(time.Minute)
+	allowResponses := s.dropMessages(wire.TypeBlockHashResponse, func(_, to *machine) bool { return to == archive })
+	s.startAfterSnapshot(archive)
+	allowResponses()
+	restartArchive()
+	require.True(t, isConfirmed(), "UnconfirmedHeight is not 0 after a restart before the removal")
+
+	removal := s.commitChange(governance.Action{Kind: governance.RemoveFirm, Name: archive.name})
+	require.Equal(t, chain.OutcomeSettled, removal.outcome)
+	s.runFor(3 * time.Minute) // Peers still confirm the blocks 30 s after the removal.
+	require.True(t, isConfirmed(), "UnconfirmedHeight is not 0 between the removal and the restart")
+	restartArchive()
+	require.False(t, isConfirmed(), "the bug is fixed; require that UnconfirmedHeight is 0")
+}
