@@ -134,6 +134,21 @@ func (r *run) canSendExpiredCopy(i *instruction) bool {
 	return i.original == nil && r.file.protocol.HasPaymentOperations
 }
 
+// adoptCopyTime gives a public CSV row, whose UETR another payment has consumed, the creation time that submitCopy sends
+// under protocol 1. The journal recognizes the row's conflict only by that time.
+func (f *File) adoptCopyTime(q *paymentQuery) {
+	isConflictingRow := q.payment.UETR != 0 && q.payment.Content == 0 && q.own.relation == identity.Different
+	if f.protocol.HasPaymentOperations || !f.hasPublicMemos || f.options.IsPrepared || !isConflictingRow {
+		return
+	}
+	for _, earlier := range q.records {
+		consumer := earlier.indexed
+		if consumer != nil && consumer.GetPosition() == q.own.position && consumer.TimeMs >= f.horizonMs {
+			q.submittedAtMs = min(q.submittedAtMs, consumer.TimeMs)
+		}
+	}
+}
+
 // submitCopy submits an instruction under the ID of c, in a form that moves no money even if the ledger has just
 // forgotten that ID. That is a hold that has expired. A return, or a transfer under protocol 1, instead has a consumed
 // ID and a creation time that is too old once the ID is forgotten.

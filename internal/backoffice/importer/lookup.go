@@ -109,6 +109,7 @@ func (v *fileValidator) finishQuery(q *paymentQuery) error {
 			return err
 		}
 	}
+	v.adoptCopyTime(q)
 	if err := cmp.Or(v.narrowCandidates(q), v.spoolJournalRecords(q)); err != nil {
 		return err
 	}

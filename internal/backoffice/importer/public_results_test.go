@@ -104,6 +104,25 @@ func TestPublicConflictBindsNoOtherPaymentWithItsMemo(t *testing.T) {
 	})
 }
 
+func TestPublicConflictOfARowBindsNoOtherRowAtAnyCreationTime(t *testing.T) {
+	for name, age := range map[string]time.Duration{"before the ID's use": time.Hour, "after the ID's use": 0} {
+		t.Run(name, func(t *testing.T) {
+			runWithPublicMemos(t, []uint32{chain.ProtocolV1, chain.ProtocolV2, chain.ProtocolV4}, func(f *fixture) {
+				require.Equal(f.t, "settled", f.importText(f.buildPayment("a", transactionID+firstUETR, "3")))
+				f.passTime(time.Minute)
+				f.publishMemos()
+				createdAt := f.getTime().Add(-age)
+				for range 2 {
+					require.Equal(f.t, "conflict", f.importText(buildRentRow(firstUETRText, createdAt)))
+				}
+				require.Equal(f.t, "settled", f.importText(buildRentRow("rent-2", createdAt)))
+				require.Equal(f.t, "conflict", f.importText(buildRentRow(firstUETRText, createdAt)))
+				f.requireCredited(400)
+			})
+		})
+	}
+}
+
 func TestCancelledFormDoesNotHideItsPaidPublicForm(t *testing.T) {
 	runWithPublicMemos(t, []uint32{chain.ProtocolV1, chain.ProtocolV2}, func(f *fixture) {
 		now := time.Now()
