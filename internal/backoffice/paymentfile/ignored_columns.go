@@ -51,6 +51,9 @@ var (
 	exclusionColumn = regexp.MustCompile(`^` + buildWordPattern(`skip(ped)?|ignored?|omit(ted)?|excluded?|stop(ped)?|`+
 		`block(ed)?|(on )?hold|held|withhold|withheld|defer(red)?|suspend(ed)?|frozen|disputed?|deleted?|cancel|inactive|`+
 		`disabled|duplicate|already paid|(no|not|don t|dont) (`+paymentVerbs+`)`, paymentVerbs) + `$`)
+	// actionColumn matches the names of columns whose value is a command for the row.
+	actionColumn = regexp.MustCompile(`^` + buildWordPattern(`action|operation|op|instruction|command|decision`,
+		`type|code|name|record|transaction|transfer|approval|required`) + `$`)
 	// codeColumn matches the end of a name whose values are references, however much they resemble a date.
 	codeColumn = regexp.MustCompile(`(id|no|nr|num|number|ref|reference|code|account|invoice|order|po|phone|zip|` +
 		`amount|total|balance) $`)

@@ -49,6 +49,18 @@ func TestFlagThatSaysNotToPayIsRefused(t *testing.T) {
 	}
 }
 
+func TestActionThatSaysNotToPayIsRefused(t *testing.T) {
+	for _, name := range []string{"action", "Action Code", "paymentAction", "operation_type", "INSTRUCTION", "decision"} {
+		for _, value := range []string{"cancel", "CANCEL_PAYMENT", "Delete", "reject", "hold", "skip", "later"} {
+			requireProblems(t, readFurtherColumn(t, name, "pay", value), "line 3: the value")
+		}
+		requireProblems(t, readFurtherColumn(t, name, "pay", "", "NEW", "create", "approve", "Delivery", "0"))
+	}
+	for _, name := range []string{"transaction", "action_on_timeout", "corporate_action"} {
+		requireProblems(t, readFurtherColumn(t, name, "cancel"))
+	}
+}
+
 func TestOrdinaryFurtherColumnsAreAccepted(t *testing.T) {
 	for name, values := range map[string][]string{
 		"credit_days": {"30"}, "processing_time_ms": {"12"}, "payment_timezone": {"CET"}, "instrument": {"Draft"},

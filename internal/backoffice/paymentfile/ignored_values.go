@@ -16,6 +16,9 @@ var (
 		`pending|(pending|awaiting)[ _-]?approval|on[ _-]?hold|(un|not[ _-]?)approved|do[ _-]?not[ _-]?pay|` +
 		`already[ _-]?paid)$`)
 	withheldTerms = regexp.MustCompile(`(?i)^(draft|paid)$`)
+	// withholdingAction matches the first word of a value in an actionColumn that says not to pay.
+	withholdingAction = regexp.MustCompile(`^(cancel(l?ation)?|canc|delete|del|remove|reject|decline|deny|void|revoke|` +
+		`recall|reverse|reversal|abort|stop|block|suspend|(with)?hold|wait|defer|postpone|skip|ignore|omit|exclude) `)
 
 	affirmativeValue = regexp.MustCompile(`(?i)^(y|yes|t|true|x|1|ok|on|j|ja|oui|s[ií]|wahr|vrai|✓|✔)$`)
 	decliningValue   = regexp.MustCompile(`(?i)^(n|no|f|false|0|off|nein|non|nee|falsch|faux)$`)
@@ -56,7 +59,7 @@ type ignoredColumn struct {
 	label       string
 	needsNotice bool
 	// These say which patterns match the name.
-	isPeriodEnd, isTime, isPermission, isExclusion, isCode, isTerms, hasTimeUnit bool
+	isPeriodEnd, isTime, isPermission, isExclusion, isAction, isCode, isTerms, hasTimeUnit bool
 	// isElapsedTime, if not nil, reports whether a value is a measured duration.
 	isElapsedTime func(value string) bool
 	// hasMark and hasBlank mean that a row so far has an affirmativeValue, and an empty one.
@@ -81,6 +84,7 @@ func newIgnoredCellChecker(rows *table, options Options, handler Handler) *ignor
 			isPermission: permissionColumn.MatchString(words), isExclusion: exclusionColumn.MatchString(words),
 			isTerms:     termsColumn.MatchString(words) && !statusNameColumn.MatchString(words),
 			hasTimeUnit: hasTimeUnit, isElapsedTime: buildElapsedTimeCheck(words),
+			isAction: actionColumn.MatchString(words),
 		})
 	}
 	for _, index := range rows.unnamedIndexes {
@@ -114,6 +118,8 @@ func (c *ignoredColumn) isWithholding(value string) bool {
 	switch {
 	case withheldStatus.MatchString(value), !c.isTerms && withheldTerms.MatchString(value):
 		return true
+	case c.isAction:
+		return withholdingAction.MatchString(splitName(value)) || deferringValue.MatchString(value)
 	case c.isExclusion:
 		return affirmativeValue.MatchString(value) || deferringValue.MatchString(value)
 	case c.isPermission:
