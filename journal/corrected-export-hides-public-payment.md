@@ -15,7 +15,14 @@ the `UETR`. That form was paid again.
 
 **Cost.** A payment without a `UETR` that reuses the `TxId` and amount of a paid public one needs a `UETR` on the first machine too.
 
-**What remains.** The first machine takes the corrected form for another payment if it has a new `UETR`, or if the first has failed. Its journal and the blocks are the same for a series whose
-`EndToEndId` changes, which must be paid. See `TestKnownIssueFirstMachineSubmitsCorrectedPublicPaymentWithANewUETROrAfterARejection`.
+**A second related bug.** From protocol 3, the first machine took the corrected form for another payment if it had a new `UETR`, or if the first had failed. Its journal and the blocks were the same
+as for a series whose `EndToEndId` changes, which must be paid. So the second machine now changes the blocks: it sends a copy if its export has another creation time than the operation.
+No journal overrides a copy. Before protocol 3, every first repeat already sends one.
 
-**Tests.** `TestCorrectedExportDoesNotHideAPublicPayment` and `TestFirstMachineDoesNotPayTheCorrectedExportOfAPublicPayment` in `internal/backoffice/importer`.
+That costs one copy for each such payment. The first machine then treats its `TxId` as the other machines do, so another customer's payment with that `TxId` and amount may need a new one.
+
+**What remains.** A correction that keeps the creation time looks like the unchanged file, and sends no copy. A copy for every repeat would let an unchanged file on a second machine
+stop the first machine's series. See `TestKnownIssueFirstMachineSubmitsPublicPaymentCorrectedWithoutANewCreationTime`.
+
+**Tests.** `TestCorrectedExportDoesNotHideAPublicPayment`, `TestFirstMachineDoesNotPayTheCorrectedExportOfAPublicPayment` and
+`TestFirstMachineDoesNotSubmitACorrectedExportWithANewUETROrAfterARejection` in `internal/backoffice/importer`.

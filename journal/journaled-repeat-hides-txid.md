@@ -14,4 +14,8 @@ another amount had the same effect under every protocol, although it was a confl
 blocks and the journal are as if the row had been submitted. Distrusting every row would stop one machine's series of equal rows permanently. See
 `TestKnownIssueDiscardedRowHidesTheTransactionIDOfAPublicPaymentOfProtocolV2`.
 
+**A failed attempt.** Sending a transaction with both identifiers at `Identity.PublicAtMs` before protocol 3 makes it another operation than the row, and removed the double payment. But release 0.1.0
+then reported a final `conflict` for the unchanged, paid file, as did `transfer` with the file's ID and creation time. A firm pays again after that result, so this was worse. A row with the `TxId` and
+the `CreDtTm` also changed from `settled` to `possible_duplicate`.
+
 **Tests.** `TestRowWithAConsumedUETRDoesNotHideItsTransactionID` and `TestDiscardedRowWithAnotherTimeDoesNotHideATransactionID` in `internal/backoffice/importer`. The model keeps the seed.

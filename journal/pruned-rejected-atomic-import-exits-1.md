@@ -1,7 +1,12 @@
-# A rejected atomic file gives no results after pruning (open)
+# A rejected atomic file gave no results after pruning
 
 Case: `pruned-rejected-atomic-import-exits-1`. Found by an independent test of the importer, by a model.
 
-A rejected `--atomic` file that is repeated after its block was pruned exits with 1 and writes no results, under protocols 2 and 4. The documented result is `pending`.
-The cause is traced only in part, and no fix was tried.
-`TestKnownIssueRejectedAtomicFileHasNoResultsAfterPruning` reproduces it.
+**How it showed.** A rejected `--atomic` file that was repeated after its block was pruned exited with 1 and wrote no results. The documented result is `pending`.
+
+**Cause.** `findEarlierResults` returned one payment's `ErrPruned` as the error of the whole file. Only an import without `--atomic` passed it to `explainFailure`.
+
+**Fix.** The payment is `pending` with the reason `pruned`. That counts as an earlier outcome, so the group is not submitted. `--prepare` keeps the error: it writes no results,
+and would omit the payment as finished.
+
+**Test.** `TestRejectedFileIsPendingAfterPruning` in `internal/backoffice/importer`.

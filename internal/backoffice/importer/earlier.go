@@ -399,7 +399,11 @@ func (s recordSearch) describeUnknownHistory(q *paymentQuery) string {
 func (s recordSearch) applyIndexedRecord(q *paymentQuery, c *candidate, earlier *record) (err error) {
 	indexed := earlier.indexed
 	isSame := earlier.relation == identity.Same
-	c.isIndexed = c.isIndexed || s.recordsForm(q, earlier)
+	isOtherExport, err := s.isOtherPublicExport(q, earlier)
+	if err != nil {
+		return err
+	}
+	c.isIndexed = c.isIndexed || s.recordsForm(q, earlier) && !isOtherExport
 	if c.position != indexed.GetPosition() {
 		return nil
 	}

@@ -116,7 +116,10 @@ func (r *run) findEarlierResults(
 	for index, i := range instructions {
 		searches.Go(func() error {
 			result, isFound, err := r.findEarlierResult(ctx, i)
-			if _, isRefused := errors.AsType[*client.RefusedCopyError](err); isFound && isRefused ||
+			// Prepare reports no results, so it would omit a pending payment as if that had an outcome.
+			isPruned := errors.Is(err, client.ErrPruned) && !r.file.options.IsPrepared
+			isFound = isFound || isPruned
+			if _, isRefused := errors.AsType[*client.RefusedCopyError](err); isFound && isRefused || isPruned ||
 				errors.Is(err, errNoCopy) {
 				result = r.explainFailure(i, err, OutcomePending)
 				err = nil

@@ -8,9 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
-	"github.com/wickerline/wickerline/internal/storage/store"
 )
 
 // Expected: the second import fails its precondition, as it does under protocol 4. The fixture builds blocks without a
@@ -104,55 +102,13 @@ func TestKnownIssuePublicPartialReturnOfAnEarlierReleaseIsAPossibleDuplicateOfIt
 	require.Equal(t, possibleDuplicate, f.importText(text))
 }
 
-// Expected: the first machine gives the corrected export no other result. Its journal has another EndToEndId, as it
-// would for another customer's payment, and no block shows the import on the second machine.
-func TestKnownIssueFirstMachineSubmitsCorrectedPublicPaymentWithANewUETROrAfterARejection(t *testing.T) {
-	for _, c := range []struct{ amount, identifiers, outcome string }{
-		{"1", transactionID + secondUETR, "settled"},
-		{"20000", transactionID, "rejected insufficient_funds"},
-	} {
+// Expected: the first machine gives the corrected export no other result. With an unchanged CreDtTm, the second machine
+// cannot tell it from the first file, so no block shows that import.
+func TestKnownIssueFirstMachineSubmitsPublicPaymentCorrectedWithoutANewCreationTime(t *testing.T) {
+	for _, c := range correctedExportCases {
 		f := startXMLFixture(t)
 		f.publishMemos()
-		require.Equal(t, c.outcome, f.importText(f.buildPayment("a", transactionID+firstUETR, c.amount)))
-		firstMachine := f.machine
-		f.moveToAnotherMachine()
-		require.Equal(t, c.outcome+" earlier", f.importText(f.buildPayment("b", transactionID+firstUETR, c.amount)))
-		f.machine = firstMachine
-		require.Equal(t, c.outcome, f.importText(f.buildPayment("b", c.identifiers, c.amount)))
-	}
-}
-
-// Expected: the atomic import has the result "pending pruned" instead of an error, as the import without IsAtomic has.
-func TestKnownIssueRejectedAtomicFileHasNoResultsAfterPruning(t *testing.T) {
-	for _, isAtomic := range []bool{false, true} {
-		f := startXMLFixtureWith(t, apitest.Options{Store: store.Options{SegmentBytes: 4096}})
-		f.options.IsAtomic = isAtomic
-		text := csvHeader + buildRow("large", time.Now(), debitAccount, creditAccount, "20000,EUR")
-		if isAtomic {
-			text += buildRow("small", time.Now(), debitAccount, creditAccount, "0.25,EUR")
-		}
-		require.Contains(t, f.importText(text), "rejected insufficient_funds")
-		f.passTime(10 * day)
-		for range 50 {
-			f.CommitBlock()
-		}
-		f.useClient(0, nil)
-		f.runIndex()
-		for _, validator := range f.Validators {
-			require.NoError(t, validator.Store.Prune(f.options.Client.GetVerifiedHeight()-10))
-		}
-		f.isPruned = true
-		if isAtomic {
-			resultCount := 0
-			_, err := f.validate(text).Submit(t.Context(), f.options.Client, func(*Result) error {
-				resultCount++
-				return nil
-			})
-			require.ErrorIs(t, err, client.ErrPruned)
-			require.Zero(t, resultCount)
-		} else {
-			require.Equal(t, "pending pruned", f.importText(text))
-		}
-		f.requireCredited(0)
+		f.importCorrectedExport(c.amount, c.firstResult, 0)
+		require.Equal(t, c.firstResult, f.importText(changeCustomer(buildExport(f.getTime(), c.identifiers, c.amount))))
 	}
 }

@@ -194,6 +194,24 @@ func (s recordSearch) isExplainedByJournal(q *paymentQuery, found *record) (bool
 	}), err
 }
 
+// isOtherPublicExport reports whether earlier has consumed the UETR of q without details, and with another creation
+// time. q may then have corrected details, which the journal that has sent earlier would take for another customer's
+// under a new UETR or none. So q needs a copy, which no journal overrides.
+func (s recordSearch) isOtherPublicExport(q *paymentQuery, earlier *record) (_ bool, err error) {
+	indexed := earlier.indexed
+	hasBothIdentifiers := q.payment.UETR != 0 && q.SecondID != "" && q.Original == nil && q.preparedIdentity == nil
+	isPublicConsumer := earlier.ID == q.own.id && indexed.GetPosition() == q.own.position && !indexed.IsConflict &&
+		indexed.Details == nil && earlier.relation == identity.Same
+	if !s.hasPublicMemos || !hasBothIdentifiers || !isPublicConsumer || min(indexed.TimeMs, q.submittedAtMs) < s.horizonMs {
+		return false, nil
+	}
+	operation := indexed.Failed
+	if operation == nil {
+		operation, err = s.findIndexedOperation(indexed)
+	}
+	return operation != nil && operation.CreatedAtMs != q.submittedAtMs, err
+}
+
 // isPaidOrHeld reports whether payment has neither failed nor been released.
 func (s recordSearch) isPaidOrHeld(payment *history.Payment) (bool, error) {
 	if payment.Failed != nil || payment.Kind != chain.KindHold {

@@ -2,7 +2,9 @@ package importer
 
 import (
 	"fmt"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -43,6 +45,51 @@ func TestFirstMachineDoesNotPayTheCorrectedExportOfAPublicPayment(t *testing.T) 
 		require.Equal(f.t, possibleDuplicate, f.importText(changeCustomer(buildCreditTransfer(now, transactionID, ""))))
 		f.requireCredited(25)
 	})
+}
+
+// correctedExportCases has the identifiers with which a corrected export returns to the first machine.
+var correctedExportCases = []struct{ amount, identifiers, firstResult, expected string }{
+	{"1", transactionID + secondUETR, "settled", possibleDuplicate},
+	{"20000", transactionID, "rejected insufficient_funds", "conflict"},
+}
+
+func buildExport(createdAt time.Time, identifiers, amount string) string {
+	return strings.Replace(buildCreditTransfer(createdAt, identifiers, ""), ">0.25<", ">"+amount+"<", 1)
+}
+
+// importCorrectedExport imports a payment. A second machine repeats it with another EndToEndId and a CreDtTm that is
+// later by delay. The fixture then returns to the first machine.
+func (f *fixture) importCorrectedExport(amount, expected string, delay time.Duration) {
+	createdAt := f.getTime().Add(-time.Hour)
+	first := buildExport(createdAt, transactionID+firstUETR, amount)
+	later := buildExport(createdAt.Add(delay), transactionID+firstUETR, amount)
+	requireRepeatWithoutCopy := func(text string) {
+		submissionCount := f.countSubmissions()
+		require.Equal(f.t, expected+" earlier", f.importText(text))
+		require.Equal(f.t, submissionCount, f.countSubmissions())
+	}
+	require.Equal(f.t, expected, f.importText(first))
+	requireRepeatWithoutCopy(later)
+	firstMachine := f.machine
+	f.moveToAnotherMachine()
+	requireRepeatWithoutCopy(first)
+	f.moveToAnotherMachine()
+	require.Equal(f.t, expected+" earlier", f.importText(changeCustomer(later)))
+	requireRepeatWithoutCopy(changeCustomer(later))
+	f.machine = firstMachine
+	requireRepeatWithoutCopy(first)
+}
+
+func TestFirstMachineDoesNotSubmitACorrectedExportWithANewUETROrAfterARejection(t *testing.T) {
+	for _, c := range correctedExportCases {
+		t.Run(c.firstResult, func(t *testing.T) {
+			runWithPublicMemos(t, []uint32{chain.ProtocolV3, chain.ProtocolV4}, func(f *fixture) {
+				f.importCorrectedExport(c.amount, c.firstResult, time.Minute)
+				text := changeCustomer(buildExport(f.getTime().Add(-time.Minute), c.identifiers, c.amount))
+				require.Equal(f.t, c.expected, f.importText(text))
+			})
+		})
+	}
 }
 
 func TestJournalDoesNotHideATransactionIDThatAnotherMachineAdded(t *testing.T) {
