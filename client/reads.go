@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"connectrpc.com/connect"
-
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
@@ -83,19 +81,6 @@ func (c *Client) ListCurrencies(ctx context.Context) ([]Currency, error) {
 		return nil, err
 	}
 	return slices.Clone(epoch.Currencies), nil
-}
-
-// IsChangeApplied reports whether one validator's ledger, at or above the verified height, remembers an applied
-// governance change with digest. The answer has no proof, and is false from a validator of an earlier release.
-func IsChangeApplied(ctx context.Context, c *Client, digest Hash) (bool, error) {
-	return readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (bool, error) {
-		request := &apiv1.GetChangeStatusRequest{Digest: digest[:], MinHeight: c.GetVerifiedHeight()}
-		response, err := e.getService().GetChangeStatus(ctx, request)
-		if connect.CodeOf(err) == connect.CodeUnimplemented {
-			return false, nil
-		}
-		return response.GetApplied(), err
-	})
 }
 
 // EvidenceRecord is verified evidence of conflicting votes. Firm is the owner of its key in the verified

@@ -20,6 +20,9 @@ import (
 
 const maxChangeLookups = 16
 
+// changeExpiryMargin covers the error of the client's estimate of the latest block's time.
+const changeExpiryMargin = time.Minute
+
 // findChangeAttempt returns the receipt with which signer has applied change, or else the ID of signer's next attempt.
 // The IDs follow from the digest, which no further signature changes. Earlier releases derived them from the payload.
 func findChangeAttempt(
@@ -98,11 +101,20 @@ func checkRejectedChange(ctx context.Context, session *clientSession, receipt *c
 		return fmt.Errorf("decode the rejected change: %w", err)
 	}
 	const advice = `"wickerline governance check" on your own validator shows whether it has applied`
-	switch isApplied, err := client.IsChangeApplied(ctx, session.Client, change.ComputeDigest()); {
-	case err != nil:
-		return fmt.Errorf("this submission had no effect, and the change is invalid or a repeat; %s: %w", advice, err)
+	isApplied, err := client.IsChangeApplied(ctx, session.Client, change.ComputeDigest())
+	// A block after the expiry can delete the record, so the time is read after the answers.
+	chainTimeMs := max(receipt.Commit.Header.TimeMs, time.Now().Add(session.verifier.GetClockLag()).UnixMilli())
+	switch {
 	case isApplied:
 		return errors.New("a validator reports, without a proof, that the change has applied under another ID; " + advice)
+	case change.ExpiresAt.UnixMilli() < chainTimeMs+changeExpiryMargin.Milliseconds():
+		return fmt.Errorf("this submission had no effect (invalid_change), and whether an earlier one has applied is "+
+			"unknown: after expires_at, %s, the change cannot apply and the ledger may delete its record. "+
+			`Do not submit it again; "wickerline governance show" prints the settings in force`,
+			formatTimeMs(change.ExpiresAt.UnixMilli()))
+	case err != nil:
+		return fmt.Errorf("this submission had no effect (invalid_change), and the change is invalid or a repeat; %s: %w",
+			advice, err)
 	}
 	return nil
 }

@@ -46,12 +46,16 @@ func TestAppliedChangeIsARepeatWithMoreSignaturesAndForAnotherMember(t *testing.
 	require.Equal(t, position, output["position"])
 }
 
-func startWithSignedChange(t *testing.T, action ...string) (*devnet.Network, string) {
-	network := devnettest.Start(t, devnet.Options{ValidatorCount: 1})
-	member, path := network.Members[0], filepath.Join(t.TempDir(), "change.json")
+func startWithSignedChange(t *testing.T, options devnet.Options, action ...string) (*devnet.Network, string) {
+	network := devnettest.Start(t, options)
+	path := filepath.Join(t.TempDir(), "change.json")
+	signArguments := []string{"sign", path}
+	for _, member := range network.Members {
+		signArguments = append(signArguments, "--key", filepath.Join(member.Directory, home.ConsensusKeyPath))
+	}
 	for _, arguments := range [][]string{
 		append([]string{"propose", "--genesis", network.GetGenesisPath(), "--output", path}, action...),
-		{"sign", path, "--key", filepath.Join(member.Directory, home.ConsensusKeyPath)},
+		signArguments,
 	} {
 		_, err := devnettest.RunCommand(t, append([]string{"governance"}, arguments...)...)
 		require.NoError(t, err)
@@ -60,8 +64,8 @@ func startWithSignedChange(t *testing.T, action ...string) (*devnet.Network, str
 }
 
 // applyChangeWithSDK applies a change under idFormat, which takes a hash of its payload.
-func applyChangeWithSDK(t *testing.T, idFormat string) (network *devnet.Network, path string) {
-	network, path = startWithSignedChange(t, "add_currency", "KWD", "3")
+func applyChangeWithSDK(t *testing.T, validatorCount int, idFormat string) (network *devnet.Network, path string) {
+	network, path = startWithSignedChange(t, devnet.Options{ValidatorCount: validatorCount}, "add_currency", "KWD", "3")
 	change, err := operator.ReadChange(path)
 	require.NoError(t, err)
 	operation := client.NewOperation(client.KindGovern)
@@ -79,38 +83,62 @@ func applyChangeWithSDK(t *testing.T, idFormat string) (network *devnet.Network,
 
 func TestChangeThatAppliedUnderTheIDOfAnEarlierReleaseIsARepeat(t *testing.T) {
 	t.Parallel()
-	network, path := applyChangeWithSDK(t, "change-%x-1")
+	network, path := applyChangeWithSDK(t, 1, "change-%x-1")
 	requireOutcome(t, "settled", 0, network.Members[0].GetProfilePath(), "governance", "submit", path)
 }
 
 func TestChangeThatAnotherProgramHasAppliedIsNotReportedAsRejected(t *testing.T) {
 	t.Parallel()
-	network, path := applyChangeWithSDK(t, "other-%x")
+	network, path := applyChangeWithSDK(t, 1, "other-%x")
 	requireOutcome(t, "pending", exitPending, network.Members[0].GetProfilePath(), "governance", "submit", path)
 }
 
-// Expected: the outcome is not "rejected". The command trusts one validator's GetChangeStatus, which has no proof.
-func TestKnownIssueAppliedChangeIsReportedAsRejectedThroughAFaultyOrEarlierValidator(t *testing.T) {
+func TestAppliedChangeIsNotReportedAsRejectedThroughAFaultyOrEarlierValidator(t *testing.T) {
 	t.Parallel()
-	network, path := applyChangeWithSDK(t, "other-%x")
+	network, path := applyChangeWithSDK(t, 3, "other-%x")
 	member := network.Members[0]
 	// An earlier release lacks the procedure. An empty message with status 200 means applied = false.
 	for name, statusCode := range map[string]int{"earlier release": http.StatusNotFound, "faulty": http.StatusOK} {
-		endpoint := startInterceptingProxy(t, member.APIAddress, "GetChangeStatus", func(w http.ResponseWriter) bool {
-			w.Header().Set("Content-Type", "application/proto")
-			w.WriteHeader(statusCode)
-			return true
-		})
-		output, _ := runClientCommand(t, member.GetProfilePath(), "governance", "submit", path, "--endpoint", endpoint)
-		require.Equal(t, "rejected", output["outcome"], name)
-		require.Equal(t, "invalid_change", output["reason"], name)
+		arguments := []string{"governance", "submit", path}
+		for range 2 { // Two addresses of one validator count once.
+			endpoint := startInterceptingProxy(t, member.APIAddress, "GetChangeStatus", func(w http.ResponseWriter) bool {
+				w.Header().Set("Content-Type", "application/proto")
+				w.WriteHeader(statusCode)
+				return true
+			})
+			arguments = append(arguments, "--endpoint", endpoint)
+		}
+		output, exitCode := runClientCommand(t, member.GetProfilePath(), arguments...)
+		require.Equal(t, "pending", output["outcome"], name)
+		require.Equal(t, exitPending, exitCode, name)
 	}
-	requireOutcome(t, "pending", exitPending, member.GetProfilePath(), "governance", "submit", path)
+}
+
+// The ledger gives the same answers for an expired change whose record it has deleted as for one that never applied.
+func TestExpiredChangeWithoutARecordIsNotReportedAsRejected(t *testing.T) {
+	t.Parallel()
+	network, path := startWithSignedChange(t, devnet.Options{ValidatorCount: 1}, "add_currency", "KWD", "3")
+	change, err := operator.ReadChange(path)
+	require.NoError(t, err)
+	change.ExpiresAt = change.ExpiresAt.AddDate(0, -1, 0)
+	change.Signatures = nil // The ledger checks the expiry first.
+	require.NoError(t, operator.WriteJSON(path, change))
+	requireOutcome(t, "pending", exitPending, network.Members[0].GetProfilePath(), "governance", "submit", path)
+}
+
+func TestInvalidChangeIsRejectedIfOverAThirdOfStakeDeniesThatItHasApplied(t *testing.T) {
+	t.Parallel()
+	for scheme, setting := range map[string]string{"http://": "false", "https://": "true"} {
+		options := devnet.Options{ValidatorCount: 3, ConfigOverrides: []string{"api.require_tls = " + setting}}
+		network, path := startWithSignedChange(t, options, "set_stake", "unknown", "1")
+		requireOutcome(t, "rejected", exitNotSettled, network.Members[0].GetProfilePath(), "governance", "submit", path,
+			"--endpoint", scheme+network.Members[0].APIAddress, "--endpoint", scheme+network.Members[1].APIAddress)
+	}
 }
 
 func TestChangeWithInvalidActionsIsRejectedOnEachSubmission(t *testing.T) {
 	t.Parallel()
-	network, path := startWithSignedChange(t, "remove_firm", "unknown")
+	network, path := startWithSignedChange(t, devnet.Options{ValidatorCount: 1}, "remove_firm", "unknown")
 	for range 2 {
 		output, _ := runClientCommand(t, network.Members[0].GetProfilePath(), "governance", "submit", path)
 		require.Equal(t, "invalid_change", output["reason"])

@@ -351,8 +351,8 @@ func BenchmarkRejectInvalidAction(b *testing.B) {
 	}
 }
 
-// Expected: HasAppliedChange stays true. With false and ReasonInvalidChange, "governance submit" reports "rejected".
-func TestKnownIssueForgottenChangeIsRejectedLikeOneThatNeverApplied(t *testing.T) {
+// This is why "governance submit" does not report an expired change as rejected.
+func TestChangeWithADeletedRecordIsRejectedLikeOneThatNeverApplied(t *testing.T) {
 	change := buildChange("", allFirms, Action{Kind: AddCurrency, Name: "JPY"})
 	state := requireReason(t, chain.ReasonNone, buildState(), change, testTime)
 	require.True(t, state.HasAppliedChange(change.ComputeDigest()))
