@@ -11,7 +11,7 @@ most unreachable stake per own stake, until the others all reach each other. A p
 A connected graph would not be enough: in the case, the other two firms did not count the fourth as voting, although a path existed.
 The message belongs to peer protocol 3, which no release has.
 
-**Cost.** The answer can be no where relays would have sustained the chain. A link between two validators of earlier releases stays unknown.
+**Cost.** The answer can be no where relays would have sustained the chain. A link between two validators of earlier releases is [known only in part](margin-ignores-failed-links.md#earlier-releases).
 
 The margin in `diagnose` and on the status page had [the same cause](margin-ignores-failed-links.md).
 

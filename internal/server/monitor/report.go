@@ -169,10 +169,10 @@ func (m *Monitor) buildReport(status replica.Status) *Report {
 		if r.StartingForMs != nil && r.BlockAgeMs > 0 && r.NetworkHeight <= r.Height {
 			r.CommitAgeMs = max(r.CommitAgeMs, r.BlockAgeMs+r.getMedianClockOffsetMs())
 		}
-		r.addQuorum(&status)
-		r.markWaitingValidators(&status)
 		r.addLinks(&status)
 		r.addVersions(m.sources.GetPeerVersion)
+		r.addQuorum(&status)
+		r.markWaitingValidators(&status)
 	}
 	r.addQuotas(m.sources.ListQuotaStatuses())
 	r.Findings = r.diagnose()

@@ -7,10 +7,17 @@ import (
 	"math"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
+
+	"github.com/wickerline/wickerline/chain"
 )
 
 const stopReservationPath = "/stop-reservation"
+
+// failedRoundTripMs is the entry of Report.RoundTripsMs from which a link counts as failed. The entry of a link
+// without answers is the time since the last one.
+const failedRoundTripMs = 5000
 
 // StopVerdict says whether the chain keeps its quorum if the reporting validator stops now.
 type StopVerdict struct {
@@ -117,9 +124,11 @@ func (r *Report) applyAcknowledgements(verdict *StopVerdict, marginStake int64) 
 func (r *Report) findDisconnectedValidators(isCounted func(ValidatorReport) bool) map[string]bool {
 	unreachableIndexes := make([][]int, len(r.Validators))
 	unreachableStakes := make([]uint64, len(r.Validators))
+	inferredPeers := r.inferUnreachablePeers()
 	for index, v := range r.Validators {
 		for peerIndex, peer := range r.Validators {
-			isLinkDown := v.UnreachablePeers.Has(peerIndex) || peer.UnreachablePeers.Has(index)
+			isLinkDown := v.UnreachablePeers.Has(peerIndex) || peer.UnreachablePeers.Has(index) ||
+				inferredPeers[index].Has(peerIndex) || inferredPeers[peerIndex].Has(index)
 			if isLinkDown && isCounted(v) && isCounted(peer) {
 				unreachableIndexes[index] = append(unreachableIndexes[index], peerIndex)
 				unreachableStakes[index] += peer.Stake
@@ -144,6 +153,31 @@ func (r *Report) findDisconnectedValidators(isCounted func(ValidatorReport) bool
 			unreachableStakes[peerIndex] -= r.Validators[worstIndex].Stake
 		}
 	}
+}
+
+// inferUnreachablePeers returns, by validator index, the validators behind a failed link between sites. It covers only
+// the pairs that UnreachablePeers cannot: both run a release before protocol 4, or the reporting validator does.
+func (r *Report) inferUnreachablePeers() []chain.Bitmap {
+	self := r.FindValidator(r.Name)
+	hasPeerReport := func(v ValidatorReport) bool {
+		return self != nil && min(self.SupportedProtocol, v.SupportedProtocol) >= chain.ProtocolV4
+	}
+	unreachablePeers := make([]chain.Bitmap, len(r.Validators))
+	for index, v := range r.Validators {
+		source := slices.Index(r.Sites, v.Site)
+		if hasPeerReport(v) || source < 0 || source >= len(r.RoundTripsMs) {
+			continue
+		}
+		roundTripsMs := r.RoundTripsMs[source]
+		for peerIndex, peer := range r.Validators {
+			destination := slices.Index(r.Sites, peer.Site)
+			isMeasured := destination >= 0 && destination < len(roundTripsMs) && destination != source
+			if isMeasured && !hasPeerReport(peer) && roundTripsMs[destination] >= failedRoundTripMs {
+				unreachablePeers[index].Set(peerIndex)
+			}
+		}
+	}
+	return unreachablePeers
 }
 
 // applyPendingProtocol withdraws a safe verdict if the quorum of the scheduled protocol version needs self. Its height

@@ -94,3 +94,26 @@ func TestStopNeedsAQuorumWhoseMembersReachEachOther(t *testing.T) {
 		require.Equal(t, testCase.isSafe, verdict.RequireAcknowledgements().Safe, name)
 	}
 }
+
+func TestStopCountsAFailedLinkBetweenSitesOfEarlierReleases(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		localProtocol, peerProtocol uint32
+		roundTrip                   time.Duration
+		isSafe                      bool
+	}{
+		"earlier peers":                  {chain.ProtocolV4, chain.ProtocolV3, time.Minute, false},
+		"earlier reporting validator":    {chain.ProtocolV2, chain.ProtocolV4, time.Minute, false},
+		"release that states no version": {0, 0, time.Minute, false},
+		"slow link that answers":         {chain.ProtocolV2, chain.ProtocolV2, time.Second, true},
+		"peers that report their links":  {chain.ProtocolV4, chain.ProtocolV4, time.Minute, true},
+	} {
+		f := newFixture(t)
+		f.status.SiteRoundTrips[1][2] = testCase.roundTrip
+		report := f.buildReport(f.status)
+		for index := range report.Validators {
+			report.Validators[index].SupportedProtocol = testCase.peerProtocol
+		}
+		report.FindValidator(report.Name).SupportedProtocol = testCase.localProtocol
+		require.Equal(t, testCase.isSafe, report.EvaluateStop(0).RequireAcknowledgements().Safe, name)
+	}
+}

@@ -83,8 +83,8 @@ func TestSlowDiskIsReportedAlsoWhileTheQuorumWaitsForIt(t *testing.T) {
 }
 
 // startPartialPartition returns four validators, of which 3 exchanges frames only with 0.
-func startPartialPartition(t *testing.T, fault linkFault) scenario {
-	s := startScenario(t, newConfig(1, 4, 4))
+func startPartialPartition(t *testing.T, siteCount int, fault linkFault) scenario {
+	s := startScenario(t, newConfig(1, 4, siteCount))
 	fault.selects = func(from, to *machine) bool {
 		return from != s.machines[0] && to != s.machines[0] && (from == s.machines[3] || to == s.machines[3])
 	}
@@ -96,7 +96,7 @@ func startPartialPartition(t *testing.T, fault linkFault) scenario {
 func TestAcknowledgementReportsUnreachablePeers(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []linkFault{{isCut: true}, {lossRate: 1}} {
-		s := startPartialPartition(t, fault)
+		s := startPartialPartition(t, 4, fault)
 		s.reserveStop(0, true)
 		s.runFor(time.Second)
 		for index, expected := range map[int][]int{1: {3}, 2: {3}, 3: {1, 2}} {
@@ -108,7 +108,7 @@ func TestAcknowledgementReportsUnreachablePeers(t *testing.T) {
 func TestFailedLinkBetweenPeersIsKnownWithoutAReservation(t *testing.T) {
 	t.Parallel()
 	for _, fault := range []linkFault{{isCut: true}, {lossRate: 1}} {
-		s := startPartialPartition(t, fault)
+		s := startPartialPartition(t, 4, fault)
 		require.Equal(t, []int{1, 2}, slices.Collect(s.getPeerStatus(0, 3).UnreachablePeers.IterateIndexes()))
 		s.network.faults = nil
 		s.updateAllConnections()
@@ -140,18 +140,37 @@ func (s scenario) evaluateStop(index int) monitor.StopVerdict {
 	return report.EvaluateStop(0).RequireAcknowledgements()
 }
 
-// Expected: the stop is refused. A peer of an earlier release has the status of one that acknowledges the reservation
-// without unreachable peers, which is how the test simulates it.
-func TestKnownIssueSafeToStopIgnoresAFailedLinkBetweenEarlierReleases(t *testing.T) {
-	t.Parallel()
-	s := startPartialPartition(t, linkFault{isCut: true})
-	require.False(t, s.evaluateStop(0).Safe)
+// omitUnreachablePeers gives the peers of validator 0 the status of an earlier release, which reports none.
+func omitUnreachablePeers(s scenario) {
 	s.rewriteTo(s.machines[0], func(_ *machine, message wire.Message) wire.Message {
 		if acknowledgement, isAcknowledgement := message.(*wire.StopAcknowledgement); isAcknowledgement {
 			acknowledgement.UnreachablePeers = nil
 		}
 		return message
 	})
+}
+
+func TestSafeToStopCountsAFailedLinkBetweenSitesOfEarlierReleases(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []linkFault{{isCut: true}, {lossRate: 1}} {
+		s := startPartialPartition(t, 4, fault)
+		omitUnreachablePeers(s)
+		require.False(t, s.evaluateStop(0).Safe)
+
+		s.network.faults = nil
+		s.updateAllConnections()
+		s.runFor(25 * time.Second)
+		verdict := s.evaluateStop(0)
+		require.True(t, verdict.Safe, verdict.Reason)
+	}
+}
+
+// Expected: the stop is refused. No round trip between sites shows a failed link within one site.
+func TestKnownIssueSafeToStopIgnoresAFailedLinkBetweenEarlierReleases(t *testing.T) {
+	t.Parallel()
+	s := startPartialPartition(t, 1, linkFault{isCut: true})
+	require.False(t, s.evaluateStop(0).Safe)
+	omitUnreachablePeers(s)
 	verdict := s.evaluateStop(0)
 	require.True(t, verdict.Safe, verdict.Reason)
 
