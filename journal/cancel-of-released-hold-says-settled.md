@@ -1,17 +1,11 @@
-# A cancel of a released hold said `settled`
+# The command line said `settled` for the cancel or repeat of a released hold
 
-An independent test of the clients, by a model, found both cases. The ledger gives a late cancel the original's recorded outcome, which is `settled` for a hold that opened.
+Case `cancel-of-released-hold-says-settled`, a remainder of `released-hold-receipt-says-settled`, found by an independent test of the command line, by a model.
 
-| Case | Cause | Fix |
-|---|---|---|
-| `cancel-of-pruned-released-hold-says-settled` | The SDKs took an original that was pruned or denied for no hold. | They read the operation at the position that the cancel's result names: by a lookup, or else from its block. Without either, the outcome is unknown. |
-| `cancel-command-says-settled-for-rejected-hold` | `cancel` and `prepared withdraw` gave the state's read 3 s, and dropped its error. | They identify the original as the SDK does, and read a hold's state within `--timeout`. They exit 3 without it, and for `hold_ended`. |
+Steps: the payee rejects a hold. The payer's `cancel` and repeated `hold` had the outcome `settled` beside `hold_state`. `receipt verify` said `settled` for the cancel's saved receipt, with no mention of a hold.
 
-An error for every failed lookup would have been wrong: a cancel also says `settled` for another firm's group, which no lookup of the signer's ID finds. The
-comparison of positions also keeps a faulty validator from showing an earlier use of the ID.
+Cause: the SDKs had got the outcome `released`, but the command line printed the block's. A cancel's receipt does not show the kind of the original.
 
-**Cost.** A cancel of a settled transfer whose block no endpoint keeps now has an unknown outcome, since nothing else tells it from a hold. A repeat of the
-transfer still gives its outcome. Blocks of protocol 1 have no holds, and need no read. A cancel of another firm's settled group downloads that block.
+Fix: both commands say `released`, and the cancel of a hold saves the hold's receipt, which verifies as `hold_opened`.
 
-**Tests.** `TestCancelOfAPrunedHoldHasAnUnknownOutcome` and `TestCancelFindsAReleasedHoldThatLookupsDeny` in `client`,
-`TestCancelOfARejectedHoldGivesItsStateOrAnUnknownOutcome` in `cmd/wickerline`, and "a cancel of a rejected hold" in `clients/typescript/test/proxy.test.ts`.
+Test: `TestCancelOfARejectedHoldGivesItsStateOrAnUnknownOutcome`. It and the tests of repeated holds had expected `settled`.

@@ -260,6 +260,10 @@ func (o *submitOptions) submitOperation(
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
 	defer file.close()
+	lookupTimeout := o.timeout / 4 // A lookup that only adds to the output leaves most of the time to the submission.
+	if o.id != "" && o.createdAt == "" && o.buildOperation != nil {
+		key.CreatedAtMs = session.findRetryTimeMs(ctx, key, lookupTimeout)
+	}
 	if (o.createdAt == "" || o.id == "" && operation.Kind != client.KindCancel) && operation.Kind != client.KindGovern {
 		// After a crash, this line is the only record of the generated values.
 		command.PrintErrln("sending with", formatLookupFlags(key.ID, key.CreatedAtMs))
@@ -297,7 +301,11 @@ func (o *submitOptions) submitOperation(
 	if isRepeatedAnswer {
 		receipt = state.Answer
 	}
-	saveError := file.saveReceipt(receipt)                      // Before the output, which may block or be closed.
+	savedReceipt := receipt
+	if operation.Kind == client.KindCancel && state != nil { // The cancel's receipt does not show that it met a hold.
+		savedReceipt = cmp.Or(state.Receipt, receipt)
+	}
+	saveError := file.saveReceipt(savedReceipt)                 // Before the output, which may block or be closed.
 	if stateErr != nil && operation.Kind == client.KindCancel { // The outcome "settled" may be that of a released hold.
 		err := fmt.Errorf("id %q is consumed, and whether it has paid is unknown: %w", key.ID, stateErr)
 		return reportUnknownOutcome(command.OutOrStdout(), "pending", key, o.isJSON, errors.Join(err, saveError))
@@ -310,16 +318,25 @@ func (o *submitOptions) submitOperation(
 	if receipt.Result.Outcome != client.OutcomeConflict && !view.isLateCancel() {
 		view.IsRepeat = isRepeat || isRepeatedAnswer || originErr != nil && view.IsRepeat
 	}
+	outcome := receipt.Result.Outcome
+	if !operation.Kind.IsHoldAnswer() && (view.IsRepeat || view.isLateCancel()) && state != nil && isReleasedHold(state) {
+		outcome = client.OutcomeReleased
+		view.Outcome = outcome.String()
+	}
 	if err := errors.Join(saveError, writeReceiptView(command.OutOrStdout(), view, receipt, o.isJSON)); err != nil {
 		// Status 1 would invite a retry with a new ID.
 		err = fmt.Errorf("the operation is %s, but its output is incomplete; repeat the command with %s: %w",
-			receipt.Result.Outcome, formatLookupFlags(operation.ID, receipt.Operation.CreatedAtMs), err)
+			outcome, formatLookupFlags(operation.ID, receipt.Operation.CreatedAtMs), err)
 		return exitCodeError{err, exitPending}
 	}
-	if operation.Kind == client.KindCancel && state != nil && state.Status == client.HoldEnded {
+	if outcome == client.OutcomeReleased ||
+		operation.Kind == client.KindCancel && state != nil && state.Status == client.HoldEnded {
 		return checkRepeatedHold(operation.ID, state, nil)
 	}
 	if err := checkOutcome(operation, receipt.Result.Outcome); err != nil {
+		if o.createdAt != "" {
+			err = errors.Join(err, session.explainTimeConflict(ctx, receipt, operation, lookupTimeout))
+		}
 		return err
 	}
 	if originErr != nil {
@@ -367,29 +384,4 @@ func (o *submitOptions) reportSubmitError(command *cobra.Command, key client.Loo
 		return err
 	}
 	return reportUnknownOutcome(command.OutOrStdout(), "pending", key, o.isJSON, err)
-}
-
-// findEqualOriginal returns the original's receipt if it differs from the conflicting operation only in
-// the creation time, as it does when a command with --id runs twice.
-func (s *clientSession) findEqualOriginal(
-	ctx context.Context, conflict *client.Receipt, operation client.Operation,
-) (*client.Receipt, error) {
-	original, err := s.GetOperationStatus(ctx, client.LookupKey{Signer: conflict.Signer, ID: operation.ID})
-	if err != nil {
-		return nil, err
-	} else if original.GetPosition() != conflict.GetPosition() {
-		return nil, errors.New("the validator has returned the receipt of an earlier use of the ID")
-	}
-	consumer, _ := original.FindOperation(conflict.Signer, operation.ID)
-	if operation.ExpiresAtMs != 0 {
-		operation.ExpiresAtMs += consumer.CreatedAtMs - operation.CreatedAtMs
-	}
-	operation.CreatedAtMs = consumer.CreatedAtMs
-	if operation, err = s.EncryptDetails(ctx, operation); err != nil {
-		return nil, err
-	}
-	if isSame, err := s.IsSameOperation(conflict.Signer, consumer, operation); !isSame {
-		return conflict, err
-	}
-	return original, nil
 }

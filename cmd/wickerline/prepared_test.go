@@ -232,7 +232,7 @@ func TestPreparedFileOfHoldsIsCountedByTheirStates(t *testing.T) {
 	requireCounts(expected, exitNotSettled, payer, "submit", path)
 	requireCounts(expected, exitNotSettled, payer, "withdraw", path)
 
-	repeat := requireOutcome(t, "settled", exitNotSettled, payer, "prepared", "submit",
+	repeat := requireOutcome(t, "released", exitNotSettled, payer, "prepared", "submit",
 		writePreparedFile("firm-000", holds[1]))
 	require.Equal(t, "hold_rejected", repeat["hold_state"])
 	height := fmt.Sprint(repeat["position"].(map[string]any)["height"])

@@ -5,6 +5,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -82,12 +83,33 @@ func TestCancelOfARejectedHoldGivesItsStateOrAnUnknownOutcome(t *testing.T) {
 		time.Sleep(optionalStateTimeout)
 		return true
 	})
-	cancel := requireOutcome(t, "settled", exitNotSettled, payer, "cancel", "rejected", "--endpoint", slow)
+	receiptPath := t.TempDir() + "/receipt.json"
+	cancel := requireOutcome(t, "released", exitNotSettled, payer, "cancel", "rejected", "--endpoint", slow,
+		"--receipt", receiptPath)
 	require.Equal(t, "hold_rejected", cancel["hold_state"])
+	requireOutcome(t, "hold_opened", 0, payee, "receipt", "verify", receiptPath)
 
 	failing := startMethodProxy(t, network, "GetPaymentState", func() bool { return false })
 	requireOutcome(t, "pending", exitPending, payer, "cancel", "rejected", "--endpoint", failing)
 	requireOutcome(t, "settled", exitNotSettled, payer, "cancel", "paid", "--endpoint", failing)
+}
+
+func TestFlagsThatARepeatPrintsGiveTheOriginalsOutcome(t *testing.T) {
+	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
+	profile := network.Members[0].GetProfilePath()
+	for _, kind := range []string{"transfer", "hold"} {
+		payment := []string{kind, "firm-000/EUR", "firm-001/EUR", "10", "EUR", "--id", kind}
+		createdAt := requireOutcome(t, "settled", 0, profile, payment...)["created_at"].(string)
+		output, err := exec.Command(devnettest.BuildBinary(t), append(payment, "--profile", profile)...).CombinedOutput()
+		require.NoError(t, err)
+		require.Contains(t, string(output), "sending with --id '"+kind+"' --created-at "+createdAt)
+		requireOutcome(t, "settled", 0, profile, append(payment, "--created-at", createdAt)...)
+
+		otherTime := formatTimeMs(time.Now().UnixMilli())
+		_, err = devnettest.RunCommand(t, append(payment, "--profile", profile, "--created-at", otherTime)...)
+		require.ErrorContains(t, err, "is conflict")
+		require.ErrorContains(t, err, "--created-at "+createdAt)
+	}
 }
 
 func TestRunThatAnotherOvertakesIsMarkedAsARepeat(t *testing.T) {
