@@ -85,13 +85,15 @@ func TestKnownIssueValidatorThatMissedTwoChangesOfItsKeyLearnsOnlyTheFirst(t *te
 	absent := startNode(t, "absent")
 	restarted := startNode(t, "absent")
 	intermediate := describeStoppedFirm("absent")
+	current := restarted.describe()
+	current.PeerAddress = unreachableAddress // Otherwise member dials restarted, and may send it the epochs first.
 	member := startNode(t, "member")
 	founder := describeStoppedFirm("a-founder")
 	founder.Stake = 100
 	ahead := newTestChain(t)
 	ahead.addEpoch(100, founder, absent.describe())
 	ahead.addEpoch(200, founder, intermediate)
-	ahead.addEpoch(300, founder, restarted.describe(), member.describe())
+	ahead.addEpoch(300, founder, current, member.describe())
 	ahead.attachNode(member)
 	for index, node := range []*testNode{absent, restarted} {
 		newTestChain(t).attachNode(node)
