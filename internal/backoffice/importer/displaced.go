@@ -36,7 +36,11 @@ func (r *receivedPayments) findDisplacedOriginals(
 		if isApplied {
 			displaced = append(displaced, payment)
 		}
-		if s.predatesPayment(selected) && !s.predatesPayment(payment) {
+		isEnded, err := r.mayBeReportedAsEnded(s, payment, selected)
+		if err != nil {
+			return nil, err
+		}
+		if (s.predatesPayment(selected) || isEnded) && !s.predatesPayment(payment) {
 			isEligible, err := r.isEligibleAtCreation(s, payment)
 			if err != nil {
 				return nil, err
@@ -52,6 +56,26 @@ func (r *receivedPayments) findDisplacedOriginals(
 	return s.selectConsistentOriginals(earlier), nil
 }
 
+// mayBeReportedAsEnded reports whether an import of the answer s, before selected arrived, may have found that hold had
+// ended. Such an import leaves no record for mayBeApplied.
+func (r *receivedPayments) mayBeReportedAsEnded(s *originalSearch, hold, selected *history.Payment) (bool, error) {
+	if !s.isAnswer() || !s.mayPredatePayment(selected) {
+		return false, nil
+	}
+	end, err := r.options.Index.FindHoldEnd(&hold.Entry)
+	if err != nil {
+		return false, err
+	} else if end.Answer != nil {
+		return end.Answer.TimeMs <= selected.TimeMs, nil
+	}
+	return end.IsExpired && hold.ExpiresAtMs <= selected.TimeMs, nil
+}
+
+// mayPredatePayment is predatesPayment for a CreDtTm that precedes every block of its second.
+func (i *instruction) mayPredatePayment(payment *history.Payment) bool {
+	return payment != nil && payment.TimeMs >= i.WrittenAtMs
+}
+
 // selectConsistentOriginals is selectOriginals without the payments that contradict s.
 func (s *originalSearch) selectConsistentOriginals(payments []*history.Payment) []*history.Payment {
 	matches, _ := s.selectOriginals(payments)
@@ -63,8 +87,7 @@ func (r *receivedPayments) mayBeApplied(s *originalSearch, payment, selected *hi
 	if len(s.selectConsistentOriginals([]*history.Payment{payment})) == 0 {
 		return false, nil
 	}
-	// A CreDtTm that is truncated to a second may precede every block of that second.
-	mayPredateSelected := selected != nil && selected.TimeMs >= s.WrittenAtMs
+	mayPredateSelected := s.mayPredatePayment(selected)
 	if !s.isAnswer() {
 		return r.hasMatchingReturn(s, payment, mayPredateSelected)
 	}

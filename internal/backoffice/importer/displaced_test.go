@@ -144,3 +144,22 @@ func TestRepeatedPublicReturnDoesNotSelectAPaymentFromTheSecondOfItsCreationTime
 	require.Contains(t, f.importText(refund), "fits 2 payments")
 	f.requireCredited(700)
 }
+
+func TestRepeatedAnswerToAnEndedHoldDoesNotAcceptAHoldFromTheSecondOfItsCreationTime(t *testing.T) {
+	for name, endHold := range map[string]func(*fixture){
+		"expired":  func(f *fixture) { f.advanceTime(2 * time.Hour) },
+		"rejected": func(f *fixture) { f.rejectHold(firstUETRText) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startXMLFixture(t)
+			f.options.IsHeld = true
+			require.Equal(t, "held", f.importText(f.buildPayment("a", firstSeriesPayment, "1")))
+			endHold(f)
+			answer := buildAnswersAt(f.advanceToNextSecond(), secondReferences+"<TxSts>ACCP</TxSts>")
+			require.Contains(t, f.importText(answer), "rejected hold_released")
+			require.Equal(t, "held", f.importAsOtherPayer(f.buildPayment("a", secondSeriesPayment, "7")))
+			require.Contains(t, f.importText(answer), "fits 2 payments")
+			f.requireCredited(0)
+		})
+	}
+}
