@@ -160,32 +160,84 @@ func TestPeerThatWaitsBelowItsSignersHeightHasNoFence(t *testing.T) {
 	require.False(t, receiver.process.replica.GetStatus().Peers[1].HasFence)
 }
 
-// Expected: the abandoned block stays unconfirmed. Validator 3 has the other block, but 0 and 1 lack it and suffice.
-func TestKnownIssueAbandonedBlockBelowAGapIsServedIfOverAThirdOfStakeLacksIt(t *testing.T) {
-	t.Parallel()
+// buildPrunedForkBelowGap returns the holder of an abandoned block at height, below a gap. Validators 0 and 1 have pruned
+// that height, and validator 3 has the other block. No peer has answered the holder yet.
+func buildPrunedForkBelowGap(t *testing.T) (s scenario, holder *machine, height uint64) {
 	config := newPrunableConfig()
 	config.options.SnapshotGap = 8
-	s, holder := buildFork(t, config, 5*time.Second, 2*time.Minute)
+	s, holder = buildFork(t, config, 5*time.Second, 2*time.Minute)
 	allowResponses := s.dropMessages(wire.TypeBlockHashResponse, selectAllLinks)
 	s.startAfterSnapshot(holder)
-	height := holder.process.replica.GetStatus().UnconfirmedHeight
+	height = holder.process.replica.GetStatus().UnconfirmedHeight
 	for _, peer := range s.machines[:2] {
 		s.pruneAboveFork(peer, height)
 	}
-	allowTips := s.dropMessages(wire.TypeTip, selectAllLinks)
-	allowResponses()
-	s.runDespiteViolations(5 * time.Second)
 	require.LessOrEqual(t, s.findFirstDifference(holder, s.machines[3]).Height, height)
+	allowResponses()
+	return s, holder, height
+}
+
+func TestAbandonedBlockBelowAGapIsWithheldAlthoughOverAThirdOfStakeLacksIt(t *testing.T) {
+	t.Parallel()
+	s, holder, height := buildPrunedForkBelowGap(t)
+	allowTips := s.dropMessages(wire.TypeTip, selectAllLinks)
+	s.runDespiteViolations(5 * time.Second)
 	require.True(t, holder.isReady())
-	require.Zero(t, holder.process.replica.GetStatus().UnconfirmedHeight, "the bug is fixed; require height")
+	require.Equal(t, height, holder.process.replica.GetStatus().UnconfirmedHeight)
 
 	allowTips()
 	s.runDespiteViolations(20 * time.Second)
 	require.NotNil(t, holder.process.replica.GetStatus().Fork)
+	require.Equal(t, height, holder.process.replica.GetStatus().UnconfirmedHeight)
 }
 
-// Expected: UnconfirmedHeight is 0 after the restart too, since peers have confirmed the blocks before the removal.
-func TestKnownIssueRemovedArchiveWithholdsBlocksBelowItsGapAfterARestart(t *testing.T) {
+func TestEarlierReleasesConfirmOnlyTheirOwnBranchBelowAGap(t *testing.T) {
+	t.Parallel()
+	buildAbsence := func(index int) func(*testing.T) (scenario, *machine) {
+		return func(t *testing.T) (scenario, *machine) {
+			s, _ := startPrunableScenarioWithObserver(t)
+			s.machines[index].kill()
+			s.clients.stopLoad()
+			s.runFor(time.Minute)
+			return s, s.machines[index]
+		}
+	}
+	for name, test := range map[string]struct {
+		buildScenario func(*testing.T) (scenario, *machine)
+		isConfirmed   bool
+	}{
+		"validator":                       {buildAbsence(3), true},
+		"observer":                        {buildAbsence(4), true},
+		"observer on an abandoned branch": {buildObserverFork, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s, m := test.buildScenario(t)
+			s.config.peerProtocol = wire.BlockHashPeerProtocol - 1
+			s.startAfterSnapshot(m)
+			s.dropMessages(wire.TypeTip, selectAllLinks) // Earlier releases ignore those of an observer.
+			s.runDespiteViolations(20 * time.Second)
+			require.NotEmpty(t, m.process.replica.GetStore().ListGaps())
+			require.Equal(t, test.isConfirmed, m.process.replica.GetStatus().UnconfirmedHeight == 0)
+		})
+	}
+}
+
+// Expected: the abandoned block stays unconfirmed. The holder cannot distinguish validator 3 from one that never returns.
+func TestKnownIssueAbandonedBlockBelowAGapIsServedWhileNoReachablePeerHasItsHeight(t *testing.T) {
+	t.Parallel()
+	s, holder, _ := buildPrunedForkBelowGap(t)
+	s.machines[3].kill()
+	s.runDespiteViolations(20 * time.Second)
+	require.True(t, holder.isReady())
+	require.Zero(t, holder.process.replica.GetStatus().UnconfirmedHeight, "the bug is fixed; require height")
+
+	s.machines[3].start()
+	s.runDespiteViolations(20 * time.Second)
+	require.NotNil(t, holder.process.replica.GetStatus().Fork)
+}
+
+func TestRemovedArchiveServesBlocksBelowItsGapAfterARestart(t *testing.T) {
 	t.Parallel()
 	config := newConfig(1, 6, 2)
 	config.options.SnapshotGap = 8
@@ -212,5 +264,5 @@ func TestKnownIssueRemovedArchiveWithholdsBlocksBelowItsGapAfterARestart(t *test
 	s.runFor(3 * time.Minute) // Peers still confirm the blocks 30 s after the removal.
 	require.True(t, isConfirmed(), "UnconfirmedHeight is not 0 between the removal and the restart")
 	restartArchive()
-	require.False(t, isConfirmed(), "the bug is fixed; require that UnconfirmedHeight is 0")
+	require.True(t, isConfirmed(), "UnconfirmedHeight is not 0 after a restart without peers")
 }

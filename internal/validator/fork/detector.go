@@ -60,6 +60,7 @@ type Detector struct {
 // NewDetector returns a detector that compares peers' blocks with blockLog.
 func NewDetector(env *component.Environment, log *Log, blockLog *store.Store) *Detector {
 	d := &Detector{Resolver: newResolver(env, log, blockLog), anonymous: peers.NewDetachedPeer(env, "unknown dialer")}
+	d.gapConfirmations.confirmed = d.loadConfirmedGaps()
 	d.reportFork()
 	return d
 }

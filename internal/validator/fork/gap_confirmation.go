@@ -1,32 +1,54 @@
 package fork
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
-// hashRequestInterval separates the requests to one peer for the block below a gap.
-const hashRequestInterval = time.Second
+const (
+	// hashRequestInterval separates the requests to one peer for the block below a gap.
+	hashRequestInterval = time.Second
+	// maxHashRetries bounds the wait for the remaining peers once enough stake has the same block or none. Without it, one
+	// dead or faulty peer could make an archive withhold the only copy. Unlike a deadline, it does not expire in a pause.
+	maxHashRetries = 10
+)
 
-// gapConfirmations records which gaps have been compared with the peers since the process started. Clients get no block
-// below any other gap, since it may be of an abandoned branch.
+// comparisonResult is what a peer has shown of the block below a gap, in ascending order of support for the local one.
+type comparisonResult int
+
+const (
+	// resultPending means that the peer has not answered, or has named another block.
+	resultPending comparisonResult = iota
+	// resultIncomparable means that either node lacks the block.
+	resultIncomparable
+	resultEqual
+)
+
+// gapConfirmations records which gaps have been compared with the peers. Clients get no block below any other gap, since
+// it may be of an abandoned branch.
 type gapConfirmations struct {
-	confirmed []store.Gap
-	// pending is the gap under comparison, or zero. compatiblePeers have the same block below it, or none.
-	pending         store.Gap
-	compatiblePeers map[string]bool
-	nextRequest     time.Duration
+	confirmed confirmedGaps
+	// pending is the gap under comparison, or zero. results is keyed by peer name.
+	pending     store.Gap
+	results     map[string]comparisonResult
+	nextRequest time.Duration
+	retryCount  int
+	// blockRequestCount selects the next peer of an earlier release.
+	blockRequestCount int
 }
 
-// findUnconfirmedGap returns the highest gap that is not confirmed. Backfill shrinks a gap without changing its branch.
+// findUnconfirmedGap returns the highest gap that is not confirmed.
 func (d *Detector) findUnconfirmedGap() (unconfirmed store.Gap, exists bool) {
 	for _, gap := range slices.Backward(d.blockLog.ListGaps()) {
-		if !slices.ContainsFunc(d.gapConfirmations.confirmed, func(g store.Gap) bool { return g.Contains(gap.First) }) {
+		if !d.gapConfirmations.confirmed.containsGap(gap) {
 			return gap, true
 		}
 	}
@@ -41,49 +63,105 @@ func (d *Detector) GetUnconfirmedHeight() uint64 {
 	return 0
 }
 
-// confirmGaps ends the comparison of the pending gap if enough peers are compatible, and sends the requests that are due.
+// confirmGaps sends the requests that are due, and ends the comparison of the pending gap if enough peers have the same
+// block. Peers that lack it prove nothing, so their answers suffice only with those of all others, or after maxHashRetries.
 func (d *Detector) confirmGaps(view component.View, connected []*peers.Peer) {
 	c := &d.gapConfirmations
 	gap, exists := d.findUnconfirmedGap()
 	if !exists {
 		return
 	}
-	if !c.pending.Contains(gap.First) {
-		*c = gapConfirmations{confirmed: c.confirmed, pending: gap, compatiblePeers: map[string]bool{}}
+	if !isSubrange(gap, c.pending) {
+		*c = gapConfirmations{confirmed: c.confirmed, pending: gap, results: map[string]comparisonResult{}}
 	}
-	if c.hasEnoughCompatibleStake(view, connected) {
-		base, _ := d.blockLog.GetRange()
-		c.confirmed = append(slices.DeleteFunc(c.confirmed, func(g store.Gap) bool { return g.Last < base }), c.pending)
-		return
-	}
-	if view.Now < c.nextRequest {
-		return
-	}
-	for _, peer := range connected {
-		if peer.Protocol < wire.BlockHashPeerProtocol { // Only ProbeGaps compares blocks with an earlier release.
-			c.compatiblePeers[peer.Name] = true
-		} else if !c.compatiblePeers[peer.Name] {
-			c.nextRequest = view.Now + hashRequestInterval
-			d.env.SendControl(peer.Name, &wire.BlockHashRequest{Height: c.pending.First - 1})
+	isRequestDue := view.Now >= c.nextRequest
+	if c.hasEnoughResults(view, connected) {
+		if isRequestDue {
+			c.retryCount++
 		}
+		if c.hasEnoughStake(view, connected, resultEqual) || c.hasAllAnswers(view, connected) ||
+			c.retryCount > maxHashRetries {
+			d.recordConfirmedGap(c.pending)
+			return
+		}
+	}
+	if isRequestDue && (len(connected) > 0 || c.retryCount > 0) {
+		c.nextRequest = view.Now + hashRequestInterval
+		d.requestHashes(connected)
 	}
 }
 
-// hasEnoughCompatibleStake reports whether the compatible peers have more than one third of stake, or the others have
-// at most one third. An observer needs half of its connected validators.
-func (c *gapConfirmations) hasEnoughCompatibleStake(view component.View, connected []*peers.Peer) bool {
-	if view.Self == component.NoValidator {
-		return len(c.compatiblePeers) > 0 && 2*len(c.compatiblePeers) >= len(connected)
+// requestHashes asks the peers with resultPending for the block below the pending gap. An earlier release can only send
+// the whole block, so each call asks one such peer.
+func (d *Detector) requestHashes(connected []*peers.Peer) {
+	c := &d.gapConfirmations
+	var earlierPeers []string
+	for _, peer := range connected {
+		switch {
+		case c.results[peer.Name] != resultPending:
+		case peer.Protocol >= wire.BlockHashPeerProtocol:
+			d.env.SendControl(peer.Name, &wire.BlockHashRequest{Height: c.pending.First - 1})
+		case peer.BaseHeight >= c.pending.First:
+			c.results[peer.Name] = resultIncomparable
+		default:
+			earlierPeers = append(earlierPeers, peer.Name)
+		}
 	}
-	var compatibleStake, otherStake uint64
+	if len(earlierPeers) > 0 {
+		name := earlierPeers[c.blockRequestCount%len(earlierPeers)]
+		c.blockRequestCount++
+		d.env.SendControl(name, &wire.BlocksRequest{Height: c.pending.First - 1, Count: 1})
+	}
+}
+
+// hasEnoughStake reports whether the peers with at least minResult have more than one third of stake. An observer needs
+// half of its connected validators.
+func (c *gapConfirmations) hasEnoughStake(
+	view component.View, connected []*peers.Peer, minResult comparisonResult,
+) bool {
+	if view.Self == component.NoValidator {
+		return 2*c.countResults(minResult) >= max(1, len(connected))
+	}
+	stake, _ := c.partitionStake(view, minResult)
+	return view.Epoch.ExceedsOneThird(stake)
+}
+
+// hasEnoughResults reports whether enough stake has the same block or none, or the other peers have at most one third.
+func (c *gapConfirmations) hasEnoughResults(view component.View, connected []*peers.Peer) bool {
+	_, pendingStake := c.partitionStake(view, resultIncomparable)
+	return c.hasEnoughStake(view, connected, resultIncomparable) ||
+		view.Self != component.NoValidator && !view.Epoch.ExceedsOneThird(pendingStake)
+}
+
+// hasAllAnswers reports whether no validator remains that could show another block. An observer asks those of its site.
+func (c *gapConfirmations) hasAllAnswers(view component.View, connected []*peers.Peer) bool {
+	if view.Self == component.NoValidator {
+		return len(connected) > 0 &&
+			c.countResults(resultIncomparable) >= max(len(connected), countSiteValidators(view.Epoch, connected[0].Name))
+	}
+	_, pendingStake := c.partitionStake(view, resultIncomparable)
+	return pendingStake == 0
+}
+
+func (c *gapConfirmations) countResults(minResult comparisonResult) (count int) {
+	for _, result := range c.results {
+		if result >= minResult {
+			count++
+		}
+	}
+	return count
+}
+
+// partitionStake returns the stake of the peers with at least minResult, and that of the other peers.
+func (c *gapConfirmations) partitionStake(view component.View, minResult comparisonResult) (stake, otherStake uint64) {
 	for index, validator := range view.Epoch.Validators {
-		if c.compatiblePeers[validator.Name] {
-			compatibleStake += validator.Stake
+		if c.results[validator.Name] >= minResult {
+			stake += validator.Stake
 		} else if index != view.Self {
 			otherStake += validator.Stake
 		}
 	}
-	return view.Epoch.ExceedsOneThird(compatibleStake) || !view.Epoch.ExceedsOneThird(otherStake)
+	return stake, otherStake
 }
 
 // HandleBlockHashRequest answers within the sender's rate limit. It reads the block log off the validator's thread.
@@ -92,27 +170,48 @@ func (d *Detector) HandleBlockHashRequest(view component.View, sender *peers.Pee
 		return
 	}
 	d.env.RunAsync(func() func(component.View) {
-		response := &wire.BlockHashResponse{Height: request.Height}
-		if certificate, err := d.blockLog.ReadCertificate(request.Height); err == nil {
-			response.BlockHash = certificate.BlockHash
-		}
+		response := &wire.BlockHashResponse{Height: request.Height, BlockHash: d.readBlockHash(request.Height)}
 		return func(component.View) { d.env.SendControl(sender.Name, response) }
 	})
 }
 
-// HandleBlockHashResponse records sender as compatible unless it has another block below the pending gap. ProbeGaps
-// obtains the evidence of such a block.
+// HandleBlockHashResponse records the result of sender. If it names another block, a wire.Tip requests the evidence.
 func (d *Detector) HandleBlockHashResponse(view component.View, sender *peers.Peer, response *wire.BlockHashResponse) {
 	c := d.gapConfirmations // The copy keeps a late completion from counting for a later gap.
-	if c.compatiblePeers == nil || response.Height != c.pending.First-1 || c.compatiblePeers[sender.Name] ||
+	if c.results == nil || response.Height != c.pending.First-1 || c.results[sender.Name] != resultPending ||
 		!sender.TryServe(view.Now, readCostBytes) {
 		return
 	}
 	d.env.RunAsync(func() func(component.View) {
-		certificate, err := d.blockLog.ReadCertificate(response.Height)
-		if err == nil && !response.BlockHash.IsZero() && certificate.BlockHash != response.BlockHash {
-			return nil
+		localHash := d.readBlockHash(response.Height)
+		return func(view component.View) {
+			switch {
+			case areConflictingHashes(localHash, response.BlockHash):
+				if acceptsForkMessages(view, sender) {
+					d.env.SendControl(sender.Name, &wire.Tip{Height: response.Height, BlockHash: localHash})
+				}
+			case localHash.IsZero() || response.BlockHash.IsZero():
+				c.results[sender.Name] = resultIncomparable
+			default:
+				c.results[sender.Name] = resultEqual
+			}
 		}
-		return func(component.View) { c.compatiblePeers[sender.Name] = true }
 	})
+}
+
+// HandleBlocksResponse treats the response of an earlier release as a wire.BlockHashResponse for its first block.
+func (d *Detector) HandleBlocksResponse(view component.View, sender *peers.Peer, response *wire.BlocksResponse) {
+	if sender.Protocol >= wire.BlockHashPeerProtocol || response.Height != d.gapConfirmations.pending.First-1 {
+		return
+	}
+	hashResponse := &wire.BlockHashResponse{Height: response.Height}
+	if len(response.Blocks) > 0 {
+		certificate, err := codec.Decode(response.Blocks[0].Certificate, chain.ReadCertificate)
+		if err != nil {
+			sender.RejectMessage(view.Now, fmt.Errorf("decode the certificate of block %d: %w", response.Height, err))
+			return
+		}
+		hashResponse.BlockHash = certificate.BlockHash
+	}
+	d.HandleBlockHashResponse(view, sender, hashResponse)
 }

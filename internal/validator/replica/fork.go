@@ -115,6 +115,9 @@ func (r *Replica) handleForkMessage(sender *peers.Peer, message wire.Message) bo
 			r.handleJobResults() // It does nothing while a fork stops the validator.
 		}
 	default:
+		if response, isBlocks := message.(*wire.BlocksResponse); isBlocks { // The downloader gets it too.
+			r.forks.HandleBlocksResponse(r.getView(), sender, response)
+		}
 		return r.hasForked() || r.forks.IsDistrusted(sender.Name, r.log.GetTip().Height)
 	}
 	return true

@@ -1,0 +1,149 @@
+package fork
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/component/componenttest"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// gapFixture is a validator with three peers, block 1 and a gap above that block.
+type gapFixture struct {
+	*componenttest.Fixture
+	t         *testing.T
+	block     *chain.CommittedBlock
+	blockLog  *store.Store
+	detector  *Detector
+	connected []*peers.Peer
+}
+
+func newGapFixture(t *testing.T, peerProtocol uint32) *gapFixture {
+	f := &gapFixture{Fixture: componenttest.New(t, 1, 4), t: t}
+	f.View.AppliedHeight = 10
+	for _, validator := range f.View.Epoch.Validators[1:] {
+		peer := peers.NewDetachedPeer(f.Env, validator.Name)
+		peer.Protocol = peerProtocol
+		f.connected = append(f.connected, peer)
+	}
+	f.replaceBlockLog(nil, 10)
+	f.restartDetector()
+	f.runTick(0)
+	return f
+}
+
+func (f *gapFixture) replaceBlockLog(batch *chain.Batch, snapshotHeight uint64) {
+	var err error
+	f.blockLog, err = store.Open(disk.NewMemory(), f.Env.ChainID, store.Options{})
+	require.NoError(f.t, err)
+	f.block = f.BuildChain(batch)[0]
+	f.blockLog.AppendCommit(f.block, nil)
+	require.NoError(f.t, f.blockLog.SkipTo(store.Skip{Height: snapshotHeight}))
+}
+
+func (f *gapFixture) restartDetector() {
+	log, err := Open(f.Disk)
+	require.NoError(f.t, err)
+	f.detector = NewDetector(f.Env, log, f.blockLog)
+}
+
+// runTick returns the unconfirmed height.
+func (f *gapFixture) runTick(elapsed time.Duration) uint64 {
+	f.RunJobs()
+	f.View.Now += elapsed
+	f.detector.confirmGaps(f.View, f.connected)
+	require.NoError(f.t, f.Env.GetFailure())
+	return f.detector.GetUnconfirmedHeight()
+}
+
+// deliverHashes answers for the first len(hashes) peers.
+func (f *gapFixture) deliverHashes(hashes ...chain.Hash) {
+	for index, hash := range hashes {
+		response := &wire.BlockHashResponse{Height: f.detector.GetUnconfirmedHeight(), BlockHash: hash}
+		f.detector.HandleBlockHashResponse(f.View, f.connected[index], response)
+	}
+}
+
+func TestStoredConfirmationAppliesOnlyToTheComparedBlocks(t *testing.T) {
+	for name, test := range map[string]struct {
+		changeDisk     func(*gapFixture)
+		expectedHeight uint64
+	}{
+		"no change":        {func(*gapFixture) {}, 0},
+		"another block":    {func(f *gapFixture) { f.replaceBlockLog(f.SignBatch(0, "other"), 10) }, 1},
+		"another snapshot": {func(f *gapFixture) { f.replaceBlockLog(nil, 20) }, 1},
+		"damaged file": {func(f *gapFixture) {
+			require.NoError(f.t, disk.ReplaceFile(f.Disk, confirmedGapsPath, []byte("damaged")))
+		}, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newGapFixture(t, wire.PeerProtocol)
+			f.deliverHashes(f.block.Certificate.BlockHash, f.block.Certificate.BlockHash)
+			require.Zero(t, f.runTick(component.TickInterval))
+			test.changeDisk(f)
+			f.restartDetector()
+			require.Equal(t, test.expectedHeight, f.detector.GetUnconfirmedHeight())
+		})
+	}
+}
+
+func TestImportedSnapshotInvalidatesTheStoredConfirmationsBelowIt(t *testing.T) {
+	f := newGapFixture(t, wire.PeerProtocol)
+	zeroHashes := make([]chain.Hash, len(f.connected))
+	f.deliverHashes(zeroHashes...)
+	require.Zero(t, f.runTick(component.TickInterval))
+
+	require.NoError(t, f.blockLog.SkipTo(store.Skip{Height: 20}))
+	f.restartDetector()
+	require.EqualValues(t, 10, f.runTick(component.TickInterval))
+	f.deliverHashes(zeroHashes...)
+	require.EqualValues(t, 1, f.runTick(component.TickInterval))
+}
+
+func TestOnePeerWithoutEvidenceDelaysTheOnlyCopyByMaxHashRetries(t *testing.T) {
+	for name, otherHashes := range map[string][]chain.Hash{"silent": nil, "false hash": {{1}}} {
+		t.Run(name, func(t *testing.T) {
+			f := newGapFixture(t, wire.PeerProtocol)
+			for range maxHashRetries {
+				f.deliverHashes(append([]chain.Hash{{}, {}}, otherHashes...)...)
+				require.EqualValues(t, 1, f.runTick(time.Hour), "a pause must count as one retry")
+				tips, _ := componenttest.ListMessages[*wire.Tip](f.TakeSent())
+				require.Len(t, tips, len(otherHashes))
+			}
+			require.Zero(t, f.runTick(hashRequestInterval))
+		})
+	}
+}
+
+func TestEarlierReleasesAreAskedInTurnForTheBlockBelowAGap(t *testing.T) {
+	f := newGapFixture(t, wire.BlockHashPeerProtocol-1)
+	otherCertificate := codec.Encode(f.BuildChain(f.SignBatch(0, "other"))[0].Certificate)
+	certificates := [][]byte{otherCertificate, codec.Encode(f.block.Certificate), []byte("malformed")}
+	for round := range 2 * maxHashRetries {
+		index := round % len(f.connected)
+		requests, names := componenttest.ListMessages[*wire.BlocksRequest](f.TakeSent())
+		require.Equal(t, []*wire.BlocksRequest{{Height: 1, Count: 1}}, requests)
+		require.Equal(t, []string{f.connected[index].Name}, names)
+		require.EqualValues(t, 1, f.runTick(hashRequestInterval))
+	}
+	for index, certificate := range certificates {
+		response := &wire.BlocksResponse{Height: 1, Blocks: []wire.EncodedBlock{{Certificate: certificate}}}
+		f.detector.HandleBlocksResponse(f.View, f.connected[index], response)
+	}
+	for range 2 * maxHashRetries {
+		require.EqualValues(t, 1, f.runTick(hashRequestInterval))
+	}
+
+	f.connected[0].BaseHeight = 2
+	require.EqualValues(t, 1, f.runTick(hashRequestInterval))
+	f.detector.HandleBlocksResponse(f.View, f.connected[2], &wire.BlocksResponse{Height: 1})
+	require.Zero(t, f.runTick(component.TickInterval))
+}
