@@ -100,7 +100,8 @@ func checkEvidence(directory disk.FS, resolution ForkResolution) error {
 }
 
 // checkBranch accepts a log that ends below KeptHeight, since the branches agree there. It also accepts one that lacks
-// that block: the validator then stays stopped until a peer on the kept branch has confirmed a later one.
+// that block or has a gap above it: the validator then stays stopped until a peer on the kept branch has confirmed a
+// block above every gap.
 func checkBranch(blocks *store.Store, resolution ForkResolution) error {
 	certificate, err := blocks.ReadCertificate(resolution.KeptHeight)
 	if err == nil && certificate.BlockHash != resolution.KeptBlock {

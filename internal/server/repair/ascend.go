@@ -72,7 +72,11 @@ func (s *Service) restoreThroughKnownHashes(ctx context.Context, blocks *store.S
 		return s.descentFailedAt[a.Last].Compare(s.descentFailedAt[b.Last])
 	})
 	for _, part := range parts[:min(len(parts), maxDescentsPerGap)] {
-		if count := s.restoreThroughHash(ctx, blocks, part, hashes[part.Last]); count > 0 {
+		acceptsPeer := acceptAnyPeer
+		if _, isKept := s.config.GetKeptBlocks()[part.Last]; isKept { // The blocks above gap may be abandoned ones.
+			acceptsPeer = s.fetcher.newBranchFilter(ctx, blocks, gap.Last)
+		}
+		if count := s.restoreThroughHash(ctx, blocks, part, hashes[part.Last], acceptsPeer); count > 0 {
 			return count
 		}
 		s.descentFailedAt[part.Last] = time.Now()
@@ -81,7 +85,12 @@ func (s *Service) restoreThroughKnownHashes(ctx context.Context, blocks *store.S
 }
 
 // restoreThroughHash is restoreAncestors for gap, whose last block has lastHash.
-func (s *Service) restoreThroughHash(ctx context.Context, blocks *store.Store, gap store.Gap, lastHash chain.Hash) int {
+func (s *Service) restoreThroughHash(
+	ctx context.Context, blocks *store.Store, gap store.Gap, lastHash chain.Hash, acceptsPeer peerFilter,
+) int {
+	if stored := findChild(blocks, gap.Last); stored != nil && stored.ParentHash != lastHash {
+		return 0
+	}
 	child := &chain.Header{Height: gap.Last + 1, ParentHash: lastHash}
 	// Earlier calls may have stored the blocks directly below child.
 	lowestStored := gap.First + uint64(sort.Search(int(child.Height-gap.First), func(offset int) bool {
@@ -91,7 +100,7 @@ func (s *Service) restoreThroughHash(ctx context.Context, blocks *store.Store, g
 	if header, err := blocks.ReadHeader(lowestStored); err == nil && lowestStored <= gap.Last {
 		child = header
 	}
-	return s.restoreAncestors(ctx, blocks, child, gap.First, math.MinInt64)
+	return s.restoreAncestors(ctx, blocks, child, gap.First, math.MinInt64, acceptsPeer)
 }
 
 // canProveBlock reports whether precommits of signers in epoch exclude any other block at their height, although
@@ -144,6 +153,7 @@ func (s *Service) restoreDescendants(ctx context.Context, blocks *store.Store, g
 	}
 	var fetched []store.StoredBlock
 	provenCount := 0
+	acceptsPeer := s.fetcher.newBranchFilter(ctx, blocks, gap.Last)
 	// A peer answers downward from the requested height, so count adapts to the blocks that it has and to their size.
 	for count, byteCount := uint64(1), 0; (byteCount < maxExtentBytes || provenCount == 0) && ctx.Err() == nil; {
 		count = min(count, gap.Last-parent.height, maxResponseBlocks, uint64(store.MaxRestoredBlocks-len(fetched)))
@@ -152,7 +162,7 @@ func (s *Service) restoreDescendants(ctx context.Context, blocks *store.Store, g
 		if count == 0 || !isProvable || len(fetched)-provenCount > chain.MaxPipelineDepth {
 			break
 		}
-		descendants, highest := s.fetcher.fetchDescendants(ctx, parent, int(count), epochs)
+		descendants, highest := s.fetcher.fetchDescendants(ctx, parent, int(count), epochs, acceptsPeer)
 		if len(descendants) == 0 {
 			count /= 2
 			continue
@@ -186,10 +196,10 @@ func (s *Service) restoreDescendants(ctx context.Context, blocks *store.Store, g
 // fetchDescendants returns the count verified blocks above parent, lowest first, and the header of the highest. It
 // returns none if a peer's answer has fewer.
 func (f *fetcher) fetchDescendants(
-	ctx context.Context, parent blockReference, count int, epochs *chain.EpochHistory,
+	ctx context.Context, parent blockReference, count int, epochs *chain.EpochHistory, acceptsPeer peerFilter,
 ) (descendants []store.StoredBlock, highest *chain.Header) {
 	query := request{parent.height + uint64(count), uint16(count)}
-	descendants = f.fetchBlocks(ctx, query, func(received []store.StoredBlock) (err error) {
+	descendants = f.fetchBlocks(ctx, query, acceptsPeer, func(received []store.StoredBlock) (err error) {
 		highest, err = f.verifyDescendants(received, query, parent, epochs)
 		return err
 	})

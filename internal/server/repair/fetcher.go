@@ -82,19 +82,19 @@ func (f *fetcher) listSources(failed map[string]bool) []string {
 
 // fetchAncestors returns up to count verified blocks below child, highest first, and the header of the lowest.
 func (f *fetcher) fetchAncestors(
-	ctx context.Context, child *chain.Header, count int, epochs *chain.EpochHistory,
+	ctx context.Context, child *chain.Header, count int, epochs *chain.EpochHistory, acceptsPeer peerFilter,
 ) (ancestors []store.StoredBlock, lowest *chain.Header) {
 	query := request{child.Height - 1, uint16(count)}
-	ancestors = f.fetchBlocks(ctx, query, func(received []store.StoredBlock) (err error) {
+	ancestors = f.fetchBlocks(ctx, query, acceptsPeer, func(received []store.StoredBlock) (err error) {
 		lowest, err = f.verifyAncestors(received, child, epochs)
 		return err
 	})
 	return ancestors, lowest
 }
 
-// fetchBlocks returns the first answer to query that has a block and passes verify, or nil.
+// fetchBlocks returns the first answer to query that has a block and passes acceptsPeer and verify, or nil.
 func (f *fetcher) fetchBlocks(
-	ctx context.Context, query request, verify func([]store.StoredBlock) error,
+	ctx context.Context, query request, acceptsPeer peerFilter, verify func([]store.StoredBlock) error,
 ) (blocks []store.StoredBlock) {
 	failed, isKnown := f.failedPeers.Get(query)
 	if !isKnown {
@@ -103,6 +103,10 @@ func (f *fetcher) fetchBlocks(
 	for _, peer := range f.listSources(failed) {
 		requestedAt := time.Now()
 		received := f.requestBlocks(ctx, peer, query)
+		responseTime := time.Since(requestedAt)
+		if len(received) > 0 && !acceptsPeer(peer) {
+			received = nil
+		}
 		receivedAt := time.Now()
 		if blocks = received[:min(len(received), int(query.count))]; len(blocks) > 0 {
 			if err := verify(blocks); err != nil {
@@ -110,7 +114,7 @@ func (f *fetcher) fetchBlocks(
 				blocks = nil
 			}
 		}
-		if len(blocks) == 0 || receivedAt.Sub(requestedAt) > slowResponseTime {
+		if len(blocks) == 0 || responseTime > slowResponseTime {
 			f.demotedAt[peer] = receivedAt
 		}
 		failed[peer] = len(blocks) == 0

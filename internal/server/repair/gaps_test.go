@@ -183,13 +183,14 @@ func TestDamagedBlockBelowAnUnfillableGapIsRepaired(t *testing.T) {
 	runWithFixture(t, 1, 0, func(f *fixture) {
 		const lastStoredHeight = firstSkippedHeight - 1
 		f.peers = map[string]func(*response) bool{"honest": func(answer *response) bool {
-			if answer.height > lastStoredHeight {
+			if answer.height > lastStoredHeight && answer.height <= lastSkippedHeight {
 				answer.blocks = nil
 			}
 			return true
 		}}
 		f.storeFrames(lastStoredHeight)
 		require.NoError(t, f.blocks.SkipTo(store.Skip{Height: lastSkippedHeight}))
+		f.appendBlockAboveGap(f.blocks)
 		f.flipBitIn(codec.Encode(f.chain[lastStoredHeight-1].Block))
 		status := f.runFor(time.Minute)
 		require.Zero(t, status.DamagedBlocks)
@@ -206,10 +207,12 @@ func (f *fixture) requireBlocks(first, last uint64) {
 	}
 }
 
-// limitPeerTo leaves one peer, which has the blocks from first through last.
+// limitPeerTo leaves one peer, which has the blocks from first through last, and the tip of the log under test.
 func (f *fixture) limitPeerTo(first, last uint64) {
 	f.peers = map[string]func(*response) bool{"honest": func(answer *response) bool {
-		if answer.height < first || answer.height > last {
+		if _, tipHeight := f.blocks.GetRange(); answer.height == tipHeight {
+			answer.blocks = answer.blocks[:1]
+		} else if answer.height < first || answer.height > last {
 			answer.blocks = nil
 		} else {
 			answer.blocks = answer.blocks[:min(uint64(len(answer.blocks)), answer.height-first+1)]
@@ -231,6 +234,7 @@ func TestNewArchiveFetchesEachBlockBelowItsBaseOnceAndServesIt(t *testing.T) {
 			f.fs = disk.NewMemory()
 			f.reopenStore()
 			require.NoError(t, f.blocks.SkipTo(skip))
+			f.appendBlockAboveGap(f.blocks)
 			f.peers["honest"] = func(*response) bool { return f.requestCount.Load() < 1000 } // This ends a livelock.
 			status := f.runFor(time.Minute)
 			require.Equal(t, expectedLast, status.BackfilledBlocks)
@@ -282,7 +286,10 @@ func TestArchiveFillsAGapBelowADamagedBlock(t *testing.T) {
 		f.storeFrames(firstSkippedHeight - 1)
 		require.NoError(t, f.blocks.SkipTo(store.Skip{Height: lastSkippedHeight}))
 		f.blocks.AppendCommit(f.chain[lastSkippedHeight], nil)
-		require.NoError(t, f.blocks.SkipTo(store.Skip{Height: lastSkippedHeight + 2}))
+		for _, blocks := range []*store.Store{f.blocks, f.source} {
+			require.NoError(t, blocks.SkipTo(store.Skip{Height: lastSkippedHeight + 2}))
+			f.appendBlockAboveGap(blocks)
+		}
 		require.NoError(t, f.fs.Remove(fmt.Sprintf("%s/%020d.log", store.Directory, lastSkippedHeight+1)))
 		f.runFor(time.Minute)
 		f.requireBlocks(1, lastSourceHeight)

@@ -216,7 +216,7 @@ func TestBlocksThatASnapshotSkippedAreFetched(t *testing.T) {
 
 const firstSkippedHeight, lastSourceHeight, lastSkippedHeight = 20, 150, 200
 
-// openArchiveWithGap gives the service a gap, and its peers only the blocks through lastSourceHeight.
+// openArchiveWithGap gives the service a gap, of which its peers have only the blocks through lastSourceHeight.
 func (f *fixture) openArchiveWithGap(changes ...chain.EpochChange) {
 	f.service.config.IsArchive = true
 	f.peers = map[string]func(*response) bool{"honest": answerHonestly}
@@ -229,6 +229,17 @@ func (f *fixture) openArchiveWithGap(changes ...chain.EpochChange) {
 	require.NoError(f.t, f.blocks.SkipTo(store.Skip{
 		Height: lastSkippedHeight, Certificate: whole[lastSkippedHeight-1].Certificate, Changes: changes,
 	}))
+	f.appendBlockAboveGap(f.blocks)
+	require.NoError(f.t, f.source.SkipTo(store.Skip{Height: lastSkippedHeight}))
+	f.appendBlockAboveGap(f.source)
+}
+
+// appendBlockAboveGap stores the block by which the service and its peers show that they are on one branch.
+func (f *fixture) appendBlockAboveGap(blocks *store.Store) {
+	_, tipHeight := blocks.GetRange()
+	blocks.AppendCommit(f.chain[tipHeight], nil)
+	_, err := blocks.Sync()
+	require.NoError(f.t, err)
 }
 
 func TestArchiveFillsItsGapFromBelowAndNoForgeryEntersIt(t *testing.T) {
@@ -236,7 +247,7 @@ func TestArchiveFillsItsGapFromBelowAndNoForgeryEntersIt(t *testing.T) {
 		f.openArchiveWithGap()
 		replaceBlocks := func(buildBlock func(height uint64) *chain.CommittedBlock) func(*response) bool {
 			return func(answer *response) bool {
-				if len(answer.blocks) > 0 {
+				if len(answer.blocks) > 0 && answer.height <= lastSkippedHeight {
 					block := buildBlock(answer.height)
 					answer.blocks[0].Block, answer.blocks[0].Certificate = codec.Encode(block.Block), codec.Encode(block.Certificate)
 				}

@@ -68,7 +68,7 @@ func (s *Service) repairDamage(ctx context.Context, blocks *store.Store) (repair
 func (s *Service) repairRange(ctx context.Context, blocks *store.Store, damaged store.Gap) (count int) {
 	child, err := blocks.ReadHeader(damaged.Last + 1)
 	if err == nil {
-		count = s.restoreAncestors(ctx, blocks, child, damaged.First, math.MinInt64)
+		count = s.restoreAncestors(ctx, blocks, child, damaged.First, math.MinInt64, acceptAnyPeer)
 	}
 	if count == 0 && (err == nil || errors.Is(err, store.ErrSkipped)) {
 		count = s.restoreWithoutChild(ctx, blocks, damaged)
@@ -107,7 +107,7 @@ func (s *Service) backfillBlocks(ctx context.Context, blocks *store.Store) (coun
 				backfillBelow = child.Height
 				publishStatus()
 			}
-			count = s.restoreAncestors(ctx, blocks, child, gap.First, oldestTimeMs)
+			count = s.restoreAncestors(ctx, blocks, child, gap.First, oldestTimeMs, acceptAnyPeer)
 		}
 		if count == 0 && s.config.IsArchive {
 			count = s.restoreWithoutChild(ctx, blocks, gap)
@@ -154,6 +154,7 @@ func findChild(blocks *store.Store, height uint64) *chain.Header {
 // and after a block that is older than oldestTimeMs. It returns the number of blocks stored.
 func (s *Service) restoreAncestors(
 	ctx context.Context, blocks *store.Store, child *chain.Header, firstHeight uint64, oldestTimeMs int64,
+	acceptsPeer peerFilter,
 ) int {
 	epochs, err := blocks.BuildEpochHistory(s.config.Genesis)
 	var fetched []store.StoredBlock // Highest first.
@@ -162,7 +163,7 @@ func (s *Service) restoreAncestors(
 		if count == 0 || byteCount >= maxExtentBytes {
 			break
 		}
-		ancestors, lowest := s.fetcher.fetchAncestors(ctx, child, int(count), epochs)
+		ancestors, lowest := s.fetcher.fetchAncestors(ctx, child, int(count), epochs, acceptsPeer)
 		if len(ancestors) == 0 {
 			break
 		}

@@ -76,6 +76,12 @@ func (s *Store) ListGaps() (gaps []Gap) {
 	return gaps
 }
 
+// HasGapAbove reports whether a gap separates the block at height from the last one. They may then be of different
+// branches, since a snapshot does not name its ancestors.
+func HasGapAbove(blocks *Store, height uint64) bool {
+	return slices.ContainsFunc(blocks.ListGaps(), func(gap Gap) bool { return gap.Last > height })
+}
+
 // isObsoleteGap reports whether the log holds no block from belowHeight that would leave its range if segment were its
 // first, because belowHeight lies in the gap before segment.
 func (s *Store) isObsoleteGap(segment, belowHeight uint64) bool {

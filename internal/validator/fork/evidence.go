@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -22,12 +23,24 @@ type Summary struct {
 	BlockHashes [2]chain.Hash `json:"block_hashes"`
 	// LocalBlock is the block that this validator has stored at Height; zero if it has none.
 	LocalBlock chain.Hash `json:"local_block,omitzero"`
+	// HasGapAbove means that a gap separates LocalBlock from the ledger, which may be of either branch.
+	HasGapAbove bool `json:"has_gap_above,omitempty"`
 	// IsFirstDifference means that both blocks have one parent, so the branches agree below Height.
 	IsFirstDifference bool `json:"is_first_difference"`
 	// IsAbandoned means that the members have resolved the fork, and kept the first block, which is not LocalBlock.
 	IsAbandoned bool `json:"is_abandoned,omitempty"`
-	// IsBranchUnknown means that they have kept the first block, and that this validator cannot read its own at Height.
+	// IsBranchUnknown means that they have kept the first block, and that this validator cannot read its own at Height,
+	// or has a gap above it.
 	IsBranchUnknown bool `json:"is_branch_unknown,omitempty"`
+}
+
+// AddGapStatus returns summary, which may be nil, or a copy with HasGapAbove if blockLog has such a gap.
+func AddGapStatus(summary *Summary, blockLog *store.Store) *Summary {
+	if summary != nil && !summary.LocalBlock.IsZero() && store.HasGapAbove(blockLog, summary.Height) {
+		summary = new(*summary)
+		summary.HasGapAbove = true
+	}
+	return summary
 }
 
 func (s Summary) String() string {
@@ -37,11 +50,15 @@ func (s Summary) String() string {
 	}
 	if s.IsBranchUnknown {
 		return fmt.Sprintf("the chain has forked at height %d, the members have kept block %s, and this validator, which "+
-			"lacks that height, waits for a peer on the kept branch to confirm a later block", s.Height, s.BlockHashes[0])
+			"lacks that height or some above it, waits for a peer on the kept branch to confirm a later block",
+			s.Height, s.BlockHashes[0])
 	}
 	local := "neither"
 	if !s.LocalBlock.IsZero() {
 		local = s.LocalBlock.String()
+	}
+	if s.HasGapAbove {
+		local += " below a gap in its blocks, so its state may be of either branch"
 	}
 	position := "the branches first differ there"
 	if !s.IsFirstDifference {

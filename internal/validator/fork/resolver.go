@@ -42,8 +42,12 @@ type Resolver struct {
 	// siteResolution is the result of updateSiteResolution for a site with siteValidatorCount; nil at a validator.
 	siteResolution     *wire.Resolution
 	siteValidatorCount int
-	// unknownBranch is set while the block log lacks the height of the latest resolution, and no peer has confirmed it.
+	// unknownBranch is set while the block log lacks the height of the latest resolution or has a gap above it, and no
+	// peer has confirmed it.
 	unknownBranch *Summary
+	// unannouncedHeight replaces unknownBranch at a node that does not vote. That node goes on, but does not announce the
+	// resolution of this height, and confirms no peer's tip.
+	unannouncedHeight uint64
 	// unverifiedHeight is the tip at StartSnapshotWait, and 0 outside that wait.
 	unverifiedHeight uint64
 	// isAgreed means that more than one third of stake follows the latest resolution, so that every peer can adopt it.
@@ -209,7 +213,8 @@ func (r *Resolver) IsDistrusted(name string, tipHeight uint64) bool {
 func (r *Resolver) ListFollowed() []wire.Resolution {
 	summary := r.GetSummary()
 	followed := slices.DeleteFunc(slices.Clone(r.resolutions), func(resolution wire.Resolution) bool {
-		return !r.checkedHeights[resolution.Height] || summary != nil && summary.Height <= resolution.Height
+		return !r.checkedHeights[resolution.Height] || resolution.Height == r.unannouncedHeight ||
+			summary != nil && summary.Height <= resolution.Height
 	})
 	return followed[max(0, len(followed)-wire.MaxResolutions):]
 }
@@ -236,7 +241,8 @@ func (r *Resolver) confirmResolution(view component.View, sender *peers.Peer, re
 	}
 	// The command of an earlier release has compared the block, which may be pruned since.
 	certificate, err := r.blockLog.ReadCertificate(resolution.Height)
-	if err == nil && certificate.BlockHash == resolution.BlockHash || err != nil && resolution.Height <= r.legacyHeight {
+	isLinked := err == nil && !store.HasGapAbove(r.blockLog, resolution.Height)
+	if (err != nil || certificate.BlockHash == resolution.BlockHash) && (isLinked || resolution.Height <= r.legacyHeight) {
 		state.confirmation = wire.Resolution{Height: resolution.Height, BlockHash: resolution.BlockHash}
 		r.sendResolutions(sender.Name)
 	}
@@ -258,6 +264,13 @@ func (r *Resolver) advanceResolutions(view component.View, table *peers.Table) {
 	if r.CheckBranch(view); view.Now < r.nextAnnouncement {
 		return
 	}
+	if r.unknownBranch != nil { // Backfill may have closed the gap.
+		r.checkedHeights[r.unknownBranch.Height] = false
+	}
+	if r.unannouncedHeight > 0 { // The node may also have become a validator.
+		r.checkedHeights[r.unannouncedHeight] = false
+	}
+	r.CheckBranch(view)
 	r.nextAnnouncement = view.Now + broadcastInterval
 	r.updateAgreement(view)
 	for _, p := range table.ListPeers() {
@@ -276,7 +289,8 @@ func (r *Resolver) updateAgreement(view component.View) {
 }
 
 // CheckBranch compares each new resolution with the block log. Blocks that are decided later are checked by
-// View.KeptBlocks. If the block is pruned, a validator waits for confirmBranch, and a node that does not vote goes on.
+// View.KeptBlocks. If the block is pruned, or a gap separates it from the ledger, a validator waits for confirmBranch,
+// and a node that does not vote goes on.
 func (r *Resolver) CheckBranch(view component.View) {
 	if r.unverifiedHeight > 0 {
 		return
@@ -286,21 +300,27 @@ func (r *Resolver) CheckBranch(view component.View) {
 			continue
 		}
 		_, storedHeight := r.blockLog.GetRange()
+		hasGap := store.HasGapAbove(r.blockLog, resolution.Height)
 		certificate, err := r.blockLog.ReadCertificate(resolution.Height)
 		switch {
 		case err == nil && certificate.BlockHash != resolution.BlockHash:
 			if r.abandonment == nil {
 				r.abandonment = newAbandonment(resolution, certificate.BlockHash)
+				r.unknownBranch = nil
+				r.unannouncedHeight = 0
 				r.reportFork()
 			}
-		case err == nil || max(view.Height, storedHeight) < resolution.Height:
+		case err == nil && !hasGap || max(view.Height, storedHeight) < resolution.Height:
 			r.recordKeptBranch(view, resolution)
 		case view.AppliedHeight < resolution.Height:
 			continue // The block is on its way to the disk.
 		case index == len(r.resolutions)-1 && view.Self != component.NoValidator:
+			r.unannouncedHeight = 0
 			r.unknownBranch = &Summary{
 				Height: resolution.Height, BlockHashes: [2]chain.Hash{resolution.BlockHash}, IsBranchUnknown: true,
 			}
+		case index == len(r.resolutions)-1:
+			r.unannouncedHeight = resolution.Height
 		}
 		r.checkedHeights[resolution.Height] = true
 		r.nextAnnouncement = view.Now
@@ -311,23 +331,28 @@ func (r *Resolver) recordKeptBranch(view component.View, resolution wire.Resolut
 	if r.unknownBranch != nil && r.unknownBranch.Height <= resolution.Height {
 		r.unknownBranch = nil
 	}
+	if r.unannouncedHeight <= resolution.Height {
+		r.unannouncedHeight = 0
+	}
 	r.nextAnnouncement = view.Now
 	r.env.RecordFailure(r.markChecked(resolution))
 }
 
-// confirmBranch takes a peer's tip that is also a local block. From a follower it ends unknownBranch; should that peer be
-// faulty, the honest ones become witnesses. To a peer or an observer that may wait for it, a follower returns the tip.
+// confirmBranch takes a peer's tip that is also a local block. From a follower, and above every gap, it ends
+// unknownBranch; should that peer be faulty, the honest ones become witnesses. To a peer or an observer that may wait for
+// it, a follower returns the tip.
 func (r *Resolver) confirmBranch(view component.View, sender *peers.Peer, tip *wire.Tip) {
 	if len(r.resolutions) == 0 {
 		return
 	}
 	latest, state := r.resolutions[len(r.resolutions)-1], r.getPeerState(sender.Name)
 	acceptsTip := sender.Protocol >= wire.ResolutionsPeerProtocol
+	isUnconfirmed := r.unknownBranch != nil || r.unannouncedHeight > 0
 	switch {
 	case tip.Height < latest.Height:
-	case r.isFollower(state) && r.unknownBranch != nil:
+	case r.isFollower(state) && isUnconfirmed && !store.HasGapAbove(r.blockLog, tip.Height):
 		r.recordKeptBranch(view, latest)
-	case !r.isFollower(state) && acceptsTip && r.checkedHeights[latest.Height] && r.GetSummary() == nil:
+	case !r.isFollower(state) && acceptsTip && r.checkedHeights[latest.Height] && !isUnconfirmed && r.GetSummary() == nil:
 		r.env.SendControl(sender.Name, tip)
 	}
 }

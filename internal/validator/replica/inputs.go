@@ -90,6 +90,10 @@ func (r *Replica) HandleFrame(peerName string, data []byte) {
 	r.peers.RecordFrame(r.getView(), sender, frame.SenderHeight)
 	arrivalMs := r.env.GetWallMs()
 	for _, message := range frame.Messages {
+		response, isBlocks := message.(*wire.BlocksResponse)
+		if isBlocks && !r.forks.IsDistrusted(peerName, r.log.GetTip().Height) { // The downloader gets it too.
+			r.snapshots.Syncer.HandleBlocks(r.now, peerName, response)
+		}
 		if r.config.IsObserver {
 			r.handleAsObserver(sender, message)
 			continue
@@ -245,8 +249,8 @@ func (r *Replica) handleConsensusMessage(sender peers.Source, message wire.Messa
 	case *wire.Votes:
 		if !r.mayBeAbandoned(r.forks, message.Ballot) {
 			r.voter.CheckOwnSignature(r.getView(), &sender, message.Certificate)
+			r.peers.RecordQuorum(r.getView(), sender.Peer, message.Certificate)
 		}
-		r.peers.RecordQuorum(r.getView(), sender.Peer, message.Certificate)
 		err = r.pipeline.HandleVotes(r.getView(), sender, message, arrivalMs)
 	case *wire.Skip:
 		err = r.selector.HandleSkip(r.getView(), sender, message)

@@ -194,7 +194,7 @@ func (r *Replica) GetStatus() Status {
 	view, applied, progress := r.getView(), r.log.GetApplied(), r.pipeline.GetProgress()
 	status := Status{
 		Name: r.config.Name, Ready: r.IsReady(), Signing: r.voter.IsSigningDurably() && !view.IsSuspended,
-		IsSigningLogLost: r.voter.IsLogLost(), Fork: r.forks.DescribeFork(),
+		IsSigningLogLost: r.voter.IsLogLost(), Fork: fork.AddGapStatus(r.forks.DescribeFork(), r.storage.Store),
 		Height: applied.Height, BlockHash: applied.Hash, BlockTimeMs: applied.TimeMs,
 		NetworkHeight: r.peers.GetNetworkHeight(),
 		Epoch:         view.Epoch, Round: progress.Round, Step: progress.Step, Proposer: progress.Proposer,

@@ -28,6 +28,8 @@ type Offer struct {
 	history *chain.EpochHistory
 	// recentBlocks end at the manifest's height, once the download has verified them.
 	recentBlocks []store.StoredBlock
+	// provenAncestor is the kept block of the resolution for which a branchProof is complete, or zero.
+	provenAncestor chain.Hash
 }
 
 // GetHeight returns the height of the snapshot.
