@@ -127,6 +127,32 @@ func TestUnchangedFileKeepsItsResultAfterTheRetention(t *testing.T) {
 	}
 }
 
+func TestConflictWithAHoldKeepsItsResultAfterTheRetention(t *testing.T) {
+	for name, endHold := range map[string]func(*fixture){
+		"accepted": func(f *fixture) { f.answerHold("t1", client.NewAccept) },
+		"rejected": func(f *fixture) { f.answerHold("t1", client.NewReject) },
+		"expired":  func(f *fixture) { f.passTime(2 * time.Hour) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := startXMLFixture(t)
+			f.options.IsHeld = true
+			f.options.HoldLifetime = time.Hour
+			require.Equal(t, "held", f.importText(f.buildPayment("a", "<TxId>t1</TxId>", "1")))
+			f.options.IsHeld = false
+			text := f.buildPayment("b", "<TxId>t1</TxId>", "2")
+			require.Equal(t, "conflict", f.importText(text))
+			endHold(f)
+			f.passTime(16 * day)
+			require.Equal(t, "conflict", f.importText(text))
+			f.moveToAnotherMachine()
+			require.Equal(t, "conflict", f.importText(text))
+			f.options.IsPrepared = true
+			require.Empty(t, f.prepareText(text))
+		})
+	}
+}
+
 func TestCancelOfAnOldFileBindsItsNewForm(t *testing.T) {
 	for _, hasPublicMemos := range []bool{false, true} {
 		runForEachProtocol(t, fmt.Sprint("public memos ", hasPublicMemos), func(f *fixture) {

@@ -162,6 +162,16 @@ func compareWithLedger(
 
 // buildResult returns the state of the operation that consumed the ID of c, as the result of an instruction.
 func (r *run) buildResult(ctx context.Context, i *instruction, c *candidate, receipt *client.Receipt) (Result, error) {
+	result := r.buildReceiptResult(i, receipt)
+	if result.Outcome != OutcomeHeld || !result.IsRepeat {
+		return result, nil
+	}
+	err := r.addHoldState(ctx, c, &result)
+	return result, err
+}
+
+// buildReceiptResult is buildResult as of the block of receipt, so a hold is OutcomeHeld even if it has ended.
+func (r *run) buildReceiptResult(i *instruction, receipt *client.Receipt) Result {
 	result := Result{
 		Payment: &i.Payment, Outcome: receipt.Result.Outcome.String(), Reason: receipt.Result.Reason.String(),
 		Position: receipt.GetPosition(),
@@ -174,12 +184,8 @@ func (r *run) buildResult(ctx context.Context, i *instruction, c *candidate, rec
 		result.group = &receipt.Operation
 	case kind == chain.KindHold && receipt.Result.Outcome == client.OutcomeSettled:
 		result.Outcome = OutcomeHeld
-		if result.IsRepeat {
-			err := r.addHoldState(ctx, c, &result)
-			return result, err
-		}
 	}
-	return result, nil
+	return result
 }
 
 // addHoldState completes the result of a hold that preceded the import. The index has read the same verified blocks as
@@ -229,7 +235,13 @@ func (r *run) evaluateReceipt(
 		isUnknownCancel && c.consumedAtMs < r.file.horizonMs {
 		return finding{}, nil
 	}
-	result, err := r.buildResult(ctx, i, c, receipt)
+	var result Result
+	var err error
+	if relation == identity.Different { // The conflict does not depend on a hold's state, which the ledger may lack.
+		result = r.buildReceiptResult(i, receipt)
+	} else {
+		result, err = r.buildResult(ctx, i, c, receipt)
+	}
 	found := finding{
 		candidate: c, operation: &operation,
 		isRecorded: relation == identity.Same && i.hasIdentifiersIn(&operation, details),
