@@ -17,5 +17,6 @@ before a long pause has ended. In TypeScript, 32 waiting batches of cancels took
 "a transfer passes cancels that fill every outstanding batch".
 
 **The reverse direction.** An independent test of this fix, by a model, found `payments-over-quota-block-change`: a change waited 57 s behind transfers over their quota.
-It now passes payments that lack credit, and has its own queue in TypeScript. `TestChangePassesPaymentsThatWaitForTheirQuota` covers Go.
+It now passes payments that lack credit, and has its own queue in TypeScript. `TestChangePassesPaymentsThatWaitForTheirQuota` covers Go,
+and "a change passes transfers that fill every outstanding batch" TypeScript.
 A change that replaces the client's key can therefore precede its queued payments, which are then refused.

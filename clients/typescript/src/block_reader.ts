@@ -7,7 +7,7 @@ import type { Endpoint } from "./endpoint.js";
 import { NonRetryableError, PendingError, PrunedError, requireProof, VerificationError } from "./errors.js";
 import type { Network } from "./network.js";
 import type { Receipt } from "./receipt.js";
-import { MAX_TIMER_MS } from "./submitter.js";
+import { MAX_TIMER_MS } from "./deadlines.js";
 
 /** The timeout for a silent stream doubles after each round over the endpoints in which it has expired. */
 const MIN_SILENCE_TIMEOUT_MS = 1500;

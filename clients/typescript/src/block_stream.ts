@@ -3,7 +3,7 @@ import { verifyBlock, type ReceiptFilter, type VerifiedBlock } from "./block.js"
 import type { Endpoint } from "./endpoint.js";
 import type { GetBlockResponse } from "./messages.js";
 import type { Network } from "./network.js";
-import { MAX_TIMER_MS } from "./submitter.js";
+import { MAX_TIMER_MS } from "./deadlines.js";
 
 /** Silence is counted in ticks, which a paused process misses, so that its own delay is not the server's. */
 const TICK_INTERVAL_MS = 100;

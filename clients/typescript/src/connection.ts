@@ -65,6 +65,12 @@ export class Connection {
     return this.isUsable && !this.#session.socket.connecting;
   }
 
+  /** By how much the unanswered ping exceeds the shortest round trip. */
+  get pingDelayMs(): number {
+    if (this.#waitingSinceMs === undefined || this.isConnecting) return 0;
+    return Math.max(performance.now() - this.#waitingSinceMs - (this.roundTripMs ?? 0), 0);
+  }
+
   /** Returns for how long the server has owed a handshake or a ping reply. Callers that wait poll it, and it pings. */
   measureSilenceMs(): number {
     const nowMs = performance.now();

@@ -1,4 +1,5 @@
 import { isDeepStrictEqual } from "node:util";
+import { awaitSharedRead, type SharedRead } from "./deadlines.js";
 import { FormatError, KeyCannotSignError, NoEncryptionKeyError, requireFormat } from "./errors.js";
 import { Keyring, mergeDetails, removeRemittance } from "./keyring.js";
 import { convertPublicKey, type SigningKey } from "./keys.js";
@@ -31,7 +32,7 @@ interface KeyDirectory {
 export class Encryptor {
   readonly keyring: Keyring;
   #directory: KeyDirectory | undefined;
-  #fetch: Promise<KeyDirectory> | undefined;
+  #fetch: SharedRead<KeyDirectory> | undefined;
 
   constructor(
     private readonly options: EncryptorOptions,
@@ -149,18 +150,19 @@ export class Encryptor {
     const calledAtMs = performance.now();
     let directory = this.#directory;
     if (directory && calledAtMs - directory.requestedAtMs > KEY_REFRESH_AGE_MS) {
-      this.#fetchDirectory(deadlineMs).catch(() => {}); // The keys in use stay valid until MAX_KEY_AGE_MS.
+      this.#fetchDirectory(deadlineMs).result.catch(() => {}); // The keys in use stay valid until MAX_KEY_AGE_MS.
     }
     while (!directory || calledAtMs - directory.requestedAtMs > getMaxAgeMs(directory)) {
-      directory = await this.#fetchDirectory(deadlineMs);
+      directory = await awaitSharedRead(deadlineMs, () => this.#fetchDirectory(deadlineMs));
     }
     return directory;
   }
 
   /** Concurrent calls share one read. */
-  #fetchDirectory(deadlineMs: number): Promise<KeyDirectory> {
+  #fetchDirectory(deadlineMs: number): SharedRead<KeyDirectory> {
+    if (this.#fetch) return this.#fetch;
     const requestedAtMs = performance.now();
-    return (this.#fetch ??= fetchMembers(this.network, deadlineMs)
+    const result = fetchMembers(this.network, deadlineMs)
       .then((members) => {
         if (members) return (this.#directory = { requestedAtMs, members, convertedKeys: new Map() });
         throw new FormatError(
@@ -168,7 +170,8 @@ export class Encryptor {
             "omit it, or set publicMemos",
         );
       })
-      .finally(() => (this.#fetch = undefined)));
+      .finally(() => (this.#fetch = undefined));
+    return (this.#fetch = { deadlineMs, result });
   }
 }
 

@@ -150,6 +150,10 @@ export class Endpoint {
     return this.#connection?.roundTripMs ?? this.estimatedRoundTripMs;
   }
 
+  get pingDelayMs(): number {
+    return this.#connection?.pingDelayMs ?? 0;
+  }
+
   /** Equal for two addresses of one server. */
   get serverId(): string {
     return this.serverKey ?? (this.serverName || this.url.href);

@@ -15,6 +15,8 @@ const FAILURE_MEMORY_MS = 30_000;
 export interface Attempt {
   endpoint: Endpoint;
   signal: AbortSignal;
+  /** The highest pingDelayMs of endpoint during the attempt. */
+  maxPingDelayMs?: number;
 }
 
 export interface EndpointSource {
@@ -35,9 +37,11 @@ export interface FailoverPolicy {
   /** Whether to return the answers of two validators, if two are reachable. */
   needsWitness?: boolean;
   isSubmission?: boolean;
+  /** The time for the upload of a request. It precedes hedgeDelayMs, and silence during it is no failure. */
+  uploadTimeoutMs?: number;
 }
 
-interface RunningAttempt {
+interface RunningAttempt extends Attempt {
   controller: AbortController;
   startedAtMs: number;
   hedgeAtMs: number;
@@ -175,7 +179,12 @@ export class FailoverCall<T> {
   #checkAttempts(nowMs: number): number {
     let timelyCount = 0;
     for (const [endpoint, attempt] of this.#running) {
-      const isSilent = endpoint.checkSilence();
+      attempt.maxPingDelayMs = Math.max(attempt.maxPingDelayMs ?? 0, endpoint.pingDelayMs);
+      // A series of unreachable endpoints costs only one uploadTimeoutMs.
+      const mayBeUploading =
+        nowMs < attempt.startedAtMs + (this.policy.uploadTimeoutMs ?? 0) &&
+        (endpoint.isReachable || this.#triedInRound.size === 1);
+      const isSilent = endpoint.checkSilence() && !mayBeUploading;
       if (isSilent) endpoint.recordFailure(); // New calls then start elsewhere.
       if (!attempt.isOverdue && !isSilent && nowMs >= attempt.hedgeAtMs) this.#overdueCount++;
       attempt.isOverdue ||= isSilent || nowMs >= attempt.hedgeAtMs;
@@ -190,10 +199,18 @@ export class FailoverCall<T> {
 
   #startAttempt(endpoint: Endpoint, nowMs: number): void {
     const controller = new AbortController();
-    const hedgeAtMs = nowMs + this.policy.hedgeDelayMs * 2 ** this.#overdueCount;
-    this.#running.set(endpoint, { controller, startedAtMs: nowMs, hedgeAtMs, isOverdue: false });
+    const hedgeAtMs = nowMs + (this.policy.uploadTimeoutMs ?? 0) + this.policy.hedgeDelayMs * 2 ** this.#overdueCount;
+    const attempt = {
+      endpoint,
+      signal: controller.signal,
+      controller,
+      startedAtMs: nowMs,
+      hedgeAtMs,
+      isOverdue: false,
+    };
+    this.#running.set(endpoint, attempt);
     this.#triedInRound.add(endpoint);
-    this.call({ endpoint, signal: controller.signal })
+    this.call(attempt)
       .then(
         (answer) => this.#running.delete(endpoint) && this.#recordAnswer(endpoint, answer),
         (error) => this.#running.delete(endpoint) && this.#recordError(endpoint, error),

@@ -1,6 +1,7 @@
 import { setTimeout as waitForDelay } from "node:timers/promises";
 import { decode } from "./codec.js";
 import { readCommit, type Commit, type Header } from "./commit.js";
+import { awaitSharedRead, type SharedRead } from "./deadlines.js";
 import { UnknownServerError, type Endpoint } from "./endpoint.js";
 import { NonRetryableError, requireProof, StaleError, UnknownEpochError } from "./errors.js";
 import { FailoverCall, type Attempt, type EndpointSource, type FailoverPolicy } from "./failover.js";
@@ -27,7 +28,7 @@ export class Network {
   /** The header at verifiedHeight. */
   latestHeader: Header | undefined;
   /** The check of confirmHeight that has not started yet, which concurrent reads share. */
-  #nextHeightCheck: Promise<void> | undefined;
+  #nextHeightCheck: SharedRead<void> | undefined;
   /** The latest block of each endpoint that has shown one with a time in the future. */
   readonly #futureTips = new WeakMap<Endpoint, { height: bigint; seenAtMs: number; createdAfterMs: number }>();
   /** For each endpoint, the last start height of an epoch whose block it has failed to serve. */
@@ -74,13 +75,15 @@ export class Network {
    * nothing, so the height is the higher of two validators', and its certified time must be recent.
    */
   confirmHeight(deadlineMs: number): Promise<void> {
-    return (this.#nextHeightCheck ??= new Promise(setImmediate).then(async () => {
-      this.#nextHeightCheck = undefined;
-      await this.checkHeight(deadlineMs);
-    }));
+    const scheduleCheck = () =>
+      new Promise(setImmediate).then(async () => {
+        this.#nextHeightCheck = undefined;
+        await this.checkHeight(deadlineMs);
+      });
+    return awaitSharedRead(deadlineMs, () => (this.#nextHeightCheck ??= { deadlineMs, result: scheduleCheck() }));
   }
 
-  /** Is confirmHeight with a check of its own, whose deadline no other call inherits. */
+  /** Is confirmHeight with a check of its own. */
   async checkHeight(deadlineMs: number): Promise<void> {
     await this.collectAnswers({ deadlineMs, needsWitness: true }, (attempt) => this.#checkLatestBlock(attempt));
     this.verifier.heightConfirmedAtMs = performance.now();

@@ -1,6 +1,6 @@
+import { MAX_TIMER_MS } from "./deadlines.js";
 import type { Network } from "./network.js";
 import type { Receipt } from "./receipt.js";
-import { MAX_TIMER_MS } from "./submitter.js";
 import { MAX_CREATION_LEAD_MS } from "./verifier.js";
 
 /** The most heights that are proposed and not yet committed. */

@@ -1,4 +1,5 @@
 import { decode } from "./codec.js";
+import { setDeadlineTimer } from "./deadlines.js";
 import { confirmEndedEpochs } from "./ended_epochs.js";
 import { PendingError, QueueFullError, RefusalError, RefusedCopyError, requireFormat } from "./errors.js";
 import { BatchExpiredError } from "./endpoint.js";
@@ -16,6 +17,7 @@ import {
   type Operation,
 } from "./operation.js";
 import type { Receipt } from "./receipt.js";
+import { SendWindow, SLOW_LINK_DELAY_MS } from "./send_window.js";
 
 /** A retry after this time signs the same operations again, with a later deadline. */
 const BATCH_REUSE_MS = 20_000;
@@ -29,8 +31,6 @@ const MAX_PENDING_OPERATIONS = 65_536;
 const MAX_SHARED_REFUSALS = 3;
 const MIN_HEDGE_DELAY_MS = 300;
 const INITIAL_LATENCY_MS = 1000;
-/** setTimeout fires at once for a longer delay. */
-export const MAX_TIMER_MS = 2 ** 31 - 1;
 
 /** The operations of one call, which stay together in one batch. */
 interface Submission {
@@ -76,6 +76,7 @@ export class Submitter {
   readonly #changeQueue: Submission[] = [];
   /** The queue of each outstanding batch. */
   readonly #outstandingQueues: Submission[][] = [];
+  readonly #window = new SendWindow();
   readonly #maxOperationBytes: number;
   #pendingOperationCount = 0;
   #isFlushScheduled = false;
@@ -114,9 +115,8 @@ export class Submitter {
         const state = { receipts: [], isFinished: false, lastError: new Error("no validator has answered in time") };
         const submission: Submission = { ...state, operations: canonical, byteCount, deadlineMs, resolve, reject };
         // The calls that share a batch have different deadlines.
-        timer = setTimeout(
-          () => this.#rejectSubmission(submission, new PendingError([], submission.lastError)),
-          Math.min(Math.ceil(deadlineMs - performance.now()) + 1, MAX_TIMER_MS),
+        timer = setDeadlineTimer(deadlineMs, () =>
+          this.#rejectSubmission(submission, new PendingError([], submission.lastError)),
         );
         this.#selectQueue(submission).push(submission);
         this.#scheduleFlush();
@@ -134,8 +134,9 @@ export class Submitter {
       this.#isFlushScheduled = false;
       // Each queue has its own quota in the ledger, and so may always have one outstanding batch.
       const outstanding = this.#outstandingQueues;
+      const hasCapacity = () => outstanding.length < MAX_OUTSTANDING_BATCHES && this.#window.hasCapacity;
       for (const queue of [this.#queue, this.#cancelQueue, this.#changeQueue]) {
-        while (queue.length > 0 && (outstanding.length < MAX_OUTSTANDING_BATCHES || !outstanding.includes(queue))) {
+        while (queue.length > 0 && (hasCapacity() || !outstanding.includes(queue))) {
           void this.#sendBatch(queue);
         }
       }
@@ -144,11 +145,12 @@ export class Submitter {
 
   #takeSubmissions(queue: Submission[]): Submission[] {
     let [operationCount, byteCount] = [0, 0];
+    const maxBytes = Math.min(this.#maxOperationBytes, this.#window.maxBatchBytes);
     const excessIndex = queue.findIndex((next, index) => {
       if (index > 0 && (needsOwnBatch(next) || needsOwnBatch(queue[0]!))) return true;
       operationCount += next.operations.length;
       byteCount += next.byteCount;
-      return operationCount > MAX_BATCH_OPERATIONS || byteCount > this.#maxOperationBytes;
+      return operationCount > MAX_BATCH_OPERATIONS || (index > 0 && byteCount > maxBytes);
     });
     return queue.splice(0, excessIndex < 0 ? queue.length : excessIndex);
   }
@@ -163,14 +165,24 @@ export class Submitter {
     let signed = { submissions, batch: "", atMs: -Infinity };
     let refusalCount = 0;
     this.#outstandingQueues.push(queue);
+    const byteCount = submissions.reduce((sum, submission) => sum + submission.byteCount, 0);
+    this.#window.outstandingBytes += byteCount;
+    const { outstandingBytes } = this.#window;
+    const uploadTimeoutMs = this.#window.computeUploadTimeoutMs();
+    const startedAtMs = performance.now();
+    const policy = { deadlineMs, hedgeDelayMs, uploadTimeoutMs, isSubmission: true };
     try {
-      await this.network.collectAnswers({ deadlineMs, hedgeDelayMs, isSubmission: true }, async (attempt) => {
+      await this.network.collectAnswers(policy, async (attempt) => {
         if (submissions.every(({ isFinished }) => isFinished)) return;
         const chainTimeMs = Date.now() + verifier.getClockLagMs();
         if (chainTimeMs > signed.atMs + BATCH_REUSE_MS) signed = this.#signSubmissions(submissions, chainTimeMs);
         const sent = signed;
         try {
           const receipts = await this.#fetchReceipts(attempt, sent.batch, listOperations(sent.submissions));
+          const { endpoint, maxPingDelayMs = 0 } = attempt;
+          this.#window.recordAnswer(outstandingBytes, maxPingDelayMs, performance.now() - startedAtMs);
+          // The link to the next endpoint may be faster.
+          if (maxPingDelayMs > SLOW_LINK_DELAY_MS) endpoint.recordFailure();
           this.#deliverReceipts(sent.submissions, receipts);
         } catch (error) {
           for (const submission of sent.submissions) submission.lastError = error;
@@ -189,6 +201,7 @@ export class Submitter {
         for (const submission of submissions) this.#rejectSubmission(submission, error);
       }
     } finally {
+      this.#window.outstandingBytes -= byteCount;
       this.#outstandingQueues.splice(this.#outstandingQueues.indexOf(queue), 1);
       this.#scheduleFlush();
     }
