@@ -61,6 +61,8 @@ type session struct {
 	// pingHeight was the verified height at pingedAt.
 	pingHeight    uint64
 	isPingPending bool
+	// isProbePending means that the pending ping is that of checkBacklog, and so gives no round-trip sample.
+	isProbePending bool
 	// needsCommit makes the next ping ask for the latest commit, whose time may explain an expired batch.
 	needsCommit bool
 
@@ -126,11 +128,12 @@ func (s *session) recordPingReply(now time.Time) bool {
 		return false
 	}
 	s.isPingPending = false
-	if e, sample := s.endpoint, now.Sub(s.pingedAt); s.hasResponded {
+	if e, sample := s.endpoint, now.Sub(s.pingedAt); s.hasResponded && !s.isProbePending {
 		if e.roundTripSamples++; e.roundTripSamples == 1 || sample < e.minRoundTrip {
 			e.minRoundTrip = sample
 		}
 	}
+	s.isProbePending = false
 	return true
 }
 

@@ -37,6 +37,8 @@ type fakeValidator struct {
 	credit                                                  Credit
 	// affectsBatch, if set, limits refusal and dropsBatches to some batches.
 	affectsBatch func(*chain.Batch) bool
+	// link, if set, queues its requests.
+	link *fakeLink
 
 	batchCount, pingCount, sessionCount int
 }
@@ -121,7 +123,13 @@ func (n *fakeNetwork) OpenSession(id SessionID, address string) {
 
 func (n *fakeNetwork) Send(id SessionID, request Request) {
 	s := n.sessions[slices.IndexFunc(n.sessions, func(s *fakeSession) bool { return s.id == id })]
-	s.requests = append(s.requests, timed[Request]{n.now.Add(s.validator.roundTrip / 2), request})
+	sentAt := n.now
+	if link := s.validator.link; link != nil && request.Batch != nil {
+		sentAt = link.reserveBatch(n.now)
+	} else if link != nil {
+		sentAt = getLater(sentAt, link.idleAt)
+	}
+	s.requests = append(s.requests, timed[Request]{sentAt.Add(s.validator.roundTrip / 2), request})
 }
 
 func (n *fakeNetwork) CloseSession(id SessionID) {

@@ -24,6 +24,8 @@ type Machine[Token any] struct {
 	// checkAlarm covers all timeouts. An input that can change one schedules it for the present.
 	checkAlarm alarm
 	isClosed   bool
+	// hasBacklogFailover means that checkBacklog has failed an endpoint, and that the backlog has not drained since.
+	hasBacklogFailover bool
 }
 
 // New returns a Machine without sessions. config has at least one endpoint, and no zero limit or duration.

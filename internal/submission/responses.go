@@ -54,6 +54,9 @@ func (m *Machine[Token]) HandleResponse(now time.Time, id SessionID, response Re
 			m.handleRefusal(now, sender, sub, refusal)
 		}
 	}
+	if len(response.Results) > 0 {
+		m.checkBacklog(now, sender)
+	}
 	m.checkAlarm.schedule(now)
 }
 
