@@ -11,3 +11,7 @@ related payment, so `fetchHoldState` asked the ledger by an ID that it no longer
 **Fix.** `evaluateReceipt` does not read the state of a hold that is a different payment. That also saves a request within the retention period.
 
 **Test.** `TestConflictWithAHoldKeepsItsResultAfterTheRetention` in `internal/backoffice/importer`, for an accepted, a rejected and an expired hold.
+
+**Why the seed failed only in some runs.** The model dates its files by the wall clock, in whole seconds, and equal creation times can make two forms the same payment
+(`Identity.CompareWith`). In a build with a controlled file clock and without the fix, the seed failed 0 of 15 runs if consecutive files shared a second, and 15 of 15 if each
+had its own. The step at which a simulated crash stops an import varies too. A seed therefore fixes the random draws, not the path; repeat it with `-count`.
