@@ -28,7 +28,8 @@ Confirmations alone would do so if at most a third of stake holds the kept branc
 would permanently exclude an emptied validator with two thirds of stake.
 
 **Limit.** Above `--through-height`, a faulty validator that announces the resolution needs no proof toward a node whose tip is outside the resolved heights. That takes an abandoned
-branch that is longer than the members have stated.
+branch that is longer than the members have stated. Later fixes [narrow that limit](abandoned-snapshot-above-through-height.md), make [the removed firm report the fork](removed-firm-reports-no-fork.md)
+and [stop the earlier release](earlier-release-ready-on-abandoned-branch.md).
 
 **Cost.** After a resolution only: a validator with a gap above the fork waits for a peer's confirmation. A proof downloads one block from each of several peers, and the blocks
 from the kept one until either proof is complete. A faulty origin can delay a snapshot by 30 s per turn. No format or message changes.

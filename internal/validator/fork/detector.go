@@ -36,6 +36,7 @@ type peerState struct {
 	abandonment *Summary
 	// confirmedEvidence is, at an observer, the evidence whose local block the peer has confirmed.
 	confirmedEvidence *wire.Fork
+	snapshotCheck     snapshotCheck
 }
 
 // Detector finds a fork in three ways: a certified block does not extend the tip; a new connection shows that a
@@ -74,6 +75,18 @@ func (d *Detector) DescribeFork() *Summary {
 		}
 	}
 	return d.GetSummary()
+}
+
+// DescribeUnconfirmedRemoval returns the fork to report, or nil, at a node whose ledger has removed its firm. Members
+// disconnect a firm that their branch has removed. So the fork is reported while a follower is connected and has not
+// confirmed the ledger's branch. The node is not stopped, since the kept branch may have readmitted the firm.
+func (d *Detector) DescribeUnconfirmedRemoval() *Summary {
+	for _, state := range d.peers {
+		if d.unannouncedHeight > 0 && d.isFollower(state) {
+			return newUnknownBranch(d.unannouncedHeight, d.keptBlocks[d.unannouncedHeight])
+		}
+	}
+	return nil
 }
 
 // RecordConflict takes the tip, and a verified commit of the next height that does not extend it and for which

@@ -158,6 +158,17 @@ func (l *Log) retireEvidence(minHeight uint64) error {
 	return err
 }
 
+// readResolvedEvidence returns the lowest readable evidence from minHeight that retireEvidence has renamed, or nil.
+func readResolvedEvidence(directory disk.FS, minHeight uint64) *wire.Fork {
+	heights, _ := listHeights(directory, resolvedEvidenceSuffix, minHeight)
+	for _, height := range heights {
+		if evidence, err := readFile(directory, buildPath(height, resolvedEvidenceSuffix), wire.ReadFork); err == nil {
+			return evidence
+		}
+	}
+	return nil
+}
+
 // addResolution durably stores resolution, and retires the evidence at and above its height.
 func (l *Log) addResolution(resolution wire.Resolution) error {
 	err := l.retireEvidence(resolution.Height)

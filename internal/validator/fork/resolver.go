@@ -316,15 +316,17 @@ func (r *Resolver) CheckBranch(view component.View) {
 			continue // The block is on its way to the disk.
 		case index == len(r.resolutions)-1 && view.Self != component.NoValidator:
 			r.unannouncedHeight = 0
-			r.unknownBranch = &Summary{
-				Height: resolution.Height, BlockHashes: [2]chain.Hash{resolution.BlockHash}, IsBranchUnknown: true,
-			}
+			r.unknownBranch = newUnknownBranch(resolution.Height, resolution.BlockHash)
 		case index == len(r.resolutions)-1:
 			r.unannouncedHeight = resolution.Height
 		}
 		r.checkedHeights[resolution.Height] = true
 		r.nextAnnouncement = view.Now
 	}
+}
+
+func newUnknownBranch(height uint64, keptBlock chain.Hash) *Summary {
+	return &Summary{Height: height, BlockHashes: [2]chain.Hash{keptBlock}, IsBranchUnknown: true}
 }
 
 func (r *Resolver) recordKeptBranch(view component.View, resolution wire.Resolution) {

@@ -2,8 +2,10 @@ package fork
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -11,12 +13,20 @@ import (
 type SnapshotPolicy struct {
 	Resolver   *Resolver
 	IsObserver bool
+	// CommitLog supplies the height and time of the tip.
+	CommitLog interface {
+		GetView(now time.Duration) component.View
+	}
 }
 
-// FindResolution returns the highest resolution whose abandoned branch may have the snapshot that origin offers at
-// height. A validator that was down may hold that branch above ThroughHeight. So that bound applies neither to an origin
-// that does not follow the resolution, nor while the local tip is within the resolved heights.
-func (p SnapshotPolicy) FindResolution(origin string, height uint64) (highest wire.Resolution, exists bool) {
+// FindResolution returns the highest resolution whose abandoned branch may have the snapshot with header that origin
+// offers. A validator that was down may hold that branch above ThroughHeight. So that bound applies only if origin follows
+// the resolution, and the local tip is above the bound and older than header. A tip below the resolution suffices if the
+// peers have too little of the stake of latestEpoch to confirm any snapshot.
+func (p SnapshotPolicy) FindResolution(
+	origin string, header *chain.Header, latestEpoch *chain.Epoch,
+) (highest wire.Resolution, exists bool) {
+	view := p.CommitLog.GetView(0)
 	isFollower := p.Resolver.isFollower(p.Resolver.getPeerState(origin))
 	_, storedHeight := p.Resolver.blockLog.GetRange()
 	resolutions := p.Resolver.resolutions
@@ -25,12 +35,24 @@ func (p SnapshotPolicy) FindResolution(origin string, height uint64) (highest wi
 	}
 	for _, resolution := range resolutions {
 		isTipResolved := resolution.Height <= storedHeight && storedHeight <= resolution.ThroughHeight
-		if highest.Height < resolution.Height && resolution.Height <= height &&
-			(height <= resolution.ThroughHeight || !isFollower || isTipResolved) {
+		needsProof := header.Height <= resolution.ThroughHeight || !isFollower || isTipResolved ||
+			conflictsWithTip(view, header) || view.Height <= resolution.ThroughHeight && p.canPeersConfirm(latestEpoch)
+		if highest.Height < resolution.Height && resolution.Height <= header.Height && needsProof {
 			highest = resolution
 		}
 	}
 	return highest, highest.Height > 0
+}
+
+// conflictsWithTip reports whether header is higher than the tip but not newer. Block times increase along each branch.
+func conflictsWithTip(view component.View, header *chain.Header) bool {
+	return header.Height > view.Height && header.TimeMs <= view.TimeMs
+}
+
+// canPeersConfirm reports whether HasEnoughConfirmations is true once every peer has confirmed.
+func (p SnapshotPolicy) canPeersConfirm(epoch *chain.Epoch) bool {
+	index, isMember := epoch.FindValidator(p.Resolver.env.Name)
+	return !isMember || epoch.ExceedsOneThird(epoch.GetTotalStake()-epoch.Validators[index].Stake)
 }
 
 // HasEnoughConfirmations reports whether confirmingPeers have more than one third of the stake of epoch. An observer

@@ -118,6 +118,9 @@ func (r *Replica) handleForkMessage(sender *peers.Peer, message wire.Message) bo
 		if response, isBlocks := message.(*wire.BlocksResponse); isBlocks { // The downloader gets it too.
 			r.forks.HandleBlocksResponse(r.getView(), sender, response)
 		}
+		if offer, isOffer := message.(*wire.SnapshotOffer); isOffer { // The syncer gets it too.
+			r.forks.HandleSnapshotOffer(sender, offer)
+		}
 		return r.hasForked() || r.forks.IsDistrusted(sender.Name, r.log.GetTip().Height)
 	}
 	return true

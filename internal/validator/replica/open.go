@@ -103,7 +103,7 @@ func (r *Replica) startComponents() error {
 		Genesis: r.config.Genesis, BlockLog: log.Store, Ledger: log.Ledger, Logger: r.host.Logger,
 		IsArchive: options.Archive, Gap: options.SnapshotGap, IsObserver: r.config.IsObserver,
 		IsLedgerMissing: log.GetTip().Height < storedHeight,
-		BranchPolicy:    fork.SnapshotPolicy{Resolver: r.forks.Resolver, IsObserver: r.config.IsObserver},
+		BranchPolicy:    fork.SnapshotPolicy{Resolver: r.forks.Resolver, IsObserver: r.config.IsObserver, CommitLog: log},
 	})
 	if err != nil {
 		return err

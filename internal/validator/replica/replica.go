@@ -158,6 +158,9 @@ func (r *Replica) runTick() {
 	r.voter.Rejoin.RepeatRequests(view, r.peers)
 	r.forks.ProbeGaps(view, r.peers.ListPeers())
 	r.forks.RepeatGreeting(view, r.peers.ListPeers(), r.log.GetApplied().Hash)
+	if view.HasResolvedFork && r.IsReady() {
+		r.forks.CheckEarlierReleases(view, r.peers.ListPeers())
+	}
 	r.server.RunTick(r.now)
 	r.repair.RunTick(r.now, r.peers.ListPeers())
 	r.snapshots.RunTick(view)

@@ -206,13 +206,16 @@ func (r *Replica) GetStatus() Status {
 	if len(view.KeptBlocks) > 0 {
 		status.KeptBlocks = maps.Clone(view.KeptBlocks)
 	}
+	status.IsRemoved = isRemoved(view, r.config.Name)
+	if status.Fork == nil && status.IsRemoved && !r.config.IsObserver {
+		status.Fork = r.forks.DescribeUnconfirmedRemoval()
+	}
 	if status.Fork != nil {
 		status.SigningDetail = status.Fork.String()
 	} else if !status.Signing {
 		status.SigningDetail = cmp.Or(r.snapshots.DescribeProgress(view), r.voter.DescribeSigning(view))
 	}
 	status.UnconfirmedHeight = r.forks.GetUnconfirmedHeight()
-	status.IsRemoved = isRemoved(view, r.config.Name)
 	status.HasFoundDuplicate = r.voter.Rejoin.HasFoundDuplicate()
 	status.UpcomingEpochs = listEpochsAbove(view, applied.Height)
 	status.SigningDelay = r.voter.GetSigningDelay()

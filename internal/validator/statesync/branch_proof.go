@@ -31,8 +31,8 @@ const (
 
 // BranchPolicy determines which offers need a proof of their branch, and whose confirmations are one.
 type BranchPolicy interface {
-	// FindResolution returns the resolution whose abandoned branch may have the snapshot that origin offers at height.
-	FindResolution(origin string, height uint64) (resolution wire.Resolution, exists bool)
+	// FindResolution returns the resolution whose abandoned branch may have origin's snapshot with header.
+	FindResolution(origin string, header *chain.Header, latestEpoch *chain.Epoch) (resolution wire.Resolution, exists bool)
 	// HasEnoughConfirmations reports whether one of confirmingPeers is honest, by the stakes of epoch.
 	HasEnoughConfirmations(epoch *chain.Epoch, confirmingPeers map[string]bool) bool
 }
@@ -75,7 +75,7 @@ type branchProof struct {
 // findUnprovenResolution returns the resolution whose kept branch offer must yet be proved to be on.
 func (s *Syncer) findUnprovenResolution(origin string, offer *Offer) (resolution wire.Resolution, exists bool) {
 	if s.config.BranchPolicy != nil {
-		resolution, exists = s.config.BranchPolicy.FindResolution(origin, offer.GetHeight())
+		resolution, exists = s.config.BranchPolicy.FindResolution(origin, offer.Manifest.GetHeader(), s.GetLatestEpoch())
 	}
 	return resolution, exists && resolution.BlockHash != offer.provenAncestor
 }
