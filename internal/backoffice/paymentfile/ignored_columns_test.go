@@ -61,6 +61,30 @@ func TestActionThatSaysNotToPayIsRefused(t *testing.T) {
 	}
 }
 
+func TestInflectedOrNegatedActionIsRefused(t *testing.T) {
+	for name, values := range map[string][]string{
+		"action":            {"deleted", "SKIPPED", "held", "Held for review", "revoked", "do not send", "don't pay"},
+		"instruction":       {"not yet", "not before Monday", "next week"},
+		"decision":          {"no", "N"},
+		"approval_decision": {"refused"},
+	} {
+		for _, value := range values {
+			requireProblems(t, readFurtherColumn(t, name, "pay", value), "line 3: the value")
+		}
+	}
+}
+
+func TestActionColumnWithoutACommandIsAccepted(t *testing.T) {
+	for name, values := range map[string][]string{
+		"instruction":     {"not provided", "Not applicable", "no", "do not call"},
+		"operation_name":  {"Block trade", "Deferred salary"},
+		"action_required": {"no"},
+		"action_code":     {"N"},
+	} {
+		requireProblems(t, readFurtherColumn(t, name, values...))
+	}
+}
+
 func TestOrdinaryFurtherColumnsAreAccepted(t *testing.T) {
 	for name, values := range map[string][]string{
 		"credit_days": {"30"}, "processing_time_ms": {"12"}, "payment_timezone": {"CET"}, "instrument": {"Draft"},

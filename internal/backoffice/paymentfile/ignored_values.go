@@ -19,6 +19,16 @@ var (
 	// withholdingAction matches the first word of a value in an actionColumn that says not to pay.
 	withholdingAction = regexp.MustCompile(`^(cancel(l?ation)?|canc|delete|del|remove|reject|decline|deny|void|revoke|` +
 		`recall|reverse|reversal|abort|stop|block|suspend|(with)?hold|wait|defer|postpone|skip|ignore|omit|exclude) `)
+	// withheldAction matches the participles of those words, except as the adjective of a name like "Deferred salary".
+	withheldAction = regexp.MustCompile(`^(to be )?(cancell?ed|deleted|removed|rejected|declined|denied|refused?|` +
+		`voided|revoked|recalled|reversed|aborted|stopped|blocked|suspended|(with)?held|deferred|postponed|skipped|` +
+		`ignored|omitted|excluded|withdrawn|paused?|discard(ed)?|deletion|removal|rejection|refusal|revocation|` +
+		`suspension|waiting) ($|(by|for|until|as|due|payment|row) )`)
+	// negatedAction matches the start of a value such as "do not send".
+	negatedAction = regexp.MustCompile(`^(do not|don t|dont|never|no) (` + paymentVerbs + `|payment|transfer|import) `)
+	// neutralAction matches the whole values that start like a withholdingAction or deferringValue, and are no command.
+	neutralAction = regexp.MustCompile(`^(not (provided|specified|stated|given|supplied|set|applicable|available)|` +
+		`block trade) $`)
 
 	affirmativeValue = regexp.MustCompile(`(?i)^(y|yes|t|true|x|1|ok|on|j|ja|oui|s[ií]|wahr|vrai|✓|✔)$`)
 	decliningValue   = regexp.MustCompile(`(?i)^(n|no|f|false|0|off|nein|non|nee|falsch|faux)$`)
@@ -59,7 +69,7 @@ type ignoredColumn struct {
 	label       string
 	needsNotice bool
 	// These say which patterns match the name.
-	isPeriodEnd, isTime, isPermission, isExclusion, isAction, isCode, isTerms, hasTimeUnit bool
+	isPeriodEnd, isTime, isPermission, isExclusion, isAction, isDecision, isCode, isTerms, hasTimeUnit bool
 	// isElapsedTime, if not nil, reports whether a value is a measured duration.
 	isElapsedTime func(value string) bool
 	// hasMark and hasBlank mean that a row so far has an affirmativeValue, and an empty one.
@@ -84,7 +94,8 @@ func newIgnoredCellChecker(rows *table, options Options, handler Handler) *ignor
 			isPermission: permissionColumn.MatchString(words), isExclusion: exclusionColumn.MatchString(words),
 			isTerms:     termsColumn.MatchString(words) && !statusNameColumn.MatchString(words),
 			hasTimeUnit: hasTimeUnit, isElapsedTime: buildElapsedTimeCheck(words),
-			isAction: actionColumn.MatchString(words),
+			isAction:   actionColumn.MatchString(words),
+			isDecision: strings.Contains(words, "decision ") && !strings.Contains(words, "required "),
 		})
 	}
 	for _, index := range rows.unnamedIndexes {
@@ -119,7 +130,7 @@ func (c *ignoredColumn) isWithholding(value string) bool {
 	case withheldStatus.MatchString(value), !c.isTerms && withheldTerms.MatchString(value):
 		return true
 	case c.isAction:
-		return withholdingAction.MatchString(splitName(value)) || deferringValue.MatchString(value)
+		return isWithholdingAction(value) || c.isDecision && value != "0" && decliningValue.MatchString(value)
 	case c.isExclusion:
 		return affirmativeValue.MatchString(value) || deferringValue.MatchString(value)
 	case c.isPermission:
@@ -128,6 +139,13 @@ func (c *ignoredColumn) isWithholding(value string) bool {
 		return c.hasMark && c.hasBlank || decliningValue.MatchString(value) || deferringValue.MatchString(value)
 	}
 	return false
+}
+
+// isWithholdingAction reports whether value says not to pay in any actionColumn.
+func isWithholdingAction(value string) bool {
+	words := splitName(value)
+	return !neutralAction.MatchString(words) && (withholdingAction.MatchString(words) ||
+		withheldAction.MatchString(words) || negatedAction.MatchString(words) || deferringValue.MatchString(value))
 }
 
 // isDeferring reports whether value may be a later time of payment. In a timeColumn, that is whatever is not certainly
