@@ -72,6 +72,9 @@ func (s *clientSession) submitOperations(
 		} else if outcome != expected || isReleasedHold(state) {
 			view := s.buildReceiptView(ctx, receipt)
 			s.addPaymentState(ctx, &view, state)
+			if isReleasedHold(state) {
+				view.Outcome = client.OutcomeReleased.String()
+			}
 			tally.Unexpected = append(tally.Unexpected, view)
 		}
 		return nil

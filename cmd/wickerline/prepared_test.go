@@ -212,6 +212,13 @@ func TestPreparedFileOfHoldsIsCountedByTheirStates(t *testing.T) {
 		output, exitCode := runClientCommand(t, profile, "prepared", action, path)
 		require.Equal(t, expected, output["outcomes"])
 		require.Equal(t, expectedExitCode, exitCode)
+		if exitCode == exitNotSettled {
+			require.NotEmpty(t, output["unexpected"])
+			for _, element := range output["unexpected"].([]any) {
+				view := element.(map[string]any)
+				require.Equal(t, view["hold_state"] == "hold_rejected", view["outcome"] == "released", view)
+			}
+		}
 	}
 	var holds, rejects []client.Operation
 	for range 4 {
