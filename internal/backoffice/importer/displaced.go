@@ -33,14 +33,14 @@ func (r *receivedPayments) findDisplacedOriginals(
 		if err != nil {
 			return nil, err
 		}
-		if isApplied {
-			displaced = append(displaced, payment)
-		}
 		isEnded, err := r.mayBeReportedAsEnded(s, payment, selected)
 		if err != nil {
 			return nil, err
 		}
-		if (s.predatesPayment(selected) || isEnded) && !s.predatesPayment(payment) {
+		if isApplied || isEnded {
+			displaced = append(displaced, payment)
+		}
+		if s.predatesPayment(selected) && !s.predatesPayment(payment) {
 			isEligible, err := r.isEligibleAtCreation(s, payment)
 			if err != nil {
 				return nil, err
@@ -57,10 +57,13 @@ func (r *receivedPayments) findDisplacedOriginals(
 }
 
 // mayBeReportedAsEnded reports whether an import of the answer s, before selected arrived, may have found that hold had
-// ended. Such an import leaves no record for mayBeApplied.
+// ended. Such an import leaves no record for mayBeApplied. hold may follow the CreDtTm of s, which can be read early.
 func (r *receivedPayments) mayBeReportedAsEnded(s *originalSearch, hold, selected *history.Payment) (bool, error) {
-	if !s.isAnswer() || !s.mayPredatePayment(selected) {
+	if !s.isAnswer() || !s.mayPredatePayment(selected) || len(s.selectConsistentOriginals([]*history.Payment{hold})) == 0 {
 		return false, nil
+	}
+	if isEligible, err := r.isEligibleAtCreation(s, hold); err != nil || !isEligible {
+		return false, err
 	}
 	end, err := r.options.Index.FindHoldEnd(&hold.Entry)
 	if err != nil {

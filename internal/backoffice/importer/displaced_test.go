@@ -145,11 +145,13 @@ func TestRepeatedPublicReturnDoesNotSelectAPaymentFromTheSecondOfItsCreationTime
 	f.requireCredited(700)
 }
 
+var holdEndActions = map[string]func(*fixture){
+	"expired":  func(f *fixture) { f.advanceTime(2 * time.Hour) },
+	"rejected": func(f *fixture) { f.rejectHold(firstUETRText) },
+}
+
 func TestRepeatedAnswerToAnEndedHoldDoesNotAcceptAHoldFromTheSecondOfItsCreationTime(t *testing.T) {
-	for name, endHold := range map[string]func(*fixture){
-		"expired":  func(f *fixture) { f.advanceTime(2 * time.Hour) },
-		"rejected": func(f *fixture) { f.rejectHold(firstUETRText) },
-	} {
+	for name, endHold := range holdEndActions {
 		t.Run(name, func(t *testing.T) {
 			f := startXMLFixture(t)
 			f.options.IsHeld = true
@@ -160,6 +162,28 @@ func TestRepeatedAnswerToAnEndedHoldDoesNotAcceptAHoldFromTheSecondOfItsCreation
 			require.Equal(t, "held", f.importAsOtherPayer(f.buildPayment("a", secondSeriesPayment, "7")))
 			require.Contains(t, f.importText(answer), "fits 2 payments")
 			f.requireCredited(0)
+		})
+	}
+}
+
+func TestRepeatedAnswerToAnEndedHoldWithAnEarlyCreationTimeDoesNotAcceptALaterHold(t *testing.T) {
+	for name, endHold := range holdEndActions {
+		t.Run(name, func(t *testing.T) {
+			f := startXMLFixture(t)
+			f.options.IsHeld = true
+			require.Equal(t, "held", f.importText(f.buildPayment("a", firstSeriesPayment, "1")))
+			endHold(f)
+			f.advanceTimeAsPayee(time.Minute)
+			createdAt := f.getTime().Add(-zonelessError)
+			answer := buildAnswersAt(createdAt, secondReferences+"<TxSts>ACCP</TxSts>")
+			require.Contains(t, f.importText(answer), "rejected hold_released")
+			require.Equal(t, "held", f.importAsOtherPayer(f.buildPayment("a", secondSeriesPayment, "7")))
+			require.Contains(t, f.importText(answer), "fits 2 payments")
+			f.requireCredited(0)
+
+			uniqueReferences := secondReferences + strings.ReplaceAll(secondUETR, "UETR", "OrgnlUETR")
+			require.Equal(t, "settled", f.importText(buildAnswersAt(createdAt, uniqueReferences+"<TxSts>ACCP</TxSts>")))
+			f.requireCredited(700)
 		})
 	}
 }
