@@ -12,12 +12,15 @@ import (
 )
 
 func TestRejectedFileIsPendingAfterPruning(t *testing.T) {
-	for _, isAtomic := range []bool{false, true} {
+	for _, c := range []struct {
+		isAtomic     bool
+		secondAmount string
+	}{{false, "30000"}, {true, "30000"}, {true, "0.25"}} {
 		f := startXMLFixtureWith(t, apitest.Options{Store: store.Options{SegmentBytes: 4096}})
-		f.options.IsAtomic = isAtomic
+		f.options.IsAtomic = c.isAtomic
 		createdAt := f.getTime().Add(-time.Minute)
 		text := csvHeader + buildRow("first", createdAt, debitAccount, creditAccount, "20000,EUR") +
-			buildRow("second", createdAt, debitAccount, creditAccount, "30000,EUR")
+			buildRow("second", createdAt, debitAccount, creditAccount, c.secondAmount+",EUR")
 		require.Equal(t, "rejected insufficient_funds, rejected insufficient_funds", f.importText(text))
 		f.passTime(10 * day)
 		for range 50 {
