@@ -69,12 +69,14 @@ func (r *run) recordFinding(ctx context.Context, i *instruction, best finding) (
 	// The copy has the ID that is paid, so that a lookup of the instruction's own ID never says that it has failed.
 	_, err := r.submitCopy(ctx, i, best.candidate)
 	_, isRefused := errors.AsType[*client.RefusedCopyError](err)
+	// No later import can record a file that is too old, or a payment for which submitCopy has no form.
+	canRetryCopy := i.submittedAtMs >= r.file.horizonMs && (isRefused || r.canSendExpiredCopy(i))
 	switch {
 	case errors.Is(err, client.ErrPruned), errors.Is(err, client.ErrUnreadableOriginal):
 		return best.Result, nil // A block has the copy, as a conflict.
 	case !isRefused && !errors.Is(err, errNoCopy):
 		return best.Result, err
-	case best.candidate == &i.own && best.operation.EncryptedDetails == "":
+	case best.candidate == &i.own && best.operation.EncryptedDetails == "" && !canRetryCopy:
 		return best.Result, nil // It was paid with a public memo, as above.
 	}
 	return i.buildPendingResult(ReasonPossibleDuplicate, fmt.Sprintf(
@@ -134,10 +136,22 @@ func (r *run) canSendExpiredCopy(i *instruction) bool {
 	return i.original == nil && r.file.protocol.HasPaymentOperations
 }
 
+// isCorrectedPublicRow reports whether q is a public CSV row without a precondition, and each record under its UETR has
+// other accounts or another memo. Only the journal can show that the conflict of q has no TxId, and findJournaledForms
+// takes q for none of those records.
+func (f *File) isCorrectedPublicRow(q *paymentQuery) bool {
+	isPublicRow := f.hasPublicMemos && !f.protocol.HasPreconditions && q.payment.UETR != 0 && q.payment.Content == 0
+	return isPublicRow && !f.options.IsPrepared && q.own.relation == identity.Unclear &&
+		!slices.ContainsFunc(q.records, func(earlier record) bool {
+			return earlier.ID == q.own.id && earlier.Summary == q.payment.Summary
+		})
+}
+
 // adoptCopyTime gives a public CSV row, whose UETR another payment has consumed, the creation time that submitCopy sends
 // under protocol 1. The journal recognizes the row's conflict only by that time.
 func (f *File) adoptCopyTime(q *paymentQuery) {
-	isConflictingRow := q.payment.UETR != 0 && q.payment.Content == 0 && q.own.relation == identity.Different
+	isConflictingRow := q.payment.UETR != 0 && q.payment.Content == 0 && q.own.relation == identity.Different ||
+		f.isCorrectedPublicRow(q)
 	if f.protocol.HasPaymentOperations || !f.hasPublicMemos || f.options.IsPrepared || !isConflictingRow {
 		return
 	}

@@ -281,7 +281,7 @@ func (s recordSearch) spoolJournalRecords(q *paymentQuery) error {
 	// CSV row with a UETR, that it had no TxId.
 	isUnproven := q.own.isConsumed() && !q.isJournaled && slices.ContainsFunc(q.records, func(earlier record) bool {
 		mayHideTransactionID := q.payment.UETR != 0 && q.payment.Content == 0 && earlier.Content == 0 &&
-			earlier.relation != identity.Different
+			earlier.relation != identity.Different && !s.isCorrectedPublicRow(q)
 		return earlier.ID == q.own.id && (mayHideTransactionID ||
 			earlier.relation == identity.Unclear && !q.payment.IsComparableWith(&earlier.Identity))
 	})

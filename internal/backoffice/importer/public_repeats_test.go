@@ -92,6 +92,23 @@ func TestFirstMachineDoesNotSubmitACorrectedExportWithANewUETROrAfterARejection(
 	}
 }
 
+func TestCorrectedPublicExportWithAFutureCreationTimeIsPendingUntilItsCopy(t *testing.T) {
+	runWithPublicMemos(t, []uint32{chain.ProtocolV2, chain.ProtocolV4}, func(f *fixture) {
+		require.Equal(f.t, "settled", f.importText(buildExport(f.getTime().Add(-time.Hour), transactionID+firstUETR, "1")))
+		firstMachine := f.machine
+		f.moveToAnotherMachine()
+		createdAt := f.getTime().Add(time.Hour)
+		corrected := changeCustomer(buildExport(createdAt, transactionID+firstUETR, "1"))
+		require.Equal(f.t, "pending possible_duplicate", f.importText(corrected))
+		f.passTime(2 * time.Hour)
+		f.publishMemos()
+		require.Equal(f.t, "settled earlier", f.importText(corrected))
+		f.machine = firstMachine
+		require.Equal(f.t, possibleDuplicate, f.importText(strings.Replace(corrected, firstUETR, secondUETR, 1)))
+		f.requireCredited(100)
+	})
+}
+
 func TestJournalDoesNotHideATransactionIDThatAnotherMachineAdded(t *testing.T) {
 	for _, isFirstFormCSV := range []bool{false, true} {
 		t.Run(fmt.Sprint("CSV ", isFirstFormCSV), func(t *testing.T) {
