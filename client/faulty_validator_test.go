@@ -135,6 +135,8 @@ func TestSharedFaultyValidatorCases(t *testing.T) {
 				t,
 				runCase(ctx, t, apitest.NewClient(t, faulty.GetClientConfig(faulty.FaultyEndpoint)), faulty),
 			)
+			// The first client still resends its batch, which changes the state of its faulty validator.
+			faulty = faultyvalidator.Start(t, name)
 			withHonest := faulty.GetClientConfig(faulty.FaultyEndpoint, faulty.HonestEndpoint)
 			require.NoError(t, runCase(t.Context(), t, apitest.NewClient(t, withHonest), faulty))
 		})

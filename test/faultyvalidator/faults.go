@@ -218,6 +218,9 @@ func onForgedEpoch(getHeights func(*Case) (height, startHeight uint64)) fault {
 		s.listEpochChanges = func(
 			ctx context.Context, request *apiv1.ListEpochChangesRequest,
 		) (*apiv1.ListEpochChangesResponse, error) {
+			if request.GetAfterNumber() == 0 { // A new client is not current, whatever an earlier one has submitted.
+				isForging.Store(false)
+			}
 			if request.GetAfterNumber() != 1 || !isForging.Load() {
 				return c.honest.ListEpochChanges(ctx, request)
 			}
