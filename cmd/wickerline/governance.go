@@ -188,6 +188,12 @@ func newGovernanceCheckCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		// The checks below can fail because the change has applied, or has expired since.
+		if digest := change.ComputeDigest(); snapshot.State.HasAppliedChange(digest) {
+			return exitCodeError{
+				fmt.Errorf("the change would be rejected: change %s is already applied", digest), exitNegativeAnswer,
+			}
+		}
 		if err := operator.CheckPeerAddresses(snapshot.State, change.Actions, snapshot.Height+1); err != nil {
 			return exitCodeError{err, exitNegativeAnswer}
 		}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
@@ -91,6 +92,15 @@ func TestChangeThatAnotherProgramHasAppliedIsNotReportedAsRejected(t *testing.T)
 	t.Parallel()
 	network, path := applyChangeWithSDK(t, 1, "other-%x")
 	requireOutcome(t, "pending", exitPending, network.Members[0].GetProfilePath(), "governance", "submit", path)
+}
+
+func TestCheckConfirmsAnAppliedChangeWhoseActionsAreNoLongerValid(t *testing.T) {
+	t.Parallel()
+	network, path := applyChangeWithSDK(t, 1, "other-%x")
+	require.EventuallyWithT(t, func(collector *assert.CollectT) {
+		_, err := devnettest.RunCommand(t, "governance", "check", path, "--admin", network.Validators[0].AdminAddress)
+		assert.ErrorContains(collector, err, "is already applied")
+	}, devnettest.Timeout, 100*time.Millisecond)
 }
 
 func TestAppliedChangeIsNotReportedAsRejectedThroughAFaultyOrEarlierValidator(t *testing.T) {
