@@ -7,6 +7,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The validator does not answer. Read its log."
+      - alert: WickerlineCrashLoop
+        # Each restart resets the "for" of the other rules.
+        expr: changes(process_start_time_seconds{job="wickerline"}[10m]) > 3
+        labels: {severity: critical}
+        annotations:
+          summary: "The validator has restarted more than 3 times in 10 minutes. Read its log."
       - alert: WickerlineFork
         expr: wickerline_fork_detected == 1
         labels: {severity: critical}

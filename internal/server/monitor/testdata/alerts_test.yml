@@ -41,6 +41,18 @@ tests:
         exp_samples:
           - {labels: '{alertname="WickerlineProtocolScheduled"}', value: 1}
       - {expr: ALERTS, eval_time: 24m, exp_samples: []}
+  - name: a crash loop alerts until it has ended, and an upgrade with a rollback does not
+    interval: 10s
+    input_series:
+      - series: 'process_start_time_seconds{job="wickerline", instance="loop"}'
+        values: 0 stale 15 stale 35 stale 55 stale 75x80
+      - {series: 'process_start_time_seconds{job="wickerline", instance="rollback"}', values: 0 stale 15 stale 35x84}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 90s
+        exp_samples:
+          - {labels: '{alertname="WickerlineCrashLoop", instance="loop"}', value: 1}
+      - {expr: ALERTS, eval_time: 12m, exp_samples: []}
   - name: a duplicate that has ended
     interval: 10s
     input_series:
