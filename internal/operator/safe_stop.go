@@ -25,7 +25,7 @@ const (
 //
 // From the first safe verdict it reserves the stop, and the last one counts only the peers that have acknowledged that.
 // So of two concurrent callers at least one counts the other as stopped. A caller whose verdict turns unsafe ends its
-// reservation, and waits for a random time.
+// reservation, and waits for a random time. Its next safe verdict restarts the count of confirmationHeights.
 func ConfirmSafeToStop(
 	ctx context.Context, address string, marginStake uint64, timeout time.Duration,
 ) (monitor.StopVerdict, error) {
@@ -56,6 +56,7 @@ func ConfirmSafeToStop(
 			reservedAt = time.Time{}
 		case reservedAt.IsZero():
 			reservedAt = time.Now()
+			requiredHeight = 0
 		}
 		report, err := monitor.FetchReport(ctx, address)
 		if err != nil {

@@ -7,10 +7,12 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/operator"
 	"github.com/wickerline/wickerline/internal/server/monitor"
 )
@@ -61,6 +63,25 @@ func TestStopNeedsTheAcknowledgementsOfThePeersThatItCounts(t *testing.T) {
 			require.Equal(t, verdict.Safe, isReserved.Load())
 		})
 	}
+}
+
+// Each report of the mock validator is one height above the previous one.
+func TestUnsafeVerdictRestartsTheConfirmationOfAStop(t *testing.T) {
+	t.Parallel()
+	const failureHeight, recoveryHeight = 3, 12
+	var height atomic.Uint64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodGet {
+			report := buildVotingReport(4, height.Add(1))
+			report.Validators[1].IsSlow = report.Height >= failureHeight && report.Height < recoveryHeight
+			assert.NoError(t, json.NewEncoder(w).Encode(report))
+		}
+	}))
+	defer server.Close()
+	verdict, err := operator.ConfirmSafeToStop(t.Context(), server.Listener.Addr().String(), 0, time.Hour)
+	require.NoError(t, err)
+	require.True(t, verdict.Safe, verdict.Reason)
+	require.Greater(t, height.Load(), uint64(recoveryHeight+chain.MaxPipelineDepth+3))
 }
 
 // buildVotingReport returns the report of firm-0 among validatorCount voting validators of stake 1.

@@ -140,6 +140,35 @@ func (s scenario) evaluateStop(index int) monitor.StopVerdict {
 	return report.EvaluateStop(0).RequireAcknowledgements()
 }
 
+func TestSafeToStopCountsASlowLinkUntilItRecovers(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		siteCount int
+		delay     time.Duration
+		isSlow    bool
+	}{
+		"2 s between sites":    {4, 2 * time.Second, true},
+		"2 s within a site":    {1, 2 * time.Second, true},
+		"15 s within a site":   {1, 15 * time.Second, true},
+		"200 ms between sites": {4, 200 * time.Millisecond, false},
+		"200 ms within a site": {1, 200 * time.Millisecond, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startPartialPartition(t, testCase.siteCount, linkFault{delay: testCase.delay})
+			for range 10 {
+				verdict := s.evaluateStop(0)
+				require.False(t, testCase.isSlow && verdict.Safe, verdict.Reason)
+				require.Equal(t, testCase.isSlow, s.getPeerStatus(0, 1).UnreachablePeers.Has(3))
+			}
+			s.network.faults = nil
+			s.runFor(25 * time.Second)
+			verdict := s.evaluateStop(0)
+			require.True(t, verdict.Safe, verdict.Reason)
+		})
+	}
+}
+
 // omitUnreachablePeers gives the peers of validator 0 the status of an earlier release, which reports none.
 func omitUnreachablePeers(s scenario) {
 	s.rewriteTo(s.machines[0], func(_ *machine, message wire.Message) wire.Message {

@@ -31,6 +31,7 @@ type liveness struct {
 	// confirmedID is the latest detector.confirmation.id that the peer has answered, at confirmedHeight.
 	confirmedID     uint32
 	confirmedHeight uint64
+	probeTimer      probeTimer
 }
 
 // detector is the one failure detector. It works by time, so a stalled chain does not blind it.
@@ -145,6 +146,7 @@ func (d *detector) buildProbe(view component.View) wire.Probe {
 func (d *detector) checkPeer(view component.View, p *Peer) *probe {
 	sent := d.startProbe(view.Now, d.epoch.GetSiteIndex(p.index))
 	sent.peer, p.check = p, sent
+	p.probeTimer.recordProbe(sent)
 	request := d.buildProbe(view)
 	request.RequestID = sent.id
 	d.env.SendControl(p.Name, &request)
@@ -185,6 +187,7 @@ func (d *detector) probeSite(view component.View, site int) {
 
 // handleAnswer returns the round trip of the probe with id to p, or 0 if there is no such probe.
 func (d *detector) handleAnswer(view component.View, p *Peer, id uint32) time.Duration {
+	p.probeTimer.recordAnswer(view.Now, id)
 	if id == d.confirmation.id && id != p.confirmedID {
 		p.confirmedID = id
 		p.confirmedHeight = p.Height

@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -13,6 +14,48 @@ import (
 // reachabilityInterval is the minimum time between two announcements of unreachable peers.
 const reachabilityInterval = 2 * time.Second
 
+// unreachableRoundTrip is the round trip from which a peer is reported as unreachable.
+const unreachableRoundTrip = time.Second
+
+// probeTimer measures the round trip to one peer, one probe at a time. The detector cannot: it replaces an overdue
+// probe, and then ignores the answer. Only operators' reports use it.
+type probeTimer struct {
+	pendingProbe  *probe
+	lastRoundTrip time.Duration
+}
+
+func (t *probeTimer) recordProbe(sent *probe) {
+	if t.pendingProbe == nil {
+		t.pendingProbe = sent
+	}
+}
+
+// recordAnswer also accepts the id of a later probe, since pendingProbe may have been dropped. IDs wrap around.
+func (t *probeTimer) recordAnswer(now time.Duration, id uint32) {
+	if t.pendingProbe != nil && id-t.pendingProbe.id <= math.MaxInt32 {
+		t.lastRoundTrip = now - t.pendingProbe.sentAt
+		t.pendingProbe = nil
+	}
+}
+
+// getRoundTrip returns lastRoundTrip, or the age of pendingProbe if that is greater.
+func (t *probeTimer) getRoundTrip(now time.Duration) time.Duration {
+	if t.pendingProbe == nil {
+		return t.lastRoundTrip
+	}
+	return max(t.lastRoundTrip, now-t.pendingProbe.sentAt)
+}
+
+// hasSlowRoundTrip reports whether the round trip to p or to its site is at least unreachableRoundTrip. Only a
+// suspected peer is probed often enough for its own measurement to be current.
+func (d *detector) hasSlowRoundTrip(now time.Duration, p *Peer) bool {
+	if p.index == component.NoValidator {
+		return false
+	}
+	return d.links[d.epoch.GetSiteIndex(p.index)].getRoundTrip(now) >= unreachableRoundTrip ||
+		p.hasFailedProbe && p.probeTimer.getRoundTrip(now) >= unreachableRoundTrip
+}
+
 // reachability is the latest sample of the validators that this one does not reach. Only operators' reports use it.
 type reachability struct {
 	epochNumber        uint64
@@ -21,10 +64,11 @@ type reachability struct {
 	nextAnnouncementAt monotonic.Optional
 }
 
-// SampleUnreachablePeers records and returns the validators of view.Epoch that are disconnected or do not answer.
+// SampleUnreachablePeers records and returns the validators of view.Epoch that are disconnected, silent or slow.
 func (t *Table) SampleUnreachablePeers(view component.View) (unreachablePeers chain.Bitmap) {
 	for index, validator := range view.Epoch.Validators {
-		if p := t.FindPeer(validator.Name); index != view.Self && (p == nil || p.IsSilent(view)) {
+		p := t.FindPeer(validator.Name)
+		if index != view.Self && (p == nil || p.IsSilent(view) || t.hasSlowRoundTrip(view.Now, p)) {
 			unreachablePeers.Set(index)
 		}
 	}

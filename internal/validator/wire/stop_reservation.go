@@ -51,7 +51,7 @@ type StopAcknowledgement struct {
 	IsSlow bool
 	// EpochNumber identifies the epoch whose validator indexes UnreachablePeers holds.
 	EpochNumber uint64
-	// UnreachablePeers are disconnected from the sender, or do not answer it.
+	// UnreachablePeers are disconnected from the sender, or do not answer it within a second.
 	UnreachablePeers chain.Bitmap
 }
 
