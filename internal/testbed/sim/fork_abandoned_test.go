@@ -189,3 +189,27 @@ func TestRemovedFirmWithoutTheForkHeightReportsAForkOnlyOnTheAbandonedBranch(t *
 		})
 	}
 }
+
+// The holder was down during the resolution, and lacks its height. Its peers then show it a conflict above ThroughHeight.
+func TestEvidenceAboveAnUnknownBranchDoesNotMakeItsHolderAFollower(t *testing.T) {
+	t.Parallel()
+	s, holder := buildFork(t, newPrunableConfig(), 10*time.Second, 4*time.Minute)
+	holder.start()
+	resolution := s.findFirstDifference(holder, s.machines[0])
+	resolution.ThroughHeight = resolution.Height
+	s.killAll()
+	s.startWithResolution(resolution, s.machines[0], s.machines[1], s.machines[3])
+	s.requireKeptBranchCommits(holder)
+	s.rewriteTo(s.machines[0], func(from *machine, message wire.Message) wire.Message {
+		if announcement, isAnnouncement := message.(*wire.Resolutions); isAnnouncement && from == holder {
+			require.Empty(t, announcement.List)
+		}
+		return message
+	})
+	holder.start()
+	s.pruneAboveFork(holder, resolution.Height)
+	s.requireKeptBranchCommits(holder)
+	summary := holder.process.replica.GetStatus().Fork
+	require.NotNil(t, summary)
+	require.Greater(t, summary.Height, resolution.Height, "the holder must have recorded evidence")
+}

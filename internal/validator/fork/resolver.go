@@ -214,7 +214,8 @@ func (r *Resolver) ListFollowed() []wire.Resolution {
 	summary := r.GetSummary()
 	followed := slices.DeleteFunc(slices.Clone(r.resolutions), func(resolution wire.Resolution) bool {
 		return !r.checkedHeights[resolution.Height] || resolution.Height == r.unannouncedHeight ||
-			summary != nil && summary.Height <= resolution.Height
+			summary != nil && summary.Height <= resolution.Height ||
+			r.unknownBranch != nil && r.unknownBranch.Height <= resolution.Height // summary may be higher evidence.
 	})
 	return followed[max(0, len(followed)-wire.MaxResolutions):]
 }
