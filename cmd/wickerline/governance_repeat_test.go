@@ -122,6 +122,7 @@ func TestAppliedChangeIsNotReportedAsRejectedThroughAFaultyOrEarlierValidator(t 
 		require.Equal(t, "pending", output["outcome"], name)
 		require.Equal(t, exitPending, exitCode, name)
 	}
+	requireOutcome(t, "pending", exitPending, member.GetProfilePath(), "governance", "submit", path)
 }
 
 // The ledger gives the same answers for an expired change whose record it has deleted as for one that never applied.
