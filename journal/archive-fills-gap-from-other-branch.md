@@ -16,6 +16,7 @@ stored child has another parent. A faulty peer can still serve both branches of 
 **Rejected.** `resolve-fork` could refuse a log with a gap above the kept block. But that validator may be the only one with the kept state, so it is accepted and waits for a peer.
 
 **Cost.** Up to three more requests for one block, per peer and extent. A peer that has not passed the gap is no source until it has. So the peers of the earlier tests
-now also have a block above the gap; their assertions are unchanged.
+now also have a block above the gap; their assertions are unchanged. The forging peers of `TestTheScanFindsDamageAndNoForgeryRepairsIt` were missed at first:
+the filter excluded them, so the test passed without the ascent's comparison with the stored child. They now serve the true tip, and that mutation fails it again.
 
 **Tests.** `TestArchiveFillsNoGapFromAPeerOnAnotherBranch` and `TestFaultyPeerCannotCloseAGapWithAKeptBlockThatIsNotTheStoredParent`.

@@ -53,12 +53,16 @@ func (s *Server) readCommit(height uint64) (*chain.Header, []byte, *apiv1.Refusa
 
 // checkBranchConfirmed returns a refusal if the stored block at height may be of an abandoned branch.
 func (b *Backend) checkBranchConfirmed(height uint64) *apiv1.Refusal {
-	unconfirmedHeight := b.GetStatus().UnconfirmedHeight
-	if base, _ := b.Store.GetRange(); height < base || height > unconfirmedHeight {
+	status := b.GetStatus()
+	base, _ := b.Store.GetRange()
+	if height >= base && status.UnlinkedRanges.ContainsHeight(height) {
+		return newRefusal(codeNotReady, "this validator cannot link its block %d to the kept branch of a resolved fork", height)
+	}
+	if height < base || height > status.UnconfirmedHeight {
 		return nil
 	}
 	return newRefusal(codeNotReady, "peers have not confirmed this validator's blocks through height %d, "+
-		"which precede a snapshot", unconfirmedHeight)
+		"which precede a snapshot", status.UnconfirmedHeight)
 }
 
 func (s *Server) convertStoreError(height uint64, err error) *apiv1.Refusal {

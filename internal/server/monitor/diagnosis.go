@@ -72,8 +72,9 @@ func (r *Report) diagnose() []Finding {
 		return findings
 	}
 	if r.Fork != nil && r.Fork.IsBranchUnknown {
-		findings.add(SeverityCritical, "fork", "This validator has stopped because %s. If such a peer is connected and "+
-			"that lasts, stop this validator, rename its data directory, and start it with an empty one.", r.Fork)
+		findings.add(SeverityCritical, "fork", "This validator has stopped because %s. Its last block is %s, at "+
+			"height %d. Keep its data, which may be the only copy of the kept state or of an archive's blocks. If "+
+			"this lasts, follow \"Unknown branch\" in the runbook for forks.", r.Fork, r.Fork.TipBlock, r.Fork.TipHeight)
 		return findings
 	}
 	if r.Fork != nil { // Every other finding would be its consequence.

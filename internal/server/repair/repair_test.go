@@ -155,7 +155,9 @@ func TestTheScanFindsDamageAndNoForgeryRepairsIt(t *testing.T) {
 	runWithFixture(t, 1, 0, func(f *fixture) {
 		alterFirst := func(alter func(*store.StoredBlock, uint64)) func(*response) bool {
 			return func(answer *response) bool {
-				alter(&answer.blocks[0], answer.height)
+				if answer.height < blockCount { // The true tip passes the branch filter, so the ascent gets each forgery too.
+					alter(&answer.blocks[0], answer.height)
+				}
 				return true
 			}
 		}

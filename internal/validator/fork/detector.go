@@ -171,6 +171,9 @@ func (d *Detector) sendEvidence(view component.View, p *peers.Peer) {
 }
 
 func (d *Detector) sendProbe(name string, height uint64) {
+	if d.ListUnlinkedRanges().ContainsHeight(height) { // The peer may take it for a confirmation.
+		return
+	}
 	d.env.RunAsync(func() func(component.View) {
 		certificate, err := d.blockLog.ReadCertificate(height)
 		if err != nil {
@@ -214,7 +217,11 @@ func (d *Detector) HandleTip(view component.View, sender *peers.Peer, tip *wire.
 	d.findConflict(view, sender, *tip, func(_ component.View, state *peerState, local chain.Commit) {
 		d.env.SendControl(sender.Name, &wire.ConflictingCommit{Commit: local})
 		d.startSearch(state, tip.Height, false)
-	}, func(view component.View) { d.confirmBranch(view, sender, tip) })
+	}, func(view component.View) {
+		if !d.ListUnlinkedRanges().ContainsHeight(tip.Height) {
+			d.confirmBranch(view, sender, tip)
+		}
+	})
 }
 
 // HandleConflictingCommit takes the answer to a wire.Tip, which is a block of the sender's own chain.

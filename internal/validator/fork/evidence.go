@@ -32,6 +32,19 @@ type Summary struct {
 	// IsBranchUnknown means that they have kept the first block, and that this validator cannot read its own at Height,
 	// or has a gap above it.
 	IsBranchUnknown bool `json:"is_branch_unknown,omitempty"`
+	// TipHeight and TipBlock identify the ledger if IsBranchUnknown. The members can keep that block with resolve-fork.
+	TipHeight uint64     `json:"tip_height,omitempty"`
+	TipBlock  chain.Hash `json:"tip_block,omitzero"`
+}
+
+// AddTip returns summary, which may be nil, or a copy with the tip if its branch is unknown.
+func AddTip(summary *Summary, height uint64, hash chain.Hash) *Summary {
+	if summary != nil && summary.IsBranchUnknown {
+		summary = new(*summary)
+		summary.TipHeight = height
+		summary.TipBlock = hash
+	}
+	return summary
 }
 
 // AddGapStatus returns summary, which may be nil, or a copy with HasGapAbove if blockLog has such a gap.

@@ -41,6 +41,8 @@ type Log struct {
 	// that has not stopped may accept only the latter, if keys have changed in between.
 	evidence, firstEvidence *wire.Fork
 	summary                 *Summary
+	// unprovenRanges holds the results of Resolver.recordUnprovenRange.
+	unprovenRanges HeightRanges
 }
 
 func buildPath(height uint64, suffix string) string {
@@ -75,6 +77,9 @@ func Open(directory disk.FS, configured ...wire.Resolution) (*Log, error) {
 				return nil, err
 			}
 		}
+	}
+	if err := l.readUnprovenRanges(); err != nil {
+		return nil, err
 	}
 	heights, err := listHeights(directory, evidenceSuffix, l.legacyHeight+1)
 	if err != nil {
@@ -153,7 +158,7 @@ func (l *Log) retireEvidence(minHeight uint64) error {
 		err = l.fs.SyncDirectory(Directory)
 	}
 	if err == nil && l.summary != nil && l.summary.Height >= minHeight {
-		*l = Log{fs: l.fs, legacyHeight: l.legacyHeight, resolutions: l.resolutions}
+		*l = Log{fs: l.fs, legacyHeight: l.legacyHeight, resolutions: l.resolutions, unprovenRanges: l.unprovenRanges}
 	}
 	return err
 }

@@ -338,7 +338,7 @@ func (r *Resolver) recordKeptBranch(view component.View, resolution wire.Resolut
 		r.unannouncedHeight = 0
 	}
 	r.nextAnnouncement = view.Now
-	r.env.RecordFailure(r.markChecked(resolution))
+	r.env.RecordFailure(r.saveConfirmation(resolution))
 }
 
 // confirmBranch takes a peer's tip that is also a local block. From a follower, and above every gap, it ends

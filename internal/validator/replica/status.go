@@ -67,6 +67,8 @@ type Status struct {
 	Fork *fork.Summary
 	// UnconfirmedHeight is the height through which the stored blocks may be of an abandoned branch, or 0.
 	UnconfirmedHeight uint64
+	// UnlinkedRanges holds the heights of the stored blocks that no hash chain links to the kept branch of a fork.
+	UnlinkedRanges fork.HeightRanges
 	// KeptBlocks is a copy of component.View.KeptBlocks, or nil if no fork is resolved.
 	KeptBlocks map[uint64]chain.Hash
 
@@ -210,12 +212,14 @@ func (r *Replica) GetStatus() Status {
 	if status.Fork == nil && status.IsRemoved && !r.config.IsObserver {
 		status.Fork = r.forks.DescribeUnconfirmedRemoval()
 	}
+	status.Fork = fork.AddTip(status.Fork, applied.Height, applied.Hash)
 	if status.Fork != nil {
 		status.SigningDetail = status.Fork.String()
 	} else if !status.Signing {
 		status.SigningDetail = cmp.Or(r.snapshots.DescribeProgress(view), r.voter.DescribeSigning(view))
 	}
 	status.UnconfirmedHeight = r.forks.GetUnconfirmedHeight()
+	status.UnlinkedRanges = r.forks.ListUnlinkedRanges()
 	status.HasFoundDuplicate = r.voter.Rejoin.HasFoundDuplicate()
 	status.UpcomingEpochs = listEpochsAbove(view, applied.Height)
 	status.SigningDelay = r.voter.GetSigningDelay()

@@ -110,7 +110,8 @@ func (v *Voter) AdvanceForkFailover(view component.View) {
 			v.remote.isCalling = false
 			if errors.Is(err, component.ErrSignerInUse) {
 				v.env.RecordFailure(fmt.Errorf("this machine's blocks are not confirmed to be on the kept branch of a "+
-					"resolved fork; rename its data directory, and start it with an empty one: %w", err))
+					"resolved fork; unless it is an archive, rename its data directory, and start it with an empty one: %w",
+					err))
 			}
 		}
 	})
