@@ -119,19 +119,26 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [one-machine-scenarios](one-machine-scenarios.md) | What did it take for every scenario to pass with 120 validators on one machine? |
 | [launcher-settings](launcher-settings.md) | What does the launcher set for validators that share cores, and what does it gain? |
 | **Bugs** | |
+| [abandoned-snapshot-above-through-height](abandoned-snapshot-above-through-height.md) | A snapshot of the abandoned branch was installed above the resolved heights |
 | [abandoned-stream-occupies-link](abandoned-stream-occupies-link.md) | An abandoned Go stream occupied a slow link |
 | [abandoned-temporary-files](abandoned-temporary-files.md) | Killed commands left temporary files, and a new profile was not synced |
 | [abandoned-validator-stops-kept-observer](abandoned-validator-stops-kept-observer.md) | A validator of the abandoned branch stopped an observer of the kept branch |
 | [abandoned-validator-with-rotated-key-never-stops](abandoned-validator-with-rotated-key-never-stops.md) | A validator that rotated its key on the abandoned branch reported no fork |
 | [accepted-long-hold-cannot-be-returned](accepted-long-hold-cannot-be-returned.md) | A hold that had just been accepted could not be returned by file |
 | [account-list-misstates-height](account-list-misstates-height.md) | A page of accounts had several heights |
+| [action-column-is-ignored](action-column-is-ignored.md) | A row with `cancel` under `action` was paid |
+| [action-column-misses-inflected-values](action-column-misses-inflected-values.md) | Rows with `deleted` or `do not send` under `action` were paid |
 | [added-txid-of-public-payment-unrecorded](added-txid-of-public-payment-unrecorded.md) | A TxId that was added to a public payment was paid again |
 | [admin-host-name-refuses-commands](admin-host-name-refuses-commands.md) | A host name in the admin address locked out the operator's commands |
 | [api-waits](api-waits.md) | Submissions that waited too long |
 | [applied-change-reported-rejected](applied-change-reported-rejected.md) | An applied change was reported as rejected |
+| [archive-fills-gap-from-other-branch](archive-fills-gap-from-other-branch.md) | An archive filled its gap with the blocks of another branch |
 | [archive-gap-hides-earlier-blocks](archive-gap-hides-earlier-blocks.md) | An epoch that started in an archive's gap hid every earlier block |
 | [archive-gap-not-filled-from-below](archive-gap-not-filled-from-below.md) | An archive fetched nothing of a gap whose last block was lost |
 | [archive-refetches-blocks-forever](archive-refetches-blocks-forever.md) | A new archive fetched the same blocks forever, and a damaged range needed its last block |
+| [archive-revives-abandoned-branch](archive-revives-abandoned-branch.md) | One validator moved the network back to an abandoned branch |
+| [archive-serves-abandoned-blocks-permanently](archive-serves-abandoned-blocks-permanently.md) | An archive on the kept branch permanently served abandoned blocks |
+| [backdated-copy-binds-other-rows](backdated-copy-binds-other-rows.md) | A row's conflict under protocol 1 also rejected its reissue |
 | [backlog-of-hold-answers](backlog-of-hold-answers.md) | A read for each unopened hold delayed a backlog |
 | [block-time-ahead](block-time-ahead.md) | A block time in the future stopped payments and passed for fresh |
 | [blocked-log-prevents-exit](blocked-log-prevents-exit.md) | A failed validator with a blocked log never exited |
@@ -142,6 +149,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [cancel-waits-for-every-endpoint](cancel-waits-for-every-endpoint.md) | A cancel waited for every endpoint |
 | [change-of-previous-release-reported-rejected](change-of-previous-release-reported-rejected.md) | An earlier release's applied change was reported as rejected |
 | [changes-before-an-activation](changes-before-an-activation.md) | Changes in the last heights before an activation |
+| [check-denies-applied-change](check-denies-applied-change.md) | `governance check` did not confirm an applied change |
 | [client-deadlines](client-deadlines.md) | Calls that ended after or before their timeout |
 | [client-endpoints](client-endpoints.md) | Endpoints that a client kept, or lost, for too long |
 | [clock-jump-prunes-history](clock-jump-prunes-history.md) | Five seconds of a wrong year pruned the retained blocks |
@@ -151,7 +159,9 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [concurrent-answer-imports-both-unmarked](concurrent-answer-imports-both-unmarked.md) | Two imports of one pacs.002 both reported that they had ended the hold |
 | [conflict-and-reissue](conflict-and-reissue.md) | A conflict turned into the result of its reissue |
 | [corrected-export-hides-public-payment](corrected-export-hides-public-payment.md) | A corrected export hid a public payment |
+| [corrected-public-row-cannot-be-reissued](corrected-public-row-cannot-be-reissued.md) | A corrected public row kept its conflict under a new ID |
 | [crash-before-the-end-of-a-snapshot-wait](crash-before-the-end-of-a-snapshot-wait.md) | A crash after a snapshot left the blocks of an unknown branch |
+| [crash-loop-fires-no-alert](crash-loop-fires-no-alert.md) | A validator in a crash loop fired no alert |
 | [csv-row-repeats-public-payment](csv-row-repeats-public-payment.md) | A CSV row repeated a public payment before protocol 3 |
 | [damage-keeps-blocks](damage-keeps-blocks.md) | One damaged frame deleted all later blocks, or all blocks |
 | [damaged-block-below-a-gap](damaged-block-below-a-gap.md) | A damaged block directly below an unfillable gap was never repaired |
@@ -164,16 +174,20 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [diagnose-counts-waiting-process-as-voting](diagnose-counts-waiting-process-as-voting.md) | `diagnose` counted a process that waits below its signer's height as voting |
 | [duplicate-self-not-reported](duplicate-self-not-reported.md) | A validator that had seen a duplicate's vote did not report `duplicate_self` |
 | [earlier-public-return-answers-for-second](earlier-public-return-answers-for-second.md) | An earlier release's public return answered for a second one |
+| [earlier-release-ready-on-abandoned-branch](earlier-release-ready-on-abandoned-branch.md) | A validator of an earlier release was ready on the abandoned branch |
 | [elapsed-time-column-invalidates-file](elapsed-time-column-invalidates-file.md) | A column with a measured duration made a file invalid |
 | [empty-standby-prolongs-stall](empty-standby-prolongs-stall.md) | An empty standby prolongs a stall |
 | [ended-epoch-misstates-older-operation](ended-epoch-misstates-older-operation.md) | Keys of an ended epoch misstated an older operation |
+| [evidence-masks-unknown-branch](evidence-masks-unknown-branch.md) | A validator on an unknown branch announced the resolution once it had evidence |
 | [excused-faults](excused-faults.md) | Checks that excused a fault |
 | [expired-certificate-keeps-stream](expired-certificate-keeps-stream.md) | A stream outlived its client certificate |
+| [export-dated-ahead-pays-public-twice](export-dated-ahead-pays-public-twice.md) | A corrected public export with a future creation time was paid again |
 | [exports-of-damaged-parts-stop-chain](exports-of-damaged-parts-stop-chain.md) | Exports that found damaged ID segments stopped the chain |
 | [failover-stalls](failover-stalls.md) | Stalls after a failover that the simulator excused |
 | [final-results](final-results.md) | Final results of an import |
 | [flaky-tests-under-load](flaky-tests-under-load.md) | Two tests failed on a loaded machine |
 | [flipped-bit-costs-a-frame](flipped-bit-costs-a-frame.md) | One flipped bit cost every commit of its frame |
+| [forged-epoch-reaches-the-next-test-client](forged-epoch-reaches-the-next-test-client.md) | A test's forged epoch reached its next client |
 | [forgotten-ids](forgotten-ids.md) | Forgotten IDs paid twice |
 | [fork-height-above-divergence](fork-height-above-divergence.md) | The reported height of a fork was above its first block |
 | [fork-hidden-by-key-change](fork-hidden-by-key-change.md) | A fork went unreported if one branch had new keys and the other a new epoch |
@@ -186,12 +200,14 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [gap-delays-snapshot-and-failover](gap-delays-snapshot-and-failover.md) | A peer's gap delayed a snapshot, and the failover after it |
 | [generated-leg-blocks-returns](generated-leg-blocks-returns.md) | A third firm's leg without a memo made a return invalid |
 | [go-cancels-time-out-with-distant-endpoint](go-cancels-time-out-with-distant-endpoint.md) | Go cancels timed out if every endpoint was distant |
+| [go-client-stays-on-slow-endpoint](go-client-stays-on-slow-endpoint.md) | The Go client kept submitting over one slow link |
 | [go-details-read-after-return](go-details-read-after-return.md) | `SubmitAsync` sent one payee another's details |
 | [go-errclosed-after-send](go-errclosed-after-send.md) | A sent operation was reported as not sent |
 | [governance-check-before-sign](governance-check-before-sign.md) | `governance check` seemed to reject every unsigned change |
 | [governance-show-refused-on-stale-observer](governance-show-refused-on-stale-observer.md) | `governance show` refused the nodes whose runbooks need it |
 | [group-identity](group-identity.md) | A group's ID in the scopes of its parties |
 | [handshakes-from-own-address](handshakes-from-own-address.md) | A flood of handshakes from a member's own address |
+| [hedged-reads-time-out-on-slow-link](hedged-reads-time-out-on-slow-link.md) | Hedged reads time out on a slow link |
 | [history-lost-without-index](history-lost-without-index.md) | A firm without an index loses its history |
 | [holds-output-replaces-index](holds-output-replaces-index.md) | `holds --output` replaced the index |
 | [hung-disk-keeps-signer](hung-disk-keeps-signer.md) | A validator with a hung disk kept the signer from its standby |
@@ -210,9 +226,12 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [journal-hides-added-txid](journal-hides-added-txid.md) | The journal hid a `TxId` that another machine had added |
 | [journal-with-other-txid-pays-public-twice](journal-with-other-txid-pays-public-twice.md) | A repeat with another TxId switched off the duplicate check |
 | [journaled-repeat-hides-txid](journaled-repeat-hides-txid.md) | A repeat in the journal hid the `TxId` of a public payment |
+| [kept-archive-with-gap-never-rejoins](kept-archive-with-gap-never-rejoins.md) | An archive with a gap above a resolved fork never rejoined |
+| [kept-state-above-gap-never-resumes](kept-state-above-gap-never-resumes.md) | The chain did not resume if every holder of the kept state had a gap |
 | [key-queue-settles-after-deadline](key-queue-settles-after-deadline.md) | An imported payment settled after its deadline |
 | [keyless-handshakes-occupy-token](keyless-handshakes-occupy-token.md) | Callers without a key occupied a validator's token |
 | [killed-init-cannot-be-repeated](killed-init-cannot-be-repeated.md) | A killed `init` could not be repeated |
+| [late-answer-repeat-accepts-other-hold](late-answer-repeat-accepts-other-hold.md) | A repeated answer to an ended hold accepted another firm's hold |
 | [later-export-invalidates-old-file](later-export-invalidates-old-file.md) | A later export made an old file invalid |
 | [long-hold-before-activation](long-hold-before-activation.md) | A long hold was sent just before protocol 3 |
 | [margin-ignores-failed-links](margin-ignores-failed-links.md) | The margin ignored failed links between peers |
@@ -230,6 +249,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [old-binary-exits-too-soon](old-binary-exits-too-soon.md) | An old binary exited before its peers had the last block |
 | [old-binary-retries-snapshot](old-binary-retries-snapshot.md) | An old binary that needed a snapshot never exited |
 | [old-cancel-races-a-new-form](old-cancel-races-a-new-form.md) | An old file said `cancelled`, and another machine paid its new form |
+| [old-conflict-with-a-hold-is-pending](old-conflict-with-a-hold-is-pending.md) | An old conflict with a hold became pending |
 | [old-leg-without-an-outcome](old-leg-without-an-outcome.md) | An old leg was called pruned although every block was kept |
 | [old-payments-in-imports](old-payments-in-imports.md) | Old payments, old receipts and rounded amounts in imports |
 | [old-signer-released-for-background-call](old-signer-released-for-background-call.md) | A hung background call made a validator release an earlier signer without end |
@@ -243,9 +263,11 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [planted-ids](planted-ids.md) | IDs planted under 0.2.0 slowed blocks after the upgrade |
 | [pooled-group-settles-after-cancel](pooled-group-settles-after-cancel.md) | A group in the mempool settled after its payer's cancel |
 | [precondition-misses-open-hold](precondition-misses-open-hold.md) | A precondition passed for a forgotten ID |
+| [printed-flags-report-conflict](printed-flags-report-conflict.md) | The flags that a repeated `--id` printed gave `conflict` for a settled payment |
 | [private-txid](private-txid.md) | A private TxId can be guessed |
 | [protocol-alert-resolves-early](protocol-alert-resolves-early.md) | The alert for a scheduled protocol resolved just before the binary exited |
 | [pruned-generated-id-blocks-rows](pruned-generated-id-blocks-rows.md) | A pruned plain transfer blocked rows with its terms |
+| [pruned-peers-confirm-abandoned-block](pruned-peers-confirm-abandoned-block.md) | Peers without a block confirmed an abandoned one (partly open) |
 | [pruned-rejected-atomic-import-exits-1](pruned-rejected-atomic-import-exits-1.md) | A rejected atomic file gives no results after pruning (open) |
 | [pruned-rejections](pruned-rejections.md) | Rejections in pruned blocks that an earlier release indexed |
 | [pruning-check-reads-every-block](pruning-check-reads-every-block.md) | Below a long gap, each pruning check read the stored blocks one by one |
@@ -278,6 +300,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [released-hold-receipt-says-settled](released-hold-receipt-says-settled.md) | The receipt of a released hold says `settled` |
 | [removed-archive-withholds-blocks](removed-archive-withholds-blocks.md) | A removed firm's archive withholds the blocks below its gap (open) |
 | [removed-firm-blames-members](removed-firm-blames-members.md) | The diagnosis of a removed firm blamed the members |
+| [removed-firm-reports-no-fork](removed-firm-reports-no-fork.md) | A firm that only the abandoned branch had removed reported no fork |
 | [repair-alert-misses-damage-at-start](repair-alert-misses-damage-at-start.md) | The repair alert missed damage that was repaired before the first scrape |
 | [repair-never-asks-the-only-source](repair-never-asks-the-only-source.md) | Repair could miss the only peer that has a block |
 | [repeated-answer-accepts-later-hold](repeated-answer-accepts-later-hold.md) | A repeated answer accepted a later hold |
@@ -305,6 +328,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [safe-to-stop-counts-wrong-clock](safe-to-stop-counts-wrong-clock.md) | Operators' checks answered from what they did not know |
 | [safe-to-stop-ignores-next-epoch](safe-to-stop-ignores-next-epoch.md) | `safe-to-stop` said yes just before the validator became necessary |
 | [safe-to-stop-ignores-relayed-peer](safe-to-stop-ignores-relayed-peer.md) | `safe-to-stop` said yes for the only validator that reached a needed peer |
+| [safe-to-stop-ignores-slow-link](safe-to-stop-ignores-slow-link.md) | `safe-to-stop` said yes although the remaining quorum needed a slow link |
 | [safe-to-stop-twice-on-slow-link](safe-to-stop-twice-on-slow-link.md) | Two calls of `safe-to-stop` both said yes across a slow link |
 | [screening-key-blocks-revocation](screening-key-blocks-revocation.md) | A payment key spent what its revocation costs |
 | [sdk-pays-forgotten-id](sdk-pays-forgotten-id.md) | An SDK paid a forgotten ID again |
@@ -337,12 +361,15 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [stream-ignores-resend-after-snapshot](stream-ignores-resend-after-snapshot.md) | A stream ignored the resend of a dropped batch |
 | [temporary-read-errors](temporary-read-errors.md) | A start deleted files that it had merely failed to read |
 | [test-network-read-behind-receipt](test-network-read-behind-receipt.md) | The back office's model test failed once in CI |
+| [test-races-a-background-dial](test-races-a-background-dial.md) | A test raced the dial of its own peer |
 | [time-column-units-and-zones](time-column-units-and-zones.md) | Rows with a later time in another unit or a named zone were paid at once |
 | [token-failures](token-failures.md) | Failures of a PKCS#11 token reached too far, and wrong PINs were repeated |
 | [typescript-block-stream](typescript-block-stream.md) | The TypeScript entry stream fell behind, stopped, or missed an archive |
+| [typescript-burst-collapses-on-slow-link](typescript-burst-collapses-on-slow-link.md) | A burst of TypeScript calls settled nothing on a slow link |
 | [typescript-cancels-time-out-with-distant-endpoint](typescript-cancels-time-out-with-distant-endpoint.md) | TypeScript cancels timed out if every endpoint was distant |
 | [typescript-entry-pages](typescript-entry-pages.md) | One validator moved or held the TypeScript entry cursor |
 | [typescript-large-answer-exhausts-memory](typescript-large-answer-exhausts-memory.md) | One answer exhausted the TypeScript client's memory |
+| [typescript-memo-timeout-ends-early](typescript-memo-timeout-ends-early.md) | TypeScript calls with a memo ended at another call's deadline |
 | [typescript-streams-take-all-subscriptions](typescript-streams-take-all-subscriptions.md) | 16 TypeScript entry streams blocked each other |
 | [unpayable-batches-stay-in-pools](unpayable-batches-stay-in-pools.md) | Batches that nobody could pay for stayed in every mempool |
 | [unread-small-responses](unread-small-responses.md) | Calls held memory that nobody was charged for |
@@ -356,7 +383,9 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [watch-receipts-memory](watch-receipts-memory.md) | One block of groups ended `watch --receipts` |
 | [watch-resumes-after-hole](watch-resumes-after-hole.md) | `watch --output` resumed after a hole, and not after a long line |
 | [when-column-ignores-time-of-day](when-column-ignores-time-of-day.md) | A time column ignored the time of day |
+| [withdraw-of-released-hold-says-settled](withdraw-of-released-hold-says-settled.md) | `prepared withdraw --json` said settled for a released hold |
 | [write-deadline-cuts-large-block](write-deadline-cuts-large-block.md) | A validator cut off a block that was still being read |
 | [wrong-clocks-prune-retained-blocks](wrong-clocks-prune-retained-blocks.md) | Clocks that stayed wrong together pruned the retained blocks |
 | [wrong-parent-is-not-penalized](wrong-parent-is-not-penalized.md) | A proposal with a wrong parent is not penalized |
 | [wrong-signer-key-restart-loses-peers](wrong-signer-key-restart-loses-peers.md) | A validator restarted with its signer's wrong key and lost its peers |
+| [zoneless-late-answer-accepts-other-hold](zoneless-late-answer-accepts-other-hold.md) | A repeated answer without a time zone accepted another firm's hold |
