@@ -11,7 +11,8 @@ Pings waited behind the uploads, so the endpoint seemed silent, and each batch a
 Silence and hedging count only after a time for the upload. An endpoint whose ping was 300 ms late is demoted, since the window would otherwise adapt to one slow link beside fast ones.
 
 **Failed attempt.** The first version grew up to tenfold on one ping's delay. Some pings missed the upload, and the oversized batch that followed never arrived: three of four rates still failed.
-Growth is now at most fourfold, and on a saturated link it follows the whole latency of a batch.
+Growth is now at most fourfold, and on a saturated link it follows the time until a batch's upload is confirmed.
+Using the whole latency there caused [a regression](typescript-window-collapses-on-delay-spikes.md).
 
 | Link, on real processes | Transfers | Before | After |
 |---|---|---|---|

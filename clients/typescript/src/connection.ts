@@ -30,6 +30,8 @@ export class Connection {
   #arrivalAtMs = 0;
   /** When the handshake or the unanswered ping began. */
   #waitingSinceMs: number | undefined = performance.now();
+  /** The onUploaded callbacks of unanswered requests that were written after the latest ping. */
+  readonly #uploadCallbacks = new Set<() => void>();
 
   constructor(url: URL, credential: Credential | undefined) {
     // There is no certificate authority: the caller compares serverKey with the consensus keys.
@@ -76,8 +78,11 @@ export class Connection {
     const nowMs = performance.now();
     if (this.#waitingSinceMs === undefined && nowMs - this.#arrivalAtMs >= PING_INTERVAL_MS && this.isUsable) {
       this.#waitingSinceMs = nowMs;
+      const uploadCallbacks = [...this.#uploadCallbacks];
+      this.#uploadCallbacks.clear();
       this.#session.ping((error, durationMs) => {
         if (error) return;
+        for (const onUploaded of uploadCallbacks) onUploaded();
         this.roundTripMs = Math.min(this.roundTripMs ?? Infinity, durationMs);
         [this.#arrivalAtMs, this.#waitingSinceMs] = [performance.now(), undefined];
       });
@@ -87,12 +92,16 @@ export class Connection {
     return silenceMs;
   }
 
-  /** Returns the HTTP status and the body. checkServer runs after the handshake and before anything is sent. */
+  /**
+   * Returns the HTTP status and the body. checkServer runs after the handshake and before anything is sent. onUploaded
+   * runs if the server answers a ping that followed the last byte of body.
+   */
   async sendRequest(
     method: string,
     body: object,
     signal: AbortSignal,
     checkServer: () => void,
+    onUploaded?: () => void,
   ): Promise<{ status: number; text: string }> {
     signal.throwIfAborted();
     if (this.#callCount++ === 0) this.#session.ref();
@@ -101,7 +110,7 @@ export class Connection {
       signal.throwIfAborted();
       await this.#connected;
       checkServer();
-      return await this.#exchangeMessages(method, body, signal);
+      return await this.#exchangeMessages(method, body, signal, onUploaded);
     } catch (error) {
       throw this.#error ?? (signal.aborted ? signal.reason : error);
     } finally {
@@ -146,8 +155,12 @@ export class Connection {
     return stream.on("error", () => {}); // Its reader reports it. An abort can also come after the last chunk.
   }
 
-  async #exchangeMessages(method: string, body: object, signal: AbortSignal) {
+  async #exchangeMessages(method: string, body: object, signal: AbortSignal, onUploaded?: () => void) {
     const stream = this.#startRequest(method, "application/json", signal);
+    if (onUploaded) {
+      stream.once("finish", () => stream.destroyed || this.#uploadCallbacks.add(onUploaded));
+      stream.once("close", () => this.#uploadCallbacks.delete(onUploaded));
+    }
     let status = 0;
     stream.once("response", (response) => (status = response[":status"] ?? 0)).end(JSON.stringify(body));
     const response = new ResponseBuffer();

@@ -93,6 +93,7 @@ export class Endpoint {
     body: object,
     signal: AbortSignal,
     isTrustedKey: (key: Buffer) => boolean,
+    onUploaded?: () => void,
   ): Promise<Response> {
     signal.throwIfAborted();
     // A rotation drops no connection, and only a new handshake shows the server's new key.
@@ -100,9 +101,11 @@ export class Endpoint {
     if (!this.#connection?.isUsable) this.#connection = new Connection(this.url, this.#credential);
     const [connection, { origin }] = [this.#connection, this.url];
     const checkServer = () => this.#checkServer(connection, isTrustedKey);
-    const { status, text } = await connection.sendRequest(method, body, signal, checkServer).catch((error) => {
-      throw this.#explainError(error);
-    });
+    const { status, text } = await connection
+      .sendRequest(method, body, signal, checkServer, onUploaded)
+      .catch((error) => {
+        throw this.#explainError(error);
+      });
     this.serverKey = connection.serverKey?.toString("hex");
     if (!text.startsWith("{")) throw new Error(`${origin} answered ${method} with HTTP status ${status} and no JSON`);
     const message = JSON.parse(text);

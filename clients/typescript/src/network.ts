@@ -90,10 +90,10 @@ export class Network {
   }
 
   /** Calls method with min_height set, on a server that holds a consensus key or one of observerKeys. */
-  callMethod<Response>(attempt: Attempt, method: string, request: object): Promise<Response> {
+  callMethod<Response>(attempt: Attempt, method: string, request: object, onUploaded?: () => void): Promise<Response> {
     const body = { min_height: String(this.verifiedHeight), ...request };
     return this.#retryWithLaterEpochs(attempt, () =>
-      attempt.endpoint.callMethod<Response>(method, body, attempt.signal, (key) => this.#isTrustedKey(key)),
+      attempt.endpoint.callMethod<Response>(method, body, attempt.signal, (key) => this.#isTrustedKey(key), onUploaded),
     );
   }
 

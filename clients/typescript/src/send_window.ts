@@ -35,14 +35,19 @@ export class SendWindow {
     return Math.min((4 * TARGET_UPLOAD_MS * this.outstandingBytes) / this.#windowBytes, MAX_UPLOAD_TIMEOUT_MS);
   }
 
-  /** Records the answer to a batch that raised outstandingBytes to byteCount, and delayed a ping by pingDelayMs. */
-  recordAnswer(byteCount: number, pingDelayMs: number, latencyMs: number): void {
+  /**
+   * Records the answer to a batch that raised outstandingBytes to byteCount. A ping reply, or else the answer, has
+   * confirmed its upload after maxUploadMs. maxPingDelayMs is the highest ping delay until the answer.
+   */
+  recordAnswer(byteCount: number, maxPingDelayMs: number, maxUploadMs: number): void {
+    // A longer delay occurred while the batch waited for its block, so its upload is not the cause.
+    const pingDelayMs = Math.min(maxPingDelayMs, maxUploadMs);
     const nowMs = performance.now();
     if (pingDelayMs > SLOW_LINK_DELAY_MS) this.#saturatedAtMs = nowMs;
     let uploadMs = pingDelayMs + PING_RESOLUTION_MS;
     const minBytes = uploadMs > TARGET_UPLOAD_MS ? MIN_WINDOW_BYTES : this.#windowBytes;
-    // A ping can miss an upload. On a saturated link only latencyMs, an upper bound, may raise the window.
-    if (nowMs - this.#saturatedAtMs <= MAX_MEASUREMENT_AGE_MS) uploadMs = Math.max(uploadMs, latencyMs);
+    // A ping can miss an upload. On a saturated link only maxUploadMs, an upper bound, may raise the window.
+    if (nowMs - this.#saturatedAtMs <= MAX_MEASUREMENT_AGE_MS) uploadMs = Math.max(uploadMs, maxUploadMs);
     this.#measuredBytes = Math.max((byteCount * TARGET_UPLOAD_MS) / uploadMs, minBytes);
     this.#measuredAtMs = nowMs;
   }

@@ -170,6 +170,8 @@ export class Submitter {
     const { outstandingBytes } = this.#window;
     const uploadTimeoutMs = this.#window.computeUploadTimeoutMs();
     const startedAtMs = performance.now();
+    let uploadedAtMs: number | undefined;
+    const onUploaded = () => void (uploadedAtMs ??= performance.now());
     const policy = { deadlineMs, hedgeDelayMs, uploadTimeoutMs, isSubmission: true };
     try {
       await this.network.collectAnswers(policy, async (attempt) => {
@@ -178,9 +180,13 @@ export class Submitter {
         if (chainTimeMs > signed.atMs + BATCH_REUSE_MS) signed = this.#signSubmissions(submissions, chainTimeMs);
         const sent = signed;
         try {
-          const receipts = await this.#fetchReceipts(attempt, sent.batch, listOperations(sent.submissions));
+          const receipts = await this.#fetchReceipts(attempt, sent.batch, listOperations(sent.submissions), onUploaded);
           const { endpoint, maxPingDelayMs = 0 } = attempt;
-          this.#window.recordAnswer(outstandingBytes, maxPingDelayMs, performance.now() - startedAtMs);
+          this.#window.recordAnswer(
+            outstandingBytes,
+            maxPingDelayMs,
+            (uploadedAtMs ?? performance.now()) - startedAtMs,
+          );
           // The link to the next endpoint may be faster.
           if (maxPingDelayMs > SLOW_LINK_DELAY_MS) endpoint.recordFailure();
           this.#deliverReceipts(sent.submissions, receipts);
@@ -229,9 +235,14 @@ export class Submitter {
     return { submissions, batch: encoded.toString("base64"), atMs };
   }
 
-  async #fetchReceipts(attempt: Attempt, batch: string, operations: readonly Operation[]): Promise<Receipt[]> {
+  async #fetchReceipts(
+    attempt: Attempt,
+    batch: string,
+    operations: readonly Operation[],
+    onUploaded: () => void,
+  ): Promise<Receipt[]> {
     const sentAtMs = performance.now();
-    const response = await this.network.callMethod<SubmitResponse>(attempt, "Submit", { batch });
+    const response = await this.network.callMethod<SubmitResponse>(attempt, "Submit", { batch }, onUploaded);
     if (response.state !== "STATE_COMMITTED")
       throw new Error(`validator answered ${JSON.stringify([response.state, response.message])}`);
     const receipts = expandReceipts(response, this.signer, operations.map(getContent));
