@@ -15,6 +15,10 @@ clients get `not_ready`. The node also confirms no peer's tip with one, which wo
 
 **Cost.** Unlinked blocks of the kept branch are withheld too. Earlier releases ignore the file.
 
-**Limits.** The blocks can still be served until the node has adopted the resolution. By reading, they are also served if a peer supplies all their abandoned ancestors down to the fork.
+**Limits.** The blocks can still be served until the node has adopted the resolution.
+
+**Still open.** They are also served, even after a restart, if a peer supplies all their abandoned ancestors down to the fork. This was found by reading, and reproduced in two halves, not on real processes.
+`restoreAncestors` stores a block that differs from the kept block: `TestKnownIssueBackfillStoresAnAbandonedBlockAtTheHeightOfTheKeptBlock`. `ListUnlinkedRanges` then finds no gap at that height, and
+compares no hash: `TestKnownIssueAbandonedBlocksAreServedAfterABackfillOfTheirAncestors`. No fix was tried. Either function could compare the block with the kept hash.
 
 **Tests.** `TestOnlyBlocksBetweenGapsAboveTheKeptBlockAreUnlinked`, `TestArchiveOnAnUnknownBranchRejoinsAndWithholdsItsUnlinkedBlocks` and `TestUnconfirmedBlockIsRefused`.

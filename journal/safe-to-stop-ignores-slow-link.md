@@ -16,6 +16,6 @@ delay of 200 ms, and the detector ignores the answers to probes that it has repl
 A wrong guess: the test first expected a yes with 200 ms within a site. That stop is refused for another reason: one of the four does not count as voting.
 
 **Cost.** The answer can be no where the chain would have continued slowly. After an unsafe verdict, `--wait` takes the whole confirmation again.
-A peer that crashes less often than a confirmation lasts still counts as voting.
+A peer that crashes less often than a confirmation lasts [still counts as voting](safe-to-stop-counts-crashing-peer.md).
 
 **Tests.** `TestSafeToStopCountsASlowLinkUntilItRecovers` in the simulator, and `TestUnsafeVerdictRestartsTheConfirmationOfAStop`.

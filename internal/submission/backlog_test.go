@@ -82,3 +82,14 @@ func TestKnownIssueBacklogStaysOnAnEndpointWithALowCredit(t *testing.T) {
 	require.NotEmpty(t, n.failures)
 	require.Zero(t, countBatches(n.validators[1:]...))
 }
+
+// Expected: the client leaves the slow link before calls with a context deadline of callTimeout expire. The machine
+// receives no call's deadline, and derives its threshold from Config.Timeout.
+func TestKnownIssueBacklogStaysOnASlowLinkBeyondAContextDeadline(t *testing.T) {
+	const callTimeout = 30 * time.Second
+	n := newBacklogNetwork(t)
+	n.validators[0].link = &fakeLink{}
+	n.runLoad(time.Minute)
+	require.Zero(t, countBatches(n.validators[1:]...), "the bug is fixed; require a failover")
+	require.Greater(t, n.finishLoad(), callTimeout)
+}

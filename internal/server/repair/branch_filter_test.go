@@ -2,6 +2,7 @@ package repair
 
 import (
 	"testing"
+	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/storage/disk"
@@ -45,5 +46,17 @@ func TestFaultyPeerCannotCloseAGapWithAKeptBlockThatIsNotTheStoredParent(t *test
 			return true
 		}}
 		f.requireGapFrom(firstSkippedHeight)
+	})
+}
+
+// Expected: the backfill ends above forkHeight. The descent does not compare its blocks with the kept block.
+func TestKnownIssueBackfillStoresAnAbandonedBlockAtTheHeightOfTheKeptBlock(t *testing.T) {
+	const forkHeight = 77
+	runWithFixture(t, forkHeight+20, 0, func(f *fixture) {
+		kept := f.buildBlock(forkHeight, f.chain[forkHeight-1].Header.ParentHash, "kept-branch")
+		f.keptBlocks = map[uint64]chain.Hash{forkHeight: kept.Header.ComputeHash()}
+		f.peers = map[string]func(*response) bool{"abandoned-branch": answerHonestly}
+		f.runFor(time.Minute)
+		f.requireCompleteFrom(1)
 	})
 }

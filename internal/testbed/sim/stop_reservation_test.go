@@ -209,3 +209,51 @@ func TestKnownIssueSafeToStopIgnoresAFailedLinkBetweenEarlierReleases(t *testing
 	s.runFor(30 * time.Second)
 	require.Equal(t, height, s.machines[1].getHeight())
 }
+
+// Expected: the stop is refused. The verdict does not depend on how often a peer has restarted.
+func TestKnownIssueSafeToStopCountsAPeerBetweenItsCrashes(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newConfig(1, 4, 2))
+	crashing := s.machines[3]
+	for range 5 {
+		crashing.kill()
+		s.runFor(5 * time.Second)
+		crashing.start()
+		s.runFor(10 * time.Second)
+	}
+	s.requireConfirmedStop(0)
+	s.machines[0].kill()
+	crashing.kill()
+	s.runFor(5 * time.Second)
+	require.Zero(t, s.countNewHeights(s.machines[1], 30*time.Second))
+}
+
+func (s scenario) countNewHeights(m *machine, duration time.Duration) uint64 {
+	height := m.getHeight()
+	s.runFor(duration)
+	return m.getHeight() - height
+}
+
+// requireConfirmedStop waits until the verdicts of the validator with index stay safe for more heights than
+// operator.ConfirmSafeToStop requires.
+func (s scenario) requireConfirmedStop(index int) {
+	const confirmationHeightCount = 30
+	m, deadline := s.machines[index], s.now+30*time.Second
+	for unsafeHeight := m.getHeight(); m.getHeight() < unsafeHeight+confirmationHeightCount; {
+		if verdict := s.evaluateStop(index); !verdict.Safe {
+			require.Less(s.t, s.now, deadline, verdict.Reason)
+			unsafeHeight = m.getHeight()
+		}
+	}
+}
+
+// Expected: the stop is refused. The round trip of the limited links stays below a second while validator 0 relays.
+func TestKnownIssueSafeToStopIgnoresARateLimitedLink(t *testing.T) {
+	t.Parallel()
+	s := startPartialPartition(t, 4, linkFault{bytesPerSecond: 6000})
+	relayedHeightCount := s.countNewHeights(s.machines[1], 10*time.Second)
+	s.requireConfirmedStop(0)
+	s.machines[0].kill()
+	s.runFor(5 * time.Second)
+	require.Less(t, s.countNewHeights(s.machines[1], 10*time.Second), relayedHeightCount/4)
+}
