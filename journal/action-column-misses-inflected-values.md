@@ -10,3 +10,7 @@ Rejected: to refuse `no` or `N` in every action column, where they can mean "new
 `Next invoice` under `instruction` stays refused, since it can defer the payment.
 
 Tests: `TestInflectedOrNegatedActionIsRefused` and `TestActionColumnWithoutACommandIsAccepted`.
+
+## Partly reverted
+
+Accepting `not provided` [paid rows without an approval](approval-not-given-is-paid.md). It is refused again, also where it is harmless: `TestKnownIssueAbsentInstructionIsRefused`.

@@ -76,12 +76,36 @@ func TestInflectedOrNegatedActionIsRefused(t *testing.T) {
 
 func TestActionColumnWithoutACommandIsAccepted(t *testing.T) {
 	for name, values := range map[string][]string{
-		"instruction":     {"not provided", "Not applicable", "no", "do not call"},
+		"instruction":     {"no", "do not call"},
 		"operation_name":  {"Block trade", "Deferred salary"},
 		"action_required": {"no"},
 		"action_code":     {"N"},
 	} {
 		requireProblems(t, readFurtherColumn(t, name, values...))
+	}
+}
+
+func TestAbsentApprovalOrDecisionIsRefused(t *testing.T) {
+	for _, name := range []string{"approval_decision", "approval_action", "decision", "payment_decision"} {
+		for _, value := range []string{"Not given", "Not provided", "not available"} {
+			requireProblems(t, readFurtherColumn(t, name, "Given", value), "line 3: the value")
+		}
+	}
+}
+
+// Expected: these values are accepted, since they state no instruction.
+func TestKnownIssueAbsentInstructionIsRefused(t *testing.T) {
+	for _, value := range []string{"not provided", "Not applicable"} {
+		requireProblems(t, readFurtherColumn(t, "instruction", "pay", value), "line 3: the value")
+	}
+}
+
+func TestNegatedAdviceOrFeeIsAcceptedOnlyAsTheWholeValue(t *testing.T) {
+	for _, value := range []string{
+		"No payment advice", "No transfer fee", "Do not send remittance advice", "No import duty",
+	} {
+		requireProblems(t, readFurtherColumn(t, "instruction", value))
+		requireProblems(t, readFurtherColumn(t, "instruction", "pay", value+" or payment"), "line 3: the value")
 	}
 }
 

@@ -26,9 +26,9 @@ var (
 		`suspension|waiting) ($|(by|for|until|as|due|payment|row) )`)
 	// negatedAction matches the start of a value such as "do not send".
 	negatedAction = regexp.MustCompile(`^(do not|don t|dont|never|no) (` + paymentVerbs + `|payment|transfer|import) `)
-	// neutralAction matches the whole values that start like a withholdingAction or deferringValue, and are no command.
-	neutralAction = regexp.MustCompile(`^(not (provided|specified|stated|given|supplied|set|applicable|available)|` +
-		`block trade) $`)
+	// neutralAction matches the whole values that start like a withholdingAction or negatedAction, and do not withhold.
+	neutralAction = regexp.MustCompile(`^(block trade|no (payment|transfer) fees?|no import duty|` +
+		`(no|(do not|don t|dont|never) send) (payment|remittance) advice) $`)
 
 	affirmativeValue = regexp.MustCompile(`(?i)^(y|yes|t|true|x|1|ok|on|j|ja|oui|s[ií]|wahr|vrai|✓|✔)$`)
 	decliningValue   = regexp.MustCompile(`(?i)^(n|no|f|false|0|off|nein|non|nee|falsch|faux)$`)
