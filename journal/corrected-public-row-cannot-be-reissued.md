@@ -10,3 +10,8 @@ Fix: the row is journaled, with [the time of its copy](backdated-copy-binds-othe
 A prepared row is left out as before, since it may be discarded.
 
 Test: `TestCorrectedPublicRowIsPaidUnderANewIDAfterItsConflict`.
+
+## Reverted; the bug is open
+
+That record [let a payment be paid twice](journaled-corrected-row-pays-twice.md), which is worse than a conflict. A new UUID pays the row.
+The test above now covers only protocol 4. `TestKnownIssueCorrectedPublicRowKeepsItsConflictUnderANewIDBeforeProtocolV3` shows the bug.

@@ -409,7 +409,7 @@ func (o *importOptions) prepareFile(
 }
 
 func describeResult(result *importer.Result) string {
-	if result.Reason == importer.ReasonPossibleDuplicate {
+	if result.Reason == importer.ReasonPossibleDuplicate && result.Outcome != importer.OutcomePending {
 		return fmt.Sprintf("conflict (%s): nothing moved, because the operation in block %d at index %d, which is %s, "+
 			"has its identifier and may be this payment; if this is another one, give it new identifiers",
 			result.Reason, result.Position.Height, result.Position.Index, result.ReasonText)

@@ -136,22 +136,10 @@ func (r *run) canSendExpiredCopy(i *instruction) bool {
 	return i.original == nil && r.file.protocol.HasPaymentOperations
 }
 
-// isCorrectedPublicRow reports whether q is a public CSV row without a precondition, and each record under its UETR has
-// other accounts or another memo. Only the journal can show that the conflict of q has no TxId, and findJournaledForms
-// takes q for none of those records.
-func (f *File) isCorrectedPublicRow(q *paymentQuery) bool {
-	isPublicRow := f.hasPublicMemos && !f.protocol.HasPreconditions && q.payment.UETR != 0 && q.payment.Content == 0
-	return isPublicRow && !f.options.IsPrepared && q.own.relation == identity.Unclear &&
-		!slices.ContainsFunc(q.records, func(earlier record) bool {
-			return earlier.ID == q.own.id && earlier.Summary == q.payment.Summary
-		})
-}
-
 // adoptCopyTime gives a public CSV row, whose UETR another payment has consumed, the creation time that submitCopy sends
 // under protocol 1. The journal recognizes the row's conflict only by that time.
 func (f *File) adoptCopyTime(q *paymentQuery) {
-	isConflictingRow := q.payment.UETR != 0 && q.payment.Content == 0 && q.own.relation == identity.Different ||
-		f.isCorrectedPublicRow(q)
+	isConflictingRow := q.payment.UETR != 0 && q.payment.Content == 0 && q.own.relation == identity.Different
 	if f.protocol.HasPaymentOperations || !f.hasPublicMemos || f.options.IsPrepared || !isConflictingRow {
 		return
 	}

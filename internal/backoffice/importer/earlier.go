@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
@@ -125,7 +126,7 @@ func (s recordSearch) findCandidates(ctx context.Context, q *paymentQuery) error
 	if err := s.removeMemoMatches(ctx, q); err != nil {
 		return err
 	}
-	q.adoptJournaledTime(s.horizonMs)
+	q.adoptJournaledTime(s.horizonMs, max(s.blockTimeMs, time.Now().UnixMilli()))
 	for index := range q.records {
 		if err := s.addRecordedCandidate(q, &q.records[index]); err != nil {
 			return err
@@ -170,7 +171,7 @@ func (q *paymentQuery) removeReissues() {
 // adoptJournaledTime submits a payment that the journal has under its own ID with its earlier creation time, so that
 // both imports send one operation. A payment whose file and outcome both precede horizonMs keeps its time, so that the
 // index answers for it.
-func (q *paymentQuery) adoptJournaledTime(horizonMs int64) {
+func (q *paymentQuery) adoptJournaledTime(horizonMs, nowMs int64) {
 	hasOldOutcome := q.submittedAtMs < horizonMs && slices.ContainsFunc(q.records, func(earlier record) bool {
 		return earlier.indexed != nil && earlier.indexed.TimeMs < horizonMs &&
 			(earlier.relation == identity.Same || earlier.relation == identity.Unclear && earlier.ID == q.own.id)
@@ -183,7 +184,11 @@ func (q *paymentQuery) adoptJournaledTime(horizonMs int64) {
 			return // The record may be that of another message.
 		case earlier.relation == identity.Same && hasOldOutcome:
 		case earlier.relation == identity.Same:
-			q.submittedAtMs = earlier.CreatedAtMs
+			// A public repeat is journaled only under its TxId, and its copy cannot be sent before its creation time.
+			isUnsentCopy := earlier.CreatedAtMs > nowMs && earlier.identifier != q.Operation.ID && q.isPublicRepeat()
+			if !isUnsentCopy {
+				q.submittedAtMs = earlier.CreatedAtMs
+			}
 			q.isJournaled = true
 			return
 		case q.payment.Content != 0:
@@ -192,6 +197,15 @@ func (q *paymentQuery) adoptJournaledTime(horizonMs int64) {
 		}
 	}
 	q.hasIDCollision = hasIDCollision
+}
+
+// isPublicRepeat reports whether q is a transaction whose UETR the index has as the same payment, without details.
+func (q *paymentQuery) isPublicRepeat() bool {
+	return q.payment.UETR != 0 && q.payment.Content != 0 && q.Original == nil &&
+		slices.ContainsFunc(q.records, func(earlier record) bool {
+			return earlier.indexed != nil && earlier.ID == q.Operation.ID && earlier.Content == 0 &&
+				earlier.relation == identity.Same
+		})
 }
 
 // adoptJournaledID submits a payment under the unused ID of a form that the journal has, which may be in flight. It
@@ -281,7 +295,7 @@ func (s recordSearch) spoolJournalRecords(q *paymentQuery) error {
 	// CSV row with a UETR, that it had no TxId.
 	isUnproven := q.own.isConsumed() && !q.isJournaled && slices.ContainsFunc(q.records, func(earlier record) bool {
 		mayHideTransactionID := q.payment.UETR != 0 && q.payment.Content == 0 && earlier.Content == 0 &&
-			earlier.relation != identity.Different && !s.isCorrectedPublicRow(q)
+			earlier.relation != identity.Different
 		return earlier.ID == q.own.id && (mayHideTransactionID ||
 			earlier.relation == identity.Unclear && !q.payment.IsComparableWith(&earlier.Identity))
 	})
@@ -300,11 +314,7 @@ func (s recordSearch) spoolJournalRecords(q *paymentQuery) error {
 	submitted.HasPrecondition = s.comparedHeight != 0
 	submitted.CreatedAtMs = q.submittedAtMs
 	// Under the UETR, a record would pass for the details of the public payment that has consumed it.
-	isPublicRepeat := q.payment.UETR != 0 && q.payment.Content != 0 && q.Original == nil &&
-		slices.ContainsFunc(q.records, func(earlier record) bool {
-			return earlier.indexed != nil && earlier.ID == q.Operation.ID && earlier.Content == 0 &&
-				earlier.relation == identity.Same
-		})
+	isPublicRepeat := q.isPublicRepeat()
 	for _, identifier := range q.listIdentifiers() {
 		if isPublicRepeat && identifier == q.Operation.ID {
 			continue

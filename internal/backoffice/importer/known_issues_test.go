@@ -112,3 +112,27 @@ func TestKnownIssueFirstMachineSubmitsPublicPaymentCorrectedWithoutANewCreationT
 		require.Equal(t, c.firstResult, f.importText(changeCustomer(buildExport(f.getTime(), c.identifiers, c.amount))))
 	}
 }
+
+// Expected: the row is paid, as under protocol 4. Nothing records that its conflict had no TxId.
+func TestKnownIssueCorrectedPublicRowKeepsItsConflictUnderANewIDBeforeProtocolV3(t *testing.T) {
+	runWithPublicMemos(t, []uint32{chain.ProtocolV1, chain.ProtocolV2}, func(f *fixture) {
+		require.Equal(f.t, "conflict", f.reissueCorrectedRow(time.Hour))
+		f.requireCredited(0)
+		const otherUUID = "3f2b8c1e-5a4d-4e7f-9b6a-0c1d2e3f4a5b"
+		require.Equal(f.t, "settled", f.importText(buildRentRow(otherUUID, f.getTime().Add(-time.Hour))))
+		f.requireCredited(100)
+	})
+}
+
+// Expected: the answer accepts the open hold. It could also be a repeated answer to the hold that has ended.
+func TestKnownIssueFirstAnswerWithAnEarlyCreationTimeIsRefusedIfAnEndedHoldFitsIt(t *testing.T) {
+	f := startXMLFixture(t)
+	f.options.IsHeld = true
+	require.Equal(t, "held", f.importText(f.buildPayment("a", firstSeriesPayment, "1")))
+	f.advanceTime(2 * time.Hour)
+	f.advanceTimeAsPayee(time.Minute)
+	require.Equal(t, "held", f.importAsOtherPayer(f.buildPayment("a", secondSeriesPayment, "7")))
+	answer := buildAnswersAt(f.getTime().Add(-zonelessError), secondReferences+"<TxSts>ACCP</TxSts>")
+	require.Contains(t, f.importText(answer), "fits 2 payments")
+	f.requireCredited(0)
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 )
 
 var publicMemoVersions = []uint32{chain.ProtocolV1, chain.ProtocolV2, chain.ProtocolV4}
@@ -105,6 +106,40 @@ func TestCorrectedPublicExportWithAFutureCreationTimeIsPendingUntilItsCopy(t *te
 		require.Equal(f.t, "settled earlier", f.importText(corrected))
 		f.machine = firstMachine
 		require.Equal(f.t, possibleDuplicate, f.importText(strings.Replace(corrected, firstUETR, secondUETR, 1)))
+		f.requireCredited(100)
+	})
+}
+
+func TestPublicExportWithAFutureCreationTimeDoesNotDelayOtherExports(t *testing.T) {
+	runWithPublicMemos(t, []uint32{chain.ProtocolV2, chain.ProtocolV4}, func(f *fixture) {
+		now := f.getTime()
+		importExport := func(offset time.Duration) string {
+			return f.importText(buildExport(now.Add(offset), transactionID+firstUETR, "1"))
+		}
+		require.Equal(f.t, "settled", importExport(-time.Hour))
+		f.moveToAnotherMachine()
+		require.Equal(f.t, "pending possible_duplicate", importExport(2*time.Hour))
+		require.Equal(f.t, "settled earlier", importExport(-time.Hour))
+		require.Equal(f.t, "settled earlier", importExport(-time.Minute))
+		f.requireCredited(100)
+	})
+}
+
+func TestCorrectedPublicRowDoesNotKeepATransactionIDOutOfTheJournal(t *testing.T) {
+	runWithPublicMemos(t, []uint32{chain.ProtocolV1, chain.ProtocolV2}, func(f *fixture) {
+		createdAt := f.getTime().Add(-time.Hour)
+		original := buildExport(createdAt, transactionID+firstUETR, "1")
+		require.Equal(f.t, "settled", f.importText(original))
+		f.moveToAnotherMachine()
+		correctedAt := createdAt.Add(time.Minute)
+		row := csvHeader + buildRow(firstUETRText, correctedAt, debitAccount, creditAccount, "1,EUR")
+		require.Equal(f.t, possibleDuplicate, f.importText(row))
+		require.Equal(f.t, "settled earlier", f.importText(original))
+		agents, err := paymentfile.ReadAgentMap(strings.NewReader(
+			"agent,currency,account\nPAYRDEFF,EUR," + debitAccount + "\nPAYEFRPP,EUR,firm-002/account-0"))
+		require.NoError(f.t, err)
+		f.options.Agents = agents
+		require.Equal(f.t, possibleDuplicate, f.importText(buildExport(correctedAt, transactionID, "1")))
 		f.requireCredited(100)
 	})
 }

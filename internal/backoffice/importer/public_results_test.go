@@ -123,26 +123,33 @@ func TestPublicConflictOfARowBindsNoOtherRowAtAnyCreationTime(t *testing.T) {
 	}
 }
 
+// reissueCorrectedRow imports a row that lacks funds, and its correction with a creation time of age ago. It returns the
+// result of that correction under a new ID.
+func (f *fixture) reissueCorrectedRow(age time.Duration) string {
+	first := buildRentRow(firstUETRText, f.getTime().Add(-2*time.Hour))
+	first = strings.Replace(first, debitAccount, sinkAccount, 1)
+	opening := client.NewOperation(client.KindOpenAccount)
+	opening.Credit = sinkAccount
+	opening.Currency = "EUR"
+	require.Equal(f.t, client.OutcomeSettled, f.commitOperation(0, opening).Outcome)
+	require.Equal(f.t, "rejected insufficient_funds", f.importText(first))
+	f.passTime(time.Minute)
+	f.publishMemos()
+	createdAt := f.getTime().Add(-age)
+	for range 2 {
+		require.Equal(f.t, "conflict", f.importText(buildRentRow(firstUETRText, createdAt)))
+	}
+	result := f.importText(buildRentRow("rent-2", createdAt))
+	require.Equal(f.t, "conflict", f.importText(buildRentRow(firstUETRText, createdAt)))
+	require.Equal(f.t, "rejected insufficient_funds earlier", f.importText(first))
+	return result
+}
+
 func TestCorrectedPublicRowIsPaidUnderANewIDAfterItsConflict(t *testing.T) {
 	for name, age := range map[string]time.Duration{"before the ID's use": time.Hour, "after the ID's use": 0} {
 		t.Run(name, func(t *testing.T) {
-			runWithPublicMemos(t, []uint32{chain.ProtocolV1, chain.ProtocolV2, chain.ProtocolV4}, func(f *fixture) {
-				first := buildRentRow(firstUETRText, f.getTime().Add(-2*time.Hour))
-				first = strings.Replace(first, debitAccount, sinkAccount, 1)
-				opening := client.NewOperation(client.KindOpenAccount)
-				opening.Credit = sinkAccount
-				opening.Currency = "EUR"
-				require.Equal(f.t, client.OutcomeSettled, f.commitOperation(0, opening).Outcome)
-				require.Equal(f.t, "rejected insufficient_funds", f.importText(first))
-				f.passTime(time.Minute)
-				f.publishMemos()
-				createdAt := f.getTime().Add(-age - 30*time.Second)
-				for range 2 {
-					require.Equal(f.t, "conflict", f.importText(buildRentRow(firstUETRText, createdAt)))
-				}
-				require.Equal(f.t, "settled", f.importText(buildRentRow("rent-2", createdAt)))
-				require.Equal(f.t, "conflict", f.importText(buildRentRow(firstUETRText, createdAt)))
-				require.Equal(f.t, "rejected insufficient_funds earlier", f.importText(first))
+			runWithPublicMemos(t, []uint32{chain.ProtocolV4}, func(f *fixture) {
+				require.Equal(f.t, "settled", f.reissueCorrectedRow(age+30*time.Second))
 				f.requireCredited(100)
 			})
 		})
