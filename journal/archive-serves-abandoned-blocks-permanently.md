@@ -17,8 +17,11 @@ clients get `not_ready`. The node also confirms no peer's tip with one, which wo
 
 **Limits.** The blocks can still be served until the node has adopted the resolution.
 
-**Still open.** They are also served, even after a restart, if a peer supplies all their abandoned ancestors down to the fork. This was found by reading, and reproduced in two halves, not on real processes.
-`restoreAncestors` stores a block that differs from the kept block: `TestKnownIssueBackfillStoresAnAbandonedBlockAtTheHeightOfTheKeptBlock`. `ListUnlinkedRanges` then finds no gap at that height, and
-compares no hash: `TestKnownIssueAbandonedBlocksAreServedAfterABackfillOfTheirAncestors`. No fix was tried. Either function could compare the block with the kept hash.
+**Backfill.** They were also served if a peer supplied all their abandoned ancestors down to the fork, since `ListUnlinkedRanges` then found no gap. This was found by reading, and not reproduced on real processes.
+`restoreAncestors` now refuses an extent with another block than a resolution keeps, so the gap stays: `TestBackfillStoresOnlyTheKeptBlockAtTheHeightOfEachResolution`. A block stored before the adoption stops the node in `CheckBranch`.
+The simulator's test of this issue wrote such a block directly to the store, which backfill no longer does, and was removed.
 
-**Tests.** `TestOnlyBlocksBetweenGapsAboveTheKeptBlockAreUnlinked`, `TestArchiveOnAnUnknownBranchRejoinsAndWithholdsItsUnlinkedBlocks` and `TestUnconfirmedBlockIsRefused`.
+Nested resolutions are safe: each kept block descends from the lower ones, `resolve-fork` deletes the higher ones, and consensus already enforces the same map.
+The cost is that a node on the abandoned branch downloads the refused extent at each retry, and no longer learns its branch from it.
+
+**Tests.** `TestOnlyBlocksBetweenGapsAboveTheKeptBlockAreUnlinked`, `TestArchiveWithholdsItsUnlinkedBlocks` and `TestUnconfirmedBlockIsRefused`.

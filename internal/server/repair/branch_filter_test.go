@@ -49,14 +49,26 @@ func TestFaultyPeerCannotCloseAGapWithAKeptBlockThatIsNotTheStoredParent(t *test
 	})
 }
 
-// Expected: the backfill ends above forkHeight. The descent does not compare its blocks with the kept block.
-func TestKnownIssueBackfillStoresAnAbandonedBlockAtTheHeightOfTheKeptBlock(t *testing.T) {
-	const forkHeight = 77
-	runWithFixture(t, forkHeight+20, 0, func(f *fixture) {
-		kept := f.buildBlock(forkHeight, f.chain[forkHeight-1].Header.ParentHash, "kept-branch")
-		f.keptBlocks = map[uint64]chain.Hash{forkHeight: kept.Header.ComputeHash()}
-		f.peers = map[string]func(*response) bool{"abandoned-branch": answerHonestly}
-		f.runFor(time.Minute)
-		f.requireCompleteFrom(1)
-	})
+func TestBackfillStoresOnlyTheKeptBlockAtTheHeightOfEachResolution(t *testing.T) {
+	const baseHeight = 97
+	keptHeights := []uint64{1, 77, baseHeight - 1}
+	for _, conflictHeight := range append([]uint64{0}, keptHeights...) {
+		runWithFixture(t, baseHeight, 0, func(f *fixture) {
+			f.keptBlocks = map[uint64]chain.Hash{baseHeight: f.chain[baseHeight-1].Header.ComputeHash()}
+			for _, height := range keptHeights {
+				kept := f.chain[height-1]
+				if height == conflictHeight {
+					kept = f.buildBlock(height, kept.Header.ParentHash, "kept-branch")
+				}
+				f.keptBlocks[height] = kept.Header.ComputeHash()
+			}
+			f.peers = map[string]func(*response) bool{"source": answerHonestly}
+			f.runFor(time.Minute)
+			if conflictHeight == 0 {
+				f.requireCompleteFrom(1)
+			} else {
+				f.requireCompleteFrom(baseHeight)
+			}
+		})
+	}
 }

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -181,11 +182,31 @@ func (s *Service) restoreAncestors(
 	}
 	if len(fetched) > 0 {
 		slices.Reverse(fetched)
-		err = blocks.RestoreBlocks(child.Height, fetched)
+		if err = s.checkKeptBlocks(child.Height, fetched); err == nil {
+			err = blocks.RestoreBlocks(child.Height, fetched)
+		}
 	}
 	if err != nil {
 		s.config.Logger.Error("cannot store blocks from peers", "height", child.Height, "error", err)
 		return 0
 	}
 	return len(fetched)
+}
+
+// checkKeptBlocks returns an error if fetched, which ascends from firstHeight, has another block than a resolution keeps.
+// The gap at that height must stay, since the abandoned blocks above it would otherwise count as linked to the kept one.
+func (s *Service) checkKeptBlocks(firstHeight uint64, fetched []store.StoredBlock) error {
+	for height, keptHash := range s.config.GetKeptBlocks() {
+		if height < firstHeight || height-firstHeight >= uint64(len(fetched)) {
+			continue
+		}
+		block, err := fetched[height-firstHeight].Decode()
+		if err != nil {
+			return err
+		}
+		if hash := block.Header.ComputeHash(); hash != keptHash {
+			return fmt.Errorf("block %d has hash %s; the resolution of a fork keeps %s", height, hash, keptHash)
+		}
+	}
+	return nil
 }
