@@ -8,8 +8,6 @@ Case: `kept-archive-with-gap-never-rejoins`. A regression of [an earlier fix](ar
 
 **Cause.** No peer could confirm its branch. The alternative, a snapshot of the followers, pruned the stored blocks, so it excluded archives.
 
-**Fix.** An archive takes that snapshot and prunes nothing. It serves clients no block during the wait, and afterwards all but [the unlinked ones](archive-serves-abandoned-blocks-permanently.md).
+**Failed attempt.** In 4097d729 an archive took that snapshot and pruned nothing. That [could halt the chain](rejoined-archive-halts-chain.md), and was undone.
 
-**Limit.** Another validator still waits until its `block_retention` has passed. The runbook now says to import a snapshot there, which keeps the blocks.
-
-**Test.** `TestArchiveOnAnUnknownBranchRejoinsAndWithholdsItsUnlinkedBlocks`.
+**Still open.** The archive stays stopped until its operator follows "Unknown branch" in the runbook: `TestKnownIssueArchiveOnAnUnknownBranchDoesNotRejoin`.

@@ -1,28 +1,24 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
-// startArchiveOnAnUnknownBranch returns an archive, the heights of its abandoned blocks, and their pruned ancestors from
-// the fork's height. Its peers have pruned its tip, so no peer can compare any of its blocks.
-func startArchiveOnAnUnknownBranch(t *testing.T) (scenario, *machine, store.Gap, []store.StoredBlock) {
+// startArchiveOnAnUnknownBranch returns an archive that lacks the fork's height, and the heights of its abandoned blocks.
+// Its peers have pruned its tip, so no peer can compare any of its blocks.
+func startArchiveOnAnUnknownBranch(t *testing.T) (scenario, *machine, store.Gap) {
 	s, archive := buildFork(t, newPrunableConfig(), 10*time.Second, time.Minute)
 	followers := []*machine{s.machines[0], s.machines[1], s.machines[3]}
 	resolution := s.resolveFork(archive, followers...)
 	archive.start()
-	var ancestors []store.StoredBlock
-	for height := resolution.Height; height <= archive.getHeight(); height++ {
-		block, err := archive.process.replica.GetStore().ReadStored(height)
-		require.NoError(t, err)
-		ancestors = append(ancestors, block)
-	}
 	s.pruneAboveFork(archive, resolution.Height)
 	baseHeight, tipHeight := archive.process.replica.GetStore().GetRange()
 	for _, m := range followers {
@@ -32,13 +28,53 @@ func startArchiveOnAnUnknownBranch(t *testing.T) (scenario, *machine, store.Gap,
 	archive.options.Archive = true
 	s.startWithResolution(resolution, s.machines...)
 	s.runDespiteViolations(30 * time.Second)
-	require.Nil(t, archive.process.replica.GetStatus().Fork)
-	return s, archive, store.Gap{First: baseHeight, Last: tipHeight}, ancestors[:baseHeight-resolution.Height]
+	return s, archive, store.Gap{First: baseHeight, Last: tipHeight}
 }
 
-func TestArchiveOnAnUnknownBranchRejoinsAndWithholdsItsUnlinkedBlocks(t *testing.T) {
+// Expected: the archive takes a snapshot and signs. It stays stopped on either branch, since it cannot distinguish them.
+func TestKnownIssueArchiveOnAnUnknownBranchDoesNotRejoin(t *testing.T) {
 	t.Parallel()
-	s, archive, abandonedHeights, _ := startArchiveOnAnUnknownBranch(t)
+	_, archive, _ := startArchiveOnAnUnknownBranch(t)
+	require.False(t, archive.process.replica.GetStatus().Signing, "the bug is fixed; require true")
+}
+
+func TestArchiveWithAbandonedBlocksReportsTheForkAndStopsAlone(t *testing.T) {
+	t.Parallel()
+	s, archive, abandonedHeights := startArchiveOnAnUnknownBranch(t)
+	s.requireKeptBranchCommits(archive)
+	summary := archive.process.replica.GetStatus().Fork
+	require.NotNil(t, summary)
+	require.True(t, summary.IsBranchUnknown)
+	require.Equal(t, abandonedHeights, store.Gap{First: getBaseHeight(archive), Last: summary.TipHeight})
+}
+
+// startArchiveWithUnlinkedBlocks builds the result of an import on an unknown branch: the abandoned blocks, a gap, and a
+// ledger of the kept branch that a peer has to confirm.
+func startArchiveWithUnlinkedBlocks(t *testing.T) (scenario, *machine, store.Gap) {
+	s, archive, abandonedHeights := startArchiveOnAnUnknownBranch(t)
+	forkHeight := archive.process.replica.GetStatus().Fork.Height
+	var abandoned []store.StoredBlock
+	for height := abandonedHeights.First; height <= abandonedHeights.Last; height++ {
+		block, err := archive.process.replica.GetStore().ReadStored(height)
+		require.NoError(t, err)
+		abandoned = append(abandoned, block)
+	}
+	archive.kill()
+	archive.wipeDisk()
+	archive.start()
+	s.requireKeptBranchCommits(nil)
+	require.NoError(t, archive.process.replica.GetStore().RestoreBlocks(abandonedHeights.First, abandoned))
+	archive.kill()
+	require.NoError(t, archive.disk.Remove(fmt.Sprintf("%s/%020d.checked", fork.Directory, forkHeight)))
+	archive.start()
+	s.runDespiteViolations(30 * time.Second)
+	require.Nil(t, archive.process.replica.GetStatus().Fork)
+	return s, archive, abandonedHeights
+}
+
+func TestArchiveWithholdsItsUnlinkedBlocks(t *testing.T) {
+	t.Parallel()
+	s, archive, abandonedHeights := startArchiveWithUnlinkedBlocks(t)
 	baseHeight, tipHeight := abandonedHeights.First, abandonedHeights.Last
 	follower := s.machines[0]
 	s.rewriteTo(follower, func(_ *machine, message wire.Message) wire.Message {
@@ -63,26 +99,20 @@ func TestArchiveOnAnUnknownBranchRejoinsAndWithholdsItsUnlinkedBlocks(t *testing
 	}
 }
 
-// Expected: the abandoned blocks stay unlinked. Any stored block at the fork's height counts as the kept block.
-// The simulator runs no backfill, so the test stores the ancestors as package repair does.
-func TestKnownIssueAbandonedBlocksAreServedAfterABackfillOfTheirAncestors(t *testing.T) {
+// Expected: no peer gets an unlinked block, which above the resolution's ThroughHeight proves a new fork.
+func TestKnownIssueArchiveSendsAnUnlinkedBlockAsAConflictingCommit(t *testing.T) {
 	t.Parallel()
-	s, archive, abandonedHeights, ancestors := startArchiveOnAnUnknownBranch(t)
-	isServed := func() bool {
-		status := archive.process.replica.GetStatus()
-		return status.Ready && status.UnconfirmedHeight == 0 && !status.UnlinkedRanges.ContainsHeight(abandonedHeights.Last)
-	}
-	s.requireKeptBranchCommits(nil)
-	require.False(t, isServed())
-	forkHeight := abandonedHeights.First - uint64(len(ancestors))
-	require.NoError(t, archive.process.replica.GetStore().RestoreBlocks(forkHeight, ancestors))
-	s.runDespiteViolations(20 * time.Second)
-	require.True(t, isServed(), "the bug is fixed; require false")
-
-	archive.kill()
-	archive.start()
-	s.runDespiteViolations(20 * time.Second)
-	require.True(t, isServed(), "a restart withholds the blocks; require false")
+	s, archive, abandonedHeights := startArchiveWithUnlinkedBlocks(t)
+	isSent := false
+	s.rewriteTo(s.machines[0], func(_ *machine, message wire.Message) wire.Message {
+		if conflict, isConflict := message.(*wire.ConflictingCommit); isConflict {
+			isSent = isSent || abandonedHeights.Contains(conflict.Header.Height)
+		}
+		return message
+	})
+	deliverMessages(s.machines[0], archive, &wire.Tip{Height: abandonedHeights.Last})
+	s.runDespiteViolations(5 * time.Second)
+	require.True(t, isSent, "the bug is fixed; require false")
 }
 
 // startOnlyHolderAboveAGap returns a holder with the kept block, a gap and the kept state. All other machines are empty.

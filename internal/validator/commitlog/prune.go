@@ -82,12 +82,6 @@ func (l *Log) HasOnlyExpiredBlocks(view component.View) bool {
 		(baseHeight > storedHeight || !l.options.IsArchive && view.TimeMs < l.env.GetWallMs()-retentionMs)
 }
 
-// IsArchiveWithLedger reports whether the log is never pruned, and the ledger is at its last height.
-func (l *Log) IsArchiveWithLedger(view component.View) bool {
-	_, storedHeight := l.Store.GetRange()
-	return l.options.IsArchive && storedHeight == view.Height
-}
-
 // ComputeOldestTimeMs returns the time from which blocks are kept: those that may hold the receipt of an ID
 // that state remembers, and those within blockRetention of the last one. Both periods end at wallTimeMs, the local
 // clock, if the last block's time is ahead of it.

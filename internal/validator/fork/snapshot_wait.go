@@ -25,17 +25,15 @@ func (r *Resolver) CanLeaveUnknownBranch(view component.View, table *peers.Table
 }
 
 // StartSnapshotWait ends the stop. The caller must keep the validator suspended until it calls EndSnapshotWait.
-func (r *Resolver) StartSnapshotWait(view component.View, mayPruneBlocks bool) {
-	if mayPruneBlocks {
-		r.env.RecordFailure(writeFile(r.fs, buildPath(view.Height, unverifiedSuffix), r.resolutions[len(r.resolutions)-1]))
-	}
+func (r *Resolver) StartSnapshotWait(view component.View) {
+	r.env.RecordFailure(writeFile(r.fs, buildPath(view.Height, unverifiedSuffix), r.resolutions[len(r.resolutions)-1]))
 	r.checkedHeights[r.unknownBranch.Height] = false // Meanwhile the validator does not announce that it follows.
 	r.unknownBranch = nil
 	r.unverifiedHeight = view.Height
 }
 
-// EndSnapshotWait follows the installation of a snapshot. With mayPruneBlocks, it prunes the blocks of the unknown
-// branch. Otherwise ListUnlinkedRanges includes those that may be abandoned.
+// EndSnapshotWait follows the installation of a snapshot. It prunes the blocks of the unknown branch, whose retention
+// must have ended, so that no client gets one.
 func (r *Resolver) EndSnapshotWait(view component.View) error {
 	if r.unverifiedHeight == 0 {
 		return nil

@@ -70,14 +70,11 @@ func (c *components) rejectAbandonedBlock(
 	return true
 }
 
-// leaveUnknownBranch replaces a state whose branch no peer can confirm by a snapshot. An archive keeps its blocks. Any
-// other validator stays stopped until it may prune them.
+// leaveUnknownBranch replaces a state whose branch no peer can confirm by a snapshot. A validator that must still keep
+// one of its blocks stays stopped, since it would serve that block.
 func (c *components) leaveUnknownBranch(view component.View, forks *fork.Detector, table *peers.Table) {
-	if !forks.CanLeaveUnknownBranch(view, table) {
-		return
-	}
-	if mayPruneBlocks := c.log.HasOnlyExpiredBlocks(view); mayPruneBlocks || c.log.IsArchiveWithLedger(view) {
-		forks.StartSnapshotWait(view, mayPruneBlocks)
+	if forks.CanLeaveUnknownBranch(view, table) && c.log.HasOnlyExpiredBlocks(view) {
+		forks.StartSnapshotWait(view)
 		c.snapshots.RequireSnapshot()
 	}
 }
