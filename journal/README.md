@@ -268,7 +268,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [protocol-alert-resolves-early](protocol-alert-resolves-early.md) | The alert for a scheduled protocol resolved just before the binary exited |
 | [pruned-generated-id-blocks-rows](pruned-generated-id-blocks-rows.md) | A pruned plain transfer blocked rows with its terms |
 | [pruned-peers-confirm-abandoned-block](pruned-peers-confirm-abandoned-block.md) | Peers without a block confirmed an abandoned one (partly open) |
-| [pruned-rejected-atomic-import-exits-1](pruned-rejected-atomic-import-exits-1.md) | A rejected atomic file gives no results after pruning (open) |
+| [pruned-rejected-atomic-import-exits-1](pruned-rejected-atomic-import-exits-1.md) | A rejected atomic file gave no results after pruning |
 | [pruned-rejections](pruned-rejections.md) | Rejections in pruned blocks that an earlier release indexed |
 | [pruning-check-reads-every-block](pruning-check-reads-every-block.md) | Below a long gap, each pruning check read the stored blocks one by one |
 | [public-partial-return-repeat-is-duplicate](public-partial-return-repeat-is-duplicate.md) | A public partial return was a possible duplicate of itself |
@@ -298,7 +298,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [rejected-return-becomes-pending](rejected-return-becomes-pending.md) | A rejected return became a possible duplicate of its retry |
 | [relayed-batches-block-thread](relayed-batches-block-thread.md) | Work of one peer that was not charged to it |
 | [released-hold-receipt-says-settled](released-hold-receipt-says-settled.md) | The receipt of a released hold says `settled` |
-| [removed-archive-withholds-blocks](removed-archive-withholds-blocks.md) | A removed firm's archive withholds the blocks below its gap (open) |
+| [removed-archive-withholds-blocks](removed-archive-withholds-blocks.md) | A removed firm's archive withheld the blocks below its gap |
 | [removed-firm-blames-members](removed-firm-blames-members.md) | The diagnosis of a removed firm blamed the members |
 | [removed-firm-reports-no-fork](removed-firm-reports-no-fork.md) | A firm that only the abandoned branch had removed reported no fork |
 | [repair-alert-misses-damage-at-start](repair-alert-misses-damage-at-start.md) | The repair alert missed damage that was repaired before the first scrape |
