@@ -132,6 +132,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [admin-host-name-refuses-commands](admin-host-name-refuses-commands.md) | A host name in the admin address locked out the operator's commands |
 | [api-waits](api-waits.md) | Submissions that waited too long |
 | [applied-change-reported-rejected](applied-change-reported-rejected.md) | An applied change was reported as rejected |
+| [approval-not-given-is-paid](approval-not-given-is-paid.md) | A row with `Not given` under `approval_decision` was paid |
 | [archive-fills-gap-from-other-branch](archive-fills-gap-from-other-branch.md) | An archive filled its gap with the blocks of another branch |
 | [archive-gap-hides-earlier-blocks](archive-gap-hides-earlier-blocks.md) | An epoch that started in an archive's gap hid every earlier block |
 | [archive-gap-not-filled-from-below](archive-gap-not-filled-from-below.md) | An archive fetched nothing of a gap whose last block was lost |
@@ -195,12 +196,14 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [forked-standby-keeps-signer](forked-standby-keeps-signer.md) | A standby on an abandoned branch kept the signer |
 | [forks-across-epochs](forks-across-epochs.md) | A fork across a change of keys or stake went unreported |
 | [forms-before-an-activation](forms-before-an-activation.md) | Two forms in flight before a protocol's activation |
+| [future-export-makes-settled-file-pending](future-export-makes-settled-file-pending.md) | An export with a future creation time made the other exports pending |
 | [future-queue-replays](future-queue-replays.md) | Replays from the future queue were charged to no peer's share |
 | [gap-before-an-epoch-change-or-fork](gap-before-an-epoch-change-or-fork.md) | An archive fetched nothing below an epoch change or a fork in its gap |
 | [gap-delays-snapshot-and-failover](gap-delays-snapshot-and-failover.md) | A peer's gap delayed a snapshot, and the failover after it |
 | [generated-leg-blocks-returns](generated-leg-blocks-returns.md) | A third firm's leg without a memo made a return invalid |
 | [go-cancels-time-out-with-distant-endpoint](go-cancels-time-out-with-distant-endpoint.md) | Go cancels timed out if every endpoint was distant |
 | [go-client-stays-on-slow-endpoint](go-client-stays-on-slow-endpoint.md) | The Go client kept submitting over one slow link |
+| [go-context-deadline-keeps-slow-endpoint](go-context-deadline-keeps-slow-endpoint.md) | Go calls with a short context deadline time out on one slow endpoint |
 | [go-details-read-after-return](go-details-read-after-return.md) | `SubmitAsync` sent one payee another's details |
 | [go-errclosed-after-send](go-errclosed-after-send.md) | A sent operation was reported as not sent |
 | [governance-check-before-sign](governance-check-before-sign.md) | `governance check` seemed to reject every unsigned change |
@@ -222,9 +225,11 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [index-during-an-outage](index-during-an-outage.md) | The index with slow, stopped or stalled validators |
 | [index-from-a-snapshot](index-from-a-snapshot.md) | An index that starts at a snapshot |
 | [index-wait-pays-forgotten-id](index-wait-pays-forgotten-id.md) | A wait for the index let a forgotten ID pay twice |
+| [instruction-note-refused-as-action](instruction-note-refused-as-action.md) | `No payment advice` under `instruction` made a file invalid |
 | [invalid-approvals-exceed-their-weight](invalid-approvals-exceed-their-weight.md) | Invalid approvals cost more than their weight |
 | [journal-hides-added-txid](journal-hides-added-txid.md) | The journal hid a `TxId` that another machine had added |
 | [journal-with-other-txid-pays-public-twice](journal-with-other-txid-pays-public-twice.md) | A repeat with another TxId switched off the duplicate check |
+| [journaled-corrected-row-pays-twice](journaled-corrected-row-pays-twice.md) | A journaled corrected row let a public payment be paid twice |
 | [journaled-repeat-hides-txid](journaled-repeat-hides-txid.md) | A repeat in the journal hid the `TxId` of a public payment |
 | [kept-archive-with-gap-never-rejoins](kept-archive-with-gap-never-rejoins.md) | An archive with a gap above a resolved fork never rejoined |
 | [kept-state-above-gap-never-resumes](kept-state-above-gap-never-resumes.md) | The chain did not resume if every holder of the kept state had a gap |
@@ -265,6 +270,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [precondition-misses-open-hold](precondition-misses-open-hold.md) | A precondition passed for a forgotten ID |
 | [printed-flags-report-conflict](printed-flags-report-conflict.md) | The flags that a repeated `--id` printed gave `conflict` for a settled payment |
 | [private-txid](private-txid.md) | A private TxId can be guessed |
+| [prompt-answer-refused-after-txid-restart](prompt-answer-refused-after-txid-restart.md) | The first answer to a hold is refused if an ended hold had its references |
 | [protocol-alert-resolves-early](protocol-alert-resolves-early.md) | The alert for a scheduled protocol resolved just before the binary exited |
 | [pruned-generated-id-blocks-rows](pruned-generated-id-blocks-rows.md) | A pruned plain transfer blocked rows with its terms |
 | [pruned-peers-confirm-abandoned-block](pruned-peers-confirm-abandoned-block.md) | Peers without a block confirmed an abandoned one (partly open) |
@@ -296,6 +302,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [refused-group-fails-unrelated-transfers](refused-group-fails-unrelated-transfers.md) | One unacceptable group failed the other operations of its batch |
 | [refused-operations-stall-go-client](refused-operations-stall-go-client.md) | Many refused operations delay a Go client's valid ones (open) |
 | [rejected-return-becomes-pending](rejected-return-becomes-pending.md) | A rejected return became a possible duplicate of its retry |
+| [rejoined-archive-halts-chain](rejoined-archive-halts-chain.md) | An archive that left the abandoned branch halted the chain, or hid the fork |
 | [relayed-batches-block-thread](relayed-batches-block-thread.md) | Work of one peer that was not charged to it |
 | [released-hold-receipt-says-settled](released-hold-receipt-says-settled.md) | The receipt of a released hold says `settled` |
 | [removed-archive-withholds-blocks](removed-archive-withholds-blocks.md) | A removed firm's archive withheld the blocks below its gap |
@@ -325,8 +332,10 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [rollback-with-snapshot-gap](rollback-with-snapshot-gap.md) | Earlier releases take a snapshot's gap for damage |
 | [runbook-leaves-stolen-encryption-key](runbook-leaves-stolen-encryption-key.md) | Two guides forgot the encryption key |
 | [safe-to-stop-before-readmission](safe-to-stop-before-readmission.md) | `safe-to-stop` said yes for a member that had missed its readmission |
+| [safe-to-stop-counts-crashing-peer](safe-to-stop-counts-crashing-peer.md) | `safe-to-stop` counts a peer between its crashes |
 | [safe-to-stop-counts-wrong-clock](safe-to-stop-counts-wrong-clock.md) | Operators' checks answered from what they did not know |
 | [safe-to-stop-ignores-next-epoch](safe-to-stop-ignores-next-epoch.md) | `safe-to-stop` said yes just before the validator became necessary |
+| [safe-to-stop-ignores-rate-limited-link](safe-to-stop-ignores-rate-limited-link.md) | `safe-to-stop` says yes although the remaining quorum needs a rate-limited link |
 | [safe-to-stop-ignores-relayed-peer](safe-to-stop-ignores-relayed-peer.md) | `safe-to-stop` said yes for the only validator that reached a needed peer |
 | [safe-to-stop-ignores-slow-link](safe-to-stop-ignores-slow-link.md) | `safe-to-stop` said yes although the remaining quorum needed a slow link |
 | [safe-to-stop-twice-on-slow-link](safe-to-stop-twice-on-slow-link.md) | Two calls of `safe-to-stop` both said yes across a slow link |
@@ -371,6 +380,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [typescript-large-answer-exhausts-memory](typescript-large-answer-exhausts-memory.md) | One answer exhausted the TypeScript client's memory |
 | [typescript-memo-timeout-ends-early](typescript-memo-timeout-ends-early.md) | TypeScript calls with a memo ended at another call's deadline |
 | [typescript-streams-take-all-subscriptions](typescript-streams-take-all-subscriptions.md) | 16 TypeScript entry streams blocked each other |
+| [typescript-window-collapses-on-delay-spikes](typescript-window-collapses-on-delay-spikes.md) | Delay spikes on a fast link shrank the TypeScript send window to its minimum |
 | [unpayable-batches-stay-in-pools](unpayable-batches-stay-in-pools.md) | Batches that nobody could pay for stayed in every mempool |
 | [unread-small-responses](unread-small-responses.md) | Calls held memory that nobody was charged for |
 | [unreadable-details](unreadable-details.md) | Queries that decrypt details again |
