@@ -109,6 +109,23 @@ func TestNegatedAdviceOrFeeIsAcceptedOnlyAsTheWholeValue(t *testing.T) {
 	}
 }
 
+func TestNeutralActionWithAnyFurtherCharacterIsRefused(t *testing.T) {
+	for _, value := range []string{"No transfer fee", "BLOCK TRADE", "no import duty", "Don't send payment advice"} {
+		requireProblems(t, readFurtherColumn(t, "instruction", value, " "+value+" "))
+		for _, suffix := range []string{" (do not pay)", " [sanctions hit]", "?", " ❌"} {
+			requireProblems(t, readFurtherColumn(t, "instruction", "pay", value+suffix), "line 3: the value")
+		}
+	}
+	for _, value := range []string{"No payment; fees", "No transfer - fee", "(hold) No transfer fee", "Block: trade"} {
+		requireProblems(t, readFurtherColumn(t, "instruction", "pay", value), "line 3: the value")
+	}
+}
+
+// Expected: the row is refused, since under "decision" the value can be a command.
+func TestKnownIssueBlockTradeIsAcceptedAsADecision(t *testing.T) {
+	requireProblems(t, readFurtherColumn(t, "decision", "Block trade"))
+}
+
 func TestOrdinaryFurtherColumnsAreAccepted(t *testing.T) {
 	for name, values := range map[string][]string{
 		"credit_days": {"30"}, "processing_time_ms": {"12"}, "payment_timezone": {"CET"}, "instrument": {"Draft"},

@@ -27,8 +27,9 @@ var (
 	// negatedAction matches the start of a value such as "do not send".
 	negatedAction = regexp.MustCompile(`^(do not|don t|dont|never|no) (` + paymentVerbs + `|payment|transfer|import) `)
 	// neutralAction matches the whole values that start like a withholdingAction or negatedAction, and do not withhold.
-	neutralAction = regexp.MustCompile(`^(block trade|no (payment|transfer) fees?|no import duty|` +
-		`(no|(do not|don t|dont|never) send) (payment|remittance) advice) $`)
+	// Its input is the trimmed cell, since splitName deletes bracketed text and punctuation.
+	neutralAction = regexp.MustCompile(`(?i)^(block trade|no (payment|transfer) fees?|no import duty|` +
+		`(no|(do not|don['’]?t|never) send) (payment|remittance) advice)$`)
 
 	affirmativeValue = regexp.MustCompile(`(?i)^(y|yes|t|true|x|1|ok|on|j|ja|oui|s[ií]|wahr|vrai|✓|✔)$`)
 	decliningValue   = regexp.MustCompile(`(?i)^(n|no|f|false|0|off|nein|non|nee|falsch|faux)$`)
@@ -144,7 +145,7 @@ func (c *ignoredColumn) isWithholding(value string) bool {
 // isWithholdingAction reports whether value says not to pay in any actionColumn.
 func isWithholdingAction(value string) bool {
 	words := splitName(value)
-	return !neutralAction.MatchString(words) && (withholdingAction.MatchString(words) ||
+	return !neutralAction.MatchString(value) && (withholdingAction.MatchString(words) ||
 		withheldAction.MatchString(words) || negatedAction.MatchString(words) || deferringValue.MatchString(value))
 }
 
