@@ -136,3 +136,18 @@ func TestKnownIssueFirstAnswerWithAnEarlyCreationTimeIsRefusedIfAnEndedHoldFitsI
 	require.Contains(t, f.importText(answer), "fits 2 payments")
 	f.requireCredited(0)
 }
+
+// Expected: the third import is a final conflict. It adopts the journaled future creation time instead.
+func TestKnownIssueConflictStaysPendingAfterAnExportWithAFutureCreationTime(t *testing.T) {
+	f := startXMLFixture(t)
+	now := f.getTime()
+	importExport := func(offset time.Duration, amount string) string {
+		return f.importText(buildExport(now.Add(offset), transactionID+firstUETR, amount))
+	}
+	require.Equal(t, "settled", importExport(-time.Hour, "1"))
+	require.Equal(t, "pending conflict", importExport(2*time.Hour, "2"))
+	require.Equal(t, "pending conflict", importExport(-time.Minute, "2"))
+	f.advanceTime(3 * time.Hour)
+	require.Equal(t, "conflict", importExport(-time.Minute, "2"))
+	f.requireCredited(100)
+}
