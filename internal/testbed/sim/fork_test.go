@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/wire"
@@ -22,10 +23,12 @@ func (s scenario) runDespiteViolations(duration time.Duration) {
 }
 
 // buildFork leaves machine 2 stopped with blocks that the others, of which two were rolled back, have replaced.
+// Those blocks commit holderActions.
 func buildFork(
 	t *testing.T,
 	config config,
 	holderDuration, majorityDuration time.Duration,
+	holderActions ...governance.Action,
 ) (s scenario, holder *machine) {
 	s = startScenario(t, config)
 	holder = s.machines[2]
@@ -34,6 +37,9 @@ func buildFork(
 	s.machines[1].takeBackup()
 	for _, m := range s.machines[:3] {
 		m.start()
+	}
+	if len(holderActions) > 0 {
+		require.Equal(t, chain.OutcomeSettled, s.commitChange(holderActions...).outcome)
 	}
 	s.runFor(holderDuration)
 	s.clients.stopLoad()
