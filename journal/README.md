@@ -139,6 +139,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [archive-refetches-blocks-forever](archive-refetches-blocks-forever.md) | A new archive fetched the same blocks forever, and a damaged range needed its last block |
 | [archive-revives-abandoned-branch](archive-revives-abandoned-branch.md) | One validator moved the network back to an abandoned branch |
 | [archive-serves-abandoned-blocks-permanently](archive-serves-abandoned-blocks-permanently.md) | An archive on the kept branch permanently served abandoned blocks |
+| [archive-snapshot-before-adoption-halts-chain](archive-snapshot-before-adoption-halts-chain.md) | An archive that takes a snapshot before it adopts a resolution stops every validator |
 | [backdated-copy-binds-other-rows](backdated-copy-binds-other-rows.md) | A row's conflict under protocol 1 also rejected its reissue |
 | [backlog-of-hold-answers](backlog-of-hold-answers.md) | A read for each unopened hold delayed a backlog |
 | [block-time-ahead](block-time-ahead.md) | A block time in the future stopped payments and passed for fresh |
@@ -196,6 +197,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [forked-standby-keeps-signer](forked-standby-keeps-signer.md) | A standby on an abandoned branch kept the signer |
 | [forks-across-epochs](forks-across-epochs.md) | A fork across a change of keys or stake went unreported |
 | [forms-before-an-activation](forms-before-an-activation.md) | Two forms in flight before a protocol's activation |
+| [future-export-keeps-conflict-pending](future-export-keeps-conflict-pending.md) | A conflict stays pending after an export with a future creation time |
 | [future-export-makes-settled-file-pending](future-export-makes-settled-file-pending.md) | An export with a future creation time made the other exports pending |
 | [future-queue-replays](future-queue-replays.md) | Replays from the future queue were charged to no peer's share |
 | [gap-before-an-epoch-change-or-fork](gap-before-an-epoch-change-or-fork.md) | An archive fetched nothing below an epoch change or a fork in its gap |
@@ -248,6 +250,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [mistyped-fork-height-stays](mistyped-fork-height-stays.md) | A mistyped kept height could not be corrected |
 | [mixed-resolution-blocks-catch-up](mixed-resolution-blocks-catch-up.md) | A validator distrusted all peers after a fork that was resolved during an upgrade |
 | [needless-takeovers](needless-takeovers.md) | A standby replaced a healthy validator |
+| [neutral-action-ignores-parentheses](neutral-action-ignores-parentheses.md) | A row with `No transfer fee (do not pay)` under `instruction` was paid |
 | [new-holds-time-out-with-distant-endpoint](new-holds-time-out-with-distant-endpoint.md) | New holds timed out if every endpoint was distant |
 | [new-holds-time-out-with-distant-witness](new-holds-time-out-with-distant-witness.md) | New holds timed out if the second validator was distant |
 | [observer-archive-serves-no-repair](observer-archive-serves-no-repair.md) | A validator could not repair a block that only an observer held |
@@ -325,6 +328,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [resumed-validator-exits-for-dead-holder](resumed-validator-exits-for-dead-holder.md) | A resumed validator exited in favour of a dead process |
 | [retention-shortened-after-check](retention-shortened-after-check.md) | A vote between a client's check and the execution paid an ID again |
 | [retired-keys-forge-new-receipt](retired-keys-forge-new-receipt.md) | Retired keys forged a receipt for an offline verifier |
+| [retries-after-a-stall-stay-unanswered](retries-after-a-stall-stay-unanswered.md) | Retries after a long stall stay unanswered for over 45 s (open) |
 | [retry-answers](retry-answers.md) | Retries and late answers with a misleading result |
 | [return-file-pending-under-protocol-1](return-file-pending-under-protocol-1.md) | A return file stayed pending under protocol 1 |
 | [reused-id-blocks-return](reused-id-blocks-return.md) | One return prevented that of every later payment with its ID and amount |
@@ -381,6 +385,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [typescript-memo-timeout-ends-early](typescript-memo-timeout-ends-early.md) | TypeScript calls with a memo ended at another call's deadline |
 | [typescript-streams-take-all-subscriptions](typescript-streams-take-all-subscriptions.md) | 16 TypeScript entry streams blocked each other |
 | [typescript-window-collapses-on-delay-spikes](typescript-window-collapses-on-delay-spikes.md) | Delay spikes on a fast link shrank the TypeScript send window to its minimum |
+| [typescript-window-ignores-slow-downlink](typescript-window-ignores-slow-downlink.md) | A burst of the TypeScript client times out on a slow downlink |
 | [unpayable-batches-stay-in-pools](unpayable-batches-stay-in-pools.md) | Batches that nobody could pay for stayed in every mempool |
 | [unread-small-responses](unread-small-responses.md) | Calls held memory that nobody was charged for |
 | [unreadable-details](unreadable-details.md) | Queries that decrypt details again |
@@ -388,6 +393,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [unready-endpoint-blocks-governance](unready-endpoint-blocks-governance.md) | One unready validator blocked every `governance submit` |
 | [upgraded-index-lacks-second-ids](upgraded-index-lacks-second-ids.md) | An index of an earlier release let a public payment be paid again |
 | [uuid-taken-for-a-date](uuid-taken-for-a-date.md) | A random UUID made a CSV file invalid |
+| [validator-with-abandoned-epoch-hides-fork](validator-with-abandoned-epoch-hides-fork.md) | A validator with an abandoned epoch change neither rejoins nor reports the fork |
 | [watch-height-resumes-on-other-branch](watch-height-resumes-on-other-branch.md) | A checkpoint's cursor resumed on another branch |
 | [watch-omits-expiry](watch-omits-expiry.md) | A resumed `watch` omitted an expiry |
 | [watch-receipts-memory](watch-receipts-memory.md) | One block of groups ended `watch --receipts` |
