@@ -2,12 +2,13 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 )
 
 // confirmEndedEpoch compares a verified commit of an ended epoch with the block that two validators have at its height.
-// The keys of that epoch may have been disclosed, and can then certify any block of its time. If no validator keeps
-// the block, the certificate alone decides.
+// The keys of that epoch may have been disclosed, and can then certify any block of its time. The certificate alone
+// decides only if no validator returns the block and one has pruned it.
 func confirmEndedEpoch(ctx context.Context, c *Client, commit Commit) error {
 	height := commit.Header.Height
 	if !c.config.Verifier.hasEpochEnded(height) {
@@ -19,7 +20,7 @@ func confirmEndedEpoch(ctx context.Context, c *Client, commit Commit) error {
 	commits, failures := round.run(ctx, func(ctx context.Context, e *endpoint) (Commit, error) {
 		return fetchBlock(ctx, e, blockQuery{height: height, isHeaderOnly: true}, c.answers.acceptBlockCommit)
 	})
-	if len(commits) == 0 && ctx.Err() != nil {
+	if len(commits) == 0 && (ctx.Err() != nil || !errors.Is(errors.Join(failures...), ErrPruned)) {
 		return fmt.Errorf("confirm block %d of an ended epoch: %w", height, joinFailures(failures))
 	}
 	for _, other := range commits {

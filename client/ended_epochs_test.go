@@ -217,3 +217,48 @@ func TestKnownIssueMissingEpochStartAfterManyKeyChangesHidesEarlierBlocks(t *tes
 	_, err := c.GetCommit(t.Context(), 5)
 	require.ErrorContains(t, err, "too few current keys")
 }
+
+func TestFailedConfirmationAcceptsNoReceiptOfAnEndedEpoch(t *testing.T) {
+	t.Parallel()
+	faulty := faultyvalidator.Start(t, "ended epoch misstates an older operation in a lookup")
+	server := &blockFailingServer{
+		source: apiv1.NewSettlementServiceClient(http.DefaultClient, "http://"+faulty.FaultyEndpoint),
+	}
+	response, err := server.GetOperationStatus(t.Context(), new(apiv1.GetOperationStatusRequest))
+	require.NoError(t, err)
+	forged, err := codec.Decode(response.GetReceipt(), chain.ReadReceipt)
+	require.NoError(t, err)
+	server.failingHeight = forged.Commit.Header.Height
+	_, handler := apiv1.NewSettlementServiceHandler(server)
+	c := apitest.NewClient(t, faulty.GetClientConfig(startMockServer(t, handler)))
+	_, err = c.GetCommit(t.Context(), 0)
+	require.NoError(t, err)
+	_, err = c.GetOperationStatus(t.Context(), client.LookupKey{Signer: faulty.Signer, ID: faulty.Operation.ID})
+	require.ErrorContains(t, err, "of an ended epoch")
+}
+
+// blockFailingServer forwards reads to source, and answers one of block failingHeight with a timeout.
+type blockFailingServer struct {
+	apiv1.UnimplementedSettlementServiceHandler
+	source        apiv1.SettlementServiceClient
+	failingHeight uint64
+}
+
+func (s *blockFailingServer) GetBlock(ctx context.Context, request *apiv1.GetBlockRequest) (*apiv1.GetBlockResponse, error) {
+	if request.GetHeight() == s.failingHeight {
+		return nil, connect.NewError(connect.CodeDeadlineExceeded, context.DeadlineExceeded)
+	}
+	return s.source.GetBlock(ctx, request)
+}
+
+func (s *blockFailingServer) GetOperationStatus(
+	ctx context.Context, request *apiv1.GetOperationStatusRequest,
+) (*apiv1.GetOperationStatusResponse, error) {
+	return s.source.GetOperationStatus(ctx, request)
+}
+
+func (s *blockFailingServer) ListEpochChanges(
+	ctx context.Context, request *apiv1.ListEpochChangesRequest,
+) (*apiv1.ListEpochChangesResponse, error) {
+	return s.source.ListEpochChanges(ctx, request)
+}

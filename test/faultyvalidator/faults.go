@@ -254,10 +254,13 @@ func onLookup(buildReceipt func(*Case) *chain.Receipt) fault {
 
 func onAccount(tamper func(*Case, *apiv1.GetAccountResponse)) fault {
 	return fault{CallAccount, func(c *Case, s *faultyServer) {
-		s.getAccount = func(_ context.Context, request *apiv1.GetAccountRequest) (*apiv1.GetAccountResponse, error) {
-			response := c.fetchAccount(request.GetName())
-			tamper(c, response)
-			return response, nil
+		s.getAccount = func(ctx context.Context, request *apiv1.GetAccountRequest) (*apiv1.GetAccountResponse, error) {
+			// An abandoned call can outlast the honest validator, so its error must not fail the test.
+			response, err := c.honest.GetAccount(ctx, &apiv1.GetAccountRequest{Name: request.GetName(), WithProof: true})
+			if err == nil {
+				tamper(c, response)
+			}
+			return response, err
 		}
 	}}
 }
