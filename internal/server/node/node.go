@@ -183,7 +183,7 @@ func buildReplicaOptions(config home.Config) replica.Options {
 		SnapshotGap:    config.Storage.SnapshotGap,
 		Store:          store.Options{SegmentBytes: config.Storage.SegmentBytes},
 		Ledger: ledger.Options{
-			Parallel: runInParallel, CheckpointBlocks: config.Storage.CheckpointBlocks, ReplacesUnsaltedRuns: true,
+			Parallel: runInParallel, CheckpointBlocks: config.Storage.CheckpointBlocks, ReplacesOutdatedRuns: true,
 		},
 		LogVotes: config.Log.Votes,
 	}
