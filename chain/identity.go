@@ -48,6 +48,11 @@ func (o *Operation) ListIdentifiers() []string {
 	return append([]string{o.ID}, o.Keys[:o.Keys.CountKeys()]...)
 }
 
+// HasIdentifier reports whether id is the operation's ID or one of its keys.
+func (o *Operation) HasIdentifier(id string) bool {
+	return o.ID == id || id != "" && slices.Contains(o.Keys[:], id)
+}
+
 // HasKeys reports whether the operation itself has an idempotency key.
 func (o *Operation) HasKeys() bool { return o.Keys[0] != "" }
 

@@ -220,15 +220,15 @@ func (r *Receipt) FindOperation(signer, id string) (operation Operation, found b
 	return r.FindConsumer(GetProtocol(ProtocolV3), signer, id)
 }
 
-// FindConsumer returns the operation for which the receipt's operation consumes signer's id under protocol: itself, a
-// leg of its group, the hold that it accepts, or under protocol 3 its settled group for another payer.
+// FindConsumer returns the operation for which the receipt's operation consumes signer's ID or key under protocol:
+// itself, a leg of its group, the hold that it accepts, or under protocol 3 its settled group for another payer.
 func (r *Receipt) FindConsumer(protocol Protocol, signer, id string) (operation Operation, found bool) {
-	if r.Signer == signer && r.Operation.ID == id {
+	if r.Signer == signer && r.Operation.HasIdentifier(id) {
 		return r.Operation, true
 	}
 	isSettled := r.Result.Outcome == OutcomeSettled
 	if r.Operation.Kind == KindAccept && isSettled && protocol.HasPaymentRecords {
-		if hold := r.Operation.GetOriginal(); hold.ID == id && hold.GetPayer() == signer {
+		if hold := r.Operation.GetOriginal(); hold.HasIdentifier(id) && hold.GetPayer() == signer {
 			return hold, true
 		}
 	}
@@ -237,7 +237,7 @@ func (r *Receipt) FindConsumer(protocol Protocol, signer, id string) (operation 
 	for _, leg := range r.Operation.ListLegs() {
 		switch {
 		case leg.GetPayer() != signer:
-		case leg.ID == id && (isSettled || rejectsLegs):
+		case leg.HasIdentifier(id) && (isSettled || rejectsLegs):
 			return leg, true
 		case r.Operation.ID == id && isSettled && protocol.HasFinalGroups && !protocol.SeparatesGroupIDs:
 			return r.Operation, true
