@@ -198,6 +198,9 @@ func (o *importOptions) buildOptions(
 	if !o.isDryRun || !o.skipsNetworkChecks {
 		options.Client, options.Verifier = session.Client, session.verifier
 	}
+	if options.IdentifierRules, err = importer.ParseTransactionIDScope(session.profile.TransactionIDScope); err != nil {
+		return options, err
+	}
 	if o.holdLifetime < time.Second || o.holdLifetime.Milliseconds() > chain.MaxExpiryMs {
 		return options,
 			fmt.Errorf("--hold-for %v must be from 1s to %v", o.holdLifetime, chain.MaxExpiryMs*time.Millisecond)
@@ -338,7 +341,8 @@ func (o *importOptions) submitFile(
 	case possibleDuplicateCount > 0:
 		return summary, exitCodeError{fmt.Errorf(
 			"%d payments may be duplicates, and have no outcome; check a statement, and give new identifiers to "+
-				"those that are other payments", possibleDuplicateCount), exitPending}
+				"those that are other payments; if your TxIds restart, set txid_scope in the profile",
+			possibleDuplicateCount), exitPending}
 	case summary.Outcomes[importer.OutcomeHeld] > 0:
 		return summary, exitCodeError{fmt.Errorf(
 			"%d payments are held until their payees accept them; import the same file again for their outcomes",

@@ -40,6 +40,7 @@ func (c *changes) isFull() bool {
 // commit stores the changes with their state in one durable transaction.
 func (c *changes) commit() error {
 	c.state.HasLookupKeys = c.state.HasLookupKeys || !c.state.HasBalances
+	c.state.HasTransactionIDKeys = c.state.HasTransactionIDKeys || !c.state.HasBalances
 	c.state.HasIDUses = c.state.HasIDUses || !c.state.HasBalances
 	c.state.HasBalances = true
 	for name, account := range c.accounts {
