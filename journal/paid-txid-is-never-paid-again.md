@@ -29,7 +29,7 @@ The same change closes a second double payment. The importer dropped the index's
 too, and a validator's unproven "this ID is unused" then decided alone. Such a denial of a verified block now makes the file invalid.
 
 The importer's older tests, the model among them, run with `TxIDMayRepeat`, which is the behaviour that they were written for. The model
-does not yet cover the other two scopes.
+does not yet cover the other two scopes; `TestRandomImportsPayEachTransactionIDOnce` covers sequential imports under the default.
 
 ## What remains
 

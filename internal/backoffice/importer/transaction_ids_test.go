@@ -1,6 +1,8 @@
 package importer
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 	"time"
@@ -91,6 +93,39 @@ func TestHoldReservesItsTransactionIDUntilItIsReleased(t *testing.T) {
 	f.passTime(2 * time.Hour)
 	require.Equal(t, "settled", f.importText(second))
 	f.requireCredited(200)
+}
+
+// TestRandomImportsPayEachTransactionIDOnce has sequential imports on two machines, over more than the ID retention.
+func TestRandomImportsPayEachTransactionIDOnce(t *testing.T) {
+	for seed := range uint64(8) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			random := rand.New(rand.NewPCG(seed, 0))
+			f := startFixtureWithRules(t, 0)
+			machines := []string{f.machine, t.TempDir()}
+			paidCents := make(map[int]int)
+			totalCents := 0
+			for range 12 {
+				counter := random.IntN(3)
+				identifiers := fmt.Sprintf("<TxId>%d</TxId>", counter+1)
+				if number := random.IntN(8); number > 0 {
+					identifiers += strings.Replace(firstUETR, "2a1b", fmt.Sprint("2a1", number), 1)
+				}
+				euros := 1 + random.IntN(2)
+				f.machine = machines[random.IntN(2)]
+				f.options.IsAtomic = random.IntN(4) == 0
+				text := f.buildPayment(fmt.Sprint("customer-", random.IntN(2)), identifiers, fmt.Sprint(euros))
+				if f.importText(text) == "settled" {
+					require.NotContains(t, paidCents, counter)
+					paidCents[counter] = 100 * euros
+					totalCents += 100 * euros
+				}
+				f.passTime(time.Duration(random.IntN(3)) * 4 * day)
+			}
+			require.NotZero(t, totalCents)
+			f.requireCredited(totalCents)
+		})
+	}
 }
 
 // Expected: only one of them is paid. A precondition covers only a TxId with the same amount.
