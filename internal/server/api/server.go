@@ -19,6 +19,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/storage/firmhistory"
 	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/mempool"
 	"github.com/wickerline/wickerline/internal/validator/replica"
@@ -59,6 +60,8 @@ type Backend struct {
 	// duplicate), mempool.ErrFull, mempool.ErrExpired, mempool.ErrUnknownKey or replica.ErrNotReady.
 	Submit    func([]*chain.Batch) []error
 	GetStatus func() replica.Status
+	// History is that of the validator's firm, or nil.
+	History *firmhistory.History
 	// Running optionally ends when the validator begins to stop, which releases the waiting requests before Shutdown.
 	Running context.Context
 	// GetCredits optionally returns the credits to advertise, or nil.
