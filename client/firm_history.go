@@ -18,19 +18,24 @@ import (
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
-// FirmBlockQuery selects the blocks from FromHeight through ToHeight for a reader of Firm's operations.
-type FirmBlockQuery struct {
-	Firm                 string
+// FirmReader reads the operations that concern Firm, also after their blocks are pruned.
+type FirmReader struct {
+	Client *Client
+	Firm   string
+}
+
+// BlockRange selects the blocks from FromHeight through ToHeight.
+type BlockRange struct {
 	FromHeight, ToHeight uint64
 	// ParentHash, unless zero, is that of the block before FromHeight. History of another branch gives ErrOtherBranch.
 	ParentHash Hash
 }
 
-// ReadFirmBlocks is ReadBlocks, except that it takes pruned blocks from the history that the firm's own validator
+// ReadBlocks is Client.ReadBlocks, except that it takes pruned blocks from the history that the firm's own validator
 // keeps. There it may skip blocks that do not concern the firm, and the operations and results that do not are zero
 // values. Each operation is verified, but nothing proves that none is missing, so no other server is trusted with
 // this. At a gap in that history it fails with ErrPruned.
-func (c *Client) ReadFirmBlocks(ctx context.Context, query FirmBlockQuery, onBlock func(*CommittedBlock) error) error {
+func (r FirmReader) ReadBlocks(ctx context.Context, query BlockRange, onBlock func(*CommittedBlock) error) error {
 	query.FromHeight = max(query.FromHeight, 1)
 	var deliverErr error
 	deliver := func(block *CommittedBlock) error {
@@ -39,12 +44,12 @@ func (c *Client) ReadFirmBlocks(ctx context.Context, query FirmBlockQuery, onBlo
 		return deliverErr
 	}
 	for {
-		err := c.ReadBlocks(ctx, query.FromHeight, query.ToHeight, deliver)
+		err := r.Client.ReadBlocks(ctx, query.FromHeight, query.ToHeight, deliver)
 		if deliverErr != nil || !errors.Is(err, ErrPruned) {
 			return err
 		}
 		prunedHeight := query.FromHeight
-		if historyErr := c.readHistory(ctx, query, deliver); deliverErr != nil || !errors.Is(historyErr, ErrPruned) {
+		if historyErr := r.readHistory(ctx, query, deliver); deliverErr != nil || !errors.Is(historyErr, ErrPruned) {
 			return historyErr
 		} else if query.FromHeight == prunedHeight {
 			return errors.Join(err, historyErr)
@@ -54,8 +59,8 @@ func (c *Client) ReadFirmBlocks(ctx context.Context, query FirmBlockQuery, onBlo
 
 // FindHistoryCommit returns the first commit from height on in the history that firm's own validator keeps, or
 // ErrPruned if that history does not cover height.
-func (c *Client) FindHistoryCommit(ctx context.Context, firm string, height uint64) (Commit, error) {
-	segment, err := c.readHistorySegment(ctx, firm, height)
+func (r FirmReader) FindHistoryCommit(ctx context.Context, height uint64) (Commit, error) {
+	segment, err := r.readHistorySegment(ctx, height)
 	if err != nil {
 		return Commit{}, err
 	}
@@ -64,22 +69,22 @@ func (c *Client) FindHistoryCommit(ctx context.Context, firm string, height uint
 }
 
 // readHistorySegment follows the read of a pruned block, so its failures match ErrPruned.
-func (c *Client) readHistorySegment(ctx context.Context, firm string, height uint64) (*proof.Segment, error) {
-	segment, err := readWithFailover(ctx, c, func(ctx context.Context, e *endpoint) (*proof.Segment, error) {
-		return c.fetchHistorySegment(ctx, e, firm, height)
+func (r FirmReader) readHistorySegment(ctx context.Context, height uint64) (*proof.Segment, error) {
+	segment, err := readWithFailover(ctx, r.Client, func(ctx context.Context, e *endpoint) (*proof.Segment, error) {
+		return r.fetchHistorySegment(ctx, e, height)
 	})
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	} else if err != nil {
-		return nil, fmt.Errorf("%w, and the validator of %s has not supplied its history: %w", ErrPruned, firm, err)
+		return nil, fmt.Errorf("%w, and the validator of %s has not supplied its history: %w", ErrPruned, r.Firm, err)
 	}
 	return segment, nil
 }
 
-func (c *Client) readHistory(ctx context.Context, query FirmBlockQuery, onBlock func(*CommittedBlock) error) error {
+func (r FirmReader) readHistory(ctx context.Context, query BlockRange, onBlock func(*CommittedBlock) error) error {
 	for query.FromHeight <= query.ToHeight {
 		height := query.FromHeight
-		segment, err := c.readHistorySegment(ctx, query.Firm, height)
+		segment, err := r.readHistorySegment(ctx, height)
 		if err != nil {
 			return err
 		}
@@ -105,45 +110,45 @@ func (c *Client) readHistory(ctx context.Context, query FirmBlockQuery, onBlock 
 }
 
 // fetchHistorySegment returns the segment that contains height, with verified commits.
-func (c *Client) fetchHistorySegment(
-	ctx context.Context, e *endpoint, firm string, height uint64,
+func (r FirmReader) fetchHistorySegment(
+	ctx context.Context, e *endpoint, height uint64,
 ) (*proof.Segment, error) {
 	// The key of the endpoint's last handshake is not enough: a server can forward another connection to the firm's.
 	var isTrusted atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
 		if connection, isTLS := info.Conn.(*tls.Conn); isTLS {
-			isTrusted.Store(c.isValidatorOfFirm(connection.ConnectionState(), firm))
+			isTrusted.Store(r.isValidatorOfFirm(connection.ConnectionState()))
 		} else {
-			isTrusted.Store(strings.HasPrefix(e.url, "http://") && slices.Contains(c.endpoints.configuredURLs, e.url))
+			isTrusted.Store(strings.HasPrefix(e.url, "http://") && slices.Contains(r.Client.endpoints.configuredURLs, e.url))
 		}
 	}}
 	response, err := e.getService().GetHistorySegment(httptrace.WithClientTrace(ctx, trace),
-		&apiv1.GetHistorySegmentRequest{Firm: firm, Height: height})
+		&apiv1.GetHistorySegmentRequest{Firm: r.Firm, Height: height})
 	if err != nil {
 		return nil, err
 	} else if !isTrusted.Load() {
-		return nil, fmt.Errorf("the server is not the validator of %s, so its history may omit operations", firm)
+		return nil, fmt.Errorf("the server is not the validator of %s, so its history may omit operations", r.Firm)
 	}
 	segment, err := codec.Decode(response.GetSegment(), proof.ReadSegment)
 	if err != nil {
 		return nil, err
-	} else if segment.Firm != firm || height < segment.FirstHeight || height > segment.GetLastHeight() {
-		return nil, fmt.Errorf("the history segment is not that of %s at height %d", firm, height)
+	} else if segment.Firm != r.Firm || height < segment.FirstHeight || height > segment.GetLastHeight() {
+		return nil, fmt.Errorf("the history segment is not that of %s at height %d", r.Firm, height)
 	}
 	for _, excerpt := range segment.Excerpts {
-		if err := c.answers.verifyCommit(ctx, e, excerpt.Commit); err != nil {
+		if err := r.Client.answers.verifyCommit(ctx, e, excerpt.Commit); err != nil {
 			return nil, err
 		}
 	}
 	return segment, nil
 }
 
-func (c *Client) isValidatorOfFirm(state tls.ConnectionState, firm string) bool {
+func (r FirmReader) isValidatorOfFirm(state tls.ConnectionState) bool {
 	if len(state.PeerCertificates) == 0 {
 		return false
 	}
 	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
-	return slices.ContainsFunc(c.config.Verifier.GetLatestEpoch().Validators, func(validator chain.Validator) bool {
-		return validator.Name == firm && bytes.Equal(validator.ConsensusKey[:], key)
+	return slices.ContainsFunc(r.Client.config.Verifier.GetLatestEpoch().Validators, func(validator chain.Validator) bool {
+		return validator.Name == r.Firm && bytes.Equal(validator.ConsensusKey[:], key)
 	})
 }

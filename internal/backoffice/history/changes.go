@@ -84,7 +84,7 @@ func (c *changes) loadAccount(name string) (*client.Account, error) {
 func (c *changes) addBlock(block *client.CommittedBlock, blockEntries []client.Entry) error {
 	header := block.Header
 	// A certificate alone is not enough: the keys of an ended epoch can sign another version of its blocks.
-	// ReadFirmBlocks has checked the branch of a block that follows omitted ones.
+	// client.FirmReader has checked the branch of a block that follows omitted ones.
 	isChild := header.Height == c.state.Height+1
 	if isChild && c.state.BlockHash != (client.Hash{}) && header.ParentHash != c.state.BlockHash {
 		return fmt.Errorf("block %d does not continue the indexed block %d, so the index has followed an abandoned "+

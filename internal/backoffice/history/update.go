@@ -52,10 +52,9 @@ func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) e
 		return pending.commit()
 	}
 	var writeErr error
-	query := client.FirmBlockQuery{
-		Firm: x.state.Firm, FromHeight: x.state.Height + 1, ToHeight: lastHeight, ParentHash: x.state.BlockHash,
-	}
-	err = source.Client.ReadFirmBlocks(ctx, query, func(block *client.CommittedBlock) error {
+	query := client.BlockRange{FromHeight: x.state.Height + 1, ToHeight: lastHeight, ParentHash: x.state.BlockHash}
+	reader := client.FirmReader{Client: source.Client, Firm: x.state.Firm}
+	err = reader.ReadBlocks(ctx, query, func(block *client.CommittedBlock) error {
 		entries := client.DecryptEntries(block, x.state.Firm, source.Client.GetKeyring())
 		pending.addFailedPayments(block, source.Client.GetKeyring())
 		if writeErr = pending.addBlock(block, entries); writeErr == nil && pending.isFull() {

@@ -32,8 +32,9 @@ func (w *Watcher) addReplayedHolds(
 			lastHeight = block.Header.Height
 			return nil
 		}
-		query := client.FirmBlockQuery{Firm: w.Firm, FromHeight: firstHeight, ToHeight: header.Height}
-		switch err := w.Client.ReadFirmBlocks(ctx, query, applyBlock); {
+		reader := client.FirmReader{Client: w.Client, Firm: w.Firm}
+		query := client.BlockRange{FromHeight: firstHeight, ToHeight: header.Height}
+		switch err := reader.ReadBlocks(ctx, query, applyBlock); {
 		case err == nil:
 			replayed.takeExpired(header.TimeMs)
 			for _, hold := range replayed.entries {
@@ -76,7 +77,7 @@ func (w *Watcher) findReplayStart(
 func (w *Watcher) findTimeBound(ctx context.Context, height uint64) (timeMs int64, err error) {
 	commit, err := w.Client.GetCommit(ctx, height)
 	if errors.Is(err, client.ErrPruned) {
-		commit, err = w.Client.FindHistoryCommit(ctx, w.Firm, height)
+		commit, err = client.FirmReader{Client: w.Client, Firm: w.Firm}.FindHistoryCommit(ctx, height)
 	}
 	if err != nil {
 		return 0, err

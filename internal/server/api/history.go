@@ -8,10 +8,14 @@ import (
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
+// historyService serves the history of the validator's own firm.
+type historyService struct{ server *Server }
+
 // GetHistorySegment implements the RPC. Segments are immutable, so a validator that is not ready also serves them.
-func (s *Server) GetHistorySegment(
+func (h historyService) GetHistorySegment(
 	ctx context.Context, request *apiv1.GetHistorySegmentRequest,
 ) (*apiv1.GetHistorySegmentResponse, error) {
+	s := h.server
 	endRead, err := s.reads.beginLargeRead(ctx)
 	if err != nil {
 		return nil, err

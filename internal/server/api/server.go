@@ -75,6 +75,7 @@ type Backend struct {
 // Server implements apiv1.SettlementServiceHandler.
 type Server struct {
 	paymentService
+	historyService
 	config      Config
 	backend     Backend
 	feed        *commitFeed
@@ -106,6 +107,7 @@ func NewServer(config Config, backend Backend) *Server {
 	s.stopping = running.Done()
 	s.beginStop = beginStop
 	s.paymentService = paymentService{s}
+	s.historyService = historyService{s}
 	s.errorLogLimit.First, s.errorLogLimit.Interval = 10, 10*time.Second
 	s.httpServer = &http.Server{
 		Handler: s.admitRequests(s.buildHandler()), Protocols: new(http.Protocols), ConnContext: attachConnection,

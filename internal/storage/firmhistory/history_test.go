@@ -25,9 +25,11 @@ func openBlockLog(t testing.TB) *store.Store {
 	for height := uint64(1); height <= 100; height++ {
 		header := &chain.Header{Height: height, TimeMs: int64(height) * time.Hour.Milliseconds()}
 		header.DataHash = chain.ComputeDataHash(nil, nil)
+		certificate := new(chain.Certificate)
+		certificate.Step, certificate.Height = chain.StepPrecommit, height
 		blockLog.AppendCommit(&chain.CommittedBlock{
 			Block:       &chain.Block{Manifest: &chain.Manifest{Header: header}},
-			Certificate: &chain.Certificate{Step: chain.StepPrecommit, Height: height},
+			Certificate: certificate,
 		}, nil)
 		_, err = blockLog.Sync()
 		require.NoError(t, err)
