@@ -31,6 +31,10 @@ too, and a validator's unproven "this ID is unused" then decided alone. Such a d
 The importer's older tests, the model among them, run with `TxIDMayRepeat`, which is the behaviour that they were written for. The model
 does not yet cover the other two scopes; `TestRandomImportsPayEachTransactionIDOnce` covers sequential imports under the default.
 
+The cost of the lookup is below the noise of a busy machine. A second file of 10,000 transactions, imported against the in-process test
+network on four cores, took 1.96, 1.53 and 2.14 s with it, and 1.98, 1.92 and 1.52 s without, in alternate runs. Both wrote the new index keys,
+whose cost is not measured.
+
 ## What remains
 
 - Two machines that import at once can both pay one `TxId` under two IDs with two amounts, since a precondition includes the amount:
