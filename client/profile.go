@@ -41,6 +41,8 @@ type Profile struct {
 	DisableFallback bool `toml:"disable_fallback,omitempty"`
 	// CacheFile replaces the default of GetCacheFile.
 	CacheFile string `toml:"cache_file,omitempty"`
+	// Import applies to the files that `wickerline import` reads.
+	Import FileRules `toml:"import,omitempty"`
 }
 
 // WriteProfile writes profile with the current version, and syncs the file.
