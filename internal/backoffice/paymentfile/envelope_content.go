@@ -14,7 +14,7 @@ import (
 // standardContainers holds the paths at which ISO 20022 (head.002, head.003), SWIFT and RTP put a message or AppHdr.
 var standardContainers = []string{
 	"", "/Xchg/Pyld", "/BizMsgEnvlp/Hdr", "/BizMsgEnvlp/Doc", "/Envelope", "/RequestPayload", "/DataPDU/Body",
-	"/Message", "/Message/CreditTransfer",
+	"/BizMsgEnvlp", "/Message", "/Message/CreditTransfer",
 }
 
 // In an envelope of SWIFT Alliance Access, only a Message in its original context is an instruction.
