@@ -2,7 +2,6 @@ package chain
 
 import (
 	"bytes"
-	"crypto/rand"
 	"encoding/binary"
 	"fmt"
 
@@ -25,12 +24,6 @@ const batchVersion2 = 2
 
 // BatchNonce makes a batch differ from every other, whatever its key and its operations.
 type BatchNonce [16]byte
-
-// GenerateBatchNonce returns a random nonce.
-func GenerateBatchNonce() (nonce BatchNonce) {
-	rand.Read(nonce[:]) //nolint:errcheck // It never fails.
-	return nonce
-}
 
 // Batch is a list of operations under one signature of a firm's or issuer's payment key.
 type Batch struct {

@@ -1,7 +1,6 @@
 package chain
 
 import (
-	"crypto/rand"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -150,15 +149,8 @@ const (
 	generatedIDLength  = 35
 )
 
-// GenerateID returns a new ID. From protocol 5 on, the ledger accepts it only in an operation with createdAtMs, so it
-// cannot execute again once the ledger has forgotten it.
-func GenerateID(createdAtMs int64) string {
-	var entropy [10]byte
-	rand.Read(entropy[:]) //nolint:errcheck // It never fails.
-	return FormatGeneratedID(createdAtMs, entropy)
-}
-
-// FormatGeneratedID is GenerateID with the caller's entropy, of which it uses the first 76 bits.
+// FormatGeneratedID returns an ID with the first 76 bits of entropy. From protocol 5 on, the ledger accepts it only in
+// an operation with createdAtMs, so it cannot execute again once the ledger has forgotten it.
 func FormatGeneratedID(createdAtMs int64, entropy [10]byte) string {
 	return fmt.Sprintf("%s%012x.%x", generatedIDPrefix, createdAtMs, entropy)[:generatedIDLength]
 }

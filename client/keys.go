@@ -119,7 +119,9 @@ func (k *paymentKey) signBatch(
 ) (*Batch, error) {
 	signWithKey := func(key chain.SigningKey) (*Batch, error) {
 		if operations[0].RequiresProtocolV5() { // The submission queue does not mix versions.
-			return chain.SignBatchV2(chainID, signer, key, deadlineMs, chain.GenerateBatchNonce(), operations)
+			var nonce chain.BatchNonce
+			rand.Read(nonce[:]) //nolint:errcheck // It never fails.
+			return chain.SignBatchV2(chainID, signer, key, deadlineMs, nonce, operations)
 		}
 		return chain.SignBatch(chainID, signer, key, deadlineMs, operations)
 	}

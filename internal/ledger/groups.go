@@ -55,7 +55,7 @@ func (r *blockRun) applyGroup(batch *chain.Batch, group *chain.Operation) (reaso
 		payer := legs[index].GetPayer()
 		if reason == chain.ReasonNone || r.protocol.HasFinalGroups && payer == batch.Signer {
 			digest := legs[index].ComputeDigest(payer)
-			record := r.buildRecord(keys[index], idindex.ContentDigest(digest[:]), reason)
+			record := buildIDRecord(keys[index], idindex.ContentDigest(digest[:]), r.getPosition(), reason)
 			record.Kind = getRecordedKind(r.protocol, chain.KindGroup)
 			r.tables[idLog].Add(record)
 			consumeKeys(r, idLog, payer, &legs[index], record)

@@ -79,7 +79,7 @@ func TestDuplicateNamesAPaidOriginalBeforeAFailedOne(t *testing.T) {
 func TestForgottenIdentifierIsRefusedUnlessItsSenderHasCheckedItsHistory(t *testing.T) {
 	h := newShortRetentionHarness(t, chain.ProtocolV5)
 	checkedThroughMs := h.timeMs
-	generatedID := chain.GenerateID(h.timeMs)
+	generatedID := chain.FormatGeneratedID(h.timeMs, [10]byte{1})
 	require.True(t, h.submitV2(firmA, h.buildTransfer(generatedID, 1)).IsApplied())
 	require.True(t, h.submitV2(firmA, h.buildKeyedTransfer("chosen", "key")).IsApplied())
 	h.advanceTime(3 * shortRetentionMs)
@@ -88,8 +88,9 @@ func TestForgottenIdentifierIsRefusedUnlessItsSenderHasCheckedItsHistory(t *test
 	require.False(t, found)
 
 	for _, operation := range []chain.Operation{
-		h.buildKeyedTransfer("chosen"), h.buildKeyedCancel("chosen"), h.buildKeyedTransfer(chain.GenerateID(h.timeMs), "key"),
-		mustBuild(chain.BuildGroup(chain.GenerateID(h.timeMs), h.timeMs, h.timeMs+shortRetentionMs,
+		h.buildKeyedTransfer("chosen"), h.buildKeyedCancel("chosen"),
+		h.buildKeyedTransfer(chain.FormatGeneratedID(h.timeMs, [10]byte{2}), "key"),
+		mustBuild(chain.BuildGroup(chain.FormatGeneratedID(h.timeMs, [10]byte{3}), h.timeMs, h.timeMs+shortRetentionMs,
 			[]chain.Operation{h.buildTransfer("chosen", 1)})),
 	} {
 		operation.CheckedThroughMs = checkedThroughMs

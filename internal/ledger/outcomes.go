@@ -111,12 +111,14 @@ func (r *blockRun) getPosition() chain.Position {
 
 // addRecord adds a further record to idLog, at the position of the executing operation. It is settled without a reason.
 func (r *blockRun) addRecord(key idindex.Key, content idindex.ContentDigest, reason chain.Reason) {
-	r.tables[idLog].Add(r.buildRecord(key, content, reason))
+	r.tables[idLog].Add(buildIDRecord(key, content, r.getPosition(), reason))
 }
 
-func (r *blockRun) buildRecord(key idindex.Key, content idindex.ContentDigest, reason chain.Reason) *idindex.Record {
+func buildIDRecord(
+	key idindex.Key, content idindex.ContentDigest, position chain.Position, reason chain.Reason,
+) *idindex.Record {
 	record := idindex.Record{
-		Key: key, Content: content, Position: r.getPosition(), Outcome: chain.OutcomeSettled, Reason: reason,
+		Key: key, Content: content, Position: position, Outcome: chain.OutcomeSettled, Reason: reason,
 	}
 	if reason != chain.ReasonNone {
 		record.Outcome = chain.OutcomeRejected
