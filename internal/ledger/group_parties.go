@@ -87,12 +87,6 @@ func mayHideCancel(r *blockRun, own idindex.Record, group *chain.Operation) bool
 		group.CreatedAtMs <= r.records.getInteger(groupActivationTimeKey)+MaxClockSkewMs
 }
 
-// isEarlyCancel reports whether record is that of a cancel from before protocol 5. Without a withdrawalRecord, such a
-// cancel is from before protocol 4, whereas a later one is from a batch of version 2 and covers no group.
-func isEarlyCancel(record idindex.Record) bool {
-	return record.Outcome == chain.OutcomeCancelled && record.Kind == 0 && !record.IsBinding
-}
-
 // isGroupWithdrawn reports whether one of parties has a cancel that covers submitter's group, or a payer may have one.
 func isGroupWithdrawn(r *blockRun, submitter string, group *chain.Operation, parties []groupParty) bool {
 	const keysPerParty = 3
@@ -113,7 +107,7 @@ func isGroupWithdrawn(r *blockRun, submitter string, group *chain.Operation, par
 		}
 		_, hasCancelledDigest := records[keysPerParty*index+1]
 		_, hasCancelledDate := records[keysPerParty*index+2]
-		isUnlimited := !hasLimits && isEarlyCancel(ownRecords[index])
+		isUnlimited := !hasLimits && ownRecords[index].Outcome == chain.OutcomeCancelled // From before protocol 4.
 		if hasCancelledDigest || hasCancelledDate || isUnlimited || group.CreatedAtMs <= limitMs ||
 			party.isPayer && mayHideCancel(r, ownRecords[index], group) {
 			return true
@@ -173,8 +167,7 @@ func executeCancel(
 func recordWithdrawal(r *blockRun, signer string, cancel *chain.Operation, previousOutcome chain.Outcome) {
 	key := computePartyKey(withdrawalRecord, signer, cancel.ID)
 	previous, hasLimits := r.findRecords(cancelLog, []idindex.Key{key})[0]
-	if !hasLimits && previousOutcome == chain.OutcomeCancelled &&
-		isEarlyCancel(findPartyIDs(r, []groupParty{{name: signer}}, cancel.ID)[0]) {
+	if !hasLimits && previousOutcome == chain.OutcomeCancelled {
 		return // A cancel from before protocol 4 covers every group.
 	}
 	payeeLimitMs, payerLimitMs := decodePartyRecord(previous)
