@@ -24,7 +24,6 @@ func newPreparedWithdrawCommand() *cobra.Command {
 			if _, err := session.checkOwnKey(ctx, client.KindCancel); err != nil {
 				return fmt.Errorf("nothing was sent: %w", err)
 			}
-			hasWithdraw := session.getLatestProtocol().HasPaymentIdentity
 			var cancels []client.Operation
 			for _, prepared := range file.operations {
 				own, err := session.buildWithdrawal(prepared)
@@ -37,7 +36,7 @@ func newPreparedWithdrawCommand() *cobra.Command {
 			tally.pendingCause = errors.Join(tally.pendingCause,
 				options.recordWithdrawnPayments(command, session, file, tally))
 			for _, prepared := range file.operations {
-				if session.isPayeeOnly(prepared) && !hasWithdraw {
+				if session.isPayeeOnly(prepared) {
 					session.verifyPayeeWithdrawal(ctx, prepared, tally)
 				}
 			}
@@ -92,7 +91,7 @@ func (o *submitOptions) recordWithdrawnPayments(
 }
 
 // buildWithdrawal returns the cancels of the IDs in prepared that belong to the session's firm. A cancelled leg rejects
-// every group that holds it. From protocol 5 on, a firm that only receives gets a withdraw.
+// every group that holds it.
 func (s *clientSession) buildWithdrawal(prepared client.PreparedOperation) (cancels []client.Operation, err error) {
 	addCancel := func(id string, createdAtMs int64) {
 		cancels = append(cancels, client.Operation{
@@ -106,10 +105,6 @@ func (s *clientSession) buildWithdrawal(prepared client.PreparedOperation) (canc
 	}
 	if prepared.Submitter == s.profile.Signer {
 		addCancel(prepared.Operation.ID, prepared.Operation.CreatedAtMs)
-	} else if s.isPayeeOnly(prepared) && s.getLatestProtocol().HasPaymentIdentity {
-		createdAtMs := min(prepared.Operation.CreatedAtMs, time.Now().UnixMilli())
-		withdraw, err := chain.BuildWithdraw(createdAtMs, prepared.Submitter, prepared.Operation)
-		return []client.Operation{withdraw}, err
 	} else if s.isPayeeOnly(prepared) && s.canWithdrawByGroupID() {
 		addCancel(s.getPayeeCancelID(prepared), prepared.Operation.CreatedAtMs)
 	}
@@ -180,14 +175,13 @@ func (s *clientSession) findGroupSettlement(
 	ctx context.Context, group client.PreparedOperation, lastHeight uint64,
 ) (receipt *client.Receipt, err error) {
 	operation := group.Operation
-	isSettlement := func(candidate *client.Receipt) bool {
-		return candidate.Result.IsApplied() &&
-			candidate.Operation.ComputeDigest(candidate.Signer) == operation.ComputeDigest(group.Submitter)
+	isGroupEntry := func(entry client.Entry) bool {
+		return entry.GroupSigner == group.Submitter && entry.GroupID == operation.ID
 	}
 	// A receipt saves reading the blocks. Any other answer, such as "pending", is one validator's unproven statement.
 	key := client.LookupKey{Signer: group.Submitter, ID: operation.ID, CreatedAtMs: operation.CreatedAtMs}
 	status, err := s.GetOperationStatus(ctx, key)
-	if err == nil && isSettlement(status) {
+	if err == nil && slices.ContainsFunc(client.DecryptEntries(status, s.profile.Signer, nil), isGroupEntry) {
 		return status, nil
 	}
 	startHeight, err := findFirstHeightAt(ctx, s.Client, operation.CreatedAtMs-ledger.MaxClockSkewMs, lastHeight)
@@ -200,9 +194,6 @@ func (s *clientSession) findGroupSettlement(
 	}
 	err = s.ReadBlocks(ctx, startHeight, expiryHeight-1, func(block *client.CommittedBlock) error {
 		entries := client.ListEntries(block, s.profile.Signer)
-		isGroupEntry := func(entry client.Entry) bool {
-			return entry.GroupID == operation.ID && isSettlement(block.BuildReceipt(entry.Cursor.Index))
-		}
 		if index := slices.IndexFunc(entries, isGroupEntry); index >= 0 {
 			receipt = block.BuildReceipt(entries[index].Cursor.Index)
 		}
