@@ -94,8 +94,6 @@ type Protocol struct {
 
 	// HasPaymentIdentity allows batch version 2, idempotency keys, checked-through times and generated IDs.
 	HasPaymentIdentity bool
-	// HasReadBarrier makes a read of the present wait for the read statements of a quorum.
-	HasReadBarrier bool
 }
 
 var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
@@ -128,7 +126,6 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 			DelaysShortenedRetention: isV4,
 
 			HasPaymentIdentity: isV5,
-			HasReadBarrier:     isV5,
 		}
 	}
 	return table

@@ -10,7 +10,6 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
@@ -49,16 +48,9 @@ func TestNoReadOfANewClientComesFromACutOffValidatorThatClaimsToBeReady(t *testi
 
 func TestStalledChainGivesReceiptsAndStatusButNoBalance(t *testing.T) {
 	t.Parallel()
-	checkReadsInAStall(t, chain.ProtocolV4)
-	checkReadsInAStall(t, chain.ProtocolV5)
-}
-
-func checkReadsInAStall(t *testing.T, protocolVersion uint32) {
-	network := apitest.Start(t, apitest.Options{Age: time.Minute, ProtocolVersion: protocolVersion})
-	transfer := apitest.NewTransfer(0, 6)
+	network, transfer := apitest.Start(t, apitest.Options{Age: time.Minute}), apitest.NewTransfer(0, 6)
 	transfer.CreatedAtMs -= time.Minute.Milliseconds()
 	network.CommitBlock(network.SignBatch(0, transfer))
-	network.HasNoQuorum.Store(true)
 	config := network.GetClientConfig(0)
 	ctx, cancel := context.WithCancel(t.Context())
 	config.MaxBlockAge, config.OnRetry = 0, func(error) { cancel() }
@@ -72,9 +64,9 @@ func checkReadsInAStall(t *testing.T, protocolVersion uint32) {
 	require.False(t, status.GetReady())
 }
 
-func TestBlockDatedInTheFutureIsCurrentOnlyIfItIsSeenToArriveUnderProtocolV4(t *testing.T) {
+func TestBlockDatedInTheFutureIsCurrentOnlyIfItIsSeenToArrive(t *testing.T) {
 	t.Parallel()
-	network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
+	network := apitest.Start(t, apitest.Options{})
 	network.ClockOffsetMs.Store(time.Hour.Milliseconds())
 	network.CommitBlock()
 	config := network.GetClientConfig(0)

@@ -22,7 +22,6 @@ import (
 	"github.com/wickerline/wickerline/internal/storage/firmhistory"
 	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/mempool"
-	"github.com/wickerline/wickerline/internal/validator/readbarrier"
 	"github.com/wickerline/wickerline/internal/validator/replica"
 )
 
@@ -61,13 +60,8 @@ type Backend struct {
 	// duplicate), mempool.ErrFull, mempool.ErrExpired, mempool.ErrUnknownKey or replica.ErrNotReady.
 	Submit    func([]*chain.Batch) []error
 	GetStatus func() replica.Status
-<<<<<<< HEAD
 	// History is that of the validator's firm, or nil.
 	History *firmhistory.History
-=======
-	// StartReadBarrier returns a buffered channel that receives the result for nonce, unless the validator ends.
-	StartReadBarrier func(nonce chain.Hash) <-chan readbarrier.Result
->>>>>>> 96e12ab324fd6f848d37f94266963e0bbc3615b9
 	// Running optionally ends when the validator begins to stop, which releases the waiting requests before Shutdown.
 	Running context.Context
 	// GetCredits optionally returns the credits to advertise, or nil.
@@ -81,11 +75,7 @@ type Backend struct {
 // Server implements apiv1.SettlementServiceHandler.
 type Server struct {
 	paymentService
-<<<<<<< HEAD
 	historyService
-=======
-	barrierService
->>>>>>> 96e12ab324fd6f848d37f94266963e0bbc3615b9
 	config      Config
 	backend     Backend
 	feed        *commitFeed
@@ -117,11 +107,7 @@ func NewServer(config Config, backend Backend) *Server {
 	s.stopping = running.Done()
 	s.beginStop = beginStop
 	s.paymentService = paymentService{s}
-<<<<<<< HEAD
 	s.historyService = historyService{s}
-=======
-	s.barrierService = barrierService{s}
->>>>>>> 96e12ab324fd6f848d37f94266963e0bbc3615b9
 	s.errorLogLimit.First, s.errorLogLimit.Interval = 10, 10*time.Second
 	s.httpServer = &http.Server{
 		Handler: s.admitRequests(s.buildHandler()), Protocols: new(http.Protocols), ConnContext: attachConnection,

@@ -72,9 +72,6 @@ type Network struct {
 	Validators []*Validator
 	// ClockOffsetMs is added to the time of new blocks.
 	ClockOffsetMs atomic.Int64
-	// HasNoQuorum makes every read barrier fail, and BarrierCount counts them all.
-	HasNoQuorum  atomic.Bool
-	BarrierCount atomic.Int64
 
 	t       TB
 	options Options
@@ -113,14 +110,13 @@ type Validator struct {
 	// UnlinkedHeight is the last height of the status's UnlinkedRanges, which start at height 1.
 	UnlinkedHeight atomic.Uint64
 
-	network     *Network
-	ledger      *ledger.Ledger
-	keys        []*chain.PrivateKey
-	backlog     []func()
-	server      atomic.Pointer[api.Server]
-	address     atomic.Pointer[string] // nil while stopped.
-	epoch       atomic.Pointer[chain.Epoch]
-	blockTimeMs atomic.Int64
+	network *Network
+	ledger  *ledger.Ledger
+	keys    []*chain.PrivateKey
+	backlog []func()
+	server  atomic.Pointer[api.Server]
+	address atomic.Pointer[string] // nil while stopped.
+	epoch   atomic.Pointer[chain.Epoch]
 }
 
 // Start returns a network at height 1. Each firm has the account FIRM/account-0.
@@ -284,7 +280,6 @@ func (v *Validator) applyBlock(block *chain.CommittedBlock, input ledger.Input, 
 	_, err = v.Store.Sync()
 	require.NoError(v.network.t, errors.Join(err, v.ledger.Commit(execution, block.Header)))
 	v.epoch.Store(epoch)
-	v.blockTimeMs.Store(block.Header.TimeMs)
 	v.server.Load().PublishCommit(block)
 }
 
@@ -337,11 +332,7 @@ func (v *Validator) Start() {
 		ChainID: n.ChainID, Genesis: n.Genesis, Store: v.Store, Ledger: v.ledger, Verifier: new(chain.Ed25519Verifier),
 		Submit:           v.submitBatches,
 		ListAPIAddresses: n.listAPIAddresses,
-<<<<<<< HEAD
 		History:          v.History,
-=======
-		StartReadBarrier: v.startReadBarrier,
->>>>>>> 96e12ab324fd6f848d37f94266963e0bbc3615b9
 		GetStatus: func() replica.Status {
 			n.applyMutex.RLock()
 			defer n.applyMutex.RUnlock()
@@ -349,7 +340,6 @@ func (v *Validator) Start() {
 			return replica.Status{
 				Name: v.Name, Ready: !v.IsNotReady.Load(), IsCutOff: v.ReportsCutOff.Load(), Height: height,
 				Epoch: v.epoch.Load(), Counters: replica.Counters{HeightsDecided: height}, IsStalled: v.ReportsStall.Load(),
-				BlockTimeMs:       v.blockTimeMs.Load(),
 				UnconfirmedHeight: v.UnconfirmedHeight.Load(),
 				UnlinkedRanges:    []store.Gap{{First: 1, Last: v.UnlinkedHeight.Load()}},
 			}
