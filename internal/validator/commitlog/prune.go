@@ -63,7 +63,11 @@ func (l *Log) PruneBlocks(view component.View) {
 	nowMs := min(l.applied.TimeMs, l.env.GetWallMs())
 	l.env.RunAsync(func() func(component.View) {
 		oldestTimeMs, _ := ExtendRetention(l.Store, oldestTimeMs, nowMs)
-		err := l.Store.Prune(findFirstBlockSince(l.Store, oldestTimeMs, l.Ledger.GetCheckpointHeight()))
+		belowHeight := findFirstBlockSince(l.Store, oldestTimeMs, l.Ledger.GetCheckpointHeight())
+		if saveBlocks := l.options.PruneHooks.SaveBlocks; saveBlocks != nil {
+			belowHeight = saveBlocks(l.Store, belowHeight)
+		}
+		err := l.Store.Prune(belowHeight)
 		return func(component.View) {
 			p.isRunning = false
 			if err != nil {
@@ -71,15 +75,6 @@ func (l *Log) PruneBlocks(view component.View) {
 			}
 		}
 	})
-}
-
-// HasOnlyExpiredBlocks reports whether the block log is empty, or the retention of its last block has ended by the local
-// clock. It is false while the ledger is missing.
-func (l *Log) HasOnlyExpiredBlocks(view component.View) bool {
-	baseHeight, storedHeight := l.Store.GetRange()
-	retentionMs := max(view.Epoch.Parameters.IDRetentionMs+ledger.MaxClockSkewMs, l.options.BlockRetention.Milliseconds())
-	return storedHeight == view.Height &&
-		(baseHeight > storedHeight || !l.options.IsArchive && view.TimeMs < l.env.GetWallMs()-retentionMs)
 }
 
 // ComputeOldestTimeMs returns the time from which blocks are kept: those that may hold the receipt of an ID
