@@ -18,10 +18,9 @@ import (
 // receipts without network access. It is safe for concurrent use. Clients that share one check each
 // precommit signature once, even if their certificates for a block differ.
 type Verifier struct {
-	chainID     Hash
-	incarnation chain.Incarnation
-	signatures  chain.Ed25519Verifier
-	precommits  *signaturecache.Cache
+	chainID    Hash
+	signatures chain.Ed25519Verifier
+	precommits *signaturecache.Cache
 
 	published publishedPayments
 	// genesisTimeMs is 0 for a checkpoint, and firstRetentionMs is the ID retention of the trusted epoch.
@@ -47,7 +46,7 @@ func NewVerifier(genesis *Genesis) (*Verifier, error) {
 	if err != nil {
 		return nil, fmt.Errorf("invalid genesis: %w", err)
 	}
-	verifier := NewIncarnationVerifier(genesis.GetIncarnation(genesis.ComputeChainID()), epoch)
+	verifier := NewCheckpointVerifier(genesis.ComputeChainID(), epoch)
 	verifier.history.SetPipelineDepth(genesis.PipelineDepth)
 	verifier.genesisTimeMs = genesis.Time.UnixMilli()
 	return verifier, nil
@@ -55,13 +54,7 @@ func NewVerifier(genesis *Genesis) (*Verifier, error) {
 
 // NewCheckpointVerifier returns a Verifier that trusts epoch, and so verifies no earlier block.
 func NewCheckpointVerifier(chainID Hash, epoch *Epoch) *Verifier {
-	return NewIncarnationVerifier(chain.Incarnation{ChainID: chainID}, epoch)
-}
-
-// NewIncarnationVerifier is NewCheckpointVerifier for a chain with restart records, which must be valid.
-func NewIncarnationVerifier(incarnation chain.Incarnation, epoch *Epoch) *Verifier {
-	v := &Verifier{chainID: incarnation.ChainID, incarnation: incarnation}
-	v.history = chain.NewEpochHistory(incarnation, epoch)
+	v := &Verifier{chainID: chainID, history: chain.NewEpochHistory(chainID, epoch)}
 	v.firstCommits = map[uint64]Commit{}
 	v.firstRetentionMs = epoch.Parameters.IDRetentionMs
 	v.precommits = signaturecache.New(&v.signatures)
@@ -70,9 +63,6 @@ func NewIncarnationVerifier(incarnation chain.Incarnation, epoch *Epoch) *Verifi
 
 // GetChainID returns the ID of the chain that v trusts.
 func (v *Verifier) GetChainID() Hash { return v.chainID }
-
-// GetIncarnation returns the chain ID with the restart records that v trusts. The caller must not modify them.
-func (v *Verifier) GetIncarnation() chain.Incarnation { return v.incarnation }
 
 // GetLatestEpoch returns the last verified epoch.
 func (v *Verifier) GetLatestEpoch() *Epoch {
@@ -111,7 +101,7 @@ func (v *Verifier) VerifyCommit(commit Commit) error {
 	epoch, err := v.history.FindEpoch(commit.Header)
 	v.mutex.Unlock()
 	if err == nil {
-		err = commit.Verify(v.incarnation, epoch, v.precommits)
+		err = commit.Verify(v.chainID, epoch, v.precommits)
 	}
 	if err != nil {
 		return err

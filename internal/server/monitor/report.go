@@ -34,8 +34,6 @@ type Report struct {
 	Roles
 	// IsRemoved means that this validator has committed its own removal from the validator set, and no readmission.
 	IsRemoved bool `json:"removed,omitempty"`
-	// HasIncarnationMismatch means that a recent handshake named another chain or other restart records.
-	HasIncarnationMismatch bool `json:"has_incarnation_mismatch,omitempty"`
 	// Fork, if present, has stopped the validator.
 	Fork *fork.Summary `json:"fork,omitempty"`
 
@@ -138,8 +136,7 @@ func (m *Monitor) buildReport(status replica.Status) *Report {
 	counters := m.sources.GetTransportCounters()
 	r := &Report{
 		Version: reportVersion, Name: status.Name, ChainID: m.sources.ChainID,
-		HasIncarnationMismatch: m.sources.HasIncarnationMismatch != nil && m.sources.HasIncarnationMismatch(),
-		Ready:                  status.Ready, Signing: status.Signing, SigningDetail: status.SigningDetail, Fork: status.Fork,
+		Ready: status.Ready, Signing: status.Signing, SigningDetail: status.SigningDetail, Fork: status.Fork,
 		IsCutOff: status.IsCutOff, SigningDelayMs: status.SigningDelay.Milliseconds(), IsRemoved: status.IsRemoved,
 		Roles: Roles{
 			IsObserver: status.IsObserver, Staleness: status.Staleness, ObserverCount: status.ObserverCount,

@@ -9,6 +9,9 @@ type RefusalHandler struct{ replica *Replica }
 // NewRefusalHandler returns the handler of r.
 func NewRefusalHandler(r *Replica) RefusalHandler { return RefusalHandler{replica: r} }
 
+// ListResolutions returns the resolutions to send with a refusal.
+func (h RefusalHandler) ListResolutions() []wire.Resolution { return h.replica.forks.ListFollowed() }
+
 // HandleFrame takes the frame that the authenticated validator with name has sent with its refusal.
 func (h RefusalHandler) HandleFrame(name string, data []byte) {
 	r := h.replica
@@ -16,14 +19,17 @@ func (h RefusalHandler) HandleFrame(name string, data []byte) {
 		return
 	}
 	r.readClock()
-	sender := r.forks.AddRefusingPeer(name)
+	sender := r.forks.AddRefusingPeer(r.now, name)
 	frame, err := wire.DecodeFrame(data)
 	if err != nil {
 		sender.RejectMessage(r.now, err)
 		return
 	}
 	for _, message := range frame.Messages {
-		if message, isCommit := message.(*wire.ConflictingCommit); isCommit {
+		switch message := message.(type) {
+		case *wire.Resolutions:
+			r.handleForkMessage(sender, message)
+		case *wire.ConflictingCommit:
 			r.forks.HandleRefusalCommit(r.getView(), sender, message.Commit)
 		}
 	}

@@ -107,6 +107,8 @@ type Validator struct {
 	IsCutOff atomic.Bool
 	// UnconfirmedHeight is that of the reported status.
 	UnconfirmedHeight atomic.Uint64
+	// UnlinkedHeight is the last height of the status's UnlinkedRanges, which start at height 1.
+	UnlinkedHeight atomic.Uint64
 
 	network *Network
 	ledger  *ledger.Ledger
@@ -339,6 +341,7 @@ func (v *Validator) Start() {
 				Name: v.Name, Ready: !v.IsNotReady.Load(), IsCutOff: v.ReportsCutOff.Load(), Height: height,
 				Epoch: v.epoch.Load(), Counters: replica.Counters{HeightsDecided: height}, IsStalled: v.ReportsStall.Load(),
 				UnconfirmedHeight: v.UnconfirmedHeight.Load(),
+				UnlinkedRanges:    []store.Gap{{First: 1, Last: v.UnlinkedHeight.Load()}},
 			}
 		},
 	})
