@@ -8,12 +8,10 @@ const (
 	ProtocolV2 = 2
 	// ProtocolV3 changes only rules of the ledger.
 	ProtocolV3 = 3
-	// ProtocolV4 is the protocol of release 0.3.0.
+	// ProtocolV4 is the protocol on which new chains start.
 	ProtocolV4 = 4
-	// ProtocolV5 is the protocol on which new chains start.
-	ProtocolV5 = 5
 	// LatestProtocolVersion is the highest version that this release implements.
-	LatestProtocolVersion = ProtocolV5
+	LatestProtocolVersion = ProtocolV4
 )
 
 // Protocol is the rules in which the versions differ. Code asks for a rule, never for a version number.
@@ -89,16 +87,6 @@ type Protocol struct {
 	SharesVolumeRate bool
 	// DelaysShortenedRetention keeps IDs by the earlier retention while an operation from before its vote can execute.
 	DelaysShortenedRetention bool
-
-	// The rules from protocol 5 on.
-
-	// HasPaymentIdentity allows batch version 2, idempotency keys, checked-through times and generated IDs.
-	HasPaymentIdentity bool
-	// CapsOnlyEpochChanges lets a member change its payment keys and roles without a cap, and makes every rejection of a
-	// fully signed change final.
-	CapsOnlyEpochChanges bool
-	// ReservesRemovedNames admits no name that has accounts, and lets a vote appoint an administrator for them.
-	ReservesRemovedNames bool
 }
 
 var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
@@ -106,7 +94,6 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 		isV2 := version >= ProtocolV2
 		isV3 := version >= ProtocolV3
 		isV4 := version >= ProtocolV4
-		isV5 := version >= ProtocolV5
 		table[version] = Protocol{
 			Version: version,
 
@@ -129,10 +116,6 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 			SharesVolumeRate:       isV4,
 
 			DelaysShortenedRetention: isV4,
-
-			CapsOnlyEpochChanges: isV5, ReservesRemovedNames: isV5,
-
-			HasPaymentIdentity: isV5,
 		}
 	}
 	return table

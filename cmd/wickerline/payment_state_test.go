@@ -54,10 +54,9 @@ func TestEveryCommandGivesAHoldsState(t *testing.T) {
 				requireOutcome(t, "pending", exitPending, payee, "reject", "firm-000", "accepted")
 				return
 			}
-			output, err := devnettest.RunCommand(t, "status", "rejected", "--profile", payer)
-			require.ErrorContains(t, err, "nothing was paid")
-			require.Regexp(t, `outcome +hold_rejected\n(?s:.*)answer detail +StsRsnInf/Rsn/Cd="AC04"`, output)
-			requireOutcome(t, "hold_expired", exitNotSettled, payer, "status", "expired")
+			require.Regexp(t, `outcome +hold_rejected\n(?s:.*)answer detail +StsRsnInf/Rsn/Cd="AC04"`,
+				requireCommand(t, "status", "rejected", "--profile", payer))
+			requireOutcome(t, "hold_expired", 0, payer, "status", "expired")
 			requireRejection(t, "expired", payee, "accept", "firm-000", "expired")
 			requireRejection(t, "hold_accepted", payee, "reject", "firm-000", "accepted")
 		})

@@ -70,10 +70,6 @@ func (o *submitOptions) checkPreparedPayments(
 func (o *submitOptions) compareWithIndex(
 	command *cobra.Command, session *clientSession, compare func(importer.Options) error,
 ) error {
-	rules, err := importer.ParseTransactionIDScope(session.profile.TransactionIDScope)
-	if err != nil {
-		return err
-	}
 	s := &indexSession{clientSession: session, command: command, options: &indexOptions{clientOptions: o.clientOptions}}
 	defer s.closeIndex()
 	if err := s.openIndex(); err != nil {
@@ -82,7 +78,7 @@ func (o *submitOptions) compareWithIndex(
 	progress := newProgressPrinter(command)
 	return compare(importer.Options{
 		Signer: session.profile.Signer, Client: session.Client, Verifier: session.verifier, Genesis: session.genesis,
-		Index: s.index, AcceptsIncompleteHistory: o.acceptsIncompleteHistory, IdentifierRules: rules,
+		Index: s.index, AcceptsIncompleteHistory: o.acceptsIncompleteHistory,
 		OnIndexProgress: func(height, lastHeight uint64) {
 			progress.printProgress("indexed %d of %d blocks", height, lastHeight)
 		},

@@ -34,12 +34,12 @@ func (l *Ledger) compactIndexes(indexes indexSet) {
 	l.isCompacting.Store(false)
 }
 
-// replaceOutdatedRuns lets a compaction run between any two replacements.
-func replaceOutdatedRuns(l *Ledger, index *idindex.Index) {
+// replaceUnsaltedRuns lets a compaction run between any two replacements.
+func replaceUnsaltedRuns(l *Ledger, index *idindex.Index) {
 	for isReplaced := true; isReplaced; {
 		var err error
 		l.runsMutex.Lock()
-		isReplaced, err = index.ReplaceOutdatedRun()
+		isReplaced, err = index.ReplaceUnsaltedRun()
 		l.runsMutex.Unlock()
 		l.recordFailure("rebuild a run of the ID index", err)
 	}

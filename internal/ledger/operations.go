@@ -39,9 +39,6 @@ func (r *blockRun) applyAuthorized(signer string, operation *chain.Operation) (r
 		return r.applyReturn(signer, operation)
 	case chain.KindRequireHolds, chain.KindAllowTransfers:
 		return r.setHoldRequirement(signer, operation)
-	case chain.KindDeclareIdentifiers:
-		applyDeclaration(r, signer, operation)
-		return chain.ReasonNone
 	case chain.KindOpenAccount:
 		return r.openAccount(signer, operation)
 	case chain.KindCloseAccount:
@@ -52,7 +49,7 @@ func (r *blockRun) applyAuthorized(signer string, operation *chain.Operation) (r
 		return r.redeemMoney(signer, operation)
 	}
 	r.rules, reason = r.rules.Apply(r.ledger.chainID, operation.Payload, r.state.height, r.timeMs,
-		r.ledger.options.Verifier, func(name string) bool { return r.accounts.countFirmAccounts(name) > 0 })
+		r.ledger.options.Verifier)
 	return reason
 }
 
@@ -75,7 +72,7 @@ func (g *registry) isMember(rules *governance.State, name string) bool {
 	if _, isValidator := g.nextEpoch.FindValidator(name); isValidator && rules == g.governance {
 		return true
 	}
-	return rules.FindIssuer(name) != nil && !rules.IsAdministered(name) || rules.FindFirm(name) != nil
+	return rules.FindIssuer(name) != nil || rules.FindFirm(name) != nil
 }
 
 // findCreditAccount hides the accounts of a removed member, from which money could never leave.

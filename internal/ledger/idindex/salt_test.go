@@ -78,9 +78,7 @@ func TestUnsaltedRunsAreReplacedAcrossExpiriesAndCrashes(t *testing.T) {
 		x.reopen()
 		planted := ComputeKey("A", "planted")
 		for height := range uint64(segmentCount) {
-			variant := planted
-			variant[keyBytes-2] += byte(height + 1)
-			x.commitKeys(append(generateKeys(height+1, 3), planted, variant)...)
+			x.commitKeys(append(generateKeys(height+1, 3), planted)...)
 			x.flushSegments()
 		}
 		x.limits.ExpiryTimeMs = int64(failAfter % 20)
@@ -96,7 +94,7 @@ func TestUnsaltedRunsAreReplacedAcrossExpiriesAndCrashes(t *testing.T) {
 		require.Greater(t, countOpens(), segmentCount/2)
 		replaceRuns := func() (err error) {
 			for isReplaced := true; isReplaced && err == nil; {
-				isReplaced, err = x.ReplaceOutdatedRun()
+				isReplaced, err = x.ReplaceUnsaltedRun()
 			}
 			return err
 		}
@@ -111,7 +109,7 @@ func TestUnsaltedRunsAreReplacedAcrossExpiriesAndCrashes(t *testing.T) {
 		memory.SetFaultInjector(nil)
 		require.NoError(t, replaceRuns())
 		for range 2 {
-			require.False(t, x.HasOutdatedRun())
+			require.False(t, x.HasUnsaltedRun())
 			require.Zero(t, countOpens())
 			x.requireHeight([]Key{planted}, segmentCount)
 			for height := max(1, uint64(x.limits.ExpiryTimeMs)); height <= segmentCount; height++ {

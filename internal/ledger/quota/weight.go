@@ -25,7 +25,7 @@ const (
 // Cost is what a batch takes from each bucket before it executes.
 type Cost [BucketCount]int64
 
-// ComputeCost returns the cost of batch to its signer, and its number of operations, legs and cancelled keys.
+// ComputeCost returns the cost of batch to its signer, and its number of operations and legs.
 func ComputeCost(batch *chain.Batch) (cost Cost, operationCount int) {
 	var changeCount, secondKeyCount int
 	operationCount = len(batch.Operations)
@@ -33,12 +33,7 @@ func ComputeCost(batch *chain.Batch) (cost Cost, operationCount int) {
 		operation := &batch.Operations[index]
 		switch operation.Kind {
 		case chain.KindCancel:
-			cost[Cancels] += int64(1 + operation.Keys.CountKeys())
-			operationCount += operation.Keys.CountKeys()
-		case chain.KindWithdraw: // Its legs keep it from being paid by Cancels alone, which counts no bytes.
-			_, group := operation.GetWithdrawnGroup()
 			cost[Cancels]++
-			operationCount += group.CountLegs()
 		case chain.KindGovern:
 			changeCount++
 			cost[Governance] += changeWeight + int64(len(operation.Payload))
@@ -51,7 +46,9 @@ func ComputeCost(batch *chain.Batch) (cost Cost, operationCount int) {
 		if operation.Approvals != "" {
 			cost[Load] += signatureWeight * int64(operation.CountApprovals())
 		}
-		secondKeyCount += countSecondKeys(operation)
+		if operation.Precondition != "" {
+			secondKeyCount += countSecondKeys(operation)
+		}
 	}
 	if changeCount == len(batch.Operations) {
 		return Cost{Governance: cost[Governance]}, operationCount
@@ -61,12 +58,7 @@ func ComputeCost(batch *chain.Batch) (cost Cost, operationCount int) {
 	return cost, operationCount
 }
 
-// countSecondKeys counts the keys of operation's precondition, and the idempotency keys of it and its legs.
 func countSecondKeys(operation *chain.Operation) (count int) {
-	count = operation.Keys.CountKeys()
-	for _, leg := range operation.ListLegs() {
-		count += leg.Keys.CountKeys()
-	}
 	for _, key := range operation.GetPrecondition().SecondKeys {
 		if key != "" {
 			count++
@@ -87,7 +79,9 @@ func CountRecords(batch *chain.Batch) (count int) {
 		default:
 			count++
 		}
-		count += countSecondKeys(operation)
+		if operation.Precondition != "" {
+			count += countSecondKeys(operation)
+		}
 	}
 	return count
 }

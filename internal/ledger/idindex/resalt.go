@@ -1,38 +1,30 @@
 package idindex
 
 import (
-	"crypto/sha256"
 	"errors"
 	"slices"
 )
 
-// getHashedAliasPrefix returns the prefix that runs before version 3 give an alias record whose segment has a newer one
-// with its key. Equal records share that prefix, and a signer can look it up.
-func (s runSalt) getHashedAliasPrefix(record []byte) uint64 {
-	digest := sha256.Sum256(record[:RecordBytes])
-	return s.getPrefix(digest[:])
-}
+// HasUnsaltedRun reports whether a run of version 1 is in use. A signer may have put keys with one prefix into all its
+// segments, so that a lookup opens each of them.
+func (x *Index) HasUnsaltedRun() bool { return x.findUnsaltedRun() != nil }
 
-// HasOutdatedRun reports whether a run of an earlier version is in use. A signer may have put any number of entries
-// with one prefix into it, so that a lookup reads each of their records.
-func (x *Index) HasOutdatedRun() bool { return x.findOutdatedRun() != nil }
-
-// findOutdatedRun returns the newest, whose replacements can merge with the current runs that follow it.
-func (x *Index) findOutdatedRun() *run {
+// findUnsaltedRun returns the newest, whose replacements can merge with the salted runs that follow it.
+func (x *Index) findUnsaltedRun() *run {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	for _, r := range slices.Backward(x.runs) {
-		if r.version < runVersion {
+		if r.salt == 0 {
 			return r
 		}
 	}
 	return nil
 }
 
-// ReplaceOutdatedRun rebuilds one outdated run from its segments, and reports false if there is none or the index
+// ReplaceUnsaltedRun rebuilds one run of version 1 from its segments, and reports false if there is none or the index
 // is interrupted. It must not run concurrently with Compact.
-func (x *Index) ReplaceOutdatedRun() (isReplaced bool, err error) {
-	obsolete := x.findOutdatedRun()
+func (x *Index) ReplaceUnsaltedRun() (isReplaced bool, err error) {
+	obsolete := x.findUnsaltedRun()
 	if obsolete == nil || x.isInterrupted.Load() {
 		return false, nil
 	}
@@ -53,7 +45,7 @@ func (x *Index) ReplaceOutdatedRun() (isReplaced bool, err error) {
 	return false, removeIfDamaged(x.config.FS, err)
 }
 
-// rebuildRange returns current runs over the live segments from ordinal to end, also those written before an error.
+// rebuildRange returns salted runs over the live segments from ordinal to end, also those written before an error.
 func (x *Index) rebuildRange(ordinal, end uint64) (runs []*run, err error) {
 	for !x.isInterrupted.Load() {
 		log := x.getLog()
