@@ -20,12 +20,21 @@ type MerkleTree struct {
 // NewMerkleTree builds the tree over leaves and retains the slice.
 func NewMerkleTree(leaves []Hash) *MerkleTree { return buildMerkleTree(leaves, nil, func(int, int) {}) }
 
-// buildMerkleTree calls fillLeaves for each range of leaves, in the job that then hashes the subtree over that range.
-func buildMerkleTree(leaves []Hash, runner ParallelRunner, fillLeaves func(start, end int)) *MerkleTree {
+// AllocateMerkleTree returns a tree over leaves whose other nodes are zero until SetNode supplies them.
+func AllocateMerkleTree(leaves []Hash) *MerkleTree {
 	tree := &MerkleTree{levels: [][]Hash{leaves}}
 	for width := len(leaves); width > 1; width = (width + 1) / 2 {
 		tree.levels = append(tree.levels, make([]Hash, (width+1)/2))
 	}
+	return tree
+}
+
+// SetNode sets the hash that GetNode returns.
+func (t *MerkleTree) SetNode(level, index int, hash Hash) { t.levels[level][index] = hash }
+
+// buildMerkleTree calls fillLeaves for each range of leaves, in the job that then hashes the subtree over that range.
+func buildMerkleTree(leaves []Hash, runner ParallelRunner, fillLeaves func(start, end int)) *MerkleTree {
+	tree := AllocateMerkleTree(leaves)
 	subtreeRootLevel := min(rangeLengthBits, len(tree.levels)-1)
 	runner.RunRanges(len(leaves), func(start, end int) {
 		fillLeaves(start, end)

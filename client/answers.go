@@ -50,15 +50,21 @@ func (a *answerChecker) acceptCommit(ctx context.Context, e *endpoint, commit Co
 	if err := a.fetchTimeBound(ctx, e, commit); err != nil {
 		return err
 	}
+	err := a.verifyCommit(ctx, e, commit)
+	if err == nil {
+		a.advanceHeight(commit.Header.Height)
+		a.fetchEpochStarts(ctx, e, commit.Header.Height)
+	}
+	return err
+}
+
+// verifyCommit checks the certificate, and fetches its epoch from e if that is unknown.
+func (a *answerChecker) verifyCommit(ctx context.Context, e *endpoint, commit Commit) error {
 	err := a.verifier.VerifyCommit(commit)
 	if errors.Is(err, chain.ErrUnknownEpoch) {
 		if err = a.fetchEpochChanges(ctx, e.getService()); err == nil {
 			err = a.verifier.VerifyCommit(commit)
 		}
-	}
-	if err == nil {
-		a.advanceHeight(commit.Header.Height)
-		a.fetchEpochStarts(ctx, e, commit.Header.Height)
 	}
 	return err
 }

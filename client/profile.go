@@ -32,12 +32,17 @@ type Profile struct {
 	EncryptionKeyFiles []string `toml:"encryption_key_files,omitempty"`
 	// ObserverKeys is Config.ObserverKeys.
 	ObserverKeys []PublicKey `toml:"observer_keys,omitempty"`
+	// TransactionIDScope tells imports where the firm's TxIds are unique: "always" (also if empty), "settlement-date"
+	// or "none".
+	TransactionIDScope string `toml:"txid_scope,omitempty"`
 	// PublicMemos is Config.PublicMemos.
 	PublicMemos bool `toml:"public_memos,omitempty"`
 	// DisableFallback is Config.DisableFallback.
 	DisableFallback bool `toml:"disable_fallback,omitempty"`
 	// CacheFile replaces the default of GetCacheFile.
 	CacheFile string `toml:"cache_file,omitempty"`
+	// Import applies to the files that `wickerline import` reads.
+	Import FileRules `toml:"import,omitempty"`
 }
 
 // WriteProfile writes profile with the current version, and syncs the file.

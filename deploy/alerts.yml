@@ -135,6 +135,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Damaged blocks or files were repaired. Check the disk."
+      - alert: WickerlineHistoryAtRisk
+        expr: >-
+          wickerline_history_bytes > 0.8 * wickerline_history_budget_bytes or wickerline_history_failing == 1
+          or delta(wickerline_history_gaps[1d]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The firm's history is near its disk budget, cannot be saved, or has a new gap."
       - alert: WickerlinePeerFlooding
         expr: wickerline_peer_rate_limited == 1
         for: 5m

@@ -405,3 +405,13 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [wrong-parent-is-not-penalized](wrong-parent-is-not-penalized.md) | A proposal with a wrong parent is not penalized |
 | [wrong-signer-key-restart-loses-peers](wrong-signer-key-restart-loses-peers.md) | A validator restarted with its signer's wrong key and lost its peers |
 | [zoneless-late-answer-accepts-other-hold](zoneless-late-answer-accepts-other-hold.md) | A repeated answer without a time zone accepted another firm's hold |
+
+## Protocol 5 and its tools
+
+| Entry | Subject |
+|---|---|
+| [bounded-id-lookups](bounded-id-lookups.md) | A lookup reads a bounded number of records |
+| [exit-status-states-the-payment](exit-status-states-the-payment.md) | The exit status states the payment's outcome |
+| [named-file-content](named-file-content.md) | Unknown content of a payment file must be named |
+| [paid-txid-is-never-paid-again](paid-txid-is-never-paid-again.md) | A paid `TxId` is never paid again |
+| [protocol-5-prototypes](protocol-5-prototypes.md) | Unfinished parts of protocol 5 |

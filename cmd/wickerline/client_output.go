@@ -16,17 +16,19 @@ type operationView struct {
 	Outcome string `json:"outcome,omitempty"`
 	Reason  string `json:"reason,omitempty"`
 	// IsRepeat means that an earlier submission had this outcome, and that this one changed nothing.
-	IsRepeat   bool   `json:"repeat,omitempty"`
-	Signer     string `json:"signer"`
-	ID         string `json:"id"`
-	CreatedAt  string `json:"created_at,omitempty"`
-	Kind       string `json:"kind,omitempty"`
-	Debit      string `json:"debit,omitempty"`
-	Credit     string `json:"credit,omitempty"`
-	Amount     string `json:"amount,omitempty"`
-	MinorUnits int64  `json:"minor_units,omitempty,string"`
-	Currency   string `json:"currency,omitempty"`
-	Memo       string `json:"memo,omitempty"`
+	IsRepeat bool `json:"repeat,omitempty"`
+	// IsRepeatUnknown means that either this submission or an overlapping one has executed the operation.
+	IsRepeatUnknown bool   `json:"repeat_unknown,omitempty"`
+	Signer          string `json:"signer"`
+	ID              string `json:"id"`
+	CreatedAt       string `json:"created_at,omitempty"`
+	Kind            string `json:"kind,omitempty"`
+	Debit           string `json:"debit,omitempty"`
+	Credit          string `json:"credit,omitempty"`
+	Amount          string `json:"amount,omitempty"`
+	MinorUnits      int64  `json:"minor_units,omitempty,string"`
+	Currency        string `json:"currency,omitempty"`
+	Memo            string `json:"memo,omitempty"`
 	// Details holds the elements of the details, if the profile's keys can read them.
 	Details              []client.Element `json:"details,omitempty"`
 	HasUnreadableDetails bool             `json:"unreadable_details,omitempty"`
@@ -162,6 +164,8 @@ func (v operationView) describeOutcome() string {
 		description += ", which is the original's outcome; the cancel had no effect"
 	case v.IsRepeat:
 		description += " earlier; this repeat of the ID moved nothing"
+	case v.IsRepeatUnknown:
+		description += ", by this run or by an overlapping one"
 	}
 	return description
 }

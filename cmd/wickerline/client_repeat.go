@@ -25,19 +25,21 @@ func (s *clientSession) findRetryTimeMs(ctx context.Context, key client.LookupKe
 	return consumer.CreatedAtMs
 }
 
-// explainTimeConflict returns an error that names the original if it differs from the conflicting operation only in the
-// creation time. Overlapping runs with --id alone print different times, and the original has only one of them.
-func (s *clientSession) explainTimeConflict(
-	ctx context.Context, receipt *client.Receipt, operation client.Operation, timeout time.Duration,
+// checkConflictIsFinal fails unless the original of conflict is proven to have failed, or to differ from operation in
+// more than the creation time. Overlapping runs with --id alone print different times, and the original has only one of
+// them. A final conflict would invite a new ID for a payment that has settled.
+func (s *clientSession) checkConflictIsFinal(
+	ctx context.Context, conflict *client.Receipt, operation client.Operation,
 ) error {
-	if receipt.Result.Outcome != client.OutcomeConflict || operation.Kind == client.KindCancel {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	if original, err := s.findEqualOriginal(ctx, receipt, operation); err == nil && original != receipt {
-		return fmt.Errorf("the original differs only in its creation time, and is %s; if that is this payment, get its "+
-			"receipt with %s", original.Result.Outcome, formatLookupFlags(operation.ID, original.Operation.CreatedAtMs))
+	original, err := s.findEqualOriginal(ctx, conflict, operation)
+	switch {
+	case err != nil:
+		return fmt.Errorf("id %q is consumed, possibly by the same operation with another creation time: %w",
+			operation.ID, err)
+	case checkRecordedOutcome(operation.ID, original.Result.Outcome) == nil:
+		return fmt.Errorf("possible duplicate: the original differs only in its creation time, and is %s; if that is "+
+			"this payment, get its receipt with %s, and otherwise use a new ID", original.Result.Outcome,
+			formatLookupFlags(operation.ID, original.Operation.CreatedAtMs))
 	}
 	return nil
 }

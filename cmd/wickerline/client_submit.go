@@ -290,6 +290,12 @@ func (o *submitOptions) submitOperation(
 			return reportUnknownOutcome(command.OutOrStdout(), "pending", key, o.isJSON, err)
 		}
 	}
+	if isConflict && o.createdAt != "" && operation.Kind != client.KindCancel {
+		if err := session.checkConflictIsFinal(ctx, receipt, operation); err != nil {
+			key.CreatedAtMs = 0 // The original may have another.
+			return reportUnknownOutcome(command.OutOrStdout(), "possible_duplicate", key, o.isJSON, err)
+		}
+	}
 	isRepeat := isConflict || hasEnded || receipt.GetPosition().Height <= latest.Header.Height
 	var originErr error
 	// With a generated ID or creation time, only this command's own failover can have sent an equal copy.
@@ -317,6 +323,7 @@ func (o *submitOptions) submitOperation(
 	session.addPaymentState(ctx, &view, state)
 	if receipt.Result.Outcome != client.OutcomeConflict && !view.isLateCancel() {
 		view.IsRepeat = isRepeat || isRepeatedAnswer || originErr != nil && view.IsRepeat
+		view.IsRepeatUnknown = originErr != nil && !view.IsRepeat
 	}
 	outcome := receipt.Result.Outcome
 	if !operation.Kind.IsHoldAnswer() && (view.IsRepeat || view.isLateCancel()) && state != nil && isReleasedHold(state) {
@@ -334,9 +341,6 @@ func (o *submitOptions) submitOperation(
 		return checkRepeatedHold(operation.ID, state, nil)
 	}
 	if err := checkOutcome(operation, receipt.Result.Outcome); err != nil {
-		if o.createdAt != "" {
-			err = errors.Join(err, session.explainTimeConflict(ctx, receipt, operation, lookupTimeout))
-		}
 		return err
 	}
 	if originErr != nil {

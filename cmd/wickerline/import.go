@@ -42,6 +42,7 @@ func init() { commandConstructors = append(commandConstructors, newImportCommand
 
 type importOptions struct {
 	clientOptions
+	ruleFlags                                           fileRuleFlags
 	agentsPath, resultsPath, decimalSeparator, timeZone string
 	journalPath, indexPath, preparedPath                string
 	isAtomic, isHeld                                    bool
@@ -117,6 +118,7 @@ an outcome, or results not written; 1 any other error, with nothing submitted.`,
 		"accept that only for the payments up to `TIME`, in RFC 3339, such as the start of the index")
 	flags.StringVar(&o.preparedPath, "prepare", "",
 		"write the payments to `FILE` for a second signature, and submit nothing")
+	o.ruleFlags.addFlags(command)
 	command.MarkFlagsMutuallyExclusive("atomic", "hold")
 	command.MarkFlagsMutuallyExclusive("prepare", "dry-run")
 	command.MarkFlagsMutuallyExclusive("prepare", "results")
@@ -198,9 +200,15 @@ func (o *importOptions) buildOptions(
 	if !o.isDryRun || !o.skipsNetworkChecks {
 		options.Client, options.Verifier = session.Client, session.verifier
 	}
+	if options.IdentifierRules, err = importer.ParseTransactionIDScope(session.profile.TransactionIDScope); err != nil {
+		return options, err
+	}
 	if o.holdLifetime < time.Second || o.holdLifetime.Milliseconds() > chain.MaxExpiryMs {
 		return options,
 			fmt.Errorf("--hold-for %v must be from 1s to %v", o.holdLifetime, chain.MaxExpiryMs*time.Millisecond)
+	}
+	if options.Rules, err = o.ruleFlags.extendRules(session.profile.Import); err != nil {
+		return options, err
 	}
 	if o.timeZone != "" {
 		if options.TimeZone, err = time.LoadLocation(o.timeZone); err != nil {
@@ -221,7 +229,7 @@ func (o *importOptions) buildOptions(
 		return options, err
 	}
 	defer agentsFile.Close()
-	if options.Agents, err = paymentfile.ReadAgentMap(agentsFile); err != nil {
+	if options.Agents, err = options.ReadAgentMap(agentsFile); err != nil {
 		return options, fmt.Errorf("%s: %w", o.agentsPath, err)
 	}
 	return options, nil
@@ -338,7 +346,8 @@ func (o *importOptions) submitFile(
 	case possibleDuplicateCount > 0:
 		return summary, exitCodeError{fmt.Errorf(
 			"%d payments may be duplicates, and have no outcome; check a statement, and give new identifiers to "+
-				"those that are other payments", possibleDuplicateCount), exitPending}
+				"those that are other payments; if your TxIds restart, set txid_scope in the profile",
+			possibleDuplicateCount), exitPending}
 	case summary.Outcomes[importer.OutcomeHeld] > 0:
 		return summary, exitCodeError{fmt.Errorf(
 			"%d payments are held until their payees accept them; import the same file again for their outcomes",

@@ -92,6 +92,14 @@ func TestPreparedFileWaitsForTheRowsThatFundIt(t *testing.T) {
 func TestPreparedFileReusesTheForgottenTransactionIDOfAnotherPayment(t *testing.T) {
 	const retention = 10 * time.Second
 	profile := startMemberPair(t, chain.LatestProtocolVersion, retention).Members[0].GetProfilePath()
+	settings, err := os.ReadFile(profile)
+	require.NoError(t, err)
+	setScope := func(scope string) {
+		require.NoError(t, os.WriteFile(profile, append([]byte("txid_scope = '"+scope+"'\n"), settings...), 0o600))
+	}
+	setScope("daily")
+	requireCommandError(t, `txid_scope "daily" must be`, profile, buildImportArguments(t, "a", "<TxId>1</TxId>")...)
+	setScope("none")
 	requireOutcomeCounts(t, map[string]any{"settled": 1.0}, 0, profile,
 		buildImportArguments(t, "december", "<TxId>1</TxId>", "--atomic")...)
 	path := filepath.Join(t.TempDir(), "group.json")

@@ -54,9 +54,10 @@ func TestEveryCommandGivesAHoldsState(t *testing.T) {
 				requireOutcome(t, "pending", exitPending, payee, "reject", "firm-000", "accepted")
 				return
 			}
-			require.Regexp(t, `outcome +hold_rejected\n(?s:.*)answer detail +StsRsnInf/Rsn/Cd="AC04"`,
-				requireCommand(t, "status", "rejected", "--profile", payer))
-			requireOutcome(t, "hold_expired", 0, payer, "status", "expired")
+			output, err := devnettest.RunCommand(t, "status", "rejected", "--profile", payer)
+			require.ErrorContains(t, err, "nothing was paid")
+			require.Regexp(t, `outcome +hold_rejected\n(?s:.*)answer detail +StsRsnInf/Rsn/Cd="AC04"`, output)
+			requireOutcome(t, "hold_expired", exitNotSettled, payer, "status", "expired")
 			requireRejection(t, "expired", payee, "accept", "firm-000", "expired")
 			requireRejection(t, "hold_accepted", payee, "reject", "firm-000", "accepted")
 		})
@@ -114,7 +115,9 @@ func TestChosenIDIsRefusedWhereNoIndexCoversTheForgottenBlocks(t *testing.T) {
 	parameters := chain.GetDefaultParameters()
 	parameters.IDRetentionMs = 4000
 	network := devnettest.Start(t, devnet.Options{
-		ValidatorCount: 2, Parameters: parameters, ConfigOverrides: []string{"storage.segment_bytes = 4096"},
+		ValidatorCount: 2, Parameters: parameters,
+		// Without space for history segments, no source remains from which to build an index.
+		ConfigOverrides: []string{"storage.segment_bytes = 4096", "storage.history_bytes = 1"},
 	})
 	profile, c := network.Members[0].GetProfilePath(), devnettest.NewClient(t, network, 0)
 	require.Eventually(t, func() bool {

@@ -190,8 +190,8 @@ func TestHoldsAndReturnsFromTheCommandLine(t *testing.T) {
 	require.Equal(t, "999992.50", account["balance"])
 	require.NotContains(t, account, "held")
 
-	require.Regexp(t, "hold +rejected by the payee: nothing was paid",
-		requireCommand(t, "status", "rejected", "--profile", payer))
+	requireOutcome(t, "hold_rejected", exitNotSettled, payer, "status", "rejected")
+	requireCommandError(t, "rejected by the payee: nothing was paid", payer, "status", "rejected")
 
 	requireCommandError(t, "only that account's owner can accept", payer, "accept", "firm-000", "accepted")
 	requireCommandError(t, "nothing was sent: cannot find payment", payee, "accept", "firm-000", "absent")

@@ -152,6 +152,12 @@ func (s *clientSession) prepareOperation(
 	if err := refuseExistingFile(path); err != nil {
 		return err
 	}
+	// A reader derives the key of a leg's details from the leg's payer, and this session has encrypted them.
+	if payer := operation.GetPayer(); operation.Kind == client.KindTransfer && operation.EncryptedDetails != "" &&
+		payer != s.profile.Signer {
+		return fmt.Errorf("transfer %q debits an account of %s, and its payee could not read a memo or details that %s "+
+			"encrypts; let %[2]s prepare it", operation.ID, payer, s.profile.Signer)
+	}
 	file := &preparedFile{path, []client.PreparedOperation{{Submitter: s.profile.Signer, Operation: operation}}}
 	if operation.Kind == client.KindTransfer {
 		file.operations[0].MayBeLeg = true

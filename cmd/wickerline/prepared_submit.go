@@ -70,6 +70,10 @@ func (o *submitOptions) checkPreparedPayments(
 func (o *submitOptions) compareWithIndex(
 	command *cobra.Command, session *clientSession, compare func(importer.Options) error,
 ) error {
+	rules, err := importer.ParseTransactionIDScope(session.profile.TransactionIDScope)
+	if err != nil {
+		return err
+	}
 	s := &indexSession{clientSession: session, command: command, options: &indexOptions{clientOptions: o.clientOptions}}
 	defer s.closeIndex()
 	if err := s.openIndex(); err != nil {
@@ -78,7 +82,7 @@ func (o *submitOptions) compareWithIndex(
 	progress := newProgressPrinter(command)
 	return compare(importer.Options{
 		Signer: session.profile.Signer, Client: session.Client, Verifier: session.verifier, Genesis: session.genesis,
-		Index: s.index, AcceptsIncompleteHistory: o.acceptsIncompleteHistory,
+		Index: s.index, AcceptsIncompleteHistory: o.acceptsIncompleteHistory, IdentifierRules: rules,
 		OnIndexProgress: func(height, lastHeight uint64) {
 			progress.printProgress("indexed %d of %d blocks", height, lastHeight)
 		},

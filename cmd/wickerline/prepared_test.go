@@ -55,6 +55,16 @@ func prepareExchange(t *testing.T, network *devnet.Network, groupID string) (pat
 	return path
 }
 
+func TestOnlyItsPayerPreparesALegWithDetails(t *testing.T) {
+	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
+	path := filepath.Join(t.TempDir(), "leg.json")
+	arguments := []string{"transfer", "firm-001/USD", "firm-000/USD", "110", "USD", "--memo", "x", "--prepare", path}
+	requireCommandError(t, "let firm-001 prepare it", network.Members[0].GetProfilePath(), arguments...)
+	require.NoFileExists(t, path)
+	requireCommand(t, append(arguments, "--profile", network.Members[1].GetProfilePath())...)
+	require.FileExists(t, path)
+}
+
 func TestLegFileNeverSettlesOutsideItsGroup(t *testing.T) {
 	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
 	seller, buyer := network.Members[0].GetProfilePath(), network.Members[1].GetProfilePath()

@@ -19,7 +19,8 @@ func newReceiptCommand() *cobra.Command {
 		Long: `Verify a receipt that --receipt saved, from the genesis file alone, and print what it proves.
 A hold has the outcome hold_opened, which says nothing about its payment.
 
-Exit status: 0 the receipt is genuine, whatever its outcome; 1 it is not.`,
+Exit status: 1 the receipt is not genuine. For a genuine one: 0 settled or hold_opened; 4 rejected, cancelled or
+conflict; 3 refused, which is not final.`,
 		Example: "  wickerline receipt verify receipt.json --genesis genesis.json",
 		Args:    requireArguments(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -42,7 +43,10 @@ Exit status: 0 the receipt is genuine, whatever its outcome; 1 it is not.`,
 			if receipt.Operation.Kind == client.KindHold && receipt.Result.Outcome == client.OutcomeSettled {
 				view.Outcome = "hold_opened" // The receipt does not show whether the hold has paid since.
 			}
-			return writeReceiptView(command.OutOrStdout(), view, receipt, options.isJSON)
+			if err := writeReceiptView(command.OutOrStdout(), view, receipt, options.isJSON); err != nil {
+				return err
+			}
+			return checkRecordedOutcome(receipt.Operation.ID, receipt.Result.Outcome)
 		},
 	}
 	options.addOfflineFlags(verify)

@@ -107,9 +107,40 @@ func TestFlagsThatARepeatPrintsGiveTheOriginalsOutcome(t *testing.T) {
 
 		otherTime := formatTimeMs(time.Now().UnixMilli())
 		_, err = devnettest.RunCommand(t, append(payment, "--profile", profile, "--created-at", otherTime)...)
-		require.ErrorContains(t, err, "is conflict")
 		require.ErrorContains(t, err, "--created-at "+createdAt)
+		requireOutcome(t, "possible_duplicate", exitPending, profile, append(payment, "--created-at", otherTime)...)
 	}
+}
+
+func TestConflictIsFinalOnlyIfTheOriginalFailedOrHasOtherContent(t *testing.T) {
+	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
+	profile := network.Members[0].GetProfilePath()
+	startMs := time.Now().UnixMilli()
+	buildTransfer := func(id, amount string, offsetMs int64) []string {
+		return []string{
+			"transfer", "firm-000/EUR", "firm-001/EUR", amount, "EUR", "--id", id,
+			"--created-at", formatTimeMs(startMs + offsetMs),
+		}
+	}
+	requireOutcome(t, "rejected", exitNotSettled, profile, buildTransfer("failed", "9000000", 0)...)
+	requireOutcome(t, "conflict", exitNotSettled, profile, buildTransfer("failed", "9000000", 1)...)
+	requireOutcome(t, "settled", 0, profile, buildTransfer("paid", "10", 0)...)
+	requireOutcome(t, "conflict", exitNotSettled, profile, buildTransfer("paid", "11", 1)...)
+	requireOutcome(t, "possible_duplicate", exitPending, profile, buildTransfer("paid", "10", 1)...)
+}
+
+func TestStatusAndReceiptVerifyExitLikeThePayment(t *testing.T) {
+	profile := startMemberPair(t, chain.LatestProtocolVersion, 0).Members[0].GetProfilePath()
+	rejectedPath := filepath.Join(t.TempDir(), "rejected.json")
+	requireOutcome(t, "rejected", exitNotSettled, profile, "transfer", "firm-000/EUR", "firm-001/EUR", "9000000", "EUR",
+		"--id", "unfunded", "--receipt", rejectedPath)
+	requireOutcome(t, "rejected", exitNotSettled, profile, "status", "unfunded")
+	requireOutcome(t, "rejected", exitNotSettled, profile, "receipt", "verify", rejectedPath)
+
+	cancelledPath := filepath.Join(t.TempDir(), "cancelled.json")
+	requireOutcome(t, "cancelled", 0, profile, "cancel", "unsent", "--receipt", cancelledPath)
+	requireOutcome(t, "cancelled", exitNotSettled, profile, "status", "unsent")
+	requireOutcome(t, "cancelled", exitNotSettled, profile, "receipt", "verify", cancelledPath)
 }
 
 func TestRunThatAnotherOvertakesIsMarkedAsARepeat(t *testing.T) {

@@ -29,7 +29,8 @@ A hold has the outcome hold_open, hold_accepted, hold_rejected, hold_expired or 
 "Outcome unknown" proves nothing, because the operation may still execute; "wickerline cancel" gives a definite answer.
 Without ID, show the status of the first validator that answers.
 
-Exit status: 0 a receipt or a status was printed; 3 outcome unknown, pruned or hold_ended; 1 any other error.`,
+Exit status: 0 settled, hold_open, hold_accepted, or the validator's status was printed; 4 rejected, cancelled,
+hold_rejected or hold_expired; 3 outcome unknown, pruned or hold_ended; 1 any other error.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	command.Flags().StringVar(&options.owner, "of", "",
@@ -95,6 +96,20 @@ func (o *statusOptions) showOperationStatus(command *cobra.Command, session *cli
 	if state != nil && state.Status == client.HoldEnded {
 		err := fmt.Errorf(`hold %q has ended, and may have paid; see "wickerline history"`, id)
 		return exitCodeError{err, exitPending}
+	}
+	if isReleasedHold(state) {
+		return checkRepeatedHold(id, state, nil)
+	}
+	return checkRecordedOutcome(id, receipt.GetOwnResult().Outcome)
+}
+
+// checkRecordedOutcome returns the error that selects the exit code of a command that only reports the outcome of id.
+func checkRecordedOutcome(id string, outcome client.Outcome) error {
+	switch outcome {
+	case client.OutcomeRejected, client.OutcomeCancelled, client.OutcomeConflict:
+		return exitCodeError{fmt.Errorf("the outcome of operation %q is %s", id, outcome), exitNotSettled}
+	case client.OutcomeRefused:
+		return exitCodeError{fmt.Errorf("one copy of operation %q was refused, and another may execute", id), exitPending}
 	}
 	return nil
 }

@@ -34,12 +34,12 @@ func (l *Ledger) compactIndexes(indexes indexSet) {
 	l.isCompacting.Store(false)
 }
 
-// replaceUnsaltedRuns lets a compaction run between any two replacements.
-func replaceUnsaltedRuns(l *Ledger, index *idindex.Index) {
+// replaceOutdatedRuns lets a compaction run between any two replacements.
+func replaceOutdatedRuns(l *Ledger, index *idindex.Index) {
 	for isReplaced := true; isReplaced; {
 		var err error
 		l.runsMutex.Lock()
-		isReplaced, err = index.ReplaceUnsaltedRun()
+		isReplaced, err = index.ReplaceOutdatedRun()
 		l.runsMutex.Unlock()
 		l.recordFailure("rebuild a run of the ID index", err)
 	}

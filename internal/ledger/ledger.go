@@ -45,8 +45,8 @@ type Options struct {
 	StaggerSeed          uint64
 	// Salt replaces recordlog.GenerateSalt, for reproducible run files of the ID index.
 	Salt uint64
-	// ReplacesUnsaltedRuns makes Open start a job that rebuilds the runs of the ID index that release 0.2.0 wrote.
-	ReplacesUnsaltedRuns bool
+	// ReplacesOutdatedRuns makes Open start a job that rebuilds the runs of the ID index that an earlier release wrote.
+	ReplacesOutdatedRuns bool
 
 	// SegmentRecords and SharedAccountLimit replace consensus constants, so that tests reach them.
 	// They must be equal on all validators.
@@ -132,8 +132,8 @@ func Open(fs disk.FS, genesis *chain.Genesis, chainID chain.Hash, options Option
 	}
 	l.replaceContents(loaded)
 	for _, index := range l.indexes {
-		if options.ReplacesUnsaltedRuns && index.HasUnsaltedRun() {
-			options.Executor(func() { replaceUnsaltedRuns(l, index) })
+		if options.ReplacesOutdatedRuns && index.HasOutdatedRun() {
+			options.Executor(func() { replaceOutdatedRuns(l, index) })
 		}
 	}
 	return l, nil

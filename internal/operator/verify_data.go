@@ -17,6 +17,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/firmhistory"
 	"github.com/wickerline/wickerline/internal/storage/recordlog"
 	"github.com/wickerline/wickerline/internal/storage/signer"
 	"github.com/wickerline/wickerline/internal/storage/store"
@@ -90,6 +91,7 @@ func VerifyData(
 	checkpoint, err := v.verifyLedger()
 	v.addProblems(err)
 	v.addProblems(v.verifyBlockLog(ctx, checkpoint, onProgress))
+	v.addProblems(v.verifyHistory(ctx))
 	if !hasSigningDirectory && !v.endsAtSnapshot(checkpoint) {
 		v.addProblems(v.verifySigningLog())
 	}
@@ -153,6 +155,14 @@ func (v *dataVerifier) verifyFileNames() (problems error) {
 		problems = errors.Join(problems, result.err)
 	}
 	return problems
+}
+
+func (v *dataVerifier) verifyHistory(ctx context.Context) error {
+	history, err := firmhistory.Open(v.fs, firmhistory.Options{Firm: v.home.Config.Name})
+	if err != nil {
+		return err
+	}
+	return history.CheckFiles(func() bool { return ctx.Err() != nil })
 }
 
 func (v *dataVerifier) verifySigningLog() error {

@@ -23,7 +23,8 @@ const returnFormat = `<PmtRtr><GrpHdr><MsgId>%[2]s</MsgId><CreDtTm>%[1]s</CreDtT
 
 // The previous program writes the indexes and import journals, in their default locations.
 func TestImportsOfProtocolV2AreNotPaidAgainAfterTheUpgradeOrTheActivation(t *testing.T) {
-	u, _ := startUpgrade(t, chain.ProtocolV2)
+	isolateCache(t)
+	u := startUpgrade(t, "0.2.0")
 	payee := u.Members[2]
 	now := time.Now().Format(time.RFC3339)
 	writeFile := func(name, content string) (path string) {

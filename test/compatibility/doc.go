@@ -4,6 +4,5 @@
 //
 //	go test ./test/compatibility -run GenerateFixtures -generate v5
 //
-// The upgrade tests also run the earlier releases, if $WICKERLINE_FIRST_BINARY, $WICKERLINE_PREVIOUS_BINARY and
-// $WICKERLINE_THIRD_BINARY name their programs.
+// The upgrade tests also run the earlier releases, if $WICKERLINE_RELEASES_DIRECTORY holds their programs.
 package compatibility

@@ -8,14 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/server/monitor"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 
 // Expected: after a rollback, release 0.2.0 finds no damage in a gap, and keeps the blocks above it.
 func TestKnownIssuePreviousReleaseTreatsASnapshotGapAsDamage(t *testing.T) {
-	u, _ := startUpgrade(t, chain.ProtocolV2)
+	isolateCache(t)
+	u := startUpgrade(t, "0.2.0")
 	source, lagging := u.Validators[0], u.Validators[3]
 	u.replaceBinary(source, u.current.path)
 	u.waitUntilSigning(source)

@@ -41,14 +41,15 @@ type upgrade struct {
 
 // The audit of an upgrade under load, with the current clients, is in test/promises.
 func TestClientsAndFilesOfProtocolV1OutlastEveryUpgrade(t *testing.T) {
-	u, laterBinaries := startUpgrade(t, chain.ProtocolV1)
+	isolateCache(t)
+	u := startUpgrade(t, "0.1.0")
 	stopWatch := u.startWatch(u.previous)
 	u.playDay()
 	u.previous.run("snapshot", "export", "--home", u.payer.Directory, u.getPath(snapshotFileName))
 	admissionPath := u.proposeAdmission()
 
 	u.current.run("genesis", "check", u.GetGenesisPath())
-	for _, path := range laterBinaries {
+	for _, path := range []string{findRelease(t, "0.2.0").path, u.current.path} {
 		for _, validator := range u.Validators {
 			u.replaceBinary(validator, path)
 			u.playDay()
@@ -67,27 +68,35 @@ func TestClientsAndFilesOfProtocolV1OutlastEveryUpgrade(t *testing.T) {
 	u.payTransfer("last")
 }
 
-// startUpgrade starts a network on the earlier release whose chains begin with protocolVersion, and returns the
-// programs of the later releases, the current one last.
-func startUpgrade(t *testing.T, protocolVersion uint32) (u *upgrade, laterBinaries []string) {
-	u = &upgrade{t: t, current: program{t, devnettest.BuildBinary(t)}, directory: t.TempDir()}
-	t.Setenv("XDG_CACHE_HOME", u.getPath("cache"))
-	paths := devnettest.ListEarlierBinaries()
-	for index, path := range paths {
-		u.previous = program{t, path}
-		directory := u.getPath(fmt.Sprint("network-", index))
-		u.previous.run("devnet", "generate", "--directory", directory, "--first-port", "0",
-			"--min-block-interval", blockInterval,
-			"--set", "storage.segment_bytes=4096", "--set", "storage.checkpoint_blocks=10")
-		u.Network = devnettest.Open(t, directory, path)
-		if u.Genesis.Parameters.ProtocolVersion == protocolVersion {
-			u.payer, u.payee = u.Members[0], u.Members[1]
-			require.NoError(t, u.StartAll(devnettest.NewContext(t)))
-			return u, append(paths[index+1:], u.current.path)
-		}
+// isolateCache gives the programs of t and its subtests a new default directory for indexes and journals.
+func isolateCache(t *testing.T) {
+	devnettest.BuildBinary(t) // The variable also moves Go's build cache.
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+}
+
+// findRelease skips the test if the earlier releases have not been built.
+func findRelease(t *testing.T, release string) program {
+	path := devnettest.FindReleaseBinary(release)
+	if path == "" {
+		t.Skipf("no program of release %s; see scripts/build-previous-release", release)
 	}
-	t.Skipf("no program of a release with protocol %d; see scripts/build-previous-release", protocolVersion)
-	return nil, nil
+	return program{t, path}
+}
+
+// startUpgrade starts a network that release has generated. The test, or its parent, must have called isolateCache.
+func startUpgrade(t *testing.T, release string) *upgrade {
+	u := &upgrade{
+		t: t, current: program{t, devnettest.BuildBinary(t)}, previous: findRelease(t, release), directory: t.TempDir(),
+	}
+	directory := u.getPath("network")
+	u.previous.run("devnet", "generate", "--directory", directory, "--first-port", "0",
+		"--min-block-interval", blockInterval,
+		"--set", "storage.segment_bytes=4096", "--set", "storage.checkpoint_blocks=10")
+	u.Network = devnettest.Open(t, directory, u.previous.path)
+	u.payer = u.Members[0]
+	u.payee = u.Members[1]
+	require.NoError(t, u.StartAll(devnettest.NewContext(t)))
+	return u
 }
 
 // replaceBinary restarts validator on the program at path, after the current release has verified its data.
@@ -199,18 +208,24 @@ func (u *upgrade) submitChange(path string, voters ...*devnet.Member) {
 	u.current.runAs(u.payer, "governance", "submit", path)
 }
 
-func (u *upgrade) activateProtocol(version uint32, otherActions ...string) {
+// voteForProtocol returns the activation height, which is heightDelay above the present one.
+func (u *upgrade) voteForProtocol(version uint32, heightDelay uint64, otherActions ...string) uint64 {
 	height := u.waitForReport(u.payer.AdminAddress, func(r *monitor.Report) bool {
 		return !slices.ContainsFunc(r.Validators, func(v monitor.ValidatorReport) bool {
 			return v.SupportedProtocol < version
 		})
-	}).Height + activationDelay
-	path := u.getPath("activate.json")
+	}).Height + heightDelay
+	path := u.getPath(fmt.Sprintf("activate-%d.json", version))
 	u.current.proposeChange(u.Network, path,
 		append(otherActions, "activate_protocol", fmt.Sprint(version), fmt.Sprint(height))...)
 	u.submitChange(path, u.Members...)
+	return height
+}
+
+func (u *upgrade) activateProtocol(version uint32, otherActions ...string) {
+	height := u.voteForProtocol(version, activationDelay, otherActions...)
 	// An idle chain commits only every 2 s.
-	for u.waitForReport(u.payer.AdminAddress, func(*monitor.Report) bool { return true }).Height <= height {
+	for u.fetchReport().Height <= height {
 		u.previous.runAs(u.payer, "transfer", "firm-000/JPY", "firm-002/JPY", "1", "JPY")
 	}
 	u.waitForReport(u.payer.AdminAddress, func(r *monitor.Report) bool { return r.ProtocolVersion == version })

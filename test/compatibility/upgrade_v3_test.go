@@ -16,7 +16,8 @@ import (
 )
 
 func TestHoldsAndClientsOfProtocolV2OutlastTheUpgradeToProtocolV3(t *testing.T) {
-	u, _ := startUpgrade(t, chain.ProtocolV2)
+	isolateCache(t)
+	u := startUpgrade(t, "0.2.0")
 	openHold := func(id string) {
 		u.previous.runAs(u.payer, "hold", "firm-000/USD", "firm-001/USD", "7", "USD", "--id", id, "--memo", settledMemo)
 	}

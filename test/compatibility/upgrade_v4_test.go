@@ -13,7 +13,8 @@ import (
 
 // The audit of this upgrade under load, with the current clients, is in test/promises.
 func TestClientsAndGroupsOfProtocolV3OutlastTheUpgradeToProtocolV4(t *testing.T) {
-	u, _ := startUpgrade(t, chain.ProtocolV3)
+	isolateCache(t)
+	u := startUpgrade(t, "0.3.0-dev")
 	party := u.Members[2]
 	// prepareGroup returns the file of a group of the payer in which party pays too.
 	prepareGroup := func(id string) (path string) {

@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"encoding/hex"
 	"flag"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -28,18 +27,24 @@ const (
 
 // The current program replaces the programs of releases that are missing. The chain starts with protocol 1 regardless.
 func TestLiveUpgradeThroughEveryReleaseKeepsThePromises(t *testing.T) {
-	current := devnettest.BuildBinary(t)
-	paths := append(devnettest.ListEarlierBinaries(), current, current)[:2]
-	setFlag(t, "earlier-binaries", strings.Join(paths, ","))
+	setEarlierBinaries(t, "0.1.0", "0.2.0")
 	setFlag(t, "script", "upgrade,activate,upgrade-some,kill,downgrade,upgrade,admit,pause+kill,activate-3,kill")
 	runAudit(t)
 }
 
 func TestLiveUpgradeFromProtocolV3KeepsThePromises(t *testing.T) {
-	setFlag(t, "earlier-binaries", cmp.Or(os.Getenv("WICKERLINE_THIRD_BINARY"), devnettest.BuildBinary(t)))
+	setEarlierBinaries(t, "0.3.0-dev")
 	setFlag(t, "first-protocol", "3")
 	setFlag(t, "script", "upgrade-some,kill,downgrade,upgrade,activate-4+pause,kill")
 	runAudit(t)
+}
+
+func setEarlierBinaries(t *testing.T, releases ...string) {
+	var paths []string
+	for _, release := range releases {
+		paths = append(paths, cmp.Or(devnettest.FindReleaseBinary(release), devnettest.BuildBinary(t)))
+	}
+	setFlag(t, "earlier-binaries", strings.Join(paths, ","))
 }
 
 func setFlag(t *testing.T, name, value string) {

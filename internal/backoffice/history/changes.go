@@ -40,6 +40,7 @@ func (c *changes) isFull() bool {
 // commit stores the changes with their state in one durable transaction.
 func (c *changes) commit() error {
 	c.state.HasLookupKeys = c.state.HasLookupKeys || !c.state.HasBalances
+	c.state.HasTransactionIDKeys = c.state.HasTransactionIDKeys || !c.state.HasBalances
 	c.state.HasIDUses = c.state.HasIDUses || !c.state.HasBalances
 	c.state.HasBalances = true
 	for name, account := range c.accounts {
@@ -83,7 +84,9 @@ func (c *changes) loadAccount(name string) (*client.Account, error) {
 func (c *changes) addBlock(block *client.CommittedBlock, blockEntries []client.Entry) error {
 	header := block.Header
 	// A certificate alone is not enough: the keys of an ended epoch can sign another version of its blocks.
-	if c.state.BlockHash != (client.Hash{}) && header.ParentHash != c.state.BlockHash {
+	// client.FirmReader has checked the branch of a block that follows omitted ones.
+	isChild := header.Height == c.state.Height+1
+	if isChild && c.state.BlockHash != (client.Hash{}) && header.ParentHash != c.state.BlockHash {
 		return fmt.Errorf("block %d does not continue the indexed block %d, so the index has followed an abandoned "+
 			"branch of a fork, or a forged block; start a new index", header.Height, c.state.Height)
 	}

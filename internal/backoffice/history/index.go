@@ -58,6 +58,8 @@ type State struct {
 	EpochNumber uint64 `json:"epoch_number"`
 	// HasLookupKeys is false if an earlier release has written the index, which stored fewer of them.
 	HasLookupKeys bool `json:"has_lookup_keys,omitempty"`
+	// HasTransactionIDKeys is false if release 0.3.0 or an earlier one has written the index.
+	HasTransactionIDKeys bool `json:"has_transaction_id_keys,omitempty"`
 	// HasIDUses is false if an earlier release has written the index. HasRestoredIDUses means that those of its blocks
 	// were derived from the entries.
 	HasIDUses         bool `json:"has_id_uses,omitempty"`

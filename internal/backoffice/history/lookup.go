@@ -52,6 +52,7 @@ func listLookupTexts(entry *client.Entry) (texts []string) {
 		}
 		return texts
 	}
+	texts = listTransactionIDTexts(entry.Details)
 	identifiers := identity.ListIdentifiers(entry.ID, entry.Details, "PmtId/UETR", "PmtId/TxId")
 	if entry.Kind == chain.KindReturn {
 		identifiers = append(identifiers, identity.DeriveReturnID(entry.OriginalSigner, entry.OriginalID, amount))
@@ -162,7 +163,7 @@ func (x *Index) PrepareLookups() error {
 		return nil
 	}
 	pending := x.startChanges()
-	if !x.state.HasLookupKeys {
+	if !x.state.HasLookupKeys || !x.state.HasTransactionIDKeys {
 		err := pending.rewriteKeys(prefixEntry, func(key, value []byte) error {
 			entry, err := decodeEntry(string(key[1:len(key)-cursorBytes-1]), key, value, true)
 			if err == nil {
@@ -174,6 +175,7 @@ func (x *Index) PrepareLookups() error {
 			return explainDamage(err)
 		}
 		pending.state.HasLookupKeys = true
+		pending.state.HasTransactionIDKeys = true
 	}
 	var publicKeys string
 	if x.keyring != nil {

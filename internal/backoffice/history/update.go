@@ -23,8 +23,8 @@ type Source struct {
 	OnProgress func(height, lastHeight uint64)
 }
 
-// CatchUp indexes every block up to lastHeight. A new index starts at genesis. If it fails, it keeps the blocks
-// that it has read.
+// CatchUp indexes every block up to lastHeight. A new index starts at genesis. Pruned blocks come from the history
+// of the firm's own validator. If it fails, it keeps the blocks that it has read.
 func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) error {
 	if x.state.Height >= lastHeight {
 		return x.checkBranch(ctx, source, lastHeight)
@@ -52,7 +52,9 @@ func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) e
 		return pending.commit()
 	}
 	var writeErr error
-	err = source.Client.ReadBlocks(ctx, x.state.Height+1, lastHeight, func(block *client.CommittedBlock) error {
+	query := client.BlockRange{FromHeight: x.state.Height + 1, ToHeight: lastHeight, ParentHash: x.state.BlockHash}
+	reader := client.FirmReader{Client: source.Client, Firm: x.state.Firm}
+	err = reader.ReadBlocks(ctx, query, func(block *client.CommittedBlock) error {
 		entries := client.DecryptEntries(block, x.state.Firm, source.Client.GetKeyring())
 		pending.addFailedPayments(block, source.Client.GetKeyring())
 		if writeErr = pending.addBlock(block, entries); writeErr == nil && pending.isFull() {
@@ -71,8 +73,9 @@ func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) e
 		return explainDamage(writeErr)
 	case IsPrunedEverywhere(err):
 		return fmt.Errorf(
-			"no endpoint still has the blocks after height %d; name an archive validator with --endpoint, "+
-				"or keep this file for its periods and start another with `wickerline index --snapshot FILE`: %w",
+			"no endpoint still has the blocks after height %d; name the firm's own validator or an archive "+
+				"with --endpoint, or keep this file for its periods and start another with "+
+				"`wickerline index --snapshot FILE`: %w",
 			x.state.Height, err)
 	}
 	return err

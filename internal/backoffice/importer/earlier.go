@@ -35,6 +35,10 @@ type paymentQuery struct {
 	payment        identity.Identity
 	encodedDetails []byte
 	records        []record
+	// settlementDate is the payment's IntrBkSttlmDt, or "".
+	settlementDate string
+	// committedIDs holds the IDs of the journaled forms that the index has as payments with a public memo.
+	committedIDs []string
 	// secondIDCursors locates the indexed payments whose precondition or memo has the hash of the payment's TxId.
 	secondIDCursors []client.Cursor
 	// unreadable is a payment in the index whose details could hide an identifier of this one, or nil.
@@ -331,7 +335,9 @@ func (s recordSearch) isForgotten(q *paymentQuery, earlier *record) bool {
 	c := q.findCandidate(earlier.ID)
 	switch indexed := earlier.indexed; {
 	case indexed == nil || c == nil:
-		return earlier.CreatedAtMs < s.horizonMs
+		// A verified block outweighs a validator's unproven statement that the ID is unused.
+		isDenied := c != nil && !c.isConsumed() && len(c.groupIDs) == 0 && slices.Contains(q.committedIDs, earlier.ID)
+		return isDenied || earlier.CreatedAtMs < s.horizonMs
 	case indexed.Failed != nil:
 		isAnsweredByGroup := indexed.GroupID != "" && (len(c.groupIDs) > 0 || earlier.relation == identity.Different)
 		return indexed.TimeMs < s.horizonMs || !c.isConsumed() && !isAnsweredByGroup
@@ -381,7 +387,8 @@ func (s recordSearch) describeUnknownHistory(q *paymentQuery) string {
 					q.Operation.ID, earlier.ID, formatTime(earlier.CreatedAtMs))
 			}
 			return fmt.Sprintf("id %q was already imported as id %q, dated %s, and the network has forgotten the "+
-				"outcome; check a statement, and give the payment new identifiers only if it is to be paid now",
+				"outcome, or a validator denies it; check a statement, and give the payment new identifiers only if it "+
+				"is to be paid now",
 				q.Operation.ID, earlier.ID, formatTime(earlier.CreatedAtMs))
 		}
 	}

@@ -50,6 +50,8 @@ type Options struct {
 	// only the payments up to that time.
 	AcceptsIncompleteHistory bool
 	AcceptedUntilMs          int64
+	// IdentifierRules has the scope in which the firm's TxIds are unique.
+	IdentifierRules chain.IdentifierRules
 	// IsAtomic settles all payments or none. IsPrepared means that the caller will use Prepare, not Submit.
 	IsAtomic, IsPrepared bool
 	// KeyRole is that of the key that signs. IsKeyless means that there is none, which a dry run allows.

@@ -47,6 +47,7 @@ func newFixture(t *testing.T, network *apitest.Network) *fixture {
 	return &fixture{Network: network, t: t, machine: t.TempDir(), options: Options{
 		Options: paymentfile.Options{Currencies: currencies}, Signer: config.Signer,
 		Client: apitest.NewClient(t, config), Verifier: config.Verifier, Genesis: network.Genesis,
+		IdentifierRules: chain.TxIDMayRepeat, // The weakest rules, under which only the comparison prevents a duplicate.
 	}}
 }
 

@@ -29,6 +29,8 @@ type instruction struct {
 	isJournaled bool
 	// isAnswered means that the index and the ledger show an outcome of the payment, so that it is never submitted.
 	isAnswered bool
+	// transactionIDUse keeps the payment from being submitted.
+	transactionIDUse transactionIDUse
 	// needsPrivateCopy means that its copy is encrypted although the client publishes memos. It is not spooled.
 	needsPrivateCopy bool
 	// needsTransactionIDCopy means that its copy has the memo of buildTransactionIDMemo. It is not spooled.
@@ -184,6 +186,9 @@ func (i *instruction) appendEncoding(buffer, encodedDetails []byte) []byte {
 	w.PutBool(i.hasIDCollision)
 	w.PutBool(i.isJournaled)
 	w.PutBool(i.isAnswered)
+	w.PutUint64(i.transactionIDUse.position.Height)
+	w.PutUint32(uint32(i.transactionIDUse.position.Index))
+	w.PutString8(i.transactionIDUse.outcome)
 	i.own.EncodeTo(w)
 	codec.PutList(w, i.others)
 	putOptionalOperation(w, i.original)
@@ -204,6 +209,8 @@ func decodeInstruction(record []byte) (i *instruction, err error) {
 	i.hasIDCollision = r.ReadBool()
 	i.isJournaled = r.ReadBool()
 	i.isAnswered = r.ReadBool()
+	i.transactionIDUse.position = chain.Position{Height: r.ReadUint64(), Index: int(r.ReadUint32())}
+	i.transactionIDUse.outcome = r.ReadString8()
 	i.own = readCandidate(r)
 	i.others = codec.ReadList(r, 1, readCandidate)
 	i.original = readOptionalOperation(r)

@@ -74,8 +74,7 @@ func TestKnownIssueTwoMachinesPayTwoFormsInFlightUnderProtocolV2(t *testing.T) {
 	f.requireCredited(50)
 }
 
-// Expected: a new export of a paid payment is not paid. The next payment of a weekly series has the same bytes.
-func TestKnownIssueExportWithANewUETRAndDateIsPaidAgainAfterSixDays(t *testing.T) {
+func TestWeeklySeriesWithOneTransactionIDIsPaidIfTransactionIDsMayRepeat(t *testing.T) {
 	f := startXMLFixture(t)
 	require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID+firstUETR, "1")))
 	f.passTime(6*day + time.Hour)

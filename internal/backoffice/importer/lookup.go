@@ -87,7 +87,8 @@ func (v *fileValidator) startQuery(q *paymentQuery) error {
 		v.identifiers.checkReturnForms(q.instruction)
 	}
 	v.checkAccountsOfPayment(q.instruction)
-	if err := v.findPublicRecords(q); err != nil {
+	q.settlementDate = q.Operation.Details.GetText("IntrBkSttlmDt")
+	if err := cmp.Or(v.findTransactionIDUse(q), v.findPublicRecords(q)); err != nil {
 		return err
 	}
 	if err := v.findCandidates(v.ctx, q); err != nil {
@@ -118,7 +119,7 @@ func (v *fileValidator) finishQuery(q *paymentQuery) error {
 			v.reportProblem(q.Line, "%s", problem)
 		}
 	}
-	if !q.own.isConsumed() && !q.isAnswered {
+	if !q.own.isConsumed() && !q.isAnswered && !q.hasUsedTransactionID() {
 		v.checkNewPayment(q.instruction)
 	}
 	if len(v.legIDs) <= chain.MaxGroupLegs {
@@ -138,7 +139,7 @@ func (v *fileValidator) spoolInstruction(q *paymentQuery) error {
 func (v *fileValidator) needsOwnLookup(q *paymentQuery) bool {
 	return len(q.records) > 0 || q.unreadable != nil || v.options.IsAtomic || v.options.IsPrepared ||
 		v.coverage.gap != "" || v.coverage.mayLackFailureOf(q.instruction) ||
-		v.describeNewPaymentProblem(q.instruction) != "" ||
+		v.describeNewPaymentProblem(q.instruction) != "" || q.hasUsedTransactionID() ||
 		slices.ContainsFunc(q.others, func(c candidate) bool { return c.isConsumed() })
 }
 

@@ -437,6 +437,9 @@ func (r *run) findEarlierResult(ctx context.Context, i *instruction) (result Res
 	if gap := r.file.coverage.gap; gap != "" && best.isFinalFailure() {
 		return i.buildPendingResult(ReasonIncompleteHistory, gap), true, err
 	}
+	if err == nil && best.precedence == irrelevant && i.hasUsedTransactionID() {
+		return i.buildUsedTransactionIDResult(), true, nil
+	}
 	if err == nil {
 		err = r.fenceJournaledForms(ctx, i, &best)
 	}

@@ -73,7 +73,7 @@ type laterDebit struct {
 // CheckPrepared compares the signer's payments in operations with the earlier ones, as an import does. It fails if one
 // was submitted in another form, or may have been. Otherwise it advances the preconditions of operations to the latest
 // block, so that the ledger covers the time from then on. Of options it uses Signer, Client, Verifier, Genesis, Index,
-// OnIndexProgress and AcceptsIncompleteHistory.
+// IdentifierRules, OnIndexProgress and AcceptsIncompleteHistory.
 //
 // reusableIDs is true for a payment of an imported file if every earlier use of its ID was another payment, as with a
 // counter that restarts, and for a group of such payments.
@@ -186,6 +186,7 @@ func (c *preparedChecker) buildPayment(payment client.Operation) *preparedPaymen
 	q := &paymentQuery{instruction: new(instruction), payment: identity.IdentifyOperation(&payment, details)}
 	q.Operation = payment
 	q.preparedIdentity = &q.payment
+	q.settlementDate = details.GetText("IntrBkSttlmDt")
 	// A preparation without preconditions may have given a payment with a UETR its TxId as ID.
 	if identifiers := identity.ListIdentifiers(payment.ID, details, "PmtId/TxId", "PmtId/UETR"); len(identifiers) > 1 {
 		q.SecondID = identifiers[1]
@@ -207,7 +208,7 @@ func (c *preparedChecker) comparePayments(payments []*preparedPayment) error {
 	for _, p := range payments {
 		// Its preparation, which is no earlier than its creation, has checked the time before.
 		c.coverage.acceptedUntilMs = p.Operation.CreatedAtMs
-		if err := c.findCandidates(c.ctx, p.paymentQuery); err != nil {
+		if err := cmp.Or(c.findTransactionIDUse(p.paymentQuery), c.findCandidates(c.ctx, p.paymentQuery)); err != nil {
 			return err
 		}
 		c.queue = append(c.queue, p.paymentQuery)
@@ -338,6 +339,10 @@ func (r *run) checkPreparedPayment(ctx context.Context, p *preparedPayment) erro
 		return nil // The index has the payment, and the ledger repeats its outcome.
 	case err != nil:
 		return fmt.Errorf("cannot tell whether payment %q was made before: %w", p.Operation.ID, err)
+	case best.precedence == irrelevant && p.hasUsedTransactionID():
+		return fmt.Errorf("payment %q has the TxId of the payment in block %d, which is %s; import its file again for "+
+			"the results, and prepare what remains", p.Operation.ID, p.transactionIDUse.position.Height,
+			p.transactionIDUse.outcome)
 	case best.precedence == irrelevant:
 		return nil
 	}

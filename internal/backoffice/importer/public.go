@@ -174,6 +174,7 @@ func (s recordSearch) isExplainedByJournal(q *paymentQuery, found *record) (bool
 	// The journal may have only a later export, whose date does not show that the ledger has forgotten the payment.
 	isJournaled, err := s.isJournaledForm(q, public.ID)
 	if err != nil || isJournaled && found.indexed.TimeMs >= s.horizonMs {
+		q.committedIDs = append(q.committedIDs, public.ID)
 		return isJournaled, err
 	}
 	if !found.isMemoMatch && q.payment.UETR == 0 {

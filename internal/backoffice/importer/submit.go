@@ -180,7 +180,7 @@ func (r *run) explainFailure(i *instruction, err error, outcome string) Result {
 
 func (r *run) startSubmission(ctx context.Context, s *submission) {
 	if len(s.others) == 0 && !s.own.isConsumed() && len(s.own.groupIDs) == 0 && !s.isAnswered &&
-		len(r.file.consumedGroupIDs) == 0 {
+		len(r.file.consumedGroupIDs) == 0 && !s.hasUsedTransactionID() {
 		r.sendOperation(ctx, s)
 		return
 	}

@@ -30,8 +30,12 @@ func newAgentKey(agent, currency string) agentKey {
 }
 
 // ReadAgentMap reads a CSV file with the columns agent, currency and account.
-func ReadAgentMap(input io.Reader) (AgentMap, error) {
-	rows, err := openTable(newTextSource(input), agentColumns, len(agentColumns))
+func ReadAgentMap(input io.Reader) (AgentMap, error) { return Options{}.ReadAgentMap(input) }
+
+// ReadAgentMap reads such a file, with the further columns and title rows that o.Rules ignores.
+func (o Options) ReadAgentMap(input io.Reader) (AgentMap, error) {
+	o.Rules.RequiredValues = nil
+	rows, err := openTable(newTextSource(input), agentColumns, len(agentColumns), o.Rules)
 	if err != nil {
 		return nil, err
 	}
@@ -39,7 +43,8 @@ func ReadAgentMap(input io.Reader) (AgentMap, error) {
 	var malformedRow error
 	err = rows.readRows(func(line int, values []string) error {
 		key, account := newAgentKey(values[0], values[1]), values[2]
-		err := cmp.Or(chain.ValidateCurrency(key.currency), chain.ValidateAccount("account", account))
+		err := cmp.Or(chain.ValidateCurrency(key.currency), chain.ValidateAccount("account", account),
+			rows.checkFurtherCells())
 		if earlier, isRepeated := agents[key]; key.agent == "" {
 			err = errors.New("agent is empty")
 		} else if isRepeated && earlier != account {

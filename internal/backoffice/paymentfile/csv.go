@@ -74,20 +74,12 @@ func (o Options) checkCSVID(id string) error {
 }
 
 func readCSV(source textSource, options Options, handler Handler) error {
-	rows, err := openTable(source, csvColumns, len(csvColumns)-1)
+	rows, err := openTable(source, csvColumns, len(csvColumns)-1, options.Rules)
 	if err != nil {
 		return err
 	}
-	if err := checkIgnoredColumnNames(rows); err != nil {
-		return err
-	}
 	options.NowMs = cmp.Or(options.NowMs, time.Now().UnixMilli())
-	ignoredCells := newIgnoredCellChecker(rows, options, handler)
-	if rows.ignoredColumns != nil {
-		handler.HandleNotice(fmt.Sprintf("ignored the columns %.40q", rows.ignoredColumns))
-	}
 	var times creationTimeParser
-	markColumns := findTestMarkColumns(rows)
 	return rows.readRows(func(line int, values []string) error {
 		operation := client.Operation{
 			Kind: client.KindTransfer, ID: values[0], Debit: values[2], Credit: values[3], Memo: values[6],
@@ -97,7 +89,11 @@ func readCSV(source textSource, options Options, handler Handler) error {
 		if operation.CreatedAtMs, timeErr = times.parse(values[1]); timeErr == nil {
 			timeErr = times.checkLocalTime(options.TimeZone, options.NowMs)
 		}
-		if timeErr != nil {
+		if timeErr != nil && !strings.Contains(operation.Debit+operation.Credit, "/") {
+			handler.HandleProblem(Problem{line, "the row has no account and no valid created_at, so it is no payment; " +
+				"delete any row of totals, units or repeated column names"})
+			return nil
+		} else if timeErr != nil {
 			timeErr = fmt.Errorf("created_at %w", timeErr)
 		}
 		if !utf8.ValidString(operation.Memo) {
@@ -110,6 +106,6 @@ func readCSV(source textSource, options Options, handler Handler) error {
 		}
 		payment := &Payment{Line: line, Operation: operation, WrittenAtMs: operation.CreatedAtMs}
 		return reportPayment(handler, payment, cmp.Or(idErr, checkCommentMarker(rows)), timeErr,
-			cmp.Or(amountErr, options.checkSplitAmount(rows)), memoErr, markColumns.checkRow(), ignoredCells.checkRow())
+			cmp.Or(amountErr, options.checkSplitAmount(rows)), memoErr, rows.checkFurtherCells())
 	}, handler.HandleProblem)
 }

@@ -90,7 +90,8 @@ func TestSpreadsheetFormsGiveTheSameTransfers(t *testing.T) {
 			"Müller, rent\tEUR\t1,234.50\tbeta/EUR\tacme/EUR\t1/26/2027\ta-1\t\n\tJPY\t 500 " +
 			"\tbeta/JPY\tacme/JPY\t1/26/2027 9:30 AM\ta-2\t\n",
 	} {
-		actual := readText(t, text, Options{})
+		titles := []string{"Payments January", "Exported 1/1/2027"}
+		actual := readText(t, text, Options{Rules: client.FileRules{IgnoredTitles: titles}})
 		require.Empty(t, actual.problems, name)
 		require.Equal(t, expected, actual.listOperations(), name)
 	}
@@ -173,7 +174,7 @@ func TestCreationTimeDoesNotDependOnEarlierRows(t *testing.T) {
 }
 
 func TestEveryCSVProblemNamesItsLine(t *testing.T) {
-	actual := readText(t, "Title\n"+csvHeader+strings.Join([]string{
+	actual := readText(t, "\n"+csvHeader+strings.Join([]string{
 		"a,2027-01-06,acme/a,beta/a,1,EUR,\"two\nlines\"",
 		"b,2027-01-06,acme/a,beta/a,12,50,EUR,",
 		"1.23457E+17,tomorrow,acme/a,beta/a,1,XYZ,M\xfcller",
@@ -193,7 +194,8 @@ func TestEveryCSVProblemNamesItsLine(t *testing.T) {
 func TestBrokenCSVStructure(t *testing.T) {
 	const row = "a,2027-01-06,acme/a,beta/a,1,EUR,\n"
 	for text, expected := range map[string]string{
-		"":              "line 1: found no header row",
+		"":              "line 1: the file is empty",
+		"Payments\n":    "line 1: found no header row",
 		row + csvHeader: "line 1: a data row comes before",
 		"\nid,debit_account,amount,currency\n": "line 2: the header row lacks the required columns: " +
 			"created_at, credit_account",
@@ -206,8 +208,6 @@ func TestBrokenCSVStructure(t *testing.T) {
 		require.Contains(t, actual.problems[0], expected)
 		require.Empty(t, actual.payments)
 	}
-	require.Equal(t, []string{`ignored the columns ["meno"]`},
-		readText(t, strings.Replace(csvHeader, "memo", "meno", 1)+row, Options{}).notices)
 }
 
 func TestIDsThatASpreadsheetChangesAreRefused(t *testing.T) {
@@ -249,10 +249,10 @@ func TestTypingSlipsThatShiftOrSwallowRowsAreProblems(t *testing.T) {
 			"1,EUR,\n": "line 2: a quoted value continues",
 		"id,created_at,debit_account,credit_account,currency,amount,memo\n" + start +
 			"EUR,12,50": `the one amount "12,50"`,
-		"Value Date," + csvHeader: `the column "Value Date" may say when or whether to pay`,
+		"Value Date," + csvHeader: `does not know the columns ["Value Date"]`,
 		csvHeader + "#N/" + strings.ToUpper(start[:1]) + start[1:] + "1,EUR,": "is a placeholder",
 	} {
-		actual := readText(t, text, Options{})
+		actual := readText(t, text, Options{Rules: client.FileRules{IgnoredColumns: []string{"note"}}})
 		requireProblems(t, actual, expected)
 		require.Empty(t, actual.payments)
 	}

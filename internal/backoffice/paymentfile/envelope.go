@@ -22,8 +22,8 @@ const (
 	namespacePrefix = "urn:iso:std:iso:20022:tech:xsd:"
 	// maxEnvelopeDepth bounds the decoder's stack in envelopes.
 	maxEnvelopeDepth = 100
-	// maxEnvelopeTextBytes is more than a transport header needs, and less than an encoded message.
-	maxEnvelopeTextBytes = 200
+	// maxEnvelopePathBytes bounds the path of an element in an envelope.
+	maxEnvelopePathBytes = maxUnknownNameBytes
 	maxNotices           = 20
 )
 
@@ -31,13 +31,9 @@ var (
 	// messagePart matches the elements that only a message has, whatever its namespace.
 	messagePart      = regexp.MustCompile(`^(GrpHdr|MsgHdr|Assgnmt|PmtInf|PmtId|\w*TxInf\w*|\w*SttlmAmt)$`)
 	knownMessageName = regexp.MustCompile(`^(head\.|pacs\.00[248])`)
-	// embeddedMessage matches the start of an XML or SWIFT MT message in text.
-	embeddedMessage = regexp.MustCompile(`<\w|\{[14]:|:20:`)
-	// settlementTime matches the ISO 20022 spellings of a requested time of settlement.
-	settlementTime = regexp.MustCompile(`(Exctn|Sttlm|Val|Due|Prcg)(Dt|Tm|DtTm)$`)
 )
 
-// xmlReader finds pacs.008, pacs.004 and pacs.002 messages at any depth, so it accepts every envelope and version.
+// xmlReader finds pacs.008, pacs.004 and pacs.002 messages of every version, at any depth of an envelope.
 type xmlReader struct {
 	source  textSource
 	input   *xmlSource
@@ -46,7 +42,8 @@ type xmlReader struct {
 	handler Handler
 	// envelope holds the open elements around a message.
 	envelope []string
-	// isElementEmpty means that the last of them has had no text, child or attribute yet.
+	checker  envelopeChecker
+	// isElementEmpty means that the last of them has had no text or child yet.
 	isElementEmpty bool
 	// businessHeader is the AppHdr that waits for its message, or nil.
 	businessHeader *chain.Element
@@ -62,7 +59,7 @@ func readXML(source textSource, options Options, handler Handler) error {
 	input := &xmlSource{Reader: source.Reader}
 	r := &xmlReader{
 		source: source, input: input, decoder: xml.NewDecoder(input), options: options, handler: handler,
-		clearingSystems: make(map[string]string),
+		clearingSystems: make(map[string]string), checker: envelopeChecker{rules: options.Rules},
 	}
 	r.decoder.CharsetReader = func(label string, _ io.Reader) (io.Reader, error) {
 		// A byte order mark overrides the declaration, and UTF-16 without one does not get here.
@@ -95,7 +92,7 @@ func readXML(source textSource, options Options, handler Handler) error {
 	case r.businessHeader != nil:
 		return &Problem{line, "an AppHdr has no message after it"}
 	}
-	return nil
+	return r.checker.checkUnknownElements()
 }
 
 func newMalformedProblem(line int, err *xml.SyntaxError) *Problem {
@@ -129,11 +126,7 @@ func (r *xmlReader) readEnvelope() error {
 		case xml.StartElement:
 			err = r.openElement(&token, line)
 		case xml.EndElement:
-			if r.isElementEmpty {
-				err = r.checkTestMark("", line)
-			}
-			r.isElementEmpty = false
-			r.envelope = r.envelope[:len(r.envelope)-1]
+			err = r.closeElement(line)
 		case xml.CharData:
 			err = r.checkEnvelopeText(string(bytes.TrimSpace(token)), line)
 		case xml.ProcInst:
@@ -168,8 +161,17 @@ func (r *xmlReader) openElement(start *xml.StartElement, line int) error {
 		return attribute.Name.Local == "Ccy"
 	})
 	r.isElementEmpty = false
-	if err := checkAttributes(start); err != nil {
-		return &Problem{line, err.Error()}
+	parentPath := r.getEnvelopePath()
+	if kind != nil || name == "AppHdr" {
+		r.checker.checkContainer(parentPath, line)
+	} else if parentPath == "" {
+		r.checker.openRoot(name)
+	}
+	if len(parentPath)+len(name) >= maxEnvelopePathBytes {
+		return &Problem{line, fmt.Sprintf("the path of %.40s has more than %d bytes", name, maxEnvelopePathBytes)}
+	}
+	if err := r.checker.checkAttributes(parentPath+"/"+name, start.Attr, line); err != nil {
+		return err
 	}
 	switch {
 	case kind != nil:
@@ -189,43 +191,24 @@ func (r *xmlReader) openElement(start *xml.StartElement, line int) error {
 		return newOtherMessageProblem(line, fmt.Sprintf("%.30s (%s)", name, messageName))
 	}
 	r.envelope = append(r.envelope, name)
-	r.isElementEmpty = len(start.Attr) == 0
+	r.isElementEmpty = true
 	return nil
 }
 
-func checkAttributes(start *xml.StartElement) error {
-	for _, attribute := range start.Attr {
-		name, value := attribute.Name.Local, strings.TrimSpace(attribute.Value)
-		if name == "xmlns" || attribute.Name.Space == "xmlns" || strings.HasSuffix(name, "chemaLocation") {
-			continue
-		}
-		if isTestMark(start.Name.Local, name, value) || name == "value" && isTestMark("", start.Name.Local, value) {
-			return newTestMarkError(start.Name.Local+"/@"+name, value)
-		}
+func (r *xmlReader) closeElement(line int) (err error) {
+	if r.isElementEmpty {
+		err = r.checker.checkValue(r.getEnvelopePath(), "", line)
 	}
-	return nil
+	r.isElementEmpty = false
+	if r.envelope = r.envelope[:len(r.envelope)-1]; len(r.envelope) == 0 {
+		return cmp.Or(err, r.checker.closeRoot(line))
+	}
+	return err
 }
 
-// checkTestMark judges text as the content of the innermost open element of the envelope.
-func (r *xmlReader) checkTestMark(text string, line int) error {
-	name := r.getParentName()
-	parentName := "Envelope"
-	if depth := len(r.envelope); depth > 1 {
-		parentName = r.envelope[depth-2]
-	}
-	isInFlag := text != "" && testFlagName.MatchString(normalizeColumnName(parentName)) &&
-		isTestMark("", parentName, text)
-	if isInFlag || isTestMark(parentName, name, text) {
-		return &Problem{line, newTestMarkError(name, text).Error()}
-	}
-	return nil
-}
-
-// isInstructionElement leaves out test indicators, which are judged by their value.
-func isInstructionElement(name string) bool {
-	normalized := normalizeInstructionName(name)
-	isNamedLikeColumn := instructionColumn.MatchString(normalized) && !testFlagName.MatchString(normalized)
-	return isNamedLikeColumn || settlementTime.MatchString(name)
+// getEnvelopePath returns the absolute path of the innermost open element, or "" outside the root element.
+func (r *xmlReader) getEnvelopePath() string {
+	return strings.Join(append([]string{""}, r.envelope...), "/")
 }
 
 func (r *xmlReader) checkEnvelopeText(text string, line int) error {
@@ -233,19 +216,7 @@ func (r *xmlReader) checkEnvelopeText(text string, line int) error {
 		return nil
 	}
 	r.isElementEmpty = false
-	switch parent, markErr := r.getParentName(), r.checkTestMark(text, line); {
-	case parent == "" || len(text) > maxEnvelopeTextBytes || embeddedMessage.MatchString(text):
-		return newOtherMessageProblem(line, fmt.Sprintf("the text %.40q", text))
-	case markErr != nil:
-		return markErr
-	case slices.ContainsFunc(r.envelope, isInstructionElement):
-		return &Problem{line,
-			fmt.Sprintf("the envelope's element %.40s may say when or whether to pay, and the import "+
-				"pays at once; remove it if the file is to be paid now", parent)}
-	default:
-		r.addNotice("ignored the envelope's element %.40s", parent)
-	}
-	return nil
+	return r.checker.checkValue(r.getEnvelopePath(), text, line)
 }
 
 // readKnownElement reads the element that start opens. A problem with its content is in contentErr.

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
 )
 
 const plainRow = "inv-1,2027-01-06,acme/a,beta/a,1,EUR,"
@@ -28,39 +29,11 @@ func TestUnquotedCommaInAGroupedAmountIsRefused(t *testing.T) {
 	}
 }
 
-func TestColumnsThatSayWhenOrWhetherToPayAreRefused(t *testing.T) {
-	readColumn := func(name, value string) *contents {
-		return readText(t, strings.TrimSpace(csvHeader)+","+name+"\n"+plainRow+","+value, Options{})
-	}
-	for _, name := range []string{
-		"Value Date (UTC)", "effective_date", "processing_date", "payout_date", "approval_status", "pay_after",
-		"Execution Date/Time", "hold_until", "transfer_date", "Date of payment", "value_date_utc", "Approved?",
-	} {
-		requireProblems(t, readColumn(name, ""), "may say when or whether to pay")
-	}
-	for name, value := range map[string]string{
-		"state": "Rejected", "": "2027-03-01", "Ausführung": "01.03.2027 09:00", "note": "do not pay",
-		"date_to_send": "2027-03-01", "SEND": "2027-03-01Z", "dividendDate": "2027-03-01+01:00",
-		"stage": "awaiting approval",
-	} {
-		requireProblems(t, readColumn(name, value), "line 2: the value")
-	}
-	for name, value := range map[string]string{
-		"state": "CA", "invoice_date": "02/01/2027", "approved_by": "Held", "payee": "A", "period_end": "2027-03-31",
-		"payment_method": "wire", "updated_at": "2027-01-07T09:30:00Z", "credit_note": "2027-03-01-A", "": "x",
-		"lease_end": "2027-03-31", "leaseEndDate": "2027-03-31", "End Date (UTC)": "2027-03-31",
-	} {
-		actual := readColumn(name, value)
-		requireProblems(t, actual)
-		require.Len(t, actual.payments, 1, name)
-		require.Len(t, actual.notices, 1, name)
-	}
-}
-
 func TestRowThatMayBeCommentedOutIsRefused(t *testing.T) {
 	for _, marker := range []string{"#", "# ", " // ", "-- ", "; ", "REM "} {
 		requireProblems(t, readText(t, csvHeader+marker+plainRow, Options{AllowsNumericIDs: true}), "commented out")
-		requireProblems(t, readText(t, "note,"+csvHeader+marker+"a,"+plainRow, Options{}), "commented out")
+		requireProblems(t, readText(t, "note,"+csvHeader+marker+"a,"+plainRow,
+			Options{Rules: client.FileRules{IgnoredColumns: []string{"note"}}}), "commented out")
 	}
 	actual := readText(t, "created_at,id,debit_account,credit_account,amount,currency\n"+
 		"2027-01-06,#1001,acme/a,beta/a,1,EUR", Options{})

@@ -60,7 +60,7 @@ func TestPacs008EnvelopesGiveTheSameTransfers(t *testing.T) {
 	for name, text := range map[string]string{
 		"plain": plain,
 		"envelope": "\ufeff<?xml version=\"1.0\"?>\n<!-- note " +
-			"--><Envelope><Route>17</Route><AppHdr><BizMsgIdr>other</BizMsgIdr></AppHdr>" + plain + "</Envelope>",
+			"--><Envelope><AppHdr><BizMsgIdr>other</BizMsgIdr></AppHdr>" + plain + "</Envelope>",
 		"prefixed":   strings.NewReplacer("</", "</p:", "<", "<p:", "xmlns=", "xmlns:p=").Replace(plain),
 		"version 02": strings.ReplaceAll(plain, "BICFI", "BIC"),
 		"UTF-16":     encodeUTF16(`<?xml version="1.0" encoding="UTF-16"?>` + plain),
@@ -129,7 +129,7 @@ func TestPacs008ProblemsNameTheirCause(t *testing.T) {
 		"not a pacs.008, pacs.004 or pacs.002 message": "<Document><FIToFIPmtRvsl/></Document>",
 		"invalid character entity":                     `<!DOCTYPE a [<!ENTITY b "c">]><a>&b;</a>`,
 		"nested more than":                             strings.Repeat("<a>", 1000),
-		"the import would skip it":                     "<a>" + strings.Repeat("b", 2*maxRecordBytes),
+		"line 1: the record has more":                  "<a>" + strings.Repeat("b", 2*maxRecordBytes),
 		"the record has more than":                     "<a" + strings.Repeat("b", 2*maxRecordBytes),
 	} {
 		requireProblems(t, readText(t, text, Options{Agents: readTestAgents(t)}), expected)

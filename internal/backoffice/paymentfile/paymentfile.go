@@ -34,6 +34,8 @@ type Options struct {
 	// AllowsNumericIDs accepts CSV IDs such as 007. It is off because a spreadsheet changes them, which pays
 	// twice; turn it on for a file that no spreadsheet opens. See journal/back-office.md.
 	AllowsNumericIDs bool
+	// Rules names the columns, title rows and envelope elements that a file may have besides the known ones.
+	Rules client.FileRules
 	// Agents is required for pacs.008.
 	Agents AgentMap
 	// TimeZone is that of dates and times without a zone. If it is nil, such a time of settlement is an error, and the
@@ -118,7 +120,11 @@ func Read(input io.Reader, options Options, handler Handler) error {
 		return fmt.Errorf(`decimal separator %q must be "." or ","`, separator)
 	}
 	source := newTextSource(input)
-	prefix, _ := source.Peek(512) // A read error recurs below.
+	prefix, peekErr := source.Peek(512) // A read error recurs below.
+	if errors.Is(peekErr, io.EOF) && len(bytes.TrimSpace(prefix)) == 0 {
+		handler.HandleProblem(Problem{1, "the file is empty"})
+		return nil
+	}
 	read := readCSV
 	if bytes.HasPrefix(bytes.TrimSpace(prefix), []byte("<")) {
 		read = readXML

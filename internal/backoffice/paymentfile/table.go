@@ -1,6 +1,7 @@
 package paymentfile
 
 import (
+	"cmp"
 	"encoding/csv"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"unicode"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
 )
 
 // maxTitleLines is the number of non-blank lines that may precede the header row.
@@ -21,16 +23,24 @@ type table struct {
 	source     textSource
 	reader     *csv.Reader
 	headerLine int
-	cellCount  int
+	rules      client.FileRules
+	// cellCount is that of the header row, and rowCellCount that of the first row with all named columns, or 0.
+	cellCount, rowCellCount int
+	// minCellCount is cellCount without the unnamed columns at the end.
+	minCellCount int
 	// cellIndexes holds, for each requested column, its index in a row, or -1 if it is absent.
-	cellIndexes    []int
-	ignoredColumns []string
-	// ignoredIndexes holds the index in a row of each of ignoredColumns.
-	ignoredIndexes []int
+	cellIndexes []int
+	// constrainedColumns holds the columns with a required value.
+	constrainedColumns []constrainedColumn
 	// unnamedIndexes holds the indexes of the columns whose header is empty.
 	unnamedIndexes []int
 	// cells is the current row, and values its requested columns.
 	cells, values []string
+}
+
+type constrainedColumn struct {
+	name  string
+	index int
 }
 
 // normalizeColumnName makes "Debit Account" equal to "debit_account".
@@ -66,7 +76,8 @@ func splitHeader(line string, columns []string) (cells []string, delimiter rune,
 }
 
 // openTable finds the header row. The first requiredCount columns must be present.
-func openTable(source textSource, columns []string, requiredCount int) (*table, error) {
+func openTable(source textSource, columns []string, requiredCount int, rules client.FileRules) (*table, error) {
+	var unknownTitles unknownNames
 	for lineNumber, titleCount := 1, 0; titleCount <= maxTitleLines; lineNumber++ {
 		line, err := source.ReadString('\n')
 		if err != nil && !errors.Is(err, io.EOF) && !errors.Is(err, errRecordTooLong) {
@@ -78,10 +89,12 @@ func openTable(source textSource, columns []string, requiredCount int) (*table, 
 		if cells, delimiter, matchCount := splitHeader(line, columns); 2*matchCount >= requiredCount {
 			t := &table{
 				source: source, reader: csv.NewReader(source.Reader), headerLine: lineNumber, cellCount: len(cells),
+				rules: rules,
 			}
 			t.reader.Comma, t.reader.TrimLeadingSpace, t.reader.FieldsPerRecord, t.reader.ReuseRecord = delimiter,
 				delimiter != '\t', -1, true
-			return t, t.assignColumns(cells, columns, requiredCount)
+			return t, cmp.Or(t.assignColumns(cells, columns, requiredCount), t.applyColumnRules(cells, columns),
+				unknownTitles.buildProblem("some rows above the header row", "ignore_titles", rules.IgnoredTitles))
 		}
 		if err != nil {
 			break
@@ -92,8 +105,9 @@ func openTable(source textSource, columns []string, requiredCount int) (*table, 
 					strings.Join(columns, ", ")),
 			}
 		}
-		if title := strings.Trim(line, ",;|\t\r\n \""); isTestTitle(title) {
-			return nil, &Problem{lineNumber, newTestMarkError("the title", title).Error()}
+		// Excel reads "sep=;" as the delimiter.
+		if title := joinTitleCells(line); title != "" && title != "sep=" && !isTitleIgnored(rules, title) {
+			unknownTitles.addName(title, lineNumber)
 		}
 		if strings.TrimSpace(line) != "" {
 			titleCount++
@@ -116,11 +130,6 @@ func (t *table) assignColumns(cells, columns []string, requiredCount int) error 
 			return &Problem{t.headerLine, fmt.Sprintf("the header row has the column %s twice", columns[column])}
 		case column >= 0:
 			t.cellIndexes[column] = index
-		case strings.TrimSpace(cell) != "":
-			t.ignoredColumns = append(t.ignoredColumns, cell)
-			t.ignoredIndexes = append(t.ignoredIndexes, index)
-		default:
-			t.unnamedIndexes = append(t.unnamedIndexes, index)
 		}
 	}
 	var missing []string
@@ -133,6 +142,70 @@ func (t *table) assignColumns(cells, columns []string, requiredCount int) error 
 		return &Problem{
 			t.headerLine, fmt.Sprintf("the header row lacks the required columns: %s", strings.Join(missing, ", ")),
 		}
+	}
+	return nil
+}
+
+// applyColumnRules refuses a header row with a cell that is neither one of columns nor named by t.rules.
+func (t *table) applyColumnRules(cells, columns []string) error {
+	constrainedNames, _ := listRequiredNames(t.rules)
+	knownNames := slices.Concat(columns, t.rules.IgnoredColumns, constrainedNames)
+	var unknown unknownNames
+	for index, cell := range cells {
+		if cell = strings.TrimSpace(cell); cell == "" {
+			t.unnamedIndexes = append(t.unnamedIndexes, index)
+			continue
+		}
+		t.minCellCount = index + 1
+		if findColumn(knownNames, cell) < 0 {
+			unknown.addName(cell, t.headerLine)
+		}
+		for _, name := range constrainedNames {
+			if normalizeColumnName(name) == normalizeColumnName(cell) {
+				t.constrainedColumns = append(t.constrainedColumns, constrainedColumn{name, index})
+			}
+		}
+	}
+	for _, name := range constrainedNames {
+		if !slices.ContainsFunc(t.constrainedColumns, func(c constrainedColumn) bool { return c.name == name }) {
+			return &Problem{
+				t.headerLine, fmt.Sprintf("the header row lacks the column %q, which has a required value", name),
+			}
+		}
+	}
+	return unknown.buildProblem(fmt.Sprintf("the columns %.40q", unknown.names), "ignore_columns",
+		t.rules.IgnoredColumns)
+}
+
+// checkFurtherCells checks the current row's cells in unnamed columns and in those with a required value.
+func (t *table) checkFurtherCells() error {
+	for _, index := range t.unnamedIndexes {
+		if index < len(t.cells) && strings.TrimSpace(t.cells[index]) != "" {
+			return fmt.Errorf("column %d has the value %.40q and no name in the header row; name or delete it",
+				index+1, t.cells[index])
+		}
+	}
+	for _, column := range t.constrainedColumns {
+		if err := checkRequiredValue(t.rules, column.name, t.cells[column.index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkCellCount requires one count in all rows, since another is the only sign of an unquoted 12,50 in a file that is
+// delimited by commas. The rows may omit the unnamed columns at the end of the header row.
+func (t *table) checkCellCount(count int) error {
+	if t.rowCellCount == 0 && count >= t.minCellCount && count <= t.cellCount {
+		t.rowCellCount = count
+	}
+	switch expected := cmp.Or(t.rowCellCount, t.cellCount); {
+	case count > expected:
+		return fmt.Errorf("the row has %d cells instead of %d; quote any value that contains %[3]q, and remove a "+
+			"surplus %[3]q at its end", count, expected, t.reader.Comma)
+	case count < expected:
+		return fmt.Errorf("the row has %d cells instead of %d; add the missing ones, empty ones too, or delete the "+
+			"row if it is a total or a note", count, expected)
 	}
 	return nil
 }
@@ -193,12 +266,8 @@ func (t *table) readRows(onRow func(line int, values []string) error, onProblem 
 			})
 			continue
 		}
-		// An exact count is the only sign of an unquoted 12,50 in a file that is delimited by commas.
-		if len(cells) != t.cellCount {
-			onProblem(Problem{
-				line, fmt.Sprintf("the row has %d cells and the header row has %d; quote any value that contains %q",
-					len(cells), t.cellCount, t.reader.Comma),
-			})
+		if err := t.checkCellCount(len(cells)); err != nil {
+			onProblem(Problem{line, err.Error()})
 			continue
 		}
 		for column, index := range t.cellIndexes {

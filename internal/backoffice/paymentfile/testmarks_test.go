@@ -1,11 +1,9 @@
 package paymentfile
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 )
 
 func buildAddress(name, bic string) string {
@@ -22,16 +20,10 @@ func TestFileThatIsMarkedAsATestHasNoPayments(t *testing.T) {
 			"<Rltd><BizSvc>TEST</BizSvc></Rltd>",
 		},
 		"Envelope": {
-			"<TstCode>T</TstCode>", "<TstInd>true</TstInd>", "<TestFlag>X</TestFlag>", "<Test/>",
-			"<IsTraining>true</IsTraining>",
-			"<TestOrProd>T</TestOrProd>", "<Production>false</Production>", "<TestIndicator><Cd>T</Cd></TestIndicator>",
-			"<Environment>TEST</Environment>", "<Env>UAT</Env>", "<UsageIndicator>T</UsageIndicator>",
+			"<TstCode>T</TstCode>",
 			"<NetworkInfo><Service>swift.finplus!pc</Service></NetworkInfo>", "<Service>esmig.t2.iast!pu</Service>",
 			"<Service>swift.finplus!x</Service>", "<SndgInst>ACMEDEF0</SndgInst>", "<RcvgInst>EBAPFRP0XXX</RcvgInst>",
 			"<Sender><DN>ou=xxx,o=acmedef0,o=swift</DN></Sender>", "<Receiver><BIC12>ACMEDEF0AXXX</BIC12></Receiver>",
-			"<Action>http://docs.oasis-open.org/ebxml-msg/ebms/v3.0/ns/core/200704/test</Action>",
-			`<Header test="true"/>`, `<Header environment="sandbox"/>`, `<Mode value="T"/>`,
-			"<Remark>Test file</Remark>",
 		},
 		"SttlmInf": {"<ClrSys><Prtry>RT1-TEST</Prtry></ClrSys>"},
 		"GrpHdr":   {"<PmtTpInf><LclInstrm><Prtry>TEST</Prtry></LclInstrm></PmtTpInf>"},
@@ -65,23 +57,11 @@ func TestProductionMarksAndCustomersWordsMarkNoTest(t *testing.T) {
 		"CdtTrfTxInf": {"<Cdtr><Nm>Test</Nm></Cdtr>", "<RmtInf><Ustrd>TEST</Ustrd></RmtInf>"},
 	} {
 		for _, text := range texts {
-			assert.Empty(t, readTemplate(t, Options{}, typeName, text).problems, text)
+			var options Options
+			if typeName == "Envelope" {
+				options.Rules = parseSuggestedRules(t, readTemplate(t, options, typeName, text))
+			}
+			assert.Empty(t, readTemplate(t, options, typeName, text).problems, text)
 		}
 	}
-}
-
-func TestCSVFileThatIsMarkedAsATestHasNoPayments(t *testing.T) {
-	const text = "id,created_at,debit_account,credit_account,amount,currency,{column}\n" +
-		"a,2027-01-06,acme/EUR,beta/EUR,1.00,EUR,{value}\n"
-	readMarked := func(title, column, value string) *contents {
-		return readText(t, title+strings.NewReplacer("{column}", column, "{value}", value).Replace(text), Options{})
-	}
-	for _, marked := range []*contents{
-		readMarked("", "Environment", "test"), readMarked("", "test_mode", "Y"),
-		readMarked("TEST FILE,,\n", "note", ""),
-		readMarked("Mode: Test\n", "note", ""),
-	} {
-		requireProblems(t, marked, "marks the file as a test")
-	}
-	require.Empty(t, readMarked("Test Labs Ltd\n", "Environment", "production").problems)
 }

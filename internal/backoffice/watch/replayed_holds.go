@@ -9,11 +9,10 @@ import (
 )
 
 // addReplayedHolds adds the holds that the blocks up to that of header leave open. isComplete means that the
-// validators keep every block that can have opened one.
+// blocks, or the history of the firm's validator, reach back to every block that can have opened one.
 func (w *Watcher) addReplayedHolds(
 	ctx context.Context, holds *openHolds, header *client.Header,
 ) (isComplete bool, err error) {
-	errEndReached := errors.New("the last block is replayed")
 	for lowHeight := uint64(1); lowHeight <= header.Height; {
 		firstHeight, isComplete, err := w.findReplayStart(ctx, lowHeight, header)
 		if err != nil {
@@ -24,22 +23,26 @@ func (w *Watcher) addReplayedHolds(
 		}
 		replayed := newOpenHolds()
 		lastHeight := firstHeight - 1
-		applyBlock := func(block *client.CommittedBlock, entries []client.Entry) error {
+		applyBlock := func(block *client.CommittedBlock) error {
+			entries := client.ListEntries(block, w.Firm)
 			replayed.takeExpired(block.Header.TimeMs)
 			for index := range entries {
 				replayed.applyEntry(&entries[index])
 			}
-			if lastHeight = block.Header.Height; lastHeight == header.Height {
-				return errEndReached
-			}
+			lastHeight = block.Header.Height
 			return nil
 		}
-		switch err := w.Client.StreamEntries(ctx, w.Firm, client.Cursor{Height: lastHeight}, applyBlock); {
-		case errors.Is(err, errEndReached):
+		reader := client.FirmReader{Client: w.Client, Firm: w.Firm}
+		query := client.BlockRange{FromHeight: firstHeight, ToHeight: header.Height}
+		switch err := reader.ReadBlocks(ctx, query, applyBlock); {
+		case err == nil:
+			replayed.takeExpired(header.TimeMs)
 			for _, hold := range replayed.entries {
 				holds.applyEntry(&hold)
 			}
 			return isComplete, nil
+		case errors.Is(err, client.ErrBlockTimeout):
+			continue // An endpoint that does not answer may still have the block.
 		case !errors.Is(err, client.ErrPruned):
 			return false, fmt.Errorf("read the holds of %s from block %d: %w", w.Firm, lastHeight+1, err)
 		}
@@ -56,11 +59,11 @@ func (w *Watcher) findReplayStart(
 	isComplete = lowHeight == 1
 	for highHeight := header.Height; lowHeight < highHeight; {
 		height := lowHeight + (highHeight-lowHeight)/2
-		commit, err := w.Client.GetCommit(ctx, height)
+		timeMs, err := w.findTimeBound(ctx, height)
 		if err != nil && !errors.Is(err, client.ErrPruned) {
 			return 0, false, err
 		}
-		if err == nil && header.TimeMs-commit.Header.TimeMs <= maxHoldAge.Milliseconds() {
+		if err == nil && header.TimeMs-timeMs <= maxHoldAge.Milliseconds() {
 			highHeight = height
 		} else {
 			lowHeight = height + 1
@@ -68,4 +71,16 @@ func (w *Watcher) findReplayStart(
 		}
 	}
 	return lowHeight, isComplete, nil
+}
+
+// findTimeBound returns the time of the block at height or, if only the firm's history has that, a later time.
+func (w *Watcher) findTimeBound(ctx context.Context, height uint64) (timeMs int64, err error) {
+	commit, err := w.Client.GetCommit(ctx, height)
+	if errors.Is(err, client.ErrPruned) {
+		commit, err = client.FirmReader{Client: w.Client, Firm: w.Firm}.FindHistoryCommit(ctx, height)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return commit.Header.TimeMs, nil
 }

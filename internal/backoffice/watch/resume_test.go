@@ -117,8 +117,17 @@ func TestCursorWithoutAFileHasTheExpiriesThatTheLedgerHasDropped(t *testing.T) {
 	}
 }
 
-// Expected: the output has both expiries, as it does when the file is resumed. No validator has any record of the holds.
-func TestKnownIssueCursorWithoutAFileOmitsTheDroppedExpiryOfAPrunedHold(t *testing.T) {
+func TestCursorWithoutAFileGetsTheDroppedExpiryOfAPrunedHold(t *testing.T) {
+	network, watcher, _ := commitDroppedExpiries(t)
+	position := Position{Cursor: client.Cursor{Height: 4}} // After the holds' block, and before their expiries.
+	expected := watchUntilCredit(t, watcher, position)
+	require.Contains(t, expected, `"type":"expiry"`)
+	network.PruneWithHistory(position.Cursor.Height)
+	watcher.OnUnknownHolds = func() { t.Error("OnUnknownHolds was called") }
+	require.Equal(t, expected, watchUntilCredit(t, watcher, position))
+}
+
+func TestHoldsInAGapOfTheHistoryAreReportedAsUnknown(t *testing.T) {
 	network, watcher, _ := commitDroppedExpiries(t)
 	const cursorHeight = 4 // After the holds' block, and before their expiries.
 	for _, validator := range network.Validators {

@@ -1,7 +1,6 @@
 package idindex
 
 import (
-	"crypto/sha256"
 	"fmt"
 	"math/bits"
 	"slices"
@@ -107,34 +106,20 @@ func (x *Index) selectSalt() runSalt {
 // appendEntries appends the entries of one segment's records, which follow those already in entries.
 func appendEntries(entries []uint64, records []byte, salt runSalt) []uint64 {
 	entries = slices.Grow(entries, len(records)/RecordBytes)
-	segment := records
-	firstIndex := len(entries)
-	aliasIndexes := map[Key]int{}
 	for ; len(records) > 0; records = records[RecordBytes:] {
-		if isAlias(records) {
-			if index, found := aliasIndexes[Key(records)]; found {
-				superseded := segment[(index-firstIndex)*RecordBytes:]
-				entries[index] = salt.getSupersededPrefix(superseded)<<ordinalBits | uint64(index)
-			}
-			aliasIndexes[Key(records)] = len(entries)
-		}
 		entries = append(entries, salt.getPrefix(records)<<ordinalBits|uint64(len(entries)))
 	}
 	return entries
-}
-
-// getSupersededPrefix replaces the prefix of an alias record whose segment has a newer one with its key. A search reads
-// every record with its prefix, so a key must have at most one entry per segment.
-func (s runSalt) getSupersededPrefix(record []byte) uint64 {
-	digest := sha256.Sum256(record[:RecordBytes])
-	return s.getPrefix(digest[:])
 }
 
 func (x *Index) writeRun(first uint64, lastDigest chain.Hash, salt runSalt, entries []uint64) (*run, error) {
 	entries = sortEntries(entries)
 	r := newRun(x.config.RunDirectory, first, first+uint64(len(entries)), lastDigest)
 	r.salt = salt
-	return r, r.write(x.config.FS, func(destination []uint64) error {
+	if salt == 0 {
+		r.version = unsaltedRunVersion
+	}
+	return r, x.writeDeduplicated(r, func(destination []uint64) error {
 		entries = entries[copy(destination, entries):]
 		return nil
 	})

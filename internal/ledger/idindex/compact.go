@@ -38,7 +38,7 @@ func selectMerge(runs []*run, firstLive uint64) []*run {
 	for start, oldest := range runs {
 		for last := start + 1; last < len(runs) && oldest.first >= firstLive; last++ {
 			count := int(runs[last].end - oldest.first)
-			if count > maxMergedRecords || runs[last].salt != oldest.salt {
+			if count > maxMergedRecords || runs[last].salt != oldest.salt || runs[last].version != oldest.version {
 				break
 			}
 			if 2*count >= 7*oldest.getCount() {
@@ -72,6 +72,7 @@ func (x *Index) mergeRuns(inputs []*run) error {
 	last := inputs[len(inputs)-1]
 	merged := newRun(x.config.RunDirectory, inputs[0].first, last.end, last.lastDigest)
 	merged.salt = last.salt
+	merged.version = last.version
 	buffer := make([]byte, min(bufferPages, merged.getPageCount())*pageBytes)
 	cursors := make([]runCursor, len(inputs))
 	for index, input := range inputs {
@@ -80,7 +81,7 @@ func (x *Index) mergeRuns(inputs []*run) error {
 			return err
 		}
 	}
-	err := merged.write(x.config.FS, func(entries []uint64) error {
+	err := x.writeDeduplicated(merged, func(entries []uint64) error {
 		if x.isInterrupted.Load() {
 			return errInterrupted
 		}

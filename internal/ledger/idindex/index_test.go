@@ -205,24 +205,6 @@ func BenchmarkIndex(b *testing.B) {
 	}
 }
 
-func TestRunHasOneEntryPerSegmentUnderTheKeyOfAnAlias(t *testing.T) {
-	const recordCount = 100
-	table := NewTable(0, 0)
-	key := ComputeKey("A", "alias")
-	for index := range recordCount {
-		table.Add(&Record{Key: key, Position: chain.Position{Height: 1, Index: index}, Outcome: chain.OutcomeRefused})
-	}
-	newest, _ := Find([]*Table{table}, key, 0)
-	require.EqualValues(t, recordCount-1, newest.Ordinal)
-	var ordinals []uint64
-	for _, entry := range appendEntries(appendEntries(nil, table.getData(), testSalt), table.getData(), testSalt) {
-		if entry>>ordinalBits == runSalt(testSalt).getPrefix(key[:]) {
-			ordinals = append(ordinals, entry&ordinalMask)
-		}
-	}
-	require.Equal(t, []uint64{recordCount - 1, 2*recordCount - 1}, ordinals)
-}
-
 func TestRunThatFillsTheDiskLeavesNoTemporaryFile(t *testing.T) {
 	memory := disk.NewMemory()
 	x := newTestIndex(t, memory, 1)

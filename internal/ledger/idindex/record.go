@@ -98,12 +98,6 @@ func decodeHeight(record []byte) uint64 { return binary.BigEndian.Uint64(record[
 
 func isRenewal(record []byte) bool { return record[outcomeOffset]&renewalFlag != 0 }
 
-// isAlias reports whether an encoded record is that of an alias or of a group's party, whose key a signer can repeat at
-// will. No ID has its outcome.
-func isAlias(record []byte) bool {
-	return chain.Outcome(record[outcomeOffset]&^renewalFlag) == chain.OutcomeRefused
-}
-
 func decodeRecord(record []byte, ordinal uint64) Record {
 	return Record{
 		Key: Key(record), Content: ContentDigest(record[keyBytes:]),

@@ -15,7 +15,8 @@ import (
 )
 
 // A run file holds one 8-byte entry per record of consecutive segments, sorted: the prefix
-// of the key, then the record's ordinal relative to the run. The file consists of
+// of the key, then the record's ordinal relative to the run. The entry of a superseded record may be a copy of
+// the preceding entry; see deduplicator. The file consists of
 //
 //	pages    pageEntries entries, the page index and a CRC-32C; the last page is padded
 //	fences   the first entry of each page
@@ -23,7 +24,11 @@ import (
 //	trailer  version, first and end ordinal, digest of the last segment, CRC-32C from the fences on
 //	salt     from version 2 on; the CRC-32C ends with it
 const (
-	runVersion   = 2
+	unsaltedRunVersion = 1
+	// hashedAliasRunVersion has the entry of a superseded alias record under getHashedAliasPrefix.
+	hashedAliasRunVersion = 2
+	runVersion            = 3
+
 	ordinalBits  = 27
 	prefixBits   = 64 - ordinalBits
 	ordinalMask  = 1<<ordinalBits - 1
@@ -38,9 +43,9 @@ const (
 	syncPages = 32 * bufferPages
 )
 
-// runSalt is the secret on which the prefixes of a run depend. A search reads every record with its prefix, and a
-// signer can put a key into every segment, so it must not be able to choose another key with that prefix. The salt of
-// version 1 is 0, and its prefix is the start of the key.
+// runSalt is the secret on which the prefixes of a run depend. A search reads a record of every key with its prefix, so
+// a signer must not be able to choose keys with one prefix. The salt of version 1 is 0, and its prefix is the start of
+// the key.
 type runSalt uint64
 
 func (s runSalt) getPrefix(key []byte) uint64 {
@@ -55,6 +60,7 @@ func (s runSalt) getPrefix(key []byte) uint64 {
 type run struct {
 	first, end uint64
 	lastDigest chain.Hash
+	version    byte
 	salt       runSalt
 	path       string
 	file       disk.File
@@ -66,6 +72,7 @@ type run struct {
 func newRun(directory string, first, end uint64, lastDigest chain.Hash) *run {
 	r := &run{
 		first: first, end: end, lastDigest: lastDigest, path: directory + "/" + fmt.Sprintf(runNameForm, first, end),
+		version: runVersion,
 	}
 	// The filter starts on a cache line of the allocation.
 	fenceBytes := (r.getPageCount()*8/filterBlockBytes + 1) * filterBlockBytes
@@ -84,10 +91,8 @@ func (r *run) getFence(page int) uint64 { return binary.BigEndian.Uint64(r.fence
 // buildTrailer returns the trailer, and the bytes that follow it.
 func (r *run) buildTrailer() (trailer, encodedSalt []byte) {
 	var w codec.Writer
-	if r.salt == 0 {
-		w.PutUint8(1)
-	} else {
-		w.PutUint8(runVersion)
+	w.PutUint8(r.version)
+	if r.version != unsaltedRunVersion {
 		encodedSalt = binary.BigEndian.AppendUint64(nil, uint64(r.salt))
 	}
 	w.PutUint64(r.first)
@@ -106,7 +111,8 @@ func (r *run) load(fs disk.FS) (err error) {
 	offset := int64(r.getPageCount()) * pageBytes
 	_, err = r.file.ReadAt(r.metadata, offset)
 	stored := r.metadata[len(r.metadata)-trailerBytes:]
-	if err == nil && stored[0] == runVersion {
+	r.version = min(stored[0], runVersion)
+	if err == nil && r.version != unsaltedRunVersion {
 		var encodedSalt [saltBytes]byte
 		_, err = r.file.ReadAt(encodedSalt[:], offset+int64(len(r.metadata)))
 		r.salt = runSalt(binary.BigEndian.Uint64(encodedSalt[:]))
@@ -137,27 +143,26 @@ func (r *run) readPages(firstPage int, buffer []byte, entries []uint64) ([]uint6
 	return entries, nil
 }
 
-// listOrdinals returns the ordinals of the records whose keys have prefix.
-func (r *run) listOrdinals(prefix uint64, pageBuffer []byte) (ordinals []uint64, err error) {
+func (r *run) getOrdinal(entry uint64) uint64 { return r.first + entry&ordinalMask }
+
+// findLastEntry returns the highest entry that is at most maxEntry. It reads at most one page.
+func (r *run) findLastEntry(maxEntry uint64, pageBuffer []byte) (entry uint64, found bool, err error) {
+	page := sort.Search(r.getPageCount(), func(page int) bool { return r.getFence(page) > maxEntry }) - 1
+	if page < 0 {
+		return 0, false, nil
+	}
 	var entryBuffer [pageEntries]uint64
-	pageCount := r.getPageCount()
-	page := max(0, sort.Search(pageCount, func(page int) bool { return r.getFence(page)>>ordinalBits >= prefix })-1)
-	for ; page < pageCount && r.getFence(page)>>ordinalBits <= prefix; page++ {
-		entries, err := r.readPages(page, pageBuffer, entryBuffer[:0])
-		if err != nil {
-			return nil, err
-		}
-		for _, entry := range entries {
-			if entry>>ordinalBits == prefix {
-				ordinals = append(ordinals, r.first+entry&ordinalMask)
-			}
+	entries, err := r.readPages(page, pageBuffer, entryBuffer[:0])
+	for _, entry := range slices.Backward(entries) {
+		if entry <= maxEntry {
+			return entry, true, nil
 		}
 	}
-	return ordinals, nil
+	return 0, false, err
 }
 
-// write creates the file from readEntries, which fills its argument with the next sorted entries.
-func (r *run) write(fs disk.FS, readEntries func(entries []uint64) error) (err error) {
+// write creates the file from readEntries.
+func (r *run) write(fs disk.FS, readEntries entryReader) (err error) {
 	if r.file, err = fs.Create(r.path + disk.TemporarySuffix); err != nil {
 		return err
 	}
@@ -172,7 +177,7 @@ func (r *run) write(fs disk.FS, readEntries func(entries []uint64) error) (err e
 	return nil
 }
 
-func (r *run) writeContents(readEntries func(entries []uint64) error) error {
+func (r *run) writeContents(readEntries entryReader) error {
 	pageCount := r.getPageCount()
 	buffer, entryBuffer := make([]byte, 0, min(pageCount, bufferPages)*pageBytes), make([]uint64, pageEntries)
 	for page := range pageCount {

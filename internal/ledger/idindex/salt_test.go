@@ -78,7 +78,9 @@ func TestUnsaltedRunsAreReplacedAcrossExpiriesAndCrashes(t *testing.T) {
 		x.reopen()
 		planted := ComputeKey("A", "planted")
 		for height := range uint64(segmentCount) {
-			x.commitKeys(append(generateKeys(height+1, 3), planted)...)
+			variant := planted
+			variant[keyBytes-2] += byte(height + 1)
+			x.commitKeys(append(generateKeys(height+1, 3), planted, variant)...)
 			x.flushSegments()
 		}
 		x.limits.ExpiryTimeMs = int64(failAfter % 20)
@@ -94,7 +96,7 @@ func TestUnsaltedRunsAreReplacedAcrossExpiriesAndCrashes(t *testing.T) {
 		require.Greater(t, countOpens(), segmentCount/2)
 		replaceRuns := func() (err error) {
 			for isReplaced := true; isReplaced && err == nil; {
-				isReplaced, err = x.ReplaceUnsaltedRun()
+				isReplaced, err = x.ReplaceOutdatedRun()
 			}
 			return err
 		}
@@ -109,7 +111,7 @@ func TestUnsaltedRunsAreReplacedAcrossExpiriesAndCrashes(t *testing.T) {
 		memory.SetFaultInjector(nil)
 		require.NoError(t, replaceRuns())
 		for range 2 {
-			require.False(t, x.HasUnsaltedRun())
+			require.False(t, x.HasOutdatedRun())
 			require.Zero(t, countOpens())
 			x.requireHeight([]Key{planted}, segmentCount)
 			for height := max(1, uint64(x.limits.ExpiryTimeMs)); height <= segmentCount; height++ {

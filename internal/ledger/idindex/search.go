@@ -43,25 +43,29 @@ func (s *diskSearch) searchRuns(runs []*run, keys []Key, found map[int]Record) (
 	return nil
 }
 
+// searchRun visits the distinct entries with the prefix of key, newest first.
 func (s *diskSearch) searchRun(r *run, key Key) (record Record, isFound bool, err error) {
 	if s.buffer == nil {
 		s.buffer = make([]byte, pageBytes)
 	}
 	prefix := r.salt.getPrefix(key[:])
-	ordinals, err := r.listOrdinals(prefix, s.buffer)
-	for _, ordinal := range slices.Backward(ordinals) {
-		if ordinal < s.firstLive {
-			continue
+	for maxEntry := prefix<<ordinalBits | ordinalMask; maxEntry>>ordinalBits == prefix; {
+		entry, hasEntry, err := r.findLastEntry(maxEntry, s.buffer)
+		if !hasEntry || entry>>ordinalBits != prefix || r.getOrdinal(entry) < s.firstLive {
+			return Record{}, false, err
 		}
-		if record, err = s.readRecord(ordinal, r.salt, prefix); err != nil || record.Key == key {
+		if record, err = s.readRecord(r, entry); err != nil || record.Key == key {
 			return record, err == nil, err
 		}
+		maxEntry = entry - 1
 	}
-	return Record{}, false, err
+	return Record{}, false, nil
 }
 
-func (s *diskSearch) readRecord(ordinal uint64, salt runSalt, expectedPrefix uint64) (record Record, err error) {
-	if segment := s.log.Sealed[s.log.findSealed(ordinal)]; segment != s.segment {
+// readRecord returns the record of an entry of r. It must be live in s.log.
+func (s *diskSearch) readRecord(r *run, entry uint64) (record Record, err error) {
+	ordinal := r.getOrdinal(entry)
+	if segment := s.log.Sealed[s.log.findSealed(ordinal)]; segment != s.segment || s.file == nil {
 		if err := s.closeSegment(); err != nil {
 			return Record{}, err
 		}
@@ -74,8 +78,8 @@ func (s *diskSearch) readRecord(ordinal uint64, salt runSalt, expectedPrefix uin
 	if err := readExactly(s.file, s.path, data, int64(index)*int64(RecordBytes)); err != nil {
 		return Record{}, err
 	}
-	hasPrefix := salt.getPrefix(data) == expectedPrefix ||
-		isAlias(data) && salt.getSupersededPrefix(data) == expectedPrefix
+	hasPrefix := r.salt.getPrefix(data) == entry>>ordinalBits ||
+		r.version <= hashedAliasRunVersion && r.salt.getHashedAliasPrefix(data) == entry>>ordinalBits
 	if !hasValidChecksum(data) || !hasPrefix {
 		return Record{}, &damageError{s.path, fmt.Sprintf("record %d fails its checksum", index)}
 	}

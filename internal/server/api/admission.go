@@ -25,13 +25,14 @@ const (
 
 // bulkProcedures can hold megabytes per call, so they count against Limits.Subscriptions.
 var bulkProcedures = map[string]bool{
-	apiv1.SettlementServiceStreamBlocksProcedure:     true,
-	apiv1.SettlementServiceGetBlockProcedure:         true,
-	apiv1.SettlementServiceListAccountsProcedure:     true,
-	apiv1.SettlementServiceListEpochChangesProcedure: true,
-	apiv1.SettlementServiceListEntriesProcedure:      true,
-	apiv1.SettlementServiceListEvidenceProcedure:     true,
-	apiv1.SettlementServiceListHoldsProcedure:        true,
+	apiv1.SettlementServiceStreamBlocksProcedure:      true,
+	apiv1.SettlementServiceGetHistorySegmentProcedure: true,
+	apiv1.SettlementServiceGetBlockProcedure:          true,
+	apiv1.SettlementServiceListAccountsProcedure:      true,
+	apiv1.SettlementServiceListEpochChangesProcedure:  true,
+	apiv1.SettlementServiceListEntriesProcedure:       true,
+	apiv1.SettlementServiceListEvidenceProcedure:      true,
+	apiv1.SettlementServiceListHoldsProcedure:         true,
 }
 
 // caller is the origin of a request.

@@ -19,6 +19,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/storage/firmhistory"
 	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/mempool"
 	"github.com/wickerline/wickerline/internal/validator/replica"
@@ -59,6 +60,8 @@ type Backend struct {
 	// duplicate), mempool.ErrFull, mempool.ErrExpired, mempool.ErrUnknownKey or replica.ErrNotReady.
 	Submit    func([]*chain.Batch) []error
 	GetStatus func() replica.Status
+	// History is that of the validator's firm, or nil.
+	History *firmhistory.History
 	// Running optionally ends when the validator begins to stop, which releases the waiting requests before Shutdown.
 	Running context.Context
 	// GetCredits optionally returns the credits to advertise, or nil.
@@ -72,6 +75,7 @@ type Backend struct {
 // Server implements apiv1.SettlementServiceHandler.
 type Server struct {
 	paymentService
+	historyService
 	config      Config
 	backend     Backend
 	feed        *commitFeed
@@ -103,6 +107,7 @@ func NewServer(config Config, backend Backend) *Server {
 	s.stopping = running.Done()
 	s.beginStop = beginStop
 	s.paymentService = paymentService{s}
+	s.historyService = historyService{s}
 	s.errorLogLimit.First, s.errorLogLimit.Interval = 10, 10*time.Second
 	s.httpServer = &http.Server{
 		Handler: s.admitRequests(s.buildHandler()), Protocols: new(http.Protocols), ConnContext: attachConnection,

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wickerline/wickerline/internal/server/repair"
 	"github.com/wickerline/wickerline/internal/server/transport"
+	"github.com/wickerline/wickerline/internal/storage/firmhistory"
 )
 
 const (
@@ -26,7 +27,8 @@ const (
 
 // ResourceState is what the node knows about its storage, its threads and its connections.
 type ResourceState struct {
-	Repair repair.Status `json:"block_log"`
+	Repair  repair.Status      `json:"block_log"`
+	History firmhistory.Status `json:"history,omitzero"`
 	// RateLimitedPeers have exceeded their share of the consensus thread within RateLimitPeriod.
 	RateLimitedPeers  []string                    `json:"rate_limited_peers,omitempty"`
 	Duplicates        transport.Duplicates        `json:"duplicates,omitzero"`
@@ -112,6 +114,7 @@ func (r *Report) checkResources(findings *findingList) {
 			"This archive lacks blocks %d to %d, which a snapshot has skipped. It fetches them from any peer that has them.",
 			gaps[0].First, gaps[0].Last)
 	}
+	r.checkHistory(findings)
 	if len(r.RateLimitedPeers) > 0 {
 		findings.add(SeverityWarning, "peer_rate_limited",
 			"These peers send more than their share of the consensus thread can process, and are slowed down: %s.",
@@ -137,6 +140,7 @@ var (
 )
 
 func (s metricSink) addResources(r *Report) {
+	s.addHistory(r.History)
 	s.addGauge("disk_free_bytes", float64(r.DiskFreeBytes), "Free space of the data directory's file system.")
 	s.addGauge("disk_size_bytes", float64(r.DiskTotalBytes), "Size of the data directory's file system.")
 	s.addGauge(

@@ -26,6 +26,7 @@ import (
 	"github.com/wickerline/wickerline/internal/server/repair"
 	"github.com/wickerline/wickerline/internal/server/transport"
 	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/firmhistory"
 	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/mempool"
 	"github.com/wickerline/wickerline/internal/validator/relay"
@@ -45,6 +46,7 @@ type node struct {
 	api      *api.Server
 	monitor  *monitor.Monitor
 	repair   *repair.Service
+	history  *firmhistory.History // nil for an observer.
 	// credentialKeys are the consensus keys, for everything but the replica.
 	credentialKeys []crypto.Signer
 	remoteSigner   *remotesigner.Client // nil with local keys.
@@ -136,6 +138,9 @@ func (n *node) openReplica(directory disk.FS, watermark disk.File, bootNonce uin
 		Options: buildReplicaOptions(n.home.Config), IsObserver: n.home.Config.Observer != nil,
 	}
 	config.Options.Ledger.ReadGenesisAccounts, config.Options.Signer.Watermark = n.home.ReadAccounts, watermark
+	if config.Options.PruneHooks, err = n.openPruneHooks(directory); err != nil {
+		return err
+	}
 	config.Options.Store.OnReadError = n.repair.ReportReadError
 	for _, key := range n.home.ConsensusKeys {
 		config.Keys = append(config.Keys, key)
@@ -183,7 +188,7 @@ func buildReplicaOptions(config home.Config) replica.Options {
 		SnapshotGap:    config.Storage.SnapshotGap,
 		Store:          store.Options{SegmentBytes: config.Storage.SegmentBytes},
 		Ledger: ledger.Options{
-			Parallel: runInParallel, CheckpointBlocks: config.Storage.CheckpointBlocks, ReplacesUnsaltedRuns: true,
+			Parallel: runInParallel, CheckpointBlocks: config.Storage.CheckpointBlocks, ReplacesOutdatedRuns: true,
 		},
 		LogVotes: config.Log.Votes,
 	}
@@ -207,7 +212,7 @@ func (n *node) serve(ctx context.Context) error {
 		ChainID: n.home.ChainID, Genesis: n.home.Genesis, Store: n.loop.replica.GetStore(), Ledger: ledger,
 		Verifier: n.verifier, GetCredits: n.loop.replica.GetCredits, Submit: n.loop.submit, GetStatus: n.loop.getStatus,
 		GetTransportCounters: func() any { return n.mesh.GetCounters() }, ListAPIAddresses: n.mesh.ListAPIAddresses,
-		Running: ctx,
+		Running: ctx, History: n.history,
 	})
 	n.monitor = monitor.New(monitor.Sources{
 		ChainID: n.home.ChainID, DataDirectory: n.home.DataDirectory, GetStatus: n.loop.waitForStatus,
@@ -253,6 +258,7 @@ func (n *node) getResourceState() monitor.ResourceState {
 		Repair: n.repair.GetStatus(), CongestionControl: transport.GetCongestionControl(),
 		RateLimitedPeers: n.loop.inputs.ListRateLimitedPeers(monitor.RateLimitPeriod),
 		Duplicates:       n.mesh.GetDuplicates(time.Now()),
+		History:          n.history.GetStatus(n.loop.replica.GetStore()),
 	}
 }
 

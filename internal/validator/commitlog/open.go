@@ -24,6 +24,14 @@ type Options struct {
 	BlockRetention time.Duration
 	Store          store.Options
 	Ledger         ledger.Options
+	PruneHooks     PruneHooks
+}
+
+// PruneHooks can delay pruning. Each is optional, and runs in the pruning job, off the consensus thread.
+type PruneHooks struct {
+	// SaveBlocks copies what must outlast the blocks below belowHeight, and returns the height below which they may
+	// now be pruned.
+	SaveBlocks func(blockLog *store.Store, belowHeight uint64) uint64
 }
 
 // Storage is the files of the decided chain. It lasts as long as the process; a Log lasts until the next snapshot.

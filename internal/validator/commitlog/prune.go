@@ -63,7 +63,11 @@ func (l *Log) PruneBlocks(view component.View) {
 	nowMs := min(l.applied.TimeMs, l.env.GetWallMs())
 	l.env.RunAsync(func() func(component.View) {
 		oldestTimeMs, _ := ExtendRetention(l.Store, oldestTimeMs, nowMs)
-		err := l.Store.Prune(findFirstBlockSince(l.Store, oldestTimeMs, l.Ledger.GetCheckpointHeight()))
+		belowHeight := findFirstBlockSince(l.Store, oldestTimeMs, l.Ledger.GetCheckpointHeight())
+		if saveBlocks := l.options.PruneHooks.SaveBlocks; saveBlocks != nil {
+			belowHeight = saveBlocks(l.Store, belowHeight)
+		}
+		err := l.Store.Prune(belowHeight)
 		return func(component.View) {
 			p.isRunning = false
 			if err != nil {

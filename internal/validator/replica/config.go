@@ -9,6 +9,7 @@ import (
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/signer"
 	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/validator/commitlog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/mempool"
@@ -30,6 +31,7 @@ type Options struct {
 	Archive bool
 	// BlockRetention keeps blocks for longer than the ID retention period.
 	BlockRetention time.Duration
+	PruneHooks     commitlog.PruneHooks
 	// SnapshotGap is the number of heights behind its peers from which a validator prefers a snapshot.
 	SnapshotGap uint64
 

@@ -65,6 +65,7 @@ func (r *Replica) openStorage() (err error) {
 	}
 	r.storage, err = commitlog.OpenStorage(r.env, r.host.Disk, r.config.Genesis, commitlog.Options{
 		IsArchive: options.Archive, BlockRetention: options.BlockRetention, Store: options.Store, Ledger: options.Ledger,
+		PruneHooks: options.PruneHooks,
 	})
 	if err != nil {
 		return err

@@ -73,6 +73,9 @@ const (
 	// SettlementServiceStreamBlocksProcedure is the fully-qualified name of the SettlementService's
 	// StreamBlocks RPC.
 	SettlementServiceStreamBlocksProcedure = "/wickerline.v1.SettlementService/StreamBlocks"
+	// SettlementServiceGetHistorySegmentProcedure is the fully-qualified name of the
+	// SettlementService's GetHistorySegment RPC.
+	SettlementServiceGetHistorySegmentProcedure = "/wickerline.v1.SettlementService/GetHistorySegment"
 	// SettlementServiceListEpochChangesProcedure is the fully-qualified name of the SettlementService's
 	// ListEpochChanges RPC.
 	SettlementServiceListEpochChangesProcedure = "/wickerline.v1.SettlementService/ListEpochChanges"
@@ -114,6 +117,8 @@ type SettlementServiceClient interface {
 	GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error)
 	// Sends every committed block from a height on, in order and without gaps.
 	StreamBlocks(context.Context, *StreamBlocksRequest) (*connect.ServerStreamForClient[StreamBlocksResponse], error)
+	// Returns a segment of the history that a validator keeps of its own firm when it prunes blocks.
+	GetHistorySegment(context.Context, *GetHistorySegmentRequest) (*GetHistorySegmentResponse, error)
 	ListEpochChanges(context.Context, *ListEpochChangesRequest) (*ListEpochChangesResponse, error)
 	// Whether a governance change has applied, under any ID. The answer has no proof.
 	GetChangeStatus(context.Context, *GetChangeStatusRequest) (*GetChangeStatusResponse, error)
@@ -213,6 +218,12 @@ func NewSettlementServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(settlementServiceMethods.ByName("StreamBlocks")),
 			connect.WithClientOptions(opts...),
 		),
+		getHistorySegment: connect.NewClient[GetHistorySegmentRequest, GetHistorySegmentResponse](
+			httpClient,
+			baseURL+SettlementServiceGetHistorySegmentProcedure,
+			connect.WithSchema(settlementServiceMethods.ByName("GetHistorySegment")),
+			connect.WithClientOptions(opts...),
+		),
 		listEpochChanges: connect.NewClient[ListEpochChangesRequest, ListEpochChangesResponse](
 			httpClient,
 			baseURL+SettlementServiceListEpochChangesProcedure,
@@ -261,6 +272,7 @@ type settlementServiceClient struct {
 	listEntries        *connect.Client[ListEntriesRequest, ListEntriesResponse]
 	getBlock           *connect.Client[GetBlockRequest, GetBlockResponse]
 	streamBlocks       *connect.Client[StreamBlocksRequest, StreamBlocksResponse]
+	getHistorySegment  *connect.Client[GetHistorySegmentRequest, GetHistorySegmentResponse]
 	listEpochChanges   *connect.Client[ListEpochChangesRequest, ListEpochChangesResponse]
 	getChangeStatus    *connect.Client[GetChangeStatusRequest, GetChangeStatusResponse]
 	listEvidence       *connect.Client[ListEvidenceRequest, ListEvidenceResponse]
@@ -377,6 +389,15 @@ func (c *settlementServiceClient) StreamBlocks(ctx context.Context, req *StreamB
 	return c.streamBlocks.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// GetHistorySegment calls wickerline.v1.SettlementService.GetHistorySegment.
+func (c *settlementServiceClient) GetHistorySegment(ctx context.Context, req *GetHistorySegmentRequest) (*GetHistorySegmentResponse, error) {
+	response, err := c.getHistorySegment.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListEpochChanges calls wickerline.v1.SettlementService.ListEpochChanges.
 func (c *settlementServiceClient) ListEpochChanges(ctx context.Context, req *ListEpochChangesRequest) (*ListEpochChangesResponse, error) {
 	response, err := c.listEpochChanges.CallUnary(ctx, connect.NewRequest(req))
@@ -446,6 +467,8 @@ type SettlementServiceHandler interface {
 	GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error)
 	// Sends every committed block from a height on, in order and without gaps.
 	StreamBlocks(context.Context, *StreamBlocksRequest, *connect.ServerStream[StreamBlocksResponse]) error
+	// Returns a segment of the history that a validator keeps of its own firm when it prunes blocks.
+	GetHistorySegment(context.Context, *GetHistorySegmentRequest) (*GetHistorySegmentResponse, error)
 	ListEpochChanges(context.Context, *ListEpochChangesRequest) (*ListEpochChangesResponse, error)
 	// Whether a governance change has applied, under any ID. The answer has no proof.
 	GetChangeStatus(context.Context, *GetChangeStatusRequest) (*GetChangeStatusResponse, error)
@@ -541,6 +564,12 @@ func NewSettlementServiceHandler(svc SettlementServiceHandler, opts ...connect.H
 		connect.WithSchema(settlementServiceMethods.ByName("StreamBlocks")),
 		connect.WithHandlerOptions(opts...),
 	)
+	settlementServiceGetHistorySegmentHandler := connect.NewUnaryHandlerSimple(
+		SettlementServiceGetHistorySegmentProcedure,
+		svc.GetHistorySegment,
+		connect.WithSchema(settlementServiceMethods.ByName("GetHistorySegment")),
+		connect.WithHandlerOptions(opts...),
+	)
 	settlementServiceListEpochChangesHandler := connect.NewUnaryHandlerSimple(
 		SettlementServiceListEpochChangesProcedure,
 		svc.ListEpochChanges,
@@ -599,6 +628,8 @@ func NewSettlementServiceHandler(svc SettlementServiceHandler, opts ...connect.H
 			settlementServiceGetBlockHandler.ServeHTTP(w, r)
 		case SettlementServiceStreamBlocksProcedure:
 			settlementServiceStreamBlocksHandler.ServeHTTP(w, r)
+		case SettlementServiceGetHistorySegmentProcedure:
+			settlementServiceGetHistorySegmentHandler.ServeHTTP(w, r)
 		case SettlementServiceListEpochChangesProcedure:
 			settlementServiceListEpochChangesHandler.ServeHTTP(w, r)
 		case SettlementServiceGetChangeStatusProcedure:
@@ -668,6 +699,10 @@ func (UnimplementedSettlementServiceHandler) GetBlock(context.Context, *GetBlock
 
 func (UnimplementedSettlementServiceHandler) StreamBlocks(context.Context, *StreamBlocksRequest, *connect.ServerStream[StreamBlocksResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("wickerline.v1.SettlementService.StreamBlocks is not implemented"))
+}
+
+func (UnimplementedSettlementServiceHandler) GetHistorySegment(context.Context, *GetHistorySegmentRequest) (*GetHistorySegmentResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wickerline.v1.SettlementService.GetHistorySegment is not implemented"))
 }
 
 func (UnimplementedSettlementServiceHandler) ListEpochChanges(context.Context, *ListEpochChangesRequest) (*ListEpochChangesResponse, error) {

@@ -3115,6 +3115,104 @@ func (x *StreamBlocksResponse) GetBlock() *Block {
 	return nil
 }
 
+type GetHistorySegmentRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Firm  string                 `protobuf:"bytes,1,opt,name=firm,proto3" json:"firm,omitempty"`
+	// A height that the segment must contain.
+	Height        uint64 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHistorySegmentRequest) Reset() {
+	*x = GetHistorySegmentRequest{}
+	mi := &file_wickerline_v1_api_proto_msgTypes[41]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHistorySegmentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHistorySegmentRequest) ProtoMessage() {}
+
+func (x *GetHistorySegmentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wickerline_v1_api_proto_msgTypes[41]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHistorySegmentRequest.ProtoReflect.Descriptor instead.
+func (*GetHistorySegmentRequest) Descriptor() ([]byte, []int) {
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{41}
+}
+
+func (x *GetHistorySegmentRequest) GetFirm() string {
+	if x != nil {
+		return x.Firm
+	}
+	return ""
+}
+
+func (x *GetHistorySegmentRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+type GetHistorySegmentResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The canonical encoding; see docs/internals/storage.md.
+	Segment       []byte `protobuf:"bytes,1,opt,name=segment,proto3" json:"segment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetHistorySegmentResponse) Reset() {
+	*x = GetHistorySegmentResponse{}
+	mi := &file_wickerline_v1_api_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetHistorySegmentResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetHistorySegmentResponse) ProtoMessage() {}
+
+func (x *GetHistorySegmentResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wickerline_v1_api_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetHistorySegmentResponse.ProtoReflect.Descriptor instead.
+func (*GetHistorySegmentResponse) Descriptor() ([]byte, []int) {
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *GetHistorySegmentResponse) GetSegment() []byte {
+	if x != nil {
+		return x.Segment
+	}
+	return nil
+}
+
 type ListEpochChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of the latest epoch that the caller knows; 0 is the genesis epoch.
@@ -3125,7 +3223,7 @@ type ListEpochChangesRequest struct {
 
 func (x *ListEpochChangesRequest) Reset() {
 	*x = ListEpochChangesRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[41]
+	mi := &file_wickerline_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3137,7 +3235,7 @@ func (x *ListEpochChangesRequest) String() string {
 func (*ListEpochChangesRequest) ProtoMessage() {}
 
 func (x *ListEpochChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[41]
+	mi := &file_wickerline_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3150,7 +3248,7 @@ func (x *ListEpochChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListEpochChangesRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListEpochChangesRequest) GetAfterNumber() uint64 {
@@ -3170,7 +3268,7 @@ type ListEpochChangesResponse struct {
 
 func (x *ListEpochChangesResponse) Reset() {
 	*x = ListEpochChangesResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[42]
+	mi := &file_wickerline_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3182,7 +3280,7 @@ func (x *ListEpochChangesResponse) String() string {
 func (*ListEpochChangesResponse) ProtoMessage() {}
 
 func (x *ListEpochChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[42]
+	mi := &file_wickerline_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3195,7 +3293,7 @@ func (x *ListEpochChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListEpochChangesResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListEpochChangesResponse) GetChanges() [][]byte {
@@ -3214,7 +3312,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[43]
+	mi := &file_wickerline_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3226,7 +3324,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[43]
+	mi := &file_wickerline_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3239,7 +3337,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListEvidenceRequest) GetMinHeight() uint64 {
@@ -3262,7 +3360,7 @@ type EvidenceRecord struct {
 
 func (x *EvidenceRecord) Reset() {
 	*x = EvidenceRecord{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[44]
+	mi := &file_wickerline_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3274,7 +3372,7 @@ func (x *EvidenceRecord) String() string {
 func (*EvidenceRecord) ProtoMessage() {}
 
 func (x *EvidenceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[44]
+	mi := &file_wickerline_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3287,7 +3385,7 @@ func (x *EvidenceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRecord.ProtoReflect.Descriptor instead.
 func (*EvidenceRecord) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *EvidenceRecord) GetFirm() string {
@@ -3320,7 +3418,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[45]
+	mi := &file_wickerline_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3332,7 +3430,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[45]
+	mi := &file_wickerline_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3345,7 +3443,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListEvidenceResponse) GetRecords() []*EvidenceRecord {
@@ -3365,7 +3463,7 @@ type ListApiAddressesRequest struct {
 
 func (x *ListApiAddressesRequest) Reset() {
 	*x = ListApiAddressesRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[46]
+	mi := &file_wickerline_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3377,7 +3475,7 @@ func (x *ListApiAddressesRequest) String() string {
 func (*ListApiAddressesRequest) ProtoMessage() {}
 
 func (x *ListApiAddressesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[46]
+	mi := &file_wickerline_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3390,7 +3488,7 @@ func (x *ListApiAddressesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApiAddressesRequest.ProtoReflect.Descriptor instead.
 func (*ListApiAddressesRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListApiAddressesRequest) GetSite() string {
@@ -3414,7 +3512,7 @@ type ApiAddress struct {
 
 func (x *ApiAddress) Reset() {
 	*x = ApiAddress{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[47]
+	mi := &file_wickerline_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3426,7 +3524,7 @@ func (x *ApiAddress) String() string {
 func (*ApiAddress) ProtoMessage() {}
 
 func (x *ApiAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[47]
+	mi := &file_wickerline_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3439,7 +3537,7 @@ func (x *ApiAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApiAddress.ProtoReflect.Descriptor instead.
 func (*ApiAddress) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ApiAddress) GetRecord() []byte {
@@ -3479,7 +3577,7 @@ type ListApiAddressesResponse struct {
 
 func (x *ListApiAddressesResponse) Reset() {
 	*x = ListApiAddressesResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[48]
+	mi := &file_wickerline_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3491,7 +3589,7 @@ func (x *ListApiAddressesResponse) String() string {
 func (*ListApiAddressesResponse) ProtoMessage() {}
 
 func (x *ListApiAddressesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[48]
+	mi := &file_wickerline_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3504,7 +3602,7 @@ func (x *ListApiAddressesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApiAddressesResponse.ProtoReflect.Descriptor instead.
 func (*ListApiAddressesResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListApiAddressesResponse) GetAddresses() []*ApiAddress {
@@ -3522,7 +3620,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[49]
+	mi := &file_wickerline_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3534,7 +3632,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[49]
+	mi := &file_wickerline_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3547,7 +3645,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 type PeerStatus struct {
@@ -3566,7 +3664,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[50]
+	mi := &file_wickerline_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3578,7 +3676,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[50]
+	mi := &file_wickerline_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3591,7 +3689,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *PeerStatus) GetName() string {
@@ -3661,7 +3759,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[51]
+	mi := &file_wickerline_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3673,7 +3771,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[51]
+	mi := &file_wickerline_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3686,7 +3784,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SiteStatus) GetName() string {
@@ -3733,7 +3831,7 @@ type GetNodeStatusResponse struct {
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[52]
+	mi := &file_wickerline_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3745,7 +3843,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[52]
+	mi := &file_wickerline_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3758,7 +3856,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetNodeStatusResponse) GetName() string {
@@ -4148,7 +4246,12 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"min_height\x18\x03 \x01(\x04R\tminHeight\"B\n" +
 	"\x14StreamBlocksResponse\x12*\n" +
-	"\x05block\x18\x01 \x01(\v2\x14.wickerline.v1.BlockR\x05block\"<\n" +
+	"\x05block\x18\x01 \x01(\v2\x14.wickerline.v1.BlockR\x05block\"F\n" +
+	"\x18GetHistorySegmentRequest\x12\x12\n" +
+	"\x04firm\x18\x01 \x01(\tR\x04firm\x12\x16\n" +
+	"\x06height\x18\x02 \x01(\x04R\x06height\"5\n" +
+	"\x19GetHistorySegmentResponse\x12\x18\n" +
+	"\asegment\x18\x01 \x01(\fR\asegment\"<\n" +
 	"\x17ListEpochChangesRequest\x12!\n" +
 	"\fafter_number\x18\x01 \x01(\x04R\vafterNumber\"4\n" +
 	"\x18ListEpochChangesResponse\x12\x18\n" +
@@ -4236,7 +4339,7 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\tReadiness\x12\x19\n" +
 	"\x15READINESS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREADINESS_READY\x10\x01\x12\x17\n" +
-	"\x13READINESS_NOT_READY\x10\x022\xf6\f\n" +
+	"\x13READINESS_NOT_READY\x10\x022\xde\r\n" +
 	"\x11SettlementService\x12E\n" +
 	"\x06Submit\x12\x1c.wickerline.v1.SubmitRequest\x1a\x1d.wickerline.v1.SubmitResponse\x12[\n" +
 	"\fSubmitStream\x12\".wickerline.v1.SubmitStreamRequest\x1a#.wickerline.v1.SubmitStreamResponse(\x010\x01\x12i\n" +
@@ -4251,7 +4354,8 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\vListMembers\x12!.wickerline.v1.ListMembersRequest\x1a\".wickerline.v1.ListMembersResponse\x12T\n" +
 	"\vListEntries\x12!.wickerline.v1.ListEntriesRequest\x1a\".wickerline.v1.ListEntriesResponse\x12K\n" +
 	"\bGetBlock\x12\x1e.wickerline.v1.GetBlockRequest\x1a\x1f.wickerline.v1.GetBlockResponse\x12Y\n" +
-	"\fStreamBlocks\x12\".wickerline.v1.StreamBlocksRequest\x1a#.wickerline.v1.StreamBlocksResponse0\x01\x12c\n" +
+	"\fStreamBlocks\x12\".wickerline.v1.StreamBlocksRequest\x1a#.wickerline.v1.StreamBlocksResponse0\x01\x12f\n" +
+	"\x11GetHistorySegment\x12'.wickerline.v1.GetHistorySegmentRequest\x1a(.wickerline.v1.GetHistorySegmentResponse\x12c\n" +
 	"\x10ListEpochChanges\x12&.wickerline.v1.ListEpochChangesRequest\x1a'.wickerline.v1.ListEpochChangesResponse\x12`\n" +
 	"\x0fGetChangeStatus\x12%.wickerline.v1.GetChangeStatusRequest\x1a&.wickerline.v1.GetChangeStatusResponse\x12W\n" +
 	"\fListEvidence\x12\".wickerline.v1.ListEvidenceRequest\x1a#.wickerline.v1.ListEvidenceResponse\x12c\n" +
@@ -4271,7 +4375,7 @@ func file_wickerline_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_wickerline_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wickerline_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_wickerline_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_wickerline_v1_api_proto_goTypes = []any{
 	(RefusalCode)(0),                   // 0: wickerline.v1.RefusalCode
 	(State)(0),                         // 1: wickerline.v1.State
@@ -4317,19 +4421,21 @@ var file_wickerline_v1_api_proto_goTypes = []any{
 	(*GetBlockResponse)(nil),           // 41: wickerline.v1.GetBlockResponse
 	(*StreamBlocksRequest)(nil),        // 42: wickerline.v1.StreamBlocksRequest
 	(*StreamBlocksResponse)(nil),       // 43: wickerline.v1.StreamBlocksResponse
-	(*ListEpochChangesRequest)(nil),    // 44: wickerline.v1.ListEpochChangesRequest
-	(*ListEpochChangesResponse)(nil),   // 45: wickerline.v1.ListEpochChangesResponse
-	(*ListEvidenceRequest)(nil),        // 46: wickerline.v1.ListEvidenceRequest
-	(*EvidenceRecord)(nil),             // 47: wickerline.v1.EvidenceRecord
-	(*ListEvidenceResponse)(nil),       // 48: wickerline.v1.ListEvidenceResponse
-	(*ListApiAddressesRequest)(nil),    // 49: wickerline.v1.ListApiAddressesRequest
-	(*ApiAddress)(nil),                 // 50: wickerline.v1.ApiAddress
-	(*ListApiAddressesResponse)(nil),   // 51: wickerline.v1.ListApiAddressesResponse
-	(*GetNodeStatusRequest)(nil),       // 52: wickerline.v1.GetNodeStatusRequest
-	(*PeerStatus)(nil),                 // 53: wickerline.v1.PeerStatus
-	(*SiteStatus)(nil),                 // 54: wickerline.v1.SiteStatus
-	(*GetNodeStatusResponse)(nil),      // 55: wickerline.v1.GetNodeStatusResponse
-	nil,                                // 56: wickerline.v1.GetNodeStatusResponse.CountersEntry
+	(*GetHistorySegmentRequest)(nil),   // 44: wickerline.v1.GetHistorySegmentRequest
+	(*GetHistorySegmentResponse)(nil),  // 45: wickerline.v1.GetHistorySegmentResponse
+	(*ListEpochChangesRequest)(nil),    // 46: wickerline.v1.ListEpochChangesRequest
+	(*ListEpochChangesResponse)(nil),   // 47: wickerline.v1.ListEpochChangesResponse
+	(*ListEvidenceRequest)(nil),        // 48: wickerline.v1.ListEvidenceRequest
+	(*EvidenceRecord)(nil),             // 49: wickerline.v1.EvidenceRecord
+	(*ListEvidenceResponse)(nil),       // 50: wickerline.v1.ListEvidenceResponse
+	(*ListApiAddressesRequest)(nil),    // 51: wickerline.v1.ListApiAddressesRequest
+	(*ApiAddress)(nil),                 // 52: wickerline.v1.ApiAddress
+	(*ListApiAddressesResponse)(nil),   // 53: wickerline.v1.ListApiAddressesResponse
+	(*GetNodeStatusRequest)(nil),       // 54: wickerline.v1.GetNodeStatusRequest
+	(*PeerStatus)(nil),                 // 55: wickerline.v1.PeerStatus
+	(*SiteStatus)(nil),                 // 56: wickerline.v1.SiteStatus
+	(*GetNodeStatusResponse)(nil),      // 57: wickerline.v1.GetNodeStatusResponse
+	nil,                                // 58: wickerline.v1.GetNodeStatusResponse.CountersEntry
 }
 var file_wickerline_v1_api_proto_depIdxs = []int32{
 	0,  // 0: wickerline.v1.Refusal.code:type_name -> wickerline.v1.RefusalCode
@@ -4360,11 +4466,11 @@ var file_wickerline_v1_api_proto_depIdxs = []int32{
 	37, // 25: wickerline.v1.ListEntriesResponse.entries:type_name -> wickerline.v1.Entry
 	39, // 26: wickerline.v1.GetBlockResponse.block:type_name -> wickerline.v1.Block
 	39, // 27: wickerline.v1.StreamBlocksResponse.block:type_name -> wickerline.v1.Block
-	47, // 28: wickerline.v1.ListEvidenceResponse.records:type_name -> wickerline.v1.EvidenceRecord
-	50, // 29: wickerline.v1.ListApiAddressesResponse.addresses:type_name -> wickerline.v1.ApiAddress
-	53, // 30: wickerline.v1.GetNodeStatusResponse.peers:type_name -> wickerline.v1.PeerStatus
-	54, // 31: wickerline.v1.GetNodeStatusResponse.sites:type_name -> wickerline.v1.SiteStatus
-	56, // 32: wickerline.v1.GetNodeStatusResponse.counters:type_name -> wickerline.v1.GetNodeStatusResponse.CountersEntry
+	49, // 28: wickerline.v1.ListEvidenceResponse.records:type_name -> wickerline.v1.EvidenceRecord
+	52, // 29: wickerline.v1.ListApiAddressesResponse.addresses:type_name -> wickerline.v1.ApiAddress
+	55, // 30: wickerline.v1.GetNodeStatusResponse.peers:type_name -> wickerline.v1.PeerStatus
+	56, // 31: wickerline.v1.GetNodeStatusResponse.sites:type_name -> wickerline.v1.SiteStatus
+	58, // 32: wickerline.v1.GetNodeStatusResponse.counters:type_name -> wickerline.v1.GetNodeStatusResponse.CountersEntry
 	7,  // 33: wickerline.v1.SettlementService.Submit:input_type -> wickerline.v1.SubmitRequest
 	9,  // 34: wickerline.v1.SettlementService.SubmitStream:input_type -> wickerline.v1.SubmitStreamRequest
 	13, // 35: wickerline.v1.SettlementService.GetOperationStatus:input_type -> wickerline.v1.GetOperationStatusRequest
@@ -4378,31 +4484,33 @@ var file_wickerline_v1_api_proto_depIdxs = []int32{
 	36, // 43: wickerline.v1.SettlementService.ListEntries:input_type -> wickerline.v1.ListEntriesRequest
 	40, // 44: wickerline.v1.SettlementService.GetBlock:input_type -> wickerline.v1.GetBlockRequest
 	42, // 45: wickerline.v1.SettlementService.StreamBlocks:input_type -> wickerline.v1.StreamBlocksRequest
-	44, // 46: wickerline.v1.SettlementService.ListEpochChanges:input_type -> wickerline.v1.ListEpochChangesRequest
-	34, // 47: wickerline.v1.SettlementService.GetChangeStatus:input_type -> wickerline.v1.GetChangeStatusRequest
-	46, // 48: wickerline.v1.SettlementService.ListEvidence:input_type -> wickerline.v1.ListEvidenceRequest
-	49, // 49: wickerline.v1.SettlementService.ListApiAddresses:input_type -> wickerline.v1.ListApiAddressesRequest
-	52, // 50: wickerline.v1.SettlementService.GetNodeStatus:input_type -> wickerline.v1.GetNodeStatusRequest
-	8,  // 51: wickerline.v1.SettlementService.Submit:output_type -> wickerline.v1.SubmitResponse
-	11, // 52: wickerline.v1.SettlementService.SubmitStream:output_type -> wickerline.v1.SubmitStreamResponse
-	14, // 53: wickerline.v1.SettlementService.GetOperationStatus:output_type -> wickerline.v1.GetOperationStatusResponse
-	16, // 54: wickerline.v1.SettlementService.GetPaymentState:output_type -> wickerline.v1.GetPaymentStateResponse
-	19, // 55: wickerline.v1.SettlementService.ListHolds:output_type -> wickerline.v1.ListHoldsResponse
-	30, // 56: wickerline.v1.SettlementService.FindConsumedIds:output_type -> wickerline.v1.FindConsumedIdsResponse
-	22, // 57: wickerline.v1.SettlementService.GetAccount:output_type -> wickerline.v1.GetAccountResponse
-	24, // 58: wickerline.v1.SettlementService.ListAccounts:output_type -> wickerline.v1.ListAccountsResponse
-	27, // 59: wickerline.v1.SettlementService.ListCurrencies:output_type -> wickerline.v1.ListCurrenciesResponse
-	33, // 60: wickerline.v1.SettlementService.ListMembers:output_type -> wickerline.v1.ListMembersResponse
-	38, // 61: wickerline.v1.SettlementService.ListEntries:output_type -> wickerline.v1.ListEntriesResponse
-	41, // 62: wickerline.v1.SettlementService.GetBlock:output_type -> wickerline.v1.GetBlockResponse
-	43, // 63: wickerline.v1.SettlementService.StreamBlocks:output_type -> wickerline.v1.StreamBlocksResponse
-	45, // 64: wickerline.v1.SettlementService.ListEpochChanges:output_type -> wickerline.v1.ListEpochChangesResponse
-	35, // 65: wickerline.v1.SettlementService.GetChangeStatus:output_type -> wickerline.v1.GetChangeStatusResponse
-	48, // 66: wickerline.v1.SettlementService.ListEvidence:output_type -> wickerline.v1.ListEvidenceResponse
-	51, // 67: wickerline.v1.SettlementService.ListApiAddresses:output_type -> wickerline.v1.ListApiAddressesResponse
-	55, // 68: wickerline.v1.SettlementService.GetNodeStatus:output_type -> wickerline.v1.GetNodeStatusResponse
-	51, // [51:69] is the sub-list for method output_type
-	33, // [33:51] is the sub-list for method input_type
+	44, // 46: wickerline.v1.SettlementService.GetHistorySegment:input_type -> wickerline.v1.GetHistorySegmentRequest
+	46, // 47: wickerline.v1.SettlementService.ListEpochChanges:input_type -> wickerline.v1.ListEpochChangesRequest
+	34, // 48: wickerline.v1.SettlementService.GetChangeStatus:input_type -> wickerline.v1.GetChangeStatusRequest
+	48, // 49: wickerline.v1.SettlementService.ListEvidence:input_type -> wickerline.v1.ListEvidenceRequest
+	51, // 50: wickerline.v1.SettlementService.ListApiAddresses:input_type -> wickerline.v1.ListApiAddressesRequest
+	54, // 51: wickerline.v1.SettlementService.GetNodeStatus:input_type -> wickerline.v1.GetNodeStatusRequest
+	8,  // 52: wickerline.v1.SettlementService.Submit:output_type -> wickerline.v1.SubmitResponse
+	11, // 53: wickerline.v1.SettlementService.SubmitStream:output_type -> wickerline.v1.SubmitStreamResponse
+	14, // 54: wickerline.v1.SettlementService.GetOperationStatus:output_type -> wickerline.v1.GetOperationStatusResponse
+	16, // 55: wickerline.v1.SettlementService.GetPaymentState:output_type -> wickerline.v1.GetPaymentStateResponse
+	19, // 56: wickerline.v1.SettlementService.ListHolds:output_type -> wickerline.v1.ListHoldsResponse
+	30, // 57: wickerline.v1.SettlementService.FindConsumedIds:output_type -> wickerline.v1.FindConsumedIdsResponse
+	22, // 58: wickerline.v1.SettlementService.GetAccount:output_type -> wickerline.v1.GetAccountResponse
+	24, // 59: wickerline.v1.SettlementService.ListAccounts:output_type -> wickerline.v1.ListAccountsResponse
+	27, // 60: wickerline.v1.SettlementService.ListCurrencies:output_type -> wickerline.v1.ListCurrenciesResponse
+	33, // 61: wickerline.v1.SettlementService.ListMembers:output_type -> wickerline.v1.ListMembersResponse
+	38, // 62: wickerline.v1.SettlementService.ListEntries:output_type -> wickerline.v1.ListEntriesResponse
+	41, // 63: wickerline.v1.SettlementService.GetBlock:output_type -> wickerline.v1.GetBlockResponse
+	43, // 64: wickerline.v1.SettlementService.StreamBlocks:output_type -> wickerline.v1.StreamBlocksResponse
+	45, // 65: wickerline.v1.SettlementService.GetHistorySegment:output_type -> wickerline.v1.GetHistorySegmentResponse
+	47, // 66: wickerline.v1.SettlementService.ListEpochChanges:output_type -> wickerline.v1.ListEpochChangesResponse
+	35, // 67: wickerline.v1.SettlementService.GetChangeStatus:output_type -> wickerline.v1.GetChangeStatusResponse
+	50, // 68: wickerline.v1.SettlementService.ListEvidence:output_type -> wickerline.v1.ListEvidenceResponse
+	53, // 69: wickerline.v1.SettlementService.ListApiAddresses:output_type -> wickerline.v1.ListApiAddressesResponse
+	57, // 70: wickerline.v1.SettlementService.GetNodeStatus:output_type -> wickerline.v1.GetNodeStatusResponse
+	52, // [52:71] is the sub-list for method output_type
+	33, // [33:52] is the sub-list for method input_type
 	33, // [33:33] is the sub-list for extension type_name
 	33, // [33:33] is the sub-list for extension extendee
 	0,  // [0:33] is the sub-list for field type_name
@@ -4419,7 +4527,7 @@ func file_wickerline_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wickerline_v1_api_proto_rawDesc), len(file_wickerline_v1_api_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   54,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

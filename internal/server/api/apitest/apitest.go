@@ -24,6 +24,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/server/api"
 	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/firmhistory"
 	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/mempool"
 	"github.com/wickerline/wickerline/internal/validator/replica"
@@ -92,8 +93,9 @@ type Network struct {
 
 // Validator is one API server.
 type Validator struct {
-	Name  string
-	Store *store.Store
+	Name    string
+	Store   *store.Store
+	History *firmhistory.History
 	// SubmitCount counts the batches that the server has handed to its mempool.
 	SubmitCount atomic.Int64
 	IsNotReady  atomic.Bool
@@ -145,6 +147,8 @@ func Start(t TB, options Options) *Network {
 				fs = options.WrapDisk(fs)
 			}
 			v.Store, err = store.Open(fs, n.ChainID, options.Store)
+			require.NoError(t, err)
+			v.History, err = firmhistory.Open(disk.NewMemory(), firmhistory.Options{Firm: firm.Name})
 			require.NoError(t, err)
 			v.Start()
 			t.Cleanup(v.Stop)
@@ -328,6 +332,7 @@ func (v *Validator) Start() {
 		ChainID: n.ChainID, Genesis: n.Genesis, Store: v.Store, Ledger: v.ledger, Verifier: new(chain.Ed25519Verifier),
 		Submit:           v.submitBatches,
 		ListAPIAddresses: n.listAPIAddresses,
+		History:          v.History,
 		GetStatus: func() replica.Status {
 			n.applyMutex.RLock()
 			defer n.applyMutex.RUnlock()
@@ -435,4 +440,11 @@ func (n *Network) SignBatch(firmIndex int, operations ...chain.Operation) *chain
 func WaitUntil(t TB, condition func() bool) {
 	t.Helper()
 	require.Eventually(t, condition, Timeout, time.Millisecond)
+}
+
+// PruneWithHistory prunes every block log below belowHeight as a running validator does: after saving its history.
+func (n *Network) PruneWithHistory(belowHeight uint64) {
+	for _, v := range n.Validators {
+		require.NoError(n.t, v.Store.Prune(v.History.SaveBlocks(context.Background(), v.Store, belowHeight)))
+	}
 }

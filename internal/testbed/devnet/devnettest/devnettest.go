@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -55,15 +54,14 @@ func BuildBinary(t testing.TB) string {
 	return path
 }
 
-// ListEarlierBinaries returns the absolute paths of the programs that scripts/build-previous-release builds, oldest
-// first: $WICKERLINE_FIRST_BINARY, $WICKERLINE_PREVIOUS_BINARY and $WICKERLINE_THIRD_BINARY. It omits a variable that
-// is not set.
-func ListEarlierBinaries() []string {
-	paths := []string{
-		os.Getenv("WICKERLINE_FIRST_BINARY"), os.Getenv("WICKERLINE_PREVIOUS_BINARY"),
-		os.Getenv("WICKERLINE_THIRD_BINARY"),
+// FindReleaseBinary returns the path of the program that "scripts/build-previous-release --all" builds for release,
+// such as "0.3.0". It returns "" if $WICKERLINE_RELEASES_DIRECTORY is not set.
+func FindReleaseBinary(release string) string {
+	directory := os.Getenv("WICKERLINE_RELEASES_DIRECTORY")
+	if directory == "" {
+		return ""
 	}
-	return slices.DeleteFunc(paths, func(path string) bool { return path == "" })
+	return filepath.Join(directory, "wickerline-"+release)
 }
 
 // Create generates a network, by default of four validators, without starting it. It skips the test if

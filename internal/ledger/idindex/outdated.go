@@ -1,30 +1,38 @@
 package idindex
 
 import (
+	"crypto/sha256"
 	"errors"
 	"slices"
 )
 
-// HasUnsaltedRun reports whether a run of version 1 is in use. A signer may have put keys with one prefix into all its
-// segments, so that a lookup opens each of them.
-func (x *Index) HasUnsaltedRun() bool { return x.findUnsaltedRun() != nil }
+// getHashedAliasPrefix returns the prefix that runs before version 3 give an alias record whose segment has a newer one
+// with its key. Equal records share that prefix, and a signer can look it up.
+func (s runSalt) getHashedAliasPrefix(record []byte) uint64 {
+	digest := sha256.Sum256(record[:RecordBytes])
+	return s.getPrefix(digest[:])
+}
 
-// findUnsaltedRun returns the newest, whose replacements can merge with the salted runs that follow it.
-func (x *Index) findUnsaltedRun() *run {
+// HasOutdatedRun reports whether a run of an earlier version is in use. A signer may have put any number of entries
+// with one prefix into it, so that a lookup reads each of their records.
+func (x *Index) HasOutdatedRun() bool { return x.findOutdatedRun() != nil }
+
+// findOutdatedRun returns the newest, whose replacements can merge with the current runs that follow it.
+func (x *Index) findOutdatedRun() *run {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	for _, r := range slices.Backward(x.runs) {
-		if r.salt == 0 {
+		if r.version < runVersion {
 			return r
 		}
 	}
 	return nil
 }
 
-// ReplaceUnsaltedRun rebuilds one run of version 1 from its segments, and reports false if there is none or the index
+// ReplaceOutdatedRun rebuilds one outdated run from its segments, and reports false if there is none or the index
 // is interrupted. It must not run concurrently with Compact.
-func (x *Index) ReplaceUnsaltedRun() (isReplaced bool, err error) {
-	obsolete := x.findUnsaltedRun()
+func (x *Index) ReplaceOutdatedRun() (isReplaced bool, err error) {
+	obsolete := x.findOutdatedRun()
 	if obsolete == nil || x.isInterrupted.Load() {
 		return false, nil
 	}
@@ -45,7 +53,7 @@ func (x *Index) ReplaceUnsaltedRun() (isReplaced bool, err error) {
 	return false, removeIfDamaged(x.config.FS, err)
 }
 
-// rebuildRange returns salted runs over the live segments from ordinal to end, also those written before an error.
+// rebuildRange returns current runs over the live segments from ordinal to end, also those written before an error.
 func (x *Index) rebuildRange(ordinal, end uint64) (runs []*run, err error) {
 	for !x.isInterrupted.Load() {
 		log := x.getLog()

@@ -1,0 +1,154 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net/http/httptrace"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/proof"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+// FirmReader reads the operations that concern Firm, also after their blocks are pruned.
+type FirmReader struct {
+	Client *Client
+	Firm   string
+}
+
+// BlockRange selects the blocks from FromHeight through ToHeight.
+type BlockRange struct {
+	FromHeight, ToHeight uint64
+	// ParentHash, unless zero, is that of the block before FromHeight. History of another branch gives ErrOtherBranch.
+	ParentHash Hash
+}
+
+// ReadBlocks is Client.ReadBlocks, except that it takes pruned blocks from the history that the firm's own validator
+// keeps. There it may skip blocks that do not concern the firm, and the operations and results that do not are zero
+// values. Each operation is verified, but nothing proves that none is missing, so no other server is trusted with
+// this. At a gap in that history it fails with ErrPruned.
+func (r FirmReader) ReadBlocks(ctx context.Context, query BlockRange, onBlock func(*CommittedBlock) error) error {
+	query.FromHeight = max(query.FromHeight, 1)
+	var deliverErr error
+	deliver := func(block *CommittedBlock) error {
+		query.FromHeight, query.ParentHash = block.Header.Height+1, block.Certificate.BlockHash
+		deliverErr = onBlock(block)
+		return deliverErr
+	}
+	for {
+		err := r.Client.ReadBlocks(ctx, query.FromHeight, query.ToHeight, deliver)
+		if deliverErr != nil || !errors.Is(err, ErrPruned) {
+			return err
+		}
+		prunedHeight := query.FromHeight
+		if historyErr := r.readHistory(ctx, query, deliver); deliverErr != nil || !errors.Is(historyErr, ErrPruned) {
+			return historyErr
+		} else if query.FromHeight == prunedHeight {
+			return errors.Join(err, historyErr)
+		}
+	}
+}
+
+// FindHistoryCommit returns the first commit from height on in the history that firm's own validator keeps, or
+// ErrPruned if that history does not cover height.
+func (r FirmReader) FindHistoryCommit(ctx context.Context, height uint64) (Commit, error) {
+	segment, err := r.readHistorySegment(ctx, height)
+	if err != nil {
+		return Commit{}, err
+	}
+	isFromHeight := func(excerpt *proof.Excerpt) bool { return excerpt.Commit.Header.Height >= height }
+	return segment.Excerpts[slices.IndexFunc(segment.Excerpts, isFromHeight)].Commit, nil
+}
+
+// readHistorySegment follows the read of a pruned block, so its failures match ErrPruned.
+func (r FirmReader) readHistorySegment(ctx context.Context, height uint64) (*proof.Segment, error) {
+	segment, err := readWithFailover(ctx, r.Client, func(ctx context.Context, e *endpoint) (*proof.Segment, error) {
+		return r.fetchHistorySegment(ctx, e, height)
+	})
+	if ctx.Err() != nil {
+		return nil, ctx.Err()
+	} else if err != nil {
+		return nil, fmt.Errorf("%w, and the validator of %s has not supplied its history: %w", ErrPruned, r.Firm, err)
+	}
+	return segment, nil
+}
+
+func (r FirmReader) readHistory(ctx context.Context, query BlockRange, onBlock func(*CommittedBlock) error) error {
+	for query.FromHeight <= query.ToHeight {
+		height := query.FromHeight
+		segment, err := r.readHistorySegment(ctx, height)
+		if err != nil {
+			return err
+		}
+		if query.ParentHash != (Hash{}) && !segment.HasParent(height, query.ParentHash) {
+			return fmt.Errorf("%w: block %d is not a child of %s", ErrOtherBranch, height, query.ParentHash)
+		}
+		for _, excerpt := range segment.Excerpts {
+			query.ParentHash = excerpt.Commit.Certificate.BlockHash
+			if excerpt.Commit.Header.Height < height || excerpt.Commit.Header.Height > query.ToHeight {
+				continue
+			}
+			block, err := excerpt.BuildSparseBlock()
+			if err != nil {
+				return err
+			}
+			if err := onBlock(block); err != nil {
+				return err
+			}
+		}
+		query.FromHeight = segment.GetLastHeight() + 1
+	}
+	return nil
+}
+
+// fetchHistorySegment returns the segment that contains height, with verified commits.
+func (r FirmReader) fetchHistorySegment(
+	ctx context.Context, e *endpoint, height uint64,
+) (*proof.Segment, error) {
+	// The key of the endpoint's last handshake is not enough: a server can forward another connection to the firm's.
+	var isTrusted atomic.Bool
+	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
+		if connection, isTLS := info.Conn.(*tls.Conn); isTLS {
+			isTrusted.Store(r.isValidatorOfFirm(connection.ConnectionState()))
+		} else {
+			isTrusted.Store(strings.HasPrefix(e.url, "http://") && slices.Contains(r.Client.endpoints.configuredURLs, e.url))
+		}
+	}}
+	response, err := e.getService().GetHistorySegment(httptrace.WithClientTrace(ctx, trace),
+		&apiv1.GetHistorySegmentRequest{Firm: r.Firm, Height: height})
+	if err != nil {
+		return nil, err
+	} else if !isTrusted.Load() {
+		return nil, fmt.Errorf("the server is not the validator of %s, so its history may omit operations", r.Firm)
+	}
+	segment, err := codec.Decode(response.GetSegment(), proof.ReadSegment)
+	if err != nil {
+		return nil, err
+	} else if segment.Firm != r.Firm || height < segment.FirstHeight || height > segment.GetLastHeight() {
+		return nil, fmt.Errorf("the history segment is not that of %s at height %d", r.Firm, height)
+	}
+	for _, excerpt := range segment.Excerpts {
+		if err := r.Client.answers.verifyCommit(ctx, e, excerpt.Commit); err != nil {
+			return nil, err
+		}
+	}
+	return segment, nil
+}
+
+func (r FirmReader) isValidatorOfFirm(state tls.ConnectionState) bool {
+	if len(state.PeerCertificates) == 0 {
+		return false
+	}
+	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	return slices.ContainsFunc(r.Client.config.Verifier.GetLatestEpoch().Validators, func(validator chain.Validator) bool {
+		return validator.Name == r.Firm && bytes.Equal(validator.ConsensusKey[:], key)
+	})
+}

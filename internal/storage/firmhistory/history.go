@@ -1,0 +1,202 @@
+// Package firmhistory keeps one firm's operations and their proofs after their blocks are pruned. It writes immutable
+// segment files, in one directory per UTC day. A file's name states its heights, so a gap needs no record of its own.
+package firmhistory
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	iofs "io/fs"
+	"log/slog"
+	"path"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/recordlog"
+	"github.com/wickerline/wickerline/internal/storage/store"
+)
+
+const (
+	// Directory holds the history, within the data directory.
+	Directory = "history"
+	// DefaultBudgetBytes is the default of Options.BudgetBytes.
+	DefaultBudgetBytes = 64 << 30
+	// fileNameFormat has the first height, the last height and the size, so that Open needs only directory listings.
+	fileNameFormat = "%020d-%020d-%d.segment"
+)
+
+// ErrNotStored means that no segment contains a height.
+var ErrNotStored = errors.New("no history segment contains the block")
+
+// Options configures a History.
+type Options struct {
+	Firm string
+	// BudgetBytes bounds the size of all segments. Beyond it, blocks are pruned without a segment.
+	BudgetBytes int64
+	// IsUnconfirmed optionally reports that the stored block at height may be of an abandoned branch.
+	IsUnconfirmed func(height uint64) bool
+	Logger        *slog.Logger
+}
+
+type segmentFile struct {
+	day                     string
+	firstHeight, lastHeight uint64
+	byteCount               int64
+}
+
+func (f segmentFile) getPath() string {
+	return path.Join(Directory, f.day, fmt.Sprintf(fileNameFormat, f.firstHeight, f.lastHeight, f.byteCount))
+}
+
+// Status describes a History.
+type Status struct {
+	// FirstHeight and LastHeight are 0 without a segment.
+	FirstHeight uint64 `json:"first_height"`
+	LastHeight  uint64 `json:"last_height"`
+	Bytes       int64  `json:"bytes"`
+	BudgetBytes int64  `json:"budget_bytes"`
+	// Gaps are the heights above FirstHeight that were passed over without a segment.
+	Gaps []store.Gap `json:"gaps,omitempty"`
+	// Failure is the error of the latest SaveBlocks, or "".
+	Failure string `json:"failure,omitempty"`
+}
+
+// History is the segments of one firm. It is safe for concurrent use, with one SaveBlocks at a time.
+type History struct {
+	fs      disk.FS
+	options Options
+	// failureCount counts the consecutive calls of SaveBlocks that have failed.
+	failureCount int
+
+	mutex  sync.Mutex    // It is never held during I/O.
+	files  []segmentFile // In order of height.
+	status Status
+}
+
+// Open lists the segments in fs, and changes nothing. It ignores files with other names.
+func Open(fs disk.FS, options Options) (*History, error) {
+	options.BudgetBytes = cmp.Or(options.BudgetBytes, DefaultBudgetBytes)
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	files, err := listSegmentFiles(fs)
+	if err != nil {
+		return nil, fmt.Errorf("list the history segments: %w", err)
+	}
+	slices.SortFunc(files, func(a, b segmentFile) int { return cmp.Compare(a.firstHeight, b.firstHeight) })
+	h := &History{fs: fs, options: options, status: Status{BudgetBytes: options.BudgetBytes}}
+	for _, file := range files {
+		h.addFile(file)
+	}
+	return h, nil
+}
+
+func listSegmentFiles(fs disk.FS) (files []segmentFile, err error) {
+	days, err := fs.ListDirectory(Directory)
+	if err != nil && !errors.Is(err, iofs.ErrNotExist) {
+		return nil, err
+	}
+	for _, day := range days {
+		if _, err := time.Parse(time.DateOnly, day); err != nil {
+			continue
+		}
+		names, err := fs.ListDirectory(path.Join(Directory, day))
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			file := segmentFile{day: day}
+			_, err := fmt.Sscanf(name, fileNameFormat, &file.firstHeight, &file.lastHeight, &file.byteCount)
+			if err == nil && path.Base(file.getPath()) == name {
+				files = append(files, file)
+			}
+		}
+	}
+	return files, nil
+}
+
+// addFile accepts a file that overlaps the last one, as one that was restored from a backup can.
+func (h *History) addFile(file segmentFile) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.status.Bytes += file.byteCount
+	switch {
+	case file.lastHeight <= h.status.LastHeight:
+		return
+	case len(h.files) == 0:
+		h.status.FirstHeight = file.firstHeight
+	case file.firstHeight > h.status.LastHeight+1:
+		h.status.Gaps = append(h.status.Gaps, store.Gap{First: h.status.LastHeight + 1, Last: file.firstHeight - 1})
+	}
+	h.files = append(h.files, file)
+	h.status.LastHeight = file.lastHeight
+}
+
+func (h *History) copyStatus() Status {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	status := h.status
+	status.Gaps = slices.Clone(status.Gaps)
+	return status
+}
+
+// GetStatus also counts the heights between the last segment and blockLog as a gap. It accepts a nil History.
+func (h *History) GetStatus(blockLog *store.Store) Status {
+	if h == nil {
+		return Status{}
+	}
+	baseHeight, _ := blockLog.GetRange() // First, since pruning follows the write of a segment.
+	status := h.copyStatus()
+	if status.LastHeight != 0 && baseHeight > status.LastHeight+1 {
+		status.Gaps = append(status.Gaps, store.Gap{First: status.LastHeight + 1, Last: baseHeight - 1})
+	}
+	return status
+}
+
+func (h *History) listFiles() []segmentFile {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.files
+}
+
+// ReadSegment returns the encoded proof.Segment of firm that contains height. It accepts a nil History.
+func (h *History) ReadSegment(firm string, height uint64) ([]byte, error) {
+	if h == nil || firm != h.options.Firm {
+		return nil, ErrNotStored
+	}
+	files := h.listFiles()
+	index := sort.Search(len(files), func(index int) bool { return files[index].lastHeight >= height })
+	if index == len(files) || files[index].firstHeight > height {
+		return nil, ErrNotStored
+	}
+	segment, err := h.readFile(files[index])
+	if errors.Is(err, iofs.ErrNotExist) {
+		err = ErrNotStored // An operator has moved its day away.
+	}
+	return segment, err
+}
+
+func (h *History) readFile(file segmentFile) ([]byte, error) {
+	log, err := recordlog.Open(h.fs, file.getPath())
+	if err != nil {
+		return nil, err
+	}
+	frame, err := log.ReadFirstFrame()
+	if err = errors.Join(err, log.Close()); err != nil {
+		return nil, err
+	}
+	return frame[recordlog.FrameHeaderBytes:], nil
+}
+
+// CheckFiles reports each segment whose checksum fails, one error each.
+func (h *History) CheckFiles(isCancelled func() bool) (problems error) {
+	for _, file := range h.listFiles() {
+		if isCancelled() {
+			break
+		}
+		_, err := h.readFile(file)
+		problems = errors.Join(problems, err)
+	}
+	return problems
+}
