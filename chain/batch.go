@@ -19,12 +19,19 @@ const (
 	minOperationBytes = 11
 )
 
+// batchVersion2 adds a nonce, and allows the operations of protocol 5. Its results have the forms of protocol 5.
+const batchVersion2 = 2
+
+// BatchNonce makes a batch differ from every other, whatever its key and its operations.
+type BatchNonce [16]byte
+
 // Batch is a list of operations under one signature of a firm's or issuer's payment key.
 type Batch struct {
 	ChainID    Hash
 	Signer     string
 	Key        PublicKey
-	DeadlineMs int64 // The batch does not execute in a block with a later time.
+	DeadlineMs int64      // The batch does not execute in a block with a later time.
+	Nonce      BatchNonce // Zero in version 1.
 	Operations []Operation
 	Signature  Signature
 
@@ -34,22 +41,45 @@ type Batch struct {
 	Encoded          []byte
 	// RequiresProtocolV2 and RequiresProtocolV3 mean that the batch is invalid in a block of an earlier protocol.
 	RequiresProtocolV2, RequiresProtocolV3 bool
+	// IsVersion2 means that the batch has format version 2, which requires protocol 5.
+	IsVersion2 bool
 	// Prepared is nil, or a cache of values that a validator derives from the batch.
 	Prepared   any
 	bodyDigest Hash
 }
 
-// SignBatch validates operations and returns them as a signed batch.
+// SignBatch validates operations and returns them as a signed batch of version 1.
 func SignBatch(chainID Hash, signer string, key SigningKey, deadlineMs int64, operations []Operation) (*Batch, error) {
-	if err := ValidateName("signer", signer); err != nil {
+	return signBatch(&Batch{ChainID: chainID, Signer: signer, DeadlineMs: deadlineMs, Operations: operations}, key)
+}
+
+// SignBatchV2 is SignBatch for version 2.
+func SignBatchV2(
+	chainID Hash, signer string, key SigningKey, deadlineMs int64, nonce BatchNonce, operations []Operation,
+) (*Batch, error) {
+	return signBatch(&Batch{
+		ChainID: chainID, Signer: signer, DeadlineMs: deadlineMs, Nonce: nonce, Operations: operations, IsVersion2: true,
+	}, key)
+}
+
+func signBatch(body *Batch, key SigningKey) (*Batch, error) {
+	operations := body.Operations
+	if err := ValidateName("signer", body.Signer); err != nil {
 		return nil, err
 	}
 	w := &codec.Writer{Buffer: make([]byte, 0, 192+320*len(operations))}
-	w.PutUint8(FormatVersion)
-	chainID.EncodeTo(w)
-	w.PutString8(signer)
+	if body.IsVersion2 {
+		w.PutUint8(batchVersion2)
+	} else {
+		w.PutUint8(FormatVersion)
+	}
+	body.ChainID.EncodeTo(w)
+	w.PutString8(body.Signer)
 	key.GetPublicKey().EncodeTo(w)
-	w.PutInt64(deadlineMs)
+	w.PutInt64(body.DeadlineMs)
+	if body.IsVersion2 {
+		w.PutFixed(body.Nonce[:])
+	}
 	w.PutUint32(uint32(len(operations)))
 	for index := range operations {
 		if err := operations[index].validateEncodable(); err != nil {
@@ -74,8 +104,15 @@ func (b *Batch) EncodeTo(w *codec.Writer) { w.PutFixed(b.Encoded) }
 // ReadBatch decodes a Batch that aliases the reader's buffer.
 func ReadBatch(r *codec.Reader) *Batch {
 	start := r.GetOffset()
-	r.ReadVersion("batch", FormatVersion)
+	version := r.ReadUint8()
+	if version != FormatVersion && version != batchVersion2 {
+		r.Fail("batch has format version %d; expected %d or %d", version, FormatVersion, batchVersion2)
+	}
 	b := &Batch{ChainID: ReadHash(r), Signer: r.ReadString8(), Key: ReadPublicKey(r), DeadlineMs: r.ReadInt64()}
+	b.IsVersion2 = version == batchVersion2
+	if b.IsVersion2 {
+		r.ReadInto(b.Nonce[:])
+	}
 	if err := ValidateName("signer", b.Signer); err != nil {
 		r.Fail("%v", err)
 	}
@@ -94,6 +131,12 @@ func ReadBatch(r *codec.Reader) *Batch {
 		operation.decodeFields(r)
 		if err := operation.Validate(); err != nil {
 			r.Fail("%v", err)
+		}
+		if !b.IsVersion2 && operation.RequiresProtocolV5() {
+			r.Fail("operation %.40q requires a batch of version 2", operation.ID)
+		}
+		if operation.CheckedThroughMs != 0 {
+			operationStart += checkedThroughBytes
 		}
 		if operation.Approvals == "" && operation.Precondition == "" {
 			b.OperationDigests[index] = hasher.ComputeDigest(append(digestPrefix, r.GetBytesFrom(operationStart)...))

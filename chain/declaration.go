@@ -1,11 +1,72 @@
 package chain
 
-// IdentifierRules says which references of a firm's payments are unique. The zero value means that all are.
+import "fmt"
+
+// The records under these keys hold the height and the time of the first block of protocol 5, for DecodeRecordInteger.
+// A chain that started on protocol 5 has neither.
+const (
+	IdentityActivationHeightKey = "identity-activation/height"
+	IdentityActivationTimeKey   = "identity-activation/time"
+)
+
+// IdentifierRules is a set of deviations from the default, under which a firm never repeats a UETR or a TxId, and may
+// repeat an EndToEndId. The ledger only stores it, so that all of a firm's machines derive the same keys.
 type IdentifierRules uint8
 
+// The deviations.
 const (
-	// TxIDIsUniquePerDate means that a TxId is unique within one settlement date.
+	// TxIDIsUniquePerDate means that a TxId identifies a payment only together with its settlement date.
 	TxIDIsUniquePerDate IdentifierRules = 1 << iota
-	// TxIDMayRepeat means that only the UETR is unique.
+	// TxIDMayRepeat means that a TxId identifies nothing. It excludes TxIDIsUniquePerDate.
 	TxIDMayRepeat
+	// EndToEndIDIsUnique means that an EndToEndId identifies a payment.
+	EndToEndIDIsUnique
+
+	allIdentifierRules = TxIDIsUniquePerDate | TxIDMayRepeat | EndToEndIDIsUnique
 )
+
+// BuildDeclaration returns the operation that replaces its signer's IdentifierRules.
+func BuildDeclaration(id string, createdAtMs int64, rules IdentifierRules) (Operation, error) {
+	operation := Operation{
+		Kind: KindDeclareIdentifiers, ID: id, CreatedAtMs: createdAtMs, Payload: string([]byte{byte(rules)}),
+	}
+	return operation, operation.Validate()
+}
+
+// GetDeclaredRules returns the rules in a valid operation of KindDeclareIdentifiers.
+func (o *Operation) GetDeclaredRules() IdentifierRules { return IdentifierRules(o.Payload[0]) }
+
+func (o *Operation) validateDeclaration() error {
+	if len(o.Payload) != 1 {
+		return fmt.Errorf("declaration has %d bytes; expected 1", len(o.Payload))
+	}
+	const exclusiveRules = TxIDIsUniquePerDate | TxIDMayRepeat
+	if rules := o.GetDeclaredRules(); rules&^allIdentifierRules != 0 || rules&exclusiveRules == exclusiveRules {
+		return fmt.Errorf("identifier rules %#02x are unknown or contradictory", uint8(rules))
+	}
+	return nil
+}
+
+// Declaration is a firm's IdentifierRules in the ledger's state. It is zero for a firm that has never changed them.
+type Declaration struct {
+	Rules IdentifierRules
+	// TimeMs is the time of the block that last changed Rules.
+	TimeMs int64
+}
+
+// GetDeclarationKey returns the key of the record of firm's Declaration, for VerifyRecord.
+func GetDeclarationKey(firm string) string { return "identifiers/" + firm }
+
+// EncodeValue returns the value of the declaration's record.
+func (d Declaration) EncodeValue() string {
+	return EncodeRecordInteger(d.TimeMs) + string([]byte{byte(d.Rules)})
+}
+
+// DecodeDeclaration decodes the value of a record of a ledger or of a verified proof, which is empty if it is absent.
+func DecodeDeclaration(value string) Declaration {
+	const rulesOffset = 8
+	if len(value) <= rulesOffset {
+		return Declaration{}
+	}
+	return Declaration{Rules: IdentifierRules(value[rulesOffset]), TimeMs: DecodeRecordInteger(value)}
+}

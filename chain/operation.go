@@ -24,7 +24,7 @@ const MaxExpiryMs = 30 * 24 * 3600 * 1000
 type Kind uint8
 
 // The operation kinds, with the fields that each uses besides ID and CreatedAtMs. KindHold and the
-// later kinds require protocol 2.
+// later kinds require protocol 2, and those from KindWithdraw on protocol 5.
 const (
 	KindTransfer       Kind = 1  // Debit, Credit, Currency, Amount, Memo.
 	KindCancel         Kind = 2  // None: ID is the ID to cancel.
@@ -40,6 +40,9 @@ const (
 	KindGroup          Kind = 12 // ExpiresAtMs, Payload (the legs; see BuildGroup).
 	KindRequireHolds   Kind = 13 // Credit (the account).
 	KindAllowTransfers Kind = 14 // Credit (the account).
+
+	KindWithdraw           Kind = 15 // Payload (a group and its submitter; see BuildWithdraw).
+	KindDeclareIdentifiers Kind = 16 // Payload (see BuildDeclaration).
 )
 
 // The flags of the encoded kind.
@@ -72,6 +75,9 @@ var kindLayouts = [256]kindLayout{
 	KindGroup:          {name: "group", expiry: true, maxPayloadBytes: MaxGroupBytes},
 	KindRequireHolds:   {name: "require_holds", credit: true},
 	KindAllowTransfers: {name: "allow_transfers", credit: true},
+
+	KindWithdraw:           {name: "withdraw", maxPayloadBytes: maxWithdrawBytes},
+	KindDeclareIdentifiers: {name: "declare_identifiers", maxPayloadBytes: 1},
 }
 
 func (k Kind) String() string { return cmp.Or(kindLayouts[k].name, "unknown") }
@@ -100,6 +106,11 @@ type Operation struct {
 	Approvals string
 	// Precondition is empty, or set by SetPrecondition. It is not part of the digest.
 	Precondition string
+	// Keys are consumed together with ID: the operation executes only if all are unused. They are part of the digest.
+	Keys IdempotencyKeys
+	// CheckedThroughMs is 0, or the block time through which the sender has searched its own history for ID and Keys.
+	// The ledger refuses the operation if its own memory starts later. It is not part of the digest.
+	CheckedThroughMs int64
 }
 
 // RequiresProtocolV2 reports whether protocol 1 cannot decode the operation.
@@ -120,6 +131,9 @@ func (o *Operation) Validate() error {
 		return fmt.Errorf("operation sets a field that kind %s does not use", o.Kind)
 	}
 	err := ValidateID(o.ID)
+	if err == nil {
+		err = o.validateIdentity()
+	}
 	if err == nil && layout.debit {
 		err = ValidateAccount("debit account", o.Debit)
 	}
@@ -148,7 +162,7 @@ func (o *Operation) Validate() error {
 	return nil
 }
 
-// validatePaymentFields checks the fields that protocols 2 and 3 add.
+// validatePaymentFields checks the fields that protocol 1 lacks.
 func (o *Operation) validatePaymentFields() (err error) {
 	switch size := len(o.EncryptedDetails); {
 	case size > 0 && (o.Memo != "" || o.Details != nil):
@@ -169,6 +183,10 @@ func (o *Operation) validatePaymentFields() (err error) {
 		err = o.validateLegs()
 	case err == nil && o.Kind.HasOriginal():
 		err = o.validateOriginal()
+	case err == nil && o.Kind == KindWithdraw:
+		err = o.validateWithdraw()
+	case err == nil && o.Kind == KindDeclareIdentifiers:
+		err = o.validateDeclaration()
 	}
 	if err == nil && o.Precondition != "" {
 		_, err = o.decodePrecondition()
@@ -178,8 +196,13 @@ func (o *Operation) validatePaymentFields() (err error) {
 
 // EncodeTo appends the encoding of an operation that has passed Validate.
 func (o *Operation) EncodeTo(w *codec.Writer) {
+	if o.CheckedThroughMs != 0 {
+		w.PutUint8(markerCheckedThrough)
+		w.PutInt64(o.CheckedThroughMs)
+	}
+	o.encodeKeys(w)
 	start := len(w.Buffer)
-	o.encodeContent(w)
+	o.encodeFields(w)
 	if o.Approvals != "" {
 		w.Buffer[start] |= flagApproved
 		w.PutString16(o.Approvals)
@@ -190,8 +213,19 @@ func (o *Operation) EncodeTo(w *codec.Writer) {
 	}
 }
 
-// encodeContent appends the encoding of the operation without its approvals and its precondition.
+// encodeContent appends the encoding of the operation as GetContent returns it.
 func (o *Operation) encodeContent(w *codec.Writer) {
+	o.encodeKeys(w)
+	o.encodeFields(w)
+}
+
+// isContentOnly reports whether the operation's digest covers all of its fields.
+func (o *Operation) isContentOnly() bool {
+	return o.Approvals == "" && o.Precondition == "" && o.CheckedThroughMs == 0
+}
+
+// encodeFields appends the kind and the fields that it selects.
+func (o *Operation) encodeFields(w *codec.Writer) {
 	layout, kind, memo := &kindLayouts[o.Kind], uint8(o.Kind), o.Memo
 	if o.EncryptedDetails != "" {
 		kind, memo = kind|flagEncrypted, o.EncryptedDetails
@@ -234,7 +268,7 @@ func ReadOperation(r *codec.Reader) (o Operation) {
 
 // decodeFields is ReadOperation without the validation, into a zero Operation.
 func (o *Operation) decodeFields(r *codec.Reader) {
-	kind := r.ReadUint8()
+	kind := o.decodeIdentity(r)
 	o.Kind = Kind(kind &^ (flagEncrypted | flagApproved | flagConditional))
 	layout := &kindLayouts[o.Kind]
 	o.ID = aliasString(r.ReadBytes8())
@@ -279,7 +313,7 @@ func (o *Operation) decodeFields(r *codec.Reader) {
 }
 
 // ComputeDigest returns the hash that identifies the operation's signer and content. It omits the
-// approvals and the precondition, so a copy with others is the same operation.
+// approvals, the precondition and the checked-through time, so a copy with others is the same operation.
 func (o *Operation) ComputeDigest(signer string) Hash {
 	w := codec.Writer{Buffer: appendDigestPrefix(make([]byte, 0, typicalDigestInputBytes), signer)}
 	o.encodeContent(&w)

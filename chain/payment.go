@@ -71,11 +71,12 @@ func (o *Operation) validateEncodable() error {
 	return o.Validate()
 }
 
-// readOperationContent decodes an operation that must have no approvals and no precondition.
+// readOperationContent decodes an operation that must have only the fields that its digest covers.
 func readOperationContent(r *codec.Reader) Operation {
 	operation := ReadOperation(r)
-	if operation.Approvals != "" || operation.Precondition != "" {
-		r.Fail("operation %q has approvals or a precondition, which its digest does not cover", operation.ID)
+	if !operation.isContentOnly() {
+		r.Fail("operation %q has approvals, a precondition or a checked-through time, which its digest does not cover",
+			operation.ID)
 	}
 	return operation
 }
@@ -102,8 +103,9 @@ func (o *Operation) validateEmbedded(isKindAllowed bool, outer Kind) error {
 	if !isKindAllowed {
 		return fmt.Errorf("%s cannot embed operation %.40q, which is of kind %s", outer, o.ID, o.Kind)
 	}
-	if o.Approvals != "" || o.Precondition != "" {
-		return fmt.Errorf("%s cannot embed the approvals or the precondition of operation %.40q", outer, o.ID)
+	if !o.isContentOnly() {
+		return fmt.Errorf("%s cannot embed the approvals, precondition or checked-through time of operation %.40q",
+			outer, o.ID)
 	}
 	if err := o.Validate(); err != nil {
 		return fmt.Errorf("operation %.40q in %s: %w", o.ID, outer, err)
@@ -122,21 +124,23 @@ func (o *Operation) validateOriginal() error {
 
 func (o *Operation) validateLegs() error {
 	legs, err := o.decodeEmbedded(MaxGroupLegs)
-	seenIDs := make(map[[2]string]bool, len(legs))
+	legIndexes := make(map[[2]string]int, len(legs))
 	for index := range legs {
 		leg := &legs[index]
 		if err := leg.validateEmbedded(leg.Kind == KindTransfer, KindGroup); err != nil {
 			return err
 		}
-		scopedID := [2]string{leg.GetPayer(), leg.ID}
-		if seenIDs[scopedID] || leg.ID == o.ID {
-			return fmt.Errorf("id %q occurs twice in the group", leg.ID)
+		for _, id := range leg.ListIdentifiers() {
+			scopedID := [2]string{leg.GetPayer(), id}
+			if owner, isSeen := legIndexes[scopedID]; isSeen && owner != index || id == o.ID {
+				return fmt.Errorf("id %q occurs twice in the group", id)
+			}
+			legIndexes[scopedID] = index
 		}
 		if leg.CreatedAtMs > o.CreatedAtMs {
 			return fmt.Errorf("leg %q was created at %d ms, after the group at %d ms", leg.ID, leg.CreatedAtMs,
 				o.CreatedAtMs)
 		}
-		seenIDs[scopedID] = true
 	}
 	return err
 }
@@ -216,15 +220,15 @@ func (r *Receipt) FindOperation(signer, id string) (operation Operation, found b
 	return r.FindConsumer(GetProtocol(ProtocolV3), signer, id)
 }
 
-// FindConsumer returns the operation for which the receipt's operation consumes signer's id under protocol: itself, a
-// leg of its group, the hold that it accepts, or under protocol 3 its settled group for another payer.
+// FindConsumer returns the operation for which the receipt's operation consumes signer's ID or key under protocol:
+// itself, a leg of its group, the hold that it accepts, or under protocol 3 its settled group for another payer.
 func (r *Receipt) FindConsumer(protocol Protocol, signer, id string) (operation Operation, found bool) {
-	if r.Signer == signer && r.Operation.ID == id {
+	if r.Signer == signer && r.Operation.HasIdentifier(id) {
 		return r.Operation, true
 	}
 	isSettled := r.Result.Outcome == OutcomeSettled
 	if r.Operation.Kind == KindAccept && isSettled && protocol.HasPaymentRecords {
-		if hold := r.Operation.GetOriginal(); hold.ID == id && hold.GetPayer() == signer {
+		if hold := r.Operation.GetOriginal(); hold.HasIdentifier(id) && hold.GetPayer() == signer {
 			return hold, true
 		}
 	}
@@ -233,7 +237,7 @@ func (r *Receipt) FindConsumer(protocol Protocol, signer, id string) (operation 
 	for _, leg := range r.Operation.ListLegs() {
 		switch {
 		case leg.GetPayer() != signer:
-		case leg.ID == id && (isSettled || rejectsLegs):
+		case leg.HasIdentifier(id) && (isSettled || rejectsLegs):
 			return leg, true
 		case r.Operation.ID == id && isSettled && protocol.HasFinalGroups && !protocol.SeparatesGroupIDs:
 			return r.Operation, true

@@ -23,10 +23,17 @@ const (
 	// The following come with OutcomeRefused, unlike the others, so they consume no ID.
 	ReasonDailyLimitExceeded
 	ReasonPreconditionFailed
+	// ReasonHistoryNotChecked means that the ledger's memory starts after the operation's CheckedThroughMs.
+	ReasonHistoryNotChecked
+	// ReasonIDTimeMismatch means that a generated ID contains another time than its operation's CreatedAtMs.
+	ReasonIDTimeMismatch
+	// ReasonObsoleteForm means that protocol 5 has replaced the operation's form.
+	ReasonObsoleteForm
 )
 
 var paymentReasonNames = []string{
 	"hold_required", "hold_not_open", "hold_limit", "expired", "unknown_original", "return_exceeds_original",
 	"return_limit", "leg_id_used", "leg_too_old", "key_limit_exceeded", "approval_required", "invalid_approval",
 	"hold_accepted", "hold_rejected", "withdrawn", "daily_limit_exceeded", "precondition_failed",
+	"history_not_checked", "id_time_mismatch", "obsolete_form",
 }

@@ -53,7 +53,7 @@ type PaymentState struct {
 
 // HasRecords reports whether the state can change after its Receipt, so that it needs a PaymentProof.
 func (s *PaymentState) HasRecords() bool {
-	return s.Receipt.Result.Outcome == OutcomeSettled &&
+	return s.Receipt.Result.Outcome.IsSuccess() &&
 		(s.Operation.Kind == KindTransfer || s.Operation.Kind == KindHold)
 }
 
@@ -62,6 +62,9 @@ func (s *PaymentState) HasRecords() bool {
 func NewPaymentState(protocol Protocol, signer, id string, receipt *Receipt) (*PaymentState, error) {
 	operation, found := receipt.FindConsumer(protocol, signer, id)
 	result := receipt.GetOwnResult()
+	if result.Outcome == OutcomeHoldOpened {
+		result.Outcome = OutcomeSettled
+	}
 	if !found || result.IsRepeat() || result.Outcome > OutcomeCancelled {
 		return nil, fmt.Errorf("receipt is not that of the operation that consumed id %q of signer %s", id, signer)
 	}

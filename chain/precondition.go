@@ -61,11 +61,12 @@ func (o *Operation) GetPrecondition() Precondition {
 	return precondition
 }
 
-// GetContent returns the operation without its approvals and its precondition, as in its digest and its receipt.
+// GetContent returns the operation as in its digest and its receipt: without approvals, precondition and checked time.
 func (o *Operation) GetContent() Operation {
 	content := *o
 	content.Approvals = ""
 	content.Precondition = ""
+	content.CheckedThroughMs = 0
 	return content
 }
 

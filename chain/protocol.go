@@ -8,10 +8,12 @@ const (
 	ProtocolV2 = 2
 	// ProtocolV3 changes only rules of the ledger.
 	ProtocolV3 = 3
-	// ProtocolV4 is the protocol on which new chains start.
+	// ProtocolV4 is the protocol of release 0.3.0.
 	ProtocolV4 = 4
+	// ProtocolV5 is the protocol on which new chains start.
+	ProtocolV5 = 5
 	// LatestProtocolVersion is the highest version that this release implements.
-	LatestProtocolVersion = ProtocolV4
+	LatestProtocolVersion = ProtocolV5
 )
 
 // Protocol is the rules in which the versions differ. Code asks for a rule, never for a version number.
@@ -87,6 +89,11 @@ type Protocol struct {
 	SharesVolumeRate bool
 	// DelaysShortenedRetention keeps IDs by the earlier retention while an operation from before its vote can execute.
 	DelaysShortenedRetention bool
+
+	// The rules from protocol 5 on.
+
+	// HasPaymentIdentity allows batch version 2, idempotency keys, checked-through times and generated IDs.
+	HasPaymentIdentity bool
 }
 
 var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
@@ -94,6 +101,7 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 		isV2 := version >= ProtocolV2
 		isV3 := version >= ProtocolV3
 		isV4 := version >= ProtocolV4
+		isV5 := version >= ProtocolV5
 		table[version] = Protocol{
 			Version: version,
 
@@ -116,6 +124,8 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 			SharesVolumeRate:       isV4,
 
 			DelaysShortenedRetention: isV4,
+
+			HasPaymentIdentity: isV5,
 		}
 	}
 	return table

@@ -25,11 +25,21 @@ const (
 	// OutcomeReleased is never in a block, and is encoded as OutcomeSettled. A client gives it to the receipt of a
 	// hold that has since been rejected or has expired.
 	OutcomeReleased Outcome = 6
+	// OutcomeHoldOpened means that a hold reserved its amount. A batch of version 1 has OutcomeSettled instead.
+	OutcomeHoldOpened Outcome = 7
+	// OutcomeDuplicate means that the ID has no outcome of its own, and that it or a key belongs to an operation with
+	// another ID. Nothing moved. A batch of version 1 has OutcomeConflict instead.
+	OutcomeDuplicate Outcome = 8
 )
 
-var outcomeNames = []string{"unknown", "settled", "rejected", "cancelled", "conflict", "refused", "released"}
+var outcomeNames = []string{
+	"unknown", "settled", "rejected", "cancelled", "conflict", "refused", "released", "hold_opened", "duplicate",
+}
 
 func (o Outcome) String() string { return lookUpName(outcomeNames, int(o)) }
+
+// IsSuccess reports whether an operation with the outcome took effect: it settled, or opened a hold.
+func (o Outcome) IsSuccess() bool { return o.getRecorded() == OutcomeSettled || o == OutcomeHoldOpened }
 
 // getRecorded returns the outcome that a block has for o.
 func (o Outcome) getRecorded() Outcome {
@@ -101,43 +111,101 @@ const MinResultBytes = 3
 // the ID. Outcome and Reason then repeat the original's when the content is equal or either
 // operation is a cancel; otherwise Outcome is OutcomeConflict.
 type Result struct {
-	Outcome  Outcome
-	Reason   Reason
-	Original Position
+	Outcome Outcome
+	Reason  Reason
+	// The next three fields are set for a repeat in a batch of version 2. OriginalOutcome is settled, hold_opened,
+	// rejected or cancelled. OriginalKind is KindGroup for a leg, and may be 0 for an original from before protocol 5.
+	OriginalOutcome Outcome
+	OriginalKind    Kind
+	// MatchIndex says which identifier led to the original: 0 for the ID, and 1 or 2 for a key.
+	MatchIndex uint8
+	// RefusedBatch is set for a refusal in a batch of version 2.
+	RefusedBatch BatchReference
+	Original     Position
 }
+
+// BatchReference is the first 16 bytes of a batch's ID.
+type BatchReference [16]byte
+
+// GetReference returns what the refusals of the batch's operations have in Result.RefusedBatch.
+func (b *Batch) GetReference() BatchReference {
+	if !b.IsVersion2 {
+		return BatchReference{}
+	}
+	return BatchReference(b.ID[:])
+}
+
+// The third byte of an encoded result selects the fields that follow it.
+const (
+	resultFormPlain = iota
+	resultFormPosition
+	resultFormOriginal
+	resultFormBatch
+)
 
 // IsRepeat reports whether an earlier operation had consumed the ID.
 func (r Result) IsRepeat() bool { return r.Original.Height != 0 }
 
 // IsApplied reports whether this operation itself changed balances or other ledger state.
-func (r Result) IsApplied() bool { return r.Outcome.getRecorded() == OutcomeSettled && !r.IsRepeat() }
+func (r Result) IsApplied() bool { return r.Outcome.IsSuccess() && !r.IsRepeat() }
 
 // EncodeTo appends the result.
 func (r Result) EncodeTo(w *codec.Writer) { w.Buffer = r.appendEncoding(w.Buffer) }
 
 // appendEncoding uses no codec.Writer, whose buffer would escape to the heap in ComputeLeaf.
 func (r Result) appendEncoding(data []byte) []byte {
-	r.Outcome = r.Outcome.getRecorded()
-	if !r.IsRepeat() {
-		return append(data, uint8(r.Outcome), uint8(r.Reason), 0)
+	data = append(data, uint8(r.Outcome.getRecorded()), uint8(r.Reason))
+	switch {
+	case r.RefusedBatch != BatchReference{}:
+		return append(append(data, resultFormBatch), r.RefusedBatch[:]...)
+	case !r.IsRepeat():
+		return append(data, resultFormPlain)
+	case r.OriginalOutcome == 0:
+		return r.Original.appendEncoding(append(data, resultFormPosition))
 	}
-	data = binary.BigEndian.AppendUint64(append(data, uint8(r.Outcome), uint8(r.Reason), 1), r.Original.Height)
-	return binary.BigEndian.AppendUint32(data, uint32(r.Original.Index))
+	data = r.Original.appendEncoding(append(data, resultFormOriginal))
+	return append(data, uint8(r.OriginalOutcome), uint8(r.OriginalKind), r.MatchIndex)
+}
+
+func (p Position) appendEncoding(data []byte) []byte {
+	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint64(data, p.Height), uint32(p.Index))
 }
 
 // ReadResult decodes a Result.
 func ReadResult(r *codec.Reader) Result {
 	result := Result{Outcome: Outcome(r.ReadUint8()), Reason: Reason(r.ReadUint8())}
-	if result.Outcome < OutcomeSettled || result.Outcome > OutcomeRefused {
+	if result.Outcome < OutcomeSettled || result.Outcome > OutcomeDuplicate || result.Outcome == OutcomeReleased {
 		r.Fail("outcome %d is unknown", result.Outcome)
 	}
-	if r.ReadBool() {
+	switch form := r.ReadUint8(); form {
+	case resultFormPlain:
+	case resultFormPosition, resultFormOriginal:
 		result.Original = Position{Height: r.ReadUint64(), Index: int(r.ReadUint32())}
 		if !result.IsRepeat() {
 			r.Fail("repeated result has original height 0")
 		}
+		if form == resultFormOriginal {
+			result.decodeOriginal(r)
+		}
+	case resultFormBatch:
+		r.ReadInto(result.RefusedBatch[:])
+		if result.Outcome != OutcomeRefused || result.RefusedBatch == (BatchReference{}) {
+			r.Fail("result with outcome %s names batch %x", result.Outcome, result.RefusedBatch)
+		}
+	default:
+		r.Fail("result form %d is unknown", form)
 	}
 	return result
+}
+
+func (r *Result) decodeOriginal(reader *codec.Reader) {
+	r.OriginalOutcome = Outcome(reader.ReadUint8())
+	r.OriginalKind = Kind(reader.ReadUint8())
+	r.MatchIndex = reader.ReadUint8()
+	finalOutcomes := []Outcome{OutcomeSettled, OutcomeRejected, OutcomeCancelled, OutcomeHoldOpened}
+	if !slices.Contains(finalOutcomes, r.OriginalOutcome) || r.MatchIndex > MaxIdempotencyKeys {
+		reader.Fail("repeated result has original outcome %d and match index %d", r.OriginalOutcome, r.MatchIndex)
+	}
 }
 
 // ComputeLeaf returns the results tree leaf for the operation with operationDigest.

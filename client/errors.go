@@ -63,6 +63,8 @@ var refusedCopyAdvice = map[Reason]string{
 		"or with the latest block's if that is later",
 	ReasonCreatedInFuture: "its creation time is ahead of the chain's; " +
 		"correct this machine's clock or the given time, and submit it again unchanged once that time has passed",
+	ReasonHistoryNotChecked: "the chain does not remember every use of its ID or keys since its checked-through time; " +
+		"set Config.IDHistory, and submit it again",
 	ReasonUnknownKey: "submit it again unchanged, with a current payment key",
 	ReasonDailyLimitExceeded: "its ID is not consumed; " +
 		"submit it again unchanged on a later UTC day or with another key, or cancel it",

@@ -34,7 +34,7 @@ var (
 )
 
 // IDHistory returns the creation time with which the signer has last used key.ID, or 0 if it never has. A program that
-// stores each operation before it submits it returns the stored time.
+// stores each operation before it submits it returns the stored time. key.ID is an ID or an idempotency key.
 type IDHistory func(key LookupKey) (createdAtMs int64, err error)
 
 // GenerateID returns a random UUID of version 4 that is bound to createdAtMs by a checksum. With that creation time it
@@ -64,11 +64,14 @@ func IsHarmfulToRepeat(kind Kind) bool {
 	return false
 }
 
-// ListChosenIDs returns the IDs of signer in submitter's operation that need an IDHistory.
+// ListChosenIDs returns the IDs and idempotency keys of signer in submitter's operation that need an IDHistory.
 func ListChosenIDs(signer, submitter string, operation *Operation) (keys []LookupKey) {
 	addKey := func(use *Operation) {
 		if IsHarmfulToRepeat(use.Kind) && !IsGeneratedID(use.ID, use.CreatedAtMs) {
 			keys = append(keys, LookupKey{signer, use.ID, use.CreatedAtMs})
+		}
+		for _, key := range use.Keys[:use.Keys.CountKeys()] {
+			keys = append(keys, LookupKey{signer, key, use.CreatedAtMs})
 		}
 	}
 	if signer == submitter {
@@ -223,4 +226,16 @@ func (c *Config) checkIDReuse(submitter string, operation *Operation, deadline t
 		return checkHistory(keys, math.MaxInt64, c.IDHistory)
 	}
 	return c.Verifier.CheckIDReuse(keys, deadline, nil)
+}
+
+// setCheckedThrough completes an operation that has passed checkIDReuse and needs a batch of version 2. A client
+// without a history knows only that no identifier was used before genesis, and the ledger decides if that suffices.
+func (c *Config) setCheckedThrough(operation *Operation, receivedAt time.Time) {
+	switch {
+	case operation.CheckedThroughMs != 0 || !operation.RequiresProtocolV5() || !operation.NeedsCheckedThrough(c.Signer):
+	case c.IDHistory == nil && len(c.listCheckedIDs(c.Signer, operation)) > 0:
+		operation.CheckedThroughMs = c.Verifier.genesisTimeMs
+	default:
+		operation.CheckedThroughMs = receivedAt.Add(c.Verifier.GetClockLag()).UnixMilli()
+	}
 }

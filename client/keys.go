@@ -117,15 +117,23 @@ func (s timedSigner) Sign(random io.Reader, message []byte, options crypto.Signe
 func (k *paymentKey) signBatch(
 	chainID Hash, signer string, deadlineMs int64, operations []Operation, expiresAt time.Time,
 ) (*Batch, error) {
+	signWithKey := func(key chain.SigningKey) (*Batch, error) {
+		if operations[0].RequiresProtocolV5() { // The submission queue does not mix versions.
+			var nonce chain.BatchNonce
+			rand.Read(nonce[:]) //nolint:errcheck // It never fails.
+			return chain.SignBatchV2(chainID, signer, key, deadlineMs, nonce, operations)
+		}
+		return chain.SignBatch(chainID, signer, key, deadlineMs, operations)
+	}
 	if k.isRandomized {
 		key := chain.RandomizedKey{PrivateKey: k.local}
 		_, _ = rand.Read(key.Entropy[:]) // crypto/rand.Read never returns an error.
-		return chain.SignBatch(chainID, signer, key, deadlineMs, operations)
+		return signWithKey(key)
 	} else if k.local != nil {
-		return chain.SignBatch(chainID, signer, k.local, deadlineMs, operations)
+		return signWithKey(k.local)
 	}
 	var attempt externalkey.Attempt
-	batch, err := chain.SignBatch(chainID, signer, attempt.Wrap(timedSigner{k, expiresAt}), deadlineMs, operations)
+	batch, err := signWithKey(attempt.Wrap(timedSigner{k, expiresAt}))
 	if attempt.Err != nil {
 		return nil, signingError{attempt.Err}
 	}

@@ -102,7 +102,7 @@ func (c *Client) GetPayment(ctx context.Context, payer, id string) (Operation, e
 		return Operation{}, err
 	}
 	payment, _ := receipt.FindOperation(payer, id)
-	if receipt.Result.Outcome != OutcomeSettled || payment.Kind != KindTransfer && payment.Kind != KindHold {
+	if !receipt.Result.Outcome.IsSuccess() || payment.Kind != KindTransfer && payment.Kind != KindHold {
 		return Operation{}, fmt.Errorf(
 			"operation %q of %s has kind %s and outcome %s; expected a settled transfer or hold", id, payer,
 			payment.Kind, receipt.Result.Outcome,

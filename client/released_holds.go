@@ -39,7 +39,7 @@ func (r receiptResolver) wrapReleaseCheck(kind Kind, onResult resultCallback, st
 	}
 	if kind == KindCancel {
 		return func(receipt *Receipt, err error) {
-			if err != nil || receipt.Result.Outcome != OutcomeSettled {
+			if err != nil || receipt.Result.Outcome != OutcomeSettled || receipt.Result.OriginalKind != 0 {
 				onResult(receipt, err)
 				return
 			}

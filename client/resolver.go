@@ -60,12 +60,14 @@ func newReceiptResolver(c *Client) receiptResolver {
 func (r receiptResolver) submitEncrypted(operation Operation, receivedAt time.Time, onResult resultCallback) error {
 	hasDetails := operation.EncryptedDetails != "" || operation.Memo != "" || operation.Kind == KindGroup
 	isAnswer := operation.Kind.IsHoldAnswer()
-	isCheckedHold := operation.Kind == KindHold && !r.client.config.HoldOutcomes.IsRecorded()
+	r.client.config.setCheckedThrough(&operation, receivedAt)
+	// Every copy of a hold with keys is in a batch of version 2, whose outcome hold_opened needs no interpretation.
+	isCheckedHold := operation.Kind == KindHold && !operation.HasKeys() && !r.client.config.HoldOutcomes.IsRecorded()
 	start := submissionStart{receivedAt: receivedAt}
 	if isAnswer || isCheckedHold {
 		start.height = r.startHeights.requestHeight(r.client)
 	}
-	if operation.Kind == KindHold || operation.Kind == KindCancel {
+	if isCheckedHold || operation.Kind == KindCancel {
 		onResult = r.wrapReleaseCheck(operation.Kind, onResult, start)
 	}
 	if hasDetails || isAnswer {

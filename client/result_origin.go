@@ -9,7 +9,8 @@ import (
 
 // resultOriginChecker verifies that a refused result belongs to the submitted batch. A result's proof covers
 // the operation but not its batch, and a refusal consumes no ID. So a faulty validator could execute the
-// batch and answer with the refusal of another copy. Only the whole block tells the two apart.
+// batch and answer with the refusal of another copy. In a batch of version 2 the refusal names its batch;
+// in one of version 1, only the whole block tells the two apart.
 type resultOriginChecker struct {
 	client   *Client
 	endpoint *endpoint
@@ -25,10 +26,14 @@ func (c *resultOriginChecker) checkReceipts(ctx context.Context, batchID Hash, r
 			continue
 		}
 		height := receipt.Commit.Header.Height
-		if err := c.loadBlock(ctx, height); err != nil {
-			return fmt.Errorf("read block %d, which refused operation %q: %w", height, receipt.Operation.ID, err)
+		isOwn := receipt.Result.RefusedBatch == chain.BatchReference(batchID[:])
+		if receipt.Result.RefusedBatch == (chain.BatchReference{}) {
+			if err := c.loadBlock(ctx, height); err != nil {
+				return fmt.Errorf("read block %d, which refused operation %q: %w", height, receipt.Operation.ID, err)
+			}
+			isOwn = hasBatchAt(c.block, batchID, receipt.Index-offset)
 		}
-		if !hasBatchAt(c.block, batchID, receipt.Index-offset) {
+		if !isOwn {
 			return fmt.Errorf(
 				"result %d of block %d is the refusal of another copy of operation %q",
 				receipt.Index,

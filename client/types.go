@@ -80,6 +80,12 @@ const (
 	OutcomeConflict  = chain.OutcomeConflict
 	// OutcomeReleased replaces OutcomeSettled for a hold that has been rejected or has expired. Nothing was paid.
 	OutcomeReleased = chain.OutcomeReleased
+	// OutcomeHoldOpened means that a hold reserved its amount; GetPaymentState tells whether it has paid. It replaces
+	// OutcomeSettled for a hold, or the cancel of one, that has idempotency keys or a checked-through time.
+	OutcomeHoldOpened = chain.OutcomeHoldOpened
+	// OutcomeDuplicate means that nothing moved, because an operation with another ID has used one of the identifiers.
+	// Result.OriginalOutcome tells whether that one has paid.
+	OutcomeDuplicate = chain.OutcomeDuplicate
 	// OutcomeRefused occurs only in blocks and in a [RefusedCopyError].
 	OutcomeRefused = chain.OutcomeRefused
 )
@@ -123,6 +129,7 @@ const (
 	ReasonWithdrawn             = chain.ReasonWithdrawn
 	ReasonDailyLimitExceeded    = chain.ReasonDailyLimitExceeded
 	ReasonPreconditionFailed    = chain.ReasonPreconditionFailed
+	ReasonHistoryNotChecked     = chain.ReasonHistoryNotChecked
 )
 
 // LookupKey identifies an operation. CreatedAtMs is optional; with it, a query for an ID beyond the

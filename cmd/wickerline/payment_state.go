@@ -52,7 +52,7 @@ func (s *clientSession) readCurrentState(
 	ctx context.Context, key client.LookupKey, receipt *client.Receipt,
 ) (*client.PaymentState, error) {
 	switch operation, _ := receipt.FindOperation(key.Signer, key.ID); {
-	case receipt.Result.Outcome != client.OutcomeSettled:
+	case !receipt.Result.Outcome.IsSuccess():
 	case operation.Kind == client.KindHold:
 		return s.GetPaymentState(ctx, key)
 	case operation.Kind == client.KindTransfer:

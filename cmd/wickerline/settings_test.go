@@ -134,7 +134,7 @@ func TestFilesOfTheFirstReleaseStillOpen(t *testing.T) {
 	require.Contains(t, output, `"value":0`)
 
 	genesisPath := expand("@genesis.json")[0]
-	editFile(t, genesisPath, `"protocol_version": 4`, `"protocol_version": 1`)
+	editFile(t, genesisPath, `"protocol_version": 5`, `"protocol_version": 1`)
 	editFile(t, genesisPath, ":7400", ":79030")
 	editFile(t, genesisPath, `"EUR"`, `"JPY"`)
 	output, err = devnettest.RunCommand(t, "genesis", "check", genesisPath)

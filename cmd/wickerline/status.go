@@ -108,6 +108,9 @@ func checkRecordedOutcome(id string, outcome client.Outcome) error {
 	switch outcome {
 	case client.OutcomeRejected, client.OutcomeCancelled, client.OutcomeConflict:
 		return exitCodeError{fmt.Errorf("the outcome of operation %q is %s", id, outcome), exitNotSettled}
+	case client.OutcomeDuplicate:
+		err := fmt.Errorf("operation %q moved nothing, and shares an identifier with one that may have paid", id)
+		return exitCodeError{err, exitPending}
 	case client.OutcomeRefused:
 		return exitCodeError{fmt.Errorf("one copy of operation %q was refused, and another may execute", id), exitPending}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/ledger/idindex"
 	"github.com/wickerline/wickerline/internal/ledger/statetree"
 )
 
@@ -48,6 +49,9 @@ func (w *workspace) loadRecords(records *recordTree) {
 	for _, record := range statetree.Records.List(records, outgoingHoldPrefix, outgoingHoldPrefix+"\xff", math.MaxInt) {
 		hold := chain.DecodeHold(record.Value)
 		w.openHoldIDs.addID(newHoldID(buildHoldRenewal(hold).Key, hold.CreatedAtMs))
+		for _, key := range (&recordWriter{tree: records}).listHoldKeys(hold) {
+			w.openHoldIDs.addID(newHoldID(idindex.ComputeKey(chain.GetAccountFirm(hold.Debit), key), hold.CreatedAtMs))
+		}
 	}
 	prefix := chain.GetAccountRecordKey("")
 	for _, record := range statetree.Records.List(records, prefix, prefix+"\xff", math.MaxInt) {

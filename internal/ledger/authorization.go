@@ -48,10 +48,11 @@ func (r *blockRun) authorizeOperation(batch *chain.Batch, operation *chain.Opera
 		return granted, r.checkKeyRoles(granted, batch.Signer, map[string]uint64{terms.Currency: uint64(terms.Amount)})
 	case chain.KindGroup:
 		return granted, r.authorizeLegs(granted, operation.ListLegs())
-	case chain.KindAllowTransfers, chain.KindCloseAccount: // A closed account reopens without the hold requirement.
-		endsScreening := operation.Kind == chain.KindAllowTransfers || r.getAttributes(operation.Debit).RequiresHolds
+	case chain.KindAllowTransfers, chain.KindDeclareIdentifiers, chain.KindCloseAccount:
+		// A closed account reopens without the hold requirement.
+		changesControl := operation.Kind != chain.KindCloseAccount || r.getAttributes(operation.Debit).RequiresHolds
 		hasOneKey := len(granted.signers[batch.Signer]) == 1
-		if endsScreening && hasOneKey && r.rules.GetKeyRole(batch.Signer, batch.Key).IsRestricted() {
+		if changesControl && hasOneKey && r.rules.GetKeyRole(batch.Signer, batch.Key).IsRestricted() {
 			return nil, chain.ReasonApprovalRequired
 		}
 	}

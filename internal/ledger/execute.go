@@ -124,6 +124,9 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 	if run.protocol.SeparatesGroupIDs && sharesGroupIDs(base.getProtocol()) {
 		recordGroupActivation(run)
 	}
+	if run.protocol.HasPaymentIdentity && !base.getProtocol().HasPaymentIdentity {
+		recordIdentityActivation(run)
+	}
 	run.lists = paymentLists{records: &run.records, grownPrefixes: map[string]bool{}}
 	if run.protocol.HasPaymentRecords && !base.getProtocol().HasPaymentRecords {
 		run.lists.countUnlistedHolds()
@@ -275,6 +278,7 @@ func (r *blockRun) executeBatch(batch *chain.Batch) {
 	buffers := &r.ledger.buffers
 	isUnconditional := batchRefusal == chain.ReasonNone && !role.IsRestricted() &&
 		prepared.GetEarliestCreationMs(batch) >= r.state.horizonMs &&
+		prepared.GetEarliestCheckedThroughMs(batch) >= r.state.horizonMs &&
 		prepared.GetLatestCreationMs(batch) <= r.timeMs+MaxClockSkewMs
 	for index := range batch.Operations {
 		if position := len(r.Results); position%prefetchOperations == 0 {
@@ -286,6 +290,7 @@ func (r *blockRun) executeBatch(batch *chain.Batch) {
 			continue
 		}
 		operation, result := &batch.Operations[index], chain.Result{Outcome: chain.OutcomeRefused}
+		identityRefusal := checkIdentity(r, batch, operation)
 		switch {
 		case batchRefusal != chain.ReasonNone:
 			result.Reason = batchRefusal
@@ -295,10 +300,15 @@ func (r *blockRun) executeBatch(batch *chain.Batch) {
 			result.Reason = chain.ReasonCreatedTooLongAgo
 		case operation.CreatedAtMs > r.timeMs+MaxClockSkewMs:
 			result.Reason = chain.ReasonCreatedInFuture
-		case operation.Kind == chain.KindCancel && r.protocol.SeparatesGroupIDs:
+		case identityRefusal != chain.ReasonNone:
+			result.Reason = identityRefusal
+		case operation.Kind == chain.KindCancel && r.protocol.SeparatesGroupIDs && !batch.IsVersion2:
 			result = executeCancel(r, batch, operation, buffers.contents[len(r.Results)])
 		default:
 			result = r.executeOnce(batch, operation, buffers.contents[len(r.Results)])
+		}
+		if result.Outcome == chain.OutcomeRefused {
+			result.RefusedBatch = batch.GetReference()
 		}
 		r.Results = append(r.Results, result)
 		if operation.Kind == chain.KindGovern && result.IsApplied() && r.protocol.ChecksKeyPerOperation {

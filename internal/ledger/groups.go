@@ -55,14 +55,28 @@ func (r *blockRun) applyGroup(batch *chain.Batch, group *chain.Operation) (reaso
 		payer := legs[index].GetPayer()
 		if reason == chain.ReasonNone || r.protocol.HasFinalGroups && payer == batch.Signer {
 			digest := legs[index].ComputeDigest(payer)
-			r.addRecord(keys[index], idindex.ContentDigest(digest[:]), reason)
+			record := buildIDRecord(keys[index], idindex.ContentDigest(digest[:]), r.getPosition(), reason)
+			record.Kind = getRecordedKind(r.protocol, chain.KindGroup)
+			r.tables[idLog].Add(record)
+			consumeKeys(r, idLog, payer, &legs[index], record)
 		}
 	}
 	return reason
 }
 
+// hasUsedLegID reports whether an ID or an idempotency key of legs is used. keys holds the index keys of the IDs.
 func (r *blockRun) hasUsedLegID(legs []chain.Operation, keys []idindex.Key) bool {
-	getID := func(index int) (signer, id string) { return legs[index].GetPayer(), legs[index].ID }
+	ids := make([]scopedID, len(legs))
+	keys = slices.Clip(keys)
+	for index := range legs {
+		payer := legs[index].GetPayer()
+		ids[index] = scopedID{payer, legs[index].ID}
+		for _, key := range listDistinctKeys(&legs[index]) {
+			ids = append(ids, scopedID{payer, key})
+			keys = append(keys, idindex.ComputeKey(payer, key))
+		}
+	}
+	getID := func(index int) (signer, id string) { return ids[index].signer, ids[index].id }
 	return len(r.findIDs(keys, getID)) > 0
 }
 

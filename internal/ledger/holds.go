@@ -85,6 +85,7 @@ func (r *blockRun) applyHold(signer string, hold *chain.Operation) chain.Reason 
 	if r.protocol.HasPaymentRecords {
 		open.id = hold.ID
 		r.openedHoldIDs = append(r.openedHoldIDs, newHoldID(r.keys[len(r.Results)], hold.CreatedAtMs))
+		addHoldKeys(r, hold)
 		r.lists.addOpenHold(chain.Hold{
 			ID: hold.ID, CreatedAtMs: hold.CreatedAtMs, ExpiresAtMs: hold.ExpiresAtMs, Debit: hold.Debit,
 			Credit: hold.Credit, Currency: hold.Currency, Amount: hold.Amount, Position: r.getPosition(),
@@ -190,7 +191,9 @@ func (r *blockRun) endHold(key string, open openHold) (hold chain.Hold, isListed
 	if open.id != "" {
 		hold = r.lists.removeOpenHold(chain.GetAccountFirm(open.debit), open.id)
 		renewal := buildHoldRenewal(hold)
+		renewal.Kind = getRecordedKind(r.protocol, chain.KindHold)
 		r.tables[idLog].Add(&renewal)
+		renewHoldKeys(r, hold, &renewal)
 		r.endedHoldIDs = append(r.endedHoldIDs, newHoldID(renewal.Key, hold.CreatedAtMs))
 		return hold, true
 	}

@@ -39,6 +39,9 @@ func (r *blockRun) applyAuthorized(signer string, operation *chain.Operation) (r
 		return r.applyReturn(signer, operation)
 	case chain.KindRequireHolds, chain.KindAllowTransfers:
 		return r.setHoldRequirement(signer, operation)
+	case chain.KindDeclareIdentifiers:
+		applyDeclaration(r, signer, operation)
+		return chain.ReasonNone
 	case chain.KindOpenAccount:
 		return r.openAccount(signer, operation)
 	case chain.KindCloseAccount:

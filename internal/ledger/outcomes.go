@@ -19,6 +19,7 @@ func (r *blockRun) executeOnce(
 ) chain.Result {
 	signer, index, isCancel := batch.Signer, len(r.Results), operation.Kind == chain.KindCancel
 	record, isConsumed := r.logs[cancelLog].find(index, r.keys[index])
+	isPermanent := isConsumed
 	if !isConsumed {
 		if record, isConsumed = r.logs[idLog].find(index, r.keys[index]); isConsumed && r.protocol.RenewsIDs {
 			r.renewRecord(record, content)
@@ -35,6 +36,13 @@ func (r *blockRun) executeOnce(
 			return chain.Result{Outcome: chain.OutcomeRefused, Reason: chain.ReasonPreconditionFailed}
 		}
 	}
+	if batch.IsVersion2 && (isConsumed || operation.HasKeys()) {
+		idUse := identifierUse{key: r.keys[index], record: record, isPermanent: isPermanent}
+		if result, isHit := answerFromEarlierUse(r, signer, operation, content, idUse); isHit {
+			aliases.addRecords(r.tables[idLog], r.getPosition(), record.Outcome)
+			return result
+		}
+	}
 	switch {
 	case isConsumed && (isCancel || record.Outcome == chain.OutcomeCancelled || record.Content == content):
 		aliases.addRecords(r.tables[idLog], r.getPosition(), record.Outcome)
@@ -47,6 +55,7 @@ func (r *blockRun) executeOnce(
 	}
 	record = idindex.Record{
 		Key: r.keys[index], Content: content, Position: r.getPosition(),
+		Kind: getRecordedKind(r.protocol, operation.Kind),
 	}
 	log := idLog
 	if isCancel {
@@ -66,6 +75,10 @@ func (r *blockRun) executeOnce(
 	}
 	aliases.addRecords(r.tables[idLog], r.getPosition(), record.Outcome)
 	r.tables[log].Add(&record)
+	consumeKeys(r, log, signer, operation, &record)
+	if batch.IsVersion2 {
+		record.Outcome = getLiteralOutcome(operation.Kind, record.Outcome)
+	}
 	return chain.Result{Outcome: record.Outcome, Reason: record.Reason}
 }
 
@@ -75,7 +88,7 @@ func (r *blockRun) renewRecord(record idindex.Record, content idindex.ContentDig
 	active := &r.state.logs[idLog].Active
 	record.IsRenewal = true
 	switch {
-	case record.Outcome == chain.OutcomeCancelled: // A cancel from before protocol 2.
+	case record.Outcome == chain.OutcomeCancelled && !record.IsBinding: // A cancel from before protocol 2.
 		r.tables[cancelLog].Add(&record)
 	case record.Content == content:
 	case record.Ordinal >= active.First:
@@ -98,13 +111,19 @@ func (r *blockRun) getPosition() chain.Position {
 
 // addRecord adds a further record to idLog, at the position of the executing operation. It is settled without a reason.
 func (r *blockRun) addRecord(key idindex.Key, content idindex.ContentDigest, reason chain.Reason) {
+	r.tables[idLog].Add(buildIDRecord(key, content, r.getPosition(), reason))
+}
+
+func buildIDRecord(
+	key idindex.Key, content idindex.ContentDigest, position chain.Position, reason chain.Reason,
+) *idindex.Record {
 	record := idindex.Record{
-		Key: key, Content: content, Position: r.getPosition(), Outcome: chain.OutcomeSettled, Reason: reason,
+		Key: key, Content: content, Position: position, Outcome: chain.OutcomeSettled, Reason: reason,
 	}
 	if reason != chain.ReasonNone {
 		record.Outcome = chain.OutcomeRejected
 	}
-	r.tables[idLog].Add(&record)
+	return &record
 }
 
 // findIDs returns the records of the consumed IDs among keys, by index in keys. Those of open holds are in neither log

@@ -53,13 +53,22 @@ func (w *recordWriter) findOpenHold(payer, id string) (hold chain.Hold, found bo
 	return chain.DecodeHold(value), true
 }
 
-// findOpenHoldID returns a copy of the ID record of an open hold, which may outlive the original in idLog.
+// findOpenHoldID returns a copy of the record of an open hold's ID or key, which may outlive the original in idLog.
 func (w *recordWriter) findOpenHoldID(payer, id string) (record idindex.Record, found bool) {
-	hold, found := w.findOpenHold(payer, id)
+	holdID, isKey := w.get(holdByKeyPrefix + payer + "/" + id)
+	if !isKey {
+		holdID = id
+	}
+	hold, found := w.findOpenHold(payer, holdID)
 	if !found {
 		return idindex.Record{}, false
 	}
-	return buildHoldRenewal(hold), true
+	record = buildHoldRenewal(hold)
+	record.Kind = chain.KindHold
+	if isKey {
+		record = *record.BuildBinding(idindex.ComputeKey(payer, id), hold.Position)
+	}
+	return record, true
 }
 
 func buildHoldRenewal(hold chain.Hold) idindex.Record {

@@ -22,7 +22,9 @@ func listRelatedKeys(signer string, operation *chain.Operation) (keys []idindex.
 			}
 		}
 	}
+	keys = append(keys, computeIndexKeys(signer, listDistinctKeys(operation))...)
 	for _, leg := range operation.ListLegs() {
+		keys = append(keys, computeIndexKeys(leg.GetPayer(), listDistinctKeys(&leg))...)
 		keys = append(keys, idindex.ComputeKey(leg.GetPayer(), leg.ID))
 	}
 	if operation.Kind.HasOriginal() {

@@ -81,7 +81,8 @@ func (l *Ledger) ListEvidence() []EvidenceRecord {
 	return slices.Clone(l.getContents().state.registry.evidence)
 }
 
-// LookUpID returns the position of the operation that consumed a signer's ID, while it is remembered.
+// LookUpID returns the position of the operation that consumed a signer's ID or key, while it is remembered. That
+// operation's result may name an earlier one as its original.
 func (l *Ledger) LookUpID(signer, id string) (position chain.Position, found bool, err error) {
 	// A hold that ends meanwhile moves from the records to idLog, so the records are read first.
 	records := recordWriter{tree: l.getContents().state.records}
@@ -91,7 +92,7 @@ func (l *Ledger) LookUpID(signer, id string) (position chain.Position, found boo
 	for _, kind := range []int{idLog, cancelLog} {
 		records, err := l.findCommitted(kind, []idindex.Key{idindex.ComputeKey(signer, id)})
 		if record, found := records[0]; found || err != nil {
-			return record.Position, found, err
+			return record.GetConsumer(), found, err
 		}
 	}
 	return chain.Position{}, false, nil

@@ -25,6 +25,8 @@ var (
 // CheckBatchProtocol returns ErrRequiresLaterProtocol, followed by the version, if protocol cannot decode batch.
 func CheckBatchProtocol(batch *chain.Batch, protocol chain.Protocol) error {
 	switch {
+	case batch.IsVersion2 && !protocol.HasPaymentIdentity:
+		return fmt.Errorf("%w %d", ErrRequiresLaterProtocol, chain.ProtocolV5)
 	case batch.RequiresProtocolV3 && !protocol.HasPreconditions:
 		return fmt.Errorf("%w %d", ErrRequiresLaterProtocol, chain.ProtocolV3)
 	case batch.RequiresProtocolV2 && !protocol.HasPaymentOperations:

@@ -50,7 +50,7 @@ func (v transferResolver) resolveTransfer(
 	signer string, operation *chain.Operation, candidates []accountRecord,
 ) prepared.Transfer {
 	if operation.Kind != chain.KindTransfer || operation.Approvals != "" || operation.Precondition != "" ||
-		chain.GetAccountFirm(operation.Debit) != signer ||
+		operation.HasKeys() || hasIDTimeMismatch(operation) || chain.GetAccountFirm(operation.Debit) != signer ||
 		!v.registry.isMember(v.registry.governance, chain.GetAccountFirm(operation.Credit)) {
 		return prepared.Transfer{}
 	}
@@ -131,6 +131,7 @@ func (r *blockRun) settleTransfer() (isSettled bool) {
 	r.setBalance(accountView{slot: credit, balance: creditBalance}, creditBalance+transfer.Amount)
 	r.tables[idLog].Add(&idindex.Record{
 		Key: *key, Content: buffers.contents[index], Position: r.getPosition(), Outcome: chain.OutcomeSettled,
+		Kind: getRecordedKind(r.protocol, chain.KindTransfer),
 	})
 	return true
 }

@@ -19,6 +19,8 @@ type submission[Token any] struct {
 	operations []chain.Operation
 	tokens     []Token // Nil once the callers are answered.
 	batchLoad
+	// isVersion2 means that each operation requires a batch of version 2.
+	isVersion2 bool
 	// The timeout runs from the last operation, and a submission stays open for a bounded time, so
 	// that no operation times out early and none much too late.
 	openedAt, expiresAt time.Time
@@ -66,6 +68,7 @@ type queue[Token any] struct {
 
 // addOperation appends to the last submission while that is unsigned and has space, or else to a new one. Cancels have
 // submissions of their own, ahead of the others. A change is alone in its submission, since it may replace the key.
+// A batch's version selects the form of its results, so operations that need different versions share none.
 func (q *queue[Token]) addOperation(
 	receivedAt time.Time, config *Config, maxBatchBytes int, operation chain.Operation, token Token,
 ) {
@@ -73,17 +76,19 @@ func (q *queue[Token]) addOperation(
 	operation.EncodeTo(&q.scratch)
 	var last *submission[Token]
 	class := getQuotaClass(&operation)
+	isVersion2 := operation.RequiresProtocolV5()
 	endIndex := len(q.unsent)
 	if class == classCancels {
 		endIndex = q.countUnsentCancels()
 	}
-	if endIndex > 0 && q.unsent[endIndex-1].class == class && class != classChanges {
+	if endIndex > 0 && q.unsent[endIndex-1].class == class && class != classChanges &&
+		q.unsent[endIndex-1].isVersion2 == isVersion2 {
 		last = q.unsent[endIndex-1]
 	}
 	if last == nil || last.element == nil || last.sendCount > 0 || len(last.operations) >= config.MaxBatchOperations ||
 		last.byteCount+len(q.scratch.Buffer) > maxBatchBytes || receivedAt.Before(last.openedAt) ||
 		receivedAt.Sub(last.openedAt) > min(config.Timeout/16, maxOpenDuration) {
-		last = &submission[Token]{openedAt: receivedAt, batchLoad: batchLoad{class: class}}
+		last = &submission[Token]{openedAt: receivedAt, batchLoad: batchLoad{class: class}, isVersion2: isVersion2}
 		q.insertWaiting(last)
 		q.unsent = slices.Insert(q.unsent, endIndex, last)
 	}
@@ -118,6 +123,7 @@ func (q *queue[Token]) splitSubmission(sub *submission[Token]) {
 			operations:   []chain.Operation{operation},
 			tokens:       []Token{sub.tokens[index]},
 			batchLoad:    batchLoad{byteCount: len(q.scratch.Buffer), class: sub.class},
+			isVersion2:   sub.isVersion2,
 			openedAt:     sub.openedAt,
 			expiresAt:    sub.expiresAt,
 			sendCount:    sub.sendCount,

@@ -32,8 +32,11 @@ const (
 	checksumOffset = outcomeOffset + 2
 	// RecordBytes is the size of an encoded record.
 	RecordBytes = checksumOffset + 4
-	// renewalFlag is set in the outcome byte.
+	// The flags are set in the outcome byte.
 	renewalFlag = 0x80
+	bindingFlag = 0x40
+	// The kind is the first of the index's four bytes. No block has 2^24 operations.
+	kindShift = 24
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -75,10 +78,36 @@ type Record struct {
 	Position chain.Position
 	Outcome  chain.Outcome
 	Reason   chain.Reason
+	// Kind is that of the operation at Position. It is 0 in a record from before protocol 5.
+	Kind chain.Kind
+	// IsBinding means that Key is not the ID of the operation at Position; see BuildBinding.
+	IsBinding bool
 	// IsRenewal marks a copy of an earlier record, which a later block appended to keep it longer.
 	IsRenewal bool
 	// Ordinal is the record's index in its log. A lookup sets it; it is not encoded.
 	Ordinal uint64
+}
+
+// BuildBinding returns a record that gives key the outcome of r. In place of a digest it holds consumer, the position of
+// the operation that carried key.
+func (r *Record) BuildBinding(key Key, consumer chain.Position) *Record {
+	binding := &Record{
+		Key: key, Position: r.Position, Outcome: r.Outcome, Reason: r.Reason, Kind: r.Kind, IsBinding: true,
+		IsRenewal: r.IsRenewal,
+	}
+	binary.BigEndian.PutUint64(binding.Content[:], consumer.Height)
+	binary.BigEndian.PutUint32(binding.Content[8:], uint32(consumer.Index))
+	return binding
+}
+
+// GetConsumer returns the position of the operation whose receipt shows that the record's identifier is used.
+func (r *Record) GetConsumer() chain.Position {
+	if !r.IsBinding {
+		return r.Position
+	}
+	return chain.Position{
+		Height: binary.BigEndian.Uint64(r.Content[:]), Index: int(binary.BigEndian.Uint32(r.Content[8:])),
+	}
 }
 
 func (r *Record) appendTo(data []byte) []byte {
@@ -86,8 +115,11 @@ func (r *Record) appendTo(data []byte) []byte {
 	data = append(append(data, r.Key[:]...), r.Content[:]...)
 	data = binary.BigEndian.AppendUint16(data, uint16(r.Position.Height>>32))
 	data = binary.BigEndian.AppendUint32(data, uint32(r.Position.Height))
-	data = binary.BigEndian.AppendUint32(data, uint32(r.Position.Index))
+	data = binary.BigEndian.AppendUint32(data, uint32(r.Kind)<<kindShift|uint32(r.Position.Index))
 	data = append(data, byte(r.Outcome), byte(r.Reason))
+	if r.IsBinding {
+		data[start+outcomeOffset] |= bindingFlag
+	}
 	if r.IsRenewal {
 		data[start+outcomeOffset] |= renewalFlag
 	}
@@ -102,9 +134,11 @@ func decodeRecord(record []byte, ordinal uint64) Record {
 	return Record{
 		Key: Key(record), Content: ContentDigest(record[keyBytes:]),
 		Position: chain.Position{
-			Height: decodeHeight(record), Index: int(binary.BigEndian.Uint32(record[indexOffset:])),
+			Height: decodeHeight(record), Index: int(binary.BigEndian.Uint32(record[indexOffset:]) % (1 << kindShift)),
 		},
-		Outcome: chain.Outcome(record[outcomeOffset] &^ renewalFlag), Reason: chain.Reason(record[outcomeOffset+1]),
+		Outcome: chain.Outcome(record[outcomeOffset] &^ (renewalFlag | bindingFlag)),
+		Reason:  chain.Reason(record[outcomeOffset+1]), Kind: chain.Kind(record[indexOffset]),
+		IsBinding: record[outcomeOffset]&bindingFlag != 0,
 		IsRenewal: isRenewal(record), Ordinal: ordinal,
 	}
 }

@@ -29,6 +29,7 @@ type derivedValues struct {
 	resolver           Resolver
 	transfers          []Transfer
 	earliestCreationMs int64
+	earliestCheckedMs  int64
 	keys               []idindex.Key
 	cost               quota.Cost
 	operationCount     int
@@ -50,6 +51,7 @@ func PrepareBatch(batch *chain.Batch) {
 	CopyKeys(values.keys, batch)
 	values.activationChanges = ListActivationChanges(batch)
 	values.earliestCreationMs = GetEarliestCreationMs(batch)
+	values.earliestCheckedMs = GetEarliestCheckedThroughMs(batch)
 	values.cost, values.operationCount = GetCost(batch)
 	values.recordCount = CountRecords(batch)
 	values.holdCount = CountHolds(batch)
@@ -122,6 +124,20 @@ func GetLatestCreationMs(batch *chain.Batch) (latestMs int64) {
 		latestMs = max(latestMs, batch.Operations[index].CreatedAtMs)
 	}
 	return latestMs
+}
+
+// GetEarliestCheckedThroughMs returns the earliest checked-through time of the operations of batch that need one.
+func GetEarliestCheckedThroughMs(batch *chain.Batch) int64 {
+	if values, isPrepared := batch.Prepared.(*derivedValues); isPrepared {
+		return values.earliestCheckedMs
+	}
+	earliestMs := int64(math.MaxInt64)
+	for index := 0; batch.IsVersion2 && index < len(batch.Operations); index++ {
+		if operation := &batch.Operations[index]; operation.NeedsCheckedThrough(batch.Signer) {
+			earliestMs = min(earliestMs, operation.CheckedThroughMs)
+		}
+	}
+	return earliestMs
 }
 
 // GetEarliestCreationMs returns the earliest creation time of the operations of batch.

@@ -25,7 +25,7 @@ const (
 // Cost is what a batch takes from each bucket before it executes.
 type Cost [BucketCount]int64
 
-// ComputeCost returns the cost of batch to its signer, and its number of operations and legs.
+// ComputeCost returns the cost of batch to its signer, and its number of operations, legs and cancelled keys.
 func ComputeCost(batch *chain.Batch) (cost Cost, operationCount int) {
 	var changeCount, secondKeyCount int
 	operationCount = len(batch.Operations)
@@ -33,7 +33,8 @@ func ComputeCost(batch *chain.Batch) (cost Cost, operationCount int) {
 		operation := &batch.Operations[index]
 		switch operation.Kind {
 		case chain.KindCancel:
-			cost[Cancels]++
+			cost[Cancels] += int64(1 + operation.Keys.CountKeys())
+			operationCount += operation.Keys.CountKeys()
 		case chain.KindGovern:
 			changeCount++
 			cost[Governance] += changeWeight + int64(len(operation.Payload))
@@ -46,9 +47,7 @@ func ComputeCost(batch *chain.Batch) (cost Cost, operationCount int) {
 		if operation.Approvals != "" {
 			cost[Load] += signatureWeight * int64(operation.CountApprovals())
 		}
-		if operation.Precondition != "" {
-			secondKeyCount += countSecondKeys(operation)
-		}
+		secondKeyCount += countSecondKeys(operation)
 	}
 	if changeCount == len(batch.Operations) {
 		return Cost{Governance: cost[Governance]}, operationCount
@@ -58,7 +57,12 @@ func ComputeCost(batch *chain.Batch) (cost Cost, operationCount int) {
 	return cost, operationCount
 }
 
+// countSecondKeys counts the keys of operation's precondition, and the idempotency keys of it and its legs.
 func countSecondKeys(operation *chain.Operation) (count int) {
+	count = operation.Keys.CountKeys()
+	for _, leg := range operation.ListLegs() {
+		count += leg.Keys.CountKeys()
+	}
 	for _, key := range operation.GetPrecondition().SecondKeys {
 		if key != "" {
 			count++
@@ -79,9 +83,7 @@ func CountRecords(batch *chain.Batch) (count int) {
 		default:
 			count++
 		}
-		if operation.Precondition != "" {
-			count += countSecondKeys(operation)
-		}
+		count += countSecondKeys(operation)
 	}
 	return count
 }

@@ -1,0 +1,178 @@
+package chain
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/wickerline/wickerline/internal/codec"
+)
+
+// MaxIdempotencyKeys bounds the keys of one operation or leg.
+const MaxIdempotencyKeys = 2
+
+// The markers of the optional sections that precede an operation's kind, in this order. No kind has their values.
+const (
+	markerCheckedThrough = 0x1e
+	markerKeys           = 0x1f
+
+	checkedThroughBytes = 1 + 8
+)
+
+const tagReferenceKey = "wickerline/5/reference-key\x00"
+
+// IdempotencyKeys holds the further identifiers of an operation. Each has the syntax of an ID, and shares one namespace
+// with its payer's IDs. Unused elements are empty and come last.
+type IdempotencyKeys [MaxIdempotencyKeys]string
+
+// CountKeys returns the number of keys in use.
+func (k *IdempotencyKeys) CountKeys() (count int) {
+	for count < len(k) && k[count] != "" {
+		count++
+	}
+	return count
+}
+
+// DeriveKey returns an idempotency key for payer's reference, which may have any length. The key does not show the
+// reference, but anyone can confirm a guess.
+func DeriveKey(payer, reference string) string {
+	digest := ComputeHash(tagReferenceKey, []byte{byte(len(payer))}, []byte(payer), []byte(reference))
+	return "key-" + hex.EncodeToString(digest[:IDKeyBytes])
+}
+
+// ListIdentifiers returns the operation's ID and then its keys. Result.MatchIndex is an index into this list.
+func (o *Operation) ListIdentifiers() []string {
+	return append([]string{o.ID}, o.Keys[:o.Keys.CountKeys()]...)
+}
+
+// HasIdentifier reports whether id is the operation's ID or one of its keys.
+func (o *Operation) HasIdentifier(id string) bool {
+	return o.ID == id || id != "" && slices.Contains(o.Keys[:], id)
+}
+
+// HasKeys reports whether the operation itself has an idempotency key.
+func (o *Operation) HasKeys() bool { return o.Keys[0] != "" }
+
+// allowsKeys reports whether an operation of the kind is one payment, or the cancel of one.
+func (k Kind) allowsKeys() bool { return kindLayouts[k].amount || k == KindCancel }
+
+// NeedsCheckedThrough reports whether signer's operation is refused in a batch of version 2 without CheckedThroughMs:
+// it is a payment or a cancel with a key or a chosen ID, or a group with a chosen ID or with such a leg of signer.
+func (o *Operation) NeedsCheckedThrough(signer string) bool {
+	if !o.Kind.allowsKeys() && o.Kind != KindGroup {
+		return false
+	}
+	_, isGenerated := ParseGeneratedID(o.ID)
+	return !isGenerated || o.HasKeys() || slices.ContainsFunc(o.ListLegs(), func(leg Operation) bool {
+		return leg.GetPayer() == signer && leg.NeedsCheckedThrough(signer)
+	})
+}
+
+// RequiresProtocolV5 reports whether only a batch of version 2 can carry the valid operation.
+func (o *Operation) RequiresProtocolV5() bool {
+	switch {
+	case o.Kind >= KindWithdraw || o.HasKeys() || o.CheckedThroughMs != 0:
+		return true
+	case o.Kind.HasOriginal():
+		return o.Payload != "" && o.Payload[0] == markerKeys
+	}
+	return slices.ContainsFunc(o.ListLegs(), func(leg Operation) bool { return leg.HasKeys() })
+}
+
+func (o *Operation) validateIdentity() error {
+	if o.CheckedThroughMs < 0 {
+		return fmt.Errorf("checked-through time %d ms must not be negative", o.CheckedThroughMs)
+	}
+	switch {
+	case o.Keys[0] == "" && o.Keys[1] == "":
+		return nil
+	case !o.Kind.allowsKeys():
+		return fmt.Errorf("an operation of kind %s cannot have idempotency keys", o.Kind)
+	case o.Keys[0] == "":
+		return errors.New("operation has a second idempotency key but no first")
+	case o.Keys[0] == o.Keys[1]:
+		return fmt.Errorf("idempotency key %.64q occurs twice", o.Keys[0])
+	}
+	for _, key := range o.Keys[:o.Keys.CountKeys()] {
+		if err := ValidateID(key); err != nil {
+			return fmt.Errorf("idempotency key: %w", err)
+		}
+		if _, isGenerated := ParseGeneratedID(key); isGenerated && key != o.ID {
+			return fmt.Errorf("idempotency key %q has the form of a generated ID", key)
+		}
+	}
+	return nil
+}
+
+func (o *Operation) encodeKeys(w *codec.Writer) {
+	if !o.HasKeys() {
+		return
+	}
+	count := o.Keys.CountKeys()
+	w.PutUint8(markerKeys)
+	w.PutUint8(uint8(count))
+	for _, key := range o.Keys[:count] {
+		w.PutString8(key)
+	}
+}
+
+// decodeIdentity reads the optional sections at the start of an operation, and returns the kind byte after them.
+func (o *Operation) decodeIdentity(r *codec.Reader) (kind uint8) {
+	kind = r.ReadUint8()
+	if kind == markerCheckedThrough {
+		o.CheckedThroughMs = r.ReadInt64()
+		if o.CheckedThroughMs <= 0 {
+			r.Fail("checked-through time %d ms must be positive", o.CheckedThroughMs)
+		}
+		kind = r.ReadUint8()
+	}
+	if kind != markerKeys {
+		return kind
+	}
+	count := int(r.ReadUint8())
+	for index := range min(count, MaxIdempotencyKeys) {
+		o.Keys[index] = aliasString(r.ReadBytes8())
+	}
+	if count == 0 || count != o.Keys.CountKeys() {
+		r.Fail("operation announces %d idempotency keys; expected 1 to %d, none empty", count, MaxIdempotencyKeys)
+	}
+	return r.ReadUint8()
+}
+
+// A generated ID is "wl.", its creation time in 12 hexadecimal digits, ".", and 19 random hexadecimal digits. That fits
+// the 35 characters of a reference in ISO 20022.
+const (
+	generatedIDPrefix  = "wl."
+	generatedIDTimeEnd = len(generatedIDPrefix) + 12
+	generatedIDLength  = 35
+)
+
+// FormatGeneratedID returns an ID with the first 76 bits of entropy. From protocol 5 on, the ledger accepts it only in
+// an operation with createdAtMs, so it cannot execute again once the ledger has forgotten it.
+func FormatGeneratedID(createdAtMs int64, entropy [10]byte) string {
+	return fmt.Sprintf("%s%012x.%x", generatedIDPrefix, createdAtMs, entropy)[:generatedIDLength]
+}
+
+// ParseGeneratedID returns the creation time in an ID that has the form of GenerateID. Any other ID is a chosen one.
+func ParseGeneratedID(id string) (createdAtMs int64, isGenerated bool) {
+	if len(id) != generatedIDLength || id[:len(generatedIDPrefix)] != generatedIDPrefix || id[generatedIDTimeEnd] != '.' {
+		return 0, false
+	}
+	timeDigits := id[len(generatedIDPrefix):generatedIDTimeEnd]
+	if !isLowerHex(timeDigits) || !isLowerHex(id[generatedIDTimeEnd+1:]) {
+		return 0, false
+	}
+	createdAtMs, _ = strconv.ParseInt(timeDigits, 16, 64) // 48 bits always fit.
+	return createdAtMs, true
+}
+
+func isLowerHex(text string) bool {
+	for _, digit := range aliasBytes(text) {
+		if digit-'0' > 9 && digit-'a' > 5 {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,218 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/idindex"
+)
+
+// An operation's identifiers are its ID and its idempotency keys. The record of an ID that has executed holds that
+// operation's outcome. Every other used identifier has a binding: a record that repeats the outcome of its original.
+// See journal/payment-identity.md.
+
+func recordIdentityActivation(r *blockRun) {
+	r.records.put(chain.IdentityActivationHeightKey, chain.EncodeRecordInteger(int64(r.state.height)))
+	r.records.put(chain.IdentityActivationTimeKey, chain.EncodeRecordInteger(r.timeMs))
+}
+
+func hasIDTimeMismatch(operation *chain.Operation) bool {
+	createdAtMs, isGenerated := chain.ParseGeneratedID(operation.ID)
+	return isGenerated && createdAtMs != operation.CreatedAtMs
+}
+
+// checkIdentity returns the reason to refuse an operation whose identifiers the ledger may have forgotten.
+func checkIdentity(r *blockRun, batch *chain.Batch, operation *chain.Operation) chain.Reason {
+	if !r.protocol.HasPaymentIdentity {
+		return chain.ReasonNone
+	}
+	if hasIDTimeMismatch(operation) {
+		return chain.ReasonIDTimeMismatch
+	}
+	hasOwnKeys := operation.HasKeys()
+	legs := operation.ListLegs()
+	for index := range legs {
+		switch leg := &legs[index]; {
+		case hasIDTimeMismatch(leg):
+			return chain.ReasonIDTimeMismatch
+		case !leg.HasKeys():
+		case leg.GetPayer() == batch.Signer:
+			hasOwnKeys = true
+		case operation.CreatedAtMs < getKeyMemoryStartMs(r, leg.GetPayer()): // An approver signs no other time.
+			return chain.ReasonHistoryNotChecked
+		}
+	}
+	if !batch.IsVersion2 || !operation.NeedsCheckedThrough(batch.Signer) {
+		return chain.ReasonNone
+	}
+	memoryStartMs := r.state.horizonMs
+	if hasOwnKeys {
+		memoryStartMs = getKeyMemoryStartMs(r, batch.Signer)
+	}
+	if operation.CheckedThroughMs < memoryStartMs {
+		return chain.ReasonHistoryNotChecked
+	}
+	return chain.ReasonNone
+}
+
+// getKeyMemoryStartMs returns the time after which the ledger has the keys of all of firm's payments, as its present
+// declaration derives them.
+func getKeyMemoryStartMs(r *blockRun, firm string) int64 {
+	return max(r.state.horizonMs, r.records.getInteger(chain.IdentityActivationTimeKey),
+		getDeclaration(&r.records, firm).TimeMs)
+}
+
+func getDeclaration(records *recordWriter, firm string) chain.Declaration {
+	value, _ := records.get(chain.GetDeclarationKey(firm))
+	return chain.DecodeDeclaration(value)
+}
+
+func applyDeclaration(r *blockRun, signer string, operation *chain.Operation) {
+	if rules := operation.GetDeclaredRules(); rules != getDeclaration(&r.records, signer).Rules {
+		r.records.put(chain.GetDeclarationKey(signer), chain.Declaration{Rules: rules, TimeMs: r.timeMs}.EncodeValue())
+	}
+}
+
+// listDistinctKeys returns the idempotency keys of operation that differ from its ID.
+func listDistinctKeys(operation *chain.Operation) (keys []string) {
+	for _, key := range operation.Keys {
+		if key != "" && key != operation.ID {
+			keys = append(keys, key)
+		}
+	}
+	return keys
+}
+
+func computeIndexKeys(payer string, identifiers []string) []idindex.Key {
+	keys := make([]idindex.Key, len(identifiers))
+	for index, identifier := range identifiers {
+		keys[index] = idindex.ComputeKey(payer, identifier)
+	}
+	return keys
+}
+
+// consumeKeys binds the keys of payer's operation or leg to the record of its ID, in that record's log.
+func consumeKeys(r *blockRun, log int, payer string, operation *chain.Operation, record *idindex.Record) {
+	for _, key := range listDistinctKeys(operation) {
+		r.tables[log].Add(record.BuildBinding(idindex.ComputeKey(payer, key), record.Position))
+	}
+}
+
+// identifierUse is what the ledger remembers of one identifier. record is zero if it is unused.
+type identifierUse struct {
+	key        idindex.Key
+	matchIndex uint8
+	record     idindex.Record
+	// isPermanent means that record is in cancelLog.
+	isPermanent bool
+}
+
+func (u identifierUse) isUsed() bool { return u.record.Outcome != 0 }
+
+func (u identifierUse) isPaidOrHeld() bool { return u.record.Outcome == chain.OutcomeSettled }
+
+// hasOwnOutcome reports whether u is the operation's ID, and an operation with that ID has executed.
+func (u identifierUse) hasOwnOutcome() bool {
+	return u.matchIndex == 0 && u.isUsed() && !u.record.IsBinding
+}
+
+// findKeyUses looks up the keys of signer's operation. With mustRenew, it keeps them while the operation can execute.
+func findKeyUses(r *blockRun, signer string, operation *chain.Operation, mustRenew bool) []identifierUse {
+	identifiers := listDistinctKeys(operation)
+	if len(identifiers) == 0 {
+		return nil
+	}
+	keys := computeIndexKeys(signer, identifiers)
+	permanentRecords := r.findRecords(cancelLog, keys)
+	expiringRecords := r.findRecords(idLog, keys)
+	uses := make([]identifierUse, len(keys))
+	for index, identifier := range identifiers {
+		use := &uses[index]
+		use.key = keys[index]
+		use.matchIndex = uint8(1 + slices.Index(operation.Keys[:], identifier))
+		use.record, use.isPermanent = permanentRecords[index]
+		if !use.isPermanent {
+			use.record = expiringRecords[index]
+		}
+		if !use.isUsed() && r.mayBeOpenHold(use.key) {
+			use.record, _ = r.records.findOpenHoldID(signer, identifier)
+		} else if use.isUsed() && !use.isPermanent && mustRenew {
+			r.renewRecord(use.record, idindex.ContentDigest{})
+		}
+	}
+	return uses
+}
+
+// answerFromEarlierUse returns the result of an operation in a batch of version 2 if any of its identifiers is used,
+// and then binds the others. idUse is that of its ID.
+func answerFromEarlierUse(
+	r *blockRun, signer string, operation *chain.Operation, content idindex.ContentDigest, idUse identifierUse,
+) (result chain.Result, isHit bool) {
+	isEqual := idUse.hasOwnOutcome() && idUse.record.Content == content
+	if isEqual && idUse.record.Kind == 0 { // A record from before protocol 5.
+		idUse.record.Kind = operation.Kind
+	}
+	uses := append([]identifierUse{idUse}, findKeyUses(r, signer, operation, !isEqual)...)
+	originalIndex := slices.IndexFunc(uses, identifierUse.isPaidOrHeld)
+	if originalIndex < 0 {
+		originalIndex = slices.IndexFunc(uses, identifierUse.isUsed)
+	}
+	if originalIndex < 0 {
+		return chain.Result{}, false
+	}
+	isCancel := operation.Kind == chain.KindCancel
+	bindIdentifiers(r, uses, &uses[originalIndex].record, isCancel)
+	if !idUse.hasOwnOutcome() {
+		result = describeOriginal(uses[originalIndex].record)
+		result.Outcome = chain.OutcomeDuplicate
+		result.MatchIndex = uses[originalIndex].matchIndex
+		return result, true
+	}
+	result = describeOriginal(idUse.record)
+	if !isEqual && !isCancel && result.Outcome != chain.OutcomeCancelled {
+		result.Outcome = chain.OutcomeConflict
+		result.Reason = chain.ReasonNone
+	}
+	return result, true
+}
+
+// bindIdentifiers binds the unused ones of uses to original. Only a cancel, which pays for it, adds permanent records.
+func bindIdentifiers(r *blockRun, uses []identifierUse, original *idindex.Record, isCancel bool) {
+	for _, use := range uses {
+		binding := &use.record
+		if !use.isUsed() {
+			binding = original.BuildBinding(use.key, r.getPosition())
+		}
+		binding.IsRenewal = true
+		if isCancel && binding.IsBinding && binding.Outcome == chain.OutcomeCancelled && !use.isPermanent {
+			r.tables[cancelLog].Add(binding)
+		} else if !use.isUsed() {
+			r.tables[idLog].Add(binding)
+		}
+	}
+}
+
+// describeOriginal returns the result that repeats record in a batch of version 2.
+func describeOriginal(record idindex.Record) chain.Result {
+	outcome := getLiteralOutcome(record.Kind, record.Outcome)
+	return chain.Result{
+		Outcome: outcome, Reason: record.Reason, Original: record.Position, OriginalOutcome: outcome,
+		OriginalKind: record.Kind,
+	}
+}
+
+// getLiteralOutcome converts the outcome in a record to that of a result in a batch of version 2.
+func getLiteralOutcome(kind chain.Kind, outcome chain.Outcome) chain.Outcome {
+	if kind == chain.KindHold && outcome == chain.OutcomeSettled {
+		return chain.OutcomeHoldOpened
+	}
+	return outcome
+}
+
+// getRecordedKind returns what a record holds for kind under protocol.
+func getRecordedKind(protocol *chain.Protocol, kind chain.Kind) chain.Kind {
+	if !protocol.HasPaymentIdentity {
+		return 0
+	}
+	return kind
+}
