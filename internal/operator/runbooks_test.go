@@ -224,20 +224,21 @@ func TestGracefulRestartsFailNoRound(t *testing.T) {
 
 func TestBinaryStopsAtAProtocolVersionThatItLacks(t *testing.T) {
 	c := startCluster(t, devnet.Options{})
-	c.submitUncheckedVote(governance.ActivateProtocol, "5", "1000000")
+	c.submitUncheckedVote(governance.ActivateProtocol, unknownProtocolVersion, "1000000")
 	var declarations []string
 	for _, validator := range c.Validators {
-		declarations = append(declarations, governance.DeclareProtocol, validator.Name, "5")
+		declarations = append(declarations, governance.DeclareProtocol, validator.Name, unknownProtocolVersion)
 	}
 	c.submitUncheckedVote(declarations...)
 	height := c.waitForFinding(c.Validators[0], "upgrade_required").Height + 60
-	_, _ = c.submitChange(c.signByAll(c.proposeChange(governance.ActivateProtocol, "5", fmt.Sprint(height))))
+	activation := c.proposeChange(governance.ActivateProtocol, unknownProtocolVersion, fmt.Sprint(height))
+	_, _ = c.submitChange(c.signByAll(activation))
 	var messages string
 	waitUntil(t, "every validator exits", func() bool {
 		messages += fmt.Sprint(c.TakeCrashes())
 		return strings.Count(messages, "ended unexpectedly") == len(c.Validators)
 	})
-	expected := fmt.Sprintf("protocol version 5 is active from height %d", height)
+	expected := fmt.Sprintf("protocol version %s is active from height %d", unknownProtocolVersion, height)
 	require.Equal(t, len(c.Validators), strings.Count(messages, expected), messages)
 	require.NoError(t, c.Validators[0].Start())
 	require.ErrorContains(t, c.waitForCrash()[0], "upgrade wickerline")

@@ -13,6 +13,8 @@ import (
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 
+var unknownProtocolVersion = fmt.Sprint(chain.LatestProtocolVersion + 1)
+
 func (c *cluster) runAdminCommand(arguments ...string) (output string, err error) {
 	return devnettest.RunCommand(c.t, append(arguments, "--admin", c.Validators[0].AdminAddress)...)
 }
@@ -26,15 +28,15 @@ func TestVoteForAVersionThatNoBinaryHasDoesNotStopTheChain(t *testing.T) {
 	c := startCluster(t, devnet.Options{})
 	c.waitUntilVoting(c.Validators...)
 
-	path := c.signByAll(c.proposeChange(governance.ActivateProtocol, "5", "1000000"))
+	path := c.signByAll(c.proposeChange(governance.ActivateProtocol, unknownProtocolVersion, "1000000"))
 	_, err := c.runAdminCommand("governance", "check", path)
-	require.ErrorContains(t, err, "stake 0 of 4 runs protocol version 5")
-	declaration := c.proposeChange("--author", "firm-001", governance.DeclareProtocol, "firm-001", "5")
+	require.ErrorContains(t, err, "stake 0 of 4 runs protocol version "+unknownProtocolVersion)
+	declaration := c.proposeChange("--author", "firm-001", governance.DeclareProtocol, "firm-001", unknownProtocolVersion)
 	_, err = c.runAdminCommand("governance", "check", declaration)
-	require.ErrorContains(t, err, "does not run protocol version 5")
+	require.ErrorContains(t, err, "does not run protocol version "+unknownProtocolVersion)
 
 	height := c.waitForReport(c.Validators[0], "running", func(*monitor.Report) bool { return true }).Height + 100
-	c.submitUncheckedVote(governance.ActivateProtocol, "5", fmt.Sprint(height))
+	c.submitUncheckedVote(governance.ActivateProtocol, unknownProtocolVersion, fmt.Sprint(height))
 	c.waitForReport(
 		c.Validators[0],
 		"past the activation height",
@@ -50,7 +52,7 @@ func TestFirstUpgradeIsCheckedAgainstTheRunningVersions(t *testing.T) {
 	parameters.ProtocolVersion = chain.ProtocolV1
 	c := startCluster(t, devnet.Options{Parameters: parameters})
 	c.waitUntilVoting(c.Validators...)
-	_, err := c.submitChange(c.signByAll(c.proposeChange(governance.ActivateProtocol, "5", "1000000")))
+	_, err := c.submitChange(c.signByAll(c.proposeChange(governance.ActivateProtocol, unknownProtocolVersion, "1000000")))
 	require.ErrorContains(t, err, "would stop the chain permanently")
 
 	height := c.waitForReport(c.Validators[0], "connected", func(r *monitor.Report) bool {
@@ -58,7 +60,7 @@ func TestFirstUpgradeIsCheckedAgainstTheRunningVersions(t *testing.T) {
 	}).Height + 100
 	output, err := c.runAdminCommand("versions")
 	require.NoError(t, err)
-	require.Regexp(t, `firm-003 +1 +\S+ +4\n`, output)
+	require.Regexp(t, fmt.Sprintf(`firm-003 +1 +\S+ +%d\n`, chain.LatestProtocolVersion), output)
 	_, err = c.runAdminCommand(
 		"governance",
 		"check",

@@ -214,26 +214,29 @@ func TestPaymentWithANewDateAfterTheRetentionPeriodIsRefused(t *testing.T) {
 	require.Equal(t, "settled", f.importText(next))
 }
 
+// buildTimeLimit states instant in a zone whose date is not after the present date in UTC, at any time of day.
+func buildTimeLimit(name string, instant time.Time) string {
+	local := instant.In(time.FixedZone("", -12*60*60))
+	return fmt.Sprintf("<IntrBkSttlmDt>%s</IntrBkSttlmDt><SttlmTmReq><%s>%s</%[2]s></SttlmTmReq>",
+		local.Format(time.DateOnly), name, local.Format("15:04:05-07:00"))
+}
+
 func TestNothingSettlesOutsideItsTimes(t *testing.T) {
 	f, now := startXMLFixture(t), time.Now().UTC()
 	buildDate := func(instant time.Time) string {
 		return "<IntrBkSttlmDt>" + instant.Format(time.DateOnly) + "</IntrBkSttlmDt>"
 	}
-	buildLimit := func(name string, instant time.Time) string {
-		return fmt.Sprintf("%s<SttlmTmReq><%s>%sZ</%[2]s></SttlmTmReq>", buildDate(instant), name,
-			instant.Format(time.TimeOnly))
-	}
 	for _, f.options.SkipsAccounts = range []bool{false, true} {
 		for extra, expected := range map[string]string{
 			buildDate(now.Add(25 * time.Hour)):            "must not settle before",
-			buildLimit("FrTm", now.Add(time.Hour)):        "must not settle before",
-			buildLimit("RjctTm", now.Add(-time.Second)):   "must settle before",
-			buildLimit("TillTm", now.Add(30*time.Second)): "must settle before",
+			buildTimeLimit("FrTm", now.Add(time.Hour)):        "must not settle before",
+			buildTimeLimit("RjctTm", now.Add(-time.Second)):   "must settle before",
+			buildTimeLimit("TillTm", now.Add(30*time.Second)): "must settle before",
 		} {
 			require.Contains(t, f.importText(buildCreditTransfer(now, "<TxId>1</TxId>", extra)), expected)
 		}
 	}
-	file := f.validate(buildCreditTransfer(now, "<TxId>1</TxId>", buildLimit("RjctTm", now.Add(time.Hour))))
+	file := f.validate(buildCreditTransfer(now, "<TxId>1</TxId>", buildTimeLimit("RjctTm", now.Add(time.Hour))))
 	file.options.DeadlineMargin = 2 * time.Hour // As if the earlier payments of a long file had taken that time.
 	_, results := f.submit(t.Context(), file)
 	require.Equal(t, []string{OutcomeNotSubmitted, ReasonDeadline}, []string{results[0].Outcome, results[0].Reason})
@@ -382,10 +385,7 @@ func BenchmarkValidatePacs008(b *testing.B) {
 func TestPaymentIsNotSentIfTheBlockTimeHasPassedItsDeadline(t *testing.T) {
 	t.Parallel()
 	f, now := startXMLFixture(t), time.Now().UTC()
-	deadline := now.Add(time.Hour)
-	file := f.validate(buildCreditTransfer(now, "<TxId>1</TxId>", fmt.Sprintf(
-		"<IntrBkSttlmDt>%s</IntrBkSttlmDt><SttlmTmReq><RjctTm>%sZ</RjctTm></SttlmTmReq>",
-		deadline.Format(time.DateOnly), deadline.Format(time.TimeOnly))))
+	file := f.validate(buildCreditTransfer(now, "<TxId>1</TxId>", buildTimeLimit("RjctTm", now.Add(time.Hour))))
 	f.ClockOffsetMs.Store(2 * time.Hour.Milliseconds())
 	require.NoError(t, f.options.Verifier.VerifyCommit(f.CommitBlock().GetCommit()))
 	_, results := f.submit(t.Context(), file)
