@@ -27,7 +27,18 @@ func (s scenario) waitUntilFinal(batches []*chain.Batch, timeout time.Duration) 
 
 func TestFullBlocksCommitOverSlowLinksWith120Validators(t *testing.T) {
 	t.Parallel()
+	// The proposers follow from the chain ID, and so from the version. Those of protocol 4 fail round 0.
+	require.Positive(t, commitFullBlockOverSlowLinks(t, chain.ProtocolV4))
+}
+
+func TestFullBlocksCommitOverSlowLinksUnderTheLatestProtocol(t *testing.T) {
+	t.Parallel()
+	commitFullBlockOverSlowLinks(t, chain.LatestProtocolVersion)
+}
+
+func commitFullBlockOverSlowLinks(t *testing.T, protocolVersion uint32) (round int32) {
 	config := newConfig(1, 120, 6)
+	config.parameters.ProtocolVersion = protocolVersion
 	config.parameters.MaxBlockBytes, config.parameters.MinBlockIntervalMs = smallestBlockLimit, 2000
 	config.options.ProposeTimeout, config.diskAuditRate = 500*time.Millisecond, 0
 	config.hasLegacyPeers = true // Otherwise no block would name batches that the other sites lack.
@@ -60,8 +71,8 @@ func TestFullBlocksCommitOverSlowLinksWith120Validators(t *testing.T) {
 	full := s.history.blocks[1]
 	require.Len(t, full.Evidence, chain.MaxBlockEvidence)
 	require.Greater(t, len(codec.Encode(full.Block)), smallestBlockLimit-8<<10)
-	require.Positive(t, full.Certificate.Round)
 	require.Zero(t, s.countEvents(event.BlockInvalid{}))
+	return full.Certificate.Round
 }
 
 func TestAcceptedBatchesReachAnOutcomeAfterTheirFirstForwardingIsLost(t *testing.T) {
