@@ -14,8 +14,8 @@ replays the blocks of the 31 days before the cursor, as far as they are kept. Th
 downloads all members' transfers of that time, and a payer can cause it with 65,536 expiries while `watch` is stopped. A resumed file avoids it.
 Holds from before protocol 3 do not trigger the replay, since every start under protocol 2 would.
 
-No fix is possible without the file if the hold's block is pruned too, since no validator then has any record of it. A refusal would also withhold
+If the hold's block is pruned, the replay reads [the firm's history](history-lost-without-index.md). Only in a gap of that does no validator have a record of it. A refusal would also withhold
 every later credit. `watch` prints a note, and a reader can end a hold itself: it is over at the first line whose `time` is not before its `expires_at`.
 
 Tests: `TestResumedFileHasTheExpiriesThatTheLedgerHasDropped`, `TestCursorWithoutAFileHasTheExpiriesThatTheLedgerHasDropped` and
-`TestKnownIssueCursorWithoutAFileOmitsTheDroppedExpiryOfAPrunedHold` in `internal/backoffice/watch`.
+`TestCursorWithoutAFileGetsTheDroppedExpiryOfAPrunedHold` in `internal/backoffice/watch`.

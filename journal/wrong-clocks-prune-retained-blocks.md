@@ -20,8 +20,13 @@ replaced disk lost a copy. Where a descent would end, it now applies the same pa
 does not cover one step. The threshold is now a 256th of the retention, and at least 10 minutes, and blocks are kept for one threshold longer. So a step is either found or within
 that margin (`TestStepOfAllClocksOfAnySizePrunesNoRetainedBlock`; not run on real processes). A margin alone would have cost 6% of the disk, and a lower threshold alone only moves the limit.
 
-**Limit.** Clocks that run fast together, or make many small steps, write the same log as right ones on a chain with fewer blocks, so no fix is possible
-(`TestKnownIssueClocksThatRunFastTogetherPruneEarly`). A step within a gap looks the same. A retention of under 10 minutes has no margin, which would multiply its disk use.
+**Clocks that run fast together** write the same log as right ones on a chain with fewer blocks, and we wrongly concluded that no fix is possible.
+The argument considered only the log. The machine also has `CLOCK_MONOTONIC_RAW`, which no time source adjusts. `internal/storage/ageclock` stores up to 1,024
+pairs of both clocks, and a block is pruned only once it is old on both. With 100 steps of a minute, 61 retained blocks were pruned, and now none is
+(`TestClocksThatRunFastTogetherPruneNoRetainedBlock`; fast clocks were not run on real processes). Counting downtime as zero was rejected: after three days
+off, or after an upgrade, a validator would keep 10 or 14 days of blocks on a disk sized for 7.
+
+**Limit.** What the wall clock gains while a validator is stopped, or before its first sample, still counts as age on that validator. A retention of under 10 minutes has no margin, which would multiply its disk use.
 
 **Cost.** Up to about 512 block reads per check, in the background, and 40 minutes of further blocks with the default retention. After a long stall, blocks stay for that much longer.
 

@@ -3,10 +3,13 @@ package history
 import (
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/server/api"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
 	"github.com/wickerline/wickerline/internal/storage/disk"
@@ -25,6 +28,20 @@ func (f *fixture) commitEmptyBlocks(blockCount int) (lastHeight uint64) {
 
 func (f *fixture) catchUpTo(index *Index, lastHeight uint64) error {
 	return index.CatchUp(f.t.Context(), Source{Client: f.reader, Verifier: f.verifier, Genesis: f.Genesis}, lastHeight)
+}
+
+// commitKeyedDuplicate commits a payment with an idempotency key, and a duplicate of it.
+func (f *fixture) commitKeyedDuplicate() {
+	var payments []client.Operation
+	for range 2 {
+		payment := client.NewTransfer(mainAccount, otherAccount, 5, "EUR")
+		payment.Keys[0], payment.CheckedThroughMs = "invoice-1", f.CommitBlock().Header.TimeMs
+		payments = append(payments, payment)
+	}
+	batch, err := chain.SignBatchV2(f.ChainID, ownFirm, ledgertest.GetPaymentKey(ownFirm),
+		time.Now().Add(time.Minute).UnixMilli(), chain.BatchNonce{1}, payments)
+	require.NoError(f.t, err)
+	require.Equal(f.t, chain.OutcomeDuplicate, f.CommitBlock(batch).Results[1].Outcome)
 }
 
 func readAllRecords(t *testing.T, index *Index) map[string]string {
@@ -53,10 +70,11 @@ func TestIndexFromHistorySegmentsEqualsIndexFromBlocks(t *testing.T) {
 			f.commit(1, client.NewTransfer(otherAccount, mainAccount, 1, "EUR"))
 			f.commitEmptyBlocks(2)
 		}
+		f.commitKeyedDuplicate()
 		lastHeight := f.commitEmptyBlocks(10)
 		fromBlocks := f.openIndex()
 		require.NoError(t, f.catchUpTo(fromBlocks, lastHeight))
-		require.EqualValues(t, 18, fromBlocks.GetState().ActiveBlockCount)
+		require.EqualValues(t, 19, fromBlocks.GetState().ActiveBlockCount)
 		f.path = filepath.Join(t.TempDir(), "resumed")
 		resumed := f.openIndex()
 		require.NoError(t, f.catchUpTo(resumed, 7))

@@ -29,6 +29,8 @@ type Options struct {
 
 // PruneHooks can delay pruning. Each is optional, and runs in the pruning job, off the consensus thread.
 type PruneHooks struct {
+	// FindRetentionStart returns the wall time of retention ago, measured on a clock that no time source can adjust.
+	FindRetentionStart func(retention time.Duration) (wallMs int64)
 	// SaveBlocks copies what must outlast the blocks below belowHeight, and returns the height below which they may
 	// now be pruned.
 	SaveBlocks func(blockLog *store.Store, belowHeight uint64) uint64

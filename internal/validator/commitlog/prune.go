@@ -56,18 +56,23 @@ func (l *Log) PruneBlocks(view component.View) {
 	p.checkedAt.Set(view.Now)
 	oldestTimeMs := p.confirmOldestTime(
 		ComputeOldestTimeMs(l.Ledger, l.applied.TimeMs, l.env.GetWallMs(), l.options.BlockRetention))
-	if oldestTimeMs <= l.genesis.Time.UnixMilli() {
+	hooks, genesisMs := l.options.PruneHooks, l.genesis.Time.UnixMilli()
+	// FindRetentionStart needs its samples from before the first block expires.
+	if oldestTimeMs <= genesisMs && hooks.FindRetentionStart == nil {
 		return
 	}
 	p.isRunning = true
 	nowMs := min(l.applied.TimeMs, l.env.GetWallMs())
 	l.env.RunAsync(func() func(component.View) {
-		oldestTimeMs, _ := ExtendRetention(l.Store, oldestTimeMs, nowMs)
-		belowHeight := findFirstBlockSince(l.Store, oldestTimeMs, l.Ledger.GetCheckpointHeight())
-		if saveBlocks := l.options.PruneHooks.SaveBlocks; saveBlocks != nil {
-			belowHeight = saveBlocks(l.Store, belowHeight)
+		var err error
+		startMs := hooks.findRetentionStart(max(retention, l.options.BlockRetention))
+		if oldestTimeMs > genesisMs {
+			belowHeight := findPruningHeight(l.Store, oldestTimeMs, startMs, nowMs, l.Ledger.GetCheckpointHeight())
+			if hooks.SaveBlocks != nil {
+				belowHeight = hooks.SaveBlocks(l.Store, belowHeight)
+			}
+			err = l.Store.Prune(belowHeight)
 		}
-		err := l.Store.Prune(belowHeight)
 		return func(component.View) {
 			p.isRunning = false
 			if err != nil {
@@ -75,6 +80,20 @@ func (l *Log) PruneBlocks(view component.View) {
 			}
 		}
 	})
+}
+
+func (h PruneHooks) findRetentionStart(retention time.Duration) int64 {
+	if h.FindRetentionStart == nil {
+		return math.MaxInt64
+	}
+	return h.FindRetentionStart(retention)
+}
+
+// findPruningHeight returns the first height, up to maxHeight, that the wall clocks (oldestTimeMs) or the monotonic
+// one (retentionStartMs) require.
+func findPruningHeight(blockLog *store.Store, oldestTimeMs, retentionStartMs, nowMs int64, maxHeight uint64) uint64 {
+	oldestTimeMs, _ = ExtendRetention(blockLog, oldestTimeMs, nowMs)
+	return findFirstBlockSince(blockLog, min(oldestTimeMs, retentionStartMs), maxHeight)
 }
 
 // HasOnlyExpiredBlocks reports whether the block log is empty, or the retention of its last block has ended by the local

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/storage/ageclock"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/store"
 )
@@ -60,7 +61,9 @@ func TestOnlyPausesWithinTheRetentionExtendIt(t *testing.T) {
 
 // findFirstRetainedAfterSteps returns the pruning height of a log with one block per minute, in which block 1000 is
 // exactly as old as retention. All clocks have made steps, one before each of the last blocks.
-func findFirstRetainedAfterSteps(t *testing.T, retention time.Duration, steps ...time.Duration) uint64 {
+func findFirstRetainedAfterSteps(
+	t *testing.T, hooks PruneHooks, retention time.Duration, steps ...time.Duration,
+) uint64 {
 	const minuteMs = 60_000
 	blockLog, err := store.Open(disk.NewMemory(), chain.Hash{1}, store.Options{})
 	require.NoError(t, err)
@@ -73,25 +76,31 @@ func findFirstRetainedAfterSteps(t *testing.T, retention time.Duration, steps ..
 		commitBlocks(t, blockLog, height, height, offsetMs, minuteMs)
 	}
 	nowMs := offsetMs + int64(height)*minuteMs
-	oldestTimeMs, isKnown := ExtendRetention(blockLog, nowMs-retention.Milliseconds(), nowMs)
-	require.True(t, isKnown)
-	return findFirstBlockSince(blockLog, oldestTimeMs, height)
+	startMs := hooks.findRetentionStart(retention)
+	return findPruningHeight(blockLog, nowMs-retention.Milliseconds(), startMs, nowMs, height)
 }
 
 func TestStepOfAllClocksOfAnySizePrunesNoRetainedBlock(t *testing.T) {
 	for _, retention := range []time.Duration{100 * time.Minute, 7 * 24 * time.Hour} {
 		for _, stepMinutes := range []int{0, 5, 9, 10, 38, 39, 40, 60, 600, 100_000} {
-			height := findFirstRetainedAfterSteps(t, retention, time.Duration(stepMinutes)*time.Minute)
+			height := findFirstRetainedAfterSteps(t, PruneHooks{}, retention, time.Duration(stepMinutes)*time.Minute)
 			require.LessOrEqual(t, height, uint64(1000), "retention %s, step of %d minutes", retention, stepMinutes)
 			require.GreaterOrEqual(t, height, uint64(960), "retention %s, step of %d minutes", retention, stepMinutes)
 		}
 	}
 }
 
-// Expected: block 1000 is retained. Clocks that run fast together write the same log as a chain with fewer blocks.
-func TestKnownIssueClocksThatRunFastTogetherPruneEarly(t *testing.T) {
+func TestClocksThatRunFastTogetherPruneNoRetainedBlock(t *testing.T) {
 	steps := slices.Repeat([]time.Duration{time.Minute}, 100)
-	require.EqualValues(t, 1061, findFirstRetainedAfterSteps(t, 7*24*time.Hour, steps...))
+	clock, err := ageclock.Open(disk.NewMemory(), 0, 0)
+	require.NoError(t, err)
+	hooks := PruneHooks{FindRetentionStart: func(retention time.Duration) int64 {
+		elapsed := retention + 1000*time.Minute
+		startMs, err := clock.FindRetentionStart((elapsed + 100*time.Minute).Milliseconds(), elapsed, retention)
+		require.NoError(t, err)
+		return startMs
+	}}
+	require.EqualValues(t, 1000, findFirstRetainedAfterSteps(t, hooks, 7*24*time.Hour, steps...))
 }
 
 func TestPruningHeightPassesAGapThatIsLongerThanTheStoredBlocks(t *testing.T) {
