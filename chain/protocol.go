@@ -94,6 +94,11 @@ type Protocol struct {
 
 	// HasPaymentIdentity allows batch version 2, idempotency keys, checked-through times and generated IDs.
 	HasPaymentIdentity bool
+	// CapsOnlyEpochChanges lets a member change its payment keys and roles without a cap, and makes every rejection of a
+	// fully signed change final.
+	CapsOnlyEpochChanges bool
+	// ReservesRemovedNames admits no name that has accounts, and lets a vote appoint an administrator for them.
+	ReservesRemovedNames bool
 }
 
 var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
@@ -124,6 +129,8 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 			SharesVolumeRate:       isV4,
 
 			DelaysShortenedRetention: isV4,
+
+			CapsOnlyEpochChanges: isV5, ReservesRemovedNames: isV5,
 
 			HasPaymentIdentity: isV5,
 		}

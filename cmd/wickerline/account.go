@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/money"
 )
@@ -71,6 +72,8 @@ type accountView struct {
 	Held          string `json:"held,omitempty"`
 	Available     string `json:"available,omitempty"`
 	RequiresHolds bool   `json:"requires_holds,omitempty"`
+	// IsFrozen means that the owner was removed and has no administrator. Only "account show" sets it.
+	IsFrozen bool `json:"frozen,omitempty"`
 	// IsUnproven is true only on a chain that still runs protocol 1.
 	IsUnproven bool `json:"unproven,omitempty"`
 }
@@ -104,6 +107,16 @@ func newAccountShowCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if !view.IsUnproven {
+			members, err := session.ListMembers(command.Context())
+			if err != nil {
+				return err
+			}
+			if _, isMember := members[chain.GetAccountFirm(view.Account)]; !isMember {
+				view.IsFrozen = true
+				view.Available = "0"
+			}
+		}
 		if options.isJSON {
 			return writeJSON(command.OutOrStdout(), view)
 		}
@@ -114,6 +127,9 @@ func newAccountShowCommand() *cobra.Command {
 		fields := []any{"account", view.Account, "balance", view.Balance + " " + view.Currency}
 		if view.Held != "" {
 			fields = append(fields, "held", view.Held+" "+view.Currency, "available", view.Available+" "+view.Currency)
+		}
+		if view.IsFrozen {
+			fields = append(fields, "frozen", "its owner was removed; a vote can appoint an administrator")
 		}
 		if view.RequiresHolds {
 			fields = append(fields, "receives", "from other firms only through holds")

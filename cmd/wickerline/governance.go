@@ -206,6 +206,9 @@ func newGovernanceCheckCommand() *cobra.Command {
 		if err := warnOfAffectedBalances(command, change, readAccounts); err != nil {
 			command.PrintErrln("warning:", err) // The rest of the check needs neither the token nor release 0.3.0.
 		}
+		if err := checkNames(snapshot.State, change, readAccounts); err != nil {
+			return exitCodeError{fmt.Errorf("the change would be rejected: %w", err), exitNegativeAnswer}
+		}
 		if err := warnOfLostQuorum(command, address, snapshot, change); err != nil {
 			return err
 		}

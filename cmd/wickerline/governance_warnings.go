@@ -15,11 +15,13 @@ import (
 func describeRisk(action governance.Action) string {
 	switch action.Kind {
 	case governance.AdmitFirm, governance.SetIssuer:
-		return fmt.Sprintf("the keys named here get any accounts that a present or removed member named %s has, with "+
-			`their money; "wickerline governance check --home DIRECTORY" lists them`, action.Name)
+		return fmt.Sprintf("the keys named here get the accounts of a present issuer or, before protocol 5, of a "+
+			`removed member named %s; "wickerline governance check --home DIRECTORY" lists them`, action.Name)
+	case governance.AppointAdministrator:
+		return fmt.Sprintf("the keys named here can pay all the money of %s to any account", action.Name)
 	case governance.RemoveFirm, governance.RemoveIssuer:
-		return fmt.Sprintf("any money in the accounts of %[1]s is frozen until a firm of that name is admitted, and "+
-			`then belongs to it; see "wickerline account list %[1]s/", and have them emptied first`, action.Name)
+		return fmt.Sprintf("any money in the accounts of %[1]s is frozen until a vote appoints an administrator; "+
+			`see "wickerline account list %[1]s/", and have them emptied first`, action.Name)
 	case governance.SetPaymentKeys, governance.SetEncryptionKey:
 		return fmt.Sprintf("if this replaces the encryption key of %s (by default its first payment key), "+
 			"keep the old key file in encryption_key_files: only it reads earlier details", action.Name)
@@ -31,7 +33,7 @@ func describeRisk(action governance.Action) string {
 type fundedAccountReader func(member string) (monitor.FundedAccounts, error)
 
 // warnOfAffectedBalances names the first accounts with money of each member that change removes, and of each name that
-// it admits. Accounts belong to a name, so a new member gets those of a removed one.
+// it admits or gives an administrator.
 func warnOfAffectedBalances(
 	command *cobra.Command, change *governance.Change, readAccounts fundedAccountReader,
 ) error {
@@ -39,8 +41,8 @@ func warnOfAffectedBalances(
 		var format string
 		switch action.Kind {
 		case governance.RemoveFirm, governance.RemoveIssuer:
-			format = "warning: this change freezes the money in %d accounts until a firm named %s is admitted\n"
-		case governance.AdmitFirm, governance.SetIssuer:
+			format = "warning: this change freezes the money in %d accounts of %s until a vote appoints an administrator\n"
+		case governance.AdmitFirm, governance.SetIssuer, governance.AppointAdministrator:
 			format = "warning: this change gives the money in %d existing accounts of %s to the keys that it names\n"
 		default:
 			continue
@@ -57,6 +59,20 @@ func warnOfAffectedBalances(
 		}
 	}
 	return nil
+}
+
+// checkNames applies State.CheckNames, unless the accounts cannot be read, which warnOfAffectedBalances reports.
+func checkNames(state *governance.State, change *governance.Change, readAccounts fundedAccountReader) error {
+	isReadable := true
+	err := state.CheckNames(change.Actions, func(name string) bool {
+		funded, err := readAccounts(name)
+		isReadable = isReadable && err == nil
+		return funded.HasAccounts
+	})
+	if !isReadable {
+		return nil
+	}
+	return err
 }
 
 // readFundedAccounts is the fundedAccountReader of a client.

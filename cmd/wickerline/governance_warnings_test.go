@@ -3,6 +3,7 @@ package main
 import (
 	"net/http"
 	"path/filepath"
+	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -15,7 +16,7 @@ import (
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 
-func TestVotersSeeTheBalancesThatAnAdmittedNameInherits(t *testing.T) {
+func TestRemovedFirmsBalancesAreShownFrozenAndPaidOutByAnAdministrator(t *testing.T) {
 	t.Parallel()
 	network := devnettest.Start(t, devnet.Options{})
 	voter := network.Members[0]
@@ -54,20 +55,37 @@ func TestVotersSeeTheBalancesThatAnAdmittedNameInherits(t *testing.T) {
 	}
 	_, err := devnettest.RunCommand(t, "governance", "check", removalPath, "--admin", voter.AdminAddress)
 	require.ErrorContains(t, err, "read the accounts of firm-003: balances require --home")
-	for _, member := range network.Members {
-		keyPath := filepath.Join(member.Directory, home.ConsensusKeyPath)
-		requireCommand(t, "governance", "sign", removalPath, "--key", keyPath)
+	applyVote := func(path string) {
+		for _, member := range network.Members {
+			requireCommand(t, "governance", "sign", path, "--key", filepath.Join(member.Directory, home.ConsensusKeyPath))
+		}
+		requireCommand(t, "governance", "submit", path, "--profile", voter.GetProfilePath())
 	}
-	requireCommand(t, "governance", "submit", removalPath, "--profile", voter.GetProfilePath())
+	showAccount := func() string {
+		return requireCommand(t, "account", "show", "firm-003/EUR", "--profile", voter.GetProfilePath())
+	}
+	require.NotContains(t, showAccount(), "frozen")
+	applyVote(removalPath)
+	require.Contains(t, showAccount(), "frozen")
 
 	admissionPath, output := proposeAdmission("firm-003")
 	require.Contains(t, output, "removed member named firm-003")
-	require.Regexp(t, balance+`(?s:.*)gives the money in \d+ existing accounts of firm-003`, checkChange(admissionPath))
+	require.Regexp(t, balance+`(?s:.*)has the accounts of an earlier member`, checkChange(admissionPath))
 	_, err = devnettest.RunCommand(t, "governance", "submit", admissionPath, "--profile", voter.GetProfilePath())
 	require.ErrorContains(t, err, balance)
 
 	unusedNamePath, _ := proposeAdmission("firm-00")
 	require.NotContains(t, checkChange(unusedNamePath), "accounts of")
+
+	keyPath := filepath.Join(t.TempDir(), "administrator.key")
+	publicKey := regexp.MustCompile(`[0-9a-f]{64}`).FindString(requireCommand(t, "keys", "generate", keyPath))
+	appointmentPath, _ := proposeChange("appoint_administrator", "firm-003", publicKey)
+	require.Regexp(t, `gives the money in \d+ existing accounts of firm-003`, checkChange(appointmentPath))
+	requireCommand(t, "governance", "sign", appointmentPath, "--key", keyPath)
+	applyVote(appointmentPath)
+	requireCommand(t, "transfer", "firm-003/EUR", "firm-000/EUR", "999999.00", "EUR",
+		"--profile", voter.GetProfilePath(), "--signer", "firm-003", "--key", keyPath)
+	require.Regexp(t, `balance:? +1\.00 EUR`, showAccount())
 }
 
 func TestCheckFailsForALatePostponementUnderProtocolV3(t *testing.T) {

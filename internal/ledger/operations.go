@@ -52,7 +52,7 @@ func (r *blockRun) applyAuthorized(signer string, operation *chain.Operation) (r
 		return r.redeemMoney(signer, operation)
 	}
 	r.rules, reason = r.rules.Apply(r.ledger.chainID, operation.Payload, r.state.height, r.timeMs,
-		r.ledger.options.Verifier)
+		r.ledger.options.Verifier, func(name string) bool { return r.accounts.countFirmAccounts(name) > 0 })
 	return reason
 }
 
@@ -75,7 +75,7 @@ func (g *registry) isMember(rules *governance.State, name string) bool {
 	if _, isValidator := g.nextEpoch.FindValidator(name); isValidator && rules == g.governance {
 		return true
 	}
-	return rules.FindIssuer(name) != nil || rules.FindFirm(name) != nil
+	return rules.FindIssuer(name) != nil && !rules.IsAdministered(name) || rules.FindFirm(name) != nil
 }
 
 // findCreditAccount hides the accounts of a removed member, from which money could never leave.

@@ -65,7 +65,8 @@ func (r *blockRun) executeOnce(
 		}
 	} else if record.Reason = r.applyOperation(batch, operation); record.Reason == chain.ReasonNone {
 		record.Outcome = chain.OutcomeSettled
-	} else if record.Reason == chain.ReasonDailyLimitExceeded { // The same ID can settle on another day.
+	} else if record.Reason == chain.ReasonDailyLimitExceeded || record.Reason == chain.ReasonCreatedInFuture {
+		// The same ID can settle later.
 		return chain.Result{Outcome: chain.OutcomeRefused, Reason: record.Reason}
 	} else {
 		record.Outcome = chain.OutcomeRejected

@@ -23,6 +23,7 @@ var actionSyntaxes = [][]string{
 	{governance.SetEncryptionKey, "NAME", "KEY"},
 	{governance.SetIssuer, "DESCRIPTOR_FILE"},
 	{governance.RemoveIssuer, "NAME"},
+	{governance.AppointAdministrator, "NAME", "PUBLIC_KEY,..."},
 	{governance.AdmitObserver, "NAME", "SITE", "KEY"},
 	{governance.RemoveObserver, "NAME"},
 	{governance.AddCurrency, "CODE", "DECIMALS"},

@@ -33,6 +33,8 @@ const (
 	AdmitObserver    = "admit_observer"     // Name, Site, Key.
 	RemoveObserver   = "remove_observer"    // Name.
 	SetQuota         = "set_quota"          // Name, Value (0 removes the setting), and Member unless it is for all.
+
+	AppointAdministrator = "appoint_administrator" // Name (a removed member), PaymentKeys.
 )
 
 // The names that SetParameter accepts.
@@ -113,6 +115,8 @@ var actionRules = map[string]actionRule{
 	AdmitObserver:  {fields: []string{"name", "site", "key"}, isProtocolV2: true, apply: admitObserver},
 	RemoveObserver: {fields: []string{"name"}, isProtocolV2: true, apply: removeObserver},
 	SetQuota:       {fields: []string{"name", "value", "member"}, isProtocolV2: true, apply: setQuota},
+
+	AppointAdministrator: {fields: []string{"name", "payment_keys"}, apply: appointAdministrator},
 }
 
 // validate checks that the action sets exactly its kind's fields, in encodable lengths. The values

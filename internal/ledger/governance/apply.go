@@ -4,25 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/strict"
 )
 
-const (
-	// MaxLifetime is how far after a block's time a change may expire. It bounds the replay records.
-	MaxLifetime = 30 * 24 * time.Hour
-	// An author has at most maxAuthorRecords replay records, each kept for at least minRecordLifetime.
-	// That limits the epochs, which are never pruned, that one firm can create.
-	maxAuthorRecords  = 16
-	minRecordLifetime = 24 * time.Hour
-	// maxAuthorSignatures bounds the signature checks that one member can cause with one change.
-	maxAuthorSignatures = 64
-	// rejectedPrefix precedes the author in the record of a rejected change.
-	rejectedPrefix = "!"
-)
+// maxAuthorSignatures bounds the signature checks that one member can cause with one change.
+const maxAuthorSignatures = 64
 
 // ErrInsufficientApproval is wrapped by the errors for missing and invalid signatures.
 var ErrInsufficientApproval = errors.New("insufficient approval")
@@ -32,12 +20,14 @@ var errInvalidActions = errors.New("invalid actions")
 
 // Apply executes the payload of a chain.KindGovern operation in the block with height and timeMs.
 // It returns the new state and chain.ReasonNone, or the reason for the rejection with s and at most a record of it.
+// chain.ReasonCreatedInFuture is a refusal: the change can apply later. hasAccounts is that of CheckNames.
 func (s *State) Apply(
 	chainID chain.Hash,
 	payload string,
 	height uint64,
 	timeMs int64,
 	verifier chain.Verifier,
+	hasAccounts func(name string) bool,
 ) (*State, chain.Reason) {
 	change, err := DecodePayload(payload)
 	if err != nil {
@@ -48,14 +38,18 @@ func (s *State) Apply(
 		return s, chain.ReasonInsufficientApproval
 	case errors.Is(err, errInvalidActions) && s.Protocol.RecordsRejectedChanges:
 		return s.recordRejection(change, timeMs), chain.ReasonInvalidChange
+	case errors.Is(err, errDistantExpiry) && s.Protocol.CapsOnlyEpochChanges:
+		return s, chain.ReasonCreatedInFuture
 	case err != nil:
 		return s, chain.ReasonInvalidChange
+	case s.CheckNames(change.Actions, hasAccounts) != nil:
+		return s.recordRejection(change, timeMs), chain.ReasonInvalidChange
 	default:
 		return next, chain.ReasonNone
 	}
 }
 
-// ApplyChange is Apply for a change that has passed Validate, with an error that names the cause.
+// ApplyChange is Apply for a change that has passed Validate and CheckNames, with an error that names the cause.
 func (s *State) ApplyChange(
 	chainID chain.Hash,
 	change *Change,
@@ -70,18 +64,21 @@ func (s *State) ApplyChange(
 	if err := s.checkProtocol(change.Actions); err != nil {
 		return nil, err
 	}
-	applied, err := s.recordChange(change, timeMs)
-	if err != nil {
-		return nil, err
+	applied, recordErr := s.recordChange(change, timeMs)
+	// Only a change with every signature gets a record of its rejection.
+	isOverCap := errors.Is(recordErr, errChangeCap) && s.Protocol.CapsOnlyEpochChanges
+	if recordErr != nil && !isOverCap {
+		return nil, recordErr
 	}
-	if err = s.checkSigners(change); err == nil {
+	err := s.checkSigners(change)
+	if err == nil {
 		err = s.verifyConsent(change, verifier)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInsufficientApproval, err)
 	}
 	next, err := s.PreviewActions(change.Actions, height)
-	if err != nil {
+	if err = errors.Join(recordErr, err); err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalidActions, err)
 	}
 	next.applied = applied
@@ -95,35 +92,6 @@ func (s *State) IsAuthorized(change *Change, timeMs int64) bool {
 	}
 	_, err := s.recordChange(change, timeMs)
 	return err == nil
-}
-
-// HasAppliedChange reports whether s has the replay record of an applied change with digest.
-func (s *State) HasAppliedChange(digest chain.Hash) bool {
-	return slices.ContainsFunc(s.applied, func(record appliedChange) bool {
-		return record.digest == digest && !strings.HasPrefix(record.author, rejectedPrefix)
-	})
-}
-
-// recordRejection returns the state in which change can no longer apply. An author has at most maxAuthorRecords such
-// records, apart from those of its applied changes.
-func (s *State) recordRejection(change *Change, timeMs int64) *State {
-	next := *s
-	next.applied = nil
-	rejection := appliedChange{change.ComputeDigest(), rejectedPrefix + change.Author, change.ExpiresAt.UnixMilli()}
-	authorCount := 0
-	for _, record := range s.applied {
-		if record.retainUntilMs >= timeMs {
-			next.applied = append(next.applied, record)
-			if record.author == rejection.author {
-				authorCount++
-			}
-		}
-	}
-	if change.Author != "" && authorCount >= maxAuthorRecords {
-		return s
-	}
-	next.applied = append(next.applied, rejection)
-	return &next
 }
 
 // PreviewActions returns the state that valid actions would produce at height, whoever signs them.
@@ -160,54 +128,14 @@ func (s *State) checkProtocol(actions []Action) error {
 		if actionRules[action.Kind].isProtocolV2 && !s.Protocol.HasMemberSettings {
 			return fmt.Errorf("action %s requires protocol %d", action.Kind, chain.ProtocolV2)
 		}
+		if action.Kind == AppointAdministrator && !s.Protocol.ReservesRemovedNames {
+			return fmt.Errorf("action %s requires protocol %d", action.Kind, chain.ProtocolV5)
+		}
 		if action.Role != nil && action.Role.HasKeyControls() && !s.Protocol.HasKeyControls {
 			return fmt.Errorf("a role with screening_only or daily_amount requires protocol %d", chain.ProtocolV3)
 		}
 	}
 	return nil
-}
-
-// recordChange returns the replay records that follow the change. A record outlives its change's expiry.
-func (s *State) recordChange(change *Change, timeMs int64) ([]appliedChange, error) {
-	digest, expiresAtMs := change.ComputeDigest(), change.ExpiresAt.UnixMilli()
-	if expiresAtMs < timeMs {
-		return nil, fmt.Errorf("change expired at %s", change.ExpiresAt.Format(time.RFC3339))
-	}
-	if expiresAtMs > timeMs+MaxLifetime.Milliseconds() {
-		return nil, fmt.Errorf(
-			"change expires at %s, more than %s from now",
-			change.ExpiresAt.Format(time.RFC3339),
-			MaxLifetime,
-		)
-	}
-	var records []appliedChange
-	authorCount := 0
-	for _, record := range s.applied {
-		if record.digest == digest && strings.HasPrefix(record.author, rejectedPrefix) {
-			return nil, fmt.Errorf("change %s was rejected, which is final; propose it again", digest)
-		}
-		if record.digest == digest {
-			return nil, fmt.Errorf("change %s is already applied", digest)
-		}
-		if record.retainUntilMs >= timeMs {
-			records = append(records, record)
-			if record.author == change.Author {
-				authorCount++
-			}
-		}
-	}
-	if change.Author != "" && authorCount >= maxAuthorRecords {
-		return nil, fmt.Errorf(
-			"%s has %d changes that are unexpired or newer than %s, which is the limit",
-			change.Author,
-			authorCount,
-			minRecordLifetime,
-		)
-	}
-	return append(
-		records,
-		appliedChange{digest, change.Author, max(expiresAtMs, timeMs+minRecordLifetime.Milliseconds())},
-	), nil
 }
 
 // SumApprovals returns the stake whose consensus keys have signed change, and the total stake.

@@ -78,7 +78,8 @@ func signChange(change *Change, keyLabels ...string) *Change {
 // requireReason applies change at now, and checks that state itself is never modified.
 func requireReason(t require.TestingT, expected chain.Reason, state *State, change *Change, now time.Time) *State {
 	before := codec.Encode(state)
-	next, reason := state.Apply(testChainID, change.EncodePayload(), testHeight, now.UnixMilli(), testVerifier)
+	next, reason := state.Apply(testChainID, change.EncodePayload(), testHeight, now.UnixMilli(), testVerifier,
+		hasNoAccounts)
 	require.Equal(t, expected.String(), reason.String())
 	require.Equal(t, before, codec.Encode(state))
 	require.Equal(t, reason != chain.ReasonNone, next == state)
@@ -186,7 +187,8 @@ func TestChangeIsBoundToItsChainAndLifetimeAndAppliesOnce(t *testing.T) {
 	requireReason(t, chain.ReasonInvalidChange, buildState(), change,
 		change.ExpiresAt.Add(-MaxLifetime-time.Millisecond))
 	_, reason := buildState().Apply(chain.Hash{8}, change.EncodePayload(), testHeight, testTime.UnixMilli(),
-		testVerifier)
+		testVerifier,
+		hasNoAccounts)
 	require.Equal(t, chain.ReasonInvalidChange, reason)
 
 	state := requireReason(t, chain.ReasonNone, buildState(), change, change.ExpiresAt.Add(-MaxLifetime))
@@ -287,7 +289,8 @@ func TestAnySequenceOfChangesLeavesAValidState(t *testing.T) {
 				{Kind: ActivateProtocol, Value: number, Height: number},
 			}).Draw(t, "action")
 			state, _ = state.Apply(testChainID, buildChange("", signers, action).EncodePayload(), testHeight,
-				testTime.UnixMilli(), testVerifier)
+				testTime.UnixMilli(), testVerifier,
+				hasNoAccounts)
 			_, err := state.BeginBlock(1<<30).BuildEpoch(1, 1)
 			require.NoError(t, err)
 			restored, err := codec.Decode(codec.Encode(state), ReadState)
@@ -314,7 +317,8 @@ func FuzzApply(f *testing.F) {
 	f.Add([]byte(buildChange("", nil, NewAdmission(buildFirm("e", 1))).EncodePayload()))
 	state := buildState()
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		next, _ := state.Apply(testChainID, string(payload), testHeight, testTime.UnixMilli(), testVerifier)
+		next, _ := state.Apply(testChainID, string(payload), testHeight, testTime.UnixMilli(), testVerifier,
+			hasNoAccounts)
 		require.NoError(t, next.validate())
 		if change, err := DecodePayload(string(payload)); err == nil {
 			require.Equal(t, string(payload), change.EncodePayload())
@@ -346,7 +350,8 @@ func BenchmarkRejectInvalidAction(b *testing.B) {
 		Kind: SetAddress, Name: "f0", PeerAddress: "host",
 	}).EncodePayload()
 	for b.Loop() {
-		_, reason := state.Apply(testChainID, payload, testHeight, testTime.UnixMilli(), testVerifier)
+		_, reason := state.Apply(testChainID, payload, testHeight, testTime.UnixMilli(), testVerifier,
+			hasNoAccounts)
 		require.Equal(b, chain.ReasonInvalidChange, reason)
 	}
 }
@@ -364,3 +369,5 @@ func TestChangeWithADeletedRecordIsRejectedLikeOneThatNeverApplied(t *testing.T)
 	requireReason(t, chain.ReasonInvalidChange, state, change, now)
 	require.False(t, state.HasAppliedChange(change.ComputeDigest()))
 }
+
+func hasNoAccounts(string) bool { return false }

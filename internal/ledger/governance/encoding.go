@@ -16,7 +16,7 @@ func (s *State) EncodeTo(w *codec.Writer) {
 	codec.PutEach(w, s.Firms, func(firm chain.Firm) { putFirm(w, firm) })
 	codec.PutEach(w, s.Issuers, func(issuer chain.Issuer) { putIssuer(w, issuer) })
 	codec.PutList(w, s.Currencies)
-	codec.PutEach(w, s.applied, func(change appliedChange) {
+	codec.PutEach(w, s.applied, func(change replayRecord) {
 		change.digest.EncodeTo(w)
 		w.PutString8(change.author)
 		w.PutInt64(change.retainUntilMs)
@@ -46,8 +46,8 @@ func ReadState(r *codec.Reader) *State {
 		return chain.Issuer{Name: r.ReadString8(), Currencies: readStrings(r), PaymentKeys: readKeys(r)}
 	})
 	s.Currencies = codec.ReadList(r, 2, chain.ReadCurrency)
-	s.applied = codec.ReadList(r, 41, func(r *codec.Reader) appliedChange {
-		return appliedChange{chain.ReadHash(r), r.ReadString8(), r.ReadInt64()}
+	s.applied = codec.ReadList(r, 41, func(r *codec.Reader) replayRecord {
+		return replayRecord{chain.ReadHash(r), r.ReadString8(), r.ReadInt64()}
 	})
 	if err := s.validate(); err != nil {
 		r.Fail("governance state: %v", err)

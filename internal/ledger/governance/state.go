@@ -29,19 +29,12 @@ type State struct {
 	Declarations []Declaration
 	Observers    []Observer
 
-	applied     []appliedChange
+	applied     replayRecords
 	keys        keySettings
 	paymentKeys map[string][]chain.PublicKey // Derived from Firms and Issuers.
 	limits      map[string]*quota.Limits     // Derived from Quotas.
 	// hasVolumeRate holds the Member of each setting of quota.VolumeRate in Quotas.
 	hasVolumeRate map[string]bool
-}
-
-// appliedChange prevents the replay of a change and counts toward its author's rate limit.
-type appliedChange struct {
-	digest        chain.Hash
-	author        string
-	retainUntilMs int64
 }
 
 // NewState returns the state of a valid genesis.
@@ -144,7 +137,7 @@ func (s *State) MatchesEpoch(epoch *chain.Epoch) bool {
 func (s *State) validate() error {
 	genesis := chain.Genesis{
 		Version: chain.FormatVersion, Name: "state", PipelineDepth: s.PipelineDepth, Parameters: s.Parameters,
-		Sites: s.Sites, Currencies: s.Currencies, Firms: s.Firms, Issuers: s.Issuers,
+		Sites: s.Sites, Currencies: s.Currencies, Firms: s.Firms, Issuers: s.listIssuersForValidation(),
 	}
 	if err := genesis.ValidateState(); err != nil {
 		return err

@@ -20,6 +20,8 @@ const (
 type FundedAccounts struct {
 	Count         int             `json:"count"`
 	FirstAccounts []FundedAccount `json:"first_accounts"`
+	// HasAccounts means that the name has an open account, with or without money.
+	HasAccounts bool `json:"has_accounts"`
 }
 
 // FundedAccount is an account with its balance in decimal form.
@@ -45,6 +47,7 @@ func (m *Monitor) serveFundedAccounts(w http.ResponseWriter, request *http.Reque
 		if len(page) == 0 {
 			break
 		}
+		funded.HasAccounts = true
 		state, _ := m.sources.GetGovernance() // It follows the page, so it has the currencies of those accounts.
 		for _, account := range page {
 			if account.Balance != 0 {

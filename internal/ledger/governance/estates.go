@@ -1,0 +1,54 @@
+package governance
+
+import (
+	"fmt"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+// Accounts belong to a name, so from protocol 5 on a name that has accounts is never admitted again. A vote appoints an
+// administrator for them instead, which State holds as an issuer without currencies. See journal/estates.md.
+
+// IsAdministered reports whether name is a removed member with an administrator. Its accounts pay, but receive nothing.
+func (s *State) IsAdministered(name string) bool {
+	issuer := s.FindIssuer(name)
+	return issuer != nil && len(issuer.Currencies) == 0
+}
+
+func appointAdministrator(s *State, a *Action, height uint64) error {
+	if s.FindFirm(a.Name) != nil || s.FindIssuer(a.Name) != nil && !s.IsAdministered(a.Name) {
+		return fmt.Errorf("%q is a member; remove it first", a.Name)
+	}
+	return setIssuer(s, a, height)
+}
+
+// CheckNames returns an error if actions admit a name that has accounts, open or closed, or appoint an administrator
+// for one that has none.
+func (s *State) CheckNames(actions []Action, hasAccounts func(name string) bool) error {
+	if !s.Protocol.ReservesRemovedNames {
+		return nil
+	}
+	for _, action := range actions {
+		name := action.Name
+		isNewIssuer := action.Kind == SetIssuer && (s.FindIssuer(name) == nil || s.IsAdministered(name))
+		if (action.Kind == AdmitFirm || isNewIssuer) && hasAccounts(name) {
+			return fmt.Errorf("action %s: the name %q has the accounts of an earlier member; choose another name, and "+
+				"have their money paid out after %s", action.Kind, name, AppointAdministrator)
+		}
+		if action.Kind == AppointAdministrator && !hasAccounts(name) {
+			return fmt.Errorf("action %s: %q has no accounts", action.Kind, name)
+		}
+	}
+	return nil
+}
+
+// listIssuersForValidation gives each administrator a currency, as the rules of a genesis file require of an issuer.
+func (s *State) listIssuersForValidation() (issuers []chain.Issuer) {
+	for _, issuer := range s.Issuers {
+		if len(issuer.Currencies) == 0 && len(s.Currencies) > 0 && s.Protocol.ReservesRemovedNames {
+			issuer.Currencies = []string{s.Currencies[0].Code}
+		}
+		issuers = append(issuers, issuer)
+	}
+	return issuers
+}
