@@ -175,13 +175,14 @@ func (s *clientSession) findGroupSettlement(
 	ctx context.Context, group client.PreparedOperation, lastHeight uint64,
 ) (receipt *client.Receipt, err error) {
 	operation := group.Operation
-	isGroupEntry := func(entry client.Entry) bool {
-		return entry.GroupSigner == group.Submitter && entry.GroupID == operation.ID
+	isSettlement := func(candidate *client.Receipt) bool {
+		return candidate.Result.IsApplied() &&
+			candidate.Operation.ComputeDigest(candidate.Signer) == operation.ComputeDigest(group.Submitter)
 	}
 	// A receipt saves reading the blocks. Any other answer, such as "pending", is one validator's unproven statement.
 	key := client.LookupKey{Signer: group.Submitter, ID: operation.ID, CreatedAtMs: operation.CreatedAtMs}
 	status, err := s.GetOperationStatus(ctx, key)
-	if err == nil && slices.ContainsFunc(client.DecryptEntries(status, s.profile.Signer, nil), isGroupEntry) {
+	if err == nil && isSettlement(status) {
 		return status, nil
 	}
 	startHeight, err := findFirstHeightAt(ctx, s.Client, operation.CreatedAtMs-ledger.MaxClockSkewMs, lastHeight)
@@ -194,6 +195,9 @@ func (s *clientSession) findGroupSettlement(
 	}
 	err = s.ReadBlocks(ctx, startHeight, expiryHeight-1, func(block *client.CommittedBlock) error {
 		entries := client.ListEntries(block, s.profile.Signer)
+		isGroupEntry := func(entry client.Entry) bool {
+			return entry.GroupID == operation.ID && isSettlement(block.BuildReceipt(entry.Cursor.Index))
+		}
 		if index := slices.IndexFunc(entries, isGroupEntry); index >= 0 {
 			receipt = block.BuildReceipt(entries[index].Cursor.Index)
 		}

@@ -302,6 +302,8 @@ func (r *blockRun) executeBatch(batch *chain.Batch) {
 			result.Reason = chain.ReasonCreatedInFuture
 		case identityRefusal != chain.ReasonNone:
 			result.Reason = identityRefusal
+		case operation.Kind == chain.KindWithdraw:
+			result = executeWithdraw(r, batch.Signer, operation, buffers.contents[len(r.Results)])
 		case operation.Kind == chain.KindCancel && r.protocol.SeparatesGroupIDs && !batch.IsVersion2:
 			result = executeCancel(r, batch, operation, buffers.contents[len(r.Results)])
 		default:

@@ -107,13 +107,13 @@ func isGroupWithdrawn(r *blockRun, submitter string, group *chain.Operation, par
 		}
 		_, hasCancelledDigest := records[keysPerParty*index+1]
 		_, hasCancelledDate := records[keysPerParty*index+2]
-		isUnlimited := !hasLimits && ownRecords[index].Outcome == chain.OutcomeCancelled // From before protocol 4.
+		isUnlimited := !hasLimits && isInheritedCancel(ownRecords[index]) // From before protocol 4.
 		if hasCancelledDigest || hasCancelledDate || isUnlimited || group.CreatedAtMs <= limitMs ||
 			party.isPayer && mayHideCancel(r, ownRecords[index], group) {
 			return true
 		}
 	}
-	return false
+	return isWithdrawnBySubmitter(r, submitter, withdrawalID)
 }
 
 // recordSettledGroup makes group visible to the cancels of parties.
@@ -167,7 +167,8 @@ func executeCancel(
 func recordWithdrawal(r *blockRun, signer string, cancel *chain.Operation, previousOutcome chain.Outcome) {
 	key := computePartyKey(withdrawalRecord, signer, cancel.ID)
 	previous, hasLimits := r.findRecords(cancelLog, []idindex.Key{key})[0]
-	if !hasLimits && previousOutcome == chain.OutcomeCancelled {
+	if !hasLimits && previousOutcome == chain.OutcomeCancelled &&
+		(!r.protocol.HasPaymentIdentity || isInheritedCancel(findPartyIDs(r, []groupParty{{name: signer}}, cancel.ID)[0])) {
 		return // A cancel from before protocol 4 covers every group.
 	}
 	payeeLimitMs, payerLimitMs := decodePartyRecord(previous)

@@ -177,7 +177,7 @@ func TestRestrictedKeyCannotEndScreeningByReopeningTheAccount(t *testing.T) {
 }
 
 func TestReadmittedFirmDoesNotInheritTheEncryptionKey(t *testing.T) {
-	h := newSmallHarness(t, Options{})
+	h := newSmallHarnessAt(t, chain.ProtocolV4)
 	oldKey, newKey := ledgertest.DeriveKey("old"), ledgertest.DeriveKey("new")
 	publish := governance.Action{Kind: governance.SetEncryptionKey, Name: firmB, Key: oldKey.GetPublicKey()}
 	h.requireReason(chain.ReasonNone, firmA, h.buildGovernance("publish", []*chain.PrivateKey{oldKey}, publish))

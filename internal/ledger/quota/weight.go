@@ -35,6 +35,10 @@ func ComputeCost(batch *chain.Batch) (cost Cost, operationCount int) {
 		case chain.KindCancel:
 			cost[Cancels] += int64(1 + operation.Keys.CountKeys())
 			operationCount += operation.Keys.CountKeys()
+		case chain.KindWithdraw: // Its legs keep it from being paid by Cancels alone, which counts no bytes.
+			_, group := operation.GetWithdrawnGroup()
+			cost[Cancels]++
+			operationCount += group.CountLegs()
 		case chain.KindGovern:
 			changeCount++
 			cost[Governance] += changeWeight + int64(len(operation.Payload))
