@@ -26,15 +26,14 @@ func checkIdentity(r *blockRun, batch *chain.Batch, operation *chain.Operation) 
 	if !r.protocol.HasPaymentIdentity {
 		return chain.ReasonNone
 	}
-	if hasIDTimeMismatch(operation) {
+	legs := operation.ListLegs()
+	if hasIDTimeMismatch(operation) ||
+		slices.ContainsFunc(legs, func(leg chain.Operation) bool { return hasIDTimeMismatch(&leg) }) {
 		return chain.ReasonIDTimeMismatch
 	}
 	hasOwnKeys := operation.HasKeys()
-	legs := operation.ListLegs()
 	for index := range legs {
 		switch leg := &legs[index]; {
-		case hasIDTimeMismatch(leg):
-			return chain.ReasonIDTimeMismatch
 		case !leg.HasKeys():
 		case leg.GetPayer() == batch.Signer:
 			hasOwnKeys = true

@@ -37,6 +37,8 @@ type generator struct {
 	isPlain bool
 	// hasPreconditions gives some payments a precondition.
 	hasPreconditions bool
+	// hasIdentifiers adds keys, generated IDs and batches of version 2.
+	hasIdentifiers bool
 }
 
 var modelSigners = []string{firmA, firmB, ledgertest.Issuer}
@@ -70,7 +72,7 @@ func (g *generator) buildOperation(signer string, timeMs int64) chain.Operation 
 		// Other content keeps the original's creation time, so that the model need not forget IDs.
 		original := pickElement(g.random, sent[max(0, len(sent)-80):]...)
 		operation.ID, operation.CreatedAtMs = original.ID, original.CreatedAtMs
-		return pickElement(g.random, original, operation)
+		return pickElement(g.random, original, g.addRandomIdentifiers(signer, operation))
 	}
 	if !g.isPlain && g.random.IntN(40) == 0 { // A withdrawal from the next group.
 		return chain.Operation{Kind: chain.KindCancel, ID: fmt.Sprint("group-", g.groupCount+1), CreatedAtMs: timeMs}
@@ -81,6 +83,7 @@ func (g *generator) buildOperation(signer string, timeMs int64) chain.Operation 
 			CreatedAtMs: g.groupCreatedAtMs - pickElement[int64](g.random, 0, 1, MaxClockSkewMs+1),
 		}
 	}
+	operation = g.addRandomIdentifiers(signer, operation)
 	if !g.isPlain && g.random.IntN(3) > 0 {
 		operation = g.buildPaymentOperation(signer, operation)
 	}
@@ -101,7 +104,7 @@ func (g *generator) buildInput(height uint64, timeMs int64) Input {
 				g.addRandomPrecondition(signer, &operations[index], height)
 			}
 		}
-		batch := buildBatch(signer, operations...)
+		batch := g.selectBatchVersion(buildBatch(signer, operations...), timeMs)
 		batch.DeadlineMs = timeMs - int64(g.random.IntN(20)/19)
 		if !g.isPlain {
 			batch.Key = testKeys[signer][g.pickKeyIndex(signer)].GetPublicKey()
@@ -267,6 +270,14 @@ func TestPaymentsMatchModelAcrossBranchesAndCrashes(t *testing.T) {
 			"group withdrawn", "cancel conflict", "cancel settled", "transfer precondition_failed",
 		}))
 	})
+	t.Run("protocol 5", func(t *testing.T) {
+		t.Parallel()
+		checkAgainstModel(t, chain.ProtocolV5, false, slices.Concat(expectedResults, []string{
+			"hold hold_opened", "cancel hold_opened", "transfer duplicate", "hold duplicate", "cancel duplicate",
+			"group leg_id_used", "transfer history_not_checked", "group history_not_checked",
+			"transfer id_time_mismatch", "declare_identifiers settled",
+		}))
+	})
 }
 
 func checkAgainstModel(t *testing.T, protocolVersion uint32, isPlain bool, expectedResults []string) {
@@ -285,7 +296,9 @@ func checkAgainstModel(t *testing.T, protocolVersion uint32, isPlain bool, expec
 			seenResults: seenResults,
 		}
 		m.generator.chainID, m.generator.isPlain = m.chainID, isPlain
-		m.generator.hasPreconditions = !isPlain && genesis.Parameters.GetProtocol().HasPreconditions
+		m.generator.hasIdentifiers = genesis.Parameters.GetProtocol().HasPaymentIdentity
+		m.generator.hasPreconditions = !isPlain && genesis.Parameters.GetProtocol().HasPreconditions &&
+			!m.generator.hasIdentifiers
 		m.generator.cancelsGroups = !isPlain && genesis.Parameters.GetProtocol().SeparatesGroupIDs
 		m.registerTestKeys()
 		m.committed = &branchNode{input: m.blocks[0].input, model: ledgermodel.New(genesis, new(chain.Ed25519Verifier))}

@@ -106,7 +106,7 @@ func (g *generator) pickPayment(payee string, kinds ...chain.Kind) (payment chai
 func (g *generator) buildLikelyTransfer(payer string, base chain.Operation) chain.Operation {
 	pickAccount := func(owner string) string { return fmt.Sprintf("%s/account-%d", owner, g.random.IntN(2)) }
 	return chain.Operation{
-		Kind: chain.KindTransfer, ID: base.ID, CreatedAtMs: base.CreatedAtMs, Currency: "EUR",
+		Kind: chain.KindTransfer, ID: base.ID, Keys: base.Keys, CreatedAtMs: base.CreatedAtMs, Currency: "EUR",
 		Debit: pickAccount(payer), Credit: pickAccount(pickElement(g.random, firmA, firmB)),
 		Amount: pickElement[int64](g.random, 1, 7, 20, ledgertest.OpeningBalance/2),
 	}
@@ -153,6 +153,9 @@ func (g *generator) buildGroup(base chain.Operation, expiresAtMs int64) chain.Op
 		payer := pickElement(g.random, firmA, firmB)
 		leg := g.buildLikelyTransfer(payer,
 			chain.Operation{ID: fmt.Sprint("leg-", len(g.sent[payer])), CreatedAtMs: base.CreatedAtMs})
+		if len(legs) == 0 { // The legs of one group must not share a key.
+			leg = g.addRandomIdentifiers(payer, leg)
+		}
 		g.sent[payer], g.payments, legs = append(g.sent[payer], leg), append(g.payments, leg), append(legs, leg)
 	}
 	if used, found := g.pickPayment(firmA, chain.KindTransfer); found && g.random.IntN(4) == 0 {

@@ -65,6 +65,13 @@ type Model struct {
 	// timedCancels and foreignGroups are in order of execution.
 	timedCancels  []timedCancel
 	foreignGroups []foreignGroup
+	// bindings holds the original of each used identifier that is not the ID of an operation in Records.
+	bindings map[ID]Record
+	// recordedKinds holds the kinds of the operations under protocol 5.
+	recordedKinds map[chain.Position]chain.Kind
+	declarations  map[string]chain.Declaration
+	// identityActivationMs is the time of the first block of protocol 5, or 0 if the chain started on it.
+	identityActivationMs int64
 	// blockTimes holds the block time by height.
 	blockTimes map[uint64]int64
 	// rejectedChangeBytes holds each signer's total in the current block.
@@ -79,7 +86,8 @@ func New(genesis *chain.Genesis, verifier chain.Verifier) *Model {
 		openHolds: map[chain.Operation]bool{}, payments: map[chain.Operation]payment{},
 		holdEnds: map[chain.Operation]holdEnd{}, dailyTotals: map[dailyKey]int64{},
 		aliasUses: map[alias]aliasUse{}, blockTimes: map[uint64]int64{},
-		ProtocolVersion: genesis.Parameters.ProtocolVersion,
+		bindings: map[ID]Record{}, recordedKinds: map[chain.Position]chain.Kind{},
+		declarations: map[string]chain.Declaration{}, ProtocolVersion: genesis.Parameters.ProtocolVersion,
 	}
 	for _, account := range genesis.Accounts {
 		m.Accounts[account.Account] = Account{Currency: account.Currency, Balance: account.Balance}
@@ -110,6 +118,9 @@ func (m *Model) Clone() *Model {
 	clone.timedCancels = slices.Clip(m.timedCancels)
 	clone.foreignGroups = slices.Clip(m.foreignGroups)
 	clone.blockTimes = maps.Clone(m.blockTimes)
+	clone.bindings = maps.Clone(m.bindings)
+	clone.recordedKinds = maps.Clone(m.recordedKinds)
+	clone.declarations = maps.Clone(m.declarations)
 	return &clone
 }
 
@@ -122,6 +133,9 @@ func (m *Model) ExecuteBlock(
 	m.blockTimes[height] = timeMs
 	if m.previousVersion == chain.ProtocolV3 && m.ProtocolVersion >= chain.ProtocolV4 {
 		m.activationHeight = height
+	}
+	if m.previousVersion != 0 && m.previousVersion < chain.ProtocolV5 && m.ProtocolVersion >= chain.ProtocolV5 {
+		m.identityActivationMs = timeMs
 	}
 	m.previousVersion = m.ProtocolVersion
 	m.rejectedChangeBytes = map[string]int{}
@@ -153,7 +167,11 @@ func (m *Model) executeOperation(
 	operation := approved.GetContent()
 	id := ID{batch.Signer, approved.ID}
 	original, isConsumed := m.Records[id]
+	if !isConsumed {
+		original, _, isConsumed = m.findEarlierUse(batch.Signer, operation)
+	}
 	hasNoExecution := !isConsumed || original.Operation.Kind == chain.KindCancel
+	identityRefusal := m.findIdentityRefusal(batch, approved)
 	result := chain.Result{Outcome: chain.OutcomeRefused}
 	switch isCancel := operation.Kind == chain.KindCancel; {
 	case !m.canSign(batch.Signer, batch.Key):
@@ -166,6 +184,8 @@ func (m *Model) executeOperation(
 		result.Reason = chain.ReasonCreatedTooLongAgo
 	case operation.CreatedAtMs > m.timeMs+maxClockSkewMs:
 		result.Reason = chain.ReasonCreatedInFuture
+	case identityRefusal != chain.ReasonNone:
+		result.Reason = identityRefusal
 	case hasNoExecution && m.violatesPrecondition(batch.Signer, approved),
 		hasNoExecution && actualReason == chain.ReasonPreconditionFailed && m.mayBeUndecidable(approved):
 		result.Reason = chain.ReasonPreconditionFailed
@@ -199,13 +219,19 @@ func (m *Model) executeOperation(
 	record := Record{Operation: operation, Result: result, Position: position, version: m.ProtocolVersion}
 	consumesID := !isConsumed && result.Outcome != chain.OutcomeRefused
 	if operation.Kind == chain.KindCancel && result.Outcome != chain.OutcomeRefused &&
-		m.ProtocolVersion >= chain.ProtocolV4 {
+		m.ProtocolVersion >= chain.ProtocolV4 && !batch.IsVersion2 {
 		var isOwn bool
 		result, isOwn = m.applyCancelToGroups(id, operation.CreatedAtMs, result)
 		consumesID = consumesID && isOwn
 	}
+	if batch.IsVersion2 {
+		result = m.convertToVersion2(batch, operation, result)
+	}
 	if consumesID {
 		m.Records[id] = record
+	}
+	if m.ProtocolVersion >= chain.ProtocolV5 && result.Outcome != chain.OutcomeRefused {
+		m.recordIdentifiers(batch.Signer, operation, position)
 	}
 	return result
 }
@@ -233,6 +259,8 @@ func (m *Model) applyAuthorized(
 	batch *chain.Batch, o chain.Operation, keys signingKeys, position chain.Position,
 ) chain.Reason {
 	switch o.Kind {
+	case chain.KindDeclareIdentifiers:
+		return m.applyDeclaration(batch.Signer, o)
 	case chain.KindOpenAccount:
 		return m.openAccount(batch.Signer, o)
 	case chain.KindCloseAccount, chain.KindRequireHolds, chain.KindAllowTransfers:

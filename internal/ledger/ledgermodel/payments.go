@@ -220,7 +220,7 @@ func (m *Model) applyFinalGroup(batch *chain.Batch, group chain.Operation, posit
 		return chain.ReasonLegTooOld
 	}
 	for _, leg := range legs {
-		if _, isConsumed := m.Records[ID{leg.GetPayer(), leg.ID}]; isConsumed {
+		if _, _, isConsumed := m.findEarlierUse(leg.GetPayer(), leg); isConsumed {
 			return chain.ReasonLegIDUsed
 		}
 	}

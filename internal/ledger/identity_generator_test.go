@@ -1,0 +1,55 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+// addRandomIdentifiers may give signer's new operation a generated ID and keys. Identifiers collide only among
+// operations with one creation time, so that the model need not forget them.
+func (g *generator) addRandomIdentifiers(signer string, operation chain.Operation) chain.Operation {
+	if !g.hasIdentifiers {
+		return operation
+	}
+	if g.random.IntN(5) == 0 {
+		var entropy [10]byte
+		binary.BigEndian.PutUint64(entropy[:], g.random.Uint64())
+		operation.ID = chain.FormatGeneratedID(operation.CreatedAtMs+int64(g.random.IntN(8)/7), entropy)
+	}
+	keyed := operation
+	for index := range g.random.IntN(1 + chain.MaxIdempotencyKeys) {
+		keyed.Keys[index] = fmt.Sprint("key-", operation.CreatedAtMs, "-", g.random.IntN(6))
+		if sent := g.sent[signer]; len(sent) > 0 && g.random.IntN(4) == 0 {
+			if other := pickElement(g.random, operation, sent[len(sent)-1]); other.CreatedAtMs == operation.CreatedAtMs {
+				keyed.Keys[index] = other.ID
+			}
+		}
+	}
+	if keyed.Validate() != nil {
+		return operation
+	}
+	return keyed
+}
+
+// selectBatchVersion returns batch, or the same operations in a batch of version 2, sometimes with a declaration.
+func (g *generator) selectBatchVersion(batch *chain.Batch, timeMs int64) *chain.Batch {
+	isVersion2 := g.hasIdentifiers && g.random.IntN(2) == 0
+	for index := range batch.Operations {
+		isVersion2 = isVersion2 || batch.Operations[index].RequiresProtocolV5()
+	}
+	if !isVersion2 {
+		return batch
+	}
+	operations := batch.Operations
+	for index := range operations {
+		operations[index].CheckedThroughMs = pickElement(g.random, timeMs, timeMs, timeMs, timeMs, timeMs, timeMs-1,
+			timeMs-modelRetentionMs, timeMs-modelRetentionMs-1, 0)
+	}
+	if g.random.IntN(10) == 0 {
+		rules := pickElement(g.random, 0, chain.TxIDMayRepeat)
+		operations = append(operations, mustBuild(chain.BuildDeclaration(fmt.Sprint(g.random.Uint64()), timeMs, rules)))
+	}
+	return buildBatchV2(batch.Signer, operations...)
+}

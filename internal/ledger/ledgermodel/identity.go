@@ -1,0 +1,124 @@
+package ledgermodel
+
+import (
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+var generatedIDPattern = regexp.MustCompile(`^wl\.([0-9a-f]{12})\.[0-9a-f]{19}$`)
+
+var paymentAndCancelKinds = []chain.Kind{
+	chain.KindTransfer, chain.KindHold, chain.KindReturn, chain.KindIssue, chain.KindRedeem, chain.KindGroup,
+	chain.KindCancel,
+}
+
+// findIdentityRefusal returns the reason for which protocol 5 refuses the identifiers of o.
+func (m *Model) findIdentityRefusal(batch *chain.Batch, o chain.Operation) chain.Reason {
+	if m.ProtocolVersion < chain.ProtocolV5 {
+		return chain.ReasonNone
+	}
+	reason := chain.ReasonNone
+	for index, part := range append([]chain.Operation{o}, o.ListLegs()...) {
+		match := generatedIDPattern.FindStringSubmatch(part.ID)
+		if match != nil {
+			if timeMs, _ := strconv.ParseInt(match[1], 16, 64); timeMs != part.CreatedAtMs {
+				return chain.ReasonIDTimeMismatch
+			}
+		}
+		owner := batch.Signer
+		checkedThroughMs := o.CheckedThroughMs
+		if index > 0 && part.GetPayer() != batch.Signer {
+			owner = part.GetPayer()
+			checkedThroughMs = o.CreatedAtMs
+		}
+		keyMemoryStartMs := max(m.getHorizonMs(), m.identityActivationMs, m.declarations[owner].TimeMs)
+		isUnchecked := match == nil && checkedThroughMs < m.getHorizonMs() ||
+			part.Keys[0] != "" && checkedThroughMs < keyMemoryStartMs
+		if isUnchecked && batch.IsVersion2 && slices.Contains(paymentAndCancelKinds, o.Kind) {
+			reason = chain.ReasonHistoryNotChecked
+		}
+	}
+	return reason
+}
+
+// findOriginal returns the record of the operation whose outcome an ID or a key has.
+func (m *Model) findOriginal(id ID) (original Record, isUsed bool) {
+	if original, isUsed = m.Records[id]; !isUsed {
+		original, isUsed = m.bindings[id]
+	}
+	return original, isUsed
+}
+
+// findEarlierUse returns the first original of the identifiers of payer's o that has paid or is held, or else the first.
+func (m *Model) findEarlierUse(payer string, o chain.Operation) (earlier Record, matchIndex int, isUsed bool) {
+	for index, identifier := range []string{o.ID, o.Keys[0], o.Keys[1]} {
+		original, found := m.findOriginal(ID{payer, identifier})
+		if original.Result.Outcome == chain.OutcomeSettled {
+			return original, index, true
+		}
+		if found && !isUsed {
+			earlier, matchIndex, isUsed = original, index, true
+		}
+	}
+	return earlier, matchIndex, isUsed
+}
+
+// bindUnusedIdentifiers gives each unused identifier of payer's o the outcome of its earlier use, which may be o itself.
+func (m *Model) bindUnusedIdentifiers(payer string, o chain.Operation) {
+	original, _, hasOriginal := m.findEarlierUse(payer, o)
+	for _, identifier := range o.ListIdentifiers() {
+		if _, isUsed := m.findOriginal(ID{payer, identifier}); hasOriginal && !isUsed {
+			m.bindings[ID{payer, identifier}] = original
+		}
+	}
+}
+
+// recordIdentifiers binds the identifiers of an operation that was not refused, and of the legs that it has consumed.
+func (m *Model) recordIdentifiers(signer string, o chain.Operation, position chain.Position) {
+	m.recordedKinds[position] = o.Kind
+	m.bindUnusedIdentifiers(signer, o)
+	for _, leg := range o.ListLegs() {
+		if m.Records[ID{leg.GetPayer(), leg.ID}].Position == position {
+			m.bindUnusedIdentifiers(leg.GetPayer(), leg)
+		}
+	}
+}
+
+// convertToVersion2 adds to the result of o what a batch of version 2 reports, before o's identifiers are recorded.
+func (m *Model) convertToVersion2(batch *chain.Batch, o chain.Operation, result chain.Result) chain.Result {
+	kind := o.Kind
+	if result.Outcome == chain.OutcomeRefused {
+		result.RefusedBatch = chain.BatchReference(batch.ID[:])
+	}
+	if result.IsRepeat() {
+		original, hasOwnOutcome := m.Records[ID{batch.Signer, o.ID}]
+		if !hasOwnOutcome {
+			var matchIndex int
+			original, matchIndex, _ = m.findEarlierUse(batch.Signer, o)
+			result.Outcome = chain.OutcomeDuplicate
+			result.Reason = original.Result.Reason
+			result.MatchIndex = uint8(matchIndex)
+		}
+		if recordedKind := m.recordedKinds[original.Position]; recordedKind != 0 || original.Operation != o {
+			kind = recordedKind
+		}
+		result.OriginalKind = kind
+		result.OriginalOutcome = original.Result.Outcome
+	}
+	for _, outcome := range []*chain.Outcome{&result.Outcome, &result.OriginalOutcome} {
+		if kind == chain.KindHold && *outcome == chain.OutcomeSettled {
+			*outcome = chain.OutcomeHoldOpened
+		}
+	}
+	return result
+}
+
+func (m *Model) applyDeclaration(signer string, o chain.Operation) chain.Reason {
+	if m.declarations[signer].Rules != o.GetDeclaredRules() {
+		m.declarations[signer] = chain.Declaration{Rules: o.GetDeclaredRules(), TimeMs: m.timeMs}
+	}
+	return chain.ReasonNone
+}
