@@ -132,7 +132,7 @@ func TestBatchOfVersion1HasNoFormOfProtocol5(t *testing.T) {
 }
 
 func TestInvalidKeysAreRefused(t *testing.T) {
-	for _, keys := range [][]string{{"", "second"}, {"same", "same"}, {"\n"}, {chain.GenerateID(1)}} {
+	for _, keys := range [][]string{{"", "second"}, {"same", "same"}, {"\n"}, {chain.FormatGeneratedID(1, [10]byte{})}} {
 		transfer := buildKeyedTransfer("id", keys...)
 		require.ErrorContains(t, transfer.Validate(), "idempotency key")
 	}

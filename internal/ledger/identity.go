@@ -9,7 +9,7 @@ import (
 
 // An operation's identifiers are its ID and its idempotency keys. The record of an ID that has executed holds that
 // operation's outcome. Every other used identifier has a binding: a record that repeats the outcome of its original.
-// See journal/payment-identity.md.
+// See journal/idempotency-keys.md.
 
 func recordIdentityActivation(r *blockRun) {
 	r.records.put(chain.IdentityActivationHeightKey, chain.EncodeRecordInteger(int64(r.state.height)))
