@@ -1,0 +1,169 @@
+package identity
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
+)
+
+// A lookup key is the hashed form of an identifier, under which the firm's index lists its uses. The lookup key of a
+// TxId or an EndToEndId is also its idempotency key.
+const (
+	keyPrefix = "key-"
+	// linkPrefix replaces keyPrefix in a link key, which names a lookup key to the index without consuming it.
+	linkPrefix = "ref-"
+)
+
+// References holds what a payment states that can identify it. A placeholder counts as absent.
+type References struct {
+	// ID is a CSV id, an RtrId, a derived return ID or the ID of an operation. It is unique under every declaration.
+	ID                              string
+	UETR, TransactionID, EndToEndID string
+	// SettlementDate has no zone.
+	SettlementDate string
+}
+
+// ReadReferences returns the references of a payment with id and details, which may be nil. An id that repeats a
+// reference in details, or is derived from one, is no reference of its own.
+func ReadReferences(id string, details *chain.Details) References {
+	getReference := func(path string) string {
+		if text := details.GetText(path); strings.Trim(text, "0") != "" && !iso20022.IsPlaceholder(text) {
+			return text
+		}
+		return ""
+	}
+	date := details.GetText("IntrBkSttlmDt")
+	r := References{
+		UETR:           strings.ToLower(getReference("PmtId/UETR")),
+		TransactionID:  getReference("PmtId/TxId"),
+		EndToEndID:     getReference("PmtId/EndToEndId"),
+		SettlementDate: date[:min(len(date), len(time.DateOnly))],
+	}
+	switch normalized, isUETR := NormalizeIdentifier(id); {
+	case normalized == r.UETR || id == r.TransactionID:
+	case isKey(id, keyPrefix) && (r.TransactionID != "" || r.EndToEndID != ""):
+	default:
+		r.ID = id
+		if isUETR {
+			r.UETR = cmp.Or(r.UETR, normalized)
+		}
+	}
+	return r
+}
+
+func isKey(identifier, prefix string) bool {
+	return len(identifier) == len(prefix)+2*chain.IDKeyBytes && strings.HasPrefix(identifier, prefix)
+}
+
+// IsLinkKey reports whether identifier is a result of ConvertToLinkKey.
+func IsLinkKey(identifier string) bool { return isKey(identifier, linkPrefix) }
+
+// ConvertToLinkKey returns the ID that has lookupKey as its lookup key, and that no payment needs.
+func ConvertToLinkKey(lookupKey string) string { return linkPrefix + lookupKey[len(keyPrefix):] }
+
+// Scheme derives a firm's keys. It is the only code that does.
+type Scheme struct {
+	Firm        string
+	Declaration chain.Declaration
+}
+
+// DeriveLookupKey returns the lookup key of an ID, an idempotency key, a UETR or a TxId.
+func (s Scheme) DeriveLookupKey(identifier string) string {
+	if isKey(identifier, keyPrefix) {
+		return identifier
+	} else if IsLinkKey(identifier) {
+		return keyPrefix + identifier[len(linkPrefix):]
+	}
+	normalized, _ := NormalizeIdentifier(identifier)
+	return chain.DeriveKey(s.Firm, normalized)
+}
+
+func (s Scheme) deriveDatedKey(r References) string {
+	return chain.DeriveKey(s.Firm, r.TransactionID+"\x00"+r.SettlementDate)
+}
+
+func (s Scheme) deriveEndToEndKey(r References) string {
+	return chain.DeriveKey(s.Firm, "\x00"+r.EndToEndID)
+}
+
+func appendDistinct(keys []string, key string) []string {
+	if slices.Contains(keys, key) {
+		return keys
+	}
+	return append(keys, key)
+}
+
+// ListLookupKeys returns the lookup keys of identifiers, without repeats.
+func (s Scheme) ListLookupKeys(identifiers ...string) (keys []string) {
+	for _, identifier := range identifiers {
+		if identifier != "" {
+			keys = appendDistinct(keys, s.DeriveLookupKey(identifier))
+		}
+	}
+	return keys
+}
+
+// ListPossibleKeys returns the lookup key of every identifier that any declaration selects from r.
+func (s Scheme) ListPossibleKeys(r References) []string {
+	keys := s.ListLookupKeys(r.ID, r.UETR, r.TransactionID)
+	if r.TransactionID != "" && r.SettlementDate != "" {
+		keys = append(keys, s.deriveDatedKey(r))
+	}
+	if r.EndToEndID != "" {
+		keys = append(keys, s.deriveEndToEndKey(r))
+	}
+	return keys
+}
+
+// Identifiers is what identifies one payment under a declaration.
+type Identifiers struct {
+	ID   string
+	Keys chain.IdempotencyKeys
+	// LookupKeys has one element for each identifier. The first is that of ID.
+	LookupKeys []string
+}
+
+// The errors of SelectIdentifiers.
+var (
+	ErrNoIdentifier = errors.New("has no UETR, and no TxId or EndToEndId that the firm has declared unique, so " +
+		"nothing identifies the payment")
+	ErrNoSettlementDate = errors.New("has a TxId and no IntrBkSttlmDt, and the firm has declared that its TxIds are " +
+		"unique only per settlement date")
+)
+
+// SelectIdentifiers returns the ID and the idempotency keys of a payment. It has at least one key, since the ledger
+// refuses only an operation with keys if the firm has changed its declaration meanwhile.
+func (s Scheme) SelectIdentifiers(r References) (Identifiers, error) {
+	rules := s.Declaration.Rules
+	identifiers := []string{r.ID, r.UETR}
+	switch {
+	case r.TransactionID == "" || rules&chain.TxIDMayRepeat != 0:
+	case rules&chain.TxIDIsUniquePerDate == 0:
+		identifiers = append(identifiers, r.TransactionID)
+	case r.SettlementDate == "":
+		return Identifiers{}, ErrNoSettlementDate
+	default:
+		identifiers = append(identifiers, s.deriveDatedKey(r))
+	}
+	if r.EndToEndID != "" && rules&chain.EndToEndIDIsUnique != 0 {
+		identifiers = append(identifiers, s.deriveEndToEndKey(r))
+	}
+	selected := Identifiers{ID: cmp.Or(identifiers...), LookupKeys: s.ListLookupKeys(identifiers...)}
+	if selected.ID == "" {
+		return Identifiers{}, ErrNoIdentifier
+	}
+	// A UETR is public as an ID, so it is its own key.
+	keys := slices.Clone(selected.LookupKeys)
+	if uetr, isUETR := NormalizeIdentifier(selected.ID); isUETR && (uetr != selected.ID || len(keys) == 1) {
+		keys[0] = uetr
+	} else if isUETR {
+		keys = keys[1:]
+	}
+	copy(selected.Keys[:], keys[max(len(keys)-chain.MaxIdempotencyKeys, 0):])
+	return selected, nil
+}
