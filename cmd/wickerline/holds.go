@@ -70,7 +70,10 @@ func (s *indexSession) writeHolds(output io.Writer, side client.Side, isXML bool
 	case isXML && holds.GetCount() == 0:
 		return errors.New("no hold is open, and a pacs.008 message cannot be empty")
 	case isXML:
-		return report.WritePacs008Holds(output, holds.GetCount(), readHolds)
+		return report.WritePacs008Holds(output, readHolds, func(hold report.HoldRow) {
+			s.command.PrintErrf("hold %s is omitted, since pacs.008 cannot state %s %s exactly; CSV lists it\n",
+				hold.Reference, hold.Amount, hold.Currency)
+		})
 	case s.options.isJSON:
 		rows := []report.HoldRow{}
 		err := readHolds(func(row report.HoldRow) error {

@@ -69,14 +69,10 @@ func WriteCamt053(output io.Writer, statement *history.Statement, format Stateme
 	if err != nil {
 		return err
 	}
-	credits, debits, err := sumRoundedEntries(statement, w.Currency)
-	if err != nil {
-		return err
-	}
 	w.writeMarkup("<TxsSummry><TtlNtries><NbOfNtries>", strconv.Itoa(statement.Credits.Count+statement.Debits.Count))
 	w.writeMarkup("</NbOfNtries></TtlNtries>")
-	w.writeTotal("TtlCdtNtries", credits)
-	w.writeTotal("TtlDbtNtries", debits)
+	w.writeTotal("TtlCdtNtries", &statement.Credits)
+	w.writeTotal("TtlDbtNtries", &statement.Debits)
 	w.writeMarkup("</TxsSummry>\n")
 	if err := readStatementRows(statement, w.writeEntry); err != nil {
 		return err
@@ -107,8 +103,8 @@ func (w camt053Writer) writeAmount(magnitude int64, isDebit bool) error {
 		indicator = "DBIT"
 	}
 	if !iso20022.IsAmount(decimal) {
-		return fmt.Errorf("camt.053 cannot hold the amount %s %s, as it allows 18 digits; use CSV",
-			decimal, w.Currency.Code)
+		return fmt.Errorf("camt.053 cannot hold the amount %s %s, as it allows 18 digits and %d decimal places; "+
+			"use CSV", decimal, w.Currency.Code, iso20022.MaxAmountDecimals)
 	}
 	w.writeMarkup(`<Amt Ccy="`, w.Currency.Code, `">`, decimal, "</Amt><CdtDbtInd>", indicator, "</CdtDbtInd>")
 	return nil
@@ -116,7 +112,7 @@ func (w camt053Writer) writeAmount(magnitude int64, isDebit bool) error {
 
 func (w camt053Writer) writeBalance(code string, balance int64, formattedTime string) error {
 	w.writeMarkup("<Bal><Tp><CdOrPrtry><Cd>", code, "</Cd></CdOrPrtry></Tp>")
-	err := w.writeAmount(roundDown(max(balance, -balance), w.Currency), balance < 0)
+	err := w.writeAmount(max(balance, -balance), balance < 0)
 	w.writeMarkup("<Dt><DtTm>", formattedTime, "</DtTm></Dt></Bal>\n")
 	return err
 }
@@ -148,11 +144,6 @@ func (f StatementFormat) describeStatement(statement *history.Statement) string 
 	if !statement.HasAllHolds {
 		facts = append(facts, "Holds from before the start of the index may be open")
 	}
-	opening, closing := statement.OpeningBalance, statement.ClosingBalance
-	if roundDown(opening, f.Currency) != opening || roundDown(closing, f.Currency) != closing {
-		facts = append(facts, fmt.Sprintf("Exact balances: opening %s, closing %s",
-			money.FormatAmount(opening, f.Currency), money.FormatAmount(closing, f.Currency)))
-	}
 	return strings.Join(facts, "; ")
 }
 
@@ -160,8 +151,7 @@ func (w camt053Writer) writeEntry(row *statementRow) error {
 	entry := row.Entry
 	cursor := entry.Cursor.String()
 	w.writeMarkup("<Ntry><NtryRef>", cursor, "</NtryRef>")
-	magnitude := roundEntry(entry, w.Currency)
-	if err := w.writeAmount(magnitude, entry.Amount < 0); err != nil {
+	if err := w.writeAmount(max(entry.Amount, -entry.Amount), entry.Amount < 0); err != nil {
 		return err
 	}
 	// A return belongs to the family of the payment that it returns.
@@ -183,7 +173,7 @@ func (w camt053Writer) writeEntry(row *statementRow) error {
 		"</Cd></Prtry></BkTxCd><NtryDtls><TxDtls>")
 	w.writeTransaction(row)
 	w.writeMarkup("</TxDtls></NtryDtls>")
-	w.writeElement("AddtlNtryInf", w.describeEntry(entry))
+	w.writeElement("AddtlNtryInf", describeEntry(entry))
 	_, err := w.WriteString("</Ntry>\n")
 	return err
 }
@@ -193,7 +183,7 @@ func isOriginalPayer(entry *history.Entry) bool {
 }
 
 // describeEntry returns what the ledger has verified about an entry, as opposed to the details that its sender states.
-func (f StatementFormat) describeEntry(entry *history.Entry) string {
+func describeEntry(entry *history.Entry) string {
 	var facts []string
 	if entry.Counterparty != "" {
 		facts = append(facts, "counterparty "+entry.Counterparty)
@@ -206,9 +196,6 @@ func (f StatementFormat) describeEntry(entry *history.Entry) string {
 	}
 	if entry.HasUnreadableDetails {
 		facts = append(facts, "details unreadable")
-	}
-	if roundDown(entry.Amount, f.Currency) != entry.Amount {
-		facts = append(facts, "exact amount "+money.FormatAmount(entry.Amount, f.Currency))
 	}
 	return strings.Join(facts, "; ")
 }

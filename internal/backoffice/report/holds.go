@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"crypto/rand"
 	"encoding/csv"
-	"fmt"
+	"errors"
 	"io"
 	"strconv"
 	"strings"
@@ -31,9 +31,6 @@ type HoldRow struct {
 	Memo                 string         `json:"memo,omitempty"`
 	Details              *chain.Details `json:"details,omitempty"`
 	HasUnreadableDetails bool           `json:"details_unreadable,omitempty"`
-
-	// xmlAmount is Amount, rounded down to the decimal places of ISO 20022.
-	xmlAmount string
 }
 
 // FormatHold returns the row of the entry that opened a hold.
@@ -42,7 +39,7 @@ func FormatHold(hold *history.Entry, currencies money.Currencies) HoldRow {
 	row := HoldRow{
 		Reference: history.FormatHoldReference(hold.Cursor), Payer: hold.Signer, ID: hold.ID,
 		Debit: hold.Counterparty, Credit: hold.Account, Currency: hold.Currency,
-		Amount: money.FormatAmount(amount, currency), xmlAmount: money.FormatAmount(roundDown(amount, currency), currency),
+		Amount:   money.FormatAmount(amount, currency),
 		OpenedAt: FormatTime(hold.TimeMs), ExpiresAt: FormatTime(hold.ExpiresAtMs),
 		Memo: hold.Memo, Details: hold.Details, HasUnreadableDetails: hold.HasUnreadableDetails,
 	}
@@ -82,17 +79,30 @@ func WriteCSVHolds(output io.Writer, readHolds HoldReader) error {
 
 const pacs008Root = "FIToFICstmrCdtTrf"
 
-// WritePacs008Holds writes holdCount holds as the transactions of a pacs.008.001.08 message.
-func WritePacs008Holds(output io.Writer, holdCount int, readHolds HoldReader) error {
+// WritePacs008Holds writes the holds as the transactions of a pacs.008.001.08 message. It calls onOmitted for each hold
+// whose amount the schema cannot state exactly, so that one payer cannot block the screening of all others.
+func WritePacs008Holds(output io.Writer, readHolds HoldReader, onOmitted func(HoldRow)) error {
+	holdCount := 0
+	if err := readHolds(func(hold HoldRow) error {
+		if iso20022.IsAmount(hold.Amount) {
+			holdCount++
+		} else {
+			onOmitted(hold)
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	if holdCount == 0 {
+		return errors.New("no hold is open that pacs.008 can list, and such a message cannot be empty")
+	}
 	w := startMessage(output, "pacs.008.001.08", pacs008Root, rand.Text(), FormatTime(time.Now().UnixMilli()))
 	w.writeElement("NbOfTxs", strconv.Itoa(holdCount))
 	w.writeMarkup("<SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>\n")
 	err := readHolds(func(hold HoldRow) error {
-		if !iso20022.IsAmount(hold.xmlAmount) {
-			return fmt.Errorf("the amount %s of hold %q has more digits than pacs.008 allows; use CSV", hold.Amount,
-				hold.ID)
+		if iso20022.IsAmount(hold.Amount) {
+			w.writeHoldTransaction(&hold)
 		}
-		w.writeHoldTransaction(&hold)
 		return nil
 	})
 	return cmp.Or(err, w.finishDocument(pacs008Root))
@@ -119,7 +129,7 @@ func (w xmlWriter) writeHoldTransaction(hold *HoldRow) {
 	w.writeMarkup("<CdtTrfTxInf>")
 	w.writeHoldIdentifiers(hold, stated)
 	verified := map[string]*chain.Element{
-		"IntrBkSttlmAmt": {Text: hold.xmlAmount, Children: []chain.Element{{Name: "@Ccy", Text: hold.Currency}}},
+		"IntrBkSttlmAmt": {Text: hold.Amount, Children: []chain.Element{{Name: "@Ccy", Text: hold.Currency}}},
 		"InstgAgt":       nestElement(hold.Debit, "InstgAgt", "FinInstnId", "Nm"),
 		"InstdAgt":       nestElement(hold.Credit, "InstdAgt", "FinInstnId", "Nm"),
 	}
@@ -162,9 +172,6 @@ func (w xmlWriter) writeHoldInstructions(hold *HoldRow) {
 	instructions := []string{"Answer before " + hold.ExpiresAt}
 	if hold.HasUnreadableDetails {
 		instructions = append(instructions, "The details are unreadable")
-	}
-	if hold.xmlAmount != hold.Amount {
-		instructions = append(instructions, "The exact amount is "+hold.Amount)
 	}
 	for _, text := range instructions {
 		w.writeNested(nestElement(text, "InstrForCdtrAgt", "InstrInf"), "InstrForCdtrAgt")

@@ -2,7 +2,8 @@ package report
 
 import (
 	"bytes"
-	"regexp"
+	"errors"
+	"io"
 	"strings"
 	"testing"
 	"time"
@@ -26,9 +27,9 @@ func writeValidHold(t *testing.T, currency client.Currency, amount int64, detail
 		Memo: details.Memo, Details: details,
 	}}
 	var output bytes.Buffer
-	require.NoError(t, WritePacs008Holds(&output, 1, func(onHold func(HoldRow) error) error {
+	require.NoError(t, WritePacs008Holds(&output, func(onHold func(HoldRow) error) error {
 		return onHold(FormatHold(hold, money.Currencies{currency.Code: currency}))
-	}))
+	}, nil))
 	iso20022test.CheckSchema(t, "pacs.008.001.08", output.Bytes())
 	return output.String()
 }
@@ -51,32 +52,42 @@ func TestTimeWithALongFractionGoesToTheSupplement(t *testing.T) {
 	}
 }
 
-func TestHoldWithASixthDecimalIsListedWithItsExactAmount(t *testing.T) {
-	require.Regexp(t, `>0.00001000</IntrBkSttlmAmt>.*The exact amount is 0.00001001<`,
-		writeValidHold(t, eightDecimals, 1001, new(chain.Details)))
+func TestHoldThatPacs008CannotStateIsOmittedAndBlocksNoOther(t *testing.T) {
+	amounts := []int64{1001, 2000}
+	readHolds := func(onHold func(HoldRow) error) (err error) {
+		for _, amount := range amounts {
+			hold := &history.Entry{Entry: client.Entry{
+				Account: account, Counterparty: counterparty, Currency: "EUR", ID: "hold-1", HeldAmount: amount,
+			}}
+			err = errors.Join(err, onHold(FormatHold(hold, money.Currencies{"EUR": eightDecimals})))
+		}
+		return err
+	}
+	var output bytes.Buffer
+	var omittedAmounts []string
+	onOmitted := func(hold HoldRow) { omittedAmounts = append(omittedAmounts, hold.Amount) }
+	require.NoError(t, WritePacs008Holds(&output, readHolds, onOmitted))
+	iso20022test.CheckSchema(t, "pacs.008.001.08", output.Bytes())
+	require.Equal(t, []string{"0.00001001"}, omittedAmounts)
+	require.Regexp(t, `(?s)<NbOfTxs>1<.*>0.00002000</IntrBkSttlmAmt>`, output.String())
+	require.Equal(t, 1, strings.Count(output.String(), "<CdtTrfTxInf>"))
+
+	amounts = amounts[:1]
+	require.ErrorContains(t, WritePacs008Holds(io.Discard, readHolds, onOmitted), "cannot be empty")
 }
 
-func TestCamt053WithASixthDecimalAddsUpAndStatesTheExactAmounts(t *testing.T) {
+func TestCamt053RefusesAnAmountWithASixthDecimal(t *testing.T) {
 	network := apitest.Start(t, apitest.Options{})
-	for _, amount := range []int64{600, 2000, 600} {
-		settle(t, network, 1, client.NewTransfer(counterparty, account, amount, "EUR"))
+	writeStatement := func() error {
+		format := StatementFormat{Currency: eightDecimals, Zone: time.UTC}
+		return WriteCamt053(io.Discard, readStatement(t, network), format)
 	}
-	settle(t, network, 0, client.NewTransfer(account, counterparty, 1, "EUR"))
-	var output bytes.Buffer
-	require.NoError(t,
-		WriteCamt053(&output, readStatement(t, network), StatementFormat{Currency: eightDecimals, Zone: time.UTC}))
-	iso20022test.CheckSchema(t, "camt.053.001.08", output.Bytes())
-	var amounts []string
-	pattern := regexp.MustCompile(`(?:<Amt Ccy="EUR">|<Sum>|exact amount )(-?[\d.]+)`)
-	for _, match := range pattern.FindAllStringSubmatch(output.String(), -1) {
-		amounts = append(amounts, match[1])
-	}
-	require.Equal(t, []string{
-		"0.01000000", "0.01003000", // The balances.
-		"0.00003000", "0.00000000", // The sums.
-		"0.00000000", "0.00000600", "0.00002000", "0.00001000", "0.00000600", "0.00000000", "-0.00000001",
-	}, amounts)
-	require.Contains(t, output.String(), "Exact balances: opening 0.01000000, closing 0.01003199")
+	settle(t, network, 1, client.NewTransfer(counterparty, account, 2000, "EUR"))
+	require.NoError(t, writeStatement())
+	settle(t, network, 1, client.NewTransfer(counterparty, account, 600, "EUR"))
+	require.ErrorContains(t, writeStatement(), "0.01002600 EUR, as it allows 18 digits and 5 decimal places; use CSV")
+	settle(t, network, 1, client.NewTransfer(counterparty, account, 400, "EUR"))
+	require.ErrorContains(t, writeStatement(), "0.00000600 EUR", "the balances fit, and an entry does not")
 }
 
 func TestStatementSaysIfItsHoldsAreIncomplete(t *testing.T) {
