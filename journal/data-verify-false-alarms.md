@@ -10,4 +10,10 @@
 A single run on a read-only mount worked, with and without `LOCK`. The import could have written a lost signing log instead, but a validator with
 a remote signer treats a missing log differently from a lost one.
 
-**Limit.** The deletion of all of `signing/` right after a snapshot is not reported. The next start treats it as any lost log.
+## The opposite error
+
+The command also passed a backup without its first segments, since those look like pruned ones. The first guess was that no fix exists. The log now
+records its first segment before each removal, at the cost of one small synced file per pruned 64 MB. A crash between the two leaves more segments
+than recorded, which is no damage. Test: `TestMissingFirstSegmentsDifferFromPrunedOnes`.
+
+A missing `signing/` right after a snapshot cannot be told from an import, so the report states the fact. The next start treats it as any lost log.

@@ -32,6 +32,9 @@ const (
 
 // DataReport is the result of VerifyData.
 type DataReport struct {
+	// LacksSigningLog is no problem only for a directory that no validator has used since a snapshot's import.
+	LacksSigningLog bool `json:"signing_log_absent,omitempty"`
+
 	// FirstHeight exceeds LastHeight if no block is stored.
 	FirstHeight      uint64   `json:"first_height"`
 	LastHeight       uint64   `json:"last_height"`
@@ -92,7 +95,7 @@ func VerifyData(
 	v.addProblems(err)
 	v.addProblems(v.verifyBlockLog(ctx, checkpoint, onProgress))
 	v.addProblems(v.verifyHistory(ctx))
-	if !hasSigningDirectory && !v.endsAtSnapshot(checkpoint) {
+	if v.report.LacksSigningLog = !hasSigningDirectory; !hasSigningDirectory && !v.endsAtSnapshot(checkpoint) {
 		v.addProblems(v.verifySigningLog())
 	}
 	return v.report, errors.Join(v.accessError, ctx.Err())

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -18,10 +19,10 @@ func CheckFileNames(fs disk.FS) error {
 	if err != nil {
 		return err
 	}
-	var lastSegment, lastIndex string // The names are sorted, and the heights in them have one width.
+	var firstSegment, lastSegment, lastIndex string // The names are sorted, and the heights in them have one width.
 	for _, name := range names {
 		if stem, isSegment := strings.CutSuffix(name, segmentSuffix); isSegment {
-			lastSegment = stem
+			firstSegment, lastSegment = cmp.Or(firstSegment, name), stem
 		} else if stem, isIndex := strings.CutSuffix(name, indexSuffix); isIndex {
 			lastIndex = stem
 		}
@@ -32,6 +33,9 @@ func CheckFileNames(fs disk.FS) error {
 	case lastIndex >= lastSegment:
 		err = fmt.Errorf("the segments after %s/%s%s are missing, unless a crash interrupted the start of the next one",
 			Directory, lastSegment, segmentSuffix)
+	}
+	if firstSegment != "" {
+		err = errors.Join(err, checkFirstSegment(fs, Directory+"/"+firstSegment))
 	}
 	isListed := func(path string) bool { return slices.Contains(names, strings.TrimPrefix(path, Directory+"/")) }
 	for _, path := range epochLogPaths {

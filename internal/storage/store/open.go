@@ -108,6 +108,9 @@ func (s *Store) recoverFiles() error {
 			return err
 		}
 	}
+	if err := ensureFirstSegment(s.fs, s.segments[0]); err != nil {
+		return err
+	}
 	// An index of the active segment would make it look sealed to CheckFileNames.
 	if err := s.fs.Remove(getIndexPath(s.active.firstHeight)); err != nil && !errors.Is(err, iofs.ErrNotExist) {
 		return err

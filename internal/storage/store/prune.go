@@ -47,6 +47,9 @@ func (s *Store) pruneSegments(segments []uint64, belowHeight uint64) error {
 
 // removeSegmentsBefore removes segments from the start, so that a crash leaves no gap.
 func (s *Store) removeSegmentsBefore(firstKept uint64) error {
+	if err := writeFirstSegment(s.fs, firstKept); err != nil {
+		return s.recordFailure(err)
+	}
 	s.mutex.Lock()
 	count, _ := slices.BinarySearch(s.segments, firstKept)
 	obsolete := s.segments[:count]
