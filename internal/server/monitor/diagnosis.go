@@ -31,6 +31,8 @@ const (
 const cutOffText = "This validator answers no reads, because the chain can commit without its knowledge: " +
 	"it is not a member, or the validators that it cannot reach are a quorum."
 
+const resumingText = "This validator was paused or overloaded, and is catching up; ask again in a few seconds."
+
 const diskBehindText = "This node falls behind and answers no reads, because a decided block has waited for seconds " +
 	"for its disk. Check the data directory's disk."
 
@@ -57,6 +59,20 @@ func (r *Report) isSigningSlowly() bool { return r.Signing && r.SigningDelayMs >
 
 func (r *Report) isStarting() bool {
 	return r.StartingForMs != nil && *r.StartingForMs < startPeriodMs
+}
+
+// isResuming reports whether the signs of a fault may be only the effect of this process's own pause.
+func (r *Report) isResuming() bool {
+	return r.HasJustResumed && (r.isStalled() || r.IsCutOff || r.Quorum.VotingStake < r.Quorum.TotalStake)
+}
+
+// isRecovering reports whether blocks commit, and the votes that a quorum seems to lack are of rejoining validators.
+func (r *Report) isRecovering() bool {
+	_, stake := r.countValidators(func(v ValidatorReport) bool {
+		return v.isRejoining() || v.Name == r.Name && !v.Voting
+	})
+	return !r.isStalled() && r.Quorum.SpareStake < 0 && r.Quorum.SpareStake+stake >= 0 &&
+		slices.ContainsFunc(r.Validators, ValidatorReport.isRejoining)
 }
 
 func (r *Report) isBehind() bool {
@@ -101,6 +117,9 @@ func (r *Report) diagnose() []Finding {
 	} else if r.isStarting() { // The others would blame peers that it has not heard from yet.
 		findings.add(SeverityWarning, "starting", "This validator has just started; ask again in a few seconds.")
 		checks = []func(*findingList){r.checkProcess, r.checkResources}
+	} else if r.isResuming() {
+		findings.add(SeverityWarning, "resuming", "%s", resumingText)
+		checks = []func(*findingList){r.checkResources}
 	}
 	for _, check := range checks {
 		check(&findings)
@@ -180,7 +199,8 @@ func (r *Report) checkProgress(findings *findingList) {
 
 // isAtFault reports whether v is unreachable, or does not vote although nothing that this validator knows prevents it.
 func (r *Report) isAtFault(v ValidatorReport) bool {
-	return !v.isReachable() || !v.Voting && !v.IsWaiting && r.isQuorumReachable() && !r.isBehind()
+	return !v.isReachable() ||
+		!v.Voting && !v.IsWaiting && !v.HasJustReturned && r.isQuorumReachable() && !r.isBehind()
 }
 
 func (r *Report) checkProcess(findings *findingList) {
@@ -240,7 +260,11 @@ func (r *Report) checkParticipation(findings *findingList) {
 	}); stake > 0 {
 		findings.add(SeverityWarning, "not_voting", "Connected but not voting (stake %d): %s.", stake, names)
 	}
+	if names, stake := r.describeValidators(ValidatorReport.isRejoining); stake > 0 {
+		findings.add(SeverityWarning, "rejoining", "Rejoining (stake %d): %s.", stake, names)
+	}
 	switch q := r.Quorum; {
+	case r.isRecovering():
 	case r.isStalled() && !r.isQuorumReachable():
 		findings.add(SeverityCritical, "no_quorum", "Stake %d of %d answers. A quorum needs stake %d more.",
 			q.RequiredStake+q.SpareStake, q.TotalStake, -q.SpareStake)

@@ -45,6 +45,8 @@ type Report struct {
 	BlockLeadMs int64 `json:"block_lead_ms,omitempty"`
 	// StartingForMs is the time since the process started, or absent once it has committed a new block.
 	StartingForMs *int64 `json:"starting_for_ms,omitempty"`
+	// HasJustResumed means that a pause of this process has ended in the last seconds.
+	HasJustResumed bool `json:"just_resumed,omitempty"`
 	// CommitAgeMs is the time since the last commit. If that block is older than this process and the network has no
 	// later one, it is at least the age of the block.
 	CommitAgeMs     int64                 `json:"commit_age_ms"`
@@ -109,9 +111,13 @@ type ValidatorReport struct {
 	SupportedProtocol uint32 `json:"supported_protocol,omitempty"`
 	// IsWaiting means that it has its signing log, and cannot rejoin because too few others have theirs.
 	IsWaiting bool `json:"waiting,omitempty"`
+	// HasJustReturned means that it has connected or ended a silence in the last seconds.
+	HasJustReturned bool `json:"just_returned,omitempty"`
 }
 
 func (v ValidatorReport) isReachable() bool { return v.Connected && !v.Silent }
+
+func (v ValidatorReport) isRejoining() bool { return v.isReachable() && v.HasJustReturned && !v.Voting }
 
 // BlockReport is a committed block. LatencyMs runs from its proposal to the local commit.
 type BlockReport struct {
@@ -147,7 +153,7 @@ func (m *Monitor) buildReport(status replica.Status) *Report {
 		MempoolBytes:       status.MempoolBytes,
 		DuplicateInstances: counters.DuplicateInstances, RefusedAsDuplicate: counters.RefusedAsDuplicate,
 	}
-	r.IsDiskBehind = status.IsDiskBehind
+	r.IsDiskBehind, r.HasJustResumed = status.IsDiskBehind, status.HasJustResumed
 	r.BlockSyncDelayMs = status.BlockSyncDelay.Milliseconds()
 	r.HasFoundDuplicate = status.HasFoundDuplicate
 	r.addUpcomingEpochs(status.UpcomingEpochs, state.Protocol.Version)
@@ -193,7 +199,7 @@ func (r *Report) addValidators(status *replica.Status) {
 		} else if index < len(status.Peers) {
 			peer := status.Peers[index]
 			v.Connected, v.Height, v.ClockOffsetMs = peer.Connected, peer.Height, peer.ClockOffset.Milliseconds()
-			v.Silent = peer.IsSilent
+			v.Silent, v.HasJustReturned = peer.IsSilent, peer.HasJustReturned
 			v.HasReservedStop = peer.HasReservedStop
 			v.IsStopUnacknowledged = peer.IsStopUnacknowledged
 			v.IsSlow = peer.IsSlow

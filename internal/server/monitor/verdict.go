@@ -59,6 +59,8 @@ func (r *Report) buildChainVerdict() Verdict {
 		return Verdict{State: StateDegraded, Text: "This validator is falling behind, because its disk is slow or hung."}
 	case r.isStarting():
 		return Verdict{State: StateStarting, Text: "This validator has just started and is connecting to its peers."}
+	case r.isResuming():
+		return Verdict{State: StateCatchingUp, Text: resumingText}
 	case r.isBehind():
 		return Verdict{State: StateCatchingUp, Text: fmt.Sprintf(
 			"This validator is catching up: it is at height %d and the network is at %d.", r.Height, r.NetworkHeight)}
@@ -85,6 +87,8 @@ func (r *Report) buildChainVerdict() Verdict {
 			State: StateStalled,
 			Text:  fmt.Sprintf("The chain is stalled: no block for %s.", formatMs(r.CommitAgeMs)),
 		}
+	case r.isRecovering():
+		return Verdict{State: StateDegraded, Text: "The chain is committing, and validators are rejoining."}
 	case q.SpareStake < 0:
 		return Verdict{State: StateDegraded, Text: fmt.Sprintf("The chain is losing its quorum: only %s.", voting)}
 	case r.isSigningSlowly():

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -59,6 +60,10 @@ func TestTheVerdictStatesTheChainAndItsMargin(t *testing.T) {
 		"stale observer": {func(f *fixture) {
 			f.status.IsObserver, f.status.Ready, f.status.Staleness = true, false, "it is catching up"
 		}, StateStale, "not current at height"},
+		"just resumed": {func(f *fixture) {
+			f.stall()
+			f.status.HasJustResumed = true
+		}, StateCatchingUp, "was paused"},
 		"behind": {func(f *fixture) { f.status.NetworkHeight = 900 }, StateCatchingUp, "the network is at 900"},
 		"just restarted": {func(f *fixture) {
 			restart(f, -time.Hour) // A slow test run must not end the start period.
@@ -93,6 +98,24 @@ func TestTheVerdictStatesTheChainAndItsMargin(t *testing.T) {
 				require.Len(t, report.Findings, 1)
 			}
 		})
+	}
+}
+
+func TestValidatorThatHasJustReturnedIsRejoiningAndNotBlamed(t *testing.T) {
+	f := newFixture(t)
+	for hasJustReturned, expectedCodes := range map[bool][]string{
+		true: {"rejoining"}, false: {"not_voting", "quorum_thin"},
+	} {
+		for index := 1; index <= 3; index++ {
+			f.status.Peers[index].Signing, f.status.Peers[index].HasJustReturned = false, hasJustReturned
+		}
+		report := f.buildReport(f.status)
+		var codes []string
+		for _, finding := range report.Findings {
+			codes = append(codes, finding.Code)
+		}
+		require.Equal(t, expectedCodes, codes)
+		require.Equal(t, !hasJustReturned, strings.Contains(report.Verdict.Text, "losing its quorum"))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wickerline/wickerline/internal/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/wire"
@@ -16,6 +17,8 @@ const minMargin = 50 * time.Millisecond
 // liveness is the detector's record of one connected peer.
 type liveness struct {
 	heardAt time.Duration
+	// returnedAt is when the first frame arrived after the connection's start or the peer's last silence.
+	returnedAt monotonic.Optional
 	// check is the latest probe to the peer. Earlier ones may be in flight too: a monitor probes a site's only
 	// validator several times per round trip.
 	check *probe
@@ -120,6 +123,9 @@ func (d *detector) GetMargin() time.Duration {
 func (d *detector) recordFrame(view component.View, p *Peer) {
 	if p == d.watched && p.heardAt >= d.watchedAt && d.isActive(view) {
 		d.recordDelay(view, p, view.Now-p.heardAt-watchInterval)
+	}
+	if !p.returnedAt.IsSet() || p.IsSilent(view) {
+		p.returnedAt.Set(view.Now)
 	}
 	p.heardAt = view.Now
 	if p.hasFailedProbe && p.index != component.NoValidator && view.Now >= p.check.deadline+d.GetMargin() {

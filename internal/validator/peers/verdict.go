@@ -2,6 +2,7 @@ package peers
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wickerline/wickerline/internal/validator/component"
 )
@@ -41,6 +42,11 @@ func (t *Table) isBehindFailedLink(index int) bool {
 // separates a peer that has stopped from one that answered late.
 func (p *Peer) IsSilent(view component.View) bool {
 	return p.hasFailedProbe && view.Now-p.heardAt >= backgroundInterval
+}
+
+// HasJustReturned reports whether the peer has connected or ended a silence within period.
+func (p *Peer) HasJustReturned(view component.View, period time.Duration) bool {
+	return !p.returnedAt.IsReached(view.Now - period)
 }
 
 // HasResponsiveQuorum reports whether the validators that have not failed form a quorum.

@@ -67,6 +67,7 @@ type Replica struct {
 
 	now          time.Duration // When the current input arrived.
 	nextTick     time.Duration
+	resumedAt    monotonic.Optional // The end of the last pause.
 	announceBy   monotonic.Optional // Set once BeginStop is called.
 	stopDeadline monotonic.Optional // Set once the stop is announced.
 	stopHeight   uint64             // The tip at that time.
@@ -90,6 +91,7 @@ func (r *Replica) readClock() {
 	r.now = r.env.Clock.GetMonotonic()
 	if hasAdvanced := r.nextTick > 0; hasAdvanced && r.now > previous+maxPause {
 		r.peers.RecordPause(r.now)
+		r.resumedAt.Set(r.now)
 	}
 }
 

@@ -22,6 +22,9 @@ var ErrNotReady = errors.New("validator is not ready")
 // maxPause is the longest time without a turn, several ticks, after which a validator's readiness still holds.
 const maxPause = 2 * time.Second
 
+// rejoinPeriod is the time in which a validator that has returned catches up and is seen to vote.
+const rejoinPeriod = 5 * time.Second
+
 // Counters are totals since the process started.
 type Counters = event.Counters
 
@@ -89,6 +92,8 @@ type Status struct {
 	HasProposal   bool
 	Prevoters     chain.Bitmap
 	Precommitters chain.Bitmap
+	// HasJustResumed means that a pause of this process has ended within rejoinPeriod.
+	HasJustResumed bool
 	// Absent holds the validators whose votes have not arrived in recent heights.
 	Absent chain.Bitmap
 
@@ -125,6 +130,8 @@ type PeerStatus struct {
 	HasIntactLog bool
 	// IsSilent means that the peer is connected but does not answer.
 	IsSilent bool
+	// HasJustReturned means that the peer has connected or ended a silence within rejoinPeriod.
+	HasJustReturned bool
 	// Signing means that the peer has applied the block at its fence and is not stopping.
 	Signing bool
 	// HasReservedStop means that its operator has asked whether it is safe to stop, and may do so now.
@@ -229,6 +236,7 @@ func (r *Replica) GetStatus() Status {
 	status.IsStalled = !status.Ready && !r.config.IsObserver && !view.IsSuspended && !view.IsStopping && !r.hasFailed() &&
 		r.voter.Rejoin.IsStalledWithPeers(view, r.peers)
 	status.ExpiresAt = r.now + maxPause
+	status.HasJustResumed = r.resumedAt.IsSet() && !r.resumedAt.IsReached(r.now-rejoinPeriod)
 	for index, validator := range view.Epoch.Validators {
 		if p := r.peers.FindPeer(validator.Name); p != nil {
 			status.Peers[index] = PeerStatus{
@@ -237,6 +245,7 @@ func (r *Replica) GetStatus() Status {
 				HasFence:     p.FenceHeight < component.StandbyFence && !p.IsStopping,
 				HasIntactLog: r.voter.Rejoin.HasIntactLog(view, p.Name),
 			}
+			status.Peers[index].HasJustReturned = p.HasJustReturned(view, rejoinPeriod)
 			status.Peers[index].addStopState(view, r.peers, p)
 		}
 		if r.peers.Participation.IsAbsent(view, index) {
