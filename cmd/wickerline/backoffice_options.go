@@ -106,6 +106,10 @@ func (s *indexSession) openIndex() error {
 	s.path = path
 	if _, err := os.Stat(path); err != nil && s.options.isOffline {
 		return fmt.Errorf("--offline needs an index: %w", err)
+	} else if err != nil {
+		if err := s.checkFirmExists(s.command.Context(), firm, s.connectErr); err != nil {
+			return err
+		}
 	}
 	ctx, onWait, stop := s.options.startLockWait(s.command, path)
 	defer stop()
@@ -200,13 +204,6 @@ func (s *indexSession) findCurrency(code string) (client.Currency, error) {
 		session.Client = nil
 	}
 	return session.findCurrency(s.command.Context(), code)
-}
-
-func (s *clientSession) selectFirm(firmFlag string) (string, error) {
-	if firm := cmp.Or(firmFlag, s.profile.Signer); firm != "" {
-		return firm, nil
-	}
-	return "", errors.New("no firm: pass --firm NAME or set signer in the profile")
 }
 
 func (s *indexSession) startAtSnapshot(path string) error {

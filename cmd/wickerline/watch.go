@@ -58,6 +58,9 @@ as CURSOR@BLOCK_HASH, or use --output, which resumes where its file ends. Both r
 		if watcher.Firm, err = session.selectFirm(watcher.Firm); err != nil {
 			return err
 		}
+		if err := session.checkFirmExists(ctx, watcher.Firm, nil); err != nil {
+			return err
+		}
 		// The stream retries for ever, so this read is what reports a wrong endpoint or chain.
 		latest, err := session.GetCommit(ctx, 0)
 		if err != nil {

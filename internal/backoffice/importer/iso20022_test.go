@@ -228,7 +228,7 @@ func TestNothingSettlesOutsideItsTimes(t *testing.T) {
 	}
 	for _, f.options.SkipsAccounts = range []bool{false, true} {
 		for extra, expected := range map[string]string{
-			buildDate(now.Add(25 * time.Hour)):            "must not settle before",
+			buildDate(now.Add(25 * time.Hour)):                "must not settle before",
 			buildTimeLimit("FrTm", now.Add(time.Hour)):        "must not settle before",
 			buildTimeLimit("RjctTm", now.Add(-time.Second)):   "must settle before",
 			buildTimeLimit("TillTm", now.Add(30*time.Second)): "must settle before",
