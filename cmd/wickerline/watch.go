@@ -76,7 +76,12 @@ as CURSOR@BLOCK_HASH, or use --output, which resumes where its file ends. Both r
 				return err
 			}
 			defer file.Close()
-			output = file
+			if last == nil && afterText == "" {
+				if err := watch.CheckNeverStarted(outputPath); err != nil {
+					return err
+				}
+			}
+			output = watch.NewMarkingWriter(file)
 			after = *cmp.Or(last, &after)
 		}
 		err = watcher.Run(ctx, after, output)
