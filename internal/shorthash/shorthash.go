@@ -4,6 +4,7 @@
 package shorthash
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding"
 	"encoding/binary"
@@ -21,25 +22,21 @@ var padding = [sha256.BlockSize]byte{0x80}
 
 // Hasher is not safe for concurrent use.
 type Hasher struct {
-	digest   hash.Hash
-	appender encoding.BinaryAppender
-	input    [16 * sha256.BlockSize]byte
-	state    [2 * sha256.BlockSize]byte
+	digest hash.Hash
+	input  [16 * sha256.BlockSize]byte
+	state  [2 * sha256.BlockSize]byte
 }
 
-var idleHashers = sync.Pool{New: func() any {
-	digest := sha256.New()
-	return &Hasher{digest: digest, appender: digest.(encoding.BinaryAppender)}
-}}
+var idleHashers = sync.Pool{New: func() any { return &Hasher{digest: sha256.New()} }}
 
-// Go promises only that later releases can read a marshaled state. Another layout, or a block that Write merely
-// buffers, could give many inputs one digest, and a false proof would then verify.
-func init() {
-	hasher := AcquireHasher()
-	defer hasher.Release()
-	if hasher.ComputeDigest(hasher.GetBuffer()) != sha256.Sum256(nil) {
-		panic("shorthash: the marshaled state of crypto/sha256 has an unknown layout in this Go release")
-	}
+// isLayoutKnown guards the shortcut. Go promises only that later releases can read a marshaled state. Another layout,
+// or a block that Write merely buffers, could give many inputs one digest, and a false proof would then verify.
+var isLayoutKnown = hasKnownLayout(sha256.New())
+
+func hasKnownLayout(digest hash.Hash) bool {
+	state := (&Hasher{digest: digest}).computeState(nil)
+	expected := sha256.Sum256(nil)
+	return len(state) > stateOffset && bytes.HasPrefix(state[stateOffset:], expected[:])
 }
 
 // AcquireHasher returns a Hasher for the caller's use until Release.
@@ -53,10 +50,18 @@ func (h *Hasher) GetBuffer() []byte { return h.input[:0] }
 
 // ComputeDigest returns sha256.Sum256(input). It overwrites the spare capacity of input.
 func (h *Hasher) ComputeDigest(input []byte) [sha256.Size]byte {
+	if !isLayoutKnown {
+		return sha256.Sum256(input)
+	}
+	return [sha256.Size]byte(h.computeState(input)[stateOffset:])
+}
+
+// computeState returns the marshaled state after the padded input.
+func (h *Hasher) computeState(input []byte) []byte {
 	length := len(input)
 	input = append(input, padding[:sha256.BlockSize-(length+lengthBytes)%sha256.BlockSize]...)
 	h.digest.Reset()
 	h.digest.Write(binary.BigEndian.AppendUint64(input, uint64(length)*8))
-	state, _ := h.appender.AppendBinary(h.state[:0]) // It never fails.
-	return [sha256.Size]byte(state[stateOffset:])
+	state, _ := h.digest.(encoding.BinaryAppender).AppendBinary(h.state[:0]) // crypto/sha256 documents the interface.
+	return state
 }
