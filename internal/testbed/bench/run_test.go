@@ -29,7 +29,8 @@ func TestRunPlaysAWorkloadWithEveryValidatorFault(t *testing.T) {
 		"0,c,firm-002/main,nobody/main,1,EUR,\n" +
 		"0,d,firm-002/absent,firm-000/main,1,EUR,\n" +
 		"0,e,firm-002/main,firm-003/main,1,EUR,\n" +
-		"10,a,firm-000/main,firm-001/main,1,EUR,\n"
+		"0,f,firm-000/main,firm-001/main,2,EUR,\n" + // In either order, one of these two is a conflict.
+		"10,f,firm-000/main,firm-001/main,1,EUR,\n"
 	for index := range 100 {
 		transfers += fmt.Sprintf("%d,id-%d,firm-002/main,firm-001/main,1,EUR,\n", 20+40*index, index)
 	}
@@ -47,7 +48,7 @@ func TestRunPlaysAWorkloadWithEveryValidatorFault(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, report.Violations)
 	require.Empty(t, report.Warnings)
-	require.Equal(t, map[string]int{"settled": 102, "rejected": 4, "conflict": 1}, report.Outcomes)
+	require.Equal(t, map[string]int{"settled": 103, "rejected": 4, "conflict": 1}, report.Outcomes)
 	require.Len(t, report.Recoveries, 3)
 	require.Positive(t, report.VotesAudited)
 	require.Positive(t, report.VoteMessagesPerHeight)
