@@ -1,12 +1,12 @@
 // Whole blocks, which prove that no operation is omitted.
 import { decode, type Reader } from "./codec.js";
 import { readCommit, readHeader, type Commit } from "./commit.js";
-import { requireProof } from "./errors.js";
+import { requireFormat, requireProof } from "./errors.js";
 import type { Attempt } from "./failover.js";
 import { buildTree } from "./merkle.js";
 import { decodeBase64, type GetBlockResponse } from "./messages.js";
 import type { Network } from "./network.js";
-import { getContent, readOperation, type Operation } from "./operation.js";
+import { BATCH_NONCE_BYTES, getContent, readOperation, type Operation } from "./operation.js";
 import { computeLeaf, readResult, type Receipt } from "./receipt.js";
 
 /** A key and two votes. The results root does not cover evidence. */
@@ -21,16 +21,23 @@ export interface VerifiedBlock {
   receipts: Receipt[];
 }
 
-/** Returns the operations of a block, and throws as soon as they exceed operationCount. */
+/** Returns the operations of a block. */
 function readOperations(reader: Reader, operationCount: number): { signer: string; operation: Operation }[] {
   readHeader(reader);
   reader.readFixed(reader.readUnsigned(4) * EVIDENCE_BYTES);
+  return readBatches(reader, operationCount);
+}
+
+/** Returns the operations of a list of batches, and throws as soon as they exceed operationCount. */
+export function readBatches(reader: Reader, operationCount: number): { signer: string; operation: Operation }[] {
   const operations = [];
   for (let batchCount = reader.readUnsigned(4); batchCount > 0; batchCount--) {
-    reader.readVersion("batch");
+    const version = reader.readUnsigned(1);
+    requireFormat(version === 1 || version === 2, `batch has format version ${version}; expected 1 or 2`);
     reader.readHash(); // The chain ID.
     const signer = reader.readString();
     reader.readFixed(32 + 8); // The key and the deadline.
+    if (version === 2) reader.readFixed(BATCH_NONCE_BYTES);
     const count = reader.readUnsigned(4);
     requireProof(
       count > 0 && operations.length + count <= operationCount,

@@ -5,7 +5,7 @@ import { OtherBranchError, PendingError, PrunedError, requireFormat } from "./er
 import type { Keyring } from "./keyring.js";
 import type { Network } from "./network.js";
 import { getAccountOwner, getTerms, type Operation, type OperationFields } from "./operation.js";
-import type { Receipt } from "./receipt.js";
+import { isSuccess, type Receipt } from "./receipt.js";
 
 const SIDES = ["debit", "credit"] as const;
 const MAX_WAIT_MS = 15_000;
@@ -132,7 +132,7 @@ function buildEntries(
 export function listReceiptEntries(receipt: Receipt, firm: string, keyring: Keyring): Entry[] {
   const { signer, operation, result, commit, index } = receipt;
   const position = `${commit.header.height}-${index}`;
-  if (!["settled", "released"].includes(result.outcome) || result.original) return [];
+  if (!isSuccess(result.outcome) || result.original) return [];
   if (operation.kind !== "group") return buildEntries(receipt, signer, operation, position, firm, keyring);
   return operation.legs.flatMap((leg, legIndex) =>
     buildEntries(receipt, getAccountOwner(leg.debit), leg, `${position}.${legIndex + 1}`, firm, keyring),

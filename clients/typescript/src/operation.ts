@@ -1,5 +1,7 @@
+import { randomBytes } from "node:crypto";
 import {
   computeHash,
+  decode,
   decodeSequence,
   encodeBytes,
   encodeInt64,
@@ -16,7 +18,16 @@ import {
 } from "./codec.js";
 import type { Details } from "./details.js";
 import { requireFormat } from "./errors.js";
+import {
+  encodeCheckedThrough,
+  encodeKeys,
+  readIdentitySections,
+  validateId,
+  type IdentitySections,
+} from "./identity.js";
 import type { SigningKey } from "./keys.js";
+
+export { validateId };
 
 export interface Identity {
   /** 1 to 36 printable ASCII characters, unique for the signer. */
@@ -55,7 +66,7 @@ export interface Precondition {
   secondKeys: readonly Uint8Array[];
 }
 
-type Common = Identity & { approvals?: readonly Approval[]; precondition?: Precondition };
+type Common = Identity & IdentitySections & { approvals?: readonly Approval[]; precondition?: Precondition };
 
 export type Transfer = Common & Money & { kind: "transfer"; debit: string; credit: string };
 export type Hold = Common & Money & { kind: "hold"; debit: string; credit: string; expiresAtMs: bigint };
@@ -74,7 +85,8 @@ export type Operation =
         | { kind: "close_account"; debit: string }
         | ({ kind: "issue"; credit: string } & Money)
         | ({ kind: "redeem"; debit: string } & Money)
-        | { kind: "govern"; payload: Uint8Array }
+        | { kind: "govern" | "declare_identifiers"; payload: Uint8Array }
+        | { kind: "withdraw"; submitter: string; group: Group }
         | { kind: "accept"; original: Hold }
         | ({ kind: "reject"; original: Hold } & Remittance)
         | ({ kind: "return"; original: Transfer | Hold; amount: bigint } & Remittance)
@@ -90,9 +102,12 @@ export interface OperationFields extends Common, Partial<Money> {
   payload?: Uint8Array;
   original?: Transfer | Hold;
   legs?: readonly Transfer[];
+  submitter?: string;
+  group?: Group;
 }
 
-type Field = "debit" | "credit" | "currency" | "amount" | "memo" | "expiresAtMs" | "payload" | "original" | "legs";
+type Field =
+  "debit" | "credit" | "currency" | "amount" | "memo" | "expiresAtMs" | "payload" | "original" | "legs" | "group";
 
 /** The fields of each kind in encoding order. The kind's number is its index plus 1. */
 const LAYOUTS: readonly { kind: Operation["kind"]; fields: readonly Field[] }[] = [
@@ -110,6 +125,8 @@ const LAYOUTS: readonly { kind: Operation["kind"]; fields: readonly Field[] }[] 
   { kind: "group", fields: ["expiresAtMs", "legs"] },
   { kind: "require_holds", fields: ["credit"] },
   { kind: "allow_transfers", fields: ["credit"] },
+  { kind: "withdraw", fields: ["group"] },
+  { kind: "declare_identifiers", fields: ["payload"] },
 ];
 
 const FLAG_ENCRYPTED = 0x80;
@@ -123,6 +140,7 @@ const MAX_EXPIRY_MS = 30n * 24n * 3_600_000n;
 const MAX_GROUP_LEGS = 1000;
 const MAX_GROUP_BYTES = 224 << 10;
 const MAX_APPROVALS = 64;
+export const BATCH_NONCE_BYTES = 16;
 export const MAX_BATCH_OPERATIONS = 2048;
 export const MAX_BATCH_BYTES = 256 << 10;
 
@@ -143,12 +161,6 @@ export function getTerms(
   return { debit: original.credit, credit: original.debit, currency: original.currency, amount };
 }
 
-export function validateId(id: string): string {
-  const isValid = typeof id === "string" && /^[ -~]{1,36}$/.test(id);
-  requireFormat(isValid, `id ${JSON.stringify(id)} must be 1 to 36 printable ASCII characters`);
-  return id;
-}
-
 function encodePositive(field: string, value: bigint | undefined): Buffer {
   requireFormat(typeof value === "bigint" && value > 0n, `${field} ${value} must be a positive bigint`);
   return encodeInt64(value);
@@ -164,6 +176,7 @@ function encodeMemo({ memo = "", encryptedDetails }: OperationFields): Buffer {
 }
 
 function listEmbeddedKinds(kind: Operation["kind"]): Operation["kind"][] {
+  if (kind === "withdraw") return ["group"];
   return kind === "group" ? ["transfer"] : kind === "return" ? ["transfer", "hold"] : ["hold"];
 }
 
@@ -230,11 +243,19 @@ function encodeField(operation: OperationFields, field: Field): Buffer {
       return encodeBytes(4, encodeEmbedded(operation, operation.original));
     case "legs":
       return encodeLegs(operation);
+    case "group": {
+      const submitter = encodeString8(validateName("submitter", operation.submitter));
+      return encodeBytes(4, Buffer.concat([submitter, encodeEmbedded(operation, operation.group)]));
+    }
   }
 }
 
-/** Validates and encodes operation without its approvals and its precondition, as in its digest and its receipt. */
+/** Validates and encodes the part of operation that is in its digest and its receipt. */
 export function encodeContent(operation: OperationFields): Buffer {
+  return encodeFlaggedContent(operation, 0);
+}
+
+function encodeFlaggedContent(operation: OperationFields, flags: number): Buffer {
   const { kind, memo, details, encryptedDetails } = operation;
   const layout = LAYOUTS.find((candidate) => candidate.kind === kind);
   requireFormat(layout, `operation kind ${JSON.stringify(kind)} is unknown`);
@@ -244,7 +265,8 @@ export function encodeContent(operation: OperationFields): Buffer {
   );
   requireFormat(!details, "details are not encrypted; pass the operation to the client's encryptDetails first");
   return Buffer.concat([
-    encodeUnsigned(1, (LAYOUTS.indexOf(layout) + 1) | (encryptedDetails ? FLAG_ENCRYPTED : 0)),
+    ...encodeKeys(operation.keys),
+    encodeUnsigned(1, (LAYOUTS.indexOf(layout) + 1) | flags | (encryptedDetails ? FLAG_ENCRYPTED : 0)),
     encodeString8(validateId(operation.id)),
     encodePositive("createdAtMs", operation.createdAtMs),
     ...layout.fields.map((field) => encodeField(operation, field)),
@@ -292,17 +314,17 @@ function encodeApprovals(approvals: readonly Approval[]): Buffer {
 
 /** Validates and encodes operation. */
 export function encodeOperation(operation: Operation): Buffer {
-  const content = encodeContent(operation);
-  const parts = [content];
-  if (operation.approvals?.length) {
-    content[0]! |= FLAG_APPROVED;
-    parts.push(encodeApprovals(operation.approvals));
-  }
-  if (operation.precondition) {
-    content[0]! |= FLAG_CONDITIONAL;
-    parts.push(encodePrecondition(operation, operation.precondition));
-  }
-  return parts.length === 1 ? content : Buffer.concat(parts);
+  const { approvals, precondition, checkedThroughMs } = operation;
+  const flags = (approvals?.length ? FLAG_APPROVED : 0) | (precondition ? FLAG_CONDITIONAL : 0);
+  const parts = [...encodeCheckedThrough(checkedThroughMs), encodeFlaggedContent(operation, flags)];
+  if (approvals?.length) parts.push(encodeApprovals(approvals));
+  if (precondition) parts.push(encodePrecondition(operation, precondition));
+  return parts.length === 1 ? parts[0]! : Buffer.concat(parts);
+}
+
+function requiresBatchVersion2({ kind, keys, checkedThroughMs, original, legs = [] }: OperationFields): boolean {
+  if (kind === "withdraw" || kind === "declare_identifiers" || keys || checkedThroughMs !== undefined) return true;
+  return (original ? [original] : legs).some(requiresBatchVersion2);
 }
 
 function readPrecondition(reader: Reader): Precondition {
@@ -316,18 +338,25 @@ function readApproval(reader: Reader): Approval {
   return { approver: reader.readString(), key: reader.readFixed(32), signature: reader.readFixed(64) };
 }
 
+function readEmbeddedContent(reader: Reader, outerKind: Operation["kind"]): Operation {
+  const embedded = readFields(reader, listEmbeddedKinds(outerKind));
+  requireFormat(!embedded.approvals, `${outerKind} cannot embed approvals`);
+  requireFormat(!embedded.precondition, `${outerKind} cannot embed a precondition`);
+  requireFormat(embedded.checkedThroughMs === undefined, `${outerKind} cannot embed a checked-through time`);
+  return embedded;
+}
+
 function readEmbedded(reader: Reader, outerKind: Operation["kind"]): Operation[] {
-  return decodeSequence(reader.readBytes(4), (inner) => {
-    const embedded = readFields(inner, listEmbeddedKinds(outerKind));
-    requireFormat(!embedded.approvals, `${outerKind} cannot embed approvals`);
-    requireFormat(!embedded.precondition, `${outerKind} cannot embed a precondition`);
-    return embedded;
-  });
+  return decodeSequence(reader.readBytes(4), (inner) => readEmbeddedContent(inner, outerKind));
+}
+
+function readWithdrawnGroup(reader: Reader): Pick<OperationFields, "submitter" | "group"> {
+  return { submitter: reader.readString(), group: readEmbeddedContent(reader, "withdraw") as Group };
 }
 
 /** Reads an operation without validating its values. allowedKinds bounds the recursion. */
 function readFields(reader: Reader, allowedKinds?: Operation["kind"][]): Operation {
-  const flaggedKind = reader.readUnsigned(1);
+  const { sections, flaggedKind } = readIdentitySections(reader);
   const layout = LAYOUTS[(flaggedKind & ~(FLAG_ENCRYPTED | FLAG_APPROVED | FLAG_CONDITIONAL)) - 1];
   requireFormat(
     layout && (allowedKinds?.includes(layout.kind) ?? true),
@@ -336,12 +365,13 @@ function readFields(reader: Reader, allowedKinds?: Operation["kind"][]): Operati
   const { kind } = layout;
   const isEncrypted = (flaggedKind & FLAG_ENCRYPTED) !== 0;
   requireFormat(!isEncrypted || layout.fields.includes("memo"), `${kind} cannot have encrypted details`);
-  const fields: OperationFields = { kind, id: reader.readString(), createdAtMs: reader.readInt64() };
+  const fields: OperationFields = { kind, id: reader.readString(), createdAtMs: reader.readInt64(), ...sections };
   for (const field of layout.fields) {
     if (field === "amount" || field === "expiresAtMs") fields[field] = reader.readInt64();
     else if (field === "payload") fields.payload = reader.readBytes(4);
     else if (field === "memo" && isEncrypted) fields.encryptedDetails = reader.readBytes(2);
     else if (field === "legs") fields.legs = readEmbedded(reader, kind) as Transfer[];
+    else if (field === "group") Object.assign(fields, decode(reader.readBytes(4), readWithdrawnGroup));
     else if (field === "original") {
       const originals = readEmbedded(reader, kind);
       requireFormat(originals.length === 1, `${kind} embeds ${originals.length} operations; expected 1`);
@@ -363,12 +393,20 @@ export function readOperation(reader: Reader): Operation {
 }
 
 /** Returns the part of an operation that a receipt proves. */
-export function getContent({ approvals: _approvals, precondition: _precondition, ...content }: Operation): Operation {
+export function getContent(operation: Operation): Operation {
+  const { approvals: _approvals, precondition: _precondition, checkedThroughMs: _timeMs, ...content } = operation;
   return content as Operation;
 }
 
 export function computeOperationDigest(signer: string, operation: Operation): Buffer {
   return computeHash(encodeTag("operation"), encodeString8(signer), encodeContent(operation));
+}
+
+/** Returns the operation with which a party stops submitter's group, or learns its outcome. It requires protocol 5. */
+export function buildWithdraw(submitter: string, group: Group, createdAtMs = BigInt(Date.now())): Operation {
+  const digest = computeOperationDigest(validateName("submitter", submitter), group);
+  const id = `wdr-${digest.toString("hex", 0, ID_KEY_BYTES)}`;
+  return { kind: "withdraw", id, createdAtMs, submitter, group: getContent(group) as Group };
 }
 
 /** Returns operation, which signer will submit, with the approval of approver's key added or replaced. */
@@ -406,12 +444,18 @@ export function signBatch(
     count >= 1 && count <= MAX_BATCH_OPERATIONS,
     `batch has ${count} operations; expected 1 to ${MAX_BATCH_OPERATIONS}`,
   );
+  const isVersion2 = operations.some(requiresBatchVersion2);
+  requireFormat(
+    !isVersion2 || operations.every(requiresBatchVersion2),
+    "operations with keys or checkedThroughMs, answers to them, and withdraws cannot share a batch with other operations",
+  );
   const body = Buffer.concat([
-    encodeUnsigned(1, FORMAT_VERSION),
+    encodeUnsigned(1, isVersion2 ? 2 : FORMAT_VERSION),
     chainId,
     encodeString8(validateName("signer", signer)),
     key.publicKey,
     encodeInt64(deadlineMs),
+    ...(isVersion2 ? [randomBytes(BATCH_NONCE_BYTES)] : []),
     encodeList(operations.map(encodeOperation)),
   ]);
   const bodyDigest = computeHash(encodeTag("batch-body"), body);

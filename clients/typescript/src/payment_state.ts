@@ -16,7 +16,7 @@ import {
   type OperationFields,
   type Transfer,
 } from "./operation.js";
-import { findOperation, readReceipt, type Reason, type Receipt } from "./receipt.js";
+import { isSuccess, findOperation, readReceipt, type Reason, type Receipt } from "./receipt.js";
 import { verifyRecordProof } from "./state_proof.js";
 
 /** Every status but hold_open is permanent. After hold_ended nothing proves how the hold ended: it may have paid. */
@@ -117,10 +117,16 @@ export function buildInitialState(protocolVersion: number, key: LookupKey, recei
     `the receipt is that of the group ${JSON.stringify(id)} of ${receipt.signer}, which has another creation time`,
   );
   requireProof(
-    operation && !original && outcome !== "refused" && outcome !== "conflict" && outcome !== "released",
+    operation &&
+      !original &&
+      outcome !== "refused" &&
+      outcome !== "conflict" &&
+      outcome !== "released" &&
+      outcome !== "duplicate",
     `validator sent a receipt that did not consume ${JSON.stringify(id)}`,
   );
-  const status = outcome === "settled" && operation.kind === "hold" ? "hold_open" : outcome;
+  const status =
+    outcome === "hold_opened" || (outcome === "settled" && operation.kind === "hold") ? "hold_open" : outcome;
   const { height, timeMs } = receipt.commit.header;
   const returned = { returns: [], returnedAmount: 0n, isReturnedAmountExact: true };
   return { status, isPaid: status === "settled", reason, operation, receipt, ...returned, height, timeMs };
@@ -129,7 +135,7 @@ export function buildInitialState(protocolVersion: number, key: LookupKey, recei
 /** Returns the operation of state if its state can change after its receipt. */
 function findChangingPayment({ operation, receipt }: PaymentState): Transfer | Hold | undefined {
   const isPayment = operation.kind === "transfer" || operation.kind === "hold";
-  return isPayment && receipt.result.outcome === "settled" ? operation : undefined;
+  return isPayment && isSuccess(receipt.result.outcome) ? operation : undefined;
 }
 
 function checkEvents(payment: Operation, { events, header }: PaymentProof): void {

@@ -11,7 +11,16 @@ import { readCommit, type Commit } from "./commit.js";
 import { requireFormat } from "./errors.js";
 import { computeOperationDigest, encodeContent, getAccountOwner, readOperation, type Operation } from "./operation.js";
 
-const OUTCOMES = ["settled", "rejected", "cancelled", "conflict", "refused"] as const;
+const OUTCOMES = [
+  "settled",
+  "rejected",
+  "cancelled",
+  "conflict",
+  "refused",
+  "released",
+  "hold_opened",
+  "duplicate",
+] as const;
 // prettier-ignore
 const REASONS = [
   "", "insufficient_funds", "unknown_debit_account", "unknown_credit_account", "currency_mismatch", "not_authorized",
@@ -25,10 +34,18 @@ const PAYMENT_REASONS = [
   "hold_required", "hold_not_open", "hold_limit", "expired", "unknown_original", "return_exceeds_original",
   "return_limit", "leg_id_used", "leg_too_old", "key_limit_exceeded", "approval_required", "invalid_approval",
   "hold_accepted", "hold_rejected", "withdrawn", "daily_limit_exceeded", "precondition_failed",
+  "history_not_checked", "id_time_mismatch", "obsolete_form",
 ] as const;
 
-/** No block has "released". A Client gives it, in place of "settled", to a hold that was rejected or has expired. */
-export type Outcome = (typeof OUTCOMES)[number] | "released";
+/** The third byte of a result selects the fields that follow it. */
+const RESULT_FORMS = ["plain", "position", "original", "batch"] as const;
+const BATCH_REFERENCE_BYTES = 16;
+
+/**
+ * No block has "released". A Client gives it, in place of "settled", to a hold that was rejected or has expired. Only a
+ * batch of version 2 has "hold_opened" and "duplicate".
+ */
+export type Outcome = (typeof OUTCOMES)[number];
 /** Empty unless the ID is rejected or the operation refused; "unknown" for a reason of a later release. */
 export type Reason = (typeof REASONS)[number] | (typeof PAYMENT_REASONS)[number] | "unknown";
 
@@ -37,6 +54,8 @@ export interface Result {
   reason: Reason;
   /** Set if an earlier operation had consumed the ID; this one then moved nothing. */
   original?: { height: bigint; index: number };
+  /** The outcome of original, in a batch of version 2. */
+  originalOutcome?: Outcome;
   encoded: Buffer;
 }
 
@@ -51,17 +70,34 @@ export interface Receipt {
   commit: Commit;
 }
 
-export function readResult(reader: Reader): Result {
-  const start = reader.offset;
+/** Reports whether an operation with outcome took effect: it settled, or opened a hold. */
+export function isSuccess(outcome: Outcome): boolean {
+  return outcome === "settled" || outcome === "hold_opened" || outcome === "released";
+}
+
+function readOutcome(reader: Reader): Outcome {
   const outcomeNumber = reader.readUnsigned(1);
   const outcome = OUTCOMES[outcomeNumber - 1];
-  requireFormat(outcome, `outcome ${outcomeNumber} is unknown`);
+  requireFormat(outcome && outcome !== "released", `outcome ${outcomeNumber} is unknown`);
+  return outcome;
+}
+
+export function readResult(reader: Reader): Result {
+  const start = reader.offset;
+  const outcome = readOutcome(reader);
   const reasonNumber = reader.readUnsigned(1);
   const reason = REASONS[reasonNumber] ?? PAYMENT_REASONS[reasonNumber - FIRST_PAYMENT_REASON] ?? "unknown";
-  const isRepeat = reader.readBoolean();
+  const formNumber = reader.readUnsigned(1);
+  const form = RESULT_FORMS[formNumber];
+  requireFormat(form && (form !== "batch" || outcome === "refused"), `outcome ${outcome} has no form ${formNumber}`);
+  if (form === "batch") reader.readFixed(BATCH_REFERENCE_BYTES);
+  const isRepeat = form === "position" || form === "original";
   const original = isRepeat ? { height: reader.readUint64(), index: reader.readUnsigned(4) } : undefined;
   requireFormat(original?.height !== 0n, "repeated result has original height 0");
-  return { outcome, reason, original, encoded: reader.sliceFrom(start) };
+  if (form !== "original") return { outcome, reason, original, encoded: reader.sliceFrom(start) };
+  const originalOutcome = readOutcome(reader);
+  reader.readFixed(2); // The original's kind, and the index of the identifier that matched.
+  return { outcome, reason, original, originalOutcome, encoded: reader.sliceFrom(start) };
 }
 
 export function computeLeaf({ signer, operation, result }: Pick<Receipt, "signer" | "operation" | "result">): Buffer {
@@ -71,8 +107,8 @@ export function computeLeaf({ signer, operation, result }: Pick<Receipt, "signer
 function readContent(reader: Reader): Operation {
   const operation = readOperation(reader);
   requireFormat(
-    !operation.approvals && !operation.precondition,
-    "receipt has approvals or a precondition, which its proof does not cover",
+    !operation.approvals && !operation.precondition && operation.checkedThroughMs === undefined,
+    "receipt has a checked-through time, approvals or a precondition, which its proof does not cover",
   );
   return operation;
 }
@@ -113,7 +149,8 @@ export function findOperation(
   protocolVersion = 3,
 ): Operation | undefined {
   const { operation, result } = receipt;
-  if (receipt.signer === signer && operation.id === id) return operation;
+  const hasIdentifier = (candidate: Operation) => candidate.id === id || candidate.keys?.includes(id);
+  if (receipt.signer === signer && hasIdentifier(operation)) return operation;
   const isSettled = result.outcome === "settled";
   if (operation.kind === "accept" && isSettled && protocolVersion >= 3) {
     const { original } = operation;
@@ -127,5 +164,5 @@ export function findOperation(
     result.outcome === "rejected" &&
     receipt.signer === signer &&
     !["leg_id_used", "leg_too_old"].includes(result.reason);
-  return isSettled || rejectsLegs ? ownLegs.find((leg) => leg.id === id) : undefined;
+  return isSettled || rejectsLegs ? ownLegs.find(hasIdentifier) : undefined;
 }
