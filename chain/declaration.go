@@ -25,7 +25,8 @@ const (
 	allIdentifierRules = TxIDIsUniquePerDate | TxIDMayRepeat | EndToEndIDIsUnique
 )
 
-// BuildDeclaration returns the operation that replaces its signer's IdentifierRules.
+// BuildDeclaration returns the operation that replaces its signer's IdentifierRules, and makes its present encryption
+// key its Declaration.BlindingKey.
 func BuildDeclaration(id string, createdAtMs int64, rules IdentifierRules) (Operation, error) {
 	operation := Operation{
 		Kind: KindDeclareIdentifiers, ID: id, CreatedAtMs: createdAtMs, Payload: string([]byte{byte(rules)}),
@@ -47,10 +48,14 @@ func (o *Operation) validateDeclaration() error {
 	return nil
 }
 
-// Declaration is a firm's IdentifierRules in the ledger's state. It is zero for a firm that has never changed them.
+// Declaration is what all of a member's machines need to derive the same idempotency keys. Under protocol 5 every
+// member has one in the ledger's state, from the end of its first block on.
 type Declaration struct {
 	Rules IdentifierRules
-	// TimeMs is the time of the block that last changed Rules.
+	// BlindingKey is the key whose secret blinds derived keys: the member's encryption key at its last declaration, or
+	// else at its first block of protocol 5. A later encryption key does not replace it.
+	BlindingKey PublicKey
+	// TimeMs is the time of the block that last changed Rules or BlindingKey, or 0.
 	TimeMs int64
 }
 
@@ -59,7 +64,7 @@ func GetDeclarationKey(firm string) string { return "identifiers/" + firm }
 
 // EncodeValue returns the value of the declaration's record.
 func (d Declaration) EncodeValue() string {
-	return EncodeRecordInteger(d.TimeMs) + string([]byte{byte(d.Rules)})
+	return EncodeRecordInteger(d.TimeMs) + string([]byte{byte(d.Rules)}) + string(d.BlindingKey[:])
 }
 
 // DecodeDeclaration decodes the value of a record of a ledger or of a verified proof, which is empty if it is absent.
@@ -68,5 +73,7 @@ func DecodeDeclaration(value string) Declaration {
 	if len(value) <= rulesOffset {
 		return Declaration{}
 	}
-	return Declaration{Rules: IdentifierRules(value[rulesOffset]), TimeMs: DecodeRecordInteger(value)}
+	declaration := Declaration{Rules: IdentifierRules(value[rulesOffset]), TimeMs: DecodeRecordInteger(value)}
+	copy(declaration.BlindingKey[:], value[rulesOffset+1:])
+	return declaration
 }

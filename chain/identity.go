@@ -36,7 +36,7 @@ func (k *IdempotencyKeys) CountKeys() (count int) {
 }
 
 // DeriveKey returns an idempotency key for payer's reference, which may have any length. The key does not show the
-// reference, but anyone can confirm a guess.
+// reference, but anyone can confirm a guess unless an encryption.Blinder has blinded it.
 func DeriveKey(payer, reference string) string {
 	digest := ComputeHash(tagReferenceKey, []byte{byte(len(payer))}, []byte(payer), []byte(reference))
 	return "key-" + hex.EncodeToString(digest[:IDKeyBytes])

@@ -126,6 +126,7 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 	}
 	if run.protocol.HasPaymentIdentity && !base.getProtocol().HasPaymentIdentity {
 		recordIdentityActivation(run)
+		run.activatesIdentity = true
 	}
 	run.lists = paymentLists{records: &run.records, grownPrefixes: map[string]bool{}}
 	if run.protocol.HasPaymentRecords && !base.getProtocol().HasPaymentRecords {
@@ -203,6 +204,8 @@ type blockRun struct {
 	protocol *chain.Protocol
 	// ownsSupply is set once state.supply is no longer the parent's map.
 	ownsSupply bool
+	// activatesIdentity means that the block is the first of protocol 5 after an earlier protocol.
+	activatesIdentity bool
 	// rejectedChangeBytes is indexed by signer.
 	rejectedChangeBytes map[string]int
 
@@ -331,6 +334,9 @@ func (r *blockRun) finishBlock(input Input) (err error) {
 	}
 	if r.protocol.HasQuotaRelief && hasNewRules {
 		next.usage = next.usage.ClampToLimits(next.registry.governance, r.rules)
+	}
+	if r.protocol.HasPaymentIdentity && (hasNewRules || next.records == nil || r.activatesIdentity) {
+		addMissingDeclarations(r)
 	}
 	if r.protocol.HasStateProofs && (hasNewRules || next.records == nil) {
 		r.records.putMembers(r.rules)

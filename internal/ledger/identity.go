@@ -61,17 +61,6 @@ func getKeyMemoryStartMs(r *blockRun, firm string) int64 {
 		getDeclaration(&r.records, firm).TimeMs)
 }
 
-func getDeclaration(records *recordWriter, firm string) chain.Declaration {
-	value, _ := records.get(chain.GetDeclarationKey(firm))
-	return chain.DecodeDeclaration(value)
-}
-
-func applyDeclaration(r *blockRun, signer string, operation *chain.Operation) {
-	if rules := operation.GetDeclaredRules(); rules != getDeclaration(&r.records, signer).Rules {
-		r.records.put(chain.GetDeclarationKey(signer), chain.Declaration{Rules: rules, TimeMs: r.timeMs}.EncodeValue())
-	}
-}
-
 // listDistinctKeys returns the idempotency keys of operation that differ from its ID.
 func listDistinctKeys(operation *chain.Operation) (keys []string) {
 	for _, key := range operation.Keys {

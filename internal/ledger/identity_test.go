@@ -173,10 +173,11 @@ func TestChangedDeclarationRefusesKeysThatWereCheckedBeforeIt(t *testing.T) {
 	}
 	keyed, plain := h.buildKeyedTransfer("keyed", "key"), h.buildKeyedTransfer("plain")
 	h.advanceTime(1000)
-	expected := chain.Declaration{Rules: chain.TxIDMayRepeat, TimeMs: h.timeMs}
+	blindingKey := testKeys[firmA][0].GetPublicKey()
+	expected := chain.Declaration{Rules: chain.TxIDMayRepeat, BlindingKey: blindingKey, TimeMs: h.timeMs}
 	declareRules("change")
 	declareRules("no change")
-	require.Equal(t, expected, getDeclaration(&recordWriter{tree: h.state.records}, firmA))
+	require.Equal(t, expected, h.getDeclaration(firmA))
 	requireRefusal(t, chain.ReasonHistoryNotChecked, h.submitV2(firmA, keyed))
 	require.True(t, h.submitV2(firmA, plain).IsApplied())
 	keyed.CheckedThroughMs = expected.TimeMs

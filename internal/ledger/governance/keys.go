@@ -39,12 +39,17 @@ func (s *State) canAuthorChange(member string, key chain.PublicKey) bool {
 	return !role.IsReadOnly && !role.IsScreeningOnly && (!role.IsRestricted() || s.FindFirm(member) != nil)
 }
 
+// GetEncryptionKey returns the encryption key that the member with name has published, or else its first payment key.
+func (s *State) GetEncryptionKey(name string) chain.PublicKey {
+	return cmp.Or(s.keys.encryptionKeys[name], s.paymentKeys[name][0])
+}
+
 func (s *State) buildMember(name string, currencies []string) chain.Member {
 	keys := s.paymentKeys[name]
 	member := chain.Member{
 		PaymentKeys:   keys,
 		Currencies:    currencies,
-		EncryptionKey: cmp.Or(s.keys.encryptionKeys[name], keys[0]),
+		EncryptionKey: s.GetEncryptionKey(name),
 	}
 	for _, key := range keys {
 		member.Roles = append(member.Roles, s.GetKeyRole(name, key))
