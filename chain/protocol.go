@@ -99,6 +99,8 @@ type Protocol struct {
 	CapsOnlyEpochChanges bool
 	// ReservesRemovedNames admits no name that has accounts, and lets a vote appoint an administrator for them.
 	ReservesRemovedNames bool
+	// HasReadBarrier makes a read of the present wait for the read statements of a quorum.
+	HasReadBarrier bool
 }
 
 var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
@@ -133,6 +135,7 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 			CapsOnlyEpochChanges: isV5, ReservesRemovedNames: isV5,
 
 			HasPaymentIdentity: isV5,
+			HasReadBarrier:     isV5,
 		}
 	}
 	return table

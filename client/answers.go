@@ -272,15 +272,23 @@ func (a *answerChecker) acceptAnnouncedEpoch(ctx context.Context, e *endpoint, m
 	if err != nil {
 		return nil, err
 	}
-	verifier, header := a.verifier, commit.Header
-	isAnnounced := func(epoch *Epoch) bool { return epoch.GetHash() == header.NextEpochHash }
-	if verifier.findLatestEpoch(isAnnounced) == nil {
-		if err := a.fetchEpochChanges(ctx, e.getService()); err != nil {
-			return nil, err
-		}
-		if verifier.findLatestEpoch(isAnnounced) == nil {
-			return nil, fmt.Errorf("the validator does not supply the epoch that block %d announces", header.Height)
-		}
+	if err := a.fetchAnnouncedEpoch(ctx, e, commit.Header); err != nil {
+		return nil, err
 	}
-	return verifier.GetLatestEpoch(), nil
+	return a.verifier.GetLatestEpoch(), nil
+}
+
+// fetchAnnouncedEpoch verifies the epochs up to the one that the verified header announces.
+func (a *answerChecker) fetchAnnouncedEpoch(ctx context.Context, e *endpoint, header *Header) error {
+	isAnnounced := func(epoch *Epoch) bool { return epoch.GetHash() == header.NextEpochHash }
+	if a.verifier.findLatestEpoch(isAnnounced) != nil {
+		return nil
+	}
+	if err := a.fetchEpochChanges(ctx, e.getService()); err != nil {
+		return err
+	}
+	if a.verifier.findLatestEpoch(isAnnounced) == nil {
+		return fmt.Errorf("the validator does not supply the epoch that block %d announces", header.Height)
+	}
+	return nil
 }

@@ -98,7 +98,7 @@ func TestEvidenceIsAttributedToTheOwnerOfItsKey(t *testing.T) {
 	config := network.GetClientConfig(0)
 	// A slow read would be hedged to a second endpoint, which has no evidence.
 	config.Endpoints, config.DialContext, config.DisableFallback = []string{startMockServer(t, handler)}, nil, true
-	records, err := apitest.NewClient(t, config).ListEvidence(t.Context())
+	records, err := apitest.NewClient(t, config).ListEvidence(client.WithMinHeight(t.Context(), 1))
 	require.NoError(t, err)
 	require.Len(t, records, 1)
 	require.Equal(t, "firm-001", records[0].Firm)

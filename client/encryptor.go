@@ -79,7 +79,7 @@ func (e *encryptor) getDirectory(receivedAt time.Time) *keyDirectory {
 func (e *encryptor) fetchDirectory(ctx context.Context) error {
 	result := e.fetches.DoChan("", func() (any, error) {
 		directory := &keyDirectory{requestedAt: time.Now(), keys: map[string]encryption.PublicKey{}}
-		members, err := e.client.ListMembers(e.client.ctx)
+		members, err := e.client.ListMembers(WithMaxStaleness(e.client.ctx, e.client.config.MaxBlockAge))
 		if errors.Is(err, ErrProtocolV1) {
 			return nil, ErrNoPrivateDetails
 		} else if err != nil {

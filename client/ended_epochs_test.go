@@ -231,7 +231,7 @@ func TestFailedConfirmationAcceptsNoReceiptOfAnEndedEpoch(t *testing.T) {
 	server.failingHeight = forged.Commit.Header.Height
 	_, handler := apiv1.NewSettlementServiceHandler(server)
 	c := apitest.NewClient(t, faulty.GetClientConfig(startMockServer(t, handler)))
-	_, err = c.GetCommit(t.Context(), 0)
+	_, err = c.GetCommit(client.WithMinHeight(t.Context(), 1), 0)
 	require.NoError(t, err)
 	_, err = c.GetOperationStatus(t.Context(), client.LookupKey{Signer: faulty.Signer, ID: faulty.Operation.ID})
 	require.ErrorContains(t, err, "of an ended epoch")

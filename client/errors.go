@@ -20,7 +20,7 @@ var (
 	ErrQueueFull = errors.New("the client has MaxPending operations without a result; retry later")
 	// ErrClosed means that Close was called before the call. Nothing was sent.
 	ErrClosed = errors.New("the client is closed")
-	// ErrStale means that no validator has shown a block younger than Config.MaxBlockAge, so that the present
+	// ErrStale means that no validator has proven its height to be the chain's, so that the present
 	// state is unknown. Receipts and blocks of a given height can still be read.
 	ErrStale = errors.New("the validator's view is stale")
 	// ErrPruned means that the data is too old for the validators that were asked.

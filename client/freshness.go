@@ -4,8 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
+	"slices"
+	"sync/atomic"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/wickerline/wickerline/chain"
 )
@@ -14,43 +17,42 @@ import (
 // client's clock run ahead.
 const defaultMaxBlockAge = 10 * time.Second
 
+const (
+	// barrierHedgeDelay exceeds the time of a read barrier between continents.
+	barrierHedgeDelay = 500 * time.Millisecond
+	// epochTrustPeriod is how long after a height check one validator's freshness proof suffices. Later the verifier may
+	// lack an epoch change, and the retired keys that it trusts could sign a false proof.
+	epochTrustPeriod = 10 * time.Minute
+)
+
 // freshnessCheck lets concurrent reads share a check of the chain's height, provided that it began after them.
 type freshnessCheck struct {
-	turn      chan struct{} // Holds one element during a check.
-	startedAt time.Time     // Of the last successful check; guarded by turn.
-
-	mutex sync.Mutex
-	// futureTips holds the tip of each endpoint that has shown a block with a time in the future.
-	futureTips map[*endpoint]futureTip
+	turn chan struct{} // Holds one element during a check.
+	// startedAt is that of the last successful check, or nil.
+	startedAt  atomic.Pointer[time.Time]
+	futureTips futureTips
 }
 
-// futureTip is a latest block whose time says nothing about its age.
-type futureTip struct {
-	height uint64
-	// seenAt is when it was last asked for, and createdAfter when a lower one was.
-	seenAt, createdAfter time.Time
+func (f *freshnessCheck) hasCheckAfter(instant time.Time) bool {
+	startedAt := f.startedAt.Load()
+	return startedAt != nil && startedAt.After(instant)
 }
 
-// checkProgress takes the tip of e, as asked for at askedAt, and fails unless e has shown a lower one within maxAge.
-func (f *freshnessCheck) checkProgress(e *endpoint, height uint64, askedAt time.Time, maxAge time.Duration) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	tip := f.futureTips[e]
-	if height > tip.height {
-		tip = futureTip{height: height, createdAfter: tip.seenAt}
-	}
-	if height == tip.height {
-		tip.seenAt = askedAt
-	}
-	if f.futureTips == nil {
-		f.futureTips = map[*endpoint]futureTip{}
-	}
-	f.futureTips[e] = tip
-	if height < tip.height || tip.createdAfter.IsZero() || time.Since(tip.createdAfter) > maxAge {
-		return fmt.Errorf("%w: its latest block, %d, has a time in the future, and no new block has followed; "+
-			"it is cut off or the chain is stalled, and the chain's time is ahead or this clock is behind", ErrStale, height)
-	}
-	return nil
+type (
+	minHeightKey    struct{}
+	maxStalenessKey struct{}
+)
+
+// WithMinHeight returns a context whose reads of the present accept any state from height on. They skip the read
+// barrier, and so are served by a stalled chain too. A height of 0 has no effect.
+func WithMinHeight(ctx context.Context, height uint64) context.Context {
+	return context.WithValue(ctx, minHeightKey{}, height)
+}
+
+// WithMaxStaleness returns a context whose reads of the present may omit the blocks of the last maxStaleness. They skip
+// the read barrier if the client's last one, or a validator's latest block, is at most that old.
+func WithMaxStaleness(ctx context.Context, maxStaleness time.Duration) context.Context {
+	return context.WithValue(ctx, maxStalenessKey{}, maxStaleness)
 }
 
 // readCurrent is readWithFailover for an answer that ages. attempt must demand the verified height.
@@ -63,49 +65,88 @@ func readCurrent[T any](ctx context.Context, c *Client, attempt readAttempt[T]) 
 	return readWithFailover(ctx, c, attempt)
 }
 
-// confirmHeight raises the verified height to the chain's. A validator's own word that it is ready proves nothing,
-// so the height is the higher of two validators', and its certified time must be recent. If only one validator is
-// reachable, the time alone decides. A block whose time is in the future is recent only if it is seen to arrive.
+// confirmHeight raises the verified height to the chain's, or to the bound that ctx names.
 func (c *Client) confirmHeight(ctx context.Context) error {
 	calledAt := time.Now()
+	if isReached, err := reachRequestedBound(ctx, c); isReached || err != nil {
+		return err
+	}
 	select {
 	case c.freshness.turn <- struct{}{}:
 		defer func() { <-c.freshness.turn }()
 	case <-ctx.Done():
-		return fmt.Errorf("no validator has shown a current block: %w", ctx.Err())
+		return explainUnprovenHeight(ctx.Err())
 	}
-	if c.freshness.startedAt.After(calledAt) {
+	if c.freshness.hasCheckAfter(calledAt) {
 		return nil
 	}
 	type tip struct {
 		endpoint *endpoint
 		height   uint64
+		isProven bool
 	}
-	startedAt, round := time.Now(), readRound[tip]{client: c, needsWitness: true}
+	startedAt := time.Now()
+	round := readRound[tip]{
+		client: c, needsWitness: !c.config.Verifier.trustsSingleProof(), firstHedgeDelay: barrierHedgeDelay,
+	}
 	tips, err := round.repeat(ctx, func(ctx context.Context, e *endpoint) (tip, error) {
-		askedAt := time.Now()
-		commit, err := fetchBlock(ctx, e, blockQuery{isHeaderOnly: true}, c.answers.acceptBlockCommit)
-		if err != nil {
-			return tip{}, err
-		}
-		height, maxAge := commit.Header.Height, c.config.MaxBlockAge
-		if time.Until(time.UnixMilli(commit.Header.TimeMs)) > maxAge/2 {
-			return tip{e, height}, c.freshness.checkProgress(e, height, askedAt, maxAge)
-		}
-		return tip{e, height}, c.checkBlockAge(height, commit.Header.TimeMs)
+		height, isProven, err := fetchCurrentHeight(ctx, c, e)
+		return tip{e, height, isProven}, err
 	})
 	if err != nil {
-		return err
+		return explainUnprovenHeight(err)
 	}
 	for _, answer := range tips {
 		// A validator in the same site is rarely more than one height behind, and then catches up at once.
-		if answer.height+1 < c.GetVerifiedHeight() {
+		if !answer.isProven && answer.height+1 < c.GetVerifiedHeight() {
 			answer.endpoint.demote()
 		}
 	}
-	c.freshness.startedAt = startedAt
+	c.freshness.startedAt.Store(&startedAt)
 	c.config.Verifier.heightConfirmedAt.Store(&startedAt)
 	return nil
+}
+
+// explainUnprovenHeight adds ErrStale to a timeout, which can precede a validator's refusal in a stall.
+func explainUnprovenHeight(err error) error {
+	isTimeout := errors.Is(err, context.DeadlineExceeded) || connect.CodeOf(err) == connect.CodeDeadlineExceeded
+	if isTimeout && !errors.Is(err, ErrStale) {
+		return fmt.Errorf("%w: no validator has proven the chain's height in time: %w", ErrStale, err)
+	}
+	return err
+}
+
+// trustsSingleProof reports whether one validator's answer can confirm the height; see epochTrustPeriod.
+func (v *Verifier) trustsSingleProof() bool {
+	confirmedAt := v.heightConfirmedAt.Load()
+	return confirmedAt != nil && time.Since(*confirmedAt) < epochTrustPeriod && v.hasReadBarrier()
+}
+
+// reachRequestedBound reports whether ctx names a bound, and the verified height meets it without a barrier.
+func reachRequestedBound(ctx context.Context, c *Client) (bool, error) {
+	minHeight, _ := ctx.Value(minHeightKey{}).(uint64)
+	maxStaleness, _ := ctx.Value(maxStalenessKey{}).(time.Duration)
+	if minHeight == 0 && maxStaleness <= 0 {
+		return false, nil
+	}
+	isRecent := maxStaleness <= 0 || c.freshness.hasCheckAfter(time.Now().Add(-maxStaleness))
+	if isRecent && c.GetVerifiedHeight() >= minHeight {
+		return true, nil
+	}
+	round := readRound[Commit]{client: c, needsWitness: !c.config.Verifier.trustsSingleProof()}
+	commits, err := round.repeat(ctx, func(ctx context.Context, e *endpoint) (Commit, error) {
+		query := blockQuery{minHeight: max(minHeight, 1), isHeaderOnly: true}
+		return fetchBlock(ctx, e, query, c.answers.acceptBlockCommit)
+	})
+	return slices.ContainsFunc(commits, func(commit Commit) bool {
+		age := time.Since(time.UnixMilli(commit.Header.TimeMs))
+		return isRecent || age >= 0 && age <= maxStaleness // A time in the future bounds no age.
+	}), err
+}
+
+// fetchLocalCommit returns the latest commit that e has. Its minimum height skips the barrier.
+func fetchLocalCommit(ctx context.Context, c *Client, e *endpoint) (Commit, error) {
+	return fetchBlock(ctx, e, blockQuery{minHeight: 1, isHeaderOnly: true}, c.answers.acceptBlockCommit)
 }
 
 func (c *Client) checkBlockAge(height uint64, timeMs int64) error {
@@ -129,7 +170,7 @@ func (c *Client) WaitForBlockTime(ctx context.Context, instant time.Time) (Commi
 	var tooEarly error
 	for {
 		commit, err := readWithFailover(ctx, c, func(ctx context.Context, e *endpoint) (Commit, error) {
-			commit, err := fetchBlock(ctx, e, blockQuery{isHeaderOnly: true}, c.answers.acceptBlockCommit)
+			commit, err := fetchLocalCommit(ctx, c, e)
 			if err == nil && commit.Header.TimeMs < instant.UnixMilli() {
 				e.demote() // It may be stale, so the next poll asks another.
 				err = c.checkBlockAge(commit.Header.Height, commit.Header.TimeMs)

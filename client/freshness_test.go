@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
@@ -48,9 +49,16 @@ func TestNoReadOfANewClientComesFromACutOffValidatorThatClaimsToBeReady(t *testi
 
 func TestStalledChainGivesReceiptsAndStatusButNoBalance(t *testing.T) {
 	t.Parallel()
-	network, transfer := apitest.Start(t, apitest.Options{Age: time.Minute}), apitest.NewTransfer(0, 6)
+	checkReadsInAStall(t, chain.ProtocolV4)
+	checkReadsInAStall(t, chain.ProtocolV5)
+}
+
+func checkReadsInAStall(t *testing.T, protocolVersion uint32) {
+	network := apitest.Start(t, apitest.Options{Age: time.Minute, ProtocolVersion: protocolVersion})
+	transfer := apitest.NewTransfer(0, 6)
 	transfer.CreatedAtMs -= time.Minute.Milliseconds()
 	network.CommitBlock(network.SignBatch(0, transfer))
+	network.HasNoQuorum.Store(true)
 	config := network.GetClientConfig(0)
 	ctx, cancel := context.WithCancel(t.Context())
 	config.MaxBlockAge, config.OnRetry = 0, func(error) { cancel() }
@@ -64,9 +72,9 @@ func TestStalledChainGivesReceiptsAndStatusButNoBalance(t *testing.T) {
 	require.False(t, status.GetReady())
 }
 
-func TestBlockDatedInTheFutureIsCurrentOnlyIfItIsSeenToArrive(t *testing.T) {
+func TestBlockDatedInTheFutureIsCurrentOnlyIfItIsSeenToArriveUnderProtocolV4(t *testing.T) {
 	t.Parallel()
-	network := apitest.Start(t, apitest.Options{})
+	network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
 	network.ClockOffsetMs.Store(time.Hour.Milliseconds())
 	network.CommitBlock()
 	config := network.GetClientConfig(0)

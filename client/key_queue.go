@@ -73,7 +73,7 @@ func (c *Client) tryPrepare(operation *Operation, receivedAt time.Time) (isDone 
 
 func (c *Client) fetchPrerequisites(ctx context.Context, operation *Operation, receivedAt time.Time) error {
 	if c.config.needsEpochs(operation, receivedAt) {
-		_, err := c.FetchLatestEpoch(ctx)
+		_, err := c.FetchLatestEpoch(WithMaxStaleness(ctx, c.config.MaxBlockAge))
 		return err
 	}
 	return c.encryptor.fetchPrerequisites(ctx, operation)

@@ -42,6 +42,8 @@ type readRound[T any] struct {
 	needsWitness bool
 	// isProof, if not nil, selects the answers that need no witness. The others deny that a record exists.
 	isProof func(T) bool
+	// firstHedgeDelay, if not 0, replaces minHedgeDelay for an answer that usually takes longer.
+	firstHedgeDelay time.Duration
 	// firstIndex is the position of the endpoint to ask first.
 	firstIndex int
 	// isDirectory marks the directory's own read, which must not wait for the directory.
@@ -137,18 +139,19 @@ func (r readRound[T]) run(ctx context.Context, attempt readAttempt[T]) (values [
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	neededCount, hedgeCount := 1, 0
+	hedgeDelay := max(r.firstHedgeDelay, minHedgeDelay)
 	if r.needsWitness {
 		neededCount, attempt = 2, addIdentification(attempt)
 	}
 	answers, running := make(chan readAnswer[T]), map[*endpoint]time.Time{}
 	defer func() {
 		for e, startedAt := range running {
-			if time.Since(startedAt) >= minHedgeDelay {
+			if time.Since(startedAt) >= hedgeDelay {
 				e.demote()
 			}
 		}
 	}()
-	hedgeTimer := time.NewTimer(minHedgeDelay)
+	hedgeTimer := time.NewTimer(hedgeDelay)
 	defer hedgeTimer.Stop()
 	witnesses := witnessSearch{client: r.client}
 	var witnessTicks <-chan time.Time
@@ -163,7 +166,7 @@ func (r readRound[T]) run(ctx context.Context, attempt readAttempt[T]) (values [
 				break
 			}
 			running[e] = time.Now()
-			hedgeTimer.Reset(backoff.ComputeDelay(minHedgeDelay, maxHedgeDelay, hedgeCount/2))
+			hedgeTimer.Reset(backoff.ComputeDelay(hedgeDelay, maxHedgeDelay, hedgeCount/2))
 			go sendAnswer(ctx, answers, e, attempt)
 		}
 		if len(running) == 0 && directoryChange == nil {
@@ -189,7 +192,7 @@ func (r readRound[T]) run(ctx context.Context, attempt readAttempt[T]) (values [
 			}
 		case <-hedgeTimer.C:
 			hedgeCount++
-			hedgeTimer.Reset(minHedgeDelay)
+			hedgeTimer.Reset(hedgeDelay)
 		case <-directoryChange:
 		case <-witnessTicks:
 			if witnesses.countTick(ctx, running) {

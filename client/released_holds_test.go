@@ -89,7 +89,7 @@ func TestNewHoldAboveTheConfirmedHeightNeedsNoStateRead(t *testing.T) {
 	network := apitest.Start(t, apitest.Options{})
 	network.CommitContinuously(20 * time.Millisecond)
 	c, readCount := newStateReadCountingClient(t, network, 0, func(method string) {
-		if method == "GetBlock" {
+		if method == "GetFreshnessProof" {
 			time.Sleep(500 * time.Millisecond) // The height check takes longer than a commit.
 		}
 	})
@@ -109,7 +109,7 @@ func TestHoldThatWaitsForItsStartHeightDelaysNoTransferAndEndsAtClose(t *testing
 	network := apitest.Start(t, apitest.Options{})
 	network.CommitContinuously(20 * time.Millisecond)
 	c, _ := newStateReadCountingClient(t, network, 0, func(method string) {
-		if method == "GetBlock" {
+		if method == "GetFreshnessProof" {
 			<-t.Context().Done()
 		}
 	})
@@ -154,7 +154,7 @@ func TestReadsOfHoldStatesShareAHeightCheck(t *testing.T) {
 	network.CommitContinuously(200 * time.Millisecond)
 	var checkCount atomic.Int32
 	c := newClientOf(t, network, startProxy(t, network.Validators[0], func(method string) http.Handler {
-		if method == "GetBlock" {
+		if method == "GetFreshnessProof" {
 			checkCount.Add(1)
 			time.Sleep(time.Second) // The round trip to a distant witness.
 		}
@@ -275,7 +275,7 @@ func TestCancelsBoundTheirConcurrentBlockReads(t *testing.T) {
 	config.DialContext = nil
 	config.DisableFallback = true // A hedged read would release its slot while the proxy still counts it.
 	config.Endpoints = []string{startProxy(t, network.Validators[0], func(method string) http.Handler {
-		if method == "GetBlock" {
+		if method == "GetFreshnessProof" {
 			if readCount.Add(1) > 20 { // 16 blocks, and the headers that height checks read.
 				isLimitExceeded.Store(true)
 			}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -94,9 +95,23 @@ func (s *clientSession) buildAccountView(
 	return view, err
 }
 
+// addStalenessFlag lets a command that decides no payment skip the read barrier.
+func addStalenessFlag(command *cobra.Command) {
+	maxStaleness := command.Flags().Duration("max-staleness", 0,
+		"accept a state of up to this age, which needs no quorum (default: the present state)")
+	command.PreRunE = func(command *cobra.Command, _ []string) error {
+		if *maxStaleness < 0 {
+			return fmt.Errorf("--max-staleness %s must not be negative", *maxStaleness)
+		}
+		command.SetContext(client.WithMaxStaleness(command.Context(), *maxStaleness))
+		return nil
+	}
+}
+
 func newAccountShowCommand() *cobra.Command {
 	options := new(clientOptions)
 	command := &cobra.Command{Use: "show FIRM/NAME", Short: "Show an account's balance", Args: requireArguments(1)}
+	addStalenessFlag(command)
 	return options.attach(command, func(command *cobra.Command, session *clientSession, arguments []string) error {
 		session.deadline.startTimer(command, options.timeout)
 		account, height, err := session.GetAccount(command.Context(), arguments[0])

@@ -16,6 +16,7 @@ func newAccountListCommand() *cobra.Command {
 		Use: "list [PREFIX]", Short: "List the accounts whose names start with PREFIX", Args: cobra.MaximumNArgs(1),
 		Example: "  wickerline account list firm-000/",
 	}
+	addStalenessFlag(command)
 	return options.attach(command, func(command *cobra.Command, session *clientSession, arguments []string) error {
 		printer := &accountPrinter{output: bufio.NewWriterSize(command.OutOrStdout(), 1<<16)}
 		printPage := printer.printRows

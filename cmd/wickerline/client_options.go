@@ -194,13 +194,20 @@ func (o *clientOptions) attach(
 	return command
 }
 
+// allowRecentState returns the context of a read that prepares a submission and decides no outcome. It skips the read
+// barrier, so that the submission is sent in a short stall too.
+func allowRecentState(ctx context.Context) context.Context {
+	const maxStaleness = 10 * time.Second
+	return client.WithMaxStaleness(ctx, maxStaleness)
+}
+
 // findCurrency returns a currency of the verified epochs. It contacts a validator only if they lack code.
 func (s *clientSession) findCurrency(ctx context.Context, code string) (client.Currency, error) {
 	hasCode := func(currency client.Currency) bool { return currency.Code == code }
 	epoch := s.verifier.GetLatestEpoch()
 	if !slices.ContainsFunc(epoch.Currencies, hasCode) && s.Client != nil {
 		var err error
-		if epoch, err = s.FetchLatestEpoch(ctx); err != nil {
+		if epoch, err = s.FetchLatestEpoch(allowRecentState(ctx)); err != nil {
 			return client.Currency{}, fmt.Errorf("currency %.16q is not in the genesis file: %w", code, err)
 		}
 	}

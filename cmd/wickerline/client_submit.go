@@ -239,14 +239,14 @@ func (o *submitOptions) submitOperation(
 ) error {
 	session.deadline.startTimer(command, o.timeout)
 	// This read turns an unreachable or foreign network into a definite error instead of "outcome unknown".
-	latest, err := session.GetCommit(command.Context(), 0)
+	latest, err := session.GetCommit(allowRecentState(command.Context()), 0)
 	if err == nil && o.buildOperation != nil && o.createdAt == "" && session.verifier.GetClockLag() > 0 {
 		operation, err = o.buildOperation()
 	}
 	if err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
-	encrypted, err := session.checkAndEncrypt(command.Context(), operation)
+	encrypted, err := session.checkAndEncrypt(allowRecentState(command.Context()), operation)
 	if err == nil {
 		err = o.checkIDsBeforeSending(command, session, operation)
 	}

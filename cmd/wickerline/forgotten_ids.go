@@ -52,7 +52,7 @@ func (o *submitOptions) requireCreationTime(session *clientSession, operation cl
 func (o *submitOptions) checkIDsBeforeSending(
 	command *cobra.Command, session *clientSession, operations ...client.Operation,
 ) error {
-	if _, err := session.FetchLatestEpoch(command.Context()); err != nil { // A vote may have shortened the retention.
+	if _, err := session.FetchLatestEpoch(allowRecentState(command.Context())); err != nil {
 		return err
 	}
 	if len(operations) == 1 {
@@ -68,7 +68,7 @@ func (o *submitOptions) checkIDsBeforeSending(
 func (o *submitOptions) checkIDsBeforeApproving(
 	command *cobra.Command, session *clientSession, group client.PreparedOperation,
 ) error {
-	if _, err := session.FetchLatestEpoch(command.Context()); err != nil {
+	if _, err := session.FetchLatestEpoch(allowRecentState(command.Context())); err != nil {
 		return err
 	}
 	getDeadline := func() time.Time { return time.UnixMilli(group.Operation.ExpiresAtMs) }
@@ -90,7 +90,7 @@ func (o *submitOptions) checkForgottenIDs(
 		return err
 	}
 	// Waiting for the index and catching it up take an unbounded time, in which the horizon moves.
-	if _, err := session.FetchLatestEpoch(command.Context()); err != nil {
+	if _, err := session.FetchLatestEpoch(allowRecentState(command.Context())); err != nil {
 		return err
 	}
 	return o.searchForgottenIDs(search, submitter, computeDeadline(), operations)

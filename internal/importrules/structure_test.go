@@ -36,6 +36,7 @@ var componentImports = map[string]string{
 	"catchup":     "peers blocksync statesync",
 	"fork":        "peers",
 	"observation": "peers",
+	"readbarrier": "peers",
 }
 
 // libraryImports lists everything that each package below the components may import from internal/validator.

@@ -112,6 +112,12 @@ func (s *faultyServer) GetBlock(ctx context.Context, request *apiv1.GetBlockRequ
 	return s.getBlock(ctx, request)
 }
 
+func (s *faultyServer) GetFreshnessProof(
+	ctx context.Context, request *apiv1.GetFreshnessProofRequest,
+) (*apiv1.GetFreshnessProofResponse, error) {
+	return s.honest.GetFreshnessProof(ctx, request)
+}
+
 func (s *faultyServer) ListMembers(
 	ctx context.Context, request *apiv1.ListMembersRequest,
 ) (*apiv1.ListMembersResponse, error) {

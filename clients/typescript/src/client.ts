@@ -18,6 +18,7 @@ import {
   requireProof,
 } from "./errors.js";
 import type { Attempt } from "./failover.js";
+import type { ReadBound } from "./freshness.js";
 import { completeFutureCancel } from "./future_cancel.js";
 import { fetchHolds, type HoldPage, type HoldQuery, type HoldRecord } from "./holds.js";
 import {
@@ -75,7 +76,10 @@ export interface ClientOptions {
   timeoutMs?: number;
   /** The time after which a call gives up one request. It asks further validators much sooner. Default 5,000. */
   attemptTimeoutMs?: number;
-  /** The age of the latest block beyond which no read counts as current. Default 10,000. */
+  /**
+   * The age of a validator's latest block beyond which the reads for a submission need a read barrier. Before protocol
+   * 5, no read then counts as current. Default 10,000.
+   */
   maxBlockAgeMs?: number;
 }
 
@@ -309,15 +313,16 @@ export class Client {
   }
 
   /** Returns the current state of the account, or undefined if it is proven not to exist or to be closed. */
-  async getAccount(name: string): Promise<Account | undefined> {
+  async getAccount(name: string, bound?: ReadBound): Promise<Account | undefined> {
     const range = getKeyRange(validateAccount("account", name));
-    return (await fetchAccounts(this.#network, this.#computeDeadlineMs(), "GetAccount", { name }, range)).accounts[0];
+    return (await fetchAccounts(this.#network, this.#computeDeadlineMs(), "GetAccount", { name }, range, bound))
+      .accounts[0];
   }
 
   /**
    * Yields every open account whose name starts with prefix, in order of name. Each page of 1,000 has its own height.
    */
-  async *listAccounts(prefix = ""): AsyncGenerator<Account> {
+  async *listAccounts(prefix = "", bound?: ReadBound): AsyncGenerator<Account> {
     requireFormat(
       /^[A-Za-z0-9/-]{0,67}$/.test(prefix),
       `prefix ${JSON.stringify(prefix)} cannot start an account name`,
@@ -330,6 +335,7 @@ export class Client {
         "ListAccounts",
         request,
         getPrefixRange(prefix, after),
+        bound,
       );
       yield* page.accounts;
       after = page.nextAfter;
@@ -423,11 +429,11 @@ export class Client {
   async #confirmEpochs(deadlineMs: number): Promise<void> {
     const { verifier, maxBlockAgeMs } = this.#options;
     const hasCurrentEpochs = () => verifier.hasCurrentEpochs(Math.max(MAX_EPOCH_AGE_MS, maxBlockAgeMs));
-    if (!hasCurrentEpochs()) await this.#network.confirmHeight(deadlineMs);
+    if (!hasCurrentEpochs()) await this.#network.confirmRecentHeight(deadlineMs);
     if (!hasCurrentEpochs()) {
       await this.#network.fetchAnswer(deadlineMs, async (attempt) => {
         await this.#network.fetchEpochChanges(attempt);
-        await this.#network.confirmHeight(deadlineMs);
+        await this.#network.confirmRecentHeight(deadlineMs);
         requireProof(hasCurrentEpochs(), "the validator does not supply the epoch that the latest block announces");
       });
     }

@@ -162,7 +162,7 @@ export class Encryptor {
   #fetchDirectory(deadlineMs: number): SharedRead<KeyDirectory> {
     if (this.#fetch) return this.#fetch;
     const requestedAtMs = performance.now();
-    const result = fetchMembers(this.network, deadlineMs)
+    const result = fetchMembers(this.network, deadlineMs, true)
       .then((members) => {
         if (members) return (this.#directory = { requestedAtMs, members, convertedKeys: new Map() });
         throw new FormatError(

@@ -50,7 +50,7 @@ export class PrunedError extends NonRetryableError {
   override name = "PrunedError";
 }
 
-/** The cause of a PendingError if no validator shows a recent block. */
+/** The cause of a PendingError if no validator proves that its height is the chain's. */
 export class StaleError extends Error {
   override name = "StaleError";
 }

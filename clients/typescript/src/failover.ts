@@ -11,6 +11,9 @@ const WITNESS_TIMEOUT_MS = 1000;
 /** How long an endpoint that has not given such a second answer, or has refused a submission, is remembered. */
 const FAILURE_MEMORY_MS = 30_000;
 
+/** A deadline or an attempt's timeout has passed. */
+export class NoAnswerError extends Error {}
+
 /** One try on one validator. */
 export interface Attempt {
   endpoint: Endpoint;
@@ -59,7 +62,7 @@ export class FailoverCall<T> {
   readonly #failed = new Set<Endpoint>();
   readonly #nonRetryable = new Map<Endpoint, NonRetryableError>();
   #isEveryFailureARefusal = true;
-  #lastError: unknown = new Error("no validator has answered in time");
+  #lastError: unknown = new NoAnswerError("no validator has answered in time");
   readonly #overloaded = new Set<Endpoint>();
   /** When the call first had an answer and no timely attempt for a second. */
   #witnessSearchAtMs = Infinity;
@@ -191,7 +194,7 @@ export class FailoverCall<T> {
       if (!attempt.isOverdue) timelyCount++;
       const { attemptTimeoutMs } = this.policy;
       if (nowMs < attempt.startedAtMs + attemptTimeoutMs) continue;
-      attempt.controller.abort(new Error(`no answer in ${attemptTimeoutMs} ms`));
+      attempt.controller.abort(new NoAnswerError(`no answer in ${attemptTimeoutMs} ms`));
       if (this.#lacksWitness()) this.#recordUnresponsive(endpoint);
     }
     return timelyCount;

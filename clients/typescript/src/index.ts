@@ -23,6 +23,7 @@ export {
   UnreadableOriginalError,
   VerificationError,
 } from "./errors.js";
+export type { ReadBound } from "./freshness.js";
 export { parseGenesis, type Genesis } from "./genesis.js";
 export type { HoldPage, HoldQuery, HoldRecord } from "./holds.js";
 export { generateIdentity, type Identity, type IdHistory } from "./id_reuse.js";

@@ -1,10 +1,10 @@
 import { setTimeout as waitForDelay } from "node:timers/promises";
 import { decode } from "./codec.js";
 import { readCommit, type Commit, type Header } from "./commit.js";
-import { awaitSharedRead, type SharedRead } from "./deadlines.js";
 import { UnknownServerError, type Endpoint } from "./endpoint.js";
-import { NonRetryableError, requireProof, StaleError, UnknownEpochError } from "./errors.js";
+import { NonRetryableError, requireProof, UnknownEpochError } from "./errors.js";
 import { FailoverCall, type Attempt, type EndpointSource, type FailoverPolicy } from "./failover.js";
+import { FreshnessCheck, type ReadBound } from "./freshness.js";
 import { decodeBase64, type GetBlockResponse, type ListEpochChangesResponse } from "./messages.js";
 import type { Receipt } from "./receipt.js";
 import type { Verifier } from "./verifier.js";
@@ -27,10 +27,7 @@ export class Network {
   verifiedHeight = 0n;
   /** The header at verifiedHeight. */
   latestHeader: Header | undefined;
-  /** The check of confirmHeight that has not started yet, which concurrent reads share. */
-  #nextHeightCheck: SharedRead<void> | undefined;
-  /** The latest block of each endpoint that has shown one with a time in the future. */
-  readonly #futureTips = new WeakMap<Endpoint, { height: bigint; seenAtMs: number; createdAfterMs: number }>();
+  readonly #freshness: FreshnessCheck;
   /** For each endpoint, the last start height of an epoch whose block it has failed to serve. */
   readonly #failedStartHeights = new WeakMap<Endpoint, bigint>();
 
@@ -40,6 +37,7 @@ export class Network {
   ) {
     this.verifier = options.verifier;
     this.attemptTimeoutMs = options.attemptTimeoutMs;
+    this.#freshness = new FreshnessCheck(this, options.maxBlockAgeMs);
   }
 
   /** Returns the protocol version of the block at height, which the client has verified. */
@@ -70,23 +68,19 @@ export class Network {
     return (await this.collectAnswers({ deadlineMs }, call))[0]!;
   }
 
-  /**
-   * Raises verifiedHeight to the chain's, before a read whose answer ages. A validator's word that it is ready proves
-   * nothing, so the height is the higher of two validators', and its certified time must be recent.
-   */
-  confirmHeight(deadlineMs: number): Promise<void> {
-    const scheduleCheck = () =>
-      new Promise(setImmediate).then(async () => {
-        this.#nextHeightCheck = undefined;
-        await this.checkHeight(deadlineMs);
-      });
-    return awaitSharedRead(deadlineMs, () => (this.#nextHeightCheck ??= { deadlineMs, result: scheduleCheck() }));
+  /** Raises verifiedHeight to the chain's, or to bound, before a read whose answer ages. */
+  confirmHeight(deadlineMs: number, bound?: ReadBound): Promise<void> {
+    return this.#freshness.confirmHeight(deadlineMs, bound);
+  }
+
+  /** Is confirmHeight for a submission, which needs no read barrier while a validator's latest block is recent. */
+  confirmRecentHeight(deadlineMs: number): Promise<void> {
+    return this.confirmHeight(deadlineMs, { maxStalenessMs: this.options.maxBlockAgeMs });
   }
 
   /** Is confirmHeight with a check of its own. */
-  async checkHeight(deadlineMs: number): Promise<void> {
-    await this.collectAnswers({ deadlineMs, needsWitness: true }, (attempt) => this.#checkLatestBlock(attempt));
-    this.verifier.heightConfirmedAtMs = performance.now();
+  checkHeight(deadlineMs: number): Promise<void> {
+    return this.#freshness.checkHeight(deadlineMs);
   }
 
   /** Calls method with min_height set, on a server that holds a consensus key or one of observerKeys. */
@@ -149,10 +143,11 @@ export class Network {
     return header;
   }
 
-  /** Returns the verified header of the endpoint's latest block. */
-  async fetchLatestHeader(attempt: Attempt): Promise<Header> {
-    const minHeight = this.verifiedHeight;
-    const { block } = await this.callMethod<GetBlockResponse>(attempt, "GetBlock", { header_only: true });
+  /** Returns the verified header of the endpoint's latest block. A minimum height above 0 skips the read barrier. */
+  async fetchLatestHeader(attempt: Attempt, requiredHeight = 1n): Promise<Header> {
+    const minHeight = this.verifiedHeight > requiredHeight ? this.verifiedHeight : requiredHeight;
+    const request = { header_only: true, min_height: String(minHeight) };
+    const { block } = await this.callMethod<GetBlockResponse>(attempt, "GetBlock", request);
     return this.verifyCommit(attempt, block?.commit, minHeight);
   }
 
@@ -201,30 +196,6 @@ export class Network {
       // A refusal here concerns this request, not the operations, which may have executed.
       throw new Error(`read block ${startHeight}, the first of the current epoch: ${String(cause)}`, { cause });
     });
-  }
-
-  /** A block whose time is in the future is recent only if its endpoint has shown a lower one within the age limit. */
-  #checkProgress(endpoint: Endpoint, height: bigint, askedAtMs: number): void {
-    let tip = this.#futureTips.get(endpoint) ?? { height, seenAtMs: askedAtMs, createdAfterMs: -Infinity };
-    if (height > tip.height) tip = { ...tip, height, createdAfterMs: tip.seenAtMs };
-    if (height === tip.height) tip.seenAtMs = askedAtMs;
-    this.#futureTips.set(endpoint, tip);
-    if (height === tip.height && performance.now() - tip.createdAfterMs <= this.options.maxBlockAgeMs) return;
-    throw new StaleError(
-      `the latest block of ${endpoint.url.origin}, ${height}, has a time in the future, and no new block has followed`,
-    );
-  }
-
-  async #checkLatestBlock(attempt: Attempt): Promise<bigint> {
-    const askedAtMs = performance.now();
-    const { height, timeMs } = await this.fetchLatestHeader(attempt);
-    const ageMs = Date.now() - Number(timeMs);
-    if (-ageMs > this.options.maxBlockAgeMs / 2) this.#checkProgress(attempt.endpoint, height, askedAtMs);
-    if (ageMs <= this.options.maxBlockAgeMs) return height;
-    const causes = "it is cut off, the chain is stalled, or this clock is ahead";
-    throw new StaleError(
-      `the latest block of ${attempt.endpoint.url.origin}, ${height}, is ${ageMs} ms old; ${causes}`,
-    );
   }
 
   #recordHeight(header: Header): void {

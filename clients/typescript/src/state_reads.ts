@@ -3,6 +3,7 @@ import { decode, validateAccount, validateCurrency, type Reader } from "./codec.
 import { requireProof } from "./errors.js";
 import type { Attempt } from "./failover.js";
 import { decodeBase64, type StateResponse } from "./messages.js";
+import type { ReadBound } from "./freshness.js";
 import type { Network } from "./network.js";
 import { verifyAccounts, verifyRecords, type AccountState, type KeyRange } from "./state_proof.js";
 
@@ -129,8 +130,9 @@ export async function fetchAccounts(
   method: string,
   request: object,
   range: KeyRange,
+  bound?: ReadBound,
 ): Promise<AccountPage> {
-  await network.confirmHeight(deadlineMs);
+  await network.confirmHeight(deadlineMs, bound);
   return network.fetchAnswer(deadlineMs, async (attempt) => {
     if (network.getProtocolVersion() < 2) return fetchUnprovenAccounts(network, attempt, method, request, range);
     const { header, proof } = await fetchProof(network, attempt, method, { ...request, with_proof: true });
@@ -145,8 +147,12 @@ export async function fetchAccounts(
 }
 
 /** Returns the firms and issuers by name, or undefined if the chain still runs protocol 1. */
-export async function fetchMembers(network: Network, deadlineMs: number): Promise<Map<string, Member> | undefined> {
-  await network.confirmHeight(deadlineMs);
+export async function fetchMembers(
+  network: Network,
+  deadlineMs: number,
+  isForSubmission = false,
+): Promise<Map<string, Member> | undefined> {
+  await (isForSubmission ? network.confirmRecentHeight(deadlineMs) : network.confirmHeight(deadlineMs));
   if (network.getProtocolVersion() < 2) return undefined;
   return network.fetchAnswer(deadlineMs, async (attempt) => {
     const { header, proof } = await fetchProof(network, attempt, "ListMembers", {});

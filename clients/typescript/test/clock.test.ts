@@ -27,7 +27,7 @@ test("transfers settle, and reads need a new block", { timeout: 300_000 }, async
     const reader = devnet.createClient("firm-000", options);
     const answer = await reader.getAccount("firm-000/EUR").catch((error) => error);
     if (answer instanceof PendingError && answer.cause instanceof StaleError) {
-      assert.match(answer.cause.message, /time in the future/);
+      assert.match(answer.cause.message, /time in the future|no validator has proven/);
       break;
     }
   }

@@ -23,6 +23,7 @@ function createStalledNetwork(context: TestContext) {
       await sleep(1);
     }
   });
+  context.mock.method(network, "confirmRecentHeight", (deadlineMs: number) => network.confirmHeight(deadlineMs));
   return { network, endStall, mock };
 }
 

@@ -131,6 +131,14 @@ func findLatestBlockHeight(ledgerHeight uint64, blockLog *store.Store) (uint64, 
 	return height, nil
 }
 
+// findCurrentBlockHeight returns the height of the latest block, once that is as recent as request demands.
+func findCurrentBlockHeight(ctx context.Context, s *Server, request stateRequest) (uint64, error) {
+	if err := s.admitStateRead(ctx, request); err != nil {
+		return 0, err
+	}
+	return findLatestBlockHeight(s.backend.Ledger.GetHeight(), s.backend.Store)
+}
+
 // GetBlock implements the RPC.
 func (s *Server) GetBlock(ctx context.Context, request *apiv1.GetBlockRequest) (*apiv1.GetBlockResponse, error) {
 	height, admit := request.GetHeight(), s.admitHistoryRead
@@ -142,7 +150,7 @@ func (s *Server) GetBlock(ctx context.Context, request *apiv1.GetBlockRequest) (
 	}
 	if height == 0 {
 		var err error
-		if height, err = findLatestBlockHeight(s.backend.Ledger.GetHeight(), s.backend.Store); err != nil {
+		if height, err = findCurrentBlockHeight(ctx, s, request); err != nil {
 			return nil, err
 		}
 	}
@@ -166,7 +174,7 @@ func (s *Server) StreamBlocks(
 	}
 	if height == 0 {
 		var err error
-		if height, err = findLatestBlockHeight(s.backend.Ledger.GetHeight(), s.backend.Store); err != nil {
+		if height, err = findCurrentBlockHeight(ctx, s, request); err != nil {
 			return err
 		}
 	}

@@ -17,7 +17,7 @@ func (s *Server) FindConsumedIds(
 	if count := len(request.GetIds()); count > chain.MaxLookupIDs {
 		return nil, newRefusalError(codeMalformed, "ids has %d elements; the limit is %d", count, chain.MaxLookupIDs)
 	}
-	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
+	if err := s.admitStateRead(ctx, request); err != nil {
 		return nil, err
 	}
 	endRead, err := s.reads.beginCostlyRead(ctx)

@@ -80,7 +80,10 @@ func (s *Server) ListEntries(
 	if err = cmp.Or(chain.ValidateName("firm", request.GetFirm()), err); err != nil {
 		return nil, newRefusalError(codeMalformed, "%v", err)
 	}
-	if err := s.admitRead(ctx, max(request.GetMinHeight(), cursor.Height)); err != nil {
+	if err := s.admitRead(ctx, cursor.Height); err != nil {
+		return nil, err
+	}
+	if err := s.admitStateRead(ctx, request); err != nil {
 		return nil, err
 	}
 	page := &entryPage{request: request, response: new(apiv1.ListEntriesResponse), cursor: cursor}

@@ -13,7 +13,7 @@ import (
 func (s *Server) ListMembers(
 	ctx context.Context, request *apiv1.ListMembersRequest,
 ) (*apiv1.ListMembersResponse, error) {
-	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
+	if err := s.admitStateRead(ctx, request); err != nil {
 		return nil, err
 	}
 	endRead, err := s.reads.beginCostlyRead(ctx)
@@ -42,7 +42,7 @@ func (s *Server) ListMembers(
 func (s *Server) GetChangeStatus(
 	ctx context.Context, request *apiv1.GetChangeStatusRequest,
 ) (*apiv1.GetChangeStatusResponse, error) {
-	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
+	if err := s.admitStateRead(ctx, request); err != nil {
 		return nil, err
 	}
 	digest := request.GetDigest()

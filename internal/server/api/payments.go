@@ -23,10 +23,10 @@ type paymentService struct {
 func (s paymentService) GetPaymentState(
 	ctx context.Context, request *apiv1.GetPaymentStateRequest,
 ) (*apiv1.GetPaymentStateResponse, error) {
-	if err := s.server.admitRead(ctx, request.GetMinHeight()); err != nil {
+	if err := s.server.admitStateRead(ctx, request); err != nil {
 		return nil, err
 	}
-	status, err := s.server.GetOperationStatus(ctx, &apiv1.GetOperationStatusRequest{
+	status, err := lookUpOperation(ctx, s.server, &apiv1.GetOperationStatusRequest{
 		Signer: request.GetSigner(), Id: request.GetId(), CreatedAtMs: request.GetCreatedAtMs(),
 		MinHeight: request.GetMinHeight(),
 	})
@@ -133,7 +133,7 @@ func (s paymentService) ListHolds(
 	if err := chain.ValidateName("firm", request.GetFirm()); err != nil {
 		return nil, newRefusalError(codeMalformed, "%v", err)
 	}
-	if err := s.server.admitRead(ctx, request.GetMinHeight()); err != nil {
+	if err := s.server.admitStateRead(ctx, request); err != nil {
 		return nil, err
 	}
 	endRead, err := s.server.reads.beginLargeRead(ctx)

@@ -37,12 +37,27 @@ func (s *Server) GetOperationStatus(
 	ctx context.Context,
 	request *apiv1.GetOperationStatusRequest,
 ) (*apiv1.GetOperationStatusResponse, error) {
+	if err := s.admitHistoryRead(ctx, request.GetMinHeight()); err != nil {
+		return nil, err
+	}
+	// A receipt does not age, so only its absence needs a barrier.
+	response, err := lookUpOperation(ctx, s, request)
+	if err != nil || response.GetState() == apiv1.State_STATE_COMMITTED || !s.needsBarrier(request) {
+		return response, err
+	}
+	if err := s.admitStateRead(ctx, request); err != nil {
+		return nil, err
+	}
+	return lookUpOperation(ctx, s, request)
+}
+
+// lookUpOperation answers request from the local state.
+func lookUpOperation(
+	ctx context.Context, s *Server, request *apiv1.GetOperationStatusRequest,
+) (*apiv1.GetOperationStatusResponse, error) {
 	err := errors.Join(chain.ValidateName("signer", request.GetSigner()), chain.ValidateID(request.GetId()))
 	if err != nil {
 		return nil, newRefusalError(codeMalformed, "%v", err)
-	}
-	if err := s.admitHistoryRead(ctx, request.GetMinHeight()); err != nil {
-		return nil, err
 	}
 	endRead, err := s.reads.beginCostlyRead(ctx)
 	if err != nil {
@@ -131,7 +146,7 @@ func (s *Server) GetAccount(
 	if err := chain.ValidateAccount("name", request.GetName()); err != nil {
 		return nil, newRefusalError(codeMalformed, "%v", err)
 	}
-	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
+	if err := s.admitStateRead(ctx, request); err != nil {
 		return nil, err
 	}
 	response = new(apiv1.GetAccountResponse)
@@ -154,7 +169,7 @@ func (s *Server) ListAccounts(
 	ctx context.Context,
 	request *apiv1.ListAccountsRequest,
 ) (response *apiv1.ListAccountsResponse, err error) {
-	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
+	if err := s.admitStateRead(ctx, request); err != nil {
 		return nil, err
 	}
 	endRead, err := s.reads.beginLargeRead(ctx)
@@ -214,7 +229,7 @@ func (s *Server) ListCurrencies(
 	ctx context.Context,
 	request *apiv1.ListCurrenciesRequest,
 ) (*apiv1.ListCurrenciesResponse, error) {
-	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
+	if err := s.admitStateRead(ctx, request); err != nil {
 		return nil, err
 	}
 	response := new(apiv1.ListCurrenciesResponse)
@@ -255,7 +270,7 @@ func (s *Server) ListEvidence(
 	ctx context.Context,
 	request *apiv1.ListEvidenceRequest,
 ) (*apiv1.ListEvidenceResponse, error) {
-	if err := s.admitRead(ctx, request.GetMinHeight()); err != nil {
+	if err := s.admitStateRead(ctx, request); err != nil {
 		return nil, err
 	}
 	endRead, err := s.reads.beginLargeRead(ctx)

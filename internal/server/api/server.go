@@ -22,6 +22,7 @@ import (
 	"github.com/wickerline/wickerline/internal/storage/firmhistory"
 	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/mempool"
+	"github.com/wickerline/wickerline/internal/validator/readbarrier"
 	"github.com/wickerline/wickerline/internal/validator/replica"
 )
 
@@ -62,6 +63,8 @@ type Backend struct {
 	GetStatus func() replica.Status
 	// History is that of the validator's firm, or nil.
 	History *firmhistory.History
+	// StartReadBarrier returns a buffered channel that receives the result for nonce, unless the validator ends.
+	StartReadBarrier func(nonce chain.Hash) <-chan readbarrier.Result
 	// Running optionally ends when the validator begins to stop, which releases the waiting requests before Shutdown.
 	Running context.Context
 	// GetCredits optionally returns the credits to advertise, or nil.
@@ -76,6 +79,7 @@ type Backend struct {
 type Server struct {
 	paymentService
 	historyService
+	barrierService
 	config      Config
 	backend     Backend
 	feed        *commitFeed
@@ -108,6 +112,7 @@ func NewServer(config Config, backend Backend) *Server {
 	s.beginStop = beginStop
 	s.paymentService = paymentService{s}
 	s.historyService = historyService{s}
+	s.barrierService = barrierService{s}
 	s.errorLogLimit.First, s.errorLogLimit.Interval = 10, 10*time.Second
 	s.httpServer = &http.Server{
 		Handler: s.admitRequests(s.buildHandler()), Protocols: new(http.Protocols), ConnContext: attachConnection,

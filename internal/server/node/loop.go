@@ -9,6 +9,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/server/inbox"
+	"github.com/wickerline/wickerline/internal/validator/readbarrier"
 	"github.com/wickerline/wickerline/internal/validator/replica"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
@@ -145,6 +146,14 @@ func (l *loop) submit(batches []*chain.Batch) []error {
 		}
 		return errs
 	})
+}
+
+func (l *loop) startReadBarrier(nonce chain.Hash) <-chan readbarrier.Result {
+	results := make(chan readbarrier.Result, 1)
+	l.inputs.PushFromClient(func() {
+		l.replica.ReadBarrier.RequestProof(nonce, func(result readbarrier.Result) { results <- result })
+	})
+	return results
 }
 
 // handleRejectedChange is transport.Config.OnRejectedChange. It waits, so each connection queues one input at most.

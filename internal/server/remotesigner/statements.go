@@ -19,6 +19,7 @@ const maxStatementBytes = 1024
 // for a ballot, a governance change, a descriptor or a batch. A compact block is signed only with its proposal.
 var statementTags = []string{
 	wire.TagSkip,
+	chain.TagReadStatement,
 	transport.TagIdentity,
 	chain.TagAPIAddress,
 	credential.TagAuthorityKey,

@@ -33,10 +33,15 @@ type randomRun struct {
 }
 
 // RunSeed runs the network, the features and the faults that seed determines. trace may be nil.
-func RunSeed(seed uint64, trace io.Writer) (result Result) {
+func RunSeed(seed uint64, trace io.Writer) Result {
 	config := drawConfig(seed)
 	config.trace = trace
-	r := &randomRun{cluster: newCluster(config)}
+	return runRandomFaults(newCluster(config))
+}
+
+func runRandomFaults(c *cluster) (result Result) {
+	r := &randomRun{cluster: c}
+	config := c.config
 	defer func() {
 		if cause := recover(); cause != nil {
 			r.reportViolation("panic", "%v\n%s", cause, debug.Stack())

@@ -34,6 +34,9 @@ const resolutionInterval = 3 * time.Second
 // Feed serves a validator's observers. They are not in its peer table, so no relay, timeout, quorum or schedule
 // depends on them, and no consensus message reaches them or is taken from them.
 type Feed struct {
+	// HandleBarrierRequest takes an observer's request for a read barrier. It must be set before the first frame.
+	HandleBarrierRequest func(view component.View, sender *peers.Peer, request *wire.BarrierRequest)
+
 	env      *component.Environment
 	server   Server
 	blockLog peers.BlockLog
@@ -98,6 +101,8 @@ func (f *Feed) HandleFrame(view component.View, name string, data []byte) {
 			f.server.AnswerSnapshotRequest(view, sender, message)
 		case *wire.PartRequest:
 			f.server.AnswerPartRequest(view, sender, message)
+		case *wire.BarrierRequest:
+			f.HandleBarrierRequest(view, sender, message)
 		case *wire.Tip:
 			f.forks.HandleTip(view, sender, message)
 		case *wire.BlockHashRequest:

@@ -185,6 +185,10 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 		message.Votes = r.removeAbandonedVotes(r.forks, message.Votes)
 		r.voter.Rejoin.HandleAnswer(view, sender, message)
 		r.updateSigning()
+	case *wire.BarrierRequest:
+		r.ReadBarrier.HandleRequest(view, sender, message)
+	case *wire.BarrierResponse:
+		r.ReadBarrier.HandleResponse(sender.Name, message)
 	case *wire.Abstention:
 		r.pipeline.HandleAbstention(view, sender, message)
 	default:

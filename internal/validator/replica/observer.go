@@ -26,6 +26,7 @@ func (r *Replica) advanceObserver() time.Duration {
 	r.snapshots.Advance(r.getView(), r.log.IsIdle() && r.voter.IsIdle())
 	if !r.snapshots.IsSuspended() {
 		r.advanceCatchUp()
+		r.ReadBarrier.Advance(r.getView())
 	}
 	r.flushNetwork()
 	return r.env.GetDeadline()
@@ -54,6 +55,8 @@ func (r *Replica) handleAsObserver(sender *peers.Peer, message wire.Message) {
 			r.host.Logger.Warn("the validators of this site have resolved the fork, and this observer is on the kept branch")
 			r.handleJobResults()
 		}
+	case *wire.BarrierResponse:
+		r.ReadBarrier.HandleResponse(sender.Name, message)
 	case *wire.BlockHashResponse:
 		r.forks.HandleBlockHashResponse(r.getView(), sender, message)
 	case *wire.ConflictingCommit:

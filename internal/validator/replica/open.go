@@ -16,6 +16,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/pipeline"
 	"github.com/wickerline/wickerline/internal/validator/proposers"
+	"github.com/wickerline/wickerline/internal/validator/readbarrier"
 	"github.com/wickerline/wickerline/internal/validator/rejoin"
 	"github.com/wickerline/wickerline/internal/validator/relay"
 	"github.com/wickerline/wickerline/internal/validator/voter"
@@ -40,6 +41,8 @@ func Open(config Config, host Environment) (*Replica, error) {
 	r.repair = catchup.NewPartRepair(r.env, r.storage.Ledger, r.host.Logger)
 	r.server = catchup.NewServer(r.env, host.Network, r.storage.Store, r.storage.Ledger, host.Logger)
 	r.feed = observation.NewFeed(r.env, r.server, r.storage.Store, r.forks)
+	r.ReadBarrier = readbarrier.New(r.env, r.peers, r.voter, config.IsObserver)
+	r.feed.HandleBarrierRequest = r.ReadBarrier.HandleRequest
 	r.follower = observation.NewFollower(r.env)
 	r.voter.Rejoin.StartAttempt()
 	if err := r.startComponents(); err != nil {

@@ -25,6 +25,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/pipeline"
 	"github.com/wickerline/wickerline/internal/validator/proposers"
+	"github.com/wickerline/wickerline/internal/validator/readbarrier"
 	"github.com/wickerline/wickerline/internal/validator/relay"
 	"github.com/wickerline/wickerline/internal/validator/voter"
 )
@@ -48,6 +49,8 @@ type components struct {
 type Replica struct {
 	// LossRecovery tells the host when a restart would undo a loss of the signing log.
 	LossRecovery *signer.LossRecovery
+	// ReadBarrier takes the reads of the present. Each request is an input, so Advance must follow it.
+	ReadBarrier *readbarrier.Barrier
 
 	config Config
 	host   Environment
@@ -134,6 +137,9 @@ func (r *Replica) Advance() (time.Duration, error) {
 		r.advanceCatchUp()
 		r.sendBatches(r.admission.ReleaseBatches(r.getView()))
 		r.reporter.Advance(r.getView(), r.pipeline.ListNextProposers)
+		if !r.hasStopped() {
+			r.ReadBarrier.Advance(r.getView())
+		}
 	}
 	if r.feed.IsAnnouncementDue(r.now, r.log.GetApplied().Height) {
 		r.feed.AnnounceHeight(r.getView(), r.IsReady())

@@ -55,6 +55,8 @@ type remoteSession struct {
 	forkFailoverAt monotonic.Optional
 	// unknownVote is a vote of these keys that the local log lacked, to check again with the signer's records.
 	unknownVote *chain.Vote
+	// statementRequest, if not nil, waits for the next call.
+	statementRequest *statementRequest
 }
 
 // coversHeight reports whether the local log holds all that the keys have signed at height. It does without a remote
@@ -268,6 +270,8 @@ func (v *Voter) callRemoteSigner(view component.View, messages []queuedMessage) 
 	}
 	v.remote.isCalling, v.remote.nextCallAt = true, view.Now+idleRequestInterval
 	startedAt := v.env.Clock.GetMonotonic()
+	statementRequest := v.remote.statementRequest
+	v.remote.statementRequest = nil
 	v.env.RunAsync(func() func(component.View) {
 		results, err := v.remote.signer.SignBallots(request)
 		return func(view component.View) {
@@ -286,6 +290,9 @@ func (v *Voter) callRemoteSigner(view component.View, messages []queuedMessage) 
 				for index, message := range messages {
 					v.acceptResult(message, results[index])
 				}
+			}
+			if statementRequest != nil {
+				v.answerStatementRequest(view, statementRequest)
 			}
 		}
 	})

@@ -73,6 +73,10 @@ func listSampleMessages() []Message {
 		&Tip{7, chain.Hash{1}}, &ConflictingCommit{commit}, &Fork{commit, commit},
 		&Resolutions{[]Resolution{{7, chain.Hash{1}, 9}}}, &StopReservation{true, 7},
 		&BlockHashRequest{7}, &BlockHashResponse{7, chain.Hash{1}},
+		&BarrierRequest{ScopeSite, chain.Hash{1}},
+		&BarrierResponse{BarrierRequest{ScopeNetwork, chain.Hash{1}}, chain.FreshnessProof{
+			{Path: []chain.Hash{{2}}, Statements: []chain.ReadStatement{{Key: chain.PublicKey{3}, Height: 4}}},
+		}},
 		&StopAcknowledgement{7, true, false, 2, chain.Bitmap{5}},
 		&SnapshotRequest{7, 1}, &SnapshotOffer{[][]byte{data}, data[1:], data[2:]}, &partRequest,
 		&PartChunk{partRequest, data},

@@ -7,7 +7,7 @@ import (
 
 // PeerProtocol is the version of the set of messages. It is independent of the chain's protocol version. Releases up to
 // 0.2.0 implement version 1, and drop a whole frame that holds a message of version 2.
-const PeerProtocol = 3
+const PeerProtocol = 4
 
 // The message types of peer protocol 2.
 const (

@@ -40,6 +40,9 @@ const (
 	// SettlementServiceSubmitStreamProcedure is the fully-qualified name of the SettlementService's
 	// SubmitStream RPC.
 	SettlementServiceSubmitStreamProcedure = "/wickerline.v1.SettlementService/SubmitStream"
+	// SettlementServiceGetFreshnessProofProcedure is the fully-qualified name of the
+	// SettlementService's GetFreshnessProof RPC.
+	SettlementServiceGetFreshnessProofProcedure = "/wickerline.v1.SettlementService/GetFreshnessProof"
 	// SettlementServiceGetOperationStatusProcedure is the fully-qualified name of the
 	// SettlementService's GetOperationStatus RPC.
 	SettlementServiceGetOperationStatusProcedure = "/wickerline.v1.SettlementService/GetOperationStatus"
@@ -100,6 +103,8 @@ type SettlementServiceClient interface {
 	// Submits any number of batches; one response carries all their results in one block. Needs HTTP/2.
 	// After the client has closed its side, the stream ends once every batch is answered.
 	SubmitStream(context.Context) (*connect.BidiStreamForClientSimple[SubmitStreamRequest, SubmitStreamResponse], error)
+	// Passes a read barrier, and proves that to the caller. Before protocol 5 it fails with the code "unimplemented".
+	GetFreshnessProof(context.Context, *GetFreshnessProofRequest) (*GetFreshnessProofResponse, error)
 	GetOperationStatus(context.Context, *GetOperationStatusRequest) (*GetOperationStatusResponse, error)
 	// Proves what has become of a payment: its outcome, the end of its hold, and its returns.
 	GetPaymentState(context.Context, *GetPaymentStateRequest) (*GetPaymentStateResponse, error)
@@ -150,6 +155,12 @@ func NewSettlementServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			httpClient,
 			baseURL+SettlementServiceSubmitStreamProcedure,
 			connect.WithSchema(settlementServiceMethods.ByName("SubmitStream")),
+			connect.WithClientOptions(opts...),
+		),
+		getFreshnessProof: connect.NewClient[GetFreshnessProofRequest, GetFreshnessProofResponse](
+			httpClient,
+			baseURL+SettlementServiceGetFreshnessProofProcedure,
+			connect.WithSchema(settlementServiceMethods.ByName("GetFreshnessProof")),
 			connect.WithClientOptions(opts...),
 		),
 		getOperationStatus: connect.NewClient[GetOperationStatusRequest, GetOperationStatusResponse](
@@ -261,6 +272,7 @@ func NewSettlementServiceClient(httpClient connect.HTTPClient, baseURL string, o
 type settlementServiceClient struct {
 	submit             *connect.Client[SubmitRequest, SubmitResponse]
 	submitStream       *connect.Client[SubmitStreamRequest, SubmitStreamResponse]
+	getFreshnessProof  *connect.Client[GetFreshnessProofRequest, GetFreshnessProofResponse]
 	getOperationStatus *connect.Client[GetOperationStatusRequest, GetOperationStatusResponse]
 	getPaymentState    *connect.Client[GetPaymentStateRequest, GetPaymentStateResponse]
 	listHolds          *connect.Client[ListHoldsRequest, ListHoldsResponse]
@@ -292,6 +304,15 @@ func (c *settlementServiceClient) Submit(ctx context.Context, req *SubmitRequest
 // SubmitStream calls wickerline.v1.SettlementService.SubmitStream.
 func (c *settlementServiceClient) SubmitStream(ctx context.Context) (*connect.BidiStreamForClientSimple[SubmitStreamRequest, SubmitStreamResponse], error) {
 	return c.submitStream.CallBidiStreamSimple(ctx)
+}
+
+// GetFreshnessProof calls wickerline.v1.SettlementService.GetFreshnessProof.
+func (c *settlementServiceClient) GetFreshnessProof(ctx context.Context, req *GetFreshnessProofRequest) (*GetFreshnessProofResponse, error) {
+	response, err := c.getFreshnessProof.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // GetOperationStatus calls wickerline.v1.SettlementService.GetOperationStatus.
@@ -450,6 +471,8 @@ type SettlementServiceHandler interface {
 	// Submits any number of batches; one response carries all their results in one block. Needs HTTP/2.
 	// After the client has closed its side, the stream ends once every batch is answered.
 	SubmitStream(context.Context, *connect.BidiStream[SubmitStreamRequest, SubmitStreamResponse]) error
+	// Passes a read barrier, and proves that to the caller. Before protocol 5 it fails with the code "unimplemented".
+	GetFreshnessProof(context.Context, *GetFreshnessProofRequest) (*GetFreshnessProofResponse, error)
 	GetOperationStatus(context.Context, *GetOperationStatusRequest) (*GetOperationStatusResponse, error)
 	// Proves what has become of a payment: its outcome, the end of its hold, and its returns.
 	GetPaymentState(context.Context, *GetPaymentStateRequest) (*GetPaymentStateResponse, error)
@@ -496,6 +519,12 @@ func NewSettlementServiceHandler(svc SettlementServiceHandler, opts ...connect.H
 		SettlementServiceSubmitStreamProcedure,
 		svc.SubmitStream,
 		connect.WithSchema(settlementServiceMethods.ByName("SubmitStream")),
+		connect.WithHandlerOptions(opts...),
+	)
+	settlementServiceGetFreshnessProofHandler := connect.NewUnaryHandlerSimple(
+		SettlementServiceGetFreshnessProofProcedure,
+		svc.GetFreshnessProof,
+		connect.WithSchema(settlementServiceMethods.ByName("GetFreshnessProof")),
 		connect.WithHandlerOptions(opts...),
 	)
 	settlementServiceGetOperationStatusHandler := connect.NewUnaryHandlerSimple(
@@ -606,6 +635,8 @@ func NewSettlementServiceHandler(svc SettlementServiceHandler, opts ...connect.H
 			settlementServiceSubmitHandler.ServeHTTP(w, r)
 		case SettlementServiceSubmitStreamProcedure:
 			settlementServiceSubmitStreamHandler.ServeHTTP(w, r)
+		case SettlementServiceGetFreshnessProofProcedure:
+			settlementServiceGetFreshnessProofHandler.ServeHTTP(w, r)
 		case SettlementServiceGetOperationStatusProcedure:
 			settlementServiceGetOperationStatusHandler.ServeHTTP(w, r)
 		case SettlementServiceGetPaymentStateProcedure:
@@ -655,6 +686,10 @@ func (UnimplementedSettlementServiceHandler) Submit(context.Context, *SubmitRequ
 
 func (UnimplementedSettlementServiceHandler) SubmitStream(context.Context, *connect.BidiStream[SubmitStreamRequest, SubmitStreamResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("wickerline.v1.SettlementService.SubmitStream is not implemented"))
+}
+
+func (UnimplementedSettlementServiceHandler) GetFreshnessProof(context.Context, *GetFreshnessProofRequest) (*GetFreshnessProofResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wickerline.v1.SettlementService.GetFreshnessProof is not implemented"))
 }
 
 func (UnimplementedSettlementServiceHandler) GetOperationStatus(context.Context, *GetOperationStatusRequest) (*GetOperationStatusResponse, error) {

@@ -944,20 +944,128 @@ func (x *Tip) GetCommit() []byte {
 	return nil
 }
 
+type GetFreshnessProofRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 32 random bytes, new for each call.
+	Nonce         []byte `protobuf:"bytes,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	MinHeight     uint64 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFreshnessProofRequest) Reset() {
+	*x = GetFreshnessProofRequest{}
+	mi := &file_wickerline_v1_api_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFreshnessProofRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFreshnessProofRequest) ProtoMessage() {}
+
+func (x *GetFreshnessProofRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wickerline_v1_api_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFreshnessProofRequest.ProtoReflect.Descriptor instead.
+func (*GetFreshnessProofRequest) Descriptor() ([]byte, []int) {
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *GetFreshnessProofRequest) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
+func (x *GetFreshnessProofRequest) GetMinHeight() uint64 {
+	if x != nil {
+		return x.MinHeight
+	}
+	return 0
+}
+
+type GetFreshnessProofResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Always carries the commit. A read with its height as min_height is as recent as this call.
+	Tip *Tip `protobuf:"bytes,1,opt,name=tip,proto3" json:"tip,omitempty"`
+	// Proves that no block above the tip had a certificate when the nonce was chosen.
+	Proof         []byte `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetFreshnessProofResponse) Reset() {
+	*x = GetFreshnessProofResponse{}
+	mi := &file_wickerline_v1_api_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetFreshnessProofResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetFreshnessProofResponse) ProtoMessage() {}
+
+func (x *GetFreshnessProofResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wickerline_v1_api_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetFreshnessProofResponse.ProtoReflect.Descriptor instead.
+func (*GetFreshnessProofResponse) Descriptor() ([]byte, []int) {
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *GetFreshnessProofResponse) GetTip() *Tip {
+	if x != nil {
+		return x.Tip
+	}
+	return nil
+}
+
+func (x *GetFreshnessProofResponse) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 type GetOperationStatusRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Signer string                 `protobuf:"bytes,1,opt,name=signer,proto3" json:"signer,omitempty"`
 	Id     string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// Optional. Lets the validator answer STATE_PRUNED for an ID beyond the retention period.
-	CreatedAtMs   int64  `protobuf:"varint,3,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
-	MinHeight     uint64 `protobuf:"varint,4,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CreatedAtMs    int64  `protobuf:"varint,3,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
+	MinHeight      uint64 `protobuf:"varint,4,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	MaxStalenessMs uint32 `protobuf:"varint,15,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetOperationStatusRequest) Reset() {
 	*x = GetOperationStatusRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[10]
+	mi := &file_wickerline_v1_api_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +1077,7 @@ func (x *GetOperationStatusRequest) String() string {
 func (*GetOperationStatusRequest) ProtoMessage() {}
 
 func (x *GetOperationStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[10]
+	mi := &file_wickerline_v1_api_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +1090,7 @@ func (x *GetOperationStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperationStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetOperationStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{10}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetOperationStatusRequest) GetSigner() string {
@@ -1013,6 +1121,13 @@ func (x *GetOperationStatusRequest) GetMinHeight() uint64 {
 	return 0
 }
 
+func (x *GetOperationStatusRequest) GetMaxStalenessMs() uint32 {
+	if x != nil {
+		return x.MaxStalenessMs
+	}
+	return 0
+}
+
 type GetOperationStatusResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	State     State                  `protobuf:"varint,1,opt,name=state,proto3,enum=wickerline.v1.State" json:"state,omitempty"`
@@ -1028,7 +1143,7 @@ type GetOperationStatusResponse struct {
 
 func (x *GetOperationStatusResponse) Reset() {
 	*x = GetOperationStatusResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[11]
+	mi := &file_wickerline_v1_api_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1155,7 @@ func (x *GetOperationStatusResponse) String() string {
 func (*GetOperationStatusResponse) ProtoMessage() {}
 
 func (x *GetOperationStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[11]
+	mi := &file_wickerline_v1_api_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1168,7 @@ func (x *GetOperationStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperationStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetOperationStatusResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{11}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetOperationStatusResponse) GetState() State {
@@ -1097,15 +1212,16 @@ type GetPaymentStateRequest struct {
 	Signer string `protobuf:"bytes,1,opt,name=signer,proto3" json:"signer,omitempty"`
 	Id     string `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	// As in GetOperationStatusRequest.
-	CreatedAtMs   int64  `protobuf:"varint,3,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
-	MinHeight     uint64 `protobuf:"varint,4,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CreatedAtMs    int64  `protobuf:"varint,3,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
+	MinHeight      uint64 `protobuf:"varint,4,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	MaxStalenessMs uint32 `protobuf:"varint,15,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetPaymentStateRequest) Reset() {
 	*x = GetPaymentStateRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[12]
+	mi := &file_wickerline_v1_api_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1233,7 @@ func (x *GetPaymentStateRequest) String() string {
 func (*GetPaymentStateRequest) ProtoMessage() {}
 
 func (x *GetPaymentStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[12]
+	mi := &file_wickerline_v1_api_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1246,7 @@ func (x *GetPaymentStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentStateRequest.ProtoReflect.Descriptor instead.
 func (*GetPaymentStateRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{12}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetPaymentStateRequest) GetSigner() string {
@@ -1161,6 +1277,13 @@ func (x *GetPaymentStateRequest) GetMinHeight() uint64 {
 	return 0
 }
 
+func (x *GetPaymentStateRequest) GetMaxStalenessMs() uint32 {
+	if x != nil {
+		return x.MaxStalenessMs
+	}
+	return 0
+}
+
 type GetPaymentStateResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The receipt of the ID. Unless its state is STATE_COMMITTED, the payment's state is unknown and nothing else is set.
@@ -1182,7 +1305,7 @@ type GetPaymentStateResponse struct {
 
 func (x *GetPaymentStateResponse) Reset() {
 	*x = GetPaymentStateResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[13]
+	mi := &file_wickerline_v1_api_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1317,7 @@ func (x *GetPaymentStateResponse) String() string {
 func (*GetPaymentStateResponse) ProtoMessage() {}
 
 func (x *GetPaymentStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[13]
+	mi := &file_wickerline_v1_api_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1330,7 @@ func (x *GetPaymentStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetPaymentStateResponse.ProtoReflect.Descriptor instead.
 func (*GetPaymentStateResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{13}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetPaymentStateResponse) GetOperationStatus() *GetOperationStatusResponse {
@@ -1269,15 +1392,16 @@ type ListHoldsRequest struct {
 	// The cursor of the last hold of the previous page.
 	After []byte `protobuf:"bytes,4,opt,name=after,proto3" json:"after,omitempty"`
 	// Default and maximum 1,000.
-	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
-	MinHeight     uint64 `protobuf:"varint,6,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limit          uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	MinHeight      uint64 `protobuf:"varint,6,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	MaxStalenessMs uint32 `protobuf:"varint,15,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListHoldsRequest) Reset() {
 	*x = ListHoldsRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[14]
+	mi := &file_wickerline_v1_api_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1289,7 +1413,7 @@ func (x *ListHoldsRequest) String() string {
 func (*ListHoldsRequest) ProtoMessage() {}
 
 func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[14]
+	mi := &file_wickerline_v1_api_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1302,7 +1426,7 @@ func (x *ListHoldsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsRequest.ProtoReflect.Descriptor instead.
 func (*ListHoldsRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{14}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListHoldsRequest) GetFirm() string {
@@ -1347,6 +1471,13 @@ func (x *ListHoldsRequest) GetMinHeight() uint64 {
 	return 0
 }
 
+func (x *ListHoldsRequest) GetMaxStalenessMs() uint32 {
+	if x != nil {
+		return x.MaxStalenessMs
+	}
+	return 0
+}
+
 type Hold struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Cursor      []byte                 `protobuf:"bytes,1,opt,name=cursor,proto3" json:"cursor,omitempty"`
@@ -1366,7 +1497,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[15]
+	mi := &file_wickerline_v1_api_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1378,7 +1509,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[15]
+	mi := &file_wickerline_v1_api_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1391,7 +1522,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{15}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Hold) GetCursor() []byte {
@@ -1479,7 +1610,7 @@ type ListHoldsResponse struct {
 
 func (x *ListHoldsResponse) Reset() {
 	*x = ListHoldsResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[16]
+	mi := &file_wickerline_v1_api_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1622,7 @@ func (x *ListHoldsResponse) String() string {
 func (*ListHoldsResponse) ProtoMessage() {}
 
 func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[16]
+	mi := &file_wickerline_v1_api_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1635,7 @@ func (x *ListHoldsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListHoldsResponse.ProtoReflect.Descriptor instead.
 func (*ListHoldsResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{16}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListHoldsResponse) GetHolds() []*Hold {
@@ -1558,7 +1689,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[17]
+	mi := &file_wickerline_v1_api_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1701,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[17]
+	mi := &file_wickerline_v1_api_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1714,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{17}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Account) GetName() string {
@@ -1622,17 +1753,18 @@ func (x *Account) GetRequiresHolds() bool {
 }
 
 type GetAccountRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	MinHeight     uint64                 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	WithProof     bool                   `protobuf:"varint,3,opt,name=with_proof,json=withProof,proto3" json:"with_proof,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Name           string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	MinHeight      uint64                 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	WithProof      bool                   `protobuf:"varint,3,opt,name=with_proof,json=withProof,proto3" json:"with_proof,omitempty"`
+	MaxStalenessMs uint32                 `protobuf:"varint,15,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetAccountRequest) Reset() {
 	*x = GetAccountRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[18]
+	mi := &file_wickerline_v1_api_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1644,7 +1776,7 @@ func (x *GetAccountRequest) String() string {
 func (*GetAccountRequest) ProtoMessage() {}
 
 func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[18]
+	mi := &file_wickerline_v1_api_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1657,7 +1789,7 @@ func (x *GetAccountRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountRequest.ProtoReflect.Descriptor instead.
 func (*GetAccountRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{18}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetAccountRequest) GetName() string {
@@ -1681,6 +1813,13 @@ func (x *GetAccountRequest) GetWithProof() bool {
 	return false
 }
 
+func (x *GetAccountRequest) GetMaxStalenessMs() uint32 {
+	if x != nil {
+		return x.MaxStalenessMs
+	}
+	return 0
+}
+
 type GetAccountResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the account does not exist at the tip, or if there is a proof, which holds it.
@@ -1694,7 +1833,7 @@ type GetAccountResponse struct {
 
 func (x *GetAccountResponse) Reset() {
 	*x = GetAccountResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[19]
+	mi := &file_wickerline_v1_api_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1706,7 +1845,7 @@ func (x *GetAccountResponse) String() string {
 func (*GetAccountResponse) ProtoMessage() {}
 
 func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[19]
+	mi := &file_wickerline_v1_api_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1719,7 +1858,7 @@ func (x *GetAccountResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAccountResponse.ProtoReflect.Descriptor instead.
 func (*GetAccountResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{19}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetAccountResponse) GetAccount() *Account {
@@ -1749,16 +1888,17 @@ type ListAccountsRequest struct {
 	// The last name of the previous page.
 	After string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
 	// Default 1,000, at most 10,000.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
-	MinHeight     uint64 `protobuf:"varint,4,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	WithProof     bool   `protobuf:"varint,5,opt,name=with_proof,json=withProof,proto3" json:"with_proof,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Limit          uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	MinHeight      uint64 `protobuf:"varint,4,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	WithProof      bool   `protobuf:"varint,5,opt,name=with_proof,json=withProof,proto3" json:"with_proof,omitempty"`
+	MaxStalenessMs uint32 `protobuf:"varint,15,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListAccountsRequest) Reset() {
 	*x = ListAccountsRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[20]
+	mi := &file_wickerline_v1_api_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1770,7 +1910,7 @@ func (x *ListAccountsRequest) String() string {
 func (*ListAccountsRequest) ProtoMessage() {}
 
 func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[20]
+	mi := &file_wickerline_v1_api_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1783,7 +1923,7 @@ func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
 func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{20}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ListAccountsRequest) GetPrefix() string {
@@ -1821,6 +1961,13 @@ func (x *ListAccountsRequest) GetWithProof() bool {
 	return false
 }
 
+func (x *ListAccountsRequest) GetMaxStalenessMs() uint32 {
+	if x != nil {
+		return x.MaxStalenessMs
+	}
+	return 0
+}
+
 type ListAccountsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if there is a proof, which holds the accounts.
@@ -1834,7 +1981,7 @@ type ListAccountsResponse struct {
 
 func (x *ListAccountsResponse) Reset() {
 	*x = ListAccountsResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[21]
+	mi := &file_wickerline_v1_api_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1846,7 +1993,7 @@ func (x *ListAccountsResponse) String() string {
 func (*ListAccountsResponse) ProtoMessage() {}
 
 func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[21]
+	mi := &file_wickerline_v1_api_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1859,7 +2006,7 @@ func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
 func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{21}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListAccountsResponse) GetAccounts() []*Account {
@@ -1893,7 +2040,7 @@ type Currency struct {
 
 func (x *Currency) Reset() {
 	*x = Currency{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[22]
+	mi := &file_wickerline_v1_api_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +2052,7 @@ func (x *Currency) String() string {
 func (*Currency) ProtoMessage() {}
 
 func (x *Currency) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[22]
+	mi := &file_wickerline_v1_api_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +2065,7 @@ func (x *Currency) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Currency.ProtoReflect.Descriptor instead.
 func (*Currency) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{22}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Currency) GetCode() string {
@@ -1936,15 +2083,16 @@ func (x *Currency) GetDecimals() uint32 {
 }
 
 type ListCurrenciesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MinHeight     uint64                 `protobuf:"varint,1,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	MinHeight      uint64                 `protobuf:"varint,1,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	MaxStalenessMs uint32                 `protobuf:"varint,15,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListCurrenciesRequest) Reset() {
 	*x = ListCurrenciesRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[23]
+	mi := &file_wickerline_v1_api_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2104,7 @@ func (x *ListCurrenciesRequest) String() string {
 func (*ListCurrenciesRequest) ProtoMessage() {}
 
 func (x *ListCurrenciesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[23]
+	mi := &file_wickerline_v1_api_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,12 +2117,19 @@ func (x *ListCurrenciesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCurrenciesRequest.ProtoReflect.Descriptor instead.
 func (*ListCurrenciesRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{23}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListCurrenciesRequest) GetMinHeight() uint64 {
 	if x != nil {
 		return x.MinHeight
+	}
+	return 0
+}
+
+func (x *ListCurrenciesRequest) GetMaxStalenessMs() uint32 {
+	if x != nil {
+		return x.MaxStalenessMs
 	}
 	return 0
 }
@@ -1988,7 +2143,7 @@ type ListCurrenciesResponse struct {
 
 func (x *ListCurrenciesResponse) Reset() {
 	*x = ListCurrenciesResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[24]
+	mi := &file_wickerline_v1_api_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2000,7 +2155,7 @@ func (x *ListCurrenciesResponse) String() string {
 func (*ListCurrenciesResponse) ProtoMessage() {}
 
 func (x *ListCurrenciesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[24]
+	mi := &file_wickerline_v1_api_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2013,7 +2168,7 @@ func (x *ListCurrenciesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListCurrenciesResponse.ProtoReflect.Descriptor instead.
 func (*ListCurrenciesResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{24}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListCurrenciesResponse) GetCurrencies() []*Currency {
@@ -2027,15 +2182,16 @@ type FindConsumedIdsRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Signer string                 `protobuf:"bytes,1,opt,name=signer,proto3" json:"signer,omitempty"`
 	// At most 1,000.
-	Ids           []string `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
-	MinHeight     uint64   `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ids            []string `protobuf:"bytes,2,rep,name=ids,proto3" json:"ids,omitempty"`
+	MinHeight      uint64   `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	MaxStalenessMs uint32   `protobuf:"varint,15,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *FindConsumedIdsRequest) Reset() {
 	*x = FindConsumedIdsRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[25]
+	mi := &file_wickerline_v1_api_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2203,7 @@ func (x *FindConsumedIdsRequest) String() string {
 func (*FindConsumedIdsRequest) ProtoMessage() {}
 
 func (x *FindConsumedIdsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[25]
+	mi := &file_wickerline_v1_api_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2216,7 @@ func (x *FindConsumedIdsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindConsumedIdsRequest.ProtoReflect.Descriptor instead.
 func (*FindConsumedIdsRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{25}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *FindConsumedIdsRequest) GetSigner() string {
@@ -2084,6 +2240,13 @@ func (x *FindConsumedIdsRequest) GetMinHeight() uint64 {
 	return 0
 }
 
+func (x *FindConsumedIdsRequest) GetMaxStalenessMs() uint32 {
+	if x != nil {
+		return x.MaxStalenessMs
+	}
+	return 0
+}
+
 type ConsumedId struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Index in the request's ids.
@@ -2097,7 +2260,7 @@ type ConsumedId struct {
 
 func (x *ConsumedId) Reset() {
 	*x = ConsumedId{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[26]
+	mi := &file_wickerline_v1_api_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2272,7 @@ func (x *ConsumedId) String() string {
 func (*ConsumedId) ProtoMessage() {}
 
 func (x *ConsumedId) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[26]
+	mi := &file_wickerline_v1_api_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2285,7 @@ func (x *ConsumedId) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConsumedId.ProtoReflect.Descriptor instead.
 func (*ConsumedId) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{26}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ConsumedId) GetIdIndex() uint32 {
@@ -2157,7 +2320,7 @@ type FindConsumedIdsResponse struct {
 
 func (x *FindConsumedIdsResponse) Reset() {
 	*x = FindConsumedIdsResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[27]
+	mi := &file_wickerline_v1_api_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2169,7 +2332,7 @@ func (x *FindConsumedIdsResponse) String() string {
 func (*FindConsumedIdsResponse) ProtoMessage() {}
 
 func (x *FindConsumedIdsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[27]
+	mi := &file_wickerline_v1_api_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2182,7 +2345,7 @@ func (x *FindConsumedIdsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindConsumedIdsResponse.ProtoReflect.Descriptor instead.
 func (*FindConsumedIdsResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{27}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *FindConsumedIdsResponse) GetConsumed() []*ConsumedId {
@@ -2200,15 +2363,16 @@ func (x *FindConsumedIdsResponse) GetTip() *Tip {
 }
 
 type ListMembersRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MinHeight     uint64                 `protobuf:"varint,1,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	MinHeight      uint64                 `protobuf:"varint,1,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	MaxStalenessMs uint32                 `protobuf:"varint,15,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[28]
+	mi := &file_wickerline_v1_api_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2220,7 +2384,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[28]
+	mi := &file_wickerline_v1_api_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2233,12 +2397,19 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{28}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListMembersRequest) GetMinHeight() uint64 {
 	if x != nil {
 		return x.MinHeight
+	}
+	return 0
+}
+
+func (x *ListMembersRequest) GetMaxStalenessMs() uint32 {
+	if x != nil {
+		return x.MaxStalenessMs
 	}
 	return 0
 }
@@ -2254,7 +2425,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[29]
+	mi := &file_wickerline_v1_api_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2266,7 +2437,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[29]
+	mi := &file_wickerline_v1_api_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2279,7 +2450,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{29}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Member) GetName() string {
@@ -2309,7 +2480,7 @@ type ListMembersResponse struct {
 
 func (x *ListMembersResponse) Reset() {
 	*x = ListMembersResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[30]
+	mi := &file_wickerline_v1_api_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2492,7 @@ func (x *ListMembersResponse) String() string {
 func (*ListMembersResponse) ProtoMessage() {}
 
 func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[30]
+	mi := &file_wickerline_v1_api_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2505,7 @@ func (x *ListMembersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersResponse.ProtoReflect.Descriptor instead.
 func (*ListMembersResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{30}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListMembersResponse) GetMembers() []*Member {
@@ -2361,15 +2532,16 @@ func (x *ListMembersResponse) GetProof() []byte {
 type GetChangeStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The 32 bytes of the change's digest.
-	Digest        []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
-	MinHeight     uint64 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Digest         []byte `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
+	MinHeight      uint64 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	MaxStalenessMs uint32 `protobuf:"varint,15,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetChangeStatusRequest) Reset() {
 	*x = GetChangeStatusRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[31]
+	mi := &file_wickerline_v1_api_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2381,7 +2553,7 @@ func (x *GetChangeStatusRequest) String() string {
 func (*GetChangeStatusRequest) ProtoMessage() {}
 
 func (x *GetChangeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[31]
+	mi := &file_wickerline_v1_api_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2394,7 +2566,7 @@ func (x *GetChangeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChangeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetChangeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{31}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *GetChangeStatusRequest) GetDigest() []byte {
@@ -2411,6 +2583,13 @@ func (x *GetChangeStatusRequest) GetMinHeight() uint64 {
 	return 0
 }
 
+func (x *GetChangeStatusRequest) GetMaxStalenessMs() uint32 {
+	if x != nil {
+		return x.MaxStalenessMs
+	}
+	return 0
+}
+
 type GetChangeStatusResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The ledger remembers an applied change at least until it expires.
@@ -2421,7 +2600,7 @@ type GetChangeStatusResponse struct {
 
 func (x *GetChangeStatusResponse) Reset() {
 	*x = GetChangeStatusResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[32]
+	mi := &file_wickerline_v1_api_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2433,7 +2612,7 @@ func (x *GetChangeStatusResponse) String() string {
 func (*GetChangeStatusResponse) ProtoMessage() {}
 
 func (x *GetChangeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[32]
+	mi := &file_wickerline_v1_api_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2446,7 +2625,7 @@ func (x *GetChangeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChangeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetChangeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{32}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GetChangeStatusResponse) GetApplied() bool {
@@ -2466,15 +2645,16 @@ type ListEntriesRequest struct {
 	// Only credits, and holds in the firm's favour with their accepts and rejects.
 	IncomingOnly bool `protobuf:"varint,4,opt,name=incoming_only,json=incomingOnly,proto3" json:"incoming_only,omitempty"`
 	// How long to wait for a first entry. At most 15,000.
-	WaitMs        uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
-	MinHeight     uint64 `protobuf:"varint,6,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WaitMs         uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	MinHeight      uint64 `protobuf:"varint,6,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	MaxStalenessMs uint32 `protobuf:"varint,15,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListEntriesRequest) Reset() {
 	*x = ListEntriesRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[33]
+	mi := &file_wickerline_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2486,7 +2666,7 @@ func (x *ListEntriesRequest) String() string {
 func (*ListEntriesRequest) ProtoMessage() {}
 
 func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[33]
+	mi := &file_wickerline_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2499,7 +2679,7 @@ func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ListEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ListEntriesRequest) GetFirm() string {
@@ -2544,6 +2724,13 @@ func (x *ListEntriesRequest) GetMinHeight() uint64 {
 	return 0
 }
 
+func (x *ListEntriesRequest) GetMaxStalenessMs() uint32 {
+	if x != nil {
+		return x.MaxStalenessMs
+	}
+	return 0
+}
+
 // Entry is the effect of one settled operation, or of one leg of a group, on one account.
 type Entry struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -2577,7 +2764,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[34]
+	mi := &file_wickerline_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2589,7 +2776,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[34]
+	mi := &file_wickerline_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2602,7 +2789,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Entry) GetCursor() string {
@@ -2748,7 +2935,7 @@ type ListEntriesResponse struct {
 
 func (x *ListEntriesResponse) Reset() {
 	*x = ListEntriesResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[35]
+	mi := &file_wickerline_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2760,7 +2947,7 @@ func (x *ListEntriesResponse) String() string {
 func (*ListEntriesResponse) ProtoMessage() {}
 
 func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[35]
+	mi := &file_wickerline_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2773,7 +2960,7 @@ func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ListEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListEntriesResponse) GetEntries() []*Entry {
@@ -2828,7 +3015,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[36]
+	mi := &file_wickerline_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2840,7 +3027,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[36]
+	mi := &file_wickerline_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2853,7 +3040,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Block) GetHeight() uint64 {
@@ -2908,16 +3095,17 @@ func (x *Block) GetResults() []byte {
 type GetBlockRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 selects the latest block.
-	Height        uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
-	HeaderOnly    bool   `protobuf:"varint,2,opt,name=header_only,json=headerOnly,proto3" json:"header_only,omitempty"`
-	MinHeight     uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Height         uint64 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	HeaderOnly     bool   `protobuf:"varint,2,opt,name=header_only,json=headerOnly,proto3" json:"header_only,omitempty"`
+	MinHeight      uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	MaxStalenessMs uint32 `protobuf:"varint,15,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[37]
+	mi := &file_wickerline_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2929,7 +3117,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[37]
+	mi := &file_wickerline_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +3130,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -2966,6 +3154,13 @@ func (x *GetBlockRequest) GetMinHeight() uint64 {
 	return 0
 }
 
+func (x *GetBlockRequest) GetMaxStalenessMs() uint32 {
+	if x != nil {
+		return x.MaxStalenessMs
+	}
+	return 0
+}
+
 type GetBlockResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Block         *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
@@ -2975,7 +3170,7 @@ type GetBlockResponse struct {
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[38]
+	mi := &file_wickerline_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2987,7 +3182,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[38]
+	mi := &file_wickerline_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3000,7 +3195,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetBlockResponse) GetBlock() *Block {
@@ -3013,16 +3208,17 @@ func (x *GetBlockResponse) GetBlock() *Block {
 type StreamBlocksRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 selects the latest block. To resume, pass the last height received plus one.
-	FromHeight    uint64 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
-	HeaderOnly    bool   `protobuf:"varint,2,opt,name=header_only,json=headerOnly,proto3" json:"header_only,omitempty"`
-	MinHeight     uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FromHeight     uint64 `protobuf:"varint,1,opt,name=from_height,json=fromHeight,proto3" json:"from_height,omitempty"`
+	HeaderOnly     bool   `protobuf:"varint,2,opt,name=header_only,json=headerOnly,proto3" json:"header_only,omitempty"`
+	MinHeight      uint64 `protobuf:"varint,3,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	MaxStalenessMs uint32 `protobuf:"varint,15,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[39]
+	mi := &file_wickerline_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3034,7 +3230,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[39]
+	mi := &file_wickerline_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3047,7 +3243,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *StreamBlocksRequest) GetFromHeight() uint64 {
@@ -3071,6 +3267,13 @@ func (x *StreamBlocksRequest) GetMinHeight() uint64 {
 	return 0
 }
 
+func (x *StreamBlocksRequest) GetMaxStalenessMs() uint32 {
+	if x != nil {
+		return x.MaxStalenessMs
+	}
+	return 0
+}
+
 type StreamBlocksResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Block         *Block                 `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
@@ -3080,7 +3283,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[40]
+	mi := &file_wickerline_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3092,7 +3295,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[40]
+	mi := &file_wickerline_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3105,7 +3308,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *StreamBlocksResponse) GetBlock() *Block {
@@ -3126,7 +3329,7 @@ type GetHistorySegmentRequest struct {
 
 func (x *GetHistorySegmentRequest) Reset() {
 	*x = GetHistorySegmentRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[41]
+	mi := &file_wickerline_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3138,7 +3341,7 @@ func (x *GetHistorySegmentRequest) String() string {
 func (*GetHistorySegmentRequest) ProtoMessage() {}
 
 func (x *GetHistorySegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[41]
+	mi := &file_wickerline_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3151,7 +3354,7 @@ func (x *GetHistorySegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistorySegmentRequest.ProtoReflect.Descriptor instead.
 func (*GetHistorySegmentRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetHistorySegmentRequest) GetFirm() string {
@@ -3178,7 +3381,7 @@ type GetHistorySegmentResponse struct {
 
 func (x *GetHistorySegmentResponse) Reset() {
 	*x = GetHistorySegmentResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[42]
+	mi := &file_wickerline_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3190,7 +3393,7 @@ func (x *GetHistorySegmentResponse) String() string {
 func (*GetHistorySegmentResponse) ProtoMessage() {}
 
 func (x *GetHistorySegmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[42]
+	mi := &file_wickerline_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3203,7 +3406,7 @@ func (x *GetHistorySegmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistorySegmentResponse.ProtoReflect.Descriptor instead.
 func (*GetHistorySegmentResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetHistorySegmentResponse) GetSegment() []byte {
@@ -3223,7 +3426,7 @@ type ListEpochChangesRequest struct {
 
 func (x *ListEpochChangesRequest) Reset() {
 	*x = ListEpochChangesRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[43]
+	mi := &file_wickerline_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3235,7 +3438,7 @@ func (x *ListEpochChangesRequest) String() string {
 func (*ListEpochChangesRequest) ProtoMessage() {}
 
 func (x *ListEpochChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[43]
+	mi := &file_wickerline_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3248,7 +3451,7 @@ func (x *ListEpochChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListEpochChangesRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListEpochChangesRequest) GetAfterNumber() uint64 {
@@ -3268,7 +3471,7 @@ type ListEpochChangesResponse struct {
 
 func (x *ListEpochChangesResponse) Reset() {
 	*x = ListEpochChangesResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[44]
+	mi := &file_wickerline_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3280,7 +3483,7 @@ func (x *ListEpochChangesResponse) String() string {
 func (*ListEpochChangesResponse) ProtoMessage() {}
 
 func (x *ListEpochChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[44]
+	mi := &file_wickerline_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3293,7 +3496,7 @@ func (x *ListEpochChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListEpochChangesResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ListEpochChangesResponse) GetChanges() [][]byte {
@@ -3304,15 +3507,16 @@ func (x *ListEpochChangesResponse) GetChanges() [][]byte {
 }
 
 type ListEvidenceRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	MinHeight     uint64                 `protobuf:"varint,1,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	MinHeight      uint64                 `protobuf:"varint,1,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	MaxStalenessMs uint32                 `protobuf:"varint,15,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[45]
+	mi := &file_wickerline_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3324,7 +3528,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[45]
+	mi := &file_wickerline_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3337,12 +3541,19 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListEvidenceRequest) GetMinHeight() uint64 {
 	if x != nil {
 		return x.MinHeight
+	}
+	return 0
+}
+
+func (x *ListEvidenceRequest) GetMaxStalenessMs() uint32 {
+	if x != nil {
+		return x.MaxStalenessMs
 	}
 	return 0
 }
@@ -3360,7 +3571,7 @@ type EvidenceRecord struct {
 
 func (x *EvidenceRecord) Reset() {
 	*x = EvidenceRecord{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[46]
+	mi := &file_wickerline_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3372,7 +3583,7 @@ func (x *EvidenceRecord) String() string {
 func (*EvidenceRecord) ProtoMessage() {}
 
 func (x *EvidenceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[46]
+	mi := &file_wickerline_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3385,7 +3596,7 @@ func (x *EvidenceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRecord.ProtoReflect.Descriptor instead.
 func (*EvidenceRecord) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *EvidenceRecord) GetFirm() string {
@@ -3418,7 +3629,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[47]
+	mi := &file_wickerline_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3430,7 +3641,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[47]
+	mi := &file_wickerline_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3443,7 +3654,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListEvidenceResponse) GetRecords() []*EvidenceRecord {
@@ -3463,7 +3674,7 @@ type ListApiAddressesRequest struct {
 
 func (x *ListApiAddressesRequest) Reset() {
 	*x = ListApiAddressesRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[48]
+	mi := &file_wickerline_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3475,7 +3686,7 @@ func (x *ListApiAddressesRequest) String() string {
 func (*ListApiAddressesRequest) ProtoMessage() {}
 
 func (x *ListApiAddressesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[48]
+	mi := &file_wickerline_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3488,7 +3699,7 @@ func (x *ListApiAddressesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApiAddressesRequest.ProtoReflect.Descriptor instead.
 func (*ListApiAddressesRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListApiAddressesRequest) GetSite() string {
@@ -3512,7 +3723,7 @@ type ApiAddress struct {
 
 func (x *ApiAddress) Reset() {
 	*x = ApiAddress{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[49]
+	mi := &file_wickerline_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3524,7 +3735,7 @@ func (x *ApiAddress) String() string {
 func (*ApiAddress) ProtoMessage() {}
 
 func (x *ApiAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[49]
+	mi := &file_wickerline_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3537,7 +3748,7 @@ func (x *ApiAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApiAddress.ProtoReflect.Descriptor instead.
 func (*ApiAddress) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ApiAddress) GetRecord() []byte {
@@ -3577,7 +3788,7 @@ type ListApiAddressesResponse struct {
 
 func (x *ListApiAddressesResponse) Reset() {
 	*x = ListApiAddressesResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[50]
+	mi := &file_wickerline_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3589,7 +3800,7 @@ func (x *ListApiAddressesResponse) String() string {
 func (*ListApiAddressesResponse) ProtoMessage() {}
 
 func (x *ListApiAddressesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[50]
+	mi := &file_wickerline_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3602,7 +3813,7 @@ func (x *ListApiAddressesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApiAddressesResponse.ProtoReflect.Descriptor instead.
 func (*ListApiAddressesResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListApiAddressesResponse) GetAddresses() []*ApiAddress {
@@ -3620,7 +3831,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[51]
+	mi := &file_wickerline_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3632,7 +3843,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[51]
+	mi := &file_wickerline_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3645,7 +3856,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 type PeerStatus struct {
@@ -3664,7 +3875,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[52]
+	mi := &file_wickerline_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3676,7 +3887,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[52]
+	mi := &file_wickerline_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3689,7 +3900,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *PeerStatus) GetName() string {
@@ -3759,7 +3970,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[53]
+	mi := &file_wickerline_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3771,7 +3982,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[53]
+	mi := &file_wickerline_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3784,7 +3995,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *SiteStatus) GetName() string {
@@ -3831,7 +4042,7 @@ type GetNodeStatusResponse struct {
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[54]
+	mi := &file_wickerline_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3843,7 +4054,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[54]
+	mi := &file_wickerline_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3856,7 +4067,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *GetNodeStatusResponse) GetName() string {
@@ -4064,25 +4275,34 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"batchGapMs\"5\n" +
 	"\x03Tip\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
-	"\x06commit\x18\x02 \x01(\fR\x06commit\"\x86\x01\n" +
+	"\x06commit\x18\x02 \x01(\fR\x06commit\"O\n" +
+	"\x18GetFreshnessProofRequest\x12\x14\n" +
+	"\x05nonce\x18\x01 \x01(\fR\x05nonce\x12\x1d\n" +
+	"\n" +
+	"min_height\x18\x02 \x01(\x04R\tminHeight\"W\n" +
+	"\x19GetFreshnessProofResponse\x12$\n" +
+	"\x03tip\x18\x01 \x01(\v2\x12.wickerline.v1.TipR\x03tip\x12\x14\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\"\xb0\x01\n" +
 	"\x19GetOperationStatusRequest\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\tR\x06signer\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\"\n" +
 	"\rcreated_at_ms\x18\x03 \x01(\x03R\vcreatedAtMs\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x04 \x01(\x04R\tminHeight\"\xe1\x01\n" +
+	"min_height\x18\x04 \x01(\x04R\tminHeight\x12(\n" +
+	"\x10max_staleness_ms\x18\x0f \x01(\rR\x0emaxStalenessMs\"\xe1\x01\n" +
 	"\x1aGetOperationStatusResponse\x12*\n" +
 	"\x05state\x18\x01 \x01(\x0e2\x14.wickerline.v1.StateR\x05state\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12=\n" +
 	"\toperation\x18\x03 \x01(\v2\x1f.wickerline.v1.OperationSummaryR\toperation\x12\x18\n" +
 	"\areceipt\x18\x04 \x01(\fR\areceipt\x12$\n" +
-	"\x03tip\x18\x05 \x01(\v2\x12.wickerline.v1.TipR\x03tip\"\x83\x01\n" +
+	"\x03tip\x18\x05 \x01(\v2\x12.wickerline.v1.TipR\x03tip\"\xad\x01\n" +
 	"\x16GetPaymentStateRequest\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\tR\x06signer\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\"\n" +
 	"\rcreated_at_ms\x18\x03 \x01(\x03R\vcreatedAtMs\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x04 \x01(\x04R\tminHeight\"\xcc\x02\n" +
+	"min_height\x18\x04 \x01(\x04R\tminHeight\x12(\n" +
+	"\x10max_staleness_ms\x18\x0f \x01(\rR\x0emaxStalenessMs\"\xcc\x02\n" +
 	"\x17GetPaymentStateResponse\x12T\n" +
 	"\x10operation_status\x18\x01 \x01(\v2).wickerline.v1.GetOperationStatusResponseR\x0foperationStatus\x12\x16\n" +
 	"\x06status\x18\x02 \x01(\tR\x06status\x12'\n" +
@@ -4090,7 +4310,7 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\x18is_returned_amount_exact\x18\x04 \x01(\bR\x15isReturnedAmountExact\x12%\n" +
 	"\x0eevent_receipts\x18\x05 \x03(\fR\reventReceipts\x12\x14\n" +
 	"\x05proof\x18\x06 \x01(\fR\x05proof\x12$\n" +
-	"\x03tip\x18\a \x01(\v2\x12.wickerline.v1.TipR\x03tip\"\xb1\x01\n" +
+	"\x03tip\x18\a \x01(\v2\x12.wickerline.v1.TipR\x03tip\"\xdb\x01\n" +
 	"\x10ListHoldsRequest\x12\x12\n" +
 	"\x04firm\x18\x01 \x01(\tR\x04firm\x12\x1f\n" +
 	"\vis_incoming\x18\x02 \x01(\bR\n" +
@@ -4100,7 +4320,8 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\x05after\x18\x04 \x01(\fR\x05after\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x06 \x01(\x04R\tminHeight\"\x86\x02\n" +
+	"min_height\x18\x06 \x01(\x04R\tminHeight\x12(\n" +
+	"\x10max_staleness_ms\x18\x0f \x01(\rR\x0emaxStalenessMs\"\x86\x02\n" +
 	"\x04Hold\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\"\n" +
@@ -4124,17 +4345,18 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\bcurrency\x18\x02 \x01(\tR\bcurrency\x12\x18\n" +
 	"\abalance\x18\x03 \x01(\x03R\abalance\x12\x12\n" +
 	"\x04held\x18\x04 \x01(\x03R\x04held\x12%\n" +
-	"\x0erequires_holds\x18\x05 \x01(\bR\rrequiresHolds\"e\n" +
+	"\x0erequires_holds\x18\x05 \x01(\bR\rrequiresHolds\"\x8f\x01\n" +
 	"\x11GetAccountRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
 	"min_height\x18\x02 \x01(\x04R\tminHeight\x12\x1d\n" +
 	"\n" +
-	"with_proof\x18\x03 \x01(\bR\twithProof\"\x82\x01\n" +
+	"with_proof\x18\x03 \x01(\bR\twithProof\x12(\n" +
+	"\x10max_staleness_ms\x18\x0f \x01(\rR\x0emaxStalenessMs\"\x82\x01\n" +
 	"\x12GetAccountResponse\x120\n" +
 	"\aaccount\x18\x01 \x01(\v2\x16.wickerline.v1.AccountR\aaccount\x12$\n" +
 	"\x03tip\x18\x02 \x01(\v2\x12.wickerline.v1.TipR\x03tip\x12\x14\n" +
-	"\x05proof\x18\x03 \x01(\fR\x05proof\"\x97\x01\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"\xc1\x01\n" +
 	"\x13ListAccountsRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
@@ -4142,26 +4364,29 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\n" +
 	"min_height\x18\x04 \x01(\x04R\tminHeight\x12\x1d\n" +
 	"\n" +
-	"with_proof\x18\x05 \x01(\bR\twithProof\"\x86\x01\n" +
+	"with_proof\x18\x05 \x01(\bR\twithProof\x12(\n" +
+	"\x10max_staleness_ms\x18\x0f \x01(\rR\x0emaxStalenessMs\"\x86\x01\n" +
 	"\x14ListAccountsResponse\x122\n" +
 	"\baccounts\x18\x01 \x03(\v2\x16.wickerline.v1.AccountR\baccounts\x12$\n" +
 	"\x03tip\x18\x02 \x01(\v2\x12.wickerline.v1.TipR\x03tip\x12\x14\n" +
 	"\x05proof\x18\x03 \x01(\fR\x05proof\":\n" +
 	"\bCurrency\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\tR\x04code\x12\x1a\n" +
-	"\bdecimals\x18\x02 \x01(\rR\bdecimals\"6\n" +
+	"\bdecimals\x18\x02 \x01(\rR\bdecimals\"`\n" +
 	"\x15ListCurrenciesRequest\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x01 \x01(\x04R\tminHeight\"Q\n" +
+	"min_height\x18\x01 \x01(\x04R\tminHeight\x12(\n" +
+	"\x10max_staleness_ms\x18\x0f \x01(\rR\x0emaxStalenessMs\"Q\n" +
 	"\x16ListCurrenciesResponse\x127\n" +
 	"\n" +
 	"currencies\x18\x01 \x03(\v2\x17.wickerline.v1.CurrencyR\n" +
-	"currencies\"a\n" +
+	"currencies\"\x8b\x01\n" +
 	"\x16FindConsumedIdsRequest\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\tR\x06signer\x12\x10\n" +
 	"\x03ids\x18\x02 \x03(\tR\x03ids\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x03 \x01(\x04R\tminHeight\"U\n" +
+	"min_height\x18\x03 \x01(\x04R\tminHeight\x12(\n" +
+	"\x10max_staleness_ms\x18\x0f \x01(\rR\x0emaxStalenessMs\"U\n" +
 	"\n" +
 	"ConsumedId\x12\x19\n" +
 	"\bid_index\x18\x01 \x01(\rR\aidIndex\x12\x16\n" +
@@ -4169,23 +4394,25 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\x05index\x18\x03 \x01(\rR\x05index\"v\n" +
 	"\x17FindConsumedIdsResponse\x125\n" +
 	"\bconsumed\x18\x01 \x03(\v2\x19.wickerline.v1.ConsumedIdR\bconsumed\x12$\n" +
-	"\x03tip\x18\x02 \x01(\v2\x12.wickerline.v1.TipR\x03tip\"3\n" +
+	"\x03tip\x18\x02 \x01(\v2\x12.wickerline.v1.TipR\x03tip\"]\n" +
 	"\x12ListMembersRequest\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x01 \x01(\x04R\tminHeight\"C\n" +
+	"min_height\x18\x01 \x01(\x04R\tminHeight\x12(\n" +
+	"\x10max_staleness_ms\x18\x0f \x01(\rR\x0emaxStalenessMs\"C\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12%\n" +
 	"\x0eencryption_key\x18\x02 \x01(\tR\rencryptionKey\"\x82\x01\n" +
 	"\x13ListMembersResponse\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.wickerline.v1.MemberR\amembers\x12$\n" +
 	"\x03tip\x18\x02 \x01(\v2\x12.wickerline.v1.TipR\x03tip\x12\x14\n" +
-	"\x05proof\x18\x03 \x01(\fR\x05proof\"O\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"y\n" +
 	"\x16GetChangeStatusRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x02 \x01(\x04R\tminHeight\"3\n" +
+	"min_height\x18\x02 \x01(\x04R\tminHeight\x12(\n" +
+	"\x10max_staleness_ms\x18\x0f \x01(\rR\x0emaxStalenessMs\"3\n" +
 	"\x17GetChangeStatusResponse\x12\x18\n" +
-	"\aapplied\x18\x01 \x01(\bR\aapplied\"\xb1\x01\n" +
+	"\aapplied\x18\x01 \x01(\bR\aapplied\"\xdb\x01\n" +
 	"\x12ListEntriesRequest\x12\x12\n" +
 	"\x04firm\x18\x01 \x01(\tR\x04firm\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
@@ -4193,7 +4420,8 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\rincoming_only\x18\x04 \x01(\bR\fincomingOnly\x12\x17\n" +
 	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x06 \x01(\x04R\tminHeight\"\x8a\x04\n" +
+	"min_height\x18\x06 \x01(\x04R\tminHeight\x12(\n" +
+	"\x10max_staleness_ms\x18\x0f \x01(\rR\x0emaxStalenessMs\"\x8a\x04\n" +
 	"\x05Entry\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\tR\x06cursor\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12\x12\n" +
@@ -4229,22 +4457,24 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\x0foperation_count\x18\x04 \x01(\rR\x0eoperationCount\x12\x16\n" +
 	"\x06commit\x18\x05 \x01(\fR\x06commit\x12\x14\n" +
 	"\x05block\x18\x06 \x01(\fR\x05block\x12\x18\n" +
-	"\aresults\x18\a \x01(\fR\aresults\"i\n" +
+	"\aresults\x18\a \x01(\fR\aresults\"\x93\x01\n" +
 	"\x0fGetBlockRequest\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1f\n" +
 	"\vheader_only\x18\x02 \x01(\bR\n" +
 	"headerOnly\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x03 \x01(\x04R\tminHeight\">\n" +
+	"min_height\x18\x03 \x01(\x04R\tminHeight\x12(\n" +
+	"\x10max_staleness_ms\x18\x0f \x01(\rR\x0emaxStalenessMs\">\n" +
 	"\x10GetBlockResponse\x12*\n" +
-	"\x05block\x18\x01 \x01(\v2\x14.wickerline.v1.BlockR\x05block\"v\n" +
+	"\x05block\x18\x01 \x01(\v2\x14.wickerline.v1.BlockR\x05block\"\xa0\x01\n" +
 	"\x13StreamBlocksRequest\x12\x1f\n" +
 	"\vfrom_height\x18\x01 \x01(\x04R\n" +
 	"fromHeight\x12\x1f\n" +
 	"\vheader_only\x18\x02 \x01(\bR\n" +
 	"headerOnly\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x03 \x01(\x04R\tminHeight\"B\n" +
+	"min_height\x18\x03 \x01(\x04R\tminHeight\x12(\n" +
+	"\x10max_staleness_ms\x18\x0f \x01(\rR\x0emaxStalenessMs\"B\n" +
 	"\x14StreamBlocksResponse\x12*\n" +
 	"\x05block\x18\x01 \x01(\v2\x14.wickerline.v1.BlockR\x05block\"F\n" +
 	"\x18GetHistorySegmentRequest\x12\x12\n" +
@@ -4255,10 +4485,11 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\x17ListEpochChangesRequest\x12!\n" +
 	"\fafter_number\x18\x01 \x01(\x04R\vafterNumber\"4\n" +
 	"\x18ListEpochChangesResponse\x12\x18\n" +
-	"\achanges\x18\x01 \x03(\fR\achanges\"4\n" +
+	"\achanges\x18\x01 \x03(\fR\achanges\"^\n" +
 	"\x13ListEvidenceRequest\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x01 \x01(\x04R\tminHeight\"X\n" +
+	"min_height\x18\x01 \x01(\x04R\tminHeight\x12(\n" +
+	"\x10max_staleness_ms\x18\x0f \x01(\rR\x0emaxStalenessMs\"X\n" +
 	"\x0eEvidenceRecord\x12\x12\n" +
 	"\x04firm\x18\x01 \x01(\tR\x04firm\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\x12\x1a\n" +
@@ -4339,10 +4570,11 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\tReadiness\x12\x19\n" +
 	"\x15READINESS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREADINESS_READY\x10\x01\x12\x17\n" +
-	"\x13READINESS_NOT_READY\x10\x022\xde\r\n" +
+	"\x13READINESS_NOT_READY\x10\x022\xc6\x0e\n" +
 	"\x11SettlementService\x12E\n" +
 	"\x06Submit\x12\x1c.wickerline.v1.SubmitRequest\x1a\x1d.wickerline.v1.SubmitResponse\x12[\n" +
-	"\fSubmitStream\x12\".wickerline.v1.SubmitStreamRequest\x1a#.wickerline.v1.SubmitStreamResponse(\x010\x01\x12i\n" +
+	"\fSubmitStream\x12\".wickerline.v1.SubmitStreamRequest\x1a#.wickerline.v1.SubmitStreamResponse(\x010\x01\x12f\n" +
+	"\x11GetFreshnessProof\x12'.wickerline.v1.GetFreshnessProofRequest\x1a(.wickerline.v1.GetFreshnessProofResponse\x12i\n" +
 	"\x12GetOperationStatus\x12(.wickerline.v1.GetOperationStatusRequest\x1a).wickerline.v1.GetOperationStatusResponse\x12`\n" +
 	"\x0fGetPaymentState\x12%.wickerline.v1.GetPaymentStateRequest\x1a&.wickerline.v1.GetPaymentStateResponse\x12N\n" +
 	"\tListHolds\x12\x1f.wickerline.v1.ListHoldsRequest\x1a .wickerline.v1.ListHoldsResponse\x12`\n" +
@@ -4375,7 +4607,7 @@ func file_wickerline_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_wickerline_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wickerline_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_wickerline_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
 var file_wickerline_v1_api_proto_goTypes = []any{
 	(RefusalCode)(0),                   // 0: wickerline.v1.RefusalCode
 	(State)(0),                         // 1: wickerline.v1.State
@@ -4390,52 +4622,54 @@ var file_wickerline_v1_api_proto_goTypes = []any{
 	(*BatchRefusal)(nil),               // 10: wickerline.v1.BatchRefusal
 	(*SubmitStreamResponse)(nil),       // 11: wickerline.v1.SubmitStreamResponse
 	(*Tip)(nil),                        // 12: wickerline.v1.Tip
-	(*GetOperationStatusRequest)(nil),  // 13: wickerline.v1.GetOperationStatusRequest
-	(*GetOperationStatusResponse)(nil), // 14: wickerline.v1.GetOperationStatusResponse
-	(*GetPaymentStateRequest)(nil),     // 15: wickerline.v1.GetPaymentStateRequest
-	(*GetPaymentStateResponse)(nil),    // 16: wickerline.v1.GetPaymentStateResponse
-	(*ListHoldsRequest)(nil),           // 17: wickerline.v1.ListHoldsRequest
-	(*Hold)(nil),                       // 18: wickerline.v1.Hold
-	(*ListHoldsResponse)(nil),          // 19: wickerline.v1.ListHoldsResponse
-	(*Account)(nil),                    // 20: wickerline.v1.Account
-	(*GetAccountRequest)(nil),          // 21: wickerline.v1.GetAccountRequest
-	(*GetAccountResponse)(nil),         // 22: wickerline.v1.GetAccountResponse
-	(*ListAccountsRequest)(nil),        // 23: wickerline.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),       // 24: wickerline.v1.ListAccountsResponse
-	(*Currency)(nil),                   // 25: wickerline.v1.Currency
-	(*ListCurrenciesRequest)(nil),      // 26: wickerline.v1.ListCurrenciesRequest
-	(*ListCurrenciesResponse)(nil),     // 27: wickerline.v1.ListCurrenciesResponse
-	(*FindConsumedIdsRequest)(nil),     // 28: wickerline.v1.FindConsumedIdsRequest
-	(*ConsumedId)(nil),                 // 29: wickerline.v1.ConsumedId
-	(*FindConsumedIdsResponse)(nil),    // 30: wickerline.v1.FindConsumedIdsResponse
-	(*ListMembersRequest)(nil),         // 31: wickerline.v1.ListMembersRequest
-	(*Member)(nil),                     // 32: wickerline.v1.Member
-	(*ListMembersResponse)(nil),        // 33: wickerline.v1.ListMembersResponse
-	(*GetChangeStatusRequest)(nil),     // 34: wickerline.v1.GetChangeStatusRequest
-	(*GetChangeStatusResponse)(nil),    // 35: wickerline.v1.GetChangeStatusResponse
-	(*ListEntriesRequest)(nil),         // 36: wickerline.v1.ListEntriesRequest
-	(*Entry)(nil),                      // 37: wickerline.v1.Entry
-	(*ListEntriesResponse)(nil),        // 38: wickerline.v1.ListEntriesResponse
-	(*Block)(nil),                      // 39: wickerline.v1.Block
-	(*GetBlockRequest)(nil),            // 40: wickerline.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),           // 41: wickerline.v1.GetBlockResponse
-	(*StreamBlocksRequest)(nil),        // 42: wickerline.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),       // 43: wickerline.v1.StreamBlocksResponse
-	(*GetHistorySegmentRequest)(nil),   // 44: wickerline.v1.GetHistorySegmentRequest
-	(*GetHistorySegmentResponse)(nil),  // 45: wickerline.v1.GetHistorySegmentResponse
-	(*ListEpochChangesRequest)(nil),    // 46: wickerline.v1.ListEpochChangesRequest
-	(*ListEpochChangesResponse)(nil),   // 47: wickerline.v1.ListEpochChangesResponse
-	(*ListEvidenceRequest)(nil),        // 48: wickerline.v1.ListEvidenceRequest
-	(*EvidenceRecord)(nil),             // 49: wickerline.v1.EvidenceRecord
-	(*ListEvidenceResponse)(nil),       // 50: wickerline.v1.ListEvidenceResponse
-	(*ListApiAddressesRequest)(nil),    // 51: wickerline.v1.ListApiAddressesRequest
-	(*ApiAddress)(nil),                 // 52: wickerline.v1.ApiAddress
-	(*ListApiAddressesResponse)(nil),   // 53: wickerline.v1.ListApiAddressesResponse
-	(*GetNodeStatusRequest)(nil),       // 54: wickerline.v1.GetNodeStatusRequest
-	(*PeerStatus)(nil),                 // 55: wickerline.v1.PeerStatus
-	(*SiteStatus)(nil),                 // 56: wickerline.v1.SiteStatus
-	(*GetNodeStatusResponse)(nil),      // 57: wickerline.v1.GetNodeStatusResponse
-	nil,                                // 58: wickerline.v1.GetNodeStatusResponse.CountersEntry
+	(*GetFreshnessProofRequest)(nil),   // 13: wickerline.v1.GetFreshnessProofRequest
+	(*GetFreshnessProofResponse)(nil),  // 14: wickerline.v1.GetFreshnessProofResponse
+	(*GetOperationStatusRequest)(nil),  // 15: wickerline.v1.GetOperationStatusRequest
+	(*GetOperationStatusResponse)(nil), // 16: wickerline.v1.GetOperationStatusResponse
+	(*GetPaymentStateRequest)(nil),     // 17: wickerline.v1.GetPaymentStateRequest
+	(*GetPaymentStateResponse)(nil),    // 18: wickerline.v1.GetPaymentStateResponse
+	(*ListHoldsRequest)(nil),           // 19: wickerline.v1.ListHoldsRequest
+	(*Hold)(nil),                       // 20: wickerline.v1.Hold
+	(*ListHoldsResponse)(nil),          // 21: wickerline.v1.ListHoldsResponse
+	(*Account)(nil),                    // 22: wickerline.v1.Account
+	(*GetAccountRequest)(nil),          // 23: wickerline.v1.GetAccountRequest
+	(*GetAccountResponse)(nil),         // 24: wickerline.v1.GetAccountResponse
+	(*ListAccountsRequest)(nil),        // 25: wickerline.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),       // 26: wickerline.v1.ListAccountsResponse
+	(*Currency)(nil),                   // 27: wickerline.v1.Currency
+	(*ListCurrenciesRequest)(nil),      // 28: wickerline.v1.ListCurrenciesRequest
+	(*ListCurrenciesResponse)(nil),     // 29: wickerline.v1.ListCurrenciesResponse
+	(*FindConsumedIdsRequest)(nil),     // 30: wickerline.v1.FindConsumedIdsRequest
+	(*ConsumedId)(nil),                 // 31: wickerline.v1.ConsumedId
+	(*FindConsumedIdsResponse)(nil),    // 32: wickerline.v1.FindConsumedIdsResponse
+	(*ListMembersRequest)(nil),         // 33: wickerline.v1.ListMembersRequest
+	(*Member)(nil),                     // 34: wickerline.v1.Member
+	(*ListMembersResponse)(nil),        // 35: wickerline.v1.ListMembersResponse
+	(*GetChangeStatusRequest)(nil),     // 36: wickerline.v1.GetChangeStatusRequest
+	(*GetChangeStatusResponse)(nil),    // 37: wickerline.v1.GetChangeStatusResponse
+	(*ListEntriesRequest)(nil),         // 38: wickerline.v1.ListEntriesRequest
+	(*Entry)(nil),                      // 39: wickerline.v1.Entry
+	(*ListEntriesResponse)(nil),        // 40: wickerline.v1.ListEntriesResponse
+	(*Block)(nil),                      // 41: wickerline.v1.Block
+	(*GetBlockRequest)(nil),            // 42: wickerline.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),           // 43: wickerline.v1.GetBlockResponse
+	(*StreamBlocksRequest)(nil),        // 44: wickerline.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),       // 45: wickerline.v1.StreamBlocksResponse
+	(*GetHistorySegmentRequest)(nil),   // 46: wickerline.v1.GetHistorySegmentRequest
+	(*GetHistorySegmentResponse)(nil),  // 47: wickerline.v1.GetHistorySegmentResponse
+	(*ListEpochChangesRequest)(nil),    // 48: wickerline.v1.ListEpochChangesRequest
+	(*ListEpochChangesResponse)(nil),   // 49: wickerline.v1.ListEpochChangesResponse
+	(*ListEvidenceRequest)(nil),        // 50: wickerline.v1.ListEvidenceRequest
+	(*EvidenceRecord)(nil),             // 51: wickerline.v1.EvidenceRecord
+	(*ListEvidenceResponse)(nil),       // 52: wickerline.v1.ListEvidenceResponse
+	(*ListApiAddressesRequest)(nil),    // 53: wickerline.v1.ListApiAddressesRequest
+	(*ApiAddress)(nil),                 // 54: wickerline.v1.ApiAddress
+	(*ListApiAddressesResponse)(nil),   // 55: wickerline.v1.ListApiAddressesResponse
+	(*GetNodeStatusRequest)(nil),       // 56: wickerline.v1.GetNodeStatusRequest
+	(*PeerStatus)(nil),                 // 57: wickerline.v1.PeerStatus
+	(*SiteStatus)(nil),                 // 58: wickerline.v1.SiteStatus
+	(*GetNodeStatusResponse)(nil),      // 59: wickerline.v1.GetNodeStatusResponse
+	nil,                                // 60: wickerline.v1.GetNodeStatusResponse.CountersEntry
 }
 var file_wickerline_v1_api_proto_depIdxs = []int32{
 	0,  // 0: wickerline.v1.Refusal.code:type_name -> wickerline.v1.RefusalCode
@@ -4447,73 +4681,76 @@ var file_wickerline_v1_api_proto_depIdxs = []int32{
 	5,  // 6: wickerline.v1.SubmitStreamResponse.results:type_name -> wickerline.v1.BatchResult
 	10, // 7: wickerline.v1.SubmitStreamResponse.refusals:type_name -> wickerline.v1.BatchRefusal
 	2,  // 8: wickerline.v1.SubmitStreamResponse.readiness:type_name -> wickerline.v1.Readiness
-	1,  // 9: wickerline.v1.GetOperationStatusResponse.state:type_name -> wickerline.v1.State
-	6,  // 10: wickerline.v1.GetOperationStatusResponse.operation:type_name -> wickerline.v1.OperationSummary
-	12, // 11: wickerline.v1.GetOperationStatusResponse.tip:type_name -> wickerline.v1.Tip
-	14, // 12: wickerline.v1.GetPaymentStateResponse.operation_status:type_name -> wickerline.v1.GetOperationStatusResponse
-	12, // 13: wickerline.v1.GetPaymentStateResponse.tip:type_name -> wickerline.v1.Tip
-	18, // 14: wickerline.v1.ListHoldsResponse.holds:type_name -> wickerline.v1.Hold
-	12, // 15: wickerline.v1.ListHoldsResponse.tip:type_name -> wickerline.v1.Tip
-	20, // 16: wickerline.v1.GetAccountResponse.account:type_name -> wickerline.v1.Account
-	12, // 17: wickerline.v1.GetAccountResponse.tip:type_name -> wickerline.v1.Tip
-	20, // 18: wickerline.v1.ListAccountsResponse.accounts:type_name -> wickerline.v1.Account
-	12, // 19: wickerline.v1.ListAccountsResponse.tip:type_name -> wickerline.v1.Tip
-	25, // 20: wickerline.v1.ListCurrenciesResponse.currencies:type_name -> wickerline.v1.Currency
-	29, // 21: wickerline.v1.FindConsumedIdsResponse.consumed:type_name -> wickerline.v1.ConsumedId
-	12, // 22: wickerline.v1.FindConsumedIdsResponse.tip:type_name -> wickerline.v1.Tip
-	32, // 23: wickerline.v1.ListMembersResponse.members:type_name -> wickerline.v1.Member
-	12, // 24: wickerline.v1.ListMembersResponse.tip:type_name -> wickerline.v1.Tip
-	37, // 25: wickerline.v1.ListEntriesResponse.entries:type_name -> wickerline.v1.Entry
-	39, // 26: wickerline.v1.GetBlockResponse.block:type_name -> wickerline.v1.Block
-	39, // 27: wickerline.v1.StreamBlocksResponse.block:type_name -> wickerline.v1.Block
-	49, // 28: wickerline.v1.ListEvidenceResponse.records:type_name -> wickerline.v1.EvidenceRecord
-	52, // 29: wickerline.v1.ListApiAddressesResponse.addresses:type_name -> wickerline.v1.ApiAddress
-	55, // 30: wickerline.v1.GetNodeStatusResponse.peers:type_name -> wickerline.v1.PeerStatus
-	56, // 31: wickerline.v1.GetNodeStatusResponse.sites:type_name -> wickerline.v1.SiteStatus
-	58, // 32: wickerline.v1.GetNodeStatusResponse.counters:type_name -> wickerline.v1.GetNodeStatusResponse.CountersEntry
-	7,  // 33: wickerline.v1.SettlementService.Submit:input_type -> wickerline.v1.SubmitRequest
-	9,  // 34: wickerline.v1.SettlementService.SubmitStream:input_type -> wickerline.v1.SubmitStreamRequest
-	13, // 35: wickerline.v1.SettlementService.GetOperationStatus:input_type -> wickerline.v1.GetOperationStatusRequest
-	15, // 36: wickerline.v1.SettlementService.GetPaymentState:input_type -> wickerline.v1.GetPaymentStateRequest
-	17, // 37: wickerline.v1.SettlementService.ListHolds:input_type -> wickerline.v1.ListHoldsRequest
-	28, // 38: wickerline.v1.SettlementService.FindConsumedIds:input_type -> wickerline.v1.FindConsumedIdsRequest
-	21, // 39: wickerline.v1.SettlementService.GetAccount:input_type -> wickerline.v1.GetAccountRequest
-	23, // 40: wickerline.v1.SettlementService.ListAccounts:input_type -> wickerline.v1.ListAccountsRequest
-	26, // 41: wickerline.v1.SettlementService.ListCurrencies:input_type -> wickerline.v1.ListCurrenciesRequest
-	31, // 42: wickerline.v1.SettlementService.ListMembers:input_type -> wickerline.v1.ListMembersRequest
-	36, // 43: wickerline.v1.SettlementService.ListEntries:input_type -> wickerline.v1.ListEntriesRequest
-	40, // 44: wickerline.v1.SettlementService.GetBlock:input_type -> wickerline.v1.GetBlockRequest
-	42, // 45: wickerline.v1.SettlementService.StreamBlocks:input_type -> wickerline.v1.StreamBlocksRequest
-	44, // 46: wickerline.v1.SettlementService.GetHistorySegment:input_type -> wickerline.v1.GetHistorySegmentRequest
-	46, // 47: wickerline.v1.SettlementService.ListEpochChanges:input_type -> wickerline.v1.ListEpochChangesRequest
-	34, // 48: wickerline.v1.SettlementService.GetChangeStatus:input_type -> wickerline.v1.GetChangeStatusRequest
-	48, // 49: wickerline.v1.SettlementService.ListEvidence:input_type -> wickerline.v1.ListEvidenceRequest
-	51, // 50: wickerline.v1.SettlementService.ListApiAddresses:input_type -> wickerline.v1.ListApiAddressesRequest
-	54, // 51: wickerline.v1.SettlementService.GetNodeStatus:input_type -> wickerline.v1.GetNodeStatusRequest
-	8,  // 52: wickerline.v1.SettlementService.Submit:output_type -> wickerline.v1.SubmitResponse
-	11, // 53: wickerline.v1.SettlementService.SubmitStream:output_type -> wickerline.v1.SubmitStreamResponse
-	14, // 54: wickerline.v1.SettlementService.GetOperationStatus:output_type -> wickerline.v1.GetOperationStatusResponse
-	16, // 55: wickerline.v1.SettlementService.GetPaymentState:output_type -> wickerline.v1.GetPaymentStateResponse
-	19, // 56: wickerline.v1.SettlementService.ListHolds:output_type -> wickerline.v1.ListHoldsResponse
-	30, // 57: wickerline.v1.SettlementService.FindConsumedIds:output_type -> wickerline.v1.FindConsumedIdsResponse
-	22, // 58: wickerline.v1.SettlementService.GetAccount:output_type -> wickerline.v1.GetAccountResponse
-	24, // 59: wickerline.v1.SettlementService.ListAccounts:output_type -> wickerline.v1.ListAccountsResponse
-	27, // 60: wickerline.v1.SettlementService.ListCurrencies:output_type -> wickerline.v1.ListCurrenciesResponse
-	33, // 61: wickerline.v1.SettlementService.ListMembers:output_type -> wickerline.v1.ListMembersResponse
-	38, // 62: wickerline.v1.SettlementService.ListEntries:output_type -> wickerline.v1.ListEntriesResponse
-	41, // 63: wickerline.v1.SettlementService.GetBlock:output_type -> wickerline.v1.GetBlockResponse
-	43, // 64: wickerline.v1.SettlementService.StreamBlocks:output_type -> wickerline.v1.StreamBlocksResponse
-	45, // 65: wickerline.v1.SettlementService.GetHistorySegment:output_type -> wickerline.v1.GetHistorySegmentResponse
-	47, // 66: wickerline.v1.SettlementService.ListEpochChanges:output_type -> wickerline.v1.ListEpochChangesResponse
-	35, // 67: wickerline.v1.SettlementService.GetChangeStatus:output_type -> wickerline.v1.GetChangeStatusResponse
-	50, // 68: wickerline.v1.SettlementService.ListEvidence:output_type -> wickerline.v1.ListEvidenceResponse
-	53, // 69: wickerline.v1.SettlementService.ListApiAddresses:output_type -> wickerline.v1.ListApiAddressesResponse
-	57, // 70: wickerline.v1.SettlementService.GetNodeStatus:output_type -> wickerline.v1.GetNodeStatusResponse
-	52, // [52:71] is the sub-list for method output_type
-	33, // [33:52] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	12, // 9: wickerline.v1.GetFreshnessProofResponse.tip:type_name -> wickerline.v1.Tip
+	1,  // 10: wickerline.v1.GetOperationStatusResponse.state:type_name -> wickerline.v1.State
+	6,  // 11: wickerline.v1.GetOperationStatusResponse.operation:type_name -> wickerline.v1.OperationSummary
+	12, // 12: wickerline.v1.GetOperationStatusResponse.tip:type_name -> wickerline.v1.Tip
+	16, // 13: wickerline.v1.GetPaymentStateResponse.operation_status:type_name -> wickerline.v1.GetOperationStatusResponse
+	12, // 14: wickerline.v1.GetPaymentStateResponse.tip:type_name -> wickerline.v1.Tip
+	20, // 15: wickerline.v1.ListHoldsResponse.holds:type_name -> wickerline.v1.Hold
+	12, // 16: wickerline.v1.ListHoldsResponse.tip:type_name -> wickerline.v1.Tip
+	22, // 17: wickerline.v1.GetAccountResponse.account:type_name -> wickerline.v1.Account
+	12, // 18: wickerline.v1.GetAccountResponse.tip:type_name -> wickerline.v1.Tip
+	22, // 19: wickerline.v1.ListAccountsResponse.accounts:type_name -> wickerline.v1.Account
+	12, // 20: wickerline.v1.ListAccountsResponse.tip:type_name -> wickerline.v1.Tip
+	27, // 21: wickerline.v1.ListCurrenciesResponse.currencies:type_name -> wickerline.v1.Currency
+	31, // 22: wickerline.v1.FindConsumedIdsResponse.consumed:type_name -> wickerline.v1.ConsumedId
+	12, // 23: wickerline.v1.FindConsumedIdsResponse.tip:type_name -> wickerline.v1.Tip
+	34, // 24: wickerline.v1.ListMembersResponse.members:type_name -> wickerline.v1.Member
+	12, // 25: wickerline.v1.ListMembersResponse.tip:type_name -> wickerline.v1.Tip
+	39, // 26: wickerline.v1.ListEntriesResponse.entries:type_name -> wickerline.v1.Entry
+	41, // 27: wickerline.v1.GetBlockResponse.block:type_name -> wickerline.v1.Block
+	41, // 28: wickerline.v1.StreamBlocksResponse.block:type_name -> wickerline.v1.Block
+	51, // 29: wickerline.v1.ListEvidenceResponse.records:type_name -> wickerline.v1.EvidenceRecord
+	54, // 30: wickerline.v1.ListApiAddressesResponse.addresses:type_name -> wickerline.v1.ApiAddress
+	57, // 31: wickerline.v1.GetNodeStatusResponse.peers:type_name -> wickerline.v1.PeerStatus
+	58, // 32: wickerline.v1.GetNodeStatusResponse.sites:type_name -> wickerline.v1.SiteStatus
+	60, // 33: wickerline.v1.GetNodeStatusResponse.counters:type_name -> wickerline.v1.GetNodeStatusResponse.CountersEntry
+	7,  // 34: wickerline.v1.SettlementService.Submit:input_type -> wickerline.v1.SubmitRequest
+	9,  // 35: wickerline.v1.SettlementService.SubmitStream:input_type -> wickerline.v1.SubmitStreamRequest
+	13, // 36: wickerline.v1.SettlementService.GetFreshnessProof:input_type -> wickerline.v1.GetFreshnessProofRequest
+	15, // 37: wickerline.v1.SettlementService.GetOperationStatus:input_type -> wickerline.v1.GetOperationStatusRequest
+	17, // 38: wickerline.v1.SettlementService.GetPaymentState:input_type -> wickerline.v1.GetPaymentStateRequest
+	19, // 39: wickerline.v1.SettlementService.ListHolds:input_type -> wickerline.v1.ListHoldsRequest
+	30, // 40: wickerline.v1.SettlementService.FindConsumedIds:input_type -> wickerline.v1.FindConsumedIdsRequest
+	23, // 41: wickerline.v1.SettlementService.GetAccount:input_type -> wickerline.v1.GetAccountRequest
+	25, // 42: wickerline.v1.SettlementService.ListAccounts:input_type -> wickerline.v1.ListAccountsRequest
+	28, // 43: wickerline.v1.SettlementService.ListCurrencies:input_type -> wickerline.v1.ListCurrenciesRequest
+	33, // 44: wickerline.v1.SettlementService.ListMembers:input_type -> wickerline.v1.ListMembersRequest
+	38, // 45: wickerline.v1.SettlementService.ListEntries:input_type -> wickerline.v1.ListEntriesRequest
+	42, // 46: wickerline.v1.SettlementService.GetBlock:input_type -> wickerline.v1.GetBlockRequest
+	44, // 47: wickerline.v1.SettlementService.StreamBlocks:input_type -> wickerline.v1.StreamBlocksRequest
+	46, // 48: wickerline.v1.SettlementService.GetHistorySegment:input_type -> wickerline.v1.GetHistorySegmentRequest
+	48, // 49: wickerline.v1.SettlementService.ListEpochChanges:input_type -> wickerline.v1.ListEpochChangesRequest
+	36, // 50: wickerline.v1.SettlementService.GetChangeStatus:input_type -> wickerline.v1.GetChangeStatusRequest
+	50, // 51: wickerline.v1.SettlementService.ListEvidence:input_type -> wickerline.v1.ListEvidenceRequest
+	53, // 52: wickerline.v1.SettlementService.ListApiAddresses:input_type -> wickerline.v1.ListApiAddressesRequest
+	56, // 53: wickerline.v1.SettlementService.GetNodeStatus:input_type -> wickerline.v1.GetNodeStatusRequest
+	8,  // 54: wickerline.v1.SettlementService.Submit:output_type -> wickerline.v1.SubmitResponse
+	11, // 55: wickerline.v1.SettlementService.SubmitStream:output_type -> wickerline.v1.SubmitStreamResponse
+	14, // 56: wickerline.v1.SettlementService.GetFreshnessProof:output_type -> wickerline.v1.GetFreshnessProofResponse
+	16, // 57: wickerline.v1.SettlementService.GetOperationStatus:output_type -> wickerline.v1.GetOperationStatusResponse
+	18, // 58: wickerline.v1.SettlementService.GetPaymentState:output_type -> wickerline.v1.GetPaymentStateResponse
+	21, // 59: wickerline.v1.SettlementService.ListHolds:output_type -> wickerline.v1.ListHoldsResponse
+	32, // 60: wickerline.v1.SettlementService.FindConsumedIds:output_type -> wickerline.v1.FindConsumedIdsResponse
+	24, // 61: wickerline.v1.SettlementService.GetAccount:output_type -> wickerline.v1.GetAccountResponse
+	26, // 62: wickerline.v1.SettlementService.ListAccounts:output_type -> wickerline.v1.ListAccountsResponse
+	29, // 63: wickerline.v1.SettlementService.ListCurrencies:output_type -> wickerline.v1.ListCurrenciesResponse
+	35, // 64: wickerline.v1.SettlementService.ListMembers:output_type -> wickerline.v1.ListMembersResponse
+	40, // 65: wickerline.v1.SettlementService.ListEntries:output_type -> wickerline.v1.ListEntriesResponse
+	43, // 66: wickerline.v1.SettlementService.GetBlock:output_type -> wickerline.v1.GetBlockResponse
+	45, // 67: wickerline.v1.SettlementService.StreamBlocks:output_type -> wickerline.v1.StreamBlocksResponse
+	47, // 68: wickerline.v1.SettlementService.GetHistorySegment:output_type -> wickerline.v1.GetHistorySegmentResponse
+	49, // 69: wickerline.v1.SettlementService.ListEpochChanges:output_type -> wickerline.v1.ListEpochChangesResponse
+	37, // 70: wickerline.v1.SettlementService.GetChangeStatus:output_type -> wickerline.v1.GetChangeStatusResponse
+	52, // 71: wickerline.v1.SettlementService.ListEvidence:output_type -> wickerline.v1.ListEvidenceResponse
+	55, // 72: wickerline.v1.SettlementService.ListApiAddresses:output_type -> wickerline.v1.ListApiAddressesResponse
+	59, // 73: wickerline.v1.SettlementService.GetNodeStatus:output_type -> wickerline.v1.GetNodeStatusResponse
+	54, // [54:74] is the sub-list for method output_type
+	34, // [34:54] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_wickerline_v1_api_proto_init() }
@@ -4527,7 +4764,7 @@ func file_wickerline_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wickerline_v1_api_proto_rawDesc), len(file_wickerline_v1_api_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   56,
+			NumMessages:   58,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

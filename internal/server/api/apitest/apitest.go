@@ -72,6 +72,9 @@ type Network struct {
 	Validators []*Validator
 	// ClockOffsetMs is added to the time of new blocks.
 	ClockOffsetMs atomic.Int64
+	// HasNoQuorum makes every read barrier fail, and BarrierCount counts them all.
+	HasNoQuorum  atomic.Bool
+	BarrierCount atomic.Int64
 
 	t       TB
 	options Options
@@ -110,13 +113,14 @@ type Validator struct {
 	// UnlinkedHeight is the last height of the status's UnlinkedRanges, which start at height 1.
 	UnlinkedHeight atomic.Uint64
 
-	network *Network
-	ledger  *ledger.Ledger
-	keys    []*chain.PrivateKey
-	backlog []func()
-	server  atomic.Pointer[api.Server]
-	address atomic.Pointer[string] // nil while stopped.
-	epoch   atomic.Pointer[chain.Epoch]
+	network     *Network
+	ledger      *ledger.Ledger
+	keys        []*chain.PrivateKey
+	backlog     []func()
+	server      atomic.Pointer[api.Server]
+	address     atomic.Pointer[string] // nil while stopped.
+	epoch       atomic.Pointer[chain.Epoch]
+	blockTimeMs atomic.Int64
 }
 
 // Start returns a network at height 1. Each firm has the account FIRM/account-0.
@@ -280,6 +284,7 @@ func (v *Validator) applyBlock(block *chain.CommittedBlock, input ledger.Input, 
 	_, err = v.Store.Sync()
 	require.NoError(v.network.t, errors.Join(err, v.ledger.Commit(execution, block.Header)))
 	v.epoch.Store(epoch)
+	v.blockTimeMs.Store(block.Header.TimeMs)
 	v.server.Load().PublishCommit(block)
 }
 
@@ -333,6 +338,7 @@ func (v *Validator) Start() {
 		Submit:           v.submitBatches,
 		ListAPIAddresses: n.listAPIAddresses,
 		History:          v.History,
+		StartReadBarrier: v.startReadBarrier,
 		GetStatus: func() replica.Status {
 			n.applyMutex.RLock()
 			defer n.applyMutex.RUnlock()
@@ -340,6 +346,7 @@ func (v *Validator) Start() {
 			return replica.Status{
 				Name: v.Name, Ready: !v.IsNotReady.Load(), IsCutOff: v.ReportsCutOff.Load(), Height: height,
 				Epoch: v.epoch.Load(), Counters: replica.Counters{HeightsDecided: height}, IsStalled: v.ReportsStall.Load(),
+				BlockTimeMs:       v.blockTimeMs.Load(),
 				UnconfirmedHeight: v.UnconfirmedHeight.Load(),
 				UnlinkedRanges:    []store.Gap{{First: 1, Last: v.UnlinkedHeight.Load()}},
 			}

@@ -1,0 +1,110 @@
+package client_test
+
+import (
+	"context"
+	"net/http"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+// staleServer serves the state of a cut-off validator with an earlier proof, or like an earlier release with none.
+type staleServer struct {
+	apiv1.UnimplementedSettlementServiceHandler
+	cutOff apiv1.SettlementServiceClient
+	proof  *apiv1.GetFreshnessProofResponse
+}
+
+func (s staleServer) GetFreshnessProof(
+	context.Context, *apiv1.GetFreshnessProofRequest,
+) (*apiv1.GetFreshnessProofResponse, error) {
+	if s.proof == nil {
+		return nil, connect.NewError(connect.CodeUnimplemented, nil)
+	}
+	return s.proof, nil
+}
+
+func (s staleServer) GetBlock(ctx context.Context, request *apiv1.GetBlockRequest) (*apiv1.GetBlockResponse, error) {
+	return s.cutOff.GetBlock(ctx, request)
+}
+
+func TestOnlyReachableValidatorCannotHideABlock(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{})
+	cutOff := apiv1.NewSettlementServiceClient(http.DefaultClient, "http://"+network.Validators[0].GetAddress())
+	earlierProof, err := cutOff.GetFreshnessProof(t.Context(), &apiv1.GetFreshnessProofRequest{Nonce: make([]byte, 32)})
+	require.NoError(t, err)
+	network.Validators[0].IsCutOff.Store(true)
+	network.CommitBlock()
+	for expectedError, proof := range map[string]*apiv1.GetFreshnessProofResponse{
+		"answers another nonce": earlierProof, "unimplemented": nil,
+	} {
+		_, handler := apiv1.NewSettlementServiceHandler(staleServer{cutOff: cutOff, proof: proof})
+		ctx, cancel := context.WithCancel(t.Context())
+		config := network.GetClientConfig(0)
+		config.Endpoints = []string{startMockServer(t, handler)}
+		config.DialContext = nil
+		config.OnRetry = func(error) { cancel() }
+		_, err := apitest.NewClient(t, config).GetCommit(ctx, 0)
+		require.ErrorContains(t, err, expectedError)
+		cancel()
+	}
+}
+
+func TestOnlyAReadWithABoundIsServedWithoutAQuorum(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{Age: time.Minute})
+	network.HasNoQuorum.Store(true)
+	readAccount := func(ctx context.Context) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		config := network.GetClientConfig(0)
+		config.OnRetry = func(error) { cancel() }
+		_, _, err := apitest.NewClient(t, config).GetAccount(ctx, debitAccount)
+		return err
+	}
+	require.NoError(t, readAccount(client.WithMinHeight(t.Context(), 1)))
+	require.NoError(t, readAccount(client.WithMaxStaleness(t.Context(), time.Hour)))
+	require.Zero(t, network.BarrierCount.Load())
+	require.ErrorIs(t, readAccount(client.WithMaxStaleness(t.Context(), time.Second)), client.ErrStale)
+	require.ErrorIs(t, readAccount(t.Context()), client.ErrStale)
+}
+
+// silentServer answers no request for a freshness proof, like a validator that waits for a quorum.
+type silentServer struct {
+	apiv1.UnimplementedSettlementServiceHandler
+}
+
+func (silentServer) GetFreshnessProof(
+	ctx context.Context, _ *apiv1.GetFreshnessProofRequest,
+) (*apiv1.GetFreshnessProofResponse, error) {
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestTimeoutOfAReadBarrierIsStale(t *testing.T) {
+	t.Parallel()
+	_, handler := apiv1.NewSettlementServiceHandler(silentServer{})
+	config := apitest.Start(t, apitest.Options{}).GetClientConfig(0)
+	config.Endpoints = []string{startMockServer(t, handler)}
+	config.DialContext = nil
+	config.Timeout = 100 * time.Millisecond
+	_, err := apitest.NewClient(t, config).GetCommit(t.Context(), 0)
+	require.ErrorIs(t, err, client.ErrStale)
+}
+
+func TestFreshnessProofDoesNotDependOnClocks(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{Age: time.Hour, MaxBlockAge: time.Second})
+	c := apitest.NewClient(t, network.GetClientConfig(0))
+	requireDebited(t, c, 0)
+	network.ClockOffsetMs.Store(time.Hour.Milliseconds())
+	network.CommitBlock()
+	requireDebited(t, c, 0)
+}

@@ -1,0 +1,146 @@
+import { randomBytes } from "node:crypto";
+import { HASH_BYTES } from "./codec.js";
+import type { Header } from "./commit.js";
+import { awaitSharedRead, type SharedRead } from "./deadlines.js";
+import { UnavailableError, type Endpoint } from "./endpoint.js";
+import { PendingError, requireFormat, requireProof, StaleError } from "./errors.js";
+import { NoAnswerError, type Attempt } from "./failover.js";
+import { verifyFreshnessProof } from "./freshness_proof.js";
+import { decodeBase64, type StateResponse } from "./messages.js";
+import type { Network } from "./network.js";
+
+const READ_BARRIER_PROTOCOL_VERSION = 5;
+/**
+ * How long after a height check one validator's freshness proof suffices. Later the verifier may lack an epoch change,
+ * and the retired keys that it trusts could sign a false proof.
+ */
+const EPOCH_TRUST_PERIOD_MS = 600_000;
+
+/** Lets a read skip the read barrier, so that a stalled chain serves it too. */
+export interface ReadBound {
+  /** Accepts any state from this height on. */
+  minHeight?: bigint;
+  /** Accepts a state that omits the blocks of the last maxStalenessMs. An older one needs the barrier. */
+  maxStalenessMs?: number;
+}
+
+/** Raises a Network's verified height to the chain's. */
+export class FreshnessCheck {
+  /** The check that has not started yet, which concurrent reads share. */
+  #nextCheck: SharedRead<void> | undefined;
+  /** When the last successful check started, on the clock of performance.now. */
+  #checkedAtMs = -Infinity;
+  /** The latest block of each endpoint that has shown one with a time in the future. Only protocols 1 to 4 need it. */
+  readonly #futureTips = new WeakMap<Endpoint, { height: bigint; seenAtMs: number; createdAfterMs: number }>();
+
+  constructor(
+    private readonly network: Network,
+    private readonly maxBlockAgeMs: number,
+  ) {}
+
+  async confirmHeight(deadlineMs: number, bound?: ReadBound): Promise<void> {
+    if (bound && (await this.#reachBound(deadlineMs, bound))) return;
+    const scheduleCheck = () =>
+      new Promise(setImmediate).then(async () => {
+        this.#nextCheck = undefined;
+        await this.network.checkHeight(deadlineMs);
+      });
+    await awaitSharedRead(deadlineMs, () => (this.#nextCheck ??= { deadlineMs, result: scheduleCheck() }));
+  }
+
+  /** Is confirmHeight with a check of its own. */
+  async checkHeight(deadlineMs: number): Promise<void> {
+    const startedAtMs = performance.now();
+    try {
+      await this.#askValidators(deadlineMs, (attempt) => this.#fetchCurrentHeight(attempt));
+    } catch (error) {
+      if (!(error instanceof PendingError && error.cause instanceof NoAnswerError)) throw error;
+      // In a stall, the deadline can precede a validator's refusal.
+      throw new PendingError([], new StaleError("no validator has proven the chain's height in time"));
+    }
+    this.#checkedAtMs = Math.max(this.#checkedAtMs, startedAtMs);
+    this.network.verifier.heightConfirmedAtMs = performance.now();
+  }
+
+  #hasReadBarrier(): boolean {
+    return this.network.getProtocolVersion() >= READ_BARRIER_PROTOCOL_VERSION;
+  }
+
+  #askValidators<T>(deadlineMs: number, call: (attempt: Attempt) => Promise<T>): Promise<T[]> {
+    const hasTrustedEpoch = performance.now() - this.network.verifier.heightConfirmedAtMs < EPOCH_TRUST_PERIOD_MS;
+    return this.network.collectAnswers(
+      { deadlineMs, needsWitness: !(hasTrustedEpoch && this.#hasReadBarrier()) },
+      call,
+    );
+  }
+
+  /** Reports whether the verified height meets bound without a barrier. */
+  async #reachBound(deadlineMs: number, { minHeight = 0n, maxStalenessMs = 0 }: ReadBound): Promise<boolean> {
+    requireFormat(minHeight >= 0n, `minHeight ${minHeight} must not be negative`);
+    requireFormat(maxStalenessMs >= 0, `maxStalenessMs ${maxStalenessMs} must not be negative`);
+    if (minHeight === 0n && maxStalenessMs === 0) return false;
+    const isRecent = maxStalenessMs === 0 || performance.now() - this.#checkedAtMs <= maxStalenessMs;
+    if (isRecent && this.network.verifiedHeight >= (minHeight || 1n)) return true;
+    const fetchHeader = (attempt: Attempt) => this.network.fetchLatestHeader(attempt, minHeight || 1n);
+    const agesMs = (await this.#askValidators(deadlineMs, fetchHeader)).map(
+      ({ timeMs }) => Date.now() - Number(timeMs),
+    );
+    return isRecent || agesMs.some((ageMs) => ageMs >= 0 && ageMs <= maxStalenessMs); // A future time bounds no age.
+  }
+
+  async #fetchCurrentHeight(attempt: Attempt): Promise<void> {
+    if (!this.#hasReadBarrier()) {
+      const askedAtMs = performance.now();
+      const header = await this.network.fetchLatestHeader(attempt);
+      if (!this.#hasReadBarrier()) return this.#checkRecency(attempt.endpoint, header, askedAtMs);
+    }
+    await this.#fetchProvenHeight(attempt).catch((error: unknown) => {
+      throw error instanceof UnavailableError ? new StaleError(error.message, { cause: error }) : error;
+    });
+  }
+
+  async #fetchProvenHeight(attempt: Attempt): Promise<void> {
+    const { network } = this;
+    const { verifier, verifiedHeight } = network;
+    const nonce = randomBytes(HASH_BYTES);
+    const request = { nonce: nonce.toString("base64") };
+    const { tip, proof } = await network.callMethod<StateResponse>(attempt, "GetFreshnessProof", request);
+    const header = await network.verifyCommit(attempt, tip?.commit, verifiedHeight);
+    if (!this.#hasAnnouncedEpoch(header)) await network.fetchEpochChanges(attempt);
+    requireProof(
+      this.#hasAnnouncedEpoch(header),
+      `the validator does not supply the epoch that block ${header.height} announces`,
+    );
+    const { validators } = verifier.getEpochAt(header.height + 1n);
+    verifyFreshnessProof(decodeBase64(proof), verifier.chainId, nonce, header.height, validators);
+  }
+
+  #hasAnnouncedEpoch({ height, nextEpochHash }: Header): boolean {
+    const { verifier } = this.network;
+    for (let epoch = verifier.getLatestEpoch(); ; epoch = verifier.getEpochAt(epoch.startHeight - 1n)) {
+      if (epoch.hash.equals(nextEpochHash)) return true;
+      if (epoch.startHeight <= height) return false;
+    }
+  }
+
+  /** Protocols 1 to 4 have no read barrier, so a block counts as current if it is recent. */
+  #checkRecency(endpoint: Endpoint, { height, timeMs }: Header, askedAtMs: number): void {
+    const ageMs = Date.now() - Number(timeMs);
+    if (-ageMs > this.maxBlockAgeMs / 2) this.#checkProgress(endpoint, height, askedAtMs);
+    if (ageMs <= this.maxBlockAgeMs) return;
+    const causes = "it is cut off, the chain is stalled, or this clock is ahead";
+    throw new StaleError(`the latest block of ${endpoint.url.origin}, ${height}, is ${ageMs} ms old; ${causes}`);
+  }
+
+  /** A block whose time is in the future is recent only if its endpoint has shown a lower one within the age limit. */
+  #checkProgress(endpoint: Endpoint, height: bigint, askedAtMs: number): void {
+    let tip = this.#futureTips.get(endpoint) ?? { height, seenAtMs: askedAtMs, createdAfterMs: -Infinity };
+    if (height > tip.height) tip = { ...tip, height, createdAfterMs: tip.seenAtMs };
+    if (height === tip.height) tip.seenAtMs = askedAtMs;
+    this.#futureTips.set(endpoint, tip);
+    if (height === tip.height && performance.now() - tip.createdAfterMs <= this.maxBlockAgeMs) return;
+    throw new StaleError(
+      `the latest block of ${endpoint.url.origin}, ${height}, has a time in the future, and no new block has followed`,
+    );
+  }
+}

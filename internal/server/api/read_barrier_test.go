@@ -1,0 +1,43 @@
+package api_test
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/server/api/apitest"
+)
+
+func TestEveryReadOfThePresentPassesTheBarrierUnlessItNamesABound(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{Age: time.Minute})
+	for method, fields := range map[string]string{
+		"GetAccount": `"name": "firm-000/account-0",`, "ListAccounts": "", "ListCurrencies": "", "ListMembers": "",
+		"GetBlock": "", "ListEvidence": "", "ListHolds": `"firm": "firm-000",`, "ListEntries": `"firm": "firm-000",`,
+		"GetOperationStatus": `"signer": "firm-000", "id": "unused",`,
+		"GetPaymentState":    `"signer": "firm-000", "id": "unused",`,
+		"FindConsumedIds":    `"signer": "firm-000", "ids": ["unused"],`,
+		"GetChangeStatus":    `"digest": "` + strings.Repeat("A", 43) + `=",`,
+	} {
+		postRequest := func(bound string) int {
+			url := fmt.Sprintf("http://%s/wickerline.v1.SettlementService/%s", network.Validators[0].GetAddress(), method)
+			response, err := http.Post(url, "application/json", strings.NewReader("{"+fields+bound+"}"))
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			return response.StatusCode
+		}
+		network.HasNoQuorum.Store(false)
+		network.BarrierCount.Store(0)
+		require.Equal(t, http.StatusOK, postRequest(`"minHeight": 0`), method)
+		require.EqualValues(t, 1, network.BarrierCount.Load(), method)
+		network.HasNoQuorum.Store(true)
+		require.Equal(t, http.StatusServiceUnavailable, postRequest(`"minHeight": 0`), method)
+		require.Equal(t, http.StatusServiceUnavailable, postRequest(`"minHeight": 1, "maxStalenessMs": 1000`), method)
+		require.Equal(t, http.StatusOK, postRequest(`"minHeight": 1`), method)
+		require.Equal(t, http.StatusOK, postRequest(`"maxStalenessMs": 3600000`), method)
+	}
+}
