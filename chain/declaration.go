@@ -77,3 +77,10 @@ func DecodeDeclaration(value string) Declaration {
 	copy(declaration.BlindingKey[:], value[rulesOffset+1:])
 	return declaration
 }
+
+// VerifyDeclaration returns firm's Declaration in the state after header's block. The caller verifies that header is
+// certified and recent.
+func VerifyDeclaration(header *Header, firm string, proof []byte) (Declaration, error) {
+	value, _, err := VerifyRecord(header, GetDeclarationKey(firm), proof)
+	return DecodeDeclaration(value), err
+}

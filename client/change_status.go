@@ -44,7 +44,7 @@ func IsChangeApplied(ctx context.Context, c *Client, digest Hash) (bool, error) 
 			return false, nil
 		}
 		directoryChange := c.directory.getChangeSignal()
-		for _, e := range c.listReadEndpoints() {
+		for _, e := range listReadEndpoints(c) {
 			if !isQueried[e] {
 				isQueried[e] = true
 				go sendAnswer(ctx, answers, e, fetchStatus)

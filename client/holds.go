@@ -21,8 +21,8 @@ const (
 	maxConcurrentHoldBlocks = 4
 )
 
-// ErrProtocolTooOld means that a call needs protocol 3, which the chain has not activated.
-var ErrProtocolTooOld = errors.New("the chain has not activated protocol 3")
+// ErrProtocolTooOld means that a call needs a protocol that the chain has not activated.
+var ErrProtocolTooOld = errors.New("the chain has not activated the protocol that this needs")
 
 // HoldQuery selects the holds that Firm pays or, with IsIncoming, receives.
 type HoldQuery struct {
@@ -65,14 +65,9 @@ func (c *Client) ListHolds(ctx context.Context, query HoldQuery) (HoldPage, erro
 	if err != nil {
 		return HoldPage{}, fmt.Errorf("after %.64q is not the cursor of a hold", query.After)
 	}
-	if !c.config.Verifier.getProtocol(c.GetVerifiedHeight()).HasPaymentRecords {
-		commit, err := c.GetCommit(ctx, 0)
-		if err != nil {
-			return HoldPage{}, err
-		}
-		if !c.config.Verifier.getProtocol(commit.Header.Height).HasPaymentRecords {
-			return HoldPage{}, fmt.Errorf("list holds: %w", ErrProtocolTooOld)
-		}
+	hasHoldLists := func(protocol chain.Protocol) bool { return protocol.HasPaymentRecords }
+	if err := requireProtocol(ctx, c, hasHoldLists); err != nil {
+		return HoldPage{}, fmt.Errorf("list holds: %w", err)
 	}
 	return readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (HoldPage, error) {
 		return c.answers.fetchHoldPage(ctx, e, query, after)

@@ -113,7 +113,7 @@ func joinFailures(failures []error) error {
 
 // takeEndpoint returns the best endpoint that the round has not tried, or nil. The list can grow during a round.
 func (r *readRound[T]) takeEndpoint() *endpoint {
-	candidates := r.client.listReadEndpoints()
+	candidates := listReadEndpoints(r.client)
 	if len(r.tried) == 0 {
 		candidates = candidates[r.firstIndex%len(candidates):]
 	}
@@ -234,7 +234,7 @@ func sendAnswer[T any](ctx context.Context, answers chan<- readAnswer[T], e *end
 func (e *endpoint) demote() { e.demotedAt.Store(new(time.Now())) }
 
 // listReadEndpoints returns the endpoints in order of preference, those that have recently failed last.
-func (c *Client) listReadEndpoints() (endpoints []*endpoint) {
+func listReadEndpoints(c *Client) (endpoints []*endpoint) {
 	var demoted []*endpoint
 	for _, e := range c.endpoints.restoreReadOnly(c.submitter.listEndpoints()) {
 		if demotedAt := e.demotedAt.Load(); demotedAt != nil && time.Since(*demotedAt) < demotionDuration {

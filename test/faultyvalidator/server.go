@@ -124,6 +124,12 @@ func (s *faultyServer) ListMembers(
 	return s.honest.ListMembers(ctx, request)
 }
 
+func (s *faultyServer) GetDeclaration(
+	ctx context.Context, request *apiv1.GetDeclarationRequest,
+) (*apiv1.GetDeclarationResponse, error) {
+	return s.honest.GetDeclaration(ctx, request)
+}
+
 func (s *faultyServer) ListEpochChanges(
 	ctx context.Context, request *apiv1.ListEpochChangesRequest,
 ) (*apiv1.ListEpochChangesResponse, error) {

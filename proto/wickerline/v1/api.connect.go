@@ -67,6 +67,9 @@ const (
 	// SettlementServiceListMembersProcedure is the fully-qualified name of the SettlementService's
 	// ListMembers RPC.
 	SettlementServiceListMembersProcedure = "/wickerline.v1.SettlementService/ListMembers"
+	// SettlementServiceGetDeclarationProcedure is the fully-qualified name of the SettlementService's
+	// GetDeclaration RPC.
+	SettlementServiceGetDeclarationProcedure = "/wickerline.v1.SettlementService/GetDeclaration"
 	// SettlementServiceListEntriesProcedure is the fully-qualified name of the SettlementService's
 	// ListEntries RPC.
 	SettlementServiceListEntriesProcedure = "/wickerline.v1.SettlementService/ListEntries"
@@ -117,6 +120,8 @@ type SettlementServiceClient interface {
 	ListCurrencies(context.Context, *ListCurrenciesRequest) (*ListCurrenciesResponse, error)
 	// Lists every firm's and issuer's keys, with a proof. Needs protocol 2.
 	ListMembers(context.Context, *ListMembersRequest) (*ListMembersResponse, error)
+	// Returns which references a member has declared unique, with a proof. Needs protocol 5.
+	GetDeclaration(context.Context, *GetDeclarationRequest) (*GetDeclarationResponse, error)
 	// Lists the entries of a firm's accounts after a cursor, each with a receipt.
 	ListEntries(context.Context, *ListEntriesRequest) (*ListEntriesResponse, error)
 	GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error)
@@ -211,6 +216,12 @@ func NewSettlementServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(settlementServiceMethods.ByName("ListMembers")),
 			connect.WithClientOptions(opts...),
 		),
+		getDeclaration: connect.NewClient[GetDeclarationRequest, GetDeclarationResponse](
+			httpClient,
+			baseURL+SettlementServiceGetDeclarationProcedure,
+			connect.WithSchema(settlementServiceMethods.ByName("GetDeclaration")),
+			connect.WithClientOptions(opts...),
+		),
 		listEntries: connect.NewClient[ListEntriesRequest, ListEntriesResponse](
 			httpClient,
 			baseURL+SettlementServiceListEntriesProcedure,
@@ -281,6 +292,7 @@ type settlementServiceClient struct {
 	listAccounts       *connect.Client[ListAccountsRequest, ListAccountsResponse]
 	listCurrencies     *connect.Client[ListCurrenciesRequest, ListCurrenciesResponse]
 	listMembers        *connect.Client[ListMembersRequest, ListMembersResponse]
+	getDeclaration     *connect.Client[GetDeclarationRequest, GetDeclarationResponse]
 	listEntries        *connect.Client[ListEntriesRequest, ListEntriesResponse]
 	getBlock           *connect.Client[GetBlockRequest, GetBlockResponse]
 	streamBlocks       *connect.Client[StreamBlocksRequest, StreamBlocksResponse]
@@ -387,6 +399,15 @@ func (c *settlementServiceClient) ListMembers(ctx context.Context, req *ListMemb
 	return nil, err
 }
 
+// GetDeclaration calls wickerline.v1.SettlementService.GetDeclaration.
+func (c *settlementServiceClient) GetDeclaration(ctx context.Context, req *GetDeclarationRequest) (*GetDeclarationResponse, error) {
+	response, err := c.getDeclaration.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListEntries calls wickerline.v1.SettlementService.ListEntries.
 func (c *settlementServiceClient) ListEntries(ctx context.Context, req *ListEntriesRequest) (*ListEntriesResponse, error) {
 	response, err := c.listEntries.CallUnary(ctx, connect.NewRequest(req))
@@ -485,6 +506,8 @@ type SettlementServiceHandler interface {
 	ListCurrencies(context.Context, *ListCurrenciesRequest) (*ListCurrenciesResponse, error)
 	// Lists every firm's and issuer's keys, with a proof. Needs protocol 2.
 	ListMembers(context.Context, *ListMembersRequest) (*ListMembersResponse, error)
+	// Returns which references a member has declared unique, with a proof. Needs protocol 5.
+	GetDeclaration(context.Context, *GetDeclarationRequest) (*GetDeclarationResponse, error)
 	// Lists the entries of a firm's accounts after a cursor, each with a receipt.
 	ListEntries(context.Context, *ListEntriesRequest) (*ListEntriesResponse, error)
 	GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error)
@@ -575,6 +598,12 @@ func NewSettlementServiceHandler(svc SettlementServiceHandler, opts ...connect.H
 		connect.WithSchema(settlementServiceMethods.ByName("ListMembers")),
 		connect.WithHandlerOptions(opts...),
 	)
+	settlementServiceGetDeclarationHandler := connect.NewUnaryHandlerSimple(
+		SettlementServiceGetDeclarationProcedure,
+		svc.GetDeclaration,
+		connect.WithSchema(settlementServiceMethods.ByName("GetDeclaration")),
+		connect.WithHandlerOptions(opts...),
+	)
 	settlementServiceListEntriesHandler := connect.NewUnaryHandlerSimple(
 		SettlementServiceListEntriesProcedure,
 		svc.ListEntries,
@@ -653,6 +682,8 @@ func NewSettlementServiceHandler(svc SettlementServiceHandler, opts ...connect.H
 			settlementServiceListCurrenciesHandler.ServeHTTP(w, r)
 		case SettlementServiceListMembersProcedure:
 			settlementServiceListMembersHandler.ServeHTTP(w, r)
+		case SettlementServiceGetDeclarationProcedure:
+			settlementServiceGetDeclarationHandler.ServeHTTP(w, r)
 		case SettlementServiceListEntriesProcedure:
 			settlementServiceListEntriesHandler.ServeHTTP(w, r)
 		case SettlementServiceGetBlockProcedure:
@@ -722,6 +753,10 @@ func (UnimplementedSettlementServiceHandler) ListCurrencies(context.Context, *Li
 
 func (UnimplementedSettlementServiceHandler) ListMembers(context.Context, *ListMembersRequest) (*ListMembersResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wickerline.v1.SettlementService.ListMembers is not implemented"))
+}
+
+func (UnimplementedSettlementServiceHandler) GetDeclaration(context.Context, *GetDeclarationRequest) (*GetDeclarationResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wickerline.v1.SettlementService.GetDeclaration is not implemented"))
 }
 
 func (UnimplementedSettlementServiceHandler) ListEntries(context.Context, *ListEntriesRequest) (*ListEntriesResponse, error) {

@@ -2529,6 +2529,130 @@ func (x *ListMembersResponse) GetProof() []byte {
 	return nil
 }
 
+type GetDeclarationRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Firm          string                 `protobuf:"bytes,1,opt,name=firm,proto3" json:"firm,omitempty"`
+	MinHeight     uint64                 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetDeclarationRequest) Reset() {
+	*x = GetDeclarationRequest{}
+	mi := &file_wickerline_v1_api_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetDeclarationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetDeclarationRequest) ProtoMessage() {}
+
+func (x *GetDeclarationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wickerline_v1_api_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetDeclarationRequest.ProtoReflect.Descriptor instead.
+func (*GetDeclarationRequest) Descriptor() ([]byte, []int) {
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *GetDeclarationRequest) GetFirm() string {
+	if x != nil {
+		return x.Firm
+	}
+	return ""
+}
+
+func (x *GetDeclarationRequest) GetMinHeight() uint64 {
+	if x != nil {
+		return x.MinHeight
+	}
+	return 0
+}
+
+type GetDeclarationResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The bits of docs/reference/formats.md. 0 is the default.
+	Rules uint32 `protobuf:"varint,1,opt,name=rules,proto3" json:"rules,omitempty"`
+	// The time of the block that last changed the rules, or 0.
+	TimeMs int64 `protobuf:"varint,2,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
+	// Always carries the commit.
+	Tip *Tip `protobuf:"bytes,3,opt,name=tip,proto3" json:"tip,omitempty"`
+	// Proves the declaration's record, or its absence, against the tip's state hash.
+	Proof         []byte `protobuf:"bytes,4,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetDeclarationResponse) Reset() {
+	*x = GetDeclarationResponse{}
+	mi := &file_wickerline_v1_api_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetDeclarationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetDeclarationResponse) ProtoMessage() {}
+
+func (x *GetDeclarationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wickerline_v1_api_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetDeclarationResponse.ProtoReflect.Descriptor instead.
+func (*GetDeclarationResponse) Descriptor() ([]byte, []int) {
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *GetDeclarationResponse) GetRules() uint32 {
+	if x != nil {
+		return x.Rules
+	}
+	return 0
+}
+
+func (x *GetDeclarationResponse) GetTimeMs() int64 {
+	if x != nil {
+		return x.TimeMs
+	}
+	return 0
+}
+
+func (x *GetDeclarationResponse) GetTip() *Tip {
+	if x != nil {
+		return x.Tip
+	}
+	return nil
+}
+
+func (x *GetDeclarationResponse) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 type GetChangeStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The 32 bytes of the change's digest.
@@ -2541,7 +2665,7 @@ type GetChangeStatusRequest struct {
 
 func (x *GetChangeStatusRequest) Reset() {
 	*x = GetChangeStatusRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[33]
+	mi := &file_wickerline_v1_api_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2553,7 +2677,7 @@ func (x *GetChangeStatusRequest) String() string {
 func (*GetChangeStatusRequest) ProtoMessage() {}
 
 func (x *GetChangeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[33]
+	mi := &file_wickerline_v1_api_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2566,7 +2690,7 @@ func (x *GetChangeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChangeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetChangeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{33}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *GetChangeStatusRequest) GetDigest() []byte {
@@ -2600,7 +2724,7 @@ type GetChangeStatusResponse struct {
 
 func (x *GetChangeStatusResponse) Reset() {
 	*x = GetChangeStatusResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[34]
+	mi := &file_wickerline_v1_api_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2612,7 +2736,7 @@ func (x *GetChangeStatusResponse) String() string {
 func (*GetChangeStatusResponse) ProtoMessage() {}
 
 func (x *GetChangeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[34]
+	mi := &file_wickerline_v1_api_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2625,7 +2749,7 @@ func (x *GetChangeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChangeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetChangeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{34}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *GetChangeStatusResponse) GetApplied() bool {
@@ -2654,7 +2778,7 @@ type ListEntriesRequest struct {
 
 func (x *ListEntriesRequest) Reset() {
 	*x = ListEntriesRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[35]
+	mi := &file_wickerline_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2666,7 +2790,7 @@ func (x *ListEntriesRequest) String() string {
 func (*ListEntriesRequest) ProtoMessage() {}
 
 func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[35]
+	mi := &file_wickerline_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2679,7 +2803,7 @@ func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ListEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListEntriesRequest) GetFirm() string {
@@ -2764,7 +2888,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[36]
+	mi := &file_wickerline_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2776,7 +2900,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[36]
+	mi := &file_wickerline_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2789,7 +2913,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Entry) GetCursor() string {
@@ -2935,7 +3059,7 @@ type ListEntriesResponse struct {
 
 func (x *ListEntriesResponse) Reset() {
 	*x = ListEntriesResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[37]
+	mi := &file_wickerline_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2947,7 +3071,7 @@ func (x *ListEntriesResponse) String() string {
 func (*ListEntriesResponse) ProtoMessage() {}
 
 func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[37]
+	mi := &file_wickerline_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2960,7 +3084,7 @@ func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ListEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListEntriesResponse) GetEntries() []*Entry {
@@ -3015,7 +3139,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[38]
+	mi := &file_wickerline_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3027,7 +3151,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[38]
+	mi := &file_wickerline_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3040,7 +3164,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Block) GetHeight() uint64 {
@@ -3105,7 +3229,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[39]
+	mi := &file_wickerline_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3117,7 +3241,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[39]
+	mi := &file_wickerline_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3130,7 +3254,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -3170,7 +3294,7 @@ type GetBlockResponse struct {
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[40]
+	mi := &file_wickerline_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3182,7 +3306,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[40]
+	mi := &file_wickerline_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3195,7 +3319,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetBlockResponse) GetBlock() *Block {
@@ -3218,7 +3342,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[41]
+	mi := &file_wickerline_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3230,7 +3354,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[41]
+	mi := &file_wickerline_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3243,7 +3367,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *StreamBlocksRequest) GetFromHeight() uint64 {
@@ -3283,7 +3407,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[42]
+	mi := &file_wickerline_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3295,7 +3419,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[42]
+	mi := &file_wickerline_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3308,7 +3432,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *StreamBlocksResponse) GetBlock() *Block {
@@ -3329,7 +3453,7 @@ type GetHistorySegmentRequest struct {
 
 func (x *GetHistorySegmentRequest) Reset() {
 	*x = GetHistorySegmentRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[43]
+	mi := &file_wickerline_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3341,7 +3465,7 @@ func (x *GetHistorySegmentRequest) String() string {
 func (*GetHistorySegmentRequest) ProtoMessage() {}
 
 func (x *GetHistorySegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[43]
+	mi := &file_wickerline_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3354,7 +3478,7 @@ func (x *GetHistorySegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistorySegmentRequest.ProtoReflect.Descriptor instead.
 func (*GetHistorySegmentRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *GetHistorySegmentRequest) GetFirm() string {
@@ -3381,7 +3505,7 @@ type GetHistorySegmentResponse struct {
 
 func (x *GetHistorySegmentResponse) Reset() {
 	*x = GetHistorySegmentResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[44]
+	mi := &file_wickerline_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3393,7 +3517,7 @@ func (x *GetHistorySegmentResponse) String() string {
 func (*GetHistorySegmentResponse) ProtoMessage() {}
 
 func (x *GetHistorySegmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[44]
+	mi := &file_wickerline_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3406,7 +3530,7 @@ func (x *GetHistorySegmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistorySegmentResponse.ProtoReflect.Descriptor instead.
 func (*GetHistorySegmentResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *GetHistorySegmentResponse) GetSegment() []byte {
@@ -3426,7 +3550,7 @@ type ListEpochChangesRequest struct {
 
 func (x *ListEpochChangesRequest) Reset() {
 	*x = ListEpochChangesRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[45]
+	mi := &file_wickerline_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3438,7 +3562,7 @@ func (x *ListEpochChangesRequest) String() string {
 func (*ListEpochChangesRequest) ProtoMessage() {}
 
 func (x *ListEpochChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[45]
+	mi := &file_wickerline_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3451,7 +3575,7 @@ func (x *ListEpochChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListEpochChangesRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListEpochChangesRequest) GetAfterNumber() uint64 {
@@ -3471,7 +3595,7 @@ type ListEpochChangesResponse struct {
 
 func (x *ListEpochChangesResponse) Reset() {
 	*x = ListEpochChangesResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[46]
+	mi := &file_wickerline_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3483,7 +3607,7 @@ func (x *ListEpochChangesResponse) String() string {
 func (*ListEpochChangesResponse) ProtoMessage() {}
 
 func (x *ListEpochChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[46]
+	mi := &file_wickerline_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3496,7 +3620,7 @@ func (x *ListEpochChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListEpochChangesResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ListEpochChangesResponse) GetChanges() [][]byte {
@@ -3516,7 +3640,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[47]
+	mi := &file_wickerline_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3528,7 +3652,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[47]
+	mi := &file_wickerline_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3541,7 +3665,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListEvidenceRequest) GetMinHeight() uint64 {
@@ -3571,7 +3695,7 @@ type EvidenceRecord struct {
 
 func (x *EvidenceRecord) Reset() {
 	*x = EvidenceRecord{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[48]
+	mi := &file_wickerline_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3583,7 +3707,7 @@ func (x *EvidenceRecord) String() string {
 func (*EvidenceRecord) ProtoMessage() {}
 
 func (x *EvidenceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[48]
+	mi := &file_wickerline_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3596,7 +3720,7 @@ func (x *EvidenceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRecord.ProtoReflect.Descriptor instead.
 func (*EvidenceRecord) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *EvidenceRecord) GetFirm() string {
@@ -3629,7 +3753,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[49]
+	mi := &file_wickerline_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3641,7 +3765,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[49]
+	mi := &file_wickerline_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3654,7 +3778,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListEvidenceResponse) GetRecords() []*EvidenceRecord {
@@ -3674,7 +3798,7 @@ type ListApiAddressesRequest struct {
 
 func (x *ListApiAddressesRequest) Reset() {
 	*x = ListApiAddressesRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[50]
+	mi := &file_wickerline_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3686,7 +3810,7 @@ func (x *ListApiAddressesRequest) String() string {
 func (*ListApiAddressesRequest) ProtoMessage() {}
 
 func (x *ListApiAddressesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[50]
+	mi := &file_wickerline_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3699,7 +3823,7 @@ func (x *ListApiAddressesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApiAddressesRequest.ProtoReflect.Descriptor instead.
 func (*ListApiAddressesRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListApiAddressesRequest) GetSite() string {
@@ -3723,7 +3847,7 @@ type ApiAddress struct {
 
 func (x *ApiAddress) Reset() {
 	*x = ApiAddress{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[51]
+	mi := &file_wickerline_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3735,7 +3859,7 @@ func (x *ApiAddress) String() string {
 func (*ApiAddress) ProtoMessage() {}
 
 func (x *ApiAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[51]
+	mi := &file_wickerline_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3748,7 +3872,7 @@ func (x *ApiAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApiAddress.ProtoReflect.Descriptor instead.
 func (*ApiAddress) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ApiAddress) GetRecord() []byte {
@@ -3788,7 +3912,7 @@ type ListApiAddressesResponse struct {
 
 func (x *ListApiAddressesResponse) Reset() {
 	*x = ListApiAddressesResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[52]
+	mi := &file_wickerline_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3800,7 +3924,7 @@ func (x *ListApiAddressesResponse) String() string {
 func (*ListApiAddressesResponse) ProtoMessage() {}
 
 func (x *ListApiAddressesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[52]
+	mi := &file_wickerline_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3813,7 +3937,7 @@ func (x *ListApiAddressesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApiAddressesResponse.ProtoReflect.Descriptor instead.
 func (*ListApiAddressesResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListApiAddressesResponse) GetAddresses() []*ApiAddress {
@@ -3831,7 +3955,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[53]
+	mi := &file_wickerline_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3843,7 +3967,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[53]
+	mi := &file_wickerline_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3856,7 +3980,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 type PeerStatus struct {
@@ -3875,7 +3999,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[54]
+	mi := &file_wickerline_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3887,7 +4011,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[54]
+	mi := &file_wickerline_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3900,7 +4024,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *PeerStatus) GetName() string {
@@ -3970,7 +4094,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[55]
+	mi := &file_wickerline_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3982,7 +4106,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[55]
+	mi := &file_wickerline_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3995,7 +4119,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *SiteStatus) GetName() string {
@@ -4042,7 +4166,7 @@ type GetNodeStatusResponse struct {
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[56]
+	mi := &file_wickerline_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4054,7 +4178,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[56]
+	mi := &file_wickerline_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4067,7 +4191,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetNodeStatusResponse) GetName() string {
@@ -4405,7 +4529,16 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\x13ListMembersResponse\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.wickerline.v1.MemberR\amembers\x12$\n" +
 	"\x03tip\x18\x02 \x01(\v2\x12.wickerline.v1.TipR\x03tip\x12\x14\n" +
-	"\x05proof\x18\x03 \x01(\fR\x05proof\"y\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"J\n" +
+	"\x15GetDeclarationRequest\x12\x12\n" +
+	"\x04firm\x18\x01 \x01(\tR\x04firm\x12\x1d\n" +
+	"\n" +
+	"min_height\x18\x02 \x01(\x04R\tminHeight\"\x83\x01\n" +
+	"\x16GetDeclarationResponse\x12\x14\n" +
+	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x17\n" +
+	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12$\n" +
+	"\x03tip\x18\x03 \x01(\v2\x12.wickerline.v1.TipR\x03tip\x12\x14\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\"y\n" +
 	"\x16GetChangeStatusRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
@@ -4570,7 +4703,7 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\tReadiness\x12\x19\n" +
 	"\x15READINESS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREADINESS_READY\x10\x01\x12\x17\n" +
-	"\x13READINESS_NOT_READY\x10\x022\xc6\x0e\n" +
+	"\x13READINESS_NOT_READY\x10\x022\xa5\x0f\n" +
 	"\x11SettlementService\x12E\n" +
 	"\x06Submit\x12\x1c.wickerline.v1.SubmitRequest\x1a\x1d.wickerline.v1.SubmitResponse\x12[\n" +
 	"\fSubmitStream\x12\".wickerline.v1.SubmitStreamRequest\x1a#.wickerline.v1.SubmitStreamResponse(\x010\x01\x12f\n" +
@@ -4583,7 +4716,8 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"GetAccount\x12 .wickerline.v1.GetAccountRequest\x1a!.wickerline.v1.GetAccountResponse\x12W\n" +
 	"\fListAccounts\x12\".wickerline.v1.ListAccountsRequest\x1a#.wickerline.v1.ListAccountsResponse\x12]\n" +
 	"\x0eListCurrencies\x12$.wickerline.v1.ListCurrenciesRequest\x1a%.wickerline.v1.ListCurrenciesResponse\x12T\n" +
-	"\vListMembers\x12!.wickerline.v1.ListMembersRequest\x1a\".wickerline.v1.ListMembersResponse\x12T\n" +
+	"\vListMembers\x12!.wickerline.v1.ListMembersRequest\x1a\".wickerline.v1.ListMembersResponse\x12]\n" +
+	"\x0eGetDeclaration\x12$.wickerline.v1.GetDeclarationRequest\x1a%.wickerline.v1.GetDeclarationResponse\x12T\n" +
 	"\vListEntries\x12!.wickerline.v1.ListEntriesRequest\x1a\".wickerline.v1.ListEntriesResponse\x12K\n" +
 	"\bGetBlock\x12\x1e.wickerline.v1.GetBlockRequest\x1a\x1f.wickerline.v1.GetBlockResponse\x12Y\n" +
 	"\fStreamBlocks\x12\".wickerline.v1.StreamBlocksRequest\x1a#.wickerline.v1.StreamBlocksResponse0\x01\x12f\n" +
@@ -4607,7 +4741,7 @@ func file_wickerline_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_wickerline_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wickerline_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 58)
+var file_wickerline_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
 var file_wickerline_v1_api_proto_goTypes = []any{
 	(RefusalCode)(0),                   // 0: wickerline.v1.RefusalCode
 	(State)(0),                         // 1: wickerline.v1.State
@@ -4645,31 +4779,33 @@ var file_wickerline_v1_api_proto_goTypes = []any{
 	(*ListMembersRequest)(nil),         // 33: wickerline.v1.ListMembersRequest
 	(*Member)(nil),                     // 34: wickerline.v1.Member
 	(*ListMembersResponse)(nil),        // 35: wickerline.v1.ListMembersResponse
-	(*GetChangeStatusRequest)(nil),     // 36: wickerline.v1.GetChangeStatusRequest
-	(*GetChangeStatusResponse)(nil),    // 37: wickerline.v1.GetChangeStatusResponse
-	(*ListEntriesRequest)(nil),         // 38: wickerline.v1.ListEntriesRequest
-	(*Entry)(nil),                      // 39: wickerline.v1.Entry
-	(*ListEntriesResponse)(nil),        // 40: wickerline.v1.ListEntriesResponse
-	(*Block)(nil),                      // 41: wickerline.v1.Block
-	(*GetBlockRequest)(nil),            // 42: wickerline.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),           // 43: wickerline.v1.GetBlockResponse
-	(*StreamBlocksRequest)(nil),        // 44: wickerline.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),       // 45: wickerline.v1.StreamBlocksResponse
-	(*GetHistorySegmentRequest)(nil),   // 46: wickerline.v1.GetHistorySegmentRequest
-	(*GetHistorySegmentResponse)(nil),  // 47: wickerline.v1.GetHistorySegmentResponse
-	(*ListEpochChangesRequest)(nil),    // 48: wickerline.v1.ListEpochChangesRequest
-	(*ListEpochChangesResponse)(nil),   // 49: wickerline.v1.ListEpochChangesResponse
-	(*ListEvidenceRequest)(nil),        // 50: wickerline.v1.ListEvidenceRequest
-	(*EvidenceRecord)(nil),             // 51: wickerline.v1.EvidenceRecord
-	(*ListEvidenceResponse)(nil),       // 52: wickerline.v1.ListEvidenceResponse
-	(*ListApiAddressesRequest)(nil),    // 53: wickerline.v1.ListApiAddressesRequest
-	(*ApiAddress)(nil),                 // 54: wickerline.v1.ApiAddress
-	(*ListApiAddressesResponse)(nil),   // 55: wickerline.v1.ListApiAddressesResponse
-	(*GetNodeStatusRequest)(nil),       // 56: wickerline.v1.GetNodeStatusRequest
-	(*PeerStatus)(nil),                 // 57: wickerline.v1.PeerStatus
-	(*SiteStatus)(nil),                 // 58: wickerline.v1.SiteStatus
-	(*GetNodeStatusResponse)(nil),      // 59: wickerline.v1.GetNodeStatusResponse
-	nil,                                // 60: wickerline.v1.GetNodeStatusResponse.CountersEntry
+	(*GetDeclarationRequest)(nil),      // 36: wickerline.v1.GetDeclarationRequest
+	(*GetDeclarationResponse)(nil),     // 37: wickerline.v1.GetDeclarationResponse
+	(*GetChangeStatusRequest)(nil),     // 38: wickerline.v1.GetChangeStatusRequest
+	(*GetChangeStatusResponse)(nil),    // 39: wickerline.v1.GetChangeStatusResponse
+	(*ListEntriesRequest)(nil),         // 40: wickerline.v1.ListEntriesRequest
+	(*Entry)(nil),                      // 41: wickerline.v1.Entry
+	(*ListEntriesResponse)(nil),        // 42: wickerline.v1.ListEntriesResponse
+	(*Block)(nil),                      // 43: wickerline.v1.Block
+	(*GetBlockRequest)(nil),            // 44: wickerline.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),           // 45: wickerline.v1.GetBlockResponse
+	(*StreamBlocksRequest)(nil),        // 46: wickerline.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),       // 47: wickerline.v1.StreamBlocksResponse
+	(*GetHistorySegmentRequest)(nil),   // 48: wickerline.v1.GetHistorySegmentRequest
+	(*GetHistorySegmentResponse)(nil),  // 49: wickerline.v1.GetHistorySegmentResponse
+	(*ListEpochChangesRequest)(nil),    // 50: wickerline.v1.ListEpochChangesRequest
+	(*ListEpochChangesResponse)(nil),   // 51: wickerline.v1.ListEpochChangesResponse
+	(*ListEvidenceRequest)(nil),        // 52: wickerline.v1.ListEvidenceRequest
+	(*EvidenceRecord)(nil),             // 53: wickerline.v1.EvidenceRecord
+	(*ListEvidenceResponse)(nil),       // 54: wickerline.v1.ListEvidenceResponse
+	(*ListApiAddressesRequest)(nil),    // 55: wickerline.v1.ListApiAddressesRequest
+	(*ApiAddress)(nil),                 // 56: wickerline.v1.ApiAddress
+	(*ListApiAddressesResponse)(nil),   // 57: wickerline.v1.ListApiAddressesResponse
+	(*GetNodeStatusRequest)(nil),       // 58: wickerline.v1.GetNodeStatusRequest
+	(*PeerStatus)(nil),                 // 59: wickerline.v1.PeerStatus
+	(*SiteStatus)(nil),                 // 60: wickerline.v1.SiteStatus
+	(*GetNodeStatusResponse)(nil),      // 61: wickerline.v1.GetNodeStatusResponse
+	nil,                                // 62: wickerline.v1.GetNodeStatusResponse.CountersEntry
 }
 var file_wickerline_v1_api_proto_depIdxs = []int32{
 	0,  // 0: wickerline.v1.Refusal.code:type_name -> wickerline.v1.RefusalCode
@@ -4698,59 +4834,62 @@ var file_wickerline_v1_api_proto_depIdxs = []int32{
 	12, // 23: wickerline.v1.FindConsumedIdsResponse.tip:type_name -> wickerline.v1.Tip
 	34, // 24: wickerline.v1.ListMembersResponse.members:type_name -> wickerline.v1.Member
 	12, // 25: wickerline.v1.ListMembersResponse.tip:type_name -> wickerline.v1.Tip
-	39, // 26: wickerline.v1.ListEntriesResponse.entries:type_name -> wickerline.v1.Entry
-	41, // 27: wickerline.v1.GetBlockResponse.block:type_name -> wickerline.v1.Block
-	41, // 28: wickerline.v1.StreamBlocksResponse.block:type_name -> wickerline.v1.Block
-	51, // 29: wickerline.v1.ListEvidenceResponse.records:type_name -> wickerline.v1.EvidenceRecord
-	54, // 30: wickerline.v1.ListApiAddressesResponse.addresses:type_name -> wickerline.v1.ApiAddress
-	57, // 31: wickerline.v1.GetNodeStatusResponse.peers:type_name -> wickerline.v1.PeerStatus
-	58, // 32: wickerline.v1.GetNodeStatusResponse.sites:type_name -> wickerline.v1.SiteStatus
-	60, // 33: wickerline.v1.GetNodeStatusResponse.counters:type_name -> wickerline.v1.GetNodeStatusResponse.CountersEntry
-	7,  // 34: wickerline.v1.SettlementService.Submit:input_type -> wickerline.v1.SubmitRequest
-	9,  // 35: wickerline.v1.SettlementService.SubmitStream:input_type -> wickerline.v1.SubmitStreamRequest
-	13, // 36: wickerline.v1.SettlementService.GetFreshnessProof:input_type -> wickerline.v1.GetFreshnessProofRequest
-	15, // 37: wickerline.v1.SettlementService.GetOperationStatus:input_type -> wickerline.v1.GetOperationStatusRequest
-	17, // 38: wickerline.v1.SettlementService.GetPaymentState:input_type -> wickerline.v1.GetPaymentStateRequest
-	19, // 39: wickerline.v1.SettlementService.ListHolds:input_type -> wickerline.v1.ListHoldsRequest
-	30, // 40: wickerline.v1.SettlementService.FindConsumedIds:input_type -> wickerline.v1.FindConsumedIdsRequest
-	23, // 41: wickerline.v1.SettlementService.GetAccount:input_type -> wickerline.v1.GetAccountRequest
-	25, // 42: wickerline.v1.SettlementService.ListAccounts:input_type -> wickerline.v1.ListAccountsRequest
-	28, // 43: wickerline.v1.SettlementService.ListCurrencies:input_type -> wickerline.v1.ListCurrenciesRequest
-	33, // 44: wickerline.v1.SettlementService.ListMembers:input_type -> wickerline.v1.ListMembersRequest
-	38, // 45: wickerline.v1.SettlementService.ListEntries:input_type -> wickerline.v1.ListEntriesRequest
-	42, // 46: wickerline.v1.SettlementService.GetBlock:input_type -> wickerline.v1.GetBlockRequest
-	44, // 47: wickerline.v1.SettlementService.StreamBlocks:input_type -> wickerline.v1.StreamBlocksRequest
-	46, // 48: wickerline.v1.SettlementService.GetHistorySegment:input_type -> wickerline.v1.GetHistorySegmentRequest
-	48, // 49: wickerline.v1.SettlementService.ListEpochChanges:input_type -> wickerline.v1.ListEpochChangesRequest
-	36, // 50: wickerline.v1.SettlementService.GetChangeStatus:input_type -> wickerline.v1.GetChangeStatusRequest
-	50, // 51: wickerline.v1.SettlementService.ListEvidence:input_type -> wickerline.v1.ListEvidenceRequest
-	53, // 52: wickerline.v1.SettlementService.ListApiAddresses:input_type -> wickerline.v1.ListApiAddressesRequest
-	56, // 53: wickerline.v1.SettlementService.GetNodeStatus:input_type -> wickerline.v1.GetNodeStatusRequest
-	8,  // 54: wickerline.v1.SettlementService.Submit:output_type -> wickerline.v1.SubmitResponse
-	11, // 55: wickerline.v1.SettlementService.SubmitStream:output_type -> wickerline.v1.SubmitStreamResponse
-	14, // 56: wickerline.v1.SettlementService.GetFreshnessProof:output_type -> wickerline.v1.GetFreshnessProofResponse
-	16, // 57: wickerline.v1.SettlementService.GetOperationStatus:output_type -> wickerline.v1.GetOperationStatusResponse
-	18, // 58: wickerline.v1.SettlementService.GetPaymentState:output_type -> wickerline.v1.GetPaymentStateResponse
-	21, // 59: wickerline.v1.SettlementService.ListHolds:output_type -> wickerline.v1.ListHoldsResponse
-	32, // 60: wickerline.v1.SettlementService.FindConsumedIds:output_type -> wickerline.v1.FindConsumedIdsResponse
-	24, // 61: wickerline.v1.SettlementService.GetAccount:output_type -> wickerline.v1.GetAccountResponse
-	26, // 62: wickerline.v1.SettlementService.ListAccounts:output_type -> wickerline.v1.ListAccountsResponse
-	29, // 63: wickerline.v1.SettlementService.ListCurrencies:output_type -> wickerline.v1.ListCurrenciesResponse
-	35, // 64: wickerline.v1.SettlementService.ListMembers:output_type -> wickerline.v1.ListMembersResponse
-	40, // 65: wickerline.v1.SettlementService.ListEntries:output_type -> wickerline.v1.ListEntriesResponse
-	43, // 66: wickerline.v1.SettlementService.GetBlock:output_type -> wickerline.v1.GetBlockResponse
-	45, // 67: wickerline.v1.SettlementService.StreamBlocks:output_type -> wickerline.v1.StreamBlocksResponse
-	47, // 68: wickerline.v1.SettlementService.GetHistorySegment:output_type -> wickerline.v1.GetHistorySegmentResponse
-	49, // 69: wickerline.v1.SettlementService.ListEpochChanges:output_type -> wickerline.v1.ListEpochChangesResponse
-	37, // 70: wickerline.v1.SettlementService.GetChangeStatus:output_type -> wickerline.v1.GetChangeStatusResponse
-	52, // 71: wickerline.v1.SettlementService.ListEvidence:output_type -> wickerline.v1.ListEvidenceResponse
-	55, // 72: wickerline.v1.SettlementService.ListApiAddresses:output_type -> wickerline.v1.ListApiAddressesResponse
-	59, // 73: wickerline.v1.SettlementService.GetNodeStatus:output_type -> wickerline.v1.GetNodeStatusResponse
-	54, // [54:74] is the sub-list for method output_type
-	34, // [34:54] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	12, // 26: wickerline.v1.GetDeclarationResponse.tip:type_name -> wickerline.v1.Tip
+	41, // 27: wickerline.v1.ListEntriesResponse.entries:type_name -> wickerline.v1.Entry
+	43, // 28: wickerline.v1.GetBlockResponse.block:type_name -> wickerline.v1.Block
+	43, // 29: wickerline.v1.StreamBlocksResponse.block:type_name -> wickerline.v1.Block
+	53, // 30: wickerline.v1.ListEvidenceResponse.records:type_name -> wickerline.v1.EvidenceRecord
+	56, // 31: wickerline.v1.ListApiAddressesResponse.addresses:type_name -> wickerline.v1.ApiAddress
+	59, // 32: wickerline.v1.GetNodeStatusResponse.peers:type_name -> wickerline.v1.PeerStatus
+	60, // 33: wickerline.v1.GetNodeStatusResponse.sites:type_name -> wickerline.v1.SiteStatus
+	62, // 34: wickerline.v1.GetNodeStatusResponse.counters:type_name -> wickerline.v1.GetNodeStatusResponse.CountersEntry
+	7,  // 35: wickerline.v1.SettlementService.Submit:input_type -> wickerline.v1.SubmitRequest
+	9,  // 36: wickerline.v1.SettlementService.SubmitStream:input_type -> wickerline.v1.SubmitStreamRequest
+	13, // 37: wickerline.v1.SettlementService.GetFreshnessProof:input_type -> wickerline.v1.GetFreshnessProofRequest
+	15, // 38: wickerline.v1.SettlementService.GetOperationStatus:input_type -> wickerline.v1.GetOperationStatusRequest
+	17, // 39: wickerline.v1.SettlementService.GetPaymentState:input_type -> wickerline.v1.GetPaymentStateRequest
+	19, // 40: wickerline.v1.SettlementService.ListHolds:input_type -> wickerline.v1.ListHoldsRequest
+	30, // 41: wickerline.v1.SettlementService.FindConsumedIds:input_type -> wickerline.v1.FindConsumedIdsRequest
+	23, // 42: wickerline.v1.SettlementService.GetAccount:input_type -> wickerline.v1.GetAccountRequest
+	25, // 43: wickerline.v1.SettlementService.ListAccounts:input_type -> wickerline.v1.ListAccountsRequest
+	28, // 44: wickerline.v1.SettlementService.ListCurrencies:input_type -> wickerline.v1.ListCurrenciesRequest
+	33, // 45: wickerline.v1.SettlementService.ListMembers:input_type -> wickerline.v1.ListMembersRequest
+	36, // 46: wickerline.v1.SettlementService.GetDeclaration:input_type -> wickerline.v1.GetDeclarationRequest
+	40, // 47: wickerline.v1.SettlementService.ListEntries:input_type -> wickerline.v1.ListEntriesRequest
+	44, // 48: wickerline.v1.SettlementService.GetBlock:input_type -> wickerline.v1.GetBlockRequest
+	46, // 49: wickerline.v1.SettlementService.StreamBlocks:input_type -> wickerline.v1.StreamBlocksRequest
+	48, // 50: wickerline.v1.SettlementService.GetHistorySegment:input_type -> wickerline.v1.GetHistorySegmentRequest
+	50, // 51: wickerline.v1.SettlementService.ListEpochChanges:input_type -> wickerline.v1.ListEpochChangesRequest
+	38, // 52: wickerline.v1.SettlementService.GetChangeStatus:input_type -> wickerline.v1.GetChangeStatusRequest
+	52, // 53: wickerline.v1.SettlementService.ListEvidence:input_type -> wickerline.v1.ListEvidenceRequest
+	55, // 54: wickerline.v1.SettlementService.ListApiAddresses:input_type -> wickerline.v1.ListApiAddressesRequest
+	58, // 55: wickerline.v1.SettlementService.GetNodeStatus:input_type -> wickerline.v1.GetNodeStatusRequest
+	8,  // 56: wickerline.v1.SettlementService.Submit:output_type -> wickerline.v1.SubmitResponse
+	11, // 57: wickerline.v1.SettlementService.SubmitStream:output_type -> wickerline.v1.SubmitStreamResponse
+	14, // 58: wickerline.v1.SettlementService.GetFreshnessProof:output_type -> wickerline.v1.GetFreshnessProofResponse
+	16, // 59: wickerline.v1.SettlementService.GetOperationStatus:output_type -> wickerline.v1.GetOperationStatusResponse
+	18, // 60: wickerline.v1.SettlementService.GetPaymentState:output_type -> wickerline.v1.GetPaymentStateResponse
+	21, // 61: wickerline.v1.SettlementService.ListHolds:output_type -> wickerline.v1.ListHoldsResponse
+	32, // 62: wickerline.v1.SettlementService.FindConsumedIds:output_type -> wickerline.v1.FindConsumedIdsResponse
+	24, // 63: wickerline.v1.SettlementService.GetAccount:output_type -> wickerline.v1.GetAccountResponse
+	26, // 64: wickerline.v1.SettlementService.ListAccounts:output_type -> wickerline.v1.ListAccountsResponse
+	29, // 65: wickerline.v1.SettlementService.ListCurrencies:output_type -> wickerline.v1.ListCurrenciesResponse
+	35, // 66: wickerline.v1.SettlementService.ListMembers:output_type -> wickerline.v1.ListMembersResponse
+	37, // 67: wickerline.v1.SettlementService.GetDeclaration:output_type -> wickerline.v1.GetDeclarationResponse
+	42, // 68: wickerline.v1.SettlementService.ListEntries:output_type -> wickerline.v1.ListEntriesResponse
+	45, // 69: wickerline.v1.SettlementService.GetBlock:output_type -> wickerline.v1.GetBlockResponse
+	47, // 70: wickerline.v1.SettlementService.StreamBlocks:output_type -> wickerline.v1.StreamBlocksResponse
+	49, // 71: wickerline.v1.SettlementService.GetHistorySegment:output_type -> wickerline.v1.GetHistorySegmentResponse
+	51, // 72: wickerline.v1.SettlementService.ListEpochChanges:output_type -> wickerline.v1.ListEpochChangesResponse
+	39, // 73: wickerline.v1.SettlementService.GetChangeStatus:output_type -> wickerline.v1.GetChangeStatusResponse
+	54, // 74: wickerline.v1.SettlementService.ListEvidence:output_type -> wickerline.v1.ListEvidenceResponse
+	57, // 75: wickerline.v1.SettlementService.ListApiAddresses:output_type -> wickerline.v1.ListApiAddressesResponse
+	61, // 76: wickerline.v1.SettlementService.GetNodeStatus:output_type -> wickerline.v1.GetNodeStatusResponse
+	56, // [56:77] is the sub-list for method output_type
+	35, // [35:56] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_wickerline_v1_api_proto_init() }
@@ -4764,7 +4903,7 @@ func file_wickerline_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wickerline_v1_api_proto_rawDesc), len(file_wickerline_v1_api_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   58,
+			NumMessages:   60,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,38 @@
+package api
+
+import (
+	"context"
+
+	"github.com/wickerline/wickerline/chain"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+// GetDeclaration implements the RPC.
+func (s paymentService) GetDeclaration(
+	ctx context.Context, request *apiv1.GetDeclarationRequest,
+) (*apiv1.GetDeclarationResponse, error) {
+	if err := chain.ValidateName("firm", request.GetFirm()); err != nil {
+		return nil, newRefusalError(codeMalformed, "%v", err)
+	}
+	if err := s.server.admitRead(ctx, request.GetMinHeight()); err != nil {
+		return nil, err
+	}
+	endRead, err := s.server.reads.beginCostlyRead(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer endRead()
+	proof, err := s.server.backend.Ledger.ProveRecord(chain.GetDeclarationKey(request.GetFirm()))
+	if err != nil {
+		return nil, newRefusalError(codeNotReady, "%v", err)
+	}
+	declaration, err := chain.VerifyDeclaration(proof.Header, request.GetFirm(), proof.Encoded)
+	if err != nil {
+		return nil, convertRefusal(s.server.reportInternalError("read the declaration", err))
+	}
+	response := &apiv1.GetDeclarationResponse{Rules: uint32(declaration.Rules), TimeMs: declaration.TimeMs}
+	if response.Proof, response.Tip, err = s.server.attachTip(proof, nil); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
