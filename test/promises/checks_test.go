@@ -33,6 +33,8 @@ var allChecks = map[string]func(*record, reporter){
 	"lists of holds follow from the chain":   checkHoldLists,
 	"quotas bound a member":                  checkQuotas,
 	"one form of a payment settles":          checkPaymentForms,
+	"an identifier pays at most once":        checkIdentifiers,
+	"a withdraw has its group's outcome":     checkWithdrawals,
 	"an honest firm is included":             checkInclusion,
 	"no validator crashes":                   checkCrashes,
 	"the record is complete":                 checkCompleteness,
@@ -49,17 +51,26 @@ func (b block) getReceipt(index int) receipt {
 	return receipt{b.Operations[index].getContent(), b.Results[index], position{b.Height, index}, b.Hash}
 }
 
-// listConsumers returns the first receipt in the chain that consumed each ID. For a leg, that is its group's.
+// listConsumers returns the first receipt in the chain that consumed each identifier. For a leg, that is its group's.
 func listConsumers(r *record) map[operationKey]receipt {
 	consumers := map[operationKey]receipt{}
 	for _, b := range r.Chain {
 		for index, o := range b.Operations {
-			if _, found := consumers[o.getKey()]; !found && b.Results[index].Outcome != outcomeRefused &&
-				(o.Kind != kindCancel || b.Results[index].Outcome != outcomeSettled) { // A payer's cancel of a group.
-				consumers[o.getKey()] = b.getReceipt(index)
-				for _, consumed := range listGroupIDs(o, b.Results[index], getProtocolVersion(r, b.Height)) {
-					if _, found := consumers[consumed.getKey()]; !found {
-						consumers[consumed.getKey()] = b.getReceipt(index)
+			actual := b.Results[index]
+			_, isConsumed := consumers[o.getKey()]
+			concernsGroup := o.Kind == kindWithdraw && actual.Outcome != outcomeCancelled ||
+				o.Kind == kindCancel && !isConsumed && actual.Outcome == outcomeSettled
+			if actual.Outcome == outcomeRefused || concernsGroup {
+				continue
+			}
+			parts := []operation{o}
+			if !isConsumed {
+				parts = append(parts, listGroupIDs(o, actual, getProtocolVersion(r, b.Height))...)
+			}
+			for _, part := range parts {
+				for _, identifier := range part.listIdentifiers() {
+					if _, found := consumers[identifier]; !found {
+						consumers[identifier] = b.getReceipt(index)
 					}
 				}
 			}
@@ -77,7 +88,7 @@ func listUnresolved(r *record) (unresolved []operation) {
 		}
 	}
 	for _, s := range r.Submissions {
-		if !isSeen[s.Operation.getKey()] && !s.IsFlood {
+		if !isSeen[s.Operation.getKey()] && !s.IsFlood && !isProvokedRefusal(s.Operation) {
 			isSeen[s.Operation.getKey()] = true
 			unresolved = append(unresolved, s.Operation)
 		}
@@ -163,8 +174,10 @@ func checkHeights(r *record, report reporter) {
 	heightBeforeSubmission := map[operationKey]uint64{}
 	for _, s := range r.Submissions {
 		for _, o := range append(listGroupIDs(s.Operation, result{Outcome: outcomeSettled}, 3), s.Operation) {
-			if height, found := heightBeforeSubmission[o.getKey()]; !found || s.KnownHeight < height {
-				heightBeforeSubmission[o.getKey()] = s.KnownHeight
+			for _, identifier := range o.listIdentifiers() {
+				if height, found := heightBeforeSubmission[identifier]; !found || s.KnownHeight < height {
+					heightBeforeSubmission[identifier] = s.KnownHeight
+				}
 			}
 		}
 	}
@@ -290,12 +303,14 @@ func checkProgress(r *record, report reporter) {
 func checkOutcomes(r *record, report reporter) {
 	isSubmitted := map[operation]bool{}
 	for _, s := range r.Submissions {
+		s.Operation.CheckedThroughMs = 0 // The SDK may set it.
 		isSubmitted[s.Operation] = true
 	}
 	model := newLedgerModel(r)
 	for _, b := range r.Chain {
 		for index, expected := range model.executeBlock(b) {
 			o := b.Operations[index]
+			o.CheckedThroughMs = 0
 			if !isSubmitted[o] {
 				report("block %d holds %v, which no client submitted", b.Height, o)
 			}

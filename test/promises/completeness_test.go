@@ -15,8 +15,12 @@ func listMissingObservations(r *record) []string {
 		"hold_not_open", "expired", "return_exceeds_original", "key_limit_exceeded", "approval_required",
 		"state settled",
 	}
-	if getProtocolVersion(r, uint64(len(r.Chain))) >= 3 {
-		names = append(names, "precondition_failed", "daily_limit_exceeded")
+	switch version := getProtocolVersion(r, uint64(len(r.Chain))); {
+	case version >= 5:
+		names = append(names, "daily_limit_exceeded", "hold_opened", "duplicate", "history_not_checked",
+			"id_time_mismatch", "withdrawn", "withdraw cancelled", "withdraw settled", "batches of version 1")
+	case version >= 3:
+		names = append(names, "daily_limit_exceeded", "precondition_failed")
 	}
 	return slices.DeleteFunc(names, func(name string) bool { return counts[name] > 0 })
 }
@@ -60,6 +64,13 @@ func countObservations(r *record) map[string]int {
 			counts["votes of second processes"]++
 		}
 	}
+	for _, b := range r.Chain {
+		for _, next := range b.Batches {
+			if !next.IsVersion2 && getProtocolVersion(r, b.Height) >= 5 {
+				counts["batches of version 1"]++
+			}
+		}
+	}
 	for _, a := range r.Attacks {
 		blockCount, _ := countCensoredBlocks(r, a)
 		counts["censored blocks"] += blockCount
@@ -96,12 +107,15 @@ func countObservations(r *record) map[string]int {
 			continue
 		}
 		counts[outcomeNames[s.Receipt.Result.Outcome]]++
+		if s.Operation.Kind == kindWithdraw {
+			counts["withdraw "+outcomeNames[s.Receipt.Result.Outcome]]++
+		}
 		if s.Receipt.Result.Original.Height > 0 {
 			counts["repeats"]++
 			continue
 		}
 		counts[reasonNames[s.Receipt.Result.Reason]]++
-		if s.Receipt.Result.Outcome == outcomeSettled {
+		if s.Receipt.Result.isApplied() {
 			counts[settledKindNames[s.Operation.Kind]]++
 			if s.Operation.IsEncrypted {
 				counts["encrypted"]++
@@ -115,7 +129,8 @@ func countObservations(r *record) map[string]int {
 	return counts
 }
 
-var outcomeNames = []string{"", "settled", "rejected", "cancelled", "conflict", "refused"}
+var outcomeNames = []string{"", "settled", "rejected", "cancelled", "conflict", "refused",
+	outcomeHoldOpened: "hold_opened", outcomeDuplicate: "duplicate"}
 
 var settledKindNames = map[uint8]string{kindIssue: "issues", kindRedeem: "redemptions", kindHold: "holds",
 	kindAccept: "accepts", kindReject: "rejects", kindReturn: "returns", kindGroup: "groups"}
@@ -126,7 +141,8 @@ var reasonNames = map[uint8]string{reasonHoldRequired: "hold_required", reasonHo
 	reasonKeyLimitExceeded: "key_limit_exceeded", reasonApprovalRequired: "approval_required",
 	reasonInvalidApproval: "invalid_approval", reasonHoldAccepted: "hold_accepted", reasonHoldRejected: "hold_rejected",
 	reasonWithdrawn: "withdrawn", reasonPreconditionFailed: "precondition_failed",
-	reasonDailyLimitExceeded: "daily_limit_exceeded"}
+	reasonDailyLimitExceeded: "daily_limit_exceeded", reasonHistoryNotChecked: "history_not_checked",
+	reasonIDTimeMismatch: "id_time_mismatch"}
 
 // countChainedPrecommits counts the precommits that were logged before a quorum had logged those of the height below.
 func countChainedPrecommits(r *record) (count int) {

@@ -49,7 +49,7 @@ func (a *audit) enableControls() {
 func (a *audit) startControlScenario(random *rand.Rand) {
 	s := &paymentScenario{audit: a, random: deriveRandom(random), transfer: a.buildTransfer(random, a.pickFirm(random))}
 	s.transfer.Memo = ""
-	if random.IntN(4) == 0 {
+	if random.IntN(4) == 0 || a.sendsNoPreconditions.Load() {
 		a.submitters.Go(s.submitWithDailyLimit)
 	} else {
 		a.submitters.Go(s.raceForms)
@@ -181,7 +181,7 @@ func checkPaymentForms(r *record, report reporter) {
 		for index, o := range b.Operations {
 			payment := append(o.listLegs(), o)[0]
 			name, _, isForm := strings.Cut(payment.ID, formMarker)
-			if !isForm || b.Results[index] != (result{Outcome: outcomeSettled}) {
+			if !isForm || !b.Results[index].isApplied() {
 				continue
 			}
 			key := operationKey{payment.Signer, name}

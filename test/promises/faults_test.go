@@ -89,6 +89,7 @@ var optionalFaults = []fault{
 	{"activate", scopeClients, (*injection).activateProtocolV2},
 	{"activate-3", scopeClients, (*injection).activateProtocolV3},
 	{"activate-4", scopeClients, (*injection).activateProtocolV4},
+	{"activate-5", scopeClients, (*injection).activateProtocolV5},
 	{"admit", scopeClients, (*injection).admitCandidate},
 	{"remove", scopeClients, (*injection).removeCandidate},
 	{"kill-signer", scopeAny, forEachTarget((*injection).killSigner)},

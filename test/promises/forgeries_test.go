@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
 )
 
 // forgery changes a copy of a clean record in a way that one check must report.
@@ -193,6 +195,14 @@ var allForgeries = []forgery{
 			appendToChain(r, operation{Signer: "firm-000", ID: "forged" + formMarker + form, Kind: kindTransfer})
 		}
 	}},
+	{"second use of a key", "an identifier pays at most once", appendPaymentsWithOneKey},
+	{"second use of a key", "one outcome per ID", appendPaymentsWithOneKey},
+	{"settlement after a withdraw", "a withdraw has its group's outcome", func(r *record) {
+		group := operation{Signer: "firm-000", ID: "forged", Kind: kindGroup}
+		appendToChain(r, operation{Kind: kindWithdraw, Payload: string(encoder{}.addString8("firm-000").addOperation(group))})
+		r.Chain[len(r.Chain)-1].Results[0].Outcome = outcomeCancelled
+		appendToChain(r, group)
+	}},
 	{"refusal without a precondition", "one outcome per ID", refuseLastOperation(reasonPreconditionFailed)},
 	{"refusal without a daily limit", "one outcome per ID", refuseLastOperation(reasonDailyLimitExceeded)},
 	{"censored transfer", "an honest firm is included", func(r *record) {
@@ -216,6 +226,16 @@ func findSettled(r *record) *submission {
 func appendToChain(r *record, o operation) {
 	r.Chain = append(r.Chain, block{header{Height: uint64(len(r.Chain) + 1)}, []operation{o},
 		[]result{{Outcome: outcomeSettled}}, []batch{{Signer: o.Signer, OperationCount: 1}}})
+}
+
+func appendPaymentsWithOneKey(r *record) {
+	for _, id := range []string{"forged-1", "forged-2"} {
+		o := operation{Signer: devnet.IssuerName, ID: id, Kind: kindIssue, Credit: "firm-000/EUR", Currency: "EUR",
+			Amount: 1, Keys: [2]string{"forged"}, CheckedThroughMs: time.Now().UnixMilli()}
+		appendToChain(r, o)
+		r.Chain[len(r.Chain)-1].Batches[0].IsVersion2 = true
+		r.Submissions = append(r.Submissions, submission{Operation: o})
+	}
 }
 
 func refuseLastOperation(reason uint8) func(*record) {

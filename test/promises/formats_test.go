@@ -2,6 +2,7 @@ package promises
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -29,16 +30,28 @@ const (
 	kindGroup          = 12
 	kindRequireHolds   = 13
 	kindAllowTransfers = 14
+	kindWithdraw       = 15
 
 	flagEncrypted    = 0x80
 	flagApprovals    = 0x40
 	flagPrecondition = 0x20
 
-	outcomeSettled   = 1
-	outcomeRejected  = 2
-	outcomeCancelled = 3
-	outcomeConflict  = 4
-	outcomeRefused   = 5
+	prefixCheckedThrough = 0x1e
+	prefixKeys           = 0x1f
+	batchNonceSize       = 16
+
+	outcomeSettled    = 1
+	outcomeRejected   = 2
+	outcomeCancelled  = 3
+	outcomeConflict   = 4
+	outcomeRefused    = 5
+	outcomeHoldOpened = 7
+	outcomeDuplicate  = 8
+
+	resultFormExecuted = 0
+	resultFormPosition = 1
+	resultFormOriginal = 2
+	resultFormRefusal  = 3
 
 	reasonInsufficientFunds     = 1
 	reasonUnknownDebitAccount   = 2
@@ -63,6 +76,8 @@ const (
 	reasonWithdrawn             = 46
 	reasonDailyLimitExceeded    = 47
 	reasonPreconditionFailed    = 48
+	reasonHistoryNotChecked     = 49
+	reasonIDTimeMismatch        = 50
 
 	stepPrecommit = 3
 )
@@ -76,6 +91,8 @@ type operation struct {
 	IsEncrypted                      bool   // Memo holds encrypted details.
 	Payload                          string // A governance change, an original or the legs.
 	Approvals, Precondition          string
+	Keys                             [2]string // Idempotency keys. Unused elements are empty.
+	CheckedThroughMs                 int64
 }
 
 // fieldsByKind lists the fields that follow created_at.
@@ -93,6 +110,7 @@ var fieldsByKind = map[uint8][]string{
 	kindGroup:          {"expires_at", "payload"},
 	kindRequireHolds:   {"credit"},
 	kindAllowTransfers: {"credit"},
+	kindWithdraw:       {"payload"},
 }
 
 type operationKey struct{ Signer, ID string }
@@ -105,7 +123,14 @@ type position struct {
 type result struct {
 	Outcome, Reason uint8
 	Original        position // Zero unless the result is a repeat.
+
+	// Only the results of a batch of version 2 have these fields.
+	OriginalOutcome, OriginalKind, MatchIndex uint8
+	RefusedBatch                              batchReference
 }
+
+// batchReference is the prefix of a batch ID.
+type batchReference [16]byte
 
 type header struct {
 	Height                                       uint64
@@ -127,6 +152,7 @@ type batch struct {
 	ID, PaymentKey            hash
 	Signer                    string
 	OperationCount, ByteCount int
+	IsVersion2                bool
 }
 
 func (o operation) String() string {
@@ -143,6 +169,7 @@ func getOwner(account string) string {
 func (o operation) getContent() operation {
 	o.Approvals = ""
 	o.Precondition = ""
+	o.CheckedThroughMs = 0
 	return o
 }
 
@@ -152,7 +179,7 @@ func (o operation) computeDigest() hash {
 
 // listEmbedded returns the legs of a group, or the original of an accept, reject or return.
 func (o operation) listEmbedded() (embedded []operation) {
-	if o.Kind == kindGovern {
+	if o.Kind == kindGovern || o.Kind == kindWithdraw {
 		return nil
 	}
 	for d := (decoder{data: []byte(o.Payload)}); len(d.data) > 0 && d.err == nil; {
@@ -205,6 +232,15 @@ func (e encoder) addString16(text string) encoder {
 }
 
 func (e encoder) addOperation(o operation) encoder {
+	if o.CheckedThroughMs > 0 {
+		e = e.addUint8(prefixCheckedThrough).addInt64(o.CheckedThroughMs)
+	}
+	if keys := o.listIdentifiers()[1:]; len(keys) > 0 {
+		e = e.addUint8(prefixKeys).addUint8(uint8(len(keys)))
+		for _, key := range keys {
+			e = e.addString8(key.ID)
+		}
+	}
 	kind := o.Kind
 	if o.IsEncrypted {
 		kind |= flagEncrypted
@@ -245,15 +281,25 @@ func (e encoder) addOperation(o operation) encoder {
 
 func (e encoder) addResult(r result) encoder {
 	e = e.addUint8(r.Outcome).addUint8(r.Reason)
-	if r.Original.Height == 0 {
-		return e.addUint8(0)
+	original := encoder{}.addInt64(int64(r.Original.Height)).addUint32(r.Original.Index)
+	switch {
+	case r.RefusedBatch != batchReference{}:
+		return e.addUint8(resultFormRefusal).addBytes(r.RefusedBatch[:])
+	case r.OriginalOutcome != 0:
+		return append(e.addUint8(resultFormOriginal).addBytes(original), r.OriginalOutcome, r.OriginalKind, r.MatchIndex)
+	case r.Original.Height != 0:
+		return e.addUint8(resultFormPosition).addBytes(original)
 	}
-	return e.addUint8(1).addInt64(int64(r.Original.Height)).addUint32(r.Original.Index)
+	return e.addUint8(resultFormExecuted)
 }
 
-func signBatch(chainID hash, key ed25519.PrivateKey, deadlineMs int64, operations []operation) []byte {
-	body := encoder{1}.addBytes(chainID[:]).addString8(operations[0].Signer).
-		addBytes(key.Public().(ed25519.PublicKey)).addInt64(deadlineMs).addUint32(len(operations))
+func signBatch(version uint8, chainID hash, key ed25519.PrivateKey, deadlineMs int64, operations []operation) []byte {
+	body := encoder{version}.addBytes(chainID[:]).addString8(operations[0].Signer).
+		addBytes(key.Public().(ed25519.PublicKey)).addInt64(deadlineMs)
+	if version == 2 {
+		body = append(body, rand.Text()[:batchNonceSize]...)
+	}
+	body = body.addUint32(len(operations))
 	for _, o := range operations {
 		body = body.addOperation(o)
 	}
@@ -313,9 +359,24 @@ func (d *decoder) readString16() string {
 }
 
 func (d *decoder) readOperation(signer string) operation {
+	o := operation{Signer: signer}
 	kind := d.readUint8()
-	o := operation{Signer: signer, Kind: kind &^ (flagEncrypted | flagApprovals | flagPrecondition),
-		IsEncrypted: kind&flagEncrypted != 0, ID: d.readString8(), CreatedAtMs: int64(d.readUint64())}
+	if kind == prefixCheckedThrough {
+		o.CheckedThroughMs = int64(d.readUint64())
+		kind = d.readUint8()
+	}
+	if kind == prefixKeys {
+		keyCount := int(d.readUint8())
+		d.require(keyCount > 0 && keyCount <= len(o.Keys), "the count of keys is %d", keyCount)
+		for index := range min(keyCount, len(o.Keys)) {
+			o.Keys[index] = d.readString8()
+		}
+		kind = d.readUint8()
+	}
+	o.Kind = kind &^ (flagEncrypted | flagApprovals | flagPrecondition)
+	o.IsEncrypted = kind&flagEncrypted != 0
+	o.ID = d.readString8()
+	o.CreatedAtMs = int64(d.readUint64())
 	fields, isKnown := fieldsByKind[o.Kind]
 	d.require(isKnown, "no client sent kind %d", o.Kind)
 	for _, field := range fields {
@@ -348,10 +409,18 @@ func (d *decoder) readOperation(signer string) operation {
 
 func (d *decoder) readResult() result {
 	r := result{Outcome: d.readUint8(), Reason: d.readUint8()}
-	isRepeat := d.readUint8()
-	d.require(isRepeat <= 1, "is_repeat is %d", isRepeat)
-	if isRepeat == 1 {
+	switch form := d.readUint8(); form {
+	case resultFormPosition:
 		r.Original = position{d.readUint64(), d.readUint32()}
+	case resultFormOriginal:
+		r.Original = position{d.readUint64(), d.readUint32()}
+		r.OriginalOutcome = d.readUint8()
+		r.OriginalKind = d.readUint8()
+		r.MatchIndex = d.readUint8()
+	case resultFormRefusal:
+		r.RefusedBatch = batchReference(d.readBytes(len(r.RefusedBatch)))
+	default:
+		d.require(form == resultFormExecuted, "the form of a result is %d", form)
 	}
 	return r
 }
@@ -405,10 +474,15 @@ func (d *decoder) skipEvidenceList() {
 
 func (d *decoder) readBatch() (operations []operation, b batch) {
 	start := d.data
-	d.readVersion()
+	version := d.readUint8()
+	d.require(version == 1 || version == 2, "batch version is %d", version)
 	d.readHash() // chain_id
 	b.Signer, b.PaymentKey = d.readString8(), d.readHash()
 	d.readUint64() // deadline
+	b.IsVersion2 = version == 2
+	if b.IsVersion2 {
+		d.readBytes(batchNonceSize)
+	}
 	b.OperationCount = d.readCount()
 	for range b.OperationCount {
 		operations = append(operations, d.readOperation(b.Signer))

@@ -155,7 +155,7 @@ func (a *audit) submitChange(actions []action, newKeys ...ed25519.PrivateKey) ui
 		return 0
 	}
 	r := answer.Receipt
-	a.logEvent("%s (%s) has the result %+v at height %d", o.ID, actions[0].Kind, r.Result, r.Position.Height)
+	a.logEvent("%s (%s) has the result %v at height %d", o.ID, actions[0].Kind, r.Result, r.Position.Height)
 	assert.EqualValues(a.t, outcomeSettled, r.Result.Outcome, "outcome of %s", o.ID)
 	return cmp.Or(r.Result.Original.Height, r.Position.Height)
 }

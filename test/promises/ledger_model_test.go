@@ -3,6 +3,7 @@ package promises
 import (
 	"cmp"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,26 +15,29 @@ const maxSkewMs = 5000
 // ledgerModel executes operations by the rules of docs/reference/ledger.md, docs/firms/payments.md and
 // docs/reference/formats.md.
 type ledgerModel struct {
-	record      *record
-	retentionMs int64
-	timeMs      int64 // The time of the current block.
-	version     int   // The protocol of the current block.
+	record               *record
+	retentionMs          int64
+	timeMs               int64 // The time of the current block.
+	version              int   // The protocol of the current block.
+	identityActivationMs int64 // The time of the first block of protocol 5, unless the chain started on it.
 
 	accounts     map[string]account
 	accountNames []string // In order of opening.
 	currencies   map[string]string
 	supply       map[string]int64
 	consumed     map[operationKey]receipt
-	idsByKey     map[string]operationKey // By id_key, the consumed IDs that a precondition may name.
+	idsByKey     map[string]operationKey  // By id_key, the consumed IDs that a precondition may name.
+	bindings     map[operationKey]receipt // The original of each idempotency key and each bound ID.
 	openHolds    map[operation]bool
 	returnable   map[operation]*returnablePayment
 	holdEnds     map[operation]holdEnd // Those that the ledger records. A hold of protocol 3 starts with its expiry.
 	aliases      map[alias]aliasRecord
 	dailySums    map[dailySumKey]int64
 	// cancels and foreignGroups hold what protocol 4 records about the IDs of other members' groups.
-	cancels       map[operationKey]cancelTimes
-	foreignGroups map[operationKey]foreignGroup
-	entries       []entry // Those of the current block that change a balance.
+	cancels         map[operationKey]cancelTimes
+	foreignGroups   map[operationKey]foreignGroup
+	isCancelLiteral map[operationKey]bool // Whether a batch of version 2 consumed the ID, which stops no group.
+	entries         []entry               // Those of the current block that change a balance.
 }
 
 // cancelTimes holds the latest creation time and block time among the cancels of an ID.
@@ -64,7 +68,8 @@ func newLedgerModel(r *record) *ledgerModel {
 		openHolds: map[operation]bool{}, returnable: map[operation]*returnablePayment{},
 		holdEnds: map[operation]holdEnd{}, aliases: map[alias]aliasRecord{}, dailySums: map[dailySumKey]int64{},
 		idsByKey: map[string]operationKey{}, cancels: map[operationKey]cancelTimes{},
-		foreignGroups: map[operationKey]foreignGroup{}}
+		foreignGroups: map[operationKey]foreignGroup{}, bindings: map[operationKey]receipt{},
+		isCancelLiteral: map[operationKey]bool{}}
 	for _, opening := range r.Genesis.Accounts {
 		m.openAccount(opening.Account, opening.Currency, opening.Balance)
 	}
@@ -87,6 +92,9 @@ func (m *ledgerModel) getFunds(name string) int64 {
 func (m *ledgerModel) executeBlock(b block) (expected []result) {
 	m.timeMs, m.entries = b.TimeMs, nil
 	m.version = getProtocolVersion(m.record, b.Height)
+	if b.Height > 0 && m.version >= 5 && getProtocolVersion(m.record, b.Height-1) < 5 {
+		m.identityActivationMs = b.TimeMs
+	}
 	for hold := range maps.Keys(m.openHolds) {
 		if hold.ExpiresAtMs <= m.timeMs {
 			m.endHold(hold)
@@ -95,24 +103,29 @@ func (m *ledgerModel) executeBlock(b block) (expected []result) {
 	for _, batch := range b.Batches {
 		for range batch.OperationCount {
 			index := len(expected)
-			expected = append(expected, m.executeOperation(b.Operations[index], batch.PaymentKey, b.getReceipt(index)))
+			execute := m.executeOperation
+			if batch.IsVersion2 {
+				execute = m.executeVersion2
+			}
+			expected = append(expected, execute(b.Operations[index], batch, b.getReceipt(index)))
 		}
 	}
 	return expected
 }
 
 // executeOperation recomputes every result but a refusal of the batch, or of a creation time in the future.
-func (m *ledgerModel) executeOperation(signed operation, batchKey hash, actual receipt) result {
+func (m *ledgerModel) executeOperation(signed operation, b batch, actual receipt) result {
 	o := signed.getContent()
+	batchKey := b.PaymentKey
 	if actual.Result.Outcome == outcomeRefused && !isModelledRefusal(actual.Result.Reason) {
 		return actual.Result
 	}
 	if m.isTooOld(o.CreatedAtMs) {
 		return result{Outcome: outcomeRefused, Reason: reasonCreatedTooLongAgo}
 	}
-	original, isConsumed := m.consumed[o.getKey()]
+	original, isConsumed := m.findOriginal(o.getKey())
 	isCancelled := isConsumed && original.Result.Outcome == outcomeCancelled
-	if o.Kind == kindCancel && m.version >= 4 {
+	if o.Kind == kindCancel && m.version >= 4 && !b.IsVersion2 {
 		if expected, concernsGroup := m.applyCancelToGroups(o, actual); concernsGroup {
 			return expected
 		}
@@ -125,7 +138,7 @@ func (m *ledgerModel) executeOperation(signed operation, batchKey hash, actual r
 	}
 	if isConsumed {
 		if original.Operation == o || original.Operation.Kind == kindCancel || o.Kind == kindCancel {
-			return result{original.Result.Outcome, original.Result.Reason, original.Position}
+			return result{Outcome: original.Result.Outcome, Reason: original.Result.Reason, Original: original.Position}
 		}
 		return result{Outcome: outcomeConflict, Original: original.Position}
 	}
@@ -148,8 +161,10 @@ func (m *ledgerModel) executeOperation(signed operation, batchKey hash, actual r
 	for _, consumed := range listGroupIDs(o, expected, m.version) {
 		if _, found := m.consumed[consumed.getKey()]; !found {
 			m.consumeID(receipt{consumed, expected, actual.Position, actual.BlockHash})
+			m.bindUnusedIdentifiers(consumed, m.consumed[consumed.getKey()])
 		}
 	}
+	m.isCancelLiteral[o.getKey()] = b.IsVersion2
 	m.consumeID(receipt{o, expected, actual.Position, actual.BlockHash})
 	return expected
 }
@@ -188,7 +203,7 @@ func (m *ledgerModel) isWithdrawnBy(party string, isPayer bool, group operation)
 	key := operationKey{party, group.ID}
 	switch cancel, hasTimes := m.cancels[key]; {
 	case !hasTimes:
-		return m.consumed[key].Result.Outcome == outcomeCancelled
+		return m.consumed[key].Result.Outcome == outcomeCancelled && !m.isCancelLiteral[key]
 	case isPayer:
 		return group.CreatedAtMs <= cancel.timeMs+m.retentionMs+maxSkewMs
 	default:
@@ -198,7 +213,8 @@ func (m *ledgerModel) isWithdrawnBy(party string, isPayer bool, group operation)
 
 // isModelledRefusal reports whether the workload provokes refusals with reason.
 func isModelledRefusal(reason uint8) bool {
-	return reason == reasonCreatedTooLongAgo || reason == reasonDailyLimitExceeded || reason == reasonPreconditionFailed
+	return slices.Contains([]uint8{reasonCreatedTooLongAgo, reasonDailyLimitExceeded, reasonPreconditionFailed,
+		reasonHistoryNotChecked, reasonIDTimeMismatch, reasonNotAuthorized}, reason)
 }
 
 func (m *ledgerModel) consumeID(r receipt) {
@@ -229,8 +245,7 @@ func listGroupIDs(group operation, r result, version int) (consumed []operation)
 func (m *ledgerModel) findLegIDReason(group operation) uint8 {
 	var isTooOld, isUsed bool
 	for _, leg := range group.listLegs() {
-		_, isConsumed := m.consumed[leg.getKey()]
-		isUsed = isUsed || isConsumed
+		isUsed = isUsed || m.isAnyIdentifierUsed(leg)
 		isTooOld = isTooOld || m.isTooOld(leg.CreatedAtMs)
 	}
 	return selectReason(m.version >= 3,
@@ -319,6 +334,9 @@ func (m *ledgerModel) findReturnReason(o operation) uint8 {
 }
 
 func (m *ledgerModel) findGroupReason(group operation, keys signingKeys) uint8 {
+	if m.hasWithdraw(group) {
+		return reasonWithdrawn
+	}
 	for _, leg := range group.listLegs() {
 		for _, party := range []string{leg.Signer, getOwner(leg.Credit)} {
 			if m.version >= 3 && party != group.Signer && m.isWithdrawnBy(party, party == leg.Signer, group) {

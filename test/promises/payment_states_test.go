@@ -112,7 +112,7 @@ func (m *ledgerModel) listAllowedStatuses(consumer receipt) (statuses []string) 
 func checkPaymentStates(r *record, report reporter) {
 	getHeight := func(read paymentStateRead) uint64 { return read.Height }
 	replayChain(r, r.PaymentStateReads, getHeight, func(read paymentStateRead, model *ledgerModel) {
-		consumer := model.consumed[read.Key]
+		consumer, _ := model.findOriginal(read.Key)
 		allowed := model.listAllowedStatuses(consumer)
 		if slices.Contains(allowed, "hold_rejected") || slices.Contains(allowed, "hold_expired") {
 			allowed = append(allowed, statusReleased)

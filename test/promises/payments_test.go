@@ -207,7 +207,7 @@ func checkPaymentInvariants(r *record, report reporter) {
 	isOpen, returnableAmounts, isPaid := map[operation]bool{}, map[operation]int64{}, map[operationKey]bool{}
 	for _, b := range r.Chain {
 		for index, signed := range b.Operations {
-			if b.Results[index] != (result{Outcome: outcomeSettled}) {
+			if !b.Results[index].isApplied() {
 				continue
 			}
 			o, embedded := signed.getContent(), signed.listEmbedded()

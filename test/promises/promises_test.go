@@ -53,7 +53,7 @@ var (
 	binaryPath         = flag.String("binary", "", "wickerline program to audit; by default it is built")
 	earlierBinaryPaths = flag.String("earlier-binaries", "",
 		"comma-separated programs, oldest first, which -script must upgrade in turn")
-	firstProtocol    = flag.Uint("first-protocol", 1, "protocol of the genesis file with -earlier-binaries: 1 or 3")
+	firstProtocol    = flag.Uint("first-protocol", 1, "protocol of the genesis file with -earlier-binaries: 1, 3 or 4")
 	hasRemoteSigners = flag.Bool("remote-signers", false, "give each validator a remote signer")
 	hasMinimalQuorum = flag.Bool("minimal-quorum", false, "run kill-minority before the random episodes")
 	observersPerSite = flag.Int("observers-per-site", 0, "number of observers in each site")
@@ -89,17 +89,19 @@ type audit struct {
 	downValidators []*devnet.Validator // Killed by kill-minority or swap-minority; no recovery starts them.
 	savedReceipts  []*client.Receipt   // A sample, for a new verifier at the end.
 
-	attackCount         atomic.Int64
-	backlogCount        atomic.Int64  // SDK submissions without a result.
-	activatesProtocolV3 atomic.Bool   // Each SDK changes the form of its details when it next reads the members.
-	usesProtocolV2      atomic.Bool   // The clients may use the operations of protocol 2.
-	clerkKeysHeight     atomic.Uint64 // The height from which every clerk key is registered.
-	protocolV3Height    atomic.Uint64 // The height from which daily limits apply, or 0 before protocol 3.
-	cipherKeys          sync.Map      // The keys of each pair of members.
-	observerMutex       sync.Mutex    // Serializes the faults of observers.
-	changeMutex         sync.Mutex    // Serializes governance changes, and guards the fields below.
-	changeCount         int
-	rotatedKeyPaths     map[int]string
+	attackCount          atomic.Int64
+	backlogCount         atomic.Int64  // SDK submissions without a result.
+	activatesProtocolV3  atomic.Bool   // Each SDK changes the form of its details when it next reads the members.
+	usesProtocolV2       atomic.Bool   // The clients may use the operations of protocol 2.
+	clerkKeysHeight      atomic.Uint64 // The height from which every clerk key is registered.
+	protocolV3Height     atomic.Uint64 // The height from which daily limits apply, or 0 before protocol 3.
+	protocolV5Height     atomic.Uint64 // A height with protocol 5, or 0 before it.
+	sendsNoPreconditions atomic.Bool   // Set before protocol 5 starts.
+	cipherKeys           sync.Map      // The keys of each pair of members.
+	observerMutex        sync.Mutex    // Serializes the faults of observers.
+	changeMutex          sync.Mutex    // Serializes governance changes, and guards the fields below.
+	changeCount          int
+	rotatedKeyPaths      map[int]string
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) { runAudit(t) }
@@ -229,6 +231,10 @@ func (a *audit) logEvent(format string, arguments ...any) {
 // the final reads come from disk.
 func (a *audit) recordRun() {
 	ctx := a.t.Context()
+	if a.network.Genesis.Parameters.ProtocolVersion >= 5 {
+		a.sendsNoPreconditions.Store(true)
+		a.enableIdentity(1)
+	}
 	for _, v := range a.validators {
 		require.NoError(a.t, v.Start())
 	}

@@ -87,7 +87,7 @@ func (a *audit) sendFloodBatch(validator int, idPrefix string, operationCount in
 			Via: describeRoute(validator), Operation: o, KnownHeight: a.getKnownHeight(), IsFlood: true,
 		})
 	}
-	batch := signBatch(a.record.ChainID, c.key, time.Now().Add(30*time.Second).UnixMilli(), operations)
+	batch := signBatch(1, a.record.ChainID, c.key, time.Now().Add(30*time.Second).UnixMilli(), operations)
 	// Most batches are refused as overloaded; the chain shows which ones executed.
 	_ = c.callMethod(a.t.Context(), validator, "Submit", request{"batch": batch, "no_wait": true}, new(struct{}))
 }

@@ -39,6 +39,13 @@ func TestLiveUpgradeFromProtocolV3KeepsThePromises(t *testing.T) {
 	runAudit(t)
 }
 
+func TestLiveUpgradeFromProtocolV4KeepsThePromises(t *testing.T) {
+	setEarlierBinaries(t, "0.3.0")
+	setFlag(t, "first-protocol", "4")
+	setFlag(t, "script", "upgrade-some,kill,downgrade,upgrade,activate-5+pause,kill")
+	runAudit(t)
+}
+
 func setEarlierBinaries(t *testing.T, releases ...string) {
 	var paths []string
 	for _, release := range releases {
@@ -123,6 +130,13 @@ func (i *injection) activateProtocolV3() {
 
 // activateProtocolV4 runs while groups, their withdrawals and preconditions of protocol 3 are in flight.
 func (i *injection) activateProtocolV4() { i.activateProtocol(4, i.listDeclarations(4)...) }
+
+// activateProtocolV5 runs while batches of version 1 are in flight.
+func (i *injection) activateProtocolV5() {
+	i.sendsNoPreconditions.Store(true)
+	i.activateProtocol(5, i.listDeclarations(5)...)
+	i.enableIdentity(i.getKnownHeight())
+}
 
 func (i *injection) listDeclarations(version int64) (declarations []action) {
 	for _, member := range i.members {

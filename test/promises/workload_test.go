@@ -61,10 +61,12 @@ func convertReceipt(r *client.Receipt) *receipt {
 		Operation: operation{Signer: r.Signer, ID: o.ID, Kind: uint8(o.Kind), CreatedAtMs: o.CreatedAtMs,
 			Amount: o.Amount,
 			Debit:  o.Debit, Credit: o.Credit, Currency: o.Currency, Memo: cmp.Or(o.EncryptedDetails, o.Memo),
-			IsEncrypted: o.EncryptedDetails != "", ExpiresAtMs: o.ExpiresAtMs, Payload: o.Payload},
+			IsEncrypted: o.EncryptedDetails != "", ExpiresAtMs: o.ExpiresAtMs, Payload: o.Payload, Keys: o.Keys},
 		Result: result{
-			uint8(outcome), uint8(r.Result.Reason),
-			position{r.Result.Original.Height, r.Result.Original.Index},
+			Outcome: uint8(outcome), Reason: uint8(r.Result.Reason),
+			Original:        position{r.Result.Original.Height, r.Result.Original.Index},
+			OriginalOutcome: uint8(r.Result.OriginalOutcome), OriginalKind: uint8(r.Result.OriginalKind),
+			MatchIndex: r.Result.MatchIndex, RefusedBatch: batchReference(r.Result.RefusedBatch),
 		},
 		Position:  position{r.Commit.Header.Height, r.Index},
 		BlockHash: r.Commit.Header.ComputeHash(),
@@ -76,7 +78,7 @@ func convertReceipt(r *client.Receipt) *receipt {
 func (a *audit) convertOperation(o operation) client.Operation {
 	converted := client.Operation{Kind: client.Kind(o.Kind), ID: o.ID, CreatedAtMs: o.CreatedAtMs, Debit: o.Debit,
 		Credit: o.Credit, Currency: o.Currency, Amount: o.Amount, ExpiresAtMs: o.ExpiresAtMs, Payload: o.Payload,
-		Approvals: o.Approvals, Precondition: o.Precondition}
+		Approvals: o.Approvals, Precondition: o.Precondition, Keys: o.Keys, CheckedThroughMs: o.CheckedThroughMs}
 	switch {
 	case !o.IsEncrypted:
 		converted.Memo = o.Memo
@@ -101,8 +103,11 @@ func (a *audit) hasForeignApprovalKey(o operation) bool {
 // submitBySDK returns a channel that receives the recorded submission.
 func (a *audit) submitBySDK(o operation) <-chan submission {
 	done := make(chan submission, 1)
+	if a.usesProtocolV5() {
+		o = addCheckedThrough(o)
+	}
 	s := submission{Via: "SDK", Operation: o, KnownHeight: a.getKnownHeight()}
-	if a.hasForeignApprovalKey(o) { // The SDK does not send it, and the ledger must still reject it.
+	if a.hasForeignApprovalKey(o) || isProvokedRefusal(o) { // The SDK may not send it, and the ledger must check too.
 		a.submitters.Go(func() {
 			sender := a.clients[o.Signer].http
 			sender.submitBatch(a.t.Context(), rand.IntN(len(a.members)), sender.key, o)
@@ -237,6 +242,10 @@ func (a *audit) submitScenario(random *rand.Rand) {
 	}
 	if a.protocolV3Height.Load() > 0 && random.IntN(100) < controlScenarioPercent {
 		a.startControlScenario(random)
+		return
+	}
+	if a.usesProtocolV5() && random.IntN(100) < identityScenarioPercent {
+		a.startIdentityScenario(random)
 		return
 	}
 	o := a.buildOperation(random)
