@@ -16,6 +16,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/server/monitor"
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 
@@ -41,7 +42,7 @@ func TestUpgradeContinuesTheDataOfEveryKilledRelease(t *testing.T) {
 			fileCount := u.killDuringImports()
 
 			for _, validator := range u.Validators {
-				u.current.run("data", "verify", "--home", validator.Directory)
+				u.verifyKilledData(validator)
 				validator.SetBinary(u.current.path)
 			}
 			require.NoError(t, u.StartAll(devnettest.NewContext(t)))
@@ -179,6 +180,20 @@ func (u *upgrade) killDuringImports() (fileCount int) {
 	imports.killCommands()
 	require.NoError(u.t, u.KillAll())
 	return imports.finishIteration()
+}
+
+// verifyKilledData admits one finding: SIGKILL between two segments leaves the files that a lost last segment leaves.
+// The previous release then has to complete the segment.
+func (u *upgrade) verifyKilledData(validator *devnet.Validator) {
+	output, err := devnettest.RunProgram(u.t, u.current.path, "data", "verify", "--home", validator.Directory)
+	if err == nil {
+		return
+	}
+	require.Contains(u.t, output, "unless a crash interrupted the start of the next one")
+	require.NoError(u.t, validator.Start())
+	u.waitForReport(validator.AdminAddress, func(*monitor.Report) bool { return true })
+	require.NoError(u.t, validator.Stop())
+	u.current.run("data", "verify", "--home", validator.Directory)
 }
 
 func (u *upgrade) fetchReport() *monitor.Report {

@@ -91,11 +91,14 @@ func (m *ledgerModel) executeVersion2(o operation, b batch, actual receipt) resu
 	if at := expected.Original; at.Height > 0 {
 		original := m.record.Chain[at.Height-1].getReceipt(at.Index)
 		kind = original.Operation.Kind
+		// A record from before protocol 5 has no kind. The result then has 0, or for equal content the repeat's kind.
+		isEqual := m.consumed[o.getKey()].Operation == o.getContent()
+		if stated := actual.Result.OriginalKind; getProtocolVersion(m.record, at.Height) < 5 &&
+			(stated == 0 || isEqual && stated == o.Kind) {
+			kind = stated
+		}
 		expected.OriginalKind = kind
 		expected.OriginalOutcome = getLiteralOutcome(original.Result.Outcome, kind)
-		if getProtocolVersion(m.record, at.Height) < 5 && actual.Result.OriginalKind == 0 {
-			expected.OriginalKind = 0
-		}
 	}
 	expected.Outcome = getLiteralOutcome(expected.Outcome, kind)
 	return expected
