@@ -157,8 +157,9 @@ func ReadCommit(r *codec.Reader) Commit {
 }
 
 // Verify checks that a quorum of epoch precommitted the header.
-func (c Commit) Verify(chainID Hash, epoch *Epoch, verifier Verifier) error {
+func (c Commit) Verify(domain VoteDomain, epoch *Epoch, verifier Verifier) error {
 	header, certificate := c.Header, c.Certificate
+	chainID := domain.getIncarnation().ChainID
 	switch {
 	case header.ChainID != chainID:
 		return fmt.Errorf("block %d belongs to chain %s; expected chain %s", header.Height, header.ChainID, chainID)
@@ -168,7 +169,7 @@ func (c Commit) Verify(chainID Hash, epoch *Epoch, verifier Verifier) error {
 		certificate.BlockHash != header.ComputeHash():
 		return fmt.Errorf("certificate does not hold precommits for block %d", header.Height)
 	}
-	return certificate.Verify(chainID, epoch, verifier)
+	return certificate.Verify(domain, epoch, verifier)
 }
 
 // CommittedBlock is a decided block with its certificate and the result of each operation, in

@@ -39,8 +39,8 @@ const MaxCreationLeadMs = 5000
 // that sequence, so that the keys of an epoch that it has seen end cannot extend it. It is not safe for
 // concurrent use.
 type EpochHistory struct {
-	chainID Hash
-	epochs  []*Epoch
+	incarnation Incarnation
+	epochs      []*Epoch
 	// firstHeaders holds, for each epoch, the lowest verified header within it, or nil.
 	firstHeaders []*Header
 	// An epoch starts from minLead to maxLead heights after its change. Both are the pipeline depth, if that is known.
@@ -52,12 +52,15 @@ type EpochHistory struct {
 }
 
 // NewEpochHistory starts a history at the genesis epoch or at a trusted checkpoint.
-func NewEpochHistory(chainID Hash, trusted *Epoch) *EpochHistory {
+func NewEpochHistory(domain VoteDomain, trusted *Epoch) *EpochHistory {
 	return &EpochHistory{
-		chainID: chainID, epochs: []*Epoch{trusted}, firstHeaders: []*Header{nil},
+		incarnation: domain.getIncarnation(), epochs: []*Epoch{trusted}, firstHeaders: []*Header{nil},
 		minLead: 1, maxLead: MaxPipelineDepth, announcements: map[uint64]Hash{},
 	}
 }
+
+// GetIncarnation returns the incarnation in which the history verifies certificates.
+func (h *EpochHistory) GetIncarnation() Incarnation { return h.incarnation }
 
 // SetPipelineDepth states Genesis.PipelineDepth. Without it, the first change may have any legal depth.
 func (h *EpochHistory) SetPipelineDepth(depth int) {
@@ -160,7 +163,7 @@ func (h *EpochHistory) FindEpoch(header *Header) (*Epoch, error) {
 		return nil, fmt.Errorf("block %d precedes the trusted epoch %d", header.Height, h.epochs[0].Number)
 	}
 	epoch := h.epochs[index]
-	if header.ChainID != h.chainID {
+	if header.ChainID != h.incarnation.ChainID {
 		return epoch, nil // Commit.Verify reports it.
 	}
 	if header.EpochHash != epoch.GetHash() && epoch == h.GetLatest() {
@@ -190,7 +193,7 @@ func (h *EpochHistory) FindEpoch(header *Header) (*Epoch, error) {
 func (h *EpochHistory) VerifyCommit(commit Commit, verifier Verifier) error {
 	epoch, err := h.FindEpoch(commit.Header)
 	if err == nil {
-		err = commit.Verify(h.chainID, epoch, verifier)
+		err = commit.Verify(h.incarnation, epoch, verifier)
 	}
 	if err == nil {
 		h.RecordHeader(commit.Header)

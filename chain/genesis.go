@@ -33,6 +33,13 @@ type Genesis struct {
 	// EncryptionKeys lists the members whose encryption key is not their first payment key. A chain that
 	// begins on protocol 1 has no such keys, and ignores the list.
 	EncryptionKeys []GenesisEncryptionKey `json:"encryption_keys,omitempty"`
+	// Restarts lists the restart records after forks, oldest first. The chain ID does not depend on them.
+	Restarts []*RestartRecord `json:"restarts,omitempty"`
+}
+
+// GetIncarnation returns the current incarnation. chainID is the result of ComputeChainID, which reads every account.
+func (g *Genesis) GetIncarnation(chainID Hash) Incarnation {
+	return Incarnation{ChainID: chainID, Restarts: g.Restarts}
 }
 
 // GenesisEncryptionKey has the effect of the action set_encryption_key before the first block.
@@ -93,6 +100,9 @@ func (g *Genesis) Validate() error {
 	err := g.ValidateState()
 	if g.Parameters.GetProtocol().HasStrictValidation { // A chain that began on protocol 1 cannot correct its genesis.
 		err = errors.Join(err, g.ValidatePorts())
+	}
+	if err == nil && len(g.Restarts) > 0 {
+		err = strict.WithPath(g.GetIncarnation(g.ComputeChainID()).Validate(), "restarts")
 	}
 	return err
 }

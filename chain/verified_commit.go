@@ -5,8 +5,8 @@ package chain
 type VerifiedCommit struct{ commit Commit }
 
 // VerifyCommit is Commit.Verify with a result that proves the check. The caller must not change commit afterwards.
-func VerifyCommit(chainID Hash, epoch *Epoch, commit Commit, verifier Verifier) (VerifiedCommit, error) {
-	if err := commit.Verify(chainID, epoch, verifier); err != nil {
+func VerifyCommit(domain VoteDomain, epoch *Epoch, commit Commit, verifier Verifier) (VerifiedCommit, error) {
+	if err := commit.Verify(domain, epoch, verifier); err != nil {
 		return VerifiedCommit{}, err
 	}
 	return VerifiedCommit{commit}, nil

@@ -77,9 +77,9 @@ func ReadBallot(r *codec.Reader) Ballot {
 }
 
 // BuildMessage returns the signed bytes.
-func (b Ballot) BuildMessage(chainID Hash) []byte {
+func (b Ballot) BuildMessage(domain VoteDomain) []byte {
 	w := &codec.Writer{Buffer: append(make([]byte, 0, 104), tagVote...)}
-	chainID.EncodeTo(w)
+	domain.getIncarnation().selectID(b).EncodeTo(w)
 	b.EncodeTo(w)
 	return w.Buffer
 }
@@ -109,8 +109,8 @@ func ReadVote(r *codec.Reader) Vote {
 }
 
 // GetSignatureCheck returns the check of the vote's signature under key.
-func (v Vote) GetSignatureCheck(chainID Hash, key PublicKey) SignatureCheck {
-	return SignatureCheck{Key: key, Message: v.BuildMessage(chainID), Signature: v.Signature}
+func (v Vote) GetSignatureCheck(domain VoteDomain, key PublicKey) SignatureCheck {
+	return SignatureCheck{Key: key, Message: v.BuildMessage(domain), Signature: v.Signature}
 }
 
 // Certificate holds the signatures of several validators on one ballot. It proves a quorum only
@@ -155,7 +155,7 @@ func (c *Certificate) ListVotes() []Vote {
 }
 
 // Verify checks that validators with more than two thirds of epoch's stake signed the ballot.
-func (c *Certificate) Verify(chainID Hash, epoch *Epoch, verifier Verifier) error {
+func (c *Certificate) Verify(domain VoteDomain, epoch *Epoch, verifier Verifier) error {
 	stake, inRange := epoch.SumStake(c.Signers)
 	if !inRange || c.Signers.CountIndexes() != len(c.Signatures) {
 		return fmt.Errorf("certificate at height %d has signers that do not match epoch %d", c.Height, epoch.Number)
@@ -164,7 +164,7 @@ func (c *Certificate) Verify(chainID Hash, epoch *Epoch, verifier Verifier) erro
 		return fmt.Errorf("certificate at height %d has stake %d of %d; more than two thirds is required",
 			c.Height, stake, epoch.GetTotalStake())
 	}
-	message := c.BuildMessage(chainID)
+	message := c.BuildMessage(domain)
 	checks := make([]SignatureCheck, 0, len(c.Signatures))
 	for validator := range c.Signers.IterateIndexes() {
 		checks = append(checks, SignatureCheck{
@@ -195,13 +195,16 @@ func ReadEvidence(r *codec.Reader) Evidence {
 	return Evidence{Key: ReadPublicKey(r), First: ReadVote(r), Second: ReadVote(r)}
 }
 
-// Verify checks the conflict and both signatures.
-func (e Evidence) Verify(chainID Hash, verifier Verifier) error {
+// Verify checks the conflict and both signatures. They must be of one incarnation, which may be an earlier one,
+// since kept blocks hold evidence too.
+func (e Evidence) Verify(domain VoteDomain, verifier Verifier) error {
 	if !e.First.ConflictsWith(e.Second.Ballot) {
 		return errors.New("evidence holds ballots that do not conflict")
 	}
-	if !VerifyAll(verifier, e.First.GetSignatureCheck(chainID, e.Key), e.Second.GetSignatureCheck(chainID, e.Key)) {
-		return errors.New("evidence has an invalid signature")
+	for _, id := range domain.getIncarnation().ListIDs() {
+		if VerifyAll(verifier, e.First.GetSignatureCheck(id, e.Key), e.Second.GetSignatureCheck(id, e.Key)) {
+			return nil
+		}
 	}
-	return nil
+	return errors.New("evidence has an invalid signature")
 }

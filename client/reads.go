@@ -106,7 +106,7 @@ func (c *Client) ListEvidence(ctx context.Context) ([]EvidenceRecord, error) {
 			if err != nil {
 				return nil, fmt.Errorf("decode evidence: %w", err)
 			}
-			if err := evidence.Verify(c.config.Verifier.chainID, &c.config.Verifier.signatures); err != nil {
+			if err := evidence.Verify(c.config.Verifier.incarnation, &c.config.Verifier.signatures); err != nil {
 				return nil, err
 			}
 			records = append(

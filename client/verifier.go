@@ -18,9 +18,10 @@ import (
 // receipts without network access. It is safe for concurrent use. Clients that share one check each
 // precommit signature once, even if their certificates for a block differ.
 type Verifier struct {
-	chainID    Hash
-	signatures chain.Ed25519Verifier
-	precommits *signaturecache.Cache
+	chainID     Hash
+	incarnation chain.Incarnation
+	signatures  chain.Ed25519Verifier
+	precommits  *signaturecache.Cache
 
 	published publishedPayments
 	// genesisTimeMs is 0 for a checkpoint, and firstRetentionMs is the ID retention of the trusted epoch.
@@ -46,7 +47,7 @@ func NewVerifier(genesis *Genesis) (*Verifier, error) {
 	if err != nil {
 		return nil, fmt.Errorf("invalid genesis: %w", err)
 	}
-	verifier := NewCheckpointVerifier(genesis.ComputeChainID(), epoch)
+	verifier := NewIncarnationVerifier(genesis.GetIncarnation(genesis.ComputeChainID()), epoch)
 	verifier.history.SetPipelineDepth(genesis.PipelineDepth)
 	verifier.genesisTimeMs = genesis.Time.UnixMilli()
 	return verifier, nil
@@ -54,7 +55,13 @@ func NewVerifier(genesis *Genesis) (*Verifier, error) {
 
 // NewCheckpointVerifier returns a Verifier that trusts epoch, and so verifies no earlier block.
 func NewCheckpointVerifier(chainID Hash, epoch *Epoch) *Verifier {
-	v := &Verifier{chainID: chainID, history: chain.NewEpochHistory(chainID, epoch)}
+	return NewIncarnationVerifier(chain.Incarnation{ChainID: chainID}, epoch)
+}
+
+// NewIncarnationVerifier is NewCheckpointVerifier for a chain with restart records, which must be valid.
+func NewIncarnationVerifier(incarnation chain.Incarnation, epoch *Epoch) *Verifier {
+	v := &Verifier{chainID: incarnation.ChainID, incarnation: incarnation}
+	v.history = chain.NewEpochHistory(incarnation, epoch)
 	v.firstCommits = map[uint64]Commit{}
 	v.firstRetentionMs = epoch.Parameters.IDRetentionMs
 	v.precommits = signaturecache.New(&v.signatures)
@@ -63,6 +70,9 @@ func NewCheckpointVerifier(chainID Hash, epoch *Epoch) *Verifier {
 
 // GetChainID returns the ID of the chain that v trusts.
 func (v *Verifier) GetChainID() Hash { return v.chainID }
+
+// GetIncarnation returns the chain ID with the restart records that v trusts. The caller must not modify them.
+func (v *Verifier) GetIncarnation() chain.Incarnation { return v.incarnation }
 
 // GetLatestEpoch returns the last verified epoch.
 func (v *Verifier) GetLatestEpoch() *Epoch {
@@ -101,7 +111,7 @@ func (v *Verifier) VerifyCommit(commit Commit) error {
 	epoch, err := v.history.FindEpoch(commit.Header)
 	v.mutex.Unlock()
 	if err == nil {
-		err = commit.Verify(v.chainID, epoch, v.precommits)
+		err = commit.Verify(v.incarnation, epoch, v.precommits)
 	}
 	if err != nil {
 		return err

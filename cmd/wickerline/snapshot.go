@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/operator"
 	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/server/monitor"
 	"github.com/wickerline/wickerline/internal/storage/disk"
@@ -62,11 +61,7 @@ none of the validators in the genesis file is still a member.`
 				return nil, err
 			}
 			return readSnapshotFile(command, validatorHome, path, func(file *statesync.FileReader) error {
-				resolutions, err := operator.ListResolutions(validatorHome)
-				if err != nil {
-					return err
-				}
-				return file.ImportDirectory(validatorHome.DataDirectory, resolutions...)
+				return file.ImportDirectory(validatorHome.DataDirectory)
 			})
 		})
 	return command

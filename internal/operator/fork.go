@@ -1,113 +1,165 @@
 package operator
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
+	"os"
+	"path/filepath"
 	"slices"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/server/remotesigner"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/recordlog"
+	"github.com/wickerline/wickerline/internal/storage/signer"
 	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/fork"
-	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
-// ForkResolution is the members' choice of a branch.
-type ForkResolution struct {
-	// KeptBlock is the hash of the kept branch's block at KeptHeight, where the branches first differ.
-	KeptBlock  chain.Hash
-	KeptHeight uint64
-	// ThroughHeight is the highest height that any branch has committed.
-	ThroughHeight uint64
+// useDirectory locks the data directory at path for the duration of use.
+func useDirectory(path string, use func(disk.FS) error) error {
+	directory, err := disk.OpenDirectory(path)
+	if err != nil {
+		return fmt.Errorf("open %s, whose process must be stopped: %w", path, err)
+	}
+	return errors.Join(use(directory), directory.Close())
 }
 
-// ResolveFork lets a stopped validator or observer run again after a fork, unless its blocks are on the abandoned
-// branch. It records the resolution in config.toml, which outlasts the data directory.
-func ResolveFork(validatorHome *home.Home, resolution ForkResolution) (err error) {
-	if resolution.KeptHeight == 0 || resolution.ThroughHeight < resolution.KeptHeight ||
-		resolution.ThroughHeight > math.MaxInt64/2 {
-		return fmt.Errorf(
-			"kept height %d must be from 1 to the last height of the fork, %d",
-			resolution.KeptHeight,
-			resolution.ThroughHeight,
-		)
-	}
-	directory, err := disk.OpenDirectory(validatorHome.DataDirectory)
-	if err != nil {
-		return fmt.Errorf("stop the validator first: %w", err)
-	}
-	defer func() { err = errors.Join(err, directory.Close()) }()
-	if err := checkEvidence(directory, resolution); err != nil {
-		return err
-	}
-	blocks, err := store.Open(directory, validatorHome.ChainID, store.Options{})
-	if err != nil {
-		return err
-	}
-	if err := errors.Join(checkBranch(blocks, resolution), blocks.Close()); err != nil {
-		return err
-	}
-	// Above the last height that a branch has shown, blocks that waited for the disk or were in flight may have
-	// certificates too.
-	resolved := home.ResolvedFork{
-		Height: resolution.KeptHeight, BlockHash: resolution.KeptBlock,
-		ThroughHeight: resolution.ThroughHeight + 2*uint64(validatorHome.Genesis.PipelineDepth),
-	}
-	config := validatorHome.Config
-	config.ResolvedForks = append(slices.DeleteFunc(slices.Clone(config.ResolvedForks), func(r home.ResolvedFork) bool {
-		return fork.IsReplaced(wire.Resolution(r), wire.Resolution(resolved))
-	}), resolved)
-	if err := home.WriteConfig(validatorHome.Directory, config); err != nil {
-		return fmt.Errorf("record the resolution in %s, which must be writable: %w", home.ConfigFileName, err)
-	}
-	return fork.Resolve(directory, wire.Resolution(resolved))
+// useBlockLog opens the block log of a stopped node for the duration of use.
+func useBlockLog(nodeHome *home.Home, use func(disk.FS, *store.Store) error) error {
+	return useDirectory(nodeHome.DataDirectory, func(directory disk.FS) error {
+		blocks, err := store.Open(directory, nodeHome.ChainID, store.Options{})
+		if err != nil {
+			return err
+		}
+		return errors.Join(use(directory, blocks), blocks.Close())
+	})
 }
 
-// ListResolutions returns the resolutions in a stopped node's config.toml, and those that it has adopted from peers.
-func ListResolutions(validatorHome *home.Home) ([]wire.Resolution, error) {
-	directory, err := disk.OpenDirectory(validatorHome.DataDirectory)
-	if err != nil {
-		return nil, err
+// BuildRestartGenesis returns the genesis of a stopped node with a further restart record, which keeps that node's
+// branch. forkHeight is the first height at which the branches differ, or a lower bound of it.
+func BuildRestartGenesis(nodeHome *home.Home, forkHeight uint64) (*chain.Genesis, error) {
+	if forkHeight == 0 {
+		return nil, errors.New("fork height must be at least 1")
 	}
-	resolutions, err := fork.ReadResolutions(directory)
-	for _, resolved := range validatorHome.Config.ResolvedForks {
-		resolutions = append(resolutions, wire.Resolution(resolved))
-	}
-	return resolutions, errors.Join(err, directory.Close())
+	genesis := *nodeHome.Genesis
+	err := useBlockLog(nodeHome, func(directory disk.FS, blocks *store.Store) error {
+		record, err := fork.BuildRestartRecord(blocks, nodeHome.GetIncarnationID(), forkHeight-1)
+		if err != nil {
+			return err
+		}
+		genesis.Restarts = append(slices.Clip(genesis.Restarts), record)
+		return errors.Join(genesis.Validate(), checkEvidence(directory, nodeHome, &genesis))
+	})
+	return &genesis, err
 }
 
-// checkEvidence refuses values that the validator's own evidence contradicts. Damaged evidence contradicts nothing.
-func checkEvidence(directory disk.FS, resolution ForkResolution) error {
-	log, err := fork.Open(directory)
+// checkEvidence refuses next if its new records keep both blocks of the node's evidence. Damaged evidence contradicts
+// nothing.
+func checkEvidence(directory disk.FS, nodeHome *home.Home, next *chain.Genesis) error {
+	log, err := fork.Open(directory, nodeHome.Genesis.GetIncarnation(nodeHome.ChainID))
 	if errors.Is(err, recordlog.ErrDamaged) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	switch summary := log.GetSummary(); {
-	case summary == nil:
-	case summary.Height > resolution.KeptHeight && slices.Contains(summary.BlockHashes[:], resolution.KeptBlock):
-		return fmt.Errorf("block %s has height %d, not the kept height %d; correct --keep-height or --keep-block",
-			resolution.KeptBlock, summary.Height, resolution.KeptHeight)
-	case summary.Height < resolution.KeptHeight:
-		return fmt.Errorf("this validator has evidence that the branches differ at height %d, below the kept height %d; "+
-			"all members must pass the lowest height that any validator reports", summary.Height, resolution.KeptHeight)
+	summary := log.GetSummary()
+	newRecords := next.Restarts[len(nodeHome.Genesis.Restarts):]
+	coversFork := func(record *chain.RestartRecord) bool { return record.CommonHeight < summary.Height }
+	if summary != nil && len(newRecords) > 0 && !slices.ContainsFunc(newRecords, coversFork) {
+		return fmt.Errorf("this node has evidence that the branches differ at height %d, below the record's fork "+
+			"height %d; create a record with the lowest height that any node reports",
+			summary.Height, newRecords[0].CommonHeight+1)
 	}
 	return nil
 }
 
-// checkBranch accepts a log that ends below KeptHeight, since the branches agree there. It also accepts one that lacks
-// that block or has a gap above it: the validator then stays stopped until a peer on the kept branch has confirmed a
-// block above every gap.
-func checkBranch(blocks *store.Store, resolution ForkResolution) error {
-	certificate, err := blocks.ReadCertificate(resolution.KeptHeight)
-	if err == nil && certificate.BlockHash != resolution.KeptBlock {
-		return fmt.Errorf("this validator is on the abandoned branch: its block %d is %s. Rename its data directory, "+
-			"which may hold the only copy of that branch, and run this command again",
-			resolution.KeptHeight, certificate.BlockHash)
+// getNextIncarnation returns the incarnation of genesis, which must be currentID or follow it.
+func getNextIncarnation(genesis *chain.Genesis, currentID chain.Hash) (chain.Incarnation, error) {
+	next := genesis.GetIncarnation(genesis.ComputeChainID())
+	if len(next.Restarts) == 0 || !slices.Contains(next.ListIDs(), currentID) {
+		return next, fmt.Errorf("the genesis file has no restart record that continues incarnation %s", currentID)
 	}
-	return nil
+	return next, nil
+}
+
+// ApplyRestart moves a stopped validator or observer to the incarnation of genesis. If its blocks are not all on the
+// kept branch, it renames the data directory and returns the new path. Blocks that extend the last kept block need
+// orphansDescendants, since a record from this node would keep them. A repeated call completes an interrupted one.
+func ApplyRestart(
+	nodeHome *home.Home, genesis *chain.Genesis, orphansDescendants bool,
+) (orphanedDirectory string, err error) {
+	next, err := getNextIncarnation(genesis, nodeHome.GetIncarnationID())
+	if err != nil {
+		return "", err
+	}
+	lastKept := next.Restarts[len(next.Restarts)-1].GetLastKeptBlock()
+	err = useBlockLog(nodeHome, func(directory disk.FS, blocks *store.Store) error {
+		if err := checkEvidence(directory, nodeHome, genesis); err != nil {
+			return err
+		}
+		branchErr := fork.CheckKeptBranch(blocks, genesis, new(chain.Ed25519Verifier))
+		child, err := blocks.ReadHeader(lastKept.Height + 1)
+		if branchErr != nil && err == nil && child.ParentHash == lastKept.Hash && !orphansDescendants {
+			return fmt.Errorf("this node has committed blocks of the kept branch above the record's last height %d; "+
+				"create the record here, or pass --orphan-descendants if the chain has restarted", lastKept.Height)
+		}
+		return branchErr
+	})
+	if errors.Is(err, fork.ErrAbandonedBranch) {
+		orphanedDirectory, err = orphanDirectory(filepath.Clean(nodeHome.DataDirectory))
+	}
+	if err == nil {
+		err = startSigningLog(nodeHome.DataDirectory, next)
+	}
+	if err != nil || next.GetID() == nodeHome.GetIncarnationID() {
+		return orphanedDirectory, err
+	}
+	encoded, err := json.MarshalIndent(genesis, "", "  ")
+	if err != nil {
+		return orphanedDirectory, err
+	}
+	path := home.ResolvePath(nodeHome.Directory, nodeHome.Config.GenesisFile)
+	return orphanedDirectory, disk.ReplaceSystemFile(path, append(encoded, '\n'), 0o644)
+}
+
+// orphanDirectory replaces the directory at path by an empty one, and returns the new path of its content.
+func orphanDirectory(path string) (string, error) {
+	orphanedPath := path + ".orphaned-" + time.Now().UTC().Format("20060102T150405Z")
+	if err := os.Rename(path, orphanedPath); err != nil {
+		return "", fmt.Errorf("the data directory holds an abandoned branch; move its content to another directory, "+
+			"and repeat the command: %w", err)
+	}
+	return orphanedPath, disk.MakeDirectoryDurably(path)
+}
+
+func startSigningLog(dataDirectory string, next chain.Incarnation) error {
+	return useDirectory(dataDirectory, func(directory disk.FS) error { return signer.StartIncarnation(directory, next) })
+}
+
+// ApplySignerRestart is ApplyRestart for the home of a stopped remote signer. No validator can cause this change, since
+// it resets the protection against conflicting votes.
+func ApplySignerRestart(signerDirectory string, genesis *chain.Genesis) error {
+	config, err := remotesigner.ReadConfig(signerDirectory)
+	if err != nil {
+		return err
+	}
+	next, err := getNextIncarnation(genesis, config.ChainID)
+	if err != nil {
+		return err
+	}
+	if err := startSigningLog(filepath.Join(signerDirectory, remotesigner.DataDirectoryName), next); err != nil {
+		return err
+	}
+	config.ChainID = next.GetID()
+	encoded, err := toml.Marshal(config)
+	if err != nil {
+		return err
+	}
+	return disk.ReplaceSystemFile(filepath.Join(signerDirectory, remotesigner.ConfigFileName), encoded, 0o600)
 }

@@ -2,17 +2,19 @@ package operator_test
 
 import (
 	"fmt"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/server/monitor"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 
 // The holder has only a key that the kept branch does not name, so it gets no session.
-func TestValidatorThatRotatedItsKeyOnAnotherBranchReportsTheForkAndItsResolution(t *testing.T) {
+func TestValidatorThatRotatedItsKeyOnAnotherBranchReportsTheForkAndTheRestart(t *testing.T) {
 	t.Parallel()
 	t.Run("below the kept tip", func(t *testing.T) { checkForkWithRotatedKey(t, false) })
 	t.Run("above the kept tip", func(t *testing.T) { checkForkWithRotatedKey(t, true) })
@@ -69,11 +71,34 @@ func checkForkWithRotatedKey(t *testing.T, isRotationAboveTip bool) {
 
 	c.applyToEach(killValidator, c.Validators...)
 	restoreHome(t, holder, holderImage, true) // As if it had been down throughout.
-	for _, validator := range kept {
-		runCommand(t, "resolve-fork", "--home", validator.Directory, "--keep-block", keptReport.Fork.LocalBlock.String(),
-			"--keep-height", fmt.Sprint(keptReport.Fork.Height), "--through-height", fmt.Sprint(holderHeight))
-	}
+	copyGenesis(t, holder)
+	c.applyToEach(c.prepareRestart(kept[0], keptReport.Fork.Height, "--orphan-descendants"), kept...)
 	c.applyToEach(startValidator, c.Validators...)
-	c.waitForReport(holder, "is abandoned", func(r *monitor.Report) bool { return r.Fork != nil && r.Fork.IsAbandoned })
+	c.waitForFinding(holder, "other_incarnation")
 	c.waitUntilVoting(kept...)
+}
+
+// copyGenesis gives validator its own genesis file. The homes of a development network share one.
+func copyGenesis(t *testing.T, validator *devnet.Validator) {
+	nodeHome, err := home.Load(validator.Directory)
+	require.NoError(t, err)
+	nodeHome.Config.GenesisFile = filepath.Join(t.TempDir(), home.GenesisFileName)
+	require.NoError(t, home.WriteGenesis(nodeHome.Config.GenesisFile, nodeHome.Genesis))
+	require.NoError(t, home.WriteConfig(validator.Directory, nodeHome.Config))
+}
+
+// prepareRestart runs "fork keep" on kept, and returns a function that runs "fork apply" with applyFlags.
+func (c *cluster) prepareRestart(
+	kept *devnet.Validator, forkHeight uint64, applyFlags ...string,
+) func(*devnet.Validator) error {
+	path := filepath.Join(c.t.TempDir(), "genesis.json")
+	runCommand(c.t, "fork", "keep", "--home", kept.Directory, "--fork-height", fmt.Sprint(forkHeight), "--output", path)
+	genesis, err := home.ReadGenesis(path)
+	require.NoError(c.t, err)
+	id := genesis.GetIncarnation(genesis.ComputeChainID()).GetID().String()
+	return func(validator *devnet.Validator) error {
+		arguments := []string{"fork", "apply", "--home", validator.Directory, "--genesis", path, "--incarnation", id}
+		_, err := devnettest.RunCommand(c.t, append(arguments, applyFlags...)...)
+		return err
+	}
 }

@@ -40,7 +40,7 @@ func MoveKeysToSigner(validatorDirectory, signerDirectory, address, listenAddres
 		signerKey: chain.GeneratePrivateKey(), clientKey: chain.GeneratePrivateKey(),
 	}
 	move.config = remotesigner.Config{
-		Version: home.ConfigVersion, ChainID: validatorHome.ChainID, ListenAddress: listenAddress,
+		Version: home.ConfigVersion, ChainID: validatorHome.GetIncarnationID(), ListenAddress: listenAddress,
 		ValidatorKeys: []chain.PublicKey{move.clientKey.GetPublicKey()}, ConsensusKeys: keyPaths,
 	}
 	validatorHome.Config.RemoteSigner = &home.RemoteSignerConfig{

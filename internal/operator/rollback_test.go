@@ -259,43 +259,29 @@ func TestRunbookFork(t *testing.T) {
 	require.ErrorContains(t, err, "the chain has forked")
 
 	c.applyToEach(stopValidator, c.Validators...)
-	keptHash := holderReport.Fork.BlockHashes[0]
-	if keptHash == holderReport.Fork.LocalBlock {
-		keptHash = holderReport.Fork.BlockHashes[1]
-	}
-	_, err = devnettest.RunCommand(t, "resolve-fork", "--home", holder.Directory, "--keep-block", keptHash.String(),
-		"--keep-height", fmt.Sprint(holderReport.Fork.Height-1), "--through-height", fmt.Sprint(highest))
-	require.ErrorContains(t, err, "correct --keep-height")
-	resolve := func(validator *devnet.Validator) error {
-		_, err := devnettest.RunCommand(
-			t,
-			"resolve-fork",
-			"--home",
-			validator.Directory,
-			"--keep-block",
-			keptHash.String(),
-			"--keep-height",
-			fmt.Sprint(holderReport.Fork.Height),
-			"--through-height",
-			fmt.Sprint(highest),
-		)
-		return err
-	}
-	require.ErrorContains(t, resolve(holder), "is on the abandoned branch")
-	dataDirectory, err := holder.GetDataDirectory()
-	require.NoError(t, err)
-	require.NoError(t, os.Rename(dataDirectory, dataDirectory+".abandoned"))
-	require.NoError(t, os.Mkdir(dataDirectory, 0o700))
-	c.applyToEach(resolve, c.Validators...)
+	_, err = devnettest.RunCommand(t, "fork", "keep", "--home", holder.Directory, "--fork-height",
+		fmt.Sprint(highest+100), "--output", t.TempDir()+"/genesis.json")
+	require.ErrorContains(t, err, "must be below this node's height")
+	// The holder alone has the kept branch. A lower bound of the fork height suffices.
+	applyRestart := c.prepareRestart(holder, 1)
+	c.applyToEach(applyRestart, c.Validators...)
 	c.applyToEach(startValidator, c.Validators...)
 	c.waitUntilVoting(c.Validators...)
+	runCommand(t, "account", "--profile", c.Validators[1].GetProfilePath(), "open", "firm-001/restarted", "EUR")
 
-	// With a backup of the abandoned branch and no peer, only config.toml has the resolution.
-	c.applyToEach(stopValidator, c.Validators...)
+	// A backup of the abandoned branch does not start, until the command is repeated.
+	restored := majority[0]
+	require.NoError(t, stopValidator(restored))
+	dataDirectory, err := restored.GetDataDirectory()
+	require.NoError(t, err)
+	orphaned, err := filepath.Glob(dataDirectory + ".orphaned-*")
+	require.NoError(t, err)
+	require.Len(t, orphaned, 1)
 	require.NoError(t, os.RemoveAll(dataDirectory))
-	require.NoError(t, os.Rename(dataDirectory+".abandoned", dataDirectory))
-	require.NoError(t, holder.Start())
-	require.True(t, c.waitForFinding(holder, "fork").Fork.IsAbandoned)
-	c.applyToEach(startValidator, majority...)
-	c.waitUntilVoting(majority...)
+	require.NoError(t, os.Rename(orphaned[0], dataDirectory))
+	_, err = devnettest.RunCommand(t, "node", "--home", restored.Directory)
+	require.ErrorContains(t, err, "wickerline fork apply")
+	require.NoError(t, applyRestart(restored))
+	require.NoError(t, restored.Start())
+	c.waitUntilVoting(c.Validators...)
 }

@@ -48,7 +48,7 @@ func AcceptSigningLoss(validatorHome *home.Home, stallHeight uint64) (err error)
 	}
 	options := buildSignerOptions(validatorHome)
 	options.Watermark = watermark
-	log, err := signer.Open(directory, validatorHome.ChainID, options)
+	log, err := signer.Open(directory, validatorHome.GetIncarnationID(), options)
 	if err != nil {
 		return err
 	}
@@ -69,7 +69,7 @@ func AcceptSigningLoss(validatorHome *home.Home, stallHeight uint64) (err error)
 			return err
 		}
 	}
-	if log, err = signer.Open(directory, validatorHome.ChainID, options); err != nil {
+	if log, err = signer.Open(directory, validatorHome.GetIncarnationID(), options); err != nil {
 		return err
 	}
 	log.AcceptLoss(stallHeight)

@@ -176,7 +176,7 @@ func (v *dataVerifier) verifySigningLog() error {
 	if err := errors.Join(log.Scan(func(int64, []byte) error { return nil }), log.Close()); err != nil {
 		return err
 	}
-	records, err := signer.Open(v.fs, v.home.ChainID, signer.Options{AcceptsCopy: true})
+	records, err := signer.Open(v.fs, v.home.GetIncarnationID(), signer.Options{AcceptsCopy: true})
 	if err != nil {
 		return err
 	}

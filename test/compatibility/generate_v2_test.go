@@ -131,7 +131,7 @@ func generateV2ValidatorFiles(current program, network *devnet.Network, director
 func generateForkEvidence(t *testing.T, data disk.FS, commit chain.Commit) {
 	require.NoError(t, data.MakeDirectory(fork.Directory))
 	require.NoError(t, disk.ReplaceFile(data, fmt.Sprintf("%s/%020d.resolved", fork.Directory, commit.Header.Height-1), nil))
-	log, err := fork.Open(data)
+	log, err := fork.Open(data, chain.Incarnation{})
 	require.NoError(t, err)
 	header := *commit.Header
 	header.TimeMs++

@@ -90,7 +90,7 @@ func checkRollbackData(t *testing.T, genesis *chain.Genesis, dataDirectory strin
 	require.True(t, log.IsRestored())
 	require.EqualValues(t, abstainedRoundCount, log.CountAbstainedRounds(abstainedHeight))
 
-	forks, err := fork.Open(data)
+	forks, err := fork.Open(data, chain.Incarnation{})
 	require.NoError(t, err)
 	require.Equal(t, receipt.Commit.Header.ComputeHash(), forks.GetSummary().BlockHashes[0])
 	require.False(t, forks.NeedsEvidence(receipt.Commit.Header.Height-1))

@@ -78,13 +78,13 @@ export function readEpochChange(reader: Reader): { commit: Commit; epoch: Epoch 
 }
 
 /** Checks that more than two thirds of epoch's stake precommitted the header. */
-export function verifyCertificate({ header, certificate }: Commit, epoch: Epoch): void {
+export function verifyCertificate({ header, certificate }: Commit, epoch: Epoch, incarnationId: Buffer): void {
   const isForHeader =
     certificate.step === STEP_PRECOMMIT &&
     certificate.height === header.height &&
     certificate.blockHash.equals(header.hash);
   requireProof(isForHeader, `certificate does not hold precommits for block ${header.height}`);
-  const message = Buffer.concat([encodeTag("vote"), header.chainId, certificate.encodedBallot]);
+  const message = Buffer.concat([encodeTag("vote"), incarnationId, certificate.encodedBallot]);
   let signedStake = 0n;
   for (const { validatorIndex, signature } of certificate.votes) {
     const validator = epoch.validators[validatorIndex];

@@ -15,6 +15,7 @@ import { encodeValidator, MAX_DECIMALS, MAX_TOTAL_STAKE, readEpoch, validatePeer
 import { requireFormat } from "./errors.js";
 import { hasSmallOrder } from "./keys.js";
 import { getAccountOwner } from "./operation.js";
+import { readRestarts, type RestartRecord } from "./restart.js";
 import { parseStrictJson, type JsonValue } from "./strict_json.js";
 
 /** The root of trust. */
@@ -23,6 +24,8 @@ export interface Genesis {
   epoch: Epoch;
   timeMs: bigint;
   pipelineDepth: number;
+  /** The restart records after forks, oldest first. */
+  restarts?: RestartRecord[];
 }
 
 const MAX_PIPELINE_DEPTH = 8n;
@@ -184,6 +187,7 @@ export function parseGenesis(text: string): Genesis {
     "issuers",
     "accounts",
     "encryption_keys",
+    "restarts",
   ]);
   const version = Number(genesis.version.readInteger());
   genesis.version.requireValid(
@@ -224,5 +228,6 @@ export function parseGenesis(text: string): Genesis {
     encodeList(firms.map(({ encodedValidator }) => encodedValidator)),
     currencies,
   ]);
-  return { chainId, timeMs, pipelineDepth, epoch: genesis.firms.runCheck(() => decode(encodedEpoch, readEpoch)) };
+  const epoch = genesis.firms.runCheck(() => decode(encodedEpoch, readEpoch));
+  return { chainId, timeMs, pipelineDepth, epoch, restarts: readRestarts(genesis.restarts, chainId) };
 }

@@ -8,6 +8,7 @@ import { computeRoot } from "./merkle.js";
 import { PublishedPayments } from "./published.js";
 import { computeLeaf, encodeReceipt, readReceipt, type Receipt } from "./receipt.js";
 import { parseStrictJson } from "./strict_json.js";
+import { selectIncarnationId, type RestartRecord } from "./restart.js";
 
 const MAX_USUAL_CLOCK_LAG_MS = 5000;
 
@@ -29,6 +30,7 @@ export class Verifier {
   /** Many receipts share a commit, whose signatures dominate the cost. Newest first. */
   #verifiedCommits: { encoded: Buffer; epoch: Epoch }[] = [];
   readonly #genesisTimeMs: bigint;
+  readonly #restarts: RestartRecord[];
   /** The ledger's horizon at the last epoch change. */
   #passedHorizonMs = 0n;
   #latestHeader: Header | undefined;
@@ -36,6 +38,7 @@ export class Verifier {
   constructor(genesis: Genesis) {
     this.#genesisTimeMs = genesis.timeMs;
     this.chainId = genesis.chainId;
+    this.#restarts = genesis.restarts ?? [];
     this.#history = new EpochHistory(genesis.epoch, genesis.pipelineDepth);
   }
 
@@ -93,7 +96,7 @@ export class Verifier {
     requireProof(header.chainId.equals(this.chainId), `block ${header.height} belongs to another chain`);
     const epoch = this.#history.findCertifyingEpoch(header);
     if (!this.#verifiedCommits.some((verified) => verified.epoch === epoch && verified.encoded.equals(encoded))) {
-      verifyCertificate(commit, epoch);
+      verifyCertificate(commit, epoch, selectIncarnationId(this.#restarts, header));
       const verified = { encoded: Buffer.from(encoded), epoch };
       this.#verifiedCommits = [verified, ...this.#verifiedCommits.slice(0, CACHED_HEADER_COUNT - 1)];
     }

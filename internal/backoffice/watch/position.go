@@ -84,6 +84,12 @@ func (w *Watcher) checkBranch(ctx context.Context, position Position) (client.Ha
 		return client.Hash{}, nil
 	}
 	expected := position.BlockHash
+	for _, record := range w.Verifier.GetIncarnation().Restarts {
+		if expected.IsZero() && position.lines == nil && position.getHeight() > record.CommonHeight {
+			return expected, fmt.Errorf("the chain has forked above height %d, so cursor %s needs \"@\" and its "+
+				"line's block_hash", record.CommonHeight, position.formatCursor())
+		}
+	}
 	if position.lines == nil { // A file has its own record of the branch.
 		expected = cmp.Or(expected, w.Printed.findHash(position.getHeight()))
 	}

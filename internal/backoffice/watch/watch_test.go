@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
 )
@@ -218,8 +219,8 @@ func TestPrintedCursorOfAnAbandonedBranchIsRefusedWithoutItsHash(t *testing.T) {
 	}
 }
 
-// Expected: both positions are refused. Another machine has printed them, and neither identifies its branch.
-func TestKnownIssueCursorOfAnotherMachineWithoutItsHashResumesOnAnotherBranch(t *testing.T) {
+// Another machine has printed both positions, and neither identifies its branch.
+func TestCursorWithoutItsHashIsRefusedAboveAFork(t *testing.T) {
 	abandoned := apitest.Start(t, apitest.Options{})
 	kept := apitest.Start(t, apitest.Options{Genesis: abandoned.Genesis})
 	block := abandoned.CommitBlock(abandoned.SignBatch(1, client.NewTransfer(otherAccount, mainAccount, 3, "EUR")))
@@ -229,8 +230,18 @@ func TestKnownIssueCursorOfAnotherMachineWithoutItsHashResumesOnAnotherBranch(t 
 	for _, cursor := range []client.Cursor{{Height: height}, {Height: height, Side: client.SideCredit}} {
 		position, err := ParsePosition(cursor.String())
 		require.NoError(t, err)
-		_, err = newWatcher(t, kept).checkBranch(t.Context(), position)
-		require.NoError(t, err, "the bug is fixed; require a refusal of %s", cursor)
+		genesis := *kept.Genesis
+		genesis.Restarts = []*chain.RestartRecord{{
+			Previous: kept.ChainID, CommonHeight: height - 1,
+			KeptBlocks: []chain.KeptBlock{{Height: height, Hash: other.Certificate.BlockHash}},
+		}}
+		watcher := newWatcher(t, kept)
+		watcher.Verifier, err = client.NewVerifier(&genesis)
+		require.NoError(t, err)
+		require.NoError(t, watcher.Verifier.VerifyReceipt(other.BuildReceipt(0)))
+		require.ErrorContains(t, watcher.Verifier.VerifyReceipt(block.BuildReceipt(0)), "invalid signature")
+		_, err = watcher.checkBranch(t.Context(), position)
+		require.ErrorContains(t, err, "block_hash")
 	}
 }
 

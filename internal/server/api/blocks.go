@@ -55,9 +55,6 @@ func (s *Server) readCommit(height uint64) (*chain.Header, []byte, *apiv1.Refusa
 func (b *Backend) checkBranchConfirmed(height uint64) *apiv1.Refusal {
 	status := b.GetStatus()
 	base, _ := b.Store.GetRange()
-	if height >= base && status.UnlinkedRanges.ContainsHeight(height) {
-		return newRefusal(codeNotReady, "this validator cannot link its block %d to the kept branch of a resolved fork", height)
-	}
 	if height < base || height > status.UnconfirmedHeight {
 		return nil
 	}

@@ -24,10 +24,6 @@ func TestUnconfirmedBlockIsRefused(t *testing.T) {
 		_, err := service.GetBlock(t.Context(), request)
 		requireRefusal(t, err, apiv1.RefusalCode_REFUSAL_CODE_NOT_READY, true)
 		validator.UnconfirmedHeight.Store(height - 1)
-		validator.UnlinkedHeight.Store(height)
-		_, err = service.GetBlock(t.Context(), request)
-		requireRefusal(t, err, apiv1.RefusalCode_REFUSAL_CODE_NOT_READY, true)
-		validator.UnlinkedHeight.Store(height - 1)
 		_, err = service.GetBlock(t.Context(), request)
 		require.NoError(t, err)
 	}

@@ -38,7 +38,7 @@ type Config struct {
 	ResolvedForks []ResolvedFork `toml:"resolved_forks,omitempty"`
 }
 
-// ResolvedFork is an entry that "wickerline resolve-fork" writes. wire.Resolution documents the fields.
+// ResolvedFork is an entry that release 0.3.0 has written. wire.Resolution documents the fields.
 type ResolvedFork struct {
 	Height        uint64     `toml:"height"`
 	BlockHash     chain.Hash `toml:"block_hash"`

@@ -69,6 +69,15 @@ func loadWithoutGenesis(directory string) (*Home, error) {
 		ConsensusKeys: keys}, nil
 }
 
+// GetIncarnationID returns the ID to which the signing log and signer sessions belong. A signer's home has no Genesis,
+// and holds that ID in ChainID.
+func (h *Home) GetIncarnationID() chain.Hash {
+	if h.Genesis == nil {
+		return h.ChainID
+	}
+	return h.Genesis.GetIncarnation(h.ChainID).GetID()
+}
+
 func (h *Home) getGenesisPath() string { return ResolvePath(h.Directory, h.Config.GenesisFile) }
 
 func (h *Home) loadGenesis() (err error) {

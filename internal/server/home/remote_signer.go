@@ -49,7 +49,7 @@ func (h *Home) UseSigningLog(options signer.Options, use func(*signer.Signer) er
 	} else if options.Watermark != nil {
 		defer func() { err = errors.Join(err, options.Watermark.Close()) }()
 	}
-	log, err := signer.Open(directory, h.ChainID, options)
+	log, err := signer.Open(directory, h.GetIncarnationID(), options)
 	if err != nil {
 		return fmt.Errorf("open signing log: %w", err)
 	}

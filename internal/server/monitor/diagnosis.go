@@ -82,16 +82,10 @@ func (r *Report) isBehind() bool {
 // diagnose returns the findings, critical ones first.
 func (r *Report) diagnose() []Finding {
 	findings := findingList{}
-	if r.Fork != nil && r.Fork.IsAbandoned {
-		findings.add(SeverityCritical, "fork", "This validator has stopped because %s. Stop it, rename its data "+
-			"directory, and start it with an empty one. Its firm's books need the runbook for forks.", r.Fork)
-		return findings
-	}
-	if r.Fork != nil && r.Fork.IsBranchUnknown {
-		findings.add(SeverityCritical, "fork", "This validator has stopped because %s. Its last block is %s, at "+
-			"height %d. Keep its data, which may be the only copy of the kept state or of an archive's blocks. If "+
-			"this lasts, follow \"Unknown branch\" in the runbook for forks.", r.Fork, r.Fork.TipBlock, r.Fork.TipHeight)
-		return findings
+	if r.HasIncarnationMismatch {
+		findings.add(SeverityWarning, "other_incarnation", "A peer's genesis file has other restart records, or "+
+			"defines another chain, so its connection is refused. If the members have restarted the chain after a "+
+			"fork, the node without their record needs \"wickerline fork apply\"; see the runbook for forks.")
 	}
 	if r.Fork != nil { // Every other finding would be its consequence.
 		findings.add(SeverityCritical, "fork",

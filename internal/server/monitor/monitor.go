@@ -53,6 +53,8 @@ type Sources struct {
 	GetPeerVersion       func(name string) transport.Version
 	ListQuotaStatuses    func() []quota.Status
 	GetResourceState     func() ResourceState
+	// HasIncarnationMismatch, if not nil, is transport.Mesh.HasIncarnationMismatch.
+	HasIncarnationMismatch func() bool
 	// GetBlockLogBytes must not block.
 	GetBlockLogBytes func() int64
 	// GetGovernance returns the committed state and its height.

@@ -34,6 +34,8 @@ type Report struct {
 	Roles
 	// IsRemoved means that this validator has committed its own removal from the validator set, and no readmission.
 	IsRemoved bool `json:"removed,omitempty"`
+	// HasIncarnationMismatch means that a recent handshake named another chain or other restart records.
+	HasIncarnationMismatch bool `json:"has_incarnation_mismatch,omitempty"`
 	// Fork, if present, has stopped the validator.
 	Fork *fork.Summary `json:"fork,omitempty"`
 
@@ -142,7 +144,8 @@ func (m *Monitor) buildReport(status replica.Status) *Report {
 	counters := m.sources.GetTransportCounters()
 	r := &Report{
 		Version: reportVersion, Name: status.Name, ChainID: m.sources.ChainID,
-		Ready: status.Ready, Signing: status.Signing, SigningDetail: status.SigningDetail, Fork: status.Fork,
+		HasIncarnationMismatch: m.sources.HasIncarnationMismatch != nil && m.sources.HasIncarnationMismatch(),
+		Ready:                  status.Ready, Signing: status.Signing, SigningDetail: status.SigningDetail, Fork: status.Fork,
 		IsCutOff: status.IsCutOff, SigningDelayMs: status.SigningDelay.Milliseconds(), IsRemoved: status.IsRemoved,
 		Roles: Roles{
 			IsObserver: status.IsObserver, Staleness: status.Staleness, ObserverCount: status.ObserverCount,

@@ -35,7 +35,8 @@ func (n *node) openKeys(ctx context.Context) error {
 	marker := monitor.StandbyMarker{AdminAddress: n.home.Config.Admin.ListenAddress}
 	defer marker.SetStandby(false)
 	n.remoteSigner, err = remotesigner.Connect(ctx, remotesigner.ClientConfig{
-		ChainID: n.home.ChainID, Address: config.Address, TLSKey: tlsKey, SignerKey: config.TLSKey, Logger: n.log,
+		ChainID: n.home.GetIncarnationID(),
+		Address: config.Address, TLSKey: tlsKey, SignerKey: config.TLSKey, Logger: n.log,
 		IsDiskHung: n.isBlockedByDisk, OnAttempt: marker.SetStandby,
 	})
 	if err == nil {

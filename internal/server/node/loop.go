@@ -11,7 +11,6 @@ import (
 	"github.com/wickerline/wickerline/internal/server/inbox"
 	"github.com/wickerline/wickerline/internal/validator/readbarrier"
 	"github.com/wickerline/wickerline/internal/validator/replica"
-	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
 const (
@@ -170,10 +169,6 @@ func (l *loop) handleRefusalFrame(peer string, frame []byte) {
 		replica.NewRefusalHandler(l.replica).HandleFrame(peer, frame)
 		return true
 	})
-}
-
-func (l *loop) listResolutions() []wire.Resolution {
-	return callOnLoop(l, nil, func() []wire.Resolution { return replica.NewRefusalHandler(l.replica).ListResolutions() })
 }
 
 func (l *loop) reserveStop(isActive bool) {

@@ -100,11 +100,11 @@ func runValidator(
 	bootNonce := rand.Uint64()
 	if n.mesh, err = transport.Listen(transport.Config{
 		ListenAddress: validatorHome.Config.GetPeerListenAddress(),
-		ChainID:       validatorHome.ChainID, Name: validatorHome.Config.Name,
+		ChainID:       validatorHome.ChainID, Restarts: validatorHome.Genesis.Restarts, Name: validatorHome.Config.Name,
 		Keys: n.credentialKeys, BootNonce: bootNonce, Logger: log, Handler: peerHandler{n.loop, n.repair},
 		PeerAddresses: validatorHome.Config.Peer.Addresses, APIAddresses: apiAddresses,
 		OnlySite: validatorHome.Config.GetObserverSite(), OnRejectedChange: n.loop.handleRejectedChange,
-		ListResolutions: n.loop.listResolutions, OnRefusalFrame: n.loop.handleRefusalFrame,
+		OnRefusalFrame: n.loop.handleRefusalFrame,
 	}); err != nil {
 		return fmt.Errorf("peer.listen_address: %w", err)
 	}
@@ -219,8 +219,9 @@ func (n *node) serve(ctx context.Context) error {
 		GetTransportCounters: n.mesh.GetCounters, GetGovernance: ledger.GetGovernance, ListAccounts: ledger.ListAccounts,
 		GetPeerVersion: n.mesh.GetPeerVersion, ListQuotaStatuses: ledger.ListQuotaStatuses,
 		GetResourceState: n.getResourceState, GetBlockLogBytes: n.loop.replica.GetStore().GetSize,
-		ReserveStop:    n.loop.reserveStop,
-		ExportSnapshot: func(output io.Writer) error { return n.exportSnapshot(ctx, output) },
+		ReserveStop:            n.loop.reserveStop,
+		HasIncarnationMismatch: n.mesh.HasIncarnationMismatch,
+		ExportSnapshot:         func(output io.Writer) error { return n.exportSnapshot(ctx, output) },
 	})
 	admin := n.monitor.NewServer(connlimit.GetBudget().AdminConnections, n.log)
 	defer admin.Close()

@@ -23,7 +23,7 @@ func (n *node) openPruneHooks(directory disk.FS) (hooks commitlog.PruneHooks, er
 		Firm: config.Name, BudgetBytes: config.Storage.HistoryBytes, Logger: n.log,
 		IsUnconfirmed: func(height uint64) bool {
 			status := n.loop.getStatus()
-			return height <= status.UnconfirmedHeight || status.UnlinkedRanges.ContainsHeight(height)
+			return height <= status.UnconfirmedHeight
 		},
 	})
 	hooks.SaveBlocks = func(blockLog *store.Store, belowHeight uint64) uint64 {

@@ -29,7 +29,7 @@ const (
 // Config is the content of signer.toml.
 type Config struct {
 	Version       int               `toml:"version"`
-	ChainID       chain.Hash        `toml:"chain_id"`
+	ChainID       chain.Hash        `toml:"chain_id" comment:"After a fork, the ID of the incarnation."`
 	ListenAddress string            `toml:"listen_address" comment:"The validator connects here, with mutual TLS."`
 	ValidatorKeys []chain.PublicKey `toml:"validator_tls_keys" comment:"The public keys that may connect."`
 	ConsensusKeys []string          `toml:"consensus_keys" comment:"Key files or PKCS#11 URIs: current and staged."`

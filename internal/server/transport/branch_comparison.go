@@ -18,7 +18,7 @@ import (
 // with a height, and a frame. The refused end has authenticated it, and passes the frame on. It answers a height above 0
 // with its commit there, or at the last height at which both branches have one epoch.
 //
-// The refused end is not authenticated. It gets the resolutions, and a commit only in return for a valid conflicting one.
+// The refused end is not authenticated. It gets a commit only in return for a valid conflicting one.
 const (
 	// branchComparisonsPerSecond and branchComparisonBurst bound the comparisons that read blocks, in each role.
 	branchComparisonsPerSecond = 2
@@ -107,15 +107,11 @@ func (c branchComparison) requestCommit(height uint64, messages ...wire.Message)
 // compareBranches runs at the refusing end. Both ends have the epochs through commonNumber. A failure only postpones the
 // comparison to the next handshake.
 func (c branchComparison) compareBranches(commonNumber uint64) {
-	var announcement []wire.Message
-	if c.mesh.config.ListResolutions != nil {
-		announcement = append(announcement, &wire.Resolutions{List: c.mesh.config.ListResolutions()})
-	}
 	var height uint64
 	if c.exchange.requestedComparisons.Allow() {
 		height = c.exchange.findComparisonHeight(commonNumber)
 	}
-	remote, err := c.requestCommit(height, announcement...)
+	remote, err := c.requestCommit(height)
 	if err != nil || remote == nil {
 		return
 	}

@@ -11,14 +11,13 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
-var testResolution = wire.Resolution{Height: 37, BlockHash: chain.Hash{37}, ThroughHeight: 300}
+const testForkHeight = 37
 
-// comparingNode announces testResolution, and records the results of its comparisons.
+// comparingNode records the results of its comparisons.
 type comparingNode struct {
 	*testNode
-	mutex             sync.Mutex
-	conflictHeights   []uint64
-	announcementCount int
+	mutex           sync.Mutex
+	conflictHeights []uint64
 }
 
 func startComparingNode(t *testing.T, name string) *comparingNode {
@@ -26,18 +25,12 @@ func startComparingNode(t *testing.T, name string) *comparingNode {
 	recordMessage := func(message wire.Message) {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
-		switch message := message.(type) {
-		case *wire.ConflictingCommit:
+		if message, isCommit := message.(*wire.ConflictingCommit); isCommit {
 			n.conflictHeights = append(n.conflictHeights, message.Header.Height)
-		case *wire.Resolutions:
-			if slices.Equal(message.List, []wire.Resolution{testResolution}) {
-				n.announcementCount++
-			}
 		}
 	}
 	n.testNode = startConfiguredNode(t, Config{
 		ListenAddress: "127.0.0.1:0", ChainID: testChainID, Name: name, Keys: convertKeys(chain.GeneratePrivateKey()),
-		ListResolutions:  func() []wire.Resolution { return []wire.Resolution{testResolution} },
 		OnRejectedChange: func(commit chain.Commit) { recordMessage(&wire.ConflictingCommit{Commit: commit}) },
 		OnRefusalFrame: func(_ string, data []byte) {
 			frame, _ := wire.DecodeFrame(data)
@@ -49,10 +42,10 @@ func startComparingNode(t *testing.T, name string) *comparingNode {
 	return n
 }
 
-func (n *comparingNode) getResults() (conflictHeights []uint64, announcementCount int) {
+func (n *comparingNode) listConflictHeights() []uint64 {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return slices.Clone(n.conflictHeights), n.announcementCount
+	return slices.Clone(n.conflictHeights)
 }
 
 // connectBranches lets refused dial refusing, which does not know its key.
@@ -83,15 +76,13 @@ func TestBothEndsOfARefusedHandshakeGetTheFirstDifferingBlock(t *testing.T) {
 				return c
 			}
 			refusing, refused := startComparingNode(t, "refusing"), startComparingNode(t, "refused")
-			connectBranches(refusing, refused, buildBranch(test.refusing, 0), buildBranch(test.refused, testResolution.Height))
+			connectBranches(refusing, refused, buildBranch(test.refusing, 0), buildBranch(test.refused, testForkHeight))
 			for _, n := range []*comparingNode{refusing, refused} {
 				waitUntil(t, "the first differing block has arrived", func() bool {
-					conflictHeights, _ := n.getResults()
-					return slices.Contains(conflictHeights, testResolution.Height)
+					conflictHeights := n.listConflictHeights()
+					return slices.Contains(conflictHeights, testForkHeight)
 				})
 			}
-			_, announcementCount := refused.getResults()
-			require.NotZero(t, announcementCount)
 		})
 	}
 }
@@ -100,7 +91,7 @@ func TestRefusedEndGetsNoCommitWithoutAValidConflictingOne(t *testing.T) {
 	for name, alterBranch := range map[string]func(*testChain){
 		"same branch": func(*testChain) {},
 		"other signer": func(c *testChain) {
-			c.forkHeight = testResolution.Height
+			c.forkHeight = testForkHeight
 			c.genesis.Firms[0].Name = "forger"
 		},
 	} {
@@ -111,12 +102,13 @@ func TestRefusedEndGetsNoCommitWithoutAValidConflictingOne(t *testing.T) {
 			refusedBranch.height = 200
 			alterBranch(refusedBranch)
 			connectBranches(refusing, refused, refusingBranch, refusedBranch)
+			limiter := refused.exchange.Load().answeredComparisons
+			limiter.SetLimit(1e-9) // Without a refill, the tokens count the comparisons.
 			waitUntil(t, "three comparisons have started", func() bool {
-				_, announcementCount := refused.getResults()
-				return announcementCount >= 3
+				return limiter.Tokens() < branchComparisonBurst-2.5
 			})
 			for _, n := range []*comparingNode{refusing, refused} {
-				conflictHeights, _ := n.getResults()
+				conflictHeights := n.listConflictHeights()
 				require.Empty(t, conflictHeights)
 			}
 		})

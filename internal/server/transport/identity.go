@@ -11,6 +11,7 @@ import (
 	"math/big"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/apiaddress"
@@ -32,10 +33,10 @@ const (
 // each consensus key signs it. A validator thus proves its current and its staged key on one
 // connection, which stays valid across the rotation and suits peers on either side of it.
 type identity struct {
-	chainID   chain.Hash
-	name      string
-	bootNonce uint64
-	proofs    []keyProof
+	incarnationID chain.Hash
+	name          string
+	bootNonce     uint64
+	proofs        []keyProof
 	// apiAddresses travel in an extension of the certificate, which release 0.1.0 ignores.
 	apiAddresses []*chain.APIAddress
 	// listenAddress is the locality of the certificate's subject, if the keys are in a remote signer.
@@ -54,7 +55,7 @@ func (p keyProof) EncodeTo(w *codec.Writer) {
 
 func (i *identity) encodeClaims(w *codec.Writer) {
 	w.PutUint8(wireVersion)
-	i.chainID.EncodeTo(w)
+	i.incarnationID.EncodeTo(w)
 	w.PutString8(i.name)
 	w.PutUint64(i.bootNonce)
 }
@@ -66,7 +67,7 @@ func (i *identity) EncodeTo(w *codec.Writer) {
 
 func readIdentity(r *codec.Reader) *identity {
 	r.ReadVersion("peer wire", wireVersion)
-	i := &identity{chainID: chain.ReadHash(r), name: r.ReadString8(), bootNonce: r.ReadUint64()}
+	i := &identity{incarnationID: chain.ReadHash(r), name: r.ReadString8(), bootNonce: r.ReadUint64()}
 	i.proofs = codec.ReadList(r, len(chain.PublicKey{})+len(chain.Signature{}), func(r *codec.Reader) keyProof {
 		return keyProof{chain.ReadPublicKey(r), chain.ReadSignature(r)}
 	})
@@ -118,9 +119,10 @@ func (m *Mesh) authenticate(certificate *x509.Certificate) (*peer, *identity, er
 	if err != nil {
 		return nil, nil, err
 	}
-	if remote.chainID != m.config.ChainID {
-		return nil, nil,
-			fmt.Errorf("peer %.32q is on chain %s; expected chain %s", remote.name, remote.chainID, m.config.ChainID)
+	if expectedID := m.config.getIncarnationID(); remote.incarnationID != expectedID {
+		m.incarnationMismatchAt.Store(new(time.Now()))
+		return nil, nil, fmt.Errorf("peer %.32q is on chain %s; expected chain %s; the genesis files or their "+
+			"restart records differ", remote.name, remote.incarnationID, expectedID)
 	}
 	p := m.findPeer(remote.name)
 	if p == nil || !p.getRecord().admits(remote) {
@@ -142,4 +144,15 @@ func (i *identity) verifyProofs(tlsKey ed25519.PublicKey) error {
 		}
 	}
 	return nil
+}
+
+func (c *Config) getIncarnationID() chain.Hash {
+	return chain.Incarnation{ChainID: c.ChainID, Restarts: c.Restarts}.GetID()
+}
+
+// HasIncarnationMismatch reports whether a handshake of the last minute named another incarnation. The remote end of
+// such a handshake is not authenticated.
+func (m *Mesh) HasIncarnationMismatch() bool {
+	mismatchAt := m.incarnationMismatchAt.Load()
+	return mismatchAt != nil && time.Since(*mismatchAt) < time.Minute
 }

@@ -44,7 +44,8 @@ func (m *Mesh) createIdentity(bootNonce uint64) (*localIdentity, error) {
 		return nil, err
 	}
 	local := &localIdentity{identity: identity{
-		chainID: config.ChainID, name: config.Name, bootNonce: bootNonce, apiAddresses: slices.Clone(config.APIAddresses),
+		incarnationID: config.getIncarnationID(), name: config.Name, bootNonce: bootNonce,
+		apiAddresses: slices.Clone(config.APIAddresses),
 	}}
 	if config.getRemoteKey() != nil {
 		local.listenAddress = m.GetAddress()
@@ -57,7 +58,7 @@ func (m *Mesh) createIdentity(bootNonce uint64) (*localIdentity, error) {
 		apiAddresses := local.apiAddresses
 		var err error
 		if attempt.Err == nil && config.getRemoteKey() != nil {
-			apiAddresses, err = local.addAPIAddress(key)
+			apiAddresses, err = local.addAPIAddress(config.ChainID, key)
 		}
 		if failure := errors.Join(attempt.Err, err); failure != nil {
 			failures = errors.Join(failures, fmt.Errorf("sign the peer identity with key %s: %w", proof.key, failure))
@@ -74,13 +75,13 @@ func (m *Mesh) createIdentity(bootNonce uint64) (*localIdentity, error) {
 }
 
 // addAPIAddress returns the published records, with one for key if that was unavailable when the others were signed.
-func (l *localIdentity) addAPIAddress(key chain.SigningKey) ([]*chain.APIAddress, error) {
+func (l *localIdentity) addAPIAddress(chainID chain.Hash, key chain.SigningKey) ([]*chain.APIAddress, error) {
 	records := l.apiAddresses
 	hasKey := func(record *chain.APIAddress) bool { return record.Key == key.GetPublicKey() }
 	if len(records) == 0 || slices.ContainsFunc(records, hasKey) {
 		return records, nil
 	}
-	record, err := chain.SignAPIAddress(l.chainID, l.name, records[0].URL, time.Now().UnixMilli(), key)
+	record, err := chain.SignAPIAddress(chainID, l.name, records[0].URL, time.Now().UnixMilli(), key)
 	return append(records, record), err
 }
 

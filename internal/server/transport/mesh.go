@@ -19,7 +19,6 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/server/connlimit"
-	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
 // Lane selects the connection that carries a frame, so that votes never queue behind bulk data.
@@ -51,7 +50,9 @@ type Handler interface {
 type Config struct {
 	ListenAddress string
 	ChainID       chain.Hash
-	Name          string
+	// Restarts are the restart records of the genesis file. A peer must have the same ones.
+	Restarts []*chain.RestartRecord
+	Name     string
 	// Keys are the consensus keys, current and staged. A peer admits the validator if it knows any.
 	Keys []crypto.Signer
 	// BootNonce is random per process. It tells a restart from a reconnection. See also maintainIdentity.
@@ -67,8 +68,6 @@ type Config struct {
 	// OnRejectedChange, if not nil, takes the commit of an epoch change that an unknown dialer has sent, and that does
 	// not continue the local chain, and that dialer's other conflicting commits. They may be invalid.
 	OnRejectedChange func(chain.Commit)
-	// ListResolutions, if not nil, returns the resolutions to announce to a remote end whose key is unknown.
-	ListResolutions func() []wire.Resolution
 	// OnRefusalFrame, if not nil, takes a frame from an authenticated validator that does not know the local keys.
 	OnRefusalFrame func(peer string, frame []byte)
 	// dialInNamespace, if set, replaces dialer.DialContext, so that one process can hold meshes in several sites.
@@ -109,6 +108,9 @@ type counters struct {
 
 // Mesh maintains a session with every peer. It is safe for concurrent use.
 type Mesh struct {
+	// incarnationMismatchAt is the time of the last handshake that named another incarnation, or nil.
+	incarnationMismatchAt atomic.Pointer[time.Time]
+
 	config      Config
 	local       atomic.Pointer[localIdentity]
 	listener    net.Listener

@@ -19,7 +19,7 @@ type BlockLog interface {
 // admission, or the key rotation, of every firm that still runs learns its peers from them. They select peers only:
 // consensus takes its epochs from blocks and snapshots. It is not safe for concurrent use.
 type ProvenEpochs struct {
-	chainID       chain.Hash
+	incarnation   chain.Incarnation
 	genesisEpoch  *chain.Epoch
 	pipelineDepth int
 	blockLog      BlockLog
@@ -33,7 +33,7 @@ func NewProvenEpochs(
 ) (*ProvenEpochs, error) {
 	genesisEpoch, err := genesis.BuildEpoch()
 	return &ProvenEpochs{
-		chainID: chainID, genesisEpoch: genesisEpoch, pipelineDepth: genesis.PipelineDepth,
+		incarnation: genesis.GetIncarnation(chainID), genesisEpoch: genesisEpoch, pipelineDepth: genesis.PipelineDepth,
 		blockLog: blockLog, verifier: verifier,
 	}, err
 }
@@ -42,7 +42,7 @@ func NewProvenEpochs(
 // can be announced at a stored height.
 func (e *ProvenEpochs) buildHistory() *chain.EpochHistory {
 	storedHeight := e.blockLog.GetEpochHeight()
-	history := chain.NewEpochHistory(e.chainID, e.genesisEpoch)
+	history := chain.NewEpochHistory(e.incarnation, e.genesisEpoch)
 	history.SetPipelineDepth(e.pipelineDepth)
 	for _, change := range e.blockLog.ListEpochChanges(0) {
 		history.AppendTrusted(change.Epoch)
@@ -75,7 +75,7 @@ func (e *ProvenEpochs) AddChange(change chain.EpochChange) error {
 
 // verifyCommit checks commit against the local epoch of its height. It may be of another branch.
 func (e *ProvenEpochs) verifyCommit(commit chain.Commit) error {
-	return commit.Verify(e.chainID, e.buildHistory().GetAt(commit.Header.Height), e.verifier)
+	return commit.Verify(e.incarnation, e.buildHistory().GetAt(commit.Header.Height), e.verifier)
 }
 
 // findLastAdmission returns the number of the last epoch that gives a key of remote to its firm.

@@ -65,7 +65,7 @@ func TestKnownIssueValidatorsThatKnowNoKeyOfEachOtherCompareNoBranches(t *testin
 	nodes := []*comparingNode{startComparingNode(t, "first"), startComparingNode(t, "second")}
 	for index, node := range nodes {
 		branch := newTestChain(t)
-		branch.forkHeight = uint64(index) * testResolution.Height
+		branch.forkHeight = uint64(index) * testForkHeight
 		branch.addEpoch(100, node.describe())
 		branch.height = 200
 		branch.attachNode(node.testNode)
@@ -74,7 +74,7 @@ func TestKnownIssueValidatorsThatKnowNoKeyOfEachOtherCompareNoBranches(t *testin
 		dialUnknownListener(t, node.testNode, nodes[1-index].testNode)
 	}
 	for _, node := range nodes {
-		conflictHeights, _ := node.getResults()
+		conflictHeights := node.listConflictHeights()
 		require.Empty(t, conflictHeights)
 	}
 }

@@ -62,7 +62,8 @@ func Create(fs disk.FS) error {
 
 // Open replays the log and makes it durable. A torn tail is cut. A missing or damaged log is replaced
 // by one that is durably marked lost and keeps the records before the damage. A log that is a copy, or
-// is older than the watermark, is marked lost too. An unreadable log is retained; see LossRecovery.
+// is older than the watermark, is marked lost too. An unreadable log is retained; see LossRecovery. chainID is the ID
+// of the incarnation, which every signature covers.
 func Open(fs disk.FS, chainID chain.Hash, options Options) (*Signer, error) {
 	options.CompactionBytes = cmp.Or(options.CompactionBytes, defaultCompactionBytes)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
@@ -97,7 +98,8 @@ func Open(fs disk.FS, chainID chain.Hash, options Options) (*Signer, error) {
 		return nil, fmt.Errorf("read retained signing log: %w", err)
 	}
 	if logged := s.contents.chainID; !logged.IsZero() && logged != chainID {
-		return nil, fmt.Errorf("signing log %s belongs to chain %s; expected chain %s", LogPath, logged, chainID)
+		return nil, fmt.Errorf("signing log %s belongs to chain %s; expected chain %s; after a fork, run "+
+			`"wickerline fork apply"`, LogPath, logged, chainID)
 	}
 	if err := s.detectRollback(chainID); err != nil {
 		return nil, err

@@ -69,7 +69,8 @@ func (b StoredBlock) Verify(
 	case epoch == nil:
 		return nil, fmt.Errorf("no epoch is known for block %d", header.Height)
 	}
-	return header, block.GetCommit().Verify(chainID, epoch, verifier)
+	incarnation := chain.Incarnation{ChainID: chainID, Restarts: epochs.GetIncarnation().Restarts}
+	return header, block.GetCommit().Verify(incarnation, epoch, verifier)
 }
 
 // BuildEpochHistory returns the epoch of genesis and the stored ones that follow it.
@@ -78,7 +79,7 @@ func (s *Store) BuildEpochHistory(genesis *chain.Genesis) (*chain.EpochHistory, 
 	if err != nil {
 		return nil, err
 	}
-	epochs := chain.NewEpochHistory(s.chainID, genesisEpoch)
+	epochs := chain.NewEpochHistory(genesis.GetIncarnation(s.chainID), genesisEpoch)
 	for _, change := range s.ListEpochChanges(0) {
 		epochs.AppendTrusted(change.Epoch)
 	}

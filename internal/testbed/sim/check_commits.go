@@ -238,7 +238,8 @@ func (m *machine) getSigningDisk() *disk.Memory {
 
 // openSyncedSigningLog returns what a power loss would leave of that log.
 func (m *machine) openSyncedSigningLog() *signer.Signer {
-	log, err := signer.Open(buildCrashImage(m.getSigningDisk()), m.cluster.chainID, signer.Options{Salt: 1})
+	incarnationID := m.genesis.GetIncarnation(m.cluster.chainID).GetID()
+	log, err := signer.Open(buildCrashImage(m.getSigningDisk()), incarnationID, signer.Options{Salt: 1})
 	m.cluster.checkSetup(err)
 	return log
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/validator/component"
-	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -105,29 +104,6 @@ func TestObserverReportsAForkBelowItsSnapshot(t *testing.T) {
 	s.startAfterSnapshot(observer)
 	s.runDespiteViolations(20 * time.Second)
 	s.requireFirstDifference(observer, observer, s.machines[0])
-}
-
-func TestObserverOnAnAbandonedBranchStopsAlthoughItsPeersHavePrunedTheFork(t *testing.T) {
-	t.Parallel()
-	s, observer := buildObserverFork(t)
-	observer.start()
-	resolution, height := s.findFirstDifference(observer, s.machines[0]), observer.getHeight()
-	s.killAll()
-	for _, m := range s.machines[:4] {
-		require.NoError(t, fork.Resolve(m.disk, resolution))
-		m.start()
-		s.pruneAboveFork(m, height+1)
-	}
-	observer.start()
-	s.runDespiteViolations(time.Minute)
-	status := observer.process.replica.GetStatus()
-	require.True(t, status.Fork != nil && status.Fork.IsAbandoned && !status.Ready)
-
-	observer.kill()
-	observer.wipeDisk()
-	observer.start()
-	s.runDespiteViolations(time.Minute)
-	require.True(t, observer.isReady())
 }
 
 // Protocol 1 finds the fork by a downloaded block, whose certificate has votes of the rolled-back keys.

@@ -60,7 +60,7 @@ func (s scenario) requireStoppedByFork(m *machine) {
 	require.NotNil(s.t, status.Fork, m.name)
 	require.False(s.t, status.Ready || status.Signing)
 	require.NoError(s.t, m.exitError)
-	log, err := fork.Open(m.buildCrashImage())
+	log, err := fork.Open(m.buildCrashImage(), m.genesis.GetIncarnation(s.chainID))
 	require.NoError(s.t, err)
 	require.Equal(s.t, status.Fork.BlockHashes, log.GetSummary().BlockHashes)
 

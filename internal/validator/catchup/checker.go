@@ -33,7 +33,7 @@ func (b *CheckedBlock) checkBlock(env *component.Environment, state *ledger.Ledg
 		b.err = fmt.Errorf("block has height %d", b.Block.Header.Height)
 	default:
 		commit := chain.Commit{Header: b.Block.Header, Certificate: certificate}
-		b.Commit, b.err = chain.VerifyCommit(env.ChainID, b.epoch, commit, env.Verifier)
+		b.Commit, b.err = chain.VerifyCommit(env.GetIncarnation(), b.epoch, commit, env.Verifier)
 		for _, batch := range b.Block.Batches {
 			state.PrepareBatch(batch)
 		}

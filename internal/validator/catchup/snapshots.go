@@ -38,8 +38,6 @@ type SnapshotConfig struct {
 	BlockLog *store.Store
 	Ledger   *ledger.Ledger
 	Logger   *slog.Logger
-	// BranchPolicy excludes the snapshots of an abandoned branch.
-	BranchPolicy statesync.BranchPolicy
 	// IsLedgerMissing means that the replay has ended at a pruned, skipped or damaged block.
 	IsLedgerMissing bool
 	// IsArchive forbids a snapshot that only saves time.
@@ -88,7 +86,6 @@ func NewSnapshots(env *component.Environment, table *peers.Table, config Snapsho
 	syncer, err := statesync.NewSyncer(statesync.Config{
 		Genesis: config.Genesis, ChainID: env.ChainID, StoredChanges: config.BlockLog.ListEpochChanges(0),
 		Ledger: config.Ledger, Verifier: env.Verifier, Logger: config.Logger, Send: env.SendControl,
-		BranchPolicy: config.BranchPolicy,
 		RunAsync: func(job func() func()) {
 			env.RunAsync(func() func(component.View) {
 				completion := job()

@@ -96,15 +96,6 @@ func findPruningHeight(blockLog *store.Store, oldestTimeMs, retentionStartMs, no
 	return findFirstBlockSince(blockLog, min(oldestTimeMs, retentionStartMs), maxHeight)
 }
 
-// HasOnlyExpiredBlocks reports whether the block log is empty, or the retention of its last block has ended by the local
-// clock. It is false while the ledger is missing.
-func (l *Log) HasOnlyExpiredBlocks(view component.View) bool {
-	baseHeight, storedHeight := l.Store.GetRange()
-	retentionMs := max(view.Epoch.Parameters.IDRetentionMs+ledger.MaxClockSkewMs, l.options.BlockRetention.Milliseconds())
-	return storedHeight == view.Height &&
-		(baseHeight > storedHeight || !l.options.IsArchive && view.TimeMs < l.env.GetWallMs()-retentionMs)
-}
-
 // ComputeOldestTimeMs returns the time from which blocks are kept: those that may hold the receipt of an ID
 // that state remembers, and those within blockRetention of the last one. Both periods end at wallTimeMs, the local
 // clock, if the last block's time is ahead of it.

@@ -23,6 +23,8 @@ type Environment struct {
 	Name          string
 	ChainID       chain.Hash
 	PipelineDepth uint64
+	// Restarts are the restart records of the genesis file.
+	Restarts []*chain.RestartRecord
 
 	Clock    Clock
 	Verifier chain.Verifier
@@ -42,6 +44,11 @@ type Environment struct {
 	deadline     monotonic.Optional
 	isAdvanceDue bool
 	failure      error
+}
+
+// GetIncarnation returns the incarnation in which votes are signed and verified.
+func (e *Environment) GetIncarnation() chain.Incarnation {
+	return chain.Incarnation{ChainID: e.ChainID, Restarts: e.Restarts}
 }
 
 // ClearDeadline forgets the deadlines so far, and measures how late the earliest is met. Each component names its

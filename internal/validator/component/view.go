@@ -47,11 +47,6 @@ type View struct {
 		GetAt(height uint64) *chain.Epoch
 	}
 
-	// KeptBlocks holds, by height, the block that the resolution of a fork has kept. No other block is valid there.
-	KeptBlocks map[uint64]chain.Hash
-	// HasResolvedFork means that a certificate may be of an abandoned branch.
-	HasResolvedFork bool
-
 	// Fence is the height through which this validator signs nothing in round 0.
 	Fence      uint64
 	IsStopping bool

@@ -60,8 +60,6 @@ type Machine struct {
 	// lock is the prevote quorum behind the last precommit for a block: lockedValue and lockedRound.
 	lock        *chain.Certificate
 	hasProposed bool
-	// deferredCertificates holds the results of DeferCommitCertificate.
-	deferredCertificates []*chain.Certificate
 	// chainedBlock may be precommitted in round 0 while the height is inactive.
 	chainedBlock chain.Hash
 	// firstRound is the round fence. hasAbstained refers to the current round.
@@ -194,7 +192,6 @@ func (m *Machine) HandleTimeout(round int32, step chain.Step) {
 
 // Advance applies every enabled rule and returns the resulting actions.
 func (m *Machine) Advance() []Action {
-	m.restoreDeferredCertificate()
 	for !m.isDecided && m.applyRule() {
 	}
 	actions := m.actions

@@ -84,9 +84,6 @@ func (m *Machine) ListBlockHashes() (hashes []chain.Hash) {
 	if m.commitCertificate != nil {
 		return []chain.Hash{m.commitCertificate.BlockHash}
 	}
-	for _, certificate := range m.deferredCertificates {
-		hashes = append(hashes, certificate.BlockHash)
-	}
 	for round := m.round + 1; round >= m.round-retainedPastRounds; round-- {
 		if proposal := m.GetProposal(round); proposal != nil {
 			hashes = append(hashes, proposal.BlockHash)

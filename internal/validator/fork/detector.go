@@ -1,6 +1,7 @@
 package fork
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
@@ -23,20 +25,8 @@ const (
 type peerState struct {
 	search
 	// isWitness means that the peer has sent valid evidence that does not stop this validator alone: it rests on
-	// retired keys, or this validator may be the one on the abandoned branch.
+	// retired keys.
 	isWitness bool
-	// acceptsResolutions means that the peer implements wire.Resolutions, and resolutions is its latest list.
-	acceptsResolutions bool
-	resolutions        []wire.Resolution
-	// confirmation is the peer's resolution that Resolver.confirmResolution has confirmed, or zero.
-	confirmation wire.Resolution
-	// hasAbandonedBlock means that it has sent a block of a branch that a resolution has left.
-	hasAbandonedBlock bool
-	// abandonment is set, at an observer, if one of resolutions keeps another block than the local one.
-	abandonment *Summary
-	// confirmedEvidence is, at an observer, the evidence whose local block the peer has confirmed.
-	confirmedEvidence *wire.Fork
-	snapshotCheck     snapshotCheck
 }
 
 // Detector finds a fork in three ways: a certified block does not extend the tip; a new connection shows that a
@@ -44,7 +34,13 @@ type peerState struct {
 // or a peer sends evidence. Protocol 1 has no messages for the last two. With each peer on another branch it then
 // searches for the first height at which the branches differ.
 type Detector struct {
-	*Resolver
+	*Log
+	env      *component.Environment
+	blockLog *store.Store
+	peers    map[string]*peerState
+	// refusingPeers holds the validators without a session that have sent a frame with their refusal of one.
+	refusingPeers map[string]*refusingPeer
+
 	nextBroadcast time.Duration
 	// nextGreeting and greetingCount pace RepeatGreeting, and select its peer.
 	nextGreeting  time.Duration
@@ -60,7 +56,10 @@ type Detector struct {
 
 // NewDetector returns a detector that compares peers' blocks with blockLog.
 func NewDetector(env *component.Environment, log *Log, blockLog *store.Store) *Detector {
-	d := &Detector{Resolver: newResolver(env, log, blockLog), anonymous: peers.NewDetachedPeer(env, "unknown dialer")}
+	d := &Detector{
+		Log: log, env: env, blockLog: blockLog, peers: map[string]*peerState{},
+		refusingPeers: map[string]*refusingPeer{}, anonymous: peers.NewDetachedPeer(env, "unknown dialer"),
+	}
 	d.gapConfirmations.confirmed = d.loadConfirmedGaps()
 	d.reportFork()
 	return d
@@ -77,31 +76,9 @@ func (d *Detector) DescribeFork() *Summary {
 	return d.GetSummary()
 }
 
-// DescribeUnconfirmedRemoval returns the fork to report, or nil, at a node whose ledger has removed its firm. Members
-// disconnect a firm that their branch has removed. So the fork is reported while a follower is connected and has not
-// confirmed the ledger's branch. The node is not stopped, since the kept branch may have readmitted the firm.
-func (d *Detector) DescribeUnconfirmedRemoval() *Summary {
-	for _, state := range d.peers {
-		if d.unannouncedHeight > 0 && d.isFollower(state) {
-			return newUnknownBranch(d.unannouncedHeight, d.keptBlocks[d.unannouncedHeight])
-		}
-	}
-	return nil
-}
-
-// RecordConflict takes the tip, and a verified commit of the next height that does not extend it and for which
-// IsResolvedBlock is false.
+// RecordConflict takes the tip, and a verified commit of the next height that does not extend it.
 func (d *Detector) RecordConflict(view component.View, tip, child chain.Commit) {
 	d.recordFork(view, &wire.Fork{First: tip, Second: child})
-}
-
-// RecordResolvedBlock takes the sender of a block for which IsResolvedBlock is true. Only a search can tell the
-// abandoned branch from a new fork of the kept one.
-func (d *Detector) RecordResolvedBlock(view component.View, name string) {
-	if state := d.peers[name]; state != nil {
-		state.hasAbandonedBlock = true
-		d.startSearch(state, view.AppliedHeight, false)
-	}
 }
 
 func (d *Detector) needsFork(evidence *wire.Fork) bool {
@@ -124,12 +101,11 @@ func (d *Detector) recordFork(view component.View, evidence *wire.Fork) {
 
 // HasWork reports whether Advance may have anything to do, which on a chain that has never forked it has not.
 func (d *Detector) HasWork() bool {
-	return d.evidence != nil || d.isSearching || len(d.resolutions) > 0
+	return d.evidence != nil || d.isSearching
 }
 
-// Advance sends the evidence, the resolutions and the probes that are due.
+// Advance sends the evidence and the probes that are due.
 func (d *Detector) Advance(view component.View, table *peers.Table) {
-	d.advanceResolutions(view, table)
 	if d.evidence != nil && view.Now >= d.nextBroadcast {
 		d.nextBroadcast = view.Now + broadcastInterval
 		for _, p := range table.ListPeers() {
@@ -165,15 +141,9 @@ func (d *Detector) sendEvidence(view component.View, p *peers.Peer) {
 	if d.firstEvidence != d.evidence {
 		d.env.SendControl(p.Name, d.firstEvidence)
 	}
-	if d.siteResolution != nil {
-		d.env.SendControl(p.Name, d.buildEvidenceTip())
-	}
 }
 
 func (d *Detector) sendProbe(name string, height uint64) {
-	if d.ListUnlinkedRanges().ContainsHeight(height) { // The peer may take it for a confirmation.
-		return
-	}
 	d.env.RunAsync(func() func(component.View) {
 		certificate, err := d.blockLog.ReadCertificate(height)
 		if err != nil {
@@ -217,10 +187,6 @@ func (d *Detector) HandleTip(view component.View, sender *peers.Peer, tip *wire.
 	d.findConflict(view, sender, *tip, func(_ component.View, state *peerState, local chain.Commit) {
 		d.env.SendControl(sender.Name, &wire.ConflictingCommit{Commit: local})
 		d.startSearch(state, tip.Height, false)
-	}, func(view component.View) {
-		if !d.ListUnlinkedRanges().ContainsHeight(tip.Height) {
-			d.confirmBranch(view, sender, tip)
-		}
 	})
 }
 
@@ -229,54 +195,38 @@ func (d *Detector) HandleConflictingCommit(view component.View, sender *peers.Pe
 	d.compareCommit(view, sender, other, true)
 }
 
-// compareCommit records a fork if the local chain has another block at the height of other, and no resolution explains
-// that.
+// compareCommit records a fork if the local chain has another block at the height of other.
 func (d *Detector) compareCommit(view component.View, sender *peers.Peer, other chain.Commit, isOnSenderChain bool) {
 	tip := wire.Tip{Height: other.Header.Height, BlockHash: other.Certificate.BlockHash}
 	d.findConflict(view, sender, tip, func(view component.View, state *peerState, local chain.Commit) {
 		evidence := &wire.Fork{First: local, Second: other}
-		// The abandoned branch has another parent than the kept one at every height above that of the resolution.
-		_, isKeptHeight := d.keptBlocks[tip.Height]
-		isResolved := d.isResolvedHeight(tip.Height, state) && (isKeptHeight || !isFirstDifference(evidence))
 		if isOnSenderChain {
 			d.startSearch(state, tip.Height, isFirstDifference(evidence))
-			state.hasAbandonedBlock = state.hasAbandonedBlock || isResolved
-		}
-		if isOnSenderChain && isKeptHeight && !state.acceptsResolutions { // Only evidence stops an earlier release.
-			d.env.SendControl(sender.Name, &wire.Fork{First: other, Second: local})
 		}
 		// If a branch has changed its validators, the search continues to a height whose epoch both share.
-		isSameEpoch := local.Header.EpochHash == other.Header.EpochHash
-		if isSameEpoch && (!isResolved || isOnSenderChain && d.isFollower(state)) {
-			d.verifyEvidence(view, sender, evidence, isResolved)
+		if local.Header.EpochHash == other.Header.EpochHash {
+			d.HandleEvidence(view, sender, evidence)
 		}
-	}, nil)
+	})
 }
 
 // HandleAnonymousCommit takes a commit from a sender that is not a peer.
 func (d *Detector) HandleAnonymousCommit(view component.View, other chain.Commit) {
-	if !d.lacksSiteResolution(d.anonymous.Name) {
-		d.compareCommit(view, d.anonymous, other, false)
-	}
+	d.compareCommit(view, d.anonymous, other, false)
 }
 
 // findConflict reads the block log off the validator's thread, and calls onConflict if it holds another block at
-// the height of tip, or else onAgreement, which may be nil. A block that cannot be read proves nothing.
+// the height of tip. A block that cannot be read proves nothing.
 func (d *Detector) findConflict(view component.View, sender *peers.Peer, tip wire.Tip,
-	onConflict func(component.View, *peerState, chain.Commit), onAgreement func(component.View)) {
+	onConflict func(component.View, *peerState, chain.Commit)) {
 	if tip.Height > view.AppliedHeight || !sender.TryServe(view.Now, readCostBytes) {
 		return
 	}
 	state := d.getPeerState(sender.Name)
-	if len(d.resolutions) == 0 {
-		onAgreement = nil // It has no effect then, and a completion costs a turn of the validator's thread.
-	}
 	d.env.RunAsync(func() func(component.View) {
 		certificate, err := d.blockLog.ReadCertificate(tip.Height)
-		if err != nil {
+		if err != nil || certificate.BlockHash == tip.BlockHash {
 			return nil
-		} else if certificate.BlockHash == tip.BlockHash {
-			return onAgreement
 		}
 		block, err := d.blockLog.ReadBlock(tip.Height)
 		if err != nil {
@@ -288,44 +238,63 @@ func (d *Detector) findConflict(view component.View, sender *peers.Peer, tip wir
 	})
 }
 
-// HandleEvidence verifies and records a peer's evidence. Where both blocks may be of an abandoned branch, only a
-// conflict with the local chain counts.
-func (d *Detector) HandleEvidence(view component.View, sender *peers.Peer, evidence *wire.Fork) {
-	switch {
-	case !d.needsFork(evidence):
-	case d.isResolvedHeight(evidence.First.Header.Height, d.getPeerState(sender.Name)):
-		d.compareCommit(view, sender, evidence.First, false)
-		d.compareCommit(view, sender, evidence.Second, false)
-	default:
-		d.verifyEvidence(view, sender, evidence, false)
-	}
-}
-
-// verifyEvidence records valid evidence. If it isResolved or rests on retired keys, that takes witnesses with more than
+// HandleEvidence records valid evidence. If it rests on retired keys, that takes witnesses with more than
 // one third of the current stake, of which one is honest. Retired keys may always lower the height of a known fork.
-func (d *Detector) verifyEvidence(view component.View, sender *peers.Peer, evidence *wire.Fork, isResolved bool) {
+func (d *Detector) HandleEvidence(view component.View, sender *peers.Peer, evidence *wire.Fork) {
 	source := peers.Source{Peer: sender, IsFirstHand: true}
 	if !d.needsFork(evidence) || source.IsRateLimited(view.Now) {
 		return
 	}
-	local := Chain{ID: d.env.ChainID, GetEpoch: view.Epochs.GetAt, Current: view.Epoch, Verifier: d.env.Verifier}
+	local := Chain{
+		Domain: d.env.GetIncarnation(), GetEpoch: view.Epochs.GetAt, Current: view.Epoch, Verifier: d.env.Verifier,
+	}
 	err := local.Verify(evidence)
 	isAccepted := false
 	if err == nil || errors.Is(err, ErrRetiredKeys) {
 		d.getPeerState(sender.Name).isWitness = true
-		witnessStake := d.sumStake(view.Epoch, func(state *peerState) bool { return state.isWitness })
-		isAccepted = !isResolved && (err == nil || d.evidence != nil) || view.Epoch.ExceedsOneThird(witnessStake)
+		witnessStake := d.sumWitnessStake(view.Epoch)
+		isAccepted = err == nil || d.evidence != nil || view.Epoch.ExceedsOneThird(witnessStake)
 	}
 	if isAccepted {
 		d.recordFork(view, evidence)
 		return
-	}
-	if err == nil {
-		err = fmt.Errorf("block %d: %w", evidence.Second.Header.Height, ErrAbandonedBranch)
 	}
 	source.ChargeUselessChecks(
 		view.Now,
 		len(evidence.First.Certificate.Signatures)+len(evidence.Second.Certificate.Signatures),
 	)
 	sender.RejectMessage(view.Now, err)
+}
+
+// reportFork logs the fork that stops the validator, if there is one.
+func (d *Detector) reportFork() {
+	if summary := d.GetSummary(); summary != nil {
+		d.env.Emit(event.ForkDetected{Height: summary.Height, BlockHashes: summary.BlockHashes})
+	}
+}
+
+// AddPeer records a new connection.
+func (d *Detector) AddPeer(name string) {
+	delete(d.refusingPeers, name)
+	d.peers[name] = new(peerState)
+}
+
+// ForgetPeer records a lost connection.
+func (d *Detector) ForgetPeer(name string) { delete(d.peers, name) }
+
+// getPeerState returns the state of a connected or refusing peer, or else one that is not kept.
+func (d *Detector) getPeerState(name string) *peerState {
+	if refusing := d.refusingPeers[name]; refusing != nil {
+		return &refusing.state
+	}
+	return cmp.Or(d.peers[name], new(peerState))
+}
+
+func (d *Detector) sumWitnessStake(epoch *chain.Epoch) (stake uint64) {
+	for _, validator := range epoch.Validators {
+		if d.getPeerState(validator.Name).isWitness {
+			stake += validator.Stake
+		}
+	}
+	return stake
 }

@@ -15,7 +15,7 @@ import (
 
 func TestStalledValidatorRepeatsItsTipToEachPeerInTurn(t *testing.T) {
 	f := componenttest.New(t, 1, 4)
-	log, err := Open(f.Disk)
+	log, err := Open(f.Disk, chain.Incarnation{})
 	require.NoError(t, err)
 	blockLog, err := store.Open(f.Disk, f.Env.ChainID, store.Options{})
 	require.NoError(t, err)

@@ -1,6 +1,6 @@
 // Package fork keeps the proof that two conflicting blocks have commit certificates, which takes more than one
 // third of stake faulty. A validator that holds such a proof cannot know which branch the members will keep. It
-// keeps its data, signs and answers nothing, and passes the proof on, until the members resolve the fork.
+// keeps its data, signs and answers nothing, and passes the proof on, until the members apply a restart record.
 package fork
 
 import (
@@ -27,24 +27,6 @@ type Summary struct {
 	HasGapAbove bool `json:"has_gap_above,omitempty"`
 	// IsFirstDifference means that both blocks have one parent, so the branches agree below Height.
 	IsFirstDifference bool `json:"is_first_difference"`
-	// IsAbandoned means that the members have resolved the fork, and kept the first block, which is not LocalBlock.
-	IsAbandoned bool `json:"is_abandoned,omitempty"`
-	// IsBranchUnknown means that they have kept the first block, and that this validator cannot read its own at Height,
-	// or has a gap above it.
-	IsBranchUnknown bool `json:"is_branch_unknown,omitempty"`
-	// TipHeight and TipBlock identify the ledger if IsBranchUnknown. The members can keep that block with resolve-fork.
-	TipHeight uint64     `json:"tip_height,omitempty"`
-	TipBlock  chain.Hash `json:"tip_block,omitzero"`
-}
-
-// AddTip returns summary, which may be nil, or a copy with the tip if its branch is unknown.
-func AddTip(summary *Summary, height uint64, hash chain.Hash) *Summary {
-	if summary != nil && summary.IsBranchUnknown {
-		summary = new(*summary)
-		summary.TipHeight = height
-		summary.TipBlock = hash
-	}
-	return summary
 }
 
 // AddGapStatus returns summary, which may be nil, or a copy with HasGapAbove if blockLog has such a gap.
@@ -57,15 +39,6 @@ func AddGapStatus(summary *Summary, blockLog *store.Store) *Summary {
 }
 
 func (s Summary) String() string {
-	if s.IsAbandoned {
-		return fmt.Sprintf("the chain has forked at height %d, the members have kept block %s, and this validator "+
-			"is on the abandoned branch, with block %s", s.Height, s.BlockHashes[0], s.LocalBlock)
-	}
-	if s.IsBranchUnknown {
-		return fmt.Sprintf("the chain has forked at height %d, the members have kept block %s, and this validator, which "+
-			"lacks that height or some above it, waits for a peer on the kept branch to confirm a later block",
-			s.Height, s.BlockHashes[0])
-	}
 	local := "neither"
 	if !s.LocalBlock.IsZero() {
 		local = s.LocalBlock.String()
@@ -107,7 +80,7 @@ func Summarize(evidence *wire.Fork) (Summary, error) {
 
 // Chain is the local view against which a peer's evidence is verified.
 type Chain struct {
-	ID       chain.Hash
+	Domain   chain.VoteDomain
 	GetEpoch func(height uint64) *chain.Epoch
 	Current  *chain.Epoch
 	Verifier chain.Verifier
@@ -124,7 +97,7 @@ func (c Chain) Verify(evidence *wire.Fork) (keyErr error) {
 		if epoch == nil {
 			return fmt.Errorf("fork evidence holds height %d, whose epoch is unknown", commit.Header.Height)
 		}
-		if err := commit.Verify(c.ID, epoch, c.Verifier); err != nil {
+		if err := commit.Verify(c.Domain, epoch, c.Verifier); err != nil {
 			return fmt.Errorf("fork evidence: %w", err)
 		}
 		if !c.isQuorumOfCurrentKeys(epoch, commit.Certificate.Signers) {

@@ -18,7 +18,7 @@ func buildChain(t *testing.T) Chain {
 	require.NoError(t, err)
 	id := genesis.ComputeChainID()
 	return Chain{
-		ID:       id,
+		Domain:   id,
 		GetEpoch: chain.NewEpochHistory(id, epoch).GetAt,
 		Current:  epoch,
 		Verifier: new(chain.Ed25519Verifier),
@@ -27,7 +27,7 @@ func buildChain(t *testing.T) Chain {
 
 // buildCommit returns a header with the precommits of the first signerCount validators.
 func buildCommit(view Chain, height uint64, parentHash chain.Hash, signerCount int) chain.Commit {
-	header := &chain.Header{ChainID: view.ID, Height: height, ParentHash: parentHash, EpochHash: view.Current.GetHash()}
+	header := &chain.Header{ChainID: view.Domain.(chain.Hash), Height: height, ParentHash: parentHash, EpochHash: view.Current.GetHash()}
 	certificate := &chain.Certificate{
 		Ballot: chain.Ballot{Step: chain.StepPrecommit, Height: height, BlockHash: header.ComputeHash()},
 	}
@@ -35,7 +35,7 @@ func buildCommit(view Chain, height uint64, parentHash chain.Hash, signerCount i
 		certificate.Signers.Set(index)
 		certificate.Signatures = append(
 			certificate.Signatures,
-			ledgertest.GetConsensusKey(validator.Name).Sign(certificate.BuildMessage(view.ID)),
+			ledgertest.GetConsensusKey(validator.Name).Sign(certificate.BuildMessage(view.Domain.(chain.Hash))),
 		)
 	}
 	return chain.Commit{Header: header, Certificate: certificate}
@@ -115,7 +115,7 @@ func TestEvidenceSurvivesAPowerLossAndOutlastsItsResolution(t *testing.T) {
 	}
 	reopen := func() *Log {
 		memory.Crash(nil)
-		log, err := Open(memory)
+		log, err := Open(memory, chain.Incarnation{})
 		require.NoError(t, err)
 		return log
 	}
@@ -128,21 +128,22 @@ func TestEvidenceSurvivesAPowerLossAndOutlastsItsResolution(t *testing.T) {
 	require.NoError(t, view.Verify(reopen().evidence))
 
 	damaged := memory.Clone()
-	require.NoError(t, damaged.FlipBit(buildPath(5, evidenceSuffix), 99))
-	_, err := Open(damaged)
+	require.NoError(t, damaged.FlipBit(buildPath(5, firstEvidenceSuffix), 99))
+	_, err := Open(damaged, chain.Incarnation{})
 	require.ErrorIs(t, err, recordlog.ErrDamaged)
 
-	require.NoError(t, Resolve(memory, wire.Resolution{Height: 6, BlockHash: chain.Hash{3}, ThroughHeight: 9}))
-	require.NotNil(t, reopen().GetSummary())
-	backup := memory.Clone()
+	restarted, err := Open(memory, chain.Incarnation{Restarts: []*chain.RestartRecord{{CommonHeight: 4}}})
+	require.NoError(t, err)
+	require.Nil(t, restarted.GetSummary(), "the evidence belongs to the previous incarnation")
+
 	resolution := wire.Resolution{Height: 5, BlockHash: chain.Hash{2}, ThroughHeight: 9}
-	require.NoError(t, Resolve(memory, resolution))
+	configured, err := Open(memory, chain.Incarnation{}, resolution)
+	require.NoError(t, err)
+	require.Nil(t, configured.GetSummary(), "the configuration resolves the evidence of a backup")
+
+	require.NotNil(t, reopen().GetSummary())
+	require.NoError(t, writeFile(memory, buildPath(5, resolutionSuffix), resolution))
 	require.Nil(t, reopen().GetSummary())
 	require.Equal(t, []wire.Resolution{resolution}, reopen().resolutions)
-	_, err = disk.ReadFile(memory, buildPath(5, resolvedEvidenceSuffix))
-	require.NoError(t, err)
-
-	restored, err := Open(backup, resolution)
-	require.NoError(t, err)
-	require.Nil(t, restored.GetSummary(), "the configuration resolves the evidence of a backup")
+	require.True(t, reopen().IsResolvedBlock(evidence.First.Header, evidence.First.Header.ParentHash))
 }

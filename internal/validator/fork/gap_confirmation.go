@@ -215,3 +215,12 @@ func (d *Detector) HandleBlocksResponse(view component.View, sender *peers.Peer,
 	}
 	d.HandleBlockHashResponse(view, sender, hashResponse)
 }
+
+// countSiteValidators returns the number of validators of epoch in the site of the one with name, or 0 without it.
+func countSiteValidators(epoch *chain.Epoch, name string) int {
+	index, isMember := epoch.FindValidator(name)
+	if !isMember {
+		return 0
+	}
+	return len(epoch.GetSiteMembers(epoch.GetSiteIndex(index)))
+}

@@ -50,7 +50,7 @@ func (f *gapFixture) replaceBlockLog(batch *chain.Batch, snapshotHeight uint64) 
 }
 
 func (f *gapFixture) restartDetector() {
-	log, err := Open(f.Disk)
+	log, err := Open(f.Disk, chain.Incarnation{})
 	require.NoError(f.t, err)
 	f.detector = NewDetector(f.Env, log, f.blockLog)
 }

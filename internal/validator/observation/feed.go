@@ -25,11 +25,7 @@ type Server interface {
 type Forks interface {
 	HandleTip(view component.View, sender *peers.Peer, tip *wire.Tip)
 	HandleBlockHashRequest(view component.View, sender *peers.Peer, request *wire.BlockHashRequest)
-	ListFollowed() []wire.Resolution
 }
-
-// resolutionInterval separates the repetitions of the resolutions.
-const resolutionInterval = 3 * time.Second
 
 // Feed serves a validator's observers. They are not in its peer table, so no relay, timeout, quorum or schedule
 // depends on them, and no consensus message reaches them or is taken from them.
@@ -47,8 +43,6 @@ type Feed struct {
 	known           map[string]*peers.Peer
 	announcedHeight uint64
 	nextAnnounceAt  time.Duration
-	// nextResolutionsAt is when the resolutions next precede an announcement.
-	nextResolutionsAt time.Duration
 }
 
 // NewFeed returns a feed without observers.
@@ -63,13 +57,6 @@ func (f *Feed) AddObserver(name string, protocol uint32) {
 	}
 	f.connected, f.nextAnnounceAt = append(f.connected, f.known[name]), 0
 	f.known[name].Protocol = protocol
-	f.sendResolutions(f.known[name])
-}
-
-func (f *Feed) sendResolutions(observer *peers.Peer) {
-	if list := f.forks.ListFollowed(); len(list) > 0 && observer.Protocol >= wire.ResolutionsPeerProtocol {
-		f.env.SendControl(observer.Name, &wire.Resolutions{List: list})
-	}
 }
 
 // RemoveObserver records a lost connection, if name is an observer's.
@@ -126,14 +113,7 @@ func (f *Feed) AnnounceHeight(view component.View, isReady bool) {
 	announcement := &wire.Probe{
 		ClockMs: f.env.GetWallMs(), BaseHeight: baseHeight, FenceHeight: view.Fence, IsStopping: !isReady,
 	}
-	isResolutionDue := view.Now >= f.nextResolutionsAt
-	if isResolutionDue {
-		f.nextResolutionsAt = view.Now + resolutionInterval
-	}
 	for _, observer := range f.connected {
-		if isResolutionDue {
-			f.sendResolutions(observer)
-		}
 		f.env.SendControl(observer.Name, announcement)
 	}
 	f.env.WakeAt(f.nextAnnounceAt)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/catchup"
 	"github.com/wickerline/wickerline/internal/validator/component/componenttest"
@@ -90,7 +91,7 @@ func TestFeedTakesNoConsensusMessageAndLimitsRequestsAcrossConnections(t *testin
 	f := componenttest.New(t, 1, 4)
 	blockLog, err := store.Open(f.Disk, f.Env.ChainID, store.Options{})
 	require.NoError(t, err)
-	forkLog, err := fork.Open(f.Disk)
+	forkLog, err := fork.Open(f.Disk, chain.Incarnation{})
 	require.NoError(t, err)
 	server := catchup.NewServer(f.Env, f, blockLog, nil, slog.New(slog.DiscardHandler))
 	feed := NewFeed(f.Env, server, blockLog, fork.NewDetector(f.Env, forkLog, blockLog))

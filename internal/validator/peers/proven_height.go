@@ -32,7 +32,7 @@ func (t *Table) RecordQuorum(view component.View, sender *Peer, votes *chain.Cer
 	if stake, isInRange := epoch.SumStake(votes.Signers); !isInRange || !epoch.IsQuorum(stake) {
 		return
 	}
-	if votes.Verify(t.env.ChainID, epoch, t.env.Verifier) != nil {
+	if votes.Verify(t.env.GetIncarnation(), epoch, t.env.Verifier) != nil {
 		sender.heightChecks.ChargeChecks(view.Now, 2*len(votes.Signatures))
 		return
 	}

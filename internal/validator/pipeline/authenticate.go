@@ -79,13 +79,13 @@ func (a *authenticator) verifyProposal(
 ) error {
 	vote, authorization := message.Vote, message.Authorization
 	key := epoch.Validators[vote.Validator].ConsensusKey
-	checks := []chain.SignatureCheck{vote.GetSignatureCheck(a.env.ChainID, key)}
+	checks := []chain.SignatureCheck{vote.GetSignatureCheck(a.env.GetIncarnation(), key)}
 	if authorization != nil {
 		signed := message.CompactBlock.BuildMessage()
 		checks = append(checks, chain.SignatureCheck{Key: key, Message: signed, Signature: authorization.Signature})
 		if original := authorization.Original; original != nil {
 			originalKey := epoch.Validators[original.Validator].ConsensusKey
-			checks = append(checks, original.GetSignatureCheck(a.env.ChainID, originalKey))
+			checks = append(checks, original.GetSignatureCheck(a.env.GetIncarnation(), originalKey))
 		}
 	}
 	if !chain.VerifyAll(a.env.Verifier, checks...) {
@@ -172,7 +172,7 @@ func (a *authenticator) verifyVotes(epoch *chain.Epoch, votes []chain.Vote) []bo
 	if len(votes) == 0 {
 		return nil
 	}
-	signed := votes[0].BuildMessage(a.env.ChainID)
+	signed := votes[0].BuildMessage(a.env.GetIncarnation())
 	checks := make([]chain.SignatureCheck, len(votes))
 	for index, vote := range votes {
 		key := epoch.Validators[vote.Validator].ConsensusKey
@@ -183,5 +183,5 @@ func (a *authenticator) verifyVotes(epoch *chain.Epoch, votes []chain.Vote) []bo
 
 // verifyQuorum checks that validators with more than two thirds of epoch's stake signed quorum.
 func (a *authenticator) verifyQuorum(epoch *chain.Epoch, quorum *chain.Certificate) error {
-	return quorum.Verify(a.env.ChainID, epoch, a.votes)
+	return quorum.Verify(a.env.GetIncarnation(), epoch, a.votes)
 }

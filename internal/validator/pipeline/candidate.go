@@ -104,10 +104,6 @@ func (a assembler) validateCandidate(
 	if c.Manifest == nil {
 		return consensus.Unknown
 	}
-	if keptHash, isKeptHeight := view.KeptBlocks[c.Height]; isKeptHeight && keptHash != c.Hash {
-		c.Err = errParentLost // Like a block with another parent, it is of another branch and proves no divergence.
-		return consensus.Invalid
-	}
 	if c.block == nil {
 		c.block = c.BuildBlock()
 		c.assembledAt.Set(a.env.Clock.GetMonotonic())
@@ -230,7 +226,7 @@ func (a assembler) checkBlock(state *heightState, c *candidate, parent commitlog
 		return fmt.Errorf("block has %d bytes; the limit is %d", size, parameters.MaxBlockBytes)
 	}
 	for _, evidence := range c.Manifest.Evidence {
-		if err := evidence.Verify(a.env.ChainID, a.env.Verifier); err != nil {
+		if err := evidence.Verify(a.env.GetIncarnation(), a.env.Verifier); err != nil {
 			return err
 		}
 	}

@@ -40,7 +40,7 @@ func (p *Pipeline) HandleEvidence(
 	if signer < 0 || !p.evidence.isNew(evidence.Key) {
 		return nil, nil
 	}
-	if err := evidence.Verify(p.env.ChainID, p.env.Verifier); err != nil {
+	if err := evidence.Verify(p.env.GetIncarnation(), p.env.Verifier); err != nil {
 		sender.ChargeFailedChecks(view.Now, 2)
 		return nil, err
 	}

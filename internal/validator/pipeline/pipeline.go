@@ -158,9 +158,6 @@ func (p *Pipeline) FinishTurn(view component.View) component.Turn {
 
 // updateCandidates keeps the candidates that the machine may need, and completes and validates them.
 func (p *Pipeline) updateCandidates(view component.View, state *heightState) (conflict *chain.Commit) {
-	if view.HasResolvedFork {
-		state.machine.DeferCommitCertificate()
-	}
 	hashes := state.machine.ListBlockHashes()
 	kept := slices.Concat(hashes, state.prevotedHashes, []chain.Hash{state.unsentProposal})
 	for _, proposal := range state.proposals { // They include those that a higher rank has replaced.
@@ -226,7 +223,7 @@ func (p *Pipeline) decideHeight(
 ) *commitlog.Decision {
 	c := state.findCandidate(certificate.BlockHash)
 	commit := chain.Commit{Header: c.block.Header, Certificate: certificate}
-	verified, err := chain.VerifyCommit(p.env.ChainID, state.epoch, commit, p.authenticator.votes)
+	verified, err := chain.VerifyCommit(p.env.GetIncarnation(), state.epoch, commit, p.authenticator.votes)
 	if err != nil {
 		p.env.RecordFailure(fmt.Errorf("verify the precommits counted at height %d: %w", state.height, err))
 		return nil

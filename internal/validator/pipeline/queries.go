@@ -38,12 +38,6 @@ func (p *Pipeline) HasLikelyWinner() bool {
 	return c != nil && c.block != nil
 }
 
-// IsValidBlock reports whether hash names a block at a height in flight that is known to be valid above the tip.
-func (p *Pipeline) IsValidBlock(height uint64, hash chain.Hash) bool {
-	state := p.heights.findHeight(height)
-	return state != nil && state.getValidity(hash) == consensus.Valid
-}
-
 // GetBlockInterval returns the least interval between proposals whose parent is not full.
 func (p *Pipeline) GetBlockInterval() time.Duration {
 	return p.timekeeper.policy.getBlockInterval(p.heights.getActive().epoch, p.env.PipelineDepth, false)

@@ -59,7 +59,7 @@ func (s *Selector) addRequest(view component.View, r *Round, signer int, request
 	if !r.epoch.IsQuorum(t.stake) || request.Rank <= r.getCertifiedRank() {
 		return
 	}
-	if s.removeInvalidRequests(view, r, t, request.BuildMessage(s.env.ChainID)); !r.epoch.IsQuorum(t.stake) {
+	if s.removeInvalidRequests(view, r, t, request.BuildMessage(s.env.GetIncarnation().GetID())); !r.epoch.IsQuorum(t.stake) {
 		return
 	}
 	certificate := *request
@@ -132,7 +132,7 @@ func VerifyCertificate(env *component.Environment, epoch *chain.Epoch, certifica
 	if !isInRange || !epoch.IsQuorum(stake) || certificate.EpochNumber != epoch.Number {
 		return fmt.Errorf("skip certificate at height %d lacks a quorum of epoch %d", certificate.Height, epoch.Number)
 	}
-	signed := certificate.BuildMessage(env.ChainID)
+	signed := certificate.BuildMessage(env.GetIncarnation().GetID())
 	checks := make([]chain.SignatureCheck, 0, len(certificate.Signatures))
 	for signer := range certificate.Signers.IterateIndexes() {
 		key, signature := epoch.Validators[signer].ConsensusKey, certificate.Signatures[len(checks)]

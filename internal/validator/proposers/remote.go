@@ -13,7 +13,7 @@ func (s *Selector) signRequestRemotely(r *Round, request *wire.Skip) {
 	if r.self == component.NoValidator {
 		return
 	}
-	key, message := r.epoch.Validators[r.self].ConsensusKey, request.BuildMessage(s.env.ChainID)
+	key, message := r.epoch.Validators[r.self].ConsensusKey, request.BuildMessage(s.env.GetIncarnation().GetID())
 	if !slices.Contains(s.env.RemoteSigner.ListKeys(), key) {
 		return
 	}

@@ -221,7 +221,7 @@ func (s *Selector) sendRequest(view component.View, r *Round, rank int) {
 	request := &wire.Skip{EpochNumber: r.epoch.Number, Height: r.height, Round: r.round, Rank: rank}
 	if s.env.RemoteSigner != nil {
 		s.signRequestRemotely(r, request)
-	} else if signature, hasKey := s.SignMessage(r.epoch, r.self, request.BuildMessage(s.env.ChainID)); hasKey {
+	} else if signature, hasKey := s.SignMessage(r.epoch, r.self, request.BuildMessage(s.env.GetIncarnation().GetID())); hasKey {
 		s.deliverRequest(view, r, request, signature)
 	}
 }

@@ -52,7 +52,7 @@ type Config struct {
 	RemoteSigner component.RemoteSigner
 	// IsObserver makes the replica follow the chain by catch-up alone.
 	IsObserver bool
-	// Resolutions are the operator's resolutions of forks.
+	// Resolutions are those that release 0.3.0 has written to the configuration file.
 	Resolutions []wire.Resolution
 	// BootNonce is random and differs on every start.
 	BootNonce uint64

@@ -38,17 +38,19 @@ func (r *Replica) HandlePeerUp(name string) {
 		protocol = r.host.GetPeerProtocol(name)
 	}
 	if r.config.IsObserver {
-		r.forks.AddPeer(name, false) // Validators take no resolutions from an observer.
+		r.forks.AddPeer(name)
 		r.peers.AddPeer(view, name).Protocol = protocol
 		return
 	} else if r.host.IsValidatorPeer != nil && !r.host.IsValidatorPeer(name) {
 		r.feed.AddObserver(name, protocol)
+		r.forks.AnnounceResolutions(name)
 		return
 	}
 	if r.now < r.peers.OwnStopReservedUntil { // It precedes the probe by which the peer counts this validator.
 		sendStopReservation(r.env, name, protocol, r.peers.OwnStopReservationID, true)
 	}
-	r.forks.AddPeer(name, protocol >= wire.ResolutionsPeerProtocol)
+	r.forks.AddPeer(name)
+	r.forks.AnnounceResolutions(name)
 	peer := r.peers.AddPeer(view, name)
 	peer.Protocol = protocol
 	peer.IsLegacy = r.host.IsLegacyPeer != nil && r.host.IsLegacyPeer(name)
@@ -84,16 +86,9 @@ func (r *Replica) HandleFrame(peerName string, data []byte) {
 		sender.RejectMessage(r.now, err)
 		return
 	}
-	if r.forks.IsDistrusted(peerName, r.log.GetTip().Height) {
-		frame.SenderHeight = 0
-	}
 	r.peers.RecordFrame(r.getView(), sender, frame.SenderHeight)
 	arrivalMs := r.env.GetWallMs()
 	for _, message := range frame.Messages {
-		response, isBlocks := message.(*wire.BlocksResponse)
-		if isBlocks && !r.forks.IsDistrusted(peerName, r.log.GetTip().Height) { // The downloader gets it too.
-			r.snapshots.Syncer.HandleBlocks(r.now, peerName, response)
-		}
 		if r.config.IsObserver {
 			r.handleAsObserver(sender, message)
 			continue
@@ -182,7 +177,6 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 	case *wire.RejoinAnswer:
 		return r.handleMessage(sender, &wire.RoundAnswer{RejoinAnswer: *message}, arrivalMs)
 	case *wire.RoundAnswer:
-		message.Votes = r.removeAbandonedVotes(r.forks, message.Votes)
 		r.voter.Rejoin.HandleAnswer(view, sender, message)
 		r.updateSigning()
 	case *wire.BarrierRequest:
@@ -251,10 +245,8 @@ func (r *Replica) handleConsensusMessage(sender peers.Source, message wire.Messa
 	case *wire.Proposal:
 		ownVotes, err = r.pipeline.HandleProposal(r.getView(), sender, message, arrivalMs)
 	case *wire.Votes:
-		if !r.mayBeAbandoned(r.forks, message.Ballot) {
-			r.voter.CheckOwnSignature(r.getView(), &sender, message.Certificate)
-			r.peers.RecordQuorum(r.getView(), sender.Peer, message.Certificate)
-		}
+		r.voter.CheckOwnSignature(r.getView(), &sender, message.Certificate)
+		r.peers.RecordQuorum(r.getView(), sender.Peer, message.Certificate)
 		err = r.pipeline.HandleVotes(r.getView(), sender, message, arrivalMs)
 	case *wire.Skip:
 		err = r.selector.HandleSkip(r.getView(), sender, message)

@@ -37,24 +37,11 @@ const observerTickInterval = 100 * time.Millisecond
 
 // handleAsObserver takes a validator's message.
 func (r *Replica) handleAsObserver(sender *peers.Peer, message wire.Message) {
-	_, isResolutions := message.(*wire.Resolutions)
-	if !isResolutions && r.forks.IsDistrusted(sender.Name, r.log.GetTip().Height) {
-		r.follower.ForgetSource(sender.Name)
-		return
-	}
 	switch message := message.(type) {
 	case *wire.Probe:
 		sender.BaseHeight, sender.FenceHeight = message.BaseHeight, message.FenceHeight
 		sender.IsStopping = message.IsStopping
 		r.follower.RecordAnnouncement(r.getView(), sender, message.ClockMs)
-	case *wire.Resolutions:
-		r.forks.HandleResolutionsAsObserver(r.getView(), sender, message)
-		r.handleJobResults() // It does nothing while a fork stops the observer.
-	case *wire.Tip:
-		if r.forks.HandleTipAsObserver(sender, message) {
-			r.host.Logger.Warn("the validators of this site have resolved the fork, and this observer is on the kept branch")
-			r.handleJobResults()
-		}
 	case *wire.BarrierResponse:
 		r.ReadBarrier.HandleResponse(sender.Name, message)
 	case *wire.BlockHashResponse:

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"errors"
-	"fmt"
 	"hash/crc32"
 
 	"github.com/wickerline/wickerline/chain"
@@ -27,7 +26,7 @@ func Open(config Config, host Environment) (*Replica, error) {
 	r, outbox := &Replica{config: config, host: host}, component.NewOutbox(host.Network)
 	r.env = &component.Environment{
 		Name: config.Name, ChainID: config.ChainID, PipelineDepth: uint64(config.Genesis.PipelineDepth),
-		Clock: host.Clock, Verifier: host.Verifier, Outbox: outbox,
+		Clock: host.Clock, Verifier: host.Verifier, Outbox: outbox, Restarts: config.Genesis.Restarts,
 		Emit: r.emitEvent, RunAsync: r.runAsync, RemoteSigner: config.RemoteSigner, DecodeBatch: chain.DecodeBatchCopy,
 	}
 	if host.DecodeBatch != nil {
@@ -48,7 +47,6 @@ func Open(config Config, host Environment) (*Replica, error) {
 	if err := r.startComponents(); err != nil {
 		return nil, errors.Join(err, r.Close())
 	}
-	r.forks.CheckBranch(r.getView())
 	return r, nil
 }
 
@@ -83,15 +81,13 @@ func (r *Replica) openStorage() (err error) {
 			return err
 		}
 	}
-	forkLog, err := fork.Open(r.host.Disk, r.config.Resolutions...)
+	forkLog, err := fork.Open(r.host.Disk, r.env.GetIncarnation(), r.config.Resolutions...)
 	if err != nil {
 		return err
 	}
 	r.forks = fork.NewDetector(r.env, forkLog, r.storage.Store)
-	if err := r.forks.PruneUnverifiedBlocks(); err != nil {
-		return fmt.Errorf("prune the blocks below the snapshot: %w", err)
-	}
-	return nil
+	return errors.Join(forkLog.CheckResolutions(r.storage.Store),
+		fork.CheckKeptBranch(r.storage.Store, r.config.Genesis, r.env.Verifier))
 }
 
 // startComponents builds everything that depends on the tip from the storage alone, and starts consensus at the next
@@ -107,10 +103,12 @@ func (r *Replica) startComponents() error {
 		Genesis: r.config.Genesis, BlockLog: log.Store, Ledger: log.Ledger, Logger: r.host.Logger,
 		IsArchive: options.Archive, Gap: options.SnapshotGap, IsObserver: r.config.IsObserver,
 		IsLedgerMissing: log.GetTip().Height < storedHeight,
-		BranchPolicy:    fork.SnapshotPolicy{Resolver: r.forks.Resolver, IsObserver: r.config.IsObserver, CommitLog: log},
 	})
 	if err != nil {
 		return err
+	}
+	if fork.NeedsSnapshot(r.env.GetIncarnation(), log.GetTip().Height) {
+		snapshots.RequireSnapshot()
 	}
 	pool := batches.NewPool(r.peers, log.Ledger)
 	pool.CreditOptions = options.Credit
@@ -137,9 +135,6 @@ func (r *Replica) resumeFromSnapshot() error {
 	isInstalled := r.snapshots.IsInstalled()
 	if err := r.startComponents(); err != nil {
 		return err
-	}
-	if err := r.forks.EndSnapshotWait(r.getView()); err != nil {
-		return fmt.Errorf("prune the blocks below the snapshot: %w", err)
 	}
 	view := r.getView()
 	r.peers.AnnounceState(view)

@@ -9,9 +9,6 @@ type RefusalHandler struct{ replica *Replica }
 // NewRefusalHandler returns the handler of r.
 func NewRefusalHandler(r *Replica) RefusalHandler { return RefusalHandler{replica: r} }
 
-// ListResolutions returns the resolutions to send with a refusal.
-func (h RefusalHandler) ListResolutions() []wire.Resolution { return h.replica.forks.ListFollowed() }
-
 // HandleFrame takes the frame that the authenticated validator with name has sent with its refusal.
 func (h RefusalHandler) HandleFrame(name string, data []byte) {
 	r := h.replica
@@ -19,17 +16,14 @@ func (h RefusalHandler) HandleFrame(name string, data []byte) {
 		return
 	}
 	r.readClock()
-	sender := r.forks.AddRefusingPeer(r.now, name)
+	sender := r.forks.AddRefusingPeer(name)
 	frame, err := wire.DecodeFrame(data)
 	if err != nil {
 		sender.RejectMessage(r.now, err)
 		return
 	}
 	for _, message := range frame.Messages {
-		switch message := message.(type) {
-		case *wire.Resolutions:
-			r.handleForkMessage(sender, message)
-		case *wire.ConflictingCommit:
+		if message, isCommit := message.(*wire.ConflictingCommit); isCommit {
 			r.forks.HandleRefusalCommit(r.getView(), sender, message.Commit)
 		}
 	}

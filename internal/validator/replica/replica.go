@@ -83,8 +83,6 @@ func (r *Replica) getView() component.View {
 	view := r.log.GetView(r.now)
 	view.IsStopping = r.stopDeadline.IsSet()
 	view.IsSuspended = r.snapshots.IsSuspended() || r.hasForked()
-	view.KeptBlocks = r.forks.GetKeptBlocks()
-	view.HasResolvedFork = r.forks.HasResolvedFork()
 	view.Fence = r.voter.Rejoin.GetFence(view)
 	return view
 }
@@ -111,7 +109,6 @@ func (r *Replica) Advance() (time.Duration, error) {
 	r.announceStop()
 	if r.forks.HasWork() {
 		r.forks.Advance(r.getView(), r.peers)
-		r.leaveUnknownBranch(r.getView(), r.forks, r.peers)
 	}
 	if r.hasForked() {
 		return r.advanceForked(), nil
@@ -166,9 +163,6 @@ func (r *Replica) runTick() {
 	r.voter.Rejoin.RepeatRequests(view, r.peers)
 	r.forks.ProbeGaps(view, r.peers.ListPeers())
 	r.forks.RepeatGreeting(view, r.peers.ListPeers(), r.log.GetApplied().Hash)
-	if view.HasResolvedFork && r.IsReady() {
-		r.forks.CheckEarlierReleases(view, r.peers.ListPeers())
-	}
 	r.server.RunTick(r.now)
 	r.repair.RunTick(r.now, r.peers.ListPeers())
 	r.snapshots.RunTick(view)
@@ -192,7 +186,7 @@ func (r *Replica) advanceHeights() (hasChanged bool) {
 			return false
 		}
 		r.voter.QueueMessages(step.Unsigned)
-		for _, vote := range r.removeAbandonedVotes(r.forks, step.OwnVotes) {
+		for _, vote := range step.OwnVotes {
 			r.voter.Rejoin.CheckOwnVote(view, vote)
 		}
 		if step.Decision != nil {
@@ -225,7 +219,8 @@ func (r *Replica) advanceCatchUp() {
 		if downloaded == nil {
 			break
 		}
-		if r.rejectAbandonedBlock(r.getView(), r.forks, downloaded) {
+		if r.forks.IsResolvedBlock(downloaded.Block.Header, r.log.GetTip().Hash) {
+			r.downloader.RejectBlock(r.now, downloaded, fork.ErrAbandonedBranch)
 			break
 		}
 		if downloaded.Block.Header.ParentHash == r.log.GetTip().Hash { // A vote of another branch is part of a fork.
@@ -290,7 +285,7 @@ func (r *Replica) updateRelays() {
 // updateSigning shows the voter ownVotes, which may be by its key. It then starts or stops signing at each height as
 // the fences allow, and tells the peers of a new fence.
 func (r *Replica) updateSigning(ownVotes ...chain.Vote) {
-	for _, vote := range r.removeAbandonedVotes(r.forks, ownVotes) {
+	for _, vote := range ownVotes {
 		r.voter.Rejoin.CheckOwnVote(r.getView(), vote)
 	}
 	view := r.getView()

@@ -3,7 +3,6 @@ package replica
 import (
 	"cmp"
 	"errors"
-	"maps"
 	"slices"
 	"time"
 
@@ -68,12 +67,10 @@ type Status struct {
 	IsRemoved bool
 	// Fork, if not nil, has stopped the validator.
 	Fork *fork.Summary
+	// KeptBlocks holds, by height, the blocks that the resolutions of release 0.3.0 keep.
+	KeptBlocks map[uint64]chain.Hash
 	// UnconfirmedHeight is the height through which the stored blocks may be of an abandoned branch, or 0.
 	UnconfirmedHeight uint64
-	// UnlinkedRanges holds the heights of the stored blocks that no hash chain links to the kept branch of a fork.
-	UnlinkedRanges fork.HeightRanges
-	// KeptBlocks is a copy of component.View.KeptBlocks, or nil if no fork is resolved.
-	KeptBlocks map[uint64]chain.Hash
 
 	Height      uint64 // The last committed block that is synced and applied.
 	BlockHash   chain.Hash
@@ -212,21 +209,14 @@ func (r *Replica) GetStatus() Status {
 		Counters: r.counters, Estimates: r.getEstimates(view, r.env, r.peers),
 		HasRemoteSigner: r.config.RemoteSigner != nil, SignerFailure: r.voter.DescribeSignerFailure(),
 	}
-	if len(view.KeptBlocks) > 0 {
-		status.KeptBlocks = maps.Clone(view.KeptBlocks)
-	}
 	status.IsRemoved = isRemoved(view, r.config.Name)
-	if status.Fork == nil && status.IsRemoved && !r.config.IsObserver {
-		status.Fork = r.forks.DescribeUnconfirmedRemoval()
-	}
-	status.Fork = fork.AddTip(status.Fork, applied.Height, applied.Hash)
 	if status.Fork != nil {
 		status.SigningDetail = status.Fork.String()
 	} else if !status.Signing {
 		status.SigningDetail = cmp.Or(r.snapshots.DescribeProgress(view), r.voter.DescribeSigning(view))
 	}
+	status.KeptBlocks = r.forks.CollectKeptBlocks()
 	status.UnconfirmedHeight = r.forks.GetUnconfirmedHeight()
-	status.UnlinkedRanges = r.forks.ListUnlinkedRanges()
 	status.HasFoundDuplicate = r.voter.Rejoin.HasFoundDuplicate()
 	status.UpcomingEpochs = listEpochsAbove(view, applied.Height)
 	status.SigningDelay = r.voter.GetSigningDelay()

@@ -1,7 +1,6 @@
 package statesync
 
 import (
-	"bytes"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -45,25 +44,4 @@ func TestImportRefusesASnapshotWhoseBlockDiffersFromTheStoredOne(t *testing.T) {
 	require.ErrorContains(t, kept.importFile(n, abandoned.exportFile()), "the chain has forked")
 	require.Zero(t, n.ledger.GetHeight())
 	require.NoError(t, kept.importFile(n, keptFile))
-}
-
-func TestImportRefusesASnapshotThatMayBeOfAnAbandonedBranch(t *testing.T) {
-	kept, abandoned, resolution := buildBranches(t)
-	openFile := func(source *testChain) *FileReader {
-		file, err := OpenFile(bytes.NewReader(source.exportFile()), kept.genesis, kept.chainID, kept.verifier)
-		require.NoError(t, err)
-		return file
-	}
-	require.ErrorContains(t, openFile(abandoned).ImportDirectory(t.TempDir(), resolution), "is of an abandoned branch")
-	require.NoError(t, openFile(kept).ImportDirectory(t.TempDir(), resolution))
-
-	abandoned.commitTransfers(10, 1)
-	kept.commitTransfers(10, 1)
-	path := t.TempDir()
-	require.ErrorContains(t, openFile(abandoned).ImportDirectory(path, resolution), "may be of the branch")
-	n := kept.openLaggingNode()
-	require.NoError(t, openFile(kept).Import(n.ledger, n.blockLog, resolution))
-
-	kept.commitTransfers(11, 1)
-	require.NoError(t, openFile(kept).ImportDirectory(path, resolution))
 }

@@ -194,16 +194,10 @@ func (f *FileReader) ReadAccounts(firm string) (*ledger.AccountCollector, error)
 }
 
 // Import stores the rest of the file and installs it. The validator is stopped. After an error its
-// state is as before, and another import skips the parts that this one stored. resolutions are those that the
-// validator knows.
-func (f *FileReader) Import(target *ledger.Ledger, blockLog *store.Store, resolutions ...wire.Resolution) error {
+// state is as before, and another import skips the parts that this one stored.
+func (f *FileReader) Import(target *ledger.Ledger, blockLog *store.Store) error {
 	if err := f.Offer.checkIsNewer(target, blockLog); err != nil {
 		return err
-	}
-	for _, resolution := range resolutions {
-		if err := f.Offer.checkKeptBranch(blockLog, resolution); err != nil {
-			return err
-		}
 	}
 	missing, err := target.BeginDownload(f.Offer.Manifest)
 	if err != nil {
@@ -223,7 +217,7 @@ func (f *FileReader) Import(target *ledger.Ledger, blockLog *store.Store, resolu
 }
 
 // ImportDirectory is Import into a validator's data directory, which it creates if needed.
-func (f *FileReader) ImportDirectory(path string, resolutions ...wire.Resolution) (err error) {
+func (f *FileReader) ImportDirectory(path string) (err error) {
 	directory, err := disk.OpenDirectory(path)
 	if err != nil {
 		return err
@@ -239,5 +233,5 @@ func (f *FileReader) ImportDirectory(path string, resolutions ...wire.Resolution
 	if err != nil {
 		return err
 	}
-	return errors.Join(f.Import(target, blockLog, resolutions...), blockLog.Close())
+	return errors.Join(f.Import(target, blockLog), blockLog.Close())
 }

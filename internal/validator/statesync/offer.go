@@ -28,8 +28,6 @@ type Offer struct {
 	history *chain.EpochHistory
 	// recentBlocks end at the manifest's height, once the download has verified them.
 	recentBlocks []store.StoredBlock
-	// provenAncestor is the kept block of the resolution for which a branchProof is complete, or zero.
-	provenAncestor chain.Hash
 }
 
 // GetHeight returns the height of the snapshot.
@@ -115,7 +113,7 @@ func newOfferVerifier(
 	if err != nil {
 		return nil, err
 	}
-	v := &offerVerifier{verifier: verifier, history: chain.NewEpochHistory(chainID, epoch)}
+	v := &offerVerifier{verifier: verifier, history: chain.NewEpochHistory(genesis.GetIncarnation(chainID), epoch)}
 	v.history.SetPipelineDepth(genesis.PipelineDepth)
 	for _, change := range stored {
 		v.history.AppendTrusted(change.Epoch)

@@ -112,7 +112,7 @@ func (s *Syncer) HandleOffer(now time.Duration, peer string, message *wire.Snaps
 		s.penalizePeer(peer, err)
 	case offer != nil && offer.GetHeight() >= s.minHeight:
 		s.offerRequests = nil
-		s.acceptOffer(peer, offer)
+		s.beginDownload(peer, offer)
 	case s.GetLatestEpoch() == previousEpoch:
 		s.penalizePeer(peer, errors.New("peer offers no recent snapshot"))
 	}

@@ -25,8 +25,6 @@ type Config struct {
 	Verifier      chain.Verifier
 	Logger        *slog.Logger
 	Send          func(peer string, message wire.Message)
-	// BranchPolicy is nil if no fork can have been resolved.
-	BranchPolicy BranchPolicy
 	// RunAsync runs job off the Syncer's thread, and then the completion that job returns on it.
 	RunAsync func(job func() (completion func()))
 }
@@ -50,8 +48,6 @@ type peerRecord struct {
 	availableAt time.Duration
 	// lag is how much longer than expected its recent chunks have taken.
 	lag time.Duration
-	// hashChain outlasts an offer, so that the proof for the peer's next one continues it.
-	hashChain hashChain
 }
 
 // Syncer downloads a snapshot from peers. It is a state machine without a clock, goroutines or I/O
@@ -72,9 +68,7 @@ type Syncer struct {
 	// nextOfferAt is when another peer is asked although requests are outstanding.
 	nextOfferAt time.Duration
 	originCount uint64 // The results of chooseOrigin so far.
-	// At most one of proof and download is set.
-	proof    *branchProof
-	download *download
+	download    *download
 	// runningJobs counts unfinished writes. A new download waits for them, since it lists the files.
 	runningJobs    int
 	hasListedParts bool
@@ -93,17 +87,12 @@ func NewSyncer(config Config) (*Syncer, error) {
 // for the timeouts. An error is a failed write.
 func (s *Syncer) Advance(now time.Duration, minHeight uint64, sources []blocksync.Source) (*Offer, error) {
 	s.now, s.minHeight = now, minHeight
-	if d := s.download; d != nil {
-		// The validator may have adopted a resolution since the download began.
-		if _, needsProof := s.findUnprovenResolution(d.origin, d.offer); needsProof || d.offer.GetHeight() < minHeight {
-			s.download = nil
-		}
+	if s.download != nil && s.download.offer.GetHeight() < minHeight {
+		s.download = nil
 	}
 	switch {
 	case s.failure != nil:
 		return nil, s.failure
-	case s.proof != nil:
-		s.advanceProof(sources)
 	case s.download == nil:
 		s.requestOffer(sources)
 		for _, request := range s.offerRequests {
@@ -141,7 +130,6 @@ func (s *Syncer) GetNextRequestTime() (next monotonic.Optional) {
 
 // Stop ends the download. Its stored parts remain for the next one.
 func (s *Syncer) Stop() {
-	s.proof = nil
 	s.download = nil
 	s.offerRequests = nil
 }

@@ -1,8 +1,6 @@
 package voter
 
 import (
-	"errors"
-	"fmt"
 	"time"
 
 	"github.com/wickerline/wickerline/internal/monotonic"
@@ -53,7 +51,6 @@ type failoverTimer struct {
 
 // UpdateFailoverTimer decides whether the next request to the remote signer asks for a failover.
 func (v *Voter) UpdateFailoverTimer(view component.View, blocks BlockAvailability) {
-	v.remote.forkFailoverAt.Clear()
 	timer := &v.remote.failoverTimer
 	if !v.remote.isOpen {
 		*timer = failoverTimer{startedAt: view.Now, updatedAt: view.Now, height: view.Height}
@@ -88,31 +85,4 @@ func (v *Voter) UpdateFailoverTimer(view component.View, blocks BlockAvailabilit
 	} else if view.Now < timer.fetchStartedAt.SetIfAbsent(view.Now)+minFetchTime {
 		timer.isExpired = false
 	}
-}
-
-// AdvanceForkFailover replaces UpdateFailoverTimer and AdvanceRemoteSigner while a resolved fork stops the validator. It
-// asks for a failover once per failoverTimeout, since the waiting process may be on the kept branch.
-func (v *Voter) AdvanceForkFailover(view component.View) {
-	if v.remote == nil || v.remote.isCalling ||
-		!v.env.HasReached(view.Now, v.remote.forkFailoverAt.SetIfAbsent(view.Now+failoverTimeout)) {
-		return
-	}
-	v.remote.forkFailoverAt.Clear()
-	v.remote.isCalling = true
-	// The session may have ended, so the job opens one. Should the validator continue, the next one imports the records.
-	v.Rejoin.closeSession(errors.New("a resolved fork has stopped the validator"))
-	v.env.RunAsync(func() func(component.View) {
-		_, err := v.remote.signer.OpenSession()
-		if err == nil {
-			_, err = v.remote.signer.SignBallots(&component.SigningRequest{RequestsFailover: true})
-		}
-		return func(component.View) {
-			v.remote.isCalling = false
-			if errors.Is(err, component.ErrSignerInUse) {
-				v.env.RecordFailure(fmt.Errorf("this machine's blocks are not confirmed to be on the kept branch of a "+
-					"resolved fork; unless it is an archive, rename its data directory, and start it with an empty one: %w",
-					err))
-			}
-		}
-	})
 }

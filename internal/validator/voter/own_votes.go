@@ -18,7 +18,7 @@ type futureVote struct {
 // keepFutureVote keeps the lowest valid vote of each key, so that a retired key cannot displace the current one's.
 func (r *Rejoin) keepFutureVote(vote chain.Vote) (isForged bool) {
 	keyIndex := slices.IndexFunc(r.keys, func(key chain.PublicKey) bool {
-		return chain.VerifyAll(r.env.Verifier, vote.GetSignatureCheck(r.env.ChainID, key))
+		return chain.VerifyAll(r.env.Verifier, vote.GetSignatureCheck(r.env.GetIncarnation(), key))
 	})
 	if keyIndex < 0 {
 		return true
@@ -75,7 +75,7 @@ func (r *Rejoin) CheckOwnVote(view component.View, vote chain.Vote) (isForged bo
 	if !isLoaded {
 		return false
 	}
-	if !chain.VerifyAll(r.env.Verifier, vote.GetSignatureCheck(r.env.ChainID, key)) {
+	if !chain.VerifyAll(r.env.Verifier, vote.GetSignatureCheck(r.env.GetIncarnation(), key)) {
 		return true
 	}
 	if r.deferOwnVote(vote) {

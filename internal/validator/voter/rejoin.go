@@ -113,7 +113,7 @@ func (r *Rejoin) findFirstRound(view component.View, height uint64) (round int32
 	switch {
 	case view.IsSuspended || r.phase == phaseDuplicate || height <= r.signer.GetFloor():
 		return 0, false
-	case !r.remote.coversHeight(height):
+	case !r.remote.coversHeight(height) || height <= r.env.GetIncarnation().GetKeptHeight():
 		return 0, false
 	case height > view.Height+rejoin.GetSigningDepth(view.Epochs.GetAt(height), r.env.PipelineDepth):
 		return 0, false

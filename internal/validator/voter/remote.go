@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/monotonic"
 	"github.com/wickerline/wickerline/internal/storage/signer"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
@@ -51,8 +50,6 @@ type remoteSession struct {
 	// appliedHeight is the highest height that a process with these keys had reported as applied by then.
 	appliedHeight uint64
 	failoverTimer failoverTimer
-	// forkFailoverAt is when AdvanceForkFailover makes its next request.
-	forkFailoverAt monotonic.Optional
 	// unknownVote is a vote of these keys that the local log lacked, to check again with the signer's records.
 	unknownVote *chain.Vote
 	// statementRequest, if not nil, waits for the next call.

@@ -76,7 +76,7 @@ type queuedMessage struct {
 // Open opens the signing log. The voter signs nothing until Rejoin.StartAttempt has led to a fence.
 func Open(env *component.Environment, fs disk.FS, config Config) (*Voter, error) {
 	config.Signer.IsReplica = env.RemoteSigner != nil
-	log, err := signer.Open(fs, env.ChainID, config.Signer)
+	log, err := signer.Open(fs, env.GetIncarnation().GetID(), config.Signer)
 	if err != nil {
 		return nil, fmt.Errorf("open signing log: %w", err)
 	}
@@ -84,6 +84,7 @@ func Open(env *component.Environment, fs disk.FS, config Config) (*Voter, error)
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
+	waivedHeight = max(waivedHeight, env.GetIncarnation().GetKeptHeight()) // Those votes are in an earlier log.
 	delays := new(signingDelays)
 	sync := &component.LogSync[signer.Sequence]{
 		Environment: env, Name: "signing log", Sync: log.Sync,

@@ -18,7 +18,7 @@ const (
 
 func init() { registerReader(TypeResolutions, readResolutions) }
 
-// Resolution is the members' choice of a branch after a fork.
+// Resolution is the members' choice of a branch after a fork in release 0.3.0. chain.RestartRecord replaces it.
 type Resolution struct {
 	// Height is the first at which the branches differ, and BlockHash the kept block there.
 	Height    uint64

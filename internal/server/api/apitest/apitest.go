@@ -110,8 +110,6 @@ type Validator struct {
 	IsCutOff atomic.Bool
 	// UnconfirmedHeight is that of the reported status.
 	UnconfirmedHeight atomic.Uint64
-	// UnlinkedHeight is the last height of the status's UnlinkedRanges, which start at height 1.
-	UnlinkedHeight atomic.Uint64
 
 	network     *Network
 	ledger      *ledger.Ledger
@@ -348,7 +346,6 @@ func (v *Validator) Start() {
 				Epoch: v.epoch.Load(), Counters: replica.Counters{HeightsDecided: height}, IsStalled: v.ReportsStall.Load(),
 				BlockTimeMs:       v.blockTimeMs.Load(),
 				UnconfirmedHeight: v.UnconfirmedHeight.Load(),
-				UnlinkedRanges:    []store.Gap{{First: 1, Last: v.UnlinkedHeight.Load()}},
 			}
 		},
 	})
