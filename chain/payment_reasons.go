@@ -20,7 +20,7 @@ const (
 	ReasonHoldAccepted
 	ReasonHoldRejected
 	ReasonWithdrawn
-	// The following come with OutcomeRefused, unlike the others, so they consume no ID.
+	// The next five come with OutcomeRefused, unlike the others, so they consume no ID.
 	ReasonDailyLimitExceeded
 	ReasonPreconditionFailed
 	// ReasonHistoryNotChecked means that the ledger's memory starts after the operation's CheckedThroughMs.
@@ -29,11 +29,13 @@ const (
 	ReasonIDTimeMismatch
 	// ReasonObsoleteForm means that protocol 5 has replaced the operation's form.
 	ReasonObsoleteForm
+	// ReasonChangeApplied rejects, from protocol 5 on, the repeat of a governance change that has applied.
+	ReasonChangeApplied
 )
 
 var paymentReasonNames = []string{
 	"hold_required", "hold_not_open", "hold_limit", "expired", "unknown_original", "return_exceeds_original",
 	"return_limit", "leg_id_used", "leg_too_old", "key_limit_exceeded", "approval_required", "invalid_approval",
 	"hold_accepted", "hold_rejected", "withdrawn", "daily_limit_exceeded", "precondition_failed",
-	"history_not_checked", "id_time_mismatch", "obsolete_form",
+	"history_not_checked", "id_time_mismatch", "obsolete_form", "change_applied",
 }

@@ -97,6 +97,8 @@ type Protocol struct {
 	// CapsOnlyEpochChanges lets a member change its payment keys and roles without a cap, and makes every rejection of a
 	// fully signed change final.
 	CapsOnlyEpochChanges bool
+	// NamesRepeatedChanges gives a change that has applied, or may have, another reason than an invalid one.
+	NamesRepeatedChanges bool
 	// ReservesRemovedNames admits no name that has accounts, and lets a vote appoint an administrator for them.
 	ReservesRemovedNames bool
 	// HasReadBarrier makes a read of the present wait for the read statements of a quorum.
@@ -132,7 +134,7 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 
 			DelaysShortenedRetention: isV4,
 
-			CapsOnlyEpochChanges: isV5, ReservesRemovedNames: isV5,
+			CapsOnlyEpochChanges: isV5, NamesRepeatedChanges: isV5, ReservesRemovedNames: isV5,
 
 			HasPaymentIdentity: isV5,
 			HasReadBarrier:     isV5,

@@ -115,6 +115,7 @@ const (
 	ReasonHoldRequired          = chain.ReasonHoldRequired
 	ReasonHoldNotOpen           = chain.ReasonHoldNotOpen
 	ReasonHoldLimit             = chain.ReasonHoldLimit
+	ReasonChangeApplied         = chain.ReasonChangeApplied
 	ReasonExpired               = chain.ReasonExpired
 	ReasonUnknownOriginal       = chain.ReasonUnknownOriginal
 	ReasonReturnExceedsOriginal = chain.ReasonReturnExceedsOriginal

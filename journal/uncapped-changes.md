@@ -22,7 +22,16 @@ with a later expiry always exists. The quota `governance` bounds the rate. The s
 A change over the cap gets a record of its rejection. One with a distant expiry is refused, since its record could move the
 cutoff beyond every valid expiry.
 
-## Open
+## A repeat says what it is
 
-An evicted change has no record, so validators answer that it has not applied, and its repeat can be reported as `rejected`.
-That takes over 64 unexpired changes of one firm, and has no test. The query should carry the author and the expiry.
+The first version had a wrong answer. An evicted change has no record, so validators answered that it had not applied, and
+its repeat was reported as `rejected`. That answer was an inference already: `invalid_change` covered a repeat too, so the
+command collected unproven denials from a third of stake and estimated the chain's time.
+
+| Option | Verdict |
+|---|---|
+| Pass the author and the expiry in the query | One more case of the inference. |
+| A permanent record per change in the ID index, without eviction | Exact forever. But whether a change is new decides whether it may use the quota's reserve, so the validity of a block would need a read of the index for each change. |
+| **Three reasons in the result** | Chosen. `change_applied` if the record exists, `expired` if it may have been deleted, and otherwise `invalid_change`, which now proves that the change has not applied. |
+
+The query of denials remains only for protocols 1 to 4, under which the vote for protocol 5 is submitted.

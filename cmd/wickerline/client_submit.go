@@ -316,6 +316,9 @@ func (o *submitOptions) submitOperation(
 		err := fmt.Errorf("id %q is consumed, and whether it has paid is unknown: %w", key.ID, stateErr)
 		return reportUnknownOutcome(command.OutOrStdout(), "pending", key, o.isJSON, errors.Join(err, saveError))
 	}
+	if receipt.Result.Reason == client.ReasonChangeApplied {
+		return errors.Join(saveError, reportRepeatedChange(command, session, receipt, o.isJSON))
+	}
 	if err := checkRejectedChange(ctx, session, receipt); err != nil {
 		return reportUnknownOutcome(command.OutOrStdout(), "pending", key, o.isJSON, errors.Join(err, saveError))
 	}

@@ -65,7 +65,7 @@ func fetchChangeReceipt(ctx context.Context, session *clientSession, signer, id 
 }
 
 // selectChangeID returns the ID of the session's next attempt to submit change, or the receipt with which any member
-// has applied it. The ledger rejects a repeat like an invalid change. scanTimeout bounds the session's own lookups.
+// has applied it. A repeat is rejected, and has no such receipt. scanTimeout bounds the session's own lookups.
 func selectChangeID(
 	ctx context.Context, session *clientSession, change *governance.Change, scanTimeout time.Duration,
 ) (id string, applied *client.Receipt) {
@@ -92,8 +92,16 @@ func selectChangeID(
 }
 
 // checkRejectedChange returns an error if receipt rejects a change that may have applied under another program's ID.
+// Before protocol 5 the reason does not show that, so it asks the validators.
 func checkRejectedChange(ctx context.Context, session *clientSession, receipt *client.Receipt) error {
-	if receipt.Result.Reason != client.ReasonInvalidChange {
+	const expiryAdvice = `Do not submit it again; "wickerline governance show" prints the settings in force`
+	epoch := session.verifier.GetLatestEpoch()
+	isLiteral := epoch.Parameters.GetProtocol().NamesRepeatedChanges && epoch.StartHeight <= receipt.Commit.Header.Height
+	switch reason := receipt.Result.Reason; {
+	case receipt.Operation.Kind == client.KindGovern && reason == client.ReasonExpired:
+		return errors.New("this submission had no effect (expired), and whether an earlier one has applied is unknown: " +
+			"the change cannot apply any more, and the ledger may have deleted its record. " + expiryAdvice)
+	case reason != client.ReasonInvalidChange || isLiteral:
 		return nil
 	}
 	change, err := governance.DecodePayload(receipt.Operation.Payload)
@@ -109,9 +117,8 @@ func checkRejectedChange(ctx context.Context, session *clientSession, receipt *c
 		return errors.New("a validator reports, without a proof, that the change has applied under another ID; " + advice)
 	case change.ExpiresAt.UnixMilli() < chainTimeMs+changeExpiryMargin.Milliseconds():
 		return fmt.Errorf("this submission had no effect (invalid_change), and whether an earlier one has applied is "+
-			"unknown: after expires_at, %s, the change cannot apply and the ledger may delete its record. "+
-			`Do not submit it again; "wickerline governance show" prints the settings in force`,
-			formatTimeMs(change.ExpiresAt.UnixMilli()))
+			"unknown: after expires_at, %s, the change cannot apply and the ledger may delete its record. %s",
+			formatTimeMs(change.ExpiresAt.UnixMilli()), expiryAdvice)
 	case err != nil:
 		return fmt.Errorf("this submission had no effect (invalid_change), and the change is invalid or a repeat; %s: %w",
 			advice, err)
@@ -132,4 +139,12 @@ func reportAppliedChange(
 	view := session.buildReceiptView(command.Context(), receipt)
 	view.IsRepeat = true
 	return errors.Join(file.saveReceipt(receipt), writeReceiptView(command.OutOrStdout(), view, receipt, options.isJSON))
+}
+
+// reportRepeatedChange prints the outcome of a change whose receipt proves that it has applied under another ID.
+func reportRepeatedChange(command *cobra.Command, session *clientSession, receipt *client.Receipt, isJSON bool) error {
+	view := session.buildReceiptView(command.Context(), receipt)
+	view.Outcome = client.OutcomeSettled.String()
+	view.IsRepeat = true
+	return writeReceiptView(command.OutOrStdout(), view, receipt, isJSON)
 }

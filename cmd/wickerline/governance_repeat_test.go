@@ -65,8 +65,8 @@ func startWithSignedChange(t *testing.T, options devnet.Options, action ...strin
 }
 
 // applyChangeWithSDK applies a change under idFormat, which takes a hash of its payload.
-func applyChangeWithSDK(t *testing.T, validatorCount int, idFormat string) (network *devnet.Network, path string) {
-	network, path = startWithSignedChange(t, devnet.Options{ValidatorCount: validatorCount}, "add_currency", "KWD", "3")
+func applyChangeWithSDK(t *testing.T, options devnet.Options, idFormat string) (network *devnet.Network, path string) {
+	network, path = startWithSignedChange(t, options, "add_currency", "KWD", "3")
 	change, err := operator.ReadChange(path)
 	require.NoError(t, err)
 	operation := client.NewOperation(client.KindGovern)
@@ -84,19 +84,27 @@ func applyChangeWithSDK(t *testing.T, validatorCount int, idFormat string) (netw
 
 func TestChangeThatAppliedUnderTheIDOfAnEarlierReleaseIsARepeat(t *testing.T) {
 	t.Parallel()
-	network, path := applyChangeWithSDK(t, 1, "change-%x-1")
+	network, path := applyChangeWithSDK(t, devnet.Options{ValidatorCount: 1}, "change-%x-1")
 	requireOutcome(t, "settled", 0, network.Members[0].GetProfilePath(), "governance", "submit", path)
 }
 
-func TestChangeThatAnotherProgramHasAppliedIsNotReportedAsRejected(t *testing.T) {
+// buildProtocolV4Options selects the last protocol that rejects a repeated change like an invalid one.
+func buildProtocolV4Options(validatorCount int, configOverrides ...string) devnet.Options {
+	parameters := chain.GetDefaultParameters()
+	parameters.ProtocolVersion = chain.ProtocolV4
+	return devnet.Options{ValidatorCount: validatorCount, Parameters: parameters, ConfigOverrides: configOverrides}
+}
+
+func TestChangeThatAnotherProgramHasAppliedIsReportedAsSettled(t *testing.T) {
 	t.Parallel()
-	network, path := applyChangeWithSDK(t, 1, "other-%x")
-	requireOutcome(t, "pending", exitPending, network.Members[0].GetProfilePath(), "governance", "submit", path)
+	network, path := applyChangeWithSDK(t, devnet.Options{ValidatorCount: 1}, "other-%x")
+	output := requireOutcome(t, "settled", 0, network.Members[0].GetProfilePath(), "governance", "submit", path)
+	require.Equal(t, "change_applied", output["reason"])
 }
 
 func TestCheckConfirmsAnAppliedChangeWhoseActionsAreNoLongerValid(t *testing.T) {
 	t.Parallel()
-	network, path := applyChangeWithSDK(t, 1, "other-%x")
+	network, path := applyChangeWithSDK(t, devnet.Options{ValidatorCount: 1}, "other-%x")
 	require.EventuallyWithT(t, func(collector *assert.CollectT) {
 		_, err := devnettest.RunCommand(t, "governance", "check", path, "--admin", network.Validators[0].AdminAddress)
 		assert.ErrorContains(collector, err, "is already applied")
@@ -105,7 +113,7 @@ func TestCheckConfirmsAnAppliedChangeWhoseActionsAreNoLongerValid(t *testing.T) 
 
 func TestAppliedChangeIsNotReportedAsRejectedThroughAFaultyOrEarlierValidator(t *testing.T) {
 	t.Parallel()
-	network, path := applyChangeWithSDK(t, 3, "other-%x")
+	network, path := applyChangeWithSDK(t, buildProtocolV4Options(3), "other-%x")
 	member := network.Members[0]
 	// An earlier release lacks the procedure. An empty message with status 200 means applied = false.
 	for name, statusCode := range map[string]int{"earlier release": http.StatusNotFound, "faulty": http.StatusOK} {
@@ -128,19 +136,21 @@ func TestAppliedChangeIsNotReportedAsRejectedThroughAFaultyOrEarlierValidator(t 
 // The ledger gives the same answers for an expired change whose record it has deleted as for one that never applied.
 func TestExpiredChangeWithoutARecordIsNotReportedAsRejected(t *testing.T) {
 	t.Parallel()
-	network, path := startWithSignedChange(t, devnet.Options{ValidatorCount: 1}, "add_currency", "KWD", "3")
-	change, err := operator.ReadChange(path)
-	require.NoError(t, err)
-	change.ExpiresAt = change.ExpiresAt.AddDate(0, -1, 0)
-	change.Signatures = nil // The ledger checks the expiry first.
-	require.NoError(t, operator.WriteJSON(path, change))
-	requireOutcome(t, "pending", exitPending, network.Members[0].GetProfilePath(), "governance", "submit", path)
+	for _, options := range []devnet.Options{buildProtocolV4Options(1), {ValidatorCount: 1}} {
+		network, path := startWithSignedChange(t, options, "add_currency", "KWD", "3")
+		change, err := operator.ReadChange(path)
+		require.NoError(t, err)
+		change.ExpiresAt = change.ExpiresAt.AddDate(0, -1, 0)
+		change.Signatures = nil // The ledger checks the expiry first.
+		require.NoError(t, operator.WriteJSON(path, change))
+		requireOutcome(t, "pending", exitPending, network.Members[0].GetProfilePath(), "governance", "submit", path)
+	}
 }
 
 func TestInvalidChangeIsRejectedIfOverAThirdOfStakeDeniesThatItHasApplied(t *testing.T) {
 	t.Parallel()
 	for scheme, setting := range map[string]string{"http://": "false", "https://": "true"} {
-		options := devnet.Options{ValidatorCount: 3, ConfigOverrides: []string{"api.require_tls = " + setting}}
+		options := buildProtocolV4Options(3, "api.require_tls = "+setting)
 		network, path := startWithSignedChange(t, options, "set_stake", "unknown", "1")
 		requireOutcome(t, "rejected", exitNotSettled, network.Members[0].GetProfilePath(), "governance", "submit", path,
 			"--endpoint", scheme+network.Members[0].APIAddress, "--endpoint", scheme+network.Members[1].APIAddress)

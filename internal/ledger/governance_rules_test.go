@@ -14,10 +14,10 @@ import (
 )
 
 // requireReplaysRejected submits each of changes again under a new ID.
-func (h *harness) requireReplaysRejected(changes []chain.Operation) {
+func (h *harness) requireReplaysRejected(expected chain.Reason, changes ...chain.Operation) {
 	for _, change := range changes {
 		change.ID += " again"
-		h.requireReason(chain.ReasonInvalidChange, firmA, change)
+		h.requireReason(expected, firmA, change)
 	}
 }
 
@@ -38,7 +38,9 @@ func TestRevocationAppliesAfterAnyNumberOfRoleChanges(t *testing.T) {
 	require.Equal(t, stateSizes[100], stateSizes[199])
 	h.writeCheckpoint()
 	h.restart()
-	h.requireReplaysRejected(changes)
+	// No repeat is called invalid, which would say that it has not applied. The earliest have lost their records.
+	h.requireReplaysRejected(chain.ReasonExpired, changes[:200-64]...)
+	h.requireReplaysRejected(chain.ReasonChangeApplied, changes[200-64:]...)
 	h.requireReason(chain.ReasonNone, firmA, h.buildOwnRevocation())
 	require.Equal(t, chain.ReasonUnknownKey, h.submitWithKey(firmA, 1, h.buildTransfer("revoked", 1)).Reason)
 }
@@ -55,7 +57,8 @@ func TestEveryRejectionOfAFullySignedChangeIsFinal(t *testing.T) {
 		changes = append(changes, change)
 	}
 	h.registerTestKeys()
-	h.requireReplaysRejected(changes)
+	h.requireReplaysRejected(chain.ReasonExpired, changes[:100-64]...)
+	h.requireReplaysRejected(chain.ReasonInvalidChange, changes[100-64:]...)
 }
 
 func TestChangeOverTheCapIsFinallyRejectedAndOneWithADistantExpiryIsRefused(t *testing.T) {
@@ -76,7 +79,7 @@ func TestChangeOverTheCapIsFinallyRejectedAndOneWithADistantExpiryIsRefused(t *t
 	distant := buildChange(18, governance.MaxLifetime+time.Hour)
 	require.Equal(t, chain.OutcomeRefused, h.submit(firmA, distant).Outcome)
 	h.advanceTime(2 * dayMs)
-	h.requireReplaysRejected([]chain.Operation{overCap})
+	h.requireReplaysRejected(chain.ReasonInvalidChange, overCap)
 	h.requireReason(chain.ReasonNone, firmA, distant)
 }
 

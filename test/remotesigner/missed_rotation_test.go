@@ -39,7 +39,9 @@ func TestValidatorThatMissedTheChangeOfItsKeyLoadsTheNextOneFromItsSigner(t *tes
 
 func TestReadmittedValidatorLoadsItsNewKeyFromItsSigner(t *testing.T) {
 	t.Parallel()
-	network := devnettest.Start(t, devnet.Options{HasRemoteSigners: true})
+	parameters := chain.GetDefaultParameters()
+	parameters.ProtocolVersion = chain.ProtocolV4 // Protocol 5 admits a name again only if it has never had an account.
+	network := devnettest.Start(t, devnet.Options{HasRemoteSigners: true, Parameters: parameters})
 	removed := network.Validators[3]
 	removal := governance.Action{Kind: governance.RemoveFirm, Name: removed.Name}
 	require.NoError(t, network.ApplyVote(devnettest.NewContext(t), removal))

@@ -40,6 +40,10 @@ func (s *State) Apply(
 		return s.recordRejection(change, timeMs), chain.ReasonInvalidChange
 	case errors.Is(err, errDistantExpiry) && s.Protocol.CapsOnlyEpochChanges:
 		return s, chain.ReasonCreatedInFuture
+	case errors.Is(err, errApplied) && s.Protocol.NamesRepeatedChanges:
+		return s, chain.ReasonChangeApplied
+	case errors.Is(err, errExpired) && s.Protocol.NamesRepeatedChanges:
+		return s, chain.ReasonExpired
 	case err != nil:
 		return s, chain.ReasonInvalidChange
 	case s.CheckNames(change.Actions, hasAccounts) != nil:

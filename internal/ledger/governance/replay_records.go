@@ -33,7 +33,10 @@ const (
 )
 
 var (
-	errChangeCap     = errors.New("which is the limit")
+	errChangeCap = errors.New("which is the limit")
+	errApplied   = errors.New("is already applied")
+	// errExpired also covers a change below its author's cutoff. The record of either may have been deleted.
+	errExpired       = errors.New("change expired")
 	errDistantExpiry = fmt.Errorf("more than %s from now", MaxLifetime)
 )
 
@@ -97,7 +100,7 @@ func (records replayRecords) checkIsNew(change *Change, timeMs int64) error {
 	digest := change.ComputeDigest()
 	expiresAtMs := change.ExpiresAt.UnixMilli()
 	if expiresAtMs < timeMs {
-		return fmt.Errorf("change expired at %s", change.ExpiresAt.Format(time.RFC3339))
+		return fmt.Errorf("%w at %s", errExpired, change.ExpiresAt.Format(time.RFC3339))
 	}
 	if expiresAtMs > timeMs+MaxLifetime.Milliseconds() {
 		return fmt.Errorf("change expires at %s, %w", change.ExpiresAt.Format(time.RFC3339), errDistantExpiry)
@@ -107,13 +110,14 @@ func (records replayRecords) checkIsNew(change *Change, timeMs int64) error {
 			return fmt.Errorf("change %s was rejected, which is final; propose it again", digest)
 		}
 		if record.digest == digest {
-			return fmt.Errorf("change %s is already applied", digest)
+			return fmt.Errorf("change %s %w", digest, errApplied)
 		}
 	}
 	for _, cutoff := range records.listByAuthor(cutoffPrefix + change.Author) {
 		if expiresAtMs <= cutoff.retainUntilMs {
-			return fmt.Errorf("%s has over %d unexpired changes, so a further one must expire after %s", change.Author,
-				maxEvictableRecords, time.UnixMilli(cutoff.retainUntilMs).UTC().Format(time.RFC3339Nano))
+			return fmt.Errorf("%w early: %s has over %d unexpired changes, so a further one must expire after %s",
+				errExpired, change.Author, maxEvictableRecords,
+				time.UnixMilli(cutoff.retainUntilMs).UTC().Format(time.RFC3339Nano))
 		}
 	}
 	return nil
