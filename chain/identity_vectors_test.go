@@ -96,6 +96,7 @@ func TestProtocolV5VectorsAreCurrent(t *testing.T) {
 		require.Equal(t, testCase.operation.ComputeDigest(batch.Signer), batch.OperationDigests[0])
 		parent = mustGet(state.Execute(parent, ledger.Input{
 			Height: uint64(index + 1), TimeMs: ledgertest.StartTimeMs + int64(index+1), Batches: []*chain.Batch{batch},
+			AncestorHash: chain.Hash{1},
 		}))
 		result := parent.Results[0]
 		require.Equal(t, testCase.expected, result.Outcome, testCase.description)

@@ -85,9 +85,10 @@ func (t *MerkleTree) BuildPath(index int) (path []Hash) {
 
 // VerifyMerklePath reports whether path places leaf at index among leafCount leaves under root.
 func VerifyMerklePath(root, leaf Hash, index, leafCount int, path []Hash) bool {
-	if index < 0 || index >= leafCount {
-		return false
-	}
+	return index >= 0 && index < leafCount && verifyMerklePath(root, leaf, uint64(index), uint64(leafCount), path)
+}
+
+func verifyMerklePath(root, leaf Hash, index, leafCount uint64, path []Hash) bool {
 	for width := leafCount; width > 1; index, width = index/2, (width+1)/2 {
 		switch {
 		case index^1 >= width:

@@ -101,6 +101,8 @@ type Protocol struct {
 	NamesRepeatedChanges bool
 	// ReservesRemovedNames admits no name that has accounts, and lets a vote appoint an administrator for them.
 	ReservesRemovedNames bool
+	// HasMountainRange keeps the MountainRange of the earlier blocks' hashes as a record.
+	HasMountainRange bool
 	// HasReadBarrier makes a read of the present wait for the read statements of a quorum.
 	HasReadBarrier bool
 }
@@ -137,6 +139,7 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 			CapsOnlyEpochChanges: isV5, NamesRepeatedChanges: isV5, ReservesRemovedNames: isV5,
 
 			HasPaymentIdentity: isV5,
+			HasMountainRange:   isV5,
 			HasReadBarrier:     isV5,
 		}
 	}

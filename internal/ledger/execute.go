@@ -29,6 +29,8 @@ type Input struct {
 	Proposer string
 	// IsProposal means that the block has no certificate, which would prove that it is within the quotas.
 	IsProposal bool
+	// AncestorHash is that of the block chain.MountainRangeLag below Height. It may be zero if that block is committed.
+	AncestorHash chain.Hash
 }
 
 // NewInput returns the content of a block that epoch certifies.
@@ -127,6 +129,9 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 	if run.protocol.HasPaymentIdentity && !base.getProtocol().HasPaymentIdentity {
 		recordIdentityActivation(run)
 		run.activatesIdentity = true
+	}
+	if err := extendMountainRange(run, input); err != nil {
+		return nil, err
 	}
 	run.lists = paymentLists{records: &run.records, grownPrefixes: map[string]bool{}}
 	if run.protocol.HasPaymentRecords && !base.getProtocol().HasPaymentRecords {

@@ -138,6 +138,9 @@ func (m *modelTest) extendBranch(t *rapid.T) {
 	if count := len(m.pending); count > 0 && rapid.IntRange(0, 4).Draw(t, "depth") > 0 {
 		parent = m.pending[count-1-rapid.IntRange(0, count-1).Draw(t, "parent")]
 	}
+	if parent.input.Height == m.committed.input.Height+chain.MaxPipelineDepth {
+		parent = parent.parent
+	}
 	stepMs := rapid.SampledFrom([]int64{100, 1, 400, 1000, 1000, MaxClockSkewMs, modelRetentionMs}).Draw(t, "step")
 	node := &branchNode{
 		parent: parent, input: m.generator.buildInput(parent.input.Height+1, parent.input.TimeMs+stepMs),

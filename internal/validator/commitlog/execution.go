@@ -22,6 +22,7 @@ func (l *Log) IsExecuting() bool { return l.isExecuting }
 // StartExecution executes input on parent in the background. IsExecuting must be false.
 func (l *Log) StartExecution(parent *ledger.Execution, input ledger.Input) *ExecutionJob {
 	job := &ExecutionJob{Parent: parent}
+	input.AncestorHash = ledger.FindAncestorHash(l.headers, input.Height)
 	l.isExecuting = true
 	startedAt := l.env.Clock.GetMonotonic()
 	l.env.Emit(event.ExecutionStarted{Batches: input.Batches, IsInBackground: true})
@@ -38,6 +39,7 @@ func (l *Log) StartExecution(parent *ledger.Execution, input ledger.Input) *Exec
 
 // RunExecution is StartExecution on the caller's thread.
 func (l *Log) RunExecution(parent *ledger.Execution, input ledger.Input) *ExecutionJob {
+	input.AncestorHash = ledger.FindAncestorHash(l.headers, input.Height)
 	l.env.Emit(event.ExecutionStarted{Batches: input.Batches})
 	result, err := l.Ledger.Execute(parent, input)
 	return &ExecutionJob{Parent: parent, IsDone: true, Result: result, Err: err}

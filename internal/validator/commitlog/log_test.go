@@ -36,9 +36,9 @@ func (f *fixture) openLog() {
 }
 
 func (f *fixture) executeBlock(block *chain.CommittedBlock) *ledger.Execution {
-	execution, err := f.log.Ledger.Execute(f.log.GetTip().Execution, ledger.NewInput(block.Block, f.View.Epoch))
-	require.NoError(f.t, err)
-	return execution
+	job := f.log.RunExecution(f.log.GetTip().Execution, ledger.NewInput(block.Block, f.View.Epoch))
+	require.NoError(f.t, job.Err)
+	return job.Result
 }
 
 func (f *fixture) buildDecision(block *chain.CommittedBlock, epoch *chain.Epoch) *Decision {
