@@ -29,10 +29,11 @@ type ReadStatement struct {
 	Signature Signature
 }
 
-// BuildMessage returns the signed bytes. root is that of a nonce tree.
-func (s ReadStatement) BuildMessage(chainID, root Hash) []byte {
+// BuildMessage returns the signed bytes. root is that of a nonce tree, and incarnationID that of the latest
+// incarnation, so that validators of an abandoned one prove nothing to a client that has the restart record.
+func (s ReadStatement) BuildMessage(incarnationID, root Hash) []byte {
 	w := &codec.Writer{Buffer: append(make([]byte, 0, 104), TagReadStatement...)}
-	chainID.EncodeTo(w)
+	incarnationID.EncodeTo(w)
 	root.EncodeTo(w)
 	w.PutUint64(s.Height)
 	return w.Buffer
@@ -136,14 +137,14 @@ func (p FreshnessProof) CountStatements() (statementCount int) {
 }
 
 // ListSignatureChecks returns the check of each statement, in order.
-func (p FreshnessProof) ListSignatureChecks(chainID, nonce Hash) (checks []SignatureCheck) {
+func (p FreshnessProof) ListSignatureChecks(incarnationID, nonce Hash) (checks []SignatureCheck) {
 	for _, group := range p {
 		root := nonce
 		for _, sibling := range group.Path {
 			root = hashNoncePair(root, sibling)
 		}
 		for _, statement := range group.Statements {
-			message := statement.BuildMessage(chainID, root)
+			message := statement.BuildMessage(incarnationID, root)
 			checks = append(checks, SignatureCheck{statement.Key, message, statement.Signature})
 		}
 	}
@@ -152,7 +153,9 @@ func (p FreshnessProof) ListSignatureChecks(chainID, nonce Hash) (checks []Signa
 
 // Verify checks that no block above height had a certificate when nonce was chosen. nextEpoch must be the epoch of
 // height+1: a certificate at that height would share an honest signer with the statements of a quorum of that epoch.
-func (p FreshnessProof) Verify(chainID, nonce Hash, height uint64, nextEpoch *Epoch, verifier Verifier) error {
+func (p FreshnessProof) Verify(
+	incarnationID, nonce Hash, height uint64, nextEpoch *Epoch, verifier Verifier,
+) error {
 	uncountedStakes := make(map[PublicKey]uint64, len(nextEpoch.Validators))
 	for _, validator := range nextEpoch.Validators {
 		uncountedStakes[validator.ConsensusKey] = validator.Stake
@@ -175,7 +178,7 @@ func (p FreshnessProof) Verify(chainID, nonce Hash, height uint64, nextEpoch *Ep
 		return fmt.Errorf("read statements have stake %d of %d; more than two thirds is required",
 			signedStake, nextEpoch.GetTotalStake())
 	}
-	if !VerifyAll(verifier, p.ListSignatureChecks(chainID, nonce)...) {
+	if !VerifyAll(verifier, p.ListSignatureChecks(incarnationID, nonce)...) {
 		return errors.New("a read statement has an invalid signature, or answers another nonce")
 	}
 	return nil

@@ -62,5 +62,5 @@ func (a *answerChecker) acceptFreshnessProof(
 	v.mutex.Lock()
 	nextEpoch := v.history.GetAt(header.Height + 1)
 	v.mutex.Unlock()
-	return proof.Verify(v.chainID, Hash(request.GetNonce()), header.Height, nextEpoch, &v.signatures)
+	return proof.Verify(v.incarnation.GetID(), Hash(request.GetNonce()), header.Height, nextEpoch, &v.signatures)
 }

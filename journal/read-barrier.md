@@ -8,7 +8,7 @@ faulty validator accepted a state of up to 10 s before.
 
 ## Design
 
-From protocol 5, a validator signs on request `tag ‖ chain_id ‖ root ‖ height`: its key has precommitted no block above that height. `root` is that of
+From protocol 5, a validator signs on request `tag ‖ incarnation_id ‖ root ‖ height`: its key has precommitted no block above that height. `root` is that of
 a tree of nonces. Statements of at most H by a quorum of the epoch of H + 1 prove that block H + 1 had no certificate when a nonce was chosen,
 since the two quorums would share an honest signer. The read is served once H is applied.
 

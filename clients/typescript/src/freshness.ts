@@ -112,7 +112,7 @@ export class FreshnessCheck {
       `the validator does not supply the epoch that block ${header.height} announces`,
     );
     const { validators } = verifier.getEpochAt(header.height + 1n);
-    verifyFreshnessProof(decodeBase64(proof), verifier.chainId, nonce, header.height, validators);
+    verifyFreshnessProof(decodeBase64(proof), verifier.getIncarnationId(), nonce, header.height, validators);
   }
 
   #hasAnnouncedEpoch({ height, nextEpochHash }: Header): boolean {

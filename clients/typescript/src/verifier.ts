@@ -46,6 +46,11 @@ export class Verifier {
     return this.#history.getLatestEpoch();
   }
 
+  /** @internal Returns the ID of the latest incarnation. */
+  getIncarnationId(): Buffer {
+    return this.#restarts.at(-1)?.id ?? this.chainId;
+  }
+
   /** @internal Returns the height of the highest verified commit, or 0. */
   getLatestHeight(): bigint {
     return this.#latestHeader?.height ?? 0n;

@@ -185,6 +185,7 @@ func TestRestartContinuesEitherBranch(t *testing.T) {
 			for range 2 {
 				s.restartOnBranchOf(kept, commonHeight, test.omittedCount, s.machines...)
 				s.requireKeptBranchCommits(nil)
+				s.requireFreshnessProof(kept)
 			}
 		})
 	}

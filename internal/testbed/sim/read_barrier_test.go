@@ -22,6 +22,19 @@ func waitForRead(s scenario, read *barrierRead) *readbarrier.Result {
 	return read.result
 }
 
+// requireFreshnessProof checks a read on m without the cluster's history, which a fork has made ambiguous.
+func (s scenario) requireFreshnessProof(m *machine) {
+	var result readbarrier.Result
+	nonce := chain.Hash{1}
+	m.process.deliverInput(func() {
+		m.process.replica.ReadBarrier.RequestProof(nonce, func(answer readbarrier.Result) { result = answer })
+	})
+	s.runDespiteViolations(readbarrier.Timeout)
+	incarnationID := m.genesis.GetIncarnation(s.chainID).GetID()
+	epoch := m.process.replica.GetStatus().Epoch
+	require.NoError(s.t, result.Proof.Verify(incarnationID, nonce, result.Height, epoch, fakeVerifier{}))
+}
+
 func TestReadAfterAShortPauseIncludesTheMissedBlocks(t *testing.T) {
 	t.Parallel()
 	s := startScenario(t, newConfig(1, 4, 2))

@@ -121,7 +121,8 @@ func (c *collector) handleResponse(senderName string, response *wire.BarrierResp
 		}
 		round.allowances[senderName] -= statementCount
 		env.RunAsync(func() func(component.View) {
-			validity := env.Verifier.VerifyEach(response.Proof.ListSignatureChecks(env.ChainID, round.root))
+			checks := response.Proof.ListSignatureChecks(env.GetIncarnation().GetID(), round.root)
+			validity := env.Verifier.VerifyEach(checks)
 			return func(component.View) { round.addStatements(response.Proof, validity) }
 		})
 	}

@@ -36,7 +36,7 @@ func (s *signingState) answerStatementRequest(view component.View, request *stat
 		request.onResult(view, nil)
 		return
 	}
-	message := statement.BuildMessage(s.env.ChainID, request.root)
+	message := statement.BuildMessage(s.env.GetIncarnation().GetID(), request.root)
 	if s.remote == nil {
 		statement.Signature = s.keys[keyIndex].Sign(message)
 		request.onResult(view, &statement)
@@ -52,13 +52,14 @@ func (s *signingState) answerStatementRequest(view component.View, request *stat
 }
 
 // buildReadStatement returns an unsigned statement and the index of its key, which is negative if there is none. The
-// fence covers the precommits that a restored signing log may have lost.
+// fence covers the precommits that a restored signing log may have lost, and the kept height those of earlier
+// incarnations.
 func (s *signingState) buildReadStatement(view component.View) (statement chain.ReadStatement, keyIndex int) {
 	fence := s.Rejoin.GetFence(view)
 	if fence >= component.StandbyFence {
 		return statement, -1
 	}
-	minHeight := max(view.Height, fence)
+	minHeight := max(view.Height, fence, s.env.GetIncarnation().GetKeptHeight())
 	statement.Height = max(minHeight, s.signer.GetHighestHeight())
 	for statement.Height > minHeight && !s.Rejoin.HasPrecommittedBlock(statement.Height) {
 		statement.Height--

@@ -42,8 +42,8 @@ func (s *fakeSigner) SignBallots(request *component.SigningRequest) (results []c
 	return results, s.err
 }
 
-func (s *fakeSigner) SignStatement(chain.PublicKey, []byte) (chain.Signature, error) {
-	return chain.Signature{}, errors.ErrUnsupported
+func (s *fakeSigner) SignStatement(_ chain.PublicKey, message []byte) (chain.Signature, error) {
+	return ledgertest.GetConsensusKey(s.fixture.Env.Name).Sign(message), nil
 }
 
 // newRemoteFixture returns a voter that signs above remoteTip.
