@@ -37,12 +37,19 @@ func (c *changes) isFull() bool {
 		c.state.Height >= c.index.state.Height+maxBufferedBlocks
 }
 
+func (c *changes) commitIfFull() error {
+	if c.isFull() {
+		return c.commit()
+	}
+	return nil
+}
+
 // commit stores the changes with their state in one durable transaction.
 func (c *changes) commit() error {
 	c.state.HasLookupKeys = c.state.HasLookupKeys || !c.state.HasBalances
 	c.state.HasTransactionIDKeys = c.state.HasTransactionIDKeys || !c.state.HasBalances
 	c.state.HasIDUses = c.state.HasIDUses || !c.state.HasBalances
-	c.state.HasBalances = true
+	c.state.HasBalances = c.state.HasBalances || c.state.Height > 0
 	for name, account := range c.accounts {
 		c.batch.Put(buildAccountKey(name), encodeAccount(*account))
 	}

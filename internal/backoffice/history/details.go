@@ -5,13 +5,13 @@ import (
 )
 
 // UseKeyring lets queries decrypt, from the stored proofs, the details whose key was missing when they were indexed.
-func (x *Index) UseKeyring(keyring *client.Keyring) {
+func (x *Lookups) UseKeyring(keyring *client.Keyring) {
 	x.keyring = keyring
 	x.decrypted.values = nil
 }
 
 // decodeWholeEntry decodes an entry with its details.
-func (x *Index) decodeWholeEntry(account string, key, value []byte) (*Entry, error) {
+func (x *Lookups) decodeWholeEntry(account string, key, value []byte) (*Entry, error) {
 	entry, err := decodeEntry(account, key, value, true)
 	if err != nil || !entry.HasUnreadableDetails || x.keyring == nil {
 		return entry, err
@@ -25,7 +25,7 @@ func (x *Index) decodeWholeEntry(account string, key, value []byte) (*Entry, err
 
 // decryptBlock returns the encoded entries at height to which the keyring adds details, and their size. Details that
 // no key decrypts take no memory, so their number cannot exhaust the cache.
-func (x *Index) decryptBlock(height uint64) (completed map[client.Cursor][]byte, byteCount int, err error) {
+func (x *Lookups) decryptBlock(height uint64) (completed map[client.Cursor][]byte, byteCount int, err error) {
 	receipts, _, err := x.decodeProof(height)
 	if err != nil {
 		return nil, 0, err
@@ -46,7 +46,7 @@ func (x *Index) decryptBlock(height uint64) (completed map[client.Cursor][]byte,
 }
 
 // completeEntry encodes the stored entry with the details that only decrypted has. It returns nil if there are none.
-func (x *Index) completeEntry(decrypted *client.Entry) ([]byte, error) {
+func (x *Lookups) completeEntry(decrypted *client.Entry) ([]byte, error) {
 	if decrypted.Details == nil && decrypted.OriginalDetails == nil {
 		return nil, nil
 	}
@@ -74,7 +74,7 @@ func (x *Index) completeEntry(decrypted *client.Entry) ([]byte, error) {
 	return encodeEntry(entry)
 }
 
-func (x *Index) getEntry(account string, cursor client.Cursor) (*Entry, error) {
+func (x *Lookups) getEntry(account string, cursor client.Cursor) (*Entry, error) {
 	key := buildEntryKey(account, cursor)
 	value, err := x.tree.Get(key)
 	if err != nil {

@@ -252,3 +252,10 @@ func FuzzDecodeEntry(f *testing.F) {
 		}
 	})
 }
+
+// useOtherFirmsKeys makes the index read blocks with a client that cannot decrypt the firm's details.
+func (f *fixture) useOtherFirmsKeys() {
+	config := f.GetClientConfig(2)
+	f.reader = apitest.NewClient(f.t, config)
+	f.verifier = config.Verifier
+}

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/btree"
@@ -64,6 +65,15 @@ type State struct {
 	// were derived from the entries.
 	HasIDUses         bool `json:"has_id_uses,omitempty"`
 	HasRestoredIDUses bool `json:"has_restored_id_uses,omitempty"`
+	// HasHiddenUses and HasUnreadableUses are false if FindHiddenUses need not search for those.
+	HasHiddenUses     bool `json:"has_hidden_uses,omitempty"`
+	HasUnreadableUses bool `json:"has_unreadable_uses,omitempty"`
+	// JournalStamp identifies the last import journal that CopyJournal has copied.
+	JournalStamp string `json:"journal_stamp,omitempty"`
+	// RestoreEndHeight is the last height that an earlier release has indexed.
+	RestoreEndHeight uint64 `json:"restore_end_height,omitempty"`
+	// UnrestoredUntilMs is the time up to which failed payments may be missing, or 0.
+	UnrestoredUntilMs int64 `json:"unrestored_until_ms,omitempty"`
 	// TriedKeys is a digest of the keyring that has failed on every unreadable payment, or 0.
 	TriedKeys uint64 `json:"tried_keys,omitempty"`
 }
@@ -74,15 +84,25 @@ type Entry struct {
 	Balance int64
 }
 
-// Index is an open index file. One process at a time has it open. It is not safe for concurrent use.
-type Index struct {
-	file    *os.File
+// Lookups finds single payments in an index. Its methods are safe for concurrent use, also during an update.
+type Lookups struct {
+	// mutex guards the other fields. An update does not hold it while it reads from a validator.
+	mutex   sync.Mutex
 	tree    *btree.Tree
 	state   State
 	keyring *client.Keyring
 	// receipts holds the decoded proofs of blocks, and decrypted the results of decryptBlock.
 	receipts  blockCache[[]client.Receipt]
 	decrypted blockCache[map[client.Cursor][]byte]
+}
+
+// Index is an open index file. One process at a time has it open. Updates may run beside each other and beside the
+// methods of Lookups. A report, such as a statement or a list, needs exclusive access.
+type Index struct {
+	Lookups
+	file *os.File
+	// writeMutex serializes the updates.
+	writeMutex sync.Mutex
 }
 
 // Open opens or creates the index of firm at path, and migrates one of release 0.1.0. It calls onWait once if
@@ -92,7 +112,8 @@ func Open(ctx context.Context, path string, chainID client.Hash, firm string, on
 	if err != nil {
 		return nil, fmt.Errorf("open index %s: %w", path, err)
 	}
-	index := &Index{file: file, state: State{Version: formatVersion, ChainID: chainID, Firm: firm}}
+	index := &Index{file: file}
+	index.state = State{Version: formatVersion, ChainID: chainID, Firm: firm}
 	if isVersion1(file) {
 		err = index.migrateVersion1()
 	} else {
@@ -135,7 +156,11 @@ func (x *Index) Close() error {
 }
 
 // GetState returns what the index covers.
-func (x *Index) GetState() State { return x.state }
+func (x *Lookups) GetState() State {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.state
+}
 
 // Verify reads the whole index, and returns the first damage.
 func (x *Index) Verify() error { return explainDamage(x.tree.Verify()) }

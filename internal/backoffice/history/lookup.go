@@ -185,6 +185,9 @@ func (x *Index) PrepareLookups() error {
 		if err := pending.rewriteKeys(prefixUnreadable, pending.retryDecryption); err != nil {
 			return explainDamage(err)
 		}
+		if err := pending.rewriteKeys(prefixUnreadableUse, pending.retryUseDecryption); err != nil {
+			return explainDamage(err)
+		}
 		pending.state.TriedKeys = keys
 	}
 	if pending.state == x.state {

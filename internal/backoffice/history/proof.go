@@ -23,7 +23,7 @@ func buildBlockProof(block *client.CommittedBlock, entries []client.Entry) *proo
 }
 
 // decodeProof returns the receipts of the firm's operations at height, and an estimate of their size.
-func (x *Index) decodeProof(height uint64) (receipts []client.Receipt, byteCount int, err error) {
+func (x *Lookups) decodeProof(height uint64) (receipts []client.Receipt, byteCount int, err error) {
 	const receiptBytes = 1024 // With its Merkle path.
 	value, err := x.tree.Get(buildNumberKey(prefixProof, height))
 	if value != nil {
@@ -36,14 +36,22 @@ func (x *Index) decodeProof(height uint64) (receipts []client.Receipt, byteCount
 }
 
 // GetReceipt returns the receipt of the operation behind the entry at cursor. The caller verifies it.
-func (x *Index) GetReceipt(cursor client.Cursor) (*client.Receipt, error) {
-	receipts, err := x.receipts.loadValue(cursor.Height, x.decodeProof)
-	if err != nil {
-		return nil, explainDamage(err)
+func (x *Lookups) GetReceipt(cursor client.Cursor) (*client.Receipt, error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	receipt, err := x.findReceipt(cursor)
+	if receipt == nil && err == nil {
+		return nil, fmt.Errorf("%w of entry %s", ErrNoProof, cursor)
 	}
+	return receipt, explainDamage(err)
+}
+
+// findReceipt returns nil if the index has no proof of the entry at cursor.
+func (x *Lookups) findReceipt(cursor client.Cursor) (*client.Receipt, error) {
+	receipts, err := x.receipts.loadValue(cursor.Height, x.decodeProof)
 	compareIndex := func(receipt client.Receipt, index int) int { return receipt.Index - index }
 	if offset, exists := slices.BinarySearchFunc(receipts, cursor.Index, compareIndex); exists {
 		return &receipts[offset], nil
 	}
-	return nil, fmt.Errorf("%w of entry %s", ErrNoProof, cursor)
+	return nil, err
 }

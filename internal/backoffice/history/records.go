@@ -12,20 +12,26 @@ import (
 
 // The first byte of each key, with the rest of the key and the value. Numbers are big-endian.
 const (
-	prefixState      = 's' // Nothing: State as JSON.
-	prefixAccount    = 'a' // Name: the latest balance and the currency.
-	prefixEntry      = 'e' // Account name, 0, cursor: the Entry.
-	prefixBlockTime  = 't' // Block time: the height, for blocks with entries.
-	prefixFlows      = 'f' // Block time, account name: the flows of that block, from that account on.
-	prefixIdentifier = 'i' // Hash of an identifier, cursor: the account of a payment's entry.
-	prefixFailedID   = 'j' // Hash of an identifier, cursor: the account of a failed payment.
-	prefixFailed     = 'k' // Cursor: the block time, the group's ID and the operation of a failed payment.
-	prefixUnreadable = 'u' // Hash of the accounts, amount, cursor: 'i' or 'j', and the account.
-	prefixIDUse      = 'o' // Hash of an ID, cursor: the ID, signer, kind and block time of an operation but a payment.
-	prefixHold       = 'h' // Account name, 0, expiry, signer, 0, ID, 0, cursor: the time and kind of a hold's event.
-	prefixOpening    = 'b' // Cursor: the Entry of a hold that was open at the snapshot at which the index starts.
-	prefixProof      = 'p' // Height: the blockProof.
-	prefixEpoch      = 'c' // Epoch number: the epoch change.
+	prefixState         = 's' // Nothing: State as JSON.
+	prefixAccount       = 'a' // Name: the latest balance and the currency.
+	prefixEntry         = 'e' // Account name, 0, cursor: the Entry.
+	prefixBlockTime     = 't' // Block time: the height, for blocks with entries.
+	prefixFlows         = 'f' // Block time, account name: the flows of that block, from that account on.
+	prefixIdentifier    = 'i' // Hash of an identifier, cursor: the account of a payment's entry.
+	prefixFailedID      = 'j' // Hash of an identifier, cursor: the account of a failed payment.
+	prefixFailed        = 'k' // Cursor: the block time, the group's ID and the operation of a failed payment.
+	prefixUnreadable    = 'u' // Hash of the accounts, amount, cursor: 'i' or 'j', and the account.
+	prefixIDUse         = 'o' // Hash of an ID, cursor: the ID, signer, kind and block time of an operation but a payment.
+	prefixHold          = 'h' // Account name, 0, expiry, signer, 0, ID, 0, cursor: the time and kind of a hold's event.
+	prefixOpening       = 'b' // Cursor: the Entry of a hold that was open at the snapshot at which the index starts.
+	prefixUse           = 'w' // Cursor: the Use.
+	prefixUseKey        = 'v' // Hash of a lookup key, cursor of a Use: nothing.
+	prefixLinkedUse     = 'x' // Second key of a precondition, cursor of a Use: nothing.
+	prefixUnlinkedUse   = 'y' // Hash of the accounts, amount, cursor of a Use whose TxId is unknown: nothing.
+	prefixUnreadableUse = 'z' // Hash of the accounts, amount, cursor of a Use with unreadable details: nothing.
+	prefixJournal       = 'q' // The key of a record of an import journal: its value.
+	prefixProof         = 'p' // Height: the blockProof.
+	prefixEpoch         = 'c' // Epoch number: the epoch change.
 )
 
 func buildNumberKey[T int64 | uint64](prefix byte, number T) []byte {

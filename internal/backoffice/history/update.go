@@ -23,6 +23,18 @@ type Source struct {
 	OnProgress func(height, lastHeight uint64)
 }
 
+func (s Source) startUses(pending *changes, header *chain.Header) *blockUses {
+	parameters := s.Genesis.Parameters
+	if !parameters.GetProtocol().HasPaymentIdentity {
+		for _, change := range s.Verifier.ListEpochChanges(math.MaxUint64) {
+			if change.Epoch.StartHeight <= header.Height {
+				parameters = change.Epoch.Parameters
+			}
+		}
+	}
+	return &blockUses{changes: pending, header: header, protocol: parameters.GetProtocol(), keyring: s.Client.GetKeyring()}
+}
+
 // CatchUp indexes every block up to lastHeight. A new index starts at genesis. Pruned blocks come from the history
 // of the firm's own validator. If it fails, it keeps the blocks that it has read.
 func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) error {
@@ -57,7 +69,12 @@ func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) e
 	err = reader.ReadBlocks(ctx, query, func(block *client.CommittedBlock) error {
 		entries := client.DecryptEntries(block, x.state.Firm, source.Client.GetKeyring())
 		pending.addFailedPayments(block, source.Client.GetKeyring())
-		if writeErr = pending.addBlock(block, entries); writeErr == nil && pending.isFull() {
+		if writeErr = pending.addBlock(block, entries); writeErr == nil {
+			uses := source.startUses(pending, block.Header)
+			uses.entries = entries
+			writeErr = uses.addUses(block)
+		}
+		if writeErr == nil && pending.isFull() {
 			writeErr = commit()
 		}
 		if source.OnProgress != nil {

@@ -1,0 +1,131 @@
+package history
+
+import (
+	"encoding/hex"
+	"slices"
+	"strings"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/identity"
+)
+
+// Releases before protocol 5 could send a payment with its UETR as its ID and no details, so that no block states its
+// TxId. Such a use is linked if the hash of its TxId is in a precondition or in the memo of a copy, or if an import
+// journal has the TxId. Otherwise only its terms are known. See journal/index-of-uses.md.
+
+const (
+	// transactionIDMemoPrefix precedes the hash in the memo of a copy.
+	transactionIDMemoPrefix = "wickerline copy with TxId hash "
+	// maxReexportDelayMs bounds how long after an unlinked payment an equal one counts as a possible new export of it,
+	// as in release 0.3.0. Without a bound, every later payment of a series would.
+	maxReexportDelayMs = 6 * 24 * 3600 * 1000
+)
+
+func buildSecondKeyPrefixOfUse(secondKey string) []byte {
+	return append([]byte{prefixLinkedUse}, secondKey...)
+}
+
+// addSecondKey links use to secondKey, which may be empty, unless its details state its references.
+func (c *changes) addSecondKey(use *Use, secondKey string) {
+	if len(secondKey) == chain.IDKeyBytes && use.Details == nil &&
+		(use.Kind == client.KindTransfer || use.Kind == chain.KindHold) {
+		c.batch.Put(appendCursor(buildSecondKeyPrefixOfUse(secondKey), use.Cursor), []byte{})
+		c.state.HasHiddenUses = true
+	}
+}
+
+// setUnlinked lists use by its terms if mayLackLink, and its block does not show its TxId. Otherwise it removes what a
+// migration has listed without that block.
+func (c *changes) setUnlinked(use *Use, mayLackLink bool) {
+	if text, isCopy := strings.CutPrefix(use.Memo, transactionIDMemoPrefix); isCopy {
+		secondKey, _ := hex.DecodeString(text) // Any other memo has the wrong length.
+		c.addSecondKey(use, string(secondKey))
+		return
+	}
+	if !mayLackLink && use.Cursor.Height > c.state.RestoreEndHeight || use.Details != nil || use.HasUnreadableDetails {
+		return
+	}
+	_, isUETR := identity.NormalizeIdentifier(use.ID)
+	if !isUETR || !use.Result.IsApplied() || use.Kind != client.KindTransfer && use.Kind != chain.KindHold {
+		return
+	}
+	key := appendCursor(buildTermsPrefix(prefixUnlinkedUse, identity.GetEntryTerms(&use.Entry)), use.Cursor)
+	if mayLackLink {
+		c.batch.Put(key, []byte{})
+		c.state.HasHiddenUses = true
+	} else {
+		c.batch.Delete(key)
+	}
+}
+
+// HiddenUses is what may be an earlier form of a payment, although FindUses lists it under none of its references.
+type HiddenUses struct {
+	// Uses are from before protocol 5, and have no details.
+	Uses []*Use
+	// Unreadable is the latest use with the payment's terms whose details no key decrypts, and whose idempotency keys,
+	// if any, may be those of another declaration. It is nil if there is none.
+	Unreadable *Use
+	// JournaledAtMs is the creation time under which an import journal has the payment, if that is not after
+	// State.UnrestoredUntilMs and no use is known, and otherwise 0. The payment may have failed then.
+	JournaledAtMs int64
+}
+
+// FindHiddenUses returns the HiddenUses of payment, which has references. declaredAtMs is Declaration.TimeMs.
+func (x *Lookups) FindHiddenUses(
+	references identity.References, payment *client.Operation, declaredAtMs int64,
+) (hidden HiddenUses, err error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	if x.state.HasUnreadableUses {
+		prefix := buildTermsPrefix(prefixUnreadableUse, payment.GetTerms())
+		err = x.tree.Descend(prefix, appendCursor(slices.Clip(prefix), client.Cursor{Height: x.state.Height + 1}),
+			func(key, _ []byte) (bool, error) {
+				use, err := x.loadUse(key)
+				if err == nil && use.hasUnreadableReferences() && (use.Keys[0] == "" || use.TimeMs <= declaredAtMs) {
+					hidden.Unreadable = use
+				}
+				return hidden.Unreadable == nil, err
+			})
+	}
+	if err == nil && x.state.JournalStamp != "" {
+		err = x.addJournaledUses(&hidden, references)
+	}
+	if err == nil && x.state.HasHiddenUses {
+		err = x.addPublicUses(&hidden, references, payment)
+	}
+	return hidden, explainDamage(err)
+}
+
+func (x *Lookups) addPublicUses(hidden *HiddenUses, references identity.References, payment *client.Operation) error {
+	hasLocalReference := false
+	for _, reference := range []string{references.TransactionID, references.ID} {
+		if _, isUETR := identity.NormalizeIdentifier(reference); reference == "" || isUETR {
+			continue
+		}
+		hasLocalReference = true
+		uses, err := x.loadUses(buildSecondKeyPrefixOfUse(chain.ComputeIDKey(x.state.Firm, reference)))
+		if err != nil {
+			return err
+		}
+		hidden.Uses = append(hidden.Uses, uses...)
+	}
+	if !hasLocalReference {
+		return nil
+	}
+	unlinked, err := x.loadUses(buildTermsPrefix(prefixUnlinkedUse, payment.GetTerms()))
+	for _, use := range unlinked {
+		// Without a UETR, a transaction may also have a corrected remittance text.
+		isSimilar := payment.Memo != "" && payment.Memo == use.Memo || references.UETR == "" && payment.Details != nil
+		if !isSimilar || payment.CreatedAtMs >= use.TimeMs+maxReexportDelayMs ||
+			client.IsGeneratedID(use.ID, use.CreatedAtMs) {
+			continue
+		}
+		if isLinked, err := x.hasJournaledTransactionID(use.ID); err != nil {
+			return err
+		} else if !isLinked {
+			hidden.Uses = append(hidden.Uses, use)
+		}
+	}
+	return err
+}

@@ -1,0 +1,315 @@
+package history
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/identity"
+	"github.com/wickerline/wickerline/internal/codec"
+)
+
+// Use is an operation of the firm, or one of its legs, that a block has answered other than by a refusal.
+type Use struct {
+	// Entry is the debit entry that it made or would have made. A leg has the kind of a transfer.
+	client.Entry
+	// CreatedAtMs is 0 if release 0.1.0 indexed the use.
+	CreatedAtMs int64
+	Keys        chain.IdempotencyKeys
+	// Result is that in the block. A leg has its group's.
+	Result chain.Result
+
+	// isBooked means that the account's entries have Entry.
+	isBooked bool
+	// encrypted is the operation of a use that is not booked and has unreadable details, and otherwise empty.
+	encrypted []byte
+}
+
+func isPaymentKind(kind client.Kind) bool {
+	return kind == client.KindTransfer || kind == chain.KindHold || kind == chain.KindReturn
+}
+
+func buildUsePrefix(lookupKey string) []byte {
+	digest := sha256.Sum256([]byte(lookupKey))
+	return append(append(make([]byte, 0, 1+chain.IDKeyBytes+cursorBytes), prefixUseKey), digest[:chain.IDKeyBytes]...)
+}
+
+// listLookupKeys returns the keys under which FindUses finds the use. They depend on no declaration and no secret.
+func (u *Use) listLookupKeys(firm string) []string {
+	scheme := identity.Scheme{Firm: firm}
+	identifiers := []string{u.ID, u.Keys[0], u.Keys[1], identity.ParseCopyMemo(u.Memo)}
+	if u.Kind == chain.KindReturn {
+		identifiers = append(identifiers, identity.DeriveReturnID(u.OriginalSigner, u.OriginalID, -u.Amount))
+	}
+	if u.Details != nil {
+		identifiers = append(identifiers, scheme.ListPossibleKeys(identity.ReadReferences(u.ID, u.Details))...)
+	}
+	return scheme.ListLookupKeys(identifiers...)
+}
+
+func (u *Use) hasUnreadableReferences() bool {
+	return u.HasUnreadableDetails && u.Details == nil && u.Kind != chain.KindReturn
+}
+
+// newUse returns the use of an operation or leg without an entry. Unless it is a payment, it has only its identifiers.
+func newUse(firm string, operation *client.Operation, keyring *client.Keyring) *Use {
+	use := &Use{CreatedAtMs: operation.CreatedAtMs, Keys: operation.Keys}
+	use.Entry = client.Entry{Kind: operation.Kind, Signer: firm, ID: operation.ID}
+	if !isPaymentKind(operation.Kind) {
+		return use
+	}
+	terms := operation.GetTerms()
+	use.Account = terms.Debit
+	use.Counterparty = terms.Credit
+	use.Currency = terms.Currency
+	use.Memo = operation.Memo
+	if operation.Kind == chain.KindHold {
+		use.HeldAmount = -terms.Amount
+		use.ExpiresAtMs = operation.ExpiresAtMs
+	} else {
+		use.Amount = -terms.Amount
+	}
+	original := operation.GetOriginal()
+	use.OriginalSigner = original.GetPayer()
+	use.OriginalID = original.ID
+	use.decryptDetails(operation, keyring)
+	return use
+}
+
+func (u *Use) decryptDetails(operation *client.Operation, keyring *client.Keyring) {
+	if operation.EncryptedDetails == "" {
+		return
+	}
+	details, err := keyring.Decrypt(u.Signer, operation)
+	u.HasUnreadableDetails = err != nil
+	u.encrypted = nil
+	if err != nil {
+		u.encrypted = codec.Encode(new(operation.GetContent()))
+	} else if details != nil {
+		u.Details = details
+		u.Memo = details.Memo
+	}
+}
+
+// blockUses adds the uses of one block.
+type blockUses struct {
+	*changes
+	header   *chain.Header
+	protocol chain.Protocol
+	keyring  *client.Keyring
+	// entries holds the firm's entries in the block. With isRestore, their uses are stored already.
+	entries   []client.Entry
+	isRestore bool
+}
+
+// addUses also takes the sparse block of a history segment.
+func (b *blockUses) addUses(block *client.CommittedBlock) error {
+	index := 0
+	for _, batch := range block.Batches {
+		for offset := range batch.Operations {
+			if operation := &batch.Operations[offset]; batch.Signer == b.state.Firm || operation.Kind == chain.KindGroup {
+				if err := b.addOperation(batch.Signer, operation, block.Results[index], index); err != nil {
+					return err
+				}
+			}
+			index++
+		}
+	}
+	return nil
+}
+
+func (b *blockUses) addOperation(signer string, operation *client.Operation, result chain.Result, index int) error {
+	isOwn := signer == b.state.Firm
+	// The original of an unchanged retry has all its identifiers.
+	isRetry := result.IsRepeat() && result.Outcome.IsSuccess() && operation.Kind != chain.KindCancel
+	if result.Outcome == chain.OutcomeRefused || isRetry && b.state.StartsAtGenesis || !isOwn && !result.IsApplied() {
+		return nil
+	}
+	cursor := client.Cursor{Height: b.header.Height, Index: index, Side: client.SideDebit}
+	secondKeys := operation.GetPrecondition().SecondKeys
+	addUse := func(payment *client.Operation, paymentIndex int) error {
+		use := b.buildUse(payment, cursor)
+		use.Result = result
+		if cursor.Leg > 0 {
+			use.GroupSigner = signer
+			use.GroupID = operation.ID
+		}
+		if secondKeys != nil {
+			b.addSecondKey(use, secondKeys[paymentIndex])
+		}
+		// From protocol 3 on, an import has stated the TxId in a precondition or in the details.
+		b.setUnlinked(use, !b.protocol.HasPreconditions && !b.protocol.HasPaymentIdentity)
+		if b.isRestore && result.IsApplied() && isPaymentKind(payment.Kind) {
+			return nil
+		}
+		return b.storeUse(use)
+	}
+	if isOwn {
+		if err := addUse(operation, 0); err != nil {
+			return err
+		}
+	}
+	for legIndex, leg := range operation.ListLegs() {
+		if cursor.Leg++; leg.GetPayer() == b.state.Firm && hasOutcomeOfGroup(&leg, result) {
+			if err := addUse(&leg, legIndex); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// hasOutcomeOfGroup reports whether the result of a group is also that of its submitter's leg. Releases without
+// idempotency keys reported the legs of a cancelled group as cancelled.
+func hasOutcomeOfGroup(leg *client.Operation, result chain.Result) bool {
+	return result.Outcome.IsSuccess() || result.Outcome == chain.OutcomeRejected && result.Reason.ConsumesLegs() ||
+		result.Outcome == chain.OutcomeCancelled && !leg.HasKeys()
+}
+
+func (b *blockUses) buildUse(operation *client.Operation, cursor client.Cursor) *Use {
+	index, isBooked := slices.BinarySearchFunc(b.entries, cursor, func(entry client.Entry, cursor client.Cursor) int {
+		return CompareCursors(entry.Cursor, cursor)
+	})
+	if isBooked && isPaymentKind(operation.Kind) {
+		return &Use{Entry: b.entries[index], CreatedAtMs: operation.CreatedAtMs, Keys: operation.Keys, isBooked: true}
+	}
+	use := newUse(b.state.Firm, operation, b.keyring)
+	use.Cursor = cursor
+	use.TimeMs = b.header.TimeMs
+	return use
+}
+
+// CompareCursors orders the cursors of entries as their blocks do.
+func CompareCursors(a, b client.Cursor) int {
+	switch {
+	case a == b:
+		return 0
+	case a.IsAfter(b):
+		return 1
+	}
+	return -1
+}
+
+// storeUse stores use and its lookup keys.
+func (c *changes) storeUse(use *Use) error {
+	w := codec.Writer{Buffer: make([]byte, 0, 32+len(use.Keys[0])+len(use.Keys[1])+len(use.Account))}
+	w.PutInt64(use.CreatedAtMs)
+	for _, key := range use.Keys {
+		w.PutString8(key)
+	}
+	use.Result.EncodeTo(&w)
+	w.PutString8(use.Account)
+	if !use.isBooked {
+		encoded, err := encodeEntry(&Entry{Entry: use.Entry})
+		if err != nil {
+			return err
+		}
+		w.PutBytes32(encoded)
+		w.PutBytes32(use.encrypted)
+	}
+	c.batch.Put(appendCursor([]byte{prefixUse}, use.Cursor), w.Buffer)
+	for _, lookupKey := range use.listLookupKeys(c.state.Firm) {
+		c.batch.Put(appendCursor(buildUsePrefix(lookupKey), use.Cursor), []byte{})
+	}
+	if use.hasUnreadableReferences() {
+		c.batch.Put(appendCursor(buildTermsPrefix(prefixUnreadableUse, identity.GetEntryTerms(&use.Entry)), use.Cursor),
+			[]byte{})
+		c.state.HasUnreadableUses = true
+		c.state.TriedKeys = 0
+	}
+	return nil
+}
+
+// loadUse returns the use at the cursor with which key ends, with the details that the keyring decrypts.
+func (x *Lookups) loadUse(key []byte) (*Use, error) {
+	cursor := decodeCursor(key)
+	value, err := x.tree.Get(appendCursor([]byte{prefixUse}, cursor))
+	if err != nil {
+		return nil, err
+	}
+	r := codec.NewReader(value)
+	use := &Use{CreatedAtMs: r.ReadInt64(), Keys: chain.IdempotencyKeys{r.ReadString8(), r.ReadString8()}}
+	use.Result = chain.ReadResult(r)
+	account := r.ReadString8()
+	var encodedEntry []byte
+	if use.isBooked = r.CountRemainingBytes() == 0; !use.isBooked {
+		encodedEntry = r.ReadBytes32()
+		use.encrypted = bytes.Clone(r.ReadBytes32())
+	}
+	if err := r.Finish(); err != nil {
+		return nil, newDamageError("the use at %s has a %v", cursor, err)
+	}
+	if use.isBooked {
+		return use, x.loadBookedEntry(use, account, cursor)
+	}
+	entry, err := decodeEntry(account, key, encodedEntry, true)
+	if err != nil {
+		return nil, err
+	}
+	use.Entry = entry.Entry
+	if len(use.encrypted) > 0 {
+		operation, err := codec.Decode(use.encrypted, chain.ReadOperation)
+		if err != nil {
+			return nil, newDamageError("the operation at %s has a %v", cursor, err)
+		}
+		use.decryptDetails(&operation, x.keyring)
+	}
+	return use, nil
+}
+
+// loadBookedEntry takes the creation time of a migrated use from its proof.
+func (x *Lookups) loadBookedEntry(use *Use, account string, cursor client.Cursor) error {
+	entry, err := x.getEntry(account, cursor)
+	if err != nil {
+		return err
+	}
+	use.Entry = entry.Entry
+	if use.CreatedAtMs != 0 {
+		return nil
+	}
+	receipt, err := x.findReceipt(cursor)
+	if receipt != nil {
+		operation, _ := receipt.FindOperation(use.Signer, use.ID)
+		use.CreatedAtMs = operation.CreatedAtMs
+	}
+	return err
+}
+
+// loadUses returns the uses at the cursors with which the keys with prefix end.
+func (x *Lookups) loadUses(prefix []byte) (uses []*Use, err error) {
+	err = x.tree.Ascend(prefix, nil, func(key, _ []byte) (bool, error) {
+		use, err := x.loadUse(key)
+		uses = append(uses, use)
+		return true, err
+	})
+	if err != nil {
+		return nil, explainDamage(err)
+	}
+	return uses, nil
+}
+
+// FindUses returns, in block order, the uses that have lookupKey for their ID, for an idempotency key as the operation
+// states it, or for any reference in their details that a declaration can select.
+func (x *Lookups) FindUses(lookupKey string) ([]*Use, error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.loadUses(buildUsePrefix(lookupKey))
+}
+
+func buildTermsPrefix(prefix byte, terms chain.Terms) []byte {
+	digest := sha256.Sum256([]byte(terms.Debit + "\x00" + terms.Credit + "\x00" + terms.Currency))
+	return binary.BigEndian.AppendUint64(append([]byte{prefix}, digest[:chain.IDKeyBytes]...), uint64(terms.Amount))
+}
+
+// retryUseDecryption lists a use under the references that only the present keyring reveals.
+func (c *changes) retryUseDecryption(key, _ []byte) error {
+	use, err := c.index.loadUse(key)
+	if err != nil || use.hasUnreadableReferences() {
+		return err
+	}
+	c.batch.Delete(bytes.Clone(key))
+	return c.storeUse(use)
+}
