@@ -19,6 +19,9 @@ const (
 // Protocol is the rules in which the versions differ. Code asks for a rule, never for a version number.
 type Protocol struct {
 	Version uint32
+	// IsUpgradeOnly holds for protocols 1 to 3. A validator replays them and votes under them, but pools and proposes only
+	// governance and answers to holds. It changes no block's validity.
+	IsUpgradeOnly bool
 
 	// The rules of consensus from protocol 2 on.
 
@@ -114,7 +117,7 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 		isV4 := version >= ProtocolV4
 		isV5 := version >= ProtocolV5
 		table[version] = Protocol{
-			Version: version,
+			Version: version, IsUpgradeOnly: !isV4,
 
 			HasRankedProposers: isV2, AuthorizesProposals: isV2, ChainsPrecommits: isV2, HasRoundFence: isV2,
 			HasEarlyRound: isV2, HasFaultMessages: isV2,

@@ -18,7 +18,7 @@ func checkUpgradeReadiness(
 	change *governance.Change,
 ) error {
 	for _, action := range change.Actions {
-		if err := state.CheckSchedule(&action); err != nil {
+		if err := state.CheckNewActivation(&action); err != nil {
 			return exitCodeError{fmt.Errorf("do not sign the change: %w", err), exitNegativeAnswer}
 		}
 		isUpgrade := action.Kind == governance.ActivateProtocol || action.Kind == governance.DeclareProtocol

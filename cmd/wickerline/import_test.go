@@ -62,19 +62,6 @@ func TestWithdrawalBindsThePaymentsOtherIdentifiers(t *testing.T) {
 		buildImportArguments(t, "a", "<TxId>1</TxId>")...)
 }
 
-func TestWithdrawalWithoutAPreconditionFindsAPaidForm(t *testing.T) {
-	profile := startMemberPair(t, chain.ProtocolV2, 0).Members[0].GetProfilePath()
-	paidPath := filepath.Join(t.TempDir(), "paid.json")
-	unpaidPath := filepath.Join(t.TempDir(), "unpaid.json")
-	runClientCommand(t, profile, buildImportArguments(t, "a", "<TxId>1</TxId>"+testUETR, "--prepare", paidPath)...)
-	runClientCommand(t, profile, buildImportArguments(t, "b", "<TxId>2</TxId>", "--prepare", unpaidPath)...)
-	requireOutcomeCounts(t, map[string]any{"settled": 1.0}, 0, profile,
-		buildImportArguments(t, "a", "<TxId>1</TxId>")...)
-	cancelled := map[string]any{"cancelled": 1.0}
-	requireOutcomeCounts(t, cancelled, exitPending, profile, "prepared", "withdraw", paidPath)
-	requireOutcomeCounts(t, cancelled, 0, profile, "prepared", "withdraw", unpaidPath)
-}
-
 func TestPreparedFileWaitsForTheRowsThatFundIt(t *testing.T) {
 	profile := startMemberPair(t, chain.LatestProtocolVersion, 0).Members[0].GetProfilePath()
 	requireOutcome(t, "settled", 0, profile, "account", "open", "firm-000/payout", "EUR")

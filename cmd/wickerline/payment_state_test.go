@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"fmt"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -18,50 +17,37 @@ import (
 )
 
 func TestEveryCommandGivesAHoldsState(t *testing.T) {
-	for _, version := range []uint32{chain.ProtocolV2, chain.LatestProtocolVersion} {
-		t.Run(fmt.Sprint("protocol ", version), func(t *testing.T) {
-			network := startMemberPair(t, version, 0)
-			payer, payee := network.Members[0].GetProfilePath(), network.Members[1].GetProfilePath()
-			openHold := func(id, lifetime string) map[string]any {
-				return requireOutcome(t, "settled", 0, payer, "hold", "firm-000/EUR", "firm-001/EUR", "10", "EUR",
-					"--id", id, "--expires-in", lifetime)
-			}
-			openHold("open", "1h")
-			openHold("rejected", "1h")
-			requireOutcome(t, "settled", 0, payee, "reject", "firm-000", "rejected", "--reason", "AC04")
-			openHold("expired", "8s")
-			expiresAt, err := time.Parse(time.RFC3339, openHold("accepted", "8s")["expires_at"].(string))
-			require.NoError(t, err)
-			accept := requireOutcome(t, "settled", 0, payee, "accept", "firm-000", "accepted")
-			requireOutcome(t, "settled", 0, payee, "return", "firm-000", "accepted", "2.50")
-			_, err = devnettest.NewClient(t, network, 0).WaitForBlockTime(t.Context(), expiresAt)
-			require.NoError(t, err)
-
-			require.Subset(t, requireOutcome(t, "settled", 0, payee, "accept", "firm-000", "accepted"),
-				map[string]any{"repeat": true, "id": accept["id"]})
-			receiptPath := filepath.Join(t.TempDir(), "hold.json")
-			requireOutcome(t, "hold_open", 0, payer, "status", "open", "--receipt", receiptPath)
-			requireOutcome(t, "hold_opened", 0, payer, "receipt", "verify", receiptPath)
-			require.Equal(t, "2.50", requireOutcome(t, "hold_accepted", 0, payer, "status", "accepted")["returned"])
-			require.Equal(t, "hold_accepted",
-				requireOutcome(t, "settled", exitNotSettled, payer, "cancel", "accepted")["hold_state"])
-			if version == chain.ProtocolV2 { // It records neither a reject nor an expiry.
-				requireOutcome(t, "hold_ended", exitPending, payer, "status", "rejected")
-				requireOutcome(t, "settled", exitPending, payer, "hold", "firm-000/EUR", "firm-001/EUR", "10", "EUR",
-					"--id", "rejected", "--expires-in", "1h")
-				requireOutcome(t, "hold_ended", exitPending, payer, "status", "expired")
-				requireOutcome(t, "pending", exitPending, payee, "accept", "firm-000", "expired")
-				requireOutcome(t, "pending", exitPending, payee, "reject", "firm-000", "accepted")
-				return
-			}
-			output, err := devnettest.RunCommand(t, "status", "rejected", "--profile", payer)
-			require.ErrorContains(t, err, "nothing was paid")
-			require.Regexp(t, `outcome +hold_rejected\n(?s:.*)answer detail +StsRsnInf/Rsn/Cd="AC04"`, output)
-			requireOutcome(t, "hold_expired", exitNotSettled, payer, "status", "expired")
-			requireRejection(t, "expired", payee, "accept", "firm-000", "expired")
-			requireRejection(t, "hold_accepted", payee, "reject", "firm-000", "accepted")
-		})
+	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
+	payer, payee := network.Members[0].GetProfilePath(), network.Members[1].GetProfilePath()
+	openHold := func(id, lifetime string) map[string]any {
+		return requireOutcome(t, "settled", 0, payer, "hold", "firm-000/EUR", "firm-001/EUR", "10", "EUR",
+			"--id", id, "--expires-in", lifetime)
 	}
+	openHold("open", "1h")
+	openHold("rejected", "1h")
+	requireOutcome(t, "settled", 0, payee, "reject", "firm-000", "rejected", "--reason", "AC04")
+	openHold("expired", "8s")
+	expiresAt, err := time.Parse(time.RFC3339, openHold("accepted", "8s")["expires_at"].(string))
+	require.NoError(t, err)
+	accept := requireOutcome(t, "settled", 0, payee, "accept", "firm-000", "accepted")
+	requireOutcome(t, "settled", 0, payee, "return", "firm-000", "accepted", "2.50")
+	_, err = devnettest.NewClient(t, network, 0).WaitForBlockTime(t.Context(), expiresAt)
+	require.NoError(t, err)
+
+	require.Subset(t, requireOutcome(t, "settled", 0, payee, "accept", "firm-000", "accepted"),
+		map[string]any{"repeat": true, "id": accept["id"]})
+	receiptPath := filepath.Join(t.TempDir(), "hold.json")
+	requireOutcome(t, "hold_open", 0, payer, "status", "open", "--receipt", receiptPath)
+	requireOutcome(t, "hold_opened", 0, payer, "receipt", "verify", receiptPath)
+	require.Equal(t, "2.50", requireOutcome(t, "hold_accepted", 0, payer, "status", "accepted")["returned"])
+	require.Equal(t, "hold_accepted",
+		requireOutcome(t, "settled", exitNotSettled, payer, "cancel", "accepted")["hold_state"])
+	output, err := devnettest.RunCommand(t, "status", "rejected", "--profile", payer)
+	require.ErrorContains(t, err, "nothing was paid")
+	require.Regexp(t, `outcome +hold_rejected\n(?s:.*)answer detail +StsRsnInf/Rsn/Cd="AC04"`, output)
+	requireOutcome(t, "hold_expired", exitNotSettled, payer, "status", "expired")
+	requireRejection(t, "expired", payee, "accept", "firm-000", "expired")
+	requireRejection(t, "hold_accepted", payee, "reject", "firm-000", "accepted")
 }
 
 // waitUntilForgotten keeps the chain's ID segments turning over until the ledger has forgotten the first member's id.
@@ -75,39 +61,29 @@ func waitUntilForgotten(t *testing.T, network *devnet.Network, id string) {
 }
 
 func TestForgottenIDIsNeitherPaidAgainNorCancelled(t *testing.T) {
-	for _, version := range []uint32{chain.ProtocolV2, chain.LatestProtocolVersion} {
-		t.Run(fmt.Sprint("protocol ", version), func(t *testing.T) {
-			network := startMemberPair(t, version, 4*time.Second)
-			profile := network.Members[0].GetProfilePath()
-			addPresentTime := func(arguments ...string) []string {
-				return append(arguments, "--created-at", formatTimeMs(time.Now().UnixMilli()))
-			}
-			buildPayment := func(kind, id string) []string {
-				return addPresentTime(kind, "firm-000/EUR", "firm-001/EUR", "10", "EUR", "--id", id)
-			}
-			if version == chain.ProtocolV2 {
-				requireCommandError(t, "must expire within the ID retention", profile, buildPayment("hold", "long")...)
-			} else {
-				requireOutcome(t, "settled", 0, profile, buildPayment("hold", "long")...)
-			}
-			requireOutcome(t, "settled", 0, profile, buildPayment("transfer", "invoice-1")...)
-			waitUntilForgotten(t, network, "invoice-1")
-
-			const refusal = `id "invoice-1" belongs to the transfer`
-			requireCommandError(t, refusal, profile, buildPayment("transfer", "invoice-1")...)
-			requireCommandError(t, refusal, profile, append(buildPayment("hold", "invoice-1"), "--expires-in", "3s")...)
-			requireCommandError(t, refusal, profile, addPresentTime("cancel", "invoice-1")...)
-			requireCommandError(t, refusal, profile,
-				append(buildPayment("transfer", "invoice-1"), "--prepare", filepath.Join(t.TempDir(), "leg.json"))...)
-			if version != chain.ProtocolV2 {
-				lateCancel := requireOutcome(t, "settled", exitNotSettled, profile, addPresentTime("cancel", "long")...)
-				require.Equal(t, "hold_open", lateCancel["hold_state"])
-			}
-			requireOutcome(t, "settled", 0, profile, buildPayment("transfer", "invoice-2")...)
-			requireOutcome(t, "cancelled", 0, profile, addPresentTime("cancel", "invoice-3")...)
-			requireBalance(t, "999980.00", profile, "firm-000/EUR")
-		})
+	network := startMemberPair(t, chain.LatestProtocolVersion, 4*time.Second)
+	profile := network.Members[0].GetProfilePath()
+	addPresentTime := func(arguments ...string) []string {
+		return append(arguments, "--created-at", formatTimeMs(time.Now().UnixMilli()))
 	}
+	buildPayment := func(kind, id string) []string {
+		return addPresentTime(kind, "firm-000/EUR", "firm-001/EUR", "10", "EUR", "--id", id)
+	}
+	requireOutcome(t, "settled", 0, profile, buildPayment("hold", "long")...)
+	requireOutcome(t, "settled", 0, profile, buildPayment("transfer", "invoice-1")...)
+	waitUntilForgotten(t, network, "invoice-1")
+
+	const refusal = `id "invoice-1" belongs to the transfer`
+	requireCommandError(t, refusal, profile, buildPayment("transfer", "invoice-1")...)
+	requireCommandError(t, refusal, profile, append(buildPayment("hold", "invoice-1"), "--expires-in", "3s")...)
+	requireCommandError(t, refusal, profile, addPresentTime("cancel", "invoice-1")...)
+	requireCommandError(t, refusal, profile,
+		append(buildPayment("transfer", "invoice-1"), "--prepare", filepath.Join(t.TempDir(), "leg.json"))...)
+	lateCancel := requireOutcome(t, "settled", exitNotSettled, profile, addPresentTime("cancel", "long")...)
+	require.Equal(t, "hold_open", lateCancel["hold_state"])
+	requireOutcome(t, "settled", 0, profile, buildPayment("transfer", "invoice-2")...)
+	requireOutcome(t, "cancelled", 0, profile, addPresentTime("cancel", "invoice-3")...)
+	requireBalance(t, "999980.00", profile, "firm-000/EUR")
 }
 
 func TestChosenIDIsRefusedWhereNoIndexCoversTheForgottenBlocks(t *testing.T) {

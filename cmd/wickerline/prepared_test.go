@@ -84,37 +84,30 @@ func TestLegFileNeverSettlesOutsideItsGroup(t *testing.T) {
 }
 
 func TestEitherFirmWithdrawsFromAGroup(t *testing.T) {
-	for _, version := range []uint32{chain.ProtocolV2, chain.LatestProtocolVersion} {
-		t.Run(fmt.Sprint("protocol ", version), func(t *testing.T) {
-			network := startMemberPair(t, version, 0)
-			seller, buyer := network.Members[0].GetProfilePath(), network.Members[1].GetProfilePath()
-			withdraw := func(profile, path string) int {
-				_, exitCode := runClientCommand(t, profile, "prepared", "withdraw", path)
-				return exitCode
-			}
-			path := prepareExchange(t, network, "buyer-withdraws")
-			require.Zero(t, withdraw(buyer, path))
-			requireOutcome(t, "rejected", exitNotSettled, seller, "prepared", "submit", path)
-
-			path = prepareExchange(t, network, "seller-withdraws")
-			require.Zero(t, withdraw(seller, path))
-			requireOutcome(t, "cancelled", exitNotSettled, seller, "prepared", "submit", path)
-
-			path = prepareExchange(t, network, "cancel-by-id")
-			if shown, _ := runClientCommand(t, buyer, "prepared", "show", path); version == chain.ProtocolV2 {
-				require.Empty(t, shown["id"], "a cancel of it would not stop the group")
-			} else {
-				requireOutcome(t, "cancelled", 0, buyer, "cancel", shown["id"].(string))
-				requireRejection(t, "withdrawn", seller, "prepared", "submit", path)
-			}
-			requireBalance(t, "1000000.00", seller, "firm-000/EUR")
-
-			path = prepareExchange(t, network, "too-late")
-			requireOutcome(t, "settled", 0, seller, "prepared", "submit", path)
-			require.Equal(t, exitNotSettled, withdraw(buyer, path))
-			require.Equal(t, exitNotSettled, withdraw(seller, path))
-		})
+	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
+	seller, buyer := network.Members[0].GetProfilePath(), network.Members[1].GetProfilePath()
+	withdraw := func(profile, path string) int {
+		_, exitCode := runClientCommand(t, profile, "prepared", "withdraw", path)
+		return exitCode
 	}
+	path := prepareExchange(t, network, "buyer-withdraws")
+	require.Zero(t, withdraw(buyer, path))
+	requireOutcome(t, "rejected", exitNotSettled, seller, "prepared", "submit", path)
+
+	path = prepareExchange(t, network, "seller-withdraws")
+	require.Zero(t, withdraw(seller, path))
+	requireOutcome(t, "cancelled", exitNotSettled, seller, "prepared", "submit", path)
+
+	path = prepareExchange(t, network, "cancel-by-id")
+	shown, _ := runClientCommand(t, buyer, "prepared", "show", path)
+	requireOutcome(t, "cancelled", 0, buyer, "cancel", shown["id"].(string))
+	requireRejection(t, "withdrawn", seller, "prepared", "submit", path)
+	requireBalance(t, "1000000.00", seller, "firm-000/EUR")
+
+	path = prepareExchange(t, network, "too-late")
+	requireOutcome(t, "settled", 0, seller, "prepared", "submit", path)
+	require.Equal(t, exitNotSettled, withdraw(buyer, path))
+	require.Equal(t, exitNotSettled, withdraw(seller, path))
 }
 
 func TestKeysAreCheckedBeforeAnIDIsConsumed(t *testing.T) {

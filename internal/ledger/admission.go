@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -53,19 +54,10 @@ func (l *Ledger) CheckBatch(batch *chain.Batch) error {
 func (l *Ledger) CheckPending(batch *chain.Batch, pending quota.Cost) error {
 	committed := l.getContents()
 	protocol := committed.state.getProtocol()
-	if err := CheckBatchProtocol(batch, *protocol); err != nil || !protocol.HasQuotas {
-		return err
-	}
 	rules := committed.state.registry.governance
-	if err := checkAcceptable(batch, rules); err != nil {
+	err := cmp.Or(CheckBatchProtocol(batch, *protocol), checkAcceptable(l, batch, rules))
+	if err != nil || !protocol.HasQuotas {
 		return err
-	}
-	// After a failed read, which Execute reports, a proposer checks the batch again.
-	reader := idReader{indexes: committed.indexes, state: committed.state}
-	for _, check := range []func(idReader, *chain.Batch) error{checkGroupIDs, checkFormsInBatch} {
-		if err := check(reader, batch); errors.Is(err, ErrUnacceptableBatch) {
-			return err
-		}
 	}
 	cost := committed.state.computeLeastCost(batch)
 	usage := committed.state.usage
@@ -129,10 +121,10 @@ func (l *Ledger) BuildQuotaTest(parent *Execution, timeMs int64) func(*chain.Bat
 	return func(batch *chain.Batch) bool {
 		canProposersPay := computeReplayCost(batch) <= spareReplay
 		switch {
+		case checkAcceptable(l, batch, rules) != nil:
+			return false
 		case !rules.Protocol.HasQuotas:
 			return true
-		case checkAcceptable(batch, rules) != nil:
-			return false
 		case isObsolete(batch, rules, timeMs, base.horizonMs):
 			return canProposersPay
 		case !canProposersPay && l.isCharged(batch):

@@ -123,7 +123,8 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 	if err := migrateCancels(run, base); err != nil {
 		return nil, fmt.Errorf("search the inherited IDs for cancels in block %d: %w", input.Height, err)
 	}
-	if run.protocol.SeparatesGroupIDs && sharesGroupIDs(base.getProtocol()) {
+	if previous := base.getProtocol(); run.protocol.SeparatesGroupIDs && previous.HasFinalGroups &&
+		!previous.SeparatesGroupIDs {
 		recordGroupActivation(run)
 	}
 	if run.protocol.HasPaymentIdentity && !base.getProtocol().HasPaymentIdentity {

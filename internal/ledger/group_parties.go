@@ -176,3 +176,8 @@ func recordWithdrawal(r *blockRun, signer string, cancel *chain.Operation, previ
 	payerLimitMs = max(payerLimitMs, r.timeMs+MaxClockSkewMs+r.rules.Parameters.IDRetentionMs)
 	r.tables[cancelLog].Add(buildPartyRecord(key, r.getPosition(), payeeLimitMs, payerLimitMs))
 }
+
+// isExecuted reports whether outcome is that of an ID which an operation other than a cancel has consumed.
+func isExecuted(outcome chain.Outcome) bool {
+	return outcome == chain.OutcomeSettled || outcome == chain.OutcomeRejected
+}

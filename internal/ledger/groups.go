@@ -179,3 +179,6 @@ func (r *blockRun) checkNetPositions(positions []netPosition) (reason chain.Reas
 	}
 	return reason
 }
+
+// scopedID is an ID in the scope of signer.
+type scopedID struct{ signer, id string }

@@ -1,13 +1,11 @@
 package ledger
 
 import (
-	"math"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/ledger/governance"
 )
 
 // Expected: the transfer is cancelled, as it is if protocol 4 starts within the retention of the cancel.
@@ -60,43 +58,4 @@ func TestKnownIssuePayeesCancelSaysCancelledForAGroupSettledBeforeProtocolV4(t *
 	h.requireReason(chain.ReasonNone, firmA, group)
 	h.activateProtocol(chain.ProtocolV4)
 	require.Equal(t, chain.OutcomeCancelled, h.submitCancel(firmC, "17", group.CreatedAtMs).Outcome)
-}
-
-// Expected: the group is withdrawn. Only a faulty or older proposer includes it, unless the cancel is a payee's.
-func TestKnownIssueGroupOfProtocolV3SettlesAfterTheCancelOfAUsedID(t *testing.T) {
-	h := newSmallHarnessAt(t, chain.ProtocolV3)
-	for _, party := range []string{firmB, firmC} {
-		group, _, _ := h.buildTrade(party, 2)
-		h.submit(party, h.buildOwnTransfer(party, group.ID, math.MaxInt64))
-		require.Equal(t, chain.OutcomeRejected, h.submitCancel(party, group.ID, group.CreatedAtMs).Outcome)
-		h.requireReason(chain.ReasonNone, firmA, group)
-	}
-}
-
-// Expected: the vote is rejected, as it is under protocol 4, since the activation that it would postpone is final. Only
-// a faulty or older proposer includes it.
-func TestKnownIssueLatePostponementOfProtocolV2OrV3SettlesWithoutEffect(t *testing.T) {
-	const activationHeight = 20
-	for _, version := range []uint32{chain.ProtocolV2, chain.ProtocolV3} {
-		h := newSmallHarnessAt(t, version-1)
-		h.requireReason(chain.ReasonNone, firmA, h.buildActivation(version, activationHeight))
-		h.commitUntil(activationHeight - 1)
-		epoch := h.GetNextEpoch()
-		require.EqualValues(t, activationHeight, epoch.StartHeight)
-		postponement := governance.Action{Kind: governance.ActivateProtocol, Value: uint64(version), Height: 1000}
-		require.Equal(t, settledResult, h.submit(firmA, h.buildGovernance("postpone", nil, postponement)))
-		require.Equal(t, epoch, h.GetNextEpoch())
-		require.Equal(t, version, epoch.Parameters.ProtocolVersion)
-	}
-}
-
-// Expected: the transfer is refused, as under protocol 4. This release's proposers leave the batch out.
-func TestKnownIssueLimitedKeyOfProtocolV3PaysAnyAmountInTheBatchThatRevokesIt(t *testing.T) {
-	h := newSmallHarnessAt(t, chain.ProtocolV3)
-	h.registerTestKeys()
-	role := chain.KeyRole{Limits: []chain.KeyLimit{{Currency: "EUR", MaxAmount: 10}}}
-	h.requireReason(chain.ReasonNone, firmA, h.buildRoleChange(firmA, 1, role))
-	batch := h.signWithKey(1, h.buildRevocation(), h.buildTransfer("above the limit", 1000))
-	require.NoError(t, h.checkProposal(batch))
-	require.Equal(t, chain.OutcomeSettled, h.commitInput(Input{Batches: []*chain.Batch{batch}}).Results[1].Outcome)
 }

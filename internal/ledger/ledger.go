@@ -47,6 +47,9 @@ type Options struct {
 	Salt uint64
 	// ReplacesOutdatedRuns makes Open start a job that rebuilds the runs of the ID index that an earlier release wrote.
 	ReplacesOutdatedRuns bool
+	// AdmitsEarlierPayments pools and proposes payments under protocols 1 to 3, as release 0.3.0 does. Only tests set it,
+	// to produce the blocks that a validator must vote on beside that release.
+	AdmitsEarlierPayments bool
 
 	// SegmentRecords and SharedAccountLimit replace consensus constants, so that tests reach them.
 	// They must be equal on all validators.

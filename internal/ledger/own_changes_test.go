@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"fmt"
-	"math"
 	"strings"
 	"testing"
 	"time"
@@ -132,32 +131,6 @@ func TestScreeningKeyCostsItsFirmNoChangesOrCancels(t *testing.T) {
 		require.Empty(t, h.proposeBlock(batch))
 		h.commitInput(Input{Batches: []*chain.Batch{batch}, Proposer: firmB, IsProposal: true})
 		require.Zero(t, h.getUsedFraction(firmA, quota.Governance)+h.getUsedFraction(firmA, quota.Cancels))
-	}
-}
-
-func TestProtocolV3KeepsOutAPaymentBehindAChangeOfALimitedKey(t *testing.T) {
-	h := newSmallHarnessAt(t, chain.ProtocolV3)
-	h.registerTestKeys()
-	role := chain.KeyRole{Limits: []chain.KeyLimit{{Currency: "EUR", MaxAmount: 10}}}
-	h.requireReason(chain.ReasonNone, firmA, h.buildRoleChange(firmA, 1, role))
-	change := h.buildOwnRevocation()
-	transfer := h.buildTransfer("above the limit", 1000)
-	require.ErrorIs(t, h.CheckPending(h.signWithKey(1, change, transfer), quota.Cost{}), ErrUnacceptableBatch)
-	require.Empty(t, h.proposeBlock(h.signWithKey(1, change, transfer)))
-	require.NoError(t, h.checkProposal(h.signWithKey(1, change, transfer)))
-	require.NoError(t, h.CheckPending(h.signWithKey(0, change, transfer), quota.Cost{}))
-	require.NoError(t, h.CheckPending(h.signWithKey(1, transfer, change), quota.Cost{}))
-}
-
-func TestProtocolV3KeepsOutAGroupThatAPayerCouldNotCancel(t *testing.T) {
-	h := newSmallHarnessAt(t, chain.ProtocolV3)
-	h.requireReason(chain.ReasonInsufficientFunds, firmB, h.buildOwnTransfer(firmB, "used", math.MaxInt64))
-	group, _, _ := h.buildTrade("used", 2)
-	require.ErrorContains(t, h.CheckPending(h.signWithKey(0, group), quota.Cost{}), `firm-001 has used the id "used"`)
-	group, _, _ = h.buildTrade("unused", 2)
-	for range 2 { // The second is a retry.
-		require.NoError(t, h.CheckPending(h.signWithKey(0, group), quota.Cost{}))
-		require.Equal(t, chain.OutcomeSettled, h.submit(firmA, group).Outcome)
 	}
 }
 

@@ -18,7 +18,7 @@ func (l *Ledger) BuildPayabilityTest(periodMs int64) func(*chain.Batch) bool {
 		}
 		pending := pendingCosts[batch.Signer]
 		canPay, _ := canPayChanges(l, committed, batch, pending, committed.usage.GetTimeMs()+periodMs)
-		if !canPay || checkAcceptable(batch, rules) != nil || isObsolete(batch, rules, 0, committed.horizonMs) ||
+		if !canPay || checkAcceptable(l, batch, rules) != nil || isObsolete(batch, rules, 0, committed.horizonMs) ||
 			committed.usage.CheckPayable(rules, batch.Signer, committed.computeLeastCost(batch), pending, periodMs) != nil {
 			return false
 		}

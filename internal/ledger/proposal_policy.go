@@ -3,7 +3,6 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
@@ -24,44 +23,39 @@ func misusesScreeningKey(batch *chain.Batch, rules *governance.State) bool {
 }
 
 // checkAcceptable returns ErrUnacceptableBatch, with a step that works, or nil.
-func checkAcceptable(batch *chain.Batch, rules *governance.State) error {
+func checkAcceptable(l *Ledger, batch *chain.Batch, rules *governance.State) error {
+	if err := checkUpgradeOnly(batch, rules); err != nil && !l.options.AdmitsEarlierPayments {
+		return err
+	}
 	cost, _ := prepared.GetCost(batch)
 	switch {
 	case misusesScreeningKey(batch, rules):
 		return fmt.Errorf("%w: key %s of %s is screening-only; sign changes and cancels with another key",
 			ErrUnacceptableBatch, batch.Key, batch.Signer)
-	case cost[quota.Governance] == 0:
-		return nil
-	case rules.Protocol.HasQuotas && !rules.GetQuotas(batch.Signer).CanEverPay(cost):
+	case cost[quota.Governance] > 0 && rules.Protocol.HasQuotas && !rules.GetQuotas(batch.Signer).CanEverPay(cost):
 		return fmt.Errorf("%w: its changes cost %d, which the quota governance of %s never allows; submit them singly",
 			ErrUnacceptableBatch, cost[quota.Governance], batch.Signer)
-	}
-	if err := checkSchedules(batch, rules); err != nil {
-		return err
-	}
-	if rules.Protocol.ChecksKeyPerOperation || !rules.GetKeyRole(batch.Signer, batch.Key).IsRestricted() {
-		return nil
-	}
-	// A change could revoke the key, which would then have no limits.
-	rest := batch.Operations[slices.IndexFunc(batch.Operations, isChange):]
-	if slices.ContainsFunc(rest, func(operation chain.Operation) bool { return !isChange(operation) }) {
-		return fmt.Errorf("%w: before protocol %d, only changes may follow a change under a key with limits; "+
-			"submit the change in a batch of its own", ErrUnacceptableBatch, chain.ProtocolV4)
 	}
 	return nil
 }
 
-// checkSchedules refuses a new vote that protocol 2 or 3 would settle although it can no longer postpone them.
-func checkSchedules(batch *chain.Batch, rules *governance.State) error {
-	if !rules.Protocol.HasQuotas || rules.Parameters.GetProtocol().RejectsLateSchedules {
+// checkUpgradeOnly admits, under protocols 1 to 3, only what leads out of them: governance, and the answers that end
+// open holds. Their results are frozen, and wrong for some payments. See journal/upgrade-only-protocols.md.
+func checkUpgradeOnly(batch *chain.Batch, rules *governance.State) error {
+	if !rules.Protocol.IsUpgradeOnly {
 		return nil
 	}
+	for index := range batch.Operations {
+		if operation := &batch.Operations[index]; operation.Kind != chain.KindGovern && !operation.Kind.IsHoldAnswer() {
+			return fmt.Errorf("%w: the chain runs protocol %d, under which this release admits only governance and "+
+				"answers to holds; activate protocol %d first", ErrUnacceptableBatch, rules.Protocol.Version,
+				chain.LatestProtocolVersion)
+		}
+	}
 	for _, change := range prepared.ListActivationChanges(batch) {
-		for index := range change.Actions {
-			err := rules.CheckSchedule(&change.Actions[index])
-			if err != nil && rules.IsAuthorized(change, change.ExpiresAt.UnixMilli()) {
-				return fmt.Errorf("%w: %w; propose any other actions of the change without activate_protocol",
-					ErrUnacceptableBatch, err)
+		for _, action := range change.Actions {
+			if err := rules.CheckNewActivation(&action); err != nil {
+				return fmt.Errorf("%w: %w", ErrUnacceptableBatch, err)
 			}
 		}
 	}

@@ -53,6 +53,7 @@ func TestLoweredQuotaLeavesNoDebt(t *testing.T) {
 func TestListedHoldsCostMoreLoadThanThoseOfProtocolV2(t *testing.T) {
 	for protocolVersion, expectedCount := range map[uint32]int{chain.ProtocolV2: 3, chain.ProtocolV3: 1} {
 		h := newSmallHarnessAt(t, protocolVersion)
+		h.Ledger.options.AdmitsEarlierPayments = true
 		h.setQuota(firmA, "load_burst", 300<<10)
 		var batches []*chain.Batch
 		for batchIndex := range 4 {

@@ -278,7 +278,7 @@ func TestLedgerRefusesOnlyBatchesInWhichNothingCanExecute(t *testing.T) {
 	})
 	require.ErrorIs(t, h.CheckPending(private, quota.Cost{}), ErrRequiresLaterProtocol)
 	require.ErrorIs(t, h.checkProposal(private), ErrInvalidBlock)
-	h.commitUntil(h.voteForProtocolV2())
+	h.activateProtocol(chain.ProtocolV4)
 	require.NoError(t, h.CheckPending(private, quota.Cost{}))
 }
 

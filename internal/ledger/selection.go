@@ -49,10 +49,6 @@ type Selection struct {
 	isCommitted []bool
 	// isActivating means that the epoch of a later protocol is announced, and has not started.
 	isActivating bool
-	// addedAliases has the ownKey of each added payment by its recordKey. It is used under protocol 3.
-	addedAliases map[idindex.Key]idindex.Key
-	addedIDs     signerIDSet // It is used under protocol 3.
-	reader       idReader
 }
 
 // BeginSelection starts the block that input describes, without its batches, on top of parent.
@@ -63,7 +59,6 @@ func (l *Ledger) BeginSelection(parent *Execution, input Input) (*Selection, err
 	}
 	next, rules := l.beginState(base, input)
 	s := l.newSelection(next, branch, input, 0)
-	s.reader = idReader{indexes: l.indexes, state: next, branch: branch, runner: l.options.Parallel}
 	s.isActivating = rules.Parameters.ProtocolVersion > rules.Protocol.Version
 	return s, nil
 }
@@ -86,29 +81,19 @@ func (s *Selection) Add(batch *chain.Batch) error {
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(s.checkCharge(batch, charge), checkAcceptable(batch, rules), s.checkReserve(batch, charge)); err != nil {
+	err = cmp.Or(s.checkCharge(batch, charge), checkAcceptable(s.ledger, batch, rules), s.checkReserve(batch, charge))
+	if err != nil {
 		return err
 	}
 	// A change could neither postpone the activation any more, nor have its stake counted for the declarations.
 	if s.isActivating && slices.ContainsFunc(batch.Operations, isChange) {
 		return errActivationInProgress
 	}
-	if err := s.checkApprovers(batch); err != nil {
-		return err
-	}
-	forms, err := s.checkOwnAliases(batch)
-	if err != nil {
-		return err
-	}
 	if cost := charge.cost[quota.Replay]; cost > 0 &&
 		!s.ledger.replayShares.tryCharge(s.meter, charge.payer, batch.Signer, cost, rules.CountMembers(), s.input.TimeMs) {
 		return &quota.ExceededError{Member: batch.Signer, Quota: quota.Replay.String()}
 	}
 	s.applyCharge(batch, charge)
-	s.addAliases(forms)
-	if sharesGroupIDs(s.state.getProtocol()) {
-		s.addedIDs.addBatch(batch)
-	}
 	return nil
 }
 

@@ -9,7 +9,6 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
-	"github.com/wickerline/wickerline/internal/ledger/quota"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
@@ -131,23 +130,4 @@ func TestChangesWaitForAnAnnouncedProtocolWhichRejectsALatePostponement(t *testi
 	results := h.blocks[activationHeight-1].results
 	require.Equal(t, chain.ReasonInvalidChange, results[0].Reason)
 	require.True(t, results[1].IsApplied())
-}
-
-func TestLatePostponementOfProtocolV2OrV3IsNeitherAdmittedNorProposed(t *testing.T) {
-	const activationHeight = 20
-	for _, version := range []uint32{chain.ProtocolV2, chain.ProtocolV3} {
-		h := newSmallHarnessAt(t, version-1)
-		activation := h.buildActivation(version, activationHeight)
-		h.requireReason(chain.ReasonNone, firmA, activation)
-		postponement := h.signWithKey(0, h.buildGovernance("postpone", nil,
-			governance.Action{Kind: governance.ActivateProtocol, Value: uint64(version), Height: 1000}))
-		h.PrepareBatch(postponement)
-		require.NoError(t, h.CheckPending(postponement, quota.Cost{}))
-		h.commitUntil(activationHeight - chain.DefaultPipelineDepth - 1)
-		for h.GetHeight() <= activationHeight {
-			require.Empty(t, h.proposeBlock(postponement))
-		}
-		require.ErrorContains(t, h.CheckPending(postponement, quota.Cost{}), "is active or about to start")
-		require.Len(t, h.proposeBlock(h.signWithKey(0, activation)), 1, "a repeat of the activation gets its result")
-	}
 }

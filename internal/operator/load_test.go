@@ -52,9 +52,7 @@ func startLoad(t testing.TB, network *devnet.Network, firmCount int, rate float6
 		l.balances[account.Account] = account.Balance
 	}
 	for index := range firmCount {
-		config := network.GetClientConfig(index)
-		config.PublicMemos = !network.Genesis.Parameters.GetProtocol().HasPaymentOperations
-		firmClient, err := client.New(config)
+		firmClient, err := client.New(network.GetClientConfig(index))
 		require.NoError(t, err)
 		t.Cleanup(firmClient.Close)
 		l.clients = append(l.clients, firmClient)

@@ -50,29 +50,37 @@ func TestVoteForAVersionThatNoBinaryHasDoesNotStopTheChain(t *testing.T) {
 func TestFirstUpgradeIsCheckedAgainstTheRunningVersions(t *testing.T) {
 	parameters := chain.GetDefaultParameters()
 	parameters.ProtocolVersion = chain.ProtocolV1
-	c := startCluster(t, devnet.Options{Parameters: parameters})
+	t.Parallel()
+	c := &cluster{Network: devnettest.Start(t, devnet.Options{
+		Parameters: parameters, ConfigOverrides: []string{"log.votes = true", `consensus.block_pace = "50ms"`},
+	}), t: t}
 	c.waitUntilVoting(c.Validators...)
-	_, err := c.submitChange(c.signByAll(c.proposeChange(governance.ActivateProtocol, unknownProtocolVersion, "1000000")))
+	_, err := devnettest.RunCommand(t, "transfer", "firm-000/EUR", "firm-001/EUR", "1", "EUR",
+		"--profile", c.Members[0].GetProfilePath())
+	require.ErrorContains(t, err, "activate protocol 5")
+	_, err = c.submitChange(c.signByAll(c.proposeChange(governance.ActivateProtocol, unknownProtocolVersion, "1000000")))
 	require.ErrorContains(t, err, "would stop the chain permanently")
 
-	height := c.waitForReport(c.Validators[0], "connected", func(r *monitor.Report) bool {
+	c.waitForReport(c.Validators[0], "connected", func(r *monitor.Report) bool {
 		return r.Quorum.VotingStake == r.Quorum.TotalStake
-	}).Height + 100
+	})
 	output, err := c.runAdminCommand("versions")
 	require.NoError(t, err)
 	require.Regexp(t, fmt.Sprintf(`firm-003 +1 +\S+ +%d\n`, chain.LatestProtocolVersion), output)
-	_, err = c.runAdminCommand(
-		"governance",
-		"check",
-		c.signByAll(c.proposeChange(governance.ActivateProtocol, "2", "1000000")),
-	)
-	require.NoError(t, err)
-	c.applyChange(c.signByAll(c.proposeChange(governance.ActivateProtocol, "2", fmt.Sprint(height))))
-	c.waitForReport(
-		c.Validators[0],
-		"on protocol 2",
-		func(r *monitor.Report) bool { return r.Height > height && r.ProtocolVersion == 2 },
-	)
+	checkActivation := func(version string) error {
+		_, err := c.runAdminCommand("governance", "check",
+			c.signByAll(c.proposeChange(governance.ActivateProtocol, version, "1000000")))
+		return err
+	}
+	require.ErrorContains(t, checkActivation("2"), "supported only for an upgrade")
+	latestVersion := fmt.Sprint(chain.LatestProtocolVersion)
+	require.NoError(t, checkActivation(latestVersion))
+	height := c.waitForReport(c.Validators[0], "running", func(*monitor.Report) bool { return true }).Height + 40
+	c.submitUncheckedVote(governance.ActivateProtocol, latestVersion, fmt.Sprint(height))
+	c.waitForReport(c.Validators[0], "on the latest protocol", func(r *monitor.Report) bool {
+		return r.ProtocolVersion == chain.LatestProtocolVersion
+	})
+	c.load = startLoad(t, c.Network, 2, 100)
 	require.NoError(t, c.restartSafely(c.Validators[1], 0))
 	c.waitUntilVoting(c.Validators...)
 	c.auditRun(c.Validators)

@@ -1,4 +1,4 @@
-// A group's ID in the scope of another party, and the batch of a change.
+// A group's ID in the scope of another party.
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as waitForDelay } from "node:timers/promises";
@@ -48,24 +48,4 @@ test("a cancel that can mean a settled group has cancelled the own ID", { timeou
     () => clientWithHistory.approveOperation(createGroup(8 * 24 * 3_600_000), "firm-000"),
     /approve it later/,
   );
-});
-
-test("under protocol 3, a group is not the state of an own operation", { timeout: 120_000 }, async (context) => {
-  const devnet = await startDevnet("--protocol-version", "3");
-  context.after(() => devnet.stop());
-  const payer = devnet.createClient("firm-001");
-  const { id, createdAtMs } = await settleGroup(devnet.createClient("firm-000"), payer);
-  assert.equal((await payer.getPaymentState(id, "firm-001", createdAtMs))?.status, "settled");
-  const shortTimeoutClient = devnet.createClient("firm-001", { timeoutMs: 1000 });
-  await assert.rejects(shortTimeoutClient.getPaymentState(id, "firm-001", createdAtMs - 1n));
-
-  // Validators refuse a batch in which a key with limits pays after a change, so concurrent calls must not share one.
-  const keyFiles = [devnet.getKeyFile("firm-001"), devnet.getKeyFile("firm-001", "consensus")];
-  const key = devnet.readKey(keyFiles[0]!).publicKey.toString("hex");
-  await devnet.applyChange(keyFiles, "--author", "firm-001", "set_key_role", "firm-001", key, "EUR:max=10");
-  const [change, transfer] = await Promise.all([
-    payer.submitOperation({ kind: "govern", ...generateIdentity(), payload: new Uint8Array(1) }),
-    payer.submitOperation(createTransfer(1n, { debit: "firm-001/EUR", credit: "firm-000/EUR" })),
-  ]);
-  assert.deepEqual([change.result.reason, transfer.result.outcome], ["invalid_change", "settled"]);
 });

@@ -58,17 +58,6 @@ test("a connection whose key has retired gets a new handshake", async (context) 
   await endpoint.callMethod("GetBlock", {}, signal, (key) => key !== firstKey);
 });
 
-test("a second accept of a paid hold is no final rejection", { timeout: 120_000 }, async (context) => {
-  const devnet = await startDevnet("--protocol-version", "2");
-  context.after(() => devnet.stop());
-  const [payee, original] = [devnet.createClient("firm-001"), createHold()];
-  const acceptHold = () => payee.submitOperation({ kind: "accept", ...generateIdentity(), original });
-  assert.equal((await acceptHold()).result.reason, "hold_not_open");
-  await devnet.createClient("firm-000").submitOperation(original);
-  assert.equal((await acceptHold()).result.outcome, "settled");
-  await assert.rejects(acceptHold(), ({ cause }) => cause instanceof HoldEndedError && cause.state?.isPaid === true);
-});
-
 describe("retries", { timeout: 300_000 }, () => {
   let devnet: Devnet;
   before(async () => (devnet = await startDevnet()));

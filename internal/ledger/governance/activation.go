@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
 )
 
@@ -56,6 +57,16 @@ func (s *State) CheckSchedule(a *Action) error {
 		return fmt.Errorf("protocol version %d is active or about to start, and no later one is scheduled", a.Value)
 	}
 	return nil
+}
+
+// CheckNewActivation is CheckSchedule for a vote that is not in a block yet. It also fails if a schedules a protocol that
+// is upgrade-only.
+func (s *State) CheckNewActivation(a *Action) error {
+	if a.Kind == ActivateProtocol && a.Value < chain.ProtocolV4 && a.Value != uint64(s.Parameters.ProtocolVersion) {
+		return fmt.Errorf("protocol %d is supported only for an upgrade; activate protocol %d directly",
+			a.Value, chain.LatestProtocolVersion)
+	}
+	return s.CheckSchedule(a)
 }
 
 // declareProtocol replaces a firm's declaration. A lower version than before withdraws it.

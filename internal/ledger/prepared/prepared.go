@@ -38,7 +38,6 @@ type derivedValues struct {
 	recordCount        int
 	ownChange          *governance.Change
 	isOwnChangeKnown   bool
-	isSuperseded       bool
 	activationChanges  []*governance.Change
 }
 
@@ -150,18 +149,4 @@ func GetEarliestCreationMs(batch *chain.Batch) int64 {
 		earliestMs = min(earliestMs, batch.Operations[index].CreatedAtMs)
 	}
 	return earliestMs
-}
-
-// MarkSuperseded records that an earlier operation keeps batch out of the proposals of protocol 3: another form of one of
-// its payments, or one with the ID of one of its groups. Only the goroutine that selects batches calls it and IsSuperseded.
-func MarkSuperseded(batch *chain.Batch) {
-	if values, isPrepared := batch.Prepared.(*derivedValues); isPrepared {
-		values.isSuperseded = true
-	}
-}
-
-// IsSuperseded reports whether batch is prepared, and MarkSuperseded has been called for it.
-func IsSuperseded(batch *chain.Batch) bool {
-	values, isPrepared := batch.Prepared.(*derivedValues)
-	return isPrepared && values.isSuperseded
 }

@@ -7,11 +7,8 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
-	"github.com/wickerline/wickerline/internal/ledger/prepared"
-	"github.com/wickerline/wickerline/internal/ledger/quota"
 	"github.com/wickerline/wickerline/internal/storage/store"
 )
 
@@ -153,7 +150,7 @@ func (s *clients) submitUntilFinal(firm int, operation chain.Operation, onFinal 
 	var retry func()
 	retry = func() {
 		m := s.drawEndpoint()
-		if m.isHonest() && m.isReady() && (m.readOutcome(batch.Signer, operation) || refusesLateActivation(m, batch)) {
+		if m.isHonest() && m.isReady() && m.readOutcome(batch.Signer, operation) {
 			if s.pendingCount--; onFinal != nil {
 				onFinal()
 			}
@@ -167,14 +164,6 @@ func (s *clients) submitUntilFinal(firm int, operation chain.Operation, onFinal 
 	}
 	s.submitAnywhere(batch)
 	c.scheduleAfter(c.drawDuration(0, maxRetryDelay), retry)
-}
-
-// refusesLateActivation reports whether batch activates the protocol that m runs already, and m refuses it permanently.
-func refusesLateActivation(m *machine, batch *chain.Batch) bool {
-	changes := prepared.ListActivationChanges(batch)
-	version := m.cluster.history.getEpoch(m.getHeight() + 1).Parameters.ProtocolVersion
-	return len(changes) > 0 && changes[0].Actions[0].Value == uint64(version) &&
-		errors.Is(m.process.replica.GetLedger().CheckPending(batch, quota.Cost{}), ledger.ErrUnacceptableBatch)
 }
 
 // readOutcome reads an ID as the API does, checks the answer, and reports whether it is final.
