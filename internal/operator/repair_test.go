@@ -85,7 +85,7 @@ func TestRunbookDamagedData(t *testing.T) {
 	isRepairedBeyond := func(count uint64) func(*monitor.Report) bool {
 		return func(r *monitor.Report) bool { return r.Repair.RepairedBlocks > count && r.Repair.DamagedBlocks == 0 }
 	}
-	segments := c.waitForFiles(validator, "blocks/*.log", 8)
+	segments := c.waitForFiles(validator, "blocks/0*.log", 8)
 	_, err := verifyData()
 	require.ErrorContains(t, err, "stop the validator")
 
@@ -133,7 +133,7 @@ func TestRunbookDamagedData(t *testing.T) {
 func TestImportKeepsTheStoredBlocksAndTheirGapIsNoDamage(t *testing.T) {
 	c := startCluster(t, devnet.Options{ConfigOverrides: smallSegments})
 	validator, donor := c.Validators[3], c.Validators[0]
-	c.waitForFiles(validator, "blocks/*.log", 2)
+	c.waitForFiles(validator, "blocks/0*.log", 2)
 	require.NoError(t, validator.Stop())
 	stoppedHeight := c.waitForReport(donor, "running", func(*monitor.Report) bool { return true }).Height
 	c.waitForReport(donor, "ahead", func(r *monitor.Report) bool { return r.Height > stoppedHeight+10 })
@@ -243,7 +243,7 @@ func TestAStallByPausedValidatorsIsReportedAsOne(t *testing.T) {
 func TestVerifyExitsWith1IfItMayNotReadAFile(t *testing.T) {
 	c := startCluster(t, devnet.Options{ConfigOverrides: smallSegments})
 	validator := c.Validators[3]
-	segments := c.waitForFiles(validator, "blocks/*.log", 2)
+	segments := c.waitForFiles(validator, "blocks/0*.log", 2)
 	require.NoError(t, validator.Stop())
 	require.NoError(t, os.Chmod(segments[0], 0))
 	command := []string{devnettest.BuildBinary(t), "data", "verify", "--home", validator.Directory}

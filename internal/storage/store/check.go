@@ -21,7 +21,7 @@ func CheckFileNames(fs disk.FS) error {
 	}
 	var firstSegment, lastSegment, lastIndex string // The names are sorted, and the heights in them have one width.
 	for _, name := range names {
-		if stem, isSegment := strings.CutSuffix(name, segmentSuffix); isSegment {
+		if stem, isSegment := CutSegmentSuffix(name); isSegment {
 			firstSegment, lastSegment = cmp.Or(firstSegment, name), stem
 		} else if stem, isIndex := strings.CutSuffix(name, indexSuffix); isIndex {
 			lastIndex = stem

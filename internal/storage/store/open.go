@@ -156,7 +156,7 @@ func (s *Store) listFiles() error {
 		return err
 	}
 	for _, name := range names {
-		if stem, isSegment := strings.CutSuffix(name, segmentSuffix); isSegment {
+		if stem, isSegment := CutSegmentSuffix(name); isSegment {
 			height, err := strconv.ParseUint(stem, 10, 64)
 			if err != nil || height == 0 || getSegmentPath(height) != Directory+"/"+name {
 				return fmt.Errorf("file %s/%s is not named by a 20-digit height", Directory, name)
@@ -180,6 +180,7 @@ func (s *Store) listFiles() error {
 			s.isDamageFinal = !strings.HasPrefix(string(cause), readErrorPrefix)
 		}
 	}
+	s.hasFormatMarker = slices.Contains(names, formatMarkerName)
 	s.Epochs.isLost.Store(slices.Contains(names, path.Base(epochLossMarkerPath)))
 	return s.fs.SyncDirectory(Directory)
 }

@@ -81,7 +81,7 @@ func recordDamagedBytes(m *machine, name string, data []byte, offset int64) {
 	m.storedBlocks.mayHaveShrunk = true
 	if strings.Contains(name, store.Directory+"/restored/") {
 		m.damagedBytes = append(m.damagedBytes, data)
-	} else if strings.Contains(name, store.Directory+"/") && strings.HasSuffix(name, ".log") {
+	} else if _, isSegment := store.CutSegmentSuffix(name); isSegment && strings.Contains(name, store.Directory+"/") {
 		_, err := recordlog.Salvage(m.disk, name, func(frameOffset int64, frame []byte) error {
 			if frameOffset <= offset && offset < frameOffset+int64(len(frame)) {
 				m.damagedBytes = append(m.damagedBytes, frame)

@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -29,7 +28,8 @@ type repairer struct {
 func damageStoredBlock(m *machine) func() {
 	c := m.cluster
 	segments := slices.DeleteFunc(listFiles(m.disk, store.Directory), func(name string) bool {
-		return !strings.HasSuffix(name, ".log")
+		_, isSegment := store.CutSegmentSuffix(name)
+		return !isSegment
 	})
 	if len(segments) > 1 && m.canBecomeFaulty() {
 		m.damageFile(drawElement(c.random, segments[:len(segments)-1]...))

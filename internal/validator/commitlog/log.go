@@ -165,6 +165,9 @@ func (l *Log) AppendDecision(now time.Duration, decision *Decision) error {
 		return err
 	}
 	execution := decision.Execution
+	if err := store.RaiseFormatVersion(l.Store, execution.NextEpoch, false); err != nil {
+		return err
+	}
 	block := &chain.CommittedBlock{
 		Block: decision.Block, Certificate: decision.Commit.GetCertificate(),
 		Results: execution.Results, Tree: execution.Tree,

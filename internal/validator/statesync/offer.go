@@ -84,6 +84,9 @@ func (o *Offer) Install(target *ledger.Ledger, blockLog *store.Store) error {
 		return err
 	}
 	_, storedHeight := blockLog.GetRange()
+	if err := store.RaiseFormatVersion(blockLog, o.history.GetLatest(), o.GetHeight() > storedHeight); err != nil {
+		return err
+	}
 	return target.InstallSnapshot(o.Manifest, func() error {
 		if err := o.storeRecentBlocks(blockLog); err != nil {
 			return err
