@@ -87,6 +87,10 @@ func (r *Report) diagnose() []Finding {
 			"defines another chain, so its connection is refused. If the members have restarted the chain after a "+
 			"fork, the node without their record needs \"wickerline fork apply\"; see the runbook for forks.")
 	}
+	if r.HasOutdatedPeer {
+		findings.add(SeverityWarning, "outdated_peer", "A peer runs a release before 0.3.0, so its connection is "+
+			"refused; the log names it. Upgrade that peer, or run release 0.3.0 here until all peers have it.")
+	}
 	if r.Fork != nil { // Every other finding would be its consequence.
 		findings.add(SeverityCritical, "fork",
 			"This validator has stopped because %s. More than one third of stake was "+

@@ -53,6 +53,8 @@ type Sources struct {
 	GetPeerVersion       func(name string) transport.Version
 	ListQuotaStatuses    func() []quota.Status
 	GetResourceState     func() ResourceState
+	// HasOutdatedPeer, if not nil, is transport.Mesh.HasOutdatedPeer.
+	HasOutdatedPeer func() bool
 	// HasIncarnationMismatch, if not nil, is transport.Mesh.HasIncarnationMismatch.
 	HasIncarnationMismatch func() bool
 	// GetBlockLogBytes must not block.

@@ -34,6 +34,8 @@ type Report struct {
 	Roles
 	// IsRemoved means that this validator has committed its own removal from the validator set, and no readmission.
 	IsRemoved bool `json:"removed,omitempty"`
+	// HasOutdatedPeer means that a recent handshake was with a release before 0.3.0.
+	HasOutdatedPeer bool `json:"has_outdated_peer,omitempty"`
 	// HasIncarnationMismatch means that a recent handshake named another chain or other restart records.
 	HasIncarnationMismatch bool `json:"has_incarnation_mismatch,omitempty"`
 	// Fork, if present, has stopped the validator.
@@ -144,6 +146,7 @@ func (m *Monitor) buildReport(status replica.Status) *Report {
 	counters := m.sources.GetTransportCounters()
 	r := &Report{
 		Version: reportVersion, Name: status.Name, ChainID: m.sources.ChainID,
+		HasOutdatedPeer:        m.sources.HasOutdatedPeer != nil && m.sources.HasOutdatedPeer(),
 		HasIncarnationMismatch: m.sources.HasIncarnationMismatch != nil && m.sources.HasIncarnationMismatch(),
 		Ready:                  status.Ready, Signing: status.Signing, SigningDetail: status.SigningDetail, Fork: status.Fork,
 		IsCutOff: status.IsCutOff, SigningDelayMs: status.SigningDelay.Milliseconds(), IsRemoved: status.IsRemoved,

@@ -154,8 +154,8 @@ func (n *node) openReplica(directory disk.FS, watermark disk.File, bootNonce uin
 	if n.loop.replica, err = replica.Open(config, replica.Environment{
 		Clock: n.loop.clock, Network: meshNetwork{n.mesh}, Disk: directory, Verifier: n.verifier, Logger: n.log,
 		RunAsync: n.loop.runAsync, OnCommit: n.publishCommit, OnEpochs: n.mesh.SetPeers,
-		ChargePeer:   n.loop.inputs.ChargePeer,
-		IsLegacyPeer: n.mesh.IsLegacyPeer, GetPeerProtocol: n.mesh.GetPeerProtocol, IsValidatorPeer: n.mesh.IsValidator,
+		ChargePeer:      n.loop.inputs.ChargePeer,
+		GetPeerProtocol: n.mesh.GetPeerProtocol, IsValidatorPeer: n.mesh.IsValidator,
 	}); err != nil {
 		return err
 	}
@@ -220,6 +220,7 @@ func (n *node) serve(ctx context.Context) error {
 		GetPeerVersion: n.mesh.GetPeerVersion, ListQuotaStatuses: ledger.ListQuotaStatuses,
 		GetResourceState: n.getResourceState, GetBlockLogBytes: n.loop.replica.GetStore().GetSize,
 		ReserveStop:            n.loop.reserveStop,
+		HasOutdatedPeer:        n.mesh.HasOutdatedPeer,
 		HasIncarnationMismatch: n.mesh.HasIncarnationMismatch,
 		ExportSnapshot:         func(output io.Writer) error { return n.exportSnapshot(ctx, output) },
 	})

@@ -42,11 +42,8 @@ func newBranchComparisonLimiter() *rate.Limiter {
 	return rate.NewLimiter(branchComparisonsPerSecond, branchComparisonBurst)
 }
 
-// canCompareBranches reports whether the local end is a validator, and the remote one implements the comparison.
-func (c branchComparison) canCompareBranches() bool {
-	protocol := parseSubject(c.tls.ConnectionState().PeerCertificates[0].Subject).PeerProtocol
-	return c.mesh.config.OnlySite == "" && protocol >= wire.ResolutionsPeerProtocol
-}
+// canCompareBranches reports whether the local end is a validator.
+func (c branchComparison) canCompareBranches() bool { return c.mesh.config.OnlySite == "" }
 
 // findComparisonHeight returns the height of the stored change after the epoch with commonNumber, or else the tip.
 func (e *epochExchange) findComparisonHeight(commonNumber uint64) uint64 {

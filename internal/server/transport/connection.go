@@ -21,18 +21,17 @@ const (
 	frameHeaderBytes  = 4
 	tlsRecordBytes    = 16 << 10
 	lossCheckInterval = time.Second
-	// serviceFramesProtocol is the ALPN name by which both ends state that they accept service frames.
+	// serviceFramesProtocol is the ALPN name without which release 0.3.0 sends no service frames.
 	serviceFramesProtocol = "wickerline-services/1"
 )
 
 // connection is an authenticated TLS connection.
 type connection struct {
-	socket               *socket
-	tls                  *tls.Conn
-	peer                 *peer
-	local                *localIdentity
-	remote               *identity
-	acceptsServiceFrames bool
+	socket *socket
+	tls    *tls.Conn
+	peer   *peer
+	local  *localIdentity
+	remote *identity
 	// Only the goroutine that is writing frames uses these.
 	isAdaptedToLoss bool
 	lastLossCheck   time.Time
@@ -116,9 +115,7 @@ func (m *Mesh) openConnection(ctx context.Context, tcp *net.TCPConn, expectedPee
 		ClientAuth: tls.RequireAnyClientCert, InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) (err error) {
 			c.peer, c.remote, err = m.authenticate(state.PeerCertificates[0])
-			protocol := parseSubject(state.PeerCertificates[0].Subject).PeerProtocol
-			canProveEpochs := protocol >= standbyPeerProtocol || protocol > 1 && expectedPeer == nil
-			if errors.As(err, new(unknownKeyError)) && canProveEpochs && m.exchange.Load() != nil {
+			if errors.As(err, new(unknownKeyError)) && m.exchange.Load() != nil {
 				refusal = err
 				return nil
 			}
@@ -152,7 +149,6 @@ func (m *Mesh) openConnection(ctx context.Context, tcp *net.TCPConn, expectedPee
 		}
 		return nil, refusal
 	}
-	c.acceptsServiceFrames = c.tls.ConnectionState().NegotiatedProtocol == serviceFramesProtocol
 	m.inboundGate.TrustAddress(c.peer.name, tcp.RemoteAddr())
 	return c, nil
 }

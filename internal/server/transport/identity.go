@@ -37,7 +37,7 @@ type identity struct {
 	name          string
 	bootNonce     uint64
 	proofs        []keyProof
-	// apiAddresses travel in an extension of the certificate, which release 0.1.0 ignores.
+	// apiAddresses travel in an extension of the certificate.
 	apiAddresses []*chain.APIAddress
 	// listenAddress is the locality of the certificate's subject, if the keys are in a remote signer.
 	listenAddress string
@@ -124,6 +124,9 @@ func (m *Mesh) authenticate(certificate *x509.Certificate) (*peer, *identity, er
 		return nil, nil, fmt.Errorf("peer %.32q is on chain %s; expected chain %s; the genesis files or their "+
 			"restart records differ", remote.name, remote.incarnationID, expectedID)
 	}
+	if err := checkPeerVersion(m, remote.name, certificate); err != nil {
+		return nil, nil, err
+	}
 	p := m.findPeer(remote.name)
 	if p == nil || !p.getRecord().admits(remote) {
 		return nil, nil, unknownKeyError{remote, m.findDistantObserver(remote, tlsKey)}
@@ -153,6 +156,5 @@ func (c *Config) getIncarnationID() chain.Hash {
 // HasIncarnationMismatch reports whether a handshake of the last minute named another incarnation. The remote end of
 // such a handshake is not authenticated.
 func (m *Mesh) HasIncarnationMismatch() bool {
-	mismatchAt := m.incarnationMismatchAt.Load()
-	return mismatchAt != nil && time.Since(*mismatchAt) < time.Minute
+	return isWithinLastMinute(m.incarnationMismatchAt.Load())
 }

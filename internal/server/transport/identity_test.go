@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/x509"
+	"crypto/x509/pkix"
 	"io"
 	"net"
 	"testing"
@@ -39,6 +40,25 @@ func TestOnlyAdmittedKeysOfThisChainConnect(t *testing.T) {
 			require.Zero(t, node.GetCounters().SessionsOpened+nonMember.GetCounters().SessionsOpened)
 		})
 	}
+}
+
+func TestReleaseBeforeVersion030IsRefused(t *testing.T) {
+	node, member := startNode(t, "node"), startNode(t, "member")
+	node.SetPeers(buildEpoch(t, member.describe()))
+	certificate, err := x509.ParseCertificate(member.local.Load().certificate.Certificate[0])
+	require.NoError(t, err)
+	certificate.Subject = Version{"0.3.0", chain.ProtocolV4, 3}.buildSubject()
+	_, _, err = node.authenticate(certificate)
+	require.NoError(t, err)
+	require.False(t, node.HasOutdatedPeer())
+	for _, subject := range []pkix.Name{
+		{}, {CommonName: "0.2.0", SerialNumber: "2"}, Version{"0.3.0-dev", chain.ProtocolV3, 2}.buildSubject(),
+	} {
+		certificate.Subject = subject
+		_, _, err = node.authenticate(certificate)
+		require.ErrorContains(t, err, "must be upgraded to release 0.3.0 or later")
+	}
+	require.True(t, node.HasOutdatedPeer())
 }
 
 func TestIdentityIsValidOnlyWithItsOwnTLSKey(t *testing.T) {

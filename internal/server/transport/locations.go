@@ -19,8 +19,6 @@ const (
 	// The frames that start with these tags stay inside the mesh.
 	tagLocationRequest = "wickerline/1/location-request\x00"
 	tagLocations       = "wickerline/1/locations\x00"
-	// standbyPeerProtocol is the first peer protocol with these frames, and in which a listener proves epochs.
-	standbyPeerProtocol = 3
 
 	locationRequestInterval = maxBackoff
 	locationRequestBurst    = 4
@@ -49,12 +47,12 @@ func (m *Mesh) requestLocationsPeriodically() {
 		}
 		var sources []*session
 		isPeerMissing := false
-		for name, p := range *m.peers.Load() {
+		for _, p := range *m.peers.Load() {
 			switch current := p.session.Load(); {
 			case p.getRecord().isObserver:
 			case current == nil:
 				isPeerMissing = true
-			case m.GetPeerProtocol(name) >= standbyPeerProtocol:
+			default:
 				sources = append(sources, current)
 			}
 		}

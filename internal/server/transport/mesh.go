@@ -110,6 +110,8 @@ type counters struct {
 type Mesh struct {
 	// incarnationMismatchAt is the time of the last handshake that named another incarnation, or nil.
 	incarnationMismatchAt atomic.Pointer[time.Time]
+	// outdatedPeerAt is the time of the last handshake with a release before 0.3.0, or nil.
+	outdatedPeerAt atomic.Pointer[time.Time]
 
 	config      Config
 	local       atomic.Pointer[localIdentity]
@@ -264,11 +266,11 @@ func (m *Mesh) Send(peer string, lane Lane, frame []byte) {
 	m.counters.dropped.addFrame(frame)
 }
 
-// ListServicePeers returns the connected validators and observers that accept service frames, which are those that the
-// node handles outside the replica. Release 0.1.0 would reject them as malformed.
+// ListServicePeers returns the connected validators and observers. They all accept service frames, which are those that
+// the node handles outside the replica.
 func (m *Mesh) ListServicePeers() (names []string) {
 	for name, p := range *m.peers.Load() {
-		if current := p.session.Load(); current != nil && current.consensus.acceptsServiceFrames {
+		if p.session.Load() != nil {
 			names = append(names, name)
 		}
 	}

@@ -1,11 +1,13 @@
 package transport
 
 import (
+	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
 	"regexp"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/release"
@@ -26,7 +28,7 @@ func GetLocalVersion() Version {
 	return Version{release.GetVersion(), chain.LatestProtocolVersion, wire.PeerProtocol}
 }
 
-// buildSubject returns the certificate subject that states v. Release 0.1.0 ignores the subject.
+// buildSubject returns the certificate subject that states v.
 func (v Version) buildSubject() pkix.Name {
 	return pkix.Name{
 		CommonName: v.Release, SerialNumber: fmt.Sprint(v.Protocol), OrganizationalUnit: []string{fmt.Sprint(v.PeerProtocol)},
@@ -52,8 +54,24 @@ func parseSubject(subject pkix.Name) Version {
 	return version
 }
 
-// IsLegacyPeer reports whether a peer implements only peer protocol 1, or has no session.
-func (m *Mesh) IsLegacyPeer(name string) bool { return m.GetPeerProtocol(name) <= 1 }
+// checkPeerVersion refuses the certificate of a release before 0.3.0.
+func checkPeerVersion(m *Mesh, name string, certificate *x509.Certificate) error {
+	version := parseSubject(certificate.Subject)
+	if version.PeerProtocol >= wire.MinPeerProtocol {
+		return nil
+	}
+	m.outdatedPeerAt.Store(new(time.Now()))
+	return fmt.Errorf("peer %.32q runs release %s with peer protocol %d; it must be upgraded to release 0.3.0 or later",
+		name, version.Release, version.PeerProtocol)
+}
+
+// HasOutdatedPeer reports whether a handshake of the last minute was with a release before 0.3.0. The remote end of such
+// a handshake is not authenticated.
+func (m *Mesh) HasOutdatedPeer() bool { return isWithinLastMinute(m.outdatedPeerAt.Load()) }
+
+func isWithinLastMinute(instant *time.Time) bool {
+	return instant != nil && time.Since(*instant) < time.Minute
+}
 
 // GetPeerProtocol returns the peer protocol of a peer that has a session, and otherwise 0.
 func (m *Mesh) GetPeerProtocol(name string) uint32 { return m.GetPeerVersion(name).PeerProtocol }

@@ -45,10 +45,6 @@ type config struct {
 	diskAuditRate float64
 	// hasLargeBatches adds batches to the load that take the striped routes and the bulk lane.
 	hasLargeBatches bool
-	// hasLegacyPeers makes every validator take its peers for ones of peer protocol 1, which count as holders.
-	hasLegacyPeers bool
-	// peerProtocol, if not 0, is the peer protocol that every node assumes of a new connection.
-	peerProtocol uint32
 	// features are those that a random run has drawn.
 	features feature
 	// prunesEarly makes a random run long enough for pruning.

@@ -167,38 +167,6 @@ func TestAbandonedBlockBelowAGapIsWithheldAlthoughOverAThirdOfStakeLacksIt(t *te
 	require.Equal(t, height, holder.process.replica.GetStatus().UnconfirmedHeight)
 }
 
-func TestEarlierReleasesConfirmOnlyTheirOwnBranchBelowAGap(t *testing.T) {
-	t.Parallel()
-	buildAbsence := func(index int) func(*testing.T) (scenario, *machine) {
-		return func(t *testing.T) (scenario, *machine) {
-			s, _ := startPrunableScenarioWithObserver(t)
-			s.machines[index].kill()
-			s.clients.stopLoad()
-			s.runFor(time.Minute)
-			return s, s.machines[index]
-		}
-	}
-	for name, test := range map[string]struct {
-		buildScenario func(*testing.T) (scenario, *machine)
-		isConfirmed   bool
-	}{
-		"validator":                       {buildAbsence(3), true},
-		"observer":                        {buildAbsence(4), true},
-		"observer on an abandoned branch": {buildObserverFork, false},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			s, m := test.buildScenario(t)
-			s.config.peerProtocol = wire.BlockHashPeerProtocol - 1
-			s.startAfterSnapshot(m)
-			s.dropMessages(wire.TypeTip, selectAllLinks) // Earlier releases ignore those of an observer.
-			s.runDespiteViolations(20 * time.Second)
-			require.NotEmpty(t, m.process.replica.GetStore().ListGaps())
-			require.Equal(t, test.isConfirmed, m.process.replica.GetStatus().UnconfirmedHeight == 0)
-		})
-	}
-}
-
 // Expected: the abandoned block stays unconfirmed. The holder cannot distinguish validator 3 from one that never returns.
 func TestKnownIssueAbandonedBlockBelowAGapIsServedWhileNoReachablePeerHasItsHeight(t *testing.T) {
 	t.Parallel()

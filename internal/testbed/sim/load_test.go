@@ -41,7 +41,6 @@ func commitFullBlockOverSlowLinks(t *testing.T, protocolVersion uint32) (round i
 	config.parameters.ProtocolVersion = protocolVersion
 	config.parameters.MaxBlockBytes, config.parameters.MinBlockIntervalMs = smallestBlockLimit, 2000
 	config.options.ProposeTimeout, config.diskAuditRate = 500*time.Millisecond, 0
-	config.hasLegacyPeers = true // Otherwise no block would name batches that the other sites lack.
 	for firm := 120 - chain.MaxBlockEvidence; firm < 120; firm++ {
 		config.behaviors[firm] = withholdsData
 	}
@@ -64,8 +63,20 @@ func commitFullBlockOverSlowLinks(t *testing.T, protocolVersion uint32) (round i
 		return from.site != to.site
 	}, bytesPerSecond: 40_000})
 	// Each site gets a block's worth of batches, which reach the others long after its proposal.
+	holdings := new(wire.Holdings)
 	for index := range 6 * 110 {
-		require.NoError(t, s.machines[index%6].submit(s.clients.buildLargeBatch(index%payerCount, 8)))
+		batch := s.clients.buildLargeBatch(index%payerCount, 8)
+		require.NoError(t, s.machines[index%6].submit(batch))
+		holdings.ShortIDs = append(holdings.ShortIDs, batch.GetShortID())
+	}
+	// Without false reports, no block would name batches that the other sites lack.
+	frame := wire.EncodeFrame(0, holdings)
+	for _, m := range s.machines {
+		m.process.deliverInput(func() {
+			for _, reporter := range s.selectMachines(func(other *machine) bool { return other.site != m.site }) {
+				m.process.replica.HandleFrame(reporter.name, frame)
+			}
+		})
 	}
 	s.waitForBlocks(1, recoveryTimeout)
 	full := s.history.blocks[1]

@@ -126,7 +126,7 @@ func listSyntheticMessages(c *cluster) []wire.Message {
 		&wire.ConflictingCommit{Commit: block.GetCommit()}, &wire.Manifest{Manifest: block.Manifest},
 		&wire.Fork{First: c.history.blocks[height-2].GetCommit(), Second: block.GetCommit()},
 		&wire.Skip{Height: height + 2, Rank: 1, Signers: chain.Bitmap{1}, Signatures: make([]chain.Signature, 1)},
-		&wire.Suspicion{Validators: chain.Bitmap{0xFF}, Sites: chain.Bitmap{0xFF}}, &wire.RedundancyRequest{},
+		&wire.Suspicion{Validators: chain.Bitmap{0xFF}, Sites: chain.Bitmap{0xFF}},
 		&wire.Fetch{Height: height, BlockHash: block.Certificate.BlockHash, Indexes: []uint32{0}},
 		&wire.BlocksRequest{Height: height, Count: 2}, &wire.SnapshotRequest{MinHeight: 1}, &wire.PartRequest{Length: 1},
 		&wire.RejoinRequest{},

@@ -82,19 +82,15 @@ func (p *Pool) buildConfirmationTest(view component.View) func(e *entry, signer 
 	var assumedStake, reportingStake uint64
 	stakesBySite := make([]uint64, len(view.Epoch.Sites))
 	for site := range stakesBySite {
-		hubs := mesh.ListHubs(site)
-		isAssumed := site == mesh.GetSite() || slices.ContainsFunc(hubs[:], func(index int) bool {
-			hub := mesh.FindMember(index)
-			return hub != nil && hub.IsLegacy
-		})
 		for _, index := range view.Epoch.GetSiteMembers(site) {
-			if isAssumed {
+			if site == mesh.GetSite() {
 				assumedStake += view.Epoch.Validators[index].Stake
 			} else {
 				stakesBySite[site] += view.Epoch.Validators[index].Stake
 			}
 		}
-		if hub := hubs[0]; hub != component.NoValidator && mesh.IsPreferred(hub) && !mesh.IsBehindSlowLink(hub) {
+		hub := mesh.ListHubs(site)[0]
+		if hub != component.NoValidator && mesh.IsPreferred(hub) && !mesh.IsBehindSlowLink(hub) {
 			reportingStake += stakesBySite[site]
 		}
 	}

@@ -71,14 +71,11 @@ func TestBlockTakesABoundedAmountOfEachSignerUntilAQuorumHasReported(t *testing.
 	require.Equal(t, len(large)+1, f.countSelected())
 }
 
-func TestSilentValidatorsOnlyDelayLargeBatchesAndLegacyPeersCountAsHolders(t *testing.T) {
+func TestSilentValidatorsOnlyDelayLargeBatches(t *testing.T) {
 	f := newFixture(t)
 	large := f.signLargeBatches(t, 1, 20)
 	f.poolBatches(large...)
 	f.receiveReport(1, large...)
-	f.sender.IsLegacy = true
-	require.Equal(t, len(large), f.countSelected())
-	f.sender.IsLegacy = false
 	require.Less(t, f.countSelected(), len(large))
 	f.View.Now += confirmationTimeout / 3
 	require.Equal(t, len(large), f.countSelected())
@@ -140,7 +137,6 @@ func TestBatchOmittedDuringAMarkRenewsItOnlyIfTheProposersSiteLacksTheBatch(t *t
 
 func TestOnlyBatchesThatNeedAConfirmationAreReportedAndEachOncePerPeer(t *testing.T) {
 	f := newFixture(t)
-	f.sender.IsLegacy = true
 	small := f.SignBatch(2, "small")
 	f.poolBatches(small)
 	require.Empty(t, f.runRound(0))
@@ -149,7 +145,6 @@ func TestOnlyBatchesThatNeedAConfirmationAreReportedAndEachOncePerPeer(t *testin
 	f.poolBatches(large...)
 	reports, receivers := componenttest.ListMessages[*wire.Holdings](f.runRound(0))
 	require.Contains(t, receivers, ledgertest.GetFirmName(1))
-	require.NotContains(t, receivers, f.sender.Name)
 	require.Len(t, reports[0].ShortIDs, len(large))
 	require.Empty(t, f.runRound(reportInterval))
 

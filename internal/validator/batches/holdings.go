@@ -160,7 +160,7 @@ func (r *Reporter) listReceivers(view component.View, listProposers func(compone
 	}
 	return slices.DeleteFunc(receivers, func(index int) bool {
 		receiver := mesh.FindMember(index)
-		return receiver == nil || receiver.IsLegacy || mesh.IsBehindSlowLink(index)
+		return receiver == nil || mesh.IsBehindSlowLink(index)
 	})
 }
 

@@ -117,7 +117,7 @@ func (d *Detector) Advance(view component.View, table *peers.Table) {
 	}
 	d.isSearching = false
 	for _, p := range table.ListPeers() {
-		if state := d.peers[p.Name]; state != nil && state.conflictHeight > 0 && acceptsForkMessages(view, p) {
+		if state := d.peers[p.Name]; state != nil && state.conflictHeight > 0 {
 			d.isSearching = true
 			if view.Now >= state.nextProbe {
 				d.sendProbe(p.Name, state.planProbe(view.Now, table.GetRoundTrip(view, p)))
@@ -127,14 +127,8 @@ func (d *Detector) Advance(view component.View, table *peers.Table) {
 	}
 }
 
-// acceptsForkMessages reports whether p can decode the messages of this package. Under protocol 1 they are sent only
-// once a conflict is known.
-func acceptsForkMessages(view component.View, p *peers.Peer) bool {
-	return view.Epoch.Parameters.GetProtocol().HasFaultMessages || !p.IsLegacy
-}
-
 func (d *Detector) sendEvidence(view component.View, p *peers.Peer) {
-	if d.evidence == nil || !acceptsForkMessages(view, p) {
+	if d.evidence == nil {
 		return
 	}
 	d.env.SendControl(p.Name, d.evidence)
@@ -166,7 +160,7 @@ func (d *Detector) startSearch(state *peerState, height uint64, isFirstDifferenc
 func (d *Detector) GreetPeer(view component.View, p *peers.Peer, appliedHash chain.Hash) {
 	d.sendEvidence(view, p)
 	isDue := view.Epoch.Parameters.GetProtocol().HasFaultMessages || d.GetSummary() != nil
-	if isDue && acceptsForkMessages(view, p) && view.AppliedHeight > 0 {
+	if isDue && view.AppliedHeight > 0 {
 		d.env.SendControl(p.Name, &wire.Tip{Height: view.AppliedHeight, BlockHash: appliedHash})
 	}
 }

@@ -1,12 +1,10 @@
 package fork
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/peers"
@@ -41,8 +39,6 @@ type gapConfirmations struct {
 	results     map[string]comparisonResult
 	nextRequest time.Duration
 	retryCount  int
-	// blockRequestCount selects the next peer of an earlier release.
-	blockRequestCount int
 }
 
 // findUnconfirmedGap returns the highest gap that is not confirmed.
@@ -91,26 +87,13 @@ func (d *Detector) confirmGaps(view component.View, connected []*peers.Peer) {
 	}
 }
 
-// requestHashes asks the peers with resultPending for the block below the pending gap. An earlier release can only send
-// the whole block, so each call asks one such peer.
+// requestHashes asks the peers with resultPending for the block below the pending gap.
 func (d *Detector) requestHashes(connected []*peers.Peer) {
 	c := &d.gapConfirmations
-	var earlierPeers []string
 	for _, peer := range connected {
-		switch {
-		case c.results[peer.Name] != resultPending:
-		case peer.Protocol >= wire.BlockHashPeerProtocol:
+		if c.results[peer.Name] == resultPending {
 			d.env.SendControl(peer.Name, &wire.BlockHashRequest{Height: c.pending.First - 1})
-		case peer.BaseHeight >= c.pending.First:
-			c.results[peer.Name] = resultIncomparable
-		default:
-			earlierPeers = append(earlierPeers, peer.Name)
 		}
-	}
-	if len(earlierPeers) > 0 {
-		name := earlierPeers[c.blockRequestCount%len(earlierPeers)]
-		c.blockRequestCount++
-		d.env.SendControl(name, &wire.BlocksRequest{Height: c.pending.First - 1, Count: 1})
 	}
 }
 
@@ -187,9 +170,7 @@ func (d *Detector) HandleBlockHashResponse(view component.View, sender *peers.Pe
 		return func(view component.View) {
 			switch {
 			case areConflictingHashes(localHash, response.BlockHash):
-				if acceptsForkMessages(view, sender) {
-					d.env.SendControl(sender.Name, &wire.Tip{Height: response.Height, BlockHash: localHash})
-				}
+				d.env.SendControl(sender.Name, &wire.Tip{Height: response.Height, BlockHash: localHash})
 			case localHash.IsZero() || response.BlockHash.IsZero():
 				c.results[sender.Name] = resultIncomparable
 			default:
@@ -197,23 +178,6 @@ func (d *Detector) HandleBlockHashResponse(view component.View, sender *peers.Pe
 			}
 		}
 	})
-}
-
-// HandleBlocksResponse treats the response of an earlier release as a wire.BlockHashResponse for its first block.
-func (d *Detector) HandleBlocksResponse(view component.View, sender *peers.Peer, response *wire.BlocksResponse) {
-	if sender.Protocol >= wire.BlockHashPeerProtocol || response.Height != d.gapConfirmations.pending.First-1 {
-		return
-	}
-	hashResponse := &wire.BlockHashResponse{Height: response.Height}
-	if len(response.Blocks) > 0 {
-		certificate, err := codec.Decode(response.Blocks[0].Certificate, chain.ReadCertificate)
-		if err != nil {
-			sender.RejectMessage(view.Now, fmt.Errorf("decode the certificate of block %d: %w", response.Height, err))
-			return
-		}
-		hashResponse.BlockHash = certificate.BlockHash
-	}
-	d.HandleBlockHashResponse(view, sender, hashResponse)
 }
 
 // countSiteValidators returns the number of validators of epoch in the site of the one with name, or 0 without it.

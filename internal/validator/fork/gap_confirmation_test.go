@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/component"
@@ -26,12 +25,11 @@ type gapFixture struct {
 	connected []*peers.Peer
 }
 
-func newGapFixture(t *testing.T, peerProtocol uint32) *gapFixture {
+func newGapFixture(t *testing.T) *gapFixture {
 	f := &gapFixture{Fixture: componenttest.New(t, 1, 4), t: t}
 	f.View.AppliedHeight = 10
 	for _, validator := range f.View.Epoch.Validators[1:] {
 		peer := peers.NewDetachedPeer(f.Env, validator.Name)
-		peer.Protocol = peerProtocol
 		f.connected = append(f.connected, peer)
 	}
 	f.replaceBlockLog(nil, 10)
@@ -85,7 +83,7 @@ func TestStoredConfirmationAppliesOnlyToTheComparedBlocks(t *testing.T) {
 		}, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
-			f := newGapFixture(t, wire.PeerProtocol)
+			f := newGapFixture(t)
 			f.deliverHashes(f.block.Certificate.BlockHash, f.block.Certificate.BlockHash)
 			require.Zero(t, f.runTick(component.TickInterval))
 			test.changeDisk(f)
@@ -96,7 +94,7 @@ func TestStoredConfirmationAppliesOnlyToTheComparedBlocks(t *testing.T) {
 }
 
 func TestImportedSnapshotInvalidatesTheStoredConfirmationsBelowIt(t *testing.T) {
-	f := newGapFixture(t, wire.PeerProtocol)
+	f := newGapFixture(t)
 	zeroHashes := make([]chain.Hash, len(f.connected))
 	f.deliverHashes(zeroHashes...)
 	require.Zero(t, f.runTick(component.TickInterval))
@@ -111,7 +109,7 @@ func TestImportedSnapshotInvalidatesTheStoredConfirmationsBelowIt(t *testing.T) 
 func TestOnePeerWithoutEvidenceDelaysTheOnlyCopyByMaxHashRetries(t *testing.T) {
 	for name, otherHashes := range map[string][]chain.Hash{"silent": nil, "false hash": {{1}}} {
 		t.Run(name, func(t *testing.T) {
-			f := newGapFixture(t, wire.PeerProtocol)
+			f := newGapFixture(t)
 			for range maxHashRetries {
 				f.deliverHashes(append([]chain.Hash{{}, {}}, otherHashes...)...)
 				require.EqualValues(t, 1, f.runTick(time.Hour), "a pause must count as one retry")
@@ -121,29 +119,4 @@ func TestOnePeerWithoutEvidenceDelaysTheOnlyCopyByMaxHashRetries(t *testing.T) {
 			require.Zero(t, f.runTick(hashRequestInterval))
 		})
 	}
-}
-
-func TestEarlierReleasesAreAskedInTurnForTheBlockBelowAGap(t *testing.T) {
-	f := newGapFixture(t, wire.BlockHashPeerProtocol-1)
-	otherCertificate := codec.Encode(f.BuildChain(f.SignBatch(0, "other"))[0].Certificate)
-	certificates := [][]byte{otherCertificate, codec.Encode(f.block.Certificate), []byte("malformed")}
-	for round := range 2 * maxHashRetries {
-		index := round % len(f.connected)
-		requests, names := componenttest.ListMessages[*wire.BlocksRequest](f.TakeSent())
-		require.Equal(t, []*wire.BlocksRequest{{Height: 1, Count: 1}}, requests)
-		require.Equal(t, []string{f.connected[index].Name}, names)
-		require.EqualValues(t, 1, f.runTick(hashRequestInterval))
-	}
-	for index, certificate := range certificates {
-		response := &wire.BlocksResponse{Height: 1, Blocks: []wire.EncodedBlock{{Certificate: certificate}}}
-		f.detector.HandleBlocksResponse(f.View, f.connected[index], response)
-	}
-	for range 2 * maxHashRetries {
-		require.EqualValues(t, 1, f.runTick(hashRequestInterval))
-	}
-
-	f.connected[0].BaseHeight = 2
-	require.EqualValues(t, 1, f.runTick(hashRequestInterval))
-	f.detector.HandleBlocksResponse(f.View, f.connected[2], &wire.BlocksResponse{Height: 1})
-	require.Zero(t, f.runTick(component.TickInterval))
 }

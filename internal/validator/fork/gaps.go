@@ -27,7 +27,7 @@ func (d *Detector) ProbeGaps(view component.View, connected []*peers.Peer) {
 	}
 	peer, gap := connected[p.probeCount%len(connected)], gaps[len(gaps)-1-p.probeCount/len(connected)%len(gaps)]
 	p.probeCount++
-	if acceptsForkMessages(view, peer) && peer.BaseHeight < gap.First {
+	if peer.BaseHeight < gap.First {
 		p.nextProbe = view.Now + broadcastInterval
 		d.sendProbe(peer.Name, gap.First-1)
 	}

@@ -50,13 +50,12 @@ func NewFeed(env *component.Environment, server Server, blockLog peers.BlockLog,
 	return &Feed{env: env, server: server, blockLog: blockLog, forks: forks, known: map[string]*peers.Peer{}}
 }
 
-// AddObserver records a new connection with the observer's peer protocol.
-func (f *Feed) AddObserver(name string, protocol uint32) {
+// AddObserver records a new connection.
+func (f *Feed) AddObserver(name string) {
 	if f.known[name] == nil {
 		f.known[name] = peers.NewDetachedPeer(f.env, name)
 	}
 	f.connected, f.nextAnnounceAt = append(f.connected, f.known[name]), 0
-	f.known[name].Protocol = protocol
 }
 
 // RemoveObserver records a lost connection, if name is an observer's.

@@ -102,10 +102,10 @@ func TestFeedTakesNoConsensusMessageAndLimitsRequestsAcrossConnections(t *testin
 		return len(f.TakeSent())
 	}
 	require.Zero(t, countAnswers(), "it is not connected")
-	feed.AddObserver("observer", wire.PeerProtocol)
+	feed.AddObserver("observer")
 	require.InDelta(t, 39, countAnswers(), 10)
 	feed.RemoveObserver("observer")
-	feed.AddObserver("observer", wire.PeerProtocol)
+	feed.AddObserver("observer")
 	require.Zero(t, countAnswers())
 
 	feed.HandleFrame(f.View, "observer", wire.EncodeFrame(0, &wire.RejoinRequest{}))

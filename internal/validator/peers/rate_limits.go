@@ -33,7 +33,7 @@ func (b *CheckBudget) ChargeChecks(now time.Duration, checkCount int) {
 // RateLimits is a peer's use of this validator's resources.
 //
 // Signature checks that fail or add nothing are charged to the peer that caused them, and a peer whose
-// budget is spent is ignored. A relay of release 0.1.0 forwards unverified content, and a newer one may verify with
+// budget is spent is ignored. An honest relay may verify with
 // a guessed epoch, so relayed content has a budget of its own. The first-hand budget covers what the peer has signed
 // or verified itself, and liveness needs only first-hand messages. See journal/peer-budgets.md.
 type RateLimits struct {

@@ -95,8 +95,7 @@ func (t *Table) AnnounceUnreachablePeers(view component.View) {
 	}
 	message := &wire.StopAcknowledgement{EpochNumber: view.Epoch.Number, UnreachablePeers: t.SampleUnreachablePeers(view)}
 	for _, p := range t.ListPeers() {
-		if p.announcedVersion != t.reachability.version && p.Protocol >= wire.StopReservationPeerProtocol &&
-			view.Now >= p.StopReservedUntil {
+		if p.announcedVersion != t.reachability.version && view.Now >= p.StopReservedUntil {
 			p.announcedVersion = t.reachability.version
 			t.env.SendControl(p.Name, message)
 		}

@@ -19,7 +19,7 @@ const (
 	MaxRoundTrip = 400 * time.Millisecond
 )
 
-// Peer is a connected peer. Its heights, IsStopping, IsLegacy and ClockOffset rest on its own claims.
+// Peer is a connected peer. Its heights, IsStopping and ClockOffset rest on its own claims.
 type Peer struct {
 	Name        string
 	Height      uint64
@@ -28,8 +28,6 @@ type Peer struct {
 	IsStopping  bool
 	// RefusedHeight is the last height after the local tip for which it has answered a request with no block.
 	RefusedHeight uint64
-	// IsLegacy means that the peer implements only peer protocol 1.
-	IsLegacy bool
 	// Protocol is its peer protocol.
 	Protocol uint32
 	// StopReservedUntil is the end of the period in which its operator may stop it.

@@ -83,9 +83,7 @@ func (r *Router) sendToCarriers(site int, request wire.Relayed, batches []*chain
 	for len(batches) > 0 {
 		carrier := choose(batches[0])
 		group, remaining := partitionBatches(batches, func(batch *chain.Batch) bool { return choose(batch) == carrier })
-		if request.Path != pathBackup || !r.isLegacy(carrier) {
-			r.sendBatchRequest(r.adaptRequest(carrier, request, group), group, func() int { return choose(group[0]) })
-		}
+		r.sendBatchRequest(request, group, func() int { return choose(group[0]) })
 		batches = remaining
 	}
 }
@@ -125,7 +123,7 @@ func (r *Router) HandleBatches(peer string, request *wire.Relayed, batches []*ch
 			(isCarrierAt(r.height+termHeights/2) || isCarrierAt(r.height-min(r.height, termHeights/2))):
 			return true
 		}
-		return r.isLegacyNeighbor(sender) || r.requests.takeNeighborBudget(peer, len(batch.Encoded))
+		return r.requests.takeNeighborBudget(peer, len(batch.Encoded))
 	})
 	if !isLocal {
 		r.sendToCarriers(r.site, *request, r.claimTask(taskRedirect+task(request.Path), others, 1))

@@ -86,28 +86,6 @@ func TestCarrierKeepsAShareForEachSignerAndAdmitsThePeakLoad(t *testing.T) {
 	require.True(t, isCarried(honest))
 }
 
-func TestLegacyNeighborIsServedByAnyMemberAndGetsNoRouteFromItsSite(t *testing.T) {
-	const remote, byteCount = siteSize, 100_000
-	m := newMesh(t)
-	batch := m.buildBatch(remote, byteCount)
-	legacy := m.routers[0].chooseByID(0, batch, pathStriped)
-	member := (legacy + 1) % siteSize
-	m.tables[member].FindPeer(m.getName(legacy)).IsLegacy = true
-
-	request := wire.Relayed{Hop: wire.HopCross, Path: pathStriped, OriginSite: 1, Route: []byte{1, wire.NoSite, 0}}
-	require.Equal(t, wire.HopDistribute, m.routers[member].adaptRequest(legacy, request, []*chain.Batch{batch}).Hop)
-	m.runFor(time.Millisecond)
-	require.Equal(t, 1, m.crossingCounts[2], "the member forwards along the route")
-
-	const batchCount = 20 // Far beyond the budget of another neighbor.
-	for range batchCount {
-		content := wire.NewBatches([]*chain.Batch{m.buildBatch(remote, byteCount)})
-		m.handleRequest(legacy, member, wire.Relayed{Hop: wire.HopDistribute, Content: content})
-	}
-	m.runFor(200 * time.Millisecond)
-	require.Equal(t, batchCount*(siteSize-1), m.countSiteCopies(0))
-}
-
 func TestCarrierSendsFewFramesUnderHighLoadWhateverTheSizeOfTheBatches(t *testing.T) {
 	const messageInterval, duration, proposer = 10 * time.Millisecond, 600 * time.Millisecond, 1
 	for _, byteCount := range []int{300, component.BulkBytes} {

@@ -27,7 +27,7 @@ func (r *Router) startDirectExchange() {
 	if r.direct.endTimes[r.env.Name] <= r.env.Clock.GetMonotonic()+directDuration/2 {
 		r.env.Emit(event.DirectExchangeStarted{Height: r.height + 1})
 		r.HandleDirectRequest(r.env.Name)
-		r.mesh.SendToMatching(new(wire.DirectRequest), func(index, _ int) bool { return !r.mesh.FindMember(index).IsLegacy })
+		r.mesh.SendToAll(new(wire.DirectRequest))
 	}
 }
 

@@ -73,8 +73,6 @@ type Environment struct {
 	OnCommit func(*chain.CommittedBlock)
 	// OnEpochs names the current epoch, then the adjacent ones whose validators are also peers.
 	OnEpochs func(epochs ...*chain.Epoch)
-	// IsLegacyPeer, if not nil, reports whether a connected peer implements only peer protocol 1.
-	IsLegacyPeer func(name string) bool
 	// GetPeerProtocol, if not nil, returns the peer protocol of a connected peer. The default is wire.PeerProtocol.
 	GetPeerProtocol func(name string) uint32
 	// IsValidatorPeer, if not nil, reports whether a connected peer was admitted as a validator, not as an observer. The

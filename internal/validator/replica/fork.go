@@ -63,9 +63,6 @@ func (r *Replica) handleForkMessage(sender *peers.Peer, message wire.Message) bo
 		r.forks.HandleEvidence(r.getView(), sender, message)
 	case *wire.Resolutions: // Only release 0.3.0 uses them.
 	default:
-		if response, isBlocks := message.(*wire.BlocksResponse); isBlocks { // The downloader gets it too.
-			r.forks.HandleBlocksResponse(r.getView(), sender, response)
-		}
 		return r.hasForked()
 	}
 	return true

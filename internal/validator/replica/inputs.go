@@ -42,18 +42,17 @@ func (r *Replica) HandlePeerUp(name string) {
 		r.peers.AddPeer(view, name).Protocol = protocol
 		return
 	} else if r.host.IsValidatorPeer != nil && !r.host.IsValidatorPeer(name) {
-		r.feed.AddObserver(name, protocol)
+		r.feed.AddObserver(name)
 		r.forks.AnnounceResolutions(name)
 		return
 	}
 	if r.now < r.peers.OwnStopReservedUntil { // It precedes the probe by which the peer counts this validator.
-		sendStopReservation(r.env, name, protocol, r.peers.OwnStopReservationID, true)
+		r.env.SendControl(name, &wire.StopReservation{IsActive: true, ID: r.peers.OwnStopReservationID})
 	}
 	r.forks.AddPeer(name)
 	r.forks.AnnounceResolutions(name)
 	peer := r.peers.AddPeer(view, name)
 	peer.Protocol = protocol
-	peer.IsLegacy = r.host.IsLegacyPeer != nil && r.host.IsLegacyPeer(name)
 	r.voter.Rejoin.RequestAnswer(view, peer)
 	r.forks.GreetPeer(view, peer, r.log.GetApplied().Hash)
 }
@@ -156,7 +155,6 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 		r.reporter.AnswerPull(r.now, sender, message)
 	case *wire.DirectRequest:
 		r.router.HandleDirectRequest(sender.Name)
-	case *wire.RedundancyRequest:
 	case *wire.Stalled:
 		r.pipeline.AnswerStalled(view, sender, message)
 	case *wire.Fetch:

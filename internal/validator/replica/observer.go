@@ -51,7 +51,6 @@ func (r *Replica) handleAsObserver(sender *peers.Peer, message wire.Message) {
 	case *wire.SnapshotOffer, *wire.PartChunk:
 		r.handleStateless(sender, message)
 	case *wire.BlocksResponse:
-		r.forks.HandleBlocksResponse(r.getView(), sender, message)
 		if !r.snapshots.IsSuspended() {
 			r.downloader.HandleResponse(r.getView(), sender, message)
 		}

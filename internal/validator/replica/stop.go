@@ -32,13 +32,7 @@ func (r *Replica) ReserveStop(isActive bool) {
 		r.peers.OwnStopReservedUntil = r.now + stopReservationDuration
 	}
 	for _, p := range r.peers.ListPeers() {
-		sendStopReservation(r.env, p.Name, p.Protocol, r.peers.OwnStopReservationID, isActive)
-	}
-}
-
-func sendStopReservation(env *component.Environment, name string, protocol, id uint32, isActive bool) {
-	if protocol >= wire.StopReservationPeerProtocol {
-		env.SendControl(name, &wire.StopReservation{IsActive: isActive, ID: id})
+		r.env.SendControl(p.Name, &wire.StopReservation{IsActive: isActive, ID: r.peers.OwnStopReservationID})
 	}
 }
 
@@ -64,7 +58,7 @@ func (s *PeerStatus) addStopState(view component.View, table *peers.Table, p *pe
 	if answer.EpochNumber == view.Epoch.Number {
 		s.UnreachablePeers = slices.Clone(answer.UnreachablePeers)
 	}
-	s.IsStopUnacknowledged = !isAcknowledged && p.Protocol >= wire.StopReservationPeerProtocol
+	s.IsStopUnacknowledged = !isAcknowledged
 	s.IsSlow = isCurrent && answer.IsSlow
 }
 

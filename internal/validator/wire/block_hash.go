@@ -6,12 +6,10 @@ import (
 )
 
 const (
-	// TypeBlockHashRequest goes only to peers with at least BlockHashPeerProtocol.
+	// TypeBlockHashRequest is the type of BlockHashRequest.
 	TypeBlockHashRequest Type = 36
 	// TypeBlockHashResponse answers it.
 	TypeBlockHashResponse Type = 37
-	// BlockHashPeerProtocol is the first peer protocol with both.
-	BlockHashPeerProtocol = 3
 )
 
 func init() {

@@ -53,7 +53,7 @@ func listSampleMessages() []Message {
 	authorized := buildProposal()
 	authorized.Authorization = &Authorization{Signature: chain.Signature{3}, Skip: skip}
 	return []Message{
-		skip, authorized, new(RedundancyRequest), new(DirectRequest),
+		skip, authorized, new(DirectRequest),
 		&Holdings{[]chain.ShortID{1, 2}}, &Pull{[]chain.ShortID{3}}, &Order{buildProposal().CompactBlock},
 		buildProposal(), NewSingleVote(vote), &Batches{[][]byte{data, data}}, &Voters{7, chain.Bitmap{5}},
 		&Relayed{

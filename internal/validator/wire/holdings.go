@@ -5,9 +5,13 @@ import (
 	"github.com/wickerline/wickerline/internal/codec"
 )
 
-// PeerProtocol is the version of the set of messages. It is independent of the chain's protocol version. Releases up to
-// 0.2.0 implement version 1, and drop a whole frame that holds a message of version 2.
-const PeerProtocol = 4
+const (
+	// PeerProtocol is the version of the set of messages. It is independent of the chain's protocol version. A peer drops
+	// a whole frame that holds a message of a version above its own.
+	PeerProtocol = 4
+	// MinPeerProtocol is that of release 0.3.0. The handshake refuses lower ones.
+	MinPeerProtocol = 3
+)
 
 // The message types of peer protocol 2.
 const (

@@ -6,10 +6,8 @@ import (
 )
 
 const (
-	// TypeResolutions goes only to peers with at least ResolutionsPeerProtocol.
+	// TypeResolutions is the type of Resolutions.
 	TypeResolutions Type = 21
-	// ResolutionsPeerProtocol is the first peer protocol with TypeResolutions.
-	ResolutionsPeerProtocol = 3
 	// MaxResolutions bounds Resolutions.List.
 	MaxResolutions = 16
 

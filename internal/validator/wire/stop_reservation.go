@@ -6,12 +6,10 @@ import (
 )
 
 const (
-	// TypeStopReservation goes only to peers with at least StopReservationPeerProtocol.
+	// TypeStopReservation is the type of StopReservation.
 	TypeStopReservation Type = 22
 	// TypeStopAcknowledgement answers it.
 	TypeStopAcknowledgement Type = 23
-	// StopReservationPeerProtocol is the first peer protocol with both.
-	StopReservationPeerProtocol = 3
 )
 
 func init() {
