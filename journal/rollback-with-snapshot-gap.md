@@ -14,6 +14,4 @@ A validator of this release had blocks 1 to 75, a gap to about 195 that no peer 
 So the rollback alone loses nothing. But those releases cannot rebuild a ledger across a gap, and [their snapshots delete blocks](snapshots-keep-blocks.md). That entry also has the gap at which their pruning stops;
 this one was too short for it. By reading, 0.2.0 cuts the log at a filled gap too, since it checks only that the segments are contiguous.
 
-**No fix is possible** in this release: the faults are in the released programs, and avoiding gaps would mean deleting the blocks below them here. The changelog's upgrade steps say to copy `data/` before a rollback.
-
-**Test.** `TestKnownIssuePreviousReleaseTreatsASnapshotGapAsDamage`.
+**No fix seemed possible** ([one was found](upgrade-only-protocols.md)): the faults are in the released programs, and avoiding gaps would mean deleting the blocks below them here. The changelog's upgrade steps say to copy `data/` before a rollback.
