@@ -31,7 +31,8 @@ A wrong guess: [an earlier entry](rollback-with-snapshot-gap.md) says that no fi
 Release 0.1.0 never reaches the marker in the tests: it fails first on a record of the signing log.
 
 `TestFullBlocksCommitOverSlowLinksWith120Validators` had declared all peers old, so that blocks named batches that other sites lacked. It now
-injects false reports of holdings, which faulty hubs can send.
+injects false reports of holdings, which faulty hubs can send. That alone let round 0 succeed, since backups now carry batches too; with links of 20 kB/s
+in place of 40, round 0 fails under protocols 4 and 5.
 
 ## What became of each issue
 

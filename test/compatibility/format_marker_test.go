@@ -31,6 +31,10 @@ func readBlockFiles(t *testing.T, validator *devnet.Validator) map[string]string
 
 // requireEarlierReleasesRefuse asserts that no release opens or changes the block log of the stopped validator.
 func requireEarlierReleasesRefuse(t *testing.T, validator *devnet.Validator) {
+	// Without a checkpoint, which may have a later version too, they would rebuild the ledger from the log.
+	dataDirectory, err := validator.GetDataDirectory()
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(filepath.Join(dataDirectory, "ledger", "checkpoint")))
 	expectedFiles := readBlockFiles(t, validator)
 	for _, release := range releases {
 		_, err := devnettest.RunProgram(t, devnettest.FindReleaseBinary(release), "node", "--home", validator.Directory)

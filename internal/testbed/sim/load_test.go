@@ -27,8 +27,7 @@ func (s scenario) waitUntilFinal(batches []*chain.Batch, timeout time.Duration) 
 
 func TestFullBlocksCommitOverSlowLinksWith120Validators(t *testing.T) {
 	t.Parallel()
-	// The proposers follow from the chain ID, and so from the version. Those of protocol 4 fail round 0.
-	require.Positive(t, commitFullBlockOverSlowLinks(t, chain.ProtocolV4))
+	commitFullBlockOverSlowLinks(t, chain.ProtocolV4)
 }
 
 func TestFullBlocksCommitOverSlowLinksUnderTheLatestProtocol(t *testing.T) {
@@ -36,7 +35,7 @@ func TestFullBlocksCommitOverSlowLinksUnderTheLatestProtocol(t *testing.T) {
 	commitFullBlockOverSlowLinks(t, chain.LatestProtocolVersion)
 }
 
-func commitFullBlockOverSlowLinks(t *testing.T, protocolVersion uint32) (round int32) {
+func commitFullBlockOverSlowLinks(t *testing.T, protocolVersion uint32) {
 	config := newConfig(1, 120, 6)
 	config.parameters.ProtocolVersion = protocolVersion
 	config.parameters.MaxBlockBytes, config.parameters.MinBlockIntervalMs = smallestBlockLimit, 2000
@@ -45,6 +44,10 @@ func commitFullBlockOverSlowLinks(t *testing.T, protocolVersion uint32) (round i
 		config.behaviors[firm] = withholdsData
 	}
 	s := newScenario(t, config)
+	// Only the fetches of a proposal's batches remain to repair their late delivery.
+	for _, messageType := range []wire.Type{wire.TypeHoldings, wire.TypePull, wire.TypeDirectRequest, wire.TypeOrder} {
+		s.dropMessages(messageType, selectAllLinks)
+	}
 	s.startAll()
 	s.waitForBlocks(1, recoveryTimeout)
 	for _, faulty := range s.selectMachines(func(m *machine) bool { return !m.isHonest() }) {
@@ -61,7 +64,7 @@ func commitFullBlockOverSlowLinks(t *testing.T, protocolVersion uint32) (round i
 	s.runFor(700 * time.Millisecond) // Whoever proposes next then has the evidence.
 	s.addLinkFault(linkFault{selects: func(from, to *machine) bool {
 		return from.site != to.site
-	}, bytesPerSecond: 40_000})
+	}, bytesPerSecond: 20_000})
 	// Each site gets a block's worth of batches, which reach the others long after its proposal.
 	holdings := new(wire.Holdings)
 	for index := range 6 * 110 {
@@ -83,7 +86,7 @@ func commitFullBlockOverSlowLinks(t *testing.T, protocolVersion uint32) (round i
 	require.Len(t, full.Evidence, chain.MaxBlockEvidence)
 	require.Greater(t, len(codec.Encode(full.Block)), smallestBlockLimit-8<<10)
 	require.Zero(t, s.countEvents(event.BlockInvalid{}))
-	return full.Certificate.Round
+	require.Positive(t, full.Certificate.Round, "the slow links must fail round 0")
 }
 
 func TestAcceptedBatchesReachAnOutcomeAfterTheirFirstForwardingIsLost(t *testing.T) {

@@ -72,7 +72,7 @@ func (p *Pool) isHub(site, index int) bool {
 
 // buildConfirmationTest returns the test of whether sites with enough stake hold a pending batch. A site holds what one
 // of its hubs has reported, since its other members can fetch that without crossing a link. The own site holds every
-// batch, and so does one with a hub of peer protocol 1, which sends no reports.
+// batch.
 //
 // A quorum suffices, except for a signer whose backlog exceeds all others together. Its megabytes reach the last site
 // up to a second later while TCP is in slow start, and that site's clients and proposers would wait for them.
