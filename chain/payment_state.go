@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // PaymentStatus says what has become of a payment. Every status but HoldOpen is permanent.
@@ -20,11 +21,14 @@ const (
 	HoldExpired
 	// HoldEnded means that the hold is not open, and that nothing proves how it ended. It may have paid.
 	HoldEnded
+	// PaymentDuplicate means that the identifier came with an operation that moved nothing, and never executes anew.
+	// The result in the receipt names the earlier operation, which may have paid.
+	PaymentDuplicate
 )
 
 var paymentStatusNames = []string{
 	"unknown", "settled", "rejected", "cancelled", "hold_open", "hold_accepted", "hold_rejected", "hold_expired",
-	"hold_ended",
+	"hold_ended", "duplicate",
 }
 
 func (s PaymentStatus) String() string { return lookUpName(paymentStatusNames, int(s)) }
@@ -53,7 +57,7 @@ type PaymentState struct {
 
 // HasRecords reports whether the state can change after its Receipt, so that it needs a PaymentProof.
 func (s *PaymentState) HasRecords() bool {
-	return s.Receipt.Result.Outcome.IsSuccess() &&
+	return s.Status != PaymentDuplicate && s.Receipt.Result.Outcome.IsSuccess() &&
 		(s.Operation.Kind == KindTransfer || s.Operation.Kind == KindHold)
 }
 
@@ -65,7 +69,8 @@ func NewPaymentState(protocol Protocol, signer, id string, receipt *Receipt) (*P
 	if result.Outcome == OutcomeHoldOpened {
 		result.Outcome = OutcomeSettled
 	}
-	if !found || result.IsRepeat() || result.Outcome > OutcomeCancelled {
+	isBound := bindsIdentifier(receipt, signer, id)
+	if !isBound && (!found || result.IsRepeat() || result.Outcome > OutcomeCancelled) {
 		return nil, fmt.Errorf("receipt is not that of the operation that consumed id %q of signer %s", id, signer)
 	}
 	state := &PaymentState{
@@ -73,10 +78,21 @@ func NewPaymentState(protocol Protocol, signer, id string, receipt *Receipt) (*P
 		Receipt: receipt, IsReturnedAmountExact: true,
 		Height: receipt.Commit.Header.Height, TimeMs: receipt.Commit.Header.TimeMs,
 	}
-	if state.Status == PaymentSettled && operation.Kind == KindHold {
+	if isBound {
+		state.Status = PaymentDuplicate
+	} else if state.Status == PaymentSettled && operation.Kind == KindHold {
 		state.Status = HoldOpen
 	}
 	return state, nil
+}
+
+// bindsIdentifier reports whether the operation of receipt has met an earlier one, and can have bound signer's id to it.
+func bindsIdentifier(receipt *Receipt, signer, id string) bool {
+	if receipt.Signer != signer || !receipt.Result.IsRepeat() {
+		return false
+	}
+	index := slices.Index(receipt.Operation.ListIdentifiers(), id)
+	return index == 0 && receipt.Result.Outcome == OutcomeDuplicate || index > 0 && index != int(receipt.Result.MatchIndex)
 }
 
 // PaymentProof shows what followed a payment's receipt. The caller verifies that Header is certified and recent, and

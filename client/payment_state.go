@@ -16,6 +16,7 @@ const (
 	PaymentSettled   = chain.PaymentSettled
 	PaymentRejected  = chain.PaymentRejected
 	PaymentCancelled = chain.PaymentCancelled
+	PaymentDuplicate = chain.PaymentDuplicate
 	HoldOpen         = chain.HoldOpen
 	HoldAccepted     = chain.HoldAccepted
 	HoldRejected     = chain.HoldRejected

@@ -16,9 +16,12 @@ func recordIdentityActivation(r *blockRun) {
 	r.records.put(chain.IdentityActivationTimeKey, chain.EncodeRecordInteger(r.timeMs))
 }
 
+// hasIDTimeMismatch lets a cancel precede the time in its ID, so that it can stop an operation that is dated ahead. The
+// ledger remembers that operation for as long as such a cancel can execute.
 func hasIDTimeMismatch(operation *chain.Operation) bool {
-	createdAtMs, isGenerated := chain.ParseGeneratedID(operation.ID)
-	return isGenerated && createdAtMs != operation.CreatedAtMs
+	idTimeMs, isGenerated := chain.ParseGeneratedID(operation.ID)
+	isEarlyCancel := operation.Kind == chain.KindCancel && operation.CreatedAtMs < idTimeMs
+	return isGenerated && idTimeMs != operation.CreatedAtMs && !isEarlyCancel
 }
 
 // checkIdentity returns the reason to refuse an operation whose identifiers the ledger may have forgotten.

@@ -104,6 +104,32 @@ func TestForgottenIdentifierIsRefusedUnlessItsSenderHasCheckedItsHistory(t *test
 	require.EqualValues(t, ledgertest.OpeningBalance-2, h.getBalance(accountA))
 }
 
+func TestCancelStopsAGeneratedIDThatIsDatedAhead(t *testing.T) {
+	h := newSmallHarness(t, Options{})
+	scheduled := h.buildTransfer(chain.FormatGeneratedID(h.timeMs+30*dayMs, [10]byte{1}), 1)
+	scheduled.CreatedAtMs += 30 * dayMs
+	cancel := chain.Operation{Kind: chain.KindCancel, ID: scheduled.ID, CreatedAtMs: h.timeMs}
+	require.Equal(t, chain.Result{Outcome: chain.OutcomeCancelled}, h.submitV2(firmA, cancel))
+	h.advanceTime(30 * dayMs)
+	require.Equal(t, chain.OutcomeCancelled, h.submitV2(firmA, scheduled).Outcome)
+}
+
+func TestStateOfABoundIdentifierIsDuplicate(t *testing.T) {
+	h := newSmallHarness(t, Options{})
+	h.submitV2(firmA, h.buildKeyedTransfer("paid", "key"))
+	h.submitV2(firmA, h.buildKeyedCancel("paid", "bound by a cancel"))
+	h.submitV2(firmA, h.buildKeyedTransfer("bound ID", "bound key", "paid"))
+	for _, id := range []string{"bound by a cancel", "bound ID", "bound key"} {
+		state := h.getPaymentState(firmA, id)
+		require.Equal(t, chain.PaymentDuplicate, state.Status, id)
+		require.Equal(t, chain.OutcomeSettled, state.Receipt.Result.OriginalOutcome, id)
+	}
+	require.Equal(t, chain.PaymentSettled, h.getPaymentState(firmA, "key").Status)
+	duplicate := h.buildReceipt(chain.Position{Height: h.GetHeight()})
+	_, err := chain.NewPaymentState(h.getProtocolAt(h.GetHeight()), firmA, "paid", duplicate)
+	require.Error(t, err, "a validator cannot pass the duplicate off as the state of the identifier that it met")
+}
+
 func TestDuplicateRenewsTheKeyThatItHits(t *testing.T) {
 	h := newShortRetentionHarness(t, chain.ProtocolV5)
 	h.submitV2(firmA, h.buildKeyedTransfer("first", "key"))

@@ -24,7 +24,8 @@ func (m *Model) findIdentityRefusal(batch *chain.Batch, o chain.Operation) chain
 	for index, part := range append([]chain.Operation{o}, o.ListLegs()...) {
 		match := generatedIDPattern.FindStringSubmatch(part.ID)
 		if match != nil {
-			if timeMs, _ := strconv.ParseInt(match[1], 16, 64); timeMs != part.CreatedAtMs {
+			timeMs, _ := strconv.ParseInt(match[1], 16, 64)
+			if timeMs < part.CreatedAtMs || timeMs > part.CreatedAtMs && part.Kind != chain.KindCancel {
 				return chain.ReasonIDTimeMismatch
 			}
 		}
