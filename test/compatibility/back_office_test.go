@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
@@ -22,7 +21,7 @@ const returnFormat = `<PmtRtr><GrpHdr><MsgId>%[2]s</MsgId><CreDtTm>%[1]s</CreDtT
 `
 
 // The previous program writes the indexes and import journals, in their default locations.
-func TestImportsOfProtocolV2AreNotPaidAgainAfterTheUpgradeOrTheActivation(t *testing.T) {
+func TestImportsOfProtocolV2AreNotPaidAgainAfterTheUpgrade(t *testing.T) {
 	isolateCache(t)
 	u := startUpgrade(t, "0.2.0")
 	payee := u.Members[2]
@@ -37,7 +36,7 @@ func TestImportsOfProtocolV2AreNotPaidAgainAfterTheUpgradeOrTheActivation(t *tes
 	uetrElement := regexp.MustCompile("<UETR>.*</UETR>")
 	copyPath := writeFile("copy.xml", uetrElement.ReplaceAllString(payment, ""))
 	holdsPath := writeFile("holds.csv", "id,created_at,debit_account,credit_account,amount,currency\n"+
-		"upgraded,"+now+",firm-000/EUR,firm-002/EUR,1,EUR\nactivated,"+now+",firm-000/EUR,firm-002/EUR,2,EUR\n")
+		"first,"+now+",firm-000/EUR,firm-002/EUR,1,EUR\nsecond,"+now+",firm-000/EUR,firm-002/EUR,2,EUR\n")
 	writeReturn := func(id, reference string) (path string) {
 		return writeFile(id+".xml", fmt.Sprintf(returnFormat, now, id, reference))
 	}
@@ -48,7 +47,7 @@ func TestImportsOfProtocolV2AreNotPaidAgainAfterTheUpgradeOrTheActivation(t *tes
 		return fmt.Sprint(output, err)
 	}
 	const settled, settledEarlier = `settled +1\n<nil>`, `settled +1\n +of these, earlier +1\n`
-	returnPath := writeReturn("first", "<OrgnlUETR>0b9f2d4e-1c3a-4e5f-8a7b-6c5d4e3f2a1b</OrgnlUETR>")
+	returnPath := writeReturn("earlier", "<OrgnlUETR>0b9f2d4e-1c3a-4e5f-8a7b-6c5d4e3f2a1b</OrgnlUETR>")
 	require.Regexp(t, settled, importFile(u.previous, u.payer, paymentPath))
 	require.Regexp(t, `held +2\n`, importFile(u.previous, u.payer, holdsPath, "--hold"))
 	require.Regexp(t, settled, importFile(u.previous, payee, returnPath))
@@ -70,13 +69,8 @@ func TestImportsOfProtocolV2AreNotPaidAgainAfterTheUpgradeOrTheActivation(t *tes
 		validator.SetBinary(u.current.path)
 	}
 	require.NoError(t, u.StartAll(devnettest.NewContext(t)))
-	checkImports("upgraded", 1)
-
-	var declarations []string
-	for _, member := range u.Members {
-		declarations = append(declarations, "declare_protocol", member.Name, fmt.Sprint(chain.ProtocolV3))
-	}
-	u.activateProtocol(chain.ProtocolV3, declarations...)
-	checkImports("activated", 2)
+	u.activateLatestProtocol(idleActivationDelay)
+	checkImports("first", 1)
+	checkImports("second", 2)
 	require.Contains(t, u.current.runAs(u.payer, "account", "show", "firm-000/EUR"), "999996.78")
 }

@@ -85,7 +85,10 @@ func TestLatestReleaseKeepsPayingDuringALiveUpgrade(t *testing.T) {
 			return payAndVerify(ctx, id, "--id", id, "--memo", settledMemo)
 		}),
 	}
+	// The current SDK changes to batches of version 2, which then share blocks with those of the previous release.
+	load := devnettest.StartLoad(t, u.Network, 2)
 	waitForPayments := func() {
+		load.WaitForTransfers(100)
 		for _, loop := range loops {
 			loop.waitForIterations(3)
 		}
@@ -202,14 +205,7 @@ func (u *upgrade) fetchReport() *monitor.Report {
 
 // activateLatestProtocol sends only governance changes, which the current release admits under every protocol.
 func (u *upgrade) activateLatestProtocol(heightDelay uint64) {
-	// Protocol 1 has no declarations.
-	var declarations []string
-	if u.fetchReport().ProtocolVersion > chain.ProtocolV1 {
-		declarations = u.listDeclarations(chain.LatestProtocolVersion)
-	}
-	if u.fetchReport().ProtocolVersion < chain.LatestProtocolVersion {
-		u.voteForProtocol(chain.LatestProtocolVersion, heightDelay, declarations...)
-	}
+	u.voteForProtocol(u.current, chain.LatestProtocolVersion, heightDelay)
 	for _, validator := range u.Validators {
 		u.waitForReport(validator.AdminAddress, func(r *monitor.Report) bool {
 			return r.ProtocolVersion == chain.LatestProtocolVersion
@@ -218,13 +214,6 @@ func (u *upgrade) activateLatestProtocol(heightDelay uint64) {
 	// A report names the protocol of the next height.
 	height := u.fetchReport().Height
 	u.waitForReport(u.payer.AdminAddress, func(r *monitor.Report) bool { return r.Height > height })
-}
-
-func (u *upgrade) listDeclarations(version uint32) (arguments []string) {
-	for _, member := range u.Members {
-		arguments = append(arguments, "declare_protocol", member.Name, fmt.Sprint(version))
-	}
-	return arguments
 }
 
 // requireDebitCount checks the ledger and the payer's index for count payments of 1 EUR.

@@ -37,6 +37,7 @@ type upgrade struct {
 	payer, payee      *devnet.Member
 	directory         string
 	dayCount          int
+	previousDebits    []string // The payer's statement by the previous release, while that can still read the blocks.
 }
 
 // The audit of an upgrade under load, with the current clients, is in test/promises.
@@ -49,18 +50,20 @@ func TestClientsAndFilesOfProtocolV1OutlastEveryUpgrade(t *testing.T) {
 	admissionPath := u.proposeAdmission()
 
 	u.current.run("genesis", "check", u.GetGenesisPath())
-	for _, path := range []string{findRelease(t, "0.2.0").path, u.current.path} {
+	for _, release := range []string{"0.2.0", latestRelease} {
 		for _, validator := range u.Validators {
-			u.replaceBinary(validator, path)
+			u.replaceBinary(validator, findRelease(t, release).path)
 			u.playDay()
 			u.waitUntilSigning(validator)
 		}
 	}
-	u.activateProtocol(chain.ProtocolV2)
-	u.playDay()
-	u.admitCandidate(admissionPath)
+	u.activateEarlierProtocol(chain.ProtocolV2)
 	u.playDay()
 	stopWatch()
+	u.previousDebits = u.listDebits(u.previous)
+	u.replaceBinaries(u.current)
+	u.activateLatestProtocol(idleActivationDelay)
+	u.admitCandidate(admissionPath)
 
 	u.checkFirmFiles()
 	// The previous release cannot decode a block with an encrypted memo, and still pays.
@@ -105,6 +108,14 @@ func (u *upgrade) replaceBinary(validator *devnet.Validator, path string) {
 	u.current.run("data", "verify", "--home", validator.Directory)
 	validator.SetBinary(path)
 	require.NoError(u.t, validator.Start())
+}
+
+// replaceBinaries restarts one validator after another on p.
+func (u *upgrade) replaceBinaries(p program) {
+	for _, validator := range u.Validators {
+		u.replaceBinary(validator, p.path)
+		u.waitUntilSigning(validator)
+	}
 }
 
 func (u *upgrade) waitUntilSigning(validator *devnet.Validator) {
@@ -201,29 +212,35 @@ func (u *upgrade) proposeAdmission() (changePath string) {
 	return changePath
 }
 
-// submitChange adds the remaining signatures with the current release.
-func (u *upgrade) submitChange(path string, voters ...*devnet.Member) {
-	u.current.signChange(path, voters...)
-	u.current.run("governance", "check", path, "--home", u.payer.Directory)
-	u.current.runAs(u.payer, "governance", "submit", path)
+// submitChange adds the remaining signatures with p.
+func (u *upgrade) submitChange(p program, path string, voters ...*devnet.Member) {
+	p.signChange(path, voters...)
+	p.run("governance", "check", path, "--home", u.payer.Directory)
+	p.runAs(u.payer, "governance", "submit", path)
 }
 
 // voteForProtocol returns the activation height, which is heightDelay above the present one.
-func (u *upgrade) voteForProtocol(version uint32, heightDelay uint64, otherActions ...string) uint64 {
+func (u *upgrade) voteForProtocol(p program, version uint32, heightDelay uint64) uint64 {
+	var actions []string
+	if u.fetchReport().ProtocolVersion > chain.ProtocolV1 { // Protocol 1 has no declarations.
+		for _, member := range u.Members {
+			actions = append(actions, "declare_protocol", member.Name, fmt.Sprint(version))
+		}
+	}
 	height := u.waitForReport(u.payer.AdminAddress, func(r *monitor.Report) bool {
 		return !slices.ContainsFunc(r.Validators, func(v monitor.ValidatorReport) bool {
 			return v.SupportedProtocol < version
 		})
 	}).Height + heightDelay
 	path := u.getPath(fmt.Sprintf("activate-%d.json", version))
-	u.current.proposeChange(u.Network, path,
-		append(otherActions, "activate_protocol", fmt.Sprint(version), fmt.Sprint(height))...)
-	u.submitChange(path, u.Members...)
+	p.proposeChange(u.Network, path, append(actions, "activate_protocol", fmt.Sprint(version), fmt.Sprint(height))...)
+	u.submitChange(p, path, u.Members...)
 	return height
 }
 
-func (u *upgrade) activateProtocol(version uint32, otherActions ...string) {
-	height := u.voteForProtocol(version, activationDelay, otherActions...)
+// activateEarlierProtocol uses the latest release, which the validators must run.
+func (u *upgrade) activateEarlierProtocol(version uint32) {
+	height := u.voteForProtocol(findRelease(u.t, latestRelease), version, activationDelay)
 	// An idle chain commits only every 2 s.
 	for u.fetchReport().Height <= height {
 		u.previous.runAs(u.payer, "transfer", "firm-000/JPY", "firm-002/JPY", "1", "JPY")
@@ -231,27 +248,28 @@ func (u *upgrade) activateProtocol(version uint32, otherActions ...string) {
 	u.waitForReport(u.payer.AdminAddress, func(r *monitor.Report) bool { return r.ProtocolVersion == version })
 }
 
-// admitCandidate starts the candidate from the previous release's snapshot, from which it catches up to protocol 2.
+// admitCandidate starts the candidate from the previous release's snapshot, from which it catches up.
 func (u *upgrade) admitCandidate(changePath string) {
 	candidateHome := u.getPath(applicantName)
 	u.current.run("snapshot", "import", "--home", candidateHome, u.getPath(snapshotFileName))
 	u.startProcess(u.current, "node", "--home", candidateHome)
-	u.submitChange(changePath, u.Members[2:]...)
+	u.submitChange(u.current, changePath, u.Members[2:]...)
 	config, err := home.ReadConfig(candidateHome)
 	require.NoError(u.t, err)
 	u.waitForReport(config.Admin.ListenAddress, func(r *monitor.Report) bool { return r.Ready && r.Signing })
 }
 
+func (u *upgrade) listDebits(p program) []string {
+	lines := strings.Split(p.runAs(u.payer, "statement", "firm-000/EUR"), "\n")
+	return slices.DeleteFunc(lines, func(line string) bool { return !strings.HasPrefix(line, "debit,") })
+}
+
 // checkFirmFiles continues the receipts, payment files, index and watch file with the current release.
 func (u *upgrade) checkFirmFiles() {
 	stopWatch := u.startWatch(u.current)
-	listDebits := func(p program) []string {
-		lines := strings.Split(p.runAs(u.payer, "statement", "firm-000/EUR"), "\n")
-		return slices.DeleteFunc(lines, func(line string) bool { return !strings.HasPrefix(line, "debit,") })
-	}
-	expected := listDebits(u.previous)
+	expected := u.previousDebits
 	require.Len(u.t, expected, u.dayCount*paymentsPerDay)
-	actual := listDebits(u.current)
+	actual := u.listDebits(u.current)
 	require.Len(u.t, actual, len(expected))
 	for index, line := range actual { // A release may append columns.
 		require.True(u.t, strings.HasPrefix(line+",", expected[index]+","), "%s\n%s", expected[index], line)

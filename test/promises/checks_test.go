@@ -12,32 +12,33 @@ import (
 type reporter func(format string, arguments ...any)
 
 var allChecks = map[string]func(*record, reporter){
-	"one block per height":                   checkAgreement,
-	"proofs are valid":                       checkProofs,
-	"receipts are final":                     checkReceipts,
-	"heights never decrease":                 checkHeights,
-	"no conflicting votes":                   checkVotes,
-	"no answer from a stale disk":            checkStaleAnswers,
-	"no vote from a stale disk":              checkStaleVotes,
-	"no vote from a lost log":                checkLostVotes,
-	"epochs follow from the chain":           checkEpochs,
-	"progress after healing":                 checkProgress,
-	"one outcome per ID":                     checkOutcomes,
-	"balances follow from the chain":         checkBalances,
-	"money is conserved":                     checkConservation,
-	"certified state follows from the chain": checkStateRoots,
-	"reads are proven and fresh":             checkReadsOfPresent,
-	"entries follow from the chain":          checkEntries,
-	"payments keep their invariants":         checkPaymentInvariants,
-	"payment states follow from the chain":   checkPaymentStates,
-	"lists of holds follow from the chain":   checkHoldLists,
-	"quotas bound a member":                  checkQuotas,
-	"one form of a payment settles":          checkPaymentForms,
-	"an identifier pays at most once":        checkIdentifiers,
-	"a withdraw has its group's outcome":     checkWithdrawals,
-	"an honest firm is included":             checkInclusion,
-	"no validator crashes":                   checkCrashes,
-	"the record is complete":                 checkCompleteness,
+	"one block per height":                       checkAgreement,
+	"proofs are valid":                           checkProofs,
+	"receipts are final":                         checkReceipts,
+	"heights never decrease":                     checkHeights,
+	"no conflicting votes":                       checkVotes,
+	"no answer from a stale disk":                checkStaleAnswers,
+	"no vote from a stale disk":                  checkStaleVotes,
+	"no vote from a lost log":                    checkLostVotes,
+	"epochs follow from the chain":               checkEpochs,
+	"progress after healing":                     checkProgress,
+	"one outcome per ID":                         checkOutcomes,
+	"balances follow from the chain":             checkBalances,
+	"money is conserved":                         checkConservation,
+	"certified state follows from the chain":     checkStateRoots,
+	"reads are proven and fresh":                 checkReadsOfPresent,
+	"reads of the present include every receipt": checkReadBarrier,
+	"entries follow from the chain":              checkEntries,
+	"payments keep their invariants":             checkPaymentInvariants,
+	"payment states follow from the chain":       checkPaymentStates,
+	"lists of holds follow from the chain":       checkHoldLists,
+	"quotas bound a member":                      checkQuotas,
+	"one form of a payment settles":              checkPaymentForms,
+	"an identifier pays at most once":            checkIdentifiers,
+	"a withdraw has its group's outcome":         checkWithdrawals,
+	"an honest firm is included":                 checkInclusion,
+	"no validator crashes":                       checkCrashes,
+	"the record is complete":                     checkCompleteness,
 }
 
 func listViolations(r *record, check string) (violations []string) {
@@ -65,7 +66,7 @@ func listConsumers(r *record) map[operationKey]receipt {
 			}
 			parts := []operation{o}
 			if !isConsumed {
-				parts = append(parts, listGroupIDs(o, actual, getProtocolVersion(r, b.Height))...)
+				parts = append(parts, listGroupIDs(o, actual)...)
 			}
 			for _, part := range parts {
 				for _, identifier := range part.listIdentifiers() {
@@ -173,7 +174,7 @@ func checkHeights(r *record, report reporter) {
 	}
 	heightBeforeSubmission := map[operationKey]uint64{}
 	for _, s := range r.Submissions {
-		for _, o := range append(listGroupIDs(s.Operation, result{Outcome: outcomeSettled}, 3), s.Operation) {
+		for _, o := range append(listGroupIDs(s.Operation, result{Outcome: outcomeSettled}), s.Operation) {
 			for _, identifier := range o.listIdentifiers() {
 				if height, found := heightBeforeSubmission[identifier]; !found || s.KnownHeight < height {
 					heightBeforeSubmission[identifier] = s.KnownHeight

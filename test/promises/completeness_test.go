@@ -13,14 +13,14 @@ func listMissingObservations(r *record) []string {
 		"returns",
 		"groups", "approved", "encrypted", "reads with open holds", "state reads", "fresh reads", "entries",
 		"hold_not_open", "expired", "return_exceeds_original", "key_limit_exceeded", "approval_required",
-		"state settled",
+		"state settled", "daily_limit_exceeded",
 	}
-	switch version := getProtocolVersion(r, uint64(len(r.Chain))); {
-	case version >= 5:
-		names = append(names, "daily_limit_exceeded", "hold_opened", "duplicate", "history_not_checked",
-			"id_time_mismatch", "withdrawn", "withdraw cancelled", "withdraw settled", "batches of version 1")
-	case version >= 3:
-		names = append(names, "daily_limit_exceeded", "precondition_failed")
+	if r.Genesis.Parameters.ProtocolVersion < 5 {
+		names = append(names, "precondition_failed")
+	}
+	if getProtocolVersion(r, uint64(len(r.Chain))) >= 5 {
+		names = append(names, "hold_opened", "duplicate", "history_not_checked", "id_time_mismatch", "withdrawn",
+			"withdraw cancelled", "withdraw settled", "batches of version 1", "barrier reads")
 	}
 	return slices.DeleteFunc(names, func(name string) bool { return counts[name] > 0 })
 }
@@ -58,6 +58,7 @@ func countObservations(r *record) map[string]int {
 		"balance reads": len(r.BalanceReads), "height reads": len(r.HeightReads), "starts": len(r.Starts),
 		"votes": len(r.Votes), "episodes": len(r.Recoveries), "evidence": len(r.EvidenceFirms),
 		"state reads": len(r.StateReads), "fresh reads": len(r.FreshReads),
+		"barrier reads":  len(r.BarrierReads),
 		"observer reads": len(r.ObserverReads), "chained precommits": countChainedPrecommits(r)}
 	for _, v := range r.Votes {
 		if v.Source == sourceDuplicateLog {

@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// This file has the preconditions and the daily limits of protocol 3: their workload, their part of the model, and a
+// This file has the preconditions of protocol 4 and the daily limits: their workload, their part of the model, and a
 // check without the model.
 
 const (
@@ -20,8 +20,8 @@ const (
 	idKeyBytes = 16
 )
 
-// enableControls gives each firm's third key its daily limit, and lets the workload use protocol 3.
-func (a *audit) enableControls() {
+// setDailyLimits gives each firm's third key its daily limit.
+func (a *audit) setDailyLimits() {
 	a.changeMutex.Lock()
 	defer a.changeMutex.Unlock()
 	var height uint64
@@ -35,7 +35,7 @@ func (a *audit) enableControls() {
 		}
 		height = a.submitChange(actions)
 	}
-	a.protocolV3Height.Store(height)
+	a.dailyLimitsHeight.Store(height)
 	// A slow machine may not reach any limit by the sums of the workload.
 	random := rand.New(rand.NewPCG(*seed, height))
 	for _, member := range a.members[:min(len(a.members), 4)] {
@@ -139,8 +139,8 @@ func (m *ledgerModel) isPreconditionMet(o operation, actual result) bool {
 		return true
 	}
 	p := decodeConditionalPayment(o)
-	// Protocol 4 also refuses a height after which it may have forgotten an ID, which it does in segments.
-	if m.version >= 4 && actual.Reason == reasonPreconditionFailed &&
+	// The ledger also refuses a height after which it may have forgotten an ID, which it does in segments.
+	if actual.Reason == reasonPreconditionFailed &&
 		m.isTooOld(m.record.Chain[p.comparedHeight].TimeMs+maxSkewMs-max(m.retentionMs/16, 1000)) {
 		return false
 	}

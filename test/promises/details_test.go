@@ -19,8 +19,6 @@ import (
 
 const (
 	debtorName = "Ada Lovelace" // The element Dbtr/Nm of all details.
-	nonceSize  = 12
-	tagSize    = 12
 )
 
 // pairKeys encrypts the details between two members.
@@ -42,19 +40,10 @@ func deriveEncryptionKey(member signerClients) *ecdh.PrivateKey {
 	return requireValue(ecdh.X25519().NewPrivateKey(digest[:32]))
 }
 
-// padsDetails is false on a chain that began before protocol 3, where the audit keeps to the form of protocol 2.
-func (a *audit) padsDetails() bool { return a.network.Genesis.Parameters.ProtocolVersion >= 3 }
-
 func (k pairKeys) computeMAC(associated, plaintext []byte) []byte {
 	mac := hmac.New(sha256.New, k.macKey)
 	mac.Write(slices.Concat(associated, plaintext))
 	return mac.Sum(nil)
-}
-
-func (k pairKeys) encryptWithGCM(associated, details []byte) []byte {
-	nonce := k.computeMAC(associated, details)[:nonceSize]
-	aead := requireValue(cipher.NewGCMWithTagSize(k.block, tagSize))
-	return aead.Seal(slices.Concat(k.prefix, nonce), nonce, details, associated)
 }
 
 func (k pairKeys) encryptPadded(associated, details []byte) []byte {
@@ -71,10 +60,7 @@ func (a *audit) getPairKeys(signer, other string) pairKeys {
 	signerKey, otherKey := deriveEncryptionKey(a.clients[signer]), deriveEncryptionKey(a.clients[other]).PublicKey()
 	publicKeys := slices.SortedFunc(slices.Values([][]byte{signerKey.PublicKey().Bytes(), otherKey.Bytes()}),
 		bytes.Compare)
-	tag := encodeTagV2("details-key")
-	if a.padsDetails() {
-		tag = encoder("wickerline/3/details-key\x00")
-	}
+	tag := encoder("wickerline/3/details-key\x00")
 	info := tag.addBytes(publicKeys[0]).addBytes(publicKeys[1])
 	derived := requireValue(hkdf.Key(sha256.New, requireValue(signerKey.ECDH(otherKey)), a.record.ChainID[:],
 		string(info), 64))
@@ -98,9 +84,9 @@ func findCounterparty(o operation) (member string, found bool) {
 	return payer, payee == o.Signer
 }
 
-// encryptMemo returns o with its memo and debtorName as encrypted details. Under protocol 1 the memo stays public.
+// encryptMemo returns o with its memo and debtorName as encrypted details.
 func (a *audit) encryptMemo(o operation) operation {
-	if o.Memo == "" || !a.usesProtocolV2.Load() {
+	if o.Memo == "" {
 		return o
 	}
 	memo := o.Memo
@@ -113,11 +99,7 @@ func (a *audit) encryptMemo(o operation) operation {
 	details := encoder{}.addString16(memo).addString8("Dbtr").addString16("").
 		addString8("Nm").addString16(debtorName).addUint8(0).addUint8(0)
 	associated := encoder{}.addString8(o.Signer).addOperation(o.getContent())
-	encrypt := keys.encryptWithGCM
-	if a.padsDetails() {
-		encrypt = keys.encryptPadded
-	}
-	o.Memo = string(encrypt(associated, details))
+	o.Memo = string(keys.encryptPadded(associated, details))
 	o.IsEncrypted = true
 	a.update(func(r *record) { r.Plaintexts[o.Memo] = memo })
 	return o

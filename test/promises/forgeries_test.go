@@ -172,6 +172,9 @@ var allForgeries = []forgery{
 	{"stale read of an observer", "reads are proven and fresh", func(r *record) {
 		r.ObserverReads = []freshRead{{Height: 1, SentAt: time.UnixMilli(r.Chain[0].TimeMs + 1).Add(maxObserverBlockAge)}}
 	}},
+	{"read that omits a receipt", "reads of the present include every receipt", func(r *record) {
+		r.BarrierReads = []barrierRead{{KnownHeight: 2, Height: 1}}
+	}},
 	{"unproven read", "reads are proven and fresh", func(r *record) {
 		r.BalanceReads[0].Height, r.BalanceReads[0].IsUnproven = uint64(len(r.Chain)), true
 	}},

@@ -11,9 +11,6 @@ import (
 
 const identityScenarioPercent = 8
 
-// enableIdentity lets the workload send batches of version 2. The block at height has protocol 5.
-func (a *audit) enableIdentity(height uint64) { a.protocolV5Height.Store(max(height, 1)) }
-
 func (a *audit) usesProtocolV5() bool { return a.protocolV5Height.Load() > 0 }
 
 func (a *audit) startIdentityScenario(random *rand.Rand) {

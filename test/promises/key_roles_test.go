@@ -24,8 +24,8 @@ type paymentKey struct {
 // signingKeys holds, for each member that has signed an operation, its distinct keys among the signatures.
 type signingKeys map[string]map[hash]paymentKey
 
-// enablePayments gives each firm its further keys, and lets the workload use the operations of protocol 2.
-func (a *audit) enablePayments() {
+// registerClerkKeys gives each firm its further keys.
+func (a *audit) registerClerkKeys() {
 	a.changeMutex.Lock()
 	defer a.changeMutex.Unlock()
 	for members := range slices.Chunk(a.members, firmsPerChange) {
@@ -46,7 +46,6 @@ func (a *audit) enablePayments() {
 		}
 		a.clerkKeysHeight.Store(a.submitChange(actions, newKeys...))
 	}
-	a.usesProtocolV2.Store(true)
 }
 
 func encodeApprovalMessage(chainID hash, o operation, approver string) []byte {

@@ -18,7 +18,6 @@ type ledgerModel struct {
 	record               *record
 	retentionMs          int64
 	timeMs               int64 // The time of the current block.
-	version              int   // The protocol of the current block.
 	identityActivationMs int64 // The time of the first block of protocol 5, unless the chain started on it.
 
 	accounts     map[string]account
@@ -30,7 +29,7 @@ type ledgerModel struct {
 	bindings     map[operationKey]receipt // The original of each idempotency key and each bound ID.
 	openHolds    map[operation]bool
 	returnable   map[operation]*returnablePayment
-	holdEnds     map[operation]holdEnd // Those that the ledger records. A hold of protocol 3 starts with its expiry.
+	holdEnds     map[operation]holdEnd // Those that the ledger records. A hold starts with its expiry.
 	aliases      map[alias]aliasRecord
 	dailySums    map[dailySumKey]int64
 	// cancels and foreignGroups hold what protocol 4 records about the IDs of other members' groups.
@@ -55,7 +54,7 @@ type returnablePayment struct {
 	returnCount             int
 }
 
-// holdEnd is the time of a hold's end, and the reason that a later answer gets under protocol 3.
+// holdEnd is the time of a hold's end, and the reason that a later answer gets.
 type holdEnd struct {
 	timeMs int64
 	reason uint8
@@ -91,8 +90,7 @@ func (m *ledgerModel) getFunds(name string) int64 {
 // executeBlock applies b, and returns the expected result of each operation.
 func (m *ledgerModel) executeBlock(b block) (expected []result) {
 	m.timeMs, m.entries = b.TimeMs, nil
-	m.version = getProtocolVersion(m.record, b.Height)
-	if b.Height > 0 && m.version >= 5 && getProtocolVersion(m.record, b.Height-1) < 5 {
+	if b.Height > 0 && getProtocolVersion(m.record, b.Height) >= 5 && getProtocolVersion(m.record, b.Height-1) < 5 {
 		m.identityActivationMs = b.TimeMs
 	}
 	for hold := range maps.Keys(m.openHolds) {
@@ -125,7 +123,7 @@ func (m *ledgerModel) executeOperation(signed operation, b batch, actual receipt
 	}
 	original, isConsumed := m.findOriginal(o.getKey())
 	isCancelled := isConsumed && original.Result.Outcome == outcomeCancelled
-	if o.Kind == kindCancel && m.version >= 4 && !b.IsVersion2 {
+	if o.Kind == kindCancel && !b.IsVersion2 {
 		if expected, concernsGroup := m.applyCancelToGroups(o, actual); concernsGroup {
 			return expected
 		}
@@ -158,7 +156,7 @@ func (m *ledgerModel) executeOperation(signed operation, b batch, actual receipt
 		m.recordForeignGroup(o, actual.Position)
 		m.dailySums[m.getDailySumKey(batchKey)] += o.Amount
 	}
-	for _, consumed := range listGroupIDs(o, expected, m.version) {
+	for _, consumed := range listGroupIDs(o, expected) {
 		if _, found := m.consumed[consumed.getKey()]; !found {
 			m.consumeID(receipt{consumed, expected, actual.Position, actual.BlockHash})
 			m.bindUnusedIdentifiers(consumed, m.consumed[consumed.getKey()])
@@ -172,7 +170,7 @@ func (m *ledgerModel) executeOperation(signed operation, b batch, actual receipt
 func (m *ledgerModel) recordForeignGroup(group operation, at position) {
 	for _, leg := range group.listLegs() {
 		for _, party := range []string{leg.Signer, getOwner(leg.Credit)} {
-			if key := (operationKey{party, group.ID}); m.version >= 4 && party != group.Signer {
+			if key := (operationKey{party, group.ID}); party != group.Signer {
 				isPayer := m.foreignGroups[key].isPayer || party == leg.Signer
 				m.foreignGroups[key] = foreignGroup{isPayer, group.CreatedAtMs, at}
 			}
@@ -226,30 +224,26 @@ func (m *ledgerModel) consumeID(r receipt) {
 }
 
 // listGroupIDs returns an operation for each further ID that a group with r consumes, unless that ID is used already.
-func listGroupIDs(group operation, r result, version int) (consumed []operation) {
+func listGroupIDs(group operation, r result) (consumed []operation) {
 	for _, leg := range group.listLegs() {
 		isSettled := r.Outcome == outcomeSettled
-		isFinal := version >= 3 && r.Outcome == outcomeRejected &&
+		isFinal := r.Outcome == outcomeRejected &&
 			r.Reason != reasonLegIDUsed && r.Reason != reasonLegTooOld
 		if isSettled || isFinal && leg.Signer == group.Signer {
 			consumed = append(consumed, leg)
-		}
-		if version == 3 && isSettled && leg.Signer != group.Signer {
-			consumed = append(consumed, operation{Signer: leg.Signer, ID: group.ID, Kind: kindGroup})
 		}
 	}
 	return consumed
 }
 
-// findLegIDReason returns the reasons that protocol 3 checks before a group's approvals.
+// findLegIDReason returns the reasons that the ledger checks before a group's approvals.
 func (m *ledgerModel) findLegIDReason(group operation) uint8 {
 	var isTooOld, isUsed bool
 	for _, leg := range group.listLegs() {
 		isUsed = isUsed || m.isAnyIdentifierUsed(leg)
 		isTooOld = isTooOld || m.isTooOld(leg.CreatedAtMs)
 	}
-	return selectReason(m.version >= 3,
-		cmp.Or(selectReason(isTooOld, reasonLegTooOld), selectReason(isUsed, reasonLegIDUsed)))
+	return cmp.Or(selectReason(isTooOld, reasonLegTooOld), selectReason(isUsed, reasonLegIDUsed))
 }
 
 func (m *ledgerModel) findHoldEndReason(hold operation) uint8 {
@@ -306,9 +300,7 @@ func (m *ledgerModel) findReason(o operation, keys signingKeys) uint8 {
 	case kindAccept, kindReject:
 		hold := o.listEmbedded()[0]
 		return cmp.Or(selectReason(getOwner(hold.Credit) != o.Signer, reasonNotAuthorized),
-			selectReason(m.version >= 3 && !m.openHolds[hold], m.findHoldEndReason(hold)),
-			selectReason(hold.ExpiresAtMs <= m.timeMs, reasonExpired),
-			selectReason(!m.openHolds[hold], reasonHoldNotOpen))
+			selectReason(!m.openHolds[hold], m.findHoldEndReason(hold)))
 	case kindReturn:
 		return m.findReturnReason(o)
 	case kindGroup:
@@ -339,22 +331,18 @@ func (m *ledgerModel) findGroupReason(group operation, keys signingKeys) uint8 {
 	}
 	for _, leg := range group.listLegs() {
 		for _, party := range []string{leg.Signer, getOwner(leg.Credit)} {
-			if m.version >= 3 && party != group.Signer && m.isWithdrawnBy(party, party == leg.Signer, group) {
+			if party != group.Signer && m.isWithdrawnBy(party, party == leg.Signer, group) {
 				return reasonWithdrawn
 			}
 		}
 	}
 	reason := selectReason(group.ExpiresAtMs <= m.timeMs, reasonExpired)
-	netChanges, hasUsedID := map[string]int64{}, false
+	netChanges := map[string]int64{}
 	for _, leg := range group.listLegs() {
-		reason = cmp.Or(reason, m.findAccountReason(leg), m.findHoldRequiredReason(leg, keys),
-			selectReason(m.isTooOld(leg.CreatedAtMs), reasonLegTooOld))
-		_, isUsed := m.consumed[leg.getKey()]
-		hasUsedID = hasUsedID || isUsed
+		reason = cmp.Or(reason, m.findAccountReason(leg), m.findHoldRequiredReason(leg, keys))
 		netChanges[leg.Debit] -= leg.Amount
 		netChanges[leg.Credit] += leg.Amount
 	}
-	reason = cmp.Or(reason, selectReason(hasUsedID, reasonLegIDUsed))
 	for name, change := range netChanges {
 		reason = cmp.Or(reason, selectReason(m.getFunds(name)+change < 0, reasonInsufficientFunds))
 	}
@@ -402,15 +390,11 @@ func (m *ledgerModel) applyOperation(o operation) {
 		m.moveMoney(o.getKey(), o.Debit, o.Credit, o.Amount, o)
 	case kindHold:
 		m.openHolds[o] = true
-		if m.version >= 3 {
-			m.holdEnds[o] = holdEnd{o.ExpiresAtMs, reasonExpired}
-		}
+		m.holdEnds[o] = holdEnd{o.ExpiresAtMs, reasonExpired}
 		m.updateAccount(o.Debit, func(a *account) { a.Held += o.Amount })
 	case kindReject:
 		m.endHold(embedded[0])
-		if m.version >= 3 {
-			m.holdEnds[embedded[0]] = holdEnd{m.timeMs, reasonHoldRejected}
-		}
+		m.holdEnds[embedded[0]] = holdEnd{m.timeMs, reasonHoldRejected}
 	case kindAccept:
 		hold := embedded[0]
 		m.endHold(hold)

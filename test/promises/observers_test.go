@@ -84,7 +84,9 @@ func (a *reader) pollObserver(ctx context.Context, random *rand.Rand, observerIn
 	node, c := a.getObserverRoute(observerIndex)
 	for sleepFor(ctx, 20*time.Millisecond) {
 		sentAt := time.Now()
+		recordHeight := a.beginBarrierRead(describeRoute(node))
 		if height, err := c.readBalances(ctx, node, 0); err == nil {
+			recordHeight(height)
 			addEntry(&a.recorder, &a.record.ObserverReads, freshRead{describeRoute(node), height, sentAt})
 			_, _ = c.readStateRoots(ctx, node, height)
 			_, _ = c.lookUpOperation(ctx, node, a.pickSubmitted(random), height)

@@ -97,7 +97,7 @@ func (m *ledgerModel) listAllowedStatuses(consumer receipt) (statuses []string) 
 		return []string{"hold_open"}
 	}
 	end, isRecorded := m.holdEnds[hold]
-	if getProtocolVersion(m.record, consumer.Position.Height) < 3 || m.isTooOld(end.timeMs) {
+	if m.isTooOld(end.timeMs) {
 		statuses = []string{"hold_ended"}
 	}
 	switch {

@@ -51,9 +51,8 @@ var (
 		"genesis parameter id_retention; a short one causes pruning")
 	settings           = flag.String("set", "", "semicolon-separated TOML lines for every config.toml")
 	binaryPath         = flag.String("binary", "", "wickerline program to audit; by default it is built")
-	earlierBinaryPaths = flag.String("earlier-binaries", "",
-		"comma-separated programs, oldest first, which -script must upgrade in turn")
-	firstProtocol    = flag.Uint("first-protocol", 1, "protocol of the genesis file with -earlier-binaries: 1, 3 or 4")
+	previousBinaryPath = flag.String("previous-binary", "",
+		"program that starts the chain with protocol 4, and that -script must upgrade")
 	hasRemoteSigners = flag.Bool("remote-signers", false, "give each validator a remote signer")
 	hasMinimalQuorum = flag.Bool("minimal-quorum", false, "run kill-minority before the random episodes")
 	observersPerSite = flag.Int("observers-per-site", 0, "number of observers in each site")
@@ -91,10 +90,8 @@ type audit struct {
 
 	attackCount          atomic.Int64
 	backlogCount         atomic.Int64  // SDK submissions without a result.
-	activatesProtocolV3  atomic.Bool   // Each SDK changes the form of its details when it next reads the members.
-	usesProtocolV2       atomic.Bool   // The clients may use the operations of protocol 2.
 	clerkKeysHeight      atomic.Uint64 // The height from which every clerk key is registered.
-	protocolV3Height     atomic.Uint64 // The height from which daily limits apply, or 0 before protocol 3.
+	dailyLimitsHeight    atomic.Uint64 // The height from which daily limits apply.
 	protocolV5Height     atomic.Uint64 // A height with protocol 5, or 0 before it.
 	sendsNoPreconditions atomic.Bool   // Set before protocol 5 starts.
 	cipherKeys           sync.Map      // The keys of each pair of members.
@@ -134,8 +131,8 @@ func buildNetworkOptions(t *testing.T) devnet.Options {
 		ConfigOverrides: append(strings.Split(*settings, ";"), "log.votes = true")}
 	options.Parameters.MinBlockIntervalMs, options.Parameters.IDRetentionMs = minBlockInterval.Milliseconds(),
 		idRetention.Milliseconds()
-	if *earlierBinaryPaths != "" {
-		options.Parameters.ProtocolVersion = uint32(*firstProtocol)
+	if *previousBinaryPath != "" {
+		options.Parameters.ProtocolVersion = 4
 	}
 	for text := range strings.SplitSeq(*stakes, ",") {
 		stake, err := strconv.ParseUint(text, 10, 64)
@@ -206,10 +203,6 @@ func (a *audit) addClients(config client.Config) {
 	_, dailyKey, err := ed25519.GenerateKey(nil)
 	require.NoError(a.t, err)
 	clients := signerClients{sdk: a.newSDK(config), http: newHTTPClient(a, config), clerkKey: clerkKey, dailyKey: dailyKey}
-	if a.network.Genesis.Parameters.ProtocolVersion == 1 {
-		config.PublicMemos = true
-		clients.publicSDK = a.newSDK(config)
-	}
 	a.clients[config.Signer] = clients
 	a.record.PaymentKeys[getPublicKey(clients.http.key)] = paymentKey{Member: config.Signer}
 	a.record.PaymentKeys[getPublicKey(clerkKey)] = paymentKey{Member: config.Signer, IsClerk: true}
@@ -233,7 +226,7 @@ func (a *audit) recordRun() {
 	ctx := a.t.Context()
 	if a.network.Genesis.Parameters.ProtocolVersion >= 5 {
 		a.sendsNoPreconditions.Store(true)
-		a.enableIdentity(1)
+		a.protocolV5Height.Store(1)
 	}
 	for _, v := range a.validators {
 		require.NoError(a.t, v.Start())
@@ -245,11 +238,9 @@ func (a *audit) recordRun() {
 			CreatedAtMs: time.Now().UnixMilli(), Credit: devnet.IssuerName + "/" + currency, Currency: currency})
 	}
 	a.resolvePending(func(o operation) operation { return o })
-	if a.network.Genesis.Parameters.ProtocolVersion >= 3 {
-		a.enablePayments()
-		a.enableControls()
-		a.admitObservers()
-	}
+	a.registerClerkKeys()
+	a.setDailyLimits()
+	a.admitObservers()
 	for _, v := range a.validators {
 		require.NoError(a.t, v.CreateBackup())
 	}

@@ -47,12 +47,31 @@ func getProtocolVersion(r *record, height uint64) int {
 
 func checkReadsOfPresent(r *record, report reporter) {
 	for _, read := range r.BalanceReads {
-		if read.IsUnproven && read.Height > 0 && getProtocolVersion(r, read.Height) >= 2 {
-			report("%s gave unproven accounts at height %d, under protocol 2", read.Via, read.Height)
+		if read.IsUnproven && read.Height > 0 {
+			report("%s gave unproven accounts at height %d", read.Via, read.Height)
 		}
 	}
 	checkBlockAges(r, r.FreshReads, maxBlockAge, report)
 	checkBlockAges(r, r.ObserverReads, maxObserverBlockAge, report)
+}
+
+// beginBarrierRead precedes a read of the present. The returned function records the height of its answer.
+func (a *audit) beginBarrierRead(via string) (recordHeight func(uint64)) {
+	hasBarrier, knownHeight := a.usesProtocolV5(), a.getKnownHeight()
+	return func(height uint64) {
+		if hasBarrier {
+			addEntry(&a.recorder, &a.record.BarrierReads, barrierRead{via, knownHeight, height})
+		}
+	}
+}
+
+func checkReadBarrier(r *record, report reporter) {
+	for _, read := range r.BarrierReads {
+		if read.Height < read.KnownHeight {
+			report("%s answered from height %d, although a client had height %d before the call",
+				read.Via, read.Height, read.KnownHeight)
+		}
+	}
 }
 
 func checkBlockAges(r *record, reads []freshRead, maxAge time.Duration, report reporter) {

@@ -84,11 +84,13 @@ func (a *reader) pollValidator(ctx context.Context, random *rand.Rand, validator
 	healthyInterval := time.Duration(len(a.members)) * 10 * time.Millisecond
 	for interval := time.Duration(0); sleepFor(ctx, interval); {
 		sentAt := time.Now()
+		recordHeight := a.beginBarrierRead(describeRoute(validator))
 		height, err := a.getLocalClient(validator).readBalances(ctx, validator, 0)
 		if interval = healthyInterval / 10; err != nil {
 			continue
 		}
 		interval = healthyInterval
+		recordHeight(height)
 		addEntry(&a.recorder, &a.record.HeightReads, heightRead{
 			describeRoute(validator), validator, height, sentAt, time.Now(),
 		})
@@ -114,11 +116,15 @@ func (a *reader) pollBySDK(ctx context.Context, random *rand.Rand, firm string) 
 			heightRead{Session: session, Validator: noValidator, Height: height})
 	}
 	for sleepFor(ctx, 50*time.Millisecond) {
+		recordHeight := a.beginBarrierRead(session)
 		if accounts, height, err := sdk.ListAccounts(ctx, "", "", maxAccountPage); err == nil {
+			recordHeight(height)
 			a.addSDKBalances(session, height, accounts)
 			addHeight(height)
 		}
+		recordHeight = a.beginBarrierRead(session)
 		if commit, err := sdk.GetCommit(ctx, 0); err == nil {
+			recordHeight(commit.Header.Height)
 			a.addSighting(session, commit.Header.Height, commit.Header.ComputeHash())
 			addHeight(commit.Header.Height)
 		}
@@ -158,7 +164,9 @@ func (a *reader) pollByNewClients(ctx context.Context, firmIndex int) {
 			return
 		}
 		session, sentAt := "new SDK client of "+config.Signer, time.Now()
+		recordHeight := a.beginBarrierRead(session)
 		if accounts, height, err := sdk.ListAccounts(ctx, "", "", maxAccountPage); err == nil {
+			recordHeight(height)
 			a.addSDKBalances(session, height, accounts)
 			addEntry(&a.recorder, &a.record.FreshReads, freshRead{session, height, sentAt})
 		}

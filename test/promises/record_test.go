@@ -22,6 +22,7 @@ type record struct {
 	HeightReads   []heightRead
 	StateReads    []stateRead
 	FreshReads    []freshRead
+	BarrierReads  []barrierRead
 	ObserverReads []freshRead
 	ObserverKeys  []ed25519.PublicKey
 	EntryReads    []entryRead
@@ -101,6 +102,12 @@ type freshRead struct {
 	Via    string
 	Height uint64
 	SentAt time.Time
+}
+
+// barrierRead is a read of the present under protocol 5. KnownHeight is the highest that any client had before it.
+type barrierRead struct {
+	Via                 string
+	KnownHeight, Height uint64
 }
 
 // entryRead holds the entries that changed a firm's balances in one block, as its SDK decrypted them.

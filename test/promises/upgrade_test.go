@@ -6,7 +6,6 @@ import (
 	"encoding/hex"
 	"flag"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -21,37 +20,15 @@ import (
 const (
 	// activationDelay is the number of heights from a vote to its protocol.
 	activationDelay = 200
-	// receiptSampleInterval is the share of the receipts of protocol 2 that a new verifier checks at the end.
+	// receiptSampleInterval is the share of the receipts that a new verifier checks at the end.
 	receiptSampleInterval = 50
 )
 
-// The current program replaces the programs of releases that are missing. The chain starts with protocol 1 regardless.
-func TestLiveUpgradeThroughEveryReleaseKeepsThePromises(t *testing.T) {
-	setEarlierBinaries(t, "0.1.0", "0.2.0")
-	setFlag(t, "script", "upgrade,activate,upgrade-some,kill,downgrade,upgrade,admit,pause+kill,activate-3,kill")
-	runAudit(t)
-}
-
-func TestLiveUpgradeFromProtocolV3KeepsThePromises(t *testing.T) {
-	setEarlierBinaries(t, "0.3.0-dev")
-	setFlag(t, "first-protocol", "3")
-	setFlag(t, "script", "upgrade-some,kill,downgrade,upgrade,activate-4+pause,kill")
-	runAudit(t)
-}
-
+// Without the previous release, the current program replaces it. The chain starts with protocol 4 regardless.
 func TestLiveUpgradeFromProtocolV4KeepsThePromises(t *testing.T) {
-	setEarlierBinaries(t, "0.3.0")
-	setFlag(t, "first-protocol", "4")
-	setFlag(t, "script", "upgrade-some,kill,downgrade,upgrade,activate-5+pause,kill")
+	setFlag(t, "previous-binary", cmp.Or(devnettest.FindReleaseBinary("0.3.0"), devnettest.BuildBinary(t)))
+	setFlag(t, "script", "upgrade-some,kill,downgrade,upgrade,admit,pause+kill,activate+pause,kill")
 	runAudit(t)
-}
-
-func setEarlierBinaries(t *testing.T, releases ...string) {
-	var paths []string
-	for _, release := range releases {
-		paths = append(paths, cmp.Or(devnettest.FindReleaseBinary(release), devnettest.BuildBinary(t)))
-	}
-	setFlag(t, "earlier-binaries", strings.Join(paths, ","))
 }
 
 func setFlag(t *testing.T, name, value string) {
@@ -71,8 +48,10 @@ func (a *audit) waitUntilSigning(v *devnet.Validator) {
 
 // getBinary returns the program that a validator runs after upgradeCount upgrades.
 func getBinary(upgradeCount int) string {
-	paths := strings.FieldsFunc(*earlierBinaryPaths, func(r rune) bool { return r == ',' })
-	return append(paths, *binaryPath)[min(upgradeCount, len(paths))]
+	if upgradeCount == 0 && *previousBinaryPath != "" {
+		return *previousBinaryPath
+	}
+	return *binaryPath
 }
 
 func (i *injection) upgradeBinaries() {
@@ -107,42 +86,21 @@ func (i *injection) replaceBinaries(validators []*devnet.Validator, upgradeCount
 	}
 }
 
-func (i *injection) activateProtocol(version int, declarations ...action) {
+// activateProtocolV5 runs while batches of version 1 are in flight.
+func (i *injection) activateProtocolV5() {
+	const version = 5
+	i.sendsNoPreconditions.Store(true)
+	var actions []action
+	for _, member := range i.members {
+		actions = append(actions, action{Kind: "declare_protocol", Name: member.Name, Value: version})
+	}
 	i.changeMutex.Lock()
 	height := i.getKnownHeight() + activationDelay
 	i.submitEpochChange(governanceChange{ActivationHeight: height, ProtocolVersion: version},
-		append(declarations, action{Kind: "activate_protocol", Value: int64(version), Height: int64(height)}))
+		append(actions, action{Kind: "activate_protocol", Value: version, Height: int64(height)}))
 	i.changeMutex.Unlock()
 	i.waitForHeight(height)
-}
-
-func (i *injection) activateProtocolV2() {
-	i.activateProtocol(2)
-	i.enablePayments()
-}
-
-// activateProtocolV3 runs while holds and groups of protocol 2 are in flight.
-func (i *injection) activateProtocolV3() {
-	i.activatesProtocolV3.Store(true)
-	i.activateProtocol(3, i.listDeclarations(3)...)
-	i.enableControls()
-}
-
-// activateProtocolV4 runs while groups, their withdrawals and preconditions of protocol 3 are in flight.
-func (i *injection) activateProtocolV4() { i.activateProtocol(4, i.listDeclarations(4)...) }
-
-// activateProtocolV5 runs while batches of version 1 are in flight.
-func (i *injection) activateProtocolV5() {
-	i.sendsNoPreconditions.Store(true)
-	i.activateProtocol(5, i.listDeclarations(5)...)
-	i.enableIdentity(i.getKnownHeight())
-}
-
-func (i *injection) listDeclarations(version int64) (declarations []action) {
-	for _, member := range i.members {
-		declarations = append(declarations, action{Kind: "declare_protocol", Name: member.Name, Value: version})
-	}
-	return declarations
+	i.protocolV5Height.Store(height)
 }
 
 func (a *audit) getCandidate() *devnet.Validator { return a.network.Validators[len(a.validators)] }
@@ -174,10 +132,10 @@ func (i *injection) removeCandidate() {
 		[]action{{Kind: "remove_firm", Name: i.getCandidate().Name}}))
 }
 
-// saveReceipt keeps every receipt of protocol 1, and a sample of the later ones.
+// saveReceipt keeps a sample of the receipts.
 func (a *audit) saveReceipt(receipt *client.Receipt) {
 	a.update(func(r *record) {
-		if !a.usesProtocolV2.Load() || len(r.Submissions)%receiptSampleInterval == 0 {
+		if len(r.Submissions)%receiptSampleInterval == 0 {
 			a.savedReceipts = append(a.savedReceipts, receipt)
 		}
 	})

@@ -29,11 +29,10 @@ var currencies = []string{"EUR", "JPY"}
 
 // signerClients holds both clients of one firm or of the issuer.
 type signerClients struct {
-	sdk       *client.Client
-	publicSDK *client.Client // It sends the plaintext memos of protocol 1, and is nil on a newer chain.
-	http      *httpClient
-	clerkKey  ed25519.PrivateKey // A second payment key, with limits.
-	dailyKey  ed25519.PrivateKey // A third, with a daily limit.
+	sdk      *client.Client
+	http     *httpClient
+	clerkKey ed25519.PrivateKey // A second payment key, with limits.
+	dailyKey ed25519.PrivateKey // A third, with a daily limit.
 }
 
 func (a *audit) addSubmission(s submission) {
@@ -74,7 +73,7 @@ func convertReceipt(r *client.Receipt) *receipt {
 }
 
 // convertOperation leaves the encryption to the SDK, whose result must equal the audit's. An approval covers the
-// encrypted form, so an approved operation keeps it. So does any once the SDK may write either form.
+// encrypted form, so an approved operation keeps it.
 func (a *audit) convertOperation(o operation) client.Operation {
 	converted := client.Operation{Kind: client.Kind(o.Kind), ID: o.ID, CreatedAtMs: o.CreatedAtMs, Debit: o.Debit,
 		Credit: o.Credit, Currency: o.Currency, Amount: o.Amount, ExpiresAtMs: o.ExpiresAtMs, Payload: o.Payload,
@@ -82,7 +81,7 @@ func (a *audit) convertOperation(o operation) client.Operation {
 	switch {
 	case !o.IsEncrypted:
 		converted.Memo = o.Memo
-	case o.Approvals != "" || a.activatesProtocolV3.Load():
+	case o.Approvals != "":
 		converted.EncryptedDetails = o.Memo
 	default:
 		a.update(func(r *record) { converted.Memo = r.Plaintexts[o.Memo] })
@@ -118,9 +117,6 @@ func (a *audit) submitBySDK(o operation) <-chan submission {
 	a.submitters.Add(1)
 	a.backlogCount.Add(1)
 	sdk := a.clients[o.Signer].sdk
-	if o.Memo != "" && !o.IsEncrypted {
-		sdk = a.clients[o.Signer].publicSDK
-	}
 	startHeight := sdk.GetVerifiedHeight()
 	onResult := func(r *client.Receipt, err error) {
 		defer a.submitters.Done()
@@ -236,11 +232,11 @@ func (a *audit) pickSubmitted(random *rand.Rand) (o operation) {
 }
 
 func (a *audit) submitScenario(random *rand.Rand) {
-	if a.usesProtocolV2.Load() && random.IntN(100) < paymentScenarioPercent {
+	if random.IntN(100) < paymentScenarioPercent {
 		a.startPaymentScenario(random)
 		return
 	}
-	if a.protocolV3Height.Load() > 0 && random.IntN(100) < controlScenarioPercent {
+	if random.IntN(100) < controlScenarioPercent {
 		a.startControlScenario(random)
 		return
 	}

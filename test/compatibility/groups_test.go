@@ -8,11 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 
-// The audit of this upgrade under load, with the current clients, is in test/promises.
-func TestClientsAndGroupsOfProtocolV3OutlastTheUpgradeToProtocolV4(t *testing.T) {
+func TestClientsAndGroupsOfProtocolV3OutlastTheUpgrade(t *testing.T) {
 	isolateCache(t)
 	u := startUpgrade(t, "0.3.0-dev")
 	party := u.Members[2]
@@ -25,10 +25,10 @@ func TestClientsAndGroupsOfProtocolV3OutlastTheUpgradeToProtocolV4(t *testing.T)
 		u.previous.runAs(party, "prepared", "approve", path)
 		return path
 	}
-	requireFailure := func(expected string, arguments ...string) {
-		output, err := devnettest.RunProgram(t, u.previous.path, arguments...)
+	requireFailure := func(p program, expected string, member *devnet.Member, arguments ...string) {
+		output, err := devnettest.RunProgram(t, p.path, append(arguments, "--profile", member.GetProfilePath())...)
 		require.Error(t, err)
-		require.Contains(t, output, expected)
+		require.Contains(t, fmt.Sprint(output, err), expected)
 	}
 	stopWatch := u.startWatch(u.previous)
 	u.playDay()
@@ -38,27 +38,24 @@ func TestClientsAndGroupsOfProtocolV3OutlastTheUpgradeToProtocolV4(t *testing.T)
 		paths[id] = prepareGroup(id)
 	}
 	u.previous.runAs(party, "cancel", "withdrawn-before")
-	for _, validator := range u.Validators {
-		u.replaceBinary(validator, u.current.path)
-		u.waitUntilSigning(validator)
-	}
-	u.playDay()
-
-	var declarations []string
-	for _, member := range u.Members {
-		declarations = append(declarations, "declare_protocol", member.Name, fmt.Sprint(chain.ProtocolV4))
-	}
-	u.activateProtocol(chain.ProtocolV4, declarations...)
+	u.replaceBinaries(findRelease(t, latestRelease))
+	u.activateEarlierProtocol(chain.ProtocolV4)
+	u.replaceBinaries(u.current)
 	u.playDay()
 	stopWatch()
 	u.previous.runAs(party, "cancel", "withdrawn-after")
+	requireFailure(u.previous, `"outcome": "settled"`, party,
+		"cancel", "settled", "--created-at", time.Now().Format(time.RFC3339Nano), "--json")
+	u.previousDebits = u.listDebits(u.previous)
+
+	u.activateLatestProtocol(idleActivationDelay)
 	for _, id := range []string{"withdrawn-before", "withdrawn-after"} {
-		requireFailure("(withdrawn)", "prepared", "submit", paths[id], "--profile", u.payer.GetProfilePath())
+		requireFailure(u.current, "(withdrawn)", u.payer, "prepared", "submit", paths[id])
 	}
-	u.previous.runAs(u.payer, "prepared", "submit", paths["pending"])
-	for id, expected := range map[string]string{"settled": `"outcome": "settled"`, "pending": `"outcome": "conflict"`} {
-		requireFailure(expected, "cancel", id, "--created-at", time.Now().Format(time.RFC3339Nano), "--json",
-			"--profile", party.GetProfilePath())
+	u.current.runAs(u.payer, "prepared", "submit", paths["pending"])
+	for _, id := range []string{"settled", "pending"} {
+		requireFailure(u.current, "settled", party, "prepared", "withdraw", u.getPath(id+".json"))
 	}
+	require.Contains(t, u.current.runAs(party, "account", "show", "firm-002/USD"), "999996.00")
 	u.checkFirmFiles()
 }

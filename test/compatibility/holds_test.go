@@ -15,34 +15,29 @@ import (
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 
-func TestHoldsAndClientsOfProtocolV2OutlastTheUpgradeToProtocolV3(t *testing.T) {
+func TestHoldsAndClientsOfProtocolV2OutlastTheUpgrade(t *testing.T) {
 	isolateCache(t)
 	u := startUpgrade(t, "0.2.0")
-	openHold := func(id string) {
-		u.previous.runAs(u.payer, "hold", "firm-000/USD", "firm-001/USD", "7", "USD", "--id", id, "--memo", settledMemo)
+	openHold := func(p program, id string) {
+		p.runAs(u.payer, "hold", "firm-000/USD", "firm-001/USD", "7", "USD", "--memo", settledMemo,
+			"--id", id, "--created-at", time.Now().Format(time.RFC3339Nano))
 	}
 	for _, id := range []string{"returned", "upgraded", "activated", "rejected", "open"} {
-		openHold(id)
+		openHold(u.previous, id)
 	}
 	u.previous.runAs(u.payee, "accept", firmName, "returned")
 	u.previous.runAs(u.payee, "return", firmName, "returned", "2")
-	for _, validator := range u.Validators {
-		u.replaceBinary(validator, u.current.path)
-		u.waitUntilSigning(validator)
-	}
+	u.replaceBinaries(findRelease(t, latestRelease))
+	u.replaceBinaries(u.current)
 	u.previous.runAs(u.payee, "accept", firmName, "upgraded")
 
-	var declarations []string
-	for _, member := range u.Members {
-		declarations = append(declarations, "declare_protocol", member.Name, fmt.Sprint(chain.ProtocolV3))
-	}
-	u.activateProtocol(chain.ProtocolV3, declarations...)
+	u.activateLatestProtocol(idleActivationDelay)
 	u.setDailyLimit()
-	openHold("listed") // The previous release still reads every member's encryption key.
 	u.previous.runAs(u.payee, "accept", firmName, "activated")
 	u.previous.runAs(u.payee, "reject", firmName, "rejected")
 	u.previous.runAs(u.payee, "return", firmName, "returned", "3")
-	require.Contains(t, u.previous.runAs(u.payer, "statement", "firm-000/USD"), "999984.00")
+	openHold(u.current, "listed")
+	require.Contains(t, u.current.runAs(u.payer, "statement", "firm-000/USD"), "999984.00")
 
 	c := devnettest.NewClient(t, u.Network, 1)
 	for id, expected := range map[string]string{
@@ -68,5 +63,5 @@ func (u *upgrade) setDailyLimit() {
 	require.NoError(u.t, err)
 	path := filepath.Join(u.directory, "role.json")
 	require.NoError(u.t, operator.WriteJSON(path, change))
-	u.submitChange(path, u.Members...)
+	u.submitChange(u.current, path, u.Members...)
 }
