@@ -18,7 +18,7 @@ since the two quorums would share an honest signer. The read is served once H is
   and a paused one does not know that its standby has precommitted further blocks.
 - **Three stages** each pass on one root for all waiting nonces: the serving node, each site's hub, and each signer. Hubs verify nothing. After the
   quorum's round trip and 100 ms, the serving node asks the missing validators directly. An observer asks through one validator at a time.
-- **Bounds:** 0.4 ms between rounds for each validator covered, 2 ms between signatures, 16 waiting requests per peer, 3,072 for clients, and 5 s per round.
+- **Bounds:** 0.4 ms between rounds for each validator covered, 2 ms between signatures, 16 waiting requests per peer, 256 per member, 3,072 for all members, and 5 s per round.
 
 ## Cost
 
@@ -58,3 +58,7 @@ ages stays for protocols 1 to 4, in `client/freshness_v4.go`.
   after a failed round was the alternative; it would refuse reads for a round trip after each heal.
 - Clients asked for a proof first, and fell back on "unimplemented". That wasted a call on each read under protocol 4, and release 0.3.0 answers an
   unknown call with a plain 404, which the TypeScript client does not parse. Now the verified epoch decides, and a server cannot choose the weaker check.
+- All clients shared one queue limit. The API's limit on concurrent calls does not bound it, since a cancelled call's request stays queued, so one
+  member could have the others' reads refused. Each now has its own limit.
+- The first call that was added afterwards, `GetDeclaration`, skipped the barrier. The test now lists the service's methods by reflection, so a new
+  call must be classified.

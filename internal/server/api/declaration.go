@@ -14,7 +14,7 @@ func (s paymentService) GetDeclaration(
 	if err := chain.ValidateName("firm", request.GetFirm()); err != nil {
 		return nil, newRefusalError(codeMalformed, "%v", err)
 	}
-	if err := s.server.admitRead(ctx, request.GetMinHeight()); err != nil {
+	if err := s.server.admitStateRead(ctx, request); err != nil {
 		return nil, err
 	}
 	endRead, err := s.server.reads.beginCostlyRead(ctx)

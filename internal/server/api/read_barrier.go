@@ -81,7 +81,7 @@ func (b barrierService) needsBarrier(request stateRequest) bool {
 
 func (b barrierService) passBarrier(ctx context.Context, nonce chain.Hash) (result readbarrier.Result, err error) {
 	select {
-	case result = <-b.server.backend.StartReadBarrier(nonce):
+	case result = <-b.server.backend.StartReadBarrier(getCaller(ctx).signer, nonce):
 	case <-time.After(barrierTimeout):
 		result.Err = readbarrier.ErrNoQuorum
 	case <-b.server.stopping:

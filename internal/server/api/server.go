@@ -63,8 +63,8 @@ type Backend struct {
 	GetStatus func() replica.Status
 	// History is that of the validator's firm, or nil.
 	History *firmhistory.History
-	// StartReadBarrier returns a buffered channel that receives the result for nonce, unless the validator ends.
-	StartReadBarrier func(nonce chain.Hash) <-chan readbarrier.Result
+	// StartReadBarrier returns a buffered channel that receives the result for signer's nonce, unless the validator ends.
+	StartReadBarrier func(signer string, nonce chain.Hash) <-chan readbarrier.Result
 	// Running optionally ends when the validator begins to stop, which releases the waiting requests before Shutdown.
 	Running context.Context
 	// GetCredits optionally returns the credits to advertise, or nil.

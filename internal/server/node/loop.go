@@ -147,10 +147,10 @@ func (l *loop) submit(batches []*chain.Batch) []error {
 	})
 }
 
-func (l *loop) startReadBarrier(nonce chain.Hash) <-chan readbarrier.Result {
+func (l *loop) startReadBarrier(signer string, nonce chain.Hash) <-chan readbarrier.Result {
 	results := make(chan readbarrier.Result, 1)
 	l.inputs.PushFromClient(func() {
-		l.replica.ReadBarrier.RequestProof(nonce, func(result readbarrier.Result) { results <- result })
+		l.replica.ReadBarrier.RequestProof(signer, nonce, func(result readbarrier.Result) { results <- result })
 	})
 	return results
 }

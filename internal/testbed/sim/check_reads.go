@@ -18,7 +18,9 @@ type barrierRead struct {
 
 // startRead requests a read barrier on m, which must be running. A result must include every block that any replica
 // had committed at the request, and have a proof that a client accepts.
-func (c *cluster) startRead(m *machine) *barrierRead {
+func (c *cluster) startRead(m *machine) *barrierRead { return c.startReadAs("", m) }
+
+func (c *cluster) startReadAs(signer string, m *machine) *barrierRead {
 	var nonce chain.Hash
 	c.coverage["reads"]++
 	binary.BigEndian.PutUint64(nonce[:], uint64(c.coverage["reads"]))
@@ -39,7 +41,7 @@ func (c *cluster) startRead(m *machine) *barrierRead {
 				m, m.getHeight(), result.Height, committedHeight, err)
 		}
 	}
-	p.deliverInput(func() { p.replica.ReadBarrier.RequestProof(nonce, checkResult) })
+	p.deliverInput(func() { p.replica.ReadBarrier.RequestProof(signer, nonce, checkResult) })
 	return read
 }
 

@@ -27,7 +27,7 @@ func (s scenario) requireFreshnessProof(m *machine) {
 	var result readbarrier.Result
 	nonce := chain.Hash{1}
 	m.process.deliverInput(func() {
-		m.process.replica.ReadBarrier.RequestProof(nonce, func(answer readbarrier.Result) { result = answer })
+		m.process.replica.ReadBarrier.RequestProof("", nonce, func(answer readbarrier.Result) { result = answer })
 	})
 	s.runDespiteViolations(readbarrier.Timeout)
 	incarnationID := m.genesis.GetIncarnation(s.chainID).GetID()
@@ -144,14 +144,24 @@ func TestConcurrentReadsShareOneRoundAndTheExcessIsRefused(t *testing.T) {
 	m := s.machines[0]
 	checkCount := m.process.checkCount
 	var reads []*barrierRead
-	for range 5000 {
-		reads = append(reads, s.startRead(m))
+	for index := range 5000 {
+		reads = append(reads, s.startReadAs(fmt.Sprint("member-", index%20), m))
 	}
 	require.ErrorIs(t, reads[len(reads)-1].result.Err, readbarrier.ErrOverloaded)
 	for _, read := range reads[:3000] {
 		require.NoError(t, waitForRead(s, read).Err)
 	}
 	require.LessOrEqual(t, m.process.checkCount-checkCount, len(s.machines))
+}
+
+func TestOneMemberCannotFillTheQueueOfTheBarrier(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newConfig(1, 4, 2))
+	s.waitUntilIdle()
+	for range 5000 {
+		s.startReadAs("flooding", s.machines[0])
+	}
+	require.NoError(t, waitForRead(s, s.startReadAs("other", s.machines[0])).Err)
 }
 
 func TestReadsAreFreshInRandomRuns(t *testing.T) {

@@ -64,9 +64,12 @@ func New(env *component.Environment, table *peers.Table, signer Signer, isObserv
 	return b
 }
 
-// RequestProof calls onResult once, on the validator's thread. The caller must then advance the validator.
-func (b *Barrier) RequestProof(nonce chain.Hash, onResult func(Result)) {
-	if !b.collector.queue.addRequest("", maxClientRequests, request{nonce: nonce, onResult: onResult}) {
+// RequestProof calls onResult once, on the validator's thread. The caller must then advance the validator. signer is the
+// member that reads, or "" for a local client. Each has its own limit, since a cancelled call's request stays queued.
+func (b *Barrier) RequestProof(signer string, nonce chain.Hash, onResult func(Result)) {
+	queue := &b.collector.queue
+	if len(queue.requests) >= maxClientRequests ||
+		!queue.addRequest("client "+signer, maxSignerRequests, request{nonce: nonce, onResult: onResult}) {
 		onResult(Result{Err: ErrOverloaded})
 	}
 }

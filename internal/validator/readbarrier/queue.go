@@ -13,6 +13,7 @@ const (
 	maxQueuedRequests = 1 << maxTreeDepth
 	// maxClientRequests leaves room for observers.
 	maxClientRequests = maxQueuedRequests * 3 / 4
+	maxSignerRequests = 256
 	maxPeerRequests   = 16
 	// maxRounds bounds the unfinished rounds of a stage.
 	maxRounds = 256

@@ -2530,11 +2530,12 @@ func (x *ListMembersResponse) GetProof() []byte {
 }
 
 type GetDeclarationRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Firm          string                 `protobuf:"bytes,1,opt,name=firm,proto3" json:"firm,omitempty"`
-	MinHeight     uint64                 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Firm           string                 `protobuf:"bytes,1,opt,name=firm,proto3" json:"firm,omitempty"`
+	MinHeight      uint64                 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	MaxStalenessMs uint32                 `protobuf:"varint,15,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetDeclarationRequest) Reset() {
@@ -2577,6 +2578,13 @@ func (x *GetDeclarationRequest) GetFirm() string {
 func (x *GetDeclarationRequest) GetMinHeight() uint64 {
 	if x != nil {
 		return x.MinHeight
+	}
+	return 0
+}
+
+func (x *GetDeclarationRequest) GetMaxStalenessMs() uint32 {
+	if x != nil {
+		return x.MaxStalenessMs
 	}
 	return 0
 }
@@ -4529,11 +4537,12 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\x13ListMembersResponse\x12/\n" +
 	"\amembers\x18\x01 \x03(\v2\x15.wickerline.v1.MemberR\amembers\x12$\n" +
 	"\x03tip\x18\x02 \x01(\v2\x12.wickerline.v1.TipR\x03tip\x12\x14\n" +
-	"\x05proof\x18\x03 \x01(\fR\x05proof\"J\n" +
+	"\x05proof\x18\x03 \x01(\fR\x05proof\"t\n" +
 	"\x15GetDeclarationRequest\x12\x12\n" +
 	"\x04firm\x18\x01 \x01(\tR\x04firm\x12\x1d\n" +
 	"\n" +
-	"min_height\x18\x02 \x01(\x04R\tminHeight\"\x83\x01\n" +
+	"min_height\x18\x02 \x01(\x04R\tminHeight\x12(\n" +
+	"\x10max_staleness_ms\x18\x0f \x01(\rR\x0emaxStalenessMs\"\x83\x01\n" +
 	"\x16GetDeclarationResponse\x12\x14\n" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12$\n" +

@@ -6,7 +6,7 @@ import (
 )
 
 // startReadBarrier lets every validator state the sequencer's height. It fails at once on a validator that lacks it.
-func (v *Validator) startReadBarrier(nonce chain.Hash) <-chan readbarrier.Result {
+func (v *Validator) startReadBarrier(_ string, nonce chain.Hash) <-chan readbarrier.Result {
 	n := v.network
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
