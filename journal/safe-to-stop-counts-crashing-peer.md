@@ -1,6 +1,6 @@
 # `safe-to-stop` counts a peer between its crashes
 
-Still open. **Found** as a limit of the fix of [safe-to-stop-ignores-slow-link](safe-to-stop-ignores-slow-link.md), and reproduced in the simulator.
+Fixed later by [the rehearsal](stop-rehearsal.md). **Found** as a limit of the fix of [safe-to-stop-ignores-slow-link](safe-to-stop-ignores-slow-link.md), and reproduced in the simulator.
 
 **How it shows.** One of four validators crashes every 15 s. Ten seconds after its fifth restart, another's verdict is safe for more heights than a confirmation takes.
 That one stops, and the next crash stalls the chain until either returns.

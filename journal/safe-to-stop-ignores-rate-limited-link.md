@@ -1,6 +1,6 @@
 # `safe-to-stop` says yes although the remaining quorum needs a rate-limited link
 
-Case: `safe-to-stop-ignores-rate-limited-link`, still open. **Found by** an independent test of the clients, by a model, on real processes.
+Case: `safe-to-stop-ignores-rate-limited-link`, fixed later by [the rehearsal](stop-rehearsal.md). **Found by** an independent test of the clients, by a model, on real processes.
 
 **How it showed.** One of four firms had 0.3 Mbit/s to two others, under 200 transfers a second. The firm that relayed for it got a yes and stopped.
 Then 2 to 14 blocks committed in 60 s instead of 200, and transfers timed out.

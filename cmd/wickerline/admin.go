@@ -104,8 +104,9 @@ func newSafeToStopCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		Long: `Say whether the chain keeps its quorum if this validator stops now.
 
-Before it answers "safe", it observes 12 further blocks, which take about 25 s on an idle chain.
-Meanwhile, and for 30 s after that answer, the other firms' calls count this validator as stopped.
+If enough stake remains, it rehearses the stop: the validator neither votes nor relays for about 5 s,
+and resumes at once if blocks slow down. After the answer "safe" it stays muted on the same terms, and
+the other firms' calls count it as stopped. Stop it within 30 s, after which it resumes.
 A standby is safe to stop while another process holds the remote signer.
 
 Exit status: 0 safe; 2 not safe; 1 the validator does not answer.`,

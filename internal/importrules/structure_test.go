@@ -35,6 +35,7 @@ var componentImports = map[string]string{
 	"pipeline":    "peers batches commitlog proposers consensus",
 	"catchup":     "peers blocksync statesync",
 	"fork":        "peers",
+	"rehearsal":   "peers",
 	"observation": "peers",
 	"readbarrier": "peers",
 }

@@ -156,7 +156,7 @@ func generateKey(t testing.TB, path string) (publicKey string) {
 
 // restartSafely is the patch-day procedure.
 func (c *cluster) restartSafely(validator *devnet.Validator, marginStake int) error {
-	_, err := devnettest.RunCommand(c.t, "safe-to-stop", "--admin", validator.AdminAddress, "--wait", "1m", "--margin",
+	_, err := devnettest.RunCommand(c.t, "safe-to-stop", "--admin", validator.AdminAddress, "--wait", "3m", "--margin",
 		fmt.Sprint(marginStake))
 	if err == nil {
 		err = validator.Stop()

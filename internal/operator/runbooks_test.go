@@ -68,7 +68,7 @@ func TestRunbookMoveToNewMachine(t *testing.T) {
 	path := c.proposeChange("--author", oldMachine.Name, governance.SetAddress, oldMachine.Name, newMachine.PeerAddress)
 	signChange(t, path, getConsensusKeyPath(oldMachine), oldMachine.GetPaymentKeyPath())
 	c.applyChange(path)
-	runCommand(t, "safe-to-stop", "--home", oldMachine.Directory, "--wait", "1m")
+	runCommand(t, "safe-to-stop", "--home", oldMachine.Directory, "--wait", "3m")
 	require.NoError(t, oldMachine.Stop())
 	require.NoError(t, newMachine.Start())
 	c.waitUntilVoting(newMachine)

@@ -2,79 +2,154 @@ package operator
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
 
-	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoff"
 	"github.com/wickerline/wickerline/internal/server/monitor"
+	"github.com/wickerline/wickerline/internal/validator/rehearsal"
 )
 
 const (
-	// confirmationHeights is how many commits it takes at most until a frozen peer counts as absent: the
-	// peer may be one height ahead, may have voted in every height in flight, and must then miss three.
-	confirmationHeights = 1 + chain.MaxPipelineDepth + 3
 	// acknowledgementTimeout bounds the wait for the peers' answers to a reservation.
 	acknowledgementTimeout = 15 * time.Second
-	// maxPollInterval bounds a random interval, so that waiting firms do not all stop together.
-	maxPollInterval = 2 * time.Second
+	// confirmationTimeout bounds one attempt, in which another firm may keep its reservation without stopping.
+	confirmationTimeout = 2 * time.Minute
+	// confirmationPollInterval separates the reports, and the renewals of the reservation, within an attempt.
+	confirmationPollInterval = 500 * time.Millisecond
+	// maxRetryJitter bounds a random delay between attempts, so that waiting firms do not all reserve together.
+	maxRetryJitter = 2 * time.Second
+	// maxRehearsalDelay bounds the delay after a failed rehearsal, which doubles since each one can delay receipts.
+	maxRehearsalDelay = 5 * time.Minute
 )
 
-// ConfirmSafeToStop is monitor.WaitUntilSafeToStop, except that a safe verdict rests on votes that were
-// cast after the call: it must hold confirmationHeights after the first safe one in its epoch. That may exceed
-// timeout. A stalled chain ends the wait, since it makes the verdict unsafe.
+// stopCheck is one call of ConfirmSafeToStop.
+type stopCheck struct {
+	address      string
+	marginStake  int64
+	failureCount int
+	// retryDelay is the least time from the last attempt to the next one.
+	retryDelay time.Duration
+}
+
+// ConfirmSafeToStop returns the verdict of the validator at the admin address once it is safe or cannot become safe.
+// It starts no attempt after timeout. A safe verdict needs three results:
 //
-// From the first safe verdict it reserves the stop, and the last one counts only the peers that have acknowledged that.
-// So of two concurrent callers at least one counts the other as stopped. A caller whose verdict turns unsafe ends its
-// reservation, and waits for a random time. Its next safe verdict restarts the count of confirmationHeights.
+//  1. Enough stake remains, by Report.EvaluateStop.
+//  2. That stake has acknowledged a reservation, so of two concurrent callers at least one counts the other as stopped.
+//  3. The chain has kept its block rate in a rehearsal of the stop.
+//
+// The reservation, and with it the rehearsal, outlasts only a safe verdict.
 func ConfirmSafeToStop(
 	ctx context.Context, address string, marginStake uint64, timeout time.Duration,
 ) (monitor.StopVerdict, error) {
-	deadline := time.Now().Add(timeout)
-	var requiredHeight, observedEpoch uint64
-	var reservedAt time.Time
-	for isConfirmed := false; ; {
-		waitDuration := time.Until(deadline)
-		if !reservedAt.IsZero() {
-			waitDuration = 0
-		}
-		verdict, err := monitor.WaitUntilSafeToStop(ctx, address, marginStake, waitDuration)
-		if err != nil || !verdict.Safe && reservedAt.IsZero() {
+	check := &stopCheck{address: address, marginStake: int64(min(marginStake, math.MaxInt64))}
+	for deadline := time.Now().Add(timeout); ; {
+		verdict, err := check.runAttempt(ctx)
+		remaining := time.Until(deadline)
+		if err != nil || verdict.Safe || verdict.IsFinal() || remaining <= check.retryDelay {
 			return verdict, err
 		}
-		isAwaiting := verdict.AwaitsAcknowledgement() &&
-			(reservedAt.IsZero() || time.Since(reservedAt) < acknowledgementTimeout)
-		if !isAwaiting {
-			verdict = verdict.RequireAcknowledgements()
+		if err := sleepFor(ctx, min(check.retryDelay+rand.N(maxRetryJitter), remaining)); err != nil {
+			return verdict, err
 		}
-		if err := monitor.ReserveStop(ctx, address, verdict.Safe); err != nil {
+	}
+}
+
+func sleepFor(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-time.After(duration):
+		return nil
+	}
+}
+
+func (c *stopCheck) runAttempt(ctx context.Context) (monitor.StopVerdict, error) {
+	c.retryDelay = 0
+	report, err := monitor.FetchReport(ctx, c.address)
+	if err != nil {
+		return monitor.StopVerdict{}, err
+	}
+	verdict := report.EvaluateStop(c.marginStake)
+	if !verdict.Safe || report.IsObserver {
+		return verdict, nil
+	}
+	if verdict, err = c.confirmStop(ctx); err != nil || !verdict.Safe {
+		verdict.Safe = false
+		err = errors.Join(err, monitor.ReserveStop(context.WithoutCancel(ctx), c.address, false))
+	}
+	return verdict, err
+}
+
+// confirmStop reserves and rehearses the stop. The stake must suffice in every report until the rehearsal has passed.
+func (c *stopCheck) confirmStop(ctx context.Context) (monitor.StopVerdict, error) {
+	var firstReport *monitor.Report // The report that has started the rehearsal.
+	for startedAt := time.Now(); ; {
+		if err := monitor.ReserveStop(ctx, c.address, true); err != nil {
 			return monitor.StopVerdict{}, err
 		}
-		switch {
-		case verdict.Safe && isConfirmed && !isAwaiting, !verdict.Safe && !time.Now().Before(deadline):
-			return verdict, nil
-		case !verdict.Safe:
-			reservedAt = time.Time{}
-		case reservedAt.IsZero():
-			reservedAt = time.Now()
-			requiredHeight = 0
+		if err := sleepFor(ctx, confirmationPollInterval); err != nil {
+			return monitor.StopVerdict{}, err
 		}
-		report, err := monitor.FetchReport(ctx, address)
+		report, err := monitor.FetchReport(ctx, c.address)
 		if err != nil {
 			return monitor.StopVerdict{}, err
 		}
-		if requiredHeight == 0 || report.Epoch != observedEpoch {
-			observedEpoch = report.Epoch
-			requiredHeight = report.Height + confirmationHeights
-		}
-		isObserved := report.Height >= requiredHeight && !isAwaiting
-		// The verdict for a validator outside the set depends on no vote.
-		if isConfirmed = verdict.Safe && (isObserved || report.FindValidator(report.Name) == nil); isConfirmed {
+		verdict := report.EvaluateStop(c.marginStake)
+		if firstReport == nil && verdict.AwaitsAcknowledgement() && time.Since(startedAt) < acknowledgementTimeout {
 			continue
 		}
-		select {
-		case <-ctx.Done():
-			return monitor.StopVerdict{}, ctx.Err()
-		case <-time.After(rand.N(maxPollInterval)):
+		verdict = verdict.RequireAcknowledgements()
+		if firstReport == nil {
+			if !verdict.Safe {
+				return verdict, nil
+			}
+			firstReport = report
+			if err := monitor.RehearseStop(ctx, c.address); err != nil {
+				return verdict, err
+			}
+			continue
 		}
+		status := getRehearsalStatus(firstReport, report)
+		switch {
+		case status.State == rehearsal.StateFailed || status.State == rehearsal.StateIdle:
+			verdict.Safe = false
+			verdict.Reason = fmt.Sprintf("The rehearsal of the stop has failed: %s.", status.Detail)
+		case status.State == rehearsal.StatePassed && verdict.Safe:
+			verdict.Reason += fmt.Sprintf(" Rehearsal: %s.", status.Detail)
+			return verdict, nil
+		case verdict.Safe && time.Since(startedAt) > confirmationTimeout:
+			verdict.Safe = false
+			verdict.Reason = fmt.Sprintf("The rehearsal of the stop has not ended in %s. %s", confirmationTimeout,
+				status.Detail)
+		}
+		if !verdict.Safe {
+			c.retryDelay = backoff.ComputeDelay(rehearsal.RetryDelay, maxRehearsalDelay, c.failureCount)
+			c.failureCount++
+			return verdict, nil
+		}
+	}
+}
+
+// getRehearsalStatus returns report.StopRehearsal. A validator of release 0.3.0 cannot rehearse, yet must be stopped for
+// its upgrade. It passes if its own estimate allows the stop throughout the blocks that a rehearsal would observe.
+func getRehearsalStatus(firstReport, report *monitor.Report) rehearsal.Status {
+	switch self := report.FindValidator(report.Name); {
+	case report.StopRehearsal.State != "":
+		return report.StopRehearsal
+	case self == nil || !self.MayStop || report.Epoch != firstReport.Epoch:
+		return rehearsal.Status{
+			State: rehearsal.StateFailed, Detail: "the epoch has changed, or the others do not all reach each other",
+		}
+	case report.Height < firstReport.Height+rehearsal.ObservedBlockCount:
+		return rehearsal.Status{State: rehearsal.StateObserving}
+	}
+	return rehearsal.Status{
+		State:  rehearsal.StatePassed,
+		Detail: "none, since the running release cannot rehearse a stop",
 	}
 }

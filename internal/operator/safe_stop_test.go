@@ -14,6 +14,7 @@ import (
 	"github.com/wickerline/wickerline/internal/server/monitor"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
+	"github.com/wickerline/wickerline/internal/validator/rehearsal"
 )
 
 func TestStopIsNotSafeRightAfterAPeerOfAnIdleChainFreezes(t *testing.T) {
@@ -27,6 +28,22 @@ func TestStopIsNotSafeRightAfterAPeerOfAnIdleChainFreezes(t *testing.T) {
 	_, err := devnettest.RunCommand(t, "safe-to-stop", "--admin", observer.AdminAddress)
 	require.NoError(t, peer.Resume())
 	require.ErrorContains(t, err, "not safe to stop")
+}
+
+func TestValidatorStaysMutedAfterASafeVerdictUntilAPeerFreezes(t *testing.T) {
+	c := startCluster(t, devnet.Options{ValidatorCount: 4})
+	asking, peer := c.Validators[0], c.Validators[3]
+	output := runCommand(t, "safe-to-stop", "--admin", asking.AdminAddress, "--wait", "3m")
+	require.Regexp(t, `Rehearsal: \d+ blocks committed in .* without this validator`, output)
+
+	require.NoError(t, peer.Pause())
+	height := c.waitForReport(asking, "has resumed", func(r *monitor.Report) bool {
+		return r.StopRehearsal.State == rehearsal.StateFailed
+	}).Height
+	c.waitForReport(c.Validators[1], "commits", func(r *monitor.Report) bool {
+		return r.Height > height+rehearsal.ObservedBlockCount
+	})
+	require.NoError(t, peer.Resume())
 }
 
 func TestStopIsNotSafeBetweenARemovalAndItsEpoch(t *testing.T) {

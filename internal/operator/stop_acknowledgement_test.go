@@ -7,17 +7,16 @@ import (
 	"net/http/httptest"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/operator"
 	"github.com/wickerline/wickerline/internal/server/monitor"
+	"github.com/wickerline/wickerline/internal/validator/rehearsal"
 )
 
-// Each report of the mock validator is 100 heights above the previous one, as under load.
+// The mock validator has release 0.3.0. Each of its reports is 100 heights above the previous one, as under load.
 func TestStopNeedsTheAcknowledgementsOfThePeersThatItCounts(t *testing.T) {
 	t.Parallel()
 	type peerState = monitor.ValidatorReport
@@ -39,7 +38,9 @@ func TestStopNeedsTheAcknowledgementsOfThePeersThatItCounts(t *testing.T) {
 			var reservationCount, height atomic.Uint64
 			var isReserved atomic.Bool
 			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-				if request.Method != http.MethodGet {
+				if request.URL.Path == "/stop-rehearsal" {
+					return
+				} else if request.Method != http.MethodGet {
 					reservationCount.Add(1)
 					isReserved.Store(request.Method == http.MethodPut)
 					return
@@ -65,23 +66,51 @@ func TestStopNeedsTheAcknowledgementsOfThePeersThatItCounts(t *testing.T) {
 	}
 }
 
-// Each report of the mock validator is one height above the previous one.
-func TestUnsafeVerdictRestartsTheConfirmationOfAStop(t *testing.T) {
+func TestStopIsSafeOnlyAfterAPassedRehearsal(t *testing.T) {
 	t.Parallel()
-	const failureHeight, recoveryHeight = 3, 12
-	var height atomic.Uint64
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		if request.Method == http.MethodGet {
-			report := buildVotingReport(4, height.Add(1))
-			report.Validators[1].IsSlow = report.Height >= failureHeight && report.Height < recoveryHeight
-			assert.NoError(t, json.NewEncoder(w).Encode(report))
-		}
-	}))
-	defer server.Close()
-	verdict, err := operator.ConfirmSafeToStop(t.Context(), server.Listener.Addr().String(), 0, time.Hour)
-	require.NoError(t, err)
-	require.True(t, verdict.Safe, verdict.Reason)
-	require.Greater(t, height.Load(), uint64(recoveryHeight+chain.MaxPipelineDepth+3))
+	for name, testCase := range map[string]struct {
+		changeReport func(*monitor.Report) // From the fourth report after the start of the rehearsal.
+		isSafe       bool
+	}{
+		"passed":              {func(r *monitor.Report) { r.StopRehearsal.State = rehearsal.StatePassed }, true},
+		"failed":              {func(r *monitor.Report) { r.StopRehearsal.State = rehearsal.StateFailed }, false},
+		"expired":             {func(r *monitor.Report) { r.StopRehearsal.State = rehearsal.StateIdle }, false},
+		"release 0.3.0":       {func(r *monitor.Report) { r.StopRehearsal.State = "" }, true},
+		"0.3.0, link is down": {func(r *monitor.Report) { r.StopRehearsal.State, r.Validators[0].MayStop = "", false }, false},
+		"passed, peer has restarted": {func(r *monitor.Report) {
+			r.StopRehearsal.State = rehearsal.StatePassed
+			r.Validators[1].LacksUptime = true
+		}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var reportCount atomic.Uint64
+			var isReserved, isRehearsing atomic.Bool
+			mux := http.NewServeMux()
+			mux.HandleFunc("PUT /stop-rehearsal", func(http.ResponseWriter, *http.Request) { isRehearsing.Store(true) })
+			mux.HandleFunc("/stop-reservation", func(_ http.ResponseWriter, request *http.Request) {
+				isReserved.Store(request.Method == http.MethodPut)
+			})
+			mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
+				if isRehearsing.Load() {
+					reportCount.Add(1)
+				}
+				report := buildVotingReport(4, 100*reportCount.Load())
+				report.StopRehearsal.State = rehearsal.StateObserving
+				if reportCount.Load() >= 4 {
+					testCase.changeReport(report)
+				}
+				assert.NoError(t, json.NewEncoder(w).Encode(report))
+			})
+			server := httptest.NewServer(mux)
+			defer server.Close()
+			verdict, err := operator.ConfirmSafeToStop(t.Context(), server.Listener.Addr().String(), 0, 0)
+			require.NoError(t, err)
+			require.Equal(t, testCase.isSafe, verdict.Safe, verdict.Reason)
+			require.Equal(t, testCase.isSafe, isReserved.Load())
+			require.EqualValues(t, 4, reportCount.Load())
+		})
+	}
 }
 
 // buildVotingReport returns the report of firm-0 among validatorCount voting validators of stake 1.
@@ -97,7 +126,7 @@ func buildVotingReport(validatorCount int, height uint64) *monitor.Report {
 	}
 	for index := range validatorCount {
 		report.Validators = append(report.Validators, monitor.ValidatorReport{
-			Name: fmt.Sprintf("firm-%d", index), Site: "east", Stake: 1, Connected: true, Voting: true,
+			Name: fmt.Sprintf("firm-%d", index), Site: "east", Stake: 1, Connected: true, Voting: true, MayStop: true,
 		})
 	}
 	return report

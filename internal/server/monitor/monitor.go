@@ -65,6 +65,8 @@ type Sources struct {
 	ListAccounts func(prefix, after string, limit int) ([]ledger.Account, uint64)
 	// ReserveStop is replica.Replica.ReserveStop.
 	ReserveStop func(isActive bool)
+	// RehearseStop is rehearsal.Rehearsal.Start.
+	RehearseStop func()
 	// ExportSnapshot writes a snapshot file of the committed state. If it is nil, no path shows balances.
 	ExportSnapshot func(io.Writer) error
 }
@@ -101,6 +103,7 @@ func New(sources Sources) *Monitor {
 	m.mux.HandleFunc("GET "+storedGovernancePath, m.serveGovernance)
 	m.mux.HandleFunc("PUT "+stopReservationPath, m.serveStopReservation)
 	m.mux.HandleFunc("DELETE "+stopReservationPath, m.serveStopReservation)
+	m.mux.HandleFunc("PUT "+stopRehearsalPath, func(http.ResponseWriter, *http.Request) { sources.RehearseStop() })
 	if sources.ExportSnapshot != nil {
 		token := writeExportToken(sources.DataDirectory)
 		m.mux.Handle("GET "+snapshotPath, token.guardHandler(m.serveSnapshot))

@@ -1,7 +1,6 @@
 package monitor
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -244,14 +243,10 @@ func TestStopIsSafeOnlyWhileAQuorumRemains(t *testing.T) {
 	require.False(t, evaluateStop(0).Safe)
 }
 
-func TestWaitForSafeStopEndsAtOnceIfTheMarginIsUnreachable(t *testing.T) {
-	server := httptest.NewServer(newFixture(t))
-	defer server.Close()
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	verdict, err := WaitUntilSafeToStop(ctx, server.Listener.Addr().String(), 2, time.Hour)
-	require.NoError(t, err)
-	require.False(t, verdict.Safe)
+func TestVerdictIsFinalIfTheMarginIsUnreachable(t *testing.T) {
+	f := newFixture(t)
+	verdict := f.buildReport(f.status).EvaluateStop(2)
+	require.True(t, verdict.IsFinal())
 	require.Contains(t, verdict.Reason, "at most 1")
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/validator/fork"
+	"github.com/wickerline/wickerline/internal/validator/rehearsal"
 	"github.com/wickerline/wickerline/internal/validator/replica"
 )
 
@@ -38,6 +39,8 @@ type Report struct {
 	HasOutdatedPeer bool `json:"has_outdated_peer,omitempty"`
 	// HasIncarnationMismatch means that a recent handshake named another chain or other restart records.
 	HasIncarnationMismatch bool `json:"has_incarnation_mismatch,omitempty"`
+	// StopRehearsal is absent if the validator runs release 0.3.0 or an earlier one.
+	StopRehearsal rehearsal.Status `json:"stop_rehearsal,omitzero"`
 	// Fork, if present, has stopped the validator.
 	Fork *fork.Summary `json:"fork,omitempty"`
 
@@ -99,6 +102,8 @@ type ValidatorReport struct {
 	HasReservedStop bool `json:"stop_reserved,omitempty"`
 	// IsStopUnacknowledged means that it has answered no active stop reservation of the reporting validator.
 	IsStopUnacknowledged bool `json:"stop_unacknowledged,omitempty"`
+	// LacksUptime means that it has connected, crashed or been silent too recently for a stop to rely on it.
+	LacksUptime bool `json:"lacks_uptime,omitempty"`
 	// IsSlow means that its answer to that reservation reports a slow disk or signer.
 	IsSlow bool `json:"slow,omitempty"`
 	// UnreachablePeers holds the indexes in Report.Validators that it has last reported as unreachable.
@@ -161,6 +166,7 @@ func (m *Monitor) buildReport(status replica.Status) *Report {
 	}
 	r.IsDiskBehind, r.HasJustResumed = status.IsDiskBehind, status.HasJustResumed
 	r.BlockSyncDelayMs = status.BlockSyncDelay.Milliseconds()
+	r.StopRehearsal = status.StopRehearsal
 	r.HasFoundDuplicate = status.HasFoundDuplicate
 	r.addUpcomingEpochs(status.UpcomingEpochs, state.Protocol.Version)
 	if status.Height > 0 && status.BlockTimeMs > 0 {
@@ -208,6 +214,7 @@ func (r *Report) addValidators(status *replica.Status) {
 			v.Silent, v.HasJustReturned = peer.IsSilent, peer.HasJustReturned
 			v.HasReservedStop = peer.HasReservedStop
 			v.IsStopUnacknowledged = peer.IsStopUnacknowledged
+			v.LacksUptime = peer.LacksUptime
 			v.IsSlow = peer.IsSlow
 			v.UnreachablePeers = peer.UnreachablePeers
 			v.Voting = !v.Silent && peer.Signing && !status.Absent.Has(index)

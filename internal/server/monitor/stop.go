@@ -4,20 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
-	"math/rand/v2"
 	"net/http"
-	"slices"
-	"time"
-
-	"github.com/wickerline/wickerline/chain"
 )
 
-const stopReservationPath = "/stop-reservation"
-
-// failedRoundTripMs is the entry of Report.RoundTripsMs from which a link counts as failed. The entry of a link
-// without answers is the time since the last one.
-const failedRoundTripMs = 5000
+const (
+	stopReservationPath = "/stop-reservation"
+	stopRehearsalPath   = "/stop-rehearsal"
+)
 
 // StopVerdict says whether the chain keeps its quorum if the reporting validator stops now.
 type StopVerdict struct {
@@ -39,7 +32,7 @@ type StopVerdict struct {
 func (v StopVerdict) AwaitsAcknowledgement() bool { return v.Safe && v.awaitsAcknowledgement }
 
 // RequireAcknowledgements returns v, withdrawn if it needs a validator that has not acknowledged the reporting one's
-// reservation, or that has answered that it is slow or does not reach another one.
+// reservation, or that has answered that it is slow.
 func (v StopVerdict) RequireAcknowledgements() StopVerdict {
 	if v.Safe && v.unconfirmedReason != "" {
 		v.Safe = false
@@ -87,23 +80,31 @@ func (r *Report) EvaluateStop(marginStake int64) StopVerdict {
 			verdict.Reason += fmt.Sprintf(" With these stakes it is at most %d, so waiting cannot help.", maxSpareStake)
 		}
 		r.applyPendingProtocol(&verdict, *self, marginStake)
+		r.applyUptimes(&verdict, marginStake)
 		r.applyAcknowledgements(&verdict, marginStake)
 	}
 	return verdict
 }
 
+// applyUptimes withdraws a safe verdict that needs a validator with LacksUptime.
+func (r *Report) applyUptimes(verdict *StopVerdict, marginStake int64) {
+	names, stake := r.describeValidators(func(v ValidatorReport) bool {
+		return v.Voting && !v.HasReservedStop && v.LacksUptime
+	})
+	verdict.SpareStakeAfterStop -= stake
+	if verdict.Safe && verdict.SpareStakeAfterStop < marginStake {
+		verdict.Safe = false
+		verdict.Reason += fmt.Sprintf(" But that counts these, which have connected or crashed too recently: %s. "+
+			"Ask again later, or use --wait.", names)
+	}
+}
+
 // applyAcknowledgements prepares verdict for RequireAcknowledgements.
 func (r *Report) applyAcknowledgements(verdict *StopVerdict, marginStake int64) {
-	isCounted := func(v ValidatorReport) bool { return v.Voting && !v.HasReservedStop }
+	isCounted := func(v ValidatorReport) bool { return v.Voting && !v.HasReservedStop && !v.LacksUptime }
 	slowNames, slowStake := r.describeValidators(func(v ValidatorReport) bool { return isCounted(v) && v.IsSlow })
 	pendingNames, pendingStake := r.describeValidators(func(v ValidatorReport) bool {
 		return isCounted(v) && v.IsStopUnacknowledged
-	})
-	disconnected := r.findDisconnectedValidators(func(v ValidatorReport) bool {
-		return isCounted(v) && !v.IsSlow && !v.IsStopUnacknowledged && v.Name != r.Name
-	})
-	disconnectedNames, disconnectedStake := r.describeValidators(func(v ValidatorReport) bool {
-		return disconnected[v.Name]
 	})
 	switch spareStake := verdict.SpareStakeAfterStop - slowStake; {
 	case spareStake < marginStake:
@@ -112,10 +113,6 @@ func (r *Report) applyAcknowledgements(verdict *StopVerdict, marginStake int64) 
 		verdict.awaitsAcknowledgement = true
 		verdict.unconfirmedReason = fmt.Sprintf(
 			" But that counts these, which have not acknowledged the reservation and may be about to stop: %s.", pendingNames)
-	case spareStake-pendingStake-disconnectedStake < marginStake:
-		verdict.awaitsAcknowledgement = spareStake-disconnectedStake >= marginStake
-		verdict.unconfirmedReason = fmt.Sprintf(
-			" But that counts these, which lack a working connection to another remaining validator: %s.", disconnectedNames)
 	}
 }
 
@@ -124,11 +121,9 @@ func (r *Report) applyAcknowledgements(verdict *StopVerdict, marginStake int64) 
 func (r *Report) findDisconnectedValidators(isCounted func(ValidatorReport) bool) map[string]bool {
 	unreachableIndexes := make([][]int, len(r.Validators))
 	unreachableStakes := make([]uint64, len(r.Validators))
-	inferredPeers := r.inferUnreachablePeers()
 	for index, v := range r.Validators {
 		for peerIndex, peer := range r.Validators {
-			isLinkDown := v.UnreachablePeers.Has(peerIndex) || peer.UnreachablePeers.Has(index) ||
-				inferredPeers[index].Has(peerIndex) || inferredPeers[peerIndex].Has(index)
+			isLinkDown := v.UnreachablePeers.Has(peerIndex) || peer.UnreachablePeers.Has(index)
 			if isLinkDown && isCounted(v) && isCounted(peer) {
 				unreachableIndexes[index] = append(unreachableIndexes[index], peerIndex)
 				unreachableStakes[index] += peer.Stake
@@ -155,31 +150,6 @@ func (r *Report) findDisconnectedValidators(isCounted func(ValidatorReport) bool
 	}
 }
 
-// inferUnreachablePeers returns, by validator index, the validators behind a failed link between sites. It covers only
-// the pairs that UnreachablePeers cannot: both run a release before protocol 4, or the reporting validator does.
-func (r *Report) inferUnreachablePeers() []chain.Bitmap {
-	self := r.FindValidator(r.Name)
-	hasPeerReport := func(v ValidatorReport) bool {
-		return self != nil && min(self.SupportedProtocol, v.SupportedProtocol) >= chain.ProtocolV4
-	}
-	unreachablePeers := make([]chain.Bitmap, len(r.Validators))
-	for index, v := range r.Validators {
-		source := slices.Index(r.Sites, v.Site)
-		if hasPeerReport(v) || source < 0 || source >= len(r.RoundTripsMs) {
-			continue
-		}
-		roundTripsMs := r.RoundTripsMs[source]
-		for peerIndex, peer := range r.Validators {
-			destination := slices.Index(r.Sites, peer.Site)
-			isMeasured := destination >= 0 && destination < len(roundTripsMs) && destination != source
-			if isMeasured && !hasPeerReport(peer) && roundTripsMs[destination] >= failedRoundTripMs {
-				unreachablePeers[index].Set(peerIndex)
-			}
-		}
-	}
-	return unreachablePeers
-}
-
 // applyPendingProtocol withdraws a safe verdict if the quorum of the scheduled protocol version needs self. Its height
 // does not matter, since neither the future block rate nor the duration of the stop is known.
 func (r *Report) applyPendingProtocol(verdict *StopVerdict, self ValidatorReport, marginStake int64) {
@@ -202,29 +172,8 @@ func (r *Report) applyPendingProtocol(verdict *StopVerdict, self ValidatorReport
 	}
 }
 
-// WaitUntilSafeToStop returns the verdict of the validator at the admin address once it is safe or
-// cannot become safe, or after timeout. It polls at random intervals, so that waiting firms do not all
-// stop together.
-func WaitUntilSafeToStop(
-	ctx context.Context, address string, marginStake uint64, timeout time.Duration,
-) (StopVerdict, error) {
-	const maxPollInterval = 2 * time.Second
-	for deadline := time.Now().Add(timeout); ; {
-		report, err := FetchReport(ctx, address)
-		if err != nil {
-			return StopVerdict{}, err
-		}
-		verdict := report.EvaluateStop(int64(min(marginStake, math.MaxInt64)))
-		if verdict.Safe || verdict.isFinal || !time.Now().Before(deadline) {
-			return verdict, nil
-		}
-		select {
-		case <-ctx.Done():
-			return verdict, ctx.Err()
-		case <-time.After(min(rand.N(maxPollInterval), time.Until(deadline))):
-		}
-	}
-}
+// IsFinal reports whether the stop stays unsafe even if every other validator votes.
+func (v StopVerdict) IsFinal() bool { return v.isFinal }
 
 // serveStopReservation takes PUT and DELETE, which a page of another origin cannot send.
 func (m *Monitor) serveStopReservation(_ http.ResponseWriter, request *http.Request) {
@@ -234,18 +183,27 @@ func (m *Monitor) serveStopReservation(_ http.ResponseWriter, request *http.Requ
 // ReserveStop starts or renews the reservation of the validator at the admin address, or ends it. It does nothing on a
 // validator of an earlier release.
 func ReserveStop(ctx context.Context, address string, isActive bool) error {
+	if isActive {
+		return sendStopRequest(ctx, http.MethodPut, address, stopReservationPath)
+	}
+	return sendStopRequest(ctx, http.MethodDelete, address, stopReservationPath)
+}
+
+// RehearseStop starts a rehearsal on the validator at the admin address, which must have a reservation. It does nothing
+// on a validator of an earlier release.
+func RehearseStop(ctx context.Context, address string) error {
+	return sendStopRequest(ctx, http.MethodPut, address, stopRehearsalPath)
+}
+
+func sendStopRequest(ctx context.Context, method, address, path string) error {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
-	method := http.MethodDelete
-	if isActive {
-		method = http.MethodPut
-	}
-	response, err := sendRequest(ctx, method, address, stopReservationPath, nil)
+	response, err := sendRequest(ctx, method, address, path, nil)
 	if err != nil {
 		return err
 	}
 	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusMethodNotAllowed {
-		err = fmt.Errorf("the admin address %s answers %s for %s", address, response.Status, stopReservationPath)
+		err = fmt.Errorf("the admin address %s answers %s for %s", address, response.Status, path)
 	}
 	return errors.Join(err, response.Body.Close())
 }

@@ -69,7 +69,7 @@ func TestStopVerdictRefusesARemovedValidatorWhetherOrNotItKnowsOfAReadmission(t 
 	require.False(t, f.buildReport(f.status).EvaluateStop(0).Safe)
 }
 
-func TestStopNeedsAQuorumWhoseMembersReachEachOther(t *testing.T) {
+func TestMayStopNeedsAQuorumWhoseMembersReachEachOther(t *testing.T) {
 	// Validator 0 of 9 stops, and a quorum is 7.
 	for name, testCase := range map[string]struct {
 		unreachableIndexes map[int][]int
@@ -89,31 +89,15 @@ func TestStopNeedsAQuorumWhoseMembersReachEachOther(t *testing.T) {
 				f.status.Peers[index].UnreachablePeers.Set(peerIndex)
 			}
 		}
-		verdict := f.buildReport(f.status).EvaluateStop(0)
-		require.False(t, verdict.AwaitsAcknowledgement(), name)
-		require.Equal(t, testCase.isSafe, verdict.RequireAcknowledgements().Safe, name)
+		require.Equal(t, testCase.isSafe, f.buildReport(f.status).Validators[0].MayStop, name)
 	}
 }
 
-func TestStopCountsAFailedLinkBetweenSitesOfEarlierReleases(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		localProtocol, peerProtocol uint32
-		roundTrip                   time.Duration
-		isSafe                      bool
-	}{
-		"earlier peers":                  {chain.ProtocolV4, chain.ProtocolV3, time.Minute, false},
-		"earlier reporting validator":    {chain.ProtocolV2, chain.ProtocolV4, time.Minute, false},
-		"release that states no version": {0, 0, time.Minute, false},
-		"slow link that answers":         {chain.ProtocolV2, chain.ProtocolV2, time.Second, true},
-		"peers that report their links":  {chain.ProtocolV4, chain.ProtocolV4, time.Minute, true},
-	} {
-		f := newFixture(t)
-		f.status.SiteRoundTrips[1][2] = testCase.roundTrip
-		report := f.buildReport(f.status)
-		for index := range report.Validators {
-			report.Validators[index].SupportedProtocol = testCase.peerProtocol
-		}
-		report.FindValidator(report.Name).SupportedProtocol = testCase.localProtocol
-		require.Equal(t, testCase.isSafe, report.EvaluateStop(0).RequireAcknowledgements().Safe, name)
-	}
+func TestStopCountsNoValidatorThatLacksUptime(t *testing.T) {
+	f := newFixture(t)
+	f.status.Peers[1].LacksUptime = true
+	require.True(t, f.buildReport(f.status).EvaluateStop(0).Safe)
+	verdict := f.buildReport(f.status).EvaluateStop(1)
+	require.False(t, verdict.Safe || verdict.IsFinal())
+	require.Contains(t, verdict.Reason, "too recently: firm-1")
 }

@@ -179,6 +179,14 @@ func (l *loop) reserveStop(isActive bool) {
 	})
 }
 
+func (l *loop) rehearseStop() {
+	callOnLoop(l, false, func() bool {
+		l.replica.StopRehearsal.Start()
+		l.publishStatus() // The previous status may hold the result of an earlier rehearsal.
+		return true
+	})
+}
+
 // waitForStatus returns a current status. It blocks while the loop does, which the liveness check uses.
 func (l *loop) waitForStatus() replica.Status {
 	if l.getStatusAge(l.clock.GetMonotonic()) < currentStatusAge {

@@ -221,6 +221,7 @@ func (n *node) serve(ctx context.Context) error {
 		GetResourceState: n.getResourceState, GetBlockLogBytes: n.loop.replica.GetStore().GetSize,
 		ReserveStop:            n.loop.reserveStop,
 		HasOutdatedPeer:        n.mesh.HasOutdatedPeer,
+		RehearseStop:           n.loop.rehearseStop,
 		HasIncarnationMismatch: n.mesh.HasIncarnationMismatch,
 		ExportSnapshot:         func(output io.Writer) error { return n.exportSnapshot(ctx, output) },
 	})

@@ -51,6 +51,8 @@ type Outbox struct {
 	network Network
 	queues  map[string]*peerQueue
 	pending []*peerQueue // The nonempty queues.
+	// IsMuted drops the messages by which this validator helps others to commit, as in a rehearsed stop.
+	IsMuted bool
 	// SenderHeight goes into each frame's header.
 	SenderHeight uint64
 	// FrameCounts counts the sent frames by Class.
@@ -78,6 +80,9 @@ func (o *Outbox) SendHeartbeat(peer string) { o.Enqueue(peer, ClassControl, nil,
 
 // Enqueue queues an encoded message for the first Flush at or after deadline.
 func (o *Outbox) Enqueue(peer string, class Class, message []byte, deadline time.Duration) {
+	if o.IsMuted && len(message) > 0 && helpsToCommit(class, wire.Type(message[0])) {
+		return
+	}
 	queue := o.queues[peer]
 	if queue == nil {
 		queue = &peerQueue{peer: peer, deadline: Never}
@@ -88,6 +93,11 @@ func (o *Outbox) Enqueue(peer string, class Class, message []byte, deadline time
 	if queue.bytes >= maxQueueBytes || len(queue.messages) == wire.MaxFrameMessages {
 		o.sendQueue(queue)
 	}
+}
+
+// helpsToCommit is false for batches, which a muted validator sends only for its own clients.
+func helpsToCommit(class Class, messageType wire.Type) bool {
+	return class == ClassConsensus && messageType != wire.TypeStalled || messageType == wire.TypeHoldings
 }
 
 // SendBulk sends an encoded message of ClassData at once, on the bulk connection.

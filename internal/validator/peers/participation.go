@@ -75,7 +75,8 @@ func (p *Participation) IsAbsent(view component.View, index int) bool {
 		(p.records[index].lastVoteHeight < view.Height || !p.table.IsAlive(index))
 }
 
-func (p *Participation) hasStoppedVoting(view component.View, index int) bool {
+// HasStoppedVoting reports whether no vote of the validator with index has arrived for absentAfterHeights.
+func (p *Participation) HasStoppedVoting(view component.View, index int) bool {
 	return p.records[index].lastVoteHeight+absentAfterHeights <= view.Height
 }
 

@@ -61,8 +61,9 @@ type Table struct {
 	Mesh *Mesh
 
 	byName     map[string]*Peer
-	sorted     []*Peer                // The values of byName, sorted by name.
-	rateLimits map[string]*RateLimits // They outlast connections.
+	sorted     []*Peer                    // The values of byName, sorted by name.
+	rateLimits map[string]*RateLimits     // They outlast connections.
+	crashTimes map[string][]time.Duration // When the latest connections of each peer ended unannounced.
 	// Participation tracks who votes and proposes.
 	Participation *Participation
 	// HasOnlyLocalPeers is set on an observer, which measures no round trips.
@@ -83,6 +84,7 @@ type Table struct {
 // NewTable returns a table without peers.
 func NewTable(env *component.Environment, blockLog BlockLog) *Table {
 	t := &Table{byName: map[string]*Peer{}, rateLimits: map[string]*RateLimits{}}
+	t.crashTimes = map[string][]time.Duration{}
 	t.detector = detector{Mesh: Mesh{env: env}, blockLog: blockLog}
 	t.Participation = &Participation{table: t}
 	t.Mesh = &t.detector.Mesh
@@ -272,7 +274,7 @@ func (t *Table) UpdateRelays(view component.View, excluded chain.Bitmap) {
 	}
 	for index, p := range t.members {
 		// A validator that is not connected now is avoided too, since it will be behind when it returns.
-		isPoorRelay := p == nil || p.IsStopping || t.Participation.hasStoppedVoting(view, index) ||
+		isPoorRelay := p == nil || p.IsStopping || t.Participation.HasStoppedVoting(view, index) ||
 			p.isIgnoredAsRelay(view.Now)
 		if index == view.Self {
 			isPoorRelay = view.IsStopping || view.Fence > view.Height ||

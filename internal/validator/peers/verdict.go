@@ -28,7 +28,7 @@ func (t *Table) GetVerdict(view component.View, index int) Verdict {
 	case p == nil || p.hasFailedProbe && p.reporter == nil:
 		return VerdictFailed
 	case p.hasFailedProbe || t.epoch == view.Epoch &&
-		(t.Participation.hasStoppedVoting(view, index) || t.isBehindFailedLink(index)):
+		(t.Participation.HasStoppedVoting(view, index) || t.isBehindFailedLink(index)):
 		return VerdictSuspected
 	}
 	return VerdictHealthy

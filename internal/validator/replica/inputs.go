@@ -65,6 +65,7 @@ func (r *Replica) HandlePeerDown(name string) {
 	r.forks.ForgetPeer(name)
 	if p := r.peers.FindPeer(name); p != nil {
 		r.pipeline.ForgetPeer(p)
+		r.peers.RecordCrash(r.now, p)
 		r.peers.RemovePeer(p)
 		r.downloader.ForgetPeer(r.now, name)
 	}
@@ -135,6 +136,9 @@ func (r *Replica) handleStateless(sender *peers.Peer, message wire.Message) bool
 }
 
 func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arrivalMs int64) error {
+	if r.StopRehearsal.IsMuted() && isRequestForData(message) {
+		return nil
+	}
 	view := r.getView()
 	switch message := message.(type) {
 	case *wire.Relayed:
@@ -189,6 +193,11 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 	return nil
 }
 
+func isRequestForData(message wire.Message) bool {
+	messageType := message.GetType()
+	return messageType == wire.TypePull || messageType == wire.TypeFetch || messageType == wire.TypeBlocksRequest
+}
+
 // handleRelayed takes the content, and passes on only what it has verified.
 func (r *Replica) handleRelayed(sender *peers.Peer, message *wire.Relayed, arrivalMs int64) error {
 	view, source := r.getView(), peers.Source{Peer: sender}
@@ -216,7 +225,9 @@ func (r *Replica) handleRelayed(sender *peers.Peer, message *wire.Relayed, arriv
 		return r.handleConsensusMessage(source, content, arrivalMs)
 	case *wire.Batches:
 		verified, isAwaited := r.receiver.SelectRelayable(view, sender, content)
-		r.router.HandleBatches(sender.Name, message, verified)
+		if !r.StopRehearsal.IsMuted() {
+			r.router.HandleBatches(sender.Name, message, verified)
+		}
 		if isAwaited {
 			r.env.Outbox.ExpediteAll()
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/pipeline"
 	"github.com/wickerline/wickerline/internal/validator/proposers"
 	"github.com/wickerline/wickerline/internal/validator/readbarrier"
+	"github.com/wickerline/wickerline/internal/validator/rehearsal"
 	"github.com/wickerline/wickerline/internal/validator/rejoin"
 	"github.com/wickerline/wickerline/internal/validator/relay"
 	"github.com/wickerline/wickerline/internal/validator/voter"
@@ -37,6 +38,7 @@ func Open(config Config, host Environment) (*Replica, error) {
 	}
 	r.peers = peers.NewTable(r.env, r.storage.Store)
 	r.peers.HasOnlyLocalPeers = config.IsObserver
+	r.StopRehearsal = rehearsal.New(r.env, r.peers, config.Options.BlockPace)
 	r.repair = catchup.NewPartRepair(r.env, r.storage.Ledger, r.host.Logger)
 	r.server = catchup.NewServer(r.env, host.Network, r.storage.Store, r.storage.Ledger, host.Logger)
 	r.feed = observation.NewFeed(r.env, r.server, r.storage.Store, r.forks)

@@ -26,6 +26,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/pipeline"
 	"github.com/wickerline/wickerline/internal/validator/proposers"
 	"github.com/wickerline/wickerline/internal/validator/readbarrier"
+	"github.com/wickerline/wickerline/internal/validator/rehearsal"
 	"github.com/wickerline/wickerline/internal/validator/relay"
 	"github.com/wickerline/wickerline/internal/validator/voter"
 )
@@ -51,6 +52,8 @@ type Replica struct {
 	LossRecovery *signer.LossRecovery
 	// ReadBarrier takes the reads of the present. Each request is an input, so Advance must follow it.
 	ReadBarrier *readbarrier.Barrier
+	// StopRehearsal lasts at most as long as the reservation of ReserveStop.
+	StopRehearsal *rehearsal.Rehearsal
 
 	config Config
 	host   Environment
@@ -81,7 +84,7 @@ type Replica struct {
 // getView returns the view for the next call of a component.
 func (r *Replica) getView() component.View {
 	view := r.log.GetView(r.now)
-	view.IsStopping = r.stopDeadline.IsSet()
+	view.IsStopping = r.stopDeadline.IsSet() || r.StopRehearsal.IsAnnounced()
 	view.IsSuspended = r.snapshots.IsSuspended() || r.hasForked()
 	view.Fence = r.voter.Rejoin.GetFence(view)
 	return view
@@ -107,6 +110,10 @@ func (r *Replica) Advance() (time.Duration, error) {
 	r.readClock()
 	r.env.ClearDeadline()
 	r.announceStop()
+	if r.StopRehearsal.IsRunning() && r.StopRehearsal.Advance(r.getView(), r.pipeline) {
+		r.peers.AnnounceState(r.getView())
+		r.updateRelays()
+	}
 	if r.forks.HasWork() {
 		r.forks.Advance(r.getView(), r.peers)
 	}
@@ -128,7 +135,9 @@ func (r *Replica) Advance() (time.Duration, error) {
 		r.voter.Rejoin.Advance(r.getView(), r.peers)
 		r.updateSigning()
 		r.advanceRemoteSigner()
-		r.router.DistributePulled(r.receiver.Advance(r.getView()))
+		if pulled := r.receiver.Advance(r.getView()); !r.StopRehearsal.IsMuted() {
+			r.router.DistributePulled(pulled)
+		}
 		for !r.hasStopped() && r.advanceHeights() {
 		}
 		r.advanceCatchUp()
@@ -245,6 +254,7 @@ func (r *Replica) appendDecision(decision *commitlog.Decision) {
 		return
 	}
 	broadcast := r.admission.RecordCommit(r.getView(), decision.Block.Batches, decision.Delay)
+	r.StopRehearsal.RecordDecision(r.now, decision.Delay)
 	r.downloader.RecordDecision(decision.Height, decision.BatchBytes)
 	r.moveWindow()
 	r.sendBatches(broadcast)
@@ -301,6 +311,9 @@ func (c *components) sendBatches(broadcast component.Broadcast) {
 }
 
 func (r *Replica) sendOwnMessages() {
+	if r.StopRehearsal.IsMuted() {
+		return // They stay queued, and leave at once if the rehearsal fails.
+	}
 	for _, message := range r.voter.ReleaseMessages(r.getView()) {
 		r.pipeline.SendOwnMessage(r.now, message)
 		r.router.SendOwnMessage(message)

@@ -13,6 +13,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/rehearsal"
 )
 
 // ErrNotReady refuses a submission while the validator rejoins, catches up, is cut off or shuts down.
@@ -64,7 +65,8 @@ type Status struct {
 	// ObserverCount is the number of observers that are connected to this validator.
 	ObserverCount int
 	// IsRemoved means that the firm is not in Epoch, and was in an earlier one.
-	IsRemoved bool
+	IsRemoved     bool
+	StopRehearsal rehearsal.Status
 	// Fork, if not nil, has stopped the validator.
 	Fork *fork.Summary
 	// KeptBlocks holds, by height, the blocks that the resolutions of release 0.3.0 keep.
@@ -133,8 +135,10 @@ type PeerStatus struct {
 	Signing bool
 	// HasReservedStop means that its operator has asked whether it is safe to stop, and may do so now.
 	HasReservedStop bool
-	// IsStopUnacknowledged means that it could answer a stop reservation, and has answered no active one of this validator.
+	// IsStopUnacknowledged means that it has answered no active stop reservation of this validator.
 	IsStopUnacknowledged bool
+	// LacksUptime means that it has connected, crashed or been silent too recently for a stop to rely on it.
+	LacksUptime bool
 	// IsSlow means that its answer to the active reservation reports a slow disk or signer.
 	IsSlow bool
 	// UnreachablePeers holds the indexes of the validators that it has last reported as unreachable.
@@ -170,8 +174,7 @@ func (c *components) isDiskBehind(view component.View, table *peers.Table) bool 
 
 func (r *Replica) hasCaughtUp(view component.View) bool {
 	return r.voter.Rejoin.CanAnswerClients(view) && !r.peers.IsFarBehind(view) && !view.IsSuspended &&
-		!view.IsStopping &&
-		!r.hasFailed()
+		!r.stopDeadline.IsSet() && !r.hasFailed()
 }
 
 func isRemoved(view component.View, name string) bool {
@@ -209,6 +212,7 @@ func (r *Replica) GetStatus() Status {
 		Counters: r.counters, Estimates: r.getEstimates(view, r.env, r.peers),
 		HasRemoteSigner: r.config.RemoteSigner != nil, SignerFailure: r.voter.DescribeSignerFailure(),
 	}
+	status.StopRehearsal = r.StopRehearsal.GetStatus()
 	status.IsRemoved = isRemoved(view, r.config.Name)
 	if status.Fork != nil {
 		status.SigningDetail = status.Fork.String()

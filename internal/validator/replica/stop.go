@@ -52,8 +52,9 @@ func (c *components) buildStopAcknowledgement(
 // addStopState sets the fields of the status of p that describe its reservation, and its answer to the local one.
 func (s *PeerStatus) addStopState(view component.View, table *peers.Table, p *peers.Peer) {
 	answer := p.StopAcknowledgement
-	isCurrent := view.Now < table.OwnStopReservedUntil && answer.ID == table.OwnStopReservationID
-	s.HasReservedStop = view.Now < p.StopReservedUntil || isCurrent && answer.HasReservation
+	isCurrent := table.HasAnsweredReservation(view.Now, p)
+	s.HasReservedStop = table.HasReservedStop(view.Now, p)
+	s.LacksUptime = !table.HasMinUptime(view.Now, p)
 	isAcknowledged := isCurrent && answer.EpochNumber == view.Epoch.Number
 	if answer.EpochNumber == view.Epoch.Number {
 		s.UnreachablePeers = slices.Clone(answer.UnreachablePeers)
@@ -94,7 +95,7 @@ func (r *Replica) CanExit() bool {
 	if !r.stopDeadline.IsSet() {
 		return false
 	}
-	if !r.voter.IsSigning() || r.snapshots.IsSuspended() || r.stopDeadline.IsReached(r.now) {
+	if !r.voter.IsSigning() || r.snapshots.IsSuspended() || r.StopRehearsal.IsMuted() || r.stopDeadline.IsReached(r.now) {
 		return true
 	}
 	view := r.getView()

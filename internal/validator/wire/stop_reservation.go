@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// TypeStopReservation is the type of StopReservation.
+	// TypeStopReservation announces that the sender may stop.
 	TypeStopReservation Type = 22
 	// TypeStopAcknowledgement answers it.
 	TypeStopAcknowledgement Type = 23
@@ -21,8 +21,8 @@ func init() {
 	})
 }
 
-// StopReservation starts, renews or ends the period in which the sender's operator may stop it. It affects only the
-// answers of safe-to-stop.
+// StopReservation starts, renews or ends the period in which the sender's operator may stop it. At the receiver
+// it affects only the answers of safe-to-stop.
 type StopReservation struct {
 	IsActive bool
 	// ID is the same in each renewal of a reservation.
