@@ -32,9 +32,6 @@ type Profile struct {
 	EncryptionKeyFiles []string `toml:"encryption_key_files,omitempty"`
 	// ObserverKeys is Config.ObserverKeys.
 	ObserverKeys []PublicKey `toml:"observer_keys,omitempty"`
-	// TransactionIDScope tells imports where the firm's TxIds are unique: "always" (also if empty), "settlement-date"
-	// or "none".
-	TransactionIDScope string `toml:"txid_scope,omitempty"`
 	// PublicMemos is Config.PublicMemos.
 	PublicMemos bool `toml:"public_memos,omitempty"`
 	// DisableFallback is Config.DisableFallback.

@@ -414,6 +414,6 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [exit-status-states-the-payment](exit-status-states-the-payment.md) | The exit status states the payment's outcome |
 | [named-file-content](named-file-content.md) | Unknown content of a payment file must be named |
 | [lost-files-of-a-firm](lost-files-of-a-firm.md) | What follows the loss of a `watch` file or an encryption key? |
-| [paid-txid-is-never-paid-again](paid-txid-is-never-paid-again.md) | A paid `TxId` is never paid again |
+| [importer-on-keys](importer-on-keys.md) | A paid `TxId` is never paid again |
 | [sdk-batch-versions](sdk-batch-versions.md) | Which batch version the Go client signs |
 | [protocol-5-prototypes](protocol-5-prototypes.md) | Unfinished parts of protocol 5 |

@@ -15,7 +15,7 @@ Keeping them in the tree was the alternative. Several change the ledger's cancel
 their combination has never run.
 
 A wrong guess: that the importer's rewrite could proceed while the formats, the ledger and the SDK below it were being written.
-It depends on all three in series, so only a [smaller step](paid-txid-is-never-paid-again.md) is built.
+It depends on all three in series, so only a [smaller step](importer-on-keys.md) is built.
 
 ## The base
 

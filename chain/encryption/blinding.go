@@ -39,6 +39,19 @@ func (k *Keyring) NewBlinder(blindingKey chain.PublicKey) (*Blinder, error) {
 		return nil, fmt.Errorf("%w: add the file of key %s to encryption_key_files or, if it is lost, declare the "+
 			"firm's identifiers again", ErrNoBlindingKey, blindingKey)
 	}
+	return k.deriveBlinder(index)
+}
+
+// ListBlinders returns the Blinder of each key, any of which may have been that of an earlier declaration.
+func (k *Keyring) ListBlinders() (blinders []*Blinder, err error) {
+	blinders = make([]*Blinder, len(k.keys))
+	for index := 0; index < len(blinders) && err == nil; index++ {
+		blinders[index], err = k.deriveBlinder(index)
+	}
+	return blinders, err
+}
+
+func (k *Keyring) deriveBlinder(index int) (*Blinder, error) {
 	secret, err := hkdf.Key(sha256.New, k.keys[index].Bytes(), k.chainID[:], tagBlindingKey, blindingKeyBytes)
 	if err != nil {
 		return nil, err

@@ -31,12 +31,14 @@ const (
 
 // clientOptions holds the flags that every client command shares.
 type clientOptions struct {
-	profilePath string
-	overrides   client.Profile
-	timeout     time.Duration
-	minHeight   uint64
-	isJSON      bool
-	onRetry     func(error)
+	// isAlwaysPrivate means that the command has no --public-memo, and ignores public_memos in the profile.
+	isAlwaysPrivate bool
+	profilePath     string
+	overrides       client.Profile
+	timeout         time.Duration
+	minHeight       uint64
+	isJSON          bool
+	onRetry         func(error)
 }
 
 func (o *clientOptions) addOfflineFlags(command *cobra.Command) {
@@ -56,8 +58,10 @@ func (o *clientOptions) addFlags(command *cobra.Command) {
 		"validator API `HOST:PORT`, in place of the profile's and the published ones; repeat it for failover")
 	flags.StringVar(&o.overrides.Signer, "signer", "", "`NAME` of the firm or issuer, in place of the profile's")
 	flags.StringVar(&o.overrides.KeyFile, "key", "", "payment key `FILE` or PKCS#11 URI, in place of the profile's")
-	flags.BoolVar(&o.overrides.PublicMemos, "public-memo", false,
-		"send memos as plaintext that every member can read, and no other details")
+	if !o.isAlwaysPrivate {
+		flags.BoolVar(&o.overrides.PublicMemos, "public-memo", false,
+			"send memos as plaintext that every member can read, and no other details")
+	}
 	flags.DurationVar(&o.timeout, "timeout", 30*time.Second, "time limit, with all retries")
 	flags.Uint64Var(&o.minHeight, "min-height", 0, "accept no answer from below this `HEIGHT`")
 }
@@ -76,7 +80,7 @@ func (o *clientOptions) readProfile() (client.Profile, error) {
 	profile.Signer, profile.KeyFile = cmp.Or(o.overrides.Signer, profile.Signer), cmp.Or(o.overrides.KeyFile,
 		profile.KeyFile)
 	profile.EncryptionKeyFiles = append(profile.EncryptionKeyFiles, o.overrides.EncryptionKeyFiles...)
-	profile.PublicMemos = profile.PublicMemos || o.overrides.PublicMemos
+	profile.PublicMemos = (profile.PublicMemos || o.overrides.PublicMemos) && !o.isAlwaysPrivate
 	if len(o.overrides.Endpoints) > 0 {
 		profile.Endpoints, profile.DisableFallback = o.overrides.Endpoints, true
 		err = cmp.Or(err, o.overrides.ValidateEndpoints())

@@ -51,8 +51,6 @@ type submitOptions struct {
 	receiptPath, preparedPath            string
 	isSignOnly, acceptsIncompleteHistory bool
 	reasonCode                           string
-	// reusableIDs is true for the IDs whose earlier uses importer.CheckPrepared has found to be other payments.
-	reusableIDs map[string]bool
 	// buildOperation, if not nil, builds the operation from the flags and the chain's time.
 	buildOperation func() (client.Operation, error)
 }

@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -102,8 +101,10 @@ func (o *submitOptions) searchForgottenIDs(
 	session := search.session
 	for index := range operations {
 		operation := &operations[index]
-		keys := slices.DeleteFunc(client.ListChosenIDs(session.profile.Signer, submitter, operation),
-			func(key client.LookupKey) bool { return o.reusableIDs[key.ID] })
+		if operation.CheckedThroughMs != 0 {
+			continue
+		}
+		keys := client.ListChosenIDs(session.profile.Signer, submitter, operation)
 		err := session.verifier.CheckIDReuse(keys, deadline,
 			func(key client.LookupKey) (int64, error) { return search.findLastUse(key, operation.Kind) })
 		if use := search.lastUse; errors.Is(err, client.ErrForgottenID) {

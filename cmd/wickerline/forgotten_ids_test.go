@@ -58,7 +58,7 @@ func TestEveryPathRefusesAForgottenID(t *testing.T) {
 
 	// The ledger still remembers the ID, but may forget it before the batch's deadline.
 	const refusal = `id "` + digestID + `" belongs to the transfer`
-	requireCommandError(t, refusal, payer, "prepared", "submit", getPath("single.json"))
+	requireCommandError(t, "may be the one that was submitted", payer, "prepared", "submit", getPath("single.json"))
 	requireCommandError(t, refusal, payer, "group", getPath("leg.json"), "--created-at", laterTime)
 	requireCommandError(t, refusal, payer, "prepared", "approve", getPath("foreign-group.json"))
 

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"maps"
 	"os"
 	"path/filepath"
@@ -109,7 +108,7 @@ an outcome, or results not written; 1 any other error, with nothing submitted.`,
 		"send every payment as a hold, not only those to an account that requires it")
 	flags.DurationVar(&o.holdLifetime, "hold-for", 24*time.Hour, "time that the payee has to accept a hold")
 	flags.StringVar(&o.journalPath, "journal", "",
-		"`FILE` that remembers imported payments (default FIRM.imports beside the profile)")
+		"import journal `FILE` of an earlier release, which the index reads once (default FIRM.imports beside the profile)")
 	flags.StringVar(&o.indexPath, "index", "",
 		"index `FILE` that shows the firm's earlier payments (default FIRM.index beside the profile)")
 	flags.BoolVar(&o.acceptsIncompleteHistory, importer.IncompleteHistoryFlag, false,
@@ -122,6 +121,7 @@ an outcome, or results not written; 1 any other error, with nothing submitted.`,
 	command.MarkFlagsMutuallyExclusive("atomic", "hold")
 	command.MarkFlagsMutuallyExclusive("prepare", "dry-run")
 	command.MarkFlagsMutuallyExclusive("prepare", "results")
+	o.isAlwaysPrivate = true
 	return o.attach(command, o.runImport)
 }
 
@@ -130,7 +130,8 @@ func (o *importOptions) runImport(command *cobra.Command, session *clientSession
 		return errNoPaymentKey
 	}
 	debug.SetGCPercent(importGCPercent)
-	currencies, err := session.listCurrencies(command.Context(), !o.isDryRun || !o.skipsNetworkChecks)
+	isOnline := !o.isDryRun || !o.skipsNetworkChecks
+	currencies, err := session.listCurrencies(command.Context(), isOnline)
 	if err != nil {
 		return err
 	}
@@ -138,17 +139,14 @@ func (o *importOptions) runImport(command *cobra.Command, session *clientSession
 	if err != nil {
 		return err
 	}
-	if options.Client != nil {
+	config := importer.Config{Signer: session.profile.Signer}
+	if isOnline {
+		config = o.buildImporterConfig(command, session, o.indexPath, o.journalPath)
 		if options.KeyRole, err = session.findKeyRole(command.Context()); err != nil {
 			return err
 		}
 	}
-	if options.Journal, err = o.openJournal(command, session); err != nil {
-		return err
-	} else if options.Journal != nil {
-		defer options.Journal.Close()
-	}
-	file, err := o.validateFile(command, session, options, arguments[0])
+	file, err := validateFile(command, importer.New(config), options, arguments[0])
 	if err != nil {
 		return err
 	}
@@ -191,17 +189,11 @@ func (o *importOptions) buildOptions(
 		Options: paymentfile.Options{
 			Currencies: currencies, DecimalSeparator: o.decimalSeparator, AllowsNumericIDs: o.allowsNumericIDs,
 		},
-		Signer: session.profile.Signer, SkipsAccounts: o.skipsNetworkChecks, IsKeyless: session.key == nil,
-		Genesis: session.genesis, AcceptsIncompleteHistory: o.acceptsIncompleteHistory,
-		AcceptedUntilMs: max(o.acceptedUntil.UnixMilli(), 0),
-		IsAtomic:        o.isAtomic, IsPrepared: o.preparedPath != "",
+		SkipsAccounts: o.skipsNetworkChecks, IsKeyless: session.key == nil,
+		AcceptsIncompleteHistory: o.acceptsIncompleteHistory,
+		AcceptedUntilMs:          max(o.acceptedUntil.UnixMilli(), 0),
+		IsAtomic:                 o.isAtomic, IsPrepared: o.preparedPath != "",
 		IsHeld: o.isHeld, HoldLifetime: o.holdLifetime, DeadlineMargin: o.timeout + batchLifetimeMargin,
-	}
-	if !o.isDryRun || !o.skipsNetworkChecks {
-		options.Client, options.Verifier = session.Client, session.verifier
-	}
-	if options.IdentifierRules, err = importer.ParseTransactionIDScope(session.profile.TransactionIDScope); err != nil {
-		return options, err
 	}
 	if o.holdLifetime < time.Second || o.holdLifetime.Milliseconds() > chain.MaxExpiryMs {
 		return options,
@@ -216,7 +208,7 @@ func (o *importOptions) buildOptions(
 		}
 	}
 	firm := session.profile.Signer
-	for _, inputPath := range []string{path, o.agentsPath, o.getJournalPath(firm), o.getIndexPath(firm)} {
+	for _, inputPath := range []string{path, o.agentsPath, o.journalPath, cmp.Or(o.indexPath, o.getFirmFilePath(firm, indexExtension))} {
 		if isSameFile(inputPath, o.resultsPath) {
 			return options, fmt.Errorf("--results would replace the input file %s", inputPath)
 		}
@@ -249,56 +241,49 @@ func (s *clientSession) findKeyRole(ctx context.Context) (chain.KeyRole, error) 
 	return chain.KeyRole{}, nil
 }
 
-func (o *importOptions) getJournalPath(firm string) string {
-	return cmp.Or(o.journalPath, o.getFirmFilePath(firm, ".imports"))
-}
-
-func (o *importOptions) getIndexPath(firm string) string {
-	return cmp.Or(o.indexPath, o.getFirmFilePath(firm, indexExtension))
-}
-
-// openJournal returns nil for a dry run that has no journal to read.
-func (o *importOptions) openJournal(command *cobra.Command, session *clientSession) (*importer.Journal, error) {
-	path := o.getJournalPath(session.profile.Signer)
-	if _, err := os.Stat(path); o.isDryRun && errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
+// buildImporterConfig takes the paths of the signer's index and of an earlier release's journal, each "" for its default.
+// The importer has the index open only for lookups, so that other commands need not wait for the settlement.
+func (o *clientOptions) buildImporterConfig(
+	command *cobra.Command, session *clientSession, indexPath, journalPath string,
+) importer.Config {
+	firm := session.profile.Signer
+	journalPath = cmp.Or(journalPath, o.getFirmFilePath(firm, ".imports"))
+	progress := newProgressPrinter(command)
+	return importer.Config{
+		Signer: firm, Client: session.Client, Verifier: session.verifier, Genesis: session.genesis,
+		OpenIndex: func(context.Context) (*history.Index, error) {
+			s := &indexSession{
+				clientSession: session, command: command,
+				options: &indexOptions{clientOptions: *o, firm: firm, path: indexPath},
+			}
+			if err := s.openIndex(); err != nil {
+				return nil, err
+			}
+			ctx, onWait, stop := o.startLockWait(command, journalPath)
+			defer stop()
+			if err := s.index.CopyJournal(ctx, journalPath, onWait); err != nil {
+				return nil, errors.Join(err, s.index.Close())
+			}
+			return s.index, nil
+		},
+		OnIndexProgress: func(height, lastHeight uint64) {
+			progress.printProgress("indexed %d of %d blocks; `wickerline index --follow` saves this wait", height,
+				lastHeight)
+		},
 	}
-	ctx, onWait, stop := o.startLockWait(command, path)
-	defer stop()
-	journal, err := importer.OpenJournal(ctx, path, session.verifier.GetChainID(), session.profile.Signer, onWait)
-	if err != nil {
-		return nil, fmt.Errorf("%w; --journal names another file", err)
-	}
-	return journal, nil
 }
 
-// validateFile has the index open only until the file is valid, so that other commands need not wait for its payments.
-func (o *importOptions) validateFile(
-	command *cobra.Command, session *clientSession, options importer.Options, path string,
+func validateFile(
+	command *cobra.Command, m *importer.Importer, options importer.Options, path string,
 ) (*importer.File, error) {
 	input, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer input.Close()
-	indexPath, progress := o.getIndexPath(options.Signer), newProgressPrinter(command)
-	if options.Client != nil {
-		options.ReopenIndex = func() (*history.Index, error) {
-			ctx, onWait, stop := o.startLockWait(command, indexPath)
-			defer stop()
-			return history.Open(ctx, indexPath, session.verifier.GetChainID(), options.Signer, onWait)
-		}
-		if options.Index, err = options.ReopenIndex(); err != nil {
-			return nil, fmt.Errorf("%w; --index names another file", err)
-		}
-		defer options.Index.Close()
-	}
-	options.OnIndexProgress = func(height, lastHeight uint64) {
-		progress.printProgress("indexed %d of %d blocks; `wickerline index --follow` saves this wait", height,
-			lastHeight)
-	}
+	progress := newProgressPrinter(command)
 	options.OnProgress = func(paymentCount int) { progress.printProgress("validated %d payments", paymentCount) }
-	return importer.Validate(command.Context(), input, options)
+	return m.Validate(command.Context(), input, options)
 }
 
 func (o *importOptions) submitFile(
@@ -316,7 +301,7 @@ func (o *importOptions) submitFile(
 		if strings.EqualFold(filepath.Ext(o.resultsPath), ".xml") {
 			results = report.NewPacs002Results(output)
 		}
-		summary, err = file.Submit(command.Context(), session.Client, func(result *importer.Result) error {
+		summary, err = file.Submit(command.Context(), func(result *importer.Result) error {
 			resultCount++
 			marker.markResult(result)
 			progress.printProgress("finished %d of %d payments", resultCount, file.PaymentCount)
@@ -346,7 +331,7 @@ func (o *importOptions) submitFile(
 	case possibleDuplicateCount > 0:
 		return summary, exitCodeError{fmt.Errorf(
 			"%d payments may be duplicates, and have no outcome; check a statement, and give new identifiers to "+
-				"those that are other payments; if your TxIds restart, set txid_scope in the profile",
+				`those that are other payments; if your TxIds repeat, see "wickerline identifiers declare --help"`,
 			possibleDuplicateCount), exitPending}
 	case summary.Outcomes[importer.OutcomeHeld] > 0:
 		return summary, exitCodeError{fmt.Errorf(
@@ -395,7 +380,7 @@ func (o *importOptions) prepareFile(
 	signer := session.profile.Signer
 	err = writeOutput(command, o.preparedPath, func(output io.Writer) error {
 		buffered := bufio.NewWriter(output)
-		finishedCount, err := file.Prepare(command.Context(), session.Client, func(operation client.Operation) error {
+		finishedCount, err := file.Prepare(command.Context(), func(operation client.Operation) error {
 			approved, err := session.Approve(signer, operation)
 			if err != nil {
 				return err

@@ -10,7 +10,9 @@ import (
 
 func TestPendingPossibleDuplicateIsNotDescribedAsAConflict(t *testing.T) {
 	description := describeResult(&importer.Result{
-		Outcome: importer.OutcomePending, Reason: importer.ReasonPossibleDuplicate, ReasonText: "import the file again",
+		Status: importer.Status{
+			Outcome: importer.OutcomePending, Reason: importer.ReasonPossibleDuplicate, ReasonText: "import the file again",
+		},
 	})
 	require.Contains(t, description, "pending")
 	require.Contains(t, description, "import the file again")

@@ -24,7 +24,7 @@ func writeImportFile(t *testing.T, text string) (path string) {
 	return path
 }
 
-// buildImportArguments returns the command that imports a payment of 100 EUR to firm-001, with a new journal.
+// buildImportArguments returns the command that imports a payment of 100 EUR to firm-001.
 func buildImportArguments(t *testing.T, reference, identifiers string, flags ...string) []string {
 	const message = `<FIToFICstmrCdtTrf><GrpHdr><MsgId>m</MsgId><CreDtTm>%s</CreDtTm><NbOfTxs>1</NbOfTxs></GrpHdr>
 <CdtTrfTxInf><PmtId><EndToEndId>%s</EndToEndId>%s</PmtId><IntrBkSttlmAmt Ccy="EUR">100</IntrBkSttlmAmt>
@@ -32,7 +32,7 @@ func buildImportArguments(t *testing.T, reference, identifiers string, flags ...
 <CdtrAgt><FinInstnId><BICFI>PAYEFRPP</BICFI></FinInstnId></CdtrAgt></CdtTrfTxInf></FIToFICstmrCdtTrf>`
 	agents := writeImportFile(t, "agent,currency,account\nPAYRDEFF,EUR,firm-000/EUR\nPAYEFRPP,EUR,firm-001/EUR\n")
 	path := writeImportFile(t, fmt.Sprintf(message, time.Now().Format(time.RFC3339), reference, identifiers))
-	return append([]string{"import", path, "--agents", agents, "--journal", path + ".imports"}, flags...)
+	return append([]string{"import", path, "--agents", agents}, flags...)
 }
 
 func requireOutcomeCounts(
@@ -62,6 +62,19 @@ func TestWithdrawalBindsThePaymentsOtherIdentifiers(t *testing.T) {
 		buildImportArguments(t, "a", "<TxId>1</TxId>")...)
 }
 
+func TestWithdrawalFindsAPaidForm(t *testing.T) {
+	profile := startMemberPair(t, chain.LatestProtocolVersion, 0).Members[0].GetProfilePath()
+	paidPath := filepath.Join(t.TempDir(), "paid.json")
+	unpaidPath := filepath.Join(t.TempDir(), "unpaid.json")
+	runClientCommand(t, profile, buildImportArguments(t, "a", "<TxId>1</TxId>"+testUETR, "--prepare", paidPath)...)
+	runClientCommand(t, profile, buildImportArguments(t, "b", "<TxId>2</TxId>", "--prepare", unpaidPath)...)
+	requireOutcomeCounts(t, map[string]any{"settled": 1.0}, 0, profile,
+		buildImportArguments(t, "a", "<TxId>1</TxId>")...)
+	cancelled := map[string]any{"cancelled": 1.0}
+	requireOutcomeCounts(t, map[string]any{"duplicate": 1.0}, exitNotSettled, profile, "prepared", "withdraw", paidPath)
+	requireOutcomeCounts(t, cancelled, 0, profile, "prepared", "withdraw", unpaidPath)
+}
+
 func TestPreparedFileWaitsForTheRowsThatFundIt(t *testing.T) {
 	profile := startMemberPair(t, chain.LatestProtocolVersion, 0).Members[0].GetProfilePath()
 	requireOutcome(t, "settled", 0, profile, "account", "open", "firm-000/payout", "EUR")
@@ -76,26 +89,22 @@ func TestPreparedFileWaitsForTheRowsThatFundIt(t *testing.T) {
 		"prepared", "submit", rows+".json")
 }
 
-func TestPreparedFileReusesTheForgottenTransactionIDOfAnotherPayment(t *testing.T) {
-	const retention = 10 * time.Second
-	profile := startMemberPair(t, chain.LatestProtocolVersion, retention).Members[0].GetProfilePath()
-	settings, err := os.ReadFile(profile)
-	require.NoError(t, err)
-	setScope := func(scope string) {
-		require.NoError(t, os.WriteFile(profile, append([]byte("txid_scope = '"+scope+"'\n"), settings...), 0o600))
-	}
-	setScope("daily")
-	requireCommandError(t, `txid_scope "daily" must be`, profile, buildImportArguments(t, "a", "<TxId>1</TxId>")...)
-	setScope("none")
-	requireOutcomeCounts(t, map[string]any{"settled": 1.0}, 0, profile,
-		buildImportArguments(t, "december", "<TxId>1</TxId>", "--atomic")...)
+func TestDeclarationLetsAFileOfPossibleDuplicatesSettle(t *testing.T) {
+	profile := startMemberPair(t, chain.LatestProtocolVersion, 0).Members[0].GetProfilePath()
+	settled := map[string]any{"settled": 1.0}
+	requireOutcomeCounts(t, settled, 0, profile, buildImportArguments(t, "december", "<TxId>1</TxId>"+testUETR)...)
+	january := buildImportArguments(t, "january", "<TxId>1</TxId>"+strings.Replace(testUETR, "0b", "1b", 1), "--atomic")
+	requireOutcomeCounts(t, map[string]any{"conflict": 1.0}, exitPending, profile, january...)
+	requireOutcome(t, "settled", 0, profile, "identifiers", "declare", "--txid", "may-repeat")
 	path := filepath.Join(t.TempDir(), "group.json")
-	require.Eventually(t, func() bool { // The preparation succeeds once the ledger has forgotten the ID.
-		_, exitCode := runClientCommand(t, profile,
-			buildImportArguments(t, "january", "<TxId>1</TxId>", "--atomic", "--prepare", path)...)
-		return exitCode == 0
-	}, 2*time.Minute, time.Second)
+	runClientCommand(t, profile, append(january, "--prepare", path)...)
 	requireOutcome(t, "settled", 0, profile, "prepared", "submit", path)
+	requireOutcomeCounts(t, settled, 0, profile, january...)
+}
+
+func TestImportNeedsProtocolV5(t *testing.T) {
+	profile := startMemberPair(t, chain.ProtocolV4, 0).Members[0].GetProfilePath()
+	requireCommandError(t, "payment files need protocol 5", profile, buildImportArguments(t, "a", testUETR)...)
 }
 
 func TestPreparedHoldThatHasExpiredConsumesNoID(t *testing.T) {

@@ -67,6 +67,9 @@ func (s *clientSession) submitOperations(
 		if outcome == client.OutcomeCancelled {
 			tally.cancelHeights[receipt.Operation.ID] = receipt.GetPosition().Height
 		}
+		if outcome == client.OutcomeHoldOpened && receipt.Operation.Kind == client.KindHold {
+			outcome = client.OutcomeSettled
+		}
 		if state != nil && state.Status == client.HoldEnded {
 			return fmt.Errorf("hold %q has %s", receipt.Operation.ID, holdStateDescriptions[state.Status.String()])
 		} else if outcome != expected || isReleasedHold(state) {
@@ -144,7 +147,7 @@ func (s *clientSession) findFundedAccounts(ctx context.Context, operations []cli
 func concernsEarlierPayment(receipt *client.Receipt, startHeight uint64) bool {
 	isEarlier := receipt.Result.IsRepeat() || receipt.GetPosition().Height <= startHeight
 	kind := receipt.Operation.Kind
-	return receipt.Result.Outcome == client.OutcomeSettled &&
+	return receipt.Result.Outcome.IsSuccess() &&
 		(kind == client.KindCancel || kind == client.KindHold && isEarlier)
 }
 
@@ -153,7 +156,7 @@ func getTallyKey(receipt *client.Receipt, state *client.PaymentState) string {
 	switch {
 	case state != nil:
 		return state.Status.String()
-	case receipt.Result.Outcome != client.OutcomeSettled:
+	case !receipt.Result.Outcome.IsSuccess():
 	case receipt.Operation.Kind == client.KindHold:
 		return client.HoldOpen.String()
 	case receipt.Operation.Kind == client.KindReject:

@@ -86,7 +86,7 @@ func (s *clientSession) findRelatedHoldState(
 	case operation.Kind.IsHoldAnswer() && outcome == client.OutcomeRejected:
 		operation = operation.GetOriginal()
 		key = client.LookupKey{Signer: operation.GetPayer(), ID: operation.ID, CreatedAtMs: operation.CreatedAtMs}
-	case outcome != client.OutcomeSettled || operation.Kind != client.KindHold && operation.Kind != client.KindCancel:
+	case !outcome.IsSuccess() || operation.Kind != client.KindHold && operation.Kind != client.KindCancel:
 		return nil, nil
 	case operation.Kind == client.KindCancel:
 		hold, err := client.FetchOriginalHold(ctx, s.Client, receipt)

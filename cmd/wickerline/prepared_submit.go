@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -49,44 +48,33 @@ func newPreparedSubmitCommand() *cobra.Command {
 	return command
 }
 
-// checkPreparedPayments fails if another form of one of the signer's payments in operations has been submitted,
-// and otherwise advances their preconditions.
+// checkPreparedPayments fails if another form of one of the signer's payments in operations has been submitted, and
+// otherwise sets their checked-through times.
 func (o *submitOptions) checkPreparedPayments(
 	command *cobra.Command, session *clientSession, operations []client.Operation,
 ) error {
-	if !slices.ContainsFunc(operations, func(operation client.Operation) bool {
-		payments, err := importer.ListOwnPayments(session.profile.Signer, &operation)
-		return len(payments) > 0 || err != nil
-	}) {
+	if !session.needsImporter(operations) {
 		return nil
 	}
-	return o.compareWithIndex(command, session, func(options importer.Options) (err error) {
-		o.reusableIDs, err = importer.CheckPrepared(command.Context(), options, operations)
-		return err
-	})
+	return importer.New(o.buildImporterConfig(command, session, "", "")).
+		CheckPrepared(command.Context(), operations, o.acceptsIncompleteHistory)
 }
 
-// compareWithIndex calls compare with options that have the firm's open index.
-func (o *submitOptions) compareWithIndex(
-	command *cobra.Command, session *clientSession, compare func(importer.Options) error,
-) error {
-	rules, err := importer.ParseTransactionIDScope(session.profile.TransactionIDScope)
-	if err != nil {
-		return err
+// needsImporter reports whether operations have a payment of the signer. Before protocol 5, under which the importer
+// refuses all, it must be one from a payment file.
+func (s *clientSession) needsImporter(operations []client.Operation) bool {
+	hasKeys := s.getLatestProtocol().HasPaymentIdentity
+	for index := range operations {
+		for _, payment := range importer.ListOwnPayments(s.profile.Signer, &operations[index]) {
+			if hasKeys || operations[index].Precondition != "" {
+				return true
+			}
+			if details, _ := s.keyring.Decrypt(s.profile.Signer, &payment); details.FindElement("PmtId/TxId") != nil {
+				return true
+			}
+		}
 	}
-	s := &indexSession{clientSession: session, command: command, options: &indexOptions{clientOptions: o.clientOptions}}
-	defer s.closeIndex()
-	if err := s.openIndex(); err != nil {
-		return err
-	}
-	progress := newProgressPrinter(command)
-	return compare(importer.Options{
-		Signer: session.profile.Signer, Client: session.Client, Verifier: session.verifier, Genesis: session.genesis,
-		Index: s.index, AcceptsIncompleteHistory: o.acceptsIncompleteHistory, IdentifierRules: rules,
-		OnIndexProgress: func(height, lastHeight uint64) {
-			progress.printProgress("indexed %d of %d blocks", height, lastHeight)
-		},
-	})
+	return false
 }
 
 // listAuthorizedOperations returns the file's operations without the approvals of keys that cannot sign. It fails if

@@ -32,9 +32,10 @@ func newPreparedWithdrawCommand() *cobra.Command {
 				}
 				cancels = append(cancels, own...)
 			}
-			tally := session.submitOperations(ctx, cancels, client.OutcomeCancelled)
-			tally.pendingCause = errors.Join(tally.pendingCause,
-				options.recordWithdrawnPayments(command, session, file, tally))
+			tally, err := options.submitWithdrawal(command, session, file, cancels)
+			if err != nil {
+				return fmt.Errorf("nothing was sent: %w", err)
+			}
 			for _, prepared := range file.operations {
 				if session.isPayeeOnly(prepared) {
 					session.verifyPayeeWithdrawal(ctx, prepared, tally)
@@ -51,43 +52,39 @@ Exit status: 0 cancelled; 4 an operation or leg already had another outcome; 1 a
 	return command
 }
 
-// recordWithdrawnPayments submits the firm's payments in file whose IDs are permanently cancelled. A cancel names only
-// an ID. These copies show every index of the firm which payment it was, and so bind its forms under other IDs.
-// It fails if such a form may be paid, which the precondition of a copy shows, or else the index.
-func (o *submitOptions) recordWithdrawnPayments(
-	command *cobra.Command, s *clientSession, file *preparedFile, tally *outcomeTally,
-) error {
-	if !s.getLatestProtocol().RenewsIDs {
-		return nil
-	}
-	var copies []client.Operation
+// submitWithdrawal submits cancels, of which those of the firm's payments in file get all their identifiers. The tally
+// is pending if such a payment is paid in a form that only the index remembers.
+func (o *submitOptions) submitWithdrawal(
+	command *cobra.Command, s *clientSession, file *preparedFile, cancels []client.Operation,
+) (*outcomeTally, error) {
+	ctx := command.Context()
+	var operations, payments []client.Operation
 	for _, prepared := range file.operations {
-		payments, err := importer.ListOwnPayments(s.profile.Signer, &prepared.Operation)
-		if err != nil {
-			return err
-		}
-		for _, payment := range payments {
-			if _, isCancelled := tally.cancelHeights[payment.ID]; isCancelled {
-				payment.Approvals = ""
-				copies = append(copies, payment)
-			}
-		}
+		operations = append(operations, prepared.Operation)
+		payments = append(payments, importer.ListOwnPayments(s.profile.Signer, &prepared.Operation)...)
 	}
-	err := s.submitOperations(command.Context(), copies, client.OutcomeCancelled).pendingCause
-	uncompared := slices.DeleteFunc(copies, func(payment client.Operation) bool {
-		return payment.Precondition != "" ||
-			len(client.ListChosenIDs(s.profile.Signer, s.profile.Signer, &payment)) == 0
-	})
-	if err == nil && len(uncompared) > 0 {
-		err = o.compareWithIndex(command, s, func(options importer.Options) error {
-			return importer.CheckWithdrawn(command.Context(), options, uncompared)
-		})
+	if !s.needsImporter(operations) {
+		return s.submitOperations(ctx, cancels, client.OutcomeCancelled), nil
 	}
+	m := importer.New(o.buildImporterConfig(command, s, "", ""))
+	paymentCancels, err := m.BuildCancels(ctx, payments)
 	if err != nil {
-		return fmt.Errorf("the IDs are cancelled, but a payment may have been made under another ID; import its "+
-			"file for the results: %w", err)
+		return nil, err
 	}
-	return nil
+	isReplaced := make(map[string]bool)
+	for _, cancel := range paymentCancels {
+		isReplaced[cancel.ID] = true
+	}
+	cancels = slices.DeleteFunc(cancels, func(cancel client.Operation) bool { return isReplaced[cancel.ID] })
+	tally := s.submitOperations(ctx, append(paymentCancels, cancels...), client.OutcomeCancelled)
+	payments = slices.DeleteFunc(payments, func(payment client.Operation) bool {
+		return tally.cancelHeights[payment.ID] == 0
+	})
+	if err := m.CheckWithdrawn(ctx, payments, o.acceptsIncompleteHistory); err != nil {
+		tally.pendingCause = errors.Join(tally.pendingCause, fmt.Errorf("the IDs are cancelled, but a payment may have "+
+			"been made under another ID; import its file for the results: %w", err))
+	}
+	return tally, nil
 }
 
 // buildWithdrawal returns the cancels of the IDs in prepared that belong to the session's firm. A cancelled leg rejects

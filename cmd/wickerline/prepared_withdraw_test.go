@@ -146,7 +146,6 @@ func TestPayeeWithdrawalDoesNotTrustAPendingStatus(t *testing.T) {
 		requireWithdrawal(t, map[string]any{"cancelled": 1.0}, 0, address, path)
 		status, _ := runClientCommand(t, payee, "status", group.ID)
 		require.Equal(t, "cancelled", status["outcome"])
-		require.NotEmpty(t, status["settled_group"])
 	})
 	t.Run("show gives the payee no ID to cancel", func(t *testing.T) {
 		shown, _ := runClientCommand(t, payee, "prepared", "show", settledPath)

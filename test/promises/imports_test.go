@@ -10,7 +10,6 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +17,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
@@ -35,8 +35,8 @@ const (
 		`<CdtrAgt><FinInstnId><BICFI>PAYEFRPP</BICFI></FinInstnId></CdtrAgt><Cdtr><Nm>Creditor</Nm></Cdtr></CdtTrfTxInf>`
 )
 
-// Two machines of one firm, each with its own index and journal, import the same payments at once: one with a UETR and
-// a TxId, and one with the TxId alone. The test continues until the ledger has had to refuse one of the forms.
+// Two machines of one firm, each with its own index, import the same payments at once: one with a UETR and
+// a TxId, and one with the TxId alone. The test continues until the ledger has answered one of the forms as a duplicate.
 func TestConcurrentImportsPayOnce(t *testing.T) {
 	network := devnettest.Start(t, devnet.Options{ConfigOverrides: strings.Split(*settings, ";")})
 	payee := devnettest.NewClient(t, network, 1)
@@ -48,15 +48,17 @@ func TestConcurrentImportsPayOnce(t *testing.T) {
 	expectedBalance := getBalance()
 	random := rand.New(rand.NewPCG(*seed, 0))
 	directories := []string{t.TempDir(), t.TempDir()}
-	var refusedCount atomic.Int64
+	duplicateCount := 0
+	var countedHeight uint64
 	fileCount := 0
-	for start := time.Now(); fileCount < *importCount || refusedCount.Load() == 0; fileCount++ {
+	for start := time.Now(); fileCount < *importCount || duplicateCount == 0; fileCount++ {
 		require.True(t, fileCount < *importCount || time.Since(start) < devnettest.Timeout, "no import met the other")
 		var group sync.WaitGroup
+		createdAt := time.Now()
 		for index, directory := range directories {
-			writeImportFiles(t, directory, fileCount, index == 0)
+			writeImportFiles(t, directory, fileCount, createdAt, index == 0)
 			firstTimeout := time.Duration(random.Int64N(int64(3 * time.Second)))
-			group.Go(func() { refusedCount.Add(importUntilSettled(t, network, directory, firstTimeout)) })
+			group.Go(func() { importUntilSettled(t, network, directory, firstTimeout) })
 		}
 		time.Sleep(time.Duration(random.Int64N(int64(time.Second))))
 		killed := random.Perm(len(network.Validators))[:1+random.IntN(len(network.Validators))]
@@ -69,16 +71,31 @@ func TestConcurrentImportsPayOnce(t *testing.T) {
 		group.Wait()
 		expectedBalance += importPaymentCount
 		require.Eventually(t, func() bool { return getBalance() >= expectedBalance }, devnettest.Timeout, time.Second/10)
+		height := payee.GetVerifiedHeight()
+		err := payee.ReadBlocks(devnettest.NewContext(t), countedHeight+1, height, func(block *client.CommittedBlock) error {
+			results := block.Results
+			for _, batch := range block.Batches {
+				for index, operation := range batch.Operations {
+					if results[index].Outcome == client.OutcomeDuplicate && operation.Kind == client.KindTransfer {
+						duplicateCount++
+					}
+				}
+				results = results[len(batch.Operations):]
+			}
+			return nil
+		})
+		require.NoError(t, err)
+		countedHeight = height
 	}
 	// A new receipt puts the client's reads above every block that the imports have seen.
 	_, err := payee.Cancel(devnettest.NewContext(t), "last", time.Now().UnixMilli())
 	require.NoError(t, err)
 	require.Equal(t, expectedBalance, getBalance())
-	t.Logf("%d payments; %d results were precondition_failed", fileCount*importPaymentCount, refusedCount.Load())
+	t.Logf("%d payments; %d transfers were duplicates", fileCount*importPaymentCount, duplicateCount)
 }
 
-func writeImportFiles(t *testing.T, directory string, fileNumber int, hasUETR bool) {
-	document := fmt.Appendf(nil, importHeaderFormat, time.Now().Format(time.RFC3339), importPaymentCount)
+func writeImportFiles(t *testing.T, directory string, fileNumber int, createdAt time.Time, hasUETR bool) {
+	document := fmt.Appendf(nil, importHeaderFormat, createdAt.Format(time.RFC3339), importPaymentCount)
 	for index := range importPaymentCount {
 		var element string
 		if hasUETR {
@@ -92,28 +109,19 @@ func writeImportFiles(t *testing.T, directory string, fileNumber int, hasUETR bo
 }
 
 // importUntilSettled repeats the command, as its manual prescribes. The first process is killed after firstTimeout.
-func importUntilSettled(
-	t *testing.T, network *devnet.Network, directory string, firstTimeout time.Duration,
-) (refusedCount int64) {
+func importUntilSettled(t *testing.T, network *devnet.Network, directory string, firstTimeout time.Duration) {
 	const exitNotSettled = 4
 	for timeout, start := firstTimeout, time.Now(); time.Since(start) < devnettest.Timeout; timeout = devnettest.Timeout {
 		ctx, cancel := context.WithTimeout(t.Context(), timeout)
 		command := exec.CommandContext(ctx, devnettest.BuildBinary(t), "import", "payments.xml", "--agents", "agents.csv",
-			"--profile", network.Members[0].GetProfilePath(), "--index", "index", "--journal", "journal",
-			"--results", "results.csv")
+			"--profile", network.Members[0].GetProfilePath(), "--index", "index", "--results", "results.csv")
 		command.Dir = directory
 		output, err := command.CombinedOutput()
 		cancel()
-		resultsPath := filepath.Join(directory, "results.csv")
-		if results, err := os.ReadFile(resultsPath); err == nil {
-			refusedCount += int64(strings.Count(string(results), ",precondition_failed,"))
-			assert.NoError(t, os.Remove(resultsPath))
-		}
 		if err == nil || !assert.NotEqual(t, exitNotSettled, command.ProcessState.ExitCode(), "%s", output) {
-			return refusedCount
+			return
 		}
 		time.Sleep(100 * time.Millisecond)
 	}
 	t.Errorf("the import in %s has not settled within %v", directory, devnettest.Timeout)
-	return refusedCount
 }

@@ -71,7 +71,9 @@ type HoldEnd struct {
 }
 
 // FindHoldEnd returns the end of the hold that an entry of the index opened.
-func (x *Index) FindHoldEnd(hold *client.Entry) (end HoldEnd, err error) {
+func (x *Lookups) FindHoldEnd(hold *client.Entry) (end HoldEnd, err error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
 	prefix := buildHoldPrefix(hold.Account, hold.ExpiresAtMs, hold.Signer, hold.ID)
 	err = x.tree.Ascend(prefix, appendCursor(slices.Clip(prefix), hold.Cursor), func(key, value []byte) (bool, error) {
 		if client.Kind(value[8]) == chain.KindHold {

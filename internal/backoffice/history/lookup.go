@@ -23,14 +23,6 @@ type Payment struct {
 	IsConflict bool
 }
 
-// ComputeIdentity returns the identity of a payment that the firm has sent.
-func (p *Payment) ComputeIdentity() identity.Identity {
-	if p.Failed != nil {
-		return identity.IdentifyOperation(p.Failed, p.Details)
-	}
-	return identity.IdentifyEntry(&p.Entry)
-}
-
 // GetPosition returns the position of the payment's operation or group.
 func (p *Payment) GetPosition() client.Position {
 	return client.Position{Height: p.Cursor.Height, Index: p.Cursor.Index}

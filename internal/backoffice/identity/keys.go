@@ -8,11 +8,12 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/chain/encryption"
 	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
 )
 
-// A lookup key is the hashed form of an identifier, under which the firm's index lists its uses. The lookup key of a
-// TxId or an EndToEndId is also its idempotency key.
+// A lookup key is the hashed form of an identifier, under which the firm's index lists its uses. The idempotency key of
+// a TxId or an EndToEndId is its lookup key, blinded by the firm's secret.
 const (
 	keyPrefix = "key-"
 	// linkPrefix replaces keyPrefix in a link key, which names a lookup key to the index without consuming it.
@@ -70,6 +71,51 @@ func ConvertToLinkKey(lookupKey string) string { return linkPrefix + lookupKey[l
 type Scheme struct {
 	Firm        string
 	Declaration chain.Declaration
+	// blinder is that of Declaration, and blinders has it and those of earlier declarations. Both may be nil.
+	blinder  *encryption.Blinder
+	blinders []*encryption.Blinder
+}
+
+// UseKeyring lets s blind the keys that go into operations. Without it, s derives only lookup keys correctly.
+func (s *Scheme) UseKeyring(keyring *encryption.Keyring) (err error) {
+	if s.blinder, err = keyring.NewBlinder(s.Declaration.BlindingKey); err != nil {
+		return err
+	}
+	s.blinders = []*encryption.Blinder{s.blinder}
+	if s.Declaration.TimeMs != 0 {
+		s.blinders, err = keyring.ListBlinders()
+	}
+	return err
+}
+
+// BlindKey returns the form of a lookup key or a link key that goes into an operation.
+func (s Scheme) BlindKey(key string) string { return s.blinder.BlindKey(key) }
+
+// ListIndexKeys returns lookupKey and its blinded forms. The index has no secret, and lists keys as operations have them.
+func (s Scheme) ListIndexKeys(lookupKey string) []string {
+	keys := append(make([]string, 0, 1+len(s.blinders)), lookupKey)
+	for _, blinder := range s.blinders {
+		keys = append(keys, blinder.BlindKey(lookupKey))
+	}
+	return keys
+}
+
+// RecoverLookupKeys returns every lookup key for which the ID and the keys of an operation may stand.
+func (s Scheme) RecoverLookupKeys(id string, keys chain.IdempotencyKeys) (lookupKeys []string) {
+	for _, identifier := range []string{id, keys[0], keys[1]} {
+		if identifier == "" {
+			continue
+		}
+		lookupKey := s.DeriveLookupKey(identifier)
+		if len(s.blinders) == 0 || lookupKey != identifier && !IsLinkKey(identifier) {
+			lookupKeys = appendDistinct(lookupKeys, lookupKey)
+			continue
+		}
+		for _, blinder := range s.blinders {
+			lookupKeys = appendDistinct(lookupKeys, blinder.UnblindKey(lookupKey))
+		}
+	}
+	return lookupKeys
 }
 
 // DeriveLookupKey returns the lookup key of an ID, an idempotency key, a UETR or a TxId.
@@ -87,7 +133,8 @@ func (s Scheme) deriveDatedKey(r References) string {
 	return chain.DeriveKey(s.Firm, r.TransactionID+"\x00"+r.SettlementDate)
 }
 
-func (s Scheme) deriveEndToEndKey(r References) string {
+// DeriveEndToEndKey returns the key of the EndToEndId in r, which equals that of no ID or TxId.
+func (s Scheme) DeriveEndToEndKey(r References) string {
 	return chain.DeriveKey(s.Firm, "\x00"+r.EndToEndID)
 }
 
@@ -115,7 +162,7 @@ func (s Scheme) ListPossibleKeys(r References) []string {
 		keys = append(keys, s.deriveDatedKey(r))
 	}
 	if r.EndToEndID != "" {
-		keys = append(keys, s.deriveEndToEndKey(r))
+		keys = append(keys, s.DeriveEndToEndKey(r))
 	}
 	return keys
 }
@@ -151,14 +198,20 @@ func (s Scheme) SelectIdentifiers(r References) (Identifiers, error) {
 		identifiers = append(identifiers, s.deriveDatedKey(r))
 	}
 	if r.EndToEndID != "" && rules&chain.EndToEndIDIsUnique != 0 {
-		identifiers = append(identifiers, s.deriveEndToEndKey(r))
+		identifiers = append(identifiers, s.DeriveEndToEndKey(r))
 	}
 	selected := Identifiers{ID: cmp.Or(identifiers...), LookupKeys: s.ListLookupKeys(identifiers...)}
 	if selected.ID == "" {
 		return Identifiers{}, ErrNoIdentifier
 	}
+	keys := make([]string, len(selected.LookupKeys))
+	for index, key := range selected.LookupKeys {
+		keys[index] = s.BlindKey(key)
+	}
+	if selected.ID != cmp.Or(r.ID, r.UETR, r.TransactionID) {
+		selected.ID = keys[0]
+	}
 	// A UETR is public as an ID, so it is its own key.
-	keys := slices.Clone(selected.LookupKeys)
 	if uetr, isUETR := NormalizeIdentifier(selected.ID); isUETR && (uetr != selected.ID || len(keys) == 1) {
 		keys[0] = uetr
 	} else if isUETR {

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
 )
 
@@ -35,7 +36,7 @@ func (v *fileValidator) loadAnsweredHolds(searches []*originalSearch) error {
 		if v.received.snapshotHolds.HasHold(s.indexed) {
 			continue
 		}
-		receipt, err := v.options.Index.GetReceipt(s.indexed.Cursor)
+		receipt, err := v.received.index.GetReceipt(s.indexed.Cursor)
 		if err != nil {
 			return err
 		}
@@ -45,7 +46,7 @@ func (v *fileValidator) loadAnsweredHolds(searches []*originalSearch) error {
 	lookups.SetLimit(maxLookups)
 	for _, s := range searches {
 		if s.original == nil {
-			lookups.Go(func() error { return s.loadSnapshotHold(ctx, v.options.Client) })
+			lookups.Go(func() error { return s.loadSnapshotHold(ctx, v.Client) })
 		}
 	}
 	return lookups.Wait()
@@ -55,7 +56,8 @@ func (s *originalSearch) setAnsweredHold(hold chain.Operation) {
 	s.original = &hold
 	s.Operation.ID = hold.ID
 	s.setTerms(hold.GetTerms())
-	s.own = candidate{id: hold.ID, position: s.indexed.GetPosition(), hold: s.hold}
+	s.earlier.Status = Status{Outcome: OutcomeHeld, Position: s.indexed.GetPosition()}
+	s.earlier.applyHoldState(s.hold)
 }
 
 // loadSnapshotHold completes the answer to a hold that precedes the index. An answer embeds the operation of its
@@ -86,9 +88,11 @@ func (s *originalSearch) loadSnapshotHold(ctx context.Context, payee *client.Cli
 
 // checkAnswer applies the checks of a file to an answer whose hold is known.
 func (v *fileValidator) checkAnswer(i *instruction) {
-	v.identifiers.checkIsUnique(i.Line,
-		i.original.GetPayer()+" "+i.original.ID+" of "+formatTime(i.original.CreatedAtMs))
-	if i.own.hold.status != client.HoldOpen {
+	name := i.original.GetPayer() + " " + i.original.ID + " of " + formatTime(i.original.CreatedAtMs)
+	if earlierLine := v.identifiers.addIdentifier(i.Line, name); earlierLine != 0 {
+		v.reportProblem(i.Line, "id %q is already used on line %d", name, earlierLine)
+	}
+	if i.hasOutcome() {
 		return
 	}
 	if i.WrittenAtMs > v.nowMs { // Only that time keeps a repeat of the file from answering a later hold.
@@ -97,9 +101,6 @@ func (v *fileValidator) checkAnswer(i *instruction) {
 	if v.options.KeyRole.IsReadOnly {
 		v.reportProblem(i.Line, "a read-only key cannot answer the hold %q", i.original.ID)
 	}
-	if i.Operation.Details != nil {
-		v.firstPartyLine = cmp.Or(v.firstPartyLine, i.Line)
-	}
 }
 
 func (f *File) buildAnswer(i *instruction) (client.Operation, error) {
@@ -107,38 +108,44 @@ func (f *File) buildAnswer(i *instruction) (client.Operation, error) {
 	if i.Operation.Kind == chain.KindReject {
 		build = chain.BuildReject
 	}
-	answer, err := build(client.NewOperation(i.Operation.Kind).ID, f.blockTimeMs, *i.original)
+	answer, err := build(client.GenerateID(f.blockTimeMs), f.blockTimeMs, *i.original)
 	answer.Memo = i.Operation.Memo
 	answer.Details = i.Operation.Details
 	return answer, err
 }
 
-// buildAnswerResult returns the result of an answer whose hold has state.
-func (r *run) buildAnswerResult(i *instruction, state holdState, isRepeat bool) Result {
-	result := Result{Payment: &i.Payment, Outcome: OutcomeHeld, Position: i.own.position, IsRepeat: isRepeat}
-	result.applyHoldState(state)
-	return result
+// convertAnswerReceipt is convertReceipt for an answer, which is complete if it has ended its hold.
+func (r *run) convertAnswerReceipt(s *submission, receipt *client.Receipt) (status Status, isComplete bool) {
+	status = s.earlier.Status
+	if receipt.Result.Outcome != client.OutcomeSettled {
+		return status, false
+	}
+	state := holdState{status: client.HoldAccepted}
+	if s.Operation.Kind == chain.KindReject {
+		state = newRejectedState(&chain.Details{Memo: s.Operation.Memo, Elements: getElements(s.Operation.Details)})
+	}
+	status.applyHoldState(state)
+	return status, true
 }
 
-// evaluateAnswer returns the result of a submitted answer.
-func (r *run) evaluateAnswer(ctx context.Context, i *instruction, receipt *client.Receipt) (Result, error) {
-	if receipt.Result.Outcome == client.OutcomeSettled {
-		state := holdState{status: client.HoldAccepted}
-		if i.Operation.Kind == chain.KindReject {
-			state = newRejectedState(&chain.Details{
-				Memo: i.Operation.Memo, Elements: cmp.Or(i.Operation.Details, new(chain.Details)).Elements,
-			})
-		}
-		return r.buildAnswerResult(i, state, receipt.GetPosition().Height <= r.startHeight), nil
-	}
-	state, err := r.consumers.fetchHoldState(ctx, i.original.GetPayer(), i.original.ID, i.own.position, i.own.hold)
+// resolveFailedAnswer returns the status of the hold at the block of receipt, whose answer has not ended it.
+func (r *run) resolveFailedAnswer(ctx context.Context, s *submission, receipt *client.Receipt) (Status, error) {
+	status := s.earlier.Status
+	hold := &history.Payment{Entry: client.Entry{
+		Cursor:  client.Cursor{Height: status.Position.Height, Index: status.Position.Index},
+		Account: s.original.Credit, ExpiresAtMs: s.original.ExpiresAtMs, Signer: s.original.GetPayer(), ID: s.original.ID,
+	}}
+	err := r.importer.UseLookups(ctx, receipt.Commit.Header.Height, func(index *history.Index) error {
+		state, err := findIndexedHoldState(index, hold)
+		status.applyHoldState(state)
+		return err
+	})
 	if err != nil {
-		return Result{}, err
+		return Status{Outcome: OutcomePending}, err
 	}
-	result := r.buildAnswerResult(i, state, false)
-	result.IsRepeat = result.IsFinal() // This answer has failed, so it has not ended the hold.
-	if state.status == client.HoldOpen {
-		result.Reason = receipt.Result.Reason.String()
+	if status.Outcome == OutcomeHeld {
+		status.Reason = receipt.Result.Reason.String()
 	}
-	return result, nil
+	s.isRepeat = status.IsFinal()
+	return status, nil
 }

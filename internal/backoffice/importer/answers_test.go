@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 )
 
@@ -21,41 +22,40 @@ func buildAnswer(id, status string) string {
 }
 
 func TestPayeeAnswersHoldsByFile(t *testing.T) {
-	runForEachProtocol(t, "answers", func(f *fixture) {
-		t := f.t
-		f.options.IsHeld = true
-		payments := buildFile(4)
-		require.Equal(t, "held, held, held, held", f.importText(payments))
-		f.useClient(1, nil)
-		const reason = "<StsRsnInf><Rsn><Cd>AC04</Cd></Rsn><AddtlInf>Closed</AddtlInf><AddtlInf>in " +
-			"May</AddtlInf></StsRsnInf>"
-		answers := buildAnswers(buildAnswer("row-0", "ACCP"), buildAnswer("row-1", "RJCT")+reason,
-			buildAnswer("row-2", "PDNG"))
-		require.Equal(t, "settled, rejected hold_released", f.importText(answers))
-		f.moveToAnotherMachine()
-		require.Equal(t, "settled earlier, rejected hold_released earlier", f.importText(answers))
-		_, results := f.submit(t.Context(),
-			f.validate(buildAnswers(buildAnswer("row-0", "RJCT"), buildAnswer("row-1", "RJCT"))))
-		require.Equal(t, []bool{false, true}, []bool{results[0].IsAsRequested(), results[1].IsAsRequested()})
+	f := startXMLFixture(t)
+	f.options.IsHeld = true
+	payments := buildFile(4)
+	require.Equal(t, "held, held, held, held", f.importText(payments))
+	f.useClient(1, nil)
+	const reason = "<StsRsnInf><Rsn><Cd>AC04</Cd></Rsn><AddtlInf>Closed</AddtlInf><AddtlInf>in " +
+		"May</AddtlInf></StsRsnInf>"
+	answers := buildAnswers(buildAnswer("row-0", "ACCP"), buildAnswer("row-1", "RJCT")+reason,
+		buildAnswer("row-2", "PDNG"))
+	require.Equal(t, "settled, rejected hold_released", f.importText(answers))
+	f.moveToAnotherMachine()
+	require.Equal(t, "settled earlier, rejected hold_released earlier", f.importText(answers))
+	_, results := f.submit(t.Context(),
+		f.validate(buildAnswers(buildAnswer("row-0", "RJCT"), buildAnswer("row-1", "RJCT"))))
+	require.Equal(t, []bool{false, true}, []bool{results[0].IsAsRequested(), results[1].IsAsRequested()})
 
-		late := f.validate(buildAnswers(buildAnswer("row-3", "ACCP")))
-		f.answerHold("row-3", client.NewReject)
-		_, results = f.submit(t.Context(), late)
-		require.False(t, results[0].IsAsRequested())
-		f.advanceTime(2 * time.Hour)
-		f.useClient(1, nil)
-		require.Equal(t, "rejected hold_released earlier", f.importText(buildAnswers(buildAnswer("row-2", "ACCP"))))
+	late := f.validate(buildAnswers(buildAnswer("row-3", "ACCP")))
+	f.answerHold("row-3", client.NewReject)
+	_, results = f.submit(t.Context(), late)
+	require.False(t, results[0].IsAsRequested())
+	f.advanceTime(2 * time.Hour)
+	f.useClient(1, nil)
+	require.Equal(t, "rejected hold_released earlier", f.importText(buildAnswers(buildAnswer("row-2", "ACCP"))))
 
-		f.useClient(0, nil)
-		_, results = f.submit(t.Context(), f.validate(payments))
-		require.Equal(t, []string{"AC04", "Closed in May"}, []string{results[1].ReasonCode, results[1].ReasonText})
-		require.Equal(t, "AB05", results[2].ReasonCode)
-		f.requireCredited(1)
-	})
+	f.useClient(0, nil)
+	_, results = f.submit(t.Context(), f.validate(payments))
+	require.Equal(t, []string{"AC04", "Closed in May"}, []string{results[1].ReasonCode, results[1].ReasonText})
+	require.Equal(t, "AB05", results[2].ReasonCode)
+	f.requireCredited(1)
 }
 
 func TestAnswerThatNamesNoSingleHoldMakesTheFileInvalid(t *testing.T) {
 	f := startXMLFixture(t)
+	f.declareRules(chain.TxIDMayRepeat)
 	now := time.Now()
 	require.Equal(t, "settled", f.importText(buildFile(1)))
 	f.options.IsHeld = true

@@ -47,8 +47,8 @@ type opaqueGroup struct {
 
 // receivedPayments caches, for one file, what the lookup keys of the index do not find.
 type receivedPayments struct {
-	*File
-	retention     time.Duration
+	*fileValidator
+	index         *history.Index
 	snapshotHolds history.SnapshotHolds
 	// opaqueGroups has every opaquePayment under "", and also under its ID or, if that is a UETR, under uetrGroupKey.
 	// It is nil until a search needs it.
@@ -63,13 +63,11 @@ type receivedPayments struct {
 // uetrGroupKey is no valid TxId.
 const uetrGroupKey = "\x00"
 
-func newReceivedPayments(file *File, retention time.Duration) (r *receivedPayments, err error) {
+func newReceivedPayments(v *fileValidator, index *history.Index) (r *receivedPayments, err error) {
 	r = &receivedPayments{
-		File: file, retention: retention, sinceMs: file.horizonMs, ignoredUntilMs: file.coverage.acceptedUntilMs,
+		fileValidator: v, index: index, sinceMs: v.horizonMs, ignoredUntilMs: v.coverage.acceptedUntilMs,
 	}
-	if file.options.Index != nil {
-		r.snapshotHolds, err = history.LoadSnapshotHolds(file.options.Index)
-	}
+	r.snapshotHolds, err = history.LoadSnapshotHolds(index)
 	return r, err
 }
 
@@ -91,7 +89,7 @@ func (r *receivedPayments) classifyPayment(payment *history.Payment) (class opaq
 	}
 	if class.isHold {
 		var state holdState
-		state, err = findIndexedHoldState(r.options.Index, payment)
+		state, err = findIndexedHoldState(r.index, payment)
 		class.isReleased = state.status == client.HoldRejected || state.status == client.HoldExpired
 	}
 	return class, !class.lacksKey || payment.TimeMs >= r.ignoredUntilMs, err
@@ -99,7 +97,7 @@ func (r *receivedPayments) classifyPayment(payment *history.Payment) (class opaq
 
 // hasGeneratedID reports whether the index proves that the ID of payment is from client.GenerateID, and so no UETR.
 func (r *receivedPayments) hasGeneratedID(payment *history.Payment) (bool, error) {
-	receipt, err := r.options.Index.GetReceipt(payment.Cursor)
+	receipt, err := r.index.GetReceipt(payment.Cursor)
 	if errors.Is(err, history.ErrNoProof) {
 		return false, nil
 	} else if err != nil {
@@ -117,7 +115,7 @@ func (r *receivedPayments) loadOpaquePayments() error {
 	groups := make(map[groupKey]*opaqueGroup)
 	r.opaqueGroups = make(map[string][]*opaqueGroup)
 	count := 0
-	err := history.ReadReceivedPayments(r.options.Index, r.sinceMs, func(payment *history.Payment) error {
+	err := history.ReadReceivedPayments(r.index, r.sinceMs, func(payment *history.Payment) error {
 		class, isOpaque, err := r.classifyPayment(payment)
 		if err != nil || !isOpaque {
 			return err
@@ -220,14 +218,16 @@ func (r *receivedPayments) selectOpaqueCache(s *originalSearch) *receivedPayment
 	// The truncation bounds the number of reloads for a file with many messages.
 	sinceMs := time.UnixMilli(r.computePeriodStart(s)).Truncate(time.Hour).UnixMilli()
 	if r.extended == nil || sinceMs < r.extended.sinceMs {
-		r.extended = &receivedPayments{File: r.File, retention: r.retention, snapshotHolds: r.snapshotHolds, sinceMs: sinceMs}
+		r.extended = &receivedPayments{
+			fileValidator: r.fileValidator, index: r.index, snapshotHolds: r.snapshotHolds, sinceMs: sinceMs,
+		}
 	}
 	return r.extended
 }
 
 // isIndexCurrent reports whether the index has the latest block.
 func (r *receivedPayments) isIndexCurrent() bool {
-	return r.options.Index != nil && r.options.Index.GetState().Height >= r.latestHeight
+	return r.index != nil && r.index.GetState().Height >= r.latestHeight
 }
 
 // describeMissingBlocks returns which blocks that the index lacks may have the payment of s, or "".
@@ -235,7 +235,7 @@ func (r *receivedPayments) describeMissingBlocks(s *originalSearch) string {
 	const remedy = " (use the firm's complete index, or an archive validator as --endpoint"
 	// A repeated file would select any later payment with its references, which no check of a statement can foresee.
 	acceptsGap := r.options.AcceptsIncompleteHistory && !s.predatesPayment(s.selected)
-	switch index := r.options.Index; {
+	switch index := r.index; {
 	case !r.isIndexCurrent() && (s.isAnswer() || !acceptsGap):
 		return "may be in the blocks after the end of the index, which no endpoint has" + remedy +
 			", or start a new index with `wickerline index --snapshot FILE`)"
@@ -250,17 +250,17 @@ func (r *receivedPayments) checkCandidates(s *originalSearch) (err error) {
 	first := listRequiredReferences(s.Original)[0]
 	// A payer can repeat the UETR of a hold that has ended, and the result of an answer is the state in the index.
 	// A UETR is unique only for one payer, so a return must also determine the payer's account.
-	isUETRUnique := r.options.Index == nil || s.Operation.Credit != ""
+	isUETRUnique := r.index == nil || s.Operation.Credit != ""
 	if s.isAnswer() { // An index that starts by the CreDtTm has every hold that was open then.
 		isUETRUnique = r.isIndexCurrent() && !s.predatesPayment(s.selected) &&
-			history.HasReceivedPaymentsSince(r.options.Index, s.WrittenAtMs+time.Second.Milliseconds())
+			history.HasReceivedPaymentsSince(r.index, s.WrittenAtMs+time.Second.Milliseconds())
 	}
 	isUnique := first.name == holdReferenceName || first.name == uetrName && isUETRUnique
 	if s.selected != nil && (isUnique || s.Original.ClearingReference == formatClearingReference(s.selected)) {
 		return nil
 	}
 	var problem string
-	if r.options.Index != nil && !first.isUnique() {
+	if r.index != nil && !first.isUnique() {
 		problem, err = r.selectOpaqueCache(s).describeOpaqueCandidate(s)
 	}
 	if problem == "" && (s.selected != nil || s.isAnswer() && !s.hasMismatch) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
@@ -121,8 +122,12 @@ func TestPaymentWithAPublicMemoStaysACandidate(t *testing.T) {
 	for _, outcome := range []string{"settled", "held"} {
 		f := startXMLFixture(t)
 		f.options.IsHeld = outcome == "held"
-		f.publishMemos()
-		require.Equal(t, outcome, f.importText(buildCreditTransfer(time.Now(), transactionID+firstUETR, "")))
+		payment := f.buildKeylessPayment(buildCreditTransfer(time.Now(), transactionID+firstUETR, ""), true)
+		if f.options.IsHeld {
+			payment.Kind = chain.KindHold
+			payment.ExpiresAtMs = time.Now().Add(time.Hour).UnixMilli()
+		}
+		require.True(t, f.commitOperation(0, payment).IsApplied())
 		f.sendOtherPayersRow("1", outcome, t.TempDir())
 		importReferences := func(references string) string {
 			if outcome == "held" {
@@ -237,8 +242,8 @@ func TestRepeatedAnswerByUETRDoesNotAcceptALaterHold(t *testing.T) {
 
 func TestOpaquePaymentBeforeTheHorizonIsACandidateOfAnOlderReturn(t *testing.T) {
 	f := startXMLFixture(t)
-	f.publishMemos()
-	require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID+firstUETR, "1")))
+	payment := f.buildKeylessPayment(f.buildPayment("a", transactionID+firstUETR, "1"), true)
+	require.True(t, f.commitOperation(0, payment).IsApplied())
 	f.advanceTime(5 * day)
 	refund := buildBareReturn(f.getTime(), "<OrgnlTxId>1</OrgnlTxId>", "1")
 	f.advanceTime(4 * day)

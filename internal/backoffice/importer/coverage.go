@@ -1,12 +1,10 @@
 package importer
 
 import (
-	"errors"
 	"fmt"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 )
 
@@ -16,9 +14,8 @@ const (
 	AcceptedUntilFlag     = "accept-incomplete-history-until"
 )
 
-// coverage says how much of the firm's earlier payments an import knows. The ledger forgets IDs and cannot compare
-// payments, and a journal has only its own machine's imports, so only an index of every block shows that a payment is
-// new.
+// coverage says how much of the firm's earlier payments an import knows. The ledger forgets identifiers, so only an
+// index of every block shows that a payment is new.
 type coverage struct {
 	// acceptedUntilMs is the time up to which the operator has accepted payments that cannot be compared.
 	acceptedUntilMs int64
@@ -28,51 +25,46 @@ type coverage struct {
 	unrestoredUntilMs int64
 }
 
-// mayLackFailureOf reports whether a block whose failed payments are unknown may have the payment.
-func (c *coverage) mayLackFailureOf(i *instruction) bool {
-	return c.unrestoredUntilMs != 0 && i.Operation.CreatedAtMs <= c.unrestoredUntilMs+chain.MaxCreationLeadMs
+func (v *view) computeCoverage(options *Options) coverage {
+	if options.AcceptsIncompleteHistory {
+		return coverage{acceptedUntilMs: v.blockTimeMs}
+	}
+	c := coverage{acceptedUntilMs: options.AcceptedUntilMs, gap: v.describeGapSince(options.AcceptedUntilMs)}
+	if v.indexState.UnrestoredUntilMs > options.AcceptedUntilMs {
+		c.unrestoredUntilMs = v.indexState.UnrestoredUntilMs
+	}
+	return c
 }
 
-// updateIndex brings the index to latestHeight, as far as the validators still have the blocks.
-func (v *fileValidator) updateIndex(latestHeight uint64) error {
-	index := v.options.Index
-	if index == nil {
-		return nil
-	}
-	index.UseKeyring(v.options.Client.GetKeyring())
-	source := history.Source{
-		Client: v.options.Client, Verifier: v.options.Verifier, Genesis: v.options.Genesis,
-		OnProgress: v.options.OnIndexProgress,
-	}
-	if err := index.RestoreFailedPayments(v.ctx, source); err != nil {
-		return err
-	}
-	if err := index.CatchUp(v.ctx, source, latestHeight); err != nil && !errors.Is(err, client.ErrPruned) {
-		return fmt.Errorf("update the index, which shows the firm's earlier payments: %w", err)
-	}
-	return index.PrepareLookups()
+func (v *view) describeGapSince(sinceMs int64) string {
+	return describeGap(v.indexState, v.indexState.Height >= v.latestHeight, sinceMs)
 }
 
-// findCoverage sets the coverage at the latest block.
-func (v *fileValidator) findCoverage() error {
-	if v.options.AcceptsIncompleteHistory {
-		v.coverage.acceptedUntilMs = v.blockTimeMs
-		return nil
+// limitResolution withholds a failure if the missing blocks may have paid another form of the payment.
+func (c *coverage) limitResolution(found resolution) resolution {
+	if c.gap != "" && found.hasFailed() {
+		return resolution{Status: Status{Outcome: OutcomePending, Reason: ReasonIncompleteHistory, ReasonText: c.gap}}
 	}
-	v.coverage.acceptedUntilMs = v.options.AcceptedUntilMs
-	var state history.State
-	if v.options.Index != nil {
-		state = v.options.Index.GetState()
-		unrestoredUntilMs, err := v.options.Index.LoadUnrestoredTime()
-		if err != nil {
-			return err
-		}
-		if unrestoredUntilMs > v.options.AcceptedUntilMs {
-			v.coverage.unrestoredUntilMs = unrestoredUntilMs
-		}
+	return found
+}
+
+// describeUnknownHistory returns why the payment of i, which has no use, may have had one that the index cannot show.
+func (c *coverage) describeUnknownHistory(i *instruction, found *finding) string {
+	switch earlier := found.hidden.Unreadable; {
+	case earlier != nil && earlier.TimeMs > c.acceptedUntilMs:
+		return fmt.Sprintf("cannot tell whether id %q was paid as %q in block %d, which has its accounts and amount, "+
+			"and details that no configured key decrypts; add the key with --encryption-key or, if this is another "+
+			"payment, pass --%s", i.Operation.ID, earlier.ID, earlier.Cursor.Height, IncompleteHistoryFlag)
+	case found.hidden.JournaledAtMs > c.acceptedUntilMs:
+		return fmt.Sprintf("id %q was already imported by an earlier release, dated %s, and the index lacks its outcome; "+
+			"build a new index from an archive validator, or check a statement and pass --%s", i.Operation.ID,
+			formatTime(found.hidden.JournaledAtMs), IncompleteHistoryFlag)
+	case c.unrestoredUntilMs != 0 && i.Operation.CreatedAtMs <= c.unrestoredUntilMs+chain.MaxCreationLeadMs:
+		return fmt.Sprintf("cannot tell whether id %q was rejected or cancelled before %s, since an earlier release did "+
+			"not index that, and those blocks are pruned; build a new index from an archive validator, or check its "+
+			"results and pass --%s", i.Operation.ID, formatTime(c.unrestoredUntilMs), IncompleteHistoryFlag)
 	}
-	v.coverage.gap = describeGap(state, state.Height >= v.latestHeight, v.coverage.acceptedUntilMs)
-	return nil
+	return ""
 }
 
 // describeGap returns which blocks after sinceMs an index lacks and how to get them, or "" if it has them all.
@@ -91,11 +83,4 @@ func describeGap(state history.State, isCurrent bool, sinceMs int64) string {
 			" " + formatTime(state.StartMs+time.Second.Milliseconds())
 	}
 	return ""
-}
-
-// checkCoverage refuses a file with new payments if they could repeat payments that no record shows.
-func (v *fileValidator) checkCoverage() {
-	if v.coverage.gap != "" && v.firstNewLine != 0 {
-		v.reportProblem(v.firstNewLine, "cannot tell whether this payment was made before: %s", v.coverage.gap)
-	}
 }

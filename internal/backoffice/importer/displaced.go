@@ -65,7 +65,7 @@ func (r *receivedPayments) mayBeReportedAsEnded(s *originalSearch, hold, selecte
 	if isEligible, err := r.isEligibleAtCreation(s, hold); err != nil || !isEligible {
 		return false, err
 	}
-	end, err := r.options.Index.FindHoldEnd(&hold.Entry)
+	end, err := r.index.FindHoldEnd(&hold.Entry)
 	if err != nil {
 		return false, err
 	} else if end.Answer != nil {
@@ -94,7 +94,7 @@ func (r *receivedPayments) mayBeApplied(s *originalSearch, payment, selected *hi
 	if !s.isAnswer() {
 		return r.hasMatchingReturn(s, payment, mayPredateSelected)
 	}
-	end, err := r.options.Index.FindHoldEnd(&payment.Entry)
+	end, err := r.index.FindHoldEnd(&payment.Entry)
 	if err != nil || end.Answer == nil || end.Answer.TimeMs < s.WrittenAtMs || !mayPredateSelected {
 		return false, err
 	}
@@ -102,7 +102,7 @@ func (r *receivedPayments) mayBeApplied(s *originalSearch, payment, selected *hi
 		return true, nil
 	}
 	// An answer that was signed before selected arrived can execute after it.
-	selectedEnd, err := r.options.Index.FindHoldEnd(&selected.Entry)
+	selectedEnd, err := r.index.FindHoldEnd(&selected.Entry)
 	return selectedEnd.Answer == nil, err
 }
 
@@ -112,7 +112,7 @@ func (r *receivedPayments) hasMatchingReturn(
 	s *originalSearch, payment *history.Payment, isTimeSufficient bool,
 ) (bool, error) {
 	derivedID := identity.DeriveReturnID(payment.Signer, payment.ID, s.Operation.Amount)
-	refunds, err := r.options.Index.FindSentPayments(derivedID, s.Operation.Amount)
+	refunds, err := r.index.FindSentPayments(derivedID, s.Operation.Amount)
 	if err != nil || len(refunds) == 0 {
 		return false, err
 	}
@@ -120,15 +120,15 @@ func (r *receivedPayments) hasMatchingReturn(
 	if s.References.TransactionID == "" {
 		expectedID = derivedID
 	}
-	content := s.computeIdentity().Content
 	return slices.ContainsFunc(refunds, func(refund *history.Payment) bool {
-		actual := refund.ComputeIdentity().Content
+		actual := getElements(refund.Details)
 		// A return that precedes payment is that of an earlier use of its ID.
-		if refund.ID != expectedID || refund.Cursor.Height < payment.Cursor.Height || actual != 0 && actual != content {
+		if refund.ID != expectedID || refund.Cursor.Height < payment.Cursor.Height ||
+			len(actual) > 0 && !areElementsEqual(actual, getElements(s.Operation.Details)) {
 			return false
 		}
 		return isTimeSufficient && refund.TimeMs >= s.WrittenAtMs ||
-			actual != 0 && refund.Details.GetText("MsgId") == s.References.MessageID
+			len(actual) > 0 && refund.Details.GetText("MsgId") == s.References.MessageID
 	}), nil
 }
 
@@ -139,7 +139,7 @@ func (r *receivedPayments) isEligibleAtCreation(s *originalSearch, payment *hist
 	if payment.Kind != chain.KindHold {
 		return payment.TimeMs >= sinceMs, nil
 	}
-	switch end, err := r.options.Index.FindHoldEnd(&payment.Entry); {
+	switch end, err := r.index.FindHoldEnd(&payment.Entry); {
 	case err != nil:
 		return false, err
 	case end.Answer != nil:

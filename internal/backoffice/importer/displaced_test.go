@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 )
 
@@ -24,20 +25,16 @@ func (f *fixture) advanceTimeAsPayee(duration time.Duration) {
 }
 
 func TestRepeatedReturnWithAnEarlyCreationTimeDoesNotPayALaterPayer(t *testing.T) {
-	for name, isPublic := range map[string]bool{"private details": false, "public memo": true} {
-		t.Run(name, func(t *testing.T) {
-			f := startXMLFixture(t)
-			require.Equal(t, "settled", f.importText(f.buildPayment("a", firstSeriesPayment, "1")))
-			f.advanceTime(time.Minute)
-			f.useClient(1, func(config *client.Config) { config.PublicMemos = isPublic })
-			refund := buildBareReturn(f.getTime().Add(-zonelessError), secondReferences, "1")
-			require.Equal(t, "settled", f.importText(refund))
-			f.advanceTime(time.Hour)
-			require.Equal(t, "settled", f.importAsOtherPayer(f.buildPayment("a", secondSeriesPayment, "7")))
-			require.Contains(t, f.importText(refund), "fits 2 payments")
-			f.requireCredited(700)
-		})
-	}
+	f := startXMLFixture(t)
+	require.Equal(t, "settled", f.importText(f.buildPayment("a", firstSeriesPayment, "1")))
+	f.advanceTime(time.Minute)
+	f.useClient(1, nil)
+	refund := buildBareReturn(f.getTime().Add(-zonelessError), secondReferences, "1")
+	require.Equal(t, "settled", f.importText(refund))
+	f.advanceTime(time.Hour)
+	require.Equal(t, "settled", f.importAsOtherPayer(f.buildPayment("a", secondSeriesPayment, "7")))
+	require.Contains(t, f.importText(refund), "fits 2 payments")
+	f.requireCredited(700)
 }
 
 func TestRepeatedAnswerWithAnEarlyCreationTimeDoesNotAcceptALaterHold(t *testing.T) {
@@ -56,6 +53,7 @@ func TestRepeatedAnswerWithAnEarlyCreationTimeDoesNotAcceptALaterHold(t *testing
 
 func TestReleasedHoldDoesNotLetALaterPaymentDisplaceAnOriginal(t *testing.T) {
 	f := startXMLFixture(t)
+	f.declareRulesOf(2, chain.TxIDMayRepeat)
 	require.Equal(t, "settled", f.importText(f.buildPayment("a", firstSeriesPayment, "1")))
 	f.advanceTime(time.Minute)
 	refund := buildBareReturn(f.getTime(), secondReferences, "1")
@@ -73,6 +71,7 @@ func TestReleasedHoldDoesNotLetALaterPaymentDisplaceAnOriginal(t *testing.T) {
 
 func TestOldPaymentOfASeriesDoesNotPreventAReturnWithAnEarlyCreationTime(t *testing.T) {
 	f := startXMLFixture(t)
+	f.declareRules(chain.TxIDMayRepeat)
 	require.Equal(t, "settled", f.importText(f.buildPayment("a", firstSeriesPayment, "1")))
 	f.advanceTimeAsPayee(time.Minute)
 	require.Equal(t, "settled",
@@ -134,17 +133,6 @@ func TestRepeatedAnswerDoesNotAcceptAHoldFromTheSecondOfItsCreationTime(t *testi
 	f.requireCredited(100)
 }
 
-func TestRepeatedPublicReturnDoesNotSelectAPaymentFromTheSecondOfItsCreationTime(t *testing.T) {
-	f := startXMLFixture(t)
-	require.Equal(t, "settled", f.importText(f.buildPayment("a", firstSeriesPayment, "1")))
-	refund := buildBareReturn(f.advanceToNextSecond(), secondReferences, "1")
-	f.useClient(1, func(config *client.Config) { config.PublicMemos = true })
-	require.Equal(t, "settled", f.importText(refund))
-	require.Equal(t, "settled", f.importAsOtherPayer(f.buildPayment("a", secondSeriesPayment, "7")))
-	require.Contains(t, f.importText(refund), "fits 2 payments")
-	f.requireCredited(700)
-}
-
 var holdEndActions = map[string]func(*fixture){
 	"expired":  func(f *fixture) { f.advanceTime(2 * time.Hour) },
 	"rejected": func(f *fixture) { f.rejectHold(firstUETRText) },
@@ -186,4 +174,10 @@ func TestRepeatedAnswerToAnEndedHoldWithAnEarlyCreationTimeDoesNotAcceptALaterHo
 			f.requireCredited(700)
 		})
 	}
+}
+
+func (f *fixture) rejectHold(id string) {
+	f.answerHold(id, func(hold client.Operation) (client.Operation, error) {
+		return chain.BuildReject("reject", f.getTime().UnixMilli(), hold)
+	})
 }

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 
@@ -15,28 +16,45 @@ type identifierLines struct {
 }
 
 func hashIdentifier(identifier string) [16]byte {
-	normalized, _ := identity.NormalizeIdentifier(identifier)
-	digest := sha256.Sum256([]byte(normalized))
+	digest := sha256.Sum256([]byte(identifier))
 	return [16]byte(digest[:])
 }
 
-func (l identifierLines) checkIsUnique(line int, identifier string) {
+// addIdentifier returns the line of the first occurrence of identifier if this is a later one, and otherwise 0.
+func (l identifierLines) addIdentifier(line int, identifier string) (earlierLine int32) {
 	digest := hashIdentifier(identifier)
-	if earlierLine, isRepeated := l.lines[digest]; isRepeated {
-		l.reportProblem(line, "id %q is already used on line %d", identifier, earlierLine)
-	} else {
+	if earlierLine = l.lines[digest]; earlierLine == 0 {
 		l.lines[digest] = int32(line)
 	}
+	return earlierLine
 }
 
-// checkReturnForms reports a return without RtrId beside one with RtrId that has the same original and amount. They may
-// be two forms of one return.
-func (l identifierLines) checkReturnForms(i *instruction) {
-	hasReturnID := i.Operation.ID != i.SecondID
-	hashForm := func(hasReturnID bool) [16]byte { return hashIdentifier(fmt.Sprint(i.SecondID, "\x00", hasReturnID)) }
-	if earlierLine, isFound := l.lines[hashForm(!hasReturnID)]; isFound {
+// checkPayment reports the identifiers of i that an earlier line has. It returns true for the file's first return with
+// an RtrId of its original and amount.
+func (l identifierLines) checkPayment(i *instruction, scheme identity.Scheme) (isFirstOfItsAmount bool) {
+	for index, key := range i.identifiers.LookupKeys {
+		earlierLine := l.addIdentifier(i.Line, key)
+		if earlierLine == 0 {
+			continue
+		}
+		name := cmp.Or(i.references.ID, i.references.UETR)
+		if index > 0 || name == "" {
+			name = i.references.TransactionID
+			if key == scheme.DeriveEndToEndKey(i.references) {
+				name = i.references.EndToEndID
+			}
+		}
+		l.reportProblem(i.Line, "id %q is already used on line %d", name, earlierLine)
+	}
+	if i.original == nil {
+		return false
+	}
+	// A return without an RtrId, and one with the same original and amount that has one, may be two forms of one return.
+	derivedID := i.deriveReturnID()
+	hasReturnID := i.Operation.ID != derivedID
+	if earlierLine := l.lines[hashIdentifier(fmt.Sprint(derivedID, !hasReturnID))]; earlierLine != 0 {
 		l.reportProblem(i.Line, "the return has the original and the amount of the one on line %d, and only one of "+
 			"them has an RtrId; give each its own", earlierLine)
 	}
-	l.lines[hashForm(hasReturnID)] = int32(i.Line)
+	return l.addIdentifier(i.Line, fmt.Sprint(derivedID, hasReturnID)) == 0 && hasReturnID
 }

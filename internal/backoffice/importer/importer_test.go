@@ -14,11 +14,9 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
-	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
-	sdk "github.com/wickerline/wickerline/internal/submission"
 	"github.com/wickerline/wickerline/money"
 )
 
@@ -30,25 +28,24 @@ const (
 
 type fixture struct {
 	*apitest.Network
-	t       *testing.T
+	t       testing.TB
+	config  Config
 	options Options
-	// machine is the directory of the journal and the index.
-	machine string
+	// machine is the directory of the index.
+	machine   string
+	startedAt time.Time
 	// isPruned means that the validators have removed blocks. Until then no error may name pruning.
 	isPruned bool
 }
 
-func startFixture(t *testing.T) *fixture { return newFixture(t, apitest.Start(t, apitest.Options{})) }
+func startFixture(t testing.TB) *fixture { return newFixture(t, apitest.Start(t, apitest.Options{})) }
 
-func newFixture(t *testing.T, network *apitest.Network) *fixture {
-	config := network.GetClientConfig(0)
-	config.HoldOutcomes = sdk.SelectRecordedOutcomes() // As in the command.
-	currencies := money.Currencies{"EUR": {Code: "EUR", Decimals: 2}, "JPY": {Code: "JPY"}}
-	return &fixture{Network: network, t: t, machine: t.TempDir(), options: Options{
-		Options: paymentfile.Options{Currencies: currencies}, Signer: config.Signer,
-		Client: apitest.NewClient(t, config), Verifier: config.Verifier, Genesis: network.Genesis,
-		IdentifierRules: chain.TxIDMayRepeat, // The weakest rules, under which only the comparison prevents a duplicate.
-	}}
+func newFixture(t testing.TB, network *apitest.Network) *fixture {
+	f := &fixture{Network: network, t: t, machine: t.TempDir(), config: Config{Genesis: network.Genesis}}
+	f.startedAt = time.Now()
+	f.options.Currencies = money.Currencies{"EUR": {Code: "EUR", Decimals: 2}, "JPY": {Code: "JPY"}}
+	f.useClient(0, nil)
+	return f
 }
 
 func buildRow(id string, createdAt time.Time, debit, credit, amount string) string {
@@ -64,35 +61,30 @@ func buildFile(rowCount int) string {
 	return csvHeader + text.String()
 }
 
-func (f *fixture) validate(text string) *File {
-	options := f.options
-	journal, err := OpenJournal(f.t.Context(), filepath.Join(f.machine, "journal"), f.ChainID, options.Signer,
-		func() {})
-	require.NoError(f.t, err)
-	f.t.Cleanup(func() { require.NoError(f.t, journal.Close()) })
-	options.Journal = journal
-	options.Index = f.openIndex()
+// newImporter returns an importer with the present client and machine.
+func (f *fixture) newImporter() *Importer {
+	config := f.config
 	machine := *f
-	options.ReopenIndex = func() (*history.Index, error) { return machine.openIndex(), nil }
-	defer options.Index.Close()
-	file, err := Validate(f.t.Context(), strings.NewReader(text), options)
+	config.OpenIndex = func(context.Context) (*history.Index, error) { return machine.openIndex(), nil }
+	return New(config)
+}
+
+func (f *fixture) validate(text string) *File {
+	file, err := f.newImporter().Validate(f.t.Context(), strings.NewReader(text), f.options)
 	require.NoError(f.t, err)
 	f.t.Cleanup(func() { require.NoError(f.t, file.Close()) })
-	if file.ProblemCount > 0 {
-		require.NoError(f.t, journal.Close())
-	}
 	return file
 }
 
 func (f *fixture) openIndex() *history.Index {
-	index, err := history.Open(f.t.Context(), filepath.Join(f.machine, f.options.Signer), f.ChainID, f.options.Signer,
+	index, err := history.Open(f.t.Context(), filepath.Join(f.machine, f.config.Signer), f.ChainID, f.config.Signer,
 		func() {})
 	require.NoError(f.t, err)
 	return index
 }
 
 func (f *fixture) submit(ctx context.Context, file *File) (summary Summary, results []Result) {
-	summary, err := file.Submit(ctx, f.options.Client, func(result *Result) error {
+	summary, err := file.Submit(ctx, func(result *Result) error {
 		results = append(results, *result)
 		return nil
 	})
@@ -101,7 +93,7 @@ func (f *fixture) submit(ctx context.Context, file *File) (summary Summary, resu
 }
 
 func (f *fixture) requireCredited(expected int) {
-	account, _, err := f.options.Client.GetAccount(f.t.Context(), creditAccount)
+	account, _, err := f.config.Client.GetAccount(f.t.Context(), creditAccount)
 	require.NoError(f.t, err)
 	require.EqualValues(f.t, expected, account.Balance-ledgertest.OpeningBalance)
 }
@@ -128,7 +120,7 @@ func TestOneProblemPreventsEverySubmission(t *testing.T) {
 	for index, text := range expected {
 		require.ErrorContains(t, &file.Problems[index], text)
 	}
-	_, err := file.Submit(t.Context(), f.options.Client, nil)
+	_, err := file.Submit(t.Context(), nil)
 	require.ErrorContains(t, err, "nothing was submitted")
 	require.Zero(t, f.GetPendingCount())
 	require.Equal(t, "the file holds no payments", f.validate(csvHeader).Problems[0].Message)
@@ -176,12 +168,9 @@ func TestImportAMonthLaterPaysNothing(t *testing.T) {
 
 	old := csvHeader + buildRow("old", time.Now().AddDate(0, -1, 0), debitAccount, creditAccount, "1,EUR")
 	require.ErrorContains(t, &f.validate(old).Problems[0], "an earlier import may have paid it")
-	unchecked := f.options
-	unchecked.Client = nil
-	file, err := Validate(t.Context(), strings.NewReader(old), unchecked)
-	require.NoError(t, err)
-	defer file.Close()
-	_, results := f.submit(t.Context(), file)
+	f.options.SkipsAccounts = true
+	_, results := f.submit(t.Context(), f.validate(old))
+	f.options.SkipsAccounts = false
 	require.False(t, results[0].IsFinal())
 	require.Equal(t, OutcomeRefused, results[0].Outcome)
 	require.Equal(t, chain.ReasonCreatedTooLongAgo.String(), results[0].Reason)
@@ -220,11 +209,9 @@ func TestInterruptedImportIsCompletedByTheNext(t *testing.T) {
 
 func TestTimeoutAndOutputErrorEndTheImport(t *testing.T) {
 	f := startFixture(t)
-	file := f.validate(buildFile(1))
-	config := f.GetClientConfig(0)
-	config.Timeout = time.Second
+	f.useClient(0, func(config *client.Config) { config.Timeout = 2 * time.Second })
 	diskFull := errors.New("disk full")
-	summary, err := file.Submit(t.Context(), apitest.NewClient(t, config), func(*Result) error { return diskFull })
+	summary, err := f.validate(buildFile(1)).Submit(t.Context(), func(*Result) error { return diskFull })
 	require.ErrorIs(t, err, diskFull)
 	require.Equal(t, map[string]int{OutcomePending: 1}, summary.Outcomes)
 	require.ErrorAs(t, summary.StopCause, new(*client.PendingError))

@@ -10,119 +10,19 @@ import (
 	"github.com/wickerline/wickerline/internal/codec"
 )
 
-// instruction is a valid payment with what validation has learnt about it.
+// instruction is a valid payment or answer with what validation has learnt about it.
 type instruction struct {
 	paymentfile.Payment
-	// own.id and submittedAtMs are the ID and creation time of an earlier import of the same payment, or its own.
-	own           candidate
-	submittedAtMs int64
-	// others holds the further IDs under which the payment may have an outcome.
-	others []candidate
-	// hasIDCollision means that an earlier import had another payment with this ID, which the ledger cannot tell from
-	// this one without private details.
-	hasIDCollision bool
+	references  identity.References
+	identifiers identity.Identifiers
+	// earlier is what the index said at validation. For an answer it has the status of the hold.
+	earlier resolution
 	// original is the payment that a return pays back, or the hold that an accept or reject answers.
 	original *chain.Operation
+	// takesReturnKey means that a return with an RtrId also consumes the key of its form without one.
+	takesReturnKey bool
 	// hasOldOriginal means that original can no longer be returned. It is not spooled.
 	hasOldOriginal bool
-	// isJournaled means that the journal has the same payment with own.id and submittedAtMs.
-	isJournaled bool
-	// isAnswered means that the index and the ledger show an outcome of the payment, so that it is never submitted.
-	isAnswered bool
-	// transactionIDUse keeps the payment from being submitted.
-	transactionIDUse transactionIDUse
-	// needsPrivateCopy means that its copy is encrypted although the client publishes memos. It is not spooled.
-	needsPrivateCopy bool
-	// needsTransactionIDCopy means that its copy has the memo of buildTransactionIDMemo. It is not spooled.
-	needsTransactionIDCopy bool
-	// preparedIdentity is set for a payment of a prepared file, whose details are encrypted. It is not spooled.
-	preparedIdentity *identity.Identity
-}
-
-// candidate is an ID under which a payment may have an outcome.
-type candidate struct {
-	id string
-	// position is where two validators say that id is consumed. It is zero if it is not, or if nobody has asked.
-	position chain.Position
-	// relation is the closest one to a payment that the journal or the index has under id, if isRecorded.
-	relation   identity.Relation
-	isRecorded bool
-	// isIndexed means that the index finds the same payment under id by each of its identifiers.
-	isIndexed bool
-	// sharesUETR means that id is not the payment's own, and that a record under it has the payment's UETR.
-	sharesUETR bool
-	// hasConflict means that the payment has had a conflict under id, a UETR that it now lacks.
-	hasConflict bool
-	// sharesOnlyMemo means that no record under id has an identifier of the payment.
-	sharesOnlyMemo bool
-	// isRetry means that one of the two payments may be a new attempt after the failure of the other.
-	isRetry bool
-	// isUnconditional means that the journal has a form under id that may have been sent without a precondition.
-	isUnconditional bool
-	// groupIDs holds the consumed IDs of the groups that had this payment as a leg.
-	groupIDs []string
-	// hold is the state of the hold at position, if the index has it.
-	hold holdState
-	// indexedOperation is the settled operation at position, from the index, if validators may have pruned its block.
-	indexedOperation *chain.Operation
-	// consumedAtMs is the time of the block at position, and isCancelled its outcome. A run sets them when it reads it.
-	consumedAtMs int64
-	isCancelled  bool
-}
-
-func (c *candidate) isConsumed() bool { return c.position.Height != 0 }
-
-func (c candidate) EncodeTo(w *codec.Writer) {
-	w.PutString8(c.id)
-	w.PutUint64(c.position.Height)
-	w.PutUint32(uint32(c.position.Index))
-	w.PutUint8(uint8(c.relation))
-	w.PutBool(c.isRecorded)
-	w.PutBool(c.isIndexed)
-	w.PutBool(c.sharesUETR)
-	w.PutBool(c.hasConflict)
-	w.PutBool(c.sharesOnlyMemo)
-	w.PutBool(c.isRetry)
-	w.PutBool(c.isUnconditional)
-	codec.PutEach(w, c.groupIDs, w.PutString8)
-	w.PutUint8(uint8(c.hold.status))
-	w.PutString8(c.hold.reasonCode)
-	w.PutString16(c.hold.reasonText)
-	putOptionalOperation(w, c.indexedOperation)
-}
-
-func putOptionalOperation(w *codec.Writer, operation *chain.Operation) {
-	w.PutBool(operation != nil)
-	if operation != nil {
-		operation.EncodeTo(w)
-	}
-}
-
-func readOptionalOperation(r *codec.Reader) *chain.Operation {
-	if !r.ReadBool() {
-		return nil
-	}
-	return new(chain.ReadOperation(r))
-}
-
-func readCandidate(r *codec.Reader) candidate {
-	return candidate{
-		id:              r.ReadString8(),
-		position:        chain.Position{Height: r.ReadUint64(), Index: int(r.ReadUint32())},
-		relation:        identity.Relation(r.ReadUint8()),
-		isRecorded:      r.ReadBool(),
-		isIndexed:       r.ReadBool(),
-		sharesUETR:      r.ReadBool(),
-		hasConflict:     r.ReadBool(),
-		sharesOnlyMemo:  r.ReadBool(),
-		isRetry:         r.ReadBool(),
-		isUnconditional: r.ReadBool(),
-		groupIDs:        codec.ReadList(r, 1, (*codec.Reader).ReadString8),
-		hold: holdState{
-			status: client.PaymentStatus(r.ReadUint8()), reasonCode: r.ReadString8(), reasonText: r.ReadString16(),
-		},
-		indexedOperation: readOptionalOperation(r),
-	}
 }
 
 func (i *instruction) setTerms(terms chain.Terms) {
@@ -132,49 +32,42 @@ func (i *instruction) setTerms(terms chain.Terms) {
 	i.Operation.Amount = terms.Amount
 }
 
-// attachOriginal returns operation, which is the file's form of the instruction, as the return that it stands for.
-func (i *instruction) attachOriginal(operation client.Operation) (client.Operation, error) {
-	if i.original == nil {
-		return operation, nil
-	}
-	refund, err := chain.BuildReturn(operation.ID, operation.CreatedAtMs, *i.original, operation.Amount)
-	refund.Memo = operation.Memo
-	refund.Details = operation.Details
-	return refund, err
+// deriveReturnID returns the ID that a return has without an RtrId.
+func (i *instruction) deriveReturnID() string {
+	return identity.DeriveReturnID(i.original.GetPayer(), i.original.ID, i.Operation.Amount)
 }
 
-// computeIdentity returns the identity of the payment as its file states it.
-func (i *instruction) computeIdentity() identity.Identity {
-	if i.preparedIdentity != nil {
-		return *i.preparedIdentity
+// selectIdentifiers sets the references and the identifiers of a payment from a file.
+func (i *instruction) selectIdentifiers(scheme identity.Scheme) (err error) {
+	id := i.Operation.ID
+	if i.Operation.Details.FindElement("PmtId") != nil {
+		id = "" // The reader has taken it from there.
 	}
-	operation, _ := i.attachOriginal(i.Operation) // An error recurs in buildOperation.
-	details := chain.Details{Memo: operation.Memo}
-	if operation.Details != nil {
-		details.Elements = operation.Details.Elements
-	}
-	payment := identity.IdentifyOperation(&operation, &details)
-	payment.SetWrittenTime(i.WrittenAtMs)
-	return payment
+	i.references = identity.ReadReferences(id, i.Operation.Details)
+	i.identifiers, err = scheme.SelectIdentifiers(i.references)
+	return err
 }
 
 // listTextFields and listNumberFields give the fields that the spool holds, for both directions.
-func (i *instruction) listTextFields() [12]*string {
+func (i *instruction) listTextFields() [23]*string {
 	operation := &i.Operation
-	references := &i.References
+	stated := &i.References
+	own := &i.references
 	return [...]*string{
 		&operation.ID, &operation.Debit, &operation.Credit, &operation.Currency, &operation.Memo,
-		&references.MessageID, &references.MessageName, &references.InstructionID, &references.EndToEndID,
-		&references.TransactionID, &references.UETR, &i.SecondID,
+		&stated.MessageID, &stated.MessageName, &stated.InstructionID, &stated.EndToEndID, &stated.TransactionID,
+		&stated.UETR, &own.ID, &own.UETR, &own.TransactionID, &own.EndToEndID, &own.SettlementDate,
+		&i.identifiers.ID, &i.identifiers.Keys[0], &i.identifiers.Keys[1],
+		&i.earlier.Outcome, &i.earlier.Reason, &i.earlier.ReasonCode, &i.earlier.ReasonText,
 	}
 }
 
-func (i *instruction) listNumberFields() [5]*int64 {
-	return [...]*int64{&i.Operation.CreatedAtMs, &i.Operation.Amount, &i.WrittenAtMs, &i.DeadlineMs, &i.submittedAtMs}
+func (i *instruction) listNumberFields() [4]*int64 {
+	return [...]*int64{&i.Operation.CreatedAtMs, &i.Operation.Amount, &i.WrittenAtMs, &i.DeadlineMs}
 }
 
-func (i *instruction) appendEncoding(buffer, encodedDetails []byte) []byte {
-	w := &codec.Writer{Buffer: buffer}
+func (i *instruction) encodeRecord() ([]byte, error) {
+	w := &codec.Writer{Buffer: make([]byte, 0, 384)}
 	w.PutUint32(uint32(i.Line))
 	w.PutUint8(uint8(i.Operation.Kind))
 	for _, field := range i.listTextFields() {
@@ -183,16 +76,20 @@ func (i *instruction) appendEncoding(buffer, encodedDetails []byte) []byte {
 	for _, field := range i.listNumberFields() {
 		w.PutInt64(*field)
 	}
-	w.PutBool(i.hasIDCollision)
-	w.PutBool(i.isJournaled)
-	w.PutBool(i.isAnswered)
-	w.PutUint64(i.transactionIDUse.position.Height)
-	w.PutUint32(uint32(i.transactionIDUse.position.Index))
-	w.PutString8(i.transactionIDUse.outcome)
-	i.own.EncodeTo(w)
-	codec.PutList(w, i.others)
-	putOptionalOperation(w, i.original)
-	return append(w.Buffer, encodedDetails...)
+	codec.PutEach(w, i.identifiers.LookupKeys, w.PutString8)
+	w.PutUint64(i.earlier.Position.Height)
+	w.PutUint32(uint32(i.earlier.Position.Index))
+	w.PutUint8(i.earlier.unboundMask)
+	w.PutBool(i.takesReturnKey)
+	w.PutBool(i.original != nil)
+	if i.original != nil {
+		i.original.EncodeTo(w)
+	}
+	if i.Operation.Details == nil {
+		return w.Buffer, nil
+	}
+	details, err := i.Operation.Details.Encode()
+	return append(w.Buffer, details...), err
 }
 
 func decodeInstruction(record []byte) (i *instruction, err error) {
@@ -206,14 +103,13 @@ func decodeInstruction(record []byte) (i *instruction, err error) {
 	for _, field := range i.listNumberFields() {
 		*field = r.ReadInt64()
 	}
-	i.hasIDCollision = r.ReadBool()
-	i.isJournaled = r.ReadBool()
-	i.isAnswered = r.ReadBool()
-	i.transactionIDUse.position = chain.Position{Height: r.ReadUint64(), Index: int(r.ReadUint32())}
-	i.transactionIDUse.outcome = r.ReadString8()
-	i.own = readCandidate(r)
-	i.others = codec.ReadList(r, 1, readCandidate)
-	i.original = readOptionalOperation(r)
+	i.identifiers.LookupKeys = codec.ReadList(r, 1, (*codec.Reader).ReadString8)
+	i.earlier.Position = client.Position{Height: r.ReadUint64(), Index: int(r.ReadUint32())}
+	i.earlier.unboundMask = r.ReadUint8()
+	i.takesReturnKey = r.ReadBool()
+	if r.ReadBool() {
+		i.original = new(chain.ReadOperation(r))
+	}
 	if details := r.ReadFixed(r.CountRemainingBytes()); len(details) > 0 {
 		if i.Operation.Details, err = chain.DecodeDetails(details); err != nil {
 			return nil, err
@@ -223,8 +119,19 @@ func decodeInstruction(record []byte) (i *instruction, err error) {
 }
 
 // readInstructions calls onInstruction with each instruction of the file and the size of its record, until that returns
-// an error. Decoding runs ahead on another core.
-func (f *File) readInstructions(onInstruction func(i *instruction, byteCount int) error) error {
+// an error. The size is 0 for one that the file holds in memory.
+func (f *File) readInstructions(onInstruction func(i *instruction, byteCount int) error) (err error) {
+	if f.spooled != nil {
+		err = readSpooledInstructions(f.spooled, onInstruction)
+	}
+	for index := 0; index < len(f.lastChunk) && err == nil; index++ {
+		err = onInstruction(f.lastChunk[index], 0)
+	}
+	return err
+}
+
+// readSpooledInstructions decodes ahead on another core.
+func readSpooledInstructions(records *spool, onInstruction func(i *instruction, byteCount int) error) error {
 	type decoded struct {
 		*instruction
 		byteCount int
@@ -234,7 +141,7 @@ func (f *File) readInstructions(onInstruction func(i *instruction, byteCount int
 	var readErr, err error
 	go func() {
 		defer close(queue)
-		readErr = f.instructions.readRecords(func(record []byte) error {
+		readErr = records.readRecords(func(record []byte) error {
 			i, err := decodeInstruction(record)
 			if err == nil {
 				queue <- decoded{i, len(record)}

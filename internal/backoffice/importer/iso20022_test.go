@@ -30,7 +30,7 @@ func readAgents(t testing.TB) paymentfile.AgentMap {
 	return agents
 }
 
-// startXMLFixture returns a running chain, and a firm that has a journal.
+// startXMLFixture returns a running chain.
 func startXMLFixture(t *testing.T) *fixture { return startXMLFixtureWith(t, apitest.Options{}) }
 
 func startXMLFixtureWith(t *testing.T, options apitest.Options) *fixture {
@@ -66,6 +66,11 @@ func (f *fixture) importText(text string) string {
 	if file.ProblemCount > 0 {
 		return file.Problems[0].Message
 	}
+	return f.submitFile(file)
+}
+
+// submitFile returns the results of a valid file.
+func (f *fixture) submitFile(file *File) string {
 	_, results := f.submit(f.t.Context(), file)
 	var descriptions []string
 	for _, result := range results {
@@ -80,7 +85,7 @@ func (f *fixture) importText(text string) string {
 
 // prepareText returns the operations that text has for a second signature.
 func (f *fixture) prepareText(text string) (operations []client.Operation) {
-	_, err := f.validate(text).Prepare(f.t.Context(), f.options.Client, func(operation client.Operation) error {
+	_, err := f.validate(text).Prepare(f.t.Context(), func(operation client.Operation) error {
 		operations = append(operations, operation)
 		return nil
 	})
@@ -91,89 +96,13 @@ func (f *fixture) prepareText(text string) (operations []client.Operation) {
 // useClient replaces the client by one of the firm with firmIndex, which configure may change.
 func (f *fixture) useClient(firmIndex int, configure func(*client.Config)) {
 	config := f.GetClientConfig(firmIndex)
-	config.BatchLifetime = time.Duration(f.ClockOffsetMs.Load())*time.Millisecond + 30*time.Second
+	config.BatchLifetime = time.Duration(max(f.ClockOffsetMs.Load(), 0))*time.Millisecond + 30*time.Second
 	if configure != nil {
 		configure(&config)
 	}
-	f.options.Signer = config.Signer
-	f.options.Verifier = config.Verifier
-	f.options.Client = apitest.NewClient(f.t, config)
-}
-
-func (f *fixture) publishMemos() {
-	f.useClient(0, func(config *client.Config) { config.PublicMemos = true })
-}
-
-func TestSecondFileWithASharedIdentifier(t *testing.T) {
-	const id, otherCreditor = "<TxId>1</TxId>", "<Cdtr><Nm>Other</Nm></Cdtr>"
-	now := time.Now().Add(-time.Minute)
-	later, yesterday, plain := now.Add(5*time.Second), now.Add(-24*time.Hour), buildCreditTransfer(now, id, "")
-	buildCSV := func(createdAt time.Time) string {
-		return csvHeader + buildRow("rent", createdAt, debitAccount, creditAccount, "0.25,EUR")
-	}
-	for _, row := range []struct {
-		name, first, second, expected string
-		between                       func(*fixture)
-	}{
-		{"same file", plain, plain, "settled earlier", (*fixture).moveToAnotherMachine},
-		{"TxId reused for another customer", plain, strings.Replace(plain, "customer-a", "customer-b", 1), "conflict",
-			nil},
-		{"TxId reused for another amount", plain, strings.Replace(plain, "0.25", "0.26", 1), "conflict", nil},
-		{"details corrected", plain, buildCreditTransfer(now, id, otherCreditor), "conflict possible_duplicate", nil},
-		{"regenerated", plain, buildCreditTransfer(later, id, ""), "settled earlier", nil},
-		{"regenerated elsewhere with a new MsgId", plain,
-			strings.Replace(buildCreditTransfer(later, id, ""), ">m<", ">n<", 1),
-			"settled earlier", (*fixture).moveToAnotherMachine},
-		{"CSV with another creation time", buildCSV(now), buildCSV(later), "conflict possible_duplicate", nil},
-		{"no EndToEndId and another creation time", strings.Replace(plain, "customer-a", "NOTPROVIDED", 1),
-			strings.Replace(buildCreditTransfer(later, id, ""), "customer-a", "NOTPROVIDED", 1),
-			"conflict possible_duplicate", (*fixture).moveToAnotherMachine},
-		{"UETR drawn again on the next day", buildCreditTransfer(yesterday, id+firstUETR, ""),
-			buildCreditTransfer(now, id+secondUETR, ""), "conflict possible_duplicate", nil},
-		{"next payment of a weekly series", buildCreditTransfer(now.Add(-160*time.Hour), id+firstUETR, ""),
-			buildCreditTransfer(now, id+secondUETR, ""), "settled", nil},
-		{"CSV of the next day", buildCSV(yesterday), buildCSV(now), "conflict possible_duplicate", nil},
-		{"UETR on the next day", buildCreditTransfer(yesterday, firstUETR, ""), buildCreditTransfer(now, firstUETR, ""),
-			"settled earlier", nil},
-		{"UETR added", plain, buildCreditTransfer(now, id+firstUETR, ""), "settled earlier", nil},
-		{"UETR added elsewhere", plain, buildCreditTransfer(now, id+firstUETR, ""), "settled earlier",
-			(*fixture).moveToAnotherMachine},
-		{"UETR and details added", plain, buildCreditTransfer(now, id+firstUETR, otherCreditor),
-			"conflict possible_duplicate", nil},
-		{"UETR removed", buildCreditTransfer(now, id+firstUETR, ""), plain, "settled earlier", nil},
-		{"UETR removed elsewhere", buildCreditTransfer(now, id+firstUETR, ""), plain, "settled earlier",
-			(*fixture).moveToAnotherMachine},
-		{"UETR drawn again", buildCreditTransfer(now, id+firstUETR, ""), buildCreditTransfer(later, id+secondUETR, ""),
-			"conflict possible_duplicate", nil},
-		{"TxId reused under a new UETR", buildCreditTransfer(now, id+firstUETR, ""),
-			buildCreditTransfer(now, id+secondUETR, otherCreditor), "settled", nil},
-	} {
-		t.Run(row.name, func(t *testing.T) {
-			t.Parallel()
-			f := startXMLFixture(t)
-			require.Equal(t, "settled", f.importText(row.first))
-			if row.between != nil {
-				row.between(f)
-			}
-			require.Equal(t, row.expected, f.importText(row.second))
-			require.Equal(t, "settled earlier", f.importText(row.first))
-			if row.expected == "settled" {
-				f.requireCredited(50)
-			} else {
-				require.Equal(t, row.expected, f.importText(row.second))
-				f.requireCredited(25)
-			}
-		})
-	}
-}
-
-func TestReusedTransactionIDIsAConflictAlsoWithPublicMemos(t *testing.T) {
-	f, first := startXMLFixture(t), buildCreditTransfer(time.Now(), "<TxId>1</TxId>", "")
-	f.publishMemos()
-	require.Equal(t, "settled", f.importText(first))
-	require.Equal(t, "conflict possible_duplicate", f.importText(strings.Replace(first, "customer-a", "customer-b", 1)))
-	require.Equal(t, "settled earlier", f.importText(first))
-	f.requireCredited(25)
+	f.config.Signer = config.Signer
+	f.config.Verifier = config.Verifier
+	f.config.Client = apitest.NewClient(f.t, config)
 }
 
 func TestPaymentOfTheFirstReleaseIsNotPaidAgain(t *testing.T) {
@@ -192,26 +121,6 @@ func TestPaymentOfTheFirstReleaseIsNotPaidAgain(t *testing.T) {
 	require.Equal(t, "settled earlier, settled earlier", f.importText(text))
 	require.Equal(t, "settled earlier, settled earlier", f.importText(text))
 	f.requireCredited(50)
-}
-
-func TestPaymentWithANewDateAfterTheRetentionPeriodIsRefused(t *testing.T) {
-	f := startXMLFixture(t)
-	require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), "<TxId>1</TxId>"+firstUETR, "")))
-	const month = 31 * 24 * time.Hour
-	f.ClockOffsetMs.Store(month.Milliseconds())
-	f.CommitBlock()
-	later := time.Now().Add(month - time.Minute)
-	requireRefused := func() {
-		require.Contains(t, f.importText(buildCreditTransfer(later, firstUETR, "<Cdtr><Nm>Other</Nm></Cdtr>")),
-			"was already imported")
-		require.Contains(t, f.importText(buildCreditTransfer(later, "<TxId>1</TxId>", "")), "was already imported")
-	}
-	requireRefused()
-	f.moveToAnotherMachine()
-	requireRefused()
-	f.useClient(0, nil)
-	next := strings.Replace(buildCreditTransfer(later, "<TxId>1</TxId>"+secondUETR, ""), "Fee", "Next fee", 1)
-	require.Equal(t, "settled", f.importText(next))
 }
 
 // buildTimeLimit states instant in a zone whose date is not after the present date in UTC, at any time of day.
@@ -295,11 +204,11 @@ func TestPaymentsToAScreenedAccountAreHeldUntilThePayeeAnswers(t *testing.T) {
 	f.requireCredited(0)
 	for id, buildAnswer := range map[string]func(client.Operation) (client.Operation, error){"row-0": client.NewAccept,
 		"row-1": client.NewReject} {
-		hold, err := f.options.Client.GetPayment(t.Context(), f.options.Signer, id)
+		hold, err := f.config.Client.GetPayment(t.Context(), f.config.Signer, id)
 		require.NoError(t, err)
 		answer, err := buildAnswer(hold)
 		require.NoError(t, err)
-		f.CommitBlock(f.SignBatch(1, answer))
+		f.commitOperation(1, answer)
 	}
 	require.Equal(t, "settled earlier, rejected hold_released earlier, held earlier", f.importText(text))
 	f.requireCredited(1)
@@ -356,7 +265,7 @@ func TestPaymentsOutsideTheKeysRoleAreFoundBeforeTheyConsumeTheirIDs(t *testing.
 	require.Contains(t, f.importText(text), "the total in EUR needs a second signature")
 
 	f.options.IsPrepared = true
-	f.CommitBlock(f.SignBatch(0, f.prepareText(text)...))
+	f.commitOperation(0, f.prepareText(text)[0])
 	f.options.IsPrepared = false
 	require.Equal(t, "settled earlier, settled earlier, settled earlier", f.importText(text))
 }
@@ -371,10 +280,10 @@ func BenchmarkValidatePacs008(b *testing.B) {
 			parties)
 	}
 	text := buildMessage("FIToFICstmrCdtTrf", time.Now(), transactions...)
-	options := Options{Signer: "firm-000"}
+	options := Options{}
 	options.Currencies, options.Agents = money.Currencies{"EUR": {Code: "EUR", Decimals: 2}}, readAgents(b)
 	for b.Loop() {
-		file, err := Validate(b.Context(), strings.NewReader(text), options)
+		file, err := New(Config{Signer: "firm-000"}).Validate(b.Context(), strings.NewReader(text), options)
 		require.NoError(b, err)
 		require.Equal(b, transactionCount, file.PaymentCount)
 		require.NoError(b, file.Close())
@@ -387,7 +296,7 @@ func TestPaymentIsNotSentIfTheBlockTimeHasPassedItsDeadline(t *testing.T) {
 	f, now := startXMLFixture(t), time.Now().UTC()
 	file := f.validate(buildCreditTransfer(now, "<TxId>1</TxId>", buildTimeLimit("RjctTm", now.Add(time.Hour))))
 	f.ClockOffsetMs.Store(2 * time.Hour.Milliseconds())
-	require.NoError(t, f.options.Verifier.VerifyCommit(f.CommitBlock().GetCommit()))
+	require.NoError(t, f.config.Verifier.VerifyCommit(f.CommitBlock().GetCommit()))
 	_, results := f.submit(t.Context(), file)
 	require.Equal(t, []string{OutcomeNotSubmitted, ReasonDeadline}, []string{results[0].Outcome, results[0].Reason})
 }

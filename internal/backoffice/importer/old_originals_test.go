@@ -18,7 +18,7 @@ func TestAcceptedHoldIsReturnedAfterItsOpeningIsPruned(t *testing.T) {
 	f.options.HoldLifetime = 20 * day
 	require.Equal(t, "held", f.importText(buildCreditTransfer(time.Now(), transactionID, "")))
 	f.options.IsHeld = false
-	hold, err := f.options.Client.GetPayment(t.Context(), "firm-000", "1")
+	hold, err := f.config.Client.GetPayment(t.Context(), "firm-000", "1")
 	require.NoError(t, err)
 	f.passTime(10 * day)
 	for range 50 {
@@ -27,7 +27,7 @@ func TestAcceptedHoldIsReturnedAfterItsOpeningIsPruned(t *testing.T) {
 	f.useClient(1, nil)
 	f.runIndex()
 	for _, validator := range f.Validators {
-		require.NoError(t, validator.Store.Prune(f.options.Client.GetVerifiedHeight()-10))
+		require.NoError(t, validator.Store.Prune(f.config.Client.GetVerifiedHeight()-10))
 	}
 	refund := buildReturn(f.getTime().Add(-time.Minute), "<OrgnlTxId>1</OrgnlTxId>", "0.25")
 	require.Contains(t, f.importText(refund), "is an open hold")
@@ -40,10 +40,7 @@ func TestAcceptedHoldIsReturnedAfterItsOpeningIsPruned(t *testing.T) {
 }
 
 func TestReturnOfAReusedIDIsAnotherPayment(t *testing.T) {
-	for name, expected := range map[string]struct {
-		returnDelay time.Duration
-		outcome     string
-	}{"forgotten return": {0, "settled"}, "remembered return": {6 * day, "conflict"}} {
+	for name, returnDelay := range map[string]time.Duration{"forgotten return": 0, "remembered return": 6 * day} {
 		t.Run(name, func(t *testing.T) {
 			f := startXMLFixture(t)
 			importReturn := func(returnID, customer string) string {
@@ -52,23 +49,14 @@ func TestReturnOfAReusedIDIsAnotherPayment(t *testing.T) {
 					returnID+"<OrgnlEndToEndId>"+customer+"</OrgnlEndToEndId>", "1"))
 			}
 			require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID, "1")))
-			f.passTime(expected.returnDelay)
+			f.passTime(returnDelay)
 			require.Equal(t, "settled", importReturn("", "a"))
-			f.passTime(9*day - expected.returnDelay)
-			require.Equal(t, "settled", f.importText(f.buildPayment("b", transactionID, "1")))
-			require.Equal(t, expected.outcome, importReturn("", "b"))
-			if expected.outcome == "conflict" {
-				require.Equal(t, "settled", importReturn("<RtrId>r2</RtrId>", "b"))
-			}
+			f.passTime(9*day - returnDelay)
+			reuse := f.buildKeylessPayment(f.buildPayment("b", transactionID, "1"), false)
+			require.True(t, f.commitOperation(0, reuse).IsApplied())
+			require.Equal(t, possibleDuplicateText, importReturn("", "b"))
+			require.Equal(t, "settled", importReturn("<RtrId>r2</RtrId>", "b"))
 			f.requireCredited(0)
 		})
 	}
-}
-
-func TestReturnIsInvalidUnderProtocolV1(t *testing.T) {
-	f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV1})
-	f.publishMemos()
-	require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), transactionID, "")))
-	f.useClient(1, func(config *client.Config) { config.PublicMemos = true })
-	require.Contains(t, f.importText(buildReturn(time.Now(), "<OrgnlTxId>1</OrgnlTxId>", "0.25")), "has no returns")
 }

@@ -12,7 +12,6 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
-	"github.com/wickerline/wickerline/internal/backoffice/identity"
 )
 
 // originalSearch finds the received payment that a return or an answer names.
@@ -33,12 +32,35 @@ type originalSearch struct {
 	problem string
 }
 
-// findOriginals sets the original of each queued return or answer, and the identifier of a return that follows from it.
+// maxLookups bounds the concurrent reads of originals.
+const maxLookups = 32
+
+// findOriginals sets the original of each return or answer in the chunk, and the ID of a return without an RtrId.
 func (v *fileValidator) findOriginals() error {
+	if v.Client == nil || !slices.ContainsFunc(v.lastChunk, func(i *instruction) bool { return i.Original != nil }) {
+		return nil
+	}
+	var minHeight uint64
+	if v.MaxViewAge > 0 { // The original may be later than the view.
+		latest, err := v.Client.GetCommit(v.ctx, 0)
+		if err != nil {
+			return fmt.Errorf("read the latest block: %w", err)
+		}
+		minHeight = latest.Header.Height
+	}
+	return v.importer.UseIndex(v.ctx, minHeight, v.searchOriginals)
+}
+
+func (v *fileValidator) searchOriginals(index *history.Index) (err error) {
+	if v.received == nil {
+		if v.received, err = newReceivedPayments(v, index); err != nil {
+			return err
+		}
+	}
 	var searches []*originalSearch
-	for _, q := range v.queue {
-		if q.Original != nil && v.options.Client != nil {
-			search := &originalSearch{instruction: q.instruction}
+	for _, i := range v.lastChunk {
+		if i.Original != nil {
+			search := &originalSearch{instruction: i}
 			if err := v.searchIndex(search); err != nil {
 				return err
 			}
@@ -81,30 +103,21 @@ func (v *fileValidator) findOriginals() error {
 		}
 		s.Operation.Debit = s.original.Credit
 		s.Operation.Credit = s.original.Debit
-		s.SecondID = identity.DeriveReturnID(s.original.GetPayer(), s.original.ID, s.Operation.Amount)
 		if s.References.TransactionID == "" {
-			s.Operation.ID = s.SecondID
+			s.Operation.ID = s.deriveReturnID()
 		}
 	}
 	return nil
 }
 
 // searchIndex finds the payment by its references, of which the ledger knows only the one that is its ID.
-func (v *fileValidator) searchIndex(s *originalSearch) (err error) {
-	if v.received == nil {
-		if v.received, err = newReceivedPayments(v.File, v.retention); err != nil {
-			return err
-		}
-	}
-	if v.options.Index == nil {
-		return nil
-	}
+func (v *fileValidator) searchIndex(s *originalSearch) error {
 	references := listRequiredReferences(s.Original)
 	texts := make([]string, len(references))
 	for index, r := range references {
 		texts[index] = r.text
 	}
-	payments, err := v.options.Index.FindReceivedCandidates(texts...)
+	payments, err := v.received.index.FindReceivedCandidates(texts...)
 	if err != nil {
 		return err
 	}
@@ -137,7 +150,7 @@ func (v *fileValidator) searchIndex(s *originalSearch) (err error) {
 		s.selected = s.indexed
 		s.problem = s.describeContradiction(s.indexed)
 		if s.indexed.Kind == chain.KindHold {
-			s.hold, err = findIndexedHoldState(v.options.Index, s.indexed)
+			s.hold, err = findIndexedHoldState(v.received.index, s.indexed)
 		}
 	}
 	return err
@@ -150,7 +163,7 @@ func (v *fileValidator) removeReleasedHolds(matches []*history.Payment) (_ []*hi
 			return true
 		}
 		var state holdState
-		state, err = findIndexedHoldState(v.options.Index, payment)
+		state, err = findIndexedHoldState(v.received.index, payment)
 		return state.status == client.HoldOpen || state.status == client.HoldAccepted
 	})
 	return matches, err
@@ -169,7 +182,7 @@ func (v *fileValidator) searchLedger(ctx context.Context, s *originalSearch) err
 			continue
 		}
 		// Without a creation time, an unknown ID counts as pruned once the chain has forgotten any.
-		state, err := v.options.Client.GetPaymentState(ctx,
+		state, err := v.Client.GetPaymentState(ctx,
 			client.LookupKey{Signer: payer, ID: id, CreatedAtMs: v.nowMs})
 		_, isUnknown := errors.AsType[*client.PendingError](err)
 		if isUnknown && !errors.Is(err, client.ErrStale) || errors.Is(err, client.ErrPruned) {
@@ -192,7 +205,7 @@ func (v *fileValidator) searchLedger(ctx context.Context, s *originalSearch) err
 // loadOldOriginal sets an original that only the index still has. It can be recent, as a hold counts from its accept.
 // Otherwise a return of it may have an outcome.
 func (v *fileValidator) loadOldOriginal(s *originalSearch) error {
-	receipt, err := v.options.Index.GetReceipt(s.indexed.Cursor)
+	receipt, err := v.received.index.GetReceipt(s.indexed.Cursor)
 	if errors.Is(err, history.ErrNoProof) {
 		s.problem = "is in a pruned block, and the index has no proof of it; pass an archive validator as --endpoint"
 		if cmp.Or(s.hold.acceptedAtMs, s.indexed.TimeMs) < v.horizonMs {
@@ -256,7 +269,7 @@ func (v *fileValidator) buildReceivedPayment(state *client.PaymentState) *histor
 	terms := operation.GetTerms()
 	position := state.Receipt.GetPosition()
 	// Without readable details, the ID alone names the payment.
-	details, _ := v.options.Client.GetKeyring().Decrypt(operation.GetPayer(), operation)
+	details, _ := v.Client.GetKeyring().Decrypt(operation.GetPayer(), operation)
 	return &history.Payment{Entry: client.Entry{
 		Cursor: client.Cursor{Height: position.Height, Index: position.Index, Side: client.SideCredit},
 		TimeMs: state.Receipt.Commit.Header.TimeMs, Kind: operation.Kind, ID: operation.ID, Details: details,

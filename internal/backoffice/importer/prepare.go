@@ -4,16 +4,16 @@ import (
 	"context"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/wickerline/wickerline/client"
 )
 
-// Prepare records the file's payments in the journal, and calls onOperation with the signed form of each one that has
-// no outcome yet, or with the one group of an all-or-nothing file. It returns the number of payments that have one.
-// Once the operations are submitted, Submit on the same file gives the results.
-func (f *File) Prepare(
-	ctx context.Context, payer *client.Client, onOperation func(client.Operation) error,
-) (finishedCount int, err error) {
-	r, err := f.startRun(ctx, payer)
+// Prepare calls onOperation with the signed form of each payment that has no outcome yet, or with the one group of an
+// all-or-nothing file. It returns the number of payments that have one. Once the operations are submitted, an import of
+// the same file gives the results.
+func (f *File) Prepare(ctx context.Context, onOperation func(client.Operation) error) (finishedCount int, err error) {
+	r, err := f.startRun(ctx)
 	if err != nil {
 		return 0, err
 	}
@@ -21,34 +21,32 @@ func (f *File) Prepare(
 	if f.options.IsAtomic {
 		return 0, r.prepareGroup(ctx, onOperation)
 	}
-	var pending []*instruction
-	flushPending := func() error {
-		results, foundCount, err := r.findEarlierResults(ctx, pending)
-		finishedCount += foundCount
-		for index := 0; index < len(pending) && err == nil; index++ {
-			if results[index].Payment == nil {
-				err = r.prepareInstruction(ctx, pending[index], onOperation)
-			}
-		}
-		pending = pending[:0]
-		return err
-	}
+	var bindings errgroup.Group
+	bindings.SetLimit(maxBindings)
 	err = f.readInstructions(func(i *instruction, _ int) error {
-		pending = append(pending, i)
-		if len(pending) < maxSearches {
-			return nil
+		switch {
+		case !i.hasOutcome():
+			return r.prepareInstruction(ctx, i, onOperation)
+		case i.earlier.Reason == ReasonIncompleteHistory:
+			return fmt.Errorf("line %d: cannot tell whether id %q was paid: %s", i.Line, i.Operation.ID, f.coverage.gap)
+		case i.earlier.unboundMask != 0:
+			bindings.Go(func() error {
+				_, err := r.bindIdentifiers(ctx, i, i.earlier)
+				return err
+			})
 		}
-		return flushPending()
+		finishedCount++
+		return nil
 	})
-	if err == nil {
-		err = flushPending()
+	if bindingErr := bindings.Wait(); err == nil {
+		err = bindingErr
 	}
 	return finishedCount, err
 }
 
 func (r *run) prepareInstruction(ctx context.Context, i *instruction, onOperation func(client.Operation) error) error {
 	// A prepared transfer has no deadline, and may be submitted at any time.
-	operation, err := r.file.buildOperation(i)
+	operation, err := r.buildOperation(i)
 	if err == nil && i.DeadlineMs != 0 && operation.ExpiresAtMs == 0 {
 		err = fmt.Errorf("id %q must settle before %s, which only a hold or a group can enforce; prepare the file "+
 			"with --hold or --atomic", i.Operation.ID, formatTime(i.DeadlineMs))
@@ -63,20 +61,12 @@ func (r *run) prepareInstruction(ctx context.Context, i *instruction, onOperatio
 }
 
 func (r *run) prepareGroup(ctx context.Context, onOperation func(client.Operation) error) error {
-	instructions, err := r.file.listInstructions()
-	if err != nil {
-		return err
-	}
-	results, _, err := r.findEarlierResults(ctx, instructions)
-	if err != nil {
-		return err
-	}
-	for _, result := range results {
-		if result.Payment != nil {
-			return fmt.Errorf("line %d: an identifier of %q already has an outcome", result.Line, result.Operation.ID)
+	for _, i := range r.lastChunk {
+		if i.hasOutcome() {
+			return fmt.Errorf("line %d: an identifier of %q already has an outcome", i.Line, i.Operation.ID)
 		}
 	}
-	group, err := r.file.buildGroup(ctx, r.payer, instructions)
+	group, err := r.buildGroup(ctx)
 	if err != nil {
 		return err
 	}

@@ -1,14 +1,10 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
@@ -16,390 +12,185 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
 )
 
-// preparedPayment is one of the signer's payments in a prepared operation.
+// ListOwnPayments returns the transfers, holds, returns and legs in operation that signer pays.
+func ListOwnPayments(signer string, operation *client.Operation) []client.Operation {
+	return slices.DeleteFunc(slices.Clone(operation.ListPayments()), func(payment client.Operation) bool {
+		return chain.GetAccountFirm(payment.GetTerms().Debit) != signer
+	})
+}
+
+// preparedPayment is one of the signer's payments in a prepared operation. Its lookup keys are those of the identifiers
+// that it carries, and of those that the present declaration selects from its details.
 type preparedPayment struct {
-	*paymentQuery
-	// operation is the payment itself or its group, in which it has the index legIndex.
-	operation *client.Operation
-	legIndex  int
-	// hasHiddenIdentifiers means that its details are unreadable, or that a public memo has replaced them.
-	hasHiddenIdentifiers bool
-	// isImported means that an import has prepared it, which alone sets a precondition, or that it has a TxId or RtrId.
-	isImported bool
-	// isInNewGroup means that it is a leg of a group whose ID is unused.
-	isInNewGroup bool
-	// isUncompared means that missing or unreadable details or blocks may hide another form of the payment.
-	isUncompared bool
+	instruction
+	// isOutdated means that an import would now give it a key that it lacks, or refuse it.
+	isOutdated bool
+	// isUnreadable means that an encryption key is missing to find that out.
+	isUnreadable bool
 }
 
-// ListOwnPayments returns the transfers, holds, returns and legs in operation that signer pays, each with its part of
-// the precondition.
-func ListOwnPayments(signer string, operation *client.Operation) (payments []client.Operation, err error) {
-	precondition := operation.GetPrecondition()
-	for index, payment := range operation.ListPayments() {
-		if !isPaidBy(&payment, signer) {
-			continue
-		}
-		if precondition.SecondKeys != nil {
-			part := precondition
-			part.SecondKeys = part.SecondKeys[index : index+1]
-			err = cmp.Or(err, payment.SetPrecondition(part))
-		}
-		payments = append(payments, payment)
+func (m *Importer) decodePreparedPayment(v *view, payment *client.Operation) *preparedPayment {
+	details, err := m.config.Client.GetKeyring().Decrypt(m.config.Signer, payment)
+	p := &preparedPayment{isUnreadable: err != nil}
+	p.Operation = *payment
+	p.WrittenAtMs = payment.CreatedAtMs
+	if details != nil {
+		p.Operation.Details = details
+		p.Operation.Memo = details.Memo
 	}
-	return payments, err
-}
-
-// preparedChecker is one call of CheckPrepared or, if isWithdrawal, of CheckWithdrawn.
-type preparedChecker struct {
-	*fileValidator
-	run          *run
-	isWithdrawal bool
-	// ownIDs holds the IDs of the signer's payments in the file, and oldestMs their earliest creation time.
-	ownIDs   map[string]bool
-	oldestMs int64
-	// laterDebits holds the signer's other payments since oldestMs, from the accounts in scannedAccounts.
-	laterDebits     map[chain.Terms][]laterDebit
-	scannedAccounts map[string]bool
-	// reusableIDs is the result of CheckPrepared.
-	reusableIDs map[string]bool
-}
-
-type laterDebit struct {
-	id     string
-	timeMs int64
-}
-
-// CheckPrepared compares the signer's payments in operations with the earlier ones, as an import does. It fails if one
-// was submitted in another form, or may have been. Otherwise it advances the preconditions of operations to the latest
-// block, so that the ledger covers the time from then on. Of options it uses Signer, Client, Verifier, Genesis, Index,
-// IdentifierRules, OnIndexProgress and AcceptsIncompleteHistory.
-//
-// reusableIDs is true for a payment of an imported file if every earlier use of its ID was another payment, as with a
-// counter that restarts, and for a group of such payments.
-func CheckPrepared(
-	ctx context.Context, options Options, operations []client.Operation,
-) (reusableIDs map[string]bool, err error) {
-	c, err := startPreparedChecker(ctx, options, operations)
-	if err != nil {
-		return nil, err
+	p.references = identity.ReadReferences(payment.ID, details)
+	declared, identifierErr := v.scheme.SelectIdentifiers(p.references)
+	carriedKeys := payment.Keys
+	if payment.Kind == chain.KindReturn {
+		p.original = new(payment.GetOriginal())
+		carriedKeys[1] = "" // That of its form without an RtrId, which another return may share.
 	}
-	for chunk := range slices.Chunk(operations, maxQueuedInstructions) {
-		payments, err := c.listPayments(chunk)
-		if err == nil {
-			err = c.comparePayments(payments)
-		}
-		if err == nil {
-			err = c.advancePreconditions(payments)
-		}
-		if err != nil {
-			return nil, err
-		}
+	p.identifiers = identity.Identifiers{ID: payment.ID, Keys: carriedKeys}
+	p.identifiers.LookupKeys = v.scheme.ListLookupKeys(
+		slices.Concat(declared.LookupKeys, v.scheme.RecoverLookupKeys(payment.ID, carriedKeys))...)
+	// An ID that is none of the references identifies the payment alone, as for a row of release 0.3.0 or a transfer.
+	if !payment.HasKeys() && p.references.ID != "" {
+		return p
 	}
-	return c.reusableIDs, nil
+	if v.blindingErr != nil {
+		p.isUnreadable = true
+		return p
+	}
+	p.isOutdated = identifierErr != nil
+	for _, key := range declared.Keys {
+		p.isOutdated = p.isOutdated || key != "" && !payment.HasIdentifier(key)
+	}
+	if p.isOutdated && identifierErr == nil {
+		p.identifiers.Keys = declared.Keys
+	}
+	return p
 }
 
-// CheckWithdrawn fails if one of payments, whose IDs are cancelled, is paid or held under another ID, or may be. It
-// takes the options of CheckPrepared.
-func CheckWithdrawn(ctx context.Context, options Options, payments []client.Operation) error {
-	c, err := startPreparedChecker(ctx, options, payments)
+// visitPreparedPayments calls visit with each of the signer's payments in operations, and what the index says about it.
+func (m *Importer) visitPreparedPayments(
+	ctx context.Context, operations []client.Operation,
+	visit func(v *view, operation *client.Operation, p *preparedPayment, found *finding) error,
+) error {
+	defer m.RetainIndex()()
+	v, err := m.loadView(ctx)
 	if err != nil {
 		return err
 	}
-	c.isWithdrawal = true
-	c.coverage.unrestoredUntilMs = 0 // A failed form has moved no money.
-	for chunk := range slices.Chunk(payments, maxQueuedInstructions) {
-		withdrawn, err := c.listPayments(chunk)
-		if err == nil {
-			err = c.comparePayments(withdrawn)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func startPreparedChecker(
-	ctx context.Context, options Options, operations []client.Operation,
-) (*preparedChecker, error) {
-	options.IsPrepared = true
-	v := &fileValidator{recordSearch: recordSearch{&File{options: options}}, ctx: ctx}
-	if err := v.readNetworkState(); err != nil {
-		return nil, err
-	}
-	c := &preparedChecker{
-		fileValidator: v, ownIDs: make(map[string]bool), oldestMs: math.MaxInt64, reusableIDs: make(map[string]bool),
-		laterDebits: make(map[chain.Terms][]laterDebit), scannedAccounts: make(map[string]bool),
-		run: &run{
-			file: v.File, payer: options.Client, consumers: newConsumerReader(options.Client, &options),
-			isReadOnly: true,
-		},
-	}
-	for index := range operations {
-		for _, payment := range operations[index].ListPayments() {
-			if isPaidBy(&payment, options.Signer) {
-				c.ownIDs[payment.ID] = true
-				c.oldestMs = min(c.oldestMs, payment.CreatedAtMs)
-			}
-		}
-	}
-	return c, nil
-}
-
-func isPaidBy(payment *client.Operation, signer string) bool {
-	return chain.GetAccountFirm(payment.GetTerms().Debit) == signer
-}
-
-// listPayments leaves out the groups that have a proven outcome, which the ledger repeats.
-func (c *preparedChecker) listPayments(operations []client.Operation) (payments []*preparedPayment, err error) {
-	for index := range operations {
-		operation := &operations[index]
-		isNewGroup := false
-		if operation.Kind == chain.KindGroup {
-			positions, err := c.findPositions([]string{operation.ID})
-			if err != nil {
-				return nil, err
-			}
-			if isNewGroup = len(positions) == 0; !isNewGroup {
-				if _, err := c.run.consumers.fetchReceipt(c.ctx, operation.ID, positions[operation.ID].Height); err == nil {
-					continue
+	return m.UseLookups(ctx, 0, func(index *history.Index) error {
+		for offset := range operations {
+			for _, payment := range ListOwnPayments(m.config.Signer, &operations[offset]) {
+				p := m.decodePreparedPayment(v, &payment)
+				found, err := resolver{index, v.scheme}.resolvePayment(&p.instruction)
+				if err == nil {
+					err = visit(v, &operations[offset], p, &found)
+				}
+				if err != nil {
+					return err
 				}
 			}
 		}
-		for legIndex, payment := range operation.ListPayments() {
-			if isPaidBy(&payment, c.options.Signer) {
-				p := c.buildPayment(payment)
-				p.operation = operation
-				p.legIndex = legIndex
-				p.isImported = p.isImported || operation.Precondition != ""
-				p.isInNewGroup = isNewGroup
-				payments = append(payments, p)
-			}
-		}
-	}
-	return payments, nil
-}
-
-func (c *preparedChecker) buildPayment(payment client.Operation) *preparedPayment {
-	details, err := c.options.Client.GetKeyring().Decrypt(c.options.Signer, &payment)
-	q := &paymentQuery{instruction: new(instruction), payment: identity.IdentifyOperation(&payment, details)}
-	q.Operation = payment
-	q.preparedIdentity = &q.payment
-	q.settlementDate = details.GetText("IntrBkSttlmDt")
-	// A preparation without preconditions may have given a payment with a UETR its TxId as ID.
-	if identifiers := identity.ListIdentifiers(payment.ID, details, "PmtId/TxId", "PmtId/UETR"); len(identifiers) > 1 {
-		q.SecondID = identifiers[1]
-	}
-	if original := payment.GetOriginal(); payment.Kind == chain.KindReturn {
-		q.SecondID = identity.DeriveReturnID(original.GetPayer(), original.ID, payment.Amount)
-	}
-	if details != nil {
-		q.Operation.Memo = details.Memo
-	}
-	return &preparedPayment{
-		paymentQuery: q, hasHiddenIdentifiers: err != nil || payment.Memo != "",
-		isImported: cmp.Or(details.GetText("PmtId/TxId"), details.GetText("RtrId")) != "",
-	}
-}
-
-func (c *preparedChecker) comparePayments(payments []*preparedPayment) error {
-	c.queue = c.queue[:0]
-	for _, p := range payments {
-		// Its preparation, which is no earlier than its creation, has checked the time before.
-		c.coverage.acceptedUntilMs = p.Operation.CreatedAtMs
-		if err := cmp.Or(c.findTransactionIDUse(p.paymentQuery), c.findCandidates(c.ctx, p.paymentQuery)); err != nil {
-			return err
-		}
-		c.queue = append(c.queue, p.paymentQuery)
-	}
-	if err := c.findConsumedIDs(); err != nil {
-		return err
-	}
-	for _, p := range payments {
-		if c.isWithdrawal { // The cancel has settled what became of the payment's own ID.
-			p.own = candidate{id: p.own.id}
-			p.records = slices.DeleteFunc(p.records, func(earlier record) bool { return earlier.ID == p.own.id })
-		}
-		if err := c.checkHistory(p); err != nil {
-			return err
-		}
-	}
-	searches, ctx := errgroup.WithContext(c.ctx)
-	searches.SetLimit(maxSearches)
-	checkPayment := c.run.checkPreparedPayment
-	if c.isWithdrawal {
-		checkPayment = c.run.checkWithdrawnPayment
-	}
-	for _, p := range payments {
-		searches.Go(func() error { return checkPayment(ctx, p) })
-	}
-	return searches.Wait()
-}
-
-func (c *preparedChecker) describeGapSince(sinceMs int64) string {
-	state := c.options.Index.GetState()
-	return describeGap(state, state.Height >= c.latestHeight, sinceMs)
-}
-
-// checkHistory fails if nobody can tell whether a payment was made in another form.
-func (c *preparedChecker) checkHistory(p *preparedPayment) error {
-	if err := c.narrowCandidates(p.paymentQuery); err != nil || p.own.isConsumed() {
-		return err
-	}
-	unreadable := p.unreadable
-	p.unreadable = nil
-	if problem := c.describeUnknownHistory(p.paymentQuery); problem != "" {
-		return errors.New(problem)
-	}
-	gap := c.describeGapSince(p.Operation.CreatedAtMs)
-	hiddenID, err := c.findHiddenForm(p, unreadable)
-	p.isUncompared = gap != "" || hiddenID != "" || p.hasHiddenIdentifiers
-	// The precondition of the preparation covers every payment that has consumed an ID. No file has a generated ID.
-	hasGeneratedID := len(client.ListChosenIDs(c.options.Signer, c.options.Signer, &p.Operation)) == 0
-	isCovered := p.operation.Precondition != "" && (unreadable == nil || !unreadable.IsConflict) || hasGeneratedID
-	switch {
-	case err != nil || c.options.AcceptsIncompleteHistory || hasGeneratedID && p.SecondID == "":
-		return err
-	case gap != "":
-		return fmt.Errorf("cannot tell whether payment %q was made under another ID: %s", p.Operation.ID, gap)
-	case hiddenID != "" && !isCovered:
-		return fmt.Errorf("cannot tell whether payment %q was made as %q, which has its accounts and amount, since "+
-			"details are unreadable or a memo is public; add the key with --encryption-key or, if this is another "+
-			"payment, pass --%s", p.Operation.ID, hiddenID, IncompleteHistoryFlag)
-	}
-	return nil
-}
-
-// findHiddenForm returns the ID of a payment since the creation of p that cannot be compared with it, or "".
-func (c *preparedChecker) findHiddenForm(p *preparedPayment, unreadable *history.Payment) (string, error) {
-	if unreadable != nil && !c.ownIDs[unreadable.ID] {
-		return unreadable.ID, nil
-	}
-	p.records = nil
-	if err := c.findPublicRecords(p.paymentQuery); err != nil {
-		return "", err
-	}
-	for _, public := range p.records {
-		if public.indexed.TimeMs >= p.Operation.CreatedAtMs && (!c.isWithdrawal || !c.ownIDs[public.ID]) {
-			return public.ID, nil
-		}
-	}
-	if !p.hasHiddenIdentifiers || p.operation.Precondition != "" {
-		return "", nil
-	}
-	terms := p.Operation.GetTerms()
-	if err := c.scanDebits(terms.Debit); err != nil {
-		return "", err
-	}
-	for _, debit := range c.laterDebits[terms] {
-		// Two IDs that are no UETRs belong to two payments.
-		if _, isUETR := identity.NormalizeIdentifier(debit.id); debit.timeMs >= p.Operation.CreatedAtMs &&
-			(isUETR || p.payment.UETR != 0) {
-			return debit.id, nil
-		}
-	}
-	return "", nil
-}
-
-// scanDebits adds the payments from account to laterDebits.
-func (c *preparedChecker) scanDebits(account string) error {
-	const pageSize = 1000
-	if c.scannedAccounts[account] {
 		return nil
-	}
-	c.scannedAccounts[account] = true
-	var before *client.Cursor
-	for hasMore := true; hasMore; {
-		var entries []*history.Entry
-		var err error
-		if entries, hasMore, err = c.options.Index.ListEntries(account, before, pageSize); err != nil {
-			return err
-		}
-		for _, entry := range entries {
-			if entry.TimeMs < c.oldestMs {
-				return nil
-			}
-			before = &entry.Cursor
-			if entry.Cursor.Side == client.SideDebit && entry.Signer == c.options.Signer && !c.ownIDs[entry.ID] {
-				terms := identity.GetEntryTerms(&entry.Entry)
-				c.laterDebits[terms] = append(c.laterDebits[terms], laterDebit{entry.ID, entry.TimeMs})
-			}
-		}
-	}
-	return nil
+	})
 }
 
-// checkPreparedPayment fails if the ledger's result for a payment could be another than an import's.
-func (r *run) checkPreparedPayment(ctx context.Context, p *preparedPayment) error {
-	isConsumed := p.own.isConsumed()
-	best, err := r.compareCandidates(ctx, p.instruction)
-	switch {
-	case errors.Is(err, client.ErrPruned) && isConsumed && p.own.isIndexed:
-		return nil // The index has the payment, and the ledger repeats its outcome.
-	case err != nil:
-		return fmt.Errorf("cannot tell whether payment %q was made before: %w", p.Operation.ID, err)
-	case best.precedence == irrelevant && p.hasUsedTransactionID():
-		return fmt.Errorf("payment %q has the TxId of the payment in block %d, which is %s; import its file again for "+
-			"the results, and prepare what remains", p.Operation.ID, p.transactionIDUse.position.Height,
-			p.transactionIDUse.outcome)
-	case best.precedence == irrelevant:
-		return nil
+// describeUnknownHistory returns why the index may lack a use of p. Its preparation, which is no earlier than its
+// creation, has checked the time before.
+func (p *preparedPayment) describeUnknownHistory(v *view, found *finding) string {
+	isGenerated := len(client.ListChosenIDs(v.scheme.Firm, v.scheme.Firm, &p.Operation)) == 0
+	if isGenerated && p.references.TransactionID == "" { // No file has this payment.
+		return ""
 	}
-	if isConsumed {
-		// The ledger rejects a new group for a used leg, although that leg is paid.
-		isRepeat := !p.isInNewGroup && best.candidate == &p.own &&
-			best.operation.CreatedAtMs == p.Operation.CreatedAtMs && best.operation.ExpiresAtMs == p.Operation.ExpiresAtMs
-		if isRepeat || best.isFinalFailure() {
+	if gap := v.describeGapSince(p.Operation.CreatedAtMs); gap != "" {
+		return fmt.Sprintf("cannot tell whether payment %q was made under another ID: %s", p.Operation.ID, gap)
+	}
+	if p.isUnreadable && (!p.Operation.HasKeys() || p.Operation.CreatedAtMs <= v.scheme.Declaration.TimeMs) {
+		return fmt.Sprintf("cannot tell whether payment %q has further identifiers, since no configured key decrypts its "+
+			"details; add the key with --encryption-key, or pass --%s", p.Operation.ID, IncompleteHistoryFlag)
+	}
+	c := coverage{acceptedUntilMs: p.Operation.CreatedAtMs}
+	return c.describeUnknownHistory(&p.instruction, found)
+}
+
+// CheckPrepared looks up the signer's payments in operations, as an import does. It fails if one was submitted in
+// another form, or may have been. Otherwise it sets the checked-through times of those with keys, so that the ledger covers
+// the time from then on, and removes the preconditions of earlier releases.
+func (m *Importer) CheckPrepared(
+	ctx context.Context, operations []client.Operation, acceptsIncompleteHistory bool,
+) error {
+	return m.visitPreparedPayments(ctx, operations,
+		func(v *view, operation *client.Operation, p *preparedPayment, found *finding) error {
+			operation.Precondition = ""
+			// A payment without a key is no import's, and its sender checks its ID like that of any other operation.
+			if p.Operation.HasKeys() {
+				operation.CheckedThroughMs = v.checkedThroughMs
+			}
+			if found.hasUse() {
+				return p.checkIsRepeat(operation, found)
+			}
+			if p.isOutdated {
+				return fmt.Errorf("payment %q lacks an idempotency key that the firm's declaration requires, since it was "+
+					"prepared before that or by an earlier release; prepare its file again", p.Operation.ID)
+			}
+			if problem := p.describeUnknownHistory(v, found); problem != "" && !acceptsIncompleteHistory {
+				return errors.New(problem)
+			}
 			return nil
-		}
-	}
-	if best.candidate == &p.own && isConsumed {
-		return fmt.Errorf("id %q belongs to the %s in block %d, and this payment may be the one that was submitted "+
-			"there; see its status, or import its file again", p.Operation.ID, best.operation.Kind,
-			best.Position.Height)
-	}
-	return fmt.Errorf("payment %q may be the one that was submitted as %q in block %d; import its file again "+
-		"for the results, and prepare what remains", p.Operation.ID, best.candidate.id, best.Position.Height)
+		})
 }
 
-// checkWithdrawnPayment fails if another ID has paid or holds what may be the payment.
-func (r *run) checkWithdrawnPayment(ctx context.Context, p *preparedPayment) error {
-	for index := range p.others {
-		found, err := r.evaluateCandidate(ctx, p.instruction, &p.others[index])
-		if err != nil {
-			return fmt.Errorf("cannot tell whether payment %q was made before: %w", p.Operation.ID, err)
-		}
-		if slices.Contains([]precedence{retryAndPaid, unclearAndPaid, sameAndPaid}, found.precedence) {
-			return fmt.Errorf("payment %q may be the one that was submitted as %q in block %d", p.Operation.ID,
-				found.candidate.id, found.Position.Height)
-		}
+// checkIsRepeat fails unless the ledger answers operation, which is or has p, as an import would, and moves nothing.
+func (p *preparedPayment) checkIsRepeat(operation *client.Operation, found *finding) error {
+	original := found.original
+	// The ledger repeats the outcome of a leg that comes again alone, but rejects another group with it.
+	isSameOperation := original.ID == p.Operation.ID && original.Keys == p.Operation.Keys &&
+		original.CreatedAtMs == p.Operation.CreatedAtMs && original.ExpiresAtMs == p.Operation.ExpiresAtMs &&
+		(operation.Kind != chain.KindGroup || original.GroupID == operation.ID)
+	// The ledger keeps a cancelled ID, and any other for as long as an operation that is no younger can execute.
+	isRemembered := slices.ContainsFunc(found.idUses, func(use *history.Use) bool {
+		return use.Result.Outcome == chain.OutcomeCancelled || use.TimeMs >= p.Operation.CreatedAtMs
+	})
+	if isSameOperation || found.hasFailed() && isRemembered {
+		return nil
 	}
-	return nil
+	return p.newEarlierFormError(found, "; import its file again for the results, and prepare what remains")
 }
 
-// advancePreconditions takes the payments of each operation in a row. What the check could not compare stays covered
-// by the precondition of the preparation.
-func (c *preparedChecker) advancePreconditions(payments []*preparedPayment) error {
-	isComplete := c.describeGapSince(0) == ""
-	for len(payments) > 0 {
-		operation := payments[0].operation
-		identifiers := make([]string, len(operation.ListPayments()))
-		isUncompared := false
-		isReusable := true
-		for ; len(payments) > 0 && payments[0].operation == operation; payments = payments[1:] {
-			p := payments[0]
-			identifiers[p.legIndex] = p.getSharedIdentifier(p.Operation.ID)
-			isUncompared = isUncompared || p.isUncompared || p.own.isConsumed()
-			c.reusableIDs[p.Operation.ID] = isComplete && p.isImported && !p.isUncompared && !p.own.isConsumed()
-			isReusable = isReusable && c.reusableIDs[p.Operation.ID]
+func (p *preparedPayment) newEarlierFormError(found *finding, remedy string) error {
+	return fmt.Errorf("payment %q may be the one that was submitted as %q in block %d%s", p.Operation.ID,
+		found.original.ID, found.Position.Height, remedy)
+}
+
+// BuildCancels returns a cancel with all identifiers of each of the signer's payments in operations, so that no form of
+// it can execute afterwards.
+func (m *Importer) BuildCancels(ctx context.Context, operations []client.Operation) ([]client.Operation, error) {
+	var cancels []client.Operation
+	err := m.visitPreparedPayments(ctx, operations, func(v *view, _ *client.Operation, p *preparedPayment, _ *finding) error {
+		cancel := client.Operation{
+			Kind: chain.KindCancel, ID: p.Operation.ID, Keys: p.identifiers.Keys,
+			CreatedAtMs: v.blockTimeMs, CheckedThroughMs: v.checkedThroughMs,
 		}
-		c.reusableIDs[operation.ID] = isReusable
-		if operation.Precondition == "" || !isUncompared {
-			if err := setPrecondition(operation, c.options.Signer, c.comparedHeight, identifiers); err != nil {
-				return err
+		if createdAtMs, isGenerated := chain.ParseGeneratedID(cancel.ID); isGenerated {
+			cancel.CreatedAtMs = min(createdAtMs, v.blockTimeMs)
+		}
+		cancels = append(cancels, cancel)
+		return nil
+	})
+	return cancels, err
+}
+
+// CheckWithdrawn fails if one of payments, which the ledger has cancelled, is paid or held in a form that the ledger
+// does not remember, or may be.
+func (m *Importer) CheckWithdrawn(
+	ctx context.Context, payments []client.Operation, acceptsIncompleteHistory bool,
+) error {
+	return m.visitPreparedPayments(ctx, payments,
+		func(v *view, _ *client.Operation, p *preparedPayment, found *finding) error {
+			if found.hasUse() && !found.hasFailed() {
+				return p.newEarlierFormError(found, "")
 			}
-		}
-	}
-	return nil
+			if problem := p.describeUnknownHistory(v, found); problem != "" && !acceptsIncompleteHistory {
+				return errors.New(problem)
+			}
+			return nil
+		})
 }

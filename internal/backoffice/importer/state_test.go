@@ -1,8 +1,10 @@
 package importer
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -59,16 +61,6 @@ func (f *fixture) activateProtocol(version uint64) {
 	}
 }
 
-// runForEachProtocol runs test on a chain of each protocol that has holds and groups.
-func runForEachProtocol(t *testing.T, name string, test func(*fixture)) {
-	for _, version := range []uint32{chain.ProtocolV2, chain.ProtocolV3, chain.ProtocolV4} {
-		t.Run(fmt.Sprint(name, " under protocol ", version), func(t *testing.T) {
-			t.Parallel()
-			test(startXMLFixtureWith(t, apitest.Options{ProtocolVersion: version}))
-		})
-	}
-}
-
 // getTime returns the time of the chain.
 func (f *fixture) getTime() time.Time {
 	return time.Now().Add(time.Duration(f.ClockOffsetMs.Load()) * time.Millisecond)
@@ -82,7 +74,20 @@ func (f *fixture) advanceTime(duration time.Duration) {
 
 func (f *fixture) commitOperation(firmIndex int, operation client.Operation) client.Result {
 	firm := ledgertest.GetFirmName(firmIndex)
-	batch, err := chain.SignBatch(f.ChainID, firm, ledgertest.GetPaymentKey(firm),
+	signBatch := chain.SignBatch
+	if f.newImporter().findProtocol(math.MaxUint64).HasPaymentIdentity {
+		signBatch = func(
+			chainID chain.Hash, signer string, key chain.SigningKey, deadlineMs int64, operations []chain.Operation,
+		) (*chain.Batch, error) {
+			var nonce chain.BatchNonce
+			_, _ = rand.Read(nonce[:]) // It never fails.
+			return chain.SignBatchV2(chainID, signer, key, deadlineMs, nonce, operations)
+		}
+		if operation.CheckedThroughMs == 0 && operation.NeedsCheckedThrough(firm) {
+			operation.CheckedThroughMs = f.getTime().UnixMilli()
+		}
+	}
+	batch, err := signBatch(f.ChainID, firm, ledgertest.GetPaymentKey(firm),
 		f.getTime().Add(time.Minute).UnixMilli(), []client.Operation{operation})
 	require.NoError(f.t, err)
 	return f.CommitBlock(batch).Results[0]
@@ -96,7 +101,7 @@ func (f *fixture) cancelID(id string) client.Result {
 func (f *fixture) runIndex() (isCurrent bool) {
 	index := f.openIndex()
 	defer index.Close()
-	source := history.Source{Client: f.options.Client, Verifier: f.options.Verifier, Genesis: f.Genesis}
+	source := history.Source{Client: f.config.Client, Verifier: f.config.Verifier, Genesis: f.Genesis}
 	err := index.CatchUp(f.t.Context(), source, f.CommitBlock().Header.Height)
 	if !f.isPruned || !errors.Is(err, client.ErrPruned) {
 		require.NoError(f.t, err)
@@ -106,16 +111,22 @@ func (f *fixture) runIndex() (isCurrent bool) {
 
 // checkPrepared is the check of `wickerline prepared submit`.
 func (f *fixture) checkPrepared(operations []client.Operation) error {
-	options := f.options
-	options.Index = f.openIndex()
-	defer options.Index.Close()
-	_, err := CheckPrepared(f.t.Context(), options, operations)
-	return err
+	return f.newImporter().CheckPrepared(f.t.Context(), operations, f.options.AcceptsIncompleteHistory)
+}
+
+// declareRules commits the declaration of the importing firm.
+func (f *fixture) declareRules(rules chain.IdentifierRules) { f.declareRulesOf(0, rules) }
+
+func (f *fixture) declareRulesOf(firmIndex int, rules chain.IdentifierRules) {
+	createdAtMs := f.getTime().UnixMilli()
+	declaration, err := chain.BuildDeclaration(client.GenerateID(createdAtMs), createdAtMs, rules)
+	require.NoError(f.t, err)
+	require.Equal(f.t, client.OutcomeSettled, f.commitOperation(firmIndex, declaration).Outcome)
 }
 
 // answerHold commits the payee's accept or reject of the hold with id.
 func (f *fixture) answerHold(id string, buildAnswer func(client.Operation) (client.Operation, error)) {
-	hold, err := f.options.Client.GetPayment(f.t.Context(), "firm-000", id)
+	hold, err := f.config.Client.GetPayment(f.t.Context(), "firm-000", id)
 	require.NoError(f.t, err)
 	answer, err := buildAnswer(hold)
 	require.NoError(f.t, err)
@@ -130,54 +141,6 @@ func buildReturn(createdAt time.Time, references, amount string) string {
 func buildReturnTransaction(references, amount string) string {
 	return "<TxInf>" + references + `<RtrdIntrBkSttlmAmt Ccy="EUR">` + amount + "</RtrdIntrBkSttlmAmt><InstgAgt>" +
 		payeeAgent + "</InstgAgt><InstdAgt>" + payerAgent + "</InstdAgt></TxInf>"
-}
-
-func TestPaymentThatWasIndexedWithoutItsKeyIsNotPaidAgain(t *testing.T) {
-	f := startXMLFixture(t)
-	now := time.Now()
-	f.publishEncryptionKey(0, encryptionKey)
-	f.useClient(0, addEncryptionKey)
-	require.Equal(t, "settled", f.importText(buildCreditTransfer(now, transactionID+firstUETR, "")))
-	f.moveToAnotherMachine()
-	f.useClient(0, nil)
-	f.runIndex()
-	row := csvHeader + buildRow("1", now, debitAccount, creditAccount, "0.25,EUR")
-	require.Contains(t, f.importText(row), "details that no configured key decrypts")
-	require.Equal(t, "settled", f.importText(csvHeader+buildRow("2", now, debitAccount, creditAccount, "0.01,EUR")))
-	f.useClient(0, addEncryptionKey)
-	require.Equal(t, "settled earlier", f.importText(buildCreditTransfer(now, transactionID, "")))
-	f.requireCredited(26)
-}
-
-func TestUnreadablePaymentIsNeverTakenAsTheSame(t *testing.T) {
-	f := startXMLFixture(t)
-	text := buildCreditTransfer(time.Now(), transactionID, "")
-	f.publishEncryptionKey(0, encryptionKey)
-	f.useClient(0, addEncryptionKey)
-	require.Equal(t, "settled", f.importText(text))
-	f.useClient(0, func(config *client.Config) { config.PublicMemos = true })
-	require.Equal(t, "conflict possible_duplicate", f.importText(text))
-}
-
-func TestPublicMemoProvesNothingAboutAnotherMessage(t *testing.T) {
-	f := startXMLFixture(t)
-	now := time.Now()
-	f.publishMemos()
-	require.Equal(t, "settled", f.importText(buildCreditTransfer(now.Add(-time.Hour), transactionID, "")))
-	f.moveToAnotherMachine()
-	otherCustomer := strings.Replace(buildCreditTransfer(now, transactionID, ""), "customer-a", "customer-b", 1)
-	require.Equal(t, "conflict possible_duplicate", f.importText(otherCustomer))
-}
-
-func TestPaymentWithAPublicMemoIsNotPaidAgainWithoutItsUETR(t *testing.T) {
-	f := startXMLFixture(t)
-	now := time.Now()
-	f.publishMemos()
-	require.Equal(t, "settled", f.importText(buildCreditTransfer(now, transactionID+firstUETR, "")))
-	require.Equal(t, "settled", f.importText(buildCreditTransfer(now, "<TxId>2</TxId>", "")))
-	f.moveToAnotherMachine()
-	require.Equal(t, "conflict possible_duplicate", f.importText(buildCreditTransfer(now, transactionID, "")))
-	f.requireCredited(50)
 }
 
 func TestCancelOfASecondIdentifierDoesNotDenyAPayment(t *testing.T) {
@@ -206,42 +169,6 @@ func TestCancelledUETROfAnOldFileBindsItsTransactionID(t *testing.T) {
 	f.requireCredited(0)
 }
 
-func TestPublicMemoNeverDropsPartiesSilently(t *testing.T) {
-	text := buildCreditTransfer(time.Now(), transactionID, "<Dbtr><Nm>Ada</Nm></Dbtr>")
-	f := startXMLFixture(t)
-	f.publishMemos()
-	require.Contains(t, f.importText(text), "parties or a reason, which a public memo would drop")
-
-	f = newFixture(t, apitest.Start(t, apitest.Options{ProtocolVersion: 1}))
-	f.options.Agents = readAgents(t)
-	f.publishMemos()
-	file := f.validate(text)
-	require.Empty(t, file.Problems)
-	require.Contains(t, strings.Join(file.Notices, "\n"), "will not receive the parties")
-}
-
-func TestRedatedPaymentIsRefusedOnAMachineWithoutRecords(t *testing.T) {
-	for name, buildText := range map[string]func(time.Time) string{
-		"CSV": func(now time.Time) string {
-			return csvHeader + buildRow("rent", now, debitAccount, creditAccount, "0.25,EUR")
-		},
-		"corrected pacs.008": func(now time.Time) string {
-			return buildCreditTransfer(now, transactionID, fmt.Sprintf("<Cdtr><Nm>%d</Nm></Cdtr>", now.Unix()))
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := startXMLFixture(t)
-			require.Equal(t, "settled", f.importText(buildText(f.getTime())))
-			f.advanceTime(month)
-			f.useClient(0, nil)
-			f.moveToAnotherMachine()
-			require.Contains(t, f.importText(buildText(f.getTime().Add(-time.Minute))), "was already imported")
-			f.requireCredited(25)
-		})
-	}
-}
-
 // pruneHistory makes every index that does not follow the chain miss blocks.
 func (f *fixture) pruneHistory() {
 	for range 50 {
@@ -262,6 +189,7 @@ func TestImportRefusesWhatPrunedBlocksCouldHide(t *testing.T) {
 	}
 	const refusal = "cannot tell whether this payment was made before"
 	require.Equal(t, "settled", importRow("rent"))
+	f.runIndex()
 	firstMachine := f.machine
 	f.moveToAnotherMachine()
 	require.Equal(t, "settled", importRow("fee"))
@@ -270,14 +198,14 @@ func TestImportRefusesWhatPrunedBlocksCouldHide(t *testing.T) {
 	f.pruneHistory()
 
 	f.machine = firstMachine
-	require.Contains(t, importRow("rent"), "was already imported")
-	require.Contains(t, importRow("fee"), refusal, "the journal knows nothing of other machines")
+	require.Equal(t, possibleDuplicateText, importRow("rent"))
+	require.Contains(t, importRow("fee"), refusal, "this index ends before that payment")
 	f.moveToAnotherMachine()
 	require.Contains(t, importRow("rent"), refusal)
 	f.options.AcceptsIncompleteHistory = true
 	require.Equal(t, "settled", importRow("wages"))
-	f.options.AcceptsIncompleteHistory = false
 	require.Equal(t, "settled earlier", importRow("wages"))
+	f.options.AcceptsIncompleteHistory = false
 	require.Contains(t, importRow("tax"), refusal, "the index still misses every new block")
 	f.requireCredited(300)
 }
@@ -289,7 +217,7 @@ func TestAcceptedHistoryCoversOnlyTheBlocksBeforeIt(t *testing.T) {
 	require.Contains(t, describeGap(fromSnapshot, false, 1000), "no endpoint has the next block")
 }
 
-func TestPrunedBlocksHideNoOtherFormOfAPreparedOrCancelledPayment(t *testing.T) {
+func TestPrunedBlocksHideNoOtherFormOfAPreparedPayment(t *testing.T) {
 	f := startXMLFixtureWith(t, apitest.Options{Store: store.Options{SegmentBytes: 4096}})
 	now := time.Now()
 	withoutUETR := buildCreditTransfer(now, transactionID, "")
@@ -301,10 +229,12 @@ func TestPrunedBlocksHideNoOtherFormOfAPreparedOrCancelledPayment(t *testing.T) 
 
 	f.machine = firstMachine
 	require.ErrorContains(t, f.checkPrepared(operations), "cannot tell whether")
-	f.cancelID(operations[0].ID)
-	require.Equal(t, "pending incomplete_history", f.importText(withoutUETR))
+	require.Contains(t, f.importText(withoutUETR), "cannot tell whether")
 	f.options.AcceptsIncompleteHistory = true
 	require.NoError(t, f.checkPrepared(operations))
+	require.Equal(t, chain.OutcomeDuplicate, f.commitOperation(0, operations[0]).Outcome)
+	require.Equal(t, possibleDuplicateText, f.importText(withoutUETR))
+	f.requireCredited(25)
 }
 
 func TestFailedGroupIsFinalForItsPaymentsInEveryForm(t *testing.T) {
@@ -324,15 +254,9 @@ func TestFailedGroupIsFinalForItsPaymentsInEveryForm(t *testing.T) {
 		require.Equal(t, client.OutcomeRejected, f.commitOperation(0, f.prepareText(buildText(all...))[0]).Outcome)
 		return all
 	}
-	cancelGroup := func(f *fixture) []string {
-		f.cancelID(f.prepareText(buildText(transactions...))[0].ID)
+	withdrawGroup := func(f *fixture) []string {
+		require.NoError(f.t, f.withdrawPrepared(f.prepareText(buildText(transactions...))))
 		return slices.Clone(transactions)
-	}
-	cancelFirstOfTwoGroups := func(f *fixture) []string {
-		id := f.prepareText(buildText(transactions...))[0].ID
-		f.prepareText(buildText(transactions[0], large))
-		f.cancelID(id)
-		return transactions
 	}
 	reverse := func(all []string) []string {
 		slices.Reverse(all)
@@ -350,12 +274,11 @@ func TestFailedGroupIsFinalForItsPaymentsInEveryForm(t *testing.T) {
 		{"rejected, then a part elsewhere", rejectGroup, keepFirst, true, true},
 		{"rejected, then without its UETR elsewhere", rejectGroup, dropUETR, false, true},
 		{"prepared and rejected, then a part elsewhere", rejectPreparedGroup, keepFirst, false, true},
-		{"cancelled beside another group, then a part", cancelFirstOfTwoGroups, keepFirst, false, false},
-		{"cancelled, then a part", cancelGroup, keepFirst, false, false},
-		{"cancelled, then reordered elsewhere", cancelGroup, reverse, true, true},
-		{"cancelled, then singly elsewhere", cancelGroup, reverse, false, true},
+		{"withdrawn, then a part", withdrawGroup, keepFirst, false, false},
+		{"withdrawn, then reordered elsewhere", withdrawGroup, reverse, true, true},
+		{"withdrawn, then singly elsewhere", withdrawGroup, reverse, false, true},
 	} {
-		runForEachProtocol(t, row.name, func(f *fixture) {
+		runWithFixture(t, row.name, func(f *fixture) {
 			t := f.t
 			f.options.IsAtomic = true
 			changed := row.change(row.fail(f))
@@ -389,42 +312,6 @@ func TestOnlyTheLegsWithoutFundsGetInsufficientFunds(t *testing.T) {
 	require.Equal(t, "rejected group_rejected earlier, rejected insufficient_funds earlier", f.importText(text))
 }
 
-func TestRejectionIsFinalWhenAnIdentifierIsAddedOrDropped(t *testing.T) {
-	now := time.Now()
-	buildText := func(identifiers string) string {
-		return strings.Replace(buildCreditTransfer(now, identifiers, ""), "0.25", "10000.01", 1)
-	}
-	for _, forms := range [][2]string{{transactionID, transactionID + firstUETR},
-		{transactionID + firstUETR, transactionID}} {
-		f := startXMLFixture(t)
-		require.Equal(t, "rejected insufficient_funds", f.importText(buildText(forms[0])))
-		f.commitOperation(3, apitest.NewTransfer(3, 100))
-		f.moveToAnotherMachine()
-		require.Equal(t, "rejected insufficient_funds earlier", f.importText(buildText(forms[1])))
-		f.requireCredited(0)
-	}
-}
-
-func TestPreparedPaymentCannotSettleAfterAChangedCopyHas(t *testing.T) {
-	runForEachProtocol(t, "group", checkPreparedGroupAfterChangedCopy)
-}
-
-func checkPreparedGroupAfterChangedCopy(f *fixture) {
-	t := f.t
-	now := time.Now()
-	f.options.IsAtomic = true
-	group := f.prepareText(buildCreditTransfer(now, transactionID+firstUETR, ""))[0]
-	f.options.IsAtomic = false
-	require.Equal(t, "settled", f.importText(buildCreditTransfer(now, transactionID, "<Cdtr><Nm>Grace</Nm></Cdtr>")))
-	if group.Precondition == "" {
-		require.Equal(t, client.OutcomeRejected, f.commitOperation(0, group).Outcome)
-	} else {
-		require.Equal(t, client.ReasonPreconditionFailed, f.commitOperation(0, group).Reason)
-		require.ErrorContains(t, f.checkPrepared([]client.Operation{group.GetContent()}), "may be the one")
-	}
-	f.requireCredited(25)
-}
-
 func TestPreparedPaymentIsRefusedOnceAnotherMachineHasPaidIt(t *testing.T) {
 	f := startXMLFixture(t)
 	now := time.Now()
@@ -439,28 +326,26 @@ func TestReturnIDOfAnotherPaymentIsAConflict(t *testing.T) {
 	f := startXMLFixture(t)
 	now := time.Now()
 	require.Equal(t, "settled, settled", f.importText(buildFile(2)))
-	original, err := f.options.Client.GetPayment(t.Context(), "firm-000", "row-0")
+	original, err := f.config.Client.GetPayment(t.Context(), "firm-000", "row-0")
 	require.NoError(t, err)
 	refund, err := chain.BuildReturn("r", now.UnixMilli(), original, 1)
 	require.NoError(t, err)
 	payment := client.NewTransfer(creditAccount, debitAccount, 1, "EUR")
 	payment.ID = "t"
-	f.CommitBlock(f.SignBatch(1, refund, payment))
+	f.commitOperation(1, refund)
+	f.commitOperation(1, payment)
 	f.useClient(1, nil)
 	for _, id := range []string{"r", "t"} {
-		require.Equal(t, "conflict",
+		require.Equal(t, possibleDuplicateText,
 			f.importText(buildReturn(now, "<RtrId>"+id+"</RtrId><OrgnlTxId>row-1</OrgnlTxId>", "0.01")))
 	}
-	require.Equal(t, "conflict", f.importText(csvHeader+buildRow("r", now, creditAccount, debitAccount, "0.01,EUR")))
+	require.Equal(t, possibleDuplicateText,
+		f.importText(csvHeader+buildRow("r", now, creditAccount, debitAccount, "0.01,EUR")))
 	f.requireCredited(0)
 }
 
 func TestHoldIsNoPaymentUntilItIsAccepted(t *testing.T) {
-	runForEachProtocol(t, "holds", checkHoldIsNoPayment)
-}
-
-func checkHoldIsNoPayment(f *fixture) {
-	t := f.t
+	f := startXMLFixture(t)
 	now := time.Now()
 	f.options.IsHeld = true
 	require.Equal(t, "held, held, held", f.importText(buildFile(3)))
@@ -481,11 +366,13 @@ func checkHoldIsNoPayment(f *fixture) {
 	f.useClient(0, nil)
 	require.Equal(t, "conflict",
 		f.importText(buildCreditTransfer(now, transactionID+firstUETR, "<Cdtr><Nm>Grace</Nm></Cdtr>")))
-	require.Equal(t, "held", f.importText(buildCreditTransfer(now, transactionID+secondUETR, "")))
+	require.Equal(t, "conflict", f.importText(buildCreditTransfer(now, transactionID+secondUETR, "")))
+	require.Equal(t, "held", f.importText(buildCreditTransfer(now, "<TxId>2</TxId>", "")))
 }
 
 func TestReturnFindsItsPaymentByAnyReference(t *testing.T) {
 	f := startXMLFixture(t)
+	f.declareRules(chain.TxIDMayRepeat)
 	now := time.Now()
 	require.Equal(t, "settled",
 		f.importText(buildCreditTransfer(now, "<InstrId>i</InstrId>"+transactionID+firstUETR, "")))

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -15,12 +14,12 @@ import (
 )
 
 const (
-	// windowBytes bounds the payments between submission and their result being handled, and so the import's memory. It
-	// covers 32,768 payments without details, a second of the network's peak rate.
-	windowBytes = windowSize * 256
+	// windowSize and windowBytes bound the payments between submission and their result being handled, and so the
+	// import's memory. Without details they are a second of the network's peak rate.
 	windowSize  = 32 << 10
-	// maxSearches bounds the payments whose earlier forms are being read or cancelled.
-	maxSearches = 1024
+	windowBytes = windowSize * 384
+	// maxBindings bounds the payments of a file whose identifiers are being bound.
+	maxBindings = 1024
 )
 
 // Summary counts the results of an import.
@@ -34,46 +33,40 @@ type Summary struct {
 
 // run is one submission of a file.
 type run struct {
-	file        *File
+	*File
 	payer       *client.Client
 	startHeight uint64
 	// submitCtx ends when nothing further is to be submitted.
 	submitCtx      context.Context
 	stopSubmitting context.CancelCauseFunc
-	consumers      *consumerReader
-	searches       *semaphore.Weighted
-	// isGroupSubmitted means that a block has the file's group, and so the content of each leg.
-	isGroupSubmitted bool
-	// isReadOnly means that the run only compares, and submits no cancel or copy.
-	isReadOnly bool
-	blockClock blockClock
-	// listMembers returns the result of one Client.ListMembers call. It is nil if isReadOnly.
-	listMembers func() (map[string]client.Member, error)
+	bindings       *semaphore.Weighted
+	// shortAccounts caches the results of findShortAccounts.
+	shortAccounts map[client.Position]map[string]bool
 }
 
-// submission has its result once done is closed.
+// submission has its status once done is closed.
 type submission struct {
 	*instruction
 	byteCount int64
-	result    Result
-	done      chan struct{}
-	// lacksFunding means that an earlier payment to its debit account has no final outcome.
-	lacksFunding bool
+	status    Status
+	// isRepeat is set for an answer whose hold another operation has ended.
+	isRepeat bool
+	done     chan struct{}
 }
 
 // Submit settles the payments of a file without problems, and calls onResult for each, in the file's order. When ctx
-// ends or a payment times out, the remaining payments are reported as not submitted. It first records the payments
-// in the journal, and closes that.
-func (f *File) Submit(ctx context.Context, payer *client.Client, onResult func(*Result) error) (Summary, error) {
+// ends or a payment times out, the remaining payments are reported as not submitted.
+func (f *File) Submit(ctx context.Context, onResult func(*Result) error) (Summary, error) {
 	summary := Summary{Outcomes: make(map[string]int)}
-	r, err := f.startRun(ctx, payer)
+	r, err := f.startRun(ctx)
 	if err != nil {
 		return summary, err
 	}
 	defer r.stopSubmitting(nil)
 	var handlerErr error
 	handleResult := func(result *Result) {
-		if summary.Outcomes[result.Outcome]++; result.IsRepeat && result.Outcome == client.OutcomeSettled.String() {
+		r.explainGroupRejection(ctx, result)
+		if summary.Outcomes[result.Outcome]++; result.IsRepeat && result.Outcome == OutcomeSettled {
 			summary.RepeatCount++
 		}
 		if handlerErr == nil {
@@ -83,7 +76,7 @@ func (f *File) Submit(ctx context.Context, payer *client.Client, onResult func(*
 		}
 	}
 	if f.options.IsAtomic {
-		err = r.submitGroup(ctx, handleResult)
+		r.submitGroup(ctx, handleResult)
 	} else {
 		err = r.submitEach(ctx, handleResult)
 	}
@@ -91,56 +84,53 @@ func (f *File) Submit(ctx context.Context, payer *client.Client, onResult func(*
 	return summary, errors.Join(err, handlerErr)
 }
 
-func (f *File) startRun(ctx context.Context, payer *client.Client) (*run, error) {
-	start, err := payer.GetCommit(ctx, 0)
-	if err == nil {
-		err = f.recordPayments()
+func (f *File) startRun(ctx context.Context) (*run, error) {
+	r := &run{File: f, payer: f.importer.config.Client, bindings: semaphore.NewWeighted(maxBindings)}
+	var err error
+	switch {
+	case f.ProblemCount > 0:
+		err = fmt.Errorf("the file has %d problems", f.ProblemCount)
+	case r.payer == nil || f.options.IsKeyless:
+		err = errors.New("the file was validated without a client or a key")
+	case f.importer.config.MaxViewAge == 0:
+		_, err = r.payer.GetCommit(ctx, 0)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("nothing was submitted: %w", err)
 	}
-	r := &run{
-		file: f, payer: payer, startHeight: start.Header.Height,
-		consumers: newConsumerReader(payer, &f.options), searches: semaphore.NewWeighted(maxSearches),
-	}
-	r.listMembers = sync.OnceValues(func() (map[string]client.Member, error) { return payer.ListMembers(ctx) })
-	r.blockClock.timeMs = start.Header.TimeMs
+	r.startHeight = r.payer.GetVerifiedHeight()
 	r.submitCtx, r.stopSubmitting = context.WithCancelCause(ctx)
 	return r, nil
 }
 
-// recordPayments precedes whatever lets a payment execute.
-func (f *File) recordPayments() error {
-	journal := f.options.Journal
-	if f.ProblemCount > 0 {
-		return fmt.Errorf("the file has %d problems", f.ProblemCount)
-	} else if journal == nil {
-		return nil
-	}
-	f.options.Journal = nil
-	return errors.Join(journal.storeFile(f), journal.Close())
-}
-
 func (r *run) submitEach(ctx context.Context, handleResult func(*Result)) (readErr error) {
-	window, freeBytes := make(chan *submission, windowSize), semaphore.NewWeighted(windowBytes)
-	order := NewFundingOrder(r.file.options.Signer, r.file.fundedAccounts)
+	window := make(chan *submission, min(r.PaymentCount, windowSize))
+	freeBytes := semaphore.NewWeighted(windowBytes)
+	order := NewFundingOrder(r.scheme.Firm, r.fundedAccounts)
 	waitForEmptyWindow := func() {
 		_ = freeBytes.Acquire(context.Background(), windowBytes) // That context never ends.
 		freeBytes.Release(windowBytes)
 	}
 	go func() {
 		defer close(window)
-		readErr = r.file.readInstructions(func(i *instruction, byteCount int) error {
-			s := &submission{instruction: i, byteCount: int64(byteCount), done: make(chan struct{})}
-			s.lacksFunding = !i.isAnswer() && !order.AdmitPayment(i.Operation.GetTerms(), waitForEmptyWindow)
+		readErr = r.readInstructions(func(i *instruction, byteCount int) error {
+			s := &submission{instruction: i, byteCount: int64(max(byteCount, 1)), done: make(chan struct{})}
+			isFunded := i.isAnswer() || order.AdmitPayment(i.Operation.GetTerms(), waitForEmptyWindow)
 			_ = freeBytes.Acquire(context.Background(), s.byteCount) // That context never ends.
-			r.startSubmission(ctx, s)
+			switch {
+			case i.hasOutcome():
+				r.reportEarlierUse(s)
+			case isFunded:
+				r.sendOperation(ctx, s)
+			default:
+				r.finishSubmission(s, Status{Outcome: OutcomeNotSubmitted, Reason: ReasonFundingPending}, nil)
+			}
 			window <- s
 			return nil
 		})
 	}()
 	for s := range window {
-		result := s.waitForResult(ctx)
+		result := r.waitForResult(ctx, s)
 		if !result.IsFinal() {
 			order.MarkUndecided(s.Operation.Credit)
 		}
@@ -150,85 +140,92 @@ func (r *run) submitEach(ctx context.Context, handleResult func(*Result)) (readE
 	return readErr
 }
 
-// finishSubmission ends a submission with result or, if err is not nil, with fallbackOutcome.
-func (r *run) finishSubmission(s *submission, result Result, err error, fallbackOutcome string) {
-	if s.result = result; err != nil {
-		s.result = r.explainFailure(s.instruction, err, fallbackOutcome)
+// hasOutcome reports whether the instruction is never sent.
+func (i *instruction) hasOutcome() bool {
+	if i.isAnswer() {
+		return i.earlier.Outcome != OutcomeHeld
 	}
-	close(s.done)
+	return i.earlier.hasUse()
 }
 
 var errDeadline = errors.New("too close to its deadline")
 
-// explainFailure stops the import, unless err concerns only this payment.
-func (r *run) explainFailure(i *instruction, err error, outcome string) Result {
+// finishSubmission ends a submission with status. An error that concerns more than this payment stops the import.
+func (r *run) finishSubmission(s *submission, status Status, err error) {
 	if refusal, isRefused := errors.AsType[*client.RefusedCopyError](err); isRefused {
-		return Result{Payment: &i.Payment, Outcome: OutcomeRefused, Reason: refusal.Receipt.Result.Reason.String()}
+		status = Status{Outcome: OutcomeRefused, Reason: refusal.Receipt.Result.Reason.String()}
+	} else if errors.Is(err, errDeadline) {
+		status.Reason = ReasonDeadline
+	} else if err != nil {
+		r.stopSubmitting(err)
 	}
-	if errors.Is(err, errDeadline) {
-		return Result{Payment: &i.Payment, Outcome: OutcomeNotSubmitted, Reason: ReasonDeadline}
-	}
-	if errors.Is(err, client.ErrPruned) {
-		return i.buildPendingResult(ReasonPruned, "pass an archive validator as --endpoint, or check a statement")
-	}
-	if errors.Is(err, errNoCopy) {
-		return i.buildPendingResult(client.OutcomeConflict.String(), err.Error())
-	}
-	r.stopSubmitting(err)
-	return Result{Payment: &i.Payment, Outcome: outcome}
+	s.status = status
+	close(s.done)
 }
 
-func (r *run) startSubmission(ctx context.Context, s *submission) {
-	if len(s.others) == 0 && !s.own.isConsumed() && len(s.own.groupIDs) == 0 && !s.isAnswered &&
-		len(r.file.consumedGroupIDs) == 0 && !s.hasUsedTransactionID() {
-		r.sendOperation(ctx, s)
+func (r *run) waitForResult(ctx context.Context, s *submission) *Result {
+	select {
+	case <-s.done:
+	case <-ctx.Done():
+	}
+	select {
+	case <-s.done:
+	default:
+		return &Result{Payment: &s.Payment, Status: Status{Outcome: OutcomePending}}
+	}
+	result := &Result{Payment: &s.Payment, Status: s.status, IsRepeat: s.isRepeat}
+	if !s.isAnswer() {
+		result.IsRepeat = s.status.Position.Height != 0 && s.status.Position.Height <= r.startHeight
+	}
+	return result
+}
+
+// reportEarlierUse finishes a submission that hasOutcome.
+func (r *run) reportEarlierUse(s *submission) {
+	s.isRepeat = true
+	if s.earlier.unboundMask == 0 {
+		r.finishSubmission(s, s.earlier.Status, nil)
 		return
 	}
-	if err := r.searches.Acquire(r.submitCtx, 1); err != nil {
-		r.finishSubmission(s, Result{}, err, OutcomeNotSubmitted)
+	if err := r.bindings.Acquire(r.submitCtx, 1); err != nil {
+		r.finishSubmission(s, Status{Outcome: OutcomeNotSubmitted}, err)
 		return
 	}
 	go func() {
-		defer r.searches.Release(1)
-		if result, isFound, err := r.findEarlierResult(r.submitCtx, s.instruction); isFound || err != nil {
-			r.finishSubmission(s, result, err, OutcomeNotSubmitted)
-		} else {
-			r.sendOperation(ctx, s)
-		}
+		defer r.bindings.Release(1)
+		status, err := r.bindIdentifiers(r.submitCtx, s.instruction, s.earlier)
+		r.finishSubmission(s, status, err)
 	}()
 }
 
-// buildTransfer returns the file's form of an instruction, under the ID and with the details that it is submitted with.
+// buildTransfer returns the file's form of a payment with its identifiers.
 func (f *File) buildTransfer(i *instruction) client.Operation {
 	operation := i.Operation
-	operation.ID = i.own.id
-	operation.CreatedAtMs = i.submittedAtMs
-	if f.hasPublicMemos {
-		operation.Details = nil
-	}
+	operation.ID = i.identifiers.ID
+	operation.Keys = i.identifiers.Keys
 	return operation
 }
 
 // buildOperation returns the transfer, hold, return or answer of an instruction.
-func (f *File) buildOperation(i *instruction) (client.Operation, error) {
+func (f *File) buildOperation(i *instruction) (operation client.Operation, err error) {
 	if i.isAnswer() {
 		return f.buildAnswer(i)
 	}
-	operation := f.buildTransfer(i)
-	if i.original == nil && (f.options.IsHeld || f.screenedAccounts[operation.Credit]) {
+	operation = f.buildTransfer(i)
+	if i.original != nil {
+		operation, err = chain.BuildReturn(operation.ID, operation.CreatedAtMs, *i.original, operation.Amount)
+		operation.Memo = i.Operation.Memo
+		operation.Details = i.Operation.Details
+		operation.Keys = i.identifiers.Keys
+		if i.takesReturnKey {
+			operation.Keys[1] = f.scheme.BlindKey(f.scheme.DeriveLookupKey(i.deriveReturnID()))
+		}
+	} else if f.options.IsHeld || f.screenedAccounts[operation.Credit] {
 		operation.Kind = chain.KindHold
 		expiresAtMs := max(time.Now().UnixMilli(), f.blockTimeMs) + f.options.HoldLifetime.Milliseconds()
 		operation.ExpiresAtMs = limitExpiry(expiresAtMs, operation.CreatedAtMs, i.DeadlineMs)
 	}
-	return f.completeOperation(i, operation)
-}
-
-// completeOperation adds the original and the precondition to the transfer or hold of an instruction.
-func (f *File) completeOperation(i *instruction, operation client.Operation) (client.Operation, error) {
-	operation, err := i.attachOriginal(operation)
-	if err == nil {
-		err = f.addPrecondition(&operation, i)
-	}
+	operation.CheckedThroughMs = f.checkedThroughMs
 	return operation, err
 }
 
@@ -236,60 +233,35 @@ func limitExpiry(expiresAtMs, createdAtMs, deadlineMs int64) int64 {
 	return min(expiresAtMs, createdAtMs+chain.MaxExpiryMs, cmp.Or(deadlineMs, expiresAtMs))
 }
 
+// checkDeadline returns errDeadline if the payment of i, sent now, could execute too late.
+func (r *run) checkDeadline(i *instruction) error {
+	if i.DeadlineMs != 0 &&
+		r.options.isTooLate(i.DeadlineMs, time.Now().Add(r.importer.config.Verifier.GetClockLag()).UnixMilli()) {
+		return errDeadline
+	}
+	return nil
+}
+
 func (r *run) sendOperation(ctx context.Context, s *submission) {
-	if s.lacksFunding {
-		r.finishSubmission(s, Result{Payment: &s.Payment, Outcome: OutcomeNotSubmitted, Reason: ReasonFundingPending},
-			nil, "")
-		return
-	}
 	onReceipt := func(receipt *client.Receipt, err error) {
-		switch {
-		case err != nil:
-			r.finishSubmission(s, Result{}, err, OutcomePending)
-		case s.isAnswer():
-			go func() {
-				result, err := r.evaluateAnswer(ctx, s.instruction, receipt)
-				r.finishSubmission(s, result, err, OutcomePending)
+		if err != nil {
+			r.finishSubmission(s, Status{Outcome: OutcomePending}, err)
+		} else if status, isComplete := r.convertReceipt(s, receipt); isComplete {
+			r.finishSubmission(s, status, nil)
+		} else {
+			go func() { // This callback must not block.
+				status, err := r.resolveReceipt(ctx, s, receipt)
+				r.finishSubmission(s, status, err)
 			}()
-		case !receipt.Result.IsRepeat() && receipt.GetPosition().Height > r.startHeight:
-			result, err := r.buildResult(ctx, s.instruction, &s.own, receipt)
-			r.finishSubmission(s, result, err, OutcomePending)
-		default:
-			go r.finishAfterLookup(ctx, s, receipt) // This callback must not block.
 		}
 	}
-	operation, err := r.file.buildOperation(s.instruction)
+	operation, err := r.buildOperation(s.instruction)
 	for err = cmp.Or(err, client.ErrQueueFull); errors.Is(err, client.ErrQueueFull); {
-		if err = cmp.Or(r.submitCtx.Err(), r.payer.WaitForCapacity(r.submitCtx)); err != nil {
-			break
-		}
-		chainTime := time.Now().Add(r.file.options.Verifier.GetClockLag())
-		if err = errDeadline; !r.file.options.isTooLate(s.DeadlineMs, chainTime.UnixMilli()) {
+		if err = cmp.Or(r.submitCtx.Err(), r.payer.WaitForCapacity(r.submitCtx), r.checkDeadline(s.instruction)); err == nil {
 			err = r.payer.SubmitAsync(operation, onReceipt)
 		}
 	}
 	if err != nil {
-		r.finishSubmission(s, Result{}, err, OutcomeNotSubmitted)
-	}
-}
-
-func (r *run) finishAfterLookup(ctx context.Context, s *submission, receipt *client.Receipt) {
-	found, err := r.evaluateSubmission(ctx, s.instruction, &s.own, receipt)
-	if found.precedence == usedOwnID && s.own.id != s.Operation.ID { // A repeat pays it under the file's ID.
-		found.Result = s.buildPendingResult(found.Outcome, "another payment has used the ID of its earlier form")
-	}
-	r.finishSubmission(s, found.Result, err, OutcomePending)
-}
-
-func (s *submission) waitForResult(ctx context.Context) *Result {
-	select {
-	case <-s.done:
-	case <-ctx.Done():
-	}
-	select {
-	case <-s.done:
-		return &s.result
-	default:
-		return &Result{Payment: &s.Payment, Outcome: OutcomePending}
+		r.finishSubmission(s, Status{Outcome: OutcomeNotSubmitted}, err)
 	}
 }

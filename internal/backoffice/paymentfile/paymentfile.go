@@ -34,6 +34,8 @@ type Options struct {
 	// AllowsNumericIDs accepts CSV IDs such as 007. It is off because a spreadsheet changes them, which pays
 	// twice; turn it on for a file that no spreadsheet opens. See journal/back-office.md.
 	AllowsNumericIDs bool
+	// HasUniqueEndToEndIDs accepts a transaction that has only an EndToEndId. It follows the firm's declaration.
+	HasUniqueEndToEndIDs bool
 	// Rules names the columns, title rows and envelope elements that a file may have besides the known ones.
 	Rules client.FileRules
 	// Agents is required for pacs.008.
@@ -54,8 +56,6 @@ type Payment struct {
 	// reason.
 	Operation  client.Operation
 	References References
-	// SecondID is the TxId of a payment whose ID is its UETR, or "".
-	SecondID string
 	// Original is nil unless the payment is a return or an answer.
 	Original *Original
 	// WrittenAtMs is the creation time that the file states. That of Operation is later for a forward-dated payment.

@@ -21,7 +21,7 @@ var inheritedElements = []string{"PmtTpInf", "IntrBkSttlmDt", "InstgAgt", "Instd
 func (m *message) convertTransaction(transaction *chain.Element, payment *Payment) []error {
 	operation := &payment.Operation
 	operation.Kind, payment.References = client.KindTransfer, References{MessageID: m.id, MessageName: m.name}
-	readIdentifiers := readPaymentIdentifiers
+	readIdentifiers := m.readPaymentIdentifiers
 	if m.kind == returnKind {
 		readIdentifiers = m.readReturnIdentifiers
 	}
@@ -126,14 +126,19 @@ func isPlaceholderID(id string) bool {
 	return iso20022.IsPlaceholder(id) || strings.Trim(id, "0") == ""
 }
 
-func readPaymentIdentifiers(transaction *chain.Element, payment *Payment) error {
+func (m *message) readPaymentIdentifiers(transaction *chain.Element, payment *Payment) error {
 	identifiers, r := iso20022.FindChild(transaction, "PmtId"), &payment.References
 	r.InstructionID, r.EndToEndID = iso20022.GetText(identifiers, "InstrId"),
 		iso20022.GetText(identifiers, "EndToEndId")
 	uetr, id, err := readIdentifierPair(identifiers, "UETR", "TxId")
 	r.UETR, r.TransactionID, payment.Operation.ID = uetr, iso20022.GetText(identifiers, "TxId"), cmp.Or(uetr, id)
-	if uetr != "" {
-		payment.SecondID = id
+	if payment.Operation.ID == "" && r.EndToEndID != "" && !isPlaceholderID(r.EndToEndID) {
+		if m.reader.options.HasUniqueEndToEndIDs {
+			payment.Operation.ID = r.EndToEndID
+			err = nil
+		} else {
+			err = fmt.Errorf(`%w; if your EndToEndIds never repeat, say so with "wickerline identifiers declare"`, err)
+		}
 	}
 	return cmp.Or(checkReferences(r.InstructionID, r.EndToEndID, r.TransactionID), err)
 }

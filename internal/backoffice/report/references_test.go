@@ -138,7 +138,7 @@ func TestTheStatusOfAReturnWithoutRtrIdNamesItsOriginal(t *testing.T) {
 	refund.Operation.Details.SetText("OrgnlTxId", "payment-1")
 	var output strings.Builder
 	writer := NewPacs002Results(&output)
-	require.NoError(t, writer.WriteResult(&importer.Result{Payment: refund, Outcome: "settled"}))
+	require.NoError(t, writer.WriteResult(&importer.Result{Payment: refund, Status: importer.Status{Outcome: "settled"}}))
 	require.NoError(t, writer.Finish())
 	require.Contains(t, output.String(), "<OrgnlInstrId>hold-2-0</OrgnlInstrId><OrgnlTxId>payment-1</OrgnlTxId>")
 }

@@ -70,8 +70,8 @@ func writeResults(t *testing.T, writer ResultWriter) {
 	references := paymentfile.References{
 		MessageID: "m&1", MessageName: "pacs.008.001.08", InstructionID: "i", EndToEndID: "e", TransactionID: "t",
 	}
-	for index, result := range []importer.Result{
-		{Outcome: "settled", Position: position, IsRepeat: true},
+	for index, status := range []importer.Status{
+		{Outcome: "settled", Position: position},
 		{Outcome: "rejected", Reason: chain.ReasonInsufficientFunds.String(), Position: position},
 		{Outcome: "conflict", Position: position},
 		{Outcome: "cancelled", Position: position},
@@ -80,6 +80,7 @@ func writeResults(t *testing.T, writer ResultWriter) {
 		{Outcome: "conflict", Reason: importer.ReasonPossibleDuplicate, Position: position},
 		{Outcome: importer.OutcomeHeld, Position: position},
 	} {
+		result := importer.Result{Status: status, IsRepeat: index == 0}
 		result.Payment = &paymentfile.Payment{
 			Line: index + 2, Operation: client.NewTransfer("acme/a", "beta/a", 1250, "EUR"),
 		}

@@ -1,0 +1,104 @@
+package importer
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
+	"github.com/wickerline/wickerline/internal/backoffice/identity"
+)
+
+// Identifiers alone decide whether a payment is sent. The comparison here only selects between the original's result
+// and a conflict, so whatever it cannot compare is unequal.
+
+// isEqualPayment reports whether original, to which an identifier of i leads, is the payment of i.
+func isEqualPayment(i *instruction, original *history.Use, rules chain.IdentifierRules) bool {
+	// Release 0.3.0 recorded identifiers by a hold that had expired, whose rejection is not the payment's.
+	isExpiredCopy := original.Kind == chain.KindHold && original.ExpiresAtMs == original.CreatedAtMs+1
+	if !isPaymentKind(original.Kind) || original.Result.IsRepeat() || isExpiredCopy ||
+		original.HasUnreadableDetails && original.Details == nil || !hasEqualContent(i, original) {
+		return false
+	}
+	own := i.references
+	earlier := identity.ReadReferences(original.ID, original.Details)
+	if rules&chain.TxIDMayRepeat != 0 {
+		own.TransactionID = ""
+	}
+	switch {
+	case areDifferent(own.UETR, earlier.UETR) || areDifferent(getLocalReference(own), getLocalReference(earlier)):
+		return false
+	case own.UETR != "" && earlier.UETR != "":
+		return true
+	case areDifferent(own.SettlementDate, earlier.SettlementDate):
+		return false
+	case own.SettlementDate != "" && earlier.SettlementDate != "" && own.EndToEndID != "":
+		return true
+	case original.CreatedAtMs == 0: // Release 0.1.0 indexed only the block's time.
+		return i.WrittenAtMs <= original.TimeMs+chain.MaxCreationLeadMs
+	}
+	// With another creation time, it may be next month's rent under a reused ID.
+	return original.CreatedAtMs == i.Operation.CreatedAtMs || original.CreatedAtMs == i.WrittenAtMs
+}
+
+// areDifferent reports whether both references are stated and unequal.
+func areDifferent(a, b string) bool { return a != "" && b != "" && a != b }
+
+// getLocalReference returns the TxId or else the ID, unless that is a UETR.
+func getLocalReference(r identity.References) string {
+	if _, isUETR := identity.NormalizeIdentifier(r.ID); isUETR {
+		return r.TransactionID
+	}
+	return cmp.Or(r.TransactionID, r.ID)
+}
+
+func getElements(details *chain.Details) []chain.Element {
+	if details == nil {
+		return nil
+	}
+	return details.Elements
+}
+
+// hasEqualContent compares elements only if both sides have them. A CSV row and an old public payment have none.
+func hasEqualContent(i *instruction, original *history.Use) bool {
+	if i.Operation.GetTerms() != identity.GetEntryTerms(&original.Entry) || i.Operation.Memo != original.Memo ||
+		(i.original != nil) != (original.Kind == chain.KindReturn) {
+		return false
+	}
+	if i.original != nil {
+		// Only its MsgId tells a partial return without an RtrId from the next one.
+		needsMessageID := identity.IsDerivedReturnID(i.Operation.ID) && i.Operation.Amount < i.original.Amount
+		if original.OriginalSigner != i.original.GetPayer() || original.OriginalID != i.original.ID ||
+			original.TimeMs+chain.MaxCreationLeadMs < i.original.CreatedAtMs ||
+			needsMessageID && i.Operation.Details.GetText("MsgId") != original.Details.GetText("MsgId") {
+			return false
+		}
+	}
+	own := getElements(i.Operation.Details)
+	earlier := getElements(original.Details)
+	return len(own) == 0 || len(earlier) == 0 || areElementsEqual(own, earlier)
+}
+
+// isTransmissionElement reports whether element may change when a system exports or forwards a payment again.
+func isTransmissionElement(element chain.Element) bool {
+	switch element.Name {
+	case "MsgId", "InstrId", "TxId", "UETR", "ClrSysRef", "IntrBkSttlmDt", "AccptncDtTm", "InstgAgt", "InstdAgt",
+		"SttlmTmReq", "AddtlDtTm", "PmtSgntr":
+		return true
+	}
+	return false
+}
+
+func areElementsEqual(a, b []chain.Element) bool {
+	listContent := func(elements []chain.Element) []chain.Element {
+		if !slices.ContainsFunc(elements, isTransmissionElement) {
+			return elements
+		}
+		return slices.DeleteFunc(slices.Clone(elements), isTransmissionElement)
+	}
+	return slices.EqualFunc(listContent(a), listContent(b), func(a, b chain.Element) bool {
+		return a.Name == b.Name && strings.TrimSpace(a.Text) == strings.TrimSpace(b.Text) &&
+			areElementsEqual(a.Children, b.Children)
+	})
+}

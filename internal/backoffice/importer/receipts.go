@@ -1,0 +1,122 @@
+package importer
+
+import (
+	"context"
+	"fmt"
+	"math/bits"
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
+	"github.com/wickerline/wickerline/internal/backoffice/identity"
+)
+
+// convertReceipt returns the status of a submission as far as its receipt shows it. Unless isComplete, the operation has
+// met a use from after the validation, which the index must explain.
+func (r *run) convertReceipt(s *submission, receipt *client.Receipt) (status Status, isComplete bool) {
+	result := receipt.Result
+	if s.isAnswer() {
+		return r.convertAnswerReceipt(s, receipt)
+	}
+	status = convertResult(result, receipt.Operation.Kind, receipt.GetPosition())
+	switch result.Outcome {
+	case chain.OutcomeConflict, chain.OutcomeDuplicate, chain.OutcomeCancelled:
+		return buildConflict(status), false
+	}
+	isOldHold := status.Outcome == OutcomeHeld && (result.IsRepeat() || status.Position.Height <= r.startHeight)
+	return status, !isOldHold
+}
+
+// resolveReceipt completes the result of convertReceipt.
+func (r *run) resolveReceipt(ctx context.Context, s *submission, receipt *client.Receipt) (Status, error) {
+	if s.isAnswer() {
+		return r.resolveFailedAnswer(ctx, s, receipt)
+	}
+	found, isCurrent, err := r.resolveAtHeight(ctx, s.instruction, max(receipt.Commit.Header.Height, r.startHeight))
+	if err != nil {
+		return Status{Outcome: OutcomePending}, err
+	}
+	if !isCurrent || !found.hasUse() { // The operator has accepted an index that lacks blocks.
+		status, _ := r.convertReceipt(s, receipt)
+		if status.Outcome == OutcomeHeld {
+			return r.fetchHoldStatus(ctx, s.identifiers.ID, s.Operation.CreatedAtMs, status)
+		}
+		return status, nil
+	}
+	return r.bindIdentifiers(ctx, s.instruction, found)
+}
+
+// fetchHoldStatus returns the present status of the signer's hold that had status at its opening.
+func (r *run) fetchHoldStatus(ctx context.Context, id string, createdAtMs int64, status Status) (Status, error) {
+	state, err := r.payer.GetPaymentState(ctx, client.LookupKey{Signer: r.scheme.Firm, ID: id, CreatedAtMs: createdAtMs})
+	if err != nil || state.Receipt.GetPosition() != status.Position {
+		return Status{Outcome: OutcomePending}, err
+	}
+	status.applyHoldState(resolveHoldState(state, holdState{}))
+	return status, nil
+}
+
+// resolveAtHeight resolves the payment of i again. isCurrent is false if the index cannot reach height.
+func (r *run) resolveAtHeight(
+	ctx context.Context, i *instruction, height uint64,
+) (found resolution, isCurrent bool, err error) {
+	err = r.importer.UseLookups(ctx, height, func(index *history.Index) error {
+		latest, err := resolver{index, r.scheme}.resolvePayment(i)
+		found = r.coverage.limitResolution(latest.resolution)
+		isCurrent = index.GetState().Height >= height
+		return err
+	})
+	return found, isCurrent, err
+}
+
+// bindIdentifiers returns the status of a payment that has a use, once that status holds for each of its identifiers.
+// Otherwise {UETR} would be paid after {TxId} was paid and {UETR, TxId} was reported as settled.
+func (r *run) bindIdentifiers(ctx context.Context, i *instruction, found resolution) (Status, error) {
+	// A cancel of link keys is followed by a second one if the original has failed meanwhile.
+	for cancelCount := 0; found.unboundMask != 0; cancelCount++ {
+		if cancelCount == 2 {
+			return Status{Outcome: OutcomePending}, fmt.Errorf("the index lacks the cancel of id %q", i.Operation.ID)
+		}
+		receipt, err := r.payer.Submit(ctx, r.buildBinding(i, found))
+		if err != nil {
+			return Status{Outcome: OutcomePending}, fmt.Errorf("bind the identifiers on line %d: %w", i.Line, err)
+		}
+		latest, isCurrent, err := r.resolveAtHeight(ctx, i, receipt.Commit.Header.Height)
+		if err != nil {
+			return Status{Outcome: OutcomePending}, err
+		} else if !isCurrent && receipt.Result.IsRepeat() {
+			return Status{Outcome: OutcomePending, Reason: ReasonIncompleteHistory}, nil
+		} else if !isCurrent {
+			break
+		}
+		found = latest
+	}
+	return found.Status, nil
+}
+
+// buildBinding returns a cancel with all identifiers of i, which cannot move money. Its ID is an unbound one, so that the
+// ledger never reports an ID as cancelled that it has paid and forgotten.
+//
+// A possible duplicate has no final result, and the firm may yet declare that its TxIds repeat. Its cancel therefore has
+// link keys, which the index follows until the next declaration, and which leave the identifiers themselves unused.
+func (r *run) buildBinding(i *instruction, found resolution) client.Operation {
+	cancel := client.Operation{Kind: chain.KindCancel, CreatedAtMs: r.blockTimeMs, CheckedThroughMs: r.checkedThroughMs}
+	isLinked := found.Reason == ReasonPossibleDuplicate
+	unboundIndex := bits.TrailingZeros8(found.unboundMask)
+	if !isLinked && unboundIndex == 0 {
+		cancel.ID = i.identifiers.ID
+		cancel.Keys = i.identifiers.Keys
+		return cancel
+	}
+	keys := slices.Clone(i.identifiers.LookupKeys)
+	for index := range keys {
+		if isLinked {
+			keys[index] = identity.ConvertToLinkKey(keys[index])
+		}
+		keys[index] = r.scheme.BlindKey(keys[index])
+	}
+	cancel.ID = keys[unboundIndex]
+	copy(cancel.Keys[:], slices.Delete(keys, unboundIndex, unboundIndex+1))
+	return cancel
+}

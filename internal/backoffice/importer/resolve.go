@@ -1,0 +1,270 @@
+package importer
+
+import (
+	"math"
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
+	"github.com/wickerline/wickerline/internal/backoffice/identity"
+)
+
+// An original is an operation that has executed. A binding is a conflict, a duplicate or a cancel that has identifiers
+// of an earlier use: its other identifiers then lead to the same originals. Only the first use of an identifier binds
+// it, and only to earlier uses, so no later operation changes a final result. See journal/importer-on-keys.md.
+
+// resolution is what the index says about a payment.
+type resolution struct {
+	// Status is zero if no identifier has a use.
+	Status
+	// unboundMask has a bit for each lookup key that a cancel must bind before Status is reported.
+	unboundMask uint8
+}
+
+func (r *resolution) hasUse() bool { return r.Outcome != "" }
+
+// rank orders the originals of one payment. The highest gives its status.
+type rank uint8
+
+const (
+	rankCancel rank = iota + 1
+	rankOtherFailure
+	rankEqualFailure
+	// rankOtherPayment outranks a failure, since the failure of one identifier does not undo a payment under another.
+	rankOtherPayment
+	// rankOwnFailure is the failure of an equal payment with the same ID. Before protocol 5, its reissue could keep the
+	// TxId.
+	rankOwnFailure
+	rankEqualPayment
+)
+
+// resolver finds the originals of payments. index may advance meanwhile, since first uses never change.
+type resolver struct {
+	index  *history.Index
+	scheme identity.Scheme
+}
+
+// useSearch collects the originals of one payment.
+type useSearch struct {
+	resolver
+	originals []*history.Use
+	// visited holds the originals and the bindings.
+	visited []client.Cursor
+}
+
+// isLink reports whether use is a binding of link keys.
+func isLink(use *history.Use) bool { return use.Kind == chain.KindCancel && identity.IsLinkKey(use.ID) }
+
+// findUses returns the uses of lookupKey that precede before. A declaration voids the links before it.
+func (r resolver) findUses(lookupKey string, before client.Cursor) (uses []*history.Use, err error) {
+	for _, key := range r.scheme.ListIndexKeys(lookupKey) {
+		listed, err := r.index.FindUses(key)
+		if err != nil {
+			return nil, err
+		}
+		uses = append(uses, listed...)
+	}
+	uses = slices.DeleteFunc(uses, func(use *history.Use) bool {
+		return history.CompareCursors(use.Cursor, before) >= 0 || isLink(use) && use.TimeMs <= r.scheme.Declaration.TimeMs
+	})
+	slices.SortFunc(uses, func(a, b *history.Use) int { return history.CompareCursors(a.Cursor, b.Cursor) })
+	return slices.CompactFunc(uses, func(a, b *history.Use) bool { return a.Cursor == b.Cursor }), nil
+}
+
+var endOfHistory = client.Cursor{Height: math.MaxUint64}
+
+// addUses adds the originals to which uses, those of one identifier, lead.
+func (s *useSearch) addUses(uses []*history.Use) error {
+	for index, use := range uses {
+		mayBeBinding := use.Result.IsRepeat() || use.Kind == chain.KindCancel
+		if mayBeBinding && index > 0 || slices.Contains(s.visited, use.Cursor) {
+			continue
+		}
+		s.visited = append(s.visited, use.Cursor)
+		isBinding := isLink(use)
+		if mayBeBinding {
+			for _, key := range s.scheme.RecoverLookupKeys(use.ID, use.Keys) {
+				earlier, err := s.findUses(key, use.Cursor)
+				if err == nil {
+					err = s.addUses(earlier)
+				}
+				if err != nil {
+					return err
+				}
+				isBinding = isBinding || len(earlier) > 0
+			}
+		}
+		// A repeat whose original the index lacks stands for it.
+		if !isBinding {
+			s.originals = append(s.originals, use)
+		}
+	}
+	return nil
+}
+
+// finding is a resolution with the uses behind it.
+type finding struct {
+	resolution
+	// original gives the status, and is nil without a use. isEqual means that it is the same payment.
+	original *history.Use
+	isEqual  bool
+	// idUses holds the uses that have the payment's ID as theirs.
+	idUses []*history.Use
+	hidden history.HiddenUses
+}
+
+// resolvePayment returns what the index says about the payment of i.
+func (r resolver) resolvePayment(i *instruction) (found finding, err error) {
+	search := useSearch{resolver: r}
+	var unusedMask, linkedMask uint8
+	for index, key := range i.identifiers.LookupKeys {
+		uses, err := r.findUses(key, endOfHistory)
+		isBinding := func(use *history.Use) bool { return !isLink(use) }
+		if i.original != nil && i.identifiers.ID == i.deriveReturnID() {
+			// Every return of this amount is listed here. Those after the first use of the ID itself are its reissues.
+			isBinding = func(use *history.Use) bool { return use.ID == i.identifiers.ID }
+			if first := slices.IndexFunc(uses, isBinding); first >= 0 {
+				later := slices.DeleteFunc(uses[first:], func(use *history.Use) bool { return !isBinding(use) })
+				uses = uses[:first+len(later)]
+			}
+		}
+		if err == nil {
+			err = search.addUses(uses)
+		}
+		if err != nil {
+			return found, err
+		}
+		if len(uses) == 0 {
+			unusedMask |= 1 << index
+		} else if !slices.ContainsFunc(uses, isBinding) {
+			linkedMask |= 1 << index
+		}
+		found.idUses = append(found.idUses,
+			slices.DeleteFunc(uses, func(use *history.Use) bool { return use.ID != i.identifiers.ID })...)
+	}
+	keyedCount := len(search.originals)
+	if found.hidden, err = search.addUnkeyedUses(i); err != nil {
+		return found, err
+	}
+	var bestRank rank
+	for index, original := range search.originals {
+		status, err := r.findStatus(original)
+		if err != nil {
+			return found, err
+		}
+		// A cancel could not bind the payment to an original that none of its identifiers leads to, and would stand for a
+		// failure. So such an original is never reported as the payment.
+		isEqual := index < keyedCount && isEqualPayment(i, original, r.scheme.Declaration.Rules)
+		if current := computeRank(&status, isEqual, original.ID == i.identifiers.ID); current > bestRank {
+			bestRank = current
+			found.original = original
+			found.isEqual = isEqual
+			found.Status = status
+		}
+	}
+	if found.original == nil {
+		return found, nil
+	}
+	if !found.isEqual {
+		found.Status = buildConflict(found.Status)
+	}
+	if found.Reason != ReasonPossibleDuplicate {
+		found.unboundMask = unusedMask | linkedMask
+	} else if keyedCount > 0 {
+		found.unboundMask = unusedMask
+	}
+	return found, nil
+}
+
+func computeRank(status *Status, isEqual, hasSameID bool) rank {
+	switch hasFailed := status.hasFailed(); {
+	case status.Outcome == OutcomeCancelled:
+		return rankCancel
+	case isEqual && !hasFailed:
+		return rankEqualPayment
+	case isEqual && hasSameID:
+		return rankOwnFailure
+	case isEqual:
+		return rankEqualFailure
+	case hasFailed:
+		return rankOtherFailure
+	}
+	return rankOtherPayment
+}
+
+// findStatus returns the present status of an original. One that is no payment counts as a failed one.
+func (r resolver) findStatus(original *history.Use) (Status, error) {
+	kind := original.Kind
+	if original.GroupID != "" {
+		kind = chain.KindGroup
+	}
+	position := client.Position{Height: original.Cursor.Height, Index: original.Cursor.Index}
+	status := convertResult(original.Result, kind, position)
+	switch {
+	case original.Result.IsRepeat() && !status.hasFailed():
+		status.Outcome = outcomeUnknown
+	case status.Outcome == OutcomeHeld:
+		state, err := findIndexedHoldState(r.index, &history.Payment{Entry: original.Entry})
+		status.applyHoldState(state)
+		return status, err
+	case status.Outcome == OutcomeSettled && !isPaymentKind(original.Kind):
+		status.Outcome = OutcomeConflict
+	}
+	return status, nil
+}
+
+func isPaymentKind(kind chain.Kind) bool {
+	return kind == chain.KindTransfer || kind == chain.KindHold || kind == chain.KindReturn
+}
+
+// addUnkeyedUses adds the earlier forms of the payment of i that are listed under none of its identifiers.
+func (s *useSearch) addUnkeyedUses(i *instruction) (hidden history.HiddenUses, err error) {
+	if i.original != nil {
+		return hidden, s.addOtherReturnForm(i)
+	}
+	references := i.references
+	declaration := s.scheme.Declaration
+	if references.TransactionID != "" && declaration.Rules&(chain.TxIDIsUniquePerDate|chain.TxIDMayRepeat) != 0 {
+		if i.WrittenAtMs > declaration.TimeMs {
+			references.TransactionID = ""
+		} else if err := s.addUndeclaredUses(references.TransactionID); err != nil {
+			return hidden, err
+		}
+	}
+	hidden, err = s.index.FindHiddenUses(references, &i.Operation, declaration.TimeMs)
+	for index := 0; index < len(hidden.Uses) && err == nil; index++ {
+		err = s.addUses(hidden.Uses[index : index+1])
+	}
+	return hidden, err
+}
+
+// addUndeclaredUses serves a payment from before the declaration, of which transactionID may have been the identifier.
+// It adds the uses of that which show none of the identifiers that the declaration selects.
+func (s *useSearch) addUndeclaredUses(transactionID string) error {
+	uses, err := s.findUses(s.scheme.DeriveLookupKey(transactionID), endOfHistory)
+	if err != nil {
+		return err
+	}
+	return s.addUses(slices.DeleteFunc(uses, func(use *history.Use) bool {
+		if use.Details == nil || len(use.Details.Elements) == 0 {
+			return use.TimeMs > s.scheme.Declaration.TimeMs
+		}
+		_, err := s.scheme.SelectIdentifiers(identity.ReadReferences(use.ID, use.Details))
+		return err == nil || use.TimeMs > s.scheme.Declaration.TimeMs
+	}))
+}
+
+// addOtherReturnForm adds, for a return with an RtrId, the return of the same payment and amount that had none, unless
+// that has failed. The index lists every return under the ID that it would have without an RtrId.
+func (s *useSearch) addOtherReturnForm(i *instruction) error {
+	uses, err := s.findUses(s.scheme.DeriveLookupKey(i.deriveReturnID()), endOfHistory)
+	for _, use := range uses {
+		// An earlier return belongs to an earlier payment with the original's ID.
+		if use.ID == i.deriveReturnID() && use.Result.IsApplied() &&
+			use.TimeMs+chain.MaxCreationLeadMs >= i.original.CreatedAtMs {
+			s.originals = append(s.originals, use)
+		}
+	}
+	return err
+}

@@ -1,0 +1,134 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
+	"github.com/wickerline/wickerline/internal/backoffice/identity"
+)
+
+// ErrProtocolTooOld means that the ledger has no idempotency keys yet. Nothing was sent.
+var ErrProtocolTooOld = errors.New("payment files need protocol 5")
+
+// view is the state of the chain against which files are validated. Only its caches change.
+type view struct {
+	readAt time.Time
+	scheme identity.Scheme
+	// blindingErr is why scheme cannot derive idempotency keys, or nil.
+	blindingErr error
+	// latestHeight and blockTimeMs are those of the latest block, before which nothing can settle.
+	latestHeight uint64
+	blockTimeMs  int64
+	// checkedThroughMs is a block time through which scheme is the firm's, and the index has all blocks that it can get.
+	checkedThroughMs int64
+	// protocol has the rules of the latest block.
+	protocol  chain.Protocol
+	retention time.Duration
+	// indexState is that of the index after its update.
+	indexState history.State
+
+	accounts accountCache
+	// encryptionErr is the result of the first probeEncryption, if hasProbedEncryption.
+	encryptionMutex     sync.Mutex
+	encryptionErr       error
+	hasProbedEncryption bool
+}
+
+// loadView returns a view that was read at most Config.MaxViewAge before the call. The caller retains the index.
+func (m *Importer) loadView(ctx context.Context) (*view, error) {
+	if m.config.Client == nil {
+		return &view{scheme: identity.Scheme{Firm: m.config.Signer}, blockTimeMs: time.Now().UnixMilli()}, nil
+	}
+	oldestAt := time.Now().Add(-m.config.MaxViewAge)
+	if cached := m.view.Load(); cached != nil && cached.readAt.After(oldestAt) {
+		return cached, nil
+	}
+	if err := m.viewLock.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer m.viewLock.Release(1)
+	if cached := m.view.Load(); cached != nil && cached.readAt.After(oldestAt) {
+		return cached, nil
+	}
+	latest, err := m.readView(ctx)
+	if err == nil {
+		m.view.Store(latest)
+	}
+	return latest, err
+}
+
+func (m *Importer) readView(ctx context.Context) (*view, error) {
+	// Opening the index may wait for another process, and raises the height below which no validator may answer.
+	if err := m.UseLookups(ctx, 0, func(*history.Index) error { return nil }); err != nil {
+		return nil, err
+	}
+	v := &view{readAt: time.Now(), scheme: identity.Scheme{Firm: m.config.Signer}}
+	payer := m.config.Client
+	latest, err := payer.GetCommit(ctx, 0)
+	if err == nil {
+		_, err = payer.FetchLatestEpoch(ctx) // A vote may have changed the ID retention.
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read the latest block: %w", err)
+	}
+	v.latestHeight = latest.Header.Height
+	v.blockTimeMs = latest.Header.TimeMs
+	v.retention = time.Duration(m.config.Verifier.GetLatestEpoch().Parameters.IDRetentionMs) * time.Millisecond
+	if v.protocol = m.findProtocol(v.latestHeight); !v.protocol.HasPaymentIdentity {
+		return nil, fmt.Errorf("%w, and the chain runs protocol %d; use release 0.3.0 until its members activate "+
+			"protocol 5", ErrProtocolTooOld, v.protocol.Version)
+	}
+	declaration, declarationHeight, err := payer.GetDeclaration(ctx, m.config.Signer)
+	if err != nil {
+		return nil, fmt.Errorf("read the firm's declaration of its identifiers: %w", err)
+	}
+	v.scheme.Declaration = declaration
+	v.blindingErr = v.scheme.UseKeyring(payer.GetKeyring())
+	// The index's own time may follow a later declaration, which the ledger must be able to notice.
+	v.checkedThroughMs = max(v.blockTimeMs, declaration.TimeMs)
+	if declaration.TimeMs > v.blockTimeMs {
+		v.latestHeight = declarationHeight
+	}
+	return v, m.updateIndex(ctx, func(index *history.Index) error {
+		err := m.advanceIndex(ctx, index, v.latestHeight)
+		v.indexState = index.GetState()
+		return err
+	})
+}
+
+// findProtocol returns the rules of the block at height. An epoch that is only announced does not apply yet.
+func (m *Importer) findProtocol(height uint64) chain.Protocol {
+	parameters := m.config.Genesis.Parameters
+	for _, change := range m.config.Verifier.ListEpochChanges(math.MaxUint64) {
+		if change.Epoch.StartHeight <= height {
+			parameters = change.Epoch.Parameters
+		}
+	}
+	return parameters.GetProtocol()
+}
+
+var errPublicMemos = errors.New("the client publishes memos, and an import sends only encrypted details")
+
+// probeEncryption returns why payer cannot send private details, or nil.
+func (v *view) probeEncryption(ctx context.Context, payer *client.Client) error {
+	v.encryptionMutex.Lock()
+	defer v.encryptionMutex.Unlock()
+	if v.hasProbedEncryption {
+		return v.encryptionErr
+	}
+	probe := client.NewTransfer(v.scheme.Firm+"/a", v.scheme.Firm+"/b", 1, "EUR")
+	probe.Memo = "probe"
+	probe, v.encryptionErr = payer.EncryptDetails(ctx, probe)
+	if v.encryptionErr == nil && probe.Memo != "" {
+		v.encryptionErr = errPublicMemos
+	}
+	v.hasProbedEncryption = ctx.Err() == nil
+	return v.encryptionErr
+}

@@ -1,0 +1,67 @@
+# The importer on idempotency keys
+
+## Problem
+
+Release 0.3.0 decided from time and content whether two payments with one `TxId` were one payment. A paid pacs.008 transaction that came back
+with a new `UETR` and a corrected remittance text was paid again at once, with default settings and no fault. So was an unchanged one after six
+days. No comparison can be right: a new export and the next payment of a weekly series can be the same bytes. The missing fact is whether the firm
+reuses its `TxId`s. Around that comparison had grown a journal per machine, expired holds as markers, preconditions, offsets in creation times, three
+time windows, eight derived group IDs, and unproven `FindConsumedIDs` answers.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Widen the windows | Rejected. Each has a counterexample, and the lookup included the amount, so a corrected amount was never compared. |
+| Never pay a paid `TxId` again, without a setting | Rejected. A firm whose counter restarts daily could import only one file. |
+| A profile key `txid_scope`, enforced by the index | Built first, never released, and removed. Two machines could disagree, and two concurrent imports paid one `TxId` with two amounts. |
+| The declaration is ledger state, and the ledger enforces it by keys | **Built.** |
+
+## Design
+
+1. **The index is the only source of earlier uses.** It lists each of the firm's operations under the hash of every reference that any declaration
+   could select, so no validator's unproven answer takes part, and a declaration needs no new index.
+2. **A payment without a use is sent** with its identifiers as keys, and with a checked-through time. That is the time at which the declaration was
+   read, not the index's: the index may be past a newer declaration, which the ledger would then not notice. Each payment has at least one key, since
+   only an operation with keys is refused after a declaration.
+3. **A payment with a use is never sent**, since the ledger may have forgotten that use, or never had its key. Sending it with an early
+   checked-through time looked simpler, but pays if the original had no key.
+4. **Its unused identifiers are bound by a cancel**, which cannot move money. Otherwise `{UETR}` pays after `{TxId}` was paid and `{UETR, TxId}` was
+   reported as settled. The cancel's ID is an unused identifier. With the original's ID, a ledger that had forgotten the payment would answer
+   `cancelled` for it ever after.
+5. **Only an identifier's first use binds it**, and only to earlier uses. Otherwise a later duplicate could link a failed payment to a paid one, and
+   turn a final `conflict` into `possible_duplicate`.
+6. **Content only selects the report**, never whether money moves. Equal content needs a common `UETR`, a creation time, or a settlement date with an
+   `EndToEndId` to give the original's result. Otherwise next month's rent with a reused ID would be reported as settled.
+7. **A group has a generated ID.** Its legs' identifiers make it idempotent.
+8. **One `Importer` serves concurrent requests.** They share a view (latest block, declaration, accounts) of `MaxViewAge`, and one lock around the
+   index. A stale view is safe, since its checked-through time goes with it. A file of at most 4,096 payments stays in memory.
+
+### A possible duplicate binds by link keys
+
+The first plan bound every hit on the ledger. Walking through an upgrade showed the flaw: a firm with a daily counter imports its second file, gets
+only possible duplicates, declares `unique-per-date` as the message says, and finds every `UETR` of the file cancelled. A forwarded `UETR` cannot be
+changed. Not binding a possible duplicate at all would let `{new UETR}` pay after `{new UETR, paid TxId}`, and binding only "similar" payments is the
+old inference again. So that cancel has `ref-` keys. The index lists them under the same hashes, the ledger sees unrelated IDs, and a declaration
+voids them. They do not exclude a concurrent `{new UETR}`, which could have come first anyway.
+
+### Returns
+
+A return without an `RtrId` has an ID derived from its original and amount. Two returns with `RtrId`s may share both, so the derived ID cannot be a key of
+every return. The first return of an amount takes it as a second key, by the index and by the order in its file. That excludes a concurrent form
+without an `RtrId`. The price is a possible duplicate if two machines send two real returns of one payment and amount at once. Refusing every partial
+return without an `RtrId` was the alternative, and would have refused files that the standard allows.
+
+### Blinded keys
+
+The index has no secret, and lists keys as blocks have them. A lookup reads the public hash and its blinded form. After a declaration, which may have
+changed the secret, it reads one form for each key in the keyring. Otherwise a `TxId` that only a cancel has bound would be lost with its secret
+(`TestIdentifiersOutliveTheirBlindingKey`).
+
+## Limits
+
+- A payment that returns with none of its identifiers is paid. Nothing can tell it from a new one.
+- An operation without keys whose plain ID is a `TxId` does not exclude a concurrent import of that `TxId` beside a `UETR`:
+  `TestKnownIssueKeylessTransferAndAConcurrentImportOfItsIDAsATransactionIDBothPay`. Preconditions covered this, by a public hash of the `TxId`.
+  [private-txid.md](private-txid.md) proves that a `TxId` which a plain ID can block can also be guessed, so one of the two had to go.
+- A cancel's keys cannot be read without the encryption key of their time.
