@@ -164,8 +164,7 @@ func (s *idSearch) searchIndex(id string, kind client.Kind) (last history.IDUse,
 	uses, err := s.session.index.ListIDUses(id)
 	isCancel := kind == client.KindCancel
 	for _, use := range uses {
-		// "Cancelled" is true of a failed payment, and only a cancel names another firm's group.
-		isIrrelevant := isCancel && use.IsFailed || !isCancel && use.IsOtherFirms
+		isIrrelevant := isCancel && use.IsFailed // "Cancelled" is true of a failed payment.
 		if !isIrrelevant && use.TimeMs > last.TimeMs {
 			last = use
 		}

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
@@ -26,6 +27,8 @@ type changes struct {
 	state    State
 	batch    btree.Batch
 	accounts map[string]*client.Account
+	// keysDigest is the computeKeysDigest of the keyring that decrypts the added payments, or 0.
+	keysDigest uint64
 }
 
 func (x *Index) startChanges() *changes {
@@ -46,9 +49,6 @@ func (c *changes) commitIfFull() error {
 
 // commit stores the changes with their state in one durable transaction.
 func (c *changes) commit() error {
-	c.state.HasLookupKeys = c.state.HasLookupKeys || !c.state.HasBalances
-	c.state.HasTransactionIDKeys = c.state.HasTransactionIDKeys || !c.state.HasBalances
-	c.state.HasIDUses = c.state.HasIDUses || !c.state.HasBalances
 	c.state.HasBalances = c.state.HasBalances || c.state.Height > 0
 	for name, account := range c.accounts {
 		c.batch.Put(buildAccountKey(name), encodeAccount(*account))
@@ -101,7 +101,6 @@ func (c *changes) addBlock(block *client.CommittedBlock, blockEntries []client.E
 	if c.state.Height, c.state.TimeMs = header.Height, header.TimeMs; header.Height == 1 {
 		c.state.StartMs, c.state.StartsAtGenesis = header.TimeMs, true
 	}
-	c.addBlockIDUses(block)
 	if len(blockEntries) == 0 {
 		return nil
 	}
@@ -121,6 +120,7 @@ func (c *changes) addBlock(block *client.CommittedBlock, blockEntries []client.E
 		}
 		entry.Currency = account.Currency
 		entries[index] = Entry{entry, account.Balance}
+		c.addReceived(&entry)
 	}
 	c.state.ActiveBlockCount++
 	c.batch.Put(buildNumberKey(prefixProof, header.Height), codec.Encode(buildBlockProof(block, blockEntries)))
@@ -138,8 +138,6 @@ func (c *changes) addEntries(entries []Entry) error {
 		if c.batch.Put(buildEntryKey(entry.Account, entry.Cursor), encoded); entry.HeldAmount != 0 {
 			c.addHoldEvent(entry)
 		}
-		c.addLookupKeys(&entry.Entry, prefixIdentifier)
-		c.addEntryIDUse(&entry.Entry)
 	}
 	first := &entries[0]
 	c.batch.Put(buildNumberKey(prefixBlockTime, first.TimeMs), binary.BigEndian.AppendUint64(nil, first.Cursor.Height))
@@ -177,3 +175,25 @@ func sumFlows(entries []Entry, ownFirm string) (flows []flow) {
 
 // hasOverflow reports whether the magnitude of a+b exceeds 63 bits. a and b have the same sign.
 func hasOverflow(a, b int64) bool { return max(a, -a)+max(b, -b) < 0 }
+
+// rewriteKeys calls visit for each record with prefix, and commits the changes that visit makes.
+func (c *changes) rewriteKeys(prefix byte, visit func(key, value []byte) error) error {
+	for next := []byte{prefix}; next != nil; {
+		first := next
+		next = nil
+		err := c.index.tree.Ascend([]byte{prefix}, first, func(key, value []byte) (bool, error) {
+			if c.isFull() {
+				next = bytes.Clone(key)
+				return false, nil
+			}
+			return true, visit(key, value)
+		})
+		if err == nil && c.batch.CountBytes() > 0 {
+			err = c.commit()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

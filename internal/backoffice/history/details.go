@@ -1,11 +1,16 @@
 package history
 
 import (
+	"fmt"
+
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/identity"
 )
 
 // UseKeyring lets queries decrypt, from the stored proofs, the details whose key was missing when they were indexed.
 func (x *Lookups) UseKeyring(keyring *client.Keyring) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
 	x.keyring = keyring
 	x.decrypted.values = nil
 }
@@ -81,4 +86,42 @@ func (x *Lookups) getEntry(account string, cursor client.Cursor) (*Entry, error)
 		return nil, err
 	}
 	return x.decodeWholeEntry(account, key, value)
+}
+
+// computeKeysDigest identifies the keys of keyring, which may be nil.
+func computeKeysDigest(keyring *client.Keyring) uint64 {
+	var publicKeys string
+	if keyring != nil {
+		publicKeys = fmt.Sprint(keyring.ListPublicKeys())
+	}
+	return uint64(identity.HashTexts(publicKeys))
+}
+
+// markUnreadable records that the keyring of the changes has failed on a payment.
+func (c *changes) markUnreadable() {
+	if c.state.TriedKeys != c.keysDigest {
+		c.state.TriedKeys = 0
+	}
+}
+
+// PrepareLookups precedes every search for payments. It lists those that only the present keyring decrypts.
+func (x *Index) PrepareLookups() error {
+	x.writeMutex.Lock()
+	defer x.writeMutex.Unlock()
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	keysDigest := computeKeysDigest(x.keyring)
+	if !x.state.HasBalances || x.state.TriedKeys == keysDigest {
+		return nil
+	}
+	pending := x.startChanges()
+	err := pending.rewriteKeys(prefixUnreadableUse, pending.retryUseDecryption)
+	if err == nil {
+		err = pending.rewriteKeys(prefixOpaque, pending.retryReceivedDecryption)
+	}
+	if err == nil {
+		pending.state.TriedKeys = keysDigest
+		err = pending.commit()
+	}
+	return explainDamage(err)
 }

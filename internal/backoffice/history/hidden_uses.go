@@ -22,7 +22,7 @@ const (
 	maxReexportDelayMs = 6 * 24 * 3600 * 1000
 )
 
-func buildSecondKeyPrefixOfUse(secondKey string) []byte {
+func buildSecondKeyPrefix(secondKey string) []byte {
 	return append([]byte{prefixLinkedUse}, secondKey...)
 }
 
@@ -30,7 +30,7 @@ func buildSecondKeyPrefixOfUse(secondKey string) []byte {
 func (c *changes) addSecondKey(use *Use, secondKey string) {
 	if len(secondKey) == chain.IDKeyBytes && use.Details == nil &&
 		(use.Kind == client.KindTransfer || use.Kind == chain.KindHold) {
-		c.batch.Put(appendCursor(buildSecondKeyPrefixOfUse(secondKey), use.Cursor), []byte{})
+		c.batch.Put(appendCursor(buildSecondKeyPrefix(secondKey), use.Cursor), []byte{})
 		c.state.HasHiddenUses = true
 	}
 }
@@ -104,7 +104,7 @@ func (x *Lookups) addPublicUses(hidden *HiddenUses, references identity.Referenc
 			continue
 		}
 		hasLocalReference = true
-		uses, err := x.loadUses(buildSecondKeyPrefixOfUse(chain.ComputeIDKey(x.state.Firm, reference)))
+		uses, err := x.loadUses(buildSecondKeyPrefix(chain.ComputeIDKey(x.state.Firm, reference)))
 		if err != nil {
 			return err
 		}

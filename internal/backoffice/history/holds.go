@@ -41,21 +41,26 @@ func (c *changes) addSnapshotHolds(holds []chain.Hold, side client.Side) error {
 		}
 		c.batch.Put(appendCursor([]byte{prefixOpening}, entry.Cursor), encoded)
 		c.addHoldEvent(entry)
+		c.addReceived(&entry.Entry)
 	}
 	return nil
 }
 
-// getHold returns the entry that opened a hold, also if that precedes the index.
-func (x *Index) getHold(account string, cursor client.Cursor) (*Entry, error) {
+// loadOpeningEntry returns the entry at cursor, which may be that of a hold from the snapshot.
+func (x *Lookups) loadOpeningEntry(account string, cursor client.Cursor) (_ *Entry, isFromSnapshot bool, err error) {
 	key := appendCursor([]byte{prefixOpening}, cursor)
-	value, err := x.tree.Get(key)
-	switch {
-	case err != nil:
-		return nil, err
-	case value == nil:
-		return x.getEntry(account, cursor)
+	var value []byte
+	if !x.state.StartsAtGenesis {
+		if value, err = x.tree.Get(key); err != nil {
+			return nil, false, err
+		}
 	}
-	return decodeEntry(account, key, value, true)
+	if value == nil {
+		entry, err := x.getEntry(account, cursor)
+		return entry, false, err
+	}
+	entry, err := decodeEntry(account, key, value, true)
+	return entry, true, err
 }
 
 func buildHoldPrefix(account string, expiresAtMs int64, signer, id string) []byte {
@@ -70,10 +75,20 @@ type HoldEnd struct {
 	IsExpired bool
 }
 
+// IsReleased reports whether the hold has ended without a payment.
+func (e HoldEnd) IsReleased() bool {
+	return e.IsExpired || e.Answer != nil && e.Answer.Kind == chain.KindReject
+}
+
 // FindHoldEnd returns the end of the hold that an entry of the index opened.
-func (x *Lookups) FindHoldEnd(hold *client.Entry) (end HoldEnd, err error) {
+func (x *Lookups) FindHoldEnd(hold *client.Entry) (HoldEnd, error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	end, err := x.findHoldEnd(hold)
+	return end, explainDamage(err)
+}
+
+func (x *Lookups) findHoldEnd(hold *client.Entry) (end HoldEnd, err error) {
 	prefix := buildHoldPrefix(hold.Account, hold.ExpiresAtMs, hold.Signer, hold.ID)
 	err = x.tree.Ascend(prefix, appendCursor(slices.Clip(prefix), hold.Cursor), func(key, value []byte) (bool, error) {
 		if client.Kind(value[8]) == chain.KindHold {
@@ -84,7 +99,7 @@ func (x *Lookups) FindHoldEnd(hold *client.Entry) (end HoldEnd, err error) {
 		return false, err
 	})
 	end.IsExpired = end.Answer == nil && x.state.TimeMs >= hold.ExpiresAtMs
-	return end, explainDamage(err)
+	return end, err
 }
 
 // FindPaymentPosition returns the position of the operation that consumed the ID of an entry's payment, which for an
@@ -124,13 +139,13 @@ func (x *Index) listOpenHolds(account string, endMs int64) (cursors []client.Cur
 
 // addOpenHolds sets the holds of the statement.
 func (s *Statement) addOpenHolds() error {
-	s.HasAllHolds = s.index.hasAllHolds(s.Period.ToMs)
+	s.HasAllHolds = s.index.state.hasAllHolds(s.Period.ToMs)
 	cursors, err := s.index.listOpenHolds(s.Account, s.Period.ToMs)
 	if err != nil {
 		return err
 	}
 	for _, cursor := range cursors {
-		hold, err := s.index.getHold(s.Account, cursor)
+		hold, _, err := s.index.loadOpeningEntry(s.Account, cursor)
 		if err != nil {
 			return err
 		}
@@ -141,13 +156,12 @@ func (s *Statement) addOpenHolds() error {
 
 // hasAllHolds reports whether the index has every hold that is open at the last instant before endMs. A snapshot does
 // not list the holds from before protocol 3. Release 0.1.0 had none.
-func (x *Index) hasAllHolds(endMs int64) bool {
-	return x.state.StartsAtGenesis || x.state.MigratedHeight > 0 ||
-		endMs > cmp.Or(x.state.AllHoldsFromMs, x.state.StartMs+chain.MaxExpiryMs)
+func (s State) hasAllHolds(endMs int64) bool {
+	return s.StartsAtGenesis || s.MigratedHeight > 0 || endMs > cmp.Or(s.AllHoldsFromMs, s.StartMs+chain.MaxExpiryMs)
 }
 
 // HasAllOpenHolds reports whether ListOpenHolds is complete.
-func (x *Index) HasAllOpenHolds() bool { return x.hasAllHolds(x.state.TimeMs + 1) }
+func (x *Index) HasAllOpenHolds() bool { return x.state.hasAllHolds(x.state.TimeMs + 1) }
 
 // HoldReferencePrefix starts the text of FormatHoldReference.
 const HoldReferencePrefix = "hold-"
@@ -202,7 +216,7 @@ func (o *OpenHolds) GetCount() int { return len(o.holds) }
 // ReadEntries calls onHold for each hold.
 func (o *OpenHolds) ReadEntries(onHold func(*Entry) error) error {
 	for _, key := range o.holds {
-		hold, err := o.index.getHold(key.account, key.cursor)
+		hold, _, err := o.index.loadOpeningEntry(key.account, key.cursor)
 		if err == nil {
 			err = onHold(hold)
 		}

@@ -15,7 +15,7 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/btree"
 )
 
-const formatVersion = 2
+const formatVersion = 3
 
 // ErrDamaged means that the index file does not hold what was written to it.
 var ErrDamaged = btree.ErrDamaged
@@ -57,21 +57,23 @@ type State struct {
 	AllHoldsFromMs int64 `json:"all_holds_from_ms,omitempty"`
 	// EpochNumber is that of the last stored epoch change.
 	EpochNumber uint64 `json:"epoch_number"`
-	// HasLookupKeys is false if an earlier release has written the index, which stored fewer of them.
-	HasLookupKeys bool `json:"has_lookup_keys,omitempty"`
-	// HasTransactionIDKeys is false if release 0.3.0 or an earlier one has written the index.
-	HasTransactionIDKeys bool `json:"has_transaction_id_keys,omitempty"`
-	// HasIDUses is false if an earlier release has written the index. HasRestoredIDUses means that those of its blocks
-	// were derived from the entries.
-	HasIDUses         bool `json:"has_id_uses,omitempty"`
-	HasRestoredIDUses bool `json:"has_restored_id_uses,omitempty"`
+	// HasProtocol5Block means that no earlier release can continue the index.
+	HasProtocol5Block bool `json:"has_protocol_5_block,omitempty"`
 	// HasHiddenUses and HasUnreadableUses are false if FindHiddenUses need not search for those.
 	HasHiddenUses     bool `json:"has_hidden_uses,omitempty"`
 	HasUnreadableUses bool `json:"has_unreadable_uses,omitempty"`
 	// JournalStamp identifies the last import journal that CopyJournal has copied.
 	JournalStamp string `json:"journal_stamp,omitempty"`
-	// RestoreEndHeight is the last height that an earlier release has indexed.
-	RestoreEndHeight uint64 `json:"restore_end_height,omitempty"`
+	// RestoreEndHeight and RestoreEndMs are those of the last block that an earlier release has indexed. It recorded the
+	// failed payments through RecordedFailuresHeight, and RestoreUses has passed RestoredHeight.
+	RestoreEndHeight       uint64 `json:"restore_end_height,omitempty"`
+	RestoreEndMs           int64  `json:"restore_end_ms,omitempty"`
+	RecordedFailuresHeight uint64 `json:"recorded_failures_height,omitempty"`
+	RestoredHeight         uint64 `json:"restored_height,omitempty"`
+	// HasPrunedUses means that RestoreUses found some of those blocks pruned.
+	HasPrunedUses bool `json:"has_pruned_uses,omitempty"`
+	// MayLackIssues is the opposite of HasAllIssues.
+	MayLackIssues bool `json:"may_lack_issues,omitempty"`
 	// UnrestoredUntilMs is the time up to which failed payments may be missing, or 0.
 	UnrestoredUntilMs int64 `json:"unrestored_until_ms,omitempty"`
 	// TriedKeys is a digest of the keyring that has failed on every unreadable payment, or 0.
@@ -105,8 +107,8 @@ type Index struct {
 	writeMutex sync.Mutex
 }
 
-// Open opens or creates the index of firm at path, and migrates one of release 0.1.0. It calls onWait once if
-// another process has the file open, and waits for that process or for the end of ctx.
+// Open opens or creates the index of firm at path. For an index of an earlier release it opens a migrated copy. It
+// calls onWait once per file that another process has open, and waits for that process or for the end of ctx.
 func Open(ctx context.Context, path string, chainID client.Hash, firm string, onWait func()) (*Index, error) {
 	file, err := btree.LockFile(ctx, path, onWait)
 	if err != nil {
@@ -114,23 +116,49 @@ func Open(ctx context.Context, path string, chainID client.Hash, firm string, on
 	}
 	index := &Index{file: file}
 	index.state = State{Version: formatVersion, ChainID: chainID, Firm: firm}
-	if isVersion1(file) {
-		err = index.migrateVersion1()
-	} else {
-		err = index.loadState()
+	old, err := index.loadAnyVersion()
+	if err == nil && old != nil {
+		defer file.Close()
+		index.file = nil
+		err = index.openCopy(ctx, old, onWait)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("open index %s: %w", path, explainDamage(err)), index.file.Close())
+		_ = index.file.Close() // The first error says more.
+		return nil, fmt.Errorf("open index %s: %w", path, explainDamage(err))
 	}
 	return index, nil
 }
 
-// loadState keeps the initial state if the file is new.
-func (x *Index) loadState() (err error) {
-	if x.tree, err = btree.OpenFile(x.file); err != nil {
-		return err
+// loadAnyVersion loads the state of x.file, unless it returns that file as one of an earlier release.
+func (x *Index) loadAnyVersion() (*oldIndex, error) {
+	if isVersion1(x.file) {
+		return x.readVersion1()
 	}
-	encoded, err := x.tree.Get([]byte{prefixState})
+	encoded, err := x.openTree()
+	if encoded == nil {
+		return nil, err
+	}
+	if state, err := x.decodeState(encoded, 2); state.Version == 2 {
+		if err != nil {
+			return nil, err
+		}
+		return readVersion2(x.file, x.tree, state, encoded)
+	}
+	x.state, err = x.decodeState(encoded, formatVersion)
+	return nil, err
+}
+
+// openTree returns the encoded state, or nil if the file is new.
+func (x *Index) openTree() (encodedState []byte, err error) {
+	if x.tree, err = btree.OpenFile(x.file); err != nil {
+		return nil, err
+	}
+	return x.tree.Get([]byte{prefixState})
+}
+
+// loadState keeps the initial state if the file is new.
+func (x *Index) loadState() error {
+	encoded, err := x.openTree()
 	if encoded != nil {
 		x.state, err = x.decodeState(encoded, formatVersion)
 	}

@@ -2,22 +2,11 @@ package history
 
 import (
 	"bytes"
-	"context"
 	"encoding/binary"
-	"errors"
-	"fmt"
 	"hash/crc32"
-	"io/fs"
-	"os"
-	"path/filepath"
-	"syscall"
-
-	"github.com/google/renameio/v2"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/backoffice/btree"
 	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
 // In format version 1, each value is body | number u64 | CRC-32C u32 of the key and the preceding bytes. The number
@@ -39,77 +28,46 @@ type migration struct {
 	run []Entry
 }
 
-// migrateVersion1 converts the index in a new file, which replaces it only when it is complete. A file that may not
-// be written, such as a backup, is converted in a temporary file.
-func (x *Index) migrateVersion1() error {
-	source := x.file
-	path, err := filepath.EvalSymlinks(source.Name())
-	if err != nil {
-		return err
-	}
-	probe, err := os.OpenFile(path, os.O_WRONLY, 0)
-	isReadOnly, directory := errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS), filepath.Dir(path)
-	permissions := renameio.WithExistingPermissions()
-	if _ = probe.Close(); isReadOnly {
-		directory, permissions = os.TempDir(), renameio.WithPermissions(0o600)
-	}
-	target, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), permissions)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = target.Cleanup() }() // It has no effect after the rename.
-	// This descriptor outlives target's, and has the lock before the file gets the index's name.
-	converted, err := btree.LockFile(context.Background(), target.Name(), func() {})
-	if err != nil {
-		return err
-	}
-	defer source.Close()
-	x.file = converted
-	if x.tree, err = btree.Open(converted); err != nil {
-		return err
-	}
+// readVersion1 returns x.file, which release 0.1.0 has written.
+func (x *Index) readVersion1() (*oldIndex, error) {
 	m := &migration{
-		changes: x.startChanges(), source: openBoltFile(source),
-		buckets: make(map[string][]byte), entryCounts: make(map[string]uint64),
+		source: openBoltFile(x.file), buckets: make(map[string][]byte), entryCounts: make(map[string]uint64),
 	}
-	if err := m.copyRecords(); err != nil || isReadOnly {
-		return err
-	}
-	if err := target.CloseAtomicallyReplace(); err != nil {
-		return fmt.Errorf("replace the index of release 0.1.0: %w", err)
-	}
-	return disk.SyncParentDirectory(path)
-}
-
-func (m *migration) copyRecords() error {
+	old := &oldIndex{file: x.file, state: x.state, copyRecords: m.copyRecords}
 	err := m.source.visitBucket(m.source.rootBucket, func(name, bucket []byte) error {
 		m.buckets[string(name)] = bucket
 		return nil
 	})
 	// Release 0.1.0 created the buckets with its first update, which was bbolt's transaction 2.
 	if err != nil || len(m.buckets) == 0 && m.source.lastTransaction < 2 {
-		return err
+		return old, err
 	}
-	var stored State
 	err = m.visitRecords("state", func(_, body []byte, _ uint64) (err error) {
-		stored, err = m.index.decodeState(body, 1)
+		old.state, err = x.decodeState(body, 1)
 		return err
 	})
-	if err != nil {
-		return err
+	if err == nil && !old.state.HasBalances {
+		err = newDamageError("its state is missing")
 	}
+	old.state.MigratedHeight = old.state.Height
+	old.state.MayLackIssues = true
+	return old, err
+}
+
+func (m *migration) copyRecords(pending *changes) error {
+	m.changes = pending
+	expectedAccountCount := m.state.AccountCount
+	m.state.AccountCount = 0
 	if err := m.visitRecords("accounts", m.copyAccount); err != nil {
 		return err
 	}
 	if err := m.visitRecords("entries", m.copyEntry); err != nil {
 		return err
 	}
-	if !stored.HasBalances || m.state.AccountCount != stored.AccountCount || len(m.entryCounts)+len(m.run) > 0 {
-		return newDamageError("its state, an account or an entry is missing")
+	if m.state.AccountCount != expectedAccountCount || len(m.entryCounts)+len(m.run) > 0 {
+		return newDamageError("an account or an entry is missing")
 	}
-	m.state = stored
-	m.state.Version, m.state.MigratedHeight = formatVersion, stored.Height
-	return m.commit()
+	return nil
 }
 
 func (m *migration) visitRecords(bucket string, visit func(key, body []byte, number uint64) error) error {
@@ -123,8 +81,8 @@ func (m *migration) visitRecords(bucket string, visit func(key, body []byte, num
 		}
 		previousKey = key
 		err := visit(key, value[:end-numberBytesV1], binary.BigEndian.Uint64(value[end-numberBytesV1:]))
-		if err == nil && m.isFull() {
-			err = m.commit()
+		if err == nil && m.changes != nil {
+			err = m.commitIfFull()
 		}
 		return err
 	})
@@ -164,5 +122,10 @@ func (m *migration) copyEntry(key, body []byte, number uint64) error {
 func (m *migration) copyRun() error {
 	run := m.run
 	m.run = run[:0]
+	for index := range run {
+		if err := m.addLookupsOfOldEntry(&run[index].Entry, true); err != nil {
+			return err
+		}
+	}
 	return m.addEntries(run)
 }

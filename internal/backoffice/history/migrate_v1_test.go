@@ -71,7 +71,7 @@ func TestIndexOfTheFirstReleaseOpensWhole(t *testing.T) {
 	index, err := Open(t.Context(), path, chainID, ownFirm, func() {})
 	require.NoError(t, err)
 	require.False(t, isVersion1(index.file))
-	payments, err := index.FindSentPaymentsByID("p2-39")
+	payments, err := index.FindUses(ownScheme.DeriveLookupKey("p2-39"))
 	require.NoError(t, err)
 	require.Equal(t, "Invoice 39", payments[0].Memo)
 	_, err = index.GetReceipt(payments[0].Cursor)
@@ -98,6 +98,7 @@ func TestDamagedIndexOfTheFirstReleaseIsAnErrorAndStaysUnchanged(t *testing.T) {
 		damaged := bytes.Clone(data)
 		damaged[offset] ^= 1 << (offset % 7)
 		require.NoError(t, os.WriteFile(path, damaged, 0o600))
+		require.NoError(t, os.RemoveAll(path+CopySuffix))
 		actual, err := describeIndex(t, path, chainID)
 		if err == nil {
 			require.Equal(t, expected, actual, "byte %d", offset)
@@ -110,6 +111,7 @@ func TestDamagedIndexOfTheFirstReleaseIsAnErrorAndStaysUnchanged(t *testing.T) {
 		require.True(t, bytes.Equal(damaged, remaining))
 	}
 	require.NotZero(t, errorCount)
+	require.NoError(t, os.RemoveAll(path+CopySuffix))
 	files, err := os.ReadDir(directory)
 	require.NoError(t, err)
 	require.Len(t, files, 1)

@@ -55,3 +55,13 @@ func (x *Lookups) findReceipt(cursor client.Cursor) (*client.Receipt, error) {
 	}
 	return nil, err
 }
+
+// findCreationTime returns that of the operation or leg behind entry, or 0 if the index has no proof of it.
+func (x *Lookups) findCreationTime(entry *client.Entry) (int64, error) {
+	receipt, err := x.findReceipt(entry.Cursor)
+	if receipt == nil {
+		return 0, err
+	}
+	operation, _ := receipt.FindOperation(entry.Signer, entry.ID)
+	return operation.CreatedAtMs, nil
+}

@@ -215,3 +215,25 @@ func (x *Index) ListPositions(period Period) ([]*Position, error) {
 		return cmp.Or(strings.Compare(a.Firm, b.Firm), strings.Compare(a.Currency, b.Currency))
 	}), err
 }
+
+// FindBalanceBefore returns the balance that the operation at position has met in account.
+func (x *Index) FindBalanceBefore(account string, position client.Position) (balance int64, err error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	err = x.runQuery(func() error {
+		latest, err := x.findAccount(account)
+		if err != nil {
+			return err
+		}
+		balance = latest.Balance
+		first := buildEntryKey(account, client.Cursor{Height: position.Height, Index: position.Index})
+		return x.tree.Ascend(buildAccountPrefix(prefixEntry, account), first, func(key, value []byte) (bool, error) {
+			entry, err := decodeEntry(account, key, value, false)
+			if err == nil {
+				balance = entry.Balance - entry.Amount
+			}
+			return false, err
+		})
+	})
+	return balance, err
+}

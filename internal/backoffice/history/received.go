@@ -1,32 +1,129 @@
 package history
 
 import (
+	"bytes"
+	"crypto/sha256"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/identity"
 )
 
-// FindReceivedCandidates returns FindReceivedPayments of the first of references that few payments have, and at least
-// one. The result includes each payment that has all references, at a cost that the rarest one determines.
-func (x *Index) FindReceivedCandidates(references ...string) ([]*Payment, error) {
+// Received is a transfer, leg or hold to one of the firm's accounts.
+type Received struct {
+	client.Entry
+	// End is that of a hold at the index's last block.
+	End HoldEnd
+	// IsFromSnapshot marks a hold that was open at the snapshot at which the index starts. It has no details.
+	IsFromSnapshot bool
+}
+
+func isReceivedPayment(entry *client.Entry) bool {
+	return entry.Cursor.Side == client.SideCredit && (entry.Kind == client.KindTransfer || entry.Kind == chain.KindHold)
+}
+
+// buildReceivedPrefix has a short hash, since the caller compares the references of what it finds.
+func buildReceivedPrefix(reference string) []byte {
+	normalized, _ := identity.NormalizeIdentifier(reference)
+	digest := sha256.Sum256([]byte(normalized))
+	return append(append(make([]byte, 0, 9+cursorBytes), prefixReceived), digest[:8]...)
+}
+
+// addReceived lists a received payment under its references, and as opaque if it may have had others. It ignores any
+// other entry.
+func (c *changes) addReceived(entry *client.Entry) {
+	if !isReceivedPayment(entry) {
+		return
+	}
+	references := identity.ListIdentifiers(entry.ID, entry.Details,
+		"PmtId/UETR", "PmtId/TxId", "PmtId/EndToEndId", "PmtId/InstrId")
+	uetr, transactionID := identity.DeriveReferences(entry.ID)
+	if transactionID != "" && transactionID != entry.ID {
+		references = append(references, transactionID)
+	}
+	if entry.Kind == chain.KindHold {
+		references = append(references, FormatHoldReference(entry.Cursor))
+	}
+	account := []byte(entry.Account)
+	for _, reference := range references {
+		c.batch.Put(appendCursor(buildReceivedPrefix(reference), entry.Cursor), account)
+	}
+	// Before protocol 5, an import could drop the details. A transaction with an EndToEndId then had a public memo.
+	mayBePublicImport := !c.state.HasProtocol5Block && entry.Details == nil && (entry.Memo != "" || uetr != "")
+	if entry.HasUnreadableDetails {
+		c.batch.Put(buildOpaqueKey(entry), append([]byte{1}, account...))
+		c.markUnreadable()
+	} else if mayBePublicImport {
+		c.batch.Put(buildOpaqueKey(entry), append([]byte{0}, account...))
+	}
+}
+
+func buildOpaqueKey(entry *client.Entry) []byte {
+	return appendCursor(buildNumberKey(prefixOpaque, max(entry.TimeMs, entry.ExpiresAtMs)), entry.Cursor)
+}
+
+// retryReceivedDecryption lists an opaque payment under the references that only the present keyring reveals.
+func (c *changes) retryReceivedDecryption(key, value []byte) error {
+	if value[0] == 0 {
+		return nil
+	}
+	payment, err := c.index.loadReceived(string(value[1:]), decodeCursor(key))
+	if err == nil && !payment.HasUnreadableDetails {
+		c.batch.Delete(bytes.Clone(key))
+		c.addReceived(&payment.Entry)
+	}
+	return err
+}
+
+func (x *Lookups) loadReceived(account string, cursor client.Cursor) (*Received, error) {
+	entry, isFromSnapshot, err := x.loadOpeningEntry(account, cursor)
+	if err != nil {
+		return nil, err
+	}
+	payment := &Received{Entry: entry.Entry, IsFromSnapshot: isFromSnapshot}
+	if payment.Kind == chain.KindHold {
+		payment.End, err = x.findHoldEnd(&payment.Entry)
+	}
+	return payment, err
+}
+
+// FindReceived returns, in block order, payments that include each one with all of references as its ID, UETR, TxId,
+// EndToEndId, InstrId or FormatHoldReference. The rarest reference that any payment has determines them and the cost.
+func (x *Lookups) FindReceived(references ...string) (payments []*Received, err error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	prefix, err := x.findRarestPrefix(references)
+	if prefix != nil {
+		err = x.tree.Ascend(prefix, nil, func(key, account []byte) (bool, error) {
+			payment, err := x.loadReceived(string(account), decodeCursor(key))
+			payments = append(payments, payment)
+			return true, err
+		})
+	}
+	if err != nil {
+		return nil, explainDamage(err)
+	}
+	return payments, nil
+}
+
+// findRarestPrefix returns nil if no payment has any of references.
+func (x *Lookups) findRarestPrefix(references []string) ([]byte, error) {
 	const limitFactor = 8
 	for limit, hasMore := limitFactor, true; hasMore; limit *= limitFactor {
 		hasMore = false
 		for _, reference := range references {
 			count := 0
-			prefix := buildIdentifierPrefix(prefixIdentifier, buildReceivedText(reference))
+			prefix := buildReceivedPrefix(reference)
 			err := x.tree.Ascend(prefix, nil, func(_, _ []byte) (bool, error) {
 				count++
 				return count < limit, nil
 			})
 			if err != nil {
-				return nil, explainDamage(err)
-			}
-			if count > 0 && count < limit {
-				return x.FindReceivedPayments(reference)
+				return nil, err
+			} else if count > 0 && count < limit {
+				return prefix, nil
 			}
 			hasMore = hasMore || count == limit
 		}
@@ -34,99 +131,51 @@ func (x *Index) FindReceivedCandidates(references ...string) ([]*Payment, error)
 	return nil, nil
 }
 
-// HasReceivedPaymentsSince reports whether x starts early enough to have each transfer that the firm has received at
-// sinceMs or later, and each hold to it that was open then.
-func HasReceivedPaymentsSince(x *Index, sinceMs int64) bool {
-	return x.state.StartsAtGenesis || x.state.HasBalances && x.state.StartMs <= sinceMs && x.hasAllHolds(sinceMs)
+// FindReceivedAt returns the payments of the operation at position, if the index has its proof.
+func (x *Lookups) FindReceivedAt(position client.Position) (payments []*Received, err error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	receipt, err := x.findReceipt(client.Cursor{Height: position.Height, Index: position.Index})
+	if receipt == nil {
+		return nil, explainDamage(err)
+	}
+	receipt.VisitEntries(x.state.Firm, func(entry client.Entry, _ *client.Operation) {
+		if err == nil && isReceivedPayment(&entry) {
+			var payment *Received
+			payment, err = x.loadReceived(entry.Account, entry.Cursor)
+			payments = append(payments, payment)
+		}
+	})
+	if err != nil {
+		return nil, explainDamage(err)
+	}
+	return payments, nil
 }
 
-// ReadReceivedPayments calls onPayment for each transfer that the firm has received at sinceMs or later, and for each
-// hold to it that expires then or later, including those of a snapshot.
-func ReadReceivedPayments(x *Index, sinceMs int64, onPayment func(*Payment) error) error {
-	sinceMs = max(sinceMs, 0)
-	heights, err := x.findHeights(Period{FromMs: sinceMs, ToMs: math.MaxInt64})
-	if err != nil {
-		return explainDamage(err)
-	}
-	return explainDamage(x.tree.Ascend([]byte{prefixAccount}, nil, func(accountKey, _ []byte) (bool, error) {
-		account := string(accountKey[1:])
-		first := buildHeightKey(account, heights.first)
-		err := x.tree.Ascend(buildAccountPrefix(prefixEntry, account), first, func(key, value []byte) (bool, error) {
-			if decodeCursor(key).Side != client.SideCredit {
-				return true, nil
-			}
-			entry, err := x.decodeWholeEntry(account, key, value)
-			if err != nil || entry.Kind != client.KindTransfer {
+// ReadOpaquePayments calls onPayment, which must not use x, for each payment that may have had other references than
+// the index shows, and that arrived or expires at sinceMs or later.
+func (x *Lookups) ReadOpaquePayments(sinceMs int64, onPayment func(*Received)) error {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	first := binary.BigEndian.AppendUint64([]byte{prefixOpaque}, uint64(max(sinceMs, 0)))
+	return explainDamage(x.tree.Ascend(slices.Clip(first[:1]), first, func(key, value []byte) (bool, error) {
+		payment, err := x.loadReceived(string(value[1:]), decodeCursor(key))
+		if err != nil || payment.Details != nil {
+			return true, err
+		}
+		if !payment.HasUnreadableDetails && payment.Memo == "" { // A generated UUID is no UETR.
+			createdAtMs, err := x.findCreationTime(&payment.Entry)
+			if err != nil || client.IsGeneratedID(payment.ID, createdAtMs) {
 				return true, err
 			}
-			return true, onPayment(&Payment{Entry: entry.Entry})
-		})
-		if err != nil {
-			return false, err
 		}
-		return true, readReceivedHolds(x, account, sinceMs, math.MaxUint64, onPayment)
-	}))
-}
-
-// readReceivedHolds calls onHold for each hold to account, up to maxHeight, that expires at sinceMs or later.
-func readReceivedHolds(x *Index, account string, sinceMs int64, maxHeight uint64, onHold func(*Payment) error) error {
-	prefix := buildAccountPrefix(prefixHold, account)
-	first := binary.BigEndian.AppendUint64(slices.Clip(prefix), uint64(sinceMs))
-	return x.tree.Ascend(prefix, first, func(key, value []byte) (bool, error) {
-		cursor := decodeCursor(key)
-		if client.Kind(value[8]) != chain.KindHold || cursor.Side != client.SideCredit || cursor.Height > maxHeight {
-			return true, nil
-		}
-		hold, err := x.getHold(account, cursor)
-		if err != nil {
-			return false, err
-		}
-		return true, onHold(&Payment{Entry: hold.Entry})
-	})
-}
-
-// SnapshotHolds has the holds to the firm that were open at the snapshot at which an index starts.
-// FindReceivedPayments does not find them.
-type SnapshotHolds struct {
-	byLookupText map[string][]*Payment
-	cursors      map[client.Cursor]bool
-}
-
-// LoadSnapshotHolds returns the SnapshotHolds of x, which are empty if it starts at genesis.
-func LoadSnapshotHolds(x *Index) (SnapshotHolds, error) {
-	holds := SnapshotHolds{byLookupText: make(map[string][]*Payment), cursors: make(map[client.Cursor]bool)}
-	var maxHeight uint64
-	err := x.tree.Ascend([]byte{prefixOpening}, nil, func(key, _ []byte) (bool, error) {
-		cursor := decodeCursor(key)
-		holds.cursors[cursor] = true
-		maxHeight = cursor.Height
+		onPayment(payment)
 		return true, nil
-	})
-	if err != nil || maxHeight == 0 {
-		return holds, explainDamage(err)
-	}
-	// Only the key of a hold's event has its account.
-	return holds, explainDamage(x.tree.Ascend([]byte{prefixAccount}, nil, func(key, _ []byte) (bool, error) {
-		return true, readReceivedHolds(x, string(key[1:]), 0, maxHeight, func(hold *Payment) error {
-			for _, text := range listLookupTexts(&hold.Entry) {
-				holds.byLookupText[text] = append(holds.byLookupText[text], hold)
-			}
-			return nil
-		})
 	}))
 }
 
-// HasHold reports whether payment is one of the holds.
-func (s SnapshotHolds) HasHold(payment *Payment) bool { return s.cursors[payment.Cursor] }
-
-// FindHolds returns the holds that have one of references as their ID or FormatHoldReference.
-func (s SnapshotHolds) FindHolds(references ...string) (holds []*Payment) {
-	for _, reference := range references {
-		for _, hold := range s.byLookupText[buildReceivedText(reference)] {
-			if !slices.Contains(holds, hold) {
-				holds = append(holds, hold)
-			}
-		}
-	}
-	return holds
+// HasReceivedPaymentsSince reports whether the index starts early enough to have each transfer that the firm has
+// received at sinceMs or later, and each hold to it that was open then.
+func (s State) HasReceivedPaymentsSince(sinceMs int64) bool {
+	return s.StartsAtGenesis || s.HasBalances && s.StartMs <= sinceMs && s.hasAllHolds(sinceMs)
 }

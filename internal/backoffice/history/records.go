@@ -1,9 +1,7 @@
 package history
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
-	"strings"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
@@ -17,11 +15,6 @@ const (
 	prefixEntry         = 'e' // Account name, 0, cursor: the Entry.
 	prefixBlockTime     = 't' // Block time: the height, for blocks with entries.
 	prefixFlows         = 'f' // Block time, account name: the flows of that block, from that account on.
-	prefixIdentifier    = 'i' // Hash of an identifier, cursor: the account of a payment's entry.
-	prefixFailedID      = 'j' // Hash of an identifier, cursor: the account of a failed payment.
-	prefixFailed        = 'k' // Cursor: the block time, the group's ID and the operation of a failed payment.
-	prefixUnreadable    = 'u' // Hash of the accounts, amount, cursor: 'i' or 'j', and the account.
-	prefixIDUse         = 'o' // Hash of an ID, cursor: the ID, signer, kind and block time of an operation but a payment.
 	prefixHold          = 'h' // Account name, 0, expiry, signer, 0, ID, 0, cursor: the time and kind of a hold's event.
 	prefixOpening       = 'b' // Cursor: the Entry of a hold that was open at the snapshot at which the index starts.
 	prefixUse           = 'w' // Cursor: the Use.
@@ -29,6 +22,8 @@ const (
 	prefixLinkedUse     = 'x' // Second key of a precondition, cursor of a Use: nothing.
 	prefixUnlinkedUse   = 'y' // Hash of the accounts, amount, cursor of a Use whose TxId is unknown: nothing.
 	prefixUnreadableUse = 'z' // Hash of the accounts, amount, cursor of a Use with unreadable details: nothing.
+	prefixReceived      = 'i' // Hash of a reference, cursor: the account of a Received.
+	prefixOpaque        = 'u' // Block time or expiry, cursor of a Received: 1 if it is unreadable, else 0, and the account.
 	prefixJournal       = 'q' // The key of a record of an import journal: its value.
 	prefixProof         = 'p' // Height: the blockProof.
 	prefixEpoch         = 'c' // Epoch number: the epoch change.
@@ -75,12 +70,6 @@ func buildEntryKey(account string, cursor client.Cursor) []byte {
 // buildHeightKey returns a key that precedes account's entries at height and follows all earlier ones.
 func buildHeightKey(account string, height uint64) []byte {
 	return buildEntryKey(account, client.Cursor{Height: height})
-}
-
-// buildIdentifierPrefix ignores letter case, which a UUID may change.
-func buildIdentifierPrefix(prefix byte, identifier string) []byte {
-	digest := sha256.Sum256([]byte(strings.ToLower(identifier)))
-	return append(append(make([]byte, 0, 9+cursorBytes), prefix), digest[:8]...)
 }
 
 // The flags that say which optional fields follow in an entry.

@@ -38,15 +38,13 @@ func (s Source) startUses(pending *changes, header *chain.Header) *blockUses {
 // CatchUp indexes every block up to lastHeight. A new index starts at genesis. Pruned blocks come from the history
 // of the firm's own validator. If it fails, it keeps the blocks that it has read.
 func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) error {
+	x.writeMutex.Lock()
+	defer x.writeMutex.Unlock()
 	if x.state.Height >= lastHeight {
 		return x.checkBranch(ctx, source, lastHeight)
 	}
-	restoredHeight, err := loadRestoredHeight(x.tree)
-	if err != nil {
-		return err
-	}
-	hasAllFailedPayments := restoredHeight >= x.state.Height
 	pending := x.startChanges()
+	pending.keysDigest = computeKeysDigest(source.Client.GetKeyring())
 	if !x.state.HasBalances {
 		for _, account := range source.Genesis.Accounts {
 			if chain.GetAccountFirm(account.Account) == x.state.Firm {
@@ -56,34 +54,21 @@ func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) e
 			}
 		}
 	}
-	commit := func() error {
-		if hasAllFailedPayments {
-			pending.setRestoredHeight(pending.state.Height)
-		}
-		pending.addEpochChanges(source.Verifier)
-		return pending.commit()
-	}
 	var writeErr error
 	query := client.BlockRange{FromHeight: x.state.Height + 1, ToHeight: lastHeight, ParentHash: x.state.BlockHash}
 	reader := client.FirmReader{Client: source.Client, Firm: x.state.Firm}
-	err = reader.ReadBlocks(ctx, query, func(block *client.CommittedBlock) error {
-		entries := client.DecryptEntries(block, x.state.Firm, source.Client.GetKeyring())
-		pending.addFailedPayments(block, source.Client.GetKeyring())
-		if writeErr = pending.addBlock(block, entries); writeErr == nil {
-			uses := source.startUses(pending, block.Header)
-			uses.entries = entries
-			writeErr = uses.addUses(block)
-		}
-		if writeErr == nil && pending.isFull() {
-			writeErr = commit()
-		}
+	err := reader.ReadBlocks(ctx, query, func(block *client.CommittedBlock) error {
+		writeErr = pending.followBlock(source, block)
 		if source.OnProgress != nil {
 			source.OnProgress(block.Header.Height, lastHeight)
 		}
 		return writeErr
 	})
 	if writeErr == nil && pending.state.Height > x.state.Height {
-		writeErr = commit()
+		x.mutex.Lock()
+		pending.addEpochChanges(source.Verifier)
+		writeErr = pending.commit()
+		x.mutex.Unlock()
 	}
 	switch {
 	case writeErr != nil:
@@ -96,6 +81,23 @@ func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) e
 			x.state.Height, err)
 	}
 	return err
+}
+
+// followBlock adds the next block, and commits the changes if they are full.
+func (c *changes) followBlock(source Source, block *client.CommittedBlock) error {
+	uses := source.startUses(c, block.Header)
+	uses.entries = client.DecryptEntries(block, c.state.Firm, uses.keyring)
+	c.state.HasProtocol5Block = uses.protocol.HasPaymentIdentity
+	c.index.mutex.Lock()
+	defer c.index.mutex.Unlock()
+	if err := c.addBlock(block, uses.entries); err != nil {
+		return err
+	}
+	if err := uses.addUses(block); err != nil || !c.isFull() {
+		return err
+	}
+	c.addEpochChanges(source.Verifier)
+	return c.commit()
 }
 
 // IsPrunedEverywhere reports whether a read of blocks has failed for good. While an endpoint, such as an archive, does
@@ -159,7 +161,6 @@ func (x *Index) StartAtSnapshot(input io.Reader, genesis *client.Genesis) error 
 	}
 	pending.state.Height, pending.state.TimeMs, pending.state.StartMs = header.Height, header.TimeMs, header.TimeMs+1
 	pending.state.BlockHash = header.ComputeHash()
-	pending.setRestoredHeight(header.Height)
 	pending.state.AllHoldsFromMs = max(contents.UnlistedExpiryMs, header.TimeMs)
 	err = errors.Join(pending.addSnapshotHolds(contents.OutgoingHolds, client.SideDebit),
 		pending.addSnapshotHolds(contents.IncomingHolds, client.SideCredit))

@@ -218,7 +218,7 @@ func (c *changes) storeUse(use *Use) error {
 		c.batch.Put(appendCursor(buildTermsPrefix(prefixUnreadableUse, identity.GetEntryTerms(&use.Entry)), use.Cursor),
 			[]byte{})
 		c.state.HasUnreadableUses = true
-		c.state.TriedKeys = 0
+		c.markUnreadable()
 	}
 	return nil
 }
@@ -267,13 +267,8 @@ func (x *Lookups) loadBookedEntry(use *Use, account string, cursor client.Cursor
 		return err
 	}
 	use.Entry = entry.Entry
-	if use.CreatedAtMs != 0 {
-		return nil
-	}
-	receipt, err := x.findReceipt(cursor)
-	if receipt != nil {
-		operation, _ := receipt.FindOperation(use.Signer, use.ID)
-		use.CreatedAtMs = operation.CreatedAtMs
+	if use.CreatedAtMs == 0 {
+		use.CreatedAtMs, err = x.findCreationTime(&use.Entry)
 	}
 	return err
 }

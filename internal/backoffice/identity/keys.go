@@ -61,6 +61,9 @@ func isKey(identifier, prefix string) bool {
 	return len(identifier) == len(prefix)+2*chain.IDKeyBytes && strings.HasPrefix(identifier, prefix)
 }
 
+// IsDerivedKey reports whether identifier has the form of a lookup key, which hides its reference.
+func IsDerivedKey(identifier string) bool { return isKey(identifier, keyPrefix) }
+
 // IsLinkKey reports whether identifier is a result of ConvertToLinkKey.
 func IsLinkKey(identifier string) bool { return isKey(identifier, linkPrefix) }
 

@@ -89,7 +89,7 @@ func TestReturnWithoutAgentsReversesTheAccountsOfItsPayment(t *testing.T) {
 	f.requireCredited(0)
 }
 
-func TestAnswerMayStateTheRoundedAmountOfItsHold(t *testing.T) {
+func TestAnswerStatesTheExactAmountOfItsHold(t *testing.T) {
 	f := startXMLFixture(t)
 	f.options.Currencies["EUR"] = client.Currency{Code: "EUR", Decimals: 6}
 	f.options.IsHeld = true
@@ -101,13 +101,12 @@ func TestAnswerMayStateTheRoundedAmountOfItsHold(t *testing.T) {
 		return f.importText(buildAnswers(buildAnswer(id, "ACCP") +
 			`<OrgnlTxRef><IntrBkSttlmAmt Ccy="EUR">` + amount + "</IntrBkSttlmAmt></OrgnlTxRef>"))
 	}
-	for _, amount := range []string{"0.00006", "0.00009", "0.000077"} {
+	for _, amount := range []string{"0.00007", "0.00008", "0.000077"} {
 		require.Contains(t, importAnswer("large", amount), "has another amount")
 	}
-	require.Equal(t, "settled", importAnswer("large", "0.00007"))
-	require.Equal(t, "settled earlier", importAnswer("large", "0.00008"))
-	require.Equal(t, "settled", importAnswer("small", "0.00000"))
-	f.requireCredited(79)
+	require.Contains(t, importAnswer("small", "0.00000"), "has another amount")
+	require.Equal(t, "settled", importAnswer("large", "0.000078"))
+	f.requireCredited(78)
 }
 
 func TestAnswerAfterAConcurrentAnswerIsMarkedAsARepeat(t *testing.T) {

@@ -120,7 +120,7 @@ func TestAnswerIsRefusedIfTheIndexEndsBeforePrunedBlocks(t *testing.T) {
 
 func TestPaymentWithAPublicMemoStaysACandidate(t *testing.T) {
 	for _, outcome := range []string{"settled", "held"} {
-		f := startXMLFixture(t)
+		f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
 		f.options.IsHeld = outcome == "held"
 		payment := f.buildKeylessPayment(buildCreditTransfer(time.Now(), transactionID+firstUETR, ""), true)
 		if f.options.IsHeld {
@@ -128,6 +128,7 @@ func TestPaymentWithAPublicMemoStaysACandidate(t *testing.T) {
 			payment.ExpiresAtMs = time.Now().Add(time.Hour).UnixMilli()
 		}
 		require.True(t, f.commitOperation(0, payment).IsApplied())
+		f.activateProtocol(chain.ProtocolV5)
 		f.sendOtherPayersRow("1", outcome, t.TempDir())
 		importReferences := func(references string) string {
 			if outcome == "held" {
@@ -241,9 +242,10 @@ func TestRepeatedAnswerByUETRDoesNotAcceptALaterHold(t *testing.T) {
 }
 
 func TestOpaquePaymentBeforeTheHorizonIsACandidateOfAnOlderReturn(t *testing.T) {
-	f := startXMLFixture(t)
+	f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
 	payment := f.buildKeylessPayment(f.buildPayment("a", transactionID+firstUETR, "1"), true)
 	require.True(t, f.commitOperation(0, payment).IsApplied())
+	f.activateProtocol(chain.ProtocolV5)
 	f.advanceTime(5 * day)
 	refund := buildBareReturn(f.getTime(), "<OrgnlTxId>1</OrgnlTxId>", "1")
 	f.advanceTime(4 * day)

@@ -99,8 +99,6 @@ type fileValidator struct {
 	// firstPaymentLine is that of the first instruction that is no answer, firstPrivateLine that of the first with a memo
 	// or details, and firstNewLine that of the first payment whose identifiers are unused. Each may be 0.
 	firstPaymentLine, firstPrivateLine, firstNewLine int
-	// received is nil until the first return or answer.
-	received *receivedPayments
 }
 
 // Validate reads input completely. Problems in the file are in the result; an error means that it could not be checked.

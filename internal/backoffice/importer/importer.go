@@ -149,7 +149,7 @@ func (m *Importer) openIndex(ctx context.Context) error {
 	}
 	m.config.Client.AdvanceHeight(index.GetState().Height)
 	index.UseKeyring(m.config.Client.GetKeyring())
-	if err = index.RestoreFailedPayments(ctx, m.getSource()); err == nil {
+	if err = index.RestoreUses(ctx, m.getSource()); err == nil {
 		err = index.PrepareLookups()
 	}
 	if err != nil {

@@ -174,7 +174,7 @@ func TestReturnsFromAFileNeverExceedTheirOriginal(t *testing.T) {
 	}
 	require.Contains(t, f.importText(buildReturn("r1", "0.26", "")), "has a smaller amount")
 	require.Contains(t, f.importText(buildReturn("r1", "0.20", "<OrgnlEndToEndId>other</OrgnlEndToEndId>")),
-		"another UETR, TxId or EndToEndId")
+		`has the EndToEndId "customer-a"`)
 	require.Contains(t, f.importText(strings.Replace(buildReturn("r1", "0.20", ""), "0b9f", "1b9f", 1)),
 		"which the network does not know")
 	require.Equal(t, "settled", f.importText(buildReturn("r1", "0.20", "<OrgnlTxId>1</OrgnlTxId>")))

@@ -10,6 +10,7 @@ import (
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
+	"github.com/wickerline/wickerline/internal/backoffice/original"
 )
 
 // convertReceipt returns the status of a submission as far as its receipt shows it. Unless isComplete, the operation has
@@ -53,7 +54,7 @@ func (r *run) fetchHoldStatus(ctx context.Context, id string, createdAtMs int64,
 	if err != nil || state.Receipt.GetPosition() != status.Position {
 		return Status{Outcome: OutcomePending}, err
 	}
-	status.applyHoldState(resolveHoldState(state, holdState{}))
+	status.applyHoldState(original.ConvertPaymentState(state))
 	return status, nil
 }
 

@@ -37,8 +37,10 @@ func TestAnswerEndsOnlyTheHoldWithAllItsReferences(t *testing.T) {
 	f.options.IsHeld = true
 	f.sendSimilarPayments("held")
 	require.Contains(t, f.importText(buildAnswers("<OrgnlEndToEndId>other</OrgnlEndToEndId>"+
-		buildAnswer("customer-a", "ACCP"))), "has no EndToEndId")
-	require.Equal(t, "settled", f.importText(buildAnswers(forwardedGroup+bothReferences+"<TxSts>ACCP</TxSts>")))
+		buildAnswer("customer-a", "ACCP"))), `and OrgnlTxId is "customer-a"`)
+	require.Contains(t, f.importText(buildAnswers(forwardedGroup+bothReferences+"<TxSts>ACCP</TxSts>")),
+		"correct or remove OrgnlMsgId")
+	require.Equal(t, "settled", f.importText(buildAnswers(bothReferences+"<TxSts>ACCP</TxSts>")))
 	f.requireCredited(25)
 }
 
@@ -47,16 +49,18 @@ func TestReturnNeverFallsBackOnAPaymentWithFewerReferences(t *testing.T) {
 	f.sendSimilarPayments("settled")
 	for _, references := range []string{
 		bothReferences + strings.ReplaceAll(firstUETR, "UETR", "OrgnlUETR"), bothReferences,
-		"<OrgnlEndToEndId>customer-a</OrgnlEndToEndId>",
 	} {
 		require.Contains(t, f.importText(buildBareReturn(now, references, "0.26")), "has a smaller amount")
 	}
+	require.Contains(t, f.importText(buildBareReturn(now, "<OrgnlEndToEndId>customer-a</OrgnlEndToEndId>", "0.26")),
+		"fits 2 payments")
 	unknownUETR := strings.ReplaceAll(secondUETR, "UETR", "OrgnlUETR")
 	require.Contains(t, f.importText(buildBareReturn(now, "<OrgnlTxId>customer-a</OrgnlTxId>"+unknownUETR, "0.25")),
-		"has no UETR")
+		"the network does not know")
 	f.requireCredited(525)
 
-	file := f.validate(buildBareReturn(now, forwardedGroup+bothReferences, "0.25"))
+	file := f.validate(buildBareReturn(now,
+		forwardedGroup+bothReferences+strings.ReplaceAll(firstUETR, "UETR", "OrgnlUETR"), "0.25"))
 	require.Empty(t, file.Problems)
 	_, results := f.submit(t.Context(), file)
 	require.Equal(t, "settled", results[0].Outcome)
@@ -108,7 +112,7 @@ func TestContradictionOfOnePaymentDoesNotSelectAnother(t *testing.T) {
 	const byID = "<OrgnlTxId>17</OrgnlTxId>"
 	require.Contains(t, f.importText(buildBareReturn(now, forwardedGroup+byID, "0.25")), "fits 2 payments")
 	byAgent := byID + "<InstdAgt>" + payerAgent + "</InstdAgt>"
-	require.Contains(t, f.importText(buildBareReturn(now, byAgent, "0.26")), "has a smaller amount")
+	require.Contains(t, f.importText(buildBareReturn(now, byAgent, "0.26")), "fits 2 payments")
 	require.Contains(t, f.importText(buildBareReturn(now, byAgent, "0.25")), "fits 2 payments")
 	f.options.Agents = readAgents(t)
 	_, results := f.submit(t.Context(), f.validate(buildReturn(now, byID, "0.25")))
@@ -139,7 +143,7 @@ func TestDetailsOfOnePayerDoNotExcludeAPaymentWithoutDetails(t *testing.T) {
 				continue
 			}
 			require.Contains(t, f.importText(buildBareReturn(now, stated, "0.25")), "fits 2 payments")
-			require.Contains(t, f.importText(buildBareReturn(now, stated, "0.26")), "has a smaller amount")
+			require.Contains(t, f.importText(buildBareReturn(now, stated, "0.26")), "fits 2 payments")
 		}
 	}
 }
@@ -172,7 +176,7 @@ func TestSearchLoadsOnlyThePaymentsWithTheRarestReference(t *testing.T) {
 	index := f.openIndex()
 	defer index.Close()
 	for reference, expectedCount := range map[string]int{"TX-c": 1, "unknown": len(transactions)} {
-		payments, err := index.FindReceivedCandidates("customer-a", reference)
+		payments, err := index.FindReceived("customer-a", reference)
 		require.NoError(t, err)
 		require.Len(t, payments, expectedCount)
 	}

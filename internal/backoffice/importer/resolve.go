@@ -8,6 +8,7 @@ import (
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
+	"github.com/wickerline/wickerline/internal/backoffice/original"
 )
 
 // An original is an operation that has executed. A binding is a conflict, a duplicate or a cancel that has identifiers
@@ -194,21 +195,21 @@ func computeRank(status *Status, isEqual, hasSameID bool) rank {
 }
 
 // findStatus returns the present status of an original. One that is no payment counts as a failed one.
-func (r resolver) findStatus(original *history.Use) (Status, error) {
-	kind := original.Kind
-	if original.GroupID != "" {
+func (r resolver) findStatus(use *history.Use) (Status, error) {
+	kind := use.Kind
+	if use.GroupID != "" {
 		kind = chain.KindGroup
 	}
-	position := client.Position{Height: original.Cursor.Height, Index: original.Cursor.Index}
-	status := convertResult(original.Result, kind, position)
+	position := client.Position{Height: use.Cursor.Height, Index: use.Cursor.Index}
+	status := convertResult(use.Result, kind, position)
 	switch {
-	case original.Result.IsRepeat() && !status.hasFailed():
+	case use.Result.IsRepeat() && !status.hasFailed():
 		status.Outcome = outcomeUnknown
 	case status.Outcome == OutcomeHeld:
-		state, err := findIndexedHoldState(r.index, &history.Payment{Entry: original.Entry})
+		state, err := original.FindHoldState(&r.index.Lookups, &use.Entry)
 		status.applyHoldState(state)
 		return status, err
-	case status.Outcome == OutcomeSettled && !isPaymentKind(original.Kind):
+	case status.Outcome == OutcomeSettled && !isPaymentKind(use.Kind):
 		status.Outcome = OutcomeConflict
 	}
 	return status, nil

@@ -3,6 +3,7 @@ package importer
 import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/original"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 )
 
@@ -77,22 +78,22 @@ func (r *Result) IsAsRequested() bool {
 func (s *Status) hasFailed() bool { return s.IsFinal() && s.Outcome != OutcomeSettled }
 
 // applyHoldState changes a status with OutcomeHeld to what state says.
-func (s *Status) applyHoldState(state holdState) {
-	switch state.status {
+func (s *Status) applyHoldState(state original.HoldState) {
+	switch state.Status {
 	case client.HoldOpen:
 	case client.HoldAccepted:
 		s.Outcome = OutcomeSettled
 	case client.HoldExpired:
-		state = holdState{reasonCode: reasonCodeTimeout, reasonText: "the hold expired"}
+		state = original.HoldState{ReasonCode: reasonCodeTimeout, ReasonText: "the hold expired"}
 		fallthrough
 	case client.HoldRejected:
 		s.Outcome = OutcomeRejected
 		s.Reason = ReasonHoldReleased
-		s.ReasonCode = state.reasonCode
-		s.ReasonText = state.reasonText
+		s.ReasonCode = state.ReasonCode
+		s.ReasonText = state.ReasonText
 	default:
 		s.Outcome = OutcomePending
-		s.Reason = state.status.String()
+		s.Reason = state.Status.String()
 	}
 }
 

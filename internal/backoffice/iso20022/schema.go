@@ -140,15 +140,6 @@ func IsDecimal(text string, maxDigits, maxFractionDigits int) bool {
 // MaxAmountDecimals is the number of decimal places that an amount may have.
 const MaxAmountDecimals = 5
 
-// ComputeAmountStep returns the minor units of the smallest amount that ISO 20022 can hold in a currency with decimals.
-func ComputeAmountStep(decimals int) int64 {
-	step := int64(1)
-	for range decimals - MaxAmountDecimals {
-		step *= 10
-	}
-	return step
-}
-
 // IsAmount reports whether text fits the amounts of ISO 20022.
 func IsAmount(text string) bool { return IsDecimal(text, 18, MaxAmountDecimals) }
 

@@ -78,9 +78,6 @@ type Original struct {
 	ClearingReference         string
 	MessageID, SettlementDate string
 	Amount                    Amount
-	// MaxRoundingError is the number of minor units by which Amount may differ from the payment's, because ISO 20022
-	// has fewer decimal places than the currency.
-	MaxRoundingError int64
 	// PayerAgent and PayeeAgent are the stated agents of the payment whose accounts the reader does not know.
 	PayerAgent, PayeeAgent Agent
 }

@@ -177,10 +177,6 @@ func (m *message) readOriginal(transaction *chain.Element) (*Original, error) {
 		err = fmt.Errorf("OrgnlUETR %.64q must be a version 4 UUID", original.UETR)
 	case element != nil && err == nil:
 		original.Amount, err = m.parseAmount(element, element.Name)
-		step := iso20022.ComputeAmountStep(int(m.reader.options.Currencies[original.Amount.Currency].Decimals))
-		if original.Amount.MinorUnits%step == 0 {
-			original.MaxRoundingError = step - 1
-		}
 	}
 	return original, err
 }

@@ -1,0 +1,203 @@
+package history
+
+import (
+	"encoding/json"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/btree"
+	"github.com/wickerline/wickerline/internal/backoffice/identity"
+	"github.com/wickerline/wickerline/internal/server/api/apitest"
+)
+
+func readBytes(t *testing.T, path string) []byte {
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return data
+}
+
+// editTree calls edit with the records of the tree at path, and commits what it adds to batch.
+func editTree(t *testing.T, path string, edit func(records map[string]string, batch *btree.Batch)) {
+	file, err := btree.LockFile(t.Context(), path, func() {})
+	require.NoError(t, err)
+	defer file.Close()
+	index := new(Index)
+	index.tree, err = btree.Open(file)
+	require.NoError(t, err)
+	var batch btree.Batch
+	edit(readAllRecords(t, index), &batch)
+	require.NoError(t, index.tree.Commit(&batch))
+}
+
+func isChangedByMigration(key, _ string) bool { return !slices.Contains(unchangedPrefixes, key[0]) }
+
+func TestReleasedIndexesAndJournalsAreMigratedInACopy(t *testing.T) {
+	journals, err := filepath.Glob("../../../test/compatibility/testdata/*/firm-000.imports")
+	require.NoError(t, err)
+	require.NotEmpty(t, journals)
+	for _, journal := range journals {
+		directory := filepath.Dir(journal)
+		t.Run(filepath.Base(directory), func(t *testing.T) { checkReleasedIndex(t, directory) })
+	}
+}
+
+func checkReleasedIndex(t *testing.T, releasedDirectory string) {
+	genesis, err := client.ReadGenesis(filepath.Join(releasedDirectory, "genesis.json"))
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "index")
+	journalPath := filepath.Join(t.TempDir(), "journal")
+	released := readBytes(t, filepath.Join(releasedDirectory, "firm-000.index"))
+	journal := readBytes(t, filepath.Join(releasedDirectory, "firm-000.imports"))
+	require.NoError(t, os.WriteFile(path, released, 0o600))
+	require.NoError(t, os.WriteFile(journalPath, journal, 0o600))
+	require.NoError(t, os.WriteFile(path+partialSuffix, released[:len(released)/2], 0o600), "as after a crash")
+
+	index, err := Open(t.Context(), path, genesis.ComputeChainID(), ownFirm, func() {})
+	require.NoError(t, err)
+	defer index.Close()
+	require.NoError(t, index.CopyJournal(t.Context(), journalPath, func() {}))
+	require.NoError(t, index.Verify())
+	require.Equal(t, released, readBytes(t, path))
+	require.Equal(t, journal, readBytes(t, journalPath))
+	require.FileExists(t, path+CopySuffix)
+	require.NoFileExists(t, path+partialSuffix)
+
+	migrated := readAllRecords(t, index)
+	editTree(t, journalPath, func(records map[string]string, _ *btree.Batch) {
+		require.NotEmpty(t, records)
+		for key, value := range records {
+			require.Equal(t, value, migrated[string(rune(prefixJournal))+key[4:]])
+		}
+	})
+	maps.DeleteFunc(migrated, isChangedByMigration)
+	editTree(t, path, func(records map[string]string, _ *btree.Batch) {
+		maps.DeleteFunc(records, isChangedByMigration)
+		require.Equal(t, records, migrated)
+	})
+	var paymentCount int
+	for _, account := range []string{"firm-000/EUR", "firm-000/USD"} {
+		entries, _, err := index.ListEntries(account, nil, 1000)
+		require.NoError(t, err)
+		for _, entry := range entries {
+			if !isPaymentKind(entry.Kind) || entry.Cursor.Side != client.SideDebit {
+				continue
+			}
+			paymentCount++
+			for _, key := range ownScheme.ListPossibleKeys(identity.ReadReferences(entry.ID, entry.Details)) {
+				uses, err := index.FindUses(key)
+				require.NoError(t, err)
+				require.True(t, slices.ContainsFunc(uses, func(use *Use) bool {
+					return use.Cursor == entry.Cursor && use.CreatedAtMs != 0
+				}), entry.ID)
+			}
+		}
+	}
+	require.NotZero(t, paymentCount)
+}
+
+// writeIndexOfRelease020 indexes the chain at f.path with the records that release 0.2.0 kept: no failed payments.
+func (f *fixture) writeIndexOfRelease020() {
+	require.NoError(f.t, os.RemoveAll(f.path))
+	index := f.openIndex()
+	f.catchUp(index)
+	state := index.GetState()
+	require.NoError(f.t, index.Close())
+	editTree(f.t, f.path, func(records map[string]string, batch *btree.Batch) {
+		for key := range records {
+			if isChangedByMigration(key, "") {
+				batch.Delete([]byte(key))
+			}
+		}
+		state.Version = 2
+		state.HasProtocol5Block = false
+		encoded, err := json.Marshal(state)
+		require.NoError(f.t, err)
+		batch.Put([]byte{prefixState}, encoded)
+	})
+}
+
+func (f *fixture) restoreUses(index *Index) (readCount int) {
+	require.NoError(f.t, index.RestoreUses(f.t.Context(), Source{
+		Client: f.reader, Verifier: f.verifier, Genesis: f.Genesis, OnProgress: func(_, _ uint64) { readCount++ },
+	}))
+	return readCount
+}
+
+func TestCopyFollowsTheOldIndexUntilProtocol5AndThenReplacesIt(t *testing.T) {
+	f := startFixture(t)
+	for _, id := range []string{"first", "second"} {
+		f.commit(0, newKeyedPayment(id, 1))
+		f.writeIndexOfRelease020()
+		index := f.openIndex()
+		require.Len(t, describeUses(t, index, id), 1)
+		require.NoError(t, index.Close())
+	}
+	released := readBytes(t, f.path)
+	f.CommitBlock()
+	index := f.openIndex()
+	f.catchUp(index)
+	state := index.GetState()
+	require.NoError(t, index.Close())
+	require.Equal(t, released, readBytes(t, f.path))
+
+	for range 2 {
+		index = f.openIndex()
+		require.Equal(t, state, index.GetState())
+		require.NoFileExists(t, f.path+CopySuffix)
+		require.NoError(t, index.Close())
+	}
+}
+
+func TestUsesThatAnEarlierReleaseDidNotIndexAreRestoredOnceUnlessPruned(t *testing.T) {
+	options := prunableOptions
+	options.ProtocolVersion = chain.ProtocolV4
+	f := startFixtureWith(t, options)
+	f.commit(0, newKeyedPayment("pruned", 1<<40))
+	firstKeptHeight := f.commitEmptyBlocks(5)
+	cancel := client.Operation{Kind: chain.KindCancel, ID: "cancelled", CreatedAtMs: f.CommitBlock().Header.TimeMs}
+	lastMs := f.commit(0, newKeyedPayment("paid", 1), newKeyedPayment("paid", 2), cancel)
+	f.writeIndexOfRelease020()
+	for _, validator := range f.Validators {
+		require.NoError(t, validator.Store.Prune(firstKeptHeight))
+	}
+	index := f.openIndex()
+	require.NotZero(t, f.restoreUses(index))
+	require.Zero(t, f.restoreUses(index))
+	require.Equal(t, []string{"transfer paid -1 settled", "transfer paid -2 conflict"}, describeUses(t, index, "paid"))
+	require.Equal(t, []string{"cancel cancelled 0 cancelled"}, describeUses(t, index, "cancelled"))
+	require.Empty(t, describeUses(t, index, "pruned"))
+	require.NotZero(t, index.GetState().UnrestoredUntilMs)
+	require.Less(t, index.GetState().UnrestoredUntilMs, lastMs)
+	require.False(t, index.GetState().HasAllIssues())
+}
+
+func TestLookupsRunBesideAnUpdate(t *testing.T) {
+	f := startFixtureWith(t, apitest.Options{})
+	index := f.openIndex()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for range 20 {
+			f.commit(0, newKeyedPayment("paid", 1))
+			f.commit(1, client.NewTransfer(otherAccount, mainAccount, 1, "EUR"))
+			f.catchUp(index)
+		}
+	}()
+	for isRunning := true; isRunning; {
+		select {
+		case <-done:
+			isRunning = false
+		default:
+		}
+		hasUse := index.GetState().HasBalances
+		require.Equal(t, hasUse, hasUse && len(describeUses(t, index, "paid")) > 0)
+		require.NoError(t, index.ReadOpaquePayments(0, func(*Received) {}))
+	}
+}

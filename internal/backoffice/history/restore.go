@@ -1,0 +1,86 @@
+package history
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sort"
+
+	"github.com/wickerline/wickerline/client"
+)
+
+// RestoreUses reads again the blocks that an earlier release has indexed, as far as an endpoint still has them. None of
+// those releases recorded cancels or the reasons of rejections, and 0.1.0 and 0.2.0 recorded no failed payments. If it
+// fails, it keeps the blocks that it has read.
+func (x *Index) RestoreUses(ctx context.Context, source Source) (err error) {
+	x.writeMutex.Lock()
+	defer x.writeMutex.Unlock()
+	pending := x.startChanges()
+	state := &pending.state
+	if state.RestoredHeight >= state.RestoreEndHeight {
+		return nil
+	}
+	// lacksFailures means that the last pruned blocks are among those whose failed payments were never recorded.
+	var lacksFailures bool
+	addBlock := func(block *client.CommittedBlock) error {
+		if lacksFailures {
+			state.UnrestoredUntilMs = block.Header.TimeMs
+			lacksFailures = false
+		}
+		state.RestoredHeight = block.Header.Height
+		if source.OnProgress != nil {
+			source.OnProgress(state.RestoredHeight, state.RestoreEndHeight)
+		}
+		return pending.restoreBlock(source, block)
+	}
+	reader := client.FirmReader{Client: source.Client, Firm: state.Firm}
+	for err == nil && state.RestoredHeight < state.RestoreEndHeight {
+		query := client.BlockRange{FromHeight: state.RestoredHeight + 1, ToHeight: state.RestoreEndHeight}
+		if err = reader.ReadBlocks(ctx, query, addBlock); err == nil {
+			state.RestoredHeight = state.RestoreEndHeight
+		} else if IsPrunedEverywhere(err) {
+			state.RestoredHeight, err = findLastPrunedHeight(ctx, source.Client, state.RestoredHeight+1, query.ToHeight)
+			lacksFailures = state.RestoredHeight > state.RecordedFailuresHeight
+			state.HasPrunedUses = true
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("read the operations that an earlier release did not index: %w", explainDamage(err))
+	}
+	if lacksFailures {
+		state.UnrestoredUntilMs = state.RestoreEndMs
+	}
+	state.MayLackIssues = state.MayLackIssues && state.HasPrunedUses
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return explainDamage(pending.commit())
+}
+
+func (c *changes) restoreBlock(source Source, block *client.CommittedBlock) error {
+	c.index.mutex.Lock()
+	defer c.index.mutex.Unlock()
+	if block.Header.TimeMs >= c.state.StartMs { // The index has no entries from before a snapshot.
+		uses := source.startUses(c, block.Header)
+		uses.isRestore = true
+		if err := uses.addUses(block); err != nil {
+			return err
+		}
+	}
+	if c.isFull() || c.state.RestoredHeight >= c.index.state.RestoredHeight+maxBufferedBlocks {
+		return c.commit()
+	}
+	return nil
+}
+
+// findLastPrunedHeight returns the end, up to lastHeight, of the pruned blocks that start at firstHeight.
+func findLastPrunedHeight(ctx context.Context, c *client.Client, firstHeight, lastHeight uint64) (_ uint64, err error) {
+	prunedCount := sort.Search(int(lastHeight-firstHeight), func(offset int) bool {
+		_, readErr := c.GetBlock(ctx, firstHeight+1+uint64(offset))
+		if IsPrunedEverywhere(readErr) {
+			return false
+		}
+		err = errors.Join(err, readErr)
+		return true
+	})
+	return firstHeight + uint64(prunedCount), err
+}

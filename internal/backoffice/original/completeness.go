@@ -1,0 +1,154 @@
+package original
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
+	"github.com/wickerline/wickerline/internal/backoffice/identity"
+)
+
+// A reference that can recur selects a payment only if no other candidate can be unknown, in a gap of the index or
+// behind unreadable details. A file is refused before its CreDtTm, so no import of it can have acted on a payment from
+// more than one retention period before that time.
+
+func (s *Source) computePeriodStart(found *search) int64 { return found.WrittenAtMs - s.MaxRetentionMs }
+
+// isAccepted reports whether the operator's acceptance covers unknown payments up to timeMs. It cannot cover a selected
+// payment that may be later than the file, which an earlier import of it would not have seen.
+func (s *Source) isAccepted(found *search, timeMs int64) bool {
+	return timeMs <= s.AcceptedUntilMs && (found.selected == nil || found.selected.TimeMs < found.WrittenAtMs)
+}
+
+// checkCompleteness sets the problem of each search that may name a payment which it has not found.
+func (s *Source) checkCompleteness(searches []*search) error {
+	// A UETR is unique for one payer.
+	searches = slices.DeleteFunc(slices.Clone(searches), func(found *search) bool {
+		return found.Problem != "" || found.hasPosition() ||
+			found.Original.UETR != "" && found.terms.Debit != "" && !found.isAnswer()
+	})
+	// An imported payment has its UETR as its ID, which is public.
+	hasUETR := func(found *search) bool { return found.Original.UETR != "" }
+	if err := s.checkOpaquePayments(slices.DeleteFunc(slices.Clone(searches), hasUETR)); err != nil {
+		return err
+	}
+	for _, found := range searches {
+		if gap := s.describeGap(found); gap != "" && found.Problem == "" && (found.selected != nil || found.isAnswer()) {
+			found.setIncompleteProblem(gap)
+		}
+	}
+	return nil
+}
+
+// describeGap returns which blocks that the index lacks may have a candidate, or "".
+func (s *Source) describeGap(found *search) string {
+	const remedy = " (use the firm's complete index, or its own validator or an archive as --endpoint)"
+	state := s.Index.GetState()
+	sinceMs := s.computePeriodStart(found)
+	if found.isAnswer() && found.Original.UETR != "" {
+		sinceMs = found.WrittenAtMs // Any hold that the file has answered was open then or later.
+	}
+	switch {
+	case !s.isIndexCurrent():
+		return "may be in the blocks after the end of the index, which no endpoint has" + remedy
+	case !state.HasReceivedPaymentsSince(sinceMs) && !s.isAccepted(found, state.StartMs-1):
+		return "may precede the index, which starts only at " + formatTime(state.StartMs) + remedy
+	}
+	return ""
+}
+
+func (f *search) setIncompleteProblem(cause string) {
+	switch {
+	case f.selected != nil:
+		f.Problem = fmt.Sprintf("%s; if the payment %q from %s is meant, state %s", cause, f.selected.ID,
+			f.selected.Counterparty, f.formatUniqueReference(f.selected))
+	case f.isAnswer():
+		f.Problem = cause + "; name it by the reference that `wickerline holds` lists, as OrgnlInstrId"
+	default:
+		f.Problem = cause + "; name it by OrgnlUETR, or by its position as OrgnlClrSysRef"
+	}
+}
+
+// termsMask says which fields of chain.Terms a query states.
+type termsMask struct{ hasDebit, hasCredit, hasCurrency, hasAmount bool }
+
+func (m termsMask) selectFields(terms chain.Terms) (selected chain.Terms) {
+	if m.hasDebit {
+		selected.Debit = terms.Debit
+	}
+	if m.hasCredit {
+		selected.Credit = terms.Credit
+	}
+	if m.hasCurrency {
+		selected.Currency = terms.Currency
+	}
+	if m.hasAmount {
+		selected.Amount = terms.Amount
+	}
+	return selected
+}
+
+// checkOpaquePayments reads the payments with unknown references once, and compares each with the searches that state
+// its terms.
+func (s *Source) checkOpaquePayments(searches []*search) error {
+	if len(searches) == 0 {
+		return nil
+	}
+	// Each list is in ascending order of the returned amount, so that the scan of a small payment ends early.
+	slices.SortStableFunc(searches, func(a, b *search) int {
+		return cmp.Compare(a.Payment.Operation.Amount, b.Payment.Operation.Amount)
+	})
+	var masks []termsMask
+	searchesByTerms := make(map[chain.Terms][]*search)
+	sinceMs := int64(math.MaxInt64)
+	for _, found := range searches {
+		terms := found.terms
+		mask := termsMask{terms.Debit != "", terms.Credit != "", terms.Currency != "", terms.Amount != 0}
+		if !slices.Contains(masks, mask) {
+			masks = append(masks, mask)
+		}
+		searchesByTerms[terms] = append(searchesByTerms[terms], found)
+		sinceMs = min(sinceMs, s.computePeriodStart(found))
+	}
+	return s.Index.ReadOpaquePayments(sinceMs, func(payment *history.Received) {
+		terms := identity.GetEntryTerms(&payment.Entry)
+		for _, mask := range masks {
+			for _, found := range searchesByTerms[mask.selectFields(terms)] {
+				if found.Payment.Operation.Amount > terms.Amount {
+					break
+				}
+				if found.Problem == "" && s.mayNameOpaquePayment(found, payment) {
+					found.setIncompleteProblem(describeOpaquePayment(payment))
+				}
+			}
+		}
+	})
+}
+
+// mayNameOpaquePayment takes a payment that has the stated terms.
+func (s *Source) mayNameOpaquePayment(found *search, payment *history.Received) bool {
+	_, transactionID := identity.DeriveReferences(payment.ID)
+	switch {
+	case found.selected != nil && found.selected.Cursor == payment.Cursor,
+		found.isAnswer() && payment.Kind != chain.KindHold,
+		!found.isAnswer() && payment.End.IsReleased(),
+		max(payment.TimeMs, payment.ExpiresAtMs) < s.computePeriodStart(found),
+		payment.HasUnreadableDetails && !payment.IsFromSnapshot && s.isAccepted(found, payment.TimeMs):
+		return false
+	}
+	// An ID that is neither a UETR nor a derived key is the payment's TxId.
+	return found.Original.TransactionID == "" || transactionID == "" || identity.IsDerivedKey(payment.ID) ||
+		transactionID == found.Original.TransactionID
+}
+
+func describeOpaquePayment(payment *history.Received) string {
+	cause := "whose references a public memo or a snapshot has dropped"
+	if payment.HasUnreadableDetails && !payment.IsFromSnapshot {
+		cause = "whose details no configured key decrypts (add that key with --encryption-key)"
+	}
+	return fmt.Sprintf("may be the payment %q from %s at %s, %s", payment.ID, payment.Counterparty,
+		formatPosition(payment.Cursor), cause)
+}

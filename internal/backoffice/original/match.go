@@ -1,0 +1,289 @@
+package original
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
+	"github.com/wickerline/wickerline/internal/backoffice/identity"
+	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
+	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
+)
+
+// The names of the references in a payment's PmtId.
+const (
+	uetrName          = "UETR"
+	transactionIDName = "TxId"
+	endToEndIDName    = "EndToEndId"
+	instructionIDName = "InstrId"
+)
+
+var (
+	positionPattern = regexp.MustCompile(`^\d+-\d+$`)
+	// holdsMessageIDPattern matches the random MsgId that `wickerline holds` writes in place of the payers' own.
+	holdsMessageIDPattern = regexp.MustCompile(`^[A-Z2-7]{26}$`)
+)
+
+// reference is a text by which a return or an answer names its payment.
+type reference struct{ name, text string }
+
+// transmissionElement is a stated element that an agent replaces when it forwards a payment. A payment may lack it.
+type transmissionElement struct{ name, path, text string }
+
+// query is what a return or an answer states. Each of its comparisons reads one payment alone.
+type query struct {
+	*paymentfile.Payment
+	// references has the most selective first. holdReference and position, as HEIGHT-INDEX, may be empty.
+	references              []reference
+	holdReference, position string
+	// elements is empty if a UETR or a position names the payment.
+	elements []transmissionElement
+	// terms has the stated terms of the payment, and zero in the other fields.
+	terms chain.Terms
+}
+
+func newQuery(payment *paymentfile.Payment) *query {
+	stated := payment.Original
+	q := &query{Payment: payment, references: []reference{
+		{uetrName, stated.UETR}, {transactionIDName, stated.TransactionID}, {endToEndIDName, stated.EndToEndID},
+	}}
+	q.terms = chain.Terms{
+		Debit: payment.Operation.Credit, Credit: payment.Operation.Debit, Amount: stated.Amount.MinorUnits,
+		Currency: cmp.Or(stated.Amount.Currency, payment.Operation.Currency),
+	}
+	if chain.ValidateAccount("agent", stated.PayerAgent.Name) == nil { // `wickerline holds` names an agent so.
+		q.terms.Debit = cmp.Or(q.terms.Debit, stated.PayerAgent.Name)
+	}
+	// A payer could state either text in its details, so neither is compared with those.
+	if position, found := strings.CutPrefix(stated.InstructionID, history.HoldReferencePrefix); found &&
+		positionPattern.MatchString(position) {
+		q.holdReference = stated.InstructionID
+	}
+	if positionPattern.MatchString(stated.ClearingReference) {
+		q.position = stated.ClearingReference
+	}
+	if q.holdReference == "" && stated.UETR == "" {
+		q.references = append(q.references, reference{instructionIDName, stated.InstructionID})
+	}
+	q.references = slices.DeleteFunc(q.references, func(r reference) bool { return r.text == "" })
+	if !q.hasPosition() && stated.UETR == "" {
+		q.elements = slices.DeleteFunc([]transmissionElement{
+			{"OrgnlClrSysRef", "PmtId/ClrSysRef", stated.ClearingReference},
+			{"OrgnlMsgId", "MsgId", stated.MessageID},
+			{"OrgnlIntrBkSttlmDt", "IntrBkSttlmDt", removeZone(stated.SettlementDate)},
+		}, func(e transmissionElement) bool {
+			return e.text == "" || e.path == "MsgId" && holdsMessageIDPattern.MatchString(e.text)
+		})
+	}
+	return q
+}
+
+func removeZone(date string) string { return date[:min(len(date), len(time.DateOnly))] }
+
+func (q *query) isAnswer() bool { return q.Operation.Kind.IsHoldAnswer() }
+
+func (q *query) hasPosition() bool { return q.holdReference != "" || q.position != "" }
+
+func formatPosition(cursor client.Cursor) string {
+	return fmt.Sprintf("%d-%d", cursor.Height, cursor.Index)
+}
+
+// getActualText returns the reference of payment as statements and `wickerline holds` show it, or "".
+func (r reference) getActualText(payment *history.Received) string {
+	actual := payment.Details.GetText("PmtId/" + r.name)
+	uetr, transactionID := identity.DeriveReferences(payment.ID)
+	switch normalized, isUETR := identity.NormalizeIdentifier(actual); {
+	case r.name == uetrName && isUETR:
+		return normalized
+	case r.name == uetrName:
+		return uetr
+	case actual != "" && !iso20022.IsPlaceholder(actual) &&
+		utf8.RuneCountInString(actual) <= iso20022.MaxReferenceLength:
+		return actual
+	case r.name == transactionIDName:
+		return transactionID
+	}
+	return ""
+}
+
+// describeReferenceMismatch returns the first stated reference that payment does not have, or "". The payment's ID
+// stands in for one that it lacks. If it has no readable elements, its UETR or its position is enough.
+func (q *query) describeReferenceMismatch(payment *history.Received) string {
+	if actual := history.FormatHoldReference(payment.Cursor); q.holdReference != "" && q.holdReference != actual {
+		return fmt.Sprintf("has the hold reference %q, and OrgnlInstrId is %q", actual, q.holdReference)
+	}
+	if actual := formatPosition(payment.Cursor); q.position != "" && q.position != actual {
+		return fmt.Sprintf("has the ClrSysRef %s, and OrgnlClrSysRef is %q", actual, q.position)
+	}
+	uetr, transactionID := identity.DeriveReferences(payment.ID)
+	hasElements := payment.Details != nil && len(payment.Details.Elements) > 0
+	// The legs of a group share their position.
+	isIdentified := q.hasPosition() && payment.Cursor.Leg == 0 || uetr != "" && uetr == q.Original.UETR
+	for _, r := range q.references {
+		switch actual := r.getActualText(payment); {
+		case actual == r.text, actual == "" && (r.text == transactionID || isIdentified && !hasElements):
+		case actual == "":
+			return fmt.Sprintf("has no %s; if the payment %q from %s is meant, remove Orgnl%[1]s %[4]q", r.name,
+				payment.ID, payment.Counterparty, r.text)
+		default:
+			return fmt.Sprintf("has the %s %q, and Orgnl%[1]s is %[3]q", r.name, actual, r.text)
+		}
+	}
+	return ""
+}
+
+// describeTermsMismatch returns how the accounts or the amount of payment differ from the stated ones, or "".
+func (q *query) describeTermsMismatch(payment *history.Received) string {
+	terms := identity.GetEntryTerms(&payment.Entry)
+	switch {
+	case terms.Debit != cmp.Or(q.terms.Debit, terms.Debit) || terms.Credit != cmp.Or(q.terms.Credit, terms.Credit):
+		return fmt.Sprintf("went from %s to %s", terms.Debit, terms.Credit)
+	case terms.Currency != cmp.Or(q.terms.Currency, terms.Currency):
+		return "has the currency " + terms.Currency
+	case q.Original.Amount.Currency != "" && terms.Amount != q.terms.Amount:
+		return "has another amount than OrgnlIntrBkSttlmAmt"
+	}
+	return ""
+}
+
+// comparison is the result of comparing a payment with the stated elements that it may lack.
+type comparison struct {
+	// contradiction describes the first element that differs, or is "".
+	contradiction string
+	// isExact means that the payment has each element, and hasPayerAgent that it has the stated agent of the payer.
+	isExact, hasPayerAgent bool
+}
+
+func (q *query) compareElements(payment *history.Received) comparison {
+	result := q.compareAgents(payment)
+	for _, element := range q.elements {
+		actual := payment.Details.GetText(element.path)
+		if element.path == "IntrBkSttlmDt" {
+			actual = removeZone(actual)
+		}
+		result.isExact = result.isExact && actual == element.text
+		if actual != element.text && actual != "" && !iso20022.IsPlaceholder(actual) && result.contradiction == "" {
+			result.contradiction = fmt.Sprintf(
+				"has the %s %.40q, and %s is %.40q; if the payment %q from %s is meant, correct or remove %[3]s",
+				element.path, actual, element.name, element.text, payment.ID, payment.Counterparty)
+		}
+	}
+	return result
+}
+
+// compareAgent compares stated with the elements of the details of payment that have names, and with account. For a
+// settling agent, the first comparable element decides.
+func compareAgent(
+	stated paymentfile.Agent, payment *history.Received, account string, names ...string,
+) (isSame, isOther bool) {
+	isSame = stated.Name == account
+	for _, name := range names {
+		same, other := stated.CompareWith(paymentfile.ReadAgent(payment.Details.FindElement(name)))
+		isSame = isSame || same
+		isOther = isOther || other
+		if isOther && stated.IsSettlingAgent {
+			break
+		}
+	}
+	return isSame, isOther && !isSame
+}
+
+// compareAgents compares the stated agents that have no account with those in the details of payment.
+func (q *query) compareAgents(payment *history.Received) (result comparison) {
+	payer := q.Original.PayerAgent
+	payee := q.Original.PayeeAgent
+	isPayer, isOtherPayer := compareAgent(payer, payment, payment.Counterparty, "InstgAgt", "DbtrAgt")
+	_, isOtherPayee := compareAgent(payee, payment, payment.Account, "InstdAgt", "CdtrAgt")
+	if isOtherPayer {
+		result.contradiction = fmt.Sprintf("came from another agent than %.40q; %s", payer.GetIdentifier(),
+			q.getAgentAdvice())
+	} else if isOtherPayee {
+		result.contradiction = fmt.Sprintf("went to another agent than %.40q; %s", payee.GetIdentifier(),
+			q.getAgentAdvice())
+	}
+	result.hasPayerAgent = isPayer || payer.GetIdentifier() == ""
+	result.isExact = result.hasPayerAgent
+	return result
+}
+
+func (q *query) getAgentAdvice() string {
+	if q.isAnswer() {
+		return "correct or remove the agents in OrgnlTxRef"
+	}
+	return "check the agents, or name InstgAgt and InstdAgt and pass --agents"
+}
+
+// formatUniqueReference returns the element and the text that name payment and no other.
+func (q *query) formatUniqueReference(payment *history.Received) string {
+	if q.isAnswer() {
+		return "OrgnlInstrId " + history.FormatHoldReference(payment.Cursor)
+	}
+	return "OrgnlClrSysRef " + formatPosition(payment.Cursor)
+}
+
+// selectPayment returns the only one of payments that q can name, or else why there is none. Both results are zero if
+// no payment has any stated reference.
+//
+// A candidate has the stated references and terms, and contradicts no stated element. No candidate is preferred to
+// another, and a paid one never stops being one, so a repeated file selects the same payment or none.
+func (q *query) selectPayment(payments []*history.Received) (selected *history.Received, problem string) {
+	var named, candidates []*history.Received
+	var referenceMismatch, termsMismatch, contradiction string
+	for _, payment := range payments {
+		if q.isAnswer() && payment.Kind != chain.KindHold {
+			continue
+		} else if mismatch := q.describeReferenceMismatch(payment); mismatch != "" {
+			referenceMismatch = cmp.Or(referenceMismatch, mismatch)
+		} else if mismatch := q.describeTermsMismatch(payment); mismatch != "" {
+			termsMismatch = cmp.Or(termsMismatch, mismatch)
+		} else {
+			named = append(named, payment)
+		}
+	}
+	// A released hold has paid nothing, and never will.
+	isUnreturnable := func(payment *history.Received) bool { return !q.isAnswer() && payment.End.IsReleased() }
+	if slices.ContainsFunc(named, func(payment *history.Received) bool { return !isUnreturnable(payment) }) {
+		named = slices.DeleteFunc(named, isUnreturnable)
+	}
+	var compared comparison
+	for _, payment := range named {
+		if result := q.compareElements(payment); result.contradiction != "" {
+			contradiction = cmp.Or(contradiction, result.contradiction)
+		} else {
+			candidates = append(candidates, payment)
+			compared = result
+		}
+	}
+	switch {
+	case len(candidates) == 0:
+		return nil, cmp.Or(contradiction, termsMismatch, referenceMismatch)
+	case len(candidates) > 1:
+		return nil, q.describeAmbiguity(candidates)
+	case len(named) > 1 && !compared.isExact: // An element that contradicts one payment does not select another.
+		return nil, q.describeAmbiguity(named)
+	case !compared.hasPayerAgent && !q.hasPosition() && q.Original.UETR == "":
+		return nil, fmt.Sprintf("came from %s, and does not say whether that is the agent %.40q; %s",
+			candidates[0].Counterparty, q.Original.PayerAgent.GetIdentifier(), q.getAgentAdvice())
+	}
+	return candidates[0], ""
+}
+
+// describeAmbiguity names the two latest of payments, which are in block order.
+func (q *query) describeAmbiguity(payments []*history.Received) string {
+	describe := func(payment *history.Received) string {
+		return fmt.Sprintf("%q from %s of %s (%s)", payment.ID, payment.Counterparty, formatTime(payment.TimeMs),
+			q.formatUniqueReference(payment))
+	}
+	return fmt.Sprintf("fits %d payments, such as %s and %s; state that reference, OrgnlUETR, or the payment's "+
+		"settlement date or OrgnlMsgId", len(payments), describe(payments[len(payments)-2]),
+		describe(payments[len(payments)-1]))
+}
+
+func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.RFC3339) }

@@ -1,0 +1,242 @@
+// Package original finds the received payment that a return or an answer to a hold names.
+//
+// It needs a unique reference, or exactly one match among candidates that are known to be complete. See
+// journal/one-exact-match.md.
+package original
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
+	"github.com/wickerline/wickerline/internal/backoffice/identity"
+	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
+)
+
+// maxLedgerReads bounds the concurrent reads of payments that the index lacks.
+const maxLedgerReads = 32
+
+// Index is the part of a firm's index that a search reads. *history.Lookups implements it.
+type Index interface {
+	GetState() history.State
+	FindReceived(references ...string) ([]*history.Received, error)
+	FindReceivedAt(position client.Position) ([]*history.Received, error)
+	ReadOpaquePayments(sinceMs int64, onPayment func(*history.Received)) error
+	GetReceipt(cursor client.Cursor) (*client.Receipt, error)
+}
+
+// Source is where the payments to a firm are found.
+type Source struct {
+	Index  Index
+	Client *client.Client
+	// LatestHeight is that of a current block. An index below it has a gap.
+	LatestHeight uint64
+	// HorizonMs is the time before which a payment can no longer be returned, and MaxRetentionMs the longest ID
+	// retention that the chain has had.
+	HorizonMs, MaxRetentionMs int64
+	// AcceptedUntilMs is the time up to which the operator has accepted missing and unreadable payments.
+	AcceptedUntilMs int64
+}
+
+// Match is the payment that a return or an answer names.
+type Match struct {
+	// Operation is the transfer, leg or hold, as a return or an answer embeds it.
+	Operation *chain.Operation
+	Position  client.Position
+	Hold      HoldState
+	// IsTooOld means that the payment can no longer be returned. An earlier return of it may have an outcome.
+	IsTooOld bool
+	// Problem, unless empty, completes the sentence "it names a payment, which ...". The other fields are then zero.
+	Problem string
+}
+
+// search is the state of one query.
+type search struct {
+	*query
+	Match
+	selected *history.Received
+}
+
+// FindOriginals returns a Match for each of payments, which are returns and answers.
+func (s *Source) FindOriginals(ctx context.Context, payments []*paymentfile.Payment) ([]Match, error) {
+	searches := make([]*search, len(payments))
+	for index, payment := range payments {
+		searches[index] = &search{query: newQuery(payment)}
+		if err := s.searchIndex(searches[index]); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.loadOperations(ctx, searches); err != nil {
+		return nil, err
+	}
+	if err := s.checkCompleteness(searches); err != nil {
+		return nil, err
+	}
+	matches := make([]Match, len(searches))
+	for index, found := range searches {
+		if problem := cmp.Or(found.Problem, found.describeUnusablePayment()); problem != "" {
+			matches[index].Problem = problem
+			continue
+		}
+		found.Position = client.Position{Height: found.selected.Cursor.Height, Index: found.selected.Cursor.Index}
+		found.IsTooOld = !found.isAnswer() && cmp.Or(found.Hold.AcceptedAtMs, found.Match.Operation.CreatedAtMs) < s.HorizonMs
+		matches[index] = found.Match
+	}
+	return matches, nil
+}
+
+func (s *Source) searchIndex(found *search) (err error) {
+	var payments []*history.Received
+	if position, err := client.ParseCursor(found.position + "-credit"); err == nil {
+		if payments, err = s.Index.FindReceivedAt(client.Position{Height: position.Height, Index: position.Index}); err != nil {
+			return err
+		}
+	}
+	if len(payments) == 0 {
+		payments, err = s.Index.FindReceived(found.listLookupTexts()...)
+	}
+	found.selected, found.Problem = found.selectPayment(payments)
+	if found.selected != nil && found.selected.Kind == chain.KindHold {
+		found.Hold = convertHoldEnd(found.selected.End)
+	}
+	return err
+}
+
+// listLookupTexts returns texts of which a candidate has each.
+func (q *query) listLookupTexts() (texts []string) {
+	if unique := cmp.Or(q.holdReference, q.Original.UETR); unique != "" {
+		return []string{unique}
+	}
+	for _, r := range q.references {
+		texts = append(texts, r.text)
+	}
+	return texts
+}
+
+// describeUnusablePayment returns why the selected payment, or its absence, allows no return or answer, or "".
+func (f *search) describeUnusablePayment() string {
+	switch {
+	case f.selected == nil && f.isAnswer():
+		return "is not among the holds to this firm in its index; check its references"
+	case f.selected == nil:
+		return "the network does not know; check its references"
+	case f.isAnswer():
+	case f.Hold.Status == client.HoldOpen:
+		return "is an open hold, and has paid nothing yet; reject it, or accept it first"
+	case f.Hold.Status == client.HoldRejected || f.Hold.Status == client.HoldExpired:
+		return "is a hold that was rejected or has expired, and has paid nothing"
+	case f.Match.Operation.Amount < f.Payment.Operation.Amount || f.Match.Operation.Currency != f.Payment.Operation.Currency:
+		return "has a smaller amount or another currency"
+	}
+	return ""
+}
+
+func (s *Source) isIndexCurrent() bool { return s.Index.GetState().Height >= s.LatestHeight }
+
+// loadOperations sets the operation of each selected payment from its proof in the index or else from the ledger, which
+// also has the recent payments from a gap of the index.
+func (s *Source) loadOperations(ctx context.Context, searches []*search) error {
+	indexed := slices.DeleteFunc(slices.Clone(searches), func(found *search) bool { return found.selected == nil })
+	// The index decodes the proofs of a whole block at once.
+	slices.SortFunc(indexed, func(a, b *search) int { return history.CompareCursors(a.selected.Cursor, b.selected.Cursor) })
+	for _, found := range indexed {
+		receipt, err := s.Index.GetReceipt(found.selected.Cursor)
+		if errors.Is(err, history.ErrNoProof) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		operation, _ := receipt.FindOperation(found.selected.Signer, found.selected.ID)
+		found.Match.Operation = new(operation.GetContent())
+	}
+	isCurrent := s.isIndexCurrent()
+	hasGap := !isCurrent || !s.Index.GetState().StartsAtGenesis
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxLedgerReads)
+	for _, found := range searches {
+		mayBeAccepted := !isCurrent && !found.isAnswer() && found.Hold.Status != 0 && found.selected.End.Answer == nil
+		if found.selected != nil && (found.Match.Operation == nil || mayBeAccepted) {
+			reads.Go(func() error { return s.loadFromLedger(ctx, found) })
+		} else if found.selected == nil && found.Problem == "" && hasGap && !found.isAnswer() {
+			reads.Go(func() error { return s.searchLedger(ctx, found) })
+		}
+	}
+	return reads.Wait()
+}
+
+// fetchState returns nil if the ledger proves no payment of payer with id. That only ever refuses a file.
+func (s *Source) fetchState(ctx context.Context, found *search, payer, id string) (*client.PaymentState, error) {
+	if payer == "" || chain.ValidateID(id) != nil {
+		return nil, nil
+	}
+	state, err := s.Client.GetPaymentState(ctx, client.LookupKey{Signer: payer, ID: id})
+	_, isUnknown := errors.AsType[*client.PendingError](err)
+	if isUnknown && !errors.Is(err, client.ErrStale) || errors.Is(err, client.ErrPruned) {
+		return nil, ctx.Err()
+	} else if err != nil {
+		return nil, fmt.Errorf("line %d: look up the payment %q: %w", found.Line, id, err)
+	}
+	return state, nil
+}
+
+// loadFromLedger completes a payment that the index has from a snapshot or from release 0.1.0, or before a gap.
+func (s *Source) loadFromLedger(ctx context.Context, found *search) error {
+	entry := &found.selected.Entry
+	if found.isAnswer() && found.Hold.Status != client.HoldOpen { // Nothing is sent, so the snapshot's record suffices.
+		terms := identity.GetEntryTerms(entry)
+		found.Match.Operation = &chain.Operation{
+			Kind: chain.KindHold, ID: entry.ID, ExpiresAtMs: entry.ExpiresAtMs,
+			CreatedAtMs: max(entry.TimeMs, entry.ExpiresAtMs-chain.MaxExpiryMs),
+			Debit:       terms.Debit, Credit: terms.Credit, Currency: terms.Currency, Amount: terms.Amount,
+		}
+		return nil
+	}
+	state, err := s.fetchState(ctx, found, entry.Signer, entry.ID)
+	switch {
+	case state != nil && state.Receipt.GetPosition() == client.Position{Height: entry.Cursor.Height, Index: entry.Cursor.Index}:
+		found.Match.Operation = new(state.Operation.GetContent())
+		if state.Status == client.HoldAccepted {
+			found.Hold = ConvertPaymentState(state)
+		}
+	case found.Match.Operation != nil:
+	case found.isAnswer():
+		found.Problem = "is a hold from before the index, and no endpoint has its block; use the firm's older index or " +
+			"an archive validator as --endpoint, or pass its receipt to `wickerline accept` or `reject` with --original"
+	case cmp.Or(found.Hold.AcceptedAtMs, entry.TimeMs) < s.HorizonMs:
+		found.Problem = "is too old to be returned; if it was not returned yet, pay it back as a new one"
+	default:
+		found.Problem = "is in a pruned block, and the index has no proof of it; pass an archive validator as --endpoint"
+	}
+	return err
+}
+
+// searchLedger finds a payment from a gap of the index, if the return names its payer and its ID.
+func (s *Source) searchLedger(ctx context.Context, found *search) error {
+	payer := chain.GetAccountFirm(found.terms.Debit)
+	state, err := s.fetchState(ctx, found, payer, cmp.Or(found.Original.UETR, found.Original.TransactionID))
+	if state == nil || state.Operation.Kind != chain.KindTransfer && state.Operation.Kind != chain.KindHold {
+		return err
+	}
+	var payments []*history.Received
+	for _, entry := range client.DecryptEntries(state.Receipt, s.Index.GetState().Firm, s.Client.GetKeyring()) {
+		if entry.Cursor.Side == client.SideCredit && entry.Signer == payer && entry.ID == state.Operation.ID {
+			payments = append(payments, &history.Received{Entry: entry})
+		}
+	}
+	if found.selected, found.Problem = found.selectPayment(payments); found.selected == nil {
+		return nil
+	}
+	found.Match.Operation = new(state.Operation.GetContent())
+	found.Hold = ConvertPaymentState(state)
+	if state.Status == client.HoldEnded {
+		found.Problem = "is a hold of which the ledger does not show whether it has paid; use the firm's complete index"
+	}
+	return nil
+}
