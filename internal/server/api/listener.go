@@ -45,7 +45,7 @@ func (s *Server) newAdmittingListener(listener net.Listener) (*admittingListener
 		}
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
-	go l.handshakes.Serve(listener, s.config.Logger, func(tcp *net.TCPConn) {
+	go l.handshakes.Serve(listener, s.config.Logger, func(tcp net.Conn) {
 		if err := l.admitConnection(&countedConnection{Conn: tcp}); err != nil {
 			s.config.Logger.Debug("API refused a connection", "remote", tcp.RemoteAddr().String(), "error", err)
 		}

@@ -106,7 +106,7 @@ func serveEcho(t *testing.T, gate *Gate) (dial func() net.Conn) {
 	require.NoError(t, err)
 	served := make(chan struct{})
 	go func() {
-		gate.Serve(listener, slog.Default(), func(tcp *net.TCPConn) { _, _ = io.Copy(tcp, tcp) })
+		gate.Serve(listener, slog.Default(), func(tcp net.Conn) { _, _ = io.Copy(tcp, tcp) })
 		close(served)
 	}()
 	t.Cleanup(func() {

@@ -107,7 +107,7 @@ func (g *Gate) IsTrusted(source string) bool {
 // Serve accepts connections until listener is closed, and then waits for its goroutines. Once a connection
 // has sent data and has its turn, authenticate takes it over, on a goroutine of its own. The connection
 // counts against the Gate, which may close it, until authenticate returns.
-func (g *Gate) Serve(listener net.Listener, log *slog.Logger, authenticate func(*net.TCPConn)) {
+func (g *Gate) Serve(listener net.Listener, log *slog.Logger, authenticate func(net.Conn)) {
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	ctx, cancel := context.WithCancel(context.Background())
@@ -124,31 +124,35 @@ func (g *Gate) Serve(listener net.Listener, log *slog.Logger, authenticate func(
 			time.Sleep(acceptRetryDelay)
 			continue
 		}
-		tcp, source := accepted.(*net.TCPConn), GetSource(accepted.RemoteAddr())
+		source := GetSource(accepted.RemoteAddr())
 		group, queue := Group{Owner: source, IsTrusted: g.IsTrusted(source)}, g.untrustedQueue
 		if group.IsTrusted {
 			queue = g.trustedQueue
 		}
-		slot := g.Add(tcp, group)
+		slot := g.Add(accepted, group)
 		goroutines.Go(func() {
 			defer slot.Release()
-			defer context.AfterFunc(ctx, func() { _ = tcp.Close() })()
-			err := waitForData(tcp)
+			defer context.AfterFunc(ctx, func() { _ = accepted.Close() })()
+			err := waitForData(accepted)
 			if err == nil {
 				slot.SetActive(true)
 				err = queue.waitForTurn(ctx, slot)
 			}
 			if err != nil {
-				_ = tcp.Close()
+				_ = accepted.Close()
 				return
 			}
-			authenticate(tcp)
+			authenticate(accepted)
 		})
 	}
 }
 
-// waitForData returns nil once tcp has a byte to read, and leaves that byte unread.
-func waitForData(tcp *net.TCPConn) error {
+// waitForData returns nil once connection has a byte to read, and leaves that byte unread. Only a socket can show that.
+func waitForData(connection net.Conn) error {
+	tcp, isSocket := connection.(*net.TCPConn)
+	if !isSocket {
+		return nil
+	}
 	raw, err := tcp.SyscallConn()
 	if err != nil {
 		return err

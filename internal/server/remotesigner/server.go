@@ -76,7 +76,9 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 		"consensus_keys", k.publicKeys, "floor", config.Log.GetFloor())
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	go s.handshakes.Serve(listener, config.Logger, func(tcp *net.TCPConn) { s.admitConnection(ctx, stop, tcp) })
+	go s.handshakes.Serve(listener, config.Logger, func(accepted net.Conn) {
+		s.admitConnection(ctx, stop, accepted.(*net.TCPConn))
+	})
 	<-ctx.Done()
 	// This waits for the connections, which close with ctx.
 	_ = s.connections.Acquire(context.WithoutCancel(ctx), maxConnections)

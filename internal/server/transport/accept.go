@@ -12,7 +12,8 @@ import (
 
 func (m *Mesh) acceptConnections() {
 	logSampler := &rate.Sometimes{First: 10, Interval: 10 * time.Second}
-	m.inboundGate.Serve(m.listener, m.config.Logger, func(tcp *net.TCPConn) {
+	m.inboundGate.Serve(m.listener, m.config.Logger, func(accepted net.Conn) {
+		tcp := accepted.(*net.TCPConn)
 		// Without peers, a handshake would make both sides log that the dialer is not a validator.
 		// An observer only dials.
 		if !m.hasPeers.Load() || m.config.OnlySite != "" {

@@ -36,6 +36,8 @@ const Timeout = 30 * time.Second
 
 const serverCount = 3
 
+var errRefused = errors.New("connection refused")
+
 // defaultMaxBlockAge exceeds the duration of a test, since most commit blocks only on demand.
 const defaultMaxBlockAge = 5 * time.Minute
 
@@ -63,6 +65,11 @@ type Options struct {
 	MaxBlockAge time.Duration
 	// WrapDisk, if not nil, wraps the file system of each block log.
 	WrapDisk func(disk.FS) disk.FS
+	// IsInMemory connects the clients of GetClientConfig without sockets.
+	IsInMemory bool
+	// InterceptBatch, if not nil, receives each batch that a validator admits. If isTaken, the pool does not get the
+	// batch, and err is the validator's answer.
+	InterceptBatch func(v *Validator, batch *chain.Batch) (isTaken bool, err error)
 }
 
 // Network is a chain and the validators that serve it.
@@ -111,14 +118,15 @@ type Validator struct {
 	// UnconfirmedHeight is that of the reported status.
 	UnconfirmedHeight atomic.Uint64
 
-	network     *Network
-	ledger      *ledger.Ledger
-	keys        []*chain.PrivateKey
-	backlog     []func()
-	server      atomic.Pointer[api.Server]
-	address     atomic.Pointer[string] // nil while stopped.
-	epoch       atomic.Pointer[chain.Epoch]
-	blockTimeMs atomic.Int64
+	network        *Network
+	ledger         *ledger.Ledger
+	keys           []*chain.PrivateKey
+	backlog        []func()
+	server         atomic.Pointer[api.Server]
+	address        atomic.Pointer[string] // nil while stopped.
+	memoryListener atomic.Pointer[MemoryListener]
+	epoch          atomic.Pointer[chain.Epoch]
+	blockTimeMs    atomic.Int64
 }
 
 // Start returns a network at height 1. Each firm has the account FIRM/account-0.
@@ -298,6 +306,11 @@ func (v *Validator) submitBatch(batch *chain.Batch) error {
 	n.poolMutex.Lock()
 	defer n.poolMutex.Unlock()
 	v.SubmitCount.Add(1)
+	if n.options.InterceptBatch != nil {
+		if isTaken, err := n.options.InterceptBatch(v, batch); isTaken {
+			return err
+		}
+	}
 	switch {
 	case v.IsFull.Load():
 		return mempool.ErrFull
@@ -349,11 +362,30 @@ func (v *Validator) Start() {
 			}
 		},
 	})
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := v.openListener()
 	require.NoError(n.t, err)
 	v.server.Store(server)
 	v.address.Store(new(listener.Addr().String()))
 	go func() { assert.NoError(n.t, server.Serve(listener)) }()
+}
+
+func (v *Validator) openListener() (net.Listener, error) {
+	if !v.network.options.IsInMemory {
+		return net.Listen("tcp", "127.0.0.1:0")
+	}
+	v.memoryListener.Store(NewMemoryListener())
+	return v.memoryListener.Load(), nil
+}
+
+// DialContext connects to the running server, whatever the address.
+func (v *Validator) DialContext(ctx context.Context, network, _ string) (net.Conn, error) {
+	address := v.address.Load()
+	if address == nil {
+		return nil, errRefused
+	} else if listener := v.memoryListener.Load(); listener != nil {
+		return listener.DialContext(ctx, network, *address)
+	}
+	return new(net.Dialer).DialContext(ctx, network, *address)
 }
 
 // Stop shuts the server down. The validator's ledger continues to follow the chain.
@@ -399,11 +431,9 @@ func (n *Network) GetClientConfig(firmIndex int) client.Config {
 	}
 	config.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		if v := validators[address]; v != nil {
-			if current := v.address.Load(); current != nil {
-				return new(net.Dialer).DialContext(ctx, network, *current)
-			}
+			return v.DialContext(ctx, network, address)
 		}
-		return nil, errors.New("connection refused")
+		return nil, errRefused
 	}
 	return config
 }
