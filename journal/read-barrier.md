@@ -62,3 +62,20 @@ ages stays for protocols 1 to 4, in `client/freshness_v4.go`.
   member could have the others' reads refused. Each now has its own limit.
 - The first call that was added afterwards, `GetDeclaration`, skipped the barrier. The test now lists the service's methods by reflection, so a new
   call must be classified.
+- On real processes the p99 of a read was 104 ms, which no simulation had asserted against. With one waiting nonce, the root is the nonce. So when the
+  reader was its own hub, its own statement used up part of what the hub's bundle was allowed, the bundle was dropped, and the read waited for the retry. The
+  allowance now names the scope too.
+
+## On real processes
+
+Four validators on loopback, on 32 cores that other jobs kept busy; the Go SDK's `GetAccount` for 3 to 4 s, once each. p50 / p99 in ms.
+
+| Case | Protocol 4 | Protocol 5, first version | Protocol 5 | With remote signers |
+|---|---|---|---|---|
+| One reader | 1.3 / 2.0 | 2.2 / 104 | 3.6 / 7.1 | 4.1 / 7.5 |
+| 100 readers of one client | 14 / 18 | 15 / 113 | 22 / 32 | 23 / 34 |
+| 100 readers, with transfers | 14 / 20 | 15 / 216 | 20 / 33 | 39 / 79 |
+| One reader, one validator paused | 1.6 / 4.4 | 13 / 14 | 13 / 17 | 17 / 36 |
+
+A silent validator costs its hub's bundle delay of 10 ms. A Go client runs one height check at a time, so a read that arrives during one waits for up to two
+barriers; overlapping them is not built.

@@ -86,6 +86,18 @@ func TestReadOfAnIdleChainNeedsNoBlock(t *testing.T) {
 	require.Equal(t, height, waitForRead(s, s.startRead(s.machines[0])).Height)
 }
 
+// The hub's own statement answers its relay, and must not count against the bundle that its collector expects.
+func TestHealthyNetworkNeedsNoRetryWhicheverValidatorIsTheHub(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newConfig(1, 4, 1))
+	s.waitUntilIdle()
+	for _, m := range s.machines {
+		read := s.startRead(m)
+		require.NoError(t, waitForRead(s, read).Err)
+		require.Less(t, read.duration, 100*time.Millisecond, m.name)
+	}
+}
+
 func TestObserverReadsThroughAnyValidatorOfItsSite(t *testing.T) {
 	t.Parallel()
 	config := newConfig(1, 5, 1)

@@ -31,10 +31,16 @@ type quorumRound struct {
 	expiresAt, retryAt, retryDelay time.Duration
 	retryCount                     int
 	// allowances holds the number of statements that each asked node may still have verified.
-	allowances map[string]int
+	allowances map[askedNode]int
 	statements map[chain.PublicKey]verifiedStatement
 	// checkedHeight is the applied height at which statements last held no quorum, or 0 if they have changed since.
 	checkedHeight uint64
+}
+
+// askedNode includes the scope, since a hub's relay can send the collector's own nonce to the same node.
+type askedNode struct {
+	name  string
+	scope wire.BarrierScope
 }
 
 type verifiedStatement struct {
@@ -53,7 +59,7 @@ func (c *collector) startRound(view component.View) {
 	}
 	round := &quorumRound{
 		requestBatch: batch, expiresAt: view.Now + Timeout,
-		allowances: map[string]int{}, statements: map[chain.PublicKey]verifiedStatement{},
+		allowances: map[askedNode]int{}, statements: map[chain.PublicKey]verifiedStatement{},
 	}
 	c.rounds = append(c.rounds, round)
 	if b.isObserver {
@@ -68,7 +74,7 @@ func (c *collector) startRound(view component.View) {
 
 func (c *collector) askNode(now time.Duration, round *quorumRound, name string, scope wire.BarrierScope, limit int) {
 	if c.barrier.sendRequest(now, name, wire.BarrierRequest{Scope: scope, Nonce: round.root}) {
-		round.allowances[name] += limit
+		round.allowances[askedNode{name, scope}] += limit
 	}
 }
 
@@ -114,12 +120,14 @@ func (c *collector) repeatRequests(view component.View, round *quorumRound) {
 }
 
 func (c *collector) handleResponse(senderName string, response *wire.BarrierResponse) {
-	env, statementCount := c.barrier.env, response.Proof.CountStatements()
+	env := c.barrier.env
+	statementCount := response.Proof.CountStatements()
+	sender := askedNode{senderName, response.Request.Scope}
 	for _, round := range c.rounds {
-		if round.root != response.Request.Nonce || statementCount == 0 || statementCount > round.allowances[senderName] {
+		if round.root != response.Request.Nonce || statementCount == 0 || statementCount > round.allowances[sender] {
 			continue
 		}
-		round.allowances[senderName] -= statementCount
+		round.allowances[sender] -= statementCount
 		env.RunAsync(func() func(component.View) {
 			checks := response.Proof.ListSignatureChecks(env.GetIncarnation().GetID(), round.root)
 			validity := env.Verifier.VerifyEach(checks)
