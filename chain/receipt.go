@@ -18,8 +18,8 @@ type Receipt struct {
 
 // GetPosition returns the position of the operation that consumed the ID.
 func (r *Receipt) GetPosition() Position {
-	if r.Result.IsRepeat() {
-		return r.Result.Original
+	if own := r.GetOwnResult(); own.IsRepeat() {
+		return own.Original
 	}
 	return Position{Height: r.Commit.Header.Height, Index: r.Index}
 }

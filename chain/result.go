@@ -22,9 +22,6 @@ const (
 	// OutcomeRefused means that this copy did not execute and consumed no ID. It says nothing about
 	// other copies of the operation.
 	OutcomeRefused Outcome = 5
-	// OutcomeReleased is never in a block, and is encoded as OutcomeSettled. A client gives it to the receipt of a
-	// hold that has since been rejected or has expired.
-	OutcomeReleased Outcome = 6
 	// OutcomeHoldOpened means that a hold reserved its amount. A batch of version 1 has OutcomeSettled instead.
 	OutcomeHoldOpened Outcome = 7
 	// OutcomeDuplicate means that the ID has no outcome of its own, and that it or a key belongs to an operation with
@@ -33,21 +30,13 @@ const (
 )
 
 var outcomeNames = []string{
-	"unknown", "settled", "rejected", "cancelled", "conflict", "refused", "released", "hold_opened", "duplicate",
+	"unknown", "settled", "rejected", "cancelled", "conflict", "refused", "unknown", "hold_opened", "duplicate",
 }
 
 func (o Outcome) String() string { return lookUpName(outcomeNames, int(o)) }
 
 // IsSuccess reports whether an operation with the outcome took effect: it settled, or opened a hold.
-func (o Outcome) IsSuccess() bool { return o.getRecorded() == OutcomeSettled || o == OutcomeHoldOpened }
-
-// getRecorded returns the outcome that a block has for o.
-func (o Outcome) getRecorded() Outcome {
-	if o == OutcomeReleased {
-		return OutcomeSettled
-	}
-	return o
-}
+func (o Outcome) IsSuccess() bool { return o == OutcomeSettled || o == OutcomeHoldOpened }
 
 // Reason is the cause of OutcomeRejected or OutcomeRefused.
 type Reason uint8
@@ -119,6 +108,9 @@ type Result struct {
 	OriginalKind    Kind
 	// MatchIndex says which identifier led to the original: 0 for the ID, and 1 or 2 for a key.
 	MatchIndex uint8
+	// IsRecordedAsSettled is set by a client that has replaced OutcomeSettled with OutcomeHoldOpened, where the block's
+	// result does not tell a hold from a payment. The encoding is that of the block.
+	IsRecordedAsSettled bool
 	// RefusedBatch is set for a refusal in a batch of version 2.
 	RefusedBatch BatchReference
 	Original     Position
@@ -154,7 +146,10 @@ func (r Result) EncodeTo(w *codec.Writer) { w.Buffer = r.appendEncoding(w.Buffer
 
 // appendEncoding uses no codec.Writer, whose buffer would escape to the heap in ComputeLeaf.
 func (r Result) appendEncoding(data []byte) []byte {
-	data = append(data, uint8(r.Outcome.getRecorded()), uint8(r.Reason))
+	if r.IsRecordedAsSettled && r.Outcome == OutcomeHoldOpened {
+		r.Outcome = OutcomeSettled
+	}
+	data = append(data, uint8(r.Outcome), uint8(r.Reason))
 	switch {
 	case r.RefusedBatch != BatchReference{}:
 		return append(append(data, resultFormBatch), r.RefusedBatch[:]...)
@@ -174,7 +169,8 @@ func (p Position) appendEncoding(data []byte) []byte {
 // ReadResult decodes a Result.
 func ReadResult(r *codec.Reader) Result {
 	result := Result{Outcome: Outcome(r.ReadUint8()), Reason: Reason(r.ReadUint8())}
-	if result.Outcome < OutcomeSettled || result.Outcome > OutcomeDuplicate || result.Outcome == OutcomeReleased {
+	if result.Outcome < OutcomeSettled || result.Outcome > OutcomeDuplicate ||
+		result.Outcome > OutcomeRefused && result.Outcome < OutcomeHoldOpened {
 		r.Fail("outcome %d is unknown", result.Outcome)
 	}
 	switch form := r.ReadUint8(); form {

@@ -211,6 +211,7 @@ func (a *answerChecker) acceptReceipt(ctx context.Context, e *endpoint, encoded 
 		return nil, err
 	}
 	a.verifier.published.addOperation(&receipt.Operation)
+	labelOpenedHold(receipt, receipt.Operation.Kind)
 	return receipt, nil
 }
 

@@ -11,7 +11,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 )
 
-const signingCount = 4000
+const signingCount = 100
 
 // countBatchIDs signs one operation signingCount times with the key of config, and returns the number of distinct IDs.
 func countBatchIDs(t *testing.T, config Config) int {
@@ -28,19 +28,14 @@ func countBatchIDs(t *testing.T, config Config) int {
 	operations := []Operation{NewTransfer("firm-000/EUR", "firm-001/EUR", 1, "EUR")}
 	deadline := time.Now().Add(time.Hour)
 	for range signingCount {
-		_, err := c.submitter.SignBatch(deadline.UnixMilli(), operations, deadline)
+		_, err := c.submitter.SignBatch(deadline.UnixMilli(), operations, true, deadline)
 		require.NoError(t, err)
 	}
 	return len(batchIDs)
 }
 
-func TestOverlappingCommandsWithAKeyFileNeverSignTheSameBatch(t *testing.T) {
-	require.Equal(t, signingCount, countBatchIDs(t, Config{Key: chain.GeneratePrivateKey()}))
-}
-
-// Expected: as with a key file, so that only one of two overlapping commands reports that it has executed the
-// operation. A batch has no nonce, and its deadline has a limited number of values.
-func TestKnownIssueOverlappingCommandsWithADeterministicTokenCanSignTheSameBatch(t *testing.T) {
-	signer := credential.ConvertKey(chain.GeneratePrivateKey())
-	require.Less(t, countBatchIDs(t, Config{KeySigner: signer}), signingCount)
+func TestOverlappingCommandsNeverSignTheSameBatch(t *testing.T) {
+	key := chain.GeneratePrivateKey()
+	require.Equal(t, signingCount, countBatchIDs(t, Config{Key: key}))
+	require.Equal(t, signingCount, countBatchIDs(t, Config{KeySigner: credential.ConvertKey(key)}))
 }

@@ -2,41 +2,34 @@ package client
 
 import (
 	"context"
-	"time"
 
 	"github.com/wickerline/wickerline/chain"
 )
 
-// Cancel consumes id unless an operation already has. The receipt is the definite answer: cancelled,
-// or the outcome of the original. createdAtMs is the original's creation time. It also stops another firm's group with
-// that ID and time in which the signer pays or receives. If another firm's group with id has settled, the outcome is
-// settled for its payer's cancel with its time, and else conflict; [chain.Receipt.GetOwnResult] then covers the own ID.
-func (c *Client) Cancel(ctx context.Context, id string, createdAtMs int64) (*Receipt, error) {
-	receivedAt := time.Now()
-	exact := Operation{Kind: KindCancel, ID: id, CreatedAtMs: createdAtMs}
-	sent := exact
-	// The ledger refuses a future time. Under protocol 2 a cancel of any time covers its ID forever.
-	if nowMs := receivedAt.UnixMilli(); createdAtMs > nowMs {
-		latest, err := c.GetCommit(ctx, 0)
-		if err == nil && c.config.Verifier.getProtocol(latest.Header.Height).RenewsIDs &&
-			createdAtMs > latest.Header.TimeMs+chain.MaxCreationLeadMs {
-			sent.CreatedAtMs = nowMs
-		}
+// BuildCancel returns the operation that consumes the signer's ID and idempotency keys of original, unless they are
+// used.
+func (c *Client) BuildCancel(original Operation) Operation {
+	createdAtMs, isGenerated := chain.ParseGeneratedID(original.ID)
+	if !isGenerated {
+		createdAtMs = original.CreatedAtMs
 	}
-	receipt, err := submitAndWait(ctx, c, sent, receivedAt, c.encryptAndEnqueue)
-	if err != nil || sent == exact || !c.config.Verifier.getProtocol(receipt.Commit.Header.Height).SeparatesGroupIDs {
-		return receipt, err
-	}
+	// The ledger refuses a future time, and a cancel of any time covers its ID forever.
+	createdAtMs = min(createdAtMs, c.config.Verifier.GetChainTime().UnixMilli())
+	return Operation{Kind: KindCancel, ID: original.ID, Keys: original.Keys, CreatedAtMs: createdAtMs}
+}
 
-	// The first cancel has passed the check of forgotten IDs, and a dated ID belongs to no payment.
-	dated := Operation{Kind: KindCancel, ID: chain.ComputeDatedID(id, createdAtMs), CreatedAtMs: sent.CreatedAtMs}
-	stop, err := submitAndWait(ctx, c, dated, receivedAt, c.submitter.enqueue)
-	if err == nil && createdAtMs <= stop.Commit.Header.TimeMs+chain.MaxCreationLeadMs {
-		// The group may have settled before stop, and the ledger now accepts its time.
-		receipt, err = submitAndWait(ctx, c, exact, receivedAt, c.resolver.submitEncrypted)
-	}
+// Cancel consumes the signer's id unless an operation already has. The receipt is the definite answer: cancelled, or
+// the outcome of the original. createdAtMs is the original's creation time. For another firm's group use Withdraw.
+func (c *Client) Cancel(ctx context.Context, id string, createdAtMs int64) (*Receipt, error) {
+	return c.Submit(ctx, c.BuildCancel(Operation{ID: id, CreatedAtMs: createdAtMs}))
+}
+
+// Withdraw stops submitter's group, in which the signer is the submitter, a payer or a payee. The receipt is that
+// group's definite outcome: cancelled, or settled or rejected if it has executed. It requires protocol 5.
+func (c *Client) Withdraw(ctx context.Context, submitter string, group Operation) (*Receipt, error) {
+	withdraw, err := chain.BuildWithdraw(c.config.Verifier.GetChainTime().UnixMilli(), submitter, group)
 	if err != nil {
-		return nil, c.newPendingError(&exact, err)
+		return nil, err
 	}
-	return receipt, nil
+	return c.Submit(ctx, withdraw)
 }

@@ -31,6 +31,7 @@ type Config struct {
 	PublicMemos bool
 	// IDHistory finds the earlier use of an ID that GenerateID did not return for the operation's creation time. Once
 	// the chain forgets IDs, such an operation fails without it with ErrNoIDHistory. SubmitAsync may call it.
+	// It is not asked about an operation whose CheckedThroughMs the caller has set.
 	IDHistory IDHistory
 	// AcceptsIncompleteHistory sends such operations without an IDHistory. Set it only if every retry and cancel has
 	// the original's creation time.
@@ -50,11 +51,10 @@ type Config struct {
 	MaxBlockAge time.Duration
 	// OnRetry, if not nil, receives the causes each time that a stream or a slow read has tried its endpoints in vain.
 	OnRetry func(error)
-	// OnBatchSigned, if not nil, receives the ID of each batch before it is sent. A repeat gets the original's receipt,
-	// so only the batch at a receipt's position shows which client executed it. It must not block or call the client.
+	// OnBatchSigned, if not nil, receives the ID of each batch before it is sent. After a failover a client can repeat
+	// its own operation, so only the batch at a receipt's position shows which client executed it. From protocol 5 on,
+	// no two clients sign the same batch. It must not block or call the client.
 	OnBatchSigned func(batchID Hash)
-	// HoldOutcomes is internal to this module's commands.
-	HoldOutcomes submission.HoldOutcomes
 
 	// Timeout bounds a submission or a read, with all its retries. Default 60 s.
 	Timeout time.Duration
@@ -112,13 +112,12 @@ type Client struct {
 	freshness freshnessCheck
 	submitter *submitter
 	answers   answerChecker
+	protocol  protocolTracker
 
 	keyring                         *Keyring
 	encryptor                       encryptor
 	keyQueue, unknownRecipientQueue keyQueue
-	// holdQueue is separate, so that a slow height check delays no other kind of operation.
-	holdQueue keyQueue
-	resolver  receiptResolver
+	resolver                        receiptResolver
 }
 
 // New returns a client. It connects on first use; WaitUntilReady connects in advance.
@@ -128,6 +127,7 @@ func New(config Config) (*Client, error) {
 	}
 	c := &Client{config: config}
 	c.resolver = newReceiptResolver(c)
+	c.protocol.client = c
 	c.answers.verifier, c.answers.timeout = config.Verifier, config.Timeout
 	c.answers.hasCacheFile = config.CacheFile != ""
 	c.answers.confirmCommit = func(ctx context.Context, commit Commit) error { return confirmEndedEpoch(ctx, c, commit) }
@@ -143,7 +143,6 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	c.encryptor.client, c.keyQueue.client, c.unknownRecipientQueue.client = c, c, c
-	c.holdQueue.client = c
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.submitter, c.directory, c.cache = newSubmitter(c), newDirectory(c), &cacheFile{client: c}
 	c.cache.load()
@@ -177,7 +176,7 @@ func (c *Client) SubmitAsync(operation Operation, onResult func(*Receipt, error)
 
 // WaitForCapacity blocks while SubmitAsync would return ErrQueueFull.
 func (c *Client) WaitForCapacity(ctx context.Context) error {
-	for _, queue := range []*keyQueue{&c.keyQueue, &c.unknownRecipientQueue, &c.holdQueue} {
+	for _, queue := range []*keyQueue{&c.keyQueue, &c.unknownRecipientQueue} {
 		if err := queue.waitForCapacity(ctx); err != nil {
 			return err
 		}
@@ -193,14 +192,7 @@ func (c *Client) WaitForCapacity(ctx context.Context) error {
 // Submit is the blocking form of SubmitAsync. If ctx ends first, it returns a *PendingError, and the
 // submission continues until Config.Timeout; or ErrQueueFull, if the operation was not yet queued.
 func (c *Client) Submit(ctx context.Context, operation Operation) (*Receipt, error) {
-	return submitAndWait(ctx, c, operation, time.Now(), c.encryptAndEnqueue)
-}
-
-// submitAndWait is Submit for a call whose timeout has started at receivedAt.
-func submitAndWait(
-	ctx context.Context, c *Client, operation Operation, receivedAt time.Time,
-	enqueue func(Operation, time.Time, resultCallback) error,
-) (*Receipt, error) {
+	receivedAt := time.Now()
 	var receipt *Receipt
 	done := make(chan error, 1)
 	onResult := func(result *Receipt, err error) {
@@ -209,9 +201,9 @@ func submitAndWait(
 	}
 	queueCtx, cancel := context.WithDeadline(ctx, receivedAt.Add(c.config.Timeout))
 	defer cancel()
-	err := enqueue(operation, receivedAt, onResult)
+	err := c.encryptAndEnqueue(operation, receivedAt, onResult)
 	for errors.Is(err, ErrQueueFull) && c.WaitForCapacity(queueCtx) == nil {
-		err = enqueue(operation, receivedAt, onResult)
+		err = c.encryptAndEnqueue(operation, receivedAt, onResult)
 	}
 	if err != nil {
 		return nil, err

@@ -139,5 +139,6 @@ func (l positionLookup) fetchProvenPosition(ctx context.Context, e *endpoint, id
 			err = checkForgottenUse(ctx, l.client, key, receipt, getHoldEndMs(state))
 		}
 	}
-	return receipt.GetPosition(), err
+	// A bound identifier has the position of the repeat that bound it, not that of its original.
+	return Position{Height: receipt.Commit.Header.Height, Index: receipt.Index}, err
 }

@@ -79,7 +79,7 @@ func TestClientsAtSeveralValidatorsShareOneDailyLimit(t *testing.T) {
 				defer mutex.Unlock()
 				day := receipt.Commit.Header.TimeMs / dayMs
 				attemptedByDay[day] += amount
-				if receipt.Result.Outcome == client.OutcomeSettled {
+				if receipt.Result.Outcome.IsSuccess() {
 					paidByDay[day] += amount
 				} else {
 					assert.Equal(t, client.OutcomeRefused, receipt.Result.Outcome)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,19 +23,10 @@ const (
 	maxApprovalKeyAge = 5 * time.Second
 )
 
-// ErrNoPrivateDetails means that an operation has a memo or details and the chain cannot keep them
-// private. Nothing was sent.
-var ErrNoPrivateDetails = fmt.Errorf("%w, under which every member can read a memo: omit the memo, or publish it "+
-	"with --public-memo, public_memos in the profile or Config.PublicMemos", ErrProtocolV1)
-
 // ErrNoEncryptionKey means that an operation has a memo or details, and the client lacks its firm's encryption key.
 // Under any other key the firm's second signer and its index could not read them. Nothing was sent, and an earlier
 // submission of the same ID keeps its outcome.
 var ErrNoEncryptionKey = errors.New("the client lacks the encryption key")
-
-// ErrHoldOutlivesID means that the ledger would forget the ID of a hold while it is open, and could then report it as
-// cancelled or use it for another payment. Nothing was sent.
-var ErrHoldOutlivesID = errors.New("before protocol 3, a hold must expire within the ID retention period")
 
 // keyDirectory is the members' proven encryption keys at one time. It is immutable.
 type keyDirectory struct {
@@ -80,9 +70,7 @@ func (e *encryptor) fetchDirectory(ctx context.Context) error {
 	result := e.fetches.DoChan("", func() (any, error) {
 		directory := &keyDirectory{requestedAt: time.Now(), keys: map[string]encryption.PublicKey{}}
 		members, err := e.client.ListMembers(WithMaxStaleness(e.client.ctx, e.client.config.MaxBlockAge))
-		if errors.Is(err, ErrProtocolV1) {
-			return nil, ErrNoPrivateDetails
-		} else if err != nil {
+		if err != nil {
 			return nil, fmt.Errorf("read the members' encryption keys: %w", err)
 		}
 		directory.members = members
@@ -131,14 +119,14 @@ func (e *encryptor) tryPrepare(operation *Operation, receivedAt time.Time) (isDo
 	if e.client.config.Verifier.published.hasUnprovenMemo(operation) {
 		return false, nil
 	}
-	if operation.Approvals != "" || e.checkHoldLifetime(operation) != nil {
+	if operation.Approvals != "" {
 		directory := e.getDirectory(receivedAt)
 		if directory == nil || receivedAt.Sub(directory.requestedAt) > maxApprovalKeyAge {
 			return false, nil
 		}
-		if err := cmp.Or(e.checkHoldLifetime(operation), checkApprovalKeys(directory.members, operation)); err != nil {
+		if err := checkApprovalKeys(directory.members, operation); err != nil {
 			if directory.requestedAt.Before(receivedAt) {
-				return false, nil //nolint:nilerr // The keys or the epoch may have changed since.
+				return false, nil //nolint:nilerr // The keys may have changed since.
 			}
 			return true, err
 		}
@@ -146,32 +134,12 @@ func (e *encryptor) tryPrepare(operation *Operation, receivedAt time.Time) (isDo
 	return e.tryEncrypt(operation, receivedAt)
 }
 
-// checkHoldLifetime applies the rules of the verified height, which fetchDirectory brings up to date. An epoch that is
-// only announced may have changed the ID retention already, but not the protocol.
-func (e *encryptor) checkHoldLifetime(operation *Operation) error {
-	if operation.Kind != KindHold {
-		return nil
-	}
-	verifier := e.client.config.Verifier
-	parameters := verifier.GetLatestEpoch().Parameters
-	lifetimeMs := operation.ExpiresAtMs - operation.CreatedAtMs
-	if verifier.getProtocol(verifier.getLatestHeight()+1).HasPaymentRecords ||
-		lifetimeMs <= parameters.IDRetentionMs {
-		return nil
-	}
-	return fmt.Errorf("%w of %s", ErrHoldOutlivesID, time.Duration(parameters.IDRetentionMs)*time.Millisecond)
-}
-
 // fetchPrerequisites makes the read for which tryPrepare has reported false.
 func (e *encryptor) fetchPrerequisites(ctx context.Context, operation *Operation) error {
 	if e.client.config.Verifier.published.hasUnprovenMemo(operation) {
 		return e.proveOriginal(ctx, operation)
 	}
-	err := e.fetchDirectory(ctx)
-	if errors.Is(err, ErrNoPrivateDetails) && operation.RequiresProtocolV2() {
-		return fmt.Errorf("%w, which has no holds, returns, groups or approvals", ErrProtocolV1)
-	}
-	return err
+	return e.fetchDirectory(ctx)
 }
 
 func (e *encryptor) tryEncrypt(operation *Operation, receivedAt time.Time) (isDone bool, err error) {
@@ -238,7 +206,7 @@ func publishMemo(operation *Operation) error {
 func (c *Client) EncryptDetails(ctx context.Context, operation Operation) (Operation, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
-	err := c.validateOperation(&operation)
+	err := c.config.validateOperation(&operation)
 	for receivedAt := time.Now(); err == nil; err = c.encryptor.fetchPrerequisites(ctx, &operation) {
 		if isDone, err := c.encryptor.tryPrepare(&operation, receivedAt); isDone {
 			return operation, err
@@ -249,15 +217,19 @@ func (c *Client) EncryptDetails(ctx context.Context, operation Operation) (Opera
 
 // validateOperation also refuses plaintext that the client would publish, or could not encrypt without
 // invalidating an approval.
-func (c *Client) validateOperation(operation *Operation) error {
-	if err := operation.Validate(); err != nil || c.config.PublicMemos {
+func (c *Config) validateOperation(operation *Operation) error {
+	if err := operation.Validate(); err != nil {
+		return err
+	}
+	if err := checkIDTimes(operation); err != nil || c.PublicMemos {
 		return err
 	}
 	if operation.Approvals != "" && (operation.Memo != "" || operation.Details != nil) {
 		return fmt.Errorf("operation %q was approved with a plaintext memo; call EncryptDetails before Approve",
 			operation.ID)
 	}
-	for _, leg := range operation.ListLegs() {
+	_, withdrawn := operation.GetWithdrawnGroup()
+	for _, leg := range append(operation.ListLegs(), withdrawn.ListLegs()...) {
 		if leg.Memo != "" {
 			return fmt.Errorf("leg %q has a plaintext memo; its payer %s must pass it to EncryptDetails", leg.ID,
 				leg.GetPayer())

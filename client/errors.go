@@ -46,8 +46,6 @@ func (e *PendingError) Error() string {
 	}
 	if _, hasEnded := errors.AsType[*HoldEndedError](e.Cause); hasEnded {
 		advice = "this answer moved nothing; look the hold up by its state or in a statement"
-	} else if hold, isHold := errors.AsType[*HoldStateError](e.Cause); isHold && hold.Cause == nil {
-		advice = "look the hold up in a statement"
 	} else if errors.Is(e.Cause, ErrUnreadableOriginal) {
 		advice = "add the earlier encryption key and submit it again, or look up that operation's outcome"
 	} else if errors.Is(e.Cause, ErrPruned) {
@@ -64,7 +62,7 @@ var refusedCopyAdvice = map[Reason]string{
 	ReasonCreatedInFuture: "its creation time is ahead of the chain's; " +
 		"correct this machine's clock or the given time, and submit it again unchanged once that time has passed",
 	ReasonHistoryNotChecked: "the chain does not remember every use of its ID or keys since its checked-through time; " +
-		"set Config.IDHistory, and submit it again",
+		"search the history up to the present, or set Config.IDHistory, and submit it again",
 	ReasonUnknownKey: "submit it again unchanged, with a current payment key",
 	ReasonDailyLimitExceeded: "its ID is not consumed; " +
 		"submit it again unchanged on a later UTC day or with another key, or cancel it",

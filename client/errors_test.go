@@ -38,7 +38,7 @@ func TestAdviceForAnOperationBeyondTheRetentionPeriodIsNotToRepeatIt(t *testing.
 	t.Parallel()
 	network, transfer := apitest.Start(t, apitest.Options{}), apitest.NewTransfer(0, 1)
 	network.CommitContinuously(blockInterval)
-	transfer.CreatedAtMs = 1000
+	client.SetCreationTime(&transfer, time.UnixMilli(1000))
 	_, err := apitest.NewClient(t, network.GetClientConfig(0)).Submit(t.Context(), transfer)
 	require.ErrorContains(t, err, "check in a statement")
 	require.NotContains(t, err.Error(), "submit it again")

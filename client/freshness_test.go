@@ -56,7 +56,7 @@ func TestStalledChainGivesReceiptsAndStatusButNoBalance(t *testing.T) {
 func checkReadsInAStall(t *testing.T, protocolVersion uint32) {
 	network := apitest.Start(t, apitest.Options{Age: time.Minute, ProtocolVersion: protocolVersion})
 	transfer := apitest.NewTransfer(0, 6)
-	transfer.CreatedAtMs -= time.Minute.Milliseconds()
+	client.SetCreationTime(&transfer, time.Now().Add(-time.Minute))
 	network.CommitBlock(network.SignBatch(0, transfer))
 	network.HasNoQuorum.Store(true)
 	config := network.GetClientConfig(0)

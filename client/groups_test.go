@@ -1,11 +1,7 @@
 package client_test
 
 import (
-	"bytes"
-	"crypto"
 	"fmt"
-	"io"
-	"sync"
 	"testing"
 	"time"
 
@@ -13,7 +9,6 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/credential"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
 )
@@ -27,7 +22,7 @@ func newForeignGroup(t *testing.T) client.Operation {
 }
 
 func TestGroupOfAnotherFirmIsNotTheStatusOfAnOwnOperation(t *testing.T) {
-	for _, version := range []uint32{chain.ProtocolV3, chain.ProtocolV4} {
+	for _, version := range []uint32{chain.ProtocolV3, chain.ProtocolV4, chain.ProtocolV5} {
 		t.Run(fmt.Sprint("protocol ", version), func(t *testing.T) {
 			p := startHoldParties(t, version)
 			group, err := p.payee.Approve(payerFirm, newForeignGroup(t))
@@ -41,17 +36,15 @@ func TestGroupOfAnotherFirmIsNotTheStatusOfAnOwnOperation(t *testing.T) {
 			require.Error(t, err)
 			_, err = party.GetPaymentState(t.Context(), key)
 			require.Error(t, err)
-
-			receipt, err := p.payee.Cancel(t.Context(), group.ID, group.CreatedAtMs)
-			require.NoError(t, err)
-			require.Equal(t, client.OutcomeSettled, receipt.Result.Outcome)
 		})
 	}
 }
 
 func TestCancelInConflictWithAGroupHasCancelledTheOwnID(t *testing.T) {
 	p := startHoldParties(t, chain.ProtocolV4)
-	group, err := p.payee.Approve(payerFirm, newForeignGroup(t))
+	group := newForeignGroup(t)
+	group.ID = "trade-17"
+	group, err := p.payee.Approve(payerFirm, group)
 	require.NoError(t, err)
 	p.settle(p.payer, group)
 	receipt, err := p.payee.Cancel(t.Context(), group.ID, group.CreatedAtMs-1)
@@ -60,6 +53,7 @@ func TestCancelInConflictWithAGroupHasCancelledTheOwnID(t *testing.T) {
 	state, err := p.payee.GetPaymentState(t.Context(), client.LookupKey{Signer: payeeFirm, ID: group.ID})
 	require.NoError(t, err)
 	require.Equal(t, client.PaymentCancelled, state.Status)
+	require.Equal(t, client.Position{Height: receipt.Commit.Header.Height}, state.Receipt.GetPosition())
 }
 
 // scheduleGroup returns a group for payerFirm to submit after lead, in which payeeFirm pays or only receives.
@@ -70,8 +64,7 @@ func (p holdParties) scheduleGroup(lead time.Duration, isPayer bool) client.Oper
 	if isPayer {
 		group = newForeignGroup(p.t)
 	}
-	group.CreatedAtMs += lead.Milliseconds()
-	group.ExpiresAtMs += lead.Milliseconds()
+	client.SetCreationTime(&group, time.Now().Add(lead))
 	if isPayer {
 		group, err = p.payee.Approve(payerFirm, group)
 		require.NoError(p.t, err)
@@ -79,54 +72,50 @@ func (p holdParties) scheduleGroup(lead time.Duration, isPayer bool) client.Oper
 	return group
 }
 
-func TestPayeesCancelStopsAGroupThatIsDatedAhead(t *testing.T) {
-	p := startHoldParties(t, chain.ProtocolV4)
-	group := p.scheduleGroup(time.Hour, false)
-	receipt, err := p.payee.Cancel(t.Context(), group.ID, group.CreatedAtMs)
-	require.NoError(t, err)
-	require.Equal(t, client.OutcomeCancelled, receipt.Result.Outcome)
-	p.passTime(time.Hour)
-	batch, err := chain.SignBatch(p.network.ChainID, payerFirm, ledgertest.GetPaymentKey(payerFirm), group.ExpiresAtMs,
-		[]chain.Operation{group})
-	require.NoError(t, err)
-	require.Equal(t, client.ReasonWithdrawn, p.network.CommitBlock(batch).Results[0].Reason)
-}
-
-// delayingSigner calls beforeSigning before it signs a batch.
-type delayingSigner struct {
-	crypto.Signer
-	beforeSigning func()
-}
-
-func (s delayingSigner) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
-	if bytes.HasPrefix(message, []byte("wickerline/")) {
-		s.beforeSigning()
+func TestWithdrawStopsAGroupThatIsDatedAhead(t *testing.T) {
+	for _, isPayer := range []bool{false, true} {
+		t.Run(fmt.Sprint("isPayer ", isPayer), func(t *testing.T) {
+			const lead = 6 * dayDuration
+			p := startHoldParties(t, chain.ProtocolV5)
+			group := p.scheduleGroup(lead, isPayer)
+			receipt, err := p.payee.Withdraw(t.Context(), payerFirm, group)
+			require.NoError(t, err)
+			require.Equal(t, client.OutcomeCancelled, receipt.Result.Outcome)
+			p.passTime(lead + time.Minute)
+			batch, err := chain.SignBatch(p.network.ChainID, payerFirm, ledgertest.GetPaymentKey(payerFirm), group.ExpiresAtMs,
+				[]chain.Operation{group})
+			require.NoError(t, err)
+			result := p.network.CommitBlock(batch).Results[0]
+			require.Equal(t, client.ReasonWithdrawn, result.Reason)
+		})
 	}
-	return s.Signer.Sign(random, message, options)
 }
 
-func TestDelayedCancelReportsAGroupThatWasDatedAhead(t *testing.T) {
-	const lead = 10 * time.Second
-	p := startHoldParties(t, chain.ProtocolV4)
-	group := p.scheduleGroup(lead, true)
-	config := p.network.GetClientConfig(1)
-	config.KeySigner = delayingSigner{credential.ConvertKey(config.Key), sync.OnceFunc(func() {
-		p.passTime(lead)
-		p.network.CommitBlock(p.network.SignBatch(0, group))
-	})}
-	config.Key = nil
-	party := apitest.NewClient(t, config)
-	receipt, err := party.Cancel(t.Context(), group.ID, group.CreatedAtMs)
+func TestCancelAndWithdrawEachReportTheirOwnTarget(t *testing.T) {
+	p := startHoldParties(t, chain.ProtocolV5)
+	own := client.NewHold(payeeFirm+"/account-0", payerFirm+"/account-0", 10, "EUR", time.Hour)
+	own.ID = "trade-17"
+	p.settle(p.payee, own)
+	var groups [2]client.Operation
+	for index := range groups {
+		group := newForeignGroup(t)
+		group.ID = own.ID
+		var err error
+		groups[index], err = p.payee.Approve(payerFirm, group)
+		require.NoError(t, err)
+	}
+	p.settle(p.payer, groups[0])
+
+	cancel, err := p.payee.Cancel(t.Context(), own.ID, groups[0].CreatedAtMs)
 	require.NoError(t, err)
-	require.Equal(t, client.OutcomeSettled, receipt.Result.Outcome)
-}
-
-func TestApproveRefusesAGroupThatACancelWouldNotCover(t *testing.T) {
-	p := startHoldParties(t, chain.ProtocolV4)
-	group := newForeignGroup(t)
-	leadMs := chain.GetDefaultParameters().IDRetentionMs + time.Hour.Milliseconds()
-	group.CreatedAtMs += leadMs
-	group.ExpiresAtMs += leadMs
-	_, err := p.payee.Approve(payerFirm, group)
-	require.ErrorContains(t, err, "approve it later")
+	require.Equal(t, client.OutcomeHoldOpened, cancel.Result.Outcome)
+	paid, err := p.payee.Withdraw(t.Context(), payerFirm, groups[0])
+	require.NoError(t, err)
+	require.Equal(t, client.OutcomeSettled, paid.Result.Outcome)
+	original, err := p.payee.FetchOriginal(t.Context(), paid)
+	require.NoError(t, err)
+	require.Equal(t, groups[0].GetContent(), original.Operation.GetContent())
+	unpaid, err := p.payee.Withdraw(t.Context(), payerFirm, groups[1])
+	require.NoError(t, err)
+	require.Equal(t, client.OutcomeCancelled, unpaid.Result.Outcome)
 }

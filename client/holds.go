@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"iter"
 	"strings"
@@ -20,9 +19,6 @@ const (
 	expiryPollInterval      = time.Second
 	maxConcurrentHoldBlocks = 4
 )
-
-// ErrProtocolTooOld means that a call needs a protocol that the chain has not activated.
-var ErrProtocolTooOld = errors.New("the chain has not activated the protocol that this needs")
 
 // HoldQuery selects the holds that Firm pays or, with IsIncoming, receives.
 type HoldQuery struct {

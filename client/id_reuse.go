@@ -1,7 +1,9 @@
 package client
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -18,7 +20,7 @@ import (
 
 const (
 	tagGeneratedID = "wickerline/generated-id\x00"
-	// generatedIDRandomBytes of a generated ID precede its checksum.
+	// generatedIDRandomBytes of a UUID that an earlier release has generated precede its checksum.
 	generatedIDRandomBytes = 12
 	// maxEpochAge is the age of the latest verified block beyond which the client reads the ID retention again.
 	maxEpochAge = time.Minute
@@ -37,21 +39,43 @@ var (
 // stores each operation before it submits it returns the stored time. key.ID is an ID or an idempotency key.
 type IDHistory func(key LookupKey) (createdAtMs int64, err error)
 
-// GenerateID returns a random UUID of version 4 that is bound to createdAtMs by a checksum. With that creation time it
+// GenerateID returns a random ID that contains createdAtMs. The ledger accepts it only with that creation time, so it
 // needs no IDHistory.
-func GenerateID(createdAtMs int64) string { return bindID(uuid.New(), createdAtMs).String() }
-
-func bindID(id uuid.UUID, createdAtMs int64) uuid.UUID {
-	checksum := chain.ComputeHash(tagGeneratedID, id[:generatedIDRandomBytes],
-		binary.BigEndian.AppendUint64(nil, uint64(createdAtMs)))
-	copy(id[generatedIDRandomBytes:], checksum[:])
-	return id
+func GenerateID(createdAtMs int64) string {
+	var entropy [10]byte
+	rand.Read(entropy[:]) //nolint:errcheck // It never fails.
+	return chain.FormatGeneratedID(createdAtMs, entropy)
 }
 
-// IsGeneratedID reports whether id has the checksum that GenerateID computes for createdAtMs.
+// IsGeneratedID reports whether id is bound to createdAtMs. Stored operations and prepared files of earlier releases
+// have a UUID that ends with a checksum of that time. To the ledger such an ID is a chosen one.
 func IsGeneratedID(id string, createdAtMs int64) bool {
+	if idTimeMs, isGenerated := chain.ParseGeneratedID(id); isGenerated {
+		return idTimeMs == createdAtMs
+	}
 	parsed, err := uuid.Parse(id)
-	return err == nil && bindID(parsed, createdAtMs) == parsed
+	if err != nil {
+		return false
+	}
+	checksum := chain.ComputeHash(tagGeneratedID, parsed[:generatedIDRandomBytes],
+		binary.BigEndian.AppendUint64(nil, uint64(createdAtMs)))
+	return bytes.HasPrefix(checksum[:], parsed[generatedIDRandomBytes:])
+}
+
+// checkIDTimes fails if operation or a leg has a generated ID with another creation time, which the ledger refuses.
+func checkIDTimes(operation *Operation) error {
+	idTimeMs, isGenerated := chain.ParseGeneratedID(operation.ID)
+	isEarlyCancel := operation.Kind == KindCancel && operation.CreatedAtMs < idTimeMs
+	if isGenerated && idTimeMs != operation.CreatedAtMs && !isEarlyCancel {
+		return fmt.Errorf("id %q was generated for the creation time %d ms, not %d ms; change the time of a new "+
+			"operation with SetCreationTime", operation.ID, idTimeMs, operation.CreatedAtMs)
+	}
+	for _, leg := range operation.ListLegs() {
+		if err := checkIDTimes(&leg); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // IsHarmfulToRepeat reports whether a second use of an ID by an operation of kind can move money or misreport the
@@ -67,7 +91,8 @@ func IsHarmfulToRepeat(kind Kind) bool {
 // ListChosenIDs returns the IDs and idempotency keys of signer in submitter's operation that need an IDHistory.
 func ListChosenIDs(signer, submitter string, operation *Operation) (keys []LookupKey) {
 	addKey := func(use *Operation) {
-		if IsHarmfulToRepeat(use.Kind) && !IsGeneratedID(use.ID, use.CreatedAtMs) {
+		_, isGenerated := chain.ParseGeneratedID(use.ID) // A cancel may precede the time in such an ID.
+		if IsHarmfulToRepeat(use.Kind) && !isGenerated && !IsGeneratedID(use.ID, use.CreatedAtMs) {
 			keys = append(keys, LookupKey{signer, use.ID, use.CreatedAtMs})
 		}
 		for _, key := range use.Keys[:use.Keys.CountKeys()] {
@@ -156,13 +181,25 @@ func (v *Verifier) hasCurrentEpochs(now time.Time, maxAge time.Duration) bool {
 
 // checkEarlierUse fails if receipt may belong to an earlier use of key's ID that the ledger has forgotten, after which
 // the operation of key has an outcome of its own. A faulty validator can keep and replay such a receipt, or that of
-// another member's group with the same ID. holdEndMs is the result of getHoldEndMs, or 0.
-func (c *Client) checkEarlierUse(ctx context.Context, key LookupKey, receipt *Receipt, holdEndMs int64) error {
+// another member's group with the same ID. state is the one that receipt starts, or nil if it was not read.
+func checkEarlierUse(
+	ctx context.Context, c *Client, key LookupKey, receipt *Receipt, state *chain.PaymentState,
+) error {
 	// Under protocol 3 a group consumes its ID only for a payer that has not used it, which its receipt does not show.
 	if group := receipt.Operation; receipt.Signer != key.Signer && group.Kind == KindGroup && group.ID == key.ID &&
 		key.CreatedAtMs != 0 && key.CreatedAtMs != group.CreatedAtMs {
 		return fmt.Errorf("the receipt is that of the group %q of %s, which has another creation time", key.ID,
 			receipt.Signer)
+	}
+	var holdEndMs int64
+	isUnpaid := !receipt.Result.Outcome.IsSuccess()
+	if state != nil {
+		holdEndMs = getHoldEndMs(state)
+		isUnpaid = isUnpaid || state.Status == HoldRejected || state.Status == HoldExpired
+	}
+	// Without a creation time the lookup concerns every use so far, and a later one may have paid.
+	if key.CreatedAtMs == 0 && isUnpaid {
+		key.CreatedAtMs = math.MaxInt64
 	}
 	return checkForgottenUse(ctx, c, key, receipt, holdEndMs)
 }
@@ -171,6 +208,10 @@ func (c *Client) checkEarlierUse(ctx context.Context, key LookupKey, receipt *Re
 func checkForgottenUse(ctx context.Context, c *Client, key LookupKey, receipt *Receipt, holdEndMs int64) error {
 	verifier := c.config.Verifier
 	header := receipt.Commit.Header
+	_, isGenerated := chain.ParseGeneratedID(key.ID)
+	if isGenerated && verifier.getProtocol(header.Height).HasPaymentIdentity {
+		return nil // It has only one use.
+	}
 	usedAtMs := max(header.TimeMs, holdEndMs) + chain.MaxCreationLeadMs
 	isPermanent := receipt.Result.Outcome == OutcomeCancelled && verifier.getProtocol(header.Height).RenewsIDs
 	if isPermanent || usedAtMs >= key.CreatedAtMs {
@@ -206,16 +247,10 @@ func (v *Verifier) RetainsOpenHold(opening *Receipt) bool {
 
 // listCheckedIDs returns the client's IDs in submitter's operation to which CheckIDReuse applies.
 func (c *Config) listCheckedIDs(submitter string, operation *Operation) []LookupKey {
-	if c.AcceptsIncompleteHistory && c.IDHistory == nil {
+	if c.AcceptsIncompleteHistory && c.IDHistory == nil || operation.CheckedThroughMs != 0 && submitter == c.Signer {
 		return nil
 	}
 	return ListChosenIDs(c.Signer, submitter, operation)
-}
-
-// needsEpochs reports whether FetchLatestEpoch must precede checkIDReuse: a vote may have shortened the ID retention.
-func (c *Config) needsEpochs(operation *Operation, receivedAt time.Time) bool {
-	return c.IDHistory == nil && len(c.listCheckedIDs(c.Signer, operation)) > 0 &&
-		!c.Verifier.hasCurrentEpochs(receivedAt, max(maxEpochAge, c.MaxBlockAge))
 }
 
 // checkIDReuse checks the client's IDs in submitter's operation, which no block after deadline executes. With a history
@@ -228,11 +263,11 @@ func (c *Config) checkIDReuse(submitter string, operation *Operation, deadline t
 	return c.Verifier.CheckIDReuse(keys, deadline, nil)
 }
 
-// setCheckedThrough completes an operation that has passed checkIDReuse and needs a batch of version 2. A client
+// setCheckedThrough completes an operation that has passed checkIDReuse for a batch of version 2. A client
 // without a history knows only that no identifier was used before genesis, and the ledger decides if that suffices.
 func (c *Config) setCheckedThrough(operation *Operation, receivedAt time.Time) {
 	switch {
-	case operation.CheckedThroughMs != 0 || !operation.RequiresProtocolV5() || !operation.NeedsCheckedThrough(c.Signer):
+	case operation.CheckedThroughMs != 0 || !operation.NeedsCheckedThrough(c.Signer):
 	case c.IDHistory == nil && len(c.listCheckedIDs(c.Signer, operation)) > 0:
 		operation.CheckedThroughMs = c.Verifier.genesisTimeMs
 	default:

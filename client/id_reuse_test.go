@@ -63,8 +63,10 @@ func TestGeneratedIDIsBoundToItsCreationTime(t *testing.T) {
 	const createdAtMs = 1_800_000_000_000
 	for _, id := range []string{client.GenerateID(createdAtMs), "0b7e5c1a-93d4-4f26-8a51-6c2efa84fca4"} {
 		require.Equal(t, 0, countChosen(id, createdAtMs))
-		require.Equal(t, 1, countChosen(id, createdAtMs+1))
+		require.True(t, client.IsGeneratedID(id, createdAtMs))
+		require.False(t, client.IsGeneratedID(id, createdAtMs+1))
 	}
+	require.Equal(t, 1, countChosen("0b7e5c1a-93d4-4f26-8a51-6c2efa84fca4", createdAtMs+1))
 	require.Equal(t, 1, countChosen("d81289d466d877f8f90b43ebe47d8241", createdAtMs), "a digest that looks like a UUID")
 }
 
@@ -174,8 +176,8 @@ func (s *replayingServer) GetOperationStatus(
 
 func TestReceiptOfAForgottenUseDoesNotAnswerForALaterOne(t *testing.T) {
 	network := apitest.Start(t, apitest.Options{Age: 9 * dayDuration})
-	commitPastTransfer(network, "rent", 1<<40)
 	key := client.LookupKey{Signer: "firm-000", ID: "rent"}
+	key.CreatedAtMs = commitPastTransfer(network, "rent", 1<<40).CreatedAtMs
 	rejection, err := apitest.NewClient(t, network.GetClientConfig(0)).GetOperationStatus(t.Context(), key)
 	require.NoError(t, err)
 	advanceToPresent(network)
@@ -187,34 +189,35 @@ func TestReceiptOfAForgottenUseDoesNotAnswerForALaterOne(t *testing.T) {
 	receipt, err := newClientOfFaultyValidator(t, network, server).GetOperationStatus(t.Context(), key)
 	require.NoError(t, err)
 	require.Equal(t, client.OutcomeSettled, receipt.Result.Outcome)
+
+	key.CreatedAtMs = 0
+	receipt, err = newClientOfFaultyValidator(t, network, server).GetOperationStatus(t.Context(), key)
+	require.NoError(t, err)
+	require.Equal(t, client.OutcomeSettled, receipt.Result.Outcome, "without a creation time")
 }
 
-func TestLongHoldIsRefusedUntilProtocol3HasStarted(t *testing.T) {
-	network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV2})
-	const activationHeight = 20
-	actions := []governance.Action{
-		{Kind: governance.ActivateProtocol, Value: chain.ProtocolV3, Height: activationHeight},
-	}
-	for index := range 4 {
-		actions = append(actions, governance.Action{
-			Kind: governance.DeclareProtocol, Name: ledgertest.GetFirmName(index), Value: chain.ProtocolV3,
-		})
-	}
-	commitActions(t, network, actions...)
-	for header := network.CommitBlock().Header; header.NextEpochHash == header.EpochHash; {
-		header = network.CommitBlock().Header
-	}
-	c := apitest.NewClient(t, network.GetClientConfig(0))
-	epoch, err := c.FetchLatestEpoch(t.Context())
-	require.NoError(t, err)
-	require.EqualValues(t, chain.ProtocolV3, epoch.Parameters.ProtocolVersion)
-	hold := client.NewHold("firm-000/account-0", "firm-001/account-0", 1, "EUR", 8*dayDuration)
-	_, err = c.EncryptDetails(t.Context(), hold)
-	require.ErrorIs(t, err, client.ErrHoldOutlivesID)
+func TestLedgerRefusesAForgottenIDOfAClientThatHasNotSeenAShortenedRetention(t *testing.T) {
+	network := apitest.Start(t, apitest.Options{Age: dayDuration})
+	repeat := commitPastTransfer(network, "invoice-17", 5)
+	advanceToPresent(network)
+	repeat.CreatedAtMs = time.Now().UnixMilli()
+	c := newClientWithHistory(t, network, nil)
+	results := startSubmission(t, c, repeat)
+	apitest.WaitUntil(t, func() bool { return network.GetPendingCount() == 1 })
+	withheld := network.TakePendingBatches()
+	commitRetention(t, network, time.Hour)
+	network.CommitBlock(withheld...)
+	var refused *client.RefusedCopyError
+	require.ErrorAs(t, (<-results).err, &refused)
+	require.Equal(t, client.ReasonHistoryNotChecked, refused.Receipt.Result.Reason)
+}
 
-	for network.CommitBlock().Header.Height < epoch.StartHeight {
-		continue
-	}
-	_, err = c.EncryptDetails(t.Context(), hold)
-	require.NoError(t, err)
+func TestGeneratedIDWithAnotherCreationTimeIsNotSent(t *testing.T) {
+	network := startCommittingNetwork(t, apitest.Options{})
+	c := apitest.NewClient(t, network.GetClientConfig(0))
+	transfer := apitest.NewTransfer(0, 1)
+	transfer.CreatedAtMs--
+	_, err := c.Submit(t.Context(), transfer)
+	require.ErrorContains(t, err, "SetCreationTime")
+	require.Zero(t, countSubmissions(network))
 }

@@ -8,20 +8,13 @@ import (
 	"time"
 )
 
-// startHeightTimeoutDivisor limits a hold's wait for its start height to that fraction of Config.Timeout. In a stall no
-// height is confirmed, and the hold is sent without one.
-const startHeightTimeoutDivisor = 4
-
 type queuedOperation struct {
 	operation  Operation
 	onResult   resultCallback
 	receivedAt time.Time
-	// startHeight is set only for a prepared hold, which waits for that check.
-	startHeight *startHeight
 }
 
-// keyQueue holds operations until the encryptor has their recipients' keys, or until their start height is known, and
-// sends them in order.
+// keyQueue holds operations until the client has read their recipients' keys or the epoch, and sends them in order.
 type keyQueue struct {
 	client *Client
 	// isDraining is set, under mutex, while the goroutine of drainQueue runs.
@@ -39,7 +32,7 @@ func (c *Client) encryptAndEnqueue(operation Operation, receivedAt time.Time, on
 	if c.key == nil {
 		return errors.New("client configuration has no Key, so it cannot submit")
 	}
-	if err := c.validateOperation(&operation); err != nil {
+	if err := c.config.validateOperation(&operation); err != nil {
 		return err
 	}
 	now, queue := time.Now(), &c.keyQueue
@@ -50,7 +43,7 @@ func (c *Client) encryptAndEnqueue(operation Operation, receivedAt time.Time, on
 		case isDone:
 			return c.resolver.submitEncrypted(operation, receivedAt, onResult)
 		case c.encryptor.getDirectory(now) != nil && operation.Approvals == "" &&
-			!c.config.needsEpochs(&operation, now):
+			!c.protocol.needsEpoch(&operation, now):
 			queue = &c.unknownRecipientQueue
 		}
 	}
@@ -61,8 +54,11 @@ func (c *Client) encryptAndEnqueue(operation Operation, receivedAt time.Time, on
 // tryPrepare checks and encrypts a valid operation. It uses no network, and reports false if it needs
 // fetchPrerequisites first.
 func (c *Client) tryPrepare(operation *Operation, receivedAt time.Time) (isDone bool, err error) {
-	if c.config.needsEpochs(operation, receivedAt) {
+	if c.protocol.needsEpoch(operation, receivedAt) {
 		return false, nil
+	}
+	if err := c.protocol.checkOperation(operation); err != nil {
+		return true, err
 	}
 	deadline := receivedAt.Add(c.config.Verifier.GetClockLag() + c.config.Timeout + c.config.BatchLifetime)
 	if err := c.config.checkIDReuse(c.config.Signer, operation, deadline); err != nil {
@@ -72,9 +68,8 @@ func (c *Client) tryPrepare(operation *Operation, receivedAt time.Time) (isDone 
 }
 
 func (c *Client) fetchPrerequisites(ctx context.Context, operation *Operation, receivedAt time.Time) error {
-	if c.config.needsEpochs(operation, receivedAt) {
-		_, err := c.FetchLatestEpoch(WithMaxStaleness(ctx, c.config.MaxBlockAge))
-		return err
+	if c.protocol.needsEpoch(operation, receivedAt) {
+		return c.protocol.fetchEpoch(ctx)
 	}
 	return c.encryptor.fetchPrerequisites(ctx, operation)
 }
@@ -136,9 +131,6 @@ func (q *keyQueue) drainQueue() {
 // tryForward reports false if next was not prepared. It has then tried to fetch the prerequisites.
 func (q *keyQueue) tryForward(ctx context.Context, next *queuedOperation) (isDone bool, err error) {
 	c := q.client
-	if next.startHeight != nil {
-		return true, c.submitter.enqueue(next.operation, next.receivedAt, next.onResult)
-	}
 	isDone, err = c.tryPrepare(&next.operation, next.receivedAt)
 	if errors.Is(err, ErrKeyCannotSign) {
 		err = excuseConsumedID(ctx, c, &next.operation, err)
@@ -157,9 +149,6 @@ func (q *keyQueue) forwardOperation(next queuedOperation) error {
 	c := q.client
 	ctx, cancel := context.WithDeadline(c.ctx, next.receivedAt.Add(c.config.Timeout))
 	defer cancel()
-	if next.startHeight != nil {
-		next.startHeight.waitForCheck(ctx, next.receivedAt.Add(c.config.Timeout/startHeightTimeoutDivisor))
-	}
 	var cause error
 	for failureCount := 0; ctx.Err() == nil; {
 		isDone, err := q.tryForward(ctx, &next)

@@ -54,8 +54,6 @@ type paymentKey struct {
 	signer    crypto.Signer
 	publicKey PublicKey
 	local     *PrivateKey // nil for Config.KeySigner.
-	// isRandomized makes each batch of local unique, also among other processes with the same key.
-	isRandomized bool
 	// abandonedCall is closed when the last signature of a batch that has timed out returns. Only signBatch uses it.
 	abandonedCall chan struct{}
 }
@@ -66,7 +64,6 @@ func newPaymentKey(config Config) (*paymentKey, error) {
 	case config.Key != nil:
 		return &paymentKey{
 			signer: credential.ConvertKey(config.Key), publicKey: config.Key.GetPublicKey(), local: config.Key,
-			isRandomized: config.OnBatchSigned != nil,
 		}, nil
 	case config.KeySigner == nil:
 		return nil, nil
@@ -115,21 +112,17 @@ func (s timedSigner) Sign(random io.Reader, message []byte, options crypto.Signe
 
 // signBatch waits for Config.KeySigner until expiresAt. It is not safe for concurrent use.
 func (k *paymentKey) signBatch(
-	chainID Hash, signer string, deadlineMs int64, operations []Operation, expiresAt time.Time,
+	config *Config, deadlineMs int64, operations []Operation, isVersion2 bool, expiresAt time.Time,
 ) (*Batch, error) {
 	signWithKey := func(key chain.SigningKey) (*Batch, error) {
-		if operations[0].RequiresProtocolV5() { // The submission queue does not mix versions.
-			var nonce chain.BatchNonce
-			rand.Read(nonce[:]) //nolint:errcheck // It never fails.
-			return chain.SignBatchV2(chainID, signer, key, deadlineMs, nonce, operations)
+		if !isVersion2 {
+			return chain.SignBatch(config.Verifier.chainID, config.Signer, key, deadlineMs, operations)
 		}
-		return chain.SignBatch(chainID, signer, key, deadlineMs, operations)
+		var nonce chain.BatchNonce
+		rand.Read(nonce[:]) //nolint:errcheck // It never fails.
+		return chain.SignBatchV2(config.Verifier.chainID, config.Signer, key, deadlineMs, nonce, operations)
 	}
-	if k.isRandomized {
-		key := chain.RandomizedKey{PrivateKey: k.local}
-		_, _ = rand.Read(key.Entropy[:]) // crypto/rand.Read never returns an error.
-		return signWithKey(key)
-	} else if k.local != nil {
+	if k.local != nil {
 		return signWithKey(k.local)
 	}
 	var attempt externalkey.Attempt

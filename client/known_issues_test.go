@@ -13,22 +13,24 @@ import (
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
 )
 
-// Expected: the ledger itself refuses the second use, which needs IDs that are kept forever.
-func TestKnownIssueForgottenIDPaysAgainWithoutAClientsCheck(t *testing.T) {
+// Expected: the ledger refuses the second use, as it does in a batch of version 2. Version 1 states no checked-through
+// time, and stays valid for programs that sign their own transfers.
+func TestKnownIssueForgottenIDPaysAgainInABatchOfVersion1(t *testing.T) {
 	network := apitest.Start(t, apitest.Options{Age: 9 * dayDuration})
 	commitPastTransfer(network, "invoice-17", 5)
 	advanceToPresent(network)
 	repeat := apitest.NewTransfer(0, 5)
 	repeat.ID = "invoice-17"
-	require.Equal(t, client.Result{Outcome: client.OutcomeSettled},
-		network.CommitBlock(network.SignBatch(0, repeat)).Results[0])
-}
-
-// Expected: the ledger or the client refuses the repeat.
-func TestKnownIssueClientThatHasNotSeenAShortenedRetentionPaysAgain(t *testing.T) {
-	require.Equal(t, client.Result{Outcome: client.OutcomeSettled}, repeatAfterShortening(t, chain.ProtocolV3, 0, 0))
-	require.Equal(t, client.Result{Outcome: client.OutcomeSettled},
-		repeatAfterShortening(t, chain.ProtocolV4, 2*time.Hour, 2*time.Hour))
+	config := network.GetClientConfig(0)
+	operations := []client.Operation{repeat}
+	deadlineMs := time.Now().Add(time.Minute).UnixMilli()
+	version2, err := chain.SignBatchV2(network.ChainID, payerFirm, config.Key, deadlineMs, chain.BatchNonce{}, operations)
+	require.NoError(t, err)
+	version1, err := chain.SignBatch(network.ChainID, payerFirm, config.Key, deadlineMs, operations)
+	require.NoError(t, err)
+	results := network.CommitBlock(version2, version1).Results
+	require.Equal(t, client.ReasonHistoryNotChecked, results[0].Reason)
+	require.Equal(t, client.Result{Outcome: client.OutcomeSettled}, results[1])
 }
 
 // Expected: the read ends with the answers of the ready validators. The unready one may be the only archive.

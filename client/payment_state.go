@@ -50,10 +50,11 @@ func readPaymentState(
 	ctx context.Context, c *Client, key LookupKey,
 	read func(context.Context, *Client, readAttempt[*chain.PaymentState]) (*chain.PaymentState, error),
 ) (*PaymentState, error) {
+	key.fillCreationTime()
 	attempt := func(ctx context.Context, e *endpoint) (*chain.PaymentState, error) {
 		state, err := c.answers.fetchPaymentState(ctx, e, key)
 		if err == nil && state != nil {
-			err = c.checkEarlierUse(ctx, key, state.Receipt, getHoldEndMs(state))
+			err = checkEarlierUse(ctx, c, key, state.Receipt, state)
 		}
 		return state, err
 	}

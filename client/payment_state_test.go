@@ -31,6 +31,12 @@ func startHoldParties(t *testing.T, protocolVersion uint32) holdParties {
 }
 
 func (p holdParties) settle(c *client.Client, operation client.Operation) client.Operation {
+	if client.CheckProtocol(p.network.Genesis.Parameters.GetProtocol(), &operation) != nil { // As an earlier release.
+		operation.Memo = ""
+		batch := p.network.SignBatch(map[*client.Client]int{p.payee: 1}[c], operation)
+		require.True(p.t, p.network.CommitBlock(batch).Results[0].IsApplied())
+		return operation
+	}
 	receipt, err := c.Submit(p.t.Context(), operation)
 	require.NoError(p.t, err)
 	require.True(p.t, receipt.Result.IsApplied(), receipt.Result.Reason)
@@ -63,7 +69,7 @@ func (p holdParties) requireStatus(expected client.PaymentStatus, id string) *cl
 }
 
 func TestPaymentStateShowsEachEndOfAHoldWithItsReasonAndReturns(t *testing.T) {
-	p := startHoldParties(t, chain.ProtocolV3)
+	p := startHoldParties(t, chain.LatestProtocolVersion)
 	accepted := p.openHold("accepted", time.Hour)
 	rejected := p.openHold("rejected", time.Hour)
 	p.openHold("expired", time.Hour)
@@ -123,7 +129,7 @@ func TestPaymentStateUnderProtocolV1IsTheOutcome(t *testing.T) {
 }
 
 func TestPayeeListsAndAnswersItsHoldsAndReceivesEachExpiry(t *testing.T) {
-	p := startHoldParties(t, chain.ProtocolV3)
+	p := startHoldParties(t, chain.LatestProtocolVersion)
 	expected := []client.Operation{
 		p.openHold("a", time.Hour), p.openHold("b", 3*time.Hour), p.openHold("c", 2*time.Hour),
 	}
@@ -174,7 +180,7 @@ func (s stateEditingServer) GetPaymentState(
 }
 
 func TestFaultyValidatorCannotChangeAPaymentState(t *testing.T) {
-	p := startHoldParties(t, chain.ProtocolV3)
+	p := startHoldParties(t, chain.LatestProtocolVersion)
 	accepted := p.openHold("accepted", time.Hour)
 	p.answer(client.NewAccept(accepted))
 	p.answer(client.NewReturn(accepted, 3))

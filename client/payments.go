@@ -59,17 +59,12 @@ func (c *Client) Approve(submitter string, operation Operation) (Operation, erro
 	if c.key == nil {
 		return Operation{}, errors.New("client configuration has no Key, so it cannot approve")
 	}
-	if err := c.validateSignedForm(submitter, &operation); err != nil {
+	if err := c.config.validateSignedForm(submitter, &operation); err != nil {
 		return Operation{}, err
 	}
 	if submitter != c.config.Signer { // The submitter can send the client's legs until the group expires.
 		if err := c.config.checkIDReuse(submitter, &operation, time.UnixMilli(operation.ExpiresAtMs)); err != nil {
 			return Operation{}, err
-		}
-		leadMs := c.config.Verifier.GetLatestEpoch().Parameters.IDRetentionMs + chain.MaxCreationLeadMs
-		if operation.CreatedAtMs > time.Now().UnixMilli()+leadMs {
-			return Operation{}, fmt.Errorf("operation %q is dated over %d ms ahead, so a cancel of its id would not stop it; "+
-				"approve it later", operation.ID, leadMs)
 		}
 	}
 	message := chain.BuildApprovalMessage(c.config.Verifier.GetChainID(), operation.ComputeDigest(submitter),
@@ -84,8 +79,8 @@ func (c *Client) Approve(submitter string, operation Operation) (Operation, erro
 }
 
 // validateSignedForm refuses an operation that EncryptDetails would still change.
-func (c *Client) validateSignedForm(submitter string, operation *Operation) error {
-	if operation.Details != nil || operation.Memo != "" && !c.config.PublicMemos {
+func (c *Config) validateSignedForm(submitter string, operation *Operation) error {
+	if operation.Details != nil || operation.Memo != "" && !c.PublicMemos {
 		return fmt.Errorf(
 			"operation %q has a plaintext memo or details; call EncryptDetails first, or allow public memos",
 			operation.ID,
@@ -97,7 +92,7 @@ func (c *Client) validateSignedForm(submitter string, operation *Operation) erro
 // GetPayment returns payer's settled transfer, leg or hold with id, as an accept, reject or return
 // embeds it. Its errors are those of GetOperationStatus, or say that the ID belongs to no such payment.
 func (c *Client) GetPayment(ctx context.Context, payer, id string) (Operation, error) {
-	receipt, err := fetchRecordedReceipt(ctx, c, LookupKey{Signer: payer, ID: id})
+	receipt, err := c.GetOperationStatus(ctx, LookupKey{Signer: payer, ID: id})
 	if err != nil {
 		return Operation{}, err
 	}

@@ -88,20 +88,13 @@ func TestMemoWithoutAnyValidatorEndsPending(t *testing.T) {
 	require.True(t, isPending, err)
 }
 
-func TestProtocolV1GetsAMemoOnlyOnRequest(t *testing.T) {
-	network := startCommittingNetwork(t, apitest.Options{ProtocolVersion: chain.ProtocolV1})
-	config := network.GetClientConfig(0)
-	private := apitest.NewClient(t, config)
-	_, err := private.Submit(t.Context(), buildTransferWithMemo("secret"))
-	require.ErrorIs(t, err, client.ErrNoPrivateDetails)
-	require.Zero(t, network.Validators[0].SubmitCount.Load())
-	requireSettled(t, startSubmission(t, private, buildTransferWithMemo("")))
-
+func TestPublicMemosRefuseElements(t *testing.T) {
+	config := startCommittingNetwork(t, apitest.Options{}).GetClientConfig(0)
 	config.PublicMemos = true
 	transfer := buildTransferWithMemo("public")
 	transfer.Details = &client.Details{Elements: []client.Element{{Name: "Dbtr", Text: "secret"}}}
 	public := apitest.NewClient(t, config)
-	_, err = public.Submit(t.Context(), transfer)
+	_, err := public.Submit(t.Context(), transfer)
 	require.ErrorContains(t, err, "always private")
 	transfer.Details = nil
 	require.Equal(t, transfer, requireSettled(t, startSubmission(t, public, transfer)).Operation)

@@ -37,7 +37,7 @@ type preparedFile struct {
 // ExportPrepared returns the file in which systems and firms exchange prepared. Its operation has been
 // through EncryptDetails.
 func (c *Client) ExportPrepared(prepared PreparedOperation) ([]byte, error) {
-	if err := c.validateSignedForm(prepared.Submitter, &prepared.Operation); err != nil {
+	if err := c.config.validateSignedForm(prepared.Submitter, &prepared.Operation); err != nil {
 		return nil, err
 	}
 	file := preparedFile{
@@ -75,13 +75,13 @@ func (c *Client) ImportPrepared(data []byte) (PreparedOperation, error) {
 	prepared.MayBeLeg = operation.Kind == KindTransfer &&
 		(operation.Approvals == "" || file.Version == preparedFileVersion && operation.CountApprovals() == 1)
 	if err == nil {
-		err = c.verifyApprovals(&prepared)
+		err = verifyApprovals(c.config.Verifier, &prepared)
 	}
 	return prepared, err
 }
 
-func (c *Client) verifyApprovals(prepared *PreparedOperation) error {
-	verifier, digest := c.config.Verifier, prepared.Operation.ComputeDigest(prepared.Submitter)
+func verifyApprovals(verifier *Verifier, prepared *PreparedOperation) error {
+	digest := prepared.Operation.ComputeDigest(prepared.Submitter)
 	for _, approval := range prepared.Operation.ListApprovals() {
 		if !chain.VerifyAll(&verifier.signatures, approval.GetSignatureCheck(verifier.chainID, digest)) {
 			return fmt.Errorf("the approval of %s with key %s does not sign this operation", approval.Approver,

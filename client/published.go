@@ -59,7 +59,7 @@ func (p *publishedPayments) hasUnprovenMemo(answer *Operation) bool {
 func (e *encryptor) proveOriginal(ctx context.Context, answer *Operation) error {
 	c := e.client
 	original := answer.GetOriginal()
-	_, err := fetchRecordedReceipt(ctx, c, LookupKey{original.GetPayer(), original.ID, original.CreatedAtMs})
+	_, err := c.GetOperationStatus(ctx, LookupKey{original.GetPayer(), original.ID, original.CreatedAtMs})
 	cause := "the chain holds it in another form"
 	switch pending, isPending := errors.AsType[*PendingError](err); {
 	case !c.config.Verifier.published.hasUnprovenMemo(answer):

@@ -30,7 +30,8 @@ func countSubmissions(network *apitest.Network) (count int64) {
 func TestAnswerNeverPublishesThePrivateMemoOfItsOriginal(t *testing.T) {
 	network := startCommittingNetwork(t, apitest.Options{})
 	stored, unsent := buildHoldWithMemo("secret", time.Hour), buildHoldWithMemo("secret", time.Hour)
-	requireSettled(t, startSubmission(t, apitest.NewClient(t, network.GetClientConfig(0)), stored))
+	_, err := apitest.NewClient(t, network.GetClientConfig(0)).Submit(t.Context(), stored)
+	require.NoError(t, err)
 	submissionCount := countSubmissions(network)
 	buildReturn := func(original client.Operation) (client.Operation, error) { return client.NewReturn(original, 1) }
 	for _, hasPublicMemos := range []bool{false, true} {
@@ -58,7 +59,8 @@ func TestPaymentWithAPublicMemoCanBeAnswered(t *testing.T) {
 	config := network.GetClientConfig(0)
 	config.PublicMemos = true
 	hold := buildHoldWithMemo("notice", time.Hour)
-	receipt := requireSettled(t, startSubmission(t, apitest.NewClient(t, config), hold))
+	receipt, err := apitest.NewClient(t, config).Submit(t.Context(), hold)
+	require.NoError(t, err)
 	accept, err := client.NewAccept(hold)
 	require.NoError(t, err)
 	requireSettled(t, startSubmission(t, apitest.NewClient(t, network.GetClientConfig(1)), accept))
@@ -88,10 +90,9 @@ func TestRepeatedAcceptAfterTheExpiryNeverReadsAsExpired(t *testing.T) {
 	for _, version := range []uint32{chain.ProtocolV2, chain.ProtocolV3} {
 		t.Run(fmt.Sprint("protocol ", version), func(t *testing.T) {
 			network := startCommittingNetwork(t, apitest.Options{ProtocolVersion: version})
-			payer := apitest.NewClient(t, network.GetClientConfig(0))
 			payee := apitest.NewClient(t, network.GetClientConfig(1))
 			hold := buildHoldWithMemo("", 2*time.Second)
-			requireSettled(t, startSubmission(t, payer, hold))
+			network.CommitBlock(network.SignBatch(0, hold))
 			submitAccept := func() (*client.Receipt, error) {
 				accept, err := client.NewAccept(hold)
 				require.NoError(t, err)
@@ -113,18 +114,6 @@ func TestRepeatedAcceptAfterTheExpiryNeverReadsAsExpired(t *testing.T) {
 			require.Equal(t, chain.ReasonHoldAccepted, second.Result.Reason)
 		})
 	}
-}
-
-func TestHoldMayOutliveTheIDRetentionOnlyUnderProtocolV3(t *testing.T) {
-	network := startCommittingNetwork(t, apitest.Options{ProtocolVersion: chain.ProtocolV2})
-	hold := buildHoldWithMemo("", 30*24*time.Hour)
-	_, err := apitest.NewClient(t, network.GetClientConfig(0)).Submit(t.Context(), hold)
-	require.ErrorIs(t, err, client.ErrHoldOutlivesID)
-	require.Zero(t, countSubmissions(network))
-
-	network = apitest.Start(t, apitest.Options{})
-	network.CommitContinuously(2 * time.Millisecond)
-	requireSettled(t, startSubmission(t, apitest.NewClient(t, network.GetClientConfig(0)), hold))
 }
 
 func TestMemosOfSimilarLengthHaveEqualSizeOnTheChain(t *testing.T) {

@@ -16,30 +16,19 @@ import (
 var errNoResult = errors.New("the validator has no result for it")
 
 // GetOperationStatus returns the verified receipt of the operation that consumed key's ID. Otherwise
-// it returns a *PendingError, which proves nothing, or an error that matches ErrPruned. A hold's receipt also takes a
-// read of its state; see OutcomeReleased and HoldStateError.
+// it returns a *PendingError, which proves nothing, or an error that matches ErrPruned. A hold's receipt says
+// OutcomeHoldOpened whatever has become of it; see GetPaymentState.
 func (c *Client) GetOperationStatus(ctx context.Context, key LookupKey) (*Receipt, error) {
-	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
-	defer cancel()
-	receipt, err := fetchRecordedReceipt(ctx, c, key)
-	if err != nil || receipt.Operation.Kind != KindHold || receipt.Result.Outcome != OutcomeSettled ||
-		c.config.HoldOutcomes.IsRecorded() {
-		return receipt, err
-	}
-	return applyHoldState(ctx, c, receipt, &receipt.Operation)
-}
-
-// fetchRecordedReceipt is GetOperationStatus with the outcome that the block records.
-func fetchRecordedReceipt(ctx context.Context, c *Client, key LookupKey) (*Receipt, error) {
 	if err := errors.Join(chain.ValidateName("signer", key.Signer), chain.ValidateID(key.ID)); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
+	key.fillCreationTime()
 	attempt := func(ctx context.Context, e *endpoint) (*Receipt, error) {
 		receipt, err := c.fetchStatus(ctx, e, key)
 		if receipt != nil {
-			err = c.checkEarlierUse(ctx, key, receipt, 0)
+			err = checkEarlierUse(ctx, c, key, receipt, nil)
 		}
 		return receipt, err
 	}

@@ -56,6 +56,7 @@ func (v *Verifier) ImportReceipt(data []byte) (*Receipt, error) {
 	if err := v.VerifyReceipt(receipt); err != nil {
 		return nil, err
 	}
+	labelOpenedHold(receipt, receipt.Operation.Kind)
 	return receipt, nil
 }
 

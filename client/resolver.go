@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"github.com/wickerline/wickerline/chain"
 )
 
 // maxResolverLookups bounds the concurrent reads of a receiptResolver. It is half of a signer's concurrent_requests.
@@ -15,12 +18,6 @@ const maxResolverLookups = 128
 
 // maxResolverBlockReads bounds those that read a whole block. It is a signer's limit of subscriptions.
 const maxResolverBlockReads = 16
-
-// maxHoldStateReads bounds its concurrent reads of holds' states. It is a quarter of a signer's concurrent_requests.
-const maxHoldStateReads = 64
-
-// errReceiptIsCurrent means that a receipt is from after the start of its submission, and so needs no read.
-var errReceiptIsCurrent = errors.New("the receipt's block was committed during the submission")
 
 // HoldEndedError is the Cause of a PendingError for an accept or reject that came after the end of a hold which has
 // paid or may have. Its Receipt has the reason expired or hold_not_open, and that operation moved nothing.
@@ -39,154 +36,184 @@ func (e *HoldEndedError) Error() string {
 
 // receiptResolver replaces the receipts that are true of one operation's bytes and misleading about its payment.
 type receiptResolver struct {
-	client       *Client
-	lookups      *semaphore.Weighted
-	blockReads   *semaphore.Weighted
-	stateReads   *semaphore.Weighted
-	startHeights *startHeightReader
+	client     *Client
+	lookups    *semaphore.Weighted
+	blockReads *semaphore.Weighted
 }
 
 func newReceiptResolver(c *Client) receiptResolver {
 	return receiptResolver{
-		client:       c,
-		lookups:      semaphore.NewWeighted(maxResolverLookups),
-		blockReads:   semaphore.NewWeighted(maxResolverBlockReads),
-		stateReads:   semaphore.NewWeighted(maxHoldStateReads),
-		startHeights: new(startHeightReader),
+		client:     c,
+		lookups:    semaphore.NewWeighted(maxResolverLookups),
+		blockReads: semaphore.NewWeighted(maxResolverBlockReads),
 	}
 }
 
 // submitEncrypted queues an operation that is ready for signing. Its timeout has started at receivedAt.
 func (r receiptResolver) submitEncrypted(operation Operation, receivedAt time.Time, onResult resultCallback) error {
-	hasDetails := operation.EncryptedDetails != "" || operation.Memo != "" || operation.Kind == KindGroup
-	isAnswer := operation.Kind.IsHoldAnswer()
-	r.client.config.setCheckedThrough(&operation, receivedAt)
-	// Every copy of a hold with keys is in a batch of version 2, whose outcome hold_opened needs no interpretation.
-	isCheckedHold := operation.Kind == KindHold && !operation.HasKeys() && !r.client.config.HoldOutcomes.IsRecorded()
-	start := submissionStart{receivedAt: receivedAt}
-	if isAnswer || isCheckedHold {
-		start.height = r.startHeights.requestHeight(r.client)
+	c := r.client
+	if !mayNeedResolution(&operation) {
+		return c.submitter.enqueue(operation, receivedAt, onResult)
 	}
-	if isCheckedHold || operation.Kind == KindCancel {
-		onResult = r.wrapReleaseCheck(operation.Kind, onResult, start)
-	}
-	if hasDetails || isAnswer {
-		onResult = r.wrapResolution(hasDetails, isAnswer, onResult, start)
-	}
-	if isCheckedHold {
-		// A hold that is sent after the check opens above start.height, and so needs no read of its state.
-		return r.client.holdQueue.enqueue(queuedOperation{operation, onResult, receivedAt, start.height})
-	}
-	return r.client.submitter.enqueue(operation, receivedAt, onResult)
-}
-
-// wrapResolution returns a callback that applies resolveConflict or resolveLateAnswer before onResult.
-func (r receiptResolver) wrapResolution(
-	hasDetails, isAnswer bool, onResult resultCallback, start submissionStart,
-) resultCallback {
-	deadline := start.receivedAt.Add(r.client.config.Timeout)
-	return func(receipt *Receipt, err error) {
-		switch {
-		case err == nil && hasDetails && receipt.Result.Outcome == OutcomeConflict:
-			go func() { onResult(r.resolveConflict(receipt, deadline)) }()
-		case err == nil && isAnswer && provesUnpaidHold(r.client.config.Verifier, receipt):
-			if !start.precedesByHeight(receipt) { // The hold may have opened and paid after an earlier execution.
-				go func() { onResult(r.resolveLateAnswer(receipt, &start, deadline)) }()
-				return
-			}
+	return c.submitter.enqueue(operation, receivedAt, func(receipt *Receipt, err error) {
+		if err != nil {
+			onResult(nil, err)
+		} else if resolve := r.selectResolution(receipt); resolve == nil {
 			onResult(receipt, nil)
-		case err == nil && isAnswer && (receipt.Result.Reason == ReasonExpired || receipt.Result.Reason == ReasonHoldNotOpen):
-			go func() { onResult(r.resolveLateAnswer(receipt, nil, deadline)) }()
-		default:
-			onResult(receipt, err)
+		} else {
+			go func() { onResult(r.runResolution(resolve, receipt, receivedAt.Add(c.config.Timeout))) }()
 		}
-	}
+	})
 }
 
-// fetchHoldState returns the present state of the hold with key. If start is not nil and is found to precede receipt,
-// it returns errReceiptIsCurrent without a read.
-func (r receiptResolver) fetchHoldState(
-	ctx context.Context, key LookupKey, receipt *Receipt, start *submissionStart,
-) (*PaymentState, error) {
-	c, checkedAt := r.client, time.Now()
-	// The check takes no slot, so that any number of receipts share one round trip to the witness.
-	if err := c.confirmHeight(ctx); err != nil {
-		return nil, err
+// mayNeedResolution excludes plain payments, and those with keys whose caller searches its own history: that caller
+// also compares the originals.
+func mayNeedResolution(operation *Operation) bool {
+	hasKeys := func(payment Operation) bool { return payment.HasKeys() }
+	if operation.CheckedThroughMs != 0 && (operation.HasKeys() || slices.ContainsFunc(operation.ListLegs(), hasKeys)) {
+		return false
 	}
-	confirmedHeight := c.GetVerifiedHeight()
-	if err := r.stateReads.Acquire(ctx, 1); err != nil {
-		return nil, err
+	return hasDetails(operation) || operation.Kind == KindCancel || operation.Kind.IsHoldAnswer()
+}
+
+func hasDetails(operation *Operation) bool {
+	return operation.EncryptedDetails != "" || operation.Memo != "" || operation.Kind == KindGroup
+}
+
+// resolution returns the receipt that its caller gets, or the Cause of a PendingError.
+type resolution func(context.Context, *Receipt) (*Receipt, error)
+
+// selectResolution returns nil if receipt needs no read, as every receipt of a first submission with an effect.
+func (r receiptResolver) selectResolution(receipt *Receipt) resolution {
+	result := receipt.Result
+	switch kind := receipt.Operation.Kind; {
+	case result.Outcome == OutcomeConflict && hasDetails(&receipt.Operation):
+		return r.resolveConflict
+	case kind == KindCancel && result.Outcome == OutcomeSettled && result.OriginalKind == 0:
+		return r.resolveCancel
+	case kind.IsHoldAnswer() && result.Outcome == OutcomeRejected &&
+		(result.Reason == ReasonExpired || result.Reason == ReasonHoldNotOpen) &&
+		!provesUnpaidHold(r.client.config.Verifier, receipt):
+		return r.resolveLateAnswer
 	}
-	defer r.stateReads.Release(1)
-	latest := c.config.Verifier.getLatestCommit().Header
-	if start != nil && latest != nil && start.precedesByAge(receipt, checkedAt, confirmedHeight, latest) {
-		return nil, errReceiptIsCurrent
+	return nil
+}
+
+func (r receiptResolver) runResolution(resolve resolution, receipt *Receipt, deadline time.Time) (*Receipt, error) {
+	ctx, cancel := context.WithDeadline(r.client.ctx, deadline)
+	defer cancel()
+	if err := r.lookups.Acquire(ctx, 1); err != nil {
+		return nil, r.client.newPendingError(&receipt.Operation, err)
 	}
-	return readPaymentState(ctx, c, key, readWithFailover)
+	defer r.lookups.Release(1)
+	resolved, err := resolve(ctx, receipt)
+	if err != nil {
+		return nil, r.client.newPendingError(&receipt.Operation, err)
+	}
+	return resolved, nil
+}
+
+// provesUnpaidHold reports whether the receipt of a rejected accept or reject shows that its hold had not paid at its
+// block. The reason is hold_accepted for as long as the ledger remembers an accept. A repeat has an earlier block's
+// reason, and before protocol 5 validators can answer a repeat with that block's receipt.
+func provesUnpaidHold(v *Verifier, answer *Receipt) bool {
+	header := answer.Commit.Header
+	// An epoch that is announced and not yet verified may have shortened the ID retention.
+	knowsRetention := header.NextEpochHash == header.EpochHash
+	earliestAcceptMs := answer.Operation.GetOriginal().CreatedAtMs - chain.MaxCreationLeadMs
+	return answer.Result.Reason == ReasonHoldNotOpen && !answer.Result.IsRepeat() && knowsRetention &&
+		v.getProtocol(header.Height).HasPaymentIdentity && earliestAcceptMs >= v.ComputeIDHorizonMs(header.TimeMs)
 }
 
 // resolveLateAnswer takes the receipt of an accept or reject with the reason expired or hold_not_open, which the ledger
-// also gives for an answered hold whose record it no longer has, or never had. It returns late only if the hold never
-// paid. start is nil unless provesUnpaidHold accepts late.
-func (r receiptResolver) resolveLateAnswer(late *Receipt, start *submissionStart, deadline time.Time) (*Receipt, error) {
-	c := r.client
+// also gives for an answered hold whose record it no longer has. It returns late only if a proof shows that the hold
+// never paid.
+func (r receiptResolver) resolveLateAnswer(ctx context.Context, late *Receipt) (*Receipt, error) {
 	hold := late.Operation.GetOriginal()
-	ctx, cancel := context.WithDeadline(c.ctx, deadline)
-	defer cancel()
-	ended := &HoldEndedError{Receipt: late}
-	state, err := r.fetchHoldState(ctx, LookupKey{hold.GetPayer(), hold.ID, hold.CreatedAtMs}, late, start)
+	state, err := r.client.GetPaymentState(ctx, LookupKey{hold.GetPayer(), hold.ID, hold.CreatedAtMs})
 	switch {
-	case errors.Is(err, errReceiptIsCurrent):
+	case err != nil:
+	case state.Operation != hold:
+		if hold.CreatedAtMs >= r.client.config.Verifier.ComputeIDHorizonMs(late.Commit.Header.TimeMs) {
+			return late, nil // Another operation has had the ID for as long as this hold could open.
+		}
+	case state.Status.IsPaid() || state.Status == HoldEnded:
+		return nil, &HoldEndedError{Receipt: late, State: state}
+	default:
 		return late, nil
-	case err == nil && state.Operation == hold:
-		ended.State = state
-	case (err == nil || errors.Is(err, errNoResult)) && late.Result.Reason == ReasonHoldNotOpen &&
-		hold.CreatedAtMs >= c.config.Verifier.ComputeIDHorizonMs(late.Commit.Header.TimeMs):
-		return late, nil // The ledger still remembers every operation of that time, so this hold has never opened.
 	}
-	if state := ended.State; state != nil && !state.Status.IsPaid() && state.Status != HoldEnded {
-		return late, nil
-	}
-	return nil, c.newPendingError(&late.Operation, ended)
+	return nil, &HoldEndedError{Receipt: late}
 }
 
 // resolveConflict compares plaintext. The ledger compares bytes, so to it a retry under other encryption keys is a
 // conflict. Such a retry gets the original's receipt.
-func (r receiptResolver) resolveConflict(conflict *Receipt, deadline time.Time) (*Receipt, error) {
-	c := r.client
-	ctx, cancel := context.WithDeadline(c.ctx, deadline)
-	defer cancel()
-	original, err := r.fetchOriginal(ctx, conflict)
+func (r receiptResolver) resolveConflict(ctx context.Context, conflict *Receipt) (*Receipt, error) {
+	original, err := r.client.FetchOriginal(ctx, conflict)
 	if err != nil { // Also for ErrPruned: without the original, the conflict may be a retry of a settled payment.
-		return nil, c.newPendingError(&conflict.Operation,
-			fmt.Errorf("read the operation that consumed the ID: %w", err))
+		return nil, err
 	}
 	operation, _ := original.FindOperation(conflict.Signer, conflict.Operation.ID)
-	switch isSame, err := c.IsSameOperation(conflict.Signer, operation, conflict.Operation); {
-	case err != nil: // Either receipt could be a wrong answer.
-		return nil, c.newPendingError(&conflict.Operation, err)
-	case isSame:
-		return original, nil
-	default:
-		return conflict, nil
+	if isSame, err := r.client.IsSameOperation(conflict.Signer, operation, conflict.Operation); !isSame {
+		return conflict, err
+	}
+	return original, nil
+}
+
+// resolveCancel takes the settled receipt of a cancel whose original precedes protocol 5, and so may be a hold.
+func (r receiptResolver) resolveCancel(ctx context.Context, cancel *Receipt) (*Receipt, error) {
+	original, err := r.client.FetchOriginal(ctx, cancel)
+	if err != nil {
+		return nil, fmt.Errorf("the cancel came after a payment or a hold: %w", err)
+	}
+	operation, _ := original.FindOperation(cancel.Signer, cancel.Operation.ID)
+	labelOpenedHold(cancel, operation.Kind)
+	return cancel, nil
+}
+
+// labelOpenedHold gives the outcome hold_opened to a receipt that says settled of an operation of kind hold, as a
+// batch of version 1 does.
+func labelOpenedHold(receipt *Receipt, kind Kind) {
+	if kind == KindHold && receipt.Result.Outcome == OutcomeSettled {
+		receipt.Result.Outcome = OutcomeHoldOpened
+		receipt.Result.IsRecordedAsSettled = true
 	}
 }
 
-func (r receiptResolver) fetchOriginal(ctx context.Context, conflict *Receipt) (*Receipt, error) {
-	if err := r.lookups.Acquire(ctx, 1); err != nil {
+// FetchOriginal returns the receipt of the operation that the repeat, conflict or duplicate in receipt names. It fails
+// with ErrPruned if the validators no longer have that block.
+func (c *Client) FetchOriginal(ctx context.Context, receipt *Receipt) (*Receipt, error) {
+	identifiers := receipt.Operation.ListIdentifiers()
+	position := receipt.Result.Original
+	if !receipt.Result.IsRepeat() || int(receipt.Result.MatchIndex) >= len(identifiers) {
+		return nil, fmt.Errorf("the result of operation %q names no original", receipt.Operation.ID)
+	}
+	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
+	defer cancel()
+	key := LookupKey{Signer: receipt.Signer, ID: identifiers[receipt.Result.MatchIndex]}
+	original, err := readWithFailover(ctx, c, func(ctx context.Context, e *endpoint) (*Receipt, error) {
+		found, err := c.fetchStatus(ctx, e, key)
+		if errors.Is(err, ErrPruned) { // A failure would wait for every endpoint, and leave GetBlock no time.
+			return nil, nil
+		}
+		return found, err
+	})
+	if err == nil && original != nil && original.GetPosition() == position && !original.Result.IsRepeat() {
+		return original, nil
+	}
+	// No lookup finds the original of a bound identifier or of a withdraw, or one that the ledger has forgotten since.
+	if err := c.resolver.blockReads.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer r.lookups.Release(1)
-	for failureCount := 1; ; failureCount++ {
-		key := LookupKey{Signer: conflict.Signer, ID: conflict.Operation.ID}
-		original, err := fetchRecordedReceipt(ctx, r.client, key)
-		if err == nil && original.GetPosition() != conflict.GetPosition() {
-			original, err = nil, errors.New("the receipt is that of an earlier use of the ID")
-		}
-		if err == nil || errors.Is(err, ErrPruned) || !waitForDelay(ctx, computeRetryDelay(failureCount)) {
-			return original, err
-		}
+	defer c.resolver.blockReads.Release(1)
+	block, err := c.GetBlock(ctx, position.Height)
+	if err != nil {
+		return nil, fmt.Errorf("read block %d, which has the original of %q: %w", position.Height, key.ID, err)
 	}
+	if original = block.BuildReceipt(position.Index); original == nil {
+		return nil, fmt.Errorf("block %d has no operation %d", position.Height, position.Index)
+	}
+	labelOpenedHold(original, original.Operation.Kind)
+	return original, nil
 }
 
 // comparison is the relation of a retry to its original. That of a whole is the greatest of its parts.

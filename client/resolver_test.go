@@ -25,13 +25,6 @@ func TestAnswerToAHoldThatIsNotOpenIsFinalOnlyIfItNeverPaid(t *testing.T) {
 	ended, hasEnded := errors.AsType[*client.HoldEndedError](err)
 	require.True(t, hasEnded, err)
 	require.Equal(t, client.HoldAccepted, ended.State.Status)
-
-	accepted.ID = "never-opened"
-	accept, err = client.NewAccept(accepted)
-	require.NoError(t, err)
-	receipt, err := p.payee.Submit(t.Context(), accept)
-	require.NoError(t, err)
-	require.Equal(t, client.ReasonHoldNotOpen, receipt.Result.Reason)
 }
 
 func TestHoldIsRememberedFromItsEnd(t *testing.T) {

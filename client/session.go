@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/proof"
 	"github.com/wickerline/wickerline/internal/submission"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
@@ -164,16 +165,12 @@ func (ss *session) verifyResults(
 			}
 		}
 	}
-	origins := resultOriginChecker{client: c, endpoint: ss.endpoint}
 	for index, result := range message.GetResults() {
 		if batches[index] == nil {
 			continue // Another validator answered first, or the submission timed out.
 		}
 		receipts, err := verifyBatchResult(result, commits, batches[index])
 		if err != nil {
-			return nil, err
-		}
-		if err := origins.checkReceipts(ctx, Hash(result.GetBatchId()), receipts); err != nil {
 			return nil, err
 		}
 		results = append(results, submission.BatchResult{BatchID: batches[index].ID, Receipts: receipts})
@@ -205,5 +202,21 @@ func verifyBatchResult(result *apiv1.BatchResult, commits []Commit, batch *Batch
 	if len(receipts) != len(batch.Operations) {
 		return nil, fmt.Errorf("response has %d results for %d operations", len(receipts), len(batch.Operations))
 	}
-	return receipts, nil
+	if batch.IsVersion2 {
+		err = checkRefusedBatch(receipts, chain.BatchReference(result.GetBatchId()))
+	}
+	return receipts, err
+}
+
+// checkRefusedBatch fails if one of receipts is the refusal of a batch other than expected. A result's proof covers its
+// operation but not its batch, so a faulty validator could execute the batch and answer with another copy's refusal.
+func checkRefusedBatch(receipts []Receipt, expected chain.BatchReference) error {
+	for index := range receipts {
+		receipt := &receipts[index]
+		if receipt.Result.Outcome == OutcomeRefused && receipt.Result.RefusedBatch != expected {
+			return fmt.Errorf("result %d of block %d is the refusal of another copy of operation %q",
+				receipt.Index, receipt.Commit.Header.Height, receipt.Operation.ID)
+		}
+	}
+	return nil
 }

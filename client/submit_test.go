@@ -100,7 +100,14 @@ func TestAnIdleClientSendsWithoutWaitingForTheBatchGap(t *testing.T) {
 	requireSettled(t, startSubmission(t, apitest.NewClient(t, config), apitest.NewTransfer(0, 1)))
 }
 
-func TestTimeoutIsPendingAndRetriesReturnTheOriginalReceipt(t *testing.T) {
+// describeRepeat returns the result with outcome that names the settled transfer at original.
+func describeRepeat(outcome client.Outcome, original client.Position) client.Result {
+	return client.Result{
+		Outcome: outcome, Original: original, OriginalOutcome: client.OutcomeSettled, OriginalKind: client.KindTransfer,
+	}
+}
+
+func TestTimeoutIsPendingAndRetriesNameTheOriginal(t *testing.T) {
 	t.Parallel()
 	network := apitest.Start(t, apitest.Options{})
 	config := network.GetClientConfig(0)
@@ -130,15 +137,16 @@ func TestTimeoutIsPendingAndRetriesReturnTheOriginalReceipt(t *testing.T) {
 		config := network.GetClientConfig(0)
 		config.Endpoints = config.Endpoints[index : index+1]
 		retried := requireSettled(t, startSubmission(t, apitest.NewClient(t, config), transfer))
-		require.False(t, retried.Result.IsRepeat())
-		require.Equal(t, original.GetPosition(), retried.GetPosition())
-		require.Equal(t, original.Commit.Certificate.BlockHash, retried.Commit.Certificate.BlockHash)
+		require.Equal(t, describeRepeat(client.OutcomeSettled, original.GetPosition()), retried.Result)
+		fetched, err := c.FetchOriginal(t.Context(), retried)
+		require.NoError(t, err)
+		require.Equal(t, original.Commit.Certificate.BlockHash, fetched.Commit.Certificate.BlockHash)
 	}
 
 	transfer.Amount++
 	conflict, err := c.Submit(t.Context(), transfer)
 	require.NoError(t, err)
-	require.Equal(t, chain.Result{Outcome: client.OutcomeConflict, Original: original.GetPosition()}, conflict.Result)
+	require.Equal(t, describeRepeat(client.OutcomeConflict, original.GetPosition()), conflict.Result)
 	require.Equal(t, transfer, conflict.Operation)
 	requireDebited(t, c, 70)
 }
@@ -193,7 +201,7 @@ func TestCancelGivesTheDefiniteAnswer(t *testing.T) {
 	position := requireSettled(t, startSubmission(t, c, settled)).GetPosition()
 	receipt, err := c.Cancel(t.Context(), settled.ID, settled.CreatedAtMs)
 	require.NoError(t, err)
-	require.Equal(t, chain.Result{Outcome: client.OutcomeSettled, Original: position}, receipt.Result)
+	require.Equal(t, describeRepeat(client.OutcomeSettled, position), receipt.Result)
 	receipt, err = c.Cancel(t.Context(), unsent.ID, unsent.CreatedAtMs)
 	require.NoError(t, err)
 	require.Equal(t, client.OutcomeCancelled, receipt.Result.Outcome)
@@ -239,7 +247,7 @@ func TestAnOperationBeyondTheRetentionPeriodIsRefusedAndStaysPending(t *testing.
 	network := apitest.Start(t, apitest.Options{})
 	network.CommitContinuously(blockInterval)
 	transfer := apitest.NewTransfer(0, 1)
-	transfer.CreatedAtMs = 1000
+	client.SetCreationTime(&transfer, time.UnixMilli(1000))
 	_, err := apitest.NewClient(t, network.GetClientConfig(0)).Submit(t.Context(), transfer)
 	var refusedCopy *client.RefusedCopyError
 	require.ErrorAs(t, err, &refusedCopy)
@@ -253,7 +261,7 @@ func TestRefusedAndSettledOperationsOfOneBlockGetTheirOwnResults(t *testing.T) {
 	config := network.GetClientConfig(0)
 	config.MaxBatchOperations, config.MinBatchGap = 2, time.Hour // After the first batch, only full ones leave.
 	c, tooOld := apitest.NewClient(t, config), apitest.NewTransfer(0, 1)
-	tooOld.CreatedAtMs = 1000
+	client.SetCreationTime(&tooOld, time.UnixMilli(1000))
 	first, second := startSubmission(t, c, apitest.NewTransfer(0, 1)), startSubmission(t, c, apitest.NewTransfer(0, 1))
 	refused := startSubmission(t, c, tooOld)
 	waitForPendingBatches(t, network, 2)

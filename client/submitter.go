@@ -74,6 +74,7 @@ func (s *submitter) getResult(completion *submission.Completion[resultCallback],
 	if receipt.Result.Outcome == OutcomeRefused {
 		return nil, s.client.newPendingError(&receipt.Operation, &RefusedCopyError{receipt})
 	}
+	labelOpenedHold(receipt, receipt.Operation.Kind)
 	return receipt, nil
 }
 
@@ -89,8 +90,29 @@ func convertMachineError(err error) error {
 
 func (s *submitter) enqueue(operation Operation, receivedAt time.Time, onResult resultCallback) (err error) {
 	s.client.directory.start()
-	s.applyInput(func(now time.Time) { err = s.machine.EnqueueReceived(now, receivedAt, operation, onResult) })
+	isVersion2 := s.client.protocol.usesBatchVersion2() || operation.RequiresProtocolV5()
+	if isVersion2 {
+		s.client.config.setCheckedThrough(&operation, receivedAt)
+	} else if isObsoleteInVersion1(operation.Kind) {
+		onResult = s.resendAfterActivation(operation, receivedAt, onResult)
+	}
+	s.applyInput(func(now time.Time) {
+		err = s.machine.EnqueueReceived(now, receivedAt, operation, isVersion2, onResult)
+	})
 	return convertMachineError(err)
+}
+
+// resendAfterActivation returns the callback of an operation in a batch of version 1. If protocol 5 has started in
+// flight and refused it, the callback queues it again, for version 2.
+func (s *submitter) resendAfterActivation(
+	operation Operation, receivedAt time.Time, onResult resultCallback,
+) resultCallback {
+	return func(receipt *Receipt, err error) {
+		_, isRefused := errors.AsType[*RefusedCopyError](err)
+		if !isRefused || !s.client.protocol.usesBatchVersion2() || s.enqueue(operation, receivedAt, onResult) != nil {
+			onResult(receipt, err)
+		}
+	}
 }
 
 func (s *submitter) connect() { s.applyInput(s.machine.Connect) }
@@ -168,13 +190,11 @@ func (s *submitter) CloseSession(id submission.SessionID) {
 	delete(s.sessions, id)
 }
 
-func (s *submitter) SignBatch(deadlineMs int64, operations []Operation, expiresAt time.Time) (*Batch, error) {
+func (s *submitter) SignBatch(
+	deadlineMs int64, operations []Operation, isVersion2 bool, expiresAt time.Time,
+) (*Batch, error) {
 	config := &s.client.config
-	// A KeySigner may be deterministic, so two processes that sign in one millisecond would have one batch ID.
-	if config.OnBatchSigned != nil && config.KeySigner != nil {
-		deadlineMs -= rand.Int64N(config.BatchLifetime.Milliseconds()/8 + 1)
-	}
-	batch, err := s.client.key.signBatch(config.Verifier.chainID, config.Signer, deadlineMs, operations, expiresAt)
+	batch, err := s.client.key.signBatch(config, deadlineMs, operations, isVersion2, expiresAt)
 	if err == nil && config.OnBatchSigned != nil {
 		config.OnBatchSigned(batch.ID)
 	}

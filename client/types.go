@@ -70,6 +70,7 @@ const (
 	KindGroup          = chain.KindGroup
 	KindRequireHolds   = chain.KindRequireHolds
 	KindAllowTransfers = chain.KindAllowTransfers
+	KindWithdraw       = chain.KindWithdraw
 )
 
 // The outcomes of a receipt. Reason.String names the cause of a rejection.
@@ -78,10 +79,7 @@ const (
 	OutcomeRejected  = chain.OutcomeRejected
 	OutcomeCancelled = chain.OutcomeCancelled
 	OutcomeConflict  = chain.OutcomeConflict
-	// OutcomeReleased replaces OutcomeSettled for a hold that has been rejected or has expired. Nothing was paid.
-	OutcomeReleased = chain.OutcomeReleased
-	// OutcomeHoldOpened means that a hold reserved its amount; GetPaymentState tells whether it has paid. It replaces
-	// OutcomeSettled for a hold, or the cancel of one, that has idempotency keys or a checked-through time.
+	// OutcomeHoldOpened means that a hold reserved its amount; GetPaymentState tells whether it has paid since.
 	OutcomeHoldOpened = chain.OutcomeHoldOpened
 	// OutcomeDuplicate means that nothing moved, because an operation with another ID has used one of the identifiers.
 	// Result.OriginalOutcome tells whether that one has paid.
@@ -131,6 +129,7 @@ const (
 	ReasonDailyLimitExceeded    = chain.ReasonDailyLimitExceeded
 	ReasonPreconditionFailed    = chain.ReasonPreconditionFailed
 	ReasonHistoryNotChecked     = chain.ReasonHistoryNotChecked
+	ReasonIDTimeMismatch        = chain.ReasonIDTimeMismatch
 )
 
 // LookupKey identifies an operation. CreatedAtMs is optional; with it, a query for an ID beyond the
@@ -139,6 +138,13 @@ type LookupKey struct {
 	Signer      string
 	ID          string
 	CreatedAtMs int64
+}
+
+// fillCreationTime takes a missing creation time from a generated ID.
+func (k *LookupKey) fillCreationTime() {
+	if k.CreatedAtMs == 0 {
+		k.CreatedAtMs, _ = chain.ParseGeneratedID(k.ID)
+	}
 }
 
 // ReadGenesis reads and validates a genesis file.
@@ -172,6 +178,19 @@ func FormatAmount(minorUnits int64, currency Currency) string {
 func NewOperation(kind Kind) Operation {
 	createdAtMs := time.Now().UnixMilli()
 	return Operation{Kind: kind, ID: GenerateID(createdAtMs), CreatedAtMs: createdAtMs}
+}
+
+// SetCreationTime moves the creation time of a new operation, such as to Verifier.GetChainTime. Its lifetime stays, and
+// a generated ID is replaced. An operation that may have been submitted must stay unchanged.
+func SetCreationTime(operation *Operation, createdAt time.Time) {
+	createdAtMs := createdAt.UnixMilli()
+	if IsGeneratedID(operation.ID, operation.CreatedAtMs) {
+		operation.ID = GenerateID(createdAtMs)
+	}
+	if operation.ExpiresAtMs != 0 {
+		operation.ExpiresAtMs += createdAtMs - operation.CreatedAtMs
+	}
+	operation.CreatedAtMs = createdAtMs
 }
 
 // NewTransfer returns NewOperation for a transfer of amount minor units.

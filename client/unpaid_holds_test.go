@@ -15,19 +15,10 @@ func TestAnswerToAnUnopenedHoldNeedsNoRead(t *testing.T) {
 	t.Parallel()
 	network := apitest.Start(t, apitest.Options{})
 	network.CommitContinuously(20 * time.Millisecond)
-	// An answer is sent concurrently with its height check, so the proxy fixes their order.
-	heightConfirmed := make(chan struct{})
-	c, readCount := newStateReadCountingClient(t, network, 1, func(method string) {
-		if method == "SubmitStream" {
-			<-heightConfirmed
-		}
-	})
+	c, readCount := newReadCountingClient(t, network, 1)
 	accept, err := client.NewAccept(client.NewHold(payerFirm+"/account-0", payeeFirm+"/account-0", 1, "EUR", time.Hour))
 	require.NoError(t, err)
-	results := startSubmission(t, c, accept)
-	client.WaitForStartHeights(c)
-	close(heightConfirmed)
-	result := <-results
+	result := <-startSubmission(t, c, accept)
 	require.NoError(t, result.err)
 	require.Equal(t, client.ReasonHoldNotOpen, result.receipt.Result.Reason)
 	require.Zero(t, readCount.Load())
@@ -52,6 +43,9 @@ func checkRetryOfEarlyAnswer(t *testing.T, clockLag time.Duration) {
 	require.NoError(t, err)
 	require.Equal(t, client.ReasonHoldNotOpen, receipt.Result.Reason)
 
+	_, err = p.payee.Submit(t.Context(), early)
+	require.ErrorAs(t, err, new(*client.HoldEndedError), "only the validators' word shows that it has not opened since")
+
 	p.settle(p.payer, hold)
 	p.answer(client.NewAccept(hold))
 	_, err = p.payee.Submit(t.Context(), early)
@@ -65,7 +59,7 @@ func TestAnswerToAHoldWhoseAcceptIsForgottenIsNotFinal(t *testing.T) {
 	p.passTime(time.Duration(chain.GetDefaultParameters().IDRetentionMs)*time.Millisecond + time.Hour)
 	accept, err := client.NewAccept(hold)
 	require.NoError(t, err)
-	accept.CreatedAtMs += p.network.ClockOffsetMs.Load()
+	client.SetCreationTime(&accept, p.network.GetTime())
 	_, err = p.payee.Submit(t.Context(), accept)
 	require.ErrorAs(t, err, new(*client.HoldEndedError))
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,7 @@ type batchLog struct {
 type batchOrigin struct {
 	endIndex int
 	isOwn    bool
+	hasNonce bool
 }
 
 func (l *batchLog) addBatch(batchID client.Hash) {
@@ -29,9 +31,9 @@ func (l *batchLog) addBatch(batchID client.Hash) {
 	}
 }
 
-// isFromOtherProcess reports whether a batch that this process has not signed has the operation at position. A
-// validator answers a repeat with the original's receipt, which has no mark of its own.
-// It is not safe for concurrent use.
+// isFromOtherProcess reports whether a batch that this process has not signed has the operation at position. The mark
+// of a repeat does not tell: after a failover a process repeats its own operation, and a faulty validator can answer
+// with the original's receipt. It is not safe for concurrent use.
 func (s *clientSession) isFromOtherProcess(ctx context.Context, position client.Position) (bool, error) {
 	log := s.signedBatches
 	origins, isRead := log.blockBatches[position.Height]
@@ -44,10 +46,11 @@ func (s *clientSession) isFromOtherProcess(ctx context.Context, position client.
 		for _, batch := range block.Batches {
 			endIndex += len(batch.Operations)
 			_, isOwn := log.ids.Load(batch.ID)
-			if len(origins) > 0 && origins[len(origins)-1].isOwn == isOwn {
+			if len(origins) > 0 && origins[len(origins)-1].isOwn == isOwn &&
+				origins[len(origins)-1].hasNonce == batch.IsVersion2 {
 				origins = origins[:len(origins)-1]
 			}
-			origins = append(origins, batchOrigin{endIndex, isOwn})
+			origins = append(origins, batchOrigin{endIndex, isOwn, batch.IsVersion2})
 		}
 		if log.blockBatches == nil {
 			log.blockBatches = make(map[uint64][]batchOrigin)
@@ -55,7 +58,11 @@ func (s *clientSession) isFromOtherProcess(ctx context.Context, position client.
 		log.blockBatches[position.Height] = origins
 	}
 	for _, origin := range origins {
-		if position.Index < origin.endIndex {
+		switch {
+		case position.Index >= origin.endIndex:
+		case origin.isOwn && !origin.hasNonce:
+			return false, errors.New("before protocol 5, overlapping runs can sign the same batch")
+		default:
 			return !origin.isOwn, nil
 		}
 	}

@@ -102,7 +102,7 @@ func writeBlock(w io.Writer, view blockView) error {
 	fmt.Fprintln(table, "\nINDEX\tSIGNER\tID\tKIND\tDEBIT\tCREDIT\tAMOUNT\tOUTCOME")
 	for index, operation := range view.Operations {
 		outcome := operation.describeOutcome()
-		if operation.Outcome == client.OutcomeSettled.String() {
+		if operation.Outcome == client.OutcomeSettled.String() || operation.Outcome == client.OutcomeHoldOpened.String() {
 			outcome += settledQualifiers[operation.Kind]
 		}
 		if position := *operation.Position; position != (positionView{view.Height, index}) {

@@ -18,7 +18,6 @@ import (
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/credential"
 	"github.com/wickerline/wickerline/internal/pkcs11"
-	"github.com/wickerline/wickerline/internal/submission"
 	"github.com/wickerline/wickerline/money"
 )
 
@@ -144,7 +143,6 @@ func (o *clientOptions) connect() (*clientSession, error) {
 	}
 	session.key, config.Timeout, config.OnRetry = config.KeySigner, o.timeout, o.onRetry
 	config.AcceptsIncompleteHistory = true // Each command checks its IDs against the firm's index.
-	config.HoldOutcomes = submission.SelectRecordedOutcomes()
 	session.signedBatches = new(batchLog)
 	config.OnBatchSigned = session.signedBatches.addBatch
 	if config.Key != nil {

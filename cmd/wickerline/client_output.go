@@ -33,7 +33,8 @@ type operationView struct {
 	Details              []client.Element `json:"details,omitempty"`
 	HasUnreadableDetails bool             `json:"unreadable_details,omitempty"`
 	ExpiresAt            string           `json:"expires_at,omitempty"`
-	// OriginalSigner and OriginalID identify the hold or transfer of an accept, reject or return.
+	// OriginalSigner and OriginalID identify the hold or transfer of an accept, reject or return, or the group of a
+	// withdraw.
 	OriginalSigner string          `json:"original_signer,omitempty"`
 	OriginalID     string          `json:"original_id,omitempty"`
 	Legs           []operationView `json:"legs,omitempty"`
@@ -64,8 +65,13 @@ func (s *clientSession) buildOperationView(
 	view := s.buildContentView(ctx, signer, operation)
 	view.Outcome, view.Reason = result.Outcome.String(), result.Reason.String()
 	view.Position = &positionView{position.Height, position.Index}
-	view.IsRepeat = result.IsRepeat() && result.Outcome != client.OutcomeConflict && !view.isLateCancel()
+	view.IsRepeat = result.IsRepeat() && canRepeat(result.Outcome) && !view.isLateCancel()
 	return view
+}
+
+// canRepeat reports whether an outcome with an original is that operation's own.
+func canRepeat(outcome client.Outcome) bool {
+	return outcome != client.OutcomeConflict && outcome != client.OutcomeDuplicate
 }
 
 // buildContentView returns the view of an operation without a result.
@@ -77,6 +83,12 @@ func (s *clientSession) buildContentView(
 		Signer: signer, ID: operation.ID, CreatedAt: formatTimeMs(operation.CreatedAtMs), Kind: operation.Kind.String(),
 		Debit: terms.Debit, Credit: terms.Credit, MinorUnits: terms.Amount, Currency: terms.Currency,
 		OriginalSigner: original.GetPayer(), OriginalID: original.ID,
+	}
+	legs := operation.ListLegs()
+	if submitter, group := operation.GetWithdrawnGroup(); submitter != "" {
+		view.OriginalSigner = submitter
+		view.OriginalID = group.ID
+		legs = group.ListLegs()
 	}
 	if terms.Amount != 0 {
 		// Without the currency's decimals, the view shows minor units only.
@@ -91,7 +103,7 @@ func (s *clientSession) buildContentView(
 	if view.HasUnreadableDetails = err != nil; details != nil {
 		view.Memo, view.Details = details.Memo, details.Elements
 	}
-	for _, leg := range operation.ListLegs() {
+	for _, leg := range legs {
 		view.Legs = append(view.Legs, s.buildContentView(ctx, leg.GetPayer(), &leg))
 	}
 	return view
@@ -142,10 +154,11 @@ func (v operationView) describeAmount() string {
 	return strings.TrimSpace(v.Amount + " " + v.Currency)
 }
 
-// isLateCancel reports whether the view is a cancel of an operation that had already executed.
+// isLateCancel reports whether the view is a cancel or withdraw of an operation that had already executed.
 func (v operationView) isLateCancel() bool {
-	hasExecuted := v.Outcome == client.OutcomeSettled.String() || v.Outcome == client.OutcomeRejected.String()
-	return hasExecuted && v.Kind == client.KindCancel.String()
+	hasExecuted := v.Outcome == client.OutcomeSettled.String() || v.Outcome == client.OutcomeRejected.String() ||
+		v.Outcome == client.OutcomeHoldOpened.String()
+	return hasExecuted && (v.Kind == client.KindCancel.String() || v.Kind == client.KindWithdraw.String())
 }
 
 func (v operationView) describeOutcome() string {
@@ -160,8 +173,10 @@ func (v operationView) describeOutcome() string {
 		description += ": no operation of this signer pays under the ID, but another firm's group with it has settled"
 	case v.Outcome == client.OutcomeConflict.String():
 		description += " (the ID was consumed by an operation with other content; this one moved nothing)"
+	case v.Outcome == client.OutcomeDuplicate.String():
+		description += " (the ID or a key belongs to an operation with another ID; this one moved nothing)"
 	case v.isLateCancel():
-		description += ", which is the original's outcome; the cancel had no effect"
+		description += ", which is the original's outcome; the " + v.Kind + " had no effect"
 	case v.IsRepeat:
 		description += " earlier; this repeat of the ID moved nothing"
 	case v.IsRepeatUnknown:
@@ -174,7 +189,7 @@ func (s *clientSession) buildReceiptView(ctx context.Context, receipt *client.Re
 	return s.buildOperationView(ctx, receipt.Signer, &receipt.Operation, receipt.Result, receipt.GetPosition())
 }
 
-// settledEffects explains the kinds whose outcome "settled" does not mean that their amount has moved.
+// settledEffects explains the kinds whose success does not mean that their amount has moved.
 var settledEffects = map[client.Kind]string{
 	client.KindHold:   "the amount was reserved, not paid; \"wickerline status\" shows what has become of it",
 	client.KindReject: "the hold was released, and nothing was paid",
@@ -192,7 +207,7 @@ func writeReceiptView(w io.Writer, view operationView, receipt *client.Receipt, 
 	}
 	fields := []any{"outcome", view.describeOutcome()}
 	if effect := settledEffects[receipt.Operation.Kind]; effect != "" && view.HoldState == "" &&
-		receipt.Result.Outcome == client.OutcomeSettled {
+		receipt.Result.Outcome.IsSuccess() {
 		fields = append(fields, "effect", effect)
 	}
 	fields = append(fields, view.listStateFields()...)

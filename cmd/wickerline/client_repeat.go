@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
@@ -14,9 +13,6 @@ import (
 func (s *clientSession) findRetryTimeMs(ctx context.Context, key client.LookupKey, timeout time.Duration) int64 {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if positions, err := s.FindConsumedIDs(ctx, key.Signer, []string{key.ID}); err != nil || positions[0].Height == 0 {
-		return key.CreatedAtMs
-	}
 	original, err := s.GetOperationStatus(ctx, client.LookupKey{Signer: key.Signer, ID: key.ID})
 	if err != nil {
 		return key.CreatedAtMs
@@ -49,11 +45,9 @@ func (s *clientSession) checkConflictIsFinal(
 func (s *clientSession) findEqualOriginal(
 	ctx context.Context, conflict *client.Receipt, operation client.Operation,
 ) (*client.Receipt, error) {
-	original, err := s.GetOperationStatus(ctx, client.LookupKey{Signer: conflict.Signer, ID: operation.ID})
+	original, err := s.FetchOriginal(ctx, conflict)
 	if err != nil {
 		return nil, err
-	} else if original.GetPosition() != conflict.GetPosition() {
-		return nil, errors.New("the validator has returned the receipt of an earlier use of the ID")
 	}
 	consumer, _ := original.FindOperation(conflict.Signer, operation.ID)
 	if operation.ExpiresAtMs != 0 {

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"regexp"
@@ -22,7 +23,7 @@ const signOnlyLifetime = 5 * time.Minute
 
 const exitStatusHelp = `
 
-Exit status: 0 settled; 4 rejected, cancelled or conflict; 1 an error, with nothing sent;
+Exit status: 0 settled or hold_opened; 4 rejected, cancelled or conflict; 1 an error, with nothing sent;
 3 outcome unknown or receipt not written. Any other status is a crash, and the outcome is unknown too.`
 
 const submitHelp = exitStatusHelp + `
@@ -83,7 +84,7 @@ func newOperationCommand(command *cobra.Command, kind client.Kind, build operati
 	if kind != client.KindCancel {
 		command.Long = command.Short + "." + submitHelp
 		flags.StringVar(&options.id, "id", "",
-			"operation `ID`, 1 to 36 ASCII characters; give --created-at with it (default: a random UUID)")
+			"operation `ID`, 1 to 36 ASCII characters; give --created-at with it (default: a generated ID)")
 	}
 	if kind.HasMemo() {
 		flags.StringArrayVar(&options.details, "detail", nil,
@@ -110,9 +111,12 @@ func newOperationCommand(command *cobra.Command, kind client.Kind, build operati
 		if session.key == nil {
 			return errNoPaymentKey
 		}
+		if kind == client.KindCancel {
+			options.id = arguments[0]
+		}
 		session.deadline.startTimer(command, options.timeout)
 		options.buildOperation = func() (client.Operation, error) {
-			operation, err := options.startOperation(command, kind, session.verifier.GetClockLag())
+			operation, err := options.startOperation(command, kind, session.verifier.GetChainTime())
 			if err == nil {
 				err = build(command.Context(), session, &operation, arguments)
 			}
@@ -132,18 +136,24 @@ func newOperationCommand(command *cobra.Command, kind client.Kind, build operati
 	})
 }
 
-// startOperation returns an operation with the ID and the creation time of the flags. The default time includes
-// clockLag, since the ledger judges creation times and expiries by block time.
+// startOperation returns an operation with the ID and the creation time of the flags. The time defaults to that in a
+// generated ID, and else to chainTime, since the ledger judges creation times and expiries by block time.
 func (o *submitOptions) startOperation(
-	command *cobra.Command, kind client.Kind, clockLag time.Duration,
+	command *cobra.Command, kind client.Kind, chainTime time.Time,
 ) (operation client.Operation, err error) {
-	operation = client.Operation{Kind: kind, CreatedAtMs: time.Now().Add(clockLag).UnixMilli()}
-	if command.Flags().Changed("created-at") {
+	operation = client.Operation{Kind: kind, ID: o.id, CreatedAtMs: chainTime.UnixMilli()}
+	idTimeMs, isGenerated := chain.ParseGeneratedID(o.id)
+	if isGenerated && o.createdAt == "" {
+		o.createdAt = formatTimeMs(idTimeMs)
+	}
+	if o.createdAt != "" || command.Flags().Changed("created-at") {
 		operation.CreatedAtMs, err = parseCreationTime(o.createdAt)
 	}
-	operation.ID = client.GenerateID(operation.CreatedAtMs)
-	if command.Flags().Changed("id") {
-		operation.ID = o.id
+	if err == nil && isGenerated && operation.CreatedAtMs != idTimeMs {
+		err = fmt.Errorf("id %q was generated at %s; omit --created-at", o.id, formatTimeMs(idTimeMs))
+	}
+	if kind != client.KindCancel && !command.Flags().Changed("id") {
+		operation.ID = client.GenerateID(operation.CreatedAtMs)
 	}
 	return operation, err
 }
@@ -174,13 +184,19 @@ func (o *submitOptions) addDetails(operation *client.Operation, hasPublicMemos b
 }
 
 // writeUnsent serves --sign-only and --prepare. It contacts a validator only for the key of a memo's recipient, and to
-// update the index for a chosen ID.
+// update the index for a chosen ID. On a chain that started before protocol 5, --sign-only also reads the epoch.
 func (o *submitOptions) writeUnsent(command *cobra.Command, session *clientSession, operation client.Operation) error {
 	if err := o.requireCreationTime(session, operation); err != nil {
 		return err
 	}
+	if o.isSignOnly && !session.verifier.GetActiveProtocol().HasPaymentIdentity {
+		// Offline, the cached epoch decides: a transfer in a batch of version 1 is valid under both protocols.
+		ctx, cancel := context.WithTimeout(allowRecentState(command.Context()), optionalStateTimeout)
+		_, _ = session.FetchLatestEpoch(ctx)
+		cancel()
+	}
 	var checkedDeadline time.Time
-	err := o.checkForgottenIDs(command, session, session.profile.Signer, func() time.Time {
+	checkedThroughMs, err := o.checkForgottenIDs(command, session, session.profile.Signer, func() time.Time {
 		checkedDeadline = o.computeDeadline(session)
 		return checkedDeadline
 	}, operation)
@@ -194,14 +210,32 @@ func (o *submitOptions) writeUnsent(command *cobra.Command, session *clientSessi
 	if !o.isSignOnly {
 		return session.prepareOperation(command, o.preparedPath, operation, o.isJSON)
 	}
-	deadlineMs := checkedDeadline.UnixMilli()
-	var attempt externalkey.Attempt
-	batch, err := chain.SignBatch(session.verifier.GetChainID(), session.profile.Signer, attempt.Wrap(session.key),
-		deadlineMs, []client.Operation{operation})
-	if err = errors.Join(attempt.Err, err); err != nil {
+	session.setCheckedThrough(&operation, checkedThroughMs)
+	batch, err := session.signBatch(operation, checkedDeadline)
+	if err != nil {
 		return err
 	}
 	return writeJSON(command.OutOrStdout(), map[string][]byte{"batch": batch.Encoded})
+}
+
+// signBatch returns the batch for --sign-only, in the version of the active protocol.
+func (s *clientSession) signBatch(operation client.Operation, deadline time.Time) (batch *client.Batch, err error) {
+	protocol := s.verifier.GetActiveProtocol()
+	if err := client.CheckProtocol(protocol, &operation); err != nil {
+		return nil, err
+	}
+	var attempt externalkey.Attempt
+	chainID := s.verifier.GetChainID()
+	operations := []client.Operation{operation}
+	if protocol.HasPaymentIdentity {
+		var nonce chain.BatchNonce
+		rand.Read(nonce[:]) //nolint:errcheck // It never fails.
+		batch, err = chain.SignBatchV2(chainID, s.profile.Signer, attempt.Wrap(s.key), deadline.UnixMilli(), nonce,
+			operations)
+	} else {
+		batch, err = chain.SignBatch(chainID, s.profile.Signer, attempt.Wrap(s.key), deadline.UnixMilli(), operations)
+	}
+	return batch, errors.Join(attempt.Err, err)
 }
 
 func parseCreationTime(text string) (int64, error) {
@@ -214,15 +248,20 @@ func parseCreationTime(text string) (int64, error) {
 
 // checkAndEncrypt returns the signed form of operation, or why the ledger would refuse or reject it.
 func (s *clientSession) checkAndEncrypt(ctx context.Context, operation client.Operation) (client.Operation, error) {
+	if !s.verifier.GetActiveProtocol().HasPaymentIdentity {
+		if _, err := s.FetchLatestEpoch(allowRecentState(ctx)); err != nil {
+			return operation, err
+		}
+	}
+	if err := client.CheckProtocol(s.getLatestProtocol(), &operation); err != nil {
+		return operation, err
+	}
 	if _, err := s.checkOwnKey(ctx, operation.Kind); err != nil {
 		return operation, err
 	}
 	encrypted, err := s.EncryptDetails(ctx, operation)
 	if err != nil {
 		return operation, err
-	}
-	if encrypted.RequiresProtocolV2() && !s.getLatestProtocol().HasPaymentOperations {
-		return operation, fmt.Errorf("%w, which has no holds, returns, groups or approvals", client.ErrProtocolV1)
 	}
 	payers := listMissingApprovers(client.PreparedOperation{Submitter: s.profile.Signer, Operation: operation})
 	if payers != nil {
@@ -246,7 +285,9 @@ func (o *submitOptions) submitOperation(
 	}
 	encrypted, err := session.checkAndEncrypt(allowRecentState(command.Context()), operation)
 	if err == nil {
-		err = o.checkIDsBeforeSending(command, session, operation)
+		checked := []client.Operation{encrypted}
+		err = o.checkIDsBeforeSending(command, session, checked...)
+		encrypted = checked[0]
 	}
 	ctx := command.Context()
 	if err = cmp.Or(err, ctx.Err()); err != nil {
@@ -258,21 +299,19 @@ func (o *submitOptions) submitOperation(
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
 	defer file.close()
-	lookupTimeout := o.timeout / 4 // A lookup that only adds to the output leaves most of the time to the submission.
-	if o.id != "" && o.createdAt == "" && o.buildOperation != nil {
-		key.CreatedAtMs = session.findRetryTimeMs(ctx, key, lookupTimeout)
+	if o.id != "" && o.createdAt == "" && o.buildOperation != nil && operation.Kind != client.KindCancel {
+		// A lookup that only adds to the output leaves most of the time to the submission.
+		key.CreatedAtMs = session.findRetryTimeMs(ctx, key, o.timeout/4)
 	}
-	if (o.createdAt == "" || o.id == "" && operation.Kind != client.KindCancel) && operation.Kind != client.KindGovern {
+	if (o.createdAt == "" || o.id == "") && operation.Kind != client.KindGovern {
 		// After a crash, this line is the only record of the generated values.
 		command.PrintErrln("sending with", formatLookupFlags(key.ID, key.CreatedAtMs))
 	}
 	session.signedBatches.isEnabled.Store(true)
-	var receipt *client.Receipt
 	if operation.Kind == client.KindCancel {
-		receipt, err = session.Cancel(ctx, operation.ID, operation.CreatedAtMs)
-	} else {
-		receipt, err = session.Submit(ctx, encrypted)
+		encrypted.CreatedAtMs = session.BuildCancel(operation).CreatedAtMs
 	}
+	receipt, err := session.Submit(ctx, encrypted)
 	ended, hasEnded := errors.AsType[*client.HoldEndedError](err)
 	if hasEnded && operation.Kind == client.KindAccept && ended.State != nil && ended.State.Status.IsPaid() {
 		receipt = ended.State.Answer
@@ -294,10 +333,16 @@ func (o *submitOptions) submitOperation(
 			return reportUnknownOutcome(command.OutOrStdout(), "possible_duplicate", key, o.isJSON, err)
 		}
 	}
+	if receipt.Result.Outcome == client.OutcomeDuplicate && receipt.Result.OriginalOutcome.IsSuccess() {
+		err := fmt.Errorf("possible duplicate: an identifier of %q belongs to the operation at block %d, index %d, which "+
+			"is %s; this one moved nothing", key.ID, receipt.Result.Original.Height, receipt.Result.Original.Index,
+			receipt.Result.OriginalOutcome)
+		return reportUnknownOutcome(command.OutOrStdout(), "possible_duplicate", key, o.isJSON, err)
+	}
 	isRepeat := isConflict || hasEnded || receipt.GetPosition().Height <= latest.Header.Height
 	var originErr error
 	// With a generated ID or creation time, only this command's own failover can have sent an equal copy.
-	if !isRepeat && o.createdAt != "" && (o.id != "" || operation.Kind == client.KindCancel) {
+	if !isRepeat && o.createdAt != "" && o.id != "" {
 		isRepeat, originErr = session.isFromOtherProcess(ctx, receipt.GetPosition())
 	}
 	state, stateErr := session.findRelatedHoldState(ctx, receipt, isRepeat)
@@ -309,9 +354,9 @@ func (o *submitOptions) submitOperation(
 	if operation.Kind == client.KindCancel && state != nil { // The cancel's receipt does not show that it met a hold.
 		savedReceipt = cmp.Or(state.Receipt, receipt)
 	}
-	saveError := file.saveReceipt(savedReceipt)                 // Before the output, which may block or be closed.
-	if stateErr != nil && operation.Kind == client.KindCancel { // The outcome "settled" may be that of a released hold.
-		err := fmt.Errorf("id %q is consumed, and whether it has paid is unknown: %w", key.ID, stateErr)
+	saveError := file.saveReceipt(savedReceipt) // Before the output, which may block or be closed.
+	if stateErr != nil && operation.Kind == client.KindCancel {
+		err := fmt.Errorf("id %q has opened a hold, and whether it has paid is unknown: %w", key.ID, stateErr)
 		return reportUnknownOutcome(command.OutOrStdout(), "pending", key, o.isJSON, errors.Join(err, saveError))
 	}
 	if receipt.Result.Reason == client.ReasonChangeApplied {
@@ -322,22 +367,20 @@ func (o *submitOptions) submitOperation(
 	}
 	view := session.buildReceiptView(ctx, receipt)
 	session.addPaymentState(ctx, &view, state)
-	if receipt.Result.Outcome != client.OutcomeConflict && !view.isLateCancel() {
+	if canRepeat(receipt.Result.Outcome) && !view.isLateCancel() {
 		view.IsRepeat = isRepeat || isRepeatedAnswer || originErr != nil && view.IsRepeat
 		view.IsRepeatUnknown = originErr != nil && !view.IsRepeat
 	}
-	outcome := receipt.Result.Outcome
-	if !operation.Kind.IsHoldAnswer() && (view.IsRepeat || view.isLateCancel()) && state != nil && isReleasedHold(state) {
-		outcome = client.OutcomeReleased
-		view.Outcome = outcome.String()
+	if !operation.Kind.IsHoldAnswer() && (view.IsRepeat || view.isLateCancel()) && isReleasedHold(state) {
+		view.Outcome = outcomeReleased
 	}
 	if err := errors.Join(saveError, writeReceiptView(command.OutOrStdout(), view, receipt, o.isJSON)); err != nil {
 		// Status 1 would invite a retry with a new ID.
 		err = fmt.Errorf("the operation is %s, but its output is incomplete; repeat the command with %s: %w",
-			outcome, formatLookupFlags(operation.ID, receipt.Operation.CreatedAtMs), err)
+			view.Outcome, formatLookupFlags(operation.ID, receipt.Operation.CreatedAtMs), err)
 		return exitCodeError{err, exitPending}
 	}
-	if outcome == client.OutcomeReleased ||
+	if view.Outcome == outcomeReleased ||
 		operation.Kind == client.KindCancel && state != nil && state.Status == client.HoldEnded {
 		return checkRepeatedHold(operation.ID, state, nil)
 	}
@@ -356,8 +399,11 @@ func (o *submitOptions) submitOperation(
 // checkOutcome returns the error with exitNotSettled, unless outcome is the one that operation requests.
 func checkOutcome(operation client.Operation, outcome client.Outcome) error {
 	expected := client.OutcomeSettled
-	if operation.Kind == client.KindCancel {
+	switch operation.Kind {
+	case client.KindCancel:
 		expected = client.OutcomeCancelled
+	case client.KindHold:
+		expected = client.OutcomeHoldOpened
 	}
 	if outcome == expected {
 		return nil
@@ -381,6 +427,8 @@ func (o *submitOptions) reportSubmitError(command *cobra.Command, key client.Loo
 	case isRefusedCopy && refused.Receipt.Result.Reason == chain.ReasonCreatedInFuture:
 		err = fmt.Errorf("%w; check this machine's clock, and repeat the command once its creation time has passed",
 			refused)
+	case isRefusedCopy && refused.Receipt.Result.Reason == chain.ReasonHistoryNotChecked:
+		err = fmt.Errorf("%w; the chain has forgotten IDs that this run did not search for, so repeat the command", refused)
 	case isPending:
 	case isRefusal: // A faulty validator can refuse a batch and still forward it.
 		err = fmt.Errorf("%w; a refusal is not a proof, so fix its cause and repeat the command with the lookup key",

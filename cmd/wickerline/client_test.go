@@ -1,9 +1,11 @@
 package main
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -11,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/spf13/cobra"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
@@ -188,14 +191,15 @@ func TestAnOldLatestBlockDoesNotHideTheChainsAge(t *testing.T) {
 }
 
 func TestARefusalIsNotReportedAsProofThatNothingExecuted(t *testing.T) {
-	// Protocol 1 has no proof of the members' keys, so the command sends the batch.
-	profile := startMemberPair(t, chain.ProtocolV1, 0).Members[0].GetProfilePath()
-	unknownKeyPath := filepath.Join(t.TempDir(), "unknown.key")
-	_, err := devnettest.RunCommand(t, "keys", "generate", unknownKeyPath)
-	require.NoError(t, err)
-	output := requireOutcome(t, "pending", exitPending, profile, "account", "open", "firm-000/new", "EUR", "--key",
-		unknownKeyPath)
-	require.NotEmpty(t, output["created_at"])
+	var output bytes.Buffer
+	command := new(cobra.Command)
+	command.SetOut(&output)
+	options := submitOptions{clientOptions: clientOptions{isJSON: true}}
+	key := client.LookupKey{Signer: "firm-000", ID: "invoice-17", CreatedAtMs: 1000}
+	err := options.reportSubmitError(command, key, &client.RefusalError{Message: "unknown key"})
+	require.Equal(t, exitPending, reportExit(io.Discard, err))
+	require.JSONEq(t, `{"outcome": "pending", "signer": "firm-000", "id": "invoice-17", `+
+		`"created_at": "1970-01-01T00:00:01.000Z"}`, output.String())
 }
 
 func TestCurlSubmitsOverMutualTLS(t *testing.T) {

@@ -22,9 +22,9 @@ func TestCommandsPayWhileTheBlockTimeIsAheadByMoreThanTheIDRetention(t *testing.
 	network.CommitContinuously(20 * time.Millisecond)
 	keyPath := filepath.Join(t.TempDir(), "payment.key")
 	require.NoError(t, home.WriteKey(keyPath, ledgertest.GetPaymentKey("firm-001")))
-	for _, kind := range []string{"transfer", "hold"} {
+	for kind, outcome := range map[string]string{"transfer": "settled", "hold": "hold_opened"} {
 		flags := buildReaderFlags(t, network, 2)
 		arguments := []string{kind, "firm-001/account-0", "firm-000/account-0", "0.01", "EUR", "--key", keyPath}
-		requireOutcome(t, "settled", 0, flags[1], append(arguments, flags[2:]...)...)
+		requireOutcome(t, outcome, 0, flags[1], append(arguments, flags[2:]...)...)
 	}
 }

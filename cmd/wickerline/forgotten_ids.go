@@ -33,9 +33,6 @@ func (o *submitOptions) computeDeadline(session *clientSession) time.Time {
 func (o *submitOptions) requireCreationTime(session *clientSession, operation client.Operation) error {
 	switch {
 	case o.createdAt != "":
-	case operation.Kind == client.KindCancel && !session.getLatestProtocol().RenewsIDs:
-		return errors.New("pass the original's --created-at: under protocol 1 a cancel does not cover a later " +
-			"creation time")
 	case session.verifier.ComputeIDHorizonMs(o.computeDeadline(session).UnixMilli()) == 0:
 	case operation.Kind == client.KindCancel:
 		return errors.New("pass the original's --created-at: this chain has forgotten old IDs, and would report one " +
@@ -47,7 +44,7 @@ func (o *submitOptions) requireCreationTime(session *clientSession, operation cl
 	return nil
 }
 
-// checkIDsBeforeSending is the last step before the signer's operations are sent.
+// checkIDsBeforeSending is the last step before the signer's operations are sent. It sets their checked-through time.
 func (o *submitOptions) checkIDsBeforeSending(
 	command *cobra.Command, session *clientSession, operations ...client.Operation,
 ) error {
@@ -60,7 +57,19 @@ func (o *submitOptions) checkIDsBeforeSending(
 		}
 	}
 	computeDeadline := func() time.Time { return o.computeDeadline(session) }
-	return o.checkForgottenIDs(command, session, session.profile.Signer, computeDeadline, operations...)
+	checkedThroughMs, err := o.checkForgottenIDs(command, session, session.profile.Signer, computeDeadline, operations...)
+	for index := range operations {
+		session.setCheckedThrough(&operations[index], checkedThroughMs)
+	}
+	return err
+}
+
+// setCheckedThrough states the result of checkForgottenIDs in an operation that needs such a time and has none.
+func (s *clientSession) setCheckedThrough(operation *client.Operation, checkedThroughMs int64) {
+	if operation.CheckedThroughMs == 0 && s.verifier.GetActiveProtocol().HasPaymentIdentity &&
+		operation.NeedsCheckedThrough(s.profile.Signer) {
+		operation.CheckedThroughMs = checkedThroughMs
+	}
 }
 
 // checkIDsBeforeApproving covers the signer's legs in another firm's group, which can be sent until it expires.
@@ -71,28 +80,34 @@ func (o *submitOptions) checkIDsBeforeApproving(
 		return err
 	}
 	getDeadline := func() time.Time { return time.UnixMilli(group.Operation.ExpiresAtMs) }
-	return o.checkForgottenIDs(command, session, group.Submitter, getDeadline, group.Operation)
+	_, err := o.checkForgottenIDs(command, session, group.Submitter, getDeadline, group.Operation)
+	return err
 }
 
 // checkForgottenIDs refuses the signer's chosen IDs in submitter's operations if a block up to the deadline could
-// execute them a second time, or report a settled one as cancelled. It applies the session's verified epochs.
+// execute them a second time, or report a settled one as cancelled. It applies the session's verified epochs, and
+// returns the horizon that it has assumed. The ledger refuses the operations if a vote moves its own beyond that.
 func (o *submitOptions) checkForgottenIDs(
 	command *cobra.Command, session *clientSession, submitter string, computeDeadline func() time.Time,
 	operations ...client.Operation,
-) error {
+) (checkedThroughMs int64, err error) {
 	search := &idSearch{acceptsIncompleteHistory: o.acceptsIncompleteHistory, session: &indexSession{
 		clientSession: session, command: command, options: &indexOptions{clientOptions: o.clientOptions},
 	}}
 	defer search.session.closeIndex()
-	err := o.searchForgottenIDs(search, submitter, computeDeadline(), operations)
-	if err != nil || search.session.index == nil {
-		return err
+	searchIDs := func() (int64, error) {
+		deadline := computeDeadline()
+		horizonMs := max(session.verifier.ComputeIDHorizonMs(deadline.UnixMilli()), session.genesis.Time.UnixMilli())
+		return horizonMs, o.searchForgottenIDs(search, submitter, deadline, operations)
+	}
+	if checkedThroughMs, err = searchIDs(); err != nil || search.session.index == nil {
+		return checkedThroughMs, err
 	}
 	// Waiting for the index and catching it up take an unbounded time, in which the horizon moves.
 	if _, err := session.FetchLatestEpoch(allowRecentState(command.Context())); err != nil {
-		return err
+		return 0, err
 	}
-	return o.searchForgottenIDs(search, submitter, computeDeadline(), operations)
+	return searchIDs()
 }
 
 func (o *submitOptions) searchForgottenIDs(

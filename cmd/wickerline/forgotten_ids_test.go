@@ -49,7 +49,7 @@ func TestEveryPathRefusesAForgottenID(t *testing.T) {
 
 	requireCommandSuccess(t, payer, buildInvoicePayment("leg-17", "--prepare", getPath("settled-leg.json"))...)
 	requireCommandSuccess(t, payer, appendPresentTime("group", getPath("settled-leg.json"), "--id", "group-17")...)
-	hold := requireOutcome(t, "settled", 0, payer, "hold", "firm-000/EUR", "firm-001/EUR", "10", "EUR")
+	hold := requireOutcome(t, "hold_opened", 0, payer, "hold", "firm-000/EUR", "firm-001/EUR", "10", "EUR")
 	accept := []string{"accept", "firm-000", hold["id"].(string), "--id", "accept-17"}
 	requireCommandSuccess(t, payee, appendPresentTime(accept...)...)
 	issue := []string{"account", "issue", "firm-001/EUR", "10", "EUR", "--id", "issue-17"}

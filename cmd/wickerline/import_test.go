@@ -71,7 +71,7 @@ func TestWithdrawalFindsAPaidForm(t *testing.T) {
 	requireOutcomeCounts(t, map[string]any{"settled": 1.0}, 0, profile,
 		buildImportArguments(t, "a", "<TxId>1</TxId>")...)
 	cancelled := map[string]any{"cancelled": 1.0}
-	requireOutcomeCounts(t, map[string]any{"duplicate": 1.0}, exitNotSettled, profile, "prepared", "withdraw", paidPath)
+	requireOutcomeCounts(t, map[string]any{"pending": 1.0}, exitPending, profile, "prepared", "withdraw", paidPath)
 	requireOutcomeCounts(t, cancelled, 0, profile, "prepared", "withdraw", unpaidPath)
 }
 

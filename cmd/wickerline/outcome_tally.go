@@ -26,14 +26,14 @@ const (
 // outcomeTally is the result of submitting many operations.
 type outcomeTally struct {
 	// Outcomes counts the operations by outcome, and as "pending" if it is unknown. A hold, its reject and its late
-	// cancel count under the state of the hold, since their outcome "settled" is no payment.
+	// cancel count under the state of the hold, since their own outcome is no payment.
 	Outcomes map[string]int `json:"outcomes"`
 	// Unexpected has the operations whose outcome is final and not the expected one.
 	Unexpected   []operationView `json:"unexpected,omitempty"`
 	expected     client.Outcome
 	pendingCause error
-	// cancelHeights has, by ID, the height of the cancel of each operation whose outcome is cancelled.
-	cancelHeights map[string]uint64
+	// isCancelled has the IDs whose outcome is cancelled.
+	isCancelled map[string]bool
 }
 
 type submissionResult struct {
@@ -44,7 +44,7 @@ type submissionResult struct {
 func (s *clientSession) submitOperations(
 	ctx context.Context, operations []client.Operation, expected client.Outcome,
 ) *outcomeTally {
-	tally := &outcomeTally{Outcomes: map[string]int{}, expected: expected, cancelHeights: map[string]uint64{}}
+	tally := &outcomeTally{Outcomes: map[string]int{}, expected: expected, isCancelled: map[string]bool{}}
 	startHeight := s.GetVerifiedHeight()
 	var mutex sync.Mutex
 	var submissions, stateReads errgroup.Group
@@ -65,7 +65,7 @@ func (s *clientSession) submitOperations(
 		tally.Outcomes[getTallyKey(receipt, state)]++
 		outcome := receipt.GetOwnResult().Outcome
 		if outcome == client.OutcomeCancelled {
-			tally.cancelHeights[receipt.Operation.ID] = receipt.GetPosition().Height
+			tally.isCancelled[receipt.Operation.ID] = true
 		}
 		if outcome == client.OutcomeHoldOpened && receipt.Operation.Kind == client.KindHold {
 			outcome = client.OutcomeSettled
@@ -76,7 +76,7 @@ func (s *clientSession) submitOperations(
 			view := s.buildReceiptView(ctx, receipt)
 			s.addPaymentState(ctx, &view, state)
 			if isReleasedHold(state) {
-				view.Outcome = client.OutcomeReleased.String()
+				view.Outcome = outcomeReleased
 			}
 			tally.Unexpected = append(tally.Unexpected, view)
 		}
@@ -103,7 +103,11 @@ func (s *clientSession) submitOperations(
 		submissions.Go(func() error {
 			result := <-results
 			receipt := result.receipt
-			if result.err != nil || !concernsEarlierPayment(receipt, startHeight) {
+			if result.err == nil && receipt.Result.Outcome == client.OutcomeDuplicate &&
+				receipt.Result.OriginalOutcome.IsSuccess() {
+				result.err = checkRecordedOutcome(operation.ID, client.OutcomeDuplicate)
+			}
+			if result.err != nil || !concernsEarlierHold(receipt, startHeight) {
 				return recordResult(terms.Credit, receipt, nil, result.err)
 			}
 			stateReads.Go(func() error {
@@ -142,13 +146,10 @@ func (s *clientSession) findFundedAccounts(ctx context.Context, operations []cli
 	return isFunded
 }
 
-// concernsEarlierPayment reports whether receipt repeats a hold that may have ended since it opened, or is a cancel
-// that came after a payment or a hold.
-func concernsEarlierPayment(receipt *client.Receipt, startHeight uint64) bool {
-	isEarlier := receipt.Result.IsRepeat() || receipt.GetPosition().Height <= startHeight
-	kind := receipt.Operation.Kind
-	return receipt.Result.Outcome.IsSuccess() &&
-		(kind == client.KindCancel || kind == client.KindHold && isEarlier)
+// concernsEarlierHold reports whether receipt repeats or cancels a hold, which may have ended since it opened.
+func concernsEarlierHold(receipt *client.Receipt, startHeight uint64) bool {
+	return receipt.Result.Outcome == client.OutcomeHoldOpened &&
+		(receipt.Result.IsRepeat() || receipt.GetPosition().Height <= startHeight)
 }
 
 // getTallyKey returns the key of outcomeTally.Outcomes for receipt. state may be nil.
@@ -156,10 +157,9 @@ func getTallyKey(receipt *client.Receipt, state *client.PaymentState) string {
 	switch {
 	case state != nil:
 		return state.Status.String()
-	case !receipt.Result.Outcome.IsSuccess():
-	case receipt.Operation.Kind == client.KindHold:
+	case receipt.Result.Outcome == client.OutcomeHoldOpened:
 		return client.HoldOpen.String()
-	case receipt.Operation.Kind == client.KindReject:
+	case receipt.Result.Outcome == client.OutcomeSettled && receipt.Operation.Kind == client.KindReject:
 		return client.HoldRejected.String()
 	}
 	return receipt.GetOwnResult().Outcome.String()
@@ -173,7 +173,11 @@ func (t *outcomeTally) writeSummary(command *cobra.Command, isJSON bool) (err er
 		if view.HoldState != "" {
 			description = "the hold is " + holdStateDescriptions[view.HoldState]
 		}
-		fields = append(fields, "id", fmt.Sprintf("%q: %s", view.ID, description))
+		label, id := "id", view.ID
+		if view.Kind == client.KindWithdraw.String() {
+			label, id = "group", view.OriginalID
+		}
+		fields = append(fields, label, fmt.Sprintf("%q: %s", id, description))
 	}
 	for _, outcome := range slices.Sorted(maps.Keys(t.Outcomes)) {
 		fields = append(fields, outcome, t.Outcomes[outcome])

@@ -15,6 +15,9 @@ import (
 // a chain that commits.
 const optionalStateTimeout = 3 * time.Second
 
+// outcomeReleased is the printed outcome of a repeated or cancelled hold that has been rejected or has expired.
+const outcomeReleased = "released"
+
 // holdStateDescriptions says what each status of a hold means for its amount.
 var holdStateDescriptions = map[string]string{
 	client.HoldOpen.String():     "open: the amount is reserved, not paid",
@@ -86,15 +89,15 @@ func (s *clientSession) findRelatedHoldState(
 	case operation.Kind.IsHoldAnswer() && outcome == client.OutcomeRejected:
 		operation = operation.GetOriginal()
 		key = client.LookupKey{Signer: operation.GetPayer(), ID: operation.ID, CreatedAtMs: operation.CreatedAtMs}
-	case !outcome.IsSuccess() || operation.Kind != client.KindHold && operation.Kind != client.KindCancel:
+	case outcome != client.OutcomeHoldOpened:
 		return nil, nil
 	case operation.Kind == client.KindCancel:
-		hold, err := client.FetchOriginalHold(ctx, s.Client, receipt)
-		if hold == nil {
+		original, err := s.FetchOriginal(ctx, receipt)
+		if err != nil {
 			return nil, err
 		}
-		operation = *hold
-		key.CreatedAtMs = hold.CreatedAtMs
+		operation, _ = original.FindOperation(key.Signer, key.ID)
+		key.CreatedAtMs = operation.CreatedAtMs
 	case !isRepeat:
 		readState = s.findPaymentState
 	}

@@ -20,7 +20,7 @@ func TestEveryCommandGivesAHoldsState(t *testing.T) {
 	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
 	payer, payee := network.Members[0].GetProfilePath(), network.Members[1].GetProfilePath()
 	openHold := func(id, lifetime string) map[string]any {
-		return requireOutcome(t, "settled", 0, payer, "hold", "firm-000/EUR", "firm-001/EUR", "10", "EUR",
+		return requireOutcome(t, "hold_opened", 0, payer, "hold", "firm-000/EUR", "firm-001/EUR", "10", "EUR",
 			"--id", id, "--expires-in", lifetime)
 	}
 	openHold("open", "1h")
@@ -41,7 +41,7 @@ func TestEveryCommandGivesAHoldsState(t *testing.T) {
 	requireOutcome(t, "hold_opened", 0, payer, "receipt", "verify", receiptPath)
 	require.Equal(t, "2.50", requireOutcome(t, "hold_accepted", 0, payer, "status", "accepted")["returned"])
 	require.Equal(t, "hold_accepted",
-		requireOutcome(t, "settled", exitNotSettled, payer, "cancel", "accepted")["hold_state"])
+		requireOutcome(t, "hold_opened", exitNotSettled, payer, "cancel", "accepted")["hold_state"])
 	output, err := devnettest.RunCommand(t, "status", "rejected", "--profile", payer)
 	require.ErrorContains(t, err, "nothing was paid")
 	require.Regexp(t, `outcome +hold_rejected\n(?s:.*)answer detail +StsRsnInf/Rsn/Cd="AC04"`, output)
@@ -69,7 +69,7 @@ func TestForgottenIDIsNeitherPaidAgainNorCancelled(t *testing.T) {
 	buildPayment := func(kind, id string) []string {
 		return addPresentTime(kind, "firm-000/EUR", "firm-001/EUR", "10", "EUR", "--id", id)
 	}
-	requireOutcome(t, "settled", 0, profile, buildPayment("hold", "long")...)
+	requireOutcome(t, "hold_opened", 0, profile, buildPayment("hold", "long")...)
 	requireOutcome(t, "settled", 0, profile, buildPayment("transfer", "invoice-1")...)
 	waitUntilForgotten(t, network, "invoice-1")
 
@@ -79,7 +79,7 @@ func TestForgottenIDIsNeitherPaidAgainNorCancelled(t *testing.T) {
 	requireCommandError(t, refusal, profile, addPresentTime("cancel", "invoice-1")...)
 	requireCommandError(t, refusal, profile,
 		append(buildPayment("transfer", "invoice-1"), "--prepare", filepath.Join(t.TempDir(), "leg.json"))...)
-	lateCancel := requireOutcome(t, "settled", exitNotSettled, profile, addPresentTime("cancel", "long")...)
+	lateCancel := requireOutcome(t, "hold_opened", exitNotSettled, profile, addPresentTime("cancel", "long")...)
 	require.Equal(t, "hold_open", lateCancel["hold_state"])
 	requireOutcome(t, "settled", 0, profile, buildPayment("transfer", "invoice-2")...)
 	requireOutcome(t, "cancelled", 0, profile, addPresentTime("cancel", "invoice-3")...)
@@ -119,7 +119,7 @@ func TestChosenIDIsRefusedWhereNoIndexCoversTheForgottenBlocks(t *testing.T) {
 	requireOutcome(t, "settled", 0, profile, append(addKey("invoice-1", transfer...), "--accept-incomplete-history")...)
 	// The retry of a generated ID that never arrived.
 	createdAtMs := time.Now().UnixMilli()
-	generated := append(transfer, "--id", client.GenerateID(createdAtMs), "--created-at")
-	requireCommandError(t, refusal, profile, append(generated, formatTimeMs(createdAtMs+1))...)
-	requireOutcome(t, "settled", 0, profile, append(generated, formatTimeMs(createdAtMs))...)
+	generated := append(transfer, "--id", client.GenerateID(createdAtMs))
+	requireCommandError(t, "omit --created-at", profile, append(generated, "--created-at", formatTimeMs(createdAtMs+1))...)
+	requireOutcome(t, "settled", 0, profile, generated...)
 }

@@ -168,15 +168,11 @@ func TestHoldsAndReturnsFromTheCommandLine(t *testing.T) {
 	requireRejection(t, "hold_required", payer, "transfer", "firm-000/EUR", "firm-001/EUR", "10", "EUR")
 
 	receiptPath := filepath.Join(t.TempDir(), "hold.json")
-	requireOutcome(
-		t,
-		"settled",
-		0,
-		payer,
+	requireOutcome(t, "hold_opened", 0, payer,
 		append(buildHold("accepted"), "--memo", "invoice 17", "--receipt", receiptPath)...)
 	require.Equal(t, true,
-		requireOutcome(t, "settled", 0, payer, append(buildHold("accepted"), "--memo", "invoice 17")...)["repeat"])
-	requireOutcome(t, "settled", 0, payer, buildHold("rejected")...)
+		requireOutcome(t, "hold_opened", 0, payer, append(buildHold("accepted"), "--memo", "invoice 17")...)["repeat"])
+	requireOutcome(t, "hold_opened", 0, payer, buildHold("rejected")...)
 	account, _ := runClientCommand(t, payer, "account", "show", "firm-000/EUR")
 	require.Subset(t, account, map[string]any{"balance": "1000000.00", "held": "20.00", "available": "999980.00"})
 

@@ -96,12 +96,7 @@ func TestEitherFirmWithdrawsFromAGroup(t *testing.T) {
 
 	path = prepareExchange(t, network, "seller-withdraws")
 	require.Zero(t, withdraw(seller, path))
-	requireOutcome(t, "cancelled", exitNotSettled, seller, "prepared", "submit", path)
-
-	path = prepareExchange(t, network, "cancel-by-id")
-	shown, _ := runClientCommand(t, buyer, "prepared", "show", path)
-	requireOutcome(t, "cancelled", 0, buyer, "cancel", shown["id"].(string))
-	requireRejection(t, "withdrawn", seller, "prepared", "submit", path)
+	requireOutcome(t, "rejected", exitNotSettled, seller, "prepared", "submit", path)
 	requireBalance(t, "1000000.00", seller, "firm-000/EUR")
 
 	path = prepareExchange(t, network, "too-late")
@@ -126,9 +121,9 @@ func TestKeysAreCheckedBeforeAnIDIsConsumed(t *testing.T) {
 	requireCommandError(t, "would reject it with approval_required", profile,
 		"prepared", "submit", path, "--key", clerk)
 	requireCommand(t, "prepared", "approve", path, "--profile", profile)
-	requireOutcome(t, "settled", 0, profile, "prepared", "submit", path, "--key", clerk)
+	requireOutcome(t, "hold_opened", 0, profile, "prepared", "submit", path, "--key", clerk)
 	require.Equal(t, true,
-		requireOutcome(t, "settled", 0, profile, "prepared", "submit", path, "--key", clerk)["repeat"])
+		requireOutcome(t, "hold_opened", 0, profile, "prepared", "submit", path, "--key", clerk)["repeat"])
 }
 
 func TestDailyLimitAndScreeningRoleFromTheCommandLine(t *testing.T) {
@@ -139,12 +134,12 @@ func TestDailyLimitAndScreeningRoleFromTheCommandLine(t *testing.T) {
 	require.Contains(t, requireCommand(t, "keys", "list", "--profile", payer), "EUR up to 10.00, 15.00 a day")
 	require.Contains(t, requireCommand(t, "keys", "list", "--profile", payee), "screening-only")
 	hold := []string{"hold", "firm-000/EUR", "firm-001/EUR", "10", "EUR", "--key", clerk}
-	first := requireOutcome(t, "settled", 0, payer, hold...)
+	first := requireOutcome(t, "hold_opened", 0, payer, hold...)
 	_, err := devnettest.RunCommand(t, append(hold, "--id", "second", "--profile", payer)...)
 	if strings.HasPrefix(first["block_time"].(string), time.Now().UTC().Format(time.DateOnly)) {
 		require.ErrorContains(t, err, "daily_limit_exceeded")
 		require.ErrorContains(t, err, "on a later UTC day or with another key")
-		requireOutcome(t, "settled", 0, payer, "hold", "firm-000/EUR", "firm-001/EUR", "10", "EUR", "--id", "second")
+		requireOutcome(t, "hold_opened", 0, payer, "hold", "firm-000/EUR", "firm-001/EUR", "10", "EUR", "--id", "second")
 	}
 	requireOutcome(t, "settled", 0, payee, "accept", "firm-000", first["id"].(string), "--key", screener)
 	profile, err := client.ReadProfile(payee)
@@ -233,7 +228,7 @@ func TestPreparedFileOfHoldsIsCountedByTheirStates(t *testing.T) {
 	requireCounts(map[string]any{"hold_open": 3.0, "hold_accepted": 1.0}, 0, payer, "submit", path)
 
 	for _, hold := range holds[1:3] {
-		reject, err := chain.BuildReject(hold.ID, time.Now().UnixMilli(), hold)
+		reject, err := client.NewReject(hold)
 		require.NoError(t, err)
 		rejects = append(rejects, reject)
 	}
@@ -246,5 +241,5 @@ func TestPreparedFileOfHoldsIsCountedByTheirStates(t *testing.T) {
 		writePreparedFile("firm-000", holds[1]))
 	require.Equal(t, "hold_rejected", repeat["hold_state"])
 	height := fmt.Sprint(repeat["position"].(map[string]any)["height"])
-	require.Regexp(t, "hold .* settled .reserved, not paid", requireCommand(t, "block", height, "--profile", payer))
+	require.Regexp(t, "hold .* hold_opened .reserved, not paid", requireCommand(t, "block", height, "--profile", payer))
 }

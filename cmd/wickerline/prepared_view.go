@@ -97,7 +97,7 @@ func (s *clientSession) addPreparedNotes(view *preparedView, file *preparedFile)
 		view.notes = append(view.notes, "note", "it is approved as a payment of its own, not as a leg")
 	case prepared.Operation.Kind == client.KindGroup:
 		view.notes = append(view.notes, "to withdraw", "wickerline prepared withdraw "+file.path)
-		if prepared.Submitter != s.profile.Signer && !s.canWithdrawByGroupID() || s.isPayeeOnly(prepared) {
+		if prepared.Submitter != s.profile.Signer {
 			view.ID = "" // A cancel of that ID would answer "cancelled" for a group that can settle or has settled.
 		}
 	}

@@ -5,8 +5,6 @@ import (
 	"os"
 
 	"github.com/spf13/cobra"
-
-	"github.com/wickerline/wickerline/client"
 )
 
 func init() { commandConstructors = append(commandConstructors, newReceiptCommand) }
@@ -20,7 +18,7 @@ func newReceiptCommand() *cobra.Command {
 A hold has the outcome hold_opened, which says nothing about its payment.
 
 Exit status: 1 the receipt is not genuine. For a genuine one: 0 settled or hold_opened; 4 rejected, cancelled or
-conflict; 3 refused, which is not final.`,
+conflict; 3 refused or duplicate, which are not final.`,
 		Example: "  wickerline receipt verify receipt.json --genesis genesis.json",
 		Args:    requireArguments(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -40,9 +38,6 @@ conflict; 3 refused, which is not final.`,
 				command.PrintErrln("encrypted details are not shown:", err)
 			}
 			view := session.buildReceiptView(command.Context(), receipt)
-			if receipt.Operation.Kind == client.KindHold && receipt.Result.Outcome == client.OutcomeSettled {
-				view.Outcome = "hold_opened" // The receipt does not show whether the hold has paid since.
-			}
 			if err := writeReceiptView(command.OutOrStdout(), view, receipt, options.isJSON); err != nil {
 				return err
 			}

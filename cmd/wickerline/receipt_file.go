@@ -125,7 +125,7 @@ func (f *receiptFile) readExisting(file *os.File) (*client.Receipt, error) {
 // rankReceipt orders the receipts of one ID by how much they prove about the operation that consumed it.
 func rankReceipt(receipt *client.Receipt) int {
 	switch outcome := receipt.Result.Outcome; {
-	case outcome == client.OutcomeConflict || outcome == chain.OutcomeRefused:
+	case !canRepeat(outcome) || outcome == chain.OutcomeRefused:
 		return 0
 	case !receipt.Result.IsRepeat():
 		return 3 // Its content, outcome and block.

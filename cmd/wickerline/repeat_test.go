@@ -61,13 +61,13 @@ func TestUnreadableStateIsNeverReportedAsUnchanged(t *testing.T) {
 	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
 	payer, payee := network.Members[0].GetProfilePath(), network.Members[1].GetProfilePath()
 	hold := buildPaymentArguments("hold", "rejected")
-	requireOutcome(t, "settled", 0, payer, hold...)
+	requireOutcome(t, "hold_opened", 0, payer, hold...)
 	requireOutcome(t, "settled", 0, payee, "reject", "firm-000", "rejected")
 	requireOutcome(t, "settled", 0, payer, buildPaymentArguments("transfer", "returned")...)
 	requireOutcome(t, "settled", 0, payee, "return", "firm-000", "returned", "10")
 
 	proxy := startMethodProxy(t, network, "GetPaymentState", func() bool { return false })
-	requireOutcome(t, "settled", exitPending, payer, append(hold, "--endpoint", proxy)...)
+	requireOutcome(t, "hold_opened", exitPending, payer, append(hold, "--endpoint", proxy)...)
 	status := requireOutcome(t, "settled", 0, payer, "status", "returned", "--endpoint", proxy)
 	require.Equal(t, true, status["returned_is_lower_bound"])
 }
@@ -75,7 +75,7 @@ func TestUnreadableStateIsNeverReportedAsUnchanged(t *testing.T) {
 func TestCancelOfARejectedHoldGivesItsStateOrAnUnknownOutcome(t *testing.T) {
 	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
 	payer, payee := network.Members[0].GetProfilePath(), network.Members[1].GetProfilePath()
-	requireOutcome(t, "settled", 0, payer, buildPaymentArguments("hold", "rejected")...)
+	requireOutcome(t, "hold_opened", 0, payer, buildPaymentArguments("hold", "rejected")...)
 	requireOutcome(t, "settled", 0, payee, "reject", "firm-000", "rejected")
 	requireOutcome(t, "settled", 0, payer, buildPaymentArguments("transfer", "paid")...)
 
@@ -97,13 +97,13 @@ func TestCancelOfARejectedHoldGivesItsStateOrAnUnknownOutcome(t *testing.T) {
 func TestFlagsThatARepeatPrintsGiveTheOriginalsOutcome(t *testing.T) {
 	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
 	profile := network.Members[0].GetProfilePath()
-	for _, kind := range []string{"transfer", "hold"} {
+	for kind, outcome := range map[string]string{"transfer": "settled", "hold": "hold_opened"} {
 		payment := []string{kind, "firm-000/EUR", "firm-001/EUR", "10", "EUR", "--id", kind}
-		createdAt := requireOutcome(t, "settled", 0, profile, payment...)["created_at"].(string)
+		createdAt := requireOutcome(t, outcome, 0, profile, payment...)["created_at"].(string)
 		output, err := exec.Command(devnettest.BuildBinary(t), append(payment, "--profile", profile)...).CombinedOutput()
 		require.NoError(t, err)
 		require.Contains(t, string(output), "sending with --id '"+kind+"' --created-at "+createdAt)
-		requireOutcome(t, "settled", 0, profile, append(payment, "--created-at", createdAt)...)
+		requireOutcome(t, outcome, 0, profile, append(payment, "--created-at", createdAt)...)
 
 		otherTime := formatTimeMs(time.Now().UnixMilli())
 		_, err = devnettest.RunCommand(t, append(payment, "--profile", profile, "--created-at", otherTime)...)

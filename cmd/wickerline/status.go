@@ -30,7 +30,7 @@ A hold has the outcome hold_open, hold_accepted, hold_rejected, hold_expired or 
 Without ID, show the status of the first validator that answers.
 
 Exit status: 0 settled, hold_open, hold_accepted, or the validator's status was printed; 4 rejected, cancelled,
-hold_rejected or hold_expired; 3 outcome unknown, pruned or hold_ended; 1 any other error.`,
+hold_rejected or hold_expired; 3 outcome unknown, pruned, duplicate or hold_ended; 1 any other error.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	command.Flags().StringVar(&options.owner, "of", "",
@@ -89,6 +89,12 @@ func (o *statusOptions) showOperationStatus(command *cobra.Command, session *cli
 		view = session.buildOperationView(ctx, key.Signer, &receipt.Operation, own, receipt.GetPosition())
 		view.SettledGroup = &positionView{receipt.Result.Original.Height, receipt.Result.Original.Index}
 	}
+	outcome := receipt.GetOwnResult().Outcome
+	if receipt.GetOwnResult().IsRepeat() { // A repeat has bound the identifier to an earlier operation.
+		outcome = client.OutcomeDuplicate
+		view.Outcome = outcome.String()
+		view.IsRepeat = false
+	}
 	session.addPaymentState(ctx, &view, state)
 	if err := errors.Join(saveError, writeReceiptView(command.OutOrStdout(), view, receipt, o.isJSON)); err != nil {
 		return err
@@ -100,7 +106,7 @@ func (o *statusOptions) showOperationStatus(command *cobra.Command, session *cli
 	if isReleasedHold(state) {
 		return checkRepeatedHold(id, state, nil)
 	}
-	return checkRecordedOutcome(id, receipt.GetOwnResult().Outcome)
+	return checkRecordedOutcome(id, outcome)
 }
 
 // checkRecordedOutcome returns the error that selects the exit code of a command that only reports the outcome of id.

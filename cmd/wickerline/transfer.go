@@ -27,14 +27,11 @@ func newCancelCommand() *cobra.Command {
 		Short: "Get a definite answer for an operation whose outcome is unknown",
 		Long: `Consume an ID unless an operation already has. The receipt says "cancelled", after which the
 operation can never execute, or it shows the original's outcome. A cancel reverses nothing.
-For another firm's group, use "wickerline prepared withdraw", or pass the group's --created-at.
+It concerns only your firm's own ID. For another firm's group, use "wickerline prepared withdraw".
 
-Exit status: 0 cancelled; 4 the original had settled or was rejected, or another firm's group with the ID had settled;
-1 an error, with nothing sent; 3 or any other, outcome unknown.`,
+Exit status: 0 cancelled; 4 the original had settled, had opened a hold or was rejected; 1 an error, with nothing sent;
+3 or any other, outcome unknown.`,
 		Example: "  wickerline cancel invoice-17 --created-at 2027-01-06T09:30:00.250Z",
 		Args:    requireArguments(1),
-	}, client.KindCancel, func(operation *client.Operation, arguments []string) string {
-		operation.ID = arguments[0]
-		return ""
-	})
+	}, client.KindCancel, func(*client.Operation, []string) string { return "" })
 }

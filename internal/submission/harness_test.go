@@ -136,7 +136,9 @@ func (n *fakeNetwork) CloseSession(id SessionID) {
 	n.sessions = slices.DeleteFunc(n.sessions, func(s *fakeSession) bool { return s.id == id })
 }
 
-func (n *fakeNetwork) SignBatch(deadlineMs int64, operations []chain.Operation, _ time.Time) (*chain.Batch, error) {
+func (n *fakeNetwork) SignBatch(
+	deadlineMs int64, operations []chain.Operation, _ bool, _ time.Time,
+) (*chain.Batch, error) {
 	return chain.SignBatch(chain.Hash{}, "firm", unsignedKey{}, deadlineMs, operations)
 }
 

@@ -47,11 +47,14 @@ func (m *Machine[Token]) Connect(now time.Time) {
 
 // Enqueue accepts a valid operation, for which exactly one Completion follows, or returns ErrQueueFull or ErrClosed.
 func (m *Machine[Token]) Enqueue(now time.Time, operation chain.Operation, token Token) error {
-	return m.EnqueueReceived(now, now, operation, token)
+	return m.EnqueueReceived(now, now, operation, operation.RequiresProtocolV5(), token)
 }
 
 // EnqueueReceived is Enqueue for an operation whose timeout has started at receivedAt, which is not after now.
-func (m *Machine[Token]) EnqueueReceived(now, receivedAt time.Time, operation chain.Operation, token Token) error {
+// isVersion2 selects the version of every batch that carries it.
+func (m *Machine[Token]) EnqueueReceived(
+	now, receivedAt time.Time, operation chain.Operation, isVersion2 bool, token Token,
+) error {
 	switch {
 	case m.isClosed:
 		return ErrClosed
@@ -60,7 +63,7 @@ func (m *Machine[Token]) EnqueueReceived(now, receivedAt time.Time, operation ch
 	case m.queue.pendingCount == 0:
 		m.Connect(now)
 	}
-	m.queue.addOperation(receivedAt, &m.config, m.flow.getMaxBatchBytes(), operation, token)
+	m.queue.addOperation(receivedAt, &m.config, m.flow.getMaxBatchBytes(), operation, isVersion2, token)
 	m.checkAlarm.schedule(receivedAt.Add(m.config.Timeout))
 	return nil
 }
@@ -247,9 +250,9 @@ func (m *Machine[Token]) signIfNeeded(now time.Time, sub *submission[Token]) err
 		sub.getBatch().DeadlineMs >= chainTime.Add(m.config.BatchLifetime/3).UnixMilli() {
 		return nil
 	}
-	// The deadline moves until the ID is unused: signing is deterministic, and two submissions may be equal.
+	// The deadline moves until the ID is unused: version 1 has no nonce, and two submissions may be equal.
 	for deadlineMs := chainTime.Add(m.config.BatchLifetime).UnixMilli(); ; deadlineMs++ {
-		batch, err := m.environment.SignBatch(deadlineMs, sub.operations, sub.expiresAt)
+		batch, err := m.environment.SignBatch(deadlineMs, sub.operations, sub.isVersion2, sub.expiresAt)
 		if err != nil {
 			return err
 		}

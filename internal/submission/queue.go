@@ -19,7 +19,7 @@ type submission[Token any] struct {
 	operations []chain.Operation
 	tokens     []Token // Nil once the callers are answered.
 	batchLoad
-	// isVersion2 means that each operation requires a batch of version 2.
+	// isVersion2 is the version of each of its batches.
 	isVersion2 bool
 	// The timeout runs from the last operation, and a submission stays open for a bounded time, so
 	// that no operation times out early and none much too late.
@@ -70,13 +70,12 @@ type queue[Token any] struct {
 // submissions of their own, ahead of the others. A change is alone in its submission, since it may replace the key.
 // A batch's version selects the form of its results, so operations that need different versions share none.
 func (q *queue[Token]) addOperation(
-	receivedAt time.Time, config *Config, maxBatchBytes int, operation chain.Operation, token Token,
+	receivedAt time.Time, config *Config, maxBatchBytes int, operation chain.Operation, isVersion2 bool, token Token,
 ) {
 	q.scratch.Buffer = q.scratch.Buffer[:0]
 	operation.EncodeTo(&q.scratch)
 	var last *submission[Token]
 	class := getQuotaClass(&operation)
-	isVersion2 := operation.RequiresProtocolV5()
 	endIndex := len(q.unsent)
 	if class == classCancels {
 		endIndex = q.countUnsentCancels()

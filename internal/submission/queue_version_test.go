@@ -12,9 +12,9 @@ import (
 func TestOperationsOfDifferentBatchVersionsShareNoSubmission(t *testing.T) {
 	var q queue[int]
 	config := GetDefaultConfig()
-	for index, key := range []string{"", "", "order-1", "order-2", ""} {
-		operation := chain.Operation{Kind: chain.KindTransfer, Keys: chain.IdempotencyKeys{key}}
-		q.addOperation(time.Unix(1, 0), &config, chain.MaxBatchBytes, operation, index)
+	for index, isVersion2 := range []bool{false, false, true, true, false} {
+		operation := chain.Operation{Kind: chain.KindTransfer}
+		q.addOperation(time.Unix(1, 0), &config, chain.MaxBatchBytes, operation, isVersion2, index)
 	}
 	var tokens [][]int
 	for _, sub := range q.unsent {

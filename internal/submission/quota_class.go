@@ -18,7 +18,7 @@ const (
 
 func getQuotaClass(operation *chain.Operation) quotaClass {
 	switch operation.Kind {
-	case chain.KindCancel:
+	case chain.KindCancel, chain.KindWithdraw:
 		return classCancels
 	case chain.KindGovern:
 		return classChanges

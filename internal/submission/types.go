@@ -58,7 +58,7 @@ type Environment interface {
 	Send(session SessionID, request Request)
 	CloseSession(session SessionID)
 	// SignBatch returns by expiresAt, when the operations time out.
-	SignBatch(deadlineMs int64, operations []chain.Operation, expiresAt time.Time) (*chain.Batch, error)
+	SignBatch(deadlineMs int64, operations []chain.Operation, isVersion2 bool, expiresAt time.Time) (*chain.Batch, error)
 	// GetVerifiedHeight returns the highest height whose commit the driver has verified.
 	GetVerifiedHeight() uint64
 	// GetClockLag returns how far the local clock is behind the time of that commit, or 0 if the difference is usual.

@@ -3,6 +3,7 @@ package faultyvalidator
 import (
 	"bytes"
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -62,6 +63,7 @@ var faults = map[string]fault{
 	"ended epoch misstates an older operation in a retry": {CallSubmit, func(c *Case, s *faultyServer) {
 		header := c.oldBlock.Header
 		c.Operation.CreatedAtMs = header.TimeMs
+		c.Operation.ID = chain.FormatGeneratedID(header.TimeMs, [10]byte{})
 		s.answerBatch = func(batch *chain.Batch) batchAnswer {
 			return buildAnswer(batch, c.forgeByGenesisEpoch(batch, header.Height, header.TimeMs))
 		}
@@ -138,6 +140,12 @@ func installPrunedOriginal(c *Case, s *faultyServer) {
 	}
 	s.getStatus = func(context.Context, *apiv1.GetOperationStatusRequest) (*apiv1.GetOperationStatusResponse, error) {
 		return &apiv1.GetOperationStatusResponse{State: apiv1.State_STATE_PRUNED}, nil
+	}
+	s.getBlock = func(ctx context.Context, request *apiv1.GetBlockRequest) (*apiv1.GetBlockResponse, error) {
+		if !request.GetHeaderOnly() {
+			return nil, errors.New("the block is pruned")
+		}
+		return c.honest.GetBlock(ctx, request)
 	}
 }
 

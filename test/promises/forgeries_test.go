@@ -97,7 +97,7 @@ var allForgeries = []forgery{
 		r.PaymentStateReads = slices.Clone(r.PaymentStateReads)
 		for index, read := range r.PaymentStateReads {
 			if read.Status == "hold_open" || read.Status == "settled" {
-				r.PaymentStateReads[index].Status = statusReleased
+				r.PaymentStateReads[index].Status = "hold_rejected"
 			}
 		}
 	}},

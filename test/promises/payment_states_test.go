@@ -66,24 +66,17 @@ func (a *reader) pollPaymentStates(ctx context.Context, random *rand.Rand) {
 	}
 }
 
-// These are the Status of a paymentStateRead that stands for a receipt of the SDK with the outcome released or settled.
-const statusReleased, statusUnreleased = "released", "unreleased"
+// statusUnreleased is the Status of a paymentStateRead that stands for a receipt with the outcome settled.
+const statusUnreleased = "unreleased"
 
-// recordRelease records the outcome released as a statement about the verified height of sdk, and the outcome settled
-// of a hold or a cancel as one about startHeight, its verified height before the call.
-func (a *audit) recordRelease(sdk *client.Client, r *client.Receipt, startHeight uint64) {
-	read := paymentStateRead{Key: operationKey{r.Signer, r.Operation.ID}}
-	switch kind := r.Operation.Kind; {
-	case r.Result.Outcome == client.OutcomeReleased:
-		read.Status = statusReleased
-		read.Height = sdk.GetVerifiedHeight()
-	case r.Result.Outcome == client.OutcomeSettled && (kind == client.KindHold || kind == client.KindCancel):
-		read.Status = statusUnreleased
-		read.Height = startHeight
-	default:
-		return
+// recordSettlement records the outcome settled of a hold or a cancel as a statement about startHeight, the client's
+// verified height before the call.
+func (a *audit) recordSettlement(r *client.Receipt, startHeight uint64) {
+	kind := r.Operation.Kind
+	if r.Result.Outcome == client.OutcomeSettled && (kind == client.KindHold || kind == client.KindCancel) {
+		addEntry(&a.recorder, &a.record.PaymentStateReads,
+			paymentStateRead{Key: operationKey{r.Signer, r.Operation.ID}, Status: statusUnreleased, Height: startHeight})
 	}
-	addEntry(&a.recorder, &a.record.PaymentStateReads, read)
 }
 
 // listAllowedStatuses returns the true status of the ID that consumer consumed, and hold_ended where the ledger may
@@ -114,9 +107,7 @@ func checkPaymentStates(r *record, report reporter) {
 	replayChain(r, r.PaymentStateReads, getHeight, func(read paymentStateRead, model *ledgerModel) {
 		consumer, _ := model.findOriginal(read.Key)
 		allowed := model.listAllowedStatuses(consumer)
-		if slices.Contains(allowed, "hold_rejected") || slices.Contains(allowed, "hold_expired") {
-			allowed = append(allowed, statusReleased)
-		} else {
+		if !slices.Contains(allowed, "hold_rejected") && !slices.Contains(allowed, "hold_expired") {
 			allowed = append(allowed, statusUnreleased)
 		}
 		if !slices.Contains(allowed, read.Status) {

@@ -134,7 +134,7 @@ func (a *reader) pollBySDK(ctx context.Context, random *rand.Rand, firm string) 
 			client.LookupKey{Signer: o.Signer, ID: o.ID, CreatedAtMs: o.CreatedAtMs})
 		if err == nil { // A *PendingError may be a timeout, and so states nothing.
 			l.Receipt = convertReceipt(found)
-			a.recordRelease(sdk, found, l.TipHeight)
+			a.recordSettlement(found, l.TipHeight)
 			addEntry(&a.recorder, &a.record.Lookups, l)
 		}
 		addHeight(sdk.GetVerifiedHeight())

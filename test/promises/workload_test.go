@@ -48,12 +48,12 @@ func (a *audit) addSubmission(s submission) {
 	addEntry(&a.recorder, &a.record.Submissions, s)
 }
 
-// convertReceipt copies the fields of a receipt that the SDK claims to have verified. No block has the outcome
-// released, which recordRelease passes to the check of payment states.
+// convertReceipt copies the fields of a receipt that the SDK claims to have verified. It keeps the outcome that
+// the block records.
 func convertReceipt(r *client.Receipt) *receipt {
 	o := r.Operation
 	outcome := r.Result.Outcome
-	if outcome == client.OutcomeReleased {
+	if r.Result.IsRecordedAsSettled {
 		outcome = client.OutcomeSettled
 	}
 	return &receipt{
@@ -128,15 +128,12 @@ func (a *audit) submitBySDK(o operation) <-chan submission {
 		if ended, hasEnded := errors.AsType[*client.HoldEndedError](err); hasEnded {
 			r = ended.Receipt
 		}
-		if unknown, isUnknown := errors.AsType[*client.HoldStateError](err); isUnknown {
-			r = unknown.Receipt
-		}
 		if r != nil {
 			s.Receipt = convertReceipt(r)
 			a.saveReceipt(r)
 		}
 		if err == nil {
-			a.recordRelease(sdk, r, startHeight)
+			a.recordSettlement(r, startHeight)
 		}
 		_, isPending := errors.AsType[*client.PendingError](err)
 		if err != nil && (!isPending || isRefused) && (r == nil || !isModelledRefusal(uint8(r.Result.Reason))) {

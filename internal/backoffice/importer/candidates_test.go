@@ -190,7 +190,7 @@ func TestLegWithAGeneratedIDDoesNotPreventAReturn(t *testing.T) {
 	require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), transactionID, "")))
 	group, err := client.NewGroup(time.Hour, client.NewTransfer("firm-002/account-0", creditAccount, 500, "EUR"))
 	require.NoError(t, err)
-	group.CreatedAtMs++
+	client.SetCreationTime(&group, time.UnixMilli(group.CreatedAtMs+1))
 	require.Equal(t, client.OutcomeSettled, f.commitOperation(2, group).Outcome)
 	f.useClient(1, nil)
 	f.moveToAnotherMachine()

@@ -33,8 +33,8 @@ func addEncryptionKey(config *client.Config) {
 }
 
 func (f *fixture) commitChange(keys []*chain.PrivateKey, actions ...governance.Action) client.Result {
-	change, err := ledgertest.BuildGovernance(f.ChainID, client.NewOperation(chain.KindGovern).ID,
-		f.getTime().UnixMilli(), 4, keys, actions...)
+	timeMs := f.getTime().UnixMilli()
+	change, err := ledgertest.BuildGovernance(f.ChainID, client.GenerateID(timeMs), timeMs, 4, keys, actions...)
 	require.NoError(f.t, err)
 	return f.commitOperation(0, change)
 }

@@ -89,7 +89,7 @@ func TestInvalidDetailsOfAnotherFirmLeaveTheStatementValid(t *testing.T) {
 	}
 	settle(t, network, 1, payment)
 	document := writeValidCamt053(t, readStatement(t, network))
-	require.Contains(t, document, "<Refs><AcctSvcrRef>2-0-credit</AcctSvcrRef><UETR>"+payment.ID+"</UETR>")
+	require.Contains(t, document, "<Refs><AcctSvcrRef>2-0-credit</AcctSvcrRef><TxId>"+payment.ID+"</TxId>")
 	require.Contains(t, document, "<RmtInf><Ustrd>memo</Ustrd><Ustrd>uuu")
 	require.Regexp(t, "<Details .*not an IBAN", document)
 }
@@ -166,10 +166,10 @@ func TestHoldsReturnsAndGroupsInStatementsAndPositions(t *testing.T) {
 		"held,hold,,0.09", "closing,,,9996.70",
 	}, rows)
 	entries := strings.Split(writeValidCamt053(t, statement), "<Ntry>")[1:]
-	require.Regexp(t, "<UETR>"+accepted.ID+".*<Cdtr><Pty><Nm>Customer<", entries[0])
-	require.Regexp(t, "CRDT.*ICDT.*RRTN.*<UETR>"+accepted.ID+".*<Cdtr><Pty><Nm>Customer<.*<RtrInf><Rsn><Cd>AC04<",
+	require.Regexp(t, "<TxId>"+accepted.ID+".*<Cdtr><Pty><Nm>Customer<", entries[0])
+	require.Regexp(t, "CRDT.*ICDT.*RRTN.*<TxId>"+accepted.ID+".*<Cdtr><Pty><Nm>Customer<.*<RtrInf><Rsn><Cd>AC04<",
 		entries[1])
-	require.Regexp(t, `-0\.2-debit.*<UETR>`+legs[1].ID+".*group firm-000 ", entries[3])
+	require.Regexp(t, `-0\.2-debit.*<TxId>`+legs[1].ID+".*group firm-000 ", entries[3])
 
 	positions, err := index.ListPositions(history.Period{})
 	require.NoError(t, err)

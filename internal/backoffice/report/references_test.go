@@ -102,15 +102,16 @@ func TestALegNamesItsGroup(t *testing.T) {
 	settle(t, network, 1, group)
 	rows, entries := exportStatement(t, network)
 	require.Subset(t, rows[0], map[string]string{
-		"id": leg.ID, "uetr": leg.ID, "height": "2", "index": "0", "group_signer": "firm-001", "group_id": group.ID,
+		"id": leg.ID, "transaction_id": leg.ID, "height": "2", "index": "0", "group_signer": "firm-001", "group_id": group.ID,
 	})
-	require.Regexp(t, "<UETR>"+leg.ID+"</UETR><ClrSysRef>2-0<.*group firm-001 "+group.ID, entries[0])
+	require.Regexp(t, "<TxId>"+leg.ID+"</TxId><ClrSysRef>2-0<.*group firm-001 "+group.ID, entries[0])
 }
 
 // A return or an answer finds a payment by the UETR that its payer has stated, so every export must show that one.
 func TestAStatedUETRPrecedesARandomID(t *testing.T) {
 	network := apitest.Start(t, apitest.Options{})
 	payment := client.NewTransfer(counterparty, account, 1, "EUR")
+	payment.ID = "0b7e5c1a-93d4-4f26-8a51-6c2efa84fca4"
 	payment.Details = new(chain.Details)
 	payment.Details.SetText("PmtId/UETR", statedUETR)
 	settle(t, network, 1, payment)

@@ -46,14 +46,13 @@ func commitDroppedExpiries(t *testing.T) (network *apitest.Network, watcher *Wat
 	network = apitest.Start(t, apitest.Options{Genesis: genesis, Age: age, Store: store.Options{SegmentBytes: 1}})
 	buildHold := func(debit, credit string, lifetime time.Duration) client.Operation {
 		hold := client.NewHold(debit, credit, 7, "EUR", lifetime)
-		hold.CreatedAtMs += network.ClockOffsetMs.Load()
-		hold.ExpiresAtMs += network.ClockOffsetMs.Load()
+		client.SetCreationTime(&hold, network.GetTime())
 		return hold
 	}
 	rejected := buildHold(otherAccount, mainAccount, time.Minute)
 	reject, err := client.NewReject(rejected)
 	require.NoError(t, err)
-	reject.CreatedAtMs = rejected.CreatedAtMs
+	client.SetCreationTime(&reject, time.UnixMilli(rejected.CreatedAtMs))
 	network.CommitBlock(network.SignBatch(1, rejected, buildHold(otherAccount, mainAccount, time.Minute)),
 		network.SignBatch(0, reject, buildHold(mainAccount, otherAccount, 2*time.Minute)))
 	watcher, path = newWatcher(t, network), filepath.Join(t.TempDir(), "entries.jsonl")

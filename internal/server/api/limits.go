@@ -44,9 +44,6 @@ const (
 	// Queries and block streams of one signer.
 	readTimePerSecond = 500 * time.Millisecond
 	readTimeBurst     = 2 * time.Second
-	// Fetching the originals of retried operations, which delays the other results of a stream.
-	originalTimePerSecond = 10 * time.Millisecond
-	originalTimeBurst     = 100 * time.Millisecond
 )
 
 // localQuotaName owns the connections and reads on plaintext loopback. It is not a valid signer name.
@@ -57,9 +54,9 @@ type signerQuota struct {
 	name                             string
 	signerRequests, signerOperations *rate.Limiter
 	// refusedBytes limits the batches in which nothing can execute.
-	refusedBytes           *rate.Limiter
-	readTime, originalTime timeBudget
-	readSlot               *semaphore.Weighted
+	refusedBytes *rate.Limiter
+	readTime     timeBudget
+	readSlot     *semaphore.Weighted
 	// searchSlots bounds the searches of searchEarlierBlocks.
 	searchSlots *semaphore.Weighted
 	// searchMutex lets one of them run, so that any other read waits for one at most.
@@ -111,7 +108,6 @@ func newSignerQuota(name string, limits Limits) *signerQuota {
 		signerOperations: newLimiter(limits.OperationsPerSecond, chain.MaxBatchOperations),
 		refusedBytes:     rate.NewLimiter(refusedBytesPerSecond, chain.MaxBatchBytes),
 		readTime:         newTimeBudget(readTimePerSecond, readTimeBurst),
-		originalTime:     newTimeBudget(originalTimePerSecond, originalTimeBurst),
 		readSlot:         semaphore.NewWeighted(1),
 		searchSlots:      semaphore.NewWeighted(maxSearchCount),
 		keys:             map[chain.PublicKey]*quota{},

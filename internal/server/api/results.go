@@ -3,8 +3,6 @@ package api
 import (
 	"context"
 	"fmt"
-	"sort"
-	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
@@ -12,25 +10,20 @@ import (
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
-// maxResponseBlocks bounds the blocks that one response reads for the originals of retried operations.
-const maxResponseBlocks = 32
-
 // resultBuilder builds the results of one response, with each commit once.
 type resultBuilder struct {
 	server  *Server
-	quota   *quota
 	blocks  map[uint64]*responseBlock
 	commits [][]byte
 }
 
 type responseBlock struct {
 	*chain.CommittedBlock
-	commitIndex int   // -1 until a range uses the block.
-	batchEnds   []int // The index after each batch's last operation; built on first use.
+	commitIndex int // -1 until a range uses the block.
 }
 
-func (s *Server) newResultBuilder(q *quota) *resultBuilder {
-	return &resultBuilder{server: s, quota: q, blocks: map[uint64]*responseBlock{}}
+func (s *Server) newResultBuilder() *resultBuilder {
+	return &resultBuilder{server: s, blocks: map[uint64]*responseBlock{}}
 }
 
 func (b *resultBuilder) getBlock(height uint64) (*responseBlock, *apiv1.Refusal) {
@@ -83,71 +76,18 @@ func (b *resultBuilder) buildBatchResult(
 	if batch.ID != event.batchID {
 		return nil, newUnknownOutcome("its ID shares its first 8 bytes with a committed batch")
 	}
-	result := &apiv1.BatchResult{BatchId: event.batchID[:]}
-	rangeBlock, rangeStart, rangeCount := block, 0, 0
-	for offset := range batch.Operations {
-		source, index := b.findOriginal(block, int(event.location.firstIndex)+offset, batch.OperationDigests[offset])
-		if source != rangeBlock || index != rangeStart+rangeCount {
-			b.appendRange(result, rangeBlock, rangeStart, rangeCount)
-			rangeBlock, rangeStart, rangeCount = source, index, 0
-		}
-		rangeCount++
-		if summaries != nil {
-			setSummaryResult(
-				summaries[offset],
-				source.Results[index],
-				chain.Position{Height: source.Header.Height, Index: index},
-			)
-		}
-	}
-	b.appendRange(result, rangeBlock, rangeStart, rangeCount)
-	return result, nil
-}
-
-// findOriginal returns the location of the original if the result at index repeats an equal operation
-// whose block is readable within the limits. Otherwise it returns its arguments: a repeat proves the
-// original's outcome and position by itself.
-func (b *resultBuilder) findOriginal(block *responseBlock, index int, digest chain.Hash) (*responseBlock, int) {
-	result := block.Results[index]
-	if !result.IsRepeat() || result.Outcome == chain.OutcomeConflict {
-		return block, index
-	}
-	if b.blocks[result.Original.Height] == nil {
-		if len(b.blocks) >= maxResponseBlocks || b.quota.originalTime.isExhausted() {
-			return block, index
-		}
-		defer b.quota.originalTime.chargeSince(time.Now())
-	}
-	original, refusal := b.getBlock(result.Original.Height)
-	if refusal != nil || original.getDigest(result.Original.Index) != digest {
-		return block, index
-	}
-	return original, result.Original.Index
-}
-
-func (b *responseBlock) getDigest(index int) chain.Hash {
-	if b.batchEnds == nil {
-		end := 0
-		for _, batch := range b.Batches {
-			end += len(batch.Operations)
-			b.batchEnds = append(b.batchEnds, end)
-		}
-	}
-	batchIndex := sort.SearchInts(b.batchEnds, index+1)
-	digests := b.Batches[batchIndex].OperationDigests
-	return digests[len(digests)-(b.batchEnds[batchIndex]-index)]
-}
-
-func (b *resultBuilder) appendRange(result *apiv1.BatchResult, block *responseBlock, firstIndex, count int) {
-	if count == 0 {
-		return
+	firstIndex := int(event.location.firstIndex)
+	for offset, summary := range summaries {
+		index := firstIndex + offset
+		setSummaryResult(summary, block.Results[index], chain.Position{Height: block.Header.Height, Index: index})
 	}
 	if block.commitIndex < 0 {
-		block.commitIndex, b.commits = len(b.commits), append(b.commits, encodeCommit(block.CommittedBlock))
+		block.commitIndex = len(b.commits)
+		b.commits = append(b.commits, encodeCommit(block.CommittedBlock))
 	}
-	resultRange := proof.BuildRange(block.CommittedBlock, firstIndex, count)
+	resultRange := proof.BuildRange(block.CommittedBlock, firstIndex, len(batch.Operations))
 	resultRange.CommitIndex = uint32(block.commitIndex)
-	result.Ranges = append(result.Ranges, resultRange)
+	return &apiv1.BatchResult{BatchId: event.batchID[:], Ranges: []*apiv1.ResultRange{resultRange}}, nil
 }
 
 func encodeCommit(block *chain.CommittedBlock) []byte {
@@ -169,6 +109,13 @@ func setSummaryResult(summary *apiv1.OperationSummary, result chain.Result, posi
 	if result.IsRepeat() {
 		position = result.Original
 	}
+	if summary.GetKind() == chain.KindHold.String() && result.Outcome == chain.OutcomeSettled { // In version 1.
+		result.Outcome = chain.OutcomeHoldOpened
+	}
 	summary.Outcome, summary.Reason = result.Outcome.String(), result.Reason.String()
+	summary.IsRepeat = result.IsRepeat()
+	if result.OriginalOutcome != 0 {
+		summary.OriginalOutcome = result.OriginalOutcome.String()
+	}
 	summary.Height, summary.Index = position.Height, uint32(position.Index)
 }

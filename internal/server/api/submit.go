@@ -224,7 +224,7 @@ func (s *Server) Submit(ctx context.Context, request *apiv1.SubmitRequest) (*api
 	if events := append(s.feed.takeEvents(b, &b.events), s.feed.takeEvents(b, &b.resubmissions)...); len(events) > 0 {
 		ctx, cancel := context.WithTimeout(ctx, max(time.Until(deadline), minReadTimeout))
 		defer cancel()
-		builder := s.newResultBuilder(c.quota)
+		builder := s.newResultBuilder()
 		if response.Result, refusal = builder.buildBatchResult(ctx, events[0], response.Operations); refusal != nil {
 			response.Message = refusal.GetMessage()
 		} else {

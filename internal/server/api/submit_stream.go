@@ -226,7 +226,7 @@ func (ss *submitStream) writeResults(ctx context.Context, queue *[]batchEvent) e
 	ss.queuedCount.Add(1) // Heartbeats continue while an event that has left the inbox waits for its block.
 	defer ss.queuedCount.Add(-1)
 	for events := feed.takeEvents(ss.inbox, queue); len(events) > 0; events = feed.takeEvents(ss.inbox, queue) {
-		response, builder := new(apiv1.SubmitStreamResponse), ss.server.newResultBuilder(ss.caller.quota)
+		response, builder := new(apiv1.SubmitStreamResponse), ss.server.newResultBuilder()
 		for index := range events {
 			if result, refusal := builder.buildBatchResult(ctx, events[index], nil); refusal != nil {
 				response.Refusals = append(

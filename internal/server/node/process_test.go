@@ -116,7 +116,7 @@ func TestSIGTERMEndsAValidatorCleanlyWithOrWithoutAQuorum(t *testing.T) {
 	require.NoError(t, network.StartAll(ctx))
 	receipt, err := newDirectClient(t, network, network.Validators[0]).Submit(ctx, operation)
 	require.NoError(t, err)
-	require.Equal(t, expected.Commit.Header, receipt.Commit.Header)
+	require.Equal(t, expected.GetPosition(), receipt.Result.Original)
 	for _, validator := range network.Validators {
 		require.NotContains(t, readLog(t, validator), "signing log is lost")
 	}

@@ -113,7 +113,9 @@ func (c *sdkClient) Send(id submission.SessionID, request submission.Request) {
 func (c *sdkClient) CloseSession(id submission.SessionID) { delete(c.sessions, id) }
 
 // SignBatch implements submission.Environment.
-func (c *sdkClient) SignBatch(deadlineMs int64, operations []chain.Operation, _ time.Time) (*chain.Batch, error) {
+func (c *sdkClient) SignBatch(
+	deadlineMs int64, operations []chain.Operation, _ bool, _ time.Time,
+) (*chain.Batch, error) {
 	batch, err := chain.SignBatch(c.run.chainID, getFirmName(c.firm), getPaymentKey(c.firm), deadlineMs, operations)
 	if err == nil {
 		c.run.recordBatch(batch)

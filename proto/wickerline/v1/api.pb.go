@@ -352,8 +352,8 @@ func (x *ResultRange) GetLastPath() []byte {
 	return nil
 }
 
-// BatchResult covers a batch's operations in order. There is more than one range only if a retried
-// operation is answered with its original result.
+// BatchResult covers a batch's operations in order. This release sends one range. Earlier
+// ones send several if they answer a retried operation with its original's result.
 type BatchResult struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	BatchId       []byte                 `protobuf:"bytes,1,opt,name=batch_id,json=batchId,proto3" json:"batch_id,omitempty"`
@@ -413,14 +413,18 @@ type OperationSummary struct {
 	Id          string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
 	CreatedAtMs int64                  `protobuf:"varint,3,opt,name=created_at_ms,json=createdAtMs,proto3" json:"created_at_ms,omitempty"`
 	Kind        string                 `protobuf:"bytes,4,opt,name=kind,proto3" json:"kind,omitempty"`
-	// settled, rejected, cancelled, conflict, refused or pending.
+	// settled, hold_opened, rejected, cancelled, conflict, duplicate, refused or pending.
 	Outcome string `protobuf:"bytes,5,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	Reason  string `protobuf:"bytes,6,opt,name=reason,proto3" json:"reason,omitempty"`
 	// The position of the operation that consumed the ID.
-	Height        uint64 `protobuf:"varint,7,opt,name=height,proto3" json:"height,omitempty"`
-	Index         uint32 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Height uint64 `protobuf:"varint,7,opt,name=height,proto3" json:"height,omitempty"`
+	Index  uint32 `protobuf:"varint,8,opt,name=index,proto3" json:"index,omitempty"`
+	// That operation is an earlier one, and this one moved nothing.
+	IsRepeat bool `protobuf:"varint,9,opt,name=is_repeat,json=isRepeat,proto3" json:"is_repeat,omitempty"`
+	// The earlier operation's outcome, in a batch of version 2.
+	OriginalOutcome string `protobuf:"bytes,10,opt,name=original_outcome,json=originalOutcome,proto3" json:"original_outcome,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *OperationSummary) Reset() {
@@ -507,6 +511,20 @@ func (x *OperationSummary) GetIndex() uint32 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *OperationSummary) GetIsRepeat() bool {
+	if x != nil {
+		return x.IsRepeat
+	}
+	return false
+}
+
+func (x *OperationSummary) GetOriginalOutcome() string {
+	if x != nil {
+		return x.OriginalOutcome
+	}
+	return ""
 }
 
 type SubmitRequest struct {
@@ -4361,7 +4379,7 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\tlast_path\x18\x05 \x01(\fR\blastPath\"\\\n" +
 	"\vBatchResult\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\fR\abatchId\x122\n" +
-	"\x06ranges\x18\x02 \x03(\v2\x1a.wickerline.v1.ResultRangeR\x06ranges\"\xd2\x01\n" +
+	"\x06ranges\x18\x02 \x03(\v2\x1a.wickerline.v1.ResultRangeR\x06ranges\"\x9a\x02\n" +
 	"\x10OperationSummary\x12\x16\n" +
 	"\x06signer\x18\x01 \x01(\tR\x06signer\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\tR\x02id\x12\"\n" +
@@ -4370,7 +4388,10 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\aoutcome\x18\x05 \x01(\tR\aoutcome\x12\x16\n" +
 	"\x06reason\x18\x06 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06height\x18\a \x01(\x04R\x06height\x12\x14\n" +
-	"\x05index\x18\b \x01(\rR\x05index\"v\n" +
+	"\x05index\x18\b \x01(\rR\x05index\x12\x1b\n" +
+	"\tis_repeat\x18\t \x01(\bR\bisRepeat\x12)\n" +
+	"\x10original_outcome\x18\n" +
+	" \x01(\tR\x0foriginalOutcome\"v\n" +
 	"\rSubmitRequest\x12\x14\n" +
 	"\x05batch\x18\x01 \x01(\fR\x05batch\x12\x1d\n" +
 	"\n" +

@@ -194,12 +194,28 @@ func (n *Network) CommitContinuously(interval time.Duration) {
 	})
 }
 
+// GetTime returns the time that a new block would have.
+func (n *Network) GetTime() time.Time {
+	return time.UnixMilli(time.Now().UnixMilli() + n.ClockOffsetMs.Load())
+}
+
 // GetPendingCount returns the number of batches that wait for a block.
 func (n *Network) GetPendingCount() int {
 	n.poolMutex.Lock()
 	defer n.poolMutex.Unlock()
 	count, _ := n.pool.GetSize()
 	return count
+}
+
+// TakePendingBatches removes the batches that wait for a block, and returns them.
+func (n *Network) TakePendingBatches() []*chain.Batch {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.poolMutex.Lock()
+	defer n.poolMutex.Unlock()
+	batches := n.pool.Select(n.Genesis.Parameters.MaxBlockBytes, n.parent.Height+1, func(*chain.Batch) bool { return true })
+	n.pool.Update(chain.ListBatchIDs(batches), n.parent.TimeMs)
+	return batches
 }
 
 // CommitBlock commits the pending batches, after extraBatches, on every validator that is not cut off.

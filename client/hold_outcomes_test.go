@@ -1,0 +1,202 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/store"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+func TestNoReceiptOfAHoldSaysSettled(t *testing.T) {
+	for _, version := range []uint32{chain.ProtocolV4, chain.ProtocolV5} {
+		t.Run(fmt.Sprint("protocol ", version), func(t *testing.T) {
+			p := startHoldParties(t, version)
+			hold := p.openHold("rejected", time.Hour)
+			p.answer(client.NewReject(hold))
+			retry, err := p.payer.Submit(t.Context(), hold)
+			require.NoError(t, err)
+			lookup, err := p.payer.GetOperationStatus(t.Context(), client.LookupKey{Signer: payerFirm, ID: hold.ID})
+			require.NoError(t, err)
+			cancel, err := p.payer.Cancel(t.Context(), hold.ID, hold.CreatedAtMs)
+			require.NoError(t, err)
+			verifier, err := client.NewVerifier(p.network.Genesis)
+			require.NoError(t, err)
+			for _, receipt := range []*client.Receipt{retry, lookup, cancel} {
+				require.Equal(t, client.OutcomeHoldOpened, receipt.Result.Outcome, receipt.Operation.Kind)
+				file, err := verifier.ExportReceipt(receipt)
+				require.NoError(t, err)
+				imported, err := verifier.ImportReceipt(file)
+				require.NoError(t, err)
+				if receipt != cancel || version == chain.ProtocolV5 {
+					require.Equal(t, receipt.Result, imported.Result)
+				}
+			}
+			require.Len(t, client.DecryptEntries(lookup, payerFirm, nil), 1)
+		})
+	}
+}
+
+func TestHoldItsRepeatAndItsCancelNeedNoRead(t *testing.T) {
+	network := startCommittingNetwork(t, apitest.Options{})
+	c, readCount := newReadCountingClient(t, network, 0)
+	hold := client.NewHold(payerFirm+"/account-0", payeeFirm+"/account-0", 1, "EUR", time.Hour)
+	for _, operation := range []client.Operation{hold, hold, c.BuildCancel(hold)} {
+		receipt, err := c.Submit(t.Context(), operation)
+		require.NoError(t, err)
+		require.Equal(t, client.OutcomeHoldOpened, receipt.Result.Outcome)
+	}
+	require.Zero(t, readCount.Load())
+}
+
+// commitRejectedHold returns a hold that has opened and was rejected, and then keeps network committing.
+func commitRejectedHold(t *testing.T, network *apitest.Network) client.Operation {
+	hold := client.NewHold(payerFirm+"/account-0", payeeFirm+"/account-0", 10, "EUR", time.Hour)
+	reject, err := client.NewReject(hold)
+	require.NoError(t, err)
+	require.True(t, network.CommitBlock(network.SignBatch(0, hold)).Results[0].IsApplied())
+	require.True(t, network.CommitBlock(network.SignBatch(1, reject)).Results[0].IsApplied())
+	network.CommitContinuously(2 * time.Millisecond)
+	return hold
+}
+
+// newReadCountingClient returns a client of the member at memberIndex, and its number of reads of operations and blocks.
+func newReadCountingClient(t *testing.T, network *apitest.Network, memberIndex int) (*client.Client, *atomic.Int32) {
+	var readCount atomic.Int32
+	config := network.GetClientConfig(memberIndex)
+	config.DialContext = nil
+	config.Endpoints = []string{startProxy(t, network.Validators[0], func(method string) http.Handler {
+		if method == "GetPaymentState" || method == "GetOperationStatus" || method == "GetBlock" {
+			readCount.Add(1)
+		}
+		return nil
+	})}
+	return apitest.NewClient(t, config), &readCount
+}
+
+// The remaining tests run under protocol 4, where the result of a cancel does not name the kind of its original.
+
+func TestCancelOfAPrunedHoldHasAnUnknownOutcome(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{
+		ProtocolVersion: chain.ProtocolV4, Store: store.Options{SegmentBytes: 1},
+	})
+	hold := commitRejectedHold(t, network)
+	var height uint64
+	for range 5 { // A validator keeps its last four blocks in memory.
+		height = network.CommitBlock().Header.Height
+	}
+	for _, validator := range network.Validators {
+		require.NoError(t, validator.Store.Prune(height))
+	}
+	_, err := apitest.NewClient(t, network.GetClientConfig(0)).Cancel(t.Context(), hold.ID, hold.CreatedAtMs)
+	require.ErrorAs(t, err, new(*client.PendingError))
+	require.ErrorIs(t, err, client.ErrPruned)
+}
+
+func TestCancelFindsAHoldThatLookupsDeny(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
+	hold := commitRejectedHold(t, network)
+	denyLookups := overrideMethods(denyingServer{state: apiv1.State_STATE_PRUNED}, "GetOperationStatus")
+	c := newClientOf(t, network, startProxy(t, network.Validators[0], denyLookups))
+	receipt, err := c.Cancel(t.Context(), hold.ID, hold.CreatedAtMs)
+	require.NoError(t, err)
+	require.Equal(t, client.OutcomeHoldOpened, receipt.Result.Outcome)
+}
+
+func TestCancelFindsItsOriginalAfterAPrunedLookupWhileAValidatorDoesNotAnswer(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
+	cancels := commitTransfersAndBuildCancels(network, 1)
+	denyLookups := overrideMethods(denyingServer{state: apiv1.State_STATE_PRUNED}, "GetOperationStatus")
+	config := network.GetClientConfig(0)
+	config.DialContext = nil
+	config.DisableFallback = true
+	config.Endpoints = []string{
+		startProxy(t, network.Validators[0], denyLookups),
+		startProxy(t, network.Validators[1], func(method string) http.Handler {
+			if method != "GetOperationStatus" {
+				return nil
+			}
+			return http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
+		}),
+	}
+	requireAllSettled(t, apitest.NewClient(t, config), cancels)
+}
+
+// commitTransfersAndBuildCancels returns the cancels of count settled transfers, and then keeps network committing.
+func commitTransfersAndBuildCancels(network *apitest.Network, count int) (cancels []client.Operation) {
+	for range count {
+		transfer := client.NewTransfer(payerFirm+"/account-0", payeeFirm+"/account-0", 1, "EUR")
+		network.CommitBlock(network.SignBatch(0, transfer))
+		cancel := client.Operation{Kind: client.KindCancel, ID: transfer.ID, CreatedAtMs: transfer.CreatedAtMs}
+		cancels = append(cancels, cancel)
+	}
+	network.CommitContinuously(20 * time.Millisecond)
+	return cancels
+}
+
+func TestCancelsLookUpTheirOriginalsInOneRoundTrip(t *testing.T) {
+	t.Parallel()
+	const cancelCount = 128
+	network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
+	cancels := commitTransfersAndBuildCancels(network, cancelCount)
+	var lookupCount atomic.Int32
+	barrier, releaseBarrier := context.WithCancel(t.Context())
+	defer releaseBarrier()
+	c := newClientOf(t, network, startProxy(t, network.Validators[0], func(method string) http.Handler {
+		if method == "GetOperationStatus" {
+			if lookupCount.Add(1) == cancelCount {
+				releaseBarrier()
+			}
+			<-barrier.Done()
+		}
+		return nil
+	}))
+	requireAllSettled(t, c, cancels)
+}
+
+func TestCancelsBoundTheirConcurrentBlockReads(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
+	cancels := commitTransfersAndBuildCancels(network, 64)
+	denyLookups := overrideMethods(denyingServer{state: apiv1.State_STATE_PRUNED}, "GetOperationStatus")
+	var readCount atomic.Int32
+	var isLimitExceeded atomic.Bool
+	config := network.GetClientConfig(0)
+	config.DialContext = nil
+	config.DisableFallback = true // A hedged read would release its slot while the proxy still counts it.
+	config.Endpoints = []string{startProxy(t, network.Validators[0], func(method string) http.Handler {
+		if method == "GetBlock" {
+			if readCount.Add(1) > 20 { // 16 blocks, and the headers that height checks read.
+				isLimitExceeded.Store(true)
+			}
+			time.Sleep(300 * time.Millisecond) // The round trip to a distant validator.
+			readCount.Add(-1)
+		}
+		return denyLookups(method)
+	})}
+	requireAllSettled(t, apitest.NewClient(t, config), cancels)
+	require.False(t, isLimitExceeded.Load())
+}
+
+// requireAllSettled submits operations concurrently.
+func requireAllSettled(t *testing.T, c *client.Client, operations []client.Operation) {
+	var results []<-chan submissionResult
+	for _, operation := range operations {
+		results = append(results, startSubmission(t, c, operation))
+	}
+	for _, result := range results {
+		requireSettled(t, result)
+	}
+}

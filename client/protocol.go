@@ -1,0 +1,86 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+)
+
+// ErrProtocolTooOld means that a call needs a protocol that the chain has not activated. Nothing was sent.
+var ErrProtocolTooOld = errors.New("the chain's protocol is too old")
+
+// GetActiveProtocol returns the rules of the block after the latest verified one. It uses no network.
+func (v *Verifier) GetActiveProtocol() chain.Protocol { return v.getProtocol(v.getLatestHeight() + 1) }
+
+// GetChainTime returns the local time plus GetClockLag: the creation time for an operation that is to execute now.
+func (v *Verifier) GetChainTime() time.Time { return time.Now().Add(v.GetClockLag()) }
+
+// protocolTracker decides which operations a client can send, and in which batch version. A client changes to
+// version 2 with the first commit that it verifies after the activation of protocol 5.
+type protocolTracker struct {
+	client *Client
+	// isVersion2 keeps the verifier's mutex off the path of each operation.
+	isVersion2 atomic.Bool
+	// fetchedAt is the start of the last successful fetchEpoch, or nil.
+	fetchedAt atomic.Pointer[time.Time]
+}
+
+func (p *protocolTracker) usesBatchVersion2() bool {
+	if !p.isVersion2.Load() && p.client.config.Verifier.GetActiveProtocol().HasPaymentIdentity {
+		p.isVersion2.Store(true)
+	}
+	return p.isVersion2.Load()
+}
+
+// checkOperation applies CheckProtocol with the latest verified epoch.
+func (p *protocolTracker) checkOperation(operation *Operation) error {
+	if p.usesBatchVersion2() {
+		return nil
+	}
+	return CheckProtocol(p.client.config.Verifier.GetLatestEpoch().Parameters.GetProtocol(), operation)
+}
+
+// CheckProtocol returns an error that matches ErrProtocolTooOld unless a client sends operation under protocol.
+func CheckProtocol(protocol chain.Protocol, operation *Operation) error {
+	switch kind := operation.Kind; {
+	case !protocol.HasPaymentIdentity && operation.RequiresProtocolV5():
+		return fmt.Errorf("%w: %s %q needs protocol 5, and the chain runs protocol %d; until the activation, use the "+
+			"tools of release 0.3.0", ErrProtocolTooOld, kind, operation.ID, protocol.Version)
+	case !protocol.IsUpgradeOnly || kind == KindGovern || kind.IsHoldAnswer() && protocol.HasPaymentOperations:
+		return nil
+	default:
+		return fmt.Errorf("%w: under protocol %d this release sends only governance and answers to holds, and no %s; "+
+			"activate protocol %d", ErrProtocolTooOld, protocol.Version, kind, chain.LatestProtocolVersion)
+	}
+}
+
+// isObsoleteInVersion1 reports whether protocol 5 refuses an operation of kind in a batch of version 1.
+func isObsoleteInVersion1(kind Kind) bool { return kind == KindCancel || kind == KindHold }
+
+// needsEpoch reports whether fetchEpoch must precede the checks of an operation that was passed in at receivedAt. A
+// vote may have activated a protocol, or changed the ID retention.
+func (p *protocolTracker) needsEpoch(operation *Operation, receivedAt time.Time) bool {
+	config := &p.client.config
+	if fetchedAt := p.fetchedAt.Load(); fetchedAt != nil && !fetchedAt.Before(receivedAt) {
+		return false
+	}
+	if p.checkOperation(operation) != nil {
+		return true
+	}
+	dependsOnEpoch := isObsoleteInVersion1(operation.Kind) && !p.usesBatchVersion2() ||
+		config.IDHistory == nil && len(config.listCheckedIDs(config.Signer, operation)) > 0
+	return dependsOnEpoch && !config.Verifier.hasCurrentEpochs(receivedAt, max(maxEpochAge, config.MaxBlockAge))
+}
+
+func (p *protocolTracker) fetchEpoch(ctx context.Context) error {
+	startedAt := time.Now()
+	_, err := p.client.FetchLatestEpoch(WithMaxStaleness(ctx, p.client.config.MaxBlockAge))
+	if err == nil {
+		p.fetchedAt.Store(&startedAt)
+	}
+	return err
+}
