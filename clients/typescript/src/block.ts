@@ -65,7 +65,13 @@ export async function verifyBlock(
   if (header.operationCount === 0) return { commit, receipts: [] };
   const operations = decode(decodeBase64(block.block), (reader) => readOperations(reader, header.operationCount));
   const receipts = decode(decodeBase64(block.results), (reader) =>
-    operations.map((fields, index) => ({ ...fields, result: readResult(reader), index, path: [], commit })),
+    operations.map((fields, index) => ({
+      ...fields,
+      result: readResult(reader, fields.operation.kind),
+      index,
+      path: [],
+      commit,
+    })),
   );
   const { root, getPath } = buildTree(receipts.map(computeLeaf));
   requireProof(root.equals(header.resultsRoot), `operations or results of block ${height} do not match its commit`);

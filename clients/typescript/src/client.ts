@@ -8,24 +8,24 @@ import { checkBranch, closeIdleScans, fetchEntries, type Entry, type EntryPage, 
 import type { Currency } from "./epoch.js";
 import {
   FormatError,
-  HoldEndedError,
   KeyCannotSignError,
   PendingError,
   PrunedError,
   UnpublishedMemoError,
-  UnreadableOriginalError,
   requireFormat,
   requireProof,
 } from "./errors.js";
 import type { Attempt } from "./failover.js";
 import type { ReadBound } from "./freshness.js";
-import { completeFutureCancel } from "./future_cancel.js";
 import { fetchHolds, type HoldPage, type HoldQuery, type HoldRecord } from "./holds.js";
 import {
   checkEarlierUse,
   checkIdReuse,
-  getHoldEndMs,
+  checkIdTimes,
   listChosenIds,
+  listReusableIds,
+  mayBeEarlierUse,
+  parseGeneratedId,
   type Identity,
   type IdHistory,
 } from "./id_reuse.js";
@@ -34,23 +34,21 @@ import type { SigningKey } from "./keys.js";
 import { Network } from "./network.js";
 import {
   addApproval,
-  encodeContent,
+  buildWithdraw,
   encodeOperation,
   getAccountOwner,
   validateId,
-  type Hold,
+  type Group,
   type Operation,
   type OperationFields,
 } from "./operation.js";
 import { fetchPaymentState, fetchReceipt, type LookupKey, type PaymentState } from "./payment_state.js";
-import { findOperation, type Receipt } from "./receipt.js";
-import { applyHoldState, fetchOriginalHold, resolveRelease, type PaymentReader } from "./released_holds.js";
-import { Semaphore } from "./semaphore.js";
-import { StartHeightReader, SubmissionStart } from "./start_height.js";
+import { findProtocolError, IDENTITY_PROTOCOL_VERSION } from "./protocol.js";
+import type { Receipt } from "./receipt.js";
+import { ReceiptResolver } from "./resolver.js";
 import { getKeyRange, getPrefixRange } from "./state_proof.js";
 import { fetchAccounts, fetchMembers, type Account, type Member } from "./state_reads.js";
 import { BATCH_LIFETIME_MS, Submitter } from "./submitter.js";
-import { provesUnpaidHold } from "./unpaid_holds.js";
 import { MAX_CREATION_LEAD_MS, type Verifier } from "./verifier.js";
 
 export interface ClientOptions {
@@ -96,11 +94,6 @@ const DEFAULT_OPTIONS = {
 const ACCOUNT_PAGE_SIZE = 1000;
 const STREAM_WAIT_MS = 2000;
 const EXPIRY_POLL_INTERVAL_MS = 1000;
-/** Limits a hold's wait for its start height to that fraction of its remaining time. A stall confirms no height. */
-const START_HEIGHT_TIMEOUT_DIVISOR = 4;
-/** Bound the reads that follow submissions. With the outstanding batches they are under a signer's concurrent_requests. */
-const MAX_CONCURRENT_LOOKUPS = 128;
-const MAX_HOLD_STATE_READS = 64;
 /** The age of the latest verified block beyond which the client reads the ID retention again. */
 const MAX_EPOCH_AGE_MS = 60_000;
 
@@ -130,9 +123,7 @@ export class Client {
   readonly #network: Network;
   readonly #submitter: Submitter;
   readonly #encryptor: Encryptor;
-  readonly #startHeights: StartHeightReader;
-  readonly #lookups = new Semaphore(MAX_CONCURRENT_LOOKUPS);
-  readonly #stateReads = new Semaphore(MAX_HOLD_STATE_READS);
+  readonly #resolver: ReceiptResolver;
 
   constructor(options: ClientOptions) {
     this.#options = completeOptions(options);
@@ -140,8 +131,8 @@ export class Client {
     this.#directory = new Directory(this.#options, buildCredential(signer, key));
     this.#network = new Network(this.#options, this.#directory);
     this.#submitter = new Submitter(this.#network, signer, key);
-    this.#startHeights = new StartHeightReader(this.#network);
     this.#encryptor = new Encryptor(this.#options, this.#network);
+    this.#resolver = new ReceiptResolver(this.#network, this.#encryptor, this.#findPaymentState.bind(this));
   }
 
   /** Returns the final receipt of operation. Concurrent calls share batches. */
@@ -153,7 +144,6 @@ export class Client {
   async submitBatch(operations: readonly Operation[]): Promise<Receipt[]> {
     operations = structuredClone(operations); // The caller may reuse its objects while keys are fetched.
     const deadlineMs = this.#computeDeadlineMs();
-    const start = new SubmissionStart(this.#network);
     // An earlier call with the same IDs may have been sent.
     const ready = await this.#prepareOperations(operations, deadlineMs).catch((error) =>
       throwWithIds(
@@ -161,12 +151,6 @@ export class Client {
         operations.map(({ id }) => id),
       ),
     );
-    if (ready.some(({ kind }) => kind === "hold")) {
-      // A hold that is sent after the check opens above start.height, and so needs no read of its state.
-      await this.#startHeights.waitForHeight(start, (deadlineMs - performance.now()) / START_HEIGHT_TIMEOUT_DIVISOR);
-    } else if (ready.some(({ kind }) => kind === "accept" || kind === "reject")) {
-      void this.#startHeights.requestHeight(start);
-    }
     const unresolvedIds: string[] = [];
     let cause: unknown;
     const receipts = await this.#submitter.submitOperations(ready, deadlineMs).catch((error: unknown) => {
@@ -179,13 +163,10 @@ export class Client {
       unresolvedIds.push(operation.id);
       cause ??= error instanceof PendingError ? error.cause : error;
     };
-    const futureCancels = operations.filter(({ createdAtMs }, index) => createdAtMs > ready[index]!.createdAtMs);
-    const completions = receipts.map((receipt) => this.#completeCancel(receipt, futureCancels, deadlineMs));
-    await Promise.allSettled(completions);
-    const reader = this.#createSubmissionReader(start, deadlineMs);
+    const submitted = new Map(operations.map((operation) => [operation.id, operation]));
     const results = await Promise.allSettled(
-      completions.map(async (completion) =>
-        resolveRelease(reader, await this.#resolveReceipt(await completion, reader, deadlineMs)),
+      receipts.map((receipt) =>
+        this.#resolver.resolveReceipt(submitted.get(receipt.operation.id)!, receipt, deadlineMs),
       ),
     );
     const finalReceipts: Receipt[] = [];
@@ -195,6 +176,20 @@ export class Client {
     }
     if (unresolvedIds.length > 0) throw new PendingError(unresolvedIds, cause, finalReceipts);
     return finalReceipts;
+  }
+
+  /**
+   * Stops submitter's group, in which the signer is the submitter, a payer or a payee. The receipt has that group's
+   * definite outcome: cancelled, or settled or rejected if it has executed. It needs protocol 5.
+   */
+  async withdrawGroup(group: Group, submitter = this.#options.signer): Promise<Receipt> {
+    return this.submitOperation(buildWithdraw(submitter, group, this.#options.verifier.getChainTimeMs()));
+  }
+
+  /** Returns the receipt of the operation that result.original of receipt names. */
+  async getOriginal(receipt: Receipt): Promise<Receipt> {
+    requireFormat(receipt.result.original, `the result of ${JSON.stringify(receipt.operation.id)} names no original`);
+    return this.#resolver.fetchOriginal(receipt, this.#computeDeadlineMs());
   }
 
   /**
@@ -215,19 +210,16 @@ export class Client {
    * group.
    */
   approveOperation<T extends Operation>(operation: T, submitter = this.#options.signer): T {
-    const { verifier, signer, key, publicMemos } = this.#options;
-    const { legs = [] }: OperationFields = operation;
-    requireFormat(
-      publicMemos || ![operation, ...legs].some(mergeDetails),
-      "operation has a plaintext memo or details; call encryptDetails first",
-    );
+    const { verifier, signer, key } = this.#options;
+    this.#checkEncrypted(operation);
     if (operation.kind === "group" && submitter !== signer) {
       // The submitter can send the client's legs until the group expires.
       const chosenIds = this.#listCheckedIds(submitter, operation);
       checkIdReuse(verifier, chosenIds, operation.expiresAtMs, this.#options.idHistory);
       const leadMs = verifier.getLatestEpoch().parameters.idRetentionMs + Number(MAX_CREATION_LEAD_MS);
       requireFormat(
-        operation.createdAtMs <= Date.now() + leadMs,
+        verifier.getActiveProtocolVersion() >= IDENTITY_PROTOCOL_VERSION ||
+          operation.createdAtMs <= Date.now() + leadMs,
         `group is dated over ${leadMs} ms ahead, so a cancel of its id would not stop it; approve it later`,
       );
     }
@@ -239,31 +231,15 @@ export class Client {
    * know none. That proves nothing: only the receipt of a cancel shows that an operation will never execute.
    */
   async getReceipt(id: string, signer = this.#options.signer): Promise<Receipt | undefined> {
-    const deadlineMs = this.#computeDeadlineMs();
-    const receipt = await this.#findReceipt({ signer: validateName("signer", signer), id: validateId(id) }, deadlineMs);
-    const isOpening = receipt?.operation.kind === "hold" && receipt.result.outcome === "settled";
-    const findPaymentState = (key: LookupKey) => this.#findPaymentState(key, deadlineMs);
-    return isOpening ? applyHoldState({ findPaymentState }, receipt, receipt.operation) : receipt;
-  }
-
-  #createSubmissionReader(start: SubmissionStart, deadlineMs: number): PaymentReader {
-    const confirmHeight = () => start.confirmHeight(deadlineMs);
-    return {
-      findOriginalHold: (cancel) => this.#lookups.runTask(() => fetchOriginalHold(this.#network, deadlineMs, cancel)),
-      findPaymentState: async (key, receipt) => {
-        const isCurrent = () => receipt !== undefined && start.precedesReceipt(receipt);
-        if (isCurrent()) return "current";
-        // The check takes no slot, so that any number of receipts share one round trip to the witness.
-        await confirmHeight();
-        return this.#stateReads.runTask(async () =>
-          isCurrent() ? "current" : this.#findPaymentState(key, deadlineMs, confirmHeight),
-        );
-      },
-    };
+    return this.#findReceipt(buildLookupKey(signer, id), this.#computeDeadlineMs());
   }
 
   async #findReceipt(key: LookupKey, deadlineMs: number): Promise<Receipt | undefined> {
-    const fetchOnce = (attempt: Attempt) => fetchReceipt(this.#network, attempt, key);
+    const fetchOnce = async (attempt: Attempt) => {
+      const receipt = await fetchReceipt(this.#network, attempt, key);
+      if (receipt) await this.#checkEarlierUse(key, receipt, deadlineMs);
+      return receipt;
+    };
     try {
       const receipt = await this.#network.fetchAnswer(deadlineMs, fetchOnce);
       if (receipt) return receipt; // A receipt does not age, so only its absence needs current validators.
@@ -283,24 +259,17 @@ export class Client {
     signer = this.#options.signer,
     createdAtMs?: bigint,
   ): Promise<PaymentState | undefined> {
-    const key = { signer: validateName("signer", signer), id: validateId(id), createdAtMs };
-    return this.#findPaymentState(key, this.#computeDeadlineMs());
+    return this.#findPaymentState(buildLookupKey(signer, id, createdAtMs), this.#computeDeadlineMs());
   }
 
-  async #findPaymentState(
-    key: LookupKey,
-    deadlineMs: number,
-    confirmHeight = () => this.#network.confirmHeight(deadlineMs),
-  ): Promise<PaymentState | undefined> {
-    const { createdAtMs } = key;
+  async #findPaymentState(key: LookupKey, deadlineMs: number): Promise<PaymentState | undefined> {
     const fetchOnce = async (attempt: Attempt) => {
       const state = await fetchPaymentState(this.#network, attempt, key);
-      if (state) checkEarlierUse(this.#options.verifier, createdAtMs, state.receipt, getHoldEndMs(state));
+      if (state) await this.#checkEarlierUse(key, state.receipt, deadlineMs, state);
       return state;
     };
     try {
-      await confirmHeight();
-      if (createdAtMs !== undefined) await this.#confirmEpochs(deadlineMs);
+      await this.#network.confirmHeight(deadlineMs);
       const state =
         (await this.#network.fetchAnswer(deadlineMs, fetchOnce)) ??
         (await this.#network.collectAnswers({ deadlineMs, needsWitness: true }, fetchOnce)).find(Boolean);
@@ -422,7 +391,24 @@ export class Client {
 
   #listCheckedIds(submitter: string, operation: Operation): Identity[] {
     const { signer, idHistory, acceptsIncompleteHistory } = this.#options;
-    return acceptsIncompleteHistory && !idHistory ? [] : listChosenIds(signer, submitter, operation);
+    const isChecked = operation.checkedThroughMs !== undefined && submitter === signer;
+    return isChecked || (acceptsIncompleteHistory && !idHistory) ? [] : listChosenIds(signer, submitter, operation);
+  }
+
+  /** Plaintext would be published, and would give operation another digest than it has once it is encrypted. */
+  #checkEncrypted(operation: Operation): void {
+    const { legs = [] }: OperationFields = operation;
+    requireFormat(
+      this.#options.publicMemos || ![operation, ...legs].some(mergeDetails),
+      "operation has a plaintext memo or details; call encryptDetails first",
+    );
+  }
+
+  async #checkEarlierUse(key: LookupKey, receipt: Receipt, deadlineMs: number, state?: PaymentState): Promise<void> {
+    const { verifier } = this.#options;
+    if (!mayBeEarlierUse(verifier, key, receipt, state)) return;
+    await this.#confirmEpochs(deadlineMs);
+    checkEarlierUse(verifier, key, receipt, state);
   }
 
   /** A vote may have shortened the ID retention. */
@@ -449,44 +435,50 @@ export class Client {
     checkIdReuse(verifier, chosenIds, lastBlockTimeMs + BigInt(verifier.getClockLagMs()), idHistory);
   }
 
+  /** A vote may have activated a later protocol than the verified epochs show. */
+  async #checkProtocol(operations: readonly Operation[], deadlineMs: number): Promise<void> {
+    const findError = () => findProtocolError(operations, this.#options.verifier.getActiveProtocolVersion());
+    if (findError()) await this.#network.confirmHeight(deadlineMs);
+    const error = findError();
+    if (error) throw error;
+  }
+
   async #prepareOperations(operations: readonly Operation[], deadlineMs: number): Promise<Operation[]> {
-    const prepared = await Promise.all(operations.map((operation) => this.#prepareOperation(operation, deadlineMs)));
+    await this.#checkProtocol(operations, deadlineMs);
+    const prepared = await Promise.all(
+      operations.map((operation) => this.#checkAndEncrypt(this.#adjustCancelTime(operation), deadlineMs)),
+    );
     prepared.forEach(encodeOperation); // An invalid operation fails before a read.
+    prepared.forEach(checkIdTimes);
     await this.#checkChosenIds(operations, deadlineMs);
-    return prepared;
+    return prepared.map((operation) => this.#addCheckedThrough(operation));
   }
 
-  async #prepareOperation(operation: Operation, deadlineMs: number): Promise<Operation> {
-    if (operation.kind !== "cancel" || !(operation.createdAtMs > Date.now())) {
-      return this.#checkAndEncrypt(operation, deadlineMs);
+  /** The ledger refuses a future time, and one after that of a generated ID. A cancel of any time lasts forever. */
+  #adjustCancelTime(operation: Operation): Operation {
+    if (operation.kind !== "cancel") return operation;
+    const createdAtMs = parseGeneratedId(operation.id) ?? operation.createdAtMs;
+    const nowMs = this.#options.verifier.getChainTimeMs();
+    return { ...operation, createdAtMs: createdAtMs > nowMs ? nowMs : createdAtMs };
+  }
+
+  /** A client without a history knows only that no ID was used before genesis. The ledger decides if that suffices. */
+  #addCheckedThrough(operation: Operation): Operation {
+    const { verifier, signer, idHistory } = this.#options;
+    if (operation.checkedThroughMs !== undefined || listReusableIds(signer, signer, operation).length === 0) {
+      return operation;
     }
-    // The ledger refuses a future time. Under protocol 2 a cancel of any time covers its ID forever.
-    await this.#network.confirmHeight(deadlineMs);
-    return this.#network.getProtocolVersion() >= 2 ? { ...operation, createdAtMs: BigInt(Date.now()) } : operation;
-  }
-
-  /** Returns receipt, unless it belongs to one of futureCancels, which it then removes and completes. */
-  async #completeCancel(receipt: Receipt, futureCancels: Operation[], deadlineMs: number): Promise<Receipt> {
-    const index = futureCancels.findIndex(
-      ({ kind, id }) => kind === receipt.operation.kind && id === receipt.operation.id,
-    );
-    if (index < 0 || this.#network.getProtocolVersion(receipt.commit.header.height) < 4) return receipt;
-    return completeFutureCancel(
-      futureCancels.splice(index, 1)[0]!,
-      receipt,
-      async (cancel) => (await this.#submitter.submitOperations([cancel], deadlineMs))[0]!,
-    );
+    const lacksHistory = !idHistory && this.#listCheckedIds(signer, operation).length > 0;
+    return { ...operation, checkedThroughMs: lacksHistory ? verifier.genesisTimeMs : verifier.getChainTimeMs() };
   }
 
   async #checkAndEncrypt(operation: Operation, deadlineMs: number): Promise<Operation> {
     if (this.#options.verifier.published.hasUnprovenMemo(operation)) await this.#proveOriginal(operation, deadlineMs);
-    if (operation.kind === "hold") await this.#checkHoldLifetime(operation, deadlineMs);
+    if (operation.kind === "withdraw") this.#checkEncrypted(operation.group);
     await this.#encryptor.checkApprovalKeys(operation, deadlineMs).catch(async (error: unknown) => {
       // The ledger answers a consumed ID without a check of its approvals, whose keys may have changed since.
       const key = { signer: this.#options.signer, id: operation.id, createdAtMs: operation.createdAtMs };
-      const original = error instanceof KeyCannotSignError && (await this.#findReceipt(key, deadlineMs));
-      if (!original) throw error;
-      checkEarlierUse(this.#options.verifier, operation.createdAtMs, original);
+      if (!(error instanceof KeyCannotSignError && (await this.#findReceipt(key, deadlineMs)))) throw error;
     });
     return this.#encryptor.encryptDetails(operation, deadlineMs);
   }
@@ -501,62 +493,15 @@ export class Client {
     });
     if (this.#options.verifier.published.hasUnprovenMemo(answer)) throw new UnpublishedMemoError(id, cause);
   }
+}
 
-  /** Before protocol 3 the ledger would forget the ID of an open hold, and then cancel it or use it again. */
-  async #checkHoldLifetime({ createdAtMs, expiresAtMs }: Hold, deadlineMs: number): Promise<void> {
-    const getParameters = () => this.#options.verifier.getLatestEpoch().parameters;
-    // An epoch that is only announced may have changed the ID retention already, but not the protocol.
-    const isIdRetained = () =>
-      this.#network.getProtocolVersion(this.#network.verifiedHeight + 1n) >= 3 ||
-      expiresAtMs - createdAtMs <= getParameters().idRetentionMs;
-    if (!isIdRetained()) await this.#network.confirmHeight(deadlineMs);
-    requireFormat(
-      isIdRetained(),
-      `before protocol 3, a hold must expire within the ID retention of ${getParameters().idRetentionMs} ms`,
-    );
-  }
-
-  async #resolveReceipt(receipt: Receipt, reader: PaymentReader, deadlineMs: number): Promise<Receipt> {
-    const { operation, result, commit } = receipt;
-    if (result.outcome === "conflict") return this.#resolveConflict(receipt, deadlineMs);
-    // The ledger also gives these reasons for an answered hold whose record it no longer has, or never had.
-    const isLate = result.reason === "expired" || result.reason === "hold_not_open";
-    if (!isLate || (operation.kind !== "accept" && operation.kind !== "reject")) return receipt;
-    const hold = operation.original;
-    const horizonMs = this.#options.verifier.computeIdHorizonMs(commit.header.timeMs) ?? 0n;
-    const protocolVersion = this.#network.getProtocolVersion(commit.header.height);
-    // Such a proof counts only if it is current: the hold may have opened and paid after an earlier execution.
-    const proof = provesUnpaidHold(receipt, hold, { horizonMs, protocolVersion }) ? receipt : undefined;
-    const key = { signer: getAccountOwner(hold.debit), id: hold.id, createdAtMs: hold.createdAtMs };
-    const state = await reader.findPaymentState(key, proof).catch(() => {
-      throw new HoldEndedError(receipt, undefined);
-    });
-    if (state === "current") return receipt;
-    const isSameHold = state !== undefined && encodeContent(state.operation).equals(encodeContent(hold));
-    if (isSameHold && !state.isPaid && state.status !== "hold_ended") return receipt;
-    // The ledger still remembers every operation of that time, so this hold has never opened.
-    const laterHorizonMs = this.#options.verifier.computeIdHorizonMs(commit.header.timeMs) ?? 0n;
-    if (!isSameHold && result.reason === "hold_not_open" && hold.createdAtMs >= laterHorizonMs) return receipt;
-    throw new HoldEndedError(receipt, isSameHold ? state : undefined);
-  }
-
-  /**
-   * The ledger compares bytes, so to it a retry under other encryption keys is a conflict. The client compares
-   * plaintext, and throws if it cannot read the original.
-   */
-  async #resolveConflict(conflict: Receipt, deadlineMs: number): Promise<Receipt> {
-    const { signer, operation } = conflict;
-    const { memo, encryptedDetails, legs }: OperationFields = operation;
-    if (!memo && !encryptedDetails && !legs) return conflict;
-    const original = await this.#lookups.runTask(() => this.#findReceipt({ signer, id: operation.id }, deadlineMs));
-    const { height, index } = conflict.result.original!;
-    if (original?.commit.header.height !== height || original.index !== index)
-      throw new Error("no validator shows the operation that consumed the ID");
-    const consumer = findOperation(original, signer, operation.id)!;
-    const comparison = this.#encryptor.compareOperations(signer, consumer, operation);
-    if (comparison === "unknown") throw new UnreadableOriginalError(); // Either receipt could be a wrong answer.
-    return comparison === "equal" ? original : conflict;
-  }
+/** A generated ID supplies its own creation time. */
+function buildLookupKey(signer: string, id: string, createdAtMs?: bigint): LookupKey {
+  return {
+    signer: validateName("signer", signer),
+    id: validateId(id),
+    createdAtMs: createdAtMs ?? parseGeneratedId(id),
+  };
 }
 
 function throwWithIds(error: unknown, ids: readonly string[]): never {

@@ -121,28 +121,9 @@ export class HoldEndedError extends Error {
   }
 }
 
-/**
- * The cause of a PendingError for a hold that was opened, and whose present state is unknown. For a cancel it can also
- * mean that the original, which may be such a hold, cannot be read.
- */
-export class HoldStateError extends Error {
-  override name = "HoldStateError";
-
-  constructor(
-    /** It has the recorded outcome, which proves only the opening. */
-    readonly receipt: Receipt,
-    /** The failure of the read, or undefined if the state is hold_ended. */
-    cause: unknown,
-  ) {
-    super(
-      cause === undefined
-        ? "the hold has ended, and the ledger does not show whether it has paid"
-        : receipt.operation.kind === "cancel"
-          ? `the ID's operation has paid or has opened a hold, and its state cannot be read: ${String(cause)}`
-          : `the hold was opened, and its present state cannot be read: ${String(cause)}`,
-      { cause },
-    );
-  }
+/** An operation needs a protocol that the chain has not activated. Nothing was sent. */
+export class ProtocolTooOldError extends Error {
+  override name = "ProtocolTooOldError";
 }
 
 /** The chain may have forgotten an earlier use of a chosen ID, and nothing else records one. Nothing was sent. */
@@ -177,12 +158,13 @@ export class OtherBranchError extends Error {
 function describeNextStep(cause: unknown): string {
   if (cause instanceof HoldEndedError)
     return "this answer moved nothing; look the hold up by its state or in a statement";
-  if (cause instanceof HoldStateError && (cause.cause === undefined || cause.cause instanceof PrunedError))
-    return "look the hold up in a statement";
   if (cause instanceof UnreadableOriginalError)
     return "add the earlier encryption key and submit it again, or look up that operation's outcome";
   if (cause instanceof PrunedError) return "look the ID up in a statement, or at a validator that keeps older blocks";
-  return cause instanceof RefusedCopyError && cause.receipt.result.reason === "created_too_long_ago"
+  const reason = cause instanceof RefusedCopyError && cause.receipt.result.reason;
+  if (reason === "history_not_checked")
+    return "the chain does not remember every use of its ID or keys; set idHistory or a later checkedThroughMs";
+  return reason === "created_too_long_ago"
     ? "it can never execute now, so pay with a new ID only if your records show that it never did"
     : "look it up, submit it again unchanged, or cancel it";
 }

@@ -1,11 +1,12 @@
 // The ledger forgets an ID after the retention period, and then takes it, with a later creation time, for a new
 // operation. A generated ID is bound to its one creation time. Any other needs a history of the signer's IDs.
-import { randomUUID } from "node:crypto";
+import { randomBytes } from "node:crypto";
 import { computeHash, encodeInt64 } from "./codec.js";
-import { ForgottenIdError, NoIdHistoryError, PrunedError } from "./errors.js";
+import { ForgottenIdError, NoIdHistoryError, PrunedError, requireFormat } from "./errors.js";
 import { getAccountOwner, type Operation, type OperationFields } from "./operation.js";
-import type { PaymentState } from "./payment_state.js";
-import type { Receipt } from "./receipt.js";
+import type { LookupKey, PaymentState } from "./payment_state.js";
+import { IDENTITY_PROTOCOL_VERSION } from "./protocol.js";
+import { isSuccess, type Receipt } from "./receipt.js";
 import { MAX_CREATION_LEAD_MS, type Verifier } from "./verifier.js";
 
 export interface Identity {
@@ -14,36 +15,61 @@ export interface Identity {
 }
 
 /**
- * Returns the creation time with which the signer has last used id, or undefined if it never has. A program that stores
+ * Returns the creation time with which the signer has last used an ID or a key, or undefined if it never has. A program that stores
  * each operation before it submits it returns the stored time.
  */
 export type IdHistory = (id: string) => bigint | undefined;
 
-const GENERATED_ID_TAG = Buffer.from("wickerline/generated-id\0");
-/** The characters of a generated ID before the 8 hexadecimal digits of its checksum. */
-const RANDOM_PART_LENGTH = 28;
+const GENERATED_ID_PATTERN = /^wl\.([0-9a-f]{12})\.[0-9a-f]{19}$/;
+const GENERATED_UUID_TAG = Buffer.from("wickerline/generated-id\0");
+/** The characters of a generated UUID before the 8 hexadecimal digits of its checksum. */
+const UUID_RANDOM_LENGTH = 28;
 /** A hold is answered at most once, and the other kinds set a state. */
 const KINDS_HARMFUL_TO_REPEAT = ["transfer", "hold", "return", "group", "issue", "redeem", "cancel"];
 
-/** Replaces the last 8 digits of uuid by a checksum of the others and of createdAtMs. */
-function bindId(uuid: string, createdAtMs: bigint): string {
-  const randomPart = uuid.slice(0, RANDOM_PART_LENGTH);
-  const randomBytes = Buffer.from(randomPart.replaceAll("-", ""), "hex");
-  return randomPart + computeHash(GENERATED_ID_TAG, randomBytes, encodeInt64(createdAtMs)).toString("hex", 0, 4);
-}
-
-/** Returns a random UUID of version 4 and the creation time to which it is bound. That pair needs no idHistory. */
+/** Returns a random ID that contains its creation time. The ledger accepts no other time, so it needs no idHistory. */
 export function generateIdentity(createdAtMs = BigInt(Date.now())): Identity {
-  return { id: bindId(randomUUID(), createdAtMs), createdAtMs };
+  const id = `wl.${createdAtMs.toString(16).padStart(12, "0")}.${randomBytes(10).toString("hex").slice(1)}`;
+  requireFormat(GENERATED_ID_PATTERN.test(id), `createdAtMs ${createdAtMs} must be a bigint from 0 to 2^48 - 1`);
+  return { id, createdAtMs };
 }
 
-/** Returns the identities of signer in submitter's operation that need an IdHistory. */
-export function listChosenIds(signer: string, submitter: string, operation: Operation): Identity[] {
+/** Returns the creation time in an ID of generateIdentity, and undefined for a chosen ID. */
+export function parseGeneratedId(id: string): bigint | undefined {
+  const match = GENERATED_ID_PATTERN.exec(id);
+  return match ? BigInt(`0x${match[1]}`) : undefined;
+}
+
+/** Reports whether id is a UUID that an earlier release has generated: it ends with a checksum of createdAtMs. */
+function isGeneratedUuid({ id, createdAtMs }: Identity): boolean {
+  const randomPart = Buffer.from(id.slice(0, UUID_RANDOM_LENGTH).replaceAll("-", ""), "hex");
+  const checksum = computeHash(GENERATED_UUID_TAG, randomPart, encodeInt64(createdAtMs));
+  return id.slice(UUID_RANDOM_LENGTH) === checksum.toString("hex", 0, 4);
+}
+
+/** Throws if operation or a leg has a generated ID with a creation time that the ledger refuses. */
+export function checkIdTimes({ kind, id, createdAtMs, legs = [] }: OperationFields): void {
+  const idTimeMs = parseGeneratedId(id) ?? createdAtMs;
+  requireFormat(
+    idTimeMs === createdAtMs || (kind === "cancel" && createdAtMs < idTimeMs),
+    `id ${id} was generated for the creation time ${idTimeMs}, not ${createdAtMs}; pass that time to generateIdentity`,
+  );
+  legs.forEach(checkIdTimes);
+}
+
+/** Returns the IDs and keys of signer in submitter's operation that the ledger may have forgotten. */
+export function listReusableIds(signer: string, submitter: string, operation: Operation): Identity[] {
   const { legs = [] }: OperationFields = operation;
   const ownLegs = legs.filter(({ debit }) => getAccountOwner(debit) === signer);
-  return [...(signer === submitter ? [operation] : []), ...ownLegs].filter(
-    ({ kind, id, createdAtMs }) => KINDS_HARMFUL_TO_REPEAT.includes(kind) && bindId(id, createdAtMs) !== id,
-  );
+  return [...(signer === submitter ? [operation] : []), ...ownLegs].flatMap(({ kind, id, keys = [], createdAtMs }) => {
+    const isChosen = KINDS_HARMFUL_TO_REPEAT.includes(kind) && parseGeneratedId(id) === undefined;
+    return [...(isChosen ? [id] : []), ...keys].map((identifier) => ({ id: identifier, createdAtMs }));
+  });
+}
+
+/** Returns those of listReusableIds that need an IdHistory. */
+export function listChosenIds(signer: string, submitter: string, operation: Operation): Identity[] {
+  return listReusableIds(signer, submitter, operation).filter((identity) => !isGeneratedUuid(identity));
 }
 
 /**
@@ -63,28 +89,36 @@ export function checkIdReuse(
 }
 
 /** Returns the proven time from which the ledger counts the retention of a hold's ID. */
-export function getHoldEndMs({ status, operation, answer, timeMs }: PaymentState): bigint | undefined {
+function getHoldEndMs({ status, operation, answer, timeMs }: PaymentState): bigint | undefined {
   if (status === "hold_open") return timeMs;
   if (status === "hold_expired" && operation.kind === "hold") return operation.expiresAtMs;
   return answer?.commit.header.timeMs;
 }
 
+/** Returns the latest creation time for which the ledger remembers the use of receipt for as long as it can execute. */
+function getUseTimeMs(receipt: Receipt, state: PaymentState | undefined): bigint {
+  return ((state && getHoldEndMs(state)) ?? receipt.commit.header.timeMs) + MAX_CREATION_LEAD_MS;
+}
+
 /**
- * Throws if receipt may belong to an earlier use of its ID that the ledger has forgotten, after which the operation
- * with createdAtMs has an outcome of its own. A faulty validator can keep and replay such a receipt.
+ * Reports whether key can mean a later use of its ID than that of receipt, once the ledger has forgotten that one.
+ * state is the one that receipt starts, if it was read.
  */
-export function checkEarlierUse(
-  verifier: Verifier,
-  createdAtMs: bigint | undefined,
-  receipt: Receipt,
-  holdEndMs?: bigint,
-): void {
-  const { height, timeMs } = receipt.commit.header;
-  const horizonMs = verifier.computeIdHorizonMs(BigInt(Date.now()));
-  const isPermanent =
-    receipt.result.outcome === "cancelled" && verifier.getEpochAt(height).parameters.protocolVersion >= 2;
-  if (isPermanent || createdAtMs === undefined || horizonMs === undefined) return;
-  const usedAtMs = (holdEndMs ?? timeMs) + MAX_CREATION_LEAD_MS;
-  if (usedAtMs < createdAtMs && usedAtMs < horizonMs)
-    throw new PrunedError(`the receipt of block ${height} is that of an earlier use of the ID`);
+export function mayBeEarlierUse(verifier: Verifier, key: LookupKey, receipt: Receipt, state?: PaymentState): boolean {
+  const { protocolVersion } = verifier.getEpochAt(receipt.commit.header.height).parameters;
+  const hasOneUse = parseGeneratedId(key.id) !== undefined && protocolVersion >= IDENTITY_PROTOCOL_VERSION;
+  if (hasOneUse || (receipt.result.outcome === "cancelled" && protocolVersion >= 2)) return false;
+  if (key.createdAtMs !== undefined) return getUseTimeMs(receipt, state) < key.createdAtMs;
+  // Without a creation time the lookup concerns every use so far, and a later one may have paid.
+  return !isSuccess(receipt.result.outcome) || state?.status === "hold_rejected" || state?.status === "hold_expired";
+}
+
+/** Throws if receipt may belong to a forgotten use of the ID of key. A faulty validator can keep and replay one. */
+export function checkEarlierUse(verifier: Verifier, key: LookupKey, receipt: Receipt, state?: PaymentState): void {
+  const horizonMs = verifier.computeIdHorizonMs(BigInt(Date.now())) ?? 0n;
+  if (mayBeEarlierUse(verifier, key, receipt, state) && getUseTimeMs(receipt, state) < horizonMs) {
+    throw new PrunedError(
+      `the receipt of block ${receipt.commit.header.height} may be that of an earlier use of the ID`,
+    );
+  }
 }

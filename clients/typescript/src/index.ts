@@ -7,12 +7,12 @@ export {
   ForgottenIdError,
   FormatError,
   HoldEndedError,
-  HoldStateError,
   KeyCannotSignError,
   NoEncryptionKeyError,
   NoIdHistoryError,
   OtherBranchError,
   PendingError,
+  ProtocolTooOldError,
   PrunedError,
   QueueFullError,
   RefusalError,
@@ -30,7 +30,7 @@ export { generateIdentity, type Identity, type IdHistory } from "./id_reuse.js";
 export { Keyring } from "./keyring.js";
 export { SigningKey } from "./keys.js";
 export {
-  computeIdKey,
+  buildWithdraw,
   signBatch,
   type Approval,
   type Batch,

@@ -88,7 +88,7 @@ export function expandReceipts(response: SubmitResponse, signer: string, operati
     const entries = decodeSequence(decodeBase64(range.results), (reader) => {
       const operation = operations[receipts.length + offset];
       requireProof(operation, `response has more than ${operations.length} results`);
-      return { signer, operation, result: readResult(reader), index: firstIndex + offset++, commit };
+      return { signer, operation, result: readResult(reader, operation.kind), index: firstIndex + offset++, commit };
     });
     requireProof(entries.length > 0, "response has a range without results");
     const paths = buildRangePaths(

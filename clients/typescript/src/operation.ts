@@ -1,4 +1,3 @@
-import { randomBytes } from "node:crypto";
 import {
   computeHash,
   decode,
@@ -62,7 +61,7 @@ interface Money extends Remittance {
  */
 export interface Precondition {
   height: bigint;
-  /** One element for the operation, or one for each leg: no bytes, or the computeIdKey of its second ID. */
+  /** One element for the operation, or one for each leg: no bytes, or the hash of its second ID. */
   secondKeys: readonly Uint8Array[];
 }
 
@@ -143,6 +142,11 @@ const MAX_APPROVALS = 64;
 export const BATCH_NONCE_BYTES = 16;
 export const MAX_BATCH_OPERATIONS = 2048;
 export const MAX_BATCH_BYTES = 256 << 10;
+
+/** Returns the kind with kindNumber, or undefined for an unknown number. */
+export function findKind(kindNumber: number): Operation["kind"] | undefined {
+  return LAYOUTS[kindNumber - 1]?.kind;
+}
 
 /** Returns the FIRM of FIRM/NAME. */
 export function getAccountOwner(account: string): string {
@@ -285,12 +289,6 @@ function identifyApprovalKey({ approver, key }: Approval): string {
   return `${approver}/${Buffer.from(key).toString("hex")}`;
 }
 
-/** Returns the hash under which the ledger records id for signer. */
-export function computeIdKey(signer: string, id: string): Buffer {
-  const digest = computeHash(encodeTag("id-key"), encodeString8(validateName("signer", signer)), Buffer.from(id));
-  return digest.subarray(0, ID_KEY_BYTES);
-}
-
 function encodePrecondition({ kind, legs }: OperationFields, { height, secondKeys }: Precondition): Buffer {
   const paymentCount = kind === "group" ? legs!.length : 1;
   requireFormat(["transfer", "hold", "return", "group"].includes(kind), `${kind} cannot have a precondition`);
@@ -322,7 +320,8 @@ export function encodeOperation(operation: Operation): Buffer {
   return parts.length === 1 ? parts[0]! : Buffer.concat(parts);
 }
 
-function requiresBatchVersion2({ kind, keys, checkedThroughMs, original, legs = [] }: OperationFields): boolean {
+/** Reports whether only a batch of version 2 can carry an operation. */
+export function requiresBatchVersion2({ kind, keys, checkedThroughMs, original, legs = [] }: OperationFields): boolean {
   if (kind === "withdraw" || kind === "declare_identifiers" || keys || checkedThroughMs !== undefined) return true;
   return (original ? [original] : legs).some(requiresBatchVersion2);
 }
@@ -431,31 +430,34 @@ export interface Batch {
   encoded: Buffer;
 }
 
-/** Signs operations as they are, so a memo that Client.encryptDetails has not replaced is public. */
+/**
+ * Signs operations as they are, so a memo that Client.encryptDetails has not replaced is public. With a nonce of 16
+ * random bytes the batch has version 2, which needs protocol 5.
+ */
 export function signBatch(
   chainId: Uint8Array,
   signer: string,
   key: SigningKey,
   deadlineMs: bigint,
   operations: readonly Operation[],
+  nonce?: Uint8Array,
 ): Batch {
   const count = operations.length;
   requireFormat(
     count >= 1 && count <= MAX_BATCH_OPERATIONS,
     `batch has ${count} operations; expected 1 to ${MAX_BATCH_OPERATIONS}`,
   );
-  const isVersion2 = operations.some(requiresBatchVersion2);
   requireFormat(
-    !isVersion2 || operations.every(requiresBatchVersion2),
-    "operations with keys or checkedThroughMs, answers to them, and withdraws cannot share a batch with other operations",
+    nonce ? nonce.length === BATCH_NONCE_BYTES : !operations.some(requiresBatchVersion2),
+    `a batch with keys, checkedThroughMs, a withdraw or a declaration needs a nonce, which has ${BATCH_NONCE_BYTES} bytes`,
   );
   const body = Buffer.concat([
-    encodeUnsigned(1, isVersion2 ? 2 : FORMAT_VERSION),
+    encodeUnsigned(1, nonce ? 2 : FORMAT_VERSION),
     chainId,
     encodeString8(validateName("signer", signer)),
     key.publicKey,
     encodeInt64(deadlineMs),
-    ...(isVersion2 ? [randomBytes(BATCH_NONCE_BYTES)] : []),
+    ...(nonce ? [nonce] : []),
     encodeList(operations.map(encodeOperation)),
   ]);
   const bodyDigest = computeHash(encodeTag("batch-body"), body);

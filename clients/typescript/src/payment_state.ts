@@ -19,11 +19,15 @@ import {
 import { isSuccess, findOperation, readReceipt, type Reason, type Receipt } from "./receipt.js";
 import { verifyRecordProof } from "./state_proof.js";
 
-/** Every status but hold_open is permanent. After hold_ended nothing proves how the hold ended: it may have paid. */
+/**
+ * Every status but hold_open is permanent. After hold_ended nothing proves how the hold ended: it may have paid. For
+ * duplicate, the result in the receipt names the earlier operation, which may have paid.
+ */
 export type PaymentStatus =
   | "settled"
   | "rejected"
   | "cancelled"
+  | "duplicate"
   | "hold_open"
   | "hold_accepted"
   | "hold_rejected"
@@ -102,6 +106,14 @@ export function verifyPaymentRecords(
   });
 }
 
+/** Reports whether the operation of receipt has met an earlier one, and can have bound the ID of key to it. */
+function bindsIdentifier({ signer, operation, result }: Receipt, key: LookupKey): boolean {
+  if (signer !== key.signer || !result.original) return false;
+  if (operation.id === key.id) return result.outcome === "duplicate";
+  const keyIndex = operation.keys?.indexOf(key.id) ?? -1;
+  return keyIndex >= 0 && keyIndex + 1 !== result.matchIndex;
+}
+
 /** Returns the state of key directly after a verified receipt, whose block follows protocolVersion. */
 export function buildInitialState(protocolVersion: number, key: LookupKey, receipt: Receipt): PaymentState {
   const { signer, id, createdAtMs } = key;
@@ -116,26 +128,22 @@ export function buildInitialState(protocolVersion: number, key: LookupKey, recei
     operation?.kind !== "group" || receipt.signer === signer || !createdAtMs || createdAtMs === operation.createdAtMs,
     `the receipt is that of the group ${JSON.stringify(id)} of ${receipt.signer}, which has another creation time`,
   );
+  const isBound = bindsIdentifier(receipt, key);
   requireProof(
-    operation &&
-      !original &&
-      outcome !== "refused" &&
-      outcome !== "conflict" &&
-      outcome !== "released" &&
-      outcome !== "duplicate",
+    operation && (isBound || !original),
     `validator sent a receipt that did not consume ${JSON.stringify(id)}`,
   );
-  const status =
-    outcome === "hold_opened" || (outcome === "settled" && operation.kind === "hold") ? "hold_open" : outcome;
+  const status = isBound ? "duplicate" : outcome === "hold_opened" ? "hold_open" : outcome;
+  requireProof(status !== "refused" && status !== "conflict", `validator sent a receipt with the outcome ${status}`);
   const { height, timeMs } = receipt.commit.header;
   const returned = { returns: [], returnedAmount: 0n, isReturnedAmountExact: true };
   return { status, isPaid: status === "settled", reason, operation, receipt, ...returned, height, timeMs };
 }
 
 /** Returns the operation of state if its state can change after its receipt. */
-function findChangingPayment({ operation, receipt }: PaymentState): Transfer | Hold | undefined {
+function findChangingPayment({ status, operation, receipt }: PaymentState): Transfer | Hold | undefined {
   const isPayment = operation.kind === "transfer" || operation.kind === "hold";
-  return isPayment && isSuccess(receipt.result.outcome) ? operation : undefined;
+  return isPayment && status !== "duplicate" && isSuccess(receipt.result.outcome) ? operation : undefined;
 }
 
 function checkEvents(payment: Operation, { events, header }: PaymentProof): void {

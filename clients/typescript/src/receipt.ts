@@ -9,7 +9,14 @@ import {
 } from "./codec.js";
 import { readCommit, type Commit } from "./commit.js";
 import { requireFormat } from "./errors.js";
-import { computeOperationDigest, encodeContent, getAccountOwner, readOperation, type Operation } from "./operation.js";
+import {
+  computeOperationDigest,
+  encodeContent,
+  findKind,
+  getAccountOwner,
+  readOperation,
+  type Operation,
+} from "./operation.js";
 
 const OUTCOMES = [
   "settled",
@@ -17,7 +24,7 @@ const OUTCOMES = [
   "cancelled",
   "conflict",
   "refused",
-  "released",
+  undefined,
   "hold_opened",
   "duplicate",
 ] as const;
@@ -41,11 +48,8 @@ const PAYMENT_REASONS = [
 const RESULT_FORMS = ["plain", "position", "original", "batch"] as const;
 const BATCH_REFERENCE_BYTES = 16;
 
-/**
- * No block has "released". A Client gives it, in place of "settled", to a hold that was rejected or has expired. Only a
- * batch of version 2 has "hold_opened" and "duplicate".
- */
-export type Outcome = (typeof OUTCOMES)[number];
+/** A hold that succeeds is "hold_opened", also where a batch of version 1 has recorded it as "settled". */
+export type Outcome = NonNullable<(typeof OUTCOMES)[number]>;
 /** Empty unless the ID is rejected or the operation refused; "unknown" for a reason of a later release. */
 export type Reason = (typeof REASONS)[number] | (typeof PAYMENT_REASONS)[number] | "unknown";
 
@@ -56,6 +60,12 @@ export interface Result {
   original?: { height: bigint; index: number };
   /** The outcome of original, in a batch of version 2. */
   originalOutcome?: Outcome;
+  /** The kind of original, which is "group" for a leg. It may be absent for an original from before protocol 5. */
+  originalKind?: Operation["kind"];
+  /** The identifier that led to original, in a batch of version 2: 0 for the ID, and 1 or 2 for a key. */
+  matchIndex?: number;
+  /** The first 16 bytes of the ID of the refused batch, if that has version 2. */
+  refusedBatch?: Buffer;
   encoded: Buffer;
 }
 
@@ -72,32 +82,37 @@ export interface Receipt {
 
 /** Reports whether an operation with outcome took effect: it settled, or opened a hold. */
 export function isSuccess(outcome: Outcome): boolean {
-  return outcome === "settled" || outcome === "hold_opened" || outcome === "released";
+  return outcome === "settled" || outcome === "hold_opened";
 }
 
 function readOutcome(reader: Reader): Outcome {
   const outcomeNumber = reader.readUnsigned(1);
   const outcome = OUTCOMES[outcomeNumber - 1];
-  requireFormat(outcome && outcome !== "released", `outcome ${outcomeNumber} is unknown`);
+  requireFormat(outcome, `outcome ${outcomeNumber} is unknown`);
   return outcome;
 }
 
-export function readResult(reader: Reader): Result {
+/** Reads the result of an operation of kind. */
+export function readResult(reader: Reader, kind?: Operation["kind"]): Result {
   const start = reader.offset;
-  const outcome = readOutcome(reader);
+  const recordedOutcome = readOutcome(reader);
+  const outcome = kind === "hold" && recordedOutcome === "settled" ? "hold_opened" : recordedOutcome;
   const reasonNumber = reader.readUnsigned(1);
   const reason = REASONS[reasonNumber] ?? PAYMENT_REASONS[reasonNumber - FIRST_PAYMENT_REASON] ?? "unknown";
   const formNumber = reader.readUnsigned(1);
   const form = RESULT_FORMS[formNumber];
   requireFormat(form && (form !== "batch" || outcome === "refused"), `outcome ${outcome} has no form ${formNumber}`);
-  if (form === "batch") reader.readFixed(BATCH_REFERENCE_BYTES);
+  if (form === "batch") {
+    return { outcome, reason, refusedBatch: reader.readFixed(BATCH_REFERENCE_BYTES), encoded: reader.sliceFrom(start) };
+  }
   const isRepeat = form === "position" || form === "original";
   const original = isRepeat ? { height: reader.readUint64(), index: reader.readUnsigned(4) } : undefined;
   requireFormat(original?.height !== 0n, "repeated result has original height 0");
   if (form !== "original") return { outcome, reason, original, encoded: reader.sliceFrom(start) };
   const originalOutcome = readOutcome(reader);
-  reader.readFixed(2); // The original's kind, and the index of the identifier that matched.
-  return { outcome, reason, original, originalOutcome, encoded: reader.sliceFrom(start) };
+  const originalKind = findKind(reader.readUnsigned(1));
+  const matchIndex = reader.readUnsigned(1);
+  return { outcome, reason, original, originalOutcome, originalKind, matchIndex, encoded: reader.sliceFrom(start) };
 }
 
 export function computeLeaf({ signer, operation, result }: Pick<Receipt, "signer" | "operation" | "result">): Buffer {
@@ -115,10 +130,12 @@ function readContent(reader: Reader): Operation {
 
 export function readReceipt(reader: Reader): Receipt {
   reader.readVersion("receipt");
+  const signer = validateName("signer", reader.readString());
+  const operation = readContent(reader);
   return {
-    signer: validateName("signer", reader.readString()),
-    operation: readContent(reader),
-    result: readResult(reader),
+    signer,
+    operation,
+    result: readResult(reader, operation.kind),
     index: reader.readUnsigned(4),
     path: reader.readList(() => reader.readHash()),
     commit: readCommit(reader),
@@ -154,7 +171,7 @@ export function findOperation(
   const isSettled = result.outcome === "settled";
   if (operation.kind === "accept" && isSettled && protocolVersion >= 3) {
     const { original } = operation;
-    return original.id === id && getAccountOwner(original.debit) === signer ? original : undefined;
+    return hasIdentifier(original) && getAccountOwner(original.debit) === signer ? original : undefined;
   }
   if (operation.kind !== "group") return undefined;
   const ownLegs = operation.legs.filter((leg) => getAccountOwner(leg.debit) === signer);

@@ -1,13 +1,15 @@
+import { randomBytes } from "node:crypto";
 import { decode } from "./codec.js";
 import { setDeadlineTimer } from "./deadlines.js";
 import { confirmEndedEpochs } from "./ended_epochs.js";
-import { PendingError, QueueFullError, RefusalError, RefusedCopyError, requireFormat } from "./errors.js";
+import { PendingError, QueueFullError, RefusalError, RefusedCopyError, requireFormat, requireProof } from "./errors.js";
 import { BatchExpiredError } from "./endpoint.js";
 import type { Attempt } from "./failover.js";
 import type { SigningKey } from "./keys.js";
 import { expandReceipts, type SubmitResponse } from "./messages.js";
 import type { Network } from "./network.js";
 import {
+  BATCH_NONCE_BYTES,
   encodeOperation,
   getContent,
   MAX_BATCH_BYTES,
@@ -16,6 +18,7 @@ import {
   signBatch,
   type Operation,
 } from "./operation.js";
+import { IDENTITY_PROTOCOL_VERSION } from "./protocol.js";
 import type { Receipt } from "./receipt.js";
 import { SendWindow, SLOW_LINK_DELAY_MS } from "./send_window.js";
 
@@ -23,7 +26,7 @@ import { SendWindow, SLOW_LINK_DELAY_MS } from "./send_window.js";
 const BATCH_REUSE_MS = 20_000;
 export const BATCH_LIFETIME_MS = 60_000;
 /** The bytes of a batch without its operations and the name of its signer. */
-const BATCH_OVERHEAD_BYTES = 142;
+const BATCH_OVERHEAD_BYTES = 142 + BATCH_NONCE_BYTES;
 /** An eighth of a firm's default limit of concurrent requests, which its other clients share. */
 const MAX_OUTSTANDING_BATCHES = 32;
 const MAX_PENDING_OPERATIONS = 65_536;
@@ -49,6 +52,15 @@ interface Submission {
   lastError: unknown;
   resolve: (receipts: Receipt[]) => void;
   reject: (error: unknown) => void;
+}
+
+/** One signed copy of the operations of submissions. */
+interface SignedCopy {
+  submissions: readonly Submission[];
+  id: Buffer;
+  base64: string;
+  isVersion2: boolean;
+  signedAtMs: number;
 }
 
 function isFinal(receipt: Receipt | undefined): boolean {
@@ -90,7 +102,10 @@ export class Submitter {
     this.#maxOperationBytes = MAX_BATCH_BYTES - BATCH_OVERHEAD_BYTES - signer.length;
   }
 
-  /** Returns the final receipts of operations, whose details are encrypted already. */
+  /**
+   * Returns the final receipts of operations, whose details are encrypted already. Before protocol 5 it sends them
+   * without their checked-through times.
+   */
   async submitOperations(operations: readonly Operation[], deadlineMs: number): Promise<Receipt[]> {
     const encodings = operations.map(encodeOperation);
     const [count, byteCount] = [operations.length, encodings.reduce((sum, { length }) => sum + length, 0)];
@@ -162,7 +177,7 @@ export class Submitter {
     const hedgeDelayMs =
       Math.max(2 * (this.#meanLatencyMs ?? INITIAL_LATENCY_MS), MIN_HEDGE_DELAY_MS) + minBlockIntervalMs;
     const deadlineMs = Math.max(...submissions.map((submission) => submission.deadlineMs));
-    let signed = { submissions, batch: "", atMs: -Infinity };
+    let signed: SignedCopy | undefined;
     let refusalCount = 0;
     this.#outstandingQueues.push(queue);
     const byteCount = submissions.reduce((sum, submission) => sum + submission.byteCount, 0);
@@ -177,10 +192,13 @@ export class Submitter {
       await this.network.collectAnswers(policy, async (attempt) => {
         if (submissions.every(({ isFinished }) => isFinished)) return;
         const chainTimeMs = Date.now() + verifier.getClockLagMs();
-        if (chainTimeMs > signed.atMs + BATCH_REUSE_MS) signed = this.#signSubmissions(submissions, chainTimeMs);
+        const isVersion2 = verifier.getActiveProtocolVersion() >= IDENTITY_PROTOCOL_VERSION;
+        if (!signed || chainTimeMs > signed.signedAtMs + BATCH_REUSE_MS || isVersion2 !== signed.isVersion2) {
+          signed = this.#signSubmissions(submissions, chainTimeMs, isVersion2);
+        }
         const sent = signed;
         try {
-          const receipts = await this.#fetchReceipts(attempt, sent.batch, listOperations(sent.submissions), onUploaded);
+          const receipts = await this.#fetchReceipts(attempt, sent, onUploaded);
           const { endpoint, maxPingDelayMs = 0 } = attempt;
           this.#window.recordAnswer(
             outstandingBytes,
@@ -189,7 +207,7 @@ export class Submitter {
           );
           // The link to the next endpoint may be faster.
           if (maxPingDelayMs > SLOW_LINK_DELAY_MS) endpoint.recordFailure();
-          this.#deliverReceipts(sent.submissions, receipts);
+          this.#deliverReceipts(sent, receipts);
         } catch (error) {
           for (const submission of sent.submissions) submission.lastError = error;
           if (submissions.length > 1 && isMalformed(error) && ++refusalCount > MAX_SHARED_REFUSALS) return;
@@ -222,30 +240,39 @@ export class Submitter {
   }
 
   #selectQueue({ operations }: Submission): Submission[] {
-    if (operations.every(({ kind }) => kind === "cancel")) return this.#cancelQueue;
+    if (operations.every(({ kind }) => kind === "cancel" || kind === "withdraw")) return this.#cancelQueue;
     return operations.every(({ kind }) => kind === "govern") ? this.#changeQueue : this.#queue;
   }
 
   /** A call that has timed out gets no later batch deadline. */
-  #signSubmissions(all: readonly Submission[], atMs: number) {
+  #signSubmissions(all: readonly Submission[], signedAtMs: number, isVersion2: boolean): SignedCopy {
     const submissions = all.filter(({ isFinished }) => !isFinished);
-    const deadlineMs = BigInt(atMs + BATCH_LIFETIME_MS);
-    const { chainId } = this.network.verifier;
-    const { encoded } = signBatch(chainId, this.signer, this.key, deadlineMs, listOperations(submissions));
-    return { submissions, batch: encoded.toString("base64"), atMs };
+    const operations = listOperations(submissions);
+    const { id, encoded } = signBatch(
+      this.network.verifier.chainId,
+      this.signer,
+      this.key,
+      BigInt(signedAtMs + BATCH_LIFETIME_MS),
+      isVersion2 ? operations : operations.map((operation) => ({ ...operation, checkedThroughMs: undefined })),
+      isVersion2 ? randomBytes(BATCH_NONCE_BYTES) : undefined,
+    );
+    return { submissions, id, base64: encoded.toString("base64"), isVersion2, signedAtMs };
   }
 
-  async #fetchReceipts(
-    attempt: Attempt,
-    batch: string,
-    operations: readonly Operation[],
-    onUploaded: () => void,
-  ): Promise<Receipt[]> {
+  async #fetchReceipts(attempt: Attempt, copy: SignedCopy, onUploaded: () => void): Promise<Receipt[]> {
     const sentAtMs = performance.now();
-    const response = await this.network.callMethod<SubmitResponse>(attempt, "Submit", { batch }, onUploaded);
+    const request = { batch: copy.base64 };
+    const response = await this.network.callMethod<SubmitResponse>(attempt, "Submit", request, onUploaded);
     if (response.state !== "STATE_COMMITTED")
       throw new Error(`validator answered ${JSON.stringify([response.state, response.message])}`);
-    const receipts = expandReceipts(response, this.signer, operations.map(getContent));
+    const receipts = expandReceipts(response, this.signer, listOperations(copy.submissions).map(getContent));
+    for (const { operation, result } of copy.isVersion2 ? receipts : []) {
+      const { outcome, refusedBatch } = result;
+      requireProof(
+        outcome !== "refused" || refusedBatch?.equals(copy.id.subarray(0, refusedBatch.length)),
+        `the refusal of operation ${JSON.stringify(operation.id)} is that of another batch`,
+      );
+    }
     await this.network.verifyReceipts(attempt, receipts);
     const latencyMs = performance.now() - sentAtMs;
     this.#meanLatencyMs = (7 * (this.#meanLatencyMs ?? latencyMs) + latencyMs) / 8;
@@ -253,11 +280,8 @@ export class Submitter {
     return receipts;
   }
 
-  /**
-   * Completes the submissions whose receipts are all final, and throws if one is not. A proof covers an operation but
-   * not its batch, so a faulty validator can execute the batch and answer with the refusal of another copy.
-   */
-  #deliverReceipts(submissions: readonly Submission[], receipts: Receipt[]): void {
+  /** Completes the submissions whose receipts are all final, and throws if one is not. Another copy may execute it. */
+  #deliverReceipts({ submissions, isVersion2 }: SignedCopy, receipts: Receipt[]): void {
     let offset = 0;
     for (const submission of submissions) {
       const previous = submission.receipts;
@@ -272,6 +296,8 @@ export class Submitter {
     const refused = submissions.flatMap((submission) => submission.receipts).find((receipt) => !isFinal(receipt));
     if (refused?.result.reason === "batch_expired")
       throw new Error("batch reached a block after its deadline; check the local clock");
+    if (refused?.result.reason === "obsolete_form" && !isVersion2)
+      throw new Error("protocol 5 has started, so the next attempt has batch version 2");
     if (refused) throw new RefusedCopyError(refused);
   }
 

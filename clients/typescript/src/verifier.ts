@@ -29,14 +29,15 @@ export class Verifier {
   readonly #changes: Buffer[] = [];
   /** Many receipts share a commit, whose signatures dominate the cost. Newest first. */
   #verifiedCommits: { encoded: Buffer; epoch: Epoch }[] = [];
-  readonly #genesisTimeMs: bigint;
+  /** @internal */
+  readonly genesisTimeMs: bigint;
   readonly #restarts: RestartRecord[];
   /** The ledger's horizon at the last epoch change. */
   #passedHorizonMs = 0n;
   #latestHeader: Header | undefined;
 
   constructor(genesis: Genesis) {
-    this.#genesisTimeMs = genesis.timeMs;
+    this.genesisTimeMs = genesis.timeMs;
     this.chainId = genesis.chainId;
     this.#restarts = genesis.restarts ?? [];
     this.#history = new EpochHistory(genesis.epoch, genesis.pipelineDepth);
@@ -54,6 +55,16 @@ export class Verifier {
   /** @internal Returns the height of the highest verified commit, or 0. */
   getLatestHeight(): bigint {
     return this.#latestHeader?.height ?? 0n;
+  }
+
+  /** Returns the protocol version of the block after the latest verified one. It uses no network. */
+  getActiveProtocolVersion(): number {
+    return this.getEpochAt(this.getLatestHeight() + 1n).parameters.protocolVersion;
+  }
+
+  /** Returns the creation time for an operation that is to execute now, also if the chain's time is ahead. */
+  getChainTimeMs(): bigint {
+    return BigInt(Date.now() + this.getClockLagMs());
   }
 
   /** Returns the last known epoch that starts at or below height. */
@@ -116,7 +127,7 @@ export class Verifier {
   computeIdHorizonMs(timeMs: bigint): bigint | undefined {
     const latestMs = this.#latestHeader?.timeMs ?? timeMs;
     const horizonMs = this.#advanceHorizon(latestMs > timeMs ? latestMs : timeMs);
-    return horizonMs > this.#genesisTimeMs ? horizonMs : undefined;
+    return horizonMs > this.genesisTimeMs ? horizonMs : undefined;
   }
 
   /**

@@ -3,10 +3,10 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as waitForDelay } from "node:timers/promises";
 import { checkEarlierUse, listChosenIds } from "../src/id_reuse.js";
-import { ForgottenIdError, generateIdentity, NoIdHistoryError, PrunedError } from "../src/index.js";
+import { ForgottenIdError, generateIdentity, NoIdHistoryError, PrunedError, RefusedCopyError } from "../src/index.js";
 import { createTransfer, startDevnet } from "./devnet.js";
 
-test("an ID of the Go SDK is bound to its creation time", () => {
+test("a UUID of release 0.3.0 is bound to its creation time", () => {
   const transfer = createTransfer(1n, { id: "0b7e5c1a-93d4-4f26-8a51-6c2efa84fca4", createdAtMs: 1_800_000_000_000n });
   assert.deepEqual(listChosenIds("firm-000", "firm-000", transfer), []);
   assert.equal(listChosenIds("firm-000", "firm-000", { ...transfer, createdAtMs: 1_800_000_000_001n }).length, 1);
@@ -20,6 +20,7 @@ test("a forgotten ID is neither paid again nor cancelled", { timeout: 120_000 },
   const payer = devnet.createClient("firm-000", { verifier, idHistory: (id) => stored.get(id) });
   let withoutHistory = devnet.createClient("firm-000");
   const [chosen, generated] = [createTransfer(5n, { id: "invoice-17" }), createTransfer(7n, generateIdentity())];
+  const unpaid = await payer.submitOperation(createTransfer(1n << 62n, { id: "invoice-16" }));
   stored.set(chosen.id, chosen.createdAtMs);
   const receipt = await payer.submitOperation(chosen);
   assert.equal((await withoutHistory.submitOperation(generated)).result.outcome, "settled");
@@ -34,7 +35,10 @@ test("a forgotten ID is neither paid again nor cancelled", { timeout: 120_000 },
     await assert.rejects(payer.submitOperation(repeat), ForgottenIdError);
     await assert.rejects(withoutHistory.submitOperation(repeat), NoIdHistoryError);
   }
-  await assert.rejects(withoutHistory.submitOperation({ ...generated, createdAtMs }), NoIdHistoryError);
+  await assert.rejects(
+    withoutHistory.submitOperation({ ...generated, createdAtMs }),
+    /was generated for the creation time/,
+  );
   const legs = [{ ...chosen, createdAtMs }];
   const group = { kind: "group", ...generateIdentity(createdAtMs), expiresAtMs: createdAtMs + 1000n, legs } as const;
   await assert.rejects(payer.submitOperation(group), ForgottenIdError);
@@ -43,6 +47,15 @@ test("a forgotten ID is neither paid again nor cancelled", { timeout: 120_000 },
 
   // A replayed receipt answers only for its own use of the ID.
   await payer.getPaymentState("invoice-18", "firm-000", createdAtMs);
-  checkEarlierUse(verifier, chosen.createdAtMs, receipt);
-  assert.throws(() => checkEarlierUse(verifier, createdAtMs, receipt), PrunedError);
+  const key = { signer: "firm-000", id: chosen.id };
+  checkEarlierUse(verifier, key, receipt);
+  checkEarlierUse(verifier, { ...key, createdAtMs: chosen.createdAtMs }, receipt);
+  assert.throws(() => checkEarlierUse(verifier, { ...key, createdAtMs }, receipt), PrunedError);
+  assert.throws(() => checkEarlierUse(verifier, { ...key, id: "invoice-16" }, unpaid), PrunedError);
+
+  // The ledger itself refuses a sender whose check ended before its memory starts.
+  await assert.rejects(
+    payer.submitOperation({ ...chosen, createdAtMs: BigInt(Date.now()), checkedThroughMs: chosen.createdAtMs }),
+    ({ cause }) => cause instanceof RefusedCopyError && cause.receipt.result.reason === "history_not_checked",
+  );
 });

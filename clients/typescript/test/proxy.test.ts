@@ -5,14 +5,14 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Connection } from "../src/connection.js";
 import { encodeReceipt } from "../src/receipt.js";
 import {
-  HoldStateError,
   PendingError,
   PrunedError,
+  RefusedCopyError,
   type Client,
   type ClientOptions,
   type Receipt,
 } from "../src/index.js";
-import { createIdentity, createTransfer, startDevnet, type Devnet } from "./devnet.js";
+import { createTransfer, startDevnet, type Devnet } from "./devnet.js";
 import { startValidator } from "./mock_validator.js";
 
 type Message = Record<string, unknown>;
@@ -161,30 +161,26 @@ describe("proxies", { timeout: 300_000 }, () => {
     assert.ok(error instanceof PendingError && error.cause instanceof PrunedError, String(error));
   });
 
-  test("a cancel of a rejected hold needs the hold's block, and without it has an unknown outcome", async (context) => {
-    const original = { ...createTransfer(1n), kind: "hold", expiresAtMs: BigInt(Date.now() + 3_600_000) } as const;
-    await createClient(addresses).submitOperation(original);
-    const payee = devnet.createClient("firm-001", { endpoints: addresses });
-    await payee.submitOperation({ kind: "reject", ...createIdentity(), original });
-    const cancelHold = async (rules: Record<string, Rule>) => {
-      const client = createClient([await startProxy(context, 0, { GetOperationStatus: refuseAsPruned, ...rules })]);
-      return client.submitOperation({ kind: "cancel", id: original.id, createdAtMs: original.createdAtMs });
-    };
-    assert.equal((await cancelHold({})).result.outcome, "released");
-    const GetBlock: Rule = (forward, request) => (request.header_only ? forward() : refuseAsPruned(forward, request));
-    await assert.rejects(
-      cancelHold({ GetBlock }),
-      ({ cause }) => cause instanceof HoldStateError && cause.cause instanceof PrunedError,
-    );
-  });
-
-  test("a cancel finds its original after a pruned lookup while a validator does not answer", async (context) => {
-    const { id, createdAtMs } = credits[0]!.operation;
+  test("a conflict finds its original after a pruned lookup while a validator does not answer", async (context) => {
+    const transfer = createTransfer(1n, { credit: "firm-002/EUR", memo: "invoice 17" });
+    await createClient(addresses).submitOperation(transfer);
     const client = createClient([
       await startProxy(context, 0, { GetOperationStatus: refuseAsPruned }),
       await startProxy(context, 1, { GetOperationStatus: async () => undefined }),
     ]);
-    assert.equal((await client.submitOperation({ kind: "cancel", id, createdAtMs })).result.outcome, "settled");
+    assert.equal((await client.submitOperation({ ...transfer, memo: "invoice 18" })).result.outcome, "conflict");
+  });
+
+  test("the refusal of an earlier copy is no answer to a new one", async (context) => {
+    let refusal: Promise<Message> | undefined;
+    const faulty = await startProxy(context, 0, { Submit: (forward) => (refusal ??= forward()) });
+    const early = createTransfer(1n, { credit: "firm-002/EUR", createdAtMs: BigInt(Date.now() + 3_600_000) });
+    const submitEarly = () =>
+      devnet
+        .createClient("firm-000", { endpoints: [faulty], disableFallback: true, timeoutMs: 5000 })
+        .submitOperation(early);
+    await assert.rejects(submitEarly(), ({ cause }) => cause instanceof RefusedCopyError);
+    await assert.rejects(submitEarly(), ({ cause }) => !(cause instanceof RefusedCopyError));
   });
 
   for (const witness of ["slow validator", "slow validator behind an observer", "observer", "second address"]) {

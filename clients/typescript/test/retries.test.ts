@@ -2,10 +2,9 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { after, before, describe, test, type TestContext } from "node:test";
-import { setTimeout as sleep } from "node:timers/promises";
 import { buildCredential } from "../src/credential.js";
 import { Endpoint, parseEndpoint } from "../src/endpoint.js";
-import { checkEarlierUse, getHoldEndMs } from "../src/id_reuse.js";
+import { checkEarlierUse } from "../src/id_reuse.js";
 import {
   generateIdentity,
   HoldEndedError,
@@ -16,8 +15,6 @@ import {
   type Group,
   type Hold,
 } from "../src/index.js";
-import { Network } from "../src/network.js";
-import { StartHeightReader } from "../src/start_height.js";
 import { createTransfer, startDevnet, type Devnet } from "./devnet.js";
 import { startValidator } from "./mock_validator.js";
 
@@ -78,9 +75,7 @@ describe("retries", { timeout: 300_000 }, () => {
 
   test("an answer to an unopened hold needs a read only when it is repeated", async (context) => {
     const payee = devnet.createClient("firm-001", LONG_TIMEOUTS);
-    // An answer is sent concurrently with its height check, so the test fixes their order.
-    const checks = context.mock.method(StartHeightReader.prototype, "requestHeight").mock;
-    const calls = delayCalls(context, (method) => method === "Submit" && checks.calls[0]?.result);
+    const calls = delayCalls(context, () => {});
     const original = createHold();
     const early = { kind: "accept", ...generateIdentity(), original } as const;
     assert.equal((await payee.submitOperation(early)).result.reason, "hold_not_open");
@@ -96,34 +91,43 @@ describe("retries", { timeout: 300_000 }, () => {
     await client.submitOperation(hold);
     const state = (await client.getPaymentState(hold.id))!;
     verifier.computeIdHorizonMs = () => hold.expiresAtMs - 1n;
-    const checkUse = (holdEndMs?: bigint) => checkEarlierUse(verifier, hold.expiresAtMs * 2n, state.receipt, holdEndMs);
-    assert.throws(() => checkUse(), PrunedError);
-    assert.doesNotThrow(() => checkUse(getHoldEndMs({ ...state, status: "hold_expired" })));
+    const key = { signer: "firm-000", id: hold.id, createdAtMs: hold.expiresAtMs * 2n };
+    assert.throws(() => checkEarlierUse(verifier, key, state.receipt), PrunedError);
+    assert.doesNotThrow(() => checkEarlierUse(verifier, key, state.receipt, { ...state, status: "hold_expired" }));
   });
 
-  test("the receipt of a released hold does not say settled", async () => {
+  test("no receipt of a hold says settled, and none needs a second read", async (context) => {
     const [payer, payee, verifier] = [devnet.createClient(), devnet.createClient("firm-001"), devnet.createVerifier()];
-    for (const [kind, expected] of [
-      ["reject", "released"],
-      ["accept", "settled"],
-    ] as const) {
-      const hold = createHold();
-      const { id, createdAtMs } = hold;
-      assert.equal((await payer.submitOperation(hold)).result.outcome, "settled");
-      await payee.submitOperation({ kind, ...generateIdentity(), original: hold });
-      const receipts = await payer.submitBatch([hold, { kind: "cancel", id, createdAtMs }]);
-      for (const receipt of [...receipts, (await payee.getReceipt(id, "firm-000"))!]) {
-        assert.equal(receipt.result.outcome, expected);
-        assert.equal(verifier.importReceipt(verifier.exportReceipt(receipt)).result.outcome, "settled");
-      }
+    const calls = delayCalls(context, () => {});
+    const hold = createHold();
+    const receipts = [await payer.submitOperation(hold)];
+    await payee.submitOperation({ kind: "reject", ...generateIdentity(), original: hold });
+    receipts.push(...(await payer.submitBatch([hold, { kind: "cancel", id: hold.id, createdAtMs: hold.createdAtMs }])));
+    assert.ok(!calls.calls.some((call) => ["GetPaymentState", "GetOperationStatus"].includes(call.arguments[0])));
+    for (const receipt of [...receipts, (await payee.getReceipt(hold.id, "firm-000"))!]) {
+      assert.equal(verifier.importReceipt(verifier.exportReceipt(receipt)).result.outcome, "hold_opened");
     }
+    assert.equal((await payer.getPaymentState(hold.id))?.status, "hold_rejected");
   });
 
-  test("a new client's quick retry of a rejected hold does not say settled", async () => {
-    const hold = createHold();
-    await devnet.createClient().submitOperation(hold);
-    await devnet.createClient("firm-001").submitOperation({ kind: "reject", ...generateIdentity(), original: hold });
-    assert.equal((await devnet.createClient().submitOperation(hold)).result.outcome, "released");
+  test("payments that share a key move money once", async () => {
+    const client = devnet.createClient();
+    const [first, second] = [1n, 2n].map((amount) => createTransfer(amount, { keys: ["order-17"] }));
+    const paid = await client.submitOperation(first!);
+    const duplicate = await client.submitOperation(second!);
+    const { outcome, originalOutcome, originalKind, matchIndex } = duplicate.result;
+    assert.deepEqual([outcome, originalOutcome, originalKind, matchIndex], ["duplicate", "settled", "transfer", 1]);
+    assert.deepEqual((await client.getOriginal(duplicate)).operation, paid.operation);
+    assert.equal((await client.getPaymentState("order-17"))?.status, "settled");
+    assert.equal((await client.getPaymentState(second!.id))?.status, "duplicate");
+  });
+
+  test("a cancel stops a generated ID that is dated ahead", async () => {
+    const identity = generateIdentity(BigInt(Date.now() + 3_600_000));
+    assert.equal(
+      (await devnet.createClient().submitOperation({ kind: "cancel", ...identity })).result.outcome,
+      "cancelled",
+    );
   });
 
   test("a slow clock does not make the retry of an early answer final", async (context) => {
@@ -136,59 +140,24 @@ describe("retries", { timeout: 300_000 }, () => {
     await assert.rejects(payee.submitOperation(early), ({ cause }) => cause instanceof HoldEndedError);
   });
 
-  test("a slow clock and an outage do not make the retry of a rejected hold say settled", async (context) => {
-    const hold = createHold();
-    const { timeMs } = (await devnet.createClient().submitOperation(hold)).commit.header;
-    await devnet.createClient("firm-001").submitOperation({ kind: "reject", ...generateIdentity(), original: hold });
-    setClock(context, Number(timeMs) - 13_000);
-    // After the outage the opening is no longer in the client's future. Its receipt precedes every later header.
-    const [submissionOutage, readOutage] = [sleep(9000), sleep(11_000)];
-    delayCalls(context, (method) => (method === "Submit" ? submissionOutage : readOutage));
-    const client = devnet.createClient("firm-000", { acceptsIncompleteHistory: true });
-    assert.equal((await client.submitOperation(hold)).result.outcome, "released");
-  });
-
-  test("the reads of a batch's hold states share a height check", async (context) => {
-    const holds = Array.from({ length: 320 }, createHold);
-    await devnet.createClient().submitBatch(holds);
-    const checks = context.mock.method(Network.prototype, "confirmHeight").mock;
-    const receipts = await devnet.createClient().submitBatch(holds); // Each retry needs a read.
-    assert.ok(receipts.every(({ result }) => result.outcome === "settled"));
-    assert.ok(checks.callCount() < holds.length / 16, `${checks.callCount()} checks`);
-  });
-
-  test("a new hold above the confirmed height needs no read of its state", async (context) => {
+  test("128 conflicts look up their originals in one round trip", async (context) => {
     const client = devnet.createClient("firm-000", LONG_TIMEOUTS);
-    // The height check takes longer than a commit.
-    const calls = delayCalls(context, (method) => method === "GetBlock" && sleep(1000));
-    const receipts = await Promise.all(Array.from({ length: 20 }, () => client.submitOperation(createHold())));
-    assert.ok(receipts.every(({ result }) => result.outcome === "settled"));
-    assert.ok(!calls.calls.some((call) => call.arguments[0] === "GetPaymentState"));
-  });
-
-  for (const outcome of ["settled", "conflict"]) {
-    test(`128 calls with the outcome ${outcome} look up their originals in one round trip`, async (context) => {
-      const client = devnet.createClient("firm-000", LONG_TIMEOUTS);
-      const transfers = Array.from({ length: 128 }, () => createTransfer(1n, { memo: "invoice 18" }));
-      await client.submitBatch(transfers);
-      // No lookup is answered before all have started.
-      const requestedIds = new Set<string>();
-      let releaseLookups = () => {};
-      const barrier = new Promise<void>((resolve) => (releaseLookups = resolve));
-      delayCalls(context, (method, request) => {
-        if (method !== "GetOperationStatus") return;
-        if (requestedIds.add((request as { id: string }).id).size === transfers.length) releaseLookups();
-        return barrier;
-      });
-      const receipts = await Promise.all(
-        transfers.map((transfer) => {
-          const cancel = { kind: "cancel", id: transfer.id, createdAtMs: transfer.createdAtMs } as const;
-          return client.submitOperation(outcome === "settled" ? cancel : { ...transfer, amount: 2n });
-        }),
-      );
-      assert.ok(receipts.every(({ result }) => result.outcome === outcome));
+    const transfers = Array.from({ length: 128 }, () => createTransfer(1n, { memo: "invoice 18" }));
+    await client.submitBatch(transfers);
+    // No lookup is answered before all have started.
+    const requestedIds = new Set<string>();
+    let releaseLookups = () => {};
+    const barrier = new Promise<void>((resolve) => (releaseLookups = resolve));
+    delayCalls(context, (method, request) => {
+      if (method !== "GetOperationStatus") return;
+      if (requestedIds.add((request as { id: string }).id).size === transfers.length) releaseLookups();
+      return barrier;
     });
-  }
+    const receipts = await Promise.all(
+      transfers.map((transfer) => client.submitOperation({ ...transfer, amount: 2n })),
+    );
+    assert.ok(receipts.every(({ result }) => result.outcome === "conflict"));
+  });
 
   test("the receipts of a PendingError show a retry under another encryption key as settled", async () => {
     const refused = createTransfer(1n, generateIdentity(BigInt(Date.now() + 3_600_000)));

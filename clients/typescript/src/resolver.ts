@@ -1,0 +1,126 @@
+// Some receipts are true of an operation's bytes and misleading about its payment. No first submission that has an
+// effect gets one.
+import { fetchReceiptAt } from "./block_reader.js";
+import type { Encryptor } from "./encryptor.js";
+import { HoldEndedError, PrunedError, UnreadableOriginalError } from "./errors.js";
+import type { Network } from "./network.js";
+import { encodeContent, getAccountOwner, type Hold, type Operation, type OperationFields } from "./operation.js";
+import { fetchReceipt, type LookupKey, type PaymentState } from "./payment_state.js";
+import { IDENTITY_PROTOCOL_VERSION } from "./protocol.js";
+import { findOperation, type Receipt } from "./receipt.js";
+import { Semaphore } from "./semaphore.js";
+import { MAX_CREATION_LEAD_MS } from "./verifier.js";
+
+/** Bound the reads that follow submissions. With the outstanding batches they are under a signer's concurrent_requests. */
+const MAX_CONCURRENT_LOOKUPS = 128;
+/** A signer's limit of subscriptions. */
+const MAX_CONCURRENT_BLOCK_READS = 16;
+
+type StateReader = (key: LookupKey, deadlineMs: number) => Promise<PaymentState | undefined>;
+
+/** Reports whether the caller of operation searches its own history, and so also compares the originals. */
+function isCheckedByCaller({ checkedThroughMs, keys, legs = [] }: OperationFields): boolean {
+  return checkedThroughMs !== undefined && (keys !== undefined || legs.some((leg) => leg.keys));
+}
+
+export class ReceiptResolver {
+  readonly #lookups = new Semaphore(MAX_CONCURRENT_LOOKUPS);
+  readonly #blockReads = new Semaphore(MAX_CONCURRENT_BLOCK_READS);
+
+  constructor(
+    private readonly network: Network,
+    private readonly encryptor: Encryptor,
+    private readonly findPaymentState: StateReader,
+  ) {}
+
+  /** Returns the receipt that the caller of submitted gets, or throws the cause of a PendingError. */
+  async resolveReceipt(submitted: Operation, receipt: Receipt, deadlineMs: number): Promise<Receipt> {
+    const { operation, result } = receipt;
+    const { memo, encryptedDetails, legs }: OperationFields = operation;
+    if (isCheckedByCaller(submitted)) return receipt;
+    if (result.outcome === "conflict" && (memo || encryptedDetails || legs)) {
+      return this.#lookups.runTask(() => this.#resolveConflict(receipt, deadlineMs));
+    }
+    if (operation.kind === "cancel" && result.outcome === "settled" && !result.originalKind) {
+      return this.#lookups.runTask(() => this.#resolveCancel(receipt, deadlineMs));
+    }
+    const isLate = result.reason === "expired" || result.reason === "hold_not_open";
+    if (isLate && (operation.kind === "accept" || operation.kind === "reject")) {
+      if (this.#provesUnpaidHold(receipt, operation.original)) return receipt;
+      return this.#lookups.runTask(() => this.#resolveLateAnswer(receipt, operation.original, deadlineMs));
+    }
+    return receipt;
+  }
+
+  /** Returns the receipt of the operation that the repeat, conflict or duplicate in receipt names. */
+  async fetchOriginal({ signer, operation, result }: Receipt, deadlineMs: number): Promise<Receipt> {
+    const { height, index } = result.original!;
+    const key = { signer, id: [operation.id, ...(operation.keys ?? [])][result.matchIndex ?? 0] ?? operation.id };
+    const found = await this.network
+      .fetchAnswer(deadlineMs, (attempt) =>
+        fetchReceipt(this.network, attempt, key).catch((error: unknown) => {
+          // A failure would wait for every endpoint, and leave fetchReceiptAt no time.
+          if (error instanceof PrunedError) return undefined;
+          throw error;
+        }),
+      )
+      .catch(() => undefined);
+    if (found?.commit.header.height === height && found.index === index) return found;
+    // No lookup finds the original of a bound identifier or of a withdraw, or one that the ledger has forgotten since.
+    return this.#blockReads.runTask(() => fetchReceiptAt(this.network, deadlineMs, height, index));
+  }
+
+  /**
+   * The ledger compares bytes, so to it a retry under other encryption keys is a conflict. The client compares
+   * plaintext, and throws if it cannot read the original.
+   */
+  async #resolveConflict(conflict: Receipt, deadlineMs: number): Promise<Receipt> {
+    const { signer, operation } = conflict;
+    const original = await this.fetchOriginal(conflict, deadlineMs);
+    const consumer = findOperation(original, signer, operation.id);
+    const comparison = consumer ? this.encryptor.compareOperations(signer, consumer, operation) : "different";
+    if (comparison === "unknown") throw new UnreadableOriginalError(); // Either receipt could be a wrong answer.
+    return comparison === "equal" ? original : conflict;
+  }
+
+  /** Takes the settled receipt of a cancel whose original precedes protocol 5, and so may be a hold. */
+  async #resolveCancel(cancel: Receipt, deadlineMs: number): Promise<Receipt> {
+    const original = await this.fetchOriginal(cancel, deadlineMs);
+    const isHold = findOperation(original, cancel.signer, cancel.operation.id)?.kind === "hold";
+    return isHold ? { ...cancel, result: { ...cancel.result, outcome: "hold_opened" } } : cancel;
+  }
+
+  /**
+   * Reports whether the receipt of a rejected answer shows that hold had not paid at its block. The reason is
+   * hold_accepted for as long as the ledger remembers an accept. A repeat has an earlier block's reason, and before
+   * protocol 5 validators can answer a repeat with that block's receipt.
+   */
+  #provesUnpaidHold({ result, commit: { header } }: Receipt, hold: Hold): boolean {
+    // An epoch that is announced and not yet verified may have shortened the ID retention.
+    const knowsRetention = header.nextEpochHash.equals(header.epochHash);
+    const horizonMs = this.network.verifier.computeIdHorizonMs(header.timeMs) ?? 0n;
+    return (
+      result.reason === "hold_not_open" &&
+      !result.original &&
+      knowsRetention &&
+      this.network.getProtocolVersion(header.height) >= IDENTITY_PROTOCOL_VERSION &&
+      hold.createdAtMs - MAX_CREATION_LEAD_MS >= horizonMs
+    );
+  }
+
+  /** The ledger also says expired or hold_not_open for an answered hold whose record it no longer has, or never had. */
+  async #resolveLateAnswer(late: Receipt, hold: Hold, deadlineMs: number): Promise<Receipt> {
+    const key = { signer: getAccountOwner(hold.debit), id: hold.id, createdAtMs: hold.createdAtMs };
+    const state = await this.findPaymentState(key, deadlineMs).catch(() => {
+      throw new HoldEndedError(late, undefined);
+    });
+    if (state && encodeContent(state.operation).equals(encodeContent(hold))) {
+      if (state.isPaid || state.status === "hold_ended") throw new HoldEndedError(late, state);
+      return late;
+    }
+    // The ledger still remembers every operation of that time, so this hold has never opened.
+    const horizonMs = this.network.verifier.computeIdHorizonMs(late.commit.header.timeMs) ?? 0n;
+    if (late.result.reason === "hold_not_open" && hold.createdAtMs >= horizonMs) return late;
+    throw new HoldEndedError(late, undefined);
+  }
+}

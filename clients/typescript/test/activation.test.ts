@@ -1,0 +1,50 @@
+// Clients across the activation of protocol 5.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { generateIdentity, ProtocolTooOldError, type Hold } from "../src/index.js";
+import { createTransfer, startDevnet } from "./devnet.js";
+
+const FIRMS = ["firm-000", "firm-001", "firm-002", "firm-003"];
+
+function createHold(): Hold {
+  return { ...createTransfer(1n, generateIdentity()), kind: "hold", expiresAtMs: BigInt(Date.now() + 3_600_000) };
+}
+
+test("a client sends no payment under protocol 3", { timeout: 120_000 }, async (context) => {
+  const devnet = await startDevnet("--protocol-version", "3");
+  context.after(() => devnet.stop());
+  await assert.rejects(devnet.createClient().submitOperation(createTransfer(1n)), ProtocolTooOldError);
+  const answer = { kind: "reject", ...generateIdentity(), original: createHold() } as const;
+  assert.equal((await devnet.createClient("firm-001").submitOperation(answer)).result.reason, "hold_not_open");
+});
+
+test("a hold says hold_opened before and after the activation", { timeout: 300_000 }, async (context) => {
+  const devnet = await startDevnet("--protocol-version", "4");
+  context.after(() => devnet.stop());
+  const verifier = devnet.createVerifier();
+  const client = devnet.createClient("firm-000", { verifier });
+  const hold = createHold();
+  const keyed = createTransfer(1n, { keys: ["order-17"] });
+  const { result, commit } = await client.submitOperation(hold);
+  assert.equal(result.outcome, "hold_opened");
+  await assert.rejects(client.submitOperation(keyed), ProtocolTooOldError);
+
+  const consensusKeys = FIRMS.map((firm) => devnet.getKeyFile(firm, "consensus"));
+  const declarations = FIRMS.flatMap((firm) => ["declare_protocol", firm, "5"]);
+  await devnet.applyChange(
+    consensusKeys,
+    ...declarations,
+    "activate_protocol",
+    "5",
+    String(commit.header.height + 60n),
+  );
+  while (verifier.getActiveProtocolVersion() < 5) await client.submitOperation(createTransfer(1n, generateIdentity()));
+
+  // Each new client knows only the genesis file, and so starts with batch version 1.
+  const cancel = { kind: "cancel", id: hold.id, createdAtMs: hold.createdAtMs } as const;
+  for (const operation of [createHold(), cancel]) {
+    assert.equal((await devnet.createClient().submitOperation(operation)).result.outcome, "hold_opened");
+  }
+  const withHistory = devnet.createClient("firm-000", { idHistory: () => undefined });
+  assert.equal((await withHistory.submitOperation(keyed)).result.outcome, "settled");
+});
