@@ -66,8 +66,6 @@ var refusedCopyAdvice = map[Reason]string{
 	ReasonUnknownKey: "submit it again unchanged, with a current payment key",
 	ReasonDailyLimitExceeded: "its ID is not consumed; " +
 		"submit it again unchanged on a later UTC day or with another key, or cancel it",
-	ReasonPreconditionFailed: "its ID is not consumed, and the same payment may have executed under another ID; " +
-		"compare it with the later blocks, as a repeat of the command does",
 }
 
 // Unwrap hides a Cause that by itself means that nothing was sent, so that errors.Is never says so of this operation.

@@ -189,6 +189,9 @@ func (s *clientSession) buildReceiptView(ctx context.Context, receipt *client.Re
 	return s.buildOperationView(ctx, receipt.Signer, &receipt.Operation, receipt.Result, receipt.GetPosition())
 }
 
+const cancelScope = "a cancel covers only its signer's own ID; for another firm's group, use " +
+	`"wickerline prepared withdraw"`
+
 // settledEffects explains the kinds whose success does not mean that their amount has moved.
 var settledEffects = map[client.Kind]string{
 	client.KindHold:   "the amount was reserved, not paid; \"wickerline status\" shows what has become of it",
@@ -209,6 +212,9 @@ func writeReceiptView(w io.Writer, view operationView, receipt *client.Receipt, 
 	if effect := settledEffects[receipt.Operation.Kind]; effect != "" && view.HoldState == "" &&
 		receipt.Result.Outcome.IsSuccess() {
 		fields = append(fields, "effect", effect)
+	}
+	if receipt.Operation.Kind == client.KindCancel {
+		fields = append(fields, "scope", cancelScope)
 	}
 	fields = append(fields, view.listStateFields()...)
 	return writeFields(w, append(append(fields, view.listFields()...),

@@ -371,7 +371,11 @@ func (o *submitOptions) submitOperation(
 		view.IsRepeat = isRepeat || isRepeatedAnswer || originErr != nil && view.IsRepeat
 		view.IsRepeatUnknown = originErr != nil && !view.IsRepeat
 	}
-	if !operation.Kind.IsHoldAnswer() && (view.IsRepeat || view.isLateCancel()) && isReleasedHold(state) {
+	// A cancel with another creation time may mean another operation, of which the hold's end says nothing.
+	namesOtherTime := state != nil && operation.Kind == client.KindCancel && o.createdAt != "" &&
+		state.Operation.CreatedAtMs != operation.CreatedAtMs
+	if !operation.Kind.IsHoldAnswer() && (view.IsRepeat || view.isLateCancel()) && isReleasedHold(state) &&
+		!namesOtherTime {
 		view.Outcome = outcomeReleased
 	}
 	if err := errors.Join(saveError, writeReceiptView(command.OutOrStdout(), view, receipt, o.isJSON)); err != nil {
@@ -383,6 +387,11 @@ func (o *submitOptions) submitOperation(
 	if view.Outcome == outcomeReleased ||
 		operation.Kind == client.KindCancel && state != nil && state.Status == client.HoldEnded {
 		return checkRepeatedHold(operation.ID, state, nil)
+	}
+	if namesOtherTime {
+		err := fmt.Errorf("id %q belongs to your firm's hold of %s, not to an operation of the given time; %s", key.ID,
+			formatTimeMs(state.Operation.CreatedAtMs), cancelScope)
+		return exitCodeError{err, exitNotSettled}
 	}
 	if err := checkOutcome(operation, receipt.Result.Outcome); err != nil {
 		return err

@@ -89,6 +89,10 @@ func TestCancelOfARejectedHoldGivesItsStateOrAnUnknownOutcome(t *testing.T) {
 	require.Equal(t, "hold_rejected", cancel["hold_state"])
 	requireOutcome(t, "hold_opened", 0, payee, "receipt", "verify", receiptPath)
 
+	laterTime := formatTimeMs(time.Now().UnixMilli())
+	requireOutcome(t, "hold_opened", exitNotSettled, payer, "cancel", "rejected", "--created-at", laterTime)
+	requireCommandError(t, "not to an operation of the given time", payer, "cancel", "rejected", "--created-at", laterTime)
+
 	failing := startMethodProxy(t, network, "GetPaymentState", func() bool { return false })
 	requireOutcome(t, "pending", exitPending, payer, "cancel", "rejected", "--endpoint", failing)
 	requireOutcome(t, "settled", exitNotSettled, payer, "cancel", "paid", "--endpoint", failing)

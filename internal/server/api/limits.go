@@ -158,8 +158,6 @@ func (b timeBudget) chargeSince(start time.Time) {
 	b.limiter.ReserveN(time.Now(), min(int(time.Since(start).Microseconds()), b.limiter.Burst()))
 }
 
-func (b timeBudget) isExhausted() bool { return b.limiter.Tokens() <= 0 }
-
 // slotCounter is one key's counting semaphore, which never blocks.
 type slotCounter struct {
 	keyCount    atomic.Int64
