@@ -3,6 +3,7 @@ package importer
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
@@ -222,32 +223,52 @@ func isPaymentKind(kind chain.Kind) bool {
 // addUnkeyedUses adds the earlier forms of the payment of i that are listed under none of its identifiers.
 func (s *useSearch) addUnkeyedUses(i *instruction) (hidden history.HiddenUses, err error) {
 	if i.original != nil {
-		return hidden, s.addOtherReturnForm(i)
+		if err := s.addOtherReturnForm(i); err != nil {
+			return hidden, err
+		}
 	}
 	references := i.references
 	declaration := s.scheme.Declaration
+	isExcluded := func(*history.Use) bool { return false }
 	if references.TransactionID != "" && declaration.Rules&(chain.TxIDIsUniquePerDate|chain.TxIDMayRepeat) != 0 {
-		if i.WrittenAtMs > declaration.TimeMs {
+		date, _ := time.Parse(time.DateOnly, references.SettlementDate)
+		dateStartMs := date.Add(-maxZoneOffset).UnixMilli()
+		switch {
+		case i.WrittenAtMs <= declaration.TimeMs:
+		case declaration.Rules&chain.TxIDIsUniquePerDate != 0 && dateStartMs <= declaration.TimeMs:
+			// A public payment from before protocol 5 has hidden its settlement date, which had started by its block.
+			isExcluded = func(use *history.Use) bool {
+				return use.Keys[0] != "" || use.Details != nil || use.TimeMs < dateStartMs
+			}
+		default:
 			references.TransactionID = ""
-		} else if err := s.addUndeclaredUses(references.TransactionID); err != nil {
+		}
+		if err := s.addUndeclaredUses(references.TransactionID, isExcluded); err != nil {
 			return hidden, err
 		}
 	}
 	hidden, err = s.index.FindHiddenUses(references, &i.Operation, declaration.TimeMs)
+	hidden.Uses = slices.DeleteFunc(hidden.Uses, isExcluded)
 	for index := 0; index < len(hidden.Uses) && err == nil; index++ {
 		err = s.addUses(hidden.Uses[index : index+1])
 	}
 	return hidden, err
 }
 
-// addUndeclaredUses serves a payment from before the declaration, of which transactionID may have been the identifier.
-// It adds the uses of that which show none of the identifiers that the declaration selects.
-func (s *useSearch) addUndeclaredUses(transactionID string) error {
+// maxZoneOffset is the longest time by which a date starts before it does in UTC.
+const maxZoneOffset = 14 * time.Hour
+
+// addUndeclaredUses adds the uses of transactionID, which may be empty, from before the declaration, when it may have
+// been an identifier. Those show none of the identifiers that the declaration selects.
+func (s *useSearch) addUndeclaredUses(transactionID string, isExcluded func(*history.Use) bool) error {
+	if transactionID == "" {
+		return nil
+	}
 	uses, err := s.findUses(s.scheme.DeriveLookupKey(transactionID), endOfHistory)
 	if err != nil {
 		return err
 	}
-	return s.addUses(slices.DeleteFunc(uses, func(use *history.Use) bool {
+	return s.addUses(slices.DeleteFunc(slices.DeleteFunc(uses, isExcluded), func(use *history.Use) bool {
 		if use.Details == nil || len(use.Details.Elements) == 0 {
 			return use.TimeMs > s.scheme.Declaration.TimeMs
 		}
