@@ -30,7 +30,7 @@ const (
 // commandTimeout only bounds the time that a failing test takes.
 const commandTimeout = 4 * time.Minute
 
-// machine is one system of a firm: a directory with its own profile, key, index and import journal.
+// machine is one system of a firm: a directory with its own profile, key and index.
 type machine struct {
 	t         *testing.T
 	directory string
@@ -126,6 +126,7 @@ func setUpFirm(t *testing.T, network *devnet.Network, memberIndex int, roles map
 	f.runCommand(exitSuccess, "governance sign keys.json"+keyFlags, "--key", member.GetPaymentKeyPath(),
 		"--key", filepath.Join(member.Directory, home.ConsensusKeyPath))
 	f.runCommand(exitSuccess, "governance submit keys.json")
+	f.runCommand(exitSuccess, "identifiers declare") // Its machines then need only the new encryption key.
 	return f
 }
 
