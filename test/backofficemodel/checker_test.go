@@ -1,0 +1,150 @@
+package backofficemodel
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/importer"
+)
+
+// execution is a payment that has paid or reserved money.
+type execution struct {
+	payment
+	position client.Position
+	// operation is the transfer, leg, hold or return.
+	operation client.Operation
+	rules     chain.IdentifierRules
+	// isAccepted is for a hold.
+	isAccepted bool
+}
+
+func (e *execution) hasPaid() bool { return e.operation.Kind != chain.KindHold || e.isAccepted }
+
+// finalResult is a result that an import has reported as final.
+type finalResult struct {
+	payment
+	outcome string
+}
+
+// checker knows only the blocks, the files and the reported results.
+type checker struct {
+	keyring *client.Keyring
+	// publicForms has, by ID, what a payment from before protocol 5 has hidden and yet recorded.
+	publicForms map[string]payment
+	isActivated bool
+	rules       chain.IdentifierRules
+	executions  []*execution
+	// finalResults holds those since the last change of rules.
+	finalResults []finalResult
+	violations   []string
+}
+
+func (c *checker) reportViolation(format string, arguments ...any) {
+	c.violations = append(c.violations, fmt.Sprintf(format, arguments...))
+}
+
+func (c *checker) findSharedIdentifier(a, b payment) string {
+	others := b.listIdentifiers(c.rules)
+	for _, identifier := range a.listIdentifiers(c.rules) {
+		if slices.Contains(others, identifier) {
+			return identifier
+		}
+	}
+	return ""
+}
+
+func (c *checker) checkBlock(block *chain.CommittedBlock) {
+	index := 0
+	for _, batch := range block.Batches {
+		for _, operation := range batch.Operations {
+			if block.Results[index].IsApplied() {
+				c.applyOperation(batch.Signer, operation, client.Position{Height: block.Header.Height, Index: index})
+			}
+			index++
+		}
+	}
+}
+
+func (c *checker) applyOperation(signer string, operation client.Operation, position client.Position) {
+	switch {
+	case operation.Kind == chain.KindDeclareIdentifiers && operation.GetDeclaredRules() != c.rules:
+		c.rules = operation.GetDeclaredRules()
+		c.finalResults = nil
+	case operation.Kind == chain.KindAccept:
+		for _, hold := range c.executions {
+			hold.isAccepted = hold.isAccepted || hold.operation == operation.GetOriginal()
+		}
+	case signer == payerFirm:
+		for _, leg := range operation.ListPayments() {
+			c.checkExecution(&execution{
+				payment: c.readPayment(&leg), position: position, operation: leg.GetContent(), rules: c.rules,
+			})
+		}
+	}
+}
+
+// readPayment returns the references that an executed payment has shown to its payee.
+func (c *checker) readPayment(operation *client.Operation) payment {
+	if form, isPublic := c.publicForms[operation.ID]; isPublic && operation.EncryptedDetails == "" && !operation.HasKeys() {
+		return form
+	}
+	details, err := c.keyring.Decrypt(payerFirm, operation)
+	if err != nil {
+		c.reportViolation("payment %q is unreadable: %v", operation.ID, err)
+	}
+	if details.FindElement("PmtId") == nil {
+		return payment{id: operation.ID, amount: operation.Amount}
+	}
+	p := payment{
+		uetr: details.GetText("PmtId/UETR"), transactionID: details.GetText("PmtId/TxId"),
+		endToEndID: details.GetText("PmtId/EndToEndId"), date: details.GetText("IntrBkSttlmDt"), amount: operation.Amount,
+	}
+	if p.endToEndID == "NOTPROVIDED" {
+		p.endToEndID = ""
+	}
+	return p
+}
+
+// checkExecution counts a hold as a payment, whatever its end, since its payee decides that.
+func (c *checker) checkExecution(later *execution) {
+	for _, earlier := range c.executions {
+		if shared := c.findSharedIdentifier(earlier.payment, later.payment); shared != "" && c.isActivated {
+			c.reportViolation("paid twice: %+v at %v and %+v at %v share %q", earlier.payment, earlier.position,
+				later.payment, later.position, shared)
+		}
+	}
+	for _, result := range c.finalResults {
+		if shared := c.findSharedIdentifier(result.payment, later.payment); shared != "" {
+			c.reportViolation("%+v is paid after %+v, with %q, was reported as %s", later.payment, result.payment, shared,
+				result.outcome)
+		}
+	}
+	c.executions = append(c.executions, later)
+}
+
+// checkResult checks the result of p, which an import has validated under the present rules if hasPresentRules.
+func (c *checker) checkResult(p payment, result *importer.Result, hasPresentRules bool) {
+	isReported := func(e *execution) bool {
+		return e.position == result.Position && e.amount == p.amount &&
+			(e.hasPaid() || result.Outcome == importer.OutcomeHeld)
+	}
+	isPaid := result.Outcome == importer.OutcomeSettled || result.Outcome == importer.OutcomeHeld
+	if isPaid && !slices.ContainsFunc(c.executions, isReported) {
+		c.reportViolation("%+v is reported as %s at %v, where nothing of its amount is", p, result.Outcome,
+			result.Position)
+	}
+	if !result.IsFinal() || !hasPresentRules {
+		return
+	}
+	c.finalResults = append(c.finalResults, finalResult{p, result.Outcome})
+	for _, e := range c.executions {
+		// Under other rules, and before protocol 5, another payment could have an identifier of a rejected one.
+		hadOtherRules := e.rules != c.rules || !e.operation.HasKeys()
+		if shared := c.findSharedIdentifier(p, e.payment); shared != "" && !isPaid && e.hasPaid() &&
+			!(hadOtherRules && result.Outcome == importer.OutcomeRejected) {
+			c.reportViolation("%+v is reported as %s, and %+v has paid with %q", p, result.Outcome, e.payment, shared)
+		}
+	}
+}
