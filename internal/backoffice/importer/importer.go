@@ -32,7 +32,8 @@ type Config struct {
 	// OpenIndex opens the firm's index. The Importer closes it whenever no call needs it; see RetainIndex.
 	OpenIndex func(ctx context.Context) (*history.Index, error)
 	// MaxViewAge is how long files share one read of the latest block, the declaration and the accounts. No value
-	// lets a payment execute twice. With 0, each file has its own.
+	// lets a payment execute twice. With 0, each file has its own. Files wait if half of it is too short for the index to
+	// catch up, so a busy service needs a few seconds.
 	MaxViewAge time.Duration
 	// OnIndexProgress, if not nil, is called after each block that the index reads.
 	OnIndexProgress func(height, lastHeight uint64)

@@ -60,7 +60,7 @@ func TestConcurrentRequestsToTwoImportersPayEachIDOnce(t *testing.T) {
 func BenchmarkSinglePaymentRequests(b *testing.B) {
 	f := startFixture(b)
 	f.CommitContinuously(20 * time.Millisecond)
-	f.config.MaxViewAge = time.Second
+	f.config.MaxViewAge = 5 * time.Second
 	m := f.newImporter()
 	defer m.RetainIndex()()
 	createdAt := time.Now()

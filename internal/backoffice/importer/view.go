@@ -46,15 +46,29 @@ func (m *Importer) loadView(ctx context.Context) (*view, error) {
 	if m.config.Client == nil {
 		return &view{scheme: identity.Scheme{Firm: m.config.Signer}, blockTimeMs: time.Now().UnixMilli()}, nil
 	}
-	oldestAt := time.Now().Add(-m.config.MaxViewAge)
-	if cached := m.view.Load(); cached != nil && cached.readAt.After(oldestAt) {
+	calledAt := time.Now()
+	findRecentView := func(maxAge time.Duration) *view {
+		if cached := m.view.Load(); cached != nil && calledAt.Sub(cached.readAt) < maxAge {
+			return cached
+		}
+		return nil
+	}
+	// From half that age on, one call replaces the view while the others go on using it.
+	refreshAge := m.config.MaxViewAge / 2
+	if cached := findRecentView(refreshAge); cached != nil {
 		return cached, nil
 	}
-	if err := m.viewLock.Acquire(ctx, 1); err != nil {
-		return nil, err
+	if !m.viewLock.TryAcquire(1) {
+		if cached := findRecentView(m.config.MaxViewAge); cached != nil {
+			return cached, nil
+		}
+		if err := m.viewLock.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		refreshAge = m.config.MaxViewAge
 	}
 	defer m.viewLock.Release(1)
-	if cached := m.view.Load(); cached != nil && cached.readAt.After(oldestAt) {
+	if cached := findRecentView(refreshAge); cached != nil {
 		return cached, nil
 	}
 	latest, err := m.readView(ctx)
