@@ -1,12 +1,12 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"path"
 	"strings"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
 // formatMarkerName is an empty file in a block log of format version 5. It has the suffix of a segment and no height, so
@@ -22,7 +22,11 @@ func RaiseFormatVersion(s *Store, nextEpoch *chain.Epoch, addsGap bool) error {
 		protocol.IsUpgradeOnly && !addsGap && !hasGapRecord(s) {
 		return nil
 	}
-	if err := disk.ReplaceFile(s.fs, Directory+"/"+formatMarkerName, nil); err != nil {
+	file, err := s.fs.Create(Directory + "/" + formatMarkerName)
+	if err == nil {
+		err = errors.Join(file.Close(), s.fs.SyncDirectory(Directory)) // Only the name matters.
+	}
+	if err != nil {
 		return fmt.Errorf("raise the format version of the block log: %w", err)
 	}
 	s.hasFormatMarker = true

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 
@@ -26,6 +27,7 @@ func TestFormatVersionRisesOnlyOnceAnEarlierReleaseWouldMisreadTheLog(t *testing
 		epoch := &chain.Epoch{Parameters: chain.Parameters{ProtocolVersion: test.protocolVersion}}
 		require.NoError(t, RaiseFormatVersion(s, epoch, test.addsGap))
 		require.NoError(t, s.Close())
+		fs.Crash(rand.New(rand.NewPCG(1, 0)))
 		names, err := fs.ListDirectory(Directory)
 		require.NoError(t, err)
 		require.Equal(t, test.isMarked, slices.Contains(names, formatMarkerName), "%+v", test)
