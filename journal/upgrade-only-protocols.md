@@ -40,7 +40,7 @@ in place of 40, round 0 fails under protocols 4 and 5.
 |---|---|
 | Two forms of a payment, a UUID's case, and public payments of protocols 1 to 3 | No client sends a payment under those protocols, and the importer's comparison of such forms is gone. |
 | A group settles after the cancel of a used ID; a limited key pays in the batch that revokes it; a late postponement settles | This release neither pools nor proposes these batches. Tests named `TestReplayOf...` pin the frozen results. |
-| A payee's cancel says `cancelled` for a group that settled under protocol 3 | `withdraw` of protocol 5 reports that group's true outcome: `TestWithdrawReportsTheOutcomeOfItsOwnGroup`. |
+| A payee's cancel says `cancelled` for a group that settled under protocol 3 | `withdraw` of protocol 5 reports that group's true outcome: `TestWithdrawFindsAGroupOfProtocolV3...`. |
 | A return to 0.2.0 cuts the log at a gap | The old release refuses to start: `TestEarlierReleasesRefuseALogWithAGapUnderProtocolV2`. |
 | An older validator stays ready on an abandoned branch; `safe-to-stop` ignores links between older validators | Such peers are refused. |
 
@@ -58,3 +58,6 @@ in place of 40, round 0 fails under protocols 4 and 5.
 
 The two proposer policies and their ID reader, the schedule and revocation checks, the relay for peer protocol 1, `RedundancyRequest`, four gates on the peer
 protocol, and the fetching of whole blocks to confirm a gap.
+Outside the tests, 632 lines were deleted and 213 added, the marker included.
+
+The clients' unproven balances of protocol 1 stay, marked as such: a firm needs to read its accounts during the pause.

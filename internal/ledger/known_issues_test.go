@@ -50,12 +50,3 @@ func TestKnownIssueCancelSaysSettledForEitherOfTwoOperationsWithOneID(t *testing
 	require.Equal(t, chain.OutcomeSettled, h.submitCancel(firmB, "18", pending.CreatedAtMs).Outcome)
 	h.requireReason(chain.ReasonWithdrawn, firmA, pending)
 }
-
-// Expected: a conflict, as for a group that settles under protocol 4.
-func TestKnownIssuePayeesCancelSaysCancelledForAGroupSettledBeforeProtocolV4(t *testing.T) {
-	h := newSmallHarnessAt(t, chain.ProtocolV3)
-	group, _, _ := h.buildTrade("17", 2)
-	h.requireReason(chain.ReasonNone, firmA, group)
-	h.activateProtocol(chain.ProtocolV4)
-	require.Equal(t, chain.OutcomeCancelled, h.submitCancel(firmC, "17", group.CreatedAtMs).Outcome)
-}

@@ -127,3 +127,14 @@ func TestCancelUnderProtocolV3RenewsThePayersIDForTheLifetimeOfTheGroup(t *testi
 	h.submit(firmC, h.buildOwnTransfer(firmC, "unrelated", 1))
 	h.requireReason(chain.ReasonWithdrawn, firmA, group)
 }
+
+// Protocol 3 records nothing for a group's payee, so under protocol 4 its cancel cannot find the group.
+func TestWithdrawFindsAGroupOfProtocolV3ThatAPayeesCancelOfProtocolV4Denies(t *testing.T) {
+	h := newSmallHarnessAt(t, chain.ProtocolV3)
+	group, _, _ := h.buildTrade("17", 2)
+	h.requireReason(chain.ReasonNone, firmA, group)
+	h.activateProtocol(chain.ProtocolV4)
+	require.Equal(t, chain.OutcomeCancelled, h.submitCancel(firmC, "17", group.CreatedAtMs).Outcome)
+	h.activateProtocol(chain.ProtocolV5)
+	require.Equal(t, chain.OutcomeSettled, h.withdrawGroup(firmC, group).Outcome)
+}
