@@ -168,13 +168,21 @@ func (s *indexSession) findLastHeight(endMs int64) (uint64, error) {
 	return latest.Header.Height, nil
 }
 
-func (s *indexSession) readBlocks(lastHeight uint64) error {
+func (s *indexSession) buildSource() history.Source {
 	progress := newProgressPrinter(s.command)
 	onProgress := func(height, lastHeight uint64) {
 		progress.printProgress("indexed %d of %d blocks", height, lastHeight)
 	}
-	source := history.Source{Client: s.Client, Verifier: s.verifier, Genesis: s.genesis, OnProgress: onProgress}
-	return s.index.CatchUp(s.command.Context(), source, lastHeight)
+	return history.Source{Client: s.Client, Verifier: s.verifier, Genesis: s.genesis, OnProgress: onProgress}
+}
+
+func (s *indexSession) readBlocks(lastHeight uint64) error {
+	return s.index.CatchUp(s.command.Context(), s.buildSource(), lastHeight)
+}
+
+// restoreUses completes a migrated index before its blocks are pruned, and saves the first import that wait.
+func (s *indexSession) restoreUses() error {
+	return s.index.RestoreUses(s.command.Context(), s.buildSource())
 }
 
 // catchUpUntil contacts the validators only while isHeld says that the index lacks something that a query needs.

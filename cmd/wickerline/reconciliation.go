@@ -70,7 +70,9 @@ never have to wait and no block is pruned before it is indexed.`,
 		case isFollowing:
 			return followChain(session)
 		default:
-			err = session.catchUp(0)
+			if err = session.catchUp(0); err == nil && !options.isOffline {
+				err = session.restoreUses()
+			}
 		}
 		state := session.index.GetState()
 		if err != nil {
@@ -96,7 +98,9 @@ func followChain(session *indexSession) error {
 		lastHeight, err := findReadableHeight(session, hasFailed)
 		if err == nil {
 			if err = session.openIndex(); err == nil {
-				err = session.readBlocks(lastHeight)
+				if err = session.readBlocks(lastHeight); err == nil {
+					err = session.restoreUses()
+				}
 			} else if ctx.Err() == nil && !errors.Is(err, context.DeadlineExceeded) {
 				return err
 			}

@@ -141,9 +141,8 @@ func (c *checker) checkResult(p payment, result *importer.Result, hasPresentRule
 	c.finalResults = append(c.finalResults, finalResult{p, result.Outcome})
 	for _, e := range c.executions {
 		// Under other rules, and before protocol 5, another payment could have an identifier of a rejected one.
-		hadOtherRules := e.rules != c.rules || !e.operation.HasKeys()
-		if shared := c.findSharedIdentifier(p, e.payment); shared != "" && !isPaid && e.hasPaid() &&
-			!(hadOtherRules && result.Outcome == importer.OutcomeRejected) {
+		isExempt := (e.rules != c.rules || !e.operation.HasKeys()) && result.Outcome == importer.OutcomeRejected
+		if shared := c.findSharedIdentifier(p, e.payment); shared != "" && !isPaid && e.hasPaid() && !isExempt {
 			c.reportViolation("%+v is reported as %s, and %+v has paid with %q", p, result.Outcome, e.payment, shared)
 		}
 	}

@@ -15,13 +15,12 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/mempool"
 )
 
-// fault is what the faulty validator does.
+// fault is what the faulty validator does. With 0 it is honest.
 type fault uint8
 
 const (
-	faultNone fault = iota
 	// faultWithhold accepts each batch and keeps it, and faultRefuse refuses it and keeps it.
-	faultWithhold
+	faultWithhold fault = iota + 1
 	faultRefuse
 	// faultReplayFirst and faultReplayLast answer each read with an honest answer from before the fault.
 	faultReplayFirst

@@ -47,7 +47,7 @@ func (v *fileValidator) findOriginals() error {
 }
 
 func (v *fileValidator) applyMatch(i *instruction, match *original.Match) {
-	i.original = match.Operation
+	i.original = match.Content
 	i.hasOldOriginal = match.IsTooOld
 	switch {
 	case match.Problem != "":

@@ -99,7 +99,7 @@ func (s *Source) checkOpaquePayments(searches []*search) error {
 	}
 	// Each list is in ascending order of the returned amount, so that the scan of a small payment ends early.
 	slices.SortStableFunc(searches, func(a, b *search) int {
-		return cmp.Compare(a.Payment.Operation.Amount, b.Payment.Operation.Amount)
+		return cmp.Compare(a.Operation.Amount, b.Operation.Amount)
 	})
 	var masks []termsMask
 	searchesByTerms := make(map[chain.Terms][]*search)
@@ -117,7 +117,7 @@ func (s *Source) checkOpaquePayments(searches []*search) error {
 		terms := identity.GetEntryTerms(&payment.Entry)
 		for _, mask := range masks {
 			for _, found := range searchesByTerms[mask.selectFields(terms)] {
-				if found.Payment.Operation.Amount > terms.Amount {
+				if found.Operation.Amount > terms.Amount {
 					break
 				}
 				if found.Problem == "" && s.mayNameOpaquePayment(found, payment) {

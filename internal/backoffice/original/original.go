@@ -47,10 +47,10 @@ type Source struct {
 
 // Match is the payment that a return or an answer names.
 type Match struct {
-	// Operation is the transfer, leg or hold, as a return or an answer embeds it.
-	Operation *chain.Operation
-	Position  client.Position
-	Hold      HoldState
+	// Content is the transfer, leg or hold, as a return or an answer embeds it.
+	Content  *chain.Operation
+	Position client.Position
+	Hold     HoldState
 	// IsTooOld means that the payment can no longer be returned. An earlier return of it may have an outcome.
 	IsTooOld bool
 	// Problem, unless empty, completes the sentence "it names a payment, which ...". The other fields are then zero.
@@ -85,8 +85,8 @@ func (s *Source) FindOriginals(ctx context.Context, payments []*paymentfile.Paym
 			matches[index].Problem = problem
 			continue
 		}
-		found.Position = client.Position{Height: found.selected.Cursor.Height, Index: found.selected.Cursor.Index}
-		found.IsTooOld = !found.isAnswer() && cmp.Or(found.Hold.AcceptedAtMs, found.Match.Operation.CreatedAtMs) < s.HorizonMs
+		found.Position = getPosition(found.selected.Cursor)
+		found.IsTooOld = !found.isAnswer() && cmp.Or(found.Hold.AcceptedAtMs, found.Content.CreatedAtMs) < s.HorizonMs
 		matches[index] = found.Match
 	}
 	return matches, nil
@@ -94,12 +94,10 @@ func (s *Source) FindOriginals(ctx context.Context, payments []*paymentfile.Paym
 
 func (s *Source) searchIndex(found *search) (err error) {
 	var payments []*history.Received
-	if position, err := client.ParseCursor(found.position + "-credit"); err == nil {
-		if payments, err = s.Index.FindReceivedAt(client.Position{Height: position.Height, Index: position.Index}); err != nil {
-			return err
-		}
+	if cursor, parseErr := client.ParseCursor(found.position + "-credit"); parseErr == nil {
+		payments, err = s.Index.FindReceivedAt(getPosition(cursor))
 	}
-	if len(payments) == 0 {
+	if err == nil && len(payments) == 0 {
 		payments, err = s.Index.FindReceived(found.listLookupTexts()...)
 	}
 	found.selected, found.Problem = found.selectPayment(payments)
@@ -107,6 +105,10 @@ func (s *Source) searchIndex(found *search) (err error) {
 		found.Hold = convertHoldEnd(found.selected.End)
 	}
 	return err
+}
+
+func getPosition(cursor client.Cursor) client.Position {
+	return client.Position{Height: cursor.Height, Index: cursor.Index}
 }
 
 // listLookupTexts returns texts of which a candidate has each.
@@ -132,7 +134,7 @@ func (f *search) describeUnusablePayment() string {
 		return "is an open hold, and has paid nothing yet; reject it, or accept it first"
 	case f.Hold.Status == client.HoldRejected || f.Hold.Status == client.HoldExpired:
 		return "is a hold that was rejected or has expired, and has paid nothing"
-	case f.Match.Operation.Amount < f.Payment.Operation.Amount || f.Match.Operation.Currency != f.Payment.Operation.Currency:
+	case f.Content.Amount < f.Operation.Amount || f.Content.Currency != f.Operation.Currency:
 		return "has a smaller amount or another currency"
 	}
 	return ""
@@ -154,7 +156,7 @@ func (s *Source) loadOperations(ctx context.Context, searches []*search) error {
 			return err
 		}
 		operation, _ := receipt.FindOperation(found.selected.Signer, found.selected.ID)
-		found.Match.Operation = new(operation.GetContent())
+		found.Content = new(operation.GetContent())
 	}
 	isCurrent := s.isIndexCurrent()
 	hasGap := !isCurrent || !s.Index.GetState().StartsAtGenesis
@@ -162,7 +164,7 @@ func (s *Source) loadOperations(ctx context.Context, searches []*search) error {
 	reads.SetLimit(maxLedgerReads)
 	for _, found := range searches {
 		mayBeAccepted := !isCurrent && !found.isAnswer() && found.Hold.Status != 0 && found.selected.End.Answer == nil
-		if found.selected != nil && (found.Match.Operation == nil || mayBeAccepted) {
+		if found.selected != nil && (found.Content == nil || mayBeAccepted) {
 			reads.Go(func() error { return s.loadFromLedger(ctx, found) })
 		} else if found.selected == nil && found.Problem == "" && hasGap && !found.isAnswer() {
 			reads.Go(func() error { return s.searchLedger(ctx, found) })
@@ -173,7 +175,7 @@ func (s *Source) loadOperations(ctx context.Context, searches []*search) error {
 
 // fetchState returns nil if the ledger proves no payment of payer with id. That only ever refuses a file.
 func (s *Source) fetchState(ctx context.Context, found *search, payer, id string) (*client.PaymentState, error) {
-	if payer == "" || chain.ValidateID(id) != nil {
+	if isValid := payer != "" && chain.ValidateID(id) == nil; !isValid {
 		return nil, nil
 	}
 	state, err := s.Client.GetPaymentState(ctx, client.LookupKey{Signer: payer, ID: id})
@@ -191,7 +193,7 @@ func (s *Source) loadFromLedger(ctx context.Context, found *search) error {
 	entry := &found.selected.Entry
 	if found.isAnswer() && found.Hold.Status != client.HoldOpen { // Nothing is sent, so the snapshot's record suffices.
 		terms := identity.GetEntryTerms(entry)
-		found.Match.Operation = &chain.Operation{
+		found.Content = &chain.Operation{
 			Kind: chain.KindHold, ID: entry.ID, ExpiresAtMs: entry.ExpiresAtMs,
 			CreatedAtMs: max(entry.TimeMs, entry.ExpiresAtMs-chain.MaxExpiryMs),
 			Debit:       terms.Debit, Credit: terms.Credit, Currency: terms.Currency, Amount: terms.Amount,
@@ -200,12 +202,12 @@ func (s *Source) loadFromLedger(ctx context.Context, found *search) error {
 	}
 	state, err := s.fetchState(ctx, found, entry.Signer, entry.ID)
 	switch {
-	case state != nil && state.Receipt.GetPosition() == client.Position{Height: entry.Cursor.Height, Index: entry.Cursor.Index}:
-		found.Match.Operation = new(state.Operation.GetContent())
+	case state != nil && state.Receipt.GetPosition() == getPosition(entry.Cursor):
+		found.Content = new(state.Operation.GetContent())
 		if state.Status == client.HoldAccepted {
 			found.Hold = ConvertPaymentState(state)
 		}
-	case found.Match.Operation != nil:
+	case found.Content != nil:
 	case found.isAnswer():
 		found.Problem = "is a hold from before the index, and no endpoint has its block; use the firm's older index or " +
 			"an archive validator as --endpoint, or pass its receipt to `wickerline accept` or `reject` with --original"
@@ -233,7 +235,7 @@ func (s *Source) searchLedger(ctx context.Context, found *search) error {
 	if found.selected, found.Problem = found.selectPayment(payments); found.selected == nil {
 		return nil
 	}
-	found.Match.Operation = new(state.Operation.GetContent())
+	found.Content = new(state.Operation.GetContent())
 	found.Hold = ConvertPaymentState(state)
 	if state.Status == client.HoldEnded {
 		found.Problem = "is a hold of which the ledger does not show whether it has paid; use the firm's complete index"
