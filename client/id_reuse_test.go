@@ -112,6 +112,10 @@ func TestNewClientLearnsAShortenedRetentionBeforeItSendsAChosenID(t *testing.T) 
 	commitRetention(t, network, time.Hour)
 	_, err = newClientWithHistory(t, network, nil).Submit(t.Context(), repeat)
 	require.ErrorIs(t, err, client.ErrNoIDHistory)
+	group, err := client.NewGroup(time.Hour, repeat)
+	require.NoError(t, err)
+	_, err = newClientWithHistory(t, network, nil).Approve(payeeFirm, group)
+	require.ErrorIs(t, err, client.ErrNoIDHistory)
 }
 
 // repeatAfterShortening returns the result of a repeat that has passed the check of a client, which does not see a

@@ -53,8 +53,8 @@ func NewGroup(lifetime time.Duration, legs ...Operation) (Operation, error) {
 }
 
 // Approve returns operation with the signature of the client's key: as a second signature, or as its
-// firm's consent to a group. submitter is the firm that will submit it. Approve uses no network;
-// Submit checks that the key can sign.
+// firm's consent to a group. submitter is the firm that will submit it. Submit checks that the key can
+// sign. Approve uses the network only to read the ID retention, for a leg with a chosen ID and no Config.IDHistory.
 func (c *Client) Approve(submitter string, operation Operation) (Operation, error) {
 	if c.key == nil {
 		return Operation{}, errors.New("client configuration has no Key, so it cannot approve")
@@ -63,6 +63,12 @@ func (c *Client) Approve(submitter string, operation Operation) (Operation, erro
 		return Operation{}, err
 	}
 	if submitter != c.config.Signer { // The submitter can send the client's legs until the group expires.
+		// An approval states no checked-through time, so the ledger cannot catch a shortened retention.
+		if c.protocol.lacksRetention(submitter, &operation, time.Now()) {
+			if err := c.protocol.fetchEpoch(c.ctx); err != nil {
+				return Operation{}, fmt.Errorf("read the ID retention: %w", err)
+			}
+		}
 		if err := c.config.checkIDReuse(submitter, &operation, time.UnixMilli(operation.ExpiresAtMs)); err != nil {
 			return Operation{}, err
 		}

@@ -64,16 +64,25 @@ func isObsoleteInVersion1(kind Kind) bool { return kind == KindCancel || kind ==
 // needsEpoch reports whether fetchEpoch must precede the checks of an operation that was passed in at receivedAt. A
 // vote may have activated a protocol, or changed the ID retention.
 func (p *protocolTracker) needsEpoch(operation *Operation, receivedAt time.Time) bool {
-	config := &p.client.config
 	if fetchedAt := p.fetchedAt.Load(); fetchedAt != nil && !fetchedAt.Before(receivedAt) {
 		return false
 	}
 	if p.checkOperation(operation) != nil {
 		return true
 	}
-	dependsOnEpoch := isObsoleteInVersion1(operation.Kind) && !p.usesBatchVersion2() ||
-		config.IDHistory == nil && len(config.listCheckedIDs(config.Signer, operation)) > 0
-	return dependsOnEpoch && !config.Verifier.hasCurrentEpochs(receivedAt, max(maxEpochAge, config.MaxBlockAge))
+	return p.lacksRetention(p.client.config.Signer, operation, receivedAt) ||
+		isObsoleteInVersion1(operation.Kind) && !p.usesBatchVersion2() && !p.hasCurrentEpochs(receivedAt)
+}
+
+// lacksRetention reports whether the check of the client's IDs in submitter's operation needs fetchEpoch first.
+func (p *protocolTracker) lacksRetention(submitter string, operation *Operation, now time.Time) bool {
+	config := &p.client.config
+	return config.IDHistory == nil && len(config.listCheckedIDs(submitter, operation)) > 0 && !p.hasCurrentEpochs(now)
+}
+
+func (p *protocolTracker) hasCurrentEpochs(now time.Time) bool {
+	config := &p.client.config
+	return config.Verifier.hasCurrentEpochs(now, max(maxEpochAge, config.MaxBlockAge))
 }
 
 func (p *protocolTracker) fetchEpoch(ctx context.Context) error {
