@@ -59,6 +59,8 @@ type State struct {
 	EpochNumber uint64 `json:"epoch_number"`
 	// HasProtocol5Block means that no earlier release can continue the index.
 	HasProtocol5Block bool `json:"has_protocol_5_block,omitempty"`
+	// Protocol5StartMs is the time of the first such block, unless the index starts with it.
+	Protocol5StartMs int64 `json:"protocol_5_start_ms,omitempty"`
 	// HasHiddenUses and HasUnreadableUses are false if FindHiddenUses need not search for those.
 	HasHiddenUses     bool `json:"has_hidden_uses,omitempty"`
 	HasUnreadableUses bool `json:"has_unreadable_uses,omitempty"`

@@ -87,6 +87,9 @@ func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) e
 func (c *changes) followBlock(source Source, block *client.CommittedBlock) error {
 	uses := source.startUses(c, block.Header)
 	uses.entries = client.DecryptEntries(block, c.state.Firm, uses.keyring)
+	if uses.protocol.HasPaymentIdentity && !c.state.HasProtocol5Block && c.state.Height > 0 {
+		c.state.Protocol5StartMs = block.Header.TimeMs
+	}
 	c.state.HasProtocol5Block = uses.protocol.HasPaymentIdentity
 	c.index.mutex.Lock()
 	defer c.index.mutex.Unlock()

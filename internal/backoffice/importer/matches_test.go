@@ -10,6 +10,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/server/api/apitest"
 )
 
 const (
@@ -145,3 +146,17 @@ func TestUnreadablePaymentWithTheStatedTermsIsACandidate(t *testing.T) {
 }
 
 func (f *fixture) rejectHold(id string) { f.answerHold(id, client.NewReject) }
+
+func TestReturnFromBeforeProtocolV5KeepsItsForwardedOriginal(t *testing.T) {
+	f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
+	payment := f.buildKeylessPayment(f.buildPayment("a", firstSeriesPayment, "1"), false)
+	require.True(t, f.commitOperation(0, payment).IsApplied())
+	refund := buildBareReturn(f.getTime(), "<OrgnlInstrId>i2</OrgnlInstrId>"+seriesReferences, "1")
+	f.advanceTime(time.Minute)
+	f.activateProtocol(chain.ProtocolV5)
+	f.useClient(1, nil)
+	require.Equal(t, "settled", f.importText(refund))
+	require.Equal(t, "settled", f.importAsOtherPayer(f.buildPayment("a", secondSeriesPayment, "7")))
+	require.Contains(t, f.importText(refund), "fits 2 payments")
+	f.requireCredited(700)
+}

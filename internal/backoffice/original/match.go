@@ -43,14 +43,18 @@ type query struct {
 	// references has the most selective first. holdReference and position, as HEIGHT-INDEX, may be empty.
 	references              []reference
 	holdReference, position string
-	// elements is empty if a UETR or a position names the payment.
+	// elements is empty if the payment may have been forwarded, or a position names it.
 	elements []transmissionElement
 	// terms has the stated terms of the payment, and zero in the other fields.
 	terms chain.Terms
 }
 
-func newQuery(payment *paymentfile.Payment) *query {
+// newQuery takes the time until which an earlier release may have imported the file.
+func newQuery(payment *paymentfile.Payment, earlierReleaseEndMs int64) *query {
 	stated := payment.Original
+	// Such a release also matched a forwarded payment by its TxId and EndToEndId, which must stay a candidate.
+	mayBeForwarded := stated.UETR != "" || payment.WrittenAtMs < earlierReleaseEndMs &&
+		stated.TransactionID != "" && stated.EndToEndID != "" && stated.TransactionID != stated.EndToEndID
 	q := &query{Payment: payment, references: []reference{
 		{uetrName, stated.UETR}, {transactionIDName, stated.TransactionID}, {endToEndIDName, stated.EndToEndID},
 	}}
@@ -69,11 +73,11 @@ func newQuery(payment *paymentfile.Payment) *query {
 	if positionPattern.MatchString(stated.ClearingReference) {
 		q.position = stated.ClearingReference
 	}
-	if q.holdReference == "" && stated.UETR == "" {
+	if q.holdReference == "" && !mayBeForwarded {
 		q.references = append(q.references, reference{instructionIDName, stated.InstructionID})
 	}
 	q.references = slices.DeleteFunc(q.references, func(r reference) bool { return r.text == "" })
-	if !q.hasPosition() && stated.UETR == "" {
+	if !q.hasPosition() && !mayBeForwarded {
 		q.elements = slices.DeleteFunc([]transmissionElement{
 			{"OrgnlClrSysRef", "PmtId/ClrSysRef", stated.ClearingReference},
 			{"OrgnlMsgId", "MsgId", stated.MessageID},

@@ -68,7 +68,7 @@ type search struct {
 func (s *Source) FindOriginals(ctx context.Context, payments []*paymentfile.Payment) ([]Match, error) {
 	searches := make([]*search, len(payments))
 	for index, payment := range payments {
-		searches[index] = &search{query: newQuery(payment)}
+		searches[index] = &search{query: newQuery(payment, s.Index.GetState().Protocol5StartMs)}
 		if err := s.searchIndex(searches[index]); err != nil {
 			return nil, err
 		}
