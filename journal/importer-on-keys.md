@@ -58,10 +58,37 @@ The index has no secret, and lists keys as blocks have them. A lookup reads the 
 changed the secret, it reads one form for each key in the keyring. Otherwise a `TxId` that only a cancel has bound would be lost with its secret
 (`TestIdentifiersOutliveTheirBlindingKey`).
 
+### Wrong guesses that tests found
+
+- A payment that matched an old public one only by its terms was reported as settled, and bound by a cancel. No identifier led from that cancel to the
+  original, so the next form got `cancelled` for a paid payment. An original that no identifier leads to now never counts as equal.
+- Every return is listed under its derived ID, so a later return with an `RtrId` turned the final `cancelled` or `conflict` of the form without one into
+  `possible_duplicate`. Uses after the first one with the derived ID itself are now ignored, and a final result consumes that ID.
+- The old tests built two forms with the clock's time, which the 12-hour window had hidden. They failed whenever a second passed in between.
+
+## Measurements
+
+Four validators and the command shared a 32-core machine with a load average of 20 to 200, each process with `GOMAXPROCS=4`. The old and the new
+importer ran alternately on files of 100,000 CSV rows. Times are in seconds.
+
+| Step | Before | After |
+|---|---|---|
+| First import | 2.1, 2.4, 4.8 | 6.3, 7.0, 7.2 |
+| Dry run of a second file, which indexes the first | 2.5, 3.8, 4.3 | 2.1, 3.2, 2.9 |
+| Repeat of the first file | 3.5, 5.3, 5.9 | 1.8, 3.5, 2.6 |
+
+A repeat no longer asks a validator. A first import is slower, at about the rate that the default load quota allows when each key costs 640 of load, as it
+did in these runs. A row without a key would cost what it did before, but would not exclude a concurrent transaction that has its `id` as a `TxId`.
+
+`BenchmarkSinglePaymentRequests` gave 5,585 and 5,374 requests/s, and `Client.Submit` alone 5,831 and 5,362 on the same in-process network, so that
+network is the bound. In its profile a request took about 38 µs of CPU to validate, 22 of them in `FindUses`, 24 µs in the index's update, and 25 µs to submit.
+
 ## Limits
 
 - A payment that returns with none of its identifiers is paid. Nothing can tell it from a new one.
 - An operation without keys whose plain ID is a `TxId` does not exclude a concurrent import of that `TxId` beside a `UETR`:
   `TestKnownIssueKeylessTransferAndAConcurrentImportOfItsIDAsATransactionIDBothPay`. Preconditions covered this, by a public hash of the `TxId`.
   [private-txid.md](private-txid.md) proves that a `TxId` which a plain ID can block can also be guessed, so one of the two had to go.
+- A public payment of protocol 1 or 2 with a `UETR` has its `TxId` in no block. Without its machine's journal it is paid again if it returns a week later
+  without that `UETR`: `TestKnownIssuePublicPaymentOfProtocolV2IsPaidAgainAWeekLaterWithoutItsUETR`. Any later payment of its amount could be it.
 - A cancel's keys cannot be read without the encryption key of their time.

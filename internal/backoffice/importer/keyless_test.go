@@ -163,3 +163,13 @@ func TestKnownIssueKeylessTransferAndAConcurrentImportOfItsIDAsATransactionIDBot
 	require.Equal(t, "settled", f.submitFile(concurrent))
 	f.requireCredited(200)
 }
+
+// Expected: the payment is not paid again. No block has its TxId, and every later payment of its amount could be it.
+func TestKnownIssuePublicPaymentOfProtocolV2IsPaidAgainAWeekLaterWithoutItsUETR(t *testing.T) {
+	f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV2})
+	f.commitOperation(0, f.buildKeylessPayment(f.buildPayment("a", transactionID+firstUETR, "1"), true))
+	f.activateProtocol(chain.ProtocolV5)
+	f.passTime(7 * day)
+	require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID, "1")))
+	f.requireCredited(200)
+}
