@@ -135,6 +135,10 @@ func TestWithdrawFindsAGroupOfProtocolV3ThatAPayeesCancelOfProtocolV4Denies(t *t
 	h.requireReason(chain.ReasonNone, firmA, group)
 	h.activateProtocol(chain.ProtocolV4)
 	require.Equal(t, chain.OutcomeCancelled, h.submitCancel(firmC, "17", group.CreatedAtMs).Outcome)
-	h.activateProtocol(chain.ProtocolV5)
+	height := h.GetHeight() + 10
+	activation := h.buildActivation(chain.ProtocolV5, height)
+	activation.ID = "second activation"
+	h.requireReason(chain.ReasonNone, firmA, activation)
+	h.commitUntil(height)
 	require.Equal(t, chain.OutcomeSettled, h.withdrawGroup(firmC, group).Outcome)
 }
