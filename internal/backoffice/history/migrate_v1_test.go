@@ -14,14 +14,17 @@ import (
 	"github.com/wickerline/wickerline/chain"
 )
 
+func readCompressedFile(t *testing.T, name string) []byte {
+	reader, err := gzip.NewReader(bytes.NewReader(readBytes(t, filepath.Join("testdata", name))))
+	require.NoError(t, err)
+	data, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	return data
+}
+
 // readReleasedIndex returns an index that release 0.1.0 wrote in four updates, with a tree of two levels.
 func readReleasedIndex(t *testing.T) (data []byte, chainID chain.Hash) {
-	compressed, err := os.ReadFile("testdata/release-0.1.0.index.gz")
-	require.NoError(t, err)
-	reader, err := gzip.NewReader(bytes.NewReader(compressed))
-	require.NoError(t, err)
-	data, err = io.ReadAll(reader)
-	require.NoError(t, err)
+	data = readCompressedFile(t, "release-0.1.0.index.gz")
 	require.NoError(t,
 		chainID.UnmarshalText([]byte("7f9db7909fab12889e19ed92359fd4beceb7cc018b129684b544a5e4ba4b21ea")))
 	return data, chainID
