@@ -37,7 +37,7 @@ var (
 )
 
 const (
-	stepCount = 40
+	stepCount = 30
 	// blockInterval is the virtual time between blocks while a command runs.
 	blockInterval = 100 * time.Millisecond
 	// commandDuration is the virtual time that each command takes, so that the jitter of retries changes no later step.
@@ -258,15 +258,28 @@ func (w *world) submitFile(f file, validated *importer.File, declarationCount in
 	return outcomes
 }
 
+// The modes of an import.
+const (
+	modeNow      = "now"
+	modeLater    = "later"
+	modePrepared = "prepared"
+)
+
+func (w *world) drawMode() string {
+	return []string{modeNow, modeNow, modeNow, modeNow, modeLater, modePrepared}[w.IntN(6)]
+}
+
 // importFile imports f at once, or leaves its submission to a later step.
-func (w *world) importFile(f file) {
+func (w *world) importFile(f file, mode string) {
+	if w.drawChance(50) {
+		w.files = append(w.files, f)
+	}
 	machine := w.IntN(len(w.machines))
-	endpointIndexes := [][]int{{0}, {0}, {faultyIndex, 0}, {faultyIndex}}[w.IntN(4)]
-	mode := []string{"now", "now", "now", "now", "later", "prepared"}[w.IntN(6)]
+	endpointIndexes := [][]int{{0}, {0}, {0}, {faultyIndex, 0}, {faultyIndex, 0}, {faultyIndex}}[w.IntN(6)]
 	w.recordStep("import %s on machine %d through %v: %+v", mode, machine, endpointIndexes, f)
 	s := w.openSession(machine, endpointIndexes...)
 	options := w.buildOptions(f)
-	options.IsPrepared = mode == "prepared"
+	options.IsPrepared = mode == modePrepared
 	validated := w.validateFile(s, f, options)
 	declarationCount := w.declarationCount
 	submit := func() {
@@ -276,9 +289,9 @@ func (w *world) importFile(f file) {
 	switch {
 	case validated == nil:
 		s.client.Close()
-	case mode == "now":
+	case mode == modeNow:
 		submit()
-	case mode == "later":
+	case mode == modeLater:
 		w.delayStep(fmt.Sprintf("submit %+v", f.payments), submit)
 	default:
 		defer s.client.Close()
@@ -327,10 +340,9 @@ func (w *world) prepareFile(f file, validated *importer.File) {
 
 // importNewPayment shows that the invariants do not hold by refusing everything.
 func (w *world) importNewPayment() {
-	f := file{createdAt: time.Now(), payments: []payment{{
-		uetr: w.drawUETR(), transactionID: w.drawName("TX-"), endToEndID: w.drawName("E2E-"),
-		date: time.Now().UTC().Format(time.DateOnly), amount: 1, memo: "Rent",
-	}}}
+	f := file{createdAt: time.Now(), payments: []payment{w.drawNewPayment()}}
+	f.payments[0].amount = 1
+	f.payments[0].memo = "Rent"
 	w.forms = append(w.forms, f.payments...)
 	w.files = append(w.files, f)
 	machine := w.IntN(len(w.machines))
@@ -346,6 +358,26 @@ func (w *world) importNewPayment() {
 	}
 }
 
+// importFormsOfOnePayment imports equal payments that each state some identifiers, in sequence or as a race.
+func (w *world) importFormsOfOnePayment() {
+	whole := w.drawNewPayment()
+	createdAt := time.Now().Truncate(time.Second)
+	isRace := w.drawChance(50)
+	for range 2 + w.IntN(3) {
+		mode := modeNow
+		if isRace {
+			mode = []string{modeLater, modeLater, modePrepared, modeNow}[w.IntN(4)]
+		}
+		w.importFile(w.drawForm(whole, createdAt), mode)
+		if w.drawChance(15) {
+			w.declareRules()
+		}
+	}
+	for isRace && len(w.delayedSteps) > 0 && w.drawChance(85) {
+		w.playDelayedStep()
+	}
+}
+
 func (w *world) playStep() {
 	time.Sleep(time.Second)
 	switch draw := w.IntN(100); {
@@ -356,10 +388,11 @@ func (w *world) playStep() {
 		if w.drawChance(50) { // A new export.
 			f.createdAt = time.Now().Truncate(time.Second)
 		}
-		w.importFile(f)
+		w.importFile(f, w.drawMode())
+	case draw < 46:
+		w.importFile(w.drawFile(), w.drawMode())
 	case draw < 62:
-		w.files = append(w.files, w.drawFile())
-		w.importFile(w.files[len(w.files)-1])
+		w.importFormsOfOnePayment()
 	case draw < 66:
 		w.importNewPayment()
 	case draw < 74:

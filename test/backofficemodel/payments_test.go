@@ -137,7 +137,8 @@ func (g *generator) drawEarlierForm() payment {
 	return g.forms[g.IntN(len(g.forms))]
 }
 
-func (g *generator) drawPayment(kind format) payment {
+// drawNewPayment returns a payment with every reference, none of which has been used.
+func (g *generator) drawNewPayment() payment {
 	fresh := payment{
 		uetr: g.drawUETR(), transactionID: g.drawName("TX-"), endToEndID: g.drawName("E2E-"),
 		date: time.Now().UTC().Format(time.DateOnly), amount: 1 + g.Int64N(3), memo: g.drawName("Invoice "),
@@ -145,6 +146,31 @@ func (g *generator) drawPayment(kind format) payment {
 	if g.drawChance(15) {
 		fresh.amount = unfundedAmount
 	}
+	return fresh
+}
+
+// drawForm returns a file that has whole with some of its references.
+func (g *generator) drawForm(whole payment, createdAt time.Time) file {
+	f := file{createdAt: createdAt, isHeld: g.drawChance(10)}
+	f.isAtomic = !f.isHeld && g.drawChance(10)
+	switch g.IntN(8) {
+	case 0, 1:
+		whole.uetr = ""
+	case 2, 3:
+		whole.transactionID = ""
+	case 4:
+		whole.uetr = g.drawUETR()
+	case 5:
+		f.format = formatCSV
+		whole = payment{id: []string{whole.uetr, whole.transactionID}[g.IntN(2)], amount: whole.amount, memo: whole.memo}
+	}
+	f.payments = []payment{whole}
+	g.forms = append(g.forms, whole)
+	return f
+}
+
+func (g *generator) drawPayment(kind format) payment {
+	fresh := g.drawNewPayment()
 	base, other := fresh, fresh
 	if len(g.forms) > 0 && g.drawChance(75) {
 		base = g.drawEarlierForm()
@@ -165,6 +191,9 @@ func (g *generator) drawPayment(kind format) payment {
 		transactionID: vary(base.transactionID, other.transactionID, fresh.transactionID),
 		endToEndID:    vary(base.endToEndID, other.endToEndID, fresh.endToEndID),
 		date:          vary(base.date, base.date, fresh.date), amount: base.amount, memo: base.memo,
+	}
+	if g.drawChance(60) {
+		p.date = cmp.Or(p.date, fresh.date)
 	}
 	if g.drawChance(25) {
 		p.amount = fresh.amount
