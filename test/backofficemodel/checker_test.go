@@ -140,8 +140,9 @@ func (c *checker) checkResult(p payment, result *importer.Result, hasPresentRule
 	}
 	c.finalResults = append(c.finalResults, finalResult{p, result.Outcome})
 	for _, e := range c.executions {
-		// Under other rules, and before protocol 5, another payment could have an identifier of a rejected one.
-		isExempt := (e.rules != c.rules || !e.operation.HasKeys()) && result.Outcome == importer.OutcomeRejected
+		// A payment keeps its own rejection if what has paid is another one, or paid under other rules.
+		isOther := e.amount != p.amount || e.uetr != p.uetr || e.rules != c.rules || !e.operation.HasKeys()
+		isExempt := isOther && result.Outcome == importer.OutcomeRejected
 		if shared := c.findSharedIdentifier(p, e.payment); shared != "" && !isPaid && e.hasPaid() && !isExempt {
 			c.reportViolation("%+v is reported as %s, and %+v has paid with %q", p, result.Outcome, e.payment, shared)
 		}

@@ -139,7 +139,7 @@ func (w *world) signEarlierPayment() *chain.Batch {
 	w.files = append(w.files, f)
 	operation.CreatedAtMs = f.createdAt.UnixMilli()
 	operation.Memo = p.memo
-	isPublic := w.drawChance(30)
+	isPublic := w.drawChance(40)
 	w.recordStep("release 0.3.0 signs %+v%s", p, map[bool]string{true: " with a public memo"}[isPublic])
 	if isPublic {
 		p.endToEndID = "" // Nothing has recorded it.

@@ -124,6 +124,11 @@ func startWorld(t *testing.T, seed uint64, directory string) *world {
 	if w.drawChance(40) {
 		w.declareRules()
 	}
+	for _, earlier := range w.forms {
+		if earlier.id == "" && w.drawChance(50) {
+			w.importFile(w.drawForm(earlier, time.Now().Truncate(time.Second)), w.drawMode())
+		}
+	}
 	return w
 }
 
