@@ -58,6 +58,10 @@ func (o *Operation) HasKeys() bool { return o.Keys[0] != "" }
 // allowsKeys reports whether an operation of the kind is one payment, or the cancel of one.
 func (k Kind) allowsKeys() bool { return kindLayouts[k].amount || k == KindCancel }
 
+// IsObsoleteInBatchVersion1 reports whether protocol 5 refuses the kind in a batch of version 1. There a cancel does
+// not name its target, and a hold's result is "settled".
+func (k Kind) IsObsoleteInBatchVersion1() bool { return k == KindCancel || k == KindHold }
+
 // NeedsCheckedThrough reports whether signer's operation is refused in a batch of version 2 without CheckedThroughMs:
 // it is a payment or a cancel with a key or a chosen ID, or a group with a chosen ID or with such a leg of signer.
 func (o *Operation) NeedsCheckedThrough(signer string) bool {

@@ -58,9 +58,6 @@ func CheckProtocol(protocol chain.Protocol, operation *Operation) error {
 	}
 }
 
-// isObsoleteInVersion1 reports whether protocol 5 refuses an operation of kind in a batch of version 1.
-func isObsoleteInVersion1(kind Kind) bool { return kind == KindCancel || kind == KindHold }
-
 // needsEpoch reports whether fetchEpoch must precede the checks of an operation that was passed in at receivedAt. A
 // vote may have activated a protocol, or changed the ID retention.
 func (p *protocolTracker) needsEpoch(operation *Operation, receivedAt time.Time) bool {
@@ -71,7 +68,7 @@ func (p *protocolTracker) needsEpoch(operation *Operation, receivedAt time.Time)
 		return true
 	}
 	return p.lacksRetention(p.client.config.Signer, operation, receivedAt) ||
-		isObsoleteInVersion1(operation.Kind) && !p.usesBatchVersion2() && !p.hasCurrentEpochs(receivedAt)
+		operation.Kind.IsObsoleteInBatchVersion1() && !p.usesBatchVersion2() && !p.hasCurrentEpochs(receivedAt)
 }
 
 // lacksRetention reports whether the check of the client's IDs in submitter's operation needs fetchEpoch first.

@@ -93,7 +93,7 @@ func (s *submitter) enqueue(operation Operation, receivedAt time.Time, onResult 
 	isVersion2 := s.client.protocol.usesBatchVersion2() || operation.RequiresProtocolV5()
 	if isVersion2 {
 		s.client.config.setCheckedThrough(&operation, receivedAt)
-	} else if isObsoleteInVersion1(operation.Kind) {
+	} else if operation.Kind.IsObsoleteInBatchVersion1() {
 		onResult = s.resendAfterActivation(operation, receivedAt, onResult)
 	}
 	s.applyInput(func(now time.Time) {

@@ -129,6 +129,7 @@ const (
 	ReasonDailyLimitExceeded    = chain.ReasonDailyLimitExceeded
 	ReasonPreconditionFailed    = chain.ReasonPreconditionFailed
 	ReasonHistoryNotChecked     = chain.ReasonHistoryNotChecked
+	ReasonObsoleteForm          = chain.ReasonObsoleteForm
 	ReasonIDTimeMismatch        = chain.ReasonIDTimeMismatch
 )
 

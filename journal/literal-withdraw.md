@@ -17,14 +17,27 @@ no migration. It is charged as a cancel, since its record is permanent, and also
 The first rules for version 2 had a fault: a cancel without a record of limits counted as one from before protocol 4, which
 rejects every group with its ID. The kind in the record now tells them apart.
 
-## State
+## The old forms
 
-`prepared withdraw` still cancels the withdrawal ID and searches blocks, but now compares the digest of the group.
+Protocol 5 refuses a cancel or a hold in a batch of version 1, and every precondition, with `obsolete_form`.
 
-The `cancel` command and both SDKs still send plain cancels in batches of version 1, which keep the rules of protocol 4 and
-their `TestKnownIssue` tests. What remains, in order:
+| Option | Verdict |
+|---|---|
+| Give a cancel of version 1 the new meaning | A program of 0.3.0 would get `cancelled` for a group that then settles. |
+| Keep its old meaning | Built first. It keeps all three wrong answers, and a record per party of every settled group. |
+| Make the batch invalid | A transfer in the same batch would get no answer, and a proposer would have to filter its mempool at the activation. |
+| **Refuse the operation** | Chosen. The receipt proves the activation to a client, which signs again in version 2. |
 
-1. Sign every cancel in version 2, and let `prepared withdraw` send a withdraw, which replaces its search.
-2. Refuse a cancel in a batch of version 1, stop `recordSettledGroup` under protocol 5, and delete dated IDs from the clients.
-3. Add withdraws to the ledger's model and its generator.
-4. A cancel of a hold from before the activation can say `settled` without a kind, so it still needs a second read.
+A cancel from before the activation keeps its promise, so the ledger still reads its records, but only on a chain that was
+upgraded. On a new chain a group costs one lookup per party in place of four, and writes no record for them.
+
+## What the model found
+
+The model has withdraws, and runs that start on protocol 3 or 4 and activate protocol 5 on speculative branches. Its one
+difference was its own: a hold from before the activation that ends after it gets its kind recorded, and the model expected none.
+
+## Limit
+
+A record from before protocol 5 has no kind, and holds only 16 bytes of the digest. The record of a hold's answer is under a
+hash of the whole digest, so the ledger cannot tell such a hold from a transfer. The result says so with `original_kind` 0,
+and the SDKs then read the original. That ends one retention period after the activation.

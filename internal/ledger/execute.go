@@ -313,7 +313,7 @@ func (r *blockRun) executeBatch(batch *chain.Batch) {
 			result.Reason = identityRefusal
 		case operation.Kind == chain.KindWithdraw:
 			result = executeWithdraw(r, batch.Signer, operation, buffers.contents[len(r.Results)])
-		case operation.Kind == chain.KindCancel && r.protocol.SeparatesGroupIDs && !batch.IsVersion2:
+		case operation.Kind == chain.KindCancel && r.protocol.SeparatesGroupIDs && !r.protocol.HasPaymentIdentity:
 			result = executeCancel(r, batch, operation, buffers.contents[len(r.Results)])
 		default:
 			result = r.executeOnce(batch, operation, buffers.contents[len(r.Results)])

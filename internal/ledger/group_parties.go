@@ -8,8 +8,9 @@ import (
 )
 
 // From protocol 4 on, a group consumes its ID only for its submitter. The other parties may use the same ID for their
-// own operations, and name the group by its ID and its creation time. Both what their cancels cover and the groups that
-// have settled have records apart from those of IDs. See journal/group-identity.md.
+// own operations. Under protocol 4 alone they name the group by its ID and its creation time, and both what their
+// cancels cover and the groups that have settled have records apart from those of IDs. Protocol 5 writes neither, and
+// only keeps the promise of those cancels. See journal/group-identity.md.
 
 const tagPartyKey = "wickerline/4/party-key\x00"
 
@@ -87,16 +88,20 @@ func mayHideCancel(r *blockRun, own idindex.Record, group *chain.Operation) bool
 		group.CreatedAtMs <= r.records.getInteger(groupActivationTimeKey)+MaxClockSkewMs
 }
 
-// isGroupWithdrawn reports whether one of parties has a cancel that covers submitter's group, or a payer may have one.
-func isGroupWithdrawn(r *blockRun, submitter string, group *chain.Operation, parties []groupParty) bool {
-	const keysPerParty = 3
-	withdrawalID := group.ComputeWithdrawalID(submitter)
+// isInheritedCancel reports whether record is that of a cancel from before protocol 5.
+func isInheritedCancel(record idindex.Record) bool {
+	return record.Outcome == chain.OutcomeCancelled && record.Kind == 0 && !record.IsBinding
+}
+
+// isGroupCancelled reports whether one of parties has a cancel from before protocol 5 that covers group by its ID or
+// its dated ID, or a payer may have one.
+func isGroupCancelled(r *blockRun, group *chain.Operation, parties []groupParty) bool {
+	const keysPerParty = 2
 	datedID := chain.ComputeDatedID(group.ID, group.CreatedAtMs)
 	ownRecords := findPartyIDs(r, parties, group.ID)
 	var keys []idindex.Key
 	for _, party := range parties {
-		keys = append(keys, computePartyKey(withdrawalRecord, party.name, group.ID),
-			idindex.ComputeKey(party.name, withdrawalID), idindex.ComputeKey(party.name, datedID))
+		keys = append(keys, computePartyKey(withdrawalRecord, party.name, group.ID), idindex.ComputeKey(party.name, datedID))
 	}
 	records := r.findRecords(cancelLog, keys)
 	for index, party := range parties {
@@ -105,15 +110,14 @@ func isGroupWithdrawn(r *blockRun, submitter string, group *chain.Operation, par
 		if party.isPayer {
 			limitMs = payerLimitMs
 		}
-		_, hasCancelledDigest := records[keysPerParty*index+1]
-		_, hasCancelledDate := records[keysPerParty*index+2]
+		hasCancelledDate := isInheritedCancel(records[keysPerParty*index+1])
 		isUnlimited := !hasLimits && isInheritedCancel(ownRecords[index]) // From before protocol 4.
-		if hasCancelledDigest || hasCancelledDate || isUnlimited || group.CreatedAtMs <= limitMs ||
+		if hasCancelledDate || isUnlimited || group.CreatedAtMs <= limitMs ||
 			party.isPayer && mayHideCancel(r, ownRecords[index], group) {
 			return true
 		}
 	}
-	return isWithdrawnBySubmitter(r, submitter, withdrawalID)
+	return false
 }
 
 // recordSettledGroup makes group visible to the cancels of parties.
@@ -167,8 +171,7 @@ func executeCancel(
 func recordWithdrawal(r *blockRun, signer string, cancel *chain.Operation, previousOutcome chain.Outcome) {
 	key := computePartyKey(withdrawalRecord, signer, cancel.ID)
 	previous, hasLimits := r.findRecords(cancelLog, []idindex.Key{key})[0]
-	if !hasLimits && previousOutcome == chain.OutcomeCancelled &&
-		(!r.protocol.HasPaymentIdentity || isInheritedCancel(findPartyIDs(r, []groupParty{{name: signer}}, cancel.ID)[0])) {
+	if !hasLimits && previousOutcome == chain.OutcomeCancelled {
 		return // A cancel from before protocol 4 covers every group.
 	}
 	payeeLimitMs, payerLimitMs := decodePartyRecord(previous)

@@ -116,7 +116,7 @@ func (r *blockRun) settleGroup(
 		r.setBalance(position.accountView, position.newBalance.Int64())
 	}
 	r.dailyTotals.addCharges(granted.dailyCharges)
-	if r.protocol.SeparatesGroupIDs {
+	if r.protocol.SeparatesGroupIDs && !r.protocol.HasPaymentIdentity {
 		recordSettledGroup(r, group, parties)
 	} else if len(unusedPayerKeys) > 0 {
 		digest := group.ComputeDigest(batch.Signer)

@@ -53,8 +53,8 @@ func (h *harness) buildOwnTransfer(signer, id string, amount int64) chain.Operat
 	return transfer
 }
 
-func TestPartyWithdrawsWhetherOrNotItHasUsedTheGroupID(t *testing.T) {
-	h := newSmallHarness(t, Options{})
+func TestPartyWithdrawsWhetherOrNotItHasUsedTheGroupIDUnderProtocolV4(t *testing.T) {
+	h := newSmallHarnessAt(t, chain.ProtocolV4)
 	for _, party := range []string{firmB, firmC} {
 		for ownAmount, expected := range map[int64]chain.Outcome{
 			0: chain.OutcomeCancelled, 1: chain.OutcomeSettled, math.MaxInt64: chain.OutcomeRejected,
@@ -70,8 +70,8 @@ func TestPartyWithdrawsWhetherOrNotItHasUsedTheGroupID(t *testing.T) {
 	}
 }
 
-func TestSettledGroupLeavesTheIDsOfItsPartiesAlone(t *testing.T) {
-	h := newSmallHarness(t, Options{})
+func TestSettledGroupLeavesTheIDsOfItsPartiesAloneUnderProtocolV4(t *testing.T) {
+	h := newSmallHarnessAt(t, chain.ProtocolV4)
 	undelivered := h.buildOwnTransfer(firmB, "17", 1)
 	h.advanceTime(MaxClockSkewMs + 1)
 	group, _, _ := h.buildTrade("17", 2)
@@ -106,8 +106,8 @@ func TestCancelThatCanMeanASettledGroupNeverSaysCancelled(t *testing.T) {
 	}
 }
 
-func TestCancelOfARejectedTransferBesideASettledGroupIsAConflict(t *testing.T) {
-	h := newSmallHarness(t, Options{})
+func TestCancelOfARejectedTransferBesideASettledGroupIsAConflictUnderProtocolV4(t *testing.T) {
+	h := newSmallHarnessAt(t, chain.ProtocolV4)
 	group, _, _ := h.buildTrade("trade", 2)
 	h.requireReason(chain.ReasonInsufficientFunds, firmB, h.buildOwnTransfer(firmB, "trade", math.MaxInt64))
 	h.requireReason(chain.ReasonNone, firmA, group)

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/stretchr/testify/require"
@@ -38,6 +39,8 @@ type harness struct {
 	jobs    []func()
 	blocks  []testBlock
 	timeMs  int64
+	// keepsObsoleteForms stops commitInput from converting holds and cancels to batch version 2.
+	keepsObsoleteForms bool
 }
 
 func newHarness(t require.TestingT, fs disk.FS, genesis *chain.Genesis, options Options) *harness {
@@ -120,11 +123,28 @@ func (h *harness) commitExecution(input Input, execution *Execution) {
 // commitInput executes and commits the next block at timeMs, which it then advances by 100 ms.
 func (h *harness) commitInput(input Input) *Execution {
 	input.Height, input.TimeMs = h.GetHeight()+1, h.timeMs
+	if h.getProtocolAt(input.Height).HasPaymentIdentity && !h.keepsObsoleteForms {
+		for _, batch := range input.Batches {
+			convertObsoleteBatch(batch, input.TimeMs)
+		}
+	}
 	execution, err := h.Execute(nil, input)
 	require.NoError(h.t, err)
 	h.commitExecution(input, execution)
 	h.timeMs += 100
 	return execution
+}
+
+// convertObsoleteBatch gives version 2 to a batch that needs it under protocol 5, as a client does.
+func convertObsoleteBatch(batch *chain.Batch, checkedThroughMs int64) {
+	isObsolete := func(operation chain.Operation) bool { return isObsoleteForm(batch, &operation) }
+	if !slices.ContainsFunc(batch.Operations, isObsolete) {
+		return
+	}
+	batch.IsVersion2 = true
+	for index := range batch.Operations {
+		batch.Operations[index].CheckedThroughMs = checkedThroughMs
+	}
 }
 
 func buildBatch(signer string, operations ...chain.Operation) *chain.Batch {

@@ -24,10 +24,19 @@ func hasIDTimeMismatch(operation *chain.Operation) bool {
 	return isGenerated && idTimeMs != operation.CreatedAtMs && !isEarlyCancel
 }
 
-// checkIdentity returns the reason to refuse an operation whose identifiers the ledger may have forgotten.
+// isObsoleteForm reports whether protocol 5 has replaced the form of operation. A sender of preconditions derives no
+// keys, so its payment could pay beside another form of it.
+func isObsoleteForm(batch *chain.Batch, operation *chain.Operation) bool {
+	return operation.Precondition != "" || !batch.IsVersion2 && operation.Kind.IsObsoleteInBatchVersion1()
+}
+
+// checkIdentity returns the reason to refuse an obsolete form, or identifiers that the ledger may have forgotten.
 func checkIdentity(r *blockRun, batch *chain.Batch, operation *chain.Operation) chain.Reason {
 	if !r.protocol.HasPaymentIdentity {
 		return chain.ReasonNone
+	}
+	if isObsoleteForm(batch, operation) {
+		return chain.ReasonObsoleteForm
 	}
 	legs := operation.ListLegs()
 	if hasIDTimeMismatch(operation) ||

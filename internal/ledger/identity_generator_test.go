@@ -35,7 +35,7 @@ func (g *generator) addRandomIdentifiers(signer string, operation chain.Operatio
 
 // selectBatchVersion returns batch, or the same operations in a batch of version 2, sometimes with a declaration.
 func (g *generator) selectBatchVersion(batch *chain.Batch, timeMs int64) *chain.Batch {
-	isVersion2 := g.hasIdentifiers && g.random.IntN(2) == 0
+	isVersion2 := g.hasIdentifiers && g.random.IntN(4) > 0
 	for index := range batch.Operations {
 		isVersion2 = isVersion2 || batch.Operations[index].RequiresProtocolV5()
 	}
@@ -52,4 +52,26 @@ func (g *generator) selectBatchVersion(batch *chain.Batch, timeMs int64) *chain.
 		operations = append(operations, mustBuild(chain.BuildDeclaration(fmt.Sprint(g.random.Uint64()), timeMs, rules)))
 	}
 	return buildBatchV2(batch.Signer, operations...)
+}
+
+// submittedGroup is a group that the generator has built, whether or not a batch has carried it.
+type submittedGroup struct {
+	submitter string
+	group     chain.Operation
+}
+
+// replaceGroup may defer signer's new group, and return a withdraw of a recent one or an earlier group in its place.
+func (g *generator) replaceGroup(signer string, group chain.Operation) chain.Operation {
+	if !g.hasWithdraws {
+		return group
+	}
+	g.groups = append(g.groups, submittedGroup{signer, group})
+	recent := pickElement(g.random, g.groups[max(0, len(g.groups)-3):]...)
+	switch choice := g.random.IntN(4); {
+	case choice == 0 && g.hasIdentifiers:
+		return mustBuild(chain.BuildWithdraw(group.CreatedAtMs, recent.submitter, recent.group))
+	case choice == 1 && recent.submitter == signer:
+		return recent.group
+	}
+	return group
 }

@@ -76,9 +76,8 @@ func TestPaymentAboveTheDailyLimitKeepsItsIDsAndSettlesOnTheNextDay(t *testing.T
 		h.buildTransfer("transfer", 1), h.buildHold("hold", 1, 60_000),
 		h.buildGroup("group", h.buildTransfer("leg", 1)),
 	}
-	refusal := chain.Result{Outcome: chain.OutcomeRefused, Reason: chain.ReasonDailyLimitExceeded}
 	for _, operation := range append(operations, h.buildGroup("other group", leg)) {
-		require.Equal(t, refusal, h.submitWithKey(firmA, 1, operation), operation.ID)
+		requireRefusal(t, chain.ReasonDailyLimitExceeded, h.submitWithKey(firmA, 1, operation))
 	}
 	h.advanceTime(900)
 	for _, operation := range append(operations, leg) {
@@ -104,8 +103,7 @@ func TestScreeningKeyOnlyAnswersHoldsAndConsumesNoOtherID(t *testing.T) {
 		{Kind: chain.KindCancel, ID: transfer.ID, CreatedAtMs: h.timeMs},
 		{Kind: chain.KindAllowTransfers, ID: "allow", CreatedAtMs: h.timeMs, Credit: accountB},
 	} {
-		expected := chain.Result{Outcome: chain.OutcomeRefused, Reason: chain.ReasonNotAuthorized}
-		require.Equal(t, expected, h.submitWithKey(firmB, 2, operation), operation.Kind)
+		requireRefusal(t, chain.ReasonNotAuthorized, h.submitWithKey(firmB, 2, operation))
 	}
 	allow := chain.Operation{Kind: chain.KindAllowTransfers, ID: "allow", CreatedAtMs: h.timeMs, Credit: accountB}
 	require.Equal(t, chain.ReasonInvalidApproval,

@@ -39,6 +39,9 @@ type generator struct {
 	hasPreconditions bool
 	// hasIdentifiers adds keys, generated IDs and batches of version 2.
 	hasIdentifiers bool
+	// hasWithdraws keeps groups, which withdraws then embed.
+	hasWithdraws bool
+	groups       []submittedGroup
 }
 
 var modelSigners = []string{firmA, firmB, ledgertest.Issuer}
@@ -104,6 +107,12 @@ func (g *generator) buildInput(height uint64, timeMs int64) Input {
 				g.addRandomPrecondition(signer, &operations[index], height)
 			}
 		}
+		if !g.hasIdentifiers { // Another branch may have passed the activation.
+			operations = slices.DeleteFunc(operations, func(o chain.Operation) bool { return o.RequiresProtocolV5() })
+		}
+		if len(operations) == 0 {
+			continue
+		}
 		batch := g.selectBatchVersion(buildBatch(signer, operations...), timeMs)
 		batch.DeadlineMs = timeMs - int64(g.random.IntN(20)/19)
 		if !g.isPlain {
@@ -129,6 +138,9 @@ type modelTest struct {
 	generator *generator
 	committed *branchNode
 	pending   []*branchNode
+	// activatedVersion applies from activationHeight on, unless it is 0.
+	activatedVersion uint32
+	activationHeight uint64
 	// seenResults counts the results of all runs, by kind and reason.
 	seenResults map[string]int
 }
@@ -142,6 +154,12 @@ func (m *modelTest) extendBranch(t *rapid.T) {
 		parent = parent.parent
 	}
 	stepMs := rapid.SampledFrom([]int64{100, 1, 400, 1000, 1000, MaxClockSkewMs, modelRetentionMs}).Draw(t, "step")
+	protocol := m.genesis.Parameters.GetProtocol()
+	if m.activatedVersion != 0 && parent.input.Height+1 >= m.activationHeight {
+		protocol = chain.GetProtocol(m.activatedVersion)
+	}
+	m.generator.hasIdentifiers = protocol.HasPaymentIdentity
+	m.generator.hasPreconditions = !m.generator.isPlain && protocol.HasPreconditions && !protocol.HasPaymentIdentity
 	node := &branchNode{
 		parent: parent, input: m.generator.buildInput(parent.input.Height+1, parent.input.TimeMs+stepMs),
 	}
@@ -149,6 +167,7 @@ func (m *modelTest) extendBranch(t *rapid.T) {
 	node.execution, err = m.Execute(parent.execution, node.input)
 	require.NoError(t, err)
 	node.model = parent.model.Clone()
+	node.model.ProtocolVersion = protocol.Version
 	input, results := node.input, node.execution.Results
 	require.Equal(t, node.model.ExecuteBlock(input.Height, input.TimeMs, input.Batches, results), results)
 	for _, batch := range input.Batches {
@@ -278,12 +297,29 @@ func TestPaymentsMatchModelAcrossBranchesAndCrashes(t *testing.T) {
 		checkAgainstModel(t, chain.ProtocolV5, false, slices.Concat(expectedResults, []string{
 			"hold hold_opened", "cancel hold_opened", "transfer duplicate", "hold duplicate", "cancel duplicate",
 			"group leg_id_used", "transfer history_not_checked", "group history_not_checked",
-			"transfer id_time_mismatch", "declare_identifiers settled",
+			"transfer id_time_mismatch", "declare_identifiers settled", "hold obsolete_form", "cancel obsolete_form",
+			"withdraw cancelled", "withdraw settled", "withdraw insufficient_funds", "withdraw not_authorized",
+			"group withdrawn",
 		}))
 	})
+	for _, version := range []uint32{chain.ProtocolV3, chain.ProtocolV4} {
+		t.Run(fmt.Sprintf("protocol %d and then 5", version), func(t *testing.T) {
+			t.Parallel()
+			checkUpgradeAgainstModel(t, version, chain.ProtocolV5, false, []string{
+				"transfer precondition_failed", "transfer duplicate", "withdraw settled", "group withdrawn",
+			})
+		})
+	}
 }
 
 func checkAgainstModel(t *testing.T, protocolVersion uint32, isPlain bool, expectedResults []string) {
+	checkUpgradeAgainstModel(t, protocolVersion, 0, isPlain, expectedResults)
+}
+
+// checkUpgradeAgainstModel activates activatedVersion during each run, unless that is 0.
+func checkUpgradeAgainstModel(
+	t *testing.T, protocolVersion, activatedVersion uint32, isPlain bool, expectedResults []string,
+) {
 	seenResults := map[string]int{}
 	checkRun := func(t *rapid.T) {
 		genesis, memory := ledgertest.NewGenesis(testFirmCount, 8), disk.NewMemory()
@@ -299,12 +335,15 @@ func checkAgainstModel(t *testing.T, protocolVersion uint32, isPlain bool, expec
 			seenResults: seenResults,
 		}
 		m.generator.chainID, m.generator.isPlain = m.chainID, isPlain
-		m.generator.hasIdentifiers = genesis.Parameters.GetProtocol().HasPaymentIdentity
-		m.generator.hasPreconditions = !isPlain && genesis.Parameters.GetProtocol().HasPreconditions &&
-			!m.generator.hasIdentifiers
+		m.generator.hasWithdraws = protocolVersion >= chain.ProtocolV5 || activatedVersion >= chain.ProtocolV5
 		m.generator.cancelsGroups = !isPlain && genesis.Parameters.GetProtocol().SeparatesGroupIDs
 		m.registerTestKeys()
-		m.committed = &branchNode{input: m.blocks[0].input, model: ledgermodel.New(genesis, new(chain.Ed25519Verifier))}
+		if activatedVersion != 0 {
+			m.activationHeight = uint64(rapid.IntRange(12, 25).Draw(t, "activation height"))
+			m.activatedVersion = activatedVersion
+			m.requireReason(chain.ReasonNone, firmC, m.buildActivation(activatedVersion, m.activationHeight))
+		}
+		m.committed = &branchNode{input: m.blocks[len(m.blocks)-1].input, model: ledgermodel.New(genesis, new(chain.Ed25519Verifier))}
 		for _, firm := range []string{firmA, firmB} {
 			for index, role := range listTestRoles(genesis.Parameters.GetProtocol()) {
 				m.committed.model.Roles[firm][testKeys[firm][index+1].GetPublicKey()] = role

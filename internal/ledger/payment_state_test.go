@@ -196,11 +196,11 @@ func TestHoldKeepsItsIDUntilItsEndPlusTheRetention(t *testing.T) {
 			hold := h.buildHold("hold", 5, lifetimeMs)
 			h.requireReason(chain.ReasonNone, firmA, hold)
 			h.advanceTime(5 * shortRetentionMs)
-			require.Equal(t, chain.OutcomeSettled, h.cancelID(firmA, hold.ID))
+			require.Equal(t, chain.OutcomeHoldOpened, h.cancelID(firmA, hold.ID))
 			h.writeCheckpoint()
 			h.restart()
 			h.requireStatus(chain.HoldOpen, hold.ID)
-			require.Equal(t, chain.OutcomeSettled, h.cancelID(firmA, hold.ID))
+			require.Equal(t, chain.OutcomeHoldOpened, h.cancelID(firmA, hold.ID))
 			require.Equal(t, chain.OutcomeConflict, h.submit(firmA, h.buildHold(hold.ID, 6, 1000)).Outcome)
 			leg := h.buildTransfer(hold.ID, 1)
 			h.requireReason(chain.ReasonLegIDUsed, firmA, h.buildGroup("group", leg))
@@ -209,7 +209,7 @@ func TestHoldKeepsItsIDUntilItsEndPlusTheRetention(t *testing.T) {
 			endHold(h, hold)
 			h.advanceTime(shortRetentionMs)
 			require.NotEqual(t, chain.HoldEnded, h.getPaymentState(firmA, hold.ID).Status)
-			require.Equal(t, chain.OutcomeSettled, h.cancelID(firmA, hold.ID))
+			require.Equal(t, chain.OutcomeHoldOpened, h.cancelID(firmA, hold.ID))
 
 			h.advanceTime(2 * shortRetentionMs)
 			_, found, err := h.LookUpID(firmA, hold.ID)
@@ -372,13 +372,15 @@ func TestForgottenHoldOfProtocolV2IsNeverBothCancelledAndPaid(t *testing.T) {
 func TestHoldOfAnUncommittedBlockKeepsItsIDThroughALongHalt(t *testing.T) {
 	h := newShortRetentionHarness(t, chain.LatestProtocolVersion)
 	hold := h.buildHold("hold", 5, 10*shortRetentionMs)
-	parent, err := h.Execute(nil, Input{Height: 1, TimeMs: h.timeMs, Batches: []*chain.Batch{buildBatch(firmA, hold)}})
+	hold.CheckedThroughMs = h.timeMs
+	parent, err := h.Execute(nil, Input{Height: 1, TimeMs: h.timeMs, Batches: []*chain.Batch{buildBatchV2(firmA, hold)}})
 	require.NoError(t, err)
 	h.timeMs += 5 * shortRetentionMs
-	cancel := buildBatch(firmA, chain.Operation{Kind: chain.KindCancel, ID: hold.ID, CreatedAtMs: h.timeMs})
+	cancel := buildBatchV2(firmA, h.buildKeyedCancel(hold.ID))
 	child, err := h.Execute(parent, Input{Height: 2, TimeMs: h.timeMs, Batches: []*chain.Batch{cancel}})
 	require.NoError(t, err)
-	require.Equal(t, chain.Result{Outcome: chain.OutcomeSettled, Original: chain.Position{Height: 1}}, child.Results[0])
+	require.Equal(t, chain.OutcomeHoldOpened, child.Results[0].Outcome)
+	require.Equal(t, chain.Position{Height: 1}, child.Results[0].Original)
 }
 
 func TestChainOfProtocolV1CanActivateProtocolV3Directly(t *testing.T) {

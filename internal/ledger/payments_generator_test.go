@@ -134,7 +134,7 @@ func (g *generator) buildPaymentOperation(signer string, base chain.Operation) c
 			chain.BuildReturn(base.ID, base.CreatedAtMs, original, pickElement(g.random, 1, 4, original.Amount)),
 		)
 	case choice < 13:
-		return g.buildGroup(base, expiresAtMs)
+		return g.replaceGroup(signer, g.buildGroup(base, expiresAtMs))
 	case choice < 14:
 		kind := pickElement(g.random, chain.KindRequireHolds, chain.KindAllowTransfers, chain.KindAllowTransfers)
 		return chain.Operation{Kind: kind, ID: base.ID, CreatedAtMs: base.CreatedAtMs, Credit: transfer.Credit}

@@ -48,6 +48,7 @@ func TestProtocol2AllowsNoPrecondition(t *testing.T) {
 func TestPreconditionSeesTheLatestUseOfASecondID(t *testing.T) {
 	for _, segmentRecords := range []int{1, 4, 1000} {
 		genesis := ledgertest.NewGenesis(testFirmCount, 8)
+		genesis.Parameters.ProtocolVersion = chain.ProtocolV4
 		h := newHarness(t, disk.NewMemory(), genesis, Options{SegmentRecords: segmentRecords, CheckpointOperations: 1})
 		submitAt := func(height uint64, id, secondKey string) chain.Reason {
 			transfer := h.buildConditionalTransfer(firmA, id, secondKey)

@@ -36,7 +36,9 @@ func (c *serialOpenCounter) runJobs(jobCount int, job func(index int)) {
 func TestPreconditionsReturnsAndLegsReadOldRecordsInParallel(t *testing.T) {
 	const count = 1024
 	fs := &serialOpenCounter{FS: disk.NewMemory()}
-	h := newHarness(t, fs, ledgertest.NewGenesis(testFirmCount, 8), Options{Parallel: fs.runJobs, SegmentRecords: 1})
+	genesis := ledgertest.NewGenesis(testFirmCount, 8)
+	genesis.Parameters.ProtocolVersion = chain.ProtocolV4 // The last with preconditions.
+	h := newHarness(t, fs, genesis, Options{Parallel: fs.runJobs, SegmentRecords: 1})
 	old := h.signTransfers(count)
 	h.proposeBlock(old)
 	h.advanceTime(0)

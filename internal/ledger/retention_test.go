@@ -80,6 +80,7 @@ func TestOperationKeepsItsFirstFinalResult(t *testing.T) {
 			if result.Outcome == chain.OutcomeRefused {
 				continue
 			}
+			result = chain.Result{Outcome: result.Outcome, Reason: result.Reason, Original: result.Original}
 			if !result.IsRepeat() {
 				result.Original = chain.Position{Height: h.GetHeight()}
 			}

@@ -31,8 +31,10 @@ func TestCancelGivesOneFinalOutcome(t *testing.T) {
 	h := newSmallHarness(t, Options{})
 	first, second := h.buildTransfer("first", 5), h.buildTransfer("second", 7)
 	require.Equal(t, settledResult, h.submit(firmA, first))
-	require.Equal(t, chain.Result{Outcome: chain.OutcomeSettled, Original: chain.Position{Height: 1}},
-		h.submit(firmA, chain.Operation{Kind: chain.KindCancel, ID: "first"}))
+	require.Equal(t, chain.Result{
+		Outcome: chain.OutcomeSettled, Original: chain.Position{Height: 1}, OriginalOutcome: chain.OutcomeSettled,
+		OriginalKind: chain.KindTransfer,
+	}, h.submit(firmA, chain.Operation{Kind: chain.KindCancel, ID: "first"}))
 	require.Equal(t, chain.Result{Outcome: chain.OutcomeCancelled},
 		h.submit(firmA, chain.Operation{Kind: chain.KindCancel, ID: "second"}))
 	require.Equal(t, chain.Result{Outcome: chain.OutcomeCancelled, Original: chain.Position{Height: 3}},

@@ -44,13 +44,17 @@ func executeWithdraw(
 	return chain.Result{Outcome: chain.OutcomeCancelled}
 }
 
-// isWithdrawnBySubmitter reports whether submitter has withdrawn its own group.
-func isWithdrawnBySubmitter(r *blockRun, submitter, withdrawalID string) bool {
-	return r.protocol.HasPaymentIdentity &&
-		len(r.findRecords(cancelLog, []idindex.Key{idindex.ComputeKey(submitter, withdrawalID)})) > 0
-}
-
-// isInheritedCancel reports whether record is that of a cancel from before protocol 5.
-func isInheritedCancel(record idindex.Record) bool {
-	return record.Outcome == chain.OutcomeCancelled && record.Kind == 0 && !record.IsBinding
+// isGroupWithdrawn reports whether submitter or one of parties has withdrawn from group, or has a cancel from before
+// protocol 5 that covers it.
+func isGroupWithdrawn(r *blockRun, submitter string, group *chain.Operation, parties []groupParty) bool {
+	withdrawalID := group.ComputeWithdrawalID(submitter)
+	var keys []idindex.Key
+	for _, party := range parties {
+		keys = append(keys, idindex.ComputeKey(party.name, withdrawalID))
+	}
+	if r.protocol.HasPaymentIdentity {
+		keys = append(keys, idindex.ComputeKey(submitter, withdrawalID))
+	}
+	mayHaveInheritedCancels := !r.protocol.HasPaymentIdentity || r.records.getInteger(chain.IdentityActivationHeightKey) > 0
+	return len(r.findRecords(cancelLog, keys)) > 0 || mayHaveInheritedCancels && isGroupCancelled(r, group, parties)
 }

@@ -69,20 +69,55 @@ func TestWithdrawIsRefusedForAnOutsiderAndForAGroupOlderThanTheHorizon(t *testin
 	require.Equal(t, chain.ReasonCreatedTooLongAgo, h.withdrawGroup(firmB, group).Reason)
 }
 
-func TestCancelInABatchOfVersion2ConcernsNoGroupOfAnotherFirm(t *testing.T) {
-	h := newSmallHarness(t, Options{})
-	cancelOwnID := func(party, id string) {
-		cancel := chain.Operation{Kind: chain.KindCancel, ID: id, CreatedAtMs: h.timeMs, CheckedThroughMs: h.timeMs}
-		require.Equal(t, chain.OutcomeCancelled, h.submitV2(party, cancel).Outcome)
-	}
-	cancelOwnID(firmB, "17")
-	group, _, _ := h.buildTrade("17", 2)
-	h.requireReason(chain.ReasonNone, firmA, group)
-	cancelOwnID(firmC, "17")
+func TestCancelConcernsNoGroupOfAnotherFirm(t *testing.T) {
+	for _, version := range []uint32{chain.ProtocolV4, chain.ProtocolV5} {
+		h := newSmallHarnessAt(t, version)
+		if version < chain.ProtocolV5 {
+			h.activateProtocol(chain.ProtocolV5)
+		}
+		require.Equal(t, chain.OutcomeCancelled, h.cancelID(firmB, "17"))
+		group, _, _ := h.buildTrade("17", 2)
+		require.Equal(t, chain.OutcomeCancelled, h.cancelID(firmB, chain.ComputeDatedID(group.ID, group.CreatedAtMs)))
+		h.requireReason(chain.ReasonNone, firmA, group)
 
-	// A cancel in a batch of version 1 keeps its promise.
-	cancelOwnID(firmB, "18")
-	require.Equal(t, chain.OutcomeCancelled, h.cancelID(firmB, "18"))
-	group, _, _ = h.buildTrade("18", 2)
-	h.requireReason(chain.ReasonWithdrawn, firmA, group)
+		undelivered := h.buildOwnTransfer(firmB, "18", 1)
+		group, _, _ = h.buildTrade("18", 2)
+		h.requireReason(chain.ReasonNone, firmA, group)
+		for _, party := range []string{firmB, firmC} {
+			require.Equal(t, chain.Result{Outcome: chain.OutcomeCancelled}, h.submitCancel(party, "18", group.CreatedAtMs))
+		}
+		require.Equal(t, chain.OutcomeCancelled, h.submit(firmB, undelivered).Outcome)
+	}
+}
+
+func TestCancelsOfProtocolV4StillStopTheirGroupsUnderProtocolV5(t *testing.T) {
+	h := newSmallHarnessAt(t, chain.ProtocolV4)
+	h.timeMs += dayMs
+	byID, _, _ := h.buildTrade("17", 2)
+	byDate, _, _ := h.buildTrade("18", 2)
+	byDigest, _, _ := h.buildTrade("19", 2)
+	h.timeMs -= dayMs
+	h.cancelID(firmB, byID.ID)
+	h.cancelID(firmC, chain.ComputeDatedID(byDate.ID, byDate.CreatedAtMs))
+	h.cancelID(firmC, byDigest.ComputeWithdrawalID(firmA))
+	h.activateProtocol(chain.ProtocolV5)
+	h.advanceTime(dayMs)
+	for _, group := range []chain.Operation{byID, byDate, byDigest} {
+		h.requireReason(chain.ReasonWithdrawn, firmA, group)
+	}
+}
+
+func TestObsoleteFormsAreRefusedAndConsumeNoID(t *testing.T) {
+	h := newSmallHarness(t, Options{})
+	h.keepsObsoleteForms = true
+	conditional := h.buildConditionalTransfer(firmA, "17", "")
+	for _, operation := range []chain.Operation{
+		{Kind: chain.KindCancel, ID: "17"}, h.buildHold("17", 1, 1000), conditional,
+	} {
+		expected := chain.Result{Outcome: chain.OutcomeRefused, Reason: chain.ReasonObsoleteForm}
+		require.Equal(t, expected, h.submit(firmA, operation), operation.Kind)
+	}
+	conditional.CheckedThroughMs = h.timeMs
+	requireRefusal(t, chain.ReasonObsoleteForm, h.submitV2(firmA, conditional))
+	require.Equal(t, settledResult, h.submit(firmA, h.buildTransfer("17", 1)))
 }

@@ -44,12 +44,10 @@ func (m *Model) isWithdrawn(submitter string, group chain.Operation) bool {
 			group.CreatedAtMs <= m.blockTimes[m.activationHeight]+maxClockSkewMs {
 			return true
 		}
-		for _, derivedID := range []string{
-			content.ComputeWithdrawalID(submitter), chain.ComputeDatedID(group.ID, group.CreatedAtMs),
-		} {
-			if m.ProtocolVersion >= chain.ProtocolV4 && m.Records[ID{party, derivedID}].Operation.Kind == chain.KindCancel {
-				return true
-			}
+		dated := m.Records[ID{party, chain.ComputeDatedID(group.ID, group.CreatedAtMs)}]
+		cancelsDate := dated.Operation.Kind == chain.KindCancel && dated.version < chain.ProtocolV5
+		if m.ProtocolVersion >= chain.ProtocolV4 && (cancelsDate || m.hasWithdrawn(party, submitter, content)) {
+			return true
 		}
 		if slices.ContainsFunc(m.timedCancels, func(cancel timedCancel) bool {
 			limitMs := cancel.timeMs
@@ -61,7 +59,7 @@ func (m *Model) isWithdrawn(submitter string, group chain.Operation) bool {
 			return true
 		}
 	}
-	return false
+	return m.ProtocolVersion >= chain.ProtocolV5 && m.hasWithdrawn(submitter, submitter, content)
 }
 
 // findForeignGroup returns the last settled group with id in which its signer pays, or else the last that pays it.

@@ -20,6 +20,9 @@ func (m *Model) findIdentityRefusal(batch *chain.Batch, o chain.Operation) chain
 	if m.ProtocolVersion < chain.ProtocolV5 {
 		return chain.ReasonNone
 	}
+	if o.Precondition != "" || !batch.IsVersion2 && (o.Kind == chain.KindCancel || o.Kind == chain.KindHold) {
+		return chain.ReasonObsoleteForm
+	}
 	reason := chain.ReasonNone
 	for index, part := range append([]chain.Operation{o}, o.ListLegs()...) {
 		match := generatedIDPattern.FindStringSubmatch(part.ID)
@@ -89,7 +92,10 @@ func (m *Model) recordIdentifiers(signer string, o chain.Operation, position cha
 }
 
 // convertToVersion2 adds to the result of o what a batch of version 2 reports, before o's identifiers are recorded.
-func (m *Model) convertToVersion2(batch *chain.Batch, o chain.Operation, result chain.Result) chain.Result {
+// The ledger may or may not know the kind of a hold from before protocol 5, which actualKind shows.
+func (m *Model) convertToVersion2(
+	batch *chain.Batch, o chain.Operation, result chain.Result, actualKind chain.Kind,
+) chain.Result {
 	kind := o.Kind
 	if result.Outcome == chain.OutcomeRefused {
 		result.RefusedBatch = chain.BatchReference(batch.ID[:])
@@ -105,6 +111,9 @@ func (m *Model) convertToVersion2(batch *chain.Batch, o chain.Operation, result 
 		}
 		if recordedKind := m.recordedKinds[original.Position]; recordedKind != 0 || original.Operation != o {
 			kind = recordedKind
+		}
+		if actualKind == chain.KindHold && original.Operation.Kind == chain.KindHold {
+			kind = chain.KindHold
 		}
 		result.OriginalKind = kind
 		result.OriginalOutcome = original.Result.Outcome

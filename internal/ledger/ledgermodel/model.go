@@ -144,7 +144,7 @@ func (m *Model) ExecuteBlock(
 	for _, batch := range batches {
 		for _, operation := range batch.Operations {
 			position := chain.Position{Height: height, Index: len(results)}
-			results = append(results, m.executeOperation(batch, operation, position, actual[len(results)].Reason))
+			results = append(results, m.executeOperation(batch, operation, position, actual[len(results)]))
 		}
 	}
 	return results
@@ -162,7 +162,7 @@ func (m *Model) canSignKind(member string, key chain.PublicKey, kind chain.Kind)
 }
 
 func (m *Model) executeOperation(
-	batch *chain.Batch, approved chain.Operation, position chain.Position, actualReason chain.Reason,
+	batch *chain.Batch, approved chain.Operation, position chain.Position, actual chain.Result,
 ) chain.Result {
 	operation := approved.GetContent()
 	id := ID{batch.Signer, approved.ID}
@@ -186,11 +186,13 @@ func (m *Model) executeOperation(
 		result.Reason = chain.ReasonCreatedInFuture
 	case identityRefusal != chain.ReasonNone:
 		result.Reason = identityRefusal
+	case operation.Kind == chain.KindWithdraw:
+		return m.executeWithdraw(batch, operation, position)
 	case hasNoExecution && m.violatesPrecondition(batch.Signer, approved),
-		hasNoExecution && actualReason == chain.ReasonPreconditionFailed && m.mayBeUndecidable(approved):
+		hasNoExecution && actual.Reason == chain.ReasonPreconditionFailed && m.mayBeUndecidable(approved):
 		result.Reason = chain.ReasonPreconditionFailed
 	case isConsumed && (operation == original.Operation && !original.IsForeignGroup || isCancel ||
-		original.Operation.Kind == chain.KindCancel):
+		original.Result.Outcome == chain.OutcomeCancelled):
 		result, result.Original = original.Result, original.Position
 	case isConsumed:
 		result = chain.Result{Outcome: chain.OutcomeConflict, Original: original.Position}
@@ -198,10 +200,10 @@ func (m *Model) executeOperation(
 		result.Outcome = chain.OutcomeCancelled
 	case operation.Kind == chain.KindGovern && m.rejectedChangeBytes[batch.Signer] >= maxRejectedChangeBytes &&
 		// Protocol 4 exempts a member's own change, which the model does not read.
-		(m.ProtocolVersion < chain.ProtocolV4 || len(batch.Operations) > 1 || actualReason == chain.ReasonChangeLimit):
+		(m.ProtocolVersion < chain.ProtocolV4 || len(batch.Operations) > 1 || actual.Reason == chain.ReasonChangeLimit):
 		result.Reason = chain.ReasonChangeLimit
 	default:
-		result = chain.Result{Outcome: chain.OutcomeSettled, Reason: actualReason}
+		result = chain.Result{Outcome: chain.OutcomeSettled, Reason: actual.Reason}
 		if operation.Kind != chain.KindGovern {
 			result.Reason = m.applyOperation(batch, approved, position)
 		} else if result.Reason != chain.ReasonNone {
@@ -219,13 +221,13 @@ func (m *Model) executeOperation(
 	record := Record{Operation: operation, Result: result, Position: position, version: m.ProtocolVersion}
 	consumesID := !isConsumed && result.Outcome != chain.OutcomeRefused
 	if operation.Kind == chain.KindCancel && result.Outcome != chain.OutcomeRefused &&
-		m.ProtocolVersion >= chain.ProtocolV4 && !batch.IsVersion2 {
+		m.ProtocolVersion == chain.ProtocolV4 {
 		var isOwn bool
 		result, isOwn = m.applyCancelToGroups(id, operation.CreatedAtMs, result)
 		consumesID = consumesID && isOwn
 	}
 	if batch.IsVersion2 {
-		result = m.convertToVersion2(batch, operation, result)
+		result = m.convertToVersion2(batch, operation, result, actual.OriginalKind)
 	}
 	if consumesID {
 		m.Records[id] = record

@@ -243,7 +243,7 @@ func (m *Model) applyFinalGroup(batch *chain.Batch, group chain.Operation, posit
 		}
 	}
 	for party, isPayer := range mapOtherParties(batch.Signer, group) {
-		if reason == chain.ReasonNone && m.ProtocolVersion >= chain.ProtocolV4 {
+		if reason == chain.ReasonNone && m.ProtocolVersion == chain.ProtocolV4 {
 			m.foreignGroups = append(m.foreignGroups,
 				foreignGroup{ID{party, group.ID}, isPayer, group.CreatedAtMs, position})
 		}

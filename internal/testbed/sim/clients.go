@@ -9,6 +9,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/storage/store"
 )
 
@@ -78,7 +79,8 @@ func (s *clients) signBatchWithLifetime(firm int, lifetime time.Duration, operat
 	if height := c.history.getHeight(); height > 0 { // Wrong clocks may have moved the block time ahead.
 		deadlineMs = max(deadlineMs, c.history.blocks[height-1].Header.TimeMs+lifetime.Milliseconds())
 	}
-	batch, err := chain.SignBatch(c.chainID, getFirmName(firm), getPaymentKey(firm), deadlineMs, operations)
+	protocol := c.history.getEpoch(c.history.getHeight() + 1).Parameters.GetProtocol()
+	batch, err := ledgertest.SignBatch(protocol, c.chainID, getFirmName(firm), getPaymentKey(firm), deadlineMs, operations)
 	c.checkSetup(err)
 	c.recordBatch(batch)
 	return batch

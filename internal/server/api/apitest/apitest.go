@@ -475,13 +475,9 @@ func NewTransfer(firmIndex int, amount int64) chain.Operation {
 // SignBatch signs operations with the firm's genesis payment key and a deadline in one minute.
 func (n *Network) SignBatch(firmIndex int, operations ...chain.Operation) *chain.Batch {
 	signer := ledgertest.GetFirmName(firmIndex)
-	batch, err := chain.SignBatch(
-		n.ChainID,
-		signer,
-		ledgertest.GetPaymentKey(signer),
-		time.Now().Add(time.Minute).UnixMilli(),
-		operations,
-	)
+	rules, _ := n.Validators[0].ledger.GetGovernance()
+	batch, err := ledgertest.SignBatch(rules.Protocol, n.ChainID, signer, ledgertest.GetPaymentKey(signer),
+		time.Now().Add(time.Minute).UnixMilli(), operations)
 	require.NoError(n.t, err)
 	return batch
 }

@@ -8,8 +8,9 @@ import (
 	"github.com/wickerline/wickerline/chain"
 )
 
-// Expected: the transfer is cancelled, as it is if protocol 4 starts within the retention of the cancel.
-func TestKnownIssueCancelOfProtocolV1ExpiresBeforeProtocolV4(t *testing.T) {
+// A later protocol has corrected each of these results. They stay, since a replay of old blocks must reproduce them.
+
+func TestProtocolV1ForgetsACancel(t *testing.T) {
 	h := newShortRetentionHarness(t, chain.ProtocolV1)
 	require.Equal(t, chain.OutcomeCancelled, h.cancelID(firmA, "scheduled"))
 	h.advanceTime(2 * shortRetentionMs)
@@ -17,18 +18,16 @@ func TestKnownIssueCancelOfProtocolV1ExpiresBeforeProtocolV4(t *testing.T) {
 	require.True(t, h.submit(firmA, h.buildTransfer("scheduled", 1)).IsApplied())
 }
 
-// Expected: the group settles, since the payer's cancel meant its own operation with that ID.
-func TestKnownIssuePayersRecentCancelRejectsAnUnrelatedGroup(t *testing.T) {
-	h := newSmallHarness(t, Options{})
+func TestProtocolV4AppliesAPayersCancelToALaterGroup(t *testing.T) {
+	h := newSmallHarnessAt(t, chain.ProtocolV4)
 	require.Equal(t, chain.OutcomeCancelled, h.cancelID(firmB, "17"))
 	h.advanceTime(dayMs)
 	group, _, _ := h.buildTrade("17", 2)
 	h.requireReason(chain.ReasonWithdrawn, firmA, group)
 }
 
-// Expected: the group is withdrawn, as it is after a cancel of its dated ID, which the SDKs derive from its time.
-func TestKnownIssuePayeesCancelWithoutTheTimeMissesAGroupDatedAhead(t *testing.T) {
-	h := newSmallHarness(t, Options{})
+func TestProtocolV4AppliesAPayeesCancelToNoLaterGroup(t *testing.T) {
+	h := newSmallHarnessAt(t, chain.ProtocolV4)
 	h.timeMs += dayMs
 	group, _, _ := h.buildTrade("17", 2)
 	h.timeMs -= dayMs
@@ -37,9 +36,8 @@ func TestKnownIssuePayeesCancelWithoutTheTimeMissesAGroupDatedAhead(t *testing.T
 	h.requireReason(chain.ReasonNone, firmA, group)
 }
 
-// Expected: no cancel says "settled" for the one of two operations with its ID that has not paid.
-func TestKnownIssueCancelSaysSettledForEitherOfTwoOperationsWithOneID(t *testing.T) {
-	h := newSmallHarness(t, Options{})
+func TestProtocolV4AnswersACancelFromEitherOperationWithItsID(t *testing.T) {
+	h := newSmallHarnessAt(t, chain.ProtocolV4)
 	undelivered := h.buildOwnTransfer(firmB, "17", 1)
 	group, _, _ := h.buildTrade("17", 2)
 	h.requireReason(chain.ReasonNone, firmA, group)
