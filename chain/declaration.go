@@ -53,7 +53,7 @@ func (o *Operation) validateDeclaration() error {
 type Declaration struct {
 	Rules IdentifierRules
 	// BlindingKey is the key whose secret blinds derived keys: the member's encryption key at its last declaration, or
-	// else at its first block of protocol 5. A later encryption key does not replace it.
+	// else at its first block of protocol 5. A later encryption key replaces it only while it is a payment key.
 	BlindingKey PublicKey
 	// TimeMs is the time of the block that last changed Rules or BlindingKey, or 0.
 	TimeMs int64

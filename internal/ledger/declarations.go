@@ -1,7 +1,10 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
 )
 
 func getDeclaration(records *recordWriter, member string) chain.Declaration {
@@ -27,12 +30,19 @@ func putDeclaration(r *blockRun, member string, rules chain.IdentifierRules) {
 	r.records.put(chain.GetDeclarationKey(member), next.EncodeValue())
 }
 
-// addMissingDeclarations gives a declaration to each member that has none, and a blinding key of its own to one that
-// has just received a removed member's name. It runs before the block updates the members' records.
-func addMissingDeclarations(r *blockRun) {
-	for name := range r.rules.IterateMembers() {
+// updateBlindingKeys gives its encryption key as the blinding key to each member that is new, has no declaration, or
+// has had only a payment key for that. Not every machine of a member may hold a payment key, and one may be revoked.
+// It runs before the block updates the members' records.
+func updateBlindingKeys(r *blockRun) {
+	for name, member := range r.rules.IterateMembers() {
 		declaration := getDeclaration(&r.records, name)
-		if _, wasMember := r.records.get(chain.GetMemberRecordKey(name)); !wasMember || declaration == (chain.Declaration{}) {
+		if declaration.BlindingKey == member.EncryptionKey {
+			continue
+		}
+		value, wasMember := r.records.get(chain.GetMemberRecordKey(name))
+		previous, _ := codec.Decode([]byte(value), chain.ReadMember) // Zero for a new member.
+		isPaymentKey := slices.Contains(previous.PaymentKeys, declaration.BlindingKey)
+		if !wasMember || declaration == (chain.Declaration{}) || isPaymentKey {
 			putDeclaration(r, name, declaration.Rules)
 		}
 	}

@@ -22,16 +22,22 @@ func TestBlindingKeyOutlastsAnEncryptionKeyUntilTheNextDeclaration(t *testing.T)
 			h.activateProtocol(chain.ProtocolV5)
 		}
 		h.commitInput(Input{})
-		first := chain.Declaration{BlindingKey: testKeys[firmA][0].GetPublicKey()}
-		require.Equal(t, first, h.getDeclaration(firmA))
+		require.Equal(t, chain.Declaration{BlindingKey: testKeys[firmA][0].GetPublicKey()}, h.getDeclaration(firmA))
+		publishKey := func(label string) chain.Declaration {
+			key := ledgertest.DeriveKey(label)
+			declaration := chain.Declaration{BlindingKey: key.GetPublicKey(), TimeMs: h.timeMs}
+			action := governance.Action{Kind: governance.SetEncryptionKey, Name: firmA, Key: key.GetPublicKey()}
+			h.requireReason(chain.ReasonNone, firmA, h.buildGovernance(label, []*chain.PrivateKey{key}, action))
+			return declaration
+		}
+		first := publishKey("first")
+		require.Equal(t, first, h.getDeclaration(firmA), "the first separate key replaces the payment key")
 
 		keyed := h.buildKeyedTransfer("keyed", "key")
-		key := ledgertest.DeriveKey("encryption")
-		rotation := governance.Action{Kind: governance.SetEncryptionKey, Name: firmA, Key: key.GetPublicKey()}
-		h.requireReason(chain.ReasonNone, firmA, h.buildGovernance("rotate", []*chain.PrivateKey{key}, rotation))
+		second := publishKey("second")
 		require.Equal(t, first, h.getDeclaration(firmA))
 
-		second := chain.Declaration{BlindingKey: key.GetPublicKey(), TimeMs: h.timeMs}
+		second.TimeMs = h.timeMs
 		require.True(t, h.submitV2(firmA, mustBuild(chain.BuildDeclaration("declare", h.timeMs, 0))).IsApplied())
 		require.Equal(t, second, h.getDeclaration(firmA))
 		requireRefusal(t, chain.ReasonHistoryNotChecked, h.submitV2(firmA, keyed))

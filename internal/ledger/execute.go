@@ -342,7 +342,7 @@ func (r *blockRun) finishBlock(input Input) (err error) {
 		next.usage = next.usage.ClampToLimits(next.registry.governance, r.rules)
 	}
 	if r.protocol.HasPaymentIdentity && (hasNewRules || next.records == nil || r.activatesIdentity) {
-		addMissingDeclarations(r)
+		updateBlindingKeys(r)
 	}
 	if r.protocol.HasStateProofs && (hasNewRules || next.records == nil) {
 		r.records.putMembers(r.rules)
