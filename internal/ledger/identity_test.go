@@ -210,6 +210,17 @@ func TestChangedDeclarationRefusesKeysThatWereCheckedBeforeIt(t *testing.T) {
 	require.True(t, h.submitV2(firmA, keyed).IsApplied())
 }
 
+func TestKeyCostsOneRecordUnlessItIsTheID(t *testing.T) {
+	h := newSmallHarness(t, Options{})
+	computeLoad := func(keys ...string) int64 {
+		batch := buildBatchV2(firmA, h.buildKeyedTransfer("id", keys...))
+		cost, _ := quota.ComputeCost(batch)
+		return cost[quota.Load] - int64(len(batch.Encoded))
+	}
+	require.Equal(t, computeLoad(), computeLoad("id"))
+	require.Equal(t, computeLoad()+128, computeLoad("id", "key"))
+}
+
 func TestBatchOfVersion2RequiresProtocol5(t *testing.T) {
 	h := newSmallHarnessAt(t, chain.ProtocolV4)
 	require.ErrorIs(t, h.CheckPending(buildBatchV2(firmA, h.buildTransfer("id", 1)), quota.Cost{}), ErrRequiresLaterProtocol)

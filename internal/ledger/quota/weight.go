@@ -27,7 +27,7 @@ type Cost [BucketCount]int64
 
 // ComputeCost returns the cost of batch to its signer, and its number of operations, legs and cancelled keys.
 func ComputeCost(batch *chain.Batch) (cost Cost, operationCount int) {
-	var changeCount, secondKeyCount int
+	var changeCount, secondKeyCount, keyCount int
 	operationCount = len(batch.Operations)
 	for index := range batch.Operations {
 		operation := &batch.Operations[index]
@@ -52,21 +52,32 @@ func ComputeCost(batch *chain.Batch) (cost Cost, operationCount int) {
 			cost[Load] += signatureWeight * int64(operation.CountApprovals())
 		}
 		secondKeyCount += countSecondKeys(operation)
+		keyCount += countIdempotencyKeys(operation)
 	}
 	if changeCount == len(batch.Operations) {
 		return Cost{Governance: cost[Governance]}, operationCount
 	}
-	cost[Volume] = int64(len(batch.Encoded) + operationWeight*(1+operationCount+secondKeyCount))
+	cost[Volume] = int64(len(batch.Encoded) + operationWeight*(1+operationCount+secondKeyCount+keyCount))
 	cost[Load] += signatureWeight + cost[Volume] + repeatWeight*int64(secondKeyCount)
 	return cost, operationCount
 }
 
-// countSecondKeys counts the keys of operation's precondition, and the idempotency keys of it and its legs.
-func countSecondKeys(operation *chain.Operation) (count int) {
-	count = operation.Keys.CountKeys()
-	for _, leg := range operation.ListLegs() {
-		count += leg.Keys.CountKeys()
+// countIdempotencyKeys counts the keys of operation and its legs that have a record of their own. An unused key is
+// looked up like a new ID, and a used one makes its operation a repeat.
+func countIdempotencyKeys(operation *chain.Operation) (count int) {
+	for _, key := range operation.Keys {
+		if key != "" && key != operation.ID {
+			count++
+		}
 	}
+	for _, leg := range operation.ListLegs() {
+		count += countIdempotencyKeys(&leg)
+	}
+	return count
+}
+
+// countSecondKeys counts the keys of operation's precondition.
+func countSecondKeys(operation *chain.Operation) (count int) {
 	for _, key := range operation.GetPrecondition().SecondKeys {
 		if key != "" {
 			count++
@@ -87,7 +98,7 @@ func CountRecords(batch *chain.Batch) (count int) {
 		default:
 			count++
 		}
-		count += countSecondKeys(operation)
+		count += countSecondKeys(operation) + countIdempotencyKeys(operation)
 	}
 	return count
 }
