@@ -12,6 +12,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/server/api"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
@@ -116,7 +117,8 @@ func TestOneValidatorCannotReviveAForgottenIDOrHideAnOldHold(t *testing.T) {
 	hold.Kind = client.KindHold
 	hold.ID = "hold"
 	hold.ExpiresAtMs = hold.CreatedAtMs + 2*age.Milliseconds()
-	batch, err := chain.SignBatch(network.ChainID, "firm-000", network.GetClientConfig(0).Key,
+	batch, err := ledgertest.SignBatch(chain.GetProtocol(chain.ProtocolV5), network.ChainID, "firm-000",
+		network.GetClientConfig(0).Key,
 		paid.CreatedAtMs+time.Minute.Milliseconds(), []client.Operation{paid, hold})
 	require.NoError(t, err)
 	height := network.CommitBlock(batch).Header.Height

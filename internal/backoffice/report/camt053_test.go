@@ -37,7 +37,7 @@ func settle(
 	operation, err := apitest.NewClient(t, network.GetClientConfig(firmIndex)).EncryptDetails(t.Context(), operation)
 	require.NoError(t, err)
 	block := network.CommitBlock(network.SignBatch(firmIndex, operation))
-	require.Equal(t, chain.Result{Outcome: client.OutcomeSettled}, block.Results[0])
+	require.True(t, block.Results[0].IsApplied(), "%s has the result %v", operation.Kind, block.Results[0])
 	return operation, block.Header.TimeMs
 }
 
