@@ -164,8 +164,8 @@ func (r *xmlReader) openElement(start *xml.StartElement, line int) error {
 	parentPath := r.getEnvelopePath()
 	if kind != nil || name == "AppHdr" {
 		r.checker.checkContainer(parentPath, line)
-	} else if parentPath == "" {
-		r.checker.openRoot(name)
+	} else if err := r.checker.openElement(parentPath+"/"+name, line); err != nil {
+		return err
 	}
 	if len(parentPath)+len(name) >= maxEnvelopePathBytes {
 		return &Problem{line, fmt.Sprintf("the path of %.40s has more than %d bytes", name, maxEnvelopePathBytes)}
@@ -200,9 +200,8 @@ func (r *xmlReader) closeElement(line int) (err error) {
 		err = r.checker.checkValue(r.getEnvelopePath(), "", line)
 	}
 	r.isElementEmpty = false
-	if r.envelope = r.envelope[:len(r.envelope)-1]; len(r.envelope) == 0 {
-		return cmp.Or(err, r.checker.closeRoot(line))
-	}
+	err = cmp.Or(err, r.checker.closeElement(r.getEnvelopePath(), line))
+	r.envelope = r.envelope[:len(r.envelope)-1]
 	return err
 }
 

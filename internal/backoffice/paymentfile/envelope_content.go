@@ -3,6 +3,7 @@ package paymentfile
 import (
 	"encoding/xml"
 	"fmt"
+	"maps"
 	"path"
 	"regexp"
 	"slices"
@@ -30,19 +31,34 @@ var embeddedMessage = regexp.MustCompile(`<\w|\{[14]:|:20:`)
 type envelopeChecker struct {
 	rules   client.FileRules
 	unknown unknownNames
-	// missingPaths holds the paths with a required value that the open root element has not had yet.
+	// missingPaths holds the paths with a required value that an open element has not had yet.
 	missingPaths []string
 }
 
-func (c *envelopeChecker) openRoot(name string) {
-	_, paths := listRequiredNames(c.rules)
-	c.missingPaths = slices.DeleteFunc(paths,
-		func(required string) bool { return !strings.HasPrefix(required+"/", "/"+name+"/") })
+func isAtOrBelow(valuePath, elementPath string) bool {
+	return strings.HasPrefix(valuePath+"/", elementPath+"/")
 }
 
-func (c *envelopeChecker) closeRoot(line int) error {
-	if len(c.missingPaths) > 0 {
-		return &Problem{line, fmt.Sprintf("the envelope lacks %q, which has a required value", c.missingPaths[0])}
+// openElement expects each required value at or below elementPath, also if an earlier sibling has had it.
+func (c *envelopeChecker) openElement(elementPath string, line int) error {
+	for _, required := range slices.Sorted(maps.Keys(c.rules.RequiredValues)) {
+		switch normalized := "/" + strings.ToLower(strings.TrimPrefix(required, "/")); {
+		case isAtOrBelow(required, elementPath):
+			if !slices.Contains(c.missingPaths, required) {
+				c.missingPaths = append(c.missingPaths, required)
+			}
+		case strings.Contains(required, "/") && isAtOrBelow(normalized, strings.ToLower(elementPath)):
+			return &Problem{line, fmt.Sprintf("the required path %q must start with exactly %q", required, elementPath)}
+		}
+	}
+	return nil
+}
+
+func (c *envelopeChecker) closeElement(elementPath string, line int) error {
+	for _, missing := range c.missingPaths {
+		if isAtOrBelow(missing, elementPath) {
+			return &Problem{line, fmt.Sprintf("the envelope lacks %q, which has a required value", missing)}
+		}
 	}
 	return nil
 }

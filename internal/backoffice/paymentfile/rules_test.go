@@ -95,6 +95,22 @@ func TestRequiredValueOfAnEnvelopeElement(t *testing.T) {
 	}
 }
 
+func TestRequiredValueCannotBeSkipped(t *testing.T) {
+	readEnvelope := func(required, content string) *contents {
+		return readTemplate(t, Options{Rules: client.FileRules{
+			RequiredValues:  map[string]string{required: "live"},
+			IgnoredElements: []string{"/Envelope/Batch/Mode", "/Envelope/Batch/ID"},
+		}}, "Envelope", content)
+	}
+	const live, unmarked = "<Batch><Mode>live</Mode></Batch>", "<Batch><ID>2</ID></Batch>"
+	requireProblems(t, readEnvelope("/Envelope/Batch/Mode", live+live))
+	requireProblems(t, readEnvelope("/Envelope/Batch/Mode", live+unmarked), "lacks")
+	requireProblems(t, readEnvelope("/Envelope/Batch/Mode", unmarked+live), "lacks")
+	for _, misspelled := range []string{"/envelope/Batch/Mode", "Envelope/Batch/Mode"} {
+		requireProblems(t, readEnvelope(misspelled, "<Batch><Mode>x</Mode></Batch>"), `exactly "/Envelope"`)
+	}
+}
+
 func TestSwiftReportsAndCopiesAreNoInstructions(t *testing.T) {
 	options := Options{Agents: readTestAgents(t), Rules: client.FileRules{
 		IgnoredElements: []string{"/DataPDU/Header/TransmissionReport/Status", allianceContextPath},
