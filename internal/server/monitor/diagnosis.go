@@ -258,7 +258,7 @@ func (r *Report) checkParticipation(findings *findingList) {
 	}); stake > 0 {
 		findings.add(SeverityWarning, "not_voting", "Connected but not voting (stake %d): %s.", stake, names)
 	}
-	if names, stake := r.describeValidators(ValidatorReport.isRejoining); stake > 0 {
+	if names, stake := r.describeValidators(ValidatorReport.isRejoining); stake > 0 && r.isQuorumReachable() {
 		findings.add(SeverityWarning, "rejoining", "Rejoining (stake %d): %s.", stake, names)
 	}
 	switch q := r.Quorum; {
