@@ -67,6 +67,9 @@ func writeDataReport(w io.Writer, report operator.DataReport) {
 	for _, gap := range report.Gaps {
 		fmt.Fprintf(w, "A snapshot has skipped blocks %d to %d.\n", gap.First, gap.Last)
 	}
+	for _, gap := range report.HistoryGaps {
+		fmt.Fprintf(w, "The firm's history lacks blocks %d to %d.\n", gap.First, gap.Last)
+	}
 	if report.LacksSigningLog && report.ProblemCount == 0 {
 		fmt.Fprintln(w, "The directory has no signing log, as after a snapshot's import. A start treats it as lost.")
 	}

@@ -43,6 +43,8 @@ type DataReport struct {
 	Problems         []string `json:"problems"`
 	// Gaps are the heights that snapshots have skipped and backfill has not supplied. They are no damage.
 	Gaps []store.Gap `json:"gaps,omitempty"`
+	// HistoryGaps are the heights below FirstHeight that no history segment covers. A new index cannot read them here.
+	HistoryGaps []store.Gap `json:"history_gaps,omitempty"`
 }
 
 // dataVerifier is also the slog.Handler by which the stores report the damage that they repair when they open.
@@ -165,6 +167,7 @@ func (v *dataVerifier) verifyHistory(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	v.report.HistoryGaps = history.ListGapsBelow(v.report.FirstHeight)
 	return history.CheckFiles(func() bool { return ctx.Err() != nil })
 }
 

@@ -154,6 +154,18 @@ func (h *History) GetStatus(blockLog *store.Store) Status {
 	return status
 }
 
+// ListGapsBelow returns every range of heights from 1 and below height that no segment covers.
+func (h *History) ListGapsBelow(height uint64) (gaps []store.Gap) {
+	nextHeight := uint64(1)
+	for _, file := range append(slices.Clip(h.listFiles()), segmentFile{firstHeight: height}) {
+		if end := min(file.firstHeight, height); nextHeight < end {
+			gaps = append(gaps, store.Gap{First: nextHeight, Last: end - 1})
+		}
+		nextHeight = file.lastHeight + 1
+	}
+	return gaps
+}
+
 func (h *History) listFiles() []segmentFile {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
