@@ -416,4 +416,15 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [lost-files-of-a-firm](lost-files-of-a-firm.md) | What follows the loss of a `watch` file or an encryption key? |
 | [importer-on-keys](importer-on-keys.md) | A paid `TxId` is never paid again |
 | [sdk-batch-versions](sdk-batch-versions.md) | Which batch version the Go client signs |
-| [protocol-5-prototypes](protocol-5-prototypes.md) | Unfinished parts of protocol 5 |
+| [estates](estates.md) | A removed member's money |
+| [failed-confirmation-accepts-forged-receipt](failed-confirmation-accepts-forged-receipt.md) | A failed read let the Go client accept a receipt that retired keys had forged |
+| [idempotency-keys](idempotency-keys.md) | Payment identity in the ledger |
+| [incarnations](incarnations.md) | A restart record and incarnation IDs |
+| [index-of-uses](index-of-uses.md) | The firm's index lists uses, and is migrated in a copy |
+| [literal-withdraw](literal-withdraw.md) | A withdraw names its group |
+| [one-exact-match](one-exact-match.md) | A return or an answer needs exactly one exact match |
+| [read-barrier](read-barrier.md) | The read barrier |
+| [stop-rehearsal](stop-rehearsal.md) | `safe-to-stop` rehearses the stop |
+| [uncapped-changes](uncapped-changes.md) | A revocation is never capped, and a rejection is final |
+| [upgrade-only-protocols](upgrade-only-protocols.md) | Protocols 1 to 3 are upgrade-only |
+| [protocol-5-prototypes](protocol-5-prototypes.md) | How were the parts of protocol 5 integrated? |
