@@ -78,7 +78,8 @@ importer ran alternately on files of 100,000 CSV rows. Times are in seconds.
 | Repeat of the first file | 3.5, 5.3, 5.9 | 1.8, 3.5, 2.6 |
 
 A repeat no longer asks a validator. A first import is slower, at about the rate that the default load quota allows when each key costs 640 of load, as it
-did in these runs. A row without a key would cost what it did before, but would not exclude a concurrent transaction that has its `id` as a `TxId`.
+did in these runs. Once the ledger charged a key only its volume, a first import took 2.3, 2.6 and 2.6 s, against 1.8, 1.9 and 2.2 s before. A row
+without a key would be cheaper still, but would not exclude a concurrent transaction that has its `id` as a `TxId`.
 
 `BenchmarkSinglePaymentRequests` gave 5,585 and 5,374 requests/s, and `Client.Submit` alone 5,831 and 5,362 on the same in-process network, so that
 network is the bound. In its profile a request took about 38 µs of CPU to validate, 22 of them in `FindUses`, 24 µs in the index's update, and 25 µs to submit.

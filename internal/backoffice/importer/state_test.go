@@ -47,18 +47,25 @@ func (f *fixture) publishEncryptionKey(firmIndex int, key *chain.PrivateKey) {
 	require.Equal(f.t, client.OutcomeSettled, result.Outcome)
 }
 
-// activateProtocol has no effect on a chain that has the version already.
+// activateProtocol returns once the latest block has version. Continuous blocks can overtake the height in a vote,
+// which is then repeated.
 func (f *fixture) activateProtocol(version uint64) {
-	height := f.CommitBlock().Header.Height + 20
-	actions := []governance.Action{{Kind: governance.ActivateProtocol, Value: version, Height: height}}
-	for index := range 4 {
-		actions = append(actions,
-			governance.Action{Kind: governance.DeclareProtocol, Name: ledgertest.GetFirmName(index), Value: version})
+	for range 10 {
+		height := f.CommitBlock().Header.Height + 20
+		actions := []governance.Action{{Kind: governance.ActivateProtocol, Value: version, Height: height}}
+		for index := range 4 {
+			actions = append(actions,
+				governance.Action{Kind: governance.DeclareProtocol, Name: ledgertest.GetFirmName(index), Value: version})
+		}
+		if f.commitChange(nil, actions...).Outcome != client.OutcomeSettled {
+			continue
+		}
+		for f.CommitBlock().Header.Height <= height {
+			continue
+		}
+		return
 	}
-	f.commitChange(nil, actions...)
-	for f.CommitBlock().Header.Height <= height {
-		continue
-	}
+	f.t.Fatalf("no vote has activated protocol %d", version)
 }
 
 // getTime returns the time of the chain.
