@@ -9,6 +9,7 @@ import type { Currency } from "./epoch.js";
 import {
   FormatError,
   KeyCannotSignError,
+  NoIdHistoryError,
   PendingError,
   PrunedError,
   UnpublishedMemoError,
@@ -197,7 +198,12 @@ export class Client {
    * group.
    */
   async encryptDetails<T extends Operation>(operation: T): Promise<T> {
-    return (await this.#checkAndEncrypt(structuredClone(operation), this.#computeDeadlineMs())) as T;
+    const { signer, idHistory } = this.#options;
+    const deadlineMs = this.#computeDeadlineMs();
+    const encrypted = await this.#checkAndEncrypt(structuredClone(operation), deadlineMs);
+    // approveOperation needs the ID retention, and uses no network.
+    if (!idHistory && this.#listCheckedIds(signer, encrypted).length > 0) await this.#confirmEpochs(deadlineMs);
+    return encrypted as T;
   }
 
   /** Returns the details of signer's operation, or undefined if no key of the client reads them. It uses no network. */
@@ -215,6 +221,10 @@ export class Client {
     if (operation.kind === "group" && submitter !== signer) {
       // The submitter can send the client's legs until the group expires.
       const chosenIds = this.#listCheckedIds(submitter, operation);
+      // An approval states no checked-through time, so the ledger cannot catch a retention that a vote has shortened.
+      if (chosenIds[0] && !this.#options.idHistory && !verifier.hasCurrentEpochs(MAX_EPOCH_AGE_MS)) {
+        throw new NoIdHistoryError(chosenIds[0].id);
+      }
       checkIdReuse(verifier, chosenIds, operation.expiresAtMs, this.#options.idHistory);
       const leadMs = verifier.getLatestEpoch().parameters.idRetentionMs + Number(MAX_CREATION_LEAD_MS);
       requireFormat(

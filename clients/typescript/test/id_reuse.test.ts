@@ -43,6 +43,7 @@ test("a forgotten ID is neither paid again nor cancelled", { timeout: 120_000 },
   const group = { kind: "group", ...generateIdentity(createdAtMs), expiresAtMs: createdAtMs + 1000n, legs } as const;
   await assert.rejects(payer.submitOperation(group), ForgottenIdError);
   assert.throws(() => payer.approveOperation(group, "firm-001"), ForgottenIdError);
+  assert.throws(() => devnet.createClient("firm-000").approveOperation(group, "firm-001"), NoIdHistoryError);
   assert.equal((await payer.submitOperation(createTransfer(1n, { id: "invoice-18" }))).result.outcome, "settled");
 
   // A replayed receipt answers only for its own use of the ID.

@@ -175,7 +175,7 @@ describe("retries", { timeout: 300_000 }, () => {
 
   test("a settled group needs no current approval", async () => {
     const [settled, unsent] = [0, 1].map(() => {
-      const legs = [createTransfer(1n, { debit: "firm-003/EUR" })];
+      const legs = [createTransfer(1n, { ...generateIdentity(), debit: "firm-003/EUR" })];
       const group: Group = { kind: "group", ...generateIdentity(), expiresAtMs: createHold().expiresAtMs, legs };
       return devnet.createClient("firm-003").approveOperation(group, "firm-000");
     });
