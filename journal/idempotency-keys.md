@@ -36,13 +36,28 @@ Arbitrary IDs, bounded state and no false refusal cannot all hold, since the sta
 from every other. So a false checked-through time, or a batch of version 1, still pays a forgotten chosen ID again. An approval
 states no checked-through time either: the ledger only checks that another payer's leg was created within the retention.
 
-## Not built yet
+## Two gaps that the second client showed
 
-- No tool sends keys. The importer still sends preconditions, so protocol 5 still executes them. Once it sends keys, refuse
-  them with `obsolete_form` in `checkIdentity`, along with holds in batches of version 1. `precondition_policy.go` can go
-  once protocols 1 to 3 admit no payments.
-- The declaration has a record that `ProveRecord` and `VerifyRecord` cover, but the API does not serve it.
-- A transfer with keys takes the general path, not the short one of `transfers.go`.
-- `DeriveKey` is a public hash, so a sequential `TxId` can be guessed. A secret has not been tried. It cannot be in the
-  declaration as plaintext, because every member reads the state: it has to be encrypted to the firm, or replaced by a commitment.
-  Changing it would be a change of the declaration, which already refuses keys that were derived before.
+Porting the rules to TypeScript raised two questions that the model had not asked, since it checks results and not uses.
+
+- A generated ID that is dated ahead could not be cancelled. Its own time was refused as `created_in_future`, and the present
+  time as `id_time_mismatch`. A cancel may now be earlier than its ID. That is safe, because the ledger remembers the later
+  operation for as long as the cancel can execute.
+- A bound identifier had a record but no state, so its lookup failed with an internal error. It is now `duplicate`, which
+  claims nothing about payment: a receipt cannot show which of its keys were unused, so a faulty validator can choose among several.
+
+## Cost
+
+`BenchmarkTransfers -ids 200000 -keys N`, three alternating runs on four cores of a machine with a load of 45. One batch per transfer.
+
+| Keys | Execution per transfer | Background work |
+|---|---|---|
+| 0 | 3.7 to 4.2 µs | 0.8 to 0.9 µs |
+| 1 | 8.3 to 8.8 µs | 1.1 to 1.2 µs |
+| 2 | 9.5 to 10.8 µs | 1.3 to 1.7 µs |
+
+The first key costs the most, since such a transfer leaves the short path of `transfers.go`, and its key is hashed twice and looked
+up in `cancelLog` in series. Preparing the keys with the batch, like the IDs, would remove most of that.
+
+A wrong guess: a key was first charged like a precondition's second ID, 512 more of load. The default quota then held an import
+of 100,000 rows to 14,000 a second. An unused key reads no disk, so it now costs the 128 of its record.

@@ -1,13 +1,13 @@
-# A private TxId can be guessed
+# A private TxId could be guessed
 
-`private-txid-can-be-guessed` is open. An independent test of privacy, by a model, found it.
+An independent test of privacy, by a model, found it under protocols 3 and 4. Protocol 5 closes it with a blinding key.
 
 ## How it showed
 
 A firm imported a payment with a `UETR` and the `TxId` `CUSTOMER-NUMBER`. Another member read the block, tested 5 million numbers
 against the precondition's second key, and had the `TxId` within seconds. That key is an unkeyed hash of the signer and the `TxId`.
 
-## Attempt
+## First attempt, with preconditions
 
 Every form of a payment wrote its alias under a hash with a secret. The secret was a constant, which is the best case: every machine has
 it, and it never rotates. A guess could then no longer be tested, and three races paid twice that the ledger refuses today:
@@ -20,7 +20,7 @@ it, and it never rotates. A guess could then no longer be tested, and three race
 
 Further ledger rules could close the last two. The change was undone.
 
-## Why the first cannot be closed
+## Why preconditions could not close the first
 
 The ledger must refuse the payment if a plain transfer has consumed its `TxId` after the stated height. Execution is deterministic, and
 every member has the state and the operation. So a member can add a transfer with a guessed ID to its copy of the state, execute the
@@ -36,6 +36,39 @@ Two ways of making the test weaker were examined, and not built.
 
 A `TxId` without a `UETR` is public in any case, and one with enough random characters cannot be guessed.
 
-## Test
+## Protocol 5: a blinding key
 
-`TestKnownIssueTransactionIDCanBeGuessed` in `internal/backoffice/importer`.
+The proof above holds only while the ledger must compare a `TxId` with plain IDs. Under protocol 5 it need not: every imported
+payment carries its references as keys, also one whose ID is its `TxId`, and the firm's index compares plaintext. So the keys can depend on
+a secret, provided that all of a firm's machines have the same one at the same time.
+
+| Source of the secret | Verdict |
+|---|---|
+| A file that the firm distributes | Two machines with different files pay twice, and nothing detects that. |
+| A random value in the declaration, encrypted to the firm | Needs a set-up step before the first import, and a new encryption at each rotation. |
+| The present encryption key | No set-up. But each rotation changes every key, and cuts the link from a cancel to its `TxId`. |
+| **The encryption key that the declaration names** | Chosen. The ledger fills it in, and a rotation leaves it. A machine without that key refuses to import. |
+
+A keyed hash would have forced every index to be built again. So the secret keys a permutation, AES on the 16 bytes of the public
+hash. The index keeps the public hash, which never leaves the machine, and the importer converts in both directions.
+
+A new declaration adopts the present encryption key, which is how a firm replaces a lost or leaked one. It restarts the ledger's memory
+like a change of the rules, so an operation under the old secret is refused, and the index covers the earlier payments.
+
+A wrong guess: that the first blinding key could always stay. For a member without a published key it is the first payment key, which
+clerks never hold, so the ordinary set-up refused every import. A payment key now gives way to the next encryption key.
+
+The back office's model rotates the key, with and without a new declaration, and has found no double payment.
+
+## What remains
+
+- A plain `transfer --id TXID` carries no key. If it is in flight together with an import of that `TxId` under a `UETR`, both pay.
+  The public hash had the same race, since it does not equal the plain ID either. The test is
+  `TestKnownIssueKeylessTransferAndAConcurrentImportOfItsIDAsATransactionIDBothPay`.
+- Other members see that two operations of a firm have the same key.
+- The preconditions of protocols 3 and 4 stay in their blocks.
+
+## Tests
+
+`TestOtherMembersCannotConfirmAGuessAtATransactionID` and `TestIdentifiersOutliveTheirBlindingKey` in `internal/backoffice/importer`,
+and `test/backofficemodel`.

@@ -24,6 +24,7 @@ var (
 	benchmarkIDs       = flag.Int("ids", 1_000_000, "transfers that BenchmarkTransfers commits before it measures")
 	benchmarkBlockSize = flag.Int("block-transfers", 400, "transfers per block in BenchmarkTransfers")
 	benchmarkHolds     = flag.Int("holds", 0, "holds that stay open during BenchmarkTransfers")
+	benchmarkKeys      = flag.Int("keys", 0, "idempotency keys per transfer in BenchmarkTransfers")
 	benchmarkUniform   = flag.Bool("uniform", false, "choose accounts uniformly, not by Zipf (s = 1.1)")
 )
 
@@ -72,10 +73,13 @@ func (s *transferSource) buildInput(height uint64) Input {
 			Debit: debitSource.pickAccount(), Credit: s.pickAccount(), Currency: "EUR", Amount: 1,
 		}
 		signer := chain.GetAccountFirm(transfer.Debit)
-		input.Batches = append(
-			input.Batches,
-			ledgertest.BuildUnsignedBatch(signer, s.keys[signer], input.TimeMs+30_000, transfer),
-		)
+		for index := range *benchmarkKeys {
+			transfer.Keys[index] = fmt.Sprintf("%d-%034d", index, number)
+			transfer.CheckedThroughMs = input.TimeMs
+		}
+		batch := ledgertest.BuildUnsignedBatch(signer, s.keys[signer], input.TimeMs+30_000, transfer)
+		batch.IsVersion2 = transfer.HasKeys()
+		input.Batches = append(input.Batches, batch)
 	}
 	return input
 }
