@@ -64,6 +64,8 @@ changed the secret, it reads one form for each key in the keyring. Otherwise a `
   original, so the next form got `cancelled` for a paid payment. An original that no identifier leads to now never counts as equal.
 - Every return is listed under its derived ID, so a later return with an `RtrId` turned the final `cancelled` or `conflict` of the form without one into
   `possible_duplicate`. Uses after the first one with the derived ID itself are now ignored, and a final result consumes that ID.
+- A payment without a settlement date was paid again with today's date, after the firm had declared `unique-per-date`. It now counts for every date
+  that had begun by its block. Counting it for all later dates too would stop that value of a daily counter forever.
 - The old tests built two forms with the clock's time, which the 12-hour window had hidden. They failed whenever a second passed in between.
 
 ## Measurements

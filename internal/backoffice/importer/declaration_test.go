@@ -122,3 +122,18 @@ func TestPreparedPaymentIsSubmittedWithoutTheEncryptionKey(t *testing.T) {
 	require.NoError(t, f.checkPrepared(unpaid))
 	require.Equal(t, client.OutcomeSettled, f.commitOperation(0, unpaid[0]).Outcome)
 }
+
+func TestUndatedTransactionIDStopsTheDateOfItsSettlement(t *testing.T) {
+	for _, identifiers := range []string{transactionID, transactionID + firstUETR} {
+		runWithFixture(t, identifiers, func(f *fixture) {
+			paidAt := f.getTime()
+			require.Equal(f.t, "settled", f.importText(f.buildPayment("a", identifiers, "1")))
+			f.declareRules(chain.TxIDIsUniquePerDate)
+			f.passTime(3 * day)
+			corrected := buildCreditTransfer(f.getTime().Add(-time.Minute), transactionID+secondUETR, buildDate(paidAt))
+			require.Equal(f.t, possibleDuplicateText, f.importText(changeMemo(corrected)))
+			require.Equal(f.t, "settled", f.importText(f.buildDatedPayment(transactionID, day)))
+			f.requireCredited(125)
+		})
+	}
+}

@@ -130,9 +130,10 @@ func TestOutcomesOutliveTheirBlocks(t *testing.T) {
 	for range 50 {
 		f.CommitBlock()
 	}
+	indexedHeight := f.CommitBlock().Header.Height
 	f.runIndex()
 	for _, validator := range f.Validators {
-		require.NoError(t, validator.Store.Prune(f.CommitBlock().Header.Height-30))
+		require.NoError(t, validator.Store.Prune(indexedHeight-10))
 	}
 	f.useClient(0, nil)
 

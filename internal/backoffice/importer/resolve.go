@@ -236,9 +236,9 @@ func (s *useSearch) addUnkeyedUses(i *instruction) (hidden history.HiddenUses, e
 		switch {
 		case i.WrittenAtMs <= declaration.TimeMs:
 		case declaration.Rules&chain.TxIDIsUniquePerDate != 0 && dateStartMs <= declaration.TimeMs:
-			// A public payment from before protocol 5 has hidden its settlement date, which had started by its block.
+			// An earlier payment that states no settlement date, or hides it, may have any that had started by its block.
 			isExcluded = func(use *history.Use) bool {
-				return use.Keys[0] != "" || use.Details != nil || use.TimeMs < dateStartMs
+				return use.Kind == chain.KindCancel && use.Keys[0] != "" || use.TimeMs < dateStartMs
 			}
 		default:
 			references.TransactionID = ""
