@@ -28,6 +28,8 @@ type clients struct {
 	maxPendingCount int
 	// isPaused holds back submissions, each of which would wake a validator.
 	isPaused bool
+	// reusableIdentifiers holds each payer's latest chosen IDs and keys.
+	reusableIdentifiers [payerCount][]string
 }
 
 func (c *cluster) getTimeMs() int64 { return startTime.Add(c.now).UnixMilli() }
@@ -56,7 +58,11 @@ func (s *clients) stopLoad() { s.isLoadOn = false }
 
 func (s *clients) buildOperation(kind chain.Kind) chain.Operation {
 	s.nextID++
-	return chain.Operation{Kind: kind, ID: fmt.Sprint("id-", s.nextID), CreatedAtMs: s.cluster.getTimeMs()}
+	operation := chain.Operation{Kind: kind, ID: fmt.Sprint("id-", s.nextID), CreatedAtMs: s.cluster.getTimeMs()}
+	if s.usesPaymentIdentity() && s.cluster.drawChance(0.4) {
+		operation.ID = s.generateID(operation.CreatedAtMs)
+	}
+	return operation
 }
 
 // buildTransfer returns a transfer that may lack funds or name the same account twice.
@@ -79,8 +85,14 @@ func (s *clients) signBatchWithLifetime(firm int, lifetime time.Duration, operat
 	if height := c.history.getHeight(); height > 0 { // Wrong clocks may have moved the block time ahead.
 		deadlineMs = max(deadlineMs, c.history.blocks[height-1].Header.TimeMs+lifetime.Milliseconds())
 	}
-	protocol := c.history.getEpoch(c.history.getHeight() + 1).Parameters.GetProtocol()
-	batch, err := ledgertest.SignBatch(protocol, c.chainID, getFirmName(firm), getPaymentKey(firm), deadlineMs, operations)
+	var batch *chain.Batch
+	var err error
+	if s.usesPaymentIdentity() {
+		batch, err = s.signIdentityBatch(firm, deadlineMs, operations)
+	} else {
+		batch, err = ledgertest.SignBatch(
+			c.history.getNextProtocol(), c.chainID, getFirmName(firm), getPaymentKey(firm), deadlineMs, operations)
+	}
 	c.checkSetup(err)
 	c.recordBatch(batch)
 	return batch
@@ -101,7 +113,11 @@ func (s *clients) submitRandomTransfer() {
 	c := s.cluster
 	firm := c.random.IntN(payerCount)
 	transfer := s.buildTransfer(firm)
+	s.addKeys(firm, &transfer, keyReuseRate)
 	s.submitUntilFinal(firm, transfer, nil)
+	if s.usesPaymentIdentity() && c.drawChance(0.15) {
+		s.submitRedatedTransfer(firm, transfer)
+	}
 	if c.config.hasLargeBatches && c.drawChance(0.02) {
 		s.submitAnywhere(s.buildLargeBatch(firm, 30+c.random.IntN(30)))
 	}
@@ -110,7 +126,9 @@ func (s *clients) submitRandomTransfer() {
 	case 0:
 		second.Amount++
 	case 1:
-		second = chain.Operation{Kind: chain.KindCancel, ID: transfer.ID, CreatedAtMs: transfer.CreatedAtMs}
+		second = chain.Operation{
+			Kind: chain.KindCancel, ID: transfer.ID, CreatedAtMs: transfer.CreatedAtMs, Keys: transfer.Keys,
+		}
 	case 2:
 	default:
 		return
@@ -152,7 +170,9 @@ func (s *clients) submitUntilFinal(firm int, operation chain.Operation, onFinal 
 	var retry func()
 	retry = func() {
 		m := s.drawEndpoint()
-		if m.isHonest() && m.isReady() && m.readOutcome(batch.Signer, operation) {
+		if m.isHonest() && m.isReady() &&
+			(m.readOutcome(batch.Signer, operation) || c.money.hasEndedWithoutRecord(batch.Signer, operation.ID)) {
+			m.readKeys(batch.Signer, operation)
 			if s.pendingCount--; onFinal != nil {
 				onFinal()
 			}

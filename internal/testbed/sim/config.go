@@ -45,6 +45,8 @@ type config struct {
 	diskAuditRate float64
 	// hasLargeBatches adds batches to the load that take the striped routes and the bulk lane.
 	hasLargeBatches bool
+	// hasIdentityLoad makes the clients use the forms of protocol 5 once it is active, and read through the barrier.
+	hasIdentityLoad bool
 	// features are those that a random run has drawn.
 	features feature
 	// prunesEarly makes a random run long enough for pruning.

@@ -25,7 +25,9 @@
 //     operation is pending. No process exits, and no signing log is marked lost, without an injected cause. No honest
 //     peer is rate-limited.
 //   - Money: a separate model gives each operation's outcome, and every balance and held amount at every height. Random
-//     runs race accepts, rejects, expiries, returns and groups.
+//     runs race accepts, rejects, expiries, returns, groups, withdraws and payments that share an idempotency key. A
+//     lookup of an ID or a key returns the operation that first carried it.
+//   - Freshness: a read that passes the barrier includes every block that was committed at its start.
 //
 // A validator that was rolled back counts toward the fault limit, so its votes at the erased heights are checked for
 // conflicts and forks, but not against its forgotten locks. Under protocol 1, one that has resumed may sign twice.

@@ -17,6 +17,9 @@ func (s *clients) startPaymentLoad(interval time.Duration) {
 		drawElement(c.random, s.submitHold, s.submitHold, s.submitReturnedTransfer, s.submitGroup)(
 			c.random.IntN(payerCount),
 		)
+		if s.usesPaymentIdentity() && c.drawChance(0.05) {
+			s.submitDeclaration(c.random.IntN(payerCount))
+		}
 	}
 	c.scheduleAfter(c.drawDuration(0, 2*interval), func() { s.startPaymentLoad(interval) })
 }
@@ -39,7 +42,9 @@ func (s *clients) submitAnswer(
 func (s *clients) submitReturns(original chain.Operation) {
 	for range s.cluster.random.IntN(4) {
 		s.submitAnswer(original, func(id string, createdAtMs int64) (chain.Operation, error) {
-			return chain.BuildReturn(id, createdAtMs, original, 1+s.cluster.random.Int64N(original.Amount))
+			answer, err := chain.BuildReturn(id, createdAtMs, original, 1+s.cluster.random.Int64N(original.Amount))
+			s.addKeys(s.cluster.firmsByName[chain.GetAccountFirm(original.Credit)], &answer, keyReuseRate)
+			return answer, err
 		})
 	}
 }
@@ -49,6 +54,7 @@ func (s *clients) submitHold(firm int) {
 	c := s.cluster
 	hold := s.buildTransfer(firm)
 	hold.Kind, hold.ExpiresAtMs = chain.KindHold, hold.CreatedAtMs+1+c.random.Int64N(5000)
+	s.addKeys(firm, &hold, keyReuseRate)
 	s.submitUntilFinal(firm, hold, func() {
 		for range c.random.IntN(4) {
 			build := drawElement(c.random, chain.BuildAccept, chain.BuildAccept, chain.BuildReject)
@@ -61,6 +67,7 @@ func (s *clients) submitHold(firm int) {
 
 func (s *clients) submitReturnedTransfer(firm int) {
 	transfer := s.buildTransfer(firm)
+	s.addKeys(firm, &transfer, keyReuseRate)
 	s.submitUntilFinal(firm, transfer, func() { s.submitReturns(transfer) })
 }
 
@@ -72,6 +79,7 @@ func (s *clients) submitGroup(submitter int) {
 	for index := range payers {
 		payers[index] = c.random.IntN(payerCount)
 		legs = append(legs, s.buildTransfer(payers[index]))
+		s.addKeys(payers[index], &legs[index], 0) // The group's creation time states that the leg's keys are unused.
 	}
 	base := s.buildOperation(chain.KindGroup)
 	group, err := chain.BuildGroup(base.ID, base.CreatedAtMs, base.CreatedAtMs+1+c.random.Int64N(10_000), legs)
@@ -89,4 +97,7 @@ func (s *clients) submitGroup(submitter int) {
 		s.submitAnywhere(s.signBatch(payers[0], legs[0]))
 	}
 	s.submitUntilFinal(submitter, group, func() { s.submitReturns(legs[0]) })
+	if s.usesPaymentIdentity() {
+		s.submitWithdraws(submitter, group)
+	}
 }

@@ -29,6 +29,7 @@ func drawConfig(seed uint64) config {
 	validatorCount := drawValidatorCount(random)
 	c := newConfig(seed, validatorCount, 1+random.IntN(min(validatorCount, 6)))
 	c.features = drawFeatures(seed, random)
+	c.hasIdentityLoad = true
 	if validatorCount > maxFeatureValidators {
 		c.features &= featureMembershipChange | featureKeyRotation | featureActivation | featureByzantineVoter
 	}

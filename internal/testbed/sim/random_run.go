@@ -83,6 +83,9 @@ func (r *randomRun) startNetwork() {
 	}
 	r.clients.startLoad(interval)
 	r.clients.startPaymentLoad(drawElement(r.random, 300*time.Millisecond, time.Second))
+	if r.config.hasIdentityLoad && r.drawChance(0.5) { // The other runs show that progress needs no read.
+		r.clients.startBarrierReads(drawElement(r.random, 50*time.Millisecond, 500*time.Millisecond))
+	}
 	r.admitObservers()
 	r.runFor(r.drawSkewedDuration(2 * time.Second))
 	if r.config.prunesEarly {

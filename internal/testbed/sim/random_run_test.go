@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
@@ -32,7 +33,26 @@ func TestSeedsThatOnceFailed(t *testing.T) {
 		299792, 514379, 938383, 941565, 5029339, 7001390, 7038946,
 	} {
 		require.NoError(t, RunSeed(seed, nil).Violation, "seed %d", seed)
+		config := drawConfig(seed)
+		config.hasIdentityLoad = false // The traffic with which the seed failed.
+		require.NoError(t, runRandomFaults(newCluster(config)).Violation, "seed %d without identity load", seed)
 	}
+}
+
+func TestRandomRunsReachTheFormsOfProtocolV5(t *testing.T) {
+	t.Parallel()
+	missing := []string{
+		"batches of version 2", "batches of version 1 under protocol 5", "operations duplicate", "lookups of keys",
+		"operations hold_opened", "cancel cancelled ", "withdraw cancelled ", "withdraw settled ",
+		"group rejected withdrawn", "transfer refused history_not_checked", "declare_identifiers settled ",
+		"reads that pass the barrier",
+	}
+	for seed := uint64(2001); seed <= 2200 && len(missing) > 0; seed++ {
+		result := RunSeed(seed, nil)
+		require.NoError(t, result.Violation, "seed %d", seed)
+		missing = slices.DeleteFunc(missing, func(name string) bool { return result.Coverage[name] > 0 })
+	}
+	require.Empty(t, missing)
 }
 
 func TestSeedDeterminesTheRun(t *testing.T) {
