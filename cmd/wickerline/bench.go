@@ -61,7 +61,7 @@ func addPlanFlags(command *cobra.Command, plan *bench.Plan) {
 		"one of "+strings.Join(workload.ListScenarios(), ", "))
 	flags.Float64Var(&scenario.Rate, "rate", 4000, "transfers per second of a scenario")
 	flags.DurationVar(&scenario.Duration, "duration", 0,
-		"length of a scenario's load (default: its fault and 30s more; 60s for steady)")
+		"length of a scenario's load (default: its fault and 30s more; 60s without a fault)")
 	flags.Uint64Var(&scenario.Seed, "seed", 1, "seed of a scenario's traffic and faults")
 	flags.IntVar(&scenario.AccountCount, "accounts", 100_000, "number of funded accounts of a scenario")
 	flags.DurationVar(&scenario.FaultDuration, "fault-duration", 0,
@@ -79,7 +79,8 @@ func addPlanFlags(command *cobra.Command, plan *bench.Plan) {
 	flags.BoolVar(&plan.FullBlocks, "full-blocks", false,
 		"commit every 2s, so that 4,000 transfers/s fill the 2 MB blocks")
 	flags.DurationVar(&plan.MinBlockInterval, "min-block-interval", 0, "genesis parameter min_block_interval")
-	flags.IntVar(&plan.MaxBlockBytes, "max-block-bytes", 0, "genesis parameter max_block_bytes (default 2 MiB)")
+	flags.IntVar(&plan.MaxBlockBytes, "max-block-bytes", 0,
+		"genesis parameter max_block_bytes (default 2 MiB, and more above 70,000 transfers/s)")
 	flags.DurationVar(&plan.IDRetention, "id-retention", 0, "genesis parameter id_retention (default 168h)")
 	flags.IntVar(&plan.PipelineDepth, "pipeline-depth", 0, "heights in flight (default: that of a new genesis file)")
 	flags.BoolVar(&plan.HasRemoteSigners, "remote-signers", false, "give each validator a remote signer")
@@ -91,6 +92,10 @@ func addPlanFlags(command *cobra.Command, plan *bench.Plan) {
 	flags.BoolVar(&scenario.PublicMemos, "public-memos", false, "send memos as plaintext, in place of encrypting them")
 	flags.DurationVar(&plan.BatchGap, "batch-gap", 0,
 		"shortest interval between one client's batches (default: the SDK's)")
+	flags.DurationVar(&plan.CallerTimeout, "caller-timeout", 0,
+		"time after which a call ends and its row is submitted again (default: 5s in retry-storm, else never)")
+	flags.Uint32Var(&plan.ProtocolVersion, "protocol-version", 0,
+		"genesis parameter protocol_version, for a --binary of an earlier release (default: the latest)")
 	command.MarkFlagsMutuallyExclusive("workload", "scenario")
 	command.PreRun = func(*cobra.Command, []string) {
 		if !flags.Changed("warm-up") {

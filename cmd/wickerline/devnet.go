@@ -190,8 +190,8 @@ func newDevnetApplyCommand(directory *string) *cobra.Command {
 		Short: "Stop, start or damage a validator, or change links, in a running devnet",
 		Long: `Apply one action to the devnet that runs in --directory.
 
-The target of start, stop, kill, pause, resume, wipe, backup and restore is a firm, an observer,
-or FIRM-signer.
+The target of start, stop, kill, pause, resume, wipe, backup, restore and slow (percent of the full
+speed) is a firm, an observer, or FIRM-signer.
 
 The target of rate (Mbit/s), delay (extra one-way ms), jitter (ms), loss (percent), reorder (percent),
 cut and heal is SITE, for all its links, or SITE:SITE. Changes accumulate until heal on the same target.`,

@@ -36,7 +36,7 @@ func (s *session) applyFault(fault workload.Fault) {
 	if fault.Action.IsLinkAction() {
 		err = s.network.ChangeLinks(fault.BuildLinkChange())
 	} else {
-		err = s.network.ApplyAction(string(fault.Action), fault.Target, "")
+		err = s.network.ApplyAction(string(fault.Action), fault.Target, fault.FormatValue())
 	}
 	s.appliedFaultCount.Add(1)
 	switch {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,7 +53,7 @@ type load struct {
 	shardCount int
 
 	submittedCount, finishedCount, receiptCount atomic.Int64
-	queryCount, unansweredCount                 atomic.Int64
+	queryCount, unansweredCount, retryCount     atomic.Int64
 	maxLagMsByShard                             []int64
 	queries                                     errgroup.Group
 	firstFailure                                sync.Once
@@ -72,8 +73,9 @@ func newLoad(ctx context.Context, s *session, firmIndexes []int) (*load, error) 
 	for order, index := range firmIndexes {
 		name := s.network.Members[index].Name
 		config := s.network.GetClientConfig(index)
-		// Open loop: the client holds every row until the run ends, and never refuses one.
-		config.Timeout, config.MaxPending = 2*workload.MaxOffsetMs*time.Millisecond, workload.MaxRowCount
+		// Open loop: the client never refuses a row, and holds it until the run ends or its caller times out.
+		config.MaxPending = workload.MaxRowCount
+		config.Timeout = cmp.Or(s.plan.CallerTimeout, 2*workload.MaxOffsetMs*time.Millisecond)
 		config.MaxBatchOperations, config.MinBatchGap = s.plan.MaxBatchOperations, s.plan.BatchGap
 		config.PublicMemos = s.plan.Scenario.PublicMemos
 		connection, err := client.New(config)
@@ -158,7 +160,14 @@ func (l *load) submitRow(row *scheduledRow) {
 	if row.OriginalRow == row.Row {
 		heightBefore = row.firm.GetVerifiedHeight()
 	}
-	onResult := func(receipt *chain.Receipt, err error) {
+	var onResult func(*chain.Receipt, error)
+	onResult = func(receipt *chain.Receipt, err error) {
+		if l.plan.CallerTimeout > 0 && isTimeout(err) {
+			l.retryCount.Add(1)
+			if err = row.firm.SubmitAsync(row.BuildOperation(l.start.UnixMilli()), onResult); err == nil {
+				return
+			}
+		}
 		defer l.finishedCount.Add(1)
 		if err != nil {
 			if !errors.Is(err, client.ErrClosed) {
@@ -182,6 +191,13 @@ func (l *load) submitRow(row *scheduledRow) {
 	if err := row.firm.SubmitAsync(row.BuildOperation(l.start.UnixMilli()), onResult); err != nil {
 		onResult(nil, err)
 	}
+}
+
+// isTimeout reports whether a submission has ended without an outcome while its client was open.
+func isTimeout(err error) bool {
+	_, isPending := errors.AsType[*client.PendingError](err)
+	_, isRefused := errors.AsType[*client.RefusedCopyError](err)
+	return isPending && !isRefused && !errors.Is(err, client.ErrClosed)
 }
 
 // startStatusQuery looks up the firm's latest receipt, which every answering validator must confirm.

@@ -57,6 +57,7 @@ func writeOutput(
 	}
 	for _, p := range parts {
 		r.Generators = append(r.Generators, p.Generator)
+		r.CallerRetries += p.Generator.CallerRetries
 	}
 	for _, link := range r.Links {
 		r.CrossSiteBytes += link.Bytes

@@ -93,6 +93,7 @@ func TestMergeWritesResultsAndReport(t *testing.T) {
 	require.EqualValues(t, 3100, fields["max_commit_gap_ms"])
 	require.Equal(t, "firm-001", report.WorstFirm)
 	require.EqualValues(t, 200.5, report.OtherSites.Latency.P99)
+	require.Equal(t, []string{"firm-001"}, report.DegradedSites.Firms)
 	require.Equal(t, RowReport{1, "firm-001", 1000, infiniteMilliseconds}, report.Uncovered.SlowestRow)
 	require.Nil(t, report.Covered, "neither of two firms has a quorum while their link is cut")
 	require.InDelta(t, 2, report.RoundsPerHeight, 1e-9)

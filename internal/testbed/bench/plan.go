@@ -61,6 +61,11 @@ type Plan struct {
 	Settings           []string      `json:"settings,omitempty"`
 	MaxBatchOperations int           `json:"max_batch_operations,omitempty"`
 	BatchGap           time.Duration `json:"batch_gap_ns,omitempty"`
+	ProtocolVersion    uint32        `json:"protocol_version,omitempty"`
+	// CallerTimeout, if not 0, is the time after which a call ends and its row is submitted again.
+	CallerTimeout time.Duration `json:"caller_timeout_ns,omitempty"`
+	// Quotas are set for all members before the warm-up. sizeForRate chooses them.
+	Quotas map[string]uint64 `json:"quotas,omitempty"`
 }
 
 func (p *Plan) String() string {
@@ -80,6 +85,9 @@ func (p *Plan) resolve() error {
 	if p.ValidatorCount < 1 || p.ValidatorCount > chain.MaxValidators {
 		return fmt.Errorf("validator count %d must be from 1 to %d", p.ValidatorCount, chain.MaxValidators)
 	}
+	if p.CallerTimeout < 0 {
+		return fmt.Errorf("caller timeout %s must not be negative", p.CallerTimeout)
+	}
 	topology, err := wan.LoadTopology(p.Topology)
 	if err != nil {
 		return err
@@ -91,6 +99,7 @@ func (p *Plan) resolve() error {
 		p.Scenario = workload.Scenario{Seed: p.Scenario.Seed, PublicMemos: p.Scenario.PublicMemos}
 		p.WorkloadDirectory, err = filepath.Abs(p.WorkloadDirectory)
 	}
+	p.CallerTimeout = cmp.Or(p.CallerTimeout, p.Scenario.GetCallerTimeout())
 	if p.Scenario.Name == workload.ScenarioLateProposal {
 		p.FullBlocks, p.Settings = true, slices.Concat([]string{lateProposalSetting}, p.Settings)
 	}
@@ -148,6 +157,7 @@ func (p *Plan) buildNetworkOptions(w *workload.Workload) (options devnet.Options
 		Accounts: append([]chain.GenesisAccount{}, w.Accounts...), Parameters: chain.GetDefaultParameters(),
 	}
 	parameters := &options.Parameters
+	parameters.ProtocolVersion = cmp.Or(p.ProtocolVersion, parameters.ProtocolVersion)
 	parameters.MinBlockIntervalMs = p.MinBlockInterval.Milliseconds()
 	parameters.MaxBlockBytes = cmp.Or(p.MaxBlockBytes, parameters.MaxBlockBytes)
 	parameters.IDRetentionMs = cmp.Or(p.IDRetention.Milliseconds(), parameters.IDRetentionMs)

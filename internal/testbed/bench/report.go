@@ -22,6 +22,7 @@ type Report struct {
 
 	Latency            Latency        `json:"latency_ms"`
 	CommittedPerSecond float64        `json:"committed_per_second"`
+	OfferedPerSecond   float64        `json:"offered_per_second"`
 	MaxCommitGapMs     int64          `json:"max_commit_gap_ms"`
 	DurationMs         int64          `json:"duration_ms"`
 	RowCount           int            `json:"rows"`
@@ -34,6 +35,11 @@ type Report struct {
 	// OtherSites covers the firms outside the sites whose links were all degraded, if there are any.
 	OtherSites    *GroupReport       `json:"other_sites,omitempty"`
 	LatencyBySite map[string]Latency `json:"latency_by_site_ms"`
+	// DegradedSites covers the firms that OtherSites leaves out.
+	DegradedSites *FirmGroupReport   `json:"degraded_sites,omitempty"`
+	FaultPeriod   *FaultPeriodReport `json:"fault_period,omitempty"`
+	Backlog       *BacklogReport     `json:"backlog,omitempty"`
+	CallerRetries int64              `json:"caller_retries"`
 
 	Heights             int     `json:"heights"`
 	OperationsPerHeight float64 `json:"operations_per_height"`
@@ -119,6 +125,8 @@ type GeneratorReport struct {
 	MaxScheduleLagMs  int64 `json:"max_schedule_lag_ms"`
 	StatusQueries     int64 `json:"status_queries"`
 	UnansweredQueries int64 `json:"unanswered_status_queries"`
+	// CallerRetries counts the calls that reached Plan.CallerTimeout.
+	CallerRetries int64 `json:"caller_retries"`
 }
 
 // Recovery holds the times from a start, resume or heal action until the network had recovered.
@@ -229,6 +237,10 @@ func (r *Report) listSummaryRows() (rows []summaryRow) {
 		addRow("other sites", "without %v: p50 %s ms, p99 %s ms; worst firm's p99 %s ms",
 			group.ExcludedSites, group.Latency.P50, group.Latency.P99, group.WorstFirmP99)
 	}
+	if group := r.DegradedSites; group != nil {
+		addRow("those sites", "p50 %s ms, p99 %s ms", group.Latency.P50, group.Latency.P99)
+	}
+	rows = append(rows, r.listStressRows()...)
 	addRow("heights", "%d, with a mean of %.0f operations and %.0f KB; longest commit gap %d ms",
 		r.Heights, r.OperationsPerHeight, r.BatchBytesPerHeight/1e3, r.MaxCommitGapMs)
 	addRow("rounds", "%.3f per height; %d heights took several; %d rounds split; %d nil prevotes",

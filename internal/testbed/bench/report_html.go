@@ -141,7 +141,8 @@ func (r *Report) buildChart(title string, series ...timelineSeries) chart {
 	for _, fault := range r.Faults {
 		mark := chartMark{getX(fault.OffsetMs), fmt.Sprintf("%d ms: %s", fault.OffsetMs, fault), "fault"}
 		if fault.Action == workload.ActionStart || fault.Action == workload.ActionResume ||
-			fault.Action == workload.ActionHeal {
+			fault.Action == workload.ActionHeal ||
+			fault.Action == workload.ActionSlow && fault.Value == workload.FullSpeedPercent {
 			mark.Class = "repair"
 		}
 		c.Faults = append(c.Faults, mark)

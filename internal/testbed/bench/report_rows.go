@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"cmp"
 	"encoding/csv"
 	"fmt"
 	"maps"
@@ -28,6 +27,7 @@ type rowTable struct {
 
 	coverage           *workload.Coverage
 	covered, uncovered rowGroup
+	faultPeriod        faultPeriodRows
 
 	intervalMs         int64
 	latencyByInterval  map[int64][]uint32
@@ -71,6 +71,7 @@ func writeResults(
 		latencyByFirm: make(map[string][]uint32),
 		intervalMs:    1000 * (1 + w.DurationMs/1000/maxTimelinePoints), latencyByInterval: make(map[int64][]uint32),
 		receiptsByInterval: make(map[int64]int),
+		faultPeriod:        faultPeriodRows{Period: w.FaultPeriod, latencyByFirm: make(map[string][]uint32)},
 	}
 	return t, workload.WriteTable(path, resultColumns, func(table *csv.Writer) error {
 		return w.VisitTransfers(func(transfer *workload.Transfer) error {
@@ -99,6 +100,7 @@ func (t *rowTable) addRow(transfer *workload.Transfer, result rowResult) []strin
 	firm, interval := transfer.GetFirm(), transfer.OffsetMs/t.intervalMs
 	t.records = append(t.records, result.Record)
 	t.outcomes[fields[1]]++
+	t.faultPeriod.addRow(transfer, result.ReceiptTick, latency)
 	t.latencyByFirm[firm] = append(t.latencyByFirm[firm], latency)
 	t.latencyByInterval[interval] = append(t.latencyByInterval[interval], latency)
 	if t.coverage.IsCovered(firm, transfer.OffsetMs) {
@@ -122,6 +124,8 @@ func (r *Report) addRows(t *rowTable) {
 	}
 	elapsedMs := max(1, r.DurationMs, int64(t.lastReceiptTick)/ticksPerMs)
 	r.CommittedPerSecond = float64(r.RowCount-t.outcomes[outcomePending]) * 1000 / float64(elapsedMs)
+	r.OfferedPerSecond = float64(r.RowCount) * 1000 / float64(max(1, r.DurationMs))
+	r.FaultPeriod = t.faultPeriod.buildReport(r.Validators)
 
 	sites := make(map[string]bool)
 	for index := range r.Validators {
@@ -129,11 +133,11 @@ func (r *Report) addRows(t *rowTable) {
 		firm.RowCount, firm.Latency = len(t.latencyByFirm[firm.Name]), computeLatency(t.latencyByFirm[firm.Name])
 		sites[firm.Site] = true
 	}
-	all := r.summarizeGroup(t, func(string) bool { return true })
+	all := r.summarizeSites(t, func(string) bool { return true })
 	r.Latency, r.WorstFirm, r.WorstFirmP99 = all.Latency, all.WorstFirm, all.WorstFirmP99
 	r.LatencyBySite = make(map[string]Latency)
 	for site := range sites {
-		r.LatencyBySite[site] = r.summarizeGroup(t, func(other string) bool { return other == site }).Latency
+		r.LatencyBySite[site] = r.summarizeSites(t, func(other string) bool { return other == site }).Latency
 	}
 	degradedSites := make(map[string]bool)
 	for _, fault := range r.Faults {
@@ -142,8 +146,12 @@ func (r *Report) addRows(t *rowTable) {
 		}
 	}
 	if len(degradedSites) > 0 && len(degradedSites) < len(sites) {
-		r.OtherSites = r.summarizeGroup(t, func(site string) bool { return !degradedSites[site] })
-		r.OtherSites.ExcludedSites = slices.Sorted(maps.Keys(degradedSites))
+		r.DegradedSites = r.summarizeSites(t, func(site string) bool { return degradedSites[site] })
+		others := r.summarizeSites(t, func(site string) bool { return !degradedSites[site] })
+		r.OtherSites = &GroupReport{
+			ExcludedSites: slices.Sorted(maps.Keys(degradedSites)), Latency: others.Latency,
+			WorstFirm: others.WorstFirm, WorstFirmP99: others.WorstFirmP99,
+		}
 	}
 
 	perSecond := 1000 / float64(t.intervalMs)
@@ -155,16 +163,15 @@ func (r *Report) addRows(t *rowTable) {
 			CoveredLatency: computeLatency(t.coveredByInterval[interval]),
 		})
 	}
+	r.Backlog = summarizeBacklog(r.Timeline, t.intervalMs)
 }
 
-func (r *Report) summarizeGroup(t *rowTable, includesSite func(string) bool) *GroupReport {
-	firms := slices.DeleteFunc(slices.Clone(r.Validators), func(firm ValidatorReport) bool {
-		return !includesSite(firm.Site)
-	})
-	var latencies []uint32
-	for _, firm := range firms {
-		latencies = append(latencies, t.latencyByFirm[firm.Name]...)
+func (r *Report) summarizeSites(t *rowTable, includesSite func(string) bool) *FirmGroupReport {
+	var firms []string
+	for _, firm := range r.Validators {
+		if includesSite(firm.Site) {
+			firms = append(firms, firm.Name)
+		}
 	}
-	worst := slices.MaxFunc(firms, func(a, b ValidatorReport) int { return cmp.Compare(a.Latency.P99, b.Latency.P99) })
-	return &GroupReport{Latency: computeLatency(latencies), WorstFirm: worst.Name, WorstFirmP99: worst.Latency.P99}
+	return summarizeFirms(firms, t.latencyByFirm)
 }

@@ -118,6 +118,9 @@ func (s *session) startNetwork(ctx context.Context) (l *load, err error) {
 	if err == nil {
 		l, err = newLoad(ctx, s, s.clientIndexes)
 	}
+	if err == nil {
+		err = s.voteQuotas(ctx)
+	}
 	if err == nil && s.start.IsZero() {
 		l.waitUntilAllSign(ctx)
 	}
@@ -214,6 +217,7 @@ func (s *session) completePart(l *load, o *observer, p *part) {
 		Name: names[0], CPUCores: s.usage.getCores(), PeakRSSBytes: s.usage.peakRSSBytes,
 		MaxScheduleLagMs: slices.Max(l.maxLagMsByShard), Schedulings: s.usage.schedulings,
 		StatusQueries: l.queryCount.Load(), UnansweredQueries: l.unansweredCount.Load(),
+		CallerRetries: l.retryCount.Load(),
 	}
 	p.Commits, p.Claims, p.Violations, p.Warnings = o.listCommits(), s.chain.ListClaims(), s.findings.List(), s.warnings
 }

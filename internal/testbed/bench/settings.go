@@ -48,6 +48,9 @@ func (s *session) readSettings() (map[string]string, error) {
 		"client.max_batch_operations": cmp.Or(s.plan.MaxBatchOperations, defaults.MaxBatchOperations),
 		"client.public_memos":         s.plan.Scenario.PublicMemos,
 	})
+	for name, value := range s.plan.Quotas {
+		settings["quota."+name] = fmt.Sprint(value)
+	}
 	maps.DeleteFunc(settings, func(key, _ string) bool { return slices.Contains(identityKeys, key) })
 	return settings, nil
 }

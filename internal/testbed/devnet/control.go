@@ -16,9 +16,14 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/internal/testbed/wan"
+	"github.com/wickerline/wickerline/internal/testbed/workload"
 )
 
-const controlSocketName = "control.sock"
+const (
+	controlSocketName = "control.sock"
+	// slowAction is the only validator action with a value.
+	slowAction = string(workload.ActionSlow)
+)
 
 var validatorActions = map[string]func(*Validator) error{
 	"start": (*Validator).Start, "stop": (*Validator).Stop, "kill": (*Validator).Kill,
@@ -29,7 +34,17 @@ var validatorActions = map[string]func(*Validator) error{
 // ApplyAction runs a validator action on the firm, observer or remote signer called target, or a wan.Action on the
 // links that it names.
 func (n *Network) ApplyAction(action, target, value string) error {
-	if run, isValidatorAction := validatorActions[action]; isValidatorAction {
+	run := validatorActions[action]
+	if action == slowAction {
+		run = func(v *Validator) error {
+			percent, err := workload.ParseSpeed(value)
+			if err == nil {
+				v.SetSpeed(percent)
+			}
+			return err
+		}
+	}
+	if run != nil {
 		for _, other := range slices.Concat(n.ObserverNodes, n.listSigners()) {
 			if other.Name == target {
 				return run(other)
@@ -44,7 +59,7 @@ func (n *Network) ApplyAction(action, target, value string) error {
 	change := wan.Change{Action: wan.Action(action), Target: target}
 	if !slices.Contains(wan.Actions, change.Action) {
 		return fmt.Errorf("unknown action %q; a firm takes %q, and links take %q", action,
-			slices.Sorted(maps.Keys(validatorActions)), wan.Actions)
+			append(slices.Sorted(maps.Keys(validatorActions)), slowAction), wan.Actions)
 	}
 	var err error
 	if change.Value, err = change.Action.ParseValue(value); err != nil {

@@ -42,6 +42,9 @@ type Validator struct {
 	binaryPath string
 	process    *process
 	isPaused   bool
+	// stopRatio is the time for which SetSpeed stops the process, relative to the time for which it runs.
+	stopRatio    float64
+	isThrottling bool
 }
 
 // GetLogPath returns the file to which every run of the validator appends its output.

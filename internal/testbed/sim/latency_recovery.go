@@ -26,7 +26,8 @@ func (r *latencyRun) measureRecovery(fault workload.Fault) {
 		case fault.Action == workload.ActionHeal && m.process != nil && !m.process.isPaused,
 			isTarget && (fault.Action == workload.ActionStart || fault.Action == workload.ActionResume):
 			r.recovery.startedAt[m] = r.now
-		case fault.Action.IsLinkAction(), isTarget && fault.Action != workload.ActionBackup:
+		case fault.Action.IsLinkAction(), isTarget && fault.Action != workload.ActionBackup &&
+			fault.Action != workload.ActionSlow:
 			delete(r.recovery.startedAt, m)
 		}
 	}

@@ -277,6 +277,8 @@ func (r *latencyRun) applyFault(fault workload.Fault) {
 		if p != nil {
 			p.resume()
 		}
+	case workload.ActionSlow:
+		m.extraCostRatio = workload.FullSpeedPercent/fault.Value - 1
 	case workload.ActionWipe:
 		m.wipeDisk()
 	case workload.ActionBackup:

@@ -48,7 +48,7 @@ func (p *process) chargeTime(cost time.Duration) {
 
 func (p *process) chargeCore(busyUntil *time.Duration, cost time.Duration) {
 	if factor := p.cluster.config.costFactor; factor > 0 {
-		cost = time.Duration(float64(cost) * factor)
+		cost = time.Duration(float64(cost) * factor * (1 + p.extraCostRatio))
 		*busyUntil, p.processor.usedTime = max(*busyUntil, p.cluster.now)+cost, p.processor.usedTime+cost
 	}
 }

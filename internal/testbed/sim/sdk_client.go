@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -43,7 +44,9 @@ func newSDKClient(run *latencyRun, firm int, endpoints []string) *sdkClient {
 		sessions: map[submission.SessionID]*apiSession{},
 	}
 	config := submission.GetDefaultConfig()
-	config.Endpoints, config.Seed, config.Timeout = endpoints, run.random.Uint64(), time.Hour
+	config.Endpoints = endpoints
+	config.Seed = run.random.Uint64()
+	config.Timeout = cmp.Or(run.options.Scenario.GetCallerTimeout(), time.Hour)
 	client.machine = submission.New[int](config, client)
 	var published []submission.PublishedEndpoint
 	for _, m := range run.machines {
@@ -63,11 +66,24 @@ func (c *sdkClient) submitOperation(operation chain.Operation, row int) {
 	c.advanceMachine()
 }
 
+// resubmitOperations repeats calls that have timed out, after the present step.
+func (c *sdkClient) resubmitOperations(operations []chain.Operation, rows []int) {
+	c.run.cluster.coverage["calls that timed out"] += len(rows)
+	c.run.scheduleAfter(0, func() {
+		for index, operation := range operations {
+			c.submitOperation(operation, rows[index])
+		}
+	})
+}
+
 func (c *sdkClient) advanceMachine() {
 	next := c.machine.Advance(c.getTime())
 	for _, completion := range c.machine.TakeCompletions() {
 		for index := range completion.Receipts {
 			c.run.recordReceipt(completion.Tokens[index], &completion.Receipts[index])
+		}
+		if completion.IsPending && c.run.options.Scenario.GetCallerTimeout() > 0 {
+			c.resubmitOperations(slices.Clone(completion.Operations), slices.Clone(completion.Tokens))
 		}
 	}
 	wakeAt := next.Sub(startTime)

@@ -15,21 +15,22 @@ const inFlightMs = 3000
 // recoveryMs after it has them again.
 type Coverage struct {
 	sitesByFirm   map[string]string
-	outagesBySite map[string][]interval
+	outagesBySite map[string][]Period
 }
 
-// interval is the offsets from startMs to endMs, without endMs.
-type interval struct{ startMs, endMs int64 }
+// Period is the offsets from StartMs to EndMs, without EndMs.
+type Period struct{ StartMs, EndMs int64 }
 
-func (i interval) contains(offsetMs int64) bool { return offsetMs >= i.startMs && offsetMs < i.endMs }
+// Contains reports whether offsetMs is in the period.
+func (p Period) Contains(offsetMs int64) bool { return offsetMs >= p.StartMs && offsetMs < p.EndMs }
 
-func (i interval) overlaps(other interval) bool {
-	return i.startMs < other.endMs && other.startMs < i.endMs
+func (p Period) overlaps(other Period) bool {
+	return p.StartMs < other.EndMs && other.StartMs < p.EndMs
 }
 
 // ComputeCoverage returns the coverage under faults, which are valid for network and sorted by offset.
 func ComputeCoverage(network Network, faults []Fault) *Coverage {
-	c := &Coverage{sitesByFirm: make(map[string]string), outagesBySite: make(map[string][]interval)}
+	c := &Coverage{sitesByFirm: make(map[string]string), outagesBySite: make(map[string][]Period)}
 	for firm, name := range network.Firms {
 		c.sitesByFirm[name], c.outagesBySite[network.GetSite(firm)] = network.GetSite(firm), nil
 	}
@@ -59,18 +60,18 @@ func ComputeCoverage(network Network, faults []Fault) *Coverage {
 // recordState opens or closes an outage of site.
 func (c *Coverage) recordState(site string, offsetMs int64, hasQuorum bool) {
 	outages := c.outagesBySite[site]
-	isOpen := len(outages) > 0 && outages[len(outages)-1].endMs == math.MaxInt64
+	isOpen := len(outages) > 0 && outages[len(outages)-1].EndMs == math.MaxInt64
 	if isOpen && hasQuorum {
-		outages[len(outages)-1].endMs = offsetMs + recoveryMs
+		outages[len(outages)-1].EndMs = offsetMs + recoveryMs
 	} else if !isOpen && !hasQuorum {
-		c.outagesBySite[site] = append(outages, interval{offsetMs - inFlightMs, math.MaxInt64})
+		c.outagesBySite[site] = append(outages, Period{offsetMs - inFlightMs, math.MaxInt64})
 	}
 }
 
 // IsCovered reports whether the targets cover a row of firm that is scheduled at offsetMs.
 func (c *Coverage) IsCovered(firm string, offsetMs int64) bool {
 	outages := c.outagesBySite[c.sitesByFirm[firm]]
-	return !slices.ContainsFunc(outages, func(outage interval) bool { return outage.contains(offsetMs) })
+	return !slices.ContainsFunc(outages, func(outage Period) bool { return outage.Contains(offsetMs) })
 }
 
 // GetPercentile returns the nearest-rank percentile of sorted, which is not empty. perMille is from 1 to 1000.

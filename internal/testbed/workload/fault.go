@@ -22,7 +22,12 @@ const (
 	ActionWipe    Action = "wipe"
 	ActionBackup  Action = "backup"
 	ActionRestore Action = "restore"
+	// ActionSlow has a percentage of the full speed as its value.
+	ActionSlow Action = "slow"
 )
+
+// FullSpeedPercent is the value of ActionSlow that restores a validator's speed.
+const FullSpeedPercent = 100
 
 // The link actions that scenarios use.
 const (
@@ -36,6 +41,7 @@ const (
 
 var validatorActions = []Action{
 	ActionStop, ActionKill, ActionStart, ActionPause, ActionResume, ActionWipe, ActionBackup, ActionRestore,
+	ActionSlow,
 }
 
 // IsLinkAction reports whether the action's target is a site or a site pair.
@@ -50,7 +56,7 @@ type Fault struct {
 }
 
 func (f Fault) String() string {
-	return strings.TrimSpace(fmt.Sprintf("%s %s %s", f.Action, f.Target, f.formatValue()))
+	return strings.TrimSpace(fmt.Sprintf("%s %s %s", f.Action, f.Target, f.FormatValue()))
 }
 
 // BuildLinkChange returns a link action in the emulator's form.
@@ -58,18 +64,33 @@ func (f Fault) BuildLinkChange() wan.Change {
 	return wan.Change{Action: wan.Action(f.Action), Target: f.Target, Value: f.Value}
 }
 
-func (f Fault) formatValue() string {
-	if !f.Action.IsLinkAction() || f.Action == ActionCut || f.Action == ActionHeal {
+// FormatValue returns the value column, which is empty for an action without a value.
+func (f Fault) FormatValue() string {
+	if !f.Action.IsLinkAction() && f.Action != ActionSlow || f.Action == ActionCut || f.Action == ActionHeal {
 		return ""
 	}
 	return strconv.FormatFloat(f.Value, 'f', -1, 64)
+}
+
+// ParseSpeed returns the value of the action slow.
+func ParseSpeed(text string) (percent float64, err error) {
+	percent, err = strconv.ParseFloat(text, 64)
+	if err != nil || !(percent >= 1 && percent <= FullSpeedPercent) {
+		return 0, fmt.Errorf("action slow has the value %.32q; expected a percentage of the full speed from 1 to %d",
+			text, FullSpeedPercent)
+	}
+	return percent, nil
 }
 
 func parseFault(offsetMs int64, action, target, value string, network Network) (fault Fault, err error) {
 	fault = Fault{OffsetMs: offsetMs, Action: Action(action), Target: target}
 	switch {
 	case slices.Contains(validatorActions, fault.Action):
-		return fault, checkFirm("target", target, slices.Contains(network.Firms, target), network)
+		err = checkFirm("target", target, slices.Contains(network.Firms, target), network)
+		if err == nil && fault.Action == ActionSlow {
+			fault.Value, err = ParseSpeed(value)
+		}
+		return fault, err
 	case !fault.Action.IsLinkAction():
 		return fault, fmt.Errorf("action %.32q is unknown; expected one of %v or %v",
 			action, validatorActions, wan.Actions)

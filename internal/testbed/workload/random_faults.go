@@ -19,7 +19,7 @@ const (
 // episode is one fault from its onset to its repair.
 type episode struct {
 	// unhealthy includes the time to rejoin.
-	unhealthy interval
+	unhealthy Period
 	// firms are the indexes of the validators that do not count toward the healthy quorum meanwhile.
 	firms  []int
 	faults []Fault
@@ -48,7 +48,7 @@ func (b *faultBuilder) addRandomFaults() {
 		}
 		for range maxDrawsPerEpisode {
 			endMs := min(b.endMs, startMs+int64(b.drawLogUniform(minEpisodeMs, maxEpisodeMs)))
-			if e := drawEpisode(interval{startMs, endMs}); b.canAddEpisode(episodes, e) {
+			if e := drawEpisode(Period{startMs, endMs}); b.canAddEpisode(episodes, e) {
 				episodes, b.faults = append(episodes, e), append(b.faults, e.faults...)
 				break
 			}
@@ -76,15 +76,15 @@ func (b *faultBuilder) drawLogUniform(low, high float64) float64 {
 }
 
 // drawValidatorEpisode applies one action to a group, at once or one validator after another.
-func (b *faultBuilder) drawValidatorEpisode(span interval) *episode {
-	e := &episode{unhealthy: interval{span.startMs, span.endMs + rejoinMs}, firms: b.drawGroup()}
+func (b *faultBuilder) drawValidatorEpisode(span Period) *episode {
+	e := &episode{unhealthy: Period{span.StartMs, span.EndMs + rejoinMs}, firms: b.drawGroup()}
 	actions := []Action{
 		ActionKill, ActionKill, ActionStop, ActionStop, ActionPause, ActionPause, ActionPause, ActionWipe,
 	}
-	action, spreadMs := actions[b.random.IntN(len(actions))], b.random.Int64N(2)*(span.endMs-span.startMs)/2
+	action, spreadMs := actions[b.random.IntN(len(actions))], b.random.Int64N(2)*(span.EndMs-span.StartMs)/2
 	for index, firm := range e.firms {
 		name, delayMs := b.network.Firms[firm], spreadMs*int64(index)/int64(len(e.firms))
-		startMs, endMs := span.startMs+delayMs, span.endMs-spreadMs+delayMs
+		startMs, endMs := span.StartMs+delayMs, span.EndMs-spreadMs+delayMs
 		switch action {
 		case ActionPause:
 			e.add(startMs, ActionPause, name, 0)
@@ -93,7 +93,7 @@ func (b *faultBuilder) drawValidatorEpisode(span interval) *episode {
 			e.add(startMs, ActionKill, name, 0)
 			e.add((startMs+endMs)/2, ActionWipe, name, 0)
 			e.add(endMs, ActionStart, name, 0)
-			e.unhealthy.endMs = span.endMs + rejoinAfterWipeMs
+			e.unhealthy.EndMs = span.EndMs + rejoinAfterWipeMs
 		default:
 			e.add(startMs, action, name, 0)
 			e.add(endMs, ActionStart, name, 0)
@@ -137,10 +137,10 @@ func (b *faultBuilder) listFirmsOfSite(site string) (firms []int) {
 
 // drawLinkEpisode degrades a site or a site pair. One end's validators then count as unhealthy, so that the
 // healthy quorum has healthy links between all its members.
-func (b *faultBuilder) drawLinkEpisode(span interval) *episode {
+func (b *faultBuilder) drawLinkEpisode(span Period) *episode {
 	const minFlapMs, maxFlapMs = 500, 5000
 	sites := shuffleNames(b.random, b.network.listSites())
-	e := &episode{unhealthy: interval{span.startMs, span.endMs + rejoinMs}, firms: b.listFirmsOfSite(sites[0])}
+	e := &episode{unhealthy: Period{span.StartMs, span.EndMs + rejoinMs}, firms: b.listFirmsOfSite(sites[0])}
 	target := sites[0]
 	if b.random.IntN(2) == 0 {
 		target = strings.Join(slices.Sorted(slices.Values(sites[:2])), ":")
@@ -150,26 +150,26 @@ func (b *faultBuilder) drawLinkEpisode(span interval) *episode {
 		return e
 	}
 	flapMs := int64(b.drawLogUniform(minFlapMs, maxFlapMs))
-	for startMs := span.startMs; startMs < span.endMs; startMs += 2 * flapMs {
-		b.addLinkFault(e, target, interval{startMs, min(startMs+flapMs, span.endMs)})
+	for startMs := span.StartMs; startMs < span.EndMs; startMs += 2 * flapMs {
+		b.addLinkFault(e, target, Period{startMs, min(startMs+flapMs, span.EndMs)})
 	}
 	return e
 }
 
-func (b *faultBuilder) addLinkFault(e *episode, target string, span interval) {
+func (b *faultBuilder) addLinkFault(e *episode, target string, span Period) {
 	switch b.random.IntN(6) {
 	case 0, 1:
-		e.add(span.startMs, ActionCut, target, 0)
+		e.add(span.StartMs, ActionCut, target, 0)
 	case 2:
-		e.add(span.startMs, ActionLoss, target, b.drawLogUniform(1, 30))
-		e.add(span.startMs, ActionReorder, target, b.drawLogUniform(1, 10))
+		e.add(span.StartMs, ActionLoss, target, b.drawLogUniform(1, 30))
+		e.add(span.StartMs, ActionReorder, target, b.drawLogUniform(1, 10))
 	case 3:
-		e.add(span.startMs, ActionRate, target, b.drawLogUniform(1, 20))
+		e.add(span.StartMs, ActionRate, target, b.drawLogUniform(1, 20))
 	case 4:
-		e.add(span.startMs, ActionDelay, target, b.drawLogUniform(100, 1000))
+		e.add(span.StartMs, ActionDelay, target, b.drawLogUniform(100, 1000))
 	default:
-		e.add(span.startMs, ActionRate, target, b.drawLogUniform(1, 5))
-		e.add(span.startMs, ActionDelay, target, b.drawLogUniform(200, 800))
+		e.add(span.StartMs, ActionRate, target, b.drawLogUniform(1, 5))
+		e.add(span.StartMs, ActionDelay, target, b.drawLogUniform(200, 800))
 	}
-	e.add(span.endMs, ActionHeal, target, 0)
+	e.add(span.EndMs, ActionHeal, target, 0)
 }

@@ -15,6 +15,9 @@ const (
 	ScenarioBurst        = "burst"
 	ScenarioLateProposal = "late-proposal"
 	ScenarioRandomFaults = "random-faults"
+	ScenarioDominantFirm = "dominant-firm"
+	ScenarioRetryStorm   = "retry-storm"
+	ScenarioSlowMachines = "slow-machines"
 )
 
 // Values of Scenario.Disks.
@@ -59,11 +62,19 @@ type scenarioDefinition struct {
 	extraMs       int64 // Time between the end of faultDuration and the last action.
 	minSiteCount  int
 	addFaults     func(*faultBuilder)
+	// overloadFactor, if not 0, multiplies the rate for faultDuration.
+	overloadFactor float64
+	callerTimeout  time.Duration
 }
 
 var scenarioDefinitions = map[string]scenarioDefinition{
-	ScenarioSteady: {},
-	ScenarioBurst:  {faultDuration: 10 * time.Second},
+	ScenarioSteady:       {},
+	ScenarioDominantFirm: {},
+	ScenarioBurst:        {faultDuration: 10 * time.Second, overloadFactor: burstRateFactor},
+	ScenarioRetryStorm: {
+		faultDuration: 20 * time.Second, overloadFactor: stormRateFactor, callerTimeout: 5 * time.Second,
+	},
+	ScenarioSlowMachines: {faultDuration: 60 * time.Second, addFaults: (*faultBuilder).addSlowMachines},
 	"restarts": {
 		faultDuration: 60 * time.Second, extraMs: restartDelayMs, addFaults: (*faultBuilder).addRestarts,
 	},
@@ -90,6 +101,9 @@ var scenarioDefinitions = map[string]scenarioDefinition{
 // ListScenarios returns the scenario names in alphabetical order.
 func ListScenarios() []string { return slices.Sorted(maps.Keys(scenarioDefinitions)) }
 
+// GetCallerTimeout returns the time after which the scenario's callers submit a row again, or 0 if they never do.
+func (s Scenario) GetCallerTimeout() time.Duration { return scenarioDefinitions[s.Name].callerTimeout }
+
 // Generate returns the workload of scenario. Equal arguments give equal workloads.
 func Generate(scenario Scenario, network Network) (*Workload, error) {
 	if err := scenario.validate(network); err != nil {
@@ -97,15 +111,22 @@ func Generate(scenario Scenario, network Network) (*Workload, error) {
 	}
 	definition := scenarioDefinitions[scenario.Name]
 	faultEndMs := faultStartMs + cmp.Or(scenario.FaultDuration, definition.faultDuration).Milliseconds()
-	if scenario.Name == ScenarioSteady {
+	if definition.faultDuration == 0 {
 		scenario.Duration = cmp.Or(scenario.Duration, steadyDuration)
 	}
 	scenario.Duration = cmp.Or(scenario.Duration,
 		time.Duration(faultEndMs+definition.extraMs+recoveryMs)*time.Millisecond)
 
 	traffic := newTraffic(scenario, network)
-	if scenario.Name == ScenarioBurst {
-		traffic.burstStartMs, traffic.burstEndMs = faultStartMs, faultEndMs
+	traffic.hasBurstFirm = scenario.Name == ScenarioBurst
+	traffic.hasDominantFirm = scenario.Name == ScenarioDominantFirm
+	var faultPeriod Period
+	if definition.faultDuration > 0 && traffic.durationMs > faultStartMs {
+		faultPeriod = Period{faultStartMs, min(faultEndMs+definition.extraMs, traffic.durationMs)}
+		if definition.overloadFactor > 0 {
+			traffic.overloadPeriod = faultPeriod
+			traffic.overloadFactor = definition.overloadFactor
+		}
 	}
 	builder := &faultBuilder{
 		scenario: scenario, network: network, endMs: faultEndMs,
@@ -117,9 +138,11 @@ func Generate(scenario Scenario, network Network) (*Workload, error) {
 	slices.SortStableFunc(builder.faults, func(a, b Fault) int { return cmp.Compare(a.OffsetMs, b.OffsetMs) })
 	w := &Workload{
 		Accounts: traffic.accounts, Faults: builder.faults, VisitTransfers: traffic.visitTransfers,
-		RowCountByFirm: make(map[string]int), DurationMs: traffic.durationMs,
+		RowCountByFirm: make(map[string]int), DurationMs: traffic.durationMs, FaultPeriod: faultPeriod,
 	}
-	return w, w.VisitTransfers(w.countRow)
+	err := w.VisitTransfers(w.countRow)
+	w.PeakRate = scenario.Rate * max(1, traffic.overloadFactor)
+	return w, err
 }
 
 func (s Scenario) validate(network Network) error {
@@ -213,6 +236,23 @@ func (b *faultBuilder) addFreeze() {
 	for _, firm := range shuffleNames(b.random, b.network.Firms)[:max(1, len(b.network.Firms)/5)] {
 		b.add(faultStartMs, ActionPause, firm, 0)
 		b.add(b.endMs, ActionResume, firm, 0)
+	}
+}
+
+// addSlowMachines gives a tenth of the validators, to the nearest number, a third of their speed, and stalls each
+// independently.
+func (b *faultBuilder) addSlowMachines() {
+	const speedPercent, minStallMs, maxStallMs, minGapMs, maxGapMs = 33.3, 50, 300, 1000, 5000
+	drawMs := func(minMs, maxMs int64) int64 { return minMs + b.random.Int64N(maxMs-minMs+1) }
+	for _, firm := range shuffleNames(b.random, b.network.Firms)[:max(1, (len(b.network.Firms)+5)/10)] {
+		b.add(faultStartMs, ActionSlow, firm, speedPercent)
+		for stallMs := faultStartMs + drawMs(0, maxGapMs); stallMs+maxStallMs < b.endMs; {
+			resumeMs := stallMs + drawMs(minStallMs, maxStallMs)
+			b.add(stallMs, ActionPause, firm, 0)
+			b.add(resumeMs, ActionResume, firm, 0)
+			stallMs = resumeMs + drawMs(minGapMs, maxGapMs)
+		}
+		b.add(b.endMs, ActionSlow, firm, FullSpeedPercent)
 	}
 }
 

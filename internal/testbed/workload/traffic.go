@@ -23,6 +23,7 @@ const (
 	unfundedFraction     = 0.005
 	meanTransferBytes    = 250
 	burstRateFactor      = 4
+	stormRateFactor      = 3
 	trafficCurrency      = "EUR"
 	maxOpeningBalance    = 1_000_000_000_000
 	retryWindowSeconds   = 2
@@ -40,10 +41,16 @@ const (
 
 // traffic generates the transfers that all scenarios share.
 type traffic struct {
-	seed                     uint64
-	ratePerSecond            float64
-	durationMs               int64
-	burstStartMs, burstEndMs int64
+	seed          uint64
+	ratePerSecond float64
+	durationMs    int64
+	// In overloadPeriod, the rate is overloadFactor times ratePerSecond.
+	overloadPeriod Period
+	overloadFactor float64
+	// hasBurstFirm gives half of the rows of overloadPeriod to burstFirm, in addition to its share of the others.
+	hasBurstFirm bool
+	// hasDominantFirm gives half of all rows to the firm of rank 0.
+	hasDominantFirm bool
 
 	// accounts is in order of decreasing popularity; account i belongs to the firm of rank i mod firmCount.
 	accounts       []chain.GenesisAccount
@@ -104,9 +111,9 @@ func (t *traffic) visitTransfers(visit Visitor) error {
 	recent := make([]Transfer, min(maxRetryCandidates, 1+int(retryWindowSeconds*t.ratePerSecond)))
 	var transfer Transfer
 	for row, timeMs := 0, 0.0; ; row++ {
-		rate, isBurst := t.ratePerSecond, int64(timeMs) >= t.burstStartMs && int64(timeMs) < t.burstEndMs
-		if isBurst {
-			rate *= burstRateFactor
+		rate, isOverload := t.ratePerSecond, t.overloadPeriod.Contains(int64(timeMs))
+		if isOverload {
+			rate *= t.overloadFactor
 		}
 		if timeMs += 1000 * random.ExpFloat64() / rate; timeMs >= float64(t.durationMs) {
 			return nil
@@ -114,7 +121,7 @@ func (t *traffic) visitTransfers(visit Visitor) error {
 		if row > 0 && random.Float64() < retryFraction {
 			transfer = recent[random.IntN(min(row, len(recent)))]
 		} else {
-			debit := t.drawFirm(random, isBurst) + t.firmCount*int(debitRanks.Uint64())
+			debit := t.drawFirm(random, isOverload && t.hasBurstFirm) + t.firmCount*int(debitRanks.Uint64())
 			credit := debit
 			for credit == debit {
 				credit = int(creditRanks.Uint64())
@@ -134,7 +141,15 @@ func (t *traffic) drawFirm(random *rand.Rand, isBurst bool) int {
 	if isBurst && random.IntN(2) == 0 {
 		return t.burstFirm
 	}
-	rank, _ := slices.BinarySearch(t.firmCumulative, random.Float64()*t.firmCumulative[t.firmCount-1])
+	var skippedWeight float64
+	if t.hasDominantFirm {
+		if random.IntN(2) == 0 {
+			return 0
+		}
+		skippedWeight = t.firmCumulative[0]
+	}
+	weight := skippedWeight + random.Float64()*(t.firmCumulative[t.firmCount-1]-skippedWeight)
+	rank, _ := slices.BinarySearch(t.firmCumulative, weight)
 	return rank
 }
 

@@ -62,6 +62,12 @@ type Workload struct {
 	RowCountByFirm map[string]int
 	// DurationMs is the length of the offered load.
 	DurationMs int64
+	// PeakRate is the highest rate of a scenario, or the most rows that a directory has in one second.
+	PeakRate float64
+	// FaultPeriod is the part of the load with a scenario's fault or overload. It is empty if there is none.
+	FaultPeriod Period
+
+	lastSecond, lastSecondRowCount int64
 }
 
 // Network names the firms and sites that a workload may refer to.
@@ -122,5 +128,11 @@ func (w *Workload) countRow(transfer *Transfer) error {
 	w.RowCount++
 	w.RowCountByFirm[transfer.GetFirm()]++
 	w.DurationMs = max(w.DurationMs, transfer.OffsetMs)
+	if second := transfer.OffsetMs / 1000; second != w.lastSecond {
+		w.lastSecond = second
+		w.lastSecondRowCount = 0
+	}
+	w.lastSecondRowCount++
+	w.PeakRate = max(w.PeakRate, float64(w.lastSecondRowCount))
 	return nil
 }

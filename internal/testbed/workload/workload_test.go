@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
@@ -13,7 +14,6 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/chain/encryption"
 	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/wan"
 )
 
@@ -22,7 +22,7 @@ func buildNetwork(t *testing.T, firmCount int) Network {
 	require.NoError(t, err)
 	network := Network{Topology: topology}
 	for index := range firmCount {
-		network.Firms = append(network.Firms, devnet.GetFirmName(index))
+		network.Firms = append(network.Firms, fmt.Sprintf("firm-%03d", index))
 	}
 	return network
 }
@@ -90,14 +90,15 @@ func TestEveryScenarioIsSeededAndSurvivesWriteAndRead(t *testing.T) {
 		"steady": {60_000, 0}, "burst": {50_000, 0}, "restarts": {110_000, 90}, "restarts-together": {70_000, 90},
 		"crawl-site": {160_000, 3}, "crawl-link": {160_000, 3}, "lossy": {100_000, 45}, "partition": {160_000, 18},
 		"late-proposal": {80_000, 18}, "freeze": {70_000, 48}, "patch-day": {80_000, 72}, "site-outage": {70_000, 2},
-		"random-faults": {durationMs: 160_000},
+		"random-faults": {durationMs: 160_000}, "dominant-firm": {60_000, 0}, "retry-storm": {60_000, 0},
+		"slow-machines": {durationMs: 100_000},
 	}
 	for _, name := range ListScenarios() {
 		t.Run(name, func(t *testing.T) {
 			scenario := Scenario{Name: name, Seed: 7, Rate: 20, Disks: DisksMixed}
 			generated, directory := generateWorkload(t, scenario), t.TempDir()
 			require.EqualValues(t, expected[name].durationMs, generated.DurationMs)
-			if name != ScenarioRandomFaults {
+			if name != ScenarioRandomFaults && name != ScenarioSlowMachines {
 				require.Len(t, generated.Faults, expected[name].faultCount)
 			}
 
@@ -199,7 +200,7 @@ func FuzzRead(f *testing.F) {
 func BenchmarkGenerateTransfer(b *testing.B) {
 	network := Network{}
 	for index := range 120 {
-		network.Firms = append(network.Firms, devnet.GetFirmName(index))
+		network.Firms = append(network.Firms, fmt.Sprintf("firm-%03d", index))
 	}
 	_, err := Generate(Scenario{
 		Name: ScenarioSteady, Rate: float64(b.N) / 100, Duration: 100 * time.Second, AccountCount: 100_000,

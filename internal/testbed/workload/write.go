@@ -30,7 +30,7 @@ func (w *Workload) Write(directory string) error {
 		WriteTable(filepath.Join(directory, faultsFile), faultColumns, func(table *csv.Writer) (err error) {
 			for _, fault := range w.Faults {
 				err = table.Write([]string{
-					formatInteger(fault.OffsetMs), string(fault.Action), fault.Target, fault.formatValue(),
+					formatInteger(fault.OffsetMs), string(fault.Action), fault.Target, fault.FormatValue(),
 				})
 			}
 			return err
