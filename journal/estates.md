@@ -17,5 +17,3 @@ the only way to release the money.
 
 The state holds an administrator as an issuer without currencies, so keys, roles, quotas and API access needed no new code or
 format. Its accounts receive nothing, and their open holds cannot be accepted.
-
-`governance check` sees only open accounts. It passes the admission of a name whose accounts are all closed, which the ledger rejects.

@@ -82,3 +82,5 @@ A cancel writes two permanent records instead of one, and one with a future time
 each answer with what has paid. In `internal/ledger`, these show the rows of what remains, in order:
 `TestKnownIssuePayersRecentCancelRejectsAnUnrelatedGroup`, `TestKnownIssuePayeesCancelWithoutTheTimeMissesAGroupDatedAhead` and, for the last two,
 `TestKnownIssueCancelSaysSettledForEitherOfTwoOperationsWithOneID`.
+
+Protocol 5 removes these three with a [withdraw](literal-withdraw.md). Their tests are now in `frozen_results_test.go`, for replays.

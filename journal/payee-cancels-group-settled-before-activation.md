@@ -29,3 +29,5 @@ The times are from one thread of a shared machine, with the index in the page ca
 The wrong answer ends one retention period after the activation, when a cancel with the group's time is too old.
 
 **Test.** `TestKnownIssuePayeesCancelSaysCancelledForAGroupSettledBeforeProtocolV4` in `internal/ledger`.
+
+Under protocol 5 a [withdraw](literal-withdraw.md) finds such a group, and a test of that has replaced this one.

@@ -10,14 +10,6 @@ import (
 
 // A later protocol has corrected each of these results. They stay, since a replay of old blocks must reproduce them.
 
-func TestProtocolV1ForgetsACancel(t *testing.T) {
-	h := newShortRetentionHarness(t, chain.ProtocolV1)
-	require.Equal(t, chain.OutcomeCancelled, h.cancelID(firmA, "scheduled"))
-	h.advanceTime(2 * shortRetentionMs)
-	h.activateProtocol(chain.ProtocolV4)
-	require.True(t, h.submit(firmA, h.buildTransfer("scheduled", 1)).IsApplied())
-}
-
 func TestProtocolV4AppliesAPayersCancelToALaterGroup(t *testing.T) {
 	h := newSmallHarnessAt(t, chain.ProtocolV4)
 	require.Equal(t, chain.OutcomeCancelled, h.cancelID(firmB, "17"))

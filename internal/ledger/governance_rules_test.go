@@ -11,6 +11,7 @@ import (
 	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
 // requireReplaysRejected submits each of changes again under a new ID.
@@ -112,4 +113,17 @@ func TestRemovedNameIsNotAdmittedAgainAndItsAdministratorPaysOut(t *testing.T) {
 	credit.Debit = accountB
 	credit.Credit = accountA
 	h.requireReason(chain.ReasonUnknownCreditAccount, firmB, credit)
+}
+
+func TestClosedAccountReservesItsOwnersName(t *testing.T) {
+	h := newHarness(t, disk.NewMemory(), ledgertest.NewGenesis(testFirmCount, 0), Options{})
+	require.False(t, HasAccounts(h.Ledger, firmA))
+	h.requireReason(chain.ReasonNone, firmA, buildOpening(accountA))
+	h.requireReason(chain.ReasonNone, firmA, chain.Operation{Kind: chain.KindCloseAccount, ID: "close", Debit: accountA})
+	require.True(t, HasAccounts(h.Ledger, firmA))
+	keys := []*chain.PrivateKey{ledgertest.GetPaymentKey(firmA)}
+	removal := governance.Action{Kind: governance.RemoveFirm, Name: firmA}
+	h.requireReason(chain.ReasonNone, firmB, h.buildGovernance("remove", nil, removal))
+	admission := h.buildGovernance("admit", keys, governance.NewAdmission(h.genesis.Firms[0]))
+	h.requireReason(chain.ReasonInvalidChange, firmB, admission)
 }

@@ -142,6 +142,13 @@ func (l *Ledger) GetAccount(name string) (account Account, height uint64, found 
 	return account, l.state.height, found
 }
 
+// HasAccounts reports whether member has a committed account, open or closed.
+func HasAccounts(l *Ledger, member string) bool {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.names.firmCounts[member] != nil
+}
+
 func (s *state) readAccount(names nameList, balances balancePages, slot int) (account Account, isOpen bool) {
 	record, balance := names.getRecord(slot), balances.getBalance(slot)
 	if balance == closedBalance {

@@ -20,7 +20,7 @@ const (
 type FundedAccounts struct {
 	Count         int             `json:"count"`
 	FirstAccounts []FundedAccount `json:"first_accounts"`
-	// HasAccounts means that the name has an open account, with or without money.
+	// HasAccounts means that the name has an account, open or closed.
 	HasAccounts bool `json:"has_accounts"`
 }
 
@@ -40,14 +40,13 @@ func (f *FundedAccounts) AddAccount(account FundedAccount) {
 }
 
 func (m *Monitor) serveFundedAccounts(w http.ResponseWriter, request *http.Request) {
-	var funded FundedAccounts
-	prefix := request.URL.Query().Get("member") + "/"
+	member := request.URL.Query().Get("member")
+	funded := FundedAccounts{HasAccounts: m.sources.HasAccounts(member)}
 	for after := ""; ; {
-		page, _ := m.sources.ListAccounts(prefix, after, accountPageSize)
+		page, _ := m.sources.ListAccounts(member+"/", after, accountPageSize)
 		if len(page) == 0 {
 			break
 		}
-		funded.HasAccounts = true
 		state, _ := m.sources.GetGovernance() // It follows the page, so it has the currencies of those accounts.
 		for _, account := range page {
 			if account.Balance != 0 {

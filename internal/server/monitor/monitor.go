@@ -61,6 +61,8 @@ type Sources struct {
 	GetBlockLogBytes func() int64
 	// GetGovernance returns the committed state and its height.
 	GetGovernance func() (*governance.State, uint64)
+	// HasAccounts reports whether member has a committed account, open or closed.
+	HasAccounts func(member string) bool
 	// ListAccounts returns up to limit committed accounts whose names start with prefix and sort after after.
 	ListAccounts func(prefix, after string, limit int) ([]ledger.Account, uint64)
 	// ReserveStop is replica.Replica.ReserveStop.

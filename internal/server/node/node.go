@@ -217,7 +217,7 @@ func (n *node) serve(ctx context.Context) error {
 	n.monitor = monitor.New(monitor.Sources{
 		ChainID: n.home.ChainID, DataDirectory: n.home.DataDirectory, GetStatus: n.loop.waitForStatus,
 		GetTransportCounters: n.mesh.GetCounters, GetGovernance: ledger.GetGovernance, ListAccounts: ledger.ListAccounts,
-		GetPeerVersion: n.mesh.GetPeerVersion, ListQuotaStatuses: ledger.ListQuotaStatuses,
+		HasAccounts: n.hasAccounts, GetPeerVersion: n.mesh.GetPeerVersion, ListQuotaStatuses: ledger.ListQuotaStatuses,
 		GetResourceState: n.getResourceState, GetBlockLogBytes: n.loop.replica.GetStore().GetSize,
 		ReserveStop:            n.loop.reserveStop,
 		HasOutdatedPeer:        n.mesh.HasOutdatedPeer,
@@ -297,4 +297,8 @@ func (m meshNetwork) Send(peer string, isBulk bool, frame []byte) {
 		lane = transport.LaneBulk
 	}
 	m.mesh.Send(peer, lane, frame)
+}
+
+func (n *node) hasAccounts(member string) bool {
+	return ledger.HasAccounts(n.loop.replica.GetLedger(), member)
 }

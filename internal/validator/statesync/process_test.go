@@ -137,9 +137,9 @@ func TestRetryAfterSnapshotReturnsTheOriginalOutcome(t *testing.T) {
 	restored := c.connectTo(3)
 	repeat, err := restored.Submit(c.ctx, transfer)
 	require.NoError(t, err)
-	expected := chain.Result{Outcome: chain.OutcomeSettled, Original: original.GetPosition()}
-	if repeat.Commit.Header.Height == original.Commit.Header.Height { // The backfill has already fetched the original block.
-		expected = original.Result
+	expected := chain.Result{
+		Outcome: chain.OutcomeSettled, Original: original.GetPosition(), OriginalOutcome: chain.OutcomeSettled,
+		OriginalKind: chain.KindTransfer,
 	}
 	require.Equal(t, expected, repeat.Result)
 	transfer.Amount++
