@@ -48,7 +48,7 @@ import { findProtocolError, IDENTITY_PROTOCOL_VERSION } from "./protocol.js";
 import type { Receipt } from "./receipt.js";
 import { ReceiptResolver } from "./resolver.js";
 import { getKeyRange, getPrefixRange } from "./state_proof.js";
-import { fetchAccounts, fetchMembers, type Account, type Member } from "./state_reads.js";
+import { fetchAccounts, fetchBlindingKey, fetchMembers, type Account, type Member } from "./state_reads.js";
 import { BATCH_LIFETIME_MS, Submitter } from "./submitter.js";
 import { MAX_CREATION_LEAD_MS, type Verifier } from "./verifier.js";
 
@@ -204,6 +204,16 @@ export class Client {
     // approveOperation needs the ID retention, and uses no network.
     if (!idHistory && this.#listCheckedIds(signer, encrypted).length > 0) await this.#confirmEpochs(deadlineMs);
     return encrypted as T;
+  }
+
+  /**
+   * Returns the idempotency key that "wickerline import" gives to a TxId or a CSV id. An operation that has it in keys
+   * never pays beside an imported payment with that reference. Store it with the operation.
+   */
+  async deriveReferenceKey(reference: string): Promise<string> {
+    const { signer } = this.#options;
+    const blindingKey = await fetchBlindingKey(this.#network, this.#computeDeadlineMs(), signer);
+    return this.#encryptor.keyring.deriveReferenceKey(signer, reference, blindingKey);
   }
 
   /** Returns the details of signer's operation, or undefined if no key of the client reads them. It uses no network. */

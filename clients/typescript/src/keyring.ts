@@ -8,13 +8,14 @@ import {
   timingSafeEqual,
   type KeyObject,
 } from "node:crypto";
-import { encodeString8, encodeTag } from "./codec.js";
+import { computeHash, encodeString8, encodeTag } from "./codec.js";
 import { decodeDetails, encodeDetails, type Details } from "./details.js";
-import { requireFormat } from "./errors.js";
-import { exportPublicKey, importPublicKey, type SigningKey } from "./keys.js";
+import { NoEncryptionKeyError, requireFormat } from "./errors.js";
+import { convertPublicKey, exportPublicKey, importPublicKey, type SigningKey } from "./keys.js";
 import { encodeContent, type Operation, type OperationFields } from "./operation.js";
 
 const KEY_BYTES = 32;
+const REFERENCE_KEY_BYTES = 16;
 const MAX_CACHED_PAIRS = 8192;
 
 interface CipherKeys {
@@ -162,6 +163,18 @@ export class Keyring {
       }
     }
     return undefined;
+  }
+
+  /** Returns the idempotency key of firm's reference, blinded by the secret of the Ed25519 key blindingKey. */
+  deriveReferenceKey(firm: string, reference: string, blindingKey: Buffer): string {
+    const publicKey = convertPublicKey(blindingKey);
+    const privateKey = this.#privateKeys[this.publicKeys.findIndex((key) => key.equals(publicKey))];
+    if (!privateKey) throw new NoEncryptionKeyError(firm, blindingKey);
+    const scalar = Buffer.from(privateKey.export({ format: "jwk" }).d!, "base64url");
+    const secret = hkdfSync("sha256", scalar, this.#chainId, "wickerline/5/key-blinding", KEY_BYTES);
+    const digest = computeHash(encodeTag("reference-key", 5), encodeString8(firm), Buffer.from(reference));
+    const cipher = createCipheriv("aes-256-ecb", Buffer.from(secret), null).setAutoPadding(false);
+    return `key-${cipher.update(digest.subarray(0, REFERENCE_KEY_BYTES)).toString("hex")}`;
   }
 
   #getCipherKeys({ protocolVersion }: Scheme, ownIndex: number, peerKey: Buffer): CipherKeys {

@@ -1,12 +1,14 @@
 // Reads of the ledger's state. Each is proven against the header of a current block.
 import { decode, validateAccount, validateCurrency, type Reader } from "./codec.js";
-import { requireProof } from "./errors.js";
+import { ProtocolTooOldError, requireProof } from "./errors.js";
 import type { Attempt } from "./failover.js";
 import { decodeBase64, type StateResponse } from "./messages.js";
 import type { ReadBound } from "./freshness.js";
 import type { Network } from "./network.js";
-import { verifyAccounts, verifyRecords, type AccountState, type KeyRange } from "./state_proof.js";
+import { IDENTITY_PROTOCOL_VERSION } from "./protocol.js";
+import { getKeyRange, verifyAccounts, verifyRecords, type AccountState, type KeyRange } from "./state_proof.js";
 
+const DECLARATION_RECORD_PREFIX = "identifiers/";
 const MEMBER_RECORD_PREFIX = "member/";
 /** A member with a daily limit or a screening-only key has a second record, with its whole roles. */
 const ROLES_RECORD_PREFIX = "member_roles/";
@@ -157,5 +159,19 @@ export async function fetchMembers(
   return network.fetchAnswer(deadlineMs, async (attempt) => {
     const { header, proof } = await fetchProof(network, attempt, "ListMembers", {});
     return verifyMembers(header.stateHash, proof);
+  });
+}
+
+/** Returns the blinding key in firm's declaration. */
+export async function fetchBlindingKey(network: Network, deadlineMs: number, firm: string): Promise<Buffer> {
+  await network.confirmHeight(deadlineMs);
+  if (network.getProtocolVersion() < IDENTITY_PROTOCOL_VERSION) {
+    throw new ProtocolTooOldError(`reference keys need protocol ${IDENTITY_PROTOCOL_VERSION}`);
+  }
+  return network.fetchAnswer(deadlineMs, async (attempt) => {
+    const { header, proof } = await fetchProof(network, attempt, "GetDeclaration", { firm });
+    const [record] = verifyRecords(header.stateHash, getKeyRange(DECLARATION_RECORD_PREFIX + firm), proof);
+    requireProof(record !== undefined, `the state has no declaration of ${firm}`);
+    return Buffer.from(record.value.subarray(-32));
   });
 }
