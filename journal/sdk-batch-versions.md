@@ -57,7 +57,7 @@ is now unknown. The cost falls on an answer to a hold that never opened: only it
 ## A cancel with a group's ID
 
 It now says `cancelled` for the signer's own unused ID, whatever has become of another firm's group. A search for such a group would need the firm's index, would
-miss one that is not submitted yet, and is the ambiguity that the protocol removes. The command prints the cancel's scope instead, and `prepared show` gives
+miss one that is not submitted yet, and is the ambiguity that the protocol removes. The command prints the cancel's scope, later also [a settled group with that ID](chosen-ids-and-keys.md#a-cancel-that-also-describes-a-group), and `prepared show` gives
 other firms no ID to cancel. `prepared withdraw` sends one `withdraw` in place of a binary search and a scan of blocks.
 
 ## Generated IDs

@@ -196,14 +196,15 @@ func (o *submitOptions) writeUnsent(command *cobra.Command, session *clientSessi
 		cancel()
 	}
 	var checkedDeadline time.Time
+	checked := []client.Operation{operation}
 	checkedThroughMs, err := o.checkForgottenIDs(command, session, session.profile.Signer, func() time.Time {
 		checkedDeadline = o.computeDeadline(session)
 		return checkedDeadline
-	}, operation)
+	}, checked...)
 	if err != nil {
 		return err
 	}
-	operation, err = session.EncryptDetails(command.Context(), operation)
+	operation, err = session.EncryptDetails(command.Context(), checked[0])
 	if err != nil {
 		return err
 	}
@@ -290,10 +291,15 @@ func (o *submitOptions) submitOperation(
 		encrypted = checked[0]
 	}
 	ctx := command.Context()
+	key := client.LookupKey{Signer: session.profile.Signer, ID: operation.ID, CreatedAtMs: operation.CreatedAtMs}
+	if _, isReference := errors.AsType[*referenceError](err); isReference {
+		key.CreatedAtMs = 0
+		err = fmt.Errorf("nothing was sent: %w", err)
+		return reportUnknownOutcome(command.OutOrStdout(), "possible_duplicate", key, o.isJSON, err)
+	}
 	if err = cmp.Or(err, ctx.Err()); err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)
 	}
-	key := client.LookupKey{Signer: session.profile.Signer, ID: operation.ID, CreatedAtMs: operation.CreatedAtMs}
 	file, err := session.openAnswerReceiptFile(o.receiptPath, key, findHoldAnswer(&operation))
 	if err != nil {
 		return fmt.Errorf("nothing was sent: %w", err)
@@ -378,6 +384,7 @@ func (o *submitOptions) submitOperation(
 		!namesOtherTime {
 		view.Outcome = outcomeReleased
 	}
+	foreignGroupErr := o.checkForeignGroup(ctx, session, operation, &view)
 	if err := errors.Join(saveError, writeReceiptView(command.OutOrStdout(), view, receipt, o.isJSON)); err != nil {
 		// Status 1 would invite a retry with a new ID.
 		err = fmt.Errorf("the operation is %s, but its output is incomplete; repeat the command with %s: %w",
@@ -393,7 +400,7 @@ func (o *submitOptions) submitOperation(
 			formatTimeMs(state.Operation.CreatedAtMs), cancelScope)
 		return exitCodeError{err, exitNotSettled}
 	}
-	if err := checkOutcome(operation, receipt.Result.Outcome); err != nil {
+	if err := cmp.Or(checkOutcome(operation, receipt.Result.Outcome), foreignGroupErr); err != nil {
 		return err
 	}
 	if originErr != nil {

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -87,6 +88,7 @@ func (o *submitOptions) checkIDsBeforeApproving(
 // checkForgottenIDs refuses the signer's chosen IDs in submitter's operations if a block up to the deadline could
 // execute them a second time, or report a settled one as cancelled. It applies the session's verified epochs, and
 // returns the horizon that it has assumed. The ledger refuses the operations if a vote moves its own beyond that.
+// It also adds the keys of addCancelKeys to operations.
 func (o *submitOptions) checkForgottenIDs(
 	command *cobra.Command, session *clientSession, submitter string, computeDeadline func() time.Time,
 	operations ...client.Operation,
@@ -100,14 +102,18 @@ func (o *submitOptions) checkForgottenIDs(
 		horizonMs := max(session.verifier.ComputeIDHorizonMs(deadline.UnixMilli()), session.genesis.Time.UnixMilli())
 		return horizonMs, o.searchForgottenIDs(search, submitter, deadline, operations)
 	}
-	if checkedThroughMs, err = searchIDs(); err != nil || search.session.index == nil {
-		return checkedThroughMs, err
-	}
-	// Waiting for the index and catching it up take an unbounded time, in which the horizon moves.
-	if _, err := session.FetchLatestEpoch(allowRecentState(command.Context())); err != nil {
+	if checkedThroughMs, err = searchIDs(); err != nil {
 		return 0, err
 	}
-	return searchIDs()
+	references, err := o.checkReferences(search, submitter, checkedThroughMs > session.genesis.Time.UnixMilli(), operations)
+	if err == nil && search.session.index != nil {
+		// Waiting for the index and catching it up take an unbounded time, in which the horizon moves.
+		if _, err = session.FetchLatestEpoch(search.getContext()); err == nil {
+			checkedThroughMs, err = searchIDs()
+		}
+	}
+	references.addCancelKeys(operations, checkedThroughMs)
+	return checkedThroughMs, err
 }
 
 func (o *submitOptions) searchForgottenIDs(
@@ -143,6 +149,16 @@ type idSearch struct {
 	lastUse history.IDUse
 }
 
+// getContext returns the context of a read that prepares the submission. openIndex replaces the command's.
+func (s *idSearch) getContext() context.Context { return allowRecentState(s.session.command.Context()) }
+
+func (s *idSearch) openIndex() (err error) {
+	if s.session.index == nil {
+		s.isIndexCurrent, err = s.session.openForLookups()
+	}
+	return err
+}
+
 // findLastUse is a client.IDHistory for an operation of kind. It returns the latest creation time that the last use can
 // have had, since the ledger remembers that use for as long.
 func (s *idSearch) findLastUse(key client.LookupKey, kind client.Kind) (int64, error) {
@@ -171,10 +187,8 @@ func (s *idSearch) findLastUse(key client.LookupKey, kind client.Kind) (int64, e
 // searchIndex returns the last use of id that concerns an operation of kind, or the zero IDUse. Unless isComplete, the
 // index may lack one.
 func (s *idSearch) searchIndex(id string, kind client.Kind) (last history.IDUse, isComplete bool, err error) {
-	if s.session.index == nil {
-		if s.isIndexCurrent, err = s.session.openForLookups(); err != nil {
-			return last, false, err
-		}
+	if err := s.openIndex(); err != nil {
+		return last, false, err
 	}
 	uses, err := s.session.index.ListIDUses(id)
 	isCancel := kind == client.KindCancel

@@ -82,15 +82,13 @@ func (o *submitOptions) submitWithdrawal(
 // session's firm. A cancelled leg cannot settle in another group either.
 func (s *clientSession) buildWithdrawal(prepared client.PreparedOperation) (operations []client.Operation, err error) {
 	firm := s.profile.Signer
-	isParty := prepared.Submitter == firm
 	for _, leg := range prepared.Operation.ListLegs() {
-		isParty = isParty || leg.GetPayer() == firm || chain.GetAccountFirm(leg.Credit) == firm
 		if leg.GetPayer() == firm {
 			operations = append(operations, s.BuildCancel(leg))
 		}
 	}
 	switch {
-	case !isParty:
+	case prepared.Submitter != firm && !isGroupParty(firm, &prepared.Operation):
 		return nil, fmt.Errorf("%s %q has no ID that %s can cancel", prepared.Operation.Kind, prepared.Operation.ID, firm)
 	case prepared.Operation.Kind != client.KindGroup:
 		return []client.Operation{s.BuildCancel(prepared.Operation)}, nil

@@ -134,7 +134,8 @@ func TestConflictIsFinalOnlyIfTheOriginalFailedOrHasOtherContent(t *testing.T) {
 }
 
 func TestStatusAndReceiptVerifyExitLikeThePayment(t *testing.T) {
-	profile := startMemberPair(t, chain.LatestProtocolVersion, 0).Members[0].GetProfilePath()
+	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
+	profile := network.Members[0].GetProfilePath()
 	rejectedPath := filepath.Join(t.TempDir(), "rejected.json")
 	requireOutcome(t, "rejected", exitNotSettled, profile, "transfer", "firm-000/EUR", "firm-001/EUR", "9000000", "EUR",
 		"--id", "unfunded", "--receipt", rejectedPath)
@@ -143,7 +144,9 @@ func TestStatusAndReceiptVerifyExitLikeThePayment(t *testing.T) {
 
 	cancelledPath := filepath.Join(t.TempDir(), "cancelled.json")
 	requireOutcome(t, "cancelled", 0, profile, "cancel", "unsent", "--receipt", cancelledPath)
-	requireOutcome(t, "cancelled", exitNotSettled, profile, "status", "unsent")
+	requireOutcome(t, "cancelled", 0, profile, "status", "unsent")
+	requireOutcome(t, "cancelled", exitNotSettled, network.Members[1].GetProfilePath(), "status", "unsent", "--of",
+		"firm-000")
 	requireOutcome(t, "cancelled", exitNotSettled, profile, "receipt", "verify", cancelledPath)
 }
 

@@ -29,8 +29,9 @@ A hold has the outcome hold_open, hold_accepted, hold_rejected, hold_expired or 
 "Outcome unknown" proves nothing, because the operation may still execute; "wickerline cancel" gives a definite answer.
 Without ID, show the status of the first validator that answers.
 
-Exit status: 0 settled, hold_open, hold_accepted, or the validator's status was printed; 4 rejected, cancelled,
-hold_rejected or hold_expired; 3 outcome unknown, pruned, duplicate or hold_ended; 1 any other error.`,
+Exit status: 0 what your firm requested (settled, hold_open, hold_accepted, its own cancel), or the validator's status;
+4 rejected, cancelled by another firm, hold_rejected or hold_expired; 3 outcome unknown, pruned, duplicate,
+possible_duplicate or hold_ended; 1 any other error. Only the printed outcome says whether money has moved.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	command.Flags().StringVar(&options.owner, "of", "",
@@ -71,6 +72,14 @@ func (o *statusOptions) showOperationStatus(command *cobra.Command, session *cli
 		}
 	}
 	_, isPending := errors.AsType[*client.PendingError](err)
+	if isPending || err == nil && !receipt.Result.Outcome.IsSuccess() {
+		err := session.checkStatusReference(ctx, key)
+		if _, isReference := errors.AsType[*referenceError](err); isReference {
+			return reportUnknownOutcome(command.OutOrStdout(), "possible_duplicate", key, o.isJSON, err)
+		} else if err != nil && !isPending {
+			return reportUnknownOutcome(command.OutOrStdout(), "pending", key, o.isJSON, err)
+		}
+	}
 	switch {
 	case isPending:
 		return reportUnknownOutcome(command.OutOrStdout(), "pending", key, o.isJSON, err)
@@ -105,6 +114,9 @@ func (o *statusOptions) showOperationStatus(command *cobra.Command, session *cli
 	}
 	if isReleasedHold(state) {
 		return checkRepeatedHold(id, state, nil)
+	}
+	if outcome == client.OutcomeCancelled && key.Signer == session.profile.Signer {
+		return nil // The firm itself has requested this outcome, for which "cancel" exits with 0 too.
 	}
 	return checkRecordedOutcome(id, outcome)
 }

@@ -1,0 +1,141 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
+	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
+)
+
+const testUETRText = "0b9f2d4e-1c3a-4e5f-8a7b-6c5d4e3f2a1b"
+
+var oneSettledPayment = map[string]any{"settled": 1.0}
+
+func requireReferenceIsRefused(t *testing.T, profile, id string) {
+	t.Helper()
+	for _, arguments := range [][]string{
+		buildInvoicePayment(id),
+		appendPresentTime("hold", "firm-000/EUR", "firm-001/EUR", "10", "EUR", "--id", id),
+		appendPresentTime("cancel", id),
+	} {
+		requireOutcome(t, "possible_duplicate", exitPending, profile, arguments...)
+	}
+	const refusal = `is a reference of operation "` + testUETRText
+	requireCommandError(t, refusal, profile, buildInvoicePayment(id, "--sign-only")...)
+	leg := filepath.Join(t.TempDir(), "leg.json")
+	requireCommandSuccess(t, profile, buildInvoicePayment(id, "--prepare", leg)...)
+	requireCommandError(t, refusal, profile, "group", leg)
+}
+
+func TestChosenIDThatAnImportUsedAsAReferenceIsRefused(t *testing.T) {
+	profile := startMemberPair(t, chain.LatestProtocolVersion, 0).Members[0].GetProfilePath()
+	requireOutcomeCounts(t, oneSettledPayment, 0, profile, buildImportArguments(t, "a", "<TxId>T1</TxId>"+testUETR)...)
+	// This TxId has only a link key.
+	requireOutcomeCounts(t, map[string]any{"conflict": 1.0}, exitPending, profile,
+		buildImportArguments(t, "b", "<TxId>T2</TxId>"+testUETR)...)
+	for _, id := range []string{"T1", strings.ToUpper(testUETRText)} {
+		requireReferenceIsRefused(t, profile, id)
+		requireOutcome(t, "possible_duplicate", exitPending, profile, "status", id)
+	}
+	requireOutcome(t, "possible_duplicate", exitPending, profile, buildInvoicePayment("T2")...)
+	requireBalance(t, "999900.00", profile, "firm-000/EUR")
+}
+
+func TestReferenceThatTheLedgerHasForgottenIsRefusedWithANewIndex(t *testing.T) {
+	network := startMemberPair(t, chain.LatestProtocolVersion, 8*time.Second)
+	profile := network.Members[0].GetProfilePath()
+	requireOutcomeCounts(t, oneSettledPayment, 0, profile, buildImportArguments(t, "a", "<TxId>T1</TxId>"+testUETR)...)
+	waitUntilForgotten(t, network, testUETRText)
+	require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(profile), "firm-000"+indexExtension)))
+	requireReferenceIsRefused(t, profile, "T1")
+	requireReferenceIsRefused(t, profile, strings.ToUpper(testUETRText))
+	requireBalance(t, "999900.00", profile, "firm-000/EUR")
+}
+
+func TestTransferIsRepeatedAfterAnImportHasBoundItsID(t *testing.T) {
+	profile := startMemberPair(t, chain.LatestProtocolVersion, 0).Members[0].GetProfilePath()
+	transfer := buildInvoicePayment("T1")
+	requireOutcome(t, "settled", 0, profile, transfer...)
+	requireOutcomeCounts(t, map[string]any{"conflict": 1.0}, exitPending, profile,
+		buildImportArguments(t, "a", "<TxId>T1</TxId>"+testUETR)...)
+	requireOutcome(t, "settled", 0, profile, transfer...)
+	requireOutcome(t, "settled", exitNotSettled, profile, "cancel", "T1")
+}
+
+func TestTransactionIDThatMayRepeatIsFreeAsAChosenID(t *testing.T) {
+	profile := startMemberPair(t, chain.LatestProtocolVersion, 0).Members[0].GetProfilePath()
+	requireOutcome(t, "settled", 0, profile, "identifiers", "declare", "--txid", "may-repeat")
+	requireOutcomeCounts(t, oneSettledPayment, 0, profile, buildImportArguments(t, "a", "<TxId>T1</TxId>"+testUETR)...)
+	requireOutcome(t, "settled", 0, profile, buildInvoicePayment("T1")...)
+
+	// The payment has no key for its TxId, so only the index finds it.
+	secondUETR := strings.Replace(testUETR, "0b", "1b", 1)
+	requireOutcomeCounts(t, oneSettledPayment, 0, profile, buildImportArguments(t, "b", "<TxId>T2</TxId>"+secondUETR)...)
+	requireOutcome(t, "settled", 0, profile, "identifiers", "declare", "--txid", "unique")
+	requireOutcome(t, "possible_duplicate", exitPending, profile, buildInvoicePayment("T2")...)
+}
+
+func TestCancelStopsAnImportedPaymentThatHasPassedItsCheck(t *testing.T) {
+	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
+	profile := network.Members[0].GetProfilePath()
+	path := filepath.Join(t.TempDir(), "prepared.json")
+	runClientCommand(t, profile, buildImportArguments(t, "a", "<TxId>T1</TxId>"+testUETR, "--prepare", path)...)
+	requireOutcome(t, "cancelled", 0, profile, "cancel", "T1")
+	requireOutcome(t, "cancelled", 0, profile, "cancel", "T1")
+	payer := devnettest.NewClient(t, network, 0)
+	line, err := os.ReadFile(path)
+	require.NoError(t, err)
+	prepared, err := payer.ImportPrepared(line)
+	require.NoError(t, err)
+	prepared.Operation.CheckedThroughMs = time.Now().UnixMilli()
+	receipt, err := payer.Submit(t.Context(), prepared.Operation)
+	require.NoError(t, err)
+	require.Equal(t, chain.OutcomeDuplicate, receipt.Result.Outcome)
+	requireBalance(t, "1000000.00", profile, "firm-000/EUR")
+}
+
+func TestTransferWithAReferenceKeyAndAnImportExcludeEachOther(t *testing.T) {
+	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
+	profile := network.Members[0].GetProfilePath()
+	payer := devnettest.NewClient(t, network, 0)
+	submitTransfer := func(reference string) client.Outcome {
+		transfer := client.NewTransfer("firm-000/EUR", "firm-001/EUR", 100, "EUR")
+		key, err := payer.DeriveReferenceKey(t.Context(), reference)
+		require.NoError(t, err)
+		transfer.Keys[0] = key
+		receipt, err := payer.Submit(t.Context(), transfer)
+		require.NoError(t, err)
+		return receipt.Result.Outcome
+	}
+	require.Equal(t, client.OutcomeSettled, submitTransfer("T1"))
+	requireOutcomeCounts(t, map[string]any{"conflict": 1.0}, exitPending, profile,
+		buildImportArguments(t, "a", "<TxId>T1</TxId>")...)
+	requireOutcomeCounts(t, oneSettledPayment, 0, profile, buildImportArguments(t, "b", "<TxId>T2</TxId>"+testUETR)...)
+	require.Equal(t, client.OutcomeDuplicate, submitTransfer("T2"))
+	requireBalance(t, "999899.00", profile, "firm-000/EUR")
+}
+
+// Expected: the transfer is refused. Whoever can find that TxId without the firm's secret can also guess it.
+func TestKnownIssueMachineWithoutTheEncryptionKeyPaysAnImportedTransactionIDAgain(t *testing.T) {
+	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
+	profile := network.Members[0].GetProfilePath()
+	keyPath := addPaymentKeys(t, network.Members[0], "EUR:max=100000")[0]
+	requireOutcomeCounts(t, oneSettledPayment, 0, profile, buildImportArguments(t, "a", "<TxId>T1</TxId>"+testUETR)...)
+	requireOutcome(t, "settled", 0, writeProfileWithOnlyKey(t, network, keyPath), buildInvoicePayment("T1")...)
+	requireBalance(t, "999890.00", profile, "firm-000/EUR")
+}
+
+func writeProfileWithOnlyKey(t *testing.T, network *devnet.Network, keyPath string) string {
+	return writeImportFile(t, fmt.Sprintf(
+		"version = 1\ngenesis_file = %q\nendpoints = [%q]\nsigner = 'firm-000'\nkey_file = %q\n",
+		network.GetGenesisPath(), network.GetClientConfig(0).Endpoints[0], keyPath))
+}
