@@ -10,8 +10,8 @@ zone, and with missing blocks it could select a hold from the second of the file
 ## Design
 
 Whether a payment is a candidate depends on that payment and the file alone. A later payment can then only add a candidate, and two refuse
-the file. Neither time nor an earlier result selects, so `displaced.go` is deleted. The search went from about 1,100 lines in the importer to
-about 800 in package `original`.
+the file. Neither time nor an earlier result selects, so `displaced.go` is deleted. The search went from about 1,150 lines in the importer to
+about 750 in package `original`.
 
 | Question | Choice | Reason |
 |---|---|---|

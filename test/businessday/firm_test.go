@@ -126,7 +126,6 @@ func setUpFirm(t *testing.T, network *devnet.Network, memberIndex int, roles map
 	f.runCommand(exitSuccess, "governance sign keys.json"+keyFlags, "--key", member.GetPaymentKeyPath(),
 		"--key", filepath.Join(member.Directory, home.ConsensusKeyPath))
 	f.runCommand(exitSuccess, "governance submit keys.json")
-	f.runCommand(exitSuccess, "identifiers declare") // Its machines then need only the new encryption key.
 	return f
 }
 

@@ -20,7 +20,7 @@ import (
 // The ID retention stands for a week: on the days that start one, the test waits until the earlier ones are pruned.
 const (
 	dayCount       = 31
-	monthRetention = 15 * time.Second
+	monthRetention = 30 * time.Second
 	newMachineDay  = 8
 	rentCents      = 120_000
 )
