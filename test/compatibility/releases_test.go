@@ -211,9 +211,11 @@ func (u *upgrade) activateLatestProtocol(heightDelay uint64) {
 			return r.ProtocolVersion == chain.LatestProtocolVersion
 		})
 	}
-	// A report names the protocol of the next height.
+	// A report names the protocol of the next height, and a client may ask any validator.
 	height := u.fetchReport().Height
-	u.waitForReport(u.payer.AdminAddress, func(r *monitor.Report) bool { return r.Height > height })
+	for _, validator := range u.Validators {
+		u.waitForReport(validator.AdminAddress, func(r *monitor.Report) bool { return r.Height > height })
+	}
 }
 
 // requireDebitCount checks the ledger and the payer's index for count payments of 1 EUR.
