@@ -19,6 +19,10 @@ import (
 // with its commit there, or at the last height at which both branches have one epoch.
 //
 // The refused end is not authenticated. It gets a commit only in return for a valid conflicting one.
+//
+// If neither end knows a key of the other, the listener answers no height. The dialer, which has chosen the address of a
+// member, then offers the commits of its latest epoch changes. The earlier of the two branches' first changes is at a
+// height that both have in one epoch.
 const (
 	// branchComparisonsPerSecond and branchComparisonBurst bound the comparisons that read blocks, in each role.
 	branchComparisonsPerSecond = 2
@@ -109,6 +113,9 @@ func (c branchComparison) compareBranches(commonNumber uint64) {
 		height = c.exchange.findComparisonHeight(commonNumber)
 	}
 	remote, err := c.requestCommit(height)
+	if err == nil && remote == nil && height > 0 && c.isDialer {
+		c.offerChangeCommits()
+	}
 	if err != nil || remote == nil {
 		return
 	}
@@ -123,6 +130,51 @@ func (c branchComparison) compareBranches(commonNumber uint64) {
 		answers = append(answers, &wire.ConflictingCommit{Commit: conflict.First})
 	}
 	_, _ = c.requestCommit(0, answers...)
+}
+
+// offerChangeCommits runs at a dialer whose first request was not answered.
+func (c branchComparison) offerChangeCommits() {
+	changes := c.exchange.blockLog.ListEpochChanges(0)
+	for _, change := range changes[max(0, len(changes)-comparedChangeCount):] {
+		remote, err := c.requestCommit(change.Commit.Header.Height, &wire.ConflictingCommit{Commit: change.Commit})
+		if err != nil {
+			return
+		}
+		if remote != nil && c.exchange.findConflict(remote) != nil {
+			c.mesh.reportConflictingCommit(*remote)
+			return
+		}
+	}
+}
+
+// answerCommitOffers runs at a listener that has never admitted the dialer's keys. It has no epoch change for that
+// dialer, and answers each request with a commit only if the request has a valid conflicting one.
+func (c branchComparison) answerCommitOffers() {
+	if !c.canCompareBranches() || !c.exchange.answeredOffers.Allow() || c.writePayload(nil) != nil {
+		return
+	}
+	for range 1 + comparedChangeCount {
+		if request, err := c.readGreeting(greetingCompare); err != nil || request.sessionID == 0 {
+			return
+		}
+		var answer []byte
+		err := c.mesh.receivePayload(c.connection, func(_ context.Context, encoded []byte) error {
+			frame, err := wire.DecodeFrame(encoded)
+			if err != nil || len(frame.Messages) != 1 {
+				return errors.Join(err, errors.New("expected a frame with one commit"))
+			}
+			if offer, isCommit := frame.Messages[0].(*wire.ConflictingCommit); isCommit {
+				if conflict := c.exchange.findConflict(&offer.Commit); conflict != nil {
+					c.mesh.reportConflictingCommit(conflict.Second)
+					answer = codec.Encode(conflict.First)
+				}
+			}
+			return nil
+		})
+		if err != nil && !errors.Is(err, errEmptyPayload) || c.writePayload(answer) != nil {
+			return
+		}
+	}
 }
 
 // findLowestConflict bisects the heights below conflict. A block that either end cannot read counts as agreement.

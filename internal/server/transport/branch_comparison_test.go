@@ -114,3 +114,35 @@ func TestRefusedEndGetsNoCommitWithoutAValidConflictingOne(t *testing.T) {
 		})
 	}
 }
+
+// Each has replaced its key on its own branch, and deleted the old one. The first has done so at height 100.
+func TestValidatorsThatKnowNoKeyOfEachOtherCompareBranches(t *testing.T) {
+	for name, test := range map[string]struct {
+		secondChangeHeight uint64
+		isForged           bool
+	}{
+		"changes at one height":        {100, false},
+		"changes at different heights": {150, false},
+		"second has no valid commit":   {150, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			nodes := []*comparingNode{startComparingNode(t, "first"), startComparingNode(t, "second")}
+			for index, changeHeight := range []uint64{100, test.secondChangeHeight} {
+				branch := newTestChain(t)
+				branch.forkHeight = uint64(index) * testForkHeight
+				if index == 1 && test.isForged {
+					branch.genesis.Firms[0].Name = "forger"
+				}
+				branch.addEpoch(changeHeight, nodes[index].describe())
+				branch.height = 200
+				branch.attachNode(nodes[index].testNode)
+			}
+			for index, node := range nodes {
+				dialUnknownListener(t, node.testNode, nodes[1-index].testNode)
+			}
+			for _, node := range nodes {
+				require.Equal(t, !test.isForged, slices.Contains(node.listConflictHeights(), 100))
+			}
+		})
+	}
+}

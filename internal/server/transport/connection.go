@@ -27,11 +27,12 @@ const (
 
 // connection is an authenticated TLS connection.
 type connection struct {
-	socket *socket
-	tls    *tls.Conn
-	peer   *peer
-	local  *localIdentity
-	remote *identity
+	socket   *socket
+	tls      *tls.Conn
+	peer     *peer
+	local    *localIdentity
+	remote   *identity
+	isDialer bool
 	// Only the goroutine that is writing frames uses these.
 	isAdaptedToLoss bool
 	lastLossCheck   time.Time
@@ -103,7 +104,7 @@ func (m *Mesh) openConnection(ctx context.Context, tcp *net.TCPConn, expectedPee
 		return nil, err
 	}
 	_ = tcp.SetDeadline(time.Now().Add(handshakeTimeout))
-	c := &connection{socket: &socket{TCPConn: tcp, raw: raw}, local: m.local.Load()}
+	c := &connection{socket: &socket{TCPConn: tcp, raw: raw}, local: m.local.Load(), isDialer: expectedPeer != nil}
 	var refusal error // Of a remote end that may be able to prove a later epoch.
 	config := &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.local.certificate},

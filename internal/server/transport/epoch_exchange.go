@@ -72,6 +72,9 @@ type epochExchange struct {
 	// requestedComparisons and answeredComparisons admit the comparisons of blocks; see branch_comparison.go.
 	requestedComparisons, answeredComparisons *rate.Limiter
 
+	// answeredOffers admits the connections of answerCommitOffers.
+	answeredOffers *rate.Limiter
+
 	mutex  sync.Mutex // Taken after that of the Mesh.
 	epochs *ProvenEpochs
 }
@@ -83,6 +86,7 @@ func (m *Mesh) StartEpochExchange(epochs *ProvenEpochs) {
 		turn: make(chan struct{}, 1), limiter: rate.NewLimiter(changesPerSecond, changeBurst),
 		comparisons:          rate.NewLimiter(rate.Every(comparisonInterval), 1),
 		requestedComparisons: newBranchComparisonLimiter(), answeredComparisons: newBranchComparisonLimiter(),
+		answeredOffers: newBranchComparisonLimiter(),
 	})
 }
 

@@ -29,7 +29,10 @@ func (m *Mesh) serveRetiredKey(c *connection, remote *identity, afterNumber uint
 	lastNumber, wasAdmitted := exchange.epochs.findLastAdmission(remote)
 	exchange.mutex.Unlock()
 	p := m.findPeer(remote.name)
-	if p == nil || !wasAdmitted || afterNumber > lastNumber {
+	if !wasAdmitted {
+		newBranchComparison(m, c).answerCommitOffers()
+		return io.EOF
+	} else if p == nil || afterNumber > lastNumber {
 		return io.EOF
 	}
 	tlsKey, _ := c.tls.ConnectionState().PeerCertificates[0].PublicKey.(ed25519.PublicKey)

@@ -59,26 +59,6 @@ func corruptIdentityProof(t *testing.T, node *testNode) {
 	node.local.Store(&local)
 }
 
-// Each has replaced its key on its own branch, and deleted the old one.
-// Expected: both get a conflicting commit.
-func TestKnownIssueValidatorsThatKnowNoKeyOfEachOtherCompareNoBranches(t *testing.T) {
-	nodes := []*comparingNode{startComparingNode(t, "first"), startComparingNode(t, "second")}
-	for index, node := range nodes {
-		branch := newTestChain(t)
-		branch.forkHeight = uint64(index) * testForkHeight
-		branch.addEpoch(100, node.describe())
-		branch.height = 200
-		branch.attachNode(node.testNode)
-	}
-	for index, node := range nodes {
-		dialUnknownListener(t, node.testNode, nodes[1-index].testNode)
-	}
-	for _, node := range nodes {
-		conflictHeights := node.listConflictHeights()
-		require.Empty(t, conflictHeights)
-	}
-}
-
 // Expected: the validator learns the epoch of its current key. It loads a key from its remote signer only if one of
 // ListProvenEpochs names it, so it needs a restart if the signer lacks the intermediate key.
 func TestKnownIssueValidatorThatMissedTwoChangesOfItsKeyLearnsOnlyTheFirst(t *testing.T) {
