@@ -182,6 +182,9 @@ func (f *stateFiles) loadCheckpoint() (*contents, error) {
 	if err := disk.RestoreReadableFiles(f.fs, partDirectory); err != nil {
 		return nil, err
 	}
+	if err := correctDamagedSegments(f.fs); err != nil {
+		return nil, err
+	}
 	manifest, err := f.readManifestFile(checkpointPath)
 	if manifest == nil {
 		return nil, err

@@ -110,22 +110,25 @@ func TestDamagedFileNeverGivesAWrongAnswer(t *testing.T) {
 			func(fs *disk.Memory) error { return disk.ReplaceFile(fs, path, data[:len(data)/2]) },
 			func(fs *disk.Memory) error { return fs.MarkUnreadable(path, 0) },
 		}
+		firstBitFlipIndex := len(damages)
 		for bit := 0; bit < 8*len(data); bit += len(data)/4*2 + 1 {
 			damages = append(damages, func(fs *disk.Memory) error { return fs.FlipBit(path, int64(bit)) })
 		}
-		for _, damage := range damages {
+		for damageIndex, damage := range damages {
+			isCorrected := false
 			memory := original.Clone()
 			require.NoError(t, damage(memory))
 			h.fs = memory
 			checkpointHeight := h.restart()
 			if err := h.executeRetries(); err != nil {
 				require.ErrorIs(t, err, idindex.ErrDamaged)
+				isCorrected = damageIndex >= firstBitFlipIndex // A lookup has found one flipped bit in a sealed ID segment.
 				checkpointHeight = h.restart()
 				require.NoError(t, h.executeRetries(), "a restart repairs %s", path)
 			}
 			require.EqualValues(t, ledgertest.OpeningBalance-55, h.getBalance(accountA))
-			require.Equal(t, strings.HasPrefix(path, runDirectory), checkpointHeight > 0,
-				"only a run is rebuilt without replay: %s", path)
+			require.Equal(t, strings.HasPrefix(path, runDirectory) || isCorrected, checkpointHeight > 0,
+				"only a run or a corrected ID segment is restored without replay: %s", path)
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
 	"github.com/wickerline/wickerline/internal/storage/disk"
@@ -52,6 +53,25 @@ func (r *SegmentRecovery) MergeCopy(peerCopy []byte) error {
 	// No correct peer overwrites a forged record that is damaged on all of them.
 	idindex.CorrectSingleBitErrors(localCopy)
 	return RepairPart(r.ledger, r.part, localCopy)
+}
+
+// correctDamagedSegments restores each segment that a lookup has set aside, if its records have only single flipped
+// bits. The next checkpoint removes the damaged files.
+func correctDamagedSegments(fs disk.FS) error {
+	names, err := fs.ListDirectory(partDirectory)
+	for _, name := range names {
+		digest, isDamaged := strings.CutSuffix(name, idindex.DamagedSuffix)
+		if !isDamaged || slices.Contains(names, digest) {
+			continue
+		}
+		records, readErr := disk.ReadFile(fs, partDirectory+"/"+name)
+		idindex.CorrectSingleBitErrors(records)
+		if readErr == nil && len(records)%idindex.RecordBytes == 0 &&
+			idindex.ComputeSegmentDigest(records).String() == digest {
+			err = errors.Join(err, disk.ReplaceFile(fs, partDirectory+"/"+digest, records))
+		}
+	}
+	return err
 }
 
 // readAvailablePages fills data from offset of file. It skips the pages that are unreadable or beyond the file's end.

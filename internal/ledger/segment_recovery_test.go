@@ -40,6 +40,28 @@ func invertBits(records []byte, mask byte, recordIndexes ...int) []byte {
 	return records
 }
 
+func TestLookupOfADestroyedRecordKeepsTheSegmentAndABackupRestoresIt(t *testing.T) {
+	s := newSealedSegment(t)
+	path, damaged := getPartPath(s.part.Digest), invertBits(s.intact, 0xff, 7)
+	require.NoError(t, disk.ReplaceFile(s.fs, path, damaged))
+	s.restart()
+	err := s.executeRetries()
+	require.ErrorContains(t, err, path+": record 7 fails its checksum")
+	require.ErrorContains(t, err, "runbook for damaged data")
+
+	opened, err := Open(s.fs, s.genesis, s.chainID, s.options) // The blocks are pruned, so nothing is replayed.
+	require.NoError(t, err)
+	require.Zero(t, opened.GetHeight())
+	require.NoError(t, opened.Close())
+	kept, err := disk.ReadFile(s.fs, path+idindex.DamagedSuffix)
+	require.NoError(t, err)
+	require.Equal(t, damaged, kept)
+
+	require.NoError(t, disk.ReplaceFile(s.fs, path, s.intact))
+	require.EqualValues(t, 201, s.restart())
+	require.NoError(t, s.executeRetries())
+}
+
 func TestSegmentRecoveryMergesDamagedCopies(t *testing.T) {
 	s := newSealedSegment(t)
 	damage := func(recordIndexes ...int) []byte { return invertBits(s.intact, 0xff, recordIndexes...) }

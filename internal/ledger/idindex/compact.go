@@ -26,7 +26,7 @@ func (x *Index) Compact() error {
 			break
 		}
 		if err != nil && !errors.Is(err, errInterrupted) {
-			return removeIfDamaged(x.config.FS, err)
+			return removeIfDamaged(x.config, err)
 		}
 	}
 	return nil

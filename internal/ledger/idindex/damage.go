@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	iofs "io/fs"
+	"path"
 
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
@@ -38,12 +39,28 @@ func openSegment(fs disk.FS, path string) (disk.File, error) {
 	return file, nil
 }
 
-// removeIfDamaged discards the file that err reports as damaged, so that the next start restores or rebuilds it.
-func removeIfDamaged(fs disk.FS, err error) error {
-	if damage, isDamage := errors.AsType[*damageError](err); isDamage {
-		if removeErr := disk.DiscardFile(fs, damage.path, err); !errors.Is(removeErr, iofs.ErrNotExist) {
-			return errors.Join(err, removeErr)
-		}
+// DamagedSuffix ends the name of a segment that a lookup has found damaged. Its other records may be the last copy.
+const DamagedSuffix = ".damaged"
+
+// removeIfDamaged frees the name of the file that err reports as damaged, so that the next start restores or rebuilds it.
+func removeIfDamaged(config Config, err error) error {
+	damage, isDamage := errors.AsType[*damageError](err)
+	if !isDamage {
+		return err
 	}
-	return err
+	var removeErr error
+	isRun := path.Dir(damage.path) == config.RunDirectory
+	if isRun || disk.IsUnreadable(err) {
+		removeErr = disk.DiscardFile(config.FS, damage.path, err)
+	} else {
+		removeErr = config.FS.Rename(damage.path, damage.path+DamagedSuffix)
+	}
+	if !isRun {
+		err = fmt.Errorf("%w; without this file of used IDs the validator could pay twice, so it stops; a restart "+
+			"repairs the file from blocks or peers, or else follow the runbook for damaged data", err)
+	}
+	if errors.Is(removeErr, iofs.ErrNotExist) {
+		return err
+	}
+	return errors.Join(err, removeErr)
 }

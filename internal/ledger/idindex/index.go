@@ -49,7 +49,7 @@ func Open(config Config, log Log) (*Index, error) {
 		err = x.openRuns()
 	}
 	if err != nil {
-		return nil, errors.Join(removeIfDamaged(config.FS, err), x.Close())
+		return nil, errors.Join(removeIfDamaged(config, err), x.Close())
 	}
 	return x, nil
 }
@@ -111,7 +111,7 @@ func (x *Index) FindAll(keys []Key, firstLive uint64) (map[int]Record, error) {
 		isCurrent := generation == x.generation
 		x.mutex.RUnlock()
 		if isCurrent {
-			return nil, removeIfDamaged(x.config.FS, err)
+			return nil, removeIfDamaged(x.config, err)
 		}
 	}
 }

@@ -50,7 +50,7 @@ func (x *Index) ReplaceOutdatedRun() (isReplaced bool, err error) {
 	if errors.Is(err, errInterrupted) {
 		return false, nil
 	}
-	return false, removeIfDamaged(x.config.FS, err)
+	return false, removeIfDamaged(x.config, err)
 }
 
 // rebuildRange returns current runs over the live segments from ordinal to end, also those written before an error.

@@ -19,7 +19,7 @@ func (x *Index) ListCancels(start, end uint64) (cancels []Record, err error) {
 		count := min(diskEnd, segment.getEnd()) - start
 		records, err := x.readRecords(segment, start, count)
 		if err != nil {
-			return nil, removeIfDamaged(x.config.FS, err)
+			return nil, removeIfDamaged(x.config, err)
 		}
 		cancels = append(cancels, ListCancels([]*Table{{first: start, data: records}}, start, end)...)
 		start += count

@@ -103,8 +103,8 @@ func TestIDSegmentThatIsDamagedOnEveryValidatorIsRepaired(t *testing.T) {
 	require.NoError(t, errors.Join(damageIDSegmentOnAll(t, 0, 0, 0, 1)...))
 }
 
-// Expected: the segment is restored. No copy of the record is left, so exports fail until the segment expires.
-func TestKnownIssueIDRecordThatIsDestroyedOnEveryValidatorIsNotRepaired(t *testing.T) {
+// No copy of the record is left. See journal/destroyed-id-record.md.
+func TestIDRecordThatIsDestroyedOnEveryValidatorFailsExportsAndLeavesTheChainRunning(t *testing.T) {
 	t.Parallel()
 	for _, err := range damageIDSegmentOnAll(t, 0, 0, 0, 0) {
 		require.ErrorIs(t, err, idindex.ErrDamaged)

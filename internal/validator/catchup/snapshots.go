@@ -275,7 +275,10 @@ func (s *Snapshots) DescribeProgress(component.View) string {
 		return fmt.Sprintf("installing the snapshot of height %d", progress.Height)
 	case progress.Height != 0:
 		return "downloading the " + progress.String()
-	case s.config.IsLedgerMissing || s.need.minHeight != 0:
+	case s.config.IsLedgerMissing:
+		return "asking peers for a snapshot, since the stored blocks cannot rebuild the ledger; if no peer has one, " +
+			"follow the runbook for damaged data"
+	case s.need.minHeight != 0:
 		return "asking peers for a snapshot"
 	}
 	return ""
