@@ -124,6 +124,18 @@ func (i Incarnation) GetKeptHeight() uint64 {
 	return i.Restarts[len(i.Restarts)-1].GetLastKeptBlock().Height
 }
 
+// KeepsBlock reports whether a block that was committed in the incarnation with earlierID belongs to this one.
+func (i Incarnation) KeepsBlock(earlierID Hash, height uint64, blockHash Hash) bool {
+	for _, record := range slices.Backward(i.Restarts) {
+		if record.GetID() == earlierID {
+			return true
+		} else if !record.KeepsBlock(height, blockHash) {
+			return false
+		}
+	}
+	return earlierID == i.ChainID
+}
+
 // selectID returns the ID that a valid signature of ballot covers: that of the latest record that does not keep the
 // ballot's block. A vote of an abandoned branch therefore fails every signature check, and no receiver needs a filter.
 func (i Incarnation) selectID(ballot Ballot) Hash {

@@ -33,11 +33,37 @@ verify under one ID of any incarnation. Votes of two incarnations are no evidenc
 
 - The list holds at most 2^20 blocks, 16 hours at 18 blocks a second, and no pruned ones. An omitted block's
   certificate no longer verifies, so `fork keep` refuses unless told to omit it. A record of that size was not timed.
-- A resolution of 0.3.0 or earlier still opens, and is announced so that 0.3.0 peers accept the node. Its abandoned
-  votes and snapshots are no longer filtered. Such a network should apply a restart record from the old fork height.
+- A resolution of 0.3.0 or earlier still opens, and is announced so that 0.3.0 peers accept the node. A test upgrades such a
+  network of real processes to protocol 5. Its abandoned snapshots and votes are no longer filtered. A first plan told every such
+  network to apply a record from the old fork height. That was wrong: once those blocks are pruned, the record would invalidate
+  the receipts of all of them.
 - A repeated `fork apply` on restored data starts a clean signing log. Only the watermark and the rejoin fences then
   show that the key has signed in the new incarnation.
-- The Merkle mountain range of block hashes is not built. Until it is, gap confirmation, the descent and peer filter
-  of repair, and the confirmation of ended epochs stay. The plan: keep the peaks as an ordinary state record, never
-  prune the leaves, and accept a block, receipt or snapshot by its path to a certified header. A record then needs only
-  its last kept block.
+- A record could name only its last kept block if every kept block had a path in the mountain range. Blocks from before
+  protocol 5 have none, and single votes carry no path, so the list stays.
+
+## Found by following the runbook
+
+| Finding on real processes | Fix |
+|---|---|
+| With the new genesis file, an index of the abandoned branch still answered `--offline` and past periods | The index stores its incarnation, and each command checks its last block against the later records |
+| Renaming the data directory took the firm's history segments with it, which no peer has | The new directory gets hard links to those below the fork |
+| `diagnose` exited with 0 on a forked node, since the warning of another incarnation came first | The fork comes first |
+| A client with the old genesis file, and a signer without the record, gave errors that named no cause | Both name the restart |
+
+## Validators without a common key
+
+Two validators that had each replaced their key on their own branch exchanged nothing. Answering any unknown dialer with a commit was
+rejected, since whoever knows the chain ID could then follow the chain. Now the dialer goes first, toward the address that its chain gives
+for a member, with the commits of its last 8 epoch changes. The listener returns a commit only for a valid conflicting one.
+
+That stops a validator only if the signers of both commits are a quorum without retired keys; otherwise it logs the rejected evidence. No rule can do
+more: the thief of retired keys can produce the same bytes from an unauthenticated end, and could then stop a chain that has not forked.
+
+## A firm with a quorum that is rolled back: no fix
+
+Take a firm whose machine alone holds a quorum, an image of that machine, and peers that are silent. In run A the machine starts from the image for the first
+time. In run B it has already run from it, has committed a block with its peers, and is restored. Disk, keys and messages are the same in both, and a clock cannot
+tell a restore from a long outage. Progress requires a commit in A, so the machine commits in B too, and with other batches or another time that block
+differs. Only state outside the image breaks the symmetry: a remote signer elsewhere, or a quorum that needs a second firm.
+`TestRollbackOfAFounderWithAQuorumIsReportedAsAFork` shows that both sides stop once they meet.

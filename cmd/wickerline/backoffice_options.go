@@ -117,6 +117,9 @@ func (s *indexSession) openIndex() error {
 	if err != nil {
 		return err
 	}
+	if err := index.CheckIncarnation(s.verifier.GetIncarnation()); err != nil {
+		return errors.Join(fmt.Errorf("open index %s: %w", path, err), index.Close())
+	}
 	if err := index.RestoreEpochs(s.verifier); err != nil {
 		return errors.Join(err, index.Close())
 	}

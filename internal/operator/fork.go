@@ -1,13 +1,12 @@
 package operator
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"github.com/pelletier/go-toml/v2"
 
@@ -98,6 +97,10 @@ func ApplyRestart(
 	if err != nil {
 		return "", err
 	}
+	dataDirectory := filepath.Clean(nodeHome.DataDirectory)
+	if err := completeOrphaning(dataDirectory); err != nil {
+		return "", err
+	}
 	lastKept := next.Restarts[len(next.Restarts)-1].GetLastKeptBlock()
 	err = useBlockLog(nodeHome, func(directory disk.FS, blocks *store.Store) error {
 		if err := checkEvidence(directory, nodeHome, genesis); err != nil {
@@ -112,7 +115,7 @@ func ApplyRestart(
 		return branchErr
 	})
 	if errors.Is(err, fork.ErrAbandonedBranch) {
-		orphanedDirectory, err = orphanDirectory(filepath.Clean(nodeHome.DataDirectory))
+		orphanedDirectory, err = orphanDirectory(dataDirectory, findCommonHeight(next, len(nodeHome.Genesis.Restarts)))
 	}
 	if err == nil {
 		err = startSigningLog(nodeHome.DataDirectory, next)
@@ -128,14 +131,12 @@ func ApplyRestart(
 	return orphanedDirectory, disk.ReplaceSystemFile(path, append(encoded, '\n'), 0o644)
 }
 
-// orphanDirectory replaces the directory at path by an empty one, and returns the new path of its content.
-func orphanDirectory(path string) (string, error) {
-	orphanedPath := path + ".orphaned-" + time.Now().UTC().Format("20060102T150405Z")
-	if err := os.Rename(path, orphanedPath); err != nil {
-		return "", fmt.Errorf("the data directory holds an abandoned branch; move its content to another directory, "+
-			"and repeat the command: %w", err)
-	}
-	return orphanedPath, disk.MakeDirectoryDurably(path)
+// findCommonHeight returns the lowest common height of the records of next after the first appliedCount. If the node
+// has them all, its data was restored from any earlier time.
+func findCommonHeight(next chain.Incarnation, appliedCount int) uint64 {
+	return slices.MinFunc(next.Restarts[appliedCount%len(next.Restarts):], func(a, b *chain.RestartRecord) int {
+		return cmp.Compare(a.CommonHeight, b.CommonHeight)
+	}).CommonHeight
 }
 
 func startSigningLog(dataDirectory string, next chain.Incarnation) error {

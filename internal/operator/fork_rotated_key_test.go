@@ -31,13 +31,8 @@ func checkForkWithRotatedKey(t *testing.T, isRotationAboveTip bool) {
 		images = append(images, readHome(t, validator))
 	}
 	c.applyToEach((*devnet.Validator).Resume, c.Validators...)
-	commitTwoBlocks := func() {
-		for _, verb := range [][]string{{"open", "firm-001/new", "EUR"}, {"close", "firm-001/new"}} {
-			runCommand(t, append([]string{"account", "--profile", kept[1].GetProfilePath()}, verb...)...)
-		}
-	}
 	for count := 0; count < 35 && isRotationAboveTip; count++ {
-		commitTwoBlocks()
+		c.commitTwoBlocks()
 	}
 	c.rotateConsensusKey(holder)
 	holderHeight := c.waitForReport(holder, "runs", func(*monitor.Report) bool { return true }).Height
@@ -54,12 +49,12 @@ func checkForkWithRotatedKey(t *testing.T, isRotationAboveTip bool) {
 		signChange(t, path, getConsensusKeyPath(kept[0]), getConsensusKeyPath(kept[1]), getConsensusKeyPath(kept[2]))
 		c.applyChange(path)
 		for range 6 { // Their epoch starts.
-			commitTwoBlocks()
+			c.commitTwoBlocks()
 		}
 	}
 	isReady := func(r *monitor.Report) bool { return r.Ready }
 	for !isRotationAboveTip && c.waitForReport(kept[0], "is ready", isReady).Height <= holderHeight {
-		commitTwoBlocks()
+		c.commitTwoBlocks()
 	}
 	c.waitUntilVoting(kept...)
 

@@ -24,7 +24,7 @@ import (
 // homeImage holds the files of a home by path, except for the log of the process.
 type homeImage map[string][]byte
 
-func readHome(t *testing.T, validator *devnet.Validator) homeImage {
+func readHome(t testing.TB, validator *devnet.Validator) homeImage {
 	image := homeImage{}
 	require.NoError(t, filepath.WalkDir(validator.Directory, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() && path != validator.GetLogPath() {
@@ -43,7 +43,7 @@ func copyHome(t *testing.T, validator *devnet.Validator) homeImage {
 }
 
 // restoreHome rolls a stopped validator back. In place, files keep their inodes, and no local check can notice.
-func restoreHome(t *testing.T, validator *devnet.Validator, image homeImage, isInPlace bool) {
+func restoreHome(t testing.TB, validator *devnet.Validator, image homeImage, isInPlace bool) {
 	for path := range readHome(t, validator) {
 		if _, isKept := image[path]; !isKept || !isInPlace {
 			require.NoError(t, os.Remove(path))
@@ -219,25 +219,9 @@ func TestCopiedHomeOfASoleFounderWithARemoteSignerStartsAfterTheNamedCommand(t *
 
 func TestRunbookFork(t *testing.T) {
 	c := startIdleCluster(t)
-	rolledBack, holder, lagging := c.Validators[:2], c.Validators[2], c.Validators[3]
-	c.waitUntilVoting(c.Validators...)
-	c.applyToEach(killValidator, holder, lagging)
-	images := []homeImage{copyHome(t, rolledBack[0]), copyHome(t, rolledBack[1])}
-	require.NoError(t, holder.Start())
-	c.waitUntilVoting(holder)
-	c.applyToEach(killValidator, c.Validators[:3]...)
-	for index, validator := range rolledBack {
-		restoreHome(t, validator, images[index], true)
-	}
-	majority := []*devnet.Validator{rolledBack[0], rolledBack[1], lagging}
-	c.applyToEach(startValidator, majority...)
-	c.waitUntilVoting(majority...)
-
-	require.NoError(t, holder.Start())
+	holder := c.Validators[2]
 	var highest uint64
-	for _, validator := range c.Validators {
-		c.waitForFinding(validator, "fork")
-		report := c.waitForReport(validator, "has searched", func(r *monitor.Report) bool { return r.Fork.IsFirstDifference })
+	for _, report := range c.buildFork(func(bool) {}) {
 		require.False(t, report.Ready || report.Signing)
 		highest = max(highest, report.Height)
 	}
@@ -270,7 +254,7 @@ func TestRunbookFork(t *testing.T) {
 	runCommand(t, "account", "--profile", c.Validators[1].GetProfilePath(), "open", "firm-001/restarted", "EUR")
 
 	// A backup of the abandoned branch does not start, until the command is repeated.
-	restored := majority[0]
+	restored := c.Validators[0]
 	require.NoError(t, stopValidator(restored))
 	dataDirectory, err := restored.GetDataDirectory()
 	require.NoError(t, err)

@@ -45,6 +45,8 @@ type State struct {
 	TimeMs int64  `json:"time_ms"`
 	// BlockHash is that block's hash, or zero if there is none or release 0.1.0 indexed it.
 	BlockHash client.Hash `json:"block_hash,omitzero"`
+	// IncarnationID is the incarnation in which that block was verified, or zero for the first one.
+	IncarnationID client.Hash `json:"incarnation_id,omitzero"`
 	// HasBalances is false until the opening balances are stored.
 	HasBalances bool `json:"has_balances"`
 	// AccountCount and ActiveBlockCount count the accounts, and the blocks with entries.

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,6 +91,9 @@ func (c *changes) followBlock(source Source, block *client.CommittedBlock) error
 	if uses.protocol.HasPaymentIdentity && !c.state.HasProtocol5Block && c.state.Height > 0 {
 		c.state.Protocol5StartMs = block.Header.TimeMs
 	}
+	if incarnation := source.Verifier.GetIncarnation(); len(incarnation.Restarts) > 0 {
+		c.state.IncarnationID = incarnation.GetID()
+	}
 	c.state.HasProtocol5Block = uses.protocol.HasPaymentIdentity
 	c.index.mutex.Lock()
 	defer c.index.mutex.Unlock()
@@ -107,6 +111,16 @@ func (c *changes) followBlock(source Source, block *client.CommittedBlock) error
 // not answer, it is unknown whether that still has the blocks.
 func IsPrunedEverywhere(err error) bool {
 	return errors.Is(err, client.ErrPruned) && !errors.Is(err, client.ErrBlockTimeout)
+}
+
+// CheckIncarnation fails if a restart record of incarnation has abandoned the index's last block. It needs no endpoint.
+func (x *Index) CheckIncarnation(incarnation chain.Incarnation) error {
+	state := x.GetState()
+	if !incarnation.KeepsBlock(cmp.Or(state.IncarnationID, state.ChainID), state.Height, state.BlockHash) {
+		return fmt.Errorf("the index's last block %d is not on the branch that the genesis file keeps after a fork; if "+
+			"that file has the latest restart record, rename the index and start a new one", state.Height)
+	}
+	return nil
 }
 
 // checkBranch fails if the chain has another block at height, which is the index's last. addBlock checks later blocks.

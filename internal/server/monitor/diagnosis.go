@@ -95,6 +95,7 @@ func (r *Report) diagnose() []Finding {
 		findings.add(SeverityCritical, "fork",
 			"This validator has stopped because %s. More than one third of stake was "+
 				"faulty or rolled back. Keep the data of every validator, and follow the runbook for forks.", r.Fork)
+		slices.Reverse(findings) // The others are warnings.
 		return findings
 	}
 	checks := []func(*findingList){

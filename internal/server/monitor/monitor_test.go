@@ -250,6 +250,13 @@ func TestVerdictIsFinalIfTheMarginIsUnreachable(t *testing.T) {
 	require.Contains(t, verdict.Reason, "at most 1")
 }
 
+// The exit status of diagnose follows the first finding.
+func TestForkPrecedesTheWarningOfAnotherIncarnation(t *testing.T) {
+	findings := (&Report{HasIncarnationMismatch: true, Fork: &fork.Summary{Height: 7}}).diagnose()
+	require.Len(t, findings, 2)
+	require.Equal(t, SeverityCritical, findings[0].Severity)
+}
+
 func TestHealthEndpointsAndHostCheck(t *testing.T) {
 	f := newFixture(t)
 	for _, url := range []string{

@@ -127,7 +127,8 @@ func (k *keeper) checkKeys() (failures error) {
 
 func (k *keeper) openSession(connection io.Closer, request sessionRequest, protocol string) (sessionResponse, error) {
 	if request.chainID != k.chainID {
-		return sessionResponse{}, fmt.Errorf("the signer belongs to chain %s, not %s", k.chainID, request.chainID)
+		return sessionResponse{}, fmt.Errorf("the signer belongs to chain or incarnation %s, not %s; after a fork, both "+
+			"the signer and the validator need \"wickerline fork apply\"", k.chainID, request.chainID)
 	}
 	k.mutex.Lock()
 	defer k.mutex.Unlock()

@@ -116,6 +116,17 @@ func listSegmentFiles(fs disk.FS) (files []segmentFile, err error) {
 	return files, nil
 }
 
+// ListSegmentPaths returns the files in fs of the segments that end at or below lastHeight, grouped by day.
+func ListSegmentPaths(fs disk.FS, lastHeight uint64) (paths []string, err error) {
+	files, err := listSegmentFiles(fs)
+	for _, file := range files {
+		if file.lastHeight <= lastHeight {
+			paths = append(paths, file.getPath())
+		}
+	}
+	return paths, err
+}
+
 // addFile accepts a file that overlaps the last one, as one that was restored from a backup can.
 func (h *History) addFile(file segmentFile) {
 	h.mutex.Lock()

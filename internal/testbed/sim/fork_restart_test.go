@@ -111,8 +111,8 @@ func TestStopReservationIsRepeatedOnANewConnection(t *testing.T) {
 	}
 }
 
-// The founder is expected to wait for the other firms. No local state outlasts a rollback of the whole machine.
-func TestKnownIssueFounderWithAQuorumForksAfterARollbackOfItsMachine(t *testing.T) {
+// No rule can prevent this fork; see journal/incarnations.md. It must be reported once the others return.
+func TestRollbackOfAFounderWithAQuorumIsReportedAsAFork(t *testing.T) {
 	t.Parallel()
 	config := newConfig(1, 4, 2)
 	config.stakes = []uint64{7, 1, 1, 1}
@@ -131,8 +131,13 @@ func TestKnownIssueFounderWithAQuorumForksAfterARollbackOfItsMachine(t *testing.
 	founder.start()
 	s.runDespiteViolations(time.Minute)
 	replaced, err := founder.process.replica.GetStore().ReadCertificate(height)
-	require.NoError(t, err, "the bug is fixed; require the founder to wait")
+	require.NoError(t, err)
 	require.NotEqual(t, committed.BlockHash, replaced.BlockHash)
+	witness.start()
+	s.runDespiteViolations(10 * time.Second)
+	for _, m := range []*machine{founder, witness} {
+		require.NotNil(t, m.process.replica.GetStatus().Fork, m.name)
+	}
 }
 
 // applyRestart does to the stopped m what "fork apply" does.

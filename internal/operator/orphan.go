@@ -1,0 +1,69 @@
+package operator
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/firmhistory"
+)
+
+// successorSuffix names the directory that is about to replace an orphaned data directory.
+const successorSuffix = ".restarted"
+
+// orphanDirectory renames the data directory at path, and returns its new path. The directory that replaces it has
+// only the firm's history segments through commonHeight, which no peer can supply.
+func orphanDirectory(path string, commonHeight uint64) (string, error) {
+	orphanedPath := path + ".orphaned-" + time.Now().UTC().Format("20060102T150405Z")
+	err := linkHistory(path, path+successorSuffix, commonHeight)
+	if err == nil {
+		err = os.Rename(path, orphanedPath)
+	}
+	if err != nil {
+		return "", fmt.Errorf("the data directory holds an abandoned branch; move its content to another directory, "+
+			"except for the segments in %s/ that end at or below height %d, and repeat the command: %w",
+			firmhistory.Directory, commonHeight, err)
+	}
+	return orphanedPath, completeOrphaning(path)
+}
+
+// completeOrphaning does nothing unless the data directory at path has been renamed and not yet replaced.
+func completeOrphaning(path string) error {
+	if _, err := os.Lstat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := os.Rename(path+successorSuffix, path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return errors.Join(disk.MakeDirectoryDurably(path), disk.SyncParentDirectory(path))
+}
+
+// linkHistory creates the directory destination with hard links to the history segments of source through lastHeight.
+func linkHistory(source, destination string, lastHeight uint64) error {
+	var paths []string
+	err := useDirectory(source, func(directory disk.FS) (err error) {
+		paths, err = firmhistory.ListSegmentPaths(directory, lastHeight)
+		return err
+	})
+	if err = errors.Join(err, os.RemoveAll(destination), disk.MakeDirectoryDurably(destination)); err != nil {
+		return err
+	}
+	for index, path := range paths {
+		dayDirectory := filepath.Join(destination, filepath.Dir(path))
+		err := disk.MakeDirectoryDurably(dayDirectory)
+		if err == nil {
+			err = os.Link(filepath.Join(source, path), filepath.Join(destination, path))
+		}
+		if err == nil && (index+1 == len(paths) || filepath.Dir(paths[index+1]) != filepath.Dir(path)) {
+			err = disk.SyncParentDirectory(filepath.Join(destination, path))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
