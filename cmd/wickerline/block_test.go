@@ -7,9 +7,10 @@ import (
 
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
+	"github.com/wickerline/wickerline/internal/validator/fork"
 )
 
-func TestBlockOfAGivenHeightIsShownInAStall(t *testing.T) {
+func TestBlockOfAGivenHeightIsShownInAStallButNotAfterAFork(t *testing.T) {
 	t.Parallel()
 	devnettest.BuildBinary(t)
 	network := apitest.Start(t, apitest.Options{})
@@ -19,4 +20,8 @@ func TestBlockOfAGivenHeightIsShownInAStall(t *testing.T) {
 	require.Contains(t, requireCommand(t, append([]string{"block", "1"}, flags...)...), "verified")
 	_, err := devnettest.RunCommand(t, append([]string{"block", "--timeout", "1s"}, flags...)...)
 	require.ErrorContains(t, err, "the chain has stalled")
+
+	network.Validators[0].Fork.Store(&fork.Summary{Height: 1})
+	_, err = devnettest.RunCommand(t, append([]string{"block", "1", "--timeout", "1s"}, flags...)...)
+	require.ErrorContains(t, err, "the chain has forked")
 }

@@ -267,7 +267,7 @@ func (s *Server) admitRead(ctx context.Context, minHeight uint64) error {
 // has height.
 func (s *Server) admitHistoryRead(ctx context.Context, height uint64) error {
 	if status := s.backend.GetStatus(); (status.IsCutOff || status.IsDiskBehind || status.IsStalled) &&
-		s.backend.Ledger.GetHeight() >= height {
+		status.Fork == nil && s.backend.Ledger.GetHeight() >= height {
 		return nil
 	}
 	return s.admitRead(ctx, height)

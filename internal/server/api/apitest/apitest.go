@@ -26,6 +26,7 @@ import (
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/firmhistory"
 	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/mempool"
 	"github.com/wickerline/wickerline/internal/validator/replica"
 	"github.com/wickerline/wickerline/internal/validator/statesync"
@@ -112,7 +113,9 @@ type Validator struct {
 	// ReportsCutOff and ReportsStall make a validator with IsNotReady give that as the cause.
 	ReportsCutOff atomic.Bool
 	ReportsStall  atomic.Bool
-	IsFull        atomic.Bool
+	// Fork is that of the reported status.
+	Fork   atomic.Pointer[fork.Summary]
+	IsFull atomic.Bool
 	// IsCutOff makes the validator accept batches without forwarding them, and receive no blocks.
 	IsCutOff atomic.Bool
 	// UnconfirmedHeight is that of the reported status.
@@ -373,6 +376,7 @@ func (v *Validator) Start() {
 			return replica.Status{
 				Name: v.Name, Ready: !v.IsNotReady.Load(), IsCutOff: v.ReportsCutOff.Load(), Height: height,
 				Epoch: v.epoch.Load(), Counters: replica.Counters{HeightsDecided: height}, IsStalled: v.ReportsStall.Load(),
+				Fork:              v.Fork.Load(),
 				BlockTimeMs:       v.blockTimeMs.Load(),
 				UnconfirmedHeight: v.UnconfirmedHeight.Load(),
 			}
