@@ -335,7 +335,7 @@ func (v *Validator) submitBatch(batch *chain.Batch) error {
 		return mempool.ErrFull
 	case batch.DeadlineMs < time.Now().UnixMilli()+n.ClockOffsetMs.Load():
 		return mempool.ErrExpired
-	case v.IsCutOff.Load():
+	case v.IsCutOff.Load() || n.pool.IsKnown(batch.GetShortID()):
 		return nil
 	}
 	return n.pool.Add(batch, mempool.Limits{SignerBytes: 1 << 30}, false)
