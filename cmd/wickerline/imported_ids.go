@@ -255,7 +255,8 @@ func (s *clientSession) checkStatusReference(ctx context.Context, key client.Loo
 	if _, isGenerated := chain.ParseGeneratedID(key.ID); isGenerated || key.Signer != s.profile.Signer {
 		return nil
 	}
-	ctx = allowRecentState(ctx)
+	ctx, cancel := context.WithTimeout(allowRecentState(ctx), optionalStateTimeout)
+	defer cancel()
 	references, err := newReferenceSearch(ctx, s)
 	if err != nil {
 		return err

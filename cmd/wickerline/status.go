@@ -73,11 +73,9 @@ func (o *statusOptions) showOperationStatus(command *cobra.Command, session *cli
 	}
 	_, isPending := errors.AsType[*client.PendingError](err)
 	if isPending || err == nil && !receipt.Result.Outcome.IsSuccess() {
-		err := session.checkStatusReference(ctx, key)
-		if _, isReference := errors.AsType[*referenceError](err); isReference {
+		// The receipt is true of the ID itself, and is served in a stall too. So a failed search does not hide it.
+		if err, isReference := errors.AsType[*referenceError](session.checkStatusReference(ctx, key)); isReference {
 			return reportUnknownOutcome(command.OutOrStdout(), "possible_duplicate", key, o.isJSON, err)
-		} else if err != nil && !isPending {
-			return reportUnknownOutcome(command.OutOrStdout(), "pending", key, o.isJSON, err)
 		}
 	}
 	switch {
