@@ -205,7 +205,8 @@ func TestRunbookStallWithLostSigningLogs(t *testing.T) {
 }
 
 func TestGracefulRestartsFailNoRound(t *testing.T) {
-	// With this timeout, only a proposer that has left can fail a round, even on a slow machine.
+	// With this timeout a slow proposal fails no round. A process that is not scheduled for a second is still skipped,
+	// and can fail one; see journal/proposer-schedule.md.
 	c := startCluster(t, devnet.Options{ConfigOverrides: []string{`consensus.propose_timeout = "20s"`}})
 	observer := c.Validators[0]
 	c.waitUntilVoting(c.Validators...)
