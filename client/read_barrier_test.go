@@ -9,6 +9,7 @@ import (
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
@@ -107,4 +108,18 @@ func TestFreshnessProofDoesNotDependOnClocks(t *testing.T) {
 	network.ClockOffsetMs.Store(time.Hour.Milliseconds())
 	network.CommitBlock()
 	requireDebited(t, c, 0)
+}
+
+// Expected: ErrStale, as under protocol 5. A quorum may run release 0.3.0, which signs no read statement.
+func TestKnownIssueReadUnderProtocolV4OmitsARecentBlock(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
+	network.CommitBlock()
+	network.Validators[0].IsCutOff.Store(true)
+	confirmed := network.CommitBlock()
+	config := network.GetClientConfig(0)
+	config.Endpoints = config.Endpoints[:1]
+	latest, err := apitest.NewClient(t, config).GetCommit(t.Context(), 0)
+	require.NoError(t, err)
+	require.Less(t, latest.Header.Height, confirmed.Header.Height)
 }

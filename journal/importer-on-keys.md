@@ -94,4 +94,7 @@ network is the bound. In its profile a request took about 38 µs of CPU to valid
   [private-txid.md](private-txid.md) proves that a `TxId` which a plain ID can block can also be guessed, so one of the two had to go.
 - A public payment of protocol 1 or 2 with a `UETR` has its `TxId` in no block. Without its machine's journal it is paid again if it returns a week later
   without that `UETR`: `TestKnownIssuePublicPaymentOfProtocolV2IsPaidAgainAWeekLaterWithoutItsUETR`. Any later payment of its amount could be it.
+- The block of a public payment from an earlier release has no details. So another customer's payment with the same `TxId`, terms, memo and creation time is
+  reported as that payment, and a partial return without an `RtrId` stays a possible duplicate of itself. The opposite answers would be wrong for every unchanged
+  repeat, and for a second return: `TestKnownIssuePublicPaymentOfAnEarlierRelease...` and `TestKnownIssuePublicPartialReturn...`.
 - A cancel's keys cannot be read without the encryption key of their time.

@@ -42,6 +42,7 @@ So the proof reaches the client, through `GetFreshnessProof`.
 | Each node asks every peer | 4,760 frames/s in and out of each validator, at 10 barriers/s on each |
 | Unsigned answers | They do not cover a faulty server |
 | A barrier under protocol 4 | Release 0.3.0 signs no statement, so reads would fail during a rolling upgrade |
+| A barrier under protocol 4 once a quorum of the peers is upgraded | Nothing signed tells a client that this is so, and a faulty or cut-off server would claim the opposite. A cut-off validator cannot tell either whether its peers have returned to 0.3.0. Members that have all upgraded can activate protocol 5. `TestKnownIssueReadUnderProtocolV4OmitsARecentBlock` |
 | `--min-height` skips the barrier, as `min_height` does in the API | Payment commands share that flag, and their duplicate checks would become stale. `account show` and `account list` have `--max-staleness` instead. |
 
 ## What could not be deleted

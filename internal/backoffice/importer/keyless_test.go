@@ -173,3 +173,28 @@ func TestKnownIssuePublicPaymentOfProtocolV2IsPaidAgainAWeekLaterWithoutItsUETR(
 	require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID, "1")))
 	f.requireCredited(200)
 }
+
+// Expected: the second customer's payment is a possible duplicate. The block has nothing that depends on the customer.
+func TestKnownIssuePublicPaymentOfAnEarlierReleaseAnswersForAnotherCustomer(t *testing.T) {
+	f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
+	f.commitOperation(0, f.buildKeylessPayment(f.buildPayment("a", transactionID, "1"), true))
+	f.activateProtocol(chain.ProtocolV5)
+	for _, customer := range []string{"a", "b"} {
+		require.Equal(t, "settled earlier", f.importText(f.buildPayment(customer, transactionID, "1")))
+	}
+	f.requireCredited(100)
+}
+
+// Expected: the file of the paid return gives "settled earlier". The block has nothing that depends on the MsgId.
+func TestKnownIssuePublicPartialReturnOfAnEarlierReleaseIsAPossibleDuplicateOfItself(t *testing.T) {
+	f := startXMLFixture(t)
+	f.receivePayment()
+	text := buildReturn(f.getTime(), originalReference, "0.4")
+	file := f.validate(text)
+	operation, err := chain.BuildReturn(file.lastChunk[0].Operation.ID, file.lastChunk[0].Operation.CreatedAtMs,
+		*file.lastChunk[0].original, 40)
+	require.NoError(t, err)
+	require.True(t, f.commitOperation(1, operation).IsApplied())
+	require.Equal(t, possibleDuplicateText, f.importText(text))
+	f.requireCredited(60)
+}
