@@ -10,8 +10,9 @@ type operationKey struct{ signer, id string }
 
 // firstOutcome is the operation that first carried an ID or a key and was not refused.
 type firstOutcome struct {
-	position    chain.Position
-	outcome     chain.Outcome
+	position chain.Position
+	outcome  chain.Outcome
+	// createdAtMs is the latest creation time of an operation that the identifier has answered.
 	createdAtMs int64
 }
 
@@ -67,9 +68,12 @@ func (m *moneyModel) recordResult(
 	}
 	recordIdentifiers := func(owner string, part chain.Operation) {
 		for _, identifier := range part.ListIdentifiers() {
-			if _, isUsed := m.outcomes[operationKey{owner, identifier}]; !isUsed {
-				m.outcomes[operationKey{owner, identifier}] = firstOutcome{position, result.Outcome, part.CreatedAtMs}
+			first, isUsed := m.outcomes[operationKey{owner, identifier}]
+			if !isUsed {
+				first = firstOutcome{position: position, outcome: result.Outcome}
 			}
+			first.createdAtMs = max(first.createdAtMs, part.CreatedAtMs)
+			m.outcomes[operationKey{owner, identifier}] = first
 		}
 	}
 	recordIdentifiers(signer, operation)

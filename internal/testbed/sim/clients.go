@@ -172,7 +172,7 @@ func (s *clients) submitUntilFinal(firm int, operation chain.Operation, onFinal 
 		m := s.drawEndpoint()
 		if m.isHonest() && m.isReady() &&
 			(m.readOutcome(batch.Signer, operation) || c.money.hasEndedWithoutRecord(batch.Signer, operation.ID)) {
-			m.readKeys(batch.Signer, operation)
+			s.scheduleKeyLookups(batch.Signer, operation)
 			if s.pendingCount--; onFinal != nil {
 				onFinal()
 			}

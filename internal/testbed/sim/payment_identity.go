@@ -135,13 +135,19 @@ func (s *clients) submitDeclaration(firm int) {
 	s.submitUntilFinal(firm, declaration, nil)
 }
 
-// readKeys checks the lookups of the keys of an operation, which must return the operation that first carried each.
-func (m *machine) readKeys(signerName string, operation chain.Operation) {
+// scheduleKeyLookups looks up each key of an operation within the shortest ID retentions of a random run. A lookup
+// must return the operation that first carried the key, until the last one that carried it is older than the horizon.
+func (s *clients) scheduleKeyLookups(signerName string, operation chain.Operation) {
+	c := s.cluster
 	for _, key := range operation.ListIdentifiers()[1:] {
-		if first, isUsed := m.cluster.money.outcomes[operationKey{signerName, key}]; isUsed {
-			m.cluster.coverage["lookups of keys"]++
-			m.readOutcome(signerName, chain.Operation{ID: key, CreatedAtMs: first.createdAtMs})
-		}
+		c.scheduleAfter(c.drawDuration(0, drawElement(c.random, time.Second, 5*time.Second)), func() {
+			m := s.drawEndpoint()
+			first, isUsed := c.money.outcomes[operationKey{signerName, key}]
+			if isUsed && m.isHonest() && m.isReady() {
+				c.coverage["lookups of keys"]++
+				m.readOutcome(signerName, chain.Operation{ID: key, CreatedAtMs: first.createdAtMs})
+			}
+		})
 	}
 }
 
