@@ -64,6 +64,10 @@ func newLatencyCommand() *cobra.Command {
 	flags.IntVar(&c.FaultyCount, "faulty", 0, "number of firms that follow --strategy; their transfers do not count")
 	flags.StringVar(&c.Strategy, "strategy", "mixed", "one of "+strings.Join(sim.ListStrategies(), ", "))
 	flags.Float64Var(&c.CostFactor, "cpu-factor", 1, "multiplies all CPU time; 1 is a two-core machine")
+	flags.BoolVar(&c.MeasuresCPU, "measure-cpu", false,
+		"also charge the CPU time that the event loop's work really takes; a seed then does not reproduce a run")
+	flags.IntVar(&c.MaxBatchOperations, "max-batch-operations", 0,
+		"most transfers under one signature; 1 signs each singly (default: the SDK's)")
 	flags.IntVar(&c.ProtocolVersion, "protocol", 0, "protocol version (default: the latest)")
 	flags.IntVar(&c.PipelineDepth, "pipeline-depth", 0, "heights in flight (default: that of a new genesis file)")
 	flags.IntVar(&c.VotePathCount, "vote-paths", 0, "consensus.vote_paths of every validator (default: a validator's)")

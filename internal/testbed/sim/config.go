@@ -56,6 +56,8 @@ type config struct {
 	// costFactor multiplies processor time. It is 0 except in a latency run, which in turn skips the checks of single
 	// votes, certificates and balances.
 	costFactor float64
+	// measuresCPU is LatencyOptions.MeasuresCPU.
+	measuresCPU bool
 	// accounts and siteOrder, if set, replace the defaults of the genesis file.
 	accounts  []chain.GenesisAccount
 	siteOrder []string

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime"
 	"runtime/debug"
 	"slices"
 	"time"
@@ -47,6 +48,11 @@ type LatencyOptions struct {
 	Strategy    string
 	// CostFactor multiplies all processor time.
 	CostFactor float64
+	// MeasuresCPU adds the processor time that each step of a replica's thread really takes on this machine. That shows
+	// work that grows with a backlog, but a seed then does not reproduce the run. See journal/stress-tools.md.
+	MeasuresCPU bool
+	// MaxBatchOperations is that of the clients, or 0 for the SDK's default.
+	MaxBatchOperations int
 	// A zero ProtocolVersion or PipelineDepth selects that of a new chain.
 	ProtocolVersion, PipelineDepth int
 	MinBlockInterval               time.Duration
@@ -77,6 +83,10 @@ type latencyRun struct {
 
 // RunLatency plays a workload. An error is one of the options; a broken guarantee is in the result.
 func RunLatency(options LatencyOptions) (result *LatencyResult, err error) {
+	if options.MeasuresCPU {
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+	}
 	run, err := newLatencyRun(options)
 	if err != nil {
 		return nil, err
@@ -102,6 +112,10 @@ func newLatencyRun(options LatencyOptions) (*latencyRun, error) {
 	}
 	if options.FaultyCount < 0 || 3*options.FaultyCount >= options.ValidatorCount {
 		return nil, fmt.Errorf("faulty firm count %d must be below a third of the validators", options.FaultyCount)
+	}
+	if options.MaxBatchOperations < 0 || options.MaxBatchOperations > chain.MaxBatchOperations {
+		return nil, fmt.Errorf("max batch operations %d must be from 0 to %d",
+			options.MaxBatchOperations, chain.MaxBatchOperations)
 	}
 	if !slices.Contains([]int{0, 2, 3, 4}, options.VotePathCount) {
 		return nil, fmt.Errorf("vote path count %d must be 2, 3 or 4", options.VotePathCount)
@@ -160,6 +174,7 @@ func (o LatencyOptions) loadWorkload(network workload.Network) (*workload.Worklo
 func (o LatencyOptions) buildConfig(w *workload.Workload) config {
 	c := newConfig(o.Scenario.Seed, o.ValidatorCount, len(o.Topology.Sites))
 	c.costFactor, c.diskAuditRate, c.accounts, c.trace = o.CostFactor, 0, w.Accounts, o.Trace
+	c.measuresCPU = o.MeasuresCPU
 	c.options.Relay.VotePathCount = o.VotePathCount
 	c.pipelineDepth = cmp.Or(o.PipelineDepth, c.pipelineDepth)
 	c.parameters.ProtocolVersion = cmp.Or(uint32(o.ProtocolVersion), c.parameters.ProtocolVersion)

@@ -35,10 +35,12 @@ type processor struct {
 	jobSyncDelay time.Duration
 	// nextJobCost is charged to the next job that starts.
 	nextJobCost time.Duration
+	meter       threadMeter
 }
 
 // chargeTime charges the thread that is running. Only a latency run has costs.
 func (p *process) chargeTime(cost time.Duration) {
+	p.processor.meter.chargeElapsedTime(p)
 	if p.processor.isInJob {
 		p.chargeCore(&p.processor.jobsBusyUntil, cost)
 	} else {

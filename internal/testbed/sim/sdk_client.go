@@ -47,6 +47,7 @@ func newSDKClient(run *latencyRun, firm int, endpoints []string) *sdkClient {
 	config.Endpoints = endpoints
 	config.Seed = run.random.Uint64()
 	config.Timeout = cmp.Or(run.options.Scenario.GetCallerTimeout(), time.Hour)
+	config.MaxBatchOperations = cmp.Or(run.options.MaxBatchOperations, config.MaxBatchOperations)
 	client.machine = submission.New[int](config, client)
 	var published []submission.PublishedEndpoint
 	for _, m := range run.machines {
