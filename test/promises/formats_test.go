@@ -78,6 +78,7 @@ const (
 	reasonPreconditionFailed    = 48
 	reasonHistoryNotChecked     = 49
 	reasonIDTimeMismatch        = 50
+	reasonObsoleteForm          = 51
 
 	stepPrecommit = 3
 )

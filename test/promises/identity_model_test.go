@@ -29,7 +29,11 @@ func (o operation) hasGeneratedID() bool { return generatedIDPattern.MatchString
 
 func (o operation) hasIDTimeMismatch() bool {
 	match := generatedIDPattern.FindStringSubmatch(o.ID)
-	return match != nil && requireValue(strconv.ParseInt(match[1], 16, 64)) != o.CreatedAtMs
+	if match == nil {
+		return false
+	}
+	idTimeMs := requireValue(strconv.ParseInt(match[1], 16, 64))
+	return o.CreatedAtMs > idTimeMs || o.CreatedAtMs < idTimeMs && o.Kind != kindCancel
 }
 
 func computeWithdrawalID(group operation) string {
@@ -72,10 +76,11 @@ func (m *ledgerModel) isAnyIdentifierUsed(o operation) bool {
 	})
 }
 
-func (m *ledgerModel) bindUnusedIdentifiers(o operation, original receipt) {
+func (m *ledgerModel) bindUnusedIdentifiers(o operation, original receipt, isRepeat bool) {
 	for _, identifier := range o.listIdentifiers() {
 		if _, isUsed := m.findOriginal(identifier); !isUsed {
 			m.bindings[identifier] = original
+			m.isBoundByRepeat[identifier] = isRepeat
 		}
 	}
 }
@@ -126,7 +131,7 @@ func (m *ledgerModel) findVersion2Result(o operation, b batch, actual receipt) r
 	}
 	expected := m.executeOperation(o, b, actual)
 	if expected.Outcome != outcomeRefused {
-		m.bindUnusedIdentifiers(o, m.consumed[o.getKey()])
+		m.bindUnusedIdentifiers(o, m.consumed[o.getKey()], expected.Original.Height > 0)
 	}
 	return expected
 }
@@ -134,6 +139,9 @@ func (m *ledgerModel) findVersion2Result(o operation, b batch, actual receipt) r
 func (m *ledgerModel) findIdentityRefusal(o operation) uint8 {
 	if m.isTooOld(o.CreatedAtMs) {
 		return reasonCreatedTooLongAgo
+	}
+	if o.Precondition != "" {
+		return reasonObsoleteForm
 	}
 	operations := append(o.listLegs(), o)
 	if slices.ContainsFunc(operations, operation.hasIDTimeMismatch) {
@@ -161,7 +169,7 @@ func (m *ledgerModel) executeDuplicate(o operation) result {
 			matchIndex = index
 		}
 	}
-	m.bindUnusedIdentifiers(o, match)
+	m.bindUnusedIdentifiers(o, match, true)
 	return result{
 		Outcome: outcomeDuplicate, Reason: match.Result.Reason, Original: match.Position, MatchIndex: uint8(matchIndex),
 	}

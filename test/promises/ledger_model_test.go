@@ -20,18 +20,19 @@ type ledgerModel struct {
 	timeMs               int64 // The time of the current block.
 	identityActivationMs int64 // The time of the first block of protocol 5, unless the chain started on it.
 
-	accounts     map[string]account
-	accountNames []string // In order of opening.
-	currencies   map[string]string
-	supply       map[string]int64
-	consumed     map[operationKey]receipt
-	idsByKey     map[string]operationKey  // By id_key, the consumed IDs that a precondition may name.
-	bindings     map[operationKey]receipt // The original of each idempotency key and each bound ID.
-	openHolds    map[operation]bool
-	returnable   map[operation]*returnablePayment
-	holdEnds     map[operation]holdEnd // Those that the ledger records. A hold starts with its expiry.
-	aliases      map[alias]aliasRecord
-	dailySums    map[dailySumKey]int64
+	accounts        map[string]account
+	accountNames    []string // In order of opening.
+	currencies      map[string]string
+	supply          map[string]int64
+	consumed        map[operationKey]receipt
+	idsByKey        map[string]operationKey  // By id_key, the consumed IDs that a precondition may name.
+	bindings        map[operationKey]receipt // The original of each idempotency key and each bound ID.
+	isBoundByRepeat map[operationKey]bool
+	openHolds       map[operation]bool
+	returnable      map[operation]*returnablePayment
+	holdEnds        map[operation]holdEnd // Those that the ledger records. A hold starts with its expiry.
+	aliases         map[alias]aliasRecord
+	dailySums       map[dailySumKey]int64
 	// cancels and foreignGroups hold what protocol 4 records about the IDs of other members' groups.
 	cancels         map[operationKey]cancelTimes
 	foreignGroups   map[operationKey]foreignGroup
@@ -68,7 +69,7 @@ func newLedgerModel(r *record) *ledgerModel {
 		holdEnds: map[operation]holdEnd{}, aliases: map[alias]aliasRecord{}, dailySums: map[dailySumKey]int64{},
 		idsByKey: map[string]operationKey{}, cancels: map[operationKey]cancelTimes{},
 		foreignGroups: map[operationKey]foreignGroup{}, bindings: map[operationKey]receipt{},
-		isCancelLiteral: map[operationKey]bool{}}
+		isCancelLiteral: map[operationKey]bool{}, isBoundByRepeat: map[operationKey]bool{}}
 	for _, opening := range r.Genesis.Accounts {
 		m.openAccount(opening.Account, opening.Currency, opening.Balance)
 	}
@@ -121,6 +122,10 @@ func (m *ledgerModel) executeOperation(signed operation, b batch, actual receipt
 	if m.isTooOld(o.CreatedAtMs) {
 		return result{Outcome: outcomeRefused, Reason: reasonCreatedTooLongAgo}
 	}
+	isObsolete := signed.Precondition != "" || !b.IsVersion2 && (o.Kind == kindCancel || o.Kind == kindHold)
+	if isObsolete && getProtocolVersion(m.record, actual.Position.Height) >= 5 {
+		return result{Outcome: outcomeRefused, Reason: reasonObsoleteForm}
+	}
 	original, isConsumed := m.findOriginal(o.getKey())
 	isCancelled := isConsumed && original.Result.Outcome == outcomeCancelled
 	if o.Kind == kindCancel && !b.IsVersion2 {
@@ -159,7 +164,7 @@ func (m *ledgerModel) executeOperation(signed operation, b batch, actual receipt
 	for _, consumed := range listGroupIDs(o, expected) {
 		if _, found := m.consumed[consumed.getKey()]; !found {
 			m.consumeID(receipt{consumed, expected, actual.Position, actual.BlockHash})
-			m.bindUnusedIdentifiers(consumed, m.consumed[consumed.getKey()])
+			m.bindUnusedIdentifiers(consumed, m.consumed[consumed.getKey()], false)
 		}
 	}
 	m.isCancelLiteral[o.getKey()] = b.IsVersion2
@@ -212,7 +217,7 @@ func (m *ledgerModel) isWithdrawnBy(party string, isPayer bool, group operation)
 // isModelledRefusal reports whether the workload provokes refusals with reason.
 func isModelledRefusal(reason uint8) bool {
 	return slices.Contains([]uint8{reasonCreatedTooLongAgo, reasonDailyLimitExceeded, reasonPreconditionFailed,
-		reasonHistoryNotChecked, reasonIDTimeMismatch, reasonNotAuthorized}, reason)
+		reasonHistoryNotChecked, reasonIDTimeMismatch, reasonObsoleteForm, reasonNotAuthorized}, reason)
 }
 
 func (m *ledgerModel) consumeID(r receipt) {

@@ -110,6 +110,10 @@ func checkPaymentStates(r *record, report reporter) {
 		if !slices.Contains(allowed, "hold_rejected") && !slices.Contains(allowed, "hold_expired") {
 			allowed = append(allowed, statusUnreleased)
 		}
+		if model.isBoundByRepeat[read.Key] && read.Status != statusUnreleased {
+			allowed = []string{"duplicate"}
+			consumer = receipt{}
+		}
 		if !slices.Contains(allowed, read.Status) {
 			report("%v has status %s at height %d, expected one of %q", read.Key, read.Status, read.Height, allowed)
 		}

@@ -139,6 +139,9 @@ func (a *audit) submitBySDK(o operation) <-chan submission {
 		if err != nil && (!isPending || isRefused) && (r == nil || !isModelledRefusal(uint8(r.Result.Reason))) {
 			s.Failure = err.Error()
 		}
+		if err != nil && r != nil && r.Result.Reason == reasonObsoleteForm && o.Precondition == "" {
+			s.Failure = "the SDK has not changed to version 2: " + err.Error()
+		}
 		if isRefused && !isPending {
 			s.Failure = "a refused copy is not a PendingError: " + err.Error()
 		}
