@@ -205,16 +205,12 @@ func (u *upgrade) fetchReport() *monitor.Report {
 
 // activateLatestProtocol sends only governance changes, which the current release admits under every protocol.
 func (u *upgrade) activateLatestProtocol(heightDelay uint64) {
-	u.voteForProtocol(u.current, chain.LatestProtocolVersion, heightDelay)
+	height := u.voteForProtocol(u.current, chain.LatestProtocolVersion, heightDelay)
+	// A report names the protocol of the lowest undecided height, which can be several above its own.
 	for _, validator := range u.Validators {
 		u.waitForReport(validator.AdminAddress, func(r *monitor.Report) bool {
-			return r.ProtocolVersion == chain.LatestProtocolVersion
+			return r.Height >= height && r.ProtocolVersion == chain.LatestProtocolVersion
 		})
-	}
-	// A report names the protocol of the next height, and a client may ask any validator.
-	height := u.fetchReport().Height
-	for _, validator := range u.Validators {
-		u.waitForReport(validator.AdminAddress, func(r *monitor.Report) bool { return r.Height > height })
 	}
 }
 
