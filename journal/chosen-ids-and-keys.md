@@ -24,6 +24,9 @@ payment may be pending. It gets the key only if no use was found, so that its ch
 
 Programs get `DeriveReferenceKey`. It is not the default, for the reason in the first row: the program must store the key with its operation.
 
+On four validators on loopback, on a busy machine and a new chain, the median of 30 commands was 61 ms for a transfer with a generated ID, 71 ms with a chosen
+one, and 70 ms for a cancel. The search of 120 firms' IDs for a group, described below, was not measured.
+
 ## Limits
 
 A transfer with the plain ID `X` still pays beside an import of `{UETR, X}` if a program sends it without the key, if its machine lacks the firm's secret, or if the
