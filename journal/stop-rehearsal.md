@@ -25,7 +25,8 @@ The validator checks that itself, so it also resumes if the command is killed.
 | | Refuse while another firm has a reservation | Rejected by reasoning. With 120 callers the reservations collide. |
 | | Stay muted; count only blocks that lack the earlier reservers too | Chosen |
 | Crashing peers | A fixed minimum uptime | Rejected. One that covers a crash every 40 s makes each of 120 rolling restarts wait that long. |
-| | 15 s, tripled for each unannounced disconnection in 15 minutes | Chosen. A graceful restart costs 15 s. |
+| | 15 s, tripled for each unannounced disconnection in 15 minutes | Tried. One failover to a standby then delayed every stop by 45 s, although it shows no loop. |
+| | The same from the second disconnection on | Chosen. A restart or a failover costs 15 s. |
 | A running 0.3.0 | Refuse | Rejected. Its documented upgrade installs the new command first, and users would gain nothing. |
 | | Its own estimate for 12 blocks, with a note | Chosen |
 

@@ -225,11 +225,14 @@ func TestStopReliesOnNoPeerBetweenItsCrashes(t *testing.T) {
 	t.Parallel()
 	for _, uptime := range []time.Duration{10 * time.Second, 40 * time.Second} {
 		s := startScenario(t, newConfig(1, 4, 2))
-		for range 3 {
+		for crashIndex := range 4 {
 			s.machines[3].kill()
 			s.runFor(5 * time.Second)
 			s.machines[3].start()
 			s.runFor(uptime)
+			if crashIndex == 0 && uptime >= peers.MinUptime {
+				continue // See TestStopReliesOnAPeerAgainAfterOneCrash.
+			}
 			verdict := s.evaluateStop(0)
 			require.False(t, verdict.Safe)
 			require.Contains(t, verdict.Reason, "crashed too recently: "+s.machines[3].name)
@@ -243,7 +246,7 @@ func TestStopReliesOnAPeerAgainAfterOneCrash(t *testing.T) {
 	s.machines[3].kill()
 	s.runFor(5 * time.Second)
 	s.machines[3].start()
-	s.runFor(50 * time.Second)
+	s.runFor(peers.MinUptime + 5*time.Second)
 	verdict := s.evaluateStop(0)
 	require.True(t, verdict.Safe, verdict.Reason)
 }
