@@ -78,12 +78,6 @@ export class Reader {
     return this.readFixed(byteCount).readUIntBE(0, byteCount);
   }
 
-  readBoolean(): boolean {
-    const value = this.readUnsigned(1);
-    requireFormat(value <= 1, `boolean has value ${value}`);
-    return value === 1;
-  }
-
   readInt32(): number {
     return this.readFixed(4).readInt32BE();
   }

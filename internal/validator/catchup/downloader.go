@@ -91,9 +91,6 @@ func (d *Downloader) RejectBlock(now time.Duration, block *CheckedBlock, cause e
 	d.checker.checked = nil
 }
 
-// GetPeerName returns the sender of b.
-func (b *CheckedBlock) GetPeerName() string { return b.encoded.Peer }
-
 // RequestBlocks sends the requests that are due. isHeld means that consensus has the whole block that is likely to
 // follow the tip.
 func (d *Downloader) RequestBlocks(view component.View, isHeld bool) {

@@ -37,11 +37,6 @@ func ReadResolution(r *codec.Reader) Resolution {
 	return Resolution{r.ReadUint64(), chain.ReadHash(r), r.ReadUint64()}
 }
 
-// HasSameBlock reports whether both keep one block. Operators may have given different values of ThroughHeight.
-func (r Resolution) HasSameBlock(other Resolution) bool {
-	return r.Height == other.Height && r.BlockHash == other.BlockHash
-}
-
 // Resolutions names the resolutions whose kept branch the sender follows. It replaces the sender's previous list.
 type Resolutions struct{ List []Resolution }
 
