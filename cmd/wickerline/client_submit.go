@@ -24,7 +24,7 @@ const signOnlyLifetime = 5 * time.Minute
 const exitStatusHelp = `
 
 Exit status: 0 settled or hold_opened; 4 rejected, cancelled or conflict; 1 an error, with nothing sent;
-3 outcome unknown or receipt not written. Any other status is a crash, and the outcome is unknown too.`
+3 outcome unknown, possible_duplicate or receipt not written. Any other status is a crash, with an unknown outcome.`
 
 const submitHelp = exitStatusHelp + `
 After an unknown outcome, run the same command with the printed --id and --created-at: it never pays twice.`
