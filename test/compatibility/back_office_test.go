@@ -22,7 +22,7 @@ const returnFormat = `<PmtRtr><GrpHdr><MsgId>%[2]s</MsgId><CreDtTm>%[1]s</CreDtT
 
 // The previous program writes the indexes and import journals, in their default locations.
 func TestImportsOfProtocolV2AreNotPaidAgainAfterTheUpgrade(t *testing.T) {
-	isolateCache(t)
+	t.Parallel()
 	u := startUpgrade(t, "0.2.0")
 	payee := u.Members[2]
 	now := time.Now().Format(time.RFC3339)

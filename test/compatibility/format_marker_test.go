@@ -54,7 +54,7 @@ func (u *upgrade) upgradeWithPause() {
 }
 
 func TestValidatorThatItsOlderPeersRefuseCanReturnToTheirRelease(t *testing.T) {
-	isolateCache(t)
+	t.Parallel()
 	for _, release := range releases[:len(releases)-1] {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
@@ -73,7 +73,7 @@ func TestValidatorThatItsOlderPeersRefuseCanReturnToTheirRelease(t *testing.T) {
 
 // Releases before 0.3.0 would report the gap as damage, and cut the log there if they had to rebuild the ledger.
 func TestEarlierReleasesRefuseALogWithAGapUnderProtocolV2(t *testing.T) {
-	isolateCache(t)
+	t.Parallel()
 	u := startUpgrade(t, "0.2.0")
 	u.payTransfer("before")
 	u.upgradeWithPause()
@@ -89,7 +89,7 @@ func TestEarlierReleasesRefuseALogWithAGapUnderProtocolV2(t *testing.T) {
 }
 
 func TestEarlierReleasesRefuseALogOfProtocolV5(t *testing.T) {
-	isolateCache(t)
+	t.Parallel()
 	u := startUpgrade(t, "0.1.0") // Every release reads its configuration.
 	u.payTransfer("before")
 	u.upgradeWithPause()

@@ -13,7 +13,7 @@ import (
 )
 
 func TestClientsAndGroupsOfProtocolV3OutlastTheUpgrade(t *testing.T) {
-	isolateCache(t)
+	t.Parallel()
 	u := startUpgrade(t, "0.3.0-dev")
 	party := u.Members[2]
 	// prepareGroup returns the file of a group of the payer in which party pays too.

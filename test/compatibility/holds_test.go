@@ -16,7 +16,7 @@ import (
 )
 
 func TestHoldsAndClientsOfProtocolV2OutlastTheUpgrade(t *testing.T) {
-	isolateCache(t)
+	t.Parallel()
 	u := startUpgrade(t, "0.2.0")
 	openHold := func(p program, id string) {
 		p.runAs(u.payer, "hold", "firm-000/USD", "firm-001/USD", "7", "USD", "--memo", settledMemo,

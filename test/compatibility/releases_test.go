@@ -33,7 +33,7 @@ const (
 var releases = []string{"0.1.0", "0.2.0-dev", "0.2.0", "0.3.0-dev", latestRelease}
 
 func TestUpgradeContinuesTheDataOfEveryKilledRelease(t *testing.T) {
-	isolateCache(t)
+	t.Parallel()
 	for _, release := range releases {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
@@ -66,7 +66,7 @@ func TestUpgradeContinuesTheDataOfEveryKilledRelease(t *testing.T) {
 }
 
 func TestLatestReleaseKeepsPayingDuringALiveUpgrade(t *testing.T) {
-	isolateCache(t)
+	t.Parallel()
 	u := startUpgrade(t, latestRelease)
 	payAndVerify := func(ctx context.Context, name string, flags ...string) error {
 		path := u.getPath(name + ".json")

@@ -42,7 +42,7 @@ type upgrade struct {
 
 // The audit of an upgrade under load, with the current clients, is in test/promises.
 func TestClientsAndFilesOfProtocolV1OutlastEveryUpgrade(t *testing.T) {
-	isolateCache(t)
+	t.Parallel()
 	u := startUpgrade(t, "0.1.0")
 	stopWatch := u.startWatch(u.previous)
 	u.playDay()
@@ -71,12 +71,6 @@ func TestClientsAndFilesOfProtocolV1OutlastEveryUpgrade(t *testing.T) {
 	u.payTransfer("last")
 }
 
-// isolateCache gives the programs of t and its subtests a new default directory for indexes and journals.
-func isolateCache(t *testing.T) {
-	devnettest.BuildBinary(t) // The variable also moves Go's build cache.
-	t.Setenv("XDG_CACHE_HOME", t.TempDir())
-}
-
 // findRelease skips the test if the earlier releases have not been built.
 func findRelease(t *testing.T, release string) program {
 	path := devnettest.FindReleaseBinary(release)
@@ -86,7 +80,7 @@ func findRelease(t *testing.T, release string) program {
 	return program{t, path}
 }
 
-// startUpgrade starts a network that release has generated. The test, or its parent, must have called isolateCache.
+// startUpgrade starts a network that release has generated.
 func startUpgrade(t *testing.T, release string) *upgrade {
 	u := &upgrade{
 		t: t, current: program{t, devnettest.BuildBinary(t)}, previous: findRelease(t, release), directory: t.TempDir(),
