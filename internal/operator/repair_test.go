@@ -190,7 +190,10 @@ func TestReceiptsSurviveTheReplacementOfEveryDiskInTurn(t *testing.T) {
 			return r.Repair.BackfilledBlocks > 0 && r.Repair.BackfillBelow == 0
 		})
 	}
-	receipt, err := c.connectOnlyTo(c.Validators[3]).Submit(devnettest.NewContext(t), operation)
+	payer := c.connectOnlyTo(c.Validators[3])
+	repeat, err := payer.Submit(devnettest.NewContext(t), operation)
+	require.NoError(t, err)
+	receipt, err := payer.FetchOriginal(devnettest.NewContext(t), repeat)
 	require.NoError(t, err)
 	require.Equal(t, expected.Commit.Header, receipt.Commit.Header)
 	c.auditRun(c.Validators)
