@@ -428,4 +428,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [stop-rehearsal](stop-rehearsal.md) | `safe-to-stop` rehearses the stop |
 | [uncapped-changes](uncapped-changes.md) | A revocation is never capped, and a rejection is final |
 | [upgrade-only-protocols](upgrade-only-protocols.md) | Protocols 1 to 3 are upgrade-only |
+| [back-office-model](back-office-model.md) | The back office's model runs in virtual time |
+| [destroyed-id-record](destroyed-id-record.md) | An ID record that is destroyed on every validator |
+| [stress-tools](stress-tools.md) | Test tools that show overload and slow machines |
 | [protocol-5-prototypes](protocol-5-prototypes.md) | How were the parts of protocol 5 integrated? |
