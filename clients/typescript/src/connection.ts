@@ -19,7 +19,7 @@ const KEEPALIVE_INTERVAL_MS = 15_000;
  * A connection to one validator: plaintext without credential, otherwise mutual TLS. It keeps no idle process alive.
  */
 export class Connection {
-  /** The TLS server's Ed25519 key, once waitUntilConnected has returned. */
+  /** The TLS server's Ed25519 key, once the handshake has completed. */
   serverKey: Buffer | undefined;
   /** The shortest round trip of a ping. */
   roundTripMs: number | undefined;

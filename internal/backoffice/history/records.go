@@ -25,7 +25,7 @@ const (
 	prefixReceived      = 'i' // Hash of a reference, cursor: the account of a Received.
 	prefixOpaque        = 'u' // Block time or expiry, cursor of a Received: 1 if it is unreadable, else 0, and the account.
 	prefixJournal       = 'q' // The key of a record of an import journal: its value.
-	prefixProof         = 'p' // Height: the blockProof.
+	prefixProof         = 'p' // Height: the proof.Excerpt.
 	prefixEpoch         = 'c' // Epoch number: the epoch change.
 )
 
