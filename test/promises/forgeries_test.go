@@ -167,6 +167,7 @@ var allForgeries = []forgery{
 		r.StateReads = []stateRead{{Height: r.StateReads[0].Height}}
 	}},
 	{"stale read", "reads are proven and fresh", func(r *record) {
+		r.Genesis.Parameters.ProtocolVersion = 4
 		r.FreshReads = []freshRead{{Height: 1, SentAt: time.UnixMilli(r.Chain[0].TimeMs + 1).Add(maxBlockAge)}}
 	}},
 	{"stale read of an observer", "reads are proven and fresh", func(r *record) {

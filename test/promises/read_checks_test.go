@@ -51,7 +51,10 @@ func checkReadsOfPresent(r *record, report reporter) {
 			report("%s gave unproven accounts at height %d", read.Via, read.Height)
 		}
 	}
-	checkBlockAges(r, r.FreshReads, maxBlockAge, report)
+	// With a read barrier, the latest block is a right answer at any age. checkReadBarrier covers those reads.
+	checkBlockAges(r, slices.DeleteFunc(slices.Clone(r.FreshReads), func(read freshRead) bool {
+		return read.Height > 0 && getProtocolVersion(r, read.Height) >= 5
+	}), maxBlockAge, report)
 	checkBlockAges(r, r.ObserverReads, maxObserverBlockAge, report)
 }
 
