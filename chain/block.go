@@ -153,10 +153,10 @@ func (c Commit) EncodeTo(w *codec.Writer) {
 
 // ReadCommit decodes a Commit.
 func ReadCommit(r *codec.Reader) Commit {
-	return Commit{Header: ReadHeader(r), Certificate: ReadCertificate(r)}
+	return Commit{Header: ReadHeader(r), Certificate: ReadCommitCertificate(r)}
 }
 
-// Verify checks that a quorum of epoch precommitted the header.
+// Verify checks that a quorum of epoch precommitted the header. It refuses a commit that needs ResolveAncestry.
 func (c Commit) Verify(domain VoteDomain, epoch *Epoch, verifier Verifier) error {
 	header, certificate := c.Header, c.Certificate
 	chainID := domain.getIncarnation().ChainID

@@ -29,7 +29,7 @@ func (c EpochChange) EncodeTo(w *codec.Writer) {
 
 // ReadEpochChange decodes an EpochChange.
 func ReadEpochChange(r *codec.Reader) EpochChange {
-	return EpochChange{Commit: ReadCommit(r), Epoch: ReadEpoch(r)}
+	return EpochChange{Commit: readSignedCommit(r), Epoch: ReadEpoch(r)}
 }
 
 // MaxCreationLeadMs is how far the creation time of an executed operation may lie after its block's time.

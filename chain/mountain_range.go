@@ -95,6 +95,12 @@ func (m MountainRange) FindPeak(height uint64) int {
 	return bits.OnesCount64(commonPrefix)
 }
 
+// FindWindow returns the subtree of 256 leaves with the block at height. The range may end within it.
+func (m MountainRange) FindWindow(height uint64) Subtree {
+	const level = 8
+	return Subtree{level, (height - m.FirstHeight) >> level}
+}
+
 // ExtendPath completes the path from a leaf to Peaks[index], so that it leads to the root.
 func (m MountainRange) ExtendPath(path []Hash, index int) []Hash {
 	if index+1 < len(m.Peaks) {

@@ -6,6 +6,9 @@ import (
 	"github.com/wickerline/wickerline/internal/codec"
 )
 
+// ancestryReceiptVersion is the first byte of a receipt whose certificate has an AncestryProof.
+const ancestryReceiptVersion = 2
+
 // Receipt proves the result of one operation.
 type Receipt struct {
 	Signer    string
@@ -44,7 +47,7 @@ func (r *Receipt) VerifyInclusion() error {
 
 // EncodeTo appends the receipt.
 func (r *Receipt) EncodeTo(w *codec.Writer) {
-	w.PutUint8(FormatVersion)
+	w.PutUint8(r.getVersion())
 	w.PutString8(r.Signer)
 	r.Operation.encodeContent(w) // The results tree covers neither approvals nor a precondition.
 	r.Result.EncodeTo(w)
@@ -53,11 +56,25 @@ func (r *Receipt) EncodeTo(w *codec.Writer) {
 	r.Commit.EncodeTo(w)
 }
 
+func (r *Receipt) getVersion() uint8 {
+	if r.Commit.Certificate.Ancestry != nil {
+		return ancestryReceiptVersion
+	}
+	return FormatVersion
+}
+
 // ReadReceipt decodes a Receipt.
 func ReadReceipt(r *codec.Reader) *Receipt {
-	r.ReadVersion("receipt", FormatVersion)
-	return &Receipt{
+	version := r.ReadUint8()
+	if version != FormatVersion && version != ancestryReceiptVersion {
+		r.Fail("receipt has version %d; this release supports %d and %d", version, FormatVersion, ancestryReceiptVersion)
+	}
+	receipt := &Receipt{
 		Signer: r.ReadString8(), Operation: readOperationContent(r), Result: ReadResult(r), Index: int(r.ReadUint32()),
 		Path: codec.ReadList(r, len(Hash{}), ReadHash), Commit: ReadCommit(r),
 	}
+	if version != receipt.getVersion() {
+		r.Fail("receipt has version %d, and the certificate of version %d", version, receipt.getVersion())
+	}
+	return receipt
 }

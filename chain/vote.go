@@ -119,10 +119,16 @@ type Certificate struct {
 	Ballot
 	Signers    Bitmap
 	Signatures []Signature // In increasing order of validator index.
+	// Ancestry replaces the signatures in some certificates of decided blocks; see Commit.ResolveAncestry.
+	Ancestry *AncestryProof
 }
 
 // EncodeTo appends the certificate.
 func (c *Certificate) EncodeTo(w *codec.Writer) {
+	if c.Ancestry != nil {
+		c.encodeAncestry(w)
+		return
+	}
 	c.Ballot.EncodeTo(w)
 	c.Signers.EncodeTo(w)
 	for index := range c.Signatures {
@@ -130,7 +136,7 @@ func (c *Certificate) EncodeTo(w *codec.Writer) {
 	}
 }
 
-// ReadCertificate decodes a Certificate.
+// ReadCertificate decodes a Certificate that has signatures.
 func ReadCertificate(r *codec.Reader) *Certificate {
 	c := &Certificate{Ballot: ReadBallot(r), Signers: ReadBitmap(r)}
 	if c.Step == StepPropose {

@@ -28,6 +28,8 @@ type answerChecker struct {
 	triedStartHeight atomic.Uint64
 	// confirmCommit is confirmEndedEpoch, for the commit of a single receipt.
 	confirmCommit func(context.Context, Commit) error
+	// window is that of the latest ancestry proof, or nil.
+	window atomic.Pointer[ancestryWindow]
 }
 
 func (a *answerChecker) advanceHeight(height uint64) {
@@ -50,7 +52,7 @@ func (a *answerChecker) acceptCommit(ctx context.Context, e *endpoint, commit Co
 	if err := a.fetchTimeBound(ctx, e, commit); err != nil {
 		return err
 	}
-	err := a.verifyCommit(ctx, e, commit)
+	err := a.verifyCurrentCommit(ctx, e, commit)
 	if err == nil {
 		a.advanceHeight(commit.Header.Height)
 		a.fetchEpochStarts(ctx, e, commit.Header.Height)
@@ -58,20 +60,24 @@ func (a *answerChecker) acceptCommit(ctx context.Context, e *endpoint, commit Co
 	return err
 }
 
-// verifyCommit checks the certificate, and fetches its epoch from e if that is unknown.
+// verifyCommit checks the certificate, whether or not its keys are retired, and fetches its epoch from e if that is unknown.
 func (a *answerChecker) verifyCommit(ctx context.Context, e *endpoint, commit Commit) error {
-	err := a.verifier.VerifyCommit(commit)
+	err := a.verifier.verifySignatures(commit)
 	if errors.Is(err, chain.ErrUnknownEpoch) {
 		if err = a.fetchEpochChanges(ctx, e.getService()); err == nil {
-			err = a.verifier.VerifyCommit(commit)
+			err = a.verifier.verifySignatures(commit)
 		}
 	}
 	return err
 }
 
-// fetchTimeBound verifies the first block of the current epoch, if commit is of an ended one. An archive can have that
-// block in a gap, or damaged. A faulty validator can claim the same, so current keys must then bound commit's time.
+// fetchTimeBound verifies the first block of the current epoch, if commit is of an ended one before protocol 5.
+// An archive can have that block in a gap, or damaged. A faulty validator can claim the same, so current keys must
+// then bound commit's time.
 func (a *answerChecker) fetchTimeBound(ctx context.Context, e *endpoint, commit Commit) error {
+	if !a.verifier.isBeforeMountainRange(commit) {
+		return nil
+	}
 	height := commit.Header.Height
 	startHeight := a.verifier.findUntimedStart(height)
 	if startHeight == 0 || e.failedStartHeight.Load() == startHeight && a.verifier.hasTimeBound(commit, startHeight) {
@@ -123,7 +129,7 @@ func (a *answerChecker) acceptEpochStart(_ context.Context, _ *endpoint, message
 	if err != nil || commit.Header.Height != message.GetHeight() {
 		return commit, errors.Join(fmt.Errorf("block %d does not carry its commit", message.GetHeight()), err)
 	}
-	return commit, a.verifier.VerifyCommit(commit)
+	return commit, a.verifier.verifySignatures(commit)
 }
 
 func (a *answerChecker) fetchEpochChanges(ctx context.Context, service apiv1.SettlementServiceClient) error {

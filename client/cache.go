@@ -38,7 +38,7 @@ func (v *Verifier) loadCache(path string) (contents cacheContents) {
 	}
 	for _, encoded := range append(contents.FirstCommits, contents.Commit) {
 		if commit, err := codec.Decode(encoded, chain.ReadCommit); err == nil {
-			_ = v.VerifyCommit(commit) // An invalid one is not recorded.
+			_ = v.verifySignatures(commit) // An invalid one is not recorded.
 		}
 	}
 	return contents

@@ -13,7 +13,7 @@ import (
 
 func TestCacheKeepsTheEndOfAnEpochForAnOfflineVerifier(t *testing.T) {
 	t.Parallel()
-	network := apitest.Start(t, apitest.Options{})
+	network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
 	genuine := network.CommitBlock()
 	rotateConsensusKey(t, network, 0)
 	cachePath := filepath.Join(t.TempDir(), "cache.json")

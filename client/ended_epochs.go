@@ -6,12 +6,12 @@ import (
 	"fmt"
 )
 
-// confirmEndedEpoch compares a verified commit of an ended epoch with the block that two validators have at its height.
-// The keys of that epoch may have been disclosed, and can then certify any block of its time. The certificate alone
-// decides only if no validator returns the block and one has pruned it.
+// confirmEndedEpoch compares a verified commit of an ended epoch before protocol 5, which has no ancestry proof, with
+// the block that two validators have at its height. The keys of that epoch may have been disclosed, and can then certify
+// any block of its time. The certificate alone decides only if no validator returns the block and one has pruned it.
 func confirmEndedEpoch(ctx context.Context, c *Client, commit Commit) error {
 	height := commit.Header.Height
-	if !c.config.Verifier.hasEpochEnded(height) {
+	if !c.config.Verifier.isBeforeMountainRange(commit) || !c.config.Verifier.hasEpochEnded(height) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)

@@ -17,24 +17,7 @@ import (
 	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
-	"github.com/wickerline/wickerline/test/faultyvalidator"
 )
-
-// Expected: an offline verifier that has seen the epoch end refuses the forged receipt.
-func TestKnownIssueEndedEpochMisstatesAnOlderOperationOffline(t *testing.T) {
-	t.Parallel()
-	faulty := faultyvalidator.Start(t, "ended epoch misstates an older operation in a lookup")
-	config := faulty.GetClientConfig(faulty.HonestEndpoint)
-	_, err := apitest.NewClient(t, config).GetCommit(t.Context(), 0)
-	require.NoError(t, err)
-	response, err := apiv1.NewSettlementServiceClient(http.DefaultClient, "http://"+faulty.FaultyEndpoint).
-		GetOperationStatus(t.Context(), new(apiv1.GetOperationStatusRequest))
-	require.NoError(t, err)
-	forged, err := codec.Decode(response.GetReceipt(), chain.ReadReceipt)
-	require.NoError(t, err)
-	require.Equal(t, client.OutcomeRejected, forged.Result.Outcome)
-	require.NoError(t, config.Verifier.VerifyReceipt(forged))
-}
 
 // gapServer serves commits by requested height, where 0 is the latest, and refuses every other height with refusalCode.
 type gapServer struct {
@@ -67,7 +50,7 @@ func (*gapServer) ListEpochChanges(
 	return new(apiv1.ListEpochChangesResponse), nil
 }
 
-// gapChain has four validators and three epochs. Epoch 1 replaces every key of epoch 0.
+// gapChain has four validators and three epochs of protocol 4. Epoch 1 replaces every key of epoch 0.
 type gapChain struct {
 	config  client.Config
 	keys    map[chain.PublicKey]*chain.PrivateKey
@@ -85,7 +68,7 @@ const (
 // newGapChain returns a chain whose epoch 2 replaces the first replacedCount keys of epoch 1.
 func newGapChain(t *testing.T, replacedCount int) *gapChain {
 	g := &gapChain{keys: map[chain.PublicKey]*chain.PrivateKey{}}
-	g.config = apitest.Start(t, apitest.Options{}).GetClientConfig(0)
+	g.config = apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4}).GetClientConfig(0)
 	previous := g.config.Verifier.GetLatestEpoch()
 	g.startMs = time.Now().UnixMilli() - 2*previous.Parameters.IDRetentionMs
 	for number, newKeyCount := range []int{4, 4, replacedCount} {
@@ -209,8 +192,8 @@ func TestMissingEpochStartAllowsNoBlockAfterTheEndOfItsEpoch(t *testing.T) {
 	})
 }
 
-// Expected: the client reads a genuine block, although the change that replaced half of the keys starts in a gap.
-func TestKnownIssueMissingEpochStartAfterManyKeyChangesHidesEarlierBlocks(t *testing.T) {
+// Without an ancestry proof, a forger could give the same evidence as the archive.
+func TestBlockOfProtocol4IsRefusedIfNoCurrentKeyBoundsItsTime(t *testing.T) {
 	t.Parallel()
 	g := newGapChain(t, 2)
 	_, c := g.startServer(t, apiv1.RefusalCode_REFUSAL_CODE_PRUNED, 0, g.signCommit(5, 0))
@@ -218,22 +201,24 @@ func TestKnownIssueMissingEpochStartAfterManyKeyChangesHidesEarlierBlocks(t *tes
 	require.ErrorContains(t, err, "too few current keys")
 }
 
-func TestFailedConfirmationAcceptsNoReceiptOfAnEndedEpoch(t *testing.T) {
+func TestFailedConfirmationAcceptsNoReceiptOfAnEndedEpochOfProtocol4(t *testing.T) {
 	t.Parallel()
-	faulty := faultyvalidator.Start(t, "ended epoch misstates an older operation in a lookup")
+	network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
+	operation := apitest.NewTransfer(0, 1)
 	server := &blockFailingServer{
-		source: apiv1.NewSettlementServiceClient(http.DefaultClient, "http://"+faulty.FaultyEndpoint),
+		failingHeight: network.CommitBlock(network.SignBatch(0, operation)).Header.Height,
+		source:        apiv1.NewSettlementServiceClient(http.DefaultClient, "http://"+network.Validators[0].GetAddress()),
 	}
-	response, err := server.GetOperationStatus(t.Context(), new(apiv1.GetOperationStatusRequest))
-	require.NoError(t, err)
-	forged, err := codec.Decode(response.GetReceipt(), chain.ReadReceipt)
-	require.NoError(t, err)
-	server.failingHeight = forged.Commit.Header.Height
+	retireGenesisKeys(t, network)
+	config := network.GetClientConfig(0)
 	_, handler := apiv1.NewSettlementServiceHandler(server)
-	c := apitest.NewClient(t, faulty.GetClientConfig(startMockServer(t, handler)))
-	_, err = c.GetCommit(client.WithMinHeight(t.Context(), 1), 0)
+	config.Endpoints = []string{startMockServer(t, handler)}
+	config.DialContext = nil
+	config.DisableFallback = true
+	c := apitest.NewClient(t, config)
+	_, err := c.GetCommit(client.WithMinHeight(t.Context(), 1), 0)
 	require.NoError(t, err)
-	_, err = c.GetOperationStatus(t.Context(), client.LookupKey{Signer: faulty.Signer, ID: faulty.Operation.ID})
+	_, err = c.GetOperationStatus(t.Context(), client.LookupKey{Signer: payerFirm, ID: operation.ID})
 	require.ErrorContains(t, err, "of an ended epoch")
 }
 

@@ -2,6 +2,7 @@ package client
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/wickerline/wickerline/chain"
@@ -20,13 +21,13 @@ type receiptFile struct {
 }
 
 // ExportReceipt returns a JSON document with a verified receipt and the epoch changes behind it.
-// ImportReceipt verifies it offline, from the same root of trust.
+// ImportReceipt verifies it offline, from the same root of trust. The receipt's keys may have been retired since.
 func (v *Verifier) ExportReceipt(receipt *Receipt) ([]byte, error) {
-	if err := v.VerifyReceipt(receipt); err != nil {
+	if err := v.VerifyReceipt(receipt); err != nil && !errors.Is(err, ErrRetiredKeys) {
 		return nil, err
 	}
 	file := receiptFile{Version: receiptFileVersion, Receipt: codec.Encode(receipt), EpochChanges: [][]byte{}}
-	for _, change := range v.ListEpochChanges(receipt.Commit.Header.Height) {
+	for _, change := range v.ListEpochChanges(getSignedCertificate(receipt.Commit.Certificate).Height) {
 		file.EpochChanges = append(file.EpochChanges, codec.Encode(change))
 	}
 	data, err := json.MarshalIndent(file, "", "  ")

@@ -105,8 +105,32 @@ func (v *Verifier) ListEpochChanges(height uint64) []EpochChange {
 	)
 }
 
-// VerifyCommit checks that more than two thirds of stake precommitted the header.
+// VerifyCommit checks that more than two thirds of stake precommitted the header or a descendant of it. It returns
+// ErrRetiredKeys if those precommits are valid, but no longer a proof.
 func (v *Verifier) VerifyCommit(commit Commit) error {
+	if err := v.verifySignatures(commit); err != nil {
+		return err
+	}
+	if v.hasRetiredKeys(commit.Certificate) {
+		return fmt.Errorf("block %d: %w", commit.Header.Height, ErrRetiredKeys)
+	}
+	return nil
+}
+
+// verifySignatures is VerifyCommit without ErrRetiredKeys.
+func (v *Verifier) verifySignatures(commit Commit) error {
+	signed, err := commit.ResolveAncestry()
+	if err == nil {
+		err = v.verifyPrecommits(signed)
+	}
+	if err == nil && commit.Certificate.Ancestry != nil && v.isBeforeMountainRange(commit) {
+		err = fmt.Errorf("the ancestry proof of block %d ends at block %d, before protocol 5",
+			commit.Header.Height, signed.Header.Height)
+	}
+	return err
+}
+
+func (v *Verifier) verifyPrecommits(commit Commit) error {
 	v.mutex.Lock()
 	epoch, err := v.history.FindEpoch(commit.Header)
 	v.mutex.Unlock()
@@ -232,7 +256,8 @@ func (v *Verifier) getProtocol(height uint64) chain.Protocol {
 	return cmp.Or(v.history.GetAt(height), v.history.GetLatest()).Parameters.GetProtocol()
 }
 
-// VerifyReceipt checks that receipt's result is part of a committed block.
+// VerifyReceipt checks that receipt's result is part of a committed block. It returns a *RetiredKeysError
+// for a receipt that only a validator can still confirm.
 func (v *Verifier) VerifyReceipt(receipt *Receipt) error {
 	if receipt.Commit.Header == nil || receipt.Commit.Certificate == nil {
 		return errors.New("receipt has no commit")
@@ -240,7 +265,9 @@ func (v *Verifier) VerifyReceipt(receipt *Receipt) error {
 	if err := receipt.VerifyInclusion(); err != nil {
 		return err
 	}
-	if err := v.VerifyCommit(receipt.Commit); err != nil {
+	if err := v.VerifyCommit(receipt.Commit); errors.Is(err, ErrRetiredKeys) {
+		return &RetiredKeysError{receipt}
+	} else if err != nil {
 		return err
 	}
 	v.published.addOperation(&receipt.Operation)

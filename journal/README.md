@@ -426,6 +426,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [one-exact-match](one-exact-match.md) | A return or an answer needs exactly one exact match |
 | [read-barrier](read-barrier.md) | The read barrier |
 | [stop-rehearsal](stop-rehearsal.md) | `safe-to-stop` rehearses the stop |
+| [ancestry-proofs](ancestry-proofs.md) | Ancestry proofs |
 | [uncapped-changes](uncapped-changes.md) | A revocation is never capped, and a rejection is final |
 | [upgrade-only-protocols](upgrade-only-protocols.md) | Protocols 1 to 3 are upgrade-only |
 | [back-office-model](back-office-model.md) | The back office's model runs in virtual time |

@@ -40,6 +40,8 @@ type clientOptions struct {
 	onRetry         func(error)
 }
 
+const defaultClientTimeout = 30 * time.Second
+
 func (o *clientOptions) addOfflineFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.StringVar(&o.profilePath, "profile", "",
@@ -61,7 +63,7 @@ func (o *clientOptions) addFlags(command *cobra.Command) {
 		flags.BoolVar(&o.overrides.PublicMemos, "public-memo", false,
 			"send memos as plaintext that every member can read, and no other details")
 	}
-	flags.DurationVar(&o.timeout, "timeout", 30*time.Second, "time limit, with all retries")
+	flags.DurationVar(&o.timeout, "timeout", defaultClientTimeout, "time limit, with all retries")
 	flags.Uint64Var(&o.minHeight, "min-height", 0, "accept no answer from below this `HEIGHT`")
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -85,11 +84,7 @@ func (s *clientSession) findPayment(ctx context.Context, payer, id, receiptPath 
 	if receiptPath == "" {
 		return s.GetPayment(ctx, payer, id)
 	}
-	data, err := os.ReadFile(receiptPath)
-	if err != nil {
-		return client.Operation{}, err
-	}
-	receipt, err := s.verifier.ImportReceipt(data)
+	receipt, err := s.importReceipt(ctx, receiptPath, false)
 	if err != nil {
 		return client.Operation{}, err
 	}

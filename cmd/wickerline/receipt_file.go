@@ -112,7 +112,9 @@ func (f *receiptFile) readExisting(file *os.File) (*client.Receipt, error) {
 		return nil, nil
 	}
 	existing, err := f.verifier.ImportReceipt(data)
-	if err != nil {
+	if retired, isRetired := errors.AsType[*client.RetiredKeysError](err); isRetired {
+		existing = retired.Unconfirmed // It decides only whether the file is replaced.
+	} else if err != nil {
 		return nil, errors.New("which is not a receipt of this chain")
 	}
 	_, hasID := existing.FindOperation(f.key.Signer, f.key.ID)

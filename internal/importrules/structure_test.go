@@ -36,6 +36,7 @@ var componentImports = map[string]string{
 	"catchup":     "peers blocksync statesync",
 	"fork":        "peers",
 	"rehearsal":   "peers",
+	"ancestry":    "peers",
 	"observation": "peers",
 	"readbarrier": "peers",
 }

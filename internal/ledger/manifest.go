@@ -22,6 +22,9 @@ type StateManifest struct {
 // GetHeader returns the header of the manifest's height.
 func (m *StateManifest) GetHeader() *chain.Header { return m.headers[len(m.headers)-1] }
 
+// ListHeaders returns the consecutive headers that end with GetHeader. The caller must not change the slice.
+func (m *StateManifest) ListHeaders() []*chain.Header { return m.headers }
+
 // GetNextEpoch returns the latest epoch that the state defines.
 func (m *StateManifest) GetNextEpoch() *chain.Epoch { return m.state.registry.nextEpoch }
 

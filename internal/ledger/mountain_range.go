@@ -5,6 +5,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/ledger/statetree"
 )
 
 // FindAncestorHash returns the Input.AncestorHash of height if headers, which are consecutive, include that ancestor.
@@ -46,4 +47,28 @@ func decodeMountainRange(record string, isPresent bool) chain.MountainRange {
 // GetMountainRange returns that of the committed state. It is empty before protocol 5.
 func (r recordReader) GetMountainRange() chain.MountainRange {
 	return decodeMountainRange(r.GetRecord(chain.MountainRangeKey))
+}
+
+// Ancestry is what one committed state shows of its earlier blocks. It is zero before protocol 5.
+type Ancestry struct {
+	// Headers end with the state's own, and include the blocks after Range.
+	Headers []*chain.Header
+	Range   chain.MountainRange
+	// StateProof shows Range against the last of Headers.
+	StateProof []byte
+}
+
+// GetTip returns the last of Headers.
+func (a Ancestry) GetTip() *chain.Header { return a.Headers[len(a.Headers)-1] }
+
+// GetAncestry returns that of the committed state.
+func (r recordReader) GetAncestry() Ancestry {
+	committed := r.getCommitted()
+	w, err := committed.beginProof()
+	if err != nil || !committed.state.getProtocol().HasMountainRange {
+		return Ancestry{}
+	}
+	records := committed.state.records
+	putRecordRange(w, records, chain.MountainRangeKey, chain.GetNextKey(chain.MountainRangeKey))
+	return Ancestry{committed.headers, decodeMountainRange(statetree.FindRecord(records, chain.MountainRangeKey)), w.Buffer}
 }

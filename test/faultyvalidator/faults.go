@@ -68,10 +68,15 @@ var faults = map[string]fault{
 			return buildAnswer(batch, c.forgeByGenesisEpoch(batch, header.Height, header.TimeMs))
 		}
 	}},
-	"ended epoch misstates an older operation in a lookup": onLookup(func(c *Case) *chain.Receipt {
-		header, operation := c.oldBlock.Header, c.GetOperation()
-		operation.CreatedAtMs = header.TimeMs
-		return c.forgeByGenesisEpoch(c.network.SignBatch(0, operation), header.Height, header.TimeMs).BuildReceipt(0)
+	"ended epoch misstates an older operation in a lookup": onLookup((*Case).forgeOlderReceipt),
+	"ended epoch certifies a descendant of a forged block": onLookup(func(c *Case) *chain.Receipt {
+		return c.forgeAncestry(c.forgeOlderReceipt())
+	}),
+	"ancestry proof by an ended epoch": onAncestryProof(func(c *Case, forged *chain.Receipt, _ *chain.Certificate) {
+		c.forgeAncestry(forged)
+	}),
+	"ancestry proof of another block": onAncestryProof(func(_ *Case, forged *chain.Receipt, genuine *chain.Certificate) {
+		forged.Commit.Certificate.Ancestry = genuine.Ancestry
 	}),
 	"ended epoch names an epoch far ahead":     onForgedEpoch(func(*Case) (uint64, uint64) { return 1, 1_000_000 }),
 	"ended epoch's last block names an epoch":  onForgedEpoch(getLastGenesisChange),
@@ -181,6 +186,40 @@ func (c *Case) forgeByGenesisEpoch(batch *chain.Batch, height uint64, timeMs int
 	header := *c.oldBlock.Header
 	header.Height, header.TimeMs = height, timeMs
 	return c.forgeByEpoch(c.getGenesisEpoch(), batch, header)
+}
+
+// forgeOlderReceipt rejects the operation in the last block but one of the genesis epoch, at that block's time.
+func (c *Case) forgeOlderReceipt() *chain.Receipt {
+	header, operation := c.oldBlock.Header, c.GetOperation()
+	operation.CreatedAtMs = header.TimeMs
+	return c.forgeByGenesisEpoch(c.network.SignBatch(0, operation), header.Height-1, header.TimeMs).BuildReceipt(0)
+}
+
+// forgeAncestry replaces the certificate of forged with a child that the genesis epoch certifies, and returns forged.
+func (c *Case) forgeAncestry(forged *chain.Receipt) *chain.Receipt {
+	child := *c.oldBlock.Header
+	child.ParentHash = forged.Commit.Header.ComputeHash()
+	certificate := c.network.CertifyHeader(&child, c.getGenesisEpoch())
+	forged.Commit.Certificate = chain.CertifyByHeaders(child.Height-1, []*chain.Header{&child}, certificate)
+	return forged
+}
+
+// onAncestryProof answers a lookup with forgeOlderReceipt, and the request for its proof with the certificate that
+// alterProof gives a copy.
+func onAncestryProof(alterProof func(c *Case, forged *chain.Receipt, genuine *chain.Certificate)) fault {
+	return fault{CallLookup, func(c *Case, s *faultyServer) {
+		forged := c.forgeOlderReceipt()
+		onLookup(func(*Case) *chain.Receipt { return forged }).install(c, s)
+		response, err := c.honest.GetAncestryProof(context.Background(),
+			&apiv1.GetAncestryProofRequest{Height: forged.Commit.Header.Height})
+		require.NoError(c.t, err)
+		genuine, err := codec.Decode(response.GetCertificate(), chain.ReadCommitCertificate)
+		require.NoError(c.t, err)
+		alterProof(c, forged, genuine)
+		s.getAncestryProof = func(context.Context, *apiv1.GetAncestryProofRequest) (*apiv1.GetAncestryProofResponse, error) {
+			return &apiv1.GetAncestryProofResponse{Certificate: codec.Encode(forged.Commit.Certificate)}, nil
+		}
+	}}
 }
 
 func (c *Case) fetchAccount(name string) *apiv1.GetAccountResponse {

@@ -25,6 +25,7 @@ type faultyServer struct {
 	getStatus        func(context.Context, *apiv1.GetOperationStatusRequest) (*apiv1.GetOperationStatusResponse, error)
 	getAccount       func(context.Context, *apiv1.GetAccountRequest) (*apiv1.GetAccountResponse, error)
 	getBlock         func(context.Context, *apiv1.GetBlockRequest) (*apiv1.GetBlockResponse, error)
+	getAncestryProof func(context.Context, *apiv1.GetAncestryProofRequest) (*apiv1.GetAncestryProofResponse, error)
 	listEpochChanges func(context.Context, *apiv1.ListEpochChangesRequest) (*apiv1.ListEpochChangesResponse, error)
 }
 
@@ -32,7 +33,7 @@ func newFaultyServer(honest apiv1.SettlementServiceClient) *faultyServer {
 	return &faultyServer{
 		honest: honest, answerBatch: func(*chain.Batch) batchAnswer { return batchAnswer{} },
 		getStatus: honest.GetOperationStatus, getAccount: honest.GetAccount,
-		getBlock: honest.GetBlock, listEpochChanges: honest.ListEpochChanges,
+		getBlock: honest.GetBlock, listEpochChanges: honest.ListEpochChanges, getAncestryProof: honest.GetAncestryProof,
 	}
 }
 
@@ -116,6 +117,12 @@ func (s *faultyServer) GetFreshnessProof(
 	ctx context.Context, request *apiv1.GetFreshnessProofRequest,
 ) (*apiv1.GetFreshnessProofResponse, error) {
 	return s.honest.GetFreshnessProof(ctx, request)
+}
+
+func (s *faultyServer) GetAncestryProof(
+	ctx context.Context, request *apiv1.GetAncestryProofRequest,
+) (*apiv1.GetAncestryProofResponse, error) {
+	return s.getAncestryProof(ctx, request)
 }
 
 func (s *faultyServer) ListMembers(

@@ -70,6 +70,11 @@ export class Reader {
     return this.sliceFrom(this.offset - length);
   }
 
+  /** Returns the next byte, if any, without consuming it. */
+  peekByte(): number | undefined {
+    return this.#bytes[this.offset];
+  }
+
   readHash(): Buffer {
     return this.readFixed(HASH_BYTES);
   }

@@ -1,14 +1,24 @@
-import { computeHash, encodeTag, type Reader } from "./codec.js";
+import { computeHash, decode, encodeTag, Reader } from "./codec.js";
 import { readEpoch, type Epoch } from "./epoch.js";
 import { requireFormat, requireProof } from "./errors.js";
 import { verifySignature } from "./keys.js";
 
 const STEP_PROPOSE = 1;
 const STEP_PRECOMMIT = 3;
+const ANCESTRY_MARKER = 0x80;
 const MAX_ROUND = 2 ** 30;
 
 export type Header = ReturnType<typeof readHeader>;
-export type Certificate = ReturnType<typeof readCertificate>;
+/** One with ancestry has no votes. */
+export type Certificate = ReturnType<typeof readCertificate> & { ancestry?: AncestryProof };
+
+/** Leads from a block to descendant: by the headers between them, or else by a path in its mountain range. */
+export interface AncestryProof {
+  descendant: Commit;
+  headers: Header[];
+  stateProof: Buffer;
+  path: Buffer[];
+}
 
 /** A header with the precommits that decided it. */
 export interface Commit {
@@ -68,13 +78,38 @@ export function readCertificate(reader: Reader) {
   return { ...ballot, encodedBallot, votes };
 }
 
-export function readCommit(reader: Reader): Commit {
+/** Reads the certificate of a decided block, which may have an ancestry proof. */
+export function readCommitCertificate(reader: Reader): Certificate {
+  if (reader.peekByte() !== ANCESTRY_MARKER) return readCertificate(reader);
+  reader.readUnsigned(1);
+  const ballot = { step: STEP_PRECOMMIT, height: reader.readUint64(), round: 0, blockHash: reader.readHash() };
+  const ancestry = {
+    descendant: readCommitWith(reader, readCertificate),
+    headers: reader.readList(readHeader),
+    stateProof: reader.readBytes(4),
+    path: reader.readList(() => reader.readHash()),
+  };
+  return { ...ballot, encodedBallot: Buffer.alloc(0), votes: [], ancestry };
+}
+
+function readCommitWith(reader: Reader, readProof: (reader: Reader) => Certificate): Commit {
   const start = reader.offset;
-  return { header: readHeader(reader), certificate: readCertificate(reader), encoded: reader.sliceFrom(start) };
+  return { header: readHeader(reader), certificate: readProof(reader), encoded: reader.sliceFrom(start) };
+}
+
+export function readCommit(reader: Reader): Commit {
+  return readCommitWith(reader, readCommitCertificate);
+}
+
+/** Returns commit with the encoded certificate in place of its own. */
+export function replaceCertificate(commit: Commit, certificate: Buffer): Commit {
+  const reader = new Reader(commit.encoded);
+  readHeader(reader);
+  return decode(Buffer.concat([reader.sliceFrom(0), certificate]), readCommit);
 }
 
 export function readEpochChange(reader: Reader): { commit: Commit; epoch: Epoch } {
-  return { commit: readCommit(reader), epoch: readEpoch(reader) };
+  return { commit: readCommitWith(reader, readCertificate), epoch: readEpoch(reader) };
 }
 
 /** Checks that more than two thirds of epoch's stake precommitted the header. */

@@ -1,4 +1,5 @@
-// The keys of an ended epoch may have been disclosed, and can then certify any block of its time.
+// The keys of an ended epoch may have been disclosed, and can then certify any block of its time. Before protocol 5 no
+// ancestry proof refutes that.
 import { PendingError, PrunedError, requireProof } from "./errors.js";
 import type { Network } from "./network.js";
 import type { Receipt } from "./receipt.js";
@@ -16,7 +17,9 @@ export async function confirmEndedEpochs(
 ): Promise<void> {
   const { verifier } = network;
   const { startHeight } = verifier.getEpochAt(verifier.getLatestHeight());
-  const headers = receipts.map(({ commit }) => commit.header).filter(({ height }) => height < startHeight);
+  const headers = receipts
+    .filter(({ commit }) => commit.header.height < startHeight && verifier.isBeforeMountainRange(commit))
+    .map(({ commit }) => commit.header);
   const policy = { deadlineMs, needsWitness: true };
   const heights = [...new Set(headers.map(({ height }) => height))];
   const confirmHeights = async () => {

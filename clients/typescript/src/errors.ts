@@ -16,6 +16,11 @@ export class UnknownEpochError extends VerificationError {
   override name = "UnknownEpochError";
 }
 
+/** A commit has valid signatures, but too many of their keys are retired. A new lookup proves it again. */
+export class RetiredKeysError extends VerificationError {
+  override name = "RetiredKeysError";
+}
+
 /** An answer that a retry on the same validator would repeat. A call ends once a few validators have given one. */
 export class NonRetryableError extends Error {}
 

@@ -17,6 +17,7 @@ export {
   QueueFullError,
   RefusalError,
   RefusedCopyError,
+  RetiredKeysError,
   StaleError,
   UnknownEpochError,
   UnpublishedMemoError,

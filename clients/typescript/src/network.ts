@@ -1,6 +1,6 @@
 import { setTimeout as waitForDelay } from "node:timers/promises";
 import { decode } from "./codec.js";
-import { readCommit, type Commit, type Header } from "./commit.js";
+import { readCommit, replaceCertificate, type Commit, type Header } from "./commit.js";
 import { UnknownServerError, type Endpoint } from "./endpoint.js";
 import { NonRetryableError, requireProof, UnknownEpochError } from "./errors.js";
 import { FailoverCall, type Attempt, type EndpointSource, type FailoverPolicy } from "./failover.js";
@@ -103,7 +103,10 @@ export class Network {
     const commit = decode(decodeBase64(encoded), readCommit);
     const { height } = commit.header;
     requireProof(height >= minHeight, `answer is from height ${height}, below the verified height ${minHeight}`);
-    await this.#retryWithLaterEpochs(attempt, async () => this.verifier.verifyCommit(commit));
+    await this.#retryWithLaterEpochs(attempt, async () => {
+      await this.#replaceRetiredCertificate(attempt, commit);
+      this.verifier.verifyCommit(commit);
+    });
     this.#recordHeight(commit.header);
     return commit.header;
   }
@@ -111,10 +114,15 @@ export class Network {
   async verifyReceipts(attempt: Attempt, receipts: readonly Receipt[]): Promise<void> {
     for (const { commit } of receipts) {
       const startHeight = this.verifier.findUntimedStart(commit.header.height);
-      if (startHeight) await this.#verifyEpochStart(attempt, startHeight, commit);
+      if (startHeight && this.verifier.isBeforeMountainRange(commit)) {
+        await this.#verifyEpochStart(attempt, startHeight, commit);
+      }
     }
     await this.#retryWithLaterEpochs(attempt, async () => {
-      for (const receipt of receipts) this.verifier.verifyDecodedReceipt(receipt);
+      for (const receipt of receipts) {
+        await this.#replaceRetiredCertificate(attempt, receipt.commit);
+        this.verifier.verifyDecodedReceipt(receipt);
+      }
     });
     for (const { commit } of receipts) this.#recordHeight(commit.header);
   }
@@ -196,6 +204,22 @@ export class Network {
       // A refusal here concerns this request, not the operations, which may have executed.
       throw new Error(`read block ${startHeight}, the first of the current epoch: ${String(cause)}`, { cause });
     });
+  }
+
+  /** Gives a commit of retired keys the endpoint's ancestry proof, which the caller verifies. */
+  async #replaceRetiredCertificate(attempt: Attempt, commit: Commit): Promise<void> {
+    if (!this.verifier.hasRetiredKeys(commit)) return;
+    const { height } = commit.header;
+    const minHeight = this.verifier.getLatestHeight();
+    const { certificate } = await this.callMethod<{ certificate?: string }>(attempt, "GetAncestryProof", {
+      height: String(height),
+      min_height: String(minHeight),
+    }).catch((cause: unknown) => {
+      if (!(cause instanceof NonRetryableError)) throw cause;
+      // A refusal here concerns this request, not the operations, which may have executed.
+      throw new Error(`prove block ${height} of an ended epoch: ${String(cause)}`, { cause });
+    });
+    Object.assign(commit, replaceCertificate(commit, decodeBase64(certificate)));
   }
 
   #recordHeight(header: Header): void {

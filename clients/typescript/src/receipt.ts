@@ -129,7 +129,18 @@ function readContent(reader: Reader): Operation {
 }
 
 export function readReceipt(reader: Reader): Receipt {
-  reader.readVersion("receipt");
+  const version = reader.readUnsigned(1);
+  requireFormat(version === 1 || version === 2, `receipt has version ${version}; this release supports 1 and 2`);
+  const receipt = decodeReceiptFields(reader);
+  requireFormat(version === getReceiptVersion(receipt.commit), `receipt of version ${version} has another certificate`);
+  return receipt;
+}
+
+function getReceiptVersion(commit: Commit): number {
+  return commit.certificate.ancestry ? 2 : FORMAT_VERSION;
+}
+
+function decodeReceiptFields(reader: Reader): Receipt {
   const signer = validateName("signer", reader.readString());
   const operation = readContent(reader);
   return {
@@ -144,7 +155,7 @@ export function readReceipt(reader: Reader): Receipt {
 
 export function encodeReceipt({ signer, operation, result, index, path, commit }: Receipt): Buffer {
   return Buffer.concat([
-    encodeUnsigned(1, FORMAT_VERSION),
+    encodeUnsigned(1, getReceiptVersion(commit)),
     encodeString8(signer),
     encodeContent(operation),
     result.encoded,

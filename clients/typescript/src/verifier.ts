@@ -1,8 +1,9 @@
+import { excludesOtherBlocks, getSignedCommit, MOUNTAIN_RANGE_PROTOCOL, resolveAncestry } from "./ancestry.js";
 import { decode } from "./codec.js";
 import { readEpochChange, verifyCertificate, type Commit, type Header } from "./commit.js";
 import type { Epoch } from "./epoch.js";
 import { EpochHistory } from "./epoch_history.js";
-import { requireFormat, requireProof } from "./errors.js";
+import { requireFormat, requireProof, RetiredKeysError } from "./errors.js";
 import type { Genesis } from "./genesis.js";
 import { computeRoot } from "./merkle.js";
 import { PublishedPayments } from "./published.js";
@@ -77,7 +78,7 @@ export class Verifier {
     const { commit, epoch } = decode(encoded, readEpochChange);
     if (epoch.number <= this.getLatestEpoch().number) return;
     this.#history.checkChange(commit.header, epoch);
-    this.verifyCommit(commit);
+    this.#verifyPrecommits(commit);
     // A retention applies from the block that announces its epoch, and the horizon never moves back.
     this.#passedHorizonMs = this.#advanceHorizon(commit.header.timeMs);
     this.#history.appendEpoch(epoch);
@@ -108,6 +109,30 @@ export class Verifier {
 
   /** @internal The commit must come from readCommit, and nobody may have changed it. */
   verifyCommit(commit: Commit): void {
+    const { height } = commit.header;
+    this.#verifyPrecommits(resolveAncestry(commit));
+    const isValidProof = !commit.certificate.ancestry || !this.isBeforeMountainRange(commit);
+    requireProof(isValidProof, `the ancestry proof of block ${height} ends before protocol 5`);
+    if (this.hasRetiredKeys(commit)) {
+      throw new RetiredKeysError(`too many of the keys that have certified block ${height} are retired`);
+    }
+  }
+
+  /** @internal Reports whether commit rests on the precommits of a protocol without ancestry proofs. */
+  isBeforeMountainRange(commit: Commit): boolean {
+    return this.getEpochAt(getSignedCommit(commit).header.height).parameters.protocolVersion < MOUNTAIN_RANGE_PROTOCOL;
+  }
+
+  /** @internal Reports whether commit rests on an ended epoch of protocol 5 that no longer excludes another block. */
+  hasRetiredKeys(commit: Commit): boolean {
+    const signed = getSignedCommit(commit);
+    const epoch = this.getEpochAt(signed.header.height);
+    const current = this.getEpochAt(this.getLatestHeight());
+    const hasEnded = epoch.number < current.number;
+    return hasEnded && !this.isBeforeMountainRange(commit) && !excludesOtherBlocks(signed, epoch, current);
+  }
+
+  #verifyPrecommits(commit: Commit): void {
     const { header, encoded } = commit;
     requireProof(header.chainId.equals(this.chainId), `block ${header.height} belongs to another chain`);
     const epoch = this.#history.findCertifyingEpoch(header);
@@ -191,7 +216,13 @@ export class Verifier {
   /** Returns a receipt file, which importReceipt and the Go client verify from the genesis file alone. */
   exportReceipt(receipt: Receipt): string {
     const encoded = encodeReceipt(receipt);
-    const epoch = this.getEpochAt(this.verifyReceipt(encoded).commit.header.height);
+    const decoded = decode(encoded, readReceipt);
+    try {
+      this.verifyDecodedReceipt(decoded);
+    } catch (error) {
+      if (!(error instanceof RetiredKeysError)) throw error; // The keys may have been retired since its verification.
+    }
+    const epoch = this.getEpochAt(getSignedCommit(decoded.commit).header.height);
     const changes = this.#changes.slice(0, Number(epoch.number)).map((change) => change.toString("base64"));
     const file = { version: RECEIPT_FILE_VERSION, receipt: encoded.toString("base64"), epoch_changes: changes };
     return JSON.stringify(file, null, 2) + "\n";

@@ -29,7 +29,7 @@ func TestEveryReadOfThePresentPassesTheBarrierUnlessItNamesABound(t *testing.T) 
 	// A new call belongs to the table above, unless its answer does not age. StreamBlocks shares the code of GetBlock.
 	otherMethods := []string{
 		"Submit", "SubmitStream", "GetFreshnessProof", "StreamBlocks", "GetHistorySegment", "ListEpochChanges",
-		"ListApiAddresses", "GetNodeStatus",
+		"ListApiAddresses", "GetNodeStatus", "GetAncestryProof",
 	}
 	methods := apiv1.File_wickerline_v1_api_proto.Services().Get(0).Methods()
 	for index := range methods.Len() {

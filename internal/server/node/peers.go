@@ -47,8 +47,8 @@ func (n *node) newRepairService() *repair.Service {
 			nowMs := min(n.loop.getStatus().BlockTimeMs, time.Now().UnixMilli())
 			return commitlog.ExtendRetention(n.loop.replica.GetStore(), oldestTimeMs, nowMs)
 		},
-		GetKeptBlocks:   func() map[uint64]chain.Hash { return n.loop.getStatus().KeptBlocks },
-		IsAuthenticated: func(peer string) bool { return n.mesh.IsAuthenticated(peer) },
+		GetMountainRange: func() chain.MountainRange { return n.loop.replica.GetLedger().GetMountainRange() },
+		IsAuthenticated:  func(peer string) bool { return n.mesh.IsAuthenticated(peer) },
 	})
 }
 

@@ -80,67 +80,66 @@ func (f *fetcher) listSources(failed map[string]bool) []string {
 	return peers[:min(len(peers), maxPeersPerFetch)]
 }
 
+// anyPeer is the source of a fetch that may use every peer.
+const anyPeer = ""
+
 // fetchAncestors returns up to count verified blocks below child, highest first, and the header of the lowest.
 func (f *fetcher) fetchAncestors(
-	ctx context.Context, child *chain.Header, count int, epochs *chain.EpochHistory, acceptsPeer peerFilter,
+	ctx context.Context, child *chain.Header, count int, epochs *chain.EpochHistory, source string,
 ) (ancestors []store.StoredBlock, lowest *chain.Header) {
 	query := request{child.Height - 1, uint16(count)}
-	ancestors = f.fetchBlocks(ctx, query, acceptsPeer, func(received []store.StoredBlock) (err error) {
-		lowest, err = f.verifyAncestors(received, child, epochs)
-		return err
-	})
+	fetchFrom := func(peer string) bool {
+		requestedAt := time.Now()
+		received := f.sendRequest(ctx, peer, query).blocks
+		receivedAt := time.Now()
+		ancestors = received[:min(len(received), count)]
+		var err error
+		if lowest, err = f.verifyAncestors(ancestors, child, epochs); err != nil {
+			f.config.Logger.Warn("peer sent an invalid block for repair", "peer", peer, "error", err)
+			ancestors = nil
+		}
+		if len(ancestors) == 0 || receivedAt.Sub(requestedAt) > slowResponseTime {
+			f.demotedAt[peer] = receivedAt
+		}
+		sleep(ctx, verificationIdleFactor*time.Since(receivedAt))
+		return len(ancestors) > 0
+	}
+	if source == anyPeer {
+		f.askPeers(ctx, query, fetchFrom)
+	} else {
+		fetchFrom(source)
+	}
 	return ancestors, lowest
 }
 
-// fetchBlocks returns the first answer to query that has a block and passes acceptsPeer and verify, or nil.
-func (f *fetcher) fetchBlocks(
-	ctx context.Context, query request, acceptsPeer peerFilter, verify func([]store.StoredBlock) error,
-) (blocks []store.StoredBlock) {
+// askPeers calls tryPeer for the sources of query, until it reports success.
+func (f *fetcher) askPeers(ctx context.Context, query request, tryPeer func(peer string) bool) {
 	failed, isKnown := f.failedPeers.Get(query)
 	if !isKnown {
 		failed = map[string]bool{}
 	}
 	for _, peer := range f.listSources(failed) {
-		requestedAt := time.Now()
-		received := f.requestBlocks(ctx, peer, query)
-		responseTime := time.Since(requestedAt)
-		if len(received) > 0 && !acceptsPeer(peer) {
-			received = nil
-		}
-		receivedAt := time.Now()
-		if blocks = received[:min(len(received), int(query.count))]; len(blocks) > 0 {
-			if err := verify(blocks); err != nil {
-				f.config.Logger.Warn("peer sent an invalid block for repair", "peer", peer, "error", err)
-				blocks = nil
-			}
-		}
-		if len(blocks) == 0 || responseTime > slowResponseTime {
-			f.demotedAt[peer] = receivedAt
-		}
-		failed[peer] = len(blocks) == 0
-		if !sleep(ctx, verificationIdleFactor*time.Since(receivedAt)) || len(blocks) > 0 {
-			break
+		if failed[peer] = !tryPeer(peer); !failed[peer] || ctx.Err() != nil {
+			return
 		}
 	}
-	if len(blocks) == 0 {
-		f.failedPeers.Rotate(trackedQueryCount)
-		f.failedPeers.Put(query, failed)
-	}
-	return blocks
+	f.failedPeers.Rotate(trackedQueryCount)
+	f.failedPeers.Put(query, failed)
 }
 
-func (f *fetcher) requestBlocks(ctx context.Context, peer string, q request) []store.StoredBlock {
+// sendRequest returns the answer of peer, which is empty after a timeout.
+func (f *fetcher) sendRequest(ctx context.Context, peer string, q request) response {
 	pending := &pendingRequest{peer, q.height, make(chan response, 1)}
 	f.pending.Store(pending)
 	defer f.pending.Store(nil)
 	f.config.Send(peer, codec.Encode(q))
 	select {
 	case answer := <-pending.response:
-		return answer.blocks
+		return answer
 	case <-time.After(responseTimeout):
 	case <-ctx.Done():
 	}
-	return nil
+	return response{}
 }
 
 func (f *fetcher) verifyAncestors(

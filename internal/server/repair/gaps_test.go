@@ -11,7 +11,6 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/store"
 )
@@ -32,88 +31,6 @@ func (f *fixture) buildEpochChange(height uint64, rotatesKey bool) chain.EpochCh
 func (f *fixture) requireGapFrom(expectedFirst uint64) {
 	f.t.Helper()
 	require.Equal(f.t, []store.Gap{{First: expectedFirst, Last: lastSkippedHeight}}, f.runFor(time.Minute).ArchiveGaps)
-}
-
-func TestGapBeforeAnEpochChangeIsFilledFromBelow(t *testing.T) {
-	runWithFixture(t, 1, 0, func(f *fixture) {
-		f.openArchiveWithGap(f.buildEpochChange(lastSourceHeight+20, false))
-		f.requireGapFrom(lastSourceHeight + 1)
-
-		f.openArchiveWithGap(f.buildEpochChange(100, true))
-		f.peers["honest"] = func(answer *response) bool {
-			answer.blocks = answer.blocks[:min(len(answer.blocks), 30)]
-			return f.requestCount.Load()%3 != 0 // Each descent is interrupted.
-		}
-		f.runFor(10 * time.Minute)
-		f.requireGapFrom(101)
-	})
-}
-
-// admitValidators returns the successor of epoch with count further validators, each with the stake of its first.
-func admitValidators(t *testing.T, epoch *chain.Epoch, count int) *chain.Epoch {
-	validators := slices.Clone(epoch.Validators)
-	for range count {
-		validator := validators[0]
-		validator.Name = ledgertest.GetFirmName(len(validators))
-		validator.ConsensusKey = ledgertest.GetConsensusKey(validator.Name).GetPublicKey()
-		validators = append(validators, validator)
-	}
-	next, err := chain.NewEpoch(1, lastSkippedHeight, epoch.Parameters, nil, validators)
-	require.NoError(t, err)
-	return next
-}
-
-func TestGapBeforeAnAdmissionIsFilledUnlessItsSignersMayAllBeFaulty(t *testing.T) {
-	for admittedCount, expectedFirst := range map[int]uint64{1: lastSourceHeight + 1, 2: firstSkippedHeight} {
-		runWithFixture(t, 1, 0, func(f *fixture) {
-			first, err := f.genesis.BuildEpoch()
-			require.NoError(f.t, err)
-			change := f.buildEpochChange(lastSourceHeight+20, false)
-			change.Epoch = admitValidators(f.t, first, admittedCount)
-			f.openArchiveWithGap(change)
-			f.requireGapFrom(expectedFirst)
-		})
-	}
-}
-
-func TestCertificateProvesABlockOnlyIfItsHonestSignersLeaveNoQuorum(t *testing.T) {
-	epoch, err := ledgertest.NewGenesis(4, 0).BuildEpoch()
-	require.NoError(t, err)
-	firstThree, lastThree := chain.Bitmap{0b0111}, chain.Bitmap{0b1110}
-	require.True(t, canProveBlock(epoch, epoch, firstThree))
-	require.True(t, canProveBlock(epoch, admitValidators(t, epoch, 1), firstThree))
-	require.False(t, canProveBlock(epoch, admitValidators(t, epoch, 2), firstThree))
-	require.True(t, canProveBlock(epoch, admitValidators(t, epoch, 2), chain.Bitmap{0b1111}))
-
-	rotated := admitValidators(t, epoch, 0)
-	rotated.Validators[0].ConsensusKey = chain.GeneratePrivateKey().GetPublicKey()
-	require.False(t, canProveBlock(epoch, rotated, firstThree))
-	require.True(t, canProveBlock(epoch, rotated, lastThree))
-}
-
-// Expected: the archive fetches the blocks that its peer has. The peer lacks the blocks up to the key rotation or the
-// kept block, so its own cannot be told from those of retired keys or of an abandoned branch.
-func TestKnownIssueBlocksWithoutAPathToAKeyChangeOrAKeptBlockAreNotFetched(t *testing.T) {
-	runWithFixture(t, 1, 0, func(f *fixture) {
-		const height = lastSourceHeight + 20
-		f.openArchiveWithGap(f.buildEpochChange(height, true))
-		f.requireGapFrom(firstSkippedHeight)
-
-		f.keptBlocks = map[uint64]chain.Hash{height: f.chain[height-1].Header.ComputeHash()}
-		f.openArchiveWithGap()
-		f.requireGapFrom(firstSkippedHeight)
-	})
-}
-
-func TestGapBeforeAForkIsFilledFromBelowWithTheKeptBranchOnly(t *testing.T) {
-	runWithFixture(t, 1, 0, func(f *fixture) {
-		const forkHeight = 77
-		f.keptBlocks = map[uint64]chain.Hash{forkHeight: {1}}
-		f.openArchiveWithGap()
-		f.requireGapFrom(firstSkippedHeight)
-		f.keptBlocks[forkHeight] = f.chain[forkHeight-1].Header.ComputeHash()
-		f.requireGapFrom(lastSourceHeight + 1)
-	})
 }
 
 // flipBitIn damages the first segment in the middle of record.
@@ -207,18 +124,23 @@ func (f *fixture) requireBlocks(first, last uint64) {
 	}
 }
 
-// limitPeerTo leaves one peer, which has the blocks from first through last, and the tip of the log under test.
-func (f *fixture) limitPeerTo(first, last uint64) {
-	f.peers = map[string]func(*response) bool{"honest": func(answer *response) bool {
-		if _, tipHeight := f.blocks.GetRange(); answer.height == tipHeight {
-			answer.blocks = answer.blocks[:1]
-		} else if answer.height < first || answer.height > last {
-			answer.blocks = nil
-		} else {
-			answer.blocks = answer.blocks[:min(uint64(len(answer.blocks)), answer.height-first+1)]
+// limitPeerTo leaves one peer, which has the blocks of ranges.
+func (f *fixture) limitPeerTo(ranges ...store.Gap) {
+	f.peers = map[string]func(*response) bool{"honest": answerHonestly}
+	whole := f.chain
+	defer func() { f.chain = whole }()
+	f.chain = whole[:0]
+	f.source = f.openStore(disk.NewMemory(), 1, nil)
+	for _, stored := range ranges {
+		if stored.First > 1 {
+			require.NoError(f.t, f.source.SkipTo(store.Skip{Height: stored.First - 1}))
 		}
-		return true
-	}}
+		for _, block := range whole[stored.First-1 : stored.Last] {
+			f.source.AppendCommit(block, nil)
+		}
+		_, err := f.source.Sync()
+		require.NoError(f.t, err)
+	}
 }
 
 func TestNewArchiveFetchesEachBlockBelowItsBaseOnceAndServesIt(t *testing.T) {
@@ -228,6 +150,7 @@ func TestNewArchiveFetchesEachBlockBelowItsBaseOnceAndServesIt(t *testing.T) {
 			skip := store.Skip{Height: lastSkippedHeight, Certificate: f.chain[lastSkippedHeight-1].Certificate}
 			expectedLast := uint64(lastSourceHeight)
 			if changeHeight > 0 {
+				f.mountains = chain.MountainRange{}
 				skip.Changes = []chain.EpochChange{f.buildEpochChange(changeHeight, true)}
 				expectedLast = changeHeight
 			}
@@ -247,37 +170,18 @@ func TestNewArchiveFetchesEachBlockBelowItsBaseOnceAndServesIt(t *testing.T) {
 }
 
 func TestDamagedRangeIsRepairedAsFarAsAPeerHasIt(t *testing.T) {
-	for name, testCase := range map[string]struct {
-		peerFirst, peerLast uint64
-		keptHeight          uint64
-	}{"from below": {1, 60, 0}, "from a known hash": {40, 60, 60}} {
+	for name, stored := range map[string]store.Gap{"start": {First: 1, Last: 60}, "middle": {First: 40, Last: 60}} {
 		t.Run(name, func(t *testing.T) {
 			runWithFixture(t, 1, 0, func(f *fixture) {
 				for height := 20; height < 100; height++ {
 					_ = f.fs.Remove(fmt.Sprintf("%s/%020d.log", store.Directory, height)) // Few heights start a segment.
 				}
-				if height := testCase.keptHeight; height > 0 {
-					f.keptBlocks = map[uint64]chain.Hash{height: f.chain[height-1].Header.ComputeHash()}
-				}
-				f.limitPeerTo(testCase.peerFirst, testCase.peerLast)
+				f.limitPeerTo(stored)
 				require.Positive(t, f.runFor(time.Minute).DamagedBlocks)
-				f.requireBlocks(testCase.peerFirst, testCase.peerLast)
+				f.requireBlocks(stored.First, stored.Last)
 			})
 		})
 	}
-}
-
-func TestArchiveDescendsFromEveryKnownHashOfAGap(t *testing.T) {
-	runWithFixture(t, 1, 0, func(f *fixture) {
-		f.openArchiveWithGap()
-		f.keptBlocks = map[uint64]chain.Hash{}
-		for height := uint64(30); height <= 120; height += 2 {
-			f.keptBlocks[height] = f.chain[height-1].Header.ComputeHash()
-		}
-		f.limitPeerTo(100, 120)
-		require.EqualValues(t, 21, f.runFor(10*time.Minute).BackfilledBlocks)
-		f.requireBlocks(100, 120)
-	})
 }
 
 func TestArchiveFillsAGapBelowADamagedBlock(t *testing.T) {
@@ -293,18 +197,5 @@ func TestArchiveFillsAGapBelowADamagedBlock(t *testing.T) {
 		require.NoError(t, f.fs.Remove(fmt.Sprintf("%s/%020d.log", store.Directory, lastSkippedHeight+1)))
 		f.runFor(time.Minute)
 		f.requireBlocks(1, lastSourceHeight)
-	})
-}
-
-// Expected: the archive fetches heights 100 to 120 before it knows the hash of one of them.
-func TestKnownIssueBlocksThatAdjoinNoEndOfAGapAndNoKnownHashAreNotFetched(t *testing.T) {
-	runWithFixture(t, 1, 0, func(f *fixture) {
-		f.openArchiveWithGap()
-		f.limitPeerTo(100, 120)
-		require.Zero(t, f.runFor(10*time.Minute).BackfilledBlocks)
-
-		f.keptBlocks = map[uint64]chain.Hash{120: f.chain[119].Header.ComputeHash()}
-		f.runFor(10 * time.Minute)
-		f.requireBlocks(100, 120)
 	})
 }

@@ -9,15 +9,17 @@ import (
 const (
 	kindRequest  = 0x80
 	kindResponse = 0x81
+	kindRanges   = 0x82
 )
 
 const (
 	maxResponseBlocks = 256
+	maxResponseRanges = maxDescentsPerGap
 	// maxResponseBytes bounds a response of more than one block.
 	maxResponseBytes = 1 << 20
 )
 
-// request asks for up to count blocks, from height downward.
+// request asks for up to count blocks, from height downward. With a count of 0 it asks for the stored ranges.
 type request struct {
 	height uint64
 	count  uint16
@@ -38,9 +40,20 @@ func readRequest(r *codec.Reader) request {
 type response struct {
 	height uint64
 	blocks []store.StoredBlock
+	// ranges replace blocks in the answer to a count of 0. They start at or below height, and the highest is first.
+	ranges []store.Gap
 }
 
 func (p response) EncodeTo(w *codec.Writer) {
+	if len(p.ranges) > 0 {
+		w.PutUint8(kindRanges)
+		w.PutUint64(p.height)
+		codec.PutEach(w, p.ranges, func(stored store.Gap) {
+			w.PutUint64(stored.First)
+			w.PutUint64(stored.Last)
+		})
+		return
+	}
 	w.PutUint8(kindResponse)
 	w.PutUint64(p.height)
 	w.PutUint16(uint16(len(p.blocks)))
@@ -50,7 +63,12 @@ func (p response) EncodeTo(w *codec.Writer) {
 }
 
 func readResponse(r *codec.Reader) response {
-	r.ReadUint8()
+	if r.ReadUint8() == kindRanges {
+		const rangeBytes = 16
+		return response{height: r.ReadUint64(), ranges: codec.ReadList(r, rangeBytes, func(r *codec.Reader) store.Gap {
+			return store.Gap{First: r.ReadUint64(), Last: r.ReadUint64()}
+		})}
+	}
 	p, count := response{height: r.ReadUint64()}, r.ReadUint16()
 	if count > maxResponseBlocks {
 		r.Fail("response has %d blocks; the limit is %d", count, maxResponseBlocks)
@@ -68,7 +86,7 @@ func (s *Service) HandleFrame(peer string, frame []byte) (isHandled, isUseful bo
 	case len(frame) > 0 && frame[0] == kindRequest:
 		decoded, err := codec.Decode(frame, readRequest)
 		return true, err == nil && s.config.IsAuthenticated(peer) && s.server.queueRequest(peer, decoded)
-	case len(frame) > 0 && frame[0] == kindResponse:
+	case len(frame) > 0 && (frame[0] == kindResponse || frame[0] == kindRanges):
 		decoded, err := codec.Decode(frame, readResponse)
 		return true, err == nil && s.fetcher.deliverResponse(peer, decoded)
 	}

@@ -3,8 +3,7 @@
 // of the retention period. It also answers such requests.
 //
 // It runs beside the replica, on goroutines of its own, and never uses the consensus thread. Each fetched
-// block is verified as the parent of a block that the log already holds, or by its certificate as the child of one, so
-// no peer is trusted.
+// block is verified by its hash, which its child or the mountain range states, so no peer is trusted.
 package repair
 
 import (
@@ -58,8 +57,8 @@ type Config struct {
 	ExtendRetention func(oldestTimeMs int64) (extendedTimeMs int64, isKnown bool)
 	// IsArchive continues the backfill beyond that time, as far as peers have blocks.
 	IsArchive bool
-	// GetKeptBlocks returns, by height, the block that the resolution of each fork has kept.
-	GetKeptBlocks func() map[uint64]chain.Hash
+	// GetMountainRange returns that of the committed state.
+	GetMountainRange func() chain.MountainRange
 	// IsAuthenticated reports whether the requests of peer may be answered. A stale observer admits peers with any key.
 	IsAuthenticated func(peer string) bool
 }
@@ -113,7 +112,9 @@ func New(config Config) *Service {
 // Run works on blocks until ctx ends.
 func (s *Service) Run(ctx context.Context, blocks *store.Store) {
 	var goroutines sync.WaitGroup
-	goroutines.Go(func() { s.server.answerUntilDone(ctx, blocks) })
+	goroutines.Go(func() {
+		s.server.answerUntilDone(ctx, func(q request) response { return s.buildResponse(blocks, q) })
+	})
 	goroutines.Go(func() { s.restoreUntilDone(ctx, blocks) })
 	for delay := firstScanDelay; sleep(ctx, delay); delay = scanInterval {
 		s.scanBlocks(ctx, blocks)

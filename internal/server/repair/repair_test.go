@@ -34,7 +34,9 @@ type fixture struct {
 	// peers holds the function by which each peer alters the honest response. It returns false to send none.
 	peers        map[string]func(*response) bool
 	requestCount atomic.Int64
-	keptBlocks   map[uint64]chain.Hash
+	// mountains covers chain, unless a test clears it. The log under test gets its nodes from complete.
+	mountains chain.MountainRange
+	complete  *store.Store
 
 	fs      *disk.Memory
 	blocks  *store.Store
@@ -96,6 +98,7 @@ func runWithFixture(t *testing.T, firstHeight uint64, oldestTimeMs int64, test f
 		for parentHash := f.genesis.ComputeChainID(); len(f.chain) < blockCount; {
 			f.chain = append(f.chain, f.buildBlock(uint64(len(f.chain)+1), parentHash, "original"))
 			parentHash = f.chain[len(f.chain)-1].Header.ComputeHash()
+			f.mountains = f.mountains.AppendBlock(uint64(len(f.chain)), parentHash)
 		}
 		f.service = New(Config{
 			ChainID:  f.genesis.ComputeChainID(),
@@ -104,12 +107,12 @@ func runWithFixture(t *testing.T, firstHeight uint64, oldestTimeMs int64, test f
 			Logger: slog.New(
 				slog.DiscardHandler,
 			),
-			Send:            f.answerRequest,
-			GetOldestTimeMs: func() int64 { return oldestTimeMs },
-			ExtendRetention: func(timeMs int64) (int64, bool) { return timeMs, true },
-			ListPeers:       func() []string { return slices.Collect(maps.Keys(f.peers)) },
-			IsNearby:        func(peer string) bool { return peer != "honest" },
-			GetKeptBlocks:   func() map[uint64]chain.Hash { return f.keptBlocks },
+			Send:             f.answerRequest,
+			GetOldestTimeMs:  func() int64 { return oldestTimeMs },
+			ExtendRetention:  func(timeMs int64) (int64, bool) { return timeMs, true },
+			ListPeers:        func() []string { return slices.Collect(maps.Keys(f.peers)) },
+			IsNearby:         func(peer string) bool { return peer != "honest" },
+			GetMountainRange: f.backfillMountainRange,
 		})
 		f.source, f.blocks = f.openStore(
 			disk.NewMemory(),
@@ -120,15 +123,29 @@ func runWithFixture(t *testing.T, firstHeight uint64, oldestTimeMs int64, test f
 			firstHeight,
 			f.service.ReportReadError,
 		)
+		f.complete = f.source
 		test(f)
 	})
+}
+
+// backfillMountainRange does what the replica does beside the service.
+func (f *fixture) backfillMountainRange() chain.MountainRange {
+	for index := range f.mountains.Peaks {
+		peak := f.mountains.GetPeakSubtree(index)
+		tile, err := f.complete.MountainRange.ReadTile(f.mountains, peak)
+		require.NoError(f.t, err)
+		start, _ := peak.GetLeafBounds()
+		_, err = f.blocks.MountainRange.RepairTile(f.mountains, start+1, tile)
+		require.NoError(f.t, err)
+	}
+	return f.mountains
 }
 
 func (f *fixture) answerRequest(peer string, frame []byte) {
 	f.requestCount.Add(1)
 	decoded, err := codec.Decode(frame, readRequest)
 	require.NoError(f.t, err)
-	if answer := buildResponse(f.source, decoded); f.peers[peer](&answer) {
+	if answer := New(Config{}).buildResponse(f.source, decoded); f.peers[peer](&answer) {
 		f.service.HandleFrame(peer, codec.Encode(answer))
 	}
 }
@@ -155,7 +172,7 @@ func TestTheScanFindsDamageAndNoForgeryRepairsIt(t *testing.T) {
 	runWithFixture(t, 1, 0, func(f *fixture) {
 		alterFirst := func(alter func(*store.StoredBlock, uint64)) func(*response) bool {
 			return func(answer *response) bool {
-				if answer.height < blockCount { // The true tip passes the branch filter, so the ascent gets each forgery too.
+				if len(answer.blocks) > 0 {
 					alter(&answer.blocks[0], answer.height)
 				}
 				return true
@@ -236,7 +253,6 @@ func (f *fixture) openArchiveWithGap(changes ...chain.EpochChange) {
 	f.appendBlockAboveGap(f.source)
 }
 
-// appendBlockAboveGap stores the block by which the service and its peers show that they are on one branch.
 func (f *fixture) appendBlockAboveGap(blocks *store.Store) {
 	_, tipHeight := blocks.GetRange()
 	blocks.AppendCommit(f.chain[tipHeight], nil)
@@ -358,7 +374,7 @@ func TestRequestsOfAllPeersShareOneByteRate(t *testing.T) {
 				}
 			}()
 		}
-		s.answerUntilDone(ctx, f.blocks)
+		s.answerUntilDone(ctx, func(q request) response { return f.service.buildResponse(f.blocks, q) })
 		require.Equal(t, 9, responseCounts["honest"])
 		require.LessOrEqual(t, responseCounts["faulty"], 10*servedBytesPerSecond/(maxResponseBlocks*minScannedBytes))
 	})
@@ -374,7 +390,8 @@ func TestOnlyAnAuthenticatedPeerIsAnswered(t *testing.T) {
 
 func FuzzHandleFrame(f *testing.F) {
 	f.Add(codec.Encode(request{7, 3}))
-	f.Add(codec.Encode(response{7, []store.StoredBlock{{Block: []byte{1}}}}))
+	f.Add(codec.Encode(response{height: 7, blocks: []store.StoredBlock{{Block: []byte{1}}}}))
+	f.Add(codec.Encode(response{height: 7, ranges: []store.Gap{{First: 1, Last: 9}}}))
 	f.Fuzz(func(t *testing.T, frame []byte) {
 		isHandled, isUseful := New(Config{IsAuthenticated: func(string) bool { return true }}).HandleFrame("peer", frame)
 		require.True(t, !isUseful || isHandled && frame[0] == kindRequest)

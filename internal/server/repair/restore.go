@@ -3,7 +3,6 @@ package repair
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -69,7 +68,7 @@ func (s *Service) repairDamage(ctx context.Context, blocks *store.Store) (repair
 func (s *Service) repairRange(ctx context.Context, blocks *store.Store, damaged store.Gap) (count int) {
 	child, err := blocks.ReadHeader(damaged.Last + 1)
 	if err == nil {
-		count = s.restoreAncestors(ctx, blocks, child, damaged.First, math.MinInt64, acceptAnyPeer)
+		count = s.restoreAncestors(ctx, blocks, child, damaged.First, math.MinInt64, anyPeer)
 	}
 	if count == 0 && (err == nil || errors.Is(err, store.ErrSkipped)) {
 		count = s.restoreWithoutChild(ctx, blocks, damaged)
@@ -108,7 +107,7 @@ func (s *Service) backfillBlocks(ctx context.Context, blocks *store.Store) (coun
 				backfillBelow = child.Height
 				publishStatus()
 			}
-			count = s.restoreAncestors(ctx, blocks, child, gap.First, oldestTimeMs, acceptAnyPeer)
+			count = s.restoreAncestors(ctx, blocks, child, gap.First, oldestTimeMs, anyPeer)
 		}
 		if count == 0 && s.config.IsArchive {
 			count = s.restoreWithoutChild(ctx, blocks, gap)
@@ -155,7 +154,7 @@ func findChild(blocks *store.Store, height uint64) *chain.Header {
 // and after a block that is older than oldestTimeMs. It returns the number of blocks stored.
 func (s *Service) restoreAncestors(
 	ctx context.Context, blocks *store.Store, child *chain.Header, firstHeight uint64, oldestTimeMs int64,
-	acceptsPeer peerFilter,
+	source string,
 ) int {
 	epochs, err := blocks.BuildEpochHistory(s.config.Genesis)
 	var fetched []store.StoredBlock // Highest first.
@@ -164,7 +163,7 @@ func (s *Service) restoreAncestors(
 		if count == 0 || byteCount >= maxExtentBytes {
 			break
 		}
-		ancestors, lowest := s.fetcher.fetchAncestors(ctx, child, int(count), epochs, acceptsPeer)
+		ancestors, lowest := s.fetcher.fetchAncestors(ctx, child, int(count), epochs, source)
 		if len(ancestors) == 0 {
 			break
 		}
@@ -182,31 +181,11 @@ func (s *Service) restoreAncestors(
 	}
 	if len(fetched) > 0 {
 		slices.Reverse(fetched)
-		if err = s.checkKeptBlocks(child.Height, fetched); err == nil {
-			err = blocks.RestoreBlocks(child.Height, fetched)
-		}
+		err = blocks.RestoreBlocks(child.Height, fetched)
 	}
 	if err != nil {
 		s.config.Logger.Error("cannot store blocks from peers", "height", child.Height, "error", err)
 		return 0
 	}
 	return len(fetched)
-}
-
-// checkKeptBlocks returns an error if fetched, which ascends from firstHeight, has another block than a resolution keeps.
-// The gap at that height must stay, since the abandoned blocks above it would otherwise count as linked to the kept one.
-func (s *Service) checkKeptBlocks(firstHeight uint64, fetched []store.StoredBlock) error {
-	for height, keptHash := range s.config.GetKeptBlocks() {
-		if height < firstHeight || height-firstHeight >= uint64(len(fetched)) {
-			continue
-		}
-		block, err := fetched[height-firstHeight].Decode()
-		if err != nil {
-			return err
-		}
-		if hash := block.Header.ComputeHash(); hash != keptHash {
-			return fmt.Errorf("block %d has hash %s; the resolution of a fork keeps %s", height, hash, keptHash)
-		}
-	}
-	return nil
 }

@@ -45,14 +45,14 @@ func (s *server) queueRequest(peer string, q request) (isQueued bool) {
 	}
 }
 
-func (s *server) answerUntilDone(ctx context.Context, blocks *store.Store) {
+func (s *server) answerUntilDone(ctx context.Context, buildResponse func(request) response) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case queued := <-s.requests:
 			s.waitingPeers.Delete(queued.peer)
-			answer := buildResponse(blocks, queued.request)
+			answer := buildResponse(queued.request)
 			frame := codec.Encode(answer)
 			s.send(queued.peer, frame)
 			chargedBytes := max(len(frame), (len(answer.blocks)+1)*minScannedBytes)
@@ -61,7 +61,10 @@ func (s *server) answerUntilDone(ctx context.Context, blocks *store.Store) {
 	}
 }
 
-func buildResponse(blocks *store.Store, q request) response {
+func (s *Service) buildResponse(blocks *store.Store, q request) response {
+	if q.count == 0 {
+		return response{height: q.height, ranges: s.listIntactRanges(blocks, q.height)}
+	}
 	answer := response{height: q.height}
 	for byteCount := 0; len(answer.blocks) < min(int(q.count), maxResponseBlocks); {
 		block, err := blocks.ReadStored(q.height - uint64(len(answer.blocks)))

@@ -33,7 +33,7 @@ func TestEachQueryReachesTheOnlyPeerThatHasItsBlock(t *testing.T) {
 				clear(askedPeers)
 				for range queryCount {
 					for _, child := range f.chain[1 : queryCount+1] {
-						f.service.fetcher.fetchAncestors(f.t.Context(), child.Header, 1, new(chain.EpochHistory), acceptAnyPeer)
+						f.service.fetcher.fetchAncestors(f.t.Context(), child.Header, 1, new(chain.EpochHistory), anyPeer)
 					}
 				}
 				require.Len(f.t, askedPeers, queryCount)

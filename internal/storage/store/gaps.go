@@ -54,7 +54,7 @@ func (s *Store) loadGaps() {
 	s.gaps = gaps
 }
 
-// ListGaps returns, in increasing order, the part of each gap that RestoreBlocks has not filled from either end.
+// ListGaps returns, in increasing order, the parts of the gaps that RestoreBlocks has not filled.
 func (s *Store) ListGaps() (gaps []Gap) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -62,18 +62,33 @@ func (s *Store) ListGaps() (gaps []Gap) {
 	for _, gap := range s.gaps {
 		candidates = append(candidates, Gap{First: max(gap.First, s.logBase), Last: gap.Last})
 	}
-	for _, gap := range candidates {
-		unfilled := Gap{First: gap.First, Last: extendDownward(s.extents, gap.Last+1) - 1}
+	for _, unfilled := range candidates {
 		for _, e := range s.extents {
-			if e.first <= unfilled.First {
-				unfilled.First = max(unfilled.First, e.last+1)
+			if e.first > unfilled.Last {
+				break
 			}
+			if e.first > unfilled.First {
+				gaps = append(gaps, Gap{First: unfilled.First, Last: e.first - 1})
+			}
+			unfilled.First = max(unfilled.First, e.last+1)
 		}
 		if unfilled.First <= unfilled.Last {
 			gaps = append(gaps, unfilled)
 		}
 	}
 	return gaps
+}
+
+// ListRanges returns the heights of the stored blocks, in increasing order. They include damaged ones.
+func ListRanges(s *Store) (ranges []Gap) {
+	first, last := s.GetRange()
+	for _, gap := range append(s.ListGaps(), Gap{First: last + 1, Last: last + 1}) {
+		if first < gap.First && gap.First <= last+1 {
+			ranges = append(ranges, Gap{First: first, Last: gap.First - 1})
+		}
+		first = max(first, gap.Last+1)
+	}
+	return ranges
 }
 
 // HasGapAbove reports whether a gap separates the block at height from the last one. They may then be of different

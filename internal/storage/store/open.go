@@ -62,6 +62,7 @@ func Open(fs disk.FS, chainID chain.Hash, options Options) (*Store, error) {
 
 		indexChecksums: make(map[uint64]uint32),
 	}
+	s.MountainRange = &MountainRangeFile{blocks: s}
 	var err error
 	if s.extents, err = listExtents(fs); err == nil {
 		err = s.recoverFiles()

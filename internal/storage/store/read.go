@@ -85,6 +85,26 @@ func (s *Store) ReadHeader(height uint64) (*chain.Header, error) {
 	return chain.ReadHeader(codec.NewReader(stored.Block)), nil
 }
 
+// readBlockHash returns the hash of the block at height, from its certificate or its child, or zero if neither is
+// readable. It does not read the batches of a block in a segment.
+func readBlockHash(s *Store, height uint64) chain.Hash {
+	if s.checkRange(height) == nil {
+		commit, err := s.readCommitBody(height)
+		encoded := commit.certificate
+		if err != nil {
+			restored, _ := s.readRestored(height, err) // Nothing decodes after a failed read.
+			encoded = restored.Certificate
+		}
+		if certificate, err := codec.Decode(encoded, chain.ReadCommitCertificate); err == nil {
+			return certificate.BlockHash
+		}
+	}
+	if child, err := s.ReadHeader(height + 1); err == nil {
+		return child.ParentHash
+	}
+	return chain.Hash{}
+}
+
 // ReadStored returns the committed block at height from the disk, and not from the cache.
 func (s *Store) ReadStored(height uint64) (StoredBlock, error) {
 	if err := s.checkRange(height); err != nil {

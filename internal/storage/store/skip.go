@@ -130,7 +130,7 @@ func readSnapshotCertificate(fs disk.FS, height uint64) *chain.Certificate {
 func (s *Store) ReadCertificate(height uint64) (*chain.Certificate, error) {
 	_, encoded, err := s.ReadEncoded(height)
 	if err == nil {
-		return codec.Decode(encoded, chain.ReadCertificate)
+		return codec.Decode(encoded, chain.ReadCommitCertificate)
 	}
 	if certificate := readSnapshotCertificate(s.fs, height); certificate != nil {
 		return certificate, nil

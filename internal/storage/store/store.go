@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
@@ -53,7 +54,8 @@ type appendedBlock struct {
 
 // Store is an open block log. It is safe for concurrent use. The mutexes are taken in field order.
 type Store struct {
-	Epochs *EpochLog
+	Epochs        *EpochLog
+	MountainRange *MountainRangeFile
 	// DamagedFiles counts the files that were found damaged and were recovered since the process started.
 	DamagedFiles atomic.Uint64
 	// Retained is set by Open.
@@ -153,6 +155,20 @@ func (s *Store) ListUncommitted() []*chain.Block {
 	return slices.Clone(s.uncommitted)
 }
 
+// ReadTentativeBlocks returns the readable synced blocks above the last commit.
+func ReadTentativeBlocks(s *Store) (blocks []*chain.Block) {
+	s.syncMutex.Lock()
+	defer s.syncMutex.Unlock()
+	for _, tentative := range s.active.tentative {
+		if body, err := tentative.location.readBody(s.fs); err == nil {
+			if block, err := codec.Decode(body, chain.ReadBlock); err == nil {
+				blocks = append(blocks, block)
+			}
+		}
+	}
+	return blocks
+}
+
 // Sync makes everything appended so far durable and returns the sequence number that it reaches. After one
 // failure it always fails.
 func (s *Store) Sync() (Sequence, error) {
@@ -250,4 +266,6 @@ func (s *Store) Close() error {
 	return errors.Join(err, s.closeFiles())
 }
 
-func (s *Store) closeFiles() error { return errors.Join(s.active.log.Close(), s.Epochs.closeCopies()) }
+func (s *Store) closeFiles() error {
+	return errors.Join(s.active.log.Close(), s.Epochs.closeCopies(), s.MountainRange.closeFile())
+}

@@ -16,6 +16,13 @@ type StoredBlock struct {
 // MinStoredBlockBytes is the size of the three length prefixes.
 const MinStoredBlockBytes = 12
 
+// EncodeBlock returns the StoredBlock with those parts.
+func EncodeBlock(block *chain.Block, certificate *chain.Certificate, results []chain.Result) StoredBlock {
+	w := new(codec.Writer)
+	codec.PutList(w, results)
+	return StoredBlock{codec.Encode(block), codec.Encode(certificate), w.Buffer}
+}
+
 // EncodeTo appends the block.
 func (b StoredBlock) EncodeTo(w *codec.Writer) {
 	w.PutBytes32(b.Block)
@@ -36,7 +43,7 @@ func (b StoredBlock) CountBytes() int {
 // Decode checks the form of each part, and the batches against the header.
 func (b StoredBlock) Decode() (*chain.CommittedBlock, error) {
 	block, blockErr := codec.Decode(b.Block, chain.ReadBlock)
-	certificate, certificateErr := codec.Decode(b.Certificate, chain.ReadCertificate)
+	certificate, certificateErr := codec.Decode(b.Certificate, chain.ReadCommitCertificate)
 	results, resultsErr := codec.Decode(b.Results, func(r *codec.Reader) []chain.Result {
 		return codec.ReadList(r, chain.MinResultBytes, chain.ReadResult)
 	})
@@ -60,17 +67,24 @@ func (b StoredBlock) Verify(
 	for _, batch := range block.Batches {
 		operationCount += len(batch.Operations)
 	}
-	epoch := epochs.GetAt(header.Height)
 	switch {
 	case child != nil && header.ComputeHash() != child.ParentHash:
 		return nil, fmt.Errorf("block %d is not the parent of block %d", header.Height, child.Height)
 	case len(block.Results) != operationCount || block.GetTree().GetRoot() != header.ResultsRoot:
 		return nil, fmt.Errorf("results of block %d do not match its header", header.Height)
-	case epoch == nil:
-		return nil, fmt.Errorf("no epoch is known for block %d", header.Height)
+	case block.Certificate.Ancestry != nil && len(block.Certificate.Ancestry.StateProof) > 0:
+		return nil, fmt.Errorf("block %d has a path in the mountain range, which no validator stores", header.Height)
+	}
+	signed, err := block.GetCommit().ResolveAncestry()
+	if err != nil {
+		return nil, err
+	}
+	epoch := epochs.GetAt(signed.Header.Height)
+	if epoch == nil {
+		return nil, fmt.Errorf("no epoch is known for block %d", signed.Header.Height)
 	}
 	incarnation := chain.Incarnation{ChainID: chainID, Restarts: epochs.GetIncarnation().Restarts}
-	return header, block.GetCommit().Verify(incarnation, epoch, verifier)
+	return header, signed.Verify(incarnation, epoch, verifier)
 }
 
 // BuildEpochHistory returns the epoch of genesis and the stored ones that follow it.

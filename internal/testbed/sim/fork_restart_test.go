@@ -37,13 +37,13 @@ func newPrunableConfig() config {
 // pruneAboveFork makes m, which runs, lose the blocks through height.
 func (s scenario) pruneAboveFork(m *machine, height uint64) {
 	blockLog := m.process.replica.GetStore()
+	require.NoError(s.t, blockLog.MountainRange.Sync(m.process.replica.GetLedger().GetMountainRange(), nil))
 	require.NoError(s.t, blockLog.Prune(m.process.replica.GetLedger().GetCheckpointHeight()))
 	baseHeight, _ := blockLog.GetRange()
 	require.Greater(s.t, baseHeight, height, m.name)
 }
 
-// The holder is expected to report the fork, but nothing that outlasts pruning commits to the hashes of earlier blocks.
-func TestKnownIssueForkBelowEveryPeersFirstBlockIsNotReported(t *testing.T) {
+func TestForkBelowEveryPeersFirstBlockIsReported(t *testing.T) {
 	t.Parallel()
 	s, holder := buildFork(t, newPrunableConfig(), 5*time.Second, 3*time.Minute)
 	holder.start()
@@ -56,7 +56,13 @@ func TestKnownIssueForkBelowEveryPeersFirstBlockIsNotReported(t *testing.T) {
 	}
 	holder.start()
 	s.runDespiteViolations(time.Minute)
-	require.Nil(t, holder.process.replica.GetStatus().Fork, "the bug is fixed; require the fork to be reported")
+	holder.kill()
+	holder.start()
+	require.Equal(t, holderHeight, holder.process.replica.GetStatus().UnconfirmedHeight)
+	for _, m := range s.machines {
+		s.requireStoppedByFork(m)
+		require.Equal(t, holderHeight, m.process.replica.GetStatus().Fork.Height, m.name)
+	}
 }
 
 // After the branches part, each changes another firm's key. Neither can verify the other's tip, and the signers of the

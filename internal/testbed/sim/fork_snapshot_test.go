@@ -16,6 +16,7 @@ import (
 func (s scenario) startAfterSnapshot(m *machine) {
 	isOwnLink := func(from, to *machine) bool { return from == m || to == m }
 	allowTips, allowBlocks := s.dropMessages(wire.TypeTip, isOwnLink), s.dropMessages(wire.TypeBlocksResponse, isOwnLink)
+	allowTiles := s.dropMessages(wire.TypeTileResponse, isOwnLink)
 	m.start()
 	s.runDespiteViolations(20 * time.Second)
 	require.NotZero(s.t, countSnapshots(m))
@@ -23,6 +24,7 @@ func (s scenario) startAfterSnapshot(m *machine) {
 	require.NotZero(s.t, m.process.replica.GetStatus().UnconfirmedHeight, "the abandoned blocks are served")
 	allowTips()
 	allowBlocks()
+	allowTiles()
 }
 
 func TestForkBelowASnapshotIsReported(t *testing.T) {
@@ -138,8 +140,9 @@ func TestPeerThatWaitsBelowItsSignersHeightHasNoFence(t *testing.T) {
 
 // buildPrunedForkBelowGap returns the holder of an abandoned block at height, below a gap. Validators 0 and 1 have pruned
 // that height, and validator 3 has the other block. No peer has answered the holder yet.
-func buildPrunedForkBelowGap(t *testing.T) (s scenario, holder *machine, height uint64) {
+func buildPrunedForkBelowGap(t *testing.T, protocolVersion uint32) (s scenario, holder *machine, height uint64) {
 	config := newPrunableConfig()
+	config.parameters.ProtocolVersion = protocolVersion
 	config.options.SnapshotGap = 8
 	s, holder = buildFork(t, config, 5*time.Second, 2*time.Minute)
 	allowResponses := s.dropMessages(wire.TypeBlockHashResponse, selectAllLinks)
@@ -153,9 +156,9 @@ func buildPrunedForkBelowGap(t *testing.T) (s scenario, holder *machine, height 
 	return s, holder, height
 }
 
-func TestAbandonedBlockBelowAGapIsWithheldAlthoughOverAThirdOfStakeLacksIt(t *testing.T) {
+func TestAbandonedBlockOfProtocol4BelowAGapIsWithheldAlthoughOverAThirdOfStakeLacksIt(t *testing.T) {
 	t.Parallel()
-	s, holder, height := buildPrunedForkBelowGap(t)
+	s, holder, height := buildPrunedForkBelowGap(t, chain.ProtocolV4)
 	allowTips := s.dropMessages(wire.TypeTip, selectAllLinks)
 	s.runDespiteViolations(5 * time.Second)
 	require.True(t, holder.isReady())
@@ -167,18 +170,19 @@ func TestAbandonedBlockBelowAGapIsWithheldAlthoughOverAThirdOfStakeLacksIt(t *te
 	require.Equal(t, height, holder.process.replica.GetStatus().UnconfirmedHeight)
 }
 
-// Expected: the abandoned block stays unconfirmed. The holder cannot distinguish validator 3 from one that never returns.
-func TestKnownIssueAbandonedBlockBelowAGapIsServedWhileNoReachablePeerHasItsHeight(t *testing.T) {
+func TestAbandonedBlockBelowAGapIsNeverServedAlthoughNoReachablePeerHasItsHeight(t *testing.T) {
 	t.Parallel()
-	s, holder, _ := buildPrunedForkBelowGap(t)
+	s, holder, height := buildPrunedForkBelowGap(t, chain.ProtocolV5)
 	s.machines[3].kill()
-	s.runDespiteViolations(20 * time.Second)
+	allowTiles := s.dropMessages(wire.TypeTileResponse, selectAllLinks)
+	s.runDespiteViolations(time.Minute)
 	require.True(t, holder.isReady())
-	require.Zero(t, holder.process.replica.GetStatus().UnconfirmedHeight, "the bug is fixed; require height")
+	require.Equal(t, height, holder.process.replica.GetStatus().UnconfirmedHeight)
 
-	s.machines[3].start()
-	s.runDespiteViolations(20 * time.Second)
-	require.NotNil(t, holder.process.replica.GetStatus().Fork)
+	allowTiles()
+	s.runDespiteViolations(2 * time.Minute)
+	s.requireStoppedByFork(holder)
+	require.Equal(t, height, holder.process.replica.GetStatus().UnconfirmedHeight)
 }
 
 func TestRemovedArchiveServesBlocksBelowItsGapAfterARestart(t *testing.T) {

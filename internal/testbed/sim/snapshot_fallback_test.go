@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/store"
@@ -51,15 +52,26 @@ func TestSnapshotOfAHeightInFlightDiscardsNoStoredBlock(t *testing.T) {
 	}
 }
 
-// Expected: some running validator serves every committed block. The snapshot's origin sends no blocks with it, as an
-// earlier release does, and then stops.
-func TestKnownIssueSnapshotWithoutItsLastBlocksLeavesThemOnItsOriginOnly(t *testing.T) {
+// The snapshot's origin sends no blocks with it, and then stops. It alone had their certificates.
+func TestBlocksThatTheOriginOfASnapshotWithholdsAreServedWithAncestryProofs(t *testing.T) {
 	t.Parallel()
 	s := startSnapshotStall(t, 1, chain.DefaultPipelineDepth)
 	s.waitForBlocks(1, time.Minute)
-	for _, m := range []*machine{s.joiner, s.machines[1], s.machines[3]} {
-		_, err := m.process.replica.GetStore().ReadBlock(s.commonHeight + 1)
-		require.ErrorIs(t, err, store.ErrPruned, "%s", m)
+	for _, m := range []*machine{s.machines[1], s.machines[3]} {
+		m.kill()
+		m.start()
+		blockLog := m.process.replica.GetStore()
+		require.Empty(t, blockLog.ListGaps(), "%s", m)
+		epochs, err := blockLog.BuildEpochHistory(s.genesis)
+		require.NoError(t, err)
+		for height := s.commonHeight + 1; height <= s.leadHeight; height++ {
+			stored, err := blockLog.ReadStored(height)
+			require.NoError(t, err, "%s", m)
+			header, err := stored.Verify(s.chainID, nil, epochs, fakeVerifier{})
+			require.NoError(t, err, "%s", m)
+			require.Equal(t, s.history.hashes[height-1], header.ComputeHash())
+			require.Equal(t, height < s.leadHeight, chain.HasAncestryProof(codec.NewReader(stored.Certificate)))
+		}
 	}
 }
 
@@ -67,6 +79,7 @@ func TestKnownIssueSnapshotWithoutItsLastBlocksLeavesThemOnItsOriginOnly(t *test
 func TestDamagedCheckpointCostsNoBlockAboveAGap(t *testing.T) {
 	t.Parallel()
 	config := newConfig(1, 4, 2)
+	config.parameters.ProtocolVersion = chain.ProtocolV4 // Under protocol 5 the tentative blocks would close the gap.
 	config.options.SnapshotGap = 8
 	s := startLeadScenario(t, config, false, chain.DefaultPipelineDepth)
 	undo := s.dropMessages(wire.TypeBlocksResponse, func(_, to *machine) bool { return to == s.joiner })

@@ -11,6 +11,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
@@ -65,12 +66,18 @@ func TestPruningBoundsTheDiskAndKeepsReceiptsForTheRetention(t *testing.T) {
 	s.startAll()
 	s.clients.startLoad(100 * time.Millisecond)
 	s.runFor(20 * time.Second)
-	earlyBytes := pruning.disk.GetUsedBytes()
+	countPrunableBytes := func() int64 { // The mountain range is never pruned.
+		nodes, err := disk.ReadFile(pruning.disk, "blocks/mountain-range")
+		require.NoError(t, err)
+		require.LessOrEqual(t, uint64(len(nodes)), 64*pruning.getHeight())
+		return pruning.disk.GetUsedBytes() - int64(len(nodes))
+	}
+	earlyBytes := countPrunableBytes()
 	for range 60 {
 		s.runFor(time.Second)
 		horizonMs := pruning.process.replica.GetLedger().GetIDHorizonMs()
 		require.Less(t, s.history.blocks[getBaseHeight(pruning)-2].Header.TimeMs, horizonMs-ledger.MaxClockSkewMs)
-		require.Less(t, pruning.disk.GetUsedBytes(), earlyBytes*3/2)
+		require.Less(t, countPrunableBytes(), earlyBytes*3/2)
 	}
 	require.InDelta(t, 31_000, s.getTimeMs()-s.history.blocks[getBaseHeight(longer)-2].Header.TimeMs, 1500)
 	require.EqualValues(t, 1, getBaseHeight(archive))

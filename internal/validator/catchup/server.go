@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/blocksync"
@@ -29,6 +31,7 @@ type Server struct {
 	env       *component.Environment
 	network   component.Network
 	blockLog  *store.Store
+	state     *ledger.Ledger
 	snapshots *statesync.Server
 	// jobCounts holds the number of answers about snapshots that are being built, by peer.
 	jobCounts map[string]int
@@ -43,7 +46,7 @@ func NewServer(
 ) *Server {
 	return &Server{
 		env: env, network: network, blockLog: blockLog, snapshots: statesync.NewServer(state, blockLog, logger),
-		jobCounts: map[string]int{},
+		state: state, jobCounts: map[string]int{},
 	}
 }
 
@@ -81,6 +84,9 @@ func (s *Server) readBlocks(
 		if err != nil {
 			return response, byteCount, err
 		}
+		if chain.HasAncestryProof(codec.NewReader(certificate)) {
+			break // Catch-up needs precommits, so the peer takes a snapshot and then backfills this block.
+		}
 		response.Blocks = append(response.Blocks, wire.EncodedBlock{Block: block, Certificate: certificate})
 		if byteCount += len(block) + len(certificate); byteCount >= blocksync.ResponseBytes {
 			break
@@ -113,6 +119,17 @@ func (s *Server) AnswerPartRequest(view component.View, sender *peers.Peer, requ
 		}
 		return readChunk()
 	})
+}
+
+// AnswerTileRequest sends a part of the mountain range.
+func (s *Server) AnswerTileRequest(view component.View, sender *peers.Peer, request *wire.TileRequest) {
+	if s.jobCounts[sender.Name] < maxAnswerJobs && sender.TryServe(view.Now, peers.RequestCostBytes) {
+		s.sendAnswer(view, sender, func() wire.Message {
+			// A failed write is permanent, so the next job of the backfill reports it.
+			nodes, _ := s.blockLog.MountainRange.ReadTile(s.state.GetMountainRange(), request.Root)
+			return &wire.TileResponse{Root: request.Root, Nodes: nodes}
+		})
+	}
 }
 
 func (s *Server) sendAnswer(view component.View, receiver *peers.Peer, buildMessage func() wire.Message) {

@@ -150,6 +150,12 @@ func (s *Storage) hasLedgerEpoch() bool {
 	return s.Store.GetLatestEpochNumber() >= s.Ledger.GetNextEpoch().Number
 }
 
+// syncMountainRange makes the hashes of the ledger's blocks durable, as far as they are known.
+func (s *Storage) syncMountainRange() error {
+	state := s.Ledger.GetAncestry()
+	return s.Store.MountainRange.Sync(state.Range, state.Headers)
+}
+
 func (s *Storage) discardCheckpoint() error {
 	if err := errors.Join(s.Close(), ledger.RemoveCheckpoint(s.fs)); err != nil {
 		return fmt.Errorf("remove a checkpoint whose epoch the block log lacks: %w", err)
@@ -162,6 +168,9 @@ func (s *Storage) discardCheckpoint() error {
 func New(storage *Storage) (*Log, error) {
 	epochs, err := storage.Store.BuildEpochHistory(storage.genesis)
 	if err != nil {
+		return nil, err
+	}
+	if err := storage.syncMountainRange(); err != nil { // After a snapshot, only the ledger has its peaks.
 		return nil, err
 	}
 	l := &Log{Storage: storage, epochs: epochs, storedBlocks: storage.Store.ListUncommitted()}

@@ -71,7 +71,9 @@ func (l *Log) PruneBlocks(view component.View) {
 			if hooks.SaveBlocks != nil {
 				belowHeight = hooks.SaveBlocks(l.Store, belowHeight)
 			}
-			err = l.Store.Prune(belowHeight)
+			if err = l.syncMountainRange(); err == nil {
+				err = l.Store.Prune(belowHeight)
+			}
 		}
 		return func(component.View) {
 			p.isRunning = false

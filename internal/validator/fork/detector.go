@@ -35,6 +35,9 @@ type peerState struct {
 // searches for the first height at which the branches differ.
 type Detector struct {
 	*Log
+	// CertifyAncestor is ancestry.CertifyBlock for the committed state. It must be set before a gap under protocol 5.
+	CertifyAncestor func(height uint64) (*chain.Certificate, error)
+
 	env      *component.Environment
 	blockLog *store.Store
 	peers    map[string]*peerState
@@ -47,7 +50,9 @@ type Detector struct {
 	greetingCount int
 	gapProber     gapProber
 	// gapConfirmations determines GetUnconfirmedHeight.
-	gapConfirmations gapConfirmations
+	gapConfirmations   gapConfirmations
+	isCheckingAncestry bool
+	nextAncestryCheck  time.Duration
 	// isSearching is set once a peer has claimed another block.
 	isSearching bool
 	// anonymous holds the budgets of all senders that are not peers.
@@ -82,7 +87,7 @@ func (d *Detector) RecordConflict(view component.View, tip, child chain.Commit) 
 }
 
 func (d *Detector) needsFork(evidence *wire.Fork) bool {
-	return d.NeedsEvidence(evidence.First.Header.Height) && d.NeedsEvidence(evidence.Second.Header.Height)
+	return d.NeedsEvidence(evidence.First.Header.Height) && d.NeedsEvidence(evidence.GetLastHeight())
 }
 
 func (d *Detector) recordFork(view component.View, evidence *wire.Fork) {

@@ -67,7 +67,12 @@ func Summarize(evidence *wire.Fork) (Summary, error) {
 	first, second := evidence.First.Header, evidence.Second.Header
 	summary := Summary{Height: first.Height, BlockHashes: [2]chain.Hash{first.ComputeHash(), second.ComputeHash()}}
 	summary.IsFirstDifference = isFirstDifference(evidence)
-	if second.Height == first.Height+1 {
+	if ancestor := evidence.Ancestor; ancestor != nil && ancestor.Height == first.Height {
+		summary.BlockHashes[1] = ancestor.BlockHash
+		if err := ancestor.VerifyAncestry(); err != nil {
+			return Summary{}, fmt.Errorf("fork evidence: %w", err)
+		}
+	} else if second.Height == first.Height+1 {
 		summary.BlockHashes[1] = second.ParentHash
 	} else if second.Height != first.Height {
 		return Summary{}, fmt.Errorf("fork evidence holds heights %d and %d", first.Height, second.Height)
@@ -93,6 +98,10 @@ func (c Chain) Verify(evidence *wire.Fork) (keyErr error) {
 		return err
 	}
 	for _, commit := range []chain.Commit{evidence.First, evidence.Second} {
+		commit, err := commit.ResolveAncestry()
+		if err != nil {
+			return fmt.Errorf("fork evidence: %w", err)
+		}
 		epoch := c.GetEpoch(commit.Header.Height)
 		if epoch == nil {
 			return fmt.Errorf("fork evidence holds height %d, whose epoch is unknown", commit.Header.Height)

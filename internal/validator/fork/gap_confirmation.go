@@ -59,12 +59,17 @@ func (d *Detector) GetUnconfirmedHeight() uint64 {
 	return 0
 }
 
-// confirmGaps sends the requests that are due, and ends the comparison of the pending gap if enough peers have the same
+// confirmGaps needs the peers only for a block from before protocol 5, which the mountain range does not cover. It then
+// sends the requests that are due, and ends the comparison of the pending gap if enough peers have the same
 // block. Peers that lack it prove nothing, so their answers suffice only with those of all others, or after maxHashRetries.
 func (d *Detector) confirmGaps(view component.View, connected []*peers.Peer) {
 	c := &d.gapConfirmations
 	gap, exists := d.findUnconfirmedGap()
 	if !exists {
+		return
+	}
+	if view.Epochs.GetAt(gap.First - 1).Parameters.GetProtocol().HasMountainRange {
+		d.checkGapAncestry(view, gap)
 		return
 	}
 	if !isSubrange(gap, c.pending) {

@@ -15,7 +15,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
-// gapFixture is a validator with three peers, block 1 and a gap above that block.
+// gapFixture is a validator with three peers, block 1 of protocol 4, and a gap above that block.
 type gapFixture struct {
 	*componenttest.Fixture
 	t         *testing.T
@@ -27,6 +27,11 @@ type gapFixture struct {
 
 func newGapFixture(t *testing.T) *gapFixture {
 	f := &gapFixture{Fixture: componenttest.New(t, 1, 4), t: t}
+	parameters := f.View.Epoch.Parameters
+	parameters.ProtocolVersion = chain.ProtocolV4
+	epoch, err := chain.NewEpoch(0, 1, parameters, nil, f.View.Epoch.Validators)
+	require.NoError(t, err)
+	f.View.Epochs = chain.NewEpochHistory(f.Env.ChainID, epoch)
 	f.View.AppliedHeight = 10
 	for _, validator := range f.View.Epoch.Validators[1:] {
 		peer := peers.NewDetachedPeer(f.Env, validator.Name)

@@ -13,10 +13,12 @@ type gapProber struct {
 	probeCount int
 }
 
-// ProbeGaps compares the block below a gap with that of one of connected, once per broadcastInterval. A snapshot does not
-// name its ancestors, so the blocks that precede it may be of another branch.
+// ProbeGaps confirms the block below each gap, which may be of another branch than the snapshot above it. It also offers
+// that block to one of connected once per broadcastInterval, whose answer starts the search for the first difference.
 func (d *Detector) ProbeGaps(view component.View, connected []*peers.Peer) {
-	d.confirmGaps(view, connected)
+	if d.GetSummary() == nil {
+		d.confirmGaps(view, connected)
+	}
 	p := &d.gapProber
 	if len(connected) == 0 || view.Now < p.nextProbe {
 		return

@@ -81,15 +81,3 @@ func (d *Detector) AnnounceResolutions(name string) {
 		d.env.SendControl(name, &wire.Resolutions{List: d.resolutions[max(0, count-wire.MaxResolutions):]})
 	}
 }
-
-// CollectKeptBlocks returns the block of each resolution by height, or nil if there is none.
-func (l *legacyResolutions) CollectKeptBlocks() map[uint64]chain.Hash {
-	if len(l.resolutions) == 0 {
-		return nil
-	}
-	hashes := map[uint64]chain.Hash{}
-	for _, resolution := range l.resolutions {
-		hashes[resolution.Height] = resolution.BlockHash
-	}
-	return hashes
-}

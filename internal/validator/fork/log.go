@@ -99,7 +99,7 @@ func (l *Log) GetSummary() *Summary { return l.summary }
 
 // NeedsEvidence reports whether a commit at height can be part of evidence that is new or lower than the recorded one.
 func (l *Log) NeedsEvidence(height uint64) bool {
-	return height > l.resolvedHeight && (l.evidence == nil || height < l.evidence.Second.Header.Height)
+	return height > l.resolvedHeight && (l.evidence == nil || height < l.evidence.GetLastHeight())
 }
 
 // Record durably stores verified evidence.

@@ -64,7 +64,10 @@ func CheckKeptBranch(blockLog *store.Store, genesis *chain.Genesis, verifier cha
 	}
 	for _, height := range heights {
 		certificate, err := blockLog.ReadCertificate(height)
-		if err == nil && certificate.Verify(epochs.GetIncarnation(), epochs.GetAt(height), verifier) != nil {
+		if err == nil && certificate.Ancestry != nil {
+			certificate = certificate.Ancestry.Descendant.Certificate
+		}
+		if err == nil && certificate.Verify(epochs.GetIncarnation(), epochs.GetAt(certificate.Height), verifier) != nil {
 			return fmt.Errorf(`stored block %d: %w; run "wickerline fork apply"`, height, ErrAbandonedBranch)
 		}
 	}

@@ -19,6 +19,7 @@ type Server interface {
 	AnswerBlockRequest(view component.View, sender *peers.Peer, request *wire.BlocksRequest)
 	AnswerSnapshotRequest(view component.View, sender *peers.Peer, request *wire.SnapshotRequest)
 	AnswerPartRequest(view component.View, sender *peers.Peer, request *wire.PartRequest)
+	AnswerTileRequest(view component.View, sender *peers.Peer, request *wire.TileRequest)
 }
 
 // Forks lets an observer find out that its blocks are of another branch.
@@ -87,6 +88,8 @@ func (f *Feed) HandleFrame(view component.View, name string, data []byte) {
 			f.server.AnswerSnapshotRequest(view, sender, message)
 		case *wire.PartRequest:
 			f.server.AnswerPartRequest(view, sender, message)
+		case *wire.TileRequest:
+			f.server.AnswerTileRequest(view, sender, message)
 		case *wire.BarrierRequest:
 			f.HandleBarrierRequest(view, sender, message)
 		case *wire.Tip:

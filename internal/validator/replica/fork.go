@@ -21,6 +21,7 @@ func (r *Replica) advanceForked() time.Duration {
 	if r.now >= r.nextTick {
 		r.nextTick = r.now + component.TickInterval
 		r.peers.RunTick(r.getView())
+		r.forks.ProbeGaps(r.getView(), r.peers.ListPeers())
 		r.forks.RepeatGreeting(r.getView(), r.peers.ListPeers(), r.log.GetApplied().Hash)
 	}
 	r.env.WakeAt(r.nextTick)

@@ -123,6 +123,10 @@ func (r *Replica) handleStateless(sender *peers.Peer, message wire.Message) bool
 		r.server.AnswerSnapshotRequest(r.getView(), sender, message)
 	case *wire.PartRequest:
 		r.server.AnswerPartRequest(r.getView(), sender, message)
+	case *wire.TileRequest:
+		r.server.AnswerTileRequest(r.getView(), sender, message)
+	case *wire.TileResponse:
+		r.backfill.HandleResponse(r.peers, sender.Name, message)
 	case *wire.SnapshotOffer:
 		r.snapshots.Syncer.HandleOffer(r.now, sender.Name, message)
 		r.updatePeerEpochs()

@@ -23,6 +23,7 @@ func (r *Replica) advanceObserver() time.Duration {
 	}
 	r.env.WakeAt(r.nextTick)
 	r.peers.RefreshClaims(r.getView())
+	r.backfill.Advance(r.getView(), r.peers)
 	r.snapshots.Advance(r.getView(), r.log.IsIdle() && r.voter.IsIdle())
 	if !r.snapshots.IsSuspended() {
 		r.advanceCatchUp()
@@ -48,7 +49,7 @@ func (r *Replica) handleAsObserver(sender *peers.Peer, message wire.Message) {
 		r.forks.HandleBlockHashResponse(r.getView(), sender, message)
 	case *wire.ConflictingCommit:
 		r.forks.HandleConflictingCommit(r.getView(), sender, message.Commit)
-	case *wire.SnapshotOffer, *wire.PartChunk:
+	case *wire.SnapshotOffer, *wire.PartChunk, *wire.TileResponse:
 		r.handleStateless(sender, message)
 	case *wire.BlocksResponse:
 		if !r.snapshots.IsSuspended() {

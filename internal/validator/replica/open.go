@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/ancestry"
 	"github.com/wickerline/wickerline/internal/validator/batches"
 	"github.com/wickerline/wickerline/internal/validator/catchup"
 	"github.com/wickerline/wickerline/internal/validator/commitlog"
@@ -88,6 +89,9 @@ func (r *Replica) openStorage() (err error) {
 		return err
 	}
 	r.forks = fork.NewDetector(r.env, forkLog, r.storage.Store)
+	r.forks.CertifyAncestor = func(height uint64) (*chain.Certificate, error) {
+		return ancestry.CertifyBlock(r.storage.Ledger.GetAncestry(), r.storage.Store, height)
+	}
 	return errors.Join(forkLog.CheckResolutions(r.storage.Store),
 		fork.CheckKeptBranch(r.storage.Store, r.config.Genesis, r.env.Verifier))
 }
@@ -125,6 +129,7 @@ func (r *Replica) startComponents() error {
 		}),
 		downloader: catchup.NewDownloader(r.env, r.peers, log.Ledger, int(computeNameHash(r.config.Name)>>16)),
 		snapshots:  snapshots,
+		backfill:   ancestry.NewBackfill(r.env, log.Ledger, log.Store, int(computeNameHash(r.config.Name)>>16)),
 	}
 	r.sharedAdmission.Store(r.admission)
 	r.readClock()

@@ -15,6 +15,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/monotonic"
 	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/validator/ancestry"
 	"github.com/wickerline/wickerline/internal/validator/batches"
 	"github.com/wickerline/wickerline/internal/validator/catchup"
 	"github.com/wickerline/wickerline/internal/validator/commitlog"
@@ -44,6 +45,7 @@ type components struct {
 	selector   *proposers.Selector
 	downloader *catchup.Downloader
 	snapshots  *catchup.Snapshots
+	backfill   *ancestry.Backfill
 }
 
 // Replica is one validator.
@@ -130,6 +132,7 @@ func (r *Replica) Advance() (time.Duration, error) {
 	}
 	r.env.WakeAt(r.nextTick)
 	r.peers.Advance(r.getView())
+	r.backfill.Advance(r.getView(), r.peers)
 	r.snapshots.Advance(r.getView(), r.log.IsIdle() && r.voter.IsIdle())
 	if !r.snapshots.IsSuspended() {
 		r.voter.Rejoin.Advance(r.getView(), r.peers)

@@ -69,8 +69,6 @@ type Status struct {
 	StopRehearsal rehearsal.Status
 	// Fork, if not nil, has stopped the validator.
 	Fork *fork.Summary
-	// KeptBlocks holds, by height, the blocks that the resolutions of release 0.3.0 keep.
-	KeptBlocks map[uint64]chain.Hash
 	// UnconfirmedHeight is the height through which the stored blocks may be of an abandoned branch, or 0.
 	UnconfirmedHeight uint64
 
@@ -219,7 +217,6 @@ func (r *Replica) GetStatus() Status {
 	} else if !status.Signing {
 		status.SigningDetail = cmp.Or(r.snapshots.DescribeProgress(view), r.voter.DescribeSigning(view))
 	}
-	status.KeptBlocks = r.forks.CollectKeptBlocks()
 	status.UnconfirmedHeight = r.forks.GetUnconfirmedHeight()
 	status.HasFoundDuplicate = r.voter.Rejoin.HasFoundDuplicate()
 	status.UpcomingEpochs = listEpochsAbove(view, applied.Height)

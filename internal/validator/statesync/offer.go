@@ -87,9 +87,15 @@ func (o *Offer) Install(target *ledger.Ledger, blockLog *store.Store) error {
 	if err := store.RaiseFormatVersion(blockLog, o.history.GetLatest(), o.GetHeight() > storedHeight); err != nil {
 		return err
 	}
+	tentative := o.executeTentativeBlocks(target, blockLog)
 	return target.InstallSnapshot(o.Manifest, func() error {
 		if err := o.storeRecentBlocks(blockLog); err != nil {
 			return err
+		}
+		if len(tentative) > 0 {
+			if err := blockLog.RestoreBlocks(storedHeight+1, tentative); err != nil {
+				return err
+			}
 		}
 		if o.GetHeight() <= storedHeight {
 			return blockLog.Epochs.AppendChanges(o.changes)

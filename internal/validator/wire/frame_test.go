@@ -70,7 +70,11 @@ func listSampleMessages() []Message {
 		&BlocksRequest{7, 64}, &BlocksResponse{7, []EncodedBlock{{data, data[1:]}}}, &RejoinRequest{1},
 		&RejoinAnswer{1, 7, []chain.Vote{vote}},
 		&RoundAnswer{RejoinAnswer{1, 7, []chain.Vote{vote}}, []int32{2, 0}, true}, &Abstention{7, 2},
-		&Tip{7, chain.Hash{1}}, &ConflictingCommit{commit}, &Fork{commit, commit},
+		&Tip{7, chain.Hash{1}}, &ConflictingCommit{commit}, &Fork{First: commit, Second: commit},
+		&Fork{commit, commit, chain.NewAncestryCertificate(3, chain.Hash{1}, &chain.AncestryProof{
+			Descendant: commit, Headers: []*chain.Header{commit.Header}, StateProof: data, Path: []chain.Hash{{2}},
+		})},
+		&TileRequest{chain.Subtree{Level: 1, Index: 7}}, &TileResponse{chain.Subtree{Index: 7}, []chain.Hash{{1}}},
 		&Resolutions{[]Resolution{{7, chain.Hash{1}, 9}}}, &StopReservation{true, 7},
 		&BlockHashRequest{7}, &BlockHashResponse{7, chain.Hash{1}},
 		&BarrierRequest{ScopeSite, chain.Hash{1}},
@@ -90,7 +94,7 @@ func TestEveryMessageTypeSurvivesEncodingInOneFrame(t *testing.T) {
 	for _, message := range messages {
 		types, encoded = append(types, message.GetType()), append(encoded, EncodeMessage(message))
 	}
-	require.ElementsMatch(t, slices.Collect(maps.Keys(readers)), types,
+	require.ElementsMatch(t, slices.Collect(maps.Keys(readers)), slices.Compact(types),
 		"listSampleMessages needs one message of each type")
 	require.Equal(t, EncodeFrame(6, messages...), JoinFrame(6, encoded...))
 	frame, err := DecodeFrame(JoinFrame(6, encoded...))

@@ -107,10 +107,16 @@ type ConflictingCommit struct {
 // GetType implements Message.
 func (*ConflictingCommit) GetType() Type { return TypeConflictingCommit }
 
-// Fork holds two certified headers that cannot lie on one chain. Second is at the height of First or the next.
+// Fork holds two certified headers that cannot lie on one chain. Second is at the height of First or the next, unless
+// Ancestor is set.
 type Fork struct {
 	First, Second chain.Commit
+	// Ancestor shows the block that Second has at the height of First. Second is the descendant in its proof.
+	Ancestor *chain.Certificate
 }
+
+// GetLastHeight returns a height below which other evidence locates the fork better.
+func (m *Fork) GetLastHeight() uint64 { return min(m.Second.Header.Height, m.First.Header.Height+1) }
 
 // GetType implements Message.
 func (*Fork) GetType() Type { return TypeFork }
@@ -118,8 +124,19 @@ func (*Fork) GetType() Type { return TypeFork }
 // EncodeTo implements Message.
 func (m *Fork) EncodeTo(w *codec.Writer) {
 	m.First.EncodeTo(w)
-	m.Second.EncodeTo(w)
+	if m.Ancestor != nil {
+		m.Ancestor.EncodeTo(w)
+	} else {
+		m.Second.EncodeTo(w)
+	}
 }
 
 // ReadFork decodes a Fork.
-func ReadFork(r *codec.Reader) *Fork { return &Fork{chain.ReadCommit(r), chain.ReadCommit(r)} }
+func ReadFork(r *codec.Reader) *Fork {
+	first := chain.ReadCommit(r)
+	if !chain.HasAncestryProof(r) {
+		return &Fork{First: first, Second: chain.ReadCommit(r)}
+	}
+	ancestor := chain.ReadCommitCertificate(r)
+	return &Fork{first, ancestor.Ancestry.Descendant, ancestor}
+}

@@ -82,6 +82,9 @@ const (
 	// SettlementServiceGetHistorySegmentProcedure is the fully-qualified name of the
 	// SettlementService's GetHistorySegment RPC.
 	SettlementServiceGetHistorySegmentProcedure = "/wickerline.v1.SettlementService/GetHistorySegment"
+	// SettlementServiceGetAncestryProofProcedure is the fully-qualified name of the SettlementService's
+	// GetAncestryProof RPC.
+	SettlementServiceGetAncestryProofProcedure = "/wickerline.v1.SettlementService/GetAncestryProof"
 	// SettlementServiceListEpochChangesProcedure is the fully-qualified name of the SettlementService's
 	// ListEpochChanges RPC.
 	SettlementServiceListEpochChangesProcedure = "/wickerline.v1.SettlementService/ListEpochChanges"
@@ -129,6 +132,8 @@ type SettlementServiceClient interface {
 	StreamBlocks(context.Context, *StreamBlocksRequest) (*connect.ServerStreamForClient[StreamBlocksResponse], error)
 	// Returns a segment of the history that a validator keeps of its own firm when it prunes blocks.
 	GetHistorySegment(context.Context, *GetHistorySegmentRequest) (*GetHistorySegmentResponse, error)
+	// Proves the hash of an earlier block, pruned or not, against the latest one. Needs protocol 5.
+	GetAncestryProof(context.Context, *GetAncestryProofRequest) (*GetAncestryProofResponse, error)
 	ListEpochChanges(context.Context, *ListEpochChangesRequest) (*ListEpochChangesResponse, error)
 	// Whether a governance change has applied, under any ID. The answer has no proof.
 	GetChangeStatus(context.Context, *GetChangeStatusRequest) (*GetChangeStatusResponse, error)
@@ -246,6 +251,12 @@ func NewSettlementServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(settlementServiceMethods.ByName("GetHistorySegment")),
 			connect.WithClientOptions(opts...),
 		),
+		getAncestryProof: connect.NewClient[GetAncestryProofRequest, GetAncestryProofResponse](
+			httpClient,
+			baseURL+SettlementServiceGetAncestryProofProcedure,
+			connect.WithSchema(settlementServiceMethods.ByName("GetAncestryProof")),
+			connect.WithClientOptions(opts...),
+		),
 		listEpochChanges: connect.NewClient[ListEpochChangesRequest, ListEpochChangesResponse](
 			httpClient,
 			baseURL+SettlementServiceListEpochChangesProcedure,
@@ -297,6 +308,7 @@ type settlementServiceClient struct {
 	getBlock           *connect.Client[GetBlockRequest, GetBlockResponse]
 	streamBlocks       *connect.Client[StreamBlocksRequest, StreamBlocksResponse]
 	getHistorySegment  *connect.Client[GetHistorySegmentRequest, GetHistorySegmentResponse]
+	getAncestryProof   *connect.Client[GetAncestryProofRequest, GetAncestryProofResponse]
 	listEpochChanges   *connect.Client[ListEpochChangesRequest, ListEpochChangesResponse]
 	getChangeStatus    *connect.Client[GetChangeStatusRequest, GetChangeStatusResponse]
 	listEvidence       *connect.Client[ListEvidenceRequest, ListEvidenceResponse]
@@ -440,6 +452,15 @@ func (c *settlementServiceClient) GetHistorySegment(ctx context.Context, req *Ge
 	return nil, err
 }
 
+// GetAncestryProof calls wickerline.v1.SettlementService.GetAncestryProof.
+func (c *settlementServiceClient) GetAncestryProof(ctx context.Context, req *GetAncestryProofRequest) (*GetAncestryProofResponse, error) {
+	response, err := c.getAncestryProof.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListEpochChanges calls wickerline.v1.SettlementService.ListEpochChanges.
 func (c *settlementServiceClient) ListEpochChanges(ctx context.Context, req *ListEpochChangesRequest) (*ListEpochChangesResponse, error) {
 	response, err := c.listEpochChanges.CallUnary(ctx, connect.NewRequest(req))
@@ -515,6 +536,8 @@ type SettlementServiceHandler interface {
 	StreamBlocks(context.Context, *StreamBlocksRequest, *connect.ServerStream[StreamBlocksResponse]) error
 	// Returns a segment of the history that a validator keeps of its own firm when it prunes blocks.
 	GetHistorySegment(context.Context, *GetHistorySegmentRequest) (*GetHistorySegmentResponse, error)
+	// Proves the hash of an earlier block, pruned or not, against the latest one. Needs protocol 5.
+	GetAncestryProof(context.Context, *GetAncestryProofRequest) (*GetAncestryProofResponse, error)
 	ListEpochChanges(context.Context, *ListEpochChangesRequest) (*ListEpochChangesResponse, error)
 	// Whether a governance change has applied, under any ID. The answer has no proof.
 	GetChangeStatus(context.Context, *GetChangeStatusRequest) (*GetChangeStatusResponse, error)
@@ -628,6 +651,12 @@ func NewSettlementServiceHandler(svc SettlementServiceHandler, opts ...connect.H
 		connect.WithSchema(settlementServiceMethods.ByName("GetHistorySegment")),
 		connect.WithHandlerOptions(opts...),
 	)
+	settlementServiceGetAncestryProofHandler := connect.NewUnaryHandlerSimple(
+		SettlementServiceGetAncestryProofProcedure,
+		svc.GetAncestryProof,
+		connect.WithSchema(settlementServiceMethods.ByName("GetAncestryProof")),
+		connect.WithHandlerOptions(opts...),
+	)
 	settlementServiceListEpochChangesHandler := connect.NewUnaryHandlerSimple(
 		SettlementServiceListEpochChangesProcedure,
 		svc.ListEpochChanges,
@@ -692,6 +721,8 @@ func NewSettlementServiceHandler(svc SettlementServiceHandler, opts ...connect.H
 			settlementServiceStreamBlocksHandler.ServeHTTP(w, r)
 		case SettlementServiceGetHistorySegmentProcedure:
 			settlementServiceGetHistorySegmentHandler.ServeHTTP(w, r)
+		case SettlementServiceGetAncestryProofProcedure:
+			settlementServiceGetAncestryProofHandler.ServeHTTP(w, r)
 		case SettlementServiceListEpochChangesProcedure:
 			settlementServiceListEpochChangesHandler.ServeHTTP(w, r)
 		case SettlementServiceGetChangeStatusProcedure:
@@ -773,6 +804,10 @@ func (UnimplementedSettlementServiceHandler) StreamBlocks(context.Context, *Stre
 
 func (UnimplementedSettlementServiceHandler) GetHistorySegment(context.Context, *GetHistorySegmentRequest) (*GetHistorySegmentResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wickerline.v1.SettlementService.GetHistorySegment is not implemented"))
+}
+
+func (UnimplementedSettlementServiceHandler) GetAncestryProof(context.Context, *GetAncestryProofRequest) (*GetAncestryProofResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wickerline.v1.SettlementService.GetAncestryProof is not implemented"))
 }
 
 func (UnimplementedSettlementServiceHandler) ListEpochChanges(context.Context, *ListEpochChangesRequest) (*ListEpochChangesResponse, error) {

@@ -3566,6 +3566,121 @@ func (x *GetHistorySegmentResponse) GetSegment() []byte {
 	return nil
 }
 
+type GetAncestryProofRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Height        uint64                 `protobuf:"varint,1,opt,name=height,proto3" json:"height,omitempty"`
+	MinHeight     uint64                 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	WithWindow    bool                   `protobuf:"varint,3,opt,name=with_window,json=withWindow,proto3" json:"with_window,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAncestryProofRequest) Reset() {
+	*x = GetAncestryProofRequest{}
+	mi := &file_wickerline_v1_api_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAncestryProofRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAncestryProofRequest) ProtoMessage() {}
+
+func (x *GetAncestryProofRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wickerline_v1_api_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAncestryProofRequest.ProtoReflect.Descriptor instead.
+func (*GetAncestryProofRequest) Descriptor() ([]byte, []int) {
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *GetAncestryProofRequest) GetHeight() uint64 {
+	if x != nil {
+		return x.Height
+	}
+	return 0
+}
+
+func (x *GetAncestryProofRequest) GetMinHeight() uint64 {
+	if x != nil {
+		return x.MinHeight
+	}
+	return 0
+}
+
+func (x *GetAncestryProofRequest) GetWithWindow() bool {
+	if x != nil {
+		return x.WithWindow
+	}
+	return false
+}
+
+type GetAncestryProofResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An AncestryCertificate, which replaces the block's own certificate in a commit or receipt.
+	Certificate []byte `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// With with_window, unless the proof consists of headers: the concatenated hashes of the aligned 256 leaves of the
+	// mountain range that include height, from which the proofs of the other blocks follow.
+	Window        []byte `protobuf:"bytes,2,opt,name=window,proto3" json:"window,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetAncestryProofResponse) Reset() {
+	*x = GetAncestryProofResponse{}
+	mi := &file_wickerline_v1_api_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetAncestryProofResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetAncestryProofResponse) ProtoMessage() {}
+
+func (x *GetAncestryProofResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wickerline_v1_api_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetAncestryProofResponse.ProtoReflect.Descriptor instead.
+func (*GetAncestryProofResponse) Descriptor() ([]byte, []int) {
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *GetAncestryProofResponse) GetCertificate() []byte {
+	if x != nil {
+		return x.Certificate
+	}
+	return nil
+}
+
+func (x *GetAncestryProofResponse) GetWindow() []byte {
+	if x != nil {
+		return x.Window
+	}
+	return nil
+}
+
 type ListEpochChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of the latest epoch that the caller knows; 0 is the genesis epoch.
@@ -3576,7 +3691,7 @@ type ListEpochChangesRequest struct {
 
 func (x *ListEpochChangesRequest) Reset() {
 	*x = ListEpochChangesRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[47]
+	mi := &file_wickerline_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3588,7 +3703,7 @@ func (x *ListEpochChangesRequest) String() string {
 func (*ListEpochChangesRequest) ProtoMessage() {}
 
 func (x *ListEpochChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[47]
+	mi := &file_wickerline_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3601,7 +3716,7 @@ func (x *ListEpochChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListEpochChangesRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ListEpochChangesRequest) GetAfterNumber() uint64 {
@@ -3621,7 +3736,7 @@ type ListEpochChangesResponse struct {
 
 func (x *ListEpochChangesResponse) Reset() {
 	*x = ListEpochChangesResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[48]
+	mi := &file_wickerline_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3633,7 +3748,7 @@ func (x *ListEpochChangesResponse) String() string {
 func (*ListEpochChangesResponse) ProtoMessage() {}
 
 func (x *ListEpochChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[48]
+	mi := &file_wickerline_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3646,7 +3761,7 @@ func (x *ListEpochChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListEpochChangesResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *ListEpochChangesResponse) GetChanges() [][]byte {
@@ -3666,7 +3781,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[49]
+	mi := &file_wickerline_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3678,7 +3793,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[49]
+	mi := &file_wickerline_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3691,7 +3806,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListEvidenceRequest) GetMinHeight() uint64 {
@@ -3721,7 +3836,7 @@ type EvidenceRecord struct {
 
 func (x *EvidenceRecord) Reset() {
 	*x = EvidenceRecord{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[50]
+	mi := &file_wickerline_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3733,7 +3848,7 @@ func (x *EvidenceRecord) String() string {
 func (*EvidenceRecord) ProtoMessage() {}
 
 func (x *EvidenceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[50]
+	mi := &file_wickerline_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3746,7 +3861,7 @@ func (x *EvidenceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRecord.ProtoReflect.Descriptor instead.
 func (*EvidenceRecord) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *EvidenceRecord) GetFirm() string {
@@ -3779,7 +3894,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[51]
+	mi := &file_wickerline_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3791,7 +3906,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[51]
+	mi := &file_wickerline_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3804,7 +3919,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListEvidenceResponse) GetRecords() []*EvidenceRecord {
@@ -3824,7 +3939,7 @@ type ListApiAddressesRequest struct {
 
 func (x *ListApiAddressesRequest) Reset() {
 	*x = ListApiAddressesRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[52]
+	mi := &file_wickerline_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3836,7 +3951,7 @@ func (x *ListApiAddressesRequest) String() string {
 func (*ListApiAddressesRequest) ProtoMessage() {}
 
 func (x *ListApiAddressesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[52]
+	mi := &file_wickerline_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3849,7 +3964,7 @@ func (x *ListApiAddressesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApiAddressesRequest.ProtoReflect.Descriptor instead.
 func (*ListApiAddressesRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *ListApiAddressesRequest) GetSite() string {
@@ -3873,7 +3988,7 @@ type ApiAddress struct {
 
 func (x *ApiAddress) Reset() {
 	*x = ApiAddress{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[53]
+	mi := &file_wickerline_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3885,7 +4000,7 @@ func (x *ApiAddress) String() string {
 func (*ApiAddress) ProtoMessage() {}
 
 func (x *ApiAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[53]
+	mi := &file_wickerline_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3898,7 +4013,7 @@ func (x *ApiAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApiAddress.ProtoReflect.Descriptor instead.
 func (*ApiAddress) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ApiAddress) GetRecord() []byte {
@@ -3938,7 +4053,7 @@ type ListApiAddressesResponse struct {
 
 func (x *ListApiAddressesResponse) Reset() {
 	*x = ListApiAddressesResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[54]
+	mi := &file_wickerline_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3950,7 +4065,7 @@ func (x *ListApiAddressesResponse) String() string {
 func (*ListApiAddressesResponse) ProtoMessage() {}
 
 func (x *ListApiAddressesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[54]
+	mi := &file_wickerline_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3963,7 +4078,7 @@ func (x *ListApiAddressesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApiAddressesResponse.ProtoReflect.Descriptor instead.
 func (*ListApiAddressesResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListApiAddressesResponse) GetAddresses() []*ApiAddress {
@@ -3981,7 +4096,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[55]
+	mi := &file_wickerline_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3993,7 +4108,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[55]
+	mi := &file_wickerline_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4006,7 +4121,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 type PeerStatus struct {
@@ -4025,7 +4140,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[56]
+	mi := &file_wickerline_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4037,7 +4152,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[56]
+	mi := &file_wickerline_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4050,7 +4165,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *PeerStatus) GetName() string {
@@ -4120,7 +4235,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[57]
+	mi := &file_wickerline_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4132,7 +4247,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[57]
+	mi := &file_wickerline_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4145,7 +4260,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *SiteStatus) GetName() string {
@@ -4192,7 +4307,7 @@ type GetNodeStatusResponse struct {
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[58]
+	mi := &file_wickerline_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4204,7 +4319,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[58]
+	mi := &file_wickerline_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4217,7 +4332,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *GetNodeStatusResponse) GetName() string {
@@ -4644,7 +4759,16 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\x04firm\x18\x01 \x01(\tR\x04firm\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\x04R\x06height\"5\n" +
 	"\x19GetHistorySegmentResponse\x12\x18\n" +
-	"\asegment\x18\x01 \x01(\fR\asegment\"<\n" +
+	"\asegment\x18\x01 \x01(\fR\asegment\"q\n" +
+	"\x17GetAncestryProofRequest\x12\x16\n" +
+	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x1d\n" +
+	"\n" +
+	"min_height\x18\x02 \x01(\x04R\tminHeight\x12\x1f\n" +
+	"\vwith_window\x18\x03 \x01(\bR\n" +
+	"withWindow\"T\n" +
+	"\x18GetAncestryProofResponse\x12 \n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12\x16\n" +
+	"\x06window\x18\x02 \x01(\fR\x06window\"<\n" +
 	"\x17ListEpochChangesRequest\x12!\n" +
 	"\fafter_number\x18\x01 \x01(\x04R\vafterNumber\"4\n" +
 	"\x18ListEpochChangesResponse\x12\x18\n" +
@@ -4733,7 +4857,7 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\tReadiness\x12\x19\n" +
 	"\x15READINESS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREADINESS_READY\x10\x01\x12\x17\n" +
-	"\x13READINESS_NOT_READY\x10\x022\xa5\x0f\n" +
+	"\x13READINESS_NOT_READY\x10\x022\x8a\x10\n" +
 	"\x11SettlementService\x12E\n" +
 	"\x06Submit\x12\x1c.wickerline.v1.SubmitRequest\x1a\x1d.wickerline.v1.SubmitResponse\x12[\n" +
 	"\fSubmitStream\x12\".wickerline.v1.SubmitStreamRequest\x1a#.wickerline.v1.SubmitStreamResponse(\x010\x01\x12f\n" +
@@ -4752,6 +4876,7 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\bGetBlock\x12\x1e.wickerline.v1.GetBlockRequest\x1a\x1f.wickerline.v1.GetBlockResponse\x12Y\n" +
 	"\fStreamBlocks\x12\".wickerline.v1.StreamBlocksRequest\x1a#.wickerline.v1.StreamBlocksResponse0\x01\x12f\n" +
 	"\x11GetHistorySegment\x12'.wickerline.v1.GetHistorySegmentRequest\x1a(.wickerline.v1.GetHistorySegmentResponse\x12c\n" +
+	"\x10GetAncestryProof\x12&.wickerline.v1.GetAncestryProofRequest\x1a'.wickerline.v1.GetAncestryProofResponse\x12c\n" +
 	"\x10ListEpochChanges\x12&.wickerline.v1.ListEpochChangesRequest\x1a'.wickerline.v1.ListEpochChangesResponse\x12`\n" +
 	"\x0fGetChangeStatus\x12%.wickerline.v1.GetChangeStatusRequest\x1a&.wickerline.v1.GetChangeStatusResponse\x12W\n" +
 	"\fListEvidence\x12\".wickerline.v1.ListEvidenceRequest\x1a#.wickerline.v1.ListEvidenceResponse\x12c\n" +
@@ -4771,7 +4896,7 @@ func file_wickerline_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_wickerline_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wickerline_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 60)
+var file_wickerline_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_wickerline_v1_api_proto_goTypes = []any{
 	(RefusalCode)(0),                   // 0: wickerline.v1.RefusalCode
 	(State)(0),                         // 1: wickerline.v1.State
@@ -4823,19 +4948,21 @@ var file_wickerline_v1_api_proto_goTypes = []any{
 	(*StreamBlocksResponse)(nil),       // 47: wickerline.v1.StreamBlocksResponse
 	(*GetHistorySegmentRequest)(nil),   // 48: wickerline.v1.GetHistorySegmentRequest
 	(*GetHistorySegmentResponse)(nil),  // 49: wickerline.v1.GetHistorySegmentResponse
-	(*ListEpochChangesRequest)(nil),    // 50: wickerline.v1.ListEpochChangesRequest
-	(*ListEpochChangesResponse)(nil),   // 51: wickerline.v1.ListEpochChangesResponse
-	(*ListEvidenceRequest)(nil),        // 52: wickerline.v1.ListEvidenceRequest
-	(*EvidenceRecord)(nil),             // 53: wickerline.v1.EvidenceRecord
-	(*ListEvidenceResponse)(nil),       // 54: wickerline.v1.ListEvidenceResponse
-	(*ListApiAddressesRequest)(nil),    // 55: wickerline.v1.ListApiAddressesRequest
-	(*ApiAddress)(nil),                 // 56: wickerline.v1.ApiAddress
-	(*ListApiAddressesResponse)(nil),   // 57: wickerline.v1.ListApiAddressesResponse
-	(*GetNodeStatusRequest)(nil),       // 58: wickerline.v1.GetNodeStatusRequest
-	(*PeerStatus)(nil),                 // 59: wickerline.v1.PeerStatus
-	(*SiteStatus)(nil),                 // 60: wickerline.v1.SiteStatus
-	(*GetNodeStatusResponse)(nil),      // 61: wickerline.v1.GetNodeStatusResponse
-	nil,                                // 62: wickerline.v1.GetNodeStatusResponse.CountersEntry
+	(*GetAncestryProofRequest)(nil),    // 50: wickerline.v1.GetAncestryProofRequest
+	(*GetAncestryProofResponse)(nil),   // 51: wickerline.v1.GetAncestryProofResponse
+	(*ListEpochChangesRequest)(nil),    // 52: wickerline.v1.ListEpochChangesRequest
+	(*ListEpochChangesResponse)(nil),   // 53: wickerline.v1.ListEpochChangesResponse
+	(*ListEvidenceRequest)(nil),        // 54: wickerline.v1.ListEvidenceRequest
+	(*EvidenceRecord)(nil),             // 55: wickerline.v1.EvidenceRecord
+	(*ListEvidenceResponse)(nil),       // 56: wickerline.v1.ListEvidenceResponse
+	(*ListApiAddressesRequest)(nil),    // 57: wickerline.v1.ListApiAddressesRequest
+	(*ApiAddress)(nil),                 // 58: wickerline.v1.ApiAddress
+	(*ListApiAddressesResponse)(nil),   // 59: wickerline.v1.ListApiAddressesResponse
+	(*GetNodeStatusRequest)(nil),       // 60: wickerline.v1.GetNodeStatusRequest
+	(*PeerStatus)(nil),                 // 61: wickerline.v1.PeerStatus
+	(*SiteStatus)(nil),                 // 62: wickerline.v1.SiteStatus
+	(*GetNodeStatusResponse)(nil),      // 63: wickerline.v1.GetNodeStatusResponse
+	nil,                                // 64: wickerline.v1.GetNodeStatusResponse.CountersEntry
 }
 var file_wickerline_v1_api_proto_depIdxs = []int32{
 	0,  // 0: wickerline.v1.Refusal.code:type_name -> wickerline.v1.RefusalCode
@@ -4868,11 +4995,11 @@ var file_wickerline_v1_api_proto_depIdxs = []int32{
 	41, // 27: wickerline.v1.ListEntriesResponse.entries:type_name -> wickerline.v1.Entry
 	43, // 28: wickerline.v1.GetBlockResponse.block:type_name -> wickerline.v1.Block
 	43, // 29: wickerline.v1.StreamBlocksResponse.block:type_name -> wickerline.v1.Block
-	53, // 30: wickerline.v1.ListEvidenceResponse.records:type_name -> wickerline.v1.EvidenceRecord
-	56, // 31: wickerline.v1.ListApiAddressesResponse.addresses:type_name -> wickerline.v1.ApiAddress
-	59, // 32: wickerline.v1.GetNodeStatusResponse.peers:type_name -> wickerline.v1.PeerStatus
-	60, // 33: wickerline.v1.GetNodeStatusResponse.sites:type_name -> wickerline.v1.SiteStatus
-	62, // 34: wickerline.v1.GetNodeStatusResponse.counters:type_name -> wickerline.v1.GetNodeStatusResponse.CountersEntry
+	55, // 30: wickerline.v1.ListEvidenceResponse.records:type_name -> wickerline.v1.EvidenceRecord
+	58, // 31: wickerline.v1.ListApiAddressesResponse.addresses:type_name -> wickerline.v1.ApiAddress
+	61, // 32: wickerline.v1.GetNodeStatusResponse.peers:type_name -> wickerline.v1.PeerStatus
+	62, // 33: wickerline.v1.GetNodeStatusResponse.sites:type_name -> wickerline.v1.SiteStatus
+	64, // 34: wickerline.v1.GetNodeStatusResponse.counters:type_name -> wickerline.v1.GetNodeStatusResponse.CountersEntry
 	7,  // 35: wickerline.v1.SettlementService.Submit:input_type -> wickerline.v1.SubmitRequest
 	9,  // 36: wickerline.v1.SettlementService.SubmitStream:input_type -> wickerline.v1.SubmitStreamRequest
 	13, // 37: wickerline.v1.SettlementService.GetFreshnessProof:input_type -> wickerline.v1.GetFreshnessProofRequest
@@ -4889,34 +5016,36 @@ var file_wickerline_v1_api_proto_depIdxs = []int32{
 	44, // 48: wickerline.v1.SettlementService.GetBlock:input_type -> wickerline.v1.GetBlockRequest
 	46, // 49: wickerline.v1.SettlementService.StreamBlocks:input_type -> wickerline.v1.StreamBlocksRequest
 	48, // 50: wickerline.v1.SettlementService.GetHistorySegment:input_type -> wickerline.v1.GetHistorySegmentRequest
-	50, // 51: wickerline.v1.SettlementService.ListEpochChanges:input_type -> wickerline.v1.ListEpochChangesRequest
-	38, // 52: wickerline.v1.SettlementService.GetChangeStatus:input_type -> wickerline.v1.GetChangeStatusRequest
-	52, // 53: wickerline.v1.SettlementService.ListEvidence:input_type -> wickerline.v1.ListEvidenceRequest
-	55, // 54: wickerline.v1.SettlementService.ListApiAddresses:input_type -> wickerline.v1.ListApiAddressesRequest
-	58, // 55: wickerline.v1.SettlementService.GetNodeStatus:input_type -> wickerline.v1.GetNodeStatusRequest
-	8,  // 56: wickerline.v1.SettlementService.Submit:output_type -> wickerline.v1.SubmitResponse
-	11, // 57: wickerline.v1.SettlementService.SubmitStream:output_type -> wickerline.v1.SubmitStreamResponse
-	14, // 58: wickerline.v1.SettlementService.GetFreshnessProof:output_type -> wickerline.v1.GetFreshnessProofResponse
-	16, // 59: wickerline.v1.SettlementService.GetOperationStatus:output_type -> wickerline.v1.GetOperationStatusResponse
-	18, // 60: wickerline.v1.SettlementService.GetPaymentState:output_type -> wickerline.v1.GetPaymentStateResponse
-	21, // 61: wickerline.v1.SettlementService.ListHolds:output_type -> wickerline.v1.ListHoldsResponse
-	32, // 62: wickerline.v1.SettlementService.FindConsumedIds:output_type -> wickerline.v1.FindConsumedIdsResponse
-	24, // 63: wickerline.v1.SettlementService.GetAccount:output_type -> wickerline.v1.GetAccountResponse
-	26, // 64: wickerline.v1.SettlementService.ListAccounts:output_type -> wickerline.v1.ListAccountsResponse
-	29, // 65: wickerline.v1.SettlementService.ListCurrencies:output_type -> wickerline.v1.ListCurrenciesResponse
-	35, // 66: wickerline.v1.SettlementService.ListMembers:output_type -> wickerline.v1.ListMembersResponse
-	37, // 67: wickerline.v1.SettlementService.GetDeclaration:output_type -> wickerline.v1.GetDeclarationResponse
-	42, // 68: wickerline.v1.SettlementService.ListEntries:output_type -> wickerline.v1.ListEntriesResponse
-	45, // 69: wickerline.v1.SettlementService.GetBlock:output_type -> wickerline.v1.GetBlockResponse
-	47, // 70: wickerline.v1.SettlementService.StreamBlocks:output_type -> wickerline.v1.StreamBlocksResponse
-	49, // 71: wickerline.v1.SettlementService.GetHistorySegment:output_type -> wickerline.v1.GetHistorySegmentResponse
-	51, // 72: wickerline.v1.SettlementService.ListEpochChanges:output_type -> wickerline.v1.ListEpochChangesResponse
-	39, // 73: wickerline.v1.SettlementService.GetChangeStatus:output_type -> wickerline.v1.GetChangeStatusResponse
-	54, // 74: wickerline.v1.SettlementService.ListEvidence:output_type -> wickerline.v1.ListEvidenceResponse
-	57, // 75: wickerline.v1.SettlementService.ListApiAddresses:output_type -> wickerline.v1.ListApiAddressesResponse
-	61, // 76: wickerline.v1.SettlementService.GetNodeStatus:output_type -> wickerline.v1.GetNodeStatusResponse
-	56, // [56:77] is the sub-list for method output_type
-	35, // [35:56] is the sub-list for method input_type
+	50, // 51: wickerline.v1.SettlementService.GetAncestryProof:input_type -> wickerline.v1.GetAncestryProofRequest
+	52, // 52: wickerline.v1.SettlementService.ListEpochChanges:input_type -> wickerline.v1.ListEpochChangesRequest
+	38, // 53: wickerline.v1.SettlementService.GetChangeStatus:input_type -> wickerline.v1.GetChangeStatusRequest
+	54, // 54: wickerline.v1.SettlementService.ListEvidence:input_type -> wickerline.v1.ListEvidenceRequest
+	57, // 55: wickerline.v1.SettlementService.ListApiAddresses:input_type -> wickerline.v1.ListApiAddressesRequest
+	60, // 56: wickerline.v1.SettlementService.GetNodeStatus:input_type -> wickerline.v1.GetNodeStatusRequest
+	8,  // 57: wickerline.v1.SettlementService.Submit:output_type -> wickerline.v1.SubmitResponse
+	11, // 58: wickerline.v1.SettlementService.SubmitStream:output_type -> wickerline.v1.SubmitStreamResponse
+	14, // 59: wickerline.v1.SettlementService.GetFreshnessProof:output_type -> wickerline.v1.GetFreshnessProofResponse
+	16, // 60: wickerline.v1.SettlementService.GetOperationStatus:output_type -> wickerline.v1.GetOperationStatusResponse
+	18, // 61: wickerline.v1.SettlementService.GetPaymentState:output_type -> wickerline.v1.GetPaymentStateResponse
+	21, // 62: wickerline.v1.SettlementService.ListHolds:output_type -> wickerline.v1.ListHoldsResponse
+	32, // 63: wickerline.v1.SettlementService.FindConsumedIds:output_type -> wickerline.v1.FindConsumedIdsResponse
+	24, // 64: wickerline.v1.SettlementService.GetAccount:output_type -> wickerline.v1.GetAccountResponse
+	26, // 65: wickerline.v1.SettlementService.ListAccounts:output_type -> wickerline.v1.ListAccountsResponse
+	29, // 66: wickerline.v1.SettlementService.ListCurrencies:output_type -> wickerline.v1.ListCurrenciesResponse
+	35, // 67: wickerline.v1.SettlementService.ListMembers:output_type -> wickerline.v1.ListMembersResponse
+	37, // 68: wickerline.v1.SettlementService.GetDeclaration:output_type -> wickerline.v1.GetDeclarationResponse
+	42, // 69: wickerline.v1.SettlementService.ListEntries:output_type -> wickerline.v1.ListEntriesResponse
+	45, // 70: wickerline.v1.SettlementService.GetBlock:output_type -> wickerline.v1.GetBlockResponse
+	47, // 71: wickerline.v1.SettlementService.StreamBlocks:output_type -> wickerline.v1.StreamBlocksResponse
+	49, // 72: wickerline.v1.SettlementService.GetHistorySegment:output_type -> wickerline.v1.GetHistorySegmentResponse
+	51, // 73: wickerline.v1.SettlementService.GetAncestryProof:output_type -> wickerline.v1.GetAncestryProofResponse
+	53, // 74: wickerline.v1.SettlementService.ListEpochChanges:output_type -> wickerline.v1.ListEpochChangesResponse
+	39, // 75: wickerline.v1.SettlementService.GetChangeStatus:output_type -> wickerline.v1.GetChangeStatusResponse
+	56, // 76: wickerline.v1.SettlementService.ListEvidence:output_type -> wickerline.v1.ListEvidenceResponse
+	59, // 77: wickerline.v1.SettlementService.ListApiAddresses:output_type -> wickerline.v1.ListApiAddressesResponse
+	63, // 78: wickerline.v1.SettlementService.GetNodeStatus:output_type -> wickerline.v1.GetNodeStatusResponse
+	57, // [57:79] is the sub-list for method output_type
+	35, // [35:57] is the sub-list for method input_type
 	35, // [35:35] is the sub-list for extension type_name
 	35, // [35:35] is the sub-list for extension extendee
 	0,  // [0:35] is the sub-list for field type_name
@@ -4933,7 +5062,7 @@ func file_wickerline_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wickerline_v1_api_proto_rawDesc), len(file_wickerline_v1_api_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   60,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -1,0 +1,41 @@
+// Package ancestry proves that a block is an ancestor of the committed state, and keeps the nodes of the mountain range
+// complete, from which those proofs are built. See journal/ancestry-proofs.md.
+package ancestry
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/storage/store"
+)
+
+// ErrNotCovered means that a block precedes the mountain range, or that no committed block follows it.
+var ErrNotCovered = errors.New("the block has no ancestry proof")
+
+// CertifyBlock returns the hash of the ancestor of state at height, with its proof against the last block of state. It
+// needs no stored block but that one's certificate, and reads the disk.
+func CertifyBlock(state ledger.Ancestry, blockLog *store.Store, height uint64) (*chain.Certificate, error) {
+	if state.Headers == nil || height < max(1, state.Range.FirstHeight) || height >= state.GetTip().Height {
+		return nil, fmt.Errorf("%w: height %d", ErrNotCovered, height)
+	}
+	tip := state.GetTip()
+	certificate, err := blockLog.ReadCertificate(tip.Height)
+	if err != nil {
+		return nil, fmt.Errorf("%w: read the certificate of block %d: %w", store.ErrMissingAncestry, tip.Height, err)
+	}
+	if certificate.Ancestry != nil { // A replay is passing such a block.
+		return nil, fmt.Errorf("%w: block %d has no precommits", store.ErrMissingAncestry, tip.Height)
+	}
+	if !state.Range.ContainsHeight(height) {
+		return chain.CertifyByHeaders(height, state.Headers, certificate), nil
+	}
+	hash, path, err := blockLog.MountainRange.ProveBlock(state.Range, height)
+	if err != nil {
+		return nil, err
+	}
+	return chain.NewAncestryCertificate(height, hash, &chain.AncestryProof{
+		Descendant: chain.Commit{Header: tip, Certificate: certificate}, StateProof: state.StateProof, Path: path,
+	}), nil
+}

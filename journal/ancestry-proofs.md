@@ -1,0 +1,54 @@
+# Ancestry proofs
+
+## Problem
+
+A block counted only with its own certificate, and only parent hashes, which are pruned, linked it to the present. Seven
+known issues followed: a snapshot's origin could strand decided blocks; retired keys could forge a receipt of their time,
+while the bound on their time refused genuine blocks; archives could not fetch blocks before a key change or in the middle of a gap; and a
+fork below the peers' first blocks went unreported, so that its block was served.
+
+## Decision
+
+The state commits to a Merkle mountain range of block hashes, and each node keeps all its nodes. An ancestry proof is a second
+form of `Certificate`, so receipts, blocks, history segments and the API carry it without further formats.
+
+The options were compared by reasoning; only the chosen ones were built.
+
+| Question | Option | Result |
+|---|---|---|
+| Which hash does a block append? | Its parent's, as first planned | Wrong guess. A proposer executes before it knows that hash ([orders](orders.md)), so this would serialize the pipeline. |
+| | That of the block 8 below, which is decided | Chosen. The last 8 blocks need a second kind of proof, a chain of headers. Stranded blocks need that kind anyway. |
+| What is stored? | Leaves and every tenth level, 32 bytes a block | Rejected. One lost leaf leaves its whole tile without proofs, since the peaks of a snapshot have no slot. |
+| | Every node, in order, in one sparse file | Chosen. It costs 64 bytes a block: 36 GB a year at 18 blocks a second. |
+| How is the file kept right? | Checksums and a durable frontier | Rejected. Holes and other branches would be further cases. |
+| | Verify each use from the ledger's peaks | Chosen. The commit path writes nothing; a background job follows the block log, and one sync precedes pruning. |
+| When is a snapshot's branch checked? | Before the installation, by a proof from its origin | Rejected. An origin that is still backfilling has none, and a refusal can stall the chain. |
+| | Afterwards, locally; older blocks are withheld until then | Chosen. |
+| Which old certificates does a client accept? | None of an ended epoch | Rejected. Every change of a parameter would invalidate all saved receipts offline. |
+| | Those whose signers still exclude another block | Chosen. It is the rule of the former ascent in repair. |
+| Streams over retired epochs | One call per block | Built in TypeScript. |
+| | One call per 256 blocks | Built in Go. |
+
+Deleted: the ascent and the branch filter of repair, and the kept blocks of resolutions, about 290 lines.
+
+## What failed
+
+- Probing gaps after a fork also ran the old confirmation, which then timed out and served the abandoned block.
+- Extending the file every 256 blocks without checking it hid the holes next to a snapshot. Each new tile is now verified.
+- A lone node cannot repair adjacent garbage in the levels above 10, which the simulated disk's torn writes produce. It repairs lost
+  writes, scattered damage and a deleted file. Recomputing lower tiles by force did not suffice, and was removed; peers repair the rest.
+
+## Limits
+
+- **A verifier whose only root of trust is leaked keys** cannot tell their two certificates apart. Both have a quorum of the same
+  keys, and it holds nothing else that depends on the block. `receipt confirm` asks the present chain.
+- **Blocks before protocol 5** have no leaf: the state must be equal on all validators, and not all have their hashes. They keep the time
+  bound, the comparison with two validators, and the confirmation of gaps by peers. Repair reaches them from a child or an epoch change, no longer from below.
+- **Hashes of which every copy is lost** leave their blocks without a proof, and an archive withholds its blocks below such a gap. Later blocks are unaffected.
+- A block with an ancestry proof is not served in catch-up; a peer that needs it takes a snapshot, and backfills it.
+
+## Not built
+
+- Refusals do not state the stored ranges, so a read of pruned data still waits for an unready endpoint, and an unchanged retry without its block stays pending.
+- A restart record still lists its kept blocks, although the last one and the mountain range would suffice.
+- No metric shows missing hashes, and `data verify` does not check the file. The backfill's pace, 50,000 blocks a second, is computed and not measured.
