@@ -31,6 +31,19 @@ The options were compared by reasoning; only the chosen ones were built.
 
 Deleted: the ascent and the branch filter of repair, and the kept blocks of resolutions, about 290 lines.
 
+## Measurements
+
+One run of a temporary test of `internal/storage/store`, on a busy 32-core machine with warm caches and no network:
+
+| Step | 1,000 blocks | 200,000 blocks |
+|---|---|---|
+| Append a leaf, and encode and decode the record | 2.9 µs | 6.5 µs |
+| Build a path | 29 µs | 100 µs |
+| Backfill every hash from a peer's file | 2 ms, 6 tiles | 1.6 s, 267 tiles |
+| Rebuild every hash from the block log | 69 ms | 15 s |
+
+The update of the record's tree, and the effect on a block's latency, were not measured.
+
 ## What failed
 
 - Probing gaps after a fork also ran the old confirmation, which then timed out and served the abandoned block.
