@@ -188,8 +188,14 @@ func TestUnknownKeyGetsNowhereUntilItIsAdmitted(t *testing.T) {
 		return err
 	}
 	require.NoError(t, candidate.Start())
-	require.ErrorContains(t, listAccounts(candidate.Name), "tls")
-	require.ErrorContains(t, listAccounts(member.Name), "tls")
+	for _, signer := range []string{candidate.Name, member.Name} {
+		// Under TLS 1.3 the client can notice the closed connection before it reads the server's alert.
+		waitUntil(t, "the error names TLS", func() bool {
+			err := listAccounts(signer)
+			require.Error(t, err)
+			return strings.Contains(err.Error(), "tls")
+		})
+	}
 	waitUntil(t, "the peer port refuses the key", func() bool {
 		log, err := os.ReadFile(member.GetLogPath())
 		return err == nil && strings.Contains(string(log), "is not in the validator set")
