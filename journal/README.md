@@ -432,4 +432,5 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [back-office-model](back-office-model.md) | The back office's model runs in virtual time |
 | [destroyed-id-record](destroyed-id-record.md) | An ID record that is destroyed on every validator |
 | [stress-tools](stress-tools.md) | Test tools that show overload and slow machines |
+| [cost-of-protocol-5](cost-of-protocol-5.md) | What protocol 5 costs |
 | [protocol-5-prototypes](protocol-5-prototypes.md) | How were the parts of protocol 5 integrated? |
