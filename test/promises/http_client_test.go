@@ -183,7 +183,9 @@ func (c *httpClient) lookUpOperation(
 			return 0, c.recordInvalid(validator, err)
 		}
 		l.Receipt = &verified
-		c.update(func(r *record) { r.SampleReceipt = answer.Receipt })
+		if answer.Receipt[0] == 1 { // The audit does not verify every byte of version 2.
+			c.update(func(r *record) { r.SampleReceipt = answer.Receipt })
+		}
 	}
 	addEntry(&c.recorder, &c.record.Lookups, l)
 	return l.TipHeight, nil

@@ -155,6 +155,10 @@ func (v *proofVerifier) addEpochChange(encoded []byte, previous epoch) error {
 func (v *proofVerifier) readCommit(d *decoder, findEpoch func(header) (epoch, error)) header {
 	h := d.readHeader()
 	d.require(h.ChainID == v.chainID, "header has chain ID %x", h.ChainID)
+	if len(d.data) > 0 && d.data[0] == ancestryMarker {
+		v.readAncestry(d, h, findEpoch)
+		return h
+	}
 	start := d.data
 	step, height, round, blockHash := d.readUint8(), d.readUint64(), d.readUint32(), d.readHash()
 	d.require(step == stepPrecommit && height == h.Height && blockHash == h.Hash,
@@ -199,6 +203,35 @@ func (v *proofVerifier) readCommit(d *decoder, findEpoch func(header) (epoch, er
 	return h
 }
 
+// ancestryMarker starts an ancestry certificate, which replaces the precommits of a commit.
+const ancestryMarker = 0x80
+
+// readAncestry verifies the descendant, and a list of headers that leads to it. It skips a path in the mountain range:
+// checkAgreement and checkReceipts compare the hash of h with the chain's.
+func (v *proofVerifier) readAncestry(d *decoder, h header, findEpoch func(header) (epoch, error)) {
+	d.readUint8() // ancestryMarker
+	height, blockHash := d.readUint64(), d.readHash()
+	d.require(height == h.Height && blockHash == h.Hash, "the ancestry certificate is for another header")
+	d.require(len(d.data) > 0, "the ancestry certificate has no descendant")
+	if d.err != nil {
+		return
+	}
+	descendant := v.readCommit(d, findEpoch)
+	var headers []header
+	for range d.readCount() {
+		headers = append(headers, d.readHeader())
+	}
+	stateProof := d.readBytes(d.readCount())
+	d.readBytes(d.readCount() * sha256.Size) // path
+	if len(stateProof) > 0 {
+		return
+	}
+	for _, next := range append(headers, descendant) {
+		d.require(next.Height == h.Height+1 && next.Parent == h.Hash, "header %d does not follow %d", next.Height, h.Height)
+		h = next
+	}
+}
+
 func (v *proofVerifier) verifyCommit(encoded []byte) (header, error) {
 	d := decoder{data: encoded}
 	h := v.readCommit(&d, v.resolveEpoch)
@@ -207,7 +240,8 @@ func (v *proofVerifier) verifyCommit(encoded []byte) (header, error) {
 
 func (v *proofVerifier) verifyReceipt(encoded []byte) (receipt, error) {
 	d := decoder{data: encoded}
-	d.readVersion()
+	version := d.readUint8()
+	d.require(version == 1 || version == 2, "receipt version is %d", version)
 	o := d.readOperation(d.readString8())
 	d.require(o.Approvals == "", "the receipt of %q has approvals", o.ID)
 	r, index := d.readResult(), d.readUint32()
