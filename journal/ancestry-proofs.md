@@ -57,7 +57,9 @@ The update of the record's tree, and the effect on a block's latency, were not m
   keys, and it holds nothing else that depends on the block. `receipt confirm` asks the present chain.
 - **Blocks before protocol 5** have no leaf: the state must be equal on all validators, and not all have their hashes. They keep the time
   bound, the comparison with two validators, and the confirmation of gaps by peers. Repair reaches them from a child or an epoch change, no longer from below.
-- **Hashes of which every copy is lost** leave their blocks without a proof, and an archive withholds its blocks below such a gap. Later blocks are unaffected.
+- **Hashes of which every copy is lost** leave their blocks without a proof. Later blocks are unaffected. At first a node withheld its blocks below such a gap
+  for good, which hid the only copy of a receipt after three of four validators had lost their disks. Now the gap is confirmed after about 10 s without a proof, if every validator has answered and none has another block
+  (`TestBlocksBelowAGapAreServedIfNoPeerHasItsHashes`), unless the chain has a restart record. A first attempt also gave up on silent validators, and served an abandoned block.
 - A block with an ancestry proof is not served in catch-up; a peer that needs it takes a snapshot, and backfills it.
 
 ## Not built

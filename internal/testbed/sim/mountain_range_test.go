@@ -56,3 +56,26 @@ func TestHashesOfPrunedBlocksAreBackfilledDespiteFaultyPeersAndRepairedAfterDama
 		})
 	}
 }
+
+func TestBlocksBelowAGapAreServedIfNoPeerHasItsHashes(t *testing.T) {
+	t.Parallel()
+	s, _ := startPrunableScenarioWithObserver(t)
+	m := s.machines[3]
+	height := m.getHeight()
+	m.kill()
+	s.clients.stopLoad()
+	s.runFor(3 * time.Minute)
+	for _, peer := range s.machines[:3] {
+		s.pruneAboveFork(peer, height+2*chain.MountainRangeLag)
+	}
+	s.rewriteTo(m, func(_ *machine, message wire.Message) wire.Message {
+		if response, isTile := message.(*wire.TileResponse); isTile {
+			clear(response.Nodes)
+		}
+		return message
+	})
+	m.start()
+	s.runDespiteViolations(time.Minute)
+	require.NotEmpty(t, m.process.replica.GetStore().ListGaps())
+	require.Zero(t, m.process.replica.GetStatus().UnconfirmedHeight)
+}

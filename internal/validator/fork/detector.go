@@ -53,6 +53,8 @@ type Detector struct {
 	gapConfirmations   gapConfirmations
 	isCheckingAncestry bool
 	nextAncestryCheck  time.Duration
+	// missingProofCount counts the checks of the unconfirmed gaps that have found no ancestry proof.
+	missingProofCount int
 	// isSearching is set once a peer has claimed another block.
 	isSearching bool
 	// anonymous holds the budgets of all senders that are not peers.

@@ -27,6 +27,7 @@ func (d *Detector) checkGapAncestry(view component.View, gap store.Gap) {
 			d.isCheckingAncestry = false
 			switch {
 			case ancestor == nil:
+				d.missingProofCount++
 				d.nextAncestryCheck = view.Now + hashRequestInterval
 			case ancestor.BlockHash == local.Certificate.BlockHash:
 				d.recordConfirmedGap(gap)
@@ -36,6 +37,12 @@ func (d *Detector) checkGapAncestry(view component.View, gap store.Gap) {
 			}
 		}
 	})
+}
+
+// mayConfirmWithoutProof reports whether the peers' answers may confirm a gap, because its hashes seem to be lost
+// everywhere. The blocks below it may be the only copy. Only a restart leaves an abandoned branch that they could be of.
+func (d *Detector) mayConfirmWithoutProof() bool {
+	return d.missingProofCount > maxHashRetries && len(d.env.GetIncarnation().Restarts) == 0
 }
 
 // readLastCommit returns the highest readable commit at or below height.

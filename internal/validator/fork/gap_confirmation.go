@@ -59,18 +59,22 @@ func (d *Detector) GetUnconfirmedHeight() uint64 {
 	return 0
 }
 
-// confirmGaps needs the peers only for a block from before protocol 5, which the mountain range does not cover. It then
+// confirmGaps needs the peers only for a block from before protocol 5, or one whose ancestry proof is lost. It then
 // sends the requests that are due, and ends the comparison of the pending gap if enough peers have the same
 // block. Peers that lack it prove nothing, so their answers suffice only with those of all others, or after maxHashRetries.
 func (d *Detector) confirmGaps(view component.View, connected []*peers.Peer) {
 	c := &d.gapConfirmations
 	gap, exists := d.findUnconfirmedGap()
 	if !exists {
+		d.missingProofCount = 0
 		return
 	}
-	if view.Epochs.GetAt(gap.First - 1).Parameters.GetProtocol().HasMountainRange {
+	hasMountainRange := view.Epochs.GetAt(gap.First - 1).Parameters.GetProtocol().HasMountainRange
+	if hasMountainRange {
 		d.checkGapAncestry(view, gap)
-		return
+		if !d.mayConfirmWithoutProof() {
+			return
+		}
 	}
 	if !isSubrange(gap, c.pending) {
 		*c = gapConfirmations{confirmed: c.confirmed, pending: gap, results: map[string]comparisonResult{}}
@@ -81,7 +85,7 @@ func (d *Detector) confirmGaps(view component.View, connected []*peers.Peer) {
 			c.retryCount++
 		}
 		if c.hasEnoughStake(view, connected, resultEqual) || c.hasAllAnswers(view, connected) ||
-			c.retryCount > maxHashRetries {
+			c.retryCount > maxHashRetries && !hasMountainRange {
 			d.recordConfirmedGap(c.pending)
 			return
 		}
