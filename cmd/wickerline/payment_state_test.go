@@ -93,7 +93,10 @@ func TestChosenIDIsRefusedWhereNoIndexCoversTheForgottenBlocks(t *testing.T) {
 	network := devnettest.Start(t, devnet.Options{
 		ValidatorCount: 2, Parameters: parameters,
 		// Without space for history segments, no source remains from which to build an index.
-		ConfigOverrides: []string{"storage.segment_bytes = 4096", "storage.history_bytes = 1"},
+		ConfigOverrides: []string{
+			"storage.segment_bytes = 4096", "storage.history_bytes = 1",
+			"storage.checkpoint_blocks = 20", // No block is pruned before a checkpoint.
+		},
 	})
 	profile, c := network.Members[0].GetProfilePath(), devnettest.NewClient(t, network, 0)
 	require.Eventually(t, func() bool {
