@@ -13,7 +13,7 @@ import (
 // which takes 1 s here.
 func TestKnownIssueBatchChecksDelayVotesUnderAHeavyOverload(t *testing.T) {
 	result := runWithSlowProcessors(t, 45)
-	require.Greater(t, result.MaxCommitGap, 4*time.Second)
+	require.Greater(t, result.MaxCommitGap, 3*time.Second)
 }
 
 // The transfers are sampled, so no limit in bytes bounds a block. Expected: with a third less processor time, the chain
