@@ -66,24 +66,14 @@ func (r receiptResolver) submitEncrypted(operation Operation, receivedAt time.Ti
 	})
 }
 
-// mayNeedResolution excludes plain payments with generated IDs, and those with keys whose caller searches its own
-// history: that caller also compares the originals.
+// mayNeedResolution excludes plain payments, and those with keys whose caller searches its own history: that caller
+// also compares the originals.
 func mayNeedResolution(operation *Operation) bool {
 	hasKeys := func(payment Operation) bool { return payment.HasKeys() }
 	if operation.CheckedThroughMs != 0 && (operation.HasKeys() || slices.ContainsFunc(operation.ListLegs(), hasKeys)) {
 		return false
 	}
-	return mayHaveOtherForm(operation) || operation.Kind == KindCancel || operation.Kind.IsHoldAnswer()
-}
-
-// mayHaveOtherForm reports whether another sender can give operation another digest: by its encryption keys, or by the
-// reference key of a chosen ID.
-func mayHaveOtherForm(operation *Operation) bool {
-	if hasDetails(operation) {
-		return true
-	}
-	_, isGenerated := chain.ParseGeneratedID(operation.ID)
-	return !isGenerated && (operation.Kind == KindTransfer || operation.Kind == KindHold || operation.Kind == KindReturn)
+	return hasDetails(operation) || operation.Kind == KindCancel || operation.Kind.IsHoldAnswer()
 }
 
 func hasDetails(operation *Operation) bool {
@@ -97,7 +87,7 @@ type resolution func(context.Context, *Receipt) (*Receipt, error)
 func (r receiptResolver) selectResolution(receipt *Receipt) resolution {
 	result := receipt.Result
 	switch kind := receipt.Operation.Kind; {
-	case result.Outcome == OutcomeConflict && mayHaveOtherForm(&receipt.Operation):
+	case result.Outcome == OutcomeConflict && hasDetails(&receipt.Operation):
 		return r.resolveConflict
 	case kind == KindCancel && result.Outcome == OutcomeSettled && result.OriginalKind == 0:
 		return r.resolveCancel
@@ -155,8 +145,8 @@ func (r receiptResolver) resolveLateAnswer(ctx context.Context, late *Receipt) (
 	return nil, &HoldEndedError{Receipt: late}
 }
 
-// resolveConflict compares plaintext. The ledger compares bytes, so to it a retry under other encryption keys or
-// with other idempotency keys is a conflict. Such a retry gets the original's receipt.
+// resolveConflict compares plaintext. The ledger compares bytes, so to it a retry under other encryption keys is a
+// conflict. Such a retry gets the original's receipt.
 func (r receiptResolver) resolveConflict(ctx context.Context, conflict *Receipt) (*Receipt, error) {
 	original, err := r.client.FetchOriginal(ctx, conflict)
 	if err != nil { // Also for ErrPruned: without the original, the conflict may be a retry of a settled payment.
@@ -235,9 +225,9 @@ const (
 	contentDifferent
 )
 
-// IsSameOperation reports whether retry differs from signer's original at most in its approvals, its precondition,
-// its idempotency keys and how its memo and details are encrypted. Both are in their signed form. The error is
-// ErrUnreadableOriginal if the answer depends on details that the client cannot decrypt.
+// IsSameOperation reports whether retry differs from signer's original at most in its approvals, its precondition and
+// how its memo and details are encrypted. Both are in their signed form. The error is ErrUnreadableOriginal
+// if the answer depends on details that the client cannot decrypt.
 func (c *Client) IsSameOperation(signer string, original, retry Operation) (bool, error) {
 	result := compareOperations(c.keyring, signer, original, retry)
 	if result == contentUnknown {
@@ -257,7 +247,6 @@ func compareOperations(keyring *Keyring, signer string, original, retry Operatio
 	}
 	for _, operation := range []*Operation{&original, &retry} {
 		*operation = operation.GetContent()
-		operation.Keys = chain.IdempotencyKeys{}
 		operation.Memo = ""
 		operation.EncryptedDetails = ""
 		if operation.Kind == KindGroup {

@@ -10,7 +10,7 @@ in upper case, and for a `TxId` from before protocol 5. The commands' index chec
 
 | Option | Result |
 |---|---|
-| Every chosen ID carries its blinded key, in the commands and the SDKs | It closes the race too, but keys are in the digest. A retry from a machine without the secret, from another SDK, or across the activation or a new blinding key would be a final `conflict` for a paid payment, which invites a new ID. A forgotten key needs the index anyway. Rejected at first, then built for the commands: see below |
+| Every chosen ID carries its blinded key, in the commands and the SDKs | It closes the race too, but keys are in the digest. A retry from a machine without the secret, from another SDK, or across the activation or a new blinding key would be a final `conflict` for a paid payment, which invites a new ID. A forgotten key needs the index anyway. Not built |
 | A cancel of the key before each transfer | Proven by the ledger, but it doubles the latency and keeps one record per payment forever. An import in between would report `cancelled` for a payment that then settles. Not built |
 | Always search the index | One source, but on a new chain the first payment would wait for an index, and none could be sent in a stall |
 | **Ask the ledger for the keys, and the index where the ledger may lack them** | Chosen. The index is opened once the chain forgets, after a declaration, and on a chain that began before protocol 5. |
@@ -27,22 +27,10 @@ Programs get `DeriveReferenceKey`. It is not the default, for the reason in the 
 On four validators on loopback, on a busy machine and a new chain, the median of 30 commands was 61 ms for a transfer with a generated ID, 71 ms with a chosen
 one, and 70 ms for a cancel. The search of 120 firms' IDs for a group, described below, was not measured.
 
-## The commands' payments carry the key
-
-The search alone left a race: 10 of 10 concurrent pairs of `transfer --id X` and an import paid twice, and so did a leg that was approved before the import.
-A payment that a command builds now has the keys that `SelectIdentifiers` gives its ID. The objection about retries is met by comparing: `IsSameOperation`
-ignores keys, and both the commands and the Go SDK read the original of a chosen ID's conflict. An unreadable original gives an unknown outcome. `--sign-only`
-copies the keys of an original that it finds, since the batch's sender compares nothing. `prepared submit` adds no key, so a file keeps its digest.
-
-The search could not be deleted. The ledger does not match a link key or a forgotten key, `status` and a payment prepared without the key have only the search,
-and one request reads the key together with the link key.
-
-The cost: the TypeScript client, the plain API and earlier SDKs report `conflict` for a keyless retry of a command's payment.
-
 ## Limits
 
-A transfer with the plain ID `X` still pays beside an import of `{UETR, X}` if a program sends it without the key, if its machine lacks the firm's secret, or if it
-was prepared or signed offline or before protocol 5. [private-txid.md](private-txid.md) proves the first two: whoever can test `X` without the secret can guess it.
+A transfer with the plain ID `X` still pays beside an import of `{UETR, X}` if a program sends it without the key, if its machine lacks the firm's secret, or if the
+import commits during the check, whose read may be 10 s old. [private-txid.md](private-txid.md) proves the first two: whoever can test `X` without the secret can guess it.
 `--sign-only` checks only if it reaches a validator or needs the index.
 
 ## A cancel that also describes a group

@@ -21,27 +21,23 @@ func (s *clientSession) findRetryTimeMs(ctx context.Context, key client.LookupKe
 	return consumer.CreatedAtMs
 }
 
-// resolveTimedConflict takes the conflict of an operation with --created-at. It returns the original's receipt if the
-// two differ only in their keys or encryption, and conflict if the original is proven to have failed, or to differ in
+// checkConflictIsFinal fails unless the original of conflict is proven to have failed, or to differ from operation in
 // more than the creation time. Overlapping runs with --id alone print different times, and the original has only one of
 // them. A final conflict would invite a new ID for a payment that has settled.
-func (s *clientSession) resolveTimedConflict(
+func (s *clientSession) checkConflictIsFinal(
 	ctx context.Context, conflict *client.Receipt, operation client.Operation,
-) (*client.Receipt, error) {
+) error {
 	original, err := s.findEqualOriginal(ctx, conflict, operation)
-	if err != nil {
-		return nil, fmt.Errorf("id %q is consumed, possibly by the same operation with another creation time: %w",
+	switch {
+	case err != nil:
+		return fmt.Errorf("id %q is consumed, possibly by the same operation with another creation time: %w",
 			operation.ID, err)
-	}
-	switch consumer, _ := original.FindOperation(conflict.Signer, operation.ID); {
-	case consumer.CreatedAtMs == operation.CreatedAtMs:
-		return original, nil
 	case checkRecordedOutcome(operation.ID, original.Result.Outcome) == nil:
-		return nil, fmt.Errorf("possible duplicate: the original differs only in its creation time, and is %s; if that "+
-			"is this payment, get its receipt with %s, and otherwise use a new ID", original.Result.Outcome,
+		return fmt.Errorf("possible duplicate: the original differs only in its creation time, and is %s; if that is "+
+			"this payment, get its receipt with %s, and otherwise use a new ID", original.Result.Outcome,
 			formatLookupFlags(operation.ID, original.Operation.CreatedAtMs))
 	}
-	return conflict, nil
+	return nil
 }
 
 // findEqualOriginal returns the original's receipt if it differs from the conflicting operation only in

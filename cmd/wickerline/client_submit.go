@@ -184,12 +184,12 @@ func (o *submitOptions) addDetails(operation *client.Operation, hasPublicMemos b
 }
 
 // writeUnsent serves --sign-only and --prepare. It contacts a validator only for the key of a memo's recipient, and to
-// check a chosen ID and derive its key. On a chain that started before protocol 5, --sign-only also reads the epoch.
+// update the index for a chosen ID. On a chain that started before protocol 5, --sign-only also reads the epoch.
 func (o *submitOptions) writeUnsent(command *cobra.Command, session *clientSession, operation client.Operation) error {
 	if err := o.requireCreationTime(session, operation); err != nil {
 		return err
 	}
-	if (o.isSignOnly || o.id != "") && !session.verifier.GetActiveProtocol().HasPaymentIdentity {
+	if o.isSignOnly && !session.verifier.GetActiveProtocol().HasPaymentIdentity {
 		// Offline, the cached epoch decides: a transfer in a batch of version 1 is valid under both protocols.
 		ctx, cancel := context.WithTimeout(allowRecentState(command.Context()), optionalStateTimeout)
 		_, _ = session.FetchLatestEpoch(ctx)
@@ -290,12 +290,6 @@ func (o *submitOptions) submitOperation(
 		err = o.checkIDsBeforeSending(command, session, checked...)
 		encrypted = checked[0]
 	}
-	if err == nil && encrypted.Keys != operation.Keys { // The encryption authenticates the keys.
-		operation.Keys = encrypted.Keys
-		checkedThroughMs := encrypted.CheckedThroughMs
-		encrypted, err = session.EncryptDetails(allowRecentState(command.Context()), operation)
-		encrypted.CheckedThroughMs = checkedThroughMs
-	}
 	ctx := command.Context()
 	key := client.LookupKey{Signer: session.profile.Signer, ID: operation.ID, CreatedAtMs: operation.CreatedAtMs}
 	if _, isReference := errors.AsType[*referenceError](err); isReference {
@@ -340,10 +334,7 @@ func (o *submitOptions) submitOperation(
 		}
 	}
 	if isConflict && o.createdAt != "" && operation.Kind != client.KindCancel {
-		receipt, err = session.resolveTimedConflict(ctx, receipt, operation)
-		if errors.Is(err, client.ErrUnreadableOriginal) {
-			return reportUnknownOutcome(command.OutOrStdout(), "pending", key, o.isJSON, err)
-		} else if err != nil {
+		if err := session.checkConflictIsFinal(ctx, receipt, operation); err != nil {
 			key.CreatedAtMs = 0 // The original may have another.
 			return reportUnknownOutcome(command.OutOrStdout(), "possible_duplicate", key, o.isJSON, err)
 		}

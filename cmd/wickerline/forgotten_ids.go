@@ -88,7 +88,7 @@ func (o *submitOptions) checkIDsBeforeApproving(
 // checkForgottenIDs refuses the signer's chosen IDs in submitter's operations if a block up to the deadline could
 // execute them a second time, or report a settled one as cancelled. It applies the session's verified epochs, and
 // returns the horizon that it has assumed. The ledger refuses the operations if a vote moves its own beyond that.
-// It also adds the keys of addReferenceKeys to operations.
+// It also adds the keys of addCancelKeys to operations.
 func (o *submitOptions) checkForgottenIDs(
 	command *cobra.Command, session *clientSession, submitter string, computeDeadline func() time.Time,
 	operations ...client.Operation,
@@ -103,12 +103,6 @@ func (o *submitOptions) checkForgottenIDs(
 		return horizonMs, o.searchForgottenIDs(search, submitter, deadline, operations)
 	}
 	if checkedThroughMs, err = searchIDs(); err != nil {
-		if search.lastID != "" { // A referenceError names the chosen ID instead of its key.
-			_, referenceErr := o.checkReferences(search, submitter, true, operations)
-			if _, isReference := errors.AsType[*referenceError](referenceErr); isReference {
-				err = referenceErr
-			}
-		}
 		return 0, err
 	}
 	references, err := o.checkReferences(search, submitter, checkedThroughMs > session.genesis.Time.UnixMilli(), operations)
@@ -118,11 +112,7 @@ func (o *submitOptions) checkForgottenIDs(
 			checkedThroughMs, err = searchIDs()
 		}
 	}
-	if err == nil && references != nil && submitter == session.profile.Signer {
-		for index := range operations {
-			o.addReferenceKeys(search.getContext(), references, &operations[index], checkedThroughMs)
-		}
-	}
+	references.addCancelKeys(operations, checkedThroughMs)
 	return checkedThroughMs, err
 }
 

@@ -13,8 +13,7 @@ import (
 )
 
 // An import consumes a TxId beside a UETR only as a blinded key, and a UETR only in lower case. To the ledger, a chosen
-// ID with the same text is unused. The commands therefore give a payment those keys, and search for the uses that the
-// ledger cannot match: link keys and forgotten keys. See journal/chosen-ids-and-keys.md.
+// ID with the same text is unused. The commands therefore search for those keys. See journal/chosen-ids-and-keys.md.
 
 // referenceUse is an operation that has a chosen ID as its own, or as a reference behind another identifier.
 type referenceUse struct {
@@ -169,8 +168,8 @@ func (s *referenceSearch) findIndexedUses(search *idSearch, id string) (uses []r
 	return uses, nil
 }
 
-// listUncheckedIDs returns the signer's chosen IDs in submitter's operation that no importer has checked.
-func listUncheckedIDs(signer, submitter string, operation *client.Operation) (ids []string) {
+// listKeylessIDs returns the signer's chosen IDs in submitter's operation that no importer has checked.
+func listKeylessIDs(signer, submitter string, operation *client.Operation) (ids []string) {
 	if operation.CheckedThroughMs != 0 {
 		return nil
 	}
@@ -181,8 +180,7 @@ func listUncheckedIDs(signer, submitter string, operation *client.Operation) (id
 		}
 		isPayment := slices.Contains(
 			[]client.Kind{client.KindTransfer, client.KindHold, client.KindReturn, client.KindCancel}, payment.Kind)
-		payment.Keys = chain.IdempotencyKeys{}
-		if isPayment && len(client.ListChosenIDs(signer, owner, &payment)) > 0 {
+		if isPayment && !payment.HasKeys() && len(client.ListChosenIDs(signer, owner, &payment)) > 0 {
 			ids = append(ids, payment.ID)
 		}
 	}
@@ -197,9 +195,9 @@ func (o *submitOptions) checkReferences(
 	session := search.session.clientSession
 	var ids []string
 	for index := range operations {
-		ids = append(ids, listUncheckedIDs(session.profile.Signer, submitter, &operations[index])...)
+		ids = append(ids, listKeylessIDs(session.profile.Signer, submitter, &operations[index])...)
 	}
-	if len(ids) == 0 {
+	if len(ids) == 0 || o.preparedPath != "" { // "prepared submit" checks.
 		return nil, nil
 	}
 	if references, err = o.startReferenceSearch(search.getContext(), session); references == nil {
@@ -208,9 +206,6 @@ func (o *submitOptions) checkReferences(
 	if references.blindingErr != nil {
 		search.session.command.PrintErrln("warning: the TxIds of imported payments are not searched for this ID:",
 			references.blindingErr)
-	}
-	if o.preparedPath != "" { // "prepared submit", "prepared approve" and "group" search.
-		return references, nil
 	}
 	for _, id := range ids {
 		uses, err := references.fetchUses(search.getContext(), id)
@@ -229,77 +224,24 @@ func (o *submitOptions) checkReferences(
 	return references, nil
 }
 
-// selectPaymentKeys returns the keys that an import gives to a payment with references, or none if it would have
-// another ID than id or the blinding key is missing. A lower-case UUID alone needs no key.
-func (s *referenceSearch) selectPaymentKeys(id string, references identity.References) chain.IdempotencyKeys {
-	if s.blindingErr != nil || len(s.deriveKeys(id)) == 0 {
-		return chain.IdempotencyKeys{}
+// addCancelKeys gives each cancel of an unused ID the keys of that reference, so that it also stops an imported payment
+// that is pending. A payment gets no key, since its retry from a program or a machine without them would be a conflict.
+// s may be nil.
+func (s *referenceSearch) addCancelKeys(operations []client.Operation, horizonMs int64) {
+	for index := range operations {
+		cancel := &operations[index]
+		if s == nil || cancel.Kind != client.KindCancel || cancel.Approvals != "" || !s.isUnused[cancel.ID] {
+			continue
+		}
+		if copy(cancel.Keys[:], s.deriveKeys(cancel.ID)) > 0 {
+			cancel.CheckedThroughMs = max(horizonMs, s.checkedThroughMs)
+		}
 	}
-	selected, err := s.scheme.SelectIdentifiers(references)
-	if err != nil || selected.ID != id || selected.Keys == (chain.IdempotencyKeys{id}) {
-		return chain.IdempotencyKeys{}
-	}
-	return selected.Keys
 }
 
-// addReferenceKeys gives the keys of its chosen ID to a payment that this command has built, and to a cancel of an
-// unused ID. The ledger then executes at most one of it and an import of that reference.
-func (o *submitOptions) addReferenceKeys(
-	ctx context.Context, references *referenceSearch, operation *client.Operation, horizonMs int64,
-) {
-	signer := references.scheme.Firm
-	if len(listUncheckedIDs(signer, signer, operation)) == 0 {
-		return
-	}
-	selectIDKeys := func(id string) chain.IdempotencyKeys {
-		return references.selectPaymentKeys(id, identity.References{ID: id})
-	}
-	switch id := operation.ID; {
-	case operation.HasKeys() || operation.Approvals != "" || operation.Kind == client.KindGroup:
-	case operation.Kind == client.KindCancel:
-		if references.isUnused[id] {
-			copy(operation.Keys[:], references.deriveKeys(id))
-		}
-	case o.buildOperation == nil: // Every submission of a prepared file has the same digest.
-	case o.preparedPath != "":
-		// "prepared submit" requires the key of every reference in the details, and sets the checked-through time.
-		operation.Keys = references.selectPaymentKeys(id, identity.ReadReferences(id, operation.Details))
-	default:
-		operation.Keys = selectIDKeys(id)
-		if o.isSignOnly && references.hasKeys() && !references.isUnused[id] {
-			// The sender of the batch compares no originals, so a retry needs the original's digest.
-			original, err := references.session.GetOperationStatus(ctx, client.LookupKey{Signer: signer, ID: id})
-			if err == nil {
-				if consumer, _ := original.FindOperation(signer, id); consumer.ID == id {
-					operation.Keys = consumer.Keys
-				}
-			}
-		}
-	}
-	// The search has covered only IDs, so it says nothing about a leg's key for another reference.
-	hasKeys := operation.HasKeys() && (o.buildOperation != nil || operation.Kind == client.KindCancel)
-	for _, leg := range operation.ListLegs() {
-		if leg.GetPayer() == signer && leg.HasKeys() {
-			if leg.Keys != selectIDKeys(leg.ID) {
-				return
-			}
-			hasKeys = true
-		}
-	}
-	if !hasKeys || o.preparedPath != "" {
-		return
-	}
-	// A payment states the earliest time that the ledger accepts, so that it is refused if a vote moves the horizon.
-	checkedThroughMs := references.checkedThroughMs
-	if operation.Kind != client.KindCancel && references.session.genesis.Parameters.GetProtocol().HasPaymentIdentity {
-		checkedThroughMs = references.scheme.Declaration.TimeMs
-	}
-	operation.CheckedThroughMs = max(horizonMs, checkedThroughMs)
-}
-
-// startReferenceSearch returns nil and no error for --sign-only or --prepare if no validator answers.
+// startReferenceSearch returns nil and no error for --sign-only on a machine that reaches no validator.
 func (o *submitOptions) startReferenceSearch(ctx context.Context, session *clientSession) (*referenceSearch, error) {
-	if !o.isSignOnly && o.preparedPath == "" {
+	if !o.isSignOnly {
 		return newReferenceSearch(ctx, session)
 	}
 	ctx, cancel := context.WithTimeout(ctx, optionalStateTimeout)

@@ -142,8 +142,7 @@ func (m *Importer) CheckPrepared(
 func (p *preparedPayment) checkIsRepeat(operation *client.Operation, found *finding) error {
 	original := found.original
 	// The ledger repeats the outcome of a leg that comes again alone, but rejects another group with it.
-	// The client resolves the conflict of a payment without keys whose original has them.
-	isSameOperation := original.ID == p.Operation.ID && (original.Keys == p.Operation.Keys || !p.Operation.HasKeys()) &&
+	isSameOperation := original.ID == p.Operation.ID && original.Keys == p.Operation.Keys &&
 		original.CreatedAtMs == p.Operation.CreatedAtMs && original.ExpiresAtMs == p.Operation.ExpiresAtMs &&
 		(operation.Kind != chain.KindGroup || original.GroupID == operation.ID)
 	// The ledger keeps a cancelled ID, and any other for as long as an operation that is no younger can execute.
