@@ -50,3 +50,10 @@ ambiguity, and gives status 0. A group that is pending, or that an issuer has su
 
 `status` exits with 4 for a rejected payment. For the firm's own cancelled ID it exits with 0, as `cancel` does and as release 0.3.0 documented, and for another
 firm's with 4. The cost: 0 does not mean paid, which was already so for `hold_open`.
+
+## A prototype: the commands add the key
+
+The search loses 10 of 10 races between `transfer --id X` and an import of that `TxId`, and misses a leg that was approved before the import. Commit 18d2ac6f gives a chosen `--id`
+its reference key, so that the ledger decides, and makes the Go client resolve a retry that differs only in its keys. The next commit removes it, for two reasons. A retry
+of such a payment from TypeScript or an offline `--sign-only` becomes a `conflict` although it has settled. And the Go client ignores all keys in that comparison, where it
+should ignore only the ID's own reference key.

@@ -19,3 +19,12 @@ Once they existed, the [rewrite](importer-on-keys.md) went quickly, with the ind
 
 Two importer tests failed only between 23:00 and 24:00 UTC, because a deadline one hour ahead fell on tomorrow's settlement date. They now state it in a zone
 whose date is never ahead.
+
+## Not in the tree
+
+`git cherry-pick COMMIT` restores each.
+
+| Commit | Prototype | What it lacks |
+|---|---|---|
+| 18d2ac6f | [A reference key for a command's chosen ID](chosen-ids-and-keys.md) | The same resolution of retries in TypeScript, and an independent test |
+| 793222c8 | The gateway's server, payments and balances, with its design in `journal/gateway.md` | Its tests passed once, but 50 runs did not finish in 80 s, so one may hang. Lookups, the feed and measurements. |
