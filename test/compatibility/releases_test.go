@@ -24,7 +24,7 @@ const (
 	latestRelease = "0.3.0"
 	rowsPerFile   = 200
 	// idleActivationDelay is activationDelay for a chain without payments, which commits one block in 2 s.
-	idleActivationDelay = 16
+	idleActivationDelay = 28
 	// openingBalance is that of every account of a generated network, in major units.
 	openingBalance = 1_000_000
 )

@@ -223,7 +223,8 @@ func (u *upgrade) voteForProtocol(p program, version uint32, heightDelay uint64)
 	}
 	height := u.waitForReport(u.payer.AdminAddress, func(r *monitor.Report) bool {
 		return !slices.ContainsFunc(r.Validators, func(v monitor.ValidatorReport) bool {
-			return v.SupportedProtocol < version
+			// While a validator rejoins, blocks follow without a pause and could pass the activation height.
+			return v.SupportedProtocol < version || !v.Voting
 		})
 	}).Height + heightDelay
 	path := u.getPath(fmt.Sprintf("activate-%d.json", version))
