@@ -186,13 +186,14 @@ func (u *upgrade) killDuringImports() (fileCount int) {
 }
 
 // verifyKilledData admits one finding: SIGKILL between two segments leaves the files that a lost last segment leaves.
-// The previous release then has to complete the segment.
+// A start of the current release then has to complete the segment.
 func (u *upgrade) verifyKilledData(validator *devnet.Validator) {
 	output, err := devnettest.RunProgram(u.t, u.current.path, "data", "verify", "--home", validator.Directory)
 	if err == nil {
 		return
 	}
 	require.Contains(u.t, output, "unless a crash interrupted the start of the next one")
+	validator.SetBinary(u.current.path)
 	require.NoError(u.t, validator.Start())
 	u.waitForReport(validator.AdminAddress, func(*monitor.Report) bool { return true })
 	require.NoError(u.t, validator.Stop())
