@@ -135,13 +135,12 @@ func ReadBatch(r *codec.Reader) *Batch {
 		if !b.IsVersion2 && operation.RequiresProtocolV5() {
 			r.Fail("operation %.40q requires a batch of version 2", operation.ID)
 		}
-		if operation.CheckedThroughMs != 0 {
-			operationStart += checkedThroughBytes
-		}
-		if operation.Approvals == "" && operation.Precondition == "" {
+		if operation.isContentOnly() {
 			b.OperationDigests[index] = hasher.ComputeDigest(append(digestPrefix, r.GetBytesFrom(operationStart)...))
 		} else {
-			b.OperationDigests[index] = operation.ComputeDigest(b.Signer)
+			w := codec.Writer{Buffer: digestPrefix}
+			operation.encodeContent(&w)
+			b.OperationDigests[index] = hasher.ComputeDigest(w.Buffer)
 		}
 		b.RequiresProtocolV2 = b.RequiresProtocolV2 || operation.RequiresProtocolV2()
 		b.RequiresProtocolV3 = b.RequiresProtocolV3 || operation.Precondition != ""

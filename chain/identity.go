@@ -16,9 +16,8 @@ const MaxIdempotencyKeys = 2
 // The markers of the optional sections that precede an operation's kind, in this order. No kind has their values.
 const (
 	markerCheckedThrough = 0x1e
+	markerAlias          = 0x1d
 	markerKeys           = 0x1f
-
-	checkedThroughBytes = 1 + 8
 )
 
 const tagReferenceKey = "wickerline/5/reference-key\x00"
@@ -35,22 +34,37 @@ func (k *IdempotencyKeys) CountKeys() (count int) {
 	return count
 }
 
+// Contains reports whether key is one of the keys in use.
+func (k *IdempotencyKeys) Contains(key string) bool { return key != "" && slices.Contains(k[:], key) }
+
 // DeriveKey returns an idempotency key for payer's reference, which may have any length. The key does not show the
 // reference, but anyone can confirm a guess unless an encryption.Blinder has blinded it.
 func DeriveKey(payer, reference string) string {
 	digest := ComputeHash(tagReferenceKey, []byte{byte(len(payer))}, []byte(payer), []byte(reference))
-	return "key-" + hex.EncodeToString(digest[:IDKeyBytes])
+	return DerivedKeyPrefix + hex.EncodeToString(digest[:IDKeyBytes])
 }
 
-// ListIdentifiers returns the operation's ID and then its keys. Result.MatchIndex is an index into this list.
+// ListIdentifiers returns the operation's ID, its keys and its alias.
 func (o *Operation) ListIdentifiers() []string {
-	return append([]string{o.ID}, o.Keys[:o.Keys.CountKeys()]...)
+	identifiers := append([]string{o.ID}, o.Keys[:o.Keys.CountKeys()]...)
+	if o.Alias.Key != "" {
+		return append(identifiers, o.Alias.Key)
+	}
+	return identifiers
 }
 
-// HasIdentifier reports whether id is the operation's ID or one of its keys.
-func (o *Operation) HasIdentifier(id string) bool {
-	return o.ID == id || id != "" && slices.Contains(o.Keys[:], id)
+// IndexIdentifiers returns the identifier for each Result.MatchIndex, or "" where the operation has none.
+func (o *Operation) IndexIdentifiers() [MatchIndexAlias + 1]string {
+	return [...]string{o.ID, o.Keys[0], o.Keys[1], o.Alias.Key}
 }
+
+// HasIdentifier reports whether id is the operation's ID, one of its keys or its alias.
+func (o *Operation) HasIdentifier(id string) bool {
+	return o.ID == id || o.Keys.Contains(id) || id != "" && o.Alias.Key == id
+}
+
+// HasKeysOrAlias reports whether the operation itself has an identifier besides its ID.
+func (o *Operation) HasKeysOrAlias() bool { return o.HasKeys() || o.Alias.Key != "" }
 
 // HasKeys reports whether the operation itself has an idempotency key.
 func (o *Operation) HasKeys() bool { return o.Keys[0] != "" }
@@ -65,7 +79,7 @@ func (k Kind) IsObsoleteInBatchVersion1() bool { return k == KindCancel || k == 
 // NeedsCheckedThrough reports whether signer's operation is refused in a batch of version 2 without CheckedThroughMs:
 // it is a payment or a cancel with a key or a chosen ID, or a group with a chosen ID or with such a leg of signer.
 func (o *Operation) NeedsCheckedThrough(signer string) bool {
-	if !o.Kind.allowsKeys() && o.Kind != KindGroup {
+	if !o.Kind.allowsAlias() {
 		return false
 	}
 	_, isGenerated := ParseGeneratedID(o.ID)
@@ -77,17 +91,20 @@ func (o *Operation) NeedsCheckedThrough(signer string) bool {
 // RequiresProtocolV5 reports whether only a batch of version 2 can carry the valid operation.
 func (o *Operation) RequiresProtocolV5() bool {
 	switch {
-	case o.Kind >= KindWithdraw || o.HasKeys() || o.CheckedThroughMs != 0:
+	case o.Kind >= KindWithdraw || o.HasKeysOrAlias() || o.CheckedThroughMs != 0:
 		return true
 	case o.Kind.HasOriginal():
 		return o.Payload != "" && o.Payload[0] == markerKeys
 	}
-	return slices.ContainsFunc(o.ListLegs(), func(leg Operation) bool { return leg.HasKeys() })
+	return slices.ContainsFunc(o.ListLegs(), func(leg Operation) bool { return leg.HasKeysOrAlias() })
 }
 
 func (o *Operation) validateIdentity() error {
 	if o.CheckedThroughMs < 0 {
 		return fmt.Errorf("checked-through time %d ms must not be negative", o.CheckedThroughMs)
+	}
+	if err := o.validateAlias(); err != nil {
+		return err
 	}
 	switch {
 	case o.Keys[0] == "" && o.Keys[1] == "":
@@ -130,6 +147,10 @@ func (o *Operation) decodeIdentity(r *codec.Reader) (kind uint8) {
 		if o.CheckedThroughMs <= 0 {
 			r.Fail("checked-through time %d ms must be positive", o.CheckedThroughMs)
 		}
+		kind = r.ReadUint8()
+	}
+	if kind == markerAlias {
+		o.Alias = readIDAlias(r)
 		kind = r.ReadUint8()
 	}
 	if kind != markerKeys {

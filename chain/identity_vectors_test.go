@@ -45,7 +45,7 @@ func buildKeyedTransfer(id string, keys ...string) chain.Operation {
 	return transfer
 }
 
-func listIdentityCases() []identityCase {
+func listIdentityCases(declaration chain.Declaration) []identityCase {
 	const timeMs = ledgertest.StartTimeMs
 	privateKey := chain.DeriveKey(ledgertest.GetFirmName(0), "TX-0001")
 	generated := buildKeyedTransfer(chain.FormatGeneratedID(timeMs, [10]byte{1, 2, 3, 4, 5, 6, 7, 8, 9, 10}))
@@ -61,6 +61,17 @@ func listIdentityCases() []identityCase {
 		Kind: chain.KindCancel, ID: "cancel", CreatedAtMs: timeMs, CheckedThroughMs: timeMs,
 		Keys: chain.IdempotencyKeys{"cancelled"},
 	}
+	buildAliased := func(id, key string) chain.Operation {
+		transfer := buildKeyedTransfer(id)
+		transfer.Alias = chain.IDAlias{Key: key, BlindingKeyPrefix: declaration.GetBlindingKeyPrefix()}
+		return transfer
+	}
+	secondKey := chain.DeriveKey(ledgertest.GetFirmName(0), "TX-0002")
+	stale := buildAliased("stale", chain.DeriveKey(ledgertest.GetFirmName(0), "stale"))
+	stale.Alias.BlindingKeyPrefix++
+	aliasedLeg := buildAliased("leg", chain.DeriveKey(ledgertest.GetFirmName(0), "leg"))
+	group := mustGet(chain.BuildGroup("group", timeMs, timeMs+60_000, []chain.Operation{aliasedLeg}))
+	group.CheckedThroughMs = timeMs
 	return []identityCase{
 		{"a generated ID", generated, chain.OutcomeSettled},
 		{"a generated ID with another creation time", redated, chain.OutcomeRefused},
@@ -72,6 +83,13 @@ func listIdentityCases() []identityCase {
 		{"a hold", hold, chain.OutcomeHoldOpened},
 		{"a cancel with a key", cancel, chain.OutcomeCancelled},
 		{"that key as an ID", buildKeyedTransfer("cancelled"), chain.OutcomeDuplicate},
+		{"a used key as an alias", buildAliased("TX-0001", privateKey), chain.OutcomeDuplicate},
+		{"an unused alias", buildAliased("TX-0002", secondKey), chain.OutcomeSettled},
+		{"that alias as a key", buildKeyedTransfer("third", secondKey), chain.OutcomeDuplicate},
+		{"the aliased transfer without its alias", buildKeyedTransfer("TX-0002"), chain.OutcomeSettled},
+		{"an alias under another blinding key", stale, chain.OutcomeRefused},
+		{"a leg with an alias", group, chain.OutcomeSettled},
+		{"that leg's alias as a key", buildKeyedTransfer("fourth", aliasedLeg.Alias.Key), chain.OutcomeDuplicate},
 		{"a declaration", mustGet(chain.BuildDeclaration("rules", timeMs, chain.TxIDIsUniquePerDate)), chain.OutcomeSettled},
 	}
 }
@@ -90,7 +108,8 @@ func TestProtocolV5VectorsAreCurrent(t *testing.T) {
 	defer state.Close()
 	var vectors []identityVector
 	var parent *ledger.Execution
-	for index, testCase := range listIdentityCases() {
+	declaration := chain.Declaration{BlindingKey: genesis.Firms[0].PaymentKeys[0]}
+	for index, testCase := range listIdentityCases(declaration) {
 		batch := mustGet(signIdentityBatch(genesis.ComputeChainID(), index, testCase.operation))
 		require.Equal(t, testCase.operation, batch.Operations[0])
 		require.Equal(t, testCase.operation.ComputeDigest(batch.Signer), batch.OperationDigests[0])
@@ -144,7 +163,7 @@ func TestInvalidKeysAreRefused(t *testing.T) {
 
 func FuzzBatchOfVersion2HasOneEncoding(f *testing.F) {
 	operations := listEmbeddingOperations()
-	for _, testCase := range listIdentityCases() {
+	for _, testCase := range listIdentityCases(chain.Declaration{}) {
 		operations = append(operations, testCase.operation)
 	}
 	for _, operation := range operations {

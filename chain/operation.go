@@ -108,6 +108,8 @@ type Operation struct {
 	Precondition string
 	// Keys are consumed together with ID: the operation executes only if all are unused. They are part of the digest.
 	Keys IdempotencyKeys
+	// Alias is consumed like a key, but is not part of the digest. The SDK sets it for a chosen ID.
+	Alias IDAlias
 	// CheckedThroughMs is 0, or the block time through which the sender has searched its own history for ID and Keys.
 	// The ledger refuses the operation if its own memory starts later. It is not part of the digest.
 	CheckedThroughMs int64
@@ -200,6 +202,7 @@ func (o *Operation) EncodeTo(w *codec.Writer) {
 		w.PutUint8(markerCheckedThrough)
 		w.PutInt64(o.CheckedThroughMs)
 	}
+	o.Alias.encodeTo(w)
 	o.encodeKeys(w)
 	start := len(w.Buffer)
 	o.encodeFields(w)
@@ -221,7 +224,7 @@ func (o *Operation) encodeContent(w *codec.Writer) {
 
 // isContentOnly reports whether the operation's digest covers all of its fields.
 func (o *Operation) isContentOnly() bool {
-	return o.Approvals == "" && o.Precondition == "" && o.CheckedThroughMs == 0
+	return o.Approvals == "" && o.Precondition == "" && o.CheckedThroughMs == 0 && o.Alias.Key == ""
 }
 
 // encodeFields appends the kind and the fields that it selects.
@@ -313,7 +316,7 @@ func (o *Operation) decodeFields(r *codec.Reader) {
 }
 
 // ComputeDigest returns the hash that identifies the operation's signer and content. It omits the
-// approvals, the precondition and the checked-through time, so a copy with others is the same operation.
+// approvals, the precondition, the alias and the checked-through time, so a copy with others is the same operation.
 func (o *Operation) ComputeDigest(signer string) Hash {
 	w := codec.Writer{Buffer: appendDigestPrefix(make([]byte, 0, typicalDigestInputBytes), signer)}
 	o.encodeContent(&w)

@@ -42,7 +42,7 @@ func BuildReturn(id string, createdAtMs int64, original Operation, amount int64)
 }
 
 // BuildGroup returns the operation that settles all of legs or none. Each leg is a transfer with its
-// own ID, created no later than the group.
+// own ID, created no later than the group. A leg keeps its alias, so that the approvals of the group cover that.
 func BuildGroup(id string, createdAtMs, expiresAtMs int64, legs []Operation) (Operation, error) {
 	group := Operation{Kind: KindGroup, ID: id, CreatedAtMs: createdAtMs, ExpiresAtMs: expiresAtMs}
 	return embedOperations(group, legs...)
@@ -53,6 +53,9 @@ func embedOperations(outer Operation, embedded ...Operation) (Operation, error) 
 	for index := range embedded {
 		if err := embedded[index].validateEncodable(); err != nil {
 			return Operation{}, fmt.Errorf("operation %q: %w", embedded[index].ID, err)
+		}
+		if outer.Kind == KindGroup {
+			embedded[index].Alias.encodeTo(&w)
 		}
 		embedded[index].encodeContent(&w)
 	}
@@ -75,7 +78,7 @@ func (o *Operation) validateEncodable() error {
 func readOperationContent(r *codec.Reader) Operation {
 	operation := ReadOperation(r)
 	if !operation.isContentOnly() {
-		r.Fail("operation %q has approvals, a precondition or a checked-through time, which its digest does not cover",
+		r.Fail("operation %q has approvals, a precondition, an alias or a checked-through time, which its digest omits",
 			operation.ID)
 	}
 	return operation
@@ -103,8 +106,12 @@ func (o *Operation) validateEmbedded(isKindAllowed bool, outer Kind) error {
 	if !isKindAllowed {
 		return fmt.Errorf("%s cannot embed operation %.40q, which is of kind %s", outer, o.ID, o.Kind)
 	}
-	if !o.isContentOnly() {
-		return fmt.Errorf("%s cannot embed the approvals, precondition or checked-through time of operation %.40q",
+	unaliased := *o
+	if outer == KindGroup {
+		unaliased.Alias = IDAlias{}
+	}
+	if !unaliased.isContentOnly() {
+		return fmt.Errorf("%s cannot embed the approvals, precondition, alias or checked-through time of operation %.40q",
 			outer, o.ID)
 	}
 	if err := o.Validate(); err != nil {
@@ -132,7 +139,7 @@ func (o *Operation) validateLegs() error {
 		}
 		for _, id := range leg.ListIdentifiers() {
 			scopedID := [2]string{leg.GetPayer(), id}
-			if owner, isSeen := legIndexes[scopedID]; isSeen && owner != index || id == o.ID {
+			if owner, isSeen := legIndexes[scopedID]; isSeen && owner != index || o.HasIdentifier(id) {
 				return fmt.Errorf("id %q occurs twice in the group", id)
 			}
 			legIndexes[scopedID] = index
@@ -238,7 +245,7 @@ func (r *Receipt) FindConsumer(protocol Protocol, signer, id string) (operation 
 		switch {
 		case leg.GetPayer() != signer:
 		case leg.HasIdentifier(id) && (isSettled || rejectsLegs):
-			return leg, true
+			return leg.GetContent(), true
 		case r.Operation.ID == id && isSettled && protocol.HasFinalGroups && !protocol.SeparatesGroupIDs:
 			return r.Operation, true
 		}

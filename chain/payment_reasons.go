@@ -31,11 +31,13 @@ const (
 	ReasonObsoleteForm
 	// ReasonChangeApplied rejects, from protocol 5 on, the repeat of a governance change that has applied.
 	ReasonChangeApplied
+	// ReasonStaleAlias refuses an operation or a leg whose IDAlias is blinded under another key than its payer's.
+	ReasonStaleAlias
 )
 
 var paymentReasonNames = []string{
 	"hold_required", "hold_not_open", "hold_limit", "expired", "unknown_original", "return_exceeds_original",
 	"return_limit", "leg_id_used", "leg_too_old", "key_limit_exceeded", "approval_required", "invalid_approval",
 	"hold_accepted", "hold_rejected", "withdrawn", "daily_limit_exceeded", "precondition_failed",
-	"history_not_checked", "id_time_mismatch", "obsolete_form", "change_applied",
+	"history_not_checked", "id_time_mismatch", "obsolete_form", "change_applied", "stale_alias",
 }

@@ -91,7 +91,8 @@ func bindsIdentifier(receipt *Receipt, signer, id string) bool {
 	if receipt.Signer != signer || !receipt.Result.IsRepeat() {
 		return false
 	}
-	index := slices.Index(receipt.Operation.ListIdentifiers(), id)
+	identifiers := receipt.Operation.IndexIdentifiers()
+	index := slices.Index(identifiers[:], id)
 	return index == 0 && receipt.Result.Outcome == OutcomeDuplicate || index > 0 && index != int(receipt.Result.MatchIndex)
 }
 

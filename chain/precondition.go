@@ -61,12 +61,14 @@ func (o *Operation) GetPrecondition() Precondition {
 	return precondition
 }
 
-// GetContent returns the operation as in its digest and its receipt: without approvals, precondition and checked time.
+// GetContent returns the operation as in its digest and its receipt: without approvals, precondition, alias and
+// checked-through time.
 func (o *Operation) GetContent() Operation {
 	content := *o
 	content.Approvals = ""
 	content.Precondition = ""
 	content.CheckedThroughMs = 0
+	content.Alias = IDAlias{}
 	return content
 }
 

@@ -106,7 +106,7 @@ type Result struct {
 	// rejected or cancelled. OriginalKind is KindGroup for a leg, and may be 0 for an original from before protocol 5.
 	OriginalOutcome Outcome
 	OriginalKind    Kind
-	// MatchIndex says which identifier led to the original: 0 for the ID, and 1 or 2 for a key.
+	// MatchIndex says which identifier led to the original: 0 for the ID, 1 or 2 for a key, or MatchIndexAlias.
 	MatchIndex uint8
 	// IsRecordedAsSettled is set by a client that has replaced OutcomeSettled with OutcomeHoldOpened, where the block's
 	// result does not tell a hold from a payment. The encoding is that of the block.
@@ -199,7 +199,7 @@ func (r *Result) decodeOriginal(reader *codec.Reader) {
 	r.OriginalKind = Kind(reader.ReadUint8())
 	r.MatchIndex = reader.ReadUint8()
 	finalOutcomes := []Outcome{OutcomeSettled, OutcomeRejected, OutcomeCancelled, OutcomeHoldOpened}
-	if !slices.Contains(finalOutcomes, r.OriginalOutcome) || r.MatchIndex > MaxIdempotencyKeys {
+	if !slices.Contains(finalOutcomes, r.OriginalOutcome) || r.MatchIndex > MatchIndexAlias {
 		reader.Fail("repeated result has original outcome %d and match index %d", r.OriginalOutcome, r.MatchIndex)
 	}
 }

@@ -130,6 +130,7 @@ const (
 	ReasonPreconditionFailed    = chain.ReasonPreconditionFailed
 	ReasonHistoryNotChecked     = chain.ReasonHistoryNotChecked
 	ReasonObsoleteForm          = chain.ReasonObsoleteForm
+	ReasonStaleAlias            = chain.ReasonStaleAlias
 	ReasonIDTimeMismatch        = chain.ReasonIDTimeMismatch
 )
 

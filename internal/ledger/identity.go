@@ -7,7 +7,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
 )
 
-// An operation's identifiers are its ID and its idempotency keys. The record of an ID that has executed holds that
+// An operation's identifiers are its ID, its keys and its alias. The record of an ID that has executed holds that
 // operation's outcome. Every other used identifier has a binding: a record that repeats the outcome of its original.
 // See journal/idempotency-keys.md.
 
@@ -73,9 +73,18 @@ func getKeyMemoryStartMs(r *blockRun, firm string) int64 {
 		getDeclaration(&r.records, firm).TimeMs)
 }
 
-// listDistinctKeys returns the idempotency keys of operation that differ from its ID.
+// hasStaleAlias reports whether signer's operation or a leg has an alias that its payer's imports no longer derive.
+func hasStaleAlias(r *blockRun, signer string, operation *chain.Operation) bool {
+	prefix := operation.Alias.BlindingKeyPrefix
+	return prefix != 0 && prefix != getDeclaration(&r.records, signer).GetBlindingKeyPrefix() ||
+		slices.ContainsFunc(operation.ListLegs(), func(leg chain.Operation) bool {
+			return hasStaleAlias(r, leg.GetPayer(), &leg)
+		})
+}
+
+// listDistinctKeys returns the idempotency keys and the alias of operation that differ from its ID.
 func listDistinctKeys(operation *chain.Operation) (keys []string) {
-	for _, key := range operation.Keys {
+	for _, key := range operation.IndexIdentifiers() {
 		if key != "" && key != operation.ID {
 			keys = append(keys, key)
 		}
@@ -126,10 +135,11 @@ func findKeyUses(r *blockRun, signer string, operation *chain.Operation, mustRen
 	permanentRecords := r.findRecords(cancelLog, keys)
 	expiringRecords := r.findRecords(idLog, keys)
 	uses := make([]identifierUse, len(keys))
+	matchOrder := operation.IndexIdentifiers()
 	for index, identifier := range identifiers {
 		use := &uses[index]
 		use.key = keys[index]
-		use.matchIndex = uint8(1 + slices.Index(operation.Keys[:], identifier))
+		use.matchIndex = uint8(slices.Index(matchOrder[:], identifier))
 		use.record, use.isPermanent = permanentRecords[index]
 		if !use.isPermanent {
 			use.record = expiringRecords[index]

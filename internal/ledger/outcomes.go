@@ -36,7 +36,7 @@ func (r *blockRun) executeOnce(
 			return chain.Result{Outcome: chain.OutcomeRefused, Reason: chain.ReasonPreconditionFailed}
 		}
 	}
-	if batch.IsVersion2 && (isConsumed || operation.HasKeys()) {
+	if batch.IsVersion2 && (isConsumed || operation.HasKeysOrAlias()) {
 		idUse := identifierUse{key: r.keys[index], record: record, isPermanent: isPermanent}
 		if result, isHit := answerFromEarlierUse(r, signer, operation, content, idUse); isHit {
 			aliases.addRecords(r.tables[idLog], r.getPosition(), record.Outcome)
@@ -49,6 +49,8 @@ func (r *blockRun) executeOnce(
 		return chain.Result{Outcome: record.Outcome, Reason: record.Reason, Original: record.Position}
 	case isConsumed:
 		return chain.Result{Outcome: chain.OutcomeConflict, Original: record.Position}
+	case batch.IsVersion2 && hasStaleAlias(r, signer, operation):
+		return chain.Result{Outcome: chain.OutcomeRefused, Reason: chain.ReasonStaleAlias}
 	case operation.Kind == chain.KindGovern && r.rejectedChangeBytes[signer] >= maxRejectedChangeBytes &&
 		(!r.protocol.ReservesOwnChanges || !isOwnChange(r.ledger, batch, r.rules, r.timeMs)):
 		return chain.Result{Outcome: chain.OutcomeRefused, Reason: chain.ReasonChangeLimit}

@@ -50,7 +50,7 @@ func (v transferResolver) resolveTransfer(
 	signer string, operation *chain.Operation, candidates []accountRecord,
 ) prepared.Transfer {
 	if operation.Kind != chain.KindTransfer || operation.Approvals != "" || operation.Precondition != "" ||
-		operation.HasKeys() || hasIDTimeMismatch(operation) || chain.GetAccountFirm(operation.Debit) != signer ||
+		operation.HasKeysOrAlias() || hasIDTimeMismatch(operation) || chain.GetAccountFirm(operation.Debit) != signer ||
 		!v.registry.isMember(v.registry.governance, chain.GetAccountFirm(operation.Credit)) {
 		return prepared.Transfer{}
 	}

@@ -33,8 +33,9 @@ func ComputeCost(batch *chain.Batch) (cost Cost, operationCount int) {
 		operation := &batch.Operations[index]
 		switch operation.Kind {
 		case chain.KindCancel:
-			cost[Cancels] += int64(1 + operation.Keys.CountKeys())
-			operationCount += operation.Keys.CountKeys()
+			identifierCount := len(operation.ListIdentifiers())
+			cost[Cancels] += int64(identifierCount)
+			operationCount += identifierCount - 1
 		case chain.KindWithdraw: // Its legs keep it from being paid by Cancels alone, which counts no bytes.
 			_, group := operation.GetWithdrawnGroup()
 			cost[Cancels]++
@@ -62,10 +63,10 @@ func ComputeCost(batch *chain.Batch) (cost Cost, operationCount int) {
 	return cost, operationCount
 }
 
-// countIdempotencyKeys counts the keys of operation and its legs that have a record of their own. An unused key is
-// looked up like a new ID, and a used one makes its operation a repeat.
+// countIdempotencyKeys counts the keys and aliases of operation and its legs that have their own record. An unused one
+// is looked up like a new ID, and a used one makes its operation a repeat.
 func countIdempotencyKeys(operation *chain.Operation) (count int) {
-	for _, key := range operation.Keys {
+	for _, key := range operation.IndexIdentifiers() {
 		if key != "" && key != operation.ID {
 			count++
 		}
