@@ -20,7 +20,8 @@ func listMissingObservations(r *record) []string {
 	}
 	if getProtocolVersion(r, uint64(len(r.Chain))) >= 5 {
 		names = append(names, "hold_opened", "duplicate", "history_not_checked", "id_time_mismatch", "withdrawn",
-			"withdraw cancelled", "withdraw settled", "batches of version 1", "barrier reads")
+			"withdraw cancelled", "withdraw settled", "batches of version 1", "barrier reads",
+			"freshness proofs", "mountain range proofs", "bytes of a receipt of version 2")
 	}
 	return slices.DeleteFunc(names, func(name string) bool { return counts[name] > 0 })
 }
@@ -58,7 +59,8 @@ func countObservations(r *record) map[string]int {
 		"balance reads": len(r.BalanceReads), "height reads": len(r.HeightReads), "starts": len(r.Starts),
 		"votes": len(r.Votes), "episodes": len(r.Recoveries), "evidence": len(r.EvidenceFirms),
 		"state reads": len(r.StateReads), "fresh reads": len(r.FreshReads),
-		"barrier reads":  len(r.BarrierReads),
+		"barrier reads": len(r.BarrierReads), "freshness proofs": r.FreshnessProofCount,
+		"mountain range proofs": r.MountainRangeProofCount, "bytes of a receipt of version 2": len(r.MountainRangeReceipt),
 		"observer reads": len(r.ObserverReads), "chained precommits": countChainedPrecommits(r)}
 	for _, v := range r.Votes {
 		if v.Source == sourceDuplicateLog {

@@ -183,9 +183,7 @@ func (c *httpClient) lookUpOperation(
 			return 0, c.recordInvalid(validator, err)
 		}
 		l.Receipt = &verified
-		if answer.Receipt[0] == 1 { // The audit does not verify every byte of version 2.
-			c.update(func(r *record) { r.SampleReceipt = answer.Receipt })
-		}
+		c.update(func(r *record) { r.SampleReceipt = answer.Receipt })
 	}
 	addEntry(&c.recorder, &c.record.Lookups, l)
 	return l.TipHeight, nil

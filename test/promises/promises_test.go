@@ -117,6 +117,9 @@ func runAudit(t *testing.T) {
 	if !t.Failed() && *shouldForge {
 		requireForgeriesDetected(t, a.record)
 		requireChangedReceiptsRefused(t, a.verifier, a.record.SampleReceipt)
+		if a.usesProtocolV5() {
+			requireChangedReceiptsRefused(t, a.verifier, a.record.MountainRangeReceipt)
+		}
 	}
 }
 

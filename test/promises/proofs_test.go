@@ -104,7 +104,8 @@ func (v *proofVerifier) listEpochs() []epoch {
 func (v *proofVerifier) getEpoch(h header) (e epoch, isLatest bool) {
 	v.mutex.Lock()
 	defer v.mutex.Unlock()
-	e = epoch{Hash: cmp.Or(v.genesisEpochHash, h.EpochHash), Firms: v.genesis.Firms}
+	e = epoch{Hash: cmp.Or(v.genesisEpochHash, h.EpochHash), Firms: v.genesis.Firms,
+		ProtocolVersion: v.genesis.Parameters.ProtocolVersion}
 	for _, later := range v.epochs {
 		if later.StartHeight <= h.Height {
 			e = later
@@ -155,18 +156,23 @@ func (v *proofVerifier) addEpochChange(encoded []byte, previous epoch) error {
 func (v *proofVerifier) readCommit(d *decoder, findEpoch func(header) (epoch, error)) header {
 	h := d.readHeader()
 	d.require(h.ChainID == v.chainID, "header has chain ID %x", h.ChainID)
-	if len(d.data) > 0 && d.data[0] == ancestryMarker {
+	if d.hasAncestry() {
 		v.readAncestry(d, h, findEpoch)
-		return h
+	} else {
+		v.readPrecommits(d, h, findEpoch)
 	}
+	return h
+}
+
+// readPrecommits verifies the certificate of h, and returns its epoch.
+func (v *proofVerifier) readPrecommits(d *decoder, h header, findEpoch func(header) (epoch, error)) (e epoch) {
 	start := d.data
 	step, height, round, blockHash := d.readUint8(), d.readUint64(), d.readUint32(), d.readHash()
 	d.require(step == stepPrecommit && height == h.Height && blockHash == h.Hash,
 		"ballot is not a precommit for the header")
 	if d.err != nil {
-		return h
+		return e
 	}
-	var e epoch
 	e, d.err = findEpoch(h)
 	d.require(e.Hash == h.EpochHash, "header %d is not of epoch %d", h.Height, e.Number)
 	message := encodeTag("vote").addBytes(v.chainID[:]).addBytes(d.getConsumed(start))
@@ -179,14 +185,14 @@ func (v *proofVerifier) readCommit(d *decoder, findEpoch func(header) (epoch, er
 		signature := d.readBytes(ed25519.SignatureSize)
 		d.require(index < len(e.Firms), "signer %d is not a validator", index)
 		if d.err != nil {
-			return h
+			return e
 		}
 		cacheKey := sha256.Sum256(encoder{}.addUint32(index).addBytes(message).addBytes(signature))
 		if _, isCached := v.validSignatures.Load(cacheKey); !isCached {
 			d.require(ed25519.Verify(e.Firms[index].getConsensusKey(), message, signature),
 				"invalid signature of validator %d", index)
 			if d.err != nil {
-				return h
+				return e
 			}
 			v.validSignatures.Store(cacheKey, true)
 			v.onPrecommit(vote{Validator: index, Source: sourceCertificate, Height: height, Round: round,
@@ -200,36 +206,7 @@ func (v *proofVerifier) readCommit(d *decoder, findEpoch func(header) (epoch, er
 		defer v.mutex.Unlock()
 		v.genesisEpochHash = cmp.Or(v.genesisEpochHash, h.EpochHash)
 	}
-	return h
-}
-
-// ancestryMarker starts an ancestry certificate, which replaces the precommits of a commit.
-const ancestryMarker = 0x80
-
-// readAncestry verifies the descendant, and a list of headers that leads to it. It skips a path in the mountain range:
-// checkAgreement and checkReceipts compare the hash of h with the chain's.
-func (v *proofVerifier) readAncestry(d *decoder, h header, findEpoch func(header) (epoch, error)) {
-	d.readUint8() // ancestryMarker
-	height, blockHash := d.readUint64(), d.readHash()
-	d.require(height == h.Height && blockHash == h.Hash, "the ancestry certificate is for another header")
-	d.require(len(d.data) > 0, "the ancestry certificate has no descendant")
-	if d.err != nil {
-		return
-	}
-	descendant := v.readCommit(d, findEpoch)
-	var headers []header
-	for range d.readCount() {
-		headers = append(headers, d.readHeader())
-	}
-	stateProof := d.readBytes(d.readCount())
-	d.readBytes(d.readCount() * sha256.Size) // path
-	if len(stateProof) > 0 {
-		return
-	}
-	for _, next := range append(headers, descendant) {
-		d.require(next.Height == h.Height+1 && next.Parent == h.Hash, "header %d does not follow %d", next.Height, h.Height)
-		h = next
-	}
+	return e
 }
 
 func (v *proofVerifier) verifyCommit(encoded []byte) (header, error) {
@@ -238,14 +215,24 @@ func (v *proofVerifier) verifyCommit(encoded []byte) (header, error) {
 	return h, d.finish()
 }
 
+// readReceiptBody reads the fields between a receipt's version and its commit.
+func (d *decoder) readReceiptBody() (o operation, r result, index int, path []byte) {
+	o = d.readOperation(d.readString8())
+	d.require(o.Approvals == "", "the receipt of %q has approvals", o.ID)
+	return o, d.readResult(), d.readUint32(), d.readBytes(d.readCount() * sha256.Size)
+}
+
 func (v *proofVerifier) verifyReceipt(encoded []byte) (receipt, error) {
 	d := decoder{data: encoded}
 	version := d.readUint8()
-	d.require(version == 1 || version == 2, "receipt version is %d", version)
-	o := d.readOperation(d.readString8())
-	d.require(o.Approvals == "", "the receipt of %q has approvals", o.ID)
-	r, index := d.readResult(), d.readUint32()
-	path := d.readBytes(d.readCount() * sha256.Size)
+	o, r, index, path := d.readReceiptBody()
+	lookahead := d
+	lookahead.readHeader()
+	expectedVersion := uint8(1)
+	if lookahead.hasAncestry() {
+		expectedVersion = ancestryReceiptVersion
+	}
+	d.require(version == expectedVersion, "receipt version is %d, expected %d", version, expectedVersion)
 	h := v.readCommit(&d, v.resolveEpoch)
 	if err := d.finish(); err != nil {
 		return receipt{}, err
@@ -328,7 +315,7 @@ func verifyLeaves(h header, first int, nodes []hash, firstPath, lastPath []byte)
 			if len(pair) == 1 {
 				parents = append(parents, pair[0])
 			} else {
-				parents = append(parents, sha256.Sum256(encoder{1}.addBytes(pair[0][:]).addBytes(pair[1][:])))
+				parents = append(parents, computeInterior(pair[0], pair[1]))
 			}
 		}
 		nodes = parents

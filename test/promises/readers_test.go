@@ -59,6 +59,8 @@ func (a *reader) startReaders(ctx context.Context, group *sync.WaitGroup) {
 	group.Go(func() { a.pollPaymentStates(ctx, paymentRandom) })
 	group.Go(func() { a.pollWithFailover(ctx, failoverRandom) })
 	group.Go(func() { a.followChain(ctx, chainRandom, math.MaxUint64) })
+	group.Go(func() { a.pollAncestryProofs(ctx, rand.New(rand.NewPCG(*seed, 1))) })
+	group.Go(func() { a.pollFreshnessProofs(ctx, rand.New(rand.NewPCG(*seed, 2))) })
 	for index := range a.network.Observers {
 		random := a.newRandom()
 		group.Go(func() { a.pollObserver(ctx, random, index) })

@@ -46,8 +46,12 @@ type record struct {
 	Recoveries    []recovery
 	InvalidProofs []string
 	Crashes       []string
+	// FreshnessProofCount and MountainRangeProofCount count the proofs that the audit's verifier has checked.
+	FreshnessProofCount, MountainRangeProofCount int
 	// SampleReceipt is one encoded receipt, for the test of the proof verifier.
 	SampleReceipt []byte
+	// MountainRangeReceipt is one receipt of version 2 with a path in the mountain range, for the same test.
+	MountainRangeReceipt []byte
 }
 
 // sighting is a statement by any source that a block is committed.
