@@ -107,6 +107,8 @@ func newSafeToStopCommand() *cobra.Command {
 If enough stake remains, it rehearses the stop: the validator neither votes nor relays for about 5 s,
 and resumes at once if blocks slow down. After the answer "safe" it stays muted on the same terms, and
 the other firms' calls count it as stopped. Stop it within 30 s, after which it resumes.
+A running validator of release 0.3.0 or earlier cannot rehearse. The answer then says that it is only
+a prediction, and --json has "prediction": true.
 A standby is safe to stop while another process holds the remote signer.
 
 Exit status: 0 safe; 2 not safe; 1 the validator does not answer.`,

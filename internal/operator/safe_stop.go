@@ -24,6 +24,9 @@ const (
 	maxRetryJitter = 2 * time.Second
 	// maxRehearsalDelay bounds the delay after a failed rehearsal, which doubles since each one can delay receipts.
 	maxRehearsalDelay = 5 * time.Minute
+
+	predictionNotice = "This is only a prediction: the running release cannot rehearse a stop, so a link without " +
+		"enough bandwidth or a peer that crashes repeatedly goes unnoticed. "
 )
 
 // stopCheck is one call of ConfirmSafeToStop.
@@ -40,7 +43,7 @@ type stopCheck struct {
 //
 //  1. Enough stake remains, by Report.EvaluateStop.
 //  2. That stake has acknowledged a reservation, so of two concurrent callers at least one counts the other as stopped.
-//  3. The chain has kept its block rate in a rehearsal of the stop.
+//  3. The chain has kept its block rate in a rehearsal of the stop. Otherwise the verdict has IsPrediction.
 //
 // The reservation, and with it the rehearsal, outlasts only a safe verdict.
 func ConfirmSafeToStop(
@@ -119,6 +122,10 @@ func (c *stopCheck) confirmStop(ctx context.Context) (monitor.StopVerdict, error
 		case status.State == rehearsal.StateFailed || status.State == rehearsal.StateIdle:
 			verdict.Safe = false
 			verdict.Reason = fmt.Sprintf("The rehearsal of the stop has failed: %s.", status.Detail)
+		case status.State == rehearsal.StatePassed && verdict.Safe && report.StopRehearsal.State == "":
+			verdict.IsPrediction = true
+			verdict.Reason = predictionNotice + verdict.Reason
+			return verdict, nil
 		case status.State == rehearsal.StatePassed && verdict.Safe:
 			verdict.Reason += fmt.Sprintf(" Rehearsal: %s.", status.Detail)
 			return verdict, nil
@@ -148,8 +155,5 @@ func getRehearsalStatus(firstReport, report *monitor.Report) rehearsal.Status {
 	case report.Height < firstReport.Height+rehearsal.ObservedBlockCount:
 		return rehearsal.Status{State: rehearsal.StateObserving}
 	}
-	return rehearsal.Status{
-		State:  rehearsal.StatePassed,
-		Detail: "none, since the running release cannot rehearse a stop",
-	}
+	return rehearsal.Status{State: rehearsal.StatePassed}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -62,6 +63,7 @@ func TestStopNeedsTheAcknowledgementsOfThePeersThatItCounts(t *testing.T) {
 			require.Equal(t, testCase.expectedReason == "", verdict.Safe, verdict.Reason)
 			require.Contains(t, verdict.Reason, testCase.expectedReason)
 			require.Equal(t, verdict.Safe, isReserved.Load())
+			require.Equal(t, verdict.Safe, verdict.IsPrediction)
 		})
 	}
 }
@@ -109,6 +111,9 @@ func TestStopIsSafeOnlyAfterAPassedRehearsal(t *testing.T) {
 			require.Equal(t, testCase.isSafe, verdict.Safe, verdict.Reason)
 			require.Equal(t, testCase.isSafe, isReserved.Load())
 			require.EqualValues(t, 4, reportCount.Load())
+			isPrediction := name == "release 0.3.0"
+			require.Equal(t, isPrediction, verdict.IsPrediction)
+			require.Equal(t, isPrediction, strings.HasPrefix(verdict.Reason, "This is only a prediction"), verdict.Reason)
 		})
 	}
 }

@@ -93,6 +93,8 @@ func TestLatestReleaseKeepsPayingDuringALiveUpgrade(t *testing.T) {
 			loop.waitForIterations(3)
 		}
 	}
+	require.Contains(t, u.current.run("safe-to-stop", "--admin", u.Validators[0].AdminAddress, "--wait", "3m"),
+		"Safe to stop. This is only a prediction")
 	for _, validator := range u.Validators {
 		waitForPayments()
 		u.replaceBinary(validator, u.current.path)

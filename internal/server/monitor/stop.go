@@ -14,9 +14,11 @@ const (
 
 // StopVerdict says whether the chain keeps its quorum if the reporting validator stops now.
 type StopVerdict struct {
-	Safe   bool   `json:"safe"`
-	Reason string `json:"reason"`
-	Quorum Quorum `json:"quorum"`
+	Safe bool `json:"safe"`
+	// IsPrediction means that no rehearsal has confirmed Safe, because the running release cannot rehearse.
+	IsPrediction bool   `json:"prediction"`
+	Reason       string `json:"reason"`
+	Quorum       Quorum `json:"quorum"`
 	// SpareStakeAfterStop is what further validators could withdraw once this one has stopped.
 	SpareStakeAfterStop int64 `json:"spare_stake_after_stop"`
 
