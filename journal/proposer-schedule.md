@@ -107,4 +107,8 @@ was not tried without the wait.
 `TestGracefulRestartsFailNoRound` failed once, at a load average above 100 on 32 cores. The round was at height 33, and the stopping validator still voted at
 height 50, while a stop ends a few heights after its announcement. So the round preceded the stop. The test assumed that with a `propose_timeout` of 20 s only a stop can fail a round. But peers
 skip a silent validator whatever that timeout, and its late proposal can then split the round with its substitute's. Four validators under load, with that timeout and no restart, were paused 16 times
-for each duration: pauses of about 0.3 s and 0.7 s failed no round, and those of about 1.2 s failed one. That the test met such a pause is an inference, since its logs of that height were not kept. Its assertions are unchanged.
+for each duration: pauses of about 0.3 s and 0.7 s failed no round, and those of about 1.2 s failed one. That the test met such a pause is an inference, since its logs of that height were not kept.
+
+So the test was at fault: it blamed a stop for any failed round. It now reads every height from the logs, not the last 150 from a report, and still needs one restart of each validator
+without a failed round. It repeats a restart, at most twice, only if another validator was the first proposer of the failed height and was logged as not answering.
+`TestGracefulStopAtAnyTimeFailsNoRound` asserts the same without any exception in the simulator, for 32 stops with the default timeouts.

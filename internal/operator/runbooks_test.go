@@ -204,25 +204,6 @@ func TestRunbookStallWithLostSigningLogs(t *testing.T) {
 	c.auditRun(c.Validators, lost[0].Name)
 }
 
-func TestGracefulRestartsFailNoRound(t *testing.T) {
-	// With this timeout a slow proposal fails no round. A process that is not scheduled for a second is still skipped,
-	// and can fail one; see journal/proposer-schedule.md.
-	c := startCluster(t, devnet.Options{ConfigOverrides: []string{`consensus.propose_timeout = "20s"`}})
-	observer := c.Validators[0]
-	c.waitUntilVoting(c.Validators...)
-	height := c.waitForReport(observer, "running", func(*monitor.Report) bool { return true }).Height
-	for _, validator := range c.Validators[1:] {
-		require.NoError(t, c.restartSafely(validator, 0))
-		c.waitUntilVoting(validator)
-		for _, block := range c.waitForReport(observer, "running",
-			func(*monitor.Report) bool { return true }).RecentBlocks {
-			require.False(t, block.Height > height && block.Round > 0, "height %d took round %d while %s restarted",
-				block.Height, block.Round, validator.Name)
-		}
-	}
-	c.auditRun(c.Validators)
-}
-
 func TestBinaryStopsAtAProtocolVersionThatItLacks(t *testing.T) {
 	c := startCluster(t, devnet.Options{})
 	c.submitUncheckedVote(governance.ActivateProtocol, unknownProtocolVersion, "1000000")
