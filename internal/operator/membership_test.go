@@ -189,12 +189,18 @@ func TestUnknownKeyGetsNowhereUntilItIsAdmitted(t *testing.T) {
 	}
 	require.NoError(t, candidate.Start())
 	for _, signer := range []string{candidate.Name, member.Name} {
-		// Under TLS 1.3 the client can notice the closed connection before it reads the server's alert.
-		waitUntil(t, "the error names TLS", func() bool {
+		// Under TLS 1.3 the client can notice the closed connection before it reads the server's alert. Any other
+		// error would mean that the request has passed the handshake.
+		const maxAttemptCount = 20
+		for attempt := 1; ; attempt++ {
 			err := listAccounts(signer)
 			require.Error(t, err)
-			return strings.Contains(err.Error(), "tls")
-		})
+			if strings.Contains(err.Error(), "tls") {
+				break
+			}
+			require.Regexp(t, `broken pipe|connection reset|closed network connection|EOF|client conn`, err.Error())
+			require.Less(t, attempt, maxAttemptCount, "no error names TLS; the last is: %v", err)
+		}
 	}
 	waitUntil(t, "the peer port refuses the key", func() bool {
 		log, err := os.ReadFile(member.GetLogPath())

@@ -33,16 +33,16 @@ func runOneSeed(t *testing.T, options sim.LatencyOptions) *sim.LatencyResult {
 	return result
 }
 
-func runWithSlowProcessors(t *testing.T, costFactor float64) *sim.LatencyResult {
+func newSlowProcessorOptions(t *testing.T, costFactor float64) sim.LatencyOptions {
 	options := newOptions(t, workload.ScenarioSteady, 15*time.Second)
 	options.ValidatorCount = 12
 	options.CostFactor = costFactor
-	return runUnsampled(t, options)
+	return options
 }
 
 // A full block takes 0.65 s to execute, which exceeds the fixed margins of a proposer's turn.
 func TestChainSlowsDownWithoutAStallWhenProcessorTimeIsShort(t *testing.T) {
-	result := runWithSlowProcessors(t, 30)
+	result := runUnsampled(t, newSlowProcessorOptions(t, 30))
 	require.Zero(t, result.Covered.PendingCount)
 	require.Less(t, result.MaxCommitGap, 5*time.Second)
 }
