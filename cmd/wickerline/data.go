@@ -73,6 +73,10 @@ func writeDataReport(w io.Writer, report operator.DataReport) {
 	if report.LacksSigningLog && report.ProblemCount == 0 {
 		fmt.Fprintln(w, "The directory has no signing log, as after a snapshot's import. A start treats it as lost.")
 	}
+	if report.IsEndUncertain && report.ProblemCount == 0 {
+		fmt.Fprintln(w, "An earlier release has sealed the last segment, as it does after a crash. If this is a copy, "+
+			"check that the original has no later segment.")
+	}
 	for _, problem := range report.Problems {
 		fmt.Fprintln(w, problem)
 	}

@@ -34,6 +34,8 @@ const (
 type DataReport struct {
 	// LacksSigningLog is no problem only for a directory that no validator has used since a snapshot's import.
 	LacksSigningLog bool `json:"signing_log_absent,omitempty"`
+	// IsEndUncertain means that an earlier release has either crashed between two segments, or lost the last ones.
+	IsEndUncertain bool `json:"end_uncertain,omitempty"`
 
 	// FirstHeight exceeds LastHeight if no block is stored.
 	FirstHeight      uint64   `json:"first_height"`
@@ -52,7 +54,7 @@ type dataVerifier struct {
 	slog.Handler
 	home     *home.Home
 	fs       disk.FS
-	verifier *chain.Ed25519Verifier
+	verifier chain.Verifier
 	// appliedHeight is a height that the block log has had, according to the signing log.
 	appliedHeight uint64
 
@@ -79,12 +81,23 @@ func VerifyData(
 		return DataReport{}, err
 	}
 	defer directory.Close()
+	return VerifyFiles(ctx, directory, validatorHome, new(chain.Ed25519Verifier), onProgress)
+}
+
+// VerifyFiles is VerifyData for the data directory in fs.
+func VerifyFiles(
+	ctx context.Context,
+	fs disk.FS,
+	validatorHome *home.Home,
+	verifier chain.Verifier,
+	onProgress func(height, lastHeight uint64),
+) (DataReport, error) {
 	v := &dataVerifier{
-		Handler: slog.DiscardHandler, home: validatorHome, fs: disk.NewOverlay(directory),
-		verifier: new(chain.Ed25519Verifier), report: DataReport{FirstHeight: 1, Problems: []string{}},
+		Handler: slog.DiscardHandler, home: validatorHome, fs: disk.NewOverlay(fs),
+		verifier: verifier, report: DataReport{FirstHeight: 1, Problems: []string{}},
 	}
 	v.addProblems(v.verifyFileNames())
-	_, err = v.fs.ListDirectory(signer.Directory)
+	_, err := v.fs.ListDirectory(signer.Directory)
 	hasSigningDirectory := !errors.Is(err, iofs.ErrNotExist)
 	if hasSigningDirectory {
 		v.addProblems(v.verifySigningLog())
@@ -150,10 +163,12 @@ func (v *dataVerifier) Handle(_ context.Context, record slog.Record) error {
 // verifyFileNames precedes the other checks, since opening a store creates what is missing.
 func (v *dataVerifier) verifyFileNames() (problems error) {
 	_, ledgerErr := v.fs.ListDirectory(ledgerDirectory)
+	isEndUncertain, blocksErr := store.CheckFileNames(v.fs)
+	v.report.IsEndUncertain = isEndUncertain
 	for _, result := range []struct {
 		directory string
 		err       error
-	}{{store.Directory, store.CheckFileNames(v.fs)}, {ledgerDirectory, ledgerErr}} {
+	}{{store.Directory, blocksErr}, {ledgerDirectory, ledgerErr}} {
 		if errors.Is(result.err, iofs.ErrNotExist) {
 			result.err = fmt.Errorf("%s/ is missing; a validator has it from its first start", result.directory)
 		}

@@ -16,7 +16,6 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/server/monitor"
-	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 
@@ -42,7 +41,7 @@ func TestUpgradeContinuesTheDataOfEveryKilledRelease(t *testing.T) {
 			fileCount := u.killDuringImports()
 
 			for _, validator := range u.Validators {
-				u.verifyKilledData(validator)
+				u.current.run("data", "verify", "--home", validator.Directory)
 				validator.SetBinary(u.current.path)
 			}
 			require.NoError(t, u.StartAll(devnettest.NewContext(t)))
@@ -185,21 +184,6 @@ func (u *upgrade) killDuringImports() (fileCount int) {
 	imports.killCommands()
 	require.NoError(u.t, u.KillAll())
 	return imports.finishIteration()
-}
-
-// verifyKilledData admits one finding: SIGKILL between two segments leaves the files that a lost last segment leaves.
-// A start of the current release then has to complete the segment.
-func (u *upgrade) verifyKilledData(validator *devnet.Validator) {
-	output, err := devnettest.RunProgram(u.t, u.current.path, "data", "verify", "--home", validator.Directory)
-	if err == nil {
-		return
-	}
-	require.Contains(u.t, output, "unless a crash interrupted the start of the next one")
-	validator.SetBinary(u.current.path)
-	require.NoError(u.t, validator.Start())
-	u.waitForReport(validator.AdminAddress, func(*monitor.Report) bool { return true })
-	require.NoError(u.t, validator.Stop())
-	u.current.run("data", "verify", "--home", validator.Directory)
 }
 
 func (u *upgrade) fetchReport() *monitor.Report {

@@ -1,6 +1,7 @@
 package compatibility
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,6 +13,7 @@ import (
 	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/storage/store"
 )
 
 // The segments of this backup start at heights 1, 5, ..., 45, 49 and 54.
@@ -28,7 +30,6 @@ func TestVerifyReportsFilesThatABackupLacks(t *testing.T) {
 		expected            string
 	}{
 		"last segment":          {[]string{"blocks/*54.log"}, false, "are missing, which the signing log records"},
-		"last segments":         {[]string{"blocks/*54.log", "blocks/*49.*"}, true, "45.log are missing"},
 		"segments, not indexes": {[]string{"blocks/*54.log", "blocks/*49.log"}, true, "45.log are missing"},
 		"segment and evidence":  {[]string{"blocks/*54.log", "blocks/*49.index"}, false, "blocks 54 to"},
 		"middle segment":        {[]string{"blocks/*20.*"}, true, "20.log is damaged"},
@@ -36,7 +37,7 @@ func TestVerifyReportsFilesThatABackupLacks(t *testing.T) {
 		"their contents":        {[]string{"blocks/*", "ledger/*"}, true, "blocks/ has no segment"},
 		"ledger":                {[]string{"ledger"}, true, "ledger/ is missing"},
 		"ledger parts":          {[]string{"ledger/parts"}, true, "ledger checkpoint is damaged"},
-		"one epoch file":        {[]string{"blocks/epochs-b"}, true, "blocks/epochs-b is missing"},
+		"one epoch file":        {[]string{"blocks/epochs-b"}, true, "missing or truncated: blocks/epochs-b"},
 		"both epoch files":      {[]string{"blocks/epochs-*"}, true, "verify block"},
 		"signing log":           {[]string{"signing"}, false, "signing log"},
 	} {
@@ -53,6 +54,30 @@ func TestVerifyReportsFilesThatABackupLacks(t *testing.T) {
 			require.NoError(t, err)
 			require.Contains(t, strings.Join(report.Problems, "\n"), test.expected)
 		})
+	}
+}
+
+// An observer's signing log records no height, so only the index of the last segment shows the loss.
+func TestVerifyReportsLostLastSegmentsAsDamageOnceThisReleaseHasOpenedTheLog(t *testing.T) {
+	genesis, err := home.ReadGenesis(filepath.Join(backupDirectory, home.GenesisFileName))
+	require.NoError(t, err)
+	for _, wasOpened := range []bool{false, true} {
+		dataDirectory := copyFixtures(t, filepath.Join(backupDirectory, dataDirectoryName))
+		replaceSigningLog(t, dataDirectory)
+		validatorHome := &home.Home{DataDirectory: dataDirectory, Genesis: genesis, ChainID: genesis.ComputeChainID()}
+		if wasOpened {
+			directory, err := disk.OpenDirectory(dataDirectory)
+			require.NoError(t, err)
+			blocks, err := store.Open(directory, validatorHome.ChainID, store.Options{})
+			require.NoError(t, err)
+			require.NoError(t, errors.Join(blocks.Close(), directory.Close()))
+		}
+		removeMatches(t, filepath.Join(dataDirectory, "blocks/*54.log"))
+		removeMatches(t, filepath.Join(dataDirectory, "blocks/*49.*"))
+		report, err := operator.VerifyData(t.Context(), validatorHome, func(uint64, uint64) {})
+		require.NoError(t, err)
+		require.Equal(t, !wasOpened, report.IsEndUncertain)
+		require.Equal(t, wasOpened, strings.Contains(strings.Join(report.Problems, "\n"), "45.log are missing"))
 	}
 }
 

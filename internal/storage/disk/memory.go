@@ -28,6 +28,10 @@ const (
 // not call the Memory.
 type FaultInjector func(operation Operation, name string) error
 
+// Observer runs before each modifying operation. During the call, cloneImage returns the files that a process leaves if
+// it is killed there. It must not call the Memory.
+type Observer func(operation Operation, name string, cloneImage func() *Memory)
+
 // Deduplicator returns pieces that add up to data and never change. Those that it returns for several writes are in
 // memory once.
 type Deduplicator func(data []byte) (pieces [][]byte)
@@ -44,6 +48,7 @@ type Memory struct {
 	inodeCount     uint64
 	capacityBytes  int64
 	injectFault    FaultInjector
+	observe        Observer
 	shouldFailSync bool
 	// cannotCrash means that no durable contents are tracked.
 	cannotCrash bool
@@ -82,6 +87,13 @@ func (m *Memory) SetFaultInjector(injector FaultInjector) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.injectFault = injector
+}
+
+// SetObserver installs observer, which Crash does not remove.
+func (m *Memory) SetObserver(observer Observer) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.observe = observer
 }
 
 // DisableCrashes halves the memory in use, for a simulation without power loss. Crash then loses later writes,
@@ -163,6 +175,10 @@ func (m *Memory) Crash(random *rand.Rand) {
 func (m *Memory) Clone() *Memory {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
+	return m.cloneLocked()
+}
+
+func (m *Memory) cloneLocked() *Memory {
 	copies := map[*inode]*inode{nil: nil}
 	cloneInode := func(node *inode) *inode {
 		if _, found := copies[node]; !found {
@@ -249,6 +265,9 @@ func newPathError(operation Operation, name string, err error) error {
 func (m *Memory) checkOperation(operation Operation, name string, exists bool) error {
 	if !exists {
 		return newPathError(operation, name, fs.ErrNotExist)
+	}
+	if m.observe != nil {
+		m.observe(operation, name, m.cloneLocked)
 	}
 	if m.injectFault != nil {
 		if err := m.injectFault(operation, name); err != nil {

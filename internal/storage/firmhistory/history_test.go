@@ -64,6 +64,7 @@ func TestPowerLossKeepsEveryHeightThatMayBePruned(t *testing.T) {
 		prunableBelow = history.SaveBlocks(t.Context(), blockLog, 80)
 		fs.Crash(rand.New(rand.NewPCG(uint64(operationCount), 0)))
 		history = openHistory(t, fs, Options{})
+		require.NoError(t, history.CheckFiles(func() bool { return false }))
 		requireStoredBelow(t, history, prunableBelow)
 		require.EqualValues(t, 90, history.SaveBlocks(t.Context(), blockLog, 90))
 		requireStoredBelow(t, history, 90)

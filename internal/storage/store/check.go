@@ -13,11 +13,12 @@ import (
 )
 
 // CheckFileNames reports the files that the listing of a block log shows to be missing, one error each. Open would
-// remove that evidence, and take the remaining segments for the whole log.
-func CheckFileNames(fs disk.FS) error {
+// remove that evidence, and take the remaining segments for the whole log. isEndUncertain means that the last
+// segment has an index of a release up to 0.3.0, which a crash and the loss of the next segment both leave.
+func CheckFileNames(fs disk.FS) (isEndUncertain bool, err error) {
 	names, err := fs.ListDirectory(Directory)
 	if err != nil {
-		return err
+		return false, err
 	}
 	var firstSegment, lastSegment, lastIndex string // The names are sorted, and the heights in them have one width.
 	for _, name := range names {
@@ -30,20 +31,15 @@ func CheckFileNames(fs disk.FS) error {
 	switch {
 	case lastSegment == "":
 		err = fmt.Errorf("%s/ has no segment", Directory)
-	case lastIndex >= lastSegment:
-		err = fmt.Errorf("the segments after %s/%s%s are missing, unless a crash interrupted the start of the next one",
-			Directory, lastSegment, segmentSuffix)
+	case lastIndex > lastSegment, lastIndex == lastSegment && slices.Contains(names, firstSegmentName):
+		err = fmt.Errorf("the segments after %s/%s%s are missing", Directory, lastSegment, segmentSuffix)
+	case lastIndex == lastSegment:
+		isEndUncertain = true
 	}
 	if firstSegment != "" {
 		err = errors.Join(err, checkFirstSegment(fs, Directory+"/"+firstSegment))
 	}
-	isListed := func(path string) bool { return slices.Contains(names, strings.TrimPrefix(path, Directory+"/")) }
-	for _, path := range epochLogPaths {
-		if !isListed(path) && slices.ContainsFunc(epochLogPaths[:], isListed) {
-			err = errors.Join(err, fmt.Errorf("%s is missing", path))
-		}
-	}
-	return err
+	return isEndUncertain, err
 }
 
 // CheckFrames reports each sealed segment with an invalid frame that no block's read shows. Open has checked the last

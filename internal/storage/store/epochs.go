@@ -32,8 +32,10 @@ type EpochLog struct {
 	copies     [2]*recordlog.Log // Nil until the first change.
 	synced     atomic.Pointer[[]chain.EpochChange]
 	isLost     atomic.Bool
-	// minCopyLength is the number of changes in the shorter of the valid copies that Open found.
-	minCopyLength int
+	// minCopyLength is the number of changes in shortestCopyPath, the shorter of the valid or missing copies that Open
+	// found.
+	minCopyLength    int
+	shortestCopyPath string
 }
 
 type epochChanges []chain.EpochChange
@@ -69,7 +71,6 @@ func (e *EpochLog) loadCopies(logger *slog.Logger, damagedFiles *atomic.Uint64) 
 		switch {
 		case err == nil:
 			hasValidCopy = true
-			e.minCopyLength = min(e.minCopyLength, len(changes))
 		case errors.Is(err, ErrDamaged):
 			logger.Warn("a copy of the epoch changes is damaged", "error", err)
 			damagedFiles.Add(1)
@@ -79,6 +80,10 @@ func (e *EpochLog) loadCopies(logger *slog.Logger, damagedFiles *atomic.Uint64) 
 			}
 		case !errors.Is(err, iofs.ErrNotExist):
 			return err
+		}
+		if !errors.Is(err, ErrDamaged) && len(changes) < e.minCopyLength {
+			e.minCopyLength = len(changes)
+			e.shortestCopyPath = name
 		}
 		if len(changes) > len(longest) {
 			longest = changes

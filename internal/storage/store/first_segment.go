@@ -10,8 +10,12 @@ import (
 )
 
 // firstSegmentPath holds the path of the first segment that the last removal of segments has kept. It is written before
-// that removal, so a log that starts later has lost segments. Releases up to 0.3.0 did not write it.
-const firstSegmentPath = Directory + "/first-segment"
+// that removal, so a log that starts later has lost segments. Releases up to 0.3.0 do not write it, and their start
+// removes it as a gap file without a segment. So it exists only if this release was the last to change the log.
+const (
+	firstSegmentName = "first-segment" + gapSuffix
+	firstSegmentPath = Directory + "/" + firstSegmentName
+)
 
 func writeFirstSegment(fs disk.FS, segment uint64) error {
 	if err := disk.ReplaceFile(fs, firstSegmentPath, []byte(getSegmentPath(segment)+"\n")); err != nil {

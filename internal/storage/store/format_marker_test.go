@@ -32,7 +32,7 @@ func TestFormatVersionRisesOnlyOnceAnEarlierReleaseWouldMisreadTheLog(t *testing
 		require.NoError(t, err)
 		require.Equal(t, test.isMarked, slices.Contains(names, formatMarkerName), "%+v", test)
 
-		require.NoError(t, CheckFileNames(fs))
+		require.NoError(t, findMissingFiles(fs))
 		s, err = Open(fs, chain.Hash{1}, Options{})
 		require.NoError(t, err)
 		require.Equal(t, test.isMarked, s.hasFormatMarker)

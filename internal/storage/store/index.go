@@ -2,7 +2,9 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
+	iofs "io/fs"
 	"slices"
 
 	"github.com/wickerline/wickerline/internal/codec"
@@ -75,6 +77,31 @@ func (s *segment) mergeIndex(encoded []byte) {
 			s.commits[index] = entry
 		}
 	}
+}
+
+// recoverIndexes completes an interrupted sealSegment. Releases up to 0.3.0 wrote the index before the next segment, so
+// the active segment may have one instead.
+func recoverIndexes(s *Store) error {
+	err := s.fs.Remove(getIndexPath(s.active.firstHeight))
+	if err == nil {
+		err = s.fs.SyncDirectory(Directory)
+	}
+	if err != nil && !errors.Is(err, iofs.ErrNotExist) {
+		return err
+	}
+	activeIndex, _ := slices.BinarySearch(s.segments, s.active.firstHeight)
+	if activeIndex == 0 || len(s.active.commits) > 0 {
+		return nil
+	}
+	previous := s.segments[activeIndex-1]
+	if _, err := disk.ReadFile(s.fs, getIndexPath(previous)); !errors.Is(err, iofs.ErrNotExist) {
+		return nil
+	}
+	sealed, _, err := salvageSegment(s.fs, getSegmentPath(previous), previous)
+	if err != nil {
+		return err
+	}
+	return sealed.writeIndex(s.fs)
 }
 
 // rebuildIndex derives the index of a sealed segment again, unless it has done so for the same contents of that index.

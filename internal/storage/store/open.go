@@ -80,7 +80,7 @@ func Open(fs disk.FS, chainID chain.Hash, options Options) (*Store, error) {
 		return nil, errors.Join(fmt.Errorf("open block log: %w", err), s.closeFiles())
 	}
 	if expectedCount := len(s.ListEpochChanges(0)); s.Epochs.minCopyLength < expectedCount {
-		options.Logger.Warn("a copy of the epoch changes is truncated", "files", epochLogPaths)
+		options.Logger.Warn("a copy of the epoch changes is missing or truncated", "file", s.Epochs.shortestCopyPath)
 		s.DamagedFiles.Add(1)
 	}
 	return s, nil
@@ -109,11 +109,10 @@ func (s *Store) recoverFiles() error {
 			return err
 		}
 	}
-	if err := ensureFirstSegment(s.fs, s.segments[0]); err != nil {
+	if err := recoverIndexes(s); err != nil {
 		return err
 	}
-	// An index of the active segment would make it look sealed to CheckFileNames.
-	if err := s.fs.Remove(getIndexPath(s.active.firstHeight)); err != nil && !errors.Is(err, iofs.ErrNotExist) {
+	if err := ensureFirstSegment(s.fs, s.segments[0]); err != nil {
 		return err
 	}
 	if s.logBase > s.active.getNextHeight() { // Damage left only commits of pruned blocks.
@@ -169,7 +168,7 @@ func (s *Store) listFiles() error {
 		}
 		suffix := path.Ext(name)
 		_, hasSegment := slices.BinarySearch(names, strings.TrimSuffix(name, suffix)+segmentSuffix)
-		isOrphan := !hasSegment && (suffix == indexSuffix || suffix == gapSuffix)
+		isOrphan := !hasSegment && (suffix == indexSuffix || suffix == gapSuffix) && name != firstSegmentName
 		if isOrphan || strings.HasSuffix(name, disk.TemporarySuffix) {
 			if err := s.fs.Remove(Directory + "/" + name); err != nil {
 				return err

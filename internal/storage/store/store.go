@@ -218,15 +218,17 @@ func (s *Store) writeRecords(records []pendingRecord) error {
 }
 
 // sealSegment continues the log in a new segment at firstHeight, which inherits the tentative blocks from that height.
+// The index is written last, so it proves to CheckFileNames that the new segment has existed.
 func (s *Store) sealSegment(firstHeight uint64) error {
-	if err := s.active.writeIndex(s.fs); err != nil {
-		return err
-	}
+	sealed := s.active
 	inherited := slices.DeleteFunc(slices.Clone(s.active.tentative), func(block tentativeBlock) bool {
 		return block.height < firstHeight
 	})
 	s.sealedBytes.Add(readFileSize(s.fs, getSegmentPath(s.active.firstHeight)))
-	return s.startSegment(firstHeight, segmentStart{chainID: s.chainID, inherited: inherited})
+	if err := s.startSegment(firstHeight, segmentStart{chainID: s.chainID, inherited: inherited}); err != nil {
+		return err
+	}
+	return sealed.writeIndex(s.fs)
 }
 
 func (s *Store) startSegment(firstHeight uint64, start segmentStart) error {
