@@ -77,8 +77,8 @@ type positionAnswer struct {
 	positions []Position
 }
 
-// mergePositions asks each validator for the receipt of every position that another does not confirm. After one
-// that it fails to prove, the validator's unconfirmed positions do not count. Nor does a position that the ledger may
+// mergePositions fetches the receipt of every position that another validator does not confirm. After one that
+// current validators refute, the validator's unconfirmed positions do not count. Nor does a position that the ledger may
 // have forgotten, but that is no failure: another validator can deny an old ID that a repeat has renewed.
 func (l positionLookup) mergePositions(ctx context.Context, answers []positionAnswer) ([]Position, error) {
 	merged := make([]Position, len(l.ids))
@@ -88,13 +88,15 @@ func (l positionLookup) mergePositions(ctx context.Context, answers []positionAn
 			if !slices.ContainsFunc(answers, func(other positionAnswer) bool { return other.positions[index] != position }) {
 				merged[index] = position
 			} else if position.Height != 0 && !hasFailed {
-				proven, err := l.fetchProvenPosition(ctx, answer.endpoint, l.ids[index])
-				if hasFailed = proven != position; hasFailed {
+				proven, err := l.findProvenUse(ctx, answer.endpoint, l.ids[index])
+				if err != nil {
+					return nil, fmt.Errorf("verify that id %q is consumed: %w", l.ids[index], err)
+				}
+				if hasFailed = proven == nil || proven.position != position; hasFailed {
 					answer.endpoint.demote()
-				} else if err != nil && !errors.Is(err, ErrPruned) {
-					return nil, fmt.Errorf("verify that id %q is still consumed: %w", l.ids[index], err)
-				} else if err == nil && proven.Height > merged[index].Height { // An ID can be used again.
-					merged[index] = proven
+				}
+				if proven != nil && !proven.mayBeForgotten && proven.position.Height > merged[index].Height {
+					merged[index] = proven.position // An ID can be used again.
 				}
 			}
 		}
@@ -122,15 +124,30 @@ func (l positionLookup) fetchPositions(ctx context.Context, e *endpoint) ([]Posi
 	return positions, err
 }
 
-// fetchProvenPosition returns the zero Position unless e shows the receipt that consumed id. With a position, it
-// returns ErrPruned if the ledger may have forgotten that use.
-func (l positionLookup) fetchProvenPosition(ctx context.Context, e *endpoint, id string) (Position, error) {
+// provenUse is the position of a verified receipt that has consumed an ID.
+type provenUse struct {
+	position       Position
+	mayBeForgotten bool
+}
+
+// findProvenUse returns the use of id that claimant or another validator proves, or nil if current validators deny it.
+// A failed request refutes nothing.
+func (l positionLookup) findProvenUse(ctx context.Context, claimant *endpoint, id string) (*provenUse, error) {
+	attempt := func(ctx context.Context, e *endpoint) (*provenUse, error) { return l.fetchProvenUse(ctx, e, id) }
+	if proven, err := attempt(ctx, claimant); err == nil {
+		return proven, nil
+	}
+	return readAgainstDenial(ctx, l.client, attempt)
+}
+
+// fetchProvenUse returns nil if e knows no receipt that has consumed id.
+func (l positionLookup) fetchProvenUse(ctx context.Context, e *endpoint, id string) (*provenUse, error) {
 	// Without a creation time, an unknown ID counts as pruned once the chain has forgotten any.
 	createdAt := time.Now().Add(l.client.config.Verifier.GetClockLag())
 	key := LookupKey{Signer: l.signer, ID: id, CreatedAtMs: createdAt.UnixMilli()}
 	receipt, err := l.client.fetchStatus(ctx, e, key)
 	if err != nil || receipt == nil {
-		return Position{}, err
+		return nil, err
 	}
 	err = checkForgottenUse(ctx, l.client, key, receipt, 0)
 	if errors.Is(err, ErrPruned) && receipt.Operation.Kind == KindHold { // Its retention starts at its end.
@@ -139,6 +156,10 @@ func (l positionLookup) fetchProvenPosition(ctx context.Context, e *endpoint, id
 			err = checkForgottenUse(ctx, l.client, key, receipt, getHoldEndMs(state))
 		}
 	}
+	if err != nil && !errors.Is(err, ErrPruned) {
+		return nil, err
+	}
 	// A bound identifier has the position of the repeat that bound it, not that of its original.
-	return Position{Height: receipt.Commit.Header.Height, Index: receipt.Index}, err
+	position := Position{Height: receipt.Commit.Header.Height, Index: receipt.Index}
+	return &provenUse{position: position, mayBeForgotten: err != nil}, nil
 }

@@ -1,10 +1,16 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
+	"io"
 	"net/http"
+	"net/http/httputil"
+	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -70,6 +76,42 @@ func TestOneValidatorCannotHideOrInventAConsumedID(t *testing.T) {
 	positions, err := reader.FindConsumedIDs(t.Context(), "firm-000", []string{paid.ID, "unused"})
 	require.NoError(t, err)
 	require.Equal(t, []client.Position{{Height: block.Header.Height}, {}}, positions)
+}
+
+func newReverseProxy(address string) *httputil.ReverseProxy {
+	return httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
+}
+
+// One validator denies two IDs, and the other's link fails the first request for a receipt.
+func TestFailedRequestForAReceiptDoesNotConfirmADenial(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{})
+	first, second := apitest.NewTransfer(0, 1), apitest.NewTransfer(0, 2)
+	height := network.CommitBlock(network.SignBatch(0, first, second)).Header.Height
+	honest := newReverseProxy(network.Validators[0].GetAddress())
+	faulty := newReverseProxy(network.Validators[1].GetAddress())
+	var hasReset atomic.Bool
+	honest.ModifyResponse = func(response *http.Response) error {
+		if response.Request.URL.Path == apiv1.SettlementServiceGetOperationStatusProcedure && !hasReset.Swap(true) {
+			return syscall.ECONNRESET
+		}
+		return nil
+	}
+	denyIDs := func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		for _, id := range []string{first.ID, second.ID} {
+			body = bytes.ReplaceAll(body, []byte(id), bytes.Repeat([]byte("x"), len(id)))
+		}
+		r.Body = io.NopCloser(bytes.NewReader(body))
+		faulty.ServeHTTP(w, r)
+	}
+	config := network.GetClientConfig(0)
+	config.Endpoints = []string{startMockServer(t, honest), startMockServer(t, http.HandlerFunc(denyIDs))}
+	config.DialContext = nil
+	positions, err := apitest.NewClient(t, config).FindConsumedIDs(t.Context(), "firm-000", []string{first.ID, second.ID})
+	require.NoError(t, err)
+	require.True(t, hasReset.Load())
+	require.Equal(t, []client.Position{{Height: height}, {Height: height, Index: 1}}, positions)
 }
 
 // A validator can publish a second address, which a client would take for the nearest other validator.
