@@ -102,3 +102,11 @@ func readIDAlias(r *codec.Reader) IDAlias {
 	}
 	return alias
 }
+
+// RestoreAlias completes the receipt with which the ledger answers a lookup of signer's id. If the receipt does not show
+// id, that was the alias of its operation.
+func (r *Receipt) RestoreAlias(signer, id string) {
+	if _, found := r.FindOperation(signer, id); !found && r.Signer == signer && r.Operation.NeedsIDAlias() {
+		r.Operation.Alias.Key = id
+	}
+}

@@ -231,7 +231,7 @@ func (r *Receipt) FindOperation(signer, id string) (operation Operation, found b
 // itself, a leg of its group, the hold that it accepts, or under protocol 3 its settled group for another payer.
 func (r *Receipt) FindConsumer(protocol Protocol, signer, id string) (operation Operation, found bool) {
 	if r.Signer == signer && r.Operation.HasIdentifier(id) {
-		return r.Operation, true
+		return r.Operation.GetContent(), true
 	}
 	isSettled := r.Result.Outcome == OutcomeSettled
 	if r.Operation.Kind == KindAccept && isSettled && protocol.HasPaymentRecords {

@@ -19,6 +19,7 @@ const epochStartTimeout = time.Second
 // answerChecker verifies the commits and blocks in validators' answers, and owns the client's verified height. It
 // asks the same validator for the epochs that the verifier lacks.
 type answerChecker struct {
+	aliases  *aliasDeriver
 	verifier *Verifier
 	timeout  time.Duration // Of each such request.
 	height   atomic.Uint64
@@ -236,6 +237,7 @@ func (a *answerChecker) acceptStatus(
 	if err != nil {
 		return nil, err
 	}
+	a.aliases.restoreAlias(receipt, key)
 	protocol := a.verifier.getProtocol(receipt.Commit.Header.Height)
 	if _, err := chain.NewPaymentState(protocol, key.Signer, key.ID, receipt); err != nil {
 		return nil, err

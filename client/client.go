@@ -113,6 +113,7 @@ type Client struct {
 	submitter *submitter
 	answers   answerChecker
 	protocol  protocolTracker
+	aliases   aliasDeriver
 
 	keyring                         *Keyring
 	encryptor                       encryptor
@@ -128,6 +129,8 @@ func New(config Config) (*Client, error) {
 	c := &Client{config: config}
 	c.resolver = newReceiptResolver(c)
 	c.protocol.client = c
+	c.aliases.client = c
+	c.answers.aliases = &c.aliases
 	c.answers.verifier, c.answers.timeout = config.Verifier, config.Timeout
 	c.answers.hasCacheFile = config.CacheFile != ""
 	c.answers.confirmCommit = func(ctx context.Context, commit Commit) error { return confirmEndedEpoch(ctx, c, commit) }

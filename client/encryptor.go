@@ -201,13 +201,17 @@ func publishMemo(operation *Operation) error {
 }
 
 // EncryptDetails returns operation as the client would sign it: with Memo and Details encrypted for the
-// client's firm and the other party. Submit does that by itself. Call it for a leg of a group, and
-// before an approval.
+// client's firm and the other party, and with the alias of a chosen ID. Submit does that by itself. Call it for a leg
+// of a group, and before an approval.
 func (c *Client) EncryptDetails(ctx context.Context, operation Operation) (Operation, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
 	err := c.config.validateOperation(&operation)
-	for receivedAt := time.Now(); err == nil; err = c.encryptor.fetchPrerequisites(ctx, &operation) {
+	receivedAt := time.Now()
+	for err == nil && !c.aliases.addAlias(&operation, receivedAt) {
+		err = c.aliases.fetchDeclaration(ctx)
+	}
+	for ; err == nil; err = c.encryptor.fetchPrerequisites(ctx, &operation) {
 		if isDone, err := c.encryptor.tryPrepare(&operation, receivedAt); isDone {
 			return operation, err
 		}

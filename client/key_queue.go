@@ -43,7 +43,7 @@ func (c *Client) encryptAndEnqueue(operation Operation, receivedAt time.Time, on
 		case isDone:
 			return c.resolver.submitEncrypted(operation, receivedAt, onResult)
 		case c.encryptor.getDirectory(now) != nil && operation.Approvals == "" &&
-			!c.protocol.needsEpoch(&operation, now):
+			!c.protocol.needsEpoch(&operation, now) && !c.aliases.needsDeclaration(&operation, now):
 			queue = &c.unknownRecipientQueue
 		}
 	}
@@ -64,12 +64,18 @@ func (c *Client) tryPrepare(operation *Operation, receivedAt time.Time) (isDone 
 	if err := c.config.checkIDReuse(c.config.Signer, operation, deadline); err != nil {
 		return true, err
 	}
+	if !c.aliases.addAlias(operation, receivedAt) {
+		return false, nil
+	}
 	return c.encryptor.tryPrepare(operation, receivedAt)
 }
 
 func (c *Client) fetchPrerequisites(ctx context.Context, operation *Operation, receivedAt time.Time) error {
 	if c.protocol.needsEpoch(operation, receivedAt) {
 		return c.protocol.fetchEpoch(ctx)
+	}
+	if c.aliases.needsDeclaration(operation, receivedAt) {
+		return c.aliases.fetchDeclaration(ctx)
 	}
 	return c.encryptor.fetchPrerequisites(ctx, operation)
 }

@@ -67,8 +67,9 @@ func (p *protocolTracker) needsEpoch(operation *Operation, receivedAt time.Time)
 	if p.checkOperation(operation) != nil {
 		return true
 	}
+	needsVersion2 := operation.Kind.IsObsoleteInBatchVersion1() || p.client.aliases.lacksAlias(operation)
 	return p.lacksRetention(p.client.config.Signer, operation, receivedAt) ||
-		operation.Kind.IsObsoleteInBatchVersion1() && !p.usesBatchVersion2() && !p.hasCurrentEpochs(receivedAt)
+		needsVersion2 && !p.usesBatchVersion2() && !p.hasCurrentEpochs(receivedAt)
 }
 
 // lacksRetention reports whether the check of the client's IDs in submitter's operation needs fetchEpoch first.

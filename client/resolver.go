@@ -1,11 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"reflect"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -52,6 +52,9 @@ func newReceiptResolver(c *Client) receiptResolver {
 // submitEncrypted queues an operation that is ready for signing. Its timeout has started at receivedAt.
 func (r receiptResolver) submitEncrypted(operation Operation, receivedAt time.Time, onResult resultCallback) error {
 	c := r.client
+	if operation.Alias.BlindingKeyPrefix != 0 {
+		onResult = c.aliases.resendIfStale(operation, receivedAt, onResult)
+	}
 	if !mayNeedResolution(&operation) {
 		return c.submitter.enqueue(operation, receivedAt, onResult)
 	}
@@ -69,8 +72,7 @@ func (r receiptResolver) submitEncrypted(operation Operation, receivedAt time.Ti
 // mayNeedResolution excludes plain payments, and those with keys whose caller searches its own history: that caller
 // also compares the originals.
 func mayNeedResolution(operation *Operation) bool {
-	hasKeys := func(payment Operation) bool { return payment.HasKeys() }
-	if operation.CheckedThroughMs != 0 && (operation.HasKeys() || slices.ContainsFunc(operation.ListLegs(), hasKeys)) {
+	if isCheckedByCaller(operation) {
 		return false
 	}
 	return hasDetails(operation) || operation.Kind == KindCancel || operation.Kind.IsHoldAnswer()
@@ -182,7 +184,7 @@ func labelOpenedHold(receipt *Receipt, kind Kind) {
 // FetchOriginal returns the receipt of the operation that the repeat, conflict or duplicate in receipt names. It fails
 // with ErrPruned if the validators no longer have that block.
 func (c *Client) FetchOriginal(ctx context.Context, receipt *Receipt) (*Receipt, error) {
-	identifiers := receipt.Operation.ListIdentifiers()
+	identifiers := receipt.Operation.IndexIdentifiers()
 	position := receipt.Result.Original
 	if !receipt.Result.IsRepeat() || int(receipt.Result.MatchIndex) >= len(identifiers) {
 		return nil, fmt.Errorf("the result of operation %q names no original", receipt.Operation.ID)
@@ -190,6 +192,7 @@ func (c *Client) FetchOriginal(ctx context.Context, receipt *Receipt) (*Receipt,
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
 	key := LookupKey{Signer: receipt.Signer, ID: identifiers[receipt.Result.MatchIndex]}
+	key.ID = cmp.Or(key.ID, receipt.Operation.ID) // A receipt does not show an alias.
 	original, err := readWithFailover(ctx, c, func(ctx context.Context, e *endpoint) (*Receipt, error) {
 		found, err := c.fetchStatus(ctx, e, key)
 		if errors.Is(err, ErrPruned) { // A failure would wait for every endpoint, and leave GetBlock no time.

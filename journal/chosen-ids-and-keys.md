@@ -13,25 +13,14 @@ in upper case, and for a `TxId` from before protocol 5. The commands' index chec
 | Every chosen ID carries its blinded key, in the commands and the SDKs | It closes the race too, but keys are in the digest. A retry from a machine without the secret, from another SDK, or across the activation or a new blinding key would be a final `conflict` for a paid payment, which invites a new ID. A forgotten key needs the index anyway. Not built |
 | A cancel of the key before each transfer | Proven by the ledger, but it doubles the latency and keeps one record per payment forever. An import in between would report `cancelled` for a payment that then settles. Not built |
 | Always search the index | One source, but on a new chain the first payment would wait for an index, and none could be sent in a stall |
-| **Ask the ledger for the keys, and the index where the ledger may lack them** | Chosen. The index is opened once the chain forgets, after a declaration, and on a chain that began before protocol 5. |
+| **Ask the ledger for the keys, and the index where the ledger may lack them** | Chosen first, and kept beside the [alias](#the-id-alias). The index is opened once the chain forgets, after a declaration, and on a chain that began before protocol 5. |
 
 One rule covers both sources: refuse if the ID's first use, or a paid one, has it only as a reference. "Any use" would be wrong, since an import that meets
 `transfer --id X` binds the key of `X` afterwards, and the transfer's retry must still get its receipt. The commands do not follow bindings to an outcome. They name the
 operation and exit with 3, also if it was rejected.
 
-A cancel does carry the key. The ledger answers a cancel by its ID whatever its content, so the objection above does not apply, and a cancel is sent exactly when a
-payment may be pending. It gets the key only if no use was found, so that its checked-through time is true.
-
-Programs get `DeriveReferenceKey`. It is not the default, for the reason in the first row: the program must store the key with its operation.
-
 On four validators on loopback, on a busy machine and a new chain, the median of 30 commands was 61 ms for a transfer with a generated ID, 71 ms with a chosen
 one, and 70 ms for a cancel. The search of 120 firms' IDs for a group, described below, was not measured.
-
-## Limits
-
-A transfer with the plain ID `X` still pays beside an import of `{UETR, X}` if a program sends it without the key, if its machine lacks the firm's secret, or if the
-import commits during the check, whose read may be 10 s old. [private-txid.md](private-txid.md) proves the first two: whoever can test `X` without the secret can guess it.
-`--sign-only` checks only if it reaches a validator or needs the index.
 
 ## A cancel that also describes a group
 
@@ -51,9 +40,23 @@ ambiguity, and gives status 0. A group that is pending, or that an issuer has su
 `status` exits with 4 for a rejected payment. For the firm's own cancelled ID it exits with 0, as `cancel` does and as release 0.3.0 documented, and for another
 firm's with 4. The cost: 0 does not mean paid, which was already so for `hold_open`.
 
-## A prototype: the commands add the key
+## The ID alias
 
-The search loses 10 of 10 races between `transfer --id X` and an import of that `TxId`, and misses a leg that was approved before the import. Commit 18d2ac6f gives a chosen `--id`
-its reference key, so that the ledger decides, and makes the Go client resolve a retry that differs only in its keys. The next commit removes it, for two reasons. A retry
-of such a payment from TypeScript or an offline `--sign-only` becomes a `conflict` although it has settled. And the Go client ignores all keys in that comparison, where it
-should ignore only the ID's own reference key.
+The search lost 10 of 10 races between `transfer --id X` and an import of that `TxId`, missed a leg that was approved before the import, and did nothing for programs.
+Commit 18d2ac6f put the ID's reference key into `Keys`, so that the ledger decides. Keys are in the digest, so a retry from TypeScript or an offline `--sign-only` became
+a `conflict` although the payment had settled. The next commit removed it.
+
+The key says nothing about the payment that the ID does not, so it need not be in the digest. As an **alias** it is signed with the batch, like the checked-through time, and the
+ledger looks it up, consumes and binds it like a key. An ID that has executed answers first, so a retry gets its result even if an import has bound the alias since.
+The SDK adds the alias by default. That replaced the commands' rule for giving a cancel its keys.
+
+| Question | Options | Choice |
+|---|---|---|
+| An alias under a replaced blinding key meets no import | Require a checked-through time after the last declaration, as for keys. That refuses every program without a history after one declaration, and on every upgraded chain. Or let the alias name its key | It has 4 bytes of the blinding key. The ledger refuses a mismatch with `stale_alias`, and the SDK reads the declaration and resends. So a client reads it once, and never polls |
+| The stale check and a retry | Before or after the lookup of the ID | After. A settled group with an old leg must still get its result |
+| Another payer's leg | In the batch, where the submitter could strip it or consume any key of that payer. In the approval, which needs a second signed message. In the group's payload | The payload. The approvals cover it, and the leg's own digest omits it. Like its encryption, it is fixed when the payer prepares the leg |
+| The submitter's own leg that has none | Add it at submission | No. That changes the group's digest and so its withdrawal ID: a withdraw of the program's copy would say `cancelled` for a group that settles |
+| A lookup of an alias returns a receipt that does not show it | Put the alias in the leaf, which changes version 1's receipts for a retry. Or derive it | The client derives it from the receipt's ID |
+| The main job's random UUIDs | Blind them too: a second record and lookup per transfer | A UUID cannot be guessed. The importer now uses a `UETR` as its own key also beside a CSV `id`, and a lower-case UUID has no alias |
+
+The commands' search stays for what the ledger cannot match: link keys, forgotten keys and those under an earlier blinding key.

@@ -89,9 +89,7 @@ network is the bound. In its profile a request took about 38 µs of CPU to valid
 ## Limits
 
 - A payment that returns with none of its identifiers is paid. Nothing can tell it from a new one.
-- An operation without keys whose plain ID is a `TxId` does not exclude a concurrent import of that `TxId` beside a `UETR`:
-  `TestKnownIssueKeylessTransferAndAConcurrentImportOfItsIDAsATransactionIDBothPay`. Preconditions covered this, by a public hash of the `TxId`.
-  [private-txid.md](private-txid.md) proves that a `TxId` which a plain ID can block can also be guessed, so one of the two had to go.
+- An operation whose plain ID is a `TxId` excludes a concurrent import of that `TxId` beside a `UETR` only by its [alias](chosen-ids-and-keys.md#the-id-alias).
 - A public payment of protocol 1 or 2 with a `UETR` has its `TxId` in no block. Without its machine's journal it is paid again if it returns a week later
   without that `UETR`: `TestKnownIssuePublicPaymentOfProtocolV2IsPaidAgainAWeekLaterWithoutItsUETR`. Any later payment of its amount could be it.
 - The block of a public payment from an earlier release has no details. So another customer's payment with the same `TxId`, terms, memo and creation time is

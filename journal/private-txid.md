@@ -62,9 +62,7 @@ The back office's model rotates the key, with and without a new declaration, and
 
 ## What remains
 
-- A plain `transfer --id TXID` carries no key. If it is in flight together with an import of that `TxId` under a `UETR`, both pay.
-  The public hash had the same race, since it does not equal the plain ID either. The test is
-  `TestKnownIssueKeylessTransferAndAConcurrentImportOfItsIDAsATransactionIDBothPay`.
+- A plain `transfer --id TXID` needs the secret too, for its [alias](chosen-ids-and-keys.md#the-id-alias).
 - Other members see that two operations of a firm have the same key.
 - The preconditions of protocols 3 and 4 stay in their blocks.
 

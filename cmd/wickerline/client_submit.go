@@ -184,27 +184,26 @@ func (o *submitOptions) addDetails(operation *client.Operation, hasPublicMemos b
 }
 
 // writeUnsent serves --sign-only and --prepare. It contacts a validator only for the key of a memo's recipient, and to
-// update the index for a chosen ID. On a chain that started before protocol 5, --sign-only also reads the epoch.
+// check a chosen ID and derive its alias. On a chain that started before protocol 5, it may also read the epoch.
 func (o *submitOptions) writeUnsent(command *cobra.Command, session *clientSession, operation client.Operation) error {
 	if err := o.requireCreationTime(session, operation); err != nil {
 		return err
 	}
-	if o.isSignOnly && !session.verifier.GetActiveProtocol().HasPaymentIdentity {
+	if (o.isSignOnly || operation.NeedsIDAlias()) && !session.verifier.GetActiveProtocol().HasPaymentIdentity {
 		// Offline, the cached epoch decides: a transfer in a batch of version 1 is valid under both protocols.
 		ctx, cancel := context.WithTimeout(allowRecentState(command.Context()), optionalStateTimeout)
 		_, _ = session.FetchLatestEpoch(ctx)
 		cancel()
 	}
 	var checkedDeadline time.Time
-	checked := []client.Operation{operation}
 	checkedThroughMs, err := o.checkForgottenIDs(command, session, session.profile.Signer, func() time.Time {
 		checkedDeadline = o.computeDeadline(session)
 		return checkedDeadline
-	}, checked...)
+	}, operation)
 	if err != nil {
 		return err
 	}
-	operation, err = session.EncryptDetails(command.Context(), checked[0])
+	operation, err = session.encryptUnsent(command, operation)
 	if err != nil {
 		return err
 	}
@@ -217,6 +216,22 @@ func (o *submitOptions) writeUnsent(command *cobra.Command, session *clientSessi
 		return err
 	}
 	return writeJSON(command.OutOrStdout(), map[string][]byte{"batch": batch.Encoded})
+}
+
+// encryptUnsent is EncryptDetails on a machine that may be offline. There an operation without details gets no alias.
+func (s *clientSession) encryptUnsent(command *cobra.Command, operation client.Operation) (client.Operation, error) {
+	if operation.Memo != "" || operation.Details != nil || !operation.NeedsIDAlias() || operation.Kind.HasOriginal() {
+		return s.EncryptDetails(command.Context(), operation)
+	}
+	ctx, cancel := context.WithTimeout(command.Context(), optionalStateTimeout)
+	defer cancel()
+	aliased, err := s.EncryptDetails(ctx, operation)
+	if err != nil && ctx.Err() != nil && command.Context().Err() == nil {
+		command.PrintErrf("warning: no validator answered, so id %q has no alias that excludes an imported payment with "+
+			"that TxId\n", operation.ID)
+		return operation, nil
+	}
+	return aliased, err
 }
 
 // signBatch returns the batch for --sign-only, in the version of the active protocol.

@@ -88,7 +88,6 @@ func (o *submitOptions) checkIDsBeforeApproving(
 // checkForgottenIDs refuses the signer's chosen IDs in submitter's operations if a block up to the deadline could
 // execute them a second time, or report a settled one as cancelled. It applies the session's verified epochs, and
 // returns the horizon that it has assumed. The ledger refuses the operations if a vote moves its own beyond that.
-// It also adds the keys of addCancelKeys to operations.
 func (o *submitOptions) checkForgottenIDs(
 	command *cobra.Command, session *clientSession, submitter string, computeDeadline func() time.Time,
 	operations ...client.Operation,
@@ -105,14 +104,13 @@ func (o *submitOptions) checkForgottenIDs(
 	if checkedThroughMs, err = searchIDs(); err != nil {
 		return 0, err
 	}
-	references, err := o.checkReferences(search, submitter, checkedThroughMs > session.genesis.Time.UnixMilli(), operations)
+	err = o.checkReferences(search, submitter, checkedThroughMs > session.genesis.Time.UnixMilli(), operations)
 	if err == nil && search.session.index != nil {
 		// Waiting for the index and catching it up take an unbounded time, in which the horizon moves.
 		if _, err = session.FetchLatestEpoch(search.getContext()); err == nil {
 			checkedThroughMs, err = searchIDs()
 		}
 	}
-	references.addCancelKeys(operations, checkedThroughMs)
 	return checkedThroughMs, err
 }
 

@@ -12,8 +12,9 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
 )
 
-// An import consumes a TxId beside a UETR only as a blinded key, and a UETR only in lower case. To the ledger, a chosen
-// ID with the same text is unused. The commands therefore search for those keys. See journal/chosen-ids-and-keys.md.
+// An import consumes a TxId beside a UETR only as a blinded key, and a UETR only in lower case. The ledger matches those
+// against the alias of a chosen ID. The commands search for what it cannot match: link keys, and keys that it has
+// forgotten. They also name the imported payment before anything is signed. See journal/chosen-ids-and-keys.md.
 
 // referenceUse is an operation that has a chosen ID as its own, or as a reference behind another identifier.
 type referenceUse struct {
@@ -57,53 +58,46 @@ type referenceSearch struct {
 	scheme  identity.Scheme
 	// blindingErr is why scheme cannot derive blinded keys, or nil.
 	blindingErr error
-	// checkedThroughMs is a block time through which scheme is the firm's, and which every search covers.
-	checkedThroughMs int64
-	// isUnused has the results of checkReferences.
-	isUnused map[string]bool
+	// hasKeys means that the ledger has idempotency keys.
+	hasKeys bool
 }
 
 // newReferenceSearch reads the signer's declaration, if the protocol has one.
 func newReferenceSearch(ctx context.Context, session *clientSession) (*referenceSearch, error) {
-	s := &referenceSearch{
-		session: session, scheme: identity.Scheme{Firm: session.profile.Signer}, isUnused: make(map[string]bool),
-	}
+	s := &referenceSearch{session: session, scheme: identity.Scheme{Firm: session.profile.Signer}}
 	if !session.verifier.GetActiveProtocol().HasPaymentIdentity {
 		return s, nil
 	}
-	latest, err := session.GetCommit(ctx, 0)
-	if err != nil {
-		return nil, err
-	}
+	var err error
 	s.scheme.Declaration, _, err = session.GetDeclaration(ctx, s.scheme.Firm)
 	if errors.Is(err, client.ErrProtocolTooOld) { // The activation is only announced.
 		return s, nil
 	} else if err != nil {
 		return nil, err
 	}
-	s.checkedThroughMs = max(latest.Header.TimeMs, s.scheme.Declaration.TimeMs)
+	s.hasKeys = true
 	s.blindingErr = s.scheme.UseKeyring(session.keyring)
 	return s, nil
 }
-
-// hasKeys reports whether the ledger has idempotency keys.
-func (s *referenceSearch) hasKeys() bool { return s.checkedThroughMs != 0 }
 
 // isLedgerComplete reports whether every reference so far was consumed as a key of the present declaration.
 func (s *referenceSearch) isLedgerComplete() bool {
 	return s.session.genesis.Parameters.GetProtocol().HasPaymentIdentity && s.scheme.Declaration.TimeMs == 0
 }
 
-// deriveKeys returns the idempotency keys under which an import would consume the reference id.
+// deriveKeys returns the keys under which an import would consume or link the reference id.
 func (s *referenceSearch) deriveKeys(id string) (keys []string) {
-	if identity.IsDerivedKey(id) || identity.IsLinkKey(id) || !s.hasKeys() {
+	if chain.IsDerivedKey(id) || chain.IsLinkKey(id) || !s.hasKeys {
 		return nil
 	}
-	if s.blindingErr == nil {
-		keys = append(keys, s.scheme.BlindKey(s.scheme.DeriveLookupKey(id)))
+	lookupKey := s.scheme.DeriveLookupKey(id)
+	if uetr, isUETR := identity.NormalizeIdentifier(id); isUETR && uetr != id {
+		keys = append(keys, uetr)
+	} else if !isUETR && s.blindingErr == nil {
+		keys = append(keys, s.scheme.BlindKey(lookupKey))
 	}
-	if normalized, _ := identity.NormalizeIdentifier(id); normalized != id {
-		keys = append(keys, normalized)
+	if s.blindingErr == nil {
+		keys = append(keys, s.scheme.BlindKey(identity.ConvertToLinkKey(lookupKey)))
 	}
 	return keys
 }
@@ -113,9 +107,6 @@ func (s *referenceSearch) fetchUses(ctx context.Context, id string) (uses []refe
 	identifiers := s.deriveKeys(id)
 	if len(identifiers) == 0 {
 		return nil, nil
-	}
-	if s.blindingErr == nil {
-		identifiers = append(identifiers, s.scheme.BlindKey(identity.ConvertToLinkKey(s.scheme.DeriveLookupKey(id))))
 	}
 	identifiers = append(identifiers, id)
 	positions, err := s.session.FindConsumedIDs(ctx, s.scheme.Firm, identifiers)
@@ -155,7 +146,7 @@ func (s *referenceSearch) findIndexedUses(search *idSearch, id string) (uses []r
 			return nil, err
 		}
 		for _, use := range indexed {
-			isVoid := identity.IsLinkKey(use.ID) && use.TimeMs <= declaration.TimeMs
+			isVoid := chain.IsLinkKey(use.ID) && use.TimeMs <= declaration.TimeMs
 			isIdentifier := isTransactionIDUnique || slices.Contains(s.scheme.RecoverLookupKeys(use.ID, use.Keys), lookupKey)
 			if isIdentifier && !isVoid {
 				uses = append(uses, referenceUse{
@@ -191,17 +182,18 @@ func listKeylessIDs(signer, submitter string, operation *client.Operation) (ids 
 // operations as a reference. hasHorizon means that the ledger may have forgotten keys.
 func (o *submitOptions) checkReferences(
 	search *idSearch, submitter string, hasHorizon bool, operations []client.Operation,
-) (references *referenceSearch, err error) {
+) error {
 	session := search.session.clientSession
 	var ids []string
 	for index := range operations {
 		ids = append(ids, listKeylessIDs(session.profile.Signer, submitter, &operations[index])...)
 	}
 	if len(ids) == 0 || o.preparedPath != "" { // "prepared submit" checks.
-		return nil, nil
+		return nil
 	}
-	if references, err = o.startReferenceSearch(search.getContext(), session); references == nil {
-		return nil, err
+	references, err := o.startReferenceSearch(search.getContext(), session)
+	if references == nil {
+		return err
 	}
 	if references.blindingErr != nil {
 		search.session.command.PrintErrln("warning: the TxIds of imported payments are not searched for this ID:",
@@ -209,34 +201,18 @@ func (o *submitOptions) checkReferences(
 	}
 	for _, id := range ids {
 		uses, err := references.fetchUses(search.getContext(), id)
-		if err == nil && (hasHorizon || references.hasKeys() && !references.isLedgerComplete()) {
+		if err == nil && (hasHorizon || references.hasKeys && !references.isLedgerComplete()) {
 			var indexed []referenceUse
 			indexed, err = references.findIndexedUses(search, id)
 			uses = append(uses, indexed...)
 		}
 		if err != nil {
-			return nil, fmt.Errorf("search the firm's index for id %q: %w", id, err)
+			return fmt.Errorf("search the firm's index for id %q: %w", id, err)
 		} else if err := checkReferenceUses(id, uses); err != nil {
-			return nil, err
-		}
-		references.isUnused[id] = len(uses) == 0
-	}
-	return references, nil
-}
-
-// addCancelKeys gives each cancel of an unused ID the keys of that reference, so that it also stops an imported payment
-// that is pending. A payment gets no key, since its retry from a program or a machine without them would be a conflict.
-// s may be nil.
-func (s *referenceSearch) addCancelKeys(operations []client.Operation, horizonMs int64) {
-	for index := range operations {
-		cancel := &operations[index]
-		if s == nil || cancel.Kind != client.KindCancel || cancel.Approvals != "" || !s.isUnused[cancel.ID] {
-			continue
-		}
-		if copy(cancel.Keys[:], s.deriveKeys(cancel.ID)) > 0 {
-			cancel.CheckedThroughMs = max(horizonMs, s.checkedThroughMs)
+			return err
 		}
 	}
+	return nil
 }
 
 // startReferenceSearch returns nil and no error for --sign-only on a machine that reaches no validator.

@@ -84,13 +84,9 @@ func TestTransactionIDThatMayRepeatIsFreeAsAChosenID(t *testing.T) {
 	requireOutcome(t, "possible_duplicate", exitPending, profile, buildInvoicePayment("T2")...)
 }
 
-func TestCancelStopsAnImportedPaymentThatHasPassedItsCheck(t *testing.T) {
-	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
-	profile := network.Members[0].GetProfilePath()
-	path := filepath.Join(t.TempDir(), "prepared.json")
-	runClientCommand(t, profile, buildImportArguments(t, "a", "<TxId>T1</TxId>"+testUETR, "--prepare", path)...)
-	requireOutcome(t, "cancelled", 0, profile, "cancel", "T1")
-	requireOutcome(t, "cancelled", 0, profile, "cancel", "T1")
+// submitPreparedFile submits the operation in path without any search, like a sender whose check has passed earlier.
+func submitPreparedFile(t *testing.T, network *devnet.Network, path string) client.Outcome {
+	t.Helper()
 	payer := devnettest.NewClient(t, network, 0)
 	line, err := os.ReadFile(path)
 	require.NoError(t, err)
@@ -99,7 +95,39 @@ func TestCancelStopsAnImportedPaymentThatHasPassedItsCheck(t *testing.T) {
 	prepared.Operation.CheckedThroughMs = time.Now().UnixMilli()
 	receipt, err := payer.Submit(t.Context(), prepared.Operation)
 	require.NoError(t, err)
-	require.Equal(t, chain.OutcomeDuplicate, receipt.Result.Outcome)
+	return receipt.Result.Outcome
+}
+
+func TestChosenIDStopsAnImportedPaymentThatHasPassedItsCheck(t *testing.T) {
+	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
+	profile := network.Members[0].GetProfilePath()
+	path := filepath.Join(t.TempDir(), "prepared.json")
+	runClientCommand(t, profile, buildImportArguments(t, "a", "<TxId>T1</TxId>"+testUETR, "--prepare", path)...)
+	requireOutcome(t, "settled", 0, profile, buildInvoicePayment("T1")...)
+	require.Equal(t, client.OutcomeDuplicate, submitPreparedFile(t, network, path))
+	requireBalance(t, "999990.00", profile, "firm-000/EUR")
+}
+
+func TestImportStopsAGroupWhoseLegWasPreparedWithItsTransactionID(t *testing.T) {
+	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
+	profile := network.Members[0].GetProfilePath()
+	legPath := filepath.Join(t.TempDir(), "leg.json")
+	groupPath := filepath.Join(t.TempDir(), "group.json")
+	requireCommandSuccess(t, profile, buildInvoicePayment("T1", "--prepare", legPath)...)
+	requireCommandSuccess(t, profile, "group", legPath, "--prepare", groupPath)
+	requireOutcomeCounts(t, oneSettledPayment, 0, profile, buildImportArguments(t, "a", "<TxId>T1</TxId>"+testUETR)...)
+	require.Equal(t, client.OutcomeRejected, submitPreparedFile(t, network, groupPath))
+	requireBalance(t, "999900.00", profile, "firm-000/EUR")
+}
+
+func TestCancelStopsAnImportedPaymentThatHasPassedItsCheck(t *testing.T) {
+	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
+	profile := network.Members[0].GetProfilePath()
+	path := filepath.Join(t.TempDir(), "prepared.json")
+	runClientCommand(t, profile, buildImportArguments(t, "a", "<TxId>T1</TxId>"+testUETR, "--prepare", path)...)
+	requireOutcome(t, "cancelled", 0, profile, "cancel", "T1")
+	requireOutcome(t, "cancelled", 0, profile, "cancel", "T1")
+	require.Equal(t, client.OutcomeDuplicate, submitPreparedFile(t, network, path))
 	requireBalance(t, "1000000.00", profile, "firm-000/EUR")
 }
 

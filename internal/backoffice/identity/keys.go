@@ -13,12 +13,7 @@ import (
 )
 
 // A lookup key is the hashed form of an identifier, under which the firm's index lists its uses. The idempotency key of
-// a TxId or an EndToEndId is its lookup key, blinded by the firm's secret.
-const (
-	keyPrefix = "key-"
-	// linkPrefix replaces keyPrefix in a link key, which names a lookup key to the index without consuming it.
-	linkPrefix = "ref-"
-)
+// a TxId or an EndToEndId is its lookup key, blinded by the firm's secret. A UETR cannot be guessed, and is its own key.
 
 // References holds what a payment states that can identify it. A placeholder counts as absent.
 type References struct {
@@ -47,7 +42,7 @@ func ReadReferences(id string, details *chain.Details) References {
 	}
 	switch normalized, isUETR := NormalizeIdentifier(id); {
 	case normalized == r.UETR || id == r.TransactionID:
-	case isKey(id, keyPrefix) && (r.TransactionID != "" || r.EndToEndID != ""):
+	case chain.IsDerivedKey(id) && (r.TransactionID != "" || r.EndToEndID != ""):
 	default:
 		r.ID = id
 		if isUETR {
@@ -57,18 +52,10 @@ func ReadReferences(id string, details *chain.Details) References {
 	return r
 }
 
-func isKey(identifier, prefix string) bool {
-	return len(identifier) == len(prefix)+2*chain.IDKeyBytes && strings.HasPrefix(identifier, prefix)
-}
-
-// IsDerivedKey reports whether identifier has the form of a lookup key, which hides its reference.
-func IsDerivedKey(identifier string) bool { return isKey(identifier, keyPrefix) }
-
-// IsLinkKey reports whether identifier is a result of ConvertToLinkKey.
-func IsLinkKey(identifier string) bool { return isKey(identifier, linkPrefix) }
-
 // ConvertToLinkKey returns the ID that has lookupKey as its lookup key, and that no payment needs.
-func ConvertToLinkKey(lookupKey string) string { return linkPrefix + lookupKey[len(keyPrefix):] }
+func ConvertToLinkKey(lookupKey string) string {
+	return chain.LinkKeyPrefix + lookupKey[len(chain.DerivedKeyPrefix):]
+}
 
 // Scheme derives a firm's keys. It is the only code that does.
 type Scheme struct {
@@ -94,6 +81,16 @@ func (s *Scheme) UseKeyring(keyring *encryption.Keyring) (err error) {
 // BlindKey returns the form of a lookup key or a link key that goes into an operation.
 func (s Scheme) BlindKey(key string) string { return s.blinder.BlindKey(key) }
 
+// ConvertToIdempotencyKey returns the key under which a payment with r consumes the identifier with lookupKey.
+func (s Scheme) ConvertToIdempotencyKey(r References, lookupKey string) string {
+	for _, reference := range []string{r.ID, r.UETR} {
+		if uetr, isUETR := NormalizeIdentifier(reference); isUETR && s.DeriveLookupKey(uetr) == lookupKey {
+			return uetr
+		}
+	}
+	return s.BlindKey(lookupKey)
+}
+
 // ListIndexKeys returns lookupKey and its blinded forms. The index has no secret, and lists keys as operations have them.
 func (s Scheme) ListIndexKeys(lookupKey string) []string {
 	keys := append(make([]string, 0, 1+len(s.blinders)), lookupKey)
@@ -110,7 +107,7 @@ func (s Scheme) RecoverLookupKeys(id string, keys chain.IdempotencyKeys) (lookup
 			continue
 		}
 		lookupKey := s.DeriveLookupKey(identifier)
-		if len(s.blinders) == 0 || lookupKey != identifier && !IsLinkKey(identifier) {
+		if len(s.blinders) == 0 || lookupKey != identifier && !chain.IsLinkKey(identifier) {
 			lookupKeys = appendDistinct(lookupKeys, lookupKey)
 			continue
 		}
@@ -123,10 +120,10 @@ func (s Scheme) RecoverLookupKeys(id string, keys chain.IdempotencyKeys) (lookup
 
 // DeriveLookupKey returns the lookup key of an ID, an idempotency key, a UETR or a TxId.
 func (s Scheme) DeriveLookupKey(identifier string) string {
-	if isKey(identifier, keyPrefix) {
+	if chain.IsDerivedKey(identifier) {
 		return identifier
-	} else if IsLinkKey(identifier) {
-		return keyPrefix + identifier[len(linkPrefix):]
+	} else if chain.IsLinkKey(identifier) {
+		return chain.DerivedKeyPrefix + identifier[len(chain.LinkKeyPrefix):]
 	}
 	normalized, _ := NormalizeIdentifier(identifier)
 	return chain.DeriveKey(s.Firm, normalized)
@@ -209,15 +206,12 @@ func (s Scheme) SelectIdentifiers(r References) (Identifiers, error) {
 	}
 	keys := make([]string, len(selected.LookupKeys))
 	for index, key := range selected.LookupKeys {
-		keys[index] = s.BlindKey(key)
+		keys[index] = s.ConvertToIdempotencyKey(r, key)
 	}
 	if selected.ID != cmp.Or(r.ID, r.UETR, r.TransactionID) {
 		selected.ID = keys[0]
 	}
-	// A UETR is public as an ID, so it is its own key.
-	if uetr, isUETR := NormalizeIdentifier(selected.ID); isUETR && (uetr != selected.ID || len(keys) == 1) {
-		keys[0] = uetr
-	} else if isUETR {
+	if _, isUETR := NormalizeIdentifier(selected.ID); isUETR && keys[0] == selected.ID && len(keys) > 1 {
 		keys = keys[1:]
 	}
 	copy(selected.Keys[:], keys[max(len(keys)-chain.MaxIdempotencyKeys, 0):])

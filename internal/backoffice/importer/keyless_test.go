@@ -153,15 +153,13 @@ func TestWithdrawalFindsAPaidFormThatTheLedgerDoesNotKnow(t *testing.T) {
 	require.ErrorContains(t, f.withdrawPrepared([]client.Operation{prepared}), `was submitted as "1"`)
 }
 
-// Expected: only one of the two is paid. A transfer that has a TxId as its ID, and no key, shares no identifier with the
-// blinded key of that TxId. The index finds it only once it is committed. See journal/importer-on-keys.md.
-func TestKnownIssueKeylessTransferAndAConcurrentImportOfItsIDAsATransactionIDBothPay(t *testing.T) {
+func TestTransferAndAConcurrentImportOfItsIDAsATransactionIDPayOnce(t *testing.T) {
 	f := startXMLFixture(t)
 	concurrent := f.validate(f.buildPayment("a", transactionID+firstUETR, "1"))
 	f.commitOperation(0, f.buildKeylessPayment(f.buildPayment("a", transactionID, "1"), false))
+	require.Equal(t, "settled earlier", f.submitFile(concurrent))
 	require.Equal(t, possibleDuplicateText, f.importText(f.buildPayment("b", transactionID+secondUETR, "1")))
-	require.Equal(t, "settled", f.submitFile(concurrent))
-	f.requireCredited(200)
+	f.requireCredited(100)
 }
 
 // Expected: the payment is not paid again. No block has its TxId, and every later payment of its amount could be it.

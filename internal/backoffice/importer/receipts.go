@@ -113,9 +113,10 @@ func (r *run) buildBinding(i *instruction, found resolution) client.Operation {
 	keys := slices.Clone(i.identifiers.LookupKeys)
 	for index := range keys {
 		if isLinked {
-			keys[index] = identity.ConvertToLinkKey(keys[index])
+			keys[index] = r.scheme.BlindKey(identity.ConvertToLinkKey(keys[index]))
+		} else {
+			keys[index] = r.scheme.ConvertToIdempotencyKey(i.references, keys[index])
 		}
-		keys[index] = r.scheme.BlindKey(keys[index])
 	}
 	cancel.ID = keys[unboundIndex]
 	copy(cancel.Keys[:], slices.Delete(keys, unboundIndex, unboundIndex+1))

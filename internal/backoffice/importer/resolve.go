@@ -56,7 +56,7 @@ type useSearch struct {
 }
 
 // isLink reports whether use is a binding of link keys.
-func isLink(use *history.Use) bool { return use.Kind == chain.KindCancel && identity.IsLinkKey(use.ID) }
+func isLink(use *history.Use) bool { return use.Kind == chain.KindCancel && chain.IsLinkKey(use.ID) }
 
 // findUses returns the uses of lookupKey that precede before. A declaration voids the links before it.
 func (r resolver) findUses(lookupKey string, before client.Cursor) (uses []*history.Use, err error) {

@@ -140,7 +140,7 @@ func (s *Source) mayNameOpaquePayment(found *search, payment *history.Received) 
 		return false
 	}
 	// An ID that is neither a UETR nor a derived key is the payment's TxId.
-	return found.Original.TransactionID == "" || transactionID == "" || identity.IsDerivedKey(payment.ID) ||
+	return found.Original.TransactionID == "" || transactionID == "" || chain.IsDerivedKey(payment.ID) ||
 		transactionID == found.Original.TransactionID
 }
 

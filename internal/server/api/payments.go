@@ -41,6 +41,7 @@ func (s paymentService) GetPaymentState(
 	if err != nil {
 		return nil, convertRefusal(s.server.reportInternalError("read the payment's receipt", err))
 	}
+	receipt.RestoreAlias(request.GetSigner(), request.GetId())
 	protocol := s.getProtocol(receipt.Commit.Header.Height)
 	state, err := chain.NewPaymentState(protocol, request.GetSigner(), request.GetId(), receipt)
 	if err != nil {

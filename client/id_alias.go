@@ -1,0 +1,155 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/chain/encryption"
+)
+
+// DeriveReferenceKey returns the idempotency key that "wickerline import" gives to a TxId or to a CSV id. An operation
+// that carries it in Keys never pays beside an imported payment with that reference. One whose ID is the reference needs
+// no such key, since the client adds it as the ID's alias. Only the firm can derive it, so it needs the encryption key
+// of the firm's declaration. A UETR needs no derivation: in lower case it is its own key.
+// Store the key with the operation, since a later declaration may change it.
+func (c *Client) DeriveReferenceKey(ctx context.Context, reference string) (string, error) {
+	declaration, _, err := c.GetDeclaration(ctx, c.config.Signer)
+	if err != nil {
+		return "", err
+	}
+	blinder, err := c.keyring.NewBlinder(declaration.BlindingKey)
+	if err != nil {
+		return "", err
+	}
+	return deriveAliasKey(blinder, c.config.Signer, reference), nil
+}
+
+func deriveAliasKey(blinder *encryption.Blinder, payer, id string) string {
+	if normalized, isUUID := chain.NormalizeUUID(id); isUUID {
+		return normalized
+	}
+	return blinder.BlindKey(chain.DeriveKey(payer, id))
+}
+
+// blindingState is the result of one read of the firm's declaration. It is immutable.
+type blindingState struct {
+	requestedAt time.Time
+	keyPrefix   uint32
+	// blinder is nil if the keyring lacks the blinding key.
+	blinder *encryption.Blinder
+}
+
+// aliasDeriver gives chosen IDs their chain.IDAlias. It keeps a declaration until the ledger refuses an alias as stale.
+// See journal/chosen-ids-and-keys.md.
+type aliasDeriver struct {
+	client *Client
+	state  atomic.Pointer[blindingState]
+}
+
+// isCheckedByCaller reports whether the caller has selected the keys of operation, and searched its history for them.
+func isCheckedByCaller(operation *Operation) bool {
+	hasKeys := func(payment Operation) bool { return payment.HasKeys() }
+	return operation.CheckedThroughMs != 0 && (operation.HasKeys() || slices.ContainsFunc(operation.ListLegs(), hasKeys))
+}
+
+// lacksAlias reports whether operation gets an alias under protocol 5.
+func (d *aliasDeriver) lacksAlias(operation *Operation) bool {
+	isOtherPayers := operation.Debit != "" && operation.GetPayer() != d.client.config.Signer
+	return operation.NeedsIDAlias() && operation.Alias.Key == "" && !isOtherPayers && !isCheckedByCaller(operation)
+}
+
+// needsDeclaration reports whether fetchDeclaration must precede addAlias for an operation of receivedAt.
+func (d *aliasDeriver) needsDeclaration(operation *Operation, receivedAt time.Time) bool {
+	if !d.lacksAlias(operation) || !d.client.protocol.usesBatchVersion2() {
+		return false
+	}
+	state := d.state.Load()
+	return state == nil || state.blinder == nil && receivedAt.Sub(state.requestedAt) > state.getRetryDelay()
+}
+
+// getRetryDelay returns for how long a state without a blinder is used. The first block of protocol 5 adds a missing
+// declaration.
+func (s *blindingState) getRetryDelay() time.Duration {
+	if s.keyPrefix == 0 {
+		return 0
+	}
+	return keyRefreshAge
+}
+
+func (d *aliasDeriver) fetchDeclaration(ctx context.Context) error {
+	c := d.client
+	state := &blindingState{requestedAt: time.Now()}
+	declaration, _, err := c.GetDeclaration(WithMaxStaleness(ctx, c.config.MaxBlockAge), c.config.Signer)
+	if err != nil && !errors.Is(err, ErrProtocolTooOld) {
+		return fmt.Errorf("read the blinding key of %s: %w", c.config.Signer, err)
+	}
+	state.keyPrefix = declaration.GetBlindingKeyPrefix()
+	state.blinder, _ = c.keyring.NewBlinder(declaration.BlindingKey) // Without the secret no ID is blinded.
+	d.state.Store(state)
+	return nil
+}
+
+// addAlias sets the alias of operation if it lacks one and the client can derive it. It reports false if it needs
+// fetchDeclaration first.
+func (d *aliasDeriver) addAlias(operation *Operation, receivedAt time.Time) (isDone bool) {
+	if !d.lacksAlias(operation) || !d.client.protocol.usesBatchVersion2() {
+		return true
+	}
+	state := d.state.Load()
+	if state == nil || d.needsDeclaration(operation, receivedAt) {
+		return false
+	}
+	alias := chain.IDAlias{Key: deriveAliasKey(state.blinder, d.client.config.Signer, operation.ID)}
+	if chain.IsDerivedKey(alias.Key) {
+		if state.blinder == nil {
+			return true
+		}
+		alias.BlindingKeyPrefix = state.keyPrefix
+	}
+	hasAlias := func(payment Operation) bool { return payment.HasIdentifier(alias.Key) }
+	if !hasAlias(*operation) && !slices.ContainsFunc(operation.ListLegs(), hasAlias) {
+		operation.Alias = alias
+	}
+	return true
+}
+
+// resendIfStale returns the callback of an operation with a blinded alias. If the ledger refuses the alias as stale, the
+// callback submits the operation again under the present blinding key.
+func (d *aliasDeriver) resendIfStale(operation Operation, receivedAt time.Time, onResult resultCallback) resultCallback {
+	stalePrefix := operation.Alias.BlindingKeyPrefix
+	return func(receipt *Receipt, err error) {
+		refused, isRefused := errors.AsType[*RefusedCopyError](err)
+		hasBlindedAlias := func(leg Operation) bool { return leg.Alias.BlindingKeyPrefix != 0 }
+		// Only its payer can replace the alias of a leg, which may be the stale one.
+		if !isRefused || refused.Receipt.Result.Reason != ReasonStaleAlias ||
+			slices.ContainsFunc(operation.ListLegs(), hasBlindedAlias) {
+			onResult(receipt, err)
+			return
+		}
+		if state := d.state.Load(); state != nil && state.keyPrefix == stalePrefix {
+			d.state.CompareAndSwap(state, nil)
+		}
+		operation.Alias = chain.IDAlias{}
+		if d.client.encryptAndEnqueue(operation, receivedAt, onResult) != nil {
+			onResult(receipt, err)
+		}
+	}
+}
+
+// restoreAlias adds key's ID to receipt, which cannot show an alias, if the client derives it from the receipt's ID.
+func (d *aliasDeriver) restoreAlias(receipt *Receipt, key LookupKey) {
+	if !receipt.Operation.NeedsIDAlias() || receipt.Operation.HasIdentifier(key.ID) {
+		return
+	}
+	blinders, _ := d.client.keyring.ListBlinders() // After an error the receipt is refused.
+	if slices.ContainsFunc(append(blinders, nil), func(blinder *encryption.Blinder) bool {
+		return deriveAliasKey(blinder, receipt.Signer, receipt.Operation.ID) == key.ID
+	}) {
+		receipt.RestoreAlias(key.Signer, key.ID)
+	}
+}
