@@ -8,6 +8,8 @@ import (
 	"net/http/httptrace"
 	"sync/atomic"
 	"time"
+
+	"github.com/wickerline/wickerline/internal/proof"
 )
 
 const (
@@ -78,6 +80,7 @@ func observeResponseBytes(ctx context.Context, onRead func(byteCount int)) conte
 type observedTransport struct{ http.RoundTripper }
 
 func (t observedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
+	proof.AllowAncestry(request.Header) // Connect builds a new header for each request.
 	response, err := t.RoundTripper.RoundTrip(request)
 	if onRead, isObserved := request.Context().Value(responseObserverKey{}).(func(int)); isObserved && err == nil {
 		response.Body = observedBody{response.Body, onRead}

@@ -51,6 +51,19 @@ The update of the record's tree, and the effect on a block's latency, were not m
 - A lone node cannot repair adjacent garbage in the levels above 10, which the simulated disk's torn writes produce. It repairs lost
   writes, scattered damage and a deleted file. Recomputing lower tiles by force did not suffice, and was removed; peers repair the rest.
 
+## Clients of release 0.3.0
+
+In two audit runs under load, one validator served about 400 receipts of version 2, which release 0.3.0 takes for a faulty answer. By reading, a block lacks its
+precommits in two cases. A snapshot at 9 to 16 heights above the tip brings only its last 8 blocks, and the validator commits those in between from its own
+precommitted copies, by the snapshot's headers. And backfill accepts such a block from a peer. Retries then ask for exactly those blocks.
+
+| Option | Result |
+|---|---|
+| Never store such a block | Rejected: it may be the only copy. |
+| Fetch the precommits from peers, and replace the proof | Not built. It shortens the exposure and cannot end it, since no peer may have them. |
+| A field in each request | Rejected: seven calls return blocks or receipts, and the next one could forget it. |
+| One request header, checked where the API reads a block | Chosen. Without it a read gets `NOT_READY`, and a resent batch an unknown outcome, after which a client signs again and gets a repeat of version 1. |
+
 ## Limits
 
 - **A verifier whose only root of trust is leaked keys** cannot tell their two certificates apart. Both have a quorum of the same

@@ -151,7 +151,8 @@ export class Connection {
 
   #startRequest(method: string, contentType: string, signal?: AbortSignal): http2.ClientHttp2Stream {
     const headers = { ":method": "POST", ":path": SERVICE_PATH + method, "content-type": contentType };
-    const stream = this.#session.request({ ...headers, "connect-protocol-version": "1" }, { signal });
+    const versions = { "connect-protocol-version": "1", "wickerline-receipt-version": "2" };
+    const stream = this.#session.request({ ...headers, ...versions }, { signal });
     return stream.on("error", () => {}); // Its reader reports it. An abort can also come after the last chunk.
   }
 

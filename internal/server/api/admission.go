@@ -13,6 +13,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/credential"
+	"github.com/wickerline/wickerline/internal/proof"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
@@ -41,8 +42,10 @@ type caller struct {
 	key      chain.PublicKey
 	tlsState *tls.ConnectionState // Nil on plaintext loopback.
 	quota    *quota
-	body     *meteredBody
-	response *http.ResponseController
+	// acceptsAncestry means that the client verifies ancestry proofs, which release 0.3.0 takes for invalid bytes.
+	acceptsAncestry bool
+	body            *meteredBody
+	response        *http.ResponseController
 	// connection carries this request, and possibly others of the same signer.
 	connection net.Conn
 	// streamBody is the body of an HTTP/2 request, and nil for HTTP/1.
@@ -178,7 +181,7 @@ func (c *caller) limitBody(w http.ResponseWriter, request *http.Request, memory 
 
 // identifyCaller returns the caller with a refusal too, since writing that takes memory.
 func (s *Server) identifyCaller(request *http.Request) (*caller, *apiv1.Refusal) {
-	c := &caller{tlsState: request.TLS}
+	c := &caller{tlsState: request.TLS, acceptsAncestry: proof.IsAncestryAllowed(request.Header)}
 	var err error
 	if request.TLS != nil {
 		c.signer, c.key, err = s.authenticatePeer(*request.TLS) // The handshake has accepted the same key.

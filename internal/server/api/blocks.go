@@ -15,8 +15,22 @@ import (
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
-// readBlock returns a committed block with its results tree.
-func (s *Server) readBlock(height uint64) (*chain.CommittedBlock, *apiv1.Refusal) {
+// readBlock returns a committed block with its results tree, if the caller can verify its certificate.
+func (s *Server) readBlock(ctx context.Context, height uint64) (*chain.CommittedBlock, *apiv1.Refusal) {
+	block, refusal := readAnyBlock(s, height)
+	if refusal == nil && block.Certificate.Ancestry != nil && !getCaller(ctx).acceptsAncestry {
+		return nil, newMissingPrecommitsRefusal(height)
+	}
+	return block, refusal
+}
+
+func newMissingPrecommitsRefusal(height uint64) *apiv1.Refusal {
+	return newRefusal(codeNotReady, "this validator lacks the precommits of block %d, and the request does not allow "+
+		"receipt version 2", height)
+}
+
+// readAnyBlock is readBlock for a block that does not reach the caller.
+func readAnyBlock(s *Server, height uint64) (*chain.CommittedBlock, *apiv1.Refusal) {
 	if block := s.feed.getRecentBlock(height); block != nil {
 		return block, nil
 	}
@@ -32,7 +46,7 @@ func (s *Server) readBlock(height uint64) (*chain.CommittedBlock, *apiv1.Refusal
 }
 
 // readCommit returns a header and the encoded commit, without decoding or retaining the block's batches.
-func (s *Server) readCommit(height uint64) (*chain.Header, []byte, *apiv1.Refusal) {
+func (s *Server) readCommit(height uint64, acceptsAncestry bool) (*chain.Header, []byte, *apiv1.Refusal) {
 	if block := s.feed.getRecentBlock(height); block != nil {
 		return block.Header, encodeCommit(block), nil
 	}
@@ -42,6 +56,9 @@ func (s *Server) readCommit(height uint64) (*chain.Header, []byte, *apiv1.Refusa
 	block, certificate, err := s.backend.Store.ReadEncoded(height)
 	if err != nil {
 		return nil, nil, s.convertStoreError(height, err)
+	}
+	if !acceptsAncestry && chain.HasAncestryProof(codec.NewReader(certificate)) {
+		return nil, nil, newMissingPrecommitsRefusal(height)
 	}
 	r := codec.NewReader(block)
 	header := chain.ReadHeader(r)
@@ -84,7 +101,7 @@ func (s *Server) buildBlockMessage(ctx context.Context, height uint64, isHeaderO
 		return nil, err
 	}
 	defer endRead()
-	block, refusal := s.readBlock(height)
+	block, refusal := s.readBlock(ctx, height)
 	if refusal != nil {
 		return nil, convertRefusal(refusal)
 	}
@@ -102,7 +119,7 @@ func (s *Server) buildHeaderMessage(ctx context.Context, height uint64) (*apiv1.
 		}
 		defer endRead()
 	}
-	header, commit, refusal := s.readCommit(height)
+	header, commit, refusal := s.readCommit(height, getCaller(ctx).acceptsAncestry)
 	if refusal != nil {
 		return nil, convertRefusal(refusal)
 	}

@@ -91,6 +91,6 @@ func readEarlierBlock(ctx context.Context, s *Server, height uint64) *chain.Comm
 		return nil
 	}
 	defer endRead()
-	block, _ := s.readBlock(height)
+	block, _ := readAnyBlock(s, height)
 	return block
 }

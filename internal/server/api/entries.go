@@ -108,7 +108,7 @@ func (s *Server) scanEntries(ctx context.Context, page *entryPage) error {
 	defer endRead()
 	start, height := time.Now(), s.backend.Ledger.GetHeight()
 	for page.cursor.GetNextHeight() <= height && !page.isFull() && time.Since(start) < maxEntryScanTime {
-		block, refusal := s.readBlock(page.cursor.GetNextHeight())
+		block, refusal := s.readBlock(ctx, page.cursor.GetNextHeight())
 		if refusal != nil {
 			return convertRefusal(refusal)
 		}

@@ -91,7 +91,7 @@ func (s paymentService) attachPaymentProof(
 		return err
 	}
 	proof := chain.PaymentProof{Header: records.Header, Records: records.Encoded}
-	if proof.Events, err = s.listPaymentEvents(keys.Digest, records.Header.Height); err != nil {
+	if proof.Events, err = s.listPaymentEvents(ctx, keys.Digest, records.Header.Height); err != nil {
 		return err
 	}
 	for _, event := range proof.Events {
@@ -104,7 +104,9 @@ func (s paymentService) attachPaymentProof(
 }
 
 // listPaymentEvents returns the receipts of the answer and the returns of the payment with digest, up to maxHeight.
-func (s paymentService) listPaymentEvents(digest chain.Hash, maxHeight uint64) (events []*chain.Receipt, err error) {
+func (s paymentService) listPaymentEvents(
+	ctx context.Context, digest chain.Hash, maxHeight uint64,
+) (events []*chain.Receipt, err error) {
 	positions, err := s.server.backend.Ledger.ListPaymentEvents(digest)
 	if err != nil {
 		return nil, convertRefusal(s.server.reportInternalError("read the ID index", err))
@@ -113,7 +115,7 @@ func (s paymentService) listPaymentEvents(digest chain.Hash, maxHeight uint64) (
 		if position.Height > maxHeight {
 			break
 		}
-		block, refusal := s.server.readBlock(position.Height)
+		block, refusal := s.server.readBlock(ctx, position.Height)
 		if refusal != nil {
 			return nil, convertRefusal(refusal)
 		}

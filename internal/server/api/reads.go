@@ -25,7 +25,7 @@ func (s *Server) buildTip(height, minHeight uint64) (*apiv1.Tip, error) {
 	if height <= minHeight {
 		return &apiv1.Tip{Height: height}, nil
 	}
-	_, commit, refusal := s.readCommit(height)
+	_, commit, refusal := s.readCommit(height, false)
 	if refusal != nil { // The state came from a snapshot, and no block has followed yet.
 		return nil, newRefusalError(codeNotReady, "validator does not hold the commit of its height %d", height)
 	}
@@ -79,7 +79,7 @@ func lookUpOperation(
 		Tip: &apiv1.Tip{Height: max(height, position.Height)},
 	}
 	if found {
-		return response, s.attachReceipt(response, position)
+		return response, s.attachReceipt(ctx, response, position)
 	}
 	if refusal := s.checkReady(); refusal != nil {
 		return nil, convertRefusal(refusal)
@@ -108,8 +108,10 @@ func lookUpOperation(
 	return response, err
 }
 
-func (s *Server) attachReceipt(response *apiv1.GetOperationStatusResponse, position chain.Position) error {
-	block, refusal := s.readBlock(position.Height)
+func (s *Server) attachReceipt(
+	ctx context.Context, response *apiv1.GetOperationStatusResponse, position chain.Position,
+) error {
+	block, refusal := s.readBlock(ctx, position.Height)
 	if refusal.GetCode() == codePruned {
 		response.State = apiv1.State_STATE_PRUNED
 		response.Operation.Height, response.Operation.Index = position.Height, uint32(position.Index)

@@ -26,9 +26,9 @@ func (s *Server) newResultBuilder() *resultBuilder {
 	return &resultBuilder{server: s, blocks: map[uint64]*responseBlock{}}
 }
 
-func (b *resultBuilder) getBlock(height uint64) (*responseBlock, *apiv1.Refusal) {
+func (b *resultBuilder) getBlock(ctx context.Context, height uint64) (*responseBlock, *apiv1.Refusal) {
 	if b.blocks[height] == nil {
-		block, refusal := b.server.readBlock(height)
+		block, refusal := b.server.readBlock(ctx, height)
 		if refusal != nil {
 			return nil, refusal
 		}
@@ -48,7 +48,7 @@ func (b *resultBuilder) findEventBlock(ctx context.Context, event batchEvent) *r
 		}
 		defer endRead()
 	}
-	block, _ := b.getBlock(height)
+	block, _ := b.getBlock(ctx, height)
 	return block
 }
 
