@@ -34,13 +34,29 @@ verify under one ID of any incarnation. Votes of two incarnations are no evidenc
 - The list holds at most 2^20 blocks, 16 hours at 18 blocks a second, and no pruned ones. An omitted block's
   certificate no longer verifies, so `fork keep` refuses unless told to omit it. A record of that size was not timed.
 - A resolution of 0.3.0 or earlier still opens, and is announced so that 0.3.0 peers accept the node. A test upgrades such a
-  network of real processes to protocol 5. Its abandoned snapshots and votes are no longer filtered. A first plan told every such
+  network of real processes to protocol 5. A first plan told every such
   network to apply a record from the old fork height. That was wrong: once those blocks are pruned, the record would invalidate
   the receipts of all of them.
 - A repeated `fork apply` on restored data starts a clean signing log. Only the watermark and the rejoin fences then
   show that the key has signed in the new incarnation.
 - A record could name only its last kept block if every kept block had a path in the mountain range. Blocks from before
   protocol 5 have none, and single votes carry no path, so the list stays.
+
+## Forks that release 0.3.0 has resolved
+
+Deleting the receivers' filters left such a network exposed, since its abandoned certificates still verify. Two simulator tests showed it. A peer that kept the
+longer, abandoned branch offered its snapshot, **honest validators installed it and became ready**, and the chain continued from it. And a replayed certificate
+of the fork's height made an empty validator decide the abandoned block.
+
+| Option for snapshots | Result |
+|---|---|
+| Restore the proofs of 0.3.0: a hash chain from the kept block, or confirmations by a third of stake | Rejected: about 200 lines for a state that ends with the activation. |
+| Refuse those through `through_height` | Only for `snapshot import`, as in 0.3.0. The height is an operator's estimate, and a faulty peer can offer a block above it. |
+| Refuse those older than the process | Rejected: it rests on clocks, and a stalled chain has no newer one. |
+| Refuse every peer's snapshot that precedes protocol 5 | Chosen. Release 0.3.0 cannot have certified a block of protocol 5, so no estimate is needed. |
+
+Until the activation, such a network's nodes catch up by blocks, or by a file if those are pruned. Votes for another block at a resolution's height are dropped.
+Replayed votes of later heights have another parent, so they decide nothing. A node without `resolved_forks` has neither protection.
 
 ## Found by following the runbook
 

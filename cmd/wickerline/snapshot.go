@@ -61,7 +61,7 @@ none of the validators in the genesis file is still a member.`
 				return nil, err
 			}
 			return readSnapshotFile(command, validatorHome, path, func(file *statesync.FileReader) error {
-				return file.ImportDirectory(validatorHome.DataDirectory)
+				return file.ImportDirectory(validatorHome.DataDirectory, validatorHome.Config.ListResolutions()...)
 			})
 		})
 	return command

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/strict"
+	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
 // ConfigVersion is the version of config.toml that this release reads and writes.
@@ -43,6 +44,14 @@ type ResolvedFork struct {
 	Height        uint64     `toml:"height"`
 	BlockHash     chain.Hash `toml:"block_hash"`
 	ThroughHeight uint64     `toml:"through_height"`
+}
+
+// ListResolutions returns ResolvedForks as a validator takes them.
+func (c *Config) ListResolutions() (resolutions []wire.Resolution) {
+	for _, resolved := range c.ResolvedForks {
+		resolutions = append(resolutions, wire.Resolution(resolved))
+	}
+	return resolutions
 }
 
 func (c *Config) validateResolvedForks() error {

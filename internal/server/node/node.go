@@ -31,7 +31,6 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/mempool"
 	"github.com/wickerline/wickerline/internal/validator/relay"
 	"github.com/wickerline/wickerline/internal/validator/replica"
-	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
 // apiShutdownTimeout bounds the wait for clients to take their last answers.
@@ -145,9 +144,7 @@ func (n *node) openReplica(directory disk.FS, watermark disk.File, bootNonce uin
 	for _, key := range n.home.ConsensusKeys {
 		config.Keys = append(config.Keys, key)
 	}
-	for _, resolved := range n.home.Config.ResolvedForks {
-		config.Resolutions = append(config.Resolutions, wire.Resolution(resolved))
-	}
+	config.Resolutions = n.home.Config.ListResolutions()
 	if n.remoteSigner != nil {
 		config.RemoteSigner = n.remoteSigner
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/statesync"
+	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
 const (
@@ -46,6 +47,8 @@ type SnapshotConfig struct {
 	IsObserver bool
 	// Gap is the number of heights behind its peers from which a validator prefers a snapshot; 0 is the default.
 	Gap uint64
+	// Resolutions are statesync.Config.Resolutions.
+	Resolutions []wire.Resolution
 }
 
 // snapshotNeed is the snapshot that a validator looks for. The zero value is none.
@@ -86,6 +89,7 @@ func NewSnapshots(env *component.Environment, table *peers.Table, config Snapsho
 	syncer, err := statesync.NewSyncer(statesync.Config{
 		Genesis: config.Genesis, ChainID: env.ChainID, StoredChanges: config.BlockLog.ListEpochChanges(0),
 		Ledger: config.Ledger, Verifier: env.Verifier, Logger: config.Logger, Send: env.SendControl,
+		Resolutions: config.Resolutions,
 		RunAsync: func(job func() func()) {
 			env.RunAsync(func() func(component.View) {
 				completion := job()

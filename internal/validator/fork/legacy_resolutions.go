@@ -75,6 +75,16 @@ func (l *legacyResolutions) IsResolvedBlock(header *chain.Header, tipHash chain.
 	})
 }
 
+// IsAbandonedBallot reports whether ballot is for another block than a resolution keeps at its height.
+func (l *legacyResolutions) IsAbandonedBallot(ballot chain.Ballot) bool {
+	return slices.ContainsFunc(l.resolutions, func(resolution wire.Resolution) bool {
+		return resolution.Height == ballot.Height && !ballot.BlockHash.IsZero() && ballot.BlockHash != resolution.BlockHash
+	})
+}
+
+// ListResolutions returns the resolutions that no restart record covers. The caller must not change them.
+func (l *legacyResolutions) ListResolutions() []wire.Resolution { return l.resolutions }
+
 // AnnounceResolutions sends the stored resolutions to a new peer, since release 0.3.0 ignores a peer that lacks them.
 func (d *Detector) AnnounceResolutions(name string) {
 	if count := len(d.resolutions); count > 0 {

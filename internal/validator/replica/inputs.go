@@ -5,6 +5,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/mempool"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
@@ -258,6 +259,9 @@ func (r *Replica) handleConsensusMessage(sender peers.Source, message wire.Messa
 	case *wire.Proposal:
 		ownVotes, err = r.pipeline.HandleProposal(r.getView(), sender, message, arrivalMs)
 	case *wire.Votes:
+		if r.forks.IsAbandonedBallot(message.Ballot) {
+			return fork.ErrAbandonedBranch
+		}
 		r.voter.CheckOwnSignature(r.getView(), &sender, message.Certificate)
 		r.peers.RecordQuorum(r.getView(), sender.Peer, message.Certificate)
 		err = r.pipeline.HandleVotes(r.getView(), sender, message, arrivalMs)

@@ -108,7 +108,7 @@ func (r *Replica) startComponents() error {
 	snapshots, err := catchup.NewSnapshots(r.env, r.peers, catchup.SnapshotConfig{
 		Genesis: r.config.Genesis, BlockLog: log.Store, Ledger: log.Ledger, Logger: r.host.Logger,
 		IsArchive: options.Archive, Gap: options.SnapshotGap, IsObserver: r.config.IsObserver,
-		IsLedgerMissing: log.GetTip().Height < storedHeight,
+		IsLedgerMissing: log.GetTip().Height < storedHeight, Resolutions: r.forks.ListResolutions(),
 	})
 	if err != nil {
 		return err

@@ -1,10 +1,13 @@
 package statesync
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
 // readBlockHash returns the hash that blockLog has for height, from that height's certificate or from the next header.
@@ -26,4 +29,33 @@ func (o *Offer) checkSameBlock(blockLog *store.Store) error {
 			"so follow the runbook for forks", o.certificate.BlockHash, o.GetHeight(), stored)
 	}
 	return nil
+}
+
+// checkKeptBranch refuses a snapshot from resolution.Height through lastHeight, unless it is of protocol 5. The release
+// that has written resolution implements only earlier protocols, so the abandoned branch has no such block.
+func (o *Offer) checkKeptBranch(resolution wire.Resolution, lastHeight uint64) error {
+	height := o.GetHeight()
+	if height < resolution.Height || height > lastHeight || o.history.GetAt(height).Parameters.GetProtocol().HasMountainRange {
+		return nil
+	}
+	return fmt.Errorf("snapshot of height %d may be of the branch that was abandoned at height %d; activate protocol 5, or "+
+		"import a kept validator's snapshot from above height %d", height, resolution.Height, resolution.ThroughHeight)
+}
+
+// verifyKeptOffer is offerVerifier.verifyOffer for an offer that cannot be of an abandoned branch. ThroughHeight is only
+// an operator's estimate, so it does not bound what a faulty peer can offer.
+func (s *Syncer) verifyKeptOffer(message *wire.SnapshotOffer) (*Offer, error) {
+	offer, err := s.offerVerifier.verifyOffer(message)
+	if len(s.config.Resolutions) == 0 {
+		return offer, err
+	}
+	for _, resolution := range s.config.Resolutions {
+		if offer != nil {
+			err = cmp.Or(err, offer.checkKeptBranch(resolution, math.MaxUint64))
+		}
+	}
+	if err != nil { // The verified epoch changes may be abandoned too, and would then exclude those of the kept branch.
+		s.failure = cmp.Or(s.failure, s.resetOfferVerifier())
+	}
+	return offer, err
 }

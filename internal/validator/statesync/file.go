@@ -216,8 +216,14 @@ func (f *FileReader) Import(target *ledger.Ledger, blockLog *store.Store) error 
 	return f.Offer.Install(target, blockLog)
 }
 
-// ImportDirectory is Import into a validator's data directory, which it creates if needed.
-func (f *FileReader) ImportDirectory(path string) (err error) {
+// ImportDirectory is Import into a validator's data directory, which it creates if needed. resolutions are those of the
+// validator's configuration.
+func (f *FileReader) ImportDirectory(path string, resolutions ...wire.Resolution) (err error) {
+	for _, resolution := range resolutions {
+		if err := f.Offer.checkKeptBranch(resolution, resolution.ThroughHeight); err != nil {
+			return err
+		}
+	}
 	directory, err := disk.OpenDirectory(path)
 	if err != nil {
 		return err

@@ -106,7 +106,7 @@ func (s *Syncer) HandleOffer(now time.Duration, peer string, message *wire.Snaps
 	for _, header := range s.config.Ledger.GetRecentHeaders() {
 		s.offerVerifier.history.RecordHeader(header)
 	}
-	offer, err := s.offerVerifier.verifyOffer(message)
+	offer, err := s.verifyKeptOffer(message)
 	switch {
 	case err != nil:
 		s.penalizePeer(peer, err)

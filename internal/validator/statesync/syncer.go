@@ -21,10 +21,12 @@ type Config struct {
 	ChainID chain.Hash
 	// StoredChanges are the epoch changes of the block log.
 	StoredChanges []chain.EpochChange
-	Ledger        *ledger.Ledger
-	Verifier      chain.Verifier
-	Logger        *slog.Logger
-	Send          func(peer string, message wire.Message)
+	// Resolutions are the forks that release 0.3.0 has resolved, whose abandoned certificates still verify.
+	Resolutions []wire.Resolution
+	Ledger      *ledger.Ledger
+	Verifier    chain.Verifier
+	Logger      *slog.Logger
+	Send        func(peer string, message wire.Message)
 	// RunAsync runs job off the Syncer's thread, and then the completion that job returns on it.
 	RunAsync func(job func() (completion func()))
 }
@@ -76,10 +78,14 @@ type Syncer struct {
 
 // NewSyncer returns an idle Syncer.
 func NewSyncer(config Config) (*Syncer, error) {
-	verifier, err := newOfferVerifier(config.Genesis, config.ChainID, config.StoredChanges, config.Verifier)
-	return &Syncer{
-		config: config, offerVerifier: verifier, peers: map[string]*peerRecord{}, slowOrigins: map[string]bool{},
-	}, err
+	s := &Syncer{config: config, peers: map[string]*peerRecord{}, slowOrigins: map[string]bool{}}
+	return s, s.resetOfferVerifier()
+}
+
+// resetOfferVerifier forgets the epochs that only offers have proved.
+func (s *Syncer) resetOfferVerifier() (err error) {
+	s.offerVerifier, err = newOfferVerifier(s.config.Genesis, s.config.ChainID, s.config.StoredChanges, s.config.Verifier)
+	return err
 }
 
 // Advance works toward a snapshot at minHeight or above from the connected sources. It returns the
@@ -108,14 +114,15 @@ func (s *Syncer) Advance(now time.Duration, minHeight uint64, sources []blocksyn
 
 // TrustChanges takes the epoch changes of the block log, which may have grown since NewSyncer. Unless offers have
 // proved the same ones, it forgets those offers: they may rest on keys that the validator has since seen retired.
-func (s *Syncer) TrustChanges(stored []chain.EpochChange) (err error) {
+func (s *Syncer) TrustChanges(stored []chain.EpochChange) error {
+	s.config.StoredChanges = stored
 	if slices.ContainsFunc(stored, func(change chain.EpochChange) bool {
 		return s.offerVerifier.history.GetAt(change.Epoch.StartHeight).GetHash() != change.Epoch.GetHash()
 	}) {
 		s.Stop()
-		s.offerVerifier, err = newOfferVerifier(s.config.Genesis, s.config.ChainID, stored, s.config.Verifier)
+		return s.resetOfferVerifier()
 	}
-	return err
+	return nil
 }
 
 // GetNextRequestTime returns when a peer that is paced or penalized may get a request again.

@@ -1,0 +1,101 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// buildResolvedFork returns a network of protocol 4 in which release 0.3.0 has kept the shorter branch. The holder of
+// the longer one is a faulty peer that compares no blocks. The victim is stopped, and its disk is empty.
+func buildResolvedFork(t *testing.T) (s scenario, holder, victim *machine) {
+	config := newConfig(1, 4, 2)
+	config.parameters.ProtocolVersion = 4
+	config.options.SnapshotGap = 8
+	s, holder = buildFork(t, config, 30*time.Second, 10*time.Second)
+	for _, messageType := range []wire.Type{wire.TypeTip, wire.TypeFork, wire.TypeConflictingCommit} {
+		s.dropMessages(messageType, selectAllLinks)
+	}
+	holder.start()
+	resolution := s.findFirstDifference(holder, s.machines[0])
+	s.killAll()
+	for _, m := range s.machines {
+		if m != holder {
+			m.resolutions = []wire.Resolution{resolution}
+		}
+		m.start()
+	}
+	victim = s.machines[3]
+	victim.wipeDisk()
+	return s, holder, victim
+}
+
+// requireNoAbandonedTip fails if the last block of another machine is on the branch of holder.
+func (s scenario) requireNoAbandonedTip(holder *machine) {
+	for _, m := range s.machines {
+		status := m.process.replica.GetStatus()
+		abandoned, err := holder.process.replica.GetStore().ReadCertificate(status.Height)
+		if m != holder && err == nil && status.Height >= m.resolutions[0].Height {
+			require.NotEqual(s.t, abandoned.BlockHash, status.BlockHash, "%s, ready: %t", m.name, status.Ready)
+		}
+	}
+}
+
+func TestSnapshotOfABranchThatAnEarlierReleaseAbandonedIsNotInstalled(t *testing.T) {
+	t.Parallel()
+	s, holder, victim := buildResolvedFork(t)
+	s.dropMessages(wire.TypeSnapshotOffer, func(from, _ *machine) bool { return from != holder })
+	victim.start()
+	s.runDespiteViolations(30 * time.Second)
+	s.requireNoAbandonedTip(holder)
+	require.Equal(t, s.machines[0].getHeight(), victim.getHeight())
+	require.Zero(t, countSnapshots(victim))
+}
+
+func TestVotesOfABranchThatAnEarlierReleaseAbandonedDecideNothing(t *testing.T) {
+	t.Parallel()
+	s, holder, victim := buildResolvedFork(t)
+	forkHeight := victim.resolutions[0].Height
+	abandoned, err := holder.process.replica.GetStore().ReadBlock(forkHeight)
+	require.NoError(t, err)
+	s.addLinkFault(linkFault{selects: selectAllLinks, rewrite: func(_, _ *machine, message wire.Message) wire.Message {
+		if response, isResponse := message.(*wire.BlocksResponse); isResponse {
+			response.Blocks = response.Blocks[:min(uint64(len(response.Blocks)), forkHeight-min(forkHeight, response.Height))]
+		}
+		return message
+	}})
+	s.dropMessages(wire.TypeSnapshotOffer, selectAllLinks)
+	s.addLinkFault(linkFault{isCut: true, selects: func(from, to *machine) bool { return from != holder && to != holder }})
+	victim.start()
+	s.runDespiteViolations(5 * time.Second)
+	require.Equal(t, forkHeight-1, victim.getHeight())
+	for _, message := range []wire.Message{
+		&wire.Votes{Certificate: abandoned.Certificate}, &wire.Manifest{Manifest: abandoned.Manifest},
+		wire.NewBatches(abandoned.Batches),
+	} {
+		frame := wire.EncodeFrame(0, message)
+		victim.process.deliverInput(func() { victim.process.replica.HandleFrame(holder.name, frame) })
+		s.runDespiteViolations(100 * time.Millisecond)
+	}
+	s.requireNoAbandonedTip(holder)
+}
+
+func TestResolvedChainTakesSnapshotsOfProtocol5(t *testing.T) {
+	t.Parallel()
+	config := newConfig(1, 4, 2)
+	config.options.SnapshotGap = 8
+	s := startScenario(t, config)
+	victim := s.machines[3]
+	kept, err := victim.process.replica.GetStore().ReadCertificate(1)
+	require.NoError(t, err)
+	victim.kill()
+	victim.resolutions = []wire.Resolution{{Height: 1, BlockHash: kept.BlockHash, ThroughHeight: 1 << 30}}
+	s.waitForBlocks(50, time.Minute)
+	s.dropMessages(wire.TypeBlocksResponse, func(_, to *machine) bool { return to == victim })
+	victim.start()
+	s.waitUntil("the victim is ready", time.Minute, victim.isReady)
+	require.NotZero(t, countSnapshots(victim))
+}
