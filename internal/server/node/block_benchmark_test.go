@@ -8,11 +8,11 @@ import (
 	"math/rand/v2"
 	"runtime/pprof"
 	"slices"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
@@ -25,6 +25,7 @@ import (
 var (
 	benchmarkAccounts     = flag.Int("accounts", 100_000, "accounts in BenchmarkFullBlocks")
 	benchmarkBatchSize    = flag.Int("batch-transfers", 32, "transfers per batch in BenchmarkFullBlocks")
+	benchmarkKeyCount     = flag.Int("keys", 0, "idempotency keys per transfer in BenchmarkFullBlocks")
 	benchmarkWarmUpBlocks = flag.Int("warm-up-blocks", 250, "blocks that BenchmarkFullBlocks does not measure")
 )
 
@@ -36,6 +37,7 @@ const (
 	cacheEvictionBytes     = 32 << 20
 	cacheLineBytes         = 64
 	benchmarkBlockPeriodMs = 80
+	longDetailsPercent     = 31
 )
 
 // stageMeter records the process's CPU time and the wall time of each stage.
@@ -69,11 +71,13 @@ func (m *stageMeter) measureStage(name string, stage func()) {
 
 // batchSource signs batches of transfers between Zipf-distributed accounts.
 type batchSource struct {
-	chainID       chain.Hash
-	zipf          *rand.Zipf
-	keys          map[string]*chain.PrivateKey
-	waiting       map[string][]chain.Operation
-	transferCount int
+	chainID chain.Hash
+	zipf    *rand.Zipf
+	keys    map[string]*chain.PrivateKey
+	waiting map[string][]chain.Operation
+	entropy *rand.ChaCha8
+	// byteCount and transferCount are totals of the signed batches.
+	byteCount, transferCount int
 }
 
 func (s *batchSource) pickAccount() string {
@@ -81,20 +85,37 @@ func (s *batchSource) pickAccount() string {
 	return ledgertest.GetAccountName(int(s.zipf.Uint64()*2654435761%uint64(*benchmarkAccounts)), benchmarkFirmCount)
 }
 
+// buildTransfer has the sizes of the benchmark's scenarios: a random UUID, and details of 128 or 192 bytes that start with
+// 32 which depend only on the two firms.
+func (s *batchSource) buildTransfer(timeMs int64) chain.Operation {
+	transfer := chain.Operation{
+		Kind: chain.KindTransfer, ID: uuid.Must(uuid.NewRandomFromReader(s.entropy)).String(), CreatedAtMs: timeMs,
+		Debit: s.pickAccount(), Credit: s.pickAccount(), Currency: "EUR", Amount: 1, CheckedThroughMs: timeMs,
+	}
+	details := make([]byte, 128)
+	if s.entropy.Uint64()%100 < longDetailsPercent {
+		details = make([]byte, 192)
+	}
+	copy(details, transfer.GetPayer()+chain.GetAccountFirm(transfer.Credit))
+	transfer.EncryptedDetails = string(details)
+	for index := range *benchmarkKeyCount {
+		transfer.Keys[index] = chain.DeriveKey(fmt.Sprint(index), transfer.ID)
+	}
+	return transfer
+}
+
 func (s *batchSource) encodeBlockBatches(b *testing.B, timeMs int64) (encodedBatches [][]byte) {
-	details := strings.Repeat("x", 150)
 	for len(encodedBatches) < blockTransfers / *benchmarkBatchSize {
-		s.transferCount++
-		transfer := chain.Operation{
-			Kind: chain.KindTransfer, ID: fmt.Sprintf("%036d", s.transferCount), CreatedAtMs: timeMs,
-			Debit: s.pickAccount(), Credit: s.pickAccount(), Currency: "EUR", Amount: 1, EncryptedDetails: details,
-		}
-		signer := chain.GetAccountFirm(transfer.Debit)
+		transfer := s.buildTransfer(timeMs)
+		signer := transfer.GetPayer()
 		s.waiting[signer] = append(s.waiting[signer], transfer)
 		if len(s.waiting[signer]) == *benchmarkBatchSize {
-			batch, err := chain.SignBatch(s.chainID, signer, s.keys[signer], timeMs+30_000, s.waiting[signer])
+			batch, err := chain.SignBatchV2(s.chainID, signer, s.keys[signer], timeMs+30_000, chain.BatchNonce{},
+				s.waiting[signer])
 			require.NoError(b, err)
 			encodedBatches = append(encodedBatches, batch.Encoded)
+			s.byteCount += len(batch.Encoded)
+			s.transferCount += len(batch.Operations)
 			s.waiting[signer] = s.waiting[signer][:0]
 		}
 	}
@@ -120,7 +141,8 @@ func newBlockPipeline(b *testing.B) *blockPipeline {
 	genesis := ledgertest.NewGenesis(benchmarkFirmCount, *benchmarkAccounts)
 	p := &blockPipeline{b: b, source: batchSource{
 		chainID: genesis.ComputeChainID(), keys: map[string]*chain.PrivateKey{}, waiting: map[string][]chain.Operation{},
-		zipf: rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.1, 1, uint64(*benchmarkAccounts-1)),
+		entropy: rand.NewChaCha8([32]byte{}),
+		zipf:    rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.1, 1, uint64(*benchmarkAccounts-1)),
 	}}
 	for _, firm := range genesis.Firms {
 		p.source.keys[firm.Name] = ledgertest.GetPaymentKey(firm.Name)
@@ -225,6 +247,7 @@ func BenchmarkFullBlocks(b *testing.B) {
 		total += perTransfer
 	}
 	b.ReportMetric(total, "total-ns")
+	b.ReportMetric(float64(pipeline.source.byteCount)/float64(pipeline.source.transferCount), "B/transfer")
 	b.ReportMetric(0, "ns/op")
 	durations := slices.Sorted(slices.Values(meter.wallTimes["execute"]))
 	b.ReportMetric(durations[len(durations)/2].Seconds()*1e3, "p50-ms/execution")
