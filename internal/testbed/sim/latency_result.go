@@ -63,9 +63,10 @@ func computeLatency(rows []latencyRow, isIncluded func(latencyRow) bool) (l Late
 	return l
 }
 
-// TimelineSecond describes one second of a run. Latency is that of the covered transfers submitted in it.
+// TimelineSecond describes one second of a run. Latency is that of the covered transfers submitted in it, and
+// Uncovered that of the others.
 type TimelineSecond struct {
-	Latency                       Latency
+	Latency, Uncovered            Latency
 	HeightCount, FailedRoundCount int
 	// OperationCount is the sum over the blocks that commit in the second.
 	OperationCount int
@@ -112,6 +113,9 @@ func (r *latencyRun) buildResult() *LatencyResult {
 	for second := range result.Timeline {
 		result.Timeline[second].Latency = computeLatency(rows, func(row latencyRow) bool {
 			return row.isCovered && int(row.offset/time.Second) == second
+		})
+		result.Timeline[second].Uncovered = computeLatency(rows, func(row latencyRow) bool {
+			return !row.isCovered && int(row.offset/time.Second) == second
 		})
 		result.Timeline[second].Faults = summarizeFaults(r.workload.Faults, int64(second))
 	}
