@@ -12,6 +12,7 @@ import {
   NoIdHistoryError,
   PendingError,
   PrunedError,
+  RefusedCopyError,
   UnpublishedMemoError,
   requireFormat,
   requireProof,
@@ -19,6 +20,7 @@ import {
 import type { Attempt } from "./failover.js";
 import type { ReadBound } from "./freshness.js";
 import { fetchHolds, type HoldPage, type HoldQuery, type HoldRecord } from "./holds.js";
+import { AliasDeriver, MAX_DECLARATION_AGE_MS } from "./id_alias.js";
 import {
   checkEarlierUse,
   checkIdReuse,
@@ -124,6 +126,7 @@ export class Client {
   readonly #network: Network;
   readonly #submitter: Submitter;
   readonly #encryptor: Encryptor;
+  readonly #aliases: AliasDeriver;
   readonly #resolver: ReceiptResolver;
 
   constructor(options: ClientOptions) {
@@ -133,6 +136,7 @@ export class Client {
     this.#network = new Network(this.#options, this.#directory);
     this.#submitter = new Submitter(this.#network, signer, key);
     this.#encryptor = new Encryptor(this.#options, this.#network);
+    this.#aliases = new AliasDeriver(this.#options, this.#network, this.#encryptor.keyring);
     this.#resolver = new ReceiptResolver(this.#network, this.#encryptor, this.#findPaymentState.bind(this));
   }
 
@@ -145,16 +149,9 @@ export class Client {
   async submitBatch(operations: readonly Operation[]): Promise<Receipt[]> {
     operations = structuredClone(operations); // The caller may reuse its objects while keys are fetched.
     const deadlineMs = this.#computeDeadlineMs();
-    // An earlier call with the same IDs may have been sent.
-    const ready = await this.#prepareOperations(operations, deadlineMs).catch((error) =>
-      throwWithIds(
-        error,
-        operations.map(({ id }) => id),
-      ),
-    );
     const unresolvedIds: string[] = [];
     let cause: unknown;
-    const receipts = await this.#submitter.submitOperations(ready, deadlineMs).catch((error: unknown) => {
+    const receipts = await this.#sendOperations(operations, deadlineMs).catch((error: unknown) => {
       if (!(error instanceof PendingError)) throw error;
       unresolvedIds.push(...error.ids);
       cause = error.cause;
@@ -200,6 +197,8 @@ export class Client {
   async encryptDetails<T extends Operation>(operation: T): Promise<T> {
     const { signer, idHistory } = this.#options;
     const deadlineMs = this.#computeDeadlineMs();
+    // No refusal tells the payer of a leg that its blinding key is stale.
+    this.#aliases.discardDeclaration(performance.now() - MAX_DECLARATION_AGE_MS);
     const encrypted = await this.#checkAndEncrypt(structuredClone(operation), deadlineMs);
     // approveOperation needs the ID retention, and uses no network.
     if (!idHistory && this.#listCheckedIds(signer, encrypted).length > 0) await this.#confirmEpochs(deadlineMs);
@@ -208,11 +207,14 @@ export class Client {
 
   /**
    * Returns the idempotency key that "wickerline import" gives to a TxId or a CSV id. An operation that has it in keys
-   * never pays beside an imported payment with that reference. Store it with the operation.
+   * never pays beside an imported payment with that reference. Store it with the operation. One whose ID is the reference
+   * needs no such key, since the client adds it as the alias.
    */
   async deriveReferenceKey(reference: string): Promise<string> {
     const { signer } = this.#options;
-    const blindingKey = await fetchBlindingKey(this.#network, this.#computeDeadlineMs(), signer);
+    const deadlineMs = this.#computeDeadlineMs();
+    await this.#network.confirmHeight(deadlineMs);
+    const blindingKey = await fetchBlindingKey(this.#network, deadlineMs, signer);
     return this.#encryptor.keyring.deriveReferenceKey(signer, reference, blindingKey);
   }
 
@@ -251,7 +253,7 @@ export class Client {
    * know none. That proves nothing: only the receipt of a cancel shows that an operation will never execute.
    */
   async getReceipt(id: string, signer = this.#options.signer): Promise<Receipt | undefined> {
-    return this.#findReceipt(buildLookupKey(signer, id), this.#computeDeadlineMs());
+    return this.#findReceipt(this.#buildLookupKey(signer, id), this.#computeDeadlineMs());
   }
 
   async #findReceipt(key: LookupKey, deadlineMs: number): Promise<Receipt | undefined> {
@@ -279,7 +281,7 @@ export class Client {
     signer = this.#options.signer,
     createdAtMs?: bigint,
   ): Promise<PaymentState | undefined> {
-    return this.#findPaymentState(buildLookupKey(signer, id, createdAtMs), this.#computeDeadlineMs());
+    return this.#findPaymentState(this.#buildLookupKey(signer, id, createdAtMs), this.#computeDeadlineMs());
   }
 
   async #findPaymentState(key: LookupKey, deadlineMs: number): Promise<PaymentState | undefined> {
@@ -463,6 +465,24 @@ export class Client {
     if (error) throw error;
   }
 
+  /** Prepares and submits operations. If the ledger refuses an alias as stale, it repeats that once with new ones. */
+  async #sendOperations(operations: readonly Operation[], deadlineMs: number): Promise<Receipt[]> {
+    const ids = operations.map(({ id }) => id);
+    // An earlier call with the same IDs may have been sent.
+    const ready = await this.#prepareOperations(operations, deadlineMs).catch((error) => throwWithIds(error, ids));
+    const sentAtMs = performance.now();
+    return this.#submitter.submitOperations(ready, deadlineMs).catch(async (error: unknown) => {
+      if (!(error instanceof PendingError && error.cause instanceof RefusedCopyError)) throw error;
+      if (error.cause.receipt.result.reason !== "stale_alias") throw error;
+      this.#aliases.discardDeclaration(sentAtMs);
+      const unaliased = operations.map(({ alias: _alias, ...rest }) => rest as Operation);
+      const renewed = await this.#prepareOperations(unaliased, deadlineMs).catch(() => Promise.reject(error));
+      return this.#submitter
+        .submitOperations(renewed, deadlineMs, error.receipts)
+        .catch((cause: unknown) => Promise.reject(cause instanceof PendingError ? cause : error));
+    });
+  }
+
   async #prepareOperations(operations: readonly Operation[], deadlineMs: number): Promise<Operation[]> {
     await this.#checkProtocol(operations, deadlineMs);
     const prepared = await Promise.all(
@@ -500,7 +520,7 @@ export class Client {
       const key = { signer: this.#options.signer, id: operation.id, createdAtMs: operation.createdAtMs };
       if (!(error instanceof KeyCannotSignError && (await this.#findReceipt(key, deadlineMs)))) throw error;
     });
-    return this.#encryptor.encryptDetails(operation, deadlineMs);
+    return this.#encryptor.encryptDetails(await this.#aliases.addAliases(operation, deadlineMs), deadlineMs);
   }
 
   /** Looks up the original of answer by its ID alone, which reveals nothing about its memo. */
@@ -513,15 +533,16 @@ export class Client {
     });
     if (this.#options.verifier.published.hasUnprovenMemo(answer)) throw new UnpublishedMemoError(id, cause);
   }
-}
 
-/** A generated ID supplies its own creation time. */
-function buildLookupKey(signer: string, id: string, createdAtMs?: bigint): LookupKey {
-  return {
-    signer: validateName("signer", signer),
-    id: validateId(id),
-    createdAtMs: createdAtMs ?? parseGeneratedId(id),
-  };
+  /** A generated ID supplies its own creation time. */
+  #buildLookupKey(signer: string, id: string, createdAtMs?: bigint): LookupKey {
+    return {
+      signer: validateName("signer", signer),
+      id: validateId(id),
+      createdAtMs: createdAtMs ?? parseGeneratedId(id),
+      isAliasOf: (operationId) => this.#aliases.isAliasOf(signer, operationId, id),
+    };
+  }
 }
 
 function throwWithIds(error: unknown, ids: readonly string[]): never {

@@ -3,6 +3,7 @@
 import { randomBytes } from "node:crypto";
 import { computeHash, encodeInt64 } from "./codec.js";
 import { ForgottenIdError, NoIdHistoryError, PrunedError, requireFormat } from "./errors.js";
+import { GENERATED_ID_PATTERN, PAYMENT_KINDS } from "./identity.js";
 import { getAccountOwner, type Operation, type OperationFields } from "./operation.js";
 import type { LookupKey, PaymentState } from "./payment_state.js";
 import { IDENTITY_PROTOCOL_VERSION } from "./protocol.js";
@@ -20,12 +21,9 @@ export interface Identity {
  */
 export type IdHistory = (id: string) => bigint | undefined;
 
-const GENERATED_ID_PATTERN = /^wl\.([0-9a-f]{12})\.[0-9a-f]{19}$/;
 const GENERATED_UUID_TAG = Buffer.from("wickerline/generated-id\0");
 /** The characters of a generated UUID before the 8 hexadecimal digits of its checksum. */
 const UUID_RANDOM_LENGTH = 28;
-/** A hold is answered at most once, and the other kinds set a state. */
-const KINDS_HARMFUL_TO_REPEAT = ["transfer", "hold", "return", "group", "issue", "redeem", "cancel"];
 
 /** Returns a random ID that contains its creation time. The ledger accepts no other time, so it needs no idHistory. */
 export function generateIdentity(createdAtMs = BigInt(Date.now())): Identity {
@@ -62,7 +60,7 @@ export function listReusableIds(signer: string, submitter: string, operation: Op
   const { legs = [] }: OperationFields = operation;
   const ownLegs = legs.filter(({ debit }) => getAccountOwner(debit) === signer);
   return [...(signer === submitter ? [operation] : []), ...ownLegs].flatMap(({ kind, id, keys = [], createdAtMs }) => {
-    const isChosen = KINDS_HARMFUL_TO_REPEAT.includes(kind) && parseGeneratedId(id) === undefined;
+    const isChosen = PAYMENT_KINDS.includes(kind) && parseGeneratedId(id) === undefined;
     return [...(isChosen ? [id] : []), ...keys].map((identifier) => ({ id: identifier, createdAtMs }));
   });
 }

@@ -1,12 +1,27 @@
 // The optional sections that precede an operation's kind from protocol 5 on.
-import { encodeInt64, encodeString8, type Reader } from "./codec.js";
+import { encodeInt64, encodeString8, encodeUnsigned, type Reader } from "./codec.js";
 import { requireFormat } from "./errors.js";
 
 const MARKER_CHECKED_THROUGH = 0x1e;
+const MARKER_ALIAS = 0x1d;
 const MARKER_KEYS = 0x1f;
 const MAX_IDEMPOTENCY_KEYS = 2;
+/** The matchIndex of a result whose alias led to the original. */
+export const MATCH_INDEX_ALIAS = MAX_IDEMPOTENCY_KEYS + 1;
+export const GENERATED_ID_PATTERN = /^wl\.([0-9a-f]{12})\.[0-9a-f]{19}$/;
+/** The kinds that pay, or cancel a payment. A hold is answered at most once, and the other kinds set a state. */
+export const PAYMENT_KINDS = ["transfer", "hold", "return", "group", "issue", "redeem", "cancel"];
+
+/** The key under which an import consumes the text of an operation's ID. */
+export interface IdAlias {
+  key: string;
+  /** The first four bytes of the declaration's blinding key, in big-endian order, or 0 if key is a UUID. */
+  blindingKeyPrefix: number;
+}
 
 export interface IdentitySections {
+  /** The client sets it for a chosen ID. The ledger consumes it like a key, but it is not part of the digest. */
+  alias?: IdAlias;
   /** One or two further identifiers, which the ledger consumes with the ID. They are part of the digest. */
   keys?: readonly string[];
   /** The block time through which the sender has searched its own history. It is not part of the digest. */
@@ -17,6 +32,35 @@ export function validateId(id: string): string {
   const isValid = typeof id === "string" && /^[ -~]{1,36}$/.test(id);
   requireFormat(isValid, `id ${JSON.stringify(id)} must be 1 to 36 printable ASCII characters`);
   return id;
+}
+
+export function isUuid(text: string): boolean {
+  return /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i.test(text);
+}
+
+function isLowerCaseUuid(text: string): boolean {
+  return isUuid(text) && text === text.toLowerCase();
+}
+
+/** Reports whether an import can consume the text of id under another identifier. */
+export function needsIdAlias({ kind, id }: { kind: string; id: string }): boolean {
+  const isOwnKey = isLowerCaseUuid(id) || /^(key|ref)-.{32}$/.test(id) || GENERATED_ID_PATTERN.test(id);
+  return PAYMENT_KINDS.includes(kind) && typeof id === "string" && !isOwnKey;
+}
+
+export function encodeAlias(operation: IdentitySections & { kind: string; id: string }): Buffer[] {
+  if (!operation.alias) return [];
+  const { key, blindingKeyPrefix } = operation.alias;
+  requireFormat(needsIdAlias(operation), `${operation.kind} ${JSON.stringify(operation.id)} cannot have an alias`);
+  requireFormat(
+    (/^key-.{32}$/.test(validateId(key)) || isLowerCaseUuid(key)) && !operation.keys?.includes(key),
+    `alias ${JSON.stringify(key)} must be a derived key or a UUID in lower case, and none of keys`,
+  );
+  requireFormat(
+    blindingKeyPrefix === blindingKeyPrefix >>> 0,
+    `blindingKeyPrefix ${blindingKeyPrefix} must be an integer of 32 bits without a sign`,
+  );
+  return [Buffer.of(MARKER_ALIAS), encodeString8(key), encodeUnsigned(4, blindingKeyPrefix)];
 }
 
 export function encodeKeys(keys: readonly string[] | undefined): Buffer[] {
@@ -40,6 +84,10 @@ export function readIdentitySections(reader: Reader): { sections: IdentitySectio
   let nextByte = reader.readUnsigned(1);
   if (nextByte === MARKER_CHECKED_THROUGH) {
     sections.checkedThroughMs = reader.readInt64();
+    nextByte = reader.readUnsigned(1);
+  }
+  if (nextByte === MARKER_ALIAS) {
+    sections.alias = { key: reader.readString(), blindingKeyPrefix: reader.readUnsigned(4) };
     nextByte = reader.readUnsigned(1);
   }
   if (nextByte === MARKER_KEYS) {

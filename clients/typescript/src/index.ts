@@ -28,6 +28,7 @@ export type { ReadBound } from "./freshness.js";
 export { parseGenesis, type Genesis } from "./genesis.js";
 export type { HoldPage, HoldQuery, HoldRecord } from "./holds.js";
 export { generateIdentity, type Identity, type IdHistory } from "./id_reuse.js";
+export type { IdAlias } from "./identity.js";
 export { Keyring } from "./keyring.js";
 export { SigningKey } from "./keys.js";
 export {

@@ -109,12 +109,26 @@ export function mergeDetails({ memo, details }: OperationFields): Details | unde
   return memo || details?.memo || details?.elements?.length ? { ...details, memo: memo || details?.memo } : undefined;
 }
 
+/** Returns the idempotency key of firm's reference under one secret. */
+export type Blinder = (firm: string, reference: string) => string;
+
+function buildBlinder(chainId: Buffer, privateKey: KeyObject): Blinder {
+  const scalar = Buffer.from(privateKey.export({ format: "jwk" }).d!, "base64url");
+  const secret = hkdfSync("sha256", scalar, chainId, "wickerline/5/key-blinding", KEY_BYTES);
+  const cipher = createCipheriv("aes-256-ecb", Buffer.from(secret), null).setAutoPadding(false);
+  return (firm, reference) => {
+    const digest = computeHash(encodeTag("reference-key", 5), encodeString8(firm), Buffer.from(reference));
+    return `key-${cipher.update(digest.subarray(0, REFERENCE_KEY_BYTES)).toString("hex")}`;
+  };
+}
+
 /** The X25519 forms of a firm's current and retired keys. It uses no network. */
 export class Keyring {
   readonly publicKeys: readonly Buffer[];
   readonly #chainId: Buffer;
   readonly #privateKeys: readonly KeyObject[];
   readonly #pairs = new Map<string, CipherKeys>();
+  #blinders: readonly Blinder[] | undefined;
 
   constructor(chainId: Buffer, keys: readonly SigningKey[]) {
     this.#chainId = chainId;
@@ -165,16 +179,22 @@ export class Keyring {
     return undefined;
   }
 
+  /** Returns the Blinder of the Ed25519 key blindingKey, or undefined if the keyring lacks its secret. */
+  findBlinder(blindingKey: Buffer): Blinder | undefined {
+    const publicKey = convertPublicKey(blindingKey);
+    return this.listBlinders()[this.publicKeys.findIndex((key) => key.equals(publicKey))];
+  }
+
+  /** Returns one Blinder for each of publicKeys. */
+  listBlinders(): readonly Blinder[] {
+    return (this.#blinders ??= this.#privateKeys.map((privateKey) => buildBlinder(this.#chainId, privateKey)));
+  }
+
   /** Returns the idempotency key of firm's reference, blinded by the secret of the Ed25519 key blindingKey. */
   deriveReferenceKey(firm: string, reference: string, blindingKey: Buffer): string {
-    const publicKey = convertPublicKey(blindingKey);
-    const privateKey = this.#privateKeys[this.publicKeys.findIndex((key) => key.equals(publicKey))];
-    if (!privateKey) throw new NoEncryptionKeyError(firm, blindingKey);
-    const scalar = Buffer.from(privateKey.export({ format: "jwk" }).d!, "base64url");
-    const secret = hkdfSync("sha256", scalar, this.#chainId, "wickerline/5/key-blinding", KEY_BYTES);
-    const digest = computeHash(encodeTag("reference-key", 5), encodeString8(firm), Buffer.from(reference));
-    const cipher = createCipheriv("aes-256-ecb", Buffer.from(secret), null).setAutoPadding(false);
-    return `key-${cipher.update(digest.subarray(0, REFERENCE_KEY_BYTES)).toString("hex")}`;
+    const blinder = this.findBlinder(blindingKey);
+    if (!blinder) throw new NoEncryptionKeyError(firm, blindingKey);
+    return blinder(firm, reference);
   }
 
   #getCipherKeys({ protocolVersion }: Scheme, ownIndex: number, peerKey: Buffer): CipherKeys {

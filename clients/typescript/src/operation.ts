@@ -18,6 +18,7 @@ import {
 import type { Details } from "./details.js";
 import { requireFormat } from "./errors.js";
 import {
+  encodeAlias,
   encodeCheckedThrough,
   encodeKeys,
   readIdentitySections,
@@ -187,7 +188,7 @@ function listEmbeddedKinds(kind: Operation["kind"]): Operation["kind"][] {
 function encodeEmbedded(outer: OperationFields, embedded: Operation | undefined): Buffer {
   const kinds = listEmbeddedKinds(outer.kind);
   requireFormat(embedded && kinds.includes(embedded.kind), `${outer.kind} must embed a ${kinds.join(" or ")}`);
-  return encodeContent(embedded);
+  return Buffer.concat([...(outer.kind === "group" ? encodeAlias(embedded) : []), encodeContent(embedded)]);
 }
 
 function encodeLegs(group: OperationFields): Buffer {
@@ -314,16 +315,22 @@ function encodeApprovals(approvals: readonly Approval[]): Buffer {
 export function encodeOperation(operation: Operation): Buffer {
   const { approvals, precondition, checkedThroughMs } = operation;
   const flags = (approvals?.length ? FLAG_APPROVED : 0) | (precondition ? FLAG_CONDITIONAL : 0);
-  const parts = [...encodeCheckedThrough(checkedThroughMs), encodeFlaggedContent(operation, flags)];
+  const parts = [
+    ...encodeCheckedThrough(checkedThroughMs),
+    ...encodeAlias(operation),
+    encodeFlaggedContent(operation, flags),
+  ];
   if (approvals?.length) parts.push(encodeApprovals(approvals));
   if (precondition) parts.push(encodePrecondition(operation, precondition));
   return parts.length === 1 ? parts[0]! : Buffer.concat(parts);
 }
 
 /** Reports whether only a batch of version 2 can carry an operation. */
-export function requiresBatchVersion2({ kind, keys, checkedThroughMs, original, legs = [] }: OperationFields): boolean {
-  if (kind === "withdraw" || kind === "declare_identifiers" || keys || checkedThroughMs !== undefined) return true;
-  return (original ? [original] : legs).some(requiresBatchVersion2);
+export function requiresBatchVersion2(operation: OperationFields): boolean {
+  const { kind, keys, alias, checkedThroughMs, original, legs = [] } = operation;
+  if (kind === "withdraw" || kind === "declare_identifiers") return true;
+  if (keys || alias || checkedThroughMs !== undefined) return true;
+  return (original ? [getContent(original)] : legs).some(requiresBatchVersion2);
 }
 
 function readPrecondition(reader: Reader): Precondition {
@@ -342,6 +349,7 @@ function readEmbeddedContent(reader: Reader, outerKind: Operation["kind"]): Oper
   requireFormat(!embedded.approvals, `${outerKind} cannot embed approvals`);
   requireFormat(!embedded.precondition, `${outerKind} cannot embed a precondition`);
   requireFormat(embedded.checkedThroughMs === undefined, `${outerKind} cannot embed a checked-through time`);
+  requireFormat(!embedded.alias || outerKind === "group", `${outerKind} cannot embed an alias`);
   return embedded;
 }
 
@@ -393,8 +401,13 @@ export function readOperation(reader: Reader): Operation {
 
 /** Returns the part of an operation that a receipt proves. */
 export function getContent(operation: Operation): Operation {
-  const { approvals: _approvals, precondition: _precondition, checkedThroughMs: _timeMs, ...content } = operation;
+  const { approvals: _1, precondition: _2, checkedThroughMs: _3, alias: _4, ...content } = operation;
   return content as Operation;
+}
+
+/** Returns the ID, the keys and the alias of operation. */
+export function listIdentifiers({ id, keys = [], alias }: OperationFields): string[] {
+  return [id, ...keys, ...(alias ? [alias.key] : [])];
 }
 
 export function computeOperationDigest(signer: string, operation: Operation): Buffer {
@@ -449,7 +462,7 @@ export function signBatch(
   );
   requireFormat(
     nonce ? nonce.length === BATCH_NONCE_BYTES : !operations.some(requiresBatchVersion2),
-    `a batch with keys, checkedThroughMs, a withdraw or a declaration needs a nonce, which has ${BATCH_NONCE_BYTES} bytes`,
+    `a batch with keys, an alias, checkedThroughMs, a withdraw or a declaration needs a nonce of ${BATCH_NONCE_BYTES} bytes`,
   );
   const body = Buffer.concat([
     encodeUnsigned(1, nonce ? 2 : FORMAT_VERSION),

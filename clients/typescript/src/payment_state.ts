@@ -5,6 +5,7 @@ import type { Details } from "./details.js";
 import { confirmEndedEpochs } from "./ended_epochs.js";
 import { PrunedError, requireProof } from "./errors.js";
 import type { Attempt } from "./failover.js";
+import { MATCH_INDEX_ALIAS, needsIdAlias } from "./identity.js";
 import { decodeBase64, type GetOperationStatusResponse, type GetPaymentStateResponse } from "./messages.js";
 import type { Network } from "./network.js";
 import {
@@ -61,6 +62,8 @@ export interface LookupKey {
   signer: string;
   id: string;
   createdAtMs?: bigint;
+  /** Reports whether id is the alias of operationId, which no receipt shows. */
+  isAliasOf?: (operationId: string) => boolean;
 }
 
 /** What followed a payment's receipt. The caller has verified header and each of events. */
@@ -106,18 +109,24 @@ export function verifyPaymentRecords(
   });
 }
 
+function hasAlias({ signer, operation }: Receipt, key: LookupKey): boolean {
+  return signer === key.signer && needsIdAlias(operation) && key.isAliasOf?.(operation.id) === true;
+}
+
 /** Reports whether the operation of receipt has met an earlier one, and can have bound the ID of key to it. */
-function bindsIdentifier({ signer, operation, result }: Receipt, key: LookupKey): boolean {
+function bindsIdentifier(receipt: Receipt, key: LookupKey): boolean {
+  const { signer, operation, result } = receipt;
   if (signer !== key.signer || !result.original) return false;
   if (operation.id === key.id) return result.outcome === "duplicate";
   const keyIndex = operation.keys?.indexOf(key.id) ?? -1;
-  return keyIndex >= 0 && keyIndex + 1 !== result.matchIndex;
+  if (keyIndex >= 0) return keyIndex + 1 !== result.matchIndex;
+  return hasAlias(receipt, key) && result.matchIndex !== MATCH_INDEX_ALIAS;
 }
 
 /** Returns the state of key directly after a verified receipt, whose block follows protocolVersion. */
 export function buildInitialState(protocolVersion: number, key: LookupKey, receipt: Receipt): PaymentState {
   const { signer, id, createdAtMs } = key;
-  const operation = findOperation(receipt, signer, id, protocolVersion);
+  const operation = hasAlias(receipt, key) ? receipt.operation : findOperation(receipt, signer, id, protocolVersion);
   // The conflict of a cancel is with another member's group, and its own ID is cancelled unless it has a reason.
   const isCancelled = operation?.kind === "cancel" && receipt.result.outcome === "conflict" && !receipt.result.reason;
   const { outcome, reason, original } = isCancelled

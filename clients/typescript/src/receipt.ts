@@ -14,6 +14,8 @@ import {
   encodeContent,
   findKind,
   getAccountOwner,
+  getContent,
+  listIdentifiers,
   readOperation,
   type Operation,
 } from "./operation.js";
@@ -62,7 +64,7 @@ export interface Result {
   originalOutcome?: Outcome;
   /** The kind of original, which is "group" for a leg. It may be absent for an original from before protocol 5. */
   originalKind?: Operation["kind"];
-  /** The identifier that led to original, in a batch of version 2: 0 for the ID, and 1 or 2 for a key. */
+  /** The identifier that led to original, in a batch of version 2: 0 for the ID, 1 or 2 for a key, 3 for the alias. */
   matchIndex?: number;
   /** The first 16 bytes of the ID of the refused batch, if that has version 2. */
   refusedBatch?: Buffer;
@@ -122,8 +124,8 @@ export function computeLeaf({ signer, operation, result }: Pick<Receipt, "signer
 function readContent(reader: Reader): Operation {
   const operation = readOperation(reader);
   requireFormat(
-    !operation.approvals && !operation.precondition && operation.checkedThroughMs === undefined,
-    "receipt has a checked-through time, approvals or a precondition, which its proof does not cover",
+    !operation.approvals && !operation.precondition && !operation.alias && operation.checkedThroughMs === undefined,
+    "receipt has a checked-through time, an alias, approvals or a precondition, which its proof does not cover",
   );
   return operation;
 }
@@ -177,7 +179,7 @@ export function findOperation(
   protocolVersion = 3,
 ): Operation | undefined {
   const { operation, result } = receipt;
-  const hasIdentifier = (candidate: Operation) => candidate.id === id || candidate.keys?.includes(id);
+  const hasIdentifier = (candidate: Operation) => listIdentifiers(candidate).includes(id);
   if (receipt.signer === signer && hasIdentifier(operation)) return operation;
   const isSettled = result.outcome === "settled";
   if (operation.kind === "accept" && isSettled && protocolVersion >= 3) {
@@ -192,5 +194,6 @@ export function findOperation(
     result.outcome === "rejected" &&
     receipt.signer === signer &&
     !["leg_id_used", "leg_too_old"].includes(result.reason);
-  return isSettled || rejectsLegs ? ownLegs.find(hasIdentifier) : undefined;
+  const leg = isSettled || rejectsLegs ? ownLegs.find(hasIdentifier) : undefined;
+  return leg && getContent(leg);
 }

@@ -3,6 +3,7 @@
 import { fetchReceiptAt } from "./block_reader.js";
 import type { Encryptor } from "./encryptor.js";
 import { HoldEndedError, PrunedError, UnreadableOriginalError } from "./errors.js";
+import { isCheckedByCaller } from "./id_alias.js";
 import type { Network } from "./network.js";
 import { encodeContent, getAccountOwner, type Hold, type Operation, type OperationFields } from "./operation.js";
 import { fetchReceipt, type LookupKey, type PaymentState } from "./payment_state.js";
@@ -17,11 +18,6 @@ const MAX_CONCURRENT_LOOKUPS = 128;
 const MAX_CONCURRENT_BLOCK_READS = 16;
 
 type StateReader = (key: LookupKey, deadlineMs: number) => Promise<PaymentState | undefined>;
-
-/** Reports whether the caller of operation searches its own history, and so also compares the originals. */
-function isCheckedByCaller({ checkedThroughMs, keys, legs = [] }: OperationFields): boolean {
-  return checkedThroughMs !== undefined && (keys !== undefined || legs.some((leg) => leg.keys));
-}
 
 export class ReceiptResolver {
   readonly #lookups = new Semaphore(MAX_CONCURRENT_LOOKUPS);

@@ -164,7 +164,6 @@ export async function fetchMembers(
 
 /** Returns the blinding key in firm's declaration. */
 export async function fetchBlindingKey(network: Network, deadlineMs: number, firm: string): Promise<Buffer> {
-  await network.confirmHeight(deadlineMs);
   if (network.getProtocolVersion() < IDENTITY_PROTOCOL_VERSION) {
     throw new ProtocolTooOldError(`reference keys need protocol ${IDENTITY_PROTOCOL_VERSION}`);
   }

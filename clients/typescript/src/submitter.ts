@@ -41,7 +41,7 @@ interface Submission {
   byteCount: number;
   deadlineMs: number;
   /** The best receipt so far of each operation: a final one, or else that of a refused copy. */
-  receipts: Receipt[];
+  receipts: (Receipt | undefined)[];
   /** Whether its caller has had an answer. */
   isFinished: boolean;
   /** Whether it needs a batch of its own, since validators have refused one that it shared. */
@@ -63,8 +63,12 @@ interface SignedCopy {
   signedAtMs: number;
 }
 
-function isFinal(receipt: Receipt | undefined): boolean {
+function isFinal(receipt: Receipt | undefined): receipt is Receipt {
   return receipt !== undefined && receipt.result.outcome !== "refused";
+}
+
+function isRefused(receipt: Receipt | undefined): boolean {
+  return receipt?.result.outcome === "refused";
 }
 
 function isMalformed(error: unknown): boolean {
@@ -104,9 +108,13 @@ export class Submitter {
 
   /**
    * Returns the final receipts of operations, whose details are encrypted already. Before protocol 5 it sends them
-   * without their checked-through times.
+   * without their checked-through times. finalReceipts are those that an earlier copy has had, in order.
    */
-  async submitOperations(operations: readonly Operation[], deadlineMs: number): Promise<Receipt[]> {
+  async submitOperations(
+    operations: readonly Operation[],
+    deadlineMs: number,
+    finalReceipts: readonly Receipt[] = [],
+  ): Promise<Receipt[]> {
     const encodings = operations.map(encodeOperation);
     const [count, byteCount] = [operations.length, encodings.reduce((sum, { length }) => sum + length, 0)];
     requireFormat(
@@ -127,7 +135,11 @@ export class Submitter {
     try {
       return await new Promise<Receipt[]>((resolve, reject) => {
         const canonical = encodings.map((encoded) => decode(encoded, readOperation));
-        const state = { receipts: [], isFinished: false, lastError: new Error("no validator has answered in time") };
+        const remaining = [...finalReceipts];
+        const receipts = operations.map(({ id }) =>
+          remaining[0]?.operation.id === id ? remaining.shift() : undefined,
+        );
+        const state = { receipts, isFinished: false, lastError: new Error("no validator has answered in time") };
         const submission: Submission = { ...state, operations: canonical, byteCount, deadlineMs, resolve, reject };
         // The calls that share a batch have different deadlines.
         timer = setDeadlineTimer(deadlineMs, () =>
@@ -293,7 +305,7 @@ export class Submitter {
       submission.isFinished = true;
       submission.resolve(submission.receipts);
     }
-    const refused = submissions.flatMap((submission) => submission.receipts).find((receipt) => !isFinal(receipt));
+    const refused = submissions.flatMap((submission) => submission.receipts).find(isRefused);
     if (refused?.result.reason === "batch_expired")
       throw new Error("batch reached a block after its deadline; check the local clock");
     if (refused?.result.reason === "obsolete_form" && !isVersion2)
@@ -307,7 +319,7 @@ export class Submitter {
     if (submission.mayHaveExecuted && !(error instanceof PendingError)) error = new PendingError([], error);
     if (!(error instanceof PendingError)) return reject(error);
     const ids = operations.filter((_, index) => !isFinal(receipts[index])).map(({ id }) => id);
-    const refused = receipts.find((receipt) => !isFinal(receipt));
+    const refused = receipts.find(isRefused);
     reject(new PendingError(ids, refused ? new RefusedCopyError(refused) : error.cause, receipts.filter(isFinal)));
   }
 }

@@ -94,6 +94,11 @@ export async function startDevnet(...flags: string[]) {
     createVerifier,
     runCommand,
     runClientCommand,
+    async generateKey(name: string) {
+      const publicKey = (await runCommand("keys", "generate", name)).trim();
+      const path = join(workDirectory, name);
+      return { path, publicKey, key: readKey(path) };
+    },
     createClient: (signer = "firm-000", options: Partial<ClientOptions> = {}) =>
       new Client({ verifier: createVerifier(), signer, key: readKey(getKeyFile(signer)), endpoints, ...options }),
     applyAction: (action: string, firm: string) =>

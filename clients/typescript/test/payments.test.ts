@@ -48,14 +48,6 @@ describe("payments", { timeout: 300_000 }, () => {
   });
   after(() => devnet.stop());
 
-  async function generateKey(name: string) {
-    const [path, publicKey] = [
-      join(devnet.workDirectory, name),
-      (await devnet.runCommand("keys", "generate", name)).trim(),
-    ];
-    return { path, publicKey, key: devnet.readKey(path) };
-  }
-
   test("memos and details are private by default, and both clients read each other's", async () => {
     const details = { elements: [{ name: "Dbtr", children: [{ name: "Nm", text: "Zoë Lovelace" }] }] };
     const transfer = createTransfer(1250n, { memo: "salary", details });
@@ -294,7 +286,7 @@ describe("payments", { timeout: 300_000 }, () => {
   test("after a key rotation, a retry is the same payment and old details stay readable", async () => {
     const transfer = createTransfer(7n, { credit: "firm-002/EUR", memo: "before the rotation" });
     const original = await payer.submitOperation(transfer);
-    const { path, publicKey, key } = await generateKey("encryption.key");
+    const { path, publicKey, key } = await devnet.generateKey("encryption.key");
     const signingKeys = [devnet.getKeyFile("firm-002"), devnet.getKeyFile("firm-002", "consensus"), path];
     await devnet.applyChange(signingKeys, "--author", "firm-002", "set_encryption_key", "firm-002", publicKey);
     const [newPayer, newPayee] = [
@@ -310,7 +302,7 @@ describe("payments", { timeout: 300_000 }, () => {
 
   test("a client without the firm's encryption key sends no details", async () => {
     const transfer = createTransfer(7n, { debit: "firm-002/EUR", credit: "firm-001/EUR", memo: "invoice 16" });
-    const { path, publicKey, key } = await generateKey("firm.key");
+    const { path, publicKey, key } = await devnet.generateKey("firm.key");
     const signingKeys = [devnet.getKeyFile("firm-002"), devnet.getKeyFile("firm-002", "consensus"), path];
     await devnet.applyChange(signingKeys, "--author", "firm-002", "set_encryption_key", "firm-002", publicKey);
     const keyless = devnet.createClient("firm-002");
@@ -323,7 +315,7 @@ describe("payments", { timeout: 300_000 }, () => {
 
   test("a retry whose original's details are unreadable has an unknown outcome", async () => {
     const transfer = createTransfer(7n, { debit: "firm-002/EUR", credit: "firm-001/EUR", memo: "invoice 17" });
-    const [oldKey, newKey] = [await generateKey("old.key"), await generateKey("new.key")];
+    const [oldKey, newKey] = [await devnet.generateKey("old.key"), await devnet.generateKey("new.key")];
     const publishKey = async ({ path, publicKey, key }: typeof oldKey) => {
       const signingKeys = [devnet.getKeyFile("firm-002"), devnet.getKeyFile("firm-002", "consensus"), path];
       await devnet.applyChange(signingKeys, "--author", "firm-002", "set_encryption_key", "firm-002", publicKey);
@@ -341,7 +333,7 @@ describe("payments", { timeout: 300_000 }, () => {
   });
 
   test("key roles: a read-only key cannot pay, and a limited key needs a second signature", async () => {
-    const [auditor, clerk] = [await generateKey("auditor.key"), await generateKey("clerk.key")];
+    const [auditor, clerk] = [await devnet.generateKey("auditor.key"), await devnet.generateKey("clerk.key")];
     const ownerFile = devnet.getKeyFile("firm-003");
     const paymentKeys = [devnet.readKey(ownerFile).publicKey.toString("hex"), auditor.publicKey, clerk.publicKey];
     const { chainId } = devnet.createVerifier();
