@@ -42,6 +42,18 @@ func (o *Operation) NeedsIDAlias() bool {
 	return !isGenerated
 }
 
+// HasDerivedKey reports whether the operation's ID or one of its keys is a derived key or a link key.
+func (o *Operation) HasDerivedKey() bool {
+	isDerived := func(identifier string) bool { return IsDerivedKey(identifier) || IsLinkKey(identifier) }
+	return isDerived(o.ID) || isDerived(o.Keys[0]) || isDerived(o.Keys[1])
+}
+
+// HasReferenceKey reports whether the operation has a key as an import derives it, which replaces an alias.
+func (o *Operation) HasReferenceKey() bool {
+	lowerCaseID, isUUID := NormalizeUUID(o.ID)
+	return o.HasDerivedKey() || isUUID && o.Keys.Contains(lowerCaseID)
+}
+
 // IsDerivedKey reports whether identifier has the prefix and the length of a result of DeriveKey.
 func IsDerivedKey(identifier string) bool { return hasKeyForm(identifier, DerivedKeyPrefix) }
 

@@ -56,10 +56,11 @@ func listIdentityCases(declaration chain.Declaration) []identityCase {
 	redated.CreatedAtMs++
 	hold := buildKeyedTransfer("hold", "held")
 	hold.Kind = chain.KindHold
+	hold.Alias.Key = chain.DeriveKey(ledgertest.GetFirmName(0), hold.ID)
 	hold.ExpiresAtMs = timeMs + 60_000
 	cancel := chain.Operation{
 		Kind: chain.KindCancel, ID: "cancel", CreatedAtMs: timeMs, CheckedThroughMs: timeMs,
-		Keys: chain.IdempotencyKeys{"cancelled"},
+		Keys: chain.IdempotencyKeys{"cancelled", chain.DeriveKey(ledgertest.GetFirmName(0), "cancel")},
 	}
 	buildAliased := func(id, key string) chain.Operation {
 		transfer := buildKeyedTransfer(id)
@@ -75,9 +76,10 @@ func listIdentityCases(declaration chain.Declaration) []identityCase {
 	return []identityCase{
 		{"a generated ID", generated, chain.OutcomeSettled},
 		{"a generated ID with another creation time", redated, chain.OutcomeRefused},
-		{"a chosen ID without a checked-through time", unchecked, chain.OutcomeRefused},
 		{"a key that is derived from TX-0001", buildKeyedTransfer("first", privateKey), chain.OutcomeSettled},
-		{"its repeat", buildKeyedTransfer("first", privateKey), chain.OutcomeSettled},
+		{"a chosen ID without a checked-through time", unchecked, chain.OutcomeRefused},
+		{"a chosen ID without its alias, after that derived key", buildKeyedTransfer("unaliased"), chain.OutcomeRefused},
+		{"a repeat of the transfer with the key", buildKeyedTransfer("first", privateKey), chain.OutcomeSettled},
 		{"its ID without the key", buildKeyedTransfer("first"), chain.OutcomeConflict},
 		{"its key as the second of another ID", buildKeyedTransfer("second", "new", privateKey), chain.OutcomeDuplicate},
 		{"a hold", hold, chain.OutcomeHoldOpened},

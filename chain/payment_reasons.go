@@ -33,11 +33,13 @@ const (
 	ReasonChangeApplied
 	// ReasonStaleAlias refuses an operation or a leg whose IDAlias is blinded under another key than its payer's.
 	ReasonStaleAlias
+	// ReasonAliasRequired refuses a payment or a cancel without its IDAlias, once its payer has imported payments.
+	ReasonAliasRequired
 )
 
 var paymentReasonNames = []string{
 	"hold_required", "hold_not_open", "hold_limit", "expired", "unknown_original", "return_exceeds_original",
 	"return_limit", "leg_id_used", "leg_too_old", "key_limit_exceeded", "approval_required", "invalid_approval",
 	"hold_accepted", "hold_rejected", "withdrawn", "daily_limit_exceeded", "precondition_failed",
-	"history_not_checked", "id_time_mismatch", "obsolete_form", "change_applied", "stale_alias",
+	"history_not_checked", "id_time_mismatch", "obsolete_form", "change_applied", "stale_alias", "alias_required",
 }

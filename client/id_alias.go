@@ -51,10 +51,11 @@ type aliasDeriver struct {
 	state  atomic.Pointer[blindingState]
 }
 
-// isCheckedByCaller reports whether the caller has selected the keys of operation, and searched its history for them.
+// isCheckedByCaller reports whether the caller has derived the keys of operation, and searched its history for them.
 func isCheckedByCaller(operation *Operation) bool {
 	hasKeys := func(payment Operation) bool { return payment.HasKeys() }
-	return operation.CheckedThroughMs != 0 && (operation.HasKeys() || slices.ContainsFunc(operation.ListLegs(), hasKeys))
+	return operation.CheckedThroughMs != 0 &&
+		(operation.HasReferenceKey() || slices.ContainsFunc(operation.ListLegs(), hasKeys))
 }
 
 // lacksAlias reports whether operation gets an alias under protocol 5.

@@ -131,6 +131,7 @@ const (
 	ReasonHistoryNotChecked     = chain.ReasonHistoryNotChecked
 	ReasonObsoleteForm          = chain.ReasonObsoleteForm
 	ReasonStaleAlias            = chain.ReasonStaleAlias
+	ReasonAliasRequired         = chain.ReasonAliasRequired
 	ReasonIDTimeMismatch        = chain.ReasonIDTimeMismatch
 )
 

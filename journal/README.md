@@ -415,6 +415,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [named-file-content](named-file-content.md) | Unknown content of a payment file must be named |
 | [lost-files-of-a-firm](lost-files-of-a-firm.md) | What follows the loss of a `watch` file or an encryption key? |
 | [importer-on-keys](importer-on-keys.md) | A paid `TxId` is never paid again |
+| [sender-without-the-secret](sender-without-the-secret.md) | How does the ledger keep a machine that cannot derive an alias from paying an imported `TxId` again? |
 | [chosen-ids-and-keys](chosen-ids-and-keys.md) | How do `transfer --id`, `cancel` and `status` find the `TxId` of an imported payment? |
 | [sdk-batch-versions](sdk-batch-versions.md) | Which batch version the Go client signs |
 | [estates](estates.md) | A removed member's money |

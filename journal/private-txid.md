@@ -62,7 +62,7 @@ The back office's model rotates the key, with and without a new declaration, and
 
 ## What remains
 
-- A plain `transfer --id TXID` needs the secret too, for its [alias](chosen-ids-and-keys.md#the-id-alias).
+- A plain `transfer --id TXID` needs the secret too, for its [alias](chosen-ids-and-keys.md#the-id-alias), and is [refused without it](sender-without-the-secret.md).
 - Other members see that two operations of a firm have the same key.
 - The preconditions of protocols 3 and 4 stay in their blocks.
 

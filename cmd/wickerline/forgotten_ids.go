@@ -87,7 +87,8 @@ func (o *submitOptions) checkIDsBeforeApproving(
 
 // checkForgottenIDs refuses the signer's chosen IDs in submitter's operations if a block up to the deadline could
 // execute them a second time, or report a settled one as cancelled. It applies the session's verified epochs, and
-// returns the horizon that it has assumed. The ledger refuses the operations if a vote moves its own beyond that.
+// returns the horizon that it has assumed, or a later time through which the IDs are unused. The ledger refuses the
+// operations if its own memory starts after that.
 func (o *submitOptions) checkForgottenIDs(
 	command *cobra.Command, session *clientSession, submitter string, computeDeadline func() time.Time,
 	operations ...client.Operation,
@@ -104,14 +105,15 @@ func (o *submitOptions) checkForgottenIDs(
 	if checkedThroughMs, err = searchIDs(); err != nil {
 		return 0, err
 	}
-	err = o.checkReferences(search, submitter, checkedThroughMs > session.genesis.Time.UnixMilli(), operations)
+	hasHorizon := checkedThroughMs > session.genesis.Time.UnixMilli()
+	unusedThroughMs, err := o.checkReferences(search, submitter, hasHorizon, operations)
 	if err == nil && search.session.index != nil {
 		// Waiting for the index and catching it up take an unbounded time, in which the horizon moves.
 		if _, err = session.FetchLatestEpoch(search.getContext()); err == nil {
 			checkedThroughMs, err = searchIDs()
 		}
 	}
-	return checkedThroughMs, err
+	return max(checkedThroughMs, unusedThroughMs), err
 }
 
 func (o *submitOptions) searchForgottenIDs(

@@ -179,40 +179,51 @@ func listKeylessIDs(signer, submitter string, operation *client.Operation) (ids 
 }
 
 // checkReferences returns a *referenceError if an import has used one of the signer's chosen IDs in submitter's
-// operations as a reference. hasHorizon means that the ledger may have forgotten keys.
+// operations as a reference. hasHorizon means that the ledger may have forgotten keys. If the ledger lacks earlier
+// references, it returns a block time through which no ID is used, or else 0.
 func (o *submitOptions) checkReferences(
 	search *idSearch, submitter string, hasHorizon bool, operations []client.Operation,
-) error {
+) (unusedThroughMs int64, err error) {
 	session := search.session.clientSession
 	var ids []string
 	for index := range operations {
 		ids = append(ids, listKeylessIDs(session.profile.Signer, submitter, &operations[index])...)
 	}
 	if len(ids) == 0 || o.preparedPath != "" { // "prepared submit" checks.
-		return nil
+		return 0, nil
 	}
 	references, err := o.startReferenceSearch(search.getContext(), session)
 	if references == nil {
-		return err
+		return 0, err
 	}
-	if references.blindingErr != nil {
-		search.session.command.PrintErrln("warning: the TxIds of imported payments are not searched for this ID:",
-			references.blindingErr)
+	lacksReferences := references.hasKeys && !references.isLedgerComplete()
+	if lacksReferences {
+		latest, err := session.GetCommit(search.getContext(), 0)
+		if err != nil {
+			return 0, err
+		}
+		unusedThroughMs = latest.Header.TimeMs
 	}
+	isPayment := func(operation client.Operation) bool { return operation.Kind != client.KindCancel }
 	for _, id := range ids {
 		uses, err := references.fetchUses(search.getContext(), id)
-		if err == nil && (hasHorizon || references.hasKeys && !references.isLedgerComplete()) {
+		if err == nil && (hasHorizon || lacksReferences) {
 			var indexed []referenceUse
 			indexed, err = references.findIndexedUses(search, id)
 			uses = append(uses, indexed...)
 		}
 		if err != nil {
-			return fmt.Errorf("search the firm's index for id %q: %w", id, err)
+			return 0, fmt.Errorf("search the firm's index for id %q: %w", id, err)
 		} else if err := checkReferenceUses(id, uses); err != nil {
-			return err
+			return 0, err
+		}
+		// The ledger answers a retry from its record, and a cancel of a forgotten failure is true.
+		if slices.ContainsFunc(uses, func(use referenceUse) bool { return use.isPaid }) ||
+			len(uses) > 0 && slices.ContainsFunc(operations, isPayment) {
+			unusedThroughMs = 0
 		}
 	}
-	return nil
+	return unusedThroughMs, nil
 }
 
 // startReferenceSearch returns nil and no error for --sign-only on a machine that reaches no validator.

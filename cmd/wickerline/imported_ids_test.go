@@ -152,13 +152,14 @@ func TestTransferWithAReferenceKeyAndAnImportExcludeEachOther(t *testing.T) {
 	requireBalance(t, "999899.00", profile, "firm-000/EUR")
 }
 
-// Expected: the transfer is refused. Whoever can find that TxId without the firm's secret can also guess it.
-func TestKnownIssueMachineWithoutTheEncryptionKeyPaysAnImportedTransactionIDAgain(t *testing.T) {
+func TestMachineWithoutTheEncryptionKeyCannotPayAChosenIDOnceTheFirmImports(t *testing.T) {
 	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
 	profile := network.Members[0].GetProfilePath()
 	keyPath := addPaymentKeys(t, network.Members[0], "EUR:max=100000")[0]
+	clerkProfile := writeProfileWithOnlyKey(t, network, keyPath)
+	requireOutcome(t, "settled", 0, clerkProfile, buildInvoicePayment("T0")...)
 	requireOutcomeCounts(t, oneSettledPayment, 0, profile, buildImportArguments(t, "a", "<TxId>T1</TxId>"+testUETR)...)
-	requireOutcome(t, "settled", 0, writeProfileWithOnlyKey(t, network, keyPath), buildInvoicePayment("T1")...)
+	requireCommandError(t, "a chosen ID needs the firm's encryption key", clerkProfile, buildInvoicePayment("T1")...)
 	requireBalance(t, "999890.00", profile, "firm-000/EUR")
 }
 

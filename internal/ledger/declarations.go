@@ -5,6 +5,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/ledger/prepared"
 )
 
 func getDeclaration(records *recordWriter, member string) chain.Declaration {
@@ -14,6 +15,8 @@ func getDeclaration(records *recordWriter, member string) chain.Declaration {
 
 func applyDeclaration(r *blockRun, signer string, operation *chain.Operation) {
 	putDeclaration(r, signer, operation.GetDeclaredRules())
+	// Other rules can make an identifier of a reference that an import has sent without a derived key.
+	recordReferenceUse(r, signer, prepared.ReferenceUse{HasDerivedKey: true})
 }
 
 // putDeclaration gives member a declaration with rules and its present encryption key. A change restarts the ledger's

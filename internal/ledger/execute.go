@@ -285,7 +285,8 @@ func checkBatchKey(r *blockRun, batch *chain.Batch) (role chain.KeyRole, refusal
 func (r *blockRun) executeBatch(batch *chain.Batch) {
 	role, batchRefusal := checkBatchKey(r, batch)
 	buffers := &r.ledger.buffers
-	isUnconditional := batchRefusal == chain.ReasonNone && !role.IsRestricted() &&
+	hasAcceptedReferences := batchRefusal == chain.ReasonNone && beginBatchReferences(r, batch, role)
+	isUnconditional := hasAcceptedReferences && !role.IsRestricted() &&
 		prepared.GetEarliestCreationMs(batch) >= r.state.horizonMs &&
 		prepared.GetEarliestCheckedThroughMs(batch) >= r.state.horizonMs &&
 		prepared.GetLatestCreationMs(batch) <= r.timeMs+MaxClockSkewMs
@@ -326,6 +327,7 @@ func (r *blockRun) executeBatch(batch *chain.Batch) {
 			role, batchRefusal = checkBatchKey(r, batch)
 			isUnconditional = false
 		}
+		isUnconditional = isUnconditional && operation.Kind != chain.KindDeclareIdentifiers
 	}
 }
 

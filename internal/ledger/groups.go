@@ -6,6 +6,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
+	"github.com/wickerline/wickerline/internal/ledger/prepared"
 )
 
 // netPosition is an account with the balance that a group's legs would leave.
@@ -59,6 +60,9 @@ func (r *blockRun) applyGroup(batch *chain.Batch, group *chain.Operation) (reaso
 			record.Kind = getRecordedKind(r.protocol, chain.KindGroup)
 			r.tables[idLog].Add(record)
 			consumeKeys(r, idLog, payer, &legs[index], record)
+			if batch.IsVersion2 {
+				recordReferenceUse(r, payer, prepared.FindReferenceUse(&legs[index]))
+			}
 		}
 	}
 	return reason

@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"fmt"
+	"strings"
 
 	"github.com/wickerline/wickerline/chain"
 )
@@ -21,6 +22,9 @@ func (g *generator) addRandomIdentifiers(signer string, operation chain.Operatio
 	keyed := operation
 	for index := range g.random.IntN(1 + chain.MaxIdempotencyKeys) {
 		keyed.Keys[index] = fmt.Sprint("key-", operation.CreatedAtMs, "-", g.random.IntN(6))
+		if g.random.IntN(12) == 0 {
+			keyed.Keys[index] = g.pickDerivedKey(operation)
+		}
 		if sent := g.sent[signer]; len(sent) > 0 && g.random.IntN(4) == 0 {
 			if other := pickElement(g.random, operation, sent[len(sent)-1]); other.CreatedAtMs == operation.CreatedAtMs {
 				keyed.Keys[index] = other.ID
@@ -31,6 +35,27 @@ func (g *generator) addRandomIdentifiers(signer string, operation chain.Operatio
 		return operation
 	}
 	return keyed
+}
+
+func (g *generator) pickDerivedKey(operation chain.Operation) string {
+	return chain.DeriveKey("", fmt.Sprint(operation.CreatedAtMs, "-", g.random.IntN(24)))
+}
+
+// addRandomAlias usually gives payer's operation or leg an alias if it may have one, and sometimes a stale one.
+func (g *generator) addRandomAlias(payer string, operation chain.Operation) chain.Operation {
+	if !g.hasIdentifiers || g.random.IntN(8) == 0 {
+		return operation
+	}
+	prefix := chain.Declaration{BlindingKey: testKeys[payer][0].GetPublicKey()}.GetBlindingKeyPrefix()
+	aliased := operation
+	aliased.Alias = chain.IDAlias{Key: g.pickDerivedKey(operation), BlindingKeyPrefix: prefix + g.random.Uint32N(20)/19}
+	if operation.Kind == chain.KindCancel && strings.HasPrefix(operation.ID, "group-") { // It has several creation times.
+		aliased.Alias.Key = chain.DeriveKey("", fmt.Sprint(g.random.Uint64()))
+	}
+	if aliased.Validate() != nil {
+		return operation
+	}
+	return aliased
 }
 
 // selectBatchVersion returns batch, or the same operations in a batch of version 2, sometimes with a declaration.
@@ -44,10 +69,11 @@ func (g *generator) selectBatchVersion(batch *chain.Batch, timeMs int64) *chain.
 	}
 	operations := batch.Operations
 	for index := range operations {
+		operations[index] = g.addRandomAlias(batch.Signer, operations[index])
 		operations[index].CheckedThroughMs = pickElement(g.random, timeMs, timeMs, timeMs, timeMs, timeMs, timeMs-1,
 			timeMs-modelRetentionMs, timeMs-modelRetentionMs-1, 0)
 	}
-	if g.random.IntN(10) == 0 {
+	if g.random.IntN(25) == 0 {
 		rules := pickElement(g.random, 0, chain.TxIDMayRepeat)
 		operations = append(operations, mustBuild(chain.BuildDeclaration(fmt.Sprint(g.random.Uint64()), timeMs, rules)))
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -197,7 +198,8 @@ func TestChangedDeclarationRefusesKeysThatWereCheckedBeforeIt(t *testing.T) {
 	declareRules := func(id string) {
 		require.True(t, h.submitV2(firmA, mustBuild(chain.BuildDeclaration(id, h.timeMs, chain.TxIDMayRepeat))).IsApplied())
 	}
-	keyed, plain := h.buildKeyedTransfer("keyed", "key"), h.buildKeyedTransfer("plain")
+	keyed := h.buildKeyedTransfer(strings.Replace(testUUID, "0b", "1b", 1), "key")
+	plain := h.buildKeyedTransfer(testUUID)
 	h.advanceTime(1000)
 	blindingKey := testKeys[firmA][0].GetPublicKey()
 	expected := chain.Declaration{Rules: chain.TxIDMayRepeat, BlindingKey: blindingKey, TimeMs: h.timeMs}

@@ -299,7 +299,7 @@ func TestPaymentsMatchModelAcrossBranchesAndCrashes(t *testing.T) {
 			"group leg_id_used", "transfer history_not_checked", "group history_not_checked",
 			"transfer id_time_mismatch", "declare_identifiers settled", "hold obsolete_form", "cancel obsolete_form",
 			"withdraw cancelled", "withdraw settled", "withdraw insufficient_funds", "withdraw not_authorized",
-			"group withdrawn",
+			"group withdrawn", "transfer stale_alias", "transfer alias_required", "group alias_required",
 		}))
 	})
 	for _, version := range []uint32{chain.ProtocolV3, chain.ProtocolV4} {

@@ -55,6 +55,9 @@ func (r *blockRun) executeOnce(
 		(!r.protocol.ReservesOwnChanges || !isOwnChange(r.ledger, batch, r.rules, r.timeMs)):
 		return chain.Result{Outcome: chain.OutcomeRefused, Reason: chain.ReasonChangeLimit}
 	}
+	if reason := checkReferences(r, batch, operation); reason != chain.ReasonNone {
+		return chain.Result{Outcome: chain.OutcomeRefused, Reason: reason}
+	}
 	record = idindex.Record{
 		Key: r.keys[index], Content: content, Position: r.getPosition(),
 		Kind: getRecordedKind(r.protocol, operation.Kind),

@@ -156,7 +156,11 @@ func (g *generator) buildGroup(base chain.Operation, expiresAtMs int64) chain.Op
 		if len(legs) == 0 { // The legs of one group must not share a key.
 			leg = g.addRandomIdentifiers(payer, leg)
 		}
-		g.sent[payer], g.payments, legs = append(g.sent[payer], leg), append(g.payments, leg), append(legs, leg)
+		g.sent[payer], g.payments = append(g.sent[payer], leg), append(g.payments, leg)
+		legs = append(legs, g.addRandomAlias(payer, leg))
+		if _, err := chain.BuildGroup(base.ID, base.CreatedAtMs, expiresAtMs, legs); err != nil { // A repeated alias.
+			legs[len(legs)-1] = leg
+		}
 	}
 	if used, found := g.pickPayment(firmA, chain.KindTransfer); found && g.random.IntN(4) == 0 {
 		if group, err := chain.BuildGroup(base.ID, base.CreatedAtMs, expiresAtMs, append(legs, used)); err == nil {

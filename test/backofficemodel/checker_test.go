@@ -95,7 +95,7 @@ func (c *checker) readPayment(operation *client.Operation) payment {
 		c.reportViolation("payment %q is unreadable: %v", operation.ID, err)
 	}
 	if details.FindElement("PmtId") == nil {
-		return payment{id: operation.ID, amount: operation.Amount}
+		return newPlainPayment(operation)
 	}
 	p := payment{
 		uetr: details.GetText("PmtId/UETR"), transactionID: details.GetText("PmtId/TxId"),
@@ -116,7 +116,10 @@ func (c *checker) checkExecution(later *execution) {
 		}
 	}
 	for _, result := range c.finalResults {
-		if shared := c.findSharedIdentifier(result.payment, later.payment); shared != "" {
+		// A row repeats the rejection of an equal payment whose TxId is no identifier, and leaves that ID unused.
+		isOther := result.outcome == importer.OutcomeRejected && result.amount != later.amount &&
+			!later.operation.HasKeys() && c.rules&(chain.TxIDMayRepeat|chain.TxIDIsUniquePerDate) != 0
+		if shared := c.findSharedIdentifier(result.payment, later.payment); shared != "" && !isOther {
 			c.reportViolation("%+v is paid after %+v, with %q, was reported as %s", later.payment, result.payment, shared,
 				result.outcome)
 		}

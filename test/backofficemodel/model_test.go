@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"log"
-	"math/rand/v2"
 	"net"
 	"path/filepath"
 	"slices"
@@ -105,7 +104,7 @@ type world struct {
 }
 
 func startWorld(t *testing.T, seed uint64, directory string) *world {
-	w := &world{t: t, directory: directory, generator: generator{Rand: rand.New(rand.NewPCG(seed, 0))}}
+	w := &world{t: t, directory: directory, generator: newGenerator(seed)}
 	options := apitest.Options{
 		IsInMemory: true, InterceptBatch: w.faulty.interceptBatch, Store: store.Options{SegmentBytes: 1},
 	}
@@ -373,6 +372,9 @@ func (w *world) importFormsOfOnePayment() {
 		if isRace {
 			mode = []string{modeLater, modeLater, modePrepared, modeNow}[w.IntN(4)]
 		}
+		if w.drawChance(30) {
+			w.sendPlainOperation(whole.transactionID)
+		}
 		w.importFile(w.drawForm(whole, createdAt), mode)
 		if w.drawChance(15) {
 			w.declareRules()
@@ -394,7 +396,9 @@ func (w *world) playStep() {
 			f.createdAt = time.Now().Truncate(time.Second)
 		}
 		w.importFile(f, w.drawMode())
-	case draw < 46:
+	case draw < 32:
+		w.sendPlainOperation(w.drawReference())
+	case draw < 48:
 		w.importFile(w.drawFile(), w.drawMode())
 	case draw < 62:
 		w.importFormsOfOnePayment()

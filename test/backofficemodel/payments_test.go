@@ -115,6 +115,12 @@ type generator struct {
 	forms     []payment
 	// receivedID is the ID of a payment that the firm can return, or "".
 	receivedID string
+	// firstDrawnMs has the time before which each reference was unused.
+	firstDrawnMs map[string]int64
+}
+
+func newGenerator(seed uint64) generator {
+	return generator{Rand: rand.New(rand.NewPCG(seed, 0)), firstDrawnMs: map[string]int64{}}
 }
 
 func (g *generator) drawChance(percent int) bool { return g.IntN(100) < percent }
@@ -126,7 +132,9 @@ func (g *generator) drawName(prefix string) string {
 
 func (g *generator) drawUETR() string {
 	g.nameCount++
-	return fmt.Sprintf("%08x%s", 0xab000000+g.nameCount, uetrSuffix)
+	uetr := fmt.Sprintf("%08x%s", 0xab000000+g.nameCount, uetrSuffix)
+	g.firstDrawnMs[uetr] = time.Now().UnixMilli()
+	return uetr
 }
 
 // drawEarlierForm prefers recent forms, so that a history has chains of variations.
@@ -143,10 +151,24 @@ func (g *generator) drawNewPayment() payment {
 		uetr: g.drawUETR(), transactionID: g.drawName("TX-"), endToEndID: g.drawName("E2E-"),
 		date: time.Now().UTC().Format(time.DateOnly), amount: 1 + g.Int64N(3), memo: g.drawName("Invoice "),
 	}
+	g.firstDrawnMs[fresh.transactionID] = time.Now().UnixMilli()
 	if g.drawChance(15) {
 		fresh.amount = unfundedAmount
 	}
 	return fresh
+}
+
+// drawReference returns a TxId or a UETR that a file has, or that a later one may have.
+func (g *generator) drawReference() string {
+	form := g.drawNewPayment()
+	if len(g.forms) > 0 && g.drawChance(70) {
+		earlier := g.drawEarlierForm()
+		form.uetr = cmp.Or(earlier.uetr, form.uetr)
+		form.transactionID = cmp.Or(earlier.transactionID, earlier.id, form.transactionID)
+	} else {
+		g.forms = append(g.forms, form)
+	}
+	return []string{form.transactionID, form.transactionID, form.transactionID, strings.ToUpper(form.uetr)}[g.IntN(4)]
 }
 
 // drawForm returns a file that has whole with some of its references.

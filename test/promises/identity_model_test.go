@@ -129,11 +129,26 @@ func (m *ledgerModel) findVersion2Result(o operation, b batch, actual receipt) r
 	if _, hasExecuted := m.consumed[o.getKey()]; !hasExecuted && m.isAnyIdentifierUsed(o) {
 		return m.executeDuplicate(o)
 	}
+	if _, hasExecuted := m.consumed[o.getKey()]; !hasExecuted && m.isCheckedBeforeActivation(o) {
+		return result{Outcome: outcomeRefused, Reason: reasonHistoryNotChecked}
+	}
 	expected := m.executeOperation(o, b, actual)
 	if expected.Outcome != outcomeRefused {
 		m.bindUnusedIdentifiers(o, m.consumed[o.getKey()], expected.Original.Height > 0)
 	}
 	return expected
+}
+
+// isCheckedBeforeActivation covers the IDs that need an alias, which are all chosen IDs of the workload's payments.
+func (m *ledgerModel) isCheckedBeforeActivation(o operation) bool {
+	return slices.ContainsFunc(append(o.listLegs(), o), func(part operation) bool {
+		checkedThroughMs := o.CheckedThroughMs
+		if part.Signer != o.Signer {
+			checkedThroughMs = o.CreatedAtMs
+		}
+		return slices.Contains([]uint8{kindTransfer, kindHold, kindReturn, kindCancel}, part.Kind) &&
+			!part.hasGeneratedID() && checkedThroughMs < m.identityActivationMs
+	})
 }
 
 func (m *ledgerModel) findIdentityRefusal(o operation) uint8 {

@@ -167,6 +167,8 @@ function describeNextStep(cause: unknown): string {
     return "add the earlier encryption key and submit it again, or look up that operation's outcome";
   if (cause instanceof PrunedError) return "look the ID up in a statement, or at a validator that keeps older blocks";
   const reason = cause instanceof RefusedCopyError && cause.receipt.result.reason;
+  if (reason === "alias_required")
+    return "the payer imports payments, so a chosen ID needs the firm's encryption key; add it, or use a generated ID";
   if (reason === "history_not_checked")
     return "the chain does not remember every use of its ID or keys; set idHistory or a later checkedThroughMs";
   return reason === "created_too_long_ago"

@@ -112,7 +112,7 @@ func TestReturnThatIsWithdrawnAfterAFormWithAReturnIDIsAPossibleDuplicate(t *tes
 	text := buildReturn(f.getTime(), originalReference, "0.4")
 	prepared := f.prepareText(text)[0]
 	require.Equal(t, "settled", f.importText(buildReturn(f.getTime(), "<RtrId>r</RtrId>"+originalReference, "0.4")))
-	cancel := client.Operation{Kind: client.KindCancel, ID: prepared.ID, CreatedAtMs: prepared.CreatedAtMs}
+	cancel := buildPlainCancel(prepared.ID, prepared.CreatedAtMs)
 	require.Equal(t, client.OutcomeCancelled, f.commitOperation(1, cancel).Outcome)
 	require.NotEqual(t, client.OutcomeSettled, f.commitOperation(1, prepared).Outcome)
 	require.Equal(t, "conflict possible_duplicate", f.importText(text))

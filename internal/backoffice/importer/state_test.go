@@ -100,8 +100,17 @@ func (f *fixture) commitOperation(firmIndex int, operation client.Operation) cli
 	return f.CommitBlock(batch).Results[0]
 }
 
+// buildPlainCancel returns a cancel that consumes no key of an import: its alias is a false one.
+func buildPlainCancel(id string, createdAtMs int64) client.Operation {
+	cancel := client.Operation{Kind: chain.KindCancel, ID: id, CreatedAtMs: createdAtMs}
+	if cancel.NeedsIDAlias() {
+		cancel.Alias.Key = chain.DeriveKey("", id)
+	}
+	return cancel
+}
+
 func (f *fixture) cancelID(id string) client.Result {
-	return f.commitOperation(0, client.Operation{Kind: chain.KindCancel, ID: id, CreatedAtMs: f.getTime().UnixMilli()})
+	return f.commitOperation(0, buildPlainCancel(id, f.getTime().UnixMilli()))
 }
 
 // runIndex is `wickerline index` with the present client.

@@ -58,7 +58,7 @@ func (m *Model) findOriginal(id ID) (original Record, isUsed bool) {
 
 // findEarlierUse returns the first original of the identifiers of payer's o that has paid or is held, or else the first.
 func (m *Model) findEarlierUse(payer string, o chain.Operation) (earlier Record, matchIndex int, isUsed bool) {
-	for index, identifier := range []string{o.ID, o.Keys[0], o.Keys[1]} {
+	for index, identifier := range []string{o.ID, o.Keys[0], o.Keys[1], o.Alias.Key} {
 		original, found := m.findOriginal(ID{payer, identifier})
 		if original.Result.Outcome == chain.OutcomeSettled {
 			return original, index, true
@@ -81,12 +81,13 @@ func (m *Model) bindUnusedIdentifiers(payer string, o chain.Operation) {
 }
 
 // recordIdentifiers binds the identifiers of an operation that was not refused, and of the legs that it has consumed.
-func (m *Model) recordIdentifiers(signer string, o chain.Operation, position chain.Position) {
+func (m *Model) recordIdentifiers(batch *chain.Batch, o chain.Operation, position chain.Position) {
 	m.recordedKinds[position] = o.Kind
-	m.bindUnusedIdentifiers(signer, o)
+	m.bindUnusedIdentifiers(batch.Signer, o)
 	for _, leg := range o.ListLegs() {
 		if m.Records[ID{leg.GetPayer(), leg.ID}].Position == position {
 			m.bindUnusedIdentifiers(leg.GetPayer(), leg)
+			m.recordReferences(batch, leg.GetPayer(), leg)
 		}
 	}
 }
@@ -109,7 +110,7 @@ func (m *Model) convertToVersion2(
 			result.Reason = original.Result.Reason
 			result.MatchIndex = uint8(matchIndex)
 		}
-		if recordedKind := m.recordedKinds[original.Position]; recordedKind != 0 || original.Operation != o {
+		if recordedKind := m.recordedKinds[original.Position]; recordedKind != 0 || original.Operation != o.GetContent() {
 			kind = recordedKind
 		}
 		if actualKind == chain.KindHold && original.Operation.Kind == chain.KindHold {
@@ -127,6 +128,7 @@ func (m *Model) convertToVersion2(
 }
 
 func (m *Model) applyDeclaration(signer string, o chain.Operation) chain.Reason {
+	m.requiresAliases[signer] = true
 	if m.declarations[signer].Rules != o.GetDeclaredRules() {
 		m.declarations[signer] = chain.Declaration{Rules: o.GetDeclaredRules(), TimeMs: m.timeMs}
 	}

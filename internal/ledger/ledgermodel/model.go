@@ -70,6 +70,10 @@ type Model struct {
 	// recordedKinds holds the kinds of the operations under protocol 5.
 	recordedKinds map[chain.Position]chain.Kind
 	declarations  map[string]chain.Declaration
+	// firstKeys, requiresAliases and lastOmissionsMs are by member.
+	firstKeys       map[string]chain.PublicKey
+	requiresAliases map[string]bool
+	lastOmissionsMs map[string]int64
 	// identityActivationMs is the time of the first block of protocol 5, or 0 if the chain started on it.
 	identityActivationMs int64
 	// blockTimes holds the block time by height.
@@ -87,6 +91,7 @@ func New(genesis *chain.Genesis, verifier chain.Verifier) *Model {
 		holdEnds: map[chain.Operation]holdEnd{}, dailyTotals: map[dailyKey]int64{},
 		aliasUses: map[alias]aliasUse{}, blockTimes: map[uint64]int64{},
 		bindings: map[ID]Record{}, recordedKinds: map[chain.Position]chain.Kind{},
+		firstKeys: map[string]chain.PublicKey{}, requiresAliases: map[string]bool{}, lastOmissionsMs: map[string]int64{},
 		declarations: map[string]chain.Declaration{}, ProtocolVersion: genesis.Parameters.ProtocolVersion,
 	}
 	for _, account := range genesis.Accounts {
@@ -94,6 +99,7 @@ func New(genesis *chain.Genesis, verifier chain.Verifier) *Model {
 	}
 	addMember := func(name string, keys []chain.PublicKey) {
 		m.Roles[name] = map[chain.PublicKey]chain.KeyRole{}
+		m.firstKeys[name] = keys[0]
 		for _, key := range keys {
 			m.Roles[name][key] = chain.KeyRole{}
 		}
@@ -121,6 +127,8 @@ func (m *Model) Clone() *Model {
 	clone.bindings = maps.Clone(m.bindings)
 	clone.recordedKinds = maps.Clone(m.recordedKinds)
 	clone.declarations = maps.Clone(m.declarations)
+	clone.requiresAliases = maps.Clone(m.requiresAliases)
+	clone.lastOmissionsMs = maps.Clone(m.lastOmissionsMs)
 	return &clone
 }
 
@@ -142,6 +150,7 @@ func (m *Model) ExecuteBlock(
 	m.releaseExpiredHolds()
 	results := []chain.Result{}
 	for _, batch := range batches {
+		m.recordBatchReferences(batch)
 		for _, operation := range batch.Operations {
 			position := chain.Position{Height: height, Index: len(results)}
 			results = append(results, m.executeOperation(batch, operation, position, actual[len(results)]))
@@ -165,13 +174,16 @@ func (m *Model) executeOperation(
 	batch *chain.Batch, approved chain.Operation, position chain.Position, actual chain.Result,
 ) chain.Result {
 	operation := approved.GetContent()
+	aliased := operation
+	aliased.Alias = approved.Alias
 	id := ID{batch.Signer, approved.ID}
 	original, isConsumed := m.Records[id]
 	if !isConsumed {
-		original, _, isConsumed = m.findEarlierUse(batch.Signer, operation)
+		original, _, isConsumed = m.findEarlierUse(batch.Signer, aliased)
 	}
 	hasNoExecution := !isConsumed || original.Operation.Kind == chain.KindCancel
 	identityRefusal := m.findIdentityRefusal(batch, approved)
+	aliasRefusal := m.findAliasRefusal(batch, approved)
 	result := chain.Result{Outcome: chain.OutcomeRefused}
 	switch isCancel := operation.Kind == chain.KindCancel; {
 	case !m.canSign(batch.Signer, batch.Key):
@@ -196,6 +208,8 @@ func (m *Model) executeOperation(
 		result, result.Original = original.Result, original.Position
 	case isConsumed:
 		result = chain.Result{Outcome: chain.OutcomeConflict, Original: original.Position}
+	case aliasRefusal != chain.ReasonNone:
+		result.Reason = aliasRefusal
 	case isCancel:
 		result.Outcome = chain.OutcomeCancelled
 	case operation.Kind == chain.KindGovern && m.rejectedChangeBytes[batch.Signer] >= maxRejectedChangeBytes &&
@@ -227,13 +241,13 @@ func (m *Model) executeOperation(
 		consumesID = consumesID && isOwn
 	}
 	if batch.IsVersion2 {
-		result = m.convertToVersion2(batch, operation, result, actual.OriginalKind)
+		result = m.convertToVersion2(batch, aliased, result, actual.OriginalKind)
 	}
 	if consumesID {
 		m.Records[id] = record
 	}
 	if m.ProtocolVersion >= chain.ProtocolV5 && result.Outcome != chain.OutcomeRefused {
-		m.recordIdentifiers(batch.Signer, operation, position)
+		m.recordIdentifiers(batch, aliased, position)
 	}
 	return result
 }

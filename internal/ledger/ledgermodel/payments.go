@@ -233,7 +233,7 @@ func (m *Model) applyFinalGroup(batch *chain.Batch, group chain.Operation, posit
 		case reason == chain.ReasonDailyLimitExceeded:
 		case reason != chain.ReasonNone && payer == batch.Signer:
 			result := chain.Result{Outcome: chain.OutcomeRejected, Reason: reason}
-			m.Records[ID{payer, leg.ID}] = Record{Operation: leg, Result: result, Position: position}
+			m.Records[ID{payer, leg.ID}] = Record{Operation: leg.GetContent(), Result: result, Position: position}
 		case reason == chain.ReasonNone && payer != batch.Signer && !hasUsedGroupID &&
 			m.ProtocolVersion == chain.ProtocolV3:
 			m.Records[ID{payer, group.ID}] = Record{
@@ -281,8 +281,8 @@ func (m *Model) applyGroup(
 	}
 	for _, leg := range legs {
 		result := chain.Result{Outcome: chain.OutcomeSettled}
-		m.Records[ID{leg.GetPayer(), leg.ID}] = Record{Operation: leg, Result: result, Position: position}
-		m.payments[leg] = payment{timeMs: leg.CreatedAtMs}
+		m.Records[ID{leg.GetPayer(), leg.ID}] = Record{Operation: leg.GetContent(), Result: result, Position: position}
+		m.payments[leg.GetContent()] = payment{timeMs: leg.CreatedAtMs}
 	}
 	return chain.ReasonNone
 }

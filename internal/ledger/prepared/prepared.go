@@ -36,6 +36,7 @@ type derivedValues struct {
 	holdCount          int
 	latestCreationMs   int64
 	recordCount        int
+	referenceUse       ReferenceUse
 	ownChange          *governance.Change
 	isOwnChangeKnown   bool
 	activationChanges  []*governance.Change
@@ -55,6 +56,7 @@ func PrepareBatch(batch *chain.Batch) {
 	values.recordCount = CountRecords(batch)
 	values.holdCount = CountHolds(batch)
 	values.latestCreationMs = GetLatestCreationMs(batch)
+	values.referenceUse = GetReferenceUse(batch)
 	batch.Prepared = values
 }
 

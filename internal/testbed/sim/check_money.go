@@ -56,7 +56,7 @@ func (m *moneyModel) recordResult(
 ) {
 	key := operationKey{signer, operation.ID}
 	isRefused := result.Outcome == chain.OutcomeRefused
-	if result.Reason == chain.ReasonHistoryNotChecked {
+	if result.Reason == chain.ReasonHistoryNotChecked || result.Reason == chain.ReasonAliasRequired {
 		m.historyRefusalCounts[key]++
 	}
 	if operation.Kind == chain.KindWithdraw &&

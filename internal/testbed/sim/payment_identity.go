@@ -12,7 +12,7 @@ const (
 	// With a probability of keyReuseRate, a key repeats one of its firm's last reusableIdentifierCount identifiers.
 	keyReuseRate            = 0.25
 	reusableIdentifierCount = 24
-	// An operation is abandoned after maxHistoryRefusals results of history_not_checked.
+	// An operation is abandoned after maxHistoryRefusals results of history_not_checked or alias_required.
 	maxHistoryRefusals = 2
 )
 
@@ -58,6 +58,14 @@ func (s *clients) addKeys(firm int, payment *chain.Operation, reuseRate float64)
 	s.reusableIdentifiers[firm] = reusable[max(0, len(reusable)-reusableIdentifierCount):]
 }
 
+// addAlias returns payer's operation or leg with the alias of its ID, if it needs one.
+func (s *clients) addAlias(payer string, operation chain.Operation) chain.Operation {
+	if s.usesPaymentIdentity() && operation.NeedsIDAlias() && !operation.HasReferenceKey() {
+		operation.Alias.Key = chain.DeriveKey(payer, operation.ID)
+	}
+	return operation
+}
+
 // signIdentityBatch signs version 2, except for some batches of plain transfers, as older clients send them.
 func (s *clients) signIdentityBatch(firm int, deadlineMs int64, operations []chain.Operation) (*chain.Batch, error) {
 	c := s.cluster
@@ -70,6 +78,7 @@ func (s *clients) signIdentityBatch(firm int, deadlineMs int64, operations []cha
 	}
 	operations = slices.Clone(operations)
 	for index := range operations {
+		operations[index] = s.addAlias(name, operations[index])
 		if operation := &operations[index]; operation.NeedsCheckedThrough(name) {
 			operation.CheckedThroughMs = s.computeCheckedThroughMs(name, operation)
 		}

@@ -82,7 +82,11 @@ func (s *clients) submitGroup(submitter int) {
 		s.addKeys(payers[index], &legs[index], 0) // The group's creation time states that the leg's keys are unused.
 	}
 	base := s.buildOperation(chain.KindGroup)
-	group, err := chain.BuildGroup(base.ID, base.CreatedAtMs, base.CreatedAtMs+1+c.random.Int64N(10_000), legs)
+	aliasedLegs := make([]chain.Operation, len(legs))
+	for index, leg := range legs {
+		aliasedLegs[index] = s.addAlias(leg.GetPayer(), leg)
+	}
+	group, err := chain.BuildGroup(base.ID, base.CreatedAtMs, base.CreatedAtMs+1+c.random.Int64N(10_000), aliasedLegs)
 	c.checkSetup(err)
 	for _, payer := range payers {
 		name, key := getFirmName(payer), getPaymentKey(payer)
