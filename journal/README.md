@@ -103,6 +103,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [event-loop-timer](event-loop-timer.md) | Why did a restarted quorum sleep, and how is the real event loop tested? |
 | [formal-model](formal-model.md) | What can be checked exhaustively? |
 | [promise-audit](promise-audit.md) | What did the black-box audit of the guarantees find? |
+| [protocol-5-from-outside](protocol-5-from-outside.md) | Does protocol 5 answer wrongly on real processes, and what became of the reproductions of 0.3.0's bugs? |
 | [release-faults](release-faults.md) | Do the regression tests fail on the release that had the fault? |
 | [review](review.md) | What did two reads of the changes since release 0.1.0 find? |
 | [second-reading](second-reading.md) | Are the unread consensus changes safe, and are the changed tests as strict? |

@@ -192,6 +192,37 @@ func TestReplayContinuesOnceItsDamagedBlockIsRepaired(t *testing.T) {
 	require.Zero(t, s.countEvents(event.SnapshotInstalled{}))
 }
 
+// A repair leaves the damaged bytes in their segment, where the replay from genesis meets them.
+func TestDamagedCheckpointCostsNoBlockAboveARepairedOne(t *testing.T) {
+	t.Parallel()
+	config := newConfig(1, 4, 2)
+	config.options.Store.SegmentBytes, config.options.Ledger.CheckpointBlocks = 4000, 4
+	s := startScenario(t, config)
+	s.waitForBlocks(30, time.Minute)
+	const damagedHeight, segmentName = 1, store.Directory + "/00000000000000000001.log"
+	m := s.machines[0]
+	intact, err := m.process.replica.GetStore().ReadStored(damagedHeight)
+	require.NoError(t, err)
+	data, err := disk.ReadFile(m.disk, segmentName)
+	require.NoError(t, err)
+	offset := int64(bytes.Index(data, intact.Block))
+	recordDamagedBytes(m, segmentName, data, offset)
+	require.NoError(t, m.disk.FlipBit(segmentName, 8*offset))
+	require.NoError(t, m.process.replica.GetStore().RestoreBlocks(damagedHeight, []store.StoredBlock{intact}))
+	appliedHeight := m.getHeight()
+
+	for _, peer := range s.machines[1:] {
+		peer.kill()
+	}
+	m.flipBit("ledger/checkpoint")
+	m.start()
+	require.GreaterOrEqual(t, m.getHeight(), appliedHeight)
+	for height := range appliedHeight {
+		_, err := m.process.replica.GetStore().ReadBlock(height + 1)
+		require.NoError(t, err)
+	}
+}
+
 func TestLostEpochChangesAreRecoveredAndNoBlockIsRemoved(t *testing.T) {
 	t.Parallel()
 	for _, test := range []struct{ isPruned, isRemoved bool }{{false, false}, {false, true}, {true, false}, {true, true}} {
