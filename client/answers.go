@@ -9,7 +9,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/proof"
+	"github.com/wickerline/wickerline/internal/proof/resultrange"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
@@ -262,7 +262,7 @@ func (a *answerChecker) acceptBlock(ctx context.Context, e *endpoint, message *a
 	if block.Block, err = codec.Decode(message.GetBlock(), chain.ReadBlock); err != nil {
 		return nil, fmt.Errorf("decode block %d: %w", header.Height, err)
 	}
-	if block.Results, err = proof.DecodeResults(message.GetResults(), header.OperationCount); err != nil {
+	if block.Results, err = resultrange.DecodeResults(message.GetResults(), header.OperationCount); err != nil {
 		return nil, fmt.Errorf("decode results of block %d: %w", header.Height, err)
 	}
 	operationCount := 0

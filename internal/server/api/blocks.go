@@ -10,7 +10,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/proof"
+	"github.com/wickerline/wickerline/internal/proof/resultrange"
 	"github.com/wickerline/wickerline/internal/storage/store"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
@@ -106,7 +106,7 @@ func (s *Server) buildBlockMessage(ctx context.Context, height uint64, isHeaderO
 		return nil, convertRefusal(refusal)
 	}
 	message := summarizeBlock(block.Header, encodeCommit(block))
-	message.Block, message.Results = codec.Encode(block.Block), proof.EncodeResults(block.Results)
+	message.Block, message.Results = codec.Encode(block.Block), resultrange.EncodeResults(block.Results)
 	s.reads.memory.recordResponse(getCaller(ctx), message)
 	return message, nil
 }
