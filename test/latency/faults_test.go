@@ -55,3 +55,8 @@ func TestProtocol1CommitsWithFrozenValidators(t *testing.T) {
 	options.ProtocolVersion = chain.ProtocolV1
 	skips.assertAtMost(runSweep(t, options), 0, 0)
 }
+
+func TestGreyFailuresKeepP99BelowOneSecond(t *testing.T) {
+	p99.assertAtMost(runSweep(t, newOptions(t, workload.ScenarioGreyFailures, 25*time.Second)), 900*time.Millisecond,
+		time.Second)
+}

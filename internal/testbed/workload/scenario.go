@@ -16,6 +16,7 @@ const (
 	ScenarioLateProposal = "late-proposal"
 	ScenarioRandomFaults = "random-faults"
 	ScenarioDominantFirm = "dominant-firm"
+	ScenarioGreyFailures = "grey-failures"
 	ScenarioRetryStorm   = "retry-storm"
 	ScenarioSlowMachines = "slow-machines"
 )
@@ -75,6 +76,7 @@ var scenarioDefinitions = map[string]scenarioDefinition{
 		faultDuration: 20 * time.Second, overloadFactor: stormRateFactor, callerTimeout: 5 * time.Second,
 	},
 	ScenarioSlowMachines: {faultDuration: 60 * time.Second, addFaults: (*faultBuilder).addSlowMachines},
+	ScenarioGreyFailures: {faultDuration: 60 * time.Second, minSiteCount: 2, addFaults: (*faultBuilder).addGreyFailures},
 	"restarts": {
 		faultDuration: 60 * time.Second, extraMs: restartDelayMs, addFaults: (*faultBuilder).addRestarts,
 	},
@@ -243,14 +245,13 @@ func (b *faultBuilder) addFreeze() {
 // independently.
 func (b *faultBuilder) addSlowMachines() {
 	const speedPercent, minStallMs, maxStallMs, minGapMs, maxGapMs = 33.3, 50, 300, 1000, 5000
-	drawMs := func(minMs, maxMs int64) int64 { return minMs + b.random.Int64N(maxMs-minMs+1) }
 	for _, firm := range shuffleNames(b.random, b.network.Firms)[:max(1, (len(b.network.Firms)+5)/10)] {
 		b.add(faultStartMs, ActionSlow, firm, speedPercent)
-		for stallMs := faultStartMs + drawMs(0, maxGapMs); stallMs+maxStallMs < b.endMs; {
-			resumeMs := stallMs + drawMs(minStallMs, maxStallMs)
+		for stallMs := faultStartMs + b.drawMs(0, maxGapMs); stallMs+maxStallMs < b.endMs; {
+			resumeMs := stallMs + b.drawMs(minStallMs, maxStallMs)
 			b.add(stallMs, ActionPause, firm, 0)
 			b.add(resumeMs, ActionResume, firm, 0)
-			stallMs = resumeMs + drawMs(minGapMs, maxGapMs)
+			stallMs = resumeMs + b.drawMs(minGapMs, maxGapMs)
 		}
 		b.add(b.endMs, ActionSlow, firm, FullSpeedPercent)
 	}

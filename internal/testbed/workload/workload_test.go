@@ -91,14 +91,14 @@ func TestEveryScenarioIsSeededAndSurvivesWriteAndRead(t *testing.T) {
 		"crawl-site": {160_000, 3}, "crawl-link": {160_000, 3}, "lossy": {100_000, 45}, "partition": {160_000, 18},
 		"late-proposal": {80_000, 18}, "freeze": {70_000, 48}, "patch-day": {80_000, 72}, "site-outage": {70_000, 2},
 		"random-faults": {durationMs: 160_000}, "dominant-firm": {60_000, 0}, "retry-storm": {60_000, 0},
-		"slow-machines": {durationMs: 100_000},
+		"slow-machines": {durationMs: 100_000}, "grey-failures": {durationMs: 100_000},
 	}
 	for _, name := range ListScenarios() {
 		t.Run(name, func(t *testing.T) {
 			scenario := Scenario{Name: name, Seed: 7, Rate: 20, Disks: DisksMixed}
 			generated, directory := generateWorkload(t, scenario), t.TempDir()
 			require.EqualValues(t, expected[name].durationMs, generated.DurationMs)
-			if name != ScenarioRandomFaults && name != ScenarioSlowMachines {
+			if !slices.Contains([]string{ScenarioRandomFaults, ScenarioSlowMachines, ScenarioGreyFailures}, name) {
 				require.Len(t, generated.Faults, expected[name].faultCount)
 			}
 
