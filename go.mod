@@ -15,7 +15,18 @@ require (
 	golang.org/x/term v0.49.0
 )
 
-require github.com/miekg/pkcs11 v1.1.2
+require (
+	github.com/google/renameio/v2 v2.0.2
+	github.com/miekg/pkcs11 v1.1.2
+)
+
+require (
+	github.com/getkin/kin-openapi v0.154.0
+	github.com/go-openapi/jsonpointer v0.22.5 // indirect
+	github.com/go-openapi/swag/jsonname v0.25.5 // indirect
+	github.com/santhosh-tekuri/jsonschema/v6 v6.0.3 // indirect
+	go.yaml.in/yaml/v4 v4.0.0 // indirect
+)
 
 require (
 	connectrpc.com/connect v1.21.1

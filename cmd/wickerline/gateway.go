@@ -1,0 +1,102 @@
+package main
+
+import (
+	"cmp"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wickerline/wickerline/internal/backoffice/importer"
+	"github.com/wickerline/wickerline/internal/credential"
+	"github.com/wickerline/wickerline/internal/gateway"
+)
+
+func init() { commandConstructors = append(commandConstructors, newGatewayCommand) }
+
+type gatewayOptions struct {
+	importOptions
+	listenAddress, tokensPath, certificatePath, tlsKeyPath string
+}
+
+func newGatewayCommand() *cobra.Command {
+	o := new(gatewayOptions)
+	command := &cobra.Command{
+		Use:   "gateway",
+		Short: "Serve the firm's payments over HTTP, as JSON and ISO 20022",
+		Long: `Serve the firm's payments to a payment hub that holds no key, until SIGINT or SIGTERM.
+
+Every caller sends a bearer token of the token file, which the first start creates. A repeated request never pays
+twice, on any instance. GET /openapi.yaml describes the interface.`,
+		Example: `  wickerline gateway --profile client.toml --agents agents.csv
+  wickerline gateway --listen :7380 --tls-cert gateway.crt --tls-key gateway.key`,
+		Args: requireArguments(0),
+	}
+	flags := command.Flags()
+	flags.StringVar(&o.listenAddress, "listen", "127.0.0.1:7380", "`HOST:PORT` to serve; other than loopback it needs TLS")
+	flags.StringVar(&o.tokensPath, "tokens", "", "token `FILE` (default FIRM.tokens beside the profile)")
+	flags.StringVar(&o.certificatePath, "tls-cert", "", "PEM `FILE` with the server's certificate chain")
+	flags.StringVar(&o.tlsKeyPath, "tls-key", "", "PEM `FILE` with that certificate's key")
+	flags.StringVar(&o.indexPath, "index", "",
+		"index `FILE` of this instance alone (default FIRM.gateway.index beside the profile)")
+	flags.StringVar(&o.agentsPath, "agents", "", "CSV `FILE` that maps each BIC, member ID or LEI to an account")
+	flags.StringVar(&o.timeZone, "time-zone", "", "`ZONE` of settlement dates and times that name none")
+	flags.DurationVar(&o.holdLifetime, "hold-for", 24*time.Hour, "time that the payee has to accept a hold")
+	flags.TimeVar(&o.acceptedUntil, importer.AcceptedUntilFlag, time.Time{}, []string{time.RFC3339},
+		"pay although payments up to `TIME`, in RFC 3339, are missing from the index or unreadable")
+	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
+	o.isAlwaysPrivate = true
+	return o.attach(command, o.runGateway)
+}
+
+func (o *gatewayOptions) runGateway(command *cobra.Command, session *clientSession, _ []string) (err error) {
+	firm := session.profile.Signer
+	if firm == "" || session.key == nil {
+		return errNoPaymentKey
+	}
+	indexPath := cmp.Or(o.indexPath, o.getFirmFilePath(firm, ".gateway"+indexExtension))
+	config := gateway.Config{
+		Importer: o.buildImporterConfig(command, session, indexPath, ""), FindKeyRole: session.findKeyRole,
+		Logger: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)),
+	}
+	config.Importer.OnIndexProgress = nil
+	if config.Options, err = o.buildOptions(session, nil, ""); err != nil {
+		return err
+	}
+	listener, scheme, err := o.openListener()
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	tokensPath := cmp.Or(o.tokensPath, o.getFirmFilePath(firm, ".tokens"))
+	if config.Tokens, err = gateway.LoadTokens(tokensPath); err != nil {
+		return err
+	}
+	config.Logger.Info("listening", "url", scheme+"://"+listener.Addr().String(), "tokens", tokensPath, "index", indexPath)
+	return gateway.New(config).Serve(command.Context(), listener)
+}
+
+// openListener refuses to receive tokens in plaintext from a network.
+func (o *gatewayOptions) openListener() (listener net.Listener, scheme string, err error) {
+	host, _, err := net.SplitHostPort(o.listenAddress)
+	if err != nil {
+		return nil, "", fmt.Errorf("--listen: %w", err)
+	}
+	if o.certificatePath == "" {
+		if !credential.IsLoopbackHost(host) {
+			return nil, "", fmt.Errorf("--listen %s is not a loopback address, so it needs --tls-cert and --tls-key",
+				o.listenAddress)
+		}
+		listener, err = net.Listen("tcp", o.listenAddress)
+		return listener, "http", err
+	}
+	certificate, err := tls.LoadX509KeyPair(o.certificatePath, o.tlsKeyPath)
+	if err != nil {
+		return nil, "", fmt.Errorf("--tls-cert and --tls-key: %w", err)
+	}
+	listener, err = tls.Listen("tcp", o.listenAddress, &tls.Config{Certificates: []tls.Certificate{certificate}})
+	return listener, "https", err
+}

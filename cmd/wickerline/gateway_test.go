@@ -1,0 +1,111 @@
+package main
+
+import (
+	"bufio"
+	"crypto/x509"
+	"encoding/json"
+	"encoding/pem"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
+)
+
+// gatewayProcess is a ready `wickerline gateway`. URL and TokensPath are from its first log record.
+type gatewayProcess struct {
+	URL        string `json:"url"`
+	TokensPath string `json:"tokens"`
+	command    *exec.Cmd
+	httpClient *http.Client
+}
+
+func startGatewayProcess(t *testing.T, httpClient *http.Client, profile string, flags ...string) *gatewayProcess {
+	arguments := append([]string{"gateway", "--profile", profile, "--listen", "127.0.0.1:0"}, flags...)
+	p := &gatewayProcess{
+		command: exec.CommandContext(t.Context(), devnettest.BuildBinary(t), arguments...), httpClient: httpClient,
+	}
+	log, err := p.command.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, p.command.Start())
+	t.Cleanup(func() { _ = p.command.Wait() })
+	record, err := bufio.NewReader(log).ReadBytes('\n')
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(record, p), "%s", record)
+	devnettest.WaitUntil(t, "the gateway is ready", func() bool {
+		statusCode, _ := p.sendRequest(t, "GET", "/readyz", "")
+		return statusCode == http.StatusNoContent
+	})
+	return p
+}
+
+// sendRequest uses the token of the right "pay".
+func (p *gatewayProcess) sendRequest(t *testing.T, method, path, body string) (statusCode int, responseBody []byte) {
+	tokens, err := os.ReadFile(p.TokensPath)
+	require.NoError(t, err)
+	_, token, _ := strings.Cut(string(tokens), "pay ")
+	request, err := http.NewRequestWithContext(t.Context(), method, p.URL+path, strings.NewReader(body))
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+strings.TrimSpace(token))
+	request.Header.Set("Content-Type", "application/json")
+	response, err := p.httpClient.Do(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	responseBody, err = io.ReadAll(response.Body)
+	require.NoError(t, err)
+	return response.StatusCode, responseBody
+}
+
+// writeTestCertificate returns the flags of httptest's certificate, and a client that trusts it.
+func writeTestCertificate(t *testing.T) (flags []string, httpClient *http.Client) {
+	server := httptest.NewTLSServer(nil)
+	t.Cleanup(server.Close)
+	key, err := x509.MarshalPKCS8PrivateKey(server.TLS.Certificates[0].PrivateKey)
+	require.NoError(t, err)
+	path := writeImportFile(t, string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key}))+
+		string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: server.Certificate().Raw})))
+	return []string{"--tls-cert", path, "--tls-key", path}, server.Client()
+}
+
+func TestGatewaysAndAnImportPayOnce(t *testing.T) {
+	profile := startMemberPair(t, chain.LatestProtocolVersion, 0).Members[0].GetProfilePath()
+	createdAt := time.Now().Format(time.RFC3339)
+	body := fmt.Sprintf(`{"created_at": %q, "debit_account": "firm-000/EUR", "credit_account": "firm-001/EUR",
+		"amount": "12.50", "currency": "EUR", "memo": "rent"}`, createdAt)
+	tlsFlags, tlsClient := writeTestCertificate(t)
+	gateways := []*gatewayProcess{
+		startGatewayProcess(t, http.DefaultClient, profile),
+		startGatewayProcess(t, tlsClient, profile, append(tlsFlags, "--index", filepath.Join(t.TempDir(), "index"))...),
+	}
+	for _, gateway := range gateways {
+		statusCode, responseBody := gateway.sendRequest(t, "PUT", "/v1/payments/invoice-1?wait=60s", body)
+		require.Equal(t, http.StatusOK, statusCode, "%s", responseBody)
+		var result struct{ Receipt json.RawMessage }
+		require.NoError(t, json.Unmarshal(responseBody, &result))
+		requireOutcome(t, "settled", 0, profile, "receipt", "verify", writeImportFile(t, string(result.Receipt)))
+	}
+	requireOutcomeCounts(t, map[string]any{"settled": 1.0}, 0, profile, "import", writeImportFile(t,
+		"id,created_at,debit_account,credit_account,amount,currency,memo\n"+
+			"invoice-1,"+createdAt+",firm-000/EUR,firm-001/EUR,12.50,EUR,rent\n"))
+	requireBalance(t, "999987.50", profile, "firm-000/EUR")
+	for _, gateway := range gateways {
+		require.NoError(t, gateway.command.Process.Signal(syscall.SIGTERM))
+		require.NoError(t, gateway.command.Wait())
+	}
+}
+
+func TestGatewayNeedsTLSBeyondLoopback(t *testing.T) {
+	_, _, err := (&gatewayOptions{listenAddress: ":0"}).openListener()
+	require.ErrorContains(t, err, "needs --tls-cert")
+}

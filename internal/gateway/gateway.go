@@ -1,0 +1,188 @@
+// Package gateway serves a firm's payments over HTTP, as JSON and ISO 20022, to a payment hub that holds no key.
+//
+// It has no rule and no state of its own. Each request is a small import, so the importer, the index and the ledger
+// decide whether a payment is new, and any number of instances run without a leader. See journal/gateway.md.
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/importer"
+	"github.com/wickerline/wickerline/money"
+)
+
+const (
+	// maxViewAge is importer.Config.MaxViewAge. refreshInterval is short enough that no request waits for a view.
+	maxViewAge      = 6 * time.Second
+	refreshInterval = time.Second
+	// maxSettingsAge is the time without a successful refresh after which the gateway is not ready.
+	maxSettingsAge = 10 * time.Second
+
+	maxConnections = 10_000
+	maxHeaderBytes = 16 << 10
+	headerTimeout  = 5 * time.Second
+	// transferTimeout bounds the reading of a request, and the writing of its response.
+	transferTimeout = 15 * time.Second
+	// idleTimeout exceeds the 60 s of common load balancers, so that they close an idle connection first.
+	idleTimeout = 90 * time.Second
+	// drainTimeout is the time that a stop leaves requests to get their outcomes.
+	drainTimeout = 10 * time.Second
+)
+
+// Config configures a Gateway.
+type Config struct {
+	// Importer has a client with a payment key. The gateway sets MaxViewAge.
+	Importer importer.Config
+	// Options apply to every request. The gateway sets Currencies, KeyRole, IsAtomic and IsHeld.
+	Options importer.Options
+	// FindKeyRole returns the present role of the payment key.
+	FindKeyRole func(ctx context.Context) (chain.KeyRole, error)
+	Tokens      Tokens
+	Logger      *slog.Logger
+}
+
+// Gateway is the HTTP service of one firm.
+type Gateway struct {
+	config   Config
+	client   *client.Client
+	importer *importer.Importer
+	// settings is nil until the first refresh has succeeded.
+	settings atomic.Pointer[settings]
+	// memory has one unit for each byte that the requests in progress are estimated to need.
+	memory          *semaphore.Weighted
+	connectionCount atomic.Int64
+	// stopping is closed when the stop begins.
+	stopping chan struct{}
+}
+
+// settings are Config.Options with what the chain said at refreshedAt.
+type settings struct {
+	options     importer.Options
+	refreshedAt time.Time
+}
+
+// New returns a Gateway. It opens nothing yet.
+func New(config Config) *Gateway {
+	config.Importer.MaxViewAge = maxViewAge
+	return &Gateway{
+		config: config, client: config.Importer.Client, importer: importer.New(config.Importer),
+		memory: semaphore.NewWeighted(memoryBudgetBytes), stopping: make(chan struct{}),
+	}
+}
+
+// Serve answers requests on listener until ctx ends, and then finishes those in progress. It may be called once.
+func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
+	defer g.importer.RetainIndex()()
+	var workers sync.WaitGroup
+	defer workers.Wait()
+	workCtx, cancelWork := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelWork()
+	workers.Go(func() { g.repeatTask(workCtx, "refresh", g.refreshSettings) })
+	workers.Go(func() { g.repeatTask(workCtx, "commit stream", g.followCommits) })
+
+	server := &http.Server{
+		Handler: g.buildHandler(), BaseContext: func(net.Listener) context.Context { return workCtx },
+		ConnState: g.limitConnections, MaxHeaderBytes: maxHeaderBytes, ReadHeaderTimeout: headerTimeout,
+		ReadTimeout: transferTimeout, WriteTimeout: maxWait + receiptTimeout + 2*transferTimeout, IdleTimeout: idleTimeout,
+		ErrorLog: slog.NewLogLogger(g.config.Logger.Handler(), slog.LevelDebug),
+	}
+	serveErrors := make(chan error, 1)
+	go func() { serveErrors <- server.Serve(listener) }()
+	var serveErr error
+	select {
+	case serveErr = <-serveErrors:
+	case <-ctx.Done():
+	}
+	close(g.stopping)
+	defer time.AfterFunc(drainTimeout, cancelWork).Stop() // The remaining requests then report unknown outcomes.
+	shutdownCtx, cancelShutdown := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout+transferTimeout)
+	defer cancelShutdown()
+	if err := server.Shutdown(shutdownCtx); err != nil {
+		return errors.Join(serveErr, fmt.Errorf("finish the requests in progress: %w", err), server.Close())
+	}
+	return serveErr
+}
+
+func (g *Gateway) limitConnections(connection net.Conn, state http.ConnState) {
+	if state == http.StateClosed {
+		g.connectionCount.Add(-1)
+	} else if state == http.StateNew && g.connectionCount.Add(1) > maxConnections {
+		_ = connection.Close()
+	}
+}
+
+// repeatTask calls runTask every refreshInterval until ctx ends, and logs the start and the end of its failures.
+func (g *Gateway) repeatTask(ctx context.Context, taskName string, runTask func(context.Context) error) {
+	for hasFailed := false; ctx.Err() == nil; {
+		err := runTask(ctx)
+		if err != nil && !hasFailed && ctx.Err() == nil {
+			g.config.Logger.Warn("task failed, and is retried", "task", taskName, "error", err)
+		} else if err == nil && hasFailed {
+			g.config.Logger.Info("task recovered", "task", taskName)
+		}
+		hasFailed = err != nil
+		select {
+		case <-time.After(refreshInterval):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// refreshSettings also renews the importer's view and updates the index, outside the timeout of any request.
+func (g *Gateway) refreshSettings(ctx context.Context) error {
+	options := g.config.Options
+	file, err := g.importer.ValidatePayments(ctx, nil, options)
+	if err != nil {
+		return err
+	}
+	options.KeyRole, err = g.config.FindKeyRole(client.WithMaxStaleness(ctx, maxViewAge))
+	if err = cmp.Or(err, file.Close()); err != nil {
+		return err
+	}
+	options.Currencies = make(money.Currencies)
+	for _, currency := range g.config.Importer.Verifier.GetLatestEpoch().Currencies {
+		options.Currencies[currency.Code] = currency
+	}
+	if g.settings.Swap(&settings{options, time.Now()}) == nil {
+		g.config.Logger.Info("ready", "height", g.client.GetVerifiedHeight())
+	}
+	return nil
+}
+
+// followCommits keeps the client's verified height current, so that a request can update the index without a read barrier.
+func (g *Gateway) followCommits(ctx context.Context) error {
+	latest, err := g.client.GetCommit(ctx, 0)
+	if err != nil {
+		return err
+	}
+	return g.client.StreamCommits(ctx, latest.Header.Height+1, func(commit client.Commit) error {
+		g.client.AdvanceHeight(commit.Header.Height)
+		return nil
+	})
+}
+
+// getOptions returns the options of an import, or an error if the gateway is not ready.
+func (g *Gateway) getOptions() (importer.Options, error) {
+	latest := g.settings.Load()
+	if latest == nil {
+		return importer.Options{}, errors.New("the gateway's index has not reached the latest block yet; see its log")
+	}
+	if age := time.Since(latest.refreshedAt); age > maxSettingsAge {
+		return importer.Options{}, fmt.Errorf("the gateway has not read the latest block for %v; see its log",
+			age.Round(time.Second))
+	}
+	return latest.options, nil
+}

@@ -1,0 +1,177 @@
+package gateway
+
+import (
+	_ "embed"
+	"errors"
+	"fmt"
+	"io"
+	"mime"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+)
+
+const (
+	mediaTypeJSON = "application/json"
+	mediaTypeXML  = "application/xml"
+
+	maxBodyBytes = 4 << 20
+	maxPayments  = 1000
+
+	minWait     = 100 * time.Millisecond
+	defaultWait = 10 * time.Second
+	maxWait     = time.Minute
+
+	// A request reserves requestCostBytes, bodyCostFactor times its body, and receiptCostBytes for each receipt.
+	memoryBudgetBytes = 512 << 20
+	requestCostBytes  = 48 << 10
+	bodyCostFactor    = 8
+	receiptCostBytes  = 16 << 10
+)
+
+//go:embed openapi.yaml
+var openAPIDescription []byte
+
+// route is one operation of openapi.yaml. Any query parameter besides parameters is an error.
+type route struct {
+	pattern    string
+	rights     rights
+	parameters []string
+	handleCall func(*Gateway, *call) error
+}
+
+var routes = []route{
+	{"PUT /v1/payments/{id}", rightPay, []string{"wait", "hold", "receipts"}, (*Gateway).putPayment},
+	{"POST /v1/payments", rightPay, []string{"wait", "hold", "receipts", "atomic"}, (*Gateway).postPayments},
+	{"POST /v1/messages", rightPay, []string{"wait", "hold", "receipts", "atomic"}, (*Gateway).postMessage},
+	{"GET /v1/accounts", rightRead, []string{"after"}, (*Gateway).listAccounts},
+	{"GET /openapi.yaml", 0, nil, (*Gateway).getDescription},
+	{"GET /healthz", 0, nil, (*Gateway).getLiveness},
+	{"GET /readyz", 0, nil, (*Gateway).getReadiness},
+}
+
+// call is an authorized request in progress.
+type call struct {
+	writer  http.ResponseWriter
+	request *http.Request
+	query   url.Values
+	// reservedBytes is its share of Gateway.memory.
+	reservedBytes int64
+}
+
+func (g *Gateway) buildHandler() http.Handler {
+	mux := http.NewServeMux()
+	for _, r := range routes {
+		mux.HandleFunc(r.pattern, func(writer http.ResponseWriter, request *http.Request) {
+			c := &call{writer: writer, request: request}
+			defer func() { g.memory.Release(c.reservedBytes) }()
+			writer.Header().Set("Cache-Control", "no-store")
+			err := g.admitCall(c, r)
+			if err == nil {
+				err = r.handleCall(g, c)
+			}
+			if err != nil {
+				writeError(writer, err)
+			}
+		})
+	}
+	return mux
+}
+
+func (g *Gateway) admitCall(c *call, r route) (err error) {
+	if err := g.config.Tokens.authorizeRequest(c.request, r.rights); err != nil {
+		return err
+	}
+	if c.query, err = url.ParseQuery(c.request.URL.RawQuery); err != nil {
+		return newError(http.StatusBadRequest, "the query is malformed: %v", err)
+	}
+	for name, values := range c.query {
+		if !slices.Contains(r.parameters, name) || len(values) > 1 {
+			return newParameterError(name, "is repeated, or is not one of %q", r.parameters)
+		}
+	}
+	if r.rights == 0 { // Health checks succeed under overload.
+		return nil
+	}
+	return g.reserveMemory(c, requestCostBytes)
+}
+
+func (g *Gateway) reserveMemory(c *call, byteCount int64) error {
+	if !g.memory.TryAcquire(byteCount) {
+		return errors.New("the gateway has too many requests in progress")
+	}
+	c.reservedBytes += byteCount
+	return nil
+}
+
+func newParameterError(name, format string, arguments ...any) error {
+	return newInputError(http.StatusBadRequest, problem{
+		Field: name, Message: fmt.Sprintf("the query parameter %.40q ", name) + fmt.Sprintf(format, arguments...),
+	})
+}
+
+func (c *call) parseBoolean(name string, defaultValue bool) (bool, error) {
+	if !c.query.Has(name) {
+		return defaultValue, nil
+	}
+	text := c.query.Get(name)
+	if text != "true" && text != "false" {
+		return false, newParameterError(name, "must be true or false")
+	}
+	return text == "true", nil
+}
+
+func (c *call) parseWait() (time.Duration, error) {
+	if !c.query.Has("wait") {
+		return defaultWait, nil
+	}
+	wait, err := time.ParseDuration(c.query.Get("wait"))
+	if err != nil || wait < minWait || wait > maxWait {
+		return 0, newParameterError("wait", "must be a duration from %v to %v, such as 10s", minWait, maxWait)
+	}
+	return wait, nil
+}
+
+// readBody returns the request's body, which must have one of mediaTypes.
+func (g *Gateway) readBody(c *call, mediaTypes ...string) ([]byte, error) {
+	mediaType, _, _ := mime.ParseMediaType(c.request.Header.Get("Content-Type"))
+	if !slices.Contains(mediaTypes, mediaType) {
+		return nil, newError(http.StatusUnsupportedMediaType, "the header Content-Type must be %s", mediaTypes[0])
+	}
+	expectedBytes := c.request.ContentLength
+	if expectedBytes < 0 || expectedBytes > maxBodyBytes {
+		expectedBytes = maxBodyBytes
+	}
+	// The factor applies only after the read, so that a small body of unknown length keeps a small reservation.
+	if err := g.reserveMemory(c, expectedBytes); err != nil {
+		return nil, err
+	}
+	body, err := io.ReadAll(http.MaxBytesReader(c.writer, c.request.Body, maxBodyBytes))
+	g.memory.Release(expectedBytes)
+	c.reservedBytes -= expectedBytes
+	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+		return nil, newError(http.StatusRequestEntityTooLarge, "the body has more than %d bytes", maxBodyBytes)
+	} else if err != nil {
+		return nil, newError(http.StatusBadRequest, "read the body: %v", err)
+	}
+	return body, g.reserveMemory(c, bodyCostFactor*int64(len(body)))
+}
+
+func (g *Gateway) getDescription(c *call) error {
+	c.writer.Header().Set("Content-Type", "application/yaml")
+	_, _ = c.writer.Write(openAPIDescription) // It fails only if the caller has disconnected.
+	return nil
+}
+
+func (g *Gateway) getLiveness(c *call) error {
+	c.writer.WriteHeader(http.StatusNoContent)
+	return nil
+}
+
+func (g *Gateway) getReadiness(c *call) error {
+	if _, err := g.getOptions(); err != nil {
+		return err
+	}
+	return g.getLiveness(c)
+}
