@@ -126,6 +126,9 @@ func (b *Block) EncodeTo(w *codec.Writer) {
 func ReadBlock(r *codec.Reader) *Block {
 	b := &Block{Manifest: &Manifest{Header: ReadHeader(r), Evidence: ReadBlockEvidence(r)}}
 	b.Batches = codec.ReadList(r, MinBatchBytes, ReadBatch)
+	for _, batch := range b.Batches {
+		batch.BindChain(b.Header.ChainID)
+	}
 	b.BatchIDs = ListBatchIDs(b.Batches)
 	b.checkDataHash(r)
 	return b

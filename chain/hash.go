@@ -7,6 +7,7 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+	"unsafe"
 
 	"github.com/wickerline/wickerline/internal/codec"
 )
@@ -18,6 +19,7 @@ const FormatVersion = 1
 const (
 	tagOperation      = "wickerline/1/operation\x00"
 	tagBatchBody      = "wickerline/1/batch-body\x00"
+	tagCompactBody    = "wickerline/5/batch-body\x00"
 	tagBatchSignature = "wickerline/1/batch-signature\x00"
 	tagBatchID        = "wickerline/1/batch-id\x00"
 	tagHeader         = "wickerline/1/header\x00"
@@ -39,6 +41,11 @@ func ComputeHash(tag string, parts ...[]byte) (digest Hash) {
 	}
 	hasher.Sum(digest[:0])
 	return digest
+}
+
+// aliasHashes returns the concatenation of hashes, in their memory.
+func aliasHashes(hashes []Hash) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(hashes))), len(hashes)*len(Hash{}))
 }
 
 // IsZero reports whether every byte is zero.

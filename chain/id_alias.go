@@ -80,7 +80,7 @@ func isLowerCaseUUID(text string) bool {
 		isLowerHex(text[24:])
 }
 
-func (o *Operation) validateAlias() error {
+func validateAlias(o *Operation) error {
 	if o.Alias == (IDAlias{}) {
 		return nil
 	}

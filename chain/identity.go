@@ -103,7 +103,7 @@ func (o *Operation) validateIdentity() error {
 	if o.CheckedThroughMs < 0 {
 		return fmt.Errorf("checked-through time %d ms must not be negative", o.CheckedThroughMs)
 	}
-	if err := o.validateAlias(); err != nil {
+	if err := validateAlias(o); err != nil {
 		return err
 	}
 	switch {
@@ -172,6 +172,7 @@ const (
 	generatedIDPrefix  = "wl."
 	generatedIDTimeEnd = len(generatedIDPrefix) + 12
 	generatedIDLength  = 35
+	generatedTimeBits  = 48
 )
 
 // FormatGeneratedID returns an ID with the first 76 bits of entropy. From protocol 5 on, the ledger accepts it only in

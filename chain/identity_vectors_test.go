@@ -1,7 +1,6 @@
 package chain_test
 
 import (
-	"bytes"
 	"encoding/hex"
 	"encoding/json"
 	"os"
@@ -129,7 +128,8 @@ func TestProtocolV5VectorsAreCurrent(t *testing.T) {
 		})
 		require.Equal(t, parent.Tree.GetRoot(), result.ComputeLeaf(batch.OperationDigests[0]))
 	}
-	expected := append(mustGet(json.MarshalIndent(map[string]any{"genesis": genesis, "batches": vectors}, "", "  ")), '\n')
+	file := map[string]any{"genesis": genesis, "batches": vectors, "compact_batch": buildCompactVector()}
+	expected := append(mustGet(json.MarshalIndent(file, "", "  ")), '\n')
 	if *rewriteVectors {
 		require.NoError(t, os.WriteFile(protocolV5Path, expected, 0o644))
 	}
@@ -161,26 +161,4 @@ func TestInvalidKeysAreRefused(t *testing.T) {
 	_, err := chain.BuildGroup("group", ledgertest.StartTimeMs, ledgertest.StartTimeMs+1,
 		[]chain.Operation{buildKeyedTransfer("a", "key"), buildKeyedTransfer("b", "key")})
 	require.ErrorContains(t, err, "occurs twice")
-}
-
-func FuzzBatchOfVersion2HasOneEncoding(f *testing.F) {
-	operations := listEmbeddingOperations()
-	for _, testCase := range listIdentityCases(chain.Declaration{}) {
-		operations = append(operations, testCase.operation)
-	}
-	for _, operation := range operations {
-		f.Add(mustGet(signIdentityBatch(chain.Hash{}, 0, operation)).Encoded)
-	}
-	f.Fuzz(func(t *testing.T, data []byte) {
-		batch, err := chain.DecodeBatch(data)
-		if err != nil {
-			return
-		}
-		var w codec.Writer
-		for index := range batch.Operations {
-			batch.Operations[index].EncodeTo(&w)
-			require.Equal(t, batch.Operations[index].ComputeDigest(batch.Signer), batch.OperationDigests[index])
-		}
-		require.True(t, bytes.HasSuffix(data, append(w.Buffer, batch.Signature[:]...)))
-	})
 }

@@ -50,6 +50,7 @@ const (
 	flagEncrypted   = 0x80
 	flagApproved    = 0x40
 	flagConditional = 0x20
+	allFlags        = flagEncrypted | flagApproved | flagConditional
 )
 
 type kindLayout struct {
@@ -206,12 +207,17 @@ func (o *Operation) EncodeTo(w *codec.Writer) {
 	o.encodeKeys(w)
 	start := len(w.Buffer)
 	o.encodeFields(w)
+	encodeFlaggedFields(w, o, start)
+}
+
+// encodeFlaggedFields appends the approvals and the precondition, and sets their flags in the kind at kindOffset.
+func encodeFlaggedFields(w *codec.Writer, o *Operation, kindOffset int) {
 	if o.Approvals != "" {
-		w.Buffer[start] |= flagApproved
+		w.Buffer[kindOffset] |= flagApproved
 		w.PutString16(o.Approvals)
 	}
 	if o.Precondition != "" {
-		w.Buffer[start] |= flagConditional
+		w.Buffer[kindOffset] |= flagConditional
 		w.PutString16(o.Precondition)
 	}
 }
@@ -272,7 +278,7 @@ func ReadOperation(r *codec.Reader) (o Operation) {
 // decodeFields is ReadOperation without the validation, into a zero Operation.
 func (o *Operation) decodeFields(r *codec.Reader) {
 	kind := o.decodeIdentity(r)
-	o.Kind = Kind(kind &^ (flagEncrypted | flagApproved | flagConditional))
+	o.Kind = Kind(kind &^ allFlags)
 	layout := &kindLayouts[o.Kind]
 	o.ID = aliasString(r.ReadBytes8())
 	o.CreatedAtMs = r.ReadInt64()
@@ -297,6 +303,11 @@ func (o *Operation) decodeFields(r *codec.Reader) {
 	if layout.maxPayloadBytes > 0 {
 		o.Payload = aliasString(r.ReadBytes32())
 	}
+	decodeFlaggedFields(r, o, kind)
+}
+
+// decodeFlaggedFields applies the flags of the encoded kind, after the other fields are decoded.
+func decodeFlaggedFields(r *codec.Reader, o *Operation, kind uint8) {
 	if kind&flagEncrypted != 0 {
 		if o.Memo, o.EncryptedDetails = "", o.Memo; o.EncryptedDetails == "" {
 			r.Fail("operation has the encryption flag but no encrypted details")

@@ -208,6 +208,9 @@ func (c *Client) EncryptDetails(ctx context.Context, operation Operation) (Opera
 	defer cancel()
 	err := c.config.validateOperation(&operation)
 	receivedAt := time.Now()
+	if c.aliases.lacksAlias(&operation) {
+		c.aliases.discardOldDeclaration(receivedAt)
+	}
 	for err == nil && !c.aliases.addAlias(&operation, receivedAt) {
 		err = c.aliases.fetchDeclaration(ctx)
 	}

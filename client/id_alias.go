@@ -73,6 +73,13 @@ func (d *aliasDeriver) needsDeclaration(operation *Operation, receivedAt time.Ti
 	return state == nil || state.blinder == nil && receivedAt.Sub(state.requestedAt) > state.getRetryDelay()
 }
 
+// discardOldDeclaration makes the next alias use a recent declaration. The payer of a leg never sees its refusal.
+func (d *aliasDeriver) discardOldDeclaration(now time.Time) {
+	if state := d.state.Load(); state != nil && now.Sub(state.requestedAt) > keyRefreshAge {
+		d.state.CompareAndSwap(state, nil)
+	}
+}
+
 // getRetryDelay returns for how long a state without a blinder is used. The first block of protocol 5 adds a missing
 // declaration.
 func (s *blindingState) getRetryDelay() time.Duration {

@@ -1,5 +1,5 @@
 // Package codec implements the canonical binary encoding of all signed, hashed, stored and
-// transmitted values: big-endian fixed-width integers and length-prefixed byte strings. A value
+// transmitted values: big-endian fixed-width integers, varints and length-prefixed byte strings. A value
 // has exactly one encoding.
 package codec
 
@@ -38,6 +38,12 @@ func (w *Writer) PutInt32(value int32) { w.PutUint32(uint32(value)) }
 
 // PutInt64 appends eight bytes in two's complement.
 func (w *Writer) PutInt64(value int64) { w.PutUint64(uint64(value)) }
+
+// PutUvarint appends 1 to 10 bytes with 7 bits each, the lowest first.
+func (w *Writer) PutUvarint(value uint64) { w.Buffer = binary.AppendUvarint(w.Buffer, value) }
+
+// PutVarint is PutUvarint of the zigzag form of value.
+func (w *Writer) PutVarint(value int64) { w.Buffer = binary.AppendVarint(w.Buffer, value) }
 
 // PutBool appends 0 or 1.
 func (w *Writer) PutBool(value bool) {
@@ -147,6 +153,36 @@ func (r *Reader) ReadInt32() int32 { return int32(r.ReadUint32()) }
 
 // ReadInt64 reads eight bytes in two's complement.
 func (r *Reader) ReadInt64() int64 { return int64(r.ReadUint64()) }
+
+// ReadUvarint reads the output of PutUvarint. It fails on any longer form of the same value.
+func (r *Reader) ReadUvarint() uint64 {
+	if r.err != nil {
+		return 0
+	}
+	value, length := binary.Uvarint(r.buffer[r.offset:])
+	if length <= 0 || length > 1 && r.buffer[r.offset+length-1] == 0 {
+		r.Fail("varint is truncated, padded or above 64 bits")
+		return 0
+	}
+	r.offset += length
+	return value
+}
+
+// ReadVarint reads the output of PutVarint.
+func (r *Reader) ReadVarint() int64 {
+	value := r.ReadUvarint()
+	return int64(value>>1) ^ -int64(value&1)
+}
+
+// ReadLength is ReadUvarint for a value from 0 to limit.
+func (r *Reader) ReadLength(limit int) int {
+	length := r.ReadUvarint()
+	if length > uint64(limit) {
+		r.Fail("value %d exceeds the limit %d", length, limit)
+		return 0
+	}
+	return int(length)
+}
 
 // ReadBool reads 0 or 1 and fails on any other value.
 func (r *Reader) ReadBool() bool {

@@ -2,7 +2,6 @@ package promises
 
 import (
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -38,7 +37,6 @@ const (
 
 	prefixCheckedThrough = 0x1e
 	prefixKeys           = 0x1f
-	batchNonceSize       = 16
 
 	outcomeSettled    = 1
 	outcomeRejected   = 2
@@ -242,6 +240,10 @@ func (e encoder) addOperation(o operation) encoder {
 			e = e.addString8(key.ID)
 		}
 	}
+	return e.addFields(o).addFlaggedFields(o)
+}
+
+func (o operation) getFlaggedKind() uint8 {
 	kind := o.Kind
 	if o.IsEncrypted {
 		kind |= flagEncrypted
@@ -252,7 +254,11 @@ func (e encoder) addOperation(o operation) encoder {
 	if o.Precondition != "" {
 		kind |= flagPrecondition
 	}
-	e = e.addUint8(kind).addString8(o.ID).addInt64(o.CreatedAtMs)
+	return kind
+}
+
+func (e encoder) addFields(o operation) encoder {
+	e = e.addUint8(o.getFlaggedKind()).addString8(o.ID).addInt64(o.CreatedAtMs)
 	for _, field := range fieldsByKind[o.Kind] {
 		switch field {
 		case "debit":
@@ -271,6 +277,10 @@ func (e encoder) addOperation(o operation) encoder {
 			e = append(e.addUint32(len(o.Payload)), o.Payload...)
 		}
 	}
+	return e
+}
+
+func (e encoder) addFlaggedFields(o operation) encoder {
 	if o.Approvals != "" {
 		e = e.addString16(o.Approvals)
 	}
@@ -295,11 +305,11 @@ func (e encoder) addResult(r result) encoder {
 }
 
 func signBatch(version uint8, chainID hash, key ed25519.PrivateKey, deadlineMs int64, operations []operation) []byte {
+	if version == 2 {
+		return signCompactBatch(chainID, key, deadlineMs, operations)
+	}
 	body := encoder{version}.addBytes(chainID[:]).addString8(operations[0].Signer).
 		addBytes(key.Public().(ed25519.PublicKey)).addInt64(deadlineMs)
-	if version == 2 {
-		body = append(body, rand.Text()[:batchNonceSize]...)
-	}
 	body = body.addUint32(len(operations))
 	for _, o := range operations {
 		body = body.addOperation(o)
@@ -374,12 +384,9 @@ func (d *decoder) readOperation(signer string) operation {
 		}
 		kind = d.readUint8()
 	}
-	o.Kind = kind &^ (flagEncrypted | flagApprovals | flagPrecondition)
-	o.IsEncrypted = kind&flagEncrypted != 0
+	fields := d.setFlaggedKind(&o, kind)
 	o.ID = d.readString8()
 	o.CreatedAtMs = int64(d.readUint64())
-	fields, isKnown := fieldsByKind[o.Kind]
-	d.require(isKnown, "no client sent kind %d", o.Kind)
 	for _, field := range fields {
 		switch field {
 		case "debit":
@@ -398,6 +405,20 @@ func (d *decoder) readOperation(signer string) operation {
 			o.Payload = string(d.readBytes(d.readCount()))
 		}
 	}
+	d.readFlaggedFields(&o, kind)
+	return o
+}
+
+// setFlaggedKind returns the fields of kind.
+func (d *decoder) setFlaggedKind(o *operation, kind uint8) []string {
+	o.Kind = kind &^ (flagEncrypted | flagApprovals | flagPrecondition)
+	o.IsEncrypted = kind&flagEncrypted != 0
+	fields, isKnown := fieldsByKind[o.Kind]
+	d.require(isKnown, "no client sent kind %d", o.Kind)
+	return fields
+}
+
+func (d *decoder) readFlaggedFields(o *operation, kind uint8) {
 	if kind&flagApprovals != 0 {
 		o.Approvals = d.readString16()
 		d.require(o.Approvals != "", "operation %q has the approval flag and no approval", o.ID)
@@ -405,7 +426,6 @@ func (d *decoder) readOperation(signer string) operation {
 	if kind&flagPrecondition != 0 {
 		o.Precondition = d.readString16()
 	}
-	return o
 }
 
 func (d *decoder) readResult() result {
@@ -477,18 +497,22 @@ func (d *decoder) readBatch() (operations []operation, b batch) {
 	start := d.data
 	version := d.readUint8()
 	d.require(version == 1 || version == 2, "batch version is %d", version)
-	d.readHash() // chain_id
-	b.Signer, b.PaymentKey = d.readString8(), d.readHash()
-	d.readUint64() // deadline
 	b.IsVersion2 = version == 2
+	if d.readBytes(chainPrefixSize); !b.IsVersion2 {
+		d.readBytes(sha256.Size - chainPrefixSize)
+	}
+	b.Signer, b.PaymentKey = d.readString8(), d.readHash()
+	deadlineMs := int64(d.readUint64())
+	var digest hash
 	if b.IsVersion2 {
-		d.readBytes(batchNonceSize)
+		operations, digest = d.readCompactBody(start, b.Signer, deadlineMs)
+	} else {
+		for range d.readCount() {
+			operations = append(operations, d.readOperation(b.Signer))
+		}
+		digest = computeTaggedHash("batch-body", d.getConsumed(start))
 	}
-	b.OperationCount = d.readCount()
-	for range b.OperationCount {
-		operations = append(operations, d.readOperation(b.Signer))
-	}
-	digest := computeTaggedHash("batch-body", d.getConsumed(start))
+	b.OperationCount = len(operations)
 	b.ID = computeTaggedHash("batch-id", slices.Concat(digest[:], d.readBytes(ed25519.SignatureSize)))
 	b.ByteCount = len(d.getConsumed(start))
 	return operations, b

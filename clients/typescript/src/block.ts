@@ -1,17 +1,17 @@
 // Whole blocks, which prove that no operation is omitted.
+import { readBatch } from "./batch.js";
 import { decode, type Reader } from "./codec.js";
 import { readCommit, readHeader, type Commit } from "./commit.js";
-import { requireFormat, requireProof } from "./errors.js";
+import { requireProof } from "./errors.js";
 import type { Attempt } from "./failover.js";
 import { buildTree } from "./merkle.js";
 import { decodeBase64, type GetBlockResponse } from "./messages.js";
 import type { Network } from "./network.js";
-import { BATCH_NONCE_BYTES, getContent, readOperation, type Operation } from "./operation.js";
+import { getContent, type Operation } from "./operation.js";
 import { computeLeaf, readResult, type Receipt } from "./receipt.js";
 
 /** A key and two votes. The results root does not cover evidence. */
 const EVIDENCE_BYTES = 32 + 2 * 111;
-const SIGNATURE_BYTES = 64;
 
 export type ReceiptFilter = (receipt: Receipt) => boolean;
 
@@ -30,22 +30,10 @@ function readOperations(reader: Reader, operationCount: number): { signer: strin
 
 /** Returns the operations of a list of batches, and throws as soon as they exceed operationCount. */
 export function readBatches(reader: Reader, operationCount: number): { signer: string; operation: Operation }[] {
-  const operations = [];
+  const operations: { signer: string; operation: Operation }[] = [];
   for (let batchCount = reader.readUnsigned(4); batchCount > 0; batchCount--) {
-    const version = reader.readUnsigned(1);
-    requireFormat(version === 1 || version === 2, `batch has format version ${version}; expected 1 or 2`);
-    reader.readHash(); // The chain ID.
-    const signer = reader.readString();
-    reader.readFixed(32 + 8); // The key and the deadline.
-    if (version === 2) reader.readFixed(BATCH_NONCE_BYTES);
-    const count = reader.readUnsigned(4);
-    requireProof(
-      count > 0 && operations.length + count <= operationCount,
-      `batch of ${count} operations does not fit a block of ${operationCount}`,
-    );
-    for (let index = 0; index < count; index++)
-      operations.push({ signer, operation: getContent(readOperation(reader)) });
-    reader.readFixed(SIGNATURE_BYTES);
+    const { signer, operations: next } = readBatch(reader, operationCount - operations.length);
+    for (const operation of next) operations.push({ signer, operation: getContent(operation) });
   }
   requireProof(operations.length === operationCount, `block has fewer than ${operationCount} operations`);
   return operations;

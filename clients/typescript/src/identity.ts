@@ -38,7 +38,7 @@ export function isUuid(text: string): boolean {
   return /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i.test(text);
 }
 
-function isLowerCaseUuid(text: string): boolean {
+export function isLowerCaseUuid(text: string): boolean {
   return isUuid(text) && text === text.toLowerCase();
 }
 

@@ -31,11 +31,10 @@ export { generateIdentity, type Identity, type IdHistory } from "./id_reuse.js";
 export type { IdAlias } from "./identity.js";
 export { Keyring } from "./keyring.js";
 export { SigningKey } from "./keys.js";
+export { signBatch, type Batch } from "./batch.js";
 export {
   buildWithdraw,
-  signBatch,
   type Approval,
-  type Batch,
   type Group,
   type Hold,
   type Operation,

@@ -4,12 +4,10 @@ import {
   decodeSequence,
   encodeBytes,
   encodeInt64,
-  encodeList,
   encodeString8,
   encodeTag,
   encodeText,
   encodeUnsigned,
-  FORMAT_VERSION,
   validateAccount,
   validateCurrency,
   validateName,
@@ -129,9 +127,9 @@ const LAYOUTS: readonly { kind: Operation["kind"]; fields: readonly Field[] }[] 
   { kind: "declare_identifiers", fields: ["payload"] },
 ];
 
-const FLAG_ENCRYPTED = 0x80;
-const FLAG_APPROVED = 0x40;
-const FLAG_CONDITIONAL = 0x20;
+export const FLAG_ENCRYPTED = 0x80;
+export const FLAG_APPROVED = 0x40;
+export const FLAG_CONDITIONAL = 0x20;
 const ID_KEY_BYTES = 16;
 const MAX_MEMO_BYTES = 500;
 const MAX_ENCRYPTED_DETAILS_BYTES = 16 << 10;
@@ -140,9 +138,13 @@ const MAX_EXPIRY_MS = 30n * 24n * 3_600_000n;
 const MAX_GROUP_LEGS = 1000;
 const MAX_GROUP_BYTES = 224 << 10;
 const MAX_APPROVALS = 64;
-export const BATCH_NONCE_BYTES = 16;
-export const MAX_BATCH_OPERATIONS = 2048;
-export const MAX_BATCH_BYTES = 256 << 10;
+
+/** Returns the kind and its fields for the kind byte of an encoded operation. */
+export function getLayout(flaggedKind: number): (typeof LAYOUTS)[number] {
+  const layout = LAYOUTS[(flaggedKind & ~(FLAG_ENCRYPTED | FLAG_APPROVED | FLAG_CONDITIONAL)) - 1];
+  requireFormat(layout, `operation kind ${flaggedKind} is unknown`);
+  return layout;
+}
 
 /** Returns the kind with kindNumber, or undefined for an unknown number. */
 export function findKind(kindNumber: number): Operation["kind"] | undefined {
@@ -364,11 +366,8 @@ function readWithdrawnGroup(reader: Reader): Pick<OperationFields, "submitter" |
 /** Reads an operation without validating its values. allowedKinds bounds the recursion. */
 function readFields(reader: Reader, allowedKinds?: Operation["kind"][]): Operation {
   const { sections, flaggedKind } = readIdentitySections(reader);
-  const layout = LAYOUTS[(flaggedKind & ~(FLAG_ENCRYPTED | FLAG_APPROVED | FLAG_CONDITIONAL)) - 1];
-  requireFormat(
-    layout && (allowedKinds?.includes(layout.kind) ?? true),
-    `operation kind ${flaggedKind} is not allowed here`,
-  );
+  const layout = getLayout(flaggedKind);
+  requireFormat(allowedKinds?.includes(layout.kind) ?? true, `operation kind ${flaggedKind} is not allowed here`);
   const { kind } = layout;
   const isEncrypted = (flaggedKind & FLAG_ENCRYPTED) !== 0;
   requireFormat(!isEncrypted || layout.fields.includes("memo"), `${kind} cannot have encrypted details`);
@@ -436,49 +435,4 @@ export function addApproval<T extends Operation>(
     (other) => identifyApprovalKey(other) !== identifyApprovalKey(approval),
   );
   return { ...operation, approvals: [...others, approval] };
-}
-
-export interface Batch {
-  id: Buffer;
-  encoded: Buffer;
-}
-
-/**
- * Signs operations as they are, so a memo that Client.encryptDetails has not replaced is public. With a nonce of 16
- * random bytes the batch has version 2, which needs protocol 5.
- */
-export function signBatch(
-  chainId: Uint8Array,
-  signer: string,
-  key: SigningKey,
-  deadlineMs: bigint,
-  operations: readonly Operation[],
-  nonce?: Uint8Array,
-): Batch {
-  const count = operations.length;
-  requireFormat(
-    count >= 1 && count <= MAX_BATCH_OPERATIONS,
-    `batch has ${count} operations; expected 1 to ${MAX_BATCH_OPERATIONS}`,
-  );
-  requireFormat(
-    nonce ? nonce.length === BATCH_NONCE_BYTES : !operations.some(requiresBatchVersion2),
-    `a batch with keys, an alias, checkedThroughMs, a withdraw or a declaration needs a nonce of ${BATCH_NONCE_BYTES} bytes`,
-  );
-  const body = Buffer.concat([
-    encodeUnsigned(1, nonce ? 2 : FORMAT_VERSION),
-    chainId,
-    encodeString8(validateName("signer", signer)),
-    key.publicKey,
-    encodeInt64(deadlineMs),
-    ...(nonce ? [nonce] : []),
-    encodeList(operations.map(encodeOperation)),
-  ]);
-  const bodyDigest = computeHash(encodeTag("batch-body"), body);
-  const signature = key.signMessage(Buffer.concat([encodeTag("batch-signature"), bodyDigest]));
-  const encoded = Buffer.concat([body, signature]);
-  requireFormat(
-    encoded.length <= MAX_BATCH_BYTES,
-    `batch has ${encoded.length} bytes; the limit is ${MAX_BATCH_BYTES}`,
-  );
-  return { id: computeHash(encodeTag("batch-id"), bodyDigest, signature), encoded };
 }

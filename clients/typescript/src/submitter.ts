@@ -8,16 +8,9 @@ import type { Attempt } from "./failover.js";
 import type { SigningKey } from "./keys.js";
 import { expandReceipts, type SubmitResponse } from "./messages.js";
 import type { Network } from "./network.js";
-import {
-  BATCH_NONCE_BYTES,
-  encodeOperation,
-  getContent,
-  MAX_BATCH_BYTES,
-  MAX_BATCH_OPERATIONS,
-  readOperation,
-  signBatch,
-  type Operation,
-} from "./operation.js";
+import { BATCH_NONCE_BYTES, MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS, signBatch } from "./batch.js";
+import { MAX_ENTRY_EXCESS_BYTES } from "./compact_batch.js";
+import { encodeOperation, getContent, readOperation, type Operation } from "./operation.js";
 import { IDENTITY_PROTOCOL_VERSION } from "./protocol.js";
 import type { Receipt } from "./receipt.js";
 import { SendWindow, SLOW_LINK_DELAY_MS } from "./send_window.js";
@@ -116,7 +109,8 @@ export class Submitter {
     finalReceipts: readonly Receipt[] = [],
   ): Promise<Receipt[]> {
     const encodings = operations.map(encodeOperation);
-    const [count, byteCount] = [operations.length, encodings.reduce((sum, { length }) => sum + length, 0)];
+    const count = operations.length;
+    const byteCount = encodings.reduce((sum, { length }) => sum + length + MAX_ENTRY_EXCESS_BYTES, 0);
     requireFormat(
       count >= 1 && count <= MAX_BATCH_OPERATIONS,
       `batch has ${count} operations; expected 1 to ${MAX_BATCH_OPERATIONS}`,

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -102,11 +103,11 @@ func (s *Server) checkReadyToSubmit() *apiv1.Refusal {
 
 // checkBatch checks everything but the signature.
 func (s *Server) checkBatch(c *caller, batch *chain.Batch, minHeight uint64) *apiv1.Refusal {
-	if batch.ChainID != s.backend.ChainID {
+	if !batch.BindChain(s.backend.ChainID) {
 		return newRefusal(
 			codeWrongChain,
-			"batch is for chain %s; this validator belongs to chain %s",
-			batch.ChainID,
+			"batch is for chain %x; this validator belongs to chain %s",
+			bytes.TrimRight(batch.ChainID[:], "\x00"),
 			s.backend.ChainID,
 		)
 	}

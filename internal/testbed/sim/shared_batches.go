@@ -7,20 +7,20 @@ import (
 	"github.com/wickerline/wickerline/chain"
 )
 
-// batchPrefix reaches into the ID of a batch's first operation, so that few batches have the same.
+// batchPrefix reaches into a batch's nonce or the ID of its first operation, so that few batches have the same.
 type batchPrefix [chain.MinBatchBytes]byte
 
 // sharedBatches gives the validators of a latency run one copy of each batch, in memory and on their disks. A hit
 // compares all bytes, so it changes no result, and each validator is still charged for its work.
 type sharedBatches struct {
-	// marker starts every batch of the chain.
+	// marker follows the version in every batch of the chain.
 	marker   []byte
 	byPrefix map[batchPrefix]weak.Pointer[chain.Batch]
 }
 
 func newSharedBatches(chainID chain.Hash) *sharedBatches {
 	return &sharedBatches{
-		marker:   append([]byte{chain.FormatVersion}, chainID[:]...),
+		marker:   chainID[:chain.ChainPrefixBytes],
 		byPrefix: map[batchPrefix]weak.Pointer[chain.Batch]{},
 	}
 }
@@ -51,7 +51,7 @@ func (s *sharedBatches) decodeBatch(encoded []byte) (*chain.Batch, error) {
 // splitWrite implements disk.Deduplicator.
 func (s *sharedBatches) splitWrite(data []byte) (pieces [][]byte) {
 	for offset := 0; ; {
-		index := bytes.Index(data[offset:], s.marker)
+		index := bytes.Index(data[min(offset+1, len(data)):], s.marker)
 		if index < 0 {
 			return append(pieces, bytes.Clone(data))
 		}

@@ -92,7 +92,7 @@ func (m *receivedMessage) decodeBatches(env *component.Environment, registry Reg
 		switch batch, err := env.DecodeBatch(encoded); {
 		case err != nil:
 			m.err = err
-		case batch.ChainID != env.ChainID:
+		case !batch.BindChain(env.ChainID):
 			m.err = fmt.Errorf("batch of %s belongs to chain %s", batch.Signer, batch.ChainID)
 		default:
 			registry.PrepareBatch(batch)
