@@ -222,13 +222,12 @@ func (b *Batch) decodeCompactBody(r *codec.Reader, start int) {
 }
 
 func (b *Batch) computeOperationDigests() {
-	hasher := shorthash.AcquireHasher()
-	defer hasher.Release()
-	digestPrefix := appendDigestPrefix(hasher.GetBuffer(), b.Signer)
+	queue := shorthash.AcquireQueue()
+	defer queue.Finish()
 	for index := range b.Operations {
-		w := codec.Writer{Buffer: digestPrefix}
+		w := codec.Writer{Buffer: appendDigestPrefix(queue.GetBuffer(), b.Signer)}
 		b.Operations[index].encodeContent(&w)
-		b.OperationDigests[index] = hasher.ComputeDigest(w.Buffer)
+		queue.Add(b.OperationDigests[index][:], w.Buffer)
 	}
 }
 

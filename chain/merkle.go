@@ -46,14 +46,14 @@ func buildMerkleTree(leaves []Hash, runner ParallelRunner, fillLeaves func(start
 
 // hashAncestors sets every node of levels above the nodes of levels[0] from start to end - 1, which are whole subtrees.
 func hashAncestors(levels [][]Hash, start, end int) {
-	hasher := shorthash.AcquireHasher()
-	defer hasher.Release()
+	queue := shorthash.AcquireQueue()
+	defer queue.Finish()
 	for level, parents := range levels[1:] {
 		children := levels[level]
 		for index := start; index+1 < end; index += 2 {
-			input := appendInterior(hasher.GetBuffer(), &children[index], &children[index+1])
-			parents[index/2] = hasher.ComputeDigest(input)
+			queue.Add(parents[index/2][:], appendInterior(queue.GetBuffer(), &children[index], &children[index+1]))
 		}
+		queue.Flush()
 		if end%2 == 1 {
 			parents[end/2] = children[end-1]
 		}

@@ -234,10 +234,10 @@ func BuildResultsTreeInParallel(batches []*Batch, results []Result, runner Paral
 			digests := batches[index].OperationDigests
 			filledEnd += copy(leaves[filledEnd:end], digests[len(digests)-(batchEnds[index]-filledEnd):])
 		}
-		hasher := shorthash.AcquireHasher()
-		defer hasher.Release()
+		queue := shorthash.AcquireQueue()
+		defer queue.Finish()
 		for index := start; index < end; index++ {
-			leaves[index] = hasher.ComputeDigest(results[index].appendLeaf(hasher.GetBuffer(), &leaves[index]))
+			queue.Add(leaves[index][:], results[index].appendLeaf(queue.GetBuffer(), &leaves[index]))
 		}
 	})
 }

@@ -108,8 +108,8 @@ func (t *balanceTree) computeRoots(runner chain.ParallelRunner) []byte {
 // hashLevels rehashes the sorted nodes of firstLevel and their ancestors below endLevel. It returns the changed nodes
 // of endLevel, in the memory of nodes.
 func (t *balanceTree) hashLevels(nodes []uint32, firstLevel, endLevel int) []uint32 {
-	hasher := shorthash.AcquireHasher()
-	defer hasher.Release()
+	queue := shorthash.AcquireQueue()
+	defer queue.Finish()
 	for level := firstLevel; level < endLevel; level++ {
 		children, parents := t.levels[level], t.levels[level+1]
 		nodes = slices.Compact(nodes)
@@ -117,11 +117,11 @@ func (t *balanceTree) hashLevels(nodes []uint32, firstLevel, endLevel int) []uin
 		for index, node := range nodes {
 			if start := int(node) * nodeBytes; start < len(children) {
 				data := children[start:min(start+nodeBytes, len(children))]
-				parent := (*[hashBytes]byte)(parents[int(node)*hashBytes:])
-				*parent = hasher.ComputeDigest(append(hasher.GetBuffer(), data...))
+				queue.Add(parents[int(node)*hashBytes:][:hashBytes], append(queue.GetBuffer(), data...))
 			}
 			nodes[index] = node / (nodeBytes / hashBytes)
 		}
+		queue.Flush()
 	}
 	return nodes
 }

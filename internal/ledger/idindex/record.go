@@ -58,13 +58,16 @@ func ComputeKey(signer, id string) Key {
 
 // ComputeKeys writes the key of each operation of batch to the start of keys.
 func ComputeKeys(keys []Key, batch *chain.Batch) {
-	hasher := shorthash.AcquireHasher()
-	defer hasher.Release()
-	prefix := appendKeyPrefix(hasher.GetBuffer(), batch.Signer)
+	queue := shorthash.AcquireQueue()
+	defer queue.Finish()
 	for index := range batch.Operations {
-		digest := hasher.ComputeDigest(append(prefix, batch.Operations[index].ID...))
-		keys[index] = Key(digest[:])
+		AddKey(queue, &keys[index], batch.Signer, batch.Operations[index].ID)
 	}
+}
+
+// AddKey makes queue set key to ComputeKey(signer, id).
+func AddKey(queue *shorthash.Queue, key *Key, signer, id string) {
+	queue.Add(key[:], append(appendKeyPrefix(queue.GetBuffer(), signer), id...))
 }
 
 func appendKeyPrefix(input []byte, signer string) []byte {

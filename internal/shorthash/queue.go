@@ -1,0 +1,93 @@
+package shorthash
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"sync"
+)
+
+const (
+	laneCount = 16
+	// laneBytes is an odd number of cache lines, so that the lanes use different cache sets.
+	laneBytes     = 17 * sha256.BlockSize
+	maxInputBytes = laneBytes - 1 - lengthBytes
+	// minLaneBlocks is how many blocks crypto/sha256 hashes in the time of one block in every lane.
+	minLaneBlocks = 7
+)
+
+// usesLanes is false on a processor without AVX-512, where a Queue hashes each input when it is added.
+var usesLanes = hasVectorUnit
+
+// Queue computes the digests of independent inputs, 16 at a time. It is not safe for concurrent use.
+type Queue struct {
+	inputs  [laneCount][laneBytes]byte
+	digests [laneCount][sha256.Size]byte
+	// lengths includes the padding.
+	lengths      [laneCount]uint32
+	destinations [laneCount][]byte
+	count        int
+	hasher       *Hasher
+}
+
+var idleQueues = sync.Pool{New: func() any { return &Queue{hasher: AcquireHasher()} }}
+
+// AcquireQueue returns an empty Queue for the caller's use until Finish.
+func AcquireQueue() *Queue { return idleQueues.Get().(*Queue) }
+
+// Finish calls Flush, and ends the use of the Queue.
+func (q *Queue) Finish() {
+	q.Flush()
+	clear(q.destinations[:])
+	idleQueues.Put(q)
+}
+
+// GetBuffer returns an empty buffer for the next input.
+func (q *Queue) GetBuffer() []byte { return q.inputs[q.count][:0] }
+
+// Add sets destination to a prefix of sha256.Sum256(input), at the latest in the next Flush. input is a result of
+// appending to GetBuffer.
+func (q *Queue) Add(destination, input []byte) {
+	length, lane := len(input), &q.inputs[q.count]
+	if !usesLanes || length > maxInputBytes {
+		digest := q.hasher.ComputeDigest(input)
+		copy(destination, digest[:])
+		return
+	}
+	if length > 0 && &input[0] != &lane[0] {
+		copy(lane[:], input)
+	}
+	paddedLength := (length + lengthBytes + sha256.BlockSize) &^ (sha256.BlockSize - 1)
+	clear(lane[length:paddedLength])
+	lane[length] = padding[0]
+	binary.BigEndian.PutUint64(lane[paddedLength-lengthBytes:], uint64(length)*8)
+	q.lengths[q.count] = uint32(paddedLength)
+	q.destinations[q.count] = destination
+	if q.count++; q.count == laneCount {
+		q.Flush()
+	}
+}
+
+// Flush completes every Add so far.
+func (q *Queue) Flush() {
+	var totalLength, maxLength uint32
+	for _, length := range q.lengths[:q.count] {
+		totalLength += length
+		maxLength = max(maxLength, length)
+	}
+	if totalLength > minLaneBlocks*maxLength {
+		hashLanes(&q.digests, &q.inputs, &q.lengths, int(maxLength))
+	} else {
+		for lane, length := range q.lengths[:q.count] {
+			input := q.inputs[lane][:length]
+			q.digests[lane] = q.hasher.ComputeDigest(input[:binary.BigEndian.Uint64(input[length-lengthBytes:])/8])
+		}
+	}
+	for lane, destination := range q.destinations[:q.count] {
+		if len(destination) == sha256.Size {
+			*(*[sha256.Size]byte)(destination) = q.digests[lane]
+		} else {
+			copy(destination, q.digests[lane][:])
+		}
+	}
+	q.count = 0
+}
