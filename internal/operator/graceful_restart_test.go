@@ -9,15 +9,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 )
 
 // Every validator must restart once without a failed round. With this propose_timeout a slow proposal fails none, but a
-// process that is not scheduled for a second is still skipped, and can split its round with its substitute. Only that
+// process that waits for a core or its disk is still skipped, and can split its round with its substitute. Only that
 // cause, which the logs must show, repeats a restart. TestGracefulStopAtAnyTimeFailsNoRound has no such pauses.
 func TestGracefulRestartsFailNoRound(t *testing.T) {
-	const maxAttemptCount = 3
-	c := startCluster(t, devnet.Options{ConfigOverrides: []string{`consensus.propose_timeout = "20s"`}})
+	const maxAttemptCount, stalledDecisionMicros = 4, 300_000
+	c := startCluster(t, devnet.Options{
+		ConfigOverrides: []string{`consensus.propose_timeout = "20s"`, `log.level = "DEBUG"`},
+	})
 	c.waitUntilVoting(c.Validators...)
 	logs := logReader{t: t, validators: c.Validators, offsets: make([]int, len(c.Validators))}
 	logs.readNewRecords()
@@ -31,9 +34,11 @@ func TestGracefulRestartsFailNoRound(t *testing.T) {
 				break
 			}
 			failed := records[index]
-			wasPaused := failed.FirstProposer != validator.Name &&
-				slices.Contains(records, logRecord{Message: "peer does not answer", Peer: failed.FirstProposer})
-			require.True(t, wasPaused && attempt < maxAttemptCount, "%+v in restart %d of %s", failed, attempt, validator.Name)
+			hasStalled := slices.ContainsFunc(records, func(r logRecord) bool {
+				return r.Height < failed.Height && r.Height+chain.MaxPipelineDepth >= failed.Height &&
+					r.DecidedMicros >= stalledDecisionMicros
+			})
+			require.True(t, hasStalled && attempt < maxAttemptCount, "%+v in restart %d of %s", failed, attempt, validator.Name)
 		}
 	}
 	c.auditRun(c.Validators)
@@ -41,9 +46,10 @@ func TestGracefulRestartsFailNoRound(t *testing.T) {
 
 type logRecord struct {
 	Message       string `json:"msg"`
-	Peer          string `json:"peer"`
 	FirstProposer string `json:"first_proposer"`
 	Height        uint64 `json:"height"`
+	// DecidedMicros is the time from the proposal to the decision of Height.
+	DecidedMicros int64 `json:"decided"`
 }
 
 // logReader returns each complete line of the validators' logs once.

@@ -30,8 +30,8 @@ const (
 	maxLateness = 1500 * time.Millisecond
 	// baselineBlockCount is the number of recent blocks that give the baseline.
 	baselineBlockCount = 32
-	// maxProposalWait exceeds the time from a proposal to its prevote quorum.
-	maxProposalWait = 500 * time.Millisecond
+	// maxProposalWait exceeds the time from a proposal to its prevote quorum, also on overloaded machines.
+	maxProposalWait = 3 * time.Second
 	// maxExclusionWait bounds the time in which the peers learn to skip this validator.
 	maxExclusionWait = 3 * time.Second
 )

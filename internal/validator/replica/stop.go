@@ -68,7 +68,7 @@ func (s *PeerStatus) addStopState(view component.View, table *peers.Table, p *pe
 func (r *Replica) BeginStop() {
 	if !r.announceBy.IsSet() {
 		r.readClock()
-		r.announceBy.Set(r.now + maxAnnouncementDelay)
+		r.announceBy.Set(r.now + maxAnnouncementDelay + r.env.GetLateness())
 		r.announceStop()
 	}
 }
