@@ -109,6 +109,10 @@ height 50, while a stop ends a few heights after its announcement. So the round 
 skip a silent validator whatever that timeout, and its late proposal can then split the round with its substitute's. Four validators under load, with that timeout and no restart, were paused 16 times
 for each duration: pauses of about 0.3 s and 0.7 s failed no round, and those of about 1.2 s failed one. That the test met such a pause is an inference, since its logs of that height were not kept.
 
-So the test was at fault: it blamed a stop for any failed round. It now reads every height from the logs, not the last 150 from a report, and still needs one restart of each validator
-without a failed round. It repeats a restart, at most twice, only if another validator was the first proposer of the failed height and was logged as not answering.
-`TestGracefulStopAtAnyTimeFailsNoRound` asserts the same without any exception in the simulator, for 32 stops with the default timeouts.
+That guess was half right. With six copies of the test on two cores, 3 of about 20 runs failed, and 5 more with debug logs. In all five, heights just before had taken 0.7 to 1.0 s, because
+a process waited for a core or a sync. Its peers then skipped it for three missing votes or for its fence, never for an overdue probe, which my first correction of the test had required.
+
+- **The product.** In four of the five, the skipped validator sent its proposal within a millisecond of its skip certificate or after it: the proposal had been signed, and waited for its sync. The voter's
+  release now withdraws such a proposal, and likewise a substitute's that can no longer win. A stop also waits longer for its open proposals, since 500 ms did not cover such a machine.
+- **The test.** No rule prevents every race of a starved proposer with its substitute. The test now reads every height from the logs, and still needs one restart of each validator without a failed round.
+  It repeats a restart only if a height just before the failed one took 300 ms. `TestGracefulStopAtAnyTimeFailsNoRound` has no exception, for 32 simulated stops.

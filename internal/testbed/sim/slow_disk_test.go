@@ -9,6 +9,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/server/remotesigner"
+	"github.com/wickerline/wickerline/internal/validator/event"
 )
 
 func TestHeightsDecideInTheFirstRoundsIfEverySyncIsSlow(t *testing.T) {
@@ -88,4 +89,30 @@ func TestKnownIssueRoundsFailIfEveryRemoteSignerIsSlow(t *testing.T) {
 		highestRound = max(highestRound, block.Certificate.Round)
 	}
 	require.GreaterOrEqual(t, highestRound, int32(4))
+}
+
+// The sync of a proposal ends at about the time of the substitute's proposal, in some of 100 stalls.
+func TestProposalThatIsSkippedDuringItsSyncRarelyFailsARound(t *testing.T) {
+	t.Parallel()
+	const usualSyncTime = 30 * time.Millisecond
+	s := startScenario(t, newConfig(1, 4, 1))
+	for _, m := range s.machines {
+		m.syncTime = usualSyncTime
+	}
+	s.clients.startLoad(40 * time.Millisecond)
+	s.waitForBlocks(30, time.Minute)
+	first := len(s.history.blocks)
+	for syncTime := 100 * time.Millisecond; syncTime < 500*time.Millisecond; syncTime += 4 * time.Millisecond {
+		m := drawElement(s.random, s.machines...)
+		m.syncTime = syncTime
+		s.runFor(syncTime)
+		m.syncTime = usualSyncTime
+		s.runFor(500 * time.Millisecond)
+	}
+	require.Positive(t, s.coverage[getCoverageName(event.ProposerSkipped{})])
+	var failedRoundCount int
+	for _, block := range s.history.blocks[first:] {
+		failedRoundCount += int(block.Certificate.Round)
+	}
+	require.LessOrEqual(t, failedRoundCount, 2, "without Pipeline.WithdrawProposal about 9 rounds fail")
 }

@@ -71,6 +71,23 @@ func (p *proposer) proposeIfDue(view component.View, heights window, state *heig
 	return proposal
 }
 
+// WithdrawProposal reports whether a message that the voter has released is a proposal that must not leave, because it
+// has been overtaken during its sync: a quorum has skipped its signer, or it is a substitute's new block that can no
+// longer win. It would only split the prevotes, and its signer would build the next block on it.
+func (p *Pipeline) WithdrawProposal(message component.OwnMessage) bool {
+	state := p.heights.findHeight(message.Vote.Height)
+	if message.Proposal == nil || state == nil || state.turn.selection == nil || state.turn.round != message.Vote.Round {
+		return false
+	}
+	isNewSubstitute := message.Proposal.GetRank() > 0 && message.Proposal.Quorum == nil
+	if state.turn.selection.GetEntitled() == state.self && (!isNewSubstitute || state.machine.CanNewBlockWin()) {
+		return false
+	}
+	state.unsentProposal = chain.Hash{}
+	p.env.WakeAt(p.env.Clock.GetMonotonic())
+	return true
+}
+
 // buildEligibility returns the test of a batch for a block at timeMs that extends ancestors.
 func buildEligibility(timeMs int64, ancestors []*candidate) func(*chain.Batch) bool {
 	return func(batch *chain.Batch) bool {

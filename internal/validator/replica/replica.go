@@ -318,6 +318,9 @@ func (r *Replica) sendOwnMessages() {
 		return // They stay queued, and leave at once if the rehearsal fails.
 	}
 	for _, message := range r.voter.ReleaseMessages(r.getView()) {
+		if r.pipeline.WithdrawProposal(message) {
+			continue
+		}
 		r.pipeline.SendOwnMessage(r.now, message)
 		r.router.SendOwnMessage(message)
 	}
