@@ -108,6 +108,8 @@ type Protocol struct {
 	HasMountainRange bool
 	// HasReadBarrier makes a read of the present wait for the read statements of a quorum.
 	HasReadBarrier bool
+	// HasSlowValidators lets a validator declare itself slow. All must know that rule, or they would choose other relays.
+	HasSlowValidators bool
 }
 
 var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
@@ -144,6 +146,7 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 			HasPaymentIdentity: isV5,
 			HasMountainRange:   isV5,
 			HasReadBarrier:     isV5,
+			HasSlowValidators:  isV5,
 		}
 	}
 	return table

@@ -40,6 +40,8 @@ import (
 //   - hide-from-sites: sends its batches to all but two sites, and withholds its votes.
 //   - false-orders, late-orders, repeated-orders: announces blocks that it will not propose: in time, late, or many to
 //     everyone.
+//   - false-lag: claims that it never lags.
+//   - false-slowness: as false-lag, and declares itself slow to changing halves of the validators.
 //   - mixed: uses several of these.
 var strategies = map[string]*strategy{
 	"steer": {
@@ -82,6 +84,8 @@ var strategies = map[string]*strategy{
 	"false-orders":     {changeOrder: sendFalseOrder},
 	"late-orders":      {changeOrder: delayOrder},
 	"repeated-orders":  {changeOrder: repeatOrder},
+	"false-lag":        {actPeriodically: claimNoLag, interval: time.Second, isSent: isNoLag},
+	"false-slowness":   {actPeriodically: declareSlownessToHalf, interval: 300 * time.Millisecond, isSent: isNoLag},
 	"hide-from-sites": {
 		actPeriodically: sendBatchesToMostSites, interval: 200 * time.Millisecond, isSent: isNoOwnVote, isExpensive: true,
 	},

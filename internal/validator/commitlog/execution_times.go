@@ -19,9 +19,11 @@ const (
 // ExecutionTimes estimates how long this validator takes to execute a block, with the wait for a processor.
 type ExecutionTimes struct {
 	secondsPerByte []float64
+	latestDuration time.Duration
 }
 
 func (e *ExecutionTimes) recordExecution(batches []*chain.Batch, duration time.Duration) {
+	e.latestDuration = duration
 	byteCount := 0
 	for _, batch := range batches {
 		byteCount += len(batch.Encoded)
@@ -39,3 +41,6 @@ func (e *ExecutionTimes) EstimateDuration(byteCount int) time.Duration {
 	median := slices.Sorted(slices.Values(e.secondsPerByte))[(len(e.secondsPerByte)-1)/2]
 	return min(time.Duration(median*float64(byteCount)*float64(time.Second)), maxExecutionEstimate)
 }
+
+// GetLatestDuration returns the time that the latest execution has taken.
+func (e *ExecutionTimes) GetLatestDuration() time.Duration { return e.latestDuration }

@@ -133,6 +133,11 @@ type (
 		Round  int32
 		Name   string
 	}
+	// SlownessDeclared reports that this validator has declared itself slow, or has withdrawn that.
+	SlownessDeclared struct {
+		IsSlow       bool
+		Lag, SiteLag time.Duration
+	}
 	// ProposerPenalized reports a validator that this one skips for Duration, because its turns were late or failed.
 	ProposerPenalized struct {
 		Name     string

@@ -64,6 +64,12 @@ func Log(logger *slog.Logger, reported Event) {
 		}
 	case ProposerSkipped:
 		logger.Debug("proposer skipped", "height", e.Height, "round", e.Round, "proposer", e.Name)
+	case SlownessDeclared:
+		message := "this validator no longer lags its site"
+		if e.IsSlow {
+			message = "this validator lags its site, and gives up proposing and relaying: check its CPU and disk"
+		}
+		logger.Info(message, "lag", e.Lag, "site_lag", e.SiteLag)
 	case ProposerPenalized:
 		logger.Info("proposer was late or failed, and is skipped", "proposer", e.Name, "duration", e.Duration)
 	case BlockInvalid:

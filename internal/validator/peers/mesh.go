@@ -23,9 +23,9 @@ type Mesh struct {
 	epoch      *chain.Epoch
 	self, site int
 	members    []*Peer // By index in epoch; nil unless connected.
-	// An avoided validator may be alive, but is stopping, not voting or catching up.
-	avoided  chain.Bitmap
-	revision uint64
+	// An avoided validator may be alive, but is stopping, not voting, catching up or slow.
+	avoided, slow chain.Bitmap
+	revision      uint64
 }
 
 // GetRevision returns a number that changes whenever a choice of a member may.
@@ -80,6 +80,13 @@ func (m *Mesh) IsPreferred(index int) bool { return m.IsAlive(index) && !m.avoid
 // it returns one that is alive, one that is connected, or component.NoValidator.
 func (m *Mesh) ChooseMember(site int, seed uint64, skipped int, isSuitable func(index int) bool) int {
 	members, fallback := m.epoch.GetSiteMembers(site), component.NoValidator
+	if count := uint64(len(members)); len(m.slow) > 0 && count > 0 && m.slow.Has(members[seed%count]) &&
+		!isSuitable(members[seed%count]) {
+		// A slow member's work is divided among the others. Its successor alone would become slow too.
+		if others := slices.DeleteFunc(slices.Clone(members), m.slow.Has); len(others) > 0 {
+			seed = uint64(slices.Index(members, others[seed/count%uint64(len(others))]))
+		}
+	}
 	for offset := range uint64(len(members)) {
 		switch index := members[(seed+offset)%uint64(len(members))]; {
 		case index == skipped || index != m.self && m.members[index] == nil:

@@ -41,6 +41,7 @@ type Peer struct {
 
 	*RateLimits
 	liveness
+	lag   lagReport
 	index int // In the epoch after the tip, or component.NoValidator.
 }
 
@@ -66,6 +67,8 @@ type Table struct {
 	crashTimes map[string][]time.Duration // When the latest connections of each peer ended unannounced.
 	// Participation tracks who votes and proposes.
 	Participation *Participation
+	// Lags tracks who is slow.
+	Lags *LagTracker
 	// HasOnlyLocalPeers is set on an observer, which measures no round trips.
 	HasOnlyLocalPeers bool
 	// OwnStopReservedUntil is this validator's Peer.StopReservedUntil.
@@ -88,6 +91,7 @@ func NewTable(env *component.Environment, blockLog BlockLog) *Table {
 	t.detector = detector{Mesh: Mesh{env: env}, blockLog: blockLog}
 	t.Participation = &Participation{table: t}
 	t.Mesh = &t.detector.Mesh
+	t.Lags = &LagTracker{mesh: t.Mesh}
 	return t
 }
 
@@ -266,12 +270,13 @@ func (t *Table) GetLongestRoundTrip() time.Duration {
 // GetNetworkRoundTrip returns the longest round trip between any two sites that are not slow.
 func (t *Table) GetNetworkRoundTrip() time.Duration { return t.networkRoundTrip }
 
-// UpdateRelays keeps relay work away from the validators that are excluded, stopping, not voting or rate-limited.
+// UpdateRelays keeps relay work away from the validators that are excluded, stopping, not voting, rate-limited or slow.
 func (t *Table) UpdateRelays(view component.View, excluded chain.Bitmap) {
 	avoided := slices.Clone(excluded)
 	if t.epoch != view.Epoch {
 		t.setEpoch(view, t.byName)
 	}
+	slow := t.Lags.updateSlow(view.Now)
 	for index, p := range t.members {
 		// A validator that is not connected now is avoided too, since it will be behind when it returns.
 		isPoorRelay := p == nil || p.IsStopping || t.Participation.HasStoppedVoting(view, index) ||
@@ -280,12 +285,13 @@ func (t *Table) UpdateRelays(view component.View, excluded chain.Bitmap) {
 			isPoorRelay = view.IsStopping || view.Fence > view.Height ||
 				t.networkHeight > view.Height+t.env.PipelineDepth
 		}
-		if isPoorRelay {
+		if isPoorRelay || slow.Has(index) {
 			avoided.Set(index)
 		}
 	}
-	if !slices.Equal(t.avoided, avoided) {
+	if !slices.Equal(t.avoided, avoided) || !slices.Equal(t.slow, slow) {
 		t.avoided = avoided
+		t.slow = slow
 		t.revision++
 	}
 }

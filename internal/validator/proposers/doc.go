@@ -9,8 +9,8 @@
 //	candidate 1   ── certificate ───────────────►  candidate 0, which then does not propose
 //	candidate 1   ── proposal + certificate ────►  validators
 //
-// Requests for a candidate that is down or penalized leave several heights ahead, so it costs no time at all. For one
-// that is merely overdue they leave at once, which costs one message delay and no round.
+// Requests for a candidate that is down, slow or penalized leave several heights ahead, so it costs no time at all. For
+// one that is merely overdue they leave at once, which costs one message delay and no round.
 //
 // A request names one round of one height, so it neither expires nor can be used later. Less than one third of stake
 // can take no round from a candidate that the others wait for. Safety does not depend on any of this: two

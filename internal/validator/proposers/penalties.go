@@ -44,6 +44,8 @@ type Penalties struct {
 	// records is in the order of each validator's first fault.
 	records   []*record
 	penalized map[string]bool
+	// unprovenStake is that of the validators in penalized whose fault has no proof.
+	unprovenStake uint64
 }
 
 type record struct {
@@ -101,20 +103,39 @@ func (p *Penalties) updatePenalized(view component.View) {
 			component.FindIndex(view.Epoch, r.name) == component.NoValidator
 	})
 	clear(p.penalized)
-	var unprovenStake uint64
+	p.unprovenStake = 0
 	compareCounts := func(a, b *record) int { return cmp.Compare(b.penaltyCount, a.penaltyCount) }
 	for _, r := range slices.SortedStableFunc(slices.Values(p.records), compareCounts) {
 		if view.TimeMs >= r.untilMs {
 			continue
 		}
 		stake := view.Epoch.Validators[component.FindIndex(view.Epoch, r.name)].Stake
-		// In a small network one validator exceeds the limit by itself.
-		isWithinLimit := unprovenStakeDivisor*(unprovenStake+stake) <= view.Epoch.GetTotalStake() ||
-			unprovenStake == 0 && !view.Epoch.ExceedsOneThird(stake)
 		if r.isProven {
 			p.penalized[r.name] = true
-		} else if isWithinLimit {
-			p.penalized[r.name], unprovenStake = true, unprovenStake+stake
+		} else if isWithinUnprovenLimit(view.Epoch, p.unprovenStake, stake) {
+			p.penalized[r.name] = true
+			p.unprovenStake += stake
 		}
 	}
+}
+
+// isWithinUnprovenLimit reports whether addedStake may be skipped without proof besides skippedStake. In a small
+// network one validator exceeds the limit by itself.
+func isWithinUnprovenLimit(epoch *chain.Epoch, skippedStake, addedStake uint64) bool {
+	return unprovenStakeDivisor*(skippedStake+addedStake) <= epoch.GetTotalStake() ||
+		skippedStake == 0 && !epoch.ExceedsOneThird(addedStake)
+}
+
+// selectSlow returns the first of the slow validators that fit into what the penalties leave of their limit. Skips of
+// slow validators so give faulty ones no more turns than penalties can, and a false declaration ends no penalty.
+func (p *Penalties) selectSlow(epoch *chain.Epoch, slow []int) (selected chain.Bitmap) {
+	skippedStake := p.unprovenStake
+	for _, validator := range slow {
+		stake := epoch.Validators[validator].Stake
+		if !p.isPenalized(epoch, validator) && isWithinUnprovenLimit(epoch, skippedStake, stake) {
+			selected.Set(validator)
+			skippedStake += stake
+		}
+	}
+	return selected
 }

@@ -52,6 +52,9 @@ type Round struct {
 	requestedRank int
 	// earlyRank is the highest rank that it has requested before epoch began, or of a disconnected candidate.
 	earlyRank int
+	// slow holds the validators that were slow when the round was still above the heights in flight. A later request
+	// would race with the proposal. They propose unless they get a certificate, so a disagreement costs no time.
+	slow chain.Bitmap
 	// overdue holds the candidates whose proposal this validator has stopped waiting for.
 	overdue chain.Bitmap
 	// certificate is the verified one of the highest rank, or nil.
@@ -85,8 +88,12 @@ func (s *Selector) FindRound(view component.View, height uint64, round int32) *R
 	if schedule.GetMaxRank(round) == 0 {
 		return nil
 	}
-	s.rounds[id] = &Round{roundID: id, epoch: epoch, schedule: schedule, self: component.FindIndex(epoch, s.env.Name)}
-	return s.rounds[id]
+	r := &Round{roundID: id, epoch: epoch, schedule: schedule, self: component.FindIndex(epoch, s.env.Name)}
+	if round == 0 && height > view.Height+s.env.PipelineDepth {
+		r.slow = s.Penalties.selectSlow(epoch, s.peers.Lags.ListSlow(epoch))
+	}
+	s.rounds[id] = r
+	return r
 }
 
 // GetCandidate returns the validator with rank.
@@ -170,7 +177,8 @@ func (s *Selector) RequestSkips(view component.View, r *Round) {
 		if s.peers.IsFarBehind(view) || r.isFenced(view.Fence) && !s.peers.CanPeersCommit(view) {
 			return // The round is over, or it has too few voters whoever proposes.
 		}
-		if skipped := r.GetCandidate(r.requestedRank); skipped != r.self && s.cannotPropose(view, r, skipped) {
+		if skipped := r.GetCandidate(r.requestedRank); skipped != r.self &&
+			(r.slow.Has(skipped) || s.cannotPropose(view, r, skipped)) {
 			r.suspected.Set(skipped)
 		}
 		r.requestedRank++
@@ -199,11 +207,13 @@ func (s *Selector) RepeatRequests(view component.View, r *Round) {
 }
 
 func (s *Selector) shouldSkip(view component.View, r *Round, validator int) bool {
-	if validator == r.self {
-		return view.IsStopping || r.isFenced(view.Fence) || r.overdue.Has(validator)
+	switch {
+	case r.overdue.Has(validator) || r.slow.Has(validator):
+		return true
+	case validator == r.self:
+		return view.IsStopping || r.isFenced(view.Fence)
 	}
-	return s.cannotPropose(view, r, validator) || r.overdue.Has(validator) ||
-		s.Penalties.isPenalized(r.epoch, validator)
+	return s.cannotPropose(view, r, validator) || s.Penalties.isPenalized(r.epoch, validator)
 }
 
 // cannotPropose reports whether another validator seems unable to propose in r.

@@ -226,3 +226,30 @@ func TestSubstituteAwaitsASuspectedCandidateOnlyOverAHealthyLink(t *testing.T) {
 		require.False(t, f.IsAwaitingSuspected(f.View, round), "the others skip a substitute that waits longer")
 	}
 }
+
+// listSkippedProposers returns the scheduled proposers that are skipped in heights first seen at offset above the tip.
+func (f fixture) listSkippedProposers(offset uint64) (skipped []int) {
+	for range 60 {
+		f.View.Height++
+		f.table.Participation.SkipHeight(f.View)
+		round := f.FindRound(f.View, f.View.Height+offset, 0)
+		if f.RequestSkips(f.View, round); round.GetExpected() != round.GetCandidate(0) {
+			skipped = append(skipped, round.GetCandidate(0))
+		}
+	}
+	slices.Sort(skipped)
+	return slices.Compact(skipped)
+}
+
+func TestSlowValidatorsAreSkippedInAdvanceWithinTheLimitOfThePenalties(t *testing.T) {
+	f, _ := newFixture(t, hasThreeOtherCandidates)
+	for index := 1; index < validatorCount; index++ {
+		declaration := &wire.Lag{Declared: time.Duration(index) * time.Millisecond}
+		f.table.Lags.HandleLag(f.View.Now, f.table.FindPeer(ledgertest.GetFirmName(index)), declaration)
+	}
+	f.table.UpdateRelays(f.View, nil)
+	require.Empty(t, f.listSkippedProposers(f.Env.PipelineDepth), "a request would race with the proposal")
+	require.Equal(t, []int{10, 11}, f.listSkippedProposers(f.Env.PipelineDepth+1))
+	f.Penalties.RecordOutcome(f.View, ledgertest.GetFirmName(1), proposers.OutcomeFailed)
+	require.Equal(t, []int{1, 11}, f.listSkippedProposers(f.Env.PipelineDepth+1))
+}

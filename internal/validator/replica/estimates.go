@@ -13,6 +13,9 @@ type Estimates struct {
 	BlockInterval, BatchGap                time.Duration
 	BaseDelay                              time.Duration
 	TargetBytes, CommitRate, SharedRate    int
+	// Lag is this validator's, and SlowCount the number of validators that are slow by theirs.
+	Lag       time.Duration
+	SlowCount int
 	// PenalizedCount proposers are skipped although they are up.
 	PenalizedCount int
 	// UnhealthyCount is the number of validators that the failure detector suspects or has found failed.
@@ -28,6 +31,7 @@ func (c *components) getEstimates(view component.View, env *component.Environmen
 		Lateness: env.GetLateness(), SchedulingDelay: env.GetPeakSchedulingDelay(), ProbeMargin: table.GetMargin(),
 		BlockInterval: c.pipeline.GetBlockInterval(), MarkedSignerCount: c.pool.CountMarkedSigners(view.Now),
 		PenalizedCount: c.selector.Penalties.CountPenalized(),
+		Lag:            table.Lags.GetOwnLag(), SlowCount: len(table.Lags.ListSlow(view.Epoch)),
 	}
 	for _, p := range table.ListPeers() {
 		if p.IsPoorSource(view.Now) {
@@ -47,4 +51,10 @@ func (c *components) getEstimates(view component.View, env *component.Environmen
 		}
 	}
 	return estimates
+}
+
+// sampleLag returns the time that this machine adds to a proposal: the waits for its thread, an execution and a
+// signature. It holds no wait for a message, so no peer can raise it by being late.
+func (c *components) sampleLag(env *component.Environment) time.Duration {
+	return env.GetPeakSchedulingDelay() + c.log.ExecutionTimes.GetLatestDuration() + c.voter.GetSigningDelay()
 }

@@ -54,6 +54,7 @@ func (r *Replica) HandlePeerUp(name string) {
 	r.forks.AnnounceResolutions(name)
 	peer := r.peers.AddPeer(view, name)
 	peer.Protocol = protocol
+	r.peers.Lags.GreetPeer(peer)
 	r.voter.Rejoin.RequestAnswer(view, peer)
 	r.forks.GreetPeer(view, peer, r.log.GetApplied().Hash)
 }
@@ -118,6 +119,8 @@ func (r *Replica) handleStateless(sender *peers.Peer, message wire.Message) bool
 		}
 	case *wire.StopAcknowledgement:
 		sender.StopAcknowledgement = *message
+	case *wire.Lag:
+		r.peers.Lags.HandleLag(r.now, sender, message)
 	case *wire.Suspicion:
 		r.peers.HandleSuspicion(r.getView(), sender, message)
 	case *wire.SnapshotRequest:

@@ -170,6 +170,7 @@ func (r *Replica) runTick() {
 	view := r.getView()
 	r.peers.RunTick(view)
 	r.peers.AnnounceUnreachablePeers(view)
+	r.peers.Lags.RunTick(view, r.sampleLag(r.env))
 	r.sendBatches(r.admission.ResendBatches(view))
 	r.pool.RunTick(r.now)
 	r.voter.Rejoin.RepeatRequests(view, r.peers)

@@ -66,6 +66,7 @@ func listSampleMessages() []Message {
 			RequestID: 1, ReplyID: 2, ClockMs: 3, BaseHeight: 4, FenceHeight: 5, IsStopping: true,
 			RoundTrips: []time.Duration{0, time.Second},
 		},
+		&Lag{Current: 300 * time.Microsecond, Declared: MaxLag},
 		&Suspicion{EpochNumber: 1, Validators: chain.Bitmap{2}, Sites: chain.Bitmap{4}},
 		&BlocksRequest{7, 64}, &BlocksResponse{7, []EncodedBlock{{data, data[1:]}}}, &RejoinRequest{1},
 		&RejoinAnswer{1, 7, []chain.Vote{vote}},

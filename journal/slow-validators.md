@@ -1,0 +1,31 @@
+# A slow validator votes, and nothing waits for it
+
+## Problem
+
+On 120 machines at 125,000 transfers/s only five blocks committed per second, because every block waits for its proposer and for every carrier, and some machines
+had half of their CPU stolen. The failure detector finds a silent validator, and penalties find one that is overdue at most turns. A machine that is three times
+slower, or stalls for 200 ms every few seconds, is neither.
+
+## Decision
+
+| Question | Option | Result |
+|---|---|---|
+| Who judges | Each peer ranks the others by their delays | Rejected by reasoning. Peers would disagree, and a site's votes must meet at one relay. A faulty proposer can also make its successor late. |
+| | The validator itself | Chosen. A lie takes roles only from the liar, which could already claim to be stopping. |
+| What it measures | Its prevote's time after the block's | Rejected by reasoning. It includes clock offsets, and a withheld batch raises it. |
+| | The decaying peak of its timers' lateness, its latest execution and its signing time | Chosen. A mean of the timers' lateness would hide stalls: 175 ms every 3 s is a mean wait of 6 ms. |
+| Compared with | The network's median | Rejected. Fresh values of all 120 cost 60 frames a second, and a sample would favour those who send most. |
+| | The site's median | Chosen. Members of a site exchange frames all the time, so the value costs none. A faulty majority of a site can lower the threshold to 15 ms, and no further. |
+| Bound per site | A quarter | Tried. With two slow machines in a site of four, one kept its roles: p99 645 ms. |
+| | A third, rounded up | Chosen |
+| Its turns | It stops proposing, as in a stop | Rejected by reasoning. Peers that have not seen the declaration would wait for it, and penalize it. |
+| | It proposes unless it gets a skip certificate; requests start above the heights in flight | Chosen. No transition races with a proposal. |
+| Share of turns | A limit of its own | Rejected. With the penalties, 45% of the stake could be skipped. |
+| | What the penalties leave of their fifth | Chosen. The faulty share of turns has its earlier bound, and a false declaration ends no penalty. |
+| Its relay work | To the next member, as for a dead one | Rejected. That member would carry twice the batches, and could become slow in turn. |
+| | Divided among the others | Chosen |
+
+False declarations can fill a site's slots. Its slow members then keep their roles, as before this design, and the liars lose theirs.
+Nothing changes a block's validity. The rule needs protocol 5 only because release 0.3.0 would choose other relays.
+
+## Measurements
