@@ -174,7 +174,7 @@ func (c *Client) AdvanceHeight(height uint64) { c.answers.advanceHeight(height) 
 //
 // Memo and Details are encrypted for the two parties, and the receipt has them in that form; see GetKeyring.
 func (c *Client) SubmitAsync(operation Operation, onResult func(*Receipt, error)) error {
-	return c.encryptAndEnqueue(operation, time.Now(), onResult)
+	return c.encryptAndEnqueue(operation, caller{receivedAt: time.Now(), onResult: onResult})
 }
 
 // WaitForCapacity blocks while SubmitAsync would return ErrQueueFull.
@@ -193,20 +193,21 @@ func (c *Client) WaitForCapacity(ctx context.Context) error {
 }
 
 // Submit is the blocking form of SubmitAsync. If ctx ends first, it returns a *PendingError, and the
-// submission continues until Config.Timeout; or ErrQueueFull, if the operation was not yet queued.
+// submission continues until Config.Timeout; or ErrQueueFull, if the operation was not yet queued. A retry after
+// ctx's deadline or Config.Timeout shares the batch of the earlier call, and may get its receipt.
 func (c *Client) Submit(ctx context.Context, operation Operation) (*Receipt, error) {
-	receivedAt := time.Now()
 	var receipt *Receipt
 	done := make(chan error, 1)
-	onResult := func(result *Receipt, err error) {
+	waiter := caller{receivedAt: time.Now(), onResult: func(result *Receipt, err error) {
 		receipt = result
 		done <- err
-	}
-	queueCtx, cancel := context.WithDeadline(ctx, receivedAt.Add(c.config.Timeout))
+	}}
+	waiter.deadline, _ = ctx.Deadline()
+	queueCtx, cancel := context.WithDeadline(ctx, waiter.receivedAt.Add(c.config.Timeout))
 	defer cancel()
-	err := c.encryptAndEnqueue(operation, receivedAt, onResult)
+	err := c.encryptAndEnqueue(operation, waiter)
 	for errors.Is(err, ErrQueueFull) && c.WaitForCapacity(queueCtx) == nil {
-		err = c.encryptAndEnqueue(operation, receivedAt, onResult)
+		err = c.encryptAndEnqueue(operation, waiter)
 	}
 	if err != nil {
 		return nil, err

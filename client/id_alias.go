@@ -128,7 +128,7 @@ func (d *aliasDeriver) addAlias(operation *Operation, receivedAt time.Time) (isD
 
 // resendIfStale returns the callback of an operation with a blinded alias. If the ledger refuses the alias as stale, the
 // callback submits the operation again under the present blinding key.
-func (d *aliasDeriver) resendIfStale(operation Operation, receivedAt time.Time, onResult resultCallback) resultCallback {
+func (d *aliasDeriver) resendIfStale(operation Operation, waiter caller) resultCallback {
 	stalePrefix := operation.Alias.BlindingKeyPrefix
 	return func(receipt *Receipt, err error) {
 		refused, isRefused := errors.AsType[*RefusedCopyError](err)
@@ -136,15 +136,15 @@ func (d *aliasDeriver) resendIfStale(operation Operation, receivedAt time.Time, 
 		// Only its payer can replace the alias of a leg, which may be the stale one.
 		if !isRefused || refused.Receipt.Result.Reason != ReasonStaleAlias ||
 			slices.ContainsFunc(operation.ListLegs(), hasBlindedAlias) {
-			onResult(receipt, err)
+			waiter.onResult(receipt, err)
 			return
 		}
 		if state := d.state.Load(); state != nil && state.keyPrefix == stalePrefix {
 			d.state.CompareAndSwap(state, nil)
 		}
 		operation.Alias = chain.IDAlias{}
-		if d.client.encryptAndEnqueue(operation, receivedAt, onResult) != nil {
-			onResult(receipt, err)
+		if d.client.encryptAndEnqueue(operation, waiter) != nil {
+			waiter.onResult(receipt, err)
 		}
 	}
 }

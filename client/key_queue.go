@@ -9,9 +9,8 @@ import (
 )
 
 type queuedOperation struct {
-	operation  Operation
-	onResult   resultCallback
-	receivedAt time.Time
+	operation Operation
+	caller
 }
 
 // keyQueue holds operations until the client has read their recipients' keys or the epoch, and sends them in order.
@@ -28,27 +27,27 @@ type keyQueue struct {
 // encryptAndEnqueue passes an operation to the submitter. While one operation waits for the members'
 // keys, later ones wait behind it, to keep the caller's order. An operation whose recipient or original is unknown
 // waits apart: it is most likely to fail, and would delay all others by a read.
-func (c *Client) encryptAndEnqueue(operation Operation, receivedAt time.Time, onResult resultCallback) error {
+func (c *Client) encryptAndEnqueue(operation Operation, waiter caller) error {
 	if c.key == nil {
 		return errors.New("client configuration has no Key, so it cannot submit")
 	}
 	if err := c.config.validateOperation(&operation); err != nil {
 		return err
 	}
-	now, queue := time.Now(), &c.keyQueue
+	queue := &c.keyQueue
 	if !queue.isDraining.Load() {
-		switch isDone, err := c.tryPrepare(&operation, receivedAt); {
+		switch isDone, err := c.tryPrepare(&operation, waiter.receivedAt); {
 		case err != nil:
 			return err
 		case isDone:
-			return c.resolver.submitEncrypted(operation, receivedAt, onResult)
-		case c.encryptor.getDirectory(now) != nil && operation.Approvals == "" &&
-			!c.protocol.needsEpoch(&operation, now) && !c.aliases.needsDeclaration(&operation, now):
+			return c.resolver.submitEncrypted(operation, waiter)
+		case c.encryptor.getDirectory(time.Now()) != nil && operation.Approvals == "" &&
+			!c.protocol.needsEpoch(&operation, time.Now()) && !c.aliases.needsDeclaration(&operation, time.Now()):
 			queue = &c.unknownRecipientQueue
 		}
 	}
 	operation.Details = operation.Details.Clone() // The caller may change its own before they are encrypted.
-	return queue.enqueue(queuedOperation{operation: operation, onResult: onResult, receivedAt: receivedAt})
+	return queue.enqueue(queuedOperation{operation, waiter})
 }
 
 // tryPrepare checks and encrypts a valid operation. It uses no network, and reports false if it needs
@@ -142,7 +141,7 @@ func (q *keyQueue) tryForward(ctx context.Context, next *queuedOperation) (isDon
 		err = excuseConsumedID(ctx, c, &next.operation, err)
 	}
 	if isDone && err == nil {
-		err = c.resolver.submitEncrypted(next.operation, next.receivedAt, next.onResult)
+		err = c.resolver.submitEncrypted(next.operation, next.caller)
 	} else if !isDone {
 		err = c.fetchPrerequisites(ctx, &next.operation, next.receivedAt)
 	}

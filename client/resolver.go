@@ -49,24 +49,25 @@ func newReceiptResolver(c *Client) receiptResolver {
 	}
 }
 
-// submitEncrypted queues an operation that is ready for signing. Its timeout has started at receivedAt.
-func (r receiptResolver) submitEncrypted(operation Operation, receivedAt time.Time, onResult resultCallback) error {
+// submitEncrypted queues an operation that is ready for signing.
+func (r *receiptResolver) submitEncrypted(operation Operation, waiter caller) error {
 	c := r.client
 	if operation.Alias.BlindingKeyPrefix != 0 {
-		onResult = c.aliases.resendIfStale(operation, receivedAt, onResult)
+		waiter.onResult = c.aliases.resendIfStale(operation, waiter)
 	}
-	if !mayNeedResolution(&operation) {
-		return c.submitter.enqueue(operation, receivedAt, onResult)
-	}
-	return c.submitter.enqueue(operation, receivedAt, func(receipt *Receipt, err error) {
-		if err != nil {
-			onResult(nil, err)
-		} else if resolve := r.selectResolution(receipt); resolve == nil {
-			onResult(receipt, nil)
-		} else {
-			go func() { onResult(r.runResolution(resolve, receipt, receivedAt.Add(c.config.Timeout))) }()
+	if mayNeedResolution(&operation) {
+		onResult, receivedAt := waiter.onResult, waiter.receivedAt
+		waiter.onResult = func(receipt *Receipt, err error) {
+			if err != nil {
+				onResult(nil, err)
+			} else if resolve := r.selectResolution(receipt); resolve == nil {
+				onResult(receipt, nil)
+			} else {
+				go func() { onResult(r.runResolution(resolve, receipt, receivedAt.Add(c.config.Timeout))) }()
+			}
 		}
-	})
+	}
+	return c.submitter.enqueue(operation, waiter)
 }
 
 // mayNeedResolution excludes plain payments, and those with keys whose caller searches its own history: that caller
@@ -86,7 +87,7 @@ func hasDetails(operation *Operation) bool {
 type resolution func(context.Context, *Receipt) (*Receipt, error)
 
 // selectResolution returns nil if receipt needs no read, as every receipt of a first submission with an effect.
-func (r receiptResolver) selectResolution(receipt *Receipt) resolution {
+func (r *receiptResolver) selectResolution(receipt *Receipt) resolution {
 	result := receipt.Result
 	switch kind := receipt.Operation.Kind; {
 	case result.Outcome == OutcomeConflict && hasDetails(&receipt.Operation):
@@ -101,7 +102,7 @@ func (r receiptResolver) selectResolution(receipt *Receipt) resolution {
 	return nil
 }
 
-func (r receiptResolver) runResolution(resolve resolution, receipt *Receipt, deadline time.Time) (*Receipt, error) {
+func (r *receiptResolver) runResolution(resolve resolution, receipt *Receipt, deadline time.Time) (*Receipt, error) {
 	ctx, cancel := context.WithDeadline(r.client.ctx, deadline)
 	defer cancel()
 	if err := r.lookups.Acquire(ctx, 1); err != nil {
@@ -130,7 +131,7 @@ func provesUnpaidHold(v *Verifier, answer *Receipt) bool {
 // resolveLateAnswer takes the receipt of an accept or reject with the reason expired or hold_not_open, which the ledger
 // also gives for an answered hold whose record it no longer has. It returns late only if a proof shows that the hold
 // never paid.
-func (r receiptResolver) resolveLateAnswer(ctx context.Context, late *Receipt) (*Receipt, error) {
+func (r *receiptResolver) resolveLateAnswer(ctx context.Context, late *Receipt) (*Receipt, error) {
 	hold := late.Operation.GetOriginal()
 	state, err := r.client.GetPaymentState(ctx, LookupKey{hold.GetPayer(), hold.ID, hold.CreatedAtMs})
 	switch {
@@ -149,7 +150,7 @@ func (r receiptResolver) resolveLateAnswer(ctx context.Context, late *Receipt) (
 
 // resolveConflict compares plaintext. The ledger compares bytes, so to it a retry under other encryption keys is a
 // conflict. Such a retry gets the original's receipt.
-func (r receiptResolver) resolveConflict(ctx context.Context, conflict *Receipt) (*Receipt, error) {
+func (r *receiptResolver) resolveConflict(ctx context.Context, conflict *Receipt) (*Receipt, error) {
 	original, err := r.client.FetchOriginal(ctx, conflict)
 	if err != nil { // Also for ErrPruned: without the original, the conflict may be a retry of a settled payment.
 		return nil, err
@@ -162,7 +163,7 @@ func (r receiptResolver) resolveConflict(ctx context.Context, conflict *Receipt)
 }
 
 // resolveCancel takes the settled receipt of a cancel whose original precedes protocol 5, and so may be a hold.
-func (r receiptResolver) resolveCancel(ctx context.Context, cancel *Receipt) (*Receipt, error) {
+func (r *receiptResolver) resolveCancel(ctx context.Context, cancel *Receipt) (*Receipt, error) {
 	original, err := r.client.FetchOriginal(ctx, cancel)
 	if err != nil {
 		return nil, fmt.Errorf("the cancel came after a payment or a hold: %w", err)

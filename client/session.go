@@ -111,6 +111,7 @@ func (ss *session) handleResponse(ctx context.Context, message *apiv1.SubmitStre
 		IsNotReady: message.GetReadiness() == apiv1.Readiness_READINESS_NOT_READY,
 		Credit: submission.Credit{
 			ByteCount: message.GetCreditBytes(), BatchGap: time.Duration(message.GetBatchGapMs()) * time.Millisecond,
+			ExpectedLatency: time.Duration(message.GetExpectedLatencyMs()) * time.Millisecond,
 		},
 	}
 	ss.endpoint.refusesSubmissions.Store(response.IsNotReady)

@@ -12,6 +12,13 @@ import (
 
 type resultCallback = func(*Receipt, error)
 
+// caller waits for the result of one operation.
+type caller struct {
+	// Config.Timeout starts at receivedAt. deadline is that of the call's context, or zero.
+	receivedAt, deadline time.Time
+	onResult             resultCallback
+}
+
 // submitter runs a submission.Machine on the real clock and on sessions. It decides nothing itself.
 type submitter struct {
 	client *Client
@@ -88,29 +95,29 @@ func convertMachineError(err error) error {
 	return err
 }
 
-func (s *submitter) enqueue(operation Operation, receivedAt time.Time, onResult resultCallback) (err error) {
+func (s *submitter) enqueue(operation Operation, waiter caller) (err error) {
 	s.client.directory.start()
 	isVersion2 := s.client.protocol.usesBatchVersion2() || operation.RequiresProtocolV5()
 	if isVersion2 {
-		s.client.config.setCheckedThrough(&operation, receivedAt)
+		s.client.config.setCheckedThrough(&operation, waiter.receivedAt)
 	} else if operation.Kind.IsObsoleteInBatchVersion1() {
-		onResult = s.resendAfterActivation(operation, receivedAt, onResult)
+		waiter.onResult = s.resendAfterActivation(operation, waiter)
 	}
-	s.applyInput(func(now time.Time) {
-		err = s.machine.EnqueueReceived(now, receivedAt, operation, isVersion2, onResult)
-	})
+	call := submission.Call[resultCallback]{
+		Operation: operation, Token: waiter.onResult, IsVersion2: isVersion2,
+		ReceivedAt: waiter.receivedAt, Deadline: waiter.deadline,
+	}
+	s.applyInput(func(now time.Time) { err = s.machine.EnqueueCall(now, &call) })
 	return convertMachineError(err)
 }
 
 // resendAfterActivation returns the callback of an operation in a batch of version 1. If protocol 5 has started in
 // flight and refused it, the callback queues it again, for version 2.
-func (s *submitter) resendAfterActivation(
-	operation Operation, receivedAt time.Time, onResult resultCallback,
-) resultCallback {
+func (s *submitter) resendAfterActivation(operation Operation, waiter caller) resultCallback {
 	return func(receipt *Receipt, err error) {
 		_, isRefused := errors.AsType[*RefusedCopyError](err)
-		if !isRefused || !s.client.protocol.usesBatchVersion2() || s.enqueue(operation, receivedAt, onResult) != nil {
-			onResult(receipt, err)
+		if !isRefused || !s.client.protocol.usesBatchVersion2() || s.enqueue(operation, waiter) != nil {
+			waiter.onResult(receipt, err)
 		}
 	}
 }
@@ -122,8 +129,8 @@ func (s *submitter) setPublishedEndpoints(published []submission.PublishedEndpoi
 }
 
 func (s *submitter) close() {
-	s.applyInput(func(time.Time) {
-		s.machine.Close()
+	s.applyInput(func(now time.Time) {
+		s.machine.Close(now)
 		s.timer.Stop()
 	})
 }

@@ -331,6 +331,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [retention-shortened-after-check](retention-shortened-after-check.md) | A vote between a client's check and the execution paid an ID again |
 | [retired-keys-forge-new-receipt](retired-keys-forge-new-receipt.md) | Retired keys forged a receipt for an offline verifier |
 | [retries-after-a-stall-stay-unanswered](retries-after-a-stall-stay-unanswered.md) | Retries after a long stall stay unanswered for over 45 s (open) |
+| [retry-storm](retry-storm.md) | A retry adds no work |
 | [retry-answers](retry-answers.md) | Retries and late answers with a misleading result |
 | [return-file-pending-under-protocol-1](return-file-pending-under-protocol-1.md) | A return file stayed pending under protocol 1 |
 | [reused-id-blocks-return](reused-id-blocks-return.md) | One return prevented that of every later payment with its ID and amount |

@@ -78,7 +78,7 @@ func TestKnownIssueBacklogStaysOnAnEndpointWithALowCredit(t *testing.T) {
 	n := newFakeNetwork(t, 4, 4, withSingleOperationBatches)
 	n.validators[0].credit.ByteCount = minCreditBytes
 	n.submitOperations(25_000)
-	n.runUntil(func() bool { return n.machine.queue.pendingCount == 0 })
+	n.runUntil(func() bool { return n.machine.countPending() == 0 })
 	require.NotEmpty(t, n.failures)
 	require.Zero(t, countBatches(n.validators[1:]...))
 }

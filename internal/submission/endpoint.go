@@ -38,6 +38,7 @@ type endpoint struct {
 
 // failure says why an endpoint is down and when it may return.
 type failure struct {
+	kind  failureKind
 	cause error
 	// The endpoint is pinged from retryAt on, or from lastResortAt on if no other is usable.
 	retryAt, lastResortAt time.Time
@@ -53,6 +54,8 @@ type session struct {
 	outstandingBatches int
 	// resultAt is the time of its last result, or of the batch that ended its idleness.
 	resultAt time.Time
+	// answeredSentAt is the latest time at which a batch was sent that it has answered.
+	answeredSentAt time.Time
 	// silentSince is the time of its last message, or of the request that ended its idleness.
 	silentSince time.Time
 	pingedAt    time.Time
@@ -61,6 +64,8 @@ type session struct {
 	// pingHeight was the verified height at pingedAt.
 	pingHeight    uint64
 	isPingPending bool
+	// pingDelay is the time that the reply to its last ping took.
+	pingDelay time.Duration
 	// isProbePending means that the pending ping is that of checkBacklog, and so gives no round-trip sample.
 	isProbePending bool
 	// needsCommit makes the next ping ask for the latest commit, whose time may explain an expired batch.
@@ -127,7 +132,7 @@ func (s *session) recordPingReply(now time.Time) bool {
 	if !s.isPingPending {
 		return false
 	}
-	s.isPingPending = false
+	s.isPingPending, s.pingDelay = false, now.Sub(s.pingedAt)
 	if e, sample := s.endpoint, now.Sub(s.pingedAt); s.hasResponded && !s.isProbePending {
 		if e.roundTripSamples++; e.roundTripSamples == 1 || sample < e.minRoundTrip {
 			e.minRoundTrip = sample

@@ -88,7 +88,7 @@ func TestResultsAfterTheTimeoutEndAStall(t *testing.T) {
 	n.isStalled = true
 	for n.validators[2].batchCount == 0 { // Two result timeouts leave one batch outstanding, on the third validator.
 		n.submitOperations(1)
-		n.runUntil(func() bool { return n.machine.queue.pendingCount == 0 })
+		n.runUntil(func() bool { return n.machine.countPending() == 0 })
 	}
 	n.isStalled = false
 	n.runUntil(func() bool { return n.machine.flow.outstandingBatches == 0 })

@@ -191,7 +191,7 @@ func (n *fakeNetwork) runUntil(condition func() bool) {
 // finishLoad waits for all receipts, and returns the longest wait since its last call.
 func (n *fakeNetwork) finishLoad() time.Duration {
 	n.t.Helper()
-	n.runUntil(func() bool { return n.machine.queue.pendingCount == 0 })
+	n.runUntil(func() bool { return n.machine.countPending() == 0 })
 	require.Empty(n.t, n.failures)
 	longest := slices.Max(n.latencies)
 	n.latencies = nil
@@ -268,10 +268,11 @@ func (n *fakeNetwork) serveSession(s *fakeSession) {
 	s.waiting = slices.DeleteFunc(s.waiting, func(batch *chain.Batch) bool {
 		height, isCommitted := n.committedAt[batch.ID]
 		if isCommitted = isCommitted && height <= v.height && !v.isDropped(batch); isCommitted {
-			response.Results = append(
-				response.Results,
-				BatchResult{batch.ID, make([]chain.Receipt, len(batch.Operations))},
-			)
+			result := BatchResult{BatchID: batch.ID}
+			for _, operation := range batch.Operations {
+				result.Receipts = append(result.Receipts, chain.Receipt{Operation: operation})
+			}
+			response.Results = append(response.Results, result)
 		}
 		return isCommitted
 	})

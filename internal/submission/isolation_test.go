@@ -79,7 +79,7 @@ func TestMalformedOperationsFailNoOtherOperationOfTheirBatch(t *testing.T) {
 			require.NoError(t, n.machine.Enqueue(n.now, operation, n.now))
 		}
 		n.advanceMachine()
-		n.runUntil(func() bool { return n.machine.queue.pendingCount == 0 })
+		n.runUntil(func() bool { return n.machine.countPending() == 0 })
 		require.Len(t, n.latencies, validCount)
 		require.Len(t, n.failures, affectedCount)
 		for _, failure := range n.failures {
@@ -97,7 +97,7 @@ func TestSplitOperationStaysPendingIfACopyOfItsBatchWasNotRefused(t *testing.T) 
 	n.advanceMachine()
 	n.runUntil(func() bool { return n.validators[0].batchCount > 0 })
 	refuseAffectedBatches(new(RefusalMalformed), n.validators[0])
-	n.runUntil(func() bool { return n.machine.queue.pendingCount == 0 })
+	n.runUntil(func() bool { return n.machine.countPending() == 0 })
 	require.Len(t, n.failures, 2)
 	require.True(t, n.failures[0].IsPending && n.failures[1].IsPending)
 }

@@ -2,7 +2,7 @@ package submission
 
 import (
 	"cmp"
-	"errors"
+	"container/list"
 	"fmt"
 	"slices"
 	"time"
@@ -17,6 +17,7 @@ type Machine[Token any] struct {
 	environment Environment
 	backoff     *Backoff
 	queue       queue[Token]
+	retries     retryTable[Token]
 	selector    *selector
 	flow        flowControl
 	latency     latencyEstimator
@@ -45,29 +46,6 @@ func (m *Machine[Token]) Connect(now time.Time) {
 	m.checkAlarm.schedule(now)
 }
 
-// Enqueue accepts a valid operation, for which exactly one Completion follows, or returns ErrQueueFull or ErrClosed.
-func (m *Machine[Token]) Enqueue(now time.Time, operation chain.Operation, token Token) error {
-	return m.EnqueueReceived(now, now, operation, operation.RequiresProtocolV5(), token)
-}
-
-// EnqueueReceived is Enqueue for an operation whose timeout has started at receivedAt, which is not after now.
-// isVersion2 selects the version of every batch that carries it.
-func (m *Machine[Token]) EnqueueReceived(
-	now, receivedAt time.Time, operation chain.Operation, isVersion2 bool, token Token,
-) error {
-	switch {
-	case m.isClosed:
-		return ErrClosed
-	case m.IsFull():
-		return ErrQueueFull
-	case m.queue.pendingCount == 0:
-		m.Connect(now)
-	}
-	m.queue.addOperation(receivedAt, &m.config, m.flow.getMaxBatchBytes(), operation, isVersion2, token)
-	m.checkAlarm.schedule(receivedAt.Add(m.config.Timeout))
-	return nil
-}
-
 // SetPublishedEndpoints replaces the endpoints that serve as a fallback for the configured ones.
 func (m *Machine[Token]) SetPublishedEndpoints(now time.Time, published []PublishedEndpoint) {
 	for _, e := range m.selector.setPublished(published) {
@@ -79,18 +57,18 @@ func (m *Machine[Token]) SetPublishedEndpoints(now time.Time, published []Publis
 }
 
 // Close completes every operation as pending, and closes the sessions.
-func (m *Machine[Token]) Close() {
+func (m *Machine[Token]) Close(now time.Time) {
 	m.isClosed, m.queue.unsent = true, nil
-	for m.queue.waiting.Len() > 0 {
-		m.finishPending(m.queue.getFirst(&m.queue.waiting), ErrClosed)
+	for _, source := range []*list.List{&m.queue.waiting, &m.queue.abandoned, &m.queue.suspended} {
+		for source.Len() > 0 {
+			m.finishPending(now, m.queue.getFirst(source), ErrClosed)
+		}
 	}
+	m.retries = retryTable[Token]{}
 	for len(m.selector.sessions) > 0 {
 		m.selector.closeSession(m.selector.sessions[0])
 	}
 }
-
-// IsFull reports whether Enqueue would return ErrQueueFull.
-func (m *Machine[Token]) IsFull() bool { return m.queue.pendingCount >= m.config.MaxPending }
 
 // IsInOutage reports whether every endpoint is down.
 func (m *Machine[Token]) IsInOutage() bool { return m.selector.current == nil }
@@ -134,12 +112,10 @@ func (m *Machine[Token]) Advance(now time.Time) time.Time {
 }
 
 func (m *Machine[Token]) checkTimeouts(now time.Time) {
-	if m.queue.pendingCount > 0 {
+	if m.countPending() > 0 {
 		m.selector.standby.activeAt = now
 	}
-	for m.queue.waiting.Len() > 0 && m.checkAlarm.checkDue(now, m.queue.getFirst(&m.queue.waiting).expiresAt) {
-		m.expireSubmission(now, m.queue.getFirst(&m.queue.waiting))
-	}
+	m.expireCalls(now)
 	m.requeueFailedBatches()
 	m.checkResultTimeouts(now)
 	m.requeueFailedBatches()
@@ -147,26 +123,15 @@ func (m *Machine[Token]) checkTimeouts(now time.Time) {
 	m.requeueFailedBatches()
 }
 
-// expireSubmission answers the callers of sub with a timeout. An outstanding batch stays outstanding, but
-// is never sent again: it still loads the network, and behind a long queue its result is the only
-// evidence that the endpoint works.
-func (m *Machine[Token]) expireSubmission(now time.Time, sub *submission[Token]) {
-	cause := errors.Join(fmt.Errorf("no receipt within %s", m.config.Timeout), m.selector.lastFailure)
-	if sub.session == nil {
-		m.finishPending(sub, cause)
-		return
-	}
-	m.queue.abandonSubmission(sub, cause)
-}
-
 // checkResultTimeouts fails the endpoints that respond but deliver no results, or that hold one batch
-// for half of its lifetime while they answer others.
+// for half of its lifetime while they answer later ones.
 func (m *Machine[Token]) checkResultTimeouts(now time.Time) {
 	for _, open := range m.selector.sessions {
 		if open.outstandingBatches == 0 {
 			continue
 		}
-		timeout := m.latency.computeResultTimeout(m.environment.GetMinBlockInterval(), m.flow.timeoutCount)
+		timeout := m.latency.computeResultTimeout(
+			m.selector.getExpectedLatency(open), m.environment.GetMinBlockInterval(), m.flow.timeoutCount)
 		if m.checkAlarm.checkDue(now, open.resultAt.Add(timeout)) {
 			m.flow.recordResultTimeout()
 			cause := fmt.Errorf("%s delivered no result for %s", open.endpoint.address, timeout.Round(time.Millisecond))
@@ -180,7 +145,7 @@ func (m *Machine[Token]) checkResultTimeouts(now time.Time) {
 	if oldest == nil || oldest.session == nil || oldest.session.endpoint.failure != nil {
 		return
 	}
-	if age := now.Sub(oldest.sentAt); age > m.config.BatchLifetime/2 {
+	if age := now.Sub(oldest.sentAt); age > m.config.BatchLifetime/2 && oldest.session.answeredSentAt.After(oldest.sentAt) {
 		e := oldest.session.endpoint
 		cause := fmt.Errorf("%s has not answered one batch for %s", e.address, age.Round(time.Second))
 		m.selector.failEndpoint(now, e, failureNoResult, cause)
@@ -190,10 +155,7 @@ func (m *Machine[Token]) checkResultTimeouts(now time.Time) {
 // requeueFailedBatches queues the outstanding batches of failed endpoints, oldest first, for another endpoint.
 func (m *Machine[Token]) requeueFailedBatches() {
 	for _, failed := range m.selector.failedSessions {
-		for _, sub := range m.queue.listOutstanding(&m.queue.abandoned, failed) {
-			m.finishPending(sub, nil)
-		}
-		moved := m.queue.listOutstanding(&m.queue.waiting, failed)
+		moved := m.queue.listOutstanding(failed)
 		for _, sub := range moved {
 			m.releaseSession(sub)
 		}
@@ -213,9 +175,15 @@ func (m *Machine[Token]) sendSubmissions(now time.Time, sendAlarm *alarm) {
 	isCreditReserved := false // For a submission that was skipped.
 	for index := 0; index < len(q.unsent); {
 		next := q.unsent[index]
-		// A submission that would time out before its result is left to time out unsent.
-		if next.element == nil || next.expiresAt.Sub(now) < min(m.latency.mean, m.config.Timeout/2) {
+		// A new submission that would time out before its result is left to time out unsent.
+		if next.element == nil || next.batches == nil && next.expiresAt.Sub(now) < min(m.latency.mean, m.config.Timeout/2) {
 			q.removeUnsent(index)
+			continue
+		}
+		// An abandoned batch is sent again only for retries, and never signed again.
+		if next.tokens == nil && (!next.hasRetries() || !m.hasUsableBatch(now, next)) {
+			q.removeUnsent(index)
+			m.suspendSubmission(now, next)
 			continue
 		}
 		hasCapacity := m.flow.hasCapacity(next.batchLoad, isCreditReserved)
@@ -236,20 +204,25 @@ func (m *Machine[Token]) sendSubmissions(now time.Time, sendAlarm *alarm) {
 		q.removeUnsent(index)
 		if err := m.signIfNeeded(now, next); err != nil {
 			// A refusal is no proof: a faulty validator can refuse a batch and still forward it.
-			m.finishSubmission(next, Completion[Token]{Cause: err, IsPending: next.sendCount > 0})
+			m.finishSubmission(now, next, Completion[Token]{Cause: err, IsPending: next.sendCount > 0})
 		} else {
 			m.sendSubmission(now, next, m.selector.getSession(now, m.selector.current))
 		}
 	}
 }
 
-// signIfNeeded keeps the batch's bytes while its deadline is far, so that validators drop a resent duplicate.
+// hasUsableBatch reports whether sub has a batch whose deadline is far.
+func (m *Machine[Token]) hasUsableBatch(now time.Time, sub *submission[Token]) bool {
+	return sub.batches != nil && !sub.isExpired &&
+		sub.getBatch().DeadlineMs >= now.Add(m.environment.GetClockLag()+m.config.BatchLifetime/3).UnixMilli()
+}
+
+// signIfNeeded keeps the bytes of a usable batch, so that validators drop a resent duplicate.
 func (m *Machine[Token]) signIfNeeded(now time.Time, sub *submission[Token]) error {
-	chainTime := now.Add(m.environment.GetClockLag())
-	if sub.batches != nil && !sub.isExpired &&
-		sub.getBatch().DeadlineMs >= chainTime.Add(m.config.BatchLifetime/3).UnixMilli() {
+	if m.hasUsableBatch(now, sub) {
 		return nil
 	}
+	chainTime := now.Add(m.environment.GetClockLag())
 	// The deadline moves until the ID is unused: version 1 has no nonce, and two submissions may be equal.
 	for deadlineMs := chainTime.Add(m.config.BatchLifetime).UnixMilli(); ; deadlineMs++ {
 		batch, err := m.environment.SignBatch(deadlineMs, sub.operations, sub.isVersion2, sub.expiresAt)
@@ -287,14 +260,4 @@ func (m *Machine[Token]) releaseSession(sub *submission[Token]) {
 		m.flow.addOutstanding(sub.batchLoad, -1)
 		sub.session = nil
 	}
-}
-
-func (m *Machine[Token]) finishSubmission(sub *submission[Token], completion Completion[Token]) {
-	m.releaseSession(sub)
-	m.queue.removeSubmission(sub)
-	m.queue.answerCallers(sub, completion)
-}
-
-func (m *Machine[Token]) finishPending(sub *submission[Token], cause error) {
-	m.finishSubmission(sub, Completion[Token]{Cause: cause, IsPending: true})
 }

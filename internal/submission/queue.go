@@ -18,13 +18,16 @@ const maxOpenDuration = 4 * time.Second
 type submission[Token any] struct {
 	operations []chain.Operation
 	tokens     []Token // Nil once the callers are answered.
+	// originals holds those of operations to which a retry can attach.
+	originals []*original[Token]
 	batchLoad
 	// isVersion2 is the version of each of its batches.
 	isVersion2 bool
 	// The timeout runs from the last operation, and a submission stays open for a bounded time, so
 	// that no operation times out early and none much too late.
 	openedAt, expiresAt time.Time
-	element             *list.Element // In queue.waiting or queue.abandoned; nil once finished.
+	element             *list.Element // In queue.waiting, abandoned or suspended; nil once finished.
+	isSuspended         bool
 
 	// batches holds every signed form, the current one last. A result for any of them finishes it.
 	batches []*chain.Batch
@@ -56,7 +59,8 @@ func compareKinds[Token any](a, b *submission[Token]) int {
 // queue owns the submissions that have no result yet.
 type queue[Token any] struct {
 	waiting   list.List            // Those whose callers wait, oldest first.
-	abandoned list.List            // Those that have timed out and are still outstanding.
+	abandoned list.List            // Those that have timed out after they were sent.
+	suspended list.List            // Abandoned ones that only a retry sends again.
 	unsent    []*submission[Token] // Those without a session, in sending order; finished ones are skipped.
 	byBatchID map[chain.Hash]*submission[Token]
 	// pendingCount counts the operations whose callers wait.
@@ -66,16 +70,15 @@ type queue[Token any] struct {
 	scratch            codec.Writer
 }
 
-// addOperation appends to the last submission while that is unsigned and has space, or else to a new one. Cancels have
+// addCall appends to the last submission while that is unsigned and has space, or else to a new one. Cancels have
 // submissions of their own, ahead of the others. A change is alone in its submission, since it may replace the key.
 // A batch's version selects the form of its results, so operations that need different versions share none.
-func (q *queue[Token]) addOperation(
-	receivedAt time.Time, config *Config, maxBatchBytes int, operation chain.Operation, isVersion2 bool, token Token,
-) {
+func (q *queue[Token]) addCall(config *Config, maxBatchBytes int, call *Call[Token]) *submission[Token] {
+	operation, receivedAt, isVersion2 := &call.Operation, call.ReceivedAt, call.IsVersion2
 	q.scratch.Buffer = q.scratch.Buffer[:0]
 	operation.EncodeTo(&q.scratch)
 	var last *submission[Token]
-	class := getQuotaClass(&operation)
+	class := getQuotaClass(operation)
 	endIndex := len(q.unsent)
 	if class == classCancels {
 		endIndex = q.countUnsentCancels()
@@ -91,13 +94,14 @@ func (q *queue[Token]) addOperation(
 		q.insertWaiting(last)
 		q.unsent = slices.Insert(q.unsent, endIndex, last)
 	}
-	last.operations, last.tokens = append(last.operations, operation), append(last.tokens, token)
+	last.operations, last.tokens = append(last.operations, *operation), append(last.tokens, call.Token)
 	last.byteCount += len(q.scratch.Buffer)
 	if expiresAt := receivedAt.Add(config.Timeout); expiresAt.After(last.expiresAt) {
 		last.expiresAt = expiresAt
 	}
 	q.pendingCount++
 	q.pendingClassCounts[class]++
+	return last
 }
 
 // countUnsentCancels returns the number of submissions of cancels, which lead unsent.
@@ -151,11 +155,13 @@ func (q *queue[Token]) getFirst(source *list.List) *submission[Token] {
 	return nil
 }
 
-// listOutstanding returns the submissions of source that are outstanding on receiver, oldest first.
-func (q *queue[Token]) listOutstanding(source *list.List, receiver *session) (found []*submission[Token]) {
-	for element := source.Front(); element != nil; element = element.Next() {
-		if sub := element.Value.(*submission[Token]); sub.session == receiver {
-			found = append(found, sub)
+// listOutstanding returns the submissions that are outstanding on receiver, oldest first.
+func (q *queue[Token]) listOutstanding(receiver *session) (found []*submission[Token]) {
+	for _, source := range []*list.List{&q.abandoned, &q.waiting} {
+		for element := source.Front(); element != nil; element = element.Next() {
+			if sub := element.Value.(*submission[Token]); sub.session == receiver {
+				found = append(found, sub)
+			}
 		}
 	}
 	return found
@@ -185,9 +191,19 @@ func (q *queue[Token]) abandonSubmission(sub *submission[Token], cause error) {
 	sub.element = q.abandoned.PushBack(sub)
 }
 
+// resumeSubmission queues sub if it is suspended.
+func (q *queue[Token]) resumeSubmission(sub *submission[Token]) {
+	if sub.isSuspended {
+		q.suspended.Remove(sub.element)
+		sub.element, sub.isSuspended = q.abandoned.PushBack(sub), false
+		q.insertUnsent(sub)
+	}
+}
+
 func (q *queue[Token]) removeSubmission(sub *submission[Token]) {
 	q.waiting.Remove(sub.element)
 	q.abandoned.Remove(sub.element)
+	q.suspended.Remove(sub.element)
 	sub.element = nil
 	for _, batch := range sub.batches {
 		delete(q.byBatchID, batch.ID)

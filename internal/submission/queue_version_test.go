@@ -14,7 +14,8 @@ func TestOperationsOfDifferentBatchVersionsShareNoSubmission(t *testing.T) {
 	config := GetDefaultConfig()
 	for index, isVersion2 := range []bool{false, false, true, true, false} {
 		operation := chain.Operation{Kind: chain.KindTransfer}
-		q.addOperation(time.Unix(1, 0), &config, chain.MaxBatchBytes, operation, isVersion2, index)
+		call := Call[int]{Operation: operation, Token: index, IsVersion2: isVersion2, ReceivedAt: time.Unix(1, 0)}
+		q.addCall(&config, chain.MaxBatchBytes, &call)
 	}
 	var tokens [][]int
 	for _, sub := range q.unsent {

@@ -15,7 +15,7 @@ func TestTimeoutCountsFromTheReceiptOfAnOperation(t *testing.T) {
 	n.submitOperations(2)
 	delayed := chain.Operation{Kind: chain.KindCloseAccount, ID: "delayed", CreatedAtMs: 1, Debit: "a/b"}
 	receivedAt := n.now.Add(3*time.Second - n.machine.config.Timeout)
-	require.NoError(t, n.machine.EnqueueReceived(n.now, receivedAt, delayed, false, n.now))
+	require.NoError(t, n.machine.EnqueueCall(n.now, &Call[time.Time]{Operation: delayed, ReceivedAt: receivedAt}))
 	n.submitOperations(1)
 	n.runFor(3*time.Second - tick)
 	require.Empty(t, n.failures)

@@ -81,9 +81,12 @@ func (m *Machine[Token]) handleReceipts(
 	if sender.endpoint.failure == nil {
 		sender.endpoint.failureCount = 0
 	}
+	if sub.session == sender {
+		sender.answeredSentAt = getLater(sender.answeredSentAt, sub.sentAt)
+	}
 	sender.resultAt, m.selector.lastFailure = now, nil
 	m.flow.recordResult(sub.class)
-	m.finishSubmission(sub, Completion[Token]{Receipts: receipts})
+	m.finishSubmission(now, sub, Completion[Token]{Receipts: receipts})
 }
 
 func (m *Machine[Token]) handleRefusal(now time.Time, sender *session, sub *submission[Token], refusal Refusal) {
@@ -128,12 +131,13 @@ func (m *Machine[Token]) handlePermanentRefusal(
 	case refusal.Kind == RefusalMalformed && len(sub.tokens) > 1 && (isConfirmed || isRepeated):
 		m.releaseSession(sub)
 		m.queue.splitSubmission(sub)
+		m.finishOriginals(now, sub, nil)
 	case !isConfirmed:
 		m.selector.failEndpoint(now, sub.session.endpoint, failureUnreliable, cause)
 	case sub.refusalCount < sub.sendCount:
-		m.finishPending(sub, errors.New(cause.Error()+"; an earlier copy was not refused"))
+		m.finishPending(now, sub, errors.New(cause.Error()+"; an earlier copy was not refused"))
 	default:
-		m.finishSubmission(sub, Completion[Token]{Cause: cause})
+		m.finishSubmission(now, sub, Completion[Token]{Cause: cause})
 	}
 }
 
@@ -141,7 +145,7 @@ func (m *Machine[Token]) handlePermanentRefusal(
 func (m *Machine[Token]) delaySubmission(now time.Time, sub *submission[Token], cause error) {
 	m.selector.lastFailure = cause
 	if receiver := sub.session; receiver != nil {
-		m.requeueSubmission(sub, cause)
+		m.requeueSubmission(sub)
 		if receiver.outstandingBatches == 0 && m.flow.pause.count >= maxPauseCount {
 			m.selector.failEndpoint(now, receiver.endpoint, failureUnreliable, cause)
 		}
@@ -154,7 +158,7 @@ func (m *Machine[Token]) delaySubmission(now time.Time, sub *submission[Token], 
 func (m *Machine[Token]) delayClass(now time.Time, sub *submission[Token], cause error) {
 	m.selector.lastFailure = cause
 	refusing := sub.session.endpoint
-	m.requeueSubmission(sub, cause)
+	m.requeueSubmission(sub)
 	pause := &m.flow.classPauses[sub.class]
 	if pause.startNext(now, m.backoff) && pause.count%(maxPauseCount+1) == 0 {
 		m.selector.failEndpoint(now, refusing, failureUnreliable, cause)
@@ -162,12 +166,8 @@ func (m *Machine[Token]) delayClass(now time.Time, sub *submission[Token], cause
 	}
 }
 
-// requeueSubmission takes sub from its session, and queues it unless it has timed out.
-func (m *Machine[Token]) requeueSubmission(sub *submission[Token], cause error) {
+// requeueSubmission takes sub from its session, and queues it.
+func (m *Machine[Token]) requeueSubmission(sub *submission[Token]) {
 	m.releaseSession(sub)
-	if sub.tokens == nil {
-		m.finishPending(sub, cause)
-	} else {
-		m.queue.insertUnsent(sub)
-	}
+	m.queue.insertUnsent(sub)
 }

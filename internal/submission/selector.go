@@ -14,6 +14,8 @@ type failureKind uint8
 const (
 	// failureUnavailable is a lost connection or a validator that says that it is not ready. A ping detects its end.
 	failureUnavailable failureKind = iota
+	// failureLagging is a validator below the verified height. A ping shows its end, but each return may cost another.
+	failureLagging
 	// failureUnreliable is a failure that pings do not show in advance, so that each return may cost another.
 	failureUnreliable
 	// failureNoResult is failureUnreliable, and lasts until the validator has committed a further block.
@@ -26,6 +28,8 @@ const (
 	maxUnreliableDelay     = 30 * time.Second
 	// abandonTimeout is the silence after which a session is closed.
 	abandonTimeout = 5 * time.Second
+	// distantLatencyRoundTrips is what a standby's link adds to a result, which takes several congestion windows.
+	distantLatencyRoundTrips = 3
 )
 
 // selector chooses the endpoint for new batches. It leaves a silent one only for another that has responded since,
@@ -87,7 +91,7 @@ func (s *selector) closeSession(closed *session) {
 func (s *selector) failEndpoint(now time.Time, e *endpoint, kind failureKind, cause error) {
 	e.failureCount++
 	lastResortAt := now.Add(s.backoff.ComputeDelay(e.failureCount, MaxRetryDelay))
-	next := &failure{cause: cause, retryAt: lastResortAt, lastResortAt: lastResortAt}
+	next := &failure{kind: kind, cause: cause, retryAt: lastResortAt, lastResortAt: lastResortAt}
 	if kind != failureUnavailable || e.rank >= preferredCount {
 		next.retryAt = now.Add(s.backoff.ComputeDelay(e.failureCount+unreliableBackoffSteps, maxUnreliableDelay))
 	}
@@ -157,13 +161,15 @@ func (s *selector) handleResponse(now time.Time, sender *session, response *Resp
 			response.Height,
 			verifiedHeight,
 		)
-		s.failEndpoint(now, e, failureUnreliable, cause)
+		s.failEndpoint(now, e, failureLagging, cause)
 	}
 	return false
 }
 
+// getRetryTime shortens the backoff of a preferred endpoint if none is usable, or only a more distant one.
 func (s *selector) getRetryTime(e *endpoint) time.Time {
-	if s.current == nil && e.rank < preferredCount {
+	if e.rank < preferredCount &&
+		(s.current == nil || e.failure.kind <= failureLagging && getDistance(e) < getDistance(s.current)) {
 		return e.failure.lastResortAt
 	}
 	return e.failure.retryAt
@@ -225,6 +231,18 @@ func (s *selector) moveToHealthy(now time.Time, best *endpoint) {
 			s.failedSessions = append(s.failedSessions, open)
 		}
 	}
+}
+
+// getExpectedLatency returns the latency that the validator of open states, or the lower one that a healthy standby
+// offers. A slow network so causes no failover, and a false statement delays none.
+func (s *selector) getExpectedLatency(open *session) time.Duration {
+	latency := min(open.credit.ExpectedLatency, maxResultTimeout)
+	for _, other := range s.sessions {
+		if other != open && other.endpoint.isHealthy() {
+			latency = min(latency, other.credit.ExpectedLatency+distantLatencyRoundTrips*other.pingDelay)
+		}
+	}
+	return latency
 }
 
 // listAddresses returns every endpoint in order of preference, those that are down or suspected last.

@@ -23,6 +23,9 @@ const (
 	// and each client would otherwise keep connecting to all of them.
 	openInterval   = 500 * time.Millisecond
 	openBurstCount = 32
+	// While the current endpoint expects more than congestedLatency, no session to a more distant one opens. The links
+	// between the sites may be the cause, and handshakes would fill them.
+	congestedLatency = 2 * time.Second
 )
 
 type standbyState struct {
@@ -71,6 +74,10 @@ func (s *selector) maintainStandbys(now time.Time) {
 
 // admitOpening takes a token for a session to e. Half of the bucket is reserved for endpoints that have not failed.
 func (s *selector) admitOpening(now time.Time, e *endpoint) bool {
+	if current := s.current; current != nil && current.isHealthy() && getDistance(e) > getDistance(current) &&
+		current.session.credit.ExpectedLatency > congestedLatency {
+		return false
+	}
 	if e.rank < preferredCount {
 		return true
 	}

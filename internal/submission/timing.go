@@ -80,10 +80,12 @@ func (l *latencyEstimator) addSample(height uint64, sample time.Duration) {
 }
 
 // computeResultTimeout returns how long an endpoint may hold batches without delivering any result.
-func (l *latencyEstimator) computeResultTimeout(minBlockInterval time.Duration, timeoutCount int) time.Duration {
+func (l *latencyEstimator) computeResultTimeout(
+	expectedLatency, minBlockInterval time.Duration, timeoutCount int,
+) time.Duration {
 	timeout := 2 * initialLatency
 	if l.mean > 0 {
 		timeout = max(l.mean*3/2+2*l.deviation, minResultTimeout)
 	}
-	return backoff.ComputeDelay(timeout+minBlockInterval, maxResultTimeout, timeoutCount)
+	return backoff.ComputeDelay(max(timeout, expectedLatency*3/2)+minBlockInterval, maxResultTimeout, timeoutCount)
 }

@@ -3,9 +3,10 @@
 //
 // The driver passes each input with the current time, then calls Machine.Advance, answers the callers of
 // Machine.TakeCompletions, and calls Advance again at the deadline that it returned. It also verifies every
-// receipt before the machine sees it. The machine has three parts:
+// receipt before the machine sees it. The machine has four parts:
 //
 //   - Machine batches operations, resends them and completes them.
+//   - retryTable gives a retry the batch or the late receipt of the call that it repeats.
 //   - selector detects failed endpoints, keeps standby sessions open, and names the endpoint to use.
 //   - flowControl keeps what is outstanding, and how often a batch leaves, to the validator's credit.
 package submission
@@ -20,7 +21,7 @@ import (
 // HeartbeatInterval is the longest silence of a validator that owes a session a result.
 const HeartbeatInterval = 80 * time.Millisecond
 
-// Errors of Machine.Enqueue.
+// Errors of Machine.EnqueueCall.
 var (
 	ErrQueueFull = errors.New("the client has MaxPending operations without a result; retry later")
 	ErrClosed    = errors.New("the client is closed")
@@ -92,6 +93,8 @@ type Credit struct {
 	ByteCount uint64
 	// BatchGap is the least time between two batches, unless they are full.
 	BatchGap time.Duration
+	// ExpectedLatency, if not 0, is how long the validator expects a batch to wait for its result.
+	ExpectedLatency time.Duration
 }
 
 // BatchResult holds one verified receipt for each operation of a batch.

@@ -227,12 +227,19 @@ func (s *Server) checkCredential(c *caller) error {
 	return nil
 }
 
-// checkReady returns a refusal unless the validator may answer clients.
-func (s *Server) checkReady() *apiv1.Refusal {
+func checkRunning(s *Server) *apiv1.Refusal {
 	select {
 	case <-s.stopping:
 		return newRefusal(codeNotReady, "validator is stopping")
 	default:
+		return nil
+	}
+}
+
+// checkReady returns a refusal unless the validator may answer clients.
+func (s *Server) checkReady() *apiv1.Refusal {
+	if refusal := checkRunning(s); refusal != nil {
+		return refusal
 	}
 	if status := s.backend.GetStatus(); status.Fork != nil {
 		return newRefusal(codeNotReady, "validator %s has stopped because %s", status.Name, status.Fork)

@@ -93,6 +93,7 @@ func (w *streamWriter) writeLocked(response *apiv1.SubmitStreamResponse) error {
 		if credits := getCredits(); credits != nil {
 			response.CreditBytes = uint64(credits.GetClientCredit(*w.signer.Load()))
 			response.BatchGapMs = uint32(credits.BatchGap.Milliseconds())
+			response.ExpectedLatencyMs = uint32(credits.ExpectedLatency.Milliseconds())
 		}
 	}
 	w.writtenAt = time.Now()

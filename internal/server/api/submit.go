@@ -95,8 +95,11 @@ func (s *Server) submitBatches(ctx context.Context, b *inbox, submissions []*sub
 
 // checkReadyToSubmit is checkReady for submissions. An observer's refusal makes a client go on to a validator.
 func (s *Server) checkReadyToSubmit() *apiv1.Refusal {
-	if s.backend.GetStatus().IsObserver {
+	switch status := s.backend.GetStatus(); {
+	case status.IsObserver:
 		return newRefusal(codeNotReady, "%v", replica.ErrObserver)
+	case status.AcceptsBatches && status.Fork == nil:
+		return checkRunning(s)
 	}
 	return s.checkReady()
 }

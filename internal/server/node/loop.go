@@ -86,7 +86,8 @@ func (l *loop) isStatusDue(now time.Duration) bool {
 	published := l.status.Load()
 	age := l.getStatusAge(now)
 	return age >= statusInterval || l.replica.IsReady() != published.Ready ||
-		published.Ready && age >= currentStatusAge && published.ExpiresAt < now+statusInterval
+		replica.AcceptsBatches(l.replica) != published.AcceptsBatches ||
+		(published.Ready || published.AcceptsBatches) && age >= currentStatusAge && published.ExpiresAt < now+statusInterval
 }
 
 func (l *loop) publishStatus() {

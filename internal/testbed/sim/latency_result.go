@@ -79,6 +79,8 @@ type LatencyResult struct {
 	Violation error
 	// Covered and Uncovered hold the transfers of honest firms, divided as by workload.Coverage.
 	Covered, Uncovered Latency
+	// ByFirm holds all transfers of each firm.
+	ByFirm []Latency
 	// MaxCommitGap is the longest time during the load, from MaxCommitGapOffset, without a new height.
 	MaxCommitGap, MaxCommitGapOffset                 time.Duration
 	HeightCount, HonestHeightCount, FailedRoundCount int
@@ -110,6 +112,9 @@ func (r *latencyRun) buildResult() *LatencyResult {
 	rows := slices.DeleteFunc(slices.Clone(r.rows), isFaulty)
 	result.Covered = computeLatency(rows, func(row latencyRow) bool { return row.isCovered })
 	result.Uncovered = computeLatency(rows, func(row latencyRow) bool { return !row.isCovered })
+	for firm := range r.machines {
+		result.ByFirm = append(result.ByFirm, computeLatency(rows, func(row latencyRow) bool { return row.firm == firm }))
+	}
 	for second := range result.Timeline {
 		result.Timeline[second].Latency = computeLatency(rows, func(row latencyRow) bool {
 			return row.isCovered && int(row.offset/time.Second) == second

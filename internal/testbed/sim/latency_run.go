@@ -56,6 +56,8 @@ type LatencyOptions struct {
 	// A zero ProtocolVersion or PipelineDepth selects that of a new chain.
 	ProtocolVersion, PipelineDepth int
 	MinBlockInterval               time.Duration
+	// MaxBlockBytes is that genesis parameter, or 0 for the default.
+	MaxBlockBytes int
 	// VotePathCount is consensus.vote_paths of every validator, or 0 for the default.
 	VotePathCount int
 	Trace         io.Writer
@@ -179,6 +181,7 @@ func (o LatencyOptions) buildConfig(w *workload.Workload) config {
 	c.pipelineDepth = cmp.Or(o.PipelineDepth, c.pipelineDepth)
 	c.parameters.ProtocolVersion = cmp.Or(uint32(o.ProtocolVersion), c.parameters.ProtocolVersion)
 	c.parameters.MinBlockIntervalMs = o.MinBlockInterval.Milliseconds()
+	c.parameters.MaxBlockBytes = cmp.Or(o.MaxBlockBytes, c.parameters.MaxBlockBytes)
 	if o.Scenario.Name == workload.ScenarioLateProposal {
 		c.parameters.MinBlockIntervalMs, c.options.ProposeTimeout = 2000, 500*time.Millisecond
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/submission"
 	"github.com/wickerline/wickerline/internal/validator/mempool"
+	"github.com/wickerline/wickerline/internal/validator/replica"
 )
 
 // apiSession is one SubmitStream call. It answers as package api does.
@@ -46,6 +47,9 @@ func (s *apiSession) sendReset() {
 func (s *apiSession) handleRequest(request submission.Request) {
 	p, batch := s.process, request.Batch
 	p.chargeTime(frameReceiveCost)
+	if batch != nil && s.server != s.client.run.machines[s.client.firm] {
+		p.cluster.coverage["batches sent to another firm's validator"]++
+	}
 	if batch == nil {
 		var provenHeight uint64
 		if request.CommitFromHeight != 0 && p.getHeight() >= request.CommitFromHeight {
@@ -60,6 +64,7 @@ func (s *apiSession) handleRequest(request submission.Request) {
 		return
 	}
 	if err := p.submitBatch(batch); err != nil {
+		p.cluster.coverage["refusals: "+err.Error()]++
 		refusal := submission.Refusal{BatchID: batch.ID, Kind: classifyRefusal(err), Cause: err}
 		s.sendResponse(submission.Response{Refusals: []submission.Refusal{refusal}}, 0)
 		return
@@ -138,10 +143,11 @@ func (s *apiSession) sendResponse(response submission.Response, provenHeight uin
 	if !s.isOpen() {
 		return
 	}
-	response.Height, response.IsNotReady = p.getHeight(), !p.replica.IsReady()
+	response.Height, response.IsNotReady = p.getHeight(), !replica.AcceptsBatches(p.replica)
 	if credits := p.replica.GetCredits(); credits != nil {
 		response.Credit.ByteCount = uint64(credits.GetClientCredit(s.client.run.machines[s.client.firm].name))
 		response.Credit.BatchGap = credits.BatchGap
+		response.Credit.ExpectedLatency = credits.ExpectedLatency
 	}
 	p.chargeTime(frameSendCost)
 	readyAt := p.processor.busyUntil

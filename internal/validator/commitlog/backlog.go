@@ -16,6 +16,11 @@ func (l *Log) IsApplyOverdue(now time.Duration) bool {
 	return len(l.unapplied) > 0 && now > l.unapplied[0].reference.ProposedAt+maxApplyDelay
 }
 
+// IsDiskOverdue is IsApplyOverdue without the time that consensus took for the block.
+func (l *Log) IsDiskOverdue(now time.Duration) bool {
+	return len(l.unapplied) > 0 && now > l.unapplied[0].decidedAt+maxApplyDelay
+}
+
 // GetSyncDelay returns the shortest of the latest syncs of the block log, so a brief pause does not raise it. It is 0
 // with fewer than syncSampleCount samples.
 func (s *Storage) GetSyncDelay() time.Duration {

@@ -65,6 +65,7 @@ type unappliedBlock struct {
 	reference BlockReference
 	block     *chain.CommittedBlock
 	sequence  store.Sequence
+	decidedAt time.Duration
 }
 
 // Log is the decided chain.
@@ -174,7 +175,7 @@ func (l *Log) AppendDecision(now time.Duration, decision *Decision) error {
 	}
 	sequence := l.Store.AppendCommit(block, l.recordEpoch(execution.NextEpoch))
 	l.sync.RequestSync(sequence)
-	l.unapplied = append(l.unapplied, unappliedBlock{decision.BlockReference, block, sequence})
+	l.unapplied = append(l.unapplied, unappliedBlock{decision.BlockReference, block, sequence, now})
 	l.headers = recent.Append(l.headers, block.Header, recentHeaderCount)
 	l.storedBlocks = slices.DeleteFunc(l.storedBlocks, func(stored *chain.Block) bool {
 		return stored.Header.Height <= decision.Height

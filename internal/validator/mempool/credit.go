@@ -53,6 +53,8 @@ type Credits struct {
 	TargetBytes int
 	// BatchGap is the least time between two batches of a client, unless they are full.
 	BatchGap time.Duration
+	// ExpectedLatency is how long a client should wait for a result before it fails over, or 0 for no statement.
+	ExpectedLatency time.Duration
 	// CommitRate, in bytes per second, and BaseDelay, from proposal to decision, are what TargetBytes follows.
 	CommitRate int
 	BaseDelay  time.Duration
@@ -155,6 +157,8 @@ func (c *CreditController) updateCredits(now time.Duration, network Network) *Cr
 		BaseDelay:    c.congestion.baseDelay,
 		initialBytes: min(baseBytes/network.ValidatorCount, maxInitialBytes),
 	}
+	// A batch waits for the heights in flight, and then for its own.
+	credits.ExpectedLatency = 2 * slices.Max(append([]time.Duration{now - c.progressAt}, c.congestion.samples...))
 	if now < c.progressAt+stallTimeout+2*network.MinBlockInterval {
 		credits.bySigner = c.shareTarget(credits)
 	}

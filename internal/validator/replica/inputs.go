@@ -18,7 +18,7 @@ func (r *Replica) Submit(batch *chain.Batch) error {
 	if r.config.IsObserver {
 		return ErrObserver
 	}
-	if !r.IsReady() {
+	if !AcceptsBatches(r) {
 		return ErrNotReady
 	}
 	broadcast, err := r.admission.Submit(r.getView(), batch)

@@ -41,6 +41,8 @@ type Status struct {
 	IsCutOff bool
 	// IsDiskBehind means that others have applied a block that has waited for seconds for this validator's disk.
 	IsDiskBehind bool
+	// AcceptsBatches is true while Ready is, and also while a network that is slow as a whole makes its reads stale.
+	AcceptsBatches bool
 	// IsStalled means that it has reached its peers in a stall, but that the next block may have a certificate which none
 	// of them holds. Its blocks are valid, as with IsCutOff.
 	IsStalled bool
@@ -107,6 +109,7 @@ type Status struct {
 
 // ApplyExpiry withdraws the readiness if it has expired at now, as in a process that was paused or is overloaded.
 func (s *Status) ApplyExpiry(now time.Duration) {
+	s.AcceptsBatches = s.AcceptsBatches && now <= s.ExpiresAt
 	if !s.Ready || now <= s.ExpiresAt {
 		return
 	}
@@ -159,6 +162,14 @@ func (r *Replica) IsReady() bool {
 	}
 	view := r.getView()
 	return r.hasCaughtUp(view) && !r.isCutOff(view, r.peers) && !r.isDiskBehind(view, r.peers)
+}
+
+// AcceptsBatches returns Status.AcceptsBatches. If slow consensus refused batches, every client would fail over, and
+// send its batches again to validators that are as slow.
+func AcceptsBatches(r *Replica) bool {
+	view := r.getView()
+	return !r.config.IsObserver && r.hasCaughtUp(view) && !r.isCutOff(view, r.peers) &&
+		!(r.isDiskBehind(view, r.peers) && r.log.IsDiskOverdue(view.Now))
 }
 
 func (c *components) isCutOff(view component.View, table *peers.Table) bool {
@@ -224,6 +235,7 @@ func (r *Replica) GetStatus() Status {
 	status.BlockSyncDelay = r.log.GetSyncDelay()
 	status.IsCutOff = !status.Ready && r.hasCaughtUp(view) && r.isCutOff(view, r.peers)
 	status.IsDiskBehind = r.isDiskBehind(view, r.peers)
+	status.AcceptsBatches = AcceptsBatches(r)
 	status.IsStalled = !status.Ready && !r.config.IsObserver && !view.IsSuspended && !view.IsStopping && !r.hasFailed() &&
 		r.voter.Rejoin.IsStalledWithPeers(view, r.peers)
 	status.ExpiresAt = r.now + maxPause

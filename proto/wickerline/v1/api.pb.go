@@ -817,9 +817,12 @@ type SubmitStreamResponse struct {
 	// The bytes of batches that the stream's signer should have unanswered at most. 0 from a validator of release 0.1.0.
 	CreditBytes uint64 `protobuf:"varint,7,opt,name=credit_bytes,json=creditBytes,proto3" json:"credit_bytes,omitempty"`
 	// The least time that the validator asks for between two batches that are not full.
-	BatchGapMs    uint32 `protobuf:"varint,8,opt,name=batch_gap_ms,json=batchGapMs,proto3" json:"batch_gap_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BatchGapMs uint32 `protobuf:"varint,8,opt,name=batch_gap_ms,json=batchGapMs,proto3" json:"batch_gap_ms,omitempty"`
+	// If not 0, how long the validator expects a batch to wait for its result, because the network is slow or overloaded.
+	// A client that fails over sooner only adds load.
+	ExpectedLatencyMs uint32 `protobuf:"varint,9,opt,name=expected_latency_ms,json=expectedLatencyMs,proto3" json:"expected_latency_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SubmitStreamResponse) Reset() {
@@ -904,6 +907,13 @@ func (x *SubmitStreamResponse) GetCreditBytes() uint64 {
 func (x *SubmitStreamResponse) GetBatchGapMs() uint32 {
 	if x != nil {
 		return x.BatchGapMs
+	}
+	return 0
+}
+
+func (x *SubmitStreamResponse) GetExpectedLatencyMs() uint32 {
+	if x != nil {
+		return x.ExpectedLatencyMs
 	}
 	return 0
 }
@@ -4530,7 +4540,7 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\x12commit_from_height\x18\x04 \x01(\x04R\x10commitFromHeight\"[\n" +
 	"\fBatchRefusal\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\fR\abatchId\x120\n" +
-	"\arefusal\x18\x02 \x01(\v2\x16.wickerline.v1.RefusalR\arefusal\"\xda\x02\n" +
+	"\arefusal\x18\x02 \x01(\v2\x16.wickerline.v1.RefusalR\arefusal\"\x8a\x03\n" +
 	"\x14SubmitStreamResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\acommits\x18\x02 \x03(\fR\acommits\x124\n" +
@@ -4540,7 +4550,8 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\treadiness\x18\x06 \x01(\x0e2\x18.wickerline.v1.ReadinessR\treadiness\x12!\n" +
 	"\fcredit_bytes\x18\a \x01(\x04R\vcreditBytes\x12 \n" +
 	"\fbatch_gap_ms\x18\b \x01(\rR\n" +
-	"batchGapMs\"5\n" +
+	"batchGapMs\x12.\n" +
+	"\x13expected_latency_ms\x18\t \x01(\rR\x11expectedLatencyMs\"5\n" +
 	"\x03Tip\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\fR\x06commit\"O\n" +
