@@ -1,7 +1,7 @@
 // An import consumes a reference as a blinded key. The alias makes an operation with that reference as its ID consume
 // the same key. See journal/chosen-ids-and-keys.md.
 import { awaitSharedRead, type SharedRead } from "./deadlines.js";
-import { isUuid, needsIdAlias } from "./identity.js";
+import { DERIVED_KEY_PATTERN, isUuid, needsIdAlias } from "./identity.js";
 import { mergeDetails, type Blinder, type Keyring } from "./keyring.js";
 import type { Network } from "./network.js";
 import { getAccountOwner, listIdentifiers, type Operation, type OperationFields } from "./operation.js";
@@ -19,9 +19,10 @@ interface BlindingState {
   blinder?: Blinder;
 }
 
-/** Reports whether the caller of operation has selected its keys, and searched its own history for them. */
-export function isCheckedByCaller({ checkedThroughMs, keys, legs = [] }: OperationFields): boolean {
-  return checkedThroughMs !== undefined && (keys !== undefined || legs.some((leg) => leg.keys));
+/** Reports whether the caller of operation has derived its keys as an import does, and searched its history for them. */
+export function isCheckedByCaller({ id, checkedThroughMs, keys = [], legs = [] }: OperationFields): boolean {
+  const isReferenceKey = (key: string) => DERIVED_KEY_PATTERN.test(key) || (isUuid(id) && key === id.toLowerCase());
+  return checkedThroughMs !== undefined && (keys.some(isReferenceKey) || legs.some((leg) => leg.keys));
 }
 
 /** Gives chosen IDs their alias. It keeps a declaration until the ledger refuses an alias as stale. */

@@ -9,6 +9,7 @@ const MAX_IDEMPOTENCY_KEYS = 2;
 /** The matchIndex of a result whose alias led to the original. */
 export const MATCH_INDEX_ALIAS = MAX_IDEMPOTENCY_KEYS + 1;
 export const GENERATED_ID_PATTERN = /^wl\.([0-9a-f]{12})\.[0-9a-f]{19}$/;
+export const DERIVED_KEY_PATTERN = /^(key|ref)-.{32}$/;
 /** The kinds that pay, or cancel a payment. A hold is answered at most once, and the other kinds set a state. */
 export const PAYMENT_KINDS = ["transfer", "hold", "return", "group", "issue", "redeem", "cancel"];
 
@@ -44,7 +45,7 @@ export function isLowerCaseUuid(text: string): boolean {
 
 /** Reports whether an import can consume the text of id under another identifier. */
 export function needsIdAlias({ kind, id }: { kind: string; id: string }): boolean {
-  const isOwnKey = isLowerCaseUuid(id) || /^(key|ref)-.{32}$/.test(id) || GENERATED_ID_PATTERN.test(id);
+  const isOwnKey = isLowerCaseUuid(id) || DERIVED_KEY_PATTERN.test(id) || GENERATED_ID_PATTERN.test(id);
   return PAYMENT_KINDS.includes(kind) && typeof id === "string" && !isOwnKey;
 }
 

@@ -57,11 +57,12 @@ describe("the alias of a chosen ID", { timeout: 120_000 }, () => {
   });
 
   test("leaves a group without memos unchanged, so that its withdraw finds it", async () => {
-    const legs = [createTransfer(5n, { id: "unprepared-leg" })];
+    const legs = [createTransfer(5n, { id: "unprepared-leg", debit: "firm-003/EUR" })];
+    const client = devnet.createClient("firm-003"); // It has not imported, so the ledger requires no alias.
     const identity = generateIdentity();
     const group = { kind: "group", ...identity, expiresAtMs: identity.createdAtMs + 100_000n, legs } as const;
-    assert.equal(await submitForOutcome(group), "settled");
-    assert.equal((await payer.withdrawGroup(group)).result.outcome, "settled");
+    assert.equal(await submitForOutcome(group, client), "settled");
+    assert.equal((await client.withdrawGroup(group)).result.outcome, "settled");
   });
 
   test("equals the key of wickerline import", async () => {
