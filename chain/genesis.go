@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/internal/codec"
@@ -33,6 +34,9 @@ type Genesis struct {
 	// EncryptionKeys lists the members whose encryption key is not their first payment key. A chain that
 	// begins on protocol 1 has no such keys, and ignores the list.
 	EncryptionKeys []GenesisEncryptionKey `json:"encryption_keys,omitempty"`
+	// Participants and Quotas require protocol 5.
+	Participants []Participant  `json:"participants,omitempty"`
+	Quotas       []QuotaSetting `json:"quotas,omitempty"`
 	// Restarts lists the restart records after forks, oldest first. The chain ID does not depend on them.
 	Restarts []*RestartRecord `json:"restarts,omitempty"`
 }
@@ -40,6 +44,13 @@ type Genesis struct {
 // GetIncarnation returns the current incarnation. chainID is the result of ComputeChainID, which reads every account.
 func (g *Genesis) GetIncarnation(chainID Hash) Incarnation {
 	return Incarnation{ChainID: chainID, Restarts: g.Restarts}
+}
+
+// HasMember reports whether name is one of the firms, issuers or participants.
+func (g *Genesis) HasMember(name string) bool {
+	return slices.ContainsFunc(g.Firms, func(firm Firm) bool { return firm.Name == name }) ||
+		slices.ContainsFunc(g.Issuers, func(issuer Issuer) bool { return issuer.Name == name }) ||
+		slices.ContainsFunc(g.Participants, func(participant Participant) bool { return participant.Name == name })
 }
 
 // GenesisEncryptionKey has the effect of the action set_encryption_key before the first block.
@@ -125,6 +136,10 @@ func (g *Genesis) ValidateState() error {
 			return strict.WithPath(err, "sites", index)
 		}
 	}
+	if len(g.Participants)+len(g.Quotas) > 0 && g.Parameters.ProtocolVersion < ProtocolV5 {
+		err := fmt.Errorf("participants and quotas require protocol_version %d", ProtocolV5)
+		return strict.WithPath(err, "parameters", "protocol_version")
+	}
 	epoch, err := g.BuildEpoch()
 	if err = errors.Join(err, strict.WithPath(ValidateName("name", g.Name), "name")); err != nil {
 		return err
@@ -133,7 +148,7 @@ func (g *Genesis) ValidateState() error {
 	for _, currency := range g.Currencies {
 		currencies[currency.Code] = true
 	}
-	return errors.Join(g.validateSigners(currencies), g.validateAccounts(epoch, currencies))
+	return errors.Join(g.validateSigners(epoch, currencies), g.validateAccounts(epoch, currencies))
 }
 
 // ValidatePorts checks the port of every firm's peer address.
@@ -146,16 +161,13 @@ func (g *Genesis) ValidatePorts() error {
 	return errors.Join(portErrors...)
 }
 
-func (g *Genesis) validateSigners(currencies map[string]bool) error {
+func (g *Genesis) validateSigners(epoch *Epoch, currencies map[string]bool) error {
 	signers := make(map[string]bool)
 	validateSigner := func(name string, keys []PublicKey) error {
-		if signers[name] || len(keys) == 0 || len(keys) > MaxPaymentKeys {
+		if signers[name] {
 			return fmt.Errorf("signer %s must have a unique name and 1 to %d payment keys", name, MaxPaymentKeys)
-		}
-		for index, key := range keys {
-			if err := key.Validate(); err != nil {
-				return strict.WithPath(fmt.Errorf("payment_keys of signer %s: %w", name, err), "payment_keys", index)
-			}
+		} else if err := ValidatePaymentKeys(name, keys); err != nil {
+			return err
 		}
 		signers[name] = true
 		return strict.WithPath(ValidateName("signer", name), "name")
@@ -176,7 +188,46 @@ func (g *Genesis) validateSigners(currencies map[string]bool) error {
 			}
 		}
 	}
-	return g.validateEncryptionKeys(signers)
+	if len(g.Participants) > MaxParticipants {
+		return strict.WithPath(fmt.Errorf("the limit is %d participants", MaxParticipants), "participants")
+	}
+	for index, participant := range g.Participants {
+		err := validateSigner(participant.Name, participant.PaymentKeys)
+		if _, hasSponsor := epoch.FindValidator(participant.Sponsor); err == nil && !hasSponsor {
+			err = strict.WithPath(fmt.Errorf("sponsor %.64q is not in firms", participant.Sponsor), "sponsor")
+		}
+		if err != nil {
+			return strict.WithPath(err, "participants", index)
+		}
+	}
+	return errors.Join(g.validateEncryptionKeys(signers), g.validateQuotas(signers))
+}
+
+// ValidatePaymentKeys checks the number and the form of the payment keys of the member with name.
+func ValidatePaymentKeys(name string, keys []PublicKey) error {
+	if len(keys) == 0 || len(keys) > MaxPaymentKeys {
+		return fmt.Errorf("signer %s must have a unique name and 1 to %d payment keys", name, MaxPaymentKeys)
+	}
+	for index, key := range keys {
+		if err := key.Validate(); err != nil {
+			return strict.WithPath(fmt.Errorf("payment_keys of signer %s: %w", name, err), "payment_keys", index)
+		}
+	}
+	return nil
+}
+
+// validateQuotas checks the form of the settings. Their names and values are rules of the ledger.
+func (g *Genesis) validateQuotas(signers map[string]bool) error {
+	seenSettings := map[[2]string]bool{}
+	for index, setting := range g.Quotas {
+		key := [2]string{setting.Member, setting.Name}
+		if seenSettings[key] || setting.Member != "" && !signers[setting.Member] || !quotaNamePattern.MatchString(setting.Name) {
+			err := fmt.Errorf("quota %.64q of %.64q is repeated, is malformed or names no member", setting.Name, setting.Member)
+			return strict.WithPath(err, "quotas", index)
+		}
+		seenSettings[key] = true
+	}
+	return nil
 }
 
 func (g *Genesis) validateEncryptionKeys(signers map[string]bool) error {
@@ -184,7 +235,7 @@ func (g *Genesis) validateEncryptionKeys(signers map[string]bool) error {
 	for index, published := range g.EncryptionKeys {
 		err := published.Key.Validate()
 		if !signers[published.Member] || seenMembers[published.Member] {
-			err = fmt.Errorf("member %.64q is repeated, or is neither a firm nor an issuer", published.Member)
+			err = fmt.Errorf("member %.64q is repeated, or is no firm, issuer or participant", published.Member)
 		}
 		if err != nil {
 			return strict.WithPath(err, "encryption_keys", index)
@@ -196,6 +247,10 @@ func (g *Genesis) validateEncryptionKeys(signers map[string]bool) error {
 
 func (g *Genesis) validateAccounts(epoch *Epoch, currencies map[string]bool) error {
 	accounts := make(map[string]struct{}, len(g.Accounts))
+	isParticipant := make(map[string]bool, len(g.Participants))
+	for _, participant := range g.Participants {
+		isParticipant[participant.Name] = true
+	}
 	for index, account := range g.Accounts {
 		_, isRepeated := accounts[account.Account]
 		_, hasFirm := epoch.FindValidator(GetAccountFirm(account.Account))
@@ -204,7 +259,7 @@ func (g *Genesis) validateAccounts(epoch *Epoch, currencies map[string]bool) err
 		case err != nil:
 		case isRepeated:
 			err = fmt.Errorf("account %s is repeated", name)
-		case !hasFirm:
+		case !hasFirm && !isParticipant[GetAccountFirm(name)]:
 			err = fmt.Errorf("account %s names a firm that is not in firms", name)
 		case !currencies[account.Currency]:
 			key = "currency"
@@ -243,8 +298,13 @@ func (g *Genesis) ComputeChainID() Hash {
 		w.PutString8(account.Currency)
 		w.PutInt64(account.Balance)
 	})
-	if len(g.EncryptionKeys) > 0 {
+	hasProtocolV5Fields := len(g.Participants)+len(g.Quotas) > 0
+	if len(g.EncryptionKeys) > 0 || hasProtocolV5Fields {
 		codec.PutList(w, g.EncryptionKeys)
+	}
+	if hasProtocolV5Fields {
+		codec.PutList(w, g.Participants)
+		codec.PutList(w, g.Quotas)
 	}
 	return ComputeHash(tagGenesis, w.Buffer)
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/wickerline/wickerline/internal/codec"
 )
 
-// Member is the provable record of a firm or an issuer. A firm's role in consensus is in the Epoch.
+// Member is the provable record of a firm, an issuer or a participant. A firm's role in consensus is in the Epoch.
 type Member struct {
 	PaymentKeys []PublicKey
 	// Currencies are those that an issuer may issue. A firm has none.

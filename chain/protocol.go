@@ -104,6 +104,10 @@ type Protocol struct {
 	NamesRepeatedChanges bool
 	// ReservesRemovedNames admits no name that has accounts, and lets a vote appoint an administrator for them.
 	ReservesRemovedNames bool
+	// HasDiskBudget allows quotas in the genesis file and a bound on their sum, and charges a repeat by its lookups.
+	HasDiskBudget bool
+	// HasSchemeControls allows participants, and the records under SchemeRecordPrefix.
+	HasSchemeControls bool
 	// HasMountainRange keeps the MountainRange of the earlier blocks' hashes as a record.
 	HasMountainRange bool
 	// HasReadBarrier makes a read of the present wait for the read statements of a quorum.
@@ -144,6 +148,8 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 			CapsOnlyEpochChanges: isV5, NamesRepeatedChanges: isV5, ReservesRemovedNames: isV5,
 
 			HasPaymentIdentity: isV5,
+			HasDiskBudget:      isV5,
+			HasSchemeControls:  isV5,
 			HasMountainRange:   isV5,
 			HasReadBarrier:     isV5,
 			HasSlowValidators:  isV5,

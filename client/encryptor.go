@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,14 +30,31 @@ const (
 // submission of the same ID keeps its outcome.
 var ErrNoEncryptionKey = errors.New("the client lacks the encryption key")
 
-// keyDirectory is the members' proven encryption keys at one time. It is immutable.
+// keyDirectory is the members' proven encryption keys at one time.
 type keyDirectory struct {
 	requestedAt time.Time
 	members     map[string]Member
 	protocol    chain.Protocol
-	keys        map[string]encryption.PublicKey
+	// keys holds the results of findKey, each of which costs a field inversion.
+	keys sync.Map
 	// ownKeyError is not nil if the keyring lacks the key of the client's firm.
 	ownKeyError error
+}
+
+// findKey returns the X25519 key of the member with name.
+func (d *keyDirectory) findKey(name string) (key encryption.PublicKey, found bool) {
+	if stored, found := d.keys.Load(name); found {
+		return stored.(encryption.PublicKey), true //nolint:forcetypeassert // Only this method stores keys.
+	}
+	member, isMember := d.members[name]
+	if !isMember {
+		return key, false
+	}
+	key, err := encryption.ConvertPublicKey(member.EncryptionKey)
+	if err == nil {
+		d.keys.Store(strings.Clone(name), key)
+	}
+	return key, err == nil
 }
 
 // encryptor encrypts the details of the client's operations for the current keys of their recipients.
@@ -68,20 +87,15 @@ func (e *encryptor) getDirectory(receivedAt time.Time) *keyDirectory {
 // fetchDirectory reads the keys. Concurrent calls share one read, which Config.Timeout bounds.
 func (e *encryptor) fetchDirectory(ctx context.Context) error {
 	result := e.fetches.DoChan("", func() (any, error) {
-		directory := &keyDirectory{requestedAt: time.Now(), keys: map[string]encryption.PublicKey{}}
+		directory := &keyDirectory{requestedAt: time.Now()}
 		members, err := e.client.ListMembers(WithMaxStaleness(e.client.ctx, e.client.config.MaxBlockAge))
 		if err != nil {
 			return nil, fmt.Errorf("read the members' encryption keys: %w", err)
 		}
 		directory.members = members
 		directory.protocol = e.client.config.Verifier.getProtocol(e.client.GetVerifiedHeight())
-		for name, member := range members {
-			if key, err := encryption.ConvertPublicKey(member.EncryptionKey); err == nil {
-				directory.keys[name] = key
-			}
-		}
 		signer := e.client.config.Signer
-		if !slices.Contains(e.client.keyring.ListPublicKeys(), directory.keys[signer]) {
+		if ownKey, _ := directory.findKey(signer); !slices.Contains(e.client.keyring.ListPublicKeys(), ownKey) {
 			directory.ownKeyError = newMissingKeyError(signer, members)
 		}
 		e.directory.Store(directory)
@@ -157,8 +171,8 @@ func (e *encryptor) tryEncrypt(operation *Operation, receivedAt time.Time) (isDo
 	if receivedAt.Sub(directory.requestedAt) > keyRefreshAge {
 		e.startRefresh()
 	}
-	ownKey := directory.keys[config.Signer]
-	peerKey, isMember := directory.keys[getRecipient(config.Signer, operation)]
+	ownKey, _ := directory.findKey(config.Signer)
+	peerKey, isMember := directory.findKey(getRecipient(config.Signer, operation))
 	switch {
 	case (directory.ownKeyError != nil || !isMember) && directory.requestedAt.Before(receivedAt):
 		return false, nil // The firm may have replaced its key since, or the recipient may have joined.

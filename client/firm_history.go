@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
@@ -31,8 +32,8 @@ type BlockRange struct {
 	ParentHash Hash
 }
 
-// ReadBlocks is Client.ReadBlocks, except that it takes pruned blocks from the history that the firm's own validator
-// keeps. There it may skip blocks that do not concern the firm, and the operations and results that do not are zero
+// ReadBlocks is Client.ReadBlocks, except that it takes pruned blocks from the history that the firm's own validator,
+// or a participant's sponsor, keeps. There it may skip blocks that do not concern the firm, and the operations and results that do not are zero
 // values. Each operation is verified, but nothing proves that none is missing, so no other server is trusted with
 // this. At a gap in that history it fails with ErrPruned.
 func (r FirmReader) ReadBlocks(ctx context.Context, query BlockRange, onBlock func(*CommittedBlock) error) error {
@@ -68,15 +69,29 @@ func (r FirmReader) FindHistoryCommit(ctx context.Context, height uint64) (Commi
 	return segment.Excerpts[slices.IndexFunc(segment.Excerpts, isFromHeight)].Commit, nil
 }
 
+// findHistoryKeeper returns the firm whose validator keeps the history of r.Firm: the sponsor, if that is a participant.
+func (r FirmReader) findHistoryKeeper(ctx context.Context) (string, error) {
+	verifier := r.Client.config.Verifier
+	if _, isFirm := verifier.GetLatestEpoch().FindValidator(r.Firm); isFirm || !verifier.GetActiveProtocol().HasSchemeControls {
+		return r.Firm, nil
+	}
+	sponsor, err := SchemeReader{r.Client}.GetSponsor(WithMaxStaleness(ctx, r.Client.config.MaxBlockAge), r.Firm)
+	return cmp.Or(sponsor, r.Firm), err
+}
+
 // readHistorySegment follows the read of a pruned block, so its failures match ErrPruned.
 func (r FirmReader) readHistorySegment(ctx context.Context, height uint64) (*proof.Segment, error) {
+	keeper, err := r.findHistoryKeeper(ctx)
+	if err != nil {
+		return nil, err
+	}
 	segment, err := readWithFailover(ctx, r.Client, func(ctx context.Context, e *endpoint) (*proof.Segment, error) {
-		return r.fetchHistorySegment(ctx, e, height)
+		return r.fetchHistorySegment(ctx, e, keeper, height)
 	})
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	} else if err != nil {
-		return nil, fmt.Errorf("%w, and the validator of %s has not supplied its history: %w", ErrPruned, r.Firm, err)
+		return nil, fmt.Errorf("%w, and the validator of %s has not supplied the history: %w", ErrPruned, keeper, err)
 	}
 	return segment, nil
 }
@@ -111,13 +126,13 @@ func (r FirmReader) readHistory(ctx context.Context, query BlockRange, onBlock f
 
 // fetchHistorySegment returns the segment that contains height, with verified commits.
 func (r FirmReader) fetchHistorySegment(
-	ctx context.Context, e *endpoint, height uint64,
+	ctx context.Context, e *endpoint, keeper string, height uint64,
 ) (*proof.Segment, error) {
 	// The key of the endpoint's last handshake is not enough: a server can forward another connection to the firm's.
 	var isTrusted atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
 		if connection, isTLS := info.Conn.(*tls.Conn); isTLS {
-			isTrusted.Store(r.isValidatorOfFirm(connection.ConnectionState()))
+			isTrusted.Store(r.isValidatorOf(keeper, connection.ConnectionState()))
 		} else {
 			isTrusted.Store(strings.HasPrefix(e.url, "http://") && slices.Contains(r.Client.endpoints.configuredURLs, e.url))
 		}
@@ -127,7 +142,7 @@ func (r FirmReader) fetchHistorySegment(
 	if err != nil {
 		return nil, err
 	} else if !isTrusted.Load() {
-		return nil, fmt.Errorf("the server is not the validator of %s, so its history may omit operations", r.Firm)
+		return nil, fmt.Errorf("the server is not the validator of %s, so its history may omit operations", keeper)
 	}
 	segment, err := codec.Decode(response.GetSegment(), proof.ReadSegment)
 	if err != nil {
@@ -143,12 +158,12 @@ func (r FirmReader) fetchHistorySegment(
 	return segment, nil
 }
 
-func (r FirmReader) isValidatorOfFirm(state tls.ConnectionState) bool {
+func (r FirmReader) isValidatorOf(firm string, state tls.ConnectionState) bool {
 	if len(state.PeerCertificates) == 0 {
 		return false
 	}
 	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
 	return slices.ContainsFunc(r.Client.config.Verifier.GetLatestEpoch().Validators, func(validator chain.Validator) bool {
-		return validator.Name == r.Firm && bytes.Equal(validator.ConsensusKey[:], key)
+		return validator.Name == firm && bytes.Equal(validator.ConsensusKey[:], key)
 	})
 }

@@ -15,7 +15,7 @@ var ErrProtocolV1 = errors.New("the chain still runs protocol 1")
 // Member is the keys of a firm or an issuer, with their roles.
 type Member = chain.Member
 
-// ListMembers returns every firm and issuer by name, proven against a current commit. On a chain at
+// ListMembers returns every firm, issuer and participant by name, proven against a current commit. On a chain at
 // protocol 1 it returns ErrProtocolV1.
 func (c *Client) ListMembers(ctx context.Context) (map[string]Member, error) {
 	if !c.config.Verifier.GetLatestEpoch().Parameters.GetProtocol().HasStateProofs {

@@ -53,6 +53,8 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [restored-signing-log](restored-signing-log.md) | How is a signing log from a backup recognized? |
 | [state-proofs](state-proofs.md) | How is a balance proven without slowing execution? |
 | [quotas](quotas.md) | How is a flood bounded when it looks like a payroll? |
+| [disk-budget](disk-budget.md) | How does each member get a volume that nobody can take, and what does an old ID cost? |
+| [participants](participants.md) | How does a member pay, and keep its history, without a validator? |
 | [permanent-cancels](permanent-cancels.md) | How does an ID keep one outcome although IDs are forgotten? |
 | [ledger-state](ledger-state.md) | How are millions of accounts hashed and executed speculatively? |
 | [block-execution](block-execution.md) | Where does the time of a full block's execution go? |

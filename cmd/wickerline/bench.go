@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wickerline/wickerline/internal/operator"
 	"github.com/wickerline/wickerline/internal/testbed/bench"
 	"github.com/wickerline/wickerline/internal/testbed/workload"
 )
@@ -54,6 +55,7 @@ func addPlanFlags(command *cobra.Command, plan *bench.Plan) {
 	flags, scenario := command.Flags(), &plan.Scenario
 	flags.SortFlags = false
 	flags.IntVar(&plan.ValidatorCount, "validators", 4, "number of validators, each with one client")
+	flags.IntVar(&plan.ParticipantCount, "participants", 0, "number of further members, which pay without a validator")
 	flags.StringVar(&plan.Topology, "topology", "none", `sites and links: "reference", "none" or a CSV file`)
 	flags.StringVar(&plan.WorkloadDirectory, "workload", "",
 		"directory with accounts.csv, transfers.csv and faults.csv, played instead of a scenario")
@@ -82,6 +84,12 @@ func addPlanFlags(command *cobra.Command, plan *bench.Plan) {
 	flags.IntVar(&plan.MaxBlockBytes, "max-block-bytes", 0,
 		"genesis parameter max_block_bytes (default 2 MiB, and more above 70,000 transfers/s)")
 	flags.DurationVar(&plan.IDRetention, "id-retention", 0, "genesis parameter id_retention (default 168h)")
+	flags.Func("quota", "`[MEMBER:]QUOTA=VALUE` for the genesis file; repeatable (default: sized for the load)",
+		func(text string) error {
+			setting, err := operator.ParseQuota(text)
+			plan.Quotas = append(plan.Quotas, setting)
+			return err
+		})
 	flags.IntVar(&plan.PipelineDepth, "pipeline-depth", 0, "heights in flight (default: that of a new genesis file)")
 	flags.BoolVar(&plan.HasRemoteSigners, "remote-signers", false, "give each validator a remote signer")
 	flags.IntVar(&plan.ObserversPerSite, "observers-per-site", 0, "observers in each site")

@@ -37,6 +37,7 @@ type networkFlags struct {
 func addNetworkFlags(command *cobra.Command) *networkFlags {
 	f := &networkFlags{set: pflag.NewFlagSet("network", pflag.ContinueOnError)}
 	f.set.IntVar(&f.options.ValidatorCount, "validators", 4, "number of validators")
+	f.set.IntVar(&f.options.ParticipantCount, "participants", 0, "number of further members, without a validator")
 	f.set.StringVar(&f.topology, "topology", "none",
 		`"none", "reference" or a CSV file of round trips between sites; emulating one needs root`)
 	f.set.UintSliceVar(&f.stakes, "stakes", []uint{1}, "stakes, repeated over the validators")

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 
 	"github.com/wickerline/wickerline/chain"
 )
@@ -20,8 +19,7 @@ func (s *clientSession) selectFirm(firmFlag string) (string, error) {
 
 // checkFirmExists fails unless firm is or was a member. It needs a connection only if the genesis file lacks firm.
 func (s *clientSession) checkFirmExists(ctx context.Context, firm string, connectErr error) error {
-	if slices.ContainsFunc(s.genesis.Firms, func(f chain.Firm) bool { return f.Name == firm }) ||
-		slices.ContainsFunc(s.genesis.Issuers, func(i chain.Issuer) bool { return i.Name == firm }) {
+	if s.genesis.HasMember(firm) {
 		return nil
 	}
 	if connectErr != nil {

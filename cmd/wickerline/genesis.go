@@ -26,7 +26,8 @@ func newGenesisCommand() *cobra.Command {
 func newGenesisCreateCommand() *cobra.Command {
 	genesis := &chain.Genesis{Version: chain.FormatVersion, Parameters: chain.GetDefaultParameters()}
 	var outputPath, date string
-	var currencies []string
+	var currencies, quotas []string
+	var diskBudget uint64
 	var minBlockInterval, idRetention time.Duration
 	command := &cobra.Command{
 		Use: "create DESCRIPTOR_FILE...", Short: "Verify descriptors and assemble them into a genesis file",
@@ -43,6 +44,9 @@ func newGenesisCreateCommand() *cobra.Command {
 			}
 			genesis.Parameters.MinBlockIntervalMs, genesis.Parameters.IDRetentionMs = minBlockInterval.Milliseconds(),
 				idRetention.Milliseconds()
+			if genesis.Quotas, err = operator.ParseQuotas(diskBudget, quotas); err != nil {
+				return err
+			}
 			if err := operator.CompleteGenesis(genesis, currencies, paths); err != nil {
 				return err
 			}
@@ -65,6 +69,10 @@ func newGenesisCreateCommand() *cobra.Command {
 	flags.DurationVar(&minBlockInterval, "min-block-interval", 0, "least interval between blocks, up to 2s")
 	flags.DurationVar(&idRetention, "id-retention", time.Duration(genesis.Parameters.IDRetentionMs)*time.Millisecond,
 		"how long operation IDs are remembered")
+	flags.Uint64Var(&diskBudget, "disk-budget", operator.DefaultDiskBudget,
+		"the most `BYTES` that all members together may add within the ID retention")
+	flags.StringArrayVar(&quotas, "quota", nil, "`[MEMBER:]QUOTA=VALUE`, such as acme:volume_per_second=1000000; "+
+		"repeatable (default: the other members' volumes are equal shares of the remaining budget)")
 	flags.StringVar(&outputPath, "output", home.GenesisFileName, "genesis `FILE` to create")
 	return requireFlags(command, "name", "currency")
 }

@@ -52,6 +52,7 @@ func newGovernanceShowCommand() *cobra.Command {
 				"chain_id": snapshot.ChainID, "height": snapshot.Height, "parameters": state.Parameters,
 				"pending_protocol": state.PendingProtocol, "may_be_outdated": mayBeOutdated,
 				"firms": state.Firms, "issuers": state.Issuers, "currencies": state.Currencies,
+				"participants": state.Participants, "volume_sum": state.SumVolumes(),
 				"quotas": state.ListQuotas(), "declarations": state.Declarations, "observers": state.Observers,
 			})
 		}
@@ -310,6 +311,12 @@ func writeGovernance(w io.Writer, chainID chain.Hash, state *governance.State) e
 	for _, setting := range state.ListQuotas() {
 		fields = append(fields, "quota",
 			fmt.Sprintf("%s %d for %s", setting.Name, setting.Value, cmp.Or(setting.Member, "all")))
+	}
+	if state.GetDiskBudget() > 0 {
+		fields = append(fields, "disk budget", fmt.Sprintf("%d of %d bytes are assigned", state.SumVolumes(), state.GetDiskBudget()))
+	}
+	for _, participant := range state.Participants {
+		fields = append(fields, "participant", participant.Name+", sponsored by "+participant.Sponsor)
 	}
 	for _, currency := range state.Currencies {
 		fields = append(fields, "currency", fmt.Sprintf("%s with %d decimals", currency.Code, currency.Decimals))

@@ -19,7 +19,7 @@ func describeRisk(action governance.Action) string {
 			`removed member named %s; "wickerline governance check --home DIRECTORY" lists them`, action.Name)
 	case governance.AppointAdministrator:
 		return fmt.Sprintf("the keys named here can pay all the money of %s to any account", action.Name)
-	case governance.RemoveFirm, governance.RemoveIssuer:
+	case governance.RemoveFirm, governance.RemoveIssuer, governance.RemoveParticipant:
 		return fmt.Sprintf("any money in the accounts of %[1]s is frozen until a vote appoints an administrator; "+
 			`see "wickerline account list %[1]s/", and have them emptied first`, action.Name)
 	case governance.SetPaymentKeys, governance.SetEncryptionKey:
@@ -40,9 +40,9 @@ func warnOfAffectedBalances(
 	for _, action := range change.Actions {
 		var format string
 		switch action.Kind {
-		case governance.RemoveFirm, governance.RemoveIssuer:
+		case governance.RemoveFirm, governance.RemoveIssuer, governance.RemoveParticipant:
 			format = "warning: this change freezes the money in %d accounts of %s until a vote appoints an administrator\n"
-		case governance.AdmitFirm, governance.SetIssuer, governance.AppointAdministrator:
+		case governance.AdmitFirm, governance.SetIssuer, governance.AppointAdministrator, governance.AdmitParticipant:
 			format = "warning: this change gives the money in %d existing accounts of %s to the keys that it names\n"
 		default:
 			continue

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/operator"
 	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/strict"
@@ -17,7 +18,7 @@ import (
 
 func init() { commandConstructors = append(commandConstructors, newInitCommand) }
 
-// memberKeyOptions holds the flags that name the keys of a firm or an issuer.
+// memberKeyOptions holds the flags that name the keys of a member.
 type memberKeyOptions struct {
 	paymentKeyPaths   []string
 	encryptionKeyPath string
@@ -36,8 +37,8 @@ func (o *memberKeyOptions) buildPaths(directory, name string) operator.MemberKey
 }
 
 func newInitCommand() *cobra.Command {
-	return newCommandGroup("init", "Generate the keys of a firm, an issuer or an observer",
-		newInitFirmCommand(), newInitIssuerCommand(), newInitObserverCommand())
+	return newCommandGroup("init", "Generate the keys of a firm, a participant, an issuer or an observer",
+		newInitFirmCommand(), newInitParticipantCommand(), newInitIssuerCommand(), newInitObserverCommand())
 }
 
 func newInitFirmCommand() *cobra.Command {
@@ -108,25 +109,40 @@ func describeKeptAddresses(stored, requested home.Config) string {
 	return strings.Join(differences, "; ")
 }
 
-func newInitIssuerCommand() *cobra.Command {
+// newInitMemberCommand completes command, which writes the descriptor of a member without a validator.
+func newInitMemberCommand(command *cobra.Command, descriptor *governance.Descriptor, name *string) *cobra.Command {
 	var outputPath string
-	var currencies []string
 	var keyOptions memberKeyOptions
-	command := &cobra.Command{
-		Use: "issuer NAME", Short: "Create an issuer's descriptor", Args: requireArguments(1),
-		RunE: func(command *cobra.Command, arguments []string) error {
-			keyPaths := keyOptions.buildPaths(filepath.Dir(outputPath), arguments[0])
-			descriptor, err := operator.InitializeIssuer(outputPath, arguments[0], currencies, keyPaths)
-			if err != nil {
-				return err
-			}
-			return writeFields(command.OutOrStdout(), "payment keys", descriptor.Issuer.PaymentKeys,
-				"encryption key", keyPaths.EncryptionKey, "descriptor", outputPath)
-		},
+	command.Args = requireArguments(1)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		*name = arguments[0]
+		keyPaths := keyOptions.buildPaths(filepath.Dir(outputPath), *name)
+		if err := operator.InitializeMember(outputPath, descriptor, keyPaths); err != nil {
+			return err
+		}
+		return writeFields(command.OutOrStdout(), "payment keys", descriptor.BuildAction().PaymentKeys,
+			"encryption key", keyPaths.EncryptionKey, "descriptor", outputPath)
 	}
-	command.Flags().StringSliceVar(&currencies, "currency", nil,
-		"currency `CODE` that the issuer creates and redeems; repeat it for several")
 	keyOptions.addFlags(command)
 	command.Flags().StringVar(&outputPath, "output", operator.DescriptorFileName, "descriptor `FILE` to create")
-	return requireFlags(command, "currency", "payment-key")
+	return requireFlags(command, "payment-key")
+}
+
+func newInitIssuerCommand() *cobra.Command {
+	issuer := new(chain.Issuer)
+	command := &cobra.Command{Use: "issuer NAME", Short: "Create an issuer's descriptor"}
+	command.Flags().StringSliceVar(&issuer.Currencies, "currency", nil,
+		"currency `CODE` that the issuer creates and redeems; repeat it for several")
+	return requireFlags(newInitMemberCommand(command, &governance.Descriptor{Issuer: issuer}, &issuer.Name), "currency")
+}
+
+func newInitParticipantCommand() *cobra.Command {
+	participant := new(chain.Participant)
+	command := &cobra.Command{
+		Use: "participant NAME", Short: "Create the descriptor of a member that pays without a validator",
+		Example: "  wickerline init participant corner-bank --sponsor acme --payment-key payment.key",
+	}
+	command.Flags().StringVar(&participant.Sponsor, "sponsor", "", "the `FIRM` whose validator keeps its history")
+	descriptor := &governance.Descriptor{Participant: participant}
+	return requireFlags(newInitMemberCommand(command, descriptor, &participant.Name), "sponsor")
 }

@@ -31,7 +31,7 @@ func newKeyListCommand() *cobra.Command {
 		}
 		member, found := members[name]
 		if !found {
-			return fmt.Errorf("%.64q is neither a firm nor an issuer", name)
+			return fmt.Errorf("%.64q is not a member", name)
 		}
 		views, fields := []keyView{}, []any{"member", name, "encryption key", member.EncryptionKey}
 		for index, key := range member.PaymentKeys {

@@ -3,11 +3,9 @@ package main
 import (
 	"errors"
 	"path/filepath"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
@@ -98,18 +96,8 @@ func TestChosenIDIsRefusedWhereNoIndexCoversTheForgottenBlocks(t *testing.T) {
 			"storage.checkpoint_blocks = 20", // No block is pruned before a checkpoint.
 		},
 	})
-	profile, c := network.Members[0].GetProfilePath(), devnettest.NewClient(t, network, 0)
-	require.Eventually(t, func() bool {
-		var transfers sync.WaitGroup
-		for range 200 {
-			transfers.Add(1)
-			assert.NoError(t, c.SubmitAsync(client.NewTransfer("firm-000/JPY", "firm-001/JPY", 1, "JPY"),
-				func(*client.Receipt, error) { transfers.Done() }))
-		}
-		transfers.Wait()
-		_, err := c.GetCommit(t.Context(), 1)
-		return errors.Is(err, client.ErrPruned)
-	}, 2*time.Minute, time.Millisecond)
+	profile := network.Members[0].GetProfilePath()
+	waitUntilPruned(t, network, 1)
 
 	transfer := []string{"transfer", "firm-000/EUR", "firm-001/EUR", "10", "EUR"}
 	addKey := func(id string, arguments ...string) []string {

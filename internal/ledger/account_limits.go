@@ -16,7 +16,7 @@ func (r *blockRun) isAtAccountLimit(owner string) bool {
 		if int64(ownerCount) >= r.rules.GetQuotas(owner)[quota.Accounts] {
 			return true
 		}
-		reservedCount = (maxAccounts - SharedAccountLimit) / (len(r.rules.Firms) + len(r.rules.Issuers))
+		reservedCount = (maxAccounts - SharedAccountLimit) / r.rules.CountMembers()
 	}
 	return count >= maxAccounts || count >= r.ledger.options.SharedAccountLimit && ownerCount >= reservedCount
 }

@@ -151,7 +151,7 @@ func (r *blockRun) applyAnswer(kind chain.Kind, hold *chain.Operation, digest ch
 		}
 		return chain.ReasonNone
 	}
-	if r.protocol.FreezesHolds && !r.state.registry.isMember(r.rules, hold.GetPayer()) {
+	if r.protocol.FreezesHolds && !r.rules.ReceivesPayments(hold.GetPayer()) {
 		return chain.ReasonUnknownDebitAccount
 	}
 	reason := r.moveMoney(hold.GetPayer(), hold.GetTerms(), chain.KindAccept)

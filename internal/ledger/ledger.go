@@ -163,6 +163,7 @@ func newContents(accountCount int) *contents {
 
 func buildGenesis(genesis *chain.Genesis, options Options, files *stateFiles) (*contents, error) {
 	epoch, err := genesis.BuildEpoch()
+	err = errors.Join(err, governance.ValidateGenesis(genesis))
 	accounts := genesis.Accounts
 	if err == nil && options.ReadGenesisAccounts != nil {
 		accounts, err = options.ReadGenesisAccounts()

@@ -70,18 +70,10 @@ func (r *blockRun) findOpenAccount(name string) (account accountView, found bool
 	return account, found && account.balance != closedBalance
 }
 
-// isMember reports whether name is a member under rules, which are g's or follow from them within a block.
-func (g *registry) isMember(rules *governance.State, name string) bool {
-	if _, isValidator := g.nextEpoch.FindValidator(name); isValidator && rules == g.governance {
-		return true
-	}
-	return rules.FindIssuer(name) != nil && !rules.IsAdministered(name) || rules.FindFirm(name) != nil
-}
-
 // findCreditAccount hides the accounts of a removed member, from which money could never leave.
 func (r *blockRun) findCreditAccount(name string) (account accountView, found bool) {
 	account, found = r.findOpenAccount(name)
-	return account, found && r.state.registry.isMember(r.rules, chain.GetAccountFirm(name))
+	return account, found && r.rules.ReceivesPayments(chain.GetAccountFirm(name))
 }
 
 func (r *blockRun) setBalance(account accountView, balance int64) {

@@ -73,14 +73,22 @@ func (r recordReader) ProveHolds(list chain.HoldList, after string, limit int) (
 	return committed.finishProof(w), nil
 }
 
+// ProveSchemeRecords returns the proof for chain.VerifySchemeRecords.
+func (r recordReader) ProveSchemeRecords(prefix string) (Proof, error) {
+	return r.proveRecordRange(chain.GetSchemeRange(prefix))
+}
+
 // ProveMembers returns the proof for chain.VerifyMembers.
 func (r recordReader) ProveMembers() (Proof, error) {
+	return r.proveRecordRange(chain.GetMemberRange())
+}
+
+func (r recordReader) proveRecordRange(start, end string) (Proof, error) {
 	committed := r.getCommitted()
 	w, err := committed.beginProof()
 	if err != nil {
 		return Proof{}, err
 	}
-	start, end := chain.GetMemberRange()
 	putRecordRange(w, committed.state.records, start, end)
 	return committed.finishProof(w), nil
 }

@@ -104,7 +104,7 @@ func TestFloodAddsNoMoreToTheDiskThanItsQuota(t *testing.T) {
 			h.writeCheckpoint()
 			require.Positive(t, blockBytes)
 			require.Less(t, int64(blockBytes)+memory.GetUsedBytes(), int64(burstBytes+bytesPerSecond*blockCount/10))
-			require.Equal(t, name == "settled", burstBlockCount > 10, "failures use up the burst sooner")
+			require.Greater(t, burstBlockCount, 10, "a failure costs its own bytes")
 			require.Greater(t, h.getUsedFraction(firmA, quota.Volume), 0.9)
 		})
 	}

@@ -82,16 +82,20 @@ func (w *recordWriter) applyChanges() *recordTree {
 	return w.tree
 }
 
-// putMembers makes the member records equal to the members of rules.
+// putMembers makes the records of the members and of the scheme equal to rules.
 func (w *recordWriter) putMembers(rules *governance.State) {
 	start, end := chain.GetMemberRange()
-	for _, record := range w.list(start, end, math.MaxInt) {
+	schemeStart, schemeEnd := chain.GetSchemeRange("")
+	for _, record := range slices.Concat(w.list(start, end, math.MaxInt), w.list(schemeStart, schemeEnd, math.MaxInt)) {
 		w.delete(record.Key)
 	}
 	for name, member := range rules.IterateMembers() {
 		for _, record := range member.ListRecords(name) {
 			w.put(record.Key, record.Value)
 		}
+	}
+	for _, record := range rules.ListSchemeRecords() {
+		w.put(record.Key, record.Value)
 	}
 }
 

@@ -178,6 +178,9 @@ func (s *Selection) computeCharge(batch *chain.Batch) (charge batchCharge, err e
 	} else if s.state.getProtocol().HasPaymentRecords {
 		charge.cost[quota.Load] += quota.ListedHoldWeight * int64(prepared.CountHolds(batch))
 	}
+	if s.state.getProtocol().HasDiskBudget {
+		charge.operationCount = prepared.CountLookups(batch)
+	}
 	return charge, nil
 }
 
@@ -242,8 +245,10 @@ func selectBatchLog(batch *chain.Batch) int {
 // finishUsage returns the buckets after the block, whose batches gave results.
 func (s *Selection) finishUsage(results []chain.Result) quota.Usage {
 	for index, batch := range s.input.Batches {
-		if cost := s.signerCosts[index]; cost[quota.Volume] > 0 {
-			s.meter.ChargePenalty(batch.Signer, cost, results[:len(batch.Operations)])
+		if batchResults := results[:len(batch.Operations)]; s.state.getProtocol().HasDiskBudget {
+			s.meter.ChargeLookups(batch, s.signerCosts[index], batchResults, s.input.Height)
+		} else {
+			s.meter.ChargeWaste(batch.Signer, s.signerCosts[index], batchResults)
 		}
 		results = results[len(batch.Operations):]
 	}

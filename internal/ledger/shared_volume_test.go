@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"maps"
-	"slices"
 	"testing"
 	"time"
 
@@ -135,32 +133,4 @@ func TestVolumeIsNotSharedUnderProtocolV3OrAfterAVoteForAllMembers(t *testing.T)
 		require.Greater(t, totalVolume, coalitionSize*limits.GetRate(quota.Volume)*7*dayMs/1000)
 		require.Empty(t, refusalTimes)
 	}
-}
-
-// Expected: no honest firm is refused.
-func TestKnownIssueCoalitionSlowsTheLargestFirmsWithoutTheirOwnRateAfterHours(t *testing.T) {
-	_, refusalTimes := newReferenceHarness(t, chain.ProtocolV4).meterWeek(coalitionSize, publicTransferVolume)
-	require.Equal(t, []int{0}, slices.Sorted(maps.Keys(refusalTimes)))
-	require.Greater(t, refusalTimes[0], 16*time.Hour)
-
-	_, refusalTimes = newReferenceHarness(t, chain.ProtocolV4).meterWeek(coalitionSize, importedTransferVolume)
-	require.Equal(t, []int{0, 1, 2, 3, 4}, slices.Sorted(maps.Keys(refusalTimes)))
-	require.Greater(t, slices.Min(slices.Collect(maps.Values(refusalTimes))), 210*time.Minute)
-}
-
-// Expected: no honest firm is refused, as with one flooder less.
-func TestKnownIssueSmallestCoalitionsThatSlowTheLargestFirm(t *testing.T) {
-	transferVolumes := map[int]int64{2: maxTransferVolume, 5: importedTransferVolume, 21: publicTransferVolume}
-	for flooderCount, transferVolume := range transferVolumes {
-		_, refusalTimes := newReferenceHarness(t, chain.ProtocolV4).meterWeek(flooderCount, transferVolume)
-		require.Contains(t, refusalTimes, 0, "%d flooders", flooderCount)
-	}
-}
-
-// Expected: a week's volume fits a disk of 2.5 TB, as that of the design load does.
-func TestKnownIssueMembersWithinTheirQuotasExceedTheDiskOfTheDesignLoad(t *testing.T) {
-	totalVolume, _ := newReferenceHarness(t, chain.ProtocolV3).meterWeek(7, publicTransferVolume)
-	require.Greater(t, totalVolume, int64(maxDiskVolume))
-	totalVolume, _ = newReferenceHarness(t, chain.ProtocolV4).meterWeek(coalitionSize, publicTransferVolume)
-	require.Greater(t, totalVolume, int64(maxDiskVolume*9/10))
 }

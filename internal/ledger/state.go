@@ -141,7 +141,7 @@ func (s *state) computeHash() {
 	s.logs[cancelLog].ComputeHash().EncodeTo(w)
 	s.logs[batchLog].ComputeHash().EncodeTo(w)
 	codec.PutList(w, s.recordParts)
-	s.usage.EncodeTo(w)
+	s.usage.EncodeSummary(w, s.getProtocol())
 	s.roots.Remainder = chain.ComputeHash(tagRemainder, s.hash[:], w.Buffer)
 	copy(s.roots.Balances[:], s.buildTopLevels()[chain.BalanceTreeDepth-treeDepth])
 	s.hash = s.roots.ComputeHash()
@@ -155,7 +155,7 @@ func (s *state) EncodeTo(w *codec.Writer) {
 		s.logs[cancelLog].EncodeTo(w)
 		s.logs[batchLog].EncodeTo(w)
 		codec.PutList(w, s.recordParts)
-		s.usage.EncodeTo(w)
+		s.usage.EncodeTo(w, s.getProtocol())
 		s.roots.Names.EncodeTo(w)
 		s.roots.Records.EncodeTo(w)
 	}
@@ -172,7 +172,8 @@ func readState(r *codec.Reader) *state {
 	s.registry, s.logs[idLog] = readRegistry(r), idindex.ReadLog(r)
 	if r.GetError() == nil && s.getProtocol().HasStateProofs {
 		s.logs[cancelLog], s.logs[batchLog] = idindex.ReadLog(r), idindex.ReadLog(r)
-		s.recordParts, s.usage = codec.ReadList(r, 4+hashBytes, readRecordPart), quota.ReadUsage(r)
+		s.recordParts = codec.ReadList(r, 4+hashBytes, readRecordPart)
+		s.usage = quota.ReadUsage(r, s.getProtocol())
 		s.roots.Names, s.roots.Records = chain.ReadHash(r), chain.ReadHash(r)
 	}
 	if r.GetError() == nil {

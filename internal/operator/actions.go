@@ -23,6 +23,9 @@ var actionSyntaxes = [][]string{
 	{governance.SetEncryptionKey, "NAME", "KEY"},
 	{governance.SetIssuer, "DESCRIPTOR_FILE"},
 	{governance.RemoveIssuer, "NAME"},
+	{governance.AdmitParticipant, "DESCRIPTOR_FILE"},
+	{governance.RemoveParticipant, "NAME"},
+	{governance.SetSponsor, "NAME", "FIRM"},
 	{governance.AppointAdministrator, "NAME", "PUBLIC_KEY,..."},
 	{governance.AdmitObserver, "NAME", "SITE", "KEY"},
 	{governance.RemoveObserver, "NAME"},
@@ -93,6 +96,8 @@ func parseArgument(action *governance.Action, placeholder, text string) (err err
 		if text != "*" {
 			action.Member = text
 		}
+	case "FIRM":
+		action.Member = text
 	case "SITE":
 		action.Site = text
 	case "HOST:PORT":

@@ -26,7 +26,7 @@ import (
 // DescriptorFileName is the firm's descriptor in its home directory.
 const DescriptorFileName = "descriptor.json"
 
-// MemberKeyPaths names the keys of a firm or an issuer. A file that does not exist is generated.
+// MemberKeyPaths names the keys of a member. A file that does not exist is generated.
 type MemberKeyPaths struct {
 	// PaymentKeys holds files and PKCS#11 URIs.
 	PaymentKeys []string
@@ -70,9 +70,12 @@ func (paths MemberKeyPaths) signDescriptor(descriptor *governance.Descriptor, ot
 	if slices.Contains(paymentKeys, descriptor.EncryptionKey) {
 		return fmt.Errorf("encryption key %s is also a payment key", paths.EncryptionKey)
 	}
-	if descriptor.Firm != nil {
+	switch {
+	case descriptor.Firm != nil:
 		descriptor.Firm.PaymentKeys = paymentKeys
-	} else {
+	case descriptor.Participant != nil:
+		descriptor.Participant.PaymentKeys = paymentKeys
+	default:
 		descriptor.Issuer.PaymentKeys = paymentKeys
 	}
 	err := descriptor.Sign(append(keys, otherKeys...)...)
@@ -139,18 +142,16 @@ func InitializeFirm(
 	return descriptor, WriteJSON(filepath.Join(directory, DescriptorFileName), descriptor)
 }
 
-// InitializeIssuer writes the descriptor of an issuer to path.
-func InitializeIssuer(path, name string, currencies []string, keyPaths MemberKeyPaths) (*governance.Descriptor, error) {
+// InitializeMember completes the descriptor of an issuer or a participant with its keys, and writes it to path.
+func InitializeMember(path string, descriptor *governance.Descriptor, keyPaths MemberKeyPaths) error {
 	if _, err := os.Stat(path); err == nil {
-		return nil, fmt.Errorf("%s: %w", path, fs.ErrExist)
+		return fmt.Errorf("%s: %w", path, fs.ErrExist)
 	}
-	descriptor := &governance.Descriptor{
-		Version: governance.FormatVersion, Issuer: &chain.Issuer{Name: name, Currencies: currencies},
-	}
+	descriptor.Version = governance.FormatVersion
 	if err := keyPaths.signDescriptor(descriptor); err != nil {
-		return nil, err
+		return err
 	}
-	return descriptor, WriteJSON(path, descriptor)
+	return WriteJSON(path, descriptor)
 }
 
 // CompleteGenesis adds currencies, each as CODE:DECIMALS, and the descriptors at descriptorPaths.
@@ -180,6 +181,10 @@ func CompleteGenesis(genesis *chain.Genesis, currencies, descriptorPaths []strin
 			epoch.Sites)
 	}
 	genesis.Sites = epoch.Sites
+	if err := genesis.Validate(); err != nil {
+		return err
+	}
+	addDefaultVolume(genesis)
 	return CheckGenesisValues(genesis)
 }
 
@@ -197,7 +202,8 @@ func CheckDescriptor(genesis *chain.Genesis, path string) (string, error) {
 		}
 	}
 	if encryptionKey != descriptor.EncryptionKey || !reflect.DeepEqual(descriptor.Firm, state.FindFirm(name)) ||
-		!reflect.DeepEqual(descriptor.Issuer, state.FindIssuer(name)) {
+		!reflect.DeepEqual(descriptor.Issuer, state.FindIssuer(name)) ||
+		!reflect.DeepEqual(descriptor.Participant, state.FindParticipant(name)) {
 		return "", fmt.Errorf("the genesis file lacks %s or differs from %s", name, path)
 	}
 	return name, nil

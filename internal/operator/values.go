@@ -113,7 +113,7 @@ func checkOmittedValue(change *governance.Change, action governance.Action) erro
 
 // CheckGenesisValues finds the mistakes in a genesis that chain.Genesis.Validate accepts.
 func CheckGenesisValues(genesis *chain.Genesis) error {
-	problems := []error{genesis.ValidatePorts(), validateUnique("sites", genesis.Sites)}
+	problems := []error{genesis.ValidatePorts(), validateUnique("sites", genesis.Sites), checkGenesisQuotas(genesis)}
 	if version := genesis.Parameters.ProtocolVersion; version > chain.LatestProtocolVersion {
 		err := fmt.Errorf(
 			"protocol_version is %d; this release supports up to %d",

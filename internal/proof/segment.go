@@ -2,7 +2,6 @@ package proof
 
 import (
 	"encoding/binary"
-	"slices"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
@@ -67,11 +66,11 @@ type SegmentBuilder struct {
 	hasLastExcerpt bool
 }
 
-// AddBlock adds the block that follows the last one.
-func (b *SegmentBuilder) AddBlock(block *chain.CommittedBlock) {
+// AddBlock adds the block that follows the last one, with the firm's result of ListMemberOperations.
+func (b *SegmentBuilder) AddBlock(block *chain.CommittedBlock, indexes []int) {
 	b.parentPrefixes = append(b.parentPrefixes, block.Header.ParentHash[:hashPrefixBytes]...)
 	b.lastBlock, b.hasLastExcerpt = block, false
-	if indexes := listFirmOperations(block, b.Firm); len(indexes) > 0 || block.Header.Height == 1 {
+	if len(indexes) > 0 || block.Header.Height == 1 {
 		b.addExcerpt(indexes)
 	}
 }
@@ -106,24 +105,37 @@ func (b *SegmentBuilder) EncodeTo(w *codec.Writer) {
 	w.Buffer = append(w.Buffer, b.excerpts.Buffer...)
 }
 
-// listFirmOperations returns the sorted indexes of the operations that have an entry of firm and, whatever their
-// result, of those that firm has signed or in which it pays a leg.
-func listFirmOperations(block *chain.CommittedBlock, firm string) (indexes []int) {
-	block.VisitEntries(firm, func(entry chain.Entry, _ *chain.Operation) {
-		indexes = append(indexes, entry.Cursor.Index)
-	})
-	isPaidByFirm := func(leg chain.Operation) bool { return leg.GetPayer() == firm }
+// ListMemberOperations returns, for each member in isListed, the sorted indexes of the operations that have an entry of
+// it and, whatever their result, of those that it has signed or in which it pays a leg. Its cost does not depend on the
+// number of members.
+func ListMemberOperations(block *chain.CommittedBlock, isListed map[string]bool) map[string][]int {
+	indexesByMember := map[string][]int{}
 	index := 0
+	addMember := func(member string) {
+		if !isListed[member] {
+			return
+		}
+		if indexes := indexesByMember[member]; len(indexes) == 0 || indexes[len(indexes)-1] != index {
+			indexesByMember[member] = append(indexes, index)
+		}
+	}
+	addParties := func(terms chain.Terms) {
+		if block.Results[index].IsApplied() {
+			addMember(chain.GetAccountFirm(terms.Debit))
+			addMember(chain.GetAccountFirm(terms.Credit))
+		}
+	}
 	for _, batch := range block.Batches {
 		for offset := range batch.Operations {
 			operation := &batch.Operations[offset]
-			if batch.Signer == firm ||
-				operation.Kind == chain.KindGroup && slices.ContainsFunc(operation.ListLegs(), isPaidByFirm) {
-				indexes = append(indexes, index)
+			addMember(batch.Signer)
+			addParties(operation.GetTerms())
+			for _, leg := range operation.ListLegs() {
+				addMember(leg.GetPayer())
+				addParties(leg.GetTerms())
 			}
 			index++
 		}
 	}
-	slices.Sort(indexes)
-	return slices.Compact(indexes)
+	return indexesByMember
 }

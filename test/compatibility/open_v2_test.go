@@ -12,7 +12,6 @@ import (
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/ledger"
-	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/operator"
 	"github.com/wickerline/wickerline/internal/server/remotesigner"
 	"github.com/wickerline/wickerline/internal/storage/disk"
@@ -74,7 +73,7 @@ func checkV2Ledger(t *testing.T, state *ledger.Ledger) {
 
 	members, _ := state.GetGovernance()
 	require.NotNil(t, members.FindObserver(observerName))
-	require.Equal(t, []governance.QuotaSetting{{Member: "firm-002", Name: "accounts", Value: accountQuota}},
+	require.Equal(t, []chain.QuotaSetting{{Member: "firm-002", Name: "accounts", Value: accountQuota}},
 		members.Quotas)
 	require.Len(t, members.Declarations, 1)
 	require.True(t, members.GetKeyRole("firm-002", members.FindFirm("firm-002").PaymentKeys[1]).IsRestricted())

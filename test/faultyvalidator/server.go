@@ -137,6 +137,12 @@ func (s *faultyServer) GetDeclaration(
 	return s.honest.GetDeclaration(ctx, request)
 }
 
+func (s *faultyServer) ListSchemeRecords(
+	ctx context.Context, request *apiv1.ListSchemeRecordsRequest,
+) (*apiv1.ListSchemeRecordsResponse, error) {
+	return s.honest.ListSchemeRecords(ctx, request)
+}
+
 func (s *faultyServer) ListEpochChanges(
 	ctx context.Context, request *apiv1.ListEpochChangesRequest,
 ) (*apiv1.ListEpochChangesResponse, error) {

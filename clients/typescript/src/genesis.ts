@@ -30,6 +30,7 @@ export interface Genesis {
 
 const MAX_PIPELINE_DEPTH = 8n;
 const MAX_PAYMENT_KEYS = 16;
+const MAX_QUOTA = 1n << 50n;
 const MAX_ID_RETENTION_MS = 10n * 366n * 24n * 3_600_000n;
 const NANOSECONDS_BY_UNIT: Record<string, number> = { ns: 1, us: 1e3, µs: 1e3, ms: 1e6, s: 1e9, m: 60e9, h: 3600e9 };
 
@@ -135,6 +136,32 @@ class RecordEncoder {
     ]);
   }
 
+  encodeParticipant(value: JsonValue): Buffer {
+    const participant = value.readObject(["name", "sponsor", "payment_keys"]);
+    const name = this.#defineName("signer", readName("participant", participant.name), value);
+    const sponsor = readName("sponsor", participant.sponsor);
+    participant.sponsor.requireValid(this.#defined.has(`firm ${sponsor}`), `sponsor ${sponsor} is not in firms`);
+    this.#defineName("participant", name, value);
+    return Buffer.concat([encodeString8(name), encodeString8(sponsor), encodePaymentKeys(participant.payment_keys)]);
+  }
+
+  /** The validators check the names and the values. */
+  encodeQuota(value: JsonValue): Buffer {
+    const quota = value.readObject(["member", "name", "value"]);
+    const member = quota.member.isAbsent() ? "" : quota.member.readString();
+    const name = quota.name.readString();
+    value.requireValid(
+      (member === "" || this.#defined.has(`signer ${member}`)) && /^[a-z_]{1,32}$/.test(name),
+      `quota ${JSON.stringify(name)} is malformed or names no member`,
+    );
+    this.#defineName("quota", `${name} of ${member || "all members"}`, value);
+    return Buffer.concat([
+      encodeString8(member),
+      encodeString8(name),
+      encodeInt64(quota.value.readInteger(1n, MAX_QUOTA)),
+    ]);
+  }
+
   encodeAccount(value: JsonValue): Buffer {
     const { account, currency, balance } = value.readObject(["account", "currency", "balance"]);
     const name = this.#defineName(
@@ -143,7 +170,7 @@ class RecordEncoder {
       account,
     );
     account.requireValid(
-      this.#defined.has(`firm ${getAccountOwner(name)}`),
+      ["firm", "participant"].some((kind) => this.#defined.has(`${kind} ${getAccountOwner(name)}`)),
       `account ${name} names a firm that is not in firms`,
     );
     return Buffer.concat([
@@ -156,7 +183,7 @@ class RecordEncoder {
   encodeEncryptionKey(value: JsonValue): Buffer {
     const { member, key } = value.readObject(["member", "key"]);
     const name = this.#defineName("encryption key of", readName("member", member), value);
-    value.requireValid(this.#defined.has(`signer ${name}`), `member ${name} is neither a firm nor an issuer`);
+    value.requireValid(this.#defined.has(`signer ${name}`), `member ${name} is no firm, issuer or participant`);
     return Buffer.concat([encodeString8(name), key.parseString(parseKey)]);
   }
 
@@ -187,6 +214,8 @@ export function parseGenesis(text: string): Genesis {
     "issuers",
     "accounts",
     "encryption_keys",
+    "participants",
+    "quotas",
     "restarts",
   ]);
   const version = Number(genesis.version.readInteger());
@@ -202,6 +231,13 @@ export function parseGenesis(text: string): Genesis {
   const currencies = encodeList(genesis.currencies.readList().map((currency) => records.encodeCurrency(currency)));
   const firms = genesis.firms.readList().map((firm) => records.encodeFirm(firm));
   const issuers = genesis.issuers.readList().map((issuer) => records.encodeIssuer(issuer));
+  const participants = genesis.participants.readList().map((participant) => records.encodeParticipant(participant));
+  const quotas = genesis.quotas.readList().map((quota) => records.encodeQuota(quota));
+  const hasProtocol5Fields = participants.length + quotas.length > 0;
+  genesis.parameters.requireValid(
+    !hasProtocol5Fields || parameters.readUInt32BE() >= 5,
+    "participants and quotas require protocol_version 5",
+  );
   const encryptionKeys = genesis.encryption_keys.readList().map((key) => records.encodeEncryptionKey(key));
   const timeMs = genesis.time.parseString(parseTimeMs);
   const chainId = computeHash(
@@ -215,7 +251,8 @@ export function parseGenesis(text: string): Genesis {
     encodeList(firms.map((firm) => Buffer.concat([firm.encodedValidator, firm.encodedKeys]))),
     encodeList(issuers),
     encodeList(genesis.accounts.readList().map((account) => records.encodeAccount(account))),
-    ...(encryptionKeys.length > 0 ? [encodeList(encryptionKeys)] : []),
+    ...(encryptionKeys.length > 0 || hasProtocol5Fields ? [encodeList(encryptionKeys)] : []),
+    ...(hasProtocol5Fields ? [encodeList(participants), encodeList(quotas)] : []),
   );
   const usedSites = firms.map(({ site }) => site);
   const epochSites = [...new Set([...sites, ...usedSites])].filter((site) => usedSites.includes(site));

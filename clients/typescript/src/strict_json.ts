@@ -92,6 +92,10 @@ export class JsonValue {
     return members;
   }
 
+  isAbsent(): boolean {
+    return this.offset === undefined;
+  }
+
   /** An absent or null list is empty. */
   readList(): JsonValue[] {
     if (this.offset === undefined || this.source.text[this.offset] === "n") return [];

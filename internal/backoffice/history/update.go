@@ -36,8 +36,20 @@ func (s Source) startUses(pending *changes, header *chain.Header) *blockUses {
 	return &blockUses{changes: pending, header: header, protocol: parameters.GetProtocol(), keyring: s.Client.GetKeyring()}
 }
 
-// CatchUp indexes every block up to lastHeight. A new index starts at genesis. Pruned blocks come from the history
-// of the firm's own validator. If it fails, it keeps the blocks that it has read.
+// findAdmissionHeight returns the height before which firm has no history, or 0.
+func (s Source) findAdmissionHeight(ctx context.Context, firm string) (uint64, error) {
+	if s.Genesis.HasMember(firm) {
+		return 0, nil
+	}
+	height, err := client.SchemeReader{Client: s.Client}.GetAdmissionHeight(ctx, firm)
+	if errors.Is(err, client.ErrProtocolTooOld) {
+		return 0, nil
+	}
+	return height, err
+}
+
+// CatchUp indexes every block up to lastHeight. A new index starts at genesis, or at the firm's admission. Pruned blocks
+// come from the history of the firm's own validator. If it fails, it keeps the blocks that it has read.
 func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) error {
 	x.writeMutex.Lock()
 	defer x.writeMutex.Unlock()
@@ -57,6 +69,15 @@ func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) e
 	}
 	var writeErr error
 	query := client.BlockRange{FromHeight: x.state.Height + 1, ToHeight: lastHeight, ParentHash: x.state.BlockHash}
+	if x.state.Height == 0 {
+		admissionHeight, err := source.findAdmissionHeight(ctx, x.state.Firm)
+		if err != nil {
+			return err
+		} else if admissionHeight > 0 && admissionHeight <= lastHeight {
+			query.FromHeight = admissionHeight
+			pending.state.StartMs, pending.state.StartsAtGenesis = source.Genesis.Time.UnixMilli(), true
+		}
+	}
 	reader := client.FirmReader{Client: source.Client, Firm: x.state.Firm}
 	err := reader.ReadBlocks(ctx, query, func(block *client.CommittedBlock) error {
 		writeErr = pending.followBlock(source, block)

@@ -35,6 +35,9 @@ const (
 	SetQuota         = "set_quota"          // Name, Value (0 removes the setting), and Member unless it is for all.
 
 	AppointAdministrator = "appoint_administrator" // Name (a removed member), PaymentKeys.
+	AdmitParticipant     = "admit_participant"     // Name, Member (its sponsor), PaymentKeys.
+	RemoveParticipant    = "remove_participant"    // Name.
+	SetSponsor           = "set_sponsor"           // Name (a participant), Member (a firm).
 )
 
 // The names that SetParameter accepts.
@@ -73,8 +76,8 @@ type actionRule struct {
 	fields []string // JSON names.
 	// selfService means that the firm or issuer in Name may take the action without a vote.
 	selfService bool
-	// isProtocolV2 means that protocol 1 does not have the action.
-	isProtocolV2 bool
+	// firstProtocol is the first version that has the action, or 0 if all have it.
+	firstProtocol uint32
 	// apply modifies a private copy of the state; height is that of the executing block.
 	apply func(s *State, a *Action, height uint64) error
 }
@@ -106,17 +109,22 @@ var actionRules = map[string]actionRule{
 	RemoveIssuer:   {fields: []string{"name"}, apply: removeIssuer},
 	AddCurrency:    {fields: []string{"name", "value"}, apply: addCurrency},
 	SetParameter:   {fields: []string{"name", "value"}, apply: setParameter},
-	SetKeyRole: {fields: []string{"name", "key", "role"}, selfService: true, isProtocolV2: true,
+	SetKeyRole: {fields: []string{"name", "key", "role"}, selfService: true, firstProtocol: chain.ProtocolV2,
 		apply: setKeyRole},
-	SetEncryptionKey: {fields: []string{"name", "key"}, selfService: true, isProtocolV2: true, apply: setEncryptionKey},
+	SetEncryptionKey: {fields: []string{"name", "key"}, selfService: true, firstProtocol: chain.ProtocolV2, apply: setEncryptionKey},
 	ActivateProtocol: {fields: []string{"value", "height"}, apply: activateProtocol},
-	DeclareProtocol: {fields: []string{"name", "value"}, selfService: true, isProtocolV2: true,
+	DeclareProtocol: {fields: []string{"name", "value"}, selfService: true, firstProtocol: chain.ProtocolV2,
 		apply: declareProtocol},
-	AdmitObserver:  {fields: []string{"name", "site", "key"}, isProtocolV2: true, apply: admitObserver},
-	RemoveObserver: {fields: []string{"name"}, isProtocolV2: true, apply: removeObserver},
-	SetQuota:       {fields: []string{"name", "value", "member"}, isProtocolV2: true, apply: setQuota},
+	AdmitObserver:  {fields: []string{"name", "site", "key"}, firstProtocol: chain.ProtocolV2, apply: admitObserver},
+	RemoveObserver: {fields: []string{"name"}, firstProtocol: chain.ProtocolV2, apply: removeObserver},
+	SetQuota:       {fields: []string{"name", "value", "member"}, firstProtocol: chain.ProtocolV2, apply: setQuota},
 
-	AppointAdministrator: {fields: []string{"name", "payment_keys"}, apply: appointAdministrator},
+	AppointAdministrator: {fields: []string{"name", "payment_keys"}, firstProtocol: chain.ProtocolV5,
+		apply: appointAdministrator},
+	AdmitParticipant: {fields: []string{"name", "member", "payment_keys"}, firstProtocol: chain.ProtocolV5,
+		apply: admitParticipant},
+	RemoveParticipant: {fields: []string{"name"}, firstProtocol: chain.ProtocolV5, apply: removeParticipant},
+	SetSponsor:        {fields: []string{"name", "member"}, firstProtocol: chain.ProtocolV5, apply: setSponsor},
 }
 
 // validate checks that the action sets exactly its kind's fields, in encodable lengths. The values
@@ -140,7 +148,7 @@ func (a *Action) validate() error {
 		switch isUsed := slices.Contains(rule.fields, field.name); {
 		case field.isSet && !isUsed:
 			return fmt.Errorf("action %s does not use the field %s", a.Kind, field.name)
-		case !field.isSet && isUsed && field.name != "value" && field.name != "member":
+		case !field.isSet && isUsed && field.name != "value" && (field.name != "member" || a.Kind != SetQuota):
 			return fmt.Errorf("action %s requires the field %s", a.Kind, field.name)
 		}
 	}
@@ -177,7 +185,7 @@ func (a Action) EncodeTo(w *codec.Writer) {
 	if a.Role != nil {
 		a.Role.EncodeTo(w)
 	}
-	if a.Kind == SetQuota {
+	if slices.Contains(actionRules[a.Kind].fields, "member") {
 		w.PutString8(a.Member)
 	}
 }
@@ -194,7 +202,7 @@ func readAction(r *codec.Reader) Action {
 	if slices.Contains(actionRules[kind].fields, "role") {
 		action.Role = new(chain.ReadKeyRole(r))
 	}
-	if kind == SetQuota {
+	if slices.Contains(actionRules[kind].fields, "member") {
 		action.Member = r.ReadString8()
 	}
 	return action
@@ -247,7 +255,7 @@ func removeFirm(s *State, a *Action, _ uint64) error {
 
 // removeMemberSettings keeps a later member with the same name from inheriting them.
 func (s *State) removeMemberSettings(name string) {
-	s.Quotas = slices.DeleteFunc(slices.Clone(s.Quotas), func(q QuotaSetting) bool { return q.Member == name })
+	s.Quotas = slices.DeleteFunc(slices.Clone(s.Quotas), func(q chain.QuotaSetting) bool { return q.Member == name })
 	s.Declarations = slices.DeleteFunc(slices.Clone(s.Declarations), func(d Declaration) bool { return d.Firm == name })
 	s.keys.encryptionKeys = maps.Clone(s.keys.encryptionKeys)
 	delete(s.keys.encryptionKeys, name)
@@ -257,6 +265,10 @@ func setPaymentKeys(s *State, a *Action, height uint64) error {
 	if issuer := s.FindIssuer(a.Name); issuer != nil {
 		issuer.PaymentKeys = a.PaymentKeys
 		return nil
+	}
+	if participant := s.FindParticipant(a.Name); participant != nil {
+		participant.PaymentKeys = a.PaymentKeys
+		return chain.ValidatePaymentKeys(a.Name, a.PaymentKeys)
 	}
 	return updateFirm(func(f *chain.Firm, a *Action) { f.PaymentKeys = a.PaymentKeys })(s, a, height)
 }

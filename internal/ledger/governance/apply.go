@@ -65,7 +65,7 @@ func (s *State) ApplyChange(
 		return nil, fmt.Errorf("change belongs to chain %s; expected %s", change.ChainID, chainID)
 	}
 	// An earlier release cannot decode an action of a later protocol, so it never gets as far as the signatures.
-	if err := s.checkProtocol(change.Actions); err != nil {
+	if err := checkProtocol(s, change.Actions); err != nil {
 		return nil, err
 	}
 	applied, recordErr := s.recordChange(change, timeMs)
@@ -76,7 +76,7 @@ func (s *State) ApplyChange(
 	}
 	err := s.checkSigners(change)
 	if err == nil {
-		err = s.verifyConsent(change, verifier)
+		err = verifyConsent(s, change, verifier)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInsufficientApproval, err)
@@ -91,7 +91,7 @@ func (s *State) ApplyChange(
 
 // IsAuthorized reports whether change, whose signatures are valid, is new and has every signer that it needs at timeMs.
 func (s *State) IsAuthorized(change *Change, timeMs int64) bool {
-	if s.checkSigners(change) != nil {
+	if checkProtocol(s, change.Actions) != nil || s.checkSigners(change) != nil {
 		return false
 	}
 	_, err := s.recordChange(change, timeMs)
@@ -100,12 +100,13 @@ func (s *State) IsAuthorized(change *Change, timeMs int64) bool {
 
 // PreviewActions returns the state that valid actions would produce at height, whoever signs them.
 func (s *State) PreviewActions(actions []Action, height uint64) (*State, error) {
-	if err := s.checkProtocol(actions); err != nil {
+	if err := checkProtocol(s, actions); err != nil {
 		return nil, err
 	}
 	next := *s
 	next.Firms, next.Issuers = slices.Clone(s.Firms), slices.Clone(s.Issuers)
 	next.Currencies = slices.Clone(s.Currencies)
+	next.Participants = slices.Clone(s.Participants)
 	for index := range actions {
 		action := &actions[index]
 		err := actionRules[action.Kind].apply(&next, action, height)
@@ -121,19 +122,17 @@ func (s *State) PreviewActions(actions []Action, height uint64) (*State, error) 
 	}
 	next.indexPaymentKeys()
 	next.indexQuotas()
-	if err := next.finishKeySettings(); err != nil {
+	recordAdmissions(&next, s, height)
+	if err := errors.Join(finishKeySettings(&next), checkDiskBudget(&next)); err != nil {
 		return nil, err
 	}
 	return &next, nil
 }
 
-func (s *State) checkProtocol(actions []Action) error {
+func checkProtocol(s *State, actions []Action) error {
 	for _, action := range actions {
-		if actionRules[action.Kind].isProtocolV2 && !s.Protocol.HasMemberSettings {
-			return fmt.Errorf("action %s requires protocol %d", action.Kind, chain.ProtocolV2)
-		}
-		if action.Kind == AppointAdministrator && !s.Protocol.ReservesRemovedNames {
-			return fmt.Errorf("action %s requires protocol %d", action.Kind, chain.ProtocolV5)
+		if version := actionRules[action.Kind].firstProtocol; s.Protocol.Version < version {
+			return fmt.Errorf("action %s requires protocol %d", action.Kind, version)
 		}
 		if action.Role != nil && action.Role.HasKeyControls() && !s.Protocol.HasKeyControls {
 			return fmt.Errorf("a role with screening_only or daily_amount requires protocol %d", chain.ProtocolV3)
@@ -180,7 +179,7 @@ func (s *State) checkSigners(change *Change) error {
 
 // verifyConsent checks the signatures that checkSigners has counted. Under protocol 2 it ignores all
 // others, and checks a vote's approvals before the proofs of possession, which anyone can make.
-func (s *State) verifyConsent(change *Change, verifier chain.Verifier) error {
+func verifyConsent(s *State, change *Change, verifier chain.Verifier) error {
 	if !s.Protocol.HasStrictValidation {
 		return change.VerifySignatures(verifier)
 	}

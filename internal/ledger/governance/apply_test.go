@@ -303,7 +303,7 @@ func TestAnySequenceOfChangesLeavesAValidState(t *testing.T) {
 func TestDescriptorNeedsEveryKeyAndRevealsEdits(t *testing.T) {
 	firm := buildFirm("e", 1)
 	descriptor := &Descriptor{Version: FormatVersion}
-	require.ErrorContains(t, descriptor.Sign(), "either a firm or an issuer")
+	require.ErrorContains(t, descriptor.Sign(), "either a firm, an issuer or a participant")
 	descriptor.Firm = &firm
 	require.ErrorContains(t, descriptor.Sign(deriveKey("e")), "has not signed")
 	descriptor.Signatures = nil

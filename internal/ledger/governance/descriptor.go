@@ -12,12 +12,13 @@ import (
 
 const tagDescriptor = "wickerline/1/descriptor\x00"
 
-// Descriptor is the public record that a firm or an issuer contributes to a genesis file or an
+// Descriptor is the public record that a member contributes to a genesis file or an
 // admission. Every key in it has signed it, which proves possession and reveals any later edit.
 type Descriptor struct {
-	Version int           `json:"version"`
-	Firm    *chain.Firm   `json:"firm,omitempty"`
-	Issuer  *chain.Issuer `json:"issuer,omitempty"`
+	Version     int                `json:"version"`
+	Firm        *chain.Firm        `json:"firm,omitempty"`
+	Issuer      *chain.Issuer      `json:"issuer,omitempty"`
+	Participant *chain.Participant `json:"participant,omitempty"`
 	// EncryptionKey is absent in the descriptors of releases before 0.3.0.
 	EncryptionKey chain.PublicKey `json:"encryption_key,omitzero"`
 	Signatures    []KeySignature  `json:"signatures"`
@@ -34,10 +35,13 @@ func (d *Descriptor) Sign(keys ...chain.SigningKey) error {
 	return d.Verify(new(chain.Ed25519Verifier))
 }
 
-// BuildAction returns the action that adds the descriptor's firm or issuer to a running chain.
+// BuildAction returns the action that adds the descriptor's member to a running chain.
 func (d *Descriptor) BuildAction() Action {
 	if d.Firm != nil {
 		return NewAdmission(*d.Firm)
+	}
+	if p := d.Participant; p != nil {
+		return Action{Kind: AdmitParticipant, Name: p.Name, Member: p.Sponsor, PaymentKeys: p.PaymentKeys}
 	}
 	return Action{
 		Kind: SetIssuer, Name: d.Issuer.Name, Currencies: d.Issuer.Currencies, PaymentKeys: d.Issuer.PaymentKeys,
@@ -66,8 +70,11 @@ func (d *Descriptor) validate() error {
 	switch {
 	case d.Version != FormatVersion:
 		return fmt.Errorf("descriptor has version %d; this release supports %d", d.Version, FormatVersion)
-	case (d.Firm == nil) == (d.Issuer == nil):
-		return errors.New("descriptor must have either a firm or an issuer")
+	case d.Participant != nil && d.Firm == nil && d.Issuer == nil:
+		err = errors.Join(chain.ValidateName("participant", d.Participant.Name),
+			chain.ValidateName("sponsor", d.Participant.Sponsor))
+	case d.Participant != nil || (d.Firm == nil) == (d.Issuer == nil):
+		return errors.New("descriptor must have either a firm, an issuer or a participant")
 	case d.Firm != nil:
 		err = d.Firm.Validate()
 	default:
@@ -99,9 +106,12 @@ func (d *Descriptor) Verify(verifier chain.Verifier) error {
 // they were collected does not change the chain ID.
 func AddDescriptors(genesis *chain.Genesis, descriptors []*Descriptor) {
 	for _, descriptor := range descriptors {
-		if descriptor.Firm != nil {
+		switch {
+		case descriptor.Firm != nil:
 			genesis.Firms = append(genesis.Firms, *descriptor.Firm)
-		} else {
+		case descriptor.Participant != nil:
+			genesis.Participants = append(genesis.Participants, *descriptor.Participant)
+		default:
 			genesis.Issuers = append(genesis.Issuers, *descriptor.Issuer)
 		}
 		for _, action := range descriptor.ListActions()[1:] {
@@ -112,5 +122,6 @@ func AddDescriptors(genesis *chain.Genesis, descriptors []*Descriptor) {
 	slices.SortFunc(genesis.EncryptionKeys,
 		func(a, b chain.GenesisEncryptionKey) int { return cmp.Compare(a.Member, b.Member) })
 	slices.SortFunc(genesis.Firms, func(a, b chain.Firm) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(genesis.Participants, func(a, b chain.Participant) int { return cmp.Compare(a.Name, b.Name) })
 	slices.SortFunc(genesis.Issuers, func(a, b chain.Issuer) int { return cmp.Compare(a.Name, b.Name) })
 }

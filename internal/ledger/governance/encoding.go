@@ -1,6 +1,9 @@
 package governance
 
 import (
+	"maps"
+	"slices"
+
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
 )
@@ -16,13 +19,16 @@ func (s *State) EncodeTo(w *codec.Writer) {
 	codec.PutEach(w, s.Firms, func(firm chain.Firm) { putFirm(w, firm) })
 	codec.PutEach(w, s.Issuers, func(issuer chain.Issuer) { putIssuer(w, issuer) })
 	codec.PutList(w, s.Currencies)
+	if s.Protocol.HasSchemeControls {
+		encodeScheme(s, w)
+	}
 	codec.PutEach(w, s.applied, func(change replayRecord) {
 		change.digest.EncodeTo(w)
 		w.PutString8(change.author)
 		w.PutInt64(change.retainUntilMs)
 	})
 	if s.Protocol.HasMemberSettings {
-		s.encodeKeySettings(w)
+		encodeKeySettings(s, w)
 		codec.PutList(w, s.Quotas)
 		codec.PutList(w, s.Declarations)
 		codec.PutList(w, s.Observers)
@@ -46,6 +52,9 @@ func ReadState(r *codec.Reader) *State {
 		return chain.Issuer{Name: r.ReadString8(), Currencies: readStrings(r), PaymentKeys: readKeys(r)}
 	})
 	s.Currencies = codec.ReadList(r, 2, chain.ReadCurrency)
+	if s.Protocol.HasSchemeControls {
+		readScheme(s, r)
+	}
 	s.applied = codec.ReadList(r, 41, func(r *codec.Reader) replayRecord {
 		return replayRecord{chain.ReadHash(r), r.ReadString8(), r.ReadInt64()}
 	})
@@ -54,12 +63,29 @@ func ReadState(r *codec.Reader) *State {
 	}
 	s.indexPaymentKeys()
 	if s.Protocol.HasMemberSettings && r.GetError() == nil {
-		s.readKeySettings(r)
-		s.Quotas, s.Declarations = codec.ReadList(r, 10, readQuotaSetting), codec.ReadList(r, 5, readDeclaration)
+		readKeySettings(s, r)
+		s.Quotas, s.Declarations = codec.ReadList(r, 10, chain.ReadQuotaSetting), codec.ReadList(r, 5, readDeclaration)
 		s.Observers = codec.ReadList(r, 34, readObserver)
 	}
 	s.indexQuotas()
 	return s
+}
+
+func encodeScheme(s *State, w *codec.Writer) {
+	codec.PutList(w, s.Participants)
+	codec.PutEach(w, slices.Sorted(maps.Keys(s.admissionHeights)), func(name string) {
+		w.PutString8(name)
+		w.PutUint64(s.admissionHeights[name])
+	})
+}
+
+func readScheme(s *State, r *codec.Reader) {
+	s.Participants = codec.ReadList(r, 6, chain.ReadParticipant)
+	s.admissionHeights = map[string]uint64{}
+	for range r.ReadCount(9) {
+		name := r.ReadString8()
+		s.admissionHeights[name] = r.ReadUint64()
+	}
 }
 
 func putFirm(w *codec.Writer, firm chain.Firm) {

@@ -16,7 +16,7 @@ func (s *State) IsAdministered(name string) bool {
 }
 
 func appointAdministrator(s *State, a *Action, height uint64) error {
-	if s.FindFirm(a.Name) != nil || s.FindIssuer(a.Name) != nil && !s.IsAdministered(a.Name) {
+	if hasMember(s, a.Name) && !s.IsAdministered(a.Name) {
 		return fmt.Errorf("%q is a member; remove it first", a.Name)
 	}
 	return setIssuer(s, a, height)
@@ -31,7 +31,10 @@ func (s *State) CheckNames(actions []Action, hasAccounts func(name string) bool)
 	for _, action := range actions {
 		name := action.Name
 		isNewIssuer := action.Kind == SetIssuer && (s.FindIssuer(name) == nil || s.IsAdministered(name))
-		if (action.Kind == AdmitFirm || isNewIssuer) && hasAccounts(name) {
+		// A participant may become a firm, and a firm a participant.
+		isNewFirm := action.Kind == AdmitFirm && s.FindParticipant(name) == nil
+		isNewParticipant := action.Kind == AdmitParticipant && s.FindFirm(name) == nil
+		if (isNewFirm || isNewIssuer || isNewParticipant) && hasAccounts(name) {
 			return fmt.Errorf("action %s: the name %q has the accounts of an earlier member; choose another name, and "+
 				"have their money paid out after %s", action.Kind, name, AppointAdministrator)
 		}
@@ -43,7 +46,7 @@ func (s *State) CheckNames(actions []Action, hasAccounts func(name string) bool)
 }
 
 // listIssuersForValidation gives each administrator a currency, as the rules of a genesis file require of an issuer.
-func (s *State) listIssuersForValidation() (issuers []chain.Issuer) {
+func listIssuersForValidation(s *State) (issuers []chain.Issuer) {
 	for _, issuer := range s.Issuers {
 		if len(issuer.Currencies) == 0 && len(s.Currencies) > 0 && s.Protocol.ReservesRemovedNames {
 			issuer.Currencies = []string{s.Currencies[0].Code}

@@ -32,7 +32,7 @@ func (s *State) HasKey(member string, key chain.PublicKey) bool {
 	return slices.Contains(s.paymentKeys[member], key)
 }
 
-// canAuthorChange reports whether a payment key's signature counts for member's own change. An issuer
+// canAuthorChange reports whether a payment key's signature counts for member's own change. An issuer or a participant
 // has no consensus key as a second factor, so a restricted key could otherwise lift its own limits.
 func (s *State) canAuthorChange(member string, key chain.PublicKey) bool {
 	role := s.GetKeyRole(member, key)
@@ -79,8 +79,8 @@ func setKeyRole(s *State, a *Action, _ uint64) error {
 }
 
 func setEncryptionKey(s *State, a *Action, _ uint64) error {
-	if s.FindFirm(a.Name) == nil && s.FindIssuer(a.Name) == nil {
-		return fmt.Errorf("%q is neither a firm nor an issuer", a.Name)
+	if !hasMember(s, a.Name) {
+		return fmt.Errorf("%q is not a member", a.Name)
 	}
 	s.keys.encryptionKeys = withEntry(s.keys.encryptionKeys, a.Name, a.Key)
 	return a.Key.Validate()
@@ -88,7 +88,7 @@ func setEncryptionKey(s *State, a *Action, _ uint64) error {
 
 // finishKeySettings drops the settings of removed keys and members, and refuses a state in which a
 // member could never change its keys again.
-func (s *State) finishKeySettings() error {
+func finishKeySettings(s *State) error {
 	s.keys = keySettings{maps.Clone(s.keys.roles), maps.Clone(s.keys.encryptionKeys)}
 	maps.DeleteFunc(s.keys.roles, func(owned memberKey, role chain.KeyRole) bool {
 		return !role.IsRestricted() || !s.HasKey(owned.member, owned.key)
@@ -99,14 +99,14 @@ func (s *State) finishKeySettings() error {
 		if !slices.ContainsFunc(member.PaymentKeys,
 			func(key chain.PublicKey) bool { return s.canAuthorChange(name, key) }) {
 			return fmt.Errorf("%s must keep a payment key that is not read-only or screening-only, "+
-				"and an issuer one without limits", name)
+				"and an issuer or a participant one without limits", name)
 		}
 	}
 	return nil
 }
 
 // encodeKeySettings appends, for each member in order, its published encryption key and its roles.
-func (s *State) encodeKeySettings(w *codec.Writer) {
+func encodeKeySettings(s *State, w *codec.Writer) {
 	for name, member := range s.IterateMembers() {
 		s.keys.encryptionKeys[name].EncodeTo(w)
 		for _, role := range member.Roles {
@@ -116,7 +116,7 @@ func (s *State) encodeKeySettings(w *codec.Writer) {
 }
 
 // readKeySettings follows the members of a valid state.
-func (s *State) readKeySettings(r *codec.Reader) {
+func readKeySettings(s *State, r *codec.Reader) {
 	settings := keySettings{map[memberKey]chain.KeyRole{}, map[string]chain.PublicKey{}}
 	for name, member := range s.IterateMembers() {
 		if key := chain.ReadPublicKey(r); key != (chain.PublicKey{}) {

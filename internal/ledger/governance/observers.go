@@ -61,7 +61,7 @@ func removeObserver(s *State, a *Action, _ uint64) error {
 }
 
 // validateObservers keeps every name and key to one party, since the peer port and the API identify by them.
-func (s *State) validateObservers() error {
+func validateObservers(s *State) error {
 	if len(s.Observers) == 0 {
 		return nil
 	}
@@ -77,6 +77,9 @@ func (s *State) validateObservers() error {
 	}
 	for _, issuer := range s.Issuers {
 		addParty(issuer.Name, issuer.PaymentKeys...)
+	}
+	for _, participant := range s.Participants {
+		addParty(participant.Name, participant.PaymentKeys...)
 	}
 	for _, o := range s.Observers {
 		switch err := errors.Join(chain.ValidateName("observer", o.Name), o.Key.Validate()); {

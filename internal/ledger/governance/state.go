@@ -3,6 +3,7 @@
 package governance
 
 import (
+	"errors"
 	"iter"
 	"slices"
 
@@ -19,20 +20,26 @@ type State struct {
 	Firms         []chain.Firm
 	Issuers       []chain.Issuer
 	Currencies    []chain.Currency
+	// Participants is empty before protocol 5.
+	Participants []chain.Participant
 	// PendingProtocol is the scheduled protocol version; its zero value means none.
 	PendingProtocol Activation
 	// Protocol is that of the state's block. Parameters changes PipelineDepth blocks earlier, since it
 	// describes the next epoch.
 	Protocol chain.Protocol
 	// Quotas is ascending by member and name. It, Declarations and Observers are empty under protocol 1.
-	Quotas       []QuotaSetting
+	Quotas       []chain.QuotaSetting
 	Declarations []Declaration
 	Observers    []Observer
 
-	applied     replayRecords
-	keys        keySettings
-	paymentKeys map[string][]chain.PublicKey // Derived from Firms and Issuers.
-	limits      map[string]*quota.Limits     // Derived from Quotas.
+	applied replayRecords
+	// admissionHeights has the firms and participants that joined under protocol 5. A change replaces the map.
+	admissionHeights map[string]uint64
+	keys             keySettings
+	paymentKeys      map[string][]chain.PublicKey // Derived from the members.
+	limits           map[string]*quota.Limits     // Derived from Quotas.
+	// isAdministered is derived from Issuers.
+	isAdministered map[string]bool
 	// hasVolumeRate holds the Member of each setting of quota.VolumeRate in Quotas.
 	hasVolumeRate map[string]bool
 }
@@ -42,11 +49,13 @@ func NewState(genesis *chain.Genesis) *State {
 	state := &State{
 		PipelineDepth: genesis.PipelineDepth, Parameters: genesis.Parameters, Sites: genesis.Sites,
 		Firms: genesis.Firms, Issuers: genesis.Issuers, Currencies: genesis.Currencies,
-		Protocol: genesis.Parameters.GetProtocol(),
+		Protocol: genesis.Parameters.GetProtocol(), Participants: genesis.Participants,
+		Quotas: slices.SortedFunc(slices.Values(genesis.Quotas), compareSettings),
 	}
+	state.keys.encryptionKeys = make(map[string]chain.PublicKey, len(genesis.EncryptionKeys))
 	for _, published := range genesis.EncryptionKeys {
 		if genesis.Parameters.GetProtocol().HasMemberSettings { // A state of protocol 1 cannot store them.
-			state.keys.encryptionKeys = withEntry(state.keys.encryptionKeys, published.Member, published.Key)
+			state.keys.encryptionKeys[published.Member] = published.Key
 		}
 	}
 	state.indexPaymentKeys()
@@ -61,7 +70,7 @@ func (s *State) StartProtocol(protocol chain.Protocol) *State {
 	return &next
 }
 
-// IterateMembers yields the name and the provable record of each firm and issuer.
+// IterateMembers yields the name and the provable record of each firm, issuer and participant.
 func (s *State) IterateMembers() iter.Seq2[string, chain.Member] {
 	return func(yield func(string, chain.Member) bool) {
 		for _, firm := range s.Firms {
@@ -74,17 +83,37 @@ func (s *State) IterateMembers() iter.Seq2[string, chain.Member] {
 				return
 			}
 		}
+		for _, participant := range s.Participants {
+			if !yield(participant.Name, s.buildMember(participant.Name, nil)) {
+				return
+			}
+		}
 	}
 }
 
 func (s *State) indexPaymentKeys() {
-	s.paymentKeys = make(map[string][]chain.PublicKey, len(s.Firms)+len(s.Issuers))
+	s.paymentKeys = make(map[string][]chain.PublicKey, s.CountMembers())
+	s.isAdministered = map[string]bool{}
 	for _, firm := range s.Firms {
 		s.paymentKeys[firm.Name] = firm.PaymentKeys
 	}
 	for _, issuer := range s.Issuers {
 		s.paymentKeys[issuer.Name] = issuer.PaymentKeys
+		s.isAdministered[issuer.Name] = len(issuer.Currencies) == 0
 	}
+	for _, participant := range s.Participants {
+		s.paymentKeys[participant.Name] = participant.PaymentKeys
+	}
+}
+
+// ReceivesPayments reports whether name is a member, and not the estate of one.
+func (s *State) ReceivesPayments(name string) bool {
+	return s.paymentKeys[name] != nil && !s.isAdministered[name]
+}
+
+// hasMember searches the lists, which an earlier action of a change may have modified.
+func hasMember(s *State, name string) bool {
+	return s.FindFirm(name) != nil || s.FindIssuer(name) != nil || s.FindParticipant(name) != nil
 }
 
 // HasPaymentKey reports whether key signs for the firm or issuer named signer. A read-only key does not.
@@ -137,10 +166,10 @@ func (s *State) MatchesEpoch(epoch *chain.Epoch) bool {
 func (s *State) validate() error {
 	genesis := chain.Genesis{
 		Version: chain.FormatVersion, Name: "state", PipelineDepth: s.PipelineDepth, Parameters: s.Parameters,
-		Sites: s.Sites, Currencies: s.Currencies, Firms: s.Firms, Issuers: s.listIssuersForValidation(),
+		Sites: s.Sites, Currencies: s.Currencies, Firms: s.Firms, Issuers: listIssuersForValidation(s),
 	}
 	if err := genesis.ValidateState(); err != nil {
 		return err
 	}
-	return s.validateObservers()
+	return errors.Join(validateParticipants(s), validateObservers(s))
 }

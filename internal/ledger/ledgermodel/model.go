@@ -110,6 +110,9 @@ func New(genesis *chain.Genesis, verifier chain.Verifier) *Model {
 	for _, issuer := range genesis.Issuers {
 		addMember(issuer.Name, issuer.PaymentKeys)
 	}
+	for _, participant := range genesis.Participants {
+		addMember(participant.Name, participant.PaymentKeys)
+	}
 	return m
 }
 

@@ -36,6 +36,7 @@ type derivedValues struct {
 	holdCount          int
 	latestCreationMs   int64
 	recordCount        int
+	lookupCount        int
 	referenceUse       ReferenceUse
 	ownChange          *governance.Change
 	isOwnChangeKnown   bool
@@ -54,6 +55,7 @@ func PrepareBatch(batch *chain.Batch) {
 	values.earliestCheckedMs = GetEarliestCheckedThroughMs(batch)
 	values.cost, values.operationCount = GetCost(batch)
 	values.recordCount = CountRecords(batch)
+	values.lookupCount = CountLookups(batch)
 	values.holdCount = CountHolds(batch)
 	values.latestCreationMs = GetLatestCreationMs(batch)
 	values.referenceUse = GetReferenceUse(batch)
@@ -101,6 +103,14 @@ func CountRecords(batch *chain.Batch) int {
 		return values.recordCount
 	}
 	return quota.CountRecords(batch)
+}
+
+// CountLookups returns the result of quota.CountLookups.
+func CountLookups(batch *chain.Batch) int {
+	if values, isPrepared := batch.Prepared.(*derivedValues); isPrepared {
+		return values.lookupCount
+	}
+	return quota.CountLookups(batch)
 }
 
 // CountHolds returns the number of holds among the operations of batch.

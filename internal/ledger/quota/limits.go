@@ -38,23 +38,31 @@ func (b Bucket) String() string { return bucketNames[b] }
 // Limit identifies one governed value. Each bucket has two, its refill per second and its burst.
 type Limit int
 
-// VolumeRate is the refill of Volume per second.
-const VolumeRate = Limit(2 * Volume)
+// The limits of the buckets that a genesis file usually sets.
+const (
+	LoadRate    = Limit(2 * Load)
+	LoadBurst   = LoadRate + 1
+	VolumeRate  = Limit(2 * Volume)
+	VolumeBurst = VolumeRate + 1
+)
 
 // The limits that are not buckets.
 const (
 	// Accounts bounds an owner's accounts, closed ones included.
 	Accounts = Limit(2*BucketCount) + iota
-	// SignerOperations bounds the operations and legs of one signer in a block.
+	// SignerOperations bounds the operations, legs, keys and aliases of one signer in a block.
 	SignerOperations
 	// BlockOperations bounds the operations of a block. It cannot be set for one member.
 	BlockOperations
+	// DiskBudget bounds the sum of what all members may add within the ID retention. It is 0 until it is declared, and
+	// cannot be set for one member.
+	DiskBudget
 	// LimitCount is the number of limits.
 	LimitCount
 )
 
-// maxValue keeps a limit, in thousandths, far from overflow.
-const maxValue = 1 << 50
+// MaxValue keeps a limit, in thousandths, far from overflow.
+const MaxValue = 1 << 50
 
 var definitions = [LimitCount]struct {
 	name                   string
@@ -68,9 +76,16 @@ var definitions = [LimitCount]struct {
 	{"accounts", 2_000_000, 1},
 	{"signer_block_operations", 8192, 1},
 	{"block_operations", 32768, 1},
+	{"disk_budget", 0, 1},
 }
 
 func (l Limit) String() string { return definitions[l].name }
+
+// GetMinValue returns the lowest value of the limit.
+func (l Limit) GetMinValue() int64 { return definitions[l].minValue }
+
+// IsPerMember reports whether the limit can be set for one member.
+func (l Limit) IsPerMember() bool { return l < BlockOperations }
 
 // ParseLimit returns the limit with name.
 func ParseLimit(name string) (Limit, error) {
@@ -86,8 +101,8 @@ func ParseLimit(name string) (Limit, error) {
 
 // ValidateValue checks the range of a value for the limit.
 func (l Limit) ValidateValue(value uint64) error {
-	if minValue := definitions[l].minValue; value < uint64(minValue) || value > maxValue {
-		return fmt.Errorf("quota %s is %d; expected %d to %d", l, value, minValue, int64(maxValue))
+	if minValue := definitions[l].minValue; value < uint64(minValue) || value > MaxValue {
+		return fmt.Errorf("quota %s is %d; expected %d to %d", l, value, minValue, int64(MaxValue))
 	}
 	return nil
 }

@@ -4,13 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
-	"github.com/wickerline/wickerline/chain"
 )
-
-// maxPenaltyDebtMs bounds the overdraft that penalties cause, in time to refill. A member whose payments
-// fail is slowed down, but never shut out for long.
-const maxPenaltyDebtMs = 1000
 
 // Meter charges the batches of one block, in order.
 type Meter struct {
@@ -27,12 +21,14 @@ type Meter struct {
 type payer struct {
 	signerBuckets
 	operationCount, load int64
+	// isCharged is false if the payer was only checked.
+	isCharged bool
 }
 
 // BeginBlock returns the meter of the block with timeMs that follows u, under the rules at its start.
 func (u Usage) BeginBlock(rules Rules, timeMs int64) *Meter {
 	return &Meter{
-		previous: u, rules: rules, timeMs: timeMs, payers: make(map[string]*payer, len(u.signers)),
+		previous: u, rules: rules, timeMs: timeMs, payers: map[string]*payer{},
 		volumeShare: u.computeVolumeShare(rules, timeMs-u.timeMs),
 	}
 }
@@ -40,6 +36,7 @@ func (u Usage) BeginBlock(rules Rules, timeMs int64) *Meter {
 func (m *Meter) getPayer(name string) *payer {
 	p := m.payers[name]
 	if p == nil {
+		name = strings.Clone(name) // It may alias a batch.
 		p = &payer{signerBuckets: m.previous.refillBuckets(m.rules, name, m.timeMs, m.volumeShare)}
 		m.payers[name] = p
 	}
@@ -74,6 +71,7 @@ func (m *Meter) SelectCancelCost(name string, cost Cost) Cost {
 // Charge takes the cost of a batch that has passed Check.
 func (m *Meter) Charge(name string, cost Cost, operationCount int) {
 	p := m.getPayer(name)
+	p.isCharged = true
 	for bucket, amount := range cost {
 		p.used[bucket] += amount * scale
 	}
@@ -81,32 +79,32 @@ func (m *Meter) Charge(name string, cost Cost, operationCount int) {
 	p.load, m.load = p.load+cost[Load], m.load+cost[Load]
 }
 
-// ChargePenalty takes the penalty for the results of a batch with cost. It follows the block's last
-// Charge, so that a proposer knows what fits without executing it.
-func (m *Meter) ChargePenalty(signer string, cost Cost, results []chain.Result) {
-	for index, amount := range cost.computePenalty(results) {
-		if bucket := Bucket(index); amount > 0 {
-			p := m.getPayer(signer)
-			p.used[bucket] += max(0, min(amount*scale, p.getLevel(bucket)+p.getRate(bucket)*maxPenaltyDebtMs))
-		}
-	}
-}
-
-// Finish returns the usage after the block. Each signer's Load is refilled by half of the others' load,
-// so the limit of a busy member rises with the traffic of the whole network.
+// Finish returns the usage after the block.
 func (m *Meter) Finish() Usage {
-	for _, usage := range m.previous.signers {
-		m.getPayer(usage.signer)
+	next := m.previous
+	next.timeMs = m.timeMs
+	entries := make([]*signerUsage, 0, len(m.payers))
+	addEntry := func(b signerBuckets, ownLoad int64) {
+		b.creditLoad(m.load - ownLoad)
+		b.usageClock = next.usageClock
+		entries = append(entries, new(b.signerUsage))
 	}
-	next := Usage{m.timeMs, make([]signerUsage, 0, len(m.payers))}
-	for _, p := range m.payers {
-		usage := p.signerUsage
-		if usage.used[Load] = max(0, p.used[Load]-(m.load-p.load)*scale/2); usage.used != [BucketCount]int64{} {
-			next.signers = append(next.signers, usage)
+	if hasDiskBudget(m.rules) {
+		next.networkLoad += m.load
+	} else { // A shared refill depends on every signer.
+		for usage := range next.iterateSigners() {
+			if p := m.payers[usage.signer]; p == nil || !p.isCharged {
+				addEntry(m.previous.refillStored(m.rules, usage, m.timeMs, m.volumeShare), 0)
+			}
 		}
 	}
-	slices.SortFunc(next.signers, func(a, b signerUsage) int { return strings.Compare(a.signer, b.signer) })
-	return next
+	for _, p := range m.payers {
+		if p.isCharged {
+			addEntry(p.signerBuckets, p.load)
+		}
+	}
+	slices.SortFunc(entries, func(a, b *signerUsage) int { return strings.Compare(a.signer, b.signer) })
+	return next.replaceSigners(entries)
 }
 
 // ExceededError means that Member has used up the bucket, or reached the limit, named Quota.

@@ -2,12 +2,14 @@ package quota
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
 )
 
 type defaultRules struct{ limits Limits }
@@ -16,16 +18,24 @@ func (r *defaultRules) GetQuotas(string) *Limits { return &r.limits }
 
 func (r *defaultRules) CountValidators() int { return 120 }
 
-func (r *defaultRules) SharesVolume(string) bool { return true }
+func (r *defaultRules) SharesVolume(string) bool { return r.limits[DiskBudget] == 0 }
+
+func newBudgetRules() *defaultRules {
+	rules := &defaultRules{GetDefaults()}
+	rules.limits[DiskBudget] = MaxValue
+	return rules
+}
 
 // stream is one firm's transfers of 250 bytes, in batches of at most 100.
 type stream struct {
 	perSecond, backlog, wastedPercent int
+	// height is that of every block. The repeats have their originals at height 1.
+	height uint64
 }
 
 // runBlocks commits what fits, at 10 blocks a second, and returns the largest backlog of the first stream.
 func runBlocks(seconds int, streams ...*stream) (maxBacklog int) {
-	rules, usage := &defaultRules{GetDefaults()}, Usage{}
+	rules, usage := newBudgetRules(), Usage{}
 	for block := range 10 * seconds {
 		meter := usage.BeginBlock(rules, int64(block)*100)
 		var chargePenalties []func()
@@ -33,7 +43,8 @@ func runBlocks(seconds int, streams ...*stream) (maxBacklog int) {
 			signer := fmt.Sprint("firm-", index)
 			for s.backlog += s.perSecond / 10; s.backlog > 0; {
 				count := min(s.backlog, 100)
-				cost, _ := ComputeCost(&chain.Batch{Operations: transfers[:count], Encoded: encoded[:128+250*count]})
+				batch := &chain.Batch{Signer: signer, Operations: transfers[:count], Encoded: encoded[:128+250*count]}
+				cost, _ := ComputeCost(batch)
 				if meter.Check(signer, cost, count) != nil {
 					break
 				}
@@ -42,7 +53,7 @@ func runBlocks(seconds int, streams ...*stream) (maxBacklog int) {
 				if s.wastedPercent > 0 {
 					results = append(repeatedResults[:s.wastedPercent:s.wastedPercent], results[s.wastedPercent:]...)
 				}
-				chargePenalties = append(chargePenalties, func() { meter.ChargePenalty(signer, cost, results) })
+				chargePenalties = append(chargePenalties, func() { meter.ChargeLookups(batch, cost, results, s.height) })
 				s.backlog -= count
 			}
 		}
@@ -90,7 +101,62 @@ func TestDefaultsLimitOneFirmInAQuietNetwork(t *testing.T) {
 	runBlocks(60, flood, &stream{perSecond: 4000})
 	require.Less(t, offeredCount-flood.backlog, 60*35_000)
 
-	flood = &stream{backlog: offeredCount, wastedPercent: 100}
+	flood = &stream{backlog: offeredCount, wastedPercent: 100, height: 2 + cachedHeights}
 	runBlocks(600, flood)
-	require.Less(t, (offeredCount-flood.backlog)*250, 512<<20)
+	require.Less(t, offeredCount-flood.backlog, 600*1600, "old IDs")
+}
+
+// Without a budget a block updates every signer, which is the reference for the refill of those that a block skips.
+func TestIdleSignersRefillAsIfEveryBlockUpdatedThem(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	lazyRules := newBudgetRules()
+	eagerRules := unsharedRules{&defaultRules{GetDefaults()}}
+	protocol := new(chain.GetProtocol(chain.ProtocolV5))
+	var lazy, eager Usage
+	for timeMs := int64(0); timeMs < 100_000; timeMs += random.Int64N(200) {
+		lazyMeter, eagerMeter := lazy.BeginBlock(lazyRules, timeMs), eager.BeginBlock(eagerRules, timeMs)
+		for range random.IntN(4) {
+			signer := fmt.Sprint("firm-", random.IntN(30))
+			cost := Cost{Load: random.Int64N(8 << 20), Volume: random.Int64N(8 << 20), Replay: random.Int64N(100)}
+			lazyMeter.Charge(signer, cost, 1)
+			eagerMeter.Charge(signer, cost, 1)
+		}
+		lazy, eager = lazyMeter.Finish(), eagerMeter.Finish()
+		require.Equal(t, eager.ListStatuses(eagerRules), lazy.ListStatuses(lazyRules))
+		var w codec.Writer
+		lazy.EncodeTo(&w, protocol)
+		restored, err := codec.Decode(w.Buffer, func(r *codec.Reader) Usage { return ReadUsage(r, protocol) })
+		require.NoError(t, err)
+		require.Equal(t, lazy.signers.GetHash(), restored.signers.GetHash())
+		require.ElementsMatch(t, lazy.replayPayers, restored.replayPayers)
+	}
+}
+
+type unsharedRules struct{ *defaultRules }
+
+func (unsharedRules) SharesVolume(string) bool { return false }
+
+// BenchmarkBlock meters and hashes a block of ten signers, beside idle ones whose buckets are not full.
+func BenchmarkBlock(b *testing.B) {
+	protocol := new(chain.GetProtocol(chain.ProtocolV5))
+	for name, rules := range map[string]Rules{"budget": newBudgetRules(), "shared": &defaultRules{GetDefaults()}} {
+		for _, signerCount := range []int{10, 120, 1000, 4000} {
+			b.Run(fmt.Sprint(name, "/signers=", signerCount), func(b *testing.B) {
+				var names []string
+				meter := Usage{}.BeginBlock(rules, 0)
+				for index := range signerCount {
+					names = append(names, fmt.Sprint("firm-", index))
+					meter.Charge(names[index], Cost{Volume: 1 << 30}, 1)
+				}
+				usage := meter.Finish()
+				for b.Loop() {
+					meter := usage.BeginBlock(rules, 50)
+					for index := range 10 {
+						meter.Charge(names[index*signerCount/10], Cost{Load: 400, Volume: 400}, 1)
+					}
+					meter.Finish().EncodeSummary(new(codec.Writer), protocol)
+				}
+			})
+		}
+	}
 }

@@ -1,6 +1,10 @@
 package quota
 
-import "github.com/wickerline/wickerline/chain"
+import (
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+)
 
 const (
 	// The last of reserveDivisor parts of Governance is reserved for a member's own changes. They need its consensus
@@ -42,9 +46,6 @@ func (m *Meter) LeavesReserve(name string, amount int64) bool {
 	return m.getPayer(name).leavesReserve(amount)
 }
 
-// GetTimeMs returns the time of the last block.
-func (u Usage) GetTimeMs() int64 { return u.timeMs }
-
 // GetReplayLevel returns what remains in the Replay bucket of the proposer with name, and its burst and its rate.
 func (m *Meter) GetReplayLevel(name string) (level, burst, rate int64) {
 	p := m.getPayer(name)
@@ -58,12 +59,8 @@ func GetReplayBurst(rules Rules) int64 {
 
 // IsReplayScarce reports whether any member has used over a quarter of its Replay bucket.
 func (u Usage) IsReplayScarce(rules Rules) bool {
-	for _, usage := range u.signers {
-		if usage.used[Replay] > 0 {
-			if b := u.getBuckets(rules, usage.signer, u.timeMs); 4*b.used[Replay] > b.getBurst(Replay)*scale {
-				return true
-			}
-		}
-	}
-	return false
+	return slices.ContainsFunc(u.replayPayers, func(name string) bool {
+		b := u.refillBuckets(rules, name, u.timeMs, 0)
+		return 4*b.used[Replay] > b.getBurst(Replay)*scale
+	})
 }

@@ -5,21 +5,21 @@ import (
 	"slices"
 )
 
-// SharedVolumePerSecond bounds the sum of the Volume refills of the signers for which Rules.SharesVolume is true. Each
-// keeps its own bucket, so what they add together is at most their bursts and this rate. It covers the design load at
-// the largest transfer that the busiest firm's own rate sustains, plus the whole rate of one faulty member. See
-// journal/members-fill-disks.md.
+// SharedVolumePerSecond bounds the sum of the Volume refills of the signers for which Rules.SharesVolume is true. It is a
+// rule of protocol 4, and lasts after the activation of protocol 5 until a vote declares a disk budget.
 const SharedVolumePerSecond = 7 << 20
 
 // computeVolumeShare returns the most that one sharing signer's Volume gains within elapsedMs after u, times scale. The
 // division is max-min fair: what one signer does not need goes to the others in equal parts.
 func (u Usage) computeVolumeShare(rules Rules, elapsedMs int64) int64 {
-	if elapsedMs <= 0 {
+	if hasDiskBudget(rules) {
+		return math.MaxInt64
+	} else if elapsedMs <= 0 {
 		return 0
 	}
 	var demands []int64
-	for index := range u.signers {
-		if usage := &u.signers[index]; usage.used[Volume] > 0 && rules.SharesVolume(usage.signer) {
+	for usage := range u.iterateSigners() {
+		if usage.used[Volume] > 0 && rules.SharesVolume(usage.signer) {
 			demands = append(demands, usage.used[Volume])
 		}
 	}

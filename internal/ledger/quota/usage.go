@@ -1,167 +1,155 @@
 package quota
 
 import (
+	"iter"
 	"slices"
-	"strings"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/ledger/statetree"
 )
 
 // scale is the number of units of a used amount per unit of a limit. A millisecond refills a whole number of them.
 const scale = 1000
 
-// signerUsage is what a signer has taken from each bucket and has not yet been refilled, times scale.
+// usageClock holds the two quantities by which buckets refill.
+type usageClock struct {
+	timeMs int64
+	// networkLoad is the sum of all signers' load since the disk budget was declared.
+	networkLoad int64
+}
+
+func (c usageClock) encodeTo(w *codec.Writer) {
+	w.PutInt64(c.timeMs)
+	w.PutInt64(c.networkLoad)
+}
+
+func readUsageClock(r *codec.Reader) usageClock { return usageClock{r.ReadInt64(), r.ReadInt64()} }
+
+// signerUsage is what a signer had taken from each bucket at its clock, and had not been refilled, times scale.
 type signerUsage struct {
 	signer string
 	used   [BucketCount]int64
+	usageClock
 }
 
-func (s signerUsage) EncodeTo(w *codec.Writer) {
-	w.PutString8(s.signer)
+func (s *signerUsage) encodeValue(w *codec.Writer, hasClock bool) {
 	for _, used := range s.used {
 		w.PutInt64(used)
 	}
-}
-
-func readSignerUsage(r *codec.Reader) signerUsage {
-	s := signerUsage{signer: r.ReadString8()}
-	for bucket := range s.used {
-		s.used[bucket] = r.ReadInt64()
+	if hasClock {
+		s.encodeTo(w)
 	}
-	return s
 }
 
-// Usage is the immutable state of all buckets after one block. In the zero value every bucket is full.
+var usageSchema = &statetree.Schema[*signerUsage]{
+	LeafEntries: 8,
+	EntryBytes:  96,
+	GetKey:      func(s *signerUsage) string { return s.signer },
+	PutValue: func(w *codec.Writer, s *signerUsage) {
+		w.PutUint16(8 * uint16(BucketCount+2))
+		s.encodeValue(w, true)
+	},
+}
+
+// Usage is the immutable state of all buckets after one block. In the zero value every bucket is full. Under a disk
+// budget a block updates only its own payers, and any other signer's refill follows from its clock.
 type Usage struct {
-	timeMs  int64
-	signers []signerUsage // Ascending by name, without those whose buckets are all full.
+	usageClock
+	signers *statetree.Node[*signerUsage]
+	// replayPayers names the signers that have used Replay, in order.
+	replayPayers []string
 }
 
-// EncodeTo appends the usage.
-func (u Usage) EncodeTo(w *codec.Writer) {
+// EncodeTo appends the usage in the form of protocol.
+func (u Usage) EncodeTo(w *codec.Writer, protocol *chain.Protocol) {
 	w.PutInt64(u.timeMs)
-	codec.PutList(w, u.signers)
-}
-
-// ReadUsage decodes a Usage.
-func ReadUsage(r *codec.Reader) Usage {
-	return Usage{r.ReadInt64(), codec.ReadList(r, 8*int(BucketCount), readSignerUsage)}
-}
-
-// signerBuckets is a signer's usage at one time, with its limits.
-type signerBuckets struct {
-	signerUsage
-	limits         *Limits
-	validatorCount int64
-}
-
-// getBuckets returns the buckets of signer at timeMs.
-func (u Usage) getBuckets(rules Rules, signer string, timeMs int64) signerBuckets {
-	return u.refillBuckets(rules, signer, timeMs, u.computeVolumeShare(rules, timeMs-u.timeMs))
-}
-
-// refillBuckets is getBuckets with the result of computeVolumeShare for timeMs.
-func (u Usage) refillBuckets(rules Rules, signer string, timeMs, volumeShare int64) signerBuckets {
-	b := signerBuckets{signerUsage{signer: signer}, rules.GetQuotas(signer), int64(rules.CountValidators())}
-	index, found := slices.BinarySearchFunc(u.signers, signer, func(s signerUsage, signer string) int {
-		return strings.Compare(s.signer, signer)
-	})
-	if !found {
-		return b
+	if protocol.HasDiskBudget {
+		w.PutInt64(u.networkLoad)
 	}
-	elapsedMs := max(0, timeMs-u.timeMs)
-	for bucket, used := range u.signers[index].used {
-		if rate := b.getRate(Bucket(bucket)); used > 0 && elapsedMs <= used/rate {
-			b.used[bucket] = used - elapsedMs*rate
+	w.PutUint32(uint32(u.signers.GetCount()))
+	for usage := range u.iterateSigners() {
+		w.PutString8(usage.signer)
+		usage.encodeValue(w, protocol.HasDiskBudget)
+	}
+}
+
+// EncodeSummary appends what the state hash covers of the usage.
+func (u Usage) EncodeSummary(w *codec.Writer, protocol *chain.Protocol) {
+	if !protocol.HasDiskBudget {
+		u.EncodeTo(w, protocol)
+		return
+	}
+	u.encodeTo(w)
+	u.signers.GetHash().EncodeTo(w)
+}
+
+// ReadUsage decodes a Usage in the form of protocol.
+func ReadUsage(r *codec.Reader, protocol *chain.Protocol) Usage {
+	u := Usage{usageClock: usageClock{timeMs: r.ReadInt64()}}
+	if protocol.HasDiskBudget {
+		u.networkLoad = r.ReadInt64()
+	}
+	var previous *signerUsage
+	changes := codec.ReadList(r, 8*int(BucketCount), func(r *codec.Reader) *signerUsage {
+		usage := &signerUsage{signer: r.ReadString8(), usageClock: u.usageClock}
+		for bucket := range usage.used {
+			usage.used[bucket] = r.ReadInt64()
+		}
+		if protocol.HasDiskBudget {
+			usage.usageClock = readUsageClock(r)
+		}
+		if previous != nil && usage.signer <= previous.signer {
+			r.Fail("quota usage of %.64q does not follow that of %.64q", usage.signer, previous.signer)
+		}
+		previous = usage
+		return usage
+	})
+	if r.GetError() != nil {
+		return Usage{}
+	}
+	return u.replaceSigners(changes)
+}
+
+func (u Usage) iterateSigners() iter.Seq[*signerUsage] { return u.signers.IterateFrom(0) }
+
+// replaceSigners returns u with entries, which are in order of name. It drops those whose buckets are all full.
+func (u Usage) replaceSigners(entries []*signerUsage) Usage {
+	changes := make([]statetree.Change[*signerUsage], len(entries))
+	for index, entry := range entries {
+		changes[index] = statetree.Change[*signerUsage]{Entry: entry, IsDeleted: entry.used == [BucketCount]int64{}}
+		switch position, isListed := slices.BinarySearch(u.replayPayers, entry.signer); {
+		case !isListed && entry.used[Replay] > 0:
+			u.replayPayers = slices.Insert(slices.Clone(u.replayPayers), position, entry.signer)
+		case isListed && entry.used[Replay] == 0:
+			u.replayPayers = slices.Delete(slices.Clone(u.replayPayers), position, position+1)
 		}
 	}
-	if used := u.signers[index].used[Volume]; used > volumeShare && rules.SharesVolume(signer) {
-		b.used[Volume] = max(b.used[Volume], used-volumeShare)
-	}
-	return b
+	u.signers = usageSchema.Update(u.signers, changes)
+	return u
 }
 
-func (b *signerBuckets) getShare(bucket Bucket, limit int64) int64 {
-	if bucket == Replay {
-		return limit / b.validatorCount
-	}
-	return limit
-}
-
-func (b *signerBuckets) getRate(bucket Bucket) int64 {
-	return b.getShare(bucket, b.limits.GetRate(bucket))
-}
-
-func (b *signerBuckets) getBurst(bucket Bucket) int64 {
-	return b.getShare(bucket, b.limits.GetBurst(bucket))
-}
-
-// getLevel returns what remains in bucket, times scale. It is negative after an overdraft.
-func (b *signerBuckets) getLevel(bucket Bucket) int64 {
-	return b.getBurst(bucket)*scale - b.used[bucket]
-}
+// GetTimeMs returns the time of the last block.
+func (u Usage) GetTimeMs() int64 { return u.timeMs }
 
 // ClampToLimits returns the usage after a change of the rules from previous to next. A bucket whose rate or burst has
 // fallen is at worst empty, since its use was permitted when it occurred.
 func (u Usage) ClampToLimits(previous, next Rules) Usage {
-	clamped := Usage{u.timeMs, slices.Clone(u.signers)}
-	for index := range clamped.signers {
-		usage := &clamped.signers[index]
+	var changed []*signerUsage
+	for usage := range u.iterateSigners() {
 		before := u.getBuckets(previous, usage.signer, u.timeMs)
-		after := u.getBuckets(next, usage.signer, u.timeMs)
+		after := signerBuckets{limits: next.GetQuotas(usage.signer), validatorCount: int64(next.CountValidators())}
+		if *before.limits == *after.limits && before.validatorCount == after.validatorCount {
+			continue
+		}
 		for bucket := range BucketCount {
 			if after.getRate(bucket) < before.getRate(bucket) || after.getBurst(bucket) < before.getBurst(bucket) {
-				usage.used[bucket] = min(usage.used[bucket], after.getBurst(bucket)*scale)
+				before.used[bucket] = min(before.used[bucket], after.getBurst(bucket)*scale)
 			}
 		}
+		changed = append(changed, &before.signerUsage)
 	}
-	return clamped
-}
-
-// CanPay reports whether every bucket of signer from which cost takes has a positive level at timeMs.
-func (u Usage) CanPay(rules Rules, signer string, cost Cost, timeMs int64) bool {
-	b := u.refillBuckets(rules, signer, timeMs, 0)
-	bucket, found := b.findEmptyBucket(cost)
-	if found && bucket == Volume { // Only then is the share worth computing.
-		b = u.getBuckets(rules, signer, timeMs)
-		_, found = b.findEmptyBucket(cost)
-	}
-	return !found
-}
-
-// findEmptyBucket returns the first empty bucket from which cost takes.
-func (b *signerBuckets) findEmptyBucket(cost Cost) (bucket Bucket, found bool) {
-	for bucket := range BucketCount {
-		if cost[bucket] > 0 && b.getLevel(bucket) <= 0 {
-			return bucket, true
-		}
-	}
-	return 0, false
-}
-
-// pendingMs is about the time from the broadcast of a batch to its commit.
-const pendingMs = 500
-
-// CheckPending reports why signer cannot add a batch with cost to pending batches that cost pending: a
-// bucket will be empty before the batch could commit. It decides nothing in consensus.
-func (u Usage) CheckPending(rules Rules, signer string, cost, pending Cost) error {
-	return u.CheckPayable(rules, signer, cost, pending, pendingMs)
-}
-
-// CheckPayable is CheckPending for a batch that may wait for periodMs.
-func (u Usage) CheckPayable(rules Rules, signer string, cost, pending Cost, periodMs int64) error {
-	b := u.getBuckets(rules, signer, u.timeMs)
-	for bucket := range BucketCount {
-		refill := min(b.getRate(bucket), maxValue*scale/periodMs) * periodMs
-		deficit := pending[bucket]*scale - b.getLevel(bucket)
-		if bucket == Volume && deficit >= 0 && rules.SharesVolume(signer) {
-			refill = min(refill, u.computeVolumeShare(rules, periodMs))
-		}
-		if cost[bucket] > 0 && deficit >= refill {
-			return &ExceededError{signer, bucket.String()}
-		}
-	}
-	return nil
+	return u.replaceSigners(changed)
 }
 
 // Status is the use of one bucket or limit.
@@ -173,7 +161,7 @@ type Status struct {
 
 // ListStatuses returns every bucket that is not full, in order of signer.
 func (u Usage) ListStatuses(rules Rules) (statuses []Status) {
-	for _, usage := range u.signers {
+	for usage := range u.iterateSigners() {
 		b := u.getBuckets(rules, usage.signer, u.timeMs)
 		for bucket := range BucketCount {
 			if b.used[bucket] > 0 {

@@ -18,8 +18,6 @@ const (
 	// cancelBatchWeight counts toward Cancels, for a batch that pays from that bucket alone. It bounds the signature
 	// checks that a member causes beyond its other quotas.
 	cancelBatchWeight = 64
-	// An operation that is refused, rejected or repeated counts wasteFactor times toward Volume.
-	wasteFactor = 16
 )
 
 // Cost is what a batch takes from each bucket before it executes.
@@ -119,20 +117,3 @@ func (c Cost) HasOnlyCancels(operationCount int) bool { return c[Cancels] == int
 
 // ConvertToCancels returns the cost of the same batch of cancels to a signer without Load or Volume.
 func (c Cost) ConvertToCancels() Cost { return Cost{Cancels: c[Cancels] + cancelBatchWeight} }
-
-// computePenalty returns what a batch with cost c takes once its results are known.
-func (c Cost) computePenalty(results []chain.Result) (penalty Cost) {
-	var wastedCount int64
-	for _, result := range results {
-		if result.IsRepeat() {
-			penalty[Load] += repeatWeight
-		}
-		if result.IsRepeat() || result.Outcome == chain.OutcomeRejected || result.Outcome == chain.OutcomeRefused {
-			wastedCount++
-		}
-	}
-	if wastedCount > 0 {
-		penalty[Volume] = (wasteFactor - 1) * c[Volume] * wastedCount / int64(len(results))
-	}
-	return penalty
-}

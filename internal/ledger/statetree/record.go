@@ -17,13 +17,8 @@ var Records = &Schema[Record]{
 
 // FindRecord returns the value of key in tree.
 func FindRecord(tree *Node[Record], key string) (value string, found bool) {
-	for record := range tree.IterateFrom(Records.FindIndex(tree, key)) {
-		if record.Key == key {
-			return record.Value, true
-		}
-		break
-	}
-	return "", false
+	record, found := Records.Find(tree, key)
+	return record.Value, found
 }
 
 // DecodeRecords returns the tree whose entries Records.EncodeEntries wrote to data.

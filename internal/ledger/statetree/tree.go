@@ -27,6 +27,8 @@ type Node[E any] struct {
 type Schema[E any] struct {
 	// LeafEntries is the most entries of a leaf.
 	LeafEntries int
+	// EntryBytes is about the size of an encoded entry, if that exceeds 32.
+	EntryBytes int
 	// GetKey returns a key of 1 to 255 bytes.
 	GetKey func(E) string
 	// PutValue appends the entry's value as a string16.
@@ -106,7 +108,7 @@ func findSplit(low, high string) (isRight func(key string) bool) {
 
 // EncodeEntries returns the concatenated entries of n.
 func (s *Schema[E]) EncodeEntries(n *Node[E]) []byte {
-	w := &codec.Writer{Buffer: make([]byte, 0, max(n.byteCount, 32*n.count))}
+	w := &codec.Writer{Buffer: make([]byte, 0, max(n.byteCount, max(s.EntryBytes, 32)*n.count))}
 	for entry := range n.IterateFrom(0) {
 		w.PutString8(s.GetKey(entry))
 		s.PutValue(w, entry)
@@ -220,6 +222,24 @@ func (s *Schema[E]) FindIndex(n *Node[E], key string) (index int) {
 		}
 	}
 	return index + s.countBelow(n.entries, key)
+}
+
+// Find returns the entry with key.
+func (s *Schema[E]) Find(n *Node[E], key string) (entry E, found bool) {
+	if n == nil {
+		return entry, false
+	}
+	for n.left != nil {
+		if key < s.GetKey(n.right.first) {
+			n = n.left
+		} else {
+			n = n.right
+		}
+	}
+	if index := s.countBelow(n.entries, key); index < len(n.entries) && s.GetKey(n.entries[index]) == key {
+		return n.entries[index], true
+	}
+	return entry, false
 }
 
 // List returns the first limit entries whose keys are at least start and below end.

@@ -8,7 +8,7 @@ import (
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
-// historyService serves the history of the validator's own firm.
+// historyService serves the history of the validator's own firm, and of the participants that it sponsors.
 type historyService struct{ server *Server }
 
 // GetHistorySegment implements the RPC. Segments are immutable, so a validator that is not ready also serves them.

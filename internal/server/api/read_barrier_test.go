@@ -24,6 +24,7 @@ func TestEveryReadOfThePresentPassesTheBarrierUnlessItNamesABound(t *testing.T) 
 		"GetPaymentState":    `"signer": "firm-000", "id": "unused",`,
 		"FindConsumedIds":    `"signer": "firm-000", "ids": ["unused"],`,
 		"GetChangeStatus":    `"digest": "` + strings.Repeat("A", 43) + `=",`,
+		"ListSchemeRecords":  "",
 		"GetDeclaration":     `"firm": "firm-000",`,
 	}
 	// A new call belongs to the table above, unless its answer does not age. StreamBlocks shares the code of GetBlock.

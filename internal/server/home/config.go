@@ -129,6 +129,8 @@ type StorageConfig struct {
 	BlockRetention Duration `toml:"block_retention,omitempty"`
 	// HistoryBytes is the disk budget for the firm's history segments, which outlast pruning.
 	HistoryBytes int64 `toml:"history_bytes,omitempty"`
+	// ParticipantHistoryBytes is that budget for each participant that the firm sponsors.
+	ParticipantHistoryBytes int64 `toml:"participant_history_bytes,omitempty"`
 	// SnapshotGap is the lag, in heights, from which the validator prefers a snapshot to blocks.
 	SnapshotGap uint64 `toml:"snapshot_gap,omitempty"`
 	// SegmentBytes is the size of a block log file, the unit of pruning.
@@ -142,6 +144,9 @@ func (c StorageConfig) validateRanges() error {
 	if c.SegmentBytes != 0 && (c.SegmentBytes < minSegmentBytes || c.SegmentBytes > maxSegmentBytes) {
 		return newValueError("storage.segment_bytes", "%d must be from %d to %d", c.SegmentBytes, minSegmentBytes,
 			maxSegmentBytes)
+	}
+	if c.ParticipantHistoryBytes < 0 {
+		return newValueError("storage.participant_history_bytes", "%d must not be negative", c.ParticipantHistoryBytes)
 	}
 	if c.HistoryBytes < 0 {
 		return newValueError("storage.history_bytes", "%d must not be negative", c.HistoryBytes)

@@ -21,6 +21,11 @@ func (n *node) openPruneHooks(directory disk.FS) (hooks commitlog.PruneHooks, er
 	}
 	n.history, err = firmhistory.Open(directory, firmhistory.Options{
 		Firm: config.Name, BudgetBytes: config.Storage.HistoryBytes, Logger: n.log,
+		ParticipantBudgetBytes: config.Storage.ParticipantHistoryBytes,
+		ListParticipants: func() []string {
+			rules, _ := n.loop.replica.GetLedger().GetGovernance()
+			return rules.ListSponsored(config.Name)
+		},
 		IsUnconfirmed: func(height uint64) bool {
 			status := n.loop.getStatus()
 			return height <= status.UnconfirmedHeight

@@ -8,12 +8,14 @@ import (
 	"fmt"
 	iofs "io/fs"
 	"log/slog"
+	"maps"
 	"path"
 	"slices"
 	"sort"
 	"sync"
 	"time"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/recordlog"
 	"github.com/wickerline/wickerline/internal/storage/store"
@@ -24,6 +26,10 @@ const (
 	Directory = "history"
 	// DefaultBudgetBytes is the default of Options.BudgetBytes.
 	DefaultBudgetBytes = 64 << 30
+	// DefaultParticipantBudgetBytes is the default of Options.ParticipantBudgetBytes.
+	DefaultParticipantBudgetBytes = 16 << 30
+	// participantsDirectory has one directory like Directory for each participant.
+	participantsDirectory = Directory + "/participants"
 	// fileNameFormat has the first height, the last height and the size, so that Open needs only directory listings.
 	fileNameFormat = "%020d-%020d-%d.segment"
 )
@@ -36,19 +42,22 @@ type Options struct {
 	Firm string
 	// BudgetBytes bounds the size of all segments. Beyond it, blocks are pruned without a segment.
 	BudgetBytes int64
+	// ListParticipants optionally returns the members that Firm sponsors. Each has a history with its own budget.
+	ListParticipants       func() []string
+	ParticipantBudgetBytes int64
 	// IsUnconfirmed optionally reports that the stored block at height may be of an abandoned branch.
 	IsUnconfirmed func(height uint64) bool
 	Logger        *slog.Logger
 }
 
 type segmentFile struct {
-	day                     string
+	directory, day          string
 	firstHeight, lastHeight uint64
 	byteCount               int64
 }
 
 func (f segmentFile) getPath() string {
-	return path.Join(Directory, f.day, fmt.Sprintf(fileNameFormat, f.firstHeight, f.lastHeight, f.byteCount))
+	return path.Join(f.directory, f.day, fmt.Sprintf(fileNameFormat, f.firstHeight, f.lastHeight, f.byteCount))
 }
 
 // Status describes a History.
@@ -66,34 +75,78 @@ type Status struct {
 
 // History is the segments of one firm. It is safe for concurrent use, with one SaveBlocks at a time.
 type History struct {
-	fs      disk.FS
-	options Options
+	fs        disk.FS
+	directory string
+	options   Options
 	// failureCount counts the consecutive calls of SaveBlocks that have failed.
 	failureCount int
 
 	mutex  sync.Mutex    // It is never held during I/O.
 	files  []segmentFile // In order of height.
 	status Status
+	// participants has the histories of present and earlier participants, by name. It is replaced, never modified.
+	participants map[string]*History
 }
 
 // Open lists the segments in fs, and changes nothing. It ignores files with other names.
 func Open(fs disk.FS, options Options) (*History, error) {
 	options.BudgetBytes = cmp.Or(options.BudgetBytes, DefaultBudgetBytes)
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	files, err := listSegmentFiles(fs)
+	h, err := openDirectory(fs, Directory, options)
+	if err != nil {
+		return nil, err
+	}
+	names, err := fs.ListDirectory(participantsDirectory)
+	if err != nil && !errors.Is(err, iofs.ErrNotExist) {
+		return nil, fmt.Errorf("list the participants' histories: %w", err)
+	}
+	_, err = h.openParticipants(slices.DeleteFunc(names, func(name string) bool { return chain.ValidateName("", name) != nil }))
+	return h, err
+}
+
+// openParticipants returns the histories of the participants with names.
+func (h *History) openParticipants(names []string) (histories []*History, err error) {
+	participants := map[string]*History{}
+	maps.Copy(participants, h.getParticipants())
+	for _, name := range names {
+		if participants[name] == nil {
+			participants[name], err = openDirectory(h.fs, path.Join(participantsDirectory, name), Options{
+				Firm: name, BudgetBytes: cmp.Or(h.options.ParticipantBudgetBytes, DefaultParticipantBudgetBytes),
+				Logger: h.options.Logger,
+			})
+			if err != nil {
+				return histories, err
+			}
+		}
+		histories = append(histories, participants[name])
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.participants = participants
+	return histories, nil
+}
+
+func (h *History) getParticipants() map[string]*History {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.participants
+}
+
+func openDirectory(fs disk.FS, directory string, options Options) (*History, error) {
+	files, err := listSegmentFiles(fs, directory)
 	if err != nil {
 		return nil, fmt.Errorf("list the history segments: %w", err)
 	}
 	slices.SortFunc(files, func(a, b segmentFile) int { return cmp.Compare(a.firstHeight, b.firstHeight) })
-	h := &History{fs: fs, options: options, status: Status{BudgetBytes: options.BudgetBytes}}
+	h := &History{fs: fs, directory: directory, options: options, status: Status{BudgetBytes: options.BudgetBytes}}
 	for _, file := range files {
 		h.addFile(file)
 	}
 	return h, nil
 }
 
-func listSegmentFiles(fs disk.FS) (files []segmentFile, err error) {
-	days, err := fs.ListDirectory(Directory)
+func listSegmentFiles(fs disk.FS, directory string) (files []segmentFile, err error) {
+	days, err := fs.ListDirectory(directory)
 	if err != nil && !errors.Is(err, iofs.ErrNotExist) {
 		return nil, err
 	}
@@ -101,12 +154,12 @@ func listSegmentFiles(fs disk.FS) (files []segmentFile, err error) {
 		if _, err := time.Parse(time.DateOnly, day); err != nil {
 			continue
 		}
-		names, err := fs.ListDirectory(path.Join(Directory, day))
+		names, err := fs.ListDirectory(path.Join(directory, day))
 		if err != nil {
 			return nil, err
 		}
 		for _, name := range names {
-			file := segmentFile{day: day}
+			file := segmentFile{directory: directory, day: day}
 			_, err := fmt.Sscanf(name, fileNameFormat, &file.firstHeight, &file.lastHeight, &file.byteCount)
 			if err == nil && path.Base(file.getPath()) == name {
 				files = append(files, file)
@@ -118,7 +171,15 @@ func listSegmentFiles(fs disk.FS) (files []segmentFile, err error) {
 
 // ListSegmentPaths returns the files in fs of the segments that end at or below lastHeight, grouped by day.
 func ListSegmentPaths(fs disk.FS, lastHeight uint64) (paths []string, err error) {
-	files, err := listSegmentFiles(fs)
+	files, err := listSegmentFiles(fs, Directory)
+	names, namesErr := fs.ListDirectory(participantsDirectory)
+	if !errors.Is(namesErr, iofs.ErrNotExist) {
+		err = errors.Join(err, namesErr)
+	}
+	for _, name := range names {
+		participantFiles, listErr := listSegmentFiles(fs, path.Join(participantsDirectory, name))
+		files, err = append(files, participantFiles...), errors.Join(err, listErr)
+	}
 	for _, file := range files {
 		if file.lastHeight <= lastHeight {
 			paths = append(paths, file.getPath())
@@ -185,7 +246,10 @@ func (h *History) listFiles() []segmentFile {
 
 // ReadSegment returns the encoded proof.Segment of firm that contains height. It accepts a nil History.
 func (h *History) ReadSegment(firm string, height uint64) ([]byte, error) {
-	if h == nil || firm != h.options.Firm {
+	if h != nil && firm != h.options.Firm {
+		h = h.getParticipants()[firm]
+	}
+	if h == nil {
 		return nil, ErrNotStored
 	}
 	files := h.listFiles()
@@ -220,6 +284,9 @@ func (h *History) CheckFiles(isCancelled func() bool) (problems error) {
 		}
 		_, err := h.readFile(file)
 		problems = errors.Join(problems, err)
+	}
+	for _, participant := range h.getParticipants() {
+		problems = errors.Join(problems, participant.CheckFiles(isCancelled))
 	}
 	return problems
 }

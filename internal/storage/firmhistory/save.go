@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -22,30 +23,67 @@ const (
 	maxDelayCount = 6
 )
 
-var errOverBudget = errors.New("the history has reached storage.history_bytes")
+var errOverBudget = errors.New("has reached its budget")
 
-// SaveBlocks durably stores the firm's part of the blocks below belowHeight, and returns the height below which
-// blockLog may be pruned. That is less than belowHeight after the end of ctx or a recent failure.
+// SaveBlocks durably stores the firm's and its participants' parts of the blocks below belowHeight, and returns the
+// height below which blockLog may be pruned. That is less than belowHeight after the end of ctx or a recent failure.
 func (h *History) SaveBlocks(ctx context.Context, blockLog *store.Store, belowHeight uint64) uint64 {
 	acceptsGaps := h.failureCount >= maxDelayCount
-	err := h.writeSegments(ctx, blockLog, belowHeight, acceptsGaps)
-	savedBelowHeight := min(belowHeight, h.copyStatus().LastHeight+1)
+	baseHeight, _ := blockLog.GetRange()
+	writers, err := h.openWriters(baseHeight)
+	savedBelowHeight := baseHeight
+	if err == nil {
+		h.writeSegments(ctx, blockLog, writers, belowHeight, acceptsGaps)
+		savedBelowHeight = belowHeight
+	}
+	hasFailed := err != nil
+	for _, w := range writers {
+		err = errors.Join(err, w.err)
+		if !errors.Is(w.err, errOverBudget) && (w.err != nil || ctx.Err() != nil) {
+			savedBelowHeight = min(savedBelowHeight, w.history.copyStatus().LastHeight+1)
+			hasFailed = true
+		}
+	}
 	if ctx.Err() != nil {
 		return savedBelowHeight
 	}
-	h.recordOutcome(err)
-	if err == nil || acceptsGaps || errors.Is(err, errOverBudget) {
+	h.recordOutcome(err, hasFailed)
+	if acceptsGaps {
 		return belowHeight
 	}
 	return savedBelowHeight
 }
 
-func (h *History) recordOutcome(err error) {
-	failure := ""
-	if err == nil {
+// segmentWriter adds consecutive blocks to one history, until its first error.
+type segmentWriter struct {
+	history     *History
+	builder     proof.SegmentBuilder
+	firstHeight uint64
+	lastDay     string
+	err         error
+}
+
+func (h *History) openWriters(baseHeight uint64) (writers []*segmentWriter, err error) {
+	var participants []*History
+	if h.options.ListParticipants != nil {
+		participants, err = h.openParticipants(h.options.ListParticipants())
+	}
+	for _, history := range append(participants, h) {
+		writers = append(writers, &segmentWriter{
+			history: history, builder: proof.SegmentBuilder{Firm: history.options.Firm},
+			firstHeight: max(baseHeight, history.copyStatus().LastHeight+1),
+		})
+	}
+	return writers, err
+}
+
+// recordOutcome reports err. hasFailed is false for a history that has only reached its budget.
+func (h *History) recordOutcome(err error, hasFailed bool) {
+	if h.failureCount++; !hasFailed {
 		h.failureCount = 0
-	} else {
-		h.failureCount++
+	}
+	failure := ""
+	if err != nil {
 		failure = err.Error()
 		h.options.Logger.Warn("cannot save the firm's history before pruning", "error", err)
 	}
@@ -54,27 +92,43 @@ func (h *History) recordOutcome(err error) {
 	h.status.Failure = failure
 }
 
+// writeSegments reads each block once for all writers.
 func (h *History) writeSegments(
-	ctx context.Context, blockLog *store.Store, belowHeight uint64, skipsUnreadableBlocks bool,
-) error {
-	baseHeight, _ := blockLog.GetRange()
-	builder := &proof.SegmentBuilder{Firm: h.options.Firm}
-	lastDay := ""
-	for height := max(baseHeight, h.copyStatus().LastHeight+1); height < belowHeight && ctx.Err() == nil; height++ {
+	ctx context.Context, blockLog *store.Store, writers []*segmentWriter, belowHeight uint64, skipsUnreadableBlocks bool,
+) {
+	firstHeight := belowHeight
+	isKept := make(map[string]bool, len(writers))
+	for _, w := range writers {
+		firstHeight = min(firstHeight, w.firstHeight)
+		isKept[w.builder.Firm] = true
+	}
+	isWriting := func(w *segmentWriter) bool { return w.err == nil }
+	for height := firstHeight; height < belowHeight && ctx.Err() == nil && slices.ContainsFunc(writers, isWriting); height++ {
 		block, readErr := h.readBlock(blockLog, height)
-		if readErr != nil || formatDay(block.Header) != lastDay || builder.CountBytes() >= targetSegmentBytes {
-			if err := h.flushSegment(builder); err != nil {
-				return err
+		var operations map[string][]int
+		var day string
+		if readErr == nil {
+			operations, day = proof.ListMemberOperations(block, isKept), formatDay(block.Header)
+		}
+		for _, w := range writers {
+			if w.err != nil || height < w.firstHeight {
+				continue
+			}
+			if day != w.lastDay || w.builder.CountBytes() >= targetSegmentBytes {
+				w.err = w.history.flushSegment(&w.builder)
+			}
+			if w.lastDay = day; readErr == nil {
+				w.builder.AddBlock(block, operations[w.builder.Firm])
+			} else if w.err == nil && !skipsUnreadableBlocks && !errors.Is(readErr, store.ErrPruned) {
+				w.err = fmt.Errorf("read block %d: %w", height, readErr)
 			}
 		}
-		if readErr == nil {
-			builder.AddBlock(block)
-			lastDay = formatDay(block.Header)
-		} else if !skipsUnreadableBlocks && !errors.Is(readErr, store.ErrPruned) {
-			return fmt.Errorf("read block %d: %w", height, readErr)
+	}
+	for _, w := range writers {
+		if w.err == nil {
+			w.err = w.history.flushSegment(&w.builder)
 		}
 	}
-	return h.flushSegment(builder)
 }
 
 // readBlock bypasses the cache of blockLog, which holds the recent blocks.
@@ -102,9 +156,13 @@ func (h *History) flushSegment(builder *proof.SegmentBuilder) error {
 	builder.EncodeTo(&frame)
 	firstHeight, last := builder.GetRange()
 	*builder = proof.SegmentBuilder{Firm: builder.Firm}
-	file := segmentFile{formatDay(last), firstHeight, last.Height, int64(len(frame.Buffer))}
+	file := segmentFile{h.directory, formatDay(last), firstHeight, last.Height, int64(len(frame.Buffer))}
 	if h.copyStatus().Bytes+file.byteCount > h.options.BudgetBytes {
-		return fmt.Errorf("%w = %d", errOverBudget, h.options.BudgetBytes)
+		setting := "storage.history_bytes"
+		if h.directory != Directory {
+			setting = "storage.participant_history_bytes"
+		}
+		return fmt.Errorf("the history of %s %w, %s = %d", builder.Firm, errOverBudget, setting, h.options.BudgetBytes)
 	}
 	if err := h.fs.MakeDirectory(path.Dir(file.getPath())); err != nil {
 		return err

@@ -81,8 +81,8 @@ func (s *session) readBalances(ctx context.Context, reader *client.Client) (bala
 	prefixes := []string{""}
 	if len(s.clientIndexes) < s.plan.ValidatorCount {
 		prefixes = nil
-		for _, index := range s.clientIndexes {
-			prefixes = append(prefixes, s.network.Members[index].Name+"/")
+		for _, index := range s.plan.addParticipants(s.clientIndexes) {
+			prefixes = append(prefixes, s.network.GetMember(index).Name+"/")
 		}
 	}
 	for _, prefix := range prefixes {

@@ -2,56 +2,73 @@ package bench
 
 import (
 	"cmp"
-	"context"
-	"fmt"
 	"maps"
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/ledger/quota"
+	"github.com/wickerline/wickerline/internal/testbed/workload"
 )
 
-// The values of docs/operators/sizing.md for a peak above maxDefaultRate transfers per second.
+// The values of docs/operators/sizing.md.
 const (
-	maxDefaultRate = 70_000
-	// quotaBytesPerTransfer covers a transfer of 250 bytes, its record, its share of a signature, and failures.
-	quotaBytesPerTransfer = 512
+	// The defaults carry a peak of maxDefaultRate transfers per second, and maxDefaultFirmRate from one firm.
+	maxDefaultRate     = 70_000
+	maxDefaultFirmRate = 24_000
+	// loadPerTransfer covers a transfer of 250 bytes, its record and its share of a signature. volumePerTransfer also
+	// covers one that is signed singly.
+	loadPerTransfer       = 512
+	volumePerTransfer     = 650
 	blockBytesPerTransfer = 256
 	// minBlocksPerSecond full blocks carry the peak.
 	minBlocksPerSecond = 8
+	// minVolumeRate is the volume of a small member.
+	minVolumeRate = 4 << 10
 )
 
-// sizeForRate raises the block size, unless the plan has one, and the quotas of all members, if the defaults do not
-// carry peakRate transfers per second. One member may then send all of them.
-func (p *Plan) sizeForRate(peakRate float64) {
-	if peakRate <= maxDefaultRate {
-		return
-	}
-	rate := uint64(peakRate)
-	blockOperations := rate / minBlocksPerSecond
-	if !p.FullBlocks {
+// sizeForWorkload gives each member the volume of its mean rate. It raises the block size, unless the plan has one, and
+// the other quotas of all members, if the defaults do not carry the peak. One member may then send all of it.
+func (p *Plan) sizeForWorkload(w *workload.Workload) {
+	peakRate := uint64(w.PeakRate)
+	blockOperations := peakRate / minBlocksPerSecond
+	if peakRate > maxDefaultRate && !p.FullBlocks {
 		blockBytes := min(blockOperations*blockBytesPerTransfer, chain.MaxBlockBytesLimit)
 		p.MaxBlockBytes = cmp.Or(p.MaxBlockBytes, int(blockBytes))
 	}
-	p.Quotas = map[string]uint64{
-		"load_per_second":         rate * quotaBytesPerTransfer,
-		"load_burst":              rate * quotaBytesPerTransfer,
-		"volume_per_second":       rate * quotaBytesPerTransfer,
-		"signer_block_operations": blockOperations,
+	if !chain.GetProtocol(cmp.Or(p.ProtocolVersion, chain.LatestProtocolVersion)).HasDiskBudget {
+		return
 	}
-}
-
-// voteQuotas sets the plan's quotas for all members, since a genesis file has no quotas. Among several load generators,
-// the one with the first firm's client submits the votes.
-func (s *session) voteQuotas(ctx context.Context) error {
-	if !slices.Contains(s.clientIndexes, 0) {
-		return nil
-	}
-	for _, name := range slices.Sorted(maps.Keys(s.plan.Quotas)) {
-		action := governance.Action{Kind: governance.SetQuota, Name: name, Value: s.plan.Quotas[name]}
-		if err := s.network.ApplyVote(ctx, action); err != nil {
-			return fmt.Errorf("set the quota %s to %d: %w", name, action.Value, err)
+	raiseQuota := func(member string, limit quota.Limit, value, defaultValue uint64) {
+		isGiven := func(given chain.QuotaSetting) bool {
+			return given.Name == limit.String() && (given.Member == member || given.Member == "")
+		}
+		if value > defaultValue && !slices.ContainsFunc(p.Quotas, isGiven) {
+			p.Quotas = append(p.Quotas, chain.QuotaSetting{Member: member, Name: limit.String(), Value: value})
 		}
 	}
-	return nil
+	var busiestRate uint64
+	for _, firm := range slices.Sorted(maps.Keys(w.RowCountByFirm)) {
+		meanRate := uint64(int64(w.RowCountByFirm[firm]) * 1000 / max(1000, w.DurationMs))
+		busiestRate = max(busiestRate, meanRate)
+		raiseQuota(firm, quota.VolumeRate, meanRate*volumePerTransfer, minVolumeRate)
+	}
+	raiseQuota("", quota.VolumeRate, minVolumeRate, 0)
+	if defaults := quota.GetDefaults(); peakRate > maxDefaultRate || busiestRate > maxDefaultFirmRate {
+		raiseQuota("", quota.LoadRate, peakRate*loadPerTransfer, uint64(defaults[quota.LoadRate]))
+		raiseQuota("", quota.LoadBurst, peakRate*loadPerTransfer, uint64(defaults[quota.LoadBurst]))
+		raiseQuota("", quota.SignerOperations, blockOperations, uint64(defaults[quota.SignerOperations]))
+		raiseQuota("", quota.BlockOperations, 2*blockOperations, uint64(defaults[quota.BlockOperations]))
+	}
+	raiseQuota("", quota.DiskBudget, p.computeDiskBudget(), 0)
+}
+
+// computeDiskBudget returns the sum of the volumes in p.Quotas, over the plan's members and the issuer.
+func (p *Plan) computeDiskBudget() uint64 {
+	genesis := &chain.Genesis{Parameters: p.buildParameters(), Issuers: make([]chain.Issuer, 1)}
+	genesis.Quotas = append(slices.Clone(p.Quotas), chain.QuotaSetting{Name: quota.DiskBudget.String(), Value: 1})
+	for _, name := range slices.Concat(p.listFirms(), p.listParticipants()) {
+		genesis.Participants = append(genesis.Participants, chain.Participant{Name: name})
+	}
+	return uint64(governance.NewState(genesis).SumVolumes())
 }

@@ -65,13 +65,13 @@ func newLoad(ctx context.Context, s *session, firmIndexes []int) (*load, error) 
 	l.queries.SetLimit(maxStatusQueries)
 	var rowCount int
 	for _, index := range firmIndexes {
-		rowCount += s.workload.RowCountByFirm[s.network.Members[index].Name]
+		rowCount += s.workload.RowCountByFirm[s.network.GetMember(index).Name]
 	}
 	l.shardCount = min(runtime.GOMAXPROCS(0),
 		1+rowCount*1000/int(max(1000, s.workload.DurationMs))/rowsPerSecondPerShard)
 	l.maxLagMsByShard = make([]int64, l.shardCount)
 	for order, index := range firmIndexes {
-		name := s.network.Members[index].Name
+		name := s.network.GetMember(index).Name
 		config := s.network.GetClientConfig(index)
 		// Open loop: the client never refuses a row, and holds it until the run ends or its caller times out.
 		config.MaxPending = workload.MaxRowCount

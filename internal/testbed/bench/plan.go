@@ -34,6 +34,8 @@ const lateProposalSetting = "consensus.propose_timeout=500ms"
 // Plan determines the network, the workload and the clients of a run.
 type Plan struct {
 	ValidatorCount int `json:"validators"`
+	// ParticipantCount adds members without a validator, whose names follow the validators'.
+	ParticipantCount int `json:"participants,omitempty"`
 	// Topology is "reference", "none" or a file. TopologyCSV is its content; resolve sets it.
 	Topology    string `json:"topology"`
 	TopologyCSV string `json:"topology_csv,omitempty"`
@@ -64,8 +66,8 @@ type Plan struct {
 	ProtocolVersion    uint32        `json:"protocol_version,omitempty"`
 	// CallerTimeout, if not 0, is the time after which a call ends and its row is submitted again.
 	CallerTimeout time.Duration `json:"caller_timeout_ns,omitempty"`
-	// Quotas are set for all members before the warm-up. sizeForRate chooses them.
-	Quotas map[string]uint64 `json:"quotas,omitempty"`
+	// Quotas are those of the genesis file. sizeForWorkload adds to the given ones.
+	Quotas []chain.QuotaSetting `json:"quotas,omitempty"`
 }
 
 func (p *Plan) String() string {
@@ -73,6 +75,9 @@ func (p *Plan) String() string {
 	if p.WorkloadDirectory == "" {
 		load = fmt.Sprintf("scenario %s at %.0f transfers/s, seed %d", p.Scenario.Name, p.Scenario.Rate,
 			p.Scenario.Seed)
+	}
+	if p.ParticipantCount > 0 {
+		load = fmt.Sprintf("%d participants, %s", p.ParticipantCount, load)
 	}
 	if len(p.Hosts) > 0 {
 		return fmt.Sprintf("%d validators on separate hosts, %s", p.ValidatorCount, load)
@@ -84,6 +89,9 @@ func (p *Plan) String() string {
 func (p *Plan) resolve() error {
 	if p.ValidatorCount < 1 || p.ValidatorCount > chain.MaxValidators {
 		return fmt.Errorf("validator count %d must be from 1 to %d", p.ValidatorCount, chain.MaxValidators)
+	}
+	if p.ParticipantCount < 0 || p.ParticipantCount > chain.MaxParticipants {
+		return fmt.Errorf("participant count %d must be from 0 to %d", p.ParticipantCount, chain.MaxParticipants)
 	}
 	if p.CallerTimeout < 0 {
 		return fmt.Errorf("caller timeout %s must not be negative", p.CallerTimeout)
@@ -117,12 +125,29 @@ func (p *Plan) parseTopology() (*wan.Topology, error) {
 	return wan.ParseTopology([]byte(p.TopologyCSV))
 }
 
-func (p *Plan) listFirms() []string {
-	firms := make([]string, p.ValidatorCount)
-	for index := range firms {
-		firms[index] = devnet.GetFirmName(index)
+func listFirmNames(firstIndex, count int) []string {
+	names := make([]string, count)
+	for offset := range names {
+		names[offset] = devnet.GetFirmName(firstIndex + offset)
 	}
-	return firms
+	return names
+}
+
+func (p *Plan) listFirms() []string { return listFirmNames(0, p.ValidatorCount) }
+
+func (p *Plan) listParticipants() []string {
+	return listFirmNames(p.ValidatorCount, p.ParticipantCount)
+}
+
+// addParticipants returns firmIndexes, followed by the indexes of the participants that those firms sponsor.
+func (p *Plan) addParticipants(firmIndexes []int) []int {
+	indexes := slices.Clone(firmIndexes)
+	for offset := range p.ParticipantCount {
+		if slices.Contains(firmIndexes, offset%p.ValidatorCount) {
+			indexes = append(indexes, p.ValidatorCount+offset)
+		}
+	}
+	return indexes
 }
 
 func (p *Plan) listStakes() (stakes []uint64) {
@@ -134,7 +159,9 @@ func (p *Plan) listStakes() (stakes []uint64) {
 
 func (p *Plan) describeNetwork() (workload.Network, error) {
 	topology, err := p.parseTopology()
-	return workload.Network{Firms: p.listFirms(), Topology: topology, Sites: p.Sites, Stakes: p.listStakes()}, err
+	return workload.Network{
+		Firms: p.listFirms(), Participants: p.listParticipants(), Topology: topology, Sites: p.Sites, Stakes: p.listStakes(),
+	}, err
 }
 
 func (p *Plan) loadWorkload() (*workload.Workload, error) {
@@ -148,19 +175,24 @@ func (p *Plan) loadWorkload() (*workload.Workload, error) {
 	return workload.Generate(p.Scenario, network)
 }
 
+func (p *Plan) buildParameters() chain.Parameters {
+	parameters := chain.GetDefaultParameters()
+	parameters.ProtocolVersion = cmp.Or(p.ProtocolVersion, parameters.ProtocolVersion)
+	parameters.MinBlockIntervalMs = p.MinBlockInterval.Milliseconds()
+	parameters.MaxBlockBytes = cmp.Or(p.MaxBlockBytes, parameters.MaxBlockBytes)
+	parameters.IDRetentionMs = cmp.Or(p.IDRetention.Milliseconds(), parameters.IDRetentionMs)
+	return parameters
+}
+
 // buildNetworkOptions returns the plan's network, with the log of sent votes that the audit reads.
 func (p *Plan) buildNetworkOptions(w *workload.Workload) (options devnet.Options, err error) {
 	options = devnet.Options{
 		ValidatorCount: p.ValidatorCount, Sites: p.Sites, Hosts: p.Hosts, FirstPort: p.FirstPort,
 		PipelineDepth:    p.PipelineDepth,
 		HasRemoteSigners: p.HasRemoteSigners, ObserversPerSite: p.ObserversPerSite,
-		Accounts: append([]chain.GenesisAccount{}, w.Accounts...), Parameters: chain.GetDefaultParameters(),
+		Accounts: append([]chain.GenesisAccount{}, w.Accounts...), Parameters: p.buildParameters(),
+		ParticipantCount: p.ParticipantCount, Quotas: p.Quotas,
 	}
-	parameters := &options.Parameters
-	parameters.ProtocolVersion = cmp.Or(p.ProtocolVersion, parameters.ProtocolVersion)
-	parameters.MinBlockIntervalMs = p.MinBlockInterval.Milliseconds()
-	parameters.MaxBlockBytes = cmp.Or(p.MaxBlockBytes, parameters.MaxBlockBytes)
-	parameters.IDRetentionMs = cmp.Or(p.IDRetention.Milliseconds(), parameters.IDRetentionMs)
 	options.Stakes = p.listStakes()
 	for _, setting := range slices.Concat([]string{"log.votes=true"}, p.Settings) {
 		override, err := convertSetting(setting)

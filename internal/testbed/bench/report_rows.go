@@ -125,7 +125,7 @@ func (r *Report) addRows(t *rowTable) {
 	elapsedMs := max(1, r.DurationMs, int64(t.lastReceiptTick)/ticksPerMs)
 	r.CommittedPerSecond = float64(r.RowCount-t.outcomes[outcomePending]) * 1000 / float64(elapsedMs)
 	r.OfferedPerSecond = float64(r.RowCount) * 1000 / float64(max(1, r.DurationMs))
-	r.FaultPeriod = t.faultPeriod.buildReport(r.Validators)
+	r.FaultPeriod = t.faultPeriod.buildReport(r.listMembers())
 
 	sites := make(map[string]bool)
 	for index := range r.Validators {
@@ -166,9 +166,18 @@ func (r *Report) addRows(t *rowTable) {
 	r.Backlog = summarizeBacklog(r.Timeline, t.intervalMs)
 }
 
+// listMembers returns Validators, followed by the name and the site of each participant.
+func (r *Report) listMembers() []ValidatorReport {
+	members := slices.Clone(r.Validators)
+	for offset, name := range r.Plan.listParticipants() {
+		members = append(members, ValidatorReport{Name: name, Site: r.Validators[offset%len(r.Validators)].Site})
+	}
+	return members
+}
+
 func (r *Report) summarizeSites(t *rowTable, includesSite func(string) bool) *FirmGroupReport {
 	var firms []string
-	for _, firm := range r.Validators {
+	for _, firm := range r.listMembers() {
 		if includesSite(firm.Site) {
 			firms = append(firms, firm.Name)
 		}

@@ -40,7 +40,7 @@ func Run(ctx context.Context, plan Plan, dataDirectory string, options RunOption
 	if err != nil {
 		return nil, err
 	}
-	plan.sizeForRate(w.PeakRate)
+	plan.sizeForWorkload(w)
 	networkOptions, err := plan.buildNetworkOptions(w)
 	if err = errors.Join(err, prepareOutput(options.OutputDirectory)); err != nil {
 		return nil, err

@@ -42,7 +42,7 @@ func Prepare(plan Plan, keySeed, directory string, progress io.Writer) (chainID 
 	if err != nil {
 		return chainID, err
 	}
-	plan.sizeForRate(w.PeakRate)
+	plan.sizeForWorkload(w)
 	options, err := plan.buildNetworkOptions(w)
 	if err != nil {
 		return chainID, err

@@ -116,10 +116,7 @@ func (s *session) startNetwork(ctx context.Context) (l *load, err error) {
 		err = s.network.StartObservers(ctx)
 	}
 	if err == nil {
-		l, err = newLoad(ctx, s, s.clientIndexes)
-	}
-	if err == nil {
-		err = s.voteQuotas(ctx)
+		l, err = newLoad(ctx, s, s.plan.addParticipants(s.clientIndexes))
 	}
 	if err == nil && s.start.IsZero() {
 		l.waitUntilAllSign(ctx)

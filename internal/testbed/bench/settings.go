@@ -48,8 +48,10 @@ func (s *session) readSettings() (map[string]string, error) {
 		"client.max_batch_operations": cmp.Or(s.plan.MaxBatchOperations, defaults.MaxBatchOperations),
 		"client.public_memos":         s.plan.Scenario.PublicMemos,
 	})
-	for name, value := range s.plan.Quotas {
-		settings["quota."+name] = fmt.Sprint(value)
+	for _, setting := range s.plan.Quotas {
+		if setting.Member == "" {
+			settings["quota."+setting.Name] = fmt.Sprint(setting.Value)
+		}
 	}
 	maps.DeleteFunc(settings, func(key, _ string) bool { return slices.Contains(identityKeys, key) })
 	return settings, nil

@@ -41,7 +41,7 @@ func TestCallersSubmitAgainAfterTheirTimeout(t *testing.T) {
 }
 
 // The load lasts 2 ms, so it has few rows.
-func TestQuotasOfAHighRateAreVotedAndReported(t *testing.T) {
+func TestQuotasOfAHighRateAreSetAndReported(t *testing.T) {
 	t.Parallel()
 	plan := Plan{Scenario: workload.Scenario{
 		Name: workload.ScenarioDominantFirm, Rate: 125_000, Duration: 2 * time.Millisecond, AccountCount: 40,
@@ -54,15 +54,37 @@ func TestQuotasOfAHighRateAreVotedAndReported(t *testing.T) {
 	})
 }
 
-func TestOnlyARateAboveTheDefaultsChangesThePlan(t *testing.T) {
-	var plan Plan
-	plan.sizeForRate(maxDefaultRate)
-	require.Zero(t, plan)
-	plan.sizeForRate(1_000_000)
-	require.Equal(t, chain.MaxBlockBytesLimit, plan.MaxBlockBytes)
-	plan = Plan{MaxBlockBytes: 3 << 20}
-	plan.sizeForRate(125_000)
-	require.Equal(t, 3<<20, plan.MaxBlockBytes)
+func TestPlanIsSizedForItsWorkload(t *testing.T) {
+	sizePlan := func(plan Plan, peakRate float64) Plan {
+		plan.ValidatorCount = 2
+		plan.sizeForWorkload(&workload.Workload{
+			PeakRate: peakRate, DurationMs: 10_000, RowCountByFirm: map[string]int{"firm-000": 10_000, "firm-001": 10},
+		})
+		return plan
+	}
+	plan := sizePlan(Plan{}, maxDefaultRate)
+	require.Zero(t, plan.MaxBlockBytes)
+	const replayBytes = 256<<20 + 32<<10*7*86_400
+	require.Equal(t, []chain.QuotaSetting{
+		{Member: "firm-000", Name: "volume_per_second", Value: 650_000}, {Name: "volume_per_second", Value: minVolumeRate},
+		{Name: "disk_budget", Value: (650_000+2*minVolumeRate)*8*86_400 + replayBytes},
+	}, plan.Quotas)
+	require.Equal(t, chain.MaxBlockBytesLimit, sizePlan(Plan{}, 1_000_000).MaxBlockBytes)
+	require.Equal(t, 3<<20, sizePlan(Plan{MaxBlockBytes: 3 << 20}, 125_000).MaxBlockBytes)
+	require.Empty(t, sizePlan(Plan{ProtocolVersion: chain.ProtocolV4}, 125_000).Quotas)
+}
+
+func TestParticipantsPayAndAreAudited(t *testing.T) {
+	t.Parallel()
+	report := runPlan(t, Plan{ParticipantCount: 9, Scenario: workload.Scenario{
+		Name: workload.ScenarioSteady, Rate: 500, Duration: time.Second, AccountCount: 60,
+	}})
+	require.Zero(t, report.CountPendingRows())
+	validatorRowCount := 0
+	for _, validator := range report.Validators {
+		validatorRowCount += validator.RowCount
+	}
+	require.Less(t, validatorRowCount, report.RowCount)
 }
 
 func TestFaultPeriodSeparatesTheFirmsWithinAnEqualShare(t *testing.T) {

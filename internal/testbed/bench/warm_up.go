@@ -78,7 +78,8 @@ func (l *load) warmUp(ctx context.Context) error {
 func (l *load) waitUntilAllSign(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, signingTimeout)
 	defer cancel()
-	for _, firm := range l.firms {
+	for _, index := range l.clientIndexes {
+		firm := l.firms[l.network.Members[index].Name]
 		for problem := ""; ; {
 			status, err := firm.GetNodeStatus(ctx)
 			if problem == "" || ctx.Err() == nil { // A request that the timeout ends says nothing new.

@@ -31,6 +31,12 @@ func (l *Layout) writeProfiles() error {
 			return err
 		}
 	}
+	for _, participant := range l.Participants {
+		profile := l.buildProfile(l.FindSponsor(participant.Index), "../"+home.GenesisFileName, participant.Name, paymentKeyPath)
+		if err := client.WriteProfile(participant.GetProfilePath(), profile); err != nil {
+			return err
+		}
+	}
 	profile := l.buildProfile(0, home.GenesisFileName, IssuerName, issuerKeyFileName)
 	return client.WriteProfile(l.GetIssuerProfilePath(), profile)
 }
@@ -61,12 +67,12 @@ func (l *Layout) ListProfileEndpoints(index int) []string {
 	return endpoints
 }
 
-// GetClientConfig returns the SDK configuration of the firm with the given index, located in its site.
+// GetClientConfig returns the SDK configuration of the firm or participant with the given index, located in its site.
 func (n *Network) GetClientConfig(index int) client.Config {
-	member := n.Members[index]
+	member := n.GetMember(index)
 	return client.Config{
 		Verifier: n.Verifier, Signer: member.Name, Key: member.PaymentKey,
-		Endpoints: n.ListEndpoints(index), DialContext: n.GetDialer(member.Site),
+		Endpoints: n.ListEndpoints(n.FindSponsor(index)), DialContext: n.GetDialer(member.Site),
 		AcceptsIncompleteHistory: true, // The workloads repeat an ID only with its creation time.
 	}
 }

@@ -72,7 +72,9 @@ type Layout struct {
 	Members []*Member
 	// Observers have no payment key.
 	Observers []*Member
-	IssuerKey *chain.PrivateKey
+	// Participants have only a name, a site and a payment key. Their indexes follow those of Members.
+	Participants []*Member
+	IssuerKey    *chain.PrivateKey
 }
 
 // Generate writes a network into directory, which must be absent or empty, without starting it.
@@ -134,6 +136,9 @@ func generateLayout(directory string, options Options, reservation *portReservat
 			}
 		}
 	}
+	if err := options.writeParticipantKeys(directory, genesis); err != nil {
+		return nil, err
+	}
 	observerPorts := ports[portsPerValidator*options.countHomes():]
 	if contents.Observers, err = options.createObservers(directory, observerPorts); err != nil {
 		return nil, err
@@ -163,6 +168,7 @@ func buildGenesis(
 		Version: chain.FormatVersion, Name: "devnet", Time: options.GenesisTime.UTC(),
 		PipelineDepth: options.PipelineDepth, Parameters: options.Parameters,
 		Currencies: options.Currencies, Issuers: []chain.Issuer{issuer}, Accounts: options.Accounts,
+		Participants: options.buildParticipants(), Quotas: options.Quotas,
 	}
 	for index, member := range members[:options.ValidatorCount] {
 		validator := chain.Validator{
@@ -214,6 +220,9 @@ func LoadLayout(directory string) (*Layout, error) {
 		if member.PaymentKey, err = home.ReadKey(member.GetPaymentKeyPath()); err != nil {
 			return nil, err
 		}
+	}
+	if err := layout.loadParticipants(); err != nil {
+		return nil, err
 	}
 	layout.Observers = contents.Observers
 	for _, observer := range layout.Observers {

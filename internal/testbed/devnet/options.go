@@ -13,6 +13,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/ledger/quota"
 	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/testbed/wan"
 )
@@ -38,6 +39,8 @@ type Options struct {
 	ValidatorCount int
 	// CandidateCount adds homes, after the validators, for firms that are not in the genesis file.
 	CandidateCount int
+	// ParticipantCount adds members without a validator, after the candidates. The validators sponsor them in turn.
+	ParticipantCount int
 	// HasRemoteSigners gives each firm a remote signer. ObserversPerSite adds observers, and excludes Hosts.
 	HasRemoteSigners bool
 	ObserversPerSite int
@@ -62,6 +65,8 @@ type Options struct {
 	Accounts      []chain.GenesisAccount
 	Parameters    chain.Parameters // The zero value selects chain.GetDefaultParameters.
 	PipelineDepth int              // 0 selects chain.DefaultPipelineDepth.
+	// Quotas defaults, under protocol 5, to a disk budget that no vote exceeds.
+	Quotas []chain.QuotaSetting
 	// ConfigOverrides are TOML documents, such as `log.level = "DEBUG"`, for every config.toml. They take
 	// precedence over the settings for validators that share cores.
 	ConfigOverrides []string
@@ -73,6 +78,9 @@ func GetFirmName(index int) string { return fmt.Sprintf("firm-%03d", index) }
 func (o Options) applyDefaults() (Options, error) {
 	if o.ValidatorCount < 1 || o.CandidateCount < 0 || o.countHomes() > chain.MaxValidators {
 		return o, fmt.Errorf("validator count %d must be from 1 to %d", o.ValidatorCount, chain.MaxValidators)
+	}
+	if o.ParticipantCount < 0 || o.ParticipantCount > chain.MaxParticipants {
+		return o, fmt.Errorf("participant count %d must be from 0 to %d", o.ParticipantCount, chain.MaxParticipants)
 	}
 	if o.ObserversPerSite < 0 || o.ObserversPerSite > governance.MaxSiteObservers {
 		return o, fmt.Errorf("observers per site %d must be from 0 to %d",
@@ -96,7 +104,8 @@ func (o Options) applyDefaults() (Options, error) {
 		}
 	}
 	if o.Accounts == nil {
-		o.Accounts = buildFundedAccounts(o.ValidatorCount, o.Currencies)
+		o.Accounts = slices.Concat(buildFundedAccounts(0, o.ValidatorCount, o.Currencies),
+			buildFundedAccounts(o.countHomes(), o.ParticipantCount, o.Currencies))
 	}
 	for _, account := range o.Accounts {
 		if !slices.ContainsFunc(o.Currencies,
@@ -107,6 +116,9 @@ func (o Options) applyDefaults() (Options, error) {
 	o.KeySeed, o.GenesisTime = cmp.Or(o.KeySeed, rand.Text()), cmp.Or(o.GenesisTime, time.Now().Truncate(time.Second))
 	o.Parameters = cmp.Or(o.Parameters, chain.GetDefaultParameters())
 	o.PipelineDepth = cmp.Or(o.PipelineDepth, chain.DefaultPipelineDepth)
+	if o.Quotas == nil && o.Parameters.GetProtocol().HasDiskBudget {
+		o.Quotas = []chain.QuotaSetting{{Name: quota.DiskBudget.String(), Value: quota.MaxValue}}
+	}
 	return o, nil
 }
 
@@ -127,7 +139,7 @@ func (o Options) deriveKey(signer, role string) *chain.PrivateKey {
 
 func (o Options) isEmulated() bool { return o.Topology != nil && len(o.Hosts) == 0 }
 
-func buildFundedAccounts(firmCount int, currencies []chain.Currency) (accounts []chain.GenesisAccount) {
+func buildFundedAccounts(firstIndex, firmCount int, currencies []chain.Currency) (accounts []chain.GenesisAccount) {
 	for index := range firmCount {
 		for _, currency := range currencies {
 			balance := int64(fundedUnits)
@@ -135,7 +147,7 @@ func buildFundedAccounts(firmCount int, currencies []chain.Currency) (accounts [
 				balance *= 10
 			}
 			accounts = append(accounts, chain.GenesisAccount{
-				Account: GetFirmName(index) + "/" + currency.Code, Currency: currency.Code, Balance: balance,
+				Account: GetFirmName(firstIndex+index) + "/" + currency.Code, Currency: currency.Code, Balance: balance,
 			})
 		}
 	}

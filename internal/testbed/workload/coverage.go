@@ -34,6 +34,9 @@ func ComputeCoverage(network Network, faults []Fault) *Coverage {
 	for firm, name := range network.Firms {
 		c.sitesByFirm[name], c.outagesBySite[network.GetSite(firm)] = network.GetSite(firm), nil
 	}
+	for offset, name := range network.Participants {
+		c.sitesByFirm[name] = network.GetSite(offset % len(network.Firms))
+	}
 	links, states := wan.NewLinkState(network.Topology), make(faultSequence)
 	hasHealthyLink := func(first, second string) bool {
 		source, destination := slices.Index(network.listSites(), first), slices.Index(network.listSites(), second)

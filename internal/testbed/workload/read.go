@@ -33,7 +33,7 @@ var (
 // Read validates the three files of directory against network. An error names the file and line.
 func Read(directory string, network Network) (*Workload, error) {
 	w := &Workload{RowCountByFirm: make(map[string]int, len(network.Firms))}
-	for _, firm := range network.Firms {
+	for _, firm := range network.listMembers() {
 		w.RowCountByFirm[firm] = 0
 	}
 	err := errors.Join(

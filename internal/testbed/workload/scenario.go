@@ -159,9 +159,9 @@ func (s Scenario) validate(network Network) error {
 	case min(s.Duration, s.FaultDuration) < 0 || max(s.Duration, s.FaultDuration) > maxDuration:
 		return fmt.Errorf("duration %s and fault duration %s must be from 0 to %s",
 			s.Duration, s.FaultDuration, maxDuration)
-	case s.AccountCount < 2*len(network.Firms) || s.AccountCount > maxAccountCount:
+	case s.AccountCount < 2*len(network.listMembers()) || s.AccountCount > maxAccountCount:
 		return fmt.Errorf("account count %d must be from %d (two per firm) to %d",
-			s.AccountCount, 2*len(network.Firms), maxAccountCount)
+			s.AccountCount, 2*len(network.listMembers()), maxAccountCount)
 	case len(network.listSites()) < definition.minSiteCount:
 		return fmt.Errorf("scenario %s requires a topology of at least %d sites", s.Name, definition.minSiteCount)
 	case s.Site != "" && !slices.Contains(network.listSites(), s.Site):

@@ -63,9 +63,10 @@ type traffic struct {
 
 func newTraffic(scenario Scenario, network Network) *traffic {
 	random := rand.New(rand.NewPCG(scenario.Seed, streamSetup))
+	members := network.listMembers()
 	t := &traffic{
 		seed: scenario.Seed, ratePerSecond: scenario.Rate, durationMs: scenario.Duration.Milliseconds(),
-		firmCount: len(network.Firms), accounts: make([]chain.GenesisAccount, scenario.AccountCount),
+		firmCount: len(members), accounts: make([]chain.GenesisAccount, scenario.AccountCount),
 	}
 	firmOrder, total := random.Perm(t.firmCount), 0.0
 	for rank := range t.firmCount {
@@ -74,7 +75,7 @@ func newTraffic(scenario Scenario, network Network) *traffic {
 	}
 	balance := min(maxOpeningBalance, math.MaxInt64/2/int64(len(t.accounts)))
 	for rank := range t.accounts {
-		name := fmt.Sprintf("%s/acct-%06d", network.Firms[firmOrder[rank%t.firmCount]], rank/t.firmCount)
+		name := fmt.Sprintf("%s/acct-%06d", members[firmOrder[rank%t.firmCount]], rank/t.firmCount)
 		t.accounts[rank] = chain.GenesisAccount{Account: name, Currency: trafficCurrency, Balance: balance}
 	}
 	t.burstFirm, t.memoCorpus = random.IntN(t.firmCount), buildMemoCorpus(random)

@@ -7,6 +7,7 @@ package workload
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/testbed/wan"
@@ -72,12 +73,16 @@ type Workload struct {
 
 // Network names the firms and sites that a workload may refer to.
 type Network struct {
-	Firms    []string
-	Topology *wan.Topology // nil if the network has no links.
+	Firms []string
+	// Participants only pay and receive. Firms sponsor them in turn, and each is in its sponsor's site.
+	Participants []string
+	Topology     *wan.Topology // nil if the network has no links.
 	// Sites and Stakes are repeated over Firms. The defaults are the sites of Topology and equal stakes.
 	Sites  []string
 	Stakes []uint64
 }
+
+func (n Network) listMembers() []string { return slices.Concat(n.Firms, n.Participants) }
 
 // GetSite returns the site of the firm with the given index, or "" if the network has no sites.
 func (n Network) GetSite(firm int) string {

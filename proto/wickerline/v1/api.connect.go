@@ -70,6 +70,9 @@ const (
 	// SettlementServiceGetDeclarationProcedure is the fully-qualified name of the SettlementService's
 	// GetDeclaration RPC.
 	SettlementServiceGetDeclarationProcedure = "/wickerline.v1.SettlementService/GetDeclaration"
+	// SettlementServiceListSchemeRecordsProcedure is the fully-qualified name of the
+	// SettlementService's ListSchemeRecords RPC.
+	SettlementServiceListSchemeRecordsProcedure = "/wickerline.v1.SettlementService/ListSchemeRecords"
 	// SettlementServiceListEntriesProcedure is the fully-qualified name of the SettlementService's
 	// ListEntries RPC.
 	SettlementServiceListEntriesProcedure = "/wickerline.v1.SettlementService/ListEntries"
@@ -125,6 +128,8 @@ type SettlementServiceClient interface {
 	ListMembers(context.Context, *ListMembersRequest) (*ListMembersResponse, error)
 	// Returns which references a member has declared unique, with a proof. Needs protocol 5.
 	GetDeclaration(context.Context, *GetDeclarationRequest) (*GetDeclarationResponse, error)
+	// Proves the records of the scheme's controls that have one prefix. Requires protocol 5.
+	ListSchemeRecords(context.Context, *ListSchemeRecordsRequest) (*ListSchemeRecordsResponse, error)
 	// Lists the entries of a firm's accounts after a cursor, each with a receipt.
 	ListEntries(context.Context, *ListEntriesRequest) (*ListEntriesResponse, error)
 	GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error)
@@ -227,6 +232,12 @@ func NewSettlementServiceClient(httpClient connect.HTTPClient, baseURL string, o
 			connect.WithSchema(settlementServiceMethods.ByName("GetDeclaration")),
 			connect.WithClientOptions(opts...),
 		),
+		listSchemeRecords: connect.NewClient[ListSchemeRecordsRequest, ListSchemeRecordsResponse](
+			httpClient,
+			baseURL+SettlementServiceListSchemeRecordsProcedure,
+			connect.WithSchema(settlementServiceMethods.ByName("ListSchemeRecords")),
+			connect.WithClientOptions(opts...),
+		),
 		listEntries: connect.NewClient[ListEntriesRequest, ListEntriesResponse](
 			httpClient,
 			baseURL+SettlementServiceListEntriesProcedure,
@@ -304,6 +315,7 @@ type settlementServiceClient struct {
 	listCurrencies     *connect.Client[ListCurrenciesRequest, ListCurrenciesResponse]
 	listMembers        *connect.Client[ListMembersRequest, ListMembersResponse]
 	getDeclaration     *connect.Client[GetDeclarationRequest, GetDeclarationResponse]
+	listSchemeRecords  *connect.Client[ListSchemeRecordsRequest, ListSchemeRecordsResponse]
 	listEntries        *connect.Client[ListEntriesRequest, ListEntriesResponse]
 	getBlock           *connect.Client[GetBlockRequest, GetBlockResponse]
 	streamBlocks       *connect.Client[StreamBlocksRequest, StreamBlocksResponse]
@@ -420,6 +432,15 @@ func (c *settlementServiceClient) GetDeclaration(ctx context.Context, req *GetDe
 	return nil, err
 }
 
+// ListSchemeRecords calls wickerline.v1.SettlementService.ListSchemeRecords.
+func (c *settlementServiceClient) ListSchemeRecords(ctx context.Context, req *ListSchemeRecordsRequest) (*ListSchemeRecordsResponse, error) {
+	response, err := c.listSchemeRecords.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ListEntries calls wickerline.v1.SettlementService.ListEntries.
 func (c *settlementServiceClient) ListEntries(ctx context.Context, req *ListEntriesRequest) (*ListEntriesResponse, error) {
 	response, err := c.listEntries.CallUnary(ctx, connect.NewRequest(req))
@@ -529,6 +550,8 @@ type SettlementServiceHandler interface {
 	ListMembers(context.Context, *ListMembersRequest) (*ListMembersResponse, error)
 	// Returns which references a member has declared unique, with a proof. Needs protocol 5.
 	GetDeclaration(context.Context, *GetDeclarationRequest) (*GetDeclarationResponse, error)
+	// Proves the records of the scheme's controls that have one prefix. Requires protocol 5.
+	ListSchemeRecords(context.Context, *ListSchemeRecordsRequest) (*ListSchemeRecordsResponse, error)
 	// Lists the entries of a firm's accounts after a cursor, each with a receipt.
 	ListEntries(context.Context, *ListEntriesRequest) (*ListEntriesResponse, error)
 	GetBlock(context.Context, *GetBlockRequest) (*GetBlockResponse, error)
@@ -627,6 +650,12 @@ func NewSettlementServiceHandler(svc SettlementServiceHandler, opts ...connect.H
 		connect.WithSchema(settlementServiceMethods.ByName("GetDeclaration")),
 		connect.WithHandlerOptions(opts...),
 	)
+	settlementServiceListSchemeRecordsHandler := connect.NewUnaryHandlerSimple(
+		SettlementServiceListSchemeRecordsProcedure,
+		svc.ListSchemeRecords,
+		connect.WithSchema(settlementServiceMethods.ByName("ListSchemeRecords")),
+		connect.WithHandlerOptions(opts...),
+	)
 	settlementServiceListEntriesHandler := connect.NewUnaryHandlerSimple(
 		SettlementServiceListEntriesProcedure,
 		svc.ListEntries,
@@ -713,6 +742,8 @@ func NewSettlementServiceHandler(svc SettlementServiceHandler, opts ...connect.H
 			settlementServiceListMembersHandler.ServeHTTP(w, r)
 		case SettlementServiceGetDeclarationProcedure:
 			settlementServiceGetDeclarationHandler.ServeHTTP(w, r)
+		case SettlementServiceListSchemeRecordsProcedure:
+			settlementServiceListSchemeRecordsHandler.ServeHTTP(w, r)
 		case SettlementServiceListEntriesProcedure:
 			settlementServiceListEntriesHandler.ServeHTTP(w, r)
 		case SettlementServiceGetBlockProcedure:
@@ -788,6 +819,10 @@ func (UnimplementedSettlementServiceHandler) ListMembers(context.Context, *ListM
 
 func (UnimplementedSettlementServiceHandler) GetDeclaration(context.Context, *GetDeclarationRequest) (*GetDeclarationResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wickerline.v1.SettlementService.GetDeclaration is not implemented"))
+}
+
+func (UnimplementedSettlementServiceHandler) ListSchemeRecords(context.Context, *ListSchemeRecordsRequest) (*ListSchemeRecordsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("wickerline.v1.SettlementService.ListSchemeRecords is not implemented"))
 }
 
 func (UnimplementedSettlementServiceHandler) ListEntries(context.Context, *ListEntriesRequest) (*ListEntriesResponse, error) {

@@ -2689,6 +2689,121 @@ func (x *GetDeclarationResponse) GetProof() []byte {
 	return nil
 }
 
+type ListSchemeRecordsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The start of the keys, after "scheme/". docs/reference/state-formats.md lists them.
+	Prefix         string `protobuf:"bytes,1,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	MinHeight      uint64 `protobuf:"varint,2,opt,name=min_height,json=minHeight,proto3" json:"min_height,omitempty"`
+	MaxStalenessMs uint32 `protobuf:"varint,15,opt,name=max_staleness_ms,json=maxStalenessMs,proto3" json:"max_staleness_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ListSchemeRecordsRequest) Reset() {
+	*x = ListSchemeRecordsRequest{}
+	mi := &file_wickerline_v1_api_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSchemeRecordsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSchemeRecordsRequest) ProtoMessage() {}
+
+func (x *ListSchemeRecordsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_wickerline_v1_api_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSchemeRecordsRequest.ProtoReflect.Descriptor instead.
+func (*ListSchemeRecordsRequest) Descriptor() ([]byte, []int) {
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ListSchemeRecordsRequest) GetPrefix() string {
+	if x != nil {
+		return x.Prefix
+	}
+	return ""
+}
+
+func (x *ListSchemeRecordsRequest) GetMinHeight() uint64 {
+	if x != nil {
+		return x.MinHeight
+	}
+	return 0
+}
+
+func (x *ListSchemeRecordsRequest) GetMaxStalenessMs() uint32 {
+	if x != nil {
+		return x.MaxStalenessMs
+	}
+	return 0
+}
+
+type ListSchemeRecordsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Always carries the commit.
+	Tip *Tip `protobuf:"bytes,1,opt,name=tip,proto3" json:"tip,omitempty"`
+	// Holds the records, and proves against the tip's state hash that none is missing.
+	Proof         []byte `protobuf:"bytes,2,opt,name=proof,proto3" json:"proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListSchemeRecordsResponse) Reset() {
+	*x = ListSchemeRecordsResponse{}
+	mi := &file_wickerline_v1_api_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListSchemeRecordsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListSchemeRecordsResponse) ProtoMessage() {}
+
+func (x *ListSchemeRecordsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_wickerline_v1_api_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListSchemeRecordsResponse.ProtoReflect.Descriptor instead.
+func (*ListSchemeRecordsResponse) Descriptor() ([]byte, []int) {
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ListSchemeRecordsResponse) GetTip() *Tip {
+	if x != nil {
+		return x.Tip
+	}
+	return nil
+}
+
+func (x *ListSchemeRecordsResponse) GetProof() []byte {
+	if x != nil {
+		return x.Proof
+	}
+	return nil
+}
+
 type GetChangeStatusRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The 32 bytes of the change's digest.
@@ -2701,7 +2816,7 @@ type GetChangeStatusRequest struct {
 
 func (x *GetChangeStatusRequest) Reset() {
 	*x = GetChangeStatusRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[35]
+	mi := &file_wickerline_v1_api_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2713,7 +2828,7 @@ func (x *GetChangeStatusRequest) String() string {
 func (*GetChangeStatusRequest) ProtoMessage() {}
 
 func (x *GetChangeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[35]
+	mi := &file_wickerline_v1_api_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2726,7 +2841,7 @@ func (x *GetChangeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChangeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetChangeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{35}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *GetChangeStatusRequest) GetDigest() []byte {
@@ -2760,7 +2875,7 @@ type GetChangeStatusResponse struct {
 
 func (x *GetChangeStatusResponse) Reset() {
 	*x = GetChangeStatusResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[36]
+	mi := &file_wickerline_v1_api_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +2887,7 @@ func (x *GetChangeStatusResponse) String() string {
 func (*GetChangeStatusResponse) ProtoMessage() {}
 
 func (x *GetChangeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[36]
+	mi := &file_wickerline_v1_api_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +2900,7 @@ func (x *GetChangeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetChangeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetChangeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{36}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *GetChangeStatusResponse) GetApplied() bool {
@@ -2814,7 +2929,7 @@ type ListEntriesRequest struct {
 
 func (x *ListEntriesRequest) Reset() {
 	*x = ListEntriesRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[37]
+	mi := &file_wickerline_v1_api_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2826,7 +2941,7 @@ func (x *ListEntriesRequest) String() string {
 func (*ListEntriesRequest) ProtoMessage() {}
 
 func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[37]
+	mi := &file_wickerline_v1_api_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2839,7 +2954,7 @@ func (x *ListEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ListEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{37}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListEntriesRequest) GetFirm() string {
@@ -2924,7 +3039,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[38]
+	mi := &file_wickerline_v1_api_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3051,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[38]
+	mi := &file_wickerline_v1_api_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3064,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{38}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Entry) GetCursor() string {
@@ -3095,7 +3210,7 @@ type ListEntriesResponse struct {
 
 func (x *ListEntriesResponse) Reset() {
 	*x = ListEntriesResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[39]
+	mi := &file_wickerline_v1_api_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3107,7 +3222,7 @@ func (x *ListEntriesResponse) String() string {
 func (*ListEntriesResponse) ProtoMessage() {}
 
 func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[39]
+	mi := &file_wickerline_v1_api_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3120,7 +3235,7 @@ func (x *ListEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ListEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{39}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListEntriesResponse) GetEntries() []*Entry {
@@ -3175,7 +3290,7 @@ type Block struct {
 
 func (x *Block) Reset() {
 	*x = Block{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[40]
+	mi := &file_wickerline_v1_api_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3187,7 +3302,7 @@ func (x *Block) String() string {
 func (*Block) ProtoMessage() {}
 
 func (x *Block) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[40]
+	mi := &file_wickerline_v1_api_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3200,7 +3315,7 @@ func (x *Block) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Block.ProtoReflect.Descriptor instead.
 func (*Block) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{40}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Block) GetHeight() uint64 {
@@ -3265,7 +3380,7 @@ type GetBlockRequest struct {
 
 func (x *GetBlockRequest) Reset() {
 	*x = GetBlockRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[41]
+	mi := &file_wickerline_v1_api_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3277,7 +3392,7 @@ func (x *GetBlockRequest) String() string {
 func (*GetBlockRequest) ProtoMessage() {}
 
 func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[41]
+	mi := &file_wickerline_v1_api_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3290,7 +3405,7 @@ func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
 func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{41}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetBlockRequest) GetHeight() uint64 {
@@ -3330,7 +3445,7 @@ type GetBlockResponse struct {
 
 func (x *GetBlockResponse) Reset() {
 	*x = GetBlockResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[42]
+	mi := &file_wickerline_v1_api_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3342,7 +3457,7 @@ func (x *GetBlockResponse) String() string {
 func (*GetBlockResponse) ProtoMessage() {}
 
 func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[42]
+	mi := &file_wickerline_v1_api_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3355,7 +3470,7 @@ func (x *GetBlockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBlockResponse.ProtoReflect.Descriptor instead.
 func (*GetBlockResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{42}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *GetBlockResponse) GetBlock() *Block {
@@ -3378,7 +3493,7 @@ type StreamBlocksRequest struct {
 
 func (x *StreamBlocksRequest) Reset() {
 	*x = StreamBlocksRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[43]
+	mi := &file_wickerline_v1_api_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3390,7 +3505,7 @@ func (x *StreamBlocksRequest) String() string {
 func (*StreamBlocksRequest) ProtoMessage() {}
 
 func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[43]
+	mi := &file_wickerline_v1_api_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3403,7 +3518,7 @@ func (x *StreamBlocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksRequest.ProtoReflect.Descriptor instead.
 func (*StreamBlocksRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{43}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *StreamBlocksRequest) GetFromHeight() uint64 {
@@ -3443,7 +3558,7 @@ type StreamBlocksResponse struct {
 
 func (x *StreamBlocksResponse) Reset() {
 	*x = StreamBlocksResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[44]
+	mi := &file_wickerline_v1_api_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3455,7 +3570,7 @@ func (x *StreamBlocksResponse) String() string {
 func (*StreamBlocksResponse) ProtoMessage() {}
 
 func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[44]
+	mi := &file_wickerline_v1_api_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3468,7 +3583,7 @@ func (x *StreamBlocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StreamBlocksResponse.ProtoReflect.Descriptor instead.
 func (*StreamBlocksResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{44}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *StreamBlocksResponse) GetBlock() *Block {
@@ -3489,7 +3604,7 @@ type GetHistorySegmentRequest struct {
 
 func (x *GetHistorySegmentRequest) Reset() {
 	*x = GetHistorySegmentRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[45]
+	mi := &file_wickerline_v1_api_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3501,7 +3616,7 @@ func (x *GetHistorySegmentRequest) String() string {
 func (*GetHistorySegmentRequest) ProtoMessage() {}
 
 func (x *GetHistorySegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[45]
+	mi := &file_wickerline_v1_api_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3514,7 +3629,7 @@ func (x *GetHistorySegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistorySegmentRequest.ProtoReflect.Descriptor instead.
 func (*GetHistorySegmentRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{45}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetHistorySegmentRequest) GetFirm() string {
@@ -3541,7 +3656,7 @@ type GetHistorySegmentResponse struct {
 
 func (x *GetHistorySegmentResponse) Reset() {
 	*x = GetHistorySegmentResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[46]
+	mi := &file_wickerline_v1_api_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3553,7 +3668,7 @@ func (x *GetHistorySegmentResponse) String() string {
 func (*GetHistorySegmentResponse) ProtoMessage() {}
 
 func (x *GetHistorySegmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[46]
+	mi := &file_wickerline_v1_api_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3566,7 +3681,7 @@ func (x *GetHistorySegmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetHistorySegmentResponse.ProtoReflect.Descriptor instead.
 func (*GetHistorySegmentResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{46}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *GetHistorySegmentResponse) GetSegment() []byte {
@@ -3587,7 +3702,7 @@ type GetAncestryProofRequest struct {
 
 func (x *GetAncestryProofRequest) Reset() {
 	*x = GetAncestryProofRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[47]
+	mi := &file_wickerline_v1_api_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3599,7 +3714,7 @@ func (x *GetAncestryProofRequest) String() string {
 func (*GetAncestryProofRequest) ProtoMessage() {}
 
 func (x *GetAncestryProofRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[47]
+	mi := &file_wickerline_v1_api_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3612,7 +3727,7 @@ func (x *GetAncestryProofRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAncestryProofRequest.ProtoReflect.Descriptor instead.
 func (*GetAncestryProofRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{47}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *GetAncestryProofRequest) GetHeight() uint64 {
@@ -3649,7 +3764,7 @@ type GetAncestryProofResponse struct {
 
 func (x *GetAncestryProofResponse) Reset() {
 	*x = GetAncestryProofResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[48]
+	mi := &file_wickerline_v1_api_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3661,7 +3776,7 @@ func (x *GetAncestryProofResponse) String() string {
 func (*GetAncestryProofResponse) ProtoMessage() {}
 
 func (x *GetAncestryProofResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[48]
+	mi := &file_wickerline_v1_api_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3674,7 +3789,7 @@ func (x *GetAncestryProofResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetAncestryProofResponse.ProtoReflect.Descriptor instead.
 func (*GetAncestryProofResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{48}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *GetAncestryProofResponse) GetCertificate() []byte {
@@ -3701,7 +3816,7 @@ type ListEpochChangesRequest struct {
 
 func (x *ListEpochChangesRequest) Reset() {
 	*x = ListEpochChangesRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[49]
+	mi := &file_wickerline_v1_api_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3713,7 +3828,7 @@ func (x *ListEpochChangesRequest) String() string {
 func (*ListEpochChangesRequest) ProtoMessage() {}
 
 func (x *ListEpochChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[49]
+	mi := &file_wickerline_v1_api_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3726,7 +3841,7 @@ func (x *ListEpochChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochChangesRequest.ProtoReflect.Descriptor instead.
 func (*ListEpochChangesRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{49}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *ListEpochChangesRequest) GetAfterNumber() uint64 {
@@ -3746,7 +3861,7 @@ type ListEpochChangesResponse struct {
 
 func (x *ListEpochChangesResponse) Reset() {
 	*x = ListEpochChangesResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[50]
+	mi := &file_wickerline_v1_api_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3758,7 +3873,7 @@ func (x *ListEpochChangesResponse) String() string {
 func (*ListEpochChangesResponse) ProtoMessage() {}
 
 func (x *ListEpochChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[50]
+	mi := &file_wickerline_v1_api_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3771,7 +3886,7 @@ func (x *ListEpochChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEpochChangesResponse.ProtoReflect.Descriptor instead.
 func (*ListEpochChangesResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{50}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *ListEpochChangesResponse) GetChanges() [][]byte {
@@ -3791,7 +3906,7 @@ type ListEvidenceRequest struct {
 
 func (x *ListEvidenceRequest) Reset() {
 	*x = ListEvidenceRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[51]
+	mi := &file_wickerline_v1_api_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3803,7 +3918,7 @@ func (x *ListEvidenceRequest) String() string {
 func (*ListEvidenceRequest) ProtoMessage() {}
 
 func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[51]
+	mi := &file_wickerline_v1_api_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3816,7 +3931,7 @@ func (x *ListEvidenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceRequest.ProtoReflect.Descriptor instead.
 func (*ListEvidenceRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{51}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *ListEvidenceRequest) GetMinHeight() uint64 {
@@ -3846,7 +3961,7 @@ type EvidenceRecord struct {
 
 func (x *EvidenceRecord) Reset() {
 	*x = EvidenceRecord{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[52]
+	mi := &file_wickerline_v1_api_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3858,7 +3973,7 @@ func (x *EvidenceRecord) String() string {
 func (*EvidenceRecord) ProtoMessage() {}
 
 func (x *EvidenceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[52]
+	mi := &file_wickerline_v1_api_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3871,7 +3986,7 @@ func (x *EvidenceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EvidenceRecord.ProtoReflect.Descriptor instead.
 func (*EvidenceRecord) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{52}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *EvidenceRecord) GetFirm() string {
@@ -3904,7 +4019,7 @@ type ListEvidenceResponse struct {
 
 func (x *ListEvidenceResponse) Reset() {
 	*x = ListEvidenceResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[53]
+	mi := &file_wickerline_v1_api_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3916,7 +4031,7 @@ func (x *ListEvidenceResponse) String() string {
 func (*ListEvidenceResponse) ProtoMessage() {}
 
 func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[53]
+	mi := &file_wickerline_v1_api_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3929,7 +4044,7 @@ func (x *ListEvidenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListEvidenceResponse.ProtoReflect.Descriptor instead.
 func (*ListEvidenceResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{53}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *ListEvidenceResponse) GetRecords() []*EvidenceRecord {
@@ -3949,7 +4064,7 @@ type ListApiAddressesRequest struct {
 
 func (x *ListApiAddressesRequest) Reset() {
 	*x = ListApiAddressesRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[54]
+	mi := &file_wickerline_v1_api_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3961,7 +4076,7 @@ func (x *ListApiAddressesRequest) String() string {
 func (*ListApiAddressesRequest) ProtoMessage() {}
 
 func (x *ListApiAddressesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[54]
+	mi := &file_wickerline_v1_api_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3974,7 +4089,7 @@ func (x *ListApiAddressesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApiAddressesRequest.ProtoReflect.Descriptor instead.
 func (*ListApiAddressesRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{54}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *ListApiAddressesRequest) GetSite() string {
@@ -3998,7 +4113,7 @@ type ApiAddress struct {
 
 func (x *ApiAddress) Reset() {
 	*x = ApiAddress{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[55]
+	mi := &file_wickerline_v1_api_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4010,7 +4125,7 @@ func (x *ApiAddress) String() string {
 func (*ApiAddress) ProtoMessage() {}
 
 func (x *ApiAddress) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[55]
+	mi := &file_wickerline_v1_api_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4023,7 +4138,7 @@ func (x *ApiAddress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApiAddress.ProtoReflect.Descriptor instead.
 func (*ApiAddress) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{55}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *ApiAddress) GetRecord() []byte {
@@ -4063,7 +4178,7 @@ type ListApiAddressesResponse struct {
 
 func (x *ListApiAddressesResponse) Reset() {
 	*x = ListApiAddressesResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[56]
+	mi := &file_wickerline_v1_api_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4075,7 +4190,7 @@ func (x *ListApiAddressesResponse) String() string {
 func (*ListApiAddressesResponse) ProtoMessage() {}
 
 func (x *ListApiAddressesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[56]
+	mi := &file_wickerline_v1_api_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4088,7 +4203,7 @@ func (x *ListApiAddressesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListApiAddressesResponse.ProtoReflect.Descriptor instead.
 func (*ListApiAddressesResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{56}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *ListApiAddressesResponse) GetAddresses() []*ApiAddress {
@@ -4106,7 +4221,7 @@ type GetNodeStatusRequest struct {
 
 func (x *GetNodeStatusRequest) Reset() {
 	*x = GetNodeStatusRequest{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[57]
+	mi := &file_wickerline_v1_api_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4118,7 +4233,7 @@ func (x *GetNodeStatusRequest) String() string {
 func (*GetNodeStatusRequest) ProtoMessage() {}
 
 func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[57]
+	mi := &file_wickerline_v1_api_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4131,7 +4246,7 @@ func (x *GetNodeStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusRequest) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{57}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{59}
 }
 
 type PeerStatus struct {
@@ -4150,7 +4265,7 @@ type PeerStatus struct {
 
 func (x *PeerStatus) Reset() {
 	*x = PeerStatus{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[58]
+	mi := &file_wickerline_v1_api_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4162,7 +4277,7 @@ func (x *PeerStatus) String() string {
 func (*PeerStatus) ProtoMessage() {}
 
 func (x *PeerStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[58]
+	mi := &file_wickerline_v1_api_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4175,7 +4290,7 @@ func (x *PeerStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerStatus.ProtoReflect.Descriptor instead.
 func (*PeerStatus) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{58}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *PeerStatus) GetName() string {
@@ -4245,7 +4360,7 @@ type SiteStatus struct {
 
 func (x *SiteStatus) Reset() {
 	*x = SiteStatus{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[59]
+	mi := &file_wickerline_v1_api_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4257,7 +4372,7 @@ func (x *SiteStatus) String() string {
 func (*SiteStatus) ProtoMessage() {}
 
 func (x *SiteStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[59]
+	mi := &file_wickerline_v1_api_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4270,7 +4385,7 @@ func (x *SiteStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteStatus.ProtoReflect.Descriptor instead.
 func (*SiteStatus) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{59}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *SiteStatus) GetName() string {
@@ -4317,7 +4432,7 @@ type GetNodeStatusResponse struct {
 
 func (x *GetNodeStatusResponse) Reset() {
 	*x = GetNodeStatusResponse{}
-	mi := &file_wickerline_v1_api_proto_msgTypes[60]
+	mi := &file_wickerline_v1_api_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4329,7 +4444,7 @@ func (x *GetNodeStatusResponse) String() string {
 func (*GetNodeStatusResponse) ProtoMessage() {}
 
 func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_wickerline_v1_api_proto_msgTypes[60]
+	mi := &file_wickerline_v1_api_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4342,7 +4457,7 @@ func (x *GetNodeStatusResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeStatusResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeStatusResponse) Descriptor() ([]byte, []int) {
-	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{60}
+	return file_wickerline_v1_api_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *GetNodeStatusResponse) GetName() string {
@@ -4694,7 +4809,15 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\x05rules\x18\x01 \x01(\rR\x05rules\x12\x17\n" +
 	"\atime_ms\x18\x02 \x01(\x03R\x06timeMs\x12$\n" +
 	"\x03tip\x18\x03 \x01(\v2\x12.wickerline.v1.TipR\x03tip\x12\x14\n" +
-	"\x05proof\x18\x04 \x01(\fR\x05proof\"y\n" +
+	"\x05proof\x18\x04 \x01(\fR\x05proof\"{\n" +
+	"\x18ListSchemeRecordsRequest\x12\x16\n" +
+	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1d\n" +
+	"\n" +
+	"min_height\x18\x02 \x01(\x04R\tminHeight\x12(\n" +
+	"\x10max_staleness_ms\x18\x0f \x01(\rR\x0emaxStalenessMs\"W\n" +
+	"\x19ListSchemeRecordsResponse\x12$\n" +
+	"\x03tip\x18\x01 \x01(\v2\x12.wickerline.v1.TipR\x03tip\x12\x14\n" +
+	"\x05proof\x18\x02 \x01(\fR\x05proof\"y\n" +
 	"\x16GetChangeStatusRequest\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x1d\n" +
 	"\n" +
@@ -4868,7 +4991,7 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\tReadiness\x12\x19\n" +
 	"\x15READINESS_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fREADINESS_READY\x10\x01\x12\x17\n" +
-	"\x13READINESS_NOT_READY\x10\x022\x8a\x10\n" +
+	"\x13READINESS_NOT_READY\x10\x022\xf2\x10\n" +
 	"\x11SettlementService\x12E\n" +
 	"\x06Submit\x12\x1c.wickerline.v1.SubmitRequest\x1a\x1d.wickerline.v1.SubmitResponse\x12[\n" +
 	"\fSubmitStream\x12\".wickerline.v1.SubmitStreamRequest\x1a#.wickerline.v1.SubmitStreamResponse(\x010\x01\x12f\n" +
@@ -4882,7 +5005,8 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\fListAccounts\x12\".wickerline.v1.ListAccountsRequest\x1a#.wickerline.v1.ListAccountsResponse\x12]\n" +
 	"\x0eListCurrencies\x12$.wickerline.v1.ListCurrenciesRequest\x1a%.wickerline.v1.ListCurrenciesResponse\x12T\n" +
 	"\vListMembers\x12!.wickerline.v1.ListMembersRequest\x1a\".wickerline.v1.ListMembersResponse\x12]\n" +
-	"\x0eGetDeclaration\x12$.wickerline.v1.GetDeclarationRequest\x1a%.wickerline.v1.GetDeclarationResponse\x12T\n" +
+	"\x0eGetDeclaration\x12$.wickerline.v1.GetDeclarationRequest\x1a%.wickerline.v1.GetDeclarationResponse\x12f\n" +
+	"\x11ListSchemeRecords\x12'.wickerline.v1.ListSchemeRecordsRequest\x1a(.wickerline.v1.ListSchemeRecordsResponse\x12T\n" +
 	"\vListEntries\x12!.wickerline.v1.ListEntriesRequest\x1a\".wickerline.v1.ListEntriesResponse\x12K\n" +
 	"\bGetBlock\x12\x1e.wickerline.v1.GetBlockRequest\x1a\x1f.wickerline.v1.GetBlockResponse\x12Y\n" +
 	"\fStreamBlocks\x12\".wickerline.v1.StreamBlocksRequest\x1a#.wickerline.v1.StreamBlocksResponse0\x01\x12f\n" +
@@ -4907,7 +5031,7 @@ func file_wickerline_v1_api_proto_rawDescGZIP() []byte {
 }
 
 var file_wickerline_v1_api_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_wickerline_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_wickerline_v1_api_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_wickerline_v1_api_proto_goTypes = []any{
 	(RefusalCode)(0),                   // 0: wickerline.v1.RefusalCode
 	(State)(0),                         // 1: wickerline.v1.State
@@ -4947,33 +5071,35 @@ var file_wickerline_v1_api_proto_goTypes = []any{
 	(*ListMembersResponse)(nil),        // 35: wickerline.v1.ListMembersResponse
 	(*GetDeclarationRequest)(nil),      // 36: wickerline.v1.GetDeclarationRequest
 	(*GetDeclarationResponse)(nil),     // 37: wickerline.v1.GetDeclarationResponse
-	(*GetChangeStatusRequest)(nil),     // 38: wickerline.v1.GetChangeStatusRequest
-	(*GetChangeStatusResponse)(nil),    // 39: wickerline.v1.GetChangeStatusResponse
-	(*ListEntriesRequest)(nil),         // 40: wickerline.v1.ListEntriesRequest
-	(*Entry)(nil),                      // 41: wickerline.v1.Entry
-	(*ListEntriesResponse)(nil),        // 42: wickerline.v1.ListEntriesResponse
-	(*Block)(nil),                      // 43: wickerline.v1.Block
-	(*GetBlockRequest)(nil),            // 44: wickerline.v1.GetBlockRequest
-	(*GetBlockResponse)(nil),           // 45: wickerline.v1.GetBlockResponse
-	(*StreamBlocksRequest)(nil),        // 46: wickerline.v1.StreamBlocksRequest
-	(*StreamBlocksResponse)(nil),       // 47: wickerline.v1.StreamBlocksResponse
-	(*GetHistorySegmentRequest)(nil),   // 48: wickerline.v1.GetHistorySegmentRequest
-	(*GetHistorySegmentResponse)(nil),  // 49: wickerline.v1.GetHistorySegmentResponse
-	(*GetAncestryProofRequest)(nil),    // 50: wickerline.v1.GetAncestryProofRequest
-	(*GetAncestryProofResponse)(nil),   // 51: wickerline.v1.GetAncestryProofResponse
-	(*ListEpochChangesRequest)(nil),    // 52: wickerline.v1.ListEpochChangesRequest
-	(*ListEpochChangesResponse)(nil),   // 53: wickerline.v1.ListEpochChangesResponse
-	(*ListEvidenceRequest)(nil),        // 54: wickerline.v1.ListEvidenceRequest
-	(*EvidenceRecord)(nil),             // 55: wickerline.v1.EvidenceRecord
-	(*ListEvidenceResponse)(nil),       // 56: wickerline.v1.ListEvidenceResponse
-	(*ListApiAddressesRequest)(nil),    // 57: wickerline.v1.ListApiAddressesRequest
-	(*ApiAddress)(nil),                 // 58: wickerline.v1.ApiAddress
-	(*ListApiAddressesResponse)(nil),   // 59: wickerline.v1.ListApiAddressesResponse
-	(*GetNodeStatusRequest)(nil),       // 60: wickerline.v1.GetNodeStatusRequest
-	(*PeerStatus)(nil),                 // 61: wickerline.v1.PeerStatus
-	(*SiteStatus)(nil),                 // 62: wickerline.v1.SiteStatus
-	(*GetNodeStatusResponse)(nil),      // 63: wickerline.v1.GetNodeStatusResponse
-	nil,                                // 64: wickerline.v1.GetNodeStatusResponse.CountersEntry
+	(*ListSchemeRecordsRequest)(nil),   // 38: wickerline.v1.ListSchemeRecordsRequest
+	(*ListSchemeRecordsResponse)(nil),  // 39: wickerline.v1.ListSchemeRecordsResponse
+	(*GetChangeStatusRequest)(nil),     // 40: wickerline.v1.GetChangeStatusRequest
+	(*GetChangeStatusResponse)(nil),    // 41: wickerline.v1.GetChangeStatusResponse
+	(*ListEntriesRequest)(nil),         // 42: wickerline.v1.ListEntriesRequest
+	(*Entry)(nil),                      // 43: wickerline.v1.Entry
+	(*ListEntriesResponse)(nil),        // 44: wickerline.v1.ListEntriesResponse
+	(*Block)(nil),                      // 45: wickerline.v1.Block
+	(*GetBlockRequest)(nil),            // 46: wickerline.v1.GetBlockRequest
+	(*GetBlockResponse)(nil),           // 47: wickerline.v1.GetBlockResponse
+	(*StreamBlocksRequest)(nil),        // 48: wickerline.v1.StreamBlocksRequest
+	(*StreamBlocksResponse)(nil),       // 49: wickerline.v1.StreamBlocksResponse
+	(*GetHistorySegmentRequest)(nil),   // 50: wickerline.v1.GetHistorySegmentRequest
+	(*GetHistorySegmentResponse)(nil),  // 51: wickerline.v1.GetHistorySegmentResponse
+	(*GetAncestryProofRequest)(nil),    // 52: wickerline.v1.GetAncestryProofRequest
+	(*GetAncestryProofResponse)(nil),   // 53: wickerline.v1.GetAncestryProofResponse
+	(*ListEpochChangesRequest)(nil),    // 54: wickerline.v1.ListEpochChangesRequest
+	(*ListEpochChangesResponse)(nil),   // 55: wickerline.v1.ListEpochChangesResponse
+	(*ListEvidenceRequest)(nil),        // 56: wickerline.v1.ListEvidenceRequest
+	(*EvidenceRecord)(nil),             // 57: wickerline.v1.EvidenceRecord
+	(*ListEvidenceResponse)(nil),       // 58: wickerline.v1.ListEvidenceResponse
+	(*ListApiAddressesRequest)(nil),    // 59: wickerline.v1.ListApiAddressesRequest
+	(*ApiAddress)(nil),                 // 60: wickerline.v1.ApiAddress
+	(*ListApiAddressesResponse)(nil),   // 61: wickerline.v1.ListApiAddressesResponse
+	(*GetNodeStatusRequest)(nil),       // 62: wickerline.v1.GetNodeStatusRequest
+	(*PeerStatus)(nil),                 // 63: wickerline.v1.PeerStatus
+	(*SiteStatus)(nil),                 // 64: wickerline.v1.SiteStatus
+	(*GetNodeStatusResponse)(nil),      // 65: wickerline.v1.GetNodeStatusResponse
+	nil,                                // 66: wickerline.v1.GetNodeStatusResponse.CountersEntry
 }
 var file_wickerline_v1_api_proto_depIdxs = []int32{
 	0,  // 0: wickerline.v1.Refusal.code:type_name -> wickerline.v1.RefusalCode
@@ -5003,63 +5129,66 @@ var file_wickerline_v1_api_proto_depIdxs = []int32{
 	34, // 24: wickerline.v1.ListMembersResponse.members:type_name -> wickerline.v1.Member
 	12, // 25: wickerline.v1.ListMembersResponse.tip:type_name -> wickerline.v1.Tip
 	12, // 26: wickerline.v1.GetDeclarationResponse.tip:type_name -> wickerline.v1.Tip
-	41, // 27: wickerline.v1.ListEntriesResponse.entries:type_name -> wickerline.v1.Entry
-	43, // 28: wickerline.v1.GetBlockResponse.block:type_name -> wickerline.v1.Block
-	43, // 29: wickerline.v1.StreamBlocksResponse.block:type_name -> wickerline.v1.Block
-	55, // 30: wickerline.v1.ListEvidenceResponse.records:type_name -> wickerline.v1.EvidenceRecord
-	58, // 31: wickerline.v1.ListApiAddressesResponse.addresses:type_name -> wickerline.v1.ApiAddress
-	61, // 32: wickerline.v1.GetNodeStatusResponse.peers:type_name -> wickerline.v1.PeerStatus
-	62, // 33: wickerline.v1.GetNodeStatusResponse.sites:type_name -> wickerline.v1.SiteStatus
-	64, // 34: wickerline.v1.GetNodeStatusResponse.counters:type_name -> wickerline.v1.GetNodeStatusResponse.CountersEntry
-	7,  // 35: wickerline.v1.SettlementService.Submit:input_type -> wickerline.v1.SubmitRequest
-	9,  // 36: wickerline.v1.SettlementService.SubmitStream:input_type -> wickerline.v1.SubmitStreamRequest
-	13, // 37: wickerline.v1.SettlementService.GetFreshnessProof:input_type -> wickerline.v1.GetFreshnessProofRequest
-	15, // 38: wickerline.v1.SettlementService.GetOperationStatus:input_type -> wickerline.v1.GetOperationStatusRequest
-	17, // 39: wickerline.v1.SettlementService.GetPaymentState:input_type -> wickerline.v1.GetPaymentStateRequest
-	19, // 40: wickerline.v1.SettlementService.ListHolds:input_type -> wickerline.v1.ListHoldsRequest
-	30, // 41: wickerline.v1.SettlementService.FindConsumedIds:input_type -> wickerline.v1.FindConsumedIdsRequest
-	23, // 42: wickerline.v1.SettlementService.GetAccount:input_type -> wickerline.v1.GetAccountRequest
-	25, // 43: wickerline.v1.SettlementService.ListAccounts:input_type -> wickerline.v1.ListAccountsRequest
-	28, // 44: wickerline.v1.SettlementService.ListCurrencies:input_type -> wickerline.v1.ListCurrenciesRequest
-	33, // 45: wickerline.v1.SettlementService.ListMembers:input_type -> wickerline.v1.ListMembersRequest
-	36, // 46: wickerline.v1.SettlementService.GetDeclaration:input_type -> wickerline.v1.GetDeclarationRequest
-	40, // 47: wickerline.v1.SettlementService.ListEntries:input_type -> wickerline.v1.ListEntriesRequest
-	44, // 48: wickerline.v1.SettlementService.GetBlock:input_type -> wickerline.v1.GetBlockRequest
-	46, // 49: wickerline.v1.SettlementService.StreamBlocks:input_type -> wickerline.v1.StreamBlocksRequest
-	48, // 50: wickerline.v1.SettlementService.GetHistorySegment:input_type -> wickerline.v1.GetHistorySegmentRequest
-	50, // 51: wickerline.v1.SettlementService.GetAncestryProof:input_type -> wickerline.v1.GetAncestryProofRequest
-	52, // 52: wickerline.v1.SettlementService.ListEpochChanges:input_type -> wickerline.v1.ListEpochChangesRequest
-	38, // 53: wickerline.v1.SettlementService.GetChangeStatus:input_type -> wickerline.v1.GetChangeStatusRequest
-	54, // 54: wickerline.v1.SettlementService.ListEvidence:input_type -> wickerline.v1.ListEvidenceRequest
-	57, // 55: wickerline.v1.SettlementService.ListApiAddresses:input_type -> wickerline.v1.ListApiAddressesRequest
-	60, // 56: wickerline.v1.SettlementService.GetNodeStatus:input_type -> wickerline.v1.GetNodeStatusRequest
-	8,  // 57: wickerline.v1.SettlementService.Submit:output_type -> wickerline.v1.SubmitResponse
-	11, // 58: wickerline.v1.SettlementService.SubmitStream:output_type -> wickerline.v1.SubmitStreamResponse
-	14, // 59: wickerline.v1.SettlementService.GetFreshnessProof:output_type -> wickerline.v1.GetFreshnessProofResponse
-	16, // 60: wickerline.v1.SettlementService.GetOperationStatus:output_type -> wickerline.v1.GetOperationStatusResponse
-	18, // 61: wickerline.v1.SettlementService.GetPaymentState:output_type -> wickerline.v1.GetPaymentStateResponse
-	21, // 62: wickerline.v1.SettlementService.ListHolds:output_type -> wickerline.v1.ListHoldsResponse
-	32, // 63: wickerline.v1.SettlementService.FindConsumedIds:output_type -> wickerline.v1.FindConsumedIdsResponse
-	24, // 64: wickerline.v1.SettlementService.GetAccount:output_type -> wickerline.v1.GetAccountResponse
-	26, // 65: wickerline.v1.SettlementService.ListAccounts:output_type -> wickerline.v1.ListAccountsResponse
-	29, // 66: wickerline.v1.SettlementService.ListCurrencies:output_type -> wickerline.v1.ListCurrenciesResponse
-	35, // 67: wickerline.v1.SettlementService.ListMembers:output_type -> wickerline.v1.ListMembersResponse
-	37, // 68: wickerline.v1.SettlementService.GetDeclaration:output_type -> wickerline.v1.GetDeclarationResponse
-	42, // 69: wickerline.v1.SettlementService.ListEntries:output_type -> wickerline.v1.ListEntriesResponse
-	45, // 70: wickerline.v1.SettlementService.GetBlock:output_type -> wickerline.v1.GetBlockResponse
-	47, // 71: wickerline.v1.SettlementService.StreamBlocks:output_type -> wickerline.v1.StreamBlocksResponse
-	49, // 72: wickerline.v1.SettlementService.GetHistorySegment:output_type -> wickerline.v1.GetHistorySegmentResponse
-	51, // 73: wickerline.v1.SettlementService.GetAncestryProof:output_type -> wickerline.v1.GetAncestryProofResponse
-	53, // 74: wickerline.v1.SettlementService.ListEpochChanges:output_type -> wickerline.v1.ListEpochChangesResponse
-	39, // 75: wickerline.v1.SettlementService.GetChangeStatus:output_type -> wickerline.v1.GetChangeStatusResponse
-	56, // 76: wickerline.v1.SettlementService.ListEvidence:output_type -> wickerline.v1.ListEvidenceResponse
-	59, // 77: wickerline.v1.SettlementService.ListApiAddresses:output_type -> wickerline.v1.ListApiAddressesResponse
-	63, // 78: wickerline.v1.SettlementService.GetNodeStatus:output_type -> wickerline.v1.GetNodeStatusResponse
-	57, // [57:79] is the sub-list for method output_type
-	35, // [35:57] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	12, // 27: wickerline.v1.ListSchemeRecordsResponse.tip:type_name -> wickerline.v1.Tip
+	43, // 28: wickerline.v1.ListEntriesResponse.entries:type_name -> wickerline.v1.Entry
+	45, // 29: wickerline.v1.GetBlockResponse.block:type_name -> wickerline.v1.Block
+	45, // 30: wickerline.v1.StreamBlocksResponse.block:type_name -> wickerline.v1.Block
+	57, // 31: wickerline.v1.ListEvidenceResponse.records:type_name -> wickerline.v1.EvidenceRecord
+	60, // 32: wickerline.v1.ListApiAddressesResponse.addresses:type_name -> wickerline.v1.ApiAddress
+	63, // 33: wickerline.v1.GetNodeStatusResponse.peers:type_name -> wickerline.v1.PeerStatus
+	64, // 34: wickerline.v1.GetNodeStatusResponse.sites:type_name -> wickerline.v1.SiteStatus
+	66, // 35: wickerline.v1.GetNodeStatusResponse.counters:type_name -> wickerline.v1.GetNodeStatusResponse.CountersEntry
+	7,  // 36: wickerline.v1.SettlementService.Submit:input_type -> wickerline.v1.SubmitRequest
+	9,  // 37: wickerline.v1.SettlementService.SubmitStream:input_type -> wickerline.v1.SubmitStreamRequest
+	13, // 38: wickerline.v1.SettlementService.GetFreshnessProof:input_type -> wickerline.v1.GetFreshnessProofRequest
+	15, // 39: wickerline.v1.SettlementService.GetOperationStatus:input_type -> wickerline.v1.GetOperationStatusRequest
+	17, // 40: wickerline.v1.SettlementService.GetPaymentState:input_type -> wickerline.v1.GetPaymentStateRequest
+	19, // 41: wickerline.v1.SettlementService.ListHolds:input_type -> wickerline.v1.ListHoldsRequest
+	30, // 42: wickerline.v1.SettlementService.FindConsumedIds:input_type -> wickerline.v1.FindConsumedIdsRequest
+	23, // 43: wickerline.v1.SettlementService.GetAccount:input_type -> wickerline.v1.GetAccountRequest
+	25, // 44: wickerline.v1.SettlementService.ListAccounts:input_type -> wickerline.v1.ListAccountsRequest
+	28, // 45: wickerline.v1.SettlementService.ListCurrencies:input_type -> wickerline.v1.ListCurrenciesRequest
+	33, // 46: wickerline.v1.SettlementService.ListMembers:input_type -> wickerline.v1.ListMembersRequest
+	36, // 47: wickerline.v1.SettlementService.GetDeclaration:input_type -> wickerline.v1.GetDeclarationRequest
+	38, // 48: wickerline.v1.SettlementService.ListSchemeRecords:input_type -> wickerline.v1.ListSchemeRecordsRequest
+	42, // 49: wickerline.v1.SettlementService.ListEntries:input_type -> wickerline.v1.ListEntriesRequest
+	46, // 50: wickerline.v1.SettlementService.GetBlock:input_type -> wickerline.v1.GetBlockRequest
+	48, // 51: wickerline.v1.SettlementService.StreamBlocks:input_type -> wickerline.v1.StreamBlocksRequest
+	50, // 52: wickerline.v1.SettlementService.GetHistorySegment:input_type -> wickerline.v1.GetHistorySegmentRequest
+	52, // 53: wickerline.v1.SettlementService.GetAncestryProof:input_type -> wickerline.v1.GetAncestryProofRequest
+	54, // 54: wickerline.v1.SettlementService.ListEpochChanges:input_type -> wickerline.v1.ListEpochChangesRequest
+	40, // 55: wickerline.v1.SettlementService.GetChangeStatus:input_type -> wickerline.v1.GetChangeStatusRequest
+	56, // 56: wickerline.v1.SettlementService.ListEvidence:input_type -> wickerline.v1.ListEvidenceRequest
+	59, // 57: wickerline.v1.SettlementService.ListApiAddresses:input_type -> wickerline.v1.ListApiAddressesRequest
+	62, // 58: wickerline.v1.SettlementService.GetNodeStatus:input_type -> wickerline.v1.GetNodeStatusRequest
+	8,  // 59: wickerline.v1.SettlementService.Submit:output_type -> wickerline.v1.SubmitResponse
+	11, // 60: wickerline.v1.SettlementService.SubmitStream:output_type -> wickerline.v1.SubmitStreamResponse
+	14, // 61: wickerline.v1.SettlementService.GetFreshnessProof:output_type -> wickerline.v1.GetFreshnessProofResponse
+	16, // 62: wickerline.v1.SettlementService.GetOperationStatus:output_type -> wickerline.v1.GetOperationStatusResponse
+	18, // 63: wickerline.v1.SettlementService.GetPaymentState:output_type -> wickerline.v1.GetPaymentStateResponse
+	21, // 64: wickerline.v1.SettlementService.ListHolds:output_type -> wickerline.v1.ListHoldsResponse
+	32, // 65: wickerline.v1.SettlementService.FindConsumedIds:output_type -> wickerline.v1.FindConsumedIdsResponse
+	24, // 66: wickerline.v1.SettlementService.GetAccount:output_type -> wickerline.v1.GetAccountResponse
+	26, // 67: wickerline.v1.SettlementService.ListAccounts:output_type -> wickerline.v1.ListAccountsResponse
+	29, // 68: wickerline.v1.SettlementService.ListCurrencies:output_type -> wickerline.v1.ListCurrenciesResponse
+	35, // 69: wickerline.v1.SettlementService.ListMembers:output_type -> wickerline.v1.ListMembersResponse
+	37, // 70: wickerline.v1.SettlementService.GetDeclaration:output_type -> wickerline.v1.GetDeclarationResponse
+	39, // 71: wickerline.v1.SettlementService.ListSchemeRecords:output_type -> wickerline.v1.ListSchemeRecordsResponse
+	44, // 72: wickerline.v1.SettlementService.ListEntries:output_type -> wickerline.v1.ListEntriesResponse
+	47, // 73: wickerline.v1.SettlementService.GetBlock:output_type -> wickerline.v1.GetBlockResponse
+	49, // 74: wickerline.v1.SettlementService.StreamBlocks:output_type -> wickerline.v1.StreamBlocksResponse
+	51, // 75: wickerline.v1.SettlementService.GetHistorySegment:output_type -> wickerline.v1.GetHistorySegmentResponse
+	53, // 76: wickerline.v1.SettlementService.GetAncestryProof:output_type -> wickerline.v1.GetAncestryProofResponse
+	55, // 77: wickerline.v1.SettlementService.ListEpochChanges:output_type -> wickerline.v1.ListEpochChangesResponse
+	41, // 78: wickerline.v1.SettlementService.GetChangeStatus:output_type -> wickerline.v1.GetChangeStatusResponse
+	58, // 79: wickerline.v1.SettlementService.ListEvidence:output_type -> wickerline.v1.ListEvidenceResponse
+	61, // 80: wickerline.v1.SettlementService.ListApiAddresses:output_type -> wickerline.v1.ListApiAddressesResponse
+	65, // 81: wickerline.v1.SettlementService.GetNodeStatus:output_type -> wickerline.v1.GetNodeStatusResponse
+	59, // [59:82] is the sub-list for method output_type
+	36, // [36:59] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_wickerline_v1_api_proto_init() }
@@ -5073,7 +5202,7 @@ func file_wickerline_v1_api_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_wickerline_v1_api_proto_rawDesc), len(file_wickerline_v1_api_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   62,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
