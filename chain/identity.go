@@ -4,6 +4,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"strconv"
 
@@ -58,6 +59,17 @@ func (o *Operation) IndexIdentifiers() [MatchIndexAlias + 1]string {
 	return [...]string{o.ID, o.Keys[0], o.Keys[1], o.Alias.Key}
 }
 
+// IterateDistinctKeys yields the keys and the alias that differ from the ID, each with its Result.MatchIndex.
+func (o *Operation) IterateDistinctKeys() iter.Seq2[uint8, string] {
+	return func(yield func(uint8, string) bool) {
+		for index, key := range [...]string{o.Keys[0], o.Keys[1], o.Alias.Key} {
+			if key != "" && key != o.ID && !yield(uint8(1+index), key) {
+				return
+			}
+		}
+	}
+}
+
 // HasIdentifier reports whether id is the operation's ID, one of its keys or its alias.
 func (o *Operation) HasIdentifier(id string) bool {
 	return o.ID == id || o.Keys.Contains(id) || id != "" && o.Alias.Key == id
@@ -99,7 +111,7 @@ func (o *Operation) RequiresProtocolV5() bool {
 	return slices.ContainsFunc(o.ListLegs(), func(leg Operation) bool { return leg.HasKeysOrAlias() })
 }
 
-func (o *Operation) validateIdentity() error {
+func validateIdentity(o *Operation) error {
 	if o.CheckedThroughMs < 0 {
 		return fmt.Errorf("checked-through time %d ms must not be negative", o.CheckedThroughMs)
 	}
@@ -192,13 +204,4 @@ func ParseGeneratedID(id string) (createdAtMs int64, isGenerated bool) {
 	}
 	createdAtMs, _ = strconv.ParseInt(timeDigits, 16, 64) // 48 bits always fit.
 	return createdAtMs, true
-}
-
-func isLowerHex(text string) bool {
-	for _, digit := range aliasBytes(text) {
-		if digit-'0' > 9 && digit-'a' > 5 {
-			return false
-		}
-	}
-	return true
 }

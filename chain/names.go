@@ -25,8 +25,8 @@ func ValidateName(field, name string) error {
 
 // ValidateAccount checks the form FIRM/NAME.
 func ValidateAccount(field, account string) error {
-	firm, name, _ := strings.Cut(account, "/")
-	if !isName(firm, MaxNameLength) || !isName(name, MaxAccountNameLength) {
+	firm := GetAccountFirm(account)
+	if firm == account || !isName(firm, MaxNameLength) || !isName(account[len(firm)+1:], MaxAccountNameLength) {
 		return fmt.Errorf("%s %.80q must be FIRM/NAME, where NAME has 1 to %d of the characters A-Z a-z 0-9 -",
 			field, account, MaxAccountNameLength)
 	}
@@ -35,13 +35,15 @@ func ValidateAccount(field, account string) error {
 
 // GetAccountFirm returns the FIRM part of account.
 func GetAccountFirm(account string) string {
-	firm, _, _ := strings.Cut(account, "/")
-	return firm
+	if length := strings.IndexByte(account, '/'); length >= 0 {
+		return account[:length]
+	}
+	return account
 }
 
 // ValidateCurrency checks for three upper-case letters.
 func ValidateCurrency(currency string) error {
-	if len(currency) != 3 || !isInRange(currency, 'A', 'Z') {
+	if len(currency) != 3 || !hasOnlyClass(currency, classUpperCase) {
 		return fmt.Errorf("currency %.16q must be three upper-case letters", currency)
 	}
 	return nil
@@ -49,33 +51,50 @@ func ValidateCurrency(currency string) error {
 
 // ValidateID checks an operation ID: 1 to 36 printable ASCII characters.
 func ValidateID(id string) error {
-	if len(id) == 0 || len(id) > MaxIDLength || !isInRange(id, ' ', '~') {
+	if len(id) == 0 || len(id) > MaxIDLength || !hasOnlyClass(id, classPrintable) {
 		return fmt.Errorf("id %.64q must have 1 to %d printable ASCII characters", id, MaxIDLength)
 	}
 	return nil
 }
 
-func isInRange(text string, lowest, highest byte) bool {
-	for index := range len(text) {
-		if text[index] < lowest || text[index] > highest {
-			return false
-		}
-	}
-	return true
-}
+// The classes of characters, as bits.
+const (
+	classPrintable = 1 << iota
+	className
+	classUpperCase
+	classLowerHex
+)
 
-var isNameCharacter = func() (table [256]bool) {
-	for _, character := range []byte("ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-") {
-		table[character] = true
+var characterClasses = func() (table [256]uint8) {
+	for character := ' '; character <= '~'; character++ {
+		table[character] = classPrintable
+	}
+	const upperCase = "ABCDEFGHIJKLMNOPQRSTUVWXYZ"
+	for class, characters := range map[uint8]string{
+		className: upperCase + "abcdefghijklmnopqrstuvwxyz0123456789-", classUpperCase: upperCase,
+		classLowerHex: "0123456789abcdef",
+	} {
+		for _, character := range characters {
+			table[character] |= class
+		}
 	}
 	return table
 }()
 
-func isName(name string, maxLength int) bool {
-	for index := range len(name) {
-		if !isNameCharacter[name[index]] {
-			return false
-		}
+// hasOnlyClass has no branch on a character, which the digits of a random ID would mispredict.
+func hasOnlyClass(text string, class uint8) bool {
+	for ; len(text) >= 4; text = text[4:] {
+		class &= characterClasses[text[0]] & characterClasses[text[1]] & characterClasses[text[2]] &
+			characterClasses[text[3]]
 	}
-	return len(name) > 0 && len(name) <= maxLength
+	for index := range len(text) {
+		class &= characterClasses[text[index]]
+	}
+	return class != 0
+}
+
+func isLowerHex(text string) bool { return hasOnlyClass(text, classLowerHex) }
+
+func isName(name string, maxLength int) bool {
+	return len(name) > 0 && len(name) <= maxLength && hasOnlyClass(name, className)
 }

@@ -135,7 +135,7 @@ func (o *Operation) Validate() error {
 	}
 	err := ValidateID(o.ID)
 	if err == nil {
-		err = o.validateIdentity()
+		err = validateIdentity(o)
 	}
 	if err == nil && layout.debit {
 		err = ValidateAccount("debit account", o.Debit)

@@ -115,15 +115,18 @@ func (r *Reader) Finish() error {
 
 // ReadFixed returns the next length bytes, or nil after an error.
 func (r *Reader) ReadFixed(length int) []byte {
-	if r.err != nil {
-		return nil
-	}
-	if length < 0 || length > r.CountRemainingBytes() {
-		r.Fail("field of %d bytes exceeds the remaining %d", length, r.CountRemainingBytes())
+	rest := r.buffer[r.offset:]
+	if r.err != nil || uint(length) > uint(len(rest)) {
+		r.failTruncated(length)
 		return nil
 	}
 	r.offset += length
-	return r.GetBytesFrom(r.offset - length)
+	return rest[:length:length]
+}
+
+//go:noinline
+func (r *Reader) failTruncated(length int) {
+	r.Fail("field of %d bytes exceeds the remaining %d", length, r.CountRemainingBytes())
 }
 
 // ReadInto fills destination.
@@ -137,7 +140,14 @@ func (r *Reader) readInteger(length int) (value uint64) {
 }
 
 // ReadUint8 reads one byte.
-func (r *Reader) ReadUint8() uint8 { return uint8(r.readInteger(1)) }
+func (r *Reader) ReadUint8() uint8 {
+	if r.err != nil || r.offset >= len(r.buffer) {
+		r.failTruncated(1)
+		return 0
+	}
+	r.offset++
+	return r.buffer[r.offset-1]
+}
 
 // ReadUint16 reads two bytes.
 func (r *Reader) ReadUint16() uint16 { return uint16(r.readInteger(2)) }

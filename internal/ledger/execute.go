@@ -160,46 +160,6 @@ func (l *Ledger) PrepareBatch(batch *chain.Batch) {
 	prepared.StoreTransfers(batch, transferResolver{l.names, l.state.registry})
 }
 
-// operationBuffers hold one element per operation during Execute.
-type operationBuffers struct {
-	keys      []idindex.Key
-	contents  []idindex.ContentDigest
-	transfers []prepared.Transfer
-	// batchStarts holds the index of each batch's first operation, and then the number of operations.
-	batchStarts []int
-}
-
-func (b *operationBuffers) resizeForBatches(batches []*chain.Batch) (operationCount int) {
-	b.batchStarts = append(b.batchStarts[:0], 0)
-	for _, batch := range batches {
-		operationCount += len(batch.Operations)
-		b.batchStarts = append(b.batchStarts, operationCount)
-	}
-	b.keys = slices.Grow(b.keys[:0], operationCount)[:operationCount]
-	b.contents = slices.Grow(b.contents[:0], operationCount)[:operationCount]
-	b.transfers = slices.Grow(b.transfers[:0], operationCount)[:operationCount]
-	return operationCount
-}
-
-func (b *operationBuffers) fillFromBatches(
-	batches []*chain.Batch, resolver prepared.Resolver, runner chain.ParallelRunner,
-) {
-	runner.RunRanges(len(b.keys), func(start, end int) {
-		// A range takes the batches that start in it.
-		firstBatch, _ := slices.BinarySearch(b.batchStarts, start)
-		endBatch, _ := slices.BinarySearch(b.batchStarts, end)
-		for index := firstBatch; index < endBatch; index++ {
-			batch := batches[index]
-			batchStart := b.batchStarts[index]
-			prepared.CopyKeys(b.keys[batchStart:], batch)
-			prepared.CopyTransfers(b.transfers[batchStart:], batch, resolver)
-			for offset := range batch.OperationDigests {
-				b.contents[batchStart+offset] = idindex.ContentDigest(batch.OperationDigests[offset][:])
-			}
-		}
-	})
-}
-
 // blockRun is an Execution in progress.
 type blockRun struct {
 	*Execution
@@ -258,13 +218,13 @@ func (l *Ledger) beginBlock(base *state, branch []*Execution, input Input) *bloc
 			Results: make([]chain.Result, 0, count), parentHash: base.hash, state: next,
 			changes: make([]balanceChange, 0, 2*count),
 		},
-		ledger: l, accounts: l.workspace, timeMs: input.TimeMs, rules: rules, keys: l.buffers.keys,
+		ledger: l, accounts: l.workspace, timeMs: input.TimeMs, rules: rules, keys: l.buffers.keys[:count],
 		protocol: next.getProtocol(), rejectedChangeBytes: map[string]int{}, records: recordWriter{tree: base.records},
 	}
 	if len(branch) > 0 {
 		run.parent = branch[len(branch)-1]
 	}
-	run.selection = l.newSelection(next, branch, input, count)
+	run.selection = l.newSelection(next, branch, input, len(l.buffers.keys))
 	for kind, log := range run.selection.logs {
 		run.logs[kind], run.tables[kind] = log, log.getBlockTable()
 	}
@@ -288,7 +248,7 @@ func (r *blockRun) executeBatch(batch *chain.Batch) {
 	hasAcceptedReferences := batchRefusal == chain.ReasonNone && beginBatchReferences(r, batch, role)
 	isUnconditional := hasAcceptedReferences && !role.IsRestricted() &&
 		prepared.GetEarliestCreationMs(batch) >= r.state.horizonMs &&
-		prepared.GetEarliestCheckedThroughMs(batch) >= r.state.horizonMs &&
+		hasCurrentIdentifiers(r, batch) &&
 		prepared.GetLatestCreationMs(batch) <= r.timeMs+MaxClockSkewMs
 	for index := range batch.Operations {
 		if position := len(r.Results); position%prefetchOperations == 0 {

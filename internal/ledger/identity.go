@@ -5,6 +5,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
+	"github.com/wickerline/wickerline/internal/ledger/prepared"
 )
 
 // An operation's identifiers are its ID, its keys and its alias. The record of an ID that has executed holds that
@@ -66,6 +67,20 @@ func checkIdentity(r *blockRun, batch *chain.Batch, operation *chain.Operation) 
 	return chain.ReasonNone
 }
 
+// hasCurrentIdentifiers reports whether no transfer of batch is refused for its checked-through time or a stale alias.
+func hasCurrentIdentifiers(r *blockRun, batch *chain.Batch) bool {
+	checkedThroughMs, further := prepared.GetEarliestCheckedThroughMs(batch), prepared.GetFurtherKeys(batch)
+	if further == nil {
+		return checkedThroughMs >= r.state.horizonMs
+	}
+	memoryStartMs := r.state.horizonMs
+	if further.HasIdempotencyKey {
+		memoryStartMs = getKeyMemoryStartMs(r, batch.Signer)
+	}
+	return checkedThroughMs >= memoryStartMs && !slices.ContainsFunc(further.BlindingKeyPrefixes,
+		func(prefix uint32) bool { return isStalePrefix(r, batch.Signer, prefix) })
+}
+
 // getKeyMemoryStartMs returns the time after which the ledger has the keys of all of firm's payments, as its present
 // declaration derives them.
 func getKeyMemoryStartMs(r *blockRun, firm string) int64 {
@@ -75,19 +90,20 @@ func getKeyMemoryStartMs(r *blockRun, firm string) int64 {
 
 // hasStaleAlias reports whether signer's operation or a leg has an alias that its payer's imports no longer derive.
 func hasStaleAlias(r *blockRun, signer string, operation *chain.Operation) bool {
-	prefix := operation.Alias.BlindingKeyPrefix
-	return prefix != 0 && prefix != getDeclaration(&r.records, signer).GetBlindingKeyPrefix() ||
+	return isStalePrefix(r, signer, operation.Alias.BlindingKeyPrefix) ||
 		slices.ContainsFunc(operation.ListLegs(), func(leg chain.Operation) bool {
 			return hasStaleAlias(r, leg.GetPayer(), &leg)
 		})
 }
 
+func isStalePrefix(r *blockRun, payer string, blindingKeyPrefix uint32) bool {
+	return blindingKeyPrefix != 0 && blindingKeyPrefix != getDeclaration(&r.records, payer).GetBlindingKeyPrefix()
+}
+
 // listDistinctKeys returns the idempotency keys and the alias of operation that differ from its ID.
 func listDistinctKeys(operation *chain.Operation) (keys []string) {
-	for _, key := range operation.IndexIdentifiers() {
-		if key != "" && key != operation.ID {
-			keys = append(keys, key)
-		}
+	for _, key := range operation.IterateDistinctKeys() {
+		keys = append(keys, key)
 	}
 	return keys
 }
@@ -125,30 +141,22 @@ func (u identifierUse) hasOwnOutcome() bool {
 	return u.matchIndex == 0 && u.isUsed() && !u.record.IsBinding
 }
 
-// findKeyUses looks up the keys of signer's operation. With mustRenew, it keeps them while the operation can execute.
-func findKeyUses(r *blockRun, signer string, operation *chain.Operation, mustRenew bool) []identifierUse {
-	identifiers := listDistinctKeys(operation)
-	if len(identifiers) == 0 {
-		return nil
-	}
-	keys := computeIndexKeys(signer, identifiers)
-	permanentRecords := r.findRecords(cancelLog, keys)
-	expiringRecords := r.findRecords(idLog, keys)
-	uses := make([]identifierUse, len(keys))
-	matchOrder := operation.IndexIdentifiers()
-	for index, identifier := range identifiers {
-		use := &uses[index]
-		use.key = keys[index]
-		use.matchIndex = uint8(slices.Index(matchOrder[:], identifier))
-		use.record, use.isPermanent = permanentRecords[index]
-		if !use.isPermanent {
-			use.record = expiringRecords[index]
+// findKeyUses looks up the keys of the executing operation. With mustRenew, it keeps them while that can execute.
+func findKeyUses(r *blockRun, signer string, operation *chain.Operation, mustRenew bool) (uses []identifierUse) {
+	buffers := &r.ledger.buffers
+	start, _ := buffers.getFurtherRange(len(r.Results))
+	for matchIndex, identifier := range operation.IterateDistinctKeys() {
+		index := start + len(uses)
+		use := identifierUse{key: buffers.keys[index], matchIndex: matchIndex}
+		if use.record, use.isPermanent = r.logs[cancelLog].find(index, use.key); !use.isPermanent {
+			use.record, _ = r.logs[idLog].find(index, use.key)
 		}
 		if !use.isUsed() && r.mayBeOpenHold(use.key) {
 			use.record, _ = r.records.findOpenHoldID(signer, identifier)
 		} else if use.isUsed() && !use.isPermanent && mustRenew {
 			r.renewRecord(use.record, idindex.ContentDigest{})
 		}
+		uses = append(uses, use)
 	}
 	return uses
 }

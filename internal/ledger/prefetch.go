@@ -9,7 +9,7 @@ import (
 )
 
 // prefetchedRecords holds the newest record before a block of the keys in idLog that its operations read besides their
-// own IDs, or nil for a key without one. Each may cost two disk reads, which would otherwise run in series.
+// own identifiers, or nil for a key without one. Each may cost two disk reads, which would otherwise run in series.
 type prefetchedRecords map[idindex.Key]*idindex.Record
 
 // listRelatedKeys returns the keys in idLog that signer's operation reads for its payments.
@@ -22,7 +22,6 @@ func listRelatedKeys(signer string, operation *chain.Operation) (keys []idindex.
 			}
 		}
 	}
-	keys = append(keys, computeIndexKeys(signer, listDistinctKeys(operation))...)
 	for _, leg := range operation.ListLegs() {
 		keys = append(keys, computeIndexKeys(leg.GetPayer(), listDistinctKeys(&leg))...)
 		keys = append(keys, idindex.ComputeKey(leg.GetPayer(), leg.ID))
@@ -44,7 +43,11 @@ func prefetchRecords(r *blockRun, batches []*chain.Batch) (prefetchedRecords, er
 	keysByBatch := make([][]idindex.Key, len(batches))
 	runner.RunJobs(len(r.keys), len(batches), func(index int) {
 		batch := batches[index]
-		if !batch.RequiresProtocolV3 && prepared.CountRecords(batch) == len(batch.Operations) {
+		identifierCount := len(batch.Operations)
+		if further := prepared.GetFurtherKeys(batch); further != nil {
+			identifierCount += len(further.Keys)
+		}
+		if !batch.RequiresProtocolV3 && prepared.CountRecords(batch) == identifierCount {
 			return // No operation has a related key.
 		}
 		for offset := range batch.Operations {

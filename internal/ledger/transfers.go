@@ -50,7 +50,7 @@ func (v transferResolver) resolveTransfer(
 	signer string, operation *chain.Operation, candidates []accountRecord,
 ) prepared.Transfer {
 	if operation.Kind != chain.KindTransfer || operation.Approvals != "" || operation.Precondition != "" ||
-		operation.HasKeysOrAlias() || hasIDTimeMismatch(operation) || chain.GetAccountFirm(operation.Debit) != signer ||
+		hasIDTimeMismatch(operation) || chain.GetAccountFirm(operation.Debit) != signer ||
 		!v.registry.governance.ReceivesPayments(chain.GetAccountFirm(operation.Credit)) {
 		return prepared.Transfer{}
 	}
@@ -109,16 +109,21 @@ func (t *nameTable) confirmCandidate(candidate accountRecord, name, currency str
 	return candidate.slot, string(getRecordCurrency(candidate.record)) == currency
 }
 
-// settleTransfer settles the executing operation if it is a resolved transfer with a new ID that needs no record of
-// its accounts' attributes. Otherwise it changes nothing. The batch's key is unrestricted and its times are valid.
+// settleTransfer settles the executing operation if it is a resolved transfer with new identifiers that needs no record
+// of its accounts' attributes. Otherwise it changes nothing. The batch's key is unrestricted, and its times and aliases
+// are valid.
 func (r *blockRun) settleTransfer() (isSettled bool) {
 	index := len(r.Results)
 	buffers := &r.ledger.buffers
 	transfer := &buffers.transfers[index]
-	key := &buffers.keys[index]
-	if transfer.Amount <= 0 || r.rules != r.state.registry.governance ||
-		r.logs[idLog].mayContain(index, key) || r.logs[cancelLog].mayContain(index, key) || r.mayBeOpenHold(*key) {
+	if transfer.Amount <= 0 || r.rules != r.state.registry.governance || mayBeUsed(r, index) {
 		return false
+	}
+	furtherStart, furtherEnd := buffers.getFurtherRange(index)
+	for keyIndex := furtherStart; keyIndex < furtherEnd; keyIndex++ {
+		if mayBeUsed(r, keyIndex) {
+			return false
+		}
 	}
 	debit, credit := int(transfer.DebitSlot), int(transfer.CreditSlot)
 	debitBalance, creditBalance := r.accounts.balances.getBalance(debit), r.accounts.balances.getBalance(credit)
@@ -129,11 +134,21 @@ func (r *blockRun) settleTransfer() (isSettled bool) {
 	}
 	r.setBalance(accountView{slot: debit, balance: debitBalance}, debitBalance-transfer.Amount)
 	r.setBalance(accountView{slot: credit, balance: creditBalance}, creditBalance+transfer.Amount)
-	r.tables[idLog].Add(&idindex.Record{
-		Key: *key, Content: buffers.contents[index], Position: r.getPosition(), Outcome: chain.OutcomeSettled,
-		Kind: getRecordedKind(r.protocol, chain.KindTransfer),
-	})
+	record := idindex.Record{
+		Key: buffers.keys[index], Content: buffers.contents[index], Position: r.getPosition(),
+		Outcome: chain.OutcomeSettled, Kind: getRecordedKind(r.protocol, chain.KindTransfer),
+	}
+	r.tables[idLog].Add(&record)
+	for _, key := range buffers.keys[furtherStart:furtherEnd] {
+		r.tables[idLog].Add(record.BuildBinding(key, record.Position))
+	}
 	return true
+}
+
+// mayBeUsed is false for most unused identifiers, and true for all others. keyIndex is in the block's buffer of keys.
+func mayBeUsed(r *blockRun, keyIndex int) bool {
+	key := &r.ledger.buffers.keys[keyIndex]
+	return r.logs[idLog].mayContain(keyIndex, key) || r.logs[cancelLog].mayContain(keyIndex, key) || r.mayBeOpenHold(*key)
 }
 
 // prefetchBalances reads the balances of transfers, in a loop short enough for the cache misses to overlap.

@@ -31,6 +31,7 @@ type derivedValues struct {
 	earliestCreationMs int64
 	earliestCheckedMs  int64
 	keys               []idindex.Key
+	furtherKeys        *FurtherKeys
 	cost               quota.Cost
 	operationCount     int
 	holdCount          int
@@ -50,6 +51,7 @@ func PrepareBatch(batch *chain.Batch) {
 	}
 	values := &derivedValues{keys: make([]idindex.Key, len(batch.Operations))}
 	CopyKeys(values.keys, batch)
+	values.furtherKeys = GetFurtherKeys(batch)
 	values.activationChanges = ListActivationChanges(batch)
 	values.earliestCreationMs = GetEarliestCreationMs(batch)
 	values.earliestCheckedMs = GetEarliestCheckedThroughMs(batch)

@@ -64,10 +64,8 @@ func ComputeCost(batch *chain.Batch) (cost Cost, operationCount int) {
 // countIdempotencyKeys counts the keys and aliases of operation and its legs that have their own record. An unused one
 // is looked up like a new ID, and a used one makes its operation a repeat.
 func countIdempotencyKeys(operation *chain.Operation) (count int) {
-	for _, key := range operation.IndexIdentifiers() {
-		if key != "" && key != operation.ID {
-			count++
-		}
+	for range operation.IterateDistinctKeys() {
+		count++
 	}
 	for _, leg := range operation.ListLegs() {
 		count += countIdempotencyKeys(&leg)
