@@ -93,7 +93,8 @@ func (m *Model) recordIdentifiers(batch *chain.Batch, o chain.Operation, positio
 }
 
 // convertToVersion2 adds to the result of o what a batch of version 2 reports, before o's identifiers are recorded.
-// The ledger may or may not know the kind of a hold from before protocol 5, which actualKind shows.
+// The ledger may or may not know the kind of a hold from before protocol 5, or of an original whose equal retry has
+// bound an alias. actualKind shows that.
 func (m *Model) convertToVersion2(
 	batch *chain.Batch, o chain.Operation, result chain.Result, actualKind chain.Kind,
 ) chain.Result {
@@ -113,8 +114,8 @@ func (m *Model) convertToVersion2(
 		if recordedKind := m.recordedKinds[original.Position]; recordedKind != 0 || original.Operation != o.GetContent() {
 			kind = recordedKind
 		}
-		if actualKind == chain.KindHold && original.Operation.Kind == chain.KindHold {
-			kind = chain.KindHold
+		if kind == 0 && actualKind == original.Operation.Kind && (actualKind == chain.KindHold || !hasOwnOutcome) {
+			kind = actualKind
 		}
 		result.OriginalKind = kind
 		result.OriginalOutcome = original.Result.Outcome
