@@ -11,9 +11,10 @@ import (
 
 // firstSegmentPath holds the path of the first segment that the last removal of segments has kept. It is written before
 // that removal, so a log that starts later has lost segments. Releases up to 0.3.0 do not write it, and their start
-// removes it as a gap file without a segment. So it exists only if this release was the last to change the log.
+// removes it as a gap file without a segment. So it exists only if this release was the last to change the log. Its
+// name follows formatMarkerName, so that a release which refuses the log has not removed it.
 const (
-	firstSegmentName = "first-segment" + gapSuffix
+	firstSegmentName = "log-start" + gapSuffix
 	firstSegmentPath = Directory + "/" + firstSegmentName
 )
 
