@@ -59,7 +59,8 @@ func (m *Model) recordBatchReferences(batch *chain.Batch) {
 
 // getBlindingKeyPrefix returns that of the member's first payment key, since the model has no other encryption keys.
 func (m *Model) getBlindingKeyPrefix(member string) uint32 {
-	if m.timeMs == m.identityActivationMs { // The block ends with the first declarations.
+	// The activation's block ends with the first declaration of each member that has sent none.
+	if _, hasDeclared := m.declarations[member]; m.timeMs == m.identityActivationMs && !hasDeclared {
 		return 0
 	}
 	key := m.firstKeys[member]

@@ -130,8 +130,10 @@ func (m *Model) convertToVersion2(
 
 func (m *Model) applyDeclaration(signer string, o chain.Operation) chain.Reason {
 	m.requiresAliases[signer] = true
-	if m.declarations[signer].Rules != o.GetDeclaredRules() {
-		m.declarations[signer] = chain.Declaration{Rules: o.GetDeclaredRules(), TimeMs: m.timeMs}
+	declaration := m.declarations[signer]
+	if declaration.Rules != o.GetDeclaredRules() {
+		declaration = chain.Declaration{Rules: o.GetDeclaredRules(), TimeMs: m.timeMs}
 	}
+	m.declarations[signer] = declaration
 	return chain.ReasonNone
 }
