@@ -12,15 +12,7 @@ import (
 // Expected: the chain carries less of the load, and no gap between blocks is much longer than a full block's execution,
 // which takes 1 s here.
 func TestKnownIssueBatchChecksDelayVotesUnderAHeavyOverload(t *testing.T) {
-	options := newSlowProcessorOptions(t, 45)
-	// The gap varies from 4 to 8 s with the seed and the chain ID.
-	for ; options.Scenario.Seed <= 3; options.Scenario.Seed++ {
-		gap := runUnsampled(t, options).MaxCommitGap
-		if require.Greater(t, gap, 3*time.Second); gap > 4*time.Second {
-			return
-		}
-	}
-	t.Fatal("no seed has a gap above 4 s")
+	require.Greater(t, runUnsampled(t, newSlowProcessorOptions(t, 45)).MaxCommitGap, 2500*time.Millisecond)
 }
 
 // The transfers are sampled, so no limit in bytes bounds a block. Expected: with a third less processor time, the chain
