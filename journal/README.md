@@ -16,6 +16,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [credit](credit.md) | How do clients and validators share the capacity of the chain? |
 | [late-signers](late-signers.md) | How does the backlog of a site that returns enter without delaying the others? |
 | [catch-up](catch-up.md) | How does a validator that is behind get its blocks? |
+| [crawling-site](crawling-site.md) | How do firms get receipts over links that cannot carry the blocks? |
 | [throughput](throughput.md) | What limits the transfer rate, and what raised it? |
 | [orders](orders.md) | How does a proposer stop waiting for its predecessor's execution, and what limits the rate then? |
 | [full-blocks](full-blocks.md) | Which levers raise the rate of full blocks, and where is the rest of the gap to the roofline? |

@@ -35,6 +35,7 @@ var componentImports = map[string]string{
 	"pipeline":    "peers batches commitlog proposers consensus",
 	"catchup":     "peers blocksync statesync",
 	"fork":        "peers",
+	"forwarding":  "peers mempool",
 	"rehearsal":   "peers",
 	"ancestry":    "peers",
 	"observation": "peers",

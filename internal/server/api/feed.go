@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/recent"
@@ -32,6 +33,8 @@ type batchEvent struct {
 	location batchLocation
 	// isResubmission means that the batch had committed before the wait began.
 	isResubmission bool
+	// forwarded, if not nil, replaces the block. Only the height of location is then set.
+	forwarded *forwardedResult
 }
 
 // inbox collects the events of one Submit or SubmitStream call. commitFeed.mutex guards it.
@@ -78,6 +81,8 @@ type commitFeed struct {
 	locations recent.Map[uint64, batchLocation]
 	scan      locationScan
 	sweptAtMs int64
+	// forwardedHeight is the highest of a forwarded result.
+	forwardedHeight atomic.Uint64
 }
 
 func newCommitFeed() *commitFeed {

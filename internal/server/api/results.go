@@ -15,6 +15,9 @@ type resultBuilder struct {
 	server  *Server
 	blocks  map[uint64]*responseBlock
 	commits [][]byte
+	// forwardedCommit is that of the last forwarded result, at forwardedIndex of commits.
+	forwardedCommit *[]byte
+	forwardedIndex  int
 }
 
 type responseBlock struct {
@@ -66,7 +69,10 @@ func (b *resultBuilder) buildBatchResult(
 	summaries []*apiv1.OperationSummary,
 ) (*apiv1.BatchResult, *apiv1.Refusal) {
 	if event.location.height == 0 {
-		return nil, newUnknownOutcome("its deadline has passed")
+		return nil, newUnknownOutcome("its deadline has passed, or no validator has answered its forwarding")
+	}
+	if event.forwarded != nil {
+		return b.buildForwardedResult(event, summaries), nil
 	}
 	block := b.findEventBlock(ctx, event)
 	if block == nil {

@@ -80,6 +80,9 @@ type Server struct {
 	paymentService
 	historyService
 	barrierService
+	// Forwarded takes the answers to the batches that the replica has forwarded.
+	Forwarded ForwardedResults
+
 	config      Config
 	backend     Backend
 	feed        *commitFeed
@@ -109,6 +112,7 @@ func NewServer(config Config, backend Backend) *Server {
 	}
 	running, beginStop := context.WithCancel(cmp.Or(backend.Running, context.Background()))
 	s.stopping = running.Done()
+	s.Forwarded = ForwardedResults{s.feed}
 	s.beginStop = beginStop
 	s.paymentService = paymentService{s}
 	s.historyService = historyService{s}

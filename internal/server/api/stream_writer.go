@@ -24,6 +24,8 @@ type streamWriter struct {
 	timerMutex sync.Mutex
 	// signer is the one whose credit the responses advertise: that of the last batch, or else of the credential.
 	signer atomic.Pointer[string]
+	// minHeight is that of the latest request. A validator that forwards can serve a batch at any height.
+	minHeight atomic.Uint64
 
 	mutex     sync.Mutex
 	writtenAt time.Time
@@ -86,6 +88,9 @@ func (w *streamWriter) writeLocked(response *apiv1.SubmitStreamResponse) error {
 		return net.ErrClosed
 	}
 	response.Height, response.Readiness = w.server.backend.Ledger.GetHeight(), apiv1.Readiness_READINESS_READY
+	if w.server.backend.isForwarding() {
+		response.Height = max(response.Height, w.minHeight.Load(), w.server.feed.forwardedHeight.Load())
+	}
 	if w.server.checkReadyToSubmit() != nil {
 		response.Readiness = apiv1.Readiness_READINESS_NOT_READY
 	}

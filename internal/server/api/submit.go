@@ -98,7 +98,7 @@ func (s *Server) checkReadyToSubmit() *apiv1.Refusal {
 	switch status := s.backend.GetStatus(); {
 	case status.IsObserver:
 		return newRefusal(codeNotReady, "%v", replica.ErrObserver)
-	case status.AcceptsBatches && status.Fork == nil:
+	case status.AcceptsBatches && status.Fork == nil, s.backend.isForwarding():
 		return checkRunning(s)
 	}
 	return s.checkReady()
@@ -127,7 +127,7 @@ func (s *Server) checkBatch(c *caller, batch *chain.Batch, minHeight uint64) *ap
 			batch.Signer,
 			c.signer,
 		)
-	case height+maxSubmitLag < minHeight || !isKnownKey && height < minHeight:
+	case height+maxSubmitLag < minHeight && !s.backend.isForwarding() || !isKnownKey && height < minHeight:
 		return newRefusal(codeBehind, "validator is at height %d, below min_height %d", height, minHeight)
 	case !isKnownKey && s.backend.Ledger.CheckReader(batch.Signer, batch.Key):
 		return newRefusal(codeNotAuthorized, "key %s of %s is read-only", batch.Key, batch.Signer)

@@ -85,6 +85,7 @@ func (ss *submitStream) readRequests(ctx context.Context) error {
 			return err
 		}
 		chargedBytes := ss.caller.body.takeCharge()
+		ss.writer.minHeight.Store(request.GetMinHeight())
 		ss.writer.setHeartbeatInterval(request.GetHeartbeatIntervalMs())
 		if len(request.GetBatch()) == 0 {
 			if refusal := ss.queueProbe(ctx, request); refusal != nil {

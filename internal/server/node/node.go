@@ -31,6 +31,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/mempool"
 	"github.com/wickerline/wickerline/internal/validator/relay"
 	"github.com/wickerline/wickerline/internal/validator/replica"
+	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
 // apiShutdownTimeout bounds the wait for clients to take their last answers.
@@ -151,8 +152,10 @@ func (n *node) openReplica(directory disk.FS, watermark disk.File, bootNonce uin
 	if n.loop.replica, err = replica.Open(config, replica.Environment{
 		Clock: n.loop.clock, Network: meshNetwork{n.mesh}, Disk: directory, Verifier: n.verifier, Logger: n.log,
 		RunAsync: n.loop.runAsync, OnCommit: n.publishCommit, OnEpochs: n.mesh.SetPeers,
-		ChargePeer:      n.loop.inputs.ChargePeer,
-		GetPeerProtocol: n.mesh.GetPeerProtocol, IsValidatorPeer: n.mesh.IsValidator,
+		OnForwardedResults: func(results *wire.ForwardResults) { n.api.Forwarded.PublishResults(results) },
+		OnForwardExpired:   func(batchID chain.Hash) { n.api.Forwarded.PublishExpiry(batchID) },
+		ChargePeer:         n.loop.inputs.ChargePeer,
+		GetPeerProtocol:    n.mesh.GetPeerProtocol, IsValidatorPeer: n.mesh.IsValidator,
 	}); err != nil {
 		return err
 	}

@@ -21,6 +21,8 @@ type strategy struct {
 	changeProposal func(c *coalition, p *process, to *machine, own *wire.Proposal) (*wire.Proposal, time.Duration)
 	// changeOrder sends what replaces one of the member's orders.
 	changeOrder func(c *coalition, p *process, to *machine, own *wire.Order)
+	// changeResults sends what replaces the member's answer to forwarded batches.
+	changeResults func(c *coalition, p *process, to *machine, own *wire.ForwardResults)
 	// isSent filters the member's other messages.
 	isSent func(p *process, message wire.Message) bool
 	// delayMessage returns how late one of those leaves.
@@ -161,6 +163,11 @@ func (c *coalition) changeOutgoing(p *process, to *machine, data []byte) []byte 
 		switch content := getContent(message).(type) {
 		case *wire.Skip:
 			continue
+		case *wire.ForwardResults:
+			if s.changeResults != nil {
+				s.changeResults(c, p, to, content)
+				continue
+			}
 		case *wire.Order:
 			if s.changeOrder != nil {
 				s.changeOrder(c, p, to, content)

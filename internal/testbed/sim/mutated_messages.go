@@ -129,6 +129,6 @@ func listSyntheticMessages(c *cluster) []wire.Message {
 		&wire.Suspicion{Validators: chain.Bitmap{0xFF}, Sites: chain.Bitmap{0xFF}},
 		&wire.Fetch{Height: height, BlockHash: block.Certificate.BlockHash, Indexes: []uint32{0}},
 		&wire.BlocksRequest{Height: height, Count: 2}, &wire.SnapshotRequest{MinHeight: 1}, &wire.PartRequest{Length: 1},
-		&wire.RejoinRequest{},
+		&wire.RejoinRequest{}, &wire.Forward{Batches: *wire.NewBatches(block.Batches)}, buildForwardResults(block),
 	}
 }

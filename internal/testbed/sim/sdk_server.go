@@ -20,7 +20,9 @@ type apiSession struct {
 	// process is nil until the server has accepted the connection.
 	process *process
 	// waitingBatches are accepted and have no result yet.
-	waitingBatches       []*chain.Batch
+	waitingBatches []*chain.Batch
+	// minHeight is that of the latest request.
+	minHeight            uint64
 	respondedAt          time.Duration
 	isHeartbeatScheduled bool
 }
@@ -50,6 +52,7 @@ func (s *apiSession) handleRequest(request submission.Request) {
 	if batch != nil && s.server != s.client.run.machines[s.client.firm] {
 		p.cluster.coverage["batches sent to another firm's validator"]++
 	}
+	s.minHeight = request.MinHeight
 	if batch == nil {
 		var provenHeight uint64
 		if request.CommitFromHeight != 0 && p.getHeight() >= request.CommitFromHeight {
@@ -105,10 +108,18 @@ func (s *apiSession) scheduleHeartbeat() {
 
 // answerCommittedBatches sends the results of the waiting batches up to height.
 func (s *apiSession) answerCommittedBatches(height uint64) {
+	s.answerBatches(func(batchID chain.Hash) bool {
+		location, isCommitted := s.client.run.committedBatches[batchID]
+		return isCommitted && location.Height <= height
+	})
+}
+
+// answerBatches sends the results of the waiting batches that hasResult selects.
+func (s *apiSession) answerBatches(hasResult func(batchID chain.Hash) bool) {
 	var committed []*chain.Batch
 	s.waitingBatches = slices.DeleteFunc(s.waitingBatches, func(batch *chain.Batch) bool {
-		location, isCommitted := s.client.run.committedBatches[batch.ID]
-		if isCommitted = isCommitted && location.Height <= height; isCommitted {
+		isCommitted := hasResult(batch.ID)
+		if isCommitted {
 			committed = append(committed, batch)
 		}
 		return isCommitted
@@ -148,6 +159,9 @@ func (s *apiSession) sendResponse(response submission.Response, provenHeight uin
 		response.Credit.ByteCount = uint64(credits.GetClientCredit(s.client.run.machines[s.client.firm].name))
 		response.Credit.BatchGap = credits.BatchGap
 		response.Credit.ExpectedLatency = credits.ExpectedLatency
+		if credits.IsForwarding {
+			response.Height, response.IsNotReady = max(response.Height, s.minHeight, p.forwardedHeight), false
+		}
 	}
 	p.chargeTime(frameSendCost)
 	readyAt := p.processor.busyUntil

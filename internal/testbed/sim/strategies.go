@@ -42,6 +42,8 @@ import (
 //     everyone.
 //   - false-lag: claims that it never lags.
 //   - false-slowness: as false-lag, and declares itself slow to changing halves of the validators.
+//   - false-links: reports that every link to one site has failed, so that its traffic is throttled.
+//   - false-forwards: alters or drops the results of forwarded batches, and forwards a batch that it has seen to everyone.
 //   - mixed: uses several of these.
 var strategies = map[string]*strategy{
 	"steer": {
@@ -86,6 +88,11 @@ var strategies = map[string]*strategy{
 	"repeated-orders":  {changeOrder: repeatOrder},
 	"false-lag":        {actPeriodically: claimNoLag, interval: time.Second, isSent: isNoLag},
 	"false-slowness":   {actPeriodically: declareSlownessToHalf, interval: 300 * time.Millisecond, isSent: isNoLag},
+	"false-links":      {actPeriodically: reportFailedLinks, interval: 100 * time.Millisecond, isExpensive: true},
+	"false-forwards": {
+		keptType: wire.TypeBatches, actPeriodically: forwardKeptBatches, interval: 100 * time.Millisecond,
+		changeResults: alterForwardedResults, isExpensive: true,
+	},
 	"hide-from-sites": {
 		actPeriodically: sendBatchesToMostSites, interval: 200 * time.Millisecond, isSent: isNoOwnVote, isExpensive: true,
 	},

@@ -29,7 +29,11 @@ func describeMessage(message wire.Message) string {
 		return fmt.Sprintf("%d batches", len(message.Encoded))
 	case *wire.BlocksResponse:
 		return fmt.Sprintf("%d blocks from %d", len(message.Blocks), message.Height)
-	// fmt would print the addresses in the next four, which differ between runs.
+	case *wire.Forward:
+		return fmt.Sprintf("%d forwarded batches", len(message.Encoded))
+	// fmt would print the addresses in the next five, which differ between runs.
+	case *wire.ForwardResults:
+		return fmt.Sprintf("%d results of %s", len(message.Results), describeHeader(message.Commit.Header))
 	case *wire.Order:
 		return "order of " + describeHeader(message.Header)
 	case *wire.Manifest:

@@ -37,6 +37,11 @@ func NewAdmission(env *component.Environment, pool *Pool) *Admission {
 // GetSize returns the number of batches that have yet to be broadcast, and their bytes.
 func (a *Admission) GetSize() (batchCount, byteCount int) { return a.backlog.GetSize() }
 
+// IsPending reports whether the batch with batchID waits in the backlog or the pool.
+func (a *Admission) IsPending(batchID chain.Hash) bool {
+	return a.backlog.IsWaiting(batchID) || a.pool.mempool.Get(batchID) != nil
+}
+
 // GetCredits returns the credits to advertise, or nil before the first ReleaseBatches. It is safe from any goroutine.
 func (a *Admission) GetCredits() *mempool.Credits { return a.backlog.Controller.GetCredits() }
 

@@ -61,7 +61,7 @@ func (f *fixture) reportState(peerCount int, baseHeight, height uint64) {
 // requestFirstBlock returns the peer that the downloader asks for block 1 within the next second, or nil.
 func (f *fixture) requestFirstBlock() *peers.Peer {
 	for range 10 {
-		f.downloader.RequestBlocks(f.View, false)
+		f.downloader.RequestBlocks(f.View, false, false)
 		f.View.Now += planInterval
 		requests, names := componenttest.ListMessages[*wire.BlocksRequest](f.TakeSent())
 		for index, request := range requests {
@@ -93,7 +93,7 @@ func TestBlocksAreRequestedOnlyFromAPeerThatClaimsThemAndAfterTheGracePeriod(t *
 	f := newFixture(t)
 	require.Nil(t, f.requestFirstBlock())
 	f.reportState(1, 1, chainHeight)
-	f.downloader.RequestBlocks(f.View, true)
+	f.downloader.RequestBlocks(f.View, true, false)
 	require.Empty(t, componenttest.ListEvents[event.BlocksRequested](f.Fixture))
 	source := f.requestFirstBlock()
 	require.Same(t, f.table.ListPeers()[0], source)
@@ -143,7 +143,7 @@ func TestBlockThatConsensusHoldsGetsTheGracePeriodAtAnyLag(t *testing.T) {
 	for _, delay := range []time.Duration{0, gracePeriod - time.Millisecond, time.Millisecond} {
 		require.Empty(t, componenttest.ListEvents[event.BlocksRequested](f.Fixture))
 		f.View.Now += delay
-		f.downloader.RequestBlocks(f.View, true)
+		f.downloader.RequestBlocks(f.View, true, false)
 	}
 	require.NotEmpty(t, componenttest.ListEvents[event.BlocksRequested](f.Fixture))
 }

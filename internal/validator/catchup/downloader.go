@@ -4,6 +4,7 @@
 package catchup
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/internal/ledger"
@@ -92,8 +93,8 @@ func (d *Downloader) RejectBlock(now time.Duration, block *CheckedBlock, cause e
 }
 
 // RequestBlocks sends the requests that are due. isHeld means that consensus has the whole block that is likely to
-// follow the tip.
-func (d *Downloader) RequestBlocks(view component.View, isHeld bool) {
+// follow the tip. isLocalOnly excludes the sources of other sites.
+func (d *Downloader) RequestBlocks(view component.View, isHeld, isLocalOnly bool) {
 	if d.peers.GetClaimedHeight() <= view.Height {
 		return
 	}
@@ -108,7 +109,9 @@ func (d *Downloader) RequestBlocks(view component.View, isHeld bool) {
 	}
 	d.nextPlan = view.Now + planInterval
 	d.env.WakeAt(d.nextPlan)
-	sources := d.selectSources(view)
+	sources := slices.DeleteFunc(d.selectSources(view), func(source blocksync.Source) bool {
+		return isLocalOnly && d.peers.Mesh.IsRemote(d.peers.FindPeer(source.Peer))
+	})
 	requests := d.requests.PlanRequests(view.Now, view.Height, sources)
 	if !d.peers.IsFarBehind(view) { // Otherwise throughput counts, and copies would reduce it.
 		requests = append(requests, d.requests.PlanHedge(view.Now, view.Height, sources)...)

@@ -32,6 +32,9 @@ const (
 	ClassConsensus
 )
 
+// throttledTypes are the messages outside ClassConsensus that a throttled peer does not get.
+var throttledTypes = []wire.Type{wire.TypeRelayed, wire.TypeHoldings, wire.TypePull, wire.TypeFetch, wire.TypeSkip}
+
 // Network sends frames to peers. Send never blocks, may drop the frame, and is safe for concurrent use.
 type Network interface {
 	Send(peer string, isBulk bool, frame []byte)
@@ -53,6 +56,8 @@ type Outbox struct {
 	pending []*peerQueue // The nonempty queues.
 	// IsMuted drops the messages by which this validator helps others to commit, as in a rehearsed stop.
 	IsMuted bool
+	// ThrottledPeers get only control messages and answers.
+	ThrottledPeers map[string]bool
 	// SenderHeight goes into each frame's header.
 	SenderHeight uint64
 	// FrameCounts counts the sent frames by Class.
@@ -80,7 +85,7 @@ func (o *Outbox) SendHeartbeat(peer string) { o.Enqueue(peer, ClassControl, nil,
 
 // Enqueue queues an encoded message for the first Flush at or after deadline.
 func (o *Outbox) Enqueue(peer string, class Class, message []byte, deadline time.Duration) {
-	if o.IsMuted && len(message) > 0 && helpsToCommit(class, wire.Type(message[0])) {
+	if len(message) > 0 && (o.IsMuted && helpsToCommit(class, wire.Type(message[0])) || o.isThrottled(peer, class, message)) {
 		return
 	}
 	queue := o.queues[peer]
@@ -100,8 +105,16 @@ func helpsToCommit(class Class, messageType wire.Type) bool {
 	return class == ClassConsensus && messageType != wire.TypeStalled || messageType == wire.TypeHoldings
 }
 
+// isThrottled reports whether peer is throttled and message pushes, or asks for, a part of the heights in flight.
+func (o *Outbox) isThrottled(peer string, class Class, message []byte) bool {
+	return o.ThrottledPeers[peer] && (class == ClassConsensus || slices.Contains(throttledTypes, wire.Type(message[0])))
+}
+
 // SendBulk sends an encoded message of ClassData at once, on the bulk connection.
 func (o *Outbox) SendBulk(peer string, message []byte) {
+	if o.isThrottled(peer, ClassData, message) {
+		return
+	}
 	o.FrameCounts[ClassData]++
 	o.network.Send(peer, true, wire.JoinFrame(o.SenderHeight, message))
 }

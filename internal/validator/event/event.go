@@ -27,6 +27,10 @@ type (
 		Site   string
 		IsSlow bool
 	}
+	// ForwardingChanged reports that the clients' batches now go to validators of other sites, or no longer do.
+	ForwardingChanged struct{ IsActive bool }
+	// ForwardTimedOut reports forwarded batches that are sent again, to another validator.
+	ForwardTimedOut struct{}
 	// DirectExchangeStarted reports that the relays have lost votes at Height, so this validator bypasses them.
 	DirectExchangeStarted struct{ Height uint64 }
 	// BatchesPulled reports a request for batches that a peer has reported.

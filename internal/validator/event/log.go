@@ -23,6 +23,8 @@ func Log(logger *slog.Logger, reported Event) {
 		logger.Info("peer does not answer", "peer", e.Peer)
 	case LinkChanged:
 		logger.Info("link changed", "site", e.Site, "is_slow", e.IsSlow)
+	case ForwardingChanged:
+		logger.Info("forwarding of submissions to other sites changed", "is_active", e.IsActive)
 	case EpochScheduled:
 		logger.Info("epoch scheduled", "epoch", e.Number, "start_height", e.StartHeight, "validators", len(e.Validators))
 

@@ -59,9 +59,16 @@ type Credits struct {
 	CommitRate int
 	BaseDelay  time.Duration
 	SharedRate int // As of GetSharedRate.
+	// IsForwarding means that the batches go to a validator of another site, and not to the local pool.
+	IsForwarding bool
 
 	initialBytes int
 	bySigner     map[string]int
+}
+
+// NewForwardingCredits returns credits that let each signer have pendingBytes pending.
+func NewForwardingCredits(pendingBytes int, batchGap, expectedLatency time.Duration) *Credits {
+	return &Credits{IsForwarding: true, initialBytes: pendingBytes, BatchGap: batchGap, ExpectedLatency: expectedLatency}
 }
 
 func (c *Credits) getPendingLimit(signer string) int { return max(c.initialBytes, c.bySigner[signer]) }

@@ -128,7 +128,8 @@ func (d *detector) recordFrame(view component.View, p *Peer) {
 		p.returnedAt.Set(view.Now)
 	}
 	p.heardAt = view.Now
-	if p.hasFailedProbe && p.index != component.NoValidator && view.Now >= p.check.deadline+d.GetMargin() {
+	if p.hasFailedProbe && p.index != component.NoValidator && view.Now >= p.check.deadline+d.GetMargin() &&
+		!d.isThrottled(p) {
 		d.checkPeer(view, p)
 	}
 }
@@ -225,7 +226,7 @@ func (d *detector) handleAnswer(view component.View, p *Peer, id uint32) time.Du
 	switch {
 	case !p.hasFailedProbe || sent.sentAt < p.suspectedFrom:
 	case sent.roundTrip > l.getTimeout()+d.GetMargin():
-		if sent == p.check {
+		if sent == p.check && !d.isThrottled(p) {
 			d.checkPeer(view, p)
 		}
 	default:
@@ -263,7 +264,7 @@ func (d *detector) runTick(view component.View) {
 	d.peakDelay -= d.peakDelay / 16
 	d.requestConfirmations(view)
 	for _, p := range d.members {
-		if p != nil && p.hasFailedProbe && view.Now >= p.check.sentAt+backgroundInterval {
+		if p != nil && p.hasFailedProbe && view.Now >= p.check.sentAt+backgroundInterval && !d.isThrottled(p) {
 			d.checkPeer(view, p)
 		}
 	}

@@ -25,7 +25,9 @@ type Mesh struct {
 	members    []*Peer // By index in epoch; nil unless connected.
 	// An avoided validator may be alive, but is stopping, not voting, catching up or slow.
 	avoided, slow chain.Bitmap
-	revision      uint64
+	// throttledSites are those that Throttle has selected.
+	throttledSites chain.Bitmap
+	revision       uint64
 }
 
 // GetRevision returns a number that changes whenever a choice of a member may.

@@ -95,7 +95,7 @@ func (t *Table) AnnounceUnreachablePeers(view component.View) {
 	}
 	message := &wire.StopAcknowledgement{EpochNumber: view.Epoch.Number, UnreachablePeers: t.SampleUnreachablePeers(view)}
 	for _, p := range t.ListPeers() {
-		if p.announcedVersion != t.reachability.version && view.Now >= p.StopReservedUntil {
+		if p.announcedVersion != t.reachability.version && view.Now >= p.StopReservedUntil && !t.isThrottled(p) {
 			p.announcedVersion = t.reachability.version
 			t.env.SendControl(p.Name, message)
 		}

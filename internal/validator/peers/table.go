@@ -45,6 +45,9 @@ type Peer struct {
 	index int // In the epoch after the tip, or component.NoValidator.
 }
 
+// GetHeardAt returns when the last frame of p arrived.
+func (p *Peer) GetHeardAt() time.Duration { return p.heardAt }
+
 // NewDetachedPeer returns a peer with its own rate limits that belongs to no Table, and so has no part in consensus.
 func NewDetachedPeer(env *component.Environment, name string) *Peer {
 	return &Peer{Name: name, RateLimits: &RateLimits{env: env, peerName: name}, index: component.NoValidator}
@@ -69,6 +72,8 @@ type Table struct {
 	Participation *Participation
 	// Lags tracks who is slow.
 	Lags *LagTracker
+	// Throttle keeps consensus off slow links.
+	Throttle *Throttle
 	// HasOnlyLocalPeers is set on an observer, which measures no round trips.
 	HasOnlyLocalPeers bool
 	// OwnStopReservedUntil is this validator's Peer.StopReservedUntil.
@@ -90,6 +95,7 @@ func NewTable(env *component.Environment, blockLog BlockLog) *Table {
 	t.crashTimes = map[string][]time.Duration{}
 	t.detector = detector{Mesh: Mesh{env: env}, blockLog: blockLog}
 	t.Participation = &Participation{table: t}
+	t.Throttle = &Throttle{table: t, failedAt: map[string]time.Duration{}}
 	t.Mesh = &t.detector.Mesh
 	t.Lags = &LagTracker{mesh: t.Mesh}
 	return t

@@ -30,7 +30,7 @@ func (d *detector) advanceLinks(view component.View) {
 		interval := backgroundInterval
 		switch {
 		case l.measured == 0 || l.state != linkHealthy || l.hasOverdue && !d.isMonitor(view, site):
-			interval = component.TickInterval
+			interval = d.getFailedProbeInterval(site)
 		case d.isMonitor(view, site):
 			interval = watchInterval
 		}

@@ -71,6 +71,9 @@ type Environment struct {
 	RunAsync func(job func() (completion func()))
 	// OnCommit is called for each block, in order, once it is synced and applied. It must not block.
 	OnCommit func(*chain.CommittedBlock)
+	// OnForwardedResults and OnForwardExpired end the waits for batches that a validator of another site has submitted.
+	OnForwardedResults func(*wire.ForwardResults)
+	OnForwardExpired   func(batchID chain.Hash)
 	// OnEpochs names the current epoch, then the adjacent ones whose validators are also peers.
 	OnEpochs func(epochs ...*chain.Epoch)
 	// GetPeerProtocol, if not nil, returns the peer protocol of a connected peer. The default is wire.PeerProtocol.

@@ -6,6 +6,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/fork"
+	"github.com/wickerline/wickerline/internal/validator/forwarding"
 	"github.com/wickerline/wickerline/internal/validator/mempool"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
@@ -18,17 +19,24 @@ func (r *Replica) Submit(batch *chain.Batch) error {
 	if r.config.IsObserver {
 		return ErrObserver
 	}
-	if !AcceptsBatches(r) {
-		return ErrNotReady
+	if r.forwarder.IsActive() && !r.hasStopped() {
+		return r.forwarder.Submit(r.getView(), batch)
 	}
-	broadcast, err := r.admission.Submit(r.getView(), batch)
-	r.sendBatches(broadcast)
+	err := submitToPool(r, batch)
+	if err == nil {
+		r.forwarder.RecordLocalBatch(r.now, batch)
+	}
 	return err
 }
 
 // GetCredits returns the credits to advertise to clients, or nil before the first Advance. Unlike the other methods it
 // is safe from any goroutine.
-func (r *Replica) GetCredits() *mempool.Credits { return r.sharedAdmission.Load().GetCredits() }
+func (r *Replica) GetCredits() *mempool.Credits {
+	if r.forwarder.IsActive() {
+		return forwarding.Credits
+	}
+	return r.sharedAdmission.Load().GetCredits()
+}
 
 // HandlePeerUp records a new connection.
 func (r *Replica) HandlePeerUp(name string) {
@@ -193,6 +201,14 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 		r.ReadBarrier.HandleRequest(view, sender, message)
 	case *wire.BarrierResponse:
 		r.ReadBarrier.HandleResponse(sender.Name, message)
+	case *wire.Forward:
+		if len(message.Encoded) == 0 {
+			r.forwarder.HandleNotice(r.now, sender)
+		} else {
+			r.forwardServer.HandleRequest(view, sender, message)
+		}
+	case *wire.ForwardResults:
+		r.forwarder.HandleResults(view, sender, message)
 	case *wire.Abstention:
 		r.pipeline.HandleAbstention(view, sender, message)
 	default:

@@ -12,6 +12,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/fork"
+	"github.com/wickerline/wickerline/internal/validator/forwarding"
 	"github.com/wickerline/wickerline/internal/validator/observation"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/pipeline"
@@ -45,6 +46,10 @@ func Open(config Config, host Environment) (*Replica, error) {
 	r.feed = observation.NewFeed(r.env, r.server, r.storage.Store, r.forks)
 	r.ReadBarrier = readbarrier.New(r.env, r.peers, r.voter, config.IsObserver)
 	r.feed.HandleBarrierRequest = r.ReadBarrier.HandleRequest
+	r.forwardServer = forwarding.NewServer(r.env, r.peers, r.storage.Ledger, r.storage.Store)
+	r.forwarder = forwarding.NewForwarder(r.env, r.peers, forwarding.Config{
+		OnResults: host.OnForwardedResults, OnExpired: host.OnForwardExpired,
+	}, int(computeNameHash(config.Name)>>16))
 	r.follower = observation.NewFollower(r.env)
 	r.voter.Rejoin.StartAttempt()
 	if err := r.startComponents(); err != nil {

@@ -22,6 +22,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/fork"
+	"github.com/wickerline/wickerline/internal/validator/forwarding"
 	"github.com/wickerline/wickerline/internal/validator/observation"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/pipeline"
@@ -65,13 +66,15 @@ type Replica struct {
 	sharedAdmission atomic.Pointer[batches.Admission] // admission, for other goroutines.
 
 	// The owners of files and connections last as long as the process.
-	storage  *commitlog.Storage
-	peers    *peers.Table
-	server   *catchup.Server
-	repair   *catchup.PartRepair
-	forks    *fork.Detector
-	feed     *observation.Feed
-	follower *observation.Follower // Used only by an observer.
+	storage       *commitlog.Storage
+	peers         *peers.Table
+	server        *catchup.Server
+	repair        *catchup.PartRepair
+	forwarder     *forwarding.Forwarder
+	forwardServer *forwarding.Server
+	forks         *fork.Detector
+	feed          *observation.Feed
+	follower      *observation.Follower // Used only by an observer.
 
 	now          time.Duration // When the current input arrived.
 	nextTick     time.Duration
@@ -132,8 +135,12 @@ func (r *Replica) Advance() (time.Duration, error) {
 	}
 	r.env.WakeAt(r.nextTick)
 	r.peers.Advance(r.getView())
-	r.backfill.Advance(r.getView(), r.peers)
-	r.snapshots.Advance(r.getView(), r.log.IsIdle() && r.voter.IsIdle())
+	r.peers.Throttle.Advance(r.getView())
+	advanceForwarding(r)
+	if !r.forwarder.IsDownloadPaused(r.now) {
+		r.backfill.Advance(r.getView(), r.peers)
+		r.snapshots.Advance(r.getView(), r.log.IsIdle() && r.voter.IsIdle())
+	}
 	if !r.snapshots.IsSuspended() {
 		r.voter.Rejoin.Advance(r.getView(), r.peers)
 		r.updateSigning()
@@ -177,6 +184,7 @@ func (r *Replica) runTick() {
 	r.forks.ProbeGaps(view, r.peers.ListPeers())
 	r.forks.RepeatGreeting(view, r.peers.ListPeers(), r.log.GetApplied().Hash)
 	r.server.RunTick(r.now)
+	r.forwardServer.RunTick(r.now)
 	r.repair.RunTick(r.now, r.peers.ListPeers())
 	r.snapshots.RunTick(view)
 	if epoch := r.snapshots.FindUnsupportedEpoch(); epoch != nil {
@@ -248,7 +256,7 @@ func (r *Replica) advanceCatchUp() {
 		}
 	}
 	if !r.snapshots.ReplacesBlocks() {
-		r.downloader.RequestBlocks(r.getView(), r.pipeline.HasLikelyWinner())
+		r.downloader.RequestBlocks(r.getView(), r.pipeline.HasLikelyWinner(), r.forwarder.IsDownloadPaused(r.now))
 	}
 }
 
@@ -354,6 +362,8 @@ func (r *Replica) handleJobResults() {
 	for block := r.log.ApplyNextBlock(); block != nil; block = r.log.ApplyNextBlock() {
 		r.voter.Rejoin.PruneLog(block.Header.Height)
 		r.host.OnCommit(block)
+		r.forwarder.RecordBlock(block)
+		r.forwardServer.AnswerWaiters(block)
 	}
 	if r.config.RemoteSigner != nil {
 		r.updateSigning() // A new session may have brought locks, which the next vote must respect.

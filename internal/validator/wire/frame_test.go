@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/proof/resultrange"
 )
 
 func buildVote(step chain.Step, round int32, blockHash chain.Hash) chain.Vote {
@@ -84,7 +85,10 @@ func listSampleMessages() []Message {
 		}},
 		&StopAcknowledgement{7, true, false, 2, chain.Bitmap{5}},
 		&SnapshotRequest{7, 1}, &SnapshotOffer{[][]byte{data}, data[1:], data[2:]}, &partRequest,
-		&PartChunk{partRequest, data},
+		&PartChunk{partRequest, data}, &Forward{Batches{[][]byte{data}}},
+		&ForwardResults{commit, []BatchResult{{chain.Hash{1}, resultrange.Range{
+			FirstIndex: 2, Results: data, FirstPath: data[1:], LastPath: data[2:],
+		}}}},
 	}
 }
 

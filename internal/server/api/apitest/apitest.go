@@ -120,6 +120,8 @@ type Validator struct {
 	IsCutOff atomic.Bool
 	// UnconfirmedHeight is that of the reported status.
 	UnconfirmedHeight atomic.Uint64
+	// Credits are those that the server advertises, if any.
+	Credits atomic.Pointer[mempool.Credits]
 
 	network        *Network
 	ledger         *ledger.Ledger
@@ -366,6 +368,7 @@ func (v *Validator) Start() {
 	server := api.NewServer(config, api.Backend{
 		ChainID: n.ChainID, Genesis: n.Genesis, Store: v.Store, Ledger: v.ledger, Verifier: new(chain.Ed25519Verifier),
 		Submit:           v.submitBatches,
+		GetCredits:       v.Credits.Load,
 		ListAPIAddresses: n.listAPIAddresses,
 		History:          v.History,
 		StartReadBarrier: v.startReadBarrier,
@@ -431,6 +434,9 @@ func (n *Network) getEndpointURL(index int) string {
 	}
 	return fmt.Sprintf("http://localhost:%d", index)
 }
+
+// GetForwarded returns the receiver of forwarded results of the running server.
+func (v *Validator) GetForwarded() api.ForwardedResults { return v.server.Load().Forwarded }
 
 // GetAddress returns the HOST:PORT of the running server.
 func (v *Validator) GetAddress() string { return *v.address.Load() }

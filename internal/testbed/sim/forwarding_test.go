@@ -1,0 +1,135 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// crawlScenario has eight validators in four sites. Those of site 0, with origin, are behind slow links until heal.
+type crawlScenario struct {
+	scenario
+	origin *machine
+	heal   func()
+}
+
+func crossesSlowLink(from, to *machine) bool { return (from.site == 0) != (to.site == 0) }
+
+func startCrawl(t *testing.T) crawlScenario {
+	t.Parallel()
+	s := crawlScenario{scenario: startScenario(t, newConfig(1, 8, 4))}
+	s.origin = s.machines[0]
+	s.heal = s.addLinkFault(linkFault{selects: crossesSlowLink, delay: 500 * time.Millisecond})
+	s.waitUntil("the origin forwards", 2*time.Second, s.isForwarding)
+	return s
+}
+
+func (s crawlScenario) isForwarding() bool { return s.origin.process.replica.GetCredits().IsForwarding }
+
+// requireForwardedResult submits batch at the origin, and waits until that has a result from the batch's block or later.
+func (s crawlScenario) requireForwardedResult(batch *chain.Batch, timeout time.Duration) {
+	resultCount := s.coverage["forwarded results"]
+	require.NoError(s.t, s.origin.submit(batch))
+	s.waitUntil("the batch has a forwarded result", timeout, func() bool {
+		index := slices.IndexFunc(s.history.blocks, func(block *chain.CommittedBlock) bool {
+			return slices.Contains(block.BatchIDs, batch.ID)
+		})
+		return index >= 0 && s.origin.process.forwardedHeight > uint64(index) && s.coverage["forwarded results"] > resultCount
+	})
+}
+
+func TestCrawlingSiteGetsResultsAndNoBlocksUntilItsLinksRecover(t *testing.T) {
+	s := startCrawl(t)
+	s.runFor(3 * time.Second)
+	var crossedTypes []wire.Type
+	s.addLinkFault(linkFault{selects: crossesSlowLink, rewrite: func(_, _ *machine, message wire.Message) wire.Message {
+		crossedTypes = append(crossedTypes, message.GetType())
+		return message
+	}})
+	for range 5 {
+		s.requireForwardedResult(s.clients.buildLargeBatch(0, 2), 3*time.Second)
+	}
+	require.False(t, s.origin.isReady())
+	require.Subset(t, []wire.Type{wire.TypeProbe, wire.TypeTip, wire.TypeForward, wire.TypeForwardResults}, crossedTypes)
+	s.heal()
+	s.waitUntil("the origin has caught up", 5*time.Second, func() bool { return s.origin.isReady() && !s.isForwarding() })
+	s.requireRecovery()
+}
+
+func TestForwardedBatchThatHasCommittedGetsItsResultAgain(t *testing.T) {
+	s := startCrawl(t)
+	batch := s.clients.buildLargeBatch(0, 2)
+	s.requireForwardedResult(batch, 3*time.Second)
+	s.clients.stopLoad()
+	s.runFor(5 * time.Second)
+	s.origin.process.forwardedHeight = 0
+	s.requireForwardedResult(batch, 3*time.Second)
+}
+
+func TestAlteredForwardedResultsReachNoClient(t *testing.T) {
+	s := startCrawl(t)
+	isHonest := func(m *machine) bool { return m.firm >= 4 }
+	s.addLinkFault(linkFault{selects: crossesSlowLink, rewrite: func(from, _ *machine, message wire.Message) wire.Message {
+		if results, isResults := message.(*wire.ForwardResults); isResults && !isHonest(from) {
+			if from.site == 1 {
+				results.Results[0].Results = s.changeOneByte(results.Results[0].Results)
+			} else {
+				results.Commit.Header.StateHash[0]++
+				results.Commit.Certificate.BlockHash = results.Commit.Header.ComputeHash()
+			}
+		}
+		return message
+	}})
+	for range 6 {
+		s.requireForwardedResult(s.clients.buildLargeBatch(0, 2), 10*time.Second)
+	}
+	require.Positive(t, s.countEvents(event.MessageRejected{}))
+}
+
+func TestThrottleIsLiftedOnceTheChainNeedsTheCrawlingSite(t *testing.T) {
+	s := startCrawl(t)
+	s.runFor(10 * time.Second)
+	// These answer probes, so only the missing commits show that the slow site is needed.
+	s.dropVotes(func(_ *machine, vote chain.Vote) bool { return vote.Validator == 1 })
+	s.runFor(2 * time.Second)
+	s.waitForBlocks(3, time.Minute)
+}
+
+func TestValidatorThatCannotVerifyTheNextEpochStopsForwardingAndCatchesUp(t *testing.T) {
+	s := startCrawl(t)
+	change := s.commitChange(governance.Action{Kind: governance.SetStake, Name: getFirmName(1), Stake: 2})
+	require.Equal(t, chain.OutcomeSettled, change.outcome)
+	s.waitUntil("the origin has a result of the next epoch", 2*time.Minute, func() bool {
+		_ = s.origin.submit(s.clients.buildLargeBatch(0, 1))
+		s.runFor(time.Second)
+		latest := s.history.epochs[len(s.history.epochs)-1]
+		return latest.Number > 0 && s.origin.process.forwardedHeight >= latest.StartHeight
+	})
+}
+
+func TestValidatorWhoseNeighborsHaveWorkingLinksDoesNotForward(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newConfig(1, 12, 4))
+	s.addLinkFault(linkFault{delay: 500 * time.Millisecond, selects: func(from, to *machine) bool {
+		return crossesSlowLink(from, to) && (from.firm == 0 || to.firm == 0)
+	}})
+	s.runFor(10 * time.Second)
+	require.Zero(t, s.countEvents(event.ForwardingChanged{}))
+	require.True(t, s.machines[0].isReady())
+}
+
+func TestForwardsOfASiteWithWorkingLinksAreIgnored(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newConfig(1, 8, 4))
+	batch := s.clients.buildLargeBatch(0, 1)
+	s.machines[0].process.injectMessages(1, &wire.Forward{Batches: *wire.NewBatches([]*chain.Batch{batch})})
+	s.runFor(3 * time.Second)
+	require.False(t, s.hasOutcome(batch))
+}

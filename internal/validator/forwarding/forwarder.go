@@ -1,0 +1,296 @@
+// Package forwarding gets receipts for the clients of a site whose links are too slow to carry every block. Forwarder
+// sends their batches to validators of other sites, and Server there returns each batch's results with the commit of
+// its block. See journal/crawling-site.md.
+package forwarding
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/monotonic"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/mempool"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+// Credits are what a validator advertises to its clients while it forwards.
+var Credits = mempool.NewForwardingCredits(creditBytes, batchGap, expectedLatency)
+
+const (
+	// creditBytes covers the bytes that a site's slow links carry until a result returns.
+	creditBytes = 1 << 20
+	// batchGap saves the bytes of signatures and Merkle paths.
+	batchGap        = 250 * time.Millisecond
+	expectedLatency = 5 * time.Second
+
+	maxPendingBytes = 8 * creditBytes
+	maxSignerBytes  = 2 * creditBytes
+	// minTipAge tells a slow site from a validator whose neighbors have working links, and so deliver every block.
+	minTipAge = 900 * time.Millisecond
+	// silenceTimeout without a frame from another site means that the links are cut.
+	silenceTimeout = 1500 * time.Millisecond
+	// After resultTimeout without any result the validator refuses submissions for retryDelay, as if it could not
+	// forward. That happens when the epoch has changed, since it cannot verify the new one's commits.
+	resultTimeout = 20 * time.Second
+	retryDelay    = 15 * time.Second
+	// The validator tells its site every noticeInterval that it has pending batches. A notice counts for noticeLifetime.
+	noticeInterval = time.Second
+	noticeLifetime = 3 * time.Second
+	// Batches that were submitted within onsetPeriod before forwarding starts are forwarded too, up to creditBytes.
+	onsetPeriod = 3 * time.Second
+)
+
+// LocalPool holds the batches that the validator has admitted itself.
+type LocalPool interface {
+	IsPending(batchID chain.Hash) bool
+}
+
+// Config connects a Forwarder to the calls that wait for its batches.
+type Config struct {
+	// OnResults gets verified results, and OnExpired a batch that will get none. Neither may block.
+	OnResults func(*wire.ForwardResults)
+	OnExpired func(batchID chain.Hash)
+}
+
+// pendingBatch is a client's batch without a result.
+type pendingBatch struct {
+	*chain.Batch
+	// request is nil while the batch is queued.
+	request *request
+	// receivers are the peers that it has been sent to.
+	receivers []string
+	isEnded   bool
+}
+
+type recentBatch struct {
+	*chain.Batch
+	submittedAt time.Duration
+}
+
+// Forwarder takes the clients' batches from when this site's links fail until the validator has caught up.
+type Forwarder struct {
+	env    *component.Environment
+	peers  *peers.Table
+	config Config
+
+	isActive      atomic.Bool
+	inactiveUntil time.Duration
+	// recent holds the batches of the last onsetPeriod that went to the local pool.
+	recent      []recentBatch
+	recentBytes int
+
+	pending      map[chain.Hash]*pendingBatch
+	pendingBytes int
+	signerBytes  map[string]int
+	sender       sender
+	// waitingSince is the time of the last result, or of the batch that ended a time without pending ones.
+	waitingSince time.Duration
+	nextNotice   time.Duration
+	// siteForwardedAt is when this validator or a neighbor last had pending batches.
+	siteForwardedAt monotonic.Optional
+}
+
+// NewForwarder returns an inactive forwarder. rotation makes validators start with different peers.
+func NewForwarder(env *component.Environment, table *peers.Table, config Config, rotation int) *Forwarder {
+	return &Forwarder{
+		env: env, peers: table, config: config, pending: map[chain.Hash]*pendingBatch{}, signerBytes: map[string]int{},
+		sender: newSender(env, table, rotation),
+	}
+}
+
+// IsActive reports whether Submit takes the clients' batches. It is safe from any goroutine.
+func (f *Forwarder) IsActive() bool { return f.isActive.Load() }
+
+// IsDownloadPaused reports whether blocks and snapshots must leave this site's slow links to its clients.
+func (f *Forwarder) IsDownloadPaused(now time.Duration) bool {
+	return f.peers.Throttle.IsThrottlingOwnSite() && now < f.siteForwardedAt.GetOr(-noticeLifetime)+noticeLifetime
+}
+
+// RecordLocalBatch takes a client's batch that has gone to the local pool.
+func (f *Forwarder) RecordLocalBatch(now time.Duration, batch *chain.Batch) {
+	f.recent = append(f.recent, recentBatch{batch, now})
+	f.recentBytes += len(batch.Encoded)
+	f.trimRecent(now)
+}
+
+func (f *Forwarder) trimRecent(now time.Duration) {
+	for len(f.recent) > 0 && (f.recentBytes > creditBytes || now > f.recent[0].submittedAt+onsetPeriod) {
+		f.recentBytes -= len(f.recent[0].Encoded)
+		f.recent[0] = recentBatch{}
+		f.recent = f.recent[1:]
+	}
+}
+
+// Submit queues a batch whose signer and signature the caller has verified. The error is one of package mempool's.
+func (f *Forwarder) Submit(view component.View, batch *chain.Batch) error {
+	byteCount := len(batch.Encoded)
+	switch {
+	case f.pending[batch.ID] != nil:
+		return nil
+	case batch.DeadlineMs < view.TimeMs:
+		return mempool.ErrExpired
+	case f.pendingBytes+byteCount > maxPendingBytes || f.signerBytes[batch.Signer]+byteCount > maxSignerBytes:
+		return mempool.ErrFull
+	case len(f.pending) == 0:
+		f.waitingSince = view.Now
+	}
+	added := &pendingBatch{Batch: batch}
+	f.pending[batch.ID] = added
+	f.pendingBytes += byteCount
+	f.signerBytes[batch.Signer] += byteCount
+	f.sender.queueBatch(added)
+	return nil
+}
+
+func (f *Forwarder) endBatch(ended *pendingBatch) {
+	ended.isEnded = true
+	delete(f.pending, ended.ID)
+	f.pendingBytes -= len(ended.Encoded)
+	if f.signerBytes[ended.Signer] -= len(ended.Encoded); f.signerBytes[ended.Signer] == 0 {
+		delete(f.signerBytes, ended.Signer)
+	}
+	f.sender.releaseBatch(ended)
+}
+
+// Advance starts or ends forwarding, and sends the requests that are due. isReady means that the validator needs no
+// forwarding for its height. The result is the batches that the local pool must take over.
+func (f *Forwarder) Advance(view component.View, isReady bool, pool LocalPool) (returned []*chain.Batch) {
+	f.trimRecent(view.Now)
+	if len(f.pending) > 0 && view.Now >= f.waitingSince+resultTimeout {
+		f.inactiveUntil = view.Now + retryDelay
+		f.waitingSince = view.Now
+	}
+	if isActive := f.shouldForward(view, isReady); isActive != f.isActive.Swap(isActive) {
+		f.env.Emit(event.ForwardingChanged{IsActive: isActive})
+		f.takeRecentBatches(view, pool)
+	}
+	if len(f.pending) == 0 {
+		return nil
+	}
+	f.sender.expireRequests(view.Now)
+	if f.IsActive() {
+		f.sendNotice(view)
+		f.sender.sendRequests(view, f.expireBatch)
+		return nil
+	}
+	for _, queued := range f.sender.takeQueue() {
+		f.endBatch(queued)
+		returned = append(returned, queued.Batch)
+	}
+	return returned
+}
+
+func (f *Forwarder) expireBatch(expired *pendingBatch) {
+	f.endBatch(expired)
+	f.config.OnExpired(expired.ID)
+}
+
+func (f *Forwarder) takeRecentBatches(view component.View, pool LocalPool) {
+	for _, batch := range f.recent {
+		if pool.IsPending(batch.ID) {
+			_ = f.Submit(view, batch.Batch) // After an error the batch still waits in the local pool.
+		}
+	}
+	f.recent, f.recentBytes = nil, 0
+}
+
+func (f *Forwarder) shouldForward(view component.View, isReady bool) bool {
+	switch isIsolated := f.peers.Throttle.IsIsolated(); {
+	case !isIsolated && (!f.IsActive() || isReady), view.IsStopping, view.IsSuspended, view.Now < f.inactiveUntil:
+		return false
+	case !f.IsActive() && f.env.GetWallMs() < view.TimeMs+minTipAge.Milliseconds():
+		f.env.WakeAt(view.Now + time.Duration(view.TimeMs-f.env.GetWallMs())*time.Millisecond + minTipAge)
+		return false
+	}
+	return slices.ContainsFunc(f.peers.ListPeers(), func(p *peers.Peer) bool {
+		return f.sender.canServe(p) && view.Now < p.GetHeardAt()+silenceTimeout
+	})
+}
+
+func (f *Forwarder) sendNotice(view component.View) {
+	f.siteForwardedAt.Set(view.Now)
+	if view.Now < f.nextNotice {
+		return
+	}
+	f.nextNotice = view.Now + noticeInterval
+	for _, index := range view.Epoch.GetSiteMembers(f.peers.Mesh.GetSite()) {
+		if p := f.peers.Mesh.FindMember(index); p != nil && p.Protocol >= wire.ForwardPeerProtocol {
+			f.env.SendControl(p.Name, new(wire.Forward))
+		}
+	}
+}
+
+// HandleNotice takes a wire.Forward without batches.
+func (f *Forwarder) HandleNotice(now time.Duration, sender *peers.Peer) {
+	if !f.peers.Mesh.IsRemote(sender) {
+		f.siteForwardedAt.Set(now)
+	}
+}
+
+// HandleResults verifies the results of the pending batches that sender was given, and passes them to the clients.
+// A client would blame this validator for an invalid one.
+func (f *Forwarder) HandleResults(view component.View, sender *peers.Peer, message *wire.ForwardResults) {
+	if sender.BatchChecks.IsSpent(view.Now) {
+		return
+	}
+	verified, err := f.verifyResults(view, sender.Name, message)
+	if err != nil {
+		sender.BatchChecks.ChargeChecks(view.Now, 2*len(view.Epoch.Validators))
+		sender.RejectMessage(view.Now, fmt.Errorf("forwarded results: %w", err))
+		f.sender.failPeer(view.Now, sender.Name)
+		return
+	}
+	if len(verified.Results) == 0 {
+		return
+	}
+	f.waitingSince = view.Now
+	for _, result := range verified.Results {
+		answered := f.pending[result.BatchID]
+		f.sender.recordAnswer(view.Now, sender.Name, answered)
+		f.endBatch(answered)
+	}
+	f.config.OnResults(verified)
+}
+
+func (f *Forwarder) verifyResults(
+	view component.View, senderName string, message *wire.ForwardResults,
+) (*wire.ForwardResults, error) {
+	verified, isListed := &wire.ForwardResults{Commit: message.Commit}, map[chain.Hash]bool{}
+	for _, result := range message.Results {
+		batch := f.pending[result.BatchID]
+		if batch == nil || isListed[batch.ID] || !slices.Contains(batch.receivers, senderName) {
+			continue
+		}
+		receipts, err := result.Verify(message.Commit, batch.Batch, 0)
+		if err != nil {
+			return nil, err
+		} else if len(receipts) != len(batch.Operations) {
+			return nil, fmt.Errorf("%d results for %d operations", len(receipts), len(batch.Operations))
+		}
+		isListed[batch.ID] = true
+		verified.Results = append(verified.Results, result)
+	}
+	// An honest peer may have entered an epoch that this validator lacks.
+	epoch := view.Epochs.GetAt(max(message.Commit.Header.Height, view.Height+1))
+	if len(verified.Results) == 0 || message.Commit.Header.EpochHash != epoch.GetHash() {
+		return new(wire.ForwardResults), nil
+	}
+	return verified, message.Commit.Verify(f.env.GetIncarnation(), epoch, f.env.Verifier)
+}
+
+// RecordBlock ends the batches of an applied block, whose results the clients get from the local block log.
+func (f *Forwarder) RecordBlock(block *chain.CommittedBlock) {
+	if len(f.pending) == 0 {
+		return
+	}
+	for _, batch := range block.Batches {
+		if committed := f.pending[batch.ID]; committed != nil {
+			f.endBatch(committed)
+		}
+	}
+}

@@ -1,0 +1,169 @@
+package forwarding
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/proof/resultrange"
+	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+const (
+	// servedPeriod is how long after its links have recovered a site may forward, while it catches up.
+	servedPeriod = time.Minute
+	// A peer may forward servedBytesPerSecond, with at least minBatchCostBytes for each batch. That is four slow links,
+	// and 256 signature checks.
+	servedBytesPerSecond = 512 << 10
+	minBatchCostBytes    = 2 << 10
+	// blockReadCostBytes is what the read of an earlier block counts in a peer's budget of answers.
+	blockReadCostBytes = 2 << 20
+	// waiterLifetime exceeds maxRequestTimeout. With servedBytesPerSecond it bounds the waiters of one peer.
+	waiterLifetime = 15 * time.Second
+)
+
+var errInvalidBatch = errors.New("a forwarded batch has an invalid signature, or belongs to another chain")
+
+// waiter is a peer that awaits the results of a batch.
+type waiter struct {
+	peer      string
+	expiresAt time.Duration
+}
+
+// Server takes the batches that peers forward, and returns their results.
+type Server struct {
+	env      *component.Environment
+	peers    *peers.Table
+	ledger   *ledger.Ledger
+	blockLog *store.Store
+
+	budgets map[string]*component.Budget
+	waiters map[chain.Hash][]waiter
+	// verified holds the result of the next TakeBatches.
+	verified []*chain.Batch
+}
+
+// NewServer returns a server without waiters.
+func NewServer(env *component.Environment, table *peers.Table, state *ledger.Ledger, blockLog *store.Store) *Server {
+	return &Server{
+		env: env, peers: table, ledger: state, blockLog: blockLog,
+		budgets: map[string]*component.Budget{}, waiters: map[chain.Hash][]waiter{},
+	}
+}
+
+// HandleRequest verifies the batches of request off the validator's thread, for TakeBatches. It serves only a site
+// whose links have failed, and sends no refusal: the sender's timeout covers a faulty server anyway.
+func (s *Server) HandleRequest(view component.View, sender *peers.Peer, request *wire.Forward) {
+	if s.budgets[sender.Name] == nil {
+		s.budgets[sender.Name] = new(component.Budget)
+	}
+	costBytes := max(request.CountBytes(), len(request.Encoded)*minBatchCostBytes)
+	if !s.peers.Throttle.HasFailedWithin(view, sender, servedPeriod) || sender.BatchChecks.IsSpent(view.Now) ||
+		costBytes > chain.MaxBatchBytes || !s.budgets[sender.Name].TryCharge(view.Now, costBytes, servedBytesPerSecond) {
+		return
+	}
+	s.env.RunAsync(func() func(component.View) {
+		batches, err := s.verifyBatches(request)
+		return func(view component.View) {
+			if err != nil {
+				sender.BatchChecks.ChargeChecks(view.Now, 2*wire.MaxForwardedBatches)
+				sender.RejectMessage(view.Now, err)
+			} else if !view.IsSuspended {
+				s.acceptBatches(view.Now, sender, batches)
+			}
+		}
+	})
+}
+
+func (s *Server) verifyBatches(request *wire.Forward) (batches []*chain.Batch, err error) {
+	var checks []chain.SignatureCheck
+	for _, encoded := range request.Encoded {
+		batch, err := s.env.DecodeBatch(encoded)
+		if err != nil {
+			return nil, err
+		} else if !batch.BindChain(s.env.ChainID) {
+			return nil, errInvalidBatch
+		}
+		batches, checks = append(batches, batch), append(checks, batch.GetSignatureCheck())
+	}
+	if slices.Contains(s.env.Verifier.VerifyEach(checks), false) {
+		return nil, errInvalidBatch
+	}
+	return batches, nil
+}
+
+// acceptBatches adds the waiters before it searches the ledger, so that no block passes between the two.
+func (s *Server) acceptBatches(now time.Duration, sender *peers.Peer, batches []*chain.Batch) {
+	for _, batch := range batches {
+		waiters := slices.DeleteFunc(s.waiters[batch.ID], func(w waiter) bool { return w.peer == sender.Name })
+		s.waiters[batch.ID] = append(waiters, waiter{sender.Name, now + waiterLifetime})
+	}
+	s.verified = append(s.verified, batches...)
+	s.env.RunAsync(func() func(component.View) {
+		var heights []uint64
+		for _, batch := range batches {
+			if height := s.ledger.FindBatchHeight(batch); height > 0 && !slices.Contains(heights, height) {
+				heights = append(heights, height)
+			}
+		}
+		return func(view component.View) {
+			for _, height := range heights {
+				if sender.TryServe(view.Now, blockReadCostBytes) {
+					s.answerFromEarlierBlock(height)
+				}
+			}
+		}
+	})
+}
+
+// TakeBatches returns the batches that the local pool must admit. Their waiters stay after a refusal, since another
+// validator's copy may still commit.
+func (s *Server) TakeBatches() []*chain.Batch {
+	batches := s.verified
+	s.verified = nil
+	return batches
+}
+
+func (s *Server) answerFromEarlierBlock(height uint64) {
+	s.env.RunAsync(func() func(component.View) {
+		block, err := s.blockLog.ReadBlock(height)
+		if err != nil || block.Certificate.Ancestry != nil {
+			return nil
+		}
+		block.GetTree()
+		return func(component.View) { s.AnswerWaiters(block) }
+	})
+}
+
+// AnswerWaiters sends the results of an applied block to the peers that await them.
+func (s *Server) AnswerWaiters(block *chain.CommittedBlock) {
+	if len(s.waiters) == 0 {
+		return
+	}
+	resultsByPeer, firstIndex := map[string][]wire.BatchResult{}, 0
+	for _, batch := range block.Batches {
+		for _, w := range s.waiters[batch.ID] {
+			result := wire.BatchResult{BatchID: batch.ID, Range: resultrange.Build(block, firstIndex, len(batch.Operations))}
+			resultsByPeer[w.peer] = append(resultsByPeer[w.peer], result)
+		}
+		delete(s.waiters, batch.ID)
+		firstIndex += len(batch.Operations)
+	}
+	for _, peer := range slices.Sorted(maps.Keys(resultsByPeer)) {
+		message := &wire.ForwardResults{Commit: block.GetCommit(), Results: resultsByPeer[peer]}
+		s.env.Outbox.SendBulk(peer, wire.EncodeMessage(message))
+	}
+}
+
+// RunTick forgets the waiters that have expired.
+func (s *Server) RunTick(now time.Duration) {
+	maps.DeleteFunc(s.waiters, func(_ chain.Hash, waiters []waiter) bool {
+		return waiters[len(waiters)-1].expiresAt <= now
+	})
+}

@@ -1,0 +1,26 @@
+package replica
+
+import (
+	"github.com/wickerline/wickerline/chain"
+)
+
+// advanceForwarding gives both ends of forwarding a turn, and carries their batches to the pool.
+func advanceForwarding(r *Replica) {
+	for _, batch := range r.forwardServer.TakeBatches() {
+		_ = submitToPool(r, batch)
+	}
+	for _, batch := range r.forwarder.Advance(r.getView(), r.forwarder.IsActive() && AcceptsBatches(r), r.admission) {
+		if submitToPool(r, batch) != nil {
+			r.host.OnForwardExpired(batch.ID)
+		}
+	}
+}
+
+func submitToPool(r *Replica, batch *chain.Batch) error {
+	if !AcceptsBatches(r) {
+		return ErrNotReady
+	}
+	broadcast, err := r.admission.Submit(r.getView(), batch)
+	r.sendBatches(broadcast)
+	return err
+}

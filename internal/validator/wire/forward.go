@@ -1,0 +1,81 @@
+package wire
+
+import (
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/proof/resultrange"
+)
+
+const (
+	// TypeForward goes only to peers with at least ForwardPeerProtocol.
+	TypeForward Type = 80
+	// TypeForwardResults answers it.
+	TypeForwardResults Type = 81
+	// ForwardPeerProtocol is the first peer protocol with both.
+	ForwardPeerProtocol = 4
+	// MaxForwardedBatches bounds the batches of a Forward.
+	MaxForwardedBatches = 64
+
+	minBatchResultBytes = len(chain.Hash{}) + 4*4
+)
+
+func init() {
+	registerReader(TypeForward, readForward)
+	registerReader(TypeForwardResults, readForwardResults)
+}
+
+// Forward asks a validator of another site to submit batches, and to return their results. Without batches it tells a
+// validator of the same site that the sender is forwarding.
+type Forward struct{ Batches }
+
+// GetType implements Message.
+func (*Forward) GetType() Type { return TypeForward }
+
+func readForward(r *codec.Reader) *Forward {
+	m := &Forward{*readBatches(r)}
+	if len(m.Encoded) > MaxForwardedBatches {
+		r.Fail("message forwards %d batches; the limit is %d", len(m.Encoded), MaxForwardedBatches)
+	}
+	return m
+}
+
+// BatchResult proves the results of all operations of a batch.
+type BatchResult struct {
+	BatchID chain.Hash
+	resultrange.Range
+}
+
+// EncodeTo appends the result.
+func (b BatchResult) EncodeTo(w *codec.Writer) {
+	b.BatchID.EncodeTo(w)
+	w.PutUint32(b.FirstIndex)
+	w.PutBytes32(b.Results)
+	w.PutBytes32(b.FirstPath)
+	w.PutBytes32(b.LastPath)
+}
+
+func readBatchResult(r *codec.Reader) BatchResult {
+	return BatchResult{chain.ReadHash(r), resultrange.Range{
+		FirstIndex: r.ReadUint32(), Results: r.ReadBytes32(), FirstPath: r.ReadBytes32(), LastPath: r.ReadBytes32(),
+	}}
+}
+
+// ForwardResults holds the results of the forwarded batches of one block.
+type ForwardResults struct {
+	Commit  chain.Commit
+	Results []BatchResult
+}
+
+// GetType implements Message.
+func (*ForwardResults) GetType() Type { return TypeForwardResults }
+
+// EncodeTo implements Message.
+func (m *ForwardResults) EncodeTo(w *codec.Writer) {
+	m.Commit.EncodeTo(w)
+	codec.PutList(w, m.Results)
+}
+
+func readForwardResults(r *codec.Reader) *ForwardResults {
+	commit := chain.Commit{Header: chain.ReadHeader(r), Certificate: chain.ReadCertificate(r)}
+	return &ForwardResults{commit, codec.ReadList(r, minBatchResultBytes, readBatchResult)}
+}

@@ -1,0 +1,43 @@
+# Receipts for a site with slow links
+
+## Problem
+
+With all five links of one site at 1 Mbit/s and 500 ms more delay, its firms got no receipt until the heal: p99 80 s on 120 machines. A receipt needs a commit
+and a Merkle path, but the site's validators tried to obtain every block, and refused their clients meanwhile.
+
+The simulator counted what was offered to those links, with 24 validators at 4,000 transfers/s. They carry 625 KB/s each way.
+
+| Traffic | Offered |
+|---|---|
+| Batches pushed to the site in the first second, before a link counts as slow | 4 MB, or 6.5 s of the links |
+| Votes and proposals, throughout | 170 KB/s; about three times as much with 120 validators |
+| Block responses | Bursts of 750 to 1,500 KB |
+| The clients' own sessions to other sites, with resent batches | 400 to 1,200 KB/s outbound |
+
+**Roofline.** A receipt takes one trip out, consensus and one trip back: 0.55 + 0.4 + 0.55 = 1.5 s. At 700 transfers/s the batches take 28% of the links.
+
+## Decision
+
+A throttle keeps consensus off those links (`peers/throttle.go`), and the site's validators forward their clients' batches (`forwarding`).
+
+| Question | Option | Result |
+|---|---|---|
+| Who reaches the other site? | A standby session in each SDK | Rejected by reasoning. It needs a session that was open before the fault, in each of three clients, and serves no program that uses plain HTTP. A firm's rate would be bound to one link, and to one connection's window. |
+| | The validator, over its peer connections | Chosen. They are open already, and there are 100 on five links. |
+| When does the throttle start? | Once the link is slow, after 800 ms | Rejected: by then 4 MB are in the kernels' queues, from which nothing can be dropped. |
+| | Once every route is late, after about 300 ms | Chosen. It leaves 2 MB. |
+| What does the budget allow? | A tenth of the link, for any message | Rejected by reasoning: a tenth of the votes makes no quorum. |
+| | Probes, answers and forwarding only | Chosen. Requests are dropped at their sender and answers never are, so either end can lift it alone. |
+| How does the slow site know that the chain commits? | The highest claim | Rejected: one faulty peer could keep it throttled in a stall. |
+| | The height of more than a third of stake | Chosen. |
+| Commits of 5.6 KB | Shared within the site | Not built. Twenty validators that each send one request in 0.9 s draw 125 KB/s. Sharing would save about half of that, and make every receipt depend on a neighbor. |
+| Which connection? | That of votes | Rejected: it holds the backlog of the onset. The bulk connection is idle at moderate rates. |
+
+A server answers only a site whose links have failed within a minute, so a faulty member of a healthy site gains nothing. It sends no refusals, since the
+sender needs its timeout against a faulty server anyway.
+
+## Limits
+
+- Reads in the slow site are refused while it is behind, and it stays behind for as long as its firms submit. That includes a link with a long delay and ample bandwidth.
+- A validator cannot verify the commits of an epoch that began during the fault. After 20 s it stops forwarding and downloads blocks.
+- A batch that the servers refuse, such as one beyond its quota, ends with an unknown outcome after four attempts, not with `OVERLOADED`.
