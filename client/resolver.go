@@ -70,17 +70,17 @@ func (r *receiptResolver) submitEncrypted(operation Operation, waiter caller) er
 	return c.submitter.enqueue(operation, waiter)
 }
 
-// mayNeedResolution excludes plain payments, and those with keys whose caller searches its own history: that caller
-// also compares the originals.
+// mayNeedResolution excludes payments with keys whose caller searches its own history: that caller also compares the
+// originals.
 func mayNeedResolution(operation *Operation) bool {
-	if isCheckedByCaller(operation) {
-		return false
-	}
-	return hasDetails(operation) || operation.Kind == KindCancel || operation.Kind.IsHoldAnswer()
+	return !isCheckedByCaller(operation) &&
+		(mayHaveOtherForm(operation) || operation.Kind == KindCancel || operation.Kind.IsHoldAnswer())
 }
 
-func hasDetails(operation *Operation) bool {
-	return operation.EncryptedDetails != "" || operation.Memo != "" || operation.Kind == KindGroup
+// mayHaveOtherForm reports whether another sender can give operation another digest, by its encryption or by the keys
+// that an import adds to a payment.
+func mayHaveOtherForm(operation *Operation) bool {
+	return operation.Amount != 0 || operation.EncryptedDetails != "" || operation.Memo != "" || operation.Kind == KindGroup
 }
 
 // resolution returns the receipt that its caller gets, or the Cause of a PendingError.
@@ -90,7 +90,7 @@ type resolution func(context.Context, *Receipt) (*Receipt, error)
 func (r *receiptResolver) selectResolution(receipt *Receipt) resolution {
 	result := receipt.Result
 	switch kind := receipt.Operation.Kind; {
-	case result.Outcome == OutcomeConflict && hasDetails(&receipt.Operation):
+	case result.Outcome == OutcomeConflict && mayHaveOtherForm(&receipt.Operation):
 		return r.resolveConflict
 	case kind == KindCancel && result.Outcome == OutcomeSettled && result.OriginalKind == 0:
 		return r.resolveCancel
@@ -148,8 +148,8 @@ func (r *receiptResolver) resolveLateAnswer(ctx context.Context, late *Receipt) 
 	return nil, &HoldEndedError{Receipt: late}
 }
 
-// resolveConflict compares plaintext. The ledger compares bytes, so to it a retry under other encryption keys is a
-// conflict. Such a retry gets the original's receipt.
+// resolveConflict compares plaintext. The ledger compares bytes, so to it a retry under other encryption keys, or
+// without the original's idempotency keys, is a conflict. Such a retry gets the original's receipt.
 func (r *receiptResolver) resolveConflict(ctx context.Context, conflict *Receipt) (*Receipt, error) {
 	original, err := r.client.FetchOriginal(ctx, conflict)
 	if err != nil { // Also for ErrPruned: without the original, the conflict may be a retry of a settled payment.
@@ -229,9 +229,9 @@ const (
 	contentDifferent
 )
 
-// IsSameOperation reports whether retry differs from signer's original at most in its approvals, its precondition and
-// how its memo and details are encrypted. Both are in their signed form. The error is ErrUnreadableOriginal
-// if the answer depends on details that the client cannot decrypt.
+// IsSameOperation reports whether retry differs from signer's original at most in its approvals, its precondition,
+// how its memo and details are encrypted, and in that only one of them has idempotency keys. Both are in their signed
+// form. The error is ErrUnreadableOriginal if the answer depends on details that the client cannot decrypt.
 func (c *Client) IsSameOperation(signer string, original, retry Operation) (bool, error) {
 	result := compareOperations(c.keyring, signer, original, retry)
 	if result == contentUnknown {
@@ -248,6 +248,9 @@ func compareOperations(keyring *Keyring, signer string, original, retry Operatio
 	result := compareDetails(keyring, signer, &original, &retry)
 	for index, leg := range originalLegs {
 		result = max(result, compareOperations(keyring, leg.GetPayer(), leg, retryLegs[index]))
+	}
+	if !original.HasKeys() || !retry.HasKeys() {
+		retry.Keys = original.Keys
 	}
 	for _, operation := range []*Operation{&original, &retry} {
 		*operation = operation.GetContent()

@@ -120,6 +120,26 @@ func TestImportStopsAGroupWhoseLegWasPreparedWithItsTransactionID(t *testing.T) 
 	requireBalance(t, "999900.00", profile, "firm-000/EUR")
 }
 
+func TestTransferThatRepeatsAnImportedRowGetsItsResult(t *testing.T) {
+	profile := startMemberPair(t, chain.LatestProtocolVersion, 0).Members[0].GetProfilePath()
+	createdAt := time.Now().Add(-time.Minute).Truncate(time.Second)
+	for id, memo := range map[string]string{"row-1": "", "row-2": "rent", testUETRText: "rent"} {
+		path := writeImportFile(t, fmt.Sprintf("id,created_at,debit_account,credit_account,amount,currency,memo\n"+
+			"%s,%s,firm-000/EUR,firm-001/EUR,1.00,EUR,%s\n", id, createdAt.Format(time.RFC3339), memo))
+		requireOutcomeCounts(t, oneSettledPayment, 0, profile, "import", path)
+		buildTransfer := func(amount string, createdAt time.Time) []string {
+			return []string{
+				"transfer", "firm-000/EUR", "firm-001/EUR", amount, "EUR", "--id", id, "--memo", memo,
+				"--created-at", createdAt.Format(time.RFC3339),
+			}
+		}
+		requireOutcome(t, "settled", 0, profile, buildTransfer("1", createdAt)...)
+		requireOutcome(t, "possible_duplicate", exitPending, profile, buildTransfer("1", createdAt.Add(time.Second))...)
+		requireOutcome(t, "conflict", exitNotSettled, profile, buildTransfer("2", createdAt)...)
+	}
+	requireBalance(t, "999997.00", profile, "firm-000/EUR")
+}
+
 func TestCancelStopsAnImportedPaymentThatHasPassedItsCheck(t *testing.T) {
 	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
 	profile := network.Members[0].GetProfilePath()

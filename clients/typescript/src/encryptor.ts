@@ -119,7 +119,10 @@ export class Encryptor {
       );
       return (["different", "unknown"] as const).find((result) => results.includes(result)) ?? "equal";
     }
-    if (!encodeContent(removeRemittance(original)).equals(encodeContent(removeRemittance(retry)))) return "different";
+    // An import adds keys to a payment that a program sends without them.
+    const keys = original.keys && retry.keys ? retry.keys : original.keys;
+    const retryContent = encodeContent({ ...removeRemittance(retry), keys });
+    if (!encodeContent(removeRemittance(original)).equals(retryContent)) return "different";
     const [left, right]: OperationFields[] = [original, retry];
     const [leftDetails, rightDetails] = [original, retry].map((operation) =>
       this.keyring.decryptDetails(signer, operation),

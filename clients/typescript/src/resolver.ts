@@ -32,9 +32,9 @@ export class ReceiptResolver {
   /** Returns the receipt that the caller of submitted gets, or throws the cause of a PendingError. */
   async resolveReceipt(submitted: Operation, receipt: Receipt, deadlineMs: number): Promise<Receipt> {
     const { operation, result } = receipt;
-    const { memo, encryptedDetails, legs }: OperationFields = operation;
+    const { amount, memo, encryptedDetails, legs }: OperationFields = operation;
     if (isCheckedByCaller(submitted)) return receipt;
-    if (result.outcome === "conflict" && (memo || encryptedDetails || legs)) {
+    if (result.outcome === "conflict" && (amount || memo || encryptedDetails || legs)) {
       return this.#lookups.runTask(() => this.#resolveConflict(receipt, deadlineMs));
     }
     if (operation.kind === "cancel" && result.outcome === "settled" && !result.originalKind) {
@@ -67,8 +67,8 @@ export class ReceiptResolver {
   }
 
   /**
-   * The ledger compares bytes, so to it a retry under other encryption keys is a conflict. The client compares
-   * plaintext, and throws if it cannot read the original.
+   * The ledger compares bytes, so to it a retry under other encryption keys, or without the original's idempotency
+   * keys, is a conflict. The client compares plaintext, and throws if it cannot read the original.
    */
   async #resolveConflict(conflict: Receipt, deadlineMs: number): Promise<Receipt> {
     const { signer, operation } = conflict;

@@ -22,6 +22,14 @@ describe("the alias of a chosen ID", { timeout: 120_000 }, () => {
   const createImported = async (transactionId: string, client = payer, debit = "firm-000/EUR") =>
     createTransfer(5n, { debit, keys: [await client.deriveReferenceKey(transactionId)] });
 
+  test("is no reason for a conflict between an imported row and its retry without keys", async () => {
+    const retry = createTransfer(5n, { id: "row" });
+    const imported = await payer.submitOperation({ ...retry, keys: [await payer.deriveReferenceKey("row")] });
+    const repeat = await payer.submitOperation(retry);
+    assert.deepEqual([repeat.result.outcome, repeat.commit.header.height], ["settled", imported.commit.header.height]);
+    assert.equal(await submitForOutcome({ ...retry, amount: 6n } as Operation), "conflict");
+  });
+
   test("keeps a transfer and an import with its ID as the TxId from both paying", async () => {
     const imported = await createImported("first");
     assert.equal(await submitForOutcome(imported), "settled");
