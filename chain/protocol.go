@@ -114,6 +114,8 @@ type Protocol struct {
 	HasReadBarrier bool
 	// HasSlowValidators lets a validator declare itself slow. All must know that rule, or they would choose other relays.
 	HasSlowValidators bool
+	// ChainsIDSegments makes the digest of the sealed ID segments a hash chain, in place of a hash of their list.
+	ChainsIDSegments bool
 }
 
 var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
@@ -150,6 +152,7 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 			HasPaymentIdentity: isV5,
 			HasDiskBudget:      isV5,
 			HasSchemeControls:  isV5,
+			ChainsIDSegments:   isV5,
 			HasMountainRange:   isV5,
 			HasReadBarrier:     isV5,
 			HasSlowValidators:  isV5,

@@ -35,7 +35,7 @@ var pureNames = map[string][]string{
 	"time": strings.Fields(`Duration Time Nanosecond Microsecond Millisecond Second Minute Hour UTC RFC3339
 		RFC3339Nano Date Parse ParseDuration Unix UnixMilli UnixMicro`),
 	"math/rand/v2": {"Rand", "Source", "New", "NewPCG", "NewChaCha8"},
-	"runtime":      {"KeepAlive"},
+	"runtime":      {"KeepAlive", "AddCleanup"},
 }
 
 // exceptions maps a file to the impure imports that it may have.
@@ -45,6 +45,10 @@ var exceptions = map[string][]string{
 	"internal/storage/disk/birth_time_other.go": {"os"},
 	"internal/storage/disk/directory.go":        {"os", "path/filepath", "syscall"},
 	"internal/storage/disk/sync_linux.go":       {"os", "syscall", "golang.org/x/sys/unix"},
+	"internal/storage/disk/prefetch_linux.go":   {"golang.org/x/sys/unix"},
+	// Memory outside the Go heap, which affects no result.
+	"internal/ledger/idindex/memory.go":       {"golang.org/x/sys/unix"},
+	"internal/ledger/idindex/memory_linux.go": {"golang.org/x/sys/unix"},
 	// Error numbers only.
 	"internal/storage/disk/memory.go":      {"syscall"},
 	"internal/storage/disk/memory_file.go": {"syscall"},

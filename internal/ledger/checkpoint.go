@@ -34,12 +34,14 @@ func (l *Ledger) compactIndexes(indexes indexSet) {
 	l.isCompacting.Store(false)
 }
 
-// replaceOutdatedRuns lets a compaction run between any two replacements.
+// replaceOutdatedRuns releases runsMutex between any two replacements.
 func replaceOutdatedRuns(l *Ledger, index *idindex.Index) {
 	for isReplaced := true; isReplaced; {
 		var err error
 		l.runsMutex.Lock()
-		isReplaced, err = index.ReplaceOutdatedRun()
+		if isReplaced, err = index.ReplaceOutdatedRun(); err == nil {
+			err = index.Compact()
+		}
 		l.runsMutex.Unlock()
 		l.recordFailure("rebuild a run of the ID index", err)
 	}
@@ -63,6 +65,7 @@ func (l *Ledger) writeCheckpoint(snapshot *Snapshot, indexes indexSet) error {
 	if err := l.files.activateCheckpoint(snapshot.Manifest); err != nil {
 		return err
 	}
+	l.downloadRuns.discardUpTo(height)
 	return l.files.removeObsoleteFiles()
 }
 

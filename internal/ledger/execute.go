@@ -205,8 +205,8 @@ func (l *Ledger) beginState(base *state, input Input) (*state, *governance.State
 	retentionMs := rules.Parameters.IDRetentionMs
 	next.height, next.groups = input.Height, slices.Clone(base.groups)
 	next.horizonMs = max(base.horizonMs, input.TimeMs-retentionMs)
-	next.logs = base.logs.advance(input.TimeMs, computeExpiryHorizon(base, &next, input.TimeMs), retentionMs,
-		l.options.SegmentRecords, countRetainedRecords(base, &next))
+	next.logs = base.logs.advance(next.getProtocol(), input.TimeMs, computeExpiryHorizon(base, &next, input.TimeMs),
+		retentionMs, l.options.SegmentRecords, countRetainedRecords(base, &next))
 	return &next, rules
 }
 

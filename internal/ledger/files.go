@@ -41,7 +41,7 @@ type stateFiles struct {
 	pinMutex   sync.Mutex
 	pinned     []*StateManifest // Those of unreleased snapshots.
 	// downloadParts tells for each part of the latest download whether its file is intact. Ledger.partsMutex guards it.
-	downloadParts map[chain.Hash]bool
+	downloadParts map[chain.Hash]*atomic.Bool
 	requestCounts requestCounts
 	// damagedDigests has a chain.Hash key for each sealed ID segment that awaits RepairPart.
 	damagedDigests sync.Map

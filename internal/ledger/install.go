@@ -3,7 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
-	"maps"
+	"sync/atomic"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/storage/disk"
@@ -35,20 +35,24 @@ func (l *Ledger) BeginDownload(manifest *StateManifest) (missing []Part, err err
 	if err := l.files.removeUnusedParts(stored, manifest); err != nil {
 		return nil, err
 	}
-	return l.files.listMissingParts(manifest, stored), nil
+	missing = l.files.listMissingParts(manifest, stored)
+	l.downloadRuns.begin(l.getContents().indexes[idLog], manifest.state, l.files.downloadParts)
+	return missing, nil
 }
 
 // listMissingParts returns the distinct parts of manifest whose files are not in stored or fail verification. It reads
 // no part twice for successive downloads, and no ID segment of the loaded checkpoint, since those may take minutes.
 func (f *stateFiles) listMissingParts(manifest *StateManifest, stored map[string]bool) (missing []Part) {
 	trusted := map[chain.Hash]bool{}
-	maps.Copy(trusted, f.downloadParts)
+	for digest, isIntact := range f.downloadParts {
+		trusted[digest] = isIntact.Load()
+	}
 	if checkpoint := f.checkpoint.Load(); checkpoint != nil {
 		for _, part := range checkpoint.ListParts() {
 			trusted[part.Digest] = trusted[part.Digest] || part.kind == partSegment
 		}
 	}
-	f.downloadParts = map[chain.Hash]bool{}
+	f.downloadParts = map[chain.Hash]*atomic.Bool{}
 	for _, part := range manifest.ListParts() {
 		if _, isListed := f.downloadParts[part.Digest]; isListed {
 			continue
@@ -58,27 +62,28 @@ func (f *stateFiles) listMissingParts(manifest *StateManifest, stored map[string
 			data, err := disk.ReadFile(f.fs, getPartPath(part.Digest))
 			isIntact = err == nil && part.Verify(data) == nil
 		}
-		f.downloadParts[part.Digest] = isIntact
-		if !isIntact {
+		f.downloadParts[part.Digest] = new(atomic.Bool)
+		if f.downloadParts[part.Digest].Store(isIntact); !isIntact {
 			missing = append(missing, part)
 		}
 	}
 	return missing
 }
 
-// StorePart verifies data and writes it as part.
+// StorePart verifies data and writes it as part. Concurrent calls store different parts.
 func (l *Ledger) StorePart(part Part, data []byte) error {
 	if err := part.Verify(data); err != nil {
 		return err
 	}
-	l.partsMutex.Lock()
-	defer l.partsMutex.Unlock()
+	l.partsMutex.RLock()
+	defer l.partsMutex.RUnlock()
 	if l.isClosed.Load() {
 		return errClosed
 	}
 	err := disk.ReplaceFile(l.files.fs, getPartPath(part.Digest), data)
-	if _, isListed := l.files.downloadParts[part.Digest]; isListed {
-		l.files.downloadParts[part.Digest] = err == nil
+	if isIntact := l.files.downloadParts[part.Digest]; isIntact != nil {
+		isIntact.Store(err == nil)
+		l.downloadRuns.startExtension()
 	}
 	return err
 }
@@ -102,6 +107,7 @@ func (l *Ledger) InstallSnapshot(manifest *StateManifest, skipLog func() error) 
 	previous.indexes.interrupt()
 	l.runsMutex.Lock()
 	defer l.runsMutex.Unlock()
+	l.downloadRuns.install()
 	loaded, err := l.files.loadContents(manifest)
 	if err != nil {
 		return fmt.Errorf("load the snapshot of height %d: %w", manifest.state.height, err)

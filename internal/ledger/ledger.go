@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/big"
 	"slices"
 	"sync"
@@ -102,9 +103,12 @@ type Ledger struct {
 	isCheckpointing atomic.Bool
 	isCompacting    atomic.Bool
 	// A background job holds partsMutex while it uses partDirectory, and runsMutex while it compacts.
-	partsMutex, runsMutex sync.Mutex
-	isClosed              atomic.Bool
-	failure               atomic.Pointer[error]
+	// StorePart shares partsMutex, so that the syncs of several parts overlap.
+	partsMutex   sync.RWMutex
+	runsMutex    sync.Mutex
+	downloadRuns downloadRuns
+	isClosed     atomic.Bool
+	failure      atomic.Pointer[error]
 }
 
 // Open returns the ledger at its last checkpoint. Without an intact one it returns the ledger at
@@ -120,6 +124,9 @@ func Open(fs disk.FS, genesis *chain.Genesis, chainID chain.Hash, options Option
 		if err := fs.MakeDirectory(directory); err != nil {
 			return nil, fmt.Errorf("open ledger: %w", err)
 		}
+	}
+	if err := l.downloadRuns.initialize(fs, options); err != nil {
+		return nil, fmt.Errorf("open ledger: %w", err)
 	}
 	loaded, err := l.files.loadCheckpoint()
 	if errors.Is(err, idindex.ErrDamaged) {
@@ -151,7 +158,7 @@ func (l *Ledger) replaceContents(loaded *contents) {
 	if loaded.state.accountCount > groupAccounts {
 		l.options.Executor(func() { index() })
 	}
-	l.schedule.startFirstInterval(l.options, l.state.accountCount)
+	l.schedule.startFirstInterval(l.options, l.state)
 }
 
 func newContents(accountCount int) *contents {
@@ -227,7 +234,7 @@ func (l *Ledger) Commit(execution *Execution, header *chain.Header) error {
 	l.mutex.Unlock()
 
 	if l.schedule.recordBlock(len(execution.Results)) && !l.isCheckpointing.Load() {
-		l.schedule.startInterval(l.options, l.state.accountCount)
+		l.schedule.startInterval(l.options, l.state)
 		l.StartCheckpoint()
 	}
 	return nil
@@ -249,6 +256,7 @@ func (l *Ledger) Close() error {
 	l.getContents().indexes.interrupt()
 	l.partsMutex.Lock()
 	defer l.partsMutex.Unlock()
+	l.downloadRuns.discardUpTo(math.MaxUint64)
 	l.runsMutex.Lock()
 	defer l.runsMutex.Unlock()
 	return l.indexes.close()

@@ -35,7 +35,9 @@ var runDirectories = [logCount]string{runDirectory, "ledger/cancel-runs", "ledge
 type logSet [logCount]idindex.Log
 
 // advance returns the logs at the start of a block with timeMs. idLog keeps its last retainedCount records.
-func (logs logSet) advance(timeMs, horizonMs, retentionMs int64, segmentRecords int, retainedCount uint64) logSet {
+func (logs logSet) advance(
+	protocol *chain.Protocol, timeMs, horizonMs, retentionMs int64, segmentRecords int, retainedCount uint64,
+) logSet {
 	// An operation that executed at time T was created no later than T + MaxClockSkewMs.
 	spanMs, expiryTimeMs := max(retentionMs/segmentsPerRetention, minSegmentSpanMs), horizonMs-MaxClockSkewMs
 	for kind, limits := range [logCount]idindex.Limits{
@@ -46,9 +48,17 @@ func (logs logSet) advance(timeMs, horizonMs, retentionMs int64, segmentRecords 
 		},
 	} {
 		limits.SegmentRecords = segmentRecords
+		limits.IsChained = protocol.ChainsIDSegments
 		logs[kind] = logs[kind].Advance(timeMs, limits)
 	}
 	return logs
+}
+
+func (logs logSet) countSealedSegments() (count int) {
+	for _, log := range logs {
+		count += len(log.Sealed)
+	}
+	return count
 }
 
 // indexSet holds the index of each log.

@@ -5,6 +5,9 @@ const (
 	// accountsPerOperation accounts, up to maxIntervalFactor times Options.CheckpointOperations.
 	accountsPerOperation = 16
 	maxIntervalFactor    = 4
+	// A checkpoint also lists every sealed ID segment, which takes about as long as one operation. So that this is a
+	// small share at any size, an interval has at least operationsPerSegment operations for each.
+	operationsPerSegment = 8
 	// The operations of a block count for less beyond largeBlockOperations, so that a high rate does not start a
 	// checkpoint every second.
 	largeBlockOperations = 1024
@@ -16,16 +19,17 @@ type checkpointSchedule struct {
 }
 
 // startFirstInterval shortens the first interval by a fraction that depends on Options.StaggerSeed.
-func (s *checkpointSchedule) startFirstInterval(options Options, accountCount int) {
-	s.startInterval(options, accountCount)
+func (s *checkpointSchedule) startFirstInterval(options Options, committed *state) {
+	s.startInterval(options, committed)
 	fraction := int(options.StaggerSeed * 0x9e3779b97f4a7c15 >> 54)
 	s.remainingOperations -= s.remainingOperations * fraction >> 10
 	s.remainingBlocks -= s.remainingBlocks * fraction >> 10
 }
 
-func (s *checkpointSchedule) startInterval(options Options, accountCount int) {
+func (s *checkpointSchedule) startInterval(options Options, committed *state) {
 	interval := options.CheckpointOperations
-	s.remainingOperations = min(max(interval, accountCount/accountsPerOperation), maxIntervalFactor*interval)
+	s.remainingOperations = max(interval, min(committed.accountCount/accountsPerOperation, maxIntervalFactor*interval),
+		operationsPerSegment*committed.logs.countSealedSegments()*interval/defaultCheckpointOperations)
 	s.remainingBlocks = options.CheckpointBlocks
 }
 

@@ -169,9 +169,11 @@ func readState(r *codec.Reader) *state {
 		s.supply[currency] = new(big.Int).SetBytes(r.ReadFixed(supplyBytes))
 	}
 	s.accountCount, s.groups = int(r.ReadUint32()), codec.ReadList(r, encodedGroupBytes, readAccountGroup)
-	s.registry, s.logs[idLog] = readRegistry(r), idindex.ReadLog(r)
+	s.registry = readRegistry(r)
+	isChained := r.GetError() == nil && s.getProtocol().ChainsIDSegments
+	s.logs[idLog] = idindex.ReadLog(r, isChained)
 	if r.GetError() == nil && s.getProtocol().HasStateProofs {
-		s.logs[cancelLog], s.logs[batchLog] = idindex.ReadLog(r), idindex.ReadLog(r)
+		s.logs[cancelLog], s.logs[batchLog] = idindex.ReadLog(r, isChained), idindex.ReadLog(r, isChained)
 		s.recordParts = codec.ReadList(r, 4+hashBytes, readRecordPart)
 		s.usage = quota.ReadUsage(r, s.getProtocol())
 		s.roots.Names, s.roots.Records = chain.ReadHash(r), chain.ReadHash(r)

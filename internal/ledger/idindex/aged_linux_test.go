@@ -45,6 +45,11 @@ func (d *delayedFS) Open(path string) (disk.File, error) {
 	return delayedFile{file, d, path}, err
 }
 
+func (f delayedFile) Prefetch(offset int64, byteCount int) {
+	f.fs.readyTimes[readLocation{f.path, offset}] = time.Now().Add(f.fs.delay)
+	f.File.Prefetch(offset, byteCount)
+}
+
 func (f delayedFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	f.fs.readCount++
 	readyTime, isPrefetched := f.fs.readyTimes[readLocation{f.path, offset}]

@@ -2,17 +2,17 @@ package idindex
 
 import (
 	"fmt"
-	"math/bits"
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
 )
 
-// maxRebuildRecords bounds the entries that a rebuild sorts in memory at once.
-const maxRebuildRecords = 4 << 20
-
-// maxSortBucketBits keeps the counters of sortEntries in the CPU cache.
-const maxSortBucketBits = 17
+const (
+	// maxRebuildRecords keeps the entries that a rebuild sorts at once near the size of the CPU cache.
+	maxRebuildRecords = 1 << 18
+	// rebuildMergeInputs rebuilt runs are merged at once, which rewrites each entry less often than Compact does.
+	rebuildMergeInputs = 32
+)
 
 // openRuns covers the sealed segments with the longest intact run files, builds runs for the gaps,
 // and removes every other file.
@@ -26,21 +26,21 @@ func (x *Index) openRuns() error {
 		var first, end uint64
 		_, err := fmt.Sscanf(name, runNameForm, &first, &end)
 		if err == nil && name == fmt.Sprintf(runNameForm, first, end) && end <= x.log.Active.First &&
-			end-first <= ordinalMask {
+			first < end && end-first <= maxRunLimit {
 			candidates = append(candidates, [2]uint64{first, end})
 		}
 	}
 	for ordinal := x.log.GetFirstLive(); ordinal < x.log.Active.First; ordinal = x.runs[len(x.runs)-1].end {
-		r := x.loadLongestRun(candidates, ordinal)
-		if r == nil {
-			startsRun := func(first uint64) bool {
-				return slices.ContainsFunc(candidates, func(candidate [2]uint64) bool { return candidate[0] == first })
-			}
-			if r, err = x.rebuildRun(x.log, ordinal, startsRun); err != nil {
-				return err
-			}
+		if r := x.loadLongestRun(candidates, ordinal); r != nil {
+			x.runs = append(x.runs, r)
+			continue
 		}
-		x.runs = append(x.runs, r)
+		startsRun := func(first uint64) bool {
+			return slices.ContainsFunc(candidates, func(candidate [2]uint64) bool { return candidate[0] == first })
+		}
+		if err := x.appendRebuiltRun(listRebuildSegments(x.log, ordinal, startsRun)); err != nil {
+			return err
+		}
 	}
 	if names, err = x.config.FS.ListDirectory(x.config.RunDirectory); err != nil {
 		return err
@@ -64,7 +64,7 @@ func (x *Index) loadLongestRun(candidates [][2]uint64, ordinal uint64) *run {
 		if end <= ordinal || first != ordinal && !startsWithExpired {
 			continue
 		}
-		r := newRun(x.config.RunDirectory, first, end, x.log.Sealed[x.log.findSealed(end-1)].Digest)
+		r := newRun(x.config.RunDirectory, runFormat{}, first, end, x.log.Sealed[x.log.findSealed(end-1)].Digest)
 		err := r.load(x.config.FS)
 		if err == nil {
 			return r
@@ -74,78 +74,69 @@ func (x *Index) loadLongestRun(candidates [][2]uint64, ordinal uint64) *run {
 	return nil
 }
 
-// rebuildRun indexes segments of log from ordinal until another run starts.
-func (x *Index) rebuildRun(log Log, ordinal uint64, startsRun func(first uint64) bool) (*run, error) {
-	var entries []uint64
-	var lastDigest chain.Hash
-	salt := x.selectSalt()
-	for _, segment := range log.Sealed[log.findSealed(ordinal):] {
-		if len(entries) >= maxRebuildRecords || len(entries) > 0 && startsRun(segment.First) {
-			break
+// listRebuildSegments returns the sealed segments of one rebuilt run, from ordinal until another run starts.
+func listRebuildSegments(log Log, ordinal uint64, startsRun func(first uint64) bool) []Segment {
+	segments := log.Sealed[log.findSealed(ordinal):]
+	for index, segment := range segments {
+		if index > 0 && (segment.First-ordinal >= maxRebuildRecords || startsRun(segment.First)) {
+			return segments[:index]
 		}
+	}
+	return segments
+}
+
+func (x *Index) rebuildRun(segments []Segment) (*run, error) {
+	last := segments[len(segments)-1]
+	entries, format := make([]entry, 0, last.getEnd()-segments[0].First), x.selectFormat()
+	for _, segment := range segments {
 		records, err := x.readSegment(segment)
 		if err != nil {
 			return nil, err
 		}
-		entries = appendEntries(entries, records, salt)
-		lastDigest = segment.Digest
+		entries = appendEntries(entries, records, format)
 	}
-	return x.writeRun(ordinal, lastDigest, salt, entries)
+	return x.writeRun(segments[0].First, last.Digest, format, entries)
 }
 
-// selectSalt returns the salt of a run that follows the present ones. Only runs with one salt can merge.
-func (x *Index) selectSalt() runSalt {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	if len(x.runs) > 0 && x.runs[len(x.runs)-1].salt != 0 {
-		return x.runs[len(x.runs)-1].salt
+// appendRebuiltRun indexes the next segments of an index that is not yet in use.
+func (x *Index) appendRebuiltRun(segments []Segment) error {
+	r, err := x.rebuildRun(segments)
+	if err != nil {
+		return err
 	}
-	return runSalt(x.config.Salt)
+	x.runs = append(x.runs, r)
+	if x.rebuiltCount++; x.rebuiltCount%rebuildMergeInputs != 0 {
+		return nil
+	}
+	return x.Compact()
+}
+
+// selectFormat returns the format of a run that follows the present ones, with which it can merge.
+func (x *Index) selectFormat() runFormat {
+	salt := runSalt(x.config.Salt)
+	if runs := x.getRuns(); len(runs) > 0 && runs[len(runs)-1].salt != 0 {
+		salt = runs[len(runs)-1].salt
+	}
+	if salt == 0 {
+		return newRunFormat(unsaltedRunVersion, 0)
+	}
+	return newRunFormat(runVersion, salt)
 }
 
 // appendEntries appends the entries of one segment's records, which follow those already in entries.
-func appendEntries(entries []uint64, records []byte, salt runSalt) []uint64 {
+func appendEntries(entries []entry, records []byte, format runFormat) []entry {
 	entries = slices.Grow(entries, len(records)/RecordBytes)
 	for ; len(records) > 0; records = records[RecordBytes:] {
-		entries = append(entries, salt.getPrefix(records)<<ordinalBits|uint64(len(entries)))
+		entries = append(entries, entry{format.computePrefix(records), uint64(len(entries))})
 	}
 	return entries
 }
 
-func (x *Index) writeRun(first uint64, lastDigest chain.Hash, salt runSalt, entries []uint64) (*run, error) {
-	entries = sortEntries(entries)
-	r := newRun(x.config.RunDirectory, first, first+uint64(len(entries)), lastDigest)
-	r.salt = salt
-	if salt == 0 {
-		r.version = unsaltedRunVersion
-	}
-	return r, x.writeDeduplicated(r, func(destination []uint64) error {
+func (x *Index) writeRun(first uint64, lastDigest chain.Hash, format runFormat, entries []entry) (*run, error) {
+	entries = new(entrySorter).sortEntries(entries)
+	r := newRun(x.config.RunDirectory, format, first, first+uint64(len(entries)), lastDigest)
+	return r, x.writeDeduplicated(r, func(destination []entry) error {
 		entries = entries[copy(destination, entries):]
 		return nil
 	})
-}
-
-// sortEntries returns a sorted copy of entries. Their highest bits are those of a hash, so a counting sort by them
-// leaves a few entries per bucket.
-func sortEntries(entries []uint64) []uint64 {
-	bucketBits := min(bits.Len(uint(len(entries))), maxSortBucketBits)
-	offsets := make([]uint32, 1<<bucketBits+1)
-	shift := 64 - bucketBits
-	for _, entry := range entries {
-		offsets[entry>>shift+1]++
-	}
-	for bucket := range offsets[1:] {
-		offsets[bucket+1] += offsets[bucket]
-	}
-	sorted := make([]uint64, len(entries))
-	for _, entry := range entries {
-		sorted[offsets[entry>>shift]] = entry
-		offsets[entry>>shift]++
-	}
-	var start uint32
-	for _, end := range offsets {
-		slices.Sort(sorted[start:end])
-		start = end
-	}
-	return sorted
 }

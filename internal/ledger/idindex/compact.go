@@ -6,21 +6,29 @@ import (
 	"slices"
 )
 
-// maxMergedRecords bounds a run, and with it the time, memory and disk space of one merge.
-const maxMergedRecords = 80 << 20
+const (
+	// A merged run has at most 1/minFullRunCount of the live records, which bounds the memory and disk space of its
+	// merge, and of the expired records that it keeps. The limit is never below minRunLimit or above maxRunLimit.
+	minFullRunCount = 12
+	minRunLimit     = 32 << 20
+	maxRunLimit     = 1<<31 - 1
+	maxMergeInputs  = 256
+	// A merge pauses after each pauseEntries for the merges of newer runs that are nestedMergeDivisor times smaller.
+	// Otherwise hundreds of small runs would accumulate while a full-size one is written.
+	pauseEntries       = 1 << 20
+	nestedMergeDivisor = 16
+)
 
 var errInterrupted = errors.New("compaction was interrupted")
 
 // Compact removes expired runs and merges the others, so that a lookup probes few filters.
 func (x *Index) Compact() error {
 	for !x.isInterrupted.Load() {
-		x.mutex.RLock()
-		runs, firstLive := x.runs, x.log.GetFirstLive()
-		x.mutex.RUnlock()
+		runs, log := x.getRuns(), x.getLog()
 		var err error
-		if len(runs) > 0 && runs[0].end <= firstLive {
+		if len(runs) > 0 && runs[0].end <= log.GetFirstLive() {
 			err = x.replaceRuns(runs[:1])
-		} else if inputs := selectMerge(runs, firstLive); inputs != nil {
+		} else if inputs := selectMerge(runs, log.GetFirstLive(), computeRunLimit(log)); inputs != nil {
 			err = x.mergeRuns(inputs)
 		} else {
 			break
@@ -32,78 +40,48 @@ func (x *Index) Compact() error {
 	return nil
 }
 
-// selectMerge returns the oldest sequence of runs that holds 3.5 times the records of its first.
-// Equal runs thus merge four at a time, and each entry is rewritten about five times.
-func selectMerge(runs []*run, firstLive uint64) []*run {
+func computeRunLimit(log Log) int {
+	return int(min(max((log.GetEnd()-log.GetFirstLive())/minFullRunCount, minRunLimit), maxRunLimit))
+}
+
+// selectMerge returns the oldest sequence of runs from the ordinal first on that holds 3.5 times the records of its
+// first run and at most limit. Equal runs thus merge four at a time. Near limit half that growth suffices.
+func selectMerge(runs []*run, first uint64, limit int) []*run {
 	for start, oldest := range runs {
-		for last := start + 1; last < len(runs) && oldest.first >= firstLive; last++ {
-			count := int(runs[last].end - oldest.first)
-			if count > maxMergedRecords || runs[last].salt != oldest.salt || runs[last].version != oldest.version {
-				break
-			}
-			if 2*count >= 7*oldest.getCount() {
-				return runs[start : last+1]
-			}
+		end := start + 1
+		for oldest.first >= first && end < min(len(runs), start+maxMergeInputs) &&
+			runs[end].runFormat == oldest.runFormat &&
+			runs[end].end-oldest.first <= min(uint64(limit), oldest.getMaxOffset()) {
+			end++
+		}
+		minCount := (7*oldest.getCount() + 1) / 2
+		if minCount > limit {
+			minCount /= 2
+		}
+		if end > start+1 && int(runs[end-1].end-oldest.first) >= minCount {
+			return runs[start:end]
 		}
 	}
 	return nil
 }
 
-// runCursor reads a run's entries in order, with ordinals relative to the merged run.
-type runCursor struct {
-	run         *run
-	offset      uint64
-	nextPage    int
-	entries     []uint64
-	entryBuffer []uint64
-}
-
-func (c *runCursor) refillEntries(buffer []byte) (err error) {
-	pageCount := min(len(buffer)/pageBytes, c.run.getPageCount()-c.nextPage)
-	c.entryBuffer, err = c.run.readPages(c.nextPage, buffer[:pageCount*pageBytes], c.entryBuffer[:0])
-	for index := range c.entryBuffer {
-		c.entryBuffer[index] += c.offset
-	}
-	c.entries, c.nextPage = c.entryBuffer, c.nextPage+pageCount
-	return err
-}
-
 func (x *Index) mergeRuns(inputs []*run) error {
 	last := inputs[len(inputs)-1]
-	merged := newRun(x.config.RunDirectory, inputs[0].first, last.end, last.lastDigest)
-	merged.salt = last.salt
-	merged.version = last.version
-	buffer := make([]byte, min(bufferPages, merged.getPageCount())*pageBytes)
-	cursors := make([]runCursor, len(inputs))
-	for index, input := range inputs {
-		cursors[index] = runCursor{run: input, offset: input.first - merged.first}
-		if err := cursors[index].refillEntries(buffer); err != nil {
-			return err
-		}
-	}
-	err := x.writeDeduplicated(merged, func(entries []uint64) error {
+	merged := newRun(x.config.RunDirectory, last.runFormat, inputs[0].first, last.end, last.lastDigest)
+	merger, unpausedCount := newRunMerger(inputs), 0
+	err := x.writeDeduplicated(merged, func(entries []entry) error {
 		if x.isInterrupted.Load() {
 			return errInterrupted
 		}
-		for index := range entries {
-			lowest, entry := 0, cursors[0].entries[0]
-			for other := 1; other < len(cursors); other++ {
-				if candidate := cursors[other].entries[0]; candidate < entry {
-					lowest, entry = other, candidate
+		if unpausedCount += len(entries); unpausedCount >= pauseEntries {
+			unpausedCount = 0
+			if nested := selectMerge(x.getRuns(), merged.end, merged.getCount()/nestedMergeDivisor); nested != nil {
+				if err := x.mergeRuns(nested); err != nil {
+					return err
 				}
 			}
-			cursor := &cursors[lowest]
-			entries[index], cursor.entries = entry, cursor.entries[1:]
-			if len(cursor.entries) > 0 {
-				continue
-			}
-			if cursor.nextPage == cursor.run.getPageCount() {
-				cursors = slices.Delete(cursors, lowest, lowest+1)
-			} else if err := cursor.refillEntries(buffer); err != nil {
-				return err
-			}
 		}
-		return nil
+		return merger.readEntries(entries)
 	})
 	if err == nil {
 		// Otherwise a power loss could keep the removal of the inputs and lose their replacement.

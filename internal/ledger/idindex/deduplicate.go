@@ -5,7 +5,7 @@ package idindex
 const uncheckedEntries = 2
 
 // entryReader fills entries with the next sorted entries of a run.
-type entryReader func(entries []uint64) error
+type entryReader func(entries []entry) error
 
 // deduplicator filters the sorted entries of a new run. A signer can renew a key without limit, and a search for
 // another key with that prefix reads one record per distinct entry. So an entry whose successor has the same key is
@@ -14,30 +14,34 @@ type deduplicator struct {
 	index       *Index
 	run         *run
 	readInput   entryReader
-	records     diskSearch
+	records     segmentReader
 	unreadCount int
 	// pending is the last input entry, whose output depends on its successor.
-	pending    uint64
-	lastOutput uint64
+	pending    entry
+	lastOutput entry
 	// distinctCount is the number of distinct output entries with the prefix of pending.
 	distinctCount int
 }
 
 // writeDeduplicated writes the file of r from readInput. The files of its live segments exist.
 func (x *Index) writeDeduplicated(r *run, readInput entryReader) error {
-	var first [1]uint64
+	var first [1]entry
 	if err := readInput(first[:]); err != nil {
 		return err
 	}
 	d := deduplicator{
 		index: x, run: r, readInput: readInput, unreadCount: r.getCount() - 1, pending: first[0],
-		records: diskSearch{config: x.config, log: x.getLog(), buffer: make([]byte, RecordBytes)},
+		records: segmentReader{config: x.config, log: x.getLog()},
 	}
-	defer func() { _ = d.records.closeSegment() }() // The segment was only read.
-	return r.write(x.config.FS, d.readEntries)
+	defer func() { _ = d.records.closeSegments() }() // They were only read.
+	err := r.write(x.config.FS, d.readEntries)
+	if x.isBuilder {
+		r.memory, r.fences, r.filter = nil, nil, nil
+	}
+	return err
 }
 
-func (d *deduplicator) readEntries(entries []uint64) error {
+func (d *deduplicator) readEntries(entries []entry) error {
 	successors := entries[:min(len(entries), d.unreadCount)]
 	d.unreadCount -= len(successors)
 	if err := d.readInput(successors); err != nil {
@@ -45,7 +49,7 @@ func (d *deduplicator) readEntries(entries []uint64) error {
 	}
 	for index, successor := range successors {
 		switch {
-		case successor>>ordinalBits != d.pending>>ordinalBits:
+		case successor.prefix != d.pending.prefix:
 			d.lastOutput = d.pending
 			d.distinctCount = 0
 		case d.distinctCount > 0 && d.pending == d.lastOutput:
@@ -69,7 +73,7 @@ func (d *deduplicator) readEntries(entries []uint64) error {
 }
 
 // isPendingSuperseded reports whether no search needs the pending entry, given its successor with the same prefix.
-func (d *deduplicator) isPendingSuperseded(successor uint64) (bool, error) {
+func (d *deduplicator) isPendingSuperseded(successor entry) (bool, error) {
 	if d.distinctCount < uncheckedEntries {
 		return false, nil
 	}
@@ -78,8 +82,8 @@ func (d *deduplicator) isPendingSuperseded(successor uint64) (bool, error) {
 		return true, nil
 	}
 	var keys [2]Key
-	for index, entry := range [2]uint64{d.pending, successor} {
-		record, err := d.records.readRecord(d.run, entry)
+	for index, e := range [2]entry{d.pending, successor} {
+		record, err := d.records.readRecord(d.run, e)
 		if err != nil && ordinal < d.index.getLog().GetFirstLive() { // A checkpoint removes expired segments.
 			return true, nil
 		} else if err != nil {

@@ -115,15 +115,14 @@ func TestRunOfVersion2WithEqualAliasRecordsIsReadAndReplaced(t *testing.T) {
 	x.Commit(x.log, block)
 	x.commitKeys()
 	x.flushSegments()
-	entries := appendEntries(nil, block.data, testSalt)
+	format := newRunFormat(hashedAliasRunVersion, testSalt)
+	entries := appendEntries(nil, block.data, format)
 	for index := range entries[:recordCount-1] {
-		entries[index] = runSalt(testSalt).getHashedAliasPrefix(block.data)<<ordinalBits | uint64(index)
+		entries[index].prefix = format.computePrefix(hashAliasRecord(block.data))
 	}
-	entries = sortEntries(entries)
-	outdated := newRun(x.config.RunDirectory, 0, recordCount, x.log.Sealed[0].Digest)
-	outdated.salt = testSalt
-	outdated.version = hashedAliasRunVersion
-	require.NoError(t, outdated.write(fs, func(destination []uint64) error {
+	slices.SortFunc(entries, compareEntries)
+	outdated := newRun(x.config.RunDirectory, format, 0, recordCount, x.log.Sealed[0].Digest)
+	require.NoError(t, outdated.write(fs, func(destination []entry) error {
 		entries = entries[copy(destination, entries):]
 		return nil
 	}))

@@ -28,6 +28,10 @@ type Config struct {
 type Index struct {
 	config        Config
 	isInterrupted atomic.Bool
+	// isBuilder means that the index serves no lookups, and so keeps no filters in memory.
+	isBuilder bool
+	// rebuiltCount counts the calls of appendRebuiltRun.
+	rebuiltCount int
 
 	mutex sync.RWMutex
 	log   Log
@@ -52,6 +56,18 @@ func Open(config Config, log Log) (*Index, error) {
 		return nil, errors.Join(removeIfDamaged(config, err), x.Close())
 	}
 	return x, nil
+}
+
+func (x *Index) getLog() Log {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.log
+}
+
+func (x *Index) getRuns() []*run {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	return x.runs
 }
 
 func (x *Index) readSegment(segment Segment) ([]byte, error) {
@@ -102,8 +118,10 @@ func (x *Index) FindAll(keys []Key, firstLive uint64) (map[int]Record, error) {
 		FindEach(x.tables, keys, firstLive, found)
 		x.mutex.RUnlock()
 
-		search := diskSearch{config: x.config, log: log, firstLive: firstLive}
-		err := search.searchRuns(runs, keys, found)
+		search := diskSearch{
+			records: segmentReader{config: x.config, log: log}, keys: keys, firstLive: firstLive, found: found,
+		}
+		err := search.searchRuns(runs)
 		if err == nil {
 			return found, nil
 		}
@@ -143,12 +161,12 @@ func (x *Index) Flush(frozen []SegmentData) error {
 		return nil
 	}
 	first, last := sealed[0].First, sealed[len(sealed)-1]
-	entries := make([]uint64, 0, last.getEnd()-first)
-	salt := x.selectSalt()
+	entries := make([]entry, 0, last.getEnd()-first)
+	format := x.selectFormat()
 	for _, segment := range sealed {
-		entries = appendEntries(entries, segment.Records, salt)
+		entries = appendEntries(entries, segment.Records, format)
 	}
-	r, err := x.writeRun(first, last.Digest, salt, entries)
+	r, err := x.writeRun(first, last.Digest, format, entries)
 	if err != nil {
 		return err
 	}
@@ -172,7 +190,7 @@ func (x *Index) GetStatistics() Statistics {
 	defer x.mutex.RUnlock()
 	statistics := Statistics{RecordCount: x.log.GetEnd() - x.log.GetFirstLive(), RunCount: len(x.runs)}
 	for _, r := range x.runs {
-		statistics.MemoryBytes += len(r.metadata)
+		statistics.MemoryBytes += len(r.memory.data)
 	}
 	for _, t := range x.tables {
 		statistics.MemoryBytes += cap(t.data) + 4*len(t.buckets) + 8*len(t.filter)

@@ -108,6 +108,7 @@ func TestRecordsSurviveMergesOfLargeRunsAndRebuilds(t *testing.T) {
 }
 
 func TestKeysWithOnePrefixSpanPages(t *testing.T) {
+	pageEntries := narrowLayout.getPageEntries()
 	x, keys := newTestIndex(t, disk.NewMemory(), 1), generateKeys(1, 4*pageEntries)
 	x.config.Salt = 0 // As in version 1, where a key starts with its prefix.
 	x.reopen()
@@ -145,16 +146,18 @@ func TestExpiryDoesNotDependOnFlushOrCompaction(t *testing.T) {
 
 func TestFilterPassesFewAbsentKeys(t *testing.T) {
 	const keyCount = 200_000
-	f, passedCount := make(filter, getFilterBytes(keyCount)), 0
-	for _, key := range generateKeys(1, keyCount) {
-		f.add(runSalt(testSalt).getPrefix(key[:]))
-	}
-	for _, key := range generateKeys(2, keyCount) {
-		if f.mayContain(runSalt(testSalt).getPrefix(key[:])) {
-			passedCount++
+	f, format := make(filter, getFilterBytes(keyCount)), newRunFormat(runVersion, testSalt)
+	buildProbes := func(seed uint64) (probes []probe) {
+		for _, key := range generateKeys(seed, keyCount) {
+			probes = append(probes, format.buildProbe(format.computePrefix(key[:])))
 		}
+		return probes
 	}
-	require.Less(t, passedCount, keyCount*15/10_000)
+	for _, p := range buildProbes(1) {
+		f.add(p)
+	}
+	require.Len(t, f.appendMatches(nil, buildProbes(1)), keyCount)
+	require.Less(t, len(f.appendMatches(nil, buildProbes(2))), keyCount*15/10_000)
 }
 
 var benchmarkKeys = flag.Int("keys", 1_000_000, "keys that BenchmarkIndex inserts")

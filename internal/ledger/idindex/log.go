@@ -3,6 +3,7 @@ package idindex
 import (
 	"slices"
 	"sort"
+	"sync/atomic"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
@@ -56,6 +57,12 @@ type Log struct {
 	Active Segment
 
 	sealedDigest chain.Hash
+	// If isChained, sealedDigest covers a hash chain over Sealed that starts at firstLink and ends at lastLink. A segment
+	// then costs one hash when it is sealed and one when it expires. Both links are zero while Sealed is empty.
+	isChained           bool
+	firstLink, lastLink chain.Hash
+	// arrayEnd is the end of the last segment in the array of Sealed, which logs of several branches share.
+	arrayEnd *atomic.Uint64
 }
 
 // Limits are the rules of Log.Advance. Every validator must apply the same.
@@ -67,25 +74,65 @@ type Limits struct {
 	// RetainedCount records.
 	ExpiryTimeMs  int64
 	RetainedCount uint64
+	// IsChained selects the digest of protocol 5 for the sealed segments. It never changes back.
+	IsChained bool
 }
 
 // Advance returns the log at the start of a block with timeMs.
 func (l Log) Advance(timeMs int64, limits Limits) Log {
 	isSealing := l.Active.Count >= limits.SegmentRecords ||
 		l.Active.Count > 0 && timeMs-l.Active.FirstTimeMs >= limits.SegmentSpanMs
+	isChanged := isSealing || limits.IsChained != l.isChained
+	if limits.IsChained && !l.isChained {
+		l.isChained = true
+		l.lastLink = extendLink(l.firstLink, l.Sealed)
+	}
 	if isSealing {
-		l.Sealed, l.Active = append(slices.Clip(l.Sealed), l.Active), Segment{First: l.Active.getEnd()}
+		l.sealActive()
 	}
 	expiredCount := 0
 	for expiredCount < len(l.Sealed) && l.Sealed[expiredCount].LastTimeMs < limits.ExpiryTimeMs &&
 		l.Sealed[expiredCount].getEnd()+limits.RetainedCount <= l.GetEnd() {
 		expiredCount++
 	}
-	if isSealing || expiredCount > 0 {
-		l.Sealed = l.Sealed[expiredCount:]
-		l.sealedDigest = hashSegments(l.Sealed)
+	if isChanged || expiredCount > 0 {
+		l.dropSealed(expiredCount)
 	}
 	return l
+}
+
+func (l *Log) sealActive() {
+	if l.arrayEnd == nil || !l.arrayEnd.CompareAndSwap(l.Active.First, l.Active.getEnd()) {
+		l.Sealed, l.arrayEnd = slices.Clip(l.Sealed), new(atomic.Uint64) // Another branch has used the next element.
+		l.arrayEnd.Store(l.Active.getEnd())
+	}
+	l.Sealed, l.Active = append(l.Sealed, l.Active), Segment{First: l.Active.getEnd()}
+	if l.isChained {
+		l.lastLink = extendLink(l.lastLink, l.Sealed[len(l.Sealed)-1:])
+	}
+}
+
+// dropSealed removes the oldest count segments, and sets sealedDigest.
+func (l *Log) dropSealed(count int) {
+	dropped := l.Sealed[:count]
+	switch l.Sealed = l.Sealed[count:]; {
+	case len(l.Sealed) == 0:
+		l.sealedDigest, l.firstLink, l.lastLink = chain.Hash{}, chain.Hash{}, chain.Hash{}
+	case l.isChained:
+		l.firstLink = extendLink(l.firstLink, dropped)
+		l.sealedDigest = chain.ComputeHash(tagRange, l.firstLink[:], l.lastLink[:])
+	default:
+		w := &codec.Writer{Buffer: make([]byte, 0, 4+len(l.Sealed)*encodedSegmentBytes)}
+		codec.PutList(w, l.Sealed)
+		l.sealedDigest = chain.ComputeHash(tagSealed, w.Buffer)
+	}
+}
+
+func extendLink(link chain.Hash, segments []Segment) chain.Hash {
+	for _, segment := range segments {
+		link = chain.ComputeHash(tagLink, link[:], codec.Encode(segment))
+	}
+	return link
 }
 
 // Append returns the log with the records of one block.
@@ -121,23 +168,22 @@ func (l Log) ComputeHash() chain.Hash {
 	return chain.ComputeHash(tagLog, l.sealedDigest[:], codec.Encode(l.Active))
 }
 
-func hashSegments(segments []Segment) chain.Hash {
-	if len(segments) == 0 {
-		return chain.Hash{}
-	}
-	w := &codec.Writer{Buffer: make([]byte, 0, 4+len(segments)*encodedSegmentBytes)}
-	codec.PutList(w, segments)
-	return chain.ComputeHash(tagSealed, w.Buffer)
-}
-
 // EncodeTo appends the log.
 func (l Log) EncodeTo(w *codec.Writer) {
 	codec.PutList(w, l.Sealed)
 	l.Active.EncodeTo(w)
+	if l.isChained && len(l.Sealed) > 0 {
+		l.firstLink.EncodeTo(w)
+	}
 }
 
-// ReadLog decodes a Log. The caller authenticates it by ComputeHash.
-func ReadLog(r *codec.Reader) Log {
-	sealed := codec.ReadList(r, encodedSegmentBytes, readSegment)
-	return Log{Sealed: sealed, Active: readSegment(r), sealedDigest: hashSegments(sealed)}
+// ReadLog decodes a Log whose last Advance had isChained in its limits. The caller authenticates it by ComputeHash.
+func ReadLog(r *codec.Reader, isChained bool) Log {
+	l := Log{Sealed: codec.ReadList(r, encodedSegmentBytes, readSegment), Active: readSegment(r), isChained: isChained}
+	if isChained && len(l.Sealed) > 0 {
+		l.firstLink = chain.ReadHash(r)
+		l.lastLink = extendLink(l.firstLink, l.Sealed)
+	}
+	l.dropSealed(0)
+	return l
 }

@@ -6,15 +6,15 @@ import (
 	"slices"
 )
 
-// getHashedAliasPrefix returns the prefix that runs before version 3 give an alias record whose segment has a newer one
-// with its key. Equal records share that prefix, and a signer can look it up.
-func (s runSalt) getHashedAliasPrefix(record []byte) uint64 {
+// hashAliasRecord returns the key under which runs before version 3 have an alias record whose segment has a newer one
+// with its key. Equal records share that key, and a signer can look it up.
+func hashAliasRecord(record []byte) []byte {
 	digest := sha256.Sum256(record[:RecordBytes])
-	return s.getPrefix(digest[:])
+	return digest[:]
 }
 
-// HasOutdatedRun reports whether a run of an earlier version is in use. A signer may have put any number of entries
-// with one prefix into it, so that a lookup reads each of their records.
+// HasOutdatedRun reports whether a run of an earlier version is in use. It merges with no current one. Before
+// version 3, a signer may have put any number of entries with one prefix into it, so that a lookup reads each record.
 func (x *Index) HasOutdatedRun() bool { return x.findOutdatedRun() != nil }
 
 // findOutdatedRun returns the newest, whose replacements can merge with the current runs that follow it.
@@ -60,7 +60,7 @@ func (x *Index) rebuildRange(ordinal, end uint64) (runs []*run, err error) {
 		if ordinal = max(ordinal, log.GetFirstLive()); ordinal >= end {
 			return runs, nil
 		}
-		r, err := x.rebuildRun(log, ordinal, func(first uint64) bool { return first == end })
+		r, err := x.rebuildRun(listRebuildSegments(log, ordinal, func(first uint64) bool { return first == end }))
 		if err == nil {
 			runs = append(runs, r)
 			ordinal = r.end
@@ -69,10 +69,4 @@ func (x *Index) rebuildRange(ordinal, end uint64) (runs []*run, err error) {
 		}
 	}
 	return runs, errInterrupted
-}
-
-func (x *Index) getLog() Log {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	return x.log
 }

@@ -21,6 +21,8 @@ const (
 	tagSegment = "wickerline/1/id-segment\x00"
 	tagLog     = "wickerline/1/id-log\x00"
 	tagSealed  = "wickerline/1/id-sealed\x00"
+	tagLink    = "wickerline/1/id-sealed-link\x00"
+	tagRange   = "wickerline/1/id-sealed-range\x00"
 )
 
 // The layout of a record.

@@ -33,7 +33,7 @@ func TestLookupReadsNoRecordOfAKeyWithTheSameFirstBits(t *testing.T) {
 	x.commitKeys()
 	x.flushSegments()
 	var absent []Key
-	for bit := prefixBits; bit < 8*keyBytes; bit++ {
+	for bit := wideLayout.prefixBits; bit < 8*keyBytes; bit++ {
 		key := renewed
 		key[bit/8] ^= 0x80 >> (bit % 8)
 		absent = append(absent, key)

@@ -1,94 +1,149 @@
 package idindex
 
 import (
+	"cmp"
 	"errors"
-	"fmt"
+	"runtime"
 	"slices"
-
-	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
-// diskSearch is one FindAll over the runs and segment files.
-type diskSearch struct {
-	config    Config
-	log       Log
-	firstLive uint64
-	buffer    []byte
-	// The last segment stays open, since a payment file that is sent again hits consecutive records.
-	segment Segment
-	path    string
-	file    disk.File
+// candidate is a run whose filter passes the key with keyIndex.
+type candidate struct {
+	keyIndex int
+	run      *run
+	// limit is the highest entry of run that may be the key's, and has not been read.
+	limit entry
 }
 
-func (s *diskSearch) searchRuns(runs []*run, keys []Key, found map[int]Record) (err error) {
-	defer func() { err = errors.Join(err, s.closeSegment()) }()
-	for _, r := range slices.Backward(runs) {
-		r.filter.prefetch(keys, r.salt)
-		for index := range keys {
-			if !r.filter.mayContain(r.salt.getPrefix(keys[index][:])) {
-				continue
-			}
-			if _, hasNewer := found[index]; hasNewer {
-				continue
-			}
-			record, isFound, err := s.searchRun(r, keys[index])
-			if err != nil {
+// lookup is the search for one key. It visits the distinct entries with the key's prefix, newest first.
+type lookup struct {
+	// candidates is empty once the search has ended.
+	candidates []candidate
+	// page and match belong to the first candidate.
+	page  int
+	match entry
+}
+
+// diskSearch is one FindAll over the runs and segment files. All its lookups take each step together, so that their
+// reads overlap.
+type diskSearch struct {
+	records    segmentReader
+	keys       []Key
+	firstLive  uint64
+	found      map[int]Record
+	pageBuffer []byte
+}
+
+func (s *diskSearch) searchRuns(runs []*run) (err error) {
+	defer func() { err = errors.Join(err, s.records.closeSegments()) }()
+	for lookups := s.listLookups(runs); len(lookups) > 0; {
+		matched, err := s.matchEntries(lookups)
+		if err != nil {
+			return err
+		}
+		slices.SortFunc(matched, func(a, b *lookup) int { return cmp.Compare(a.getOrdinal(), b.getOrdinal()) })
+		for group := range slices.Chunk(matched, maxOpenSegments) {
+			if err := s.compareRecords(group); err != nil {
 				return err
 			}
-			if isFound {
-				found[index] = record
-			}
 		}
+		lookups = slices.DeleteFunc(lookups, func(l lookup) bool { return len(l.candidates) == 0 })
 	}
 	return nil
 }
 
-// searchRun visits the distinct entries with the prefix of key, newest first.
-func (s *diskSearch) searchRun(r *run, key Key) (record Record, isFound bool, err error) {
-	if s.buffer == nil {
-		s.buffer = make([]byte, pageBytes)
-	}
-	prefix := r.salt.getPrefix(key[:])
-	for maxEntry := prefix<<ordinalBits | ordinalMask; maxEntry>>ordinalBits == prefix; {
-		entry, hasEntry, err := r.findLastEntry(maxEntry, s.buffer)
-		if !hasEntry || entry>>ordinalBits != prefix || r.getOrdinal(entry) < s.firstLive {
-			return Record{}, false, err
+func (l *lookup) getOrdinal() uint64 { return l.candidates[0].run.getOrdinal(l.match) }
+
+// listLookups returns a lookup for each key that is not yet found and passes a filter.
+func (s *diskSearch) listLookups(runs []*run) (lookups []lookup) {
+	defer runtime.KeepAlive(runs)
+	var candidates []candidate
+	var probeBuffer [chunkKeys]probe
+	var matchBuffer [chunkKeys]int
+	for start := 0; start < len(s.keys); start += chunkKeys {
+		keys := s.keys[start:min(start+chunkKeys, len(s.keys))]
+		var format runFormat
+		for _, r := range slices.Backward(runs) {
+			probes := probeBuffer[:len(keys)]
+			if r.runFormat != format {
+				format = r.runFormat
+				for index := range keys {
+					probes[index] = format.buildProbe(format.computePrefix(keys[index][:]))
+				}
+			}
+			for _, index := range r.filter.appendMatches(matchBuffer[:0], probes) {
+				if _, hasNewer := s.found[start+index]; !hasNewer {
+					limit := entry{r.computePrefix(keys[index][:]), r.getMaxOffset()}
+					candidates = append(candidates, candidate{start + index, r, limit})
+				}
+			}
 		}
-		if record, err = s.readRecord(r, entry); err != nil || record.Key == key {
-			return record, err == nil, err
-		}
-		maxEntry = entry - 1
 	}
-	return Record{}, false, nil
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.keyIndex, b.keyIndex) })
+	for len(candidates) > 0 {
+		count := 1
+		for count < len(candidates) && candidates[count].keyIndex == candidates[0].keyIndex {
+			count++
+		}
+		lookups, candidates = append(lookups, lookup{candidates: candidates[:count]}), candidates[count:]
+	}
+	return lookups
 }
 
-// readRecord returns the record of an entry of r. It must be live in s.log.
-func (s *diskSearch) readRecord(r *run, entry uint64) (record Record, err error) {
-	ordinal := r.getOrdinal(entry)
-	if segment := s.log.Sealed[s.log.findSealed(ordinal)]; segment != s.segment || s.file == nil {
-		if err := s.closeSegment(); err != nil {
-			return Record{}, err
-		}
-		s.segment, s.path = segment, s.config.GetSegmentPath(segment.Digest)
-		if s.file, err = openSegment(s.config.FS, s.path); err != nil {
-			return Record{}, err
+// matchEntries reads one page per lookup. It returns those whose first candidate has a further live entry with their
+// prefix, and moves the others to their next candidate.
+func (s *diskSearch) matchEntries(lookups []lookup) (matched []*lookup, err error) {
+	for index := range lookups {
+		l := &lookups[index]
+		r := l.candidates[0].run
+		if l.page = r.findPage(l.candidates[0].limit); l.page >= 0 && len(lookups) > 1 {
+			r.file.Prefetch(r.getPageOffset(l.page), r.pageBytes)
 		}
 	}
-	data, index := s.buffer[:RecordBytes], ordinal-s.segment.First
-	if err := readExactly(s.file, s.path, data, int64(index)*int64(RecordBytes)); err != nil {
-		return Record{}, err
+	for index := range lookups {
+		l := &lookups[index]
+		r, limit := l.candidates[0].run, l.candidates[0].limit
+		if l.page >= 0 {
+			s.pageBuffer = slices.Grow(s.pageBuffer[:0], r.pageBytes)[:r.pageBytes]
+			if err := r.readPages(l.page, s.pageBuffer); err != nil {
+				return nil, err
+			}
+			entryIndex := max(0, r.findLastEntry(s.pageBuffer, r.countPageEntries(l.page), limit))
+			l.match = r.readEntry(s.pageBuffer[entryIndex*r.getEntryBytes():])
+		}
+		if l.page >= 0 && l.match.prefix == limit.prefix && l.getOrdinal() >= s.firstLive {
+			matched = append(matched, l)
+		} else {
+			l.candidates = l.candidates[1:]
+		}
 	}
-	hasPrefix := r.salt.getPrefix(data) == entry>>ordinalBits ||
-		r.version <= hashedAliasRunVersion && r.salt.getHashedAliasPrefix(data) == entry>>ordinalBits
-	if !hasValidChecksum(data) || !hasPrefix {
-		return Record{}, &damageError{s.path, fmt.Sprintf("record %d fails its checksum", index)}
-	}
-	return decodeRecord(data, ordinal), nil
+	return matched, nil
 }
 
-func (s *diskSearch) closeSegment() (err error) {
-	if s.file != nil {
-		err, s.file = s.file.Close(), nil
+// compareRecords reads the record of each lookup's match, and ends the lookup if it has the key.
+func (s *diskSearch) compareRecords(lookups []*lookup) error {
+	if err := s.records.closeSegments(); err != nil {
+		return err
 	}
-	return err
+	for _, l := range lookups[1:] {
+		if err := s.records.prefetchRecord(l.getOrdinal()); err != nil {
+			return err
+		}
+	}
+	for _, l := range lookups {
+		first := &l.candidates[0]
+		record, err := s.records.readRecord(first.run, l.match)
+		switch {
+		case err != nil:
+			return err
+		case record.Key == s.keys[first.keyIndex]:
+			s.found[first.keyIndex] = record
+			l.candidates = nil
+		case l.match.offset == 0:
+			l.candidates = l.candidates[1:]
+		default:
+			first.limit.offset = l.match.offset - 1
+		}
+	}
+	return nil
 }

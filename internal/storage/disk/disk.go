@@ -31,6 +31,8 @@ type File interface {
 	// Sync makes the contents and the size durable.
 	Sync() error
 	GetIdentity() (Identity, error)
+	// Prefetch may start to read a range into the page cache. It does not wait, so many reads can overlap.
+	Prefetch(offset int64, byteCount int)
 }
 
 // Identity distinguishes a file from its copies. Writes, renames and reboots preserve it, and so does

@@ -175,6 +175,8 @@ func (f *memoryFile) GetSize() (int64, error) {
 	return int64(f.inode.data.size), f.checkOpen("stat")
 }
 
+func (*memoryFile) Prefetch(int64, int) {}
+
 func (f *memoryFile) GetIdentity() (Identity, error) { return Identity{Inode: f.inode.number}, nil }
 
 func (f *memoryFile) Close() error {
