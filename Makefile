@@ -3,7 +3,8 @@ BUF := go run github.com/bufbuild/buf/cmd/buf@v1.75.0
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 RELEASED_API := proto/released-api.binpb
 # The packages that run goroutines. The replica and the simulator are single-threaded.
-CONCURRENT_PACKAGES := ./client/... ./internal/server/... ./internal/storage/... ./internal/ledger/... ./internal/backoffice/...
+CONCURRENT_PACKAGES := ./client/... ./internal/server/... ./internal/storage/... ./internal/ledger/... ./internal/backoffice/... \
+	./internal/gateway
 
 .PHONY: build test-short test test-latency test-race download-tools lint generate check-generated check-api check-platforms release ci
 

@@ -20,6 +20,8 @@ require (
 	github.com/miekg/pkcs11 v1.1.2
 )
 
+require github.com/tidwall/btree v1.8.2
+
 require (
 	github.com/getkin/kin-openapi v0.154.0
 	github.com/go-openapi/jsonpointer v0.22.5 // indirect

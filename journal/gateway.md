@@ -2,38 +2,49 @@
 
 ## Problem
 
-The validators' API takes signed bytes and returns encrypted details. A hub without the SDK started one process per payment.
+The validators' API takes signed bytes and returns encrypted details. A hub without the SDK started one process per payment, at 15 to 48 a second.
 
-## Interface
+## Requests
 
-| Operation | Right | State |
-|---|---|---|
-| `PUT /v1/payments/{id}`, `POST /v1/payments` | pay | Built |
-| `POST /v1/messages`: pacs.008, pacs.004, pacs.002 | pay | Built |
-| `GET /v1/accounts` | read | Built |
-| `GET /healthz`, `/readyz`, `/openapi.yaml` | none | Built |
-| `GET /v1/payments?reference=`, pacs.028, `wickerline find` | read | Designed |
-| `GET /v1/events?after=CURSOR@HASH&wait=` | read | Designed |
-| `POST /v1/holds/{reference}/accept`, `/reject` | pay | Designed |
-| `GET /v1/statements`, `/metrics` | read | Not designed in detail |
-
-## Decisions
-
-1. **A request is an import.** A JSON payment is a CSV row, so the gateway and `import` exclude each other. Waiting through a hold repeats the import.
+1. **A request is an import.** A JSON payment is a CSV row and an answer in JSON is a pacs.002 transaction, so the gateway and `import` exclude each other, and the gateway has no rule of its own.
 2. **An error means that this request submitted nothing.** Later there are only results: 200 if all are final, else 202. A rejection is no HTTP
    error, since generic clients treat every 4xx alike. `status` has four values, and `failed` needs `Status.IsFinal`.
 3. **No `repeat` field.** `Result.IsRepeat` compares heights, so two concurrent requests could both claim to be the first.
 4. **Bearer tokens in a file**, not client certificates, which a load balancer terminates. TLS is required beyond loopback.
 5. **An index per instance.** An open index is locked, so the firm's default one would block every command.
-6. **One memory budget** bounds requests, bodies and receipts, and refuses with 503. Its costs are estimates, not measurements.
-7. **Receipts come from the index**, or from the block for a failure. That adds an index update to each response. The alternative, not measured, is
-   to keep the SDK's receipt in `importer.Result`.
+6. **One memory budget** bounds requests, bodies, pages and receipts, and refuses with 503. The first version reserved 16 KB a receipt, but the receipt of a leg has its whole group, so
+   1,000 atomic payments could have taken a gigabyte. Receipts are now charged by their size.
+7. **A creation time up to 2 s ahead is waited out.** A test by a model found that a hub whose clock was 50 ms ahead got 422 for every payment. Accepting such a time instead
+   would have weakened the rule by which an answer's time bounds the holds that it can name.
 
-## Design of the rest
+## Deadlines
 
-- **Lookup.** A new importer method passes the uses of `DeriveLookupKey` and `DeriveEndToEndKey` to `useSearch.addUses` and `findStatus`, after a read
-  barrier, and marks originals that only a binding leads to. `FindReceived` gives the credits. The answer states where the index starts.
-- **Feed.** A long poll on the index, in the form of `watch.Line` with balances, woken by `followCommits`. It needs a query of all accounts' entries and
-  failures by cursor, and expiries as `watch` orders them.
-- **Answers in JSON** become a `paymentfile.Payment` with an `Original`, as a pacs.002 does.
-- **Instant payments.** `DeadlineMargin` is the timeout plus 35 s, so a deadline of 20 s is refused. The deadline must bound the batch's lifetime instead.
+An import refuses a payment whose deadline is less than its timeout plus 35 s away, because a batch stays valid that long.
+
+| Option | Result |
+|---|---|
+| The deadline bounds the batch's lifetime (the first design) | A late payment gets no result at all, so a final `RJCT` needs a cancel too. The SDK would have to batch by deadline |
+| An expiry in the transfer's signed bytes | The cleanest receipt, but a new rule in the ledger, its model and both SDKs |
+| **A group of one leg** | The ledger already rejects an expired group finally, and consumes its leg's identifiers. A hold has its own expiry |
+
+Two details. An expiry must follow the creation time, and raising it to that time could settle a payment after its deadline, so the creation time is lowered instead. And a rejected group does
+not say which leg failed, so the index records that a leg was the only one, and its reason is then the payment's.
+
+## The feed
+
+- **Ordered by time, not height.** `watch` numbers an expiry within the first block at or after it. An index built from history segments lacks the blocks without entries, so two instances would
+  have had different cursors. A key of time and entry orders expiries and entries alike, and makes `after=TIME` free.
+- **An expiry is written when its hold opens**, and skipped by the reader if the hold has an answer. Deleting it at the answer needs the hold's cursor, which is a read per answer on the write path.
+- **After a fork** a cursor carries its incarnation. A block hash would not do: an expiry names the block of its hold, which both branches may share.
+- **ISO 20022** is one message per event in a small envelope: camt.054 has the same entry as camt.053, so no writer is new. The camt.054 schema was not available to validate against.
+
+## Lookups
+
+A `TxId` that restarts daily also matches yesterday's payment, and an import that meets a paid `TxId` binds its new `UETR` to that payment. Either would give a false `ACSC`. So a pacs.028 gets a
+final answer only if one payment has every identifier that an import of the stated references would have, and nothing stated differs. It covers only the firm's own payments, since another
+firm can send one with any `UETR`. A search shows a payment that only a binding leads to as `possible_duplicate`.
+
+## Faults
+
+`test/gateways` runs two instances of the payer and two of the payee behind HAProxy. Each payment is sent twice at once, while instances are killed, paused, stopped and restarted without
+their index, and validators are killed and paused. It compares every result and both feeds with the verified blocks.

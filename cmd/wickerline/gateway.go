@@ -6,20 +6,27 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"strconv"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
+	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
 	"github.com/wickerline/wickerline/internal/credential"
 	"github.com/wickerline/wickerline/internal/gateway"
 )
+
+const maxThresholdDigits = 19
 
 func init() { commandConstructors = append(commandConstructors, newGatewayCommand) }
 
 type gatewayOptions struct {
 	importOptions
 	listenAddress, tokensPath, certificatePath, tlsKeyPath string
+	instantTimeout                                         time.Duration
+	lowBalances                                            map[string]string
 }
 
 func newGatewayCommand() *cobra.Command {
@@ -45,6 +52,10 @@ twice, on any instance. GET /openapi.yaml describes the interface.`,
 	flags.StringVar(&o.agentsPath, "agents", "", "CSV `FILE` that maps each BIC, member ID or LEI to an account")
 	flags.StringVar(&o.timeZone, "time-zone", "", "`ZONE` of settlement dates and times that name none")
 	flags.DurationVar(&o.holdLifetime, "hold-for", 24*time.Hour, "time that the payee has to accept a hold")
+	flags.DurationVar(&o.instantTimeout, "instant-timeout", 10*time.Second,
+		"time from the AccptncDtTm of a pacs.008 with the local instrument INST to its deadline; 0 for none")
+	flags.StringToStringVar(&o.lowBalances, "low-balance", nil,
+		"`ACCOUNT=AMOUNT`, the available balance below which the alert rule fires; repeatable")
 	flags.TimeVar(&o.acceptedUntil, importer.AcceptedUntilFlag, time.Time{}, []string{time.RFC3339},
 		"pay although payments up to `TIME`, in RFC 3339, are missing from the index or unreadable")
 	command.MarkFlagsRequiredTogether("tls-cert", "tls-key")
@@ -66,6 +77,13 @@ func (o *gatewayOptions) runGateway(command *cobra.Command, session *clientSessi
 	if config.Options, err = o.buildOptions(session, nil, ""); err != nil {
 		return err
 	}
+	config.Options.InstantTimeout = o.instantTimeout
+	if o.instantTimeout < 0 {
+		return fmt.Errorf("--instant-timeout %v must not be negative", o.instantTimeout)
+	}
+	if config.LowBalances, err = parseLowBalances(o.lowBalances); err != nil {
+		return err
+	}
 	listener, scheme, err := o.openListener()
 	if err != nil {
 		return err
@@ -77,6 +95,17 @@ func (o *gatewayOptions) runGateway(command *cobra.Command, session *clientSessi
 	}
 	config.Logger.Info("listening", "url", scheme+"://"+listener.Addr().String(), "tokens", tokensPath, "index", indexPath)
 	return gateway.New(config).Serve(command.Context(), listener)
+}
+
+func parseLowBalances(texts map[string]string) (map[string]float64, error) {
+	thresholds := make(map[string]float64)
+	for account, text := range texts {
+		if chain.ValidateAccount("account", account) != nil || !iso20022.IsDecimal(text, maxThresholdDigits, maxThresholdDigits) {
+			return nil, fmt.Errorf("--low-balance %s=%s must be an account and an amount, such as firm-000/EUR=50000", account, text)
+		}
+		thresholds[account], _ = strconv.ParseFloat(text, 64) // It is a decimal.
+	}
+	return thresholds, nil
 }
 
 // openListener refuses to receive tokens in plaintext from a network.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 
 	"github.com/wickerline/wickerline/chain"
@@ -38,7 +39,7 @@ func (g *Gateway) listAccounts(c *call) error {
 	}
 	page := accountPage{Height: height, Accounts: make([]accountView, len(accounts))}
 	for index, account := range accounts {
-		currency, err := g.findCurrency(account.Currency)
+		currency, err := g.findCurrency(account.Currency, height)
 		if err != nil {
 			return err
 		}
@@ -52,12 +53,13 @@ func (g *Gateway) listAccounts(c *call) error {
 	return nil
 }
 
-// findCurrency fails temporarily for a currency that governance has added since the last refresh.
-func (g *Gateway) findCurrency(code string) (chain.Currency, error) {
-	options, err := g.getOptions()
-	currency, isKnown := options.Currencies[code]
-	if err == nil && !isKnown {
-		err = newError(http.StatusServiceUnavailable, "the gateway has not read the currency %s yet", code)
+// findCurrency returns the currency with code in the block at height. It fails temporarily if governance may have added
+// that since the last refresh. One that does not exist, as in a payment that has failed, has no decimals.
+func (g *Gateway) findCurrency(code string, height uint64) (chain.Currency, error) {
+	if latest := g.settings.Load(); latest != nil {
+		if currency, isKnown := latest.options.Currencies[code]; isKnown || height <= latest.height {
+			return currency, nil
+		}
 	}
-	return currency, err
+	return chain.Currency{}, fmt.Errorf("the gateway has not read the currency %s yet", code)
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strconv"
 )
 
 // maxReportedProblems bounds the size of an error response.
@@ -38,8 +39,12 @@ func newInputError(statusCode int, problems ...problem) error {
 	}
 }
 
+func newFieldError(name, format string, arguments ...any) error {
+	return newInputError(http.StatusUnprocessableEntity, problem{Field: name, Message: name + " " + fmt.Sprintf(format, arguments...)})
+}
+
 // writeError reports any error other than a requestError as temporary.
-func writeError(writer http.ResponseWriter, err error) {
+func writeError(writer http.ResponseWriter, err error) (statusCode int) {
 	response, isRequestError := errors.AsType[*requestError](err)
 	if !isRequestError {
 		response = &requestError{statusCode: http.StatusServiceUnavailable, Message: err.Error()}
@@ -52,10 +57,26 @@ func writeError(writer http.ResponseWriter, err error) {
 		writer.Header().Set("Retry-After", "1")
 	}
 	writeJSON(writer, response.statusCode, response)
+	return response.statusCode
 }
 
 func writeJSON(writer http.ResponseWriter, statusCode int, value any) {
-	writer.Header().Set("Content-Type", mediaTypeJSON)
+	body, err := json.Marshal(value)
+	if err != nil {
+		panic(err) // Every response has a type that can be encoded.
+	}
+	writeBody(writer, statusCode, mediaTypeJSON, append(body, '\n'))
+}
+
+func writeBody(writer http.ResponseWriter, statusCode int, mediaType string, parts ...[]byte) {
+	byteCount := 0
+	for _, part := range parts {
+		byteCount += len(part)
+	}
+	writer.Header().Set("Content-Type", mediaType)
+	writer.Header().Set("Content-Length", strconv.Itoa(byteCount))
 	writer.WriteHeader(statusCode)
-	_ = json.NewEncoder(writer).Encode(value) // It fails only if the caller has disconnected.
+	for _, part := range parts {
+		_, _ = writer.Write(part) // It fails only if the caller has disconnected.
+	}
 }

@@ -24,8 +24,10 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
+	"github.com/wickerline/wickerline/internal/backoffice/report"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/store"
 )
 
 const (
@@ -33,9 +35,24 @@ const (
 	creditAccount = "firm-001/account-0"
 	readToken     = "read-token-0123456789abcdef"
 	payToken      = "pay-token-0123456789abcdefg"
+	// testInstantTimeout leaves a slow machine time.
+	testInstantTimeout = time.Minute
+
+	statusSettled = importer.StateSettled
+	statusFailed  = importer.StateFailed
+	statusHeld    = importer.StateHeld
+	statusUnknown = importer.StateUnknown
 )
 
-func init() { openapi3filter.RegisterBodyDecoder(mediaTypeXML, openapi3filter.PlainBodyDecoder) }
+type eventPage struct {
+	Events []report.Event
+	Next   string
+}
+
+func init() {
+	openapi3filter.RegisterBodyDecoder(mediaTypeXML, openapi3filter.PlainBodyDecoder)
+	openapi3filter.RegisterBodyDecoder("text/csv", openapi3filter.PlainBodyDecoder)
+}
 
 // instance is a running gateway. It checks every response, and every accepted request, against openapi.yaml.
 type instance struct {
@@ -48,7 +65,7 @@ type instance struct {
 }
 
 func startNetwork(t testing.TB) *apitest.Network {
-	network := apitest.Start(t, apitest.Options{})
+	network := apitest.Start(t, apitest.Options{Store: store.Options{SegmentBytes: 1}})
 	network.CommitContinuously(10 * time.Millisecond)
 	return network
 }
@@ -56,7 +73,7 @@ func startNetwork(t testing.TB) *apitest.Network {
 // startInstance returns a gateway with a new index, once it is ready.
 func startInstance(t testing.TB, network *apitest.Network, firmIndex int) *instance {
 	i := launchInstance(t, network, firmIndex)
-	apitest.WaitUntil(t, func() bool { return i.sendRequest("GET", "/readyz", "", "").statusCode == http.StatusNoContent })
+	apitest.WaitUntil(t, func() bool { return i.sendRequest("GET", "/readyz", "", "").statusCode == http.StatusOK })
 	return i
 }
 
@@ -75,6 +92,8 @@ func launchInstance(t testing.TB, network *apitest.Network, firmIndex int) *inst
 		FindKeyRole: func(context.Context) (chain.KeyRole, error) { return chain.KeyRole{}, nil },
 		Logger:      slog.New(slog.DiscardHandler),
 	}
+	config.Options.InstantTimeout = testInstantTimeout
+	config.LowBalances = map[string]float64{clientConfig.Signer + "/account-0": 2.5}
 	var err error
 	config.Tokens, err = parseTokens("read " + readToken + "\npay " + payToken)
 	require.NoError(t, err)
@@ -136,6 +155,9 @@ func (i *instance) sendRequest(method, path, token, body string, headers ...stri
 	require.NoError(i.t, err)
 	request = request.Clone(i.t.Context())
 	request.Body = io.NopCloser(strings.NewReader(body))
+	if body == "" {
+		request.Header.Del("Content-Type")
+	}
 	input := &openapi3filter.RequestValidationInput{
 		Request: request, Options: &openapi3filter.Options{AuthenticationFunc: openapi3filter.NoopAuthenticationFunc},
 	}

@@ -5,7 +5,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,13 +24,13 @@ import (
 )
 
 const (
-	// maxViewAge is importer.Config.MaxViewAge. refreshInterval is short enough that no request waits for a view.
-	maxViewAge      = 6 * time.Second
-	refreshInterval = time.Second
-	// maxSettingsAge is the time without a successful refresh after which the gateway is not ready.
-	maxSettingsAge = 10 * time.Second
+	// maxViewAge is importer.Config.MaxViewAge, and the time without a refresh after which the gateway is not ready.
+	maxViewAge      = 10 * time.Second
+	refreshInterval = 2 * time.Second
+	// retryInterval follows a task that has failed.
+	retryInterval = 250 * time.Millisecond
 
-	maxConnections = 10_000
+	maxConnections = 20_000
 	maxHeaderBytes = 16 << 10
 	headerTimeout  = 5 * time.Second
 	// transferTimeout bounds the reading of a request, and the writing of its response.
@@ -44,13 +43,16 @@ const (
 
 // Config configures a Gateway.
 type Config struct {
-	// Importer has a client with a payment key. The gateway sets MaxViewAge.
+	// Importer has a client with a payment key. The gateway sets MaxViewAge and IsService.
 	Importer importer.Config
-	// Options apply to every request. The gateway sets Currencies, KeyRole, IsAtomic and IsHeld.
+	// Options apply to every request. The gateway sets Currencies, KeyRole, IsAtomic, IsHeld and
+	// RejectsLatePayments.
 	Options importer.Options
 	// FindKeyRole returns the present role of the payment key.
 	FindKeyRole func(ctx context.Context) (chain.KeyRole, error)
 	Tokens      Tokens
+	// LowBalances holds, by account, the available balance below which deploy/gateway-alerts.yml alerts.
+	LowBalances map[string]float64
 	Logger      *slog.Logger
 }
 
@@ -63,35 +65,44 @@ type Gateway struct {
 	settings atomic.Pointer[settings]
 	// memory has one unit for each byte that the requests in progress are estimated to need.
 	memory          *semaphore.Weighted
+	statements      *semaphore.Weighted
 	connectionCount atomic.Int64
-	// stopping is closed when the stop begins.
-	stopping chan struct{}
+	metrics         metrics
+	// servingCtx is that of Serve. It ends when the stop begins.
+	servingCtx context.Context
 }
 
 // settings are Config.Options with what the chain said at refreshedAt.
 type settings struct {
 	options     importer.Options
 	refreshedAt time.Time
+	// height is that of a block whose currencies options has.
+	height uint64
 }
 
 // New returns a Gateway. It opens nothing yet.
 func New(config Config) *Gateway {
 	config.Importer.MaxViewAge = maxViewAge
+	config.Importer.IsService = true
+	config.Options.RejectsLatePayments = true
 	return &Gateway{
 		config: config, client: config.Importer.Client, importer: importer.New(config.Importer),
-		memory: semaphore.NewWeighted(memoryBudgetBytes), stopping: make(chan struct{}),
+		memory: semaphore.NewWeighted(memoryBudgetBytes), statements: semaphore.NewWeighted(maxStatements),
+		metrics: newMetrics(),
 	}
 }
 
 // Serve answers requests on listener until ctx ends, and then finishes those in progress. It may be called once.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	defer g.importer.RetainIndex()()
+	var beginStop context.CancelFunc
+	g.servingCtx, beginStop = context.WithCancel(ctx)
 	var workers sync.WaitGroup
 	defer workers.Wait()
 	workCtx, cancelWork := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelWork()
 	workers.Go(func() { g.repeatTask(workCtx, "refresh", g.refreshSettings) })
-	workers.Go(func() { g.repeatTask(workCtx, "commit stream", g.followCommits) })
+	workers.Go(func() { g.repeatTask(workCtx, "index", g.importer.FollowChain) })
 
 	server := &http.Server{
 		Handler: g.buildHandler(), BaseContext: func(net.Listener) context.Context { return workCtx },
@@ -106,7 +117,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	case serveErr = <-serveErrors:
 	case <-ctx.Done():
 	}
-	close(g.stopping)
+	beginStop()
 	defer time.AfterFunc(drainTimeout, cancelWork).Stop() // The remaining requests then report unknown outcomes.
 	shutdownCtx, cancelShutdown := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout+transferTimeout)
 	defer cancelShutdown()
@@ -124,7 +135,7 @@ func (g *Gateway) limitConnections(connection net.Conn, state http.ConnState) {
 	}
 }
 
-// repeatTask calls runTask every refreshInterval until ctx ends, and logs the start and the end of its failures.
+// repeatTask calls runTask until ctx ends, and logs the start and the end of its failures.
 func (g *Gateway) repeatTask(ctx context.Context, taskName string, runTask func(context.Context) error) {
 	for hasFailed := false; ctx.Err() == nil; {
 		err := runTask(ctx)
@@ -134,44 +145,51 @@ func (g *Gateway) repeatTask(ctx context.Context, taskName string, runTask func(
 			g.config.Logger.Info("task recovered", "task", taskName)
 		}
 		hasFailed = err != nil
+		interval := refreshInterval
+		if hasFailed {
+			interval = retryInterval
+		}
 		select {
-		case <-time.After(refreshInterval):
+		case <-time.After(interval):
 		case <-ctx.Done():
 		}
 	}
 }
 
-// refreshSettings also renews the importer's view and updates the index, outside the timeout of any request.
-func (g *Gateway) refreshSettings(ctx context.Context) error {
-	options := g.config.Options
-	file, err := g.importer.ValidatePayments(ctx, nil, options)
-	if err != nil {
+// refreshSettings also renews the importer's view, so that no request waits for a read barrier.
+func (g *Gateway) refreshSettings(ctx context.Context) (err error) {
+	refreshedAt := time.Now()
+	height := g.client.GetVerifiedHeight()
+	if err := g.importer.RefreshView(ctx); err != nil {
 		return err
 	}
-	options.KeyRole, err = g.config.FindKeyRole(client.WithMaxStaleness(ctx, maxViewAge))
-	if err = cmp.Or(err, file.Close()); err != nil {
+	options := g.config.Options
+	if options.KeyRole, err = g.config.FindKeyRole(client.WithMaxStaleness(ctx, maxViewAge)); err != nil {
 		return err
+	}
+	if g.settings.Load() == nil { // The first payment then needs no handshake.
+		if err := g.client.WaitUntilReady(ctx); err != nil {
+			return err
+		}
 	}
 	options.Currencies = make(money.Currencies)
 	for _, currency := range g.config.Importer.Verifier.GetLatestEpoch().Currencies {
 		options.Currencies[currency.Code] = currency
 	}
-	if g.settings.Swap(&settings{options, time.Now()}) == nil {
+	if g.settings.Swap(&settings{options, refreshedAt, height}) == nil {
 		g.config.Logger.Info("ready", "height", g.client.GetVerifiedHeight())
 	}
 	return nil
 }
 
-// followCommits keeps the client's verified height current, so that a request can update the index without a read barrier.
-func (g *Gateway) followCommits(ctx context.Context) error {
-	latest, err := g.client.GetCommit(ctx, 0)
-	if err != nil {
-		return err
+// startWait returns a context that ends after wait, with ctx, or when the stop begins.
+func (g *Gateway) startWait(ctx context.Context, wait time.Duration) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithTimeout(ctx, wait)
+	stop := context.AfterFunc(g.servingCtx, cancel)
+	return ctx, func() {
+		stop()
+		cancel()
 	}
-	return g.client.StreamCommits(ctx, latest.Header.Height+1, func(commit client.Commit) error {
-		g.client.AdvanceHeight(commit.Header.Height)
-		return nil
-	})
 }
 
 // getOptions returns the options of an import, or an error if the gateway is not ready.
@@ -180,7 +198,7 @@ func (g *Gateway) getOptions() (importer.Options, error) {
 	if latest == nil {
 		return importer.Options{}, errors.New("the gateway's index has not reached the latest block yet; see its log")
 	}
-	if age := time.Since(latest.refreshedAt); age > maxSettingsAge {
+	if age := time.Since(latest.refreshedAt); age > maxViewAge {
 		return importer.Options{}, fmt.Errorf("the gateway has not read the latest block for %v; see its log",
 			age.Round(time.Second))
 	}

@@ -40,13 +40,13 @@ func TestEveryOperationNeedsItsOwnRight(t *testing.T) {
 	i := startInstance(t, startNetwork(t), 0)
 	body := encodeJSON(t, buildInput("a", "1"))
 	for _, r := range routes {
-		method, path, _ := strings.Cut(strings.Replace(r.pattern, "{id}", "a", 1), " ")
-		if !strings.HasPrefix(path, "/v1/") {
+		method, path, _ := strings.Cut(strings.NewReplacer("{id}", "a", "{reference}", "a").Replace(r.pattern), " ")
+		if !strings.HasPrefix(path, "/v1/") && path != "/metrics" {
 			require.Less(t, i.sendRequest(method, path, "", "").statusCode, http.StatusMultipleChoices)
 			continue
 		}
 		otherToken := readToken
-		if method == http.MethodGet {
+		if method == http.MethodGet || path == "/v1/status-requests" {
 			otherToken = payToken
 		}
 		require.Equal(t, http.StatusUnauthorized, i.sendRequest(method, path, "", body).statusCode)
@@ -79,23 +79,23 @@ func TestGatewayWithoutAQuorumIsNotReady(t *testing.T) {
 	network := startNetwork(t)
 	network.HasNoQuorum.Store(true)
 	i := launchInstance(t, network, 0)
-	require.Equal(t, http.StatusNoContent, i.sendRequest("GET", "/healthz", "", "").statusCode)
+	require.Equal(t, http.StatusOK, i.sendRequest("GET", "/healthz", "", "").statusCode)
 	require.Equal(t, http.StatusServiceUnavailable, i.sendRequest("GET", "/readyz", "", "").statusCode)
 	require.Equal(t, http.StatusServiceUnavailable, i.sendPayment(buildInput("a", "1"), "").statusCode)
 	network.HasNoQuorum.Store(false)
-	apitest.WaitUntil(t, func() bool { return i.sendRequest("GET", "/readyz", "", "").statusCode == http.StatusNoContent })
+	apitest.WaitUntil(t, func() bool { return i.sendRequest("GET", "/readyz", "", "").statusCode == http.StatusOK })
 	i.requireCredited(0)
 }
 
 func TestOverloadIsRefusedBeforeTheSubmission(t *testing.T) {
 	t.Parallel()
 	i := startInstance(t, startNetwork(t), 0)
-	const reservedBytes = memoryBudgetBytes - requestCostBytes - receiptCostBytes // Leaves too little for the receipt.
+	const reservedBytes = memoryBudgetBytes - requestCostBytes - paymentCostBytes // Leaves too little beside the body.
 	require.True(t, i.memory.TryAcquire(reservedBytes))
 	require.Equal(t, http.StatusServiceUnavailable, i.sendPayment(buildInput("a", "1"), "").statusCode)
 	i.memory.Release(reservedBytes)
 	decodeResponse[resultView](t, i.sendPayment(buildInput("a", "2"), ""), http.StatusOK)
 	i.requireCredited(200)
 	apitest.WaitUntil(t, func() bool { return i.memory.TryAcquire(memoryBudgetBytes) })
-	require.Equal(t, http.StatusNoContent, i.sendRequest("GET", "/readyz", "", "").statusCode)
+	require.Equal(t, http.StatusOK, i.sendRequest("GET", "/readyz", "", "").statusCode)
 }

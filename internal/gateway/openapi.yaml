@@ -22,16 +22,36 @@ paths:
         content:
           application/json: {schema: {$ref: "#/components/schemas/Payment"}}
       responses:
-        "200":
-          description: The result is final.
-          content:
-            application/json: {schema: {$ref: "#/components/schemas/Result"}}
-        "202":
-          description: The result is not final.
-          content:
-            application/json: {schema: {$ref: "#/components/schemas/Result"}}
+        "200": {$ref: "#/components/responses/FinalResult"}
+        "202": {$ref: "#/components/responses/OpenResult"}
         default: {$ref: "#/components/responses/Error"}
   /v1/payments:
+    get:
+      operationId: findPayments
+      summary: Find the latest 100 sent and 100 received payments with a reference. Needs the right "read".
+      description: It sees every payment that had a receipt before the call. One that it does not list may still settle.
+      parameters:
+        - name: reference
+          in: query
+          required: true
+          description: An ID, UETR, TxId, EndToEndId or RtrId of a sent payment; for a received one also an InstrId.
+          schema: {type: string, maxLength: 140}
+        - $ref: "#/components/parameters/receipts"
+      responses:
+        "200":
+          description: The payments, newest first.
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [height, payments]
+                properties:
+                  height: {type: integer, format: int64}
+                  index_start: {type: string, format: date-time, description: Set if earlier payments are not indexed.}
+                  has_more: {type: boolean, description: Older payments have the reference too.}
+                  payments: {type: array, items: {$ref: "#/components/schemas/FoundPayment"}}
+        default: {$ref: "#/components/responses/Error"}
     post:
       operationId: postPayments
       summary: Send up to 1,000 payments. If one is invalid, none is submitted. Needs the right "pay".
@@ -86,6 +106,129 @@ paths:
             application/xml: {schema: {type: string}}
             application/json: {schema: {$ref: "#/components/schemas/Results"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/status-requests:
+    post:
+      operationId: postStatusRequest
+      summary: Answer a pacs.028 about the firm's own payments with a pacs.002. Needs the right "read".
+      description: >-
+        ACSC or RJCT needs a reference that identifies the payment, and no stated value that differs from it. Anything
+        else is PDNG, with not_found, no_identifier, possible_duplicate or held as AddtlInf.
+      requestBody:
+        required: true
+        content:
+          application/xml: {schema: {type: string}}
+      responses:
+        "200":
+          description: Every result is final.
+          content:
+            application/xml: {schema: {type: string}}
+        "202":
+          description: Some result is not final.
+          content:
+            application/xml: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/holds/{reference}/accept:
+    post:
+      operationId: acceptHold
+      summary: Accept a hold to the firm. The result is the hold's, which may have ended otherwise. Needs the right "pay".
+      parameters:
+        - $ref: "#/components/parameters/holdReference"
+        - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/receipts"
+      responses:
+        "200": {$ref: "#/components/responses/FinalResult"}
+        "202": {$ref: "#/components/responses/OpenResult"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/holds/{reference}/reject:
+    post:
+      operationId: rejectHold
+      summary: Reject a hold to the firm. The result is the hold's, which may have ended otherwise. Needs the right "pay".
+      parameters:
+        - $ref: "#/components/parameters/holdReference"
+        - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/receipts"
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              properties:
+                reason_code: {type: string, pattern: '^[A-Z0-9]{1,4}$', example: AC04}
+                reason_text: {type: string, maxLength: 105}
+      responses:
+        "200": {$ref: "#/components/responses/FinalResult"}
+        "202": {$ref: "#/components/responses/OpenResult"}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/events:
+    get:
+      operationId: listEvents
+      summary: Read the firm's events in order, or wait for the next one. Needs the right "read".
+      description: >-
+        Every instance has the same events with the same cursors. With Accept application/xml, the root element Events
+        has the attribute next, and one Event for each event. Its attributes are cursor, type, direction, time, account,
+        balance, hold_reference and details_unreadable. It holds a camt.054.001.08 for a credit or debit, a
+        pacs.008.001.08 for an incoming hold, and otherwise a pacs.002.001.10; or nothing, if ISO 20022 cannot state the
+        amount.
+      parameters:
+        - name: after
+          in: query
+          description: >-
+            The value of next or an event's cursor; "now"; or a time in RFC 3339, for the events from then on. If it is
+            empty, the feed starts at genesis.
+          allowEmptyValue: true
+          schema: {type: string}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - name: wait
+          in: query
+          description: The longest wait for a first event, up to 60s.
+          schema: {type: string, default: 10s}
+        - {name: receipts, in: query, description: Add receipts to JSON events., schema: {type: boolean, default: false}}
+      responses:
+        "200":
+          description: The next events. A page may be short or empty although more follow.
+          content:
+            application/xml: {schema: {type: string}}
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [events, next]
+                properties:
+                  events: {type: array, items: {$ref: "#/components/schemas/Event"}}
+                  next: {type: string, description: The value of after for the next request.}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/statements:
+    get:
+      operationId: getStatement
+      summary: Get an account's statement as CSV, or as camt.053.001.08 for Accept application/xml. Needs the right "read".
+      parameters:
+        - {name: account, in: query, required: true, schema: {type: string}}
+        - {name: from, in: query, description: The first date or instant. Default is the start of the index., schema: {type: string}}
+        - {name: to, in: query, description: The last date or the instant before which the period ends., schema: {type: string}}
+        - {name: time_zone, in: query, description: The zone of dates and times., schema: {type: string, default: UTC}}
+      responses:
+        "200":
+          description: The period is over, so the statement is final.
+          content:
+            text/csv: {schema: {type: string}}
+            application/xml: {schema: {type: string}}
+        "202":
+          description: An interim statement, which ends at the latest block.
+          content:
+            text/csv: {schema: {type: string}}
+            application/xml: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
+  /metrics:
+    get:
+      operationId: getMetrics
+      summary: Get Prometheus metrics, which include balances. Needs the right "read".
+      responses:
+        "200":
+          description: The metrics.
+          content:
+            text/plain: {schema: {type: string}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/accounts:
     get:
       operationId: listAccounts
@@ -125,7 +268,7 @@ paths:
       summary: Check that the process answers.
       security: []
       responses:
-        "204": {description: It answers.}
+        "200": {description: It answers.}
         default: {$ref: "#/components/responses/Error"}
   /readyz:
     get:
@@ -133,12 +276,18 @@ paths:
       summary: Check that the instance has read the latest block and updated its index within the last 10 s.
       security: []
       responses:
-        "204": {description: It is ready.}
+        "200": {description: It is ready.}
         default: {$ref: "#/components/responses/Error"}
 components:
   securitySchemes:
     token: {type: http, scheme: bearer}
   parameters:
+    holdReference:
+      name: reference
+      in: path
+      required: true
+      description: The hold_reference of an event.
+      schema: {type: string, example: hold-120-5}
     wait:
       name: wait
       in: query
@@ -160,11 +309,19 @@ components:
       description: Add receipts to a JSON response.
       schema: {type: boolean, default: true}
   responses:
+    FinalResult:
+      description: The result is final.
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Result"}}
+    OpenResult:
+      description: The result is not final.
+      content:
+        application/json: {schema: {$ref: "#/components/schemas/Result"}}
     Error:
       description: >-
         This request has submitted nothing, which says nothing about an earlier one. 400 malformed, 401 no valid token,
-        403 the token lacks the right, 413 too large, 415 wrong Content-Type, 422 invalid values, 503 not ready or
-        overloaded.
+        403 the token lacks the right, 409 a cursor from before a fork, 410 a cursor before the start of the index, 413
+        too large, 415 wrong Content-Type, 422 invalid values, 503 not ready or overloaded.
       content:
         application/json:
           schema:
@@ -191,6 +348,10 @@ components:
         amount: {$ref: "#/components/schemas/Amount"}
         currency: {type: string}
         memo: {type: string, description: Encrypted for the payee.}
+        expires_at:
+          type: string
+          format: date-time
+          description: The payment settles before this block time, or else fails. It also ends a hold.
     Results:
       type: object
       additionalProperties: false
@@ -210,7 +371,7 @@ components:
           description: Act on this field alone. "failed" means that this payment has moved no money, and never will.
         outcome: {type: string, enum: [settled, rejected, cancelled, conflict, held, refused, pending, not_submitted]}
         reason: {type: string, example: insufficient_funds}
-        reason_code: {type: string, description: The ISO 20022 code of a released hold.}
+        reason_code: {type: string, description: The ISO 20022 code of a failure.}
         reason_text: {type: string}
         position:
           type: string
@@ -219,6 +380,52 @@ components:
         receipt: {$ref: "#/components/schemas/Receipt"}
         answer_receipt: {$ref: "#/components/schemas/Receipt"}
         receipt_error: {type: string, description: Why a receipt is missing. The status is verified nevertheless.}
+    Event:
+      type: object
+      additionalProperties: false
+      required: [cursor, type, direction, kind, time, account, amount, currency, id]
+      properties:
+        <<: &paymentProperties
+          direction: {type: string, enum: [incoming, outgoing]}
+          kind: {type: string, description: The kind of operation, example: transfer}
+          time: {type: string, format: date-time, description: The time of its block or of an expiry.}
+          account: {type: string, description: The firm's own account.}
+          counterparty: {type: string, description: The other account.}
+          amount: {$ref: "#/components/schemas/Amount"}
+          currency: {type: string}
+          payer: {type: string, description: The member in whose namespace id is.}
+          id: {type: string, description: For the end of a hold it is that of the hold.}
+          position: {type: string, pattern: '^\d+-\d+$', description: As in the payment's Result.}
+          uetr: {type: string}
+          transaction_id: {type: string}
+          end_to_end_id: {type: string}
+          memo: {type: string}
+          details: {type: object, description: The payer's ISO 20022 elements. No validator has checked them.}
+          details_unreadable: {type: boolean, description: No configured key decrypts the memo and details.}
+          original_id: {type: string, description: The payment that a return pays back. The three references are its own.}
+          hold_reference: {type: string}
+          expires_at: {type: string, format: date-time}
+          reason: {type: string}
+          reason_code: {type: string}
+          reason_text: {type: string}
+          receipt: {$ref: "#/components/schemas/Receipt"}
+        cursor: {type: string, description: Identifies the event. A hub that has stored it resumes after it.}
+        type:
+          type: string
+          enum: [credit, debit, hold, release, expiry, failure]
+          description: >-
+            Only a credit or a debit moves money. A hold ends with one of them, with a release (the payee's reject) or
+            with an expiry. A failure is the firm's own payment that the ledger has rejected.
+        entry: {type: string, description: The cursor of its entry in statements.}
+        balance: {$ref: "#/components/schemas/Amount"}
+    FoundPayment:
+      type: object
+      additionalProperties: false
+      required: [status, outcome, direction, kind, time, id]
+      properties:
+        <<: *paymentProperties
+        status: {$ref: "#/components/schemas/Result/properties/status"}
+        outcome: {$ref: "#/components/schemas/Result/properties/outcome"}
     Receipt:
       type: object
       description: >-

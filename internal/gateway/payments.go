@@ -2,11 +2,17 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"regexp"
 	"strings"
 	"time"
+
+	jsonv2 "github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
@@ -14,7 +20,6 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 	"github.com/wickerline/wickerline/internal/backoffice/report"
-	"github.com/wickerline/wickerline/internal/strict"
 	"github.com/wickerline/wickerline/money"
 )
 
@@ -27,6 +32,8 @@ type paymentInput struct {
 	Amount    string `json:"amount"`
 	Currency  string `json:"currency"`
 	Memo      string `json:"memo,omitempty"`
+	// ExpiresAt is the only field that is no column.
+	ExpiresAt string `json:"expires_at,omitempty"`
 }
 
 // convertPayment returns the payment, or the problems of its fields by their names.
@@ -43,22 +50,35 @@ func (p *paymentInput) convertPayment(currencies money.Currencies) (payment paym
 	if iso20022.IsPlaceholder(p.ID) {
 		checkField("id", fmt.Errorf("id %.64q is a placeholder, which cannot identify a payment", p.ID))
 	}
-	createdAt, err := time.Parse(time.RFC3339, p.CreatedAt)
-	if operation.CreatedAtMs = createdAt.UnixMilli(); err != nil || operation.CreatedAtMs <= 0 {
-		checkField("created_at", fmt.Errorf("created_at %.40q must be a time after 1970 in RFC 3339", p.CreatedAt))
+	parseTime := func(name, text string) int64 {
+		instant, err := time.Parse(time.RFC3339, text)
+		if err != nil || instant.UnixMilli() <= 0 {
+			checkField(name, fmt.Errorf("%s %.40q must be a time after 1970 in RFC 3339", name, text))
+		}
+		return instant.UnixMilli()
+	}
+	operation.CreatedAtMs = parseTime("created_at", p.CreatedAt)
+	if p.ExpiresAt != "" {
+		payment.DeadlineMs = parseTime("expires_at", p.ExpiresAt)
 	}
 	checkField("debit_account", chain.ValidateAccount("debit_account", p.Debit))
 	checkField("credit_account", chain.ValidateAccount("credit_account", p.Credit))
 	if currency, isKnown := currencies[p.Currency]; isKnown {
+		var err error
 		operation.Amount, err = money.ParseAmount(p.Amount, currency)
+		if err == nil && operation.Amount == 0 {
+			err = errors.New("amount must be positive")
+		}
 		checkField("amount", err)
 	} else {
 		checkField("currency", fmt.Errorf("currency %.16q is not one of this network's", p.Currency))
 	}
-	if problems == nil {
-		checkField("", operation.Validate())
+	if problems == nil { // No other field remains.
+		checkField("memo", operation.Validate())
 	}
-	return paymentfile.Payment{Operation: operation, WrittenAtMs: operation.CreatedAtMs}, problems
+	payment.Operation = operation
+	payment.WrittenAtMs = operation.CreatedAtMs
+	return payment, problems
 }
 
 func (g *Gateway) decodeBody(c *call, target any) error {
@@ -66,10 +86,32 @@ func (g *Gateway) decodeBody(c *call, target any) error {
 	if err != nil {
 		return err
 	}
-	if err := strict.DecodeJSON(body, target); err != nil {
-		return newInputError(http.StatusBadRequest, problem{Message: fmt.Sprintf("%.500s", err)})
+	if err := jsonv2.Unmarshal(body, target, jsonv2.RejectUnknownMembers(true)); err != nil {
+		return newInputError(http.StatusBadRequest, convertJSONError(err))
 	}
 	return nil
+}
+
+var indexPattern = regexp.MustCompile(`/(\d+)`)
+
+// convertJSONError names the field in the form payments[2].amount.
+func convertJSONError(err error) problem {
+	var pointer jsontext.Pointer
+	message := "has the wrong JSON type; every value of a payment is a string"
+	if semanticError, isSemantic := errors.AsType[*jsonv2.SemanticError](err); isSemantic {
+		pointer = semanticError.JSONPointer
+		if errors.Is(err, jsonv2.ErrUnknownName) {
+			message = "is not a known field"
+		}
+	} else if syntaxError, isSyntactic := errors.AsType[*jsontext.SyntacticError](err); isSyntactic {
+		pointer = syntaxError.JSONPointer
+		message = fmt.Sprintf("is not valid JSON at byte %d: %.200v", syntaxError.ByteOffset, syntaxError.Err)
+	} else {
+		message = "is empty or truncated"
+	}
+	field := strings.ReplaceAll(strings.TrimPrefix(indexPattern.ReplaceAllString(string(pointer), "[$1]"), "/"), "/", ".")
+	field = fmt.Sprintf("%.200s", field)
+	return problem{Field: field, Message: cmp.Or(field, "the body") + " " + message}
 }
 
 func (g *Gateway) putPayment(c *call) error {
@@ -84,9 +126,9 @@ func (g *Gateway) putPayment(c *call) error {
 		})
 	}
 	input.ID = id
-	s, err := g.settleInputs(c, []paymentInput{input}, func(int) string { return "" })
+	s, err := g.settleInputs(c, []paymentInput{input}, func(_ int, field string) string { return field })
 	if err == nil {
-		writeJSON(c.writer, s.getStatusCode(), g.buildViews(c.request.Context(), s)[0])
+		writeJSON(c.writer, getStatusCode(s.results), g.buildViews(c, s)[0])
 	}
 	return err
 }
@@ -101,15 +143,17 @@ func (g *Gateway) postPayments(c *call) error {
 	if len(input.Payments) == 0 {
 		return newInputError(http.StatusUnprocessableEntity, problem{Field: "payments", Message: "payments is empty"})
 	}
-	s, err := g.settleInputs(c, input.Payments, func(index int) string { return fmt.Sprintf("payments[%d]", index) })
+	s, err := g.settleInputs(c, input.Payments, func(index int, field string) string {
+		return strings.TrimSuffix(fmt.Sprintf("payments[%d].%s", index, field), ".")
+	})
 	if err == nil {
-		writeJSON(c.writer, s.getStatusCode(), resultList{g.buildViews(c.request.Context(), s)})
+		writeJSON(c.writer, getStatusCode(s.results), resultList{g.buildViews(c, s)})
 	}
 	return err
 }
 
-// settleInputs settles payments from JSON. formatPath returns the path of the input at index in the request's body.
-func (g *Gateway) settleInputs(c *call, inputs []paymentInput, formatPath func(index int) string) (*settlement, error) {
+// settleInputs settles payments from JSON.
+func (g *Gateway) settleInputs(c *call, inputs []paymentInput, formatPath pathFormatter) (*settlement, error) {
 	s, err := g.startSettlement(c)
 	if err != nil {
 		return nil, err
@@ -124,20 +168,14 @@ func (g *Gateway) settleInputs(c *call, inputs []paymentInput, formatPath func(i
 		payments[index], fieldProblems = inputs[index].convertPayment(s.options.Currencies)
 		payments[index].Line = index + 1
 		for _, p := range fieldProblems {
-			p.Field = strings.Trim(formatPath(index)+"."+p.Field, ".")
+			p.Field = formatPath(index, p.Field)
 			problems = append(problems, p)
 		}
 	}
 	if problems != nil {
 		return nil, newInputError(http.StatusUnprocessableEntity, problems...)
 	}
-	s.validateInput = func(ctx context.Context) (*importer.File, error) {
-		return g.importer.ValidatePayments(ctx, payments, s.options)
-	}
-	s.convertProblem = func(p paymentfile.Problem) problem {
-		return problem{Field: formatPath(p.Line - 1), Message: p.Message}
-	}
-	return s, g.settlePayments(c, s)
+	return s, g.settleList(c, s, payments, formatPath)
 }
 
 // isXML reports whether body is what paymentfile.Read takes for XML in UTF-8. It would read any other text as CSV.
@@ -147,37 +185,47 @@ func isXML(body []byte) bool {
 	return bytes.HasPrefix(bytes.TrimSpace(prefix), []byte("<"))
 }
 
-func (g *Gateway) postMessage(c *call) error {
+func (g *Gateway) readXMLBody(c *call) ([]byte, error) {
 	body, err := g.readBody(c, mediaTypeXML, "text/xml")
+	if err == nil && !isXML(body) {
+		err = newInputError(http.StatusBadRequest, problem{Line: 1, Message: "the body must be XML in UTF-8"})
+	}
+	return body, err
+}
+
+func convertLineProblem(p paymentfile.Problem, _ string) problem {
+	return problem{Line: p.Line, Message: p.Message}
+}
+
+func (g *Gateway) postMessage(c *call) error {
+	body, err := g.readXMLBody(c)
 	if err != nil {
 		return err
-	}
-	if !isXML(body) {
-		return newInputError(http.StatusBadRequest, problem{Line: 1, Message: "the body must be XML in UTF-8"})
 	}
 	s, err := g.startSettlement(c)
 	if err != nil {
 		return err
 	}
-	acceptsJSON := strings.HasPrefix(c.request.Header.Get("Accept"), mediaTypeJSON)
-	s.hasReceipts = s.hasReceipts && acceptsJSON
-	s.validateInput = func(ctx context.Context) (*importer.File, error) {
+	validateInput := func(ctx context.Context) (*importer.File, error) {
 		return g.importer.Validate(ctx, bytes.NewReader(body), s.options)
 	}
-	s.convertProblem = func(p paymentfile.Problem) problem { return problem{Line: p.Line, Message: p.Message} }
-	if err := g.settlePayments(c, s); err != nil {
+	if err := g.settlePayments(c, s, validateInput, convertLineProblem); err != nil {
 		return err
 	}
-	if acceptsJSON {
-		writeJSON(c.writer, s.getStatusCode(), resultList{g.buildViews(c.request.Context(), s)})
-		return nil
+	if c.accepts(mediaTypeJSON) {
+		writeJSON(c.writer, getStatusCode(s.results), resultList{g.buildViews(c, s)})
+	} else {
+		writeStatusReport(c.writer, s.results)
 	}
-	c.writer.Header().Set("Content-Type", mediaTypeXML)
-	c.writer.WriteHeader(s.getStatusCode())
-	output := report.NewPacs002Results(c.writer)
-	for _, result := range s.results {
+	return nil
+}
+
+func writeStatusReport(writer http.ResponseWriter, results []*importer.Result) {
+	writer.Header().Set("Content-Type", mediaTypeXML)
+	writer.WriteHeader(getStatusCode(results))
+	output := report.NewPacs002Results(writer)
+	for _, result := range results {
 		_ = output.WriteResult(result) // These fail only if the caller has disconnected.
 	}
 	_ = output.Finish()
-	return nil
 }

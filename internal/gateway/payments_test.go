@@ -12,7 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
+	"github.com/wickerline/wickerline/internal/backoffice/report"
 	"github.com/wickerline/wickerline/internal/server/api/apitest"
 )
 
@@ -73,10 +76,10 @@ func TestConcurrentRepeatsOnTwoInstancesPayOnce(t *testing.T) {
 
 	input.Amount = "12.51"
 	changed := decodeResponse[resultView](t, instances[1].sendPayment(input, ""), http.StatusAccepted)
-	require.Equal(t, statusView{
-		Status: statusUnknown, Outcome: "conflict", Reason: "possible_duplicate", ReasonText: "settled",
-		Position: first.Position,
-	}, changed.statusView)
+	require.Equal(t, resultView{
+		ID: input.ID, Status: statusUnknown, Outcome: "conflict", Position: first.Position,
+		Reason: report.Reason{Reason: "possible_duplicate", ReasonText: "settled"},
+	}, changed)
 	instances[0].requireCredited(1250)
 }
 
@@ -87,7 +90,7 @@ func TestListHasOneResultForEachPayment(t *testing.T) {
 		i.sendPayments("", buildInput("a", "1"), buildInput("b", excessiveAmount)), http.StatusOK).Results
 	require.Equal(t, statusSettled, results[0].Status)
 	require.Equal(t, statusFailed, results[1].Status)
-	require.Equal(t, "insufficient_funds", results[1].Reason)
+	require.Equal(t, "insufficient_funds", results[1].Reason.Reason)
 	require.Equal(t, chain.OutcomeRejected, i.verifyReceipt(results[1].Receipt).Result.Outcome)
 
 	results = decodeResponse[resultList](t, i.sendPayments("atomic=true&receipts=false",
@@ -180,7 +183,7 @@ func TestOnlyAFinalOutcomeIsAFailure(t *testing.T) {
 		{Outcome: importer.OutcomeNotSubmitted, Reason: importer.ReasonDeadline},
 		{Outcome: importer.OutcomeConflict, Reason: importer.ReasonPossibleDuplicate, Position: chain.Position{Height: 1}},
 	} {
-		require.Equal(t, statusUnknown, formatStatus(&status).Status, status)
+		require.Equal(t, statusUnknown, status.GetState(), status)
 	}
 }
 
@@ -199,11 +202,13 @@ func TestBadInputNamesItsFieldAndMovesNothing(t *testing.T) {
 		{".amount", "never rounded", func(p *paymentInput) { p.Amount = "1.005" }},
 		{".amount", "amount", func(p *paymentInput) { p.Amount = "-1" }},
 		{".currency", "XTS", func(p *paymentInput) { p.Currency = "XTS" }},
-		{"", "memo", func(p *paymentInput) { p.Memo = strings.Repeat("m", 100_000) }},
-		{"", "already used", func(p *paymentInput) { p.ID = valid.ID }},
-		{"", "firm-001/absent does not exist", func(p *paymentInput) { p.Credit = "firm-001/absent" }},
-		{"", "not an account of the signer", func(p *paymentInput) { p.Debit = "firm-002/account-0" }},
-		{"", "future", func(p *paymentInput) { p.CreatedAt = time.Now().Add(time.Hour).Format(time.RFC3339) }},
+		{".amount", "positive", func(p *paymentInput) { p.Amount = "0" }},
+		{".id", "generated", func(p *paymentInput) { p.ID = client.GenerateID(1) }},
+		{".memo", "memo", func(p *paymentInput) { p.Memo = strings.Repeat("m", 100_000) }},
+		{".id", "already used", func(p *paymentInput) { p.ID = valid.ID }},
+		{".credit_account", "firm-001/absent does not exist", func(p *paymentInput) { p.Credit = "firm-001/absent" }},
+		{".debit_account", "not an account of the signer", func(p *paymentInput) { p.Debit = "firm-002/account-0" }},
+		{".created_at", "future", func(p *paymentInput) { p.CreatedAt = time.Now().Add(time.Hour).Format(time.RFC3339) }},
 	} {
 		invalid := buildInput("invalid", "1")
 		test.changeInput(&invalid)
@@ -220,9 +225,11 @@ func TestBadInputNamesItsFieldAndMovesNothing(t *testing.T) {
 		expectedText       string
 		received           response
 	}{
-		{400, "amount", putBody(strings.Replace(body, `"1"`, `1`, 1))},
-		{400, "note", putBody(strings.Replace(body, "memo", "note", 1))},
-		{400, "amount", putBody(strings.Replace(body, "memo", "amount", 1))},
+		{400, "the body", putBody("")},
+		{400, `"field":"payments[0].amount"`, i.sendRequest("POST", "/v1/payments", payToken, `{"payments": [{"amount": 1}]}`)},
+		{400, `"field":"amount"`, putBody(strings.Replace(body, `"1"`, `1`, 1))},
+		{400, `"field":"note"`, putBody(strings.Replace(body, "memo", "note", 1))},
+		{400, `"field":"amount"`, putBody(strings.Replace(body, "memo", "amount", 1))},
 		{422, "differs", putBody(strings.Replace(body, "valid", "other", 1))},
 		{415, "Content-Type", putBody(body, "Content-Type", "text/plain")},
 		{413, "bytes", putBody(strings.Repeat(" ", maxBodyBytes+1))},
@@ -241,4 +248,32 @@ func TestBadInputNamesItsFieldAndMovesNothing(t *testing.T) {
 	// A payment after all of those shows that none was queued before it.
 	decodeResponse[resultView](t, i.sendPayment(buildInput("valid", "0.07"), ""), http.StatusOK)
 	i.requireCredited(7)
+}
+
+func TestCachedAccountFollowsItsScreening(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t)
+	payer := startInstance(t, network, 0)
+	payee := startInstance(t, network, 1)
+	decodeResponse[resultView](t, payer.sendPayment(buildInput("direct", "1"), ""), http.StatusOK)
+	now := time.Now().UnixMilli()
+	receipt, err := payee.client.Submit(t.Context(),
+		chain.Operation{Kind: chain.KindRequireHolds, ID: client.GenerateID(now), CreatedAtMs: now, Credit: creditAccount})
+	require.NoError(t, err)
+	// The index shows the next block only after the cache has seen this one.
+	require.NoError(t, payer.importer.UseLookups(t.Context(), receipt.Commit.Header.Height+1,
+		func(*history.Index) error { return nil }))
+	responses := make(chan response, 1)
+	go func() { responses <- payer.sendPayment(buildInput("screened", "2"), "") }()
+	payee.answerHold(payee.waitForEvents("", 2, "")[1].HoldReference, "accept", "")
+	require.Equal(t, statusSettled, decodeResponse[resultView](t, <-responses, http.StatusOK).Status)
+	payer.requireCredited(300)
+}
+
+func TestPaymentFromAClockThatIsSlightlyAheadSettles(t *testing.T) {
+	t.Parallel()
+	i := startInstance(t, startNetwork(t), 0)
+	input := buildInput("a", "1")
+	input.CreatedAt = time.Now().Add(300 * time.Millisecond).Format(time.RFC3339Nano)
+	require.Equal(t, statusSettled, decodeResponse[resultView](t, i.sendPayment(input, ""), http.StatusOK).Status)
 }

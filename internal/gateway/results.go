@@ -11,71 +11,45 @@ import (
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
+	"github.com/wickerline/wickerline/internal/backoffice/report"
 )
 
-// receiptTimeout bounds the search for a request's receipts, which follows its wait.
-const receiptTimeout = 5 * time.Second
-
-// The values of statusView.Status. Only the first two are final.
 const (
-	statusSettled = "settled"
-	statusFailed  = "failed"
-	statusHeld    = "held"
-	statusUnknown = "unknown"
+	// receiptTimeout bounds the search for a request's receipts, which follows its wait.
+	receiptTimeout = 5 * time.Second
+	// maxReceiptBytes bounds the receipts of a response. That of each leg has its whole group.
+	maxReceiptBytes = 16 << 20
 )
 
 type resultList struct {
 	Results []resultView `json:"results"`
 }
 
+// resultView is an importer.Result with its receipts.
 type resultView struct {
-	ID string `json:"id,omitempty"`
-	statusView
-}
-
-// statusView is an importer.Status with its receipts.
-type statusView struct {
-	Status     string `json:"status"`
-	Outcome    string `json:"outcome"`
-	Reason     string `json:"reason,omitempty"`
-	ReasonCode string `json:"reason_code,omitempty"`
-	ReasonText string `json:"reason_text,omitempty"`
-	// Position is HEIGHT-INDEX, as in ClrSysRef.
+	ID      string `json:"id,omitempty"`
+	Status  string `json:"status"`
+	Outcome string `json:"outcome"`
+	report.Reason
 	Position      string          `json:"position,omitempty"`
 	Receipt       json.RawMessage `json:"receipt,omitempty"`
 	AnswerReceipt json.RawMessage `json:"answer_receipt,omitempty"`
 	ReceiptError  string          `json:"receipt_error,omitempty"`
 }
 
-// formatStatus says "failed" only for a final outcome: a payment that this request did not execute may be paid by another.
-func formatStatus(status *importer.Status) statusView {
-	view := statusView{
-		Status: statusUnknown, Outcome: status.Outcome, Reason: status.Reason, ReasonCode: status.ReasonCode,
-		ReasonText: status.ReasonText,
-	}
-	switch {
-	case status.Outcome == importer.OutcomeSettled:
-		view.Status = statusSettled
-	case status.Outcome == importer.OutcomeHeld:
-		view.Status = statusHeld
-	case status.IsFinal():
-		view.Status = statusFailed
-	}
-	if status.Position.Height != 0 {
-		view.Position = fmt.Sprintf("%d-%d", status.Position.Height, status.Position.Index)
-	}
-	return view
-}
-
-func (g *Gateway) buildViews(ctx context.Context, s *settlement) []resultView {
-	ctx, cancel := context.WithTimeout(ctx, receiptTimeout)
-	defer cancel()
-	finder := receiptFinder{Gateway: g}
+func (g *Gateway) buildViews(c *call, s *settlement) []resultView {
 	views := make([]resultView, len(s.results))
+	finder := g.newReceiptFinder(c)
 	for index, result := range s.results {
-		views[index] = resultView{result.Operation.ID, formatStatus(&result.Status)}
-		if s.hasReceipts {
-			finder.addReceipts(ctx, &views[index].statusView, result.Position)
+		views[index] = resultView{
+			ID: result.Operation.ID, Status: result.GetState(), Outcome: result.Outcome,
+			Reason: report.FormatReason(&result.Status), Position: report.FormatPosition(result.Position),
+		}
+		// A failure leaves the status as it is, since the client has verified that.
+		if s.hasReceipts && result.HasOwnReceipt() {
+			if err := finder.addReceipts(&views[index], result); err != nil {
+				views[index].ReceiptError = err.Error()
+			}
 		}
 	}
 	return views
@@ -84,50 +58,78 @@ func (g *Gateway) buildViews(ctx context.Context, s *settlement) []resultView {
 // receiptFinder finds the receipts of one response.
 type receiptFinder struct {
 	*Gateway
-	// block is the last one that findReceipt has fetched, or nil.
-	block *client.CommittedBlock
+	call      *call
+	deadline  time.Time
+	byteCount int
 }
 
-// addReceipts adds the proof of view, whose operation is at position. A failure leaves the status as it is, since the
-// client has verified that. The operation of a conflict is another payment, and proves nothing about this one.
-func (f *receiptFinder) addReceipts(ctx context.Context, view *statusView, position client.Position) {
-	if view.Status == statusUnknown || view.Outcome == importer.OutcomeConflict {
-		return
+func (g *Gateway) newReceiptFinder(c *call) *receiptFinder {
+	return &receiptFinder{Gateway: g, call: c, deadline: time.Now().Add(receiptTimeout)}
+}
+
+func (f *receiptFinder) addReceipts(view *resultView, result *importer.Result) (err error) {
+	receipt := result.Receipt
+	if receipt == nil || receipt.GetPosition() != result.Position {
+		if receipt, err = f.findReceipt(result.Position); err != nil {
+			return err
+		}
 	}
-	receipt, err := f.findReceipt(ctx, position)
-	if err == nil {
-		view.Receipt, err = f.config.Importer.Verifier.ExportReceipt(receipt)
+	if view.Receipt, err = f.exportReceipt(receipt); err != nil || receipt.Operation.Kind != chain.KindHold ||
+		result.Outcome != importer.OutcomeSettled && result.Reason != importer.ReasonHoldReleased {
+		return err
 	}
-	if err == nil && receipt.Operation.Kind == chain.KindHold &&
-		(view.Status == statusSettled || view.Reason == importer.ReasonHoldReleased) {
-		view.AnswerReceipt, err = f.exportAnswer(ctx, receipt)
+	answer := result.Receipt
+	if answer == nil || !answer.Operation.Kind.IsHoldAnswer() || !answer.Result.IsApplied() {
+		answer, err = f.findAnswer(receipt)
 	}
+	if answer != nil {
+		view.AnswerReceipt, err = f.exportReceipt(answer)
+	}
+	return err
+}
+
+func (f *receiptFinder) exportReceipt(receipt *client.Receipt) ([]byte, error) {
+	if f.byteCount >= maxReceiptBytes {
+		return nil, fmt.Errorf("the response has more than %d bytes of receipts", maxReceiptBytes)
+	}
+	document, err := f.config.Importer.Verifier.ExportReceipt(receipt)
 	if err != nil {
-		view.ReceiptError = err.Error()
+		return nil, err
 	}
+	f.byteCount += len(document)
+	if err := f.reserveMemory(f.call, receiptCostFactor*int64(len(document))); err != nil {
+		return nil, err
+	}
+	return document, nil
 }
 
-func (f *receiptFinder) findReceipt(ctx context.Context, position client.Position) (receipt *client.Receipt, err error) {
-	err = f.importer.UseLookups(ctx, position.Height, func(index *history.Index) error {
+// exportReceiptAt returns nil if the index has no proof of position, as for an entry that release 0.1.0 has indexed.
+func (f *receiptFinder) exportReceiptAt(cursor client.Cursor) ([]byte, error) {
+	receipt, err := f.findReceipt(client.Position{Height: cursor.Height, Index: cursor.Index})
+	if errors.Is(err, history.ErrNoProof) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return f.exportReceipt(receipt)
+}
+
+func (f *receiptFinder) useIndex(minHeight uint64, use func(*history.Index) error) error {
+	ctx, cancel := context.WithDeadline(f.call.request.Context(), f.deadline)
+	defer cancel()
+	return f.importer.UseLookups(ctx, minHeight, use)
+}
+
+func (f *receiptFinder) findReceipt(position client.Position) (receipt *client.Receipt, err error) {
+	err = f.useIndex(position.Height, func(index *history.Index) error {
 		receipt, err = index.GetReceipt(client.Cursor{Height: position.Height, Index: position.Index})
 		return err
 	})
-	if !errors.Is(err, history.ErrNoProof) { // The index proves no operation that has failed.
-		return receipt, err
-	}
-	if f.block == nil || f.block.Header.Height != position.Height {
-		if f.block, err = f.client.GetBlock(ctx, position.Height); err != nil {
-			return nil, err
-		}
-	}
-	if receipt = f.block.BuildReceipt(position.Index); receipt == nil {
-		return nil, fmt.Errorf("block %d has no operation %d", position.Height, position.Index)
-	}
-	return receipt, nil
+	return receipt, err
 }
 
-// exportAnswer returns the receipt of the accept or reject of an ended hold, or nil if the hold has expired.
-func (f *receiptFinder) exportAnswer(ctx context.Context, opening *client.Receipt) ([]byte, error) {
+// findAnswer returns the receipt of the accept or reject of a hold that has ended in the index, or nil if it has expired.
+func (f *receiptFinder) findAnswer(opening *client.Receipt) (*client.Receipt, error) {
 	hold := &client.Entry{
 		Cursor: client.Cursor{Height: opening.Commit.Header.Height, Index: opening.Index}, Account: opening.Operation.Debit,
 		ExpiresAtMs: opening.Operation.ExpiresAtMs, Signer: opening.Signer, ID: opening.Operation.ID,
@@ -136,7 +138,7 @@ func (f *receiptFinder) exportAnswer(ctx context.Context, opening *client.Receip
 		hold.Account = opening.Operation.Credit
 	}
 	var end history.HoldEnd
-	err := f.importer.UseLookups(ctx, f.client.GetVerifiedHeight(), func(index *history.Index) (err error) {
+	err := f.useIndex(0, func(index *history.Index) (err error) {
 		end, err = index.FindHoldEnd(hold)
 		return err
 	})
@@ -145,9 +147,5 @@ func (f *receiptFinder) exportAnswer(ctx context.Context, opening *client.Receip
 	} else if end.Answer == nil {
 		return nil, errors.New("the index lacks the answer to the hold")
 	}
-	answer, err := f.findReceipt(ctx, client.Position{Height: end.Answer.Cursor.Height, Index: end.Answer.Cursor.Index})
-	if err != nil {
-		return nil, err
-	}
-	return f.config.Importer.Verifier.ExportReceipt(answer)
+	return f.findReceipt(client.Position{Height: end.Answer.Cursor.Height, Index: end.Answer.Cursor.Index})
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -19,15 +20,17 @@ const (
 	maxBodyBytes = 4 << 20
 	maxPayments  = 1000
 
-	minWait     = 100 * time.Millisecond
-	defaultWait = 10 * time.Second
-	maxWait     = time.Minute
+	minPaymentWait = 100 * time.Millisecond
+	defaultWait    = 10 * time.Second
+	maxWait        = time.Minute
 
-	// A request reserves requestCostBytes, bodyCostFactor times its body, and receiptCostBytes for each receipt.
+	// A request reserves requestCostBytes, bodyCostFactor times its body, paymentCostBytes for each payment, and
+	// receiptCostFactor times its receipts.
 	memoryBudgetBytes = 512 << 20
-	requestCostBytes  = 48 << 10
+	requestCostBytes  = 32 << 10
+	paymentCostBytes  = 8 << 10
 	bodyCostFactor    = 8
-	receiptCostBytes  = 16 << 10
+	receiptCostFactor = 3
 )
 
 //go:embed openapi.yaml
@@ -45,6 +48,13 @@ var routes = []route{
 	{"PUT /v1/payments/{id}", rightPay, []string{"wait", "hold", "receipts"}, (*Gateway).putPayment},
 	{"POST /v1/payments", rightPay, []string{"wait", "hold", "receipts", "atomic"}, (*Gateway).postPayments},
 	{"POST /v1/messages", rightPay, []string{"wait", "hold", "receipts", "atomic"}, (*Gateway).postMessage},
+	{"POST /v1/holds/{reference}/accept", rightPay, []string{"wait", "receipts"}, (*Gateway).acceptHold},
+	{"POST /v1/holds/{reference}/reject", rightPay, []string{"wait", "receipts"}, (*Gateway).rejectHold},
+	{"GET /v1/events", rightRead, []string{"after", "limit", "wait", "receipts"}, (*Gateway).listEvents},
+	{"GET /v1/payments", rightRead, []string{"reference", "receipts"}, (*Gateway).findPayments},
+	{"POST /v1/status-requests", rightRead, nil, (*Gateway).postStatusRequest},
+	{"GET /v1/statements", rightRead, []string{"account", "from", "to", "time_zone"}, (*Gateway).getStatement},
+	{"GET /metrics", rightRead, nil, (*Gateway).getMetrics},
 	{"GET /v1/accounts", rightRead, []string{"after"}, (*Gateway).listAccounts},
 	{"GET /openapi.yaml", 0, nil, (*Gateway).getDescription},
 	{"GET /healthz", 0, nil, (*Gateway).getLiveness},
@@ -67,13 +77,16 @@ func (g *Gateway) buildHandler() http.Handler {
 			c := &call{writer: writer, request: request}
 			defer func() { g.memory.Release(c.reservedBytes) }()
 			writer.Header().Set("Cache-Control", "no-store")
+			startedAt := time.Now()
 			err := g.admitCall(c, r)
 			if err == nil {
 				err = r.handleCall(g, c)
 			}
+			statusCode := http.StatusOK
 			if err != nil {
-				writeError(writer, err)
+				statusCode = writeError(writer, err)
 			}
+			g.metrics.recordResponse(r.pattern, statusCode, time.Since(startedAt))
 		})
 	}
 	return mux
@@ -122,7 +135,12 @@ func (c *call) parseBoolean(name string, defaultValue bool) (bool, error) {
 	return text == "true", nil
 }
 
-func (c *call) parseWait() (time.Duration, error) {
+// accepts reports whether mediaType is the first in the header Accept.
+func (c *call) accepts(mediaType string) bool {
+	return strings.HasPrefix(c.request.Header.Get("Accept"), mediaType)
+}
+
+func (c *call) parseWait(minWait time.Duration) (time.Duration, error) {
 	if !c.query.Has("wait") {
 		return defaultWait, nil
 	}
@@ -159,13 +177,12 @@ func (g *Gateway) readBody(c *call, mediaTypes ...string) ([]byte, error) {
 }
 
 func (g *Gateway) getDescription(c *call) error {
-	c.writer.Header().Set("Content-Type", "application/yaml")
-	_, _ = c.writer.Write(openAPIDescription) // It fails only if the caller has disconnected.
+	writeBody(c.writer, http.StatusOK, "application/yaml", openAPIDescription)
 	return nil
 }
 
 func (g *Gateway) getLiveness(c *call) error {
-	c.writer.WriteHeader(http.StatusNoContent)
+	c.writer.WriteHeader(http.StatusOK)
 	return nil
 }
 

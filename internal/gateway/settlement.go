@@ -3,19 +3,13 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
-	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
-)
-
-// The interval at which a request checks its holds is a tenth of its age, within these bounds.
-const (
-	minHoldInterval = 20 * time.Millisecond
-	maxHoldInterval = time.Second
 )
 
 // settlement is the import of one request's payments.
@@ -23,9 +17,6 @@ type settlement struct {
 	options     importer.Options
 	wait        time.Duration
 	hasReceipts bool
-	// validateInput returns a new file with the request's payments, and convertProblem locates one of its problems.
-	validateInput  func(ctx context.Context) (*importer.File, error)
-	convertProblem func(paymentfile.Problem) problem
 	// results has one element for each payment, in the request's order.
 	results []*importer.Result
 }
@@ -35,7 +26,7 @@ func (g *Gateway) startSettlement(c *call) (*settlement, error) {
 	s := new(settlement)
 	var readinessErr, waitErr, holdErr, atomicErr, receiptsErr error
 	s.options, readinessErr = g.getOptions()
-	s.wait, waitErr = c.parseWait()
+	s.wait, waitErr = c.parseWait(minPaymentWait)
 	s.options.IsHeld, holdErr = c.parseBoolean("hold", false)
 	s.options.IsAtomic, atomicErr = c.parseBoolean("atomic", false)
 	s.hasReceipts, receiptsErr = c.parseBoolean("receipts", true)
@@ -53,11 +44,28 @@ func checkPaymentCount(paymentCount int) error {
 	return nil
 }
 
+// pathFormatter returns the path in the request of a field, which may be "", of the payment at index.
+type pathFormatter func(index int, field string) string
+
+// settleList is settlePayments for valid payments.
+func (g *Gateway) settleList(
+	c *call, s *settlement, payments []paymentfile.Payment, formatPath pathFormatter,
+) error {
+	return g.settlePayments(c, s, func(ctx context.Context) (*importer.File, error) {
+		return g.importer.ValidatePayments(ctx, payments, s.options)
+	}, func(p paymentfile.Problem, column string) problem {
+		return problem{Field: formatPath(p.Line-1, column), Message: p.Message}
+	})
+}
+
 // settlePayments sets s.results within s.wait. An error means that nothing was submitted.
-func (g *Gateway) settlePayments(c *call, s *settlement) error {
+func (g *Gateway) settlePayments(
+	c *call, s *settlement, validateInput func(context.Context) (*importer.File, error),
+	convertProblem func(p paymentfile.Problem, column string) problem,
+) error {
 	ctx, cancel := context.WithTimeout(c.request.Context(), s.wait)
 	defer cancel()
-	file, err := s.validateInput(ctx)
+	file, err := validateInput(ctx)
 	if err != nil {
 		return err
 	}
@@ -68,74 +76,38 @@ func (g *Gateway) settlePayments(c *call, s *settlement) error {
 	if file.ProblemCount > 0 {
 		problems := make([]problem, len(file.Problems))
 		for index, p := range file.Problems {
-			problems[index] = s.convertProblem(p)
+			problems[index] = convertProblem(p, file.ProblemColumns[p])
 		}
 		return newInputError(http.StatusUnprocessableEntity, problems...)
 	}
-	if s.hasReceipts {
-		if err := g.reserveMemory(c, int64(file.PaymentCount)*receiptCostBytes); err != nil {
-			return err
-		}
-	}
-	// A file of at most maxPayments is in memory, so Submit fails only before its first submission.
-	if s.results, err = submitFile(ctx, file); err == nil {
-		g.waitForHolds(ctx, s)
-	}
-	return err
-}
-
-func submitFile(ctx context.Context, file *importer.File) (results []*importer.Result, err error) {
-	_, err = file.Submit(ctx, func(result *importer.Result) error {
-		results = append(results, result)
-		return nil
-	})
-	return results, err
-}
-
-func isAwaitingPayee(result *importer.Result) bool {
-	return result.Outcome == importer.OutcomeHeld && !result.Operation.Kind.IsHoldAnswer()
-}
-
-// waitForHolds repeats the import until no payment of s is held, ctx ends or the gateway stops.
-func (g *Gateway) waitForHolds(ctx context.Context, s *settlement) {
-	var checkedHeight uint64
-	for startedAt := time.Now(); slices.ContainsFunc(s.results, isAwaitingPayee); {
-		select {
-		case <-time.After(min(max(time.Since(startedAt)/10, minHoldInterval), maxHoldInterval)):
-		case <-ctx.Done():
-			return
-		case <-g.stopping:
-			return
-		}
-		// A failed repeat leaves the earlier results, which remain true.
-		if height := g.client.GetVerifiedHeight(); height > checkedHeight && g.repeatImport(ctx, s, height) == nil {
-			checkedHeight = height
-		}
-	}
-}
-
-// repeatImport updates the results of s from an index that has reached height.
-func (g *Gateway) repeatImport(ctx context.Context, s *settlement, height uint64) error {
-	if err := g.importer.UseLookups(ctx, height, func(*history.Index) error { return nil }); err != nil {
+	if err := g.reserveMemory(c, int64(file.PaymentCount)*paymentCostBytes); err != nil {
 		return err
 	}
-	file, err := s.validateInput(ctx)
+	// A file of at most maxPayments is in memory, so Submit fails only before its first submission.
+	summary, err := file.Submit(ctx, func(result *importer.Result) error {
+		s.results = append(s.results, result)
+		return nil
+	})
 	if err != nil {
 		return err
 	}
-	defer file.Close()
-	results, err := submitFile(ctx, file)
-	for index, result := range results {
-		if earlier := s.results[index]; !earlier.IsFinal() && (result.IsFinal() || !isAwaitingPayee(earlier)) {
-			s.results[index] = result
-		}
+	if summary.Outcomes[importer.OutcomeHeld] > 0 {
+		holdCtx, cancelHolds := g.startWait(ctx, s.wait)
+		defer cancelHolds()
+		file.WaitForHolds(holdCtx, s.results)
 	}
-	return err
+	for _, result := range s.results {
+		if result.GetState() == importer.StateUnknown && result.Reason == "" && summary.StopCause != nil {
+			result.ReasonText = fmt.Sprintf("%.500s", summary.StopCause)
+		}
+		g.metrics.results.WithLabelValues(result.GetState()).Inc()
+	}
+	return nil
 }
 
 // getStatusCode returns 200 if every result is final, and otherwise 202.
-func (s *settlement) getStatusCode() int {
-	if slices.ContainsFunc(s.results, func(result *importer.Result) bool { return !result.IsFinal() }) {
+func getStatusCode(results []*importer.Result) int {
+	if slices.ContainsFunc(results, func(result *importer.Result) bool { return !result.IsFinal() }) {
 		return http.StatusAccepted
 	}
 	return http.StatusOK

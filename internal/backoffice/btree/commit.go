@@ -38,8 +38,14 @@ func (b *Batch) Delete(key []byte) { b.Put(key, nil) }
 // CountBytes returns the size of the batch's keys and values.
 func (b *Batch) CountBytes() int { return b.byteCount }
 
-// Commit applies batch atomically and durably, and empties it.
+// Commit applies the staged changes and batch atomically and durably, and empties batch.
 func (t *Tree) Commit(batch *Batch) error {
+	if t.staged != nil {
+		t.Stage(batch)
+		write, finish := t.StartCommit()
+		write()
+		return finish()
+	}
 	changes := batch.changes
 	*batch = Batch{}
 	if t.commitErr != nil || len(changes) == 0 {

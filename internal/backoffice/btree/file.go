@@ -77,13 +77,21 @@ type Storage interface {
 // Tree is an open store. It is not safe for concurrent use.
 type Tree struct {
 	storage Storage
-	header  header
-	mirror  mirrorPointer
-	cache   map[reference]node
-	// hasOutdatedCopy means that a crash or damage has left the second copy of the header different.
-	hasOutdatedCopy bool
+	fileState
+	cache map[reference]node
+	// staged and committing hold the changes of Stage since and before the running StartCommit. Each may be nil.
+	staged, committing *layer
+	stagedBytes        int
 	// commitErr is the error of a failed commit, after which either header may be on disk.
 	commitErr error
+}
+
+// fileState is what a commit changes.
+type fileState struct {
+	header header
+	mirror mirrorPointer
+	// hasOutdatedCopy means that a crash or damage has left the second copy of the header different.
+	hasOutdatedCopy bool
 }
 
 // LockFile opens or creates the file at path for the use of one process, until it is closed. It calls onWait once

@@ -120,14 +120,12 @@ func (t *Tree) Ascend(prefix, first []byte, visit Visitor) error {
 	if bytes.Compare(first, prefix) < 0 {
 		first = prefix
 	}
-	_, err := t.scanNode(t.header.root, &scan{prefix, first, +1, visit})
-	return err
+	return t.scanLayers(scan{prefix, first, +1, visit}, t.staged, t.committing)
 }
 
 // Descend visits the keys that start with prefix and are less than end, which has that prefix, in descending order.
 func (t *Tree) Descend(prefix, end []byte, visit Visitor) error {
-	_, err := t.scanNode(t.header.root, &scan{prefix, end, -1, visit})
-	return err
+	return t.scanLayers(scan{prefix, end, -1, visit}, t.staged, t.committing)
 }
 
 type scan struct {

@@ -29,6 +29,8 @@ type changes struct {
 	accounts map[string]*client.Account
 	// keysDigest is the computeKeysDigest of the keyring that decrypts the added payments, or 0.
 	keysDigest uint64
+	// isStaged means that commit only shows the changes, and leaves their durability to the caller.
+	isStaged bool
 }
 
 func (x *Index) startChanges() *changes {
@@ -59,10 +61,13 @@ func (c *changes) commit() error {
 		return err
 	}
 	c.batch.Put([]byte{prefixState}, encoded)
-	if err = c.index.tree.Commit(&c.batch); err == nil {
-		c.index.state = c.state
+	if c.isStaged {
+		c.index.tree.Stage(&c.batch)
+	} else if err := c.index.tree.Commit(&c.batch); err != nil {
+		return err
 	}
-	return err
+	c.index.setState(c.state)
+	return nil
 }
 
 func (c *changes) addAccount(account client.Account) {
@@ -74,7 +79,9 @@ func (c *changes) loadAccount(name string) (*client.Account, error) {
 	if account := c.accounts[name]; account != nil {
 		return account, nil
 	}
+	c.index.mutex.Lock()
 	value, err := c.index.tree.Get(buildAccountKey(name))
+	c.index.mutex.Unlock()
 	if err != nil {
 		return nil, err
 	}
@@ -121,9 +128,9 @@ func (c *changes) addBlock(block *client.CommittedBlock, blockEntries []client.E
 		entry.Currency = account.Currency
 		entries[index] = Entry{entry, account.Balance}
 		c.addReceived(&entry)
+		c.addEntryEvents(&entry)
 	}
 	c.state.ActiveBlockCount++
-	c.batch.Put(buildNumberKey(prefixProof, header.Height), codec.Encode(buildBlockProof(block, blockEntries)))
 	return c.addEntries(entries)
 }
 

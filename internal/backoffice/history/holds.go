@@ -42,6 +42,7 @@ func (c *changes) addSnapshotHolds(holds []chain.Hold, side client.Side) error {
 		c.batch.Put(appendCursor([]byte{prefixOpening}, entry.Cursor), encoded)
 		c.addHoldEvent(entry)
 		c.addReceived(&entry.Entry)
+		c.addExpiryEvent(&entry.Entry)
 	}
 	return nil
 }
@@ -103,14 +104,20 @@ func (x *Lookups) findHoldEnd(hold *client.Entry) (end HoldEnd, err error) {
 }
 
 // FindPaymentPosition returns the position of the operation that consumed the ID of an entry's payment, which for an
-// accept is its hold. The position is zero if the index lacks that hold.
-func (s *Statement) FindPaymentPosition(entry *Entry) (position client.Position, err error) {
-	if entry.Kind != chain.KindAccept {
+// accept or reject is its hold. The position is zero if the index lacks that hold.
+func (s *Statement) FindPaymentPosition(entry *Entry) (client.Position, error) {
+	s.index.mutex.Lock()
+	defer s.index.mutex.Unlock()
+	return s.index.findPaymentPosition(&entry.Entry)
+}
+
+func (x *Lookups) findPaymentPosition(entry *client.Entry) (position client.Position, err error) {
+	if !entry.Kind.IsHoldAnswer() {
 		return client.Position{Height: entry.Cursor.Height, Index: entry.Cursor.Index}, nil
 	}
 	prefix := buildHoldPrefix(entry.Account, entry.ExpiresAtMs, entry.OriginalSigner, entry.OriginalID)
 	endKey := appendCursor(slices.Clip(prefix), entry.Cursor)
-	err = s.index.tree.Descend(prefix, endKey, func(key, value []byte) (bool, error) {
+	err = x.tree.Descend(prefix, endKey, func(key, value []byte) (bool, error) {
 		if cursor := decodeCursor(key); client.Kind(value[8]) == chain.KindHold {
 			position = client.Position{Height: cursor.Height, Index: cursor.Index}
 		}

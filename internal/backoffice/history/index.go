@@ -97,13 +97,15 @@ type Lookups struct {
 	tree    *btree.Tree
 	state   State
 	keyring *client.Keyring
+	// changeSignal is nil, or is closed at the next change of state.
+	changeSignal chan struct{}
 	// receipts holds the decoded proofs of blocks, and decrypted the results of decryptBlock.
 	receipts  blockCache[[]client.Receipt]
 	decrypted blockCache[map[client.Cursor][]byte]
 }
 
 // Index is an open index file. One process at a time has it open. Updates may run beside each other and beside the
-// methods of Lookups. A report, such as a statement or a list, needs exclusive access.
+// methods of Lookups. So may a statement. Any other report needs exclusive access.
 type Index struct {
 	Lookups
 	file *os.File

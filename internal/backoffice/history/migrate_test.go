@@ -82,10 +82,14 @@ func checkReleasedIndex(t *testing.T, releasedDirectory string) {
 		require.Equal(t, records, migrated)
 	})
 	var paymentCount int
+	var bookedCursors []client.Cursor
 	for _, account := range []string{"firm-000/EUR", "firm-000/USD"} {
 		entries, _, err := index.ListEntries(account, nil, 1000)
 		require.NoError(t, err)
 		for _, entry := range entries {
+			if entry.Amount != 0 {
+				bookedCursors = append(bookedCursors, entry.Cursor)
+			}
 			if !isPaymentKind(entry.Kind) || entry.Cursor.Side != client.SideDebit {
 				continue
 			}
@@ -100,6 +104,7 @@ func checkReleasedIndex(t *testing.T, releasedDirectory string) {
 		}
 	}
 	require.NotZero(t, paymentCount)
+	require.Subset(t, listEventEntries(t, index, EventCursor{}), bookedCursors)
 }
 
 // writeIndexOfRelease020 indexes the chain at f.path with the records that release 0.2.0 kept: no failed payments.

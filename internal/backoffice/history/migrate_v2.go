@@ -175,6 +175,7 @@ func (m migrationV2) convertSnapshotHold(key, _ []byte) error {
 	hold, err := decodeEntry(string(account), key, value, true)
 	if err == nil {
 		m.addReceived(&hold.Entry)
+		m.addExpiryEvent(&hold.Entry)
 	}
 	return err
 }
@@ -182,6 +183,7 @@ func (m migrationV2) convertSnapshotHold(key, _ []byte) error {
 // addLookupsOfOldEntry adds what an entry shows without its block. mayLackLink is as for setUnlinked.
 func (c *changes) addLookupsOfOldEntry(entry *client.Entry, mayLackLink bool) error {
 	c.addReceived(entry)
+	c.addEntryEvents(entry)
 	if !isPaymentKind(entry.Kind) {
 		return c.addSettledOperation(entry, entry.Signer, entry.ID, entry.Kind)
 	}

@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"sort"
 	"time"
@@ -17,21 +18,31 @@ func ParsePeriod(from, to, zoneName string) (period Period, err error) {
 	if err != nil {
 		return period, fmt.Errorf("--time-zone: %w", err)
 	}
-	parseBound := func(flag, text string, addedDays int) (int64, error) {
-		instant, err := time.Parse(time.RFC3339Nano, text)
-		if date, dateErr := time.Parse(time.DateOnly, text); dateErr == nil {
-			instant, err = findDayStart(date.AddDate(0, 0, addedDays), zone), nil
-		}
-		if text != "" && (err != nil || instant.UnixMilli() <= 0) {
-			return 0, fmt.Errorf("%s %q must be a date such as 2027-01-31 or a time such as 2027-01-31T17:00:00Z, "+
-				"after 1970", flag, text)
-		}
-		return max(instant.UnixMilli(), 0), nil
+	if period, err = period.ParseBound(from, false, zone); err != nil {
+		return period, fmt.Errorf("--from %w", err)
 	}
-	if period.FromMs, err = parseBound("--from", from, 0); err == nil {
-		period.ToMs, err = parseBound("--to", to, 1)
+	if period, err = period.ParseBound(to, true, zone); err != nil {
+		return period, fmt.Errorf("--to %w", err)
 	}
-	return period, err
+	return period, nil
+}
+
+// ParseBound returns p with its start or its end as ParsePeriod reads that from text.
+func (p Period) ParseBound(text string, isEnd bool, zone *time.Location) (Period, error) {
+	bound, addedDays := &p.FromMs, 0
+	if isEnd {
+		bound, addedDays = &p.ToMs, 1
+	}
+	instant, err := time.Parse(time.RFC3339Nano, text)
+	if date, dateErr := time.Parse(time.DateOnly, text); dateErr == nil {
+		instant, err = findDayStart(date.AddDate(0, 0, addedDays), zone), nil
+	}
+	if text != "" && (err != nil || instant.UnixMilli() <= 0) {
+		return p, fmt.Errorf("%.64q must be a date such as 2027-01-31 or a time such as 2027-01-31T17:00:00Z, after 1970",
+			text)
+	}
+	*bound = max(instant.UnixMilli(), 0)
+	return p, nil
 }
 
 // findDayStart returns the first instant in zone of the date that starts at utcMidnight in UTC. time.Date
@@ -53,6 +64,9 @@ func (x *Index) HoldsPeriod(period Period) bool {
 
 func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.RFC3339Nano) }
 
+// ErrPeriodStart is wrapped by the errors of LimitPeriod.
+var ErrPeriodStart = errors.New("the period starts")
+
 // LimitPeriod ends period at the last indexed block, after which entries may still come. A zero FromMs
 // selects the index's start, and a zero ToMs its end.
 func (x *Index) LimitPeriod(period Period) (Period, error) {
@@ -61,13 +75,13 @@ func (x *Index) LimitPeriod(period Period) (Period, error) {
 	limited.FromMs = cmp.Or(period.FromMs, min(x.state.StartMs, limited.ToMs))
 	switch {
 	case limited.FromMs < x.state.StartMs && !x.state.StartsAtGenesis:
-		return period, fmt.Errorf("the period starts at %s, and the index only at %s", formatTime(limited.FromMs),
+		return period, fmt.Errorf("%w at %s, and the index only at %s", ErrPeriodStart, formatTime(limited.FromMs),
 			formatTime(x.state.StartMs))
 	case limited.FromMs > endMs:
-		return period, fmt.Errorf("the period starts at %s, after the last indexed block at %s",
+		return period, fmt.Errorf("%w at %s, after the last indexed block at %s", ErrPeriodStart,
 			formatTime(limited.FromMs), formatTime(x.state.TimeMs))
 	case limited.FromMs > limited.ToMs:
-		return period, fmt.Errorf("the period starts at %s, after its end at %s", formatTime(limited.FromMs),
+		return period, fmt.Errorf("%w at %s, after its end at %s", ErrPeriodStart, formatTime(limited.FromMs),
 			formatTime(limited.ToMs))
 	}
 	return limited, nil

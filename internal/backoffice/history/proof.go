@@ -13,13 +13,17 @@ import (
 // ErrNoProof means that the index holds no proof of an operation.
 var ErrNoProof = errors.New("the index has no proof")
 
-// buildBlockProof proves the operations behind entries, which are those of block.
-func buildBlockProof(block *client.CommittedBlock, entries []client.Entry) *proof.Excerpt {
-	indexes := make([]int, len(entries))
-	for offset := range entries {
-		indexes[offset] = entries[offset].Cursor.Index
+// addProof proves the operations behind the entries and the failures of block.
+func (b *blockUses) addProof(block *client.CommittedBlock) {
+	indexes := slices.Grow(b.failedIndexes, len(b.entries))
+	for offset := range b.entries {
+		indexes = append(indexes, b.entries[offset].Cursor.Index)
 	}
-	return proof.BuildExcerpt(block, slices.Compact(indexes), true)
+	if len(indexes) > 0 {
+		slices.Sort(indexes)
+		excerpt := proof.BuildExcerpt(block, slices.Compact(indexes), true)
+		b.batch.Put(buildNumberKey(prefixProof, block.Header.Height), codec.Encode(excerpt))
+	}
 }
 
 // decodeProof returns the receipts of the firm's operations at height, and an estimate of their size.
@@ -35,7 +39,7 @@ func (x *Lookups) decodeProof(height uint64) (receipts []client.Receipt, byteCou
 	return receipts, len(value) + len(receipts)*receiptBytes, err
 }
 
-// GetReceipt returns the receipt of the operation behind the entry at cursor. The caller verifies it.
+// GetReceipt returns the receipt of the operation behind the entry or the failure at cursor. The caller verifies it.
 func (x *Lookups) GetReceipt(cursor client.Cursor) (*client.Receipt, error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()

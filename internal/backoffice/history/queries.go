@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,6 +13,9 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/btree"
 	"github.com/wickerline/wickerline/money"
 )
+
+// ErrNoAccount means that the firm has never had an account.
+var ErrNoAccount = errors.New("no account")
 
 // heightRange holds the heights from first up to, and not including, end.
 type heightRange struct{ first, end uint64 }
@@ -34,7 +38,7 @@ func (x *Index) findHeights(period Period) (heightRange, error) {
 func (x *Index) findAccount(name string) (client.Account, error) {
 	value, err := x.tree.Get(buildAccountKey(name))
 	if err == nil && value == nil {
-		err = fmt.Errorf("%s has no account %.80q up to height %d", x.state.Firm, name, x.state.Height)
+		err = fmt.Errorf("%s has %w %.80q up to height %d", x.state.Firm, ErrNoAccount, name, x.state.Height)
 	}
 	return decodeAccount(name, value), err
 }
@@ -106,6 +110,28 @@ type Statement struct {
 
 // BuildStatement returns the balances and totals of account over LimitPeriod(requested).
 func (x *Index) BuildStatement(account string, requested Period) (*Statement, error) {
+	s, err := x.startStatement(account, requested)
+	if err != nil {
+		return nil, err
+	}
+	isFirst := true
+	return s, s.scanEntries(func(key, value []byte) (bool, error) {
+		entry, err := decodeEntry(account, key, value, false)
+		if err == nil && isFirst {
+			s.OpeningBalance = entry.Balance - entry.Amount
+			s.ClosingBalance, isFirst = s.OpeningBalance, false
+		}
+		if err != nil || entry.Cursor.Height >= s.heights.end {
+			return false, err
+		}
+		return true, s.addEntry(entry)
+	})
+}
+
+// startStatement returns the statement as it is if the account has no entry from the start of the period on.
+func (x *Index) startStatement(account string, requested Period) (*Statement, error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
 	period, err := x.LimitPeriod(requested)
 	if err != nil {
 		return nil, err
@@ -122,28 +148,30 @@ func (x *Index) BuildStatement(account string, requested Period) (*Statement, er
 			return err
 		}
 		s.Currency, s.OpeningBalance, s.ClosingBalance = latest.Currency, latest.Balance, latest.Balance
-		if err := s.addOpenHolds(); err != nil {
-			return err
-		}
-		isFirst := true
-		return s.scanEntries(func(key, value []byte) (bool, error) {
-			entry, err := decodeEntry(account, key, value, false)
-			if err == nil && isFirst {
-				s.OpeningBalance = entry.Balance - entry.Amount
-				s.ClosingBalance, isFirst = s.OpeningBalance, false
-			}
-			if err != nil || entry.Cursor.Height >= s.heights.end {
-				return false, err
-			}
-			return true, s.addEntry(entry)
-		})
+		return s.addOpenHolds()
 	})
 }
 
-// scanEntries visits the account's entries from the start of the period on.
+// scanEntries visits the account's entries from the start of the period on. It does not hold the mutex during visit.
 func (s *Statement) scanEntries(visit btree.Visitor) error {
-	return s.index.tree.Ascend(buildAccountPrefix(prefixEntry, s.Account), buildHeightKey(s.Account, s.heights.first),
-		visit)
+	x := s.index
+	records := make([][2][]byte, 0, recordsPerLock)
+	for first := buildHeightKey(s.Account, s.heights.first); ; records = records[:0] {
+		x.mutex.Lock()
+		err := x.tree.Ascend(buildAccountPrefix(prefixEntry, s.Account), first, func(key, value []byte) (bool, error) {
+			records = append(records, [2][]byte{key, value})
+			return len(records) < recordsPerLock, nil
+		})
+		x.mutex.Unlock()
+		continues := true
+		for index := 0; index < len(records) && continues && err == nil; index++ {
+			continues, err = visit(records[index][0], records[index][1])
+		}
+		if err != nil || !continues || len(records) < recordsPerLock {
+			return explainDamage(err)
+		}
+		first = append(slices.Clip(records[len(records)-1][0]), 0)
+	}
 }
 
 func (s *Statement) addEntry(entry *Entry) error {
@@ -160,16 +188,18 @@ func (s *Statement) addEntry(entry *Entry) error {
 
 // ReadEntries calls onEntry with each credit and debit of the statement, oldest first.
 func (s *Statement) ReadEntries(onEntry func(*Entry) error) error {
-	return explainDamage(s.scanEntries(func(key, value []byte) (bool, error) {
+	return s.scanEntries(func(key, value []byte) (bool, error) {
 		if decodeCursor(key).Height >= s.heights.end {
 			return false, nil
 		}
+		s.index.mutex.Lock()
 		entry, err := s.index.decodeWholeEntry(s.Account, key, value)
+		s.index.mutex.Unlock()
 		if err == nil && entry.Amount != 0 {
 			err = onEntry(entry)
 		}
 		return true, err
-	}))
+	})
 }
 
 // Position is the flow of payments in one currency between the index's firm and another.

@@ -108,6 +108,13 @@ func (x *Lookups) FindReceived(references ...string) (payments []*Received, err 
 	return payments, nil
 }
 
+// FindLatestReceived is FindReceived for the last limit payments with reference, newest first.
+func (x *Lookups) FindLatestReceived(reference string, limit int) ([]*Received, error) {
+	return loadLatest(x, buildReceivedPrefix(reference), limit, func(key, account []byte) (*Received, error) {
+		return x.loadReceived(string(account), decodeCursor(key))
+	})
+}
+
 // findRarestPrefix returns nil if no payment has any of references.
 func (x *Lookups) findRarestPrefix(references []string) ([]byte, error) {
 	const limitFactor = 8

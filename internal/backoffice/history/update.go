@@ -56,6 +56,25 @@ func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) e
 	if x.state.Height >= lastHeight {
 		return x.checkBranch(ctx, source, lastHeight)
 	}
+	pending := x.startUpdate(source)
+	var writeErr error
+	err := pending.readBlocks(ctx, source, lastHeight, func(block *client.CommittedBlock) error {
+		if _, writeErr = pending.followBlock(source, block); writeErr == nil && pending.isFull() {
+			writeErr = pending.commitWithEpochs(source.Verifier)
+		}
+		if source.OnProgress != nil {
+			source.OnProgress(block.Header.Height, lastHeight)
+		}
+		return writeErr
+	})
+	if writeErr == nil && pending.state.Height > x.state.Height {
+		writeErr = pending.commitWithEpochs(source.Verifier)
+	}
+	return cmp.Or(explainDamage(writeErr), err)
+}
+
+// startUpdate returns the changes that add the next blocks.
+func (x *Index) startUpdate(source Source) *changes {
 	pending := x.startChanges()
 	pending.keysDigest = computeKeysDigest(source.Client.GetKeyring())
 	if !x.state.HasBalances {
@@ -67,46 +86,42 @@ func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) e
 			}
 		}
 	}
-	var writeErr error
-	query := client.BlockRange{FromHeight: x.state.Height + 1, ToHeight: lastHeight, ParentHash: x.state.BlockHash}
-	if x.state.Height == 0 {
-		admissionHeight, err := source.findAdmissionHeight(ctx, x.state.Firm)
+	return pending
+}
+
+func (c *changes) readBlocks(
+	ctx context.Context, source Source, lastHeight uint64, onBlock func(*client.CommittedBlock) error,
+) error {
+	query := client.BlockRange{FromHeight: c.state.Height + 1, ToHeight: lastHeight, ParentHash: c.state.BlockHash}
+	if c.state.Height == 0 {
+		admissionHeight, err := source.findAdmissionHeight(ctx, c.state.Firm)
 		if err != nil {
 			return err
 		} else if admissionHeight > 0 && admissionHeight <= lastHeight {
 			query.FromHeight = admissionHeight
-			pending.state.StartMs, pending.state.StartsAtGenesis = source.Genesis.Time.UnixMilli(), true
+			c.state.StartMs, c.state.StartsAtGenesis = source.Genesis.Time.UnixMilli(), true
 		}
 	}
-	reader := client.FirmReader{Client: source.Client, Firm: x.state.Firm}
-	err := reader.ReadBlocks(ctx, query, func(block *client.CommittedBlock) error {
-		writeErr = pending.followBlock(source, block)
-		if source.OnProgress != nil {
-			source.OnProgress(block.Header.Height, lastHeight)
-		}
-		return writeErr
-	})
-	if writeErr == nil && pending.state.Height > x.state.Height {
-		x.mutex.Lock()
-		pending.addEpochChanges(source.Verifier)
-		writeErr = pending.commit()
-		x.mutex.Unlock()
-	}
-	switch {
-	case writeErr != nil:
-		return explainDamage(writeErr)
-	case IsPrunedEverywhere(err):
+	err := client.FirmReader{Client: source.Client, Firm: c.state.Firm}.ReadBlocks(ctx, query, onBlock)
+	if IsPrunedEverywhere(err) {
 		return fmt.Errorf(
 			"no endpoint still has the blocks after height %d; name the firm's own validator or an archive "+
 				"with --endpoint, or keep this file for its periods and start another with "+
 				"`wickerline index --snapshot FILE`: %w",
-			x.state.Height, err)
+			c.state.Height, err)
 	}
 	return err
 }
 
-// followBlock adds the next block, and commits the changes if they are full.
-func (c *changes) followBlock(source Source, block *client.CommittedBlock) error {
+func (c *changes) commitWithEpochs(verifier *client.Verifier) error {
+	c.index.mutex.Lock()
+	defer c.index.mutex.Unlock()
+	c.addEpochChanges(verifier)
+	return c.commit()
+}
+
+// followBlock adds the next block, and returns the firm's entries in it.
+func (c *changes) followBlock(source Source, block *client.CommittedBlock) ([]client.Entry, error) {
 	uses := source.startUses(c, block.Header)
 	uses.entries = client.DecryptEntries(block, c.state.Firm, uses.keyring)
 	if uses.protocol.HasPaymentIdentity && !c.state.HasProtocol5Block && c.state.Height > 0 {
@@ -116,16 +131,14 @@ func (c *changes) followBlock(source Source, block *client.CommittedBlock) error
 		c.state.IncarnationID = incarnation.GetID()
 	}
 	c.state.HasProtocol5Block = uses.protocol.HasPaymentIdentity
-	c.index.mutex.Lock()
-	defer c.index.mutex.Unlock()
 	if err := c.addBlock(block, uses.entries); err != nil {
-		return err
+		return nil, err
 	}
-	if err := uses.addUses(block); err != nil || !c.isFull() {
-		return err
+	if err := uses.addUses(block); err != nil {
+		return nil, err
 	}
-	c.addEpochChanges(source.Verifier)
-	return c.commit()
+	uses.addProof(block)
+	return uses.entries, nil
 }
 
 // IsPrunedEverywhere reports whether a read of blocks has failed for good. While an endpoint, such as an archive, does

@@ -21,6 +21,8 @@ type Use struct {
 	Keys        chain.IdempotencyKeys
 	// Result is that in the block. A leg has its group's.
 	Result chain.Result
+	// IsOnlyLeg marks a leg that has no entry, and whose group has no other leg to which Result could be due.
+	IsOnlyLeg bool
 
 	// isBooked means that the account's entries have Entry.
 	isBooked bool
@@ -103,6 +105,8 @@ type blockUses struct {
 	// entries holds the firm's entries in the block. With isRestore, their uses are stored already.
 	entries   []client.Entry
 	isRestore bool
+	// failedIndexes holds the positions in the block of the firm's rejected payments and of its cancels.
+	failedIndexes []int
 }
 
 // addUses also takes the sparse block of a history segment.
@@ -130,12 +134,14 @@ func (b *blockUses) addOperation(signer string, operation *client.Operation, res
 	}
 	cursor := client.Cursor{Height: b.header.Height, Index: index, Side: client.SideDebit}
 	secondKeys := operation.GetPrecondition().SecondKeys
+	legs := operation.ListLegs()
 	addUse := func(payment *client.Operation, paymentIndex int) error {
 		use := b.buildUse(payment, cursor)
 		use.Result = result
 		if cursor.Leg > 0 {
 			use.GroupSigner = signer
 			use.GroupID = operation.ID
+			use.IsOnlyLeg = len(legs) == 1 && !use.isBooked
 		}
 		if secondKeys != nil {
 			b.addSecondKey(use, secondKeys[paymentIndex])
@@ -145,6 +151,9 @@ func (b *blockUses) addOperation(signer string, operation *client.Operation, res
 		if b.isRestore && result.IsApplied() && isPaymentKind(payment.Kind) {
 			return nil
 		}
+		if use.isFailure() || result.Outcome == chain.OutcomeCancelled && !result.IsRepeat() {
+			b.failedIndexes = append(b.failedIndexes, index)
+		}
 		return b.storeUse(use)
 	}
 	if isOwn {
@@ -152,7 +161,7 @@ func (b *blockUses) addOperation(signer string, operation *client.Operation, res
 			return err
 		}
 	}
-	for legIndex, leg := range operation.ListLegs() {
+	for legIndex, leg := range legs {
 		if cursor.Leg++; leg.GetPayer() == b.state.Firm && hasOutcomeOfGroup(&leg, result) {
 			if err := addUse(&leg, legIndex); err != nil {
 				return err
@@ -209,10 +218,14 @@ func (c *changes) storeUse(use *Use) error {
 		}
 		w.PutBytes32(encoded)
 		w.PutBytes32(use.encrypted)
+		w.PutBool(use.IsOnlyLeg)
 	}
 	c.batch.Put(appendCursor([]byte{prefixUse}, use.Cursor), w.Buffer)
 	for _, lookupKey := range use.listLookupKeys(c.state.Firm) {
 		c.batch.Put(appendCursor(buildUsePrefix(lookupKey), use.Cursor), []byte{})
+	}
+	if use.isFailure() {
+		c.putEvent(EventFailure, use.TimeMs, &use.Entry)
 	}
 	if use.hasUnreadableReferences() {
 		c.batch.Put(appendCursor(buildTermsPrefix(prefixUnreadableUse, identity.GetEntryTerms(&use.Entry)), use.Cursor),
@@ -238,6 +251,7 @@ func (x *Lookups) loadUse(key []byte) (*Use, error) {
 	if use.isBooked = r.CountRemainingBytes() == 0; !use.isBooked {
 		encodedEntry = r.ReadBytes32()
 		use.encrypted = bytes.Clone(r.ReadBytes32())
+		use.IsOnlyLeg = r.ReadBool()
 	}
 	if err := r.Finish(); err != nil {
 		return nil, newDamageError("the use at %s has a %v", cursor, err)
@@ -292,6 +306,34 @@ func (x *Lookups) FindUses(lookupKey string) ([]*Use, error) {
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
 	return x.loadUses(buildUsePrefix(lookupKey))
+}
+
+// FindLatestUses is FindUses for the last limit uses, newest first.
+func (x *Lookups) FindLatestUses(lookupKey string, limit int) ([]*Use, error) {
+	return loadLatest(x, buildUsePrefix(lookupKey), limit, func(key, _ []byte) (*Use, error) { return x.loadUse(key) })
+}
+
+// FindUseAt returns the use of the operation at position, which the index must have.
+func (x *Lookups) FindUseAt(position client.Position) (*Use, error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	return x.loadUse(appendCursor(nil, client.Cursor{Height: position.Height, Index: position.Index, Side: client.SideDebit}))
+}
+
+// loadLatest calls load for the last limit keys that are prefix and a cursor, newest first.
+func loadLatest[T any](x *Lookups, prefix []byte, limit int, load func(key, value []byte) (T, error)) (values []T, err error) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	end := appendCursor(slices.Clip(prefix), client.Cursor{Height: x.state.Height + 1})
+	err = x.tree.Descend(prefix, end, func(key, value []byte) (bool, error) {
+		loaded, err := load(key, value)
+		values = append(values, loaded)
+		return len(values) < limit, err
+	})
+	if err != nil {
+		return nil, explainDamage(err)
+	}
+	return values, nil
 }
 
 func buildTermsPrefix(prefix byte, terms chain.Terms) []byte {

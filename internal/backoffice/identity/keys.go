@@ -24,6 +24,9 @@ type References struct {
 	SettlementDate string
 }
 
+// RemoveZone returns an ISO 20022 date without its zone.
+func RemoveZone(date string) string { return date[:min(len(date), len(time.DateOnly))] }
+
 // ReadReferences returns the references of a payment with id and details, which may be nil. An id that repeats a
 // reference in details, or is derived from one, is no reference of its own.
 func ReadReferences(id string, details *chain.Details) References {
@@ -33,12 +36,11 @@ func ReadReferences(id string, details *chain.Details) References {
 		}
 		return ""
 	}
-	date := details.GetText("IntrBkSttlmDt")
 	r := References{
 		UETR:           strings.ToLower(getReference("PmtId/UETR")),
 		TransactionID:  getReference("PmtId/TxId"),
 		EndToEndID:     getReference("PmtId/EndToEndId"),
-		SettlementDate: date[:min(len(date), len(time.DateOnly))],
+		SettlementDate: RemoveZone(details.GetText("IntrBkSttlmDt")),
 	}
 	switch normalized, isUETR := NormalizeIdentifier(id); {
 	case normalized == r.UETR || id == r.TransactionID:

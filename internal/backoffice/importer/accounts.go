@@ -23,9 +23,10 @@ const minAccountPageSize, maxAccountPageSize = 64, 1000
 // accountUse is an account together with a currency that a file expects it to have.
 type accountUse struct{ name, currency string }
 
-// accountDemand is the line of an account's first use, and the sum of its debits up to math.MaxInt64.
+// accountDemand is the line and the column of an account's first use, and the sum of its debits up to math.MaxInt64.
 type accountDemand struct {
 	line     int
+	column   string
 	debitSum int64
 	// newCreditCount counts the new payments to the account.
 	newCreditCount int64
@@ -36,13 +37,17 @@ func (v *fileValidator) recordAccountUse(line int, name, currency string, debitA
 	demand := v.accountUses[use]
 	if demand == nil {
 		use.name, demand = strings.Clone(name), &accountDemand{line: line} // name shares memory with its whole row.
+		demand.column = "credit_account"
+		if debitAmount > 0 {
+			demand.column = "debit_account"
+		}
 		v.accountUses[use] = demand
 	}
 	demand.debitSum += min(debitAmount, math.MaxInt64-demand.debitSum)
 }
 
 // maxCachedAccounts bounds an accountCache, at about 150 bytes for each.
-const maxCachedAccounts = 100_000
+const maxCachedAccounts = 400_000
 
 // accountCache holds the accounts that the files of one view have used. One that does not exist has no name.
 type accountCache struct {
@@ -111,13 +116,20 @@ func (w *accountWalk) loadAccount(ctx context.Context, name string) (account cli
 	return account, nil
 }
 
-// readPage shares one read among the concurrent files that need it. The client's timeout bounds that read.
 func (w *accountWalk) readPage(ctx context.Context, after string) ([]client.Account, error) {
 	pageSize := w.pageSize
-	results := w.cache.reads.DoChan(fmt.Sprint(pageSize, " ", after), func() (any, error) {
-		page, _, err := w.client.ListAccounts(context.WithoutCancel(ctx), "", after, pageSize)
+	key := fmt.Sprint(pageSize, " ", after)
+	return sharePageRead(ctx, &w.cache.reads, key, func(ctx context.Context) ([]client.Account, error) {
+		page, _, err := w.client.ListAccounts(ctx, "", after, pageSize)
 		return page, err
 	})
+}
+
+// sharePageRead shares one read among the concurrent files that need it. The client's timeout bounds that read.
+func sharePageRead(
+	ctx context.Context, reads *singleflight.Group, key string, read func(context.Context) ([]client.Account, error),
+) ([]client.Account, error) {
+	results := reads.DoChan(key, func() (any, error) { return read(context.WithoutCancel(ctx)) })
 	select {
 	case result := <-results:
 		return result.Val.([]client.Account), result.Err
@@ -132,8 +144,14 @@ func (v *fileValidator) checkAccounts() error {
 		return cmp.Or(strings.Compare(a.name, b.name), strings.Compare(a.currency, b.currency))
 	})
 	walk := accountWalk{client: v.Client, cache: &v.accounts}
+	loadAccount := walk.loadAccount
+	if v.IsService {
+		loadAccount = func(ctx context.Context, name string) (client.Account, error) {
+			return v.importer.accounts.loadAccount(ctx, v.Client, name)
+		}
+	}
 	for _, use := range uses {
-		account, err := walk.loadAccount(v.ctx, use.name)
+		account, err := loadAccount(v.ctx, use.name)
 		if err != nil {
 			return err
 		}
@@ -153,9 +171,10 @@ func (v *fileValidator) checkAccounts() error {
 			v.reportProblem(line, "account %s requires holds, which an all-or-nothing file cannot have", use.name)
 		case isUsable || v.options.SkipsAccounts:
 		case !exists:
-			v.reportProblem(line, "account %s does not exist (names are case-sensitive)", use.name)
+			v.reportColumnProblem(line, v.accountUses[use].column, "account %s does not exist (names are case-sensitive)",
+				use.name)
 		default:
-			v.reportProblem(line, "account %s holds %s, and the payment is in %s", use.name,
+			v.reportColumnProblem(line, "currency", "account %s holds %s, and the payment is in %s", use.name,
 				account.Currency, use.currency)
 		}
 	}

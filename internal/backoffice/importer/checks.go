@@ -18,10 +18,11 @@ func (v *fileValidator) checkAccountsOfPayment(i *instruction) {
 		return
 	}
 	if chain.GetAccountFirm(operation.Debit) != v.Signer {
-		v.reportProblem(i.Line, "id %q debits %s, which is not an account of the signer %q", operation.ID,
-			operation.Debit, v.Signer)
+		v.reportColumnProblem(i.Line, "debit_account",
+			"id %q debits %s, which is not an account of the signer %q", operation.ID, operation.Debit, v.Signer)
 	} else if operation.Debit == operation.Credit {
-		v.reportProblem(i.Line, "id %q debits and credits the same account, %s", operation.ID, operation.Debit)
+		v.reportColumnProblem(i.Line, "credit_account", "id %q debits and credits the same account, %s", operation.ID,
+			operation.Debit)
 	}
 	if v.Client != nil {
 		v.recordAccountUse(i.Line, operation.Debit, operation.Currency, operation.Amount)
@@ -35,8 +36,8 @@ func (v *fileValidator) checkNewPayment(i *instruction) {
 	if demand := v.accountUses[accountUse{i.Operation.Credit, i.Operation.Currency}]; demand != nil && i.Original == nil {
 		demand.newCreditCount++
 	}
-	if problem := v.describeNewPaymentProblem(i); problem != "" {
-		v.reportProblem(i.Line, "id %q %s", i.Operation.ID, problem)
+	if column, problem := v.describeNewPaymentProblem(i); problem != "" {
+		v.reportColumnProblem(i.Line, column, "id %q %s", i.Operation.ID, problem)
 	} else if i.SettlementDayEndMs != 0 && i.SettlementDayEndMs <= v.nowMs {
 		v.lateCount++
 	}
@@ -60,24 +61,28 @@ func (v *fileValidator) checkDailyLimit(i *instruction) {
 	}
 }
 
-func (v *fileValidator) describeNewPaymentProblem(i *instruction) string {
+func (v *fileValidator) describeNewPaymentProblem(i *instruction) (column, problem string) {
+	idTimeMs, isGenerated := chain.ParseGeneratedID(i.identifiers.ID)
 	switch createdAtMs := i.Operation.CreatedAtMs; {
 	case i.hasOldOriginal:
-		return fmt.Sprintf("returns the payment %q, which %s", i.Original.GetReference(), v.describeOldOriginal())
+		return "", fmt.Sprintf("returns the payment %q, which %s", i.Original.GetReference(), v.describeOldOriginal())
 	case i.NotBeforeMs > v.blockTimeMs:
-		return fmt.Sprintf("must not settle before %s, and payments settle at once; import the file from then on",
+		return "", fmt.Sprintf("must not settle before %s, and payments settle at once; import the file from then on",
 			formatTime(i.NotBeforeMs))
-	case v.options.isTooLate(i.DeadlineMs, v.nowMs):
-		return fmt.Sprintf("must settle before %s, which is past or less than %v away; a statement shows whether an "+
+	case v.options.isTooLate(i, v.nowMs):
+		return "", fmt.Sprintf("must settle before %s, which is past or less than %v away; a statement shows whether an "+
 			"earlier import paid it", formatTime(i.DeadlineMs), v.options.DeadlineMargin)
 	case createdAtMs < v.horizonMs && !v.options.SkipsAccounts:
-		return fmt.Sprintf("is dated %s, and the network's ID retention of %v has forgotten the IDs before %s; an "+
+		return "created_at", fmt.Sprintf("is dated %s, and the network's ID retention of %v has forgotten the IDs before %s; an "+
 			"earlier import may have paid it, so check a statement before you give it a new date",
 			formatTime(createdAtMs), v.retention, formatTime(v.horizonMs))
 	case createdAtMs > v.nowMs:
-		return fmt.Sprintf("has the creation time %s, which is in the future", formatTime(createdAtMs))
+		return "created_at", fmt.Sprintf("has the creation time %s, which is in the future", formatTime(createdAtMs))
+	case isGenerated && idTimeMs != createdAtMs:
+		return "id", fmt.Sprintf("has the form of an ID that was generated at %d ms, and the creation time %d ms", idTimeMs,
+			createdAtMs)
 	}
-	return v.describeKeyRoleProblem(i.Operation.Currency, i.Operation.Amount)
+	return "amount", v.describeKeyRoleProblem(i.Operation.Currency, i.Operation.Amount)
 }
 
 // describeKeyRoleProblem keeps the ledger from consuming the ID of a payment that the key may not sign alone.
@@ -114,13 +119,14 @@ func (v *fileValidator) checkWithNetwork() error {
 	if v.firstNewLine == 0 {
 		return nil
 	}
-	if v.options.IsHeld || len(v.screenedAccounts) > 0 {
+	// The count reads every open hold. A service's files are small, and the ledger gives each payment its result.
+	if (v.options.IsHeld || len(v.screenedAccounts) > 0) && !v.IsService {
 		if err := v.checkHoldCounts(); err != nil {
 			return err
 		}
 	}
 	if v.options.IsAtomic && v.ProblemCount == 0 {
-		if _, err := v.buildGroup(v.ctx); err != nil {
+		if _, err := v.buildGroup(v.ctx, v.lastChunk); err != nil {
 			v.reportProblem(1, "the file cannot settle as one group: %v", err)
 		}
 		v.checkGroupTotals()

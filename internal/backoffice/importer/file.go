@@ -45,14 +45,21 @@ type Options struct {
 	HoldLifetime time.Duration
 	// DeadlineMargin is the longest time from the submission of a payment to its execution.
 	DeadlineMargin time.Duration
+	// RejectsLatePayments gives the ledger the deadline of each transfer, so that a late one has a final result. It is off
+	// for files, whose late payments are better corrected and sent again under their IDs. See journal/gateway.md.
+	RejectsLatePayments bool
 	// OnProgress, if not nil, receives the number of payments read so far.
 	OnProgress func(paymentCount int)
 }
 
-// isTooLate reports whether a payment that is submitted at nowMs could execute at or after deadlineMs, if that is not
-// 0.
-func (o *Options) isTooLate(deadlineMs, nowMs int64) bool {
-	return deadlineMs != 0 && nowMs+o.DeadlineMargin.Milliseconds() >= deadlineMs
+// hasLedgerDeadline reports whether the ledger enforces a deadline of payment. It cannot for a return.
+func (o *Options) hasLedgerDeadline(payment *paymentfile.Payment) bool {
+	return o.RejectsLatePayments && payment.DeadlineMs != 0 && payment.Original == nil
+}
+
+// isTooLate reports whether the payment of i, if it is submitted at nowMs, could execute at or after its deadline.
+func (o *Options) isTooLate(i *instruction, nowMs int64) bool {
+	return i.DeadlineMs != 0 && !o.hasLedgerDeadline(&i.Payment) && nowMs+o.DeadlineMargin.Milliseconds() >= i.DeadlineMs
 }
 
 // File is a payment file that has been read to its end. It keeps its valid payments, so that exactly what was validated
@@ -64,6 +71,8 @@ type File struct {
 	// Problems holds the first problems, by line. ProblemCount counts all of them.
 	Problems     []paymentfile.Problem
 	ProblemCount int
+	// ProblemColumns names the CSV column that a problem concerns, if that is known.
+	ProblemColumns map[paymentfile.Problem]string
 
 	*view
 	importer *Importer
@@ -137,7 +146,7 @@ func (m *Importer) validateSource(
 		Config: &m.config, ctx: ctx, nowMs: max(time.Now().UnixMilli(), view.blockTimeMs),
 		accountUses: make(map[accountUse]*accountDemand), newAmounts: make(map[string]uint64),
 	}
-	v.identifiers = identifierLines{lines: make(map[[16]byte]int32), reportProblem: v.reportProblem}
+	v.identifiers = identifierLines{lines: make(map[[16]byte]int32), reportProblem: v.reportColumnProblem}
 	// Without a client the declaration is unknown, and may allow such a payment.
 	v.options.HasUniqueEndToEndIDs = v.Client == nil || view.scheme.Declaration.Rules&chain.EndToEndIDIsUnique != 0
 	if v.Client != nil {
@@ -184,6 +193,17 @@ func (v *fileValidator) reportProblem(line int, format string, arguments ...any)
 	v.HandleProblem(paymentfile.Problem{Line: line, Message: fmt.Sprintf(format, arguments...)})
 }
 
+func (v *fileValidator) reportColumnProblem(line int, column, format string, arguments ...any) {
+	problem := paymentfile.Problem{Line: line, Message: fmt.Sprintf(format, arguments...)}
+	if v.ProblemCount < maxProblems {
+		if v.ProblemColumns == nil {
+			v.ProblemColumns = make(map[paymentfile.Problem]string)
+		}
+		v.ProblemColumns[problem] = column
+	}
+	v.HandleProblem(problem)
+}
+
 func (v *fileValidator) HandlePayment(payment *paymentfile.Payment) error {
 	if v.PaymentCount == maxPayments {
 		return &paymentfile.Problem{
@@ -210,8 +230,13 @@ func (v *fileValidator) HandlePayment(payment *paymentfile.Payment) error {
 			return err
 		}
 	}
-	v.lastChunk = append(v.lastChunk, &instruction{Payment: *payment})
-	return nil
+	i := &instruction{Payment: *payment}
+	if v.options.hasLedgerDeadline(payment) {
+		// An expiry must follow the creation time, and by 1 ms it marks a copy of release 0.3.0.
+		i.Operation.CreatedAtMs = min(operation.CreatedAtMs, payment.DeadlineMs-2)
+	}
+	v.lastChunk = append(v.lastChunk, i)
+	return v.waitForCreationTime(payment.WrittenAtMs)
 }
 
 // runInParallel calls visit for each index below count, on several cores if there are many.

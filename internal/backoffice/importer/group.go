@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"math/big"
 
 	"github.com/wickerline/wickerline/chain"
@@ -17,13 +18,12 @@ import (
 // A valid all-or-nothing file is one chunk.
 const _ = uint(chunkSize - chain.MaxGroupLegs)
 
-// buildGroup returns the file's instructions as one operation. Its ID is new each time, since the identifiers of its legs
+// buildGroup returns instructions as one operation. Its ID is new each time, since the identifiers of its legs
 // make it idempotent.
-func (f *File) buildGroup(ctx context.Context) (group client.Operation, err error) {
-	legs := make([]client.Operation, len(f.lastChunk))
-	createdAtMs := f.blockTimeMs
-	var deadlineMs int64
-	for index, i := range f.lastChunk {
+func (f *File) buildGroup(ctx context.Context, instructions []*instruction) (group client.Operation, err error) {
+	legs := make([]client.Operation, len(instructions))
+	var createdAtMs, deadlineMs int64
+	for index, i := range instructions {
 		if legs[index], err = f.importer.config.Client.EncryptDetails(ctx, f.buildTransfer(i)); err != nil {
 			return group, err
 		}
@@ -32,6 +32,7 @@ func (f *File) buildGroup(ctx context.Context) (group client.Operation, err erro
 			deadlineMs = i.DeadlineMs
 		}
 	}
+	createdAtMs = max(createdAtMs, min(f.blockTimeMs, cmp.Or(deadlineMs, math.MaxInt64)-1))
 	var entropy [10]byte
 	_, _ = rand.Read(entropy[:]) // It never fails.
 	expiresAtMs := limitExpiry(createdAtMs+chain.MaxExpiryMs, createdAtMs, deadlineMs)
@@ -91,7 +92,7 @@ var errLegIDUsed = errors.New("another submission used an identifier of the file
 // executeGroup returns the status of the group's legs. If it has met a used identifier, it resolves legs again.
 func (r *run) executeGroup(ctx context.Context, legs []*submission) (Status, error) {
 	unsent := Status{Outcome: OutcomeNotSubmitted}
-	group, err := r.buildGroup(ctx)
+	group, err := r.buildGroup(ctx, r.lastChunk)
 	for index := 0; index < len(legs) && err == nil; index++ {
 		err = r.checkDeadline(legs[index].instruction)
 	}
@@ -102,10 +103,12 @@ func (r *run) executeGroup(ctx context.Context, legs []*submission) (Status, err
 	if err != nil {
 		return Status{Outcome: OutcomePending}, err
 	}
-	switch result := receipt.Result; {
-	case result.Outcome == client.OutcomeSettled, result.Outcome == client.OutcomeRejected && result.Reason.ConsumesLegs():
-		return convertResult(result, chain.KindGroup, receipt.GetPosition()), nil
-	case result.Reason != chain.ReasonLegIDUsed:
+	if status, hasOutcome := convertGroupReceipt(receipt, len(legs)); hasOutcome {
+		for _, s := range legs {
+			s.receipt = receipt
+		}
+		return status, nil
+	} else if result := receipt.Result; result.Reason != chain.ReasonLegIDUsed {
 		return unsent, fmt.Errorf("the group is %s with %q, which leaves its payments without an outcome", result.Outcome,
 			result.Reason)
 	}
@@ -116,6 +119,18 @@ func (r *run) executeGroup(ctx context.Context, legs []*submission) (Status, err
 		}
 	}
 	return unsent, errLegIDUsed
+}
+
+// convertGroupReceipt returns the status of the legs of a group, unless it leaves them without an outcome.
+func convertGroupReceipt(receipt *client.Receipt, legCount int) (status Status, hasOutcome bool) {
+	result := receipt.Result
+	kind := chain.KindGroup
+	if legCount == 1 {
+		kind = chain.KindTransfer
+	}
+	hasOutcome = result.Outcome == client.OutcomeSettled ||
+		result.Outcome == client.OutcomeRejected && result.Reason.ConsumesLegs()
+	return convertResult(result, kind, receipt.GetPosition()), hasOutcome
 }
 
 // explainGroupRejection gives insufficient_funds to a leg of a group that was rejected for it, if its debit account
@@ -164,7 +179,7 @@ func (r *run) findShortAccounts(ctx context.Context, position client.Position) (
 		if isShort[name] {
 			break
 		}
-		_ = r.importer.UseIndex(ctx, position.Height, func(index *history.Index) error {
+		_ = r.importer.UseLookups(ctx, position.Height, func(index *history.Index) error {
 			balance, err := index.FindBalanceBefore(name, position)
 			isShort[name] = err == nil && index.GetState().Height >= position.Height &&
 				netDebit.Cmp(big.NewInt(balance)) > 0

@@ -12,7 +12,7 @@ import (
 type identifierLines struct {
 	// lines is keyed by a 128-bit hash of each identifier, which takes half the memory of the text.
 	lines         map[[16]byte]int32
-	reportProblem func(line int, format string, arguments ...any)
+	reportProblem func(line int, column, format string, arguments ...any)
 }
 
 func hashIdentifier(identifier string) [16]byte {
@@ -44,7 +44,7 @@ func (l identifierLines) checkPayment(i *instruction, scheme identity.Scheme) (i
 				name = i.references.EndToEndID
 			}
 		}
-		l.reportProblem(i.Line, "id %q is already used on line %d", name, earlierLine)
+		l.reportProblem(i.Line, "id", "id %q is already used on line %d", name, earlierLine)
 	}
 	if i.original == nil {
 		return false
@@ -53,7 +53,7 @@ func (l identifierLines) checkPayment(i *instruction, scheme identity.Scheme) (i
 	derivedID := i.deriveReturnID()
 	hasReturnID := i.Operation.ID != derivedID
 	if earlierLine := l.lines[hashIdentifier(fmt.Sprint(derivedID, !hasReturnID))]; earlierLine != 0 {
-		l.reportProblem(i.Line, "the return has the original and the amount of the one on line %d, and only one of "+
+		l.reportProblem(i.Line, "id", "the return has the original and the amount of the one on line %d, and only one of "+
 			"them has an RtrId; give each its own", earlierLine)
 	}
 	return l.addIdentifier(i.Line, fmt.Sprint(derivedID, hasReturnID)) == 0 && hasReturnID

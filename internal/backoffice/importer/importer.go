@@ -35,6 +35,9 @@ type Config struct {
 	// lets a payment execute twice. With 0, each file has its own. Files wait if half of it is too short for the index to
 	// catch up, so a busy service needs a few seconds.
 	MaxViewAge time.Duration
+	// IsService means that the caller runs FollowChain, and calls RefreshView within each MaxViewAge. Other calls then
+	// wait for those, and read no blocks themselves.
+	IsService bool
 	// OnIndexProgress, if not nil, is called after each block that the index reads.
 	OnIndexProgress func(height, lastHeight uint64)
 }
@@ -45,6 +48,9 @@ type Importer struct {
 	// viewLock serializes the reads that replace view.
 	viewLock *semaphore.Weighted
 	view     atomic.Pointer[view]
+	// accounts and holdWaiters are those of a service.
+	accounts    followedAccounts
+	holdWaiters holdWaiters
 
 	// indexLock is held while index is in use: with a weight of 1 for lookups and updates, or with exclusiveWeight.
 	indexLock *semaphore.Weighted
@@ -92,13 +98,20 @@ func (m *Importer) UseLookups(ctx context.Context, minHeight uint64, use func(*h
 	return m.lockIndex(ctx, minHeight, 1, use)
 }
 
-// UseIndex is UseLookups with exclusive access to the whole index.
+// UseIndex is UseLookups with exclusive access to the whole index. A service cannot use it.
 func (m *Importer) UseIndex(ctx context.Context, minHeight uint64, use func(*history.Index) error) error {
 	return m.lockIndex(ctx, minHeight, exclusiveWeight, use)
 }
 
 func (m *Importer) lockIndex(ctx context.Context, minHeight uint64, weight int64, use func(*history.Index) error) error {
 	defer m.RetainIndex()()
+	if m.config.IsService {
+		index, err := m.waitForIndex(ctx, minHeight)
+		if err != nil {
+			return err
+		}
+		return use(index)
+	}
 	if index := m.index.Load(); index == nil || minHeight > 0 && index.GetState().Height < minHeight {
 		err := m.updateIndex(ctx, func(index *history.Index) error {
 			if index.GetState().Height >= minHeight {
@@ -116,6 +129,23 @@ func (m *Importer) lockIndex(ctx context.Context, minHeight uint64, weight int64
 	}
 	defer m.indexLock.Release(weight)
 	return use(m.index.Load())
+}
+
+// waitForIndex returns the index of a service once FollowChain has brought it to minHeight.
+func (m *Importer) waitForIndex(ctx context.Context, minHeight uint64) (*history.Index, error) {
+	if m.index.Load() == nil {
+		if err := m.updateIndex(ctx, func(*history.Index) error { return nil }); err != nil {
+			return nil, err
+		}
+	}
+	index := m.index.Load()
+	if minHeight == 0 {
+		return index, nil
+	}
+	if err := index.WaitForHeight(ctx, minHeight); err != nil {
+		return nil, fmt.Errorf("wait for the index to reach height %d: %w", minHeight, err)
+	}
+	return index, nil
 }
 
 // updateIndex opens the index if necessary, and calls update. The caller retains the index.

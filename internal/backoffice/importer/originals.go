@@ -22,16 +22,13 @@ func (v *fileValidator) findOriginals() error {
 	if v.Client == nil || len(payments) == 0 {
 		return nil
 	}
-	source := original.Source{
-		Client: v.Client, LatestHeight: v.latestHeight, HorizonMs: v.horizonMs,
-		MaxRetentionMs: v.Genesis.Parameters.IDRetentionMs, AcceptedUntilMs: v.coverage.acceptedUntilMs,
+	height, err := v.findSearchHeight(payments)
+	if err != nil {
+		return err
 	}
-	if v.MaxViewAge > 0 { // The original may be later than the view.
-		latest, err := v.Client.GetCommit(v.ctx, 0)
-		if err != nil {
-			return fmt.Errorf("read the latest block: %w", err)
-		}
-		source.LatestHeight = latest.Header.Height
+	source := original.Source{
+		Client: v.Client, LatestHeight: height, HorizonMs: v.horizonMs,
+		MaxRetentionMs: v.Genesis.Parameters.IDRetentionMs, AcceptedUntilMs: v.coverage.acceptedUntilMs,
 	}
 	for _, change := range v.Verifier.ListEpochChanges(math.MaxUint64) {
 		source.MaxRetentionMs = max(source.MaxRetentionMs, change.Epoch.Parameters.IDRetentionMs)
@@ -44,6 +41,20 @@ func (v *fileValidator) findOriginals() error {
 		}
 		return err
 	})
+}
+
+// findSearchHeight returns a height that no original of payments is above, although one may be later than the view.
+// Answers with the references of verified holds need no read barrier, since the ledger ends a hold only once.
+func (v *fileValidator) findSearchHeight(payments []*paymentfile.Payment) (uint64, error) {
+	searchHeight := v.latestHeight
+	for _, payment := range payments {
+		height := original.GetAnsweredHeight(payment)
+		if !v.IsService || height == 0 || height > v.Client.GetVerifiedHeight() {
+			return v.importer.fetchLatestHeight(v.ctx, v.view)
+		}
+		searchHeight = max(searchHeight, height)
+	}
+	return searchHeight, nil
 }
 
 func (v *fileValidator) applyMatch(i *instruction, match *original.Match) {

@@ -66,7 +66,7 @@ func (r *run) prepareGroup(ctx context.Context, onOperation func(client.Operatio
 			return fmt.Errorf("line %d: an identifier of %q already has an outcome", i.Line, i.Operation.ID)
 		}
 	}
-	group, err := r.buildGroup(ctx)
+	group, err := r.buildGroup(ctx, r.lastChunk)
 	if err != nil {
 		return err
 	}

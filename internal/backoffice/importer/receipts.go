@@ -20,6 +20,12 @@ func (r *run) convertReceipt(s *submission, receipt *client.Receipt) (status Sta
 	if s.isAnswer() {
 		return r.convertAnswerReceipt(s, receipt)
 	}
+	if receipt.Operation.Kind == chain.KindGroup {
+		if status, hasOutcome := convertGroupReceipt(receipt, 1); hasOutcome {
+			return status, true
+		}
+		return Status{Outcome: OutcomePending, Reason: result.Reason.String()}, false
+	}
 	status = convertResult(result, receipt.Operation.Kind, receipt.GetPosition())
 	switch result.Outcome {
 	case chain.OutcomeConflict, chain.OutcomeDuplicate, chain.OutcomeCancelled:

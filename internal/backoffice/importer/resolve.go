@@ -59,9 +59,16 @@ type useSearch struct {
 func isLink(use *history.Use) bool { return use.Kind == chain.KindCancel && chain.IsLinkKey(use.ID) }
 
 // findUses returns the uses of lookupKey that precede before. A declaration voids the links before it.
-func (r resolver) findUses(lookupKey string, before client.Cursor) (uses []*history.Use, err error) {
+func (r resolver) findUses(lookupKey string, before client.Cursor) ([]*history.Use, error) {
+	return r.listUses(lookupKey, before, r.index.FindUses)
+}
+
+// listUses is findUses among the results of findInIndex.
+func (r resolver) listUses(
+	lookupKey string, before client.Cursor, findInIndex func(indexKey string) ([]*history.Use, error),
+) (uses []*history.Use, err error) {
 	for _, key := range r.scheme.ListIndexKeys(lookupKey) {
-		listed, err := r.index.FindUses(key)
+		listed, err := findInIndex(key)
 		if err != nil {
 			return nil, err
 		}
@@ -195,14 +202,18 @@ func computeRank(status *Status, isEqual, hasSameID bool) rank {
 	return rankOtherPayment
 }
 
-// findStatus returns the present status of an original. One that is no payment counts as a failed one.
-func (r resolver) findStatus(use *history.Use) (Status, error) {
+// convertUse returns the status of use as of its block.
+func convertUse(use *history.Use) Status {
 	kind := use.Kind
-	if use.GroupID != "" {
+	if use.GroupID != "" && !use.IsOnlyLeg {
 		kind = chain.KindGroup
 	}
-	position := client.Position{Height: use.Cursor.Height, Index: use.Cursor.Index}
-	status := convertResult(use.Result, kind, position)
+	return convertResult(use.Result, kind, getPosition(use.Cursor))
+}
+
+// findStatus returns the present status of an original. One that is no payment counts as a failed one.
+func (r resolver) findStatus(use *history.Use) (Status, error) {
+	status := convertUse(use)
 	switch {
 	case use.Result.IsRepeat() && !status.hasFailed():
 		status.Outcome = outcomeUnknown

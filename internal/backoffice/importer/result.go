@@ -58,12 +58,43 @@ type Result struct {
 	Status
 	// IsRepeat means that the operation at Position preceded the import, so the import moved nothing.
 	IsRepeat bool
+	// Receipt is nil, or proves the operation that the import has executed for the payment. For an answer, or after a
+	// conflict, that is not the one at Position.
+	Receipt *client.Receipt
+
+	instruction *instruction
 }
 
 // IsFinal reports whether the payment has an outcome that will never change.
 func (s *Status) IsFinal() bool {
 	return s.Position.Height != 0 && s.Outcome != OutcomeHeld && s.Outcome != OutcomePending &&
 		s.Reason != ReasonPossibleDuplicate
+}
+
+// The results of Status.GetState. Only the first two are final.
+const (
+	StateSettled = "settled"
+	StateFailed  = "failed"
+	StateHeld    = "held"
+	StateUnknown = "unknown"
+)
+
+// GetState returns StateFailed only for a final outcome: a payment that one import did not execute may be paid by another.
+func (s *Status) GetState() string {
+	switch {
+	case s.Outcome == OutcomeSettled:
+		return StateSettled
+	case s.Outcome == OutcomeHeld:
+		return StateHeld
+	case s.IsFinal():
+		return StateFailed
+	}
+	return StateUnknown
+}
+
+// HasOwnReceipt reports whether the operation at Position proves the status. That of a conflict is another payment.
+func (s *Status) HasOwnReceipt() bool {
+	return s.GetState() != StateUnknown && s.Outcome != OutcomeConflict
 }
 
 // IsAsRequested reports whether the payment has settled or, for the reject of a hold, whether that is released.

@@ -51,7 +51,9 @@ type submission struct {
 	status    Status
 	// isRepeat is set for an answer whose hold another operation has ended.
 	isRepeat bool
-	done     chan struct{}
+	// receipt is that of the operation that was sent, or nil.
+	receipt *client.Receipt
+	done    chan struct{}
 }
 
 // Submit settles the payments of a file without problems, and calls onResult for each, in the file's order. When ctx
@@ -173,7 +175,10 @@ func (r *run) waitForResult(ctx context.Context, s *submission) *Result {
 	default:
 		return &Result{Payment: &s.Payment, Status: Status{Outcome: OutcomePending}}
 	}
-	result := &Result{Payment: &s.Payment, Status: s.status, IsRepeat: s.isRepeat}
+	result := &Result{Payment: &s.Payment, Status: s.status, IsRepeat: s.isRepeat, instruction: s.instruction}
+	if s.receipt != nil && !s.receipt.Result.IsRepeat() {
+		result.Receipt = s.receipt
+	}
 	if !s.isAnswer() {
 		result.IsRepeat = s.status.Position.Height != 0 && s.status.Position.Height <= r.startHeight
 	}
@@ -236,7 +241,7 @@ func limitExpiry(expiresAtMs, createdAtMs, deadlineMs int64) int64 {
 // checkDeadline returns errDeadline if the payment of i, sent now, could execute too late.
 func (r *run) checkDeadline(i *instruction) error {
 	if i.DeadlineMs != 0 &&
-		r.options.isTooLate(i.DeadlineMs, time.Now().Add(r.importer.config.Verifier.GetClockLag()).UnixMilli()) {
+		r.options.isTooLate(i, time.Now().Add(r.importer.config.Verifier.GetClockLag()).UnixMilli()) {
 		return errDeadline
 	}
 	return nil
@@ -244,6 +249,7 @@ func (r *run) checkDeadline(i *instruction) error {
 
 func (r *run) sendOperation(ctx context.Context, s *submission) {
 	onReceipt := func(receipt *client.Receipt, err error) {
+		s.receipt = receipt
 		if err != nil {
 			r.finishSubmission(s, Status{Outcome: OutcomePending}, err)
 		} else if status, isComplete := r.convertReceipt(s, receipt); isComplete {
@@ -256,6 +262,9 @@ func (r *run) sendOperation(ctx context.Context, s *submission) {
 		}
 	}
 	operation, err := r.buildOperation(s.instruction)
+	if err == nil && operation.Kind == chain.KindTransfer && r.options.hasLedgerDeadline(&s.Payment) {
+		operation, err = r.buildGroup(ctx, []*instruction{s.instruction}) // Unlike a transfer, it has an expiry.
+	}
 	for err = cmp.Or(err, client.ErrQueueFull); errors.Is(err, client.ErrQueueFull); {
 		if err = cmp.Or(r.submitCtx.Err(), r.payer.WaitForCapacity(r.submitCtx), r.checkDeadline(s.instruction)); err == nil {
 			err = r.payer.SubmitAsync(operation, onReceipt)

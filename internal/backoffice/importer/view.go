@@ -53,6 +53,12 @@ func (m *Importer) loadView(ctx context.Context) (*view, error) {
 		}
 		return nil
 	}
+	if m.config.IsService {
+		if cached := findRecentView(m.config.MaxViewAge); cached != nil {
+			return cached, nil
+		}
+		return nil, fmt.Errorf("the index has not reached the latest block within the last %v", m.config.MaxViewAge)
+	}
 	// From half that age on, one call replaces the view while the others go on using it.
 	refreshAge := m.config.MaxViewAge / 2
 	if cached := findRecentView(refreshAge); cached != nil {
@@ -109,6 +115,12 @@ func (m *Importer) readView(ctx context.Context) (*view, error) {
 	v.checkedThroughMs = max(v.blockTimeMs, declaration.TimeMs)
 	if declaration.TimeMs > v.blockTimeMs {
 		v.latestHeight = declarationHeight
+	}
+	if m.config.IsService {
+		return v, m.UseLookups(ctx, v.latestHeight, func(index *history.Index) error {
+			v.indexState = index.GetState()
+			return nil
+		})
 	}
 	return v, m.updateIndex(ctx, func(index *history.Index) error {
 		err := m.advanceIndex(ctx, index, v.latestHeight)

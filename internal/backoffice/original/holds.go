@@ -32,10 +32,11 @@ func NewRejectedState(details *chain.Details) HoldState {
 // FindHoldState returns the state, at the last block of index, of the hold that an entry has opened.
 func FindHoldState(index *history.Lookups, hold *client.Entry) (HoldState, error) {
 	end, err := index.FindHoldEnd(hold)
-	return convertHoldEnd(end), err
+	return ConvertHoldEnd(end), err
 }
 
-func convertHoldEnd(end history.HoldEnd) HoldState {
+// ConvertHoldEnd returns the state of a hold that has end.
+func ConvertHoldEnd(end history.HoldEnd) HoldState {
 	switch {
 	case end.IsExpired:
 		return HoldState{Status: client.HoldExpired}

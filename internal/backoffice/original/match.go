@@ -81,7 +81,7 @@ func newQuery(payment *paymentfile.Payment, earlierReleaseEndMs int64) *query {
 		q.elements = slices.DeleteFunc([]transmissionElement{
 			{"OrgnlClrSysRef", "PmtId/ClrSysRef", stated.ClearingReference},
 			{"OrgnlMsgId", "MsgId", stated.MessageID},
-			{"OrgnlIntrBkSttlmDt", "IntrBkSttlmDt", removeZone(stated.SettlementDate)},
+			{"OrgnlIntrBkSttlmDt", "IntrBkSttlmDt", identity.RemoveZone(stated.SettlementDate)},
 		}, func(e transmissionElement) bool {
 			return e.text == "" || e.path == "MsgId" && holdsMessageIDPattern.MatchString(e.text)
 		})
@@ -89,7 +89,13 @@ func newQuery(payment *paymentfile.Payment, earlierReleaseEndMs int64) *query {
 	return q
 }
 
-func removeZone(date string) string { return date[:min(len(date), len(time.DateOnly))] }
+// GetAnsweredHeight returns the height of the hold that an answer names by its hold reference, or else 0.
+func GetAnsweredHeight(payment *paymentfile.Payment) (height uint64) {
+	if q := newQuery(payment, 0); q.isAnswer() {
+		_, _ = fmt.Sscanf(q.holdReference, history.HoldReferencePrefix+"%d", &height) // A failure leaves 0.
+	}
+	return height
+}
 
 func (q *query) isAnswer() bool { return q.Operation.Kind.IsHoldAnswer() }
 
@@ -170,7 +176,7 @@ func (q *query) compareElements(payment *history.Received) comparison {
 	for _, element := range q.elements {
 		actual := payment.Details.GetText(element.path)
 		if element.path == "IntrBkSttlmDt" {
-			actual = removeZone(actual)
+			actual = identity.RemoveZone(actual)
 		}
 		result.isExact = result.isExact && actual == element.text
 		if actual != element.text && actual != "" && !iso20022.IsPlaceholder(actual) && result.contradiction == "" {

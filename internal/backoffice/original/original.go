@@ -102,7 +102,7 @@ func (s *Source) searchIndex(found *search) (err error) {
 	}
 	found.selected, found.Problem = found.selectPayment(payments)
 	if found.selected != nil && found.selected.Kind == chain.KindHold {
-		found.Hold = convertHoldEnd(found.selected.End)
+		found.Hold = ConvertHoldEnd(found.selected.End)
 	}
 	return err
 }

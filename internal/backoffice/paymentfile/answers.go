@@ -42,16 +42,36 @@ func (m *message) readAnswer(transaction *chain.Element, payment *Payment) error
 	original.PayerAgent = ReadAgent(iso20022.FindChild(transaction, "OrgnlTxRef/DbtrAgt"))
 	original.PayeeAgent = ReadAgent(iso20022.FindChild(transaction, "OrgnlTxRef/CdtrAgt"))
 	payment.Original = original
-	payment.References = References{
-		MessageID: m.id, MessageName: m.name, InstructionID: original.InstructionID, EndToEndID: original.EndToEndID,
-		TransactionID: original.TransactionID, UETR: original.UETR,
-	}
+	payment.References = original.buildReferences(m.id, m.name)
 	reason := cmp.Or(iso20022.FindChild(transaction, "StsRsnInf"), iso20022.FindChild(group, "StsRsnInf"))
 	if kind == chain.KindReject && reason != nil {
 		payment.Operation.Details = &chain.Details{Elements: []chain.Element{*reason}}
 		payment.Operation.Memo = joinAdditionalInformation(reason)
 	}
 	return m.reader.handler.HandlePayment(payment)
+}
+
+func (o *Original) buildReferences(messageID, messageName string) References {
+	return References{
+		MessageID: messageID, MessageName: messageName, InstructionID: o.InstructionID, EndToEndID: o.EndToEndID,
+		TransactionID: o.TransactionID, UETR: o.UETR,
+	}
+}
+
+// readStatusRequest reads a TxInf element of a pacs.028. Its answer names the payment's message, if it states that.
+func (m *message) readStatusRequest(transaction *chain.Element, payment *Payment) (err error) {
+	if payment.Original, err = m.readOriginal(transaction); err != nil {
+		return err
+	}
+	group := cmp.Or(iso20022.FindChild(transaction, "OrgnlGrpInf"), m.findOriginalGroup(transaction))
+	messageID := iso20022.GetText(group, "OrgnlMsgId")
+	messageName := iso20022.GetText(group, "OrgnlMsgNmId")
+	if messageID == "" || messageName == "" {
+		messageID = m.id
+		messageName = m.name
+	}
+	payment.References = payment.Original.buildReferences(messageID, messageName)
+	return checkReferences(messageID, messageName)
 }
 
 func isRejectedGroup(group *chain.Element) bool { return iso20022.GetText(group, "GrpSts") == "RJCT" }

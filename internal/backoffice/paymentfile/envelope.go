@@ -56,10 +56,11 @@ type xmlReader struct {
 }
 
 func readXML(source textSource, options Options, handler Handler) error {
+	families, rootElements := options.describeMessageKinds()
 	input := &xmlSource{Reader: source.Reader}
 	r := &xmlReader{
 		source: source, input: input, decoder: xml.NewDecoder(input), options: options, handler: handler,
-		clearingSystems: make(map[string]string), checker: envelopeChecker{rules: options.Rules},
+		clearingSystems: make(map[string]string), checker: envelopeChecker{rules: options.Rules, families: families},
 	}
 	r.decoder.CharsetReader = func(label string, _ io.Reader) (io.Reader, error) {
 		// A byte order mark overrides the declaration, and UTF-16 without one does not get here.
@@ -85,10 +86,7 @@ func readXML(source textSource, options Options, handler Handler) error {
 	case !errors.Is(err, io.EOF):
 		return err
 	case r.messageCount == 0:
-		return &Problem{
-			1, "the XML has no element FIToFICstmrCdtTrf, PmtRtr or FIToFIPmtStsRpt, so it is not a " +
-				"pacs.008, pacs.004 or pacs.002 message",
-		}
+		return &Problem{1, fmt.Sprintf("the XML has no element %s, so it is not a %s message", rootElements, families)}
 	case r.businessHeader != nil:
 		return &Problem{line, "an AppHdr has no message after it"}
 	}
@@ -149,13 +147,13 @@ func (r *xmlReader) getParentName() string {
 	return r.envelope[len(r.envelope)-1]
 }
 
-func newOtherMessageProblem(line int, name string) *Problem {
-	return &Problem{line, fmt.Sprintf("%.60s is not a pacs.008, pacs.004 or pacs.002 message, and the import would "+
-		"skip it; remove it from the file", name)}
+func (c *envelopeChecker) newOtherMessageProblem(line int, name string) *Problem {
+	return &Problem{line, fmt.Sprintf("%.60s is not a %s message, and the import would skip it; remove it from the file",
+		name, c.families)}
 }
 
 func (r *xmlReader) openElement(start *xml.StartElement, line int) error {
-	name, kind := start.Name.Local, messageKinds[start.Name.Local]
+	name, kind := start.Name.Local, r.options.findMessageKind(start.Name.Local)
 	messageName, isISO := strings.CutPrefix(start.Name.Space, namespacePrefix)
 	hasCurrency := slices.ContainsFunc(start.Attr, func(attribute xml.Attr) bool {
 		return attribute.Name.Local == "Ccy"
@@ -182,13 +180,13 @@ func (r *xmlReader) openElement(start *xml.StartElement, line int) error {
 	case name == "AppHdr":
 		return r.readBusinessHeader(start, line)
 	case r.getParentName() == "Document" && isISO:
-		return newOtherMessageProblem(line, fmt.Sprintf("%.30s (%s)", name, messageName))
+		return r.checker.newOtherMessageProblem(line, fmt.Sprintf("%.30s (%s)", name, messageName))
 	case r.getParentName() == "Document" || hasCurrency || messagePart.MatchString(name):
-		return newOtherMessageProblem(line, r.getParentName()+"/"+name)
+		return r.checker.newOtherMessageProblem(line, r.getParentName()+"/"+name)
 	case len(r.envelope) == maxEnvelopeDepth:
 		return &Problem{line, fmt.Sprintf("elements are nested more than %d deep", maxEnvelopeDepth)}
 	case isISO && name != "Document" && !knownMessageName.MatchString(messageName):
-		return newOtherMessageProblem(line, fmt.Sprintf("%.30s (%s)", name, messageName))
+		return r.checker.newOtherMessageProblem(line, fmt.Sprintf("%.30s (%s)", name, messageName))
 	}
 	r.envelope = append(r.envelope, name)
 	r.isElementEmpty = true

@@ -29,8 +29,10 @@ var embeddedMessage = regexp.MustCompile(`<\w|\{[14]:|:20:`)
 
 // envelopeChecker applies client.FileRules to everything in an XML file that is outside its messages.
 type envelopeChecker struct {
-	rules   client.FileRules
-	unknown unknownNames
+	// families names the accepted messages.
+	families string
+	rules    client.FileRules
+	unknown  unknownNames
 	// missingPaths holds the paths with a required value that an open element has not had yet.
 	missingPaths []string
 }
@@ -92,7 +94,7 @@ func (c *envelopeChecker) checkValue(valuePath, value string, line int) error {
 	_, isRequired := c.rules.RequiredValues[valuePath]
 	switch name := path.Base(valuePath); {
 	case valuePath == "" || embeddedMessage.MatchString(value):
-		return newOtherMessageProblem(line, fmt.Sprintf("the text %.40q", value))
+		return c.newOtherMessageProblem(line, fmt.Sprintf("the text %.40q", value))
 	case isEnvelopeTestMark(name, value):
 		return &Problem{line, newTestMarkError(name, value).Error()}
 	case isInAllianceHeader && headerKind != "Message":

@@ -22,11 +22,13 @@ const maxDecimals = 18
 // maxOriginalGroups bounds the messages that one pacs.002 message answers.
 const maxOriginalGroups = 200
 
-// messageKind holds the names in which pacs.008, pacs.004 and pacs.002 differ.
+// messageKind holds the names in which pacs.008, pacs.004, pacs.002 and pacs.028 differ.
 type messageKind struct {
 	// defaultName stands in for the version of a message without a namespace.
 	family, defaultName                    string
 	headerType, transaction, amount, total string
+	// transactionType is the type of transaction in the schema, if that has another name.
+	transactionType string
 	// originalGroup is the element about the message that this one answers, or "".
 	originalGroup string
 	// debitAgents and creditAgents are the paths of the agents that settle in place of InstgAgt and InstdAgt.
@@ -50,11 +52,33 @@ var (
 		family: "pacs.002", defaultName: "pacs.002.001.10",
 		headerType: "StatusGrpHdr", transaction: "TxInfAndSts", originalGroup: "OrgnlGrpInfAndSts",
 	}
+	statusRequestKind = &messageKind{
+		family: "pacs.028", defaultName: "pacs.028.001.03", headerType: "StatusGrpHdr", transaction: "TxInf",
+		transactionType: "StatusRequestTxInf", originalGroup: "OrgnlGrpInf",
+	}
 	// messageKinds has the root element as its key.
 	messageKinds = map[string]*messageKind{
 		"FIToFICstmrCdtTrf": creditTransferKind, "PmtRtr": returnKind, "FIToFIPmtStsRpt": statusKind,
 	}
 )
+
+// findMessageKind returns the kind of the message with the root element name, or nil if options do not accept it.
+func (o *Options) findMessageKind(name string) *messageKind {
+	if !o.IsStatusRequest {
+		return messageKinds[name]
+	} else if name == "FIToFIPmtStsReq" {
+		return statusRequestKind
+	}
+	return nil
+}
+
+// describeMessageKinds returns the families and the root elements of the messages that options accept.
+func (o *Options) describeMessageKinds() (families, rootElements string) {
+	if o.IsStatusRequest {
+		return "pacs.028", "FIToFIPmtStsReq"
+	}
+	return "pacs.008, pacs.004 or pacs.002", "FIToFICstmrCdtTrf, PmtRtr or FIToFIPmtStsRpt"
+}
 
 // message is the state of one message that is being read.
 type message struct {
@@ -64,7 +88,7 @@ type message struct {
 	line   int
 	// businessHeader may be nil.
 	businessHeader, header *chain.Element
-	// originalGroups has several elements only in pacs.002.
+	// originalGroups has several elements only in pacs.002 and pacs.028.
 	originalGroups []*chain.Element
 	id             string
 	writtenAtMs    int64
@@ -88,7 +112,7 @@ func (m *message) readChild(start *xml.StartElement, line int) (err error) {
 			contentErr = m.checkHeader()
 		}
 	case name == m.kind.originalGroup && m.transactionCount+len(m.batch) == 0 &&
-		(len(m.originalGroups) == 0 || m.kind == statusKind):
+		(len(m.originalGroups) == 0 || m.kind.amount == ""):
 		if len(m.originalGroups) == maxOriginalGroups {
 			return &Problem{line, fmt.Sprintf("the message has more than %d %s; split it", maxOriginalGroups, name)}
 		}
@@ -180,7 +204,7 @@ func (m *message) flushTransactions() error {
 	batch := m.batch
 	m.batch = nil
 	m.batchBytes = 0
-	parseTransactions(batch, m.kind.transaction)
+	parseTransactions(batch, cmp.Or(m.kind.transactionType, m.kind.transaction))
 	for _, parsed := range batch {
 		if parsed.err != nil {
 			return parsed.err
@@ -198,6 +222,8 @@ func (m *message) handleTransaction(transaction *chain.Element, contentErr error
 	fieldErrors := []error{contentErr}
 	if contentErr == nil && m.kind == statusKind {
 		return m.readAnswer(transaction, payment)
+	} else if contentErr == nil && m.kind == statusRequestKind {
+		fieldErrors[0] = m.readStatusRequest(transaction, payment)
 	} else if contentErr == nil {
 		fieldErrors = m.convertTransaction(transaction, payment)
 	}
@@ -219,9 +245,11 @@ func (m *message) checkTotals() {
 		report("the message has no GrpHdr")
 		return
 	}
-	if m.kind == statusKind {
-		if m.transactionCount == 0 {
+	if m.kind.amount == "" {
+		if m.transactionCount == 0 && m.kind == statusKind {
 			report("the message has no TxInfAndSts; a group status alone answers no hold, so list each one")
+		} else if m.transactionCount == 0 {
+			report("the message has no TxInf; list each payment")
 		}
 		return
 	}

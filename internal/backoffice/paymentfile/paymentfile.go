@@ -43,6 +43,11 @@ type Options struct {
 	// TimeZone is that of dates and times without a zone. If it is nil, such a time of settlement is an error, and the
 	// machine's zone applies to a CSV row.
 	TimeZone *time.Location
+	// InstantTimeout, unless 0, gives a transaction with the local instrument INST a deadline: that long after its
+	// AccptncDtTm, or else after its CreDtTm.
+	InstantTimeout time.Duration
+	// IsStatusRequest accepts only pacs.028, in place of the other messages. Its payments have only an Original.
+	IsStatusRequest bool
 	// NowMs is the time after which a date in a CSV row is in the future. 0 means the present.
 	NowMs int64
 }

@@ -78,7 +78,25 @@ func (m *message) readSchedule(transaction *chain.Element, payment *Payment) err
 			limits = append(limits, timeLimit{"SttlmTmReq/" + child.Name, day + "T" + child.Text})
 		}
 	}
-	return applyTimeLimits(limits, m.reader.options.TimeZone, payment)
+	return cmp.Or(m.readInstantDeadline(transaction, payment), applyTimeLimits(limits, m.reader.options.TimeZone, payment))
+}
+
+func (m *message) readInstantDeadline(transaction *chain.Element, payment *Payment) error {
+	options := &m.reader.options
+	paymentType := cmp.Or(iso20022.FindChild(transaction, "PmtTpInf"), iso20022.FindChild(m.header, "PmtTpInf"))
+	if options.InstantTimeout == 0 || m.kind != creditTransferKind || iso20022.GetText(paymentType, "LclInstrm/Cd") != "INST" {
+		return nil
+	}
+	start := time.UnixMilli(m.writtenAtMs)
+	if text := cmp.Or(iso20022.GetText(transaction, "AccptncDtTm"),
+		iso20022.GetText(transaction, "AddtlDtTm/AccptncDtTm")); text != "" {
+		var err error
+		if start, err = parseZonedTime("AccptncDtTm", dateTimeLayout, text, options.TimeZone); err != nil {
+			return err
+		}
+	}
+	payment.DeadlineMs = max(start.Add(options.InstantTimeout).UnixMilli(), 1)
+	return nil
 }
 
 // timeLimit is an element that holds the earliest or the latest time of settlement. An empty text sets no limit.

@@ -48,7 +48,8 @@ func WriteCamt053(output io.Writer, statement *history.Statement, format Stateme
 	// Every export of a period has the same ID, so that an accounting system recognizes a second one.
 	digest := sha256.Sum256(fmt.Appendln(nil, statement.ChainID, statement.Account, period, statement.IsFinal))
 	id, createdAt := fmt.Sprintf("S%X", digest[:16]), format.formatTime(time.Now().UnixMilli())
-	w := camt053Writer{startDocument(output, messageName, camt053Root, id, createdAt), format}
+	w := camt053Writer{startFile(output, largeBufferBytes), format}
+	w.startDocument(messageName, camt053Root, id, createdAt)
 	// ToDtTm is inclusive, and the period's end is not.
 	firstTime, lastTime := w.formatTime(period.FromMs), w.formatTime(max(period.ToMs-1, period.FromMs))
 	w.writeMarkup("<Stmt><Id>", id, "</Id><CreDtTm>", createdAt, "</CreDtTm>")

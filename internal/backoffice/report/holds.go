@@ -96,9 +96,8 @@ func WritePacs008Holds(output io.Writer, readHolds HoldReader, onOmitted func(Ho
 	if holdCount == 0 {
 		return errors.New("no hold is open that pacs.008 can list, and such a message cannot be empty")
 	}
-	w := startMessage(output, "pacs.008.001.08", pacs008Root, rand.Text(), FormatTime(time.Now().UnixMilli()))
-	w.writeElement("NbOfTxs", strconv.Itoa(holdCount))
-	w.writeMarkup("<SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>\n")
+	w := startFile(output, largeBufferBytes)
+	w.startPacs008(rand.Text(), FormatTime(time.Now().UnixMilli()), holdCount)
 	err := readHolds(func(hold HoldRow) error {
 		if iso20022.IsAmount(hold.Amount) {
 			w.writeHoldTransaction(&hold)
@@ -106,6 +105,12 @@ func WritePacs008Holds(output io.Writer, readHolds HoldReader, onOmitted func(Ho
 		return nil
 	})
 	return cmp.Or(err, w.finishDocument(pacs008Root))
+}
+
+func (w xmlWriter) startPacs008(messageID, createdAt string, transactionCount int) {
+	w.startMessage("pacs.008.001.08", pacs008Root, messageID, createdAt)
+	w.writeElement("NbOfTxs", strconv.Itoa(transactionCount))
+	w.writeMarkup("<SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf></GrpHdr>\n")
 }
 
 // nestElement returns an element at the end of path with text.

@@ -30,6 +30,9 @@ func (d *pendingDetails) takeReferences(id string) paymentfile.References {
 
 // readReferences is takeReferences for details, which may be nil, without changing them.
 func readReferences(id string, details *chain.Details) paymentfile.References {
+	if details == nil || len(details.Elements) == 0 {
+		return deriveReferences(id)
+	}
 	var pending pendingDetails
 	for _, name := range []string{"MsgId", "PmtId"} {
 		appendChild(&pending.Element, details.FindElement(name))
@@ -50,12 +53,16 @@ type statementRow struct {
 
 func buildStatementRow(statement *history.Statement, entry *history.Entry) (*statementRow, error) {
 	position, err := statement.FindPaymentPosition(entry)
+	return newStatementRow(entry, position), err
+}
+
+func newStatementRow(entry *history.Entry, position client.Position) *statementRow {
 	row := &statementRow{Entry: entry, payer: entry.Signer, paymentID: entry.ID, position: position}
-	if entry.Kind == chain.KindAccept {
+	if entry.Kind.IsHoldAnswer() {
 		row.payer = entry.OriginalSigner
 		row.paymentID = entry.OriginalID
 	}
-	return row, err
+	return row
 }
 
 // readStatementRows calls onRow for each credit and debit of statement, oldest first.
@@ -69,10 +76,10 @@ func readStatementRows(statement *history.Statement, onRow func(*statementRow) e
 	})
 }
 
-// getCustomerPayment returns the ID and the details of the payment whose references the row has: for a return, the
-// original.
+// getCustomerPayment returns the ID and the details of the payment whose references the row has: for a return or a
+// reject, the original.
 func (r *statementRow) getCustomerPayment() (id string, details *chain.Details) {
-	if r.Kind == chain.KindReturn {
+	if r.Kind == chain.KindReturn || r.Kind == chain.KindReject {
 		return r.OriginalID, r.OriginalDetails
 	}
 	return r.paymentID, r.Details

@@ -57,7 +57,11 @@ func FormatTime(timeMs int64) string {
 	return time.UnixMilli(timeMs).UTC().Format(timeLayout)
 }
 
-func formatPosition(position chain.Position) string {
+// FormatPosition returns HEIGHT-INDEX, as in ClrSysRef, or "" for the zero position.
+func FormatPosition(position chain.Position) string {
+	if position.Height == 0 {
+		return ""
+	}
 	return strconv.FormatUint(position.Height, 10) + "-" + strconv.Itoa(position.Index)
 }
 
@@ -65,21 +69,31 @@ func formatPosition(position chain.Position) string {
 // A write error recurs at Flush.
 type xmlWriter struct{ *bufio.Writer }
 
-// startDocument writes everything up to the end of the group header of an ISO 20022 message.
-func startDocument(output io.Writer, messageName, rootElement, messageID, createdAt string) xmlWriter {
-	w := startMessage(output, messageName, rootElement, messageID, createdAt)
-	w.writeMarkup("</GrpHdr>\n")
+// newXMLWriter takes largeBufferBytes, unless the output is often one short response.
+func newXMLWriter(output io.Writer, bufferBytes int) xmlWriter {
+	return xmlWriter{bufio.NewWriterSize(output, bufferBytes)}
+}
+
+// startFile is newXMLWriter, and writes the XML declaration.
+func startFile(output io.Writer, bufferBytes int) xmlWriter {
+	w := newXMLWriter(output, bufferBytes)
+	w.writeMarkup(xml.Header)
 	return w
 }
 
+const smallBufferBytes, largeBufferBytes = 1 << 10, 1 << 16
+
+// startDocument writes everything up to the end of the group header of an ISO 20022 message.
+func (w xmlWriter) startDocument(messageName, rootElement, messageID, createdAt string) {
+	w.startMessage(messageName, rootElement, messageID, createdAt)
+	w.writeMarkup("</GrpHdr>\n")
+}
+
 // startMessage is startDocument for a group header with further elements, which it leaves open.
-func startMessage(output io.Writer, messageName, rootElement, messageID, createdAt string) xmlWriter {
-	w := xmlWriter{bufio.NewWriterSize(output, 1<<16)}
-	w.writeMarkup(xml.Header, `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:`, messageName, "\">\n<", rootElement,
-		">\n<GrpHdr>")
+func (w xmlWriter) startMessage(messageName, rootElement, messageID, createdAt string) {
+	w.writeMarkup(`<Document xmlns="urn:iso:std:iso:20022:tech:xsd:`, messageName, "\">\n<", rootElement, ">\n<GrpHdr>")
 	w.writeElement("MsgId", messageID)
 	w.writeElement("CreDtTm", createdAt)
-	return w
 }
 
 func (w xmlWriter) finishDocument(rootElement string) error {

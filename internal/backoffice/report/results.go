@@ -57,6 +57,7 @@ func (w *csvResults) Finish() error {
 }
 
 const (
+	pacs002Name                    = "pacs.002.001.10"
 	pacs002Root                    = "FIToFIPmtStsRpt"
 	maxAdditionalInformationLength = 105
 )
@@ -70,20 +71,21 @@ var rejectionCodes = map[string]string{
 	chain.ReasonNotAuthorized.String():         "AG01",
 	chain.ReasonKeyLimitExceeded.String():      "AM02",
 	chain.ReasonReturnExceedsOriginal.String(): "AM09",
+	chain.ReasonExpired.String():               "AB03",
 }
 
 type pacs002Results struct{ xmlWriter }
 
 // NewPacs002Results returns a writer of a pacs.002.001.10 status report.
 func NewPacs002Results(output io.Writer) ResultWriter {
-	return pacs002Results{
-		startDocument(output, "pacs.002.001.10", pacs002Root, rand.Text(), FormatTime(time.Now().UnixMilli())),
-	}
+	w := startFile(output, smallBufferBytes)
+	w.startDocument(pacs002Name, pacs002Root, rand.Text(), FormatTime(time.Now().UnixMilli()))
+	return pacs002Results{w}
 }
 
 // getTransactionStatus returns RJCT only for a final outcome: a payment that this import did not execute may
 // have been paid by an earlier one.
-func getTransactionStatus(result *importer.Result) (status, reasonCode string) {
+func getTransactionStatus(result *importer.Status) (status, reasonCode string) {
 	switch result.Outcome {
 	case client.OutcomeSettled.String():
 		return "ACSC", ""
@@ -121,7 +123,7 @@ func (w pacs002Results) WriteResult(result *importer.Result) error {
 	w.writeElement("OrgnlEndToEndId", references.EndToEndID)
 	w.writeElement("OrgnlTxId", references.TransactionID)
 	w.writeElement("OrgnlUETR", references.UETR)
-	status, reasonCode := getTransactionStatus(result)
+	status, reasonCode := getTransactionStatus(&result.Status)
 	w.writeElement("TxSts", status)
 	if reasonCode != "" {
 		w.writeMarkup("<StsRsnInf><Rsn>")
@@ -138,9 +140,7 @@ func (w pacs002Results) WriteResult(result *importer.Result) error {
 		w.writeElement("AddtlInf", longID)
 		w.writeMarkup("</StsRsnInf>")
 	}
-	if result.Position.Height != 0 {
-		w.writeElement("ClrSysRef", formatPosition(result.Position))
-	}
+	w.writeElement("ClrSysRef", FormatPosition(result.Position))
 	_, err := w.WriteString("</TxInfAndSts>\n")
 	return err
 }

@@ -1,0 +1,215 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
+)
+
+// FollowChain indexes each block as it arrives, until ctx ends or a read fails. It needs Config.IsService.
+func (m *Importer) FollowChain(ctx context.Context) error {
+	return m.UseLookups(ctx, 0, func(index *history.Index) error {
+		return index.Follow(ctx, m.getSource(), func(block *client.CommittedBlock, entries []client.Entry) {
+			m.config.Client.AdvanceHeight(block.Header.Height)
+			m.accounts.removeChangedAccounts(block)
+			m.holdWaiters.signalEndedHolds(block.Header.TimeMs, entries)
+		})
+	})
+}
+
+// RefreshView reads the state against which the next files are validated, once the index has reached it. It needs
+// Config.IsService.
+func (m *Importer) RefreshView(ctx context.Context) error {
+	defer m.RetainIndex()()
+	latest, err := m.readView(ctx)
+	if err == nil {
+		m.view.Store(latest)
+	}
+	return err
+}
+
+// maxClockLead is the longest wait for the creation time of a payment from a machine whose clock is ahead.
+const maxClockLead = 2 * time.Second
+
+func (v *fileValidator) waitForCreationTime(writtenAtMs int64) error {
+	if lead := writtenAtMs - v.nowMs; !v.IsService || lead <= 0 || lead > maxClockLead.Milliseconds() {
+		return nil
+	}
+	select {
+	case <-time.After(time.Until(time.UnixMilli(writtenAtMs))):
+		v.nowMs = writtenAtMs
+		return nil
+	case <-v.ctx.Done():
+		return v.ctx.Err()
+	}
+}
+
+// holdWaiters holds the calls that wait for the ends of the firm's own holds, so that a block wakes only those that it
+// concerns.
+type holdWaiters struct {
+	mutex   sync.Mutex
+	waiters map[*holdWaiter]struct{}
+}
+
+type holdWaiter struct {
+	hold *client.Entry
+	// signal has an element once a block may have ended hold.
+	signal chan struct{}
+}
+
+func (h *holdWaiters) addWaiter(hold *client.Entry) (signal <-chan struct{}, remove func()) {
+	waiter := &holdWaiter{hold, make(chan struct{}, 1)}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.waiters == nil {
+		h.waiters = make(map[*holdWaiter]struct{})
+	}
+	h.waiters[waiter] = struct{}{}
+	return waiter.signal, func() {
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		delete(h.waiters, waiter)
+	}
+}
+
+func (h *holdWaiters) signalEndedHolds(timeMs int64, entries []client.Entry) {
+	isAnswered := make(map[string]bool)
+	for index := range entries {
+		if entries[index].Kind.IsHoldAnswer() {
+			isAnswered[entries[index].OriginalID] = true
+		}
+	}
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for waiter := range h.waiters {
+		if waiter.hold.ExpiresAtMs <= timeMs || isAnswered[waiter.hold.ID] {
+			select {
+			case waiter.signal <- struct{}{}:
+			default:
+			}
+		}
+	}
+}
+
+// WaitForHolds updates the results of Submit that are held, as their holds end, until ctx ends. A result that it cannot
+// update remains true as of an earlier block. It needs Config.IsService.
+func (f *File) WaitForHolds(ctx context.Context, results []*Result) {
+	r := &run{File: f, payer: f.importer.config.Client}
+	var waiters sync.WaitGroup
+	for _, result := range results {
+		if result.Outcome == OutcomeHeld && !result.instruction.isAnswer() {
+			waiters.Go(func() {
+				if status, err := r.waitForHold(ctx, result); err == nil && status.Position.Height != 0 {
+					result.Status = status
+				}
+			})
+		}
+	}
+	waiters.Wait()
+}
+
+// waitForHold returns the status that a repeat of the payment has once its hold has ended.
+func (r *run) waitForHold(ctx context.Context, result *Result) (Status, error) {
+	err := r.importer.UseLookups(ctx, result.Position.Height, func(index *history.Index) error {
+		hold, err := index.FindUseAt(result.Position)
+		if err != nil {
+			return err
+		}
+		signal, remove := r.importer.holdWaiters.addWaiter(&hold.Entry)
+		defer remove()
+		for {
+			if end, err := index.FindHoldEnd(&hold.Entry); err != nil || end != (history.HoldEnd{}) {
+				return err
+			}
+			select {
+			case <-signal:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+	})
+	if err != nil {
+		return Status{}, err
+	}
+	found, _, err := r.resolveAtHeight(ctx, result.instruction, 0)
+	if err != nil {
+		return Status{}, err
+	}
+	return r.bindIdentifiers(ctx, result.instruction, found)
+}
+
+// followedAccounts holds the existing accounts that a service has read, without current balances. An element stays
+// until a block changes the account's attributes.
+type followedAccounts struct {
+	accountCache
+	// changedHeight is that of the last such block. accountCache.mutex guards it.
+	changedHeight uint64
+}
+
+// maxCompleteBlockAge is far below the age at which a block can come from a history segment, which omits the operations
+// of other firms.
+const maxCompleteBlockAge = time.Minute
+
+func (a *followedAccounts) removeChangedAccounts(block *client.CommittedBlock) {
+	var names []string
+	for _, batch := range block.Batches {
+		for index := range batch.Operations {
+			switch operation := &batch.Operations[index]; operation.Kind {
+			case chain.KindCloseAccount, chain.KindRequireHolds, chain.KindAllowTransfers:
+				names = append(names, operation.Debit, operation.Credit)
+			}
+		}
+	}
+	isOld := time.Since(time.UnixMilli(block.Header.TimeMs)) > maxCompleteBlockAge
+	if names == nil && !isOld {
+		return
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.changedHeight = block.Header.Height
+	if isOld {
+		a.accounts = nil
+	}
+	for _, name := range names {
+		delete(a.accounts, name)
+	}
+}
+
+func (a *followedAccounts) addAccounts(height uint64, accounts ...client.Account) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.accounts == nil || len(a.accounts) >= maxCachedAccounts {
+		a.accounts = make(map[string]client.Account)
+	}
+	for index := 0; index < len(accounts) && height >= a.changedHeight; index++ {
+		a.accounts[accounts[index].Name] = accounts[index]
+	}
+}
+
+// loadAccount returns an account without a name if it does not exist. Only that answer needs a read barrier.
+func (a *followedAccounts) loadAccount(ctx context.Context, payer *client.Client, name string) (client.Account, error) {
+	if account, isCached := a.findAccount(name); isCached {
+		return account, nil
+	}
+	_, err := sharePageRead(ctx, &a.reads, name[:len(name)-1], func(ctx context.Context) ([]client.Account, error) {
+		ctx = client.WithMinHeight(ctx, payer.GetVerifiedHeight())
+		page, height, err := payer.ListAccounts(ctx, "", name[:len(name)-1], minAccountPageSize)
+		a.addAccounts(height, page...)
+		return page, err
+	})
+	if account, isCached := a.findAccount(name); isCached || err != nil {
+		return account, err
+	}
+	account, height, err := payer.GetAccount(ctx, name)
+	if errors.Is(err, client.ErrAccountNotFound) {
+		return client.Account{}, nil
+	} else if err == nil {
+		a.addAccounts(height, account)
+	}
+	return account, err
+}

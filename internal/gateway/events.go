@@ -1,0 +1,177 @@
+package gateway
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"encoding/xml"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
+	"github.com/wickerline/wickerline/internal/backoffice/report"
+)
+
+const (
+	defaultEventLimit = 1000
+	maxEventLimit     = 10_000
+	// maxPageBytes ends a page of events early.
+	maxPageBytes = 4 << 20
+)
+
+// eventPageWriter collects one response of the feed.
+type eventPageWriter struct {
+	*receiptFinder
+	limit              int
+	isXML, hasReceipts bool
+	eventCount         int
+	buffer             bytes.Buffer
+	xmlWriter          report.EventWriter
+}
+
+func (g *Gateway) listEvents(c *call) error {
+	page := &eventPageWriter{receiptFinder: g.newReceiptFinder(c), limit: defaultEventLimit, isXML: c.accepts(mediaTypeXML)}
+	wait, err := c.parseWait(0)
+	if err != nil {
+		return err
+	}
+	if page.hasReceipts, err = c.parseBoolean("receipts", false); err != nil {
+		return err
+	}
+	if c.query.Has("limit") {
+		if page.limit, _ = strconv.Atoi(c.query.Get("limit")); page.limit < 1 || page.limit > maxEventLimit {
+			return newParameterError("limit", "must be from 1 to %d", maxEventLimit)
+		}
+	}
+	if _, err := g.getOptions(); err != nil {
+		return err
+	}
+	if page.isXML {
+		page.xmlWriter = report.NewEventWriter(&page.buffer)
+	}
+	ctx, cancel := g.startWait(c.request.Context(), wait)
+	defer cancel()
+	return g.importer.UseLookups(ctx, 0, func(index *history.Index) error {
+		next, err := g.parseAfter(c.query.Get("after"), index.GetState())
+		if err == nil {
+			next, err = page.waitForEvents(ctx, index, next)
+		}
+		if err == nil {
+			page.writeResponse(g.formatCursor(next))
+		}
+		return err
+	})
+}
+
+// waitForEvents adds the events after next once there is one, and returns the cursor that follows them.
+func (p *eventPageWriter) waitForEvents(
+	ctx context.Context, index *history.Index, next history.EventCursor,
+) (_ history.EventCursor, err error) {
+	for {
+		_, changeSignal := index.WatchState()
+		p.deadline = time.Now().Add(receiptTimeout)
+		var isAtEnd bool
+		if next, isAtEnd, err = index.ReadEvents(next, p.addEvent); err != nil || p.eventCount > 0 || !isAtEnd {
+			return next, err
+		}
+		select {
+		case <-changeSignal:
+		case <-ctx.Done():
+			return next, nil
+		}
+	}
+}
+
+func (p *eventPageWriter) addEvent(event *history.Event) (continues bool, err error) {
+	currency, err := p.findCurrency(event.Entry.Currency, event.Entry.Cursor.Height)
+	if err != nil {
+		return false, err
+	}
+	oldCapacity := p.buffer.Cap()
+	if p.isXML {
+		err = p.xmlWriter.WriteEvent(event, p.formatCursor(event.Cursor), currency)
+	} else {
+		err = p.encodeEvent(event, currency)
+	}
+	if err == nil {
+		err = p.reserveMemory(p.call, int64(p.buffer.Cap()-oldCapacity))
+	}
+	p.eventCount++
+	return p.eventCount < p.limit && p.buffer.Len() < maxPageBytes, err
+}
+
+func (p *eventPageWriter) encodeEvent(event *history.Event, currency client.Currency) (err error) {
+	view := report.FormatEvent(event, p.formatCursor(event.Cursor), currency)
+	if p.hasReceipts && event.Kind != history.EventExpiry {
+		if view.Receipt, err = p.exportReceiptAt(event.Entry.Cursor); err != nil {
+			return err
+		}
+	}
+	if p.eventCount > 0 {
+		p.buffer.WriteByte(',')
+	}
+	return json.NewEncoder(&p.buffer).Encode(&view)
+}
+
+// writeResponse takes a cursor, which needs no escaping in either format.
+func (p *eventPageWriter) writeResponse(next string) {
+	mediaType, prefix, suffix := mediaTypeJSON, `{"next":"`+next+`","events":[`, "]}\n"
+	if p.isXML {
+		mediaType, prefix, suffix = mediaTypeXML, xml.Header+`<Events next="`+next+"\">\n", "</Events>\n"
+	}
+	p.buffer.WriteString(suffix)
+	writeBody(p.call.writer, http.StatusOK, mediaType, []byte(prefix), p.buffer.Bytes())
+}
+
+// isOnKeptBranch reports whether a cursor of the incarnation with incarnationID means the same in the present one. Only
+// that of an entry names a block.
+func (g *Gateway) isOnKeptBranch(cursor history.EventCursor, incarnationID client.Hash) bool {
+	incarnation := g.config.Importer.Verifier.GetIncarnation()
+	return cursor.TimeMs == 0 || incarnationID == incarnation.GetID() ||
+		cursor.Entry.Side != 0 && !cursor.IsExpiry && incarnation.KeepsBlock(incarnationID, cursor.Entry.Height, client.Hash{})
+}
+
+// formatCursor adds "@" and the incarnation to a cursor that follows a fork.
+func (g *Gateway) formatCursor(cursor history.EventCursor) string {
+	verifier := g.config.Importer.Verifier
+	if g.isOnKeptBranch(cursor, verifier.GetChainID()) {
+		return cursor.String()
+	}
+	return cursor.String() + "@" + verifier.GetIncarnation().GetID().String()
+}
+
+// parseAfter returns the cursor that the query parameter names, unless the index lacks events after it.
+func (g *Gateway) parseAfter(text string, state history.State) (after history.EventCursor, err error) {
+	if text == "now" {
+		after.TimeMs = state.TimeMs
+	} else if start, err := time.Parse(time.RFC3339, text); err == nil {
+		after.TimeMs = max(start.UnixMilli()-1, 0)
+	} else if text != "" {
+		if after, err = g.parseCursor(text); err != nil {
+			return after, err
+		}
+	}
+	if !state.StartsAtGenesis && (after.TimeMs < state.StartMs-1 || after.TimeMs < state.StartMs && after.Entry.Side != 0) {
+		return after, newError(http.StatusGone, "the index starts at a snapshot, so the earliest value of after is %s",
+			report.FormatTime(state.StartMs))
+	}
+	return after, nil
+}
+
+func (g *Gateway) parseCursor(text string) (history.EventCursor, error) {
+	cursorText, incarnationText, hasIncarnation := strings.Cut(text, "@")
+	cursor, err := history.ParseEventCursor(cursorText)
+	incarnationID := g.config.Importer.Verifier.GetChainID()
+	if err != nil || hasIncarnation && incarnationID.UnmarshalText([]byte(incarnationText)) != nil {
+		return cursor, newParameterError("after", `must be the cursor of an event or a page, "now", or a time in RFC 3339`)
+	}
+	if !g.isOnKeptBranch(cursor, incarnationID) {
+		return cursor, &requestError{statusCode: http.StatusConflict, Message: fmt.Sprintf(
+			"cursor %s may be on another branch of a fork than this instance; follow the runbook for a fork", text)}
+	}
+	return cursor, nil
+}

@@ -1,0 +1,74 @@
+package gateway
+
+import (
+	"regexp"
+	"time"
+	"unicode/utf8"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
+	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
+)
+
+// maxReasonLength is that of AddtlInf.
+const maxReasonLength = 105
+
+var (
+	holdReferencePattern = regexp.MustCompile(`^` + history.HoldReferencePrefix + `\d{1,19}-\d{1,10}$`)
+	reasonCodePattern    = regexp.MustCompile(`^[A-Z0-9]{0,4}$`)
+)
+
+func (g *Gateway) acceptHold(c *call) error {
+	if c.request.ContentLength > 0 {
+		if err := g.decodeBody(c, new(struct{})); err != nil {
+			return err
+		}
+	}
+	return g.answerHold(c, chain.Operation{Kind: chain.KindAccept})
+}
+
+func (g *Gateway) rejectHold(c *call) error {
+	var input struct {
+		Code string `json:"reason_code,omitempty"`
+		Text string `json:"reason_text,omitempty"`
+	}
+	if c.request.ContentLength != 0 {
+		if err := g.decodeBody(c, &input); err != nil {
+			return err
+		}
+	}
+	if !reasonCodePattern.MatchString(input.Code) {
+		return newFieldError("reason_code", "must be an ISO 20022 code, such as AC04")
+	}
+	if utf8.RuneCountInString(input.Text) > maxReasonLength {
+		return newFieldError("reason_text", "has more than %d characters", maxReasonLength)
+	}
+	reject := chain.Operation{Kind: chain.KindReject, Memo: input.Text}
+	if input.Code != "" {
+		reject.Details = &chain.Details{Elements: []chain.Element{{Name: "StsRsnInf", Children: []chain.Element{
+			{Name: "Rsn", Children: []chain.Element{{Name: "Cd", Text: input.Code}}},
+		}}}}
+	}
+	return g.answerHold(c, reject)
+}
+
+// answerHold imports what a pacs.002 with the path's reference as its OrgnlInstrId would be read as.
+func (g *Gateway) answerHold(c *call, answer chain.Operation) error {
+	reference := c.request.PathValue("reference")
+	if !holdReferencePattern.MatchString(reference) {
+		return newFieldError("reference", "must be the hold_reference of an event, such as hold-120-5")
+	}
+	s, err := g.startSettlement(c)
+	if err != nil {
+		return err
+	}
+	payment := paymentfile.Payment{
+		Line: 1, Operation: answer, Original: &paymentfile.Original{InstructionID: reference},
+		WrittenAtMs: time.Now().UnixMilli(),
+	}
+	err = g.settleList(c, s, []paymentfile.Payment{payment}, func(int, string) string { return "reference" })
+	if err == nil {
+		writeJSON(c.writer, getStatusCode(s.results), g.buildViews(c, s)[0])
+	}
+	return err
+}
