@@ -1,4 +1,4 @@
-// Package examples holds the runnable examples of docs/firms/integration.md.
+// Package examples holds the runnable examples of docs/firms/integration.md and docs/firms/gateway.md.
 package examples
 
 import (

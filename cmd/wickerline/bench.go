@@ -47,6 +47,8 @@ The subcommands make the same run on separate machines.`,
 	addRunFlags(command, &options)
 	command.Flags().StringVar(&dataDirectory, "data-directory", "",
 		"existing directory for the validators' temporary data (default: the output directory)")
+	command.Flags().BoolVar(&plan.HasGateways, "gateway", false,
+		"send each row as one JSON request to its firm's gateway, and read every firm's feed")
 	command.AddCommand(newBenchPrepareCommand(), newBenchPartCommand(), newBenchMergeCommand())
 	return command
 }

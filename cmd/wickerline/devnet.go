@@ -104,7 +104,7 @@ func (f *networkFlags) openNetwork(directory string) (*devnet.Network, error) {
 
 func newDevnetCommand() *cobra.Command {
 	var directory string
-	var isDemo bool
+	var isDemo, hasGateways bool
 	command := &cobra.Command{
 		Use:   "devnet",
 		Short: "Run a network of validators on this machine",
@@ -119,6 +119,8 @@ Running it again on the same directory resumes the chain.`,
 		"directory of the network's keys, data and logs")
 	command.Flags().BoolVar(&isDemo, "demo", false,
 		"settle one transfer, print its verified receipt and exit; without --directory, leave no files")
+	command.Flags().BoolVar(&hasGateways, "gateways", false, "also run a gateway for each firm")
+	command.MarkFlagsMutuallyExclusive("demo", "gateways")
 	flags := addNetworkFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) (err error) {
 		if isDemo && flags.options.ValidatorCount < 2 {
@@ -143,6 +145,11 @@ Running it again on the same directory resumes the chain.`,
 		if isDemo {
 			return runDemo(command.Context(), command.OutOrStdout(), network)
 		}
+		if hasGateways {
+			if err := startDevnetGateways(command.Context(), command.OutOrStdout(), network); err != nil {
+				return err
+			}
+		}
 		return serveDevnet(command, directory, network)
 	}
 	command.AddCommand(newDevnetApplyCommand(&directory), newDevnetGenerateCommand(&directory))
@@ -160,6 +167,23 @@ func startDevnet(ctx context.Context, output io.Writer, network *devnet.Network)
 	startCtx, cancel := context.WithTimeout(ctx, devnetStartTimeout)
 	defer cancel()
 	if err := network.StartAll(startCtx); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+// startDevnetGateways returns nil if ctx is cancelled.
+func startDevnetGateways(ctx context.Context, output io.Writer, network *devnet.Network) error {
+	firmIndexes := make([]int, len(network.Genesis.Firms))
+	for index := range firmIndexes {
+		firmIndexes[index] = index
+	}
+	startCtx, cancel := context.WithTimeout(ctx, devnetStartTimeout)
+	defer cancel()
+	gateways, err := network.StartGateways(startCtx, firmIndexes, devnet.DefaultFirstGatewayPort)
+	if err == nil {
+		printDevnetGateways(output, network, gateways)
+	} else if ctx.Err() == nil {
 		return err
 	}
 	return nil
@@ -192,7 +216,7 @@ func newDevnetApplyCommand(directory *string) *cobra.Command {
 		Long: `Apply one action to the devnet that runs in --directory.
 
 The target of start, stop, kill, pause, resume, wipe, backup, restore and slow (percent of the full
-speed) is a firm, an observer, or FIRM-signer.
+speed) is a firm, an observer, FIRM-signer or FIRM-gateway.
 
 The target of rate (Mbit/s), delay (extra one-way ms), jitter (ms), loss (percent), reorder (percent),
 cut and heal is SITE, for all its links, or SITE:SITE. Changes accumulate until heal on the same target.`,

@@ -42,6 +42,16 @@ func printDevnetMembers(output io.Writer, layout *devnet.Layout) {
 	}
 }
 
+func printDevnetGateways(output io.Writer, network *devnet.Network, gateways []*devnet.Gateway) {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "\nFIRM\tBIC\tGATEWAY\tTOKEN FILE")
+	for index, gateway := range gateways {
+		member := network.Members[index]
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\n", member.Name, devnet.GetFirmBIC(index), gateway.GetURL(), member.GetTokensPath())
+	}
+	table.Flush()
+}
+
 func printDevnetUsage(output io.Writer, directory string, network *devnet.Network) {
 	printDevnetMembers(output, network.Layout)
 	debit, credit := getSampleAccounts(network)

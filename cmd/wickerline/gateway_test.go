@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -45,7 +46,7 @@ func startGatewayProcess(t *testing.T, httpClient *http.Client, profile string, 
 	require.NoError(t, json.Unmarshal(record, p), "%s", record)
 	devnettest.WaitUntil(t, "the gateway is ready", func() bool {
 		statusCode, _ := p.sendRequest(t, "GET", "/readyz", "")
-		return statusCode == http.StatusNoContent
+		return statusCode == http.StatusOK
 	})
 	return p
 }
@@ -108,4 +109,39 @@ func TestGatewaysAndAnImportPayOnce(t *testing.T) {
 func TestGatewayNeedsTLSBeyondLoopback(t *testing.T) {
 	_, _, err := (&gatewayOptions{listenAddress: ":0"}).openListener()
 	require.ErrorContains(t, err, "needs --tls-cert")
+}
+
+func TestGuideSendsAnInstantPaymentThroughADevnet(t *testing.T) {
+	t.Parallel()
+	if _, err := exec.LookPath("curl"); err != nil {
+		t.Skip(err)
+	}
+	directory := t.TempDir()
+	networkDirectory := filepath.Join(directory, defaultDevnetDirectory)
+	devnet, lines := startProgram(t, "devnet", "--gateways", "--validators", "2", "--first-port", "0",
+		"--directory", networkDirectory)
+	urls := regexp.MustCompile(`WICKDEFF00\d +(\S+)`).FindAllStringSubmatch(readUntil(t, lines, "Ctrl-C"), -1)
+	guide, err := os.ReadFile("../../docs/firms/gateway.md")
+	require.NoError(t, err)
+	_, script, _ := strings.Cut(string(guide), "```sh\n")
+	script, _, _ = strings.Cut(script, "```")
+	command := exec.CommandContext(devnettest.NewContext(t), "sh", "-ec",
+		strings.NewReplacer("http://127.0.0.1:7380", urls[0][1], "http://127.0.0.1:7381", urls[1][1]).Replace(script))
+	command.Dir = directory
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.Regexp(t, `(?s)"status":"settled".*<TxSts>ACSC<.*"text":"Ada".*"balance":"1000012.50".*"receipt":`, string(output))
+
+	profile := filepath.Join(networkDirectory, "firm-001", "client.toml")
+	require.Regexp(t, `incoming +settled +12.50 EUR`, requireCommand(t, "find", "rent", "--profile", profile))
+	var search struct {
+		Payments []struct{ Receipt json.RawMessage }
+	}
+	require.NoError(t, json.Unmarshal([]byte(requireCommand(t, "find", "rent", "--receipts", "--profile", profile)), &search))
+	requireOutcome(t, "hold_opened", 0, profile, "receipt", "verify", writeImportFile(t, string(search.Payments[0].Receipt)))
+	_, err = devnettest.RunCommand(t, "find", "absent", "--profile", profile)
+	require.ErrorContains(t, err, "exit status 3")
+	require.NoError(t, devnet.Process.Signal(os.Interrupt))
+	readUntil(t, lines, "Stopping")
+	require.NoError(t, devnet.Wait())
 }

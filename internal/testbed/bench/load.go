@@ -38,6 +38,8 @@ type firmClient struct {
 	rows        rowResults
 	queuedCount int
 	lastReceipt atomic.Pointer[chain.Receipt]
+	// gateway is nil unless Plan.HasGateways.
+	gateway *gatewayClient
 }
 
 type scheduledRow struct {
@@ -160,11 +162,15 @@ func (l *load) submitRow(row *scheduledRow) {
 	if row.OriginalRow == row.Row {
 		heightBefore = row.firm.GetVerifiedHeight()
 	}
+	submit := row.firm.SubmitAsync
+	if row.firm.gateway != nil {
+		submit = row.firm.gateway.submitAsync
+	}
 	var onResult func(*chain.Receipt, error)
 	onResult = func(receipt *chain.Receipt, err error) {
 		if l.plan.CallerTimeout > 0 && isTimeout(err) {
 			l.retryCount.Add(1)
-			if err = row.firm.SubmitAsync(row.BuildOperation(l.start.UnixMilli()), onResult); err == nil {
+			if err = submit(row.BuildOperation(l.start.UnixMilli()), onResult); err == nil {
 				return
 			}
 		}
@@ -182,13 +188,17 @@ func (l *load) submitRow(row *scheduledRow) {
 		}
 		l.receiptCount.Add(1)
 		operation := row.BuildOperation(l.start.UnixMilli())
+		if row.firm.gateway != nil { // The importer has added these.
+			operation.Keys = receipt.Operation.Keys
+			operation.CheckedThroughMs = receipt.Operation.CheckedThroughMs
+		}
 		l.chain.CheckReceipt(row.firm.name, row.firm.GetKeyring(), &operation, heightBefore, receipt)
 		if !receipt.Result.IsRepeat() {
 			row.firm.lastReceipt.Store(receipt)
 		}
 	}
 	l.submittedCount.Add(1)
-	if err := row.firm.SubmitAsync(row.BuildOperation(l.start.UnixMilli()), onResult); err != nil {
+	if err := submit(row.BuildOperation(l.start.UnixMilli()), onResult); err != nil {
 		onResult(nil, err)
 	}
 }
@@ -232,6 +242,9 @@ func (l *load) countOutstanding() int64 { return l.submittedCount.Load() - l.fin
 func (l *load) close() {
 	for _, firm := range l.firms {
 		firm.Close()
+		if firm.gateway != nil {
+			firm.gateway.closeConnections()
+		}
 	}
 	_ = l.queries.Wait() // A query returns no error.
 	for l.countOutstanding() > 0 {
@@ -275,6 +288,9 @@ func (l *load) resolvePendingRows(ctx context.Context, reader *client.Client, co
 				result, firm := block.Results[position.Index], l.firms[batch.Signer]
 				if firm != nil && !result.IsRepeat() && result.Outcome != chain.OutcomeRefused {
 					operation = audit.DecryptMemo(firm.name, firm.GetKeyring(), operation)
+					if firm.gateway != nil {
+						operation.Keys = chain.IdempotencyKeys{}
+					}
 					if row := pendingByDigest[operation.ComputeDigest(firm.name)]; row != nil {
 						row.Record = audit.NewRecord(result, position)
 					}

@@ -57,6 +57,7 @@ func writeOutput(
 	}
 	for _, p := range parts {
 		r.Generators = append(r.Generators, p.Generator)
+		r.Gateways = append(r.Gateways, p.Gateways...)
 		r.CallerRetries += p.Generator.CallerRetries
 	}
 	for _, link := range r.Links {

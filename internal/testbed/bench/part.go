@@ -40,6 +40,7 @@ type part struct {
 	Commits     []commitSample
 	Validators  map[string]*validatorMeasurement
 	Generator   GeneratorReport
+	Gateways    []GatewayReport
 	Links       []wan.LinkCounters
 	Emulator    *wan.Accuracy
 	Violations  []audit.Violation

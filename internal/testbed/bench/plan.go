@@ -7,6 +7,7 @@ package bench
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -66,6 +67,8 @@ type Plan struct {
 	ProtocolVersion    uint32        `json:"protocol_version,omitempty"`
 	// CallerTimeout, if not 0, is the time after which a call ends and its row is submitted again.
 	CallerTimeout time.Duration `json:"caller_timeout_ns,omitempty"`
+	// HasGateways sends each row as one JSON request to its firm's gateway, in place of the SDK.
+	HasGateways bool `json:"gateways,omitempty"`
 	// Quotas are those of the genesis file. sizeForWorkload adds to the given ones.
 	Quotas []chain.QuotaSetting `json:"quotas,omitempty"`
 }
@@ -95,6 +98,9 @@ func (p *Plan) resolve() error {
 	}
 	if p.CallerTimeout < 0 {
 		return fmt.Errorf("caller timeout %s must not be negative", p.CallerTimeout)
+	}
+	if p.HasGateways && (p.WorkloadDirectory != "" || len(p.Hosts) > 0 || p.Scenario.PublicMemos) {
+		return errors.New("gateways need a scenario with encrypted memos, on one machine")
 	}
 	topology, err := wan.LoadTopology(p.Topology)
 	if err != nil {

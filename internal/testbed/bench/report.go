@@ -63,6 +63,7 @@ type Report struct {
 
 	Recoveries []Recovery        `json:"recoveries"`
 	Generators []GeneratorReport `json:"load_generators"`
+	Gateways   []GatewayReport   `json:"gateways,omitempty"`
 	Plan       *Plan             `json:"plan"`
 	Settings   map[string]string `json:"settings"`
 	Faults     []workload.Fault  `json:"faults"`
@@ -259,6 +260,7 @@ func (r *Report) listSummaryRows() (rows []summaryRow) {
 			max(busiest.PeakRSSBytes, generator.PeakRSSBytes)
 		busiest.MaxScheduleLagMs = max(busiest.MaxScheduleLagMs, generator.MaxScheduleLagMs)
 	}
+	rows = append(rows, r.listGatewayRows()...)
 	addRow("generator", "%.2f cores, peak RSS %.0f MB, at most %d ms behind schedule",
 		busiest.CPUCores, float64(busiest.PeakRSSBytes)/1e6, busiest.MaxScheduleLagMs)
 	if len(r.Recoveries) > 0 {

@@ -136,3 +136,19 @@ func TestSeparateMachinesMergeIntoOneReport(t *testing.T) {
 	require.Greater(t, report.Outcomes["settled"], 300)
 	require.Zero(t, report.Outcomes[outcomePending])
 }
+
+func TestRunThroughGatewaysVerifiesEveryReceiptAndReadsTheFeeds(t *testing.T) {
+	t.Parallel()
+	plan := Plan{ValidatorCount: 2, Topology: "none", HasGateways: true, Scenario: workload.Scenario{
+		Name: workload.ScenarioSteady, Rate: 200, Duration: 2 * time.Second, AccountCount: 400,
+	}}
+	report, err := Run(devnettest.NewContext(t), plan, "", RunOptions{
+		OutputDirectory: t.TempDir(), BinaryPath: devnettest.BuildBinary(t), Progress: io.Discard,
+	})
+	require.NoError(t, err)
+	require.Empty(t, report.Violations)
+	require.Empty(t, report.Warnings)
+	require.Zero(t, report.CountPendingRows())
+	require.Len(t, report.Gateways, 2)
+	require.Positive(t, report.Gateways[0].EventCount)
+}

@@ -121,6 +121,9 @@ func (s *session) startNetwork(ctx context.Context) (l *load, err error) {
 	if err == nil && s.start.IsZero() {
 		l.waitUntilAllSign(ctx)
 	}
+	if err == nil && s.plan.HasGateways {
+		err = l.startGateways(ctx)
+	}
 	if err == nil {
 		err = l.warmUp(ctx)
 		l.waitUntilAllSign(ctx)
@@ -143,6 +146,11 @@ func (s *session) playWorkload(ctx context.Context, l *load, o *observer, p *par
 	defer monitors.Wait()
 	defer cancel()
 	monitors.Go(func() { s.reportProgress(ctx, l, o) })
+	for _, firm := range l.firms {
+		if firm.gateway != nil {
+			firm.gateway.startMonitors(ctx, &monitors)
+		}
+	}
 	faults.Go(func() { s.playFaults(ctx) })
 	faults.Go(func() { s.measureLinks(ctx, p) })
 	err := l.submitAll(ctx)
@@ -197,6 +205,9 @@ func (s *session) completePart(l *load, o *observer, p *part) {
 	}
 	for name, firm := range l.firms {
 		p.RowsByFirm[name] = firm.rows
+		if firm.gateway != nil {
+			p.Gateways = append(p.Gateways, firm.gateway.buildReport())
+		}
 	}
 	for _, validator := range o.watched {
 		p.Validators[validator.name] = &validator.validatorMeasurement

@@ -31,8 +31,8 @@ var validatorActions = map[string]func(*Validator) error{
 	"wipe": (*Validator).Wipe, "backup": (*Validator).CreateBackup, "restore": (*Validator).Restore,
 }
 
-// ApplyAction runs a validator action on the firm, observer or remote signer called target, or a wan.Action on the
-// links that it names.
+// ApplyAction runs a validator action on the firm, observer, remote signer or gateway called target, or a wan.Action
+// on the links that it names.
 func (n *Network) ApplyAction(action, target, value string) error {
 	run := validatorActions[action]
 	if action == slowAction {
@@ -45,7 +45,7 @@ func (n *Network) ApplyAction(action, target, value string) error {
 		}
 	}
 	if run != nil {
-		for _, other := range slices.Concat(n.ObserverNodes, n.listSigners()) {
+		for _, other := range slices.Concat(n.ObserverNodes, n.listSigners(), n.gateways) {
 			if other.Name == target {
 				return run(other)
 			}

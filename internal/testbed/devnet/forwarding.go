@@ -12,15 +12,21 @@ import (
 func (n *Network) startForwarders() error {
 	for _, member := range slices.Concat(n.Members, n.Observers) {
 		for _, address := range []string{member.APIAddress, member.AdminAddress} {
-			listener, err := net.Listen("tcp", getForwardedAddress(address))
-			if err != nil {
+			if err := n.startForwarder(member.Site, address); err != nil {
 				return err
 			}
-			n.forwarders = append(n.forwarders, listener)
-			go acceptAndForward(listener, n.GetDialer(member.Site), address)
 		}
 	}
 	return nil
+}
+
+func (n *Network) startForwarder(site, address string) error {
+	listener, err := net.Listen("tcp", getForwardedAddress(address))
+	if err == nil {
+		n.forwarders = append(n.forwarders, listener)
+		go acceptAndForward(listener, n.GetDialer(site), address)
+	}
+	return err
 }
 
 func getForwardedAddress(address string) string {

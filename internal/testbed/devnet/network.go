@@ -27,6 +27,7 @@ type Network struct {
 	// ObserverNodes has one element per Layout.Observers.
 	ObserverNodes []*Validator
 	standbys      []*Validator
+	gateways      []*Validator
 
 	reservation *portReservation
 	emulator    *wan.Emulator // nil without emulated links.
@@ -119,15 +120,16 @@ func (n *Network) StartAll(ctx context.Context) error {
 	return n.StartObservers(ctx)
 }
 
-// StopAll stops every node with SIGTERM, concurrently, and then the remote signers.
+// StopAll stops the gateways, then every node with SIGTERM, concurrently, and then the remote signers.
 func (n *Network) StopAll() error { return n.endProcesses((*Validator).Stop) }
 
 // KillAll kills every process, concurrently.
 func (n *Network) KillAll() error { return n.endProcesses((*Validator).Kill) }
 
 func (n *Network) endProcesses(end func(*Validator) error) error {
+	gatewayErr := runOnEach(n.gateways, end)
 	err := runOnEach(slices.Concat(n.Validators, n.ObserverNodes, n.standbys), end)
-	return errors.Join(err, runOnEach(n.listSigners(), end))
+	return errors.Join(gatewayErr, err, runOnEach(n.listSigners(), end))
 }
 
 // ListProcesses returns the validators, observers, standbys and remote signers.

@@ -24,6 +24,8 @@ const (
 	// would only add wake-ups.
 	sharedCoreThreshold = 4
 	logTailBytes        = 2000
+	// gatewayCoreCount is the size of the machine for which the gateway's targets are stated.
+	gatewayCoreCount = 4
 )
 
 // Validator controls the process and the data of one firm, observer or remote signer.
@@ -33,8 +35,9 @@ type Validator struct {
 	// Signer controls the firm's remote signer, or is nil. Start starts it too; no other method affects it.
 	Signer  *Validator
 	network *Network
-	// arguments precede --home.
+	// arguments precede --home, which a gateway does not have.
 	arguments []string
+	isGateway bool
 	// wasReady is the result of the last check of pinWhileReady.
 	wasReady atomic.Bool
 
@@ -122,15 +125,8 @@ func (v *Validator) Start() error {
 			return err
 		}
 		defer logFile.Close()
-		command := exec.Command(v.binaryPath, append(slices.Clip(v.arguments), "--home", v.Directory)...)
+		command := v.buildCommand()
 		command.Stdout, command.Stderr = logFile, logFile
-		if !v.network.HasHosts && runtime.NumCPU() < sharedCoreThreshold*len(v.network.Validators) {
-			limit := "GOMAXPROCS=2"
-			if v.network.shouldPin() {
-				limit = "GOMAXPROCS=1" // A second thread on the same core only adds wake-ups.
-			}
-			command.Env = append([]string{limit}, os.Environ()...) // A later duplicate takes precedence.
-		}
 		started, err := startProcess(command, v.network.selectTimerSlack(),
 			func(action func() error) error { return v.network.RunInSite(v.Site, action) }, v.recordExit)
 		if err == nil {
@@ -139,6 +135,23 @@ func (v *Validator) Start() error {
 		}
 		return err
 	})
+}
+
+func (v *Validator) buildCommand() *exec.Cmd {
+	if v.isGateway {
+		command := exec.Command(v.binaryPath, v.arguments...)
+		command.Env = append([]string{fmt.Sprint("GOMAXPROCS=", min(runtime.NumCPU(), gatewayCoreCount))}, os.Environ()...)
+		return command
+	}
+	command := exec.Command(v.binaryPath, append(slices.Clip(v.arguments), "--home", v.Directory)...)
+	if !v.network.HasHosts && runtime.NumCPU() < sharedCoreThreshold*len(v.network.Validators) {
+		limit := "GOMAXPROCS=2"
+		if v.network.shouldPin() {
+			limit = "GOMAXPROCS=1" // A second thread on the same core only adds wake-ups.
+		}
+		command.Env = append([]string{limit}, os.Environ()...) // A later duplicate takes precedence.
+	}
+	return command
 }
 
 func (v *Validator) recordExit(exited *process) {

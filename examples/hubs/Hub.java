@@ -1,0 +1,115 @@
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import javax.xml.parsers.DocumentBuilderFactory;
+import org.w3c.dom.Element;
+import org.w3c.dom.NodeList;
+
+/**
+ * A payment hub on the gateway's ISO 20022 interface. It uses only the standard library, and no cryptography.
+ * With GATEWAY_URL and GATEWAY_TOKEN in the environment:
+ *
+ * <pre>
+ * java Hub.java send PACS008_FILE
+ * java Hub.java receive CURSOR_FILE
+ * </pre>
+ */
+public class Hub {
+    private static final HttpClient HTTP_CLIENT = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+    private static final long RETRY_DELAY_MS = 500;
+
+    public static void main(String[] arguments) throws Exception {
+        switch (arguments.length == 2 ? arguments[0] : "") {
+            case "send" -> sendPayment(Files.readString(Path.of(arguments[1])));
+            case "receive" -> receiveEvents(Path.of(arguments[1]));
+            default -> throw new IllegalArgumentException("expected send PACS008_FILE or receive CURSOR_FILE");
+        }
+    }
+
+    /** Returns the body of the first response with status 200. Every request is idempotent, so a retry is safe. */
+    private static Element callGateway(String method, String path, String body) throws Exception {
+        HttpRequest request = HttpRequest.newBuilder(URI.create(System.getenv("GATEWAY_URL") + path))
+                .header("Authorization", "Bearer " + System.getenv("GATEWAY_TOKEN"))
+                .header("Content-Type", "application/xml")
+                .header("Accept", "application/xml")
+                .timeout(REQUEST_TIMEOUT)
+                .method(method, HttpRequest.BodyPublishers.ofString(body))
+                .build();
+        while (true) {
+            try {
+                HttpResponse<String> response = HTTP_CLIENT.send(request, HttpResponse.BodyHandlers.ofString());
+                int statusCode = response.statusCode();
+                if (statusCode == 200) {
+                    return DocumentBuilderFactory.newInstance().newDocumentBuilder()
+                            .parse(new ByteArrayInputStream(response.body().getBytes(StandardCharsets.UTF_8)))
+                            .getDocumentElement();
+                }
+                if (statusCode / 100 == 4 || response.body().contains("<AddtlInf>possible_duplicate<")) {
+                    throw new IllegalStateException(method + " " + path + ": status " + statusCode + ": " + response.body());
+                }
+            } catch (IOException error) {
+                System.err.println(method + " " + path + " is retried: " + error);
+            }
+            Thread.sleep(RETRY_DELAY_MS);
+        }
+    }
+
+    /** Returns the text of the first element with name below parent, or "". */
+    private static String getText(Element parent, String name) {
+        NodeList elements = parent.getElementsByTagName(name);
+        return elements.getLength() == 0 ? "" : elements.item(0).getTextContent();
+    }
+
+    /** Sends a pacs.008 with one transaction as a hold, and prints its final status. */
+    private static void sendPayment(String message) throws Exception {
+        Element report = callGateway("POST", "/v1/messages?hold=true", message);
+        System.out.println(getText(report, "OrgnlTxId") + " " + getText(report, "TxSts") + " " + getText(report, "Cd"));
+    }
+
+    /** Accepts the hold, unless its details are unreadable or its remittance text names a sanctioned party. */
+    private static void screenHold(Element hold) throws Exception {
+        boolean isBlocked = hold.hasAttribute("details_unreadable") || getText(hold, "RmtInf").contains("sanctioned");
+        String status = isBlocked
+                ? "<TxSts>RJCT</TxSts><StsRsnInf><Rsn><Cd>RR04</Cd></Rsn></StsRsnInf>"
+                : "<TxSts>ACCP</TxSts>";
+        callGateway("POST", "/v1/messages", """
+                <Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10"><FIToFIPmtStsRpt>
+                <GrpHdr><MsgId>%1$s</MsgId><CreDtTm>%2$s</CreDtTm></GrpHdr>
+                <TxInfAndSts><OrgnlInstrId>%1$s</OrgnlInstrId>%3$s</TxInfAndSts>
+                </FIToFIPmtStsRpt></Document>
+                """.formatted(hold.getAttribute("hold_reference"), hold.getAttribute("time"), status));
+    }
+
+    /** Screens incoming holds and prints credits. A real hub stores the cursor in the transaction that books the event. */
+    private static void receiveEvents(Path cursorPath) throws Exception {
+        String cursor = Files.exists(cursorPath) ? Files.readString(cursorPath) : "";
+        while (true) {
+            Element page = callGateway("GET", "/v1/events?after=" + URLEncoder.encode(cursor, StandardCharsets.UTF_8), "");
+            for (var node = page.getFirstChild(); node != null; node = node.getNextSibling()) {
+                if (!(node instanceof Element event)) {
+                    continue;
+                }
+                String type = event.getAttribute("type");
+                if (type.equals("hold") && event.getAttribute("direction").equals("incoming")) {
+                    screenHold(event);
+                } else if (type.equals("credit")) {
+                    System.out.println(String.join(" ", "credit", getText(event, "TxId"), getText(event, "Amt"),
+                            getText(event, "Ccy"), event.getAttribute("balance")));
+                }
+            }
+            cursor = page.getAttribute("next");
+            Path temporaryPath = Files.writeString(Path.of(cursorPath + ".tmp"), cursor);
+            Files.move(temporaryPath, cursorPath, StandardCopyOption.ATOMIC_MOVE);
+        }
+    }
+}

@@ -1,0 +1,90 @@
+package examples
+
+import (
+	"bufio"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
+	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
+)
+
+func startGateways(t *testing.T, programs ...string) []*devnet.Gateway {
+	for _, program := range programs {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skip(err)
+		}
+	}
+	network := devnettest.Start(t, devnet.Options{ValidatorCount: 2})
+	gateways, err := network.StartGateways(devnettest.NewContext(t), []int{0, 1}, 0)
+	require.NoError(t, err)
+	return gateways
+}
+
+func buildHubCommand(t *testing.T, gateway *devnet.Gateway, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(devnettest.NewContext(t), arguments[0], arguments[1:]...)
+	command.Env = append(os.Environ(), "GATEWAY_URL="+gateway.GetURL(), "GATEWAY_TOKEN="+gateway.Token)
+	command.Stderr = t.Output()
+	return command
+}
+
+// startReceiver returns a function that waits for the next line of the hub.
+func startReceiver(t *testing.T, gateway *devnet.Gateway, program ...string) (readLine func() string) {
+	command := buildHubCommand(t, gateway, append(program, "receive", filepath.Join(t.TempDir(), "cursor"))...)
+	output, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() })
+	lines := bufio.NewScanner(output)
+	return func() string {
+		require.True(t, lines.Scan(), "the hub has ended")
+		return lines.Text()
+	}
+}
+
+func TestPythonAndJavaHubsSendScreenAndReceive(t *testing.T) {
+	t.Parallel()
+	gateways := startGateways(t, "python3", "javac")
+	classDirectory := t.TempDir()
+	output, err := exec.Command("javac", "-Xlint:all", "-Werror", "-d", classDirectory, "hubs/Hub.java").CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	python := []string{"python3", "hubs/hub.py"}
+	java := []string{"java", "-cp", classDirectory, "Hub"}
+	readPythonLine := startReceiver(t, gateways[0], python...)
+	readJavaLine := startReceiver(t, gateways[1], java...)
+	runSender := func(gateway *devnet.Gateway, program []string, arguments ...string) string {
+		output, err := buildHubCommand(t, gateway, append(append(program, "send"), arguments...)...).Output()
+		require.NoError(t, err)
+		return strings.TrimSpace(string(output))
+	}
+	createdAt := time.Now().UTC().Format(time.RFC3339)
+	sendFromPython := func(id, memo string) string {
+		return runSender(gateways[0], python, id, createdAt, "firm-000/EUR", "firm-001/EUR", "12.50", "EUR", memo)
+	}
+	sendFromJava := func(id, memo string) string {
+		path := filepath.Join(t.TempDir(), "pacs008.xml")
+		require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, pacs008Format, id, createdAt, memo), 0o600))
+		return runSender(gateways[1], java, path)
+	}
+	require.Equal(t, "p-1 failed RR04", sendFromPython("p-1", "for a sanctioned party"))
+	require.Equal(t, "p-2 settled", sendFromPython("p-2", "invoice 17"))
+	require.Equal(t, "credit p-2 12.50 EUR 1000012.50", readJavaLine())
+	require.Equal(t, "j-1 RJCT RR04", sendFromJava("j-1", "for a sanctioned party"))
+	require.Equal(t, "j-2 ACSC", sendFromJava("j-2", "invoice 18"))
+	require.Equal(t, "credit j-2 2.00 EUR 999989.50", readPythonLine())
+}
+
+const pacs008Format = `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.001.08"><FIToFICstmrCdtTrf>
+<GrpHdr><MsgId>%[1]s</MsgId><CreDtTm>%[2]s</CreDtTm><NbOfTxs>1</NbOfTxs></GrpHdr>
+<CdtTrfTxInf><PmtId><EndToEndId>%[1]s</EndToEndId><TxId>%[1]s</TxId></PmtId>
+<IntrBkSttlmAmt Ccy="EUR">2.00</IntrBkSttlmAmt>
+<DbtrAgt><FinInstnId><BICFI>WICKDEFF001</BICFI></FinInstnId></DbtrAgt>
+<CdtrAgt><FinInstnId><BICFI>WICKDEFF000</BICFI></FinInstnId></CdtrAgt>
+<RmtInf><Ustrd>%[3]s</Ustrd></RmtInf></CdtTrfTxInf></FIToFICstmrCdtTrf></Document>`
