@@ -67,6 +67,16 @@ func (e *Environment) GetDeadline() time.Duration { return e.deadline.GetOr(Neve
 // WakeAt asks the driver to advance the components again at deadline.
 func (e *Environment) WakeAt(deadline time.Duration) { e.deadline.Set(min(e.GetDeadline(), deadline)) }
 
+// CaptureDeadline calls work, and returns the earliest deadline that work has named.
+func (e *Environment) CaptureDeadline(work func()) time.Duration {
+	earlier := e.GetDeadline()
+	e.deadline.Clear()
+	work()
+	captured := e.GetDeadline()
+	e.WakeAt(earlier)
+	return captured
+}
+
 // RequestAdvance asks the driver to advance the components again without delay. Unlike a timer, that gives no sample
 // of the scheduling delay.
 func (e *Environment) RequestAdvance(now time.Duration) {

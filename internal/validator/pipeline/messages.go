@@ -59,6 +59,7 @@ func (p *Pipeline) addVotes(
 			return err
 		}
 		state.machine.AddQuorum(group)
+		p.needsTurn = true
 		return nil
 	}
 	votes := slices.DeleteFunc(group.ListVotes(), func(vote chain.Vote) bool {
@@ -75,6 +76,7 @@ func (p *Pipeline) addVotes(
 				group.Step, state.getName(votes[index].Validator), group.Height)
 		}
 	}
+	p.needsTurn = p.needsTurn || !state.isGatheringVotes(group.Ballot)
 	if group.Round > max(state.machine.GetRound()+1, consensus.FilteredRoundCount) {
 		sender.ChargeUselessChecks(now, len(votes)) // A faulty key can sign for ever higher rounds.
 	}
@@ -105,6 +107,7 @@ func (p *Pipeline) HandleProposal(
 	}
 	// Every validator needs the batches that the proposal names before it can prevote.
 	p.env.Outbox.ExpediteAll()
+	p.needsTurn = true
 	checkCount := 1
 	proposal := consensus.Proposal{Vote: vote, IsTimely: p.isTimely(view, state, message, arrivalMs)}
 	// A signer's second proposal of a round serves only as evidence.

@@ -33,6 +33,7 @@ type Pipeline struct {
 	selector      *proposers.Selector
 	watcher       *turnWatcher
 	authenticator *authenticator
+	needsTurn     bool
 }
 
 // Step is the result of one turn of a height.
@@ -76,6 +77,7 @@ func (p *Pipeline) MoveWindow(view component.View, locks []*chain.Certificate) [
 		p.heights = append(p.heights, newHeightState(p.env, view, height, p.assembler.log.ListRecentHeaders()))
 	}
 	p.authenticator.forgetHeights(view)
+	p.needsTurn = true
 	for _, lock := range locks {
 		p.heights.findHeight(lock.Height).machine.AddQuorum(lock)
 	}
@@ -145,12 +147,17 @@ func (p *Pipeline) AdvanceHeight(view component.View, height uint64) (step Step)
 	return step
 }
 
+// NeedsTurn reports whether a height waits for batches, or has since FinishTurn received a proposal, or votes on which
+// it may act.
+func (p *Pipeline) NeedsTurn() bool { return p.needsTurn }
+
 // FinishTurn follows a turn of every height.
 func (p *Pipeline) FinishTurn(view component.View) component.Turn {
 	p.selector.Advance(view)
 	for _, state := range p.heights {
 		p.assembler.advanceOrder(p.heights, state)
 	}
+	p.needsTurn = slices.ContainsFunc(p.heights, (*heightState).isWaitingForBatches)
 	turn := p.retransmitter.retransmitIfStalled(view, p.heights)
 	turn.UpcomingProposers = p.proposer.updateUpcomingProposers(view, p.heights)
 	return turn

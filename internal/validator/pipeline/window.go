@@ -135,6 +135,19 @@ func (s *heightState) addProposal(message *wire.Proposal, proposal consensus.Pro
 	return isStored
 }
 
+// isWaitingForBatches reports whether a batch may complete a block or an order, or make a block due.
+func (s *heightState) isWaitingForBatches() bool {
+	return s.turn.wasIdle && !s.turn.dueAt.IsSet() || s.order != nil && s.order.block == nil && s.getProposal() == nil ||
+		slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.block == nil })
+}
+
+// isGatheringVotes reports whether the votes on ballot are for the current proposal, unopposed and still too few.
+func (s *heightState) isGatheringVotes(ballot chain.Ballot) bool {
+	proposal := s.getProposal()
+	return proposal != nil && proposal.Round == ballot.Round && proposal.BlockHash == ballot.BlockHash &&
+		!s.machine.IsSplit(ballot.Round) && !s.machine.HasAnyQuorum(ballot.Round, ballot.Step)
+}
+
 // getEffectiveValidity is getValidity as the machine sees it.
 func (s *heightState) getEffectiveValidity(hash chain.Hash) consensus.Validity {
 	if hash == s.turn.deferredHash {

@@ -99,6 +99,7 @@ func (r *Replica) HandleFrame(peerName string, data []byte) {
 	r.peers.RecordFrame(r.getView(), sender, frame.SenderHeight)
 	arrivalMs := r.env.GetWallMs()
 	for _, message := range frame.Messages {
+		r.turns.recordMessage(message)
 		if r.config.IsObserver {
 			r.handleAsObserver(sender, message)
 			continue

@@ -83,6 +83,7 @@ type Replica struct {
 	stopDeadline monotonic.Optional // Set once the stop is announced.
 	stopHeight   uint64             // The tip at that time.
 	peerEpochs   []*chain.Epoch     // The last argument of Environment.OnEpochs.
+	turns        turnPacer
 	counters     Counters
 }
 
@@ -142,15 +143,18 @@ func (r *Replica) Advance() (time.Duration, error) {
 		r.snapshots.Advance(r.getView(), r.log.IsIdle() && r.voter.IsIdle())
 	}
 	if !r.snapshots.IsSuspended() {
-		r.voter.Rejoin.Advance(r.getView(), r.peers)
-		r.updateSigning()
-		r.advanceRemoteSigner()
 		if pulled := r.receiver.Advance(r.getView()); !r.StopRehearsal.IsMuted() {
 			r.router.DistributePulled(pulled)
 		}
-		for !r.hasStopped() && r.advanceHeights() {
-		}
-		r.advanceCatchUp()
+		r.turns.hasUrgentInput = r.turns.hasUrgentInput || r.pipeline.NeedsTurn()
+		r.turns.runIfDue(r.env, r.now, r.peers.GetRevision(), func() {
+			r.voter.Rejoin.Advance(r.getView(), r.peers)
+			r.updateSigning()
+			r.advanceRemoteSigner()
+			for !r.hasStopped() && r.advanceHeights() {
+			}
+			r.advanceCatchUp()
+		})
 		r.sendBatches(r.admission.ReleaseBatches(r.getView()))
 		r.reporter.Advance(r.getView(), r.pipeline.ListNextProposers)
 		if !r.hasStopped() {
@@ -344,6 +348,7 @@ func (r *Replica) runAsync(job func() func(component.View)) {
 		}
 		return func() {
 			r.readClock()
+			r.turns.hasUrgentInput = true
 			completion(r.getView())
 			r.handleJobResults()
 		}
