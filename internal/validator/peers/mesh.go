@@ -119,8 +119,16 @@ func (m *Mesh) ListHubs(site int) [2]int {
 }
 
 // SendToSite sends a consensus message to the other validators of the local site.
-func (m *Mesh) SendToSite(message wire.Message) {
-	m.SendToMatching(message, func(index, _ int) bool { return m.epoch.GetSiteIndex(index) == m.site })
+func (m *Mesh) SendToSite(message wire.Message) { m.SendToSiteBy(message, 0) }
+
+// SendToSiteBy is SendToSite for a message that may wait for other frames until deadline.
+func (m *Mesh) SendToSiteBy(message wire.Message, deadline time.Duration) {
+	encoded := wire.EncodeMessage(message)
+	for _, index := range m.epoch.GetSiteMembers(m.site) {
+		if p := m.members[index]; p != nil {
+			m.env.Outbox.Enqueue(p.Name, component.ClassConsensus, encoded, deadline)
+		}
+	}
 }
 
 // SendToAll sends a consensus message directly to every validator.

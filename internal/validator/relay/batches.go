@@ -11,6 +11,11 @@ import (
 // defaultBundleInterval is the default, and the least, Options.BundleInterval.
 const defaultBundleInterval = 10 * time.Millisecond
 
+// backupTurnCount turns share a bundle of second copies. Those matter only after a loss, and cost as much as the first.
+const backupTurnCount = 2
+
+var bundleTurnCounts = [...]int{pathFastest: 1, pathDirect: backupTurnCount}
+
 // backupBytesPerSecond of one origin's large batches get a second copy. Two copies of a payroll for each site would
 // fill the origin's interface, and delay its votes and proposals. Reports and pulls cover the rest.
 const backupBytesPerSecond = 2 << 20
@@ -19,11 +24,11 @@ const backupBytesPerSecond = 2 << 20
 type bundle struct {
 	batches   []*chain.Batch
 	byteCount int
+	deadline  time.Duration
 }
 
 type collectorState struct {
-	bundles  [pathStriped]bundle
-	deadline time.Duration
+	bundles [pathStriped]bundle
 	// handedBytes counts the bytes of this validator's own batches in the bundle interval handedTurn.
 	handedTurn   uint64
 	handedBytes  int
@@ -83,9 +88,19 @@ func (r *Router) sendAccepted(batch *chain.Batch) {
 			r.sendBatchRequest(request, batches, func() int { return r.chooseByID(r.site, batch, stripedPath) })
 		default:
 			request := wire.Relayed{Hop: wire.HopCollect, Path: uint8(path)}
-			r.sendBatchRequest(request, batches, func() int { return r.chooseRelay(r.site, turn, request.Path) })
+			r.sendBatchRequest(request, batches, func() int { return r.chooseCollector(turn, request.Path) })
 		}
 	}
+}
+
+// chooseCollector returns the collector of path in turn. The two paths have different ones.
+func (r *Router) chooseCollector(turn uint64, path uint8) int {
+	first := r.chooseRelay(r.site, turn, pathFastest)
+	if path == pathFastest {
+		return first
+	}
+	seed := turn - turn%backupTurnCount + uint64(max(len(r.epoch.GetSiteMembers(r.site))/2, backupTurnCount))
+	return r.mesh.ChooseMember(r.site, seed, first, r.mesh.IsPreferred)
 }
 
 func (r *Router) collectBatches(path uint8, batches []*chain.Batch) {
@@ -93,28 +108,26 @@ func (r *Router) collectBatches(path uint8, batches []*chain.Batch) {
 		r.broadcastOnPath(path, batches)
 		return
 	}
-	state := &r.collector
-	if state.isEmpty() {
+	collected, interval := &r.collector.bundles[path], time.Duration(bundleTurnCounts[path])*r.bundleInterval
+	if len(collected.batches) == 0 {
 		// The offset lets a batch that was sent at the end of the turn join that turn's bundle.
-		elapsed := time.Duration(r.env.Clock.GetWallTime().Add(-r.bundleInterval/10).UnixNano()) % r.bundleInterval
-		state.deadline = r.env.Clock.GetMonotonic() + r.bundleInterval - elapsed
+		elapsed := time.Duration(r.env.Clock.GetWallTime().Add(-r.bundleInterval/10).UnixNano()) % interval
+		collected.deadline = r.env.Clock.GetMonotonic() + interval - elapsed
 	}
 	for _, batch := range batches {
-		state.bundles[path].batches = append(state.bundles[path].batches, batch)
-		state.bundles[path].byteCount += len(batch.Encoded)
+		collected.batches = append(collected.batches, batch)
+		collected.byteCount += len(batch.Encoded)
 	}
 }
 
-func (s *collectorState) isEmpty() bool {
-	return s.bundles[pathFastest].byteCount+s.bundles[pathDirect].byteCount == 0
-}
-
-// flushBundles sends what this validator has collected. Large bundles would overload one carrier.
-func (r *Router) flushBundles() {
-	bundles := r.collector.bundles
-	clear(r.collector.bundles[:])
-	for path, collected := range bundles {
-		if r.collector.isHighLoad || collected.byteCount >= component.StripedBytes {
+// flushBundles sends the bundles that are due at now. Large ones would overload one carrier.
+func (r *Router) flushBundles(now time.Duration) {
+	for path, collected := range r.collector.bundles {
+		if len(collected.batches) == 0 || !r.env.HasReached(now, collected.deadline) {
+			continue
+		}
+		r.collector.bundles[path] = bundle{}
+		if r.collector.isHighLoad || collected.byteCount >= bundleTurnCounts[path]*component.StripedBytes {
 			r.broadcastOnPath(stripedPaths[path], collected.batches)
 		} else {
 			r.broadcastOnPath(uint8(path), collected.batches)

@@ -24,6 +24,8 @@ const (
 	// Under high load every member carries at all times, and frames cost more than bytes. Batches of any size then wait
 	// highLoadDelay, or stripedDelay for the next proposers, which bounds the frames at any rate.
 	highLoadDelay = 60 * time.Millisecond
+	// backupNoticeDelay is the wait of small batches on their way to the backup, whose timeout must not expire.
+	backupNoticeDelay = 20 * time.Millisecond
 )
 
 // task is one way to pass on a batch.
@@ -195,7 +197,7 @@ func (r *Router) distributeBatches(path uint8, batches []*chain.Batch) {
 	}
 	if path == pathFastest { // The backup would take over before distributionDelay ends.
 		if backup := r.mesh.FindMember(r.chooseCarrier(r.site, batches[0], pathDirect, r.height)); backup != nil {
-			r.env.Outbox.Expedite(backup.Name)
+			r.env.Outbox.Enqueue(backup.Name, component.ClassData, nil, now+backupNoticeDelay)
 		}
 	}
 }

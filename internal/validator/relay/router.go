@@ -128,9 +128,7 @@ func (r *Router) Advance(now time.Duration) {
 	}
 	r.flushVotes(now)
 	r.carryOverdueBatches(now)
-	if !r.collector.isEmpty() && r.env.HasReached(now, r.collector.deadline) {
-		r.flushBundles()
-	}
+	r.flushBundles(now)
 }
 
 // HandleTurn acts on the pipeline's results.
@@ -181,7 +179,7 @@ func (r *Router) SendOwnMessage(message component.OwnMessage) {
 
 // sendProposal sends proposal behind the batches that this validator holds back.
 func (r *Router) sendProposal(proposal *wire.Proposal) {
-	r.flushBundles()
+	r.flushBundles(component.Never)
 	r.env.Outbox.ExpediteAll()
 	// The next block cannot be built before this one is executed, so its proposer gets a direct copy.
 	r.mesh.SendToMatching(proposal, func(index, _ int) bool {

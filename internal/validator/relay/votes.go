@@ -13,6 +13,11 @@ import (
 const (
 	// voteBundleDelay is how long a relay waits for the rest of its site's votes.
 	voteBundleDelay = 6 * time.Millisecond
+	// lastVotesDelay is how long three quarters of a site's votes wait for the rest, which usually saves a bundle.
+	lastVotesDelay = 2 * time.Millisecond
+	// repeatedQuorumDelay is how long a quorum that another path has delivered waits for other frames to the members of
+	// the site. They still get it, since that path's relay may have left some out.
+	repeatedQuorumDelay = 20 * time.Millisecond
 	// maxAggregations bounds the state that votes for arbitrary heights and rounds can create.
 	maxAggregations = 128
 	// aggregationHeightRange is how far above the last decided height a validator relays votes.
@@ -82,11 +87,14 @@ func (r *Router) handleVotes(message *wire.Relayed, votes *wire.Votes) {
 	a.localVoters.Set(vote.Validator)
 	a.unsent = append(a.unsent, vote)
 	members := r.epoch.GetSiteMembers(r.site)
-	if a.path == pathFastest && isEarlyBundleCount(a.localVoters.CountIndexes(), len(members)) ||
-		!slices.ContainsFunc(members, func(member int) bool {
-			return !a.localVoters.Has(member) && r.mesh.IsPreferred(member)
-		}) {
+	isAwaited := func(member int) bool { return !a.localVoters.Has(member) && r.mesh.IsPreferred(member) }
+	// A quorum rarely needs all votes of the farthest site in it, so some leave early on the fastest path. Counts, unlike
+	// a shorter delay, bound the packets on a loaded machine.
+	switch voteCount := a.localVoters.CountIndexes(); {
+	case !slices.ContainsFunc(members, isAwaited) || a.path == pathFastest && voteCount == (len(members)+5)/6:
 		a.deadline = 0
+	case a.path == pathFastest && voteCount == len(members)*3/4:
+		a.deadline = min(a.deadline, r.env.Clock.GetMonotonic()+lastVotesDelay)
 	}
 }
 
@@ -97,13 +105,6 @@ func (r *Router) sendToLocalRelay(hop wire.Hop, path uint8, votes *wire.Votes) {
 		request: &wire.Relayed{Hop: hop, Path: path, Content: votes},
 		choose:  func() int { return r.chooseRelay(r.site, votes.Height, path) },
 	})
-}
-
-// isEarlyBundleCount reports whether a site's votes leave at voteCount without waiting for the rest. A
-// quorum rarely needs all votes of the farthest site in it. Counts, unlike a shorter delay, bound the
-// packets on a loaded machine.
-func isEarlyBundleCount(voteCount, memberCount int) bool {
-	return voteCount == (memberCount+5)/6 || voteCount == memberCount*3/4
 }
 
 func (r *Router) findAggregation(ballot chain.Ballot, path uint8) *voteAggregation {
@@ -178,8 +179,12 @@ func (r *Router) DeliverQuorums(findTally func(height uint64) *consensus.Machine
 			continue
 		}
 		a.deliveredCount = voteCount
+		var deadline time.Duration
+		if stake, _ := r.epoch.SumStake(a.voters); a.isDelivered && !r.epoch.IsQuorum(stake) {
+			deadline = r.env.Clock.GetMonotonic() + repeatedQuorumDelay
+		}
 		for _, group := range groups {
-			r.mesh.SendToSite(&wire.Votes{Certificate: group})
+			r.mesh.SendToSiteBy(&wire.Votes{Certificate: group}, deadline)
 		}
 		r.reportVoters(a)
 	}
@@ -188,7 +193,8 @@ func (r *Router) DeliverQuorums(findTally func(height uint64) *consensus.Machine
 func (r *Router) reportVoters(a *voteAggregation) {
 	if voters := r.ListVoters(a.height); voters.CountIndexes() > a.reportedCount {
 		a.reportedCount = voters.CountIndexes()
-		r.mesh.SendToSite(&wire.Voters{Height: a.height, Validators: voters})
+		deadline := r.env.Clock.GetMonotonic() + repeatedQuorumDelay
+		r.mesh.SendToSiteBy(&wire.Voters{Height: a.height, Validators: voters}, deadline)
 	}
 }
 
