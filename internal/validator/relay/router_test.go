@@ -434,7 +434,7 @@ func TestEvictedAggregationDoesNotDeliverItsQuorumAgain(t *testing.T) {
 	requestDelivery := func() (frameCount int) {
 		router.findAggregation(ballot, pathFastest)
 		router.DeliverQuorums(func(uint64) *consensus.Machine { return tally })
-		router.env.Outbox.Flush(m.now)
+		router.env.Outbox.Flush(m.now + repeatedQuorumDelay)
 		frameCount = len(m.sent[0])
 		m.sent[0] = nil
 		return frameCount
@@ -444,4 +444,23 @@ func TestEvictedAggregationDoesNotDeliverItsQuorumAgain(t *testing.T) {
 		router.findAggregation(buildPrevote(0, round+1).Ballot, pathFastest).localVoters.Set(1)
 	}
 	require.Zero(t, requestDelivery())
+}
+
+func TestOnlyAQuorumThatAnotherPathHasSuppliedWaitsForOtherFrames(t *testing.T) {
+	for _, isOwnQuorum := range []bool{true, false} {
+		m := newMesh(t)
+		router, ballot := m.routers[0], buildPrevote(0, 0).Ballot
+		tally := consensus.NewMachine(ballot.Height, m.epoch, func(chain.Hash) consensus.Validity { return consensus.Valid })
+		aggregation := router.findAggregation(ballot, pathDirect)
+		for validator := range validatorCount {
+			if tally.AddVote(buildPrevote(validator, 0)); isOwnQuorum {
+				aggregation.voters.Set(validator)
+			}
+		}
+		router.DeliverQuorums(func(uint64) *consensus.Machine { return tally })
+		router.env.Outbox.Flush(m.now)
+		require.Equal(t, isOwnQuorum, len(m.sent[0]) > 0)
+		router.env.Outbox.Flush(m.now + repeatedQuorumDelay)
+		require.NotEmpty(t, m.sent[0])
+	}
 }
