@@ -175,6 +175,11 @@ func (c *Client) callSigner(h *channel, kind byte, request []byte) (response []b
 	if err = writeFrame(h.connection, kind, request); err == nil {
 		status, response, err = readFrame(h.connection, maxResponseBytes)
 	}
+	if err == nil && status == statusDelayed {
+		delay := time.Duration(codec.NewReader(response).ReadUint32()) * time.Millisecond
+		_ = h.connection.SetDeadline(time.Now().Add(callTimeout + delay))
+		status, response, err = readFrame(h.connection, maxResponseBytes)
+	}
 	switch {
 	case err != nil:
 		err = fmt.Errorf("connection to %s: %w", c.address, err)
@@ -305,7 +310,7 @@ func (c *Client) signBallots(request *component.SigningRequest) (results []compo
 // requestFailover returns nil if the session continues. It is called under the mutex of session, which has a
 // connection.
 func (c *Client) requestFailover() error {
-	if c.session.connection.ConnectionState().NegotiatedProtocol != protocolV3 {
+	if !hasProtocol(c.session.connection, protocolV3) {
 		c.session.closeConnection()
 		c.releasedUntil = time.Now().Add(releasePeriod)
 		return errReleased
@@ -316,7 +321,7 @@ func (c *Client) requestFailover() error {
 
 // reportRollback is called under the mutex of session, which has a connection.
 func (c *Client) reportRollback() error {
-	if c.session.connection.ConnectionState().NegotiatedProtocol != protocolV3 {
+	if !hasProtocol(c.session.connection, protocolV3) {
 		return errors.New("upgrade the signer, or stop it, rename its data directory and start it")
 	}
 	_, err := c.callSigner(&c.session, kindReportRollback, nil)

@@ -88,11 +88,23 @@ func (k *keeper) signMessage(publicKey chain.PublicKey, message []byte) (chain.S
 	if rejection := k.pinRejection.Load(); rejection != nil {
 		return chain.Signature{}, *rejection
 	}
+	startedAt := time.Now()
 	signature, err := sign(message)
+	if index := slices.Index(k.publicKeys, publicKey); err == nil && index >= 0 {
+		k.guards[index].recordSignature(time.Since(startedAt))
+	}
 	if errors.Is(err, pkcs11.ErrPINRejected) {
 		k.pinRejection.Store(&err)
 	}
 	return signature, err
+}
+
+// getTokenDelay returns the time to allow for one signature, beyond callTimeout.
+func (k *keeper) getTokenDelay() (delay time.Duration) {
+	for index := range k.publicKeys {
+		delay = max(delay, k.guards[index].getDelay())
+	}
+	return delay
 }
 
 // signWithTimeout is signMessage for a key that the validator may not need. Ballots have no timeout, since nothing can
@@ -157,7 +169,7 @@ func (k *keeper) openSession(connection io.Closer, request sessionRequest, proto
 	switch protocol {
 	case protocolV2:
 		exportRecords = k.log.ExportRecordsWithoutAppliedHeight
-	case protocolV3:
+	case protocolV3, protocolV4:
 		exportRecords = k.log.ExportRecords
 	}
 	return sessionResponse{k.publicKeys, exportRecords()}, k.syncLog()

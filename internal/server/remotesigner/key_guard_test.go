@@ -56,18 +56,47 @@ func TestHungTokenOfAnInactiveKeyBlocksNeitherSessionsNorTheOtherKey(t *testing.
 	}, time.Minute, 10*time.Millisecond)
 }
 
-// Expected: a slow token delays its validator's votes, but the validator still votes.
-func TestKnownIssueTokenSlowerThanTwoSecondsNeverSigns(t *testing.T) {
+func TestTimeoutFollowsATokenThatIsSlowTwiceInARow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const signingTime = 2100 * time.Millisecond
-		var guard keyGuard
-		for range 10 {
-			_, err := guard.signWithTimeout(func() (chain.Signature, error) {
+		var signingTime time.Duration
+		key := chain.PublicKey{1}
+		k := &keeper{publicKeys: []chain.PublicKey{key}, keys: map[chain.PublicKey]signFunction{
+			key: func([]byte) (chain.Signature, error) {
 				time.Sleep(signingTime)
 				return chain.Signature{1}, nil
-			})
-			time.Sleep(signingTime) // The call ends in the background.
-			require.ErrorIs(t, err, errKeyTimeout)
+			},
+		}}
+		for index, step := range []struct {
+			signingTime time.Duration
+			expected    error
+		}{
+			{time.Hour, errKeyTimeout}, {3 * time.Second, errKeyTimeout}, {3 * time.Second, nil}, {7 * time.Second, nil},
+			{time.Minute, errKeyTimeout}, {0, nil}, {3 * time.Second, errKeyTimeout},
+		} {
+			signingTime = step.signingTime
+			_, err := k.signWithTimeout(key, nil)
+			require.ErrorIs(t, err, step.expected, "step %d", index)
+			time.Sleep(step.signingTime) // The call ends in the background.
+			synctest.Wait()
 		}
 	})
+}
+
+// slowKey takes longer than callTimeout for each signature.
+type slowKey struct{ crypto.Signer }
+
+func (k slowKey) Sign(random io.Reader, message []byte, options crypto.SignerOpts) ([]byte, error) {
+	time.Sleep(callTimeout + 100*time.Millisecond)
+	return k.Signer.Sign(random, message, options)
+}
+
+func TestTokenSlowerThanTheCallTimeoutSignsBallots(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t)
+	f.stop()
+	f.keys = []crypto.Signer{slowKey{credential.ConvertKey(f.consensusKey)}}
+	f.startServer()
+	c := f.newIdleClient(f.config)
+	f.waitForSession(c)
+	require.Empty(t, f.signBallot(c, f.buildRequest(chain.StepPrevote, 0, chain.Hash{7})).Refusal)
 }

@@ -23,14 +23,15 @@ import (
 const (
 	// TLS negotiates the protocol. Version 2 adds the locked block's header to requests and to the signer's records.
 	// In version 3 the records have an applied height, and a floor below it. It adds kindRequestFailover and
-	// kindReportRollback.
+	// kindReportRollback. Version 4 adds statusDelayed.
 	protocolV1 = "wickerline-signer/1"
 	protocolV2 = "wickerline-signer/2"
 	protocolV3 = "wickerline-signer/3"
+	protocolV4 = "wickerline-signer/4"
 
 	maxRequestBytes  = 4 << 20
 	maxResponseBytes = 64 << 20
-	// callTimeout bounds a connection attempt or a round trip.
+	// callTimeout bounds a connection attempt or a round trip, apart from the time that a slow token is known to take.
 	callTimeout = 2 * time.Second
 	// A session ends after sessionTimeout without a request, so that a standby can replace a frozen validator.
 	sessionTimeout    = 3 * time.Second
@@ -49,11 +50,13 @@ const (
 	kindReportRollback
 )
 
-// The first byte of a response. Any but statusOK precedes a text, and the server then closes the connection.
+// The first byte of a response. statusFailed and statusInUse precede a text, and the server then closes the connection.
 const (
 	statusOK byte = iota
 	statusFailed
 	statusInUse
+	// statusDelayed may precede the response once. Its body is the milliseconds, as u32, that a slow token will add.
+	statusDelayed
 )
 
 // sessionToken identifies a session. A client draws it at random.
@@ -106,11 +109,12 @@ func readStatementRequest(r *codec.Reader) statementRequest {
 	return statementRequest{chain.ReadPublicKey(r), r.ReadBytes32()}
 }
 
-// hasLockHeaders reports whether both ends of connection implement protocolV2 or a later one.
-func hasLockHeaders(connection *tls.Conn) bool {
-	protocol := connection.ConnectionState().NegotiatedProtocol
-	return protocol == protocolV2 || protocol == protocolV3
+// hasProtocol reports whether both ends of connection implement protocol or a later one.
+func hasProtocol(connection *tls.Conn, protocol string) bool {
+	return connection.ConnectionState().NegotiatedProtocol >= protocol
 }
+
+func hasLockHeaders(connection *tls.Conn) bool { return hasProtocol(connection, protocolV2) }
 
 func encodeSigningRequest(request *component.SigningRequest, hasHeaders bool) []byte {
 	var w codec.Writer
@@ -225,7 +229,7 @@ func buildTLSConfig(ownKey *chain.PrivateKey, peerKeys []chain.PublicKey) (*tls.
 	certificate, err := credential.BuildCertificate("wickerline", ownKey)
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}, SessionTicketsDisabled: true,
-		NextProtos: []string{protocolV3, protocolV2, protocolV1}, ClientAuth: tls.RequireAnyClientCert,
+		NextProtos: []string{protocolV4, protocolV3, protocolV2, protocolV1}, ClientAuth: tls.RequireAnyClientCert,
 		InsecureSkipVerify: true, // There is no certificate authority: VerifyConnection pins the key.
 		VerifyConnection: func(state tls.ConnectionState) error {
 			_, key, err := credential.ReadPeer(state)

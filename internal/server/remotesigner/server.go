@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"math"
 	"net"
 	"time"
 
@@ -153,6 +154,17 @@ func (s *server) serveConnection(connection *tls.Conn) error {
 	}
 }
 
+// announceDelay extends the validator's timeout by the time that a slow token takes for signatureCount signatures. A
+// failed write makes that of the response fail too.
+func (s *server) announceDelay(connection *tls.Conn, signatureCount int) {
+	if delay := time.Duration(signatureCount) * s.keeper.getTokenDelay(); delay > 0 && hasProtocol(connection, protocolV4) {
+		var body codec.Writer
+		body.PutUint32(uint32(min(delay.Milliseconds(), math.MaxUint32)))
+		_ = connection.SetDeadline(time.Now().Add(callTimeout))
+		_ = writeFrame(connection, statusDelayed, body.Buffer)
+	}
+}
+
 func (s *server) answerRequest(connection *tls.Conn, kind byte, body []byte) ([]byte, error) {
 	tcp := connection.NetConn()
 	switch kind {
@@ -161,6 +173,7 @@ func (s *server) answerRequest(connection *tls.Conn, kind byte, body []byte) ([]
 		if err != nil {
 			return nil, err
 		}
+		s.announceDelay(connection, len(s.keeper.publicKeys))
 		response, err := s.keeper.openSession(tcp, request, connection.ConnectionState().NegotiatedProtocol)
 		return codec.Encode(response), err
 	case kindSignBallots:
@@ -170,6 +183,7 @@ func (s *server) answerRequest(connection *tls.Conn, kind byte, body []byte) ([]
 		if err != nil {
 			return nil, err
 		}
+		s.announceDelay(connection, len(request.Ballots))
 		results, err := s.keeper.signBallots(tcp, request)
 		return encodeResults(body, results), err
 	case kindRequestFailover:
@@ -182,6 +196,7 @@ func (s *server) answerRequest(connection *tls.Conn, kind byte, body []byte) ([]
 		if err != nil {
 			return nil, err
 		}
+		s.announceDelay(connection, 1)
 		signature, err := s.keeper.signStatement(request)
 		return signature[:], err
 	}

@@ -38,24 +38,27 @@ func TestHeightsDecideInTheFirstRoundsIfEverySyncIsSlow(t *testing.T) {
 	}
 }
 
-// Expected: blocks commit, however slowly. The timeouts allow for a sync of at most 8 s.
-func TestKnownIssueChainStallsWhileEverySyncTakesThirtySeconds(t *testing.T) {
+func TestBlocksCommitHoweverSlowEverySyncIs(t *testing.T) {
 	t.Parallel()
-	s := startScenario(t, newConfig(1, 4, 2))
-	s.waitUntilIdle()
-	for _, m := range s.machines {
-		m.syncTime = 30 * time.Second
-	}
-	s.runFor(4 * time.Minute) // Heights that began earlier may still commit.
-	height := s.history.getHeight()
-	s.runFor(10 * time.Minute)
-	require.Equal(t, height, s.history.getHeight())
+	for _, syncTime := range []time.Duration{12 * time.Second, 30 * time.Second, time.Minute} {
+		t.Run(fmt.Sprint(syncTime), func(t *testing.T) {
+			s := startScenario(t, newConfig(1, 4, 2))
+			s.waitUntilIdle()
+			for _, m := range s.machines {
+				m.syncTime = syncTime
+			}
+			s.runFor(8 * syncTime) // Heights that began earlier may still commit.
+			s.waitForBlocks(3, 60*syncTime)
 
-	for _, m := range s.machines {
-		m.syncTime = 0
+			for _, m := range s.machines {
+				m.syncTime = 0
+			}
+			s.runFor(syncTime) // The running syncs end.
+			s.machines[3].isKeptDown = true
+			s.machines[3].kill()
+			s.requireRecovery()
+		})
 	}
-	s.waitForBlocks(1, 2*time.Minute)
-	s.requireRecovery()
 }
 
 // delaySignatures adds delay to each call in which the remote signer of m signs, and to no other background job.
@@ -71,8 +74,7 @@ func delaySignatures(m *machine, delay time.Duration) {
 	host.rules = remotesigner.NewLocalSession(m.cluster.chainID, host.log, []chain.SigningKey{key})
 }
 
-// Expected: heights decide in round 0 or 1, as with equally slow syncs. No timeout allows for the signer's delay.
-func TestKnownIssueRoundsFailIfEveryRemoteSignerIsSlow(t *testing.T) {
+func TestHeightsDecideInTheFirstRoundsIfEveryRemoteSignerIsSlow(t *testing.T) {
 	t.Parallel()
 	config := newConfig(1, 4, 2)
 	config.remoteSignerFirms = []int{0, 1, 2, 3}
@@ -83,12 +85,10 @@ func TestKnownIssueRoundsFailIfEveryRemoteSignerIsSlow(t *testing.T) {
 	}
 	s.waitForBlocks(2*uint64(s.config.pipelineDepth), 10*time.Minute)
 	first := len(s.history.blocks)
-	s.waitForBlocks(3, 10*time.Minute)
-	var highestRound int32
+	s.waitForBlocks(8, 10*time.Minute)
 	for _, block := range s.history.blocks[first:] {
-		highestRound = max(highestRound, block.Certificate.Round)
+		require.LessOrEqual(t, block.Certificate.Round, int32(1), "height %d", block.Header.Height)
 	}
-	require.GreaterOrEqual(t, highestRound, int32(4))
 }
 
 // The sync of a proposal ends at about the time of the substitute's proposal, in some of 100 stalls.

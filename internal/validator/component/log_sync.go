@@ -45,7 +45,7 @@ func (l *LogSync[Sequence]) RequestSync(sequence Sequence) {
 			}
 			if l.Environment.GetFailure() == nil {
 				l.Synced, l.IsRunning = synced, false
-				l.Environment.recordSyncTime(l.Name, view.Now-l.startedAt)
+				l.Environment.RecordSyncTime(view.Now, l.Name, view.Now-l.startedAt)
 				l.Environment.Emit(l.BuildEvent(view.Now - l.startedAt))
 				l.RequestSync(0)
 			}

@@ -4,36 +4,50 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wickerline/wickerline/internal/backoff"
 	"github.com/wickerline/wickerline/internal/recent"
 )
 
 const (
 	// syncSampleCount syncs in a row must be slow, so that one pause of the disk lengthens no timeout.
 	syncSampleCount = 2
-	// The margins of the timeouts cover a sync of up to usualSyncTime. maxSyncTime bounds a wait for a dead proposer.
+	// The margins of the timeouts cover a sync of up to usualSyncTime.
 	usualSyncTime = 100 * time.Millisecond
-	maxSyncTime   = 8 * time.Second
+	// A log's samples count for syncMemory after its last sync, so a healed disk soon lengthens no timeout. That time
+	// doubles with each round, since a wait for a slower sync has no sync of its own.
+	syncMemory = 30 * time.Second
 )
 
 // syncDelayEstimate takes this validator's own syncs as the measure of the others', so no peer can influence it.
 type syncDelayEstimate struct {
-	samplesByLog map[string][]time.Duration
-	syncDelay    time.Duration
+	slowLogs map[string]syncSamples
 }
 
-func (e *syncDelayEstimate) recordSyncTime(logName string, duration time.Duration) {
-	if e.samplesByLog == nil {
-		e.samplesByLog = map[string][]time.Duration{}
+type syncSamples struct {
+	durations []time.Duration
+	endedAt   time.Duration
+}
+
+// RecordSyncTime takes a sync of the log with logName, or a call of the remote signer, that has ended at now.
+func (e *syncDelayEstimate) RecordSyncTime(now time.Duration, logName string, duration time.Duration) {
+	if duration <= usualSyncTime {
+		delete(e.slowLogs, logName)
+		return
 	}
-	e.samplesByLog[logName] = recent.Append(e.samplesByLog[logName], duration, syncSampleCount)
-	e.syncDelay = 0
-	for _, samples := range e.samplesByLog {
-		if len(samples) == syncSampleCount {
-			e.syncDelay = max(e.syncDelay, 2*(min(slices.Min(samples), maxSyncTime)-usualSyncTime))
+	if e.slowLogs == nil {
+		e.slowLogs = map[string]syncSamples{}
+	}
+	e.slowLogs[logName] = syncSamples{recent.Append(e.slowLogs[logName].durations, duration, syncSampleCount), now}
+}
+
+// GetSyncDelay returns the time that slow disks or signers add to a vote or proposal of round, which waits for the
+// running sync and then for its own. It is 0 with usual ones.
+func (e *Environment) GetSyncDelay(now time.Duration, round int32) (delay time.Duration) {
+	for _, samples := range e.slowLogs {
+		expiresAt := samples.endedAt + backoff.ComputeDelay(syncMemory, Never/2, int(round))
+		if len(samples.durations) == syncSampleCount && !e.HasReached(now, expiresAt) {
+			delay = max(delay, 2*(slices.Min(samples.durations)-usualSyncTime))
 		}
 	}
+	return delay
 }
-
-// GetSyncDelay returns the time that slow disks add to a vote or proposal, which waits for the running sync and then
-// for its own. It is 0 with usual disks.
-func (e *syncDelayEstimate) GetSyncDelay() time.Duration { return e.syncDelay }

@@ -174,7 +174,7 @@ func (p *Pipeline) isTimely(view component.View, state *heightState, message *wi
 	intervalsMs := int64(state.height-view.Height) * state.epoch.Parameters.MinBlockIntervalMs
 	forcedStepMs := min(intervalsMs, elapsed.Milliseconds())
 	if header.TimeMs < arrivalMs { // The proposal has waited for its proposer's disk.
-		arrivalMs = max(arrivalMs-p.env.GetSyncDelay().Milliseconds(), header.TimeMs)
+		arrivalMs = max(arrivalMs-p.env.GetSyncDelay(view.Now, vote.Round).Milliseconds(), header.TimeMs)
 	}
 	return isTimely(header.TimeMs, arrivalMs, view.TimeMs+int64(p.env.PipelineDepth)+forcedStepMs, vote.Round)
 }

@@ -80,7 +80,7 @@ func (t *timekeeper) expireTimers(view component.View, state *heightState) {
 			timer.proposal = proposal
 		}
 		timer.deadline.Set(deadline)
-		if t.env.HasReached(view.Now, deadline+t.env.GetSyncDelay()) {
+		if t.env.HasReached(view.Now, deadline+t.env.GetSyncDelay(view.Now, timer.round)) {
 			timer.isSet = false
 			machine.HandleTimeout(timer.round, step)
 		}

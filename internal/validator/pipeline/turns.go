@@ -95,7 +95,7 @@ func (w *turnWatcher) watchTurn(view component.View, heights window, state *heig
 		c != nil && proposal.Validator != runProposer && w.selector.IsPenalized(t.selection, proposal.Validator)
 	t.isYielding = w.selector.IsAwaitingSuspected(view, t.selection) ||
 		runProposer != component.NoValidator && runProposer != state.self &&
-			!w.env.HasReached(view.Now, t.dueAt.GetOr(view.Now)+w.getSlack())
+			!w.env.HasReached(view.Now, t.dueAt.GetOr(view.Now)+w.getSlack(state))
 	switch {
 	// A candidate that was skipped for its whole run may still have proposed a child of its own lost block.
 	case isOrphan && proposal.Validator == t.selection.GetExpected() || isInvalid && t.skipCount == maxOverdueSkips:
@@ -166,7 +166,7 @@ func (w *turnWatcher) computeDeferralDeadline(now time.Duration, state *heightSt
 	// The substitute needs one way to collect the requests, and its proposal one way back.
 	t, roundTrip := &state.turn, w.peers.GetNetworkRoundTrip()
 	since := max(t.skippedAt, c.arrivedAt.GetOr(now)-roundTrip)
-	deadline := max(since, t.dueAt.GetOr(since)) + roundTrip + w.getSlack()
+	deadline := max(since, t.dueAt.GetOr(since)) + roundTrip + w.getSlack(state)
 	if !state.machine.CanNewBlockWin() {
 		// If those prevotes are for a substitute's block, they have overtaken it by no more than routes differ.
 		deadline = min(deadline, t.prevotedAt.SetIfAbsent(now)+w.peers.GetMargin())
@@ -261,7 +261,7 @@ func (w *turnWatcher) getRoundTripToExpected(view component.View, state *heightS
 
 // computeDeadline returns when the expected proposer is overdue. c is the block of the round's proposal, or nil.
 func (w *turnWatcher) computeDeadline(view component.View, state *heightState, c *candidate) time.Duration {
-	deadline := w.computeExpectedArrival(view, state) + w.getSlack() + state.turn.loadMargin
+	deadline := w.computeExpectedArrival(view, state) + w.getSlack(state) + state.turn.loadMargin
 	if c == nil {
 		return deadline
 	}
@@ -272,7 +272,7 @@ func (w *turnWatcher) computeDeadline(view component.View, state *heightState, c
 		return max(deadline, min(deadline, arrivedAt+firstFetchDelay)+roundTrip+2*w.env.GetLateness()+state.turn.loadMargin)
 	}
 	// A substitute has no certificate until the farthest validators have tried that fetch and sent their requests.
-	return max(deadline, arrivedAt+3*w.peers.GetNetworkRoundTrip()/2+roundTrip/2+w.getSlack())
+	return max(deadline, arrivedAt+3*w.peers.GetNetworkRoundTrip()/2+roundTrip/2+w.getSlack(state))
 }
 
 func (w *turnWatcher) skipExpected(view component.View, state *heightState) {
@@ -282,7 +282,7 @@ func (w *turnWatcher) skipExpected(view component.View, state *heightState) {
 	t.skippedAt = view.Now
 	w.selector.SkipOverdue(view, t.selection)
 	w.env.WakeAt(view.Now)
-	postponeProposeTimeout(state, view.Now+w.peers.GetNetworkRoundTrip()+2*w.getSlack())
+	postponeProposeTimeout(state, view.Now+w.peers.GetNetworkRoundTrip()+2*w.getSlack(state))
 }
 
 // recordLateness adapts the estimate, so that a slow machine or large blocks make no proposer overdue.
@@ -294,8 +294,8 @@ func (w *turnWatcher) recordLateness(view component.View, state *heightState) {
 	w.env.RecordProposalLateness(lateness)
 }
 
-func (w *turnWatcher) getSlack() time.Duration {
-	return overdueMargin + w.env.GetLateness() + w.env.GetSyncDelay()
+func (w *turnWatcher) getSlack(state *heightState) time.Duration {
+	return overdueMargin + w.env.GetLateness() + w.env.GetSyncDelay(w.env.Clock.GetMonotonic(), state.turn.round)
 }
 
 // recordOutcomes reports the turns of a height that has decided the block c in decidedRound.

@@ -277,6 +277,7 @@ func (v *Voter) callRemoteSigner(view component.View, messages []queuedMessage) 
 				v.handleCallFailure(view, err, len(messages) > 0)
 			} else if slices.ContainsFunc(messages, func(message queuedMessage) bool { return !message.IsAbstention }) {
 				v.delays.addSample(view.Now - startedAt)
+				v.env.RecordSyncTime(view.Now, "remote signer", view.Now-startedAt)
 			}
 			switch {
 			case view.IsSuspended && len(messages) > 0:
