@@ -74,7 +74,8 @@ func TestMillionFutureVotesLeaveStateBounded(t *testing.T) {
 	s := startIdleScenario(t, config)
 	faulty, victim := s.machines[3], s.machines[0]
 	s.dropStep(chain.StepPrecommit)
-	s.runFor(10 * time.Second)
+	// Every height in flight gets its idle block first, which the victim writes to its disk.
+	s.runFor(time.Duration(config.pipelineDepth+1) * chain.IdleBlockIntervalMs * time.Millisecond)
 	height := victim.getHeight()
 	round := getRound(victim)
 	heapBytes := getHeapBytes()
