@@ -95,6 +95,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Another process runs, or has voted, with this validator's consensus key."
+      - alert: WickerlineMemoryLow
+        expr: wickerline_memory_available_bytes / wickerline_memory_size_bytes < 0.1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Under 10% of the machine's memory is available. The validator is killed when it runs out."
+      - alert: WickerlineMemoryFilling
+        expr: wickerline_memory_size_bytes > 0 and predict_linear(wickerline_memory_available_bytes[6h], 86400) < 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "At the rate of the last six hours, the machine's memory is used up within a day."
       - alert: WickerlineDiskLow
         expr: wickerline_disk_free_bytes / wickerline_disk_size_bytes < 0.1
         for: 5m

@@ -80,6 +80,9 @@ type Report struct {
 	MempoolBytes   int    `json:"mempool_bytes"`
 	DiskFreeBytes  uint64 `json:"disk_free_bytes"`
 	DiskTotalBytes uint64 `json:"disk_total_bytes"`
+	// The memory is the machine's, also in a container.
+	MemoryAvailableBytes uint64 `json:"memory_available_bytes"`
+	MemoryTotalBytes     uint64 `json:"memory_total_bytes"`
 	// DiskGrowthBytesPerSecond is the recent net growth of the block log.
 	DiskGrowthBytesPerSecond float64 `json:"disk_growth_bytes_per_second"`
 	ResourceState
@@ -182,6 +185,7 @@ func (m *Monitor) buildReport(status replica.Status) *Report {
 	m.mutex.Unlock()
 	r.ResourceState = m.sources.GetResourceState()
 	r.addDiskSpace(m.sources.DataDirectory)
+	r.addMemory()
 	if status.Epoch != nil {
 		r.addValidators(&status)
 		if r.StartingForMs != nil && r.BlockAgeMs > 0 && r.NetworkHeight <= r.Height {

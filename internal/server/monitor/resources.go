@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/procfs"
 
 	"github.com/wickerline/wickerline/internal/server/repair"
 	"github.com/wickerline/wickerline/internal/server/transport"
@@ -15,6 +16,8 @@ import (
 
 const (
 	minDiskFreeShare = 0.1
+	// minAvailableMemoryShare leaves room for a merge of the ID index, which takes a twelfth of its filters.
+	minAvailableMemoryShare = 0.1
 	// A disk that fills within minTimeToFullDisk at the block log's recent growth is reported.
 	minTimeToFullDisk = 24 * time.Hour
 	// The growth is measured over growthWindow, or from the start once minGrowthWindow has passed.
@@ -70,7 +73,23 @@ func (r *Report) addDiskSpace(directory string) {
 	}
 }
 
+// addMemory leaves the fields zero on a system without /proc.
+func (r *Report) addMemory() {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return
+	}
+	if memory, err := proc.Meminfo(); err == nil && memory.MemAvailableBytes != nil && memory.MemTotalBytes != nil {
+		r.MemoryAvailableBytes, r.MemoryTotalBytes = *memory.MemAvailableBytes, *memory.MemTotalBytes
+	}
+}
+
 func (r *Report) checkResources(findings *findingList) {
+	if float64(r.MemoryAvailableBytes) < minAvailableMemoryShare*float64(r.MemoryTotalBytes) {
+		findings.add(SeverityWarning, "memory_low",
+			"The machine has %d of %d MiB of memory available. The validator is killed when it runs out.",
+			r.MemoryAvailableBytes>>20, r.MemoryTotalBytes>>20)
+	}
 	freeBytes, growth := float64(r.DiskFreeBytes), r.DiskGrowthBytesPerSecond
 	if r.DiskTotalBytes > 0 && freeBytes < growth*minTimeToFullDisk.Seconds() {
 		timeToFull := time.Duration(freeBytes/growth) * time.Second
@@ -143,6 +162,8 @@ func (s metricSink) addResources(r *Report) {
 	s.addHistory(r.History)
 	s.addGauge("disk_free_bytes", float64(r.DiskFreeBytes), "Free space of the data directory's file system.")
 	s.addGauge("disk_size_bytes", float64(r.DiskTotalBytes), "Size of the data directory's file system.")
+	s.addGauge("memory_available_bytes", float64(r.MemoryAvailableBytes), "Memory that the machine can still allocate.")
+	s.addGauge("memory_size_bytes", float64(r.MemoryTotalBytes), "Memory of the machine.")
 	s.addGauge(
 		"block_log_growth_bytes_per_second",
 		r.DiskGrowthBytesPerSecond,

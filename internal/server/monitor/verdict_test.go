@@ -134,6 +134,17 @@ func TestASiteWithoutValidatorsHasNoRoundTrips(t *testing.T) {
 	require.Equal(t, [][]float64{{0, 0, 80}, {0, 0, 0}, {80, 0, 0}}, f.buildReport(f.status).RoundTripsMs)
 }
 
+func TestLowMemoryIsReported(t *testing.T) {
+	for availableBytes, expectedCount := range map[uint64]int{3 << 30: 1, 4 << 30: 0} {
+		report, findings := &Report{MemoryAvailableBytes: availableBytes, MemoryTotalBytes: 32 << 30}, findingList{}
+		report.checkResources(&findings)
+		require.Len(t, findings, expectedCount)
+		for _, finding := range findings {
+			require.Contains(t, finding.Text, "3072 of 32768 MiB")
+		}
+	}
+}
+
 func TestAFillingDiskIsReportedLongBeforeItIsLow(t *testing.T) {
 	var meter growthMeter
 	for start, second := time.Now(), int64(0); second <= 3600; second++ {

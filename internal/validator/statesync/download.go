@@ -14,7 +14,8 @@ import (
 )
 
 const (
-	maxTransfers = 8
+	// maxTransfers lets the peers of one site fill a disk that writes 400 MB/s.
+	maxTransfers = 16
 	// peerBytesPerSecond stays below the rate at which a validator serves one peer.
 	peerBytesPerSecond = 24 << 20
 	// A chunk is expected within minChunkTime, two round trips and its time at minBytesPerSecond. A peer times out once
