@@ -77,6 +77,7 @@ type blockStream[T any] struct {
 	idleRoundCount int
 	transfer       transferLimit
 	pace           streamPace
+	silence        silenceMonitor
 }
 
 func (c *Client) newBlockStream(from, to uint64, onBlock func(*CommittedBlock) error) *blockStream[*CommittedBlock] {
@@ -152,13 +153,12 @@ func (s *blockStream[T]) runRound(ctx context.Context) (failures []error, isPerm
 			}
 			continue
 		}
-		attemptCtx, closeConnection := traceConnection(ctx)
-		if err := s.readFrom(attemptCtx, e); err != nil && ctx.Err() == nil {
-			if s.transfer.level > 0 || errors.Is(err, ErrStale) {
-				closeConnection() // The blocks that are buffered on it would share the link with the next attempt.
-			}
-			e.demote()
+		own := e.takeStreamEndpoint()
+		err := s.readFrom(ctx, own)
+		isFailed := err != nil && ctx.Err() == nil
+		if e.releaseStreamEndpoint(own, isFailed); isFailed {
 			failures = append(failures, convertError(e.url, err))
+			e.recordFailure(failures[len(failures)-1])
 			refusal, isRefusal := errors.AsType[*RefusalError](failures[len(failures)-1])
 			if isRefusal && !refusal.Retryable && slices.Contains(c.endpoints.configuredURLs, e.url) {
 				refusalCount++
@@ -194,6 +194,7 @@ func (s *blockStream[T]) readFrom(ctx context.Context, e *endpoint) error {
 		func() { cancel(errors.New("it has sent no further block in time")) },
 	)
 	defer timer.Stop()
+	go s.silence.watchConnection(ctx, e, s.idleRoundCount+s.transfer.level, cancel)
 	s.transfer.startBlock()
 	defer s.endAttempt()
 	streamCtx := observeResponseBytes(ctx, func(byteCount int) {
@@ -208,7 +209,7 @@ func (s *blockStream[T]) readFrom(ctx context.Context, e *endpoint) error {
 	if s.nextHeight == 0 {
 		request.MinHeight = s.client.GetVerifiedHeight()
 	}
-	stream, err := e.getStreamService().StreamBlocks(streamCtx, request)
+	stream, err := e.getService().StreamBlocks(streamCtx, request)
 	if err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}

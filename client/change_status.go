@@ -34,7 +34,7 @@ func IsChangeApplied(ctx context.Context, c *Client, digest Hash) (bool, error) 
 		}
 	}
 	answers := make(chan readAnswer[changeStatus])
-	isQueried := map[*endpoint]bool{}
+	isQueried := map[string]bool{}
 	var denials []changeStatus
 	var failures []error
 	for {
@@ -44,9 +44,9 @@ func IsChangeApplied(ctx context.Context, c *Client, digest Hash) (bool, error) 
 			return false, nil
 		}
 		directoryChange := c.directory.getChangeSignal()
-		for _, e := range listReadEndpoints(c) {
-			if !isQueried[e] {
-				isQueried[e] = true
+		for _, e := range c.submitter.listReadEndpoints() {
+			if !isQueried[e.url] {
+				isQueried[e.url] = true
 				go sendAnswer(ctx, answers, e, fetchStatus)
 			}
 		}

@@ -220,7 +220,7 @@ func (d *directory) readPeerCertificate(ctx context.Context, address string) (re
 	}
 	ctx, cancel := context.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	connection, err := d.client.endpoints.dialConnection(ctx, "tcp", address)
+	connection, err := new(connectionSet).dial(ctx, d.client, "tcp", address)
 	if err != nil {
 		return nil
 	}

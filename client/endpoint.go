@@ -30,24 +30,25 @@ const (
 	maxResponseBytes = 3 * chain.MaxBlockBytesLimit
 )
 
-// endpoint is one validator's API.
+// endpoint is one connection to a validator's API, which reconnects by itself after a failure. Its health is in the
+// submission.Machine, by URL. Behind a load balancer, two endpoints with one URL may be different validators.
 type endpoint struct {
 	url string
+	set *endpointSet
 	// getService builds the service at its first call. One takes about 200 KB, and a client knows an endpoint per firm.
 	getService func() apiv1.SettlementServiceClient
-	// getStreamService is getService for block streams, with a connection that they can close without failing a call.
-	getStreamService func() apiv1.SettlementServiceClient
-	// demotedAt is when it last failed a read.
-	demotedAt atomic.Pointer[time.Time]
+	// pingInterval is the silence after which its connection sends an HTTP/2 ping.
+	pingInterval time.Duration
+	connections  connectionSet
+	// answerCount counts the reads that it has answered.
+	answerCount atomic.Int64
+	// idleStream is the endpoint of an ended block stream to its URL, or nil.
+	idleStream atomic.Pointer[endpoint]
 	// unresponsiveAt is when it last left a round without its witness.
 	unresponsiveAt atomic.Pointer[time.Time]
 	// serverKey is that of its last TLS handshake, or nil. serverName is what a plaintext server calls itself, or nil.
 	serverKey  atomic.Pointer[PublicKey]
 	serverName atomic.Pointer[string]
-	// connectionCount counts its open TCP connections.
-	connectionCount atomic.Int64
-	// refusesSubmissions means that its submission stream last said that it is not ready.
-	refusesSubmissions atomic.Bool
 	// failedStartHeight is the last StartHeight of an epoch whose block it has failed to serve, or 0.
 	failedStartHeight atomic.Uint64
 }
@@ -60,6 +61,8 @@ type endpointSet struct {
 
 	mutex sync.Mutex
 	byURL map[string]*endpoint
+	// spare is the reads' second connection to the first configured URL, or nil.
+	spare *endpoint
 }
 
 func newEndpointSet(c *Client) (*endpointSet, error) {
@@ -82,16 +85,16 @@ func newEndpointSet(c *Client) (*endpointSet, error) {
 
 // addEndpoint validates address and returns its endpoint, which is the existing one for a known URL.
 func (s *endpointSet) addEndpoint(address string) (*endpoint, error) {
-	e, err := s.newEndpoint(address)
+	url, err := s.parseAddress(address)
 	if err != nil {
 		return nil, err
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.byURL[e.url] == nil {
-		s.byURL[e.url] = e
+	if s.byURL[url] == nil {
+		s.byURL[url] = s.newEndpoint(url, keepaliveTimeout)
 	}
-	return s.byURL[e.url], nil
+	return s.byURL[url], nil
 }
 
 // getEndpoint takes the URL of an endpoint that was added.
@@ -99,6 +102,74 @@ func (s *endpointSet) getEndpoint(url string) *endpoint {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.byURL[url]
+}
+
+// reconnect replaces e, whose validator is unready, if the pool admits that. Calls in progress continue on e.
+func (s *endpointSet) reconnect(e *endpoint) {
+	if s.getEndpoint(e.url) != e || !s.client.submitter.admitReconnection(e.url) {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.byURL[e.url] == e {
+		s.byURL[e.url] = s.newEndpoint(e.url, keepaliveTimeout)
+		e.connections.retire()
+	}
+}
+
+// findSpare returns an endpoint with the first configured URL that is not among asked, or nil if the pool admits no new one.
+func (s *endpointSet) findSpare(asked []*endpoint) *endpoint {
+	url := s.configuredURLs[0]
+	s.mutex.Lock()
+	candidates := []*endpoint{s.byURL[url], s.spare}
+	s.mutex.Unlock()
+	for _, e := range candidates {
+		if e != nil && !slices.Contains(asked, e) {
+			return e
+		}
+	}
+	if !s.client.submitter.admitReconnection(url) {
+		return nil
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.spare != nil {
+		s.spare.connections.retire()
+	}
+	s.spare = s.newEndpoint(url, keepaliveTimeout)
+	return s.spare
+}
+
+// dropSpare retires e if it is the spare.
+func (s *endpointSet) dropSpare(e *endpoint) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.spare == e {
+		s.spare = nil
+		e.connections.retire()
+	}
+}
+
+// promoteSpare replaces silent by spare, unless either has been replaced.
+func (s *endpointSet) promoteSpare(silent, spare *endpoint) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.byURL[silent.url] == silent && s.spare == spare {
+		s.byURL[silent.url], s.spare = spare, nil
+		silent.connections.retire()
+	}
+}
+
+// demote makes reads ask the URL of e last.
+func (e *endpoint) demote() { e.set.client.submitter.demoteForReads(e.url) }
+
+// recordFailure takes the converted error of a read.
+func (e *endpoint) recordFailure(err error) {
+	e.demote()
+	if isUnready(err) {
+		e.set.dropSpare(e)
+		e.set.reconnect(e)
+	}
 }
 
 func buildTLSConfig(c *Client) (*tls.Config, error) {
@@ -113,30 +184,35 @@ func buildTLSConfig(c *Client) (*tls.Config, error) {
 	}, err
 }
 
-func (s *endpointSet) newEndpoint(address string) (*endpoint, error) {
+func (s *endpointSet) parseAddress(address string) (url string, err error) {
 	scheme, hostPort, hasScheme := strings.Cut(strings.TrimSuffix(address, "/"), "://")
 	if !hasScheme {
 		scheme, hostPort = "", scheme
 	}
 	host, port, err := net.SplitHostPort(hostPort)
 	if err != nil || host == "" || port == "" || hasScheme && scheme != "http" && scheme != "https" {
-		return nil, fmt.Errorf("endpoint %q must be HOST:PORT, optionally after http:// or https://", address)
+		return "", fmt.Errorf("endpoint %q must be HOST:PORT, optionally after http:// or https://", address)
 	}
 	switch isLoopback := credential.IsLoopbackHost(host); {
 	case isLoopback && scheme != "https":
-		e := &endpoint{url: "http://" + hostPort}
-		e.getService = s.deferService(e, nil, nil)
-		e.getStreamService = s.deferService(e, nil, nil)
-		return e, nil
+		return "http://" + hostPort, nil
 	case scheme == "http":
-		return nil, fmt.Errorf("endpoint %q is not on loopback, so it requires https://", address)
+		return "", fmt.Errorf("endpoint %q is not on loopback, so it requires https://", address)
 	case s.tlsConfig == nil:
-		return nil, fmt.Errorf("endpoint %q requires TLS, and so a signer and its payment key", address)
+		return "", fmt.Errorf("endpoint %q requires TLS, and so a signer and its payment key", address)
 	}
-	e := &endpoint{url: "https://" + hostPort}
-	e.getService = s.deferPinnedService(e)
-	e.getStreamService = s.deferPinnedService(e)
-	return e, nil
+	return "https://" + hostPort, nil
+}
+
+// newEndpoint takes a result of parseAddress. It connects at its first call.
+func (s *endpointSet) newEndpoint(url string, pingInterval time.Duration) *endpoint {
+	e := &endpoint{url: url, set: s, pingInterval: pingInterval}
+	if strings.HasPrefix(url, "http://") {
+		e.getService = s.deferService(e, nil, nil)
+	} else {
+		e.getService = s.deferPinnedService(e)
+	}
+	return e
 }
 
 // deferPinnedService returns the getService of a TLS endpoint. A rotation drops no connection, so once the server's key
@@ -215,26 +291,20 @@ func (s *endpointSet) newService(
 	tlsConfig *tls.Config,
 	checkPeer func(context.Context, tls.ConnectionState) error,
 ) apiv1.SettlementServiceClient {
-	dialCounted := func(ctx context.Context, network, address string) (net.Conn, error) {
-		connection, err := s.dialConnection(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		e.connectionCount.Add(1)
-		connection.onClose = sync.OnceFunc(func() { e.connectionCount.Add(-1) })
-		return connection, nil
+	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
+		return e.connections.dial(ctx, s.client, network, address)
 	}
 	transport := &http.Transport{
 		Protocols: new(http.Protocols), DisableCompression: true, IdleConnTimeout: time.Minute,
-		HTTP2:       &http.HTTP2Config{SendPingTimeout: keepaliveTimeout, PingTimeout: keepaliveTimeout},
-		DialContext: dialCounted,
+		HTTP2:       &http.HTTP2Config{SendPingTimeout: e.pingInterval, PingTimeout: keepaliveTimeout},
+		DialContext: dial,
 	}
 	transport.Protocols.SetUnencryptedHTTP2(tlsConfig == nil)
 	transport.Protocols.SetHTTP2(tlsConfig != nil)
 	transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 		defer cancel()
-		connection, err := dialCounted(ctx, network, address)
+		connection, err := dial(ctx, network, address)
 		if err != nil {
 			return nil, err
 		}
@@ -255,30 +325,9 @@ func (s *endpointSet) newService(
 	refuseRedirect := func(*http.Request, []*http.Request) error {
 		return errors.New("the validator answered with a redirect, which is never followed")
 	}
-	httpClient := &http.Client{Transport: observedTransport{transport}, CheckRedirect: refuseRedirect}
+	httpClient := &http.Client{Transport: observedTransport{transport, &e.connections}, CheckRedirect: refuseRedirect}
 	return apiv1.NewSettlementServiceClient(httpClient, e.url,
 		connect.WithReadMaxBytes(maxResponseBytes), connect.WithAcceptCompression("gzip", nil, nil))
-}
-
-// dialConnection opens a connection that Client.Close closes.
-func (s *endpointSet) dialConnection(ctx context.Context, network, address string) (*ownedConnection, error) {
-	connection, err := s.client.config.DialContext(ctx, network, address)
-	if err != nil {
-		return nil, err
-	}
-	return &ownedConnection{connection, context.AfterFunc(s.client.ctx, func() { connection.Close() }), func() {}}, nil
-}
-
-type ownedConnection struct {
-	net.Conn
-	unregister func() bool
-	onClose    func()
-}
-
-func (c *ownedConnection) Close() error {
-	c.unregister()
-	c.onClose()
-	return c.Conn.Close()
 }
 
 // computeRetryDelay returns the delay after failureCount consecutive failures.

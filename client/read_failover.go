@@ -7,19 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wickerline/wickerline/internal/backoff"
+	"github.com/wickerline/wickerline/internal/submission"
 )
 
 const (
-	// A read that has no answer after minHedgeDelay also asks the next validator. The delay doubles after every
-	// second hedge, so that a large answer on a slow link is not requested from many.
-	minHedgeDelay = 200 * time.Millisecond
-	maxHedgeDelay = 2 * time.Second
 	// maxPublishedAttempts bounds the published endpoints of one round. It exceeds the size of a site.
 	maxPublishedAttempts = 32
-	// demotionDuration is how long an endpoint is asked last after it has failed a read or was too slow.
-	demotionDuration    = 10 * time.Second
-	maxReportedFailures = 8
+	maxReportedFailures  = 8
 	// quietRoundCount rounds take over a second, before which Config.OnRetry hears nothing of a read.
 	quietRoundCount = 5
 )
@@ -35,14 +29,14 @@ func readWithFailover[T any](ctx context.Context, c *Client, attempt readAttempt
 	return values[0], nil
 }
 
-// readRound asks each endpoint at most once.
+// readRound asks each endpoint once, unless it cancels a download.
 type readRound[T any] struct {
 	client *Client
 	// needsWitness makes the round ask two endpoints at once, and continue after its first answer; see witnessSearch.
 	needsWitness bool
 	// isProof, if not nil, selects the answers that need no witness. The others deny that a record exists.
 	isProof func(T) bool
-	// firstHedgeDelay, if not 0, replaces minHedgeDelay for an answer that usually takes longer.
+	// firstHedgeDelay, if not 0, replaces submission.MinHedgeDelay for an answer that usually takes longer.
 	firstHedgeDelay time.Duration
 	// firstIndex is the position of the endpoint to ask first.
 	firstIndex int
@@ -51,7 +45,9 @@ type readRound[T any] struct {
 	// isConfiguredOnly asks the configured endpoints in their order, whatever their health.
 	isConfiguredOnly bool
 
-	tried []*endpoint
+	tried []string // URLs.
+	// postponed holds the endpoints whose downloads were cancelled as slow. They are asked again after all others.
+	postponed []*endpoint
 }
 
 type readAnswer[T any] struct {
@@ -111,9 +107,9 @@ func joinFailures(failures []error) error {
 	return errors.Join(append(append(answers, others...)[:maxReportedFailures], omitted)...)
 }
 
-// takeEndpoint returns the best endpoint that the round has not tried, or nil. The list can grow during a round.
-func (r *readRound[T]) takeEndpoint() *endpoint {
-	candidates := listReadEndpoints(r.client)
+// findEndpoint returns the best endpoint that the round has not tried, or nil. The list can grow during a round.
+func (r *readRound[T]) findEndpoint() *endpoint {
+	candidates := r.client.submitter.listReadEndpoints()
 	if len(r.tried) == 0 {
 		candidates = candidates[r.firstIndex%len(candidates):]
 	}
@@ -126,31 +122,38 @@ func (r *readRound[T]) takeEndpoint() *endpoint {
 	}
 	isExhausted := len(r.tried) >= len(configuredURLs)+maxPublishedAttempts
 	for _, e := range candidates {
-		if !slices.Contains(r.tried, e) && (!isExhausted || slices.Contains(configuredURLs, e.url)) {
-			r.tried = append(r.tried, e)
+		if !slices.Contains(r.tried, e.url) && (!isExhausted || slices.Contains(configuredURLs, e.url)) {
 			return e
 		}
 	}
 	return nil
 }
 
+// takeEndpoint returns the next endpoint to ask, or nil.
+func (r *readRound[T]) takeEndpoint() *endpoint {
+	e := r.findEndpoint()
+	if e != nil {
+		r.tried = append(r.tried, e.url)
+	} else if len(r.postponed) > 0 {
+		e, r.postponed = r.postponed[0], r.postponed[1:]
+	}
+	return e
+}
+
 // run returns the successful answers, or else at least one failure.
 func (r readRound[T]) run(ctx context.Context, attempt readAttempt[T]) (values []T, failures []error) {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithTimeout(ctx, r.client.config.Timeout)
 	defer cancel()
-	neededCount, hedgeCount := 1, 0
-	hedgeDelay := max(r.firstHedgeDelay, minHedgeDelay)
+	neededCount, hedgeDelay := 1, max(r.firstHedgeDelay, submission.MinHedgeDelay)
 	if r.needsWitness {
 		neededCount, attempt = 2, addIdentification(attempt)
 	}
-	answers, running := make(chan readAnswer[T]), map[*endpoint]time.Time{}
-	defer func() {
-		for e, startedAt := range running {
-			if time.Since(startedAt) >= hedgeDelay {
-				e.demote()
-			}
-		}
-	}()
+	deadline, _ := ctx.Deadline()
+	attempts := attemptSet[T]{
+		round: &r, attempt: attempt, results: make(chan attemptResult[T]),
+		hedger: submission.NewHedger(time.Now(), deadline, hedgeDelay),
+	}
+	defer attempts.demoteSlowEndpoints(hedgeDelay)
 	hedgeTimer := time.NewTimer(hedgeDelay)
 	defer hedgeTimer.Stop()
 	witnesses := witnessSearch{client: r.client}
@@ -160,25 +163,30 @@ func (r readRound[T]) run(ctx context.Context, attempt readAttempt[T]) (values [
 		if !r.isDirectory && !r.isConfiguredOnly {
 			directoryChange = r.client.directory.getChangeSignal()
 		}
-		for witnesses.countValidators(witnesses.answered)+len(running) < neededCount+hedgeCount {
+		for witnesses.countValidators(witnesses.answered)+len(attempts.running) < neededCount+attempts.extraCount {
 			e := r.takeEndpoint()
 			if e == nil {
 				break
 			}
-			running[e] = time.Now()
-			hedgeTimer.Reset(backoff.ComputeDelay(hedgeDelay, maxHedgeDelay, hedgeCount/2))
-			go sendAnswer(ctx, answers, e, attempt)
+			attempts.startAttempt(ctx, e)
 		}
-		if len(running) == 0 && directoryChange == nil {
+		if len(attempts.running) == 0 && directoryChange == nil {
 			return r.filterUnconfirmed(&witnesses, values, failures), failures
 		}
 		select {
-		case answer := <-answers:
-			if delete(running, answer.endpoint); answer.err != nil {
-				answer.endpoint.demote()
-				failures = append(failures, convertError(answer.endpoint.url, answer.err))
-				witnesses.recordFailure(answer.endpoint, failures[len(failures)-1])
-			} else if r.isProof != nil && r.isProof(answer.value) {
+		case answer := <-attempts.results:
+			if attempts.removeAttempt(answer.id) == nil {
+				continue
+			}
+			if answer.err != nil {
+				failure := convertError(answer.endpoint.url, answer.err)
+				failures = append(failures, failure)
+				answer.endpoint.recordFailure(failure)
+				witnesses.recordFailure(answer.endpoint, failure)
+				continue
+			}
+			attempts.recordAnswer(answer.endpoint)
+			if r.isProof != nil && r.isProof(answer.value) {
 				for _, denier := range witnesses.answered {
 					denier.demote()
 				}
@@ -191,26 +199,19 @@ func (r readRound[T]) run(ctx context.Context, attempt readAttempt[T]) (values [
 				}
 			}
 		case <-hedgeTimer.C:
-			hedgeCount++
-			hedgeTimer.Reset(hedgeDelay)
+			hedgeTimer.Reset(time.Until(attempts.advance(ctx)))
 		case <-directoryChange:
 		case <-witnessTicks:
-			if witnesses.countTick(ctx, running) {
+			if witnesses.countTick(ctx, attempts.listEndpoints()) {
 				return r.filterUnconfirmed(&witnesses, values, failures), failures
 			}
 		case <-ctx.Done():
-			for _, e := range r.tried {
-				if startedAt, isRunning := running[e]; isRunning {
-					duration := time.Since(startedAt).Round(time.Millisecond)
-					failures = append(failures, fmt.Errorf("%s has not answered for %s", e.url, duration))
-				}
-			}
-			if witnesses.isOutnumbered(running) {
+			failures = append(failures, attempts.describeUnanswered()...)
+			if witnesses.isOutnumbered(attempts.listEndpoints()) {
 				values = nil
 			}
 			return r.filterUnconfirmed(&witnesses, values, failures), append([]error{ctx.Err()}, failures...)
 		}
-		hedgeCount = min(hedgeCount, len(r.tried))
 	}
 }
 
@@ -229,37 +230,6 @@ func sendAnswer[T any](ctx context.Context, answers chan<- readAnswer[T], e *end
 	case answers <- readAnswer[T]{e, value, err}:
 	case <-ctx.Done():
 	}
-}
-
-func (e *endpoint) demote() { e.demotedAt.Store(new(time.Now())) }
-
-// listReadEndpoints returns the endpoints in order of preference, those that have recently failed last.
-func listReadEndpoints(c *Client) (endpoints []*endpoint) {
-	var demoted []*endpoint
-	for _, e := range c.endpoints.restoreReadOnly(c.submitter.listEndpoints()) {
-		if demotedAt := e.demotedAt.Load(); demotedAt != nil && time.Since(*demotedAt) < demotionDuration {
-			demoted = append(demoted, e)
-		} else {
-			endpoints = append(endpoints, e)
-		}
-	}
-	return append(endpoints, demoted...)
-}
-
-// restoreReadOnly undoes the submitter's demotion of each configured endpoint that answers but takes no submission, as
-// an observer does. If it serves no read either, its refusal demotes it for reads.
-func (s *endpointSet) restoreReadOnly(endpoints []*endpoint) []*endpoint {
-	for rank, url := range s.configuredURLs {
-		index := slices.IndexFunc(endpoints, func(e *endpoint) bool { return e.url == url })
-		if index < 0 || !endpoints[index].refusesSubmissions.Load() {
-			continue
-		}
-		restored := endpoints[index]
-		target := slices.IndexFunc(endpoints,
-			func(e *endpoint) bool { return !slices.Contains(s.configuredURLs[:rank], e.url) })
-		endpoints = slices.Insert(slices.Delete(endpoints, index, index+1), target, restored)
-	}
-	return endpoints
 }
 
 // waitForDelay reports whether duration passed before ctx ended.

@@ -95,9 +95,6 @@ func (ss *session) run(ctx context.Context) error {
 			err = errors.New("the server's key has retired since the handshake")
 		}
 	}
-	if ctx.Err() == nil { // The server has ended the stream, so it may be down.
-		ss.endpoint.refusesSubmissions.Store(false)
-	}
 	ss.cancel(err)
 	_ = stream.CloseResponse()
 	return err
@@ -114,7 +111,6 @@ func (ss *session) handleResponse(ctx context.Context, message *apiv1.SubmitStre
 			ExpectedLatency: time.Duration(message.GetExpectedLatencyMs()) * time.Millisecond,
 		},
 	}
-	ss.endpoint.refusesSubmissions.Store(response.IsNotReady)
 	if len(message.GetCommits()) > 0 || len(message.GetResults()) > 0 {
 		if response.Results, err = ss.verifyResults(ctx, message); err != nil {
 			return err

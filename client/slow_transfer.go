@@ -1,16 +1,6 @@
 package client
 
-import (
-	"context"
-	"io"
-	"net"
-	"net/http"
-	"net/http/httptrace"
-	"sync/atomic"
-	"time"
-
-	"github.com/wickerline/wickerline/internal/proof"
-)
+import "time"
 
 const (
 	// minProgressBytes must arrive within each block timeout for a transfer to continue.
@@ -56,47 +46,4 @@ func (l *transferLimit) endAttempt() (isPartial bool) {
 		l.level++
 	}
 	return isPartial
-}
-
-// traceConnection returns a context, and a function that closes the connection of the first request with it.
-func traceConnection(ctx context.Context) (tracedCtx context.Context, closeConnection func()) {
-	var used atomic.Pointer[net.Conn]
-	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) { used.CompareAndSwap(nil, &info.Conn) }}
-	return httptrace.WithClientTrace(ctx, trace), func() {
-		if connection := used.Load(); connection != nil {
-			(*connection).Close()
-		}
-	}
-}
-
-type responseObserverKey struct{}
-
-// observeResponseBytes returns a context whose requests report each read of their response, on the reading goroutine.
-func observeResponseBytes(ctx context.Context, onRead func(byteCount int)) context.Context {
-	return context.WithValue(ctx, responseObserverKey{}, onRead)
-}
-
-// observedTransport implements observeResponseBytes.
-type observedTransport struct{ http.RoundTripper }
-
-func (t observedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
-	proof.AllowAncestry(request.Header) // Connect builds a new header for each request.
-	response, err := t.RoundTripper.RoundTrip(request)
-	if onRead, isObserved := request.Context().Value(responseObserverKey{}).(func(int)); isObserved && err == nil {
-		response.Body = observedBody{response.Body, onRead}
-	}
-	return response, err
-}
-
-type observedBody struct {
-	io.ReadCloser
-	onRead func(byteCount int)
-}
-
-func (b observedBody) Read(buffer []byte) (int, error) {
-	byteCount, err := b.ReadCloser.Read(buffer)
-	if err == nil {
-		b.onRead(byteCount)
-	}
-	return byteCount, err
 }

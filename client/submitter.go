@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"time"
 
@@ -166,20 +167,40 @@ func (s *submitter) getLastFailure() error {
 	return s.machine.GetLastFailure()
 }
 
-// listEndpoints returns the endpoints in order of preference, those that are down last.
-func (s *submitter) listEndpoints() (endpoints []*endpoint) {
+// listReadEndpoints returns the endpoints in order of preference for a read.
+func (s *submitter) listReadEndpoints() []*endpoint {
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, url := range s.machine.ListEndpoints() {
-		endpoints = append(endpoints, s.client.endpoints.getEndpoint(url))
+	urls := s.machine.ListReadEndpoints(time.Now())
+	s.mutex.Unlock()
+	endpoints := make([]*endpoint, len(urls))
+	for index, url := range urls {
+		endpoints[index] = s.client.endpoints.getEndpoint(url)
 	}
 	return endpoints
 }
 
+func (s *submitter) demoteForReads(url string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.machine.DemoteForReads(time.Now(), url)
+}
+
+func (s *submitter) admitReconnection(url string) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.machine.AdmitReconnection(time.Now(), url)
+}
+
 // The remaining methods implement submission.Environment, and so run under the mutex.
 
-func (s *submitter) OpenSession(id submission.SessionID, url string) {
-	s.sessions[id] = startSession(s, id, s.client.endpoints.getEndpoint(url))
+func (s *submitter) OpenSession(id submission.SessionID, address string) {
+	if url, isSpare := strings.CutSuffix(address, submission.SpareSuffix); isSpare {
+		e := s.client.endpoints.newEndpoint(url, keepaliveTimeout)
+		e.connections.retire() // Its connection ends with the session.
+		s.sessions[id] = startSession(s, id, e)
+	} else {
+		s.sessions[id] = startSession(s, id, s.client.endpoints.getEndpoint(url))
+	}
 }
 
 func (s *submitter) Send(id submission.SessionID, request submission.Request) {

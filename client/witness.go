@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wickerline/wickerline/internal/submission"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
@@ -72,10 +73,10 @@ func (w *witnessSearch) recordFailure(e *endpoint, err error) {
 }
 
 // listReachable returns those of running that have accepted a connection, and may still answer.
-func listReachable(running map[*endpoint]time.Time) (reachable []*endpoint) {
-	for e := range running {
+func listReachable(running []*endpoint) (reachable []*endpoint) {
+	for _, e := range running {
 		failedAt := e.unresponsiveAt.Load()
-		if e.connectionCount.Load() > 0 && (failedAt == nil || time.Since(*failedAt) > unresponsiveDuration) {
+		if e.connections.isConnected() && (failedAt == nil || time.Since(*failedAt) > unresponsiveDuration) {
 			reachable = append(reachable, e)
 		}
 	}
@@ -83,12 +84,12 @@ func listReachable(running map[*endpoint]time.Time) (reachable []*endpoint) {
 }
 
 // isOutnumbered reports whether at least two reachable validators have not answered, so that one of them is honest.
-func (w *witnessSearch) isOutnumbered(running map[*endpoint]time.Time) bool {
+func (w *witnessSearch) isOutnumbered(running []*endpoint) bool {
 	return w.countValidators(append(listReachable(running), w.overloaded...)) >= 2
 }
 
 // countTick reports whether the wait for the running attempts is over.
-func (w *witnessSearch) countTick(ctx context.Context, running map[*endpoint]time.Time) (isOver bool) {
+func (w *witnessSearch) countTick(ctx context.Context, running []*endpoint) (isOver bool) {
 	w.tickCount++
 	elapsed, reachable := time.Duration(w.tickCount)*witnessTickInterval, listReachable(running)
 	timeout := maxWitnessTimeout
@@ -146,7 +147,7 @@ func addIdentification[T any](attempt readAttempt[T]) readAttempt[T] {
 		if err == nil {
 			select {
 			case <-done:
-			case <-time.After(minHedgeDelay):
+			case <-time.After(submission.MinHedgeDelay):
 			}
 		}
 		return value, err

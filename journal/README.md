@@ -185,6 +185,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [elapsed-time-column-invalidates-file](elapsed-time-column-invalidates-file.md) | A column with a measured duration made a file invalid |
 | [empty-standby-prolongs-stall](empty-standby-prolongs-stall.md) | An empty standby prolongs a stall |
 | [ended-epoch-misstates-older-operation](ended-epoch-misstates-older-operation.md) | Keys of an ended epoch misstated an older operation |
+| [endpoint-pool](endpoint-pool.md) | One pool of endpoints, ranked by progress |
 | [evidence-masks-unknown-branch](evidence-masks-unknown-branch.md) | A validator on an unknown branch announced the resolution once it had evidence |
 | [excused-faults](excused-faults.md) | Checks that excused a fault |
 | [expired-certificate-keeps-stream](expired-certificate-keeps-stream.md) | A stream outlived its client certificate |
@@ -308,7 +309,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [redated-repeat-hides-public-payment](redated-repeat-hides-public-payment.md) | A redated repeat hid a forgotten public payment |
 | [references-must-agree](references-must-agree.md) | Returns and answers reached a payment that they did not name |
 | [refused-group-fails-unrelated-transfers](refused-group-fails-unrelated-transfers.md) | One unacceptable group failed the other operations of its batch |
-| [refused-operations-stall-go-client](refused-operations-stall-go-client.md) | Many refused operations delay a Go client's valid ones (open) |
+| [refused-operations-stall-go-client](refused-operations-stall-go-client.md) | Many refused operations delay a Go client's valid ones |
 | [rejected-return-becomes-pending](rejected-return-becomes-pending.md) | A rejected return became a possible duplicate of its retry |
 | [rejoined-archive-halts-chain](rejoined-archive-halts-chain.md) | An archive that left the abandoned branch halted the chain, or hid the fork |
 | [relayed-batches-block-thread](relayed-batches-block-thread.md) | Work of one peer that was not charged to it |

@@ -25,5 +25,4 @@ adds a reason to leave, so no endpoint holds a call for longer than before.
 **Still open.** Operations wait about 47 s before the client leaves, and again after each return. An endpoint that advertises a low credit, or delays results but
 not pings, looks like a saturated chain and is kept. So is a second slow endpoint, until the first returns.
 
-**Tests.** In `internal/submission`: `TestBacklogLeavesAnEndpointBehindASlowLink`, `TestBacklogOfASaturatedChainMovesNoBatch`, `TestBacklogInASharedQueueMovesNoBatch`,
-`TestBacklogThatNoEndpointDrainsCausesOneFailover` and `TestKnownIssueBacklogStaysOnAnEndpointWithALowCredit`.
+**Since then.** The [endpoint pool](endpoint-pool.md) has replaced this, and has the tests.

@@ -1,6 +1,6 @@
 # Go calls with a short context deadline time out on one slow endpoint
 
-Case: `go-context-deadline-keeps-slow-endpoint`, still open. **Found by** an independent test of the clients, by a model, on real processes.
+Case: `go-context-deadline-keeps-slow-endpoint`. **Found by** an independent test of the clients, by a model, on real processes.
 
 **How it showed.** With 1 Mbit/s to the first of four endpoints, 1,000 transfers a second and a context deadline of 30 s, about 20,000 of 60,000 calls
 got `PendingError`. Without the deadline all settled.
@@ -9,4 +9,4 @@ got `PendingError`. Without the deadline all settled.
 
 **No fix was tried.** One would pass each deadline to the submission machine. That lowers the threshold, and a lower one has already slowed a client whose own link was the slow one.
 
-**Test.** `TestKnownIssueBacklogStaysOnASlowLinkBeyondAContextDeadline` shows waits of over 30 s beside idle standbys. The machine takes no context, so a fix must pass the deadline in that test.
+**Since then.** The [endpoint pool](endpoint-pool.md) has replaced this, and has the tests.

@@ -1,6 +1,6 @@
 # Hedged reads time out on a slow link
 
-Case `hedged-reads-time-out-on-slow-link`, from an independent test of the clients, by a model. **Open.** With 1 Mbit/s shared by four endpoints, `wickerline block`
+Case `hedged-reads-time-out-on-slow-link`, from an independent test of the clients, by a model. With 1 Mbit/s shared by four endpoints, `wickerline block`
 fails after 30 s for a block of 2 MB that one endpoint delivers in 17 s. Retries of thousands of open holds, which read blocks, stay pending likewise, also in
 TypeScript. No answer is wrong.
 
@@ -18,4 +18,4 @@ TypeScript. No answer is wrong.
 
 **Workaround.** A longer timeout, or one endpoint: `--endpoint`, or a single entry in `Endpoints` with `DisableFallback`.
 
-**Test.** `TestKnownIssueSlowReadDownloadsFromEveryEndpoint` in `client`.
+**Since then.** The [endpoint pool](endpoint-pool.md) has replaced this, and has the tests.

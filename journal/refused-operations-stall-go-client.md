@@ -1,4 +1,4 @@
-# Many refused operations delay a Go client's valid ones (open)
+# Many refused operations delay a Go client's valid ones
 
 Case: `refused-operations-stall-go-client`. Found by an independent test of the SDKs' fixes, by a model.
 
@@ -16,4 +16,4 @@ The split is needless here, since every operation is too old, but only the refus
 **Second attempt.** Resetting the endpoints' backoff when three agree on a refusal lowered the valid transfers' median from 55 s to 16 s, in one run on a busy machine.
 5,600 old transfers still ended as pending. It was not kept, since it changes failover and leaves the delay.
 
-**Test.** `TestKnownIssueManyMalformedOperationsDelayValidOnes` shows the first cause.
+**Since then.** The [endpoint pool](endpoint-pool.md) has replaced this, and has the tests.

@@ -2,47 +2,88 @@ package submission
 
 import (
 	"fmt"
-	"slices"
 	"time"
 )
 
-// maxProbeDelay is how long a ping may wait behind the batches of its session, beyond the round trip.
-const maxProbeDelay = time.Second
+const (
+	// A backlog is urgent once its oldest call has waited for one part in urgencyDivisor of the time to its deadline.
+	urgencyDivisor = 8
+	// An endpoint is slow once the standbys have promised minSpeedup times its rate for slowEvidenceDuration.
+	slowEvidenceDuration = 2 * time.Second
+	// maxBacklogMoves bounds the fallbacks that one backlog leaves. If they are slow too, the client's own link is.
+	maxBacklogMoves = 1
+	maxUploadDelay  = time.Second
+)
 
-// checkBacklog follows a result from sender. It fails the current endpoint if an operation has waited for three
-// quarters of Config.Timeout and the link is the bottleneck. A probe, which is a ping behind the batches, shows that:
-// a validator of a saturated chain answers it at once.
-//
-// The slow link may be the client's own, where a failover only adds uploads. So the threshold is late, and one backlog
-// causes at most one failover.
+// backlogState follows a backlog that waits in the client.
+type backlogState struct {
+	// slowSince is the start of the evidence against slowSession.
+	slowSession *session
+	slowSince   time.Time
+	moveCount   int
+	// uploadDelay is the time that one batch took on the last slow link, which may be the client's own.
+	uploadDelay time.Duration
+	// draining is the session that was last left as slow. Payments wait for its results, and so keep their order.
+	draining *session
+}
+
+// checkDraining reports whether payments must still wait.
+func (b *backlogState) checkDraining() bool {
+	if b.draining != nil && b.draining.outstandingBatches == 0 {
+		b.draining = nil
+	}
+	return b.draining != nil
+}
+
+// checkBacklog follows a result from sender. It leaves the current endpoint if an urgent backlog would drain faster
+// elsewhere. The outstanding batches stay, so a wrong decision uploads nothing twice.
 func (m *Machine[Token]) checkBacklog(now time.Time, sender *session) {
-	oldest := m.queue.getFirst(&m.queue.waiting)
-	if oldest == nil || now.Sub(oldest.openedAt) < m.config.Timeout/8 {
-		m.hasBacklogFailover = false
+	b, e, oldest := &m.backlog, sender.endpoint, m.queue.getFirst(&m.queue.waiting)
+	if e != m.pool.current {
 		return
 	}
-	e := sender.endpoint
-	if m.hasBacklogFailover || e != m.selector.current || len(m.queue.unsent) == 0 ||
-		now.Sub(oldest.openedAt) < m.config.Timeout/4*3 {
+	if len(m.queue.unsent) == 0 {
+		b.uploadDelay = 0
+	}
+	if len(m.queue.unsent) == 0 || oldest == nil ||
+		now.Sub(oldest.openedAt) < oldest.callerDeadline.Sub(oldest.openedAt)/urgencyDivisor {
+		b.slowSession, b.moveCount = nil, 0
 		return
 	}
-	switch delay := now.Sub(sender.pingedAt); {
-	case !sender.isPingPending && delay >= pingInterval:
-		m.selector.sendPing(now, sender)
+	if !sender.isPingPending && now.Sub(sender.pingedAt) >= pingInterval {
+		m.pool.sendPing(now, sender) // It waits behind the batches, and so measures the link.
 		sender.isProbePending = true
 		sender.pingHeight = 0 // The height of a busy session is judged with lagTimeout.
-	case sender.isProbePending && delay > maxProbeDelay+e.getRoundTrip() && m.selector.hasFasterStandby(sender):
-		m.hasBacklogFailover = true
-		cause := fmt.Errorf("the link to %s has delayed a ping for %s", e.address, delay.Round(time.Millisecond))
-		m.selector.failEndpoint(now, e, failureUnreliable, cause)
-		e.failure.retryAt = now.Add(maxUnreliableDelay) // On the idle link, a ping would restore it at once.
+	}
+	switch speedup := m.pool.estimateSpeedup(now, sender, m.latency.mean); {
+	case speedup < minSpeedup || e.rank > 0 && b.moveCount >= maxBacklogMoves:
+		b.slowSession = nil
+	case b.slowSession != sender:
+		b.slowSession, b.slowSince = sender, now
+	case now.Sub(b.slowSince) >= slowEvidenceDuration:
+		b.moveCount += min(e.rank, 1)
+		b.slowSession, b.draining = nil, sender
+		b.uploadDelay = min(sender.getPingDelay(now)/time.Duration(max(sender.outstandingBatches, 1)), maxUploadDelay)
+		m.pool.failEndpoint(now, e, failureSlow, fmt.Errorf("%s is %.0f times slower than its standbys", e.address, speedup))
 	}
 }
 
-// hasFasterStandby reports whether a standby has answered a ping that was sent after the pending one of slow. Behind
-// one shared queue, none has.
-func (s *selector) hasFasterStandby(slow *session) bool {
-	return slices.ContainsFunc(s.sessions, func(open *session) bool {
-		return open.endpoint.isHealthy() && !open.isPingPending && open.pingedAt.After(slow.pingedAt)
-	})
+// estimateSpeedup returns by how much the slowest healthy standby would outpace current, whose results take latency, or
+// 0 without one. A session carries one credit per latency, of which the delay of its pings is the link's part. On a
+// saturated chain, or behind one shared queue, all sessions are equal.
+func (p *pool) estimateSpeedup(now time.Time, current *session, latency time.Duration) (speedup float64) {
+	chainLatency := max(latency-current.getPingDelay(now), minResultTimeout)
+	for _, standby := range p.sessions {
+		if standby == current || !standby.endpoint.isHealthy() {
+			continue
+		}
+		// A plaintext session states its signer's credit only after a batch, so a lower one says nothing.
+		creditRatio := max(1, float64(standby.credit.ByteCount)/float64(max(current.credit.ByteCount, minCreditBytes)))
+		ratio := creditRatio * float64(chainLatency+current.getPingDelay(now)) /
+			float64(chainLatency+standby.getPingDelay(now))
+		if speedup == 0 || ratio < speedup {
+			speedup = ratio
+		}
+	}
+	return speedup
 }

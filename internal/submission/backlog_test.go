@@ -41,10 +41,10 @@ func TestBacklogLeavesAnEndpointBehindASlowLink(t *testing.T) {
 
 func TestBacklogOfASaturatedChainMovesNoBatch(t *testing.T) {
 	n := newBacklogNetwork(t)
-	first := n.machine.selector.ranked[0]
+	first := n.machine.pool.ranked[0]
 	sampleCount := first.roundTripSamples
 	n.submitOperations(15_500)
-	require.Greater(t, n.finishLoad(), n.machine.config.Timeout/4*3+3*maxProbeDelay)
+	require.Greater(t, n.finishLoad(), n.machine.config.Timeout/4*3)
 	require.Zero(t, countBatches(n.validators[1:]...))
 	require.Equal(t, sampleCount, first.roundTripSamples, "expected no round-trip sample from a probe")
 }
@@ -58,38 +58,40 @@ func TestBacklogInASharedQueueMovesNoBatch(t *testing.T) {
 	n.runLoad(2 * time.Minute)
 	require.NotEmpty(t, n.failures)
 	require.Zero(t, countBatches(n.validators[1:]...))
-	require.False(t, n.machine.hasBacklogFailover)
 }
 
-func TestBacklogThatNoEndpointDrainsCausesOneFailover(t *testing.T) {
+func TestBacklogThatNoEndpointDrainsSendsNoBatchTwice(t *testing.T) {
 	n := newBacklogNetwork(t)
 	for _, v := range n.validators {
 		v.link = &fakeLink{}
 	}
-	n.runLoad(2 * time.Minute)
-	batchCount := countBatches(n.validators[1:]...)
-	require.Positive(t, batchCount)
-	n.runLoad(2 * time.Minute)
-	require.Equal(t, batchCount, countBatches(n.validators[1:]...))
+	n.runLoad(4 * time.Minute)
+	require.Positive(t, countBatches(n.validators[1:]...))
+	require.Zero(t, n.validators[3].batchCount, "expected at most one move from a fallback")
+	outstandingCount := n.machine.flow.outstandingBatches
+	require.LessOrEqual(t, countBatches(n.validators...), len(n.committedAt)+outstandingCount)
 }
 
-// Expected: the client tries a standby. An endpoint with a low credit and prompt pings looks like a saturated chain.
-func TestKnownIssueBacklogStaysOnAnEndpointWithALowCredit(t *testing.T) {
+func TestBacklogLeavesAnEndpointWithALowCredit(t *testing.T) {
 	n := newFakeNetwork(t, 4, 4, withSingleOperationBatches)
 	n.validators[0].credit.ByteCount = minCreditBytes
 	n.submitOperations(25_000)
-	n.runUntil(func() bool { return n.machine.countPending() == 0 })
-	require.NotEmpty(t, n.failures)
+	require.Less(t, n.finishLoad(), n.machine.config.Timeout/3)
+	require.Equal(t, n.operationCount, countBatches(n.validators...))
+}
+
+func TestOneStandbyCannotAttractABacklogWithAFalseCredit(t *testing.T) {
+	n := newBacklogNetwork(t)
+	n.validators[1].credit.ByteCount = 1 << 30
+	n.submitOperations(10_000)
+	n.finishLoad()
 	require.Zero(t, countBatches(n.validators[1:]...))
 }
 
-// Expected: the client leaves the slow link before calls with a context deadline of callTimeout expire. The machine
-// receives no call's deadline, and derives its threshold from Config.Timeout.
-func TestKnownIssueBacklogStaysOnASlowLinkBeyondAContextDeadline(t *testing.T) {
-	const callTimeout = 30 * time.Second
+func TestBacklogLeavesASlowLinkBeforeAContextDeadline(t *testing.T) {
 	n := newBacklogNetwork(t)
+	n.contextTimeout = 30 * time.Second
 	n.validators[0].link = &fakeLink{}
-	n.runLoad(time.Minute)
-	require.Zero(t, countBatches(n.validators[1:]...), "the bug is fixed; require a failover")
-	require.Greater(t, n.finishLoad(), callTimeout)
+	n.runLoad(3 * time.Minute)
+	require.Less(t, n.finishLoad(), n.contextTimeout)
 }

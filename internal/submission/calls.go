@@ -77,7 +77,7 @@ func (m *Machine[Token]) completeCall(call *Call[Token], completion Completion[T
 }
 
 func (m *Machine[Token]) newTimeoutError() error {
-	return errors.Join(fmt.Errorf("no receipt within %s", m.config.Timeout), m.selector.lastFailure)
+	return errors.Join(fmt.Errorf("no receipt within %s", m.config.Timeout), m.pool.lastFailure)
 }
 
 // expireCalls answers the calls that have timed out. A batch that was sent remains: it still loads the network, its

@@ -1,6 +1,9 @@
 package submission
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// responseMargin is how late a heartbeat may be on a quiet host in the same site.
@@ -19,7 +22,9 @@ const (
 
 // endpoint is the client's view of one validator's API, across sessions.
 type endpoint struct {
-	address      string
+	address string
+	// primary is nil, except for the spare, which has its address.
+	primary      *endpoint
 	isConfigured bool
 	rank         int
 	// tieBreaker orders published endpoints at equal distance, differently in each client.
@@ -31,9 +36,12 @@ type endpoint struct {
 
 	// failure is nil unless the endpoint is down. Only the reply to a ping clears it.
 	failure *failure
+	// wasSlow means that its latest failure was a failureSlow.
+	wasSlow bool
 	// failureCount counts its failures since its last result.
 	failureCount int
 	session      *session
+	reads        readHealth
 }
 
 // failure says why an endpoint is down and when it may return.
@@ -71,8 +79,8 @@ type session struct {
 	// needsCommit makes the next ping ask for the latest commit, whose time may explain an expired batch.
 	needsCommit bool
 
-	hasResponded bool
-	credit       Credit // That of its last response.
+	hasResponded, isNotReady bool
+	credit                   Credit // That of its last response.
 	// isVerifying means that the driver holds one of its messages, and so reads no further one.
 	isVerifying bool
 	// isConfirmed means that it has responded since another session was last suspected.
@@ -86,6 +94,8 @@ type session struct {
 	lagHeight uint64
 	lagSince  time.Time
 }
+
+func (e *endpoint) getPrimary() *endpoint { return cmp.Or(e.primary, e) }
 
 func (e *endpoint) getRoundTrip() time.Duration {
 	if e.roundTripSamples >= minRoundTripSamples {
@@ -101,6 +111,14 @@ func (e *endpoint) isHealthy() bool {
 
 func (s *session) isAwaitingMessage() bool {
 	return (s.isPingPending || s.outstandingBatches > 0) && !s.isVerifying
+}
+
+// getPingDelay returns pingDelay, or the age of the pending ping if that is higher.
+func (s *session) getPingDelay(now time.Time) time.Duration {
+	if s.isPingPending {
+		return max(s.pingDelay, now.Sub(s.pingedAt))
+	}
+	return s.pingDelay
 }
 
 // recordRequest precedes a change that makes the validator owe a message.

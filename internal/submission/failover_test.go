@@ -137,7 +137,7 @@ func TestOnlyTheReplyToAPingRestoresAnEndpoint(t *testing.T) {
 	n.validators[0].refusal = new(RefusalRetryable)
 	n.submitOperations(1)
 	n.runFor(10 * time.Millisecond)
-	preferred := n.machine.selector.ranked[0]
+	preferred := n.machine.pool.ranked[0]
 	n.machine.HandleResponse(n.now.Add(time.Hour), preferred.session.id, Response{Height: 1000, IsPingReply: true})
 	require.NotNil(t, preferred.failure)
 	n.runUntil(func() bool { return preferred.failure == nil })
@@ -188,4 +188,50 @@ func TestFallbackWithoutResultsEndsTheBackoffOfTheFirstEndpoint(t *testing.T) {
 	}
 	n.runLoad(3 * time.Second)
 	require.LessOrEqual(t, n.finishLoad(), healthyLatency+3*time.Second)
+}
+
+func TestClientBehindALoadBalancerLeavesFailedValidators(t *testing.T) {
+	for name, setFault := range map[string]func(*fakeValidator, bool){
+		"not ready": func(v *fakeValidator, isSet bool) { v.isNotReady = isSet },
+		"frozen":    func(v *fakeValidator, isSet bool) { v.isFrozen = isSet },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newFakeNetwork(t, 4, 1)
+			n.machine.SetPublishedEndpoints(n.now, nil)
+			n.isBalanced = true
+			n.runLoad(3 * time.Second)
+			require.Equal(t, 1, n.connectionCount)
+			setFault(n.validators[0], true)
+			setFault(n.validators[1], true)
+			n.runLoad(3 * time.Second)
+			require.Less(t, n.finishLoad(), healthyLatency+700*time.Millisecond)
+
+			setFault(n.validators[2], true) // The spare's own validator.
+			n.runLoad(time.Second)
+			require.Less(t, n.finishLoad(), healthyLatency+700*time.Millisecond)
+
+			setFault(n.validators[0], false)
+			n.runLoad(10 * time.Second)
+			require.Len(t, n.sessions, 1)
+		})
+	}
+}
+
+func TestUnreadyValidatorWithoutALoadBalancerGetsFewConnections(t *testing.T) {
+	n := newFakeNetwork(t, 1, 1)
+	n.validators[0].isNotReady = true
+	n.runLoad(40 * time.Second)
+	require.LessOrEqual(t, n.connectionCount, 20)
+	n.validators[0].isNotReady = false
+	readyAt := n.now
+	n.finishLoad()
+	require.Less(t, n.now.Sub(readyAt), 2*time.Second)
+}
+
+func TestEndpointThatFalselyRefusesIsLeft(t *testing.T) {
+	n := newFakeNetwork(t, 4, 4)
+	n.validators[0].refusal = new(RefusalPermanent)
+	n.runLoad(20 * time.Second)
+	require.LessOrEqual(t, n.finishLoad(), healthyLatency)
+	require.Less(t, n.validators[0].batchCount, n.operationCount/5)
 }

@@ -16,6 +16,8 @@ const (
 	maxBatchGap    = 500 * time.Millisecond
 	// batchOverheadBytes is about the size of a batch's header and signature.
 	batchOverheadBytes = 160
+	// maxIsolatedBatches bounds the outstanding batches of classIsolated.
+	maxIsolatedBatches = 64
 	// stallTimeoutCount result timeouts in a row suggest that the whole network is stalled.
 	stallTimeoutCount = 2
 )
@@ -73,7 +75,9 @@ func (f *flowControl) hasCapacity(load batchLoad, isCreditReserved bool) bool {
 // addOutstanding accounts for a batch that is sent (countChange 1) or released (countChange -1).
 func (f *flowControl) addOutstanding(load batchLoad, countChange int) {
 	f.outstandingBatches += countChange
-	f.outstandingBytes += countChange * (load.byteCount + batchOverheadBytes)
+	if load.class != classIsolated {
+		f.outstandingBytes += countChange * (load.byteCount + batchOverheadBytes)
+	}
 	f.outstandingClassBatches[load.class] += countChange
 }
 

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
@@ -74,6 +76,12 @@ type fakeNetwork struct {
 	validators []*fakeValidator
 	sessions   []*fakeSession
 
+	// isBalanced makes every address that of a round-robin load balancer.
+	isBalanced      bool
+	connectionCount int
+	// contextTimeout, if not 0, gives each call a deadline.
+	contextTimeout time.Duration
+
 	isStalled, isClientPaused bool
 	height, verifiedHeight    uint64
 	mempool                   map[chain.Hash]time.Time
@@ -114,9 +122,12 @@ func (n *fakeNetwork) publishEndpoints() {
 }
 
 func (n *fakeNetwork) OpenSession(id SessionID, address string) {
-	var index int
-	_, err := fmt.Sscan(address, &index)
+	index, err := strconv.Atoi(strings.TrimSuffix(address, SpareSuffix))
 	require.NoError(n.t, err)
+	if n.isBalanced {
+		index = n.connectionCount % len(n.validators)
+	}
+	n.connectionCount++
 	n.validators[index].sessionCount++
 	n.sessions = append(n.sessions, &fakeSession{id: id, validator: n.validators[index]})
 }
@@ -167,9 +178,18 @@ func (n *fakeNetwork) submitOperations(count int) {
 		operation := chain.Operation{
 			Kind: chain.KindCloseAccount, ID: fmt.Sprint(n.operationCount), CreatedAtMs: 1, Debit: "a/b",
 		}
-		require.NoError(n.t, n.machine.Enqueue(n.now, operation, n.now))
-		n.advanceMachine()
+		n.enqueueCall(operation, n.contextTimeout)
 	}
+}
+
+// enqueueCall submits operation for a caller whose context ends after contextTimeout, or never if that is 0.
+func (n *fakeNetwork) enqueueCall(operation chain.Operation, contextTimeout time.Duration) {
+	call := Call[time.Time]{Operation: operation, Token: n.now, ReceivedAt: n.now}
+	if contextTimeout > 0 {
+		call.Deadline = n.now.Add(contextTimeout)
+	}
+	require.NoError(n.t, n.machine.EnqueueCall(n.now, &call))
+	n.advanceMachine()
 }
 
 // runLoad submits 50 operations a second for duration.

@@ -128,7 +128,7 @@ func TestMalformedBatchIsSplitWhileAnEndpointIsDown(t *testing.T) {
 	require.Empty(t, n.failures, "one endpoint's refusal is not final")
 }
 
-func TestKnownIssueManyMalformedOperationsDelayValidOnes(t *testing.T) {
+func TestManyMalformedOperationsDoNotDelayValidOnes(t *testing.T) {
 	const affectedCount = 3000
 	n := newFakeNetwork(t, 4, 4)
 	for _, v := range n.validators {
@@ -138,7 +138,11 @@ func TestKnownIssueManyMalformedOperationsDelayValidOnes(t *testing.T) {
 	n.finishLoad()
 	refuseAffectedBatches(new(RefusalMalformed), n.validators...)
 	n.enqueueAffected(chain.Operation{Kind: chain.KindCloseAccount, Debit: "a/b"}, affectedCount)
-	n.submitOperations(1)
-	n.runFor(2 * time.Second)
-	require.Empty(t, n.latencies, "the known issue is gone; remove it from the README")
+	n.advanceMachine()
+	n.runFor(blockInterval)
+	n.runLoad(time.Second)
+	n.runUntil(func() bool { return n.machine.countPending() == 0 })
+	require.LessOrEqual(t, slices.Max(n.latencies), healthyLatency)
+	require.Len(t, n.failures, affectedCount)
+	require.False(t, slices.ContainsFunc(n.failures, func(c Completion[time.Time]) bool { return c.IsPending }))
 }

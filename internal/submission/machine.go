@@ -18,15 +18,14 @@ type Machine[Token any] struct {
 	backoff     *Backoff
 	queue       queue[Token]
 	retries     retryTable[Token]
-	selector    *selector
+	pool        *pool
 	flow        flowControl
 	latency     latencyEstimator
+	backlog     backlogState
 
 	// checkAlarm covers all timeouts. An input that can change one schedules it for the present.
 	checkAlarm alarm
 	isClosed   bool
-	// hasBacklogFailover means that checkBacklog has failed an endpoint, and that the backlog has not drained since.
-	hasBacklogFailover bool
 }
 
 // New returns a Machine without sessions. config has at least one endpoint, and no zero limit or duration.
@@ -36,21 +35,21 @@ func New[Token any](config Config, environment Environment) *Machine[Token] {
 		flow: flowControl{minGap: config.MinBatchGap},
 	}
 	m.queue.byBatchID = map[chain.Hash]*submission[Token]{}
-	m.selector = newSelector(config, environment, m.backoff, &m.checkAlarm)
+	m.pool = newPool(config, environment, m.backoff, &m.checkAlarm)
 	return m
 }
 
 // Connect opens the sessions ahead of the first operation.
 func (m *Machine[Token]) Connect(now time.Time) {
-	m.selector.standby.activeAt = now
+	m.pool.standby.activeAt = now
 	m.checkAlarm.schedule(now)
 }
 
 // SetPublishedEndpoints replaces the endpoints that serve as a fallback for the configured ones.
 func (m *Machine[Token]) SetPublishedEndpoints(now time.Time, published []PublishedEndpoint) {
-	for _, e := range m.selector.setPublished(published) {
+	for _, e := range m.pool.setPublished(published) {
 		if e.session != nil {
-			m.selector.endSession(now, e.session, fmt.Errorf("%s is no longer published", e.address))
+			m.pool.endSession(now, e.session, fmt.Errorf("%s is no longer published", e.address))
 		}
 	}
 	m.checkAlarm.schedule(now)
@@ -58,26 +57,23 @@ func (m *Machine[Token]) SetPublishedEndpoints(now time.Time, published []Publis
 
 // Close completes every operation as pending, and closes the sessions.
 func (m *Machine[Token]) Close(now time.Time) {
-	m.isClosed, m.queue.unsent = true, nil
+	m.isClosed, m.queue.unsent, m.queue.isolated = true, nil, nil
 	for _, source := range []*list.List{&m.queue.waiting, &m.queue.abandoned, &m.queue.suspended} {
 		for source.Len() > 0 {
 			m.finishPending(now, m.queue.getFirst(source), ErrClosed)
 		}
 	}
 	m.retries = retryTable[Token]{}
-	for len(m.selector.sessions) > 0 {
-		m.selector.closeSession(m.selector.sessions[0])
+	for len(m.pool.sessions) > 0 {
+		m.pool.closeSession(m.pool.sessions[0])
 	}
 }
 
 // IsInOutage reports whether every endpoint is down.
-func (m *Machine[Token]) IsInOutage() bool { return m.selector.current == nil }
+func (m *Machine[Token]) IsInOutage() bool { return m.pool.current == nil }
 
 // GetLastFailure returns the latest cause of a delay since the last result, or nil.
-func (m *Machine[Token]) GetLastFailure() error { return m.selector.lastFailure }
-
-// ListEndpoints returns all addresses in order of preference, those that are down last.
-func (m *Machine[Token]) ListEndpoints() []string { return m.selector.listAddresses() }
+func (m *Machine[Token]) GetLastFailure() error { return m.pool.lastFailure }
 
 // FindBatch returns a batch with the operations of batchID, or nil if they need no result any more.
 func (m *Machine[Token]) FindBatch(batchID chain.Hash) *chain.Batch {
@@ -104,6 +100,7 @@ func (m *Machine[Token]) Advance(now time.Time) time.Time {
 		}
 		var next alarm
 		m.sendSubmissions(now, &next)
+		m.sendIsolated(now)
 		if dueAt := m.checkAlarm.dueAt; dueAt.IsZero() || !next.checkDue(now, dueAt) {
 			return next.dueAt
 		}
@@ -113,32 +110,32 @@ func (m *Machine[Token]) Advance(now time.Time) time.Time {
 
 func (m *Machine[Token]) checkTimeouts(now time.Time) {
 	if m.countPending() > 0 {
-		m.selector.standby.activeAt = now
+		m.pool.standby.activeAt = now
 	}
 	m.expireCalls(now)
 	m.requeueFailedBatches()
 	m.checkResultTimeouts(now)
 	m.requeueFailedBatches()
-	m.selector.advance(now)
+	m.pool.advance(now)
 	m.requeueFailedBatches()
 }
 
 // checkResultTimeouts fails the endpoints that respond but deliver no results, or that hold one batch
 // for half of its lifetime while they answer later ones.
 func (m *Machine[Token]) checkResultTimeouts(now time.Time) {
-	for _, open := range m.selector.sessions {
+	for _, open := range m.pool.sessions {
 		if open.outstandingBatches == 0 {
 			continue
 		}
 		timeout := m.latency.computeResultTimeout(
-			m.selector.getExpectedLatency(open), m.environment.GetMinBlockInterval(), m.flow.timeoutCount)
+			m.pool.getExpectedLatency(open), m.environment.GetMinBlockInterval(), m.flow.timeoutCount)
 		if m.checkAlarm.checkDue(now, open.resultAt.Add(timeout)) {
 			m.flow.recordResultTimeout()
 			cause := fmt.Errorf("%s delivered no result for %s", open.endpoint.address, timeout.Round(time.Millisecond))
 			if open.isSuspected {
 				cause = newSilenceError(now, open)
 			}
-			m.selector.failEndpoint(now, open.endpoint, failureNoResult, cause)
+			m.pool.failEndpoint(now, open.endpoint, failureNoResult, cause)
 		}
 	}
 	oldest := cmp.Or(m.queue.getFirst(&m.queue.abandoned), m.queue.getFirst(&m.queue.waiting))
@@ -148,13 +145,13 @@ func (m *Machine[Token]) checkResultTimeouts(now time.Time) {
 	if age := now.Sub(oldest.sentAt); age > m.config.BatchLifetime/2 && oldest.session.answeredSentAt.After(oldest.sentAt) {
 		e := oldest.session.endpoint
 		cause := fmt.Errorf("%s has not answered one batch for %s", e.address, age.Round(time.Second))
-		m.selector.failEndpoint(now, e, failureNoResult, cause)
+		m.pool.failEndpoint(now, e, failureNoResult, cause)
 	}
 }
 
 // requeueFailedBatches queues the outstanding batches of failed endpoints, oldest first, for another endpoint.
 func (m *Machine[Token]) requeueFailedBatches() {
-	for _, failed := range m.selector.failedSessions {
+	for _, failed := range m.pool.failedSessions {
 		moved := m.queue.listOutstanding(failed)
 		for _, sub := range moved {
 			m.releaseSession(sub)
@@ -162,16 +159,17 @@ func (m *Machine[Token]) requeueFailedBatches() {
 		m.queue.unsent = append(moved, m.queue.unsent...)
 		slices.SortStableFunc(m.queue.unsent, compareKinds)
 	}
-	m.selector.failedSessions = nil
+	m.pool.failedSessions = nil
 }
 
 // sendSubmissions sends in order, as far as flow control allows, and skips the classes that must wait. It
 // schedules sendAlarm if only time is missing.
 func (m *Machine[Token]) sendSubmissions(now time.Time, sendAlarm *alarm) {
-	if current := m.selector.current; current != nil && current.session != nil && current.session.hasResponded {
+	if current := m.pool.current; current != nil && current.session != nil && current.session.hasResponded {
 		m.flow.credit = current.session.credit
 	}
 	q := &m.queue
+	isDraining := m.backlog.checkDraining()
 	isCreditReserved := false // For a submission that was skipped.
 	for index := 0; index < len(q.unsent); {
 		next := q.unsent[index]
@@ -186,9 +184,10 @@ func (m *Machine[Token]) sendSubmissions(now time.Time, sendAlarm *alarm) {
 			m.suspendSubmission(now, next)
 			continue
 		}
-		hasCapacity := m.flow.hasCapacity(next.batchLoad, isCreditReserved)
+		hasCapacity := m.flow.hasCapacity(next.batchLoad, isCreditReserved) &&
+			(next.class != classPayments || !isDraining)
 		// Only a change can pass a payment.
-		if m.selector.current == nil ||
+		if m.pool.current == nil ||
 			!hasCapacity && next.class == classPayments && q.pendingClassCounts[classChanges] == 0 {
 			return
 		}
@@ -202,12 +201,28 @@ func (m *Machine[Token]) sendSubmissions(now time.Time, sendAlarm *alarm) {
 			return
 		}
 		q.removeUnsent(index)
-		if err := m.signIfNeeded(now, next); err != nil {
-			// A refusal is no proof: a faulty validator can refuse a batch and still forward it.
-			m.finishSubmission(now, next, Completion[Token]{Cause: err, IsPending: next.sendCount > 0})
-		} else {
-			m.sendSubmission(now, next, m.selector.getSession(now, m.selector.current))
+		m.signAndSend(now, next)
+	}
+}
+
+// sendIsolated sends the operations of refused batches within a window of their own, so that they delay no others.
+func (m *Machine[Token]) sendIsolated(now time.Time) {
+	q := &m.queue
+	for len(q.isolated) > 0 && m.pool.current != nil && m.flow.outstandingClassBatches[classIsolated] < maxIsolatedBatches {
+		next := q.isolated[0]
+		q.isolated[0], q.isolated = nil, q.isolated[1:]
+		if next.element != nil {
+			m.signAndSend(now, next)
 		}
+	}
+}
+
+func (m *Machine[Token]) signAndSend(now time.Time, sub *submission[Token]) {
+	if err := m.signIfNeeded(now, sub); err != nil {
+		// A refusal is no proof: a faulty validator can refuse a batch and still forward it.
+		m.finishSubmission(now, sub, Completion[Token]{Cause: err, IsPending: sub.sendCount > 0})
+	} else {
+		m.sendSubmission(now, sub, m.pool.getSession(now, m.pool.current))
 	}
 }
 
@@ -245,7 +260,7 @@ func (m *Machine[Token]) sendSubmission(now time.Time, sub *submission[Token], r
 		sub.sendCount++
 	}
 	if receiver.outstandingBatches == 0 {
-		receiver.recordRequest(now)
+		receiver.recordRequest(now.Add(m.backlog.uploadDelay))
 		receiver.resultAt = now
 		m.checkAlarm.schedule(now)
 	}

@@ -26,8 +26,10 @@ type submission[Token any] struct {
 	// The timeout runs from the last operation, and a submission stays open for a bounded time, so
 	// that no operation times out early and none much too late.
 	openedAt, expiresAt time.Time
-	element             *list.Element // In queue.waiting, abandoned or suspended; nil once finished.
-	isSuspended         bool
+	// callerDeadline is when the caller of its first operation stops waiting.
+	callerDeadline time.Time
+	element        *list.Element // In queue.waiting, abandoned or suspended; nil once finished.
+	isSuspended    bool
 
 	// batches holds every signed form, the current one last. A result for any of them finishes it.
 	batches []*chain.Batch
@@ -62,6 +64,7 @@ type queue[Token any] struct {
 	abandoned list.List            // Those that have timed out after they were sent.
 	suspended list.List            // Abandoned ones that only a retry sends again.
 	unsent    []*submission[Token] // Those without a session, in sending order; finished ones are skipped.
+	isolated  []*submission[Token] // Those of classIsolated that were never sent.
 	byBatchID map[chain.Hash]*submission[Token]
 	// pendingCount counts the operations whose callers wait.
 	pendingCount       int
@@ -90,7 +93,10 @@ func (q *queue[Token]) addCall(config *Config, maxBatchBytes int, call *Call[Tok
 	if last == nil || last.element == nil || last.sendCount > 0 || len(last.operations) >= config.MaxBatchOperations ||
 		last.byteCount+len(q.scratch.Buffer) > maxBatchBytes || receivedAt.Before(last.openedAt) ||
 		receivedAt.Sub(last.openedAt) > min(config.Timeout/16, maxOpenDuration) {
-		last = &submission[Token]{openedAt: receivedAt, batchLoad: batchLoad{class: class}, isVersion2: isVersion2}
+		last = &submission[Token]{
+			openedAt: receivedAt, callerDeadline: call.getDeadline(config.Timeout),
+			batchLoad: batchLoad{class: class}, isVersion2: isVersion2,
+		}
 		q.insertWaiting(last)
 		q.unsent = slices.Insert(q.unsent, endIndex, last)
 	}
@@ -119,21 +125,24 @@ func (q *queue[Token]) removeUnsent(index int) {
 // splitSubmission replaces sub, whose callers wait and which is not outstanding, by one submission per operation.
 func (q *queue[Token]) splitSubmission(sub *submission[Token]) {
 	q.removeSubmission(sub)
+	q.pendingClassCounts[sub.class] -= len(sub.operations)
+	q.pendingClassCounts[classIsolated] += len(sub.operations)
 	for index, operation := range sub.operations {
 		q.scratch.Buffer = q.scratch.Buffer[:0]
 		operation.EncodeTo(&q.scratch)
 		single := &submission[Token]{
-			operations:   []chain.Operation{operation},
-			tokens:       []Token{sub.tokens[index]},
-			batchLoad:    batchLoad{byteCount: len(q.scratch.Buffer), class: sub.class},
-			isVersion2:   sub.isVersion2,
-			openedAt:     sub.openedAt,
-			expiresAt:    sub.expiresAt,
-			sendCount:    sub.sendCount,
-			refusalCount: sub.refusalCount,
+			operations:     []chain.Operation{operation},
+			tokens:         []Token{sub.tokens[index]},
+			batchLoad:      batchLoad{byteCount: len(q.scratch.Buffer), class: classIsolated},
+			isVersion2:     sub.isVersion2,
+			openedAt:       sub.openedAt,
+			expiresAt:      sub.expiresAt,
+			callerDeadline: sub.callerDeadline,
+			sendCount:      sub.sendCount,
+			refusalCount:   sub.refusalCount,
 		}
 		q.insertWaiting(single)
-		q.insertUnsent(single)
+		q.isolated = append(q.isolated, single)
 	}
 }
 

@@ -13,6 +13,8 @@ const (
 	classPayments quotaClass = iota
 	classCancels
 	classChanges
+	// classIsolated holds the operations of a batch that was refused as malformed, each in a batch of its own.
+	classIsolated
 	classCount
 )
 

@@ -2,6 +2,7 @@ package submission
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -18,7 +19,7 @@ const (
 // BeginVerification announces a response that the driver has yet to verify. Until its HandleResponse, the
 // session's silence is the driver's and not the validator's. A driver that takes no time need not call it.
 func (m *Machine[Token]) BeginVerification(now time.Time, id SessionID) {
-	if sender := m.selector.findSession(id); sender != nil {
+	if sender := m.pool.findSession(id); sender != nil {
 		sender.recordArrival(now)
 		sender.isVerifying = true
 	}
@@ -26,20 +27,20 @@ func (m *Machine[Token]) BeginVerification(now time.Time, id SessionID) {
 
 // HandleSessionEnd takes the failure of a session, an invalid response included. It ignores a closed session.
 func (m *Machine[Token]) HandleSessionEnd(now time.Time, id SessionID, cause error) {
-	if ended := m.selector.findSession(id); ended != nil {
-		m.selector.endSession(now, ended, cause)
+	if ended := m.pool.findSession(id); ended != nil {
+		m.pool.endSession(now, ended, cause)
 		m.checkAlarm.schedule(now)
 	}
 }
 
 // HandleResponse takes a response whose commits the driver has verified. It ignores a closed session.
 func (m *Machine[Token]) HandleResponse(now time.Time, id SessionID, response Response) {
-	sender := m.selector.findSession(id)
+	sender := m.pool.findSession(id)
 	if sender == nil {
 		return
 	}
 	sender.credit = response.Credit
-	if m.selector.handleResponse(now, sender, &response) {
+	if m.pool.handleResponse(now, sender, &response) {
 		m.flow.recordChainProgress()
 	}
 	for _, result := range response.Results {
@@ -84,7 +85,13 @@ func (m *Machine[Token]) handleReceipts(
 	if sub.session == sender {
 		sender.answeredSentAt = getLater(sender.answeredSentAt, sub.sentAt)
 	}
-	sender.resultAt, m.selector.lastFailure = now, nil
+	for _, contradicted := range sub.refusingEndpoints {
+		if contradicted != sender.endpoint && contradicted.failure == nil {
+			cause := fmt.Errorf("%s has refused a batch that another validator has accepted", contradicted.address)
+			m.pool.failEndpoint(now, contradicted, failureUnreliable, cause)
+		}
+	}
+	sender.resultAt, m.pool.lastFailure = now, nil
 	m.flow.recordResult(sub.class)
 	m.finishSubmission(now, sub, Completion[Token]{Receipts: receipts})
 }
@@ -94,15 +101,15 @@ func (m *Machine[Token]) handleRefusal(now time.Time, sender *session, sub *subm
 	if refusal.Kind == RefusalExpired {
 		sub.isExpired = true
 		sender.needsCommit = true
-		m.selector.sendPing(now, sender)
+		m.pool.sendPing(now, sender)
 	} else {
 		sub.refusalCount++
 	}
 	isPermanent := refusal.Kind == RefusalPermanent || refusal.Kind == RefusalMalformed
-	isRepeated := slices.Contains(sub.refusingEndpoints, sender.endpoint)
+	isRepeated := slices.Contains(sub.refusingEndpoints, sender.endpoint.getPrimary())
 	if isPermanent && !isRepeated {
 		sender.refusedAt = now
-		sub.refusingEndpoints = append(sub.refusingEndpoints, sender.endpoint)
+		sub.refusingEndpoints = append(sub.refusingEndpoints, sender.endpoint.getPrimary())
 	}
 	switch {
 	case sub.session != sender: // The submission is queued, or outstanding elsewhere.
@@ -114,7 +121,7 @@ func (m *Machine[Token]) handleRefusal(now time.Time, sender *session, sub *subm
 		m.delaySubmission(now, sub, refusal.Cause)
 		m.flow.isFullyRefused = m.flow.isFullyRefused || m.flow.outstandingBatches == 0
 	case refusal.Kind == RefusalRetryable:
-		m.selector.failEndpoint(now, sender.endpoint, failureUnreliable, refusal.Cause)
+		m.pool.failEndpoint(now, sender.endpoint, failureUnreliable, refusal.Cause)
 	default:
 		m.handlePermanentRefusal(now, sub, refusal, isRepeated)
 	}
@@ -126,14 +133,20 @@ func (m *Machine[Token]) handlePermanentRefusal(
 	now time.Time, sub *submission[Token], refusal Refusal, isRepeated bool,
 ) {
 	cause := refusal.Cause
-	isConfirmed := len(sub.refusingEndpoints) >= min(permanentRefusalLimit, len(m.selector.ranked))
+	isConfirmed := len(sub.refusingEndpoints) >= min(permanentRefusalLimit, len(m.pool.ranked))
 	switch {
 	case refusal.Kind == RefusalMalformed && len(sub.tokens) > 1 && (isConfirmed || isRepeated):
 		m.releaseSession(sub)
 		m.queue.splitSubmission(sub)
 		m.finishOriginals(now, sub, nil)
 	case !isConfirmed:
-		m.selector.failEndpoint(now, sub.session.endpoint, failureUnreliable, cause)
+		refusing := sub.session.endpoint
+		if next := m.pool.findHealthy(sub.refusingEndpoints); next != nil {
+			m.releaseSession(sub)
+			m.sendSubmission(now, sub, next.session)
+		} else {
+			m.pool.failEndpoint(now, refusing, failureUnreliable, cause)
+		}
 	case sub.refusalCount < sub.sendCount:
 		m.finishPending(now, sub, errors.New(cause.Error()+"; an earlier copy was not refused"))
 	default:
@@ -143,11 +156,11 @@ func (m *Machine[Token]) handlePermanentRefusal(
 
 // delaySubmission queues sub to be sent again after a pause.
 func (m *Machine[Token]) delaySubmission(now time.Time, sub *submission[Token], cause error) {
-	m.selector.lastFailure = cause
+	m.pool.lastFailure = cause
 	if receiver := sub.session; receiver != nil {
 		m.requeueSubmission(sub)
 		if receiver.outstandingBatches == 0 && m.flow.pause.count >= maxPauseCount {
-			m.selector.failEndpoint(now, receiver.endpoint, failureUnreliable, cause)
+			m.pool.failEndpoint(now, receiver.endpoint, failureUnreliable, cause)
 		}
 	}
 	m.flow.pause.startNext(now, m.backoff)
@@ -156,12 +169,12 @@ func (m *Machine[Token]) delaySubmission(now time.Time, sub *submission[Token], 
 // delayClass queues the outstanding sub to be sent again after a pause of its class alone. The refusals may be false,
 // so after every maxPauseCount pauses the next endpoint is asked at once.
 func (m *Machine[Token]) delayClass(now time.Time, sub *submission[Token], cause error) {
-	m.selector.lastFailure = cause
+	m.pool.lastFailure = cause
 	refusing := sub.session.endpoint
 	m.requeueSubmission(sub)
 	pause := &m.flow.classPauses[sub.class]
 	if pause.startNext(now, m.backoff) && pause.count%(maxPauseCount+1) == 0 {
-		m.selector.failEndpoint(now, refusing, failureUnreliable, cause)
+		m.pool.failEndpoint(now, refusing, failureUnreliable, cause)
 		pause.endsAt = now
 	}
 }

@@ -11,21 +11,11 @@ import (
 
 var retriedOperation = chain.Operation{Kind: chain.KindCloseAccount, ID: "retried", CreatedAtMs: 1, Debit: "a/b"}
 
-// enqueueRetried submits operation for a caller whose context ends after contextTimeout, or never if that is 0.
-func (n *fakeNetwork) enqueueRetried(operation chain.Operation, contextTimeout time.Duration) {
-	call := Call[time.Time]{Operation: operation, Token: n.now, ReceivedAt: n.now}
-	if contextTimeout > 0 {
-		call.Deadline = n.now.Add(contextTimeout)
-	}
-	require.NoError(n.t, n.machine.EnqueueCall(n.now, &call))
-	n.advanceMachine()
-}
-
 // newTimedOutNetwork returns a stalled network in which the call of retriedOperation has timed out.
 func newTimedOutNetwork(t *testing.T) *fakeNetwork {
 	n := newFakeNetwork(t, 3, 3, withShortTimeout)
 	n.isStalled = true
-	n.enqueueRetried(retriedOperation, 0)
+	n.enqueueCall(retriedOperation, 0)
 	n.runUntil(func() bool { return len(n.failures) > 0 })
 	n.failures = nil
 	return n
@@ -34,14 +24,14 @@ func newTimedOutNetwork(t *testing.T) *fakeNetwork {
 func TestRetrySharesTheOutstandingBatchAcrossTimeoutsAndFailovers(t *testing.T) {
 	n := newTimedOutNetwork(t)
 	for range 5 {
-		n.enqueueRetried(retriedOperation, 0)
+		n.enqueueCall(retriedOperation, 0)
 		calledAt := n.now
 		n.runUntil(func() bool { return len(n.failures) > 0 })
 		require.Equal(t, n.machine.config.Timeout, n.now.Sub(calledAt))
 		n.failures = nil
 	}
 	require.Positive(t, countBatches(n.validators[1:]...), "expected a failover")
-	n.enqueueRetried(retriedOperation, 0)
+	n.enqueueCall(retriedOperation, 0)
 	n.isStalled = false
 	n.finishLoad()
 	require.Len(t, n.committedAt, 1)
@@ -52,9 +42,9 @@ func TestRetryTakesALateReceiptOnce(t *testing.T) {
 	n := newTimedOutNetwork(t)
 	n.isStalled = false
 	n.runUntil(func() bool { return n.machine.flow.outstandingBatches == 0 })
-	n.enqueueRetried(retriedOperation, 0)
+	n.enqueueCall(retriedOperation, 0)
 	require.Zero(t, n.finishLoad())
-	n.enqueueRetried(retriedOperation, 0)
+	n.enqueueCall(retriedOperation, 0)
 	n.finishLoad()
 	require.Len(t, n.committedAt, 2)
 }
@@ -78,7 +68,7 @@ func TestOtherContentWithTheSameIDIsNoRetry(t *testing.T) {
 	n := newTimedOutNetwork(t)
 	other := retriedOperation
 	other.Debit = "a/c"
-	n.enqueueRetried(other, 0)
+	n.enqueueCall(other, 0)
 	n.isStalled = false
 	n.finishLoad()
 	require.Len(t, n.committedAt, 2)
@@ -87,7 +77,7 @@ func TestOtherContentWithTheSameIDIsNoRetry(t *testing.T) {
 func TestRepeatWhileTheFirstCallWaitsIsSentAgain(t *testing.T) {
 	n := newFakeNetwork(t, 3, 3)
 	for range 2 {
-		n.enqueueRetried(retriedOperation, time.Second)
+		n.enqueueCall(retriedOperation, time.Second)
 		n.runFor(blockInterval)
 	}
 	n.finishLoad()
@@ -99,7 +89,7 @@ func TestRetryAfterAContextDeadlineSharesAnUnsentOperation(t *testing.T) {
 	n := newFakeNetwork(t, 1, 1)
 	n.validators[0].isStopped = true
 	for range callCount {
-		n.enqueueRetried(retriedOperation, time.Second)
+		n.enqueueCall(retriedOperation, time.Second)
 		n.runFor(time.Second)
 	}
 	require.Equal(t, 1, n.machine.queue.pendingCount)
@@ -111,7 +101,7 @@ func TestRetryAfterAContextDeadlineSharesAnUnsentOperation(t *testing.T) {
 func TestRetryOfARefusedOrExpiredCopyIsSignedAgain(t *testing.T) {
 	for _, reason := range []chain.Reason{chain.ReasonCreatedInFuture, chain.ReasonBatchExpired} {
 		n := newTimedOutNetwork(t)
-		n.enqueueRetried(retriedOperation, 0)
+		n.enqueueCall(retriedOperation, 0)
 		session := n.sessions[0]
 		refused := chain.Receipt{Result: chain.Result{Outcome: chain.OutcomeRefused, Reason: reason}}
 		results := []BatchResult{{session.waiting[0].ID, []chain.Receipt{refused}}}
@@ -125,7 +115,7 @@ func TestRetryOfARefusedOrExpiredCopyIsSignedAgain(t *testing.T) {
 
 func TestCloseAnswersRetries(t *testing.T) {
 	n := newTimedOutNetwork(t)
-	n.enqueueRetried(retriedOperation, 0)
+	n.enqueueCall(retriedOperation, 0)
 	n.machine.Close(n.now)
 	n.advanceMachine()
 	require.Len(t, n.failures, 1)

@@ -35,46 +35,50 @@ type standbyState struct {
 	bucketFullAt time.Time
 }
 
+func (s *standbyState) takeToken(now time.Time) {
+	s.bucketFullAt = getLater(s.bucketFullAt, now).Add(openInterval)
+}
+
 // maintainStandbys keeps sessions to the first preferredCount endpoints that work, pings those that are down and
 // rank before them, and closes the rest.
-func (s *selector) maintainStandbys(now time.Time) {
-	isIdle, workingCount, lastRank := now.Sub(s.standby.activeAt) > idleTimeout, 0, -1
-	for _, e := range s.ranked {
+func (p *pool) maintainStandbys(now time.Time, isIdle bool) {
+	workingCount, lastRank := 0, -1
+	for _, e := range p.ranked {
 		if isIdle || workingCount == preferredCount {
 			break
 		}
 		lastRank = e.rank
-		if e.failure != nil && !s.alarm.checkDue(now, s.getRetryTime(e)) ||
-			e.session == nil && !s.admitOpening(now, e) {
+		if e.failure != nil && !p.alarm.checkDue(now, p.getRetryTime(e)) ||
+			e.session == nil && !p.admitOpening(now, e) {
 			continue
 		}
-		open := s.getSession(now, e)
+		open := p.getSession(now, e)
 		if e.failure == nil && !open.isSuspected {
 			workingCount++
-			if s.current == nil {
-				s.current = e // It has not confirmed yet, but a round trip is saved if it does.
+			if p.current == nil {
+				p.current = e // It has not confirmed yet, but a round trip is saved if it does.
 			}
 		}
-		if !open.isPingPending && s.alarm.checkDue(now, s.computePingTime(open)) {
-			s.sendPing(now, open)
+		if !open.isPingPending && p.alarm.checkDue(now, p.computePingTime(open)) {
+			p.sendPing(now, open)
 		}
 	}
-	for _, open := range slices.Clone(s.sessions) {
+	for _, open := range slices.Clone(p.sessions) {
 		e := open.endpoint
 		isNeeded := e.rank <= lastRank && (e.failure == nil || open.isPingPending && !open.hasResponded) ||
 			now.Sub(open.refusedAt) < refusalDrainDuration
-		if !isNeeded && e.rank >= preferredCount && e != s.current && open.outstandingBatches == 0 {
+		if !isNeeded && e.rank >= preferredCount && e != p.current && e != p.spare && open.outstandingBatches == 0 {
 			if e.failure != nil && !now.Before(e.failure.retryAt) {
-				s.failEndpoint(now, e, failureUnavailable, e.failure.cause) // Its ping did not restore it.
+				p.failEndpoint(now, e, failureUnavailable, e.failure.cause) // Its ping did not restore it.
 			}
-			s.closeSession(open)
+			p.closeSession(open)
 		}
 	}
 }
 
 // admitOpening takes a token for a session to e. Half of the bucket is reserved for endpoints that have not failed.
-func (s *selector) admitOpening(now time.Time, e *endpoint) bool {
-	if current := s.current; current != nil && current.isHealthy() && getDistance(e) > getDistance(current) &&
+func (p *pool) admitOpening(now time.Time, e *endpoint) bool {
+	if current := p.current; current != nil && current.isHealthy() && getDistance(e) > getDistance(current) &&
 		current.session.credit.ExpectedLatency > congestedLatency {
 		return false
 	}
@@ -85,18 +89,18 @@ func (s *selector) admitOpening(now time.Time, e *endpoint) bool {
 	if e.failure != nil {
 		burst /= 2
 	}
-	if !s.alarm.checkDue(now, s.standby.bucketFullAt.Add(openInterval-burst)) {
+	if !p.alarm.checkDue(now, p.standby.bucketFullAt.Add(openInterval-burst)) {
 		return false
 	}
-	s.standby.bucketFullAt = getLater(s.standby.bucketFullAt, now).Add(openInterval)
+	p.standby.takeToken(now)
 	return true
 }
 
-func (s *selector) computePingTime(open *session) time.Time {
-	if s.current == nil {
+func (p *pool) computePingTime(open *session) time.Time {
+	if p.current == nil {
 		return open.pingedAt.Add(recoveryPingInterval)
 	}
-	active := s.current.session
+	active := p.current.session
 	if open == active {
 		return getLater(open.pingedAt, open.silentSince).Add(pingInterval)
 	}
@@ -105,7 +109,7 @@ func (s *selector) computePingTime(open *session) time.Time {
 		return regularAt
 	}
 	// The pings come at growing intervals, since a stalled chain looks the same as a cut-off validator.
-	progressAt := getLater(active.heightAt, active.resultAt).Add(s.environment.GetMinBlockInterval())
+	progressAt := getLater(active.heightAt, active.resultAt).Add(p.environment.GetMinBlockInterval())
 	dueAt := getLater(progressAt.Add(stagnationDelay), open.pingedAt.Add(open.pingedAt.Sub(progressAt)/2))
 	if dueAt.Before(regularAt) {
 		return dueAt
@@ -114,12 +118,12 @@ func (s *selector) computePingTime(open *session) time.Time {
 }
 
 // sendPing asks a standby to prove its height if that would show that the current endpoint lags.
-func (s *selector) sendPing(now time.Time, open *session) {
+func (p *pool) sendPing(now time.Time, open *session) {
 	if open.isPingPending {
 		return
 	}
-	request := Request{MinHeight: s.environment.GetVerifiedHeight()}
-	if e := s.current; e != nil && e.session != nil && e.session != open && e.session.outstandingBatches > 0 {
+	request := Request{MinHeight: p.environment.GetVerifiedHeight()}
+	if e := p.current; e != nil && e.session != nil && e.session != open && e.session.outstandingBatches > 0 {
 		request.CommitFromHeight = max(e.session.height+maxLagHeights, request.MinHeight) + 1
 	}
 	if open.needsCommit {
@@ -128,6 +132,6 @@ func (s *selector) sendPing(now time.Time, open *session) {
 	}
 	open.recordRequest(now)
 	open.isPingPending, open.pingedAt, open.pingHeight = true, now, request.MinHeight
-	s.alarm.schedule(open.silentSince.Add(open.computeResponseTimeout()))
-	s.environment.Send(open.id, request)
+	p.alarm.schedule(open.silentSince.Add(open.computeResponseTimeout()))
+	p.environment.Send(open.id, request)
 }

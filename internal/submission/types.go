@@ -1,4 +1,4 @@
-// Package submission is the SDK's submit and failover logic, as a deterministic state machine. It has no
+// Package submission is the SDK's submit, failover and hedging logic, as a deterministic state machine. It has no
 // goroutine, clock, network or global randomness, so the SDK, its tests and the simulator run the same code.
 //
 // The driver passes each input with the current time, then calls Machine.Advance, answers the callers of
@@ -7,8 +7,10 @@
 //
 //   - Machine batches operations, resends them and completes them.
 //   - retryTable gives a retry the batch or the late receipt of the call that it repeats.
-//   - selector detects failed endpoints, keeps standby sessions open, and names the endpoint to use.
+//   - pool detects failed endpoints, keeps standby sessions open, and ranks the endpoints for batches and reads.
 //   - flowControl keeps what is outstanding, and how often a batch leaves, to the validator's credit.
+//
+// Each read has a Hedger of its own.
 package submission
 
 import (
@@ -53,7 +55,8 @@ type SessionID uint64
 
 // Environment is what a Machine needs from its driver. No method may call the Machine.
 type Environment interface {
-	// OpenSession starts to connect. A failure, then or later, arrives through Machine.HandleSessionEnd.
+	// OpenSession starts to connect; see SpareSuffix.
+	// A failure, then or later, arrives through Machine.HandleSessionEnd.
 	OpenSession(session SessionID, address string)
 	// Send queues request, also while the session connects. Requests arrive in order.
 	Send(session SessionID, request Request)

@@ -20,6 +20,8 @@ import (
 const (
 	// ioTimeout is how long a client may take to send a request, or to read a small response or a part of a large one.
 	ioTimeout = 30 * time.Second
+	// readinessPollInterval is how soon a call that waits for a height notices that the validator is no longer ready.
+	readinessPollInterval = 250 * time.Millisecond
 	// heightWaitTimeout is how long a read waits for its min_height.
 	heightWaitTimeout = 2 * time.Second
 )
@@ -283,7 +285,7 @@ func (s *Server) admitHistoryRead(ctx context.Context, height uint64) error {
 	return s.admitRead(ctx, height)
 }
 
-// waitForHeight returns nil once height is committed. A nil timeout never expires.
+// waitForHeight returns nil once height is committed.
 func (s *Server) waitForHeight(ctx context.Context, height uint64, timeout <-chan time.Time) error {
 	for {
 		committed := s.feed.getCommitSignal()
@@ -293,6 +295,10 @@ func (s *Server) waitForHeight(ctx context.Context, height uint64, timeout <-cha
 		}
 		select {
 		case <-committed:
+		case <-time.After(readinessPollInterval):
+			if refusal := s.checkReady(); refusal != nil {
+				return convertRefusal(refusal)
+			}
 		case <-timeout:
 			return newRefusalError(
 				codeBehind,

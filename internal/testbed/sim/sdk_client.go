@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -101,7 +102,7 @@ func (c *sdkClient) advanceMachine() {
 
 // OpenSession implements submission.Environment.
 func (c *sdkClient) OpenSession(id submission.SessionID, address string) {
-	mesh, server := c.run.mesh, c.run.machines[c.run.firmsByName[address]]
+	mesh, server := c.run.mesh, c.run.machines[c.run.firmsByName[strings.TrimSuffix(address, submission.SpareSuffix)]]
 	s := &apiSession{client: c, id: id, server: server}
 	s.requests = mesh.newStream(&c.host, &server.host, &apiStreamLimits, s)
 	s.responses = mesh.newStream(&server.host, &c.host, &apiStreamLimits, s)

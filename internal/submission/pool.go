@@ -20,6 +20,8 @@ const (
 	failureUnreliable
 	// failureNoResult is failureUnreliable, and lasts until the validator has committed a further block.
 	failureNoResult
+	// failureSlow is an endpoint that works, and keeps its outstanding batches. An idle link would hide it from a ping.
+	failureSlow
 )
 
 const (
@@ -32,9 +34,10 @@ const (
 	distantLatencyRoundTrips = 3
 )
 
-// selector chooses the endpoint for new batches. It leaves a silent one only for another that has responded since,
+// pool holds the health of every endpoint, and chooses the one for new batches.
+// It leaves a silent one only for another that has responded since,
 // so a pause of the client or of its whole host moves nothing.
-type selector struct {
+type pool struct {
 	ranking
 	environment Environment
 	backoff     *Backoff
@@ -43,6 +46,8 @@ type selector struct {
 	// sessions holds the open sessions, oldest first.
 	sessions      []*session
 	lastSessionID SessionID
+	// spare is a second connection to the first endpoint. It is not among ranked.
+	spare *endpoint
 	// current is nil while every endpoint is down.
 	current *endpoint
 	// failedSessions holds those whose batches the Machine has yet to take back.
@@ -51,109 +56,118 @@ type selector struct {
 	standby        standbyState
 }
 
-func newSelector(config Config, environment Environment, backoff *Backoff, alarm *alarm) *selector {
+func newPool(config Config, environment Environment, backoff *Backoff, alarm *alarm) *pool {
 	ranking := newRanking(config.Endpoints, rand.New(rand.NewPCG(config.Seed, 1)))
-	return &selector{
+	return &pool{
 		ranking:     ranking,
 		environment: environment,
 		backoff:     backoff,
 		alarm:       alarm,
 		current:     ranking.ranked[0],
+		spare:       newSpare(ranking.ranked[0]),
 	}
 }
 
-func (s *selector) findSession(id SessionID) *session {
-	if index := slices.IndexFunc(s.sessions, func(open *session) bool { return open.id == id }); index >= 0 {
-		return s.sessions[index]
+func (p *pool) findSession(id SessionID) *session {
+	if index := slices.IndexFunc(p.sessions, func(open *session) bool { return open.id == id }); index >= 0 {
+		return p.sessions[index]
 	}
 	return nil
 }
 
 // getSession returns the session of e, and opens it with a ping if there is none.
-func (s *selector) getSession(now time.Time, e *endpoint) *session {
+func (p *pool) getSession(now time.Time, e *endpoint) *session {
 	if e.session == nil {
-		s.lastSessionID++
-		e.session = &session{id: s.lastSessionID, endpoint: e}
-		s.sessions = append(s.sessions, e.session)
-		s.environment.OpenSession(e.session.id, e.address)
-		s.sendPing(now, e.session)
+		p.lastSessionID++
+		e.session = &session{id: p.lastSessionID, endpoint: e}
+		p.sessions = append(p.sessions, e.session)
+		p.environment.OpenSession(e.session.id, e.address)
+		p.sendPing(now, e.session)
 	}
 	return e.session
 }
 
-func (s *selector) closeSession(closed *session) {
-	s.sessions = slices.DeleteFunc(s.sessions, func(open *session) bool { return open == closed })
+func (p *pool) closeSession(closed *session) {
+	p.sessions = slices.DeleteFunc(p.sessions, func(open *session) bool { return open == closed })
 	closed.endpoint.session = nil
-	s.environment.CloseSession(closed.id)
+	p.environment.CloseSession(closed.id)
 }
 
 // failEndpoint marks e down. A result that its session still delivers is accepted.
-func (s *selector) failEndpoint(now time.Time, e *endpoint, kind failureKind, cause error) {
+func (p *pool) failEndpoint(now time.Time, e *endpoint, kind failureKind, cause error) {
 	e.failureCount++
-	lastResortAt := now.Add(s.backoff.ComputeDelay(e.failureCount, MaxRetryDelay))
+	lastResortAt := now.Add(p.backoff.ComputeDelay(e.failureCount, MaxRetryDelay))
 	next := &failure{kind: kind, cause: cause, retryAt: lastResortAt, lastResortAt: lastResortAt}
-	if kind != failureUnavailable || e.rank >= preferredCount {
-		next.retryAt = now.Add(s.backoff.ComputeDelay(e.failureCount+unreliableBackoffSteps, maxUnreliableDelay))
+	switch {
+	case kind == failureSlow:
+		next.retryAt = now.Add(maxUnreliableDelay)
+	case e == p.spare:
+		next.retryAt = now.Add(p.backoff.ComputeDelay(e.failureCount, maxSpareDelay))
+	case kind != failureUnavailable || e.rank >= preferredCount:
+		next.retryAt = now.Add(p.backoff.ComputeDelay(e.failureCount+unreliableBackoffSteps, maxUnreliableDelay))
 	}
 	if e.failure != nil {
 		next.retryAt, next.minHeight = getLater(next.retryAt, e.failure.retryAt), e.failure.minHeight
 	}
 	if kind == failureNoResult {
-		next.minHeight = max(s.environment.GetVerifiedHeight(), e.session.height) + 1
-		if first := s.ranked[0]; e != first && first.failure != nil {
+		next.minHeight = max(p.environment.GetVerifiedHeight(), e.session.height) + 1
+		if first := p.ranked[0]; e != first && first.failure != nil {
 			// A fallback does no better, so the network is slow or the fallback is faulty. The next may be faulty too.
 			first.failureCount, first.failure.retryAt = 0, first.failure.lastResortAt
 		}
 	}
-	e.failure = next
-	if e.session != nil && e.session.outstandingBatches > 0 {
-		s.failedSessions = append(s.failedSessions, e.session)
+	e.failure, e.wasSlow = next, kind == failureSlow
+	if e.session != nil && e.session.outstandingBatches > 0 && kind != failureSlow {
+		p.failedSessions = append(p.failedSessions, e.session)
 	}
-	if e == s.current {
-		s.current, s.lastFailure = nil, cause
-		s.reconfirmStandbys(now, e.session)
+	if e == p.current {
+		p.current, p.lastFailure = nil, cause
+		p.reconfirmStandbys(now, e.session)
 	}
 }
 
 // endSession closes a session that has failed.
-func (s *selector) endSession(now time.Time, ended *session, cause error) {
-	s.failEndpoint(now, ended.endpoint, failureUnavailable, cause)
-	s.closeSession(ended)
+func (p *pool) endSession(now time.Time, ended *session, cause error) {
+	p.failEndpoint(now, ended.endpoint, failureUnavailable, cause)
+	p.closeSession(ended)
 }
 
 // reconfirmStandbys pings every usable session but except, since what has hit that one may have hit them too.
-func (s *selector) reconfirmStandbys(now time.Time, except *session) {
-	for _, other := range s.sessions {
+func (p *pool) reconfirmStandbys(now time.Time, except *session) {
+	for _, other := range p.sessions {
 		if other != except && other.endpoint.failure == nil {
 			other.isConfirmed = false
-			s.sendPing(now, other)
+			p.sendPing(now, other)
 		}
 	}
 }
 
 // handleResponse updates the health of the sender. It reports whether that has committed a block after
 // a result timeout.
-func (s *selector) handleResponse(now time.Time, sender *session, response *Response) (hasResumed bool) {
-	e, verifiedHeight := sender.endpoint, s.environment.GetVerifiedHeight()
+func (p *pool) handleResponse(now time.Time, sender *session, response *Response) (hasResumed bool) {
+	e, verifiedHeight := sender.endpoint, p.environment.GetVerifiedHeight()
 	distance := getDistance(e)
 	sender.recordArrival(now)
 	sender.isVerifying = false
 	isPingReply := response.IsPingReply && sender.recordPingReply(now)
-	sender.hasResponded, sender.isConfirmed = true, true
+	isFirstResponse := !sender.hasResponded
+	sender.hasResponded, sender.isConfirmed, sender.isNotReady = true, true, response.IsNotReady
 	if getDistance(e) != distance {
-		s.sortEndpoints()
+		p.sortEndpoints()
 	}
 	isLagging := sender.recordHeight(now, response.Height, verifiedHeight)
 	isBehindPing := isPingReply && response.Height+maxLagHeights < sender.pingHeight
 	switch failed := e.failure; {
 	case failed != nil:
 		hasRecovered := !response.IsNotReady && !isBehindPing && response.Height >= failed.minHeight
-		if isPingReply && hasRecovered && !now.Before(s.getRetryTime(e)) {
+		if isPingReply && hasRecovered && !now.Before(p.getRetryTime(e)) {
 			e.failure, sender.lagHeight = nil, 0
 			return failed.minHeight != 0
+		} else if e == p.spare && isFirstResponse {
+			p.failEndpoint(now, e, failureUnavailable, failed.cause)
 		}
 	case response.IsNotReady:
-		s.failEndpoint(now, e, failureUnavailable, fmt.Errorf("%s is not ready", e.address))
+		p.failEndpoint(now, e, failureUnavailable, fmt.Errorf("%s is not ready", e.address))
 	case isLagging || isBehindPing:
 		cause := fmt.Errorf(
 			"%s is at height %d, below the verified height %d",
@@ -161,29 +175,42 @@ func (s *selector) handleResponse(now time.Time, sender *session, response *Resp
 			response.Height,
 			verifiedHeight,
 		)
-		s.failEndpoint(now, e, failureLagging, cause)
+		p.failEndpoint(now, e, failureLagging, cause)
 	}
 	return false
 }
 
 // getRetryTime shortens the backoff of a preferred endpoint if none is usable, or only a more distant one.
-func (s *selector) getRetryTime(e *endpoint) time.Time {
+func (p *pool) getRetryTime(e *endpoint) time.Time {
 	if e.rank < preferredCount &&
-		(s.current == nil || e.failure.kind <= failureLagging && getDistance(e) < getDistance(s.current)) {
+		(p.current == nil || e.failure.kind <= failureLagging && getDistance(e) < getDistance(p.current)) {
 		return e.failure.lastResortAt
 	}
 	return e.failure.retryAt
 }
 
 // advance applies the response timeouts, chooses the current endpoint, and maintains the standby sessions.
-func (s *selector) advance(now time.Time) {
-	for index := len(s.sessions) - 1; index >= 0; index-- {
-		s.checkResponseTimeout(now, s.sessions[index])
+func (p *pool) advance(now time.Time) {
+	for index := len(p.sessions) - 1; index >= 0; index-- {
+		p.checkResponseTimeout(now, p.sessions[index])
 	}
-	if index := slices.IndexFunc(s.ranked, (*endpoint).isHealthy); index >= 0 {
-		s.moveToHealthy(now, s.ranked[index])
+	if best := p.findHealthy(nil); best != nil {
+		p.moveToHealthy(now, best)
 	}
-	s.maintainStandbys(now)
+	isIdle := now.Sub(p.standby.activeAt) > idleTimeout
+	p.maintainSpare(now, isIdle)
+	p.maintainStandbys(now, isIdle)
+}
+
+// findHealthy returns the best healthy endpoint whose address is not that of one of excluded, or nil.
+func (p *pool) findHealthy(excluded []*endpoint) (best *endpoint) {
+	for _, open := range p.sessions {
+		e := open.endpoint
+		if e.isHealthy() && (best == nil || e.rank < best.rank) && !slices.Contains(excluded, e.getPrimary()) {
+			best = e
+		}
+	}
+	return best
 }
 
 func newSilenceError(now time.Time, silent *session) error {
@@ -198,62 +225,49 @@ func newSilenceError(now time.Time, silent *session) error {
 	return fmt.Errorf("%s has not responded for %s", silent.endpoint.address, duration)
 }
 
-func (s *selector) checkResponseTimeout(now time.Time, open *session) {
+func (p *pool) checkResponseTimeout(now time.Time, open *session) {
 	if !open.isAwaitingMessage() {
 		return
 	}
-	if !open.isSuspected && s.alarm.checkDue(now, open.silentSince.Add(open.computeResponseTimeout())) {
-		if open.isSuspected = true; open.endpoint == s.current || open.outstandingBatches > 0 {
-			s.lastFailure = cmp.Or(s.lastFailure, newSilenceError(now, open))
-			s.reconfirmStandbys(now, open)
+	if !open.isSuspected && p.alarm.checkDue(now, open.silentSince.Add(open.computeResponseTimeout())) {
+		if open.isSuspected = true; open.endpoint == p.current || open.outstandingBatches > 0 {
+			p.lastFailure = cmp.Or(p.lastFailure, newSilenceError(now, open))
+			p.reconfirmStandbys(now, open)
 		}
 	}
-	if open.isSuspected && open.outstandingBatches == 0 && s.alarm.checkDue(now, open.silentSince.Add(abandonTimeout)) {
-		s.endSession(now, open, newSilenceError(now, open))
+	if open.isSuspected && open.outstandingBatches == 0 && p.alarm.checkDue(now, open.silentSince.Add(abandonTimeout)) {
+		p.endSession(now, open, newSilenceError(now, open))
 	}
 }
 
 // moveToHealthy takes the batches from the suspected endpoints, now that best can replace them.
-func (s *selector) moveToHealthy(now time.Time, best *endpoint) {
-	previous := s.current
+func (p *pool) moveToHealthy(now time.Time, best *endpoint) {
+	previous := p.current
 	if previous == nil || best.rank < previous.rank || previous.session != nil && previous.session.isSuspected {
-		s.current = best
+		p.current = best
 	}
 	// A faulty fallback may have dropped the batches that it holds, so the first endpoint gets them when it returns.
-	hasReturned := s.current != previous && s.current.rank == 0
-	for _, open := range s.sessions {
+	hasReturned := p.current != previous && p.current.rank == 0 && !p.current.wasSlow
+	for _, open := range p.sessions {
 		switch {
 		case open.outstandingBatches == 0 || open.endpoint.failure != nil:
 		case open.isSuspected:
-			s.lastFailure = newSilenceError(now, open)
-			s.failEndpoint(now, open.endpoint, failureUnreliable, s.lastFailure)
-		case hasReturned && open.endpoint != s.current:
-			s.failedSessions = append(s.failedSessions, open)
+			p.lastFailure = newSilenceError(now, open)
+			p.failEndpoint(now, open.endpoint, failureUnreliable, p.lastFailure)
+		case hasReturned && open.endpoint != p.current:
+			p.failedSessions = append(p.failedSessions, open)
 		}
 	}
 }
 
 // getExpectedLatency returns the latency that the validator of open states, or the lower one that a healthy standby
 // offers. A slow network so causes no failover, and a false statement delays none.
-func (s *selector) getExpectedLatency(open *session) time.Duration {
+func (p *pool) getExpectedLatency(open *session) time.Duration {
 	latency := min(open.credit.ExpectedLatency, maxResultTimeout)
-	for _, other := range s.sessions {
+	for _, other := range p.sessions {
 		if other != open && other.endpoint.isHealthy() {
 			latency = min(latency, other.credit.ExpectedLatency+distantLatencyRoundTrips*other.pingDelay)
 		}
 	}
 	return latency
-}
-
-// listAddresses returns every endpoint in order of preference, those that are down or suspected last.
-func (s *selector) listAddresses() []string {
-	var usable, unusable []string
-	for _, e := range s.ranked {
-		if e.failure == nil && (e.session == nil || !e.session.isSuspected) {
-			usable = append(usable, e.address)
-		} else {
-			unusable = append(unusable, e.address)
-		}
-	}
-	return append(usable, unusable...)
 }

@@ -1,0 +1,157 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/submission"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+// runningAttempt is one request of a read round that has not ended.
+type runningAttempt struct {
+	id        int
+	endpoint  *endpoint
+	startedAt time.Time
+	cancel    context.CancelFunc
+	byteCount atomic.Int64
+	// The counters of endpoint at startedAt.
+	initialReceivedBytes, initialAnswerCount int64
+}
+
+// isSilent reports whether the endpoint has sent nothing at all since the attempt began.
+func (a *runningAttempt) isSilent() bool {
+	return a.endpoint.connections.receivedBytes.Load() == a.initialReceivedBytes
+}
+
+type attemptResult[T any] struct {
+	readAnswer[T]
+	id int
+}
+
+// attemptSet runs the attempts of one round, and applies the decisions of a submission.Hedger to them.
+type attemptSet[T any] struct {
+	round   *readRound[T]
+	attempt readAttempt[T]
+	hedger  *submission.Hedger
+	results chan attemptResult[T]
+	running []*runningAttempt // Earliest first.
+	asked   []*endpoint
+	// extraCount is the number of attempts that may run beyond those that the round needs.
+	extraCount int
+}
+
+func (s *attemptSet[T]) startAttempt(ctx context.Context, e *endpoint) {
+	s.asked = append(s.asked, e)
+	attemptCtx, cancel := context.WithCancel(ctx)
+	started := &runningAttempt{
+		id: len(s.asked), endpoint: e, startedAt: time.Now(), cancel: cancel,
+		initialReceivedBytes: e.connections.receivedBytes.Load(), initialAnswerCount: e.answerCount.Load(),
+	}
+	s.running = append(s.running, started)
+	s.hedger.RecordAttempt(started.startedAt)
+	attemptCtx = observeResponseBytes(attemptCtx, func(byteCount int) { started.byteCount.Add(int64(byteCount)) })
+	go func() {
+		value, err := s.attempt(attemptCtx, e)
+		if err == nil {
+			e.answerCount.Add(1)
+		}
+		select {
+		case s.results <- attemptResult[T]{readAnswer[T]{e, value, err}, started.id}:
+		case <-ctx.Done():
+		}
+	}()
+}
+
+// removeAttempt cancels and returns the attempt with id, or returns nil if that has been removed before.
+func (s *attemptSet[T]) removeAttempt(id int) *runningAttempt {
+	index := slices.IndexFunc(s.running, func(a *runningAttempt) bool { return a.id == id })
+	if index < 0 {
+		return nil
+	}
+	removed := s.running[index]
+	removed.cancel()
+	s.running = slices.Delete(s.running, index, index+1)
+	return removed
+}
+
+// advance cancels the slow downloads, allows a further attempt if that is due, and returns when to call it again.
+func (s *attemptSet[T]) advance(ctx context.Context) time.Time {
+	progress := make([]submission.ReadProgress, len(s.running))
+	for index, a := range s.running {
+		progress[index] = submission.ReadProgress{ID: a.id, IsEndpointBusy: a.endpoint.answerCount.Load() > a.initialAnswerCount}
+		if !s.round.needsWitness { // Its downloads are both needed.
+			progress[index].ByteCount = a.byteCount.Load()
+		}
+	}
+	cancelledIDs, isHedgeDue, next := s.hedger.Advance(time.Now(), progress)
+	for _, id := range cancelledIDs {
+		cancelled := s.removeAttempt(id).endpoint
+		s.round.postponed = append(s.round.postponed, cancelled)
+		s.extraCount = max(s.extraCount-1, 0)
+	}
+	if isHedgeDue {
+		s.trySpare(ctx)
+		s.extraCount = min(s.extraCount+1, len(s.running))
+	}
+	return next
+}
+
+// trySpare asks the first configured address again on another connection, which a load balancer may give to another
+// validator. It does so if every running attempt is silent, and another endpoint has had its turn or none is left.
+func (s *attemptSet[T]) trySpare(ctx context.Context) {
+	endpoints := s.round.client.endpoints
+	isAtFirst := func(a *runningAttempt) bool { return a.endpoint.url == endpoints.configuredURLs[0] }
+	if !slices.ContainsFunc(s.running, isAtFirst) || len(s.round.tried) == 1 && s.round.findEndpoint() != nil ||
+		slices.ContainsFunc(s.running, func(a *runningAttempt) bool { return !a.isSilent() }) {
+		return
+	}
+	if spare := endpoints.findSpare(s.asked); spare != nil {
+		s.startAttempt(ctx, spare)
+		s.extraCount++
+	}
+}
+
+// recordAnswer lets the spare replace a connection that it has overtaken, and that has stayed silent.
+func (s *attemptSet[T]) recordAnswer(winner *endpoint) {
+	for _, a := range s.running {
+		if a.endpoint.url == winner.url && a.isSilent() {
+			s.round.client.endpoints.promoteSpare(a.endpoint, winner)
+		}
+	}
+}
+
+// demoteSlowEndpoints takes the attempts that are still running at the end of the round.
+func (s *attemptSet[T]) demoteSlowEndpoints(minDuration time.Duration) {
+	for _, a := range s.running {
+		if time.Since(a.startedAt) >= minDuration {
+			a.endpoint.demote()
+		}
+	}
+}
+
+func (s *attemptSet[T]) listEndpoints() (endpoints []*endpoint) {
+	for _, a := range s.running {
+		endpoints = append(endpoints, a.endpoint)
+	}
+	return endpoints
+}
+
+func (s *attemptSet[T]) describeUnanswered() (failures []error) {
+	for _, a := range s.running {
+		duration := time.Since(a.startedAt).Round(time.Millisecond)
+		failures = append(failures, fmt.Errorf("%s has not answered for %s", a.endpoint.url, duration))
+	}
+	return failures
+}
+
+// isUnready reports whether err says that another validator would serve the request.
+func isUnready(err error) bool {
+	refusal, isRefusal := errors.AsType[*RefusalError](err)
+	return isRefusal &&
+		(refusal.Code == apiv1.RefusalCode_REFUSAL_CODE_NOT_READY || refusal.Code == apiv1.RefusalCode_REFUSAL_CODE_BEHIND)
+}
