@@ -177,6 +177,25 @@ func ReadBatch(r *codec.Reader) *Batch {
 	return b
 }
 
+// PeekOperationCount returns the number of operations that an encoded batch declares, up to MaxBatchOperations. It
+// bounds the work of DecodeBatch, which the size of a compact batch does not.
+func PeekOperationCount(encoded []byte) int {
+	r := codec.NewReader(encoded)
+	isVersion2, chainBytes := r.ReadUint8() == batchVersion2, len(Hash{})
+	if isVersion2 {
+		chainBytes = ChainPrefixBytes
+	}
+	r.ReadFixed(chainBytes)
+	r.ReadBytes8()
+	r.ReadFixed(len(PublicKey{}))
+	r.ReadInt64()
+	if !isVersion2 {
+		return min(r.ReadCount(minOperationBytes), MaxBatchOperations)
+	}
+	r.ReadFixed(len(BatchNonce{}))
+	return r.ReadLength(MaxBatchOperations)
+}
+
 func (b *Batch) computeID() { b.ID = ComputeHash(tagBatchID, b.bodyDigest[:], b.Signature[:]) }
 
 func (b *Batch) allocateOperations(r *codec.Reader, count int) {

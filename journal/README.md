@@ -440,6 +440,8 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [back-office-model](back-office-model.md) | The back office's model runs in virtual time |
 | [destroyed-id-record](destroyed-id-record.md) | An ID record that is destroyed on every validator |
 | [gateway](gateway.md) | The gateway: a firm's payments over HTTP |
+| [mempool-without-scans](mempool-without-scans.md) | Work per input that does not grow with the backlog |
+| [batches-off-the-event-loop](batches-off-the-event-loop.md) | Where peers' batches are decoded and verified |
 | [stress-tools](stress-tools.md) | Test tools that show overload and slow machines |
 | [cost-of-protocol-5](cost-of-protocol-5.md) | What protocol 5 costs |
 | [protocol-5-prototypes](protocol-5-prototypes.md) | How were the parts of protocol 5 integrated? |

@@ -55,7 +55,7 @@ With 6 validators, 12,000 singly signed transfers a second for 20 s, and three v
 
     wickerline-sim latency --validators 6 --rate 12000 --sample-rate 0 --max-batch-operations 1 --duration 20s --faults faults.csv --measure-cpu
 
-That run takes about two minutes and depends on the machine's speed, so it is no test. `TestKnownIssueEventLoopTimeGrowsWithTheMempool` asserts a ratio
+That run takes about two minutes and depends on the machine's speed, so it is no test. `TestEventLoopTimeDoesNotGrowWithTheMempool` asserts a ratio
 instead: in a stall, an event loop without submissions took 6 to 20 times as long with 20,000 pooled batches as with 100 (50 runs; about 25 and 1.5 ms a second).
 
 ## Protocol 5 in random runs

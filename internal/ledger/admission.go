@@ -2,22 +2,17 @@ package ledger
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/ledger/idindex"
 	"github.com/wickerline/wickerline/internal/ledger/prepared"
 	"github.com/wickerline/wickerline/internal/ledger/quota"
 )
 
 // pendingReplayBytes is how much a signer may have pending when it adds a batch that a proposer pays for.
 const pendingReplayBytes = 4 * chain.MaxBatchBytes
-
-// ErrCommittedBatch means that a committed block holds a batch, and that no mempool takes a second copy.
-var ErrCommittedBatch = errors.New("batch has committed, and the quota replay has no space for it")
 
 // RefusalError means that every operation of a batch would be refused with Reason.
 type RefusalError struct {
@@ -49,8 +44,8 @@ func (l *Ledger) CheckBatch(batch *chain.Batch) error {
 }
 
 // CheckPending reports why batch may not join its signer's pending batches, which cost pending:
-// ErrRequiresLaterProtocol, ErrUnacceptableBatch, ErrCommittedBatch, a *RefusalError or a *quota.ExceededError. A backlog
-// that the quotas will not pay for soon would only fill every validator's mempool.
+// ErrRequiresLaterProtocol, ErrUnacceptableBatch, a *RefusalError or a *quota.ExceededError. A backlog that the quotas
+// will not pay for soon would only fill every validator's mempool. No block may hold batch yet.
 func (l *Ledger) CheckPending(batch *chain.Batch, pending quota.Cost) error {
 	committed := l.getContents()
 	protocol := committed.state.getProtocol()
@@ -72,63 +67,37 @@ func (l *Ledger) CheckPending(batch *chain.Batch, pending quota.Cost) error {
 	return usage.CheckPending(rules, batch.Signer, cost, pending)
 }
 
-// checkReplay refuses a batch for which a proposer would have to pay, if none ever can or if pending is too large.
+// checkReplay refuses a batch that is too old to execute, if no proposer can ever pay for it or if pending is too large.
 func (c contents) checkReplay(batch *chain.Batch, pending quota.Cost) error {
-	isPayable := computeReplayCost(batch) <= computeMaxReplayCost(quota.GetReplayBurst(c.state.registry.governance))
-	if isPayable && pending.ConvertToReplay()[quota.Replay] <= pendingReplayBytes {
-		return nil
-	}
 	switch {
-	case c.isCharged(batch):
-		return ErrCommittedBatch
 	case prepared.GetLatestCreationMs(batch) >= c.state.horizonMs:
 		return nil
-	case isPayable:
+	case computeReplayCost(batch) > computeMaxReplayCost(quota.GetReplayBurst(c.state.registry.governance)):
+		return &RefusalError{chain.ReasonCreatedTooLongAgo, c.state.horizonMs}
+	case pending.ConvertToReplay()[quota.Replay] > pendingReplayBytes:
 		return &quota.ExceededError{Member: batch.Signer, Quota: quota.Replay.String()}
 	}
-	return &RefusalError{chain.ReasonCreatedTooLongAgo, c.state.horizonMs}
-}
-
-// isCharged reports whether a committed block has charged the signer of batch for it.
-func (c contents) isCharged(batch *chain.Batch) bool { return c.findBatchHeight(batch) > 0 }
-
-// findBatchHeight returns 0 after a failed read too, which Execute reports.
-func (c contents) findBatchHeight(batch *chain.Batch) uint64 {
-	records, _ := c.indexes[selectBatchLog(batch)].FindAll([]idindex.Key{getBatchKey(batch)}, 0)
-	return records[0].Position.Height
-}
-
-// FindBatchHeight returns the height of the committed block that has charged the signer for batch, or 0 if none is
-// known. Protocol 1 records none.
-func (r recordReader) FindBatchHeight(batch *chain.Batch) uint64 {
-	return r.getCommitted().findBatchHeight(batch)
+	return nil
 }
 
 // BuildQuotaTest returns a function that reports whether a batch's signer can pay for it in a block with timeMs on top
 // of parent, or of the committed state if parent is nil. It is cheaper than a Selection, and decides nothing in
-// consensus. It is false for a batch that the proposer pays for, unless every proposer can.
+// consensus. It is false for an obsolete batch, unless every proposer can pay for it. No block may hold the batch yet.
 func (l *Ledger) BuildQuotaTest(parent *Execution, timeMs int64) func(*chain.Batch) bool {
 	base := l.state
 	if parent != nil {
 		base = parent.state
 	}
 	rules := base.registry.governance
-	// A bucket that is not scarce has this much above its lower half, from which any signer can take.
-	spareReplay := quota.GetReplayBurst(rules) / 4
-	if base.usage.IsReplayScarce(rules) {
-		spareReplay = 0
-	}
 	return func(batch *chain.Batch) bool {
-		canProposersPay := computeReplayCost(batch) <= spareReplay
 		switch {
 		case checkAcceptable(l, batch, rules) != nil:
 			return false
 		case !rules.Protocol.HasQuotas:
 			return true
 		case isObsolete(batch, rules, timeMs, base.horizonMs):
-			return canProposersPay
-		case !canProposersPay && l.isCharged(batch):
-			return false
+			// A bucket that is not scarce has this much above its lower half, from which any signer can take.
+			return computeReplayCost(batch) <= quota.GetReplayBurst(rules)/4 && !base.usage.IsReplayScarce(rules)
 		}
 		canPay, _ := canPayChanges(l, base, batch, quota.Cost{}, timeMs)
 		return canPay && base.usage.CanPay(rules, batch.Signer, base.computeLeastCost(batch), timeMs)

@@ -53,10 +53,10 @@ func (f *coalitionFlood) meterBlock(honestBatches []*chain.Batch) {
 	for range floodBatchCount {
 		batch := f.batches[f.nextIndex%coalitionSize]
 		f.nextIndex++
-		_ = selection.Add(batch) // A batch beyond its quota is left out.
+		_ = selection.Add(batch, false) // A batch beyond its quota is left out.
 	}
 	for _, batch := range honestBatches {
-		require.NoError(f.t, selection.Add(batch))
+		require.NoError(f.t, selection.Add(batch, false))
 	}
 	f.state.usage = selection.meter.Finish()
 }

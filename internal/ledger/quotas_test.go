@@ -33,7 +33,7 @@ func (h *harness) proposeBlock(offered ...*chain.Batch) []*chain.Batch {
 	selection, err := h.BeginSelection(nil, input)
 	require.NoError(h.t, err)
 	for _, batch := range offered {
-		if selection.Add(batch) == nil {
+		if selection.Add(batch, h.FindBatchHeight(batch) > 0) == nil {
 			input.Batches = append(input.Batches, batch)
 		}
 	}
@@ -321,14 +321,14 @@ func TestBatchThatAProposerMayRefuseMakesNoBlockDue(t *testing.T) {
 	require.True(t, h.BuildQuotaTest(nil, h.timeMs)(large))
 	require.Len(t, h.proposeBlock(small, medium, large), 3)
 
-	require.True(t, h.BuildQuotaTest(nil, h.timeMs)(small))
-	for _, batch := range []*chain.Batch{medium, large, signHolds(800, 8*dayMs)} {
-		require.False(t, h.BuildQuotaTest(nil, h.timeMs)(batch))
-	}
+	old := signHolds(800, 8*dayMs)
+	isCommitted, height := h.FindCommittedBatches([]*chain.Batch{small, old, large})
+	require.Equal(t, []bool{true, false, true}, isCommitted, "no mempool takes a committed batch")
+	require.Equal(t, h.GetHeight(), height)
+	require.True(t, h.BuildQuotaTest(nil, h.timeMs)(signHolds(10, 8*dayMs)))
+	require.False(t, h.BuildQuotaTest(nil, h.timeMs)(old))
 	// What a mempool admits, a proposer with a full bucket takes.
-	require.ErrorIs(t, h.CheckPending(large, quota.Cost{}), ErrCommittedBatch)
 	require.ErrorContains(t, h.CheckPending(signHolds(1000, 8*dayMs), quota.Cost{}), "created_too_long_ago")
-	require.NoError(t, h.CheckPending(medium, quota.Cost{}))
-	require.ErrorIs(t, h.CheckPending(small, quota.Cost{quota.Load: 2 * pendingReplayBytes}), ErrCommittedBatch)
+	require.NoError(t, h.CheckPending(old, quota.Cost{}))
 	require.Equal(t, []*chain.Batch{medium}, h.proposeBlock(large, medium))
 }

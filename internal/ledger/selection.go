@@ -45,8 +45,6 @@ type Selection struct {
 	meter  *quota.Meter // Nil under protocol 1.
 	// signerCosts has one element per added batch; it is zero if the proposer paid.
 	signerCosts []quota.Cost
-	// isCommitted is indexed like input.Batches once addInput has looked them up.
-	isCommitted []bool
 	// isActivating means that the epoch of a later protocol is announced, and has not started.
 	isActivating bool
 }
@@ -75,13 +73,11 @@ func (l *Ledger) newSelection(next *state, branch []*Execution, input Input, ope
 }
 
 // Add appends batch to the block, or changes nothing and returns why it is invalid or an honest proposer leaves it out.
-func (s *Selection) Add(batch *chain.Batch) error {
+// isCommitted is the result of FindCommittedBatches, so that Add reads no disk.
+func (s *Selection) Add(batch *chain.Batch, isCommitted bool) error {
 	rules := s.state.registry.governance
-	charge, err := s.computeCharge(batch)
-	if err != nil {
-		return err
-	}
-	err = cmp.Or(s.checkCharge(batch, charge), checkAcceptable(s.ledger, batch, rules), s.checkReserve(batch, charge))
+	charge := s.computeCharge(batch, isCommitted)
+	err := cmp.Or(s.checkCharge(batch, charge), checkAcceptable(s.ledger, batch, rules), s.checkReserve(batch, charge))
 	if err != nil {
 		return err
 	}
@@ -98,49 +94,29 @@ func (s *Selection) Add(batch *chain.Batch) error {
 }
 
 // addInput adds the batches of the block. It looks them up together, so that the cache misses overlap.
-func (s *Selection) addInput() (err error) {
+func (s *Selection) addInput() error {
+	var firstLive [logCount]uint64
+	for kind, log := range s.logs {
+		firstLive[kind] = log.firstLive
+	}
+	heights := make([]uint64, len(s.input.Batches))
 	if s.meter != nil {
-		if s.isCommitted, err = s.lookUpBatches(s.input.Batches); err != nil {
-			return err
+		var err error
+		if heights, err = s.ledger.indexes.findBatchHeights(s.input.Batches, firstLive); err != nil {
+			s.ledger.recordDamage("look up a batch", err)
+			return fmt.Errorf("look up the batches of block %d: %w", s.input.Height, err)
 		}
 	}
-	for _, batch := range s.input.Batches {
-		charge, err := s.computeCharge(batch)
-		if err == nil && s.input.IsProposal {
-			err = s.checkCharge(batch, charge)
-		}
-		if err != nil {
-			return err
+	for index, batch := range s.input.Batches {
+		charge := s.computeCharge(batch, heights[index] > 0)
+		if s.input.IsProposal {
+			if err := s.checkCharge(batch, charge); err != nil {
+				return err
+			}
 		}
 		s.applyCharge(batch, charge)
 	}
 	return nil
-}
-
-// lookUpBatches reports for each of batches whether a committed block has charged its signer for it.
-func (s *Selection) lookUpBatches(batches []*chain.Batch) (isCommitted []bool, err error) {
-	var keys [logCount][]idindex.Key
-	var indexes [logCount][]int
-	keys[batchLog], indexes[batchLog] = make([]idindex.Key, 0, len(batches)), make([]int, 0, len(batches))
-	for index, batch := range batches {
-		kind := selectBatchLog(batch)
-		keys[kind], indexes[kind] = append(keys[kind], getBatchKey(batch)), append(indexes[kind], index)
-	}
-	isCommitted = make([]bool, len(batches))
-	for kind := range logCount {
-		if len(keys[kind]) == 0 {
-			continue
-		}
-		records, err := s.ledger.indexes[kind].FindAll(keys[kind], s.logs[kind].firstLive)
-		if err != nil {
-			s.ledger.recordDamage("look up a batch", err)
-			return nil, fmt.Errorf("look up the batches of block %d: %w", s.input.Height, err)
-		}
-		for keyIndex := range records {
-			isCommitted[indexes[kind][keyIndex]] = true
-		}
-	}
-	return isCommitted, nil
 }
 
 func (s *Selection) applyCharge(batch *chain.Batch, charge batchCharge) {
@@ -163,15 +139,13 @@ type batchCharge struct {
 	operationCount int
 }
 
-func (s *Selection) computeCharge(batch *chain.Batch) (charge batchCharge, err error) {
+func (s *Selection) computeCharge(batch *chain.Batch, isCommitted bool) (charge batchCharge) {
 	if s.meter == nil {
-		return charge, nil
+		return charge
 	}
 	charge.payer = batch.Signer
 	charge.cost, charge.operationCount = prepared.GetCost(batch)
-	if isReplay, err := s.isReplay(batch); err != nil {
-		return charge, err
-	} else if isReplay {
+	if isCommitted || s.isReplay(batch) {
 		charge.payer, charge.cost = s.input.Proposer, charge.cost.ConvertToReplay()
 	} else if s.state.getProtocol().HasQuotaRelief && charge.cost.HasOnlyCancels(charge.operationCount) {
 		charge.cost = s.meter.SelectCancelCost(charge.payer, charge.cost)
@@ -181,7 +155,7 @@ func (s *Selection) computeCharge(batch *chain.Batch) (charge batchCharge, err e
 	if s.state.getProtocol().HasDiskBudget {
 		charge.operationCount = prepared.CountLookups(batch)
 	}
-	return charge, nil
+	return charge
 }
 
 func (s *Selection) checkCharge(batch *chain.Batch, charge batchCharge) error {
@@ -207,23 +181,17 @@ func (s *Selection) checkReserve(batch *chain.Batch, charge batchCharge) error {
 	return &quota.ExceededError{Member: charge.payer, Quota: quota.Governance.String()}
 }
 
-// isReplay reports whether the proposer pays for batch. A signer pays once for each batch that it has
-// signed and that can still execute; otherwise a proposer could empty its buckets with its old batches.
-func (s *Selection) isReplay(batch *chain.Batch) (bool, error) {
+// isReplay reports whether the proposer pays for a batch that no committed block holds. A signer pays once for each batch
+// that it has signed and that can still execute; otherwise a proposer could empty its buckets with its old batches.
+func (s *Selection) isReplay(batch *chain.Batch) bool {
 	rules := s.state.registry.governance
 	if isObsolete(batch, rules, s.input.TimeMs, s.state.horizonMs) ||
 		rules.Protocol.ReservesOwnChanges && misusesScreeningKey(batch, rules) {
-		return true, nil
+		return true
 	}
 	log := s.logs[selectBatchLog(batch)]
-	if _, found := idindex.Find(log.tables, getBatchKey(batch), log.firstLive); found {
-		return true, nil
-	}
-	if s.isCommitted != nil {
-		return s.isCommitted[len(s.signerCosts)], nil
-	}
-	isCommitted, err := s.lookUpBatches([]*chain.Batch{batch})
-	return err == nil && isCommitted[0], err
+	_, isInBranch := idindex.Find(log.tables, getBatchKey(batch), log.firstLive)
+	return isInBranch
 }
 
 func isObsolete(batch *chain.Batch, rules *governance.State, timeMs, horizonMs int64) bool {

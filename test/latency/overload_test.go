@@ -47,6 +47,12 @@ func TestChainSlowsDownWithoutAStallWhenProcessorTimeIsShort(t *testing.T) {
 	require.Less(t, result.MaxCommitGap, 5*time.Second)
 }
 
+// A full block takes 1 s to execute, and the checks of batches take half as much again.
+func TestBacklogDrainsAfterAHeavyOverload(t *testing.T) {
+	result := runUnsampled(t, newSlowProcessorOptions(t, 45))
+	require.Zero(t, result.Covered.PendingCount)
+}
+
 // runLateProposals has a block interval of 2 s, which limits the chain to about the offered load.
 func runLateProposals(t *testing.T) *sim.LatencyResult {
 	options := newOptions(t, workload.ScenarioLateProposal, 45*time.Second)

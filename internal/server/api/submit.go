@@ -85,7 +85,7 @@ func (s *Server) submitBatches(ctx context.Context, b *inbox, submissions []*sub
 		return
 	}
 	for index, err := range s.backend.Submit(batches) {
-		if batch := batches[index]; err == nil || errors.Is(err, ledger.ErrCommittedBatch) {
+		if batch := batches[index]; err == nil {
 			searchEarlierBlocks(ctx, s, batch)
 		} else if s.feed.removeWaiter(b, batch.ID) {
 			admitted[index].refusal = s.convertSubmitError(batch, err)

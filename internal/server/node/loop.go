@@ -9,6 +9,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/server/inbox"
+	"github.com/wickerline/wickerline/internal/validator/batches"
 	"github.com/wickerline/wickerline/internal/validator/readbarrier"
 	"github.com/wickerline/wickerline/internal/validator/replica"
 )
@@ -138,10 +139,11 @@ func callOnLoop[T any](l *loop, fallback T, function func() T) T {
 	}
 }
 
-func (l *loop) submit(batches []*chain.Batch) []error {
-	return callOnLoop(l, slices.Repeat([]error{replica.ErrNotReady}, len(batches)), func() []error {
-		errs := make([]error, len(batches))
-		for index, batch := range batches {
+func (l *loop) submit(submitted []*chain.Batch) []error {
+	prepared := batches.PrepareBatches(l.replica.GetLedger(), submitted...)
+	return callOnLoop(l, slices.Repeat([]error{replica.ErrNotReady}, len(prepared)), func() []error {
+		errs := make([]error, len(prepared))
+		for index, batch := range prepared {
 			errs[index] = l.replica.Submit(batch)
 		}
 		return errs

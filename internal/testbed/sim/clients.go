@@ -11,6 +11,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/validator/batches"
 )
 
 const (
@@ -160,7 +161,9 @@ func (m *machine) submit(batch *chain.Batch) (err error) {
 	return err
 }
 
-func (p *process) submitBatch(batch *chain.Batch) error { return p.replica.Submit(batch) }
+func (p *process) submitBatch(batch *chain.Batch) error {
+	return p.replica.Submit(batches.PrepareBatches(p.replica.GetLedger(), batch)[0])
+}
 
 // submitUntilFinal calls onFinal, if it is not nil, once the operation has an outcome or can get none.
 func (s *clients) submitUntilFinal(firm int, operation chain.Operation, onFinal func()) {

@@ -38,6 +38,12 @@ func startLostParentScenario(t *testing.T) lostParentScenario {
 	s.deliverPrecommits = s.dropVotes(func(_ *machine, vote chain.Vote) bool {
 		return vote.Step == chain.StepPrecommit && vote.Height == s.height && vote.Round == 1
 	})
+	// The block must not lose before its last orphan exists.
+	hasLastOrphan := false
+	s.dropVotes(func(_ *machine, vote chain.Vote) bool {
+		hasLastOrphan = hasLastOrphan || vote.Step == chain.StepPropose && vote.Height == s.height+orphanCount
+		return !hasLastOrphan && vote.Step == chain.StepPrevote && vote.Height == s.height
+	})
 	votes := recordVotes(s.machines[0])
 	for height := s.height; height <= s.height+orphanCount; height++ {
 		isPrevote := func(vote chain.Ballot) bool {

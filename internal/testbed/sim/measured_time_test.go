@@ -27,9 +27,8 @@ func newSmallLatencyRun(t *testing.T, options LatencyOptions) *latencyRun {
 	return run
 }
 
-// Expected: an event loop that receives no input takes about the same time whatever its mempool holds. The scans make a
-// backlog of singly signed transfers sustain itself; journal/stress-tools.md has that run.
-func TestKnownIssueEventLoopTimeGrowsWithTheMempool(t *testing.T) {
+// Scans made a backlog of singly signed transfers sustain itself; see journal/mempool-without-scans.md.
+func TestEventLoopTimeDoesNotGrowWithTheMempool(t *testing.T) {
 	t.Parallel()
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -61,7 +60,7 @@ func TestKnownIssueEventLoopTimeGrowsWithTheMempool(t *testing.T) {
 	small := measureSecond(100)
 	large := measureSecond(20_000)
 	t.Logf("%s a second with 100 batches, and %s with 20,000", small, large)
-	require.Greater(t, large, 3*small)
+	require.Less(t, large, 3*small)
 }
 
 func TestSimulatedCallersSubmitAgainAfterTheirTimeout(t *testing.T) {

@@ -1,7 +1,6 @@
 package batches
 
 import (
-	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -10,23 +9,28 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/mempool"
 )
 
-// resendBytesPerSecond keeps a site that was cut off from sending all that it holds at once.
-const resendBytesPerSecond = 256 << 10
+const (
+	// resendBytesPerSecond keeps a site that was cut off from sending all that it holds at once.
+	resendBytesPerSecond = 256 << 10
+	// The delay of a resend reaches confirmationTimeout at the last level.
+	resendLevelCount = 6
+)
 
 // Admission takes batches from this validator's clients, and broadcasts each until a block holds it.
 type Admission struct {
 	env     *component.Environment
 	pool    *Pool
 	backlog *mempool.Backlog
-	local   []localBatch
+	// local holds, at each index, the batches that have been resent as often, in the order in which they were sent.
+	local   [resendLevelCount][]localBatch
 	resends component.Budget
 }
 
-// localBatch is a pending batch that a client gave to this validator.
+// localBatch names a batch that a client gave to this validator. It may have left the pool since.
 type localBatch struct {
-	batch       *chain.Batch
-	sentAt      time.Duration
-	resendCount int
+	id       chain.ShortID
+	sequence uint64
+	sentAt   time.Duration
 }
 
 // NewAdmission returns an admission queue in front of pool.
@@ -53,24 +57,24 @@ func (a *Admission) RecordCommit(view component.View, batches []*chain.Batch, de
 	return a.ResendBatches(view)
 }
 
-// Submit accepts a batch whose chain ID and signature the caller has verified, and broadcasts it as soon
-// as its signer has credit. The error is one of package mempool's, or that of Registry.CheckPending.
-func (a *Admission) Submit(view component.View, batch *chain.Batch) (component.Broadcast, error) {
+// Submit accepts a batch whose chain ID and signature the caller has verified, and broadcasts it as soon as its signer
+// has credit. It ignores one that has committed. The error is one of package mempool's, or that of
+// Registry.CheckPending.
+func (a *Admission) Submit(view component.View, batch PreparedBatch) (component.Broadcast, error) {
 	switch {
 	case !a.pool.registry.CheckSigner(batch.Signer, batch.Key):
 		return component.Broadcast{}, mempool.ErrUnknownKey
 	case batch.DeadlineMs < view.TimeMs:
 		return component.Broadcast{}, mempool.ErrExpired
 	case a.pool.mempool.Get(batch.ID) != nil:
-		return component.Broadcast{Repeated: a.trackResubmission(view, batch)}, nil
-	case a.backlog.IsWaiting(batch.ID):
+		return component.Broadcast{Repeated: a.trackResubmission(view, batch.Batch)}, nil
+	case a.backlog.IsWaiting(batch.ID) || a.pool.isCommitted(view, batch):
 		return a.ReleaseBatches(view), nil
 	}
-	a.pool.registry.PrepareBatch(batch)
-	if err := a.pool.registry.CheckPending(batch, a.backlog.GetSignerCost(batch.Signer)); err != nil {
+	if err := a.pool.registry.CheckPending(batch.Batch, a.backlog.GetSignerCost(batch.Signer)); err != nil {
 		return component.Broadcast{}, err
 	}
-	if err := a.backlog.Add(view.Now, batch, a.pool.describeNetwork(view)); err != nil {
+	if err := a.backlog.Add(view.Now, batch.Batch, a.pool.describeNetwork(view)); err != nil {
 		return component.Broadcast{}, err
 	}
 	return a.ReleaseBatches(view), nil
@@ -82,10 +86,12 @@ func (a *Admission) ReleaseBatches(view component.View) (broadcast component.Bro
 	for batch := a.backlog.Release(view.Now, network); batch != nil; batch = a.backlog.Release(view.Now, network) {
 		if a.pool.mempool.Get(batch.ID) != nil {
 			broadcast.Repeated = append(broadcast.Repeated, a.trackResubmission(view, batch)...)
-		} else if a.pool.isAdmissible(view, batch) && a.pool.addBatch(view, batch, false, true) == nil {
-			a.pool.offerBatch(view.Now, batch)
-			a.local = append(a.local, localBatch{batch: batch, sentAt: view.Now})
-			broadcast.Accepted = append(broadcast.Accepted, batch)
+		} else if a.pool.isAdmissible(view, batch) {
+			if e := a.pool.addBatch(view, batch, false, true); e != nil {
+				a.pool.offerBatch(view.Now, batch)
+				a.trackEntry(view.Now, e, 0)
+				broadcast.Accepted = append(broadcast.Accepted, batch)
+			}
 		}
 	}
 	if waitingCount, _ := a.backlog.GetSize(); waitingCount > 0 {
@@ -94,44 +100,63 @@ func (a *Admission) ReleaseBatches(view component.View) (broadcast component.Bro
 	return broadcast
 }
 
-// trackResubmission takes over a batch that another validator accepted first. The client has failed over, so that
-// validator may have reached only some sites.
+func (a *Admission) trackEntry(now time.Duration, e *entry, level int) {
+	e.State.isLocal = true
+	a.local[level] = append(a.local[level], localBatch{id: e.ShortID, sequence: e.Sequence, sentAt: now})
+}
+
+// trackResubmission takes over a pending batch that another validator accepted first. The client has failed over, so
+// that validator may have reached only some sites.
 func (a *Admission) trackResubmission(view component.View, batch *chain.Batch) (repeated []*chain.Batch) {
-	if slices.ContainsFunc(a.local, func(local localBatch) bool { return local.batch.ID == batch.ID }) {
+	e := a.pool.mempool.FindEntry(batch.GetShortID())
+	if e.State.isLocal {
 		return nil
 	}
-	// A proposed batch is tracked too, since its proposal may lose.
-	a.local = append(a.local, localBatch{batch: batch, sentAt: view.Now})
-	if !view.IsFull && a.tryResend(view, batch) {
+	a.trackEntry(view.Now, e, 0) // A proposed batch is tracked too, since its proposal may lose.
+	if !view.IsFull && !e.State.isProposed() && a.tryChargeResend(view.Now, batch) {
 		return []*chain.Batch{batch}
 	}
 	return nil
 }
 
-// tryResend reports whether batch is worth another copy and the budget allows that, and then charges it.
-func (a *Admission) tryResend(view component.View, batch *chain.Batch) bool {
-	return !a.pool.entries[batch.GetShortID()].isProposed() &&
-		a.resends.TryCharge(view.Now, len(batch.Encoded), resendBytesPerSecond)
+func (a *Admission) tryChargeResend(now time.Duration, batch *chain.Batch) bool {
+	return a.resends.TryCharge(now, len(batch.Encoded), resendBytesPerSecond)
 }
 
 // ResendBatches returns the accepted batches that blocks have passed over. The delay grows
 // from one tick to confirmationTimeout, after which a proposer that holds a batch needs no other copy of it.
 func (a *Admission) ResendBatches(view component.View) (broadcast component.Broadcast) {
-	a.local = slices.DeleteFunc(a.local, func(local localBatch) bool { return a.pool.mempool.Get(local.batch.ID) == nil })
 	if a.pool.peers.IsFarBehind(view) {
 		return broadcast // The blocks still to be downloaded may hold them.
 	}
-	for index, local := range a.local {
-		delay := backoff.ComputeDelay(component.TickInterval, confirmationTimeout, local.resendCount)
+	_, pendingBytes := a.pool.GetSize()
+	for level := range a.local {
+		delay := backoff.ComputeDelay(component.TickInterval, confirmationTimeout, level)
 		// In a backlog or an overload the batch is more likely late than lost, and hubs pull one that is lost.
-		if _, pendingBytes := a.pool.GetSize(); pendingBytes > view.Epoch.Parameters.MaxBlockBytes {
+		if pendingBytes > view.Epoch.Parameters.MaxBlockBytes {
 			delay = confirmationTimeout
 		}
-		isPassedOver := local.sentAt < a.pool.offeredBefore
-		if view.Now >= local.sentAt+delay+a.env.GetLateness() && isPassedOver && a.tryResend(view, local.batch) {
-			a.local[index] = localBatch{local.batch, view.Now, local.resendCount + 1}
-			broadcast.Repeated = append(broadcast.Repeated, local.batch)
-		}
+		broadcast.Repeated = append(broadcast.Repeated, a.resendLevel(view.Now, level, delay+a.env.GetLateness())...)
 	}
 	return broadcast
+}
+
+// resendLevel returns the batches of a level that were sent at least delay ago, as far as the budget allows.
+func (a *Admission) resendLevel(now time.Duration, level int, delay time.Duration) (repeated []*chain.Batch) {
+	for ; len(a.local[level]) > 0; a.local[level] = a.local[level][1:] {
+		local := a.local[level][0]
+		switch e := a.pool.mempool.FindEntry(local.id); {
+		case e == nil || e.Sequence != local.sequence:
+		case now < local.sentAt+delay || local.sentAt >= a.pool.offeredBefore:
+			return repeated
+		case e.State.isProposed():
+			a.trackEntry(now, e, level)
+		case a.tryChargeResend(now, e.Batch):
+			a.trackEntry(now, e, min(level+1, resendLevelCount-1))
+			repeated = append(repeated, e.Batch)
+		default:
+			return repeated
+		}
+	}
+	return repeated
 }

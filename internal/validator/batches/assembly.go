@@ -1,9 +1,9 @@
 package batches
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/monotonic"
@@ -26,10 +26,11 @@ type Assembly struct {
 	pool     *Pool
 	isClosed bool
 	compact  *wire.CompactBlock // Only until Manifest is known.
-	// keys names the batches in block order: by ID, or for a compact block by padShortID.
-	keys []chain.Hash
-	// batches has an element for each key.
-	batches      map[chain.Hash]assemblySlot
+	// batches is in block order, with nil for each that is missing.
+	batches []*chain.Batch
+	// indexes finds a batch's index. collisions has those of the manifest's IDs whose short ID an earlier one has.
+	indexes      map[chain.ShortID]uint32
+	collisions   map[chain.Hash]uint32
 	missingCount int
 	byteCount    int
 	// arrivals holds the indexes of the batches in order of arrival. It follows arrivalOffset arrivals for earlier lists.
@@ -37,39 +38,24 @@ type Assembly struct {
 	arrivalOffset int
 }
 
-// assemblySlot is an index in the block, and its batch or nil.
-type assemblySlot struct {
-	batch *chain.Batch
-	index uint32
-}
-
-func padShortID(id chain.ShortID) (key chain.Hash) {
-	binary.BigEndian.PutUint64(key[:], uint64(id))
-	return key
-}
-
-func (a *Assembly) getKey(id chain.Hash) chain.Hash {
-	if a.compact != nil {
-		return padShortID(chain.Shorten(id))
-	}
-	return id
-}
-
-// setKeys starts again with the list keys, and takes the pending batches that it names.
-func (a *Assembly) setKeys(compact *wire.CompactBlock, keys []chain.Hash) {
-	a.compact = compact
-	a.keys = keys
-	a.batches = make(map[chain.Hash]assemblySlot, len(keys))
-	for index, key := range keys {
-		a.batches[key] = assemblySlot{index: uint32(index)}
-	}
+// resetList starts again with a list of batchCount batches.
+func (a *Assembly) resetList(batchCount int) {
+	a.releaseEntries()
+	a.compact = nil
+	a.batches = make([]*chain.Batch, batchCount)
+	a.indexes = make(map[chain.ShortID]uint32, batchCount)
 	a.arrivalOffset += len(a.arrivals)
-	a.arrivals = nil
-	a.missingCount = len(a.batches)
+	a.arrivals = make([]uint32, 0, batchCount)
+	a.missingCount = batchCount
 	a.byteCount = 0
-	for _, key := range keys {
-		if batch := a.pool.mempool.GetByShortID(chain.Shorten(key)); batch != nil {
-			a.addBatch(batch)
+}
+
+// releaseEntries makes the pending batches that the assembly has taken count as not proposed.
+func (a *Assembly) releaseEntries() {
+	for _, index := range a.arrivals {
+		if e := a.pool.mempool.FindEntry(a.batches[index].GetShortID()); e != nil && e.State.assembly == a {
+			e.State.assembly = nil
+			a.pool.getCursors(e.Batch.Signer).rewindTo(e.Sequence)
 		}
 	}
 }
@@ -80,11 +66,19 @@ func (a *Assembly) SetCompactBlock(compact *wire.CompactBlock) bool {
 	if a.Manifest != nil || a.compact != nil {
 		return false
 	}
-	keys := make([]chain.Hash, len(compact.ShortIDs))
+	a.resetList(len(compact.ShortIDs))
 	for index, id := range compact.ShortIDs {
-		keys[index] = padShortID(id)
+		a.indexes[id] = uint32(index)
 	}
-	a.setKeys(compact, keys)
+	if len(a.indexes) < len(a.batches) {
+		a.resetList(0) // The header of a block with two equal short IDs does not match the empty list.
+	}
+	a.compact = compact
+	for index := range a.batches {
+		if e := a.pool.mempool.FindEntry(compact.ShortIDs[index]); e != nil && a.isWaitingForBatches() {
+			a.setBatch(uint32(index), e.Batch, e)
+		}
+	}
 	return true
 }
 
@@ -96,13 +90,14 @@ func (a *Assembly) ResolveCompactBlock(shouldDrop bool) bool {
 		return false
 	}
 	if a.missingCount == 0 {
-		batches := a.listBatches()
-		if ids := chain.ListBatchIDs(batches); chain.ComputeDataHash(ids, compact.Evidence) == compact.Header.DataHash {
-			manifest := &chain.Manifest{Header: compact.Header, Evidence: compact.Evidence, BatchIDs: ids}
-			return a.SetBlock(&chain.Block{Manifest: manifest, Batches: batches})
+		if ids := chain.ListBatchIDs(a.batches); chain.ComputeDataHash(ids, compact.Evidence) == compact.Header.DataHash {
+			a.Manifest = &chain.Manifest{Header: compact.Header, Evidence: compact.Evidence, BatchIDs: ids}
+			a.compact = nil
+			a.checkSize()
+			return true
 		}
 	}
-	a.setKeys(nil, nil)
+	a.resetList(0)
 	return false
 }
 
@@ -123,27 +118,62 @@ func (a *Assembly) SetManifest(manifest *chain.Manifest) bool {
 	a.Manifest = manifest
 	if len(manifest.BatchIDs) > wire.MaxBlockBatches {
 		a.Err = fmt.Errorf("manifest names %d batches, more than any block holds", len(manifest.BatchIDs))
-		a.setKeys(nil, nil)
-	} else if a.setKeys(nil, manifest.BatchIDs); len(a.batches) != len(a.keys) {
-		a.Err = errors.New("manifest names a batch twice")
+		a.resetList(0)
+		return true
+	}
+	a.resetList(len(manifest.BatchIDs))
+	a.collisions = map[chain.Hash]uint32{}
+	for index, id := range manifest.BatchIDs {
+		if _, isTaken := a.indexes[chain.Shorten(id)]; !isTaken {
+			a.indexes[chain.Shorten(id)] = uint32(index)
+		} else if _, isNamed := a.findIndex(id); !isNamed {
+			a.collisions[id] = uint32(index)
+		} else {
+			a.Err = errors.New("manifest names a batch twice")
+		}
+		if e := a.pool.mempool.FindEntry(chain.Shorten(id)); e != nil && e.Batch.ID == id && a.isWaitingForBatches() {
+			a.setBatch(uint32(index), e.Batch, e)
+		}
 	}
 	return true
 }
 
-func (a *Assembly) addBatch(batch *chain.Batch) {
-	if !a.isMissing(batch.ID) {
-		return
+// findIndex returns the index of the batch with id. Without Manifest it matches only the short ID.
+func (a *Assembly) findIndex(id chain.Hash) (index uint32, isNamed bool) {
+	index, isNamed = a.indexes[chain.Shorten(id)]
+	if isNamed && a.Manifest != nil && a.Manifest.BatchIDs[index] != id {
+		index, isNamed = a.collisions[id]
 	}
-	if e := a.pool.entries[batch.GetShortID()]; e != nil {
-		e.assembly = a
+	return index, isNamed
+}
+
+// addBatch takes batch, and reports true, if it is missing.
+func (a *Assembly) addBatch(batch *chain.Batch) bool {
+	if !a.isWaitingForBatches() {
+		return false
 	}
-	key := a.getKey(batch.ID)
-	index := a.batches[key].index
-	a.batches[key] = assemblySlot{batch, index}
+	index, isNamed := a.findIndex(batch.ID)
+	if !isNamed || a.batches[index] != nil {
+		return false
+	}
+	a.setBatch(index, batch, a.pool.mempool.FindEntry(batch.GetShortID()))
+	return true
+}
+
+// setBatch fills index. e is the entry with the short ID of batch, or nil.
+func (a *Assembly) setBatch(index uint32, batch *chain.Batch, e *entry) {
+	if e != nil && e.Batch.ID == batch.ID {
+		e.State.assembly = a
+	}
+	a.batches[index] = batch
 	a.arrivals = append(a.arrivals, index)
 	a.missingCount--
 	a.byteCount += len(batch.Encoded)
-	if a.isOversized() && a.compact == nil {
+	a.checkSize()
+}
+
+func (a *Assembly) checkSize() {
+	if a.isOversized() && a.Manifest != nil {
 		a.Err = fmt.Errorf("batches exceed %d bytes", chain.MaxBlockBytesLimit)
 	}
 }
@@ -154,18 +184,19 @@ func (a *Assembly) isWaitingForBatches() bool {
 	return a.missingCount > 0 && a.Err == nil && !a.isOversized()
 }
 
-func (a *Assembly) isMissing(id chain.Hash) bool {
+// lacksShortID reports whether the assembly waits for a batch with id.
+func (a *Assembly) lacksShortID(id chain.ShortID) bool {
 	if !a.isWaitingForBatches() {
 		return false
 	}
-	slot, isNamed := a.batches[a.getKey(id)]
-	return isNamed && slot.batch == nil
+	index, isNamed := a.indexes[id]
+	return isNamed && a.batches[index] == nil
 }
 
 // ListMissingIndexes returns the indexes in the block of the batches that the assembly knows it lacks.
 func (a *Assembly) ListMissingIndexes() (indexes []uint32) {
-	for index, key := range a.keys {
-		if a.batches[key].batch == nil {
+	for index, batch := range a.batches {
+		if batch == nil {
 			indexes = append(indexes, uint32(index))
 		}
 	}
@@ -173,14 +204,19 @@ func (a *Assembly) ListMissingIndexes() (indexes []uint32) {
 }
 
 // FindBatch returns the batch with id if Manifest names it and it has arrived, and otherwise nil.
-func (a *Assembly) FindBatch(id chain.Hash) *chain.Batch { return a.batches[id].batch }
+func (a *Assembly) FindBatch(id chain.Hash) *chain.Batch {
+	if index, isNamed := a.findIndex(id); isNamed && a.Manifest != nil {
+		return a.batches[index]
+	}
+	return nil
+}
 
 // FindBatchAt returns the batch with index in the block if it has arrived, and otherwise nil.
 func (a *Assembly) FindBatchAt(index uint32) *chain.Batch {
-	if uint64(index) >= uint64(len(a.keys)) {
+	if uint64(index) >= uint64(len(a.batches)) {
 		return nil
 	}
-	return a.batches[a.keys[index]].batch
+	return a.batches[index]
 }
 
 // ListArrivals returns the indexes in the block of the batches that have arrived since the call that returned cursor,
@@ -192,17 +228,10 @@ func (a *Assembly) ListArrivals(cursor int) (indexes []uint32, nextCursor int) {
 // CountBytes returns the size of the batches that have arrived.
 func (a *Assembly) CountBytes() int { return a.byteCount }
 
-func (a *Assembly) listBatches() (batches []*chain.Batch) {
-	for _, key := range a.keys {
-		batches = append(batches, a.batches[key].batch)
-	}
-	return batches
-}
-
 // BuildBlock returns the block, or nil while Manifest or a batch is missing.
 func (a *Assembly) BuildBlock() *chain.Block {
 	if a.Manifest == nil || a.Err != nil || a.missingCount > 0 {
 		return nil
 	}
-	return &chain.Block{Manifest: a.Manifest, Batches: a.listBatches()}
+	return &chain.Block{Manifest: a.Manifest, Batches: slices.Clone(a.batches)}
 }

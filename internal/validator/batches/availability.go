@@ -29,12 +29,17 @@ const (
 	firstMarkDuration, maxMarkDuration = 2 * time.Second, 32 * time.Second
 )
 
-// getAllowance returns the bytes of unconfirmed batches of signer that a block may hold. Under a minimum block
-// interval a block has more time for a fetch, and a batch that it omits waits longer.
+// getAllowance returns the bytes of unconfirmed batches of signer that a block may hold.
 func (p *Pool) getAllowance(view component.View, signer string) int {
 	if view.Now < p.marks[signer].Until {
 		return 0
 	}
+	return getFullAllowance(view)
+}
+
+// getFullAllowance returns the allowance of a signer without a mark. Under a minimum block interval a block has more
+// time for a fetch, and a batch that it omits waits longer.
+func getFullAllowance(view component.View) int {
 	return maxUnconfirmedBytes * int(1+2*view.Epoch.Parameters.MinBlockIntervalMs/time.Second.Milliseconds())
 }
 
@@ -52,7 +57,7 @@ func (p *Pool) isHeldAtProposerSite(view component.View, e *entry) bool {
 		return false
 	}
 	site := view.Epoch.GetSiteIndex(p.latestProposer)
-	return site == p.peers.Mesh.GetSite() || e.holderSites.Has(site)
+	return site == p.peers.Mesh.GetSite() || e.State.holderSites.Has(site)
 }
 
 // CountMarkedSigners returns the number of signers without an allowance.
@@ -76,7 +81,7 @@ func (p *Pool) isHub(site, index int) bool {
 //
 // A quorum suffices, except for a signer whose backlog exceeds all others together. Its megabytes reach the last site
 // up to a second later while TCP is in slow start, and that site's clients and proposers would wait for them.
-func (p *Pool) buildConfirmationTest(view component.View) func(e *entry, signer string) bool {
+func (p *Pool) buildConfirmationTest(view component.View) func(e *entry) bool {
 	mesh := p.peers.Mesh
 	_, pendingBytes := p.GetSize()
 	var assumedStake, reportingStake uint64
@@ -94,34 +99,54 @@ func (p *Pool) buildConfirmationTest(view component.View) func(e *entry, signer 
 			reportingStake += stakesBySite[site]
 		}
 	}
-	return func(e *entry, signer string) bool {
+	return func(e *entry) bool {
 		stake := assumedStake
 		for site, siteStake := range stakesBySite {
-			if e.holderSites.Has(site) {
+			if e.State.holderSites.Has(site) {
 				stake += siteStake
 			}
 		}
-		remainingShare := 1 - float64(view.Now-e.createdAt)/float64(confirmationTimeout)
-		isDominant := 2*p.mempool.GetSignerBytes(signer) > pendingBytes+4*maxUnconfirmedBytes
+		remainingShare := 1 - float64(view.Now-e.State.arrivedAt)/float64(confirmationTimeout)
+		isDominant := 2*p.mempool.GetSignerBytes(e.Batch.Signer) > pendingBytes+4*maxUnconfirmedBytes
 		return 3*float64(stake) > 2*float64(view.Epoch.GetTotalStake())*remainingShare &&
 			(!isDominant || float64(stake) >= float64(assumedStake+reportingStake)*remainingShare)
 	}
 }
 
-// SelectBatches returns eligible batches of at most maxBytes in all for the block at height. It keeps those that are
-// available and that tryAdd accepts, in block order.
+// Eligibility describes a new block. It may hold the batches that have not expired and that no ancestor has.
+type Eligibility struct {
+	TimeMs int64
+	// Ancestors are the complete blocks between the tip and the new one.
+	Ancestors []*Assembly
+}
+
+func (b Eligibility) admitsEntry(e *entry) bool {
+	if slices.Contains(b.Ancestors, e.State.assembly) || e.Batch.DeadlineMs < b.TimeMs {
+		return false
+	}
+	// A competing block may have taken the batch later, or an ancestor before the pool did.
+	return !slices.ContainsFunc(b.Ancestors, func(a *Assembly) bool { return a.FindBatch(e.Batch.ID) != nil })
+}
+
+// HasEligible reports whether block may hold a pending batch for which its signer canPay, deferred or not.
+func (p *Pool) HasEligible(block Eligibility, canPay func(*chain.Batch) bool) bool {
+	return p.mempool.HasEligible(func(e *entry) bool { return block.admitsEntry(e) && canPay(e.Batch) })
+}
+
+// SelectBatches returns batches of at most maxBytes in all for block, at height. It keeps those that are available and
+// that tryAdd accepts, in block order. None of them has committed.
 func (p *Pool) SelectBatches(
-	view component.View, height uint64, maxBytes int, isEligible, tryAdd func(*chain.Batch) bool,
+	view component.View, height uint64, maxBytes int, block Eligibility, tryAdd func(*chain.Batch) bool,
 ) []*chain.Batch {
 	isConfirmed := p.buildConfirmationTest(view)
 	unconfirmedBytes := map[string]int{}
-	return p.mempool.SelectWith(maxBytes, height, isEligible, func(batch *chain.Batch) bool {
-		e := p.entries[batch.GetShortID()]
-		if isConfirmed(e, batch.Signer) {
+	return p.mempool.Select(maxBytes, height, block.admitsEntry, func(e *entry) bool {
+		batch := e.Batch
+		if isConfirmed(e) {
 			return tryAdd(batch)
 		}
 		byteCount := unconfirmedBytes[batch.Signer] + len(batch.Encoded)
-		if view.Now < e.deferredUntil || byteCount > p.getAllowance(view, batch.Signer) || !tryAdd(batch) {
+		if view.Now < e.State.deferredUntil || byteCount > p.getAllowance(view, batch.Signer) || !tryAdd(batch) {
 			return false
 		}
 		unconfirmedBytes[batch.Signer] = byteCount

@@ -46,9 +46,10 @@ func (f *fixture) receiveReport(reporter int, batches ...*chain.Batch) {
 	f.reporter.HandleHoldings(f.View, f.pool.peers.Mesh.FindMember(reporter), message)
 }
 
+func acceptBatch(*chain.Batch) bool { return true }
+
 func (f *fixture) countSelected() int {
-	isAny := func(*chain.Batch) bool { return true }
-	return len(f.pool.SelectBatches(f.View, 1, f.View.Epoch.Parameters.MaxBlockBytes, isAny, isAny))
+	return len(f.pool.SelectBatches(f.View, 1, f.View.Epoch.Parameters.MaxBlockBytes, Eligibility{}, acceptBatch))
 }
 
 // runRound advances the clock by delay, and returns what the reporter then sends. Validator 1 is the next proposer.
@@ -194,8 +195,8 @@ func TestOnlyAPulledBatchIsReturnedForTheLocalSite(t *testing.T) {
 	f.receiveReport(len(f.View.Epoch.Validators)-1, pulled)
 	require.NotEmpty(t, f.runRound(pullDelay))
 	f.pool.IsProposerSoon = true // Verification is then immediate.
-	f.receiver.HandleBatches(f.View, f.sender, wire.NewBatches([]*chain.Batch{pulled, pushed}))
-	require.Equal(t, []chain.Hash{pulled.ID}, chain.ListBatchIDs(f.receiver.Advance(f.View)))
+	f.receiver.HandleBatches(f.View, f.sender, wire.NewBatches([]*chain.Batch{pulled, pushed}), nil)
+	require.Equal(t, []chain.Hash{pulled.ID}, chain.ListBatchIDs(f.receiver.Advance(f.View).Pulled))
 	require.Empty(t, f.receiver.Advance(f.View))
 }
 
@@ -205,10 +206,10 @@ func TestFalseReportsTakeBoundedMemoryAndExpire(t *testing.T) {
 		f.reporter.HandleHoldings(f.View, f.sender, &wire.Holdings{ShortIDs: []chain.ShortID{id}})
 	}
 	f.receiveReport(1, f.SignBatch(1, "honest"))
-	require.Len(t, f.pool.entries, wire.MaxListedIDs+1)
+	require.Len(t, f.pool.missing, maxReportedIDs+1)
 	f.runRound(confirmationTimeout)
-	require.Empty(t, f.pool.entries)
-	require.Empty(t, f.reporter.missing)
+	require.Empty(t, f.pool.missing)
+	require.Empty(t, f.reporter.byReporter[f.sender.Name].batches)
 }
 
 func TestOnlyAHubReportsForItsSite(t *testing.T) {
@@ -268,14 +269,45 @@ func TestHighLoadKeepsEvenASmallBatchOutOfBlocksUntilItCanHaveArrived(t *testing
 		f.pool.peers.HandleProbe(f.View, peer, &wire.Probe{RoundTrips: roundTrips})
 	}
 	f.pool.peers.RunTick(f.View)
-	require.NoError(t, f.pool.addBatch(f.View, f.SignBatch(1, "usual load"), true, false))
+	require.NotNil(t, f.pool.addBatch(f.View, f.SignBatch(1, "usual load"), true, false))
 	require.Equal(t, 1, f.countSelected())
 
 	encoded := make([]byte, highLoadRate)
 	f.admission.RecordCommit(f.View, []*chain.Batch{{Signer: "a", Encoded: encoded}, {Signer: "b", Encoded: encoded}}, 0)
 	require.True(t, f.pool.IsHighLoad())
-	require.NoError(t, f.pool.addBatch(f.View, f.SignBatch(2, "high load"), true, false))
+	require.NotNil(t, f.pool.addBatch(f.View, f.SignBatch(2, "high load"), true, false))
 	require.Equal(t, 1, f.countSelected())
 	f.View.Now += 2 * arrivalMargin
 	require.Equal(t, 2, f.countSelected())
+}
+
+func TestBatchesOfALostProposalAreReported(t *testing.T) {
+	f := newFixture(t)
+	large := f.signLargeBatches(t, 1, 30)
+	f.poolBatches(large...)
+	assembly := f.pool.OpenAssembly()
+	assembly.SetManifest(&chain.Manifest{BatchIDs: chain.ListBatchIDs(large[:10])})
+	reports, _ := componenttest.ListMessages[*wire.Holdings](f.runRound(0))
+	require.Len(t, reports[0].ShortIDs, 20)
+	f.pool.CloseAssembly(assembly)
+	reports, _ = componenttest.ListMessages[*wire.Holdings](f.runRound(reportInterval))
+	require.Contains(t, reports[0].ShortIDs, large[0].GetShortID())
+}
+
+func TestBacklogOfOneSignerDelaysNoReportOfAnother(t *testing.T) {
+	f := newFixture(t)
+	for _, batch := range f.buildCancelBatches(t, 3*maxReportedIDs) {
+		f.pool.addBatch(f.View, batch, true, false)
+	}
+	large := f.signLargeBatches(t, 2, 30)
+	f.poolBatches(large...)
+	var reported []chain.ShortID
+	reports, receivers := componenttest.ListMessages[*wire.Holdings](f.runRound(0))
+	for index, report := range reports {
+		if receivers[index] == f.sender.Name {
+			reported = append(reported, report.ShortIDs...)
+		}
+	}
+	require.Len(t, reported, maxReportedIDs)
+	require.Contains(t, reported, large[len(large)-1].GetShortID())
 }

@@ -2,12 +2,14 @@ package batches
 
 import (
 	"bytes"
+	"encoding/binary"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/component/componenttest"
@@ -34,7 +36,7 @@ type fixture struct {
 // newFixture has four sites, whose only validators are their hubs.
 func newFixture(t *testing.T) *fixture { return newFixtureOfSites(t, 4, 1) }
 
-func newFixtureOfSites(t *testing.T, siteCount, siteSize int) *fixture {
+func newFixtureOfSites(t testing.TB, siteCount, siteSize int) *fixture {
 	f := &fixture{Fixture: componenttest.New(t, siteCount, siteSize)}
 	table := peers.NewTable(f.Env, emptyBlockLog{})
 	table.Participation.UpdateEpoch(f.View)
@@ -52,12 +54,28 @@ func newFixtureOfSites(t *testing.T, siteCount, siteSize int) *fixture {
 
 // receiveBatches passes encoded batches through decoding and verification.
 func (f *fixture) receiveBatches(encoded ...[]byte) {
-	f.receiver.HandleBatches(f.View, f.sender, &wire.Batches{Encoded: encoded})
+	f.receiver.HandleBatches(f.View, f.sender, &wire.Batches{Encoded: encoded}, nil)
 	for range 2 {
 		f.View.Now += verifyDelay
 		f.receiver.Advance(f.View)
 		f.RunJobs()
 	}
+}
+
+// relayBatches passes message through decoding and verification as a request, and returns what may be passed on.
+func (f *fixture) relayBatches(message *wire.Batches) (relayable []*chain.Batch) {
+	f.receiver.HandleBatches(f.View, f.sender, message, &wire.Relayed{Content: message})
+	for range 2 {
+		for _, request := range f.receiver.Advance(f.View).Requests {
+			relayable = append(relayable, request.Batches...)
+		}
+		f.RunJobs()
+	}
+	return relayable
+}
+
+func (f *fixture) submitBatch(batch *chain.Batch) (component.Broadcast, error) {
+	return f.admission.Submit(f.View, PrepareBatches(f.pool.registry, batch)[0])
 }
 
 func (f *fixture) countPooled() int {
@@ -74,7 +92,7 @@ func forgeBatch(batch *chain.Batch) []byte {
 func TestAcceptedBatchIsSentAgainOnlyAfterABlockHasOmittedItAndUntilItIsCommitted(t *testing.T) {
 	f := newFixture(t)
 	batch := f.SignBatch(0, "transfer")
-	broadcast, err := f.admission.Submit(f.View, batch)
+	broadcast, err := f.submitBatch(batch)
 	require.NoError(t, err)
 	require.Equal(t, component.Broadcast{Accepted: []*chain.Batch{batch}}, broadcast)
 
@@ -96,7 +114,7 @@ func TestAcceptedBatchIsSentAgainOnlyAfterABlockHasOmittedItAndUntilItIsCommitte
 func TestAcceptedBatchIsSentAgainLaterWhileMoreThanABlockIsPending(t *testing.T) {
 	f := newFixture(t)
 	f.poolBatches(f.signLargeBatches(t, 1, f.View.Epoch.Parameters.MaxBlockBytes/component.StripedBytes)...)
-	_, err := f.admission.Submit(f.View, f.SignBatch(0, "transfer"))
+	_, err := f.submitBatch(f.SignBatch(0, "transfer"))
 	require.NoError(t, err)
 	for _, isResent := range []bool{false, true} {
 		f.View.Now += confirmationTimeout / 2
@@ -111,10 +129,10 @@ func TestBatchWithAnUnknownKeyOrAPastDeadlineIsRefused(t *testing.T) {
 	unknownKey, err := chain.SignBatch(batch.ChainID, batch.Signer, ledgertest.DeriveKey("unknown"),
 		batch.DeadlineMs, batch.Operations)
 	require.NoError(t, err)
-	_, err = f.admission.Submit(f.View, unknownKey)
+	_, err = f.submitBatch(unknownKey)
 	require.ErrorIs(t, err, mempool.ErrUnknownKey)
 	f.View.TimeMs = batch.DeadlineMs + 1
-	_, err = f.admission.Submit(f.View, batch)
+	_, err = f.submitBatch(batch)
 	require.ErrorIs(t, err, mempool.ErrExpired)
 	f.receiveBatches(unknownKey.Encoded, batch.Encoded)
 	require.Zero(t, f.countPooled())
@@ -126,7 +144,7 @@ func TestForgedBatchIsNeitherPooledNorRelayedAndDiscardsNoOther(t *testing.T) {
 		valid, forged := f.SignBatch(1, "valid"), forgeBatch(f.SignBatch(2, "forged"))
 		if isRelay {
 			message := &wire.Batches{Encoded: [][]byte{forged, valid.Encoded}}
-			relayable, _ := f.receiver.SelectRelayable(f.View, f.sender, message)
+			relayable := f.relayBatches(message)
 			require.Equal(t, []chain.Hash{valid.ID}, chain.ListBatchIDs(relayable))
 		} else {
 			f.receiveBatches(forged, valid.Encoded)
@@ -137,17 +155,6 @@ func TestForgedBatchIsNeitherPooledNorRelayedAndDiscardsNoOther(t *testing.T) {
 		require.Len(t, rejections, 1)
 		require.Equal(t, f.sender.Name, rejections[0].Peer)
 	}
-}
-
-func TestPeerWithASpentBudgetCanStillDeliverWhatAProposalLacks(t *testing.T) {
-	f := newFixture(t)
-	proposed, other := f.SignBatch(1, "proposed"), f.SignBatch(1, "other")
-	assembly := f.pool.OpenAssembly()
-	assembly.SetManifest(f.BuildChain(proposed)[0].Manifest)
-	f.sender.BatchChecks.ChargeChecks(f.View.Now, 1000)
-	f.receiveBatches(other.Encoded, proposed.Encoded)
-	require.NotNil(t, assembly.BuildBlock())
-	require.Nil(t, f.pool.mempool.Get(other.ID))
 }
 
 func TestCompactBlockResolvesOnceItsBatchesArrive(t *testing.T) {
@@ -181,4 +188,75 @@ func TestManifestThatNamesABatchTwiceIsInvalid(t *testing.T) {
 	assembly.SetManifest(&chain.Manifest{BatchIDs: []chain.Hash{{1}, {1}}})
 	require.ErrorContains(t, assembly.Err, "twice")
 	require.Nil(t, assembly.BuildBlock())
+}
+
+func TestManifestMayNameTwoBatchesWithOneShortID(t *testing.T) {
+	f := newFixture(t)
+	first := f.SignBatch(1, "transfer")
+	second := *first
+	second.ID[len(second.ID)-1]++
+	block := &chain.Block{Batches: []*chain.Batch{first, &second}}
+	block.Manifest = &chain.Manifest{Header: new(chain.Header), BatchIDs: chain.ListBatchIDs(block.Batches)}
+	assembly := f.pool.OpenAssembly()
+	assembly.SetCompactBlock(wire.NewCompactBlock(block.Manifest))
+	require.False(t, assembly.ResolveCompactBlock(false))
+	require.True(t, assembly.SetBlock(block))
+	require.Equal(t, block, assembly.BuildBlock())
+}
+
+// A faulty proposer could otherwise keep any batch out of its block's descendants.
+func TestBatchThatOnlyAWrongCompactBlockNamesStaysEligible(t *testing.T) {
+	f := newFixture(t)
+	batch, other := f.SignBatch(1, "transfer"), f.SignBatch(2, "other")
+	f.receiveBatches(batch.Encoded, other.Encoded)
+	block, assembly := f.BuildChain(batch)[0], f.pool.OpenAssembly()
+	compact := wire.NewCompactBlock(block.Manifest)
+	compact.ShortIDs[0] = other.GetShortID()
+	assembly.SetCompactBlock(compact)
+	assembly.SetManifest(block.Manifest)
+	selected := f.pool.SelectBatches(f.View, 2, chain.MaxBatchBytes, Eligibility{Ancestors: []*Assembly{assembly}}, acceptBatch)
+	require.Equal(t, []chain.Hash{other.ID}, chain.ListBatchIDs(selected))
+}
+
+func TestCommittedBatchNeverEntersThePoolAgain(t *testing.T) {
+	f := newFixture(t)
+	batch := f.SignBatch(1, "transfer")
+	outdated := PrepareBatches(f.pool.registry, batch)[0]
+	block, state := f.BuildChain(batch)[0], f.pool.registry.(*ledger.Ledger)
+	execution, err := state.Execute(nil, ledger.NewInput(block.Block, f.View.Epoch))
+	require.NoError(t, err)
+	require.NoError(t, state.Commit(execution, block.Header))
+	f.View.Height = 1 // As after a restart, the pool has not seen that block.
+
+	for _, prepared := range append(PrepareBatches(state, batch), outdated) {
+		broadcast, err := f.admission.Submit(f.View, prepared)
+		require.NoError(t, err)
+		require.Empty(t, broadcast.Accepted)
+	}
+	f.receiveBatches(batch.Encoded)
+	require.Empty(t, f.relayBatches(wire.NewBatches([]*chain.Batch{batch})))
+	require.Zero(t, f.countPooled())
+}
+
+func TestCommittedIDsAreKeptUntilTheLedgerHasAppliedTheirBlock(t *testing.T) {
+	var committed committedSet
+	var view component.View
+	addBlocks := func(blockCount int, isApplied bool) {
+		for range blockCount {
+			ids := make([]chain.Hash, committedGenerationSize)
+			view.Height++
+			for index := range ids {
+				binary.BigEndian.PutUint64(ids[index][:], view.Height<<32|uint64(index))
+			}
+			if isApplied {
+				view.AppliedHeight = view.Height - 1
+			}
+			committed.addBlock(view, ids)
+			require.True(t, committed.Has(chain.ShortID((view.Height-committed.heightCount+1)<<32)))
+			require.GreaterOrEqual(t, committed.heightCount, view.Height-view.AppliedHeight)
+		}
+	}
+	addBlocks(3*lookupMarginHeights, false)
+	addBlocks(2*lookupMarginHeights, true)
+	require.False(t, committed.Has(1<<32))
 }

@@ -52,8 +52,8 @@ func (f *fixture) runReviews(count int) {
 func TestPendingCancelsCountAtTheirHighestCost(t *testing.T) {
 	f := newFixture(t)
 	for _, batch := range f.buildCancelBatches(t, 2*countPayableCancels()) {
-		if f.receiver.canPool(f.View, batch) {
-			require.NoError(t, f.pool.addBatch(f.View, batch, true, false))
+		if f.pool.isWithinQuota(batch) {
+			require.NotNil(t, f.pool.addBatch(f.View, batch, true, false))
 		}
 	}
 	require.InDelta(t, countPayableCancels()*3/2, f.countPooled(), 2)
@@ -63,18 +63,18 @@ func TestPoolEvictsWhatItsSignerCannotPayForSoon(t *testing.T) {
 	f := newFixture(t)
 	batches := f.buildCancelBatches(t, countPayableCancels()+1000)
 	for _, batch := range batches {
-		require.NoError(t, f.pool.addBatch(f.View, batch, true, false))
+		require.NotNil(t, f.pool.addBatch(f.View, batch, true, false))
 	}
 	f.runReviews(minReviewCount)
 	require.Equal(t, len(batches), f.countPooled())
-	f.runReviews(1)
+	f.runReviews(1 + len(batches)/testsPerInterval)
 	require.InDelta(t, countPayableCancels()+maxUnpayableBatches, f.countPooled(), 2)
 	require.NotNil(t, f.pool.mempool.Get(batches[0].ID), "the oldest stay")
 }
 
 func TestNoBatchStaysUntilADistantDeadline(t *testing.T) {
 	f := newFixture(t)
-	require.NoError(t, f.pool.addBatch(f.View, f.buildCancelBatches(t, 1)[0], true, false))
+	require.NotNil(t, f.pool.addBatch(f.View, f.buildCancelBatches(t, 1)[0], true, false))
 	f.View.Now += 10 * maxReviewCount * reviewInterval
 	f.runReviews(maxReviewCount)
 	require.Equal(t, 1, f.countPooled(), "a stall does not count")
@@ -86,8 +86,8 @@ func TestEpochChangeForgetsWhichIndexesWereAsked(t *testing.T) {
 	f := newFixture(t)
 	f.runReviews(1)
 	batch := f.SignBatch(1, "transfer")
-	f.receiveBatches(batch.Encoded)
-	e := f.pool.entries[batch.GetShortID()]
+	f.receiveReport(1, batch)
+	e := f.pool.missing[batch.GetShortID()]
 	e.asked.Set(2)
 	var err error
 	f.View.Epoch, err = f.Genesis.BuildEpoch()

@@ -1,6 +1,6 @@
 // Package batches owns the batches that wait for a block. Admission takes them from clients and broadcasts
 // them, Receiver takes them from peers and verifies them, Pool holds them for proposals, and Reporter tells peers
-// what the pool holds and pulls what it lacks.
+// what the pool holds and pulls what it lacks. The work for an input does not grow with the number of pending batches.
 package batches
 
 import (
@@ -21,27 +21,49 @@ type Registry interface {
 	CheckSigner(signer string, key chain.PublicKey) bool
 	CheckPending(batch *chain.Batch, pending quota.Cost) error
 	BuildPayabilityTest(periodMs int64) func(*chain.Batch) bool
-	// PrepareBatch is safe from any goroutine.
+	// PrepareBatch and FindCommittedBatches are safe from any goroutine.
 	PrepareBatch(batch *chain.Batch)
+	FindCommittedBatches(batches []*chain.Batch) (isCommitted []bool, height uint64)
 }
+
+// entryState is what this validator knows of a pending batch.
+type entryState struct {
+	arrivedAt, deferredUntil time.Duration
+	// firstReview is the number of reviews before the arrival.
+	firstReview int
+	// assembly is the latest block that has taken the batch, or nil.
+	assembly *Assembly
+	// holderSites holds the sites of Pool.epoch in which a hub has reported the batch.
+	holderSites chain.Bitmap
+	// isLocal means that a client has given the batch to this validator.
+	isLocal bool
+}
+
+type entry = mempool.Entry[entryState]
+
+func (s *entryState) isProposed() bool { return s.assembly != nil && !s.assembly.isClosed }
 
 // Pool holds the verified batches, and gives each to the proposed blocks that name it.
 type Pool struct {
-	peers    *peers.Table
-	registry Registry
-	mempool  *mempool.Pool
-	backlog  *mempool.Backlog
+	peers     *peers.Table
+	registry  Registry
+	mempool   *mempool.Pool[entryState]
+	backlog   *mempool.Backlog
+	committed committedSet
+	reviewer  reviewer
 
 	assemblies []*Assembly
-	// entries has one element for each batch of mempool, and for each that a peer has reported lately.
-	entries map[chain.ShortID]*entry
+	// closedAssemblies may have batches that are still pending, and due to be reported.
+	closedAssemblies []*Assembly
+	// missing holds the batches that a peer has reported lately, and that mempool lacks.
+	missing map[chain.ShortID]*missingBatch
+	cursors map[string]*reportCursors // By signer.
 	epoch   *chain.Epoch
 	// offeredBefore is the time before which a batch must have arrived here to be offered to the latest proposer.
 	offeredBefore time.Duration
 	// latestProposer is the index that the header of that proposal names.
 	latestProposer int
 	marks          map[string]backoff.Period // By signer.
-	nextReviewAt   time.Duration
 	CreditOptions  mempool.Options
 	// IsProposerSoon means that this validator builds one of the next blocks. The pipeline sets it.
 	IsProposerSoon bool
@@ -51,71 +73,87 @@ type Pool struct {
 
 // NewPool returns an empty pool.
 func NewPool(table *peers.Table, registry Registry) *Pool {
-	pending := mempool.New()
+	pending := mempool.New[entryState]()
 	return &Pool{
-		peers: table, registry: registry, mempool: pending, backlog: mempool.NewBacklog(pending),
-		entries: map[chain.ShortID]*entry{}, marks: map[string]backoff.Period{},
+		peers: table, registry: registry, mempool: pending, backlog: mempool.NewBacklog(&pending.Occupancy),
+		missing: map[chain.ShortID]*missingBatch{}, cursors: map[string]*reportCursors{},
+		marks: map[string]backoff.Period{},
 	}
 }
 
 // GetSize returns the number of pending batches and their bytes.
 func (p *Pool) GetSize() (batchCount, byteCount int) { return p.mempool.GetSize() }
 
-// HasEligible reports whether a pending batch is eligible, deferred or not.
-func (p *Pool) HasEligible(isEligible func(*chain.Batch) bool) bool {
-	return p.mempool.HasEligible(isEligible)
-}
-
 // IsHighLoad reports whether the rate of commits has reached highLoadRate. Only decided blocks raise that rate, and no
 // single firm: its flood or payroll would delay every other firm's batches.
 func (p *Pool) IsHighLoad() bool { return p.backlog.Controller.GetSharedRate() >= highLoadRate }
 
-// addBatch inserts a verified batch. With isDeferred it stays out of this validator's blocks for arrivalMargin, unless
-// it is confirmed. Under high load every batch does, for twice as long.
-func (p *Pool) addBatch(view component.View, batch *chain.Batch, isRelayed, isDeferred bool) error {
-	if err := p.mempool.Add(batch, p.describeNetwork(view).GetPoolLimits(), isRelayed); err != nil {
-		return err
+// addBatch inserts a verified batch that is neither pending nor committed, and returns its entry, or nil if the pool is
+// full. With isDeferred it stays out of this validator's blocks for arrivalMargin, unless it is confirmed. Under high
+// load every batch does, for twice as long.
+func (p *Pool) addBatch(view component.View, batch *chain.Batch, isRelayed, isDeferred bool) *entry {
+	if p.mempool.Add(batch, p.describeNetwork(view).GetPoolLimits(), isRelayed) != nil {
+		return nil
 	}
-	added := &entry{id: batch.GetShortID(), createdAt: view.Now}
-	if reported := p.entries[added.id]; reported != nil {
-		added.holders = reported.holders
-		added.holderSites = reported.holderSites
-		added.asked = reported.asked
+	e := p.mempool.FindEntry(batch.GetShortID())
+	e.State = entryState{arrivedAt: view.Now, firstReview: p.reviewer.reviewCount}
+	mustReport := len(batch.Encoded) > getFullAllowance(view)
+	if reported := p.missing[batch.GetShortID()]; reported != nil {
+		e.State.holderSites = reported.holderSites
+		mustReport = mustReport || len(reported.asked) > 0
+		p.forgetMissing(reported)
+	}
+	if mustReport {
+		p.getCursors(batch.Signer).reportableThrough = e.Sequence
 	}
 	switch {
 	case p.IsHighLoad():
-		added.deferredUntil = view.Now + min(2*arrivalMargin, p.peers.GetNetworkRoundTrip())
+		e.State.deferredUntil = view.Now + min(2*arrivalMargin, p.peers.GetNetworkRoundTrip())
 	case isDeferred:
-		added.deferredUntil = view.Now + min(arrivalMargin, p.peers.GetNetworkRoundTrip())
+		e.State.deferredUntil = view.Now + min(arrivalMargin, p.peers.GetNetworkRoundTrip())
 	}
-	p.entries[added.id] = added
-	return nil
+	return e
 }
 
 // removeCommitted removes the batches with ids, which the tip of view holds, those that its time has expired, and
 // those that cannot be paid for.
 func (p *Pool) removeCommitted(view component.View, ids []chain.Hash) {
+	p.committed.addBlock(view, ids)
 	p.mempool.Update(ids, view.TimeMs)
+	p.backlog.Update(ids, view.TimeMs)
 	for _, id := range ids {
-		delete(p.entries, chain.Shorten(id))
-	}
-	p.evictUnpayable(view.Now)
-	if p.epoch != view.Epoch {
-		for _, e := range p.entries {
-			e.holders = nil
-			e.holderSites = nil
-			e.reportedTo = nil
-			e.asked = nil
+		if reported := p.missing[chain.Shorten(id)]; reported != nil {
+			p.forgetMissing(reported)
 		}
 	}
-	p.epoch = view.Epoch
+	p.releaseClosedAssemblies()
+	p.reviewer.evictUnpayable(view.Now, p.mempool, p.registry)
+	if p.epoch != view.Epoch {
+		p.epoch = view.Epoch
+		p.forgetIndexes()
+	}
 }
 
-// RunTick forgets the expired batches and marks.
-func (p *Pool) RunTick(now time.Duration) {
-	maps.DeleteFunc(p.entries, func(id chain.ShortID, e *entry) bool {
-		return e.firstReporter == "" && p.mempool.GetByShortID(id) == nil
+// forgetIndexes drops the indexes of validators and sites, which a new epoch changes.
+func (p *Pool) forgetIndexes() {
+	for _, signer := range p.mempool.ListSigners() {
+		for e := range p.mempool.IterateAfter(signer, 0) {
+			e.State.holderSites = nil
+		}
+	}
+	for _, reported := range p.missing {
+		reported.holders = nil
+		reported.holderSites = nil
+		reported.asked = nil
+	}
+	maps.DeleteFunc(p.cursors, func(signer string, cursors *reportCursors) bool {
+		cursors.sentThrough = nil
+		return p.mempool.GetSignerBytes(signer) == 0
 	})
+}
+
+// RunTick forgets the expired marks.
+func (p *Pool) RunTick(now time.Duration) {
 	maps.DeleteFunc(p.marks, func(_ string, mark backoff.Period) bool { return now > mark.Until+firstMarkDuration })
 }
 
@@ -137,25 +175,37 @@ func (p *Pool) OpenAssembly() *Assembly {
 
 // CloseAssembly stops giving batches to assembly.
 func (p *Pool) CloseAssembly(assembly *Assembly) {
+	if assembly.isClosed {
+		return
+	}
 	assembly.isClosed = true
 	p.assemblies = slices.DeleteFunc(p.assemblies, func(other *Assembly) bool { return other == assembly })
+	p.closedAssemblies = append(p.closedAssemblies, assembly)
 }
 
-func (p *Pool) offerBatch(now time.Duration, batch *chain.Batch) {
-	for _, assembly := range p.assemblies {
-		if assembly.LateAt.IsReached(now) && assembly.isMissing(batch.ID) {
-			p.markSigner(now, batch.Signer)
-		}
-		assembly.addBatch(batch)
+// releaseClosedAssemblies is not part of CloseAssembly, which precedes the commit of a decided block.
+func (p *Pool) releaseClosedAssemblies() {
+	for _, assembly := range p.closedAssemblies {
+		assembly.releaseEntries()
 	}
+	p.closedAssemblies = nil
 }
 
-func (p *Pool) isMissing(id chain.Hash) bool {
-	return slices.ContainsFunc(p.assemblies, func(assembly *Assembly) bool { return assembly.isMissing(id) })
+// offerBatch gives batch to the assemblies that lack it, and reports whether one did.
+func (p *Pool) offerBatch(now time.Duration, batch *chain.Batch) (wasMissing bool) {
+	for _, assembly := range p.assemblies {
+		if assembly.addBatch(batch) {
+			if wasMissing = true; assembly.LateAt.IsReached(now) {
+				p.markSigner(now, batch.Signer)
+			}
+		}
+	}
+	return wasMissing
 }
 
+// isAdmissible tests a batch that has not committed.
 func (p *Pool) isAdmissible(view component.View, batch *chain.Batch) bool {
-	return !p.mempool.IsKnown(batch.GetShortID()) && batch.DeadlineMs >= view.TimeMs &&
+	return p.mempool.FindEntry(batch.GetShortID()) == nil && batch.DeadlineMs >= view.TimeMs &&
 		p.registry.CheckSigner(batch.Signer, batch.Key)
 }
 

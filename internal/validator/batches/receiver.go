@@ -1,311 +1,328 @@
 package batches
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
 const (
-	// Batches wait until verifyBatchCount have gathered, since a larger signature batch is cheaper per
-	// signature, unless a block needs them or verifyDelay has passed.
+	// Batches wait until verifyBatchCount have gathered, since a larger group of signatures is cheaper per signature,
+	// unless a block or a relay needs them or verifyDelay has passed.
 	verifyBatchCount = 48
 	verifyDelay      = 100 * time.Millisecond
-	// Beyond these bounds the validator's thread does the work itself, which slows the senders.
-	maxUnverifiedBatches = 512
-	maxUndecodedBytes    = 4 << 20
-	// A frame occupies the thread until its end, so its batches beyond these bounds are dropped. An honest peer's frames
-	// are far smaller.
-	maxFrameBatches = 4096
-	maxFrameBytes   = 2 << 20
-	// wastedBytesPerSecond of a peer's batches may be decoded off the thread in vain. Its messages are then decoded on
-	// the thread, where the time counts toward its share.
-	wastedBytesPerSecond = 2 << 20
+	// A peer's queue takes messages up to reservedQueueBytes, and up to maxQueueBytes while all queues together hold
+	// less than sharedQueueBytes. Fetches and pulls replace what is dropped.
+	reservedQueueBytes, maxQueueBytes, sharedQueueBytes = 2 << 20, 16 << 20, 64 << 20
+
+	// Decoding and verifying a batch costs about batchWork, operationWork for each operation and byteWork for each byte.
+	batchWork, operationWork, byteWork = 8 * time.Microsecond, time.Microsecond, 2 * time.Nanosecond
+	// One verification has up to maxPeerWork of each peer, and maxWork in all.
+	maxPeerWork, maxWork = 8 * time.Millisecond, 24 * time.Millisecond
+	// Up to maxInlineWork runs on the validator's thread, since a background job would cost as much again.
+	maxInlineWork = 300 * time.Microsecond
+	// The lookup of a committed batch may read the disk. Its sender then has no inline work for replayPenalty.
+	replayPenalty = 10 * time.Second
+	// A peer may waste one part in wasteShareDivisor of a core. Its share of a verification is divided by
+	// wastefulShareDivisor from a debt of wasteWarning, and beyond wasteBurst its queue waits.
+	wasteShareDivisor, wastefulShareDivisor = 4, 32
+	wasteWarning, wasteBurst                = 100 * time.Millisecond, 2 * time.Second
 )
 
-// Receiver holds peers' batches on their way to the pool. Decoding and verification run off the
-// validator's thread unless a block waits for them, so that they delay no vote.
+func estimateWork(encoded []byte) time.Duration {
+	operationCount := chain.PeekOperationCount(encoded)
+	return batchWork + time.Duration(operationCount)*operationWork + time.Duration(len(encoded))*byteWork
+}
+
+// peerQueue holds the batches of one peer that wait for their verification. It outlasts connections.
+type peerQueue struct {
+	messages []*queuedMessage
+	// heldBytes includes the messages whose verification is running.
+	heldBytes  int
+	waste      component.Budget
+	inlineFrom time.Duration
+}
+
+// queuedMessage is a peer's message, or a part of one.
+type queuedMessage struct {
+	sender  *peers.Peer
+	queue   *peerQueue
+	encoded [][]byte
+	// request is nil unless the sender asks this validator to pass the batches on.
+	request    *wire.Relayed
+	isDeferred bool
+	heldBytes  int
+
+	// unknown is the part of encoded that the pool lacked at the start of the verification.
+	unknown    [][]byte
+	wastedWork time.Duration
+	err        error
+}
+
+// RelayRequest is a request of Sender, with those of its batches that the pool holds. No honest validator passes on an
+// invalid batch, so the next hop can blame the peer that sends one.
+type RelayRequest struct {
+	Sender  string
+	Request *wire.Relayed
+	Batches []*chain.Batch
+}
+
+// Received is what verified batches require of the relays.
+type Received struct {
+	Requests []RelayRequest
+	// Pulled holds the answers to this validator's pulls.
+	Pulled []*chain.Batch
+	// IsAwaited means that a proposal has preceded a batch in Requests.
+	IsAwaited bool
+}
+
+// Receiver holds peers' batches on their way to the pool. One background job at a time decodes and verifies a fair
+// share of each peer's queue, so that no vote waits for that. See journal/batches-off-the-event-loop.md.
 type Receiver struct {
 	env  *component.Environment
 	pool *Pool
 
-	undecoded      []*receivedMessage
-	undecodedBytes int // Includes the messages whose decoding is running.
-	isDecoding     bool
-
-	unverified      []unverifiedBatch
-	unverifiedSince time.Duration
-	// unverifiedIDs also holds the batches whose verification is running.
-	unverifiedIDs map[chain.Hash]bool
+	queues map[string]*peerQueue
+	// waiting holds the queues that have messages, in the order of their next turn.
+	waiting                []*peerQueue
+	queuedCount, heldBytes int
+	// frameBytes is the size of the current frame, until a queued message accounts for it.
+	frameBytes int
+	dueAt      monotonic.Optional
+	// hasProposable means that a queued batch could enter a block on its arrival.
+	hasProposable bool
 	isVerifying   bool
-	// pulled holds the pulled batches that have joined the pool since the last Advance.
-	pulled []*chain.Batch
-
-	frame        frameUsage
-	wasteBudgets map[string]component.Budget // By peer.
-}
-
-// frameUsage counts the batches of the latest frame, whose messages share their sender and their time.
-type frameUsage struct {
-	sender                *peers.Peer
-	receivedAt            time.Duration
-	batchCount, byteCount int
-}
-
-// truncateMessage returns the part of message that is within the bounds of its frame.
-func (u *frameUsage) truncateMessage(now time.Duration, sender *peers.Peer, message *wire.Batches) *wire.Batches {
-	if u.sender != sender || u.receivedAt != now {
-		*u = frameUsage{sender: sender, receivedAt: now}
-	}
-	for index, encoded := range message.Encoded {
-		if u.batchCount >= maxFrameBatches || u.byteCount >= maxFrameBytes {
-			return &wire.Batches{Encoded: message.Encoded[:index]}
-		}
-		u.batchCount++
-		u.byteCount += len(encoded)
-	}
-	return message
-}
-
-type unverifiedBatch struct {
-	*chain.Batch
-	sender     *peers.Peer
-	isDeferred bool
-}
-
-// receivedMessage is a peer's message, and the result of decoding it.
-type receivedMessage struct {
-	sender  *peers.Peer
-	message *wire.Batches
-	batches []*chain.Batch
-	err     error
-}
-
-// decodeBatches keeps the well-formed batches.
-func (m *receivedMessage) decodeBatches(env *component.Environment, registry Registry) {
-	for _, encoded := range m.message.Encoded {
-		switch batch, err := env.DecodeBatch(encoded); {
-		case err != nil:
-			m.err = err
-		case !batch.BindChain(env.ChainID):
-			m.err = fmt.Errorf("batch of %s belongs to chain %s", batch.Signer, batch.ChainID)
-		default:
-			registry.PrepareBatch(batch)
-			m.batches = append(m.batches, batch)
-		}
-	}
+	received      Received
 }
 
 // NewReceiver returns a receiver that feeds pool.
 func NewReceiver(env *component.Environment, pool *Pool) *Receiver {
-	return &Receiver{
-		env: env, pool: pool, unverifiedIDs: map[chain.Hash]bool{}, wasteBudgets: map[string]component.Budget{},
-	}
+	return &Receiver{env: env, pool: pool, queues: map[string]*peerQueue{}}
 }
 
-// HandleBatches queues the batches of message.
-func (r *Receiver) HandleBatches(view component.View, sender *peers.Peer, message *wire.Batches) {
-	if r.pool.peers.IsFarBehind(view) {
-		return // These batches will be in the blocks that catch-up downloads.
-	}
-	received := r.listNewBatches(sender, r.frame.truncateMessage(view.Now, sender, message))
-	byteCount, waste := received.message.CountBytes(), r.wasteBudgets[sender.Name]
-	if byteCount >= component.StripedBytes && r.undecodedBytes+byteCount <= maxUndecodedBytes &&
-		!waste.IsSpent(view.Now, time.Second) {
-		r.undecoded = append(r.undecoded, received)
-		r.undecodedBytes += byteCount
+// BeginFrame precedes the messages of a frame of byteCount bytes. One queued batch keeps all of them in memory.
+func (r *Receiver) BeginFrame(byteCount int) { r.frameBytes = byteCount }
+
+// HandleBatches queues the batches of message. request is nil, or the message that holds it.
+func (r *Receiver) HandleBatches(
+	view component.View, sender *peers.Peer, message *wire.Batches, request *wire.Relayed,
+) {
+	// Far behind, the batches will be in the blocks that catch-up downloads.
+	if len(message.Encoded) == 0 || request == nil && r.pool.peers.IsFarBehind(view) ||
+		sender.BatchChecks.IsSpent(view.Now) {
 		return
 	}
-	received.decodeBatches(r.env, r.pool.registry)
-	r.queueUnverified(view, received)
+	queue := r.queues[sender.Name]
+	if queue == nil {
+		queue = new(peerQueue)
+		r.queues[sender.Name] = queue
+	}
+	if queue.heldBytes >= maxQueueBytes || queue.heldBytes >= reservedQueueBytes && r.heldBytes >= sharedQueueBytes {
+		return
+	}
+	byteCount := message.CountBytes()
+	queued := &queuedMessage{
+		sender: sender, queue: queue, encoded: message.Encoded, isDeferred: byteCount >= component.StripedBytes,
+		heldBytes: max(byteCount, r.frameBytes),
+	}
+	dueAt := view.Now + verifyDelay
+	if request != nil {
+		queued.request = new(*request)
+		queued.request.Content = new(wire.Batches) // The relays keep requests, and must not keep the frame.
+		dueAt = view.Now
+	}
+	if queue.messages = append(queue.messages, queued); len(queue.messages) == 1 {
+		r.waiting = append(r.waiting, queue)
+	}
+	queue.heldBytes += queued.heldBytes
+	r.heldBytes += queued.heldBytes
+	r.frameBytes = 0
+	if r.queuedCount += len(message.Encoded); r.queuedCount >= verifyBatchCount || queued.isDeferred {
+		dueAt = view.Now
+	}
+	r.dueAt.Set(min(dueAt, r.dueAt.GetOr(dueAt)))
+	r.hasProposable = r.hasProposable || !queued.isDeferred
 }
 
-// listNewBatches returns the part of message that the pool does not hold.
-func (r *Receiver) listNewBatches(sender *peers.Peer, message *wire.Batches) *receivedMessage {
-	received := &receivedMessage{sender: sender, message: new(wire.Batches)}
-	for _, encoded := range message.Encoded {
-		if r.pool.mempool.FindEncoded(encoded) == nil {
-			received.message.Encoded = append(received.message.Encoded, encoded)
-		}
+// Advance starts the verification that is due, and returns the results of those that have ended.
+func (r *Receiver) Advance(view component.View) Received {
+	if r.IsDue(view.Now) {
+		r.startVerification(view)
 	}
+	received := r.received
+	r.received = Received{}
 	return received
 }
 
-// HasUnverified reports whether decoded batches wait for their verification to start.
-func (r *Receiver) HasUnverified() bool { return len(r.unverified) > 0 }
-
-// Advance starts the decoding and the verification that are due. It returns the batches that pulls have brought.
-func (r *Receiver) Advance(view component.View) (pulled []*chain.Batch) {
-	r.startDecoding()
-	r.verifyBatches(view)
-	pulled = r.pulled
-	r.pulled = nil
-	return pulled
-}
-
-// startDecoding decodes the queued messages, in one job at a time.
-func (r *Receiver) startDecoding() {
-	if len(r.undecoded) == 0 || r.isDecoding {
-		return
+// IsDue reports whether Advance would start a verification. Otherwise it sets the timer for the next one.
+func (r *Receiver) IsDue(now time.Duration) bool {
+	dueAt, isSet := r.dueAt.Get()
+	if !isSet || r.isVerifying {
+		return false
 	}
-	messages, byteCount := r.undecoded, r.undecodedBytes
-	r.undecoded = nil
-	r.isDecoding = true
-	r.env.RunAsync(func() func(component.View) {
-		for _, received := range messages {
-			received.decodeBatches(r.env, r.pool.registry)
-		}
-		return func(view component.View) {
-			r.undecodedBytes -= byteCount
-			r.isDecoding = false
-			for _, received := range messages {
-				wastedBytes := received.message.CountBytes() - r.queueUnverified(view, received)
-				waste := r.wasteBudgets[received.sender.Name]
-				waste.Charge(view.Now, time.Duration(wastedBytes)*time.Second/wastedBytesPerSecond)
-				r.wasteBudgets[received.sender.Name] = waste
-			}
-		}
-	})
-}
-
-// queueUnverified queues the useful batches for verification, and returns their size.
-func (r *Receiver) queueUnverified(view component.View, received *receivedMessage) (usefulBytes int) {
-	sender, isDeferred := received.sender, received.message.CountBytes() >= component.StripedBytes
-	if received.err != nil {
-		sender.RejectMessage(view.Now, received.err)
-	}
-	for _, batch := range received.batches {
-		if r.unverifiedIDs[batch.ID] || !r.shouldVerify(view, sender, batch) {
-			continue
-		}
-		if len(r.unverified) == 0 {
-			r.unverifiedSince = view.Now
-		}
-		r.unverified = append(r.unverified, unverifiedBatch{batch, sender, isDeferred})
-		r.unverifiedIDs[batch.ID] = true
-		usefulBytes += len(batch.Encoded)
-		if len(r.unverified) >= maxUnverifiedBatches {
-			r.verifyBatches(view)
-		}
-	}
-	return usefulBytes
-}
-
-// shouldVerify reports whether batch is useful and its sender may cause a check.
-func (r *Receiver) shouldVerify(view component.View, sender *peers.Peer, batch *chain.Batch) bool {
-	return !sender.BatchChecks.IsSpent(view.Now) && r.canPool(view, batch) ||
-		!sender.MissingBatchChecks.IsSpent(view.Now) && r.pool.isMissing(batch.ID)
-}
-
-// canPool reports whether the pool would take batch if its signature is valid.
-func (r *Receiver) canPool(view component.View, batch *chain.Batch) bool {
-	return r.pool.isAdmissible(view, batch) && r.pool.isWithinQuota(batch) &&
-		r.pool.mempool.HasCapacity(batch.Signer, r.pool.describeNetwork(view).GetPoolLimits(), true)
-}
-
-// verifyBatches checks the signatures of the queued batches if that is due.
-func (r *Receiver) verifyBatches(view component.View) {
-	if len(r.unverified) == 0 {
-		return
-	}
-	isUrgent := len(r.unverified) >= maxUnverifiedBatches ||
-		r.pool.IsProposerSoon && slices.ContainsFunc(r.unverified, func(b unverifiedBatch) bool { return !b.isDeferred }) ||
+	isNeeded := r.hasProposable && r.pool.IsProposerSoon ||
 		slices.ContainsFunc(r.pool.assemblies, (*Assembly).isWaitingForBatches)
-	if !isUrgent && (r.isVerifying ||
-		len(r.unverified) < verifyBatchCount && !r.env.HasReached(view.Now, r.unverifiedSince+verifyDelay)) {
-		return
-	}
-	batches, checks := r.unverified, listChecks(r.unverified)
-	r.unverified = nil
-	if isUrgent {
-		r.admitBatches(view, batches, r.env.Verifier.VerifyEach(checks))
+	return isNeeded && slices.ContainsFunc(r.waiting, func(q *peerQueue) bool { return !q.isThrottled(now) }) ||
+		r.env.HasReached(now, dueAt)
+}
+
+func (q *peerQueue) isThrottled(now time.Duration) bool { return q.waste.IsSpent(now, wasteBurst) }
+
+func (r *Receiver) startVerification(view component.View) {
+	v := r.takeMessages(view.Now)
+	isInline := v.work <= maxInlineWork &&
+		!slices.ContainsFunc(v.messages, func(m *queuedMessage) bool {
+			return len(m.unknown) > 0 && view.Now < m.queue.inlineFrom
+		})
+	if isInline {
+		v.verifyBatches(r.env, r.pool.registry)
+		r.finishVerification(view, v)
 		return
 	}
 	r.isVerifying = true
 	r.env.RunAsync(func() func(component.View) {
-		validity := r.env.Verifier.VerifyEach(checks)
+		v.verifyBatches(r.env, r.pool.registry)
 		return func(view component.View) {
 			r.isVerifying = false
-			r.admitBatches(view, batches, validity)
+			if r.finishVerification(view, v); r.IsDue(view.Now) {
+				r.startVerification(view)
+			}
 		}
 	})
 }
 
-func (r *Receiver) admitBatches(view component.View, batches []unverifiedBatch, validity []bool) {
-	for index, batch := range batches {
-		delete(r.unverifiedIDs, batch.ID)
-		if !validity[index] {
-			r.rejectBatch(view.Now, batch)
-			continue
+// takeMessages removes a share of each queue in turn, up to maxWork.
+func (r *Receiver) takeMessages(now time.Duration) *verification {
+	v := &verification{forgers: map[*peerQueue]bool{}}
+	var totalWork time.Duration
+	for turnCount := len(r.waiting); turnCount > 0 && totalWork < maxWork; turnCount-- {
+		queue, share := r.waiting[0], maxPeerWork
+		if queue.isThrottled(now) {
+			share = 0
+		} else if queue.waste.IsSpent(now, wasteWarning) {
+			share /= wastefulShareDivisor
 		}
-		e := r.pool.entries[batch.GetShortID()]
-		isPulled := e != nil && e.source == batch.sender
-		if isPulled {
-			r.pulled = append(r.pulled, batch.Batch)
+		for share > 0 && len(queue.messages) > 0 {
+			message := queue.takeMessage(share)
+			share -= message.wastedWork
+			totalWork += message.wastedWork
+			r.queuedCount -= len(message.encoded)
+			r.addMessage(now, v, message)
 		}
-		if isPulled || r.pool.isMissing(batch.ID) {
-			batch.sender.RecordAnswer(view.Now)
-			if !r.pool.peers.Mesh.IsRemote(batch.sender) {
-				r.pool.LocalAnswerAt = view.Now
-			}
+		if r.waiting = r.waiting[1:]; len(queue.messages) > 0 {
+			r.waiting = append(r.waiting, queue)
 		}
-		if r.canPool(view, batch.Batch) { // A full pool drops the batch; its origin sends it again.
-			_ = r.pool.addBatch(view, batch.Batch, true, batch.isDeferred)
+	}
+	switch {
+	case len(r.waiting) == 0:
+		r.dueAt.Clear()
+		r.hasProposable = false
+	case len(v.messages) == 0: // Every queue is throttled.
+		r.dueAt.Set(now + verifyDelay)
+	default:
+		r.dueAt.Set(now)
+	}
+	return v
+}
+
+// takeMessage removes the first message, or as much of it as reaches maxWork. All of its work counts as wasted so far.
+func (q *peerQueue) takeMessage(maxWork time.Duration) *queuedMessage {
+	first := q.messages[0]
+	var work time.Duration
+	for index, encoded := range first.encoded {
+		if work >= maxWork {
+			part := *first
+			part.encoded = first.encoded[:index]
+			part.heldBytes = 0
+			part.wastedWork = work
+			first.encoded = first.encoded[index:]
+			return &part
 		}
-		r.pool.offerBatch(view.Now, batch.Batch)
+		work += estimateWork(encoded)
+	}
+	q.messages[0] = nil
+	q.messages = q.messages[1:]
+	first.wastedWork = work
+	return first
+}
+
+func (r *Receiver) addMessage(now time.Duration, v *verification, message *queuedMessage) {
+	v.messages = append(v.messages, message)
+	if message.sender.BatchChecks.IsSpent(now) {
+		return
+	}
+	for _, encoded := range message.encoded {
+		if r.pool.mempool.FindEncoded(encoded) == nil {
+			message.unknown = append(message.unknown, encoded)
+			v.batchCount++
+			v.work += estimateWork(encoded)
+		}
 	}
 }
 
-// rejectBatch also charges for the valid batches that the failure made be checked singly.
-func (r *Receiver) rejectBatch(now time.Duration, batch unverifiedBatch) {
-	batch.sender.BatchChecks.ChargeChecks(now, verifyBatchCount)
-	if r.pool.isMissing(batch.ID) {
-		batch.sender.MissingBatchChecks.ChargeChecks(now, verifyBatchCount)
+func (r *Receiver) finishVerification(view component.View, v *verification) {
+	for index, batch := range v.valid {
+		if message := v.validSources[index]; r.admitBatch(view, message, batch) {
+			message.wastedWork -= estimateWork(batch.Encoded)
+		}
 	}
-	batch.sender.RejectMessage(now, fmt.Errorf("batch of %s has an invalid signature", batch.Signer))
+	for _, message := range v.messages {
+		queue := message.queue
+		queue.heldBytes -= message.heldBytes
+		r.heldBytes -= message.heldBytes
+		queue.waste.Charge(view.Now, wasteShareDivisor*message.wastedWork)
+		if v.forgers[queue] { // The failure has made a whole group be checked singly.
+			delete(v.forgers, queue)
+			message.sender.BatchChecks.ChargeChecks(view.Now, 2*verifyGroupSize)
+		}
+		if message.err != nil {
+			message.sender.RejectMessage(view.Now, message.err)
+		}
+		if message.request != nil {
+			r.recordRequest(message)
+		}
+	}
 }
 
-// SelectRelayable verifies the batches of message at once, and returns those that the pool then holds. No honest
-// validator passes on an invalid batch, so the next hop can blame the peer that sends one. isAwaited means that a
-// proposal has preceded one of them. The budgets and the quotas are tested again after each verifyBatchCount checks.
-func (r *Receiver) SelectRelayable(
-	view component.View, sender *peers.Peer, message *wire.Batches,
-) (relayable []*chain.Batch, isAwaited bool) {
-	message = r.frame.truncateMessage(view.Now, sender, message)
-	received := r.listNewBatches(sender, message)
-	if received.decodeBatches(r.env, r.pool.registry); received.err != nil {
-		sender.RejectMessage(view.Now, received.err)
-	}
-	var unverified []unverifiedBatch
-	isListed, isDeferred := map[chain.Hash]bool{}, message.CountBytes() >= component.StripedBytes
-	for index, batch := range received.batches {
-		if !isListed[batch.ID] && r.shouldVerify(view, sender, batch) {
-			unverified = append(unverified, unverifiedBatch{batch, sender, isDeferred})
-			isListed[batch.ID] = true
-			isAwaited = isAwaited || r.pool.isMissing(batch.ID)
+// admitBatch gives a verified batch to the pool and the proposed blocks, and reports whether either has taken it.
+func (r *Receiver) admitBatch(view component.View, message *queuedMessage, batch PreparedBatch) (isUseful bool) {
+	pool, sender := r.pool, message.sender
+	reported := pool.missing[batch.GetShortID()]
+	isPulled := reported != nil && reported.source == sender
+	if pool.isCommitted(view, batch) {
+		if !pool.committed.Has(batch.GetShortID()) {
+			message.queue.inlineFrom = view.Now + replayPenalty
 		}
-		if len(unverified) == verifyBatchCount || len(unverified) > 0 && index == len(received.batches)-1 {
-			r.admitBatches(view, unverified, r.env.Verifier.VerifyEach(listChecks(unverified)))
-			unverified = nil
+	} else if pool.isAdmissible(view, batch.Batch) && pool.isWithinQuota(batch.Batch) {
+		// A full pool drops the batch; its origin sends it again.
+		isUseful = pool.addBatch(view, batch.Batch, true, message.isDeferred) != nil
+	}
+	wasMissing := pool.offerBatch(view.Now, batch.Batch)
+	if isPulled && isUseful {
+		r.received.Pulled = append(r.received.Pulled, batch.Batch)
+	}
+	if isPulled || wasMissing {
+		if sender.RecordAnswer(view.Now); !pool.peers.Mesh.IsRemote(sender) {
+			pool.LocalAnswerAt = view.Now
 		}
 	}
-	for _, encoded := range message.Encoded {
+	r.received.IsAwaited = r.received.IsAwaited || wasMissing && message.request != nil
+	return isUseful || wasMissing
+}
+
+func (r *Receiver) recordRequest(message *queuedMessage) {
+	batches := make([]*chain.Batch, 0, len(message.encoded))
+	for _, encoded := range message.encoded {
 		if batch := r.pool.mempool.FindEncoded(encoded); batch != nil {
-			relayable = append(relayable, batch)
+			batches = append(batches, batch)
 		}
 	}
-	return relayable, isAwaited
-}
-
-func listChecks(batches []unverifiedBatch) []chain.SignatureCheck {
-	checks := make([]chain.SignatureCheck, len(batches))
-	for index, batch := range batches {
-		checks[index] = batch.GetSignatureCheck()
+	if len(batches) > 0 {
+		r.received.Requests = append(r.received.Requests, RelayRequest{message.sender.Name, message.request, batches})
 	}
-	return checks
 }

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -26,55 +28,106 @@ func TestRelayedForgeriesAreCheckedOnlyWithinTheSendersBudget(t *testing.T) {
 	f := newFixture(t)
 	verifier := &countingVerifier{Verifier: f.Env.Verifier}
 	f.Env.Verifier = verifier
-	f.receiver.SelectRelayable(f.View, f.sender, wire.NewBatches(f.buildCancelBatches(t, 2000)))
-	require.Equal(t, verifyBatchCount, verifier.checkCount)
+	for range 3 {
+		f.relayBatches(wire.NewBatches(f.buildCancelBatches(t, 2000)))
+	}
+	require.Equal(t, verifyGroupSize, verifier.checkCount)
 }
 
-func TestRelayedBatchesAreCheckedOnlyWhileThePoolWouldTakeThem(t *testing.T) {
+func TestForgerCannotHideAnotherPeersCopyOfABatch(t *testing.T) {
 	f := newFixture(t)
-	verifier := &countingVerifier{Verifier: f.Env.Verifier}
-	f.Env.Verifier = verifier
-	for _, batch := range f.buildCancelBatches(t, countPayableCancels()*3/2-10) {
-		require.NoError(t, f.pool.addBatch(f.View, batch, true, false))
-	}
-	var batches []*chain.Batch
-	for index := range 4 * verifyBatchCount {
-		batches = append(batches, f.signCancel(t, fmt.Sprint(index)))
-	}
-	relayable, _ := f.receiver.SelectRelayable(f.View, f.sender, wire.NewBatches(batches))
-	require.NotEmpty(t, relayable)
-	require.Equal(t, verifyBatchCount, verifier.checkCount)
+	valid := f.SignBatch(1, "valid")
+	forged := wire.NewBatches(append(f.buildCancelBatches(t, verifyGroupSize), valid))
+	f.receiver.HandleBatches(f.View, f.pool.peers.ListPeers()[0], forged, nil)
+	f.receiveBatches(valid.Encoded)
+	require.NotNil(t, f.pool.mempool.Get(valid.ID))
 }
 
-func TestOneFrameCausesBoundedDecodingOfBatches(t *testing.T) {
-	f := newFixture(t)
-	decodeCount := 0
+// countDecodes makes the fixture count the batches that it decodes.
+func (f *fixture) countDecodes() *int {
+	decodeCount := new(int)
 	f.Env.DecodeBatch = func(encoded []byte) (*chain.Batch, error) {
-		decodeCount++
+		*decodeCount++
 		return chain.DecodeBatchCopy(encoded)
 	}
-	message := wire.NewBatches(f.buildCancelBatches(t, 1000))
-	for range 10 {
-		f.receiver.SelectRelayable(f.View, f.sender, message)
-		f.receiver.HandleBatches(f.View, f.sender, message)
-	}
-	f.receiver.Advance(f.View)
-	f.RunJobs()
-	require.Equal(t, maxFrameBatches, decodeCount)
+	return decodeCount
 }
 
-func TestPeerThatWastesDecodingPaysForItOnTheThread(t *testing.T) {
+func TestThreadDecodesNoMoreThanASmallBundleEvenIfABlockWaits(t *testing.T) {
 	f := newFixture(t)
-	message := wire.NewBatches(slices.Repeat([]*chain.Batch{f.SignBatch(1, "expired")}, maxFrameBatches))
-	f.View.TimeMs = 1 << 60
-	for sentBytes := 0; sentBytes <= wastedBytesPerSecond; sentBytes += message.CountBytes() {
-		f.View.Now++
-		f.receiver.HandleBatches(f.View, f.sender, message)
-		require.NotEmpty(t, f.receiver.undecoded)
-		f.receiver.Advance(f.View)
-		f.RunJobs()
+	decodeCount := f.countDecodes()
+	var batches []*chain.Batch
+	for index := range 100 {
+		batches = append(batches, f.SignBatch(1, fmt.Sprint(index)))
 	}
-	f.View.Now++
-	f.receiver.HandleBatches(f.View, f.sender, message)
-	require.Empty(t, f.receiver.undecoded)
+	assembly := f.pool.OpenAssembly()
+	assembly.SetManifest(&chain.Manifest{BatchIDs: chain.ListBatchIDs(batches)})
+	f.receiver.HandleBatches(f.View, f.sender, wire.NewBatches(batches[:4]), new(wire.Relayed))
+	require.Len(t, f.receiver.Advance(f.View).Requests, 1)
+	f.receiver.HandleBatches(f.View, f.sender, wire.NewBatches(batches), new(wire.Relayed))
+	require.Empty(t, f.receiver.Advance(f.View))
+	require.Equal(t, 4, *decodeCount)
+
+	f.RunJobs()
+	received := f.receiver.Advance(f.View)
+	require.True(t, received.IsAwaited)
+	require.Equal(t, chain.ListBatchIDs(batches), chain.ListBatchIDs(received.Requests[0].Batches))
+	require.Equal(t, len(batches), *decodeCount)
+	require.NotNil(t, assembly.BuildBlock())
+}
+
+// buildUselessMessage returns batchCount copies of a batch that has a valid signature and has expired.
+func (f *fixture) buildUselessMessage(batchCount int) *wire.Batches {
+	expired := f.SignBatch(1, "expired")
+	f.View.TimeMs = expired.DeadlineMs + 1
+	return wire.NewBatches(slices.Repeat([]*chain.Batch{expired}, batchCount))
+}
+
+func TestFloodOfUselessBatchesTakesBoundedTimeAndMemoryAndDelaysNoOtherPeer(t *testing.T) {
+	const duration, step = 10 * time.Second, 100 * time.Millisecond
+	f := newFixture(t)
+	decodeCount := f.countDecodes()
+	flooder, message := f.pool.peers.ListPeers()[0], f.buildUselessMessage(20_000)
+	for index := range duration / step {
+		f.View.Now += step
+		f.receiver.HandleBatches(f.View, flooder, message, new(wire.Relayed))
+		require.Less(t, f.receiver.heldBytes, maxQueueBytes+message.CountBytes())
+		honest := f.SignBatch(2, fmt.Sprint(int(index)))
+		require.Len(t, f.relayBatches(wire.NewBatches([]*chain.Batch{honest})), 1)
+		for f.receiver.IsDue(f.View.Now) {
+			f.receiver.Advance(f.View)
+			f.RunJobs()
+		}
+	}
+	wastedWork := time.Duration(*decodeCount) * estimateWork(message.Encoded[0])
+	require.Less(t, wastedWork, (duration+wasteBurst+step)/wasteShareDivisor)
+}
+
+func TestQueuedBatchCountsWithItsWholeFrame(t *testing.T) {
+	const frameBytes = 1 << 20
+	f := newFixture(t)
+	message := f.buildUselessMessage(1)
+	for range 100 {
+		f.receiver.BeginFrame(frameBytes)
+		f.receiver.HandleBatches(f.View, f.sender, message, nil)
+	}
+	require.Equal(t, maxQueueBytes/frameBytes, f.receiver.queuedCount)
+	f.receiveBatches()
+	require.Zero(t, f.receiver.heldBytes)
+}
+
+func TestWorkOfABatchCountsItsOperationsInEitherVersion(t *testing.T) {
+	template := newFixture(t).SignBatch(1, "transfer")
+	key := ledgertest.GetPaymentKey(template.Signer)
+	operations := slices.Repeat(template.Operations, chain.MaxBatchOperations)
+	plain, err := chain.SignBatch(template.ChainID, template.Signer, key, template.DeadlineMs, operations)
+	require.NoError(t, err)
+	compact, err := chain.SignBatchV2(
+		template.ChainID, template.Signer, key, template.DeadlineMs, chain.BatchNonce{}, operations)
+	require.NoError(t, err)
+	for _, batch := range []*chain.Batch{plain, compact} {
+		require.Equal(t, len(operations), chain.PeekOperationCount(batch.Encoded))
+		require.Greater(t, estimateWork(batch.Encoded), maxInlineWork)
+		require.Zero(t, chain.PeekOperationCount(batch.Encoded[:10]))
+	}
 }

@@ -22,6 +22,9 @@ const BulkBytes = 13 << 10
 // maxQueueBytes is the size at which a peer's queue leaves before its deadline.
 const maxQueueBytes = 128 << 10
 
+// maxSharedDataBytes of data share a frame with votes. More takes the bulk connection, so that no vote waits behind it.
+const maxSharedDataBytes = 32 << 10
+
 // Class is the kind of a message. A frame counts as the highest class that it holds.
 type Class uint8
 
@@ -41,11 +44,12 @@ type Network interface {
 }
 
 type peerQueue struct {
-	peer     string
-	messages [][]byte
-	bytes    int
-	class    Class
-	deadline time.Duration
+	peer string
+	// data holds the messages of ClassData, and others the rest, whose highest class is class.
+	data, others     [][]byte
+	dataBytes, bytes int
+	class            Class
+	deadline         time.Duration
 }
 
 // Outbox joins the messages for each peer into frames, because a packet costs more than its bytes.
@@ -93,9 +97,16 @@ func (o *Outbox) Enqueue(peer string, class Class, message []byte, deadline time
 		queue = &peerQueue{peer: peer, deadline: Never}
 		o.queues[peer], o.pending = queue, append(o.pending, queue)
 	}
-	queue.messages, queue.bytes = append(queue.messages, message), queue.bytes+len(message)
-	queue.class, queue.deadline = max(queue.class, class), min(queue.deadline, deadline)
-	if queue.bytes >= maxQueueBytes || len(queue.messages) == wire.MaxFrameMessages {
+	if class == ClassData {
+		queue.data = append(queue.data, message)
+		queue.dataBytes += len(message)
+	} else {
+		queue.others = append(queue.others, message)
+		queue.class = max(queue.class, class)
+	}
+	queue.bytes += len(message)
+	queue.deadline = min(queue.deadline, deadline)
+	if queue.bytes >= maxQueueBytes || len(queue.data)+len(queue.others) == wire.MaxFrameMessages {
 		o.sendQueue(queue)
 	}
 }
@@ -115,14 +126,25 @@ func (o *Outbox) SendBulk(peer string, message []byte) {
 	if o.isThrottled(peer, ClassData, message) {
 		return
 	}
+	o.sendBulkFrame(peer, message)
+}
+
+func (o *Outbox) sendBulkFrame(peer string, messages ...[]byte) {
 	o.FrameCounts[ClassData]++
-	o.network.Send(peer, true, wire.JoinFrame(o.SenderHeight, message))
+	o.network.Send(peer, true, wire.JoinFrame(o.SenderHeight, messages...))
 }
 
 func (o *Outbox) sendQueue(queue *peerQueue) {
-	if len(queue.messages) > 0 {
-		o.FrameCounts[queue.class]++
-		o.network.Send(queue.peer, false, wire.JoinFrame(o.SenderHeight, queue.messages...))
+	messages, class := queue.others, queue.class
+	if queue.dataBytes > maxSharedDataBytes {
+		o.sendBulkFrame(queue.peer, queue.data...)
+	} else if len(queue.data) > 0 { // A proposal follows its batches.
+		messages = append(queue.data, messages...)
+		class = max(class, ClassData)
+	}
+	if len(messages) > 0 {
+		o.FrameCounts[class]++
+		o.network.Send(queue.peer, false, wire.JoinFrame(o.SenderHeight, messages...))
 	}
 	*queue = peerQueue{peer: queue.peer}
 }

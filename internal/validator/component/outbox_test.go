@@ -72,3 +72,14 @@ func TestManyMessagesAreSplitIntoFramesThatDecode(t *testing.T) {
 	}
 	require.EqualValues(t, messageCount, expectedNonce)
 }
+
+func TestVotesNeverWaitBehindMuchData(t *testing.T) {
+	var sent frameLog
+	outbox := NewOutbox(&sent)
+	data, vote := make([]byte, maxSharedDataBytes), []byte{1}
+	outbox.Enqueue("peer", ClassData, data, time.Second)
+	outbox.Enqueue("peer", ClassData, data, time.Second)
+	outbox.Enqueue("peer", ClassConsensus, vote, 0)
+	outbox.Flush(0)
+	require.Equal(t, frameLog{{"peer", true, wire.JoinFrame(0, data, data)}, {"peer", false, wire.JoinFrame(0, vote)}}, sent)
+}

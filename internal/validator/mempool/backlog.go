@@ -12,14 +12,16 @@ import (
 // copies a batch to every validator, so a backlog must wait at its origin. A client that follows the advertised
 // credit keeps most of it unsigned on its own side.
 type Backlog struct {
-	pool, waiting *Pool
+	pool    *Occupancy
+	waiting *Pool[struct{}]
 	// Controller computes the credits.
 	Controller *CreditController
 }
 
 // NewBacklog returns a backlog whose caller adds each released batch to pool.
-func NewBacklog(pool *Pool) *Backlog {
-	return &Backlog{pool: pool, waiting: New(), Controller: &CreditController{pool: pool, demands: map[string]int{}}}
+func NewBacklog(pool *Occupancy) *Backlog {
+	controller := &CreditController{pool: pool, demands: map[string]int{}}
+	return &Backlog{pool: pool, waiting: New[struct{}](), Controller: controller}
 }
 
 // GetSize returns the number of waiting batches and their bytes.
@@ -49,6 +51,11 @@ func (b *Backlog) Add(now time.Duration, batch *chain.Batch, network Network) er
 		limits.SignerBytes = math.MaxInt
 	}
 	return b.waiting.Add(batch, limits, false)
+}
+
+// Update is Pool.Update. A waiting batch commits if its client has failed over to another validator.
+func (b *Backlog) Update(committedIDs []chain.Hash, blockTimeMs int64) {
+	b.waiting.Update(committedIDs, blockTimeMs)
 }
 
 // Release removes and returns the next batch to broadcast, or nil. Each signer's leave in arrival order.

@@ -23,13 +23,14 @@ const (
 // backloggedOrigin is a validator whose client always has further batches.
 type backloggedOrigin struct {
 	*Backlog
+	pool                         *testPool
 	signer                       string
 	now                          time.Duration
 	acceptedCount, releasedCount int
 }
 
-func newBackloggedOrigin(pool *Pool, signer string) *backloggedOrigin {
-	return &backloggedOrigin{Backlog: NewBacklog(pool), signer: signer, now: time.Second}
+func newBackloggedOrigin(pool *testPool, signer string) *backloggedOrigin {
+	return &backloggedOrigin{Backlog: NewBacklog(&pool.Occupancy), pool: pool, signer: signer, now: time.Second}
 }
 
 // runInterval adds to the pool what the backlog releases in one interval, and returns its bytes.
@@ -51,7 +52,7 @@ func (o *backloggedOrigin) runInterval(t *testing.T) (byteCount int) {
 // runHeights runs heightCount intervals, each after a block of the origin's batches that took delay.
 func (o *backloggedOrigin) runHeights(t *testing.T, heightCount, blockBytes int, delay time.Duration) {
 	for range heightCount {
-		batches := o.pool.Select(blockBytes, 0, func(batch *chain.Batch) bool { return batch.Signer == o.signer })
+		batches := selectBatches(o.pool, blockBytes, 0, func(batch *chain.Batch) bool { return batch.Signer == o.signer })
 		o.Controller.RecordCommit(o.now, batches, delay, testNetwork)
 		o.pool.Update(chain.ListBatchIDs(batches), 0)
 		o.runInterval(t)
@@ -59,7 +60,7 @@ func (o *backloggedOrigin) runHeights(t *testing.T, heightCount, blockBytes int,
 }
 
 func TestBacklogRefusesBeyondOneBlockButAdmitsAnotherSigner(t *testing.T) {
-	backlog := NewBacklog(New())
+	backlog := NewBacklog(&New[struct{}]().Occupancy)
 	for number := range 100 {
 		require.NoError(t, backlog.Add(time.Second, newBatch("busy", number, testBatchBytes), testNetwork))
 	}
@@ -68,7 +69,7 @@ func TestBacklogRefusesBeyondOneBlockButAdmitsAnotherSigner(t *testing.T) {
 }
 
 func TestOneOriginRaisesItsRateUntilThePoolReachesItsTarget(t *testing.T) {
-	origin := newBackloggedOrigin(New(), "busy")
+	origin := newBackloggedOrigin(New[struct{}](), "busy")
 	var bytesByInterval []int
 	for range 5 {
 		bytesByInterval = append(bytesByInterval, origin.runInterval(t))
@@ -79,13 +80,13 @@ func TestOneOriginRaisesItsRateUntilThePoolReachesItsTarget(t *testing.T) {
 func TestOriginsThatCannotSeeEachOtherYetBroadcastOnlyTheTargetTogether(t *testing.T) {
 	broadcastBytes := 0
 	for index := range testNetwork.ValidatorCount {
-		broadcastBytes += newBackloggedOrigin(New(), fmt.Sprint("firm", index)).runInterval(t)
+		broadcastBytes += newBackloggedOrigin(New[struct{}](), fmt.Sprint("firm", index)).runInterval(t)
 	}
 	require.Equal(t, baseTargetBlocks*testNetwork.MaxBlockBytes, broadcastBytes)
 }
 
 func TestSignerWithinItsCreditOvertakesABacklogAtTheSameOrigin(t *testing.T) {
-	pool := New()
+	pool := New[struct{}]()
 	addBatches(pool, "busy", 500, testBatchBytes, largeLimits, true)
 	origin := newBackloggedOrigin(pool, "busy")
 	origin.acceptedCount = 500
@@ -96,7 +97,7 @@ func TestSignerWithinItsCreditOvertakesABacklogAtTheSameOrigin(t *testing.T) {
 }
 
 func TestBusiestSignerGetsWhatTheOthersLeaveAndNoneOfThemIsLimited(t *testing.T) {
-	pool := New()
+	pool := New[struct{}]()
 	addBatches(pool, "medium", 60, testBatchBytes, largeLimits, true) // Above an equal share of 40,000 bytes.
 	addBatches(pool, "small", 10, testBatchBytes, largeLimits, true)
 	origin := newBackloggedOrigin(pool, "busy")
@@ -116,13 +117,13 @@ func TestBackloggedSignersShareEqually(t *testing.T) {
 }
 
 func TestTargetFollowsTheCommitRateUpToThePoolLimit(t *testing.T) {
-	origin := newBackloggedOrigin(New(), "busy")
+	origin := newBackloggedOrigin(New[struct{}](), "busy")
 	origin.runHeights(t, 40, 3*testNetwork.MaxBlockBytes, healthyDelay)
 	require.Equal(t, testNetwork.GetPoolLimits().SharedBytes, origin.pool.bytes)
 }
 
 func TestStallLeavesOnlyTheInitialCredit(t *testing.T) {
-	origin := newBackloggedOrigin(New(), "busy")
+	origin := newBackloggedOrigin(New[struct{}](), "busy")
 	origin.runHeights(t, 20, testNetwork.MaxBlockBytes, healthyDelay)
 	origin.now += stallTimeout
 	require.Zero(t, origin.runInterval(t))
@@ -132,7 +133,7 @@ func TestStallLeavesOnlyTheInitialCredit(t *testing.T) {
 
 func TestOnlyLastingDelayShrinksTheTargetAndItRecovers(t *testing.T) {
 	const slowDelay = healthyDelay + 2*maxQueueingDelay
-	origin, blockBytes := newBackloggedOrigin(New(), "busy"), testNetwork.MaxBlockBytes
+	origin, blockBytes := newBackloggedOrigin(New[struct{}](), "busy"), testNetwork.MaxBlockBytes
 	origin.runHeights(t, 40, blockBytes, healthyDelay)
 	origin.runHeights(t, delaySampleCount-1, blockBytes, slowDelay)
 	require.Greater(t, origin.pool.bytes, 10*blockBytes)
@@ -146,20 +147,20 @@ func TestOnlyLastingDelayShrinksTheTargetAndItRecovers(t *testing.T) {
 
 func TestBatchGapGrowsWithTheSquareRootOfThePendingBytes(t *testing.T) {
 	for batchCount, expected := range map[int]time.Duration{0: 0, 64: defaultUnitBatchGap / 4, 1024: defaultUnitBatchGap} {
-		pool := New()
+		pool := New[struct{}]()
 		addBatches(pool, "firm", batchCount, 1024, largeLimits, true)
-		require.Equal(t, expected, NewBacklog(pool).Controller.updateCredits(time.Second, testNetwork).BatchGap)
+		require.Equal(t, expected, NewBacklog(&pool.Occupancy).Controller.updateCredits(time.Second, testNetwork).BatchGap)
 
 		configured := testNetwork
 		configured.UnitBatchGap = 8 * defaultUnitBatchGap
-		require.Equal(t, 8*expected, NewBacklog(pool).Controller.updateCredits(time.Second, configured).BatchGap)
+		require.Equal(t, 8*expected, NewBacklog(&pool.Occupancy).Controller.updateCredits(time.Second, configured).BatchGap)
 	}
 }
 
 func TestFullPoolLimitsTheQueueToTwiceTheCredit(t *testing.T) {
-	pool := New()
+	pool := New[struct{}]()
 	addBatches(pool, "other", 400, testBatchBytes, largeLimits, true)
-	backlog := NewBacklog(pool)
+	backlog := NewBacklog(&pool.Occupancy)
 	for number := range 2 * 40 {
 		require.NoError(t, backlog.Add(time.Second, newBatch("busy", number, testBatchBytes), testNetwork))
 	}
@@ -169,7 +170,7 @@ func TestFullPoolLimitsTheQueueToTwiceTheCredit(t *testing.T) {
 func TestConfiguredLimitBoundsTheTargetAndTheInitialCredits(t *testing.T) {
 	network := testNetwork
 	network.MaxTargetBytes = 150_000
-	controller := NewBacklog(New()).Controller
+	controller := NewBacklog(&New[struct{}]().Occupancy).Controller
 	controller.RecordCommit(time.Second, []*chain.Batch{{Encoded: make([]byte, 1_000_000)}}, healthyDelay, network)
 	credits := controller.updateCredits(time.Second, network)
 	require.Equal(t, network.MaxTargetBytes, credits.TargetBytes)
@@ -177,7 +178,7 @@ func TestConfiguredLimitBoundsTheTargetAndTheInitialCredits(t *testing.T) {
 }
 
 func TestFullBacklogTakesOneBatchOfAnotherKey(t *testing.T) {
-	backlog, network := NewBacklog(New()), Network{MaxBlockBytes: 1 << 20, ValidatorCount: 4}
+	backlog, network := NewBacklog(&New[struct{}]().Occupancy), Network{MaxBlockBytes: 1 << 20, ValidatorCount: 4}
 	var sequence uint64
 	addBatch := func(key chain.PublicKey) error {
 		sequence++

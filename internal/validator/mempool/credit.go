@@ -86,7 +86,7 @@ func (c *Credits) GetClientCredit(signer string) int {
 // it max-min fairly: the busiest gets all that the others leave. A credit grows only step by step with its use, once
 // per FeedbackDelay, since the pool shows the other origins' batches that much later.
 type CreditController struct {
-	pool       *Pool
+	pool       *Occupancy
 	congestion congestionDetector
 	credits    atomic.Pointer[Credits]
 
@@ -182,9 +182,9 @@ func (c *CreditController) updateCredits(now time.Duration, network Network) *Cr
 func (c *CreditController) shareTarget(credits *Credits) map[string]int {
 	pendingSizes := make([]int, 0, len(c.pool.signers))
 	for _, signer := range c.pool.signers {
-		if byteCount := c.pool.GetSignerBytes(signer); byteCount > 0 {
-			pendingSizes, c.demands[signer] = append(pendingSizes, byteCount), max(c.demands[signer], byteCount)
-		}
+		byteCount := c.pool.GetSignerBytes(signer)
+		pendingSizes = append(pendingSizes, byteCount)
+		c.demands[signer] = max(c.demands[signer], byteCount)
 	}
 	fairBytes, bySigner := computeFairShare(pendingSizes, credits.TargetBytes), make(map[string]int, len(c.demands))
 	for signer, demand := range c.demands {

@@ -44,8 +44,8 @@ type RateLimits struct {
 	firstHandChecks, relayedChecks CheckBudget
 	// heightChecks is separate because an honest quorum fails them after an epoch change that this validator lacks.
 	heightChecks CheckBudget
-	// MissingBatchChecks covers only the batches that a proposed block lacks, so fetching outlasts BatchChecks.
-	BatchChecks, MissingBatchChecks CheckBudget
+	// BatchChecks is charged only for invalid signatures of batches, which no honest validator passes on.
+	BatchChecks CheckBudget
 
 	// unansweredUntil is set while the peer counts as one that leaves requests for batches unanswered.
 	unansweredUntil time.Duration

@@ -47,10 +47,10 @@ func (p *proposer) startDraftIfDue(
 	view component.View, state *heightState, parent commitlog.BlockReference, ancestors []*candidate,
 ) *draft {
 	timeMs := max(p.env.GetWallMs(), getEarliestChildTime(parent, state.epoch.Parameters))
-	isEligible := buildEligibility(timeMs, ancestors)
+	eligibility := buildEligibility(timeMs, ancestors)
 	hasWork := func() bool {
 		// Validators that hold a skipped candidate's block await the substitute's, even an empty one.
-		return len(state.candidates) > 0 || p.peers.IsAnyWaiting() || p.hasWork(parent, timeMs, isEligible)
+		return len(state.candidates) > 0 || p.peers.IsAnyWaiting() || p.hasWork(parent, timeMs, eligibility)
 	}
 	if p.log.IsExecuting() || !p.timekeeper.isBlockDue(view.Now, state, parent, hasWork) {
 		return nil
@@ -65,8 +65,8 @@ func (p *proposer) startDraftIfDue(
 		return nil
 	}
 	maxBytes := state.epoch.Parameters.MaxBlockBytes - blockOverheadBytes
-	input.Batches = p.pool.SelectBatches(view, state.height, maxBytes, isEligible, func(batch *chain.Batch) bool {
-		return selection.Add(batch) == nil
+	input.Batches = p.pool.SelectBatches(view, state.height, maxBytes, eligibility, func(batch *chain.Batch) bool {
+		return selection.Add(batch, false) == nil
 	})
 	job := p.log.StartExecution(parent.Execution, input)
 	manifest := &chain.Manifest{Evidence: input.Evidence, BatchIDs: chain.ListBatchIDs(input.Batches)}

@@ -36,7 +36,7 @@ func TestFirstFetchAsksAnotherSiteOnlyWhileTheLocalOneIsSilent(t *testing.T) {
 	require.NotEmpty(t, requests)
 	require.True(t, isRemoteAsked())
 
-	f.receiver.HandleBatches(f.View, neighbor, wire.NewBatches([]*chain.Batch{batch}))
+	f.receiver.HandleBatches(f.View, neighbor, wire.NewBatches([]*chain.Batch{batch}), nil)
 	f.receiver.Advance(f.View)
 	require.False(t, isRemoteAsked())
 }
@@ -82,7 +82,7 @@ func TestWaiterIsServedEachBatchOnceAndOnlyOnItsArrival(t *testing.T) {
 	hash, requester := manifest.Header.ComputeHash(), f.table.ListPeers()[0]
 	f.pipeline.AnswerFetch(f.View.Now, requester, &wire.Fetch{Height: 1, BlockHash: hash, Indexes: []uint32{0, 0, 1, 2}})
 	receive := func(batch *chain.Batch) {
-		f.receiver.HandleBatches(f.View, requester, wire.NewBatches([]*chain.Batch{batch}))
+		f.receiver.HandleBatches(f.View, requester, wire.NewBatches([]*chain.Batch{batch}), nil)
 		f.receiver.Advance(f.View)
 	}
 	receive(first)
@@ -112,7 +112,9 @@ func TestListOfMoreBatchesThanABlockHoldsIsNotFetched(t *testing.T) {
 func TestFalseListInALaterRoundDoesNotDisplaceThatOfTheBlocksProposer(t *testing.T) {
 	f := newFixture(t)
 	batch := f.SignBatch(1, "transfer")
-	f.receiver.SelectRelayable(f.View, f.table.ListPeers()[0], wire.NewBatches([]*chain.Batch{batch}))
+	f.receiver.HandleBatches(f.View, f.table.ListPeers()[0], wire.NewBatches([]*chain.Batch{batch}), new(wire.Relayed))
+	f.receiver.Advance(f.View)
+	f.RunJobs()
 	manifest, state := f.buildProposedManifest(batch), f.pipeline.heights.getActive()
 	compact := &wire.CompactBlock{Header: manifest.Header, ShortIDs: []chain.ShortID{1}}
 	ballot := chain.Ballot{

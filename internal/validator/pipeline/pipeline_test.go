@@ -118,7 +118,7 @@ func TestMissingBatchIsFetchedAndHoldsUpThePrecommitAndTheDecision(t *testing.T)
 	require.Nil(t, f.advanceHeight(1))
 	require.False(t, f.hasPrecommitted(block))
 
-	f.receiver.HandleBatches(f.View, f.getSource().Peer, &wire.Batches{Encoded: [][]byte{batch.Encoded}})
+	f.receiver.HandleBatches(f.View, f.getSource().Peer, &wire.Batches{Encoded: [][]byte{batch.Encoded}}, nil)
 	f.receiver.Advance(f.View)
 	require.Equal(t, block.Header.StateHash, f.advanceHeight(1).Execution.StateHash)
 }

@@ -88,14 +88,6 @@ func (p *Pipeline) WithdrawProposal(message component.OwnMessage) bool {
 	return true
 }
 
-// buildEligibility returns the test of a batch for a block at timeMs that extends ancestors.
-func buildEligibility(timeMs int64, ancestors []*candidate) func(*chain.Batch) bool {
-	return func(batch *chain.Batch) bool {
-		return batch.DeadlineMs >= timeMs &&
-			!slices.ContainsFunc(ancestors, func(c *candidate) bool { return c.FindBatch(batch.ID) != nil })
-	}
-}
-
 // updateUpcomingProposers returns who builds the next run of blocks if that prediction is new, and tells the pool.
 func (p *proposer) updateUpcomingProposers(view component.View, heights window) []int {
 	active := heights.getActive()

@@ -1,22 +1,22 @@
 package replica
 
 import (
-	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/batches"
 )
 
 // advanceForwarding gives both ends of forwarding a turn, and carries their batches to the pool.
 func advanceForwarding(r *Replica) {
 	for _, batch := range r.forwardServer.TakeBatches() {
-		_ = submitToPool(r, batch)
+		_ = submitToPool(r, batches.PrepareBatches(r.GetLedger(), batch)[0])
 	}
 	for _, batch := range r.forwarder.Advance(r.getView(), r.forwarder.IsActive() && AcceptsBatches(r), r.admission) {
-		if submitToPool(r, batch) != nil {
+		if submitToPool(r, batches.PrepareBatches(r.GetLedger(), batch)[0]) != nil {
 			r.host.OnForwardExpired(batch.ID)
 		}
 	}
 }
 
-func submitToPool(r *Replica, batch *chain.Batch) error {
+func submitToPool(r *Replica, batch batches.PreparedBatch) error {
 	if !AcceptsBatches(r) {
 		return ErrNotReady
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/batches"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/forwarding"
@@ -14,17 +15,17 @@ import (
 
 // Submit accepts a client's batch, whose chain ID and signature the caller has verified, and broadcasts
 // it as soon as its signer has credit. The error is ErrObserver, ErrNotReady or one of the mempool's.
-func (r *Replica) Submit(batch *chain.Batch) error {
+func (r *Replica) Submit(batch batches.PreparedBatch) error {
 	r.readClock()
 	if r.config.IsObserver {
 		return ErrObserver
 	}
 	if r.forwarder.IsActive() && !r.hasStopped() {
-		return r.forwarder.Submit(r.getView(), batch)
+		return r.forwarder.Submit(r.getView(), batch.Batch)
 	}
 	err := submitToPool(r, batch)
 	if err == nil {
-		r.forwarder.RecordLocalBatch(r.now, batch)
+		r.forwarder.RecordLocalBatch(r.now, batch.Batch)
 	}
 	return err
 }
@@ -97,6 +98,7 @@ func (r *Replica) HandleFrame(peerName string, data []byte) {
 		return
 	}
 	r.peers.RecordFrame(r.getView(), sender, frame.SenderHeight)
+	r.receiver.BeginFrame(len(data))
 	arrivalMs := r.env.GetWallMs()
 	for _, message := range frame.Messages {
 		r.turns.recordMessage(message)
@@ -168,7 +170,7 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 	case *wire.Voters:
 		r.peers.Participation.RecordVoters(view, message.Height, message.Validators)
 	case *wire.Batches:
-		r.receiver.HandleBatches(view, sender, message)
+		r.receiver.HandleBatches(view, sender, message, nil)
 		r.router.RecordDistribution(sender, message)
 	case *wire.Holdings:
 		r.reporter.HandleHoldings(view, sender, message)
@@ -249,13 +251,7 @@ func (r *Replica) handleRelayed(sender *peers.Peer, message *wire.Relayed, arriv
 		}
 		return r.handleConsensusMessage(source, content, arrivalMs)
 	case *wire.Batches:
-		verified, isAwaited := r.receiver.SelectRelayable(view, sender, content)
-		if !r.StopRehearsal.IsMuted() {
-			r.router.HandleBatches(sender.Name, message, verified)
-		}
-		if isAwaited {
-			r.env.Outbox.ExpediteAll()
-		}
+		r.receiver.HandleBatches(view, sender, content, message)
 	}
 	return nil
 }

@@ -130,6 +130,9 @@ func (r *Replica) Advance() (time.Duration, error) {
 		return r.advanceObserver(), r.env.GetFailure()
 	}
 	// Other validators wait for what this one relays, so that leaves before any local work.
+	if !r.snapshots.IsSuspended() {
+		r.relayReceived(r.receiver.Advance(r.getView()), r.env.Outbox, r.StopRehearsal.IsMuted())
+	}
 	r.flushNetwork()
 	if r.now >= r.nextTick {
 		r.runTick()
@@ -143,9 +146,6 @@ func (r *Replica) Advance() (time.Duration, error) {
 		r.snapshots.Advance(r.getView(), r.log.IsIdle() && r.voter.IsIdle())
 	}
 	if !r.snapshots.IsSuspended() {
-		if pulled := r.receiver.Advance(r.getView()); !r.StopRehearsal.IsMuted() {
-			r.router.DistributePulled(pulled)
-		}
 		r.turns.hasUrgentInput = r.turns.hasUrgentInput || r.pipeline.NeedsTurn()
 		r.turns.runIfDue(r.env, r.now, r.peers.GetRevision(), func() {
 			r.voter.Rejoin.Advance(r.getView(), r.peers)
@@ -155,6 +155,9 @@ func (r *Replica) Advance() (time.Duration, error) {
 			}
 			r.advanceCatchUp()
 		})
+		if r.receiver.IsDue(r.now) { // For a new proposal, or for this validator's turn.
+			r.env.RequestAdvance(r.now)
+		}
 		r.sendBatches(r.admission.ReleaseBatches(r.getView()))
 		r.reporter.Advance(r.getView(), r.pipeline.ListNextProposers)
 		if !r.hasStopped() {
@@ -227,9 +230,6 @@ func (r *Replica) advanceHeights() (hasChanged bool) {
 	}
 	turn := r.pipeline.FinishTurn(view)
 	r.router.HandleTurn(turn)
-	if slices.Contains(turn.UpcomingProposers, view.Self) && r.receiver.HasUnverified() {
-		r.env.WakeAt(r.now)
-	}
 	return hasChanged
 }
 
@@ -324,6 +324,18 @@ func (r *Replica) updateSigning(ownVotes ...chain.Vote) {
 func (c *components) sendBatches(broadcast component.Broadcast) {
 	broadcast.IsHighLoad = c.pool.IsHighLoad()
 	c.router.SendBatches(broadcast)
+}
+
+func (c *components) relayReceived(received batches.Received, outbox *component.Outbox, isMuted bool) {
+	if !isMuted {
+		for _, request := range received.Requests {
+			c.router.HandleBatches(request.Sender, request.Request, request.Batches)
+		}
+		c.router.DistributePulled(received.Pulled)
+	}
+	if received.IsAwaited {
+		outbox.ExpediteAll()
+	}
 }
 
 func (r *Replica) sendOwnMessages() {

@@ -30,6 +30,7 @@ func init() {
 }
 
 func putShortIDs(w *codec.Writer, ids []chain.ShortID) {
+	w.Grow(4 + 8*len(ids))
 	codec.PutEach(w, ids, func(id chain.ShortID) { w.PutUint64(uint64(id)) })
 }
 

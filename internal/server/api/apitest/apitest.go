@@ -88,7 +88,9 @@ type Network struct {
 	options Options
 
 	poolMutex sync.Mutex
-	pool      *mempool.Pool
+	pool      *mempool.Pool[struct{}]
+	// selectedIDs holds the batches that have left pool for a block.
+	selectedIDs map[chain.Hash]bool
 
 	// mutex guards the sequencer and the application of blocks to validators.
 	mutex   sync.Mutex
@@ -148,8 +150,8 @@ func Start(t TB, options Options) *Network {
 		ChainID: genesis.ComputeChainID(),
 		t:       t,
 		options: options,
-		pool:    mempool.New(),
-		keys:    map[chain.PublicKey]*chain.PrivateKey{},
+		pool:    mempool.New[struct{}](), selectedIDs: map[chain.Hash]bool{},
+		keys: map[chain.PublicKey]*chain.PrivateKey{},
 	}
 	n.ClockOffsetMs.Store(-options.Age.Milliseconds())
 	n.history, n.ledger = chain.NewEpochHistory(n.ChainID, epoch), n.openLedger()
@@ -216,10 +218,19 @@ func (n *Network) GetPendingCount() int {
 func (n *Network) TakePendingBatches() []*chain.Batch {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	return n.takeBatches(n.parent.Height+1, n.parent.TimeMs, nil)
+}
+
+// takeBatches removes and returns extraBatches and the pending batches of a block at height and timeMs.
+func (n *Network) takeBatches(height uint64, timeMs int64, extraBatches []*chain.Batch) []*chain.Batch {
 	n.poolMutex.Lock()
 	defer n.poolMutex.Unlock()
-	batches := n.pool.Select(n.Genesis.Parameters.MaxBlockBytes, n.parent.Height+1, func(*chain.Batch) bool { return true })
-	n.pool.Update(chain.ListBatchIDs(batches), n.parent.TimeMs)
+	isLive := func(e *mempool.Entry[struct{}]) bool { return e.Batch.DeadlineMs >= timeMs }
+	batches := slices.Concat(extraBatches, n.pool.Select(n.Genesis.Parameters.MaxBlockBytes, height, isLive, isLive))
+	n.pool.Update(chain.ListBatchIDs(batches), timeMs)
+	for _, batch := range batches {
+		n.selectedIDs[batch.ID] = true
+	}
 	return batches
 }
 
@@ -243,18 +254,8 @@ func (n *Network) commitBlockAt(timeMs int64, extraBatches []*chain.Batch) *chai
 			n.parent.TimeMs+1,
 		)
 	}
-	n.poolMutex.Lock()
-	batches := slices.Concat(
-		extraBatches,
-		n.pool.Select(
-			n.Genesis.Parameters.MaxBlockBytes,
-			header.Height,
-			func(batch *chain.Batch) bool { return batch.DeadlineMs >= header.TimeMs },
-		),
-	)
+	batches := n.takeBatches(header.Height, header.TimeMs, extraBatches)
 	batchIDs := chain.ListBatchIDs(batches)
-	n.pool.Update(batchIDs, header.TimeMs)
-	n.poolMutex.Unlock()
 
 	epoch := n.history.GetAt(header.Height)
 	input := ledger.Input{Height: header.Height, TimeMs: header.TimeMs, Batches: batches}
@@ -337,7 +338,7 @@ func (v *Validator) submitBatch(batch *chain.Batch) error {
 		return mempool.ErrFull
 	case batch.DeadlineMs < time.Now().UnixMilli()+n.ClockOffsetMs.Load():
 		return mempool.ErrExpired
-	case v.IsCutOff.Load() || n.pool.IsKnown(batch.GetShortID()):
+	case v.IsCutOff.Load() || n.selectedIDs[batch.ID]:
 		return nil
 	}
 	return n.pool.Add(batch, mempool.Limits{SignerBytes: 1 << 30}, false)
