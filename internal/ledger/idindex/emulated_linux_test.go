@@ -3,6 +3,7 @@ package idindex
 import (
 	"flag"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -62,15 +63,17 @@ func (x *agedIndex) writeSyntheticRun(count int) *run {
 }
 
 // BenchmarkEmulatedIndex times cold lookups of new keys among -emulated-records records. The runs have the sizes that
-// the merges give, and real filters and files. Runs within 20% of one size share a file, under different salts. There
+// the merges give, and real filters and files. Runs within 20% below one share its file, under other salts. There
 // are no segments, which one new key in 23,000 would read at 12 billion records. Run it with -benchtime 1x.
 func BenchmarkEmulatedIndex(b *testing.B) {
 	for b.Loop() {
 		x := newAgedIndex(b)
 		var original *run
 		recordCount := 0
-		for index, size := range listRunSizes(uint64(*emulatedRecordCount), emulatedSegmentRecords) {
-			if original == nil || 5*size < 4*original.getCount() || 5*size > 6*original.getCount() {
+		sizes := listRunSizes(uint64(*emulatedRecordCount), emulatedSegmentRecords)
+		slices.Sort(sizes)
+		for index, size := range slices.Backward(sizes) {
+			if original == nil || 5*size < 4*original.getCount() {
 				original = x.writeSyntheticRun(size)
 			}
 			r := newRun(x.config.RunDirectory, runFormat{}, 0, original.end, chain.Hash{})
