@@ -58,7 +58,7 @@ var exceptions = map[string][]string{
 	"chain/signature.go": {"crypto/rand"},
 	// The coefficients of a batch check and the choice of instructions change no result.
 	"internal/ed25519batch/field_amd64.go": {"golang.org/x/sys/cpu"},
-	"internal/shorthash/lanes_amd64.go":    {"golang.org/x/sys/cpu"},
+	"internal/shorthash/kernels_amd64.go":  {"golang.org/x/sys/cpu"},
 	"internal/ed25519batch/verifier.go":    {"crypto/rand"},
 	// GenerateSalt, which the simulator replaces with Options.Salt.
 	"internal/storage/recordlog/frame.go": {"crypto/rand"},

@@ -11,14 +11,16 @@ const (
 	// laneBytes is an odd number of cache lines, so that the lanes use different cache sets.
 	laneBytes     = 17 * sha256.BlockSize
 	maxInputBytes = laneBytes - 1 - lengthBytes
-	// minLaneBlocks is how many blocks crypto/sha256 hashes in the time of one block in every lane.
-	minLaneBlocks = 7
+	// minLaneBlocks is how many blocks hashPair takes in the time of one block in every lane.
+	minLaneBlocks = 12
 )
 
-// usesLanes is false on a processor without AVX-512, where a Queue hashes each input when it is added.
-var usesLanes = hasVectorUnit
+// kernelSet says which of the assembly routines a Queue calls. With neither, it hashes each input when it is added.
+type kernelSet struct{ hasLanes, hasPair bool }
 
-// Queue computes the digests of independent inputs, 16 at a time. It is not safe for concurrent use.
+var enabledKernels = supportedKernels
+
+// Queue computes the digests of independent inputs, several at a time. It is not safe for concurrent use.
 type Queue struct {
 	inputs  [laneCount][laneBytes]byte
 	digests [laneCount][sha256.Size]byte
@@ -48,7 +50,7 @@ func (q *Queue) GetBuffer() []byte { return q.inputs[q.count][:0] }
 // appending to GetBuffer.
 func (q *Queue) Add(destination, input []byte) {
 	length, lane := len(input), &q.inputs[q.count]
-	if !usesLanes || length > maxInputBytes {
+	if enabledKernels == (kernelSet{}) || length > maxInputBytes {
 		digest := q.hasher.ComputeDigest(input)
 		copy(destination, digest[:])
 		return
@@ -74,12 +76,14 @@ func (q *Queue) Flush() {
 		totalLength += length
 		maxLength = max(maxLength, length)
 	}
-	if totalLength > minLaneBlocks*maxLength {
+	switch {
+	case enabledKernels.hasLanes && (totalLength > minLaneBlocks*maxLength || !enabledKernels.hasPair && q.count > 0):
 		hashLanes(&q.digests, &q.inputs, &q.lengths, int(maxLength))
-	} else {
-		for lane, length := range q.lengths[:q.count] {
-			input := q.inputs[lane][:length]
-			q.digests[lane] = q.hasher.ComputeDigest(input[:binary.BigEndian.Uint64(input[length-lengthBytes:])/8])
+	case enabledKernels.hasPair:
+		for first := 0; first < q.count; first += 2 {
+			second := min(first+1, q.count-1)
+			hashPair(&q.digests[first], &q.digests[second], &q.inputs[first], &q.inputs[second], int(q.lengths[first]),
+				int(q.lengths[second]))
 		}
 	}
 	for lane, destination := range q.destinations[:q.count] {

@@ -9,6 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func listKernelSets() []kernelSet {
+	return []kernelSet{{}, {hasLanes: supportedKernels.hasLanes}, {hasPair: supportedKernels.hasPair}, supportedKernels}
+}
+
 func requireQueueEqualsSum256(t *testing.T, data []byte, lengths []int) {
 	digests := make([][sha256.Size]byte, len(lengths))
 	queue := AcquireQueue()
@@ -27,8 +31,8 @@ func TestQueueEqualsSum256ForEveryLengthAndMixture(t *testing.T) {
 	_, err := source.Read(data)
 	require.NoError(t, err)
 	random := rand.New(source)
-	defer func() { usesLanes = hasVectorUnit }()
-	for _, usesLanes = range []bool{false, hasVectorUnit} {
+	defer func() { enabledKernels = supportedKernels }()
+	for _, enabledKernels = range listKernelSets() {
 		for maxLength := range laneBytes + sha256.BlockSize {
 			equal, mixed := make([]int, laneCount), make([]int, 1+random.IntN(3*laneCount))
 			for index := range equal {
@@ -57,10 +61,10 @@ func TestQueueTakesAnInputOutsideItsBufferAndAShortDestination(t *testing.T) {
 }
 
 func BenchmarkQueue(b *testing.B) {
-	defer func() { usesLanes = hasVectorUnit }()
+	defer func() { enabledKernels = supportedKernels }()
 	for _, length := range []int{36, 65, 128, 282} {
-		for _, usesLanes = range []bool{false, hasVectorUnit} {
-			b.Run(fmt.Sprintf("bytes=%d/lanes=%t", length, usesLanes), func(b *testing.B) {
+		for _, enabledKernels = range listKernelSets() {
+			b.Run(fmt.Sprintf("bytes=%d/%+v", length, enabledKernels), func(b *testing.B) {
 				var digest [sha256.Size]byte
 				input, queue := make([]byte, length), AcquireQueue()
 				defer queue.Finish()

@@ -1,6 +1,7 @@
-// Package shorthash computes the SHA-256 digests of many short inputs. A Queue hashes 16 at once with AVX-512. A Hasher
-// pads one input itself and reads the state of crypto/sha256 after one Write, which saves the copies and the second
-// call that are a quarter of sha256.Sum256 on 65 bytes. See journal/execution-roofline.md.
+// Package shorthash computes the SHA-256 digests of many short inputs. A Queue hashes 16 at once with AVX-512, or two
+// with the SHA extensions. Elsewhere it uses a Hasher, which pads an input itself and reads the state of crypto/sha256
+// after one Write. That saves the copies and the second call that are a quarter of sha256.Sum256 on 65 bytes.
+// See journal/execution-roofline.md.
 package shorthash
 
 import (

@@ -4,14 +4,27 @@ package shorthash
 
 import "golang.org/x/sys/cpu"
 
-var hasVectorUnit = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW
+const shaFeatureBit = 1 << 29
+
+var supportedKernels = kernelSet{
+	hasLanes: cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW,
+	hasPair:  cpu.X86.HasAVX2 && readExtendedFeatures()&shaFeatureBit != 0,
+}
+
+// readExtendedFeatures returns EBX of CPUID leaf 7, which every processor with AVX2 has. Package cpu omits its SHA bit.
+func readExtendedFeatures() uint32
+
+// hashPair sets two digests to the SHA-256 hash values of two inputs, which are padded to their lengths.
+//
+//go:noescape
+func hashPair(firstDigest, secondDigest *[32]byte, first, second *[laneBytes]byte, firstLength, secondLength int)
 
 // hashLanes sets digests to the SHA-256 hash values of inputs, which are padded to lengths. maxLength is the greatest.
 //
 //go:noescape
 func hashLanes(digests *[laneCount][32]byte, inputs *[laneCount][laneBytes]byte, lengths *[laneCount]uint32, maxLength int)
 
-// The remaining variables are read by hashLanes.
+// The remaining variables are read by both kernels.
 
 var byteSwapIndexes = [16]byte{3, 2, 1, 0, 7, 6, 5, 4, 11, 10, 9, 8, 15, 14, 13, 12} //nolint:unused // See above.
 
