@@ -30,6 +30,8 @@ const (
 	hedgeDelay        = 100 * time.Millisecond
 	bytesPerRoundTrip = 256 << 10
 	maxBufferedBytes  = 32 << 20
+	// A link has recovered if its round trip has fallen to half, from at least recoveredRoundTrip.
+	recoveredRoundTrip = 700 * time.Millisecond
 )
 
 // Source is a connected peer and the blocks that it claims to hold.
@@ -61,6 +63,7 @@ type Block struct {
 type pendingRequest struct {
 	Request
 	hedgeAt, deadline time.Duration
+	roundTrip         time.Duration // Of its source, when it was sent.
 	isOverdue, isSlow bool
 }
 
@@ -96,6 +99,7 @@ func New(rotation int) *Syncer {
 
 // PlanRequests returns the requests to send for the blocks above height.
 func (s *Syncer) PlanRequests(now time.Duration, height uint64, sources []Source) (requests []Request) {
+	s.releaseOutdatedRequests(sources)
 	activeCount := s.expireRequests(now, height)
 	sources = slices.DeleteFunc(slices.Clone(sources), func(source Source) bool {
 		return !s.isAvailable(now, source.Peer)
@@ -166,7 +170,7 @@ func (s *Syncer) addRequest(now time.Duration, source Source, first uint64, coun
 	request := Request{Peer: source.Peer, Message: wire.BlocksRequest{Height: first, Count: count}}
 	s.removeRequest(source.Peer)
 	s.pending = append(s.pending, &pendingRequest{
-		Request: request, isSlow: source.IsSlow,
+		Request: request, isSlow: source.IsSlow, roundTrip: source.RoundTrip,
 		hedgeAt:  now + hedgeDelay + time.Duration(2+s.TipBytes/bytesPerRoundTrip)*source.RoundTrip,
 		deadline: now + baseTimeout + timeoutRoundTrips*source.RoundTrip,
 	})
@@ -175,6 +179,18 @@ func (s *Syncer) addRequest(now time.Duration, source Source, first uint64, coun
 
 func (s *Syncer) removeRequest(peer string) {
 	s.pending = slices.DeleteFunc(s.pending, func(request *pendingRequest) bool { return request.Peer == peer })
+}
+
+// releaseOutdatedRequests lets other sources be asked for the blocks of a request whose link has since recovered. Its
+// deadline is that of the slow link, and its response may wait behind that link's backlog, or be lost in a reset.
+func (s *Syncer) releaseOutdatedRequests(sources []Source) {
+	for _, request := range s.pending {
+		if request.roundTrip >= recoveredRoundTrip && slices.ContainsFunc(sources, func(source Source) bool {
+			return source.Peer == request.Peer && 2*source.RoundTrip <= request.roundTrip
+		}) {
+			request.isOverdue = true
+		}
+	}
 }
 
 // expireRequests marks the overdue requests, whose responses are still accepted, since on a slow link all are late. It

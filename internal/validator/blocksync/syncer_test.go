@@ -215,3 +215,11 @@ func TestSourcesOfOneSiteTakeTurnsWithinTheRequestLimit(t *testing.T) {
 	}
 	require.Len(t, requestCounts, len(sources))
 }
+
+func TestRequestOverALinkThatHasRecoveredIsRepeatedAtOnce(t *testing.T) {
+	s, slowSource := New(0), farSource
+	slowSource.RoundTrip = 1600 * time.Millisecond
+	planOneRequest(t, s, startTime, 0, slowSource)
+	require.Empty(t, s.PlanRequests(startTime+time.Second, 0, []Source{slowSource}))
+	require.EqualValues(t, 1, planOneRequest(t, s, startTime+time.Second, 0, farSource).Message.Height)
+}

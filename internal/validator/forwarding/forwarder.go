@@ -30,6 +30,8 @@ const (
 
 	maxPendingBytes = 8 * creditBytes
 	maxSignerBytes  = 2 * creditBytes
+	// Once the links work again, clients with more than maxHealedBytes pending are faster through another site's API.
+	maxHealedBytes = creditBytes / 2
 	// minTipAge tells a slow site from a validator whose neighbors have working links, and so deliver every block.
 	minTipAge = 900 * time.Millisecond
 	// silenceTimeout without a frame from another site means that the links are cut.
@@ -91,6 +93,8 @@ type Forwarder struct {
 	// waitingSince is the time of the last result, or of the batch that ended a time without pending ones.
 	waitingSince time.Duration
 	nextNotice   time.Duration
+	// certificate is that of the latest result. It follows the next notice, and shows the site that the chain commits.
+	certificate *chain.Certificate
 	// siteForwardedAt is when this validator or a neighbor last had pending batches.
 	siteForwardedAt monotonic.Optional
 }
@@ -105,6 +109,9 @@ func NewForwarder(env *component.Environment, table *peers.Table, config Config,
 
 // IsActive reports whether Submit takes the clients' batches. It is safe from any goroutine.
 func (f *Forwarder) IsActive() bool { return f.isActive.Load() }
+
+// IsNeeded reports whether the forwarder is active, or may become so.
+func (f *Forwarder) IsNeeded() bool { return f.IsActive() || f.peers.Throttle.IsIsolated() }
 
 // IsDownloadPaused reports whether blocks and snapshots must leave this site's slow links to its clients.
 func (f *Forwarder) IsDownloadPaused(now time.Duration) bool {
@@ -157,8 +164,8 @@ func (f *Forwarder) endBatch(ended *pendingBatch) {
 	f.sender.releaseBatch(ended)
 }
 
-// Advance starts or ends forwarding, and sends the requests that are due. isReady means that the validator needs no
-// forwarding for its height. The result is the batches that the local pool must take over.
+// Advance starts or ends forwarding, and sends the requests that are due. isReady means that the local pool
+// accepts batches, and matters only if IsNeeded. The result is the batches that the local pool must take over.
 func (f *Forwarder) Advance(view component.View, isReady bool, pool LocalPool) (returned []*chain.Batch) {
 	f.trimRecent(view.Now)
 	if len(f.pending) > 0 && view.Now >= f.waitingSince+resultTimeout {
@@ -201,9 +208,9 @@ func (f *Forwarder) takeRecentBatches(view component.View, pool LocalPool) {
 
 func (f *Forwarder) shouldForward(view component.View, isReady bool) bool {
 	switch isIsolated := f.peers.Throttle.IsIsolated(); {
-	case !isIsolated && (!f.IsActive() || isReady), view.IsStopping, view.IsSuspended, view.Now < f.inactiveUntil:
+	case !isIsolated && (!f.IsActive() || isReady || f.pendingBytes > maxHealedBytes), view.IsStopping, view.IsSuspended, view.Now < f.inactiveUntil:
 		return false
-	case !f.IsActive() && f.env.GetWallMs() < view.TimeMs+minTipAge.Milliseconds():
+	case !f.IsActive() && isReady && f.env.GetWallMs() < view.TimeMs+minTipAge.Milliseconds():
 		f.env.WakeAt(view.Now + time.Duration(view.TimeMs-f.env.GetWallMs())*time.Millisecond + minTipAge)
 		return false
 	}
@@ -222,6 +229,10 @@ func (f *Forwarder) sendNotice(view component.View) {
 		if p := f.peers.Mesh.FindMember(index); p != nil && p.Protocol >= wire.ForwardPeerProtocol {
 			f.env.SendControl(p.Name, new(wire.Forward))
 		}
+	}
+	if f.certificate != nil {
+		f.peers.Mesh.SendToSite(&wire.Votes{Certificate: f.certificate})
+		f.certificate = nil
 	}
 }
 
@@ -255,6 +266,8 @@ func (f *Forwarder) HandleResults(view component.View, sender *peers.Peer, messa
 		f.endBatch(answered)
 	}
 	f.config.OnResults(verified)
+	f.peers.RecordQuorum(view, sender, verified.Commit.Certificate)
+	f.certificate = verified.Commit.Certificate
 }
 
 func (f *Forwarder) verifyResults(

@@ -94,6 +94,9 @@ func (d *detector) setEpoch(view component.View, byName map[string]*Peer) {
 func (d *detector) addPeer(p *Peer) {
 	if p.index = component.FindIndex(d.epoch, p.Name); p.index != component.NoValidator {
 		d.members[p.index] = p
+		if l := &d.links[d.epoch.GetSiteIndex(p.index)]; l.state == linkSlow && !l.hasSlowAnswer() {
+			l.nextProbe, l.newPeer = 0, p
+		}
 	}
 	d.recordChange()
 }
@@ -171,6 +174,12 @@ func (d *detector) startProbe(now time.Duration, site int) *probe {
 func (d *detector) probeSite(view component.View, site int) {
 	l := &d.links[site]
 	l.probeCount++
+	if p := l.newPeer; p != nil {
+		if l.newPeer = nil; p.index != component.NoValidator && d.epoch.GetSiteIndex(p.index) == site {
+			l.addSample(d.checkPeer(view, p))
+			return
+		}
+	}
 	var candidates, suspects []*Peer
 	for _, index := range d.epoch.GetSiteMembers(site) {
 		if p := d.members[index]; p != nil && p.hasFailedProbe {

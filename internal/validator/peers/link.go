@@ -56,6 +56,8 @@ type link struct {
 	heldUntil             time.Duration
 	answeredAt, nextProbe time.Duration
 	probeCount            int
+	// newPeer has connected over a link that was cut, and gets the next probe at once.
+	newPeer *Peer
 }
 
 func (l *link) addSample(sent *probe) { l.samples = recent.Append(l.samples, sent, maxSamples) }
@@ -97,6 +99,16 @@ func (l *link) countFailures(now time.Duration) (overdueCount, slowCount int) {
 	return overdueCount, slowCount
 }
 
+// hasSlowAnswer reports whether the latest answered sample has taken SlowRoundTrip.
+func (l *link) hasSlowAnswer() bool {
+	for _, sent := range slices.Backward(l.samples) {
+		if sent.isAnswered {
+			return sent.roundTrip >= SlowRoundTrip
+		}
+	}
+	return false
+}
+
 func (l *link) updateState(now time.Duration) {
 	overdueCount, slowCount := l.countFailures(now)
 	l.hasOverdue = overdueCount > 0
@@ -104,7 +116,9 @@ func (l *link) updateState(now time.Duration) {
 	case slowCount >= sampleCount || l.measured >= SlowRoundTrip:
 		l.state = linkSlow
 		l.reporter = nil
-		l.heldUntil = now + SlowRoundTrip // It may be slow only under load.
+		if l.hasSlowAnswer() { // It may be slow only under load. One that was cut is healthy with its first answer.
+			l.heldUntil = now + SlowRoundTrip
+		}
 	case now < l.heldUntil:
 	case overdueCount >= sampleCount:
 		l.state = linkLate

@@ -17,7 +17,9 @@ const (
 	liftDuration      = 20 * time.Second
 	// isolatedProgressTimeout is the time in which an isolated validator learns over its slow links that the chain has
 	// advanced without it.
-	isolatedProgressTimeout = 4 * time.Second
+	isolatedProgressTimeout = 5 * time.Second
+	// From a margin of maxOnsetMargin the machines are too busy for late probes to show a failed link.
+	maxOnsetMargin = 400 * time.Millisecond
 )
 
 // Throttle keeps consensus traffic off the links of a site that has only slow ones, for as long as the chain commits
@@ -88,8 +90,10 @@ func (t *Throttle) Advance(view component.View) {
 // the heights of more than a third of stake, so faulty members cannot keep it throttled in a stall.
 func (t *Throttle) isChainIndependent(view component.View) bool {
 	if t.isIsolated {
-		return view.Now < t.onsetAt.GetOr(0)+isolatedProgressTimeout ||
-			t.table.IsFarBehind(view) && view.Now < t.networkProgressAt+isolatedProgressTimeout
+		// In an overload every site finds all its links late, and the chain needs them all.
+		isAtOnset := view.Now < t.onsetAt.GetOr(0)+isolatedProgressTimeout && t.table.GetMargin() < maxOnsetMargin &&
+			t.table.Links.areOtherSitesConnected()
+		return isAtOnset || t.table.IsFarBehind(view) && view.Now < t.networkProgressAt+isolatedProgressTimeout
 	}
 	isInGap := view.Now >= view.ProgressAt+maxCommitGap
 	if lastStart, hasGap := t.lastGapStart.Get(); isInGap && (!hasGap || lastStart != view.ProgressAt) {
@@ -140,6 +144,22 @@ func (l *Links) listFailedSites() (failed chain.Bitmap) {
 		}
 	}
 	return failed
+}
+
+// areOtherSitesConnected reports whether most links between the other sites work, by their members' claims.
+func (l *Links) areOtherSitesConnected() bool {
+	var linkCount, failedCount int
+	for source, row := range l.roundTrips {
+		for target, roundTrip := range row {
+			if source != l.site && target != l.site && source != target {
+				linkCount++
+				if roundTrip >= LateRoundTrip {
+					failedCount++
+				}
+			}
+		}
+	}
+	return 2*failedCount <= linkCount
 }
 
 // isThrottled reports whether p is behind a throttled link.

@@ -9,7 +9,7 @@ func advanceForwarding(r *Replica) {
 	for _, batch := range r.forwardServer.TakeBatches() {
 		_ = submitToPool(r, batches.PrepareBatches(r.GetLedger(), batch)[0])
 	}
-	for _, batch := range r.forwarder.Advance(r.getView(), r.forwarder.IsActive() && AcceptsBatches(r), r.admission) {
+	for _, batch := range r.forwarder.Advance(r.getView(), r.forwarder.IsNeeded() && AcceptsBatches(r), r.admission) {
 		if submitToPool(r, batches.PrepareBatches(r.GetLedger(), batch)[0]) != nil {
 			r.host.OnForwardExpired(batch.ID)
 		}
