@@ -165,7 +165,7 @@ func (s *blockStream[T]) runRound(ctx context.Context) (failures []error, isPerm
 			}
 		}
 	}
-	return failures, refusalCount == len(c.endpoints.configuredURLs) && !slices.ContainsFunc(failures, isRetryable)
+	return failures, refusalCount == len(c.endpoints.configuredURLs) && !isRetryUseful(failures)
 }
 
 // computeBlockTimeout also doubles with each attempt that has ended in the middle of a block, since the next needs a

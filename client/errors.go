@@ -94,6 +94,8 @@ type RefusalError struct {
 	Code      apiv1.RefusalCode
 	Message   string
 	Retryable bool
+	// isPruned means that the validator is not ready, and does not hold the requested data.
+	isPruned bool
 }
 
 func (e *RefusalError) Error() string {
@@ -127,6 +129,7 @@ func newRefusalError(endpointURL string, refusal *apiv1.Refusal) *RefusalError {
 		Code:      refusal.GetCode(),
 		Message:   refusal.GetMessage(),
 		Retryable: refusal.GetRetryable(),
+		isPruned:  refusal.GetIsPruned(),
 	}
 }
 

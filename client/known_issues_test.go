@@ -1,8 +1,6 @@
 package client_test
 
 import (
-	"context"
-	"errors"
 	"testing"
 	"time"
 
@@ -31,29 +29,4 @@ func TestKnownIssueForgottenIDPaysAgainInABatchOfVersion1(t *testing.T) {
 	results := network.CommitBlock(version2, version1).Results
 	require.Equal(t, client.ReasonHistoryNotChecked, results[0].Reason)
 	require.Equal(t, client.Result{Outcome: client.OutcomeSettled}, results[1])
-}
-
-// Expected: the read ends with the answers of the ready validators. The unready one may be the only archive.
-func TestKnownIssueReadOfPrunedDataWaitsForAnUnreadyEndpoint(t *testing.T) {
-	t.Parallel()
-	network := apitest.Start(t, apitest.Options{Age: 9 * dayDuration})
-	commitPastTransfer(network, "invoice-17", 5)
-	advanceToPresent(network)
-	network.CommitContinuously(blockInterval)
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	config := network.GetClientConfig(0)
-	key := client.LookupKey{Signer: payerFirm, ID: "unused"}
-	_, err := apitest.NewClient(t, config).GetOperationStatus(ctx, key)
-	require.ErrorIs(t, err, client.ErrPruned)
-
-	network.Validators[2].IsNotReady.Store(true)
-	config.OnRetry = func(cause error) {
-		if errors.Is(cause, client.ErrPruned) {
-			cancel() // Otherwise the retries continue until config.Timeout.
-		}
-	}
-	_, err = apitest.NewClient(t, config).GetOperationStatus(ctx, key)
-	require.ErrorIs(t, err, client.ErrPruned)
-	require.ErrorIs(t, err, context.Canceled)
 }

@@ -76,13 +76,23 @@ func (r readRound[T]) repeat(ctx context.Context, attempt readAttempt[T]) ([]T, 
 			return nil, errors.Join(ctx.Err(), joinFailures(previous))
 		}
 		c.directory.reportOutage()
-		if !slices.ContainsFunc(failures, isRetryable) || !waitForDelay(ctx, computeRetryDelay(roundCount)) {
+		if !isRetryUseful(failures) || !waitForDelay(ctx, computeRetryDelay(roundCount)) {
 			return nil, joinFailures(failures)
 		}
 		if previous = failures; roundCount >= quietRoundCount && c.config.OnRetry != nil {
 			c.config.OnRetry(joinFailures(failures))
 		}
 	}
+}
+
+// isRetryUseful reports whether one of the endpoints with failures may still answer. Once a ready one has pruned the
+// data, an unready one counts only if it may hold that.
+func isRetryUseful(failures []error) bool {
+	isPruned := errors.Is(errors.Join(failures...), ErrPruned)
+	return slices.ContainsFunc(failures, func(failure error) bool {
+		refusal, isRefusal := errors.AsType[*RefusalError](failure)
+		return isRetryable(failure) && (!isPruned || !isRefusal || !refusal.isPruned)
+	})
 }
 
 func isRetryable(err error) bool {

@@ -77,6 +77,5 @@ precommitted copies, by the snapshot's headers. And backfill accepts such a bloc
 
 ## Not built
 
-- Refusals do not state the stored ranges, so a read of pruned data still waits for an unready endpoint, and an unchanged retry without its block stays pending.
 - A restart record still lists its kept blocks, although the last one and the mountain range would suffice.
 - No metric shows missing hashes, and `data verify` does not check the file. The backfill's pace, 50,000 blocks a second, is computed and not measured.

@@ -23,8 +23,10 @@ keeps the location of every batch in them. All callers share one cursor, so each
 The scan ends at 80,000 batches, more than a mempool remembers; an older batch is proposed again. A search per batch was rejected, since it would repeat the same reads
 and could time out before it got deep enough. Reading at the start would delay every start. `TestUnchangedRetryOfAnUnrecordedBatchAfterARestartGetsItsResult` shows it.
 
-**Limit.** A retry whose block is missing waits for this validator's own proposal, as does one of protocol 1 that was wholly dated ahead or is retried under a later
-protocol. A lookup or a newly signed batch gets the result, and the SDKs sign anew within 20 s. `TestKnownIssueUnchangedRetryWhoseBlockIsMissingStaysPending` shows the first case.
+**A missing block.** If the ledger's record shows that this very batch has committed, and its block cannot be read, the retry gets an unknown outcome after a second, and the
+client signs again. The objection above does not apply, since a newly signed batch has no such record (`TestUnchangedRetryWhoseBlockIsMissingIsToldToSignAgain`).
+
+**Limit.** A retry of protocol 1 that was wholly dated ahead, or is retried under a later protocol, waits for this validator's own proposal. The SDKs sign anew within 20 s.
 
 **Cost.** Two ID lookups for each batch whose operations were created before the validator's start. A `Submit` that would have committed during a
 graceful stop is now answered `STATE_PENDING`, as documented.

@@ -11,7 +11,9 @@ pruned. The read then retried for the one endpoint that might still have it, unt
 **Fix.** The lookup states the present time, so two current validators can deny the ID. Only if that says pruned does it ask without a time, which keeps the receipt
 of a change from before the horizon. An attempt whose block is pruned can still cause that wait, so the member's own lookups get half of the timeout.
 
-**Not changed.** A read of pruned data, such as `status` of an unknown ID without `--created-at`, still waits for an unready endpoint, which may be the
-only archive. `TestKnownIssueReadOfPrunedDataWaitsForAnUnreadyEndpoint` in `client` shows it.
+**Follow-up.** Every other read of pruned data still waited for an unready endpoint, which might be the only archive. Its refusal now says whether it lacks the
+data (`is_pruned`), and the Go SDK ends the read once a ready node has pruned it too. Answering `PRUNED` at once was rejected: a node that is behind may yet
+receive the ID, and may be the only endpoint. Stating the stored ranges was rejected too, since a client does not know the height of an ID.
+`TestReadOfAPrunedBlockWaitsOnlyForAnUnreadyEndpointThatHoldsIt` shows both cases.
 
 **Test.** In `cmd/wickerline`: `TestChangeAppliesOnAnOldChainWithAnUnreadyEndpoint`.

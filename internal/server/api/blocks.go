@@ -160,7 +160,7 @@ func (s *Server) GetBlock(ctx context.Context, request *apiv1.GetBlockRequest) (
 		admit = s.admitRead
 	}
 	if err := admit(ctx, max(request.GetMinHeight(), height, 1)); err != nil {
-		return nil, err
+		return nil, markIfBlockPruned(s, err, height)
 	}
 	if height == 0 {
 		var err error
@@ -184,7 +184,7 @@ func (s *Server) StreamBlocks(
 		admit = s.admitRead
 	}
 	if err := admit(ctx, request.GetMinHeight()); err != nil {
-		return err
+		return markIfBlockPruned(s, err, height)
 	}
 	if height == 0 {
 		var err error

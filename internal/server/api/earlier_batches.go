@@ -23,7 +23,8 @@ func searchEarlierBlocks(ctx context.Context, s *Server, batch *chain.Batch) {
 	scanLimitMs := prepared.GetEarliestCreationMs(batch) - chain.MaxCreationLeadMs
 	needsScan := height == 0 && mayCommitUnrecorded(s, batch) &&
 		s.feed.getScanHeight(s.backend.Ledger.GetHeight(), scanLimitMs) > 0
-	if height == 0 {
+	isRecorded := height > 0
+	if !isRecorded {
 		height = findHeightByOperations(s, batch)
 	}
 	if height == 0 && !needsScan || !q.searchSlots.TryAcquire(1) {
@@ -41,6 +42,8 @@ func searchEarlierBlocks(ctx context.Context, s *Server, batch *chain.Batch) {
 		defer cancel()
 		if location, found := findBatch(ctx, s, batchID, height); found {
 			s.feed.publishEarlierBatch(batchID, location)
+		} else if isRecorded {
+			s.feed.publishMissingBlock(batchID, height)
 		} else if needsScan {
 			scanForBatch(ctx, s, batchID, scanLimitMs)
 		}

@@ -81,7 +81,7 @@ func (s *Server) ListEntries(
 		return nil, newRefusalError(codeMalformed, "%v", err)
 	}
 	if err := s.admitRead(ctx, cursor.Height); err != nil {
-		return nil, err
+		return nil, markIfBlockPruned(s, err, cursor.GetNextHeight())
 	}
 	if err := s.admitStateRead(ctx, request); err != nil {
 		return nil, err

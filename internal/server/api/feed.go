@@ -33,6 +33,8 @@ type batchEvent struct {
 	location batchLocation
 	// isResubmission means that the batch had committed before the wait began.
 	isResubmission bool
+	// isBlockMissing means that only the height of location is known.
+	isBlockMissing bool
 	// forwarded, if not nil, replaces the block. Only the height of location is then set.
 	forwarded *forwardedResult
 }
@@ -162,6 +164,13 @@ func (f *commitFeed) publishEarlierBatch(batchID chain.Hash, location batchLocat
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.addEarlierLocation(batchID, location)
+}
+
+// publishMissingBlock ends the waits for a batch that has committed in the block at height, which cannot be read.
+func (f *commitFeed) publishMissingBlock(batchID chain.Hash, height uint64) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.notifyWaiters(batchEvent{batchID: batchID, location: batchLocation{height: height}, isBlockMissing: true})
 }
 
 func (f *commitFeed) addEarlierLocation(batchID chain.Hash, location batchLocation) {

@@ -38,7 +38,7 @@ func (s *Server) GetOperationStatus(
 	request *apiv1.GetOperationStatusRequest,
 ) (*apiv1.GetOperationStatusResponse, error) {
 	if err := s.admitHistoryRead(ctx, request.GetMinHeight()); err != nil {
-		return nil, err
+		return nil, markIfOperationPruned(s, err, request)
 	}
 	// A receipt does not age, so only its absence needs a barrier.
 	response, err := lookUpOperation(ctx, s, request)
@@ -82,19 +82,11 @@ func lookUpOperation(
 		return response, s.attachReceipt(ctx, response, position)
 	}
 	if refusal := s.checkReady(); refusal != nil {
-		return nil, convertRefusal(refusal)
+		return nil, markIfOperationPruned(s, convertRefusal(refusal), request)
 	}
-	horizonMs := s.backend.Ledger.GetIDHorizonMs()
-	horizon := time.UnixMilli(horizonMs).UTC().Format(time.RFC3339)
-	if createdAtMs := request.GetCreatedAtMs(); createdAtMs > 0 && createdAtMs < horizonMs {
+	horizon := time.UnixMilli(s.backend.Ledger.GetIDHorizonMs()).UTC().Format(time.RFC3339)
+	if response.Message = s.backend.describeForgottenID(request.GetCreatedAtMs()); response.Message != "" {
 		response.State = apiv1.State_STATE_PRUNED
-		response.Message = "IDs created before " + horizon + " are no longer remembered"
-		return response, nil
-	}
-	if request.GetCreatedAtMs() <= 0 && horizonMs > s.backend.Genesis.Time.UnixMilli() {
-		response.State = apiv1.State_STATE_PRUNED
-		response.Message = "outcome unknown: IDs created before " + horizon + " are no longer remembered, " +
-			"and this one may have settled; ask again with its creation time"
 		return response, nil
 	}
 	response.State, response.Operation.Outcome = apiv1.State_STATE_PENDING, "pending"

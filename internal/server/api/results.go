@@ -44,6 +44,9 @@ func (b *resultBuilder) getBlock(ctx context.Context, height uint64) (*responseB
 // read, since a client can request it at any rate.
 func (b *resultBuilder) findEventBlock(ctx context.Context, event batchEvent) *responseBlock {
 	height := event.location.height
+	if event.isBlockMissing {
+		return nil
+	}
 	if event.isResubmission && b.blocks[height] == nil && b.server.feed.getRecentBlock(height) == nil {
 		endRead, err := b.server.reads.beginCostlyRead(ctx)
 		if err != nil {

@@ -1,6 +1,7 @@
 package api_test
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -170,7 +171,7 @@ func (f blockingFile) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 // Expected: the retry gets its result, which the ledger still records, without a further block.
-func TestKnownIssueUnchangedRetryWhoseBlockIsMissingStaysPending(t *testing.T) {
+func TestUnchangedRetryWhoseBlockIsMissingIsToldToSignAgain(t *testing.T) {
 	t.Parallel()
 	network := apitest.Start(t, apitest.Options{Store: store.Options{SegmentBytes: 1}})
 	validator := network.Validators[0]
@@ -182,8 +183,10 @@ func TestKnownIssueUnchangedRetryWhoseBlockIsMissingStaysPending(t *testing.T) {
 	require.NoError(t, validator.Store.Prune(height+5))
 	validator.Stop()
 	validator.Start()
-	request := &apiv1.SubmitRequest{Batch: batch.Encoded, WaitMs: 2500} // The search for its block starts after 1 s.
+	request := &apiv1.SubmitRequest{Batch: batch.Encoded, WaitMs: uint32(apitest.Timeout.Milliseconds())}
 	response, err := newService(t, validator, "", nil).Submit(t.Context(), request)
 	require.NoError(t, err)
 	require.Equal(t, apiv1.State_STATE_PENDING, response.GetState())
+	require.Contains(t, response.GetMessage(), fmt.Sprintf("block %d, which holds it, is not available", height))
+	require.Contains(t, response.GetMessage(), "under a later deadline")
 }

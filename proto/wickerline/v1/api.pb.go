@@ -10,11 +10,12 @@
 package apiv1
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -215,7 +216,9 @@ type Refusal struct {
 	Code    RefusalCode            `protobuf:"varint,1,opt,name=code,proto3,enum=wickerline.v1.RefusalCode" json:"code,omitempty"`
 	Message string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// Whether the same request can succeed later or on another validator.
-	Retryable     bool `protobuf:"varint,3,opt,name=retryable,proto3" json:"retryable,omitempty"`
+	Retryable bool `protobuf:"varint,3,opt,name=retryable,proto3" json:"retryable,omitempty"`
+	// With REFUSAL_CODE_NOT_READY: the node does not hold the requested block or record, as far as its height shows.
+	IsPruned      bool `protobuf:"varint,9,opt,name=is_pruned,json=isPruned,proto3" json:"is_pruned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +270,13 @@ func (x *Refusal) GetMessage() string {
 func (x *Refusal) GetRetryable() bool {
 	if x != nil {
 		return x.Retryable
+	}
+	return false
+}
+
+func (x *Refusal) GetIsPruned() bool {
+	if x != nil {
+		return x.IsPruned
 	}
 	return false
 }
@@ -4604,11 +4614,12 @@ var File_wickerline_v1_api_proto protoreflect.FileDescriptor
 
 const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\n" +
-	"\x17wickerline/v1/api.proto\x12\rwickerline.v1\"q\n" +
+	"\x17wickerline/v1/api.proto\x12\rwickerline.v1\"\x8e\x01\n" +
 	"\aRefusal\x12.\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x1a.wickerline.v1.RefusalCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1c\n" +
-	"\tretryable\x18\x03 \x01(\bR\tretryable\"\xa7\x01\n" +
+	"\tretryable\x18\x03 \x01(\bR\tretryable\x12\x1b\n" +
+	"\tis_pruned\x18\t \x01(\bR\bisPruned\"\xa7\x01\n" +
 	"\vResultRange\x12!\n" +
 	"\fcommit_index\x18\x01 \x01(\rR\vcommitIndex\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\rR\n" +
