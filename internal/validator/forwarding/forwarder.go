@@ -81,6 +81,7 @@ type Forwarder struct {
 	config Config
 
 	isActive      atomic.Bool
+	wasIsolated   bool
 	inactiveUntil time.Duration
 	// recent holds the batches of the last onsetPeriod that went to the local pool.
 	recent      []recentBatch
@@ -168,6 +169,10 @@ func (f *Forwarder) endBatch(ended *pendingBatch) {
 // accepts batches, and matters only if IsNeeded. The result is the batches that the local pool must take over.
 func (f *Forwarder) Advance(view component.View, isReady bool, pool LocalPool) (returned []*chain.Batch) {
 	f.trimRecent(view.Now)
+	if f.wasIsolated && !f.peers.Throttle.IsIsolated() {
+		f.sender.resetTimeouts(view.Now)
+	}
+	f.wasIsolated = f.peers.Throttle.IsIsolated()
 	if len(f.pending) > 0 && view.Now >= f.waitingSince+resultTimeout {
 		f.inactiveUntil = view.Now + retryDelay
 		f.waitingSince = view.Now
@@ -235,6 +240,9 @@ func (f *Forwarder) sendNotice(view component.View) {
 		f.certificate = nil
 	}
 }
+
+// ForgetPeer repeats the requests to a peer that has disconnected.
+func (f *Forwarder) ForgetPeer(now time.Duration, name string) { f.sender.failPeer(now, name) }
 
 // HandleNotice takes a wire.Forward without batches.
 func (f *Forwarder) HandleNotice(now time.Duration, sender *peers.Peer) {

@@ -19,8 +19,9 @@ const (
 	commitBytesPerSecond = 125_000
 	// The window bounds the unanswered bytes. It halves after a timeout, and grows by the answered bytes.
 	minWindowBytes, maxWindowBytes = 4 * requestBytes, creditBytes
-	// A request times out after twice the mean latency within these bounds, plus its size at minBytesPerSecond.
+	// A request times out after one and a half times the mean latency within these bounds, plus its size at minBytesPerSecond.
 	minRequestTimeout, maxRequestTimeout = 2500 * time.Millisecond, 10 * time.Second
+	recoveredTimeout                     = time.Second
 	initialLatency                       = 2 * time.Second
 	minBytesPerSecond                    = 64 << 10
 	// A batch that maxAttemptCount peers have not answered is probably refused, and goes back to its client.
@@ -124,6 +125,14 @@ func (s *sender) failPeer(now time.Duration, peer string) {
 	}
 }
 
+// resetTimeouts follows the recovery of the links. The requests may wait behind those links' backlogs.
+func (s *sender) resetTimeouts(now time.Duration) {
+	s.meanLatency, s.windowBytes = initialLatency, maxWindowBytes
+	for _, r := range s.requests {
+		r.deadline = min(r.deadline, now+recoveredTimeout)
+	}
+}
+
 // expireRequests queues the batches of the overdue requests again, ahead of the others.
 func (s *sender) expireRequests(now time.Duration) {
 	var repeated []*pendingBatch
@@ -163,13 +172,17 @@ func (s *sender) sendRequests(view component.View, onExpired func(*pendingBatch)
 		}
 		if batches := s.takeBatches(onExpired); len(batches) > 0 {
 			s.sendRequest(view.Now, receiver.Name, batches)
-			s.nextPartialAt = view.Now + computeRequestInterval(view.Epoch, s.peers.Mesh.GetSite())
+			s.nextPartialAt = view.Now + s.computeRequestInterval(view.Epoch)
 		}
 	}
 }
 
 // computeRequestInterval returns the time between one validator's requests that are not full.
-func computeRequestInterval(epoch *chain.Epoch, site int) time.Duration {
+func (s *sender) computeRequestInterval(epoch *chain.Epoch) time.Duration {
+	if !s.peers.Throttle.IsIsolated() {
+		return 0
+	}
+	site := s.peers.Mesh.GetSite()
 	commitBytes := len(epoch.Validators) * 2 / 3 * len(chain.Signature{})
 	return time.Duration(len(epoch.GetSiteMembers(site))*commitBytes) * time.Second / commitBytesPerSecond
 }
@@ -205,7 +218,7 @@ func (s *sender) sendRequest(now time.Duration, peer string, batches []*pendingB
 	byteCount := message.CountBytes()
 	r.peer.unansweredBytes += byteCount
 	s.unansweredBytes += byteCount
-	r.deadline = now + min(max(2*s.meanLatency, minRequestTimeout), maxRequestTimeout) +
+	r.deadline = now + min(max(s.meanLatency*3/2, minRequestTimeout), maxRequestTimeout) +
 		time.Duration(byteCount)*time.Second/minBytesPerSecond
 	s.requests = append(s.requests, r)
 	s.env.WakeAt(r.deadline)

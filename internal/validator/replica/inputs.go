@@ -79,6 +79,7 @@ func (r *Replica) HandlePeerDown(name string) {
 		r.peers.RecordCrash(r.now, p)
 		r.peers.RemovePeer(p)
 		r.downloader.ForgetPeer(r.now, name)
+		r.forwarder.ForgetPeer(r.now, name)
 	}
 }
 
