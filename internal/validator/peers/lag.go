@@ -37,6 +37,13 @@ type lagReport struct {
 	expiresAt time.Duration
 }
 
+func (r lagReport) getDeclared(now time.Duration) time.Duration {
+	if now >= r.expiresAt {
+		return 0
+	}
+	return r.Declared
+}
+
 // LagTracker measures this validator's lag, exchanges it, and finds the slow validators.
 type LagTracker struct {
 	mesh                            *Mesh
@@ -135,8 +142,8 @@ func (l *LagTracker) HandleLag(now time.Duration, sender *Peer, lag *wire.Lag) {
 }
 
 func (l *LagTracker) getDeclaredLag(now time.Duration, index int) time.Duration {
-	if p := l.mesh.members[index]; p != nil && now < p.lag.expiresAt {
-		return p.lag.Declared
+	if p := l.mesh.members[index]; p != nil {
+		return p.lag.getDeclared(now)
 	} else if index == l.mesh.self {
 		return l.own.Declared
 	}

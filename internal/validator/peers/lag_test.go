@@ -68,6 +68,7 @@ func TestOnlyTheSlowestThirdOfASiteLosesItsRoles(t *testing.T) {
 	}
 	f.UpdateRelays(f.View, nil)
 	require.Equal(t, []int{11, 10}, f.Lags.ListSlow(f.View.Epoch))
+	require.Negative(t, f.CompareSources(f.View, f.FindMember(6), f.FindMember(11)), "a fetch prefers the faster")
 	const seedCount = 6000
 	countsByMember := map[int]int{}
 	for seed := range uint64(seedCount) {

@@ -311,7 +311,7 @@ func (t *Table) CompareSources(view component.View, a, b *Peer) int {
 		if p.IsPoorSource(view.Now) || p.hasFailedProbe {
 			return t.GetRoundTrip(view, p) + MaxRoundTrip
 		}
-		return t.GetRoundTrip(view, p)
+		return t.GetRoundTrip(view, p) + p.lag.getDeclared(view.Now)
 	}
 	return cmp.Compare(estimateDelay(a), estimateDelay(b))
 }
