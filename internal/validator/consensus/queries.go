@@ -78,13 +78,13 @@ func (m *Machine) NeedsVote(ballot chain.Ballot, validator int) bool {
 	return isStorable && (quorum == nil || quorum.Ballot != ballot)
 }
 
-// ListBlockHashes returns the blocks that the machine may still prevote, propose or decide, most
+// AppendBlockHashes appends the blocks that the machine may still prevote, propose or decide, most
 // urgent first. The caller fetches these and may discard all others.
-func (m *Machine) ListBlockHashes() (hashes []chain.Hash) {
+func (m *Machine) AppendBlockHashes(hashes []chain.Hash) []chain.Hash {
 	if m.commitCertificate != nil {
-		return []chain.Hash{m.commitCertificate.BlockHash}
+		return append(hashes, m.commitCertificate.BlockHash)
 	}
-	for round := m.round + 1; round >= m.round-retainedPastRounds; round-- {
+	for round := m.round + 1; round >= max(m.round-retainedPastRounds, 0); round-- {
 		if proposal := m.GetProposal(round); proposal != nil {
 			hashes = append(hashes, proposal.BlockHash)
 		}

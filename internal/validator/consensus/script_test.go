@@ -140,7 +140,7 @@ func (s *script) printQuery() (isKnown bool) {
 		}
 	case "blocks":
 		var names []string
-		for _, hash := range s.machine.ListBlockHashes() {
+		for _, hash := range s.machine.AppendBlockHashes(nil) {
 			names = append(names, formatBlock(hash))
 		}
 		s.printLine("%v", names)

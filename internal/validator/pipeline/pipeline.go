@@ -165,8 +165,9 @@ func (p *Pipeline) FinishTurn(view component.View) component.Turn {
 
 // updateCandidates keeps the candidates that the machine may need, and completes and validates them.
 func (p *Pipeline) updateCandidates(view component.View, state *heightState) (conflict *chain.Commit) {
-	hashes := state.machine.ListBlockHashes()
-	kept := slices.Concat(hashes, state.prevotedHashes, []chain.Hash{state.unsentProposal})
+	var buffer [8]chain.Hash // It spares each turn of each height its allocations.
+	hashes := state.machine.AppendBlockHashes(buffer[:0])
+	kept := append(append(hashes, state.unsentProposal), state.prevotedHashes...)
 	for _, proposal := range state.proposals { // They include those that a higher rank has replaced.
 		kept = append(kept, proposal.Vote.BlockHash)
 	}

@@ -166,8 +166,11 @@ func groupVotes(votes []chain.Vote) (groups []*chain.Certificate) {
 // all of them, and again as more arrive. findTally returns nil for a height that is not in flight.
 func (r *Router) DeliverQuorums(findTally func(height uint64) *consensus.Machine) {
 	for _, a := range r.aggregations {
+		if a.isDelivered {
+			continue
+		}
 		tally := findTally(a.height)
-		if tally == nil || a.isDelivered || !tally.HasAnyQuorum(a.round, a.step) {
+		if tally == nil || !tally.HasAnyQuorum(a.round, a.step) {
 			continue
 		}
 		a.isDelivered = tally.GetQuorum(a.round, a.step) != nil
