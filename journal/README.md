@@ -42,6 +42,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [permanent-stalls](permanent-stalls.md) | Which lost answers, missing blocks and retired keys stopped the chain? |
 | [failure-detector](failure-detector.md) | How is a silent failure found, and survived, within half a second? |
 | [slow-validators](slow-validators.md) | How does a slow machine keep voting while nothing waits for it? |
+| [fixed-costs](fixed-costs.md) | What does a validator pay per frame and per height, and what lowered it? |
 | [heuristics](heuristics.md) | Which heuristics measurably help, and which ideas were merged? |
 | [latency-distributions](latency-distributions.md) | How is latency tested so that a change of timing is no regression? |
 | [fewer-controllers](fewer-controllers.md) | What did the deletion of each controller cost? |

@@ -29,3 +29,22 @@ False declarations can fill a site's slots. Its slow members then keep their rol
 Nothing changes a block's validity. The rule needs protocol 5 only because release 0.3.0 would choose other relays.
 
 ## Measurements
+
+Simulated, with 24 validators on the reference network and sampled transfers; p50 / p99 in ms. The `slow-machines` runs last 26 s, and their p99 includes the seconds before the declarations.
+
+| Run | Healthy | Before | After |
+|---|---|---|---|
+| `slow-machines` at 4,000/s, median of four seeds | 357 / 464 | 361 / 484 | Not run: the simulated machines are too idle to show the problem |
+| `slow-machines` at 25,000/s, seed 1 | 390 / 496 | 396 / 599 | 392 / 524 |
+| The same, seed 2: both slow machines in one site, with the bound of a quarter | 379 / 500 | 393 / 718 | 395 / 645 |
+| 60,000/s; three machines at 40 to 50% of the speed, without stalls | 500 / 676, 200 heights | 716 / 1,584, 127 heights | 556 / 903, 185 heights |
+
+The last row's later build has other changes too. Its slowest transfers are those of the slow validators' own firms.
+
+Seven of 24 firms that claim no lag (`false-lag`), or declare slowness to changing halves of the network (`false-slowness`), made no honest validator slow at 25,000/s. They
+proposed 27 to 29% of the blocks with 29% of the stake, and p99 was 499 to 520 ms.
+
+## Grey failures
+
+I expected flapping links and pauses under a second to need a design of their own. They did not: before any change, six simulated seeds of the new scenario `grey-failures` had a p99 of 692 to 848 ms
+for the covered firms, with at most six failed rounds in 30 s. The slowest seconds follow a cut or a delay of one link between two sites, not a pause.
