@@ -9,6 +9,8 @@ import (
 	"net"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/submission"
 )
@@ -119,6 +121,8 @@ type Client struct {
 	encryptor                       encryptor
 	keyQueue, unknownRecipientQueue keyQueue
 	resolver                        receiptResolver
+	// lookups bounds the concurrent calls of GetOperationStatus and GetPaymentState.
+	lookups *semaphore.Weighted
 }
 
 // New returns a client. It connects on first use; WaitUntilReady connects in advance.
@@ -126,7 +130,7 @@ func New(config Config) (*Client, error) {
 	if err := config.applyDefaults(); err != nil {
 		return nil, err
 	}
-	c := &Client{config: config}
+	c := &Client{config: config, lookups: semaphore.NewWeighted(maxConcurrentLookups)}
 	c.resolver = newReceiptResolver(c)
 	c.protocol.client = c
 	c.aliases.client = c

@@ -42,6 +42,10 @@ func (c *Client) GetPaymentState(ctx context.Context, key LookupKey) (*PaymentSt
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
+	if err := c.lookups.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer c.lookups.Release(1)
 	return readPaymentState(ctx, c, key, readCurrent)
 }
 

@@ -12,6 +12,9 @@ import (
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
+// maxConcurrentLookups and maxResolverLookups stay below a signer's concurrent_requests, beyond which calls are refused.
+const maxConcurrentLookups = 112
+
 // errNoResult is the Cause of a PendingError for an ID that current validators do not know.
 var errNoResult = errors.New("the validator has no result for it")
 
@@ -24,6 +27,10 @@ func (c *Client) GetOperationStatus(ctx context.Context, key LookupKey) (*Receip
 	}
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
+	if err := c.lookups.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer c.lookups.Release(1)
 	key.fillCreationTime()
 	attempt := func(ctx context.Context, e *endpoint) (*Receipt, error) {
 		receipt, err := c.fetchStatus(ctx, e, key)

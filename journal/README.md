@@ -375,6 +375,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [stall-with-lost-logs-refuses-receipts](stall-with-lost-logs-refuses-receipts.md) | In a stall with lost signing logs no validator served a receipt |
 | [standby-safe-to-stop-during-hang](standby-safe-to-stop-during-hang.md) | `safe-to-stop` said yes for a standby that a stalled chain needed |
 | [standbys-and-peers](standbys-and-peers.md) | Peers did not find or accept the process that held the signer |
+| [status-lookups](status-lookups.md) | Status lookups in old blocks |
 | [status-replays-earlier-use](status-replays-earlier-use.md) | A replayed receipt answered for a later use of its ID |
 | [stop-reservation-lost-on-reconnect](stop-reservation-lost-on-reconnect.md) | A reconnection erased a stop reservation |
 | [stopped-refusing-peer-still-counts](stopped-refusing-peer-still-counts.md) | The resolution of a refusing peer counted after that peer had stopped |

@@ -127,8 +127,13 @@ func (m *Machine[Token]) checkResultTimeouts(now time.Time) {
 		if open.outstandingBatches == 0 {
 			continue
 		}
-		timeout := m.latency.computeResultTimeout(
-			m.pool.getExpectedLatency(open), m.environment.GetMinBlockInterval(), m.flow.timeoutCount)
+		blockInterval := m.environment.GetMinBlockInterval()
+		overdueAt := open.resultAt.Add(m.latency.computeResultTimeout(0, blockInterval, m.flow.timeoutCount))
+		if !m.checkAlarm.checkDue(now, overdueAt) {
+			continue
+		}
+		expectedLatency := m.pool.checkExpectedLatency(now, open, overdueAt)
+		timeout := m.latency.computeResultTimeout(expectedLatency, blockInterval, m.flow.timeoutCount)
 		if m.checkAlarm.checkDue(now, open.resultAt.Add(timeout)) {
 			m.flow.recordResultTimeout()
 			cause := fmt.Errorf("%s delivered no result for %s", open.endpoint.address, timeout.Round(time.Millisecond))

@@ -260,12 +260,16 @@ func (p *pool) moveToHealthy(now time.Time, best *endpoint) {
 	}
 }
 
-// getExpectedLatency returns the latency that the validator of open states, or the lower one that a healthy standby
-// offers. A slow network so causes no failover, and a false statement delays none.
-func (p *pool) getExpectedLatency(open *session) time.Duration {
+// checkExpectedLatency returns the latency that the validator of open states, or the lower one that a healthy standby has
+// offered since overdueAt. A slow network so causes no failover, and a false statement delays one by a round trip.
+func (p *pool) checkExpectedLatency(now time.Time, open *session, overdueAt time.Time) time.Duration {
 	latency := min(open.credit.ExpectedLatency, maxResultTimeout)
 	for _, other := range p.sessions {
-		if other != open && other.endpoint.isHealthy() {
+		switch {
+		case other == open || !other.endpoint.isHealthy() || other.isPingPending:
+		case other.pingedAt.Before(overdueAt):
+			p.sendPing(now, other)
+		default:
 			latency = min(latency, other.credit.ExpectedLatency+distantLatencyRoundTrips*other.pingDelay)
 		}
 	}

@@ -134,3 +134,17 @@ func TestStatedLatencyPreventsAFailoverUnlessAStandbyStatesLess(t *testing.T) {
 		require.Equal(t, isFailoverExpected, countBatches(n.validators[1:]...) > 0)
 	}
 }
+
+func TestStandbysOfferFromBeforeASlowdownCausesNoFailover(t *testing.T) {
+	for offset := time.Duration(0); offset < pingInterval; offset += blockInterval {
+		n := newFakeNetwork(t, 3, 3)
+		n.runLoad(3*time.Second + offset)
+		n.isStalled = true
+		n.runLoad(700 * time.Millisecond)
+		for _, v := range n.validators {
+			v.credit.ExpectedLatency = 4 * time.Second
+		}
+		n.runLoad(4 * time.Second)
+		require.Zero(t, countBatches(n.validators[1:]...))
+	}
+}

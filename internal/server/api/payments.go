@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
@@ -115,14 +114,9 @@ func (s paymentService) listPaymentEvents(
 		if position.Height > maxHeight {
 			break
 		}
-		block, refusal := s.server.readBlock(ctx, position.Height)
+		receipt, refusal := readReceipt(ctx, s.server, position)
 		if refusal != nil {
 			return nil, convertRefusal(refusal)
-		}
-		receipt := block.BuildReceipt(position.Index)
-		if receipt == nil {
-			err := fmt.Errorf("block %d has no index %d", position.Height, position.Index)
-			return nil, convertRefusal(s.server.reportInternalError("find the operation", err))
 		}
 		events = append(events, receipt)
 	}

@@ -103,7 +103,7 @@ func lookUpOperation(
 func (s *Server) attachReceipt(
 	ctx context.Context, response *apiv1.GetOperationStatusResponse, position chain.Position,
 ) error {
-	block, refusal := s.readBlock(ctx, position.Height)
+	receipt, refusal := readReceipt(ctx, s, position)
 	if refusal.GetCode() == codePruned {
 		response.State = apiv1.State_STATE_PRUNED
 		response.Operation.Height, response.Operation.Index = position.Height, uint32(position.Index)
@@ -116,15 +116,6 @@ func (s *Server) attachReceipt(
 	}
 	if refusal != nil {
 		return convertRefusal(refusal)
-	}
-	receipt := block.BuildReceipt(position.Index)
-	if receipt == nil {
-		return convertRefusal(
-			s.reportInternalError(
-				"find the operation",
-				fmt.Errorf("block %d has no index %d", position.Height, position.Index),
-			),
-		)
 	}
 	response.State, response.Receipt = apiv1.State_STATE_COMMITTED, codec.Encode(receipt)
 	response.Operation = summarizeOperation(receipt.Signer, &receipt.Operation)

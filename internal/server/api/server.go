@@ -94,6 +94,7 @@ type Server struct {
 	beginStop     context.CancelFunc
 
 	reads      *readScheduler
+	receipts   receiptCache
 	calls      *callMemory
 	quotaMutex sync.Mutex
 	quotas     map[string]*signerQuota
