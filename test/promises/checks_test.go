@@ -125,13 +125,26 @@ func checkCrashes(r *record, report reporter) {
 	}
 }
 
+// isAnsweredByOriginal reports whether the SDK has returned the receipt of an executed operation or leg. It may differ
+// from the submitted one only in that one of the two has no keys.
+func isAnsweredByOriginal(s submission) bool {
+	return s.Via == "SDK" && s.Receipt.Result.Original.Height == 0 && s.Receipt.Result.Outcome != outcomeRefused &&
+		slices.ContainsFunc(append(s.Receipt.Operation.listLegs(), s.Receipt.Operation), func(original operation) bool {
+			submitted := s.Operation.getContent()
+			if !original.hasKeys() || !submitted.hasKeys() {
+				submitted.Keys = original.Keys
+			}
+			return submitted == original.getContent()
+		})
+}
+
 func checkReceipts(r *record, report reporter) {
 	for _, s := range r.Submissions {
 		if s.Receipt == nil {
 			continue
 		}
 		at := s.Receipt.Position
-		if s.Receipt.Operation != s.Operation.getContent() {
+		if s.Receipt.Operation != s.Operation.getContent() && !isAnsweredByOriginal(s) {
 			report("%s answered %v with a receipt for %v", s.Via, s.Operation, s.Receipt.Operation)
 		}
 		if at.Height > uint64(len(r.Chain)) || at.Index >= len(r.Chain[at.Height-1].Operations) ||
@@ -312,6 +325,7 @@ func checkOutcomes(r *record, report reporter) {
 		for index, expected := range model.executeBlock(b) {
 			o := b.Operations[index]
 			o.CheckedThroughMs = 0
+			o.Alias = ""
 			if !isSubmitted[o] {
 				report("block %d holds %v, which no client submitted", b.Height, o)
 			}

@@ -148,8 +148,8 @@ func (d *decoder) readEntry(earlier []operation, data *decoder) operation {
 		o.CheckedThroughMs = o.CreatedAtMs + d.readDelta()
 	}
 	if form&formAlias != 0 {
-		d.readIdentifier(&o)
-		d.readUint32()
+		o.Alias = d.readIdentifier(&o)
+		d.readUint32() // blinding_key_prefix
 	}
 	for index := range min(int(form&formKeyCount), len(o.Keys)) {
 		o.Keys[index] = d.readIdentifier(&o)

@@ -92,6 +92,7 @@ type operation struct {
 	Approvals, Precondition          string
 	Keys                             [2]string // Idempotency keys. Unused elements are empty.
 	CheckedThroughMs                 int64
+	Alias                            string // The key of the ID alias, which only the SDK adds.
 }
 
 // fieldsByKind lists the fields that follow created_at.
@@ -169,6 +170,7 @@ func (o operation) getContent() operation {
 	o.Approvals = ""
 	o.Precondition = ""
 	o.CheckedThroughMs = 0
+	o.Alias = ""
 	return o
 }
 

@@ -12,12 +12,14 @@ import (
 
 var generatedIDPattern = regexp.MustCompile(`^wl\.([0-9a-f]{12})\.[0-9a-f]{19}$`)
 
-// listIdentifiers returns the ID and then the keys, in the order of match_index.
-func (o operation) listIdentifiers() []operationKey {
-	identifiers := []operationKey{o.getKey()}
-	for _, key := range o.Keys {
-		if key != "" {
-			identifiers = append(identifiers, operationKey{o.Signer, key})
+// indexIdentifiers returns the identifier of each match_index, or "".
+func (o operation) indexIdentifiers() []string { return []string{o.ID, o.Keys[0], o.Keys[1], o.Alias} }
+
+// listIdentifiers returns the ID, the keys and the alias, in the order of match_index.
+func (o operation) listIdentifiers() (identifiers []operationKey) {
+	for _, identifier := range o.indexIdentifiers() {
+		if identifier != "" {
+			identifiers = append(identifiers, operationKey{o.Signer, identifier})
 		}
 	}
 	return identifiers
@@ -134,7 +136,8 @@ func (m *ledgerModel) findVersion2Result(o operation, b batch, actual receipt) r
 	}
 	expected := m.executeOperation(o, b, actual)
 	if expected.Outcome != outcomeRefused {
-		m.bindUnusedIdentifiers(o, m.consumed[o.getKey()], expected.Original.Height > 0)
+		match, _ := m.findMatch(o)
+		m.bindUnusedIdentifiers(o, match, expected.Original.Height > 0)
 	}
 	return expected
 }
@@ -174,16 +177,20 @@ func (o operation) needsCheckedThrough() bool {
 	})
 }
 
-func (m *ledgerModel) executeDuplicate(o operation) result {
-	var match receipt
-	var matchIndex int
-	for index, identifier := range o.listIdentifiers() {
-		original, isUsed := m.findOriginal(identifier)
+// findMatch returns the original of the first identifier of o that is paid or held, or else of the first used one.
+func (m *ledgerModel) findMatch(o operation) (match receipt, matchIndex int) {
+	for index, identifier := range o.indexIdentifiers() {
+		original, isUsed := m.findOriginal(operationKey{o.Signer, identifier})
 		if isUsed && (match.Position.Height == 0 || original.Result.isPaidOrHeld() && !match.Result.isPaidOrHeld()) {
 			match = original
 			matchIndex = index
 		}
 	}
+	return match, matchIndex
+}
+
+func (m *ledgerModel) executeDuplicate(o operation) result {
+	match, matchIndex := m.findMatch(o)
 	m.bindUnusedIdentifiers(o, match, true)
 	return result{
 		Outcome: outcomeDuplicate, Reason: match.Result.Reason, Original: match.Position, MatchIndex: uint8(matchIndex),
