@@ -1,9 +1,12 @@
 package client
 
 import (
+	"bytes"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strconv"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
@@ -26,12 +29,27 @@ func (v *Verifier) ExportReceipt(receipt *Receipt) ([]byte, error) {
 	if err := v.VerifyReceipt(receipt); err != nil && !errors.Is(err, ErrRetiredKeys) {
 		return nil, err
 	}
-	file := receiptFile{Version: receiptFileVersion, Receipt: codec.Encode(receipt), EpochChanges: [][]byte{}}
-	for _, change := range v.ListEpochChanges(getSignedCertificate(receipt.Commit.Certificate).Height) {
-		file.EpochChanges = append(file.EpochChanges, codec.Encode(change))
+	var document bytes.Buffer
+	err := json.Indent(&document, v.AppendReceipt(nil, receipt), "", "  ")
+	return append(document.Bytes(), '\n'), err
+}
+
+// AppendReceipt appends the document of ExportReceipt on one line, for a receipt that the caller has verified, such as
+// one that a client has returned.
+func (v *Verifier) AppendReceipt(buffer []byte, receipt *Receipt) []byte {
+	const fixedBytes = 1024
+	w := codec.Writer{Buffer: make([]byte, 0, fixedBytes+len(receipt.Operation.EncryptedDetails)+
+		len(getSignedCertificate(receipt.Commit.Certificate).Signatures)*len(chain.Signature{}))}
+	receipt.EncodeTo(&w)
+	buffer = append(buffer, `{"version":`+strconv.Itoa(receiptFileVersion)+`,"receipt":"`...)
+	buffer = append(base64.StdEncoding.AppendEncode(buffer, w.Buffer), `","epoch_changes":[`...)
+	for index, change := range v.ListEpochChanges(getSignedCertificate(receipt.Commit.Certificate).Height) {
+		if index > 0 {
+			buffer = append(buffer, ',')
+		}
+		buffer = append(base64.StdEncoding.AppendEncode(append(buffer, '"'), codec.Encode(change)), '"')
 	}
-	data, err := json.MarshalIndent(file, "", "  ")
-	return append(data, '\n'), err
+	return append(buffer, "]}"...)
 }
 
 // ImportReceipt decodes and verifies the output of ExportReceipt.

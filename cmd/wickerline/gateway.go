@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"os"
+	"runtime/debug"
 	"strconv"
 	"time"
 
@@ -18,7 +20,12 @@ import (
 	"github.com/wickerline/wickerline/internal/gateway"
 )
 
-const maxThresholdDigits = 19
+const (
+	maxThresholdDigits = 19
+	// A request allocates much and keeps little, so the gateway collects rarely until it nears a gigabyte.
+	gatewayGCPercent        = 400
+	gatewayMemoryLimitBytes = 850 << 20
+)
 
 func init() { commandConstructors = append(commandConstructors, newGatewayCommand) }
 
@@ -92,6 +99,10 @@ func (o *gatewayOptions) runGateway(command *cobra.Command, session *clientSessi
 	tokensPath := cmp.Or(o.tokensPath, o.getFirmFilePath(firm, ".tokens"))
 	if config.Tokens, err = gateway.LoadTokens(tokensPath); err != nil {
 		return err
+	}
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetGCPercent(gatewayGCPercent)
+		debug.SetMemoryLimit(gatewayMemoryLimitBytes)
 	}
 	config.Logger.Info("listening", "url", scheme+"://"+listener.Addr().String(), "tokens", tokensPath, "index", indexPath)
 	return gateway.New(config).Serve(command.Context(), listener)

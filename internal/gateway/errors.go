@@ -1,11 +1,9 @@
 package gateway
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
-	"strconv"
 )
 
 // maxReportedProblems bounds the size of an error response.
@@ -22,7 +20,7 @@ type requestError struct {
 // problem is one invalid value. It has Field for JSON and for a query parameter, and Line for XML.
 type problem struct {
 	Field   string `json:"field,omitempty"`
-	Line    int    `json:"line,omitempty"`
+	Line    int    `json:"line,omitzero"`
 	Message string `json:"message"`
 }
 
@@ -43,12 +41,15 @@ func newFieldError(name, format string, arguments ...any) error {
 	return newInputError(http.StatusUnprocessableEntity, problem{Field: name, Message: name + " " + fmt.Sprintf(format, arguments...)})
 }
 
-// writeError reports any error other than a requestError as temporary.
-func writeError(writer http.ResponseWriter, err error) (statusCode int) {
-	response, isRequestError := errors.AsType[*requestError](err)
-	if !isRequestError {
-		response = &requestError{statusCode: http.StatusServiceUnavailable, Message: err.Error()}
+// convertError reports any error other than a requestError as temporary.
+func convertError(err error) *requestError {
+	if response, isRequestError := errors.AsType[*requestError](err); isRequestError {
+		return response
 	}
+	return &requestError{statusCode: http.StatusServiceUnavailable, Message: err.Error()}
+}
+
+func writeError(writer http.ResponseWriter, response *requestError) {
 	switch response.statusCode {
 	case http.StatusUnauthorized:
 		writer.Header().Set("WWW-Authenticate", "Bearer")
@@ -57,26 +58,4 @@ func writeError(writer http.ResponseWriter, err error) (statusCode int) {
 		writer.Header().Set("Retry-After", "1")
 	}
 	writeJSON(writer, response.statusCode, response)
-	return response.statusCode
-}
-
-func writeJSON(writer http.ResponseWriter, statusCode int, value any) {
-	body, err := json.Marshal(value)
-	if err != nil {
-		panic(err) // Every response has a type that can be encoded.
-	}
-	writeBody(writer, statusCode, mediaTypeJSON, append(body, '\n'))
-}
-
-func writeBody(writer http.ResponseWriter, statusCode int, mediaType string, parts ...[]byte) {
-	byteCount := 0
-	for _, part := range parts {
-		byteCount += len(part)
-	}
-	writer.Header().Set("Content-Type", mediaType)
-	writer.Header().Set("Content-Length", strconv.Itoa(byteCount))
-	writer.WriteHeader(statusCode)
-	for _, part := range parts {
-		_, _ = writer.Write(part) // It fails only if the caller has disconnected.
-	}
 }

@@ -3,7 +3,6 @@ package gateway
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"encoding/xml"
 	"fmt"
 	"net/http"
@@ -29,12 +28,14 @@ type eventPageWriter struct {
 	limit              int
 	isXML, hasReceipts bool
 	eventCount         int
-	buffer             bytes.Buffer
+	buffer             *bytes.Buffer
 	xmlWriter          report.EventWriter
 }
 
 func (g *Gateway) listEvents(c *call) error {
-	page := &eventPageWriter{receiptFinder: g.newReceiptFinder(c), limit: defaultEventLimit, isXML: c.accepts(mediaTypeXML)}
+	page := &eventPageWriter{
+		receiptFinder: g.newReceiptFinder(c), limit: defaultEventLimit, isXML: c.accepts(mediaTypeXML), buffer: c.getBuffer(),
+	}
 	wait, err := c.parseWait(0)
 	if err != nil {
 		return err
@@ -51,7 +52,7 @@ func (g *Gateway) listEvents(c *call) error {
 		return err
 	}
 	if page.isXML {
-		page.xmlWriter = report.NewEventWriter(&page.buffer)
+		page.xmlWriter = report.NewEventWriter(page.buffer)
 	}
 	ctx, cancel := g.startWait(c.request.Context(), wait)
 	defer cancel()
@@ -105,16 +106,15 @@ func (p *eventPageWriter) addEvent(event *history.Event) (continues bool, err er
 }
 
 func (p *eventPageWriter) encodeEvent(event *history.Event, currency client.Currency) (err error) {
-	view := report.FormatEvent(event, p.formatCursor(event.Cursor), currency)
-	if p.hasReceipts && event.Kind != history.EventExpiry {
-		if view.Receipt, err = p.exportReceiptAt(event.Entry.Cursor); err != nil {
-			return err
-		}
-	}
 	if p.eventCount > 0 {
 		p.buffer.WriteByte(',')
 	}
-	return json.NewEncoder(&p.buffer).Encode(&view)
+	startObject(p.buffer, new(report.FormatEvent(event, p.formatCursor(event.Cursor), currency)))
+	if p.hasReceipts && event.Kind != history.EventExpiry {
+		err = p.writeReceiptAt(p.buffer, event.Entry.Cursor)
+	}
+	p.buffer.WriteString("}\n")
+	return err
 }
 
 // writeResponse takes a cursor, which needs no escaping in either format.

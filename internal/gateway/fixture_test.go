@@ -44,6 +44,14 @@ const (
 	statusUnknown = importer.StateUnknown
 )
 
+type resultView struct {
+	resultFields
+	Receipt       json.RawMessage
+	AnswerReceipt json.RawMessage `json:"answer_receipt"`
+}
+
+type resultList struct{ Results []resultView }
+
 type eventPage struct {
 	Events []report.Event
 	Next   string
@@ -180,7 +188,7 @@ func decodeResponse[T any](t testing.TB, received response, expectedStatusCode i
 	return value
 }
 
-func encodeJSON(t testing.TB, value any) string {
+func formatJSON(t testing.TB, value any) string {
 	data, err := json.Marshal(value)
 	require.NoError(t, err)
 	return string(data)
@@ -198,11 +206,11 @@ func (i *instance) sendPayment(input paymentInput, query string) response {
 	if !strings.Contains(query, "wait=") {
 		query += "&wait=60s"
 	}
-	return i.sendRequest("PUT", "/v1/payments/"+input.ID+"?"+query, payToken, encodeJSON(i.t, input))
+	return i.sendRequest("PUT", "/v1/payments/"+input.ID+"?"+query, payToken, formatJSON(i.t, input))
 }
 
 func (i *instance) sendPayments(query string, inputs ...paymentInput) response {
-	body := encodeJSON(i.t, map[string]any{"payments": inputs})
+	body := formatJSON(i.t, map[string]any{"payments": inputs})
 	return i.sendRequest("POST", "/v1/payments?wait=60s&"+query, payToken, body)
 }
 

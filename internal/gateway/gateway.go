@@ -27,6 +27,9 @@ const (
 	// maxViewAge is importer.Config.MaxViewAge, and the time without a refresh after which the gateway is not ready.
 	maxViewAge      = 10 * time.Second
 	refreshInterval = 2 * time.Second
+	// New payments wait while the last refresh is older than throttleAge. Otherwise an overload would leave the index too
+	// little CPU to follow the chain, until the gateway is not ready.
+	throttleAge = 2*refreshInterval + time.Second
 	// retryInterval follows a task that has failed.
 	retryInterval = 250 * time.Millisecond
 
@@ -78,6 +81,8 @@ type settings struct {
 	refreshedAt time.Time
 	// height is that of a block whose currencies options has.
 	height uint64
+	// replaced is closed by the next refresh.
+	replaced chan struct{}
 }
 
 // New returns a Gateway. It opens nothing yet.
@@ -167,8 +172,8 @@ func (g *Gateway) refreshSettings(ctx context.Context) (err error) {
 	if options.KeyRole, err = g.config.FindKeyRole(client.WithMaxStaleness(ctx, maxViewAge)); err != nil {
 		return err
 	}
-	if g.settings.Load() == nil { // The first payment then needs no handshake.
-		if err := g.client.WaitUntilReady(ctx); err != nil {
+	if g.settings.Load() == nil { // The first payment then needs no handshake and no read.
+		if err := errors.Join(g.client.WaitUntilReady(ctx), g.importer.PreloadAccounts(ctx)); err != nil {
 			return err
 		}
 	}
@@ -176,7 +181,9 @@ func (g *Gateway) refreshSettings(ctx context.Context) (err error) {
 	for _, currency := range g.config.Importer.Verifier.GetLatestEpoch().Currencies {
 		options.Currencies[currency.Code] = currency
 	}
-	if g.settings.Swap(&settings{options, refreshedAt, height}) == nil {
+	if previous := g.settings.Swap(&settings{options, refreshedAt, height, make(chan struct{})}); previous != nil {
+		close(previous.replaced)
+	} else {
 		g.config.Logger.Info("ready", "height", g.client.GetVerifiedHeight())
 	}
 	return nil
@@ -189,6 +196,18 @@ func (g *Gateway) startWait(ctx context.Context, wait time.Duration) (context.Co
 	return ctx, func() {
 		stop()
 		cancel()
+	}
+}
+
+// waitForRefresh returns at once unless the last refresh is older than throttleAge, and at the latest after wait.
+func (g *Gateway) waitForRefresh(ctx context.Context, wait time.Duration) {
+	if latest := g.settings.Load(); latest != nil && time.Since(latest.refreshedAt) > throttleAge {
+		ctx, cancel := g.startWait(ctx, wait)
+		defer cancel()
+		select {
+		case <-latest.replaced:
+		case <-ctx.Done():
+		}
 	}
 }
 

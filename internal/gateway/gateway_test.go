@@ -38,7 +38,7 @@ func TestDescriptionHasExactlyTheRoutes(t *testing.T) {
 func TestEveryOperationNeedsItsOwnRight(t *testing.T) {
 	t.Parallel()
 	i := startInstance(t, startNetwork(t), 0)
-	body := encodeJSON(t, buildInput("a", "1"))
+	body := formatJSON(t, buildInput("a", "1"))
 	for _, r := range routes {
 		method, path, _ := strings.Cut(strings.NewReplacer("{id}", "a", "{reference}", "a").Replace(r.pattern), " ")
 		if !strings.HasPrefix(path, "/v1/") && path != "/metrics" {

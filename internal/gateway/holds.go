@@ -68,7 +68,7 @@ func (g *Gateway) answerHold(c *call, answer chain.Operation) error {
 	}
 	err = g.settleList(c, s, []paymentfile.Payment{payment}, func(int, string) string { return "reference" })
 	if err == nil {
-		writeJSON(c.writer, getStatusCode(s.results), g.buildViews(c, s)[0])
+		g.writeResults(c, s, false)
 	}
 	return err
 }

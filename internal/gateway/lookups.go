@@ -3,9 +3,11 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net/http"
 	"unicode/utf8"
 
+	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 	"github.com/wickerline/wickerline/internal/backoffice/report"
 	"github.com/wickerline/wickerline/money"
@@ -49,7 +51,11 @@ func (g *Gateway) findPayments(c *call) error {
 	finder := g.newReceiptFinder(c)
 	for index, found := range search.Payments {
 		if hasReceipts && found.HasOwnReceipt() && finder.byteCount < maxReceiptBytes {
-			if view.Payments[index].Receipt, err = finder.exportReceiptAt(found.Entry.Cursor); err != nil {
+			receipt, err := finder.findReceipt(found.Position)
+			if err == nil {
+				view.Payments[index].Receipt, err = finder.appendReceipt(nil, receipt)
+			}
+			if err != nil && !errors.Is(err, history.ErrNoProof) {
 				return err
 			}
 		}

@@ -128,7 +128,7 @@ func (g *Gateway) putPayment(c *call) error {
 	input.ID = id
 	s, err := g.settleInputs(c, []paymentInput{input}, func(_ int, field string) string { return field })
 	if err == nil {
-		writeJSON(c.writer, getStatusCode(s.results), g.buildViews(c, s)[0])
+		g.writeResults(c, s, false)
 	}
 	return err
 }
@@ -147,7 +147,7 @@ func (g *Gateway) postPayments(c *call) error {
 		return strings.TrimSuffix(fmt.Sprintf("payments[%d].%s", index, field), ".")
 	})
 	if err == nil {
-		writeJSON(c.writer, getStatusCode(s.results), resultList{g.buildViews(c, s)})
+		g.writeResults(c, s, true)
 	}
 	return err
 }
@@ -213,7 +213,7 @@ func (g *Gateway) postMessage(c *call) error {
 		return err
 	}
 	if c.accepts(mediaTypeJSON) {
-		writeJSON(c.writer, getStatusCode(s.results), resultList{g.buildViews(c, s)})
+		g.writeResults(c, s, true)
 	} else {
 		writeStatusReport(c.writer, s.results)
 	}

@@ -76,10 +76,11 @@ func TestConcurrentRepeatsOnTwoInstancesPayOnce(t *testing.T) {
 
 	input.Amount = "12.51"
 	changed := decodeResponse[resultView](t, instances[1].sendPayment(input, ""), http.StatusAccepted)
-	require.Equal(t, resultView{
+	require.Equal(t, resultFields{
 		ID: input.ID, Status: statusUnknown, Outcome: "conflict", Position: first.Position,
 		Reason: report.Reason{Reason: "possible_duplicate", ReasonText: "settled"},
-	}, changed)
+	}, changed.resultFields)
+	require.Nil(t, changed.Receipt)
 	instances[0].requireCredited(1250)
 }
 
@@ -216,7 +217,7 @@ func TestBadInputNamesItsFieldAndMovesNothing(t *testing.T) {
 		require.Equal(t, "payments[1]"+test.expectedField, problems[0].Field, problems)
 		require.Contains(t, problems[0].Message, test.expectedText)
 	}
-	body := encodeJSON(t, valid)
+	body := formatJSON(t, valid)
 	putBody := func(body string, headers ...string) response {
 		return i.sendRequest("PUT", "/v1/payments/valid", payToken, body, headers...)
 	}

@@ -1,8 +1,8 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"time"
@@ -19,40 +19,49 @@ const (
 	receiptTimeout = 5 * time.Second
 	// maxReceiptBytes bounds the receipts of a response. That of each leg has its whole group.
 	maxReceiptBytes = 16 << 20
+	// prepaidReceiptBytes hold two receipts of 120 validators. They need no reservation, which overload could refuse
+	// after the payment, since they are written at once.
+	prepaidReceiptBytes = 32 << 10
 )
 
-type resultList struct {
-	Results []resultView `json:"results"`
-}
-
-// resultView is an importer.Result with its receipts.
-type resultView struct {
+// resultFields is an importer.Result without its receipts.
+type resultFields struct {
 	ID      string `json:"id,omitempty"`
 	Status  string `json:"status"`
 	Outcome string `json:"outcome"`
 	report.Reason
-	Position      string          `json:"position,omitempty"`
-	Receipt       json.RawMessage `json:"receipt,omitempty"`
-	AnswerReceipt json.RawMessage `json:"answer_receipt,omitempty"`
-	ReceiptError  string          `json:"receipt_error,omitempty"`
+	Position string `json:"position,omitempty"`
 }
 
-func (g *Gateway) buildViews(c *call, s *settlement) []resultView {
-	views := make([]resultView, len(s.results))
+// writeResults responds with {"results": [...]} if isList, and otherwise with the only result.
+func (g *Gateway) writeResults(c *call, s *settlement, isList bool) {
 	finder := g.newReceiptFinder(c)
+	body := c.getBuffer()
+	if isList {
+		body.WriteString(`{"results":[`)
+	}
 	for index, result := range s.results {
-		views[index] = resultView{
+		if index > 0 {
+			body.WriteByte(',')
+		}
+		startObject(body, &resultFields{
 			ID: result.Operation.ID, Status: result.GetState(), Outcome: result.Outcome,
 			Reason: report.FormatReason(&result.Status), Position: report.FormatPosition(result.Position),
-		}
+		})
 		// A failure leaves the status as it is, since the client has verified that.
 		if s.hasReceipts && result.HasOwnReceipt() {
-			if err := finder.addReceipts(&views[index], result); err != nil {
-				views[index].ReceiptError = err.Error()
+			if err := finder.writeReceipts(body, result); err != nil {
+				body.WriteString(`,"receipt_error":`)
+				encodeJSON(body, err.Error())
 			}
 		}
+		body.WriteByte('}')
 	}
-	return views
+	if isList {
+		body.WriteString("]}")
+	}
+	body.WriteByte('\n')
+	writeBody(c.writer, getStatusCode(s.results), mediaTypeJSON, body.Bytes())
 }
 
 // receiptFinder finds the receipts of one response.
@@ -67,14 +76,14 @@ func (g *Gateway) newReceiptFinder(c *call) *receiptFinder {
 	return &receiptFinder{Gateway: g, call: c, deadline: time.Now().Add(receiptTimeout)}
 }
 
-func (f *receiptFinder) addReceipts(view *resultView, result *importer.Result) (err error) {
+func (f *receiptFinder) writeReceipts(body *bytes.Buffer, result *importer.Result) (err error) {
 	receipt := result.Receipt
 	if receipt == nil || receipt.GetPosition() != result.Position {
 		if receipt, err = f.findReceipt(result.Position); err != nil {
 			return err
 		}
 	}
-	if view.Receipt, err = f.exportReceipt(receipt); err != nil || receipt.Operation.Kind != chain.KindHold ||
+	if err = f.writeReceipt(body, "receipt", receipt); err != nil || receipt.Operation.Kind != chain.KindHold ||
 		result.Outcome != importer.OutcomeSettled && result.Reason != importer.ReasonHoldReleased {
 		return err
 	}
@@ -82,36 +91,43 @@ func (f *receiptFinder) addReceipts(view *resultView, result *importer.Result) (
 	if answer == nil || !answer.Operation.Kind.IsHoldAnswer() || !answer.Result.IsApplied() {
 		answer, err = f.findAnswer(receipt)
 	}
-	if answer != nil {
-		view.AnswerReceipt, err = f.exportReceipt(answer)
+	if answer == nil {
+		return err
+	}
+	return f.writeReceipt(body, "answer_receipt", answer)
+}
+
+// appendReceipt charges the receipt to the response.
+func (f *receiptFinder) appendReceipt(buffer []byte, receipt *client.Receipt) ([]byte, error) {
+	if f.byteCount >= maxReceiptBytes {
+		return nil, fmt.Errorf("the response has more than %d bytes of receipts", maxReceiptBytes)
+	}
+	buffer = f.config.Importer.Verifier.AppendReceipt(buffer, receipt)
+	f.byteCount += len(buffer)
+	if f.byteCount <= prepaidReceiptBytes {
+		return buffer, nil
+	}
+	return buffer, f.reserveMemory(f.call, receiptCostFactor*int64(len(buffer)))
+}
+
+// writeReceipt adds a member to the object that startObject has left open. An encoder would scan the receipt again.
+func (f *receiptFinder) writeReceipt(body *bytes.Buffer, name string, receipt *client.Receipt) error {
+	member, err := f.appendReceipt(append(body.AvailableBuffer(), `,"`+name+`":`...), receipt)
+	if err == nil {
+		body.Write(member)
 	}
 	return err
 }
 
-func (f *receiptFinder) exportReceipt(receipt *client.Receipt) ([]byte, error) {
-	if f.byteCount >= maxReceiptBytes {
-		return nil, fmt.Errorf("the response has more than %d bytes of receipts", maxReceiptBytes)
-	}
-	document, err := f.config.Importer.Verifier.ExportReceipt(receipt)
-	if err != nil {
-		return nil, err
-	}
-	f.byteCount += len(document)
-	if err := f.reserveMemory(f.call, receiptCostFactor*int64(len(document))); err != nil {
-		return nil, err
-	}
-	return document, nil
-}
-
-// exportReceiptAt returns nil if the index has no proof of position, as for an entry that release 0.1.0 has indexed.
-func (f *receiptFinder) exportReceiptAt(cursor client.Cursor) ([]byte, error) {
+// writeReceiptAt writes nothing if the index has no proof of cursor, as for an entry that release 0.1.0 has indexed.
+func (f *receiptFinder) writeReceiptAt(body *bytes.Buffer, cursor client.Cursor) error {
 	receipt, err := f.findReceipt(client.Position{Height: cursor.Height, Index: cursor.Index})
 	if errors.Is(err, history.ErrNoProof) {
-		return nil, nil
+		return nil
 	} else if err != nil {
-		return nil, err
+		return err
 	}
-	return f.exportReceipt(receipt)
+	return f.writeReceipt(body, "receipt", receipt)
 }
 
 func (f *receiptFinder) useIndex(minHeight uint64, use func(*history.Index) error) error {
@@ -120,6 +136,7 @@ func (f *receiptFinder) useIndex(minHeight uint64, use func(*history.Index) erro
 	return f.importer.UseLookups(ctx, minHeight, use)
 }
 
+// findReceipt returns a receipt from the index, which has verified its block and checks the checksum of its record.
 func (f *receiptFinder) findReceipt(position client.Position) (receipt *client.Receipt, err error) {
 	err = f.useIndex(position.Height, func(index *history.Index) error {
 		receipt, err = index.GetReceipt(client.Cursor{Height: position.Height, Index: position.Index})

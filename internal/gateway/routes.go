@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	_ "embed"
 	"errors"
 	"fmt"
@@ -23,6 +24,9 @@ const (
 	minPaymentWait = 100 * time.Millisecond
 	defaultWait    = 10 * time.Second
 	maxWait        = time.Minute
+
+	// refusalDelay is the shortest time to a 503, so that callers who retry at once cannot use up the CPU.
+	refusalDelay = 500 * time.Millisecond
 
 	// A request reserves requestCostBytes, bodyCostFactor times its body, paymentCostBytes for each payment, and
 	// receiptCostFactor times its receipts.
@@ -68,28 +72,42 @@ type call struct {
 	query   url.Values
 	// reservedBytes is its share of Gateway.memory.
 	reservedBytes int64
+	// buffer is nil until getBuffer.
+	buffer *bytes.Buffer
 }
 
 func (g *Gateway) buildHandler() http.Handler {
 	mux := http.NewServeMux()
 	for _, r := range routes {
 		mux.HandleFunc(r.pattern, func(writer http.ResponseWriter, request *http.Request) {
-			c := &call{writer: writer, request: request}
-			defer func() { g.memory.Release(c.reservedBytes) }()
-			writer.Header().Set("Cache-Control", "no-store")
 			startedAt := time.Now()
-			err := g.admitCall(c, r)
-			if err == nil {
-				err = r.handleCall(g, c)
-			}
+			writer.Header().Set("Cache-Control", "no-store")
 			statusCode := http.StatusOK
-			if err != nil {
-				statusCode = writeError(writer, err)
+			if err := g.runCall(&call{writer: writer, request: request}, r); err != nil {
+				refusal := convertError(err)
+				statusCode = refusal.statusCode
+				if statusCode == http.StatusServiceUnavailable && r.rights != 0 {
+					ctx, cancel := g.startWait(request.Context(), refusalDelay-time.Since(startedAt))
+					<-ctx.Done()
+					cancel()
+				}
+				writeError(writer, refusal)
 			}
 			g.metrics.recordResponse(r.pattern, statusCode, time.Since(startedAt))
 		})
 	}
 	return mux
+}
+
+func (g *Gateway) runCall(c *call, r route) error {
+	defer func() {
+		g.memory.Release(c.reservedBytes)
+		c.releaseBuffer()
+	}()
+	if err := g.admitCall(c, r); err != nil {
+		return err
+	}
+	return r.handleCall(g, c)
 }
 
 func (g *Gateway) admitCall(c *call, r route) (err error) {

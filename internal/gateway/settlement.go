@@ -15,7 +15,7 @@ import (
 // settlement is the import of one request's payments.
 type settlement struct {
 	options     importer.Options
-	wait        time.Duration
+	deadline    time.Time
 	hasReceipts bool
 	// results has one element for each payment, in the request's order.
 	results []*importer.Result
@@ -23,17 +23,21 @@ type settlement struct {
 
 // startSettlement returns a settlement with the query parameters of c.
 func (g *Gateway) startSettlement(c *call) (*settlement, error) {
-	s := new(settlement)
-	var readinessErr, waitErr, holdErr, atomicErr, receiptsErr error
-	s.options, readinessErr = g.getOptions()
-	s.wait, waitErr = c.parseWait(minPaymentWait)
-	s.options.IsHeld, holdErr = c.parseBoolean("hold", false)
-	s.options.IsAtomic, atomicErr = c.parseBoolean("atomic", false)
-	s.hasReceipts, receiptsErr = c.parseBoolean("receipts", true)
-	if s.options.IsHeld && s.options.IsAtomic {
+	wait, waitErr := c.parseWait(minPaymentWait)
+	isHeld, holdErr := c.parseBoolean("hold", false)
+	isAtomic, atomicErr := c.parseBoolean("atomic", false)
+	hasReceipts, receiptsErr := c.parseBoolean("receipts", true)
+	if err := cmp.Or(waitErr, holdErr, atomicErr, receiptsErr); err != nil {
+		return nil, err
+	} else if isHeld && isAtomic {
 		return nil, newParameterError("atomic", "excludes hold")
 	}
-	return s, cmp.Or(waitErr, holdErr, atomicErr, receiptsErr, readinessErr)
+	deadline := time.Now().Add(wait)
+	g.waitForRefresh(c.request.Context(), wait/2) // The payment needs the other half.
+	options, err := g.getOptions()
+	options.IsHeld = isHeld
+	options.IsAtomic = isAtomic
+	return &settlement{options: options, deadline: deadline, hasReceipts: hasReceipts}, err
 }
 
 func checkPaymentCount(paymentCount int) error {
@@ -58,12 +62,12 @@ func (g *Gateway) settleList(
 	})
 }
 
-// settlePayments sets s.results within s.wait. An error means that nothing was submitted.
+// settlePayments sets s.results by s.deadline. An error means that nothing was submitted.
 func (g *Gateway) settlePayments(
 	c *call, s *settlement, validateInput func(context.Context) (*importer.File, error),
 	convertProblem func(p paymentfile.Problem, column string) problem,
 ) error {
-	ctx, cancel := context.WithTimeout(c.request.Context(), s.wait)
+	ctx, cancel := context.WithDeadline(c.request.Context(), s.deadline)
 	defer cancel()
 	file, err := validateInput(ctx)
 	if err != nil {
@@ -92,7 +96,7 @@ func (g *Gateway) settlePayments(
 		return err
 	}
 	if summary.Outcomes[importer.OutcomeHeld] > 0 {
-		holdCtx, cancelHolds := g.startWait(ctx, s.wait)
+		holdCtx, cancelHolds := g.startWait(ctx, time.Until(s.deadline))
 		defer cancelHolds()
 		file.WaitForHolds(holdCtx, s.results)
 	}

@@ -111,7 +111,7 @@ func (x *transaction) finish() error {
 	if err := t.storage.Sync(); err != nil {
 		return err
 	}
-	clear(t.cache)
+	t.cache.removeAll()
 	return t.writeHeader(x.next)
 }
 

@@ -28,8 +28,6 @@ const (
 	headerCopyCount   = 2
 	magic             = "wickerline-btree\x01"
 	lockRetryInterval = 50 * time.Millisecond
-	// maxCachedNodes bounds the cache, which is emptied when it is full.
-	maxCachedNodes = 2048
 )
 
 // ErrDamaged means that the file does not hold what was written to it.
@@ -74,11 +72,11 @@ type Storage interface {
 	Sync() error
 }
 
-// Tree is an open store. It is not safe for concurrent use.
+// Tree is an open store. Reads may run beside each other; any other call needs exclusive access.
 type Tree struct {
 	storage Storage
 	fileState
-	cache map[reference]node
+	cache *nodeCache
 	// staged and committing hold the changes of Stage since and before the running StartCommit. Each may be nil.
 	staged, committing *layer
 	stagedBytes        int
@@ -151,7 +149,7 @@ func OpenFile(file *os.File) (*Tree, error) {
 
 // Open reads the header of storage, or writes one if storage is empty. The caller closes storage.
 func Open(storage Storage) (*Tree, error) {
-	tree := &Tree{storage: storage, cache: make(map[reference]node)}
+	tree := &Tree{storage: storage, cache: newNodeCache()}
 	pages := make([]byte, headerCopyCount*pageBytes)
 	byteCount, err := storage.ReadAt(pages, 0)
 	if err != nil && !errors.Is(err, io.EOF) {

@@ -81,7 +81,7 @@ func (t *Tree) readNode(target reference) (node, error) {
 	if target == (reference{}) {
 		return emptyLeaf, nil
 	}
-	if cached, isCached := t.cache[target]; isCached {
+	if cached := t.cache.findNode(target); cached != nil {
 		return cached, nil
 	}
 	data, err := t.readVerified(target)
@@ -91,12 +91,7 @@ func (t *Tree) readNode(target reference) (node, error) {
 	if !node(data).isWellFormed() {
 		return nil, fmt.Errorf("%w: page %d is not a node", ErrDamaged, target.page)
 	}
-	if len(t.cache) >= maxCachedNodes {
-		clear(t.cache)
-	}
-	if len(data) <= pageBytes {
-		t.cache[target] = data
-	}
+	t.cache.addNode(target, data)
 	return data, nil
 }
 
@@ -106,12 +101,20 @@ type Visitor func(key, value []byte) (continues bool, err error)
 
 // Get returns the value of key, or nil.
 func (t *Tree) Get(key []byte) (value []byte, err error) {
-	err = t.Ascend(key, key, func(foundKey, foundValue []byte) (bool, error) {
+	for _, changes := range [...]*layer{t.staged, t.committing} {
+		if changes == nil {
+			continue
+		}
+		if staged, isStaged := changes.Get(newStagedPair(pair{key: key})); isStaged {
+			return staged.value, nil
+		}
+	}
+	err = t.scanLayers(scan{key, key, +1, func(foundKey, foundValue []byte) (bool, error) {
 		if len(foundKey) == len(key) {
 			value = foundValue
 		}
 		return false, nil
-	})
+	}})
 	return value, err
 }
 

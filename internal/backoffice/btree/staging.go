@@ -2,7 +2,7 @@ package btree
 
 import (
 	"bytes"
-	"maps"
+	"encoding/binary"
 
 	memorytree "github.com/tidwall/btree"
 )
@@ -11,16 +11,33 @@ import (
 // therefore stages them in memory, and commits those of many seconds beside the readers. See journal/gateway.md.
 
 // layer holds staged changes. A nil value deletes its key.
-type layer = memorytree.BTreeG[pair]
+type layer = memorytree.BTreeG[stagedPair]
+
+// stagedPair has the start of its key inline, which decides most comparisons without a cache miss.
+type stagedPair struct {
+	keyStart uint64
+	pair
+}
+
+func newStagedPair(p pair) stagedPair {
+	var start [8]byte
+	copy(start[:], p.key)
+	return stagedPair{binary.BigEndian.Uint64(start[:]), p}
+}
+
+func isStagedPairLess(a, b stagedPair) bool {
+	return a.keyStart < b.keyStart || a.keyStart == b.keyStart && bytes.Compare(a.key, b.key) < 0
+}
 
 // Stage shows batch to reads and empties it. Its changes are durable only after the next StartCommit or Commit.
 func (t *Tree) Stage(batch *Batch) {
 	if t.staged == nil {
-		t.staged = memorytree.NewBTreeGOptions(func(a, b pair) bool { return bytes.Compare(a.key, b.key) < 0 },
-			memorytree.Options{NoLocks: true})
+		t.staged = memorytree.NewBTreeGOptions(isStagedPairLess, memorytree.Options{NoLocks: true})
 	}
+	var hints [256]memorytree.PathHint // Keys with the same first byte often ascend.
 	for _, next := range batch.changes {
-		t.staged.Set(next.pair)
+		staged := newStagedPair(next.pair)
+		t.staged.SetHint(staged, &hints[staged.keyStart>>56])
 	}
 	t.stagedBytes += batch.byteCount + stagedPairBytes*len(batch.changes)
 	clear(batch.changes)
@@ -43,11 +60,11 @@ func (t *Tree) StartCommit() (write func(), finish func() error) {
 	t.committing = committing
 	t.staged = nil
 	t.stagedBytes = 0
-	writer := &Tree{storage: t.storage, fileState: t.fileState, cache: maps.Clone(t.cache)}
+	writer := &Tree{storage: t.storage, fileState: t.fileState, cache: t.cache}
 	write = func() {
 		changes := make([]change, 0, committing.Len())
-		committing.Scan(func(next pair) bool {
-			changes = append(changes, change{pair: next})
+		committing.Scan(func(next stagedPair) bool {
+			changes = append(changes, change{pair: next.pair})
 			return true
 		})
 		if len(changes) > 0 {
@@ -58,7 +75,7 @@ func (t *Tree) StartCommit() (write func(), finish func() error) {
 		if t.commitErr = writer.commitErr; t.commitErr == nil {
 			t.fileState = writer.fileState
 			t.committing = nil
-			clear(t.cache)
+			t.cache.removeAll()
 		}
 		return t.commitErr
 	}
@@ -69,19 +86,29 @@ func (t *Tree) scanLayers(s scan, layers ...*layer) error {
 	if len(layers) == 0 {
 		_, err := t.scanNode(t.header.root, &s)
 		return err
-	} else if layers[0] == nil {
-		return t.scanLayers(s, layers[1:]...)
 	}
+	hasPrefix := false
+	if layers[0] != nil {
+		layers[0].Ascend(newStagedPair(pair{key: s.prefix}), func(first stagedPair) bool {
+			hasPrefix = bytes.HasPrefix(first.key, s.prefix)
+			return false
+		})
+	}
+	if hasPrefix {
+		return t.mergeLayer(s, layers)
+	}
+	return t.scanLayers(s, layers[1:]...)
+}
+
+// mergeLayer is scanLayers for a first layer that has a key with the prefix.
+func (t *Tree) mergeLayer(s scan, layers []*layer) error {
 	iterator := layers[0].Iter()
 	defer iterator.Release()
-	hasItem := iterator.Seek(pair{key: s.bound})
+	hasItem := iterator.Seek(newStagedPair(pair{key: s.bound}))
 	if s.step < 0 && hasItem {
 		hasItem = iterator.Prev()
 	} else if s.step < 0 {
 		hasItem = iterator.Last()
-	}
-	if !hasItem || !bytes.HasPrefix(iterator.Item().key, s.prefix) {
-		return t.scanLayers(s, layers[1:]...)
 	}
 	continues := true
 	// visitThrough visits the layer's pairs up to and including key, or all for nil, and reports whether it has key.

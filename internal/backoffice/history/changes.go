@@ -23,22 +23,31 @@ const (
 
 // changes holds what is not written to the index yet.
 type changes struct {
-	index    *Index
-	state    State
-	batch    btree.Batch
-	accounts map[string]*client.Account
+	index *Index
+	state State
+	batch btree.Batch
+	// accounts holds the accounts that were used, and changedAccounts those among them that the next commit writes.
+	accounts        map[string]*usedAccount
+	changedAccounts []*usedAccount
+	// lastEntries is those of the last added block.
+	lastEntries []Entry
 	// keysDigest is the computeKeysDigest of the keyring that decrypts the added payments, or 0.
 	keysDigest uint64
 	// isStaged means that commit only shows the changes, and leaves their durability to the caller.
 	isStaged bool
 }
 
+type usedAccount struct {
+	client.Account
+	isChanged bool
+}
+
 func (x *Index) startChanges() *changes {
-	return &changes{index: x, state: x.state, accounts: make(map[string]*client.Account)}
+	return &changes{index: x, state: x.state, accounts: make(map[string]*usedAccount)}
 }
 
 func (c *changes) isFull() bool {
-	return c.batch.CountBytes() >= maxBufferedBytes || len(c.accounts) >= maxBufferedAccounts ||
+	return c.batch.CountBytes() >= maxBufferedBytes || len(c.changedAccounts) >= maxBufferedAccounts ||
 		c.state.Height >= c.index.state.Height+maxBufferedBlocks
 }
 
@@ -52,10 +61,14 @@ func (c *changes) commitIfFull() error {
 // commit stores the changes with their state in one durable transaction.
 func (c *changes) commit() error {
 	c.state.HasBalances = c.state.HasBalances || c.state.Height > 0
-	for name, account := range c.accounts {
-		c.batch.Put(buildAccountKey(name), encodeAccount(*account))
+	for _, account := range c.changedAccounts {
+		c.batch.Put(buildAccountKey(account.Name), encodeAccount(account.Account))
+		account.isChanged = false
 	}
-	clear(c.accounts)
+	c.changedAccounts = nil
+	if len(c.accounts) >= maxBufferedAccounts {
+		clear(c.accounts)
+	}
 	encoded, err := json.Marshal(c.state)
 	if err != nil {
 		return err
@@ -63,6 +76,7 @@ func (c *changes) commit() error {
 	c.batch.Put([]byte{prefixState}, encoded)
 	if c.isStaged {
 		c.index.tree.Stage(&c.batch)
+		c.index.recentEntries[c.state.Height%recentBlockCount] = c.lastEntries
 	} else if err := c.index.tree.Commit(&c.batch); err != nil {
 		return err
 	}
@@ -72,16 +86,26 @@ func (c *changes) commit() error {
 
 func (c *changes) addAccount(account client.Account) {
 	c.state.AccountCount++
-	c.accounts[account.Name] = &account
+	c.markChanged(&usedAccount{Account: account})
 }
 
+func (c *changes) markChanged(account *usedAccount) *client.Account {
+	if !account.isChanged {
+		account.isChanged = true
+		c.accounts[account.Name] = account
+		c.changedAccounts = append(c.changedAccounts, account)
+	}
+	return &account.Account
+}
+
+// loadAccount returns an account that the next commit writes.
 func (c *changes) loadAccount(name string) (*client.Account, error) {
 	if account := c.accounts[name]; account != nil {
-		return account, nil
+		return c.markChanged(account), nil
 	}
-	c.index.mutex.Lock()
+	c.index.mutex.RLock()
 	value, err := c.index.tree.Get(buildAccountKey(name))
-	c.index.mutex.Unlock()
+	c.index.mutex.RUnlock()
 	if err != nil {
 		return nil, err
 	}
@@ -90,8 +114,7 @@ func (c *changes) loadAccount(name string) (*client.Account, error) {
 	if value == nil {
 		c.state.AccountCount++
 	}
-	c.accounts[account.Name] = &account
-	return &account, nil
+	return c.markChanged(&usedAccount{Account: account}), nil
 }
 
 // addBlock adds a block with its entries. After an error, the changes must not be committed.
@@ -108,10 +131,11 @@ func (c *changes) addBlock(block *client.CommittedBlock, blockEntries []client.E
 	if c.state.Height, c.state.TimeMs = header.Height, header.TimeMs; header.Height == 1 {
 		c.state.StartMs, c.state.StartsAtGenesis = header.TimeMs, true
 	}
-	if len(blockEntries) == 0 {
+	entries := make([]Entry, len(blockEntries))
+	c.lastEntries = entries
+	if len(entries) == 0 {
 		return nil
 	}
-	entries := make([]Entry, len(blockEntries))
 	for index, entry := range blockEntries {
 		account, err := c.loadAccount(entry.Account)
 		if err != nil {

@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
@@ -13,6 +14,7 @@ func (x *Lookups) UseKeyring(keyring *client.Keyring) {
 	defer x.mutex.Unlock()
 	x.keyring = keyring
 	x.decrypted.values = nil
+	clear(x.recentEntries[:])
 }
 
 // decodeWholeEntry decodes an entry with its details.
@@ -80,6 +82,13 @@ func (x *Lookups) completeEntry(decrypted *client.Entry) ([]byte, error) {
 }
 
 func (x *Lookups) getEntry(account string, cursor client.Cursor) (*Entry, error) {
+	recent := x.recentEntries[cursor.Height%recentBlockCount]
+	index, isRecent := slices.BinarySearchFunc(recent, cursor, func(entry Entry, cursor client.Cursor) int {
+		return CompareCursors(entry.Cursor, cursor)
+	})
+	if isRecent && recent[index].Account == account {
+		return &recent[index], nil
+	}
 	key := buildEntryKey(account, cursor)
 	value, err := x.tree.Get(key)
 	if err != nil {

@@ -143,8 +143,8 @@ func (x *Lookups) ReadEvents(
 
 // listEventRecords returns up to recordsPerLock events. One without an entry has not happened.
 func (x *Lookups) listEventRecords(after EventCursor) (events []*Event, err error) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
 	err = x.tree.Ascend([]byte{prefixEvent}, after.buildNextKey(), func(key, value []byte) (bool, error) {
 		if len(key) != 1+8+cursorBytes || len(value) == 0 {
 			return false, newDamageError("key %.64q is not that of an event", key)

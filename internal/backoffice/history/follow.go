@@ -14,6 +14,8 @@ const (
 	// reads those blocks again.
 	followCommitBytes    = 48 << 20
 	followCommitInterval = 10 * time.Second
+	// recentBlockCount blocks keep their decoded entries, which a reader at the end of the feed needs next.
+	recentBlockCount = 16
 )
 
 // Follow is CatchUp until ctx ends or a read fails. It shows each block to lookups at once, and then calls onBlock with

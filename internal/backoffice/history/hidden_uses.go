@@ -75,8 +75,8 @@ type HiddenUses struct {
 func (x *Lookups) FindHiddenUses(
 	references identity.References, payment *client.Operation, declaredAtMs int64,
 ) (hidden HiddenUses, err error) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
 	if x.state.HasUnreadableUses {
 		prefix := buildTermsPrefix(prefixUnreadableUse, payment.GetTerms())
 		err = x.tree.Descend(prefix, appendCursor(slices.Clip(prefix), client.Cursor{Height: x.state.Height + 1}),

@@ -83,8 +83,8 @@ func (e HoldEnd) IsReleased() bool {
 
 // FindHoldEnd returns the end of the hold that an entry of the index opened.
 func (x *Lookups) FindHoldEnd(hold *client.Entry) (HoldEnd, error) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
 	end, err := x.findHoldEnd(hold)
 	return end, explainDamage(err)
 }
@@ -106,8 +106,8 @@ func (x *Lookups) findHoldEnd(hold *client.Entry) (end HoldEnd, err error) {
 // FindPaymentPosition returns the position of the operation that consumed the ID of an entry's payment, which for an
 // accept or reject is its hold. The position is zero if the index lacks that hold.
 func (s *Statement) FindPaymentPosition(entry *Entry) (client.Position, error) {
-	s.index.mutex.Lock()
-	defer s.index.mutex.Unlock()
+	s.index.mutex.RLock()
+	defer s.index.mutex.RUnlock()
 	return s.index.findPaymentPosition(&entry.Entry)
 }
 

@@ -93,10 +93,12 @@ type Entry struct {
 // Lookups finds single payments in an index. Its methods are safe for concurrent use, also during an update.
 type Lookups struct {
 	// mutex guards the other fields. An update does not hold it while it reads from a validator.
-	mutex   sync.Mutex
+	mutex   sync.RWMutex
 	tree    *btree.Tree
 	state   State
 	keyring *client.Keyring
+	// recentEntries holds the entries of the last blocks that Follow has added, by height. They are not modified.
+	recentEntries [recentBlockCount][]Entry
 	// changeSignal is nil, or is closed at the next change of state.
 	changeSignal chan struct{}
 	// receipts holds the decoded proofs of blocks, and decrypted the results of decryptBlock.
@@ -191,8 +193,8 @@ func (x *Index) Close() error {
 
 // GetState returns what the index covers.
 func (x *Lookups) GetState() State {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
 	return x.state
 }
 

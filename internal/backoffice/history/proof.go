@@ -41,8 +41,8 @@ func (x *Lookups) decodeProof(height uint64) (receipts []client.Receipt, byteCou
 
 // GetReceipt returns the receipt of the operation behind the entry or the failure at cursor. The caller verifies it.
 func (x *Lookups) GetReceipt(cursor client.Cursor) (*client.Receipt, error) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
 	receipt, err := x.findReceipt(cursor)
 	if receipt == nil && err == nil {
 		return nil, fmt.Errorf("%w of entry %s", ErrNoProof, cursor)

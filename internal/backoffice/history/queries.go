@@ -130,8 +130,8 @@ func (x *Index) BuildStatement(account string, requested Period) (*Statement, er
 
 // startStatement returns the statement as it is if the account has no entry from the start of the period on.
 func (x *Index) startStatement(account string, requested Period) (*Statement, error) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
 	period, err := x.LimitPeriod(requested)
 	if err != nil {
 		return nil, err
@@ -157,12 +157,12 @@ func (s *Statement) scanEntries(visit btree.Visitor) error {
 	x := s.index
 	records := make([][2][]byte, 0, recordsPerLock)
 	for first := buildHeightKey(s.Account, s.heights.first); ; records = records[:0] {
-		x.mutex.Lock()
+		x.mutex.RLock()
 		err := x.tree.Ascend(buildAccountPrefix(prefixEntry, s.Account), first, func(key, value []byte) (bool, error) {
 			records = append(records, [2][]byte{key, value})
 			return len(records) < recordsPerLock, nil
 		})
-		x.mutex.Unlock()
+		x.mutex.RUnlock()
 		continues := true
 		for index := 0; index < len(records) && continues && err == nil; index++ {
 			continues, err = visit(records[index][0], records[index][1])
@@ -192,9 +192,9 @@ func (s *Statement) ReadEntries(onEntry func(*Entry) error) error {
 		if decodeCursor(key).Height >= s.heights.end {
 			return false, nil
 		}
-		s.index.mutex.Lock()
+		s.index.mutex.RLock()
 		entry, err := s.index.decodeWholeEntry(s.Account, key, value)
-		s.index.mutex.Unlock()
+		s.index.mutex.RUnlock()
 		if err == nil && entry.Amount != 0 {
 			err = onEntry(entry)
 		}
@@ -248,8 +248,8 @@ func (x *Index) ListPositions(period Period) ([]*Position, error) {
 
 // FindBalanceBefore returns the balance that the operation at position has met in account.
 func (x *Index) FindBalanceBefore(account string, position client.Position) (balance int64, err error) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
 	err = x.runQuery(func() error {
 		latest, err := x.findAccount(account)
 		if err != nil {

@@ -92,8 +92,8 @@ func (x *Lookups) loadReceived(account string, cursor client.Cursor) (*Received,
 // FindReceived returns, in block order, payments that include each one with all of references as its ID, UETR, TxId,
 // EndToEndId, InstrId or FormatHoldReference. The rarest reference that any payment has determines them and the cost.
 func (x *Lookups) FindReceived(references ...string) (payments []*Received, err error) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
 	prefix, err := x.findRarestPrefix(references)
 	if prefix != nil {
 		err = x.tree.Ascend(prefix, nil, func(key, account []byte) (bool, error) {
@@ -140,8 +140,8 @@ func (x *Lookups) findRarestPrefix(references []string) ([]byte, error) {
 
 // FindReceivedAt returns the payments of the operation at position, if the index has its proof.
 func (x *Lookups) FindReceivedAt(position client.Position) (payments []*Received, err error) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
 	receipt, err := x.findReceipt(client.Cursor{Height: position.Height, Index: position.Index})
 	if receipt == nil {
 		return nil, explainDamage(err)
@@ -162,8 +162,8 @@ func (x *Lookups) FindReceivedAt(position client.Position) (payments []*Received
 // ReadOpaquePayments calls onPayment, which must not use x, for each payment that may have had other references than
 // the index shows, and that arrived or expires at sinceMs or later.
 func (x *Lookups) ReadOpaquePayments(sinceMs int64, onPayment func(*Received)) error {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
 	first := binary.BigEndian.AppendUint64([]byte{prefixOpaque}, uint64(max(sinceMs, 0)))
 	return explainDamage(x.tree.Ascend(slices.Clip(first[:1]), first, func(key, value []byte) (bool, error) {
 		payment, err := x.loadReceived(string(value[1:]), decodeCursor(key))

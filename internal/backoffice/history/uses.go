@@ -303,8 +303,8 @@ func (x *Lookups) loadUses(prefix []byte) (uses []*Use, err error) {
 // FindUses returns, in block order, the uses that have lookupKey for their ID, for an idempotency key as the operation
 // states it, or for any reference in their details that a declaration can select.
 func (x *Lookups) FindUses(lookupKey string) ([]*Use, error) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
 	return x.loadUses(buildUsePrefix(lookupKey))
 }
 
@@ -315,15 +315,15 @@ func (x *Lookups) FindLatestUses(lookupKey string, limit int) ([]*Use, error) {
 
 // FindUseAt returns the use of the operation at position, which the index must have.
 func (x *Lookups) FindUseAt(position client.Position) (*Use, error) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
 	return x.loadUse(appendCursor(nil, client.Cursor{Height: position.Height, Index: position.Index, Side: client.SideDebit}))
 }
 
 // loadLatest calls load for the last limit keys that are prefix and a cursor, newest first.
 func loadLatest[T any](x *Lookups, prefix []byte, limit int, load func(key, value []byte) (T, error)) (values []T, err error) {
-	x.mutex.Lock()
-	defer x.mutex.Unlock()
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
 	end := appendCursor(slices.Clip(prefix), client.Cursor{Height: x.state.Height + 1})
 	err = x.tree.Descend(prefix, end, func(key, value []byte) (bool, error) {
 		loaded, err := load(key, value)

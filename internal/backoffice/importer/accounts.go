@@ -116,20 +116,13 @@ func (w *accountWalk) loadAccount(ctx context.Context, name string) (account cli
 	return account, nil
 }
 
+// readPage shares one read among the concurrent files that need it. The client's timeout bounds that read.
 func (w *accountWalk) readPage(ctx context.Context, after string) ([]client.Account, error) {
 	pageSize := w.pageSize
-	key := fmt.Sprint(pageSize, " ", after)
-	return sharePageRead(ctx, &w.cache.reads, key, func(ctx context.Context) ([]client.Account, error) {
-		page, _, err := w.client.ListAccounts(ctx, "", after, pageSize)
+	results := w.cache.reads.DoChan(fmt.Sprint(pageSize, " ", after), func() (any, error) {
+		page, _, err := w.client.ListAccounts(context.WithoutCancel(ctx), "", after, pageSize)
 		return page, err
 	})
-}
-
-// sharePageRead shares one read among the concurrent files that need it. The client's timeout bounds that read.
-func sharePageRead(
-	ctx context.Context, reads *singleflight.Group, key string, read func(context.Context) ([]client.Account, error),
-) ([]client.Account, error) {
-	results := reads.DoChan(key, func() (any, error) { return read(context.WithoutCancel(ctx)) })
 	select {
 	case result := <-results:
 		return result.Val.([]client.Account), result.Err

@@ -2,11 +2,9 @@ package importer
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
-	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 )
@@ -141,75 +139,4 @@ func (r *run) waitForHold(ctx context.Context, result *Result) (Status, error) {
 		return Status{}, err
 	}
 	return r.bindIdentifiers(ctx, result.instruction, found)
-}
-
-// followedAccounts holds the existing accounts that a service has read, without current balances. An element stays
-// until a block changes the account's attributes.
-type followedAccounts struct {
-	accountCache
-	// changedHeight is that of the last such block. accountCache.mutex guards it.
-	changedHeight uint64
-}
-
-// maxCompleteBlockAge is far below the age at which a block can come from a history segment, which omits the operations
-// of other firms.
-const maxCompleteBlockAge = time.Minute
-
-func (a *followedAccounts) removeChangedAccounts(block *client.CommittedBlock) {
-	var names []string
-	for _, batch := range block.Batches {
-		for index := range batch.Operations {
-			switch operation := &batch.Operations[index]; operation.Kind {
-			case chain.KindCloseAccount, chain.KindRequireHolds, chain.KindAllowTransfers:
-				names = append(names, operation.Debit, operation.Credit)
-			}
-		}
-	}
-	isOld := time.Since(time.UnixMilli(block.Header.TimeMs)) > maxCompleteBlockAge
-	if names == nil && !isOld {
-		return
-	}
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.changedHeight = block.Header.Height
-	if isOld {
-		a.accounts = nil
-	}
-	for _, name := range names {
-		delete(a.accounts, name)
-	}
-}
-
-func (a *followedAccounts) addAccounts(height uint64, accounts ...client.Account) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.accounts == nil || len(a.accounts) >= maxCachedAccounts {
-		a.accounts = make(map[string]client.Account)
-	}
-	for index := 0; index < len(accounts) && height >= a.changedHeight; index++ {
-		a.accounts[accounts[index].Name] = accounts[index]
-	}
-}
-
-// loadAccount returns an account without a name if it does not exist. Only that answer needs a read barrier.
-func (a *followedAccounts) loadAccount(ctx context.Context, payer *client.Client, name string) (client.Account, error) {
-	if account, isCached := a.findAccount(name); isCached {
-		return account, nil
-	}
-	_, err := sharePageRead(ctx, &a.reads, name[:len(name)-1], func(ctx context.Context) ([]client.Account, error) {
-		ctx = client.WithMinHeight(ctx, payer.GetVerifiedHeight())
-		page, height, err := payer.ListAccounts(ctx, "", name[:len(name)-1], minAccountPageSize)
-		a.addAccounts(height, page...)
-		return page, err
-	})
-	if account, isCached := a.findAccount(name); isCached || err != nil {
-		return account, err
-	}
-	account, height, err := payer.GetAccount(ctx, name)
-	if errors.Is(err, client.ErrAccountNotFound) {
-		return client.Account{}, nil
-	} else if err == nil {
-		a.addAccounts(height, account)
-	}
-	return account, err
 }

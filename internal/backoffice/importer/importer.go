@@ -69,6 +69,9 @@ func New(config Config) *Importer {
 	return &Importer{
 		config: config, viewLock: semaphore.NewWeighted(1), updateLock: semaphore.NewWeighted(1),
 		indexLock: semaphore.NewWeighted(exclusiveWeight),
+		accounts: followedAccounts{
+			freeReads: semaphore.NewWeighted(maxAccountReads), freeConfirmations: semaphore.NewWeighted(maxAccountReads),
+		},
 	}
 }
 

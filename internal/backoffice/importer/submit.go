@@ -113,7 +113,7 @@ func (r *run) submitEach(ctx context.Context, handleResult func(*Result)) (readE
 		_ = freeBytes.Acquire(context.Background(), windowBytes) // That context never ends.
 		freeBytes.Release(windowBytes)
 	}
-	go func() {
+	fillWindow := func() {
 		defer close(window)
 		readErr = r.readInstructions(func(i *instruction, byteCount int) error {
 			s := &submission{instruction: i, byteCount: int64(max(byteCount, 1)), done: make(chan struct{})}
@@ -130,7 +130,12 @@ func (r *run) submitEach(ctx context.Context, handleResult func(*Result)) (readE
 			window <- s
 			return nil
 		})
-	}()
+	}
+	if r.PaymentCount == 1 { // It waits for no other payment, and a new goroutine would first grow its stack.
+		fillWindow()
+	} else {
+		go fillWindow()
+	}
 	for s := range window {
 		result := r.waitForResult(ctx, s)
 		if !result.IsFinal() {
@@ -265,10 +270,14 @@ func (r *run) sendOperation(ctx context.Context, s *submission) {
 	if err == nil && operation.Kind == chain.KindTransfer && r.options.hasLedgerDeadline(&s.Payment) {
 		operation, err = r.buildGroup(ctx, []*instruction{s.instruction}) // Unlike a transfer, it has an expiry.
 	}
-	for err = cmp.Or(err, client.ErrQueueFull); errors.Is(err, client.ErrQueueFull); {
-		if err = cmp.Or(r.submitCtx.Err(), r.payer.WaitForCapacity(r.submitCtx), r.checkDeadline(s.instruction)); err == nil {
+	for err == nil {
+		if err = cmp.Or(r.submitCtx.Err(), r.checkDeadline(s.instruction)); err == nil {
 			err = r.payer.SubmitAsync(operation, onReceipt)
 		}
+		if !errors.Is(err, client.ErrQueueFull) {
+			break
+		}
+		err = r.payer.WaitForCapacity(r.submitCtx)
 	}
 	if err != nil {
 		r.finishSubmission(s, Status{Outcome: OutcomeNotSubmitted}, err)

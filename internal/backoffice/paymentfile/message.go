@@ -172,7 +172,8 @@ func (m *message) checkHeader() (err error) {
 		m.reader.addNotice("the file names the clearing system %.40q; the import settles it on this network",
 			system.Children[0].Text)
 	}
-	if m.writtenAtMs, err = new(creationTimeParser).parse(iso20022.GetText(m.header, "CreDtTm")); err != nil {
+	parser := creationTimeParser{clockLayout: clockLayouts[0] + zoneLayouts[0]} // That of ISO 20022.
+	if m.writtenAtMs, err = parser.parse(iso20022.GetText(m.header, "CreDtTm")); err != nil {
 		return fmt.Errorf("CreDtTm %w", err)
 	}
 	return nil

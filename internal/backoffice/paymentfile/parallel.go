@@ -109,6 +109,10 @@ type rawTransaction struct {
 
 // parseTransactions sets the tree or an error of each transaction.
 func parseTransactions(transactions []rawTransaction, typeName string) {
+	if len(transactions) == 1 {
+		transactions[0].parseText(typeName)
+		return
+	}
 	var parsers sync.WaitGroup
 	for chunk := range slices.Chunk(transactions, 1+len(transactions)/min(runtime.GOMAXPROCS(0), maxParsers)) {
 		parsers.Go(func() {

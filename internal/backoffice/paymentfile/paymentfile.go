@@ -23,8 +23,13 @@ import (
 	"github.com/wickerline/wickerline/money"
 )
 
-// maxRecordBytes bounds a CSV row, and an XML transaction or token.
-const maxRecordBytes = 1 << 20
+const (
+	// maxRecordBytes bounds a CSV row, and an XML transaction or token, give or take readAheadBytes.
+	maxRecordBytes = 1 << 20
+	readAheadBytes = 4096
+	// prefixBytes show the format of a file.
+	prefixBytes = 512
+)
 
 // Options supply what a file does not say itself.
 type Options struct {
@@ -122,7 +127,7 @@ func Read(input io.Reader, options Options, handler Handler) error {
 		return fmt.Errorf(`decimal separator %q must be "." or ","`, separator)
 	}
 	source := newTextSource(input)
-	prefix, peekErr := source.Peek(512) // A read error recurs below.
+	prefix, peekErr := source.Peek(prefixBytes) // A read error recurs below.
 	if errors.Is(peekErr, io.EOF) && len(bytes.TrimSpace(prefix)) == 0 {
 		handler.HandleProblem(Problem{1, "the file is empty"})
 		return nil
@@ -136,7 +141,7 @@ func Read(input io.Reader, options Options, handler Handler) error {
 			"does; save it as UTF-8 text"})
 		return nil
 	}
-	pipeline := startPipeline(handler)
+	pipeline := &pipelinedHandler{target: handler}
 	err := read(source, options, pipeline)
 	err = cmp.Or(pipeline.finish(), err)
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem {
@@ -179,13 +184,20 @@ func (l *recordLimit) Read(buffer []byte) (int, error) {
 }
 
 func newTextSource(input io.Reader) textSource {
-	encoded := bufio.NewReaderSize(input, 1<<16)
+	bufferBytes := 1 << 16
+	if text, isInMemory := input.(*bytes.Reader); isInMemory { // A service reads thousands of short messages a second.
+		bufferBytes = min(bufferBytes, max(text.Len()+1, prefixBytes))
+	}
+	encoded := bufio.NewReaderSize(input, bufferBytes)
 	prefix, _ := encoded.Peek(len("\ufeff")) // A read error recurs in the next read.
 	hasMark := slices.ContainsFunc([]string{"\ufeff", "\xff\xfe", "\xfe\xff"}, func(mark string) bool {
 		return bytes.HasPrefix(prefix, []byte(mark))
 	})
-	limit := &recordLimit{input: bufio.NewReader(transform.NewReader(encoded, unicode.BOMOverride(transform.Nop)))}
-	return textSource{bufio.NewReader(limit), limit, hasMark}
+	limit := &recordLimit{input: encoded}
+	if hasMark {
+		limit.input = bufio.NewReader(transform.NewReader(encoded, unicode.BOMOverride(transform.Nop)))
+	}
+	return textSource{bufio.NewReaderSize(limit, min(bufferBytes, readAheadBytes)), limit, hasMark}
 }
 
 func (s textSource) startRecord() { s.limit.byteCount = 0 }

@@ -16,20 +16,27 @@ type pipelinedHandler struct {
 	err  error
 }
 
-func startPipeline(target Handler) *pipelinedHandler {
-	p := &pipelinedHandler{target: target, batches: make(chan []func() error, maxQueuedBatches),
-		done: make(chan struct{})}
+func runCalls(calls []func() error) error {
+	for _, call := range calls {
+		if err := call(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// startGoroutine precedes the first batch. A short file needs none.
+func (p *pipelinedHandler) startGoroutine() {
+	p.batches = make(chan []func() error, maxQueuedBatches)
+	p.done = make(chan struct{})
 	go func() {
 		defer close(p.done)
 		for batch := range p.batches {
-			for _, call := range batch {
-				if p.err = call(); p.err != nil {
-					return
-				}
+			if p.err = runCalls(batch); p.err != nil {
+				return
 			}
 		}
 	}()
-	return p
 }
 
 func (p *pipelinedHandler) queueCall(call func() error) error {
@@ -40,6 +47,9 @@ func (p *pipelinedHandler) queueCall(call func() error) error {
 }
 
 func (p *pipelinedHandler) sendCalls() error {
+	if p.done == nil {
+		p.startGoroutine()
+	}
 	calls := p.calls
 	p.calls = make([]func() error, 0, callsPerBatch)
 	select {
@@ -52,6 +62,9 @@ func (p *pipelinedHandler) sendCalls() error {
 
 // finish waits for the remaining calls, and returns the error of any call.
 func (p *pipelinedHandler) finish() error {
+	if p.done == nil {
+		return runCalls(p.calls)
+	}
 	_ = p.sendCalls() // Its error is returned below.
 	close(p.batches)
 	<-p.done

@@ -49,14 +49,14 @@ type Payment struct {
 	TransactionID        string         `json:"transaction_id,omitempty"`
 	EndToEndID           string         `json:"end_to_end_id,omitempty"`
 	Memo                 string         `json:"memo,omitempty"`
-	Details              *chain.Details `json:"details,omitempty"`
-	HasUnreadableDetails bool           `json:"details_unreadable,omitempty"`
+	Details              *chain.Details `json:"details,omitzero"`
+	HasUnreadableDetails bool           `json:"details_unreadable,omitzero"`
 	OriginalID           string         `json:"original_id,omitempty"`
 	HoldReference        string         `json:"hold_reference,omitempty"`
 	ExpiresAt            string         `json:"expires_at,omitempty"`
 	Reason
 	// Receipt is a document for client.Verifier.ImportReceipt.
-	Receipt json.RawMessage `json:"receipt,omitempty"`
+	Receipt json.RawMessage `json:"receipt,omitzero"`
 }
 
 func formatPayment(row *statementRow, status *importer.Status, currency client.Currency) Payment {
@@ -103,7 +103,7 @@ type Search struct {
 	Height uint64 `json:"height"`
 	// IndexStart is set unless the index starts at genesis.
 	IndexStart string         `json:"index_start,omitempty"`
-	HasMore    bool           `json:"has_more,omitempty"`
+	HasMore    bool           `json:"has_more,omitzero"`
 	Payments   []FoundPayment `json:"payments"`
 }
 

@@ -153,6 +153,9 @@ func (g *gatewayClient) sendPayment(operation *chain.Operation) (*chain.Receipt,
 	if err != nil {
 		return nil, err
 	}
+	if result.Receipt.Encoded == nil {
+		return nil, errRetry
+	}
 	receipt, err := codec.Decode(result.Receipt.Encoded, chain.ReadReceipt)
 	if err != nil {
 		return nil, fmt.Errorf("the receipt of id %q: %w", operation.ID, err)
