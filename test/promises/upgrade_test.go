@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"encoding/hex"
+	"errors"
 	"flag"
 	"slices"
 	"testing"
@@ -152,11 +153,26 @@ func (a *audit) verifySavedReceipts() {
 		file, err := a.network.Verifier.ExportReceipt(saved)
 		require.NoError(a.t, err)
 		imported, err := verifier.ImportReceipt(file)
+		if errors.Is(err, client.ErrRetiredKeys) {
+			imported, err = verifier.ImportReceipt(a.exportConfirmedReceipt(saved))
+		}
 		require.NoError(a.t, err, "receipt of %s %q at height %d",
 			saved.Signer, saved.Operation.ID, saved.Commit.Header.Height)
 		require.Equal(a.t, convertReceipt(saved), convertReceipt(imported))
 	}
 	a.logEvent("%d saved receipts verify from the genesis file", len(a.savedReceipts))
+}
+
+// exportConfirmedReceipt returns the file that "receipt confirm" prints.
+func (a *audit) exportConfirmedReceipt(saved *client.Receipt) []byte {
+	var confirmed *client.Receipt
+	require.NoError(a.t, retryFinalRead(a.t.Context(), func() (err error) {
+		confirmed, err = client.ConfirmReceipt(a.t.Context(), a.clients[a.members[0].Name].sdk, saved)
+		return err
+	}))
+	file, err := a.network.Verifier.ExportReceipt(confirmed)
+	require.NoError(a.t, err)
+	return file
 }
 
 // findLongestBlockGap returns the longest time between two blocks, until the last epoch has filled the pipeline.
