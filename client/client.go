@@ -138,7 +138,7 @@ func New(config Config) (*Client, error) {
 	c.answers.verifier, c.answers.timeout = config.Verifier, config.Timeout
 	c.answers.hasCacheFile = config.CacheFile != ""
 	c.answers.confirmCommit = func(ctx context.Context, commit Commit) error { return confirmEndedEpoch(ctx, c, commit) }
-	c.freshness.turn = make(chan struct{}, 1)
+	c.freshness.turn, c.freshness.slots = semaphore.NewWeighted(1), semaphore.NewWeighted(maxConcurrentChecks)
 	var err error
 	if c.key, err = newPaymentKey(config); err != nil {
 		return nil, err
@@ -174,7 +174,7 @@ func (c *Client) AdvanceHeight(height uint64) { c.answers.advanceHeight(height) 
 
 // SubmitAsync queues operation and returns at once. Unless it returns an error, it calls onResult
 // exactly once, with a verified receipt for exactly this operation or with an error; see the package
-// documentation. onResult may run on any goroutine. It may call SubmitAsync, and must not block.
+// documentation. onResult may run on any goroutine, beside others. It may call SubmitAsync, and must not block.
 //
 // Memo and Details are encrypted for the two parties, and the receipt has them in that form; see GetKeyring.
 func (c *Client) SubmitAsync(operation Operation, onResult func(*Receipt, error)) error {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/wickerline/wickerline/chain"
 )
@@ -23,14 +24,52 @@ const (
 	// epochTrustPeriod is how long after a height check one validator's freshness proof suffices. Later the verifier may
 	// lack an epoch change, and the retired keys that it trusts could sign a false proof.
 	epochTrustPeriod = 10 * time.Minute
+	// A check begins once the one before has ended or has run for checkSpacing, the time between two read barriers of
+	// 120 validators.
+	checkSpacing        = 50 * time.Millisecond
+	maxConcurrentChecks = 8
 )
 
 // freshnessCheck lets concurrent reads share a check of the chain's height, provided that it began after them.
 type freshnessCheck struct {
-	turn chan struct{} // Holds one element during a check.
+	// turn guards latest, and slots counts the running checks.
+	turn, slots *semaphore.Weighted
+	latest      *heightCheck
 	// startedAt is that of the last successful check, or nil.
 	startedAt  atomic.Pointer[time.Time]
 	futureTips futureTips
+}
+
+// heightCheck is one check of the chain's height.
+type heightCheck struct {
+	startedAt time.Time
+	done      chan struct{}
+}
+
+// joinCheck returns a check that has begun after calledAt. If isOwn, the caller runs it, and then calls endCheck.
+func (f *freshnessCheck) joinCheck(ctx context.Context, calledAt time.Time) (check *heightCheck, isOwn bool, err error) {
+	if err := f.turn.Acquire(ctx, 1); err != nil {
+		return nil, false, err
+	}
+	defer f.turn.Release(1)
+	if latest := f.latest; latest != nil && latest.startedAt.After(calledAt) {
+		return latest, false, nil
+	} else if latest != nil {
+		select {
+		case <-latest.done:
+		case <-time.After(time.Until(latest.startedAt.Add(checkSpacing))):
+		}
+	}
+	if err := f.slots.Acquire(ctx, 1); err != nil {
+		return nil, false, err
+	}
+	f.latest = &heightCheck{startedAt: time.Now(), done: make(chan struct{})}
+	return f.latest, true, nil
+}
+
+func (f *freshnessCheck) endCheck(check *heightCheck) {
+	close(check.done)
+	f.slots.Release(1)
 }
 
 func (f *freshnessCheck) hasCheckAfter(instant time.Time) bool {
@@ -71,21 +110,31 @@ func (c *Client) confirmHeight(ctx context.Context) error {
 	if isReached, err := reachRequestedBound(ctx, c); isReached || err != nil {
 		return err
 	}
-	select {
-	case c.freshness.turn <- struct{}{}:
-		defer func() { <-c.freshness.turn }()
-	case <-ctx.Done():
-		return explainUnprovenHeight(ctx.Err())
+	for joinAfter := calledAt; !c.freshness.hasCheckAfter(calledAt); {
+		check, isOwn, err := c.freshness.joinCheck(ctx, joinAfter)
+		if err != nil {
+			return explainUnprovenHeight(err)
+		} else if isOwn {
+			defer c.freshness.endCheck(check)
+			return checkHeight(ctx, c, check.startedAt)
+		}
+		select {
+		case <-check.done:
+			joinAfter = check.startedAt // It may have failed.
+		case <-ctx.Done():
+			return explainUnprovenHeight(ctx.Err())
+		}
 	}
-	if c.freshness.hasCheckAfter(calledAt) {
-		return nil
-	}
+	return nil
+}
+
+// checkHeight runs the check that has begun at startedAt.
+func checkHeight(ctx context.Context, c *Client, startedAt time.Time) error {
 	type tip struct {
 		endpoint *endpoint
 		height   uint64
 		isProven bool
 	}
-	startedAt := time.Now()
 	round := readRound[tip]{
 		client: c, needsWitness: !c.config.Verifier.trustsSingleProof(), firstHedgeDelay: barrierHedgeDelay,
 	}
@@ -102,7 +151,9 @@ func (c *Client) confirmHeight(ctx context.Context) error {
 			answer.endpoint.demote()
 		}
 	}
-	c.freshness.startedAt.Store(&startedAt)
+	if !c.freshness.hasCheckAfter(startedAt) {
+		c.freshness.startedAt.Store(&startedAt)
+	}
 	c.config.Verifier.heightConfirmedAt.Store(&startedAt)
 	return nil
 }

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -122,4 +123,39 @@ func TestKnownIssueReadUnderProtocolV4OmitsARecentBlock(t *testing.T) {
 	latest, err := apitest.NewClient(t, config).GetCommit(t.Context(), 0)
 	require.NoError(t, err)
 	require.Less(t, latest.Header.Height, confirmed.Header.Height)
+}
+
+func TestReadDuringAHeightCheckStartsAnother(t *testing.T) {
+	t.Parallel()
+	network := apitest.Start(t, apitest.Options{})
+	var holdsNext atomic.Bool
+	isHeld := make(chan struct{})
+	// A held request keeps the connection active, so that the client does not ask on a spare one.
+	holdRequest := http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		w.Header().Set("Content-Type", "application/proto")
+		close(isHeld)
+		for request.Context().Err() == nil {
+			_, _ = w.Write([]byte{0})
+			_ = http.NewResponseController(w).Flush()
+			time.Sleep(time.Millisecond)
+		}
+	})
+	config := network.GetClientConfig(0)
+	config.Endpoints = []string{startProxy(t, network.Validators[0], func(method string) http.Handler {
+		if method == "GetFreshnessProof" && holdsNext.Swap(false) {
+			return holdRequest
+		}
+		return nil
+	})}
+	config.DialContext, config.DisableFallback = nil, true
+	c := apitest.NewClient(t, config)
+	_, _, err := c.GetAccount(t.Context(), debitAccount)
+	require.NoError(t, err)
+	holdsNext.Store(true)
+	go func() { _, _, _ = c.GetAccount(t.Context(), debitAccount) }()
+	<-isHeld
+	barrierCount := network.BarrierCount.Load()
+	_, _, err = c.GetAccount(t.Context(), debitAccount)
+	require.NoError(t, err)
+	require.Greater(t, network.BarrierCount.Load(), barrierCount)
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -123,7 +124,7 @@ func (ss *session) handleResponse(ctx context.Context, message *apiv1.SubmitStre
 			response.Refusals = append(response.Refusals, converted)
 		}
 	}
-	s.applyInput(func(now time.Time) { s.machine.HandleResponse(now, ss.id, response) })
+	s.runCallbacks(s.advanceMachine(func(now time.Time) { s.machine.HandleResponse(now, ss.id, response) }))
 	return nil
 }
 
@@ -162,17 +163,21 @@ func (ss *session) verifyResults(
 			}
 		}
 	}
-	for index, result := range message.GetResults() {
-		if batches[index] == nil {
-			continue // Another validator answered first, or the submission timed out.
+	operationCount := 0
+	for _, batch := range batches {
+		if batch != nil { // Otherwise another validator has answered first.
+			operationCount += len(batch.Operations)
 		}
-		receipts, err := verifyBatchResult(result, commits, batches[index])
-		if err != nil {
-			return nil, err
-		}
-		results = append(results, submission.BatchResult{BatchID: batches[index].ID, Receipts: receipts})
 	}
-	return results, nil
+	results, errs := make([]submission.BatchResult, len(batches)), make([]error, len(batches))
+	runJobs(len(batches), operationCount, func(index int) {
+		if batch := batches[index]; batch != nil {
+			results[index].BatchID = batch.ID
+			results[index].Receipts, errs[index] = verifyBatchResult(message.GetResults()[index], commits, batch)
+		}
+	})
+	results = slices.DeleteFunc(results, func(result submission.BatchResult) bool { return result.Receipts == nil })
+	return results, cmp.Or(errs...)
 }
 
 // verifyBatchResult returns one receipt per operation of batch. commits are already verified.

@@ -45,10 +45,20 @@ func newSubmitter(c *Client) *submitter {
 	return s
 }
 
-// applyInput passes one input to the machine and advances it. Callbacks run after the mutex is released, so that
-// they may submit.
+type completion = submission.Completion[resultCallback]
+
+// applyInput is advanceMachine whose callbacks run on another goroutine. Callbacks that submit again would otherwise
+// run further callbacks, and in an overload never return.
 func (s *submitter) applyInput(input func(now time.Time)) {
+	if completions := s.advanceMachine(input); len(completions) > 0 {
+		go s.runCallbacks(completions)
+	}
+}
+
+// advanceMachine passes one input to the machine and advances it. The caller passes the result to runCallbacks.
+func (s *submitter) advanceMachine(input func(now time.Time)) []completion {
 	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	now := time.Now()
 	input(now)
 	if deadline := s.machine.Advance(now); !deadline.IsZero() && (s.timerAt.IsZero() || deadline.Before(s.timerAt)) {
@@ -62,16 +72,22 @@ func (s *submitter) applyInput(input func(now time.Time)) {
 	if s.machine.IsInOutage() {
 		s.client.directory.reportOutage()
 	}
-	completions := s.machine.TakeCompletions()
-	s.mutex.Unlock()
-	for _, completion := range completions {
-		for index, callback := range completion.Tokens {
-			callback(s.getResult(&completion, index))
-		}
-	}
+	return s.machine.TakeCompletions()
 }
 
-func (s *submitter) getResult(completion *submission.Completion[resultCallback], index int) (*Receipt, error) {
+func (s *submitter) runCallbacks(completions []completion) {
+	operationCount := 0
+	for index := range completions {
+		operationCount += len(completions[index].Tokens)
+	}
+	runJobs(len(completions), operationCount, func(completionIndex int) {
+		for index, callback := range completions[completionIndex].Tokens {
+			callback(s.getResult(&completions[completionIndex], index))
+		}
+	})
+}
+
+func (s *submitter) getResult(completion *completion, index int) (*Receipt, error) {
 	switch {
 	case completion.IsPending:
 		return nil, s.client.newPendingError(&completion.Operations[index], convertMachineError(completion.Cause))
@@ -130,10 +146,10 @@ func (s *submitter) setPublishedEndpoints(published []submission.PublishedEndpoi
 }
 
 func (s *submitter) close() {
-	s.applyInput(func(now time.Time) {
+	s.runCallbacks(s.advanceMachine(func(now time.Time) {
 		s.machine.Close(now)
 		s.timer.Stop()
-	})
+	}))
 }
 
 // beginVerification returns, for each result, a batch with its operations, or nil if they need no result.

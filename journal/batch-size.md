@@ -27,6 +27,9 @@ A fixed 48 KiB would send the first batches of a burst over cold connections, at
 only if the network is busy, which the advertised gap shows, and the firm is too, which its credit shows. At 4,000/s nothing changes.
 The TypeScript client is unchanged.
 
+Later the credit alone became the rule, since it grows only with use, and so already shows a warm connection. The gap had kept the batches of the
+busiest firm at 17 KiB at 60,000/s. At 4,000/s no firm's credit reaches the 576 KiB from which a batch grows.
+
 An origin used to send a batch above 13 KiB to every site itself. The busiest would then upload its firm's traffic six to twelve
 times, so under high load these batches go through the site's collectors like the others. On 24 machines that measured the same
 (23.6 against 24.0 MB/s), since each of a site's four members is then a quarter of the collectors. It was not timed on 120.

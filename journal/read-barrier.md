@@ -78,5 +78,5 @@ Four validators on loopback, on 32 cores that other jobs kept busy; the Go SDK's
 | 100 readers, with transfers | 14 / 20 | 15 / 216 | 20 / 33 | 39 / 79 |
 | One reader, one validator paused | 1.6 / 4.4 | 13 / 14 | 13 / 17 | 17 / 36 |
 
-A silent validator costs its hub's bundle delay of 10 ms. A Go client runs one height check at a time, so a read that arrives during one waits for up to two
-barriers; overlapping them is not built.
+A silent validator costs its hub's bundle delay of 10 ms. A Go client then ran one height check at a time, so a read that arrived during one waited for up to two
+barriers. It now starts a further one after 50 ms, up to eight at once; that was not timed.

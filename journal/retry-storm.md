@@ -24,13 +24,14 @@ millisecond. Such a batch now remains, unsent, while its deadline is far.
 
 ## A slow network is no reason to fail over
 
-With retries attached, a network with too little processor time still left over a third of the transfers pending. Clients failed over, and sent their batches again, for three reasons.
+With retries attached, a network with too little processor time still left over a third of the transfers pending. Clients failed over, and sent their batches again, for four reasons.
 
 | Cause | Change |
 |---|---|
 | The result timeout follows the mean latency, which lags a sudden slowdown | Each response states `expected_latency_ms`: twice the longest recent height, or the time without a commit. The client takes the lowest statement of its healthy sessions, so one validator's false statement delays no failover |
 | "Its disk has not stored the block" counted from the block's proposal. Once consensus took 2 s, nearly every validator said "not ready" after each decision | For batches it counts from the decision. Reads keep the old bound, which limits their staleness under protocol 4 |
-| A batch without a result for 15 s counted as dropped, also in a queue that was simply that long | Only if a later batch has been answered |
+| A batch without a result for 15 s counted as dropped, also in a queue that was simply that long | It must have been the oldest for 15 s. The first attempt asked for a later batch with a result, but a block's last bytes go to any batch that fits |
+| A busy validator was silent for 200 to 700 ms | While every session states over 2 s, a quarter of that is added to the allowed silence. In a later run that cut the resent batches from 2,814 to 434 |
 
 ## Measurements
 
@@ -42,5 +43,4 @@ Simulator, 6 validators, `retry-storm` for 40 s at 1,500/s with processors 60 ti
 | Stated latency | 0 | 16.4 s | 12,495 | 1,224 | 130,678 |
 | Slow consensus accepts batches | 0 | 8.3 s | 4,206 | 3 | About 120,000 |
 
-The remaining failovers there are the simulator's: its heartbeats wait for the replica's thread, and real ones do not.
 With full blocks every 2 s at 600/s, the third cause moved 1,236 batches, and none without it.

@@ -62,8 +62,6 @@ type session struct {
 	outstandingBatches int
 	// resultAt is the time of its last result, or of the batch that ended its idleness.
 	resultAt time.Time
-	// answeredSentAt is the latest time at which a batch was sent that it has answered.
-	answeredSentAt time.Time
 	// silentSince is the time of its last message, or of the request that ended its idleness.
 	silentSince time.Time
 	pingedAt    time.Time

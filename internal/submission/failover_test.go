@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
 )
 
 func TestHealthyEndpointGetsEveryBatchOnce(t *testing.T) {
@@ -234,4 +236,13 @@ func TestEndpointThatFalselyRefusesIsLeft(t *testing.T) {
 	n.runLoad(20 * time.Second)
 	require.LessOrEqual(t, n.finishLoad(), healthyLatency)
 	require.Less(t, n.validators[0].batchCount, n.operationCount/5)
+}
+
+func TestEndpointThatDropsOneBatchIsLeft(t *testing.T) {
+	n := newFakeNetwork(t, 3, 3)
+	refuseAffectedBatches(nil, n.validators[0])
+	n.enqueueAffected(chain.Operation{Kind: chain.KindCloseAccount, Debit: "a/b"}, 1)
+	n.advanceMachine()
+	n.runLoad(20 * time.Second)
+	require.Less(t, n.finishLoad(), n.machine.config.BatchLifetime/2+time.Second)
 }

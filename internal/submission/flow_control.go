@@ -3,14 +3,12 @@ package submission
 import "time"
 
 const (
-	// A batch of smallBatchBytes crosses between sites within one initial congestion window. From a gap of busyBatchGap
-	// the validators' CPU time for each batch matters more, and the limit grows up to largeBatchBytes. It follows the
-	// square of the gap, which is proportional to the network's pending bytes.
-	smallBatchBytes = 12 << 10
-	largeBatchBytes = 48 << 10
-	busyBatchGap    = 25 * time.Millisecond
-	// minBatchesPerCredit keeps small the batches of a firm that sends too little to keep its connections warm.
-	minBatchesPerCredit = 48
+	// A batch of smallBatchBytes crosses between sites within one initial congestion window. A credit grows with its use,
+	// so a firm with batchesPerCredit of them keeps its connections warm. Its batches then grow up to largeBatchBytes,
+	// which saves the validators' CPU time for each batch. See journal/batch-size.md.
+	smallBatchBytes  = 12 << 10
+	largeBatchBytes  = 48 << 10
+	batchesPerCredit = 48
 	// A validator's credit counts only within these bounds, so that a faulty one cannot stop the client.
 	minCreditBytes = 2 * smallBatchBytes
 	maxBatchGap    = 500 * time.Millisecond
@@ -57,9 +55,7 @@ func (f *flowControl) getSendTime(canGrow bool) time.Time {
 
 // getMaxBatchBytes returns the size of the operations at which a batch ends.
 func (f *flowControl) getMaxBatchBytes() int {
-	ratio := max(1, float64(f.credit.BatchGap)/float64(busyBatchGap))
-	byteCount := min(smallBatchBytes*ratio*ratio, float64(f.credit.ByteCount/minBatchesPerCredit), largeBatchBytes)
-	return max(smallBatchBytes, int(byteCount))
+	return int(min(max(smallBatchBytes, f.credit.ByteCount/batchesPerCredit), largeBatchBytes))
 }
 
 // hasCapacity reports whether a further batch may be outstanding. A stall or a full refusal allows only one batch

@@ -132,14 +132,13 @@ func TestAdvertisedGapIsKeptUpToItsBound(t *testing.T) {
 	}
 }
 
-func TestBatchesGrowOnlyForABusyFirmInABusyNetwork(t *testing.T) {
+func TestBatchesGrowOnlyForABusyFirm(t *testing.T) {
 	for name, test := range map[string]struct {
 		credit        Credit
 		expectedBytes int
 	}{
-		"idle network":  {Credit{ByteCount: 8 << 20, BatchGap: busyBatchGap}, smallBatchBytes},
-		"small firm":    {Credit{ByteCount: 256 << 10, BatchGap: 4 * busyBatchGap}, smallBatchBytes},
-		"busy":          {Credit{ByteCount: 8 << 20, BatchGap: 3 * busyBatchGap / 2}, 27 << 10},
+		"small firm":    {Credit{ByteCount: 256 << 10, BatchGap: 100 * time.Millisecond}, smallBatchBytes},
+		"busy firm":     {Credit{ByteCount: batchesPerCredit * 27 << 10, BatchGap: 10 * time.Millisecond}, 27 << 10},
 		"faulty credit": {Credit{ByteCount: math.MaxUint64, BatchGap: math.MaxInt64}, largeBatchBytes},
 	} {
 		t.Run(name, func(t *testing.T) {

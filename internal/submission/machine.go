@@ -26,6 +26,9 @@ type Machine[Token any] struct {
 	// checkAlarm covers all timeouts. An input that can change one schedules it for the present.
 	checkAlarm alarm
 	isClosed   bool
+	// oldest has been the oldest submission from oldestSince on.
+	oldest      *submission[Token]
+	oldestSince time.Time
 }
 
 // New returns a Machine without sessions. config has at least one endpoint, and no zero limit or duration.
@@ -121,7 +124,7 @@ func (m *Machine[Token]) checkTimeouts(now time.Time) {
 }
 
 // checkResultTimeouts fails the endpoints that respond but deliver no results, or that hold one batch
-// for half of its lifetime while they answer later ones.
+// for half of its lifetime while they answer others.
 func (m *Machine[Token]) checkResultTimeouts(now time.Time) {
 	for _, open := range m.pool.sessions {
 		if open.outstandingBatches == 0 {
@@ -147,7 +150,10 @@ func (m *Machine[Token]) checkResultTimeouts(now time.Time) {
 	if oldest == nil || oldest.session == nil || oldest.session.endpoint.failure != nil {
 		return
 	}
-	if age := now.Sub(oldest.sentAt); age > m.config.BatchLifetime/2 && oldest.session.answeredSentAt.After(oldest.sentAt) {
+	if oldest != m.oldest { // In a long queue every batch waits long, but none is the oldest for long.
+		m.oldest, m.oldestSince = oldest, now
+	}
+	if age := now.Sub(getLater(oldest.sentAt, m.oldestSince)); age > m.config.BatchLifetime/2 {
 		e := oldest.session.endpoint
 		cause := fmt.Errorf("%s has not answered one batch for %s", e.address, age.Round(time.Second))
 		m.pool.failEndpoint(now, e, failureNoResult, cause)
@@ -252,6 +258,7 @@ func (m *Machine[Token]) signIfNeeded(now time.Time, sub *submission[Token]) err
 		if m.queue.byBatchID[batch.ID] == nil {
 			sub.operations, sub.batches = batch.Operations, append(sub.batches, batch)
 			sub.receivers, sub.isExpired = nil, false
+			sub.byteCount = min(sub.byteCount, len(batch.Encoded)) // Version 2 is more compact than its operations.
 			m.queue.byBatchID[batch.ID], m.flow.lastBatchAt = sub, now
 			return nil
 		}

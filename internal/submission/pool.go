@@ -225,11 +225,27 @@ func newSilenceError(now time.Time, silent *session) error {
 	return fmt.Errorf("%s has not responded for %s", silent.endpoint.address, duration)
 }
 
+// computeCongestionMargin returns the further silence that is allowed while every validator expects seconds of latency.
+// Their processors may be saturated, and a failover then costs more than it can gain.
+func (p *pool) computeCongestionMargin() time.Duration {
+	latency, hasStatement := maxResultTimeout, false
+	for _, open := range p.sessions {
+		if open.hasResponded && open.endpoint.failure == nil {
+			latency, hasStatement = min(latency, open.credit.ExpectedLatency), true
+		}
+	}
+	if !hasStatement || latency < congestedLatency {
+		return 0
+	}
+	return latency / 4
+}
+
 func (p *pool) checkResponseTimeout(now time.Time, open *session) {
 	if !open.isAwaitingMessage() {
 		return
 	}
-	if !open.isSuspected && p.alarm.checkDue(now, open.silentSince.Add(open.computeResponseTimeout())) {
+	timeout := open.computeResponseTimeout() + p.computeCongestionMargin()
+	if !open.isSuspected && p.alarm.checkDue(now, open.silentSince.Add(timeout)) {
 		if open.isSuspected = true; open.endpoint == p.current || open.outstandingBatches > 0 {
 			p.lastFailure = cmp.Or(p.lastFailure, newSilenceError(now, open))
 			p.reconfirmStandbys(now, open)

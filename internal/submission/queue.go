@@ -71,6 +71,8 @@ type queue[Token any] struct {
 	pendingClassCounts [classCount]int
 	completions        []Completion[Token]
 	scratch            codec.Writer
+	// lastLength is the number of operations in the latest submission, and so the likely one of the next.
+	lastLength int
 }
 
 // addCall appends to the last submission while that is unsigned and has space, or else to a new one. Cancels have
@@ -97,10 +99,12 @@ func (q *queue[Token]) addCall(config *Config, maxBatchBytes int, call *Call[Tok
 			openedAt: receivedAt, callerDeadline: call.getDeadline(config.Timeout),
 			batchLoad: batchLoad{class: class}, isVersion2: isVersion2,
 		}
+		last.operations, last.tokens = make([]chain.Operation, 0, q.lastLength+1), make([]Token, 0, q.lastLength+1)
 		q.insertWaiting(last)
 		q.unsent = slices.Insert(q.unsent, endIndex, last)
 	}
 	last.operations, last.tokens = append(last.operations, *operation), append(last.tokens, call.Token)
+	q.lastLength = len(last.operations)
 	last.byteCount += len(q.scratch.Buffer)
 	if expiresAt := receivedAt.Add(config.Timeout); expiresAt.After(last.expiresAt) {
 		last.expiresAt = expiresAt

@@ -82,9 +82,6 @@ func (m *Machine[Token]) handleReceipts(
 	if sender.endpoint.failure == nil {
 		sender.endpoint.failureCount = 0
 	}
-	if sub.session == sender {
-		sender.answeredSentAt = getLater(sender.answeredSentAt, sub.sentAt)
-	}
 	for _, contradicted := range sub.refusingEndpoints {
 		if contradicted != sender.endpoint && contradicted.failure == nil {
 			cause := fmt.Errorf("%s has refused a batch that another validator has accepted", contradicted.address)

@@ -148,3 +148,16 @@ func TestStandbysOfferFromBeforeASlowdownCausesNoFailover(t *testing.T) {
 		require.Zero(t, countBatches(n.validators[1:]...))
 	}
 }
+
+func TestBriefSilenceInACongestedNetworkCausesNoFailover(t *testing.T) {
+	n := newFakeNetwork(t, 3, 3)
+	for _, v := range n.validators {
+		v.credit.ExpectedLatency = 4 * time.Second
+	}
+	n.runLoad(3 * time.Second)
+	n.validators[0].isFrozen = true
+	n.runLoad(time.Second)
+	require.Zero(t, countBatches(n.validators[1:]...))
+	n.runLoad(time.Second)
+	require.Positive(t, countBatches(n.validators[1:]...))
+}

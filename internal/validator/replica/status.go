@@ -169,7 +169,7 @@ func (r *Replica) IsReady() bool {
 func AcceptsBatches(r *Replica) bool {
 	view := r.getView()
 	return !r.config.IsObserver && r.hasCaughtUp(view) && !r.isCutOff(view, r.peers) &&
-		!(r.isDiskBehind(view, r.peers) && r.log.IsDiskOverdue(view.Now))
+		(!r.isDiskBehind(view, r.peers) || !r.log.IsDiskOverdue(view.Now))
 }
 
 func (c *components) isCutOff(view component.View, table *peers.Table) bool {
