@@ -16,6 +16,9 @@ type KeyRole struct {
 	IsScreeningOnly bool `json:"screening_only,omitempty"`
 	// Limits, if not empty, lists the only currencies that the key may pay, issue or redeem.
 	Limits []KeyLimit `json:"limits,omitempty"`
+	// Accounts, if not empty, lists the only accounts of its member for which the key signs. It requires protocol 5, has
+	// its own action and record, and is in neither the encoding nor the JSON form of the role.
+	Accounts []string `json:"-"`
 }
 
 // KeyLimit bounds the minor units of one currency that a key pays. A zero amount is no bound.
@@ -30,7 +33,9 @@ type KeyLimit struct {
 }
 
 // IsRestricted reports whether the role restricts its key in any way.
-func (k KeyRole) IsRestricted() bool { return k.IsReadOnly || k.IsScreeningOnly || len(k.Limits) > 0 }
+func (k KeyRole) IsRestricted() bool { return k.limitsAmounts() || len(k.Accounts) > 0 }
+
+func (k KeyRole) limitsAmounts() bool { return k.IsReadOnly || k.IsScreeningOnly || len(k.Limits) > 0 }
 
 // HasKeyControls reports whether the role is screening-only or has a daily limit, which protocol 2 cannot decode.
 func (k KeyRole) HasKeyControls() bool { return k.getForm() >= roleScreeningOnly }
@@ -50,7 +55,7 @@ func (k KeyRole) FindLimit(currency string) (limit KeyLimit, isPermitted bool) {
 	if index >= 0 {
 		return k.Limits[index], true
 	}
-	return KeyLimit{}, !k.IsRestricted()
+	return KeyLimit{}, !k.limitsAmounts()
 }
 
 // CheckKeyRoles decides whether one member's keys with roles may pay totals: at most 2^63 by currency. That takes

@@ -35,6 +35,11 @@ const (
 	ReasonStaleAlias
 	// ReasonAliasRequired refuses a payment or a cancel without its IDAlias, once its payer has imported payments.
 	ReasonAliasRequired
+	// The next three are rejections. The first two name the side that a Suspension stops.
+	ReasonPayerSuspended
+	ReasonPayeeSuspended
+	// ReasonAccountNotPermitted means that a key has signed for an account outside its KeyRole.Accounts.
+	ReasonAccountNotPermitted
 )
 
 var paymentReasonNames = []string{
@@ -42,4 +47,5 @@ var paymentReasonNames = []string{
 	"return_limit", "leg_id_used", "leg_too_old", "key_limit_exceeded", "approval_required", "invalid_approval",
 	"hold_accepted", "hold_rejected", "withdrawn", "daily_limit_exceeded", "precondition_failed",
 	"history_not_checked", "id_time_mismatch", "obsolete_form", "change_applied", "stale_alias", "alias_required",
+	"payer_suspended", "payee_suspended", "account_not_permitted",
 }

@@ -11,7 +11,24 @@ const (
 	// AdmissionRecords are followed by the name of a firm or participant that joined under protocol 5, and hold the
 	// height of that block, for DecodeRecordInteger.
 	AdmissionRecords = "admitted/"
+	// OperatorRecord holds the SchemeOperator, if one is appointed.
+	OperatorRecord = "operator"
+	// SuspensionRecords are followed by MEMBER/AUTHORITY, and hold a Suspension.
+	SuspensionRecords = "suspension/"
+	// AgentRecords are followed by a code, and hold an Agent.
+	AgentRecords = "agent/"
+	// KeyAccountRecords are followed by MEMBER/KEY, and hold the list of that key's KeyRole.Accounts.
+	KeyAccountRecords = "key-accounts/"
+	// SupplyRecords are followed by a currency, and hold the sum of its balances, for DecodeSum.
+	SupplyRecords = "supply/"
+	// IssuanceRecords are followed by CURRENCY/ISSUER, and hold the sums issued and redeemed under protocol 5.
+	IssuanceRecords = "issuance/"
 )
+
+// ListGovernedRecordKinds returns the prefixes of the records that only governance changes.
+func ListGovernedRecordKinds() []string {
+	return []string{SponsorRecords, AdmissionRecords, OperatorRecord, SuspensionRecords, AgentRecords, KeyAccountRecords}
+}
 
 // GetSchemeRange returns the bounds of the keys of the scheme's records that continue with prefix.
 func GetSchemeRange(prefix string) (start, end string) {

@@ -2,10 +2,15 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"maps"
+	"math/big"
+	"slices"
 	"strings"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/codec"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
@@ -53,4 +58,73 @@ func (r SchemeReader) GetSponsor(ctx context.Context, member string) (string, er
 func (r SchemeReader) GetAdmissionHeight(ctx context.Context, member string) (uint64, error) {
 	values, err := r.fetchRecords(ctx, chain.AdmissionRecords, member)
 	return uint64(chain.DecodeRecordInteger(values[member])), err
+}
+
+// The scheme's records.
+type (
+	Suspension     = chain.Suspension
+	SchemeOperator = chain.SchemeOperator
+	Agent          = chain.Agent
+)
+
+// listDecoded returns the values of the records of kind, in order of their names.
+func listDecoded[T any](ctx context.Context, r SchemeReader, kind string, read func(*codec.Reader) T) ([]T, error) {
+	values, err := r.fetchRecords(ctx, kind, "")
+	decoded := make([]T, len(values))
+	for index, name := range slices.Sorted(maps.Keys(values)) {
+		if err == nil {
+			decoded[index], err = codec.Decode([]byte(values[name]), read)
+		}
+	}
+	return decoded, err
+}
+
+// GetOperator returns the zero SchemeOperator if none is appointed.
+func (r SchemeReader) GetOperator(ctx context.Context) (SchemeOperator, error) {
+	operators, err := listDecoded(ctx, r, chain.OperatorRecord, chain.ReadSchemeOperator)
+	return append(operators, SchemeOperator{})[0], err
+}
+
+// ListSuspensions returns the suspensions in force, in order of member.
+func (r SchemeReader) ListSuspensions(ctx context.Context) ([]Suspension, error) {
+	return listDecoded(ctx, r, chain.SuspensionRecords, chain.ReadSuspension)
+}
+
+// ListAgents returns the directory of agents, in order of code.
+func (r SchemeReader) ListAgents(ctx context.Context) ([]Agent, error) {
+	return listDecoded(ctx, r, chain.AgentRecords, chain.ReadAgent)
+}
+
+// ListKeyAccounts returns the accounts of each payment key of member that is limited to some.
+func (r SchemeReader) ListKeyAccounts(ctx context.Context, member string) (map[PublicKey][]string, error) {
+	values, err := r.fetchRecords(ctx, chain.KeyAccountRecords+member+"/", "")
+	accountsByKey := make(map[PublicKey][]string, len(values))
+	for text, value := range values {
+		var key PublicKey
+		keyErr := key.UnmarshalText([]byte(text))
+		accounts, listErr := codec.Decode([]byte(value), func(r *codec.Reader) []string {
+			return codec.ReadList(r, 1, (*codec.Reader).ReadString8)
+		})
+		accountsByKey[key], err = accounts, errors.Join(err, keyErr, listErr)
+	}
+	return accountsByKey, err
+}
+
+// Issuance is the minor units of one currency that an issuer has issued and redeemed under protocol 5.
+type Issuance struct{ Issued, Redeemed *big.Int }
+
+// GetSupply returns the sum of all balances in currency, in minor units.
+func (r SchemeReader) GetSupply(ctx context.Context, currency string) (*big.Int, error) {
+	values, err := r.fetchRecords(ctx, chain.SupplyRecords, currency)
+	return chain.DecodeSum(values[currency], 0), err
+}
+
+// ListIssuances returns the sums of each issuer that has issued or redeemed currency.
+func (r SchemeReader) ListIssuances(ctx context.Context, currency string) (map[string]Issuance, error) {
+	values, err := r.fetchRecords(ctx, chain.IssuanceRecords+currency+"/", "")
+	issuances := make(map[string]Issuance, len(values))
+	for issuer, value := range values {
+		issuances[issuer] = Issuance{chain.DecodeSum(value, 0), chain.DecodeSum(value, 1)}
+	}
+	return issuances, err
 }

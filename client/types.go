@@ -131,6 +131,9 @@ const (
 	ReasonHistoryNotChecked     = chain.ReasonHistoryNotChecked
 	ReasonObsoleteForm          = chain.ReasonObsoleteForm
 	ReasonStaleAlias            = chain.ReasonStaleAlias
+	ReasonPayerSuspended        = chain.ReasonPayerSuspended
+	ReasonPayeeSuspended        = chain.ReasonPayeeSuspended
+	ReasonAccountNotPermitted   = chain.ReasonAccountNotPermitted
 	ReasonAliasRequired         = chain.ReasonAliasRequired
 	ReasonIDTimeMismatch        = chain.ReasonIDTimeMismatch
 )

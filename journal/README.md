@@ -57,6 +57,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [quotas](quotas.md) | How is a flood bounded when it looks like a payroll? |
 | [disk-budget](disk-budget.md) | How does each member get a volume that nobody can take, and what does an old ID cost? |
 | [participants](participants.md) | How does a member pay, and keep its history, without a validator? |
+| [scheme-controls](scheme-controls.md) | How are a suspension, a directory and a key's accounts bounded, and kept from older clients? |
 | [permanent-cancels](permanent-cancels.md) | How does an ID keep one outcome although IDs are forgotten? |
 | [ledger-state](ledger-state.md) | How are millions of accounts hashed and executed speculatively? |
 | [block-execution](block-execution.md) | Where does the time of a full block's execution go? |

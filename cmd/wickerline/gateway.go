@@ -56,7 +56,8 @@ twice, on any instance. GET /openapi.yaml describes the interface.`,
 	flags.StringVar(&o.tlsKeyPath, "tls-key", "", "PEM `FILE` with that certificate's key")
 	flags.StringVar(&o.indexPath, "index", "",
 		"index `FILE` of this instance alone (default FIRM.gateway.index beside the profile)")
-	flags.StringVar(&o.agentsPath, "agents", "", "CSV `FILE` that maps each BIC, member ID or LEI to an account")
+	flags.StringVar(&o.agentsPath, "agents", "", "CSV `FILE` that maps each BIC, member ID or LEI to an account "+
+		"(default: the chain's directory)")
 	flags.StringVar(&o.timeZone, "time-zone", "", "`ZONE` of settlement dates and times that name none")
 	flags.DurationVar(&o.holdLifetime, "hold-for", 24*time.Hour, "time that the payee has to accept a hold")
 	flags.DurationVar(&o.instantTimeout, "instant-timeout", 10*time.Second,

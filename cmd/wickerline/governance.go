@@ -52,6 +52,7 @@ func newGovernanceShowCommand() *cobra.Command {
 				"chain_id": snapshot.ChainID, "height": snapshot.Height, "parameters": state.Parameters,
 				"pending_protocol": state.PendingProtocol, "may_be_outdated": mayBeOutdated,
 				"firms": state.Firms, "issuers": state.Issuers, "currencies": state.Currencies,
+				"operator": state.Operator, "suspensions": state.Suspensions,
 				"participants": state.Participants, "volume_sum": state.SumVolumes(),
 				"quotas": state.ListQuotas(), "declarations": state.Declarations, "observers": state.Observers,
 			})
@@ -79,6 +80,7 @@ func newGovernanceProposeCommand() *cobra.Command {
 		Long: "Write an unsigned change. Its actions apply together or not at all:\n\n" +
 			operator.DescribeActionSyntax() +
 			"\nKEY is a public key. " + operator.KeyRoleSyntax +
+			"\nSCOPE is debits, credits or all. The ACCOUNTS '*' remove a key's limit to accounts." +
 			"\nPARAMETER is max_block_bytes, min_block_interval_ms or id_retention_ms.\n\"wickerline governance " +
 			"show\" lists each QUOTA; the VALUE 0 removes a setting.",
 		Example: "  wickerline governance propose --output change.json set_stake acme 3 remove_firm initech",
@@ -112,7 +114,7 @@ func newGovernanceProposeCommand() *cobra.Command {
 		"genesis `FILE` of the chain (default ./"+home.GenesisFileName+", else the client profile's)")
 	flags.StringVar(&outputPath, "output", "", "change `FILE` to create")
 	flags.StringVar(&author, "author", "",
-		"`NAME` of the firm or issuer that changes its own keys or address without a vote")
+		"`NAME` of the member that changes its own settings without a vote, or "+governance.OperatorAuthor)
 	flags.DurationVar(&lifetime, "expires-in", 7*24*time.Hour, "time until the change can no longer apply")
 	flags.BoolVar(&omitsEncryptionKeys, "omit-encryption-keys", false,
 		"leave out the set_encryption_key of a descriptor, which a chain under protocol 1 rejects")
@@ -315,6 +317,7 @@ func writeGovernance(w io.Writer, chainID chain.Hash, state *governance.State) e
 	if state.GetDiskBudget() > 0 {
 		fields = append(fields, "disk budget", fmt.Sprintf("%d of %d bytes are assigned", state.SumVolumes(), state.GetDiskBudget()))
 	}
+	fields = appendControlFields(fields, state.Operator, state.Suspensions)
 	for _, participant := range state.Participants {
 		fields = append(fields, "participant", participant.Name+", sponsored by "+participant.Sponsor)
 	}

@@ -64,6 +64,9 @@ func fetchChangeReceipt(ctx context.Context, session *clientSession, signer, id 
 	return receipt, err
 }
 
+// maxScannedMembers exceeds the members of a chain without participants.
+const maxScannedMembers = 400
+
 // selectChangeID returns the ID of the session's next attempt to submit change, or the receipt with which any member
 // has applied it. A repeat is rejected, and has no such receipt. scanTimeout bounds the session's own lookups.
 func selectChangeID(
@@ -76,6 +79,9 @@ func selectChangeID(
 	}
 	members, _ := session.ListMembers(ctx) // Protocol 1 lists none, and the submission reports any other failure.
 	delete(members, session.profile.Signer)
+	if len(members) > maxScannedMembers { // The ledger names a repeat, so a suspension need not wait for the search.
+		return id, nil
+	}
 	receipts := make([]*client.Receipt, len(members))
 	ctx, cancel := context.WithTimeout(ctx, optionalStateTimeout)
 	defer cancel()

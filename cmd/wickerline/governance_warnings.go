@@ -17,6 +17,8 @@ func describeRisk(action governance.Action) string {
 	case governance.AdmitFirm, governance.SetIssuer:
 		return fmt.Sprintf("the keys named here get the accounts of a present issuer or, before protocol 5, of a "+
 			`removed member named %s; "wickerline governance check --home DIRECTORY" lists them`, action.Name)
+	case governance.AppointOperator:
+		return fmt.Sprintf("any %d of these keys can stop each member's payments for 72 hours", action.Value)
 	case governance.AppointAdministrator:
 		return fmt.Sprintf("the keys named here can pay all the money of %s to any account", action.Name)
 	case governance.RemoveFirm, governance.RemoveIssuer, governance.RemoveParticipant:

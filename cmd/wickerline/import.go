@@ -78,7 +78,7 @@ func newImportCommand() *cobra.Command {
 Importing a file again never pays twice, so after a crash or a timeout run the same command again.
 
 A CSV file has the columns id, created_at, debit_account, credit_account, amount, currency and,
-optionally, memo. A pacs.008 file needs --agents, a CSV file with the columns agent, currency and account. A pacs.004
+optionally, memo. A pacs.008 file uses the chain's directory of agents, or --agents, a CSV file with the columns agent, currency and account. A pacs.004
 file returns payments, and a pacs.002 file accepts or rejects holds. Memos, parties and remittance data are
 encrypted for the payee.
 
@@ -93,7 +93,8 @@ an outcome, or results not written; 1 any other error, with nothing submitted.`,
 	flags.BoolVar(&o.isDryRun, "dry-run", false, "validate, print the totals per currency, and submit nothing")
 	flags.StringVar(&o.resultsPath, "results", "",
 		"write each payment's result to `FILE`: pacs.002 if its name ends in .xml, else CSV")
-	flags.StringVar(&o.agentsPath, "agents", "", "CSV `FILE` that maps each BIC, member ID or LEI to an account")
+	flags.StringVar(&o.agentsPath, "agents", "", "CSV `FILE` that maps each BIC, member ID or LEI to an account "+
+		"(default: the chain's directory)")
 	flags.StringVar(&o.decimalSeparator, "decimal-separator", "",
 		"\".\" or \",\"; needed only for a CSV amount such as 1.005, which could mean either")
 	flags.BoolVar(&o.allowsNumericIDs, "allow-numeric-ids", false,
@@ -214,6 +215,9 @@ func (o *importOptions) buildOptions(
 		}
 	}
 	if o.agentsPath == "" {
+		if !o.skipsNetworkChecks {
+			options.FindAgents = (&agentDirectory{client: session.Client}).findAgents
+		}
 		return options, nil
 	}
 	agentsFile, err := os.Open(o.agentsPath)
@@ -235,6 +239,11 @@ func (s *clientSession) findKeyRole(ctx context.Context) (chain.KeyRole, error) 
 	}
 	if member := members[s.profile.Signer]; s.key != nil {
 		if index := slices.Index(member.PaymentKeys, externalkey.GetPublicKey(s.key)); index >= 0 {
+			accounts, err := client.SchemeReader{Client: s.Client}.ListKeyAccounts(allowRecentState(ctx), s.profile.Signer)
+			if err != nil && !errors.Is(err, client.ErrProtocolTooOld) {
+				return chain.KeyRole{}, fmt.Errorf("read the accounts of the key: %w", err)
+			}
+			member.Roles[index].Accounts = accounts[member.PaymentKeys[index]]
 			return member.Roles[index], nil
 		}
 	}

@@ -3,18 +3,21 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/money"
 )
 
 type keyView struct {
-	Key  chain.PublicKey `json:"key"`
-	Role chain.KeyRole   `json:"role"`
+	Key      chain.PublicKey `json:"key"`
+	Role     chain.KeyRole   `json:"role"`
+	Accounts []string        `json:"accounts,omitempty"`
 }
 
 func newKeyListCommand() *cobra.Command {
@@ -33,17 +36,21 @@ func newKeyListCommand() *cobra.Command {
 		if !found {
 			return fmt.Errorf("%.64q is not a member", name)
 		}
+		keyAccounts, err := client.SchemeReader{Client: session.Client}.ListKeyAccounts(command.Context(), name)
+		if err != nil && !errors.Is(err, client.ErrProtocolTooOld) {
+			return err
+		}
 		views, fields := []keyView{}, []any{"member", name, "encryption key", member.EncryptionKey}
 		for index, key := range member.PaymentKeys {
 			description, err := session.describeRole(command.Context(), member.Roles[index])
 			if err != nil {
 				return err
 			}
-			views, fields = append(views, keyView{key, member.Roles[index]}), append(
-				fields,
-				"payment key",
-				key.String()+" "+description,
-			)
+			if accounts := keyAccounts[key]; accounts != nil {
+				description += ", only for " + strings.Join(accounts, ", ")
+			}
+			views = append(views, keyView{key, member.Roles[index], keyAccounts[key]})
+			fields = append(fields, "payment key", key.String()+" "+description)
 		}
 		if options.isJSON {
 			return writeJSON(command.OutOrStdout(),

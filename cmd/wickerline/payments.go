@@ -68,6 +68,7 @@ func newAnswerCommand(command *cobra.Command, kind client.Kind, build answerBuil
 				// The cause is not wrapped: it concerns the original, and must not mark the answer as pending.
 				return fmt.Errorf("nothing was sent: cannot find payment %q of %s: %s", arguments[1], arguments[0],
 					err.Error())
+			case kind == client.KindReject && original.Kind == client.KindHold && isOwnHoldReleasable(ctx, session, original):
 			case chain.GetAccountFirm(original.Credit) != session.profile.Signer:
 				return fmt.Errorf("%s %q is to %s; only that account's owner can %s it", original.Kind, original.ID,
 					original.Credit, kind)

@@ -42,6 +42,9 @@ func (r *blockRun) authorizeOperation(batch *chain.Batch, operation *chain.Opera
 	if granted.signers == nil {
 		return nil, chain.ReasonInvalidApproval
 	}
+	if reason := checkKeyAccounts(r, granted.signers, operation); reason != chain.ReasonNone {
+		return nil, reason
+	}
 	switch operation.Kind {
 	case chain.KindTransfer, chain.KindHold, chain.KindReturn, chain.KindIssue, chain.KindRedeem:
 		terms := operation.GetTerms()

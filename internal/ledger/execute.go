@@ -202,6 +202,7 @@ func (l *Ledger) beginState(base *state, input Input) (*state, *governance.State
 		next.registry = sealRegistry(upgraded)
 		rules = upgraded.governance.BeginBlock(input.Height)
 	}
+	rules = rules.EndLapsedSuspensions(input.TimeMs)
 	retentionMs := rules.Parameters.IDRetentionMs
 	next.height, next.groups = input.Height, slices.Clone(base.groups)
 	next.horizonMs = max(base.horizonMs, input.TimeMs-retentionMs)
@@ -305,6 +306,9 @@ func (r *blockRun) finishBlock(input Input) (err error) {
 	}
 	if r.protocol.HasPaymentIdentity && (hasNewRules || next.records == nil || r.activatesIdentity) {
 		updateBlindingKeys(r)
+	}
+	if r.protocol.HasSchemeControls && (r.ownsSupply || next.records == nil || r.activatesIdentity) {
+		recordSupplies(r)
 	}
 	if r.protocol.HasStateProofs && (hasNewRules || next.records == nil) {
 		r.records.putMembers(r.rules)

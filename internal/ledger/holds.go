@@ -104,7 +104,7 @@ func (r *blockRun) answerHold(signer string, answer *chain.Operation) chain.Reas
 	keys := chain.GetPaymentKeys(&hold)
 	value, isOpen := r.records.get(keys.GetOpenKey())
 	switch {
-	case chain.GetAccountFirm(hold.Credit) != signer:
+	case chain.GetAccountFirm(hold.Credit) != signer && !canReleaseOwnHold(r, signer, answer, &hold):
 		return chain.ReasonNotAuthorized
 	case hold.ExpiresAtMs <= r.timeMs && (isOpen || !r.protocol.HasPaymentRecords):
 		return chain.ReasonExpired

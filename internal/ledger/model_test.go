@@ -77,6 +77,9 @@ func (g *generator) buildOperation(signer string, timeMs int64) chain.Operation 
 		operation.ID, operation.CreatedAtMs = original.ID, original.CreatedAtMs
 		return pickElement(g.random, original, g.addRandomIdentifiers(signer, operation))
 	}
+	if !g.isPlain && g.hasIdentifiers && g.random.IntN(30) == 0 {
+		return g.buildSuspension(timeMs)
+	}
 	if !g.isPlain && g.random.IntN(40) == 0 { // A withdrawal from the next group.
 		return chain.Operation{Kind: chain.KindCancel, ID: fmt.Sprint("group-", g.groupCount+1), CreatedAtMs: timeMs}
 	}
@@ -300,6 +303,7 @@ func TestPaymentsMatchModelAcrossBranchesAndCrashes(t *testing.T) {
 			"transfer id_time_mismatch", "declare_identifiers settled", "hold obsolete_form", "cancel obsolete_form",
 			"withdraw cancelled", "withdraw settled", "withdraw insufficient_funds", "withdraw not_authorized",
 			"group withdrawn", "transfer stale_alias", "transfer alias_required", "group alias_required",
+			"transfer payer_suspended", "hold payee_suspended", "group payee_suspended", "transfer account_not_permitted",
 		}))
 	})
 	for _, version := range []uint32{chain.ProtocolV3, chain.ProtocolV4} {

@@ -98,6 +98,8 @@ func (r *blockRun) findPaymentAccounts(
 		reason = chain.ReasonUnknownCreditAccount
 	case string(debit.currency) != terms.Currency || string(credit.currency) != terms.Currency:
 		reason = chain.ReasonCurrencyMismatch
+	default:
+		reason = checkSuspensions(r, payer, terms.Credit)
 	}
 	return debit, credit, reason
 }
@@ -177,11 +179,13 @@ func (r *blockRun) issueMoney(signer string, operation *chain.Operation) chain.R
 		return chain.ReasonUnknownCreditAccount
 	case string(account.currency) != operation.Currency:
 		return chain.ReasonCurrencyMismatch
+	case checkSuspensions(r, signer, operation.Credit) != chain.ReasonNone:
+		return checkSuspensions(r, signer, operation.Credit)
 	case operation.Amount > math.MaxInt64-account.balance:
 		return chain.ReasonOverflow
 	}
 	r.setBalance(account, account.balance+operation.Amount)
-	r.addSupply(operation.Currency, operation.Amount)
+	r.addSupply(signer, operation.Currency, operation.Amount)
 	return chain.ReasonNone
 }
 
@@ -195,15 +199,18 @@ func (r *blockRun) redeemMoney(signer string, operation *chain.Operation) chain.
 		return chain.ReasonUnknownDebitAccount
 	case string(account.currency) != operation.Currency:
 		return chain.ReasonCurrencyMismatch
+	case r.rules.HasSuspendedDebits(signer):
+		return chain.ReasonPayerSuspended
 	case !r.hasAvailableFunds(operation.Debit, account, operation.Amount):
 		return chain.ReasonInsufficientFunds
 	}
 	r.setBalance(account, account.balance-operation.Amount)
-	r.addSupply(operation.Currency, -operation.Amount)
+	r.addSupply(signer, operation.Currency, -operation.Amount)
 	return chain.ReasonNone
 }
 
-func (r *blockRun) addSupply(currency string, amount int64) {
+func (r *blockRun) addSupply(issuer, currency string, amount int64) {
+	recordIssuance(r, issuer, currency, amount)
 	if !r.ownsSupply {
 		r.state.supply, r.ownsSupply = maps.Clone(r.state.supply), true
 	}

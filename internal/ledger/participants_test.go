@@ -72,9 +72,9 @@ func TestParticipantPaysAndChangesItsKeysWithoutAValidator(t *testing.T) {
 	require.Zero(t, h.state.registry.nextEpoch.Number)
 	require.Equal(t, settledResult, h.payFromParticipant(testParticipant, "own"))
 	require.Equal(t, chain.ReasonNotAuthorized, h.payFromParticipant(firmA, "by the sponsor").Reason)
-	require.Equal(t, map[string]string{
+	require.Subset(t, h.listSchemeRecords(""), map[string]string{
 		"sponsor/corner-bank": firmA, "admitted/corner-bank": chain.EncodeRecordInteger(2),
-	}, h.listSchemeRecords(""))
+	})
 
 	next := ledgertest.DeriveKey("next")
 	rotation := governance.Action{
@@ -100,7 +100,9 @@ func TestParticipantBecomesAFirmButIsNotAdmittedAgainAfterItsRemoval(t *testing.
 	require.Equal(t, chain.ReasonInvalidChange, h.submitVote(keys, promotion), "the name is taken")
 	require.Equal(t, chain.ReasonNone, h.submitVote(keys, removal, promotion))
 	require.Equal(t, settledResult, h.payFromParticipant(testParticipant, "as a firm"))
-	require.Equal(t, map[string]string{"admitted/corner-bank": chain.EncodeRecordInteger(2)}, h.listSchemeRecords(""))
+	require.Equal(t, map[string]string{"admitted/corner-bank": chain.EncodeRecordInteger(2)},
+		h.listSchemeRecords(chain.AdmissionRecords))
+	require.Empty(t, h.listSchemeRecords(chain.SponsorRecords))
 
 	h = newParticipantHarness(t)
 	require.Equal(t, chain.ReasonNone, h.submitVote(nil, removal))

@@ -18,12 +18,15 @@ var testRoles = []chain.KeyRole{
 	{IsReadOnly: true},
 	{Limits: []chain.KeyLimit{{Currency: "EUR", ApprovalThreshold: 7, DailyAmount: 30}}},
 	{IsScreeningOnly: true},
+	{Accounts: []string{firmA + "/account-0", firmB + "/account-0"}}, // Each firm registers its own.
 }
 
 // listTestRoles returns those of testRoles that protocol allows.
 func listTestRoles(protocol chain.Protocol) []chain.KeyRole {
-	if protocol.HasKeyControls {
+	if protocol.HasSchemeControls {
 		return testRoles
+	} else if protocol.HasKeyControls {
+		return testRoles[:len(testRoles)-1]
 	}
 	return testRoles[:slices.IndexFunc(testRoles, chain.KeyRole.HasKeyControls)]
 }
@@ -51,6 +54,13 @@ func (h *harness) registerTestKeys() {
 		}
 		actions = append(actions, setKeys)
 		for index, role := range roles {
+			if len(role.Accounts) > 0 {
+				actions = append(actions, governance.Action{
+					Kind: governance.SetKeyAccounts, Name: firm, Key: setKeys.PaymentKeys[index+1],
+					Accounts: []string{firm + "/account-0"},
+				})
+				continue
+			}
 			actions = append(
 				actions,
 				governance.Action{
@@ -84,7 +94,7 @@ func addApproval(
 }
 
 func (g *generator) pickKeyIndex(signer string) int {
-	return pickElement(g.random, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 2, 2, 3, 4, 4, 5) % len(testKeys[signer])
+	return pickElement(g.random, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 2, 2, 3, 4, 4, 5, 6, 6) % len(testKeys[signer])
 }
 
 // pickPayment returns a recent transfer or hold, which is usually to payee and may not have settled.
@@ -141,6 +151,16 @@ func (g *generator) buildPaymentOperation(signer string, base chain.Operation) c
 	}
 	g.payments = append(g.payments, transfer)
 	return transfer
+}
+
+// buildSuspension returns a vote that suspends a member or, more often, tries to resume one.
+func (g *generator) buildSuspension(timeMs int64) chain.Operation {
+	action := governance.Action{Kind: governance.Resume, Name: pickElement(g.random, modelSigners...)}
+	if g.random.IntN(5) == 0 {
+		action.Kind, action.Reason = governance.Suspend, "test"
+		action.Scope = pickElement(g.random, chain.ScopeDebits, chain.ScopeCredits, chain.ScopeAll)
+	}
+	return mustBuild(ledgertest.BuildGovernance(g.chainID, fmt.Sprint("vote-", g.random.Uint64()), timeMs, 3, nil, action))
 }
 
 // buildGroup registers each new leg as sent, so that retries and cancels race with the group.

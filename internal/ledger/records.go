@@ -85,8 +85,12 @@ func (w *recordWriter) applyChanges() *recordTree {
 // putMembers makes the records of the members and of the scheme equal to rules.
 func (w *recordWriter) putMembers(rules *governance.State) {
 	start, end := chain.GetMemberRange()
-	schemeStart, schemeEnd := chain.GetSchemeRange("")
-	for _, record := range slices.Concat(w.list(start, end, math.MaxInt), w.list(schemeStart, schemeEnd, math.MaxInt)) {
+	earlier := w.list(start, end, math.MaxInt)
+	for _, kind := range chain.ListGovernedRecordKinds() {
+		start, end := chain.GetSchemeRange(kind)
+		earlier = append(earlier, w.list(start, end, math.MaxInt)...)
+	}
+	for _, record := range earlier {
 		w.delete(record.Key)
 	}
 	for name, member := range rules.IterateMembers() {

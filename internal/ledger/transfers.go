@@ -51,7 +51,7 @@ func (v transferResolver) resolveTransfer(
 ) prepared.Transfer {
 	if operation.Kind != chain.KindTransfer || operation.Approvals != "" || operation.Precondition != "" ||
 		hasIDTimeMismatch(operation) || chain.GetAccountFirm(operation.Debit) != signer ||
-		!v.registry.governance.ReceivesPayments(chain.GetAccountFirm(operation.Credit)) {
+		!v.registry.governance.AllowsPayment(signer, chain.GetAccountFirm(operation.Credit)) {
 		return prepared.Transfer{}
 	}
 	debitSlot, hasDebit := v.names.confirmCandidate(candidates[0], operation.Debit, operation.Currency)

@@ -33,6 +33,14 @@ var actionSyntaxes = [][]string{
 	{governance.SetParameter, "PARAMETER", "VALUE"},
 	{governance.ActivateProtocol, "VERSION", "HEIGHT"},
 	{governance.DeclareProtocol, "NAME", "VERSION"},
+	{governance.SetKeyAccounts, "NAME", "KEY", "ACCOUNTS"},
+	{governance.AppointOperator, "THRESHOLD", "PUBLIC_KEY,..."},
+	{governance.RemoveOperator},
+	{governance.Suspend, "NAME", "SCOPE", "REASON"},
+	{governance.Resume, "NAME"},
+	{governance.AssignAgent, "NAME", "AGENT"},
+	{governance.SetAgentAccount, "NAME", "AGENT", "CURRENCY", "ACCOUNT"},
+	{governance.RemoveAgent, "NAME", "AGENT"},
 	{governance.SetQuota, "MEMBER|'*'", "QUOTA", "VALUE"},
 }
 
@@ -98,6 +106,19 @@ func parseArgument(action *governance.Action, placeholder, text string) (err err
 		}
 	case "FIRM":
 		action.Member = text
+	case "SCOPE":
+		action.Scope = text
+	case "REASON":
+		action.Reason = text
+	case "AGENT":
+		action.Code = chain.NormalizeAgentCode(text)
+		err = chain.ValidateAgentCode(action.Code)
+	case "CURRENCY":
+		action.Currencies = []string{text}
+	case "ACCOUNT", "ACCOUNTS":
+		if text != "*" {
+			action.Accounts = strings.Split(text, ",")
+		}
 	case "SITE":
 		action.Site = text
 	case "HOST:PORT":
@@ -106,7 +127,7 @@ func parseArgument(action *governance.Action, placeholder, text string) (err err
 		action.Stake, err = strict.ParseUnsigned(text)
 	case "HEIGHT":
 		action.Height, err = strict.ParseUnsigned(text)
-	case "DECIMALS", "VALUE", "VERSION":
+	case "DECIMALS", "VALUE", "VERSION", "THRESHOLD":
 		action.Value, err = strict.ParseUnsigned(text)
 	case "KEY":
 		err = action.Key.UnmarshalText([]byte(text))

@@ -50,6 +50,7 @@ import { findProtocolError, IDENTITY_PROTOCOL_VERSION } from "./protocol.js";
 import type { Receipt } from "./receipt.js";
 import { ReceiptResolver } from "./resolver.js";
 import { getKeyRange, getPrefixRange } from "./state_proof.js";
+import { SchemeReader } from "./scheme.js";
 import { fetchAccounts, fetchBlindingKey, fetchMembers, type Account, type Member } from "./state_reads.js";
 import { BATCH_LIFETIME_MS, Submitter } from "./submitter.js";
 import { MAX_CREATION_LEAD_MS, type Verifier } from "./verifier.js";
@@ -338,6 +339,11 @@ export class Client {
     const members = await fetchMembers(this.#network, this.#computeDeadlineMs());
     if (!members) throw new FormatError("the chain still runs protocol 1, which has no proofs of members");
     return members;
+  }
+
+  /** Returns the reader of the scheme's suspensions, agents, sponsors and supply. */
+  getSchemeReader(): SchemeReader {
+    return new SchemeReader(this.#network, () => this.#computeDeadlineMs());
   }
 
   /** Returns the next entries of a firm's accounts, each with its verified receipt and its decrypted details. */

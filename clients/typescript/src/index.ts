@@ -45,3 +45,4 @@ export type { PaymentState, PaymentStatus } from "./payment_state.js";
 export { encodeReceipt, findOperation, type Outcome, type Reason, type Receipt, type Result } from "./receipt.js";
 export type { Account, KeyRole, Member } from "./state_reads.js";
 export { Verifier } from "./verifier.js";
+export type { Agent, Issuance, SchemeReader, Suspension } from "./scheme.js";

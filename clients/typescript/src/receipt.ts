@@ -44,6 +44,7 @@ const PAYMENT_REASONS = [
   "return_limit", "leg_id_used", "leg_too_old", "key_limit_exceeded", "approval_required", "invalid_approval",
   "hold_accepted", "hold_rejected", "withdrawn", "daily_limit_exceeded", "precondition_failed",
   "history_not_checked", "id_time_mismatch", "obsolete_form", "change_applied", "stale_alias", "alias_required",
+  "payer_suspended", "payee_suspended", "account_not_permitted",
 ] as const;
 
 /** The third byte of a result selects the fields that follow it. */

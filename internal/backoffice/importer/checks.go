@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -66,6 +67,9 @@ func (v *fileValidator) describeNewPaymentProblem(i *instruction) (column, probl
 	switch createdAtMs := i.Operation.CreatedAtMs; {
 	case i.hasOldOriginal:
 		return "", fmt.Sprintf("returns the payment %q, which %s", i.Original.GetReference(), v.describeOldOriginal())
+	case len(v.options.KeyRole.Accounts) > 0 && i.Operation.Debit != "" &&
+		!slices.Contains(v.options.KeyRole.Accounts, i.Operation.Debit):
+		return "", "is outside the accounts of this payment key"
 	case i.NotBeforeMs > v.blockTimeMs:
 		return "", fmt.Sprintf("must not settle before %s, and payments settle at once; import the file from then on",
 			formatTime(i.NotBeforeMs))

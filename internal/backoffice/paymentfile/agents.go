@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"regexp"
 	"strings"
 
 	"github.com/wickerline/wickerline/chain"
@@ -14,19 +13,24 @@ import (
 
 var agentColumns = []string{"agent", "currency", "account"}
 
-// headOfficeBIC matches the 11-character form of an 8-character BIC.
-var headOfficeBIC = regexp.MustCompile(`^[A-Z0-9]{4}[A-Z]{2}[A-Z0-9]{2}XXX$`)
-
 type agentKey struct{ agent, currency string }
 
 // AgentMap gives the account of a BIC, clearing member ID, LEI or other identifier in each currency.
 type AgentMap map[agentKey]string
 
 func newAgentKey(agent, currency string) agentKey {
-	if agent = strings.ToUpper(agent); strings.HasSuffix(agent, "XXX") && headOfficeBIC.MatchString(agent) {
-		agent = strings.TrimSuffix(agent, "XXX")
+	return agentKey{chain.NormalizeAgentCode(agent), strings.ToUpper(currency)}
+}
+
+// NewAgentMap returns the accounts of the chain's directory.
+func NewAgentMap(directory []chain.Agent) AgentMap {
+	agents := make(AgentMap)
+	for _, agent := range directory {
+		for _, chosen := range agent.Accounts {
+			agents[agentKey{agent.Code, chosen.Currency}] = chosen.Account
+		}
 	}
-	return agentKey{agent, strings.ToUpper(currency)}
+	return agents
 }
 
 // ReadAgentMap reads a CSV file with the columns agent, currency and account.
@@ -96,7 +100,7 @@ func (m AgentMap) findAccount(agent *chain.Element, currency string, usedSystems
 		return "", fmt.Errorf("%s has no BIC, clearing member ID, LEI or other ID", agent.Name)
 	case byBIC == "" && byMemberID == "":
 		return "",
-			fmt.Errorf("%s %.80q has no %s account in the --agents file", agent.Name, cmp.Or(bic, memberID), currency)
+			fmt.Errorf("%s %.80q has no %s account in the --agents file or, without one, in the directory", agent.Name, cmp.Or(bic, memberID), currency)
 	case byBIC != "" && byMemberID != "" && byBIC != byMemberID:
 		return "", fmt.Errorf("%s has the account %s by its BIC and %s by its member ID", agent.Name, byBIC, byMemberID)
 	}

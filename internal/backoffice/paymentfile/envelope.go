@@ -245,9 +245,17 @@ func (r *xmlReader) readBusinessHeader(start *xml.StartElement, line int) error 
 
 // readMessage reads up to the end of the message's root element.
 func (r *xmlReader) readMessage(m *message) error {
+	if r.options.Agents == nil && m.kind == creditTransferKind && r.options.FindAgents != nil {
+		if agents, err := r.options.FindAgents(); err != nil {
+			return fmt.Errorf("read the directory of agents: %w", err)
+		} else if len(agents) > 0 {
+			r.options.Agents = agents
+		}
+	}
 	if r.options.Agents == nil && m.kind == creditTransferKind {
 		return &Problem{
-			m.line, "an ISO 20022 file needs --agents, the file that maps each BIC or member ID to an account",
+			m.line, "an ISO 20022 file needs --agents, the file that maps each BIC or member ID to an account, " +
+				"unless the chain has a directory of agents",
 		}
 	}
 	m.businessHeader, r.businessHeader = r.businessHeader, nil

@@ -43,8 +43,9 @@ type Options struct {
 	HasUniqueEndToEndIDs bool
 	// Rules names the columns, title rows and envelope elements that a file may have besides the known ones.
 	Rules client.FileRules
-	// Agents is required for pacs.008.
-	Agents AgentMap
+	// Agents is required for pacs.008. If it is nil, such a file uses the result of FindAgents, unless that is nil or empty.
+	Agents     AgentMap
+	FindAgents func() (AgentMap, error)
 	// TimeZone is that of dates and times without a zone. If it is nil, such a time of settlement is an error, and the
 	// machine's zone applies to a CSV row.
 	TimeZone *time.Location

@@ -72,6 +72,9 @@ var rejectionCodes = map[string]string{
 	chain.ReasonKeyLimitExceeded.String():      "AM02",
 	chain.ReasonReturnExceedsOriginal.String(): "AM09",
 	chain.ReasonExpired.String():               "AB03",
+	chain.ReasonPayerSuspended.String():        "AG10",
+	chain.ReasonPayeeSuspended.String():        "AG11",
+	chain.ReasonAccountNotPermitted.String():   "AG01",
 }
 
 type pacs002Results struct{ xmlWriter }

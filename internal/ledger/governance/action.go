@@ -38,6 +38,15 @@ const (
 	AdmitParticipant     = "admit_participant"     // Name, Member (its sponsor), PaymentKeys.
 	RemoveParticipant    = "remove_participant"    // Name.
 	SetSponsor           = "set_sponsor"           // Name (a participant), Member (a firm).
+
+	AppointOperator = "appoint_operator" // Value (the threshold), PaymentKeys (the operator's keys). Adds or replaces.
+	RemoveOperator  = "remove_operator"
+	Suspend         = "suspend"           // Name, Scope, Reason.
+	Resume          = "resume"            // Name.
+	AssignAgent     = "assign_agent"      // Name, Code.
+	RemoveAgent     = "remove_agent"      // Name, Code.
+	SetAgentAccount = "set_agent_account" // Name, Code, and one element each of Currencies and Accounts.
+	SetKeyAccounts  = "set_key_accounts"  // Name, Key (one of its payment keys), Accounts (none removes the limit).
 )
 
 // The names that SetParameter accepts.
@@ -62,6 +71,10 @@ type Action struct {
 	Key          chain.PublicKey   `json:"key,omitzero"`
 	Role         *chain.KeyRole    `json:"role,omitempty"`
 	Member       string            `json:"member,omitempty"`
+	Scope        string            `json:"scope,omitempty"`
+	Reason       string            `json:"reason,omitempty"`
+	Code         string            `json:"code,omitempty"`
+	Accounts     []string          `json:"accounts,omitempty"`
 }
 
 // NewAdmission returns the action that admits firm.
@@ -76,10 +89,29 @@ type actionRule struct {
 	fields []string // JSON names.
 	// selfService means that the firm or issuer in Name may take the action without a vote.
 	selfService bool
+	// isOperators means that the scheme's operator may.
+	isOperators bool
 	// firstProtocol is the first version that has the action, or 0 if all have it.
 	firstProtocol uint32
-	// apply modifies a private copy of the state; height is that of the executing block.
-	apply func(s *State, a *Action, height uint64) error
+	// apply modifies a private copy of the state.
+	apply func(s *State, a *Action, at changeContext) error
+}
+
+// changeContext is the block that executes a change, and the change's author.
+type changeContext struct {
+	height uint64
+	timeMs int64
+	author string
+}
+
+func (c changeContext) getAuthority() string {
+	switch c.author {
+	case "":
+		return chain.AuthorityVote
+	case OperatorAuthor:
+		return chain.AuthorityOperator
+	}
+	return chain.AuthorityMember
 }
 
 var actionRules = map[string]actionRule{
@@ -125,6 +157,19 @@ var actionRules = map[string]actionRule{
 		apply: admitParticipant},
 	RemoveParticipant: {fields: []string{"name"}, firstProtocol: chain.ProtocolV5, apply: removeParticipant},
 	SetSponsor:        {fields: []string{"name", "member"}, firstProtocol: chain.ProtocolV5, apply: setSponsor},
+
+	AppointOperator: {fields: []string{"value", "payment_keys"}, firstProtocol: chain.ProtocolV5, apply: appointOperator},
+	RemoveOperator:  {firstProtocol: chain.ProtocolV5, apply: removeOperator},
+	Suspend: {fields: []string{"name", "scope", "reason"}, selfService: true, isOperators: true,
+		firstProtocol: chain.ProtocolV5, apply: suspendMember},
+	Resume: {fields: []string{"name"}, selfService: true, isOperators: true, firstProtocol: chain.ProtocolV5,
+		apply: resumeMember},
+	AssignAgent: {fields: []string{"name", "code"}, isOperators: true, firstProtocol: chain.ProtocolV5, apply: assignAgent},
+	RemoveAgent: {fields: []string{"name", "code"}, selfService: true, firstProtocol: chain.ProtocolV5, apply: removeAgent},
+	SetAgentAccount: {fields: []string{"name", "code", "currencies", "accounts"}, selfService: true,
+		firstProtocol: chain.ProtocolV5, apply: setAgentAccount},
+	SetKeyAccounts: {fields: []string{"name", "key", "accounts"}, selfService: true, firstProtocol: chain.ProtocolV5,
+		apply: setKeyAccounts},
 }
 
 // validate checks that the action sets exactly its kind's fields, in encodable lengths. The values
@@ -143,12 +188,13 @@ func (a *Action) validate() error {
 		{"payment_keys", len(a.PaymentKeys) > 0}, {"currencies", len(a.Currencies) > 0},
 		{"value", a.Value != 0}, {"height", a.Height != 0}, {"key", a.Key != chain.PublicKey{}}, {"role",
 			a.Role != nil},
-		{"member", a.Member != ""},
+		{"member", a.Member != ""}, {"scope", a.Scope != ""}, {"reason", a.Reason != ""}, {"code", a.Code != ""},
+		{"accounts", len(a.Accounts) > 0},
 	} {
 		switch isUsed := slices.Contains(rule.fields, field.name); {
 		case field.isSet && !isUsed:
 			return fmt.Errorf("action %s does not use the field %s", a.Kind, field.name)
-		case !field.isSet && isUsed && field.name != "value" && (field.name != "member" || a.Kind != SetQuota):
+		case !field.isSet && isUsed && !isOptionalField(a.Kind, field.name):
 			return fmt.Errorf("action %s requires the field %s", a.Kind, field.name)
 		}
 	}
@@ -156,7 +202,11 @@ func (a *Action) validate() error {
 		return fmt.Errorf("action %s has more than %d payment keys or %d currencies", a.Kind, chain.MaxPaymentKeys,
 			chain.MaxCurrencies)
 	}
-	for _, text := range append([]string{a.Name, a.Site, a.PeerAddress, a.Member}, a.Currencies...) {
+	if len(a.Accounts) > maxKeyAccounts {
+		return fmt.Errorf("action %s has more than %d accounts", a.Kind, maxKeyAccounts)
+	}
+	texts := []string{a.Name, a.Site, a.PeerAddress, a.Member, a.Scope, a.Reason, a.Code}
+	for _, text := range slices.Concat(texts, a.Currencies, a.Accounts) {
 		if len(text) > math.MaxUint8 || !isPrintable(text) {
 			return fmt.Errorf("action %s has the value %.32q; expected at most %d printable ASCII characters", a.Kind,
 				text, math.MaxUint8)
@@ -166,6 +216,21 @@ func (a *Action) validate() error {
 		return a.Role.Validate()
 	}
 	return nil
+}
+
+func isOptionalField(kind, field string) bool {
+	return field == "value" || field == "member" && kind == SetQuota || field == "accounts" && kind == SetKeyAccounts
+}
+
+// listLaterTexts returns the text fields that follow those of protocol 1 in the encoding of the action's kind.
+func (a *Action) listLaterTexts() (texts []*string) {
+	fields := map[string]*string{"member": &a.Member, "scope": &a.Scope, "reason": &a.Reason, "code": &a.Code}
+	for _, name := range actionRules[a.Kind].fields {
+		if text := fields[name]; text != nil {
+			texts = append(texts, text)
+		}
+	}
+	return texts
 }
 
 func isPrintable(text string) bool {
@@ -185,8 +250,11 @@ func (a Action) EncodeTo(w *codec.Writer) {
 	if a.Role != nil {
 		a.Role.EncodeTo(w)
 	}
-	if slices.Contains(actionRules[a.Kind].fields, "member") {
-		w.PutString8(a.Member)
+	for _, text := range a.listLaterTexts() {
+		w.PutString8(*text)
+	}
+	if slices.Contains(actionRules[a.Kind].fields, "accounts") {
+		putStrings(w, a.Accounts)
 	}
 }
 
@@ -202,8 +270,11 @@ func readAction(r *codec.Reader) Action {
 	if slices.Contains(actionRules[kind].fields, "role") {
 		action.Role = new(chain.ReadKeyRole(r))
 	}
-	if slices.Contains(actionRules[kind].fields, "member") {
-		action.Member = r.ReadString8()
+	for _, text := range action.listLaterTexts() {
+		*text = r.ReadString8()
+	}
+	if slices.Contains(actionRules[kind].fields, "accounts") {
+		action.Accounts = readStrings(r)
 	}
 	return action
 }
@@ -228,13 +299,13 @@ func (a *Action) listKeys() []chain.PublicKey {
 	return append([]chain.PublicKey{a.ConsensusKey}, a.PaymentKeys...)
 }
 
-func admitFirm(s *State, a *Action, _ uint64) error {
+func admitFirm(s *State, a *Action, _ changeContext) error {
 	s.Firms = append(s.Firms, a.buildFirm())
 	return nil
 }
 
-func updateFirm(update func(*chain.Firm, *Action)) func(*State, *Action, uint64) error {
-	return func(s *State, a *Action, _ uint64) error {
+func updateFirm(update func(*chain.Firm, *Action)) func(*State, *Action, changeContext) error {
+	return func(s *State, a *Action, _ changeContext) error {
 		firm := s.FindFirm(a.Name)
 		if firm == nil {
 			return fmt.Errorf("firm %q is not a member", a.Name)
@@ -244,7 +315,7 @@ func updateFirm(update func(*chain.Firm, *Action)) func(*State, *Action, uint64)
 	}
 }
 
-func removeFirm(s *State, a *Action, _ uint64) error {
+func removeFirm(s *State, a *Action, _ changeContext) error {
 	if s.FindFirm(a.Name) == nil {
 		return fmt.Errorf("firm %q is not a member", a.Name)
 	}
@@ -259,9 +330,10 @@ func (s *State) removeMemberSettings(name string) {
 	s.Declarations = slices.DeleteFunc(slices.Clone(s.Declarations), func(d Declaration) bool { return d.Firm == name })
 	s.keys.encryptionKeys = maps.Clone(s.keys.encryptionKeys)
 	delete(s.keys.encryptionKeys, name)
+	s.removeMember(name)
 }
 
-func setPaymentKeys(s *State, a *Action, height uint64) error {
+func setPaymentKeys(s *State, a *Action, at changeContext) error {
 	if issuer := s.FindIssuer(a.Name); issuer != nil {
 		issuer.PaymentKeys = a.PaymentKeys
 		return nil
@@ -270,10 +342,10 @@ func setPaymentKeys(s *State, a *Action, height uint64) error {
 		participant.PaymentKeys = a.PaymentKeys
 		return chain.ValidatePaymentKeys(a.Name, a.PaymentKeys)
 	}
-	return updateFirm(func(f *chain.Firm, a *Action) { f.PaymentKeys = a.PaymentKeys })(s, a, height)
+	return updateFirm(func(f *chain.Firm, a *Action) { f.PaymentKeys = a.PaymentKeys })(s, a, at)
 }
 
-func setIssuer(s *State, a *Action, _ uint64) error {
+func setIssuer(s *State, a *Action, _ changeContext) error {
 	issuer := chain.Issuer{Name: a.Name, Currencies: a.Currencies, PaymentKeys: a.PaymentKeys}
 	switch existing := s.FindIssuer(a.Name); {
 	case existing != nil:
@@ -286,7 +358,7 @@ func setIssuer(s *State, a *Action, _ uint64) error {
 	return nil
 }
 
-func removeIssuer(s *State, a *Action, _ uint64) error {
+func removeIssuer(s *State, a *Action, _ changeContext) error {
 	if s.FindIssuer(a.Name) == nil {
 		return fmt.Errorf("issuer %q does not exist", a.Name)
 	}
@@ -295,13 +367,13 @@ func removeIssuer(s *State, a *Action, _ uint64) error {
 	return nil
 }
 
-func addCurrency(s *State, a *Action, _ uint64) error {
+func addCurrency(s *State, a *Action, _ changeContext) error {
 	s.Currencies = append(s.Currencies, chain.Currency{Code: a.Name, Decimals: uint8(min(a.Value, math.MaxUint8))})
 	return nil
 }
 
 // setParameter saturates Value, so that an oversized one fails the range check of the parameters.
-func setParameter(s *State, a *Action, _ uint64) error {
+func setParameter(s *State, a *Action, _ changeContext) error {
 	switch a.Name {
 	case ParameterMaxBlockBytes:
 		s.Parameters.MaxBlockBytes = int(min(a.Value, math.MaxInt32))

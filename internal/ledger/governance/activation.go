@@ -32,7 +32,8 @@ func readDeclaration(r *codec.Reader) Declaration {
 }
 
 // activateProtocol replaces the pending activation. Naming the active version cancels it.
-func activateProtocol(s *State, a *Action, height uint64) error {
+func activateProtocol(s *State, a *Action, at changeContext) error {
+	height := at.height
 	activeVersion, earliestHeight := uint64(s.Parameters.ProtocolVersion), height+uint64(s.PipelineDepth)+1
 	switch {
 	case a.Value < activeVersion || a.Value > math.MaxUint32:
@@ -70,7 +71,7 @@ func (s *State) CheckNewActivation(a *Action) error {
 }
 
 // declareProtocol replaces a firm's declaration. A lower version than before withdraws it.
-func declareProtocol(s *State, a *Action, _ uint64) error {
+func declareProtocol(s *State, a *Action, _ changeContext) error {
 	if s.FindFirm(a.Name) == nil {
 		return fmt.Errorf("firm %q is not a member", a.Name)
 	}

@@ -81,7 +81,7 @@ func (s *State) ApplyChange(
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInsufficientApproval, err)
 	}
-	next, err := s.PreviewActions(change.Actions, height)
+	next, err := applyActions(s, change.Actions, changeContext{height, timeMs, change.Author})
 	if err = errors.Join(recordErr, err); err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalidActions, err)
 	}
@@ -98,8 +98,12 @@ func (s *State) IsAuthorized(change *Change, timeMs int64) bool {
 	return err == nil
 }
 
-// PreviewActions returns the state that valid actions would produce at height, whoever signs them.
+// PreviewActions returns the state that valid actions would produce at height, as a vote.
 func (s *State) PreviewActions(actions []Action, height uint64) (*State, error) {
+	return applyActions(s, actions, changeContext{height: height})
+}
+
+func applyActions(s *State, actions []Action, at changeContext) (*State, error) {
 	if err := checkProtocol(s, actions); err != nil {
 		return nil, err
 	}
@@ -109,7 +113,7 @@ func (s *State) PreviewActions(actions []Action, height uint64) (*State, error) 
 	next.Participants = slices.Clone(s.Participants)
 	for index := range actions {
 		action := &actions[index]
-		err := actionRules[action.Kind].apply(&next, action, height)
+		err := actionRules[action.Kind].apply(&next, action, at)
 		if err == nil && action.PeerAddress != "" && s.Protocol.HasStrictValidation {
 			err = strict.ValidatePort("peer_address", action.PeerAddress)
 		}
@@ -122,7 +126,8 @@ func (s *State) PreviewActions(actions []Action, height uint64) (*State, error) 
 	}
 	next.indexPaymentKeys()
 	next.indexQuotas()
-	recordAdmissions(&next, s, height)
+	next.indexSuspensions()
+	recordAdmissions(&next, s, at.height)
 	if err := errors.Join(finishKeySettings(&next), checkDiskBudget(&next)); err != nil {
 		return nil, err
 	}
@@ -159,6 +164,8 @@ func (s *State) checkSigners(change *Change) error {
 		if approvingStake, totalStake := s.SumApprovals(change); 3*approvingStake <= 2*totalStake {
 			return fmt.Errorf("stake %d of %d has signed; more than two thirds is required", approvingStake, totalStake)
 		}
+	} else if change.Author == OperatorAuthor && s.Protocol.HasSchemeControls {
+		return s.checkOperatorSigners(change)
 	} else if !slices.ContainsFunc(s.paymentKeys[change.Author], func(key chain.PublicKey) bool {
 		return change.IsSignedBy(key) && s.canAuthorChange(change.Author, key)
 	}) {

@@ -25,7 +25,7 @@ const (
 type Change struct {
 	Version int        `json:"version"`
 	ChainID chain.Hash `json:"chain_id"`
-	// Author is the firm or issuer that changes its own record, or empty for a vote of the members.
+	// Author is the member that changes its own record, OperatorAuthor, or empty for a vote of the members.
 	Author     string         `json:"author,omitempty"`
 	ExpiresAt  time.Time      `json:"expires_at"`
 	Actions    []Action       `json:"actions"`
@@ -72,7 +72,12 @@ func (c *Change) Validate() error {
 		if err := action.validate(); err != nil {
 			return err
 		}
-		if c.Author != "" && (!actionRules[action.Kind].selfService || action.Name != c.Author) {
+		rule := actionRules[action.Kind]
+		isPermitted := rule.selfService && action.Name == c.Author
+		if c.Author == OperatorAuthor && rule.firstProtocol >= chain.ProtocolV5 {
+			isPermitted = rule.isOperators
+		}
+		if c.Author != "" && !isPermitted {
 			return fmt.Errorf("action %s on %q needs a vote; %.32q cannot take it alone",
 				action.Kind, action.Name, c.Author)
 		}

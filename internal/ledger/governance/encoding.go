@@ -1,9 +1,6 @@
 package governance
 
 import (
-	"maps"
-	"slices"
-
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/codec"
 )
@@ -20,7 +17,8 @@ func (s *State) EncodeTo(w *codec.Writer) {
 	codec.PutEach(w, s.Issuers, func(issuer chain.Issuer) { putIssuer(w, issuer) })
 	codec.PutList(w, s.Currencies)
 	if s.Protocol.HasSchemeControls {
-		encodeScheme(s, w)
+		codec.PutList(w, s.Participants)
+		s.encodeControls(w)
 	}
 	codec.PutEach(w, s.applied, func(change replayRecord) {
 		change.digest.EncodeTo(w)
@@ -53,7 +51,8 @@ func ReadState(r *codec.Reader) *State {
 	})
 	s.Currencies = codec.ReadList(r, 2, chain.ReadCurrency)
 	if s.Protocol.HasSchemeControls {
-		readScheme(s, r)
+		s.Participants = codec.ReadList(r, 6, chain.ReadParticipant)
+		s.Controls = readControls(r)
 	}
 	s.applied = codec.ReadList(r, 41, func(r *codec.Reader) replayRecord {
 		return replayRecord{chain.ReadHash(r), r.ReadString8(), r.ReadInt64()}
@@ -69,23 +68,6 @@ func ReadState(r *codec.Reader) *State {
 	}
 	s.indexQuotas()
 	return s
-}
-
-func encodeScheme(s *State, w *codec.Writer) {
-	codec.PutList(w, s.Participants)
-	codec.PutEach(w, slices.Sorted(maps.Keys(s.admissionHeights)), func(name string) {
-		w.PutString8(name)
-		w.PutUint64(s.admissionHeights[name])
-	})
-}
-
-func readScheme(s *State, r *codec.Reader) {
-	s.Participants = codec.ReadList(r, 6, chain.ReadParticipant)
-	s.admissionHeights = map[string]uint64{}
-	for range r.ReadCount(9) {
-		name := r.ReadString8()
-		s.admissionHeights[name] = r.ReadUint64()
-	}
 }
 
 func putFirm(w *codec.Writer, firm chain.Firm) {

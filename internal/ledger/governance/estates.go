@@ -15,11 +15,11 @@ func (s *State) IsAdministered(name string) bool {
 	return issuer != nil && len(issuer.Currencies) == 0
 }
 
-func appointAdministrator(s *State, a *Action, height uint64) error {
+func appointAdministrator(s *State, a *Action, at changeContext) error {
 	if hasMember(s, a.Name) && !s.IsAdministered(a.Name) {
 		return fmt.Errorf("%q is a member; remove it first", a.Name)
 	}
-	return setIssuer(s, a, height)
+	return setIssuer(s, a, at)
 }
 
 // CheckNames returns an error if actions admit a name that has accounts, open or closed, or appoint an administrator

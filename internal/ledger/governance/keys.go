@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"maps"
@@ -16,6 +17,13 @@ type memberKey struct {
 	key    chain.PublicKey
 }
 
+// maxKeyAccounts bounds the accounts to which one key is limited.
+const maxKeyAccounts = 16
+
+func compareMemberKeys(a, b memberKey) int {
+	return cmp.Or(cmp.Compare(a.member, b.member), bytes.Compare(a.key[:], b.key[:]))
+}
+
 // keySettings is what members have set for their keys. A change replaces a map and never modifies it.
 type keySettings struct {
 	roles          map[memberKey]chain.KeyRole // Restricted keys only.
@@ -24,7 +32,9 @@ type keySettings struct {
 
 // GetKeyRole returns the role of a payment key of member.
 func (s *State) GetKeyRole(member string, key chain.PublicKey) chain.KeyRole {
-	return s.keys.roles[memberKey{member, key}]
+	role := s.keys.roles[memberKey{member, key}]
+	role.Accounts = s.keyAccounts[memberKey{member, key}]
+	return role
 }
 
 // HasKey reports whether key is registered for member, read-only or not.
@@ -65,7 +75,7 @@ func withEntry[K comparable, V any](entries map[K]V, key K, value V) map[K]V {
 	return next
 }
 
-func setKeyRole(s *State, a *Action, _ uint64) error {
+func setKeyRole(s *State, a *Action, _ changeContext) error {
 	if s.indexPaymentKeys(); !s.HasKey(a.Name, a.Key) { // An earlier action may have added the key.
 		return fmt.Errorf("key %s is not a payment key of %q", a.Key, a.Name)
 	}
@@ -78,7 +88,15 @@ func setKeyRole(s *State, a *Action, _ uint64) error {
 	return nil
 }
 
-func setEncryptionKey(s *State, a *Action, _ uint64) error {
+func setKeyAccounts(s *State, a *Action, _ changeContext) error {
+	if s.indexPaymentKeys(); !s.HasKey(a.Name, a.Key) { // An earlier action may have added the key.
+		return fmt.Errorf("key %s is not a payment key of %q", a.Key, a.Name)
+	}
+	s.keyAccounts = withEntry(s.keyAccounts, memberKey{a.Name, a.Key}, a.Accounts)
+	return validateOwnAccounts(a)
+}
+
+func setEncryptionKey(s *State, a *Action, _ changeContext) error {
 	if !hasMember(s, a.Name) {
 		return fmt.Errorf("%q is not a member", a.Name)
 	}
@@ -92,6 +110,10 @@ func finishKeySettings(s *State) error {
 	s.keys = keySettings{maps.Clone(s.keys.roles), maps.Clone(s.keys.encryptionKeys)}
 	maps.DeleteFunc(s.keys.roles, func(owned memberKey, role chain.KeyRole) bool {
 		return !role.IsRestricted() || !s.HasKey(owned.member, owned.key)
+	})
+	s.keyAccounts = maps.Clone(s.keyAccounts)
+	maps.DeleteFunc(s.keyAccounts, func(owned memberKey, accounts []string) bool {
+		return len(accounts) == 0 || !s.HasKey(owned.member, owned.key)
 	})
 	maps.DeleteFunc(s.keys.encryptionKeys,
 		func(name string, _ chain.PublicKey) bool { return s.paymentKeys[name] == nil })

@@ -44,7 +44,7 @@ func (s *State) CanRead(name string, key chain.PublicKey) bool {
 	return observer != nil && observer.Key == key
 }
 
-func admitObserver(s *State, a *Action, _ uint64) error {
+func admitObserver(s *State, a *Action, _ changeContext) error {
 	if !slices.ContainsFunc(s.Firms, func(firm chain.Firm) bool { return firm.Site == a.Site }) {
 		return fmt.Errorf("site %q has no validator", a.Site)
 	}
@@ -52,7 +52,7 @@ func admitObserver(s *State, a *Action, _ uint64) error {
 	return nil
 }
 
-func removeObserver(s *State, a *Action, _ uint64) error {
+func removeObserver(s *State, a *Action, _ changeContext) error {
 	if s.FindObserver(a.Name) == nil {
 		return fmt.Errorf("observer %q does not exist", a.Name)
 	}

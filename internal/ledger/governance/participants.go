@@ -23,7 +23,7 @@ func (s *State) ListSponsored(firm string) (names []string) {
 	return names
 }
 
-func admitParticipant(s *State, a *Action, height uint64) error {
+func admitParticipant(s *State, a *Action, at changeContext) error {
 	switch {
 	case hasMember(s, a.Name):
 		return fmt.Errorf("%q is already a member", a.Name)
@@ -32,11 +32,11 @@ func admitParticipant(s *State, a *Action, height uint64) error {
 	}
 	s.Participants = append(s.Participants, chain.Participant{Name: a.Name, PaymentKeys: a.PaymentKeys})
 	return errors.Join(chain.ValidateName("participant", a.Name), chain.ValidatePaymentKeys(a.Name, a.PaymentKeys),
-		setSponsor(s, a, height))
+		setSponsor(s, a, at))
 }
 
 // setSponsor requires a present firm. A participant whose sponsor leaves later stays a member.
-func setSponsor(s *State, a *Action, _ uint64) error {
+func setSponsor(s *State, a *Action, _ changeContext) error {
 	participant := s.FindParticipant(a.Name)
 	if participant == nil {
 		return fmt.Errorf("participant %q does not exist", a.Name)
@@ -47,7 +47,7 @@ func setSponsor(s *State, a *Action, _ uint64) error {
 	return nil
 }
 
-func removeParticipant(s *State, a *Action, _ uint64) error {
+func removeParticipant(s *State, a *Action, _ changeContext) error {
 	if s.FindParticipant(a.Name) == nil {
 		return fmt.Errorf("participant %q does not exist", a.Name)
 	}

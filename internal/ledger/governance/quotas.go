@@ -16,7 +16,7 @@ func compareSettings(a, b chain.QuotaSetting) int {
 }
 
 // setQuota adds or replaces a setting. The value 0 removes it.
-func setQuota(s *State, a *Action, _ uint64) error {
+func setQuota(s *State, a *Action, _ changeContext) error {
 	limit, err := quota.ParseLimit(a.Name)
 	if err != nil {
 		return err

@@ -31,13 +31,12 @@ type State struct {
 	Quotas       []chain.QuotaSetting
 	Declarations []Declaration
 	Observers    []Observer
+	Controls
 
-	applied replayRecords
-	// admissionHeights has the firms and participants that joined under protocol 5. A change replaces the map.
-	admissionHeights map[string]uint64
-	keys             keySettings
-	paymentKeys      map[string][]chain.PublicKey // Derived from the members.
-	limits           map[string]*quota.Limits     // Derived from Quotas.
+	applied     replayRecords
+	keys        keySettings
+	paymentKeys map[string][]chain.PublicKey // Derived from the members.
+	limits      map[string]*quota.Limits     // Derived from Quotas.
 	// isAdministered is derived from Issuers.
 	isAdministered map[string]bool
 	// hasVolumeRate holds the Member of each setting of quota.VolumeRate in Quotas.

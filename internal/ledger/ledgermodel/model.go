@@ -74,6 +74,8 @@ type Model struct {
 	firstKeys       map[string]chain.PublicKey
 	requiresAliases map[string]bool
 	lastOmissionsMs map[string]int64
+	// suspendedScopes holds the scope of each member's suspension by a vote.
+	suspendedScopes map[string]string
 	// identityActivationMs is the time of the first block of protocol 5, or 0 if the chain started on it.
 	identityActivationMs int64
 	// blockTimes holds the block time by height.
@@ -91,7 +93,7 @@ func New(genesis *chain.Genesis, verifier chain.Verifier) *Model {
 		holdEnds: map[chain.Operation]holdEnd{}, dailyTotals: map[dailyKey]int64{},
 		aliasUses: map[alias]aliasUse{}, blockTimes: map[uint64]int64{},
 		bindings: map[ID]Record{}, recordedKinds: map[chain.Position]chain.Kind{},
-		firstKeys: map[string]chain.PublicKey{}, requiresAliases: map[string]bool{}, lastOmissionsMs: map[string]int64{},
+		suspendedScopes: map[string]string{}, firstKeys: map[string]chain.PublicKey{}, requiresAliases: map[string]bool{}, lastOmissionsMs: map[string]int64{},
 		declarations: map[string]chain.Declaration{}, ProtocolVersion: genesis.Parameters.ProtocolVersion,
 	}
 	for _, account := range genesis.Accounts {
@@ -130,13 +132,14 @@ func (m *Model) Clone() *Model {
 	clone.bindings = maps.Clone(m.bindings)
 	clone.recordedKinds = maps.Clone(m.recordedKinds)
 	clone.declarations = maps.Clone(m.declarations)
+	clone.suspendedScopes = maps.Clone(m.suspendedScopes)
 	clone.requiresAliases = maps.Clone(m.requiresAliases)
 	clone.lastOmissionsMs = maps.Clone(m.lastOmissionsMs)
 	return &clone
 }
 
-// ExecuteBlock returns the expected results of a block. Governance moves no money and is not modelled:
-// the reason of a change comes from actual.
+// ExecuteBlock returns the expected results of a block. Governance moves no money, and only the suspensions
+// by a vote are modelled: the reason of a change comes from actual.
 func (m *Model) ExecuteBlock(
 	height uint64, timeMs int64, batches []*chain.Batch, actual []chain.Result,
 ) []chain.Result {
@@ -225,6 +228,8 @@ func (m *Model) executeOperation(
 			result.Reason = m.applyOperation(batch, approved, position)
 		} else if result.Reason != chain.ReasonNone {
 			m.rejectedChangeBytes[batch.Signer] += len(operation.Payload)
+		} else {
+			m.applySuspensions(operation)
 		}
 		if result.Reason == chain.ReasonDailyLimitExceeded {
 			result.Outcome = chain.OutcomeRefused

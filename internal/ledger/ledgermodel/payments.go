@@ -67,6 +67,10 @@ func (m *Model) checkAccounts(payer string, o chain.Operation) chain.Reason {
 		return chain.ReasonUnknownCreditAccount
 	case hasDebit && debit.Currency != o.Currency, hasCredit && credit.Currency != o.Currency:
 		return chain.ReasonCurrencyMismatch
+	case m.isSuspended(payer, chain.ScopeDebits):
+		return chain.ReasonPayerSuspended
+	case m.isSuspended(chain.GetAccountFirm(o.Credit), chain.ScopeCredits):
+		return chain.ReasonPayeeSuspended
 	}
 	return chain.ReasonNone
 }
@@ -157,8 +161,10 @@ func (m *Model) releaseExpiredHolds() {
 
 func (m *Model) answerHold(signer string, answer chain.Operation) chain.Reason {
 	hold := answer.GetOriginal()
+	isPayersRelease := answer.Kind == chain.KindReject && isOwner(signer, hold.Debit) && m.ProtocolVersion >= chain.ProtocolV5 &&
+		(m.isSuspended(chain.GetAccountFirm(hold.Credit), chain.ScopeCredits) || m.Roles[chain.GetAccountFirm(hold.Credit)] == nil)
 	switch {
-	case !isOwner(signer, hold.Credit):
+	case !isOwner(signer, hold.Credit) && !isPayersRelease:
 		return chain.ReasonNotAuthorized
 	case m.ProtocolVersion >= chain.ProtocolV3 && !m.openHolds[hold]:
 		if end, found := m.holdEnds[hold]; found && end.timeMs >= m.getHorizonMs() {

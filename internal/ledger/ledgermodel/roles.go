@@ -32,13 +32,16 @@ func (m *Model) authorizeOperation(batch *chain.Batch, o chain.Operation) (signi
 		}
 		keys[approval.Approver][approval.Key] = m.Roles[approval.Approver][approval.Key]
 	}
+	if !m.areAccountsPermitted(keys, o) {
+		return nil, chain.ReasonAccountNotPermitted
+	}
 	changesControl := o.Kind == chain.KindAllowTransfers || o.Kind == chain.KindDeclareIdentifiers ||
 		o.Kind == chain.KindCloseAccount && m.Accounts[o.Debit].RequiresHolds
 	switch ownKeys := keys[batch.Signer]; {
 	case o.Amount > 0:
 		o.Currency += o.GetOriginal().Currency
 		return keys, m.checkRoles(batch.Signer, ownKeys, []chain.Operation{o})
-	case changesControl && len(ownKeys) == 1 && len(ownKeys[batch.Key].Limits) > 0:
+	case changesControl && len(ownKeys) == 1 && len(ownKeys[batch.Key].Limits)+len(ownKeys[batch.Key].Accounts) > 0:
 		return nil, chain.ReasonApprovalRequired
 	}
 	legs, legsByPayer := o.ListLegs(), map[string][]chain.Operation{}

@@ -21,6 +21,8 @@ import (
 const (
 	// The SDK may sign inside SubmitAsync, so a high rate needs several submitting goroutines.
 	rowsPerSecondPerShard = 2500
+	// The handshakes of all clients at once would exceed their timeouts in this one process.
+	maxConnectingClients = 32
 	// Rows are read ahead in chunks of chunkMs, up to maxChunksAhead per shard.
 	chunkMs        = 100
 	maxChunksAhead = 10
@@ -90,6 +92,7 @@ func newLoad(ctx context.Context, s *session, firmIndexes []int) (*load, error) 
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConnectingClients)
 	for _, firm := range l.firms {
 		group.Go(func() error {
 			if err := firm.WaitUntilReady(ctx); err != nil {

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"github.com/vishvananda/netns"
+	"golang.org/x/sync/semaphore"
 )
 
 // Emulator is a running topology. Its methods are safe for concurrent use.
@@ -85,12 +86,19 @@ func (e *Emulator) RunInSite(site string, action func() error) error {
 	}, action)
 }
 
+// dialThreads bounds the dials in progress. Each locks a thread, and the runtime ends a process with 10,000.
+var dialThreads = semaphore.NewWeighted(4096)
+
 // Dial connects from inside site to address, which must be IP:PORT.
 func (e *Emulator) Dial(ctx context.Context, site, network, address string) (connection net.Conn, err error) {
 	// A host name would be resolved and dialed by other goroutines, outside the site.
 	if _, err := netip.ParseAddrPort(address); err != nil {
 		return nil, fmt.Errorf("dial %q from site %s: %w", address, site, err)
 	}
+	if err := dialThreads.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer dialThreads.Release(1)
 	err = e.RunInSite(site, func() error {
 		connection, err = new(net.Dialer).DialContext(ctx, network, address)
 		return err

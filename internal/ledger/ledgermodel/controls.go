@@ -1,0 +1,56 @@
+package ledgermodel
+
+import (
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+)
+
+// applySuspensions takes a change that has applied. It uses package governance only to decode it.
+func (m *Model) applySuspensions(o chain.Operation) {
+	change, err := governance.DecodePayload(o.Payload)
+	if err != nil {
+		return
+	}
+	for _, action := range change.Actions {
+		if action.Kind == governance.Suspend || action.Kind == governance.Resume {
+			m.suspendedScopes[action.Name] = action.Scope
+		}
+	}
+}
+
+func (m *Model) isSuspended(member, scope string) bool {
+	return m.suspendedScopes[member] == scope || m.suspendedScopes[member] == chain.ScopeAll
+}
+
+// areAccountsPermitted reports whether each of keys that is limited to accounts may sign o.
+func (m *Model) areAccountsPermitted(keys signingKeys, o chain.Operation) bool {
+	var accounts []string
+	switch original := o.GetOriginal(); o.Kind {
+	case chain.KindTransfer, chain.KindHold, chain.KindRedeem, chain.KindCloseAccount:
+		accounts = []string{o.Debit}
+	case chain.KindOpenAccount, chain.KindRequireHolds, chain.KindAllowTransfers:
+		accounts = []string{o.Credit}
+	case chain.KindReturn:
+		accounts = []string{original.Credit}
+	case chain.KindAccept, chain.KindReject:
+		accounts = []string{original.Credit, original.Debit}
+	}
+	for _, leg := range o.ListLegs() {
+		accounts = append(accounts, leg.Debit)
+		if m.Accounts[leg.Credit].RequiresHolds {
+			accounts = append(accounts, leg.Credit)
+		}
+	}
+	for member, roles := range keys {
+		for _, role := range roles {
+			isOutside := func(account string) bool { return isOwner(member, account) && !slices.Contains(role.Accounts, account) }
+			if role.Accounts != nil && (o.Kind == chain.KindIssue || o.Kind == chain.KindDeclareIdentifiers ||
+				slices.ContainsFunc(accounts, isOutside)) {
+				return false
+			}
+		}
+	}
+	return true
+}

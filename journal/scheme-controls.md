@@ -1,0 +1,43 @@
+# Suspension, the directory and keys for one account
+
+## Problem
+
+A trial as a scheme's operator and as a treasurer found that an insolvent member kept paying until 81 firms had signed its removal, that each firm kept a private file of all BICs, that a sponsored party's key
+could spend its sponsor's reserve, and that an issuer could not see the supply.
+
+## Changes, not operations
+
+| Option | Result |
+|---|---|
+| The operator is a member, and a suspension is an operation with approvals | Approvals know only "one or two keys", and one of its payment keys could replace the others |
+| **The operator is a third kind of author of a governance change** | Chosen. Offline signatures, replay records, expiry and `governance check` exist already, and any member can submit it |
+
+A transfer's short path resolves its accounts once per set of rules, and is off for the rest of a block that changes them. So the test for a suspension is two lookups in an empty map on arrival, and nothing in the
+serial part. A lapse must change the rules too, or the short path would never return; it happens at the start of a block.
+
+## The 72 hours
+
+"Lapses after 72 hours" means nothing if the operator can renew. A ban on a new suspension for some days after any end would disarm it after a false alarm. The ledger therefore sums the time for which the operator
+has had a member suspended, and restarts the sum after a vote or a week.
+
+## Holds
+
+| Option | Result |
+|---|---|
+| The suspension releases them | An index and `watch` derive a hold's end from its answer or its expiry time. They would show it as open, and a statement would be wrong |
+| The payer may release any affected hold | A firm could suspend itself, release its holds and resume, so no hold would bind |
+| **The payer may release a hold whose payee cannot receive** | Chosen. It is an ordinary `reject` in a block, so every feed has it |
+
+A payer that suspends its own debits still keeps its payees from accepting. That is needed after the theft of a key, and it is public.
+
+## The directory
+
+An operator that could reassign a code could redirect payments, although it "moves no money". It only assigns free codes, and no branch of another member's BIC. The ledger accepts only the normalized form, since
+`PAYRDEFFXXX` and `PAYRDEFF` are one agent to the importer. Returns do not use the directory: they take their accounts from the original, and a partial directory would refuse files that work today.
+
+## Older clients
+
+A client of release 0.3.0 decodes every record in the members' range, and fails on an unknown role. One member's key with a new role would so have stopped every older client's private memos. A key's accounts therefore have
+their own action, and all new records lie under `scheme/`, which one call proves.
+
+A limit of `100` still means minor units, as documented. A decimal limit must have all decimals of its currency, so `100.0` is an error.
