@@ -72,6 +72,13 @@ func (g *generator) selectBatchVersion(batch *chain.Batch, timeMs int64) *chain.
 		operations[index] = g.addRandomAlias(batch.Signer, operations[index])
 		operations[index].CheckedThroughMs = pickElement(g.random, timeMs, timeMs, timeMs, timeMs, timeMs, timeMs-1,
 			timeMs-modelRetentionMs, timeMs-modelRetentionMs-1, 0)
+		// Few groups execute, so a withdraw of a random one would seldom meet an outcome or precede an execution.
+		if group := operations[index]; group.Kind == chain.KindGroup && g.hasWithdraws && g.random.IntN(2) == 0 {
+			operations = append(operations, mustBuild(chain.BuildWithdraw(timeMs, batch.Signer, group)))
+			if g.random.IntN(4) == 0 {
+				operations[index], operations[len(operations)-1] = operations[len(operations)-1], group
+			}
+		}
 	}
 	if g.random.IntN(25) == 0 {
 		rules := pickElement(g.random, 0, chain.TxIDMayRepeat)

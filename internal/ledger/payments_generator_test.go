@@ -175,6 +175,7 @@ func (g *generator) buildGroup(base chain.Operation, expiresAtMs int64) chain.Op
 			chain.Operation{ID: fmt.Sprint("leg-", len(g.sent[payer])), CreatedAtMs: base.CreatedAtMs})
 		if len(legs) == 0 { // The legs of one group must not share a key.
 			leg = g.addRandomIdentifiers(payer, leg)
+			leg.Amount = pickElement(g.random, leg.Amount, leg.Amount, leg.Amount, 4*ledgertest.OpeningBalance)
 		}
 		g.sent[payer], g.payments = append(g.sent[payer], leg), append(g.payments, leg)
 		legs = append(legs, g.addRandomAlias(payer, leg))
