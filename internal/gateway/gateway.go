@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
@@ -31,7 +32,8 @@ const (
 	// little CPU to follow the chain, until the gateway is not ready.
 	throttleAge = 2*refreshInterval + time.Second
 	// retryInterval follows a task that has failed.
-	retryInterval = 250 * time.Millisecond
+	retryInterval      = 250 * time.Millisecond
+	failureLogInterval = 10 * time.Second
 
 	maxConnections = 20_000
 	maxHeaderBytes = 16 << 10
@@ -140,18 +142,13 @@ func (g *Gateway) limitConnections(connection net.Conn, state http.ConnState) {
 	}
 }
 
-// repeatTask calls runTask until ctx ends, and logs the start and the end of its failures.
+// repeatTask calls runTask until ctx ends. It logs a failure at most once in failureLogInterval.
 func (g *Gateway) repeatTask(ctx context.Context, taskName string, runTask func(context.Context) error) {
-	for hasFailed := false; ctx.Err() == nil; {
-		err := runTask(ctx)
-		if err != nil && !hasFailed && ctx.Err() == nil {
-			g.config.Logger.Warn("task failed, and is retried", "task", taskName, "error", err)
-		} else if err == nil && hasFailed {
-			g.config.Logger.Info("task recovered", "task", taskName)
-		}
-		hasFailed = err != nil
+	failureLog := rate.Sometimes{Interval: failureLogInterval}
+	for ctx.Err() == nil {
 		interval := refreshInterval
-		if hasFailed {
+		if err := runTask(ctx); err != nil && ctx.Err() == nil {
+			failureLog.Do(func() { g.config.Logger.Warn("task failed, and is retried", "task", taskName, "error", err) })
 			interval = retryInterval
 		}
 		select {

@@ -61,6 +61,7 @@ func TestFirstLoadCreatesPrivateTokens(t *testing.T) {
 	created, err := LoadTokens(path)
 	require.NoError(t, err)
 	require.Len(t, created, 2)
+	require.ErrorIs(t, createTokenFile(path), os.ErrExist, "as for an instance that starts at the same time")
 	loaded, err := LoadTokens(path)
 	require.NoError(t, err)
 	require.Equal(t, created, loaded)

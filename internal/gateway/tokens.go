@@ -8,11 +8,13 @@ import (
 	"io/fs"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/google/renameio/v2"
 
 	"github.com/wickerline/wickerline/internal/keyfile"
+	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
 // minTokenLength is that of rand.Text, which has 128 bits of entropy.
@@ -34,8 +36,7 @@ type Tokens map[[sha256.Size]byte]rights
 // LoadTokens reads the token file at path. If there is none, it first creates one with a random token for each right.
 func LoadTokens(path string) (Tokens, error) {
 	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
-		text := fmt.Sprintf("read %s\npay %s\n", rand.Text(), rand.Text())
-		if err := renameio.WriteFile(path, []byte(text), 0o600); err != nil {
+		if err := createTokenFile(path); err != nil && !errors.Is(err, fs.ErrExist) {
 			return nil, fmt.Errorf("create the token file: %w", err)
 		}
 	}
@@ -48,6 +49,23 @@ func LoadTokens(path string) (Tokens, error) {
 		return nil, fmt.Errorf("token file %s: %w", path, err)
 	}
 	return tokens, nil
+}
+
+// createTokenFile never replaces a file, which another instance may have created and loaded meanwhile.
+func createTokenFile(path string) error {
+	file, err := renameio.TempFile(filepath.Dir(path), path)
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup() //nolint:errcheck // It removes only the temporary name.
+	_, err = fmt.Fprintf(file, "read %s\npay %s\n", rand.Text(), rand.Text())
+	if err = errors.Join(err, file.Sync()); err != nil {
+		return err
+	}
+	if err := os.Link(file.Name(), path); err != nil {
+		return err
+	}
+	return disk.SyncParentDirectory(path)
 }
 
 // parseTokens reads lines of the form "RIGHTS TOKEN". Its errors quote nothing, since any field may be a token.

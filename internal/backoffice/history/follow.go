@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -25,7 +26,11 @@ func (x *Index) Follow(
 ) error {
 	x.writeMutex.Lock()
 	defer x.writeMutex.Unlock()
-	committer := stagedCommitter{index: x, startedAt: time.Now()}
+	committer := stagedCommitter{index: x}
+	// After a failed commit, every later one fails too, and further blocks would only fill the memory.
+	if err := cmp.Or(committer.startCommit(), committer.waitForCommit()); err != nil {
+		return explainDamage(err)
+	}
 	pending := x.startUpdate(source)
 	pending.isStaged = true
 	err := pending.readBlocks(ctx, source, math.MaxUint64, func(block *client.CommittedBlock) error {

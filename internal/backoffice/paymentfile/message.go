@@ -258,7 +258,8 @@ func (m *message) checkTotals() {
 	if count, err := strconv.Atoi(countText); err != nil || count != m.transactionCount {
 		report("NbOfTxs is %.20q, and the message has %d transactions", countText, m.transactionCount)
 	}
-	if m.hasInvalidAmount {
+	statesSum := iso20022.FindChild(m.header, "CtrlSum") != nil || iso20022.FindChild(m.header, m.kind.total) != nil
+	if m.hasInvalidAmount || !statesSum {
 		return
 	}
 	sum := new(big.Rat)
