@@ -62,6 +62,8 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [ledger-state](ledger-state.md) | How are millions of accounts hashed and executed speculatively? |
 | [block-execution](block-execution.md) | Where does the time of a full block's execution go? |
 | [id-index](id-index.md) | How are billions of IDs remembered? |
+| [aged-id-index](aged-id-index.md) | What keeps a block fast among 12 billion IDs? |
+| [protocol-5-on-120-machines](protocol-5-on-120-machines.md) | What limits the rate and the tail on separate machines? |
 | [self-repair](self-repair.md) | Where do blocks go that replace damaged ones, and how are they verified? |
 | [snapshots](snapshots.md) | How does a validator get the state from untrusted peers? |
 | [snapshots-near-the-tip](snapshots-near-the-tip.md) | How does a snapshot keep the blocks that a stalled chain needs? |
