@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -134,6 +135,9 @@ func TestFilesOfTheFirstReleaseStillOpen(t *testing.T) {
 	require.Contains(t, output, `"value":0`)
 
 	genesisPath := expand("@genesis.json")[0]
+	genesis, err := os.ReadFile(genesisPath)
+	require.NoError(t, err)
+	editFile(t, genesisPath, regexp.MustCompile(`(?s),\s*"quotas": \[.*?\]`).FindString(string(genesis)), "")
 	editFile(t, genesisPath, `"protocol_version": 5`, `"protocol_version": 1`)
 	editFile(t, genesisPath, ":7400", ":79030")
 	editFile(t, genesisPath, `"EUR"`, `"JPY"`)
