@@ -214,7 +214,7 @@ func selectBatchLog(batch *chain.Batch) int {
 func (s *Selection) finishUsage(results []chain.Result) quota.Usage {
 	for index, batch := range s.input.Batches {
 		if batchResults := results[:len(batch.Operations)]; s.state.getProtocol().HasDiskBudget {
-			s.meter.ChargeLookups(batch, s.signerCosts[index], batchResults, s.input.Height)
+			s.meter.ChargeLookups(batch, s.signerCosts[index], prepared.CountLookups(batch), batchResults, s.input.Height)
 		} else {
 			s.meter.ChargeWaste(batch.Signer, s.signerCosts[index], batchResults)
 		}

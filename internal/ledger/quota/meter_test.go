@@ -53,7 +53,7 @@ func runBlocks(seconds int, streams ...*stream) (maxBacklog int) {
 				if s.wastedPercent > 0 {
 					results = append(repeatedResults[:s.wastedPercent:s.wastedPercent], results[s.wastedPercent:]...)
 				}
-				chargePenalties = append(chargePenalties, func() { meter.ChargeLookups(batch, cost, results, s.height) })
+				chargePenalties = append(chargePenalties, func() { meter.ChargeLookups(batch, cost, CountLookups(batch), results, s.height) })
 				s.backlog -= count
 			}
 		}

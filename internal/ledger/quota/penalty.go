@@ -22,8 +22,10 @@ const (
 )
 
 // ChargeLookups takes the penalty for the records that batch, which has cost, may have read in the block at height.
-func (m *Meter) ChargeLookups(batch *chain.Batch, cost Cost, results []chain.Result, height uint64) {
+// lookupCount is CountLookups(batch).
+func (m *Meter) ChargeLookups(batch *chain.Batch, cost Cost, lookupCount int, results []chain.Result, height uint64) {
 	var coldCount, cachedCount int64
+	mayHaveReturn := lookupCount >= len(results)+returnLookups // Saves a cache miss on each settled operation.
 	for index := range results {
 		result, operation := &results[index], &batch.Operations[index]
 		switch {
@@ -32,7 +34,7 @@ func (m *Meter) ChargeLookups(batch *chain.Batch, cost Cost, results []chain.Res
 		case result.IsRepeat() || result.Outcome == chain.OutcomeRefused, // A refusal hides whether the ID was used.
 			result.Outcome == chain.OutcomeRejected && operation.Payload != "": // Its legs or its original may be old.
 			coldCount += int64(countOperationLookups(operation))
-		case operation.Kind == chain.KindReturn:
+		case mayHaveReturn && operation.Kind == chain.KindReturn:
 			coldCount++
 		}
 	}
