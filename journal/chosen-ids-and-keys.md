@@ -59,4 +59,8 @@ The SDK adds the alias by default. That replaced the commands' rule for giving a
 | A lookup of an alias returns a receipt that does not show it | Put the alias in the leaf, which changes version 1's receipts for a retry. Or derive it | The client derives it from the receipt's ID |
 | The main job's random UUIDs | Blind them too: a second record and lookup per transfer | A UUID cannot be guessed. The importer now uses a `UETR` as its own key also beside a CSV `id`, and a lower-case UUID has no alias |
 
+Two faults followed. A long-running client kept giving its legs a stale alias, since a leg's payer never sees the refusal; `EncryptDetails` now uses a declaration for at most 30 s.
+And a test by a model found the first prototype's fault in the other direction: an import's keys are in its digest, so `transfer` with an imported row's ID and content got a final `conflict`.
+Both SDKs now compare the rest if only one of the two has keys.
+
 The commands' search stays for what the ledger cannot match: link keys, forgotten keys and those under an earlier blinding key.
