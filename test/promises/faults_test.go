@@ -80,6 +80,8 @@ var optionalFaults = []fault{
 	{"swap-minority", scopeNetwork, (*injection).swapMinority},
 	{"start-minority", scopeNetwork, (*injection).startMinority},
 	{"cut-site", scopeLinks, (*injection).cutSite},
+	{"crawl-site", scopeLinks, (*injection).throttleSite},
+	{"starve", scopeAny, forEachTarget((*injection).throttleValidator)},
 	{"flood", scopeClients, (*injection).floodBeyondQuota},
 	{"flood-at-full-rate", scopeClients, (*injection).floodAtFullRate},
 	{"censor", scopeCensors, (*injection).censorVictim},
@@ -431,6 +433,24 @@ func (i *injection) cutSite() {
 	assert.NoError(i.t, i.network.ChangeLinks(wan.Change{Action: wan.ActionCut, Target: site}))
 	time.Sleep(maxBlockAge + 2**faultDuration)
 	assert.NoError(i.t, i.network.ChangeLinks(wan.Change{Action: wan.ActionHeal, Target: site}))
+}
+
+// throttleSite lasts long enough for the site to count as isolated, and so to forward its clients' batches.
+func (i *injection) throttleSite() {
+	const rateMbitPerSecond, extraDelayMs = 1, 500
+	site := i.listShuffledSites()[0]
+	i.logEvent("throttling %s", site)
+	assert.NoError(i.t, i.network.ChangeLinks(wan.Change{Action: wan.ActionRate, Target: site, Value: rateMbitPerSecond}))
+	assert.NoError(i.t, i.network.ChangeLinks(wan.Change{Action: wan.ActionDelay, Target: site, Value: extraDelayMs}))
+	time.Sleep(5 * *faultDuration)
+	assert.NoError(i.t, i.network.ChangeLinks(wan.Change{Action: wan.ActionHeal, Target: site}))
+}
+
+// throttleValidator lets v run for 2 to 20 percent of the time.
+func (i *injection) throttleValidator(v *devnet.Validator) {
+	v.SetSpeed(float64(2 + i.random.IntN(19)))
+	time.Sleep(3 * *faultDuration)
+	v.SetSpeed(100)
 }
 
 func (i *injection) slowLinks() {
