@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/semaphore"
@@ -19,6 +20,13 @@ const (
 	maxGroupBatches   = 256
 	maxQueuedBytes    = 2 * chain.MaxBatchBytes
 	maxQueuedRefusals = 256
+)
+
+// A stream that has queued fewer than minGroupBatches during the last group is given gatherDelay to add more. A lone
+// signature costs ten times as much as one in a group.
+const (
+	minGroupBatches = 32
+	gatherDelay     = 2 * time.Millisecond
 )
 
 // submitStream is one SubmitStream call. One goroutine reads batches, one submits them, and the
@@ -172,6 +180,9 @@ func (ss *submitStream) submitQueued(ctx context.Context) {
 			ss.queuedBytes.Release(int64(len(sub.batch.Encoded)))
 			ss.server.calls.releaseBytes(ss.caller, sub.chargedBytes)
 			ss.queuedCount.Add(-1)
+		}
+		if queuedCount := len(ss.submissions); queuedCount > 0 && queuedCount < minGroupBatches {
+			time.Sleep(gatherDelay)
 		}
 	}
 }

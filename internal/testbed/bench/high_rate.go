@@ -21,6 +21,8 @@ const (
 	loadPerTransfer       = 512
 	volumePerTransfer     = 650
 	blockBytesPerTransfer = 256
+	// loadPerBatch covers the signature and the record of a batch, and a margin to catch up after a delay.
+	loadPerBatch = 3584
 	// minBlocksPerSecond full blocks carry the peak.
 	minBlocksPerSecond = 8
 	// minVolumeRate is the volume of a small member.
@@ -54,12 +56,18 @@ func (p *Plan) sizeForWorkload(w *workload.Workload) {
 		raiseQuota(firm, quota.VolumeRate, meanRate*volumePerTransfer, minVolumeRate)
 	}
 	raiseQuota("", quota.VolumeRate, minVolumeRate, 0)
-	if defaults := quota.GetDefaults(); peakRate > maxDefaultRate || busiestRate > maxDefaultFirmRate {
-		raiseQuota("", quota.LoadRate, peakRate*loadPerTransfer, uint64(defaults[quota.LoadRate]))
-		raiseQuota("", quota.LoadBurst, peakRate*loadPerTransfer, uint64(defaults[quota.LoadBurst]))
+	defaults := quota.GetDefaults()
+	var load uint64
+	if batchOperations := uint64(p.MaxBatchOperations); batchOperations > 0 {
+		load = busiestRate * (loadPerTransfer + loadPerBatch/batchOperations)
+	}
+	if peakRate > maxDefaultRate || busiestRate > maxDefaultFirmRate {
+		load = max(load, peakRate*loadPerTransfer)
 		raiseQuota("", quota.SignerOperations, blockOperations, uint64(defaults[quota.SignerOperations]))
 		raiseQuota("", quota.BlockOperations, 2*blockOperations, uint64(defaults[quota.BlockOperations]))
 	}
+	raiseQuota("", quota.LoadRate, load, uint64(defaults[quota.LoadRate]))
+	raiseQuota("", quota.LoadBurst, load, uint64(defaults[quota.LoadBurst]))
 	raiseQuota("", quota.DiskBudget, p.computeDiskBudget(), 0)
 }
 

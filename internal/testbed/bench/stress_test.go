@@ -71,6 +71,9 @@ func TestPlanIsSizedForItsWorkload(t *testing.T) {
 	}, plan.Quotas)
 	require.Equal(t, chain.MaxBlockBytesLimit, sizePlan(Plan{}, 1_000_000).MaxBlockBytes)
 	require.Equal(t, 3<<20, sizePlan(Plan{MaxBlockBytes: 3 << 20}, 125_000).MaxBlockBytes)
+	singlySigned := Plan{ValidatorCount: 1, MaxBatchOperations: 1}
+	singlySigned.sizeForWorkload(&workload.Workload{DurationMs: 1000, RowCountByFirm: map[string]int{"firm-000": 10_000}})
+	require.Contains(t, singlySigned.Quotas, chain.QuotaSetting{Name: "load_per_second", Value: 40_960_000})
 	require.Empty(t, sizePlan(Plan{ProtocolVersion: chain.ProtocolV4}, 125_000).Quotas)
 }
 

@@ -57,7 +57,7 @@ func (p *Pool) isHeldAtProposerSite(view component.View, e *entry) bool {
 		return false
 	}
 	site := view.Epoch.GetSiteIndex(p.latestProposer)
-	return site == p.peers.Mesh.GetSite() || e.State.holderSites.Has(site)
+	return site == p.peers.Mesh.GetSite() || e.State.holderSites.hasSite(site)
 }
 
 // CountMarkedSigners returns the number of signers without an allowance.
@@ -102,7 +102,7 @@ func (p *Pool) buildConfirmationTest(view component.View) func(e *entry) bool {
 	return func(e *entry) bool {
 		stake := assumedStake
 		for site, siteStake := range stakesBySite {
-			if e.State.holderSites.Has(site) {
+			if e.State.holderSites.hasSite(site) {
 				stake += siteStake
 			}
 		}

@@ -26,6 +26,11 @@ type Registry interface {
 	FindCommittedBatches(batches []*chain.Batch) (isCommitted []bool, height uint64)
 }
 
+// siteSet has a bit for each of chain.MaxSites site indexes.
+type siteSet uint64
+
+func (s siteSet) hasSite(site int) bool { return s>>site&1 != 0 }
+
 // entryState is what this validator knows of a pending batch.
 type entryState struct {
 	arrivedAt, deferredUntil time.Duration
@@ -34,7 +39,7 @@ type entryState struct {
 	// assembly is the latest block that has taken the batch, or nil.
 	assembly *Assembly
 	// holderSites holds the sites of Pool.epoch in which a hub has reported the batch.
-	holderSites chain.Bitmap
+	holderSites siteSet
 	// isLocal means that a client has given the batch to this validator.
 	isLocal bool
 }
@@ -138,12 +143,12 @@ func (p *Pool) removeCommitted(view component.View, ids []chain.Hash) {
 func (p *Pool) forgetIndexes() {
 	for _, signer := range p.mempool.ListSigners() {
 		for e := range p.mempool.IterateAfter(signer, 0) {
-			e.State.holderSites = nil
+			e.State.holderSites = 0
 		}
 	}
 	for _, reported := range p.missing {
 		reported.holders = nil
-		reported.holderSites = nil
+		reported.holderSites = 0
 		reported.asked = nil
 	}
 	maps.DeleteFunc(p.cursors, func(signer string, cursors *reportCursors) bool {

@@ -28,9 +28,10 @@ type missingBatch struct {
 	id                 chain.ShortID
 	reportedAt, pullAt time.Duration
 	// The bitmaps hold indexes in Pool.epoch. Each holder is asked once.
-	holders, asked, holderSites chain.Bitmap
-	source                      *peers.Peer // The holder that was asked last.
-	isForgotten                 bool
+	holders, asked chain.Bitmap
+	holderSites    siteSet
+	source         *peers.Peer // The holder that was asked last.
+	isForgotten    bool
 }
 
 // missingQueue holds the batches of which one peer was the first reporter, in the order in which rounds visit them.

@@ -16,6 +16,8 @@ const (
 	// unless a block or a relay needs them or verifyDelay has passed.
 	verifyBatchCount = 48
 	verifyDelay      = 100 * time.Millisecond
+	// Under high load, all batches wait gatherDelay, so that they share verifications and frames.
+	gatherDelay = 4 * time.Millisecond
 	// A peer's queue takes messages up to reservedQueueBytes, and up to maxQueueBytes while all queues together hold
 	// less than sharedQueueBytes. Fetches and pulls replace what is dropped.
 	reservedQueueBytes, maxQueueBytes, sharedQueueBytes = 2 << 20, 16 << 20, 64 << 20
@@ -130,11 +132,9 @@ func (r *Receiver) HandleBatches(
 		sender: sender, queue: queue, encoded: message.Encoded, isDeferred: byteCount >= component.StripedBytes,
 		heldBytes: max(byteCount, r.frameBytes),
 	}
-	dueAt := view.Now + verifyDelay
 	if request != nil {
 		queued.request = new(*request)
 		queued.request.Content = new(wire.Batches) // The relays keep requests, and must not keep the frame.
-		dueAt = view.Now
 	}
 	if queue.messages = append(queue.messages, queued); len(queue.messages) == 1 {
 		r.waiting = append(r.waiting, queue)
@@ -142,11 +142,19 @@ func (r *Receiver) HandleBatches(
 	queue.heldBytes += queued.heldBytes
 	r.heldBytes += queued.heldBytes
 	r.frameBytes = 0
-	if r.queuedCount += len(message.Encoded); r.queuedCount >= verifyBatchCount || queued.isDeferred {
-		dueAt = view.Now
+	r.queuedCount += len(message.Encoded)
+	r.scheduleMessage(view.Now, queued)
+}
+
+func (r *Receiver) scheduleMessage(now time.Duration, message *queuedMessage) {
+	dueAt, isHighLoad := now, r.pool.IsHighLoad()
+	if isHighLoad {
+		dueAt += gatherDelay
+	} else if message.request == nil && !message.isDeferred && r.queuedCount < verifyBatchCount {
+		dueAt += verifyDelay
 	}
 	r.dueAt.Set(min(dueAt, r.dueAt.GetOr(dueAt)))
-	r.hasProposable = r.hasProposable || !queued.isDeferred
+	r.hasProposable = r.hasProposable || !message.isDeferred && !isHighLoad
 }
 
 // Advance starts the verification that is due, and returns the results of those that have ended.
@@ -315,14 +323,20 @@ func (r *Receiver) admitBatch(view component.View, message *queuedMessage, batch
 	return isUseful || wasMissing
 }
 
+// recordRequest joins message to the previous request if only their batches differ, so that they are passed on together.
 func (r *Receiver) recordRequest(message *queuedMessage) {
-	batches := make([]*chain.Batch, 0, len(message.encoded))
+	requests := r.received.Requests
+	if len(requests) == 0 || requests[len(requests)-1].Sender != message.sender.Name ||
+		!requests[len(requests)-1].Request.HasSameHeader(message.request) {
+		requests = append(requests, RelayRequest{Sender: message.sender.Name, Request: message.request})
+	}
+	last := &requests[len(requests)-1]
 	for _, encoded := range message.encoded {
 		if batch := r.pool.mempool.FindEncoded(encoded); batch != nil {
-			batches = append(batches, batch)
+			last.Batches = append(last.Batches, batch)
 		}
 	}
-	if len(batches) > 0 {
-		r.received.Requests = append(r.received.Requests, RelayRequest{message.sender.Name, message.request, batches})
+	if len(last.Batches) > 0 {
+		r.received.Requests = requests
 	}
 }

@@ -131,3 +131,15 @@ func TestWorkOfABatchCountsItsOperationsInEitherVersion(t *testing.T) {
 		require.Zero(t, chain.PeekOperationCount(batch.Encoded[:10]))
 	}
 }
+
+func TestRequestsOfOnePeerWithOneHeaderAreJoined(t *testing.T) {
+	f := newFixture(t)
+	for index, path := range []uint8{0, 0, 1} {
+		message := wire.NewBatches([]*chain.Batch{f.SignBatch(1, fmt.Sprint(index))})
+		f.receiver.HandleBatches(f.View, f.sender, message, &wire.Relayed{Path: path})
+	}
+	requests := f.receiver.Advance(f.View).Requests
+	require.Len(t, requests, 2)
+	require.Len(t, requests[0].Batches, 2)
+	require.Len(t, requests[1].Batches, 1)
+}

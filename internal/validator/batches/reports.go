@@ -64,18 +64,16 @@ func (r *Reporter) HandleHoldings(view component.View, sender *peers.Peer, messa
 	if !isMember || r.pool.peers.IsFarBehind(view) {
 		return
 	}
-	site := view.Epoch.GetSiteIndex(holder)
-	isHub := r.pool.isHub(site, holder)
+	var holderSites siteSet
+	if site := view.Epoch.GetSiteIndex(holder); r.pool.isHub(site, holder) {
+		holderSites = 1 << site
+	}
 	for _, id := range message.ShortIDs {
-		var holderSites *chain.Bitmap
 		if e := r.pool.mempool.FindEntry(id); e != nil {
-			holderSites = &e.State.holderSites
+			e.State.holderSites |= holderSites
 		} else if reported := r.trackMissing(view.Now, sender.Name, id); reported != nil {
 			reported.holders.Set(holder)
-			holderSites = &reported.holderSites
-		}
-		if isHub && holderSites != nil {
-			holderSites.Set(site)
+			reported.holderSites |= holderSites
 		}
 	}
 }

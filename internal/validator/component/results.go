@@ -10,6 +10,12 @@ type Broadcast struct {
 	IsHighLoad bool
 }
 
+// Join appends the batches of other.
+func (b *Broadcast) Join(other Broadcast) {
+	b.Accepted = append(b.Accepted, other.Accepted...)
+	b.Repeated = append(b.Repeated, other.Repeated...)
+}
+
 // Turn is what the relays need to know after a turn of every height in flight.
 type Turn struct {
 	// RepeatedVotes are this validator's votes at a stalled height and above. They go to every site's relays.

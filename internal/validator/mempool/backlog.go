@@ -43,7 +43,7 @@ func (b *Backlog) GetSignerCost(signer string) quota.Cost {
 // revocation.
 func (b *Backlog) Add(now time.Duration, batch *chain.Batch, network Network) error {
 	credits := b.Controller.updateCredits(now, network)
-	limits := Limits{SignerBytes: 2 * credits.getPendingLimit(batch.Signer)}
+	limits := Limits{SignerBytes: 2 * credits.getShare(batch.Signer)} // A stall revokes no credit for batches in transit.
 	if b.pool.bytes < credits.TargetBytes {
 		limits.SharedBytes = network.MaxBlockBytes
 	}

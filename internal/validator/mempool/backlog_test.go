@@ -191,3 +191,17 @@ func TestFullBacklogTakesOneBatchOfAnotherKey(t *testing.T) {
 	require.NoError(t, addBatch(chain.PublicKey{2}))
 	require.ErrorIs(t, addBatch(chain.PublicKey{2}), ErrFull)
 }
+
+func TestStallDoesNotRefuseTheBatchesOfAnEarlierCredit(t *testing.T) {
+	origin := newBackloggedOrigin(New[struct{}](), "firm")
+	origin.runHeights(t, 20, testNetwork.MaxBlockBytes, healthyDelay)
+	grantedBytes := origin.Controller.GetCredits().GetClientCredit("firm")
+	origin.waiting = New[struct{}]()
+	origin.now += 2 * stallTimeout
+	byteCount := 0
+	for origin.Add(origin.now, newBatch("firm", -1-byteCount, testBatchBytes), testNetwork) == nil {
+		byteCount += testBatchBytes
+	}
+	require.Less(t, origin.Controller.GetCredits().GetClientCredit("firm"), grantedBytes/2)
+	require.GreaterOrEqual(t, byteCount+origin.pool.bytes, grantedBytes)
+}

@@ -24,6 +24,9 @@ const (
 	maxGrowthBytes = 768 << 10
 	// After stallTimeout without a commit of pending batches, every credit is the initial one.
 	stallTimeout = time.Second
+	// batchWeightBytes stands for the work per batch in the shared rate, so that 9,000 singly signed transfers a second
+	// count as high load. A network that is too busy for more would otherwise never shed its second copies.
+	batchWeightBytes = 384
 
 	defaultUnitBatchGap = 14 * time.Millisecond
 )
@@ -64,6 +67,7 @@ type Credits struct {
 
 	initialBytes int
 	bySigner     map[string]int
+	isStalled    bool
 }
 
 // NewForwardingCredits returns credits that let each signer have pendingBytes pending.
@@ -71,7 +75,15 @@ func NewForwardingCredits(pendingBytes int, batchGap, expectedLatency time.Durat
 	return &Credits{IsForwarding: true, initialBytes: pendingBytes, BatchGap: batchGap, ExpectedLatency: expectedLatency}
 }
 
-func (c *Credits) getPendingLimit(signer string) int { return max(c.initialBytes, c.bySigner[signer]) }
+func (c *Credits) getPendingLimit(signer string) int {
+	if c.isStalled {
+		return c.initialBytes
+	}
+	return c.getShare(signer)
+}
+
+// getShare is getPendingLimit without the effect of a stall.
+func (c *Credits) getShare(signer string) int { return max(c.initialBytes, c.bySigner[signer]) }
 
 // GetClientCredit returns the bytes of batches that signer's client may have unanswered. It is half as much again as
 // may be pending, so that the next batch is at the validator when a commit makes space for it.
@@ -93,8 +105,8 @@ type CreditController struct {
 	intervalStart, intervalEnd time.Duration
 	// demands holds the decaying peak of each signer's pending bytes.
 	demands map[string]int
-	// committedBytes, and the majorityBytes of signers with over half of a block, decay with time constant targetHorizon.
-	committedBytes, majorityBytes int
+	// committedBytes and sharedBytes decay with time constant targetHorizon.
+	committedBytes, sharedBytes int
 	// progressAt is the time of the last commit, or the last time at which nothing was pending.
 	progressAt time.Duration
 }
@@ -102,8 +114,9 @@ type CreditController struct {
 // GetCredits returns the current credits, or nil before the first are computed. It is safe from any goroutine.
 func (c *CreditController) GetCredits() *Credits { return c.credits.Load() }
 
-// GetSharedRate returns the recent rate of commits in bytes per second, without each block's majority signer.
-func (c *CreditController) GetSharedRate() int { return c.committedBytes - c.majorityBytes }
+// GetSharedRate returns the recent rate of commits in bytes per second, with batchWeightBytes for each batch, and
+// without each block's majority signer.
+func (c *CreditController) GetSharedRate() int { return c.sharedBytes }
 
 // GetIntervalEnd returns the time at which the credits change.
 func (c *CreditController) GetIntervalEnd() time.Duration { return c.intervalEnd }
@@ -116,13 +129,13 @@ func (c *CreditController) RecordCommit(
 	bytesBySigner := map[string]int{}
 	var totalBytes, largestBytes int
 	for _, batch := range batches {
-		totalBytes += len(batch.Encoded)
-		bytesBySigner[batch.Signer] += len(batch.Encoded)
+		c.committedBytes += len(batch.Encoded)
+		totalBytes += len(batch.Encoded) + batchWeightBytes
+		bytesBySigner[batch.Signer] += len(batch.Encoded) + batchWeightBytes
 		largestBytes = max(largestBytes, bytesBySigner[batch.Signer])
 	}
-	c.committedBytes += totalBytes
-	if 2*largestBytes > totalBytes {
-		c.majorityBytes += largestBytes
+	if c.sharedBytes += totalBytes; 2*largestBytes > totalBytes {
+		c.sharedBytes -= largestBytes
 	}
 	c.progressAt = now
 	if delay > 0 {
@@ -149,7 +162,7 @@ func (c *CreditController) updateCredits(now time.Duration, network Network) *Cr
 	c.intervalStart, c.intervalEnd = now, now+network.FeedbackDelay
 	remainingShare := math.Exp(-elapsed.Seconds() / targetHorizon.Seconds())
 	c.committedBytes = int(float64(c.committedBytes) * remainingShare)
-	c.majorityBytes = int(float64(c.majorityBytes) * remainingShare)
+	c.sharedBytes = int(float64(c.sharedBytes) * remainingShare)
 	if c.pool.bytes == 0 {
 		c.progressAt = now
 	}
@@ -166,9 +179,8 @@ func (c *CreditController) updateCredits(now time.Duration, network Network) *Cr
 	}
 	// A batch waits for the heights in flight, and then for its own.
 	credits.ExpectedLatency = 2 * slices.Max(append([]time.Duration{now - c.progressAt}, c.congestion.samples...))
-	if now < c.progressAt+stallTimeout+2*network.MinBlockInterval {
-		credits.bySigner = c.shareTarget(credits)
-	}
+	credits.isStalled = now >= c.progressAt+stallTimeout+2*network.MinBlockInterval
+	credits.bySigner = c.shareTarget(credits)
 	decay := math.Exp2(-elapsed.Seconds() / targetHorizon.Seconds())
 	for signer := range c.demands {
 		c.demands[signer] = int(float64(c.demands[signer]) * decay)

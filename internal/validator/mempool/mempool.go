@@ -29,8 +29,8 @@ type Entry[S any] struct {
 	Sequence uint64
 	State    S
 
-	deadlineMs int64
-	heapIndex  int
+	signatureSuffix uint64
+	heapIndex       int
 }
 
 type signerQueue[S any] struct {
@@ -124,9 +124,10 @@ func (p *Pool[S]) Add(batch *chain.Batch, limits Limits, isRelayed bool) error {
 		p.queues[batch.Signer] = queue
 	}
 	p.lastSequence++
-	e := &Entry[S]{Batch: batch, ShortID: batch.GetShortID(), Sequence: p.lastSequence, deadlineMs: batch.DeadlineMs}
+	e := &Entry[S]{Batch: batch, ShortID: batch.GetShortID(), Sequence: p.lastSequence}
+	e.signatureSuffix = getSignatureSuffix(batch.Encoded)
 	p.entries[e.ShortID] = e
-	p.bySignature[getSignatureSuffix(batch.Encoded)] = batch
+	p.bySignature[e.signatureSuffix] = batch
 	heap.Push(&p.deadlines, e)
 	cost := prepared.GetMaxCost(batch)
 	p.countBatch(batch, cost, 1)
@@ -140,7 +141,7 @@ func (p *Pool[S]) Add(batch *chain.Batch, limits Limits, isRelayed bool) error {
 func (p *Pool[S]) RemoveEntry(e *Entry[S]) {
 	batch, queue := e.Batch, p.queues[e.Batch.Signer]
 	delete(p.entries, e.ShortID)
-	delete(p.bySignature, getSignatureSuffix(batch.Encoded))
+	delete(p.bySignature, e.signatureSuffix)
 	heap.Remove(&p.deadlines, e.heapIndex)
 	cost := prepared.GetMaxCost(batch)
 	p.countBatch(batch, cost, -1)
@@ -160,7 +161,7 @@ func (p *Pool[S]) Update(committedIDs []chain.Hash, blockTimeMs int64) {
 		}
 	}
 	for len(p.deadlines) > 0 && p.deadlines[0].deadlineMs < blockTimeMs {
-		p.RemoveEntry(p.deadlines[0])
+		p.RemoveEntry(p.deadlines[0].entry)
 	}
 }
 

@@ -48,27 +48,33 @@ func (q *entryQueue[S]) removeEntry(e *Entry[S]) {
 	}
 }
 
+// deadlineSlot repeats the deadline of entry, so that a comparison causes no cache miss.
+type deadlineSlot[S any] struct {
+	deadlineMs int64
+	entry      *Entry[S]
+}
+
 // deadlineHeap implements heap.Interface, with the earliest deadline first.
-type deadlineHeap[S any] []*Entry[S]
+type deadlineHeap[S any] []deadlineSlot[S]
 
 func (h deadlineHeap[S]) Len() int           { return len(h) }
 func (h deadlineHeap[S]) Less(a, b int) bool { return h[a].deadlineMs < h[b].deadlineMs }
 
 func (h deadlineHeap[S]) Swap(a, b int) {
 	h[a], h[b] = h[b], h[a]
-	h[a].heapIndex = a
-	h[b].heapIndex = b
+	h[a].entry.heapIndex = a
+	h[b].entry.heapIndex = b
 }
 
 func (h *deadlineHeap[S]) Push(value any) {
 	e := value.(*Entry[S])
 	e.heapIndex = len(*h)
-	*h = append(*h, e)
+	*h = append(*h, deadlineSlot[S]{e.Batch.DeadlineMs, e})
 }
 
 func (h *deadlineHeap[S]) Pop() any {
 	lastIndex := len(*h) - 1
-	last := (*h)[lastIndex]
+	last := (*h)[lastIndex].entry
 	*h = slices.Delete(*h, lastIndex, lastIndex+1)
 	return last
 }

@@ -31,7 +31,7 @@ type heldRequest struct {
 
 // RecordDistribution takes the batches that sender has sent without a request. They need not be decoded or verified.
 func (r *Router) RecordDistribution(sender *peers.Peer, message *wire.Batches) {
-	if r.mesh.IsRemote(sender) {
+	if r.mesh.IsRemote(sender) || r.collector.isHighLoad && len(r.backup.requests) == 0 { // No origin sends second copies.
 		return
 	}
 	r.backup.distributed.Rotate(wire.MaxBlockBatches)

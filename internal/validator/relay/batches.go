@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -39,8 +40,8 @@ type collectorState struct {
 // SendBatches sends this validator's batches to everyone.
 func (r *Router) SendBatches(broadcast component.Broadcast) {
 	r.collector.isHighLoad = broadcast.IsHighLoad
-	for _, batch := range broadcast.Accepted {
-		r.sendAccepted(batch)
+	if len(broadcast.Accepted) > 0 {
+		r.sendAccepted(broadcast.Accepted)
 	}
 	for _, path := range r.listBatchPaths() {
 		r.broadcastOnPath(path, broadcast.Repeated)
@@ -64,33 +65,51 @@ func (r *Router) DistributePulled(batches []*chain.Batch) {
 	}
 }
 
-// sendAccepted broadcasts a batch that this validator has accepted. A small one goes to one collector for each path.
+// sendAccepted broadcasts batches that this validator has accepted. Small ones go to one collector for each path.
 // The site's validators take turns at that, so consecutive bundles use different connections and a lost packet delays
-// one.
-func (r *Router) sendAccepted(batch *chain.Batch) {
-	state, batches := &r.collector, []*chain.Batch{batch}
+// one. Beyond StripedBytes in a turn, each batch's ID chooses its collector.
+func (r *Router) sendAccepted(batches []*chain.Batch) {
+	state := &r.collector
 	turn := uint64(r.env.Clock.GetWallTime().UnixNano() / int64(r.bundleInterval))
 	if turn != state.handedTurn {
 		state.handedTurn = turn
 		state.handedBytes = 0
 	}
-	state.handedBytes += len(batch.Encoded)
-	for path, stripedPath := range r.listBatchPaths() {
+	var bundled, striped []*chain.Batch
+	for _, batch := range batches {
+		if state.handedBytes += len(batch.Encoded); state.handedBytes < component.StripedBytes {
+			bundled = append(bundled, batch)
+		} else {
+			striped = append(striped, batch)
+		}
+	}
+	for index, stripedPath := range r.listBatchPaths() {
+		path := uint8(index)
+		r.sendGrouped(wire.Relayed{Hop: wire.HopCollect, Path: path}, bundled, func(*chain.Batch) int {
+			return r.chooseCollector(turn, path)
+		})
+		r.sendStriped(stripedPath, striped)
+	}
+}
+
+func (r *Router) sendStriped(path uint8, batches []*chain.Batch) {
+	state := &r.collector
+	var collected []*chain.Batch
+	for index, batch := range batches {
 		switch {
-		case stripedPath == pathBackup && state.handedBytes >= component.StripedBytes &&
+		case path == pathBackup &&
 			!state.backupBudget.TryCharge(r.env.Clock.GetMonotonic(), len(batch.Encoded), backupBytesPerSecond):
 		case len(batch.Encoded) >= component.BulkBytes && !state.isHighLoad:
 			// The origin's own bulk connections keep their congestion windows. Under high load the collectors' do too,
 			// and a busy origin could not send a copy to every site.
-			r.broadcastOnPath(stripedPath, batches)
-		case state.handedBytes >= component.StripedBytes:
-			request := wire.Relayed{Hop: wire.HopCollect, Path: stripedPath}
-			r.sendBatchRequest(request, batches, func() int { return r.chooseByID(r.site, batch, stripedPath) })
+			r.broadcastOnPath(path, batches[index:index+1])
 		default:
-			request := wire.Relayed{Hop: wire.HopCollect, Path: uint8(path)}
-			r.sendBatchRequest(request, batches, func() int { return r.chooseCollector(turn, request.Path) })
+			collected = append(collected, batch)
 		}
 	}
+	r.sendGrouped(wire.Relayed{Hop: wire.HopCollect, Path: path}, collected, func(batch *chain.Batch) int {
+		return r.chooseByID(r.site, batch, path)
+	})
 }
 
 // chooseCollector returns the collector of path in turn. The two paths have different ones.
@@ -105,8 +124,11 @@ func (r *Router) chooseCollector(turn uint64, path uint8) int {
 
 func (r *Router) collectBatches(path uint8, batches []*chain.Batch) {
 	if path >= pathStriped {
-		r.broadcastOnPath(path, batches)
-		return
+		if sumBatchBytes(batches) >= component.StripedBytes {
+			r.broadcastOnPath(path, batches)
+			return
+		}
+		path = uint8(slices.Index(stripedPaths[:], path)) // A busy origin's small batches share frames too.
 	}
 	collected, interval := &r.collector.bundles[path], time.Duration(bundleTurnCounts[path])*r.bundleInterval
 	if len(collected.batches) == 0 {
@@ -118,6 +140,13 @@ func (r *Router) collectBatches(path uint8, batches []*chain.Batch) {
 		collected.batches = append(collected.batches, batch)
 		collected.byteCount += len(batch.Encoded)
 	}
+}
+
+func sumBatchBytes(batches []*chain.Batch) (byteCount int) {
+	for _, batch := range batches {
+		byteCount += len(batch.Encoded)
+	}
+	return byteCount
 }
 
 // flushBundles sends the bundles that are due at now. Large ones would overload one carrier.

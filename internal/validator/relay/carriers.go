@@ -43,13 +43,13 @@ const (
 // taskRecord holds the tasks performed for one batch. They may be repeated from endHeight, for the validators whose
 // pools were full.
 type taskRecord struct {
-	done      chain.Bitmap
+	done      [(taskForward + chain.MaxSites + 63) / 64]uint64
 	endHeight uint64
 }
 
 // carrierState is what this validator has passed on.
 type carrierState struct {
-	records       recent.Map[chain.Hash, taskRecord]
+	records       recent.Map[chain.ShortID, taskRecord]
 	sharedBudget  component.Budget
 	signerBudgets map[string]component.Budget
 }
@@ -58,12 +58,13 @@ type carrierState struct {
 func (r *Router) claimTask(t task, batches []*chain.Batch, copyCount int) (claimed []*chain.Batch) {
 	state, now := &r.carrier, r.env.Clock.GetMonotonic()
 	state.records.Rotate(wire.MaxBlockBatches)
+	claimed = make([]*chain.Batch, 0, len(batches))
 	for _, batch := range batches {
-		record, _ := state.records.Get(batch.ID)
+		record, _ := state.records.Get(batch.GetShortID())
 		if r.height >= record.endHeight {
 			record = taskRecord{endHeight: r.height + termHeights}
 		}
-		if record.done.Has(int(t)) {
+		if record.done[t/64]>>(t%64)&1 != 0 {
 			continue
 		}
 		byteCount, share := copyCount*len(batch.Encoded), state.signerBudgets[batch.Signer]
@@ -72,8 +73,8 @@ func (r *Router) claimTask(t task, batches []*chain.Batch, copyCount int) (claim
 		} else if !state.sharedBudget.TryCharge(now, byteCount, carrierBytesPerSecond) {
 			continue
 		}
-		record.done.Set(int(t))
-		state.records.Put(batch.ID, record)
+		record.done[t/64] |= 1 << (t % 64)
+		state.records.Put(batch.GetShortID(), record)
 		claimed = append(claimed, batch)
 	}
 	return claimed
@@ -81,12 +82,26 @@ func (r *Router) claimTask(t task, batches []*chain.Batch, copyCount int) (claim
 
 // sendToCarriers sends request to the carriers of batches in site.
 func (r *Router) sendToCarriers(site int, request wire.Relayed, batches []*chain.Batch) {
-	choose := func(batch *chain.Batch) int { return r.chooseCarrier(site, batch, request.Path, r.height) }
-	for len(batches) > 0 {
-		carrier := choose(batches[0])
-		group, remaining := partitionBatches(batches, func(batch *chain.Batch) bool { return choose(batch) == carrier })
+	r.sendGrouped(request, batches, func(batch *chain.Batch) int {
+		return r.chooseCarrier(site, batch, request.Path, r.height)
+	})
+}
+
+// sendGrouped sends request once to each validator that choose returns, for its part of batches.
+func (r *Router) sendGrouped(request wire.Relayed, batches []*chain.Batch, choose func(*chain.Batch) int) {
+	var relays []int
+	var groups [][]*chain.Batch
+	for _, batch := range batches {
+		relay := choose(batch)
+		if index := slices.Index(relays, relay); index >= 0 {
+			groups[index] = append(groups[index], batch)
+		} else {
+			relays = append(relays, relay)
+			groups = append(groups, []*chain.Batch{batch})
+		}
+	}
+	for _, group := range groups {
 		r.sendBatchRequest(request, group, func() int { return choose(group[0]) })
-		batches = remaining
 	}
 }
 

@@ -177,7 +177,7 @@ func (m *mesh) requireDeliveryToAll(origin int, expected wire.Message) {
 // sendBatch returns the message in which the other validators receive the batch.
 func (m *mesh) sendBatch(origin, byteCount int) wire.Message {
 	batch := m.buildBatch(origin, byteCount)
-	m.routers[origin].sendAccepted(batch)
+	m.routers[origin].sendAccepted([]*chain.Batch{batch})
 	return wire.NewBatches([]*chain.Batch{batch})
 }
 

@@ -21,6 +21,6 @@ func submitToPool(r *Replica, batch batches.PreparedBatch) error {
 		return ErrNotReady
 	}
 	broadcast, err := r.admission.Submit(r.getView(), batch)
-	r.sendBatches(broadcast)
+	r.unsent.Join(broadcast)
 	return err
 }

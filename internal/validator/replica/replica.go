@@ -47,6 +47,8 @@ type components struct {
 	downloader *catchup.Downloader
 	snapshots  *catchup.Snapshots
 	backfill   *ancestry.Backfill
+	// unsent holds the batches that clients have submitted since the last flush. They share their messages.
+	unsent component.Broadcast
 }
 
 // Replica is one validator.
@@ -174,6 +176,8 @@ func (r *Replica) Advance() (time.Duration, error) {
 }
 
 func (r *Replica) flushNetwork() {
+	r.sendBatches(r.unsent)
+	r.unsent = component.Broadcast{}
 	r.router.DeliverQuorums(r.pipeline.FindTally)
 	r.router.Advance(r.now)
 	r.env.WakeAt(r.env.Outbox.Flush(r.now))

@@ -43,6 +43,12 @@ type Relayed struct {
 	Content      Message
 }
 
+// HasSameHeader reports whether m and other differ at most in their content.
+func (m *Relayed) HasSameHeader(other *Relayed) bool {
+	return m.Hop == other.Hop && m.Path == other.Path && m.OriginSite == other.OriginSite &&
+		m.IsHandedOver == other.IsHandedOver && slices.Equal(m.Route, other.Route)
+}
+
 // GetType implements Message.
 func (*Relayed) GetType() Type { return TypeRelayed }
 
