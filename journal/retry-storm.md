@@ -22,6 +22,8 @@ An abandoned batch is sent again only while a retry waits for it, with the same 
 A wrong guess: that an abandoned batch without a retry can be dropped at a failover. The retry arrives just after the timeout, and in a test both fell on the same
 millisecond. Such a batch now remains, unsent, while its deadline is far.
 
+The TypeScript client has one request per batch, which ends with its callers. Its retry sends the same bytes again, and the validator's memory of committed batches is the cache of late receipts.
+
 ## A slow network is no reason to fail over
 
 With retries attached, a network with too little processor time still left over a third of the transfers pending. Clients failed over, and sent their batches again, for four reasons.

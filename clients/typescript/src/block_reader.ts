@@ -10,7 +10,7 @@ import type { Receipt } from "./receipt.js";
 import { MAX_TIMER_MS } from "./deadlines.js";
 
 /** The timeout for a silent stream doubles after each round over the endpoints in which it has expired. */
-const MIN_SILENCE_TIMEOUT_MS = 1500;
+const MIN_SILENCE_TIMEOUT_MS = 800;
 const MAX_SILENCE_TIMEOUT_MS = 24_000;
 /** The TCP handshake, the TLS handshake, the request, and one to spare. */
 const OPENING_ROUND_TRIP_COUNT = 4;

@@ -76,7 +76,7 @@ export interface ClientOptions {
   disableFallback?: boolean;
   /** The time after which a call throws a PendingError. Default 60,000. */
   timeoutMs?: number;
-  /** The time after which a call gives up one request. It asks further validators much sooner. Default 5,000. */
+  /** The time after which a call gives up one request, and doubles it. It asks others much sooner. Default 5,000. */
   attemptTimeoutMs?: number;
   /**
    * The age of a validator's latest block beyond which the reads for a submission need a read barrier. Before protocol

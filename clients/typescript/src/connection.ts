@@ -11,7 +11,8 @@ const WINDOW_BYTES = 4 << 20;
 const IDLE_TIMEOUT_MS = 30_000;
 const PING_INTERVAL_MS = 50;
 /** The silence after which a connection is replaced, since a lost route may never report an error. */
-const ABANDON_TIMEOUT_MS = 5000;
+const MIN_ABANDON_TIMEOUT_MS = 5000;
+const MAX_ABANDON_TIMEOUT_MS = 40_000;
 /** A server closes a connection on which it has received nothing for a minute, as during a long download. */
 const KEEPALIVE_INTERVAL_MS = 15_000;
 
@@ -33,7 +34,13 @@ export class Connection {
   /** The onUploaded callbacks of unanswered requests that were written after the latest ping. */
   readonly #uploadCallbacks = new Set<() => void>();
 
-  constructor(url: URL, credential: Credential | undefined) {
+  readonly #abandonTimeoutMs: number;
+  #isAbandoned = false;
+
+  /** If previous was abandoned, the timeout for silence doubles, since a ping may have waited behind a long upload. */
+  constructor(url: URL, credential: Credential | undefined, previous?: Connection) {
+    const previousTimeoutMs = previous && previous.#isAbandoned ? previous.#abandonTimeoutMs : 0;
+    this.#abandonTimeoutMs = Math.min(Math.max(2 * previousTimeoutMs, MIN_ABANDON_TIMEOUT_MS), MAX_ABANDON_TIMEOUT_MS);
     // There is no certificate authority: the caller compares serverKey with the consensus keys.
     const tlsOptions = credential && ({ ...credential, minVersion: "TLSv1.3", rejectUnauthorized: false } as const);
     const settings = { enablePush: false, initialWindowSize: WINDOW_BYTES };
@@ -88,7 +95,8 @@ export class Connection {
       });
     }
     const silenceMs = nowMs - Math.max(this.#waitingSinceMs ?? nowMs, this.#arrivalAtMs);
-    if (silenceMs > ABANDON_TIMEOUT_MS) this.#session.destroy(new Error(`no response for ${Math.round(silenceMs)} ms`));
+    this.#isAbandoned ||= silenceMs > this.#abandonTimeoutMs;
+    if (this.#isAbandoned) this.#session.destroy(new Error(`no response for ${Math.round(silenceMs)} ms`));
     return silenceMs;
   }
 

@@ -9,6 +9,9 @@ const MIN_RESPONSE_TIMEOUT_MS = 100;
 const MIN_HANDSHAKE_TIMEOUT_MS = 300;
 const MIN_DEMOTION_MS = 1000;
 const MAX_DEMOTION_MS = 30_000;
+/** The delay between two deliberate reconnections doubles from the first to the second. */
+const MIN_RECONNECT_DELAY_MS = 25;
+const MAX_RECONNECT_DELAY_MS = 4000;
 
 /** The server's key is no known consensus key. It may belong to a later epoch. */
 export class UnknownServerError extends VerificationError {
@@ -79,10 +82,13 @@ export class Endpoint {
   /** That of the last TLS server that has answered, in hexadecimal. */
   serverKey: string | undefined;
   #demotionCount = 0;
+  #reconnectCount = 0;
+  #reconnectAtMs = -Infinity;
+  #spare: Endpoint | undefined;
 
   constructor(
     readonly url: URL,
-    credential: Credential,
+    credential: Credential | undefined,
   ) {
     this.#credential = url.protocol === "https:" ? credential : undefined;
   }
@@ -98,7 +104,7 @@ export class Endpoint {
     signal.throwIfAborted();
     // A rotation drops no connection, and only a new handshake shows the server's new key.
     if (this.#connection?.serverKey && !isTrustedKey(this.#connection.serverKey)) this.#connection.closeWhenIdle();
-    if (!this.#connection?.isUsable) this.#connection = new Connection(this.url, this.#credential);
+    if (!this.#connection?.isUsable) this.#connection = new Connection(this.url, this.#credential, this.#connection);
     const [connection, { origin }] = [this.#connection, this.url];
     const checkServer = () => this.#checkServer(connection, isTrustedKey);
     const { status, text } = await connection
@@ -112,7 +118,44 @@ export class Endpoint {
     if (status === 200) return message;
     const error = this.#buildStatusError(message);
     if (method === "GetBlock" && error instanceof OverloadError) this.blockReadRefusedAtMs = performance.now();
+    if (error instanceof UnavailableError && this.isConfigured && connection.isUsable && this.#admitReconnection()) {
+      connection.closeWhenIdle(); // A load balancer may give the next connection to a ready validator.
+      this.serverName = undefined;
+    }
     throw error;
+  }
+
+  /**
+   * Returns an endpoint with the same URL and a connection of its own, which a load balancer may give to another
+   * validator. Concurrent calls share it. One for which isUsed is true is replaced, or the result is undefined if that is
+   * not yet allowed.
+   */
+  findSpare(isUsed: (spare: Endpoint) => boolean): Endpoint | undefined {
+    if (this.#spare && !isUsed(this.#spare)) return this.#spare;
+    if (!this.#admitReconnection()) return undefined;
+    if (this.#spare) this.#spare.#connection?.closeWhenIdle();
+    return (this.#spare = new Endpoint(this.url, this.#credential));
+  }
+
+  /** Takes over the connection of answered if that is the spare, and if the own one has stayed silent meanwhile. */
+  adoptSpare(answered: Endpoint): void {
+    if (answered !== this.#spare || !this.checkSilence()) return;
+    this.#connection?.close();
+    [this.#connection, this.serverKey, this.serverName] = [
+      answered.#connection,
+      answered.serverKey,
+      answered.serverName,
+    ];
+    this.#spare = undefined;
+  }
+
+  #admitReconnection(): boolean {
+    const nowMs = performance.now();
+    if (nowMs < this.#reconnectAtMs) return false;
+    if (nowMs > this.#reconnectAtMs + MAX_DEMOTION_MS) this.#reconnectCount = 0;
+    this.#reconnectAtMs =
+      nowMs + Math.min(MIN_RECONNECT_DELAY_MS * 2 ** this.#reconnectCount++, MAX_RECONNECT_DELAY_MS);
+    return true;
   }
 
   /**
@@ -188,6 +231,7 @@ export class Endpoint {
 
   closeConnection(): void {
     this.#connection?.close();
+    this.#spare?.closeConnection();
     for (const connection of this.#streamConnections) connection.close();
   }
 

@@ -48,7 +48,9 @@ interface RunningAttempt extends Attempt {
   controller: AbortController;
   startedAtMs: number;
   hedgeAtMs: number;
+  timeoutMs: number;
   isOverdue: boolean;
+  isSilent?: boolean;
 }
 
 /**
@@ -67,6 +69,10 @@ export class FailoverCall<T> {
   /** When the call first had an answer and no timely attempt for a second. */
   #witnessSearchAtMs = Infinity;
   #overdueCount = 0;
+  /** The timeout of the next attempt. It doubles after each that expires, since the link may be slow. */
+  #attemptTimeoutMs: number;
+  #spareCount = 0;
+  #nextSpareAtMs = 0;
   #roundCount = 0;
   #nextRoundAtMs: number | undefined;
   #wakeLoop = () => {};
@@ -75,7 +81,9 @@ export class FailoverCall<T> {
     private readonly source: EndpointSource,
     private readonly policy: FailoverPolicy,
     private readonly call: (attempt: Attempt) => Promise<T>,
-  ) {}
+  ) {
+    this.#attemptTimeoutMs = policy.attemptTimeoutMs;
+  }
 
   /**
    * Returns at least one answer, or throws a PendingError without IDs. It throws a RefusalError only if nothing but
@@ -129,6 +137,8 @@ export class FailoverCall<T> {
       this.#triedInRound.clear();
       this.#nextRoundAtMs = undefined;
     }
+    const spare = this.#findSpare(endpoints, nowMs);
+    if (spare) this.#startAttempt(spare, nowMs);
     for (const endpoint of endpoints) {
       const isUsed = [this.#triedInRound, this.#running, this.#answers].some((used) => used.has(endpoint));
       if (timelyCount < missingCount && !isUsed) {
@@ -136,11 +146,22 @@ export class FailoverCall<T> {
         timelyCount++;
       }
     }
-    if (timelyCount > 0) return false;
+    if (timelyCount > 0 || spare) return false;
     if (this.#answers.size === 0) this.source.reportOutage();
     else if (this.#overloaded.size < 2) return mayEnd && !this.source.isSearching;
     this.#nextRoundAtMs ??= nowMs + Math.min(50 * 2 ** this.#roundCount++, MAX_BACKOFF_MS) * (1 - Math.random() / 4);
     return false;
+  }
+
+  /** Returns a further connection to a configured endpoint if every attempt is silent, and another has had its turn. */
+  #findSpare(endpoints: readonly Endpoint[], nowMs: number): Endpoint | undefined {
+    const attempts = [...this.#running.values()];
+    const hasOtherTurn = this.#triedInRound.size + this.#roundCount > 1 || endpoints.length === 1;
+    if (nowMs < this.#nextSpareAtMs || !hasOtherTurn || !attempts.every(({ isSilent }) => isSilent)) return undefined;
+    const isUsed = (spare: Endpoint) => [this.#running, this.#answers, this.#failed].some((used) => used.has(spare));
+    const spare = attempts.find(({ endpoint }) => endpoint.isConfigured)?.endpoint.findSpare(isUsed);
+    if (spare) this.#nextSpareAtMs = nowMs + POLL_INTERVAL_MS * 2 ** this.#spareCount++;
+    return spare;
   }
 
   #listEndpoints(nowMs: number): readonly Endpoint[] {
@@ -188,13 +209,14 @@ export class FailoverCall<T> {
         nowMs < attempt.startedAtMs + (this.policy.uploadTimeoutMs ?? 0) &&
         (endpoint.isReachable || this.#triedInRound.size === 1);
       const isSilent = endpoint.checkSilence() && !mayBeUploading;
+      attempt.isSilent = isSilent;
       if (isSilent) endpoint.recordFailure(); // New calls then start elsewhere.
       if (!attempt.isOverdue && !isSilent && nowMs >= attempt.hedgeAtMs) this.#overdueCount++;
       attempt.isOverdue ||= isSilent || nowMs >= attempt.hedgeAtMs;
       if (!attempt.isOverdue) timelyCount++;
-      const { attemptTimeoutMs } = this.policy;
-      if (nowMs < attempt.startedAtMs + attemptTimeoutMs) continue;
-      attempt.controller.abort(new NoAnswerError(`no answer in ${attemptTimeoutMs} ms`));
+      if (nowMs < attempt.startedAtMs + attempt.timeoutMs) continue;
+      attempt.controller.abort(new NoAnswerError(`no answer in ${attempt.timeoutMs} ms`));
+      this.#attemptTimeoutMs = Math.max(this.#attemptTimeoutMs, 2 * attempt.timeoutMs);
       if (this.#lacksWitness()) this.#recordUnresponsive(endpoint);
     }
     return timelyCount;
@@ -209,6 +231,7 @@ export class FailoverCall<T> {
       controller,
       startedAtMs: nowMs,
       hedgeAtMs,
+      timeoutMs: this.#attemptTimeoutMs,
       isOverdue: false,
     };
     this.#running.set(endpoint, attempt);
@@ -222,6 +245,7 @@ export class FailoverCall<T> {
   }
 
   #recordAnswer(endpoint: Endpoint, answer: T): void {
+    for (const [other, attempt] of this.#running) if (attempt.isSilent) other.adoptSpare(endpoint);
     if ([...this.#answers.keys()].some(({ serverId }) => serverId === endpoint.serverId)) {
       endpoint.recordFailure(); // A validator is not its own witness.
       if (endpoint.serverKey) return; // A plaintext answer is kept, since the first server may have claimed its name.

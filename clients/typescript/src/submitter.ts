@@ -2,12 +2,21 @@ import { randomBytes } from "node:crypto";
 import { decode } from "./codec.js";
 import { setDeadlineTimer } from "./deadlines.js";
 import { confirmEndedEpochs } from "./ended_epochs.js";
-import { PendingError, QueueFullError, RefusalError, RefusedCopyError, requireFormat, requireProof } from "./errors.js";
+import {
+  NonRetryableError,
+  PendingError,
+  QueueFullError,
+  RefusalError,
+  RefusedCopyError,
+  requireFormat,
+  requireProof,
+} from "./errors.js";
 import { BatchExpiredError } from "./endpoint.js";
 import type { Attempt } from "./failover.js";
 import type { SigningKey } from "./keys.js";
 import { expandReceipts, type SubmitResponse } from "./messages.js";
 import type { Network } from "./network.js";
+import { AbandonedCopies, BATCH_REUSE_MS, type CopyPosition, type SignedCopy } from "./abandoned_copies.js";
 import { BATCH_NONCE_BYTES, MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS, signBatch } from "./batch.js";
 import { MAX_ENTRY_EXCESS_BYTES } from "./compact_batch.js";
 import { encodeOperation, getContent, readOperation, type Operation } from "./operation.js";
@@ -15,8 +24,6 @@ import { IDENTITY_PROTOCOL_VERSION } from "./protocol.js";
 import type { Receipt } from "./receipt.js";
 import { SendWindow, SLOW_LINK_DELAY_MS } from "./send_window.js";
 
-/** A retry after this time signs the same operations again, with a later deadline. */
-const BATCH_REUSE_MS = 20_000;
 export const BATCH_LIFETIME_MS = 60_000;
 /** The bytes of a batch without its operations and the name of its signer. */
 const BATCH_OVERHEAD_BYTES = 142 + BATCH_NONCE_BYTES;
@@ -35,6 +42,8 @@ interface Submission {
   deadlineMs: number;
   /** The best receipt so far of each operation: a final one, or else that of a refused copy. */
   receipts: (Receipt | undefined)[];
+  /** Its latest batch. Before it is sent, that is the batch of the call that it repeats. */
+  position?: CopyPosition;
   /** Whether its caller has had an answer. */
   isFinished: boolean;
   /** Whether it needs a batch of its own, since validators have refused one that it shared. */
@@ -47,13 +56,9 @@ interface Submission {
   reject: (error: unknown) => void;
 }
 
-/** One signed copy of the operations of submissions. */
-interface SignedCopy {
-  submissions: readonly Submission[];
-  id: Buffer;
-  base64: string;
-  isVersion2: boolean;
-  signedAtMs: number;
+/** A batch, and the index in it of each submission's first operation. */
+interface SentCopy extends SignedCopy {
+  offsets: ReadonlyMap<Submission, number>;
 }
 
 function isFinal(receipt: Receipt | undefined): receipt is Receipt {
@@ -85,6 +90,7 @@ export class Submitter {
   readonly #changeQueue: Submission[] = [];
   /** The queue of each outstanding batch. */
   readonly #outstandingQueues: Submission[][] = [];
+  readonly #abandoned = new AbandonedCopies();
   readonly #window = new SendWindow();
   readonly #maxOperationBytes: number;
   #pendingOperationCount = 0;
@@ -135,6 +141,7 @@ export class Submitter {
         );
         const state = { receipts, isFinished: false, lastError: new Error("no validator has answered in time") };
         const submission: Submission = { ...state, operations: canonical, byteCount, deadlineMs, resolve, reject };
+        submission.position = this.#abandoned.takePosition(canonical);
         // The calls that share a batch have different deadlines.
         timer = setDeadlineTimer(deadlineMs, () =>
           this.#rejectSubmission(submission, new PendingError([], submission.lastError)),
@@ -165,10 +172,17 @@ export class Submitter {
   }
 
   #takeSubmissions(queue: Submission[]): Submission[] {
+    const copy = queue[0]!.position?.copy;
+    if (copy) {
+      const retries = queue.filter(({ position }) => position?.copy === copy);
+      const others = queue.splice(0).filter(({ position }) => position?.copy !== copy);
+      for (const other of others) queue.push(other);
+      return retries;
+    }
     let [operationCount, byteCount] = [0, 0];
     const maxBytes = Math.min(this.#maxOperationBytes, this.#window.maxBatchBytes);
     const excessIndex = queue.findIndex((next, index) => {
-      if (index > 0 && (needsOwnBatch(next) || needsOwnBatch(queue[0]!))) return true;
+      if (index > 0 && (next.position || needsOwnBatch(next) || needsOwnBatch(queue[0]!))) return true;
       operationCount += next.operations.length;
       byteCount += next.byteCount;
       return operationCount > MAX_BATCH_OPERATIONS || (index > 0 && byteCount > maxBytes);
@@ -183,7 +197,12 @@ export class Submitter {
     const hedgeDelayMs =
       Math.max(2 * (this.#meanLatencyMs ?? INITIAL_LATENCY_MS), MIN_HEDGE_DELAY_MS) + minBlockIntervalMs;
     const deadlineMs = Math.max(...submissions.map((submission) => submission.deadlineMs));
-    let signed: SignedCopy | undefined;
+    const earlierCopy = submissions[0]!.position?.copy;
+    const reused = earlierCopy && {
+      ...earlierCopy,
+      offsets: new Map(submissions.map((submission) => [submission, submission.position!.offset])),
+    };
+    let signed: SentCopy | undefined = reused;
     let refusalCount = 0;
     this.#outstandingQueues.push(queue);
     const byteCount = submissions.reduce((sum, submission) => sum + submission.byteCount, 0);
@@ -215,7 +234,14 @@ export class Submitter {
           if (maxPingDelayMs > SLOW_LINK_DELAY_MS) endpoint.recordFailure();
           this.#deliverReceipts(sent, receipts);
         } catch (error) {
-          for (const submission of sent.submissions) submission.lastError = error;
+          for (const submission of sent.offsets.keys()) submission.lastError = error;
+          // A retry may have what the earlier call lacked, and the refusal may concern another call of that batch.
+          if (sent === reused && (error instanceof NonRetryableError || error instanceof BatchExpiredError)) {
+            if (signed === reused) signed = undefined;
+            throw new Error("the batch of the earlier call was refused, so the next attempt has its own", {
+              cause: error,
+            });
+          }
           if (submissions.length > 1 && isMalformed(error) && ++refusalCount > MAX_SHARED_REFUSALS) return;
           // The latest block's time may explain an expired batch.
           if (error instanceof BatchExpiredError) await this.network.fetchLatestHeader(attempt).catch(() => {});
@@ -240,7 +266,7 @@ export class Submitter {
   /** Queues each call of a refused batch for a batch of its own, since the cause may lie in one of them. */
   #isolateSubmissions(submissions: readonly Submission[], mayHaveExecuted: boolean): void {
     for (const submission of submissions.toReversed()) {
-      Object.assign(submission, { isIsolated: true, mayHaveExecuted });
+      Object.assign(submission, { isIsolated: true, mayHaveExecuted, position: undefined });
       this.#selectQueue(submission).unshift(submission);
     }
   }
@@ -251,7 +277,7 @@ export class Submitter {
   }
 
   /** A call that has timed out gets no later batch deadline. */
-  #signSubmissions(all: readonly Submission[], signedAtMs: number, isVersion2: boolean): SignedCopy {
+  #signSubmissions(all: readonly Submission[], signedAtMs: number, isVersion2: boolean): SentCopy {
     const submissions = all.filter(({ isFinished }) => !isFinished);
     const operations = listOperations(submissions);
     const { id, encoded } = signBatch(
@@ -262,7 +288,15 @@ export class Submitter {
       isVersion2 ? operations : operations.map((operation) => ({ ...operation, checkedThroughMs: undefined })),
       isVersion2 ? randomBytes(BATCH_NONCE_BYTES) : undefined,
     );
-    return { submissions, id, base64: encoded.toString("base64"), isVersion2, signedAtMs };
+    const copy = { operations, id, base64: encoded.toString("base64"), isVersion2, signedAtMs };
+    const offsets = new Map<Submission, number>();
+    let offset = 0;
+    for (const submission of submissions) {
+      offsets.set(submission, offset);
+      submission.position = { copy, offset };
+      offset += submission.operations.length;
+    }
+    return { ...copy, offsets };
   }
 
   async #fetchReceipts(attempt: Attempt, copy: SignedCopy, onUploaded: () => void): Promise<Receipt[]> {
@@ -271,7 +305,7 @@ export class Submitter {
     const response = await this.network.callMethod<SubmitResponse>(attempt, "Submit", request, onUploaded);
     if (response.state !== "STATE_COMMITTED")
       throw new Error(`validator answered ${JSON.stringify([response.state, response.message])}`);
-    const receipts = expandReceipts(response, this.signer, listOperations(copy.submissions).map(getContent));
+    const receipts = expandReceipts(response, this.signer, copy.operations.map(getContent));
     for (const { operation, result } of copy.isVersion2 ? receipts : []) {
       const { outcome, refusedBatch } = result;
       requireProof(
@@ -287,19 +321,17 @@ export class Submitter {
   }
 
   /** Completes the submissions whose receipts are all final, and throws if one is not. Another copy may execute it. */
-  #deliverReceipts({ submissions, isVersion2 }: SignedCopy, receipts: Receipt[]): void {
-    let offset = 0;
-    for (const submission of submissions) {
+  #deliverReceipts({ offsets, isVersion2 }: SentCopy, receipts: Receipt[]): void {
+    for (const [submission, offset] of offsets) {
       const previous = submission.receipts;
       submission.receipts = submission.operations.map(
         (_, index) => (isFinal(previous[index]) ? previous[index] : receipts[offset + index])!,
       );
-      offset += submission.operations.length;
       if (!submission.receipts.every(isFinal)) continue;
       submission.isFinished = true;
       submission.resolve(submission.receipts);
     }
-    const refused = submissions.flatMap((submission) => submission.receipts).find(isRefused);
+    const refused = [...offsets.keys()].flatMap((submission) => submission.receipts).find(isRefused);
     if (refused?.result.reason === "batch_expired")
       throw new Error("batch reached a block after its deadline; check the local clock");
     if (refused?.result.reason === "obsolete_form" && !isVersion2)
@@ -308,7 +340,10 @@ export class Submitter {
   }
 
   #rejectSubmission(submission: Submission, error: unknown): void {
-    const { operations, receipts, reject } = submission;
+    const { operations, receipts, position, reject } = submission;
+    if (position && !submission.isFinished && error instanceof PendingError && !receipts.some(Boolean)) {
+      this.#abandoned.addPosition(position, Number(this.network.verifier.getChainTimeMs()));
+    }
     submission.isFinished = true;
     if (submission.mayHaveExecuted && !(error instanceof PendingError)) error = new PendingError([], error);
     if (!(error instanceof PendingError)) return reject(error);
