@@ -30,14 +30,44 @@ func (e *RetiredKeysError) Error() string {
 func (e *RetiredKeysError) Unwrap() error { return ErrRetiredKeys }
 
 // ConfirmReceipt verifies a stored receipt against the present state of the chain, even if its block is pruned. It returns
-// the receipt with a proof that current keys have signed, which is of version 2 if its own keys are retired.
+// the receipt with a proof that current keys have signed, which is of version 2 if its own keys are retired. A block before
+// protocol 5 has no such proof: it is compared with that of two validators, unless they have pruned it.
 func ConfirmReceipt(ctx context.Context, c *Client, receipt *Receipt) (*Receipt, error) {
 	if receipt.Commit.Header == nil || receipt.Commit.Certificate == nil {
 		return nil, errors.New("receipt has no commit")
 	}
 	return readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (*Receipt, error) {
-		return c.answers.acceptReceipt(ctx, e, codec.Encode(receipt))
+		confirmed, err := c.answers.acceptReceipt(ctx, e, codec.Encode(receipt))
+		if err == nil {
+			err = checkInChain(ctx, c, e, confirmed.Commit)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return confirmed, nil
 	})
+}
+
+// checkInChain takes a commit with a valid certificate, which the loser of a fork has too.
+func checkInChain(ctx context.Context, c *Client, e *endpoint, commit Commit) error {
+	height := commit.Header.Height
+	if !c.config.Verifier.getProtocol(height).HasMountainRange {
+		return compareWithValidators(ctx, c, commit)
+	}
+	certificate, err := c.answers.fetchAncestryProof(ctx, e, height)
+	if err != nil {
+		return fmt.Errorf("prove block %d: %w", height, err)
+	}
+	return checkBlockHash(commit, certificate)
+}
+
+// checkBlockHash fails unless the block of commit is the one that the chain proves at its height.
+func checkBlockHash(commit Commit, proven *chain.Certificate) error {
+	if hash := commit.Header.ComputeHash(); hash != proven.BlockHash {
+		return fmt.Errorf("block %s is not in the chain, which has block %s at height %d",
+			hash, proven.BlockHash, commit.Header.Height)
+	}
+	return nil
 }
 
 // getSignedCertificate returns certificate, or the one of the descendant in its ancestry proof.
@@ -84,9 +114,8 @@ func (a *answerChecker) verifyCurrentCommit(ctx context.Context, e *endpoint, co
 			return fmt.Errorf("prove block %d of an ended epoch: %w", height, err)
 		}
 	}
-	if hash := commit.Header.ComputeHash(); hash != certificate.BlockHash {
-		return fmt.Errorf("block %s of an ended epoch is not in the chain, which has block %s at height %d",
-			hash, certificate.BlockHash, height)
+	if err := checkBlockHash(commit, certificate); err != nil {
+		return err
 	}
 	*commit.Certificate = *certificate
 	return nil

@@ -65,6 +65,27 @@ func TestVerifierThatHasSeenAnEpochEndRefusesItsForgedReceipt(t *testing.T) {
 	require.ErrorContains(t, err, "is not in the chain")
 }
 
+func TestReceiptOfAnAbandonedBranchIsNotConfirmed(t *testing.T) {
+	t.Parallel()
+	for _, version := range []uint32{4, chain.LatestProtocolVersion} {
+		network := apitest.Start(t, apitest.Options{ProtocolVersion: version})
+		kept := network.CommitBlock(network.SignBatch(0, apitest.NewTransfer(0, 1))).BuildReceipt(0)
+		network.CommitBlock()
+		config := network.GetClientConfig(0)
+		header, abandoned := *kept.Commit.Header, *kept
+		header.TimeMs++
+		abandoned.Commit = chain.Commit{
+			Header: &header, Certificate: network.CertifyHeader(&header, config.Verifier.GetLatestEpoch()),
+		}
+		require.NoError(t, config.Verifier.VerifyReceipt(&abandoned))
+		c := apitest.NewClient(t, config)
+		_, err := client.ConfirmReceipt(t.Context(), c, &abandoned)
+		require.ErrorContains(t, err, "at height 2")
+		_, err = client.ConfirmReceipt(t.Context(), c, kept)
+		require.NoError(t, err)
+	}
+}
+
 func TestReceiptOfRetiredKeysIsConfirmedAfterEveryValidatorHasPrunedItsBlock(t *testing.T) {
 	t.Parallel()
 	network := apitest.Start(t, apitest.Options{Store: store.Options{SegmentBytes: 1}})

@@ -10,10 +10,16 @@ import (
 // the block that two validators have at its height. The keys of that epoch may have been disclosed, and can then certify
 // any block of its time. The certificate alone decides only if no validator returns the block and one has pruned it.
 func confirmEndedEpoch(ctx context.Context, c *Client, commit Commit) error {
-	height := commit.Header.Height
-	if !c.config.Verifier.isBeforeMountainRange(commit) || !c.config.Verifier.hasEpochEnded(height) {
+	if !c.config.Verifier.isBeforeMountainRange(commit) || !c.config.Verifier.hasEpochEnded(commit.Header.Height) {
 		return nil
 	}
+	return compareWithValidators(ctx, c, commit)
+}
+
+// compareWithValidators fails if one of two validators has another block at the height of commit, or if none returns
+// the block and none has pruned it.
+func compareWithValidators(ctx context.Context, c *Client, commit Commit) error {
+	height := commit.Header.Height
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
 	round := readRound[Commit]{client: c, needsWitness: true}
@@ -21,11 +27,11 @@ func confirmEndedEpoch(ctx context.Context, c *Client, commit Commit) error {
 		return fetchBlock(ctx, e, blockQuery{height: height, isHeaderOnly: true}, c.answers.acceptBlockCommit)
 	})
 	if len(commits) == 0 && (ctx.Err() != nil || !errors.Is(errors.Join(failures...), ErrPruned)) {
-		return fmt.Errorf("confirm block %d of an ended epoch: %w", height, joinFailures(failures))
+		return fmt.Errorf("confirm block %d: %w", height, joinFailures(failures))
 	}
 	for _, other := range commits {
 		if other.Certificate.BlockHash != commit.Certificate.BlockHash {
-			return fmt.Errorf("the keys of an ended epoch have certified two blocks at height %d", height)
+			return fmt.Errorf("the keys of one epoch have certified two blocks at height %d", height)
 		}
 	}
 	return nil

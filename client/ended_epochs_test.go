@@ -219,7 +219,7 @@ func TestFailedConfirmationAcceptsNoReceiptOfAnEndedEpochOfProtocol4(t *testing.
 	_, err := c.GetCommit(client.WithMinHeight(t.Context(), 1), 0)
 	require.NoError(t, err)
 	_, err = c.GetOperationStatus(t.Context(), client.LookupKey{Signer: payerFirm, ID: operation.ID})
-	require.ErrorContains(t, err, "of an ended epoch")
+	require.ErrorContains(t, err, "confirm block")
 }
 
 // blockFailingServer forwards reads to source, and answers one of block failingHeight with a timeout.

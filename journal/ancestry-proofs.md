@@ -79,3 +79,8 @@ precommitted copies, by the snapshot's headers. And backfill accepts such a bloc
 
 - A restart record still lists its kept blocks, although the last one and the mountain range would suffice.
 - No metric shows missing hashes, and `data verify` does not check the file. The backfill's pace, 50,000 blocks a second, is computed and not measured.
+
+## A valid certificate confirmed a receipt
+
+A test by a model found that `receipt confirm` passed the receipt of a fork's abandoned branch, before any restart record. It asked for a proof only if the receipt's keys were
+retired, and those of both branches are current. It now always compares the block with the chain: by an ancestry proof, or before protocol 5 with the block of two validators.

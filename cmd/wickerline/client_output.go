@@ -217,10 +217,13 @@ func writeReceiptView(w io.Writer, view operationView, receipt *client.Receipt, 
 		fields = append(fields, "scope", cancelScope)
 	}
 	fields = append(fields, view.listStateFields()...)
+	proof := fmt.Sprintf("%d precommits", len(certificate.Signatures))
+	if certificate.Ancestry != nil {
+		proof = fmt.Sprintf("an ancestry proof from block %d", certificate.Ancestry.Descendant.Header.Height)
+	}
 	return writeFields(w, append(append(fields, view.listFields()...),
 		"position", fmt.Sprintf("block %d, index %d", view.Position.Height, view.Position.Index),
-		"proof", fmt.Sprintf("verified: %d precommits for block %d at %s",
-			len(certificate.Signatures), header.Height, formatTimeMs(header.TimeMs)))...)
+		"proof", fmt.Sprintf("verified: %s for block %d at %s", proof, header.Height, formatTimeMs(header.TimeMs)))...)
 }
 
 // formatLookupFlags returns the flags that repeat an operation, quoted for a shell.

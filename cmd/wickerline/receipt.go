@@ -91,7 +91,8 @@ func newConfirmReceiptCommand() *cobra.Command {
 		Use:   "confirm FILE",
 		Short: "Check a saved receipt against the present chain, and print it with a proof by current keys",
 		Long: `Check a saved receipt against the present chain, even if its block is pruned, and print a receipt file whose
-proof rests on current keys. Retired keys cannot forge a receipt that passes.`,
+proof rests on current keys. Neither retired keys nor the abandoned branch of a fork give a receipt that passes.
+That does not hold for a pruned block from before protocol 5, to whose hash no state commits.`,
 		Example: "  wickerline receipt confirm receipt.json > confirmed.json",
 		Args:    requireArguments(1),
 	}
@@ -99,6 +100,15 @@ proof rests on current keys. Retired keys cannot forge a receipt that passes.`,
 		receipt, err := s.importReceipt(command.Context(), arguments[0], true)
 		if err != nil {
 			return fmt.Errorf("receipt %s is NOT confirmed: %w", arguments[0], err)
+		}
+		height, parameters := receipt.Commit.Header.Height, s.genesis.Parameters
+		for _, change := range s.verifier.ListEpochChanges(height) {
+			if change.Epoch.StartHeight <= height {
+				parameters = change.Epoch.Parameters
+			}
+		}
+		if !parameters.GetProtocol().HasMountainRange {
+			command.PrintErrf("block %d precedes protocol 5; if it is pruned, only its own certificate proves it\n", height)
 		}
 		data, err := s.verifier.ExportReceipt(receipt)
 		if err == nil {

@@ -30,6 +30,9 @@ type receiptFile struct {
 	path     string
 	key      client.LookupKey
 	verifier *client.Verifier
+	genesis  *client.Genesis
+	// isAbandoned means that the receipt that was last read is valid only before a restart record.
+	isAbandoned bool
 	// answer is what the operation of key says about a hold, or zero. The receipt of the equal answer that has settled
 	// stands for that of key.
 	answer holdAnswer
@@ -70,7 +73,10 @@ func (s *clientSession) openAnswerReceiptFile(path string, key client.LookupKey,
 		return nil, nil
 	}
 	information, err := os.Stat(path)
-	f := &receiptFile{path: path, key: key, answer: answer, verifier: s.verifier, isCreated: errors.Is(err, fs.ErrNotExist)}
+	f := &receiptFile{
+		path: path, key: key, answer: answer, verifier: s.verifier, genesis: s.genesis,
+		isCreated: errors.Is(err, fs.ErrNotExist),
+	}
 	isRegular := f.isCreated || err == nil && information.Mode().IsRegular()
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o644)
 	if err != nil {
@@ -111,10 +117,11 @@ func (f *receiptFile) readExisting(file *os.File) (*client.Receipt, error) {
 	if len(data) == 0 {
 		return nil, nil
 	}
-	existing, err := f.verifier.ImportReceipt(data)
-	if retired, isRetired := errors.AsType[*client.RetiredKeysError](err); isRetired {
-		existing = retired.Unconfirmed // It decides only whether the file is replaced.
-	} else if err != nil {
+	existing := importUnconfirmedReceipt(f.verifier, data)
+	if f.isAbandoned = existing == nil; f.isAbandoned {
+		existing = importAbandonedReceipt(f.genesis, data)
+	}
+	if existing == nil {
 		return nil, errors.New("which is not a receipt of this chain")
 	}
 	_, hasID := existing.FindOperation(f.key.Signer, f.key.ID)
@@ -122,6 +129,30 @@ func (f *receiptFile) readExisting(file *os.File) (*client.Receipt, error) {
 		return nil, fmt.Errorf("the receipt of operation %q of %s", existing.Operation.ID, existing.Signer)
 	}
 	return existing, nil
+}
+
+// importUnconfirmedReceipt returns the receipt in data or nil. Its keys may be retired, since it decides only whether
+// the file is replaced.
+func importUnconfirmedReceipt(verifier *client.Verifier, data []byte) *client.Receipt {
+	receipt, err := verifier.ImportReceipt(data)
+	if retired, isRetired := errors.AsType[*client.RetiredKeysError](err); isRetired {
+		return retired.Unconfirmed
+	}
+	return receipt
+}
+
+// importAbandonedReceipt is importUnconfirmedReceipt for the earlier incarnations of genesis.
+func importAbandonedReceipt(genesis *client.Genesis, data []byte) *client.Receipt {
+	for restartCount := range genesis.Restarts {
+		earlier := *genesis
+		earlier.Restarts = genesis.Restarts[:restartCount]
+		if verifier, err := client.NewVerifier(&earlier); err == nil {
+			if receipt := importUnconfirmedReceipt(verifier, data); receipt != nil {
+				return receipt
+			}
+		}
+	}
+	return nil
 }
 
 // rankReceipt orders the receipts of one ID by how much they prove about the operation that consumed it.
@@ -164,7 +195,7 @@ func (f *receiptFile) saveReceipt(receipt *client.Receipt) error {
 	return f.runLocked(func(file *os.File, existing *client.Receipt) error {
 		switch {
 		case existing == nil:
-		case areFromTwoBranches(existing, receipt):
+		case f.isAbandoned || areFromTwoBranches(existing, receipt):
 			information, statErr := file.Stat()
 			abandoned, err := io.ReadAll(io.NewSectionReader(file, 0, maxReceiptFileBytes))
 			if err := errors.Join(statErr, err); err != nil {

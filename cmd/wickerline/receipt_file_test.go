@@ -78,6 +78,36 @@ func TestReceiptOfTheKeptBranchReplacesThatOfTheAbandonedOne(t *testing.T) {
 	}
 }
 
+func TestReceiptThatARestartRecordHasAbandonedIsMovedAside(t *testing.T) {
+	network := apitest.Start(t, apitest.Options{})
+	transfer := apitest.NewTransfer(0, 1)
+	kept := network.CommitBlock(network.SignBatch(0, transfer)).BuildReceipt(0)
+	header, abandoned, earlierVerifier := *kept.Commit.Header, *kept, network.GetClientConfig(0).Verifier
+	header.TimeMs++
+	abandoned.Commit = chain.Commit{Header: &header, Certificate: network.CertifyHeader(&header, earlierVerifier.GetLatestEpoch())}
+	data, err := earlierVerifier.ExportReceipt(&abandoned)
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "receipt.json")
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+
+	genesis := *network.Genesis
+	genesis.Restarts = []*chain.RestartRecord{{
+		Previous: network.ChainID, CommonHeight: header.Height - 1,
+		KeptBlocks: []chain.KeptBlock{{Height: header.Height, Hash: kept.Commit.Certificate.BlockHash}},
+	}}
+	session := &clientSession{genesis: &genesis}
+	session.verifier, err = client.NewVerifier(&genesis)
+	require.NoError(t, err)
+	_, err = session.openReceiptFile(path, client.LookupKey{Signer: "firm-000", ID: "other"})
+	require.ErrorContains(t, err, "the receipt of operation")
+	file, err := session.openReceiptFile(path, client.LookupKey{Signer: "firm-000", ID: transfer.ID})
+	require.NoError(t, err)
+	require.NoError(t, file.saveReceipt(kept))
+	moved, err := os.ReadFile(path + ".abandoned")
+	require.NoError(t, err)
+	require.Equal(t, data, moved)
+}
+
 func TestRepeatedCommandAcceptsTheReceiptThatItSaved(t *testing.T) {
 	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
 	payer := network.Members[0].GetProfilePath()
