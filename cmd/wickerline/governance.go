@@ -197,7 +197,7 @@ func newGovernanceCheckCommand() *cobra.Command {
 				fmt.Errorf("the change would be rejected: change %s is already applied", digest), exitNegativeAnswer,
 			}
 		}
-		if err := operator.CheckPeerAddresses(snapshot.State, change.Actions, snapshot.Height+1); err != nil {
+		if err := operator.CheckCollisions(snapshot.State, change.Actions, snapshot.Height+1); err != nil {
 			return exitCodeError{err, exitNegativeAnswer}
 		}
 		readAccounts := func(member string) (monitor.FundedAccounts, error) {
@@ -212,6 +212,7 @@ func newGovernanceCheckCommand() *cobra.Command {
 		if err := checkNames(snapshot.State, change, readAccounts); err != nil {
 			return exitCodeError{fmt.Errorf("the change would be rejected: %w", err), exitNegativeAnswer}
 		}
+		warnOfLostSponsors(command, snapshot, change)
 		if err := warnOfLostQuorum(command, address, snapshot, change); err != nil {
 			return err
 		}

@@ -92,6 +92,20 @@ func (s *clientSession) readFundedAccounts(ctx context.Context, member string) (
 	return funded, err
 }
 
+// warnOfLostSponsors names the participants whose sponsor change removes without giving them another.
+func warnOfLostSponsors(command *cobra.Command, snapshot monitor.GovernanceSnapshot, change *governance.Change) {
+	next, err := snapshot.State.PreviewActions(change.Actions, snapshot.Height+1)
+	if err != nil {
+		return // The check reports why the change would be rejected.
+	}
+	for _, action := range change.Actions {
+		if names := next.ListSponsored(action.Name); len(names) > 0 && next.FindFirm(action.Name) == nil {
+			command.PrintErrf("warning: without %s no validator keeps the history of %s; add set_sponsor for each\n",
+				action.Name, strings.Join(names, ", "))
+		}
+	}
+}
+
 // warnOfLostQuorum names the validators that must start if change would leave those that vote now without a quorum.
 // No vote can undo a change that halts the chain.
 func warnOfLostQuorum(

@@ -74,6 +74,9 @@ func TestParticipantThatJoinsAPrunedChainGetsItsHistoryFromItsSponsor(t *testing
 		"--output", descriptorPath)
 	applyVote(t, network, []string{keyPath}, "admit_participant", descriptorPath,
 		"set_quota", "corner", "volume_per_second", "16384")
+	removal := writeSignedChange(t, network, nil, "remove_firm", "firm-001")
+	_, err := devnettest.RunCommand(t, "governance", "check", removal, "--home", network.Members[1].Directory)
+	require.ErrorContains(t, err, "no validator keeps the history of corner")
 	profile := filepath.Join(directory, "client.toml")
 	require.NoError(t, os.WriteFile(profile, fmt.Appendf(nil,
 		"version = 1\ngenesis_file = %q\nendpoints = [%q]\nsigner = 'corner'\nkey_file = %q\n",

@@ -129,6 +129,19 @@ func CheckGenesisValues(genesis *chain.Genesis) error {
 	for index := range genesis.Firms {
 		problems = append(problems, strict.WithPath(checkGenesisFirm(genesis, index), "firms", index))
 	}
+	names := map[string]string{} // By lower case.
+	for _, firm := range genesis.Firms {
+		names[strings.ToLower(firm.Name)] = firm.Name
+	}
+	for _, issuer := range genesis.Issuers {
+		names[strings.ToLower(issuer.Name)] = issuer.Name
+	}
+	for index, participant := range genesis.Participants {
+		if other, found := names[strings.ToLower(participant.Name)]; found {
+			problems = append(problems, strict.WithPath(newNameCaseError(other, participant.Name), "participants", index))
+		}
+		names[strings.ToLower(participant.Name)] = participant.Name
+	}
 	for index, issuer := range genesis.Issuers {
 		err := errors.Join(
 			validateUnique("payment_keys", issuer.PaymentKeys),
@@ -163,14 +176,27 @@ func checkGenesisFirm(genesis *chain.Genesis, index int) error {
 	return validateUnique("payment_keys", firm.PaymentKeys)
 }
 
-// CheckPeerAddresses refuses actions that would give a firm the peer address of another, where no validator could
-// reach it. It accepts actions that the ledger would reject.
-func CheckPeerAddresses(state *governance.State, actions []governance.Action, height uint64) error {
+// newNameCaseError refuses two names that a payer could confuse, and whose history directories a file system that
+// ignores case would merge.
+func newNameCaseError(first, second string) error {
+	return fmt.Errorf("members %s and %s have the same name, apart from case", first, second)
+}
+
+// CheckCollisions refuses actions that would give a firm the peer address of another, where no validator could
+// reach it, or admit a member's name in another case. It accepts actions that the ledger would reject.
+func CheckCollisions(state *governance.State, actions []governance.Action, height uint64) error {
 	next, err := state.PreviewActions(actions, height)
 	if err != nil {
 		return nil //nolint:nilerr // The caller reports why the change would be rejected.
 	}
 	for _, action := range actions {
+		if next.ReceivesPayments(action.Name) && !state.ReceivesPayments(action.Name) {
+			for other := range next.IterateMembers() {
+				if other != action.Name && strings.EqualFold(other, action.Name) {
+					return newNameCaseError(other, action.Name)
+				}
+			}
+		}
 		changed := next.FindFirm(action.Name)
 		if action.PeerAddress == "" || changed == nil {
 			continue

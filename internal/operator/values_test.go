@@ -1,10 +1,12 @@
 package operator_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/operator"
@@ -14,7 +16,21 @@ func TestChangeCannotTakeAnotherFirmsPeerAddress(t *testing.T) {
 	state := governance.NewState(ledgertest.NewGenesis(4, 0))
 	first, second := state.Firms[0], state.Firms[1]
 	take := governance.Action{Kind: governance.SetAddress, Name: first.Name, PeerAddress: second.PeerAddress}
-	require.ErrorContains(t, operator.CheckPeerAddresses(state, []governance.Action{take}, 2), "of "+second.Name)
+	require.ErrorContains(t, operator.CheckCollisions(state, []governance.Action{take}, 2), "of "+second.Name)
 	release := governance.Action{Kind: governance.SetAddress, Name: second.Name, PeerAddress: "moved.example:7400"}
-	require.NoError(t, operator.CheckPeerAddresses(state, []governance.Action{take, release}, 2))
+	require.NoError(t, operator.CheckCollisions(state, []governance.Action{take, release}, 2))
+}
+
+func TestParticipantCannotHaveAMembersNameInAnotherCase(t *testing.T) {
+	genesis := ledgertest.NewGenesis(4, 0)
+	genesis.Quotas = []chain.QuotaSetting{{Name: "disk_budget", Value: 1 << 50}}
+	sponsor := genesis.Firms[0].Name
+	keys := []chain.PublicKey{ledgertest.GetPaymentKey("corner").GetPublicKey()}
+	admit := governance.Action{Kind: governance.AdmitParticipant, Name: "corner", Member: sponsor, PaymentKeys: keys}
+	require.NoError(t, operator.CheckCollisions(governance.NewState(genesis), []governance.Action{admit}, 2))
+	admit.Name = strings.ToUpper(sponsor)
+	err := operator.CheckCollisions(governance.NewState(genesis), []governance.Action{admit}, 2)
+	require.ErrorContains(t, err, "apart from case")
+	genesis.Participants = []chain.Participant{{Name: admit.Name, Sponsor: sponsor, PaymentKeys: keys}}
+	require.ErrorContains(t, operator.CheckGenesisValues(genesis), "apart from case")
 }

@@ -2,16 +2,13 @@ package idindex
 
 import (
 	"flag"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
@@ -76,17 +73,6 @@ func newAgedIndex(b *testing.B) *agedIndex {
 	return &agedIndex{newTestIndex(b, delayed, 1<<16), root, delayed}
 }
 
-func (x *agedIndex) evictPageCache() {
-	require.NoError(x.t, filepath.WalkDir(x.root, func(path string, _ fs.DirEntry, _ error) error {
-		file, err := os.Open(path)
-		if err == nil {
-			err = unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
-			require.NoError(x.t, file.Close())
-		}
-		return err
-	}))
-}
-
 // measureLookups reports the median time of cold lookups of the blocks of getKeys, without and with 1 ms per read.
 func (x *agedIndex) measureLookups(b *testing.B, name string, isPresent bool, getKeys func(block uint64) []Key) {
 	const blockCount = 5
@@ -96,7 +82,7 @@ func (x *agedIndex) measureLookups(b *testing.B, name string, isPresent bool, ge
 		var durations []time.Duration
 		for block := range blockCount {
 			keys := getKeys(uint64(delayIndex*blockCount + block))
-			x.evictPageCache()
+			require.NoError(b, ledgertest.EvictPageCache(x.root))
 			clear(x.fs.readyTimes)
 			start := time.Now()
 			found, err := x.FindAll(keys, 0)
