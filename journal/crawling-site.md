@@ -36,8 +36,31 @@ A throttle keeps consensus off those links (`peers/throttle.go`), and the site's
 A server answers only a site whose links have failed within a minute, so a faulty member of a healthy site gains nothing. It sends no refusals, since the
 sender needs its timeout against a faulty server anyway.
 
+## What failed first
+
+| Symptom | Cause | Change |
+|---|---|---|
+| Real validators refused every forwarded batch, though the simulator passed | A compact batch needs `BindChain`, and the simulator's clients signed the first encoding | The server binds the chain |
+| An overload of the whole network stalled the chain | Every site found all its links late, and throttled them | The onset needs a small margin, and working links between the other sites |
+| A site of 20 lifted its throttle after a few seconds | Its rare probes showed the chain's progress too late | A forwarded certificate goes to the neighbors once a second |
+| A site with heavy traffic stayed slow after the heal | It forwarded until it had caught up | With over 512 KB pending it refuses, and its clients use another site |
+
+## Recovery
+
+Timers that had been sized for the fault delayed the recovery.
+
+- A cut link counted as slow for 800 ms after it had returned. That hold no longer follows a cut, and a peer is probed as it connects.
+- A block request kept the deadline of the slow link, up to 16 s. It is released once the round trip has halved.
+- The forwarder resets its window and its timeouts.
+
+With 24 simulated validators and a backlog of 240,000 transfers, latency is normal 5.3 s after a partition, from 6.3 s. One failed round and the backlog remain.
+
+Three planned changes were not built: a site that divides its download, execution of downloaded blocks off the thread, and a buffer of live batches. At 4,000 transfers/s a site of
+20 that was down for 20 s is level after 4.3 s without them. They are still needed at high rates: at 50,000/s, a site of 12 takes 11 s after an outage of 5 s.
+
 ## Limits
 
+- If the chain comes to need the slow site, blocks are 10 to 22 s apart. Without the throttle they were 10 to 17 s apart.
 - Reads in the slow site are refused while it is behind, and it stays behind for as long as its firms submit. That includes a link with a long delay and ample bandwidth.
 - A validator cannot verify the commits of an epoch that began during the fault. After 20 s it stops forwarding and downloads blocks.
 - A batch that the servers refuse, such as one beyond its quota, ends with an unknown outcome after four attempts, not with `OVERLOADED`.

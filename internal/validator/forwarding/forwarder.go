@@ -213,7 +213,8 @@ func (f *Forwarder) takeRecentBatches(view component.View, pool LocalPool) {
 
 func (f *Forwarder) shouldForward(view component.View, isReady bool) bool {
 	switch isIsolated := f.peers.Throttle.IsIsolated(); {
-	case !isIsolated && (!f.IsActive() || isReady || f.pendingBytes > maxHealedBytes), view.IsStopping, view.IsSuspended, view.Now < f.inactiveUntil:
+	case !isIsolated && (!f.IsActive() || isReady || f.pendingBytes > maxHealedBytes),
+		view.IsStopping, view.IsSuspended, view.Now < f.inactiveUntil:
 		return false
 	case !f.IsActive() && isReady && f.env.GetWallMs() < view.TimeMs+minTipAge.Milliseconds():
 		f.env.WakeAt(view.Now + time.Duration(view.TimeMs-f.env.GetWallMs())*time.Millisecond + minTipAge)
