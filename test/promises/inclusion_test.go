@@ -55,8 +55,8 @@ func buildCensor(t *testing.T) string {
 	replacements := map[string]string{"internal/server/node/censor.go": "test/promises/testdata/censor.go"}
 	for _, edit := range []struct{ path, original, replacement string }{
 		{"internal/server/node/node.go", "meshNetwork{n.mesh}", fmt.Sprintf("censor{meshNetwork{n.mesh}, %q}", victim)},
-		{"internal/validator/mempool/mempool.go", "if !isEligible(batch) {",
-			fmt.Sprintf("if batch.Signer == %q || !isEligible(batch) {", victim)},
+		{"internal/validator/mempool/selection.go", "if e == nil || !isEligible(e) {",
+			fmt.Sprintf("if e == nil || e.Batch.Signer == %q || !isEligible(e) {", victim)},
 	} {
 		source, err := os.ReadFile(filepath.Join(root, edit.path))
 		require.NoError(t, err)

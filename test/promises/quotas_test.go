@@ -2,6 +2,7 @@ package promises
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -109,12 +110,16 @@ func checkQuotas(r *record, report reporter) {
 				if batch.Signer != f.Signer || !isSignerPaying || b.Height <= f.FromHeight || b.Height >= f.ToHeight {
 					continue
 				}
+				batchCount, operationCount = batchCount+1, operationCount+batch.OperationCount
+				operations := b.Operations[firstIndex-batch.OperationCount : firstIndex]
+				if !slices.ContainsFunc(operations, func(o operation) bool { return o.Kind != kindCancel }) {
+					continue // It may pay from the bucket of cancels alone.
+				}
 				if usedVolume > floodVolumeBurst {
 					report("block %d has a batch of %s, which had used a volume of %.0f",
 						b.Height, f.Signer, usedVolume)
 				}
 				usedVolume += float64(batch.ByteCount + volumeOverhead*(1+batch.OperationCount))
-				batchCount, operationCount = batchCount+1, operationCount+batch.OperationCount
 			}
 			if batchCount > 1 && operationCount > floodBlockOperations {
 				report("block %d has %d operations of %s, expected at most %d",
