@@ -79,7 +79,8 @@ func (c Cursor) GetNextHeight() uint64 {
 
 // Entry is the effect of one settled operation on one account. A transfer, hold, accept, reject or
 // return has two entries, and a group has two of KindTransfer per leg. Opening, closing or configuring
-// an account has one, with Amount 0. CommittedBlock.BuildReceipt(Cursor.Index) proves an entry.
+// an account has one, and a message two, with Amount 0.
+// CommittedBlock.BuildReceipt(Cursor.Index) proves an entry.
 //
 // The expiry of a hold has no entry, because it books nothing: a hold without an accept or reject is
 // over from the first block whose time is ExpiresAtMs or later.
@@ -111,6 +112,9 @@ type Entry struct {
 	// GroupSigner and GroupID identify the group of a leg.
 	GroupSigner, GroupID string
 }
+
+// IsInFeed is false for an entry that only opens, closes or configures an account.
+func (e *Entry) IsInFeed() bool { return e.Amount != 0 || e.HeldAmount != 0 || e.Kind == KindMessage }
 
 // EntryVisitor receives an entry without its details, and the operation or leg that caused it.
 type EntryVisitor func(entry Entry, operation *Operation)

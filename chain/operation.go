@@ -43,6 +43,7 @@ const (
 
 	KindWithdraw           Kind = 15 // Payload (a group and its submitter; see BuildWithdraw).
 	KindDeclareIdentifiers Kind = 16 // Payload (see BuildDeclaration).
+	KindMessage            Kind = 17 // Debit (the sender's account), Credit (the recipient's), Memo. It moves nothing.
 )
 
 // The flags of the encoded kind.
@@ -79,6 +80,7 @@ var kindLayouts = [256]kindLayout{
 
 	KindWithdraw:           {name: "withdraw", maxPayloadBytes: maxWithdrawBytes},
 	KindDeclareIdentifiers: {name: "declare_identifiers", maxPayloadBytes: 1},
+	KindMessage:            {name: "message", debit: true, credit: true, memo: true},
 }
 
 func (k Kind) String() string { return cmp.Or(kindLayouts[k].name, "unknown") }

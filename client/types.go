@@ -71,6 +71,7 @@ const (
 	KindRequireHolds   = chain.KindRequireHolds
 	KindAllowTransfers = chain.KindAllowTransfers
 	KindWithdraw       = chain.KindWithdraw
+	KindMessage        = chain.KindMessage
 )
 
 // The outcomes of a receipt. Reason.String names the cause of a rejection.
@@ -197,6 +198,13 @@ func SetCreationTime(operation *Operation, createdAt time.Time) {
 		operation.ExpiresAtMs += createdAtMs - operation.CreatedAtMs
 	}
 	operation.CreatedAtMs = createdAtMs
+}
+
+// NewMessage returns NewOperation for a message to the owner of recipientAccount, whose entries then show details.
+func NewMessage(ownAccount, recipientAccount string, details *Details) Operation {
+	operation := NewOperation(KindMessage)
+	operation.Debit, operation.Credit, operation.Details = ownAccount, recipientAccount, details
+	return operation
 }
 
 // NewTransfer returns NewOperation for a transfer of amount minor units.

@@ -41,3 +41,17 @@ A client of release 0.3.0 decodes every record in the members' range, and fails 
 their own action, and all new records lie under `scheme/`, which one call proves.
 
 A limit of `100` still means minor units, as documented. A decimal limit must have all decimals of its currency, so `100.0` is an error.
+
+## Messages
+
+A firm could not recall a payment or request one, since every operation with details moved money.
+
+| Option | Result |
+|---|---|
+| A kind for each ISO 20022 message | The ledger cannot read encrypted details, so it could enforce nothing about them |
+| One kind, addressed to a member | The index, the history segments, the cursors and keys limited to accounts all go by account, and each would need a second path |
+| **One kind between two accounts** | Chosen. It is an entry of amount 0, so all of those work unchanged, and its rule is the first four checks of a transfer |
+
+The feed hands the sender's document to the recipient's hub, where a forged camt.054 would look like a credit. The feed therefore writes only four families, whatever the details say, and none of them books anything.
+
+Not built: a return after the ID retention that names its original. It needs no ledger rule, only the importer's check against the payee's index. Until then such a return is a new payment.

@@ -106,6 +106,26 @@ paths:
             application/xml: {schema: {type: string}}
             application/json: {schema: {$ref: "#/components/schemas/Results"}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/messages/{id}:
+    put:
+      operationId: putFirmMessage
+      summary: Send a camt.056, camt.029, pain.013 or pain.014 to another firm's feed. Needs the right "pay".
+      description: It moves no money. The status "settled" means that the recipient's feed has it.
+      parameters:
+        - {name: id, in: path, required: true, description: No payment of the firm may have it., schema: {type: string, maxLength: 36}}
+        - {name: from, in: query, required: true, description: An account of the firm., schema: {type: string}}
+        - {name: to, in: query, required: true, description: An account of the recipient., schema: {type: string}}
+        - {name: created_at, in: query, required: true, description: A repeat has the same value., schema: {type: string, format: date-time}}
+        - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/receipts"
+      requestBody:
+        required: true
+        content:
+          application/xml: {schema: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/FinalResult"}
+        "202": {$ref: "#/components/responses/OpenResult"}
+        default: {$ref: "#/components/responses/Error"}
   /v1/status-requests:
     post:
       operationId: postStatusRequest
@@ -168,7 +188,7 @@ paths:
         Every instance has the same events with the same cursors. With Accept application/xml, the root element Events
         has the attribute next, and one Event for each event. Its attributes are cursor, type, direction, time, account,
         balance, hold_reference and details_unreadable. It holds a camt.054.001.08 for a credit or debit, a
-        pacs.008.001.08 for an incoming hold, and otherwise a pacs.002.001.10; or nothing, if ISO 20022 cannot state the
+        pacs.008.001.08 for an incoming hold, the document of a message if it has one, and otherwise a pacs.002.001.10; or nothing, if ISO 20022 cannot state the
         amount.
       parameters:
         - name: after
@@ -383,7 +403,7 @@ components:
     Event:
       type: object
       additionalProperties: false
-      required: [cursor, type, direction, kind, time, account, amount, currency, id]
+      required: [cursor, type, direction, kind, time, account, currency, id]
       properties:
         <<: &paymentProperties
           direction: {type: string, enum: [incoming, outgoing]}
@@ -412,10 +432,10 @@ components:
         cursor: {type: string, description: Identifies the event. A hub that has stored it resumes after it.}
         type:
           type: string
-          enum: [credit, debit, hold, release, expiry, failure]
+          enum: [credit, debit, hold, release, expiry, failure, message]
           description: >-
             Only a credit or a debit moves money. A hold ends with one of them, with a release (the payee's reject) or
-            with an expiry. A failure is the firm's own payment that the ledger has rejected.
+            with an expiry. A failure is the firm's own payment that the ledger has rejected. Only a message has no amount.
         entry: {type: string, description: The cursor of its entry in statements.}
         balance: {$ref: "#/components/schemas/Amount"}
     FoundPayment:

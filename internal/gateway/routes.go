@@ -52,6 +52,7 @@ var routes = []route{
 	{"PUT /v1/payments/{id}", rightPay, []string{"wait", "hold", "receipts"}, (*Gateway).putPayment},
 	{"POST /v1/payments", rightPay, []string{"wait", "hold", "receipts", "atomic"}, (*Gateway).postPayments},
 	{"POST /v1/messages", rightPay, []string{"wait", "hold", "receipts", "atomic"}, (*Gateway).postMessage},
+	{"PUT /v1/messages/{id}", rightPay, []string{"from", "to", "created_at", "wait", "receipts"}, (*Gateway).putFirmMessage},
 	{"POST /v1/holds/{reference}/accept", rightPay, []string{"wait", "receipts"}, (*Gateway).acceptHold},
 	{"POST /v1/holds/{reference}/reject", rightPay, []string{"wait", "receipts"}, (*Gateway).rejectHold},
 	{"GET /v1/events", rightRead, []string{"after", "limit", "wait", "receipts"}, (*Gateway).listEvents},

@@ -304,6 +304,7 @@ func TestPaymentsMatchModelAcrossBranchesAndCrashes(t *testing.T) {
 			"withdraw cancelled", "withdraw settled", "withdraw insufficient_funds", "withdraw not_authorized",
 			"group withdrawn", "transfer stale_alias", "transfer alias_required", "group alias_required",
 			"transfer payer_suspended", "hold payee_suspended", "group payee_suspended", "transfer account_not_permitted",
+			"message settled", "message not_authorized", "message unknown_credit_account", "message account_not_permitted",
 		}))
 	})
 	for _, version := range []uint32{chain.ProtocolV3, chain.ProtocolV4} {

@@ -42,6 +42,8 @@ func (r *blockRun) applyAuthorized(signer string, operation *chain.Operation) (r
 	case chain.KindDeclareIdentifiers:
 		applyDeclaration(r, signer, operation)
 		return chain.ReasonNone
+	case chain.KindMessage:
+		return checkMessage(r, signer, operation)
 	case chain.KindOpenAccount:
 		return r.openAccount(signer, operation)
 	case chain.KindCloseAccount:
@@ -102,6 +104,15 @@ func (r *blockRun) findPaymentAccounts(
 		reason = checkSuspensions(r, payer, terms.Credit)
 	}
 	return debit, credit, reason
+}
+
+// checkMessage is all of a message's execution: the checks of a transfer that precede those of its currency. A suspension
+// does not stop it, since it may recall a payment.
+func checkMessage(r *blockRun, signer string, message *chain.Operation) chain.Reason {
+	if _, _, reason := r.findPaymentAccounts(signer, message.GetTerms()); reason != chain.ReasonCurrencyMismatch {
+		return reason
+	}
+	return chain.ReasonNone // A message has no currency, so two existing accounts always mismatch.
 }
 
 // moveMoney books the terms of a transfer, an accept or a return. An accept spends what its hold reserves.

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -148,6 +149,11 @@ func (g *generator) buildPaymentOperation(signer string, base chain.Operation) c
 	case choice < 14:
 		kind := pickElement(g.random, chain.KindRequireHolds, chain.KindAllowTransfers, chain.KindAllowTransfers)
 		return chain.Operation{Kind: kind, ID: base.ID, CreatedAtMs: base.CreatedAtMs, Credit: transfer.Credit}
+	case choice < 15 && g.hasIdentifiers && g.random.IntN(2) == 0:
+		return chain.Operation{
+			Kind: chain.KindMessage, ID: base.ID, CreatedAtMs: base.CreatedAtMs, Memo: "recall",
+			Debit: cmp.Or(base.Debit, transfer.Debit), Credit: cmp.Or(base.Credit, transfer.Credit),
+		}
 	}
 	g.payments = append(g.payments, transfer)
 	return transfer

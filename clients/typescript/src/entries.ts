@@ -32,7 +32,7 @@ export interface Entry {
   account: string;
   counterparty?: string;
   currency?: string;
-  /** The change of the balance in minor units: negative for a debit, and 0 for a hold or reject. */
+  /** The change of the balance in minor units: negative for a debit, and 0 for a hold, reject or message. */
   amount: bigint;
   /** The amount of the hold of a hold, accept or reject: negative for the payer. */
   heldAmount: bigint;

@@ -88,6 +88,7 @@ export type Operation =
         | { kind: "accept"; original: Hold }
         | ({ kind: "reject"; original: Hold } & Remittance)
         | ({ kind: "return"; original: Transfer | Hold; amount: bigint } & Remittance)
+        | ({ kind: "message"; debit: string; credit: string } & Remittance)
         | { kind: "require_holds" | "allow_transfers"; credit: string }
       ));
 
@@ -125,6 +126,7 @@ const LAYOUTS: readonly { kind: Operation["kind"]; fields: readonly Field[] }[] 
   { kind: "allow_transfers", fields: ["credit"] },
   { kind: "withdraw", fields: ["group"] },
   { kind: "declare_identifiers", fields: ["payload"] },
+  { kind: "message", fields: ["debit", "credit", "memo"] },
 ];
 
 export const FLAG_ENCRYPTED = 0x80;
@@ -330,7 +332,7 @@ export function encodeOperation(operation: Operation): Buffer {
 /** Reports whether only a batch of version 2 can carry an operation. */
 export function requiresBatchVersion2(operation: OperationFields): boolean {
   const { kind, keys, alias, checkedThroughMs, original, legs = [] } = operation;
-  if (kind === "withdraw" || kind === "declare_identifiers") return true;
+  if (kind === "withdraw" || kind === "declare_identifiers" || kind === "message") return true;
   if (keys || alias || checkedThroughMs !== undefined) return true;
   return (original ? [getContent(original)] : legs).some(requiresBatchVersion2);
 }

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { after, before, test } from "node:test";
-import { createTransfer, startDevnet, type Devnet } from "./devnet.js";
+import { createIdentity, createTransfer, startDevnet, type Devnet } from "./devnet.js";
 
 let devnet: Devnet;
 before(async () => (devnet = await startDevnet("--validators", "2", "--participants", "1")));
@@ -36,4 +36,15 @@ test("the supply is proven", async () => {
   const scheme = devnet.createClient().getSchemeReader();
   assert.equal(await scheme.getSupply("EUR"), 300_000_000n);
   assert.equal((await scheme.listIssuances("EUR")).size, 0);
+});
+
+test("a message reaches the recipient's entries, also while it is suspended, and is no incoming payment", async () => {
+  const message = { kind: "message", debit: "firm-000/EUR", credit: "firm-001/JPY", memo: "Recall" } as const;
+  const receipt = await devnet.createClient().submitOperation({ ...message, ...createIdentity() });
+  assert.equal(receipt.result.outcome, "settled");
+  const recipient = devnet.createClient("firm-001");
+  const after = String(receipt.commit.header.height - 1n);
+  const [entry] = (await recipient.listEntries({ after })).entries;
+  assert.deepEqual([entry?.operation.kind, entry?.amount, entry?.details?.memo], ["message", 0n, "Recall"]);
+  assert.deepEqual((await recipient.listEntries({ after, incomingOnly: true })).entries, []);
 });

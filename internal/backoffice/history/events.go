@@ -15,7 +15,7 @@ type EventKind byte
 
 // The kinds of events.
 const (
-	// EventEntry is an entry that books or holds an amount.
+	// EventEntry is an entry that books or holds an amount, or is a message.
 	EventEntry EventKind = iota
 	// EventFailure is a payment of the firm that the ledger has rejected.
 	EventFailure
@@ -82,7 +82,7 @@ func (c *changes) putEvent(kind EventKind, timeMs int64, entry *client.Entry) {
 }
 
 func (c *changes) addEntryEvents(entry *client.Entry) {
-	if entry.Amount != 0 || entry.HeldAmount != 0 {
+	if entry.IsInFeed() {
 		c.putEvent(EventEntry, entry.TimeMs, entry)
 	}
 	if entry.Kind == chain.KindHold {

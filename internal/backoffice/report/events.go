@@ -48,6 +48,8 @@ func FormatEvent(event *history.Event, cursor string, currency client.Currency) 
 		view.Type = typeHold
 	case entry.Kind == chain.KindReject:
 		view.Type = "release"
+	case entry.Kind == chain.KindMessage:
+		view.Type = view.Kind
 	}
 	if event.Kind == history.EventEntry {
 		view.Entry = entry.Cursor.String()
@@ -87,6 +89,8 @@ func (w EventWriter) WriteEvent(event *history.Event, cursor string, currency cl
 	messageID := base32.StdEncoding.EncodeToString(digest[:])[:26]
 	var err error
 	switch isBooked := event.Kind == history.EventEntry && event.Entry.Amount != 0; {
+	case event.Entry.Kind == chain.KindMessage:
+		err = w.writeCarriedDocument(event.Entry.Details)
 	case !isBooked && (view.Type != typeHold || view.Direction == directionOutgoing):
 		err = w.writeStatusReport(event, messageID, view.Time)
 	case !iso20022.IsAmount(view.Amount): // One payer must not stop the whole feed.

@@ -13,6 +13,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 )
 
@@ -91,7 +92,7 @@ func (w xmlWriter) startDocument(messageName, rootElement, messageID, createdAt 
 
 // startMessage is startDocument for a group header with further elements, which it leaves open.
 func (w xmlWriter) startMessage(messageName, rootElement, messageID, createdAt string) {
-	w.writeMarkup(`<Document xmlns="urn:iso:std:iso:20022:tech:xsd:`, messageName, "\">\n<", rootElement, ">\n<GrpHdr>")
+	w.writeMarkup(`<Document xmlns="`, iso20022.NamespacePrefix, messageName, "\">\n<", rootElement, ">\n<GrpHdr>")
 	w.writeElement("MsgId", messageID)
 	w.writeElement("CreDtTm", createdAt)
 }

@@ -34,7 +34,7 @@ const (
 )
 
 // Line is one line of output. Type is "credit" or "debit" if money moved, "hold" or "release" if a hold started or was
-// rejected, TypeExpiry or TypeCheckpoint.
+// rejected, "message", TypeExpiry or TypeCheckpoint.
 type Line struct {
 	Type   string `json:"type"`
 	Cursor string `json:"cursor"`
@@ -59,6 +59,8 @@ type Line struct {
 	// Details and OriginalDetails are the payer's statement, which no validator has checked.
 	Details              *chain.Details `json:"details,omitempty"`
 	HasUnreadableDetails bool           `json:"details_unreadable,omitempty"`
+	// Document is the ISO 20022 document of a message, in XML.
+	Document string `json:"document,omitempty"`
 	// HeldAmount is negative for the payer.
 	HeldAmount      string         `json:"held_amount,omitempty"`
 	ExpiresAt       string         `json:"expires_at,omitempty"`
@@ -93,6 +95,8 @@ func NewLine(entry *client.Entry, currency client.Currency) Line {
 		line.Type = typeHold
 	case chain.KindReject:
 		line.Type = "release"
+	case chain.KindMessage:
+		line.Type, line.Amount, line.Document = line.Kind, "", report.FormatCarriedDocument(entry.Details)
 	}
 	return line
 }
@@ -236,15 +240,18 @@ func (e *blockEncoder) encodeExpiries(ctx context.Context, expired []client.Entr
 	return nil
 }
 
-func (e *blockEncoder) buildLine(ctx context.Context, entry *client.Entry) (Line, error) {
-	currency, err := e.watcher.FindCurrency(ctx, entry.Currency)
+func (e *blockEncoder) buildLine(ctx context.Context, entry *client.Entry) (_ Line, err error) {
+	var currency client.Currency
+	if entry.Kind != chain.KindMessage {
+		currency, err = e.watcher.FindCurrency(ctx, entry.Currency)
+	}
 	line := NewLine(entry, currency)
 	line.BlockHash = e.block.Certificate.BlockHash
 	return line, err
 }
 
 func (e *blockEncoder) encodeEntry(ctx context.Context, entry *client.Entry) error {
-	if entry.Amount == 0 && entry.HeldAmount == 0 {
+	if !entry.IsInFeed() {
 		return nil
 	}
 	line, err := e.buildLine(ctx, entry)

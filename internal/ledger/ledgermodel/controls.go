@@ -28,7 +28,7 @@ func (m *Model) isSuspended(member, scope string) bool {
 func (m *Model) areAccountsPermitted(keys signingKeys, o chain.Operation) bool {
 	var accounts []string
 	switch original := o.GetOriginal(); o.Kind {
-	case chain.KindTransfer, chain.KindHold, chain.KindRedeem, chain.KindCloseAccount:
+	case chain.KindTransfer, chain.KindHold, chain.KindRedeem, chain.KindCloseAccount, chain.KindMessage:
 		accounts = []string{o.Debit}
 	case chain.KindOpenAccount, chain.KindRequireHolds, chain.KindAllowTransfers:
 		accounts = []string{o.Credit}
@@ -53,4 +53,12 @@ func (m *Model) areAccountsPermitted(keys signingKeys, o chain.Operation) bool {
 		}
 	}
 	return true
+}
+
+// checkMessage applies the checks of a transfer that precede those of its currency.
+func (m *Model) checkMessage(signer string, o chain.Operation) chain.Reason {
+	if reason := m.checkAccounts(signer, o); reason != chain.ReasonCurrencyMismatch {
+		return reason
+	}
+	return chain.ReasonNone // A message has no currency, so two existing accounts always mismatch.
 }

@@ -285,6 +285,8 @@ func (m *Model) applyAuthorized(
 	switch o.Kind {
 	case chain.KindDeclareIdentifiers:
 		return m.applyDeclaration(batch.Signer, o)
+	case chain.KindMessage:
+		return m.checkMessage(batch.Signer, o)
 	case chain.KindOpenAccount:
 		return m.openAccount(batch.Signer, o)
 	case chain.KindCloseAccount, chain.KindRequireHolds, chain.KindAllowTransfers:
