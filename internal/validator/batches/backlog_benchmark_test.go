@@ -56,6 +56,7 @@ func newBacklogFixture(t testing.TB, pendingCount int) *backlogFixture {
 	for index := range siteCount * siteSize {
 		f.templates = append(f.templates, f.SignBatch(index, "transfer"))
 	}
+	f.admission.RecordCommit(f.View, nil, 0) // The first commit sets the epoch, which discards earlier reports.
 	for range pendingCount / batchesPerHeight {
 		f.receiveHeightOfBatches()
 	}
@@ -82,13 +83,12 @@ func (f *backlogFixture) buildMessages() (batches *wire.Batches, report *wire.Ho
 }
 
 func (f *backlogFixture) receiveHeightOfBatches() {
-	f.View.Now += reportInterval
+	f.View.Now += reportInterval - gatherDelay
 	batches, report := f.buildMessages()
 	f.receiver.HandleBatches(f.View, f.sender, batches, nil)
-	for range 2 {
-		f.receiver.Advance(f.View)
-		f.RunJobs()
-	}
+	f.View.Now += gatherDelay
+	f.receiver.Advance(f.View)
+	f.RunJobs()
 	for _, peer := range f.pool.peers.ListPeers() {
 		f.reporter.HandleHoldings(f.View, peer, report)
 	}
