@@ -96,7 +96,7 @@ func (t observedTransport) RoundTrip(request *http.Request) (*http.Response, err
 	s := t.connections
 	s.update(func() { s.callCount++ })
 	endCall := sync.OnceFunc(func() { s.update(func() { s.callCount-- }) })
-	response, err := t.RoundTripper.RoundTrip(request)
+	response, err := t.RoundTripper.RoundTrip(groupBodyReads(request))
 	if err != nil {
 		endCall()
 		return nil, err

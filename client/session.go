@@ -19,6 +19,9 @@ import (
 // maxSessionQueue bounds the unwritten requests of a session whose validator does not read.
 const maxSessionQueue = 1 << 16
 
+// writeGatherDelay follows a write during which a further request was queued, so that a busy session fills its packets.
+const writeGatherDelay = time.Millisecond
+
 // session is one SubmitStream call, with a goroutine for each direction.
 type session struct {
 	id        submission.SessionID
@@ -26,6 +29,7 @@ type session struct {
 	endpoint  *endpoint
 	cancel    context.CancelCauseFunc
 	signal    chan struct{}
+	writes    writeGroup
 
 	mutex sync.Mutex
 	queue []*apiv1.SubmitStreamRequest
@@ -66,6 +70,7 @@ func (ss *session) writeRequests(ctx context.Context, send func(*apiv1.SubmitStr
 		requests := ss.queue
 		ss.queue = nil
 		ss.mutex.Unlock()
+		ss.writes.announceRequests(requests)
 		for _, request := range requests {
 			if err := send(request); errors.Is(err, io.EOF) {
 				return // The stream has ended, and Receive reports why.
@@ -74,12 +79,15 @@ func (ss *session) writeRequests(ctx context.Context, send func(*apiv1.SubmitStr
 				return
 			}
 		}
+		if len(ss.signal) > 0 {
+			time.Sleep(writeGatherDelay)
+		}
 	}
 }
 
 func (ss *session) run(ctx context.Context) error {
 	service := ss.endpoint.getService()
-	stream, err := service.SubmitStream(ctx)
+	stream, err := service.SubmitStream(withWriteGroup(ctx, &ss.writes))
 	if err != nil {
 		return err
 	}
