@@ -184,7 +184,7 @@ func (f *Forwarder) Advance(view component.View, isReady bool, pool LocalPool) (
 	if len(f.pending) == 0 {
 		return nil
 	}
-	f.sender.expireRequests(view.Now)
+	f.sender.expireRequests(view)
 	if f.IsActive() {
 		f.sendNotice(view)
 		f.sender.sendRequests(view, f.expireBatch)

@@ -1,7 +1,6 @@
 package forwarding
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -18,7 +17,10 @@ const (
 	// A site's requests that are not full are spaced so that their commits take commitBytesPerSecond of all its links.
 	commitBytesPerSecond = 125_000
 	// The window bounds the unanswered bytes. It halves after a timeout, and grows by the answered bytes.
-	minWindowBytes, maxWindowBytes = 4 * requestBytes, creditBytes
+	minWindowBytes, initialWindowBytes, maxWindowBytes = 4 * requestBytes, creditBytes / 4, creditBytes
+	// A repeated request adds to the congestion that has usually delayed it. So on slow links a site repeats at most
+	// siteRetryBytes plus half of the answered bytes before maxRequestTimeout.
+	siteRetryBytes = 128 << 10
 	// A request times out after one and a half times the mean latency within these bounds, plus its size at minBytesPerSecond.
 	minRequestTimeout, maxRequestTimeout = 2500 * time.Millisecond, 10 * time.Second
 	recoveredTimeout                     = time.Second
@@ -26,9 +28,14 @@ const (
 	minBytesPerSecond                    = 64 << 10
 	// A batch that maxAttemptCount peers have not answered is probably refused, and goes back to its client.
 	maxAttemptCount = 4
-	// failurePenalty is how long a peer is chosen last after a timeout or an invalid result.
-	failurePenalty = 30 * time.Second
-	// A link whose probes have gone unanswered for cutRoundTrip is chosen last.
+	// A request goes to the peer with the least expected delay. That assumes these rates of a link and of one connection.
+	linkBytesPerSecond, connectionBytesPerSecond = 125_000, 20_000
+	// A timeout or an invalid result adds failureDelay for failurePeriod. It is finite because congestion makes most peers
+	// fail, and the connections of the others cannot carry all requests.
+	failureDelay, failurePeriod = 2 * time.Second, 30 * time.Second
+	// untriedDelay prefers a peer that has answered before to one that may be faulty.
+	untriedDelay = 50 * time.Millisecond
+	// A link whose probes have gone unanswered for cutRoundTrip has a delay of maxRequestTimeout.
 	cutRoundTrip = 4 * time.Second
 )
 
@@ -37,7 +44,9 @@ type request struct {
 	peer             *peerRecord
 	batches          []*pendingBatch
 	sentAt, deadline time.Duration
-	unansweredCount  int
+	unansweredBytes  int
+	// hasFailed means that the peer has disconnected or sent an invalid result.
+	hasFailed bool
 }
 
 // peerRecord is the experience with one peer.
@@ -61,14 +70,16 @@ type sender struct {
 	unansweredBytes, windowBytes int
 	// windowHalvedAt keeps the requests that were sent before it from halving the window again.
 	windowHalvedAt time.Duration
-	meanLatency    time.Duration
-	nextPartialAt  time.Duration
-	rotation       int
+	// retriedBytes are the repeated bytes that answers have not yet made up for.
+	retriedBytes  int
+	meanLatency   time.Duration
+	nextPartialAt time.Duration
+	rotation      int
 }
 
 func newSender(env *component.Environment, table *peers.Table, rotation int) sender {
 	return sender{
-		env: env, peers: table, records: map[string]*peerRecord{}, windowBytes: maxWindowBytes,
+		env: env, peers: table, records: map[string]*peerRecord{}, windowBytes: initialWindowBytes,
 		meanLatency: initialLatency, rotation: rotation,
 	}
 }
@@ -100,7 +111,7 @@ func (s *sender) takeQueue() []*pendingBatch {
 func (s *sender) releaseBatch(batch *pendingBatch) {
 	if r := batch.request; r != nil {
 		batch.request = nil
-		r.unansweredCount--
+		r.unansweredBytes -= len(batch.Encoded)
 		r.peer.unansweredBytes -= len(batch.Encoded)
 		s.unansweredBytes -= len(batch.Encoded)
 	}
@@ -111,6 +122,7 @@ func (s *sender) recordAnswer(now time.Duration, peer string, batch *pendingBatc
 	record := s.getRecord(peer)
 	record.hasAnswered = true
 	s.windowBytes = min(s.windowBytes+len(batch.Encoded), maxWindowBytes)
+	s.retriedBytes = max(0, s.retriedBytes-len(batch.Encoded)/2)
 	if r := batch.request; r != nil && r.peer == record {
 		s.meanLatency += (now - r.sentAt - s.meanLatency) / 8
 	}
@@ -120,28 +132,39 @@ func (s *sender) recordAnswer(now time.Duration, peer string, batch *pendingBatc
 func (s *sender) failPeer(now time.Duration, peer string) {
 	for _, r := range s.requests {
 		if r.peer == s.records[peer] {
-			r.deadline = now
+			r.deadline, r.hasFailed = now, true
 		}
 	}
 }
 
 // resetTimeouts follows the recovery of the links. The requests may wait behind those links' backlogs.
 func (s *sender) resetTimeouts(now time.Duration) {
-	s.meanLatency, s.windowBytes = initialLatency, maxWindowBytes
+	s.meanLatency, s.windowBytes, s.retriedBytes = initialLatency, maxWindowBytes, 0
 	for _, r := range s.requests {
 		r.deadline = min(r.deadline, now+recoveredTimeout)
 	}
 }
 
+// isRetryDue reports whether r is overdue, and the site's slow links can afford to repeat it.
+func (s *sender) isRetryDue(view component.View, r *request) bool {
+	if !s.env.HasReached(view.Now, r.deadline) {
+		return false
+	}
+	return r.hasFailed || !s.peers.Throttle.IsIsolated() || view.Now >= r.sentAt+maxRequestTimeout ||
+		s.retriedBytes*len(view.Epoch.GetSiteMembers(s.peers.Mesh.GetSite())) < siteRetryBytes
+}
+
 // expireRequests queues the batches of the overdue requests again, ahead of the others.
-func (s *sender) expireRequests(now time.Duration) {
+func (s *sender) expireRequests(view component.View) {
+	now := view.Now
 	var repeated []*pendingBatch
 	s.requests = slices.DeleteFunc(s.requests, func(r *request) bool {
-		if r.unansweredCount == 0 || !s.env.HasReached(now, r.deadline) {
-			return r.unansweredCount == 0
+		if r.unansweredBytes == 0 || !s.isRetryDue(view, r) {
+			return r.unansweredBytes == 0
 		}
+		s.retriedBytes = min(s.retriedBytes+r.unansweredBytes, siteRetryBytes)
 		s.env.Emit(event.ForwardTimedOut{})
-		r.peer.failedUntil = now + failurePenalty
+		r.peer.failedUntil = now + failurePeriod
 		if r.sentAt >= s.windowHalvedAt {
 			s.windowBytes, s.windowHalvedAt = max(s.windowBytes/2, minWindowBytes), now
 			s.meanLatency = min(s.meanLatency+s.meanLatency/4, maxRequestTimeout)
@@ -208,7 +231,7 @@ func (s *sender) takeBatches(onExpired func(*pendingBatch)) (batches []*pendingB
 
 // sendRequest uses the bulk connection, since the other still holds what was pushed before the link was throttled.
 func (s *sender) sendRequest(now time.Duration, peer string, batches []*pendingBatch) {
-	r := &request{peer: s.getRecord(peer), batches: batches, sentAt: now, unansweredCount: len(batches)}
+	r := &request{peer: s.getRecord(peer), batches: batches, sentAt: now}
 	message := new(wire.Forward)
 	for _, batch := range batches {
 		batch.request = r
@@ -216,6 +239,7 @@ func (s *sender) sendRequest(now time.Duration, peer string, batches []*pendingB
 		message.Encoded = append(message.Encoded, batch.Encoded)
 	}
 	byteCount := message.CountBytes()
+	r.unansweredBytes = byteCount
 	r.peer.unansweredBytes += byteCount
 	s.unansweredBytes += byteCount
 	r.deadline = now + min(max(s.meanLatency*3/2, minRequestTimeout), maxRequestTimeout) +
@@ -225,52 +249,45 @@ func (s *sender) sendRequest(now time.Duration, peer string, batches []*pendingB
 	s.env.Outbox.SendBulk(peer, wire.EncodeMessage(message))
 }
 
-// candidate is a peer that can get a request. Each field is a cost, in the order of comparison.
-type candidate struct {
-	peer *peers.Peer
-	// isPoor is 1 for a peer that has failed, or whose link is cut.
-	isPoor    int
-	linkBytes int
-	// excessBytes are unanswered beyond what an idle connection sends at once.
-	excessBytes int
-	// isUntried is 1 for a peer that has never answered, and so may be faulty.
-	isUntried int
-}
-
-func compareCandidates(a, b candidate) int {
-	return cmp.Or(a.isPoor-b.isPoor, a.linkBytes-b.linkBytes, a.excessBytes-b.excessBytes, a.isUntried-b.isUntried)
+// estimateDelay returns the expected delay of a request to the peer of record, apart from its link's.
+func estimateDelay(now time.Duration, record *peerRecord) time.Duration {
+	delay := time.Duration(max(0, record.unansweredBytes-requestBytes/2)) * time.Second / connectionBytesPerSecond
+	if now < record.failedUntil {
+		delay += failureDelay
+	}
+	if !record.hasAnswered {
+		delay += untriedDelay
+	}
+	return delay
 }
 
 // choosePeer returns the receiver of the next request, or nil.
-func (s *sender) choosePeer(view component.View) *peers.Peer {
-	var candidates []candidate
+func (s *sender) choosePeer(view component.View) (best *peers.Peer) {
+	var bestDelay time.Duration
 	mesh := s.peers.Mesh
 	s.rotation++
 	for offset := range view.Epoch.Sites {
 		site := (s.rotation + offset) % len(view.Epoch.Sites)
-		members, first, linkBytes := view.Epoch.GetSiteMembers(site), len(candidates), 0
+		var siteBest *peers.Peer
+		var peerDelay, linkDelay time.Duration
+		members := view.Epoch.GetSiteMembers(site)
 		for memberOffset := range members {
 			p := mesh.FindMember(members[(view.Self+memberOffset)%len(members)])
 			if !s.canServe(p) {
 				continue
 			}
 			record := s.getRecord(p.Name)
-			c := candidate{peer: p, excessBytes: max(0, record.unansweredBytes-requestBytes)}
-			if view.Now < record.failedUntil || mesh.Links.GetRoundTrip(site) >= cutRoundTrip {
-				c.isPoor = 1
+			linkDelay += time.Duration(record.unansweredBytes) * time.Second / linkBytesPerSecond
+			if delay := estimateDelay(view.Now, record); siteBest == nil || delay < peerDelay {
+				siteBest, peerDelay = p, delay
 			}
-			if !record.hasAnswered {
-				c.isUntried = 1
-			}
-			candidates = append(candidates, c)
-			linkBytes += record.unansweredBytes
 		}
-		for index := first; index < len(candidates); index++ {
-			candidates[index].linkBytes = linkBytes
+		if mesh.Links.GetRoundTrip(site) >= cutRoundTrip {
+			linkDelay += maxRequestTimeout
+		}
+		if siteBest != nil && (best == nil || peerDelay+linkDelay < bestDelay) {
+			best, bestDelay = siteBest, peerDelay+linkDelay
 		}
 	}
-	if len(candidates) == 0 {
-		return nil
-	}
-	return slices.MinFunc(candidates, compareCandidates).peer
+	return best
 }
