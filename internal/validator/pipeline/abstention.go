@@ -17,8 +17,10 @@ func claimAbstention(view component.View, table *peers.Table, state *heightState
 			(state.stall.count == 0 || state.epoch != view.Epoch || table.GetVerdict(view, validator) != peers.VerdictFailed)
 	})
 	round := state.machine.GetRound()
-	// A validator that has just started stalls at a height whose certificate has preceded its connections.
-	isStalled := state.stall.count > 0 && table.GetNetworkHeight() < state.height
+	// A validator that has just started stalls at a height whose certificate has preceded its connections. It also
+	// lacks the round trips, and so retransmits before a healthy height can have been decided.
+	isStalled := state.stall.count > 0 && table.GetNetworkHeight() < state.height &&
+		state.dueAt.IsReached(view.Now-3*peers.MaxRoundTrip/2)
 	isOptional := round == 0 && state.height <= view.Fence && !isStalled
 	if !state.machine.CanAbstain() || isOptional && table.CanPeersCommit(view) {
 		return nil
