@@ -21,7 +21,7 @@ The simulator counted, per validator of 24 and second: 1,110 frames sent, 1,000 
 
 ## Changes
 
-Frames are simulated counts. A **split run** gives a change to one validator of each site in one real network of 12, and compares CPU times, so that noise is the same for both halves.
+Frames are simulated counts. A **split run** gives a change to one validator of each site in one real network of 12, and compares CPU times, so that noise is the same for both halves. One without a change measured +2.6%.
 
 | Change | Own gain |
 |---|---|
@@ -30,6 +30,10 @@ Frames are simulated counts. A **split run** gives a change to one validator of 
 | A quorum that another path has delivered waits up to 20 ms for other frames; three quarters of a site's votes wait 2 ms for the rest | 895 to 830 frames |
 
 Six simulated seeds with every transfer executed had a p99 of 467 to 500 ms before these, and 468 to 493 after. The median p50 was 361 in both.
+
+**The target is missed.** On a dedicated 32-core guest, 24 validators took 0.545, 0.503 and 0.542 cores at 98691f54, and 0.476, 0.519 and 0.484 at 39970b16, in alternating runs: 11% less, with other
+changes between the commits. Frames per height fell from 1,440 to 1,150. The host's noise hid any change of latency. The bottleneck is still the frame: with its system calls, wake-up and
+signature call it is over half of the profile, and each further tenth of the frames costs latency or redundancy.
 
 A first version striped a doubled bundle at the same size as a single one. Its backup would then differ from the one that the carrier notifies, and take over in vain, so the limit doubles too.
 

@@ -41,8 +41,19 @@ Simulated, with 24 validators on the reference network and sampled transfers; p5
 
 The last row's later build has other changes too. Its slowest transfers are those of the slow validators' own firms.
 
+Real processes: 24 validators at 4,000/s on a dedicated 32-core guest, whose host stole time unevenly. Three alternating pairs; p99 in ms of 12 s of `steady`, and of a fault of 20 s:
+
+| Commit | `steady` | `slow-machines` | Excess |
+|---|---|---|---|
+| 98691f54 | 479, 492, 535 | 612, 682, 642 | 28%, 39%, 20% |
+| 39970b16 | 695, 514, 520 | 735, 496, 567 | 6%, -4%, 9% |
+
+The first run of 39970b16 waited for the host four times as long as its partner. What remains in the simulator is each machine's first stall, which precedes its declaration.
+
 Seven of 24 firms that claim no lag (`false-lag`), or declare slowness to changing halves of the network (`false-slowness`), made no honest validator slow at 25,000/s. They
 proposed 27 to 29% of the blocks with 29% of the stake, and p99 was 499 to 520 ms.
+Twenty earlier strategies, with seven faulty firms and three seeds each, had about the same p99 and share of blocks before and after. `race` looked worse by 10%, but ten further seeds
+gave 970 to 1,232 ms before and 916 to 1,260 after.
 
 ## Grey failures
 
