@@ -48,7 +48,7 @@ So there are no tables. Each entry names one **base**, and takes accounts, times
 | With an idempotency key | 302 | 200 |
 | One transfer per batch | 424 | 342 |
 
-The target was 165. What remains is 116 bytes of MAC and padded ciphertext, 16 of the ID, and the details' key: among 120 firms, most payees of a batch of 32 are new to it.
+The target was 165. The scenario `steady` at 60,000 transfers/s has 157 with 12 firms, down from 253. What remains is 116 bytes of MAC and padded ciphertext, 16 of the ID, and the details' key: among 120 firms, most payees of a batch of 32 are new to it.
 
 **A wrong guess: that decoding would get cheaper.** The batch's hash fell from about 190 ns to 85, but the decoder now builds the strings that it used to alias, and the plain
 form that it used to hash in place. Side by side, arrival took 1,815 and 1,754 ns before, and 1,865 and 1,876 after; the block log 596 and 528 before, and 393 and 429 after. The gain is in the

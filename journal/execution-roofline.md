@@ -7,6 +7,43 @@ imported one has, left the short path. The benchmark is that of [block-execution
 
     GOMAXPROCS=2 go test ./internal/server/node -run '^$' -bench FullBlocks -benchtime 250x -args -warm-up-blocks 100 [-keys 1] [-batch-transfers 1]
 
+## Each stage beside its floor
+
+CPU per transfer in ns: the median of three runs of 81fce16c and of the result, side by side on a shared EPYC with AVX-512, at a load of about 110 on 32 cores. The rows come from profiles,
+and differ by about 30 between runs. The floors are estimates: 20 ns for a block of SHA-256 among others, 38 for one alone, 35 for an overlapped cache miss, and 40 for 250 cold bytes.
+
+| Stage | Before | After | Floor | The floor's work |
+|---|---|---|---|---|
+| Copying the batch | 80 | 70 | 0 | It could alias its frame |
+| Decoding, validation, digests and the batch's ID | 825 | 690 | 190 | 5.3 blocks and 1.1 alone, and one pass over the bytes |
+| The ID's key | 140 | 95 | 40 | 2 blocks |
+| Costs, times and references | 60 | 130 | 0 | It could share the decoder's pass |
+| Resolving two names | 280 | 300 | 70 | 2 misses; there are 6 |
+| Looking up the ID | 205 | 200 | 35 | 1 miss |
+| The serial loop | 200 | 260 | 70 | 2 misses |
+| The results tree | 285 | 145 | 60 | 3 blocks |
+| The balance tree | 110 | 45 | 30 | About 1.5 blocks |
+| Committing | 160 | 157 | 70 | 2 misses |
+| The block log | 386 | 306 | 15 | One checksum |
+| **All stages, with checkpoints and the collector** | **3,456** | **3,189** | **About 600** | |
+
+That is 8%, and far from the floor. The result also has the checks that protocol 5 gained meanwhile (aliases, suspensions, lookup penalties) and a new ID index, which are the rows that rose.
+With one idempotency key, on an idle machine without AVX-512, the total fell from 7,951, 8,361 and 10,533 to 4,235, 5,130 and 5,217. A batch of one transfer did not get cheaper there: 7,975, 6,239 and 8,380 before, and
+7,727, 9,855 and 9,662 after, measured before the pair kernel.
+
+With 12 validators at 60,000 transfers/s, a block takes 157 bytes per transfer, against 253 in release 0.3.0. The shared machine sustained that rate in only one of three alternating pairs of runs: 0.58 cores per validator for
+0.3.0, and 0.53 now. **The targets, half of that CPU and 2.7 µs per transfer, are missed.** In a profile without the emulated network, a validator took 6.5 µs per transfer:
+
+| Work | Share of the CPU |
+|---|---|
+| Executing and committing | 15% |
+| System calls | 13% |
+| Decoding and digests | 12% |
+| Keys, names and costs | 11% |
+| Signatures | 7% |
+
+No function of these stages has more than 2% besides SHA-256, `memmove` and `memclr`. What remains is cold memory: each transfer passes through about 650 newly allocated bytes on arrival alone.
+
 ## Each change by itself
 
 Side by side on a shared EPYC with AVX-512, at loads of 40 to 150 on 32 cores. Only the figures of one row are comparable.
