@@ -133,3 +133,23 @@ func TestForwardsOfASiteWithWorkingLinksAreIgnored(t *testing.T) {
 	s.runFor(3 * time.Second)
 	require.False(t, s.hasOutcome(batch))
 }
+
+func TestFewRequestsAreRepeatedWhileNoneIsAnswered(t *testing.T) {
+	s := startCrawl(t)
+	var forwardedBytes, submittedBytes int
+	s.addLinkFault(linkFault{selects: crossesSlowLink, rewrite: func(from, _ *machine, message wire.Message) wire.Message {
+		if request, isRequest := message.(*wire.Forward); isRequest && from == s.origin {
+			forwardedBytes += request.CountBytes()
+			return new(wire.Forward)
+		}
+		return message
+	}})
+	for range 20 {
+		batch := s.clients.buildLargeBatch(0, 20)
+		submittedBytes += len(batch.Encoded)
+		require.NoError(t, s.origin.submit(batch))
+	}
+	s.runFor(9 * time.Second)
+	require.Positive(t, s.countEvents(event.ForwardTimedOut{}))
+	require.Less(t, forwardedBytes, submittedBytes*3/2)
+}
