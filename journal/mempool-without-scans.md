@@ -34,3 +34,17 @@ A plain limit on refusals would let a stolen key hide its own revocation behind 
 **A trap.** The pointer to the block that has taken a batch must be cleared when a wrong compact list is dropped. Otherwise a faulty proposer could keep any batch out of its block's descendants.
 
 A report was also limited to 1,500 IDs per 50 ms, or 30,000 batches a second. A round now sends up to 6,000.
+
+## Result
+
+`go test ./internal/validator/batches -run '^$' -bench ThreadTime` receives, reports, selects and commits 500 batches per height beside a constant backlog, and times only the loop.
+Median µs per batch, on a busy machine; "before" is one run that includes one unsuccessful `hasWork`, and "after" is two runs:
+
+| Pending batches | Before | After |
+|---|---|---|
+| 1,000 | 15 | 4.0, 4.7 |
+| 10,000 | 52 | 4.6, 4.9 |
+| 50,000 | 192 | 4.8, 5.7 |
+| 200,000 | 1,002 | 5.6, 7.3 |
+
+What still rises is cache misses, and the bounded review of old batches. A change of the epoch is the one remaining pass over the pool.

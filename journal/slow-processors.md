@@ -24,7 +24,7 @@ signatures of relayed batches, which have the same priority as votes. Two fixes 
 
 **Cost.** Where execution is slow, a silent proposer is skipped that much later. With two unshared cores a full block takes about 22 ms, below the earlier margin.
 
-**Tests.** `TestChainSlowsDownWithoutAStallWhenProcessorTimeIsShort`, and `TestKnownIssueBatchChecksDelayVotesUnderAHeavyOverload` for what remains.
+**Tests.** `TestChainSlowsDownWithoutAStallWhenProcessorTimeIsShort`. [A later design](batches-off-the-event-loop.md) fixed what remains.
 
 ## Batch checks off the consensus thread
 

@@ -9,18 +9,6 @@ import (
 	"github.com/wickerline/wickerline/internal/testbed/workload"
 )
 
-// Expected: the chain carries less of the load, and no gap between blocks is much longer than a full block's execution,
-// which takes 1 s here.
-func TestKnownIssueBatchChecksDelayVotesUnderAHeavyOverload(t *testing.T) {
-	options := newSlowProcessorOptions(t, 45)
-	for ; options.Scenario.Seed <= 4; options.Scenario.Seed++ { // The gap varies from 2.5 to 5 s.
-		if runUnsampled(t, options).MaxCommitGap > 3*time.Second {
-			return
-		}
-	}
-	t.Fatal("no seed has a gap above 3 s")
-}
-
 // The transfers are sampled, so no limit in bytes bounds a block. Expected: with a third less processor time, the chain
 // keeps at least a quarter of its heights, and no gap between blocks exceeds 5 s.
 func TestKnownIssueChainCollapsesWhenProcessorTimeIsShort(t *testing.T) {

@@ -48,9 +48,10 @@ func TestChainSlowsDownWithoutAStallWhenProcessorTimeIsShort(t *testing.T) {
 }
 
 // A full block takes 1 s to execute, and the checks of batches take half as much again.
-func TestBacklogDrainsAfterAHeavyOverload(t *testing.T) {
+func TestBatchChecksDelayNoVotesUnderAHeavyOverload(t *testing.T) {
 	result := runUnsampled(t, newSlowProcessorOptions(t, 45))
 	require.Zero(t, result.Covered.PendingCount)
+	require.Less(t, result.MaxCommitGap, 4*time.Second)
 }
 
 // runLateProposals has a block interval of 2 s, which limits the chain to about the offered load.

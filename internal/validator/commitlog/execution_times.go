@@ -11,6 +11,8 @@ import (
 const (
 	// The estimate is the median of executionSampleCount blocks, so that one pause or one costly block does not count.
 	executionSampleCount = 3
+	// The limit follows the fastest of limitSampleCount blocks, so that a faulty proposer's run of costly ones sets none.
+	limitSampleCount = 6
 	// Below minSampleBytes the fixed costs of a block dominate its time.
 	minSampleBytes       = 64 << 10
 	maxExecutionEstimate = 2 * time.Second
@@ -29,7 +31,7 @@ func (e *ExecutionTimes) recordExecution(batches []*chain.Batch, duration time.D
 		byteCount += len(batch.Encoded)
 	}
 	if byteCount >= minSampleBytes {
-		e.secondsPerByte = recent.Append(e.secondsPerByte, duration.Seconds()/float64(byteCount), executionSampleCount)
+		e.secondsPerByte = recent.Append(e.secondsPerByte, duration.Seconds()/float64(byteCount), limitSampleCount)
 	}
 }
 
@@ -38,8 +40,20 @@ func (e *ExecutionTimes) EstimateDuration(byteCount int) time.Duration {
 	if len(e.secondsPerByte) == 0 {
 		return 0
 	}
-	median := slices.Sorted(slices.Values(e.secondsPerByte))[(len(e.secondsPerByte)-1)/2]
+	latest := e.secondsPerByte[max(0, len(e.secondsPerByte)-executionSampleCount):]
+	median := slices.Sorted(slices.Values(latest))[(len(latest)-1)/2]
 	return min(time.Duration(median*float64(byteCount)*float64(time.Second)), maxExecutionEstimate)
+}
+
+// LimitBytes lowers maxBytes to the size of a block that executes within duration, but keeps space for any one batch.
+func (e *ExecutionTimes) LimitBytes(maxBytes int, duration time.Duration) int {
+	if len(e.secondsPerByte) < executionSampleCount {
+		return maxBytes
+	}
+	if fastest := slices.Min(e.secondsPerByte); fastest*float64(maxBytes) > duration.Seconds() {
+		return min(maxBytes, max(chain.MaxBatchBytes, int(duration.Seconds()/fastest)))
+	}
+	return maxBytes
 }
 
 // GetLatestDuration returns the time that the latest execution has taken.

@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
@@ -9,6 +10,9 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/commitlog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 )
+
+// maxExecutionTime limits a block where processors are overloaded. A full block usually takes a twentieth of that.
+const maxExecutionTime = 400 * time.Millisecond
 
 // draft is a block that this validator has selected, and is executing. Its header lacks the parent and the results.
 type draft struct {
@@ -64,7 +68,8 @@ func (p *proposer) startDraftIfDue(
 		p.env.RecordFailure(fmt.Errorf("select the batches of block %d: %w", state.height, err))
 		return nil
 	}
-	maxBytes := state.epoch.Parameters.MaxBlockBytes - blockOverheadBytes
+	maxBytes := p.log.ExecutionTimes.LimitBytes(state.epoch.Parameters.MaxBlockBytes-blockOverheadBytes,
+		max(maxExecutionTime, getMinBlockInterval(state.epoch.Parameters)))
 	input.Batches = p.pool.SelectBatches(view, state.height, maxBytes, eligibility, func(batch *chain.Batch) bool {
 		return selection.Add(batch, false) == nil
 	})
