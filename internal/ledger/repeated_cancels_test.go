@@ -27,7 +27,8 @@ func TestReadsOfALookupDoNotGrowWithRepeatedCancelsThatCarryKeys(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			fs := &readCountingFS{FS: disk.NewMemory()}
-			h := newHarness(t, fs, ledgertest.NewGenesis(testFirmCount, 8), Options{SegmentRecords: 1})
+			// The salt decides which filters pass an absent key, at the cost of one read.
+			h := newHarness(t, fs, ledgertest.NewGenesis(testFirmCount, 8), Options{SegmentRecords: 1, Salt: 1})
 			require.Equal(t, name, h.submitV2(firmA, buildOriginal(h)).Outcome.String())
 			original := chain.Position{Height: h.GetHeight()}
 			for block := range blockCount {
