@@ -45,6 +45,7 @@ sender needs its timeout against a faulty server anyway.
 | A site of 20 lifted its throttle after a few seconds | Its rare probes showed the chain's progress too late | A forwarded certificate goes to the neighbors once a second |
 | A site with heavy traffic stayed slow after the heal | It forwarded until it had caught up | With over 512 KB pending it refuses, and its clients use another site |
 | At 1,000 transfers/s real links stayed congested for 17 s after the onset | Most requests timed out at once and were repeated, all on the few connections without a timeout | Repeats have a budget, a timeout only adds to a peer's expected delay, and the first window is 256 KB |
+| Batches of the onset took 8 s | They had committed already, in many blocks, and a server read five of those for a request | A read costs the block's real size, which gives 5 s |
 
 ## Recovery
 

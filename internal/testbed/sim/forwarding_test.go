@@ -57,7 +57,9 @@ func TestCrawlingSiteGetsResultsAndNoBlocksUntilItsLinksRecover(t *testing.T) {
 		s.requireForwardedResult(s.clients.buildLargeBatch(0, 2), 3*time.Second)
 	}
 	require.False(t, s.origin.isReady())
-	require.Subset(t, []wire.Type{wire.TypeProbe, wire.TypeTip, wire.TypeForward, wire.TypeForwardResults}, crossedTypes)
+	require.Subset(t, []wire.Type{
+		wire.TypeProbe, wire.TypeTip, wire.TypeStalled, wire.TypeForward, wire.TypeForwardResults,
+	}, crossedTypes)
 	s.heal()
 	s.waitUntil("the origin has caught up", 5*time.Second, func() bool { return s.origin.isReady() && !s.isForwarding() })
 	s.requireRecovery()
@@ -152,4 +154,22 @@ func TestFewRequestsAreRepeatedWhileNoneIsAnswered(t *testing.T) {
 	s.runFor(9 * time.Second)
 	require.Positive(t, s.countEvents(event.ForwardTimedOut{}))
 	require.Less(t, forwardedBytes, submittedBytes*3/2)
+}
+
+func TestOneRequestGetsResultsFromManyEarlierBlocks(t *testing.T) {
+	s := startCrawl(t)
+	s.clients.stopLoad()
+	var batches []*chain.Batch
+	for range 12 {
+		batch := s.clients.buildLargeBatch(0, 1)
+		require.NoError(t, s.machines[1].submit(batch))
+		s.waitUntil("the batch commits", 5*time.Second, func() bool { return s.hasOutcome(batch) })
+		batches = append(batches, batch)
+	}
+	resultCount := s.coverage["forwarded results"]
+	for _, batch := range batches {
+		require.NoError(t, s.origin.submit(batch))
+	}
+	s.runFor(2400 * time.Millisecond)
+	require.GreaterOrEqual(t, s.coverage["forwarded results"]-resultCount, len(batches))
 }

@@ -22,8 +22,8 @@ const (
 	// and 256 signature checks.
 	servedBytesPerSecond = 512 << 10
 	minBatchCostBytes    = 2 << 10
-	// blockReadCostBytes is what the read of an earlier block counts in a peer's budget of answers.
-	blockReadCostBytes = 2 << 20
+	// The read of an earlier block counts blockReadCostBytes in a peer's budget of answers, and then the block's size.
+	blockReadCostBytes = 256 << 10
 	// waiterLifetime exceeds maxRequestTimeout. With servedBytesPerSecond it bounds the waiters of one peer.
 	waiterLifetime = 15 * time.Second
 )
@@ -112,13 +112,7 @@ func (s *Server) acceptBatches(now time.Duration, sender *peers.Peer, batches []
 				heights = append(heights, height)
 			}
 		}
-		return func(view component.View) {
-			for _, height := range heights {
-				if sender.TryServe(view.Now, blockReadCostBytes) {
-					s.answerFromEarlierBlock(height)
-				}
-			}
-		}
+		return func(view component.View) { s.answerFromEarlierBlocks(view.Now, sender, heights) }
 	})
 }
 
@@ -130,14 +124,27 @@ func (s *Server) TakeBatches() []*chain.Batch {
 	return batches
 }
 
-func (s *Server) answerFromEarlierBlock(height uint64) {
+// answerFromEarlierBlocks reads one of heights at a time, while the budget of sender lasts. The batches of a site's
+// first request have usually committed already, in many blocks.
+func (s *Server) answerFromEarlierBlocks(now time.Duration, sender *peers.Peer, heights []uint64) {
+	if len(heights) == 0 || !sender.TryServe(now, blockReadCostBytes) {
+		return
+	}
 	s.env.RunAsync(func() func(component.View) {
-		block, err := s.blockLog.ReadBlock(height)
-		if err != nil || block.Certificate.Ancestry != nil {
+		block, err := s.blockLog.ReadBlock(heights[0])
+		if err != nil {
 			return nil
 		}
 		block.GetTree()
-		return func(component.View) { s.AnswerWaiters(block) }
+		return func(view component.View) {
+			for _, batch := range block.Batches {
+				sender.ChargeServedBytes(view.Now, len(batch.Encoded))
+			}
+			if block.Certificate.Ancestry == nil {
+				s.AnswerWaiters(block)
+			}
+			s.answerFromEarlierBlocks(view.Now, sender, heights[1:])
+		}
 	})
 }
 
