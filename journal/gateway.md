@@ -44,6 +44,42 @@ A `TxId` that restarts daily also matches yesterday's payment, and an import tha
 final answer only if one payment has every identifier that an import of the stated references would have, and nothing stated differs. It covers only the firm's own payments, since another
 firm can send one with any `UETR`. A search shows a payment that only a binding leads to as `possible_duplicate`.
 
+## The directory of agents
+
+A cache of 5 s paid a code's previous owner for that long after the change's receipt. The gateway follows only its firm's entries, and no header marks a governance operation, so it cannot
+invalidate on one. The cache now ends with every verified block, at one shared read per block. A proof of one record with the directory's version would make that read small.
+
+## Speed
+
+Three runs each on a 32-core AMD EPYC, of 7d23d43b and 4250e178. [The guide](../docs/firms/gateway.md#speed) has the commands.
+
+| | Before | After |
+|---|---|---|
+| JSON requests a second | 15,637 to 18,542 | 23,822 to 25,995 |
+| pacs.008 | 8,013 to 9,173 | 12,775 to 13,395 |
+| Instant pacs.008 | 7,811 to 8,389 | 10,709 to 11,693 |
+| Peak memory with JSON | About 250 MiB | 468 to 616 MiB |
+| p99 from a commit to its events | 37 to 48 ms | 13 to 18 ms |
+| p99 latency of the SDK | 472, 485 and 554 ms | 552, 472 and 496 ms |
+| p99 latency through the gateway | 578, 727 and 1,021 ms | 574, 554 and 497 ms |
+
+The goal of at most 15 ms more at p99 is not shown: the SDK's own p99 varies by 80 ms between runs of 8 s. The bench's warm-up also bypasses the gateway, which refuses its transfers from an account to
+itself, so the first requests meet cold connections. Whether that explains the gap is untested.
+
+The changes were measured only together. In the profiles, on a busy machine:
+
+- The index's mutex was held for 4.6 of 8 s at 6,000 requests a second. Lookups now share it, and a block is visible from memory while a background commit writes it.
+- Each new view emptied the cache of accounts, and each miss cost a read barrier. The cache now outlives the view.
+- The rest was allocation: a receipt is encoded once, a short message gets no goroutine and no 64 KB buffer, and the collector runs at `GOGC=400` below 850 MiB.
+
+The B-tree rewrites a 4 KB leaf for each hashed key, so expect lower rates on a large index.
+
+## Overload
+
+Two failures sustained themselves. Thousands of concurrent reads of accounts timed out together, so at most 16 run, and the firm's accounts are preloaded. And callers that repeated a 503 at once left the
+index too little CPU to become ready again (683 payments a second, 80,000 waiting). So new payments wait while the last refresh is older than 5 s, and a 503 is delayed by 500 ms. The same
+overload, 12,000 a second on a busy machine, then finished at 4,176 a second in 871 MiB, with events up to 12 s late.
+
 ## Faults
 
 `test/gateways` runs two instances of the payer and two of the payee behind HAProxy. Each payment is sent twice at once, while instances are killed, paused, stopped and restarted without

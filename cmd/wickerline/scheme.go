@@ -133,26 +133,35 @@ func isOwnHoldReleasable(ctx context.Context, session *clientSession, hold clien
 		func(s client.Suspension) bool { return s.Member == payee && s.Scope != chain.ScopeDebits }))
 }
 
-// agentDirectory keeps the chain's directory of agents for maxDirectoryAge, since a gateway reads many files.
+// agentDirectory caches the chain's directory of agents until the client verifies a later block, since a gateway reads
+// many files. No header says whether its block changes the directory, and a stale entry would pay a previous owner.
 type agentDirectory struct {
 	client *client.Client
 	mutex  sync.Mutex
+	// agents is the directory at height or later.
 	agents paymentfile.AgentMap
-	readAt time.Time
+	height uint64
+	// readErr ended a read at failedAt. The calls that waited for that read return it, so their timeouts do not add up.
+	readErr  error
+	failedAt time.Time
 }
 
-const maxDirectoryAge = 5 * time.Second
-
-// findAgents is bounded by the client's timeout.
+// findAgents returns the directory at the client's verified height or later. It is bounded by the client's timeout.
 func (d *agentDirectory) findAgents() (paymentfile.AgentMap, error) {
+	calledAt, minHeight := time.Now(), d.client.GetVerifiedHeight()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if now := time.Now(); now.Sub(d.readAt) > maxDirectoryAge {
-		agents, err := client.SchemeReader{Client: d.client}.ListAgents(allowRecentState(context.Background()))
-		if err != nil {
-			return nil, err
-		}
-		d.agents, d.readAt = paymentfile.NewAgentMap(agents), now
+	if d.agents != nil && d.height >= minHeight {
+		return d.agents, nil
+	} else if d.failedAt.After(calledAt) {
+		return nil, d.readErr
 	}
+	height := d.client.GetVerifiedHeight()
+	agents, err := client.SchemeReader{Client: d.client}.ListAgents(allowRecentState(context.Background()))
+	if err != nil {
+		d.readErr, d.failedAt = err, time.Now()
+		return nil, err
+	}
+	d.agents, d.height = paymentfile.NewAgentMap(agents), height
 	return d.agents, nil
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"maps"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
@@ -64,6 +66,24 @@ func TestImportWithoutAnAgentsFileUsesTheDirectory(t *testing.T) {
 		requireCommand(t, "scheme", "agents", "--profile", profile))
 	requireOutcomeCounts(t, oneSettledPayment, 0, profile, arguments...)
 	requireBalance(t, "1000100.00", profile, "firm-001/EUR")
+}
+
+func TestCachedDirectoryIsNeverOlderThanTheVerifiedHeight(t *testing.T) {
+	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
+	applyVote(t, network, nil, "assign_agent", "firm-001", "PAYEFRPP",
+		"set_agent_account", "firm-001", "PAYEFRPP", "EUR", "firm-001/EUR")
+	directory := &agentDirectory{client: devnettest.NewClient(t, network, 0)}
+	requireAccount := func(expected string) {
+		_, err := client.SchemeReader{Client: directory.client}.GetOperator(t.Context()) // It verifies the latest block.
+		require.NoError(t, err)
+		agents, err := directory.findAgents()
+		require.NoError(t, err)
+		require.Equal(t, []string{expected}, slices.Collect(maps.Values(agents)))
+	}
+	requireAccount("firm-001/EUR")
+	applyVote(t, network, nil, "remove_agent", "firm-001", "PAYEFRPP", "assign_agent", "firm-000", "PAYEFRPP",
+		"set_agent_account", "firm-000", "PAYEFRPP", "EUR", "firm-000/EUR")
+	requireAccount("firm-000/EUR")
 }
 
 func TestSponsoredKeyPaysOnlyFromItsAccountAndWithinItsDecimalLimit(t *testing.T) {
