@@ -449,6 +449,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [gateway](gateway.md) | The gateway: a firm's payments over HTTP |
 | [mempool-without-scans](mempool-without-scans.md) | Work per input that does not grow with the backlog |
 | [batches-off-the-event-loop](batches-off-the-event-loop.md) | Where peers' batches are decoded and verified |
+| [least-age-of-a-batch](least-age-of-a-batch.md) | Why full blocks wait on 120 machines |
 | [stress-tools](stress-tools.md) | Test tools that show overload and slow machines |
 | [cost-of-protocol-5](cost-of-protocol-5.md) | What protocol 5 costs |
 | [protocol-5-prototypes](protocol-5-prototypes.md) | How were the parts of protocol 5 integrated? |

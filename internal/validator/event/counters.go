@@ -27,6 +27,8 @@ type Counters struct {
 	// The stages of the heights counted in HeightsDecided, in microseconds: from the block time to the
 	// proposal's arrival, to the end of execution, to the own precommit, and to the decision.
 	ProposalMicros, ExecutionMicros, PrecommitMicros, DecisionMicros uint64
+	// BatchWaitMicros is the part of ExecutionMicros in which a batch was missing.
+	BatchWaitMicros uint64
 	// The number and total duration of the syncs of each log.
 	BlockSyncs, BlockSyncMicros, SigningSyncs, SigningSyncMicros uint64
 	// CommittedBatchBytes counts the batch bytes of decided blocks.
@@ -47,6 +49,7 @@ func (c *Counters) CountEvent(reported Event) {
 		c.RoundsDecided += uint64(e.Round) + 1
 		c.SplitRounds += uint64(e.SplitRoundCount)
 		c.ProposalMicros += toMicros(e.Arrived)
+		c.BatchWaitMicros += toMicros(e.Assembled - e.Arrived)
 		c.ExecutionMicros += toMicros(e.Executed - e.Arrived)
 		c.PrecommitMicros += toMicros(e.Precommitted - e.Executed)
 		c.DecisionMicros += toMicros(e.Decided - e.Precommitted)

@@ -18,10 +18,12 @@ func TestEventsAddUpToTheCounters(t *testing.T) {
 	var counters event.Counters
 	for _, reported := range []event.Event{
 		event.HeightDecided{
-			Round: 2, SplitRoundCount: 1, Arrived: 1000, Executed: 3000, Precommitted: 6000, Decided: 10_000,
+			Round: 2, SplitRoundCount: 1, Arrived: 1000, Assembled: 2000, Executed: 3000,
+			Precommitted: 6000, Decided: 10_000,
 		},
 		event.HeightDecided{
-			Arrived: -time.Second, Executed: -time.Second, Precommitted: -time.Second, Decided: -time.Second,
+			Arrived: -time.Second, Assembled: -time.Second,
+			Executed: -time.Second, Precommitted: -time.Second, Decided: -time.Second,
 		},
 		event.VoteSigned{Ballot: chain.Ballot{Step: chain.StepPrevote}},
 		event.VoteSigned{Ballot: chain.Ballot{Step: chain.StepPrevote, BlockHash: chain.Hash{1}}},
@@ -36,6 +38,7 @@ func TestEventsAddUpToTheCounters(t *testing.T) {
 	require.Equal(t, event.Counters{
 		HeightsDecided: 2, RoundsDecided: 4, SplitRounds: 1, VotesSigned: 3, NilPrevotes: 1, RejectedFrames: 2,
 		BatchesFetched: 5, ProposalMicros: 1, ExecutionMicros: 2, PrecommitMicros: 3, DecisionMicros: 4,
+		BatchWaitMicros: 1,
 	}, counters, "a block time that is ahead of the clock must not wrap a counter")
 }
 

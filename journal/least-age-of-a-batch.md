@@ -1,0 +1,28 @@
+# The least age of a proposed batch
+
+**Problem.** On 120 two-core machines, offered 140,000 transfers a second, five full blocks committed per second. From a block's arrival to the end of its execution took 123 ms at the median validator,
+although executing took 24 ms of CPU.
+
+**Wrong guess: execution waits for a core.** A validator's lag is the sum of its scheduling delay, its latest execution and its signing delay. On healthy machines that was about 60 ms, which leaves
+30 to 40 for the execution. At 100,000/s it leaves about 11 ms of a stage of 42. So most of the stage is a wait, for batches or for the parent.
+
+**Evidence for batches, all indirect.** Half or more of the signers were marked, which a late or omitted batch causes. A block takes a batch that four of six sites hold, and every block has fresh batches of
+small firms, from every carrier of every site. The next proposer therefore waits for the slowest of twenty carriers, and an order's missing batches are not fetched.
+
+**Change.** At saturation the pool holds more than a second of batches, so older ones fill a block as well. Under high load, each full block that has waited over 10 ms raises the least age of a proposed batch, by up to 50 ms and to at most 400.
+Other blocks lower it. `batch_wait_micros` now counts that wait.
+
+| Option | Verdict |
+|---|---|
+| A fixed margin | 130 ms [gained nothing](full-blocks.md) on 24 machines, and every transfer would pay for it |
+| A margin whenever blocks are full | Two flooding firms could delay all others by it |
+| Pausing verification while a proposer executes | Not built: execution is the smaller part |
+
+Faulty carriers can raise the age only while blocks are full under high load. They could already make each block wait for a fetch.
+
+**Measured.** The simulator charges no decoding and has no slow carriers in these runs, so it shows only that little is lost. With 24 validators, 60,000/s and three times the processor cost, one seed:
+
+| | p50 / p99 before, s | After | Heights before, after |
+|---|---|---|---|
+| Healthy | 1.1 / 4.3 | 1.2 / 3.6 | 51, 51 |
+| Four members drop what they relay | 2.5 / 10.3 | 2.4 / 10.1 | 35, 36 |
