@@ -63,6 +63,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [block-execution](block-execution.md) | Where does the time of a full block's execution go? |
 | [compact-batches](compact-batches.md) | How few bytes can a transfer take, with one digest in both batch versions? |
 | [execution-roofline](execution-roofline.md) | How far are decoding, hashing and execution from their floors? |
+| [block-log-writes](block-log-writes.md) | What does a large block cost to store, and how long do votes and receipts wait for it? |
 | [id-index](id-index.md) | How are billions of IDs remembered? |
 | [aged-id-index](aged-id-index.md) | What keeps a block fast among 12 billion IDs? |
 | [protocol-5-on-120-machines](protocol-5-on-120-machines.md) | What limits the rate and the tail on separate machines? |

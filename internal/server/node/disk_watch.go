@@ -118,6 +118,11 @@ func (w watchedFile) WriteAt(data []byte, offset int64) (int, error) {
 	return w.File.WriteAt(data, offset)
 }
 
+func (w watchedFile) WriteDirectAt(data []byte, offset int64) (int, error) {
+	defer w.watch.beginCall().Add(-1)
+	return w.File.WriteDirectAt(data, offset)
+}
+
 func (w watchedFile) Truncate(size int64) error {
 	defer w.watch.beginCall().Add(-1)
 	return w.File.Truncate(size)

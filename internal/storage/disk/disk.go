@@ -26,6 +26,9 @@ type File interface {
 	io.ReaderAt
 	io.WriterAt
 	io.Closer
+	// WriteDirectAt is WriteAt that bypasses the page cache if the file system can, and if offset, the length of data
+	// and its address are multiples of PageBytes. It needs a Sync too. No other call may use the File meanwhile.
+	WriteDirectAt(data []byte, offset int64) (int, error)
 	GetSize() (int64, error)
 	Truncate(size int64) error
 	// Sync makes the contents and the size durable.

@@ -159,3 +159,20 @@ func TestReadOnlyDirectoryExcludesOnlyWriters(t *testing.T) {
 	_, err = OpenDirectory(root)
 	require.ErrorIs(t, err, ErrLocked)
 }
+
+func TestOverlayKeepsEveryKindOfChangeFromTheLowerFile(t *testing.T) {
+	for expected, changeFile := range map[string]func(File) error{
+		"cached": func(file File) error { _, err := file.WriteAt([]byte("cached"), 0); return err },
+		"direct": func(file File) error { _, err := file.WriteDirectAt([]byte("direct"), 0); return err },
+		"low":    func(file File) error { return file.Truncate(3) },
+	} {
+		lower := NewMemory()
+		require.NoError(t, ReplaceFile(lower, "file", []byte("lower")))
+		overlay := NewOverlay(lower)
+		file, err := overlay.Open("file")
+		require.NoError(t, err)
+		require.NoError(t, changeFile(file))
+		require.Equal(t, expected, readString(t, overlay, "file"))
+		require.Equal(t, "lower", readString(t, lower, "file"))
+	}
+}

@@ -138,6 +138,10 @@ func (f *memoryFile) WriteAt(data []byte, offset int64) (count int, err error) {
 	return len(data), err
 }
 
+func (f *memoryFile) WriteDirectAt(data []byte, offset int64) (int, error) {
+	return f.WriteAt(data, offset)
+}
+
 func (f *memoryFile) Truncate(size int64) error {
 	f.memory.mutex.Lock()
 	defer f.memory.mutex.Unlock()

@@ -139,6 +139,10 @@ func (f *overlayFile) WriteAt(data []byte, offset int64) (int, error) {
 	return f.File.WriteAt(data, offset)
 }
 
+func (f *overlayFile) WriteDirectAt(data []byte, offset int64) (int, error) {
+	return f.WriteAt(data, offset)
+}
+
 func (f *overlayFile) Truncate(size int64) error {
 	if err := f.switchToCopy(); err != nil {
 		return err

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 )
 
 const (
@@ -18,11 +17,6 @@ const (
 	formatVersion   = 1
 	magic           = "WKRL"
 )
-
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-
-// ComputeChecksum returns the CRC-32C of data.
-func ComputeChecksum(data []byte) uint32 { return crc32.Checksum(data, castagnoliTable) }
 
 // GenerateSalt returns a secret value that starts every frame of a file. It never leaves the machine,
 // so bytes that a client places in a payload cannot imitate a frame.
@@ -52,11 +46,10 @@ func computeHeaderChecksum(header []byte, offset int64) uint32 {
 }
 
 // fillFrameHeader writes the header of frame, which will be stored at offset, to its first bytes.
-func fillFrameHeader(frame []byte, salt uint64, offset int64) []byte {
-	payload := frame[FrameHeaderBytes:]
+func fillFrameHeader(frame []byte, salt uint64, offset int64, knownRanges ...ChecksummedRange) []byte {
 	binary.BigEndian.PutUint64(frame, salt)
-	binary.BigEndian.PutUint32(frame[8:], uint32(len(payload)))
-	binary.BigEndian.PutUint32(frame[12:], ComputeChecksum(payload))
+	binary.BigEndian.PutUint32(frame[8:], uint32(len(frame)-FrameHeaderBytes))
+	binary.BigEndian.PutUint32(frame[12:], computePayloadChecksum(frame, knownRanges))
 	binary.BigEndian.PutUint32(frame[16:], computeHeaderChecksum(frame, offset))
 	return frame
 }

@@ -26,7 +26,11 @@ const FirstFrameOffset = fileHeaderBytes
 // A sync that changes the file size also commits the file system's journal, which takes twice as long.
 // An Append that extends the file therefore adds zeros for the next ones: a quarter of the size, in
 // whole pages, up to maxPaddingBytes.
-const pageBytes, maxPaddingBytes = 4 << 10, 64 << 10
+const maxPaddingBytes = 64 << 10
+
+// minDirectBytes is the frame size from which the page cache costs more than a write of its own. See
+// journal/block-log-writes.md.
+const minDirectBytes = 256 << 10
 
 var padding [maxPaddingBytes]byte
 
@@ -214,16 +218,17 @@ func (l *Log) Recover() error {
 	return l.syncAndMark()
 }
 
-// Append writes and syncs frame, which NewFrame allocated and which has a payload, at GetSize.
-func (l *Log) Append(frame []byte) error {
+// Append writes and syncs frame, which has space for its header and then a payload, at GetSize. knownRanges are ascending
+// and disjoint parts of the payload. A large frame is written faster if disk.AlignBuffer has aligned it.
+func (l *Log) Append(frame []byte, knownRanges ...ChecksummedRange) error {
 	if length := len(frame) - FrameHeaderBytes; length < 1 || length > maxPayloadBytes {
 		return fmt.Errorf("frame payload for %s has %d bytes; expected 1 to %d", l.name, length, maxPayloadBytes)
 	}
-	if _, err := l.file.WriteAt(fillFrameHeader(frame, l.salt, l.endOffset), l.endOffset); err != nil {
+	if err := l.writeFrame(fillFrameHeader(frame, l.salt, l.endOffset, knownRanges...)); err != nil {
 		return err
 	}
 	l.endOffset += int64(len(frame))
-	if length := min(l.endOffset/4/pageBytes*pageBytes, maxPaddingBytes); length > 0 &&
+	if length := min(l.endOffset/4/disk.PageBytes*disk.PageBytes, maxPaddingBytes); length > 0 &&
 		l.endOffset+FrameHeaderBytes > l.paddedSize {
 		if _, err := l.file.WriteAt(padding[:length], l.endOffset); err != nil {
 			return err
@@ -231,6 +236,24 @@ func (l *Log) Append(frame []byte) error {
 		l.paddedSize = l.endOffset + length
 	}
 	return l.syncAndMark()
+}
+
+// writeFrame bypasses the page cache for the whole pages of a large frame. No direct write covers a synced frame's page.
+func (l *Log) writeFrame(frame []byte) error {
+	if len(frame) < minDirectBytes {
+		_, err := l.file.WriteAt(frame, l.endOffset)
+		return err
+	}
+	directStart := disk.PageBytes - l.endOffset%disk.PageBytes
+	directEnd := int64(len(frame)) - (l.endOffset+int64(len(frame)))%disk.PageBytes
+	if _, err := l.file.WriteAt(frame[:directStart], l.endOffset); err != nil {
+		return err
+	}
+	if _, err := l.file.WriteDirectAt(frame[directStart:directEnd], l.endOffset+directStart); err != nil {
+		return err
+	}
+	_, err := l.file.WriteAt(frame[directEnd:], l.endOffset+directEnd)
+	return err
 }
 
 func (l *Log) syncAndMark() error {

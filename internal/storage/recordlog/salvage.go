@@ -47,14 +47,14 @@ func ReadIntactPages(fs disk.FS, name string) (data []byte, hasUnreadablePage bo
 	}
 	data = make([]byte, size)
 	offset := int64(0)
-	for page := range slices.Chunk(data, pageBytes) {
+	for page := range slices.Chunk(data, disk.PageBytes) {
 		if _, err := file.ReadAt(page, offset); disk.IsUnreadable(err) {
 			clear(page)
 			hasUnreadablePage = true
 		} else if err != nil {
 			return nil, false, err
 		}
-		offset += pageBytes
+		offset += disk.PageBytes
 	}
 	return data, hasUnreadablePage, nil
 }

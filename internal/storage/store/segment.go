@@ -20,7 +20,7 @@ type segment struct {
 	start       segmentStart
 	commits     []location // Of each height from firstHeight, or zero if lost. Only appended to, so readers share it.
 	tentative   []tentativeBlock
-	// frameBuffer is nil or an empty frame, which the next append reuses.
+	// frameBuffer is the memory that the next append reuses.
 	frameBuffer []byte
 }
 
@@ -44,44 +44,57 @@ func (s *segment) addTentativeBlock(added tentativeBlock) {
 	s.tentative = append(s.tentative, added)
 }
 
-// appendRecords writes and syncs records as one frame.
-func (s *segment) appendRecords(records []pendingRecord) error {
-	capacity := 0
+// frameWriter builds the frame of one append.
+type frameWriter struct {
+	codec.Writer
+	bodies []recordlog.ChecksummedRange
+}
+
+// beginFrame returns a frame without a payload, aligned for the end of the log.
+func (s *segment) beginFrame(records []pendingRecord) *frameWriter {
+	capacity := disk.PageBytes + recordlog.FrameHeaderBytes
 	for _, record := range records {
 		capacity += record.estimateBytes()
 	}
-	w := &codec.Writer{Buffer: s.frameBuffer}
-	if w.Buffer == nil {
-		w.Buffer = recordlog.NewFrame(0)
+	buffer := s.frameBuffer
+	if len(buffer) < capacity {
+		buffer = make([]byte, capacity+capacity/4)
 	}
-	w.Grow(capacity)
-	if cap(w.Buffer) <= maxRetainedFrameBytes {
-		s.frameBuffer = w.Buffer
+	if len(buffer) <= maxRetainedFrameBytes {
+		s.frameBuffer = buffer
 	}
+	frame := disk.AlignBuffer(buffer, s.log.GetSize())[:recordlog.FrameHeaderBytes]
+	return &frameWriter{Writer: codec.Writer{Buffer: frame}}
+}
+
+// appendRecords writes and syncs records as one frame.
+func (s *segment) appendRecords(records []pendingRecord) error {
+	w := s.beginFrame(records)
 	for _, record := range records {
 		if record.commit == nil {
-			body := s.appendRecord(w, recordBlock, record, func() { record.block.EncodeTo(w) })
+			body := s.appendRecord(w, recordBlock, record, func() { record.block.EncodeTo(&w.Writer) })
 			s.addTentativeBlock(tentativeBlock{record.block.Header.Height, record.hash, body})
 			continue
 		}
 		index := slices.IndexFunc(s.tentative, func(block tentativeBlock) bool { return block.hash == record.hash })
 		s.addCommit(s.appendRecord(w, recordCommit, record, func() {
-			appendCommitBody(w, record.commit, s.tentative[index].location)
+			appendCommitBody(&w.Writer, record.commit, s.tentative[index].location)
 		}))
 	}
-	return s.log.Append(w.Buffer)
+	return s.log.Append(w.Buffer, w.bodies...)
 }
 
-func (s *segment) appendRecord(w *codec.Writer, kind uint8, record pendingRecord, appendBody func()) location {
+func (s *segment) appendRecord(w *frameWriter, kind uint8, record pendingRecord, appendBody func()) location {
 	w.PutUint8(kind)
 	w.PutUint64(record.block.Header.Height)
-	record.hash.EncodeTo(w)
+	record.hash.EncodeTo(&w.Writer)
 	w.PutUint32(0)
 	bodyOffset := len(w.Buffer)
 	appendBody()
-	body := w.Buffer[bodyOffset:]
-	binary.BigEndian.PutUint32(w.Buffer[bodyOffset-4:], uint32(len(body)))
-	return newLocation(s.firstHeight, s.log.GetSize()+int64(bodyOffset), body)
+	body := newLocation(s.firstHeight, s.log.GetSize()+int64(bodyOffset), w.Buffer[bodyOffset:])
+	binary.BigEndian.PutUint32(w.Buffer[bodyOffset-4:], body.length)
+	w.bodies = append(w.bodies, recordlog.ChecksummedRange{Start: bodyOffset, End: len(w.Buffer), Checksum: body.checksum})
+	return body
 }
 
 // replayFrame applies a stored frame, wholly or not at all. isSalvage means that earlier frames may be lost.
