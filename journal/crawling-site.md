@@ -57,11 +57,15 @@ Timers that had been sized for the fault delayed the recovery.
 
 With 24 simulated validators and a backlog of 240,000 transfers, latency is normal 5.3 s after a partition, from 6.3 s. One failed round and the backlog remain.
 
+The followers of a site all fetched each block from its leader, through one network interface. Each now asks its three predecessors. With 48 simulated validators, 12,500 transfers/s and
+interfaces of 250 Mbit/s, the other sites' p99 around an outage fell from 1,531 to 640 ms in one seed, and from 1,160 to 796 ms in another. The time until level hardly changed.
+
 Three planned changes were not built: a site that divides its download, execution of downloaded blocks off the thread, and a buffer of live batches. At 4,000 transfers/s a site of
-20 that was down for 20 s is level after 4.3 s without them. They are still needed at high rates: at 50,000/s, a site of 12 takes 11 s after an outage of 5 s.
+20 that was down for 20 s is level after 4.3 s without them. They are still needed at high rates: at 50,000/s, a site of 12 takes 10.5 s after an outage of 5 s.
 
 ## Limits
 
+- With 120 simulated validators the slow site has a p50 of 2.0 s, but some transfers of the first 8 s take 5 to 10 s. Commits then fill the inbound links, behind the backlog of the onset. Sharing them within the site is the next step.
 - If the chain comes to need the slow site, blocks are 10 to 22 s apart. Without the throttle they were 10 to 17 s apart.
 - Reads in the slow site are refused while it is behind, and it stays behind for as long as its firms submit. That includes a link with a long delay and ample bandwidth.
 - A validator cannot verify the commits of an epoch that began during the fault. After 20 s it stops forwarding and downloads blocks.

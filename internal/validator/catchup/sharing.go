@@ -17,6 +17,9 @@ const (
 	sharedHeights = 30
 	// maxWindowCount windows in a row use the same sources before the others are measured again.
 	maxWindowCount = 5
+	// If more than neighborCount local peers are behind too, a follower asks only that many of the members that precede
+	// it. Otherwise all would fetch each block through the leader's one network interface.
+	neighborCount = 3
 )
 
 // siteSharing lets a site that is far behind download each block once: the first of its validators at
@@ -67,6 +70,7 @@ func (s *siteSharing) preferOwnSite(
 	}
 	var localNames []string
 	var hasLeader, isSiteAhead bool
+	var precedingCount, behindCount int
 	for _, index := range view.Epoch.GetSiteMembers(view.Epoch.GetSiteIndex(view.Self)) {
 		p := table.FindPeer(view.Epoch.Validators[index].Name)
 		if p == nil {
@@ -76,6 +80,12 @@ func (s *siteSharing) preferOwnSite(
 		hasLeader = hasLeader || p.Height > view.Height+sharedHeights ||
 			index < view.Self && p.Height+sharedHeights >= view.Height
 		isSiteAhead = isSiteAhead || p.Height > view.Height
+		if index < view.Self {
+			precedingCount++
+		}
+		if p.Height+sharedHeights < table.GetNetworkHeight() {
+			behindCount++
+		}
 		if isReportDue {
 			table.SendProbe(view, p.Name)
 		}
@@ -91,6 +101,9 @@ func (s *siteSharing) preferOwnSite(
 	}
 	if !hasLeader || s.usesAllPeers {
 		return sources
+	}
+	if behindCount > neighborCount {
+		localNames = slices.Concat(localNames[precedingCount:], localNames[:precedingCount])[len(localNames)-neighborCount:]
 	}
 	return slices.DeleteFunc(sources, func(source blocksync.Source) bool {
 		return !slices.Contains(localNames, source.Peer)

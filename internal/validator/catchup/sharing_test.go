@@ -57,3 +57,31 @@ func TestFollowerPrefersTheFasterOfItsSiteAndAllPeers(t *testing.T) {
 func TestFollowerOfAStoppedLeaderStaysWithOtherSites(t *testing.T) {
 	require.Greater(t, followLeader(t, 0, 0, 1), 0.95)
 }
+
+func TestFollowerAsksOnlyItsPredecessorsIfMuchOfItsSiteIsBehind(t *testing.T) {
+	const siteSize = 8
+	f := componenttest.New(t, 3, siteSize)
+	f.View.Self = 2
+	f.Env.Name = f.View.Epoch.Validators[2].Name
+	table := peers.NewTable(f.Env, emptyBlockLog{})
+	table.Participation.UpdateEpoch(f.View)
+	table.UpdateRelays(f.View, nil)
+	for index, validator := range f.View.Epoch.Validators {
+		if index != f.View.Self {
+			table.AddPeer(f.View, validator.Name).Height = 1000
+		}
+	}
+	listSourceIndexes := func() (indexes []int) {
+		table.RefreshClaims(f.View)
+		for _, source := range new(siteSharing).preferOwnSite(f.View, table, listSources(f.View, table)) {
+			index, _ := f.View.Epoch.FindValidator(source.Peer)
+			indexes = append(indexes, index)
+		}
+		return indexes
+	}
+	require.Len(t, listSourceIndexes(), siteSize-1)
+	for _, validator := range f.View.Epoch.Validators[3:siteSize] {
+		table.FindPeer(validator.Name).Height = f.View.Height
+	}
+	require.ElementsMatch(t, []int{0, 1, siteSize - 1}, listSourceIndexes())
+}
