@@ -27,3 +27,8 @@ which needs no change of the protocol. A transfer costs 6.5 µs on these machine
 
 The runs had fixed start times, and a client with a backlog ran into the next one. Its final audit then met the next run's validators, so the last three rows have an
 incomplete audit, and two further runs (`partition`, and a repeat of the singly signed load) lacked a site's client and count for nothing. The faults' real times were not recorded.
+
+## Second question
+
+The simulator cannot show the wait for fresh batches at saturation, so only these machines can tell whether proposing older batches (d95c874e) gains, or is to be removed.
+The crawling site and the singly signed load have changed since, and their first runs were spoilt.
