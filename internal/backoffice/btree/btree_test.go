@@ -76,7 +76,11 @@ func buildRandomBatch(random *rand.Rand, model map[string]string, changeCount in
 	batch := new(Batch)
 	for range changeCount {
 		key := fmt.Sprintf("%c%0*d", 'a'+random.IntN(3), 1+100*random.IntN(2), random.IntN(500))
-		if random.IntN(4) == 0 {
+		if random.IntN(5) == 0 {
+			key = fmt.Sprintf("%c-hash-%03d", 'a'+random.IntN(3), random.IntN(1000))
+			model[key] = key
+			batch.PutHashed([]byte(key), []byte(key))
+		} else if random.IntN(4) == 0 {
 			batch.Delete([]byte(key))
 			delete(model, key)
 		} else {

@@ -23,13 +23,21 @@ type Batch struct {
 // change deletes its key if its value is nil.
 type change struct {
 	pair
-	sequence int
+	sequence int32
+	isHashed bool
 }
 
 // Put sets key to a value that is not nil. The batch keeps both slices.
 func (b *Batch) Put(key, value []byte) {
-	b.changes = append(b.changes, change{pair{key, value}, len(b.changes)})
+	b.changes = append(b.changes, change{pair: pair{key, value}, sequence: int32(len(b.changes))})
 	b.byteCount += len(key) + len(value)
+}
+
+// PutHashed is Put for a key whose first HashedKeyBytes bytes end with a hash, which is far cheaper in a large file.
+// The key must never be deleted or get another value.
+func (b *Batch) PutHashed(key, value []byte) {
+	b.Put(key, value)
+	b.changes[len(b.changes)-1].isHashed = len(key) >= HashedKeyBytes
 }
 
 // Delete removes key, if it exists.
@@ -52,7 +60,7 @@ func (t *Tree) Commit(batch *Batch) error {
 		return t.commitErr
 	}
 	slices.SortFunc(changes, func(a, b change) int {
-		return cmp.Or(bytes.Compare(a.key, b.key), b.sequence-a.sequence)
+		return cmp.Or(bytes.Compare(a.key, b.key), int(b.sequence-a.sequence))
 	})
 	changes = slices.CompactFunc(changes, func(a, b change) bool { return bytes.Equal(a.key, b.key) })
 	t.commitErr = t.commitChanges(changes)
@@ -63,6 +71,7 @@ func (t *Tree) Commit(batch *Batch) error {
 type transaction struct {
 	tree *Tree
 	next header
+	runs runList
 	// free holds the pages that may be overwritten, and released those that may be after this commit.
 	free, released []pageRange
 	// unwritten holds consecutive pages that start at unwrittenPage.
@@ -82,23 +91,42 @@ func (t *Tree) commitChanges(changes []change) error {
 	}
 	x := &transaction{
 		tree: t, next: header{commitCount: t.header.commitCount + 1, pageCount: t.header.pageCount}, free: free,
+		runs: t.runs,
 	}
 	var newMirror mirrorPointer
 	if t.mirror == 0 {
 		newMirror = x.reserveMirror()
 	}
-	children, level := x.rewriteNode(t.header.root, changes)
-	for len(children) > 1 {
-		level++
-		children = x.writeNodes(level, children, 0)
-	}
-	if len(children) == 1 {
-		x.next.root = decodeReference(children[0].value)
-	}
+	x.next.root = x.writeRoot(x.rewriteNode(t.header.root, x.writeRuns(changes)))
 	if err := x.finish(); err != nil || newMirror == 0 {
 		return err
 	}
 	return t.startMirror(newMirror)
+}
+
+// writeRoot returns the root of the tree whose nodes of level are children.
+func (x *transaction) writeRoot(children []pair, level uint8) reference {
+	for len(children) > 1 {
+		level++
+		children = x.writeNodes(level, children, 0)
+	}
+	if len(children) == 0 {
+		return reference{}
+	}
+	return decodeReference(children[0].value)
+}
+
+// takeNode reads a node that the commit replaces. After an error it returns an empty leaf.
+func (x *transaction) takeNode(target reference) node {
+	if x.err != nil {
+		return emptyLeaf
+	}
+	current, err := x.tree.readNode(target)
+	if x.err = err; err != nil {
+		return emptyLeaf
+	}
+	x.releasePages(target)
+	return current
 }
 
 // finish makes the written pages durable, and then the header.
@@ -112,16 +140,12 @@ func (x *transaction) finish() error {
 		return err
 	}
 	t.cache.removeAll()
-	return t.writeHeader(x.next)
+	return t.writeHeader(x.next, x.runs)
 }
 
 // rewriteNode returns the nodes that replace target after changes, as pairs for their parent.
 func (x *transaction) rewriteNode(target reference, changes []change) (replacements []pair, level uint8) {
-	current, err := x.tree.readNode(target)
-	if x.err = cmp.Or(x.err, err); x.err != nil {
-		return nil, 0
-	}
-	x.releasePages(target)
+	current := x.takeNode(target)
 	level, count := current.getLevel(), current.getCount()
 	countBefore := func(key []byte) int {
 		return sort.Search(len(changes), func(index int) bool { return bytes.Compare(changes[index].key, key) >= 0 })
@@ -183,11 +207,16 @@ func (x *transaction) writeNodes(level uint8, pairs []pair, firstChange int) (ch
 			byteCount += pairs[end].countBytes()
 		}
 		remainingBytes -= byteCount
-		x.scratch = appendNode(x.scratch[:0], level, pairs[start:end])
-		target := x.writePages(x.allocatePages(countPages(len(x.scratch))), x.scratch)
-		children = append(children, pair{bytes.Clone(pairs[start].key), codec.Encode(target)})
+		children = append(children, x.writeNode(level, pairs[start:end]))
 	}
 	return children
+}
+
+// writeNode returns the pair for the node's parent.
+func (x *transaction) writeNode(level uint8, pairs []pair) pair {
+	x.scratch = appendNode(x.scratch[:0], level, pairs)
+	target := x.writePages(x.allocatePages(countPages(len(x.scratch))), x.scratch)
+	return pair{bytes.Clone(pairs[0].key), codec.Encode(target)}
 }
 
 func (x *transaction) writePages(page uint64, data []byte) reference {

@@ -41,6 +41,8 @@ type reference struct {
 	byteCount, checksum uint32
 }
 
+const referenceBytes = 8 + 4 + 4
+
 func (r reference) EncodeTo(w *codec.Writer) {
 	w.PutUint64(r.page)
 	w.PutUint32(r.byteCount)
@@ -87,6 +89,7 @@ type Tree struct {
 // fileState is what a commit changes.
 type fileState struct {
 	header header
+	runs   runList
 	mirror mirrorPointer
 	// hasOutdatedCopy means that a crash or damage has left the second copy of the header different.
 	hasOutdatedCopy bool
@@ -156,7 +159,7 @@ func Open(storage Storage) (*Tree, error) {
 		return nil, err
 	}
 	if byteCount == 0 {
-		if err := tree.writeHeader(header{pageCount: headerCopyCount}); err != nil {
+		if err := tree.writeHeader(header{pageCount: headerCopyCount}, runList{}); err != nil {
 			return nil, err
 		}
 		return tree, tree.createMirror()
@@ -179,10 +182,10 @@ func Open(storage Storage) (*Tree, error) {
 		return nil, fmt.Errorf("%w: the file has no valid header", ErrDamaged)
 	}
 	tree.hasOutdatedCopy = !bytes.HasPrefix(pages[pageBytes:], codec.Encode(tree.header))
-	return tree, nil
+	return tree, tree.loadRunList()
 }
 
-func (t *Tree) writeHeader(next header) error {
+func (t *Tree) writeHeader(next header, runs runList) error {
 	if _, err := t.storage.WriteAt(codec.Encode(next), 0); err != nil {
 		return err
 	}
@@ -190,6 +193,7 @@ func (t *Tree) writeHeader(next header) error {
 		return err
 	}
 	t.header = next
+	t.runs = runs
 	if err := t.writeSecondCopy(); err != nil {
 		return err
 	}

@@ -33,12 +33,17 @@ func requireEveryPageIsUsedOnce(t require.TestingT, tree *Tree) {
 		}
 	}
 	addNode(tree.header.root)
+	for root := range tree.runs.iterateRoots {
+		addNode(root)
+	}
 	addPages(tree.header.freeList)
 	ranges = append(ranges, pageRange{0, headerCopyCount})
 	ranges = append(ranges, pageRange{uint64(tree.mirror), min(uint64(tree.mirror), 1)})
 	ranges = slices.DeleteFunc(ranges, func(r pageRange) bool { return r.count == 0 })
 	require.Equal(t, []pageRange{{0, tree.header.pageCount}}, mergeRanges(ranges))
 }
+
+const hashedKeyStart = "h"
 
 // drawKey returns keys that are often prefixes of each other. The long ones make a deep tree of few keys.
 func drawKey(t *rapid.T) string {
@@ -52,11 +57,17 @@ func drawBatch(t *rapid.T, model map[string]string) *Batch {
 	if rapid.IntRange(0, 4).Draw(t, "deletes a prefix") == 0 {
 		prefix := drawKey(t)
 		maps.DeleteFunc(model, func(key, _ string) bool {
-			if strings.HasPrefix(key, prefix) {
+			isDeleted := strings.HasPrefix(key, prefix) && !strings.HasPrefix(key, hashedKeyStart)
+			if isDeleted {
 				batch.Delete([]byte(key))
 			}
-			return strings.HasPrefix(key, prefix)
+			return isDeleted
 		})
+	}
+	for range rapid.IntRange(0, 10).Draw(t, "hashed key count") {
+		key := hashedKeyStart + drawKey(t) + "12345678"
+		batch.PutHashed([]byte(key), []byte(key))
+		model[key] = key
 	}
 	for range rapid.IntRange(0, 40).Draw(t, "change count") {
 		key := drawKey(t)
@@ -74,7 +85,10 @@ func drawBatch(t *rapid.T, model map[string]string) *Batch {
 
 func checkQueries(t *rapid.T, tree *Tree, model map[string]string) {
 	bound := drawKey(t)
-	prefix := bound[:rapid.IntRange(0, min(len(bound), 4)).Draw(t, "prefix bytes")]
+	if rapid.Bool().Draw(t, "queries hashed keys") {
+		bound = hashedKeyStart + bound + "12345678"
+	}
+	prefix := bound[:rapid.IntRange(0, min(len(bound), HashedKeyBytes+1)).Draw(t, "prefix bytes")]
 	var expectedBelow, expectedFrom, actual []string
 	for _, key := range slices.Sorted(maps.Keys(model)) {
 		if strings.HasPrefix(key, prefix) && key < bound {
@@ -168,12 +182,16 @@ func FuzzVerifiedContent(f *testing.F) {
 			copy(data[page*pageBytes:], content)
 		}
 		tree, err := Open(&memoryStorage{data: data})
-		require.NoError(t, err)
+		if err != nil {
+			require.ErrorIs(t, err, ErrDamaged)
+			return
+		}
 		_, getErr := tree.Get([]byte("b"))
 		descendErr := tree.Descend(nil, []byte("c"), func(_, _ []byte) (bool, error) { return true, nil })
 		var batch Batch
 		batch.Put([]byte("ab"), []byte("3"))
 		batch.Delete([]byte("b"))
+		batch.PutHashed([]byte("hashed key"), []byte{})
 		for _, err := range []error{getErr, descendErr, tree.Verify(), tree.Commit(&batch), tree.Verify()} {
 			if err != nil {
 				require.ErrorIs(t, err, ErrDamaged)

@@ -68,6 +68,14 @@ func (n node) isWellFormed() bool {
 
 func (n node) getPair(index int) pair { return pair{n.getField(2 * index), n.getField(2*index + 1)} }
 
+func (n node) listPairs() []pair {
+	pairs := make([]pair, n.getCount())
+	for index := range pairs {
+		pairs[index] = n.getPair(index)
+	}
+	return pairs
+}
+
 // countBelow returns the number of keys that are less than key.
 func (n node) countBelow(key []byte) int {
 	return sort.Search(n.getCount(), func(index int) bool { return bytes.Compare(n.getField(2*index), key) >= 0 })
@@ -93,67 +101,4 @@ func (t *Tree) readNode(target reference) (node, error) {
 	}
 	t.cache.addNode(target, data)
 	return data, nil
-}
-
-// Visitor receives each pair of a scan, which ends at false or an error. It may keep both slices, and must not
-// modify them or commit.
-type Visitor func(key, value []byte) (continues bool, err error)
-
-// Get returns the value of key, or nil.
-func (t *Tree) Get(key []byte) (value []byte, err error) {
-	for _, changes := range [...]*layer{t.staged, t.committing} {
-		if changes == nil {
-			continue
-		}
-		if staged, isStaged := changes.Get(newStagedPair(pair{key: key})); isStaged {
-			return staged.value, nil
-		}
-	}
-	err = t.scanLayers(scan{key, key, +1, func(foundKey, foundValue []byte) (bool, error) {
-		if len(foundKey) == len(key) {
-			value = foundValue
-		}
-		return false, nil
-	}})
-	return value, err
-}
-
-// Ascend visits the keys that start with prefix and are not less than first, in ascending order.
-func (t *Tree) Ascend(prefix, first []byte, visit Visitor) error {
-	if bytes.Compare(first, prefix) < 0 {
-		first = prefix
-	}
-	return t.scanLayers(scan{prefix, first, +1, visit}, t.staged, t.committing)
-}
-
-// Descend visits the keys that start with prefix and are less than end, which has that prefix, in descending order.
-func (t *Tree) Descend(prefix, end []byte, visit Visitor) error {
-	return t.scanLayers(scan{prefix, end, -1, visit}, t.staged, t.committing)
-}
-
-type scan struct {
-	prefix, bound []byte
-	step          int
-	visit         Visitor
-}
-
-func (t *Tree) scanNode(target reference, s *scan) (continues bool, err error) {
-	current, err := t.readNode(target)
-	if err != nil {
-		return false, err
-	}
-	index, isLeaf := current.countBelow(s.bound), current.getLevel() == 0
-	if s.step < 0 {
-		index--
-	} else if !isLeaf {
-		index = max(index-1, 0)
-	}
-	for continues = true; continues && err == nil && index >= 0 && index < current.getCount(); index += s.step {
-		if p := current.getPair(index); !isLeaf {
-			continues, err = t.scanNode(decodeReference(p.value), s)
-		} else if continues = bytes.HasPrefix(p.key, s.prefix); continues {
-			continues, err = s.visit(p.key, p.value)
-		}
-	}
-	return continues, err
 }

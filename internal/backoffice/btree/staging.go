@@ -16,13 +16,13 @@ type layer = memorytree.BTreeG[stagedPair]
 // stagedPair has the start of its key inline, which decides most comparisons without a cache miss.
 type stagedPair struct {
 	keyStart uint64
-	pair
+	change
 }
 
 func newStagedPair(p pair) stagedPair {
 	var start [8]byte
 	copy(start[:], p.key)
-	return stagedPair{binary.BigEndian.Uint64(start[:]), p}
+	return stagedPair{binary.BigEndian.Uint64(start[:]), change{pair: p}}
 }
 
 func isStagedPairLess(a, b stagedPair) bool {
@@ -37,6 +37,7 @@ func (t *Tree) Stage(batch *Batch) {
 	var hints [256]memorytree.PathHint // Keys with the same first byte often ascend.
 	for _, next := range batch.changes {
 		staged := newStagedPair(next.pair)
+		staged.isHashed = next.isHashed
 		t.staged.SetHint(staged, &hints[staged.keyStart>>56])
 	}
 	t.stagedBytes += batch.byteCount + stagedPairBytes*len(batch.changes)
@@ -64,7 +65,7 @@ func (t *Tree) StartCommit() (write func(), finish func() error) {
 	write = func() {
 		changes := make([]change, 0, committing.Len())
 		committing.Scan(func(next stagedPair) bool {
-			changes = append(changes, change{pair: next.pair})
+			changes = append(changes, next.change)
 			return true
 		})
 		if len(changes) > 0 {
@@ -84,8 +85,7 @@ func (t *Tree) StartCommit() (write func(), finish func() error) {
 // scanLayers runs s on layers, newest first, and the file below them.
 func (t *Tree) scanLayers(s scan, layers ...*layer) error {
 	if len(layers) == 0 {
-		_, err := t.scanNode(t.header.root, &s)
-		return err
+		return t.scanFile(s)
 	}
 	hasPrefix := false
 	if layers[0] != nil {

@@ -30,7 +30,7 @@ func buildSecondKeyPrefix(secondKey string) []byte {
 func (c *changes) addSecondKey(use *Use, secondKey string) {
 	if len(secondKey) == chain.IDKeyBytes && use.Details == nil &&
 		(use.Kind == client.KindTransfer || use.Kind == chain.KindHold) {
-		c.batch.Put(appendCursor(buildSecondKeyPrefix(secondKey), use.Cursor), []byte{})
+		c.batch.PutHashed(appendCursor(buildSecondKeyPrefix(secondKey), use.Cursor), []byte{})
 		c.state.HasHiddenUses = true
 	}
 }

@@ -113,11 +113,13 @@ func (f *fixture) writeIndexOfRelease020() {
 	index := f.openIndex()
 	f.catchUp(index)
 	state := index.GetState()
+	records := readAllRecords(f.t, index)
 	require.NoError(f.t, index.Close())
-	editTree(f.t, f.path, func(records map[string]string, batch *btree.Batch) {
-		for key := range records {
-			if isChangedByMigration(key, "") {
-				batch.Delete([]byte(key))
+	require.NoError(f.t, os.Remove(f.path))
+	editTree(f.t, f.path, func(_ map[string]string, batch *btree.Batch) {
+		for key, value := range records {
+			if !isChangedByMigration(key, value) {
+				batch.Put([]byte(key), []byte(value))
 			}
 		}
 		state.Version = 2

@@ -48,7 +48,7 @@ func (c *changes) addReceived(entry *client.Entry) {
 	}
 	account := []byte(entry.Account)
 	for _, reference := range references {
-		c.batch.Put(appendCursor(buildReceivedPrefix(reference), entry.Cursor), account)
+		c.batch.PutHashed(appendCursor(buildReceivedPrefix(reference), entry.Cursor), account)
 	}
 	// Before protocol 5, an import could drop the details. A transaction with an EndToEndId then had a public memo.
 	mayBePublicImport := !c.state.HasProtocol5Block && entry.Details == nil && (entry.Memo != "" || uetr != "")

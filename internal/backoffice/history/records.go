@@ -8,7 +8,8 @@ import (
 	"github.com/wickerline/wickerline/internal/codec"
 )
 
-// The first byte of each key, with the rest of the key and the value. Numbers are big-endian.
+// The first byte of each key, with the rest of the key and the value. Numbers are big-endian. The keys of
+// prefixUseKey, prefixLinkedUse and prefixReceived are those of btree.Batch.PutHashed.
 const (
 	prefixState         = 's' // Nothing: State as JSON.
 	prefixAccount       = 'a' // Name: the latest balance and the currency.

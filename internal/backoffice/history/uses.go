@@ -222,7 +222,7 @@ func (c *changes) storeUse(use *Use) error {
 	}
 	c.batch.Put(appendCursor([]byte{prefixUse}, use.Cursor), w.Buffer)
 	for _, lookupKey := range use.listLookupKeys(c.state.Firm) {
-		c.batch.Put(appendCursor(buildUsePrefix(lookupKey), use.Cursor), []byte{})
+		c.batch.PutHashed(appendCursor(buildUsePrefix(lookupKey), use.Cursor), []byte{})
 	}
 	if use.isFailure() {
 		c.putEvent(EventFailure, use.TimeMs, &use.Entry)
