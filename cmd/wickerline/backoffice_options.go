@@ -72,6 +72,7 @@ type indexSession struct {
 }
 
 func (o *indexOptions) attachIndex(command *cobra.Command, run func(*indexSession, []string) error) *cobra.Command {
+	o.isIndexShared = true
 	o.addFlags(command)
 	flags := command.Flags()
 	flags.StringVar(&o.path, "index", "", "index `FILE` (default FIRM.index beside the profile)")
@@ -111,9 +112,7 @@ func (s *indexSession) openIndex() error {
 			return err
 		}
 	}
-	ctx, onWait, stop := s.options.startLockWait(s.command, path)
-	defer stop()
-	index, err := history.Open(ctx, path, s.verifier.GetChainID(), firm, onWait)
+	index, err := s.openIndexFile(firm)
 	if err != nil {
 		return err
 	}
@@ -126,6 +125,16 @@ func (s *indexSession) openIndex() error {
 	s.index = index
 	index.UseKeyring(s.keyring)
 	return nil
+}
+
+func (s *indexSession) openIndexFile(firm string) (*history.Index, error) {
+	startLockWait := func() (context.Context, func(), func()) { return s.options.startLockWait(s.command, s.path) }
+	if s.options.isIndexShared {
+		return history.OpenShared(s.path, s.verifier.GetChainID(), firm, startLockWait)
+	}
+	ctx, onWait, stop := startLockWait()
+	defer stop()
+	return history.Open(ctx, s.path, s.verifier.GetChainID(), firm, onWait)
 }
 
 // closeIndex ignores errors, since every update was synced.

@@ -38,6 +38,8 @@ type clientOptions struct {
 	minHeight       uint64
 	isJSON          bool
 	onRetry         func(error)
+	// isIndexShared means that the command has the lock of the firm's index only while it updates it.
+	isIndexShared bool
 }
 
 const defaultClientTimeout = 30 * time.Second

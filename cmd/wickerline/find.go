@@ -37,6 +37,7 @@ Exit status: 0 some payment has the reference; 3 none has; 1 the search could no
 	command.Flags().StringVar(&o.indexPath, "index", "", "index `FILE` (default FIRM.index beside the profile)")
 	command.Flags().BoolVar(&o.hasReceipts, "receipts", false, "print JSON, with the receipt of each payment")
 	o.isAlwaysPrivate = true
+	o.isIndexShared = true
 	return o.attach(command, o.runFind)
 }
 

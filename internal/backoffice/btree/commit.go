@@ -3,7 +3,6 @@ package btree
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"hash/crc32"
 	"slices"
 	"sort"
@@ -72,8 +71,9 @@ type transaction struct {
 	tree *Tree
 	next header
 	runs runList
-	// free holds the pages that may be overwritten, and released those that may be after this commit.
-	free, released []pageRange
+	freeList
+	// released holds the pages that this commit no longer reaches.
+	released []pageRange
 	// unwritten holds consecutive pages that start at unwrittenPage.
 	unwritten     []byte
 	unwrittenPage uint64
@@ -82,22 +82,23 @@ type transaction struct {
 }
 
 func (t *Tree) commitChanges(changes []change) error {
-	free, err := t.readFreeList()
+	x := &transaction{
+		tree: t, next: header{commitCount: t.header.commitCount + 1, pageCount: t.header.pageCount}, runs: t.runs,
+	}
+	err := x.loadFreeList()
 	if err == nil && t.hasOutdatedCopy {
 		err = t.writeSecondCopy()
 	}
 	if err != nil {
 		return err
 	}
-	x := &transaction{
-		tree: t, next: header{commitCount: t.header.commitCount + 1, pageCount: t.header.pageCount}, free: free,
-		runs: t.runs,
-	}
 	var newMirror mirrorPointer
 	if t.mirror == 0 {
 		newMirror = x.reserveMirror()
 	}
-	x.next.root = x.writeRoot(x.rewriteNode(t.header.root, x.writeRuns(changes)))
+	changes = x.writeRuns(changes)
+	t.prefetchChangedNodes(changes)
+	x.next.root = x.writeRoot(x.rewriteNode(t.header.root, changes))
 	if err := x.finish(); err != nil || newMirror == 0 {
 		return err
 	}
@@ -147,26 +148,35 @@ func (x *transaction) finish() error {
 func (x *transaction) rewriteNode(target reference, changes []change) (replacements []pair, level uint8) {
 	current := x.takeNode(target)
 	level, count := current.getLevel(), current.getCount()
-	countBefore := func(key []byte) int {
-		return sort.Search(len(changes), func(index int) bool { return bytes.Compare(changes[index].key, key) >= 0 })
-	}
 	if level == 0 {
 		return x.writeNodes(0, mergeLeaf(current, changes), current.countBelow(changes[0].key)), 0
 	}
 	children := make([]pair, 0, count+1)
-	for index := range count {
-		changeCount := len(changes)
-		if index+1 < count {
-			changeCount = countBefore(current.getPair(index + 1).key)
-		}
-		if child := current.getPair(index); changeCount == 0 {
+	splitChanges(current, changes, func(child pair, changes []change) {
+		if len(changes) == 0 {
 			children = append(children, child)
 		} else {
-			replacements, _ = x.rewriteNode(decodeReference(child.value), changes[:changeCount])
-			children, changes = append(children, replacements...), changes[changeCount:]
+			replacements, _ = x.rewriteNode(decodeReference(child.value), changes)
+			children = append(children, replacements...)
 		}
-	}
+	})
 	return x.writeNodes(level, children, 0), level
+}
+
+// splitChanges calls visit with each child of branch and the changes to it.
+func splitChanges(branch node, changes []change, visit func(child pair, changes []change)) {
+	for index := range branch.getCount() {
+		changeCount := len(changes)
+		if index+1 < branch.getCount() {
+			changeCount = countChangesBelow(changes, branch.getPair(index+1).key)
+		}
+		visit(branch.getPair(index), changes[:changeCount])
+		changes = changes[changeCount:]
+	}
+}
+
+func countChangesBelow(changes []change, key []byte) int {
+	return sort.Search(len(changes), func(index int) bool { return bytes.Compare(changes[index].key, key) >= 0 })
 }
 
 func mergeLeaf(leaf node, changes []change) []pair {
@@ -233,78 +243,4 @@ func (x *transaction) flushPages() {
 		_, x.err = x.tree.storage.WriteAt(x.unwritten, int64(x.unwrittenPage)*pageBytes)
 	}
 	x.unwritten = x.unwritten[:0]
-}
-
-type pageRange struct{ first, count uint64 }
-
-const pageRangeBytes = 16
-
-func (r pageRange) EncodeTo(w *codec.Writer) {
-	w.PutUint64(r.first)
-	w.PutUint64(r.count)
-}
-
-func countPages(byteCount int) uint64 { return uint64(byteCount+pageBytes-1) / pageBytes }
-
-func (t *Tree) readFreeList() ([]pageRange, error) {
-	if t.header.freeList == (reference{}) {
-		return nil, nil
-	}
-	data, err := t.readVerified(t.header.freeList)
-	if err != nil {
-		return nil, err
-	}
-	r := codec.NewReader(data)
-	ranges := codec.ReadList(r, pageRangeBytes, func(r *codec.Reader) pageRange {
-		return pageRange{r.ReadUint64(), r.ReadUint64()}
-	})
-	if err := r.GetError(); err != nil {
-		return nil, fmt.Errorf("%w: the list of free pages has a %w", ErrDamaged, err)
-	}
-	if slices.ContainsFunc(ranges, func(r pageRange) bool { return !t.header.hasPages(r) }) {
-		return nil, fmt.Errorf("%w: the list of free pages has one outside the file", ErrDamaged)
-	}
-	return ranges, nil
-}
-
-// allocatePages takes the first free range that is large enough, or else extends the file.
-func (x *transaction) allocatePages(count uint64) (first uint64) {
-	for len(x.free) > 0 && x.free[0].count == 0 {
-		x.free = x.free[1:]
-	}
-	if index := slices.IndexFunc(x.free, func(r pageRange) bool { return r.count >= count }); index >= 0 {
-		first = x.free[index].first
-		x.free[index] = pageRange{first + count, x.free[index].count - count}
-		return first
-	}
-	x.next.pageCount += count
-	return x.next.pageCount - count
-}
-
-func (x *transaction) releasePages(target reference) {
-	if target != (reference{}) {
-		x.released = append(x.released, pageRange{target.page, countPages(int(target.byteCount))})
-	}
-}
-
-// writeFreeList pads the list to the size that it had before its own pages were taken from it.
-func (x *transaction) writeFreeList() {
-	x.releasePages(x.tree.header.freeList)
-	data := make([]byte, 4+pageRangeBytes*(len(mergeRanges(x.free, x.released))+1))
-	page := x.allocatePages(countPages(len(data)))
-	codec.PutList(&codec.Writer{Buffer: data[:0]}, mergeRanges(x.free, x.released))
-	x.next.freeList = x.writePages(page, data)
-}
-
-func mergeRanges(lists ...[]pageRange) (merged []pageRange) {
-	ranges := slices.Concat(lists...)
-	slices.SortFunc(ranges, func(a, b pageRange) int { return cmp.Compare(a.first, b.first) })
-	for _, next := range ranges {
-		if last := len(merged) - 1; last >= 0 && merged[last].first+merged[last].count == next.first {
-			merged[last].count += next.count
-		} else if next.count > 0 {
-			merged = append(merged, next)
-		}
-	}
-	return merged
 }

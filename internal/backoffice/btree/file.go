@@ -9,25 +9,20 @@ package btree
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
 	"fmt"
 	"hash/crc32"
 	"io"
-	"io/fs"
 	"os"
-	"syscall"
-	"time"
 
 	"github.com/wickerline/wickerline/internal/codec"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
 const (
-	pageBytes         = 4096
-	headerCopyCount   = 2
-	magic             = "wickerline-btree\x01"
-	lockRetryInterval = 50 * time.Millisecond
+	pageBytes       = 4096
+	headerCopyCount = 2
+	magic           = "wickerline-btree\x01"
 )
 
 // ErrDamaged means that the file does not hold what was written to it.
@@ -93,40 +88,6 @@ type fileState struct {
 	mirror mirrorPointer
 	// hasOutdatedCopy means that a crash or damage has left the second copy of the header different.
 	hasOutdatedCopy bool
-}
-
-// LockFile opens or creates the file at path for the use of one process, until it is closed. It calls onWait once
-// if another process has the lock, and waits for that process or for the end of ctx. A file that may not be written,
-// such as a backup, is opened for reading.
-func LockFile(ctx context.Context, path string, onWait func()) (*os.File, error) {
-	for hasWaited := false; ; hasWaited = true {
-		file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
-		_, statErr := os.Stat(path)
-		if statErr == nil && (errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)) {
-			file, err = os.Open(path)
-		}
-		if err != nil {
-			return nil, err
-		}
-		err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
-		lockedInfo, _ := file.Stat()
-		// The previous holder may have replaced the file.
-		if currentInfo, _ := os.Stat(path); err == nil && os.SameFile(lockedInfo, currentInfo) {
-			return file, nil
-		}
-		_ = file.Close()
-		if err != nil && !errors.Is(err, syscall.EWOULDBLOCK) {
-			return nil, fmt.Errorf("lock the file: %w", err)
-		}
-		if !hasWaited {
-			onWait()
-		}
-		select {
-		case <-ctx.Done():
-			return nil, fmt.Errorf("another process uses the file: %w", context.Cause(ctx))
-		case <-time.After(lockRetryInterval):
-		}
-	}
 }
 
 // IsTreeFile reports whether either header page of the file at path starts like that of a Tree.
@@ -227,12 +188,4 @@ func (t *Tree) readVerified(target reference) ([]byte, error) {
 		return nil, fmt.Errorf("%w: page %d fails its checksum", ErrDamaged, target.page)
 	}
 	return data, nil
-}
-
-// Verify reads all that the file holds, and returns the first damage.
-func (t *Tree) Verify() error {
-	if _, err := t.readFreeList(); err != nil {
-		return err
-	}
-	return t.Ascend(nil, nil, func(_, _ []byte) (bool, error) { return true, nil })
 }

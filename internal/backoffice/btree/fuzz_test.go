@@ -18,8 +18,9 @@ import (
 
 // requireEveryPageIsUsedOnce fails if a page is lost, or is both free and part of the tree.
 func requireEveryPageIsUsedOnce(t require.TestingT, tree *Tree) {
-	ranges, err := tree.readFreeList()
+	list, err := tree.readFreeList(tree.header.freeList)
 	require.NoError(t, err)
+	ranges := list.free
 	var addNode func(target reference)
 	addPages := func(target reference) {
 		ranges = append(ranges, pageRange{target.page, countPages(int(target.byteCount))})
@@ -37,6 +38,12 @@ func requireEveryPageIsUsedOnce(t require.TestingT, tree *Tree) {
 		addNode(root)
 	}
 	addPages(tree.header.freeList)
+	for _, retired := range list.retired {
+		addPages(retired.ranges)
+		released, err := tree.readFreeList(retired.ranges)
+		require.NoError(t, err)
+		ranges = append(ranges, released.free...)
+	}
 	ranges = append(ranges, pageRange{0, headerCopyCount})
 	ranges = append(ranges, pageRange{uint64(tree.mirror), min(uint64(tree.mirror), 1)})
 	ranges = slices.DeleteFunc(ranges, func(r pageRange) bool { return r.count == 0 })

@@ -118,10 +118,8 @@ func (x *transaction) writeRuns(changes []change) []change {
 	x.runs = x.continueMerges(mergedKeysPerAddedKey*addedRun.keyCount + extraMergedKeys)
 	x.runs.firstBytes = firstBytes
 	x.runs.idleRuns = append(x.runs.idleRuns, addedRun)
-	index, _ := slices.BinarySearchFunc(changes, []byte(runListKey), func(next change, key []byte) int {
-		return bytes.Compare(next.key, key)
-	})
-	return slices.Insert(changes, index, change{pair: pair{[]byte(runListKey), codec.Encode(x.runs)}})
+	key := []byte(runListKey)
+	return slices.Insert(changes, countChangesBelow(changes, key), change{pair: pair{key, codec.Encode(x.runs)}})
 }
 
 // continueMerges starts the merges that are due, and moves up to keyBudget keys, those of low tiers first.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -66,12 +67,13 @@ func (m *hashedModel) checkPrefix(t *testing.T, tree *Tree, prefix string) error
 // meteredStorage counts what a tree reads and writes, and skips the copy that a sync of memoryStorage makes.
 type meteredStorage struct {
 	memoryStorage
-	leafReadCount, writtenBytes int
+	leafReadCount atomic.Int64
+	writtenBytes  int
 }
 
 func (s *meteredStorage) ReadAt(buffer []byte, offset int64) (int, error) {
 	if len(buffer) > pageBytes {
-		s.leafReadCount++
+		s.leafReadCount.Add(1)
 	}
 	return s.memoryStorage.ReadAt(buffer, offset)
 }
@@ -117,13 +119,13 @@ func TestHashedKeysAreFoundDuringMergesWhoseWorkIsBounded(t *testing.T) {
 	require.Len(t, pairs, commitCount*keysPerCommit)
 
 	const missCount = 2000
-	storage.leafReadCount = 0
+	storage.leafReadCount.Store(0)
 	for range missCount {
 		value, err := tree.Get([]byte(model.drawPrefix()))
 		require.NoError(t, err)
 		require.Nil(t, value)
 	}
-	require.Less(t, storage.leafReadCount, missCount/5)
+	require.Less(t, int(storage.leafReadCount.Load()), missCount/5)
 }
 
 // startLongMerge returns a tree whose last commit has left a merge unfinished.

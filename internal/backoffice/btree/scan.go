@@ -3,6 +3,7 @@ package btree
 import (
 	"bytes"
 	"slices"
+	"time"
 )
 
 // Visitor receives each pair of a scan, which ends at false or an error. It may keep both slices, and must not
@@ -51,7 +52,13 @@ type scan struct {
 func (t *Tree) scanFile(s scan) error {
 	roots := []reference{t.header.root}
 	if len(s.prefix) == 0 || slices.Contains(t.runs.firstBytes, s.prefix[0]) {
+		startedAt := time.Now()
+		isPrefetched := false
 		for root := range t.runs.iterateRoots {
+			if !isPrefetched && time.Since(startedAt) > coldProbeDuration {
+				t.prefetchFilters(s.prefix)
+				isPrefetched = true
+			}
 			if isCandidate, err := t.mayHavePrefix(root, s.prefix); err != nil {
 				return err
 			} else if isCandidate {

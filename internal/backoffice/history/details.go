@@ -115,16 +115,22 @@ func (c *changes) markUnreadable() {
 
 // PrepareLookups precedes every search for payments. It lists those that only the present keyring decrypts.
 func (x *Index) PrepareLookups() error {
-	x.writeMutex.Lock()
-	defer x.writeMutex.Unlock()
+	x.mutex.RLock()
+	keysDigest := computeKeysDigest(x.keyring)
+	x.mutex.RUnlock()
+	isPrepared := func() bool { return !x.state.HasBalances || x.state.TriedKeys == keysDigest }
+	unlock, err := x.lockUpdates(isPrepared)
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
-	keysDigest := computeKeysDigest(x.keyring)
-	if !x.state.HasBalances || x.state.TriedKeys == keysDigest {
+	if isPrepared() {
 		return nil
 	}
 	pending := x.startChanges()
-	err := pending.rewriteKeys(prefixUnreadableUse, pending.retryUseDecryption)
+	err = pending.rewriteKeys(prefixUnreadableUse, pending.retryUseDecryption)
 	if err == nil {
 		err = pending.rewriteKeys(prefixOpaque, pending.retryReceivedDecryption)
 	}

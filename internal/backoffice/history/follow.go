@@ -24,8 +24,11 @@ const (
 func (x *Index) Follow(
 	ctx context.Context, source Source, onBlock func(*client.CommittedBlock, []client.Entry),
 ) error {
-	x.writeMutex.Lock()
-	defer x.writeMutex.Unlock()
+	unlock, err := x.lockUpdates(func() bool { return false })
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	committer := stagedCommitter{index: x}
 	// After a failed commit, every later one fails too, and further blocks would only fill the memory.
 	if err := cmp.Or(committer.startCommit(), committer.waitForCommit()); err != nil {
@@ -33,7 +36,7 @@ func (x *Index) Follow(
 	}
 	pending := x.startUpdate(source)
 	pending.isStaged = true
-	err := pending.readBlocks(ctx, source, math.MaxUint64, func(block *client.CommittedBlock) error {
+	err = pending.readBlocks(ctx, source, math.MaxUint64, func(block *client.CommittedBlock) error {
 		entries, err := pending.followBlock(source, block)
 		if err == nil {
 			err = pending.commitWithEpochs(source.Verifier)

@@ -1,17 +1,22 @@
 package history
 
 import (
+	"context"
+	"errors"
 	"flag"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/google/uuid"
 	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -105,9 +110,9 @@ func (g *growingIndex) countWrittenBytes() uint64 {
 	return counters.WChar
 }
 
-// addEntries commits as CatchUp does, and at the latest after blocksPerCommit. Each commit starts with a cold file.
-// The time leaves out the generation and decryption of blocks.
-func (g *growingIndex) addEntries(entryCount, blocksPerCommit int) string {
+// addEntries commits as CatchUp does, and at the latest after blocksPerCommit. The time leaves out beforeCommit, and
+// the generation and decryption of blocks.
+func (g *growingIndex) addEntries(entryCount, blocksPerCommit int, beforeCommit func()) string {
 	foreign := ledgertest.BuildUnsignedBatch("firm-002", chain.PublicKey{}, 0, slices.Repeat(
 		[]chain.Operation{client.NewTransfer("firm-002/a", "firm-003/a", 1, "EUR")}, growthEntriesPerBlock)...)
 	pending := g.startChanges()
@@ -125,7 +130,7 @@ func (g *growingIndex) addEntries(entryCount, blocksPerCommit int) string {
 		uses.addProof(block)
 		elapsed += time.Since(startedAt)
 		if pending.isFull() || number%blocksPerCommit == 0 || number == blockCount {
-			g.evictFile()
+			beforeCommit()
 			startedAt = time.Now()
 			require.NoError(g.b, pending.commit())
 			elapsed += time.Since(startedAt)
@@ -175,6 +180,44 @@ func (g *growingIndex) measureSearches(prepare func() *Index) string {
 	return fmt.Sprintf("median %v, p95 %v, longest %v", durations[50], durations[94], durations[99])
 }
 
+// measureSharedSearches opens the index for each search, while a follower and a backup use it.
+func (g *growingIndex) measureSharedSearches() string {
+	var reader *Index
+	backup := openShared(g.b, g.path, chain.Hash{})
+	ctx, cancel := context.WithCancel(g.b.Context())
+	var backupDuration time.Duration
+	var others sync.WaitGroup
+	others.Go(func() {
+		for ctx.Err() == nil {
+			startedAt := time.Now()
+			assert.NoError(g.b, backup.WriteBackup(io.Discard))
+			backupDuration = max(backupDuration, time.Since(startedAt))
+		}
+	})
+	follower := *g
+	follower.sentIDs = nil
+	follower.receivedIDs = nil
+	others.Go(func() {
+		for ctx.Err() == nil {
+			follower.addEntries(4000, maxBufferedBlocks, func() {})
+			time.Sleep(100 * time.Millisecond)
+		}
+	})
+	result := g.measureSearches(func() *Index {
+		if reader != nil {
+			require.NoError(g.b, reader.Close())
+		}
+		time.Sleep(50 * time.Millisecond)
+		reader = openShared(g.b, g.path, chain.Hash{})
+		return reader
+	})
+	cancel()
+	others.Wait()
+	require.NoError(g.b, errors.Join(reader.Close(), backup.Close()))
+	g.entryCount = follower.entryCount
+	return fmt.Sprintf("%s; the backup took %v", result, backupDuration.Round(time.Millisecond))
+}
+
 func (g *growingIndex) measureMisses() string {
 	const missCount = 50_000
 	startedAt := time.Now()
@@ -197,7 +240,7 @@ func (g *growingIndex) reopenIndex() {
 	require.NoError(g.b, err)
 }
 
-// BenchmarkGrowth prints the cost of updates and searches as an index grows. A million entries take 0.8 GB in TMPDIR:
+// BenchmarkGrowth prints the cost of cold updates and searches as an index grows. A million entries take 0.8 GB in TMPDIR:
 //
 //	go test ./internal/backoffice/history -run xxx -bench Growth -growth-steps 5 -growth-entries 2000000
 func BenchmarkGrowth(b *testing.B) {
@@ -220,15 +263,17 @@ func BenchmarkGrowth(b *testing.B) {
 	require.NoError(b, pending.commit())
 	for range *growthStepCount {
 		g.addLookupKeys(*growthHashedCount)
-		fmt.Println("catch-up:", g.addEntries(*growthEntryCount, maxBufferedBlocks))
+		fmt.Println("catch-up:", g.addEntries(*growthEntryCount, maxBufferedBlocks, g.evictFile))
 		for _, intervalMs := range []int{10_000, 2000} {
-			fmt.Printf("a commit per %d ms: %s\n", intervalMs, g.addEntries(80_000, intervalMs/growthBlockIntervalMs))
+			fmt.Printf("a commit per %d ms: %s\n", intervalMs,
+				g.addEntries(80_000, intervalMs/growthBlockIntervalMs, g.evictFile))
 		}
 		fmt.Println("cold search:", g.measureSearches(func() *Index {
 			g.evictFile()
 			g.reopenIndex()
 			return g.Index
 		}))
+		fmt.Println("search beside a follower and a backup:", g.measureSharedSearches())
 		fmt.Println("misses:", g.measureMisses(), "cold, then", g.measureMisses())
 		info, err := os.Stat(g.path)
 		require.NoError(b, err)

@@ -106,24 +106,26 @@ type Lookups struct {
 	decrypted blockCache[map[client.Cursor][]byte]
 }
 
-// Index is an open index file. One process at a time has it open. Updates may run beside each other and beside the
+// Index is an open index file. One process at a time updates it. Updates may run beside each other and beside the
 // methods of Lookups. So may a statement. Any other report needs exclusive access.
 type Index struct {
 	Lookups
 	file *os.File
 	// writeMutex serializes the updates.
 	writeMutex sync.Mutex
+	// startLockWait is nil if the index has the lock of its file until Close.
+	startLockWait LockWait
 }
 
-// Open opens or creates the index of firm at path. For an index of an earlier release it opens a migrated copy. It
-// calls onWait once per file that another process has open, and waits for that process or for the end of ctx.
+// Open opens or creates the index of firm at path, and has its lock until Close. For an index of an earlier release it
+// opens a migrated copy. It calls onWait once per file that another process has locked, and waits for that process or
+// for the end of ctx.
 func Open(ctx context.Context, path string, chainID client.Hash, firm string, onWait func()) (*Index, error) {
 	file, err := btree.LockFile(ctx, path, onWait)
 	if err != nil {
 		return nil, fmt.Errorf("open index %s: %w", path, err)
 	}
-	index := &Index{file: file}
-	index.state = State{Version: formatVersion, ChainID: chainID, Firm: firm}
+	index := newIndex(file, chainID, firm)
 	old, err := index.loadAnyVersion()
 	if err == nil && old != nil {
 		defer file.Close()
@@ -135,6 +137,10 @@ func Open(ctx context.Context, path string, chainID client.Hash, firm string, on
 		return nil, fmt.Errorf("open index %s: %w", path, explainDamage(err))
 	}
 	return index, nil
+}
+
+func newIndex(file *os.File, chainID client.Hash, firm string) *Index {
+	return &Index{file: file, Lookups: Lookups{state: State{Version: formatVersion, ChainID: chainID, Firm: firm}}}
 }
 
 // loadAnyVersion loads the state of x.file, unless it returns that file as one of an earlier release.
@@ -205,7 +211,7 @@ func (x *Index) Verify() error { return explainDamage(x.tree.Verify()) }
 func (x *Index) WriteBackup(output io.Writer) error {
 	err := x.Verify()
 	if err == nil {
-		_, err = io.Copy(output, io.NewSectionReader(x.file, 0, 1<<62))
+		err = x.tree.WriteCopy(output)
 	}
 	return err
 }

@@ -29,13 +29,11 @@ const journalTransactionIDMark = 3
 // CopyJournal copies the firm's records of the import journal at path, if there is one and it has changed. The journal
 // stays as it is, and the next call repeats an interrupted one. onWait is as for Open.
 func (x *Index) CopyJournal(ctx context.Context, path string, onWait func()) error {
-	x.writeMutex.Lock()
-	defer x.writeMutex.Unlock()
 	info, err := os.Stat(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err == nil && info.Size() > 0 && formatFileStamp(info) != x.state.JournalStamp {
-		err = x.copyJournalFile(ctx, path, onWait)
+	} else if err == nil && info.Size() > 0 {
+		err = x.copyJournalFile(ctx, path, formatFileStamp(info), onWait)
 	}
 	if errors.Is(err, ErrDamaged) {
 		return fmt.Errorf("the import journal %s of an earlier release, or the index, is %w; restore it from a backup",
@@ -50,7 +48,16 @@ func formatFileStamp(info fs.FileInfo) string {
 	return fmt.Sprintf("%d bytes at %d", info.Size(), info.ModTime().UnixNano())
 }
 
-func (x *Index) copyJournalFile(ctx context.Context, path string, onWait func()) error {
+func (x *Index) copyJournalFile(ctx context.Context, path, stamp string, onWait func()) error {
+	isCopied := func() bool { return x.state.JournalStamp == stamp }
+	unlock, err := x.lockUpdates(isCopied)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if isCopied() {
+		return nil
+	}
 	file, err := btree.LockFile(ctx, path, onWait)
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -72,10 +73,13 @@ func TestStoredEpochsVerifyReceiptsAndNameCurrenciesOffline(t *testing.T) {
 // countingStorage counts the reads of a file.
 type countingStorage struct {
 	btree.Storage
+	mutex                sync.Mutex
 	readCount, byteCount int
 }
 
 func (s *countingStorage) ReadAt(buffer []byte, offset int64) (int, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.readCount++
 	s.byteCount += len(buffer)
 	return s.Storage.ReadAt(buffer, offset)

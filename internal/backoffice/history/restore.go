@@ -12,14 +12,18 @@ import (
 // RestoreUses reads again the blocks that an earlier release has indexed, as far as an endpoint still has them. None of
 // those releases recorded cancels or the reasons of rejections, and 0.1.0 and 0.2.0 recorded no failed payments. If it
 // fails, it keeps the blocks that it has read.
-func (x *Index) RestoreUses(ctx context.Context, source Source) (err error) {
-	x.writeMutex.Lock()
-	defer x.writeMutex.Unlock()
-	pending := x.startChanges()
-	state := &pending.state
-	if state.RestoredHeight >= state.RestoreEndHeight {
+func (x *Index) RestoreUses(ctx context.Context, source Source) error {
+	isRestored := func() bool { return x.state.RestoredHeight >= x.state.RestoreEndHeight }
+	unlock, err := x.lockUpdates(isRestored)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if isRestored() {
 		return nil
 	}
+	pending := x.startChanges()
+	state := &pending.state
 	// lacksFailures means that the last pruned blocks are among those whose failed payments were never recorded.
 	var lacksFailures bool
 	addBlock := func(block *client.CommittedBlock) error {

@@ -51,14 +51,22 @@ func (s Source) findAdmissionHeight(ctx context.Context, firm string) (uint64, e
 // CatchUp indexes every block up to lastHeight. A new index starts at genesis, or at the firm's admission. Pruned blocks
 // come from the history of the firm's own validator. If it fails, it keeps the blocks that it has read.
 func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) error {
-	x.writeMutex.Lock()
-	defer x.writeMutex.Unlock()
+	unlock, err := x.lockUpdates(func() bool { return x.state.Height >= lastHeight })
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	if x.startLockWait != nil { // Another process may have added blocks.
+		if err := cmp.Or(x.CheckIncarnation(source.Verifier.GetIncarnation()), x.RestoreEpochs(source.Verifier)); err != nil {
+			return err
+		}
+	}
 	if x.state.Height >= lastHeight {
 		return x.checkBranch(ctx, source, lastHeight)
 	}
 	pending := x.startUpdate(source)
 	var writeErr error
-	err := pending.readBlocks(ctx, source, lastHeight, func(block *client.CommittedBlock) error {
+	err = pending.readBlocks(ctx, source, lastHeight, func(block *client.CommittedBlock) error {
 		if _, writeErr = pending.followBlock(source, block); writeErr == nil && pending.isFull() {
 			writeErr = pending.commitWithEpochs(source.Verifier)
 		}
@@ -195,6 +203,11 @@ func (x *Index) RestoreEpochs(verifier *client.Verifier) error {
 // StartAtSnapshot starts a new index at the height of a snapshot file, for when earlier blocks are pruned.
 // The file proves the opening balances and open holds from genesis.
 func (x *Index) StartAtSnapshot(input io.Reader, genesis *client.Genesis) error {
+	unlock, err := x.lockUpdates(func() bool { return x.state.HasBalances })
+	if err != nil {
+		return err
+	}
+	defer unlock()
 	if x.state.HasBalances {
 		return fmt.Errorf("the index already reaches height %d; a new one needs a new file", x.state.Height)
 	}
