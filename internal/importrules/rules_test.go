@@ -45,6 +45,7 @@ var exceptions = map[string][]string{
 	"internal/storage/disk/birth_time_other.go": {"os"},
 	"internal/storage/disk/directory.go":        {"os", "path/filepath", "syscall"},
 	"internal/storage/disk/sync_linux.go":       {"os", "syscall", "golang.org/x/sys/unix"},
+	"internal/storage/disk/direct_linux.go":     {"os", "syscall", "golang.org/x/sys/unix"},
 	"internal/storage/disk/prefetch_linux.go":   {"golang.org/x/sys/unix"},
 	// Memory outside the Go heap, which affects no result.
 	"internal/ledger/idindex/memory.go":       {"golang.org/x/sys/unix"},
