@@ -163,8 +163,10 @@ func (c *httpClient) readAncestryProof(ctx context.Context, validator int, h hea
 	if expectedCount > 0 {
 		c.update(func(r *record) { r.MountainRangeProofCount++ })
 		index := int(binary.BigEndian.Uint16(h.Hash[:])) % expectedCount
-		c.addSighting("ancestry window by "+describeRoute(validator), m.firstHeight+uint64(firstIndex+index),
-			hash(answer.Window[index*sha256.Size:]))
+		// A validator states no hash that it has yet to backfill.
+		if stated := hash(answer.Window[index*sha256.Size:]); stated != (hash{}) {
+			c.addSighting("ancestry window by "+describeRoute(validator), m.firstHeight+uint64(firstIndex+index), stated)
+		}
 	}
 	return answer.Certificate, m
 }
