@@ -38,7 +38,8 @@ const (
 // throttledTypes are the messages outside ClassConsensus that a throttled peer does not get.
 var throttledTypes = []wire.Type{wire.TypeRelayed, wire.TypeHoldings, wire.TypePull, wire.TypeFetch, wire.TypeSkip}
 
-// Network sends frames to peers. Send never blocks, may drop the frame, and is safe for concurrent use.
+// Network sends frames to peers. Send never blocks, may drop the frame, and is safe for concurrent use. It must not
+// change the frame, which other peers may get too.
 type Network interface {
 	Send(peer string, isBulk bool, frame []byte)
 }
@@ -58,6 +59,8 @@ type Outbox struct {
 	network Network
 	queues  map[string]*peerQueue
 	pending []*peerQueue // The nonempty queues.
+	// lastFrame and lastBulkFrame are sent again if the next peer gets the same bytes, as the peers of a relay do.
+	lastFrame, lastBulkFrame []byte
 	// IsMuted drops the messages by which this validator helps others to commit, as in a rehearsed stop.
 	IsMuted bool
 	// ThrottledPeers get only control messages and answers.
@@ -131,7 +134,8 @@ func (o *Outbox) SendBulk(peer string, message []byte) {
 
 func (o *Outbox) sendBulkFrame(peer string, messages ...[]byte) {
 	o.FrameCounts[ClassData]++
-	o.network.Send(peer, true, wire.JoinFrame(o.SenderHeight, messages...))
+	o.lastBulkFrame = wire.ReuseOrJoinFrame(o.lastBulkFrame, o.SenderHeight, messages...)
+	o.network.Send(peer, true, o.lastBulkFrame)
 }
 
 func (o *Outbox) sendQueue(queue *peerQueue) {
@@ -144,7 +148,8 @@ func (o *Outbox) sendQueue(queue *peerQueue) {
 	}
 	if len(messages) > 0 {
 		o.FrameCounts[class]++
-		o.network.Send(queue.peer, false, wire.JoinFrame(o.SenderHeight, messages...))
+		o.lastFrame = wire.ReuseOrJoinFrame(o.lastFrame, o.SenderHeight, messages...)
+		o.network.Send(queue.peer, false, o.lastFrame)
 	}
 	*queue = peerQueue{peer: queue.peer}
 }

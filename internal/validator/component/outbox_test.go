@@ -83,3 +83,30 @@ func TestVotesNeverWaitBehindMuchData(t *testing.T) {
 	outbox.Flush(0)
 	require.Equal(t, frameLog{{"peer", true, wire.JoinFrame(0, data, data)}, {"peer", false, wire.JoinFrame(0, vote)}}, sent)
 }
+
+func TestConsecutivePeersShareAFrameOnlyIfItsBytesAreEqual(t *testing.T) {
+	var sent frameLog
+	outbox := NewOutbox(&sent)
+	for index, step := range []struct {
+		height   uint64
+		messages [][]byte
+		isShared bool
+	}{
+		{0, [][]byte{{1, 2}, {3}}, false},
+		{0, [][]byte{{1}, {2, 3}}, true},
+		{1, [][]byte{{1, 2, 3}}, false},
+		{1, [][]byte{{1, 2}}, false},
+		{1, [][]byte{{1, 2}, {3}}, false},
+		{1, [][]byte{{1, 4}, {3}}, false},
+		{1, [][]byte{nil}, false},
+		{1, [][]byte{nil}, true},
+	} {
+		outbox.SenderHeight = step.height
+		for _, message := range step.messages {
+			outbox.Enqueue("peer", ClassControl, message, 0)
+		}
+		outbox.Flush(0)
+		require.Equal(t, wire.JoinFrame(step.height, step.messages...), sent[index].data)
+		require.Equal(t, step.isShared, index > 0 && &sent[index].data[0] == &sent[index-1].data[0], "step %d", index)
+	}
+}

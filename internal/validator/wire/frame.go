@@ -3,6 +3,9 @@
 package wire
 
 import (
+	"bytes"
+	"encoding/binary"
+
 	"github.com/wickerline/wickerline/internal/codec"
 )
 
@@ -91,6 +94,21 @@ func JoinFrame(senderHeight uint64, messages ...[]byte) []byte {
 		w.PutFixed(message)
 	}
 	return w.Buffer
+}
+
+// ReuseOrJoinFrame is JoinFrame, but returns previous, which is nil or a frame, if that has the same bytes.
+func ReuseOrJoinFrame(previous []byte, senderHeight uint64, messages ...[]byte) []byte {
+	if previous == nil || binary.BigEndian.Uint64(previous[1:]) != senderHeight {
+		return JoinFrame(senderHeight, messages...)
+	}
+	remaining, isEqual := previous[HeaderBytes:], true
+	for index := 0; index < len(messages) && isEqual; index++ {
+		remaining, isEqual = bytes.CutPrefix(remaining, messages[index])
+	}
+	if isEqual && len(remaining) == 0 {
+		return previous
+	}
+	return JoinFrame(senderHeight, messages...)
 }
 
 // EncodeFrame returns a frame of messages.
