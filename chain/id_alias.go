@@ -35,11 +35,8 @@ func (k Kind) allowsAlias() bool { return k.allowsKeys() || k == KindGroup }
 // NeedsIDAlias reports whether an import can consume the text of the operation's ID under another identifier. That
 // excludes a generated ID, a UUID in lower case and a derived key, each of which is its own key.
 func (o *Operation) NeedsIDAlias() bool {
-	if !o.Kind.allowsAlias() || isLowerCaseUUID(o.ID) || IsDerivedKey(o.ID) || IsLinkKey(o.ID) {
-		return false
-	}
-	_, isGenerated := ParseGeneratedID(o.ID)
-	return !isGenerated
+	return o.Kind.allowsAlias() && !isLowerCaseUUID(o.ID) && !IsDerivedKey(o.ID) && !IsLinkKey(o.ID) &&
+		!isGeneratedID(o.ID)
 }
 
 // HasDerivedKey reports whether the operation's ID or one of its keys is a derived key or a link key.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"slices"
-	"strconv"
 
 	"github.com/wickerline/wickerline/internal/codec"
 )
@@ -94,8 +93,7 @@ func (o *Operation) NeedsCheckedThrough(signer string) bool {
 	if !o.Kind.allowsAlias() {
 		return false
 	}
-	_, isGenerated := ParseGeneratedID(o.ID)
-	return !isGenerated || o.HasKeys() || slices.ContainsFunc(o.ListLegs(), func(leg Operation) bool {
+	return !isGeneratedID(o.ID) || o.HasKeys() || slices.ContainsFunc(o.ListLegs(), func(leg Operation) bool {
 		return leg.GetPayer() == signer && leg.NeedsCheckedThrough(signer)
 	})
 }
@@ -132,7 +130,7 @@ func validateIdentity(o *Operation) error {
 		if err := ValidateID(key); err != nil {
 			return fmt.Errorf("idempotency key: %w", err)
 		}
-		if _, isGenerated := ParseGeneratedID(key); isGenerated && key != o.ID {
+		if isGeneratedID(key) && key != o.ID {
 			return fmt.Errorf("idempotency key %q has the form of a generated ID", key)
 		}
 	}
@@ -195,13 +193,17 @@ func FormatGeneratedID(createdAtMs int64, entropy [10]byte) string {
 
 // ParseGeneratedID returns the creation time in an ID that has the form of GenerateID. Any other ID is a chosen one.
 func ParseGeneratedID(id string) (createdAtMs int64, isGenerated bool) {
-	if len(id) != generatedIDLength || id[:len(generatedIDPrefix)] != generatedIDPrefix || id[generatedIDTimeEnd] != '.' {
+	if !isGeneratedID(id) {
 		return 0, false
 	}
-	timeDigits := id[len(generatedIDPrefix):generatedIDTimeEnd]
-	if !isLowerHex(timeDigits) || !isLowerHex(id[generatedIDTimeEnd+1:]) {
-		return 0, false
+	for _, digit := range []byte(id[len(generatedIDPrefix):generatedIDTimeEnd]) {
+		createdAtMs = createdAtMs<<4 | int64(digit&0x0f+9*(digit>>6)) // Only a letter has bit 6, and 'a' ends in 1.
 	}
-	createdAtMs, _ = strconv.ParseInt(timeDigits, 16, 64) // 48 bits always fit.
 	return createdAtMs, true
+}
+
+func isGeneratedID(id string) bool {
+	return len(id) == generatedIDLength && id[:len(generatedIDPrefix)] == generatedIDPrefix &&
+		id[generatedIDTimeEnd] == '.' && isLowerHex(id[len(generatedIDPrefix):generatedIDTimeEnd]) &&
+		isLowerHex(id[generatedIDTimeEnd+1:])
 }

@@ -255,6 +255,7 @@ func (r *blockRun) executeBatch(batch *chain.Batch) {
 		if position := len(r.Results); position%prefetchOperations == 0 {
 			end := min(position+prefetchOperations, len(r.keys))
 			r.accounts.balances.prefetchBalances(buffers.transfers[position:end])
+			r.tables[idLog].PrefetchBuckets(r.keys[position:end])
 		}
 		if isUnconditional && r.settleTransfer() {
 			r.Results = append(r.Results, chain.Result{Outcome: chain.OutcomeSettled})

@@ -74,6 +74,20 @@ func (t *Table) Add(record *Record) {
 	}
 }
 
+// PrefetchBuckets loads what an Add of each of keys will read into the CPU cache, so that the misses overlap.
+func (t *Table) PrefetchBuckets(keys []Key) {
+	var sum uint64
+	for index := range keys {
+		sum += t.loadBucket(hashKey(&keys[index]))
+	}
+	runtime.KeepAlive(sum)
+}
+
+// loadBucket returns a value that depends on the first bucket and the filter word of hash.
+func (t *Table) loadBucket(hash keyHash) uint64 {
+	return uint64(t.buckets[int(hash)&(len(t.buckets)-1)]) + *t.getFilterWord(hash)
+}
+
 func (t *Table) addEncoded(records []byte) {
 	start := t.GetCount()
 	t.data = append(t.data, records...)
@@ -95,7 +109,7 @@ func (t *Table) indexFrom(start int) {
 		for offset := range hashes {
 			hash := hashKey(t.getKey(start + offset))
 			hashes[offset] = hash
-			sum += uint64(t.buckets[int(hash)&(len(t.buckets)-1)]) + *t.getFilterWord(hash)
+			sum += t.loadBucket(hash)
 		}
 		runtime.KeepAlive(sum)
 		for offset, hash := range hashes {

@@ -25,9 +25,13 @@ const (
 // lookupCount is CountLookups(batch).
 func (m *Meter) ChargeLookups(batch *chain.Batch, cost Cost, lookupCount int, results []chain.Result, height uint64) {
 	var coldCount, cachedCount int64
-	mayHaveReturn := lookupCount >= len(results)+returnLookups // Saves a cache miss on each settled operation.
+	mayHaveReturn := lookupCount >= len(results)+returnLookups
 	for index := range results {
-		result, operation := &results[index], &batch.Operations[index]
+		result := &results[index]
+		if result.Outcome == chain.OutcomeSettled && !result.IsRepeat() && !mayHaveReturn {
+			continue // Saves a cache miss on the operation.
+		}
+		operation := &batch.Operations[index]
 		switch {
 		case result.IsRepeat() && result.Original.Height+cachedHeights >= height && hasOnlyOriginalsKeys(operation, result):
 			cachedCount++

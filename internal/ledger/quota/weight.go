@@ -64,6 +64,9 @@ func ComputeCost(batch *chain.Batch) (cost Cost, operationCount int) {
 // countIdempotencyKeys counts the keys and aliases of operation and its legs that have their own record. An unused one
 // is looked up like a new ID, and a used one makes its operation a repeat.
 func countIdempotencyKeys(operation *chain.Operation) (count int) {
+	if !operation.HasKeysOrAlias() && operation.Kind != chain.KindGroup {
+		return 0
+	}
 	for range operation.IterateDistinctKeys() {
 		count++
 	}
@@ -75,6 +78,9 @@ func countIdempotencyKeys(operation *chain.Operation) (count int) {
 
 // countSecondKeys counts the keys of operation's precondition.
 func countSecondKeys(operation *chain.Operation) (count int) {
+	if operation.Precondition == "" {
+		return 0
+	}
 	for _, key := range operation.GetPrecondition().SecondKeys {
 		if key != "" {
 			count++
