@@ -79,7 +79,7 @@ func buildRandomBatch(random *rand.Rand, model map[string]string, changeCount in
 		if random.IntN(5) == 0 {
 			key = fmt.Sprintf("%c-hash-%03d", 'a'+random.IntN(3), random.IntN(1000))
 			model[key] = key
-			batch.PutHashed([]byte(key), []byte(key))
+			[]func(key, value []byte){batch.PutHashed, batch.PutDeferred}[random.IntN(2)]([]byte(key), []byte(key))
 		} else if random.IntN(4) == 0 {
 			batch.Delete([]byte(key))
 			delete(model, key)
@@ -207,6 +207,28 @@ func TestSmallCommitsReuseAndFillPages(t *testing.T) {
 		require.NoError(t, tree.Commit(&batch))
 	}
 	require.Less(t, len(storage.data), byteCount*5/4)
+}
+
+func TestDeferredKeysRewriteTheirSequencesOncePerManyCommits(t *testing.T) {
+	countWrittenBytes := func(put func(batch *Batch, key, value []byte)) int {
+		storage := new(meteredStorage)
+		tree, err := Open(storage)
+		require.NoError(t, err)
+		model := map[string]string{}
+		for index := range 5 * maxDeferredTrees {
+			var batch Batch
+			for sequence := range 100 {
+				key := fmt.Sprintf("%03d-%03d", sequence, index)
+				model[key] = strings.Repeat(key, 30)
+				put(&batch, []byte(key), []byte(model[key]))
+			}
+			require.NoError(t, tree.Commit(&batch))
+			requireScansMatch(t, tree, model, rand.New(rand.NewPCG(uint64(index), 0)))
+			requireEveryPageIsUsedOnce(t, tree)
+		}
+		return storage.writtenBytes
+	}
+	require.Less(t, 3*countWrittenBytes((*Batch).PutDeferred), countWrittenBytes((*Batch).Put))
 }
 
 func TestLockFileWaitsForTheHolder(t *testing.T) {

@@ -22,9 +22,18 @@ type Batch struct {
 // change deletes its key if its value is nil.
 type change struct {
 	pair
-	sequence int32
-	isHashed bool
+	sequence  int32
+	placement placement
 }
+
+// placement selects the tree that takes a key.
+type placement uint8
+
+const (
+	placementMain placement = iota
+	placementHashed
+	placementDeferred
+)
 
 // Put sets key to a value that is not nil. The batch keeps both slices.
 func (b *Batch) Put(key, value []byte) {
@@ -36,7 +45,16 @@ func (b *Batch) Put(key, value []byte) {
 // The key must never be deleted or get another value.
 func (b *Batch) PutHashed(key, value []byte) {
 	b.Put(key, value)
-	b.changes[len(b.changes)-1].isHashed = len(key) >= HashedKeyBytes
+	if len(key) >= HashedKeyBytes {
+		b.changes[len(b.changes)-1].placement = placementHashed
+	}
+}
+
+// PutDeferred is Put for a key, not empty, that extends one of many ascending sequences, which is cheaper in small
+// commits. The key must never be deleted or get another value.
+func (b *Batch) PutDeferred(key, value []byte) {
+	b.Put(key, value)
+	b.changes[len(b.changes)-1].placement = placementDeferred
 }
 
 // Delete removes key, if it exists.
@@ -96,9 +114,12 @@ func (t *Tree) commitChanges(changes []change) error {
 	if t.mirror == 0 {
 		newMirror = x.reserveMirror()
 	}
-	changes = x.writeRuns(changes)
-	t.prefetchChangedNodes(changes)
-	x.next.root = x.writeRoot(x.rewriteNode(t.header.root, changes))
+	changes = x.addRunList(x.writeDeferred(x.writeRuns(changes)))
+	x.next.root = t.header.root
+	if len(changes) > 0 {
+		t.prefetchChangedNodes(changes)
+		x.next.root = x.writeRoot(x.rewriteNode(t.header.root, changes))
+	}
 	if err := x.finish(); err != nil || newMirror == 0 {
 		return err
 	}

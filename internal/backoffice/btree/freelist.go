@@ -127,7 +127,8 @@ func (x *transaction) writeFreeList() {
 	data := codec.Encode(x.freeList)
 	page := x.allocatePages(countPages(len(data)))
 	x.free = mergeRanges(x.free)
-	x.freeList.EncodeTo(&codec.Writer{Buffer: data[:0]})
+	encoded := codec.Encode(x.freeList)
+	clear(data[copy(data, encoded):])
 	x.next.freeList = x.writePages(page, data)
 }
 

@@ -34,7 +34,7 @@ func requireEveryPageIsUsedOnce(t require.TestingT, tree *Tree) {
 		}
 	}
 	addNode(tree.header.root)
-	for root := range tree.runs.iterateRoots {
+	for _, root := range slices.AppendSeq(slices.Clip(tree.runs.deferredRoots), tree.runs.iterateRoots) {
 		addNode(root)
 	}
 	addPages(tree.header.freeList)
@@ -50,7 +50,7 @@ func requireEveryPageIsUsedOnce(t require.TestingT, tree *Tree) {
 	require.Equal(t, []pageRange{{0, tree.header.pageCount}}, mergeRanges(ranges))
 }
 
-const hashedKeyStart = "h"
+const immutableKeyStart = "h"
 
 // drawKey returns keys that are often prefixes of each other. The long ones make a deep tree of few keys.
 func drawKey(t *rapid.T) string {
@@ -64,16 +64,20 @@ func drawBatch(t *rapid.T, model map[string]string) *Batch {
 	if rapid.IntRange(0, 4).Draw(t, "deletes a prefix") == 0 {
 		prefix := drawKey(t)
 		maps.DeleteFunc(model, func(key, _ string) bool {
-			isDeleted := strings.HasPrefix(key, prefix) && !strings.HasPrefix(key, hashedKeyStart)
+			isDeleted := strings.HasPrefix(key, prefix) && !strings.HasPrefix(key, immutableKeyStart)
 			if isDeleted {
 				batch.Delete([]byte(key))
 			}
 			return isDeleted
 		})
 	}
-	for range rapid.IntRange(0, 10).Draw(t, "hashed key count") {
-		key := hashedKeyStart + drawKey(t) + "12345678"
-		batch.PutHashed([]byte(key), []byte(key))
+	for range rapid.IntRange(0, 10).Draw(t, "immutable key count") {
+		key := immutableKeyStart + drawKey(t) + "12345678"
+		if rapid.Bool().Draw(t, "is hashed") {
+			batch.PutHashed([]byte(key), []byte(key))
+		} else {
+			batch.PutDeferred([]byte(key), []byte(key))
+		}
 		model[key] = key
 	}
 	for range rapid.IntRange(0, 40).Draw(t, "change count") {
@@ -92,8 +96,8 @@ func drawBatch(t *rapid.T, model map[string]string) *Batch {
 
 func checkQueries(t *rapid.T, tree *Tree, model map[string]string) {
 	bound := drawKey(t)
-	if rapid.Bool().Draw(t, "queries hashed keys") {
-		bound = hashedKeyStart + bound + "12345678"
+	if rapid.Bool().Draw(t, "queries immutable keys") {
+		bound = immutableKeyStart + bound + "12345678"
 	}
 	prefix := bound[:rapid.IntRange(0, min(len(bound), HashedKeyBytes+1)).Draw(t, "prefix bytes")]
 	var expectedBelow, expectedFrom, actual []string
@@ -126,7 +130,7 @@ func checkCommitsAgainstMap(t *rapid.T) {
 	tree, err := Open(storage)
 	require.NoError(t, err)
 	model := map[string]string{}
-	for range rapid.IntRange(1, 20).Draw(t, "commit count") {
+	for range rapid.IntRange(1, 30).Draw(t, "commit count") {
 		previous := maps.Clone(model)
 		batch := drawBatch(t, model)
 		storage.remainingCalls = rapid.IntRange(0, 10).Draw(t, "calls up to a power loss")

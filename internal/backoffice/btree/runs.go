@@ -58,20 +58,48 @@ func (m merge) EncodeTo(w *codec.Writer) {
 	w.PutBytes32(m.nextKey)
 }
 
-// runList holds all runs of a commit. It is not modified.
+func readMerge(r *codec.Reader) merge {
+	m := merge{codec.ReadList(r, 1, readRun), readRun(r), r.ReadBytes32()}
+	if len(m.inputs) == 0 {
+		r.Fail("a merge has no inputs")
+	}
+	return m
+}
+
+// runList holds the trees of a commit besides the main one. Its slices are not modified.
 type runList struct {
-	// firstBytes holds the first byte of every hashed key.
-	firstBytes []byte
-	idleRuns   []run
-	merges     []merge
+	// hashedFirstBytes and deferredFirstBytes hold the first byte of every such key.
+	hashedFirstBytes, deferredFirstBytes []byte
+	idleRuns                             []run
+	merges                               []merge
+	deferredRoots                        []reference
+	deferredBytes                        uint64
+}
+
+func addFirstByte(firstBytes, key []byte) []byte {
+	if slices.Contains(firstBytes, key[0]) {
+		return firstBytes
+	}
+	return append(slices.Clip(firstBytes), key[0])
 }
 
 func (l runList) EncodeTo(w *codec.Writer) {
-	w.PutBytes32(l.firstBytes)
+	w.PutBytes32(l.hashedFirstBytes)
+	w.PutBytes32(l.deferredFirstBytes)
 	codec.PutList(w, l.idleRuns)
 	codec.PutList(w, l.merges)
+	codec.PutList(w, l.deferredRoots)
+	w.PutUint64(l.deferredBytes)
 }
 
+func readRunList(r *codec.Reader) runList {
+	return runList{
+		r.ReadBytes32(), r.ReadBytes32(), codec.ReadList(r, 1, readRun), codec.ReadList(r, 1, readMerge),
+		codec.ReadList(r, referenceBytes, readReference), r.ReadUint64(),
+	}
+}
+
+// iterateRoots yields the roots of the runs.
 func (l *runList) iterateRoots(yield func(reference) bool) {
 	yieldRuns := func(runs ...run) bool {
 		return !slices.ContainsFunc(runs, func(r run) bool { return !yield(r.root) })
@@ -85,47 +113,49 @@ func (l *runList) iterateRoots(yield func(reference) bool) {
 func (t *Tree) loadRunList() error {
 	key := []byte(runListKey)
 	return t.scanTrees([]reference{t.header.root}, scan{key, key, +1, func(_, value []byte) (_ bool, err error) {
-		t.runs, err = codec.Decode(value, func(r *codec.Reader) runList {
-			return runList{r.ReadBytes32(), codec.ReadList(r, 1, readRun), codec.ReadList(r, 1, func(r *codec.Reader) merge {
-				return merge{codec.ReadList(r, 1, readRun), readRun(r), r.ReadBytes32()}
-			})}
-		})
-		if err != nil || slices.ContainsFunc(t.runs.merges, func(m merge) bool { return len(m.inputs) == 0 }) {
-			return false, fmt.Errorf("%w: the list of runs is invalid", ErrDamaged)
+		if t.runs, err = codec.Decode(value, readRunList); err != nil {
+			return false, fmt.Errorf("%w: the list of runs has a %w", ErrDamaged, err)
 		}
 		return false, nil
 	}})
 }
 
-// writeRuns stores the hashed ones of changes, which are sorted, and returns the changes to the main tree.
+// addRunList adds the list of runs to sorted changes, if it has changed.
+func (x *transaction) addRunList(changes []change) []change {
+	key, encoded := []byte(runListKey), codec.Encode(x.runs)
+	if bytes.Equal(encoded, codec.Encode(x.tree.runs)) {
+		return changes
+	}
+	return slices.Insert(changes, countChangesBelow(changes, key), change{pair: pair{key, encoded}})
+}
+
+// writeRuns stores the hashed ones of changes, which are sorted, and returns the others.
 func (x *transaction) writeRuns(changes []change) []change {
 	added := runBuilder{transaction: x}
-	firstBytes := slices.Clone(x.runs.firstBytes)
 	changes = slices.DeleteFunc(changes, func(next change) bool {
-		if next.isHashed {
+		if next.placement == placementHashed {
 			added.addPair(next.pair)
-			if !slices.Contains(firstBytes, next.key[0]) {
-				firstBytes = append(firstBytes, next.key[0])
-			}
+			x.runs.hashedFirstBytes = addFirstByte(x.runs.hashedFirstBytes, next.key)
 		}
-		return next.isHashed
+		return next.placement == placementHashed
 	})
 	if added.keyCount == 0 {
 		return changes
 	}
 	// A transaction cannot read what it has written, so the new run joins a merge in a later one.
 	addedRun := added.finishRun()
-	x.runs = x.continueMerges(mergedKeysPerAddedKey*addedRun.keyCount + extraMergedKeys)
-	x.runs.firstBytes = firstBytes
+	x.continueMerges(mergedKeysPerAddedKey*addedRun.keyCount + extraMergedKeys)
 	x.runs.idleRuns = append(x.runs.idleRuns, addedRun)
-	key := []byte(runListKey)
-	return slices.Insert(changes, countChangesBelow(changes, key), change{pair: pair{key, codec.Encode(x.runs)}})
+	return changes
 }
 
 // continueMerges starts the merges that are due, and moves up to keyBudget keys, those of low tiers first.
-func (x *transaction) continueMerges(keyBudget uint64) (next runList) {
+func (x *transaction) continueMerges(keyBudget uint64) {
 	merges := slices.Clone(x.runs.merges)
 	idleRuns := slices.Clone(x.runs.idleRuns)
+	next := &x.runs
+	next.merges = nil
+	next.idleRuns = nil
 	slices.SortStableFunc(idleRuns, func(a, b run) int { return a.getTier() - b.getTier() })
 	for len(idleRuns) > 0 {
 		if len(idleRuns) >= mergeWidth && idleRuns[0].getTier() == idleRuns[mergeWidth-1].getTier() {
@@ -149,7 +179,6 @@ func (x *transaction) continueMerges(keyBudget uint64) (next runList) {
 			next.idleRuns = append(next.idleRuns, m.output)
 		}
 	}
-	return next
 }
 
 // continueMerge moves up to keyBudget keys, and releases the leaves that it has passed. A finished merge has no inputs.
@@ -172,31 +201,33 @@ func (x *transaction) continueMerge(m merge, keyBudget uint64) (next merge) {
 	x.err = cmp.Or(x.err, err)
 	next.output = output.finishRun()
 	for _, input := range m.inputs {
-		if input.root = x.writeRoot(x.trimBranch(input.root, next.nextKey)); next.nextKey != nil {
+		if input.root = x.writeRoot(x.trimTree(input.root, next.nextKey)); next.nextKey != nil {
 			next.inputs = append(next.inputs, input)
 		}
 	}
 	return next
 }
 
-// trimBranch is rewriteNode for the removal of the leaves that have only keys below firstKey, or of all for nil.
-func (x *transaction) trimBranch(target reference, firstKey []byte) (replacements []pair, level uint8) {
+// trimTree is rewriteNode for the removal of the leaves that have only keys below firstKey, or of all for nil.
+func (x *transaction) trimTree(target reference, firstKey []byte) (replacements []pair, level uint8) {
 	branch := x.takeNode(target)
+	if level = branch.getLevel(); level == 0 { // Only a tree of deferred keys has a leaf as its root.
+		return nil, 0
+	}
 	children := branch.listPairs()
 	removedCount := len(children)
 	if firstKey != nil {
 		removedCount = max(branch.countBelow(firstKey)-1, 0)
 	}
-	level = branch.getLevel()
 	for _, child := range children[:removedCount] {
 		if level > 1 {
-			x.trimBranch(decodeReference(child.value), nil)
+			x.trimTree(decodeReference(child.value), nil)
 		} else {
 			x.releasePages(decodeReference(child.value))
 		}
 	}
 	if children = children[removedCount:]; level > 1 && len(children) > 0 {
-		replacements, _ = x.trimBranch(decodeReference(children[0].value), firstKey)
+		replacements, _ = x.trimTree(decodeReference(children[0].value), firstKey)
 		children = append(replacements, children[1:]...)
 	}
 	return x.writeNodes(level, children, len(children)), level

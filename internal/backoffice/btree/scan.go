@@ -20,12 +20,16 @@ func (t *Tree) Get(key []byte) (value []byte, err error) {
 			return staged.value, nil
 		}
 	}
-	err = t.scanFile(scan{key, key, +1, func(foundKey, foundValue []byte) (bool, error) {
+	s := scan{key, key, +1, func(foundKey, foundValue []byte) (bool, error) {
 		if len(foundKey) == len(key) {
 			value = foundValue
 		}
 		return false, nil
-	}})
+	}}
+	// The main tree has all but the latest deferred keys, and no other tree has another value.
+	if err = t.scanTrees([]reference{t.header.root}, s); err == nil && value == nil {
+		err = t.scanFile(s)
+	}
 	return value, err
 }
 
@@ -48,10 +52,13 @@ type scan struct {
 	visit         Visitor
 }
 
-// scanFile runs s on the main tree and on the runs that may have its prefix.
+// scanFile runs s on the main tree and on the other trees that may have its prefix.
 func (t *Tree) scanFile(s scan) error {
 	roots := []reference{t.header.root}
-	if len(s.prefix) == 0 || slices.Contains(t.runs.firstBytes, s.prefix[0]) {
+	if len(s.prefix) == 0 || slices.Contains(t.runs.deferredFirstBytes, s.prefix[0]) {
+		roots = append(roots, t.runs.deferredRoots...)
+	}
+	if len(s.prefix) == 0 || slices.Contains(t.runs.hashedFirstBytes, s.prefix[0]) {
 		startedAt := time.Now()
 		isPrefetched := false
 		for root := range t.runs.iterateRoots {

@@ -37,7 +37,7 @@ func (t *Tree) Stage(batch *Batch) {
 	var hints [256]memorytree.PathHint // Keys with the same first byte often ascend.
 	for _, next := range batch.changes {
 		staged := newStagedPair(next.pair)
-		staged.isHashed = next.isHashed
+		staged.placement = next.placement
 		t.staged.SetHint(staged, &hints[staged.keyStart>>56])
 	}
 	t.stagedBytes += batch.byteCount + stagedPairBytes*len(batch.changes)

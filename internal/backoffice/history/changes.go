@@ -166,7 +166,7 @@ func (c *changes) addEntries(entries []Entry) error {
 		if err != nil {
 			return err
 		}
-		if c.batch.Put(buildEntryKey(entry.Account, entry.Cursor), encoded); entry.HeldAmount != 0 {
+		if c.batch.PutDeferred(buildEntryKey(entry.Account, entry.Cursor), encoded); entry.HeldAmount != 0 {
 			c.addHoldEvent(entry)
 		}
 	}

@@ -9,7 +9,8 @@ import (
 )
 
 // The first byte of each key, with the rest of the key and the value. Numbers are big-endian. The keys of
-// prefixUseKey, prefixLinkedUse and prefixReceived are those of btree.Batch.PutHashed.
+// prefixUseKey, prefixLinkedUse and prefixReceived are those of btree.Batch.PutHashed, and those of prefixEntry of
+// PutDeferred.
 const (
 	prefixState         = 's' // Nothing: State as JSON.
 	prefixAccount       = 'a' // Name: the latest balance and the currency.
