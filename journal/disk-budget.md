@@ -21,13 +21,14 @@ The shared refill therefore stays in the code, which the replay of protocol 4 ne
 
 ## Old IDs
 
-A failure now costs its bytes, like any operation. What an old ID really costs is time, so it is charged to `load`: 8 KiB for each lookup that may have read the disk. That holds one member with default quotas to about 1,500 a second, against 14,000.
+A failure now costs its bytes, like any operation. What an old ID really costs is time, so it is charged to `load`: 8 KiB for each record older than 4,096 blocks that an operation finds. That holds one member with default quotas to about 1,500 a second, against 14,000.
 
 | Option | Result |
 |---|---|
-| Count the records that the index has read | Exact, but each later optimization of the lookups would change consensus |
+| Count the reads of the index | Each later optimization of the lookups would change consensus |
 | Refuse a signer's further operations after some hundred old IDs in a block | A hard bound, but the lookups run in parallel before execution, and clients of release 0.3.0 do not retry an unknown refusal |
-| **Derive the count from the results** | Chosen. A refusal hides whether its ID was used, so it pays as if it was old |
+| Derive the worst case from the results | Tried first. A refusal, a rejected return and a repeat with an alias hide the age of their records, so they paid as if all were old. That is what an honest firm sends after a stall: in the audit's 45 s stall, 25,961 operations had no answer three minutes later |
+| **Count the old records that the operation's keys have** | Chosen. It depends only on the state, and the lookups have already found them |
 
 The charge follows the block, so the worst single block is bounded by `signer_block_operations`. That limit counted a payment with two keys and an alias once, and a return with its ten lookups once. It now counts lookups.
 A batch of cancels paid no load when its signer had none, which admitted a million old IDs at full speed; it pays for them in cancels.

@@ -300,7 +300,7 @@ func (r *blockRun) finishBlock(input Input) (err error) {
 	next := r.state
 	hasNewRules := r.rules != next.registry.governance
 	if r.protocol.HasQuotas {
-		next.usage = r.selection.finishUsage(r.Results)
+		next.usage = r.selection.finishUsage(r)
 	}
 	if r.protocol.HasQuotaRelief && hasNewRules {
 		next.usage = next.usage.ClampToLimits(next.registry.governance, r.rules)

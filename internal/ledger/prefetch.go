@@ -6,6 +6,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
 	"github.com/wickerline/wickerline/internal/ledger/prepared"
+	"github.com/wickerline/wickerline/internal/ledger/quota"
 )
 
 // prefetchedRecords holds the newest record before a block of the keys in idLog that its operations read besides their
@@ -82,4 +83,34 @@ func (p prefetchedRecords) selectRecords(keys []idindex.Key) (records map[int]id
 		}
 	}
 	return records, true
+}
+
+// countOldRecords returns how many identifiers and related keys of signer's operation, at index in the block, had a
+// record older than quota.CachedHeights before the block. It is part of protocol 5, and so is listRelatedKeys.
+func countOldRecords(r *blockRun, index int, signer string, operation *chain.Operation) (count int) {
+	countPosition := func(position chain.Position) {
+		if position.Height+quota.CachedHeights < r.state.height {
+			count++
+		}
+	}
+	countIdentifier := func(keyIndex int) {
+		for _, kind := range [...]int{idLog, cancelLog} {
+			if record, found := r.logs[kind].earlier[keyIndex]; found {
+				countPosition(record.Position)
+			}
+		}
+	}
+	countIdentifier(index)
+	for keyIndex, end := r.ledger.buffers.getFurtherRange(index); keyIndex < end; keyIndex++ {
+		countIdentifier(keyIndex)
+	}
+	for _, key := range listRelatedKeys(signer, operation) {
+		if record := r.prefetched[key]; record != nil {
+			countPosition(record.Position)
+		}
+	}
+	if result := &r.Results[index]; count == 0 && result.IsRepeat() { // Such as a withdraw that has found its group.
+		countPosition(result.Original)
+	}
+	return count
 }

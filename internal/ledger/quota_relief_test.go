@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/ledger/quota"
 )
 
@@ -63,4 +64,43 @@ func TestListedHoldsCostMoreLoadThanThoseOfProtocolV2(t *testing.T) {
 		}
 		require.Len(t, h.proposeBlock(batches...), expectedCount)
 	}
+}
+
+// After a stall, an honest firm sends these operations in bulk.
+func TestRetriesAndFailuresPayForDiskReadsOnlyIfTheyFindOldRecords(t *testing.T) {
+	h := newSmallHarness(t, Options{})
+	measureLoad := func(signer string, operation chain.Operation) float64 {
+		h.timeMs += 2000 // The bucket refills.
+		batch, err := chain.SignBatchV2(h.chainID, signer, ledgertest.GetPaymentKey(signer), h.timeMs+30_000,
+			chain.BatchNonce{}, []chain.Operation{operation})
+		require.NoError(t, err)
+		require.Len(t, h.proposeBlock(batch), 1)
+		usedFraction := h.getUsedFraction(signer, quota.Load)
+		require.Positive(t, usedFraction)
+		return usedFraction * float64(quota.GetDefaults()[quota.LoadBurst])
+	}
+	const diskReadLoad = 8 << 10
+	payment := h.buildAliasedTransfer("first")
+	require.Equal(t, chain.OutcomeSettled, h.submitV2(firmA, payment).Outcome)
+	excessiveReturn := mustBuild(chain.BuildReturn(testUUID, h.timeMs, payment, 1))
+	excessiveReturn.CheckedThroughMs = h.timeMs
+	require.Equal(t, chain.OutcomeSettled, h.submitV2(firmB, excessiveReturn).Outcome)
+	excessiveReturn.ID = chain.FormatGeneratedID(excessiveReturn.CreatedAtMs, [10]byte{})
+	require.Less(t, measureLoad(firmA, payment), float64(diskReadLoad), "a retry")
+	require.Less(t, measureLoad(firmB, excessiveReturn), float64(diskReadLoad), "a rejected return")
+	refused := h.buildAliasedTransfer("refused")
+	refused.CreatedAtMs += 3600_000
+	require.Less(t, measureLoad(firmA, refused), float64(diskReadLoad), "a refusal")
+
+	for range quota.CachedHeights {
+		h.commitInput(Input{})
+	}
+	require.Greater(t, measureLoad(firmA, payment), float64(2*diskReadLoad), "an old ID with its alias")
+	recent := h.buildAliasedTransfer("second")
+	require.Equal(t, chain.OutcomeSettled, h.submitV2(firmA, recent).Outcome)
+	recent.Alias = payment.Alias
+	require.Greater(t, measureLoad(firmA, recent), float64(diskReadLoad), "a recent ID with an old alias")
+	h.writeCheckpoint()
+	measureLoad(firmA, payment)
+	h.restart() // The replay reads the records from disk, and must reach the same hash.
 }

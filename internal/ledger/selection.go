@@ -210,15 +210,17 @@ func selectBatchLog(batch *chain.Batch) int {
 	return idLog
 }
 
-// finishUsage returns the buckets after the block, whose batches gave results.
-func (s *Selection) finishUsage(results []chain.Result) quota.Usage {
+// finishUsage returns the buckets after the block, which r has executed.
+func (s *Selection) finishUsage(r *blockRun) quota.Usage {
+	start := 0
 	for index, batch := range s.input.Batches {
-		if batchResults := results[:len(batch.Operations)]; s.state.getProtocol().HasDiskBudget {
-			s.meter.ChargeLookups(batch, s.signerCosts[index], prepared.CountLookups(batch), batchResults, s.input.Height)
+		if batchResults := r.Results[start:][:len(batch.Operations)]; s.state.getProtocol().HasDiskBudget {
+			s.meter.ChargeLookups(batch, s.signerCosts[index], prepared.CountLookups(batch), batchResults,
+				func(offset int) int { return countOldRecords(r, start+offset, batch.Signer, &batch.Operations[offset]) })
 		} else {
 			s.meter.ChargeWaste(batch.Signer, s.signerCosts[index], batchResults)
 		}
-		results = results[len(batch.Operations):]
+		start += len(batch.Operations)
 	}
 	return s.meter.Finish()
 }

@@ -29,8 +29,8 @@ func newBudgetRules() *defaultRules {
 // stream is one firm's transfers of 250 bytes, in batches of at most 100.
 type stream struct {
 	perSecond, backlog, wastedPercent int
-	// height is that of every block. The repeats have their originals at height 1.
-	height uint64
+	// oldRecordCount is that of each repeat.
+	oldRecordCount int
 }
 
 // runBlocks commits what fits, at 10 blocks a second, and returns the largest backlog of the first stream.
@@ -53,7 +53,9 @@ func runBlocks(seconds int, streams ...*stream) (maxBacklog int) {
 				if s.wastedPercent > 0 {
 					results = append(repeatedResults[:s.wastedPercent:s.wastedPercent], results[s.wastedPercent:]...)
 				}
-				chargePenalties = append(chargePenalties, func() { meter.ChargeLookups(batch, cost, CountLookups(batch), results, s.height) })
+				chargePenalties = append(chargePenalties, func() {
+					meter.ChargeLookups(batch, cost, CountLookups(batch), results, func(int) int { return s.oldRecordCount })
+				})
 				s.backlog -= count
 			}
 		}
@@ -101,7 +103,7 @@ func TestDefaultsLimitOneFirmInAQuietNetwork(t *testing.T) {
 	runBlocks(60, flood, &stream{perSecond: 4000})
 	require.Less(t, offeredCount-flood.backlog, 60*35_000)
 
-	flood = &stream{backlog: offeredCount, wastedPercent: 100, height: 2 + cachedHeights}
+	flood = &stream{backlog: offeredCount, wastedPercent: 100, oldRecordCount: 1}
 	runBlocks(600, flood)
 	require.Less(t, offeredCount-flood.backlog, 600*1600, "old IDs")
 }

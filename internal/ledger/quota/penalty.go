@@ -6,14 +6,14 @@ import "github.com/wickerline/wickerline/chain"
 // executing it. See journal/disk-budget.md.
 
 const (
-	// coldLookupWeight counts toward Load for an identifier whose record may be on disk only: two pages.
+	// coldLookupWeight counts toward Load for a record that may be on disk only: two pages.
 	coldLookupWeight = 8 << 10
 	// coldCancelWeight replaces it for a batch that pays from Cancels alone.
 	coldCancelWeight = 64
 	// returnLookups are those of the original and of its eight possible earlier returns.
 	returnLookups = 9
-	// cachedHeights is the age in blocks, about four minutes under load, up to which a record counts as cached.
-	cachedHeights = 4096
+	// CachedHeights is the age in blocks, about four minutes under load, up to which a record counts as cached.
+	CachedHeights = 4096
 	// maxLookupDebtMs and maxWasteDebtMs bound the overdraft that a penalty causes, in time to refill.
 	maxLookupDebtMs = 5000
 	maxWasteDebtMs  = 1000
@@ -21,25 +21,22 @@ const (
 	wasteFactor = 16
 )
 
-// ChargeLookups takes the penalty for the records that batch, which has cost, may have read in the block at height.
-// lookupCount is CountLookups(batch).
-func (m *Meter) ChargeLookups(batch *chain.Batch, cost Cost, lookupCount int, results []chain.Result, height uint64) {
+// ChargeLookups takes the penalty for the records that batch, which has cost, has read. lookupCount is
+// CountLookups(batch). countOldRecords returns how many of those of the operation at index are older than CachedHeights.
+func (m *Meter) ChargeLookups(
+	batch *chain.Batch, cost Cost, lookupCount int, results []chain.Result, countOldRecords func(index int) int,
+) {
 	var coldCount, cachedCount int64
-	mayHaveReturn := lookupCount >= len(results)+returnLookups
+	mayHaveReturn := lookupCount >= len(results)+returnLookups // Saves a cache miss on each settled operation.
 	for index := range results {
 		result := &results[index]
-		if result.Outcome == chain.OutcomeSettled && !result.IsRepeat() && !mayHaveReturn {
-			continue // Saves a cache miss on the operation.
-		}
-		operation := &batch.Operations[index]
-		switch {
-		case result.IsRepeat() && result.Original.Height+cachedHeights >= height && hasOnlyOriginalsKeys(operation, result):
-			cachedCount++
-		case result.IsRepeat() || result.Outcome == chain.OutcomeRefused, // A refusal hides whether the ID was used.
-			result.Outcome == chain.OutcomeRejected && operation.Payload != "": // Its legs or its original may be old.
-			coldCount += int64(countOperationLookups(operation))
-		case mayHaveReturn && operation.Kind == chain.KindReturn:
-			coldCount++
+		// Any other new success has found no record, or only that of an open hold.
+		if result.IsRepeat() || !result.Outcome.IsSuccess() || mayHaveReturn && batch.Operations[index].Kind == chain.KindReturn {
+			oldCount := countOldRecords(index)
+			coldCount += int64(oldCount)
+			if oldCount == 0 && result.IsRepeat() {
+				cachedCount++
+			}
 		}
 	}
 	penalty := Cost{Load: coldLookupWeight*coldCount + repeatWeight*cachedCount}
@@ -47,12 +44,6 @@ func (m *Meter) ChargeLookups(batch *chain.Batch, cost Cost, lookupCount int, re
 		penalty = Cost{Cancels: min(cost[Cancels], 1) * coldCancelWeight * coldCount}
 	}
 	m.chargePenalty(batch.Signer, penalty, maxLookupDebtMs)
-}
-
-// hasOnlyOriginalsKeys reports whether no identifier of a repeated operation can be older than its original.
-func hasOnlyOriginalsKeys(operation *chain.Operation, result *chain.Result) bool {
-	isEqual := operation.Kind != chain.KindCancel && (result.Outcome.IsSuccess() || result.Outcome == chain.OutcomeRejected)
-	return operation.Alias.Key == "" && (isEqual || !operation.HasKeys())
 }
 
 // CountLookups returns the most identifiers and originals that the operations of batch look up. From protocol 5 on, the
