@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
@@ -33,6 +34,8 @@ var ErrNoEncryptionKey = errors.New("the client lacks the encryption key")
 // keyDirectory is the members' proven encryption keys at one time.
 type keyDirectory struct {
 	requestedAt time.Time
+	// refreshLead, up to half of keyRefreshAge, spreads the reads of clients that have started together.
+	refreshLead time.Duration
 	members     map[string]Member
 	protocol    chain.Protocol
 	// keys holds the results of findKey, each of which costs a field inversion.
@@ -87,7 +90,7 @@ func (e *encryptor) getDirectory(receivedAt time.Time) *keyDirectory {
 // fetchDirectory reads the keys. Concurrent calls share one read, which Config.Timeout bounds.
 func (e *encryptor) fetchDirectory(ctx context.Context) error {
 	result := e.fetches.DoChan("", func() (any, error) {
-		directory := &keyDirectory{requestedAt: time.Now()}
+		directory := &keyDirectory{requestedAt: time.Now(), refreshLead: rand.N(keyRefreshAge / 2)}
 		members, err := e.client.ListMembers(WithMaxStaleness(e.client.ctx, e.client.config.MaxBlockAge))
 		if err != nil {
 			return nil, fmt.Errorf("read the members' encryption keys: %w", err)
@@ -168,7 +171,7 @@ func (e *encryptor) tryEncrypt(operation *Operation, receivedAt time.Time) (isDo
 	if directory == nil {
 		return false, nil
 	}
-	if receivedAt.Sub(directory.requestedAt) > keyRefreshAge {
+	if receivedAt.Sub(directory.requestedAt) > keyRefreshAge-directory.refreshLead {
 		e.startRefresh()
 	}
 	ownKey, _ := directory.findKey(config.Signer)

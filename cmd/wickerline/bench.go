@@ -109,7 +109,7 @@ func addPlanFlags(command *cobra.Command, plan *bench.Plan) {
 	command.MarkFlagsMutuallyExclusive("workload", "scenario")
 	command.PreRun = func(*cobra.Command, []string) {
 		if !flags.Changed("warm-up") {
-			plan.WarmUp = bench.ComputeDefaultWarmUp(plan.ValidatorCount)
+			plan.WarmUp = bench.ComputeDefaultWarmUp(plan.ValidatorCount + plan.ParticipantCount)
 		}
 	}
 }

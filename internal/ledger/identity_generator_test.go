@@ -72,6 +72,12 @@ func (g *generator) selectBatchVersion(batch *chain.Batch, timeMs int64) *chain.
 		operations[index] = g.addRandomAlias(batch.Signer, operations[index])
 		operations[index].CheckedThroughMs = pickElement(g.random, timeMs, timeMs, timeMs, timeMs, timeMs, timeMs-1,
 			timeMs-modelRetentionMs, timeMs-modelRetentionMs-1, 0)
+		if hold := operations[index]; hold.Kind == chain.KindHold && g.random.IntN(8) == 0 {
+			operations = append(operations, chain.Operation{
+				Kind: chain.KindCancel, ID: hold.ID, CreatedAtMs: hold.CreatedAtMs, Keys: hold.Keys, Alias: hold.Alias,
+				CheckedThroughMs: timeMs,
+			})
+		}
 		// Few groups execute, so a withdraw of a random one would seldom meet an outcome or precede an execution.
 		if group := operations[index]; group.Kind == chain.KindGroup && g.hasWithdraws && g.random.IntN(2) == 0 {
 			operations = append(operations, mustBuild(chain.BuildWithdraw(timeMs, batch.Signer, group)))

@@ -30,7 +30,7 @@ const (
 )
 
 // sizeForWorkload gives each member the volume of its mean rate. It raises the block size, unless the plan has one, and
-// the other quotas of all members, if the defaults do not carry the peak. One member may then send all of it.
+// the other quotas of all members, if the defaults do not carry the peak.
 func (p *Plan) sizeForWorkload(w *workload.Workload) {
 	peakRate := uint64(w.PeakRate)
 	blockOperations := peakRate / minBlocksPerSecond
@@ -49,10 +49,10 @@ func (p *Plan) sizeForWorkload(w *workload.Workload) {
 			p.Quotas = append(p.Quotas, chain.QuotaSetting{Member: member, Name: limit.String(), Value: value})
 		}
 	}
-	var busiestRate uint64
+	var busiestRate, totalRate uint64
 	for _, firm := range slices.Sorted(maps.Keys(w.RowCountByFirm)) {
 		meanRate := uint64(int64(w.RowCountByFirm[firm]) * 1000 / max(1000, w.DurationMs))
-		busiestRate = max(busiestRate, meanRate)
+		busiestRate, totalRate = max(busiestRate, meanRate), totalRate+meanRate
 		raiseQuota(firm, quota.VolumeRate, meanRate*volumePerTransfer, minVolumeRate)
 	}
 	raiseQuota("", quota.VolumeRate, minVolumeRate, 0)
@@ -63,7 +63,8 @@ func (p *Plan) sizeForWorkload(w *workload.Workload) {
 	}
 	if peakRate > maxDefaultRate || busiestRate > maxDefaultFirmRate {
 		load = max(load, peakRate*loadPerTransfer)
-		raiseQuota("", quota.SignerOperations, blockOperations, uint64(defaults[quota.SignerOperations]))
+		signerOperations := blockOperations * busiestRate / max(1, totalRate)
+		raiseQuota("", quota.SignerOperations, signerOperations, uint64(defaults[quota.SignerOperations]))
 		raiseQuota("", quota.BlockOperations, 2*blockOperations, uint64(defaults[quota.BlockOperations]))
 	}
 	raiseQuota("", quota.LoadRate, load, uint64(defaults[quota.LoadRate]))

@@ -124,6 +124,9 @@ func (s *session) startNetwork(ctx context.Context) (l *load, err error) {
 	if err == nil && s.plan.HasGateways {
 		err = l.startGateways(ctx)
 	}
+	if err == nil && s.plan.ParticipantCount > 0 {
+		err = l.derivePairKeys(ctx)
+	}
 	if err == nil {
 		err = l.warmUp(ctx)
 		l.waitUntilAllSign(ctx)

@@ -49,8 +49,7 @@ func TestQuotasOfAHighRateAreSetAndReported(t *testing.T) {
 	report := runPlan(t, plan)
 	require.Zero(t, report.CountPendingRows())
 	require.Subset(t, report.Settings, map[string]string{
-		"quota.load_per_second": "64000000", "quota.signer_block_operations": "15625",
-		"genesis.max_block_bytes": "4000000",
+		"quota.load_per_second": "64000000", "genesis.max_block_bytes": "4000000",
 	})
 }
 
@@ -70,6 +69,7 @@ func TestPlanIsSizedForItsWorkload(t *testing.T) {
 		{Name: "disk_budget", Value: (650_000+2*minVolumeRate)*8*86_400 + replayBytes},
 	}, plan.Quotas)
 	require.Equal(t, chain.MaxBlockBytesLimit, sizePlan(Plan{}, 1_000_000).MaxBlockBytes)
+	require.Contains(t, sizePlan(Plan{}, 100_100).Quotas, chain.QuotaSetting{Name: "signer_block_operations", Value: 12_499})
 	require.Equal(t, 3<<20, sizePlan(Plan{MaxBlockBytes: 3 << 20}, 125_000).MaxBlockBytes)
 	singlySigned := Plan{ValidatorCount: 1, MaxBatchOperations: 1}
 	singlySigned.sizeForWorkload(&workload.Workload{DurationMs: 1000, RowCountByFirm: map[string]int{"firm-000": 10_000}})

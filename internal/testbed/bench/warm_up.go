@@ -4,9 +4,12 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
@@ -21,15 +24,37 @@ const (
 	signingTimeout = 30 * time.Second
 
 	minDefaultWarmUp, maxDefaultWarmUp = 3 * time.Second, 18 * time.Second
-	warmUpPerValidator                 = 150 * time.Millisecond
+	warmUpPerMember                    = 150 * time.Millisecond
 	// A longer warm-up repeats the workload's first mirroredMs, which precede a scenario's fault or burst.
 	mirroredMs, maxRampMs = 9000, 5000
 )
 
-// ComputeDefaultWarmUp returns the length of the warm-up for validatorCount validators. A validator's heap reaches its
-// size after about 15 s of load, and many validators lack the spare CPU for those page faults. See journal/cpu.md.
-func ComputeDefaultWarmUp(validatorCount int) time.Duration {
-	return min(max(time.Duration(validatorCount)*warmUpPerValidator, minDefaultWarmUp), maxDefaultWarmUp)
+// ComputeDefaultWarmUp returns the length of the warm-up for memberCount members. A heap reaches its size after about
+// 15 s of load, and a machine with many members lacks the spare CPU for those page faults. See journal/cpu.md.
+func ComputeDefaultWarmUp(memberCount int) time.Duration {
+	return min(max(time.Duration(memberCount)*warmUpPerMember, minDefaultWarmUp), maxDefaultWarmUp)
+}
+
+// derivePairKeys has each client derive the keys that it shares with its payees, as one that has run for a while has.
+// With 1,000 members, most rows would otherwise cost the generator a key agreement.
+func (l *load) derivePairKeys(ctx context.Context) error {
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	isDerived := map[[2]string]bool{}
+	err := l.workload.VisitTransfers(func(transfer *workload.Transfer) error {
+		pair := [2]string{transfer.GetFirm(), chain.GetAccountFirm(transfer.Credit)}
+		if firm := l.firms[pair[0]]; firm != nil && transfer.Memo != "" && !isDerived[pair] {
+			isDerived[pair] = true
+			operation := client.NewTransfer(transfer.Debit, transfer.Credit, 1, transfer.Currency)
+			operation.Memo = transfer.Memo
+			workers.Go(func() error {
+				_, _ = firm.EncryptDetails(ctx, operation) // The row's submission reports any error.
+				return nil
+			})
+		}
+		return ctx.Err()
+	})
+	return errors.Join(err, workers.Wait())
 }
 
 // warmUp opens the congestion windows and lets the validators measure their links. It mirrors the workload's first
