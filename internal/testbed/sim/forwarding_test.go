@@ -173,3 +173,25 @@ func TestOneRequestGetsResultsFromManyEarlierBlocks(t *testing.T) {
 	s.runFor(2400 * time.Millisecond)
 	require.GreaterOrEqual(t, s.coverage["forwarded results"]-resultCount, len(batches))
 }
+
+func TestSignerBeyondTheWindowDelaysNoOtherSigner(t *testing.T) {
+	s := startCrawl(t)
+	s.clients.stopLoad()
+	for range 150 {
+		require.NoError(t, s.origin.submit(s.clients.buildLargeBatch(0, 20)))
+	}
+	small := s.clients.buildLargeBatch(1, 1)
+	s.runFor(100 * time.Millisecond)
+	require.NoError(t, s.origin.submit(small))
+	s.waitUntil("the small signer's batch commits", 2500*time.Millisecond, func() bool { return s.hasOutcome(small) })
+}
+
+func TestSilenceOfLinksThatAreKnownToBeSlowDoesNotEndForwarding(t *testing.T) {
+	s := startCrawl(t)
+	s.runFor(3 * time.Second)
+	s.addLinkFault(linkFault{selects: crossesSlowLink, delay: 4 * time.Second})
+	for range 12 {
+		s.runFor(500 * time.Millisecond)
+		require.True(t, s.isForwarding())
+	}
+}

@@ -34,8 +34,9 @@ const (
 	maxHealedBytes = creditBytes / 2
 	// minTipAge tells a slow site from a validator whose neighbors have working links, and so deliver every block.
 	minTipAge = 900 * time.Millisecond
-	// silenceTimeout without a frame from another site means that the links are cut.
-	silenceTimeout = 1500 * time.Millisecond
+	// silenceTimeout without a frame from another site means that the links are cut. Once a frame has arrived that long
+	// after their failure, they are known to be slow, and slowSilenceTimeout applies.
+	silenceTimeout, slowSilenceTimeout = 1500 * time.Millisecond, 10 * time.Second
 	// After resultTimeout without any result the validator refuses submissions for retryDelay, as if it could not
 	// forward. That happens when the epoch has changed, since it cannot verify the new one's commits.
 	resultTimeout = 20 * time.Second
@@ -82,6 +83,7 @@ type Forwarder struct {
 
 	isActive      atomic.Bool
 	wasIsolated   bool
+	isolatedAt    time.Duration
 	inactiveUntil time.Duration
 	// recent holds the batches of the last onsetPeriod that went to the local pool.
 	recent      []recentBatch
@@ -171,6 +173,9 @@ func (f *Forwarder) Advance(view component.View, isReady bool, pool LocalPool) (
 	f.trimRecent(view.Now)
 	if f.wasIsolated && !f.peers.Throttle.IsIsolated() {
 		f.sender.resetTimeouts(view.Now)
+	} else if !f.wasIsolated && f.peers.Throttle.IsIsolated() {
+		f.isolatedAt = view.Now
+		f.sender.resetWindow(view.Epoch)
 	}
 	f.wasIsolated = f.peers.Throttle.IsIsolated()
 	if len(f.pending) > 0 && view.Now >= f.waitingSince+resultTimeout {
@@ -187,7 +192,7 @@ func (f *Forwarder) Advance(view component.View, isReady bool, pool LocalPool) (
 	f.sender.expireRequests(view)
 	if f.IsActive() {
 		f.sendNotice(view)
-		f.sender.sendRequests(view, f.expireBatch)
+		f.sender.sendRequests(view, f.signerBytes, f.expireBatch)
 		return nil
 	}
 	for _, queued := range f.sender.takeQueue() {
@@ -221,7 +226,11 @@ func (f *Forwarder) shouldForward(view component.View, isReady bool) bool {
 		return false
 	}
 	return slices.ContainsFunc(f.peers.ListPeers(), func(p *peers.Peer) bool {
-		return f.sender.canServe(p) && view.Now < p.GetHeardAt()+silenceTimeout
+		timeout := silenceTimeout
+		if f.wasIsolated && p.GetHeardAt() >= f.isolatedAt+silenceTimeout {
+			timeout = slowSilenceTimeout
+		}
+		return f.sender.canServe(p) && view.Now < p.GetHeardAt()+timeout
 	})
 }
 

@@ -16,8 +16,12 @@ const (
 	requestBytes = 12 << 10
 	// A site's requests that are not full are spaced so that their commits take commitBytesPerSecond of all its links.
 	commitBytesPerSecond = 125_000
-	// The window bounds the unanswered bytes. It halves after a timeout, and grows by the answered bytes.
-	minWindowBytes, initialWindowBytes, maxWindowBytes = 4 * requestBytes, creditBytes / 4, creditBytes
+	// The window bounds the unanswered bytes. It starts at a member's share of siteWindowBytes, and halves after a timeout.
+	// Answers within targetLatency widen a window that is in use, and later ones narrow it. A link with a deep queue
+	// drops nothing, and a connection ends once its data has waited there for 13 s.
+	minWindowBytes, maxWindowBytes = requestBytes, creditBytes
+	siteWindowBytes                = 768 << 10
+	targetLatency                  = 4 * time.Second
 	// A repeated request adds to the congestion that has usually delayed it. So on slow links a site repeats at most
 	// siteRetryBytes plus half of the answered bytes before maxRequestTimeout.
 	siteRetryBytes = 128 << 10
@@ -61,7 +65,7 @@ type sender struct {
 	env   *component.Environment
 	peers *peers.Table
 
-	// queue holds the batches to send, oldest first. It may hold ended ones.
+	// queue holds the batches to send, each signer's oldest first. It may hold ended ones.
 	queue       []*pendingBatch
 	queuedBytes int
 	requests    []*request
@@ -79,7 +83,7 @@ type sender struct {
 
 func newSender(env *component.Environment, table *peers.Table, rotation int) sender {
 	return sender{
-		env: env, peers: table, records: map[string]*peerRecord{}, windowBytes: initialWindowBytes,
+		env: env, peers: table, records: map[string]*peerRecord{},
 		meanLatency: initialLatency, rotation: rotation,
 	}
 }
@@ -121,10 +125,14 @@ func (s *sender) releaseBatch(batch *pendingBatch) {
 func (s *sender) recordAnswer(now time.Duration, peer string, batch *pendingBatch) {
 	record := s.getRecord(peer)
 	record.hasAnswered = true
-	s.windowBytes = min(s.windowBytes+len(batch.Encoded), maxWindowBytes)
 	s.retriedBytes = max(0, s.retriedBytes-len(batch.Encoded)/2)
 	if r := batch.request; r != nil && r.peer == record {
 		s.meanLatency += (now - r.sentAt - s.meanLatency) / 8
+		if now-r.sentAt > targetLatency {
+			s.windowBytes = max(s.windowBytes-len(batch.Encoded)/2, minWindowBytes)
+		} else if s.unansweredBytes >= s.windowBytes/2 {
+			s.windowBytes = min(s.windowBytes+len(batch.Encoded), maxWindowBytes)
+		}
 	}
 }
 
@@ -135,6 +143,11 @@ func (s *sender) failPeer(now time.Duration, peer string) {
 			r.deadline, r.hasFailed = now, true
 		}
 	}
+}
+
+// resetWindow follows the failure of the links.
+func (s *sender) resetWindow(epoch *chain.Epoch) {
+	s.windowBytes = max(siteWindowBytes/len(epoch.GetSiteMembers(s.peers.Mesh.GetSite())), minWindowBytes)
 }
 
 // resetTimeouts follows the recovery of the links. The requests may wait behind those links' backlogs.
@@ -185,7 +198,8 @@ func (s *sender) expireRequests(view component.View) {
 }
 
 // sendRequests sends the queue as far as the window allows. It passes the batches without a further attempt to onExpired.
-func (s *sender) sendRequests(view component.View, onExpired func(*pendingBatch)) {
+// The signers with the fewest signerBytes go first, so that one beyond the links' capacity delays only itself.
+func (s *sender) sendRequests(view component.View, signerBytes map[string]int, onExpired func(*pendingBatch)) {
 	for len(s.queue) > 0 && s.unansweredBytes < s.windowBytes &&
 		(s.queuedBytes >= requestBytes || len(s.queue) >= wire.MaxForwardedBatches ||
 			s.env.HasReached(view.Now, s.nextPartialAt)) {
@@ -193,6 +207,7 @@ func (s *sender) sendRequests(view component.View, onExpired func(*pendingBatch)
 		if receiver == nil {
 			return
 		}
+		slices.SortStableFunc(s.queue, func(a, b *pendingBatch) int { return signerBytes[a.Signer] - signerBytes[b.Signer] })
 		if batches := s.takeBatches(onExpired); len(batches) > 0 {
 			s.sendRequest(view.Now, receiver.Name, batches)
 			s.nextPartialAt = view.Now + s.computeRequestInterval(view.Epoch)
@@ -215,7 +230,7 @@ func (s *sender) takeBatches(onExpired func(*pendingBatch)) (batches []*pendingB
 	for byteCount := 0; len(s.queue) > 0 && len(batches) < wire.MaxForwardedBatches; s.queue = s.queue[1:] {
 		switch batch := s.queue[0]; {
 		case batch.isEnded:
-		case len(batch.receivers) >= maxAttemptCount:
+		case len(batch.receivers) >= maxAttemptCount || batch.DeadlineMs < s.env.GetWallMs():
 			onExpired(batch)
 		case len(batches) > 0 && byteCount+len(batch.Encoded) > requestBytes:
 			return batches

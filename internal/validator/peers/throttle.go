@@ -18,6 +18,8 @@ const (
 	// isolatedProgressTimeout is the time in which an isolated validator learns over its slow links that the chain has
 	// advanced without it.
 	isolatedProgressTimeout = 5 * time.Second
+	// onsetDuration replaces that at first, while the links still hold what was sent before the throttle.
+	onsetDuration = 10 * time.Second
 	// From a margin of maxOnsetMargin the machines are too busy for late probes to show a failed link.
 	maxOnsetMargin = 400 * time.Millisecond
 )
@@ -74,7 +76,8 @@ func (t *Throttle) Advance(view component.View) {
 	wasIsolated := t.isIsolated
 	t.isIsolated = len(t.failedSites) > 0 && t.failedSites.CountIndexes() == len(mesh.epoch.Sites)-1 &&
 		mesh.self != component.NoValidator && t.hasQuorum(func(index int) bool {
-		return mesh.members[index] != nil && mesh.epoch.GetSiteIndex(index) != mesh.site
+		// Sessions time out in a deep queue, and few open again while the links are slow.
+		return (wasIsolated || mesh.members[index] != nil) && mesh.epoch.GetSiteIndex(index) != mesh.site
 	})
 	if t.isIsolated && !wasIsolated && view.Now >= t.onsetAt.GetOr(-liftDuration)+liftDuration {
 		t.onsetAt.Set(view.Now)
@@ -91,7 +94,7 @@ func (t *Throttle) Advance(view component.View) {
 func (t *Throttle) isChainIndependent(view component.View) bool {
 	if t.isIsolated {
 		// In an overload every site finds all its links late, and the chain needs them all.
-		isAtOnset := view.Now < t.onsetAt.GetOr(0)+isolatedProgressTimeout && t.table.GetMargin() < maxOnsetMargin &&
+		isAtOnset := view.Now < t.onsetAt.GetOr(0)+onsetDuration && t.table.GetMargin() < maxOnsetMargin &&
 			t.table.Links.areOtherSitesConnected()
 		return isAtOnset || t.table.IsFarBehind(view) && view.Now < t.networkProgressAt+isolatedProgressTimeout
 	}
