@@ -219,7 +219,7 @@ func writeReceiptView(w io.Writer, view operationView, receipt *client.Receipt, 
 	fields = append(fields, view.listStateFields()...)
 	proof := fmt.Sprintf("%d precommits", len(certificate.Signatures))
 	if certificate.Ancestry != nil {
-		proof = fmt.Sprintf("an ancestry proof from block %d", certificate.Ancestry.Descendant.Header.Height)
+		proof = "an ancestry proof"
 	}
 	return writeFields(w, append(append(fields, view.listFields()...),
 		"position", fmt.Sprintf("block %d, index %d", view.Position.Height, view.Position.Index),

@@ -1,7 +1,9 @@
 package operator_test
 
 import (
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,7 +35,13 @@ func TestRemovedValidatorIsNotReadyAndItsClientsReadElsewhere(t *testing.T) {
 		runCommand(t, append(showAccount, "--endpoint", network.Members[1].APIAddress)...),
 		"999999.00 EUR",
 	)
-	_, err = devnettest.RunCommand(t, append(showAccount, "--timeout", "1s")...)
+	// The command retries until its timeout, and on a busy machine the first refusal may take longer than a short one.
+	for timeout := time.Second; timeout <= 16*time.Second; timeout *= 2 {
+		_, err = devnettest.RunCommand(t, append(showAccount, "--timeout", timeout.String())...)
+		if require.Error(t, err); !strings.Contains(err.Error(), "has not answered") {
+			break
+		}
+	}
 	require.ErrorContains(t, err, "no longer in the validator set")
 }
 

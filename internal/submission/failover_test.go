@@ -246,3 +246,17 @@ func TestEndpointThatDropsOneBatchIsLeft(t *testing.T) {
 	n.runLoad(20 * time.Second)
 	require.Less(t, n.finishLoad(), n.machine.config.BatchLifetime/2+time.Second)
 }
+
+func TestValidatorThatIsUnreadyAfterAPauseIsLeftBehindALoadBalancer(t *testing.T) {
+	n := newFakeNetwork(t, 3, 1)
+	n.machine.SetPublishedEndpoints(n.now, nil)
+	n.isBalanced = true
+	n.runLoad(time.Second)
+	n.validators[0].isFrozen = true
+	n.runLoad(time.Second)
+	n.validators[0].isFrozen, n.validators[0].isNotReady = false, true
+	n.runLoad(blockInterval)
+	n.validators[1].isNotReady = true // The spare's.
+	n.runLoad(time.Second)
+	require.Less(t, n.finishLoad(), healthyLatency+700*time.Millisecond)
+}

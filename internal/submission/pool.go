@@ -159,6 +159,11 @@ func (p *pool) handleResponse(now time.Time, sender *session, response *Response
 	isBehindPing := isPingReply && response.Height+maxLagHeights < sender.pingHeight
 	switch failed := e.failure; {
 	case failed != nil:
+		if response.IsNotReady { // The present cause decides whether a spare can help.
+			failed.kind = failureUnavailable
+		} else if isBehindPing {
+			failed.kind = failureLagging
+		}
 		hasRecovered := !response.IsNotReady && !isBehindPing && response.Height >= failed.minHeight
 		if isPingReply && hasRecovered && !now.Before(p.getRetryTime(e)) {
 			e.failure, sender.lagHeight = nil, 0
