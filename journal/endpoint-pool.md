@@ -56,3 +56,13 @@ now gets the upload time that the last link showed.
 
 A permanent refusal sends the batch straight to another healthy endpoint. The refusing one is marked as down only if a receipt contradicts it. The single operations of a split batch have
 a window of 64 of their own. Beside 3,000 malformed operations, valid ones keep the healthy latency in the model; before, none had a receipt after 2 s.
+
+## A failure kept its first kind
+
+The test with a real proxy once timed out on a busy machine. The first validator had paused, and then said "not ready". Its failure kept the kind of the pause, for which no spare opens. Each reply to a ping now updates the kind.
+
+## One busy client
+
+A private transfer costs the submitting goroutine about 7 µs: 2.5 to check and encrypt, 1 to queue, and at most 3.3 to sign (a profile on a busy machine, with small batches). One goroutine therefore
+carries 62,500/s with half a core, and callers that need more use several. Signing outside the mutex was not built. The results of one block were the serial part: 4,000 to 12,000 receipts, each with its callback, are
+now verified and delivered by up to eight goroutines. That change was not timed by itself.

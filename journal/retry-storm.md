@@ -46,3 +46,14 @@ Simulator, 6 validators, `retry-storm` for 40 s at 1,500/s with processors 60 ti
 | Slow consensus accepts batches | 0 | 8.3 s | 4,206 | 3 | About 120,000 |
 
 With full blocks every 2 s at 600/s, the third cause moved 1,236 batches, and none without it.
+
+Real processes on a quiet machine with 32 cores: `bench --validators 12 --topology reference --scenario retry-storm --rate 70000 --duration 32s`, which offers 210,000/s from 10 to 30 s. Three
+alternating runs each. The later commit also has other work on the mempool and the ledger.
+
+| Commit | Receipts a second, from 30 to 35 s | Waiting at 35 s | Committed a second during the overload | Worst p99 of the 8 firms within an equal share |
+|---|---|---|---|---|
+| cf466f19, before | 155,354; 54,626; 72,875 | 0.6 to 1.0 million, and growing | No report: stopped after 55 s | |
+| 7101cdd3 | 146,369; 130,273; 126,747 | 1; 345,282; 178,630 | 182,099; 169,104; 178,361 | 1,995; 2,226; 2,529 ms |
+
+Every transfer then had its receipt, after 189,000 to 514,000 retries. The target of 90% of the highest rate and 1.5 s is missed: the network carries all 210,000/s for 11 to 15 s, and then falls to about 135,000/s
+before any call has timed out. So that fall is not the retries' doing.

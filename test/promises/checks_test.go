@@ -309,8 +309,14 @@ func checkProgress(r *record, report reporter) {
 			report("%s refused %v permanently: %s", s.Via, s.Operation.getKey(), s.Failure)
 		}
 	}
+	lastCauses := map[operationKey]string{}
+	for _, s := range r.Submissions {
+		if s.PendingCause != "" {
+			lastCauses[s.Operation.getKey()] = s.PendingCause
+		}
+	}
 	for _, o := range listUnresolved(r) {
-		report("%v has no definite answer", o.getKey())
+		report("%v has no definite answer; last: %s", o.getKey(), lastCauses[o.getKey()])
 	}
 }
 

@@ -76,7 +76,7 @@ type audit struct {
 	random     *rand.Rand // Used only to derive other sources.
 
 	censorPath     string // Empty unless a fault is censor.
-	submitters     sync.WaitGroup
+	submitters     callGroup
 	httpSlots      chan struct{}
 	idCounts       map[string]int
 	idCountMutex   sync.Mutex

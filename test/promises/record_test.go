@@ -63,8 +63,10 @@ type sighting struct {
 
 // submission is one attempt to submit an operation. Without Receipt and Failure its outcome is unknown.
 type submission struct {
-	Via       string
-	Operation operation
+	// PendingCause is the error of an SDK call that has ended without an outcome. No check depends on it.
+	PendingCause string
+	Via          string
+	Operation    operation
 	// KnownHeight is the highest height that any client had verified before the attempt.
 	KnownHeight uint64
 	Receipt     *receipt

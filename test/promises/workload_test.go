@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -23,6 +25,7 @@ const (
 	maxPlainAmount = 5
 	// maxHTTPSubmissions bounds the concurrent HTTP submissions; the SDK carries the rest.
 	maxHTTPSubmissions = 128
+	maxRetryRoundDelay = 5 * time.Second
 )
 
 var currencies = []string{"EUR", "JPY"}
@@ -136,6 +139,9 @@ func (a *audit) submitBySDK(o operation) <-chan submission {
 			a.recordSettlement(r, startHeight)
 		}
 		_, isPending := errors.AsType[*client.PendingError](err)
+		if isPending {
+			s.PendingCause = fmt.Sprintf("kind %d, ended at %s: %v", o.Kind, formatTime(time.Now()), err)
+		}
 		if err != nil && (!isPending || isRefused) && (r == nil || !isModelledRefusal(uint8(r.Result.Reason))) {
 			s.Failure = err.Error()
 		}
@@ -308,19 +314,61 @@ func (a *audit) generatePlainLoad(ctx context.Context, random *rand.Rand) {
 	})
 }
 
-// resolvePending submits a retry for every ID without a definite answer, until each has one or
-// recoveryLimit has passed.
-func (a *audit) resolvePending(buildRetry func(operation) operation) {
-	for start := time.Now(); time.Since(start) < recoveryLimit; {
-		a.submitters.Wait()
-		var unresolved []operation
-		a.update(func(r *record) { unresolved = listUnresolved(r) })
-		if len(unresolved) == 0 {
-			return
-		}
-		for _, o := range unresolved {
-			a.submitBySDK(buildRetry(o))
+// callGroup is a WaitGroup that can be polled.
+type callGroup struct {
+	sync.WaitGroup
+	runningCount atomic.Int64
+}
+
+func (g *callGroup) Add(count int) {
+	g.runningCount.Add(int64(count))
+	g.WaitGroup.Add(count)
+}
+
+func (g *callGroup) Done() { g.Add(-1) }
+
+func (g *callGroup) Go(call func()) {
+	g.Add(1)
+	go func() {
+		defer g.Done()
+		call()
+	}()
+}
+
+// waitUntilIdle reports whether every call has ended within timeout.
+func (g *callGroup) waitUntilIdle(timeout time.Duration) bool {
+	for start := time.Now(); g.runningCount.Load() > 0; time.Sleep(10 * time.Millisecond) {
+		if time.Since(start) > timeout {
+			return false
 		}
 	}
+	return true
+}
+
+// resolvePending submits a retry for every ID without a definite answer, until each has one or recoveryLimit has passed.
+// All retries of a round leave at once. A round waits only maxRetryRoundDelay for the calls before it, since one that
+// waits for its signer's quota would otherwise keep every other ID from being retried.
+func (a *audit) resolvePending(buildRetry func(operation) operation) {
+	retries := map[operationKey]<-chan submission{}
+	startRetries := func(isDue func(previous <-chan submission) bool) (unresolvedCount int) {
+		var unresolved []operation
+		a.update(func(r *record) { unresolved = listUnresolved(r) })
+		for _, o := range unresolved {
+			if isDue(retries[o.getKey()]) {
+				retries[o.getKey()] = a.submitBySDK(buildRetry(o))
+			}
+		}
+		return len(unresolved)
+	}
+	for start := time.Now(); time.Since(start) < recoveryLimit; {
+		isIdle := a.submitters.waitUntilIdle(maxRetryRoundDelay)
+		hasEnded := func(previous <-chan submission) bool { return previous == nil || len(previous) > 0 }
+		if startRetries(hasEnded) == 0 && isIdle {
+			return
+		}
+	}
+	a.submitters.Wait()
+	// A scenario may have submitted its last operation since.
+	startRetries(func(previous <-chan submission) bool { return previous == nil })
 	a.submitters.Wait()
 }
