@@ -280,6 +280,8 @@ func estimateDelay(now time.Duration, record *peerRecord) time.Duration {
 func (s *sender) choosePeer(view component.View) (best *peers.Peer) {
 	var bestDelay time.Duration
 	mesh := s.peers.Mesh
+	// Each member of this site starts with another peer, since a peer may get only a share of its link.
+	ownOffset := max(0, slices.Index(view.Epoch.GetSiteMembers(mesh.GetSite()), view.Self))
 	s.rotation++
 	for offset := range view.Epoch.Sites {
 		site := (s.rotation + offset) % len(view.Epoch.Sites)
@@ -287,7 +289,7 @@ func (s *sender) choosePeer(view component.View) (best *peers.Peer) {
 		var peerDelay, linkDelay time.Duration
 		members := view.Epoch.GetSiteMembers(site)
 		for memberOffset := range members {
-			p := mesh.FindMember(members[(view.Self+memberOffset)%len(members)])
+			p := mesh.FindMember(members[(ownOffset+memberOffset)%len(members)])
 			if !s.canServe(p) {
 				continue
 			}
