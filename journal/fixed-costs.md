@@ -31,9 +31,26 @@ Frames are simulated counts. A **split run** gives a change to one validator of 
 
 Six simulated seeds with every transfer executed had a p99 of 467 to 500 ms before these, and 468 to 493 after. The median p50 was 361 in both.
 
-**The target is missed.** On a dedicated 32-core guest, 24 validators took 0.545, 0.503 and 0.542 cores at 98691f54, and 0.476, 0.519 and 0.484 at 39970b16, in alternating runs: 11% less, with other
-changes between the commits. Frames per height fell from 1,440 to 1,150. The host's noise hid any change of latency. The bottleneck is still the frame: with its system calls, wake-up and
-signature call it is over half of the profile, and each further tenth of the frames costs latency or redundancy.
+**The target is missed.** These are 24 validators on a dedicated 32-core guest, in runs of 10 to 12 s. Each pair of rows alternated, and has other changes between its commits.
+
+| Build | Cores per validator | p99, ms |
+|---|---|---|
+| 98691f54, on a noisy host | 0.55, 0.50, 0.54 | 479, 492, 535 |
+| 39970b16 | 0.48, 0.52, 0.48 | 695, 514, 520 |
+| cb3fcfbb, on a quiet host | 0.58, 0.50, 0.51 | 506, 492, 615 |
+| 9016aa14 | 0.48, 0.47, 0.48 | 494, 490, 547 |
+
+I expected a quarter fewer frames to save a sixth of the CPU, and the whole gain is 7 to 11%. A third set of alternating runs, all of 9016aa14, shows where more is:
+
+| Variant | Cores per validator | p99, ms |
+|---|---|---|
+| Two threads | 0.54, 0.45, 0.43 | 490, 487, 485 |
+| Socket calls that bypass the Go scheduler | 0.43, 0.41, 0.40 | 488, 475, 487 |
+| One thread | 0.41, 0.38, 0.37 | 503, 489, 488 |
+| Both | 0.36, 0.34, 0.34 | 489, 490, 481 |
+
+So waking threads costs a quarter of the CPU on a machine with idle cores, about twice what the split runs on a busy one showed. The next step is to run on one thread while the load is low, or to run
+the replica on the reader's goroutine. Neither is built. The first needs a test of a burst's onset and of long background jobs, which would then delay votes.
 
 A first version striped a doubled bundle at the same size as a single one. Its backup would then differ from the one that the carrier notifies, and take over in vain, so the limit doubles too.
 
@@ -42,8 +59,9 @@ A first version striped a doubled bundle at the same size as a single one. Its b
 | Option | Result |
 |---|---|
 | Tracking what each height waits for, in place of the 10 ms bound | Not built. A missed dependency would be a stall, and the remaining gain is about 2%. |
-| Socket calls that bypass the Go scheduler | CPU -4.4% in a split run. That is below the [10% for unsafe code](own-signature-code.md). |
-| One thread, as a bound for all hand-offs between goroutines | -9.4% and -9.2% in two split runs. Executions and syncs would then delay votes. Running the replica on the reader's goroutine would gain part of it; not built. |
+| Socket calls that bypass the Go scheduler | CPU -4.4% in a split run, and -9% above. That is below the [10% for unsafe code](own-signature-code.md). |
+| One thread | -9.4% and -9.2% in two split runs, and -16% above. It cannot carry a high rate. |
 | Checking relayed votes together, once they can form a quorum | Not built; about 200 of 330 calls, or 4% by arithmetic. A relay passes on what it has received when the next relay changes, so a forger could get it blamed. |
 | Bundles of 15 ms | Not built; about 8% by arithmetic, for 2.5 ms on every transfer. Winning that back with more heights costs half of the gain. |
 | Syncing a block with the next certificate | Not built; 1.5% by arithmetic, and a precommit would sometimes wait for it. |
+| Distributing batches after 25 ms, to shorten the 20 ms before execution on 120 machines | Not built. By arithmetic it gains 3 ms, for 150 more frames a second. Nothing here lowers the 63 ms of consensus above its floor. |

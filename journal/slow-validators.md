@@ -38,8 +38,9 @@ Simulated, with 24 validators on the reference network and sampled transfers; p5
 | `slow-machines` at 25,000/s, seed 1 | 390 / 496 | 396 / 599 | 392 / 524 |
 | The same, seed 2: both slow machines in one site, with the bound of a quarter | 379 / 500 | 393 / 718 | 395 / 645 |
 | 60,000/s; three machines at 40 to 50% of the speed, without stalls | 500 / 676, 200 heights | 716 / 1,584, 127 heights | 556 / 903, 185 heights |
+| `slow-machines` at 25,000/s for 30 s, final rules: p99 of the median and the worst of eight seeds | 521, 529 | Not run | 537, 652 |
 
-The last row's later build has other changes too. Its slowest transfers are those of the slow validators' own firms.
+The later build at 60,000/s has other changes too. Its slowest transfers are those of the slow validators' own firms.
 
 Real processes: 24 validators at 4,000/s on a dedicated 32-core guest, whose host stole time unevenly. Three alternating pairs; p99 in ms of 12 s of `steady`, and of a fault of 20 s:
 
@@ -59,3 +60,6 @@ gave 970 to 1,232 ms before and 916 to 1,260 after.
 
 I expected flapping links and pauses under a second to need a design of their own. They did not: before any change, six simulated seeds of the new scenario `grey-failures` had a p99 of 692 to 848 ms
 for the covered firms, with at most six failed rounds in 30 s. The slowest seconds follow a cut or a delay of one link between two sites, not a pause.
+
+With 24 real validators and a fault of 22 s, covered p99 was 739, 728 and 1,031 ms at cb3fcfbb, and 850, 801 and 789 at 9016aa14, in alternating runs. Single seconds reach 1.1 s. At both commits the p99 of each second
+stayed near 560 ms, against 480, for the last seven seconds of the run. I did not trace that; a connection that has lost a packet keeps BBR's pacing, which may be the cause.
