@@ -29,32 +29,6 @@ const (
 	firstMarkDuration, maxMarkDuration = 2 * time.Second, 32 * time.Second
 )
 
-// At saturation some carrier of the next proposer's site is always late, and the chain of proposals waits for it. Older
-// batches fill the blocks just as well. So a full block that has waited longer than toleratedBatchWait raises the least
-// age of a proposed batch, by up to minAgeRise. Any other block lowers it. See journal/least-age-of-a-batch.md.
-const (
-	toleratedBatchWait    = 10 * time.Millisecond
-	minAgeRise, maxMinAge = 50 * time.Millisecond, 400 * time.Millisecond
-	// minAgeDecay follows a full block, and idleMinAgeDecay one that had space left.
-	minAgeDecay, idleMinAgeDecay = 2 * time.Millisecond, 8 * time.Millisecond
-)
-
-// AdaptMinAge takes the time for which the block at the tip of view has waited for its batches.
-func (p *Pool) AdaptMinAge(view component.View, batchWait time.Duration) {
-	switch {
-	case !view.IsFull || !p.IsHighLoad():
-		p.minAge -= idleMinAgeDecay
-	case batchWait > toleratedBatchWait:
-		p.minAge += min(batchWait, minAgeRise)
-	default:
-		p.minAge -= minAgeDecay
-	}
-	p.minAge = min(max(p.minAge, 0), maxMinAge)
-}
-
-// GetMinAge returns how long a batch stays out of this validator's blocks.
-func (p *Pool) GetMinAge() time.Duration { return p.minAge }
-
 // getAllowance returns the bytes of unconfirmed batches of signer that a block may hold.
 func (p *Pool) getAllowance(view component.View, signer string) int {
 	if view.Now < p.marks[signer].Until {
@@ -168,9 +142,6 @@ func (p *Pool) SelectBatches(
 	unconfirmedBytes := map[string]int{}
 	return p.mempool.Select(maxBytes, height, block.admitsEntry, func(e *entry) bool {
 		batch := e.Batch
-		if view.Now < e.State.arrivedAt+p.minAge {
-			return false
-		}
 		if isConfirmed(e) {
 			return tryAdd(batch)
 		}

@@ -69,9 +69,7 @@ type Pool struct {
 	// latestProposer is the index that the header of that proposal names.
 	latestProposer int
 	marks          map[string]backoff.Period // By signer.
-	// minAge is how long every batch stays out of this validator's blocks. It is 0 unless the network is saturated.
-	minAge        time.Duration
-	CreditOptions mempool.Options
+	CreditOptions  mempool.Options
 	// IsProposerSoon means that this validator builds one of the next blocks. The pipeline sets it.
 	IsProposerSoon bool
 	// LocalAnswerAt is when a member of the local site last delivered a batch that a proposed block lacked.

@@ -148,7 +148,7 @@ func (r *Reporter) listReportableSigners(view component.View) (signers []reporta
 
 // findOmissions makes the batches of signer reportable that the latest proposer has passed over.
 func (r *Reporter) findOmissions(view component.View, signer string, cursors *reportCursors) {
-	passedOverAt := r.pool.offeredBefore - r.pool.minAge - r.env.GetLateness()
+	passedOverAt := r.pool.offeredBefore - r.env.GetLateness()
 	for e := range r.pool.mempool.IterateAfter(signer, max(cursors.offeredThrough, cursors.reportableThrough)) {
 		if e.State.arrivedAt >= passedOverAt {
 			return

@@ -57,9 +57,8 @@ type Decision struct {
 	Block      *chain.Block
 	Commit     chain.VerifiedCommit
 	BatchBytes int
-	// Delay is the time since the proposal, and BatchWait that from its arrival until no batch was missing. Both are 0 for
-	// a downloaded block.
-	Delay, BatchWait time.Duration
+	// Delay is the time since the proposal. It is 0 for a downloaded block.
+	Delay time.Duration
 }
 
 type unappliedBlock struct {

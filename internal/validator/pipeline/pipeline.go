@@ -239,7 +239,6 @@ func (p *Pipeline) decideHeight(
 	p.observeDecision(view, state, certificate)
 	decision := p.endActiveHeight(verified)
 	decision.Delay = view.Now - c.ProposedAt
-	decision.BatchWait = c.assembledAt.GetOr(view.Now) - c.arrivedAt.GetOr(view.Now)
 	return decision
 }
 

@@ -22,8 +22,6 @@ type Estimates struct {
 	UnhealthyCount int
 	// MarkedSignerCount signers have no allowance of unconfirmed batches in this validator's blocks.
 	MarkedSignerCount int
-	// MinBatchAge is how long a batch stays out of this validator's blocks.
-	MinBatchAge time.Duration
 	// PoorSourceCount peers have lately left a request for batches unanswered.
 	PoorSourceCount int
 }
@@ -32,7 +30,6 @@ func (c *components) getEstimates(view component.View, env *component.Environmen
 	estimates := Estimates{
 		Lateness: env.GetLateness(), SchedulingDelay: env.GetPeakSchedulingDelay(), ProbeMargin: table.GetMargin(),
 		BlockInterval: c.pipeline.GetBlockInterval(), MarkedSignerCount: c.pool.CountMarkedSigners(view.Now),
-		MinBatchAge:    c.pool.GetMinAge(),
 		PenalizedCount: c.selector.Penalties.CountPenalized(),
 		Lag:            table.Lags.GetOwnLag(), SlowCount: len(table.Lags.ListSlow(view.Epoch)),
 	}

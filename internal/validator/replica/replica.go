@@ -273,7 +273,6 @@ func (r *Replica) appendDecision(decision *commitlog.Decision) {
 		r.env.RecordFailure(err)
 		return
 	}
-	r.pool.AdaptMinAge(r.getView(), decision.BatchWait)
 	broadcast := r.admission.RecordCommit(r.getView(), decision.Block.Batches, decision.Delay)
 	r.StopRehearsal.RecordDecision(r.now, decision.Delay)
 	r.downloader.RecordDecision(decision.Height, decision.BatchBytes)
