@@ -15,6 +15,7 @@ func (s metricSink) addEstimates(e replica.Estimates) {
 	s.addGauge("penalized_proposers", float64(e.PenalizedCount), "Validators that are skipped although they are up.")
 	s.addGauge("lag_seconds", e.Lag.Seconds(), "Time that work waits for this machine's thread, execution and signer.")
 	s.addGauge("slow_validators", float64(e.SlowCount), "Validators that vote, but lag too much to propose or relay.")
+	s.addGauge("unverified_bytes", float64(e.UnverifiedBytes), "Size of the received batches that await verification.")
 	s.addGauge("marked_signers", float64(e.MarkedSignerCount), "Signers whose batches all need a confirmation.")
 	s.addGauge("poor_sources", float64(e.PoorSourceCount), "Peers that have left a request for batches unanswered.")
 	s.addGauge("unhealthy_validators", float64(e.UnhealthyCount), "Validators that are suspected or have failed.")

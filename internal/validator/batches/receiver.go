@@ -26,6 +26,9 @@ const (
 	batchWork, operationWork, byteWork = 8 * time.Microsecond, time.Microsecond, 2 * time.Nanosecond
 	// One verification has up to maxPeerWork of each peer, and maxWork in all.
 	maxPeerWork, maxWork = 8 * time.Millisecond, 24 * time.Millisecond
+	// A further job starts, up to maxJobCount, once batches have been due for extraJobDelay. One job alone idles while its
+	// result waits for the validator's thread, and cannot use a second core.
+	maxJobCount, extraJobDelay = 2, 10 * time.Millisecond
 	// Up to maxInlineWork runs on the validator's thread, since a background job would cost as much again.
 	maxInlineWork = 300 * time.Microsecond
 	// The lookup of a committed batch may read the disk. Its sender then has no inline work for replayPenalty.
@@ -83,7 +86,7 @@ type Received struct {
 	IsAwaited bool
 }
 
-// Receiver holds peers' batches on their way to the pool. One background job at a time decodes and verifies a fair
+// Receiver holds peers' batches on their way to the pool. A background job decodes and verifies a fair
 // share of each peer's queue, so that no vote waits for that. See journal/batches-off-the-event-loop.md.
 type Receiver struct {
 	env  *component.Environment
@@ -98,14 +101,18 @@ type Receiver struct {
 	dueAt      monotonic.Optional
 	// hasProposable means that a queued batch could enter a block on its arrival.
 	hasProposable bool
-	isVerifying   bool
-	received      Received
+	// running holds the verifications in the order of their start, in which their batches enter the pool.
+	running  []*verification
+	received Received
 }
 
 // NewReceiver returns a receiver that feeds pool.
 func NewReceiver(env *component.Environment, pool *Pool) *Receiver {
 	return &Receiver{env: env, pool: pool, queues: map[string]*peerQueue{}}
 }
+
+// GetHeldBytes returns the size of the batches that wait for their verification, or are in it.
+func (r *Receiver) GetHeldBytes() int { return r.heldBytes }
 
 // BeginFrame precedes the messages of a frame of byteCount bytes. One queued batch keeps all of them in memory.
 func (r *Receiver) BeginFrame(byteCount int) { r.frameBytes = byteCount }
@@ -170,8 +177,10 @@ func (r *Receiver) Advance(view component.View) Received {
 // IsDue reports whether Advance would start a verification. Otherwise it sets the timer for the next one.
 func (r *Receiver) IsDue(now time.Duration) bool {
 	dueAt, isSet := r.dueAt.Get()
-	if !isSet || r.isVerifying {
+	if !isSet || len(r.running) == maxJobCount {
 		return false
+	} else if len(r.running) > 0 {
+		return r.env.HasReached(now, dueAt+extraJobDelay)
 	}
 	isNeeded := r.hasProposable && r.pool.IsProposerSoon ||
 		slices.ContainsFunc(r.pool.assemblies, (*Assembly).isWaitingForBatches)
@@ -183,7 +192,10 @@ func (q *peerQueue) isThrottled(now time.Duration) bool { return q.waste.IsSpent
 
 func (r *Receiver) startVerification(view component.View) {
 	v := r.takeMessages(view.Now)
-	isInline := v.work <= maxInlineWork &&
+	if len(v.messages) == 0 {
+		return
+	}
+	isInline := v.work <= maxInlineWork && len(r.running) == 0 &&
 		!slices.ContainsFunc(v.messages, func(m *queuedMessage) bool {
 			return len(m.unknown) > 0 && view.Now < m.queue.inlineFrom
 		})
@@ -192,12 +204,14 @@ func (r *Receiver) startVerification(view component.View) {
 		r.finishVerification(view, v)
 		return
 	}
-	r.isVerifying = true
+	r.running = append(r.running, v)
 	r.env.RunAsync(func() func(component.View) {
 		v.verifyBatches(r.env, r.pool.registry)
 		return func(view component.View) {
-			r.isVerifying = false
-			if r.finishVerification(view, v); r.IsDue(view.Now) {
+			for v.isDone = true; len(r.running) > 0 && r.running[0].isDone; r.running = slices.Delete(r.running, 0, 1) {
+				r.finishVerification(view, r.running[0])
+			}
+			if r.IsDue(view.Now) {
 				r.startVerification(view)
 			}
 		}
@@ -233,7 +247,7 @@ func (r *Receiver) takeMessages(now time.Duration) *verification {
 	case len(v.messages) == 0: // Every queue is throttled.
 		r.dueAt.Set(now + verifyDelay)
 	default:
-		r.dueAt.Set(now)
+		r.dueAt.Set(min(now, r.dueAt.GetOr(now)))
 	}
 	return v
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -142,4 +143,27 @@ func TestRequestsOfOnePeerWithOneHeaderAreJoined(t *testing.T) {
 	require.Len(t, requests, 2)
 	require.Len(t, requests[0].Batches, 2)
 	require.Len(t, requests[1].Batches, 1)
+}
+
+func TestSecondJobStartsForOverdueBatchesAndKeepsTheirOrder(t *testing.T) {
+	f := newFixture(t)
+	var jobs []func() func(component.View)
+	f.Env.RunAsync = func(job func() func(component.View)) { jobs = append(jobs, job) }
+	var batches []*chain.Batch
+	for index, expectedCounts := range [][2]int{{1, 1}, {1, 2}, {2, 2}} {
+		for number := range verifyBatchCount {
+			batches = append(batches, f.SignBatch(1, fmt.Sprint(index, "-", number)))
+		}
+		f.receiver.HandleBatches(f.View, f.sender, wire.NewBatches(batches[index*verifyBatchCount:]), new(wire.Relayed))
+		for _, expectedCount := range expectedCounts {
+			f.receiver.Advance(f.View)
+			require.Len(t, jobs, expectedCount)
+			f.View.Now += extraJobDelay
+		}
+	}
+	jobs[1]()(f.View)
+	require.Zero(t, f.countPooled())
+	jobs[0]()(f.View)
+	jobs[2]()(f.View)
+	require.Equal(t, chain.ListBatchIDs(batches), chain.ListBatchIDs(f.receiver.Advance(f.View).Requests[0].Batches))
 }

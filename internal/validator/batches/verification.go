@@ -24,6 +24,8 @@ type verification struct {
 	validSources []*queuedMessage
 	// forgers holds the queues of the peers that have sent an invalid signature. Their further batches are not checked.
 	forgers map[*peerQueue]bool
+	// isDone is set on the validator's thread.
+	isDone bool
 }
 
 // verifyBatches decodes, verifies, prepares and looks up the new batches of v.messages. It is safe from any goroutine.

@@ -22,6 +22,8 @@ type Estimates struct {
 	UnhealthyCount int
 	// MarkedSignerCount signers have no allowance of unconfirmed batches in this validator's blocks.
 	MarkedSignerCount int
+	// UnverifiedBytes of peers' batches are on their way to the mempool.
+	UnverifiedBytes int
 	// PoorSourceCount peers have lately left a request for batches unanswered.
 	PoorSourceCount int
 }
@@ -30,8 +32,9 @@ func (c *components) getEstimates(view component.View, env *component.Environmen
 	estimates := Estimates{
 		Lateness: env.GetLateness(), SchedulingDelay: env.GetPeakSchedulingDelay(), ProbeMargin: table.GetMargin(),
 		BlockInterval: c.pipeline.GetBlockInterval(), MarkedSignerCount: c.pool.CountMarkedSigners(view.Now),
-		PenalizedCount: c.selector.Penalties.CountPenalized(),
-		Lag:            table.Lags.GetOwnLag(), SlowCount: len(table.Lags.ListSlow(view.Epoch)),
+		UnverifiedBytes: c.receiver.GetHeldBytes(),
+		PenalizedCount:  c.selector.Penalties.CountPenalized(),
+		Lag:             table.Lags.GetOwnLag(), SlowCount: len(table.Lags.ListSlow(view.Epoch)),
 	}
 	for _, p := range table.ListPeers() {
 		if p.IsPoorSource(view.Now) {
