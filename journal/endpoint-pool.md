@@ -29,6 +29,9 @@ spoken. A wrong guess: that one spare serves a round. A new client's first read 
 Each stream has its own connection, with an HTTP/2 ping after 200 ms of silence, and leaves after 700 ms without a byte. Heartbeats in `StreamBlocks` were the other
 option; pings need no change of the API, and work with validators of 0.3.0. The timeout doubles with each failed round, and is at least twice the recent longest silence.
 
+With haproxy in round-robin mode before four validators, each paused in turn for 3 s, the Go SDK's longest waits were 460 ms for a submission and 1.04 s for a barrier read (16 pauses),
+and 730 ms for a stream (8 pauses). The TypeScript SDK was tested only with the tests' proxy.
+
 ## Hedged reads
 
 The earliest download is never cancelled, so a faulty validator cannot displace an honest one. A later one continues only while it is twice as fast. Further hedges then come at doubling
