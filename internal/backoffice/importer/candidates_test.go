@@ -165,9 +165,10 @@ func TestAnswerThatPrecedesTheIndexDoesNotAcceptALaterHold(t *testing.T) {
 func TestReturnByUETRDoesNotSelectAnotherPayerAfterASnapshot(t *testing.T) {
 	f := startXMLFixture(t)
 	require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), transactionID+firstUETR, "")))
+	// AcceptedUntilMs permits a payment that precedes the file, so the file is written before the other payer's.
+	refund := buildBareReturn(time.Now(), "<OrgnlUETR>"+firstUETRText+"</OrgnlUETR>", "0.25")
 	f.sendOtherPayersRow(firstUETRText, "settled", f.startPayeeIndexAtSnapshot())
 	f.options.AcceptedUntilMs = time.Now().Add(time.Minute).UnixMilli()
-	refund := buildBareReturn(time.Now(), "<OrgnlUETR>"+firstUETRText+"</OrgnlUETR>", "0.25")
 	require.Contains(t, f.importText(refund), "may precede the index")
 	f.requireCredited(525)
 }
