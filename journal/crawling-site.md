@@ -46,7 +46,7 @@ sender needs its timeout against a faulty server anyway.
 | A site with heavy traffic stayed slow after the heal | It forwarded until it had caught up | With over 512 KB pending it refuses, and its clients use another site |
 | At 1,000 transfers/s real links stayed congested for 17 s after the onset | Most requests timed out at once and were repeated, all on the few connections without a timeout | Repeats have a budget, a timeout only adds to a peer's expected delay, and the first window is 256 KB |
 | Batches of the onset took 8 s | They had committed already, in many blocks, and a server read five of those for a request | A read costs the block's real size, which gives 5 s |
-| On 120 machines the slow site got no receipt, and none until 30 s after the heal | Not confirmed, since that run has no logs. Its network gives each node a twentieth of a link and a deep queue, and its links failed one after another. Windows of 1 MB probably filled those queues until the sessions timed out | The window starts at a member's share and follows the latency. Small signers go first. Lost sessions and silence of up to 10 s no longer end forwarding |
+| On 120 machines the slow site got no receipt, and none until 30 s after the heal | That network gives each node a twentieth of a link and a deep queue. In a second run's logs the sessions timed out 13 s after the onset, which ended forwarding, and new connections timed out until 15 s after the heal. What filled the queues is not known: the forwarding windows, or TCP's retransmissions in packets of 60 KB | The window starts at a member's share and follows the latency. Small signers go first. Lost sessions and silence of up to 10 s no longer end forwarding |
 
 ## Recovery
 
