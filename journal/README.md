@@ -92,6 +92,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [payment-state](payment-state.md) | How is the end of a hold, or the absence of a further return, proven in bounded memory? |
 | [protocol-3-controls](protocol-3-controls.md) | How do withdrawals, daily limits and cancels at a quota work without a new operation? |
 | [history-index](history-index.md) | Which storage makes damage an error, and what do proofs cost? |
+| [index-growth](index-growth.md) | What keeps a firm's index fast as it grows, and its readers from stopping the follower? |
 | [payment-identity](payment-identity.md) | When are two payments in two files the same one? |
 | [payment-preconditions](payment-preconditions.md) | How do two machines pay a payment once, when it has two IDs and both are in flight? |
 | [iso20022-elements](iso20022-elements.md) | Which elements does an import honour, and how do details reach a statement? |

@@ -17,7 +17,7 @@ blocks and the currencies, so after pruning it could not answer even for the per
 ## Options
 
 Only the last was built; the others were rejected on their design. SQLite and Pebble were
-[measured later](#against-sqlite-and-pebble).
+[measured later](#against-sqlite-and-pebble). [Growth and readers](index-growth.md) came after that.
 
 | Option | Why not |
 |---|---|

@@ -7,7 +7,7 @@ import (
 	memorytree "github.com/tidwall/btree"
 )
 
-// A commit syncs twice and rewrites a page for each random key. A writer that must show its changes within milliseconds
+// A commit syncs twice and rewrites the path to each changed leaf. A writer that must show its changes in milliseconds
 // therefore stages them in memory, and commits those of many seconds beside the readers. See journal/gateway.md.
 
 // layer holds staged changes. A nil value deletes its key.

@@ -266,7 +266,7 @@ func BenchmarkGrowth(b *testing.B) {
 		fmt.Println("catch-up:", g.addEntries(*growthEntryCount, maxBufferedBlocks, g.evictFile))
 		for _, intervalMs := range []int{10_000, 2000} {
 			fmt.Printf("a commit per %d ms: %s\n", intervalMs,
-				g.addEntries(80_000, intervalMs/growthBlockIntervalMs, g.evictFile))
+				g.addEntries(260_000, intervalMs/growthBlockIntervalMs, g.evictFile))
 		}
 		fmt.Println("cold search:", g.measureSearches(func() *Index {
 			g.evictFile()
