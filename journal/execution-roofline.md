@@ -77,5 +77,5 @@ The checked-through time and the alias's blinding key are checked once per batch
   The ID's key has two blocks for a UUID, one byte too many, and must also be the same in both versions.
 - **Fewer allocations for a batch of one** (its key and transfer inline, smaller buffers on the stack): 5,323 ns of arrival without, 5,418 with. Not kept.
 - **No `Operation` for a plain transfer.** Allocating the 248 bytes and the strings takes about 200 ns. About 30 files read `Batch.Operations`, it is public, and the general path would decode a whole
-  batch again for one repeat. Not built; it is the largest lever that remains here.
+  batch again for one repeat. Not built; [block-log-writes](block-log-writes.md#the-copies-that-remain) bounds its gain.
 - **An account's record offset in its hash bucket** would save one of three dependent cache misses, about 70 ns, for 5 to 11 bytes per account. Not built.
