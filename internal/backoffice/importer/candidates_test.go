@@ -90,10 +90,11 @@ func TestHoldOfASnapshotIsACandidateAndCanBeAnswered(t *testing.T) {
 func TestReturnDoesNotSelectAmongThePaymentsAfterARecentSnapshot(t *testing.T) {
 	f := startXMLFixture(t)
 	require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), transactionID, "")))
+	const byID = "<OrgnlTxId>1</OrgnlTxId>"
+	refund := buildBareReturn(time.Now(), byID, "0.25") // AcceptedUntilMs would permit a payment before this time.
 	f.sendOtherPayersRow("1", "settled", f.startPayeeIndexAtSnapshot())
 	f.options.AcceptedUntilMs = time.Now().Add(time.Minute).UnixMilli()
-	const byID = "<OrgnlTxId>1</OrgnlTxId>"
-	problem := f.importText(buildBareReturn(time.Now(), byID, "0.25"))
+	problem := f.importText(refund)
 	require.Contains(t, problem, "may precede the index")
 	f.requireCredited(525)
 	require.Equal(t, "settled", f.importText(buildBareReturn(time.Now(), byID+extractSuggestedElement(t, problem), "5")))
