@@ -21,6 +21,39 @@ Beyond that its queue waits. It is not dropped at once, since a faulty signer ca
 The job cannot ask the pool whether it has space, so it verifies before that test. A filter by deadline and key was rejected: a proposed block may need such a batch, and under load some block always waits.
 An invalid signature ends its sender's checks, also for batches that a block lacks. No supported release passes on an unverified batch, so the second budget for those is gone.
 
+## Singly signed transfers on real processes
+
+12 validators on one 32-core machine, apparently without AVX-512 IFMA, offered 40,000/s for 10 s; three runs each. The rate includes the drain.
+
+| Build | Committed per second | Heights in the 10 s | Longest gap, s |
+|---|---|---|---|
+| cd289d5d | 9,400 to 10,100; two runs left transfers pending | 15 to 27 | 1.1 to 1.7 |
+| No scans, and this design (5d0d1ba0) | 14,800 to 16,800 | 43 to 56 | 0.5 to 0.7 |
+
+**Wrong guess: the CPU limited the drain.** The default load quota allows one firm about 4,500 singly signed transfers a second, and the busiest sends more. The benchmark now sizes that quota.
+A batch cost about 60 µs there: 16 for its signature, 23 on the loop, 9 to decode, prepare and execute, and 12 for the API, sockets and collector. So 40,000/s needs 2.4 cores on that processor.
+The floor is the signature, 4 to 7 µs with IFMA, and about 3 for the transfer. The loop's part is cache misses in about 35 map operations; none exceeds 2%. Only a bundle of batches as the unit of the mempool would remove them.
+
+Three changes followed (3d7625a4, 31bbd40b):
+
+- A busy firm's batches travelled as one message each through every hop. The origin, the collector and each relay now group them.
+- High load was measured in bytes, so a network that was too busy for 17,000 single transfers a second kept its second copies. A batch now counts 384 bytes more.
+- The client sent two HTTP/2 frames per batch, and now sends one per group. `BenchmarkSubmit/batch=1` takes 6.4 to 6.7 s of CPU for 30,000, against 7.4 to 7.6.
+
+120 two-core machines at 30,000/s, one run each, on different sets and with other changes between them:
+
+| Build | Committed per second | p50 / p99, ms | Frames per height |
+|---|---|---|---|
+| Before these changes and the quota | About 22,000 | Backlog | 17,500 |
+| After them, with one validator absent | All | 713 / 1,322 | 9,400 |
+
+The target of 1 s is missed. Blocks wait 21 ms for batches at the median validator, and about half of the signers are marked, so their batches wait for a confirmation.
+
+## A second job
+
+At 210,000 transfers a second, blocks [waited 96 ms for old batches](least-age-of-a-batch.md) with 0.9 of two cores in use. One job idles while its result waits for the loop, so its queue is the suspect.
+A second one now starts once batches have been due for 10 ms, and the results are admitted in order. Its gain is not measured. `unverified_bytes` and `batch_wait_micros` would show it.
+
 ## Overloaded processors
 
 Simulated: 12 validators, 4,000 transfers/s for 15 s, and 45 times the processor cost, so that a full block executes in 1 s. Other changes landed between the rows.
