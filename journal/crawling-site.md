@@ -66,6 +66,7 @@ Three planned changes were not built: a site that divides its download, executio
 
 ## Limits
 
+- **On 120 machines the target is missed.** With all changes above, a site that sent 686 transfers/s had a p50 of 33 s and a p99 of 75 s in a crawl of 60 s, against 80 s for 0.3.0. Its sessions still timed out. It was level after 18 s, and the other sites had a p99 of 675 ms. That is one run. The next should record `ss -ti`, and use an MTU of 1,500.
 - A link that gives each of 20 nodes a fixed share and a deep queue is much worse. Simulated so, with 1,200 transfers/s in the site, the first results took 4 s and the p50 of 18 s of crawl was 11.6 s.
 - With 120 simulated validators the slow site has a p50 of 2.0 s, but some transfers of the first 8 s take 5 to 10 s. Commits then fill the inbound links, behind the backlog of the onset. Sharing them within the site is the next step.
 - If the chain comes to need the slow site, blocks are 10 to 22 s apart. Without the throttle they were 10 to 17 s apart.
