@@ -33,6 +33,15 @@ A failure now costs its bytes, like any operation. What an old ID really costs i
 The charge follows the block, so the worst single block is bounded by `signer_block_operations`. That limit counted a payment with two keys and an alias once, and a return with its ten lookups once. It now counts lookups.
 A batch of cancels paid no load when its signer had none, which admitted a million old IDs at full speed; it pays for them in cancels.
 
+`BenchmarkBlockOfOldIDs` executes one member's block of random old IDs among 4 million, with an empty page cache, on a quiet machine with a virtual disk:
+
+| IDs in the block | 4,096 | 8,192, the default | 15,625 |
+|---|---|---|---|
+| ms, in three runs | 53, 68, 81 | 92, 108, 149 | 147, 156, 255 |
+
+The goal of 100 ms is thus missed at the default, and met at 4,096. The disk is the limit: 16 workers were no faster than 4. The default stays, since 4,096 lookups are only 1,365 imported payments a block, and one
+batch may exceed the limit in any case. A network can set it. A firm with half of 125,000 transfers a second does not need more than the default: with it, 12 validators on the reference network had a p99 of 798, 843 and 1,015 ms.
+
 ## Idle signers
 
 Each signer's entry now has the time and the network's summed load at its last update, and the entries form a Merkle tree. Refills only lower the used amounts, so one late refill equals one per block; a test compares the two.
