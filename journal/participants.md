@@ -30,3 +30,18 @@ One pass over a block serves all sponsored members, each with its own directory 
 
 A member that joins on day 100 has no history for the first 99 days anywhere, and its index refused every duplicate check. That was so for new firms too. A name with accounts is never admitted
 again, so the ledger records the height of each admission, and a new index starts there.
+
+## 1,000 members on one machine
+
+The goal is a p99 of 750 ms for `bench --topology reference --validators 24 --participants 976 --rate 20000`. It is **not reached**. Each row has three runs of 12 s on 32 virtual cores. Every row got its receipt, and the audits found no violation.
+
+| Run | Committed a second | p50, ms | p99, ms | Seconds for which the cores waited for the host |
+|---|---|---|---|---|
+| 20,000/s | 15,981 to 17,415 | 2,026 to 3,473 | 6,440 to 10,709 | 46 to 348 |
+| The same, after a warm-up of 14 s, and with the pair keys derived beforehand | 13,930 to 17,106 | 1,063 to 5,325 | 4,708 to 10,313 | 170 to 308 |
+| That at 12,000/s | 9,012 to 11,261 | 707 to 5,372 | 1,258 to 10,262 | 220 to 592 |
+
+The machine is saturated, so the runs show neither a gain of the warm-up nor the network's own limit. The validators took 13 to 19 cores, and the generator, with 1,000 clients and the link emulator, 5 to 7 and up to 8 GB. A small member
+signs nearly every transfer singly, so this is mostly the load of single signatures. In a profile with 250 members, no function that depends on the number of members stood out in a validator. In the generator, 9% went to key agreements with new payees.
+
+The first run ended because 1,000 simultaneous dials into the emulator's namespaces used up the process's threads; they are bounded now. Clients that start together also spread their reads of the members' keys, whose effect was not measured. The next step is a run with the clients on separate machines.

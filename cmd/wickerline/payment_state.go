@@ -22,7 +22,7 @@ const outcomeReleased = "released"
 var holdStateDescriptions = map[string]string{
 	client.HoldOpen.String():     "open: the amount is reserved, not paid",
 	client.HoldAccepted.String(): "accepted: the amount was paid",
-	client.HoldRejected.String(): "rejected by the payee: nothing was paid",
+	client.HoldRejected.String(): "rejected: nothing was paid",
 	client.HoldExpired.String():  "expired: nothing was paid",
 	client.HoldEnded.String():    "ended: the ledger does not show whether the amount was paid",
 }

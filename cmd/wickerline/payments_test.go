@@ -187,7 +187,7 @@ func TestHoldsAndReturnsFromTheCommandLine(t *testing.T) {
 	require.NotContains(t, account, "held")
 
 	requireOutcome(t, "hold_rejected", exitNotSettled, payer, "status", "rejected")
-	requireCommandError(t, "rejected by the payee: nothing was paid", payer, "status", "rejected")
+	requireCommandError(t, "rejected: nothing was paid", payer, "status", "rejected")
 
 	requireCommandError(t, "only that account's owner can accept", payer, "accept", "firm-000", "accepted")
 	requireCommandError(t, "nothing was sent: cannot find payment", payee, "accept", "firm-000", "absent")

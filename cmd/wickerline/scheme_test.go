@@ -124,6 +124,7 @@ func TestSupplyAndVolumesShowWhatWasIssuedAndPaid(t *testing.T) {
 		"currency": "EUR", "supply": "2000050.00",
 		"issuers": map[string]any{"issuer": map[string]any{"issued": "50.00", "redeemed": "0.00"}},
 	}, output)
+	requireCommandError(t, "is above the last block", profile, "scheme", "volumes", "--from-height", "99999")
 	require.Contains(t, requireCommand(t, "scheme", "volumes", "--profile", profile), `payer,currency,kind,outcome,reason,count,value
 firm-000,EUR,transfer,rejected,insufficient_funds,1,9000000.00
 firm-000,EUR,transfer,settled,,1,10.00

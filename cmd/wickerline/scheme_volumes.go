@@ -76,6 +76,8 @@ func newSchemeVolumesCommand() *cobra.Command {
 		last, err := session.GetCommit(ctx, toHeight)
 		if err != nil {
 			return err
+		} else if fromHeight > last.Header.Height {
+			return fmt.Errorf("--from-height %d is above the last block, %d", fromHeight, last.Header.Height)
 		}
 		table := volumeTable{}
 		if err := session.ReadBlocks(ctx, fromHeight, last.Header.Height, table.addBlock); err != nil {
