@@ -13,14 +13,37 @@ Four validators unless stated, with a short ID retention and small segments wher
 | Two forks in a row, one with an epoch change on the abandoned branch, by the runbook | Abandoned receipts and indexes are refused, and a resubmitted import pays once. Two finds, below. |
 | History: the firm's validator is down for longer than the retention; it is restored from a backup; it has another firm's segments; a segment is cut, replaced or removed | Every duplicate check and statement is refused, and none is wrong |
 | `safe-to-stop` on 7 validators at once, three times; with two paused; two crash after a yes | Two get a yes each time, and the chain continues. After the crashes a transfer took 0.4 s. |
-| A plain ID and an import with that `TxId`: 6 forms of ID, signed ahead, as a leg or a hold, in both orders and racing, across a declaration and a new blinding key | One payment in each of about 60 cases, and no false conflict. A sender without the encryption key pays twice, as [known](../docs/known-issues.md). |
+| A plain ID and an import with that `TxId`: 6 forms of ID, signed ahead, as a leg or a hold, in both orders and racing, across a declaration and a new blinding key | One payment in each of about 60 cases, and no false conflict. A sender without the encryption key paid twice, and is now [refused](sender-without-the-secret.md). |
 | The audit in `test/promises` now verifies paths in the mountain range and freshness proofs with its own code, from the reference alone | The reference sufficed. 646 paths and 240 freshness proofs in a first run under faults were valid. |
 
-Finds:
+The later features were tried in the same way as they arrived:
 
-- `receipt confirm` accepted a receipt whose block the running chain did not have, because it asked only if the receipt's keys were retired.
-- After a restart record, a resubmission with the same `--receipt` file was refused, although the manual promises `FILE.abandoned`. Its unit
-  test had two branches, but no restart record.
+| Scenario | Result |
+|---|---|
+| Two gateways; 12,600 forms of payments, many with the ID of another; gateways and validators killed, paused and wiped | No ID paid twice, and each final status agreed with the payee's `watch` |
+| Four gateways with holds, deadlines, returns and searches under such faults, also with a retention of 25 s; 2,700 payments | Each feed added up to the balance, every hold ended once, and a new instance gave the same feed |
+| About 90 malformed requests; the scheme's controls, participants and messages by the manual | No crash, and no path moved a suspended member's money |
+| 640,000 IDs of 0.3.0; kills during the upgrade, a return to 0.3.0, and kills while two empty validators joined | No ID was missing |
+| A live upgrade and activation while a 0.3.0 client pays, and two files of 150,000 rows | Exact balances |
+| Statements, backups and searches beside a follower that is killed every few seconds, on a converted index of 88,000 payments | Every answer was complete |
+| 39,000 blocks with retries, cancels and conflicts of IDs up to and beyond the retention, and lost disks | No divergence, although the quota now depends on which records a lookup finds |
+| The audit with new profiles for a crawling site and starved validators, and about 85 runs of 26 profiles with fresh seeds, on a shared machine | No violation of safety by the product. `backlog-wan` answered every ID, but its first receipt after the partition took 36 s, which fails. `large` was not run. |
+
+## Finds
+
+| Find | Why the tests had missed it | State |
+|---|---|---|
+| `receipt confirm` accepted a receipt whose block the running chain did not have | It asked only if the receipt's keys were retired | Fixed |
+| After a restart record, a resubmission with the same `--receipt` file was refused | Its test had two branches, but no restart record | Fixed |
+| `transfer` with exactly an imported row's values got a final `conflict`; 0.3.0 said `settled earlier` | The import's keys are in the digest, and only the other order was tested | Fixed |
+| The gateway paid a code's previous owner for up to 5 s after a vote had moved it | A cache with a timer | Fixed |
+| The gateway refused every payment of a hub whose clock was 50 ms ahead | One clock | Fixed |
+| After a stall of 45 s the largest firm had 25,961 operations without an answer for minutes | The new charge for disk reads also hit retries and failures of records that were seconds old. Only a profile outside CI has such a backlog. The first guess, a starved test process, was wrong: the quota's gauge stood at 1. | Fixed |
+| A moved code makes a paid message a possible duplicate; two misleading outputs of the scheme's commands | | [Known issues](../docs/known-issues.md) |
+
+Six times the audit itself was behind the product, each time shown by a fresh seed or a profile outside CI. Its model lacked the alias, the
+original's receipt for a retry without keys, the exemption of cancels from the volume, and retired keys. The censor's mutation named a deleted line.
+And it took a zero in an ancestry window for a block hash. One of these was also an error of the reference, which bound a conflict's keys to the wrong original.
 
 ## The reproductions of 0.3.0's bugs
 
