@@ -39,7 +39,8 @@ The later features were tried in the same way as they arrived:
 | The gateway paid a code's previous owner for up to 5 s after a vote had moved it | A cache with a timer | Fixed |
 | The gateway refused every payment of a hub whose clock was 50 ms ahead | One clock | Fixed |
 | After a stall of 45 s the largest firm had 25,961 operations without an answer for minutes | The new charge for disk reads also hit retries and failures of records that were seconds old. Only a profile outside CI has such a backlog. The first guess, a starved test process, was wrong: the quota's gauge stood at 1. | Fixed |
-| A moved code makes a paid message a possible duplicate; two misleading outputs of the scheme's commands | | [Known issues](../docs/known-issues.md) |
+| `scheme volumes` accepted a first height above the chain; `status` named the payee for a hold that its payer had released | | Fixed |
+| A moved code makes a paid message a possible duplicate | | [Known issues](../docs/known-issues.md) |
 
 Six times the audit itself was behind the product, each time shown by a fresh seed or a profile outside CI. Its model lacked the alias, the
 original's receipt for a retry without keys, the exemption of cancels from the volume, and retired keys. The censor's mutation named a deleted line.

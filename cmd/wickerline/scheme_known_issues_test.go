@@ -4,8 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/wickerline/wickerline/chain"
 )
 
@@ -23,20 +21,4 @@ func TestKnownIssuePaidMessageIsAPossibleDuplicateAfterItsPayeeHasMovedItsCode(t
 	changeOwnKeys(t, network.Members[1], nil, "set_agent_account", "firm-001", "PAYEFRPP", "EUR", "firm-001/other")
 	requireCommandError(t, "possible_duplicate", payer, arguments...)
 	requireBalance(t, "0.00", payer, "firm-001/other")
-}
-
-func TestKnownIssueStatusNamesThePayeeForAHoldThatItsPayerHasReleased(t *testing.T) {
-	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
-	payer := network.Members[0].GetProfilePath()
-	requireOutcome(t, "hold_opened", 0, payer, "hold", "firm-000/EUR", "firm-001/EUR", "10", "EUR", "--id", "order-1")
-	applyVote(t, network, nil, "suspend", "firm-001", "credits", "Notice 17")
-	requireOutcome(t, "settled", 0, payer, "reject", "firm-000", "order-1")
-	requireCommandError(t, "rejected by the payee", payer, "status", "order-1")
-}
-
-func TestKnownIssueVolumesAcceptAFirstHeightAboveTheChain(t *testing.T) {
-	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
-	profile := network.Members[0].GetProfilePath()
-	require.Equal(t, "payer,currency,kind,outcome,reason,count,value\n",
-		requireCommand(t, "scheme", "volumes", "--from-height", "99999999", "--profile", profile))
 }
