@@ -57,7 +57,17 @@ signatures. It evicts the file before each commit and each cold search. Its time
 blocks. It can emulate older entries by their lookup keys, the only records of theirs that a later commit reads; the main tree
 is then smaller than a real one, by up to one level.
 
-These are single runs with 4 threads, on a shared 32-core machine and virtual disk whose load average was 30 to 160. Bytes do not depend on that.
+On a quiet machine, with 3.5 million entries of which 0.5 were real, three alternating runs each. "Before" is `37f6a0eb` with `Put` for `PutHashed`.
+
+| | Before | Now |
+|---|---|---|
+| Catching up, entries/s | 37,200 to 41,900 | 93,400 to 108,100 |
+| With a commit per 2 s of the chain | 5,900 to 6,200 | 48,800 to 53,800 |
+| Bytes per entry: catching up; a commit per 10 s; per 2 s | 3,260; 4,570; 6,640 | 697; 974; 1,513 |
+| Cold search, median | 0.8 to 0.9 ms | 3.0 to 3.8 ms |
+| Search beside a follower and a backup, p95 | Waited for both | 2.2 to 3.6 ms |
+
+The larger sizes are single runs with 4 threads, on a shared 32-core machine and virtual disk whose load average was 30 to 160. Bytes do not depend on that.
 Rates are in entries/s.
 
 | Version | Entries (real ones), millions | Catching up | Bytes per entry: catching up; a commit per 10 s; per 2 s | Rate with a commit per 2 s | Cold search, median |
@@ -71,12 +81,16 @@ Rates are in entries/s.
 | And deferred entries | 18.8 (6.8) | 86,000 | 996; 1,038; 1,024 | 63,900 | 4.7 ms |
 | And deferred entries | 31.4 (11.4) | 98,400 | 844; 1,178; 969 | 78,000 | 6.6 ms |
 | The same, over 65 commits of 2 s, beside heavy disk traffic | 62.1 (2.1) | 61,900 | 780; 1,091; 1,364 | 15,300 | 30 ms |
+| The same | 124.3 (4.3) | 57,600 | 885; 963; 1,142 | 32,700 | 13 ms |
 
 At 31.4 million entries, in 8.4 GB, a newly opened reader searched beside a follower and a backup in 3.5 ms at the median, 6.7 ms at p95
-and 10.6 ms at worst. The smaller sizes of that run had a p95 of 5.5 to 38 ms, and the run of 62 million 39 ms. No commit of the former
-took over 0.9 s, against 14 s before. One thread answered 50,000 lookups of absent keys a second there, and 17,000 at 62 million.
+and 10.6 ms at worst. The smaller sizes of that run had a p95 of 5.5 to 38 ms, and the run of 62 and 124 million 39 and 17 ms. No commit of the former
+took over 0.9 s, against 14 s before. One thread answered 50,000 lookups of absent keys a second there, 17,000 at 62 million and 35,000 at 124.
 
 The floor is the 670 bytes that an entry occupies. A pacs.008 entry occupies about 1,400 and has more keys, so it cannot meet 1.5 KB; it was not measured.
+
+Imports peaked at 278 MB for a million CSV rows and at 398 MB for 200,000 pacs.008 transactions. The gateway took 156 µs of CPU per JSON request,
+against 143 to 157 µs before (one run each).
 
 ## Wrong guesses
 
@@ -91,5 +105,6 @@ The floor is the 670 bytes that an entry occupies. A pacs.008 entry occupies abo
 
 - A firm whose entries are spread over hundreds of thousands of accounts still rewrites a leaf for each entry and each balance.
 - The keys of payments whose details no key decrypts stay in the main tree, since a later key deletes them.
+- Above about 30 million keys, a fully cold search takes over 10 ms on a busy disk.
 - A command still fetches the blocks that the follower has not stored yet, which takes longer than its search.
 - The file only grows, and each backup copies all of it. Sealed files per period would allow incremental backups.
