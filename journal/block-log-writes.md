@@ -39,6 +39,19 @@ CPU per transfer in ns, from three runs of `BenchmarkFullBlocks` with `-batch-tr
 
 The outbox now sends one frame to consecutive peers that get the same bytes. Those copies were 10% of the allocated bytes with 12 validators in one site, and about 1% of the CPU. It was not timed by itself.
 
+## All changes together
+
+Two local networks side by side, before and after, without emulated links, at a load of about 80. Several runs did not sustain their rate. No quiet machine was available.
+
+| Validators, transfers/s, block | Cores per validator | Mean sync of the block log, ms | p99, ms |
+|---|---|---|---|
+| 6, 60,000, about 1 MB | 0.360, 0.395, 0.491 to 0.361, 0.391, 0.483 | 18.9, 11.8, 6.0 to 18.4, 12.3, 6.5 | 4,658, 1,912, 407 to 4,210, 1,611, 461 |
+| 4, 90,000, about 4 MB | 0.675, 0.632, 0.447 to 0.670, 0.610, 0.471 | 10.4, 16.4, 22.2 to 7.5, 14.6, 18.0 | 1,112, 2,308, 4,154 to 1,125, 1,872, 3,617 |
+| 4, 4,000, `--full-blocks`; one run | 0.120 to 0.118 | 4.8 to 4.4 | 2,089 to 2,084 |
+| 4, 4,000; one run | 0.558 to 0.548 | 3.8 to 3.8 | 87 to 99 |
+
+**I expected 6% less CPU from the profile. These runs show about 1%, which is within their noise.** The sync is 11 to 28% shorter with blocks of 4 MB, and unchanged with 1 MB. The peak RSS is the same.
+
 ## What waits for a block's sync
 
 **I expected the precommit to wait. It hardly does**, because the sync starts with the prevote and runs while the prevotes cross the network. A throwaway build timed each wait, and
@@ -51,14 +64,14 @@ slept in every sync that holds a block. Twelve validators in the reference topol
 | 20,000 | 25 | 22 | 2.8, 43 | 22, 115 | 521 |
 | 20,000 | 60 | 50 | 12, 79 | 73, 161 | 592 |
 
-So at the sync times of the 120 machines, no design can save a precommit more than about 3 ms on the median machine, and 12 ms on the worst. The larger wait is the **certificate's**. It shares the log with later
-blocks, and so waits for a running sync, or shares one with a block. That bound is about 15 ms, and 65 ms on the worst machine. Both are overestimates at saturation, where there are 5 blocks a second and not 13.
+So at the sync times of the 120 machines, I estimate that no design saves a precommit more than a mean of 3 ms on the median machine, and 12 ms on the worst. The larger wait is the **certificate's**. It shares the log with later
+blocks, and so waits for a running sync, or shares one with a block. That bound is about 15 ms, and 65 ms on the worst machine. Both are probably overestimates at saturation, where there are 5 blocks a second and not 13.
 
 | Design | Result |
 |---|---|
 | Call `saveEarly` before the execution, not after it | With 25 ms added, on an overloaded machine, a precommit's mean wait fell from 5.7 and 5.6 ms to 3.6 and 3.7. Not kept: for 2 ms, the log would hold blocks that prove invalid |
 | Store each batch on arrival, and let blocks refer to it | Not built. It needs a new format, and pruning, repair, salvage and backups that follow references. The certificates would then wait behind the batches, unless those have their own file |
-| Sync a certificate alone if a block is queued behind it | Not built. With 25 ms added, only a sixth of the certificates shared a sync |
+| Sync a certificate alone if a block is queued behind it | Not built. With 25 ms added, there were only a sixth fewer syncs than records, so most certificates already sync alone |
 | Blocks in a file of their own, with the commits in a second log | Not built; **the next step**. It alone removes the certificate's wait. A commit already refers to its block by location, but the two files need a recovery that tolerates either being ahead |
 
 ## The copies that remain
