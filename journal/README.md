@@ -22,6 +22,7 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [full-blocks](full-blocks.md) | Which levers raise the rate of full blocks, and where is the rest of the gap to the roofline? |
 | [batch-size](batch-size.md) | How large should a client's batch be? |
 | [separate-machines](separate-machines.md) | Where does the time go with one validator per machine? |
+| [protocol-5-on-120-machines](protocol-5-on-120-machines.md) | What limits the rate and the tail of protocol 5 on separate machines? |
 | [scale](scale.md) | How do larger networks and unequal sites and stakes behave? |
 | [peer-transport](peer-transport.md) | Which connections and TCP settings suit long links? |
 | [silent-links](silent-links.md) | How soon does traffic flow after a link heals, and what does a process without root get? |
@@ -43,6 +44,9 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [failure-detector](failure-detector.md) | How is a silent failure found, and survived, within half a second? |
 | [slow-validators](slow-validators.md) | How does a slow machine keep voting while nothing waits for it? |
 | [fixed-costs](fixed-costs.md) | What does a validator pay per frame and per height, and what lowered it? |
+| [mempool-without-scans](mempool-without-scans.md) | How does the work per input stay constant as the backlog grows? |
+| [batches-off-the-event-loop](batches-off-the-event-loop.md) | Where are peers' batches decoded and verified? |
+| [least-age-of-a-batch](least-age-of-a-batch.md) | Why do full blocks wait on 120 machines, and do older batches help? |
 | [heuristics](heuristics.md) | Which heuristics measurably help, and which ideas were merged? |
 | [latency-distributions](latency-distributions.md) | How is latency tested so that a change of timing is no regression? |
 | [fewer-controllers](fewer-controllers.md) | What did the deletion of each controller cost? |
@@ -66,7 +70,6 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [block-log-writes](block-log-writes.md) | What does a large block cost to store, and how long do votes and receipts wait for it? |
 | [id-index](id-index.md) | How are billions of IDs remembered? |
 | [aged-id-index](aged-id-index.md) | What keeps a block fast among 12 billion IDs? |
-| [protocol-5-on-120-machines](protocol-5-on-120-machines.md) | What limits the rate and the tail on separate machines? |
 | [self-repair](self-repair.md) | Where do blocks go that replace damaged ones, and how are they verified? |
 | [snapshots](snapshots.md) | How does a validator get the state from untrusted peers? |
 | [snapshots-near-the-tip](snapshots-near-the-tip.md) | How does a snapshot keep the blocks that a stalled chain needs? |
@@ -105,6 +108,10 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [pkcs11](pkcs11.md) | How does a static, portable build use an HSM? |
 | [diagnosis-attribution](diagnosis-attribution.md) | Which firm may a diagnosis name, and how does a stale observer find its validators? |
 | [observers](observers.md) | How does a node without stake follow the chain, and know that it is current? |
+| [gateway](gateway.md) | How does a hub without an SDK pay over HTTP? |
+| [endpoint-pool](endpoint-pool.md) | How does a client rank its endpoints, and get past a failed one? |
+| [retry-storm](retry-storm.md) | How does a retry add no work? |
+| [status-lookups](status-lookups.md) | What does a status lookup in an old block cost? |
 | **Testing and measuring** | |
 | [simulator](simulator.md) | What does the simulator model, and what did it find? |
 | [feature-swarm](feature-swarm.md) | How do random seeds reach faults that need several features at once? |
@@ -193,7 +200,6 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [elapsed-time-column-invalidates-file](elapsed-time-column-invalidates-file.md) | A column with a measured duration made a file invalid |
 | [empty-standby-prolongs-stall](empty-standby-prolongs-stall.md) | An empty standby prolongs a stall |
 | [ended-epoch-misstates-older-operation](ended-epoch-misstates-older-operation.md) | Keys of an ended epoch misstated an older operation |
-| [endpoint-pool](endpoint-pool.md) | One pool of endpoints, ranked by progress |
 | [evidence-masks-unknown-branch](evidence-masks-unknown-branch.md) | A validator on an unknown branch announced the resolution once it had evidence |
 | [excused-faults](excused-faults.md) | Checks that excused a fault |
 | [expired-certificate-keeps-stream](expired-certificate-keeps-stream.md) | A stream outlived its client certificate |
@@ -343,7 +349,6 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [retention-shortened-after-check](retention-shortened-after-check.md) | A vote between a client's check and the execution paid an ID again |
 | [retired-keys-forge-new-receipt](retired-keys-forge-new-receipt.md) | Retired keys forged a receipt for an offline verifier |
 | [retries-after-a-stall-stay-unanswered](retries-after-a-stall-stay-unanswered.md) | Retries after a long stall stay unanswered for over 45 s (open) |
-| [retry-storm](retry-storm.md) | A retry adds no work |
 | [retry-answers](retry-answers.md) | Retries and late answers with a misleading result |
 | [return-file-pending-under-protocol-1](return-file-pending-under-protocol-1.md) | A return file stayed pending under protocol 1 |
 | [reused-id-blocks-return](reused-id-blocks-return.md) | One return prevented that of every later payment with its ID and amount |
@@ -382,7 +387,6 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [stall-with-lost-logs-refuses-receipts](stall-with-lost-logs-refuses-receipts.md) | In a stall with lost signing logs no validator served a receipt |
 | [standby-safe-to-stop-during-hang](standby-safe-to-stop-during-hang.md) | `safe-to-stop` said yes for a standby that a stalled chain needed |
 | [standbys-and-peers](standbys-and-peers.md) | Peers did not find or accept the process that held the signer |
-| [status-lookups](status-lookups.md) | Status lookups in old blocks |
 | [status-replays-earlier-use](status-replays-earlier-use.md) | A replayed receipt answered for a later use of its ID |
 | [stop-reservation-lost-on-reconnect](stop-reservation-lost-on-reconnect.md) | A reconnection erased a stop reservation |
 | [stopped-refusing-peer-still-counts](stopped-refusing-peer-still-counts.md) | The resolution of a refusing peer counted after that peer had stopped |
@@ -448,10 +452,6 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [upgrade-only-protocols](upgrade-only-protocols.md) | Protocols 1 to 3 are upgrade-only |
 | [back-office-model](back-office-model.md) | The back office's model runs in virtual time |
 | [destroyed-id-record](destroyed-id-record.md) | An ID record that is destroyed on every validator |
-| [gateway](gateway.md) | The gateway: a firm's payments over HTTP |
-| [mempool-without-scans](mempool-without-scans.md) | Work per input that does not grow with the backlog |
-| [batches-off-the-event-loop](batches-off-the-event-loop.md) | Where peers' batches are decoded and verified |
-| [least-age-of-a-batch](least-age-of-a-batch.md) | Why full blocks wait on 120 machines |
 | [stress-tools](stress-tools.md) | Test tools that show overload and slow machines |
 | [cost-of-protocol-5](cost-of-protocol-5.md) | What protocol 5 costs |
 | [protocol-5-prototypes](protocol-5-prototypes.md) | How were the parts of protocol 5 integrated? |

@@ -2,7 +2,7 @@
 
 ## Problem
 
-A study of a firm with 2,000 entries a second grew its index to 30 million entries, four hours of traffic. Catching up
+An experiment for a firm with 2,000 entries a second grew its index to 30 million entries, four hours of traffic. Catching up
 fell from 134,000 to 28,000 entries/s, and the follower wrote 10 KB for an entry of 650 bytes. Each lookup key is a
 hash, so it read and rewrote a 4 KiB leaf of its own. Since then the index has got more such keys.
 
