@@ -52,7 +52,16 @@ The target of 1 s is missed. Blocks wait 21 ms for batches at the median validat
 ## A second job
 
 At 210,000 transfers a second, blocks [waited 96 ms for old batches](least-age-of-a-batch.md) with 0.9 of two cores in use. One job idles while its result waits for the loop, so its queue is the suspect.
-A second one now starts once batches have been due for 10 ms, and the results are admitted in order. Its gain is not measured. `unverified_bytes` and `batch_wait_micros` would show it.
+A second one now starts once batches have been due for 10 ms, and the results are admitted in order. `unverified_bytes` and `batch_wait_micros` show the queue.
+
+12 validators without IFMA, offered 40,000 singly signed transfers a second for 10 s, in alternating runs. The host withheld CPU time in all but the last, which confounds the comparison.
+
+| Jobs | Committed per second, with the drain | p99, s | Wait for the host's CPUs, s |
+|---|---|---|---|
+| One (9fd021de) | 19,100; 23,000; 25,100 | 11.8; 9.2; 7.5 | 156; 138; 60 |
+| Two (26d51682) | 22,300; 28,300; 37,300 | 9.4; 6.6; 1.6 | 206; 76; 2 |
+
+The quiet run carried about all of the load with 1.6 cores per validator, and missed the target of 1 s.
 
 ## Overloaded processors
 
