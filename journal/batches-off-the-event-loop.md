@@ -63,6 +63,9 @@ A second one now starts once batches have been due for 10 ms, and the results ar
 
 The quiet run carried about all of the load with 1.6 cores per validator, and missed the target of 1 s.
 
+On 120 machines at 210,000/s it showed no gain: 160,000/s in one run with three failed rounds, against 182,000/s and none in one run of an earlier build. The queue was empty at 9 of 12 sampled
+validators, and blocks still waited 75 ms for batches. So that wait arises upstream, perhaps at lagging collectors and carriers; no run has traced it. The second job stays for the table above, and needs alternating runs at that scale.
+
 ## Overloaded processors
 
 Simulated: 12 validators, 4,000 transfers/s for 15 s, and 45 times the processor cost, so that a full block executes in 1 s. Other changes landed between the rows.
