@@ -86,3 +86,5 @@ write segments and runs, and a fifth the probes. A wrong guess was that sorting 
 | Sealing and expiring a segment (busy machine) | 16.6 ms | 1.7 µs | |
 
 The emulation has real filters and run files of the sizes that the merges give, but no segments, and times the lookups alone. The figures of 0.3.0 are those of whole blocks, from the emulation above.
+
+A first comparison ran the old code against itself by mistake, on a host with other tenants. Its CPU per ID ranged from 661 to 1,304 ns, so only large differences mean anything here.
