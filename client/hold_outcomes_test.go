@@ -1,14 +1,19 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
@@ -171,23 +176,43 @@ func TestCancelsBoundTheirConcurrentBlockReads(t *testing.T) {
 	network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
 	cancels := commitTransfersAndBuildCancels(network, 64)
 	denyLookups := overrideMethods(denyingServer{state: apiv1.State_STATE_PRUNED}, "GetOperationStatus")
-	var readCount atomic.Int32
+	var readCount, totalReadCount atomic.Int32
 	var isLimitExceeded atomic.Bool
+	var firstReads sync.Map
 	config := network.GetClientConfig(0)
 	config.DialContext = nil
-	config.DisableFallback = true // A hedged read would release its slot while the proxy still counts it.
+	config.DisableFallback = true
+	proxy := newValidatorProxy(t, network.Validators[0])
+	countBlockReads := http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		var query apiv1.GetBlockRequest
+		body, err := io.ReadAll(request.Body)
+		if err != nil || !assert.NoError(t, proto.Unmarshal(body, &query)) {
+			return
+		}
+		// Height checks read headers. A read that is hedged on the spare connection shares its slot, and counts once.
+		if !query.GetHeaderOnly() {
+			firstRead, _ := firstReads.LoadOrStore(query.GetHeight(), new(sync.Once))
+			firstRead.(*sync.Once).Do(func() {
+				totalReadCount.Add(1)
+				if readCount.Add(1) > 16 {
+					isLimitExceeded.Store(true)
+				}
+				time.Sleep(300 * time.Millisecond) // The round trip to a distant validator.
+				readCount.Add(-1)
+			})
+		}
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		proxy.ServeHTTP(w, request)
+	})
 	config.Endpoints = []string{startProxy(t, network.Validators[0], func(method string) http.Handler {
 		if method == "GetBlock" {
-			if readCount.Add(1) > 20 { // 16 blocks, and the headers that height checks read.
-				isLimitExceeded.Store(true)
-			}
-			time.Sleep(300 * time.Millisecond) // The round trip to a distant validator.
-			readCount.Add(-1)
+			return countBlockReads
 		}
 		return denyLookups(method)
 	})}
 	requireAllSettled(t, apitest.NewClient(t, config), cancels)
 	require.False(t, isLimitExceeded.Load())
+	require.Greater(t, totalReadCount.Load(), int32(16))
 }
 
 // requireAllSettled submits operations concurrently.

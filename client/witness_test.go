@@ -27,12 +27,7 @@ import (
 
 // startProxy forwards each call to validator, unless intercept, which receives its method, returns another handler.
 func startProxy(t *testing.T, validator *apitest.Validator, intercept func(method string) http.Handler) string {
-	transport := &http.Transport{Protocols: new(http.Protocols)}
-	transport.Protocols.SetUnencryptedHTTP2(true)
-	t.Cleanup(transport.CloseIdleConnections)
-	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: validator.GetAddress()})
-	proxy.Transport, proxy.FlushInterval = transport, -1
-	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
+	proxy := newValidatorProxy(t, validator)
 	return startMockServer(t, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		if handler := intercept(path.Base(request.URL.Path)); handler != nil {
 			handler.ServeHTTP(w, request)
@@ -40,6 +35,16 @@ func startProxy(t *testing.T, validator *apitest.Validator, intercept func(metho
 			proxy.ServeHTTP(w, request)
 		}
 	}))
+}
+
+func newValidatorProxy(t *testing.T, validator *apitest.Validator) http.Handler {
+	transport := &http.Transport{Protocols: new(http.Protocols)}
+	transport.Protocols.SetUnencryptedHTTP2(true)
+	t.Cleanup(transport.CloseIdleConnections)
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: validator.GetAddress()})
+	proxy.Transport, proxy.FlushInterval = transport, -1
+	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
+	return proxy
 }
 
 // overrideMethods returns an interceptor that passes methods to server.
