@@ -5,7 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"testing"
 	"time"
 
@@ -22,16 +22,31 @@ import (
 // gapServer serves commits by requested height, where 0 is the latest, and refuses every other height with refusalCode.
 type gapServer struct {
 	apiv1.UnimplementedSettlementServiceHandler
-	commits      map[uint64]chain.Commit
-	refusalCode  apiv1.RefusalCode
-	refusalCount atomic.Int64
+	commits     map[uint64]chain.Commit
+	refusalCode apiv1.RefusalCode
+	mutex       sync.Mutex
+	// refusalCounts is indexed by the client's address.
+	refusalCounts map[string]int
 }
 
-func (s *gapServer) GetBlock(_ context.Context, request *apiv1.GetBlockRequest) (*apiv1.GetBlockResponse, error) {
+// countRefusals returns the highest count of one connection, since a slow read is repeated on the spare connection.
+func (s *gapServer) countRefusals() (maxCount int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, count := range s.refusalCounts {
+		maxCount = max(maxCount, count)
+	}
+	return maxCount
+}
+
+func (s *gapServer) GetBlock(ctx context.Context, request *apiv1.GetBlockRequest) (*apiv1.GetBlockResponse, error) {
 	if commit, exists := s.commits[request.GetHeight()]; exists {
 		return &apiv1.GetBlockResponse{Block: &apiv1.Block{Height: commit.Header.Height, Commit: codec.Encode(commit)}}, nil
 	}
-	s.refusalCount.Add(1)
+	call, _ := connect.CallInfoForHandlerContext(ctx)
+	s.mutex.Lock()
+	s.refusalCounts[call.Peer().Addr]++
+	s.mutex.Unlock()
 	detail, err := connect.NewErrorDetail(&apiv1.Refusal{Code: s.refusalCode})
 	if err != nil {
 		return nil, err
@@ -119,7 +134,9 @@ func (g *gapChain) startServer(
 		require.NoError(t, config.Verifier.AddEpochChange(chain.EpochChange{Commit: commit, Epoch: epoch}))
 	}
 	require.NoError(t, config.Verifier.VerifyCommit(latest))
-	server := &gapServer{commits: map[uint64]chain.Commit{0: latest}, refusalCode: refusalCode}
+	server := &gapServer{
+		commits: map[uint64]chain.Commit{0: latest}, refusalCode: refusalCode, refusalCounts: map[string]int{},
+	}
 	for _, commit := range commits {
 		server.commits[commit.Header.Height] = commit
 	}
@@ -144,7 +161,7 @@ func TestMissingEpochStartHidesNoEarlierBlock(t *testing.T) {
 			require.NoError(t, err, refusalCode)
 			require.Equal(t, expected.Header.ComputeHash(), commit.Header.ComputeHash())
 		}
-		require.EqualValues(t, 1, server.refusalCount.Load())
+		require.Equal(t, 1, server.countRefusals())
 	}
 }
 
@@ -182,10 +199,10 @@ func TestMissingEpochStartAllowsNoBlockAfterTheEndOfItsEpoch(t *testing.T) {
 		require.ErrorContains(t, err, "too few current keys")
 		_, err = c.GetCommit(t.Context(), 5)
 		require.NoError(t, err)
-		refusalCount := server.refusalCount.Load()
+		refusalCount := server.countRefusals()
 		_, err = c.GetCommit(t.Context(), 5)
 		require.NoError(t, err)
-		require.Equal(t, refusalCount, server.refusalCount.Load(), "the refusal of gapStartHeight must be cached")
+		require.Equal(t, refusalCount, server.countRefusals(), "the refusal of gapStartHeight must be cached")
 		_, err = c.GetCommit(t.Context(), 6)
 		require.ErrorContains(t, err, "too few current keys")
 		require.NotErrorIs(t, err, client.ErrPruned)
