@@ -3,7 +3,7 @@ BUF := go run github.com/bufbuild/buf/cmd/buf@v1.75.0
 GOLANGCI_LINT := go run github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
 RELEASED_API := proto/released-api.binpb
 # The packages that run goroutines. The replica and the simulator are single-threaded.
-CONCURRENT_PACKAGES := ./client/... ./internal/server/... ./internal/storage/... ./internal/ledger/... ./internal/backoffice/... \
+CONCURRENT_PACKAGES := ./client/... ./internal/node/... ./internal/remotesigner ./internal/storage/... ./internal/ledger/... ./internal/backoffice/... \
 	./internal/gateway
 
 .PHONY: build test-short test test-latency test-race download-tools lint generate check-generated check-api check-platforms release ci
@@ -18,12 +18,12 @@ test:
 	go test -count=1 -timeout 60m ./...
 
 test-latency:
-	go test -count=1 -timeout 60m ./test/latency -parallel 64 -seeds 8
+	go test -count=1 -timeout 60m ./test/simulation/latency -parallel 64 -seeds 8
 
 test-race:
 	go test -count=1 -short -race $(CONCURRENT_PACKAGES)
 	go test -count=1 -race -run Concurrent ./internal/ledger
-	go test -count=1 -race -run EveryKindOfRestart ./test/restarts
+	go test -count=1 -race -run EveryKindOfRestart ./test/e2e/restarts
 
 download-tools:
 	$(BUF) --version

@@ -1,6 +1,6 @@
 package chain
 
-import "github.com/wickerline/wickerline/internal/codec"
+import "github.com/wickerline/wickerline/internal/encoding/codec"
 
 // AccountAttributes is what protocol 2 keeps about an account besides its currency and balance.
 type AccountAttributes struct {

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // TagAPIAddress starts the signed bytes of an APIAddress.

@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"fmt"
 
-	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/shorthash"
+	"github.com/wickerline/wickerline/internal/crypto/shorthash"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // Limits of one batch.

@@ -5,7 +5,7 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // Bitmap is a set of validator indexes. Index i is bit i%8 of byte i/8; the last byte is nonzero.

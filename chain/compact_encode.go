@@ -4,12 +4,12 @@ import (
 	"encoding/hex"
 	"strings"
 
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // A batch of version 2 has one entry per operation, which gives it as the difference from an earlier one, its base. The
 // memos, details and payloads are apart from the entries, since the operations' digests already cover them.
-// See journal/compact-batches.md.
+// See journal/decisions/storage/compact-batches.md.
 
 // The bits of an entry's form.
 const (

@@ -6,8 +6,8 @@ import (
 	"regexp"
 	"slices"
 
-	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/strict"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
+	"github.com/wickerline/wickerline/internal/encoding/strict"
 )
 
 // Limits of an epoch.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // ErrUnknownEpoch means that a header names a later epoch than the history holds. The caller

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/strict"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
+	"github.com/wickerline/wickerline/internal/encoding/strict"
 )
 
 // Limits and defaults of the genesis file.

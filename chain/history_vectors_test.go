@@ -7,7 +7,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // historyVector is a sequence of inputs to one verifier, whose verdicts depend on the earlier inputs.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"strings"
 
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // MatchIndexAlias is the Result.MatchIndex of an operation whose IDAlias led to the original.

@@ -7,7 +7,7 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // MaxIdempotencyKeys bounds the keys of one operation or leg.

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/storage/disk"

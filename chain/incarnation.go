@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 const (

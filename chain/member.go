@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // Member is the provable record of a firm, an issuer or a participant. A firm's role in consensus is in the Epoch.

@@ -3,7 +3,7 @@ package chain
 import (
 	"crypto/sha256"
 
-	"github.com/wickerline/wickerline/internal/shorthash"
+	"github.com/wickerline/wickerline/internal/crypto/shorthash"
 )
 
 // One-byte prefixes separate leaves from interior nodes, as in RFC 6962.

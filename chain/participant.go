@@ -1,6 +1,6 @@
 package chain
 
-import "github.com/wickerline/wickerline/internal/codec"
+import "github.com/wickerline/wickerline/internal/encoding/codec"
 
 // MaxParticipants bounds the members without a validator, apart from issuers.
 const MaxParticipants = 4096

@@ -3,7 +3,7 @@ package chain
 import (
 	"regexp"
 
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 var quotaNamePattern = regexp.MustCompile(`^[a-z_]{1,32}$`)

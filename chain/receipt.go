@@ -3,7 +3,7 @@ package chain
 import (
 	"fmt"
 
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // ancestryReceiptVersion is the first byte of a receipt whose certificate has an AncestryProof.

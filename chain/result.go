@@ -5,8 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/shorthash"
+	"github.com/wickerline/wickerline/internal/crypto/shorthash"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // Outcome is the verdict on an operation.

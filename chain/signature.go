@@ -9,8 +9,8 @@ import (
 
 	"github.com/oasisprotocol/curve25519-voi/primitives/ed25519"
 
-	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/ed25519batch"
+	"github.com/wickerline/wickerline/internal/crypto/ed25519batch"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // PublicKey is an Ed25519 public key.

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/ed25519batch"
+	"github.com/wickerline/wickerline/internal/crypto/ed25519batch"
 )
 
 var corpusPath = flag.String("signature-corpus", "", "write the corpus to this file, for the TypeScript client")

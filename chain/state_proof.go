@@ -6,7 +6,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // The shape of the balance tree. Each node hashes up to BalanceNodeBytes: 16 balances, or 4 children.

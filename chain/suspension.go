@@ -1,6 +1,6 @@
 package chain
 
-import "github.com/wickerline/wickerline/internal/codec"
+import "github.com/wickerline/wickerline/internal/encoding/codec"
 
 // The scopes of a Suspension.
 const (

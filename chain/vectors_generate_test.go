@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // generateVectors states each verdict by construction; it never asks the code under test for one.

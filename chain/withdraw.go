@@ -3,7 +3,7 @@ package chain
 import (
 	"fmt"
 
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // maxWithdrawBytes bounds a group with its ID, its times and its submitter's name.

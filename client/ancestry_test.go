@@ -10,13 +10,13 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
-	"github.com/wickerline/wickerline/test/faultyvalidator"
+	"github.com/wickerline/wickerline/test/e2e/faultyvalidator"
 )
 
 // startEpochWithStake gives the last firm stake, and returns the first block of that epoch.
@@ -88,7 +88,7 @@ func TestReceiptOfAnAbandonedBranchIsNotConfirmed(t *testing.T) {
 
 func TestReceiptOfRetiredKeysIsConfirmedAfterEveryValidatorHasPrunedItsBlock(t *testing.T) {
 	t.Parallel()
-	network := apitest.Start(t, apitest.Options{Store: store.Options{SegmentBytes: 1}})
+	network := apitest.Start(t, apitest.Options{Store: blocklog.Options{SegmentBytes: 1}})
 	stored := network.CommitBlock(network.SignBatch(0, apitest.NewTransfer(0, 1))).BuildReceipt(0)
 	height := retireGenesisKeys(t, network).Header.Height
 	for _, validator := range network.Validators {

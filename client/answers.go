@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/proof/resultrange"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
+	"github.com/wickerline/wickerline/internal/sdk/proof/resultrange"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 

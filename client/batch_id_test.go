@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/credential"
+	"github.com/wickerline/wickerline/internal/crypto/credential"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 )
 

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // cacheContents is the format of Config.CacheFile. All of it but the round trips is verified again when it is read.

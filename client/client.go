@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/submission"
+	"github.com/wickerline/wickerline/internal/sdk/submission"
 )
 
 // Config configures a Client. A zero limit or duration selects its default.

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/wickerline/wickerline/internal/proof"
+	"github.com/wickerline/wickerline/internal/sdk/proof"
 )
 
 // connectionSet holds the TCP connections of one endpoint, and counts their calls and their received bytes.

@@ -15,9 +15,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/apiaddress"
-	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/submission"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
+	"github.com/wickerline/wickerline/internal/sdk/apiaddress"
+	"github.com/wickerline/wickerline/internal/sdk/submission"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 

@@ -17,8 +17,8 @@ import (
 	"connectrpc.com/connect"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/credential"
-	"github.com/wickerline/wickerline/internal/submission"
+	"github.com/wickerline/wickerline/internal/crypto/credential"
+	"github.com/wickerline/wickerline/internal/sdk/submission"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 

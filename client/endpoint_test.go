@@ -12,8 +12,8 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
-	"github.com/wickerline/wickerline/internal/server/api"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/node/api"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
 )
 
 // startMockServer serves handler over plaintext HTTP/2 on loopback, and returns its URL.

@@ -11,9 +11,9 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
-	"github.com/wickerline/wickerline/test/faultyvalidator"
+	"github.com/wickerline/wickerline/test/e2e/faultyvalidator"
 )
 
 // scriptedServer answers each batch with the output of buildResponse, and each probe at once.

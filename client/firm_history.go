@@ -14,8 +14,8 @@ import (
 	"sync/atomic"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/proof"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
+	"github.com/wickerline/wickerline/internal/sdk/proof"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
 )
 
 // Every endpoint sends an endless response, at one rate, as on a link that they share.

@@ -17,8 +17,8 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
@@ -93,7 +93,7 @@ func newReadCountingClient(t *testing.T, network *apitest.Network, memberIndex i
 func TestCancelOfAPrunedHoldHasAnUnknownOutcome(t *testing.T) {
 	t.Parallel()
 	network := apitest.Start(t, apitest.Options{
-		ProtocolVersion: chain.ProtocolV4, Store: store.Options{SegmentBytes: 1},
+		ProtocolVersion: chain.ProtocolV4, Store: blocklog.Options{SegmentBytes: 1},
 	})
 	hold := commitRejectedHold(t, network)
 	var height uint64

@@ -45,7 +45,7 @@ type blindingState struct {
 }
 
 // aliasDeriver gives chosen IDs their chain.IDAlias. It keeps a declaration until the ledger refuses an alias as stale.
-// See journal/chosen-ids-and-keys.md.
+// See journal/decisions/protocol-5/chosen-ids-and-keys.md.
 type aliasDeriver struct {
 	client *Client
 	state  atomic.Pointer[blindingState]

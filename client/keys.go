@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/credential"
-	"github.com/wickerline/wickerline/internal/externalkey"
-	"github.com/wickerline/wickerline/internal/keyfile"
-	"github.com/wickerline/wickerline/internal/pkcs11"
+	"github.com/wickerline/wickerline/internal/crypto/credential"
+	"github.com/wickerline/wickerline/internal/crypto/externalkey"
+	"github.com/wickerline/wickerline/internal/crypto/keyfile"
+	"github.com/wickerline/wickerline/internal/crypto/pkcs11"
 )
 
 // ReadKey reads a private key file, which other users must not be able to read.

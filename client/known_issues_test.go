@@ -8,7 +8,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
 )
 
 // Expected: the ledger refuses the second use, as it does in a batch of version 2. Version 1 states no checked-through

@@ -10,7 +10,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 

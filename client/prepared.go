@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/strict"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
+	"github.com/wickerline/wickerline/internal/encoding/strict"
 )
 
 // Release 0.2.0 signed every transfer that it prepared, also as a leg, so version 1 does not show whether the first

@@ -11,10 +11,10 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/externalkey"
-	"github.com/wickerline/wickerline/internal/keyfile"
-	"github.com/wickerline/wickerline/internal/pkcs11"
-	"github.com/wickerline/wickerline/internal/strict"
+	"github.com/wickerline/wickerline/internal/crypto/externalkey"
+	"github.com/wickerline/wickerline/internal/crypto/keyfile"
+	"github.com/wickerline/wickerline/internal/crypto/pkcs11"
+	"github.com/wickerline/wickerline/internal/encoding/strict"
 )
 
 const profileVersion = 1

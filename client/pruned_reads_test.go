@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 )
 
 func TestStatusOfAForgottenIDWaitsForNoUnreadyEndpoint(t *testing.T) {
@@ -26,7 +26,7 @@ func TestStatusOfAForgottenIDWaitsForNoUnreadyEndpoint(t *testing.T) {
 
 func TestReadOfAPrunedBlockWaitsOnlyForAnUnreadyEndpointThatHoldsIt(t *testing.T) {
 	t.Parallel()
-	network := apitest.Start(t, apitest.Options{Store: store.Options{SegmentBytes: 1}})
+	network := apitest.Start(t, apitest.Options{Store: blocklog.Options{SegmentBytes: 1}})
 	for range 10 {
 		network.CommitBlock()
 	}

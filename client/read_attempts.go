@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/wickerline/wickerline/internal/submission"
+	"github.com/wickerline/wickerline/internal/sdk/submission"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 

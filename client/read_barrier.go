@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 

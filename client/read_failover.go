@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wickerline/wickerline/internal/submission"
+	"github.com/wickerline/wickerline/internal/sdk/submission"
 )
 
 const (

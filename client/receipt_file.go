@@ -9,8 +9,8 @@ import (
 	"strconv"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/strict"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
+	"github.com/wickerline/wickerline/internal/encoding/strict"
 )
 
 const receiptFileVersion = 1

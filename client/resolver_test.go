@@ -12,7 +12,7 @@ import (
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
 )
 
 func TestAnswerToAHoldThatIsNotOpenIsFinalOnlyIfItNeverPaid(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/proof"
-	"github.com/wickerline/wickerline/internal/submission"
+	"github.com/wickerline/wickerline/internal/sdk/proof"
+	"github.com/wickerline/wickerline/internal/sdk/submission"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 

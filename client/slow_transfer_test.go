@@ -12,8 +12,8 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 )
 
 // throttledConnection receives at most 40 KB per second.
@@ -60,7 +60,7 @@ func TestBlockThatIsArrivingOutlastsEveryTimeout(t *testing.T) {
 
 func TestPrunedBlocksComeFromASlowArchiveThatIsTheLastEndpoint(t *testing.T) {
 	t.Parallel()
-	network := apitest.Start(t, apitest.Options{Store: store.Options{SegmentBytes: 1}})
+	network := apitest.Start(t, apitest.Options{Store: blocklog.Options{SegmentBytes: 1}})
 	var height uint64
 	for range 12 {
 		height = network.CommitBlock().Header.Height

@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/credential"
-	"github.com/wickerline/wickerline/internal/keyfile"
-	"github.com/wickerline/wickerline/internal/server/api"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/crypto/credential"
+	"github.com/wickerline/wickerline/internal/crypto/keyfile"
+	"github.com/wickerline/wickerline/internal/node/api"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
 )
 
 // opaqueSigner hides the type of its key, as a hardware module does.

@@ -12,9 +12,9 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
-	"github.com/wickerline/wickerline/internal/server/api"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/node/api"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
@@ -213,7 +213,7 @@ func TestCancelGivesTheDefiniteAnswer(t *testing.T) {
 
 func TestPrunedOperationsAreReportedAsPrunedAndRetriesStillProveThem(t *testing.T) {
 	t.Parallel()
-	network := apitest.Start(t, apitest.Options{Store: store.Options{SegmentBytes: 1}})
+	network := apitest.Start(t, apitest.Options{Store: blocklog.Options{SegmentBytes: 1}})
 	transfer := apitest.NewTransfer(0, 9)
 	height := network.CommitBlock(network.SignBatch(0, transfer)).Header.Height
 	for range 10 {

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wickerline/wickerline/internal/submission"
+	"github.com/wickerline/wickerline/internal/sdk/submission"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 

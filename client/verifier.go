@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/signaturecache"
+	"github.com/wickerline/wickerline/internal/crypto/signaturecache"
 )
 
 // Verifier holds the root of trust and the epochs that follow from it, and verifies commits and

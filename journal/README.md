@@ -6,452 +6,452 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | Entry | Question |
 |---|---|
 | **Consensus and latency** | |
-| [baseline](baseline.md) | Where did the time go in the first working version? |
-| [consensus-core](consensus-core.md) | How are the rules structured, and how many heights are in flight? |
-| [pacing](pacing.md) | When should the next block be proposed? |
-| [vote-relays](vote-relays.md) | Relayed or direct votes? |
-| [dissemination](dissemination.md) | How do batches reach every validator? |
-| [block-routing](block-routing.md) | Batches ahead of the proposal, or erasure-coded blocks? |
-| [partition-backlog](partition-backlog.md) | How does the backlog of a long stall drain without flooding the network? |
-| [credit](credit.md) | How do clients and validators share the capacity of the chain? |
-| [late-signers](late-signers.md) | How does the backlog of a site that returns enter without delaying the others? |
-| [catch-up](catch-up.md) | How does a validator that is behind get its blocks? |
-| [crawling-site](crawling-site.md) | How do firms get receipts over links that cannot carry the blocks? |
-| [throughput](throughput.md) | What limits the transfer rate, and what raised it? |
-| [orders](orders.md) | How does a proposer stop waiting for its predecessor's execution, and what limits the rate then? |
-| [full-blocks](full-blocks.md) | Which levers raise the rate of full blocks, and where is the rest of the gap to the roofline? |
-| [batch-size](batch-size.md) | How large should a client's batch be? |
-| [separate-machines](separate-machines.md) | Where does the time go with one validator per machine? |
-| [protocol-5-on-120-machines](protocol-5-on-120-machines.md) | What limits the rate and the tail of protocol 5 on separate machines? |
-| [scale](scale.md) | How do larger networks and unequal sites and stakes behave? |
-| [peer-transport](peer-transport.md) | Which connections and TCP settings suit long links? |
-| [silent-links](silent-links.md) | How soon does traffic flow after a link heals, and what does a process without root get? |
-| [inbound-limits](inbound-limits.md) | How are the consensus thread and the descriptors shared among callers? |
-| [peer-budgets](peer-budgets.md) | How much work may one faulty member cause? |
-| [proposer-schedule](proposer-schedule.md) | How is a dead proposer skipped at once, without letting a few firms steer? |
-| [dropping-relays](dropping-relays.md) | What helps against relays that alter or drop content? |
-| [data-path](data-path.md) | How do batches and votes survive faulty relays without a global mode? |
-| [backup-carriers](backup-carriers.md) | How does a site get its batches past a slow, frozen or dropping carrier, and what does that cost? |
-| [further-strategies](further-strategies.md) | What did a second search for strategies of faulty members find? |
-| [chained-precommits](chained-precommits.md) | May a height precommit before its parent is decided, and how fast should blocks follow? |
-| [failed-rounds](failed-rounds.md) | What does a lost block cost the heights built on it? |
-| [faulty-rounds](faulty-rounds.md) | Why did a faulty third, a slow link or a large block make rounds slow? |
-| [remaining-tails](remaining-tails.md) | Why do three simulator seeds miss their latency limits, and which fixes were tried? |
-| [round-fence](round-fence.md) | How does a rolled-back validator vote in a stall without signing twice? |
-| [forks](forks.md) | What should a validator do beyond the fault limit? |
-| [verified-certificates](verified-certificates.md) | How did a cache fork the chain, and what makes that impossible? |
-| [permanent-stalls](permanent-stalls.md) | Which lost answers, missing blocks and retired keys stopped the chain? |
-| [failure-detector](failure-detector.md) | How is a silent failure found, and survived, within half a second? |
-| [slow-validators](slow-validators.md) | How does a slow machine keep voting while nothing waits for it? |
-| [fixed-costs](fixed-costs.md) | What does a validator pay per frame and per height, and what lowered it? |
-| [mempool-without-scans](mempool-without-scans.md) | How does the work per input stay constant as the backlog grows? |
-| [batches-off-the-event-loop](batches-off-the-event-loop.md) | Where are peers' batches decoded and verified? |
-| [least-age-of-a-batch](least-age-of-a-batch.md) | Why do full blocks wait on 120 machines, and do older batches help? |
-| [heuristics](heuristics.md) | Which heuristics measurably help, and which ideas were merged? |
-| [latency-distributions](latency-distributions.md) | How is latency tested so that a change of timing is no regression? |
-| [fewer-controllers](fewer-controllers.md) | What did the deletion of each controller cost? |
-| [mechanism-ablation](mechanism-ablation.md) | What is each remaining mechanism worth, and why did the code not get shorter? |
-| [own-signature-code](own-signature-code.md) | Do raw system calls and our own signature assembly gain over 10% on separate machines? |
-| [replica-split](replica-split.md) | How was the validator split into components with its behaviour unchanged? |
+| [baseline](decisions/consensus/baseline.md) | Where did the time go in the first working version? |
+| [consensus-core](decisions/consensus/consensus-core.md) | How are the rules structured, and how many heights are in flight? |
+| [pacing](decisions/consensus/pacing.md) | When should the next block be proposed? |
+| [vote-relays](decisions/consensus/vote-relays.md) | Relayed or direct votes? |
+| [dissemination](decisions/consensus/dissemination.md) | How do batches reach every validator? |
+| [block-routing](decisions/consensus/block-routing.md) | Batches ahead of the proposal, or erasure-coded blocks? |
+| [partition-backlog](decisions/consensus/partition-backlog.md) | How does the backlog of a long stall drain without flooding the network? |
+| [credit](decisions/consensus/credit.md) | How do clients and validators share the capacity of the chain? |
+| [late-signers](decisions/consensus/late-signers.md) | How does the backlog of a site that returns enter without delaying the others? |
+| [catch-up](decisions/consensus/catch-up.md) | How does a validator that is behind get its blocks? |
+| [crawling-site](decisions/consensus/crawling-site.md) | How do firms get receipts over links that cannot carry the blocks? |
+| [throughput](decisions/consensus/throughput.md) | What limits the transfer rate, and what raised it? |
+| [orders](decisions/consensus/orders.md) | How does a proposer stop waiting for its predecessor's execution, and what limits the rate then? |
+| [full-blocks](decisions/consensus/full-blocks.md) | Which levers raise the rate of full blocks, and where is the rest of the gap to the roofline? |
+| [batch-size](decisions/consensus/batch-size.md) | How large should a client's batch be? |
+| [separate-machines](decisions/consensus/separate-machines.md) | Where does the time go with one validator per machine? |
+| [protocol-5-on-120-machines](decisions/consensus/protocol-5-on-120-machines.md) | What limits the rate and the tail of protocol 5 on separate machines? |
+| [scale](decisions/consensus/scale.md) | How do larger networks and unequal sites and stakes behave? |
+| [peer-transport](decisions/consensus/peer-transport.md) | Which connections and TCP settings suit long links? |
+| [silent-links](decisions/consensus/silent-links.md) | How soon does traffic flow after a link heals, and what does a process without root get? |
+| [inbound-limits](decisions/consensus/inbound-limits.md) | How are the consensus thread and the descriptors shared among callers? |
+| [peer-budgets](decisions/consensus/peer-budgets.md) | How much work may one faulty member cause? |
+| [proposer-schedule](decisions/consensus/proposer-schedule.md) | How is a dead proposer skipped at once, without letting a few firms steer? |
+| [dropping-relays](decisions/consensus/dropping-relays.md) | What helps against relays that alter or drop content? |
+| [data-path](decisions/consensus/data-path.md) | How do batches and votes survive faulty relays without a global mode? |
+| [backup-carriers](decisions/consensus/backup-carriers.md) | How does a site get its batches past a slow, frozen or dropping carrier, and what does that cost? |
+| [further-strategies](decisions/consensus/further-strategies.md) | What did a second search for strategies of faulty members find? |
+| [chained-precommits](decisions/consensus/chained-precommits.md) | May a height precommit before its parent is decided, and how fast should blocks follow? |
+| [failed-rounds](decisions/consensus/failed-rounds.md) | What does a lost block cost the heights built on it? |
+| [faulty-rounds](decisions/consensus/faulty-rounds.md) | Why did a faulty third, a slow link or a large block make rounds slow? |
+| [remaining-tails](decisions/consensus/remaining-tails.md) | Why do three simulator seeds miss their latency limits, and which fixes were tried? |
+| [round-fence](decisions/consensus/round-fence.md) | How does a rolled-back validator vote in a stall without signing twice? |
+| [forks](decisions/consensus/forks.md) | What should a validator do beyond the fault limit? |
+| [verified-certificates](decisions/consensus/verified-certificates.md) | How did a cache fork the chain, and what makes that impossible? |
+| [permanent-stalls](decisions/consensus/permanent-stalls.md) | Which lost answers, missing blocks and retired keys stopped the chain? |
+| [failure-detector](decisions/consensus/failure-detector.md) | How is a silent failure found, and survived, within half a second? |
+| [slow-validators](decisions/consensus/slow-validators.md) | How does a slow machine keep voting while nothing waits for it? |
+| [fixed-costs](decisions/consensus/fixed-costs.md) | What does a validator pay per frame and per height, and what lowered it? |
+| [mempool-without-scans](decisions/consensus/mempool-without-scans.md) | How does the work per input stay constant as the backlog grows? |
+| [batches-off-the-event-loop](decisions/consensus/batches-off-the-event-loop.md) | Where are peers' batches decoded and verified? |
+| [least-age-of-a-batch](decisions/consensus/least-age-of-a-batch.md) | Why do full blocks wait on 120 machines, and do older batches help? |
+| [heuristics](decisions/consensus/heuristics.md) | Which heuristics measurably help, and which ideas were merged? |
+| [latency-distributions](decisions/consensus/latency-distributions.md) | How is latency tested so that a change of timing is no regression? |
+| [fewer-controllers](decisions/consensus/fewer-controllers.md) | What did the deletion of each controller cost? |
+| [mechanism-ablation](decisions/consensus/mechanism-ablation.md) | What is each remaining mechanism worth, and why did the code not get shorter? |
+| [own-signature-code](decisions/consensus/own-signature-code.md) | Do raw system calls and our own signature assembly gain over 10% on separate machines? |
+| [replica-split](decisions/consensus/replica-split.md) | How was the validator split into components with its behaviour unchanged? |
 | **Storage and ledger** | |
-| [sizing](sizing.md) | What do large ledgers and a flooding member cost in memory, disk and time? |
-| [log-format](log-format.md) | How does recovery tell a torn tail from damage? |
-| [restored-signing-log](restored-signing-log.md) | How is a signing log from a backup recognized? |
-| [state-proofs](state-proofs.md) | How is a balance proven without slowing execution? |
-| [quotas](quotas.md) | How is a flood bounded when it looks like a payroll? |
-| [disk-budget](disk-budget.md) | How does each member get a volume that nobody can take, and what does an old ID cost? |
-| [participants](participants.md) | How does a member pay, and keep its history, without a validator? |
-| [scheme-controls](scheme-controls.md) | How are a suspension, a directory and a key's accounts bounded, and kept from older clients? |
-| [permanent-cancels](permanent-cancels.md) | How does an ID keep one outcome although IDs are forgotten? |
-| [ledger-state](ledger-state.md) | How are millions of accounts hashed and executed speculatively? |
-| [block-execution](block-execution.md) | Where does the time of a full block's execution go? |
-| [compact-batches](compact-batches.md) | How few bytes can a transfer take, with one digest in both batch versions? |
-| [execution-roofline](execution-roofline.md) | How far are decoding, hashing and execution from their floors? |
-| [block-log-writes](block-log-writes.md) | What does a large block cost to store, and how long do votes and receipts wait for it? |
-| [id-index](id-index.md) | How are billions of IDs remembered? |
-| [aged-id-index](aged-id-index.md) | What keeps a block fast among 12 billion IDs? |
-| [self-repair](self-repair.md) | Where do blocks go that replace damaged ones, and how are they verified? |
-| [snapshots](snapshots.md) | How does a validator get the state from untrusted peers? |
-| [snapshots-near-the-tip](snapshots-near-the-tip.md) | How does a snapshot keep the blocks that a stalled chain needs? |
+| [sizing](decisions/storage/sizing.md) | What do large ledgers and a flooding member cost in memory, disk and time? |
+| [log-format](decisions/storage/log-format.md) | How does recovery tell a torn tail from damage? |
+| [restored-signing-log](decisions/storage/restored-signing-log.md) | How is a signing log from a backup recognized? |
+| [state-proofs](decisions/storage/state-proofs.md) | How is a balance proven without slowing execution? |
+| [quotas](decisions/storage/quotas.md) | How is a flood bounded when it looks like a payroll? |
+| [disk-budget](decisions/storage/disk-budget.md) | How does each member get a volume that nobody can take, and what does an old ID cost? |
+| [participants](decisions/storage/participants.md) | How does a member pay, and keep its history, without a validator? |
+| [scheme-controls](decisions/storage/scheme-controls.md) | How are a suspension, a directory and a key's accounts bounded, and kept from older clients? |
+| [permanent-cancels](decisions/storage/permanent-cancels.md) | How does an ID keep one outcome although IDs are forgotten? |
+| [ledger-state](decisions/storage/ledger-state.md) | How are millions of accounts hashed and executed speculatively? |
+| [block-execution](decisions/storage/block-execution.md) | Where does the time of a full block's execution go? |
+| [compact-batches](decisions/storage/compact-batches.md) | How few bytes can a transfer take, with one digest in both batch versions? |
+| [execution-roofline](decisions/storage/execution-roofline.md) | How far are decoding, hashing and execution from their floors? |
+| [block-log-writes](decisions/storage/block-log-writes.md) | What does a large block cost to store, and how long do votes and receipts wait for it? |
+| [id-index](decisions/storage/id-index.md) | How are billions of IDs remembered? |
+| [aged-id-index](decisions/storage/aged-id-index.md) | What keeps a block fast among 12 billion IDs? |
+| [self-repair](decisions/storage/self-repair.md) | Where do blocks go that replace damaged ones, and how are they verified? |
+| [snapshots](decisions/storage/snapshots.md) | How does a validator get the state from untrusted peers? |
+| [snapshots-near-the-tip](decisions/storage/snapshots-near-the-tip.md) | How does a snapshot keep the blocks that a stalled chain needs? |
 | **Clients and operations** | |
-| [api-access](api-access.md) | How are members authenticated without an authority? |
-| [stock-tls](stock-tls.md) | How do TLS libraries without Ed25519 authenticate a validator, and themselves? |
-| [api-cost](api-cost.md) | What do the API and the SDK cost per transfer? |
-| [client-failover](client-failover.md) | When does a client try another validator? |
-| [silent-endpoints](silent-endpoints.md) | How does a client leave a frozen validator in 150 ms, and find others? |
-| [stale-answers](stale-answers.md) | How does a client know that an answer is current, and not from an ended epoch? |
-| [verified-answers](verified-answers.md) | How does a client verify decimals and opening balances? |
-| [typescript-client](typescript-client.md) | How does the TypeScript client connect, fail over and read entries? |
-| [exit-status](exit-status.md) | How is a crash or a repeat told from a final outcome? |
-| [strict-input](strict-input.md) | How are mistakes in files and flags caught, and which old files still open? |
-| [documented-limits](documented-limits.md) | Which passages weakened or contradicted a promise, and what became of each? |
-| [caveats](caveats.md) | Which warnings in the docs described a fault, and which remain? |
-| [back-office](back-office.md) | How does an import never pay twice, and where does history live? |
-| [private-details](private-details.md) | How do only payer and payee read a payment, at a microsecond each? |
-| [client-answers](client-answers.md) | How do clients avoid a wrong answer about a leg, a hold, a forgotten ID or a fork? |
-| [padded-details](padded-details.md) | How do details hide their length and commit to their key? |
-| [api-memory](api-memory.md) | How is the memory of all API calls bounded? |
-| [holds-returns-groups](holds-returns-groups.md) | How do holds, returns, groups and key roles leave plain transfers alone? |
-| [payment-state](payment-state.md) | How is the end of a hold, or the absence of a further return, proven in bounded memory? |
-| [protocol-3-controls](protocol-3-controls.md) | How do withdrawals, daily limits and cancels at a quota work without a new operation? |
-| [history-index](history-index.md) | Which storage makes damage an error, and what do proofs cost? |
-| [index-growth](index-growth.md) | What keeps a firm's index fast as it grows, and its readers from stopping the follower? |
-| [payment-identity](payment-identity.md) | When are two payments in two files the same one? |
-| [payment-preconditions](payment-preconditions.md) | How do two machines pay a payment once, when it has two IDs and both are in flight? |
-| [iso20022-elements](iso20022-elements.md) | Which elements does an import honour, and how do details reach a statement? |
-| [governance](governance.md) | How is a change authorized exactly once? |
-| [operating-under-load](operating-under-load.md) | What do membership changes, upgrades and monitoring cost? |
-| [protocol-activation](protocol-activation.md) | How does a chain know that enough stake runs a new version? |
-| [live-upgrade](live-upgrade.md) | Do the files and clients of release 0.1.0 outlast the upgrade? |
-| [upgrade-through-releases](upgrade-through-releases.md) | Do releases 0.2.0 and 0.3.0 run side by side, and does all older data open? |
-| [remote-signer](remote-signer.md) | How does a key leave the validator, and how does a lock survive its restore? |
-| [pkcs11](pkcs11.md) | How does a static, portable build use an HSM? |
-| [diagnosis-attribution](diagnosis-attribution.md) | Which firm may a diagnosis name, and how does a stale observer find its validators? |
-| [observers](observers.md) | How does a node without stake follow the chain, and know that it is current? |
-| [gateway](gateway.md) | How does a hub without an SDK pay over HTTP? |
-| [endpoint-pool](endpoint-pool.md) | How does a client rank its endpoints, and get past a failed one? |
-| [retry-storm](retry-storm.md) | How does a retry add no work? |
-| [status-lookups](status-lookups.md) | What does a status lookup in an old block cost? |
+| [api-access](decisions/clients/api-access.md) | How are members authenticated without an authority? |
+| [stock-tls](decisions/clients/stock-tls.md) | How do TLS libraries without Ed25519 authenticate a validator, and themselves? |
+| [api-cost](decisions/clients/api-cost.md) | What do the API and the SDK cost per transfer? |
+| [client-failover](decisions/clients/client-failover.md) | When does a client try another validator? |
+| [silent-endpoints](decisions/clients/silent-endpoints.md) | How does a client leave a frozen validator in 150 ms, and find others? |
+| [stale-answers](decisions/clients/stale-answers.md) | How does a client know that an answer is current, and not from an ended epoch? |
+| [verified-answers](decisions/clients/verified-answers.md) | How does a client verify decimals and opening balances? |
+| [typescript-client](decisions/clients/typescript-client.md) | How does the TypeScript client connect, fail over and read entries? |
+| [exit-status](decisions/clients/exit-status.md) | How is a crash or a repeat told from a final outcome? |
+| [strict-input](decisions/clients/strict-input.md) | How are mistakes in files and flags caught, and which old files still open? |
+| [documented-limits](decisions/clients/documented-limits.md) | Which passages weakened or contradicted a promise, and what became of each? |
+| [caveats](decisions/clients/caveats.md) | Which warnings in the docs described a fault, and which remain? |
+| [back-office](decisions/clients/back-office.md) | How does an import never pay twice, and where does history live? |
+| [private-details](decisions/clients/private-details.md) | How do only payer and payee read a payment, at a microsecond each? |
+| [client-answers](decisions/clients/client-answers.md) | How do clients avoid a wrong answer about a leg, a hold, a forgotten ID or a fork? |
+| [padded-details](decisions/clients/padded-details.md) | How do details hide their length and commit to their key? |
+| [api-memory](decisions/clients/api-memory.md) | How is the memory of all API calls bounded? |
+| [holds-returns-groups](decisions/clients/holds-returns-groups.md) | How do holds, returns, groups and key roles leave plain transfers alone? |
+| [payment-state](decisions/clients/payment-state.md) | How is the end of a hold, or the absence of a further return, proven in bounded memory? |
+| [protocol-3-controls](decisions/clients/protocol-3-controls.md) | How do withdrawals, daily limits and cancels at a quota work without a new operation? |
+| [history-index](decisions/clients/history-index.md) | Which storage makes damage an error, and what do proofs cost? |
+| [index-growth](decisions/clients/index-growth.md) | What keeps a firm's index fast as it grows, and its readers from stopping the follower? |
+| [payment-identity](decisions/clients/payment-identity.md) | When are two payments in two files the same one? |
+| [payment-preconditions](decisions/clients/payment-preconditions.md) | How do two machines pay a payment once, when it has two IDs and both are in flight? |
+| [iso20022-elements](decisions/clients/iso20022-elements.md) | Which elements does an import honour, and how do details reach a statement? |
+| [governance](decisions/clients/governance.md) | How is a change authorized exactly once? |
+| [operating-under-load](decisions/clients/operating-under-load.md) | What do membership changes, upgrades and monitoring cost? |
+| [protocol-activation](decisions/clients/protocol-activation.md) | How does a chain know that enough stake runs a new version? |
+| [live-upgrade](decisions/clients/live-upgrade.md) | Do the files and clients of release 0.1.0 outlast the upgrade? |
+| [upgrade-through-releases](decisions/clients/upgrade-through-releases.md) | Do releases 0.2.0 and 0.3.0 run side by side, and does all older data open? |
+| [remote-signer](decisions/clients/remote-signer.md) | How does a key leave the validator, and how does a lock survive its restore? |
+| [pkcs11](decisions/clients/pkcs11.md) | How does a static, portable build use an HSM? |
+| [diagnosis-attribution](decisions/clients/diagnosis-attribution.md) | Which firm may a diagnosis name, and how does a stale observer find its validators? |
+| [observers](decisions/clients/observers.md) | How does a node without stake follow the chain, and know that it is current? |
+| [gateway](decisions/clients/gateway.md) | How does a hub without an SDK pay over HTTP? |
+| [endpoint-pool](decisions/clients/endpoint-pool.md) | How does a client rank its endpoints, and get past a failed one? |
+| [retry-storm](decisions/clients/retry-storm.md) | How does a retry add no work? |
+| [status-lookups](decisions/clients/status-lookups.md) | What does a status lookup in an old block cost? |
 | **Testing and measuring** | |
-| [simulator](simulator.md) | What does the simulator model, and what did it find? |
-| [feature-swarm](feature-swarm.md) | How do random seeds reach faults that need several features at once? |
-| [strategy-sweep](strategy-sweep.md) | Which strategies of faulty members still exceed their limits? |
-| [figures-before-0.3.0](figures-before-0.3.0.md) | What do separate machines show of the new data path, an upgrade, power loss and a long run? |
-| [unknown-peers](unknown-peers.md) | How does a validator that knows no running firm find one? |
-| [latency-simulator](latency-simulator.md) | How well does simulated latency match real processes, and at what cost? |
-| [event-loop-timer](event-loop-timer.md) | Why did a restarted quorum sleep, and how is the real event loop tested? |
-| [formal-model](formal-model.md) | What can be checked exhaustively? |
-| [promise-audit](promise-audit.md) | What did the black-box audit of the guarantees find? |
-| [protocol-5-from-outside](protocol-5-from-outside.md) | Does protocol 5 answer wrongly on real processes, and what became of the reproductions of 0.3.0's bugs? |
-| [release-faults](release-faults.md) | Do the regression tests fail on the release that had the fault? |
-| [review](review.md) | What did two reads of the changes since release 0.1.0 find? |
-| [second-reading](second-reading.md) | Are the unread consensus changes safe, and are the changed tests as strict? |
-| [maintainer-read](maintainer-read.md) | What did a read of the validator, storage, server and simulator before 0.3.0 find? |
-| [library-assumptions](library-assumptions.md) | Do the kernel and the libraries promise what safety needs? |
-| [separate-machine-faults](separate-machine-faults.md) | Do receipts survive real power loss and replaced machines? |
-| [benchmark-design](benchmark-design.md) | How does the benchmark load, observe and audit a network? |
-| [link-emulator](link-emulator.md) | How are six sites emulated on one machine? |
-| [figures-before-0.2.0](figures-before-0.2.0.md) | What did faults, high rates and an upgrade cost before the present data path? |
-| [shared-machine](shared-machine.md) | How do 120 validators share 32 cores? |
-| [catch-up-on-one-machine](catch-up-on-one-machine.md) | How do resumed validators catch up without taking the others' cores? |
-| [catch-up-without-modes](catch-up-without-modes.md) | Which of the mechanisms of block and snapshot downloads earn their constants? |
-| [cpu](cpu.md) | Where does a validator's CPU go at a low rate, and what keeps an overload from growing? |
-| [one-machine-scenarios](one-machine-scenarios.md) | What did it take for every scenario to pass with 120 validators on one machine? |
-| [launcher-settings](launcher-settings.md) | What does the launcher set for validators that share cores, and what does it gain? |
+| [simulator](decisions/testing/simulator.md) | What does the simulator model, and what did it find? |
+| [feature-swarm](decisions/testing/feature-swarm.md) | How do random seeds reach faults that need several features at once? |
+| [strategy-sweep](decisions/testing/strategy-sweep.md) | Which strategies of faulty members still exceed their limits? |
+| [figures-before-0.3.0](decisions/testing/figures-before-0.3.0.md) | What do separate machines show of the new data path, an upgrade, power loss and a long run? |
+| [unknown-peers](decisions/testing/unknown-peers.md) | How does a validator that knows no running firm find one? |
+| [latency-simulator](decisions/testing/latency-simulator.md) | How well does simulated latency match real processes, and at what cost? |
+| [event-loop-timer](decisions/testing/event-loop-timer.md) | Why did a restarted quorum sleep, and how is the real event loop tested? |
+| [formal-model](decisions/testing/formal-model.md) | What can be checked exhaustively? |
+| [promise-audit](decisions/testing/promise-audit.md) | What did the black-box audit of the guarantees find? |
+| [protocol-5-from-outside](decisions/testing/protocol-5-from-outside.md) | Does protocol 5 answer wrongly on real processes, and what became of the reproductions of 0.3.0's bugs? |
+| [release-faults](decisions/testing/release-faults.md) | Do the regression tests fail on the release that had the fault? |
+| [review](decisions/testing/review.md) | What did two reads of the changes since release 0.1.0 find? |
+| [second-reading](decisions/testing/second-reading.md) | Are the unread consensus changes safe, and are the changed tests as strict? |
+| [maintainer-read](decisions/testing/maintainer-read.md) | What did a read of the validator, storage, server and simulator before 0.3.0 find? |
+| [library-assumptions](decisions/testing/library-assumptions.md) | Do the kernel and the libraries promise what safety needs? |
+| [separate-machine-faults](decisions/testing/separate-machine-faults.md) | Do receipts survive real power loss and replaced machines? |
+| [benchmark-design](decisions/testing/benchmark-design.md) | How does the benchmark load, observe and audit a network? |
+| [link-emulator](decisions/testing/link-emulator.md) | How are six sites emulated on one machine? |
+| [figures-before-0.2.0](decisions/testing/figures-before-0.2.0.md) | What did faults, high rates and an upgrade cost before the present data path? |
+| [shared-machine](decisions/testing/shared-machine.md) | How do 120 validators share 32 cores? |
+| [catch-up-on-one-machine](decisions/testing/catch-up-on-one-machine.md) | How do resumed validators catch up without taking the others' cores? |
+| [catch-up-without-modes](decisions/testing/catch-up-without-modes.md) | Which of the mechanisms of block and snapshot downloads earn their constants? |
+| [cpu](decisions/testing/cpu.md) | Where does a validator's CPU go at a low rate, and what keeps an overload from growing? |
+| [one-machine-scenarios](decisions/testing/one-machine-scenarios.md) | What did it take for every scenario to pass with 120 validators on one machine? |
+| [launcher-settings](decisions/testing/launcher-settings.md) | What does the launcher set for validators that share cores, and what does it gain? |
 | **Bugs** | |
-| [abandoned-snapshot-above-through-height](abandoned-snapshot-above-through-height.md) | A snapshot of the abandoned branch was installed above the resolved heights |
-| [abandoned-stream-occupies-link](abandoned-stream-occupies-link.md) | An abandoned Go stream occupied a slow link |
-| [abandoned-temporary-files](abandoned-temporary-files.md) | Killed commands left temporary files, and a new profile was not synced |
-| [abandoned-validator-stops-kept-observer](abandoned-validator-stops-kept-observer.md) | A validator of the abandoned branch stopped an observer of the kept branch |
-| [abandoned-validator-with-rotated-key-never-stops](abandoned-validator-with-rotated-key-never-stops.md) | A validator that rotated its key on the abandoned branch reported no fork |
-| [accepted-long-hold-cannot-be-returned](accepted-long-hold-cannot-be-returned.md) | A hold that had just been accepted could not be returned by file |
-| [account-list-misstates-height](account-list-misstates-height.md) | A page of accounts had several heights |
-| [action-column-is-ignored](action-column-is-ignored.md) | A row with `cancel` under `action` was paid |
-| [action-column-misses-inflected-values](action-column-misses-inflected-values.md) | Rows with `deleted` or `do not send` under `action` were paid |
-| [added-txid-of-public-payment-unrecorded](added-txid-of-public-payment-unrecorded.md) | A TxId that was added to a public payment was paid again |
-| [admin-host-name-refuses-commands](admin-host-name-refuses-commands.md) | A host name in the admin address locked out the operator's commands |
-| [api-waits](api-waits.md) | Submissions that waited too long |
-| [applied-change-reported-rejected](applied-change-reported-rejected.md) | An applied change was reported as rejected |
-| [approval-not-given-is-paid](approval-not-given-is-paid.md) | A row with `Not given` under `approval_decision` was paid |
-| [archive-fills-gap-from-other-branch](archive-fills-gap-from-other-branch.md) | An archive filled its gap with the blocks of another branch |
-| [archive-gap-hides-earlier-blocks](archive-gap-hides-earlier-blocks.md) | An epoch that started in an archive's gap hid every earlier block |
-| [archive-gap-not-filled-from-below](archive-gap-not-filled-from-below.md) | An archive fetched nothing of a gap whose last block was lost |
-| [archive-refetches-blocks-forever](archive-refetches-blocks-forever.md) | A new archive fetched the same blocks forever, and a damaged range needed its last block |
-| [archive-revives-abandoned-branch](archive-revives-abandoned-branch.md) | One validator moved the network back to an abandoned branch |
-| [archive-serves-abandoned-blocks-permanently](archive-serves-abandoned-blocks-permanently.md) | An archive on the kept branch permanently served abandoned blocks |
-| [archive-snapshot-before-adoption-halts-chain](archive-snapshot-before-adoption-halts-chain.md) | An archive that takes a snapshot before it adopts a resolution stops every validator |
-| [backdated-copy-binds-other-rows](backdated-copy-binds-other-rows.md) | A row's conflict under protocol 1 also rejected its reissue |
-| [backlog-of-hold-answers](backlog-of-hold-answers.md) | A read for each unopened hold delayed a backlog |
-| [block-time-ahead](block-time-ahead.md) | A block time in the future stopped payments and passed for fresh |
-| [blocked-log-prevents-exit](blocked-log-prevents-exit.md) | A failed validator with a blocked log never exited |
-| [btree-lost-headers](btree-lost-headers.md) | An index or journal lost a commit with both headers |
-| [byte-order-mark-garbles-names](byte-order-mark-garbles-names.md) | XML was decoded twice, and ordinary files were refused |
-| [cancel-of-released-hold-says-settled](cancel-of-released-hold-says-settled.md) | A cancel of a released hold said `settled` |
-| [cancel-over-quota-blocks-transfers](cancel-over-quota-blocks-transfers.md) | A cancel over its quota stopped a client's transfers |
-| [cancel-waits-for-every-endpoint](cancel-waits-for-every-endpoint.md) | A cancel waited for every endpoint |
-| [change-of-previous-release-reported-rejected](change-of-previous-release-reported-rejected.md) | An earlier release's applied change was reported as rejected |
-| [changes-before-an-activation](changes-before-an-activation.md) | Changes in the last heights before an activation |
-| [check-denies-applied-change](check-denies-applied-change.md) | `governance check` did not confirm an applied change |
-| [client-deadlines](client-deadlines.md) | Calls that ended after or before their timeout |
-| [client-endpoints](client-endpoints.md) | Endpoints that a client kept, or lost, for too long |
-| [clock-jump-prunes-history](clock-jump-prunes-history.md) | Five seconds of a wrong year pruned the retained blocks |
-| [column-exemptions-pay-deferred-rows](column-exemptions-pay-deferred-rows.md) | Column exemptions paid deferred rows |
-| [command-outcomes](command-outcomes.md) | Commands that took an unknown state for a known one |
-| [compromised-key-runbook-stalls-chain](compromised-key-runbook-stalls-chain.md) | The runbook for a stolen consensus key overwrote a key that the chain still needed |
-| [concurrent-answer-imports-both-unmarked](concurrent-answer-imports-both-unmarked.md) | Two imports of one pacs.002 both reported that they had ended the hold |
-| [conflict-and-reissue](conflict-and-reissue.md) | A conflict turned into the result of its reissue |
-| [corrected-export-hides-public-payment](corrected-export-hides-public-payment.md) | A corrected export hid a public payment |
-| [corrected-public-row-cannot-be-reissued](corrected-public-row-cannot-be-reissued.md) | A corrected public row kept its conflict under a new ID |
-| [crash-before-the-end-of-a-snapshot-wait](crash-before-the-end-of-a-snapshot-wait.md) | A crash after a snapshot left the blocks of an unknown branch |
-| [crash-loop-fires-no-alert](crash-loop-fires-no-alert.md) | A validator in a crash loop fired no alert |
-| [csv-row-repeats-public-payment](csv-row-repeats-public-payment.md) | A CSV row repeated a public payment before protocol 3 |
-| [damage-keeps-blocks](damage-keeps-blocks.md) | One damaged frame deleted all later blocks, or all blocks |
-| [damaged-block-below-a-gap](damaged-block-below-a-gap.md) | A damaged block directly below an unfillable gap was never repaired |
-| [damaged-epoch-start-hides-earlier-blocks](damaged-epoch-start-hides-earlier-blocks.md) | A damaged first block of the current epoch hid every earlier block |
-| [damaged-extent-index](damaged-extent-index.md) | One flipped bit in an extent hid all of its intact blocks |
-| [damaged-first-frame-lowers-base](damaged-first-frame-lowers-base.md) | Damage to the first segment's first frame made pruned blocks look damaged |
-| [damaged-id-part-never-repaired](damaged-id-part-never-repaired.md) | A damaged ID segment invalidated every snapshot of its validator |
-| [damaged-parts-are-reused](damaged-parts-are-reused.md) | Each damaged part that a snapshot reused cost one exit |
-| [data-verify-false-alarms](data-verify-false-alarms.md) | `data verify` failed on intact directories |
-| [diagnose-counts-waiting-process-as-voting](diagnose-counts-waiting-process-as-voting.md) | `diagnose` counted a process that waits below its signer's height as voting |
-| [duplicate-self-not-reported](duplicate-self-not-reported.md) | A validator that had seen a duplicate's vote did not report `duplicate_self` |
-| [earlier-public-return-answers-for-second](earlier-public-return-answers-for-second.md) | An earlier release's public return answered for a second one |
-| [earlier-release-ready-on-abandoned-branch](earlier-release-ready-on-abandoned-branch.md) | A validator of an earlier release was ready on the abandoned branch |
-| [elapsed-time-column-invalidates-file](elapsed-time-column-invalidates-file.md) | A column with a measured duration made a file invalid |
-| [empty-standby-prolongs-stall](empty-standby-prolongs-stall.md) | An empty standby prolongs a stall |
-| [ended-epoch-misstates-older-operation](ended-epoch-misstates-older-operation.md) | Keys of an ended epoch misstated an older operation |
-| [evidence-masks-unknown-branch](evidence-masks-unknown-branch.md) | A validator on an unknown branch announced the resolution once it had evidence |
-| [excused-faults](excused-faults.md) | Checks that excused a fault |
-| [expired-certificate-keeps-stream](expired-certificate-keeps-stream.md) | A stream outlived its client certificate |
-| [export-dated-ahead-pays-public-twice](export-dated-ahead-pays-public-twice.md) | A corrected public export with a future creation time was paid again |
-| [exports-of-damaged-parts-stop-chain](exports-of-damaged-parts-stop-chain.md) | Exports that found damaged ID segments stopped the chain |
-| [failover-stalls](failover-stalls.md) | Stalls after a failover that the simulator excused |
-| [final-results](final-results.md) | Final results of an import |
-| [flaky-tests-under-load](flaky-tests-under-load.md) | Two tests failed on a loaded machine |
-| [flipped-bit-costs-a-frame](flipped-bit-costs-a-frame.md) | One flipped bit cost every commit of its frame |
-| [forged-epoch-reaches-the-next-test-client](forged-epoch-reaches-the-next-test-client.md) | A test's forged epoch reached its next client |
-| [forgotten-ids](forgotten-ids.md) | Forgotten IDs paid twice |
-| [fork-height-above-divergence](fork-height-above-divergence.md) | The reported height of a fork was above its first block |
-| [fork-hidden-by-key-change](fork-hidden-by-key-change.md) | A fork went unreported if one branch had new keys and the other a new epoch |
-| [forked-standby-keeps-signer-after-key-changes](forked-standby-keeps-signer-after-key-changes.md) | A standby on an abandoned branch kept the signer after key changes |
-| [forked-standby-keeps-signer](forked-standby-keeps-signer.md) | A standby on an abandoned branch kept the signer |
-| [forks-across-epochs](forks-across-epochs.md) | A fork across a change of keys or stake went unreported |
-| [forms-before-an-activation](forms-before-an-activation.md) | Two forms in flight before a protocol's activation |
-| [future-export-keeps-conflict-pending](future-export-keeps-conflict-pending.md) | A conflict stays pending after an export with a future creation time |
-| [future-export-makes-settled-file-pending](future-export-makes-settled-file-pending.md) | An export with a future creation time made the other exports pending |
-| [future-queue-replays](future-queue-replays.md) | Replays from the future queue were charged to no peer's share |
-| [gap-before-an-epoch-change-or-fork](gap-before-an-epoch-change-or-fork.md) | An archive fetched nothing below an epoch change or a fork in its gap |
-| [gap-delays-snapshot-and-failover](gap-delays-snapshot-and-failover.md) | A peer's gap delayed a snapshot, and the failover after it |
-| [generated-leg-blocks-returns](generated-leg-blocks-returns.md) | A third firm's leg without a memo made a return invalid |
-| [go-cancels-time-out-with-distant-endpoint](go-cancels-time-out-with-distant-endpoint.md) | Go cancels timed out if every endpoint was distant |
-| [go-client-stays-on-slow-endpoint](go-client-stays-on-slow-endpoint.md) | The Go client kept submitting over one slow link |
-| [go-context-deadline-keeps-slow-endpoint](go-context-deadline-keeps-slow-endpoint.md) | Go calls with a short context deadline time out on one slow endpoint |
-| [go-details-read-after-return](go-details-read-after-return.md) | `SubmitAsync` sent one payee another's details |
-| [go-errclosed-after-send](go-errclosed-after-send.md) | A sent operation was reported as not sent |
-| [governance-check-before-sign](governance-check-before-sign.md) | `governance check` seemed to reject every unsigned change |
-| [governance-show-refused-on-stale-observer](governance-show-refused-on-stale-observer.md) | `governance show` refused the nodes whose runbooks need it |
-| [group-identity](group-identity.md) | A group's ID in the scopes of its parties |
-| [handshakes-from-own-address](handshakes-from-own-address.md) | A flood of handshakes from a member's own address |
-| [hedged-reads-time-out-on-slow-link](hedged-reads-time-out-on-slow-link.md) | Hedged reads time out on a slow link |
-| [history-lost-without-index](history-lost-without-index.md) | A firm without an index loses its history |
-| [holds-output-replaces-index](holds-output-replaces-index.md) | `holds --output` replaced the index |
-| [hung-disk-keeps-signer](hung-disk-keeps-signer.md) | A validator with a hung disk kept the signer from its standby |
-| [hung-disk](hung-disk.md) | A validator with a hung disk stayed ready, and kept every block in memory |
-| [hung-inactive-token-blocks-sessions](hung-inactive-token-blocks-sessions.md) | The hung token of an inactive key blocked the signer's sessions |
-| [hung-token-exceeds-timeout](hung-token-exceeds-timeout.md) | A hung token held a call for 20 s, whatever its timeout |
-| [id-segment-damaged-on-every-validator](id-segment-damaged-on-every-validator.md) | An ID segment that was damaged on every validator was not repaired |
-| [import-accepts-other-branch](import-accepts-other-branch.md) | `snapshot import` accepted a snapshot of another branch |
-| [import-order-and-groups](import-order-and-groups.md) | Order, accounts and groups in an import |
-| [importer-second-test](importer-second-test.md) | A second test of the importer |
-| [incomplete-candidates](incomplete-candidates.md) | A reference selected a payment among incomplete candidates |
-| [index-during-an-outage](index-during-an-outage.md) | The index with slow, stopped or stalled validators |
-| [index-from-a-snapshot](index-from-a-snapshot.md) | An index that starts at a snapshot |
-| [index-wait-pays-forgotten-id](index-wait-pays-forgotten-id.md) | A wait for the index let a forgotten ID pay twice |
-| [instruction-note-refused-as-action](instruction-note-refused-as-action.md) | `No payment advice` under `instruction` made a file invalid |
-| [invalid-approvals-exceed-their-weight](invalid-approvals-exceed-their-weight.md) | Invalid approvals cost more than their weight |
-| [journal-hides-added-txid](journal-hides-added-txid.md) | The journal hid a `TxId` that another machine had added |
-| [journal-with-other-txid-pays-public-twice](journal-with-other-txid-pays-public-twice.md) | A repeat with another TxId switched off the duplicate check |
-| [journaled-corrected-row-pays-twice](journaled-corrected-row-pays-twice.md) | A journaled corrected row let a public payment be paid twice |
-| [journaled-repeat-hides-txid](journaled-repeat-hides-txid.md) | A repeat in the journal hid the `TxId` of a public payment |
-| [kept-archive-with-gap-never-rejoins](kept-archive-with-gap-never-rejoins.md) | An archive with a gap above a resolved fork never rejoined |
-| [kept-state-above-gap-never-resumes](kept-state-above-gap-never-resumes.md) | The chain did not resume if every holder of the kept state had a gap |
-| [key-queue-settles-after-deadline](key-queue-settles-after-deadline.md) | An imported payment settled after its deadline |
-| [keyless-handshakes-occupy-token](keyless-handshakes-occupy-token.md) | Callers without a key occupied a validator's token |
-| [killed-init-cannot-be-repeated](killed-init-cannot-be-repeated.md) | A killed `init` could not be repeated |
-| [late-answer-repeat-accepts-other-hold](late-answer-repeat-accepts-other-hold.md) | A repeated answer to an ended hold accepted another firm's hold |
-| [later-export-invalidates-old-file](later-export-invalidates-old-file.md) | A later export made an old file invalid |
-| [long-hold-before-activation](long-hold-before-activation.md) | A long hold was sent just before protocol 3 |
-| [margin-ignores-failed-links](margin-ignores-failed-links.md) | The margin ignored failed links between peers |
-| [marks-renew-each-other](marks-renew-each-other.md) | After a flood's onset, honest signers stay marked |
-| [members-fill-disks](members-fill-disks.md) | A few members could fill every disk |
-| [minimum-parameters](minimum-parameters.md) | No vote could undo a retention of one second |
-| [misread-csv-files](misread-csv-files.md) | CSV files that were paid otherwise than their author meant |
-| [missed-key-change-needs-restart](missed-key-change-needs-restart.md) | A validator that missed the change of its own key needed a restart |
-| [mistyped-fork-height-stays](mistyped-fork-height-stays.md) | A mistyped kept height could not be corrected |
-| [mixed-resolution-blocks-catch-up](mixed-resolution-blocks-catch-up.md) | A validator distrusted all peers after a fork that was resolved during an upgrade |
-| [needless-takeovers](needless-takeovers.md) | A standby replaced a healthy validator |
-| [neutral-action-ignores-parentheses](neutral-action-ignores-parentheses.md) | A row with `No transfer fee (do not pay)` under `instruction` was paid |
-| [new-holds-time-out-with-distant-endpoint](new-holds-time-out-with-distant-endpoint.md) | New holds timed out if every endpoint was distant |
-| [new-holds-time-out-with-distant-witness](new-holds-time-out-with-distant-witness.md) | New holds timed out if the second validator was distant |
-| [observer-archive-serves-no-repair](observer-archive-serves-no-repair.md) | A validator could not repair a block that only an observer held |
-| [old-binary-exits-too-soon](old-binary-exits-too-soon.md) | An old binary exited before its peers had the last block |
-| [old-binary-retries-snapshot](old-binary-retries-snapshot.md) | An old binary that needed a snapshot never exited |
-| [old-cancel-races-a-new-form](old-cancel-races-a-new-form.md) | An old file said `cancelled`, and another machine paid its new form |
-| [old-conflict-with-a-hold-is-pending](old-conflict-with-a-hold-is-pending.md) | An old conflict with a hold became pending |
-| [old-leg-without-an-outcome](old-leg-without-an-outcome.md) | An old leg was called pruned although every block was kept |
-| [old-payments-in-imports](old-payments-in-imports.md) | Old payments, old receipts and rounded amounts in imports |
-| [old-signer-released-for-background-call](old-signer-released-for-background-call.md) | A hung background call made a validator release an earlier signer without end |
-| [old-unchanged-file-loses-result](old-unchanged-file-loses-result.md) | An unchanged file lost its result after the retention period |
-| [other-customer-makes-public-rejection-pending](other-customer-makes-public-rejection-pending.md) | Another customer's payment made a public rejection pending |
-| [others-values-in-xml](others-values-in-xml.md) | Another firm's values in `holds.xml` and camt.053 |
-| [patch-day-skips-standby](patch-day-skips-standby.md) | Patch day never restarted a standby |
-| [payee-cancels-group-settled-before-activation](payee-cancels-group-settled-before-activation.md) | A payee's cancel denies a group that settled before protocol 4 |
-| [payment-replaces-index](payment-replaces-index.md) | One payment replaced the payee's index |
-| [plain-transfer-blocks-returns](plain-transfer-blocks-returns.md) | A transfer without a memo made returns invalid |
-| [planted-ids](planted-ids.md) | IDs planted under 0.2.0 slowed blocks after the upgrade |
-| [pooled-group-settles-after-cancel](pooled-group-settles-after-cancel.md) | A group in the mempool settled after its payer's cancel |
-| [precondition-misses-open-hold](precondition-misses-open-hold.md) | A precondition passed for a forgotten ID |
-| [printed-flags-report-conflict](printed-flags-report-conflict.md) | The flags that a repeated `--id` printed gave `conflict` for a settled payment |
-| [private-txid](private-txid.md) | A private TxId can be guessed |
-| [prompt-answer-refused-after-txid-restart](prompt-answer-refused-after-txid-restart.md) | The first answer to a hold is refused if an ended hold had its references |
-| [protocol-alert-resolves-early](protocol-alert-resolves-early.md) | The alert for a scheduled protocol resolved just before the binary exited |
-| [pruned-generated-id-blocks-rows](pruned-generated-id-blocks-rows.md) | A pruned plain transfer blocked rows with its terms |
-| [pruned-peers-confirm-abandoned-block](pruned-peers-confirm-abandoned-block.md) | Peers without a block confirmed an abandoned one (partly open) |
-| [pruned-rejected-atomic-import-exits-1](pruned-rejected-atomic-import-exits-1.md) | A rejected atomic file gave no results after pruning |
-| [pruned-rejections](pruned-rejections.md) | Rejections in pruned blocks that an earlier release indexed |
-| [pruning-check-reads-every-block](pruning-check-reads-every-block.md) | Below a long gap, each pruning check read the stored blocks one by one |
-| [public-partial-return-repeat-is-duplicate](public-partial-return-repeat-is-duplicate.md) | A public partial return was a possible duplicate of itself |
-| [public-payment-under-journaled-id-loses-uetr](public-payment-under-journaled-id-loses-uetr.md) | A public payment was sent without its UETR |
-| [public-payment-without-memo-paid-twice](public-payment-without-memo-paid-twice.md) | A public payment without a memo was paid again without its UETR |
-| [public-payments](public-payments.md) | Payments with a public memo on two machines |
-| [public-rejection-becomes-pending](public-rejection-becomes-pending.md) | A reissue turned a public rejection into a possible duplicate |
-| [public-repeat-of-private-payment-pays-twice](public-repeat-of-private-payment-pays-twice.md) | A public import left the added TxId of a private payment unrecorded |
-| [public-return-drops-parties](public-return-drops-parties.md) | A public memo dropped the parties of a return |
-| [public-uetr-conflict-is-paid](public-uetr-conflict-is-paid.md) | A public payment with a conflict was paid without its UETR |
-| [quick-retry-of-rejected-hold-says-settled](quick-retry-of-rejected-hold-says-settled.md) | A quick retry of a rejected hold said `settled` |
-| [read-error-loses-signing-log](read-error-loses-signing-log.md) | One start during temporary read errors lost an intact signing log |
-| [read-only-first-release-index](read-only-first-release-index.md) | A write-protected index of release 0.1.0 did not open |
-| [read-only-key-locks-out-firm](read-only-key-locks-out-firm.md) | One key took all connections of its firm |
-| [read-only-key-replays-lock-out-firm](read-only-key-replays-lock-out-firm.md) | A read-only key used up the payment key's reserve |
-| [read-witnesses](read-witnesses.md) | Reads that one validator decided |
-| [readiness-at-each-read](readiness-at-each-read.md) | Paused and cut-off nodes stayed ready |
-| [readmitted-validator-ignores-new-signer-key](readmitted-validator-ignores-new-signer-key.md) | A readmitted validator did not load its new key from its signer |
-| [ready-before-catch-up-is-applied](ready-before-catch-up-is-applied.md) | A validator was ready 28 blocks behind |
-| [receipt-file-after-a-fork](receipt-file-after-a-fork.md) | `--receipt` kept the receipt of an abandoned branch |
-| [receipt-file-overlap](receipt-file-overlap.md) | Overlapping commands deleted or corrupted a receipt file |
-| [receipt-file-refuses-own-receipt](receipt-file-refuses-own-receipt.md) | A repeated command refused the receipt that it had saved |
-| [redated-repeat-hides-public-payment](redated-repeat-hides-public-payment.md) | A redated repeat hid a forgotten public payment |
-| [references-must-agree](references-must-agree.md) | Returns and answers reached a payment that they did not name |
-| [refused-group-fails-unrelated-transfers](refused-group-fails-unrelated-transfers.md) | One unacceptable group failed the other operations of its batch |
-| [refused-operations-stall-go-client](refused-operations-stall-go-client.md) | Many refused operations delay a Go client's valid ones |
-| [rejected-return-becomes-pending](rejected-return-becomes-pending.md) | A rejected return became a possible duplicate of its retry |
-| [rejoined-archive-halts-chain](rejoined-archive-halts-chain.md) | An archive that left the abandoned branch halted the chain, or hid the fork |
-| [relayed-batches-block-thread](relayed-batches-block-thread.md) | Work of one peer that was not charged to it |
-| [released-hold-receipt-says-settled](released-hold-receipt-says-settled.md) | The receipt of a released hold says `settled` |
-| [removed-archive-withholds-blocks](removed-archive-withholds-blocks.md) | A removed firm's archive withheld the blocks below its gap |
-| [removed-firm-blames-members](removed-firm-blames-members.md) | The diagnosis of a removed firm blamed the members |
-| [removed-firm-reports-no-fork](removed-firm-reports-no-fork.md) | A firm that only the abandoned branch had removed reported no fork |
-| [repair-alert-misses-damage-at-start](repair-alert-misses-damage-at-start.md) | The repair alert missed damage that was repaired before the first scrape |
-| [repair-never-asks-the-only-source](repair-never-asks-the-only-source.md) | Repair could miss the only peer that has a block |
-| [repeated-answer-accepts-later-hold](repeated-answer-accepts-later-hold.md) | A repeated answer accepted a later hold |
-| [repeated-return-keeps-its-original](repeated-return-keeps-its-original.md) | A later payment still displaced the original of a repeated return |
-| [repeated-return-pays-other-firm](repeated-return-pays-other-firm.md) | A repeated return or answer selected another firm's later payment |
-| [replay-buckets-emptied](replay-buckets-emptied.md) | One member emptied every proposer's replay bucket |
-| [replay-not-resumed-after-repair](replay-not-resumed-after-repair.md) | A replay did not continue after its damaged block was repaired |
-| [replayed-abandoned-votes](replayed-abandoned-votes.md) | Replayed votes of an abandoned branch stopped the kept one |
-| [resolve-fork-fails-after-pruning](resolve-fork-fails-after-pruning.md) | Forks below the first stored block |
-| [resolved-fork-halts-chain-again](resolved-fork-halts-chain-again.md) | A resolved fork stopped the chain again |
-| [restart-serves-older-balance](restart-serves-older-balance.md) | A restarted validator served a height below a receipt's |
-| [restored-founder-forks](restored-founder-forks.md) | A restored founder started a second chain |
-| [restored-founder-with-signer-forks](restored-founder-with-signer-forks.md) | A founder with a remote signer still started a second chain |
-| [restored-founder-with-used-replica-forks](restored-founder-with-used-replica-forks.md) | A founder forked if its signer's backup was older than its own |
-| [resumed-validator-exits-for-dead-holder](resumed-validator-exits-for-dead-holder.md) | A resumed validator exited in favour of a dead process |
-| [retention-shortened-after-check](retention-shortened-after-check.md) | A vote between a client's check and the execution paid an ID again |
-| [retired-keys-forge-new-receipt](retired-keys-forge-new-receipt.md) | Retired keys forged a receipt for an offline verifier |
-| [retries-after-a-stall-stay-unanswered](retries-after-a-stall-stay-unanswered.md) | Retries after a long stall stay unanswered for over 45 s (open) |
-| [retry-answers](retry-answers.md) | Retries and late answers with a misleading result |
-| [return-file-pending-under-protocol-1](return-file-pending-under-protocol-1.md) | A return file stayed pending under protocol 1 |
-| [reused-id-blocks-return](reused-id-blocks-return.md) | One return prevented that of every later payment with its ID and amount |
-| [revoked-key-unlimited](revoked-key-unlimited.md) | A revoked key had no limits |
-| [rollback-with-snapshot-gap](rollback-with-snapshot-gap.md) | Earlier releases take a snapshot's gap for damage |
-| [runbook-leaves-stolen-encryption-key](runbook-leaves-stolen-encryption-key.md) | Two guides forgot the encryption key |
-| [safe-to-stop-before-readmission](safe-to-stop-before-readmission.md) | `safe-to-stop` said yes for a member that had missed its readmission |
-| [safe-to-stop-counts-crashing-peer](safe-to-stop-counts-crashing-peer.md) | `safe-to-stop` counts a peer between its crashes |
-| [safe-to-stop-counts-wrong-clock](safe-to-stop-counts-wrong-clock.md) | Operators' checks answered from what they did not know |
-| [safe-to-stop-ignores-next-epoch](safe-to-stop-ignores-next-epoch.md) | `safe-to-stop` said yes just before the validator became necessary |
-| [safe-to-stop-ignores-rate-limited-link](safe-to-stop-ignores-rate-limited-link.md) | `safe-to-stop` says yes although the remaining quorum needs a rate-limited link |
-| [safe-to-stop-ignores-relayed-peer](safe-to-stop-ignores-relayed-peer.md) | `safe-to-stop` said yes for the only validator that reached a needed peer |
-| [safe-to-stop-ignores-slow-link](safe-to-stop-ignores-slow-link.md) | `safe-to-stop` said yes although the remaining quorum needed a slow link |
-| [safe-to-stop-twice-on-slow-link](safe-to-stop-twice-on-slow-link.md) | Two calls of `safe-to-stop` both said yes across a slow link |
-| [screening-key-blocks-revocation](screening-key-blocks-revocation.md) | A payment key spent what its revocation costs |
-| [sdk-pays-forgotten-id](sdk-pays-forgotten-id.md) | An SDK paid a forgotten ID again |
-| [serial-lookups](serial-lookups.md) | Lookups that ran in series |
-| [shorter-kept-branch-stalls](shorter-kept-branch-stalls.md) | The kept branch stayed stalled if it was the shorter one |
-| [signer-cannot-return-to-previous-release](signer-cannot-return-to-previous-release.md) | An upgraded signer could not return to the previous release |
-| [signer-floor](signer-floor.md) | The signer's floor kept a key from voting where the chain needed it |
-| [signer-key-runbook-omits-restart](signer-key-runbook-omits-restart.md) | The runbook for a signer without the key omitted the validator's restart |
-| [simulator-storage-checks](simulator-storage-checks.md) | The simulator excused the loss of blocks |
-| [site-leader-throttles-catch-up](site-leader-throttles-catch-up.md) | A site's leader set the speed of its catch-up |
-| [slow-clock-retry-of-rejected-hold-says-settled](slow-clock-retry-of-rejected-hold-says-settled.md) | With a slow clock, the retry of a rejected hold said `settled` |
-| [slow-disk-reported-healthy](slow-disk-reported-healthy.md) | A validator with a slow disk counted as healthy |
-| [slow-link-catch-up-wastes-bandwidth](slow-link-catch-up-wastes-bandwidth.md) | A stream on a slow link discarded most of what it downloaded |
-| [slow-processors](slow-processors.md) | Slow processors made every proposer overdue |
-| [slow-syncs-stall-chain](slow-syncs-stall-chain.md) | Slow syncs on every validator failed round after round |
-| [snapshot-file-lacks-last-blocks](snapshot-file-lacks-last-blocks.md) | A snapshot file lacked the blocks that only its origin may have |
-| [snapshot-loses-decided-blocks](snapshot-loses-decided-blocks.md) | A snapshot passed blocks whose certificates only its origin knew |
-| [snapshot-return-by-uetr-pays-other-firm](snapshot-return-by-uetr-pays-other-firm.md) | A return by UETR paid another firm |
-| [snapshot-source-delays-failover](snapshot-source-delays-failover.md) | A faulty source of a large snapshot delayed a failover |
-| [snapshot-tools](snapshot-tools.md) | Smaller faults around snapshots |
-| [snapshots-hid-forks](snapshots-hid-forks.md) | A snapshot hid a fork, and the node served both branches |
-| [snapshots-keep-blocks](snapshots-keep-blocks.md) | Snapshots deleted committed blocks |
-| [stall-with-lost-logs-refuses-receipts](stall-with-lost-logs-refuses-receipts.md) | In a stall with lost signing logs no validator served a receipt |
-| [standby-safe-to-stop-during-hang](standby-safe-to-stop-during-hang.md) | `safe-to-stop` said yes for a standby that a stalled chain needed |
-| [standbys-and-peers](standbys-and-peers.md) | Peers did not find or accept the process that held the signer |
-| [status-replays-earlier-use](status-replays-earlier-use.md) | A replayed receipt answered for a later use of its ID |
-| [stop-reservation-lost-on-reconnect](stop-reservation-lost-on-reconnect.md) | A reconnection erased a stop reservation |
-| [stopped-refusing-peer-still-counts](stopped-refusing-peer-still-counts.md) | The resolution of a refusing peer counted after that peer had stopped |
-| [storage-recovery](storage-recovery.md) | Damage that a start could not pass, or that no tool reported |
-| [stream-ignores-resend-after-snapshot](stream-ignores-resend-after-snapshot.md) | A stream ignored the resend of a dropped batch |
-| [temporary-read-errors](temporary-read-errors.md) | A start deleted files that it had merely failed to read |
-| [test-network-read-behind-receipt](test-network-read-behind-receipt.md) | The back office's model test failed once in CI |
-| [test-races-a-background-dial](test-races-a-background-dial.md) | A test raced the dial of its own peer |
-| [time-column-units-and-zones](time-column-units-and-zones.md) | Rows with a later time in another unit or a named zone were paid at once |
-| [token-failures](token-failures.md) | Failures of a PKCS#11 token reached too far, and wrong PINs were repeated |
-| [typescript-block-stream](typescript-block-stream.md) | The TypeScript entry stream fell behind, stopped, or missed an archive |
-| [typescript-burst-collapses-on-slow-link](typescript-burst-collapses-on-slow-link.md) | A burst of TypeScript calls settled nothing on a slow link |
-| [typescript-cancels-time-out-with-distant-endpoint](typescript-cancels-time-out-with-distant-endpoint.md) | TypeScript cancels timed out if every endpoint was distant |
-| [typescript-entry-pages](typescript-entry-pages.md) | One validator moved or held the TypeScript entry cursor |
-| [typescript-large-answer-exhausts-memory](typescript-large-answer-exhausts-memory.md) | One answer exhausted the TypeScript client's memory |
-| [typescript-memo-timeout-ends-early](typescript-memo-timeout-ends-early.md) | TypeScript calls with a memo ended at another call's deadline |
-| [typescript-streams-take-all-subscriptions](typescript-streams-take-all-subscriptions.md) | 16 TypeScript entry streams blocked each other |
-| [typescript-window-collapses-on-delay-spikes](typescript-window-collapses-on-delay-spikes.md) | Delay spikes on a fast link shrank the TypeScript send window to its minimum |
-| [typescript-window-ignores-slow-downlink](typescript-window-ignores-slow-downlink.md) | A burst of the TypeScript client times out on a slow downlink |
-| [unpayable-batches-stay-in-pools](unpayable-batches-stay-in-pools.md) | Batches that nobody could pay for stayed in every mempool |
-| [unread-small-responses](unread-small-responses.md) | Calls held memory that nobody was charged for |
-| [unreadable-details](unreadable-details.md) | Queries that decrypt details again |
-| [unreadable-sector-prevents-salvage](unreadable-sector-prevents-salvage.md) | One unreadable sector prevented the salvage of its segment |
-| [unready-endpoint-blocks-governance](unready-endpoint-blocks-governance.md) | One unready validator blocked every `governance submit` |
-| [upgraded-index-lacks-second-ids](upgraded-index-lacks-second-ids.md) | An index of an earlier release let a public payment be paid again |
-| [uuid-taken-for-a-date](uuid-taken-for-a-date.md) | A random UUID made a CSV file invalid |
-| [validator-with-abandoned-epoch-hides-fork](validator-with-abandoned-epoch-hides-fork.md) | A validator with an abandoned epoch change neither rejoins nor reports the fork |
-| [watch-height-resumes-on-other-branch](watch-height-resumes-on-other-branch.md) | A checkpoint's cursor resumed on another branch |
-| [watch-omits-expiry](watch-omits-expiry.md) | A resumed `watch` omitted an expiry |
-| [watch-receipts-memory](watch-receipts-memory.md) | One block of groups ended `watch --receipts` |
-| [watch-resumes-after-hole](watch-resumes-after-hole.md) | `watch --output` resumed after a hole, and not after a long line |
-| [when-column-ignores-time-of-day](when-column-ignores-time-of-day.md) | A time column ignored the time of day |
-| [withdraw-of-released-hold-says-settled](withdraw-of-released-hold-says-settled.md) | `prepared withdraw --json` said settled for a released hold |
-| [write-deadline-cuts-large-block](write-deadline-cuts-large-block.md) | A validator cut off a block that was still being read |
-| [wrong-clocks-prune-retained-blocks](wrong-clocks-prune-retained-blocks.md) | Clocks that stayed wrong together pruned the retained blocks |
-| [wrong-parent-is-not-penalized](wrong-parent-is-not-penalized.md) | A proposal with a wrong parent is not penalized |
-| [wrong-signer-key-restart-loses-peers](wrong-signer-key-restart-loses-peers.md) | A validator restarted with its signer's wrong key and lost its peers |
-| [zoneless-late-answer-accepts-other-hold](zoneless-late-answer-accepts-other-hold.md) | A repeated answer without a time zone accepted another firm's hold |
+| [abandoned-snapshot-above-through-height](bugs/forks/abandoned-snapshot-above-through-height.md) | A snapshot of the abandoned branch was installed above the resolved heights |
+| [abandoned-stream-occupies-link](bugs/clients/abandoned-stream-occupies-link.md) | An abandoned Go stream occupied a slow link |
+| [abandoned-temporary-files](bugs/payments/abandoned-temporary-files.md) | Killed commands left temporary files, and a new profile was not synced |
+| [abandoned-validator-stops-kept-observer](bugs/forks/abandoned-validator-stops-kept-observer.md) | A validator of the abandoned branch stopped an observer of the kept branch |
+| [abandoned-validator-with-rotated-key-never-stops](bugs/forks/abandoned-validator-with-rotated-key-never-stops.md) | A validator that rotated its key on the abandoned branch reported no fork |
+| [accepted-long-hold-cannot-be-returned](bugs/payments/accepted-long-hold-cannot-be-returned.md) | A hold that had just been accepted could not be returned by file |
+| [account-list-misstates-height](bugs/consensus/account-list-misstates-height.md) | A page of accounts had several heights |
+| [action-column-is-ignored](bugs/payments/action-column-is-ignored.md) | A row with `cancel` under `action` was paid |
+| [action-column-misses-inflected-values](bugs/payments/action-column-misses-inflected-values.md) | Rows with `deleted` or `do not send` under `action` were paid |
+| [added-txid-of-public-payment-unrecorded](bugs/payments/added-txid-of-public-payment-unrecorded.md) | A TxId that was added to a public payment was paid again |
+| [admin-host-name-refuses-commands](bugs/operations/admin-host-name-refuses-commands.md) | A host name in the admin address locked out the operator's commands |
+| [api-waits](bugs/consensus/api-waits.md) | Submissions that waited too long |
+| [applied-change-reported-rejected](bugs/payments/applied-change-reported-rejected.md) | An applied change was reported as rejected |
+| [approval-not-given-is-paid](bugs/payments/approval-not-given-is-paid.md) | A row with `Not given` under `approval_decision` was paid |
+| [archive-fills-gap-from-other-branch](bugs/forks/archive-fills-gap-from-other-branch.md) | An archive filled its gap with the blocks of another branch |
+| [archive-gap-hides-earlier-blocks](bugs/storage/archive-gap-hides-earlier-blocks.md) | An epoch that started in an archive's gap hid every earlier block |
+| [archive-gap-not-filled-from-below](bugs/storage/archive-gap-not-filled-from-below.md) | An archive fetched nothing of a gap whose last block was lost |
+| [archive-refetches-blocks-forever](bugs/storage/archive-refetches-blocks-forever.md) | A new archive fetched the same blocks forever, and a damaged range needed its last block |
+| [archive-revives-abandoned-branch](bugs/forks/archive-revives-abandoned-branch.md) | One validator moved the network back to an abandoned branch |
+| [archive-serves-abandoned-blocks-permanently](bugs/forks/archive-serves-abandoned-blocks-permanently.md) | An archive on the kept branch permanently served abandoned blocks |
+| [archive-snapshot-before-adoption-halts-chain](bugs/storage/archive-snapshot-before-adoption-halts-chain.md) | An archive that takes a snapshot before it adopts a resolution stops every validator |
+| [backdated-copy-binds-other-rows](bugs/payments/backdated-copy-binds-other-rows.md) | A row's conflict under protocol 1 also rejected its reissue |
+| [backlog-of-hold-answers](bugs/payments/backlog-of-hold-answers.md) | A read for each unopened hold delayed a backlog |
+| [block-time-ahead](bugs/consensus/block-time-ahead.md) | A block time in the future stopped payments and passed for fresh |
+| [blocked-log-prevents-exit](bugs/storage/blocked-log-prevents-exit.md) | A failed validator with a blocked log never exited |
+| [btree-lost-headers](bugs/storage/btree-lost-headers.md) | An index or journal lost a commit with both headers |
+| [byte-order-mark-garbles-names](bugs/payments/byte-order-mark-garbles-names.md) | XML was decoded twice, and ordinary files were refused |
+| [cancel-of-released-hold-says-settled](bugs/payments/cancel-of-released-hold-says-settled.md) | A cancel of a released hold said `settled` |
+| [cancel-over-quota-blocks-transfers](bugs/payments/cancel-over-quota-blocks-transfers.md) | A cancel over its quota stopped a client's transfers |
+| [cancel-waits-for-every-endpoint](bugs/clients/cancel-waits-for-every-endpoint.md) | A cancel waited for every endpoint |
+| [change-of-previous-release-reported-rejected](bugs/payments/change-of-previous-release-reported-rejected.md) | An earlier release's applied change was reported as rejected |
+| [changes-before-an-activation](bugs/operations/changes-before-an-activation.md) | Changes in the last heights before an activation |
+| [check-denies-applied-change](bugs/operations/check-denies-applied-change.md) | `governance check` did not confirm an applied change |
+| [client-deadlines](bugs/clients/client-deadlines.md) | Calls that ended after or before their timeout |
+| [client-endpoints](bugs/clients/client-endpoints.md) | Endpoints that a client kept, or lost, for too long |
+| [clock-jump-prunes-history](bugs/payments/clock-jump-prunes-history.md) | Five seconds of a wrong year pruned the retained blocks |
+| [column-exemptions-pay-deferred-rows](bugs/payments/column-exemptions-pay-deferred-rows.md) | Column exemptions paid deferred rows |
+| [command-outcomes](bugs/consensus/command-outcomes.md) | Commands that took an unknown state for a known one |
+| [compromised-key-runbook-stalls-chain](bugs/operations/compromised-key-runbook-stalls-chain.md) | The runbook for a stolen consensus key overwrote a key that the chain still needed |
+| [concurrent-answer-imports-both-unmarked](bugs/payments/concurrent-answer-imports-both-unmarked.md) | Two imports of one pacs.002 both reported that they had ended the hold |
+| [conflict-and-reissue](bugs/payments/conflict-and-reissue.md) | A conflict turned into the result of its reissue |
+| [corrected-export-hides-public-payment](bugs/payments/corrected-export-hides-public-payment.md) | A corrected export hid a public payment |
+| [corrected-public-row-cannot-be-reissued](bugs/payments/corrected-public-row-cannot-be-reissued.md) | A corrected public row kept its conflict under a new ID |
+| [crash-before-the-end-of-a-snapshot-wait](bugs/storage/crash-before-the-end-of-a-snapshot-wait.md) | A crash after a snapshot left the blocks of an unknown branch |
+| [crash-loop-fires-no-alert](bugs/operations/crash-loop-fires-no-alert.md) | A validator in a crash loop fired no alert |
+| [csv-row-repeats-public-payment](bugs/payments/csv-row-repeats-public-payment.md) | A CSV row repeated a public payment before protocol 3 |
+| [damage-keeps-blocks](bugs/storage/damage-keeps-blocks.md) | One damaged frame deleted all later blocks, or all blocks |
+| [damaged-block-below-a-gap](bugs/storage/damaged-block-below-a-gap.md) | A damaged block directly below an unfillable gap was never repaired |
+| [damaged-epoch-start-hides-earlier-blocks](bugs/storage/damaged-epoch-start-hides-earlier-blocks.md) | A damaged first block of the current epoch hid every earlier block |
+| [damaged-extent-index](bugs/payments/damaged-extent-index.md) | One flipped bit in an extent hid all of its intact blocks |
+| [damaged-first-frame-lowers-base](bugs/storage/damaged-first-frame-lowers-base.md) | Damage to the first segment's first frame made pruned blocks look damaged |
+| [damaged-id-part-never-repaired](bugs/storage/damaged-id-part-never-repaired.md) | A damaged ID segment invalidated every snapshot of its validator |
+| [damaged-parts-are-reused](bugs/storage/damaged-parts-are-reused.md) | Each damaged part that a snapshot reused cost one exit |
+| [data-verify-false-alarms](bugs/consensus/data-verify-false-alarms.md) | `data verify` failed on intact directories |
+| [diagnose-counts-waiting-process-as-voting](bugs/operations/diagnose-counts-waiting-process-as-voting.md) | `diagnose` counted a process that waits below its signer's height as voting |
+| [duplicate-self-not-reported](bugs/consensus/duplicate-self-not-reported.md) | A validator that had seen a duplicate's vote did not report `duplicate_self` |
+| [earlier-public-return-answers-for-second](bugs/payments/earlier-public-return-answers-for-second.md) | An earlier release's public return answered for a second one |
+| [earlier-release-ready-on-abandoned-branch](bugs/forks/earlier-release-ready-on-abandoned-branch.md) | A validator of an earlier release was ready on the abandoned branch |
+| [elapsed-time-column-invalidates-file](bugs/payments/elapsed-time-column-invalidates-file.md) | A column with a measured duration made a file invalid |
+| [empty-standby-prolongs-stall](bugs/signer/empty-standby-prolongs-stall.md) | An empty standby prolongs a stall |
+| [ended-epoch-misstates-older-operation](bugs/consensus/ended-epoch-misstates-older-operation.md) | Keys of an ended epoch misstated an older operation |
+| [evidence-masks-unknown-branch](bugs/forks/evidence-masks-unknown-branch.md) | A validator on an unknown branch announced the resolution once it had evidence |
+| [excused-faults](bugs/consensus/excused-faults.md) | Checks that excused a fault |
+| [expired-certificate-keeps-stream](bugs/clients/expired-certificate-keeps-stream.md) | A stream outlived its client certificate |
+| [export-dated-ahead-pays-public-twice](bugs/payments/export-dated-ahead-pays-public-twice.md) | A corrected public export with a future creation time was paid again |
+| [exports-of-damaged-parts-stop-chain](bugs/storage/exports-of-damaged-parts-stop-chain.md) | Exports that found damaged ID segments stopped the chain |
+| [failover-stalls](bugs/consensus/failover-stalls.md) | Stalls after a failover that the simulator excused |
+| [final-results](bugs/consensus/final-results.md) | Final results of an import |
+| [flaky-tests-under-load](bugs/consensus/flaky-tests-under-load.md) | Two tests failed on a loaded machine |
+| [flipped-bit-costs-a-frame](bugs/storage/flipped-bit-costs-a-frame.md) | One flipped bit cost every commit of its frame |
+| [forged-epoch-reaches-the-next-test-client](bugs/clients/forged-epoch-reaches-the-next-test-client.md) | A test's forged epoch reached its next client |
+| [forgotten-ids](bugs/consensus/forgotten-ids.md) | Forgotten IDs paid twice |
+| [fork-height-above-divergence](bugs/forks/fork-height-above-divergence.md) | The reported height of a fork was above its first block |
+| [fork-hidden-by-key-change](bugs/forks/fork-hidden-by-key-change.md) | A fork went unreported if one branch had new keys and the other a new epoch |
+| [forked-standby-keeps-signer-after-key-changes](bugs/forks/forked-standby-keeps-signer-after-key-changes.md) | A standby on an abandoned branch kept the signer after key changes |
+| [forked-standby-keeps-signer](bugs/forks/forked-standby-keeps-signer.md) | A standby on an abandoned branch kept the signer |
+| [forks-across-epochs](bugs/forks/forks-across-epochs.md) | A fork across a change of keys or stake went unreported |
+| [forms-before-an-activation](bugs/payments/forms-before-an-activation.md) | Two forms in flight before a protocol's activation |
+| [future-export-keeps-conflict-pending](bugs/payments/future-export-keeps-conflict-pending.md) | A conflict stays pending after an export with a future creation time |
+| [future-export-makes-settled-file-pending](bugs/payments/future-export-makes-settled-file-pending.md) | An export with a future creation time made the other exports pending |
+| [future-queue-replays](bugs/consensus/future-queue-replays.md) | Replays from the future queue were charged to no peer's share |
+| [gap-before-an-epoch-change-or-fork](bugs/forks/gap-before-an-epoch-change-or-fork.md) | An archive fetched nothing below an epoch change or a fork in its gap |
+| [gap-delays-snapshot-and-failover](bugs/storage/gap-delays-snapshot-and-failover.md) | A peer's gap delayed a snapshot, and the failover after it |
+| [generated-leg-blocks-returns](bugs/payments/generated-leg-blocks-returns.md) | A third firm's leg without a memo made a return invalid |
+| [go-cancels-time-out-with-distant-endpoint](bugs/clients/go-cancels-time-out-with-distant-endpoint.md) | Go cancels timed out if every endpoint was distant |
+| [go-client-stays-on-slow-endpoint](bugs/clients/go-client-stays-on-slow-endpoint.md) | The Go client kept submitting over one slow link |
+| [go-context-deadline-keeps-slow-endpoint](bugs/clients/go-context-deadline-keeps-slow-endpoint.md) | Go calls with a short context deadline time out on one slow endpoint |
+| [go-details-read-after-return](bugs/clients/go-details-read-after-return.md) | `SubmitAsync` sent one payee another's details |
+| [go-errclosed-after-send](bugs/clients/go-errclosed-after-send.md) | A sent operation was reported as not sent |
+| [governance-check-before-sign](bugs/operations/governance-check-before-sign.md) | `governance check` seemed to reject every unsigned change |
+| [governance-show-refused-on-stale-observer](bugs/operations/governance-show-refused-on-stale-observer.md) | `governance show` refused the nodes whose runbooks need it |
+| [group-identity](bugs/payments/group-identity.md) | A group's ID in the scopes of its parties |
+| [handshakes-from-own-address](bugs/consensus/handshakes-from-own-address.md) | A flood of handshakes from a member's own address |
+| [hedged-reads-time-out-on-slow-link](bugs/clients/hedged-reads-time-out-on-slow-link.md) | Hedged reads time out on a slow link |
+| [history-lost-without-index](bugs/payments/history-lost-without-index.md) | A firm without an index loses its history |
+| [holds-output-replaces-index](bugs/payments/holds-output-replaces-index.md) | `holds --output` replaced the index |
+| [hung-disk-keeps-signer](bugs/signer/hung-disk-keeps-signer.md) | A validator with a hung disk kept the signer from its standby |
+| [hung-disk](bugs/storage/hung-disk.md) | A validator with a hung disk stayed ready, and kept every block in memory |
+| [hung-inactive-token-blocks-sessions](bugs/signer/hung-inactive-token-blocks-sessions.md) | The hung token of an inactive key blocked the signer's sessions |
+| [hung-token-exceeds-timeout](bugs/signer/hung-token-exceeds-timeout.md) | A hung token held a call for 20 s, whatever its timeout |
+| [id-segment-damaged-on-every-validator](bugs/storage/id-segment-damaged-on-every-validator.md) | An ID segment that was damaged on every validator was not repaired |
+| [import-accepts-other-branch](bugs/forks/import-accepts-other-branch.md) | `snapshot import` accepted a snapshot of another branch |
+| [import-order-and-groups](bugs/payments/import-order-and-groups.md) | Order, accounts and groups in an import |
+| [importer-second-test](bugs/payments/importer-second-test.md) | A second test of the importer |
+| [incomplete-candidates](bugs/consensus/incomplete-candidates.md) | A reference selected a payment among incomplete candidates |
+| [index-during-an-outage](bugs/payments/index-during-an-outage.md) | The index with slow, stopped or stalled validators |
+| [index-from-a-snapshot](bugs/payments/index-from-a-snapshot.md) | An index that starts at a snapshot |
+| [index-wait-pays-forgotten-id](bugs/payments/index-wait-pays-forgotten-id.md) | A wait for the index let a forgotten ID pay twice |
+| [instruction-note-refused-as-action](bugs/payments/instruction-note-refused-as-action.md) | `No payment advice` under `instruction` made a file invalid |
+| [invalid-approvals-exceed-their-weight](bugs/consensus/invalid-approvals-exceed-their-weight.md) | Invalid approvals cost more than their weight |
+| [journal-hides-added-txid](bugs/payments/journal-hides-added-txid.md) | The journal hid a `TxId` that another machine had added |
+| [journal-with-other-txid-pays-public-twice](bugs/payments/journal-with-other-txid-pays-public-twice.md) | A repeat with another TxId switched off the duplicate check |
+| [journaled-corrected-row-pays-twice](bugs/payments/journaled-corrected-row-pays-twice.md) | A journaled corrected row let a public payment be paid twice |
+| [journaled-repeat-hides-txid](bugs/payments/journaled-repeat-hides-txid.md) | A repeat in the journal hid the `TxId` of a public payment |
+| [kept-archive-with-gap-never-rejoins](bugs/forks/kept-archive-with-gap-never-rejoins.md) | An archive with a gap above a resolved fork never rejoined |
+| [kept-state-above-gap-never-resumes](bugs/forks/kept-state-above-gap-never-resumes.md) | The chain did not resume if every holder of the kept state had a gap |
+| [key-queue-settles-after-deadline](bugs/clients/key-queue-settles-after-deadline.md) | An imported payment settled after its deadline |
+| [keyless-handshakes-occupy-token](bugs/signer/keyless-handshakes-occupy-token.md) | Callers without a key occupied a validator's token |
+| [killed-init-cannot-be-repeated](bugs/payments/killed-init-cannot-be-repeated.md) | A killed `init` could not be repeated |
+| [late-answer-repeat-accepts-other-hold](bugs/payments/late-answer-repeat-accepts-other-hold.md) | A repeated answer to an ended hold accepted another firm's hold |
+| [later-export-invalidates-old-file](bugs/payments/later-export-invalidates-old-file.md) | A later export made an old file invalid |
+| [long-hold-before-activation](bugs/payments/long-hold-before-activation.md) | A long hold was sent just before protocol 3 |
+| [margin-ignores-failed-links](bugs/operations/margin-ignores-failed-links.md) | The margin ignored failed links between peers |
+| [marks-renew-each-other](bugs/consensus/marks-renew-each-other.md) | After a flood's onset, honest signers stay marked |
+| [members-fill-disks](bugs/storage/members-fill-disks.md) | A few members could fill every disk |
+| [minimum-parameters](bugs/consensus/minimum-parameters.md) | No vote could undo a retention of one second |
+| [misread-csv-files](bugs/payments/misread-csv-files.md) | CSV files that were paid otherwise than their author meant |
+| [missed-key-change-needs-restart](bugs/operations/missed-key-change-needs-restart.md) | A validator that missed the change of its own key needed a restart |
+| [mistyped-fork-height-stays](bugs/forks/mistyped-fork-height-stays.md) | A mistyped kept height could not be corrected |
+| [mixed-resolution-blocks-catch-up](bugs/forks/mixed-resolution-blocks-catch-up.md) | A validator distrusted all peers after a fork that was resolved during an upgrade |
+| [needless-takeovers](bugs/consensus/needless-takeovers.md) | A standby replaced a healthy validator |
+| [neutral-action-ignores-parentheses](bugs/payments/neutral-action-ignores-parentheses.md) | A row with `No transfer fee (do not pay)` under `instruction` was paid |
+| [new-holds-time-out-with-distant-endpoint](bugs/clients/new-holds-time-out-with-distant-endpoint.md) | New holds timed out if every endpoint was distant |
+| [new-holds-time-out-with-distant-witness](bugs/clients/new-holds-time-out-with-distant-witness.md) | New holds timed out if the second validator was distant |
+| [observer-archive-serves-no-repair](bugs/storage/observer-archive-serves-no-repair.md) | A validator could not repair a block that only an observer held |
+| [old-binary-exits-too-soon](bugs/operations/old-binary-exits-too-soon.md) | An old binary exited before its peers had the last block |
+| [old-binary-retries-snapshot](bugs/storage/old-binary-retries-snapshot.md) | An old binary that needed a snapshot never exited |
+| [old-cancel-races-a-new-form](bugs/payments/old-cancel-races-a-new-form.md) | An old file said `cancelled`, and another machine paid its new form |
+| [old-conflict-with-a-hold-is-pending](bugs/payments/old-conflict-with-a-hold-is-pending.md) | An old conflict with a hold became pending |
+| [old-leg-without-an-outcome](bugs/payments/old-leg-without-an-outcome.md) | An old leg was called pruned although every block was kept |
+| [old-payments-in-imports](bugs/payments/old-payments-in-imports.md) | Old payments, old receipts and rounded amounts in imports |
+| [old-signer-released-for-background-call](bugs/signer/old-signer-released-for-background-call.md) | A hung background call made a validator release an earlier signer without end |
+| [old-unchanged-file-loses-result](bugs/payments/old-unchanged-file-loses-result.md) | An unchanged file lost its result after the retention period |
+| [other-customer-makes-public-rejection-pending](bugs/payments/other-customer-makes-public-rejection-pending.md) | Another customer's payment made a public rejection pending |
+| [others-values-in-xml](bugs/payments/others-values-in-xml.md) | Another firm's values in `holds.xml` and camt.053 |
+| [patch-day-skips-standby](bugs/signer/patch-day-skips-standby.md) | Patch day never restarted a standby |
+| [payee-cancels-group-settled-before-activation](bugs/payments/payee-cancels-group-settled-before-activation.md) | A payee's cancel denies a group that settled before protocol 4 |
+| [payment-replaces-index](bugs/payments/payment-replaces-index.md) | One payment replaced the payee's index |
+| [plain-transfer-blocks-returns](bugs/payments/plain-transfer-blocks-returns.md) | A transfer without a memo made returns invalid |
+| [planted-ids](bugs/consensus/planted-ids.md) | IDs planted under 0.2.0 slowed blocks after the upgrade |
+| [pooled-group-settles-after-cancel](bugs/payments/pooled-group-settles-after-cancel.md) | A group in the mempool settled after its payer's cancel |
+| [precondition-misses-open-hold](bugs/payments/precondition-misses-open-hold.md) | A precondition passed for a forgotten ID |
+| [printed-flags-report-conflict](bugs/payments/printed-flags-report-conflict.md) | The flags that a repeated `--id` printed gave `conflict` for a settled payment |
+| [private-txid](bugs/payments/private-txid.md) | A private TxId can be guessed |
+| [prompt-answer-refused-after-txid-restart](bugs/payments/prompt-answer-refused-after-txid-restart.md) | The first answer to a hold is refused if an ended hold had its references |
+| [protocol-alert-resolves-early](bugs/operations/protocol-alert-resolves-early.md) | The alert for a scheduled protocol resolved just before the binary exited |
+| [pruned-generated-id-blocks-rows](bugs/payments/pruned-generated-id-blocks-rows.md) | A pruned plain transfer blocked rows with its terms |
+| [pruned-peers-confirm-abandoned-block](bugs/forks/pruned-peers-confirm-abandoned-block.md) | Peers without a block confirmed an abandoned one (partly open) |
+| [pruned-rejected-atomic-import-exits-1](bugs/payments/pruned-rejected-atomic-import-exits-1.md) | A rejected atomic file gave no results after pruning |
+| [pruned-rejections](bugs/payments/pruned-rejections.md) | Rejections in pruned blocks that an earlier release indexed |
+| [pruning-check-reads-every-block](bugs/storage/pruning-check-reads-every-block.md) | Below a long gap, each pruning check read the stored blocks one by one |
+| [public-partial-return-repeat-is-duplicate](bugs/payments/public-partial-return-repeat-is-duplicate.md) | A public partial return was a possible duplicate of itself |
+| [public-payment-under-journaled-id-loses-uetr](bugs/payments/public-payment-under-journaled-id-loses-uetr.md) | A public payment was sent without its UETR |
+| [public-payment-without-memo-paid-twice](bugs/payments/public-payment-without-memo-paid-twice.md) | A public payment without a memo was paid again without its UETR |
+| [public-payments](bugs/payments/public-payments.md) | Payments with a public memo on two machines |
+| [public-rejection-becomes-pending](bugs/payments/public-rejection-becomes-pending.md) | A reissue turned a public rejection into a possible duplicate |
+| [public-repeat-of-private-payment-pays-twice](bugs/payments/public-repeat-of-private-payment-pays-twice.md) | A public import left the added TxId of a private payment unrecorded |
+| [public-return-drops-parties](bugs/payments/public-return-drops-parties.md) | A public memo dropped the parties of a return |
+| [public-uetr-conflict-is-paid](bugs/payments/public-uetr-conflict-is-paid.md) | A public payment with a conflict was paid without its UETR |
+| [quick-retry-of-rejected-hold-says-settled](bugs/payments/quick-retry-of-rejected-hold-says-settled.md) | A quick retry of a rejected hold said `settled` |
+| [read-error-loses-signing-log](bugs/signer/read-error-loses-signing-log.md) | One start during temporary read errors lost an intact signing log |
+| [read-only-first-release-index](bugs/payments/read-only-first-release-index.md) | A write-protected index of release 0.1.0 did not open |
+| [read-only-key-locks-out-firm](bugs/operations/read-only-key-locks-out-firm.md) | One key took all connections of its firm |
+| [read-only-key-replays-lock-out-firm](bugs/operations/read-only-key-replays-lock-out-firm.md) | A read-only key used up the payment key's reserve |
+| [read-witnesses](bugs/clients/read-witnesses.md) | Reads that one validator decided |
+| [readiness-at-each-read](bugs/consensus/readiness-at-each-read.md) | Paused and cut-off nodes stayed ready |
+| [readmitted-validator-ignores-new-signer-key](bugs/signer/readmitted-validator-ignores-new-signer-key.md) | A readmitted validator did not load its new key from its signer |
+| [ready-before-catch-up-is-applied](bugs/operations/ready-before-catch-up-is-applied.md) | A validator was ready 28 blocks behind |
+| [receipt-file-after-a-fork](bugs/forks/receipt-file-after-a-fork.md) | `--receipt` kept the receipt of an abandoned branch |
+| [receipt-file-overlap](bugs/clients/receipt-file-overlap.md) | Overlapping commands deleted or corrupted a receipt file |
+| [receipt-file-refuses-own-receipt](bugs/clients/receipt-file-refuses-own-receipt.md) | A repeated command refused the receipt that it had saved |
+| [redated-repeat-hides-public-payment](bugs/payments/redated-repeat-hides-public-payment.md) | A redated repeat hid a forgotten public payment |
+| [references-must-agree](bugs/consensus/references-must-agree.md) | Returns and answers reached a payment that they did not name |
+| [refused-group-fails-unrelated-transfers](bugs/payments/refused-group-fails-unrelated-transfers.md) | One unacceptable group failed the other operations of its batch |
+| [refused-operations-stall-go-client](bugs/clients/refused-operations-stall-go-client.md) | Many refused operations delay a Go client's valid ones |
+| [rejected-return-becomes-pending](bugs/payments/rejected-return-becomes-pending.md) | A rejected return became a possible duplicate of its retry |
+| [rejoined-archive-halts-chain](bugs/storage/rejoined-archive-halts-chain.md) | An archive that left the abandoned branch halted the chain, or hid the fork |
+| [relayed-batches-block-thread](bugs/consensus/relayed-batches-block-thread.md) | Work of one peer that was not charged to it |
+| [released-hold-receipt-says-settled](bugs/clients/released-hold-receipt-says-settled.md) | The receipt of a released hold says `settled` |
+| [removed-archive-withholds-blocks](bugs/payments/removed-archive-withholds-blocks.md) | A removed firm's archive withheld the blocks below its gap |
+| [removed-firm-blames-members](bugs/operations/removed-firm-blames-members.md) | The diagnosis of a removed firm blamed the members |
+| [removed-firm-reports-no-fork](bugs/forks/removed-firm-reports-no-fork.md) | A firm that only the abandoned branch had removed reported no fork |
+| [repair-alert-misses-damage-at-start](bugs/storage/repair-alert-misses-damage-at-start.md) | The repair alert missed damage that was repaired before the first scrape |
+| [repair-never-asks-the-only-source](bugs/storage/repair-never-asks-the-only-source.md) | Repair could miss the only peer that has a block |
+| [repeated-answer-accepts-later-hold](bugs/payments/repeated-answer-accepts-later-hold.md) | A repeated answer accepted a later hold |
+| [repeated-return-keeps-its-original](bugs/payments/repeated-return-keeps-its-original.md) | A later payment still displaced the original of a repeated return |
+| [repeated-return-pays-other-firm](bugs/payments/repeated-return-pays-other-firm.md) | A repeated return or answer selected another firm's later payment |
+| [replay-buckets-emptied](bugs/consensus/replay-buckets-emptied.md) | One member emptied every proposer's replay bucket |
+| [replay-not-resumed-after-repair](bugs/storage/replay-not-resumed-after-repair.md) | A replay did not continue after its damaged block was repaired |
+| [replayed-abandoned-votes](bugs/forks/replayed-abandoned-votes.md) | Replayed votes of an abandoned branch stopped the kept one |
+| [resolve-fork-fails-after-pruning](bugs/forks/resolve-fork-fails-after-pruning.md) | Forks below the first stored block |
+| [resolved-fork-halts-chain-again](bugs/forks/resolved-fork-halts-chain-again.md) | A resolved fork stopped the chain again |
+| [restart-serves-older-balance](bugs/consensus/restart-serves-older-balance.md) | A restarted validator served a height below a receipt's |
+| [restored-founder-forks](bugs/forks/restored-founder-forks.md) | A restored founder started a second chain |
+| [restored-founder-with-signer-forks](bugs/forks/restored-founder-with-signer-forks.md) | A founder with a remote signer still started a second chain |
+| [restored-founder-with-used-replica-forks](bugs/forks/restored-founder-with-used-replica-forks.md) | A founder forked if its signer's backup was older than its own |
+| [resumed-validator-exits-for-dead-holder](bugs/payments/resumed-validator-exits-for-dead-holder.md) | A resumed validator exited in favour of a dead process |
+| [retention-shortened-after-check](bugs/consensus/retention-shortened-after-check.md) | A vote between a client's check and the execution paid an ID again |
+| [retired-keys-forge-new-receipt](bugs/clients/retired-keys-forge-new-receipt.md) | Retired keys forged a receipt for an offline verifier |
+| [retries-after-a-stall-stay-unanswered](bugs/payments/retries-after-a-stall-stay-unanswered.md) | Retries after a long stall stay unanswered for over 45 s (open) |
+| [retry-answers](bugs/payments/retry-answers.md) | Retries and late answers with a misleading result |
+| [return-file-pending-under-protocol-1](bugs/payments/return-file-pending-under-protocol-1.md) | A return file stayed pending under protocol 1 |
+| [reused-id-blocks-return](bugs/payments/reused-id-blocks-return.md) | One return prevented that of every later payment with its ID and amount |
+| [revoked-key-unlimited](bugs/operations/revoked-key-unlimited.md) | A revoked key had no limits |
+| [rollback-with-snapshot-gap](bugs/storage/rollback-with-snapshot-gap.md) | Earlier releases take a snapshot's gap for damage |
+| [runbook-leaves-stolen-encryption-key](bugs/operations/runbook-leaves-stolen-encryption-key.md) | Two guides forgot the encryption key |
+| [safe-to-stop-before-readmission](bugs/operations/safe-to-stop-before-readmission.md) | `safe-to-stop` said yes for a member that had missed its readmission |
+| [safe-to-stop-counts-crashing-peer](bugs/operations/safe-to-stop-counts-crashing-peer.md) | `safe-to-stop` counts a peer between its crashes |
+| [safe-to-stop-counts-wrong-clock](bugs/operations/safe-to-stop-counts-wrong-clock.md) | Operators' checks answered from what they did not know |
+| [safe-to-stop-ignores-next-epoch](bugs/operations/safe-to-stop-ignores-next-epoch.md) | `safe-to-stop` said yes just before the validator became necessary |
+| [safe-to-stop-ignores-rate-limited-link](bugs/operations/safe-to-stop-ignores-rate-limited-link.md) | `safe-to-stop` says yes although the remaining quorum needs a rate-limited link |
+| [safe-to-stop-ignores-relayed-peer](bugs/operations/safe-to-stop-ignores-relayed-peer.md) | `safe-to-stop` said yes for the only validator that reached a needed peer |
+| [safe-to-stop-ignores-slow-link](bugs/operations/safe-to-stop-ignores-slow-link.md) | `safe-to-stop` said yes although the remaining quorum needed a slow link |
+| [safe-to-stop-twice-on-slow-link](bugs/operations/safe-to-stop-twice-on-slow-link.md) | Two calls of `safe-to-stop` both said yes across a slow link |
+| [screening-key-blocks-revocation](bugs/operations/screening-key-blocks-revocation.md) | A payment key spent what its revocation costs |
+| [sdk-pays-forgotten-id](bugs/clients/sdk-pays-forgotten-id.md) | An SDK paid a forgotten ID again |
+| [serial-lookups](bugs/consensus/serial-lookups.md) | Lookups that ran in series |
+| [shorter-kept-branch-stalls](bugs/forks/shorter-kept-branch-stalls.md) | The kept branch stayed stalled if it was the shorter one |
+| [signer-cannot-return-to-previous-release](bugs/signer/signer-cannot-return-to-previous-release.md) | An upgraded signer could not return to the previous release |
+| [signer-floor](bugs/signer/signer-floor.md) | The signer's floor kept a key from voting where the chain needed it |
+| [signer-key-runbook-omits-restart](bugs/signer/signer-key-runbook-omits-restart.md) | The runbook for a signer without the key omitted the validator's restart |
+| [simulator-storage-checks](bugs/consensus/simulator-storage-checks.md) | The simulator excused the loss of blocks |
+| [site-leader-throttles-catch-up](bugs/consensus/site-leader-throttles-catch-up.md) | A site's leader set the speed of its catch-up |
+| [slow-clock-retry-of-rejected-hold-says-settled](bugs/payments/slow-clock-retry-of-rejected-hold-says-settled.md) | With a slow clock, the retry of a rejected hold said `settled` |
+| [slow-disk-reported-healthy](bugs/storage/slow-disk-reported-healthy.md) | A validator with a slow disk counted as healthy |
+| [slow-link-catch-up-wastes-bandwidth](bugs/consensus/slow-link-catch-up-wastes-bandwidth.md) | A stream on a slow link discarded most of what it downloaded |
+| [slow-processors](bugs/consensus/slow-processors.md) | Slow processors made every proposer overdue |
+| [slow-syncs-stall-chain](bugs/consensus/slow-syncs-stall-chain.md) | Slow syncs on every validator failed round after round |
+| [snapshot-file-lacks-last-blocks](bugs/payments/snapshot-file-lacks-last-blocks.md) | A snapshot file lacked the blocks that only its origin may have |
+| [snapshot-loses-decided-blocks](bugs/storage/snapshot-loses-decided-blocks.md) | A snapshot passed blocks whose certificates only its origin knew |
+| [snapshot-return-by-uetr-pays-other-firm](bugs/payments/snapshot-return-by-uetr-pays-other-firm.md) | A return by UETR paid another firm |
+| [snapshot-source-delays-failover](bugs/storage/snapshot-source-delays-failover.md) | A faulty source of a large snapshot delayed a failover |
+| [snapshot-tools](bugs/storage/snapshot-tools.md) | Smaller faults around snapshots |
+| [snapshots-hid-forks](bugs/forks/snapshots-hid-forks.md) | A snapshot hid a fork, and the node served both branches |
+| [snapshots-keep-blocks](bugs/storage/snapshots-keep-blocks.md) | Snapshots deleted committed blocks |
+| [stall-with-lost-logs-refuses-receipts](bugs/clients/stall-with-lost-logs-refuses-receipts.md) | In a stall with lost signing logs no validator served a receipt |
+| [standby-safe-to-stop-during-hang](bugs/signer/standby-safe-to-stop-during-hang.md) | `safe-to-stop` said yes for a standby that a stalled chain needed |
+| [standbys-and-peers](bugs/signer/standbys-and-peers.md) | Peers did not find or accept the process that held the signer |
+| [status-replays-earlier-use](bugs/operations/status-replays-earlier-use.md) | A replayed receipt answered for a later use of its ID |
+| [stop-reservation-lost-on-reconnect](bugs/operations/stop-reservation-lost-on-reconnect.md) | A reconnection erased a stop reservation |
+| [stopped-refusing-peer-still-counts](bugs/operations/stopped-refusing-peer-still-counts.md) | The resolution of a refusing peer counted after that peer had stopped |
+| [storage-recovery](bugs/consensus/storage-recovery.md) | Damage that a start could not pass, or that no tool reported |
+| [stream-ignores-resend-after-snapshot](bugs/clients/stream-ignores-resend-after-snapshot.md) | A stream ignored the resend of a dropped batch |
+| [temporary-read-errors](bugs/storage/temporary-read-errors.md) | A start deleted files that it had merely failed to read |
+| [test-network-read-behind-receipt](bugs/clients/test-network-read-behind-receipt.md) | The back office's model test failed once in CI |
+| [test-races-a-background-dial](bugs/consensus/test-races-a-background-dial.md) | A test raced the dial of its own peer |
+| [time-column-units-and-zones](bugs/payments/time-column-units-and-zones.md) | Rows with a later time in another unit or a named zone were paid at once |
+| [token-failures](bugs/signer/token-failures.md) | Failures of a PKCS#11 token reached too far, and wrong PINs were repeated |
+| [typescript-block-stream](bugs/clients/typescript-block-stream.md) | The TypeScript entry stream fell behind, stopped, or missed an archive |
+| [typescript-burst-collapses-on-slow-link](bugs/clients/typescript-burst-collapses-on-slow-link.md) | A burst of TypeScript calls settled nothing on a slow link |
+| [typescript-cancels-time-out-with-distant-endpoint](bugs/clients/typescript-cancels-time-out-with-distant-endpoint.md) | TypeScript cancels timed out if every endpoint was distant |
+| [typescript-entry-pages](bugs/clients/typescript-entry-pages.md) | One validator moved or held the TypeScript entry cursor |
+| [typescript-large-answer-exhausts-memory](bugs/clients/typescript-large-answer-exhausts-memory.md) | One answer exhausted the TypeScript client's memory |
+| [typescript-memo-timeout-ends-early](bugs/clients/typescript-memo-timeout-ends-early.md) | TypeScript calls with a memo ended at another call's deadline |
+| [typescript-streams-take-all-subscriptions](bugs/clients/typescript-streams-take-all-subscriptions.md) | 16 TypeScript entry streams blocked each other |
+| [typescript-window-collapses-on-delay-spikes](bugs/clients/typescript-window-collapses-on-delay-spikes.md) | Delay spikes on a fast link shrank the TypeScript send window to its minimum |
+| [typescript-window-ignores-slow-downlink](bugs/clients/typescript-window-ignores-slow-downlink.md) | A burst of the TypeScript client times out on a slow downlink |
+| [unpayable-batches-stay-in-pools](bugs/payments/unpayable-batches-stay-in-pools.md) | Batches that nobody could pay for stayed in every mempool |
+| [unread-small-responses](bugs/consensus/unread-small-responses.md) | Calls held memory that nobody was charged for |
+| [unreadable-details](bugs/consensus/unreadable-details.md) | Queries that decrypt details again |
+| [unreadable-sector-prevents-salvage](bugs/storage/unreadable-sector-prevents-salvage.md) | One unreadable sector prevented the salvage of its segment |
+| [unready-endpoint-blocks-governance](bugs/clients/unready-endpoint-blocks-governance.md) | One unready validator blocked every `governance submit` |
+| [upgraded-index-lacks-second-ids](bugs/payments/upgraded-index-lacks-second-ids.md) | An index of an earlier release let a public payment be paid again |
+| [uuid-taken-for-a-date](bugs/payments/uuid-taken-for-a-date.md) | A random UUID made a CSV file invalid |
+| [validator-with-abandoned-epoch-hides-fork](bugs/forks/validator-with-abandoned-epoch-hides-fork.md) | A validator with an abandoned epoch change neither rejoins nor reports the fork |
+| [watch-height-resumes-on-other-branch](bugs/forks/watch-height-resumes-on-other-branch.md) | A checkpoint's cursor resumed on another branch |
+| [watch-omits-expiry](bugs/clients/watch-omits-expiry.md) | A resumed `watch` omitted an expiry |
+| [watch-receipts-memory](bugs/clients/watch-receipts-memory.md) | One block of groups ended `watch --receipts` |
+| [watch-resumes-after-hole](bugs/clients/watch-resumes-after-hole.md) | `watch --output` resumed after a hole, and not after a long line |
+| [when-column-ignores-time-of-day](bugs/payments/when-column-ignores-time-of-day.md) | A time column ignored the time of day |
+| [withdraw-of-released-hold-says-settled](bugs/payments/withdraw-of-released-hold-says-settled.md) | `prepared withdraw --json` said settled for a released hold |
+| [write-deadline-cuts-large-block](bugs/consensus/write-deadline-cuts-large-block.md) | A validator cut off a block that was still being read |
+| [wrong-clocks-prune-retained-blocks](bugs/storage/wrong-clocks-prune-retained-blocks.md) | Clocks that stayed wrong together pruned the retained blocks |
+| [wrong-parent-is-not-penalized](bugs/consensus/wrong-parent-is-not-penalized.md) | A proposal with a wrong parent is not penalized |
+| [wrong-signer-key-restart-loses-peers](bugs/signer/wrong-signer-key-restart-loses-peers.md) | A validator restarted with its signer's wrong key and lost its peers |
+| [zoneless-late-answer-accepts-other-hold](bugs/payments/zoneless-late-answer-accepts-other-hold.md) | A repeated answer without a time zone accepted another firm's hold |
 
 ## Protocol 5 and its tools
 
 | Entry | Subject |
 |---|---|
-| [bounded-id-lookups](bounded-id-lookups.md) | A lookup reads a bounded number of records |
-| [exit-status-states-the-payment](exit-status-states-the-payment.md) | The exit status states the payment's outcome |
-| [named-file-content](named-file-content.md) | Unknown content of a payment file must be named |
-| [lost-files-of-a-firm](lost-files-of-a-firm.md) | What follows the loss of a `watch` file or an encryption key? |
-| [importer-on-keys](importer-on-keys.md) | A paid `TxId` is never paid again |
-| [sender-without-the-secret](sender-without-the-secret.md) | How does the ledger keep a machine that cannot derive an alias from paying an imported `TxId` again? |
-| [chosen-ids-and-keys](chosen-ids-and-keys.md) | How do `transfer --id`, `cancel` and `status` find the `TxId` of an imported payment? |
-| [sdk-batch-versions](sdk-batch-versions.md) | Which batch version the Go client signs |
-| [estates](estates.md) | A removed member's money |
-| [failed-confirmation-accepts-forged-receipt](failed-confirmation-accepts-forged-receipt.md) | A failed read let the Go client accept a receipt that retired keys had forged |
-| [idempotency-keys](idempotency-keys.md) | Payment identity in the ledger |
-| [incarnations](incarnations.md) | A restart record and incarnation IDs |
-| [index-of-uses](index-of-uses.md) | The firm's index lists uses, and is migrated in a copy |
-| [literal-withdraw](literal-withdraw.md) | A withdraw names its group |
-| [one-exact-match](one-exact-match.md) | A return or an answer needs exactly one exact match |
-| [read-barrier](read-barrier.md) | The read barrier |
-| [stop-rehearsal](stop-rehearsal.md) | `safe-to-stop` rehearses the stop |
-| [ancestry-proofs](ancestry-proofs.md) | Ancestry proofs |
-| [uncapped-changes](uncapped-changes.md) | A revocation is never capped, and a rejection is final |
-| [upgrade-only-protocols](upgrade-only-protocols.md) | Protocols 1 to 3 are upgrade-only |
-| [back-office-model](back-office-model.md) | The back office's model runs in virtual time |
-| [destroyed-id-record](destroyed-id-record.md) | An ID record that is destroyed on every validator |
-| [stress-tools](stress-tools.md) | Test tools that show overload and slow machines |
-| [cost-of-protocol-5](cost-of-protocol-5.md) | What protocol 5 costs |
-| [protocol-5-prototypes](protocol-5-prototypes.md) | How were the parts of protocol 5 integrated? |
+| [bounded-id-lookups](decisions/protocol-5/bounded-id-lookups.md) | A lookup reads a bounded number of records |
+| [exit-status-states-the-payment](decisions/protocol-5/exit-status-states-the-payment.md) | The exit status states the payment's outcome |
+| [named-file-content](decisions/protocol-5/named-file-content.md) | Unknown content of a payment file must be named |
+| [lost-files-of-a-firm](decisions/protocol-5/lost-files-of-a-firm.md) | What follows the loss of a `watch` file or an encryption key? |
+| [importer-on-keys](decisions/protocol-5/importer-on-keys.md) | A paid `TxId` is never paid again |
+| [sender-without-the-secret](decisions/protocol-5/sender-without-the-secret.md) | How does the ledger keep a machine that cannot derive an alias from paying an imported `TxId` again? |
+| [chosen-ids-and-keys](decisions/protocol-5/chosen-ids-and-keys.md) | How do `transfer --id`, `cancel` and `status` find the `TxId` of an imported payment? |
+| [sdk-batch-versions](decisions/protocol-5/sdk-batch-versions.md) | Which batch version the Go client signs |
+| [estates](decisions/protocol-5/estates.md) | A removed member's money |
+| [failed-confirmation-accepts-forged-receipt](decisions/protocol-5/failed-confirmation-accepts-forged-receipt.md) | A failed read let the Go client accept a receipt that retired keys had forged |
+| [idempotency-keys](decisions/protocol-5/idempotency-keys.md) | Payment identity in the ledger |
+| [incarnations](decisions/protocol-5/incarnations.md) | A restart record and incarnation IDs |
+| [index-of-uses](decisions/protocol-5/index-of-uses.md) | The firm's index lists uses, and is migrated in a copy |
+| [literal-withdraw](decisions/protocol-5/literal-withdraw.md) | A withdraw names its group |
+| [one-exact-match](decisions/protocol-5/one-exact-match.md) | A return or an answer needs exactly one exact match |
+| [read-barrier](decisions/protocol-5/read-barrier.md) | The read barrier |
+| [stop-rehearsal](decisions/protocol-5/stop-rehearsal.md) | `safe-to-stop` rehearses the stop |
+| [ancestry-proofs](decisions/protocol-5/ancestry-proofs.md) | Ancestry proofs |
+| [uncapped-changes](decisions/protocol-5/uncapped-changes.md) | A revocation is never capped, and a rejection is final |
+| [upgrade-only-protocols](decisions/protocol-5/upgrade-only-protocols.md) | Protocols 1 to 3 are upgrade-only |
+| [back-office-model](decisions/protocol-5/back-office-model.md) | The back office's model runs in virtual time |
+| [destroyed-id-record](decisions/protocol-5/destroyed-id-record.md) | An ID record that is destroyed on every validator |
+| [stress-tools](decisions/protocol-5/stress-tools.md) | Test tools that show overload and slow machines |
+| [cost-of-protocol-5](decisions/protocol-5/cost-of-protocol-5.md) | What protocol 5 costs |
+| [protocol-5-prototypes](decisions/protocol-5/protocol-5-prototypes.md) | How were the parts of protocol 5 integrated? |

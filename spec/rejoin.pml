@@ -1,5 +1,5 @@
 /*
- * The height fence of internal/validator/rejoin and the lost mark of internal/storage/signer. With WIPES, three
+ * The height fence of internal/validator/rejoin and the lost mark of internal/storage/signinglog. With WIPES, three
  * honest validators lose their disks, and the Byzantine one precommits everything and answers with height 0.
  * With ROLLBACKS, all four are honest and validator 0 returns to any earlier disk without noticing. Each BUG_
  * macro enables a known bug, and each LIMIT_ macro a case outside the guarantee; both must give a counterexample.

@@ -25,7 +25,7 @@ const (
 var ErrNoBlindingKey = errors.New("no configured key is the blinding key of the firm's declaration")
 
 // Blinder permutes the results of chain.DeriveKey under a firm's secret, so that other members cannot confirm a guess
-// at a reference. It is safe for concurrent use. A nil Blinder changes nothing. See journal/private-txid.md.
+// at a reference. It is safe for concurrent use. A nil Blinder changes nothing. See journal/bugs/payments/private-txid.md.
 type Blinder struct{ block cipher.Block }
 
 // NewBlinder returns the Blinder for the BlindingKey of a declaration.

@@ -10,7 +10,7 @@ import (
 	"sync"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // maxCachedPairs bounds a Keyring's memory; a pair takes about 2 KB.

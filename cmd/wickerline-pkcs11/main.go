@@ -1,7 +1,7 @@
 //go:build cgo && unix
 
 // Command wickerline-pkcs11 signs with a key in a PKCS#11 token for its parent process, which is wickerline or a
-// program that uses the SDK. It is the only part of Wickerline that needs cgo. Package internal/pkcs11 defines its
+// program that uses the SDK. It is the only part of Wickerline that needs cgo. Package internal/crypto/pkcs11 defines its
 // protocol.
 package main
 
@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/wickerline/wickerline/internal/pkcs11"
+	"github.com/wickerline/wickerline/internal/crypto/pkcs11"
 )
 
 func main() {

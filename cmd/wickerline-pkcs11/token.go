@@ -13,8 +13,8 @@ import (
 
 	cryptoki "github.com/miekg/pkcs11"
 
-	"github.com/wickerline/wickerline/internal/keyfile"
-	"github.com/wickerline/wickerline/internal/pkcs11"
+	"github.com/wickerline/wickerline/internal/crypto/keyfile"
+	"github.com/wickerline/wickerline/internal/crypto/pkcs11"
 )
 
 // Constants of PKCS#11 3.0.

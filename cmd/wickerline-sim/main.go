@@ -16,7 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wickerline/wickerline/internal/commandline"
+	"github.com/wickerline/wickerline/internal/cli/commandline"
 	"github.com/wickerline/wickerline/internal/testbed/sim"
 )
 

@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wickerline/wickerline/internal/node/home"
+	"github.com/wickerline/wickerline/internal/node/monitor"
 	"github.com/wickerline/wickerline/internal/operator"
-	"github.com/wickerline/wickerline/internal/server/home"
-	"github.com/wickerline/wickerline/internal/server/monitor"
-	"github.com/wickerline/wickerline/internal/server/remotesigner"
+	"github.com/wickerline/wickerline/internal/remotesigner"
 )
 
 func init() {

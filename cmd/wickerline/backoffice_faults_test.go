@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 
@@ -93,7 +93,7 @@ func TestStatementEndsAtItsTimeoutIfBlocksAreUnreadable(t *testing.T) {
 	devnettest.BuildBinary(t)
 	var isDamaged atomic.Bool
 	wrapDisk := func(fs disk.FS) disk.FS { return unreadableDisk{fs, &isDamaged} }
-	network := apitest.Start(t, apitest.Options{WrapDisk: wrapDisk, Store: store.Options{CacheBytes: 1}})
+	network := apitest.Start(t, apitest.Options{WrapDisk: wrapDisk, Store: blocklog.Options{CacheBytes: 1}})
 	for range 20 { // More than a server keeps in memory.
 		network.CommitBlock()
 	}

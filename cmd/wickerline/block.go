@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/strict"
+	"github.com/wickerline/wickerline/internal/encoding/strict"
 )
 
 func init() { commandConstructors = append(commandConstructors, newBlockCommand, newEvidenceCommand) }

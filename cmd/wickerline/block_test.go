@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 	"github.com/wickerline/wickerline/internal/validator/fork"
 )

@@ -14,8 +14,8 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/commandline"
-	"github.com/wickerline/wickerline/internal/externalkey"
+	"github.com/wickerline/wickerline/internal/cli/commandline"
+	"github.com/wickerline/wickerline/internal/crypto/externalkey"
 )
 
 // signOnlyLifetime is the time from --sign-only to the batch's deadline.

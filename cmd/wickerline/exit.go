@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wickerline/wickerline/internal/pkcs11"
+	"github.com/wickerline/wickerline/internal/crypto/pkcs11"
 )
 
 // Exit codes, beside 0 for success.

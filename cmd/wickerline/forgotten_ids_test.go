@@ -9,7 +9,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/backoffice/btree"
-	"github.com/wickerline/wickerline/internal/submission"
+	"github.com/wickerline/wickerline/internal/sdk/submission"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 

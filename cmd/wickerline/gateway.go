@@ -16,7 +16,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
-	"github.com/wickerline/wickerline/internal/credential"
+	"github.com/wickerline/wickerline/internal/crypto/credential"
 	"github.com/wickerline/wickerline/internal/gateway"
 )
 

@@ -16,8 +16,8 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/node/home"
 	"github.com/wickerline/wickerline/internal/operator"
-	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"

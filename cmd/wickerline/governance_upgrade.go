@@ -7,7 +7,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
-	"github.com/wickerline/wickerline/internal/server/monitor"
+	"github.com/wickerline/wickerline/internal/node/monitor"
 )
 
 // checkUpgradeReadiness compares the protocol versions that change names with those that the validators run.

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/internal/ledger/governance"
-	"github.com/wickerline/wickerline/internal/server/monitor"
+	"github.com/wickerline/wickerline/internal/node/monitor"
 )
 
 // describeRisk returns what a signer of action can lose by it, or "".

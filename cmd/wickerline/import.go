@@ -23,7 +23,7 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 	"github.com/wickerline/wickerline/internal/backoffice/report"
-	"github.com/wickerline/wickerline/internal/externalkey"
+	"github.com/wickerline/wickerline/internal/crypto/externalkey"
 	"github.com/wickerline/wickerline/money"
 )
 

@@ -14,7 +14,7 @@ import (
 
 // An import consumes a TxId beside a UETR only as a blinded key, and a UETR only in lower case. The ledger matches those
 // against the alias of a chosen ID. The commands search for what it cannot match: link keys, and keys that it has
-// forgotten. They also name the imported payment before anything is signed. See journal/chosen-ids-and-keys.md.
+// forgotten. They also name the imported payment before anything is signed. See journal/decisions/protocol-5/chosen-ids-and-keys.md.
 
 // referenceUse is an operation that has a chosen ID as its own, or as a reference behind another identifier.
 type referenceUse struct {

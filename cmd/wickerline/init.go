@@ -10,10 +10,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/encoding/strict"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/node/home"
 	"github.com/wickerline/wickerline/internal/operator"
-	"github.com/wickerline/wickerline/internal/server/home"
-	"github.com/wickerline/wickerline/internal/strict"
 )
 
 func init() { commandConstructors = append(commandConstructors, newInitCommand) }

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wickerline/wickerline/internal/node/home"
 	"github.com/wickerline/wickerline/internal/operator"
-	"github.com/wickerline/wickerline/internal/server/home"
 )
 
 func newInitObserverCommand() *cobra.Command {

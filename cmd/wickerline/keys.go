@@ -9,10 +9,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/credential"
-	"github.com/wickerline/wickerline/internal/externalkey"
-	"github.com/wickerline/wickerline/internal/pkcs11"
-	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/crypto/credential"
+	"github.com/wickerline/wickerline/internal/crypto/externalkey"
+	"github.com/wickerline/wickerline/internal/crypto/pkcs11"
+	"github.com/wickerline/wickerline/internal/node/home"
 )
 
 func init() { commandConstructors = append(commandConstructors, newKeysCommand) }

@@ -19,7 +19,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/credential"
+	"github.com/wickerline/wickerline/internal/crypto/credential"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 

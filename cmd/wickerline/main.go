@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wickerline/wickerline/internal/commandline"
-	"github.com/wickerline/wickerline/internal/server/logqueue"
-	"github.com/wickerline/wickerline/internal/terminal"
+	"github.com/wickerline/wickerline/internal/cli/commandline"
+	"github.com/wickerline/wickerline/internal/cli/terminal"
+	"github.com/wickerline/wickerline/internal/node/logqueue"
 
 	"github.com/wickerline/wickerline/internal/release"
 )

@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wickerline/wickerline/internal/server/home"
-	"github.com/wickerline/wickerline/internal/server/logqueue"
-	"github.com/wickerline/wickerline/internal/server/node"
+	"github.com/wickerline/wickerline/internal/node"
+	"github.com/wickerline/wickerline/internal/node/home"
+	"github.com/wickerline/wickerline/internal/node/logqueue"
 )
 
 func init() { commandConstructors = append(commandConstructors, newNodeCommand) }

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/term"
 
 	"github.com/wickerline/wickerline/internal/backoffice/btree"
+	"github.com/wickerline/wickerline/internal/cli/terminal"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/terminal"
 )
 
 // protectTerminal returns file or, if file is a terminal, a writer that escapes control characters.

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/node/home"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )

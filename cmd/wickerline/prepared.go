@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/externalkey"
-	"github.com/wickerline/wickerline/internal/strict"
+	"github.com/wickerline/wickerline/internal/crypto/externalkey"
+	"github.com/wickerline/wickerline/internal/encoding/strict"
 )
 
 func init() { commandConstructors = append(commandConstructors, newPreparedCommand) }

@@ -12,7 +12,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
-	"github.com/wickerline/wickerline/internal/externalkey"
+	"github.com/wickerline/wickerline/internal/crypto/externalkey"
 )
 
 func newPreparedSubmitCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/pkcs11"
+	"github.com/wickerline/wickerline/internal/crypto/pkcs11"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/internal/operator"
-	"github.com/wickerline/wickerline/internal/server/remotesigner"
+	"github.com/wickerline/wickerline/internal/remotesigner"
 )
 
 func init() { commandConstructors = append(commandConstructors, newSignerCommand) }

@@ -12,10 +12,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/server/home"
-	"github.com/wickerline/wickerline/internal/server/monitor"
+	"github.com/wickerline/wickerline/internal/node/home"
+	"github.com/wickerline/wickerline/internal/node/monitor"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/validator/statesync"
+	"github.com/wickerline/wickerline/internal/validator/sync/statesync"
 )
 
 func init() { commandConstructors = append(commandConstructors, newSnapshotCommand) }

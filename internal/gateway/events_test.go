@@ -14,7 +14,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/backoffice/iso20022/iso20022test"
 	"github.com/wickerline/wickerline/internal/backoffice/report"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
 )
 
 func (i *instance) requestEvents(after, query string, headers ...string) response {

@@ -26,8 +26,8 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 	"github.com/wickerline/wickerline/internal/backoffice/report"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 )
 
 const (
@@ -73,7 +73,7 @@ type instance struct {
 }
 
 func startNetwork(t testing.TB) *apitest.Network {
-	network := apitest.Start(t, apitest.Options{Store: store.Options{SegmentBytes: 1}})
+	network := apitest.Start(t, apitest.Options{Store: blocklog.Options{SegmentBytes: 1}})
 	network.CommitContinuously(10 * time.Millisecond)
 	return network
 }

@@ -1,7 +1,7 @@
 // Package gateway serves a firm's payments over HTTP, as JSON and ISO 20022, to a payment hub that holds no key.
 //
 // It has no rule and no state of its own. Each request is a small import, so the importer, the index and the ledger
-// decide whether a payment is new, and any number of instances run without a leader. See journal/gateway.md.
+// decide whether a payment is new, and any number of instances run without a leader. See journal/decisions/clients/gateway.md.
 package gateway
 
 import (

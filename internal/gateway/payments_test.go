@@ -16,7 +16,7 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/backoffice/report"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
 )
 
 const (

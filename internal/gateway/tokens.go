@@ -13,7 +13,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"github.com/wickerline/wickerline/internal/keyfile"
+	"github.com/wickerline/wickerline/internal/crypto/keyfile"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 

@@ -8,7 +8,7 @@ import (
 )
 
 // A sender without its firm's secret cannot derive an ID alias, so the ledger cannot compare its payment with an import.
-// A firm therefore sends such payments only until it first imports. See journal/sender-without-the-secret.md.
+// A firm therefore sends such payments only until it first imports. See journal/decisions/protocol-5/sender-without-the-secret.md.
 
 // aliasRequirement is a firm's record under getAliasRequirementKey.
 type aliasRequirement struct {

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/shorthash"
+	"github.com/wickerline/wickerline/internal/crypto/shorthash"
 )
 
 const (

@@ -147,7 +147,7 @@ func measureLiveHeap() float64 {
 }
 
 // BenchmarkTransfers measures b.N times 100 blocks on a real directory, then a restart. Run it with a fixed
-// count, such as -benchtime 25x; journal/sizing.md has the commands.
+// count, such as -benchtime 25x; journal/decisions/storage/sizing.md has the commands.
 func BenchmarkTransfers(b *testing.B) {
 	directory, err := disk.OpenDirectory(b.TempDir())
 	require.NoError(b, err)

@@ -13,7 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
 	"github.com/wickerline/wickerline/internal/ledger/statetree"
 	"github.com/wickerline/wickerline/internal/storage/disk"

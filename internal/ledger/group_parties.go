@@ -10,7 +10,7 @@ import (
 // From protocol 4 on, a group consumes its ID only for its submitter. The other parties may use the same ID for their
 // own operations. Under protocol 4 alone they name the group by its ID and its creation time, and both what their
 // cancels cover and the groups that have settled have records apart from those of IDs. Protocol 5 writes neither, and
-// only keeps the promise of those cancels. See journal/group-identity.md.
+// only keeps the promise of those cancels. See journal/bugs/payments/group-identity.md.
 
 const tagPartyKey = "wickerline/4/party-key\x00"
 

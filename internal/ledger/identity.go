@@ -10,7 +10,7 @@ import (
 
 // An operation's identifiers are its ID, its keys and its alias. The record of an ID that has executed holds that
 // operation's outcome. Every other used identifier has a binding: a record that repeats the outcome of its original.
-// See journal/idempotency-keys.md.
+// See journal/decisions/protocol-5/idempotency-keys.md.
 
 func recordIdentityActivation(r *blockRun) {
 	r.records.put(chain.IdentityActivationHeightKey, chain.EncodeRecordInteger(int64(r.state.height)))

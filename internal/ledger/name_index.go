@@ -10,7 +10,7 @@ import (
 	"unsafe"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/ledger/statetree"
 )
 

@@ -9,7 +9,7 @@ import (
 
 // A payment can come in forms with different IDs, which only its payer can compare. A precondition names the last block
 // that the payer has compared, and the ledger refuses the operation if a later one has a candidate. See
-// journal/payment-preconditions.md.
+// journal/decisions/clients/payment-preconditions.md.
 
 const tagAliasKey = "wickerline/3/alias-key\x00"
 

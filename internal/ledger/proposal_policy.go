@@ -40,7 +40,7 @@ func checkAcceptable(l *Ledger, batch *chain.Batch, rules *governance.State) err
 }
 
 // checkUpgradeOnly admits, under protocols 1 to 3, only what leads out of them: governance, and the answers that end
-// open holds. Their results are frozen, and wrong for some payments. See journal/upgrade-only-protocols.md.
+// open holds. Their results are frozen, and wrong for some payments. See journal/decisions/protocol-5/upgrade-only-protocols.md.
 func checkUpgradeOnly(batch *chain.Batch, rules *governance.State) error {
 	if !rules.Protocol.IsUpgradeOnly {
 		return nil

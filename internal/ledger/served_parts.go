@@ -12,7 +12,7 @@ import (
 )
 
 // Open reads no ID segment, and a lookup only single records. So ReadPart verifies the files that it serves, or their
-// damage would invalidate every snapshot until they expire. See journal/damaged-id-part-never-repaired.md.
+// damage would invalidate every snapshot until they expire. See journal/bugs/storage/damaged-id-part-never-repaired.md.
 
 // requestCounts holds, by file name, the bytes that were requested of a part since its last verification.
 type requestCounts struct {

@@ -8,7 +8,7 @@ import (
 	"strings"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
 	"github.com/wickerline/wickerline/internal/ledger/quota"
 )

@@ -2,7 +2,7 @@ package ledger
 
 import (
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 const tagStateV1 = "wickerline/1/state\x00"

@@ -8,7 +8,7 @@ import (
 )
 
 // executeWithdraw returns the outcome of the group that withdraw embeds, or makes sure that it never settles. Its
-// record is a cancel of the group's withdrawal ID. See journal/literal-withdraw.md.
+// record is a cancel of the group's withdrawal ID. See journal/decisions/protocol-5/literal-withdraw.md.
 func executeWithdraw(
 	r *blockRun, signer string, withdraw *chain.Operation, content idindex.ContentDigest,
 ) chain.Result {

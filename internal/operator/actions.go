@@ -6,8 +6,8 @@ import (
 	"strings"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/encoding/strict"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
-	"github.com/wickerline/wickerline/internal/strict"
 )
 
 // actionSyntaxes are the command-line forms of the actions: the kind, then its arguments.

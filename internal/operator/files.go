@@ -10,9 +10,9 @@ import (
 	"os"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/encoding/strict"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/strict"
 )
 
 var verifier = new(chain.Ed25519Verifier)

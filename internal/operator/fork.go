@@ -11,12 +11,12 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/server/home"
-	"github.com/wickerline/wickerline/internal/server/remotesigner"
+	"github.com/wickerline/wickerline/internal/node/home"
+	"github.com/wickerline/wickerline/internal/remotesigner"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/recordlog"
-	"github.com/wickerline/wickerline/internal/storage/signer"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 	"github.com/wickerline/wickerline/internal/validator/fork"
 )
 
@@ -30,9 +30,9 @@ func useDirectory(path string, use func(disk.FS) error) error {
 }
 
 // useBlockLog opens the block log of a stopped node for the duration of use.
-func useBlockLog(nodeHome *home.Home, use func(disk.FS, *store.Store) error) error {
+func useBlockLog(nodeHome *home.Home, use func(disk.FS, *blocklog.Store) error) error {
 	return useDirectory(nodeHome.DataDirectory, func(directory disk.FS) error {
-		blocks, err := store.Open(directory, nodeHome.ChainID, store.Options{})
+		blocks, err := blocklog.Open(directory, nodeHome.ChainID, blocklog.Options{})
 		if err != nil {
 			return err
 		}
@@ -47,7 +47,7 @@ func BuildRestartGenesis(nodeHome *home.Home, forkHeight uint64) (*chain.Genesis
 		return nil, errors.New("fork height must be at least 1")
 	}
 	genesis := *nodeHome.Genesis
-	err := useBlockLog(nodeHome, func(directory disk.FS, blocks *store.Store) error {
+	err := useBlockLog(nodeHome, func(directory disk.FS, blocks *blocklog.Store) error {
 		record, err := fork.BuildRestartRecord(blocks, nodeHome.GetIncarnationID(), forkHeight-1)
 		if err != nil {
 			return err
@@ -102,7 +102,7 @@ func ApplyRestart(
 		return "", err
 	}
 	lastKept := next.Restarts[len(next.Restarts)-1].GetLastKeptBlock()
-	err = useBlockLog(nodeHome, func(directory disk.FS, blocks *store.Store) error {
+	err = useBlockLog(nodeHome, func(directory disk.FS, blocks *blocklog.Store) error {
 		if err := checkEvidence(directory, nodeHome, genesis); err != nil {
 			return err
 		}
@@ -140,7 +140,7 @@ func findCommonHeight(next chain.Incarnation, appliedCount int) uint64 {
 }
 
 func startSigningLog(dataDirectory string, next chain.Incarnation) error {
-	return useDirectory(dataDirectory, func(directory disk.FS) error { return signer.StartIncarnation(directory, next) })
+	return useDirectory(dataDirectory, func(directory disk.FS) error { return signinglog.StartIncarnation(directory, next) })
 }
 
 // ApplySignerRestart is ApplyRestart for the home of a stopped remote signer. No validator can cause this change, since

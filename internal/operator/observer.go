@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/node/home"
 )
 
 // InitializeObserver creates the home of the observer that config describes, and returns its new key.

@@ -7,9 +7,9 @@ import (
 	"strings"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/encoding/strict"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/quota"
-	"github.com/wickerline/wickerline/internal/strict"
 )
 
 const (

@@ -10,10 +10,10 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/server/home"
-	"github.com/wickerline/wickerline/internal/server/remotesigner"
+	"github.com/wickerline/wickerline/internal/node/home"
+	"github.com/wickerline/wickerline/internal/remotesigner"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 )
 
 // MoveKeysToSigner creates a signer's home in signerDirectory, moves the consensus keys of the stopped validator there
@@ -51,7 +51,7 @@ func MoveKeysToSigner(validatorDirectory, signerDirectory, address, listenAddres
 		return nil, err
 	}
 	// The open log keeps the validator from starting. Its keys are deleted last, so a crash loses none.
-	if err := validatorHome.UseSigningLog(buildSignerOptions(validatorHome), func(log *signer.Signer) error {
+	if err := validatorHome.UseSigningLog(buildSignerOptions(validatorHome), func(log *signinglog.Signer) error {
 		if err := move.createSignerHome(log); err != nil {
 			return err
 		}
@@ -137,14 +137,14 @@ func (m *keyMove) resetSignerHome() error {
 	return nil
 }
 
-func (m *keyMove) createSignerHome(source *signer.Signer) error {
+func (m *keyMove) createSignerHome(source *signinglog.Signer) error {
 	if err := m.resetSignerHome(); err != nil {
 		return err
 	}
 	if err := home.CreateSigningLog(filepath.Join(m.signerDirectory, remotesigner.DataDirectoryName)); err != nil {
 		return err
 	}
-	err := remotesigner.UseLog(m.signerDirectory, m.config.ChainID, signer.Options{}, func(log *signer.Signer) error {
+	err := remotesigner.UseLog(m.signerDirectory, m.config.ChainID, signinglog.Options{}, func(log *signinglog.Signer) error {
 		summary, err := log.ImportRecords(source.ExportRecords())
 		if log.Prune(summary.Floor); summary.IsLost {
 			log.MarkLost(summary.LossReason)
@@ -188,7 +188,7 @@ func AcceptSignerLoss(directory string, stallHeight uint64) error {
 	if err != nil {
 		return err
 	}
-	return remotesigner.UseLog(directory, config.ChainID, signer.Options{}, func(log *signer.Signer) error {
+	return remotesigner.UseLog(directory, config.ChainID, signinglog.Options{}, func(log *signinglog.Signer) error {
 		if !log.AcceptLossAbove(stallHeight) {
 			return errors.New("the signing log is intact; this signer needs no recovery")
 		}

@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/server/home"
-	"github.com/wickerline/wickerline/internal/server/monitor"
-	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/node/home"
+	"github.com/wickerline/wickerline/internal/node/monitor"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 	"github.com/wickerline/wickerline/internal/testbed/audit"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
@@ -212,7 +212,7 @@ func TestCopiedHomeOfASoleFounderWithARemoteSignerStartsAfterTheNamedCommand(t *
 	c.waitUntilVoting(founder)
 
 	require.NoError(t, founder.Kill())
-	require.NoError(t, os.Remove(filepath.Join(founder.Directory, "data", signer.LogPath)))
+	require.NoError(t, os.Remove(filepath.Join(founder.Directory, "data", signinglog.LogPath)))
 	require.NoError(t, founder.Start())
 	c.waitUntilVoting(founder) // The remote signer's log is used, and completes the missing one.
 }

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/internal/backoff"
-	"github.com/wickerline/wickerline/internal/server/monitor"
+	"github.com/wickerline/wickerline/internal/node/monitor"
 	"github.com/wickerline/wickerline/internal/validator/rehearsal"
 )
 

@@ -13,14 +13,14 @@ import (
 	"strings"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/credential"
-	"github.com/wickerline/wickerline/internal/externalkey"
-	"github.com/wickerline/wickerline/internal/keyfile"
+	"github.com/wickerline/wickerline/internal/crypto/credential"
+	"github.com/wickerline/wickerline/internal/crypto/externalkey"
+	"github.com/wickerline/wickerline/internal/crypto/keyfile"
+	"github.com/wickerline/wickerline/internal/crypto/pkcs11"
+	"github.com/wickerline/wickerline/internal/encoding/strict"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
-	"github.com/wickerline/wickerline/internal/pkcs11"
-	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/node/home"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/strict"
 )
 
 // DescriptorFileName is the firm's descriptor in its home directory.

@@ -6,10 +6,10 @@ import (
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/node/home"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/signer"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 	"github.com/wickerline/wickerline/internal/storage/waiver"
 	"github.com/wickerline/wickerline/internal/validator/rejoin"
 )
@@ -24,7 +24,7 @@ func AcceptSigningLoss(validatorHome *home.Home, stallHeight uint64) (err error)
 	}
 	defer func() { err = errors.Join(err, directory.Close()) }()
 
-	blocks, err := store.Open(directory, validatorHome.ChainID, store.Options{})
+	blocks, err := blocklog.Open(directory, validatorHome.ChainID, blocklog.Options{})
 	if err != nil {
 		return err
 	}
@@ -48,7 +48,7 @@ func AcceptSigningLoss(validatorHome *home.Home, stallHeight uint64) (err error)
 	}
 	options := buildSignerOptions(validatorHome)
 	options.Watermark = watermark
-	log, err := signer.Open(directory, validatorHome.GetIncarnationID(), options)
+	log, err := signinglog.Open(directory, validatorHome.GetIncarnationID(), options)
 	if err != nil {
 		return err
 	}
@@ -65,11 +65,11 @@ func AcceptSigningLoss(validatorHome *home.Home, stallHeight uint64) (err error)
 	}
 	// A lock on a block that no disk holds would keep the chain stalled, so such a log is discarded.
 	if lacksLockedBlock {
-		if err := directory.Remove(signer.LogPath); err != nil {
+		if err := directory.Remove(signinglog.LogPath); err != nil {
 			return err
 		}
 	}
-	if log, err = signer.Open(directory, validatorHome.GetIncarnationID(), options); err != nil {
+	if log, err = signinglog.Open(directory, validatorHome.GetIncarnationID(), options); err != nil {
 		return err
 	}
 	log.AcceptLoss(stallHeight)
@@ -77,12 +77,12 @@ func AcceptSigningLoss(validatorHome *home.Home, stallHeight uint64) (err error)
 }
 
 // buildSignerOptions returns the options with which a start of the validator detects a copied signing log.
-func buildSignerOptions(validatorHome *home.Home) signer.Options {
-	return signer.Options{IsGenesisQuorum: rejoin.IsGenesisQuorum(validatorHome.Genesis, validatorHome.Config.Name)}
+func buildSignerOptions(validatorHome *home.Home) signinglog.Options {
+	return signinglog.Options{IsGenesisQuorum: rejoin.IsGenesisQuorum(validatorHome.Genesis, validatorHome.Config.Name)}
 }
 
 // hasLockWithoutBlock checks every height above stallHeight, since chained precommits lock at each one in flight.
-func hasLockWithoutBlock(log *signer.Signer, stallHeight uint64, blocks []*chain.Block) bool {
+func hasLockWithoutBlock(log *signinglog.Signer, stallHeight uint64, blocks []*chain.Block) bool {
 	for height := stallHeight + 1; height <= stallHeight+chain.MaxPipelineDepth; height++ {
 		lock := log.GetLock(height)
 		if lock != nil &&

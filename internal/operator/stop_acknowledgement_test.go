@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/internal/node/monitor"
 	"github.com/wickerline/wickerline/internal/operator"
-	"github.com/wickerline/wickerline/internal/server/monitor"
 	"github.com/wickerline/wickerline/internal/validator/rehearsal"
 )
 

@@ -9,9 +9,9 @@ import (
 	"github.com/moov-io/iso4217"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/encoding/strict"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/quota"
-	"github.com/wickerline/wickerline/internal/strict"
 )
 
 // This file refuses values that the ledger would accept but that can only be mistakes. They are not consensus

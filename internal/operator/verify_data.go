@@ -15,12 +15,12 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
-	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/node/home"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/firmhistory"
 	"github.com/wickerline/wickerline/internal/storage/recordlog"
-	"github.com/wickerline/wickerline/internal/storage/signer"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 )
 
 const (
@@ -44,9 +44,9 @@ type DataReport struct {
 	ProblemCount     int      `json:"problem_count"`
 	Problems         []string `json:"problems"`
 	// Gaps are the heights that snapshots have skipped and backfill has not supplied. They are no damage.
-	Gaps []store.Gap `json:"gaps,omitempty"`
+	Gaps []blocklog.Gap `json:"gaps,omitempty"`
 	// HistoryGaps are the heights below FirstHeight that no history segment covers. A new index cannot read them here.
-	HistoryGaps []store.Gap `json:"history_gaps,omitempty"`
+	HistoryGaps []blocklog.Gap `json:"history_gaps,omitempty"`
 }
 
 // dataVerifier is also the slog.Handler by which the stores report the damage that they repair when they open.
@@ -97,13 +97,13 @@ func VerifyFiles(
 		verifier: verifier, report: DataReport{FirstHeight: 1, Problems: []string{}},
 	}
 	v.addProblems(v.verifyFileNames())
-	_, err := v.fs.ListDirectory(signer.Directory)
+	_, err := v.fs.ListDirectory(signinglog.Directory)
 	hasSigningDirectory := !errors.Is(err, iofs.ErrNotExist)
 	if hasSigningDirectory {
 		v.addProblems(v.verifySigningLog())
 	}
 	_, err = ledger.ResumeInstallation(v.fs, validatorHome.ChainID, func(header *chain.Header) (bool, error) {
-		return store.HasSkippedTo(v.fs, header)
+		return blocklog.HasSkippedTo(v.fs, header)
 	})
 	v.addProblems(err)
 	checkpoint, err := v.verifyLedger()
@@ -122,7 +122,7 @@ func (v *dataVerifier) endsAtSnapshot(checkpoint *chain.Header) bool {
 	if checkpoint == nil || checkpoint.Height != v.report.LastHeight {
 		return false
 	}
-	hasSkipped, err := store.HasSkippedTo(v.fs, checkpoint)
+	hasSkipped, err := blocklog.HasSkippedTo(v.fs, checkpoint)
 	return hasSkipped && err == nil
 }
 
@@ -163,12 +163,12 @@ func (v *dataVerifier) Handle(_ context.Context, record slog.Record) error {
 // verifyFileNames precedes the other checks, since opening a store creates what is missing.
 func (v *dataVerifier) verifyFileNames() (problems error) {
 	_, ledgerErr := v.fs.ListDirectory(ledgerDirectory)
-	isEndUncertain, blocksErr := store.CheckFileNames(v.fs)
+	isEndUncertain, blocksErr := blocklog.CheckFileNames(v.fs)
 	v.report.IsEndUncertain = isEndUncertain
 	for _, result := range []struct {
 		directory string
 		err       error
-	}{{store.Directory, blocksErr}, {ledgerDirectory, ledgerErr}} {
+	}{{blocklog.Directory, blocksErr}, {ledgerDirectory, ledgerErr}} {
 		if errors.Is(result.err, iofs.ErrNotExist) {
 			result.err = fmt.Errorf("%s/ is missing; a validator has it from its first start", result.directory)
 		}
@@ -187,14 +187,14 @@ func (v *dataVerifier) verifyHistory(ctx context.Context) error {
 }
 
 func (v *dataVerifier) verifySigningLog() error {
-	log, err := recordlog.Open(v.fs, signer.LogPath)
+	log, err := recordlog.Open(v.fs, signinglog.LogPath)
 	if err != nil {
 		return fmt.Errorf("signing log: %w", err)
 	}
 	if err := errors.Join(log.Scan(func(int64, []byte) error { return nil }), log.Close()); err != nil {
 		return err
 	}
-	records, err := signer.Open(v.fs, v.home.GetIncarnationID(), signer.Options{AcceptsCopy: true})
+	records, err := signinglog.Open(v.fs, v.home.GetIncarnationID(), signinglog.Options{AcceptsCopy: true})
 	if err != nil {
 		return err
 	}
@@ -224,7 +224,7 @@ func (v *dataVerifier) verifyBlockLog(
 	checkpoint *chain.Header,
 	onProgress func(uint64, uint64),
 ) error {
-	blocks, err := store.Open(v.fs, v.home.ChainID, store.Options{Logger: slog.New(v)})
+	blocks, err := blocklog.Open(v.fs, v.home.ChainID, blocklog.Options{Logger: slog.New(v)})
 	if err != nil {
 		return err
 	}
@@ -232,13 +232,13 @@ func (v *dataVerifier) verifyBlockLog(
 	base, last := blocks.GetRange()
 	v.report.FirstHeight, v.report.LastHeight = base, last
 	v.report.Gaps = blocks.ListGaps()
-	v.addProblems(store.CheckFrames(blocks, func() bool { return ctx.Err() != nil }))
+	v.addProblems(blocklog.CheckFrames(blocks, func() bool { return ctx.Err() != nil }))
 	if last < v.appliedHeight {
 		v.addProblems(fmt.Errorf("blocks %d to %d are missing, which the signing log records as applied",
 			last+1, v.appliedHeight))
 	}
 	if height := v.report.CheckpointHeight; height > last || height+1 < base ||
-		slices.ContainsFunc(v.report.Gaps, func(gap store.Gap) bool { return gap.Last > height }) {
+		slices.ContainsFunc(v.report.Gaps, func(gap blocklog.Gap) bool { return gap.Last > height }) {
 		v.addProblems(
 			fmt.Errorf(
 				"the ledger is at height %d, which the stored blocks %d to %d do not continue",
@@ -268,7 +268,7 @@ func (v *dataVerifier) verifyBlockLog(
 	return jobs.Wait()
 }
 
-func (v *dataVerifier) verifyBlocks(blocks *store.Store, epochs *chain.EpochHistory, first, last uint64) {
+func (v *dataVerifier) verifyBlocks(blocks *blocklog.Store, epochs *chain.EpochHistory, first, last uint64) {
 	child, _ := blocks.ReadHeader(last + 1) // The job of that height reports a failure.
 	for height := last; height >= first; height-- {
 		block, err := blocks.ReadStored(height)
@@ -277,7 +277,7 @@ func (v *dataVerifier) verifyBlocks(blocks *store.Store, epochs *chain.EpochHist
 		} else if child, err = block.Verify(v.home.ChainID, child, epochs, v.verifier); err != nil {
 			err = fmt.Errorf("verify block %d: %w", height, err)
 		}
-		if !errors.Is(err, store.ErrSkipped) {
+		if !errors.Is(err, blocklog.ErrSkipped) {
 			v.addProblems(err)
 		}
 	}

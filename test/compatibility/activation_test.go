@@ -11,13 +11,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
-	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/node/home"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/store"
 )
 
 // acceptingVerifier stands in for the signing keys, which the fixtures lack.
@@ -32,7 +32,7 @@ type continuedChain struct {
 	*ledger.Ledger
 	t       *testing.T
 	chainID chain.Hash
-	blocks  *store.Store
+	blocks  *blocklog.Store
 	timeMs  int64
 }
 
@@ -42,7 +42,7 @@ func continueChain(t *testing.T, directory, dataName string) *continuedChain {
 	data, err := disk.OpenDirectory(filepath.Join(copyFixtures(t, directory), dataName))
 	require.NoError(t, err)
 	c := &continuedChain{t: t, chainID: genesis.ComputeChainID()}
-	c.blocks, err = store.Open(data, c.chainID, store.Options{})
+	c.blocks, err = blocklog.Open(data, c.chainID, blocklog.Options{})
 	require.NoError(t, err)
 	c.Ledger, err = ledger.Open(data, genesis, c.chainID, ledger.Options{Verifier: acceptingVerifier{}})
 	require.NoError(t, err)

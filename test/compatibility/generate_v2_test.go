@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/server/home"
-	"github.com/wickerline/wickerline/internal/server/remotesigner"
+	"github.com/wickerline/wickerline/internal/node/home"
+	"github.com/wickerline/wickerline/internal/remotesigner"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 	"github.com/wickerline/wickerline/internal/validator/fork"
@@ -118,8 +118,8 @@ func generateV2ValidatorFiles(current program, network *devnet.Network, director
 	data, err := disk.OpenDirectory(filepath.Join(directory, rollbackDirectoryName))
 	require.NoError(t, err)
 	defer data.Close()
-	require.NoError(t, signer.Create(data))
-	log, err := signer.Open(data, network.ChainID, signer.Options{})
+	require.NoError(t, signinglog.Create(data))
+	log, err := signinglog.Open(data, network.ChainID, signinglog.Options{})
 	require.NoError(t, err)
 	log.MarkRestored("restored for the fixtures")
 	log.Abstain(abstainedHeight, abstainedRoundCount-1)

@@ -15,13 +15,13 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/watch"
 	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/node/home"
 	"github.com/wickerline/wickerline/internal/operator"
-	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 	"github.com/wickerline/wickerline/internal/storage/waiver"
 	"github.com/wickerline/wickerline/internal/validator/replica"
-	"github.com/wickerline/wickerline/internal/validator/statesync"
+	"github.com/wickerline/wickerline/internal/validator/sync/statesync"
 )
 
 const (
@@ -130,8 +130,8 @@ func checkSigningFiles(t *testing.T, genesis *chain.Genesis, directory string) {
 	require.NoError(t, err)
 	defer watermark.Close()
 	emptyDisk := disk.NewMemory()
-	require.NoError(t, signer.Create(emptyDisk))
-	log, err := signer.Open(emptyDisk, genesis.ComputeChainID(), signer.Options{Watermark: watermark})
+	require.NoError(t, signinglog.Create(emptyDisk))
+	log, err := signinglog.Open(emptyDisk, genesis.ComputeChainID(), signinglog.Options{Watermark: watermark})
 	require.NoError(t, err)
 	require.True(t, log.IsLost())
 	require.NoError(t, log.Close())
@@ -211,7 +211,7 @@ func openReplica(t *testing.T, genesis *chain.Genesis, dataDirectory string) (op
 	var log bytes.Buffer
 	opened, err = replica.Open(replica.Config{
 		Name: firmName, Genesis: genesis, ChainID: genesis.ComputeChainID(),
-		Options: replica.Options{Signer: signer.Options{AcceptsCopy: true}},
+		Options: replica.Options{Signer: signinglog.Options{AcceptsCopy: true}},
 	}, replica.Environment{
 		Clock: stoppedClock{}, Disk: directory, Verifier: new(chain.Ed25519Verifier),
 		Logger:   slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelWarn})),

@@ -13,9 +13,9 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/operator"
-	"github.com/wickerline/wickerline/internal/server/remotesigner"
+	"github.com/wickerline/wickerline/internal/remotesigner"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 	"github.com/wickerline/wickerline/internal/validator/fork"
 )
 
@@ -83,7 +83,7 @@ func checkRollbackData(t *testing.T, genesis *chain.Genesis, dataDirectory strin
 	data, err := disk.OpenDirectory(dataDirectory)
 	require.NoError(t, err)
 	defer data.Close()
-	log, err := signer.Open(data, genesis.ComputeChainID(), signer.Options{AcceptsCopy: true})
+	log, err := signinglog.Open(data, genesis.ComputeChainID(), signinglog.Options{AcceptsCopy: true})
 	require.NoError(t, err)
 	defer log.Close()
 	require.True(t, log.IsRestored())

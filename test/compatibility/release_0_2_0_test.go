@@ -10,9 +10,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/signer"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 )
 
@@ -32,15 +32,15 @@ func generatePreparedTransfer(current program, network *devnet.Network, director
 
 // generateSkippedData continues the block log of the joined validator after a gap, as a further snapshot would.
 func generateSkippedData(t *testing.T, chainID chain.Hash, directory string) {
-	require.NoError(t, os.CopyFS(filepath.Join(directory, skippedDirectoryName, store.Directory),
-		os.DirFS(filepath.Join(directory, joinedDirectoryName, store.Directory))))
-	require.NoError(t, openSkippedLog(t, chainID, directory).SkipTo(store.Skip{Height: skippedHeight}))
+	require.NoError(t, os.CopyFS(filepath.Join(directory, skippedDirectoryName, blocklog.Directory),
+		os.DirFS(filepath.Join(directory, joinedDirectoryName, blocklog.Directory))))
+	require.NoError(t, openSkippedLog(t, chainID, directory).SkipTo(blocklog.Skip{Height: skippedHeight}))
 }
 
-func openSkippedLog(t *testing.T, chainID chain.Hash, directory string) *store.Store {
+func openSkippedLog(t *testing.T, chainID chain.Hash, directory string) *blocklog.Store {
 	data, err := disk.OpenDirectory(filepath.Join(directory, skippedDirectoryName))
 	require.NoError(t, err)
-	log, err := store.Open(data, chainID, store.Options{Logger: slog.New(slog.DiscardHandler)})
+	log, err := blocklog.Open(data, chainID, blocklog.Options{Logger: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, errors.Join(log.Close(), data.Close())) })
 	return log
@@ -56,13 +56,13 @@ func checkRelease020Fixtures(t *testing.T, genesis *chain.Genesis, directory str
 		_, err := log.ReadBlock(settledHeight)
 		require.NoError(t, err)
 		_, err = log.ReadBlock(skippedHeight)
-		require.ErrorIs(t, err, store.ErrSkipped)
+		require.ErrorIs(t, err, blocklog.ErrSkipped)
 	})
 	t.Run("headers of locks", func(t *testing.T) {
 		data, err := disk.OpenDirectory(filepath.Join(copyFixtures(t, directory), dataDirectoryName))
 		require.NoError(t, err)
 		defer data.Close()
-		log, err := signer.Open(data, genesis.ComputeChainID(), signer.Options{AcceptsCopy: true})
+		log, err := signinglog.Open(data, genesis.ComputeChainID(), signinglog.Options{AcceptsCopy: true})
 		require.NoError(t, err)
 		defer log.Close()
 		headerCount := 0

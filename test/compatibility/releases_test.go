@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/server/monitor"
+	"github.com/wickerline/wickerline/internal/node/monitor"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 

@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/server/home"
-	"github.com/wickerline/wickerline/internal/server/monitor"
+	"github.com/wickerline/wickerline/internal/node/home"
+	"github.com/wickerline/wickerline/internal/node/monitor"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
@@ -40,7 +40,7 @@ type upgrade struct {
 	previousDebits    []string // The payer's statement by the previous release, while that can still read the blocks.
 }
 
-// The audit of an upgrade under load, with the current clients, is in test/promises.
+// The audit of an upgrade under load, with the current clients, is in test/audit.
 func TestClientsAndFilesOfProtocolV1OutlastEveryUpgrade(t *testing.T) {
 	t.Parallel()
 	u := startUpgrade(t, "0.1.0")

@@ -9,11 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/internal/node/home"
 	"github.com/wickerline/wickerline/internal/operator"
-	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/signer"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 )
 
 // The segments of this backup start at heights 1, 5, ..., 45, 49 and 54.
@@ -68,7 +68,7 @@ func TestVerifyReportsLostLastSegmentsAsDamageOnceThisReleaseHasOpenedTheLog(t *
 		if wasOpened {
 			directory, err := disk.OpenDirectory(dataDirectory)
 			require.NoError(t, err)
-			blocks, err := store.Open(directory, validatorHome.ChainID, store.Options{})
+			blocks, err := blocklog.Open(directory, validatorHome.ChainID, blocklog.Options{})
 			require.NoError(t, err)
 			require.NoError(t, errors.Join(blocks.Close(), directory.Close()))
 		}
@@ -91,9 +91,9 @@ func removeMatches(t *testing.T, pattern string) {
 }
 
 func replaceSigningLog(t *testing.T, dataDirectory string) {
-	removeMatches(t, filepath.Join(dataDirectory, signer.LogPath))
+	removeMatches(t, filepath.Join(dataDirectory, signinglog.LogPath))
 	directory, err := disk.OpenDirectory(dataDirectory)
 	require.NoError(t, err)
-	require.NoError(t, signer.Create(directory))
+	require.NoError(t, signinglog.Create(directory))
 	require.NoError(t, directory.Close())
 }

@@ -22,7 +22,7 @@ export interface CopyPosition {
 
 /**
  * The batches of calls that have timed out. A retry sends the same bytes, so validators drop the duplicate, or answer
- * with the result that came too late. See journal/retry-storm.md.
+ * with the result that came too late. See journal/decisions/clients/retry-storm.md.
  */
 export class AbandonedCopies {
   /** By the ID of a call's first operation, oldest first. */

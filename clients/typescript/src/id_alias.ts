@@ -1,5 +1,5 @@
 // An import consumes a reference as a blinded key. The alias makes an operation with that reference as its ID consume
-// the same key. See journal/chosen-ids-and-keys.md.
+// the same key. See journal/decisions/protocol-5/chosen-ids-and-keys.md.
 import { awaitSharedRead, type SharedRead } from "./deadlines.js";
 import { DERIVED_KEY_PATTERN, isUuid, needsIdAlias } from "./identity.js";
 import { mergeDetails, type Blinder, type Keyring } from "./keyring.js";

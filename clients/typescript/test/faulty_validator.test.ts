@@ -1,4 +1,4 @@
-// The cases of test/faultyvalidator, which the Go SDK passes too.
+// The cases of test/e2e/faultyvalidator, which the Go SDK passes too.
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
@@ -53,7 +53,7 @@ async function makeCall(client: Client, faultyCase: Case): Promise<unknown[]> {
 }
 
 test("faulty validators", { timeout: 600_000, concurrency: 4 }, async (context) => {
-  const server = spawn("go", ["run", "./test/faultyvalidator/serve"], {
+  const server = spawn("go", ["run", "./test/e2e/faultyvalidator/serve"], {
     cwd: REPOSITORY_DIRECTORY,
     stdio: ["pipe", "pipe", "inherit"],
   });

@@ -4,7 +4,7 @@ import (
 	"errors"
 	"io"
 
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // Verify reads all that the file holds, and returns the first damage.

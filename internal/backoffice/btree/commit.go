@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // maxWriteBytes bounds the consecutive pages that a commit collects into one write.

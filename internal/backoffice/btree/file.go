@@ -1,6 +1,6 @@
 // Package btree is an ordered key-value store in one file: a copy-on-write B+tree in which every reference holds
 // the checksum of its target. No byte is interpreted before it is verified, so damage is always ErrDamaged.
-// journal/history-index.md compares it with the libraries that were considered.
+// journal/decisions/clients/history-index.md compares it with the libraries that were considered.
 //
 // The file starts with two copies of the header, one page each. A commit writes its nodes to free pages and syncs,
 // writes the first copy and syncs, and then writes the second. Either copy is thus enough to open the file.
@@ -15,7 +15,7 @@ import (
 	"io"
 	"os"
 
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 

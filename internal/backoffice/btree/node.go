@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"sort"
 
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // node is the encoding of sorted pairs: level u8 | count u32 | 2*count+1 offsets u32 | keys and values.

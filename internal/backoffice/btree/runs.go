@@ -7,13 +7,13 @@ import (
 	"math/bits"
 	"slices"
 
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // In the main tree, each hashed key would cost the read and the write of a leaf. So the hashed keys of a commit form a
 // run: a further tree in the same file, which is written in order and has a filter for each leaf. Runs of similar size
 // are merged, over as many commits as that needs. Hashed keys never change, so runs have no order of age.
-// See journal/index-growth.md.
+// See journal/decisions/clients/index-growth.md.
 const (
 	// runListKey is the key of the main tree whose value is the runList. Scans skip it.
 	runListKey = "\x00wickerline-runs"

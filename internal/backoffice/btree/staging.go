@@ -8,7 +8,7 @@ import (
 )
 
 // A commit syncs twice and rewrites the path to each changed leaf. A writer that must show its changes in milliseconds
-// therefore stages them in memory, and commits those of many seconds beside the readers. See journal/gateway.md.
+// therefore stages them in memory, and commits those of many seconds beside the readers. See journal/decisions/clients/gateway.md.
 
 // layer holds staged changes. A nil value deletes its key.
 type layer = memorytree.BTreeG[stagedPair]

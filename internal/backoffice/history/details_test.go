@@ -10,7 +10,7 @@ import (
 	"github.com/wickerline/wickerline/chain/encryption"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/btree"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
 )
 
 var undecryptableDetails = strings.Repeat("x", 4*encryption.Overhead)

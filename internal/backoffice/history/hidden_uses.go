@@ -12,7 +12,7 @@ import (
 
 // Releases before protocol 5 could send a payment with its UETR as its ID and no details, so that no block states its
 // TxId. Such a use is linked if the hash of its TxId is in a precondition or in the memo of a copy, or if an import
-// journal has the TxId. Otherwise only its terms are known. See journal/index-of-uses.md.
+// journal has the TxId. Otherwise only its terms are known. See journal/decisions/protocol-5/index-of-uses.md.
 
 const (
 	// transactionIDMemoPrefix precedes the hash in the memo of a copy.

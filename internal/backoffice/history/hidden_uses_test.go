@@ -77,7 +77,7 @@ func TestJournalLinksThePublicPaymentsFromBeforePreconditions(t *testing.T) {
 	requireHiddenUses(t, index, "TX-public-rejected", 77, 0, "00000003 rejected")
 }
 
-// Nothing has recorded that TxId. See journal/index-of-uses.md.
+// Nothing has recorded that TxId. See journal/decisions/protocol-5/index-of-uses.md.
 func TestKnownIssuePublicPaymentFromBeforeProtocolV3IsNotFoundByItsTransactionIDWithoutTheJournal(t *testing.T) {
 	index, _ := openReleasedIndex(t, "release-0.3.0-protocol-2")
 	requireHiddenUses(t, index, "TX-public", 100, maxReexportDelayMs)

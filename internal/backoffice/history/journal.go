@@ -15,7 +15,7 @@ import (
 
 	"github.com/wickerline/wickerline/internal/backoffice/btree"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // Releases 0.2.0 to 0.3.0 recorded each payment in an import journal before they sent it. After a hash of the chain

@@ -15,7 +15,7 @@ import (
 
 // Until protocol 5 starts, a firm imports with the tools of an earlier release, which need their index. So a migration
 // never changes it, and writes a copy beside it. Once the copy has a block that those tools cannot read, it takes the
-// index's name. A crash leaves the old file, and a complete copy or none. See journal/index-of-uses.md.
+// index's name. A crash leaves the old file, and a complete copy or none. See journal/decisions/protocol-5/index-of-uses.md.
 const (
 	// CopySuffix ends the name of the copy.
 	CopySuffix = ".new"

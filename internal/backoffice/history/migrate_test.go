@@ -14,7 +14,7 @@ import (
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/btree"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
 )
 
 func readBytes(t *testing.T, path string) []byte {

@@ -6,7 +6,7 @@ import (
 	"hash/crc32"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // In format version 1, each value is body | number u64 | CRC-32C u32 of the key and the preceding bytes. The number

@@ -13,7 +13,7 @@ import (
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/btree"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // The keys of format version 2, of releases 0.2.0 to 0.3.0, that the migration converts. It drops the lookup keys.

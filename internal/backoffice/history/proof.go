@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/proof"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
+	"github.com/wickerline/wickerline/internal/sdk/proof"
 )
 
 // ErrNoProof means that the index holds no proof of an operation.

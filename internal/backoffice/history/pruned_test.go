@@ -7,12 +7,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 )
 
 func TestBlocksAreNotCalledPrunedWhileTheArchiveIsStopped(t *testing.T) {
-	f := startFixtureWith(t, apitest.Options{Store: store.Options{SegmentBytes: 1}})
+	f := startFixtureWith(t, apitest.Options{Store: blocklog.Options{SegmentBytes: 1}})
 	var lastHeight uint64
 	for range 20 {
 		lastHeight = f.CommitBlock().Header.Height

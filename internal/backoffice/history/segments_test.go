@@ -10,14 +10,14 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
-	"github.com/wickerline/wickerline/internal/server/api"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/node/api"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/firmhistory"
-	"github.com/wickerline/wickerline/internal/storage/store"
 )
 
-var prunableOptions = apitest.Options{Store: store.Options{SegmentBytes: 1}}
+var prunableOptions = apitest.Options{Store: blocklog.Options{SegmentBytes: 1}}
 
 func (f *fixture) commitEmptyBlocks(blockCount int) (lastHeight uint64) {
 	for range blockCount {

@@ -13,8 +13,8 @@ import (
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 )
 
 var suggestedElementPattern = regexp.MustCompile(`is meant, state (\w+) (\S+)$`)
@@ -102,7 +102,7 @@ func TestReturnDoesNotSelectAmongThePaymentsAfterARecentSnapshot(t *testing.T) {
 }
 
 func TestAnswerIsRefusedIfTheIndexEndsBeforePrunedBlocks(t *testing.T) {
-	f := startXMLFixtureWith(t, apitest.Options{Store: store.Options{SegmentBytes: 4096}})
+	f := startXMLFixtureWith(t, apitest.Options{Store: blocklog.Options{SegmentBytes: 4096}})
 	f.options.IsHeld = true
 	require.Equal(t, "held", f.importText(buildCreditTransfer(time.Now(), transactionID+firstUETR, "")))
 	f.useClient(1, nil)

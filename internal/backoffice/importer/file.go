@@ -46,7 +46,7 @@ type Options struct {
 	// DeadlineMargin is the longest time from the submission of a payment to its execution.
 	DeadlineMargin time.Duration
 	// RejectsLatePayments gives the ledger the deadline of each transfer, so that a late one has a final result. It is off
-	// for files, whose late payments are better corrected and sent again under their IDs. See journal/gateway.md.
+	// for files, whose late payments are better corrected and sent again under their IDs. See journal/decisions/clients/gateway.md.
 	RejectsLatePayments bool
 	// OnProgress, if not nil, receives the number of payments read so far.
 	OnProgress func(paymentCount int)

@@ -13,8 +13,8 @@ import (
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 )
 
 const day = 24 * time.Hour
@@ -115,7 +115,7 @@ func TestPaidPaymentIsNotCheckedAsANewOne(t *testing.T) {
 }
 
 func TestOutcomesOutliveTheirBlocks(t *testing.T) {
-	f := startXMLFixtureWith(t, apitest.Options{Store: store.Options{SegmentBytes: 4096}})
+	f := startXMLFixtureWith(t, apitest.Options{Store: blocklog.Options{SegmentBytes: 4096}})
 	f.cancelID("1")
 	require.Equal(t, "cancelled earlier", f.importText(f.buildPayment("a", transactionID, "1")))
 	f.cancelID("2")

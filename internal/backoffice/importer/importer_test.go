@@ -16,7 +16,7 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
 	"github.com/wickerline/wickerline/money"
 )
 

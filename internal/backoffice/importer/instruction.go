@@ -7,7 +7,7 @@ import (
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // instruction is a valid payment or answer with what validation has learnt about it.

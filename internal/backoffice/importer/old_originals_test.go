@@ -8,12 +8,12 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 )
 
 func TestAcceptedHoldIsReturnedAfterItsOpeningIsPruned(t *testing.T) {
-	f := startXMLFixtureWith(t, apitest.Options{Store: store.Options{SegmentBytes: 4096}})
+	f := startXMLFixtureWith(t, apitest.Options{Store: blocklog.Options{SegmentBytes: 4096}})
 	f.options.IsHeld = true
 	f.options.HoldLifetime = 20 * day
 	require.Equal(t, "held", f.importText(buildCreditTransfer(time.Now(), transactionID, "")))

@@ -14,7 +14,7 @@ import (
 
 // An original is an operation that has executed. A binding is a conflict, a duplicate or a cancel that has identifiers
 // of an earlier use: its other identifiers then lead to the same originals. Only the first use of an identifier binds
-// it, and only to earlier uses, so no later operation changes a final result. See journal/importer-on-keys.md.
+// it, and only to earlier uses, so no later operation changes a final result. See journal/decisions/protocol-5/importer-on-keys.md.
 
 // resolution is what the index says about a payment.
 type resolution struct {

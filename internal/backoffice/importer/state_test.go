@@ -17,8 +17,8 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 )
 
 const (
@@ -198,7 +198,7 @@ func (f *fixture) pruneHistory() {
 }
 
 func TestImportRefusesWhatPrunedBlocksCouldHide(t *testing.T) {
-	f := startXMLFixtureWith(t, apitest.Options{Store: store.Options{SegmentBytes: 4096}})
+	f := startXMLFixtureWith(t, apitest.Options{Store: blocklog.Options{SegmentBytes: 4096}})
 	createdAt := f.getTime().Add(-time.Minute) // A row is the same payment only with the same creation time.
 	importRow := func(id string) string {
 		return f.importText(csvHeader + buildRow(id, createdAt, debitAccount, creditAccount, "1,EUR"))
@@ -234,7 +234,7 @@ func TestAcceptedHistoryCoversOnlyTheBlocksBeforeIt(t *testing.T) {
 }
 
 func TestPrunedBlocksHideNoOtherFormOfAPreparedPayment(t *testing.T) {
-	f := startXMLFixtureWith(t, apitest.Options{Store: store.Options{SegmentBytes: 4096}})
+	f := startXMLFixtureWith(t, apitest.Options{Store: blocklog.Options{SegmentBytes: 4096}})
 	now := time.Now()
 	withoutUETR := buildCreditTransfer(now, transactionID, "")
 	operations := f.prepareText(withoutUETR)

@@ -13,9 +13,9 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 )
 
 // releasedDirectory is frozen. The back office of release 0.2.0 wrote it on a chain of protocol 2, whose IDs are kept
@@ -31,9 +31,11 @@ func readReleasedFile(t testing.TB, name string) string {
 }
 
 // startReleasedFixture continues the released chain from the time of its last block.
-func startReleasedFixture(t *testing.T) *fixture { return startReleasedFixtureWith(t, store.Options{}) }
+func startReleasedFixture(t *testing.T) *fixture {
+	return startReleasedFixtureWith(t, blocklog.Options{})
+}
 
-func startReleasedFixtureWith(t *testing.T, storeOptions store.Options) *fixture {
+func startReleasedFixtureWith(t *testing.T, storeOptions blocklog.Options) *fixture {
 	genesis, err := chain.ParseGenesis([]byte(readReleasedFile(t, "genesis.json")))
 	require.NoError(t, err)
 	blocks, err := codec.Decode([]byte(readReleasedFile(t, "blocks.bin")), func(r *codec.Reader) []*chain.Block {
@@ -114,7 +116,7 @@ func TestReleasedIndexLearnsTheFailedPaymentsThatItLacks(t *testing.T) {
 // startPrunedReleasedFixture has no journal, and has pruned the blocks of the released index a minute before its last
 // block. It returns the header and a row of the rejected group.
 func startPrunedReleasedFixture(t *testing.T) (f *fixture, header, row string) {
-	f = startReleasedFixtureWith(t, store.Options{SegmentBytes: 4096})
+	f = startReleasedFixtureWith(t, blocklog.Options{SegmentBytes: 4096})
 	configure := func(config *client.Config) {
 		config.MaxBlockAge = math.MaxInt64
 		config.BatchLifetime = 0
@@ -159,7 +161,7 @@ func TestJournalRefusesAPrunedRejectionOfAReleasedIndexWithALaterDate(t *testing
 	require.Contains(t, f.importText(header+f.redateRow(row)), IncompleteHistoryFlag)
 }
 
-// Without the journal, nothing has recorded the rejection. See journal/pruned-rejections.md.
+// Without the journal, nothing has recorded the rejection. See journal/bugs/payments/pruned-rejections.md.
 func TestKnownIssuePrunedRejectionOfAReleasedIndexIsPaidWithALaterDate(t *testing.T) {
 	f, header, row := startPrunedReleasedFixture(t)
 	require.Equal(t, "settled", f.importText(header+f.redateRow(row)))

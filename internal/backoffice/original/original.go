@@ -1,7 +1,7 @@
 // Package original finds the received payment that a return or an answer to a hold names.
 //
 // It needs a unique reference, or exactly one match among candidates that are known to be complete. See
-// journal/one-exact-match.md.
+// journal/decisions/protocol-5/one-exact-match.md.
 package original
 
 import (

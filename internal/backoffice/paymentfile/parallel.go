@@ -14,7 +14,7 @@ import (
 )
 
 // encoding/xml reads about 25 MB/s, which would bound an import. So the reader only cuts out the text of each
-// transaction, and several decoders parse a batch of those texts. See journal/iso20022-elements.md.
+// transaction, and several decoders parse a batch of those texts. See journal/decisions/clients/iso20022-elements.md.
 const (
 	maxBatchBytes = 2 << 20
 	maxParsers    = 8

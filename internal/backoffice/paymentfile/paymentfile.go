@@ -37,7 +37,7 @@ type Options struct {
 	// DecimalSeparator is "." or "," for CSV amounts. If empty, an ambiguous amount is an error.
 	DecimalSeparator string
 	// AllowsNumericIDs accepts CSV IDs such as 007. It is off because a spreadsheet changes them, which pays
-	// twice; turn it on for a file that no spreadsheet opens. See journal/back-office.md.
+	// twice; turn it on for a file that no spreadsheet opens. See journal/decisions/clients/back-office.md.
 	AllowsNumericIDs bool
 	// HasUniqueEndToEndIDs accepts a transaction that has only an EndToEndId. It follows the firm's declaration.
 	HasUniqueEndToEndIDs bool

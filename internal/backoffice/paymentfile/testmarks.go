@@ -9,7 +9,7 @@ import (
 )
 
 // testWords holds the names that networks give their test services in a business header or a clearing system.
-// journal/iso20022-elements.md lists the networks.
+// journal/decisions/clients/iso20022-elements.md lists the networks.
 const testWords = `test(ing)?|tst|pilot|training|tng|sandbox|simulation|uat|sit|staging|dummy|demo|dry.?run|` +
 	`cert(ification)?|homolog\w*|pre.?prod\w*|non.?prod\w*`
 

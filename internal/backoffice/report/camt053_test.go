@@ -16,7 +16,7 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
 	"github.com/wickerline/wickerline/internal/backoffice/iso20022/iso20022test"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
 )
 
 // writeValidCamt053 returns version 08, after checking both versions against their schemas.

@@ -14,7 +14,7 @@ import (
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
 )
 
 const statedUETR = "6c1d9a40-2b7e-4f35-8a19-5e0d7c3b2f01"

@@ -17,7 +17,7 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/backoffice/iso20022/iso20022test"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
 	"github.com/wickerline/wickerline/money"
 )
 

@@ -15,8 +15,8 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 )
 
 type writerFunc func(data []byte) error
@@ -43,7 +43,7 @@ func commitDroppedExpiries(t *testing.T) (network *apitest.Network, watcher *Wat
 	genesis := ledgertest.NewGenesis(4, 4)
 	genesis.Time = time.Now().Add(-age - time.Second)
 	genesis.Parameters.IDRetentionMs = time.Minute.Milliseconds()
-	network = apitest.Start(t, apitest.Options{Genesis: genesis, Age: age, Store: store.Options{SegmentBytes: 1}})
+	network = apitest.Start(t, apitest.Options{Genesis: genesis, Age: age, Store: blocklog.Options{SegmentBytes: 1}})
 	buildHold := func(debit, credit string, lifetime time.Duration) client.Operation {
 		hold := client.NewHold(debit, credit, 7, "EUR", lifetime)
 		client.SetCreationTime(&hold, network.GetTime())
@@ -164,7 +164,7 @@ func TestLinesOfALargeBlockAreWrittenInBoundedParts(t *testing.T) {
 }
 
 func TestCursorWaitsForAStoppedArchive(t *testing.T) {
-	network := apitest.Start(t, apitest.Options{Store: store.Options{SegmentBytes: 1}})
+	network := apitest.Start(t, apitest.Options{Store: blocklog.Options{SegmentBytes: 1}})
 	position := Position{Cursor: client.Cursor{Height: network.CommitBlock().Header.Height}}
 	network.CommitBlock(network.SignBatch(1, client.NewTransfer(otherAccount, mainAccount, 1, "EUR")))
 	for range 20 {

@@ -13,7 +13,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/report"
-	"github.com/wickerline/wickerline/internal/terminal"
+	"github.com/wickerline/wickerline/internal/cli/terminal"
 	"github.com/wickerline/wickerline/money"
 )
 
@@ -108,7 +108,7 @@ type Watcher struct {
 	Firm         string
 	FindCurrency func(ctx context.Context, code string) (client.Currency, error)
 	// HasReceipts adds a receipt to every entry. It is off by default because a receipt takes about
-	// 8 KB with 120 validators; turn it on to prove entries to others. See journal/back-office.md.
+	// 8 KB with 120 validators; turn it on to prove entries to others. See journal/decisions/clients/back-office.md.
 	HasReceipts bool
 	// OnUnknownHolds, if not nil, is called if holds from before the start may expire without a line.
 	OnUnknownHolds func()

@@ -16,7 +16,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/server/api/apitest"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
 )
 
 const mainAccount, extraAccount, otherAccount = "firm-000/account-0", "firm-000/extra", "firm-001/account-0"

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // Activation schedules a protocol version. Height is the first block that may follow it.

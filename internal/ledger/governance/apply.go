@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/strict"
+	"github.com/wickerline/wickerline/internal/encoding/strict"
 )
 
 // maxAuthorSignatures bounds the signature checks that one member can cause with one change.

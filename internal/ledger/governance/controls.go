@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // Controls is the part of a State that protocol 5 adds for the scheme. A change replaces a list or a map, and never

@@ -2,7 +2,7 @@ package governance
 
 import (
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // EncodeTo appends the state. Its format version is the protocol of its block.

@@ -7,7 +7,7 @@ import (
 )
 
 // Accounts belong to a name, so from protocol 5 on a name that has accounts is never admitted again. A vote appoints an
-// administrator for them instead, which State holds as an issuer without currencies. See journal/estates.md.
+// administrator for them instead, which State holds as an issuer without currencies. See journal/decisions/protocol-5/estates.md.
 
 // IsAdministered reports whether name is a removed member with an administrator. Its accounts pay, but receive nothing.
 func (s *State) IsAdministered(name string) bool {

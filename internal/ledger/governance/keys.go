@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // memberKey is a payment key of a firm or issuer.

@@ -7,8 +7,8 @@ import (
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/encoding/strict"
 	"github.com/wickerline/wickerline/internal/ledger/quota"
-	"github.com/wickerline/wickerline/internal/strict"
 )
 
 func compareSettings(a, b chain.QuotaSetting) int {

@@ -11,7 +11,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 )
 
-// A replay record keeps a change from applying twice, or after its rejection. See journal/uncapped-changes.md.
+// A replay record keeps a change from applying twice, or after its rejection. See journal/decisions/protocol-5/uncapped-changes.md.
 
 const (
 	// MaxLifetime is how far after a block's time a change may expire. It bounds the replay records.

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 const encodedSegmentBytes = 8 + 4 + 8 + 8 + len(chain.Hash{})

@@ -13,7 +13,7 @@ import (
 	"hash/crc32"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/shorthash"
+	"github.com/wickerline/wickerline/internal/crypto/shorthash"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/crypto/shorthash"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
-	"github.com/wickerline/wickerline/internal/shorthash"
 )
 
 // FurtherKeys describes the idempotency keys and aliases of a batch's operations, without those of legs.

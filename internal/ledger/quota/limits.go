@@ -1,6 +1,6 @@
 // Package quota bounds what one signer adds to the chain under protocol 2. Its token buckets refill by
 // block time and are part of the ledger state, so every validator finds the same blocks valid.
-// journal/quotas.md derives the defaults and weights.
+// journal/decisions/storage/quotas.md derives the defaults and weights.
 package quota
 
 import (

@@ -3,7 +3,7 @@ package quota
 import "github.com/wickerline/wickerline/chain"
 
 // A penalty depends on a batch's results. It follows the block's last Charge, so that a proposer knows what fits without
-// executing it. See journal/disk-budget.md.
+// executing it. See journal/decisions/storage/disk-budget.md.
 
 const (
 	// coldLookupWeight counts toward Load for a record that may be on disk only: two pages.

@@ -2,7 +2,7 @@ package statetree
 
 import (
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // Record is an entry that holds its own key and value.

@@ -11,7 +11,7 @@ import (
 	"sort"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // Node is the root of a tree whose entries are represented by values of E. Nil is the empty tree.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 )
 
 func TestGapsBelowAHeightIncludeMissingFirstAndLastSegments(t *testing.T) {
@@ -13,7 +13,7 @@ func TestGapsBelowAHeightIncludeMissingFirstAndLastSegments(t *testing.T) {
 	require.Empty(t, history.ListGapsBelow(1))
 	history.addFile(segmentFile{firstHeight: 5, lastHeight: 9})
 	history.addFile(segmentFile{firstHeight: 20, lastHeight: 29})
-	require.Equal(t, []store.Gap{{First: 1, Last: 4}}, history.ListGapsBelow(10))
-	require.Equal(t, []store.Gap{{First: 1, Last: 4}, {First: 10, Last: 19}, {First: 30, Last: 39}},
+	require.Equal(t, []blocklog.Gap{{First: 1, Last: 4}}, history.ListGapsBelow(10))
+	require.Equal(t, []blocklog.Gap{{First: 1, Last: 4}, {First: 10, Last: 19}, {First: 30, Last: 39}},
 		history.ListGapsBelow(40))
 }

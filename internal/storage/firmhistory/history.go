@@ -16,9 +16,9 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/recordlog"
-	"github.com/wickerline/wickerline/internal/storage/store"
 )
 
 const (
@@ -68,7 +68,7 @@ type Status struct {
 	Bytes       int64  `json:"bytes"`
 	BudgetBytes int64  `json:"budget_bytes"`
 	// Gaps are the heights above FirstHeight that were passed over without a segment.
-	Gaps []store.Gap `json:"gaps,omitempty"`
+	Gaps []blocklog.Gap `json:"gaps,omitempty"`
 	// Failure is the error of the latest SaveBlocks, or "".
 	Failure string `json:"failure,omitempty"`
 }
@@ -199,7 +199,7 @@ func (h *History) addFile(file segmentFile) {
 	case len(h.files) == 0:
 		h.status.FirstHeight = file.firstHeight
 	case file.firstHeight > h.status.LastHeight+1:
-		h.status.Gaps = append(h.status.Gaps, store.Gap{First: h.status.LastHeight + 1, Last: file.firstHeight - 1})
+		h.status.Gaps = append(h.status.Gaps, blocklog.Gap{First: h.status.LastHeight + 1, Last: file.firstHeight - 1})
 	}
 	h.files = append(h.files, file)
 	h.status.LastHeight = file.lastHeight
@@ -214,24 +214,24 @@ func (h *History) copyStatus() Status {
 }
 
 // GetStatus also counts the heights between the last segment and blockLog as a gap. It accepts a nil History.
-func (h *History) GetStatus(blockLog *store.Store) Status {
+func (h *History) GetStatus(blockLog *blocklog.Store) Status {
 	if h == nil {
 		return Status{}
 	}
 	baseHeight, _ := blockLog.GetRange() // First, since pruning follows the write of a segment.
 	status := h.copyStatus()
 	if status.LastHeight != 0 && baseHeight > status.LastHeight+1 {
-		status.Gaps = append(status.Gaps, store.Gap{First: status.LastHeight + 1, Last: baseHeight - 1})
+		status.Gaps = append(status.Gaps, blocklog.Gap{First: status.LastHeight + 1, Last: baseHeight - 1})
 	}
 	return status
 }
 
 // ListGapsBelow returns every range of heights from 1 and below height that no segment covers.
-func (h *History) ListGapsBelow(height uint64) (gaps []store.Gap) {
+func (h *History) ListGapsBelow(height uint64) (gaps []blocklog.Gap) {
 	nextHeight := uint64(1)
 	for _, file := range append(slices.Clip(h.listFiles()), segmentFile{firstHeight: height}) {
 		if end := min(file.firstHeight, height); nextHeight < end {
-			gaps = append(gaps, store.Gap{First: nextHeight, Last: end - 1})
+			gaps = append(gaps, blocklog.Gap{First: nextHeight, Last: end - 1})
 		}
 		nextHeight = file.lastHeight + 1
 	}

@@ -10,17 +10,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/proof"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
+	"github.com/wickerline/wickerline/internal/sdk/proof"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/store"
 )
 
 const testFirm = "firm-000"
 
 // openBlockLog returns a log of 100 empty blocks, one per hour.
-func openBlockLog(t testing.TB) *store.Store {
-	blockLog, err := store.Open(disk.NewMemory(), chain.Hash{1}, store.Options{SegmentBytes: 1})
+func openBlockLog(t testing.TB) *blocklog.Store {
+	blockLog, err := blocklog.Open(disk.NewMemory(), chain.Hash{1}, blocklog.Options{SegmentBytes: 1})
 	require.NoError(t, err)
 	for height := uint64(1); height <= 100; height++ {
 		header := &chain.Header{Height: height, TimeMs: int64(height) * time.Hour.Milliseconds()}
@@ -78,7 +78,7 @@ func TestExhaustedBudgetLeavesAGapAndDoesNotDelayPruning(t *testing.T) {
 	history.SaveBlocks(t.Context(), blockLog, 11)
 	history = openHistory(t, fs, Options{BudgetBytes: history.GetStatus(blockLog).Bytes})
 	require.NoError(t, blockLog.Prune(history.SaveBlocks(t.Context(), blockLog, 21)))
-	expectedGaps := []store.Gap{{First: 11, Last: 20}}
+	expectedGaps := []blocklog.Gap{{First: 11, Last: 20}}
 	require.Equal(t, expectedGaps, history.GetStatus(blockLog).Gaps)
 	require.Contains(t, history.GetStatus(blockLog).Failure, "storage.history_bytes")
 
@@ -96,7 +96,7 @@ func TestUnusableBlockDelaysPruningForABoundedTime(t *testing.T) {
 		require.EqualValues(t, 5, history.SaveBlocks(t.Context(), blockLog, 20))
 	}
 	require.EqualValues(t, 20, history.SaveBlocks(t.Context(), blockLog, 20))
-	require.Equal(t, []store.Gap{{First: 5, Last: 5}}, history.GetStatus(blockLog).Gaps)
+	require.Equal(t, []blocklog.Gap{{First: 5, Last: 5}}, history.GetStatus(blockLog).Gaps)
 }
 
 func TestShutdownPrunesNoUnsavedBlock(t *testing.T) {
@@ -113,9 +113,9 @@ func TestDamagedSegmentIsReportedAndNotServed(t *testing.T) {
 	require.NoError(t, history.CheckFiles(isCancelled))
 	name := fmt.Sprintf("history/1970-01-01/"+fileNameFormat, 1, 19, history.copyStatus().Bytes)
 	require.NoError(t, fs.FlipBit(name, 800))
-	require.ErrorIs(t, history.CheckFiles(isCancelled), store.ErrDamaged)
+	require.ErrorIs(t, history.CheckFiles(isCancelled), blocklog.ErrDamaged)
 	_, err := history.ReadSegment(testFirm, 3)
-	require.ErrorIs(t, err, store.ErrDamaged)
+	require.ErrorIs(t, err, blocklog.ErrDamaged)
 }
 
 func FuzzReadSegment(f *testing.F) {

@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/proof"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
+	"github.com/wickerline/wickerline/internal/sdk/proof"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/recordlog"
-	"github.com/wickerline/wickerline/internal/storage/store"
 )
 
 const (
@@ -27,7 +27,7 @@ var errOverBudget = errors.New("has reached its budget")
 
 // SaveBlocks durably stores the firm's and its participants' parts of the blocks below belowHeight, and returns the
 // height below which blockLog may be pruned. That is less than belowHeight after the end of ctx or a recent failure.
-func (h *History) SaveBlocks(ctx context.Context, blockLog *store.Store, belowHeight uint64) uint64 {
+func (h *History) SaveBlocks(ctx context.Context, blockLog *blocklog.Store, belowHeight uint64) uint64 {
 	acceptsGaps := h.failureCount >= maxDelayCount
 	baseHeight, _ := blockLog.GetRange()
 	writers, err := h.openWriters(baseHeight)
@@ -94,7 +94,7 @@ func (h *History) recordOutcome(err error, hasFailed bool) {
 
 // writeSegments reads each block once for all writers.
 func (h *History) writeSegments(
-	ctx context.Context, blockLog *store.Store, writers []*segmentWriter, belowHeight uint64, skipsUnreadableBlocks bool,
+	ctx context.Context, blockLog *blocklog.Store, writers []*segmentWriter, belowHeight uint64, skipsUnreadableBlocks bool,
 ) {
 	firstHeight := belowHeight
 	isKept := make(map[string]bool, len(writers))
@@ -119,7 +119,7 @@ func (h *History) writeSegments(
 			}
 			if w.lastDay = day; readErr == nil {
 				w.builder.AddBlock(block, operations[w.builder.Firm])
-			} else if w.err == nil && !skipsUnreadableBlocks && !errors.Is(readErr, store.ErrPruned) {
+			} else if w.err == nil && !skipsUnreadableBlocks && !errors.Is(readErr, blocklog.ErrPruned) {
 				w.err = fmt.Errorf("read block %d: %w", height, readErr)
 			}
 		}
@@ -132,7 +132,7 @@ func (h *History) writeSegments(
 }
 
 // readBlock bypasses the cache of blockLog, which holds the recent blocks.
-func (h *History) readBlock(blockLog *store.Store, height uint64) (*chain.CommittedBlock, error) {
+func (h *History) readBlock(blockLog *blocklog.Store, height uint64) (*chain.CommittedBlock, error) {
 	stored, err := blockLog.ReadStored(height)
 	if err != nil {
 		return nil, err

@@ -29,7 +29,7 @@ const FirstFrameOffset = fileHeaderBytes
 const maxPaddingBytes = 64 << 10
 
 // minDirectBytes is the frame size from which the page cache costs more than a write of its own. See
-// journal/block-log-writes.md.
+// journal/decisions/storage/block-log-writes.md.
 const minDirectBytes = 256 << 10
 
 var padding [maxPaddingBytes]byte

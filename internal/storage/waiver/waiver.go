@@ -10,14 +10,14 @@ import (
 	"fmt"
 	"io/fs"
 
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/recordlog"
-	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 )
 
 const (
-	waiverPath    = signer.Directory + "/waiver"
+	waiverPath    = signinglog.Directory + "/waiver"
 	waiverVersion = 1
 	checksumBytes = 4
 )

@@ -6,13 +6,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 )
 
 func TestDamagedWaiverWaivesNoHeight(t *testing.T) {
 	const stallHeight, pipelineDepth = 100, 4
 	memory := disk.NewMemory()
-	require.NoError(t, memory.MakeDirectory(signer.Directory))
+	require.NoError(t, memory.MakeDirectory(signinglog.Directory))
 	requireWaivedHeight := func(directory disk.FS, expected uint64) {
 		t.Helper()
 		height, err := ReadWaivedHeight(directory, pipelineDepth)

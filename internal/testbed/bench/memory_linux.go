@@ -18,7 +18,7 @@ const (
 
 // prefaultMemory touches the memory that validatorCount validators will use, up to half of what is free, and frees
 // it again. A new virtual machine gets each page from its host at the first touch. That cost belongs to no
-// validator, and would slow only the machine's first run. journal/cpu.md has the measurements.
+// validator, and would slow only the machine's first run. journal/decisions/testing/cpu.md has the measurements.
 func prefaultMemory(validatorCount int) error {
 	var info unix.Sysinfo_t
 	if err := unix.Sysinfo(&info); err != nil || validatorCount < minPrefaultValidators {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/testbed/audit"
 	"github.com/wickerline/wickerline/internal/testbed/wan"
 )

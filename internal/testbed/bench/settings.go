@@ -15,8 +15,8 @@ import (
 
 	"github.com/pelletier/go-toml/v2"
 
-	"github.com/wickerline/wickerline/internal/server/home"
-	"github.com/wickerline/wickerline/internal/submission"
+	"github.com/wickerline/wickerline/internal/node/home"
+	"github.com/wickerline/wickerline/internal/sdk/submission"
 )
 
 // identityKeys are the keys of config.toml that differ between validators or name files.

@@ -30,7 +30,7 @@ const (
 )
 
 // ComputeDefaultWarmUp returns the length of the warm-up for memberCount members. A heap reaches its size after about
-// 15 s of load, and a machine with many members lacks the spare CPU for those page faults. See journal/cpu.md.
+// 15 s of load, and a machine with many members lacks the spare CPU for those page faults. See journal/decisions/testing/cpu.md.
 func ComputeDefaultWarmUp(memberCount int) time.Duration {
 	return min(max(time.Duration(memberCount)*warmUpPerMember, minDefaultWarmUp), maxDefaultWarmUp)
 }

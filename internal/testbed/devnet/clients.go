@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/node/home"
 )
 
 const (

@@ -3,10 +3,10 @@ package devnet
 import (
 	"errors"
 
-	"github.com/wickerline/wickerline/internal/server/home"
-	"github.com/wickerline/wickerline/internal/server/remotesigner"
+	"github.com/wickerline/wickerline/internal/node/home"
+	"github.com/wickerline/wickerline/internal/remotesigner"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 )
 
 // AcceptCopy lets a stopped network resume after its whole directory was copied, and reports whether it
@@ -15,7 +15,7 @@ func (n *Network) AcceptCopy() (isCopy bool, err error) {
 	members, isCopy := n.Validators[:len(n.Genesis.Firms)], true
 	for _, validator := range members {
 		if err := validator.useDataDirectory(func(directory disk.FS) error {
-			isCopy = signer.IsCopy(directory)
+			isCopy = signinglog.IsCopy(directory)
 			return nil
 		}); err != nil || !isCopy {
 			return false, err
@@ -42,7 +42,7 @@ func (v *Validator) useDataDirectory(use func(disk.FS) error) error {
 }
 
 func (v *Validator) acceptCopiedSigningLogs() error {
-	options, keepLog := signer.Options{AcceptsCopy: true}, func(*signer.Signer) error { return nil }
+	options, keepLog := signinglog.Options{AcceptsCopy: true}, func(*signinglog.Signer) error { return nil }
 	validatorHome, err := home.LoadWithoutAccounts(v.Directory)
 	if err == nil {
 		err = validatorHome.UseSigningLog(options, keepLog)

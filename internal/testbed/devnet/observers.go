@@ -10,8 +10,8 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
-	"github.com/wickerline/wickerline/internal/server/home"
-	"github.com/wickerline/wickerline/internal/server/monitor"
+	"github.com/wickerline/wickerline/internal/node/home"
+	"github.com/wickerline/wickerline/internal/node/monitor"
 )
 
 const admissionLifetime = time.Hour

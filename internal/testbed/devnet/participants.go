@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/node/home"
 )
 
 func (o Options) buildParticipants() (participants []chain.Participant) {

@@ -66,7 +66,7 @@ func (n *Network) hasReadyQuorum() bool {
 // pinWhileReady keeps each validator on one core where many share the cores, and gives different cores to
 // a site's validators, which are busy at the same moments. A validator that starts or catches up does so
 // on the spare time of all cores: on a machine of its own it would not take the others' CPU either.
-// journal/shared-machine.md has the measurements.
+// journal/decisions/testing/shared-machine.md has the measurements.
 func (v *Validator) pinWhileReady(started *process) {
 	validators := v.network.Validators
 	if !v.network.shouldPin() || !slices.Contains(validators, v) {

@@ -23,7 +23,7 @@ const launcherNiceness = -10
 // modulo their number, or is spareCores.
 //
 // It also selects SCHED_BATCH, under which a thread that wakes does not preempt the running one. Each packet
-// would otherwise interrupt another validator's work and evict its cache. journal/cpu.md has the measurements.
+// would otherwise interrupt another validator's work and evict its cache. journal/decisions/testing/cpu.md has the measurements.
 func pinProcess(processID, slot int) error {
 	cores, err := selectCores(slot)
 	if err != nil {

@@ -4,12 +4,12 @@ import (
 	"runtime"
 	"time"
 
-	"github.com/wickerline/wickerline/internal/server/home"
+	"github.com/wickerline/wickerline/internal/node/home"
 )
 
 // A validator's defaults spend CPU on latency, which suits a machine of its own. Where validators share cores, the same
 // work queues instead, so the launcher asks for fewer blocks, bundles, paths and batches.
-// journal/launcher-settings.md has the measurements.
+// journal/decisions/testing/launcher-settings.md has the measurements.
 const (
 	minSharedValidatorsPerCore = 2
 

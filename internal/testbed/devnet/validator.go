@@ -14,8 +14,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/wickerline/wickerline/internal/server/home"
-	"github.com/wickerline/wickerline/internal/server/remotesigner"
+	"github.com/wickerline/wickerline/internal/node/home"
+	"github.com/wickerline/wickerline/internal/remotesigner"
 )
 
 const (

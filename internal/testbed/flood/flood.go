@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/credential"
+	"github.com/wickerline/wickerline/internal/crypto/credential"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )

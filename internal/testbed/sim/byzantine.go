@@ -9,7 +9,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/recent"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -113,7 +113,7 @@ func (p *attacker) attack() {
 		// The replica has noticed the adversary's votes and stopped signing.
 		p.kill()
 		p.home = disk.NewMemory()
-		if err := errors.Join(p.disk.Remove(signer.LogPath), signer.Create(p.disk)); err != nil {
+		if err := errors.Join(p.disk.Remove(signinglog.LogPath), signinglog.Create(p.disk)); err != nil {
 			c.writeTrace("%s keeps its signing log: %v", p, err)
 		}
 		p.start()

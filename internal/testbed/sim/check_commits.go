@@ -4,9 +4,9 @@ import (
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/signer"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 )
 
 // The promises of docs/reference/guarantees.md, as violations name them.
@@ -237,15 +237,15 @@ func (m *machine) getSigningDisk() *disk.Memory {
 }
 
 // openSyncedSigningLog returns what a power loss would leave of that log.
-func (m *machine) openSyncedSigningLog() *signer.Signer {
+func (m *machine) openSyncedSigningLog() *signinglog.Signer {
 	incarnationID := m.genesis.GetIncarnation(m.cluster.chainID).GetID()
-	log, err := signer.Open(buildCrashImage(m.getSigningDisk()), incarnationID, signer.Options{Salt: 1})
+	log, err := signinglog.Open(buildCrashImage(m.getSigningDisk()), incarnationID, signinglog.Options{Salt: 1})
 	m.cluster.checkSetup(err)
 	return log
 }
 
-func (m *machine) openStore(image *disk.Memory) *store.Store {
-	blocks, err := store.Open(image, m.cluster.chainID, store.Options{Salt: 1})
+func (m *machine) openStore(image *disk.Memory) *blocklog.Store {
+	blocks, err := blocklog.Open(image, m.cluster.chainID, blocklog.Options{Salt: 1})
 	m.cluster.checkSetup(err)
 	return blocks
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/validator/replica"
-	"github.com/wickerline/wickerline/internal/validator/statesync"
+	"github.com/wickerline/wickerline/internal/validator/sync/statesync"
 )
 
 // checkRetention follows every step of a process. Appends remove nothing, so it reads the disk only after a step that

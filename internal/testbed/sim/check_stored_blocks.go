@@ -7,9 +7,9 @@ import (
 	"strings"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/recordlog"
-	"github.com/wickerline/wickerline/internal/storage/store"
 )
 
 // storedBlockRecord holds the committed blocks that one disk has stored durably.
@@ -26,7 +26,7 @@ type storedBlockRecord struct {
 
 // checkStoredBlocksAreKept checks that blocks, a copy of the block log after a power loss, holds every committed block
 // that this disk has held, unless its retention has ended or its own bytes are damaged.
-func checkStoredBlocksAreKept(m *machine, blocks *store.Store) {
+func checkStoredBlocksAreKept(m *machine, blocks *blocklog.Store) {
 	record := &m.storedBlocks
 	if record.disk != m.disk {
 		*record = storedBlockRecord{
@@ -79,9 +79,9 @@ func hasExpired(m *machine, header *chain.Header) bool {
 func recordDamagedBytes(m *machine, name string, data []byte, offset int64) {
 	checkAllStoredBlocks(m)
 	m.storedBlocks.mayHaveShrunk = true
-	if strings.Contains(name, store.Directory+"/restored/") {
+	if strings.Contains(name, blocklog.Directory+"/restored/") {
 		m.damagedBytes = append(m.damagedBytes, data)
-	} else if _, isSegment := store.CutSegmentSuffix(name); isSegment && strings.Contains(name, store.Directory+"/") {
+	} else if _, isSegment := blocklog.CutSegmentSuffix(name); isSegment && strings.Contains(name, blocklog.Directory+"/") {
 		_, err := recordlog.Salvage(m.disk, name, func(frameOffset int64, frame []byte) error {
 			if frameOffset <= offset && offset < frameOffset+int64(len(frame)) {
 				m.damagedBytes = append(m.damagedBytes, frame)

@@ -10,7 +10,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/validator/batches"
 )
 
@@ -205,11 +205,11 @@ func (m *machine) readOutcome(signerName string, operation chain.Operation) bool
 	case found && position != expected.position:
 		c.reportViolation(promiseMoney, "%s locates %s at %v; expected %v",
 			m, operation.ID, position, expected.position)
-	case errors.Is(err, store.ErrPruned):
+	case errors.Is(err, blocklog.ErrPruned):
 		c.coverage["outcomes in pruned blocks"]++
 		return true
 	case m.hasDamage && errors.Is(err, idindex.ErrDamaged):
-	case errors.Is(err, store.ErrDamaged) && isBlockDamaged(m, c.history.hashes[position.Height-1]):
+	case errors.Is(err, blocklog.ErrDamaged) && isBlockDamaged(m, c.history.hashes[position.Height-1]):
 	case err != nil:
 		c.reportViolation(promiseDurability, "%s cannot read the outcome of %s: %v", m, operation.ID, err)
 	case found:

@@ -9,9 +9,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/signer"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
@@ -147,7 +147,7 @@ func TestOldOrMissingSigningLogSignsNothingDuringAHalt(t *testing.T) {
 		"restored backup": (*machine).restoreBackup,
 		"missing log":     (*machine).removeSigningLog,
 		"empty disk":      (*machine).wipeDisk,
-		"damaged log":     func(m *machine) { m.flipBit(signer.LogPath) },
+		"damaged log":     func(m *machine) { m.flipBit(signinglog.LogPath) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startScenario(t, newConfig(4, 4, 2))
@@ -171,7 +171,7 @@ func TestOldOrMissingSigningLogSignsNothingDuringAHalt(t *testing.T) {
 
 func TestFailedSyncEndsTheProcessBeforeAnythingDependsOnIt(t *testing.T) {
 	t.Parallel()
-	for _, directory := range []string{signer.Directory, store.Directory} {
+	for _, directory := range []string{signinglog.Directory, blocklog.Directory} {
 		config := newConfig(5, 4, 2)
 		config.diskAuditRate = 1
 		s := startScenario(t, config)

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	peertransport "github.com/wickerline/wickerline/internal/server/transport"
+	peertransport "github.com/wickerline/wickerline/internal/node/transport"
 )
 
 // refusedRedialDelay is the transport's longest backoff.

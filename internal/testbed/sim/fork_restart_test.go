@@ -8,8 +8,8 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
-	"github.com/wickerline/wickerline/internal/storage/signer"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
@@ -117,7 +117,7 @@ func TestStopReservationIsRepeatedOnANewConnection(t *testing.T) {
 	}
 }
 
-// No rule can prevent this fork; see journal/incarnations.md. It must be reported once the others return.
+// No rule can prevent this fork; see journal/decisions/protocol-5/incarnations.md. It must be reported once the others return.
 func TestRollbackOfAFounderWithAQuorumIsReportedAsAFork(t *testing.T) {
 	t.Parallel()
 	config := newConfig(1, 4, 2)
@@ -148,13 +148,13 @@ func TestRollbackOfAFounderWithAQuorumIsReportedAsAFork(t *testing.T) {
 
 // applyRestart does to the stopped m what "fork apply" does.
 func (s scenario) applyRestart(m *machine, genesis *chain.Genesis) {
-	blockLog, err := store.Open(m.disk.Clone(), s.chainID, store.Options{})
+	blockLog, err := blocklog.Open(m.disk.Clone(), s.chainID, blocklog.Options{})
 	require.NoError(s.t, err)
 	if err := fork.CheckKeptBranch(blockLog, genesis, fakeVerifier{}); err != nil {
 		require.ErrorIs(s.t, err, fork.ErrAbandonedBranch)
 		m.wipeDisk()
 	}
-	require.NoError(s.t, signer.StartIncarnation(m.disk, genesis.GetIncarnation(s.chainID)))
+	require.NoError(s.t, signinglog.StartIncarnation(m.disk, genesis.GetIncarnation(s.chainID)))
 	m.genesis = genesis
 }
 

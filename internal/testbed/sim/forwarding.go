@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/proof/resultrange"
+	"github.com/wickerline/wickerline/internal/sdk/proof/resultrange"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 

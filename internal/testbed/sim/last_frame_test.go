@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/store"
 )
 
 func TestIntactCommitOfAnInvalidLastFrameIsKept(t *testing.T) {
@@ -30,7 +30,7 @@ func TestIntactCommitOfAnInvalidLastFrameIsKept(t *testing.T) {
 	damaged.kill()
 
 	// The block hash that starts the commit record is no part of the block or its certificate.
-	const name = store.Directory + "/00000000000000000001.log"
+	const name = blocklog.Directory + "/00000000000000000001.log"
 	data, err := disk.ReadFile(damaged.disk, name)
 	require.NoError(t, err)
 	hash := header.ComputeHash()

@@ -49,7 +49,7 @@ type LatencyOptions struct {
 	// CostFactor multiplies all processor time.
 	CostFactor float64
 	// MeasuresCPU adds the processor time that each step of a replica's thread really takes on this machine. That shows
-	// work that grows with a backlog, but a seed then does not reproduce the run. See journal/stress-tools.md.
+	// work that grows with a backlog, but a seed then does not reproduce the run. See journal/decisions/protocol-5/stress-tools.md.
 	MeasuresCPU bool
 	// MaxBatchOperations is that of the clients, or 0 for the SDK's default.
 	MaxBatchOperations int

@@ -27,7 +27,7 @@ func newSmallLatencyRun(t *testing.T, options LatencyOptions) *latencyRun {
 	return run
 }
 
-// Scans made a backlog of singly signed transfers sustain itself; see journal/mempool-without-scans.md.
+// Scans made a backlog of singly signed transfers sustain itself; see journal/decisions/consensus/mempool-without-scans.md.
 func TestEventLoopTimeDoesNotGrowWithTheMempool(t *testing.T) {
 	t.Parallel()
 	runtime.LockOSThread()

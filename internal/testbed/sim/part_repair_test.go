@@ -103,7 +103,7 @@ func TestIDSegmentThatIsDamagedOnEveryValidatorIsRepaired(t *testing.T) {
 	require.NoError(t, errors.Join(damageIDSegmentOnAll(t, 0, 0, 0, 1)...))
 }
 
-// No copy of the record is left. See journal/destroyed-id-record.md.
+// No copy of the record is left. See journal/decisions/protocol-5/destroyed-id-record.md.
 func TestIDRecordThatIsDestroyedOnEveryValidatorFailsExportsAndLeavesTheChainRunning(t *testing.T) {
 	t.Parallel()
 	for _, err := range damageIDSegmentOnAll(t, 0, 0, 0, 0) {

@@ -25,7 +25,7 @@ func TestRandomRunsKeepEveryPromise(t *testing.T) {
 }
 
 // A seed takes another path whenever the code changes, so each of these bugs also has a scenario in
-// regression_test.go. journal/simulator.md describes them.
+// regression_test.go. journal/decisions/testing/simulator.md describes them.
 func TestSeedsThatOnceFailed(t *testing.T) {
 	t.Parallel()
 	for _, seed := range []uint64{

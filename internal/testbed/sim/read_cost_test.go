@@ -8,14 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/testbed/wan"
 	"github.com/wickerline/wickerline/internal/testbed/workload"
 )
 
 var readValidatorCount = flag.Int("sim.read-validators", 12, "the network size of TestReadBarrierCost")
 
-// TestReadBarrierCost logs the figures of journal/read-barrier.md. No read of a healthy network may fail.
+// TestReadBarrierCost logs the figures of journal/decisions/protocol-5/read-barrier.md. No read of a healthy network may fail.
 func TestReadBarrierCost(t *testing.T) {
 	t.Parallel()
 	const duration = 3 * time.Second

@@ -7,15 +7,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/signer"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 )
 
 // Two of four validators cannot rejoin with lost signing logs.
 func TestChainContinuesAfterAStartDuringTemporaryReadErrors(t *testing.T) {
 	t.Parallel()
-	for _, directories := range [][]string{{signer.Directory}, {store.Directory}, {signer.Directory, store.Directory}} {
+	for _, directories := range [][]string{{signinglog.Directory}, {blocklog.Directory}, {signinglog.Directory, blocklog.Directory}} {
 		t.Run(strings.Join(directories, " and "), func(t *testing.T) {
 			t.Parallel()
 			s := startScenario(t, newConfig(1, 4, 2))

@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/monotonic"
-	"github.com/wickerline/wickerline/internal/server/remotesigner"
+	"github.com/wickerline/wickerline/internal/remotesigner"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/monotonic"
 )
 
 const (
@@ -27,7 +27,7 @@ var errNoSession = errors.New("no session with the remote signer")
 type signerHost struct {
 	cluster *cluster
 	disk    *disk.Memory
-	log     *signer.Signer
+	log     *signinglog.Signer
 	rules   remotesigner.LocalSession
 	// holder is the last process that has obtained the session, and isOpen whether it still has it.
 	holder     *process
@@ -46,7 +46,7 @@ type signerHost struct {
 // attachRemoteSigner moves the keys of m to a remote signer.
 func attachRemoteSigner(m *machine) *signerHost {
 	m.signerHost = &signerHost{cluster: m.cluster, disk: disk.NewMemory()}
-	m.cluster.checkSetup(signer.Create(m.signerHost.disk))
+	m.cluster.checkSetup(signinglog.Create(m.signerHost.disk))
 	m.signerHost.restart(m.name)
 	return m.signerHost
 }
@@ -71,7 +71,7 @@ func (h *signerHost) restart(name string) {
 	c := h.cluster
 	h.disk.Crash(c.random)
 	var err error
-	h.log, err = signer.Open(h.disk, c.chainID, signer.Options{
+	h.log, err = signinglog.Open(h.disk, c.chainID, signinglog.Options{
 		Salt: c.random.Uint64() | 1, CompactionBytes: c.config.options.Signer.CompactionBytes,
 	})
 	c.checkSetup(err)

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 )
 
 const (
@@ -27,8 +27,8 @@ type repairer struct {
 // damageStoredBlock flips a bit in a sealed segment while the process runs.
 func damageStoredBlock(m *machine) func() {
 	c := m.cluster
-	segments := slices.DeleteFunc(listFiles(m.disk, store.Directory), func(name string) bool {
-		_, isSegment := store.CutSegmentSuffix(name)
+	segments := slices.DeleteFunc(listFiles(m.disk, blocklog.Directory), func(name string) bool {
+		_, isSegment := blocklog.CutSegmentSuffix(name)
 		return !isSegment
 	})
 	if len(segments) > 1 && m.canBecomeFaulty() {
@@ -64,7 +64,7 @@ func (p *repairer) fetchUnreadableBlocks() {
 	}
 	epochs, err := blocks.BuildEpochHistory(p.genesis)
 	c.checkSetup(err)
-	var fetched []store.StoredBlock
+	var fetched []blocklog.StoredBlock
 	for ; count > 0 && child.Height > 1; count-- {
 		block, err := connection.remote.replica.GetStore().ReadStored(child.Height - 1)
 		if err != nil {
@@ -87,7 +87,7 @@ func (p *repairer) fetchUnreadableBlocks() {
 	}
 }
 
-func (p *repairer) restoreBlocks(firstHeight uint64, fetched []store.StoredBlock) {
+func (p *repairer) restoreBlocks(firstHeight uint64, fetched []blocklog.StoredBlock) {
 	if p.replica.GetStore().RestoreBlocks(firstHeight, fetched) == nil {
 		p.cluster.writeTrace("%s restores %d blocks from height %d", p, len(fetched), firstHeight)
 		p.cluster.recordFeature(featureRepair)
@@ -105,7 +105,7 @@ func (r *randomRun) checkStoredBlocks() {
 		for height := baseHeight; height <= min(storedHeight, r.history.getHeight()); height++ {
 			header, err := blocks.ReadHeader(height)
 			isRepaired := slices.Contains(m.process.repairer.repairedHeights, height)
-			if errors.Is(err, store.ErrSkipped) || err != nil && !isRepaired && isBlockDamaged(m, r.history.hashes[height-1]) {
+			if errors.Is(err, blocklog.ErrSkipped) || err != nil && !isRepaired && isBlockDamaged(m, r.history.hashes[height-1]) {
 				continue
 			}
 			if err == nil && header.ComputeHash() != r.history.hashes[height-1] {

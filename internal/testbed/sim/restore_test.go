@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -57,7 +57,7 @@ func TestValidatorReportsSigningOnlyOnceItsLogIsCleanOnDisk(t *testing.T) {
 		for deadline := s.now + time.Minute; !victim.process.replica.GetStatus().Signing; {
 			require.True(t, s.runNextTask(deadline))
 		}
-		log, err := signer.Open(victim.buildCrashImage(), s.chainID, signer.Options{Salt: 1})
+		log, err := signinglog.Open(victim.buildCrashImage(), s.chainID, signinglog.Options{Salt: 1})
 		require.NoError(t, err)
 		require.False(t, log.IsLost(), "seed %d", seed)
 
@@ -109,7 +109,7 @@ func TestValidatorThatKeptOnlyItsSigningLogAnswersNoRejoinRequestUntilItHasCaugh
 	height := victim.getHeight()
 	victim.kill()
 	for _, name := range listFiles(victim.disk, ".") {
-		if !strings.Contains(name, signer.Directory+"/") {
+		if !strings.Contains(name, signinglog.Directory+"/") {
 			require.NoError(t, victim.disk.Remove(name))
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/submission"
+	"github.com/wickerline/wickerline/internal/sdk/submission"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/submission"
+	"github.com/wickerline/wickerline/internal/sdk/submission"
 	"github.com/wickerline/wickerline/internal/validator/mempool"
 	"github.com/wickerline/wickerline/internal/validator/replica"
 )

@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
@@ -166,13 +166,13 @@ func TestReplayContinuesOnceItsDamagedBlockIsRepaired(t *testing.T) {
 	s := startScenario(t, config)
 	s.waitForBlocks(30, time.Minute)
 	const damagedHeight = 1
-	var intactBlocks []store.StoredBlock
+	var intactBlocks []blocklog.StoredBlock
 	for _, m := range s.machines {
 		block, err := m.process.replica.GetStore().ReadStored(damagedHeight)
 		require.NoError(t, err)
 		intactBlocks = append(intactBlocks, block)
 		m.kill()
-		const name = store.Directory + "/00000000000000000001.log"
+		const name = blocklog.Directory + "/00000000000000000001.log"
 		data, err := disk.ReadFile(m.disk, name)
 		require.NoError(t, err)
 		offset := int64(bytes.Index(data, block.Block))
@@ -199,7 +199,7 @@ func TestDamagedCheckpointCostsNoBlockAboveARepairedOne(t *testing.T) {
 	config.options.Store.SegmentBytes, config.options.Ledger.CheckpointBlocks = 4000, 4
 	s := startScenario(t, config)
 	s.waitForBlocks(30, time.Minute)
-	const damagedHeight, segmentName = 1, store.Directory + "/00000000000000000001.log"
+	const damagedHeight, segmentName = 1, blocklog.Directory + "/00000000000000000001.log"
 	m := s.machines[0]
 	intact, err := m.process.replica.GetStore().ReadStored(damagedHeight)
 	require.NoError(t, err)
@@ -208,7 +208,7 @@ func TestDamagedCheckpointCostsNoBlockAboveARepairedOne(t *testing.T) {
 	offset := int64(bytes.Index(data, intact.Block))
 	recordDamagedBytes(m, segmentName, data, offset)
 	require.NoError(t, m.disk.FlipBit(segmentName, 8*offset))
-	require.NoError(t, m.process.replica.GetStore().RestoreBlocks(damagedHeight, []store.StoredBlock{intact}))
+	require.NoError(t, m.process.replica.GetStore().RestoreBlocks(damagedHeight, []blocklog.StoredBlock{intact}))
 	appliedHeight := m.getHeight()
 
 	for _, peer := range s.machines[1:] {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -195,14 +195,14 @@ func TestCertifiedBlockSurvivesASnapshotOfItsParent(t *testing.T) {
 }
 
 func removeBlockLog(t *testing.T, target *disk.Memory) {
-	for _, name := range listFiles(target, store.Directory) {
+	for _, name := range listFiles(target, blocklog.Directory) {
 		require.NoError(t, target.Remove(name))
 	}
-	require.NoError(t, target.SyncDirectory(store.Directory))
+	require.NoError(t, target.SyncDirectory(blocklog.Directory))
 }
 
 func copyBlockLog(t *testing.T, target, source *disk.Memory) {
-	for _, name := range listFiles(source, store.Directory) {
+	for _, name := range listFiles(source, blocklog.Directory) {
 		data, err := disk.ReadFile(source, name)
 		require.NoError(t, err)
 		require.NoError(t, disk.ReplaceFile(target, name, data))

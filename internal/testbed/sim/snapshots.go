@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -41,7 +41,7 @@ func (c *config) drawSnapshotOptions(random *rand.Rand) {
 func (m *machine) removeBlockFiles() {
 	m.kill()
 	m.cluster.writeTrace("%s loses its block log", m)
-	for _, name := range listFiles(m.disk, store.Directory) {
+	for _, name := range listFiles(m.disk, blocklog.Directory) {
 		if err := m.disk.Remove(name); !errors.Is(err, fs.ErrNotExist) {
 			m.cluster.checkSetup(errors.Join(err, m.disk.SyncDirectory(path.Dir(name))))
 		}
@@ -51,7 +51,7 @@ func (m *machine) removeBlockFiles() {
 }
 
 func damageEpochCopies(m *machine) {
-	for _, name := range listFiles(m.disk, store.Directory) {
+	for _, name := range listFiles(m.disk, blocklog.Directory) {
 		if strings.Contains(name, "epochs-") {
 			m.flipBit(name)
 		}

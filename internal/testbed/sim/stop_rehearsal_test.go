@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/internal/ledger/quota"
-	"github.com/wickerline/wickerline/internal/server/monitor"
-	peertransport "github.com/wickerline/wickerline/internal/server/transport"
+	"github.com/wickerline/wickerline/internal/node/monitor"
+	peertransport "github.com/wickerline/wickerline/internal/node/transport"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/rehearsal"
 	"github.com/wickerline/wickerline/internal/validator/replica"

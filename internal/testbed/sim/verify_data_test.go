@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/node/home"
 	"github.com/wickerline/wickerline/internal/operator"
-	"github.com/wickerline/wickerline/internal/server/home"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 

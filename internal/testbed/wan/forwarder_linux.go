@@ -13,7 +13,7 @@ import (
 
 const (
 	// minWakeInterval makes a busy forwarder deliver packets in groups, because waking a thread costs
-	// more than forwarding a packet. journal/link-emulator.md has the measurements.
+	// more than forwarding a packet. journal/decisions/testing/link-emulator.md has the measurements.
 	minWakeInterval = 500 * time.Microsecond
 	// maxWakeInterval keeps the capture ring from filling.
 	maxWakeInterval = 4 * time.Millisecond

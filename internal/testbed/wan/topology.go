@@ -21,7 +21,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/strict"
+	"github.com/wickerline/wickerline/internal/encoding/strict"
 )
 
 // ErrNoPrivileges means that the process may not create network namespaces or packet sockets.

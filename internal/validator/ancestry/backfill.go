@@ -7,7 +7,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/backoff"
 	"github.com/wickerline/wickerline/internal/ledger"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
@@ -41,14 +41,14 @@ type tileRequest struct {
 type Backfill struct {
 	env      *component.Environment
 	state    *ledger.Ledger
-	blockLog *store.Store
+	blockLog *blocklog.Store
 
 	isRunning bool
 	// queuedHeight is the highest that has entered pending since beginScan.
 	queuedHeight           uint64
 	nextStepAt, nextScanAt time.Duration
 	// pending holds the heights to check, from the end of its first range. failed holds those to check at nextRetryAt.
-	pending, failed []store.Gap
+	pending, failed []blocklog.Gap
 	nextRetryAt     time.Duration
 	retryCount      int
 
@@ -60,7 +60,7 @@ type Backfill struct {
 // NewBackfill returns a Backfill that starts with a check of the whole file. Validators with different values of
 // firstPeerIndex ask different peers first.
 func NewBackfill(
-	env *component.Environment, state *ledger.Ledger, blockLog *store.Store, firstPeerIndex int,
+	env *component.Environment, state *ledger.Ledger, blockLog *blocklog.Store, firstPeerIndex int,
 ) *Backfill {
 	return &Backfill{env: env, state: state, blockLog: blockLog, peerIndex: firstPeerIndex}
 }
@@ -86,7 +86,7 @@ func (b *Backfill) Advance(view component.View, table *peers.Table) {
 		b.retryCount++
 	}
 	if lastHeight > b.queuedHeight && len(b.pending) == 0 || b.queuedHeight == 0 {
-		b.pending = append(b.pending, store.Gap{First: max(b.queuedHeight+1, mountains.FirstHeight), Last: lastHeight})
+		b.pending = append(b.pending, blocklog.Gap{First: max(b.queuedHeight+1, mountains.FirstHeight), Last: lastHeight})
 		b.queuedHeight = lastHeight
 	}
 	if len(b.pending) > 0 {
@@ -101,7 +101,7 @@ func (b *Backfill) beginScan(view component.View, mountains chain.MountainRange)
 	b.queuedHeight = 0
 	for _, gap := range b.blockLog.ListGaps() {
 		if height := gap.First - 1; mountains.ContainsHeight(height) {
-			b.pending = append(b.pending, store.Gap{First: height, Last: height})
+			b.pending = append(b.pending, blocklog.Gap{First: height, Last: height})
 		}
 	}
 }
@@ -131,7 +131,7 @@ func (b *Backfill) checkTile(table *peers.Table, peerTile []chain.Hash) {
 
 // handleStatus moves on below tileHeight, the first height of the tile, unless a peer can be asked for it.
 func (b *Backfill) handleStatus(
-	view component.View, connected []*peers.Peer, status store.TileStatus, tileHeight uint64,
+	view component.View, connected []*peers.Peer, status blocklog.TileStatus, tileHeight uint64,
 ) {
 	if status.HasChanged {
 		b.retryCount = 0
@@ -150,7 +150,7 @@ func (b *Backfill) handleStatus(
 	case status.HasChanged:
 		return
 	default:
-		b.recordFailedRange(view, store.Gap{First: max(tileHeight, b.pending[0].First), Last: b.pending[0].Last})
+		b.recordFailedRange(view, blocklog.Gap{First: max(tileHeight, b.pending[0].First), Last: b.pending[0].Last})
 	}
 	b.attemptCount = 0
 	if tileHeight > b.pending[0].First {
@@ -160,7 +160,7 @@ func (b *Backfill) handleStatus(
 	}
 }
 
-func (b *Backfill) recordFailedRange(view component.View, heights store.Gap) {
+func (b *Backfill) recordFailedRange(view component.View, heights blocklog.Gap) {
 	b.peerIndex++
 	if len(b.failed) == 0 {
 		b.nextRetryAt = view.Now + backoff.ComputeDelay(minRetryDelay, maxRetryDelay, b.retryCount)
@@ -170,7 +170,7 @@ func (b *Backfill) recordFailedRange(view component.View, heights store.Gap) {
 		return
 	}
 	last := &b.failed[len(b.failed)-1]
-	*last = store.Gap{First: min(last.First, heights.First), Last: max(last.Last, heights.Last)}
+	*last = blocklog.Gap{First: min(last.First, heights.First), Last: max(last.Last, heights.Last)}
 }
 
 // HandleResponse takes a tile from sender, and ignores one that it has not requested.

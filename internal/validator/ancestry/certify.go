@@ -1,5 +1,5 @@
 // Package ancestry proves that a block is an ancestor of the committed state, and keeps the nodes of the mountain range
-// complete, from which those proofs are built. See journal/ancestry-proofs.md.
+// complete, from which those proofs are built. See journal/decisions/protocol-5/ancestry-proofs.md.
 package ancestry
 
 import (
@@ -8,7 +8,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 )
 
 // ErrNotCovered means that a block precedes the mountain range, or that no committed block follows it.
@@ -16,17 +16,17 @@ var ErrNotCovered = errors.New("the block has no ancestry proof")
 
 // CertifyBlock returns the hash of the ancestor of state at height, with its proof against the last block of state. It
 // needs no stored block but that one's certificate, and reads the disk.
-func CertifyBlock(state ledger.Ancestry, blockLog *store.Store, height uint64) (*chain.Certificate, error) {
+func CertifyBlock(state ledger.Ancestry, blockLog *blocklog.Store, height uint64) (*chain.Certificate, error) {
 	if state.Headers == nil || height < max(1, state.Range.FirstHeight) || height >= state.GetTip().Height {
 		return nil, fmt.Errorf("%w: height %d", ErrNotCovered, height)
 	}
 	tip := state.GetTip()
 	certificate, err := blockLog.ReadCertificate(tip.Height)
 	if err != nil {
-		return nil, fmt.Errorf("%w: read the certificate of block %d: %w", store.ErrMissingAncestry, tip.Height, err)
+		return nil, fmt.Errorf("%w: read the certificate of block %d: %w", blocklog.ErrMissingAncestry, tip.Height, err)
 	}
 	if certificate.Ancestry != nil { // A replay is passing such a block.
-		return nil, fmt.Errorf("%w: block %d has no precommits", store.ErrMissingAncestry, tip.Height)
+		return nil, fmt.Errorf("%w: block %d has no precommits", blocklog.ErrMissingAncestry, tip.Height)
 	}
 	if !state.Range.ContainsHeight(height) {
 		return chain.CertifyByHeaders(height, state.Headers, certificate), nil

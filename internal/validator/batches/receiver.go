@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
@@ -87,7 +87,7 @@ type Received struct {
 }
 
 // Receiver holds peers' batches on their way to the pool. A background job decodes and verifies a fair
-// share of each peer's queue, so that no vote waits for that. See journal/batches-off-the-event-loop.md.
+// share of each peer's queue, so that no vote waits for that. See journal/decisions/consensus/batches-off-the-event-loop.md.
 type Receiver struct {
 	env  *component.Environment
 	pool *Pool

@@ -14,7 +14,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/recent"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 )
@@ -64,7 +64,7 @@ type Decision struct {
 type unappliedBlock struct {
 	reference BlockReference
 	block     *chain.CommittedBlock
-	sequence  store.Sequence
+	sequence  blocklog.Sequence
 	decidedAt time.Duration
 }
 
@@ -73,7 +73,7 @@ type Log struct {
 	*Storage
 
 	tip, applied BlockReference
-	tipSequence  store.Sequence
+	tipSequence  blocklog.Sequence
 	progressAt   time.Duration
 	unapplied    []unappliedBlock
 	headers      []*chain.Header
@@ -130,7 +130,7 @@ func (l *Log) FindStoredBlock(height uint64, hash chain.Hash) *chain.Block {
 }
 
 // SaveBlock starts to make an undecided block durable, and returns the sequence number that covers it.
-func (l *Log) SaveBlock(block *chain.Block) store.Sequence {
+func (l *Log) SaveBlock(block *chain.Block) blocklog.Sequence {
 	sequence := l.Store.AppendBlock(block)
 	l.sync.RequestSync(sequence)
 	return sequence
@@ -166,7 +166,7 @@ func (l *Log) AppendDecision(now time.Duration, decision *Decision) error {
 		return err
 	}
 	execution := decision.Execution
-	if err := store.RaiseFormatVersion(l.Store, execution.NextEpoch, false); err != nil {
+	if err := blocklog.RaiseFormatVersion(l.Store, execution.NextEpoch, false); err != nil {
 		return err
 	}
 	block := &chain.CommittedBlock{
@@ -185,7 +185,7 @@ func (l *Log) AppendDecision(now time.Duration, decision *Decision) error {
 	return nil
 }
 
-func (l *Log) setTip(now time.Duration, tip BlockReference, sequence store.Sequence) {
+func (l *Log) setTip(now time.Duration, tip BlockReference, sequence blocklog.Sequence) {
 	l.tip, l.tipSequence, l.progressAt = tip, sequence, now
 	l.nextEpoch = l.epochs.GetAt(tip.Height + 1)
 	l.self = component.FindIndex(l.nextEpoch, l.env.Name)

@@ -10,8 +10,8 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/component/componenttest"
 	"github.com/wickerline/wickerline/internal/validator/event"
 )
@@ -147,10 +147,10 @@ func TestReplayStopsAtADamagedRestoredBlockInAGap(t *testing.T) {
 	f := newFixture(t)
 	f.decideBlocks(f.BuildChain(f.SignBatch(0, "decided"))...)
 	f.RunJobs()
-	require.NoError(t, f.log.Store.SkipTo(store.Skip{Height: 2}))
-	require.NoError(t, f.log.Store.RestoreBlocks(2, []store.StoredBlock{{Block: []byte("restored")}}))
+	require.NoError(t, f.log.Store.SkipTo(blocklog.Skip{Height: 2}))
+	require.NoError(t, f.log.Store.RestoreBlocks(2, []blocklog.StoredBlock{{Block: []byte("restored")}}))
 	require.NoError(t, f.log.Close())
-	path := fmt.Sprintf("%s/restored/%020d-%020d", store.Directory, 2, 2)
+	path := fmt.Sprintf("%s/restored/%020d-%020d", blocklog.Directory, 2, 2)
 	content, err := disk.ReadFile(f.Disk, path)
 	require.NoError(t, err)
 	content[len(content)-1] ^= 1
@@ -159,7 +159,7 @@ func TestReplayStopsAtADamagedRestoredBlockInAGap(t *testing.T) {
 	f.openLog()
 	require.EqualValues(t, 1, f.log.GetApplied().Height)
 	_, err = f.log.Store.ReadBlock(2)
-	require.ErrorIs(t, err, store.ErrDamaged)
+	require.ErrorIs(t, err, blocklog.ErrDamaged)
 }
 
 func TestBlockLogBelowAHeightThatWasAppliedIsALoss(t *testing.T) {
@@ -208,7 +208,7 @@ func TestDamagedCheckpointIsCounted(t *testing.T) {
 func TestUnreadableTentativeBlocksDoNotExplainMissingCommits(t *testing.T) {
 	for _, mayHoldCommits := range []bool{false, true} {
 		f := newFixture(t)
-		f.log.Store.Retained = store.RetainedSegments{Count: 1, ExplainsLoss: true, MayHoldCommits: mayHoldCommits}
+		f.log.Store.Retained = blocklog.RetainedSegments{Count: 1, ExplainsLoss: true, MayHoldCommits: mayHoldCommits}
 		require.NotEmpty(t, f.log.FindLoss(1))
 		require.Equal(t, mayHoldCommits, f.log.Store.Retained.ExplainsLoss)
 	}

@@ -8,8 +8,8 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/recent"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 )
@@ -22,7 +22,7 @@ type Options struct {
 	IsArchive bool
 	// BlockRetention keeps blocks for longer than the ID retention period.
 	BlockRetention time.Duration
-	Store          store.Options
+	Store          blocklog.Options
 	Ledger         ledger.Options
 	PruneHooks     PruneHooks
 }
@@ -33,20 +33,20 @@ type PruneHooks struct {
 	FindRetentionStart func(retention time.Duration) (wallMs int64)
 	// SaveBlocks copies what must outlast the blocks below belowHeight, and returns the height below which they may
 	// now be pruned.
-	SaveBlocks func(blockLog *store.Store, belowHeight uint64) uint64
+	SaveBlocks func(blockLog *blocklog.Store, belowHeight uint64) uint64
 }
 
 // Storage is the files of the decided chain. It lasts as long as the process; a Log lasts until the next snapshot.
 type Storage struct {
 	// Store and Ledger have read methods that are safe from any goroutine.
-	Store  *store.Store
+	Store  *blocklog.Store
 	Ledger *ledger.Ledger
 
 	env     *component.Environment
 	fs      disk.FS
 	genesis *chain.Genesis
 	options Options
-	sync    component.LogSync[store.Sequence]
+	sync    component.LogSync[blocklog.Sequence]
 	pruner  pruner
 	// syncDurations are those of the latest syncs of the block log.
 	syncDurations []time.Duration
@@ -57,15 +57,15 @@ func OpenStorage(env *component.Environment, fs disk.FS, genesis *chain.Genesis,
 	options.Ledger.Verifier = env.Verifier
 	options.Ledger.Executor = env.RunInBackground
 	s := &Storage{env: env, fs: fs, genesis: genesis, options: options}
-	s.sync = component.LogSync[store.Sequence]{
-		Environment: env, Name: "block log", Sync: func() (store.Sequence, error) { return s.Store.Sync() },
+	s.sync = component.LogSync[blocklog.Sequence]{
+		Environment: env, Name: "block log", Sync: func() (blocklog.Sequence, error) { return s.Store.Sync() },
 		BuildEvent: func(duration time.Duration) event.Event {
 			s.syncDurations = recent.Append(s.syncDurations, duration, syncSampleCount)
 			return event.BlockLogSynced{Duration: duration}
 		},
 	}
 	height, err := ledger.ResumeInstallation(fs, env.ChainID, func(header *chain.Header) (bool, error) {
-		return store.HasSkippedTo(fs, header)
+		return blocklog.HasSkippedTo(fs, header)
 	})
 	if err != nil {
 		return nil, fmt.Errorf("resume the installation of a snapshot: %w", err)
@@ -93,13 +93,13 @@ func (s *Storage) openFiles() error {
 	if err != nil {
 		return fmt.Errorf("open ledger: %w", err)
 	}
-	blockLog, err := store.Open(s.fs, s.env.ChainID, s.options.Store)
+	blockLog, err := blocklog.Open(s.fs, s.env.ChainID, s.options.Store)
 	if err != nil {
 		return errors.Join(fmt.Errorf("open block log: %w", err), state.Close())
 	}
 	if blockLog.WasDamaged() {
 		s.env.Emit(event.BlockLogDamaged{})
-		if err := store.RecoverLastCommits(blockLog, s.genesis, s.env.Verifier); err != nil {
+		if err := blocklog.RecoverLastCommits(blockLog, s.genesis, s.env.Verifier); err != nil {
 			return errors.Join(fmt.Errorf("recover the last commits: %w", err), state.Close(), blockLog.Close())
 		}
 	}
@@ -134,7 +134,7 @@ func (s *Storage) RepairLoss() error {
 	switch ledgerHeight := s.Ledger.GetHeight(); {
 	case storedHeight >= ledgerHeight:
 	case s.hasLedgerEpoch():
-		err = s.Store.SkipTo(store.Skip{Height: ledgerHeight})
+		err = s.Store.SkipTo(blocklog.Skip{Height: ledgerHeight})
 	default:
 		// Peers supply epoch changes only with the blocks or the snapshot that a lower ledger needs.
 		err = s.discardCheckpoint()
@@ -194,7 +194,7 @@ func New(storage *Storage) (*Log, error) {
 func (l *Log) replayBlocks() error {
 	baseHeight, storedHeight := l.Store.GetRange()
 	for height := l.Ledger.GetHeight() + 1; height >= baseHeight && height <= storedHeight; height++ {
-		if err := l.replayBlock(height); errors.Is(err, store.ErrSkipped) || errors.Is(err, store.ErrDamaged) {
+		if err := l.replayBlock(height); errors.Is(err, blocklog.ErrSkipped) || errors.Is(err, blocklog.ErrDamaged) {
 			break
 		} else if err != nil {
 			return fmt.Errorf("replay block %d: %w", height, err)

@@ -9,9 +9,9 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
-	"github.com/wickerline/wickerline/internal/monotonic"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/monotonic"
 )
 
 // The block log is pruned prunesPerRetention times per ID retention period, within these bounds.
@@ -93,7 +93,7 @@ func (h PruneHooks) findRetentionStart(retention time.Duration) int64 {
 
 // findPruningHeight returns the first height, up to maxHeight, that the wall clocks (oldestTimeMs) or the monotonic
 // one (retentionStartMs) require.
-func findPruningHeight(blockLog *store.Store, oldestTimeMs, retentionStartMs, nowMs int64, maxHeight uint64) uint64 {
+func findPruningHeight(blockLog *blocklog.Store, oldestTimeMs, retentionStartMs, nowMs int64, maxHeight uint64) uint64 {
 	oldestTimeMs, _ = ExtendRetention(blockLog, oldestTimeMs, nowMs)
 	return findFirstBlockSince(blockLog, min(oldestTimeMs, retentionStartMs), maxHeight)
 }
@@ -109,7 +109,7 @@ func ComputeOldestTimeMs(state *ledger.Ledger, lastBlockTimeMs, wallTimeMs int64
 // ExtendRetention lowers a result of ComputeOldestTimeMs by the pauses in blockLog, and by a margin for one step of all
 // clocks that is too short for a pause. A retention below minPause has no margin. Until the log has a readable last
 // block, isKnown is false and extendedTimeMs precedes every block.
-func ExtendRetention(blockLog *store.Store, oldestTimeMs, nowMs int64) (extendedTimeMs int64, isKnown bool) {
+func ExtendRetention(blockLog *blocklog.Store, oldestTimeMs, nowMs int64) (extendedTimeMs int64, isKnown bool) {
 	if retentionMs := nowMs - oldestTimeMs; retentionMs >= minPause.Milliseconds() {
 		oldestTimeMs -= max(minPause.Milliseconds(), retentionMs/(pausesPerRetention-1))
 	}
@@ -120,7 +120,7 @@ func ExtendRetention(blockLog *store.Store, oldestTimeMs, nowMs int64) (extended
 // excludePauses lowers oldestTimeMs by each pause between it and nowMs: a long interval between consecutive blocks. A
 // step of all clocks looks like one, and a real one has added no block, so pauses do not count toward the retention.
 // The bisection ends at intervals that are too short for a pause.
-func excludePauses(blockLog *store.Store, oldestTimeMs, nowMs int64) int64 {
+func excludePauses(blockLog *blocklog.Store, oldestTimeMs, nowMs int64) int64 {
 	minPauseMs := max(minPause.Milliseconds(), (nowMs-oldestTimeMs)/pausesPerRetention)
 	gaps := blockLog.ListGaps()
 	var searchBetween func(lower, upper *chain.Header)
@@ -152,9 +152,9 @@ func excludePauses(blockLog *store.Store, oldestTimeMs, nowMs int64) int64 {
 }
 
 // findReadableHeader returns the lowest readable header from firstHeight through lastHeight, or nil.
-func findReadableHeader(blockLog *store.Store, gaps []store.Gap, firstHeight, lastHeight uint64) *chain.Header {
+func findReadableHeader(blockLog *blocklog.Store, gaps []blocklog.Gap, firstHeight, lastHeight uint64) *chain.Header {
 	for height := firstHeight; height <= lastHeight; height++ {
-		if index := slices.IndexFunc(gaps, func(gap store.Gap) bool { return gap.Contains(height) }); index >= 0 {
+		if index := slices.IndexFunc(gaps, func(gap blocklog.Gap) bool { return gap.Contains(height) }); index >= 0 {
 			height = gaps[index].Last
 		} else if header, err := blockLog.ReadHeader(height); err == nil {
 			return header
@@ -165,9 +165,9 @@ func findReadableHeader(blockLog *store.Store, gaps []store.Gap, firstHeight, la
 
 // findLastReadableHeader returns the highest readable header from firstHeight, which is above 0, through lastHeight, or
 // nil.
-func findLastReadableHeader(blockLog *store.Store, gaps []store.Gap, firstHeight, lastHeight uint64) *chain.Header {
+func findLastReadableHeader(blockLog *blocklog.Store, gaps []blocklog.Gap, firstHeight, lastHeight uint64) *chain.Header {
 	for height := lastHeight; height >= firstHeight; height-- {
-		if index := slices.IndexFunc(gaps, func(gap store.Gap) bool { return gap.Contains(height) }); index >= 0 {
+		if index := slices.IndexFunc(gaps, func(gap blocklog.Gap) bool { return gap.Contains(height) }); index >= 0 {
 			height = max(gaps[index].First, firstHeight)
 		} else if header, err := blockLog.ReadHeader(height); err == nil {
 			return header
@@ -178,7 +178,7 @@ func findLastReadableHeader(blockLog *store.Store, gaps []store.Gap, firstHeight
 
 // findFirstBlockSince returns the height after the last readable block that is older than timeMs, or maxHeight if
 // that is lower. A skipped or damaged height has the time of the next readable block, which is an upper bound.
-func findFirstBlockSince(blockLog *store.Store, timeMs int64, maxHeight uint64) uint64 {
+func findFirstBlockSince(blockLog *blocklog.Store, timeMs int64, maxHeight uint64) uint64 {
 	baseHeight, storedHeight := blockLog.GetRange()
 	if maxHeight <= baseHeight {
 		return maxHeight

@@ -9,8 +9,8 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/storage/ageclock"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/store"
 )
 
 func TestRetentionEndsAtTheLocalClockIfTheBlockTimeIsAhead(t *testing.T) {
@@ -22,7 +22,7 @@ func TestRetentionEndsAtTheLocalClockIfTheBlockTimeIsAhead(t *testing.T) {
 }
 
 // commitBlocks appends the heights from first to last, each with the time startMs + height * intervalMs.
-func commitBlocks(t *testing.T, blockLog *store.Store, first, last uint64, startMs, intervalMs int64) {
+func commitBlocks(t *testing.T, blockLog *blocklog.Store, first, last uint64, startMs, intervalMs int64) {
 	t.Helper()
 	for height := first; height <= last; height++ {
 		header := &chain.Header{Height: height, TimeMs: startMs + int64(height)*intervalMs}
@@ -36,7 +36,7 @@ func commitBlocks(t *testing.T, blockLog *store.Store, first, last uint64, start
 
 func TestOnlyPausesWithinTheRetentionExtendIt(t *testing.T) {
 	const minuteMs, retentionMs, pauseMs = 60_000, 100 * 60_000, 365 * 24 * 3600 * 1000
-	blockLog, err := store.Open(disk.NewMemory(), chain.Hash{1}, store.Options{})
+	blockLog, err := blocklog.Open(disk.NewMemory(), chain.Hash{1}, blocklog.Options{})
 	require.NoError(t, err)
 	requireFirstRetained := func(expectedHeight uint64, nowMs int64) {
 		t.Helper()
@@ -49,12 +49,12 @@ func TestOnlyPausesWithinTheRetentionExtendIt(t *testing.T) {
 	requireFirstRetained(119, pauseMs+220*minuteMs)
 	requireFirstRetained(100, pauseMs/2) // The local clock has made a smaller step.
 
-	require.NoError(t, blockLog.SkipTo(store.Skip{Height: 229}))
+	require.NoError(t, blockLog.SkipTo(blocklog.Skip{Height: 229}))
 	requireFirstRetained(1, 2*pauseMs+229*minuteMs)
 	commitBlocks(t, blockLog, 230, 240, 2*pauseMs, minuteMs)
 	requireFirstRetained(129, 2*pauseMs+240*minuteMs)
 
-	require.NoError(t, blockLog.SkipTo(store.Skip{Height: 299}))
+	require.NoError(t, blockLog.SkipTo(blocklog.Skip{Height: 299}))
 	commitBlocks(t, blockLog, 300, 335, 2*pauseMs, minuteMs)
 	requireFirstRetained(235, 2*pauseMs+335*minuteMs)
 }
@@ -65,7 +65,7 @@ func findFirstRetainedAfterSteps(
 	t *testing.T, hooks PruneHooks, retention time.Duration, steps ...time.Duration,
 ) uint64 {
 	const minuteMs = 60_000
-	blockLog, err := store.Open(disk.NewMemory(), chain.Hash{1}, store.Options{})
+	blockLog, err := blocklog.Open(disk.NewMemory(), chain.Hash{1}, blocklog.Options{})
 	require.NoError(t, err)
 	height := 1000 + uint64(retention/time.Minute) - uint64(len(steps))
 	commitBlocks(t, blockLog, 1, height, 0, minuteMs)
@@ -104,10 +104,10 @@ func TestClocksThatRunFastTogetherPruneNoRetainedBlock(t *testing.T) {
 }
 
 func TestPruningHeightPassesAGapThatIsLongerThanTheStoredBlocks(t *testing.T) {
-	blockLog, err := store.Open(disk.NewMemory(), chain.Hash{1}, store.Options{})
+	blockLog, err := blocklog.Open(disk.NewMemory(), chain.Hash{1}, blocklog.Options{})
 	require.NoError(t, err)
 	commitBlocks(t, blockLog, 1, 10, 0, 1)
-	require.NoError(t, blockLog.SkipTo(store.Skip{Height: 1000}))
+	require.NoError(t, blockLog.SkipTo(blocklog.Skip{Height: 1000}))
 	commitBlocks(t, blockLog, 1001, 1020, 0, 1)
 	for timeMs, expectedHeight := range map[int64]uint64{5: 5, 500: 11, 1001: 11, 1010: 1010} {
 		require.Equal(t, expectedHeight, findFirstBlockSince(blockLog, timeMs, 1020))
@@ -151,11 +151,11 @@ func TestSearchForPausesReadsFewBlocksBelowALongGap(t *testing.T) {
 	const intervalMs = 2000
 	for _, pauseMs := range []int64{0, 24 * 3600 * 1000} {
 		var readCount int
-		blockLog, err := store.Open(readCountingFS{disk.NewMemory(), &readCount}, chain.Hash{1}, store.Options{})
+		blockLog, err := blocklog.Open(readCountingFS{disk.NewMemory(), &readCount}, chain.Hash{1}, blocklog.Options{})
 		require.NoError(t, err)
 		commitBlocks(t, blockLog, 1, 1500, 0, intervalMs)
 		commitBlocks(t, blockLog, 1501, 2000, pauseMs, intervalMs)
-		require.NoError(t, blockLog.SkipTo(store.Skip{Height: 6000}))
+		require.NoError(t, blockLog.SkipTo(blocklog.Skip{Height: 6000}))
 		commitBlocks(t, blockLog, 6001, 6010, pauseMs, intervalMs)
 
 		readCount = 0

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 

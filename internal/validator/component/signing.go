@@ -2,7 +2,7 @@ package component
 
 import (
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -11,7 +11,7 @@ import (
 type OwnMessage struct {
 	Vote chain.Vote
 	// DataSequence covers the voted block in the block log, if the vote waits for that.
-	DataSequence store.Sequence
+	DataSequence blocklog.Sequence
 	// Lock holds the prevotes behind a precommit for a block.
 	Lock *chain.Certificate
 	// LockHeader is that block's header under protocol 2, and otherwise nil.

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 )
 
 const (
@@ -35,7 +35,7 @@ type View struct {
 	// ProgressAt is when that block became the tip.
 	ProgressAt time.Duration
 	// TipSequence covers the tip's certificate in the block log, which is durable through SyncedSequence.
-	TipSequence, SyncedSequence store.Sequence
+	TipSequence, SyncedSequence blocklog.Sequence
 	// AppliedHeight is the last block that is synced and visible to clients.
 	AppliedHeight uint64
 

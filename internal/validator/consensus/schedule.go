@@ -16,7 +16,7 @@ const (
 	// MaxRank is the rank of a round's last candidate. The scheduled proposer has rank 0.
 	MaxRank = 15
 	// RunLength consecutive heights have the same candidates under protocol 2. Within a run, a block need not wait until
-	// its parent has crossed a link and has been executed again. See journal/throughput.md.
+	// its parent has crossed a link and has been executed again. See journal/decisions/consensus/throughput.md.
 	RunLength = 2
 
 	goldenRatio = 0x9E3779B97F4A7C15 // 2^64 divided by the golden ratio.

@@ -7,7 +7,7 @@ import (
 )
 
 // Under protocol 1 the first rounds leave out the validators that recent headers list as absent. A coalition of
-// proposers can steer that schedule; journal/proposer-schedule.md has the attack.
+// proposers can steer that schedule; journal/decisions/consensus/proposer-schedule.md has the attack.
 
 // AbsenceHeaderCount is the number of consecutive headers whose majority excludes a validator.
 const AbsenceHeaderCount = 3

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 )
 
 const (
@@ -17,7 +17,7 @@ const (
 
 // confirmedGap is a gap whose comparison with the peers has ended.
 type confirmedGap struct {
-	store.Gap
+	blocklog.Gap
 	// precedingHash is that of the local block at First-1, or zero if that block was unreadable.
 	precedingHash chain.Hash
 }
@@ -36,16 +36,16 @@ func (c confirmedGaps) EncodeTo(w *codec.Writer) { codec.PutList(w, c) }
 
 func readConfirmedGaps(r *codec.Reader) confirmedGaps {
 	return codec.ReadList(r, confirmedGapBytes, func(r *codec.Reader) confirmedGap {
-		return confirmedGap{store.Gap{First: r.ReadUint64(), Last: r.ReadUint64()}, chain.ReadHash(r)}
+		return confirmedGap{blocklog.Gap{First: r.ReadUint64(), Last: r.ReadUint64()}, chain.ReadHash(r)}
 	})
 }
 
-func (c confirmedGaps) containsGap(gap store.Gap) bool {
+func (c confirmedGaps) containsGap(gap blocklog.Gap) bool {
 	return slices.ContainsFunc(c, func(confirmed confirmedGap) bool { return isSubrange(gap, confirmed.Gap) })
 }
 
 // isSubrange reports whether inner lies within outer. Backfill shrinks a gap without changing its branch.
-func isSubrange(inner, outer store.Gap) bool {
+func isSubrange(inner, outer blocklog.Gap) bool {
 	return outer.Contains(inner.First) && outer.Contains(inner.Last)
 }
 
@@ -79,7 +79,7 @@ func (d *Detector) loadConfirmedGaps() confirmedGaps {
 }
 
 // recordConfirmedGap durably adds gap to the confirmations, and removes those of pruned heights.
-func (d *Detector) recordConfirmedGap(gap store.Gap) {
+func (d *Detector) recordConfirmedGap(gap blocklog.Gap) {
 	c := &d.gapConfirmations
 	base, _ := d.blockLog.GetRange()
 	c.confirmed = slices.DeleteFunc(c.confirmed, func(g confirmedGap) bool { return g.Last < base })

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/peers"
@@ -39,7 +39,7 @@ type Detector struct {
 	CertifyAncestor func(height uint64) (*chain.Certificate, error)
 
 	env      *component.Environment
-	blockLog *store.Store
+	blockLog *blocklog.Store
 	peers    map[string]*peerState
 	// refusingPeers holds the validators without a session that have sent a frame with their refusal of one.
 	refusingPeers map[string]*refusingPeer
@@ -62,7 +62,7 @@ type Detector struct {
 }
 
 // NewDetector returns a detector that compares peers' blocks with blockLog.
-func NewDetector(env *component.Environment, log *Log, blockLog *store.Store) *Detector {
+func NewDetector(env *component.Environment, log *Log, blockLog *blocklog.Store) *Detector {
 	d := &Detector{
 		Log: log, env: env, blockLog: blockLog, peers: map[string]*peerState{},
 		refusingPeers: map[string]*refusingPeer{}, anonymous: peers.NewDetachedPeer(env, "unknown dialer"),

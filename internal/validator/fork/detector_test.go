@@ -6,7 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/component/componenttest"
 	"github.com/wickerline/wickerline/internal/validator/peers"
@@ -17,7 +17,7 @@ func TestStalledValidatorRepeatsItsTipToEachPeerInTurn(t *testing.T) {
 	f := componenttest.New(t, 1, 4)
 	log, err := Open(f.Disk, chain.Incarnation{})
 	require.NoError(t, err)
-	blockLog, err := store.Open(f.Disk, f.Env.ChainID, store.Options{})
+	blockLog, err := blocklog.Open(f.Disk, f.Env.ChainID, blocklog.Options{})
 	require.NoError(t, err)
 	detector := NewDetector(f.Env, log, blockLog)
 	connected := []*peers.Peer{{Name: "a"}, {Name: "b"}}

@@ -10,7 +10,7 @@ import (
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -30,8 +30,8 @@ type Summary struct {
 }
 
 // AddGapStatus returns summary, which may be nil, or a copy with HasGapAbove if blockLog has such a gap.
-func AddGapStatus(summary *Summary, blockLog *store.Store) *Summary {
-	if summary != nil && !summary.LocalBlock.IsZero() && store.HasGapAbove(blockLog, summary.Height) {
+func AddGapStatus(summary *Summary, blockLog *blocklog.Store) *Summary {
+	if summary != nil && !summary.LocalBlock.IsZero() && blocklog.HasGapAbove(blockLog, summary.Height) {
 		summary = new(*summary)
 		summary.HasGapAbove = true
 	}

@@ -2,7 +2,7 @@ package fork
 
 import (
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
@@ -12,7 +12,7 @@ const maxDamagedBlocksBelowGap = 1024
 
 // checkGapAncestry compares the block below gap with the ancestor of the committed state at its height. That confirms the
 // gap or proves a fork, whatever the peers have pruned. It is repeated until the backfill has supplied the proof.
-func (d *Detector) checkGapAncestry(view component.View, gap store.Gap) {
+func (d *Detector) checkGapAncestry(view component.View, gap blocklog.Gap) {
 	if d.isCheckingAncestry || view.Now < d.nextAncestryCheck {
 		return
 	}

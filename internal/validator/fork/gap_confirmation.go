@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
@@ -35,20 +35,20 @@ const (
 type gapConfirmations struct {
 	confirmed confirmedGaps
 	// pending is the gap under comparison, or zero. results is keyed by peer name.
-	pending     store.Gap
+	pending     blocklog.Gap
 	results     map[string]comparisonResult
 	nextRequest time.Duration
 	retryCount  int
 }
 
 // findUnconfirmedGap returns the highest gap that is not confirmed.
-func (d *Detector) findUnconfirmedGap() (unconfirmed store.Gap, exists bool) {
+func (d *Detector) findUnconfirmedGap() (unconfirmed blocklog.Gap, exists bool) {
 	for _, gap := range slices.Backward(d.blockLog.ListGaps()) {
 		if !d.gapConfirmations.confirmed.containsGap(gap) {
 			return gap, true
 		}
 	}
-	return store.Gap{}, false
+	return blocklog.Gap{}, false
 }
 
 // GetUnconfirmedHeight returns the height through which the stored blocks may be of another branch, or 0.

@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/component/componenttest"
 	"github.com/wickerline/wickerline/internal/validator/peers"
@@ -20,7 +20,7 @@ type gapFixture struct {
 	*componenttest.Fixture
 	t         *testing.T
 	block     *chain.CommittedBlock
-	blockLog  *store.Store
+	blockLog  *blocklog.Store
 	detector  *Detector
 	connected []*peers.Peer
 }
@@ -45,11 +45,11 @@ func newGapFixture(t *testing.T) *gapFixture {
 
 func (f *gapFixture) replaceBlockLog(batch *chain.Batch, snapshotHeight uint64) {
 	var err error
-	f.blockLog, err = store.Open(disk.NewMemory(), f.Env.ChainID, store.Options{})
+	f.blockLog, err = blocklog.Open(disk.NewMemory(), f.Env.ChainID, blocklog.Options{})
 	require.NoError(f.t, err)
 	f.block = f.BuildChain(batch)[0]
 	f.blockLog.AppendCommit(f.block, nil)
-	require.NoError(f.t, f.blockLog.SkipTo(store.Skip{Height: snapshotHeight}))
+	require.NoError(f.t, f.blockLog.SkipTo(blocklog.Skip{Height: snapshotHeight}))
 }
 
 func (f *gapFixture) restartDetector() {
@@ -104,7 +104,7 @@ func TestImportedSnapshotInvalidatesTheStoredConfirmationsBelowIt(t *testing.T) 
 	f.deliverHashes(zeroHashes...)
 	require.Zero(t, f.runTick(component.TickInterval))
 
-	require.NoError(t, f.blockLog.SkipTo(store.Skip{Height: 20}))
+	require.NoError(t, f.blockLog.SkipTo(blocklog.Skip{Height: 20}))
 	f.restartDetector()
 	require.EqualValues(t, 10, f.runTick(component.TickInterval))
 	f.deliverHashes(zeroHashes...)

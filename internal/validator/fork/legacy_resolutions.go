@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/store"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -55,7 +55,7 @@ func (l *legacyResolutions) readResolutions(
 }
 
 // CheckResolutions returns ErrAbandonedBranch if blockLog has another block than a resolution keeps.
-func (l *legacyResolutions) CheckResolutions(blockLog *store.Store) error {
+func (l *legacyResolutions) CheckResolutions(blockLog *blocklog.Store) error {
 	for _, resolution := range l.resolutions {
 		certificate, err := blockLog.ReadCertificate(resolution.Height)
 		if err == nil && certificate.BlockHash != resolution.BlockHash {

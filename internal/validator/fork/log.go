@@ -11,7 +11,7 @@ import (
 	"strings"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/recordlog"
 	"github.com/wickerline/wickerline/internal/validator/wire"

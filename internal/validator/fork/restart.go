@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 )
 
 // ErrAbandonedBranch means that a block is not on the branch that the members have kept after a fork.
@@ -16,7 +16,7 @@ var ErrAbandonedBranch = errors.New("it is not on the branch that was kept after
 // BuildRestartRecord returns the record that ends the incarnation previousID and keeps the last block of blockLog. It
 // lists that block's stored ancestors above commonHeight, and the blocks above it that announce an epoch.
 func BuildRestartRecord(
-	blockLog *store.Store, previousID chain.Hash, commonHeight uint64,
+	blockLog *blocklog.Store, previousID chain.Hash, commonHeight uint64,
 ) (*chain.RestartRecord, error) {
 	_, tipHeight := blockLog.GetRange()
 	if tipHeight <= commonHeight {
@@ -49,7 +49,7 @@ func BuildRestartRecord(
 
 // CheckKeptBranch returns ErrAbandonedBranch if a restart record of genesis has invalidated the last certificate of a
 // contiguous range of blockLog. The other blocks of a range are ancestors of its last one.
-func CheckKeptBranch(blockLog *store.Store, genesis *chain.Genesis, verifier chain.Verifier) error {
+func CheckKeptBranch(blockLog *blocklog.Store, genesis *chain.Genesis, verifier chain.Verifier) error {
 	if len(genesis.Restarts) == 0 {
 		return nil
 	}

@@ -1,6 +1,6 @@
 // Package forwarding gets receipts for the clients of a site whose links are too slow to carry every block. Forwarder
 // sends their batches to validators of other sites, and Server there returns each batch's results with the commit of
-// its block. See journal/crawling-site.md.
+// its block. See journal/decisions/consensus/crawling-site.md.
 package forwarding
 
 import (
@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/mempool"
+	"github.com/wickerline/wickerline/internal/validator/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )

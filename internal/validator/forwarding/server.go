@@ -8,8 +8,8 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
-	"github.com/wickerline/wickerline/internal/proof/resultrange"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/sdk/proof/resultrange"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
@@ -41,7 +41,7 @@ type Server struct {
 	env      *component.Environment
 	peers    *peers.Table
 	ledger   *ledger.Ledger
-	blockLog *store.Store
+	blockLog *blocklog.Store
 
 	budgets map[string]*component.Budget
 	waiters map[chain.Hash][]waiter
@@ -50,7 +50,7 @@ type Server struct {
 }
 
 // NewServer returns a server without waiters.
-func NewServer(env *component.Environment, table *peers.Table, state *ledger.Ledger, blockLog *store.Store) *Server {
+func NewServer(env *component.Environment, table *peers.Table, state *ledger.Ledger, blockLog *blocklog.Store) *Server {
 	return &Server{
 		env: env, peers: table, ledger: state, blockLog: blockLog,
 		budgets: map[string]*component.Budget{}, waiters: map[chain.Hash][]waiter{},

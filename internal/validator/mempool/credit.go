@@ -17,7 +17,7 @@ const (
 	baseTargetBlocks = 4
 	targetHorizon    = time.Second
 	// maxInitialBytes is the credit of a signer without pending batches. A small network has larger shares, but fewer
-	// connections to carry them. See journal/quotas.md.
+	// connections to carry them. See journal/decisions/storage/quotas.md.
 	maxInitialBytes = 72 << 10
 	// A credit exceeds the recent peak of the signer's pending bytes by the initial credit, and by twice that peak or,
 	// if less, by a quarter of it plus maxGrowthBytes. The peak halves in targetHorizon.
@@ -92,7 +92,7 @@ func (c *Credits) GetClientCredit(signer string) int {
 }
 
 // CreditController is the flow control of the network. Every pool holds every signer's pending batches, so all
-// validators compute about the same credits without a message. See journal/credit.md.
+// validators compute about the same credits without a message. See journal/decisions/consensus/credit.md.
 //
 // The target for all pending bytes follows the rate of commits, and shrinks while consensus is congested. Signers share
 // it max-min fairly: the busiest gets all that the others leave. A credit grows only step by step with its use, once

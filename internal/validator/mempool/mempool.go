@@ -1,5 +1,5 @@
 // Package mempool holds the verified batches that wait for a block, with a fair share of the space
-// and of each block for every signer. No operation scans the pending batches. See journal/mempool-without-scans.md.
+// and of each block for every signer. No operation scans the pending batches. See journal/decisions/consensus/mempool-without-scans.md.
 package mempool
 
 import (

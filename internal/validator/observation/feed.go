@@ -1,7 +1,7 @@
 // Package observation connects observers to validators. Feed is the validator's side, and Follower the observer's.
 //
 // An observer is a replica that runs only catch-up. Each validator of its site announces every applied height, and
-// the observer downloads the block, verifies its certificate and executes it. See journal/observers.md.
+// the observer downloads the block, verifies its certificate and executes it. See journal/decisions/clients/observers.md.
 package observation
 
 import (

@@ -9,12 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/storage/store"
-	"github.com/wickerline/wickerline/internal/validator/catchup"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/validator/component/componenttest"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/sync/catchup"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -89,7 +89,7 @@ func TestBlockDatedInTheFutureAgesFromItsArrival(t *testing.T) {
 
 func TestFeedTakesNoConsensusMessageAndLimitsRequestsAcrossConnections(t *testing.T) {
 	f := componenttest.New(t, 1, 4)
-	blockLog, err := store.Open(f.Disk, f.Env.ChainID, store.Options{})
+	blockLog, err := blocklog.Open(f.Disk, f.Env.ChainID, blocklog.Options{})
 	require.NoError(t, err)
 	forkLog, err := fork.Open(f.Disk, chain.Incarnation{})
 	require.NoError(t, err)

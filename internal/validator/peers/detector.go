@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wickerline/wickerline/internal/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -49,7 +49,7 @@ type liveness struct {
 //
 // Whoever finds a failure sends a hint to everyone. A receiver acts on the hint at once and checks it
 // with its own probes, so a false report lasts one round trip, and its sender is soon ignored. Everyone also probes
-// each site every backgroundInterval, which covers a silent watcher. See journal/failure-detector.md.
+// each site every backgroundInterval, which covers a silent watcher. See journal/decisions/consensus/failure-detector.md.
 type detector struct {
 	Mesh
 	blockLog BlockLog

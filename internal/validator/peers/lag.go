@@ -14,7 +14,7 @@ import (
 
 // A validator's lag is how long work waits on its machine. One that lags its site declares itself slow. It then votes
 // and sends its clients' batches, but has no role for which others wait. Only its own declaration makes a validator
-// slow, so a false one takes roles from its sender alone. See journal/slow-validators.md.
+// slow, so a false one takes roles from its sender alone. See journal/decisions/consensus/slow-validators.md.
 
 const (
 	// The lag is a moving average over lagSampleCount ticks.

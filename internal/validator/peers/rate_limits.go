@@ -35,7 +35,7 @@ func (b *CheckBudget) ChargeChecks(now time.Duration, checkCount int) {
 // Signature checks that fail or add nothing are charged to the peer that caused them, and a peer whose
 // budget is spent is ignored. An honest relay may verify with
 // a guessed epoch, so relayed content has a budget of its own. The first-hand budget covers what the peer has signed
-// or verified itself, and liveness needs only first-hand messages. See journal/peer-budgets.md.
+// or verified itself, and liveness needs only first-hand messages. See journal/decisions/consensus/peer-budgets.md.
 type RateLimits struct {
 	env      *component.Environment
 	peerName string

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/monotonic"
 )
 
 const (
@@ -26,7 +26,7 @@ const (
 
 // Throttle keeps consensus traffic off the links of a site that has only slow ones, for as long as the chain commits
 // without that site. Those links cannot carry every block, but they can carry the site's own batches and receipts.
-// See journal/crawling-site.md.
+// See journal/decisions/consensus/crawling-site.md.
 type Throttle struct {
 	table *Table
 	// epoch is the one whose sites Mesh.throttledSites names.

@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/signaturecache"
+	"github.com/wickerline/wickerline/internal/crypto/signaturecache"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/consensus"
 	"github.com/wickerline/wickerline/internal/validator/peers"

@@ -7,15 +7,15 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/ledger"
-	"github.com/wickerline/wickerline/internal/monotonic"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/validator/batches"
 	"github.com/wickerline/wickerline/internal/validator/commitlog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/consensus"
 	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/monotonic"
 )
 
 // blockOverheadBytes exceeds the largest header plus chain.MaxBlockEvidence.
@@ -195,7 +195,7 @@ func (a assembler) saveEarly(c *candidate) {
 // keepPrevotedBlock keeps the block of prevote until its height is decided, and returns the sequence number that
 // prevote waits for. Another validator may lock on the block unseen, and its standby then has the lock without the
 // block. In round 0 nothing waits, since saveEarly has started the sync.
-func (a assembler) keepPrevotedBlock(state *heightState, prevote chain.Ballot) store.Sequence {
+func (a assembler) keepPrevotedBlock(state *heightState, prevote chain.Ballot) blocklog.Sequence {
 	if len(state.prevotedHashes) == maxPrevotedBlocks {
 		return 0
 	}

@@ -14,7 +14,7 @@ import (
 
 // A proposer must execute its parent before it can select, and a header holds the results. So each would wait first for
 // its predecessor's execution of the parent, and then for its own. With the predecessor's order the two overlap, and it
-// selects on the result. A false order costs its receiver two executions. See journal/orders.md.
+// selects on the result. A false order costs its receiver two executions. See journal/decisions/consensus/orders.md.
 
 // sendOrder sends the draft of state to the proposer that follows this validator's run. That needs the orders of the
 // whole run, or its ledger would fall behind by the first.

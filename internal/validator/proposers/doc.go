@@ -14,6 +14,6 @@
 //
 // A request names one round of one height, so it neither expires nor can be used later. Less than one third of stake
 // can take no round from a candidate that the others wait for. Safety does not depend on any of this: two
-// proposals in one round are what an equivocating proposer causes anyway. journal/proposer-schedule.md has the
+// proposals in one round are what an equivocating proposer causes anyway. journal/decisions/consensus/proposer-schedule.md has the
 // alternatives.
 package proposers

@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/consensus"
 	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )

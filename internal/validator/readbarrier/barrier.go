@@ -1,5 +1,5 @@
 // Package readbarrier proves that a node's applied height includes every block that had a certificate when a read
-// began. See chain.FreshnessProof and journal/read-barrier.md.
+// began. See chain.FreshnessProof and journal/decisions/protocol-5/read-barrier.md.
 //
 // A request passes three stages. Each joins the nonces that wait for it into a tree and passes on only the root, so
 // its work does not grow with the number of reads:

@@ -1,6 +1,6 @@
 // Package rehearsal tests whether the chain keeps its block rate without this validator. The validator announces a
 // stop, is muted, and resumes as soon as a block is late. It keeps receiving, and keeps serving its clients.
-// See journal/stop-rehearsal.md.
+// See journal/decisions/protocol-5/stop-rehearsal.md.
 package rehearsal
 
 import (
@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/monotonic"
 	"github.com/wickerline/wickerline/internal/recent"
 	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 )
 

@@ -21,7 +21,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/monotonic"
+	"github.com/wickerline/wickerline/internal/validator/monotonic"
 )
 
 const (

@@ -49,7 +49,7 @@ func (r *Router) SendBatches(broadcast component.Broadcast) {
 }
 
 // listBatchPaths returns the paths of this validator's large batches. Under high load a second copy costs more CPU time
-// than its backups save. See journal/backup-carriers.md.
+// than its backups save. See journal/decisions/consensus/backup-carriers.md.
 func (r *Router) listBatchPaths() []uint8 {
 	if r.collector.isHighLoad {
 		return stripedPaths[:1]

@@ -14,7 +14,7 @@ const (
 	// maxRecentSends bounds the requests that are kept for resendWindow.
 	maxRecentSends = 4096
 	// Batches are sent again on a mere suspicion only within this budget. Overloaded machines are suspected too, and
-	// copies of a high load would overload them further. See journal/throughput.md.
+	// copies of a high load would overload them further. See journal/decisions/consensus/throughput.md.
 	resendBytesPerSecond = 512 << 10
 )
 

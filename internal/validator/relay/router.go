@@ -38,7 +38,7 @@ func isSecondPath(path uint8) bool { return path == pathDirect || path == pathBa
 
 var consensusPaths = [...]uint8{pathFastest, pathDirect, pathQuarter, pathThreeQuarters}
 
-// defaultPathCount is the number of paths of votes and proposals. See journal/data-path.md.
+// defaultPathCount is the number of paths of votes and proposals. See journal/decisions/consensus/data-path.md.
 const defaultPathCount = 3
 
 // Options trade CPU and traffic against latency. Zero selects the default.

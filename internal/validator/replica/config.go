@@ -6,9 +6,9 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/signer"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 	"github.com/wickerline/wickerline/internal/validator/commitlog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
@@ -27,7 +27,7 @@ type Options struct {
 	// LogVotes logs each own vote and proposal as it leaves, for audits.
 	LogVotes bool
 	// Archive keeps every block and takes no snapshot to save time. It is off because the block log
-	// then grows without bound; it suits a firm that serves old receipts. See journal/snapshots.md.
+	// then grows without bound; it suits a firm that serves old receipts. See journal/decisions/storage/snapshots.md.
 	Archive bool
 	// BlockRetention keeps blocks for longer than the ID retention period.
 	BlockRetention time.Duration
@@ -36,8 +36,8 @@ type Options struct {
 	SnapshotGap uint64
 
 	Relay  relay.Options
-	Store  store.Options
-	Signer signer.Options
+	Store  blocklog.Options
+	Signer signinglog.Options
 	Ledger ledger.Options
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/validator/ancestry"
 	"github.com/wickerline/wickerline/internal/validator/batches"
-	"github.com/wickerline/wickerline/internal/validator/catchup"
 	"github.com/wickerline/wickerline/internal/validator/commitlog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
@@ -21,6 +20,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/rehearsal"
 	"github.com/wickerline/wickerline/internal/validator/rejoin"
 	"github.com/wickerline/wickerline/internal/validator/relay"
+	"github.com/wickerline/wickerline/internal/validator/sync/catchup"
 	"github.com/wickerline/wickerline/internal/validator/voter"
 )
 

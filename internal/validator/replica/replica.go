@@ -13,16 +13,15 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/monotonic"
-	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 	"github.com/wickerline/wickerline/internal/validator/ancestry"
 	"github.com/wickerline/wickerline/internal/validator/batches"
-	"github.com/wickerline/wickerline/internal/validator/catchup"
 	"github.com/wickerline/wickerline/internal/validator/commitlog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/forwarding"
+	"github.com/wickerline/wickerline/internal/validator/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/observation"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/pipeline"
@@ -30,6 +29,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/readbarrier"
 	"github.com/wickerline/wickerline/internal/validator/rehearsal"
 	"github.com/wickerline/wickerline/internal/validator/relay"
+	"github.com/wickerline/wickerline/internal/validator/sync/catchup"
 	"github.com/wickerline/wickerline/internal/validator/voter"
 )
 
@@ -54,7 +54,7 @@ type components struct {
 // Replica is one validator.
 type Replica struct {
 	// LossRecovery tells the host when a restart would undo a loss of the signing log.
-	LossRecovery *signer.LossRecovery
+	LossRecovery *signinglog.LossRecovery
 	// ReadBarrier takes the reads of the present. Each request is an input, so Advance must follow it.
 	ReadBarrier *readbarrier.Barrier
 	// StopRehearsal lasts at most as long as the reservation of ReserveStop.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/fork"
@@ -150,7 +150,7 @@ type PeerStatus struct {
 }
 
 // GetStore returns the block log, whose read methods are safe from any goroutine.
-func (r *Replica) GetStore() *store.Store { return r.storage.Store }
+func (r *Replica) GetStore() *blocklog.Store { return r.storage.Store }
 
 // GetLedger returns the ledger, whose read methods are safe from any goroutine.
 func (r *Replica) GetLedger() *ledger.Ledger { return r.storage.Ledger }

@@ -12,7 +12,7 @@ const maxTurnDelay = 10 * time.Millisecond
 
 // turnPacer decides which calls of Advance give the heights a turn. Most inputs are batches and votes on their way
 // through a relay, which change nothing that a height waits for. An input that is wrongly taken for such a one costs at
-// most maxTurnDelay. See journal/fixed-costs.md.
+// most maxTurnDelay. See journal/decisions/consensus/fixed-costs.md.
 type turnPacer struct {
 	// hasUrgentInput is set by the inputs since the last turn.
 	hasUrgentInput bool

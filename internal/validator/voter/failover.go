@@ -3,8 +3,8 @@ package voter
 import (
 	"time"
 
-	"github.com/wickerline/wickerline/internal/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/monotonic"
 )
 
 // A remote signer keeps no blocks, so a failover can leave the only reachable copy of one on the replaced machine. A

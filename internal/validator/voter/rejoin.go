@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/peers"
@@ -30,8 +30,8 @@ type Rejoin struct {
 	env    *component.Environment
 	keys   []chain.PublicKey
 	remote *remoteSession // nil without a remote signer.
-	signer *signer.Signer
-	sync   *component.LogSync[signer.Sequence]
+	signer *signinglog.Signer
+	sync   *component.LogSync[signinglog.Sequence]
 	// waivedHeight is the height through which the operator has accepted forgotten votes.
 	waivedHeight uint64
 
@@ -59,7 +59,7 @@ type Rejoin struct {
 	// isChainBounded means that the answers have shown a height to have had no certificate, which sets readyHeight.
 	isChainBounded bool
 	// cleanSequence, until it is synced, is the sequence number of the record that ended the lost state.
-	cleanSequence signer.Sequence
+	cleanSequence signinglog.Sequence
 	futureVotes   []futureVote
 }
 

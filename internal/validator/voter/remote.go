@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 )
@@ -112,7 +112,7 @@ func (v *Voter) openSession() {
 			if v.remote.failure = err; errors.Is(err, component.ErrSignerInUse) {
 				// The other process has also taken over the peer connections.
 				v.env.RecordFailure(err)
-			} else if errors.Is(err, signer.ErrRolledBack) {
+			} else if errors.Is(err, signinglog.ErrRolledBack) {
 				v.reportRollback()
 			}
 		}
@@ -128,7 +128,7 @@ func (v *Voter) reportRollback() {
 		return func(component.View) {
 			v.remote.isCalling = false
 			if err != nil {
-				v.remote.failure = fmt.Errorf("%w: %w", signer.ErrRolledBack, err)
+				v.remote.failure = fmt.Errorf("%w: %w", signinglog.ErrRolledBack, err)
 			}
 		}
 	})
@@ -170,7 +170,7 @@ func (v *Voter) importRecords(view component.View, records []byte) error {
 // followSignerLoss makes the local log lost while the signer's is. Another process may have brought the signer past
 // its fence since, and this one would otherwise withhold its votes and answers for a loss that has ended. A signer
 // whose applied height is below the local floor may be a copy from before the loss.
-func (v *Voter) followSignerLoss(summary signer.Summary) {
+func (v *Voter) followSignerLoss(summary signinglog.Summary) {
 	switch {
 	case v.Rejoin.phase == phaseDuplicate:
 	case summary.IsLost:
@@ -313,7 +313,7 @@ func (v *Voter) handleCallFailure(view component.View, err error, hadBallots boo
 
 // acceptResult queues a message that the signer has synced, so it waits for no sync of the local log.
 func (v *Voter) acceptResult(message queuedMessage, result component.SigningResult) {
-	var sequence signer.Sequence
+	var sequence signinglog.Sequence
 	switch {
 	case result.Refusal != "":
 		v.remote.ballotFailure = errors.New(result.Refusal)

@@ -10,7 +10,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/signer"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/component/componenttest"
 	"github.com/wickerline/wickerline/internal/validator/peers"
@@ -22,7 +22,7 @@ const remoteTip = 20
 // fakeSigner signs without checks, and exports its log.
 type fakeSigner struct {
 	fixture *fixture
-	log     *signer.Signer
+	log     *signinglog.Signer
 	err     error
 }
 
@@ -49,8 +49,8 @@ func (s *fakeSigner) SignStatement(_ chain.PublicKey, message []byte) (chain.Sig
 // newRemoteFixture returns a voter that signs above remoteTip.
 func newRemoteFixture(t *testing.T, protocolVersion uint32) (*fixture, *fakeSigner) {
 	f, signerDisk := newFixture(t, protocolVersion), disk.NewMemory()
-	require.NoError(t, errors.Join(f.voter.Close(), signer.Create(signerDisk)))
-	log, err := signer.Open(signerDisk, f.Env.ChainID, signer.Options{})
+	require.NoError(t, errors.Join(f.voter.Close(), signinglog.Create(signerDisk)))
+	log, err := signinglog.Open(signerDisk, f.Env.ChainID, signinglog.Options{})
 	require.NoError(t, err)
 	remote := &fakeSigner{fixture: f, log: log}
 	f.Env.RemoteSigner = remote

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/signer"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 	"github.com/wickerline/wickerline/internal/storage/waiver"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
@@ -28,7 +28,7 @@ type Config struct {
 	Keys []chain.SigningKey
 	// BootNonce is random and differs on every start.
 	BootNonce uint64
-	Signer    signer.Options
+	Signer    signinglog.Options
 }
 
 // Voter signs for one validator. A message passes two queues, which give the durability order:
@@ -49,8 +49,8 @@ type signingState struct {
 	keys       []chain.SigningKey
 	publicKeys []chain.PublicKey
 	remote     *remoteSession // nil without a remote signer.
-	signer     *signer.Signer
-	sync       *component.LogSync[signer.Sequence]
+	signer     *signinglog.Signer
+	sync       *component.LogSync[signinglog.Sequence]
 	delays     *signingDelays
 	// Rejoin says at which heights this process may sign.
 	Rejoin *Rejoin
@@ -64,19 +64,19 @@ type heightState struct {
 	firstRound int32
 	// openSequence covers the certificate that let this height start, and activeSequence its parent's.
 	// Messages wait for them, which is what bounds the rejoin fence.
-	openSequence, activeSequence store.Sequence
+	openSequence, activeSequence blocklog.Sequence
 }
 
 type queuedMessage struct {
 	component.OwnMessage
 	state           *heightState
-	signingSequence signer.Sequence
+	signingSequence signinglog.Sequence
 }
 
 // Open opens the signing log. The voter signs nothing until Rejoin.StartAttempt has led to a fence.
 func Open(env *component.Environment, fs disk.FS, config Config) (*Voter, error) {
 	config.Signer.IsReplica = env.RemoteSigner != nil
-	log, err := signer.Open(fs, env.GetIncarnation().GetID(), config.Signer)
+	log, err := signinglog.Open(fs, env.GetIncarnation().GetID(), config.Signer)
 	if err != nil {
 		return nil, fmt.Errorf("open signing log: %w", err)
 	}
@@ -86,7 +86,7 @@ func Open(env *component.Environment, fs disk.FS, config Config) (*Voter, error)
 	}
 	waivedHeight = max(waivedHeight, env.GetIncarnation().GetKeptHeight()) // Those votes are in an earlier log.
 	delays := new(signingDelays)
-	sync := &component.LogSync[signer.Sequence]{
+	sync := &component.LogSync[signinglog.Sequence]{
 		Environment: env, Name: "signing log", Sync: log.Sync,
 		BuildEvent: func(duration time.Duration) event.Event {
 			if env.RemoteSigner == nil {
@@ -131,12 +131,12 @@ func (v *Voter) Close() error { return v.signer.Close() }
 func (v *Voter) GetFloor() uint64 { return v.signer.GetFloor() }
 
 // GetLossRecovery returns the recovery of the signing log from read errors.
-func (v *Voter) GetLossRecovery() *signer.LossRecovery { return v.signer.Recovery }
+func (v *Voter) GetLossRecovery() *signinglog.LossRecovery { return v.signer.Recovery }
 
 // RecordBlockLoss records durably, before the rejoin starts, that the key's earlier ballots are not all known, unless
 // loss is empty. With a remote signer they are, whatever this validator's disk has lost. A loss that only read errors
 // have caused ends once no segment is retained.
-func (v *Voter) RecordBlockLoss(loss string, retained store.RetainedSegments) (err error) {
+func (v *Voter) RecordBlockLoss(loss string, retained blocklog.RetainedSegments) (err error) {
 	switch {
 	case v.remote != nil:
 		return nil

@@ -9,8 +9,8 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
-	"github.com/wickerline/wickerline/internal/storage/signer"
-	"github.com/wickerline/wickerline/internal/storage/store"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/component/componenttest"
 	"github.com/wickerline/wickerline/internal/validator/event"
@@ -31,10 +31,10 @@ func newFixture(t *testing.T, protocolVersion uint32) *fixture {
 	epoch, err := f.Genesis.BuildEpoch()
 	require.NoError(t, err)
 	f.View.Epoch, f.View.Epochs = epoch, chain.NewEpochHistory(f.Env.ChainID, epoch)
-	blockLog, err := store.Open(f.Disk, f.Env.ChainID, store.Options{})
+	blockLog, err := blocklog.Open(f.Disk, f.Env.ChainID, blocklog.Options{})
 	require.NoError(t, err)
 	f.table = peers.NewTable(f.Env, blockLog)
-	require.NoError(t, signer.Create(f.Disk))
+	require.NoError(t, signinglog.Create(f.Disk))
 	f.voter, err = Open(f.Env, f.Disk, Config{Keys: []chain.SigningKey{ledgertest.GetConsensusKey(f.Env.Name)}})
 	require.NoError(t, err)
 	f.voter.Rejoin.StartAttempt()
@@ -56,7 +56,7 @@ func (f *fixture) answerRejoin(passedRounds ...int32) []component.SigningChange 
 func (f *fixture) decideThrough(height uint64) {
 	for f.View.Height < height {
 		f.View.Height++
-		f.View.TipSequence = store.Sequence(f.View.Height)
+		f.View.TipSequence = blocklog.Sequence(f.View.Height)
 		f.voter.MoveWindow(f.View)
 		f.voter.Rejoin.Advance(f.View, f.table)
 		f.voter.UpdateSigning(f.View)
@@ -77,7 +77,7 @@ func TestMessageLeavesOnlyAfterWhatMustBeDurableBeforeIt(t *testing.T) {
 	for name, test := range map[string]struct {
 		protocolVersion  uint32
 		message          component.OwnMessage
-		expectedSequence store.Sequence
+		expectedSequence blocklog.Sequence
 	}{
 		"proposal of round 0":     {2, buildMessage(chain.StepPropose, tip+2, 0), tip + 2 - depth},
 		"prevote of round 0":      {2, buildMessage(chain.StepPrevote, tip+depth, 0), tip},

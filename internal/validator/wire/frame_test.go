@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/proof/resultrange"
+	"github.com/wickerline/wickerline/internal/sdk/proof/resultrange"
 )
 
 func buildVote(step chain.Step, round int32, blockHash chain.Hash) chain.Vote {

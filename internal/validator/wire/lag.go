@@ -3,7 +3,7 @@ package wire
 import (
 	"time"
 
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 const (

@@ -1,6 +1,6 @@
 package wire
 
-import "github.com/wickerline/wickerline/internal/codec"
+import "github.com/wickerline/wickerline/internal/encoding/codec"
 
 // TypeOrder belongs to peer protocol 2.
 const TypeOrder Type = 30

@@ -3,7 +3,7 @@ package wire
 import (
 	"slices"
 
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 func init() { registerReader(TypeRelayed, readRelayed) }

@@ -4,7 +4,7 @@ import (
 	"math"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // A validator sends the messages of this file only while its lowest undecided height uses protocol 2.

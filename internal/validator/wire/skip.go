@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/codec"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // Domain tags of the messages that a consensus key signs outside the signing log. Neither kind can conflict with

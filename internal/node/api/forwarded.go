@@ -1,0 +1,68 @@
+package api
+
+import (
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
+	"github.com/wickerline/wickerline/internal/sdk/proof"
+	"github.com/wickerline/wickerline/internal/sdk/proof/resultrange"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+// forwardedResult proves the results of a batch whose block this validator lacks.
+type forwardedResult struct {
+	resultrange.Range
+	// commit is shared by the results that arrived together.
+	commit *[]byte
+}
+
+// ForwardedResults passes the answers to forwarded batches to the calls that wait for them. Its methods do no I/O.
+type ForwardedResults struct{ feed *commitFeed }
+
+// PublishResults takes results that the replica has verified.
+func (f ForwardedResults) PublishResults(message *wire.ForwardResults) {
+	commit, height := new(codec.Encode(message.Commit)), message.Commit.Header.Height
+	f.feed.mutex.Lock()
+	defer f.feed.mutex.Unlock()
+	f.feed.forwardedHeight.Store(max(f.feed.forwardedHeight.Load(), height))
+	for _, result := range message.Results {
+		f.feed.notifyWaiters(batchEvent{
+			batchID: result.BatchID, location: batchLocation{height: height}, forwarded: &forwardedResult{result.Range, commit},
+		})
+	}
+}
+
+// PublishExpiry ends the waits for a batch whose outcome is unknown.
+func (f ForwardedResults) PublishExpiry(batchID chain.Hash) {
+	f.feed.mutex.Lock()
+	defer f.feed.mutex.Unlock()
+	f.feed.notifyWaiters(batchEvent{batchID: batchID})
+}
+
+// isForwarding reports whether batches go to another site, so that this validator's height does not matter for them.
+func (b *Backend) isForwarding() bool {
+	if b.GetCredits == nil {
+		return false
+	}
+	credits := b.GetCredits()
+	return credits != nil && credits.IsForwarding && b.GetStatus().Fork == nil
+}
+
+// buildForwardedResult is buildBatchResult for an event with a forwardedResult.
+func (b *resultBuilder) buildForwardedResult(event batchEvent, summaries []*apiv1.OperationSummary) *apiv1.BatchResult {
+	forwarded := event.forwarded
+	if len(summaries) > 0 {
+		results, _ := resultrange.DecodeResults(forwarded.Results, len(summaries)) // They are verified.
+		for offset, result := range results {
+			position := chain.Position{Height: event.location.height, Index: int(forwarded.FirstIndex) + offset}
+			setSummaryResult(summaries[offset], result, position)
+		}
+	}
+	if b.forwardedCommit != forwarded.commit {
+		b.forwardedCommit, b.forwardedIndex = forwarded.commit, len(b.commits)
+		b.commits = append(b.commits, *forwarded.commit)
+	}
+	resultRange := proof.ConvertRange(forwarded.Range)
+	resultRange.CommitIndex = uint32(b.forwardedIndex)
+	return &apiv1.BatchResult{BatchId: event.batchID[:], Ranges: []*apiv1.ResultRange{resultRange}}
+}

@@ -1,0 +1,59 @@
+package api_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/sdk/proof/resultrange"
+	"github.com/wickerline/wickerline/internal/validator/forwarding"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
+)
+
+func TestValidatorThatForwardsAnswersSubmissionsWithoutTheirBlocks(t *testing.T) {
+	t.Parallel()
+	forwarded := make(chan *chain.Batch, 16)
+	network := apitest.Start(t, apitest.Options{InterceptBatch: func(_ *apitest.Validator, batch *chain.Batch) (bool, error) {
+		forwarded <- batch
+		return true, nil
+	}})
+	validator, config := network.Validators[0], network.GetClientConfig(0)
+	config.Endpoints = config.Endpoints[:1]
+	sdk, service := apitest.NewClient(t, config), newService(t, validator, "", nil)
+	validator.IsCutOff.Store(true)
+	validator.IsNotReady.Store(true)
+	validator.Credits.Store(forwarding.Credits)
+	go func() {
+		for {
+			select {
+			case batch := <-forwarded:
+				for range 20 { // The client's min_height then exceeds the validator's height by far.
+					network.CommitBlock()
+				}
+				block := network.CommitBlock(batch)
+				result := wire.BatchResult{BatchID: batch.ID, Range: resultrange.Build(block, 0, len(batch.Operations))}
+				validator.GetForwarded().PublishResults(&wire.ForwardResults{
+					Commit: block.GetCommit(), Results: []wire.BatchResult{result},
+				})
+			case <-t.Context().Done():
+				return
+			}
+		}
+	}()
+
+	for range 2 {
+		receipt, err := sdk.Submit(t.Context(), apitest.NewTransfer(0, 1))
+		require.NoError(t, err)
+		require.Equal(t, chain.OutcomeSettled, receipt.Result.Outcome)
+	}
+	batch := network.SignBatch(0, apitest.NewTransfer(0, 1))
+	response, err := service.Submit(t.Context(), &apiv1.SubmitRequest{Batch: batch.Encoded})
+	require.NoError(t, err)
+	require.Equal(t, apiv1.State_STATE_COMMITTED, response.GetState())
+	require.Equal(t, "settled", response.GetOperations()[0].GetOutcome())
+	_, err = service.GetAccount(t.Context(), &apiv1.GetAccountRequest{Name: "firm-000/account-0"})
+	requireRefusal(t, err, apiv1.RefusalCode_REFUSAL_CODE_NOT_READY, true)
+}

@@ -1,0 +1,68 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/wickerline/wickerline/internal/storage/ageclock"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/firmhistory"
+	"github.com/wickerline/wickerline/internal/validator/commitlog"
+)
+
+// openPruneHooks opens what pruning waits for. An observer has no accounts, and therefore no history.
+func (n *node) openPruneHooks(directory disk.FS) (hooks commitlog.PruneHooks, err error) {
+	config := n.home.Config
+	if hooks.FindRetentionStart, err = n.openAgeClock(directory); err != nil || config.Observer != nil {
+		return hooks, err
+	}
+	n.history, err = firmhistory.Open(directory, firmhistory.Options{
+		Firm: config.Name, BudgetBytes: config.Storage.HistoryBytes, Logger: n.log,
+		ParticipantBudgetBytes: config.Storage.ParticipantHistoryBytes,
+		ListParticipants: func() []string {
+			rules, _ := n.loop.replica.GetLedger().GetGovernance()
+			return rules.ListSponsored(config.Name)
+		},
+		IsUnconfirmed: func(height uint64) bool {
+			status := n.loop.getStatus()
+			return height <= status.UnconfirmedHeight
+		},
+	})
+	hooks.SaveBlocks = func(blockLog *blocklog.Store, belowHeight uint64) uint64 {
+		return n.history.SaveBlocks(n.loop.ended, blockLog, belowHeight)
+	}
+	return hooks, err
+}
+
+func (n *node) openAgeClock(directory disk.FS) (findRetentionStart func(time.Duration) int64, err error) {
+	monotonic, err := readRawMonotonicClock()
+	if err != nil {
+		return nil, err
+	}
+	clock, err := ageclock.Open(directory, time.Now().UnixMilli(), monotonic)
+	if err != nil {
+		n.log.Warn("the age of the stored blocks now counts by the wall clock alone", "error", err)
+	}
+	return func(retention time.Duration) (startMs int64) {
+		monotonic, err := readRawMonotonicClock()
+		if err == nil {
+			startMs, err = clock.FindRetentionStart(time.Now().UnixMilli(), monotonic, retention)
+		}
+		if err != nil {
+			n.log.Warn("cannot record the age of blocks", "error", err)
+		}
+		return startMs
+	}, nil
+}
+
+// readRawMonotonicClock avoids the monotonic clock of package time, whose rate an NTP daemon adjusts.
+func readRawMonotonicClock() (time.Duration, error) {
+	var reading unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC_RAW, &reading); err != nil {
+		return 0, fmt.Errorf("read CLOCK_MONOTONIC_RAW: %w", err)
+	}
+	return time.Duration(reading.Nano()), nil
+}

@@ -1,0 +1,212 @@
+package transport
+
+import (
+	"errors"
+	"net"
+	"syscall"
+	"time"
+)
+
+// After a link heals, TCP resumes only when its backed-off retransmission timer expires, and then sends
+// the stale data first, with a window and a pacing rate that it learned from the fault. So the mesh
+// watches for peers whose data is not acknowledged, or whose address does not answer, and probes each site
+// that has one with a bare TCP handshake. When a probe returns promptly, a new connection is known to
+// be faster than the old one: the stalled sessions of that site are reset, and its peers are dialed at once.
+// Nothing is reset while the link is slow. See journal/decisions/consensus/silent-links.md.
+const (
+	linkCheckInterval = 250 * time.Millisecond
+	// A connection is stalled or lagging after minStallTime plus two round trips, which covers one retransmission.
+	minStallTime = time.Second
+	// impairedProbeCount consecutive failures mean that the link was down or slow, and not that one packet was lost.
+	impairedProbeCount = 3
+	// healPeriod is how long after an impaired link answers again a lagging session is still blamed on the fault.
+	healPeriod = 3 * time.Second
+	// minLaggingSessionAge keeps a link that is saturated and intermittently fast from being reset repeatedly.
+	minLaggingSessionAge = 5 * time.Second
+)
+
+var errStalled = errors.New("its data was not acknowledged, while a new connection to its site was prompt")
+
+// deliveryState is the kernel's view of what a connection has sent.
+type deliveryState struct {
+	writtenBytes, acknowledgedBytes uint64
+	// isWaitingForLink means that data is outstanding, and not because the receiver has stopped reading.
+	isWaitingForLink bool
+	// isBackedOff means that a retransmission timer has expired since the last acknowledgement.
+	isBackedOff                                  bool
+	minRoundTrip, smoothedRoundTrip, receiveIdle time.Duration
+}
+
+// deliveryHealth is ordered from best to worst.
+type deliveryHealth uint8
+
+const (
+	deliveryHealthy deliveryHealth = iota
+	// deliveryLagging means that data is acknowledged, but long after it was written. The kernel then
+	// has timers and a pacing rate that outlast the fault.
+	deliveryLagging
+	// deliveryStalled means that no data is acknowledged.
+	deliveryStalled
+)
+
+// deliveryTracker derives a connection's health from successive states.
+type deliveryTracker struct {
+	acknowledgedBytes uint64
+	acknowledgedAt    time.Time
+	// markedBytes had been written at markedAt, and are not all acknowledged yet.
+	markedBytes uint64
+	markedAt    time.Time
+}
+
+func (t *deliveryTracker) updateHealth(state deliveryState, now time.Time) deliveryHealth {
+	if !state.isWaitingForLink {
+		*t = deliveryTracker{}
+		return deliveryHealthy
+	}
+	if state.acknowledgedBytes != t.acknowledgedBytes || t.acknowledgedAt.IsZero() {
+		t.acknowledgedBytes, t.acknowledgedAt = state.acknowledgedBytes, now
+	}
+	if state.acknowledgedBytes >= t.markedBytes {
+		t.markedBytes, t.markedAt = state.writtenBytes, now
+	}
+	switch limit := minStallTime + 2*state.minRoundTrip; {
+	case state.isBackedOff && now.Sub(t.acknowledgedAt) >= limit:
+		return deliveryStalled
+	case now.Sub(t.markedAt) >= limit || state.smoothedRoundTrip > congestedRoundTrip:
+		return deliveryLagging
+	}
+	return deliveryHealthy
+}
+
+// checkDelivery returns the health of the session's worse lane, and whether that lane still receives data.
+// Only monitorLinks calls it.
+func (s *session) checkDelivery() (worst deliveryHealth, isReceiving bool) {
+	for _, laneSender := range s.senders {
+		c := laneSender.getConnection()
+		if c == nil || c.remainingChecks.Load() <= 0 {
+			continue
+		}
+		state := readDeliveryState(c.socket.TCPConn)
+		if state.acknowledgedBytes >= state.writtenBytes {
+			c.remainingChecks.Add(-1)
+		}
+		if health := c.delivery.updateHealth(state, time.Now()); health > worst {
+			worst, isReceiving = health, state.receiveIdle < minStallTime
+		}
+	}
+	return worst, isReceiving
+}
+
+// suspect is a peer with an unhealthy session, or with none and an address that does not answer promptly.
+type suspect struct {
+	*peer
+	session     *session
+	health      deliveryHealth
+	isReceiving bool
+}
+
+// findSuspects returns the suspects by the gate of their site.
+func (m *Mesh) findSuspects(now time.Time) map[*dialGate][]suspect {
+	suspects := map[*dialGate][]suspect{}
+	for _, p := range *m.peers.Load() {
+		candidate := suspect{peer: p, session: p.session.Load()}
+		if candidate.session != nil {
+			candidate.health, candidate.isReceiving = candidate.session.checkDelivery()
+		} else if since := p.unansweredSince.Load(); since != nil && now.Sub(*since) > congestedRoundTrip {
+			candidate.health = deliveryStalled
+		}
+		if candidate.health == deliveryHealthy {
+			continue
+		}
+		if gate := p.getRecord().gate; gate != nil {
+			suspects[gate] = append(suspects[gate], candidate)
+		}
+	}
+	return suspects
+}
+
+// chooseProbeTarget prefers a suspect that is known to be alive, and then takes them in turn.
+func chooseProbeTarget(suspects []suspect) *peer {
+	best := suspects[0]
+	for _, s := range suspects[1:] {
+		if s.isReceiving && !best.isReceiving || s.isReceiving == best.isReceiving && s.probedAt.Before(best.probedAt) {
+			best = s
+		}
+	}
+	return best.peer
+}
+
+// probeAddress reports whether the host at address accepts or refuses a connection within congestedRoundTrip.
+func (m *Mesh) probeAddress(address string) (isPrompt bool) {
+	dialer := net.Dialer{Timeout: congestedRoundTrip, KeepAlive: -1}
+	connection, err := m.dialAddress(m.ctx, &dialer, address)
+	if err == nil {
+		_ = connection.Close()
+	}
+	return err == nil || errors.Is(err, syscall.ECONNREFUSED)
+}
+
+type probeResult struct {
+	gate     *dialGate
+	isPrompt bool
+}
+
+// monitorLinks runs until the mesh closes.
+func (m *Mesh) monitorLinks() {
+	ticks, results := time.Tick(linkCheckInterval), make(chan probeResult)
+	failedProbeCounts, healedAt := map[*dialGate]int{}, map[*dialGate]time.Time{}
+	for {
+		select {
+		case <-m.ctx.Done():
+			return
+		case <-ticks:
+			now := time.Now()
+			for gate, suspects := range m.findSuspects(now) {
+				m.startProbe(gate, chooseProbeTarget(suspects), now, results)
+			}
+		case result := <-results:
+			if !result.isPrompt {
+				failedProbeCounts[result.gate]++
+				continue
+			}
+			if failedProbeCounts[result.gate] >= impairedProbeCount {
+				healedAt[result.gate] = time.Now()
+			}
+			delete(failedProbeCounts, result.gate)
+			m.recoverSite(result.gate, time.Since(healedAt[result.gate]) < healPeriod)
+		}
+	}
+}
+
+func (m *Mesh) startProbe(gate *dialGate, target *peer, now time.Time, results chan<- probeResult) {
+	addresses := target.getRecord().addresses
+	if len(addresses) == 0 {
+		return // The peer was just removed.
+	}
+	address := addresses[target.probeCount%len(addresses)]
+	target.probedAt, target.probeCount = now, target.probeCount+1
+	m.goroutines.Go(func() {
+		select {
+		case results <- probeResult{gate, m.probeAddress(address)}:
+		case <-m.ctx.Done():
+		}
+	})
+}
+
+// recoverSite acts on a prompt probe. A lagging session may only lack bandwidth, which a new one would lack
+// too, so it is reset only if the link wasImpaired just before.
+func (m *Mesh) recoverSite(gate *dialGate, wasImpaired bool) {
+	gate.clearCongestion()
+	now := time.Now()
+	for _, s := range m.findSuspects(now)[gate] {
+		if s.session != nil {
+			if s.health == deliveryLagging && (!wasImpaired || now.Sub(s.session.openedAt) < minLaggingSessionAge) {
+				continue
+			}
+			m.counters.sessionsReset.Add(1)
+			s.session.reset(errStalled)
+			s.detachSession(s.session)
+		}
+		s.restartDial()
+	}
+}

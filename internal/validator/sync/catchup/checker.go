@@ -1,0 +1,93 @@
+package catchup
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
+	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/sync/blocksync"
+)
+
+// CheckedBlock is a downloaded block, and the result of checking it against an epoch.
+type CheckedBlock struct {
+	Block  *chain.Block
+	Commit chain.VerifiedCommit
+
+	height  uint64
+	encoded blocksync.Block
+	epoch   *chain.Epoch
+	err     error
+}
+
+func (b *CheckedBlock) checkBlock(env *component.Environment, state *ledger.Ledger) {
+	var blockErr error
+	b.Block, blockErr = codec.Decode(b.encoded.Block, chain.ReadBlock)
+	certificate, certificateErr := codec.Decode(b.encoded.Certificate, chain.ReadCertificate)
+	switch b.err = errors.Join(blockErr, certificateErr); {
+	case b.err != nil:
+	case b.Block.Header.Height != b.height:
+		b.err = fmt.Errorf("block has height %d", b.Block.Header.Height)
+	default:
+		commit := chain.Commit{Header: b.Block.Header, Certificate: certificate}
+		b.Commit, b.err = chain.VerifyCommit(env.GetIncarnation(), b.epoch, commit, env.Verifier)
+		for _, batch := range b.Block.Batches {
+			state.PrepareBatch(batch)
+		}
+	}
+}
+
+// blockChecker decodes downloaded blocks and verifies their certificates off the validator's thread,
+// which meanwhile executes the blocks before them. It is at most two turns ahead.
+type blockChecker struct {
+	env        *component.Environment
+	state      *ledger.Ledger
+	checked    []*CheckedBlock // In height order.
+	isChecking bool
+}
+
+func (c *blockChecker) startJob(view component.View, requests *blocksync.Syncer) {
+	c.checked = slices.DeleteFunc(c.checked, func(b *CheckedBlock) bool { return b.height <= view.Height })
+	if len(c.checked) > 0 && c.checked[0].height != view.Height+1 {
+		c.checked = nil // A rejected block has left a gap.
+	}
+	if c.isChecking || len(c.checked) > BlocksPerTurn {
+		return
+	}
+	var blocks []*CheckedBlock
+	for height := view.Height + uint64(len(c.checked)) + 1; len(blocks) < BlocksPerTurn; height++ {
+		encoded, found := requests.GetBlock(height)
+		if !found {
+			break
+		}
+		blocks = append(blocks, &CheckedBlock{height: height, encoded: encoded, epoch: view.Epochs.GetAt(height)})
+	}
+	if len(blocks) == 0 {
+		return
+	}
+	c.isChecking = true
+	c.env.RunAsync(func() func(component.View) {
+		for _, b := range blocks {
+			b.checkBlock(c.env, c.state)
+		}
+		return func(component.View) { c.checked, c.isChecking = append(c.checked, blocks...), false }
+	})
+}
+
+// takeBlock removes and returns the block after the tip, or nil. Its epoch was a guess if it was beyond
+// the heights in flight, so a block is checked again if that guess was wrong.
+func (c *blockChecker) takeBlock(view component.View) *CheckedBlock {
+	if len(c.checked) == 0 {
+		return nil
+	}
+	next := c.checked[0]
+	c.checked = slices.Delete(c.checked, 0, 1)
+	if next.epoch != view.Epoch {
+		next.epoch = view.Epoch
+		next.checkBlock(c.env, c.state)
+	}
+	return next
+}

@@ -1,0 +1,147 @@
+// Package catchup brings a validator that is behind to its peers' height, and serves those that are
+// behind it. Downloader obtains blocks with their certificates, Snapshots obtains the whole state, and
+// Server answers for both. They run beside consensus; there is no mode to enter or leave.
+package catchup
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/monotonic"
+	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/sync/blocksync"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+const (
+	// gracePeriod is how long consensus may take to reach a peer's height before blocks are requested.
+	gracePeriod = 200 * time.Millisecond
+	// planInterval repeats the search for overdue requests and new sources.
+	planInterval = 100 * time.Millisecond
+	// BlocksPerTurn is how many downloaded blocks the driver decides before it takes other inputs.
+	BlocksPerTurn = 4
+)
+
+// Downloader requests the blocks above the tip, and checks them.
+type Downloader struct {
+	env      *component.Environment
+	peers    *peers.Table
+	requests *blocksync.Syncer
+	checker  blockChecker
+	sharing  siteSharing
+
+	behindSince monotonic.Optional // When a peer first claimed a height above the current tip.
+	nextPlan    time.Duration
+	// lastHeight is the last block that came from a peer. The next one needs no grace period.
+	lastHeight uint64
+}
+
+// NewDownloader returns an idle downloader. rotation makes validators start with different sources.
+func NewDownloader(env *component.Environment, table *peers.Table, state *ledger.Ledger, rotation int) *Downloader {
+	checker := blockChecker{env: env, state: state}
+	return &Downloader{env: env, peers: table, requests: blocksync.New(rotation), checker: checker}
+}
+
+// ForgetPeer drops the request to a peer that has disconnected.
+func (d *Downloader) ForgetPeer(now time.Duration, name string) { d.requests.ForgetPeer(now, name) }
+
+// HandleResponse buffers the requested blocks of response.
+func (d *Downloader) HandleResponse(view component.View, sender *peers.Peer, response *wire.BlocksResponse) {
+	d.env.Emit(event.BlocksReceived{Peer: sender.Name, Height: response.Height, Count: len(response.Blocks)})
+	d.requests.HandleResponse(view.Now, view.Height, sender.Name, response)
+	if response.Height == view.Height+1 && len(response.Blocks) == 0 {
+		sender.RefusedHeight = response.Height
+	}
+	d.nextPlan = view.Now
+}
+
+// RecordDecision takes the height and the size of a new tip, whether it was downloaded or not.
+func (d *Downloader) RecordDecision(height uint64, byteCount int) {
+	d.requests.TipBytes = byteCount
+	d.behindSince.Clear()
+	d.requests.RemoveBlock(height)
+}
+
+// CheckBlocks starts to decode and verify the next downloaded blocks.
+func (d *Downloader) CheckBlocks(view component.View) { d.checker.startJob(view, d.requests) }
+
+// TakeBlock returns the block after the tip with its verified certificate, or nil.
+func (d *Downloader) TakeBlock(view component.View) *CheckedBlock {
+	block := d.checker.takeBlock(view)
+	if block == nil {
+		return nil
+	}
+	d.nextPlan = view.Now
+	d.env.WakeAt(view.Now)
+	if block.err != nil {
+		d.RejectBlock(view.Now, block, block.err)
+		return nil
+	}
+	d.lastHeight = block.height
+	d.env.Emit(event.BlockDownloaded{Height: block.height})
+	return block
+}
+
+// RejectBlock discards block, and all others from its sender.
+func (d *Downloader) RejectBlock(now time.Duration, block *CheckedBlock, cause error) {
+	d.env.Emit(event.DownloadRejected{Peer: block.encoded.Peer, Height: block.height, Err: cause})
+	d.requests.Reject(now, block.encoded.Peer)
+	d.checker.checked = nil
+}
+
+// RequestBlocks sends the requests that are due. isHeld means that consensus has the whole block that is likely to
+// follow the tip. isLocalOnly excludes the sources of other sites.
+func (d *Downloader) RequestBlocks(view component.View, isHeld, isLocalOnly bool) {
+	if d.peers.GetClaimedHeight() <= view.Height {
+		return
+	}
+	behindSince := d.behindSince.SetIfAbsent(view.Now)
+	networkHeight := d.peers.GetNetworkHeight()
+	var delay time.Duration
+	if isHeld || networkHeight <= view.Height+d.env.PipelineDepth && d.lastHeight != view.Height {
+		delay = gracePeriod
+	}
+	if !d.env.HasReached(view.Now, behindSince+delay) || !d.env.HasReached(view.Now, d.nextPlan) {
+		return
+	}
+	d.nextPlan = view.Now + planInterval
+	d.env.WakeAt(d.nextPlan)
+	sources := slices.DeleteFunc(d.selectSources(view), func(source blocksync.Source) bool {
+		return isLocalOnly && d.peers.Mesh.IsRemote(d.peers.FindPeer(source.Peer))
+	})
+	requests := d.requests.PlanRequests(view.Now, view.Height, sources)
+	if !d.peers.IsFarBehind(view) { // Otherwise throughput counts, and copies would reduce it.
+		requests = append(requests, d.requests.PlanHedge(view.Now, view.Height, sources)...)
+	}
+	for _, request := range requests {
+		d.env.Emit(event.BlocksRequested{
+			Peer: request.Peer, Height: request.Message.Height, Count: request.Message.Count,
+			Tip: view.Height, NetworkHeight: networkHeight,
+		})
+		d.env.SendControl(request.Peer, &request.Message)
+	}
+}
+
+func (d *Downloader) selectSources(view component.View) []blocksync.Source {
+	sources := listSources(view, d.peers)
+	if networkHeight := d.peers.GetNetworkHeight(); networkHeight > view.Height && !d.peers.IsFarBehind(view) {
+		for index := range sources { // Otherwise those that claim the most would all be asked first.
+			sources[index].Height = min(sources[index].Height, networkHeight)
+		}
+	}
+	return d.sharing.preferOwnSite(view, d.peers, sources)
+}
+
+func listSources(view component.View, table *peers.Table) (sources []blocksync.Source) {
+	for _, p := range table.ListPeers() {
+		roundTrip := min(table.GetRoundTrip(view, p), 2*peers.SlowRoundTrip)
+		sources = append(sources, blocksync.Source{
+			Peer: p.Name, BaseHeight: p.BaseHeight, Height: p.Height, RoundTrip: roundTrip,
+			IsSlow: roundTrip >= peers.SlowRoundTrip && !table.IsFarBehind(view), // Far behind, a site shares its download.
+		})
+	}
+	return sources
+}

@@ -1,0 +1,188 @@
+package audit
+
+import (
+	"cmp"
+	"crypto/ed25519"
+	"encoding/hex"
+	"errors"
+	"flag"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
+	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
+)
+
+const (
+	// activationDelay is the number of heights from a vote to its protocol.
+	activationDelay = 200
+	// receiptSampleInterval is the share of the receipts that a new verifier checks at the end.
+	receiptSampleInterval = 50
+)
+
+// Without the previous release, the current program replaces it. The chain starts with protocol 4 regardless.
+func TestLiveUpgradeFromProtocolV4KeepsThePromises(t *testing.T) {
+	setFlag(t, "previous-binary", cmp.Or(devnettest.FindReleaseBinary("0.3.0"), devnettest.BuildBinary(t)))
+	setFlag(t, "script", "upgrade-some,kill,downgrade,upgrade,admit,pause+kill,activate+pause,kill")
+	runAudit(t)
+}
+
+func setFlag(t *testing.T, name, value string) {
+	previous := flag.Lookup(name).Value.String()
+	require.NoError(t, flag.Set(name, value))
+	t.Cleanup(func() { require.NoError(t, flag.Set(name, previous)) })
+}
+
+// waitUntilSigning returns once v is ready and signs at the highest height that a client had verified at the call.
+func (a *audit) waitUntilSigning(v *devnet.Validator) {
+	height, c := a.getKnownHeight(), a.getLocalClient(v.Index%len(a.members))
+	assert.Eventually(a.t, func() bool {
+		status, err := c.getNodeStatus(a.t.Context(), v.Index)
+		return err == nil && status.Ready && status.Signing && status.Height >= height
+	}, recoveryTimeout, 20*time.Millisecond, "%s is not signing at height %d", v.Name, height)
+}
+
+// getBinary returns the program that a validator runs after upgradeCount upgrades.
+func getBinary(upgradeCount int) string {
+	if upgradeCount == 0 && *previousBinaryPath != "" {
+		return *previousBinaryPath
+	}
+	return *binaryPath
+}
+
+func (i *injection) upgradeBinaries() {
+	time.Sleep(*faultDuration)
+	i.upgradeCount++
+	i.replaceBinaries(i.targets, i.upgradeCount)
+	for _, v := range i.downValidators {
+		v.SetBinary(getBinary(i.upgradeCount))
+		i.upgradeCounts[v.Index] = i.upgradeCount
+	}
+}
+
+// downgradeBinary returns one of the validators that upgrade-some has upgraded to the program of the others.
+func (i *injection) downgradeBinary() {
+	index := slices.IndexFunc(i.targets, func(v *devnet.Validator) bool {
+		return i.upgradeCounts[v.Index] > i.upgradeCount
+	})
+	if assert.GreaterOrEqual(i.t, index, 0, "downgrade must follow upgrade-some") {
+		i.replaceBinaries(i.targets[index:index+1], i.upgradeCount)
+	}
+}
+
+// replaceBinaries replaces one validator's program after another, after SIGTERM or SIGKILL.
+func (i *injection) replaceBinaries(validators []*devnet.Validator, upgradeCount int) {
+	for _, v := range validators {
+		assert.NoError(i.t, []func() error{v.Stop, v.Kill}[i.random.IntN(2)]())
+		v.SetBinary(getBinary(upgradeCount))
+		i.upgradeCounts[v.Index] = upgradeCount
+		i.startValidator(v, false)
+		i.waitUntilSigning(v)
+		i.sleepUpTo(*faultDuration)
+	}
+}
+
+// activateProtocolV5 runs while batches of version 1 are in flight.
+func (i *injection) activateProtocolV5() {
+	const version = 5
+	i.sendsNoPreconditions.Store(true)
+	var actions []action
+	for _, member := range i.members {
+		actions = append(actions, action{Kind: "declare_protocol", Name: member.Name, Value: version})
+	}
+	i.changeMutex.Lock()
+	height := i.getKnownHeight() + activationDelay
+	i.submitEpochChange(governanceChange{ActivationHeight: height, ProtocolVersion: version},
+		append(actions, action{Kind: "activate_protocol", Value: version, Height: int64(height)}))
+	i.changeMutex.Unlock()
+	i.waitForHeight(height)
+	i.protocolV5Height.Store(height)
+}
+
+func (a *audit) getCandidate() *devnet.Validator { return a.network.Validators[len(a.validators)] }
+
+// admitCandidate adds a validator that starts with an empty disk. It takes no part in the load and the other faults.
+func (i *injection) admitCandidate() {
+	i.changeMutex.Lock()
+	defer i.changeMutex.Unlock()
+	v := i.getCandidate()
+	consensusKey, err := readKeyFile(getConsensusKeyPath(v))
+	if !assert.NoError(i.t, err) {
+		return
+	}
+	seed := v.PaymentKey.GetSeed()
+	paymentKey, publicKey := ed25519.NewKeyFromSeed(seed[:]), getPublicKey(consensusKey)
+	change := governanceChange{NewKey: publicKey[:], Admitted: firm{v.Name, 1, hex.EncodeToString(publicKey[:])}}
+	i.startValidator(v, false)
+	i.waitForHeight(i.submitEpochChange(change, []action{{Kind: "admit_firm", Name: v.Name, Site: v.Site, Stake: 1,
+		ConsensusKey: publicKey, PeerAddress: v.PeerAddress, PaymentKeys: []hash{getPublicKey(paymentKey)}}},
+		consensusKey, paymentKey))
+	i.waitUntilSigning(v)
+}
+
+// removeCandidate leaves the removed validator running, with its published address, as a source of stale answers.
+func (i *injection) removeCandidate() {
+	i.changeMutex.Lock()
+	defer i.changeMutex.Unlock()
+	i.waitForHeight(i.submitEpochChange(governanceChange{IsRemoval: true},
+		[]action{{Kind: "remove_firm", Name: i.getCandidate().Name}}))
+}
+
+// saveReceipt keeps a sample of the receipts.
+func (a *audit) saveReceipt(receipt *client.Receipt) {
+	a.update(func(r *record) {
+		if len(r.Submissions)%receiptSampleInterval == 0 {
+			a.savedReceipts = append(a.savedReceipts, receipt)
+		}
+	})
+}
+
+// verifySavedReceipts exports the receipts, and verifies the files offline, newest first, from the genesis file.
+func (a *audit) verifySavedReceipts() {
+	genesis, err := client.ReadGenesis(a.network.GetGenesisPath())
+	require.NoError(a.t, err)
+	verifier, err := client.NewVerifier(genesis)
+	require.NoError(a.t, err)
+	for index := len(a.savedReceipts) - 1; index >= 0; index-- {
+		saved := a.savedReceipts[index]
+		file, err := a.network.Verifier.ExportReceipt(saved)
+		require.NoError(a.t, err)
+		imported, err := verifier.ImportReceipt(file)
+		if errors.Is(err, client.ErrRetiredKeys) {
+			imported, err = verifier.ImportReceipt(a.exportConfirmedReceipt(saved))
+		}
+		require.NoError(a.t, err, "receipt of %s %q at height %d",
+			saved.Signer, saved.Operation.ID, saved.Commit.Header.Height)
+		require.Equal(a.t, convertReceipt(saved), convertReceipt(imported))
+	}
+	a.logEvent("%d saved receipts verify from the genesis file", len(a.savedReceipts))
+}
+
+// exportConfirmedReceipt returns the file that "receipt confirm" prints.
+func (a *audit) exportConfirmedReceipt(saved *client.Receipt) []byte {
+	var confirmed *client.Receipt
+	require.NoError(a.t, retryFinalRead(a.t.Context(), func() (err error) {
+		confirmed, err = client.ConfirmReceipt(a.t.Context(), a.clients[a.members[0].Name].sdk, saved)
+		return err
+	}))
+	file, err := a.network.Verifier.ExportReceipt(confirmed)
+	require.NoError(a.t, err)
+	return file
+}
+
+// findLongestBlockGap returns the longest time between two blocks, until the last epoch has filled the pipeline.
+func findLongestBlockGap(r *record) (gap time.Duration) {
+	lastHeight := uint64(len(r.Chain))
+	if len(r.Epochs) > 0 {
+		lastHeight = min(lastHeight, r.Epochs[len(r.Epochs)-1].StartHeight+r.Genesis.PipelineDepth)
+	}
+	for index := 1; index < int(lastHeight); index++ {
+		gap = max(gap, time.Duration(r.Chain[index].TimeMs-r.Chain[index-1].TimeMs)*time.Millisecond)
+	}
+	return gap
+}
