@@ -6,22 +6,22 @@ RELEASED_API := proto/released-api.binpb
 CONCURRENT_PACKAGES := ./client/... ./internal/node/... ./internal/remotesigner ./internal/storage/... ./internal/ledger/... ./internal/backoffice/... \
 	./internal/gateway
 
-.PHONY: build test-short test test-latency test-race download-tools lint generate check-generated check-api check-platforms release ci
+.PHONY: build test test-e2e test-latency test-race download-tools lint generate check-generated check-api check-platforms release ci
 
 build:
 	go build -o bin/ ./cmd/...
 
-test-short:
-	go test -short ./...
-
 test:
-	go test -count=1 -timeout 60m ./...
+	go test ./...
+
+test-e2e:
+	go test -tags e2e -count=1 -timeout 60m ./...
 
 test-latency:
-	go test -count=1 -timeout 60m ./test/simulation/latency -parallel 64 -seeds 8
+	go test -count=1 -timeout 60m -tags e2e ./test/simulation/latency -parallel 64 -seeds 8
 
 test-race:
-	go test -count=1 -short -race $(CONCURRENT_PACKAGES)
+	go test -count=1 -race -timeout 60m $(CONCURRENT_PACKAGES)
 	go test -count=1 -race -run Concurrent ./internal/ledger
 	go test -count=1 -race -run EveryKindOfRestart ./test/e2e/restarts
 
@@ -30,7 +30,7 @@ download-tools:
 
 lint:
 	go mod tidy -diff
-	go vet ./...
+	go vet -tags e2e ./...
 	$(GOLANGCI_LINT) run --allow-parallel-runners ./...
 
 generate:

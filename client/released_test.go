@@ -6,13 +6,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/testbed/testtier"
 )
 
 // testdata/released holds the examples of release 0.1.0, and a use of each documented name of its SDK.
 func TestProgramsWrittenForTheReleasedSDKStillCompile(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the test runs the compiler")
-	}
+	testtier.SkipIfQuick(t, "the test runs the compiler")
 	t.Parallel()
 	directories, err := filepath.Glob("testdata/released/*")
 	require.NoError(t, err)

@@ -16,6 +16,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/testbed/testtier"
 )
 
 var smallOptions = Options{SegmentRecords: 10, CheckpointOperations: 25}
@@ -201,9 +202,7 @@ func TestDiskUseIsBoundedByTheRetention(t *testing.T) {
 }
 
 func TestConcurrentReadersSeeCommittedStateDuringCheckpoints(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the test keeps every core busy for seconds")
-	}
+	testtier.SkipIfQuick(t, "the test keeps every core busy for seconds")
 	directory, err := disk.OpenDirectory(t.TempDir())
 	require.NoError(t, err)
 	defer directory.Close()

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/testbed/testtier"
 )
 
 const (
@@ -53,9 +55,7 @@ func TestAKilledProcessLeavesEveryFinishedCommitAndNoPartOfAnother(t *testing.T)
 	if path := os.Getenv(writerPathVariable); path != "" {
 		runWriter(t, path)
 	}
-	if testing.Short() {
-		t.Skip("the test runs real processes")
-	}
+	testtier.SkipIfQuick(t, "the test runs real processes")
 	path := filepath.Join(t.TempDir(), "file")
 	model := map[string]string{}
 	modelCount := 0

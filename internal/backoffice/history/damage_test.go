@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/testbed/testtier"
 )
 
 // runQueries returns the answers of the index at path to every kind of query.
@@ -50,9 +51,7 @@ func (f *fixture) runQueries(path string, period Period) (answers string, err er
 }
 
 func TestAFlippedBitGivesAnErrorOrTheSameAnswers(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the test opens the index once for each of many bits")
-	}
+	testtier.SkipIfQuick(t, "the test opens the index once for each of many bits")
 	f := startFixture(t)
 	f.commit(0, newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"))
 	var blockTimesMs []int64

@@ -25,6 +25,7 @@ import (
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
 	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/testbed/testtier"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
@@ -127,9 +128,7 @@ func replacePaymentKey(t *testing.T, network *apitest.Network, signer string) *c
 }
 
 func TestAnIdleStreamOfARevokedKeyReleasesItsSignersSlots(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the test waits for the revocation check")
-	}
+	testtier.SkipIfQuick(t, "the test waits for the revocation check")
 	t.Parallel()
 	network := startTLSNetwork(t, api.Limits{Connections: 1, ConcurrentRequests: 1})
 	stream, err := newFirmService(t, network, 1).SubmitStream(t.Context())

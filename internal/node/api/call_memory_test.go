@@ -19,6 +19,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/node/api"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/testbed/testtier"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
@@ -53,9 +54,7 @@ func TestUnfinishedRequestsOfManyFirmsHoldBoundedMemoryAndExcludeNobody(t *testi
 
 // This test measures the process's heap, so it does not run in parallel.
 func TestUnreadEntriesOfManyFirmsHoldBoundedMemory(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the test waits for several seconds of timeouts")
-	}
+	testtier.SkipIfQuick(t, "the test waits for several seconds of timeouts")
 	const slowFirmCount, requestCount, maxAddedBytes = 8, 16, 192 << 20
 	network := apitest.Start(t, apitest.Options{FirmCount: slowFirmCount, Config: api.Config{RequireTLS: true}})
 	large := apitest.NewTransfer(0, 1)
@@ -83,9 +82,7 @@ func TestUnreadEntriesOfManyFirmsHoldBoundedMemory(t *testing.T) {
 }
 
 func TestConnectionClosesAfterABodyTimesOut(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the test waits for the read timeout")
-	}
+	testtier.SkipIfQuick(t, "the test waits for the read timeout")
 	t.Parallel()
 	connection, err := net.Dial("tcp", apitest.Start(t, apitest.Options{}).Validators[0].GetAddress())
 	require.NoError(t, err)

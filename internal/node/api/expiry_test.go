@@ -15,13 +15,12 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/node/api"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/testbed/testtier"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
 func TestStreamsEndWithTheirDelegatedCertificate(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the test waits for a certificate to expire")
-	}
+	testtier.SkipIfQuick(t, "the test waits for a certificate to expire")
 	t.Parallel()
 	network := startTLSNetwork(t, api.Limits{})
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)

@@ -14,14 +14,13 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/node/api"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/testbed/testtier"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
 // This test measures the process's heap, so it does not run in parallel.
 func TestUnreadBlocksOfManyFirmsHoldBoundedMemoryAndExcludeNobody(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the test waits for several seconds of timeouts")
-	}
+	testtier.SkipIfQuick(t, "the test waits for several seconds of timeouts")
 	const slowFirmCount, subscriptionCount, maxAddedBytes = 12, 16, 192 << 20
 	network := apitest.Start(t, apitest.Options{FirmCount: slowFirmCount + 1, Config: api.Config{RequireTLS: true}})
 	large := apitest.NewTransfer(0, 1)

@@ -13,6 +13,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/node/api"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/testbed/testtier"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
@@ -41,9 +42,7 @@ func (b throttledBody) Read(buffer []byte) (int, error) {
 }
 
 func TestBlockOutlastsTheWriteTimeoutOnlyWhileItIsRead(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the test waits for the write timeout")
-	}
+	testtier.SkipIfQuick(t, "the test waits for the write timeout")
 	t.Parallel()
 	network := startTLSNetwork(t, api.Limits{})
 	large := apitest.NewTransfer(0, 1)

@@ -16,6 +16,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/node/api"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/testbed/testtier"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
@@ -71,9 +72,7 @@ func TestUnreadSmallResponsesAndRefusalsCountTowardTheMemoryLimit(t *testing.T) 
 }
 
 func TestUnreadSmallResponseEndsItsConnectionAfterTheTimeout(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the test waits for the write timeout")
-	}
+	testtier.SkipIfQuick(t, "the test waits for the write timeout")
 	t.Parallel()
 	network := startTLSNetwork(t, api.Limits{Connections: 1})
 	require.Len(t, startUnreadCalls(t, network, 1), 1)

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/testbed/testtier"
 	"github.com/wickerline/wickerline/internal/testbed/wan"
 )
 
@@ -123,9 +124,7 @@ func (l *emulatedLink) countResets() (count uint64) {
 }
 
 func TestStalledSessionsAreReplacedAfterAHealAndNotBefore(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the test waits for TCP to back off")
-	}
+	testtier.SkipIfQuick(t, "the test waits for TCP to back off")
 	link := startEmulatedLink(t, 4, 20, 150)
 	link.changeLink(wan.ActionCut, 0)
 	waitUntil(t, "a connection has backed off to a timeout of seconds", func() bool {

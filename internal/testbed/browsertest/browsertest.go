@@ -15,6 +15,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/testbed/testtier"
 )
 
 // Viewport widths in CSS pixels.
@@ -71,7 +73,7 @@ var resultPattern = regexp.MustCompile(`(?s)<pre>(.+?)</pre>`)
 // RenderPage returns the document that handler serves at "/", after 2.5 s of the browser's time in a viewport of
 // width. The first button gets the keyboard focus after 1.2 s, and the element that has it at the end is marked with
 // data-focused. It fails the test if any text is below minFontSize or minContrast, or if any content needs horizontal
-// scrolling outside a region that declares this by a tabindex. It skips the test under -short or without a browser.
+// scrolling outside a region that declares this by a tabindex. It skips the test in the quick tier or without a browser.
 func RenderPage(t testing.TB, handler http.Handler, width int) string {
 	t.Helper()
 	browser := FindBrowser(t)
@@ -112,12 +114,10 @@ func RenderPage(t testing.TB, handler http.Handler, width int) string {
 	return page.HTML
 }
 
-// FindBrowser returns the path of Chromium. It skips the test under -short or without one.
+// FindBrowser returns the path of Chromium. It skips the test in the quick tier or without one.
 func FindBrowser(t testing.TB) string {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("the test runs a browser")
-	}
+	testtier.SkipIfQuick(t, "the test runs a browser")
 	names := []string{"chromium", "chromium-browser", "google-chrome"}
 	for _, name := range names {
 		if path, err := exec.LookPath(name); err == nil {

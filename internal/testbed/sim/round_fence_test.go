@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/testbed/testtier"
 	"github.com/wickerline/wickerline/internal/testbed/wan"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/wire"
@@ -136,9 +137,7 @@ func TestCommitsResumeSoonAfterAPowerLossOnAllValidators(t *testing.T) {
 }
 
 func TestCommitsResumeSoonAfterAPowerLossOn120ValidatorsOfTheReferenceNetwork(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it simulates 120 validators")
-	}
+	testtier.SkipIfQuick(t, "it simulates 120 validators")
 	t.Parallel()
 	topology, err := wan.LoadTopology("reference")
 	require.NoError(t, err)

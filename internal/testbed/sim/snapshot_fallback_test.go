@@ -13,6 +13,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/testbed/testtier"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
@@ -140,7 +141,7 @@ func TestPowerLossAtEveryWriteOfASnapshotOfAHeightInFlight(t *testing.T) {
 		require.False(t, holder.process.replica.GetStatus().IsSigningLogLost, "after %d writes", writeCount)
 		s.machines[3].start()
 		s.waitForBlocks(1, time.Minute)
-		if testing.Short() {
+		if testtier.IsQuick() {
 			writeCount += 7
 		}
 	}

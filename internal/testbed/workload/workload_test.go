@@ -14,6 +14,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/chain/encryption"
 	"github.com/wickerline/wickerline/internal/encoding/codec"
+	"github.com/wickerline/wickerline/internal/testbed/testtier"
 	"github.com/wickerline/wickerline/internal/testbed/wan"
 )
 
@@ -83,9 +84,7 @@ func TestBurstQuadruplesTheRateWithHalfFromOneFirm(t *testing.T) {
 }
 
 func TestEveryScenarioIsSeededAndSurvivesWriteAndRead(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the test generates every scenario")
-	}
+	testtier.SkipIfQuick(t, "the test generates every scenario")
 	expected := map[string]struct{ durationMs, faultCount int }{
 		"steady": {60_000, 0}, "burst": {50_000, 0}, "restarts": {110_000, 90}, "restarts-together": {70_000, 90},
 		"crawl-site": {160_000, 3}, "crawl-link": {160_000, 3}, "lossy": {100_000, 45}, "partition": {160_000, 18},

@@ -18,6 +18,7 @@ import (
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/node/monitor"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
+	"github.com/wickerline/wickerline/internal/testbed/testtier"
 	"github.com/wickerline/wickerline/internal/testbed/wan"
 )
 
@@ -40,12 +41,10 @@ var buildOnce = sync.OnceValues(func() (string, error) {
 })
 
 // BuildBinary returns the path of the wickerline program, built from the current source. It skips the
-// test under -short, and so does every helper here that starts a process.
+// test in the quick tier, and so does every helper here that starts a process.
 func BuildBinary(t testing.TB) string {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("the test runs real processes")
-	}
+	testtier.SkipIfQuick(t, "the test runs real processes")
 	if isRaceEnabled() {
 		return buildWithRaceDetector(t)
 	}

@@ -1,0 +1,5 @@
+//go:build !e2e
+
+package testtier
+
+const hasE2ETag = false
