@@ -1,11 +1,17 @@
 # Journal
 
-One entry per design decision or bug: the problem, the options with their numbers, and what failed. Figures are as measured at
-the time; [docs/performance.md](../docs/performance.md) has the current ones.
+The journal has one entry for each design decision or bug: the problem, the options with their numbers, and what failed.
+An entry describes the code and the figures of its time. The [manual](../docs/README.md) describes the present product, and
+[performance](../docs/performance.md) has the current figures.
+
+Each table below lists one directory. Decisions are in reading order, and bugs in alphabetical order.
+
+## Decisions
+
+### Consensus and latency
 
 | Entry | Question |
 |---|---|
-| **Consensus and latency** | |
 | [baseline](decisions/consensus/baseline.md) | Where did the time go in the first working version? |
 | [consensus-core](decisions/consensus/consensus-core.md) | How are the rules structured, and how many heights are in flight? |
 | [pacing](decisions/consensus/pacing.md) | When should the next block be proposed? |
@@ -53,7 +59,13 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [mechanism-ablation](decisions/consensus/mechanism-ablation.md) | What is each remaining mechanism worth, and why did the code not get shorter? |
 | [own-signature-code](decisions/consensus/own-signature-code.md) | Do raw system calls and our own signature assembly gain over 10% on separate machines? |
 | [replica-split](decisions/consensus/replica-split.md) | How was the validator split into components with its behaviour unchanged? |
-| **Storage and ledger** | |
+| [unknown-peers](decisions/consensus/unknown-peers.md) | How does a validator that knows no running firm find one? |
+| [catch-up-without-modes](decisions/consensus/catch-up-without-modes.md) | Which of the mechanisms of block and snapshot downloads earn their constants? |
+
+### Storage and ledger
+
+| Entry | Question |
+|---|---|
 | [sizing](decisions/storage/sizing.md) | What do large ledgers and a flooding member cost in memory, disk and time? |
 | [log-format](decisions/storage/log-format.md) | How does recovery tell a torn tail from damage? |
 | [restored-signing-log](decisions/storage/restored-signing-log.md) | How is a signing log from a backup recognized? |
@@ -73,7 +85,11 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [self-repair](decisions/storage/self-repair.md) | Where do blocks go that replace damaged ones, and how are they verified? |
 | [snapshots](decisions/storage/snapshots.md) | How does a validator get the state from untrusted peers? |
 | [snapshots-near-the-tip](decisions/storage/snapshots-near-the-tip.md) | How does a snapshot keep the blocks that a stalled chain needs? |
-| **Clients and operations** | |
+
+### Clients and operations
+
+| Entry | Question |
+|---|---|
 | [api-access](decisions/clients/api-access.md) | How are members authenticated without an authority? |
 | [stock-tls](decisions/clients/stock-tls.md) | How do TLS libraries without Ed25519 authenticate a validator, and themselves? |
 | [api-cost](decisions/clients/api-cost.md) | What do the API and the SDK cost per transfer? |
@@ -112,321 +128,8 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [endpoint-pool](decisions/clients/endpoint-pool.md) | How does a client rank its endpoints, and get past a failed one? |
 | [retry-storm](decisions/clients/retry-storm.md) | How does a retry add no work? |
 | [status-lookups](decisions/clients/status-lookups.md) | What does a status lookup in an old block cost? |
-| **Testing and measuring** | |
-| [simulator](decisions/testing/simulator.md) | What does the simulator model, and what did it find? |
-| [feature-swarm](decisions/testing/feature-swarm.md) | How do random seeds reach faults that need several features at once? |
-| [strategy-sweep](decisions/testing/strategy-sweep.md) | Which strategies of faulty members still exceed their limits? |
-| [figures-before-0.3.0](decisions/testing/figures-before-0.3.0.md) | What do separate machines show of the new data path, an upgrade, power loss and a long run? |
-| [unknown-peers](decisions/testing/unknown-peers.md) | How does a validator that knows no running firm find one? |
-| [latency-simulator](decisions/testing/latency-simulator.md) | How well does simulated latency match real processes, and at what cost? |
-| [event-loop-timer](decisions/testing/event-loop-timer.md) | Why did a restarted quorum sleep, and how is the real event loop tested? |
-| [formal-model](decisions/testing/formal-model.md) | What can be checked exhaustively? |
-| [promise-audit](decisions/testing/promise-audit.md) | What did the black-box audit of the guarantees find? |
-| [protocol-5-from-outside](decisions/testing/protocol-5-from-outside.md) | Does protocol 5 answer wrongly on real processes, and what became of the reproductions of 0.3.0's bugs? |
-| [release-faults](decisions/testing/release-faults.md) | Do the regression tests fail on the release that had the fault? |
-| [review](decisions/testing/review.md) | What did two reads of the changes since release 0.1.0 find? |
-| [second-reading](decisions/testing/second-reading.md) | Are the unread consensus changes safe, and are the changed tests as strict? |
-| [maintainer-read](decisions/testing/maintainer-read.md) | What did a read of the validator, storage, server and simulator before 0.3.0 find? |
-| [library-assumptions](decisions/testing/library-assumptions.md) | Do the kernel and the libraries promise what safety needs? |
-| [separate-machine-faults](decisions/testing/separate-machine-faults.md) | Do receipts survive real power loss and replaced machines? |
-| [benchmark-design](decisions/testing/benchmark-design.md) | How does the benchmark load, observe and audit a network? |
-| [link-emulator](decisions/testing/link-emulator.md) | How are six sites emulated on one machine? |
-| [figures-before-0.2.0](decisions/testing/figures-before-0.2.0.md) | What did faults, high rates and an upgrade cost before the present data path? |
-| [shared-machine](decisions/testing/shared-machine.md) | How do 120 validators share 32 cores? |
-| [catch-up-on-one-machine](decisions/testing/catch-up-on-one-machine.md) | How do resumed validators catch up without taking the others' cores? |
-| [catch-up-without-modes](decisions/testing/catch-up-without-modes.md) | Which of the mechanisms of block and snapshot downloads earn their constants? |
-| [cpu](decisions/testing/cpu.md) | Where does a validator's CPU go at a low rate, and what keeps an overload from growing? |
-| [one-machine-scenarios](decisions/testing/one-machine-scenarios.md) | What did it take for every scenario to pass with 120 validators on one machine? |
-| [launcher-settings](decisions/testing/launcher-settings.md) | What does the launcher set for validators that share cores, and what does it gain? |
-| **Bugs** | |
-| [abandoned-snapshot-above-through-height](bugs/forks/abandoned-snapshot-above-through-height.md) | A snapshot of the abandoned branch was installed above the resolved heights |
-| [abandoned-stream-occupies-link](bugs/clients/abandoned-stream-occupies-link.md) | An abandoned Go stream occupied a slow link |
-| [abandoned-temporary-files](bugs/payments/abandoned-temporary-files.md) | Killed commands left temporary files, and a new profile was not synced |
-| [abandoned-validator-stops-kept-observer](bugs/forks/abandoned-validator-stops-kept-observer.md) | A validator of the abandoned branch stopped an observer of the kept branch |
-| [abandoned-validator-with-rotated-key-never-stops](bugs/forks/abandoned-validator-with-rotated-key-never-stops.md) | A validator that rotated its key on the abandoned branch reported no fork |
-| [accepted-long-hold-cannot-be-returned](bugs/payments/accepted-long-hold-cannot-be-returned.md) | A hold that had just been accepted could not be returned by file |
-| [account-list-misstates-height](bugs/consensus/account-list-misstates-height.md) | A page of accounts had several heights |
-| [action-column-is-ignored](bugs/payments/action-column-is-ignored.md) | A row with `cancel` under `action` was paid |
-| [action-column-misses-inflected-values](bugs/payments/action-column-misses-inflected-values.md) | Rows with `deleted` or `do not send` under `action` were paid |
-| [added-txid-of-public-payment-unrecorded](bugs/payments/added-txid-of-public-payment-unrecorded.md) | A TxId that was added to a public payment was paid again |
-| [admin-host-name-refuses-commands](bugs/operations/admin-host-name-refuses-commands.md) | A host name in the admin address locked out the operator's commands |
-| [api-waits](bugs/consensus/api-waits.md) | Submissions that waited too long |
-| [applied-change-reported-rejected](bugs/payments/applied-change-reported-rejected.md) | An applied change was reported as rejected |
-| [approval-not-given-is-paid](bugs/payments/approval-not-given-is-paid.md) | A row with `Not given` under `approval_decision` was paid |
-| [archive-fills-gap-from-other-branch](bugs/forks/archive-fills-gap-from-other-branch.md) | An archive filled its gap with the blocks of another branch |
-| [archive-gap-hides-earlier-blocks](bugs/storage/archive-gap-hides-earlier-blocks.md) | An epoch that started in an archive's gap hid every earlier block |
-| [archive-gap-not-filled-from-below](bugs/storage/archive-gap-not-filled-from-below.md) | An archive fetched nothing of a gap whose last block was lost |
-| [archive-refetches-blocks-forever](bugs/storage/archive-refetches-blocks-forever.md) | A new archive fetched the same blocks forever, and a damaged range needed its last block |
-| [archive-revives-abandoned-branch](bugs/forks/archive-revives-abandoned-branch.md) | One validator moved the network back to an abandoned branch |
-| [archive-serves-abandoned-blocks-permanently](bugs/forks/archive-serves-abandoned-blocks-permanently.md) | An archive on the kept branch permanently served abandoned blocks |
-| [archive-snapshot-before-adoption-halts-chain](bugs/storage/archive-snapshot-before-adoption-halts-chain.md) | An archive that takes a snapshot before it adopts a resolution stops every validator |
-| [backdated-copy-binds-other-rows](bugs/payments/backdated-copy-binds-other-rows.md) | A row's conflict under protocol 1 also rejected its reissue |
-| [backlog-of-hold-answers](bugs/payments/backlog-of-hold-answers.md) | A read for each unopened hold delayed a backlog |
-| [block-time-ahead](bugs/consensus/block-time-ahead.md) | A block time in the future stopped payments and passed for fresh |
-| [blocked-log-prevents-exit](bugs/storage/blocked-log-prevents-exit.md) | A failed validator with a blocked log never exited |
-| [btree-lost-headers](bugs/storage/btree-lost-headers.md) | An index or journal lost a commit with both headers |
-| [byte-order-mark-garbles-names](bugs/payments/byte-order-mark-garbles-names.md) | XML was decoded twice, and ordinary files were refused |
-| [cancel-of-released-hold-says-settled](bugs/payments/cancel-of-released-hold-says-settled.md) | A cancel of a released hold said `settled` |
-| [cancel-over-quota-blocks-transfers](bugs/payments/cancel-over-quota-blocks-transfers.md) | A cancel over its quota stopped a client's transfers |
-| [cancel-waits-for-every-endpoint](bugs/clients/cancel-waits-for-every-endpoint.md) | A cancel waited for every endpoint |
-| [change-of-previous-release-reported-rejected](bugs/payments/change-of-previous-release-reported-rejected.md) | An earlier release's applied change was reported as rejected |
-| [changes-before-an-activation](bugs/operations/changes-before-an-activation.md) | Changes in the last heights before an activation |
-| [check-denies-applied-change](bugs/operations/check-denies-applied-change.md) | `governance check` did not confirm an applied change |
-| [client-deadlines](bugs/clients/client-deadlines.md) | Calls that ended after or before their timeout |
-| [client-endpoints](bugs/clients/client-endpoints.md) | Endpoints that a client kept, or lost, for too long |
-| [clock-jump-prunes-history](bugs/payments/clock-jump-prunes-history.md) | Five seconds of a wrong year pruned the retained blocks |
-| [column-exemptions-pay-deferred-rows](bugs/payments/column-exemptions-pay-deferred-rows.md) | Column exemptions paid deferred rows |
-| [command-outcomes](bugs/consensus/command-outcomes.md) | Commands that took an unknown state for a known one |
-| [compromised-key-runbook-stalls-chain](bugs/operations/compromised-key-runbook-stalls-chain.md) | The runbook for a stolen consensus key overwrote a key that the chain still needed |
-| [concurrent-answer-imports-both-unmarked](bugs/payments/concurrent-answer-imports-both-unmarked.md) | Two imports of one pacs.002 both reported that they had ended the hold |
-| [conflict-and-reissue](bugs/payments/conflict-and-reissue.md) | A conflict turned into the result of its reissue |
-| [corrected-export-hides-public-payment](bugs/payments/corrected-export-hides-public-payment.md) | A corrected export hid a public payment |
-| [corrected-public-row-cannot-be-reissued](bugs/payments/corrected-public-row-cannot-be-reissued.md) | A corrected public row kept its conflict under a new ID |
-| [crash-before-the-end-of-a-snapshot-wait](bugs/storage/crash-before-the-end-of-a-snapshot-wait.md) | A crash after a snapshot left the blocks of an unknown branch |
-| [crash-loop-fires-no-alert](bugs/operations/crash-loop-fires-no-alert.md) | A validator in a crash loop fired no alert |
-| [csv-row-repeats-public-payment](bugs/payments/csv-row-repeats-public-payment.md) | A CSV row repeated a public payment before protocol 3 |
-| [damage-keeps-blocks](bugs/storage/damage-keeps-blocks.md) | One damaged frame deleted all later blocks, or all blocks |
-| [damaged-block-below-a-gap](bugs/storage/damaged-block-below-a-gap.md) | A damaged block directly below an unfillable gap was never repaired |
-| [damaged-epoch-start-hides-earlier-blocks](bugs/storage/damaged-epoch-start-hides-earlier-blocks.md) | A damaged first block of the current epoch hid every earlier block |
-| [damaged-extent-index](bugs/payments/damaged-extent-index.md) | One flipped bit in an extent hid all of its intact blocks |
-| [damaged-first-frame-lowers-base](bugs/storage/damaged-first-frame-lowers-base.md) | Damage to the first segment's first frame made pruned blocks look damaged |
-| [damaged-id-part-never-repaired](bugs/storage/damaged-id-part-never-repaired.md) | A damaged ID segment invalidated every snapshot of its validator |
-| [damaged-parts-are-reused](bugs/storage/damaged-parts-are-reused.md) | Each damaged part that a snapshot reused cost one exit |
-| [data-verify-false-alarms](bugs/consensus/data-verify-false-alarms.md) | `data verify` failed on intact directories |
-| [diagnose-counts-waiting-process-as-voting](bugs/operations/diagnose-counts-waiting-process-as-voting.md) | `diagnose` counted a process that waits below its signer's height as voting |
-| [duplicate-self-not-reported](bugs/consensus/duplicate-self-not-reported.md) | A validator that had seen a duplicate's vote did not report `duplicate_self` |
-| [earlier-public-return-answers-for-second](bugs/payments/earlier-public-return-answers-for-second.md) | An earlier release's public return answered for a second one |
-| [earlier-release-ready-on-abandoned-branch](bugs/forks/earlier-release-ready-on-abandoned-branch.md) | A validator of an earlier release was ready on the abandoned branch |
-| [elapsed-time-column-invalidates-file](bugs/payments/elapsed-time-column-invalidates-file.md) | A column with a measured duration made a file invalid |
-| [empty-standby-prolongs-stall](bugs/signer/empty-standby-prolongs-stall.md) | An empty standby prolongs a stall |
-| [ended-epoch-misstates-older-operation](bugs/consensus/ended-epoch-misstates-older-operation.md) | Keys of an ended epoch misstated an older operation |
-| [evidence-masks-unknown-branch](bugs/forks/evidence-masks-unknown-branch.md) | A validator on an unknown branch announced the resolution once it had evidence |
-| [excused-faults](bugs/consensus/excused-faults.md) | Checks that excused a fault |
-| [expired-certificate-keeps-stream](bugs/clients/expired-certificate-keeps-stream.md) | A stream outlived its client certificate |
-| [export-dated-ahead-pays-public-twice](bugs/payments/export-dated-ahead-pays-public-twice.md) | A corrected public export with a future creation time was paid again |
-| [exports-of-damaged-parts-stop-chain](bugs/storage/exports-of-damaged-parts-stop-chain.md) | Exports that found damaged ID segments stopped the chain |
-| [failover-stalls](bugs/consensus/failover-stalls.md) | Stalls after a failover that the simulator excused |
-| [final-results](bugs/consensus/final-results.md) | Final results of an import |
-| [flaky-tests-under-load](bugs/consensus/flaky-tests-under-load.md) | Two tests failed on a loaded machine |
-| [flipped-bit-costs-a-frame](bugs/storage/flipped-bit-costs-a-frame.md) | One flipped bit cost every commit of its frame |
-| [forged-epoch-reaches-the-next-test-client](bugs/clients/forged-epoch-reaches-the-next-test-client.md) | A test's forged epoch reached its next client |
-| [forgotten-ids](bugs/consensus/forgotten-ids.md) | Forgotten IDs paid twice |
-| [fork-height-above-divergence](bugs/forks/fork-height-above-divergence.md) | The reported height of a fork was above its first block |
-| [fork-hidden-by-key-change](bugs/forks/fork-hidden-by-key-change.md) | A fork went unreported if one branch had new keys and the other a new epoch |
-| [forked-standby-keeps-signer-after-key-changes](bugs/forks/forked-standby-keeps-signer-after-key-changes.md) | A standby on an abandoned branch kept the signer after key changes |
-| [forked-standby-keeps-signer](bugs/forks/forked-standby-keeps-signer.md) | A standby on an abandoned branch kept the signer |
-| [forks-across-epochs](bugs/forks/forks-across-epochs.md) | A fork across a change of keys or stake went unreported |
-| [forms-before-an-activation](bugs/payments/forms-before-an-activation.md) | Two forms in flight before a protocol's activation |
-| [future-export-keeps-conflict-pending](bugs/payments/future-export-keeps-conflict-pending.md) | A conflict stays pending after an export with a future creation time |
-| [future-export-makes-settled-file-pending](bugs/payments/future-export-makes-settled-file-pending.md) | An export with a future creation time made the other exports pending |
-| [future-queue-replays](bugs/consensus/future-queue-replays.md) | Replays from the future queue were charged to no peer's share |
-| [gap-before-an-epoch-change-or-fork](bugs/forks/gap-before-an-epoch-change-or-fork.md) | An archive fetched nothing below an epoch change or a fork in its gap |
-| [gap-delays-snapshot-and-failover](bugs/storage/gap-delays-snapshot-and-failover.md) | A peer's gap delayed a snapshot, and the failover after it |
-| [generated-leg-blocks-returns](bugs/payments/generated-leg-blocks-returns.md) | A third firm's leg without a memo made a return invalid |
-| [go-cancels-time-out-with-distant-endpoint](bugs/clients/go-cancels-time-out-with-distant-endpoint.md) | Go cancels timed out if every endpoint was distant |
-| [go-client-stays-on-slow-endpoint](bugs/clients/go-client-stays-on-slow-endpoint.md) | The Go client kept submitting over one slow link |
-| [go-context-deadline-keeps-slow-endpoint](bugs/clients/go-context-deadline-keeps-slow-endpoint.md) | Go calls with a short context deadline time out on one slow endpoint |
-| [go-details-read-after-return](bugs/clients/go-details-read-after-return.md) | `SubmitAsync` sent one payee another's details |
-| [go-errclosed-after-send](bugs/clients/go-errclosed-after-send.md) | A sent operation was reported as not sent |
-| [governance-check-before-sign](bugs/operations/governance-check-before-sign.md) | `governance check` seemed to reject every unsigned change |
-| [governance-show-refused-on-stale-observer](bugs/operations/governance-show-refused-on-stale-observer.md) | `governance show` refused the nodes whose runbooks need it |
-| [group-identity](bugs/payments/group-identity.md) | A group's ID in the scopes of its parties |
-| [handshakes-from-own-address](bugs/consensus/handshakes-from-own-address.md) | A flood of handshakes from a member's own address |
-| [hedged-reads-time-out-on-slow-link](bugs/clients/hedged-reads-time-out-on-slow-link.md) | Hedged reads time out on a slow link |
-| [history-lost-without-index](bugs/payments/history-lost-without-index.md) | A firm without an index loses its history |
-| [holds-output-replaces-index](bugs/payments/holds-output-replaces-index.md) | `holds --output` replaced the index |
-| [hung-disk-keeps-signer](bugs/signer/hung-disk-keeps-signer.md) | A validator with a hung disk kept the signer from its standby |
-| [hung-disk](bugs/storage/hung-disk.md) | A validator with a hung disk stayed ready, and kept every block in memory |
-| [hung-inactive-token-blocks-sessions](bugs/signer/hung-inactive-token-blocks-sessions.md) | The hung token of an inactive key blocked the signer's sessions |
-| [hung-token-exceeds-timeout](bugs/signer/hung-token-exceeds-timeout.md) | A hung token held a call for 20 s, whatever its timeout |
-| [id-segment-damaged-on-every-validator](bugs/storage/id-segment-damaged-on-every-validator.md) | An ID segment that was damaged on every validator was not repaired |
-| [import-accepts-other-branch](bugs/forks/import-accepts-other-branch.md) | `snapshot import` accepted a snapshot of another branch |
-| [import-order-and-groups](bugs/payments/import-order-and-groups.md) | Order, accounts and groups in an import |
-| [importer-second-test](bugs/payments/importer-second-test.md) | A second test of the importer |
-| [incomplete-candidates](bugs/consensus/incomplete-candidates.md) | A reference selected a payment among incomplete candidates |
-| [index-during-an-outage](bugs/payments/index-during-an-outage.md) | The index with slow, stopped or stalled validators |
-| [index-from-a-snapshot](bugs/payments/index-from-a-snapshot.md) | An index that starts at a snapshot |
-| [index-wait-pays-forgotten-id](bugs/payments/index-wait-pays-forgotten-id.md) | A wait for the index let a forgotten ID pay twice |
-| [instruction-note-refused-as-action](bugs/payments/instruction-note-refused-as-action.md) | `No payment advice` under `instruction` made a file invalid |
-| [invalid-approvals-exceed-their-weight](bugs/consensus/invalid-approvals-exceed-their-weight.md) | Invalid approvals cost more than their weight |
-| [journal-hides-added-txid](bugs/payments/journal-hides-added-txid.md) | The journal hid a `TxId` that another machine had added |
-| [journal-with-other-txid-pays-public-twice](bugs/payments/journal-with-other-txid-pays-public-twice.md) | A repeat with another TxId switched off the duplicate check |
-| [journaled-corrected-row-pays-twice](bugs/payments/journaled-corrected-row-pays-twice.md) | A journaled corrected row let a public payment be paid twice |
-| [journaled-repeat-hides-txid](bugs/payments/journaled-repeat-hides-txid.md) | A repeat in the journal hid the `TxId` of a public payment |
-| [kept-archive-with-gap-never-rejoins](bugs/forks/kept-archive-with-gap-never-rejoins.md) | An archive with a gap above a resolved fork never rejoined |
-| [kept-state-above-gap-never-resumes](bugs/forks/kept-state-above-gap-never-resumes.md) | The chain did not resume if every holder of the kept state had a gap |
-| [key-queue-settles-after-deadline](bugs/clients/key-queue-settles-after-deadline.md) | An imported payment settled after its deadline |
-| [keyless-handshakes-occupy-token](bugs/signer/keyless-handshakes-occupy-token.md) | Callers without a key occupied a validator's token |
-| [killed-init-cannot-be-repeated](bugs/payments/killed-init-cannot-be-repeated.md) | A killed `init` could not be repeated |
-| [late-answer-repeat-accepts-other-hold](bugs/payments/late-answer-repeat-accepts-other-hold.md) | A repeated answer to an ended hold accepted another firm's hold |
-| [later-export-invalidates-old-file](bugs/payments/later-export-invalidates-old-file.md) | A later export made an old file invalid |
-| [long-hold-before-activation](bugs/payments/long-hold-before-activation.md) | A long hold was sent just before protocol 3 |
-| [margin-ignores-failed-links](bugs/operations/margin-ignores-failed-links.md) | The margin ignored failed links between peers |
-| [marks-renew-each-other](bugs/consensus/marks-renew-each-other.md) | After a flood's onset, honest signers stay marked |
-| [members-fill-disks](bugs/storage/members-fill-disks.md) | A few members could fill every disk |
-| [minimum-parameters](bugs/consensus/minimum-parameters.md) | No vote could undo a retention of one second |
-| [misread-csv-files](bugs/payments/misread-csv-files.md) | CSV files that were paid otherwise than their author meant |
-| [missed-key-change-needs-restart](bugs/operations/missed-key-change-needs-restart.md) | A validator that missed the change of its own key needed a restart |
-| [mistyped-fork-height-stays](bugs/forks/mistyped-fork-height-stays.md) | A mistyped kept height could not be corrected |
-| [mixed-resolution-blocks-catch-up](bugs/forks/mixed-resolution-blocks-catch-up.md) | A validator distrusted all peers after a fork that was resolved during an upgrade |
-| [needless-takeovers](bugs/consensus/needless-takeovers.md) | A standby replaced a healthy validator |
-| [neutral-action-ignores-parentheses](bugs/payments/neutral-action-ignores-parentheses.md) | A row with `No transfer fee (do not pay)` under `instruction` was paid |
-| [new-holds-time-out-with-distant-endpoint](bugs/clients/new-holds-time-out-with-distant-endpoint.md) | New holds timed out if every endpoint was distant |
-| [new-holds-time-out-with-distant-witness](bugs/clients/new-holds-time-out-with-distant-witness.md) | New holds timed out if the second validator was distant |
-| [observer-archive-serves-no-repair](bugs/storage/observer-archive-serves-no-repair.md) | A validator could not repair a block that only an observer held |
-| [old-binary-exits-too-soon](bugs/operations/old-binary-exits-too-soon.md) | An old binary exited before its peers had the last block |
-| [old-binary-retries-snapshot](bugs/storage/old-binary-retries-snapshot.md) | An old binary that needed a snapshot never exited |
-| [old-cancel-races-a-new-form](bugs/payments/old-cancel-races-a-new-form.md) | An old file said `cancelled`, and another machine paid its new form |
-| [old-conflict-with-a-hold-is-pending](bugs/payments/old-conflict-with-a-hold-is-pending.md) | An old conflict with a hold became pending |
-| [old-leg-without-an-outcome](bugs/payments/old-leg-without-an-outcome.md) | An old leg was called pruned although every block was kept |
-| [old-payments-in-imports](bugs/payments/old-payments-in-imports.md) | Old payments, old receipts and rounded amounts in imports |
-| [old-signer-released-for-background-call](bugs/signer/old-signer-released-for-background-call.md) | A hung background call made a validator release an earlier signer without end |
-| [old-unchanged-file-loses-result](bugs/payments/old-unchanged-file-loses-result.md) | An unchanged file lost its result after the retention period |
-| [other-customer-makes-public-rejection-pending](bugs/payments/other-customer-makes-public-rejection-pending.md) | Another customer's payment made a public rejection pending |
-| [others-values-in-xml](bugs/payments/others-values-in-xml.md) | Another firm's values in `holds.xml` and camt.053 |
-| [patch-day-skips-standby](bugs/signer/patch-day-skips-standby.md) | Patch day never restarted a standby |
-| [payee-cancels-group-settled-before-activation](bugs/payments/payee-cancels-group-settled-before-activation.md) | A payee's cancel denies a group that settled before protocol 4 |
-| [payment-replaces-index](bugs/payments/payment-replaces-index.md) | One payment replaced the payee's index |
-| [plain-transfer-blocks-returns](bugs/payments/plain-transfer-blocks-returns.md) | A transfer without a memo made returns invalid |
-| [planted-ids](bugs/consensus/planted-ids.md) | IDs planted under 0.2.0 slowed blocks after the upgrade |
-| [pooled-group-settles-after-cancel](bugs/payments/pooled-group-settles-after-cancel.md) | A group in the mempool settled after its payer's cancel |
-| [precondition-misses-open-hold](bugs/payments/precondition-misses-open-hold.md) | A precondition passed for a forgotten ID |
-| [printed-flags-report-conflict](bugs/payments/printed-flags-report-conflict.md) | The flags that a repeated `--id` printed gave `conflict` for a settled payment |
-| [private-txid](bugs/payments/private-txid.md) | A private TxId can be guessed |
-| [prompt-answer-refused-after-txid-restart](bugs/payments/prompt-answer-refused-after-txid-restart.md) | The first answer to a hold is refused if an ended hold had its references |
-| [protocol-alert-resolves-early](bugs/operations/protocol-alert-resolves-early.md) | The alert for a scheduled protocol resolved just before the binary exited |
-| [pruned-generated-id-blocks-rows](bugs/payments/pruned-generated-id-blocks-rows.md) | A pruned plain transfer blocked rows with its terms |
-| [pruned-peers-confirm-abandoned-block](bugs/forks/pruned-peers-confirm-abandoned-block.md) | Peers without a block confirmed an abandoned one (partly open) |
-| [pruned-rejected-atomic-import-exits-1](bugs/payments/pruned-rejected-atomic-import-exits-1.md) | A rejected atomic file gave no results after pruning |
-| [pruned-rejections](bugs/payments/pruned-rejections.md) | Rejections in pruned blocks that an earlier release indexed |
-| [pruning-check-reads-every-block](bugs/storage/pruning-check-reads-every-block.md) | Below a long gap, each pruning check read the stored blocks one by one |
-| [public-partial-return-repeat-is-duplicate](bugs/payments/public-partial-return-repeat-is-duplicate.md) | A public partial return was a possible duplicate of itself |
-| [public-payment-under-journaled-id-loses-uetr](bugs/payments/public-payment-under-journaled-id-loses-uetr.md) | A public payment was sent without its UETR |
-| [public-payment-without-memo-paid-twice](bugs/payments/public-payment-without-memo-paid-twice.md) | A public payment without a memo was paid again without its UETR |
-| [public-payments](bugs/payments/public-payments.md) | Payments with a public memo on two machines |
-| [public-rejection-becomes-pending](bugs/payments/public-rejection-becomes-pending.md) | A reissue turned a public rejection into a possible duplicate |
-| [public-repeat-of-private-payment-pays-twice](bugs/payments/public-repeat-of-private-payment-pays-twice.md) | A public import left the added TxId of a private payment unrecorded |
-| [public-return-drops-parties](bugs/payments/public-return-drops-parties.md) | A public memo dropped the parties of a return |
-| [public-uetr-conflict-is-paid](bugs/payments/public-uetr-conflict-is-paid.md) | A public payment with a conflict was paid without its UETR |
-| [quick-retry-of-rejected-hold-says-settled](bugs/payments/quick-retry-of-rejected-hold-says-settled.md) | A quick retry of a rejected hold said `settled` |
-| [read-error-loses-signing-log](bugs/signer/read-error-loses-signing-log.md) | One start during temporary read errors lost an intact signing log |
-| [read-only-first-release-index](bugs/payments/read-only-first-release-index.md) | A write-protected index of release 0.1.0 did not open |
-| [read-only-key-locks-out-firm](bugs/operations/read-only-key-locks-out-firm.md) | One key took all connections of its firm |
-| [read-only-key-replays-lock-out-firm](bugs/operations/read-only-key-replays-lock-out-firm.md) | A read-only key used up the payment key's reserve |
-| [read-witnesses](bugs/clients/read-witnesses.md) | Reads that one validator decided |
-| [readiness-at-each-read](bugs/consensus/readiness-at-each-read.md) | Paused and cut-off nodes stayed ready |
-| [readmitted-validator-ignores-new-signer-key](bugs/signer/readmitted-validator-ignores-new-signer-key.md) | A readmitted validator did not load its new key from its signer |
-| [ready-before-catch-up-is-applied](bugs/operations/ready-before-catch-up-is-applied.md) | A validator was ready 28 blocks behind |
-| [receipt-file-after-a-fork](bugs/forks/receipt-file-after-a-fork.md) | `--receipt` kept the receipt of an abandoned branch |
-| [receipt-file-overlap](bugs/clients/receipt-file-overlap.md) | Overlapping commands deleted or corrupted a receipt file |
-| [receipt-file-refuses-own-receipt](bugs/clients/receipt-file-refuses-own-receipt.md) | A repeated command refused the receipt that it had saved |
-| [redated-repeat-hides-public-payment](bugs/payments/redated-repeat-hides-public-payment.md) | A redated repeat hid a forgotten public payment |
-| [references-must-agree](bugs/consensus/references-must-agree.md) | Returns and answers reached a payment that they did not name |
-| [refused-group-fails-unrelated-transfers](bugs/payments/refused-group-fails-unrelated-transfers.md) | One unacceptable group failed the other operations of its batch |
-| [refused-operations-stall-go-client](bugs/clients/refused-operations-stall-go-client.md) | Many refused operations delay a Go client's valid ones |
-| [rejected-return-becomes-pending](bugs/payments/rejected-return-becomes-pending.md) | A rejected return became a possible duplicate of its retry |
-| [rejoined-archive-halts-chain](bugs/storage/rejoined-archive-halts-chain.md) | An archive that left the abandoned branch halted the chain, or hid the fork |
-| [relayed-batches-block-thread](bugs/consensus/relayed-batches-block-thread.md) | Work of one peer that was not charged to it |
-| [released-hold-receipt-says-settled](bugs/clients/released-hold-receipt-says-settled.md) | The receipt of a released hold says `settled` |
-| [removed-archive-withholds-blocks](bugs/payments/removed-archive-withholds-blocks.md) | A removed firm's archive withheld the blocks below its gap |
-| [removed-firm-blames-members](bugs/operations/removed-firm-blames-members.md) | The diagnosis of a removed firm blamed the members |
-| [removed-firm-reports-no-fork](bugs/forks/removed-firm-reports-no-fork.md) | A firm that only the abandoned branch had removed reported no fork |
-| [repair-alert-misses-damage-at-start](bugs/storage/repair-alert-misses-damage-at-start.md) | The repair alert missed damage that was repaired before the first scrape |
-| [repair-never-asks-the-only-source](bugs/storage/repair-never-asks-the-only-source.md) | Repair could miss the only peer that has a block |
-| [repeated-answer-accepts-later-hold](bugs/payments/repeated-answer-accepts-later-hold.md) | A repeated answer accepted a later hold |
-| [repeated-return-keeps-its-original](bugs/payments/repeated-return-keeps-its-original.md) | A later payment still displaced the original of a repeated return |
-| [repeated-return-pays-other-firm](bugs/payments/repeated-return-pays-other-firm.md) | A repeated return or answer selected another firm's later payment |
-| [replay-buckets-emptied](bugs/consensus/replay-buckets-emptied.md) | One member emptied every proposer's replay bucket |
-| [replay-not-resumed-after-repair](bugs/storage/replay-not-resumed-after-repair.md) | A replay did not continue after its damaged block was repaired |
-| [replayed-abandoned-votes](bugs/forks/replayed-abandoned-votes.md) | Replayed votes of an abandoned branch stopped the kept one |
-| [resolve-fork-fails-after-pruning](bugs/forks/resolve-fork-fails-after-pruning.md) | Forks below the first stored block |
-| [resolved-fork-halts-chain-again](bugs/forks/resolved-fork-halts-chain-again.md) | A resolved fork stopped the chain again |
-| [restart-serves-older-balance](bugs/consensus/restart-serves-older-balance.md) | A restarted validator served a height below a receipt's |
-| [restored-founder-forks](bugs/forks/restored-founder-forks.md) | A restored founder started a second chain |
-| [restored-founder-with-signer-forks](bugs/forks/restored-founder-with-signer-forks.md) | A founder with a remote signer still started a second chain |
-| [restored-founder-with-used-replica-forks](bugs/forks/restored-founder-with-used-replica-forks.md) | A founder forked if its signer's backup was older than its own |
-| [resumed-validator-exits-for-dead-holder](bugs/payments/resumed-validator-exits-for-dead-holder.md) | A resumed validator exited in favour of a dead process |
-| [retention-shortened-after-check](bugs/consensus/retention-shortened-after-check.md) | A vote between a client's check and the execution paid an ID again |
-| [retired-keys-forge-new-receipt](bugs/clients/retired-keys-forge-new-receipt.md) | Retired keys forged a receipt for an offline verifier |
-| [retries-after-a-stall-stay-unanswered](bugs/payments/retries-after-a-stall-stay-unanswered.md) | Retries after a long stall stay unanswered for over 45 s (open) |
-| [retry-answers](bugs/payments/retry-answers.md) | Retries and late answers with a misleading result |
-| [return-file-pending-under-protocol-1](bugs/payments/return-file-pending-under-protocol-1.md) | A return file stayed pending under protocol 1 |
-| [reused-id-blocks-return](bugs/payments/reused-id-blocks-return.md) | One return prevented that of every later payment with its ID and amount |
-| [revoked-key-unlimited](bugs/operations/revoked-key-unlimited.md) | A revoked key had no limits |
-| [rollback-with-snapshot-gap](bugs/storage/rollback-with-snapshot-gap.md) | Earlier releases take a snapshot's gap for damage |
-| [runbook-leaves-stolen-encryption-key](bugs/operations/runbook-leaves-stolen-encryption-key.md) | Two guides forgot the encryption key |
-| [safe-to-stop-before-readmission](bugs/operations/safe-to-stop-before-readmission.md) | `safe-to-stop` said yes for a member that had missed its readmission |
-| [safe-to-stop-counts-crashing-peer](bugs/operations/safe-to-stop-counts-crashing-peer.md) | `safe-to-stop` counts a peer between its crashes |
-| [safe-to-stop-counts-wrong-clock](bugs/operations/safe-to-stop-counts-wrong-clock.md) | Operators' checks answered from what they did not know |
-| [safe-to-stop-ignores-next-epoch](bugs/operations/safe-to-stop-ignores-next-epoch.md) | `safe-to-stop` said yes just before the validator became necessary |
-| [safe-to-stop-ignores-rate-limited-link](bugs/operations/safe-to-stop-ignores-rate-limited-link.md) | `safe-to-stop` says yes although the remaining quorum needs a rate-limited link |
-| [safe-to-stop-ignores-relayed-peer](bugs/operations/safe-to-stop-ignores-relayed-peer.md) | `safe-to-stop` said yes for the only validator that reached a needed peer |
-| [safe-to-stop-ignores-slow-link](bugs/operations/safe-to-stop-ignores-slow-link.md) | `safe-to-stop` said yes although the remaining quorum needed a slow link |
-| [safe-to-stop-twice-on-slow-link](bugs/operations/safe-to-stop-twice-on-slow-link.md) | Two calls of `safe-to-stop` both said yes across a slow link |
-| [screening-key-blocks-revocation](bugs/operations/screening-key-blocks-revocation.md) | A payment key spent what its revocation costs |
-| [sdk-pays-forgotten-id](bugs/clients/sdk-pays-forgotten-id.md) | An SDK paid a forgotten ID again |
-| [serial-lookups](bugs/consensus/serial-lookups.md) | Lookups that ran in series |
-| [shorter-kept-branch-stalls](bugs/forks/shorter-kept-branch-stalls.md) | The kept branch stayed stalled if it was the shorter one |
-| [signer-cannot-return-to-previous-release](bugs/signer/signer-cannot-return-to-previous-release.md) | An upgraded signer could not return to the previous release |
-| [signer-floor](bugs/signer/signer-floor.md) | The signer's floor kept a key from voting where the chain needed it |
-| [signer-key-runbook-omits-restart](bugs/signer/signer-key-runbook-omits-restart.md) | The runbook for a signer without the key omitted the validator's restart |
-| [simulator-storage-checks](bugs/consensus/simulator-storage-checks.md) | The simulator excused the loss of blocks |
-| [site-leader-throttles-catch-up](bugs/consensus/site-leader-throttles-catch-up.md) | A site's leader set the speed of its catch-up |
-| [slow-clock-retry-of-rejected-hold-says-settled](bugs/payments/slow-clock-retry-of-rejected-hold-says-settled.md) | With a slow clock, the retry of a rejected hold said `settled` |
-| [slow-disk-reported-healthy](bugs/storage/slow-disk-reported-healthy.md) | A validator with a slow disk counted as healthy |
-| [slow-link-catch-up-wastes-bandwidth](bugs/consensus/slow-link-catch-up-wastes-bandwidth.md) | A stream on a slow link discarded most of what it downloaded |
-| [slow-processors](bugs/consensus/slow-processors.md) | Slow processors made every proposer overdue |
-| [slow-syncs-stall-chain](bugs/consensus/slow-syncs-stall-chain.md) | Slow syncs on every validator failed round after round |
-| [snapshot-file-lacks-last-blocks](bugs/payments/snapshot-file-lacks-last-blocks.md) | A snapshot file lacked the blocks that only its origin may have |
-| [snapshot-loses-decided-blocks](bugs/storage/snapshot-loses-decided-blocks.md) | A snapshot passed blocks whose certificates only its origin knew |
-| [snapshot-return-by-uetr-pays-other-firm](bugs/payments/snapshot-return-by-uetr-pays-other-firm.md) | A return by UETR paid another firm |
-| [snapshot-source-delays-failover](bugs/storage/snapshot-source-delays-failover.md) | A faulty source of a large snapshot delayed a failover |
-| [snapshot-tools](bugs/storage/snapshot-tools.md) | Smaller faults around snapshots |
-| [snapshots-hid-forks](bugs/forks/snapshots-hid-forks.md) | A snapshot hid a fork, and the node served both branches |
-| [snapshots-keep-blocks](bugs/storage/snapshots-keep-blocks.md) | Snapshots deleted committed blocks |
-| [stall-with-lost-logs-refuses-receipts](bugs/clients/stall-with-lost-logs-refuses-receipts.md) | In a stall with lost signing logs no validator served a receipt |
-| [standby-safe-to-stop-during-hang](bugs/signer/standby-safe-to-stop-during-hang.md) | `safe-to-stop` said yes for a standby that a stalled chain needed |
-| [standbys-and-peers](bugs/signer/standbys-and-peers.md) | Peers did not find or accept the process that held the signer |
-| [status-replays-earlier-use](bugs/operations/status-replays-earlier-use.md) | A replayed receipt answered for a later use of its ID |
-| [stop-reservation-lost-on-reconnect](bugs/operations/stop-reservation-lost-on-reconnect.md) | A reconnection erased a stop reservation |
-| [stopped-refusing-peer-still-counts](bugs/operations/stopped-refusing-peer-still-counts.md) | The resolution of a refusing peer counted after that peer had stopped |
-| [storage-recovery](bugs/consensus/storage-recovery.md) | Damage that a start could not pass, or that no tool reported |
-| [stream-ignores-resend-after-snapshot](bugs/clients/stream-ignores-resend-after-snapshot.md) | A stream ignored the resend of a dropped batch |
-| [temporary-read-errors](bugs/storage/temporary-read-errors.md) | A start deleted files that it had merely failed to read |
-| [test-network-read-behind-receipt](bugs/clients/test-network-read-behind-receipt.md) | The back office's model test failed once in CI |
-| [test-races-a-background-dial](bugs/consensus/test-races-a-background-dial.md) | A test raced the dial of its own peer |
-| [time-column-units-and-zones](bugs/payments/time-column-units-and-zones.md) | Rows with a later time in another unit or a named zone were paid at once |
-| [token-failures](bugs/signer/token-failures.md) | Failures of a PKCS#11 token reached too far, and wrong PINs were repeated |
-| [typescript-block-stream](bugs/clients/typescript-block-stream.md) | The TypeScript entry stream fell behind, stopped, or missed an archive |
-| [typescript-burst-collapses-on-slow-link](bugs/clients/typescript-burst-collapses-on-slow-link.md) | A burst of TypeScript calls settled nothing on a slow link |
-| [typescript-cancels-time-out-with-distant-endpoint](bugs/clients/typescript-cancels-time-out-with-distant-endpoint.md) | TypeScript cancels timed out if every endpoint was distant |
-| [typescript-entry-pages](bugs/clients/typescript-entry-pages.md) | One validator moved or held the TypeScript entry cursor |
-| [typescript-large-answer-exhausts-memory](bugs/clients/typescript-large-answer-exhausts-memory.md) | One answer exhausted the TypeScript client's memory |
-| [typescript-memo-timeout-ends-early](bugs/clients/typescript-memo-timeout-ends-early.md) | TypeScript calls with a memo ended at another call's deadline |
-| [typescript-streams-take-all-subscriptions](bugs/clients/typescript-streams-take-all-subscriptions.md) | 16 TypeScript entry streams blocked each other |
-| [typescript-window-collapses-on-delay-spikes](bugs/clients/typescript-window-collapses-on-delay-spikes.md) | Delay spikes on a fast link shrank the TypeScript send window to its minimum |
-| [typescript-window-ignores-slow-downlink](bugs/clients/typescript-window-ignores-slow-downlink.md) | A burst of the TypeScript client times out on a slow downlink |
-| [unpayable-batches-stay-in-pools](bugs/payments/unpayable-batches-stay-in-pools.md) | Batches that nobody could pay for stayed in every mempool |
-| [unread-small-responses](bugs/consensus/unread-small-responses.md) | Calls held memory that nobody was charged for |
-| [unreadable-details](bugs/consensus/unreadable-details.md) | Queries that decrypt details again |
-| [unreadable-sector-prevents-salvage](bugs/storage/unreadable-sector-prevents-salvage.md) | One unreadable sector prevented the salvage of its segment |
-| [unready-endpoint-blocks-governance](bugs/clients/unready-endpoint-blocks-governance.md) | One unready validator blocked every `governance submit` |
-| [upgraded-index-lacks-second-ids](bugs/payments/upgraded-index-lacks-second-ids.md) | An index of an earlier release let a public payment be paid again |
-| [uuid-taken-for-a-date](bugs/payments/uuid-taken-for-a-date.md) | A random UUID made a CSV file invalid |
-| [validator-with-abandoned-epoch-hides-fork](bugs/forks/validator-with-abandoned-epoch-hides-fork.md) | A validator with an abandoned epoch change neither rejoins nor reports the fork |
-| [watch-height-resumes-on-other-branch](bugs/forks/watch-height-resumes-on-other-branch.md) | A checkpoint's cursor resumed on another branch |
-| [watch-omits-expiry](bugs/clients/watch-omits-expiry.md) | A resumed `watch` omitted an expiry |
-| [watch-receipts-memory](bugs/clients/watch-receipts-memory.md) | One block of groups ended `watch --receipts` |
-| [watch-resumes-after-hole](bugs/clients/watch-resumes-after-hole.md) | `watch --output` resumed after a hole, and not after a long line |
-| [when-column-ignores-time-of-day](bugs/payments/when-column-ignores-time-of-day.md) | A time column ignored the time of day |
-| [withdraw-of-released-hold-says-settled](bugs/payments/withdraw-of-released-hold-says-settled.md) | `prepared withdraw --json` said settled for a released hold |
-| [write-deadline-cuts-large-block](bugs/consensus/write-deadline-cuts-large-block.md) | A validator cut off a block that was still being read |
-| [wrong-clocks-prune-retained-blocks](bugs/storage/wrong-clocks-prune-retained-blocks.md) | Clocks that stayed wrong together pruned the retained blocks |
-| [wrong-parent-is-not-penalized](bugs/consensus/wrong-parent-is-not-penalized.md) | A proposal with a wrong parent is not penalized |
-| [wrong-signer-key-restart-loses-peers](bugs/signer/wrong-signer-key-restart-loses-peers.md) | A validator restarted with its signer's wrong key and lost its peers |
-| [zoneless-late-answer-accepts-other-hold](bugs/payments/zoneless-late-answer-accepts-other-hold.md) | A repeated answer without a time zone accepted another firm's hold |
 
-## Protocol 5 and its tools
+### Protocol 5 and its tools
 
 | Entry | Subject |
 |---|---|
@@ -455,3 +158,359 @@ the time; [docs/performance.md](../docs/performance.md) has the current ones.
 | [stress-tools](decisions/protocol-5/stress-tools.md) | Test tools that show overload and slow machines |
 | [cost-of-protocol-5](decisions/protocol-5/cost-of-protocol-5.md) | What protocol 5 costs |
 | [protocol-5-prototypes](decisions/protocol-5/protocol-5-prototypes.md) | How were the parts of protocol 5 integrated? |
+
+### Testing and measuring
+
+| Entry | Question |
+|---|---|
+| [simulator](decisions/testing/simulator.md) | What does the simulator model, and what did it find? |
+| [feature-swarm](decisions/testing/feature-swarm.md) | How do random seeds reach faults that need several features at once? |
+| [strategy-sweep](decisions/testing/strategy-sweep.md) | Which strategies of faulty members still exceed their limits? |
+| [figures-before-0.3.0](decisions/testing/figures-before-0.3.0.md) | What do separate machines show of the new data path, an upgrade, power loss and a long run? |
+| [latency-simulator](decisions/testing/latency-simulator.md) | How well does simulated latency match real processes, and at what cost? |
+| [event-loop-timer](decisions/testing/event-loop-timer.md) | Why did a restarted quorum sleep, and how is the real event loop tested? |
+| [formal-model](decisions/testing/formal-model.md) | What can be checked exhaustively? |
+| [promise-audit](decisions/testing/promise-audit.md) | What did the black-box audit of the guarantees find? |
+| [protocol-5-from-outside](decisions/testing/protocol-5-from-outside.md) | Does protocol 5 answer wrongly on real processes, and what became of the reproductions of 0.3.0's bugs? |
+| [release-faults](decisions/testing/release-faults.md) | Do the regression tests fail on the release that had the fault? |
+| [review](decisions/testing/review.md) | What did two reads of the changes since release 0.1.0 find? |
+| [second-reading](decisions/testing/second-reading.md) | Are the unread consensus changes safe, and are the changed tests as strict? |
+| [maintainer-read](decisions/testing/maintainer-read.md) | What did a read of the validator, storage, server and simulator before 0.3.0 find? |
+| [library-assumptions](decisions/testing/library-assumptions.md) | Do the kernel and the libraries promise what safety needs? |
+| [separate-machine-faults](decisions/testing/separate-machine-faults.md) | Do receipts survive real power loss and replaced machines? |
+| [benchmark-design](decisions/testing/benchmark-design.md) | How does the benchmark load, observe and audit a network? |
+| [link-emulator](decisions/testing/link-emulator.md) | How are six sites emulated on one machine? |
+| [figures-before-0.2.0](decisions/testing/figures-before-0.2.0.md) | What did faults, high rates and an upgrade cost before the present data path? |
+| [shared-machine](decisions/testing/shared-machine.md) | How do 120 validators share 32 cores? |
+| [catch-up-on-one-machine](decisions/testing/catch-up-on-one-machine.md) | How do resumed validators catch up without taking the others' cores? |
+| [cpu](decisions/testing/cpu.md) | Where does a validator's CPU go at a low rate, and what keeps an overload from growing? |
+| [one-machine-scenarios](decisions/testing/one-machine-scenarios.md) | What did it take for every scenario to pass with 120 validators on one machine? |
+| [launcher-settings](decisions/testing/launcher-settings.md) | What does the launcher set for validators that share cores, and what does it gain? |
+
+## Bugs
+
+### Payments and payment files
+
+| Entry | Symptom |
+|---|---|
+| [abandoned-temporary-files](bugs/payments/abandoned-temporary-files.md) | Killed commands left temporary files, and a new profile was not synced |
+| [accepted-long-hold-cannot-be-returned](bugs/payments/accepted-long-hold-cannot-be-returned.md) | A hold that had just been accepted could not be returned by file |
+| [action-column-is-ignored](bugs/payments/action-column-is-ignored.md) | A row with `cancel` under `action` was paid |
+| [action-column-misses-inflected-values](bugs/payments/action-column-misses-inflected-values.md) | Rows with `deleted` or `do not send` under `action` were paid |
+| [added-txid-of-public-payment-unrecorded](bugs/payments/added-txid-of-public-payment-unrecorded.md) | A TxId that was added to a public payment was paid again |
+| [approval-not-given-is-paid](bugs/payments/approval-not-given-is-paid.md) | A row with `Not given` under `approval_decision` was paid |
+| [backdated-copy-binds-other-rows](bugs/payments/backdated-copy-binds-other-rows.md) | A row's conflict under protocol 1 also rejected its reissue |
+| [backlog-of-hold-answers](bugs/payments/backlog-of-hold-answers.md) | A read for each unopened hold delayed a backlog |
+| [byte-order-mark-garbles-names](bugs/payments/byte-order-mark-garbles-names.md) | XML was decoded twice, and ordinary files were refused |
+| [cancel-of-released-hold-says-settled](bugs/payments/cancel-of-released-hold-says-settled.md) | A cancel of a released hold said `settled` |
+| [cancel-over-quota-blocks-transfers](bugs/payments/cancel-over-quota-blocks-transfers.md) | A cancel over its quota stopped a client's transfers |
+| [column-exemptions-pay-deferred-rows](bugs/payments/column-exemptions-pay-deferred-rows.md) | Column exemptions paid deferred rows |
+| [concurrent-answer-imports-both-unmarked](bugs/payments/concurrent-answer-imports-both-unmarked.md) | Two imports of one pacs.002 both reported that they had ended the hold |
+| [conflict-and-reissue](bugs/payments/conflict-and-reissue.md) | A conflict turned into the result of its reissue |
+| [corrected-export-hides-public-payment](bugs/payments/corrected-export-hides-public-payment.md) | A corrected export hid a public payment |
+| [corrected-public-row-cannot-be-reissued](bugs/payments/corrected-public-row-cannot-be-reissued.md) | A corrected public row kept its conflict under a new ID |
+| [csv-row-repeats-public-payment](bugs/payments/csv-row-repeats-public-payment.md) | A CSV row repeated a public payment before protocol 3 |
+| [earlier-public-return-answers-for-second](bugs/payments/earlier-public-return-answers-for-second.md) | An earlier release's public return answered for a second one |
+| [elapsed-time-column-invalidates-file](bugs/payments/elapsed-time-column-invalidates-file.md) | A column with a measured duration made a file invalid |
+| [export-dated-ahead-pays-public-twice](bugs/payments/export-dated-ahead-pays-public-twice.md) | A corrected public export with a future creation time was paid again |
+| [final-results](bugs/payments/final-results.md) | Final results of an import |
+| [forgotten-ids](bugs/payments/forgotten-ids.md) | Forgotten IDs paid twice |
+| [forms-before-an-activation](bugs/payments/forms-before-an-activation.md) | Two forms in flight before a protocol's activation |
+| [future-export-keeps-conflict-pending](bugs/payments/future-export-keeps-conflict-pending.md) | A conflict stays pending after an export with a future creation time |
+| [future-export-makes-settled-file-pending](bugs/payments/future-export-makes-settled-file-pending.md) | An export with a future creation time made the other exports pending |
+| [generated-leg-blocks-returns](bugs/payments/generated-leg-blocks-returns.md) | A third firm's leg without a memo made a return invalid |
+| [group-identity](bugs/payments/group-identity.md) | A group's ID in the scopes of its parties |
+| [history-lost-without-index](bugs/payments/history-lost-without-index.md) | A firm without an index loses its history |
+| [holds-output-replaces-index](bugs/payments/holds-output-replaces-index.md) | `holds --output` replaced the index |
+| [import-order-and-groups](bugs/payments/import-order-and-groups.md) | Order, accounts and groups in an import |
+| [importer-second-test](bugs/payments/importer-second-test.md) | A second test of the importer |
+| [incomplete-candidates](bugs/payments/incomplete-candidates.md) | A reference selected a payment among incomplete candidates |
+| [index-during-an-outage](bugs/payments/index-during-an-outage.md) | The index with slow, stopped or stalled validators |
+| [index-from-a-snapshot](bugs/payments/index-from-a-snapshot.md) | An index that starts at a snapshot |
+| [index-wait-pays-forgotten-id](bugs/payments/index-wait-pays-forgotten-id.md) | A wait for the index let a forgotten ID pay twice |
+| [instruction-note-refused-as-action](bugs/payments/instruction-note-refused-as-action.md) | `No payment advice` under `instruction` made a file invalid |
+| [journal-hides-added-txid](bugs/payments/journal-hides-added-txid.md) | The journal hid a `TxId` that another machine had added |
+| [journal-with-other-txid-pays-public-twice](bugs/payments/journal-with-other-txid-pays-public-twice.md) | A repeat with another TxId switched off the duplicate check |
+| [journaled-corrected-row-pays-twice](bugs/payments/journaled-corrected-row-pays-twice.md) | A journaled corrected row let a public payment be paid twice |
+| [journaled-repeat-hides-txid](bugs/payments/journaled-repeat-hides-txid.md) | A repeat in the journal hid the `TxId` of a public payment |
+| [late-answer-repeat-accepts-other-hold](bugs/payments/late-answer-repeat-accepts-other-hold.md) | A repeated answer to an ended hold accepted another firm's hold |
+| [later-export-invalidates-old-file](bugs/payments/later-export-invalidates-old-file.md) | A later export made an old file invalid |
+| [long-hold-before-activation](bugs/payments/long-hold-before-activation.md) | A long hold was sent just before protocol 3 |
+| [misread-csv-files](bugs/payments/misread-csv-files.md) | CSV files that were paid otherwise than their author meant |
+| [neutral-action-ignores-parentheses](bugs/payments/neutral-action-ignores-parentheses.md) | A row with `No transfer fee (do not pay)` under `instruction` was paid |
+| [old-cancel-races-a-new-form](bugs/payments/old-cancel-races-a-new-form.md) | An old file said `cancelled`, and another machine paid its new form |
+| [old-conflict-with-a-hold-is-pending](bugs/payments/old-conflict-with-a-hold-is-pending.md) | An old conflict with a hold became pending |
+| [old-leg-without-an-outcome](bugs/payments/old-leg-without-an-outcome.md) | An old leg was called pruned although every block was kept |
+| [old-payments-in-imports](bugs/payments/old-payments-in-imports.md) | Old payments, old receipts and rounded amounts in imports |
+| [old-unchanged-file-loses-result](bugs/payments/old-unchanged-file-loses-result.md) | An unchanged file lost its result after the retention period |
+| [other-customer-makes-public-rejection-pending](bugs/payments/other-customer-makes-public-rejection-pending.md) | Another customer's payment made a public rejection pending |
+| [others-values-in-xml](bugs/payments/others-values-in-xml.md) | Another firm's values in `holds.xml` and camt.053 |
+| [payee-cancels-group-settled-before-activation](bugs/payments/payee-cancels-group-settled-before-activation.md) | A payee's cancel denies a group that settled before protocol 4 |
+| [payment-replaces-index](bugs/payments/payment-replaces-index.md) | One payment replaced the payee's index |
+| [plain-transfer-blocks-returns](bugs/payments/plain-transfer-blocks-returns.md) | A transfer without a memo made returns invalid |
+| [pooled-group-settles-after-cancel](bugs/payments/pooled-group-settles-after-cancel.md) | A group in the mempool settled after its payer's cancel |
+| [precondition-misses-open-hold](bugs/payments/precondition-misses-open-hold.md) | A precondition passed for a forgotten ID |
+| [printed-flags-report-conflict](bugs/payments/printed-flags-report-conflict.md) | The flags that a repeated `--id` printed gave `conflict` for a settled payment |
+| [private-txid](bugs/payments/private-txid.md) | A private TxId can be guessed |
+| [prompt-answer-refused-after-txid-restart](bugs/payments/prompt-answer-refused-after-txid-restart.md) | The first answer to a hold is refused if an ended hold had its references |
+| [pruned-generated-id-blocks-rows](bugs/payments/pruned-generated-id-blocks-rows.md) | A pruned plain transfer blocked rows with its terms |
+| [pruned-rejected-atomic-import-exits-1](bugs/payments/pruned-rejected-atomic-import-exits-1.md) | A rejected atomic file gave no results after pruning |
+| [pruned-rejections](bugs/payments/pruned-rejections.md) | Rejections in pruned blocks that an earlier release indexed |
+| [public-partial-return-repeat-is-duplicate](bugs/payments/public-partial-return-repeat-is-duplicate.md) | A public partial return was a possible duplicate of itself |
+| [public-payment-under-journaled-id-loses-uetr](bugs/payments/public-payment-under-journaled-id-loses-uetr.md) | A public payment was sent without its UETR |
+| [public-payment-without-memo-paid-twice](bugs/payments/public-payment-without-memo-paid-twice.md) | A public payment without a memo was paid again without its UETR |
+| [public-payments](bugs/payments/public-payments.md) | Payments with a public memo on two machines |
+| [public-rejection-becomes-pending](bugs/payments/public-rejection-becomes-pending.md) | A reissue turned a public rejection into a possible duplicate |
+| [public-repeat-of-private-payment-pays-twice](bugs/payments/public-repeat-of-private-payment-pays-twice.md) | A public import left the added TxId of a private payment unrecorded |
+| [public-return-drops-parties](bugs/payments/public-return-drops-parties.md) | A public memo dropped the parties of a return |
+| [public-uetr-conflict-is-paid](bugs/payments/public-uetr-conflict-is-paid.md) | A public payment with a conflict was paid without its UETR |
+| [quick-retry-of-rejected-hold-says-settled](bugs/payments/quick-retry-of-rejected-hold-says-settled.md) | A quick retry of a rejected hold said `settled` |
+| [read-only-first-release-index](bugs/payments/read-only-first-release-index.md) | A write-protected index of release 0.1.0 did not open |
+| [redated-repeat-hides-public-payment](bugs/payments/redated-repeat-hides-public-payment.md) | A redated repeat hid a forgotten public payment |
+| [references-must-agree](bugs/payments/references-must-agree.md) | Returns and answers reached a payment that they did not name |
+| [refused-group-fails-unrelated-transfers](bugs/payments/refused-group-fails-unrelated-transfers.md) | One unacceptable group failed the other operations of its batch |
+| [rejected-return-becomes-pending](bugs/payments/rejected-return-becomes-pending.md) | A rejected return became a possible duplicate of its retry |
+| [repeated-answer-accepts-later-hold](bugs/payments/repeated-answer-accepts-later-hold.md) | A repeated answer accepted a later hold |
+| [repeated-return-keeps-its-original](bugs/payments/repeated-return-keeps-its-original.md) | A later payment still displaced the original of a repeated return |
+| [repeated-return-pays-other-firm](bugs/payments/repeated-return-pays-other-firm.md) | A repeated return or answer selected another firm's later payment |
+| [retention-shortened-after-check](bugs/payments/retention-shortened-after-check.md) | A vote between a client's check and the execution paid an ID again |
+| [retries-after-a-stall-stay-unanswered](bugs/payments/retries-after-a-stall-stay-unanswered.md) | Retries after a long stall stay unanswered for over 45 s (open) |
+| [retry-answers](bugs/payments/retry-answers.md) | Retries and late answers with a misleading result |
+| [return-file-pending-under-protocol-1](bugs/payments/return-file-pending-under-protocol-1.md) | A return file stayed pending under protocol 1 |
+| [reused-id-blocks-return](bugs/payments/reused-id-blocks-return.md) | One return prevented that of every later payment with its ID and amount |
+| [slow-clock-retry-of-rejected-hold-says-settled](bugs/payments/slow-clock-retry-of-rejected-hold-says-settled.md) | With a slow clock, the retry of a rejected hold said `settled` |
+| [snapshot-return-by-uetr-pays-other-firm](bugs/payments/snapshot-return-by-uetr-pays-other-firm.md) | A return by UETR paid another firm |
+| [time-column-units-and-zones](bugs/payments/time-column-units-and-zones.md) | Rows with a later time in another unit or a named zone were paid at once |
+| [unreadable-details](bugs/payments/unreadable-details.md) | Queries that decrypt details again |
+| [upgraded-index-lacks-second-ids](bugs/payments/upgraded-index-lacks-second-ids.md) | An index of an earlier release let a public payment be paid again |
+| [uuid-taken-for-a-date](bugs/payments/uuid-taken-for-a-date.md) | A random UUID made a CSV file invalid |
+| [when-column-ignores-time-of-day](bugs/payments/when-column-ignores-time-of-day.md) | A time column ignored the time of day |
+| [withdraw-of-released-hold-says-settled](bugs/payments/withdraw-of-released-hold-says-settled.md) | `prepared withdraw --json` said settled for a released hold |
+| [zoneless-late-answer-accepts-other-hold](bugs/payments/zoneless-late-answer-accepts-other-hold.md) | A repeated answer without a time zone accepted another firm's hold |
+
+### Clients and the API
+
+| Entry | Symptom |
+|---|---|
+| [abandoned-stream-occupies-link](bugs/clients/abandoned-stream-occupies-link.md) | An abandoned Go stream occupied a slow link |
+| [account-list-misstates-height](bugs/clients/account-list-misstates-height.md) | A page of accounts had several heights |
+| [api-waits](bugs/clients/api-waits.md) | Submissions that waited too long |
+| [cancel-waits-for-every-endpoint](bugs/clients/cancel-waits-for-every-endpoint.md) | A cancel waited for every endpoint |
+| [client-deadlines](bugs/clients/client-deadlines.md) | Calls that ended after or before their timeout |
+| [client-endpoints](bugs/clients/client-endpoints.md) | Endpoints that a client kept, or lost, for too long |
+| [command-outcomes](bugs/clients/command-outcomes.md) | Commands that took an unknown state for a known one |
+| [ended-epoch-misstates-older-operation](bugs/clients/ended-epoch-misstates-older-operation.md) | Keys of an ended epoch misstated an older operation |
+| [expired-certificate-keeps-stream](bugs/clients/expired-certificate-keeps-stream.md) | A stream outlived its client certificate |
+| [go-cancels-time-out-with-distant-endpoint](bugs/clients/go-cancels-time-out-with-distant-endpoint.md) | Go cancels timed out if every endpoint was distant |
+| [go-client-stays-on-slow-endpoint](bugs/clients/go-client-stays-on-slow-endpoint.md) | The Go client kept submitting over one slow link |
+| [go-context-deadline-keeps-slow-endpoint](bugs/clients/go-context-deadline-keeps-slow-endpoint.md) | Go calls with a short context deadline time out on one slow endpoint |
+| [go-details-read-after-return](bugs/clients/go-details-read-after-return.md) | `SubmitAsync` sent one payee another's details |
+| [go-errclosed-after-send](bugs/clients/go-errclosed-after-send.md) | A sent operation was reported as not sent |
+| [hedged-reads-time-out-on-slow-link](bugs/clients/hedged-reads-time-out-on-slow-link.md) | Hedged reads time out on a slow link |
+| [key-queue-settles-after-deadline](bugs/clients/key-queue-settles-after-deadline.md) | An imported payment settled after its deadline |
+| [new-holds-time-out-with-distant-endpoint](bugs/clients/new-holds-time-out-with-distant-endpoint.md) | New holds timed out if every endpoint was distant |
+| [new-holds-time-out-with-distant-witness](bugs/clients/new-holds-time-out-with-distant-witness.md) | New holds timed out if the second validator was distant |
+| [read-witnesses](bugs/clients/read-witnesses.md) | Reads that one validator decided |
+| [readiness-at-each-read](bugs/clients/readiness-at-each-read.md) | Paused and cut-off nodes stayed ready |
+| [receipt-file-overlap](bugs/clients/receipt-file-overlap.md) | Overlapping commands deleted or corrupted a receipt file |
+| [receipt-file-refuses-own-receipt](bugs/clients/receipt-file-refuses-own-receipt.md) | A repeated command refused the receipt that it had saved |
+| [refused-operations-stall-go-client](bugs/clients/refused-operations-stall-go-client.md) | Many refused operations delay a Go client's valid ones |
+| [released-hold-receipt-says-settled](bugs/clients/released-hold-receipt-says-settled.md) | The receipt of a released hold says `settled` |
+| [restart-serves-older-balance](bugs/clients/restart-serves-older-balance.md) | A restarted validator served a height below a receipt's |
+| [retired-keys-forge-new-receipt](bugs/clients/retired-keys-forge-new-receipt.md) | Retired keys forged a receipt for an offline verifier |
+| [sdk-pays-forgotten-id](bugs/clients/sdk-pays-forgotten-id.md) | An SDK paid a forgotten ID again |
+| [serial-lookups](bugs/clients/serial-lookups.md) | Lookups that ran in series |
+| [stall-with-lost-logs-refuses-receipts](bugs/clients/stall-with-lost-logs-refuses-receipts.md) | In a stall with lost signing logs no validator served a receipt |
+| [stream-ignores-resend-after-snapshot](bugs/clients/stream-ignores-resend-after-snapshot.md) | A stream ignored the resend of a dropped batch |
+| [typescript-block-stream](bugs/clients/typescript-block-stream.md) | The TypeScript entry stream fell behind, stopped, or missed an archive |
+| [typescript-burst-collapses-on-slow-link](bugs/clients/typescript-burst-collapses-on-slow-link.md) | A burst of TypeScript calls settled nothing on a slow link |
+| [typescript-cancels-time-out-with-distant-endpoint](bugs/clients/typescript-cancels-time-out-with-distant-endpoint.md) | TypeScript cancels timed out if every endpoint was distant |
+| [typescript-entry-pages](bugs/clients/typescript-entry-pages.md) | One validator moved or held the TypeScript entry cursor |
+| [typescript-large-answer-exhausts-memory](bugs/clients/typescript-large-answer-exhausts-memory.md) | One answer exhausted the TypeScript client's memory |
+| [typescript-memo-timeout-ends-early](bugs/clients/typescript-memo-timeout-ends-early.md) | TypeScript calls with a memo ended at another call's deadline |
+| [typescript-streams-take-all-subscriptions](bugs/clients/typescript-streams-take-all-subscriptions.md) | 16 TypeScript entry streams blocked each other |
+| [typescript-window-collapses-on-delay-spikes](bugs/clients/typescript-window-collapses-on-delay-spikes.md) | Delay spikes on a fast link shrank the TypeScript send window to its minimum |
+| [typescript-window-ignores-slow-downlink](bugs/clients/typescript-window-ignores-slow-downlink.md) | A burst of the TypeScript client times out on a slow downlink |
+| [unread-small-responses](bugs/clients/unread-small-responses.md) | Calls held memory that nobody was charged for |
+| [unready-endpoint-blocks-governance](bugs/clients/unready-endpoint-blocks-governance.md) | One unready validator blocked every `governance submit` |
+| [watch-omits-expiry](bugs/clients/watch-omits-expiry.md) | A resumed `watch` omitted an expiry |
+| [watch-receipts-memory](bugs/clients/watch-receipts-memory.md) | One block of groups ended `watch --receipts` |
+| [watch-resumes-after-hole](bugs/clients/watch-resumes-after-hole.md) | `watch --output` resumed after a hole, and not after a long line |
+| [write-deadline-cuts-large-block](bugs/clients/write-deadline-cuts-large-block.md) | A validator cut off a block that was still being read |
+
+### Consensus and peers
+
+| Entry | Symptom |
+|---|---|
+| [block-time-ahead](bugs/consensus/block-time-ahead.md) | A block time in the future stopped payments and passed for fresh |
+| [duplicate-self-not-reported](bugs/consensus/duplicate-self-not-reported.md) | A validator that had seen a duplicate's vote did not report `duplicate_self` |
+| [future-queue-replays](bugs/consensus/future-queue-replays.md) | Replays from the future queue were charged to no peer's share |
+| [handshakes-from-own-address](bugs/consensus/handshakes-from-own-address.md) | A flood of handshakes from a member's own address |
+| [invalid-approvals-exceed-their-weight](bugs/consensus/invalid-approvals-exceed-their-weight.md) | Invalid approvals cost more than their weight |
+| [marks-renew-each-other](bugs/consensus/marks-renew-each-other.md) | After a flood's onset, honest signers stay marked |
+| [relayed-batches-block-thread](bugs/consensus/relayed-batches-block-thread.md) | Work of one peer that was not charged to it |
+| [replay-buckets-emptied](bugs/consensus/replay-buckets-emptied.md) | One member emptied every proposer's replay bucket |
+| [site-leader-throttles-catch-up](bugs/consensus/site-leader-throttles-catch-up.md) | A site's leader set the speed of its catch-up |
+| [slow-link-catch-up-wastes-bandwidth](bugs/consensus/slow-link-catch-up-wastes-bandwidth.md) | A stream on a slow link discarded most of what it downloaded |
+| [slow-processors](bugs/consensus/slow-processors.md) | Slow processors made every proposer overdue |
+| [slow-syncs-stall-chain](bugs/consensus/slow-syncs-stall-chain.md) | Slow syncs on every validator failed round after round |
+| [unpayable-batches-stay-in-pools](bugs/consensus/unpayable-batches-stay-in-pools.md) | Batches that nobody could pay for stayed in every mempool |
+| [wrong-parent-is-not-penalized](bugs/consensus/wrong-parent-is-not-penalized.md) | A proposal with a wrong parent is not penalized |
+
+### Storage and snapshots
+
+| Entry | Symptom |
+|---|---|
+| [archive-gap-hides-earlier-blocks](bugs/storage/archive-gap-hides-earlier-blocks.md) | An epoch that started in an archive's gap hid every earlier block |
+| [archive-gap-not-filled-from-below](bugs/storage/archive-gap-not-filled-from-below.md) | An archive fetched nothing of a gap whose last block was lost |
+| [archive-refetches-blocks-forever](bugs/storage/archive-refetches-blocks-forever.md) | A new archive fetched the same blocks forever, and a damaged range needed its last block |
+| [blocked-log-prevents-exit](bugs/storage/blocked-log-prevents-exit.md) | A failed validator with a blocked log never exited |
+| [btree-lost-headers](bugs/storage/btree-lost-headers.md) | An index or journal lost a commit with both headers |
+| [clock-jump-prunes-history](bugs/storage/clock-jump-prunes-history.md) | Five seconds of a wrong year pruned the retained blocks |
+| [crash-before-the-end-of-a-snapshot-wait](bugs/storage/crash-before-the-end-of-a-snapshot-wait.md) | A crash after a snapshot left the blocks of an unknown branch |
+| [damage-keeps-blocks](bugs/storage/damage-keeps-blocks.md) | One damaged frame deleted all later blocks, or all blocks |
+| [damaged-block-below-a-gap](bugs/storage/damaged-block-below-a-gap.md) | A damaged block directly below an unfillable gap was never repaired |
+| [damaged-epoch-start-hides-earlier-blocks](bugs/storage/damaged-epoch-start-hides-earlier-blocks.md) | A damaged first block of the current epoch hid every earlier block |
+| [damaged-extent-index](bugs/storage/damaged-extent-index.md) | One flipped bit in an extent hid all of its intact blocks |
+| [damaged-first-frame-lowers-base](bugs/storage/damaged-first-frame-lowers-base.md) | Damage to the first segment's first frame made pruned blocks look damaged |
+| [damaged-id-part-never-repaired](bugs/storage/damaged-id-part-never-repaired.md) | A damaged ID segment invalidated every snapshot of its validator |
+| [damaged-parts-are-reused](bugs/storage/damaged-parts-are-reused.md) | Each damaged part that a snapshot reused cost one exit |
+| [data-verify-false-alarms](bugs/storage/data-verify-false-alarms.md) | `data verify` failed on intact directories |
+| [exports-of-damaged-parts-stop-chain](bugs/storage/exports-of-damaged-parts-stop-chain.md) | Exports that found damaged ID segments stopped the chain |
+| [flipped-bit-costs-a-frame](bugs/storage/flipped-bit-costs-a-frame.md) | One flipped bit cost every commit of its frame |
+| [gap-delays-snapshot-and-failover](bugs/storage/gap-delays-snapshot-and-failover.md) | A peer's gap delayed a snapshot, and the failover after it |
+| [hung-disk](bugs/storage/hung-disk.md) | A validator with a hung disk stayed ready, and kept every block in memory |
+| [id-segment-damaged-on-every-validator](bugs/storage/id-segment-damaged-on-every-validator.md) | An ID segment that was damaged on every validator was not repaired |
+| [members-fill-disks](bugs/storage/members-fill-disks.md) | A few members could fill every disk |
+| [observer-archive-serves-no-repair](bugs/storage/observer-archive-serves-no-repair.md) | A validator could not repair a block that only an observer held |
+| [old-binary-retries-snapshot](bugs/storage/old-binary-retries-snapshot.md) | An old binary that needed a snapshot never exited |
+| [planted-ids](bugs/storage/planted-ids.md) | IDs planted under 0.2.0 slowed blocks after the upgrade |
+| [pruning-check-reads-every-block](bugs/storage/pruning-check-reads-every-block.md) | Below a long gap, each pruning check read the stored blocks one by one |
+| [repair-alert-misses-damage-at-start](bugs/storage/repair-alert-misses-damage-at-start.md) | The repair alert missed damage that was repaired before the first scrape |
+| [repair-never-asks-the-only-source](bugs/storage/repair-never-asks-the-only-source.md) | Repair could miss the only peer that has a block |
+| [replay-not-resumed-after-repair](bugs/storage/replay-not-resumed-after-repair.md) | A replay did not continue after its damaged block was repaired |
+| [rollback-with-snapshot-gap](bugs/storage/rollback-with-snapshot-gap.md) | Earlier releases take a snapshot's gap for damage |
+| [slow-disk-reported-healthy](bugs/storage/slow-disk-reported-healthy.md) | A validator with a slow disk counted as healthy |
+| [snapshot-file-lacks-last-blocks](bugs/storage/snapshot-file-lacks-last-blocks.md) | A snapshot file lacked the blocks that only its origin may have |
+| [snapshot-loses-decided-blocks](bugs/storage/snapshot-loses-decided-blocks.md) | A snapshot passed blocks whose certificates only its origin knew |
+| [snapshot-source-delays-failover](bugs/storage/snapshot-source-delays-failover.md) | A faulty source of a large snapshot delayed a failover |
+| [snapshot-tools](bugs/storage/snapshot-tools.md) | Smaller faults around snapshots |
+| [snapshots-keep-blocks](bugs/storage/snapshots-keep-blocks.md) | Snapshots deleted committed blocks |
+| [storage-recovery](bugs/storage/storage-recovery.md) | Damage that a start could not pass, or that no tool reported |
+| [temporary-read-errors](bugs/storage/temporary-read-errors.md) | A start deleted files that it had merely failed to read |
+| [unreadable-sector-prevents-salvage](bugs/storage/unreadable-sector-prevents-salvage.md) | One unreadable sector prevented the salvage of its segment |
+| [wrong-clocks-prune-retained-blocks](bugs/storage/wrong-clocks-prune-retained-blocks.md) | Clocks that stayed wrong together pruned the retained blocks |
+
+### Forks
+
+| Entry | Symptom |
+|---|---|
+| [abandoned-snapshot-above-through-height](bugs/forks/abandoned-snapshot-above-through-height.md) | A snapshot of the abandoned branch was installed above the resolved heights |
+| [abandoned-validator-stops-kept-observer](bugs/forks/abandoned-validator-stops-kept-observer.md) | A validator of the abandoned branch stopped an observer of the kept branch |
+| [abandoned-validator-with-rotated-key-never-stops](bugs/forks/abandoned-validator-with-rotated-key-never-stops.md) | A validator that rotated its key on the abandoned branch reported no fork |
+| [archive-fills-gap-from-other-branch](bugs/forks/archive-fills-gap-from-other-branch.md) | An archive filled its gap with the blocks of another branch |
+| [archive-revives-abandoned-branch](bugs/forks/archive-revives-abandoned-branch.md) | One validator moved the network back to an abandoned branch |
+| [archive-serves-abandoned-blocks-permanently](bugs/forks/archive-serves-abandoned-blocks-permanently.md) | An archive on the kept branch permanently served abandoned blocks |
+| [archive-snapshot-before-adoption-halts-chain](bugs/forks/archive-snapshot-before-adoption-halts-chain.md) | An archive that takes a snapshot before it adopts a resolution stops every validator |
+| [earlier-release-ready-on-abandoned-branch](bugs/forks/earlier-release-ready-on-abandoned-branch.md) | A validator of an earlier release was ready on the abandoned branch |
+| [evidence-masks-unknown-branch](bugs/forks/evidence-masks-unknown-branch.md) | A validator on an unknown branch announced the resolution once it had evidence |
+| [fork-height-above-divergence](bugs/forks/fork-height-above-divergence.md) | The reported height of a fork was above its first block |
+| [fork-hidden-by-key-change](bugs/forks/fork-hidden-by-key-change.md) | A fork went unreported if one branch had new keys and the other a new epoch |
+| [forked-standby-keeps-signer-after-key-changes](bugs/forks/forked-standby-keeps-signer-after-key-changes.md) | A standby on an abandoned branch kept the signer after key changes |
+| [forked-standby-keeps-signer](bugs/forks/forked-standby-keeps-signer.md) | A standby on an abandoned branch kept the signer |
+| [forks-across-epochs](bugs/forks/forks-across-epochs.md) | A fork across a change of keys or stake went unreported |
+| [gap-before-an-epoch-change-or-fork](bugs/forks/gap-before-an-epoch-change-or-fork.md) | An archive fetched nothing below an epoch change or a fork in its gap |
+| [import-accepts-other-branch](bugs/forks/import-accepts-other-branch.md) | `snapshot import` accepted a snapshot of another branch |
+| [kept-archive-with-gap-never-rejoins](bugs/forks/kept-archive-with-gap-never-rejoins.md) | An archive with a gap above a resolved fork never rejoined |
+| [kept-state-above-gap-never-resumes](bugs/forks/kept-state-above-gap-never-resumes.md) | The chain did not resume if every holder of the kept state had a gap |
+| [mistyped-fork-height-stays](bugs/forks/mistyped-fork-height-stays.md) | A mistyped kept height could not be corrected |
+| [mixed-resolution-blocks-catch-up](bugs/forks/mixed-resolution-blocks-catch-up.md) | A validator distrusted all peers after a fork that was resolved during an upgrade |
+| [pruned-peers-confirm-abandoned-block](bugs/forks/pruned-peers-confirm-abandoned-block.md) | Peers without a block confirmed an abandoned one (partly open) |
+| [receipt-file-after-a-fork](bugs/forks/receipt-file-after-a-fork.md) | `--receipt` kept the receipt of an abandoned branch |
+| [rejoined-archive-halts-chain](bugs/forks/rejoined-archive-halts-chain.md) | An archive that left the abandoned branch halted the chain, or hid the fork |
+| [removed-archive-withholds-blocks](bugs/forks/removed-archive-withholds-blocks.md) | A removed firm's archive withheld the blocks below its gap |
+| [removed-firm-reports-no-fork](bugs/forks/removed-firm-reports-no-fork.md) | A firm that only the abandoned branch had removed reported no fork |
+| [replayed-abandoned-votes](bugs/forks/replayed-abandoned-votes.md) | Replayed votes of an abandoned branch stopped the kept one |
+| [resolve-fork-fails-after-pruning](bugs/forks/resolve-fork-fails-after-pruning.md) | Forks below the first stored block |
+| [resolved-fork-halts-chain-again](bugs/forks/resolved-fork-halts-chain-again.md) | A resolved fork stopped the chain again |
+| [restored-founder-forks](bugs/forks/restored-founder-forks.md) | A restored founder started a second chain |
+| [restored-founder-with-signer-forks](bugs/forks/restored-founder-with-signer-forks.md) | A founder with a remote signer still started a second chain |
+| [restored-founder-with-used-replica-forks](bugs/forks/restored-founder-with-used-replica-forks.md) | A founder forked if its signer's backup was older than its own |
+| [shorter-kept-branch-stalls](bugs/forks/shorter-kept-branch-stalls.md) | The kept branch stayed stalled if it was the shorter one |
+| [snapshots-hid-forks](bugs/forks/snapshots-hid-forks.md) | A snapshot hid a fork, and the node served both branches |
+| [validator-with-abandoned-epoch-hides-fork](bugs/forks/validator-with-abandoned-epoch-hides-fork.md) | A validator with an abandoned epoch change neither rejoins nor reports the fork |
+| [watch-height-resumes-on-other-branch](bugs/forks/watch-height-resumes-on-other-branch.md) | A checkpoint's cursor resumed on another branch |
+
+### Remote signer and standbys
+
+| Entry | Symptom |
+|---|---|
+| [empty-standby-prolongs-stall](bugs/signer/empty-standby-prolongs-stall.md) | An empty standby prolongs a stall |
+| [failover-stalls](bugs/signer/failover-stalls.md) | Stalls after a failover that the simulator excused |
+| [hung-disk-keeps-signer](bugs/signer/hung-disk-keeps-signer.md) | A validator with a hung disk kept the signer from its standby |
+| [hung-inactive-token-blocks-sessions](bugs/signer/hung-inactive-token-blocks-sessions.md) | The hung token of an inactive key blocked the signer's sessions |
+| [hung-token-exceeds-timeout](bugs/signer/hung-token-exceeds-timeout.md) | A hung token held a call for 20 s, whatever its timeout |
+| [keyless-handshakes-occupy-token](bugs/signer/keyless-handshakes-occupy-token.md) | Callers without a key occupied a validator's token |
+| [needless-takeovers](bugs/signer/needless-takeovers.md) | A standby replaced a healthy validator |
+| [old-signer-released-for-background-call](bugs/signer/old-signer-released-for-background-call.md) | A hung background call made a validator release an earlier signer without end |
+| [patch-day-skips-standby](bugs/signer/patch-day-skips-standby.md) | Patch day never restarted a standby |
+| [read-error-loses-signing-log](bugs/signer/read-error-loses-signing-log.md) | One start during temporary read errors lost an intact signing log |
+| [readmitted-validator-ignores-new-signer-key](bugs/signer/readmitted-validator-ignores-new-signer-key.md) | A readmitted validator did not load its new key from its signer |
+| [resumed-validator-exits-for-dead-holder](bugs/signer/resumed-validator-exits-for-dead-holder.md) | A resumed validator exited in favour of a dead process |
+| [signer-cannot-return-to-previous-release](bugs/signer/signer-cannot-return-to-previous-release.md) | An upgraded signer could not return to the previous release |
+| [signer-floor](bugs/signer/signer-floor.md) | The signer's floor kept a key from voting where the chain needed it |
+| [signer-key-runbook-omits-restart](bugs/signer/signer-key-runbook-omits-restart.md) | The runbook for a signer without the key omitted the validator's restart |
+| [standby-safe-to-stop-during-hang](bugs/signer/standby-safe-to-stop-during-hang.md) | `safe-to-stop` said yes for a standby that a stalled chain needed |
+| [standbys-and-peers](bugs/signer/standbys-and-peers.md) | Peers did not find or accept the process that held the signer |
+| [token-failures](bugs/signer/token-failures.md) | Failures of a PKCS#11 token reached too far, and wrong PINs were repeated |
+| [wrong-signer-key-restart-loses-peers](bugs/signer/wrong-signer-key-restart-loses-peers.md) | A validator restarted with its signer's wrong key and lost its peers |
+
+### Governance and operators' tools
+
+| Entry | Symptom |
+|---|---|
+| [admin-host-name-refuses-commands](bugs/operations/admin-host-name-refuses-commands.md) | A host name in the admin address locked out the operator's commands |
+| [applied-change-reported-rejected](bugs/operations/applied-change-reported-rejected.md) | An applied change was reported as rejected |
+| [change-of-previous-release-reported-rejected](bugs/operations/change-of-previous-release-reported-rejected.md) | An earlier release's applied change was reported as rejected |
+| [changes-before-an-activation](bugs/operations/changes-before-an-activation.md) | Changes in the last heights before an activation |
+| [check-denies-applied-change](bugs/operations/check-denies-applied-change.md) | `governance check` did not confirm an applied change |
+| [compromised-key-runbook-stalls-chain](bugs/operations/compromised-key-runbook-stalls-chain.md) | The runbook for a stolen consensus key overwrote a key that the chain still needed |
+| [crash-loop-fires-no-alert](bugs/operations/crash-loop-fires-no-alert.md) | A validator in a crash loop fired no alert |
+| [diagnose-counts-waiting-process-as-voting](bugs/operations/diagnose-counts-waiting-process-as-voting.md) | `diagnose` counted a process that waits below its signer's height as voting |
+| [governance-check-before-sign](bugs/operations/governance-check-before-sign.md) | `governance check` seemed to reject every unsigned change |
+| [governance-show-refused-on-stale-observer](bugs/operations/governance-show-refused-on-stale-observer.md) | `governance show` refused the nodes whose runbooks need it |
+| [killed-init-cannot-be-repeated](bugs/operations/killed-init-cannot-be-repeated.md) | A killed `init` could not be repeated |
+| [margin-ignores-failed-links](bugs/operations/margin-ignores-failed-links.md) | The margin ignored failed links between peers |
+| [minimum-parameters](bugs/operations/minimum-parameters.md) | No vote could undo a retention of one second |
+| [missed-key-change-needs-restart](bugs/operations/missed-key-change-needs-restart.md) | A validator that missed the change of its own key needed a restart |
+| [old-binary-exits-too-soon](bugs/operations/old-binary-exits-too-soon.md) | An old binary exited before its peers had the last block |
+| [protocol-alert-resolves-early](bugs/operations/protocol-alert-resolves-early.md) | The alert for a scheduled protocol resolved just before the binary exited |
+| [read-only-key-locks-out-firm](bugs/operations/read-only-key-locks-out-firm.md) | One key took all connections of its firm |
+| [read-only-key-replays-lock-out-firm](bugs/operations/read-only-key-replays-lock-out-firm.md) | A read-only key used up the payment key's reserve |
+| [ready-before-catch-up-is-applied](bugs/operations/ready-before-catch-up-is-applied.md) | A validator was ready 28 blocks behind |
+| [removed-firm-blames-members](bugs/operations/removed-firm-blames-members.md) | The diagnosis of a removed firm blamed the members |
+| [revoked-key-unlimited](bugs/operations/revoked-key-unlimited.md) | A revoked key had no limits |
+| [runbook-leaves-stolen-encryption-key](bugs/operations/runbook-leaves-stolen-encryption-key.md) | Two guides forgot the encryption key |
+| [safe-to-stop-before-readmission](bugs/operations/safe-to-stop-before-readmission.md) | `safe-to-stop` said yes for a member that had missed its readmission |
+| [safe-to-stop-counts-crashing-peer](bugs/operations/safe-to-stop-counts-crashing-peer.md) | `safe-to-stop` counts a peer between its crashes |
+| [safe-to-stop-counts-wrong-clock](bugs/operations/safe-to-stop-counts-wrong-clock.md) | Operators' checks answered from what they did not know |
+| [safe-to-stop-ignores-next-epoch](bugs/operations/safe-to-stop-ignores-next-epoch.md) | `safe-to-stop` said yes just before the validator became necessary |
+| [safe-to-stop-ignores-rate-limited-link](bugs/operations/safe-to-stop-ignores-rate-limited-link.md) | `safe-to-stop` says yes although the remaining quorum needs a rate-limited link |
+| [safe-to-stop-ignores-relayed-peer](bugs/operations/safe-to-stop-ignores-relayed-peer.md) | `safe-to-stop` said yes for the only validator that reached a needed peer |
+| [safe-to-stop-ignores-slow-link](bugs/operations/safe-to-stop-ignores-slow-link.md) | `safe-to-stop` said yes although the remaining quorum needed a slow link |
+| [safe-to-stop-twice-on-slow-link](bugs/operations/safe-to-stop-twice-on-slow-link.md) | Two calls of `safe-to-stop` both said yes across a slow link |
+| [screening-key-blocks-revocation](bugs/operations/screening-key-blocks-revocation.md) | A payment key spent what its revocation costs |
+| [status-replays-earlier-use](bugs/operations/status-replays-earlier-use.md) | A replayed receipt answered for a later use of its ID |
+| [stop-reservation-lost-on-reconnect](bugs/operations/stop-reservation-lost-on-reconnect.md) | A reconnection erased a stop reservation |
+| [stopped-refusing-peer-still-counts](bugs/operations/stopped-refusing-peer-still-counts.md) | The resolution of a refusing peer counted after that peer had stopped |
+
+### Tests and the simulator
+
+| Entry | Symptom |
+|---|---|
+| [excused-faults](bugs/testing/excused-faults.md) | Checks that excused a fault |
+| [flaky-tests-under-load](bugs/testing/flaky-tests-under-load.md) | Two tests failed on a loaded machine |
+| [forged-epoch-reaches-the-next-test-client](bugs/testing/forged-epoch-reaches-the-next-test-client.md) | A test's forged epoch reached its next client |
+| [simulator-storage-checks](bugs/testing/simulator-storage-checks.md) | The simulator excused the loss of blocks |
+| [test-network-read-behind-receipt](bugs/testing/test-network-read-behind-receipt.md) | The back office's model test failed once in CI |
+| [test-races-a-background-dial](bugs/testing/test-races-a-background-dial.md) | A test raced the dial of its own peer |

@@ -22,7 +22,7 @@ After the ID retention, either SDK settled an invoice a second time if the retry
 
 The last 32 bits of a generated UUID are a checksum of the others and of the creation time. With any other time the ID counts as
 chosen. A chosen ID is refused if a history that the caller supplies has an earlier creation time for it. Without a history it is refused once the chain
-[may forget IDs](../consensus/forgotten-ids.md); for that, the client first verifies a block of the last minute, since a vote may have shortened the retention.
+[may forget IDs](../payments/forgotten-ids.md); for that, the client first verifies a block of the last minute, since a vote may have shortened the retention.
 
 The first version also compared the history's time with the horizon, as the command line does. Its own test paid twice: a running client had not yet seen a vote
 that shortened the retention. With a history, the check now depends on no epoch. Without one, that minute remains uncovered.

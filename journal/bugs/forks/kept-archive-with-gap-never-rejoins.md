@@ -8,6 +8,6 @@ Case: `kept-archive-with-gap-never-rejoins`. A regression of [an earlier fix](ar
 
 **Cause.** No peer could confirm its branch. The alternative, a snapshot of the followers, pruned the stored blocks, so it excluded archives.
 
-**Failed attempt.** In 4097d729 an archive took that snapshot and pruned nothing. That [could halt the chain](../storage/rejoined-archive-halts-chain.md), and was undone.
+**Failed attempt.** In 4097d729 an archive took that snapshot and pruned nothing. That [could halt the chain](rejoined-archive-halts-chain.md), and was undone.
 
 **Still open.** The archive stays stopped until its operator follows "Unknown branch" in the runbook: `TestKnownIssueArchiveOnAnUnknownBranchDoesNotRejoin`.

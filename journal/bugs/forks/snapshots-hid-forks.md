@@ -34,4 +34,4 @@ withhold its oldest blocks permanently. A peer of an earlier release counts as l
 If that many peers lack the block and another has it, the blocks are served until the `Tip` reaches that one.
 
 **Tests.** `TestBlocksBelowASnapshotAreWithheldUntilPeersAnswer`, `TestUnconfirmedBlockIsRefused`, and a new assertion in the first two tests above.
-Later fixes [wait for the remaining peers](pruned-peers-confirm-abandoned-block.md) and [store the confirmations](../payments/removed-archive-withholds-blocks.md).
+Later fixes [wait for the remaining peers](pruned-peers-confirm-abandoned-block.md) and [store the confirmations](removed-archive-withholds-blocks.md).

@@ -1,6 +1,6 @@
 # A validator with an abandoned epoch change neither rejoins nor reports the fork
 
-Case: `validator-with-abandoned-epoch-hides-fork`. **Open.** No regression: [an earlier fix](../storage/rejoined-archive-halts-chain.md) covers only archives.
+Case: `validator-with-abandoned-epoch-hides-fork`. **Open.** No regression: [an earlier fix](rejoined-archive-halts-chain.md) covers only archives.
 
 **Found by** an independent test of the core, by a model, on real processes.
 

@@ -1,6 +1,6 @@
 # A conflict turned into the result of its reissue
 
-The author of [final results](../consensus/final-results.md), a model, knew of it and left it.
+The author of [final results](final-results.md), a model, knew of it and left it.
 
 **How it showed.** A payment got a final `conflict`, because another had used its `TxId`. The firm paid it with an added `UETR`, as the manual says.
 A repeat of the first file then reported `ACSC`, the reissue's rejection, or `PDNG` if the reissue had corrected details. A return whose `RtrId` was

@@ -1,6 +1,6 @@
 # Two forms in flight before a protocol's activation
 
-The authors of [final results](../consensus/final-results.md) and [the second test's fixes](importer-second-test.md), both models, found these by reading.
+The authors of [final results](final-results.md) and [the second test's fixes](importer-second-test.md), both models, found these by reading.
 
 ## A UUID in upper case under protocol 3
 

@@ -2,7 +2,7 @@
 
 An independent test of the importer's fixes, by a model, found these on real processes. Tests are in
 `internal/backoffice/importer`, unless another package is named. The first, second and fifth case were regressions of
-[final results](../consensus/final-results.md) and [references](../consensus/references-must-agree.md).
+[final results](final-results.md) and [references](references-must-agree.md).
 
 ## `named-agent-selects-other-payer`
 

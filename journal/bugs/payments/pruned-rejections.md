@@ -1,6 +1,6 @@
 # Rejections in pruned blocks that an earlier release indexed
 
-The author of [final results](../consensus/final-results.md), a model, found this by reading. A leg of a group that 0.2.0 had reported as rejected was
+The author of [final results](final-results.md), a model, found this by reading. A leg of a group that 0.2.0 had reported as rejected was
 paid from another file. That release indexed no failed payments, and no release indexed conflicts. The import reads such blocks again,
 but took the pruned ones for blocks without failures.
 

@@ -1,6 +1,6 @@
 # Payments with a public memo on two machines
 
-The author of [final results](../consensus/final-results.md), a model, found the first two faults by reading, and another model the third. Tests are in
+The author of [final results](final-results.md), a model, found the first two faults by reading, and another model the third. Tests are in
 `internal/backoffice/importer/public_test.go`.
 
 ## Paid again with another memo and no `UETR`

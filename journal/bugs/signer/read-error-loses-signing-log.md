@@ -3,7 +3,7 @@
 Cases: `read-error-loses-signing-log` and `read-error-after-scan-is-final`.
 
 **Found by** an independent test of the storage fixes, by a model, on real processes. It was caused by
-[the fix that made a read error damage](../consensus/storage-recovery.md).
+[the fix that made a read error damage](../storage/storage-recovery.md).
 
 **How it showed.** Two of four validators started once while reads of the signing log, or of the last segment, gave `EIO`. With the disk working
 again the chain stayed stalled, and only `accept-signing-loss` could have ended that.

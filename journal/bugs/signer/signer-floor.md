@@ -28,7 +28,7 @@ With the lower floor I removed the simulator's operator, who restarted a standby
 so many firms had failed over at once that no running machine had the block. A lock without its block
 ([permanent stalls](../../decisions/consensus/permanent-stalls.md)) is the same situation. Now the process does what the operator did. After 10 s without
 progress and without such a block it asks the signer for a failover, and exits if another process waits.
-[Later fixes](../consensus/failover-stalls.md) cover earlier signers and slow sources.
+[Later fixes](failover-stalls.md) cover earlier signers and slow sources.
 
 **Cost.** The stall lasts 10 s, or 20 s if a peer claims the block. If both machines lack it, they alternate until one finds a source.
 

@@ -24,7 +24,7 @@ both clients accept a commit in two cases.
 - Such keys have signed the commit itself. This covers the blocks between the change and the start.
 
 Retired keys add nothing to that stake. A validator that is still at the old height trusts them, so it counts
-among the faulty third here. [Misstating an operation of their own time](../consensus/ended-epoch-misstates-older-operation.md) is as possible for retired keys as before.
+among the faulty third here. [Misstating an operation of their own time](../clients/ended-epoch-misstates-older-operation.md) is as possible for retired keys as before.
 
 **Cost.** Without the first block, the bound holds while at most one third of the current stake is faulty, which is the fault model. With it, forging the bound takes over two thirds.
 

@@ -6,7 +6,7 @@
 
 **Cause.** Two waits followed each other. The only peer at height 25 had skipped heights 2 to 13 with a snapshot. Its base height was still 1, so it answered
 each request for block 8 with no block, and the standbys waited the 10 s after which one peer's height justifies a snapshot.
-Only at height 25 could they find that they lacked their locked block, and 10 s later they [returned the signers](../consensus/failover-stalls.md).
+Only at height 25 could they find that they lacked their locked block, and 10 s later they [returned the signers](../signer/failover-stalls.md).
 
 **Fix.** An answer without the next block is recorded. A validator asks for a snapshot after 2 s if it is connected to a quorum, and each peer is behind,
 has pruned that block or has answered so. The snapshot must lie above the heights in flight, and does not interrupt the download of blocks.

@@ -11,7 +11,7 @@ for each payment. If only the signing log hung, the validator reported that it v
 catch-up had a bound on unapplied blocks. The signing delay sampled only syncs that had returned.
 
 **Fix.** A validator is not ready while a decided block has waited 2 s for its disk and a peer has applied more. It decides no further block while
-64 wait ([storage recovery](../consensus/storage-recovery.md)). After 10 s in one sync of the signing log it reports that it does not vote, signs nothing more, and
+64 wait ([storage recovery](storage-recovery.md)). After 10 s in one sync of the signing log it reports that it does not vote, signs nothing more, and
 drops queued votes that are 256 heights old.
 
 **The diagnosis.** A later lead, confirmed on real processes: with only the block log hung, `diagnose` said that the validator was catching up, and never

@@ -19,7 +19,7 @@ earlier release answers with an empty chunk and no negotiation is needed.
 certificate. Backfill right after the installation is a race with the origin's failure. A first version asked for the part's length first, and that
 extra round trip kept `TestDownloadCompletesWhenEveryChunkTakesLongerThanTheFirstTimeout` from completing; the first chunk now holds the length.
 
-**Limit.** An origin that is faulty or of an earlier release [may send no blocks](../payments/snapshot-file-lacks-last-blocks.md). Refusing such a snapshot would
+**Limit.** An origin that is faulty or of an earlier release [may send no blocks](snapshot-file-lacks-last-blocks.md). Refusing such a snapshot would
 stall a chain whose only copy of its last height is that snapshot. The receiver then fetches them by backfill while any peer has them
 (`TestKnownIssueSnapshotWithoutItsLastBlocksLeavesThemOnItsOriginOnly`).
 

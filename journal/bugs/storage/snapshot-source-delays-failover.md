@@ -1,6 +1,6 @@
 # A faulty source of a large snapshot delayed a failover
 
-**Found by** a model's reading of the [failover timer](../consensus/failover-stalls.md), and reproduced in the simulator. It did not run on real processes.
+**Found by** a model's reading of the [failover timer](../signer/failover-stalls.md), and reproduced in the simulator. It did not run on real processes.
 
 **How it showed.** Three standbys without blocks had one source, which offered its snapshot after 15 s and withheld the last part. No block followed within 30 s,
 although the replaced machines waited with every block.

@@ -3,7 +3,7 @@
 Cases: `read-error-erases-last-segment`, `read-error-erases-ledger`, `unsynced-marker-discards-segment`.
 
 **Found by** an independent test of the storage fixes, by a model, on real processes. The first two were caused by
-[the fix that made a read error damage](../consensus/storage-recovery.md).
+[the fix that made a read error damage](storage-recovery.md).
 
 **How it showed.** One start during temporary `EIO` replaced an archive's intact last segment with an empty one. The same fault on all
 validators deleted a part of each checkpoint, and so the balances. A segment without its first sector and its end marker was replaced too.

@@ -1,6 +1,6 @@
 # Clocks that stayed wrong together pruned the retained blocks
 
-**Found by** the developer of [the first fix](../payments/clock-jump-prunes-history.md), a model, as its limit.
+**Found by** the developer of [the first fix](clock-jump-prunes-history.md), a model, as its limit.
 
 **How it showed.** With all clocks two hours ahead for two pruning checks, validators deleted blocks that were seconds old, under a retention of one hour.
 

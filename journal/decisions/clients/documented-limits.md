@@ -7,12 +7,12 @@ its bug, corrected as a contradiction, or kept for the reason given here. A pass
 
 | No. | The documents said | Now |
 |---|---|---|
-| 4 | A cancel can say `cancelled` for a settled, forgotten ID, and a payee's for a settled group | The clients search the index or refuse ([forgotten-ids](../../bugs/consensus/forgotten-ids.md)); the ledger names the group ([group-identity](../../bugs/payments/group-identity.md)) |
+| 4 | A cancel can say `cancelled` for a settled, forgotten ID, and a payee's for a settled group | The clients search the index or refuse ([forgotten-ids](../../bugs/payments/forgotten-ids.md)); the ledger names the group ([group-identity](../../bugs/payments/group-identity.md)) |
 | 5 | Only the command line guards against a forgotten ID | Both SDKs do too ([sdk-pays-forgotten-id](../../bugs/clients/sdk-pays-forgotten-id.md)) |
-| 6 | A copy with another `UETR` and day is paid; `--accept-incomplete-history` ends the comparison for good | Within 6 days it is a possible duplicate (later it cannot be told from a weekly payment: `TestKnownIssueExportWithANewUETRAndDateIsPaidAgainAfterSixDays`), and the flag applies to one command ([final-results](../../bugs/consensus/final-results.md)) |
+| 6 | A copy with another `UETR` and day is paid; `--accept-incomplete-history` ends the comparison for good | Within 6 days it is a possible duplicate (later it cannot be told from a weekly payment: `TestKnownIssueExportWithANewUETRAndDateIsPaidAgainAfterSixDays`), and the flag applies to one command ([final-results](../../bugs/payments/final-results.md)) |
 | 10 | Two faulty validators, or the only configured one, can omit entries from a TypeScript page | Every page comes from whole blocks ([typescript-entry-pages](../../bugs/clients/typescript-entry-pages.md)) |
 | 15 | The deployment guide gives the index no encryption key | It installs the key |
-| 16 | Lost epoch files fail the start, and an archive needs an import | Both recover ([storage-recovery](../../bugs/consensus/storage-recovery.md)) |
+| 16 | Lost epoch files fail the start, and an archive needs an import | Both recover ([storage-recovery](../../bugs/storage/storage-recovery.md)) |
 | 17 | A snapshot discards blocks until backfill | It leaves them ([snapshots-keep-blocks](../../bugs/storage/snapshots-keep-blocks.md)) |
 | 19 | `safe-to-stop` checks for simultaneous moves, but reserves nothing | It reserves the stop among the peers |
 

@@ -26,7 +26,7 @@ started that is the present. So before the SDK accepts a commit of an ended epoc
 once. A validator that has the older block has that one too, [except in a gap](../../bugs/storage/archive-gap-hides-earlier-blocks.md).
 
 **What remains.** A verifier that knows only an old epoch trusts its keys. An ended epoch can still misstate an operation that was
-created before it ended, in a single receipt [that no validator can contradict](../../bugs/consensus/ended-epoch-misstates-older-operation.md). A stream detects forged old blocks only where they should join the real ones.
+created before it ended, in a single receipt [that no validator can contradict](../../bugs/clients/ended-epoch-misstates-older-operation.md). A stream detects forged old blocks only where they should join the real ones.
 
 ## Stale reads
 

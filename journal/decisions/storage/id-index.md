@@ -61,5 +61,5 @@ of one hour, the 8,192 lookups that one signer may put into a block took 30.9 s 
 | Derive the prefix from the key and a secret of the validator | Chosen: the same lookups take 5 ms |
 
 The salt is in the run file, version 2, and a new run takes that of its predecessor, since only runs with one salt can merge. Runs of
-version 1 are [rebuilt in the background](../../bugs/consensus/planted-ids.md). Release 0.2.0 does rebuild the runs of version 2. A key
+version 1 are [rebuilt in the background](../../bugs/storage/planted-ids.md). Release 0.2.0 does rebuild the runs of version 2. A key
 that is in every segment can still match another by chance, on one validator and with a probability of 2^-37.

@@ -103,7 +103,7 @@ that the unmutated run happened to avoid. The table is valid only on code whose 
 | A validator served reads in a stall on the word of its epoch's quorum, while a newly admitted firm with most of the next epoch's stake had continued alone | Once, after the 100,000 | Fixed after release 0.2.0: every known epoch must confirm the height |
 | A standby imports a valid lock whose block only the replaced machine has | By reading | Fixed: prevoters keep the block |
 | Every holder of a block fails over at once; or a standby knows no validator that has its blocks | 2% of runs | A documented limit, since a signer holds no blocks. The simulated operator starts the replaced machine |
-| A validator is behind the admission of every firm that still runs, and can connect to none | Seen once, after admissions got large stakes | Fixed after release 0.2.0: [any dialer may prove the epochs](unknown-peers.md) |
+| A validator is behind the admission of every firm that still runs, and can connect to none | Seen once, after admissions got large stakes | Fixed after release 0.2.0: [any dialer may prove the epochs](../consensus/unknown-peers.md) |
 
 That operator could hide a stall, so it acts only if the stopped machine has the block and no honest peer of its partner does.
 An archive that is more than the heights in flight behind gets an operator too, who allows a snapshot.
@@ -149,7 +149,7 @@ log and was replaced. Its partner brought the signer past the fence. Fifty secon
 withheld the rejoin answers and votes that the chain needed. A session with a clean signer now ends a loss that was only copied, unless the
 signer's floor is below the local one, as that of a copy from before the loss would be.
 
-**The joiner** (seeds 8,090,861 and 9,047,459) is in [its own entry](unknown-peers.md). The minimal quorum no longer keeps a firm for it.
+**The joiner** (seeds 8,090,861 and 9,047,459) is in [its own entry](../consensus/unknown-peers.md). The minimal quorum no longer keeps a firm for it.
 
 Two earlier changes to checks had a second reading. The exemption below a remote signer's floor now covers only a process whose session another
 has held since. The block log's power-loss test allowed a base one height too high after a skip of one height, and no longer does.

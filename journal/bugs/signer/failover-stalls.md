@@ -1,6 +1,6 @@
 # Stalls after a failover that the simulator excused
 
-**Found by** a model, with random seeds, while it removed the simulator's [excuses](excused-faults.md). In each stall the quorum needs
+**Found by** a model, with random seeds, while it removed the simulator's [excuses](../testing/excused-faults.md). In each stall the quorum needs
 a standby that lacks blocks. None was run on real processes.
 
 | Stall | Cause | Fix | Test |

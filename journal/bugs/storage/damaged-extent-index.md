@@ -8,7 +8,7 @@ Case: `extent-index-never-rebuilt`.
 were unreadable. A zeroed or unreadable first page had the same effect.
 
 **Cause.** Every read checked the version byte, which no checksum covers. And nothing searched an extent for a block whose location was damaged:
-[the rebuild of an index](../storage/damage-keeps-blocks.md) and [the salvage of commits](../storage/flipped-bit-costs-a-frame.md) covered only segments.
+[the rebuild of an index](damage-keeps-blocks.md) and [the salvage of commits](flipped-bit-costs-a-frame.md) covered only segments.
 
 **Fix.**
 

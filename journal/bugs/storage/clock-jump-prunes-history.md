@@ -16,7 +16,7 @@ successive checks, which are up to 10 minutes of monotonic time apart. Backfill 
 **Failed attempt.** The first version fixed the time of the next check in advance, so a vote that shortened the retention took effect only
 10 minutes later. The interval now follows the current retention.
 
-**Limit.** Clocks that stay wrong together for longer than that needed [a further fix](../storage/wrong-clocks-prune-retained-blocks.md).
+**Limit.** Clocks that stay wrong together for longer than that needed [a further fix](wrong-clocks-prune-retained-blocks.md).
 
 **Cost.** Up to 20 minutes of further blocks on disk, and no pruning in the first 10 minutes after a start.
 

@@ -1,6 +1,6 @@
 # An archive that left the abandoned branch halted the chain, or hid the fork
 
-Cases: `rejoined-archive-halts-chain` and `archive-with-abandoned-epoch-hides-fork`. Regressions of [an earlier fix](../forks/kept-archive-with-gap-never-rejoins.md).
+Cases: `rejoined-archive-halts-chain` and `archive-with-abandoned-epoch-hides-fork`. Regressions of [an earlier fix](kept-archive-with-gap-never-rejoins.md).
 
 **Found by** an independent test of the core, by a model, on real processes.
 

@@ -5,14 +5,14 @@
 | Excuse | Now |
 |---|---|
 | The simulator allowed 60 s until a commit whenever a machine was faulty or down | 30 s in every run, which is stricter than the promise: it leaves no time for "a few rounds" |
-| A scripted operator restarted a standby that lacked a block | Removed, with the [stalls](failover-stalls.md) that these two hid |
+| A scripted operator restarted a standby that lacked a block | Removed, with the [stalls](../signer/failover-stalls.md) that these two hid |
 | A restarted validator could answer a pipeline's depth below the chain's height at its start | No height below it |
 | The audit allowed 45 s until a receipt | 30 s |
 | The audit ignored a final lookup or block read that failed | Each must succeed within 45 s, unless the block is older than the retention and is refused as pruned |
 | Those retries lasted until a block that was pruned too early had expired | Its age counts at the first refusal: `TestFinalReadExcusesOnlyABlockThatHadExpiredAtItsFirstRefusal` |
 | The audit checked only that a hold with the outcome `released` was released | A hold or cancel with the outcome `settled` must not have been released at the client's height before the call. One run checked 182 |
 | A joining validator could be ready 28 blocks behind | 16 again, with a [fix](../operations/ready-before-catch-up-is-applied.md) |
-| Two bounds of the latency tests were replaced by other workloads | Restored as [known issues](slow-processors.md#restored-bounds) |
+| Two bounds of the latency tests were replaced by other workloads | Restored as [known issues](../consensus/slow-processors.md#restored-bounds) |
 | No test had a silent relay under high load | `TestSilentRelayUnderHighLoadKeepsP99BelowTwoSeconds`: p99 1.3 s at 36,000/s |
 | Only `make test-latency` had the race of a replaced proposer | `TestReplacedProposerThatRacesWithItsSubstituteKeepsP99BelowOneSecond` |
 

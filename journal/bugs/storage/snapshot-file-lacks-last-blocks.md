@@ -1,6 +1,6 @@
 # A snapshot file lacked the blocks that only its origin may have
 
-**Found by** the developer of [the fix for downloads](../storage/snapshot-loses-decided-blocks.md), a model, as its limit.
+**Found by** the developer of [the fix for downloads](snapshot-loses-decided-blocks.md), a model, as its limit.
 
 **Cause.** A download includes the last blocks with their certificates, but a file did not, so an import passed those heights without them.
 

@@ -83,7 +83,7 @@ ahead, the next import signed the same batch as the crashed one. It now waits fo
 | Cancel the unused identifier of a paid payment | `status` and `cancel` would say `cancelled` for the `UETR` of a paid payment. A cancelled `TxId` is lost for a counter, permanently. |
 | Send the payment itself as the copy | It executes if the ledger forgets the ID after the lookup: outside its group, or before its date. A return and a chain of protocol 1 have no hold, so their copy has a creation time that is refused from then on. |
 | Never call a conflict final | The firm pays under a new ID in any case, and the old file is still paid once the ID is forgotten |
-| Let a conflict of a `TxId` bind the payment with an added `UETR` | The manual has always named a new `UETR` as the way to pay after a conflict. So it is a [reissue](../payments/conflict-and-reissue.md). |
+| Let a conflict of a `TxId` bind the payment with an added `UETR` | The manual has always named a new `UETR` as the way to pay after a conflict. So it is a [reissue](conflict-and-reissue.md). |
 | Send a UUID in lower case | `cancel` with the ID of the file would say `cancelled` for a paid payment |
 | Count the pruned part of an index of 0.2.0 as a gap | Every such firm would need an override permanently, for rejections that are older than the retention period. They stay unknown. |
 | Keep an accepted gap in the journal for a limited time | The operator has checked one file. A firm whose index starts late passes `--accept-incomplete-history-until`, which stores nothing and hides no later gap. |
@@ -95,5 +95,5 @@ unchanged repeat. A payment with only a `UETR` now has a precondition, and `prep
 transaction without an `EndToEndId` that returns with another creation time is `PDNG`, where it was `ACSC`. A daily series needs a
 reference that changes, such as its `TxId`, `EndToEndId` or remittance text.
 
-The faults that remained are in [public payments](../payments/public-payments.md), [pruned rejections](../payments/pruned-rejections.md) and
-[forms before an activation](../payments/forms-before-an-activation.md).
+The faults that remained are in [public payments](public-payments.md), [pruned rejections](pruned-rejections.md) and
+[forms before an activation](forms-before-an-activation.md).
