@@ -3,6 +3,7 @@ package backofficemodel
 import (
 	"bytes"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httputil"
 	"net/url"
@@ -32,7 +33,7 @@ const (
 
 // faultyValidator is a proxy before an honest server.
 type faultyValidator struct {
-	listener *apitest.MemoryListener
+	listener net.Listener
 
 	mutex sync.Mutex
 	fault fault
@@ -72,8 +73,8 @@ func (f *faultyValidator) interceptBatch(v *apitest.Validator, batch *chain.Batc
 }
 
 // startProxy returns the function that stops it.
-func (f *faultyValidator) startProxy(honest *apitest.Validator) (stop func()) {
-	f.listener = apitest.NewMemoryListener()
+func (f *faultyValidator) startProxy(t apitest.TB, honest *apitest.Validator) (stop func()) {
+	f.listener = apitest.Listen(t)
 	f.answers = make(map[string][2][]byte)
 	protocols := new(http.Protocols)
 	protocols.SetUnencryptedHTTP2(true)

@@ -106,13 +106,13 @@ type world struct {
 func startWorld(t *testing.T, seed uint64, directory string) *world {
 	w := &world{t: t, directory: directory, generator: newGenerator(seed)}
 	options := apitest.Options{
-		IsInMemory: true, InterceptBatch: w.faulty.interceptBatch, Store: blocklog.Options{SegmentBytes: 1},
+		InterceptBatch: w.faulty.interceptBatch, Store: blocklog.Options{SegmentBytes: 1},
 	}
 	if w.checker.isActivated = w.drawChance(60); !w.checker.isActivated {
 		options.ProtocolVersion = chain.ProtocolV4
 	}
 	w.Network = apitest.Start(t, options)
-	t.Cleanup(w.faulty.startProxy(w.Validators[faultyIndex]))
+	t.Cleanup(w.faulty.startProxy(t, w.Validators[faultyIndex]))
 	w.checker.keyring = apitest.NewClient(t, w.GetClientConfig(1)).GetKeyring()
 	w.checker.publicForms = make(map[string]payment)
 	w.addMachine()
@@ -195,7 +195,7 @@ func (w *world) openSession(machine int, endpointIndexes ...int) session {
 	}
 	config.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		if strings.HasSuffix(endpoints[faultyIndex], address) {
-			return w.faulty.listener.DialContext(ctx, network, address)
+			return apitest.DialContext(ctx, network, w.faulty.listener.Addr().String())
 		}
 		return dial(ctx, network, address)
 	}

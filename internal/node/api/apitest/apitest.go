@@ -66,8 +66,6 @@ type Options struct {
 	MaxBlockAge time.Duration
 	// WrapDisk, if not nil, wraps the file system of each block log.
 	WrapDisk func(disk.FS) disk.FS
-	// IsInMemory connects the clients of GetClientConfig without sockets.
-	IsInMemory bool
 	// InterceptBatch, if not nil, receives each batch that a validator admits. If isTaken, the pool does not get the
 	// batch, and err is the validator's answer.
 	InterceptBatch func(v *Validator, batch *chain.Batch) (isTaken bool, err error)
@@ -125,15 +123,14 @@ type Validator struct {
 	// Credits are those that the server advertises, if any.
 	Credits atomic.Pointer[mempool.Credits]
 
-	network        *Network
-	ledger         *ledger.Ledger
-	keys           []*chain.PrivateKey
-	backlog        []func()
-	server         atomic.Pointer[api.Server]
-	address        atomic.Pointer[string] // nil while stopped.
-	memoryListener atomic.Pointer[MemoryListener]
-	epoch          atomic.Pointer[chain.Epoch]
-	blockTimeMs    atomic.Int64
+	network     *Network
+	ledger      *ledger.Ledger
+	keys        []*chain.PrivateKey
+	backlog     []func()
+	server      atomic.Pointer[api.Server]
+	address     atomic.Pointer[string] // nil while stopped.
+	epoch       atomic.Pointer[chain.Epoch]
+	blockTimeMs atomic.Int64
 }
 
 // Start returns a network at height 1. Each firm has the account FIRM/account-0.
@@ -386,19 +383,10 @@ func (v *Validator) Start() {
 			}
 		},
 	})
-	listener, err := v.openListener()
-	require.NoError(n.t, err)
+	listener := Listen(n.t)
 	v.server.Store(server)
 	v.address.Store(new(listener.Addr().String()))
 	go func() { assert.NoError(n.t, server.Serve(listener)) }()
-}
-
-func (v *Validator) openListener() (net.Listener, error) {
-	if !v.network.options.IsInMemory {
-		return net.Listen("tcp", "127.0.0.1:0")
-	}
-	v.memoryListener.Store(NewMemoryListener())
-	return v.memoryListener.Load(), nil
 }
 
 // DialContext connects to the running server, whatever the address.
@@ -406,10 +394,8 @@ func (v *Validator) DialContext(ctx context.Context, network, _ string) (net.Con
 	address := v.address.Load()
 	if address == nil {
 		return nil, errRefused
-	} else if listener := v.memoryListener.Load(); listener != nil {
-		return listener.DialContext(ctx, network, *address)
 	}
-	return new(net.Dialer).DialContext(ctx, network, *address)
+	return DialContext(ctx, network, *address)
 }
 
 // Stop shuts the server down. The validator's ledger continues to follow the chain.

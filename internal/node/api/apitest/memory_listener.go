@@ -3,26 +3,43 @@ package apitest
 import (
 	"context"
 	"net"
+	"strconv"
 	"sync"
+	"sync/atomic"
+	"syscall"
 )
 
-// loopbackAddress is both addresses of every connection in memory, since a server takes plaintext only on loopback.
-var loopbackAddress = &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)}
+var (
+	// memoryListeners maps the port of each open memoryListener, as a string, to it.
+	memoryListeners sync.Map
+	// allocatedPortCount counts the ports of listeners, and of dialers.
+	allocatedPortCount struct{ listeners, dialers atomic.Uint32 }
+)
 
-// MemoryListener is a net.Listener without sockets, which testing/synctest needs.
-type MemoryListener struct {
+// buildLoopbackAddress returns an address on loopback, since a server accepts plaintext only there.
+func buildLoopbackAddress(sequenceNumber uint32) *net.TCPAddr {
+	const firstPort, portCount = 1024, 1<<16 - 1024
+	return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: int(firstPort + sequenceNumber%portCount)}
+}
+
+// memoryListener is a net.Listener without a socket, since the virtual clock stops while a goroutine waits for one.
+type memoryListener struct {
+	address     *net.TCPAddr
 	connections chan net.Conn
 	closed      chan struct{}
 	closeOnce   sync.Once
 }
 
-// NewMemoryListener returns an open listener.
-func NewMemoryListener() *MemoryListener {
-	return &MemoryListener{connections: make(chan net.Conn), closed: make(chan struct{})}
+func openMemoryListener() *memoryListener {
+	l := &memoryListener{connections: make(chan net.Conn), closed: make(chan struct{})}
+	for isInUse := true; isInUse; {
+		l.address = buildLoopbackAddress(allocatedPortCount.listeners.Add(1))
+		_, isInUse = memoryListeners.LoadOrStore(strconv.Itoa(l.address.Port), l)
+	}
+	return l
 }
 
-// Accept implements net.Listener.
-func (l *MemoryListener) Accept() (net.Conn, error) {
+func (l *memoryListener) Accept() (net.Conn, error) {
 	select {
 	case connection := <-l.connections:
 		return connection, nil
@@ -31,29 +48,32 @@ func (l *MemoryListener) Accept() (net.Conn, error) {
 	}
 }
 
-// Close implements net.Listener.
-func (l *MemoryListener) Close() error {
-	l.closeOnce.Do(func() { close(l.closed) })
+func (l *memoryListener) Close() error {
+	l.closeOnce.Do(func() {
+		memoryListeners.Delete(strconv.Itoa(l.address.Port))
+		close(l.closed)
+	})
 	return nil
 }
 
-// Addr implements net.Listener.
-func (l *MemoryListener) Addr() net.Addr { return loopbackAddress }
+func (l *memoryListener) Addr() net.Addr { return l.address }
 
-// DialContext connects to the listener, whatever the network and the address.
-func (l *MemoryListener) DialContext(ctx context.Context, _, _ string) (net.Conn, error) {
-	clientEnd, serverEnd := net.Pipe()
-	select {
-	case l.connections <- memoryConnection{serverEnd}:
-		return memoryConnection{clientEnd}, nil
-	case <-l.closed:
-		return nil, net.ErrClosed
-	case <-ctx.Done():
-		return nil, ctx.Err()
+// dialMemoryListener connects to the listener with the port of address, whatever the host.
+func dialMemoryListener(ctx context.Context, address string) (net.Conn, error) {
+	_, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil, err
 	}
+	if found, isOpen := memoryListeners.Load(port); isOpen {
+		l := found.(*memoryListener)
+		clientEnd, serverEnd := newConnectionPair(buildLoopbackAddress(allocatedPortCount.dialers.Add(1)), l.address)
+		select {
+		case l.connections <- serverEnd:
+			return clientEnd, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-l.closed:
+		}
+	}
+	return nil, &net.OpError{Op: "dial", Net: "tcp", Err: syscall.ECONNREFUSED}
 }
-
-type memoryConnection struct{ net.Conn }
-
-func (memoryConnection) LocalAddr() net.Addr  { return loopbackAddress }
-func (memoryConnection) RemoteAddr() net.Addr { return loopbackAddress }
