@@ -1,0 +1,117 @@
+// Package display writes a command's output as text, as JSON or to a file.
+package display
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"github.com/wickerline/wickerline/internal/backoffice/btree"
+	"github.com/wickerline/wickerline/internal/cli/terminal"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+)
+
+func IsSameFile(path, otherPath string) bool {
+	info, _ := os.Stat(path)
+	otherInfo, _ := os.Stat(otherPath)
+	return os.SameFile(info, otherInfo)
+}
+
+// ProtectTerminal returns file or, if file is a terminal, a writer that escapes control characters.
+// A pipe or a regular file receives data, such as a CSV statement, unchanged.
+func ProtectTerminal(file *os.File) io.Writer {
+	if term.IsTerminal(int(file.Fd())) {
+		return terminal.NewWriter(file)
+	}
+	return file
+}
+
+// FormatError is terminal.EscapeText for each line of err.
+func FormatError(err error) string {
+	lines := strings.Split(err.Error(), "\n")
+	for index, line := range lines {
+		lines[index] = terminal.EscapeText(line)
+	}
+	return strings.Join(lines, "\n")
+}
+
+func WriteJSON(w io.Writer, value any) error {
+	encoder := json.NewEncoder(terminal.NewWriter(w))
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(value)
+}
+
+// WriteFields prints alternating labels and values as aligned lines, and omits empty values.
+func WriteFields(w io.Writer, labelsAndValues ...any) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	for index := 0; index+1 < len(labelsAndValues); index += 2 {
+		if value := fmt.Sprint(labelsAndValues[index+1]); value != "" {
+			fmt.Fprintf(table, "%s\t%s\n", labelsAndValues[index], terminal.EscapeText(value))
+		}
+	}
+	return table.Flush()
+}
+
+func FormatTimeMs(timeMs int64) string {
+	return time.UnixMilli(timeMs).UTC().Format("2006-01-02T15:04:05.000Z")
+}
+
+// progressInterval is the least time between two lines of progress.
+const progressInterval = time.Second
+
+// progressPrinter prints progress on standard error, and nothing for work that ends quickly.
+type progressPrinter struct {
+	output    io.Writer
+	lastPrint time.Time
+}
+
+func NewProgressPrinter(command *cobra.Command) *progressPrinter {
+	return &progressPrinter{command.ErrOrStderr(), time.Now()}
+}
+
+func (p *progressPrinter) PrintProgress(format string, arguments ...any) {
+	if time.Since(p.lastPrint) >= progressInterval {
+		p.lastPrint = time.Now()
+		fmt.Fprintf(p.output, format+"\n", arguments...)
+	}
+}
+
+// WriteOutput calls write with standard output or, if path is set, with a file that appears only
+// once write has succeeded. It never replaces an index or a journal.
+func WriteOutput(command *cobra.Command, path string, write func(io.Writer) error) error {
+	if path == "" {
+		return write(command.OutOrStdout())
+	}
+	if err := checkRegularOutput(path); err != nil {
+		return err
+	}
+	if btree.IsTreeFile(path) {
+		return fmt.Errorf("the output would replace the index or journal %s", path)
+	}
+	return disk.StreamSystemFile(path, 0o600, write)
+}
+
+func checkRegularOutput(path string) error {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("output %s exists and is not a regular file", path)
+	}
+	return nil
+}
+
+// WriteBackup may replace an earlier backup of the index at sourcePath.
+func WriteBackup(path, sourcePath string, write func(io.Writer) error) error {
+	if IsSameFile(path, sourcePath) {
+		return fmt.Errorf("--backup would replace the index %s", sourcePath)
+	}
+	if err := checkRegularOutput(path); err != nil {
+		return err
+	}
+	return disk.StreamSystemFile(path, 0o600, write)
+}

@@ -1,0 +1,129 @@
+package governance
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/cli/commandline"
+	"github.com/wickerline/wickerline/internal/cli/display"
+	"github.com/wickerline/wickerline/internal/encoding/strict"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/node/home"
+	"github.com/wickerline/wickerline/internal/operator"
+)
+
+func newGenesisCommand() *cobra.Command {
+	return commandline.NewCommandGroup("genesis", "Assemble and check a genesis file", newGenesisCreateCommand(),
+		newGenesisCheckCommand())
+}
+
+func newGenesisCreateCommand() *cobra.Command {
+	genesis := &chain.Genesis{Version: chain.FormatVersion, Parameters: chain.GetDefaultParameters()}
+	var outputPath, date string
+	var currencies, quotas []string
+	var diskBudget uint64
+	var minBlockInterval, idRetention time.Duration
+	command := &cobra.Command{
+		Use: "create DESCRIPTOR_FILE...", Short: "Verify descriptors and assemble them into a genesis file",
+		Args: cobra.MinimumNArgs(1),
+		Long: "Verify descriptors and assemble them into a genesis file.\nThe same flags and descriptors, in any " +
+			"order of files, give the same chain ID.",
+		Example: "  wickerline genesis create --name settlement --currency EUR:2 descriptors/*.json",
+		RunE: func(command *cobra.Command, paths []string) (err error) {
+			if genesis.Time, err = time.Parse(time.DateOnly, date); err != nil || genesis.Time.After(time.Now()) {
+				return fmt.Errorf("--date %q must be YYYY-MM-DD and not in the future in UTC", date)
+			}
+			if minBlockInterval%time.Millisecond != 0 || idRetention%time.Millisecond != 0 {
+				return errors.New("--min-block-interval and --id-retention must be whole milliseconds")
+			}
+			genesis.Parameters.MinBlockIntervalMs, genesis.Parameters.IDRetentionMs = minBlockInterval.Milliseconds(),
+				idRetention.Milliseconds()
+			if genesis.Quotas, err = operator.ParseQuotas(diskBudget, quotas); err != nil {
+				return err
+			}
+			if err := operator.CompleteGenesis(genesis, currencies, paths); err != nil {
+				return err
+			}
+			if err := home.WriteGenesis(outputPath, genesis); err != nil {
+				return err
+			}
+			return writeGovernance(command.OutOrStdout(), genesis.ComputeChainID(), governance.NewState(genesis))
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&genesis.Name, "name", "", "the chain's `NAME`")
+	flags.StringVar(&date, "date", time.Now().UTC().Format(time.DateOnly), "the chain's creation `DATE`")
+	flags.StringSliceVar(&currencies, "currency", nil, "currency as `CODE:DECIMALS`; repeat it for several")
+	flags.StringSliceVar(&genesis.Sites, "site-order", nil,
+		"all `SITES`, as a short round trip; proposals pass from site to site in this order")
+	flags.IntVar(&genesis.PipelineDepth, "pipeline-depth", chain.DefaultPipelineDepth,
+		"heights in flight; governance cannot change it")
+	flags.IntVar(&genesis.Parameters.MaxBlockBytes, "max-block-bytes", genesis.Parameters.MaxBlockBytes,
+		"size limit of a block")
+	flags.DurationVar(&minBlockInterval, "min-block-interval", 0, "least interval between blocks, up to 2s")
+	flags.DurationVar(&idRetention, "id-retention", time.Duration(genesis.Parameters.IDRetentionMs)*time.Millisecond,
+		"how long operation IDs are remembered")
+	flags.Uint64Var(&diskBudget, "disk-budget", operator.DefaultDiskBudget,
+		"the most `BYTES` that all members together may add within the ID retention")
+	flags.StringArrayVar(&quotas, "quota", nil, "`[MEMBER:]QUOTA=VALUE`, such as acme:volume_per_second=1000000; "+
+		"repeatable (default: the other members' volumes are equal shares of the remaining budget)")
+	flags.StringVar(&outputPath, "output", home.GenesisFileName, "genesis `FILE` to create")
+	return commandline.RequireFlags(command, "name", "currency")
+}
+
+func newGenesisCheckCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "check GENESIS_FILE [DESCRIPTOR_FILE...]",
+		Short: "Show a genesis file's chain ID and members, and compare it with descriptors",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, paths []string) error {
+			genesis, err := home.ReadGenesis(paths[0])
+			if err != nil {
+				return err
+			}
+			if err := checkGenesisValues(command, genesis, paths[0]); err != nil {
+				return err
+			}
+			return checkGenesis(command.OutOrStdout(), genesis, paths[1:])
+		},
+	}
+}
+
+// checkGenesisValues only warns about a chain that began on protocol 1, which cannot correct its genesis.
+func checkGenesisValues(command *cobra.Command, genesis *chain.Genesis, path string) error {
+	problem := operator.CheckGenesisValues(genesis)
+	if problem == nil {
+		return nil
+	}
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	problem = fmt.Errorf("%s: %w", path, strict.AddJSONLines(data, problem))
+	if genesis.Parameters.GetProtocol().HasStrictValidation {
+		return problem
+	}
+	command.PrintErrln("warning:", display.FormatError(problem))
+	return nil
+}
+
+func checkGenesis(w io.Writer, genesis *chain.Genesis, descriptorPaths []string) error {
+	if err := writeGovernance(w, genesis.ComputeChainID(), governance.NewState(genesis)); err != nil {
+		return err
+	}
+	fmt.Fprintf(w, "\n%d accounts have an opening balance\n", len(genesis.Accounts))
+	for _, path := range descriptorPaths {
+		name, err := operator.CheckDescriptor(genesis, path)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(w, "%s matches %s\n", name, path)
+	}
+	return nil
+}

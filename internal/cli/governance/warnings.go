@@ -1,0 +1,145 @@
+package governance
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wickerline/wickerline/internal/cli/connection"
+	"github.com/wickerline/wickerline/internal/cli/payments"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/node/monitor"
+)
+
+// describeRisk returns what a signer of action can lose by it, or "".
+func describeRisk(action governance.Action) string {
+	switch action.Kind {
+	case governance.AdmitFirm, governance.SetIssuer:
+		return fmt.Sprintf("the keys named here get the accounts of a present issuer or, before protocol 5, of a "+
+			`removed member named %s; "wickerline governance check --home DIRECTORY" lists them`, action.Name)
+	case governance.AppointOperator:
+		return fmt.Sprintf("any %d of these keys can stop each member's payments for 72 hours", action.Value)
+	case governance.AppointAdministrator:
+		return fmt.Sprintf("the keys named here can pay all the money of %s to any account", action.Name)
+	case governance.RemoveFirm, governance.RemoveIssuer, governance.RemoveParticipant:
+		return fmt.Sprintf("any money in the accounts of %[1]s is frozen until a vote appoints an administrator; "+
+			`see "wickerline account list %[1]s/", and have them emptied first`, action.Name)
+	case governance.SetPaymentKeys, governance.SetEncryptionKey:
+		return fmt.Sprintf("if this replaces the encryption key of %s (by default its first payment key), "+
+			"keep the old key file in encryption_key_files: only it reads earlier details", action.Name)
+	}
+	return ""
+}
+
+// fundedAccountReader returns the accounts of member that hold money.
+type fundedAccountReader func(member string) (monitor.FundedAccounts, error)
+
+// warnOfAffectedBalances names the first accounts with money of each member that change removes, and of each name that
+// it admits or gives an administrator.
+func warnOfAffectedBalances(
+	command *cobra.Command, change *governance.Change, readAccounts fundedAccountReader,
+) error {
+	for _, action := range change.Actions {
+		var format string
+		switch action.Kind {
+		case governance.RemoveFirm, governance.RemoveIssuer, governance.RemoveParticipant:
+			format = "warning: this change freezes the money in %d accounts of %s until a vote appoints an administrator\n"
+		case governance.AdmitFirm, governance.SetIssuer, governance.AppointAdministrator, governance.AdmitParticipant:
+			format = "warning: this change gives the money in %d existing accounts of %s to the keys that it names\n"
+		default:
+			continue
+		}
+		funded, err := readAccounts(action.Name)
+		if err != nil {
+			return fmt.Errorf("read the accounts of %s: %w", action.Name, err)
+		}
+		for _, account := range funded.FirstAccounts {
+			command.PrintErrf("warning: %s holds %s %s\n", account.Name, account.Balance, account.Currency)
+		}
+		if funded.Count > 0 {
+			command.PrintErrf(format, funded.Count, action.Name)
+		}
+	}
+	return nil
+}
+
+// checkNames applies State.CheckNames, unless the accounts cannot be read, which warnOfAffectedBalances reports.
+func checkNames(state *governance.State, change *governance.Change, readAccounts fundedAccountReader) error {
+	isReadable := true
+	err := state.CheckNames(change.Actions, func(name string) bool {
+		funded, err := readAccounts(name)
+		isReadable = isReadable && err == nil
+		return funded.HasAccounts
+	})
+	if !isReadable {
+		return nil
+	}
+	return err
+}
+
+// readFundedAccounts is the fundedAccountReader of a client.
+func readFundedAccounts(
+	ctx context.Context, session *connection.Session, member string,
+) (monitor.FundedAccounts, error) {
+	var funded monitor.FundedAccounts
+	err := payments.VisitAccountPages(ctx, session, member+"/", func(views []payments.AccountView) error {
+		for _, view := range views {
+			if view.MinorUnits != 0 {
+				account := monitor.FundedAccount{Name: view.Account, Balance: view.Balance, Currency: view.Currency}
+				funded.AddAccount(account)
+			}
+		}
+		return nil
+	})
+	return funded, err
+}
+
+// warnOfLostSponsors names the participants whose sponsor change removes without giving them another.
+func warnOfLostSponsors(command *cobra.Command, snapshot monitor.GovernanceSnapshot, change *governance.Change) {
+	next, err := snapshot.State.PreviewActions(change.Actions, snapshot.Height+1)
+	if err != nil {
+		return // The check reports why the change would be rejected.
+	}
+	for _, action := range change.Actions {
+		if names := next.ListSponsored(action.Name); len(names) > 0 && next.FindFirm(action.Name) == nil {
+			command.PrintErrf("warning: without %s no validator keeps the history of %s; add set_sponsor for each\n",
+				action.Name, strings.Join(names, ", "))
+		}
+	}
+}
+
+// warnOfLostQuorum names the validators that must start if change would leave those that vote now without a quorum.
+// No vote can undo a change that halts the chain.
+func warnOfLostQuorum(
+	command *cobra.Command,
+	address string,
+	snapshot monitor.GovernanceSnapshot,
+	change *governance.Change,
+) error {
+	next, err := snapshot.State.PreviewActions(change.Actions, snapshot.Height+1)
+	if err != nil {
+		return nil //nolint:nilerr // The check reports why the change would be rejected.
+	}
+	report, err := monitor.FetchReport(command.Context(), address)
+	if err != nil {
+		return err
+	}
+	var votingStake, totalStake uint64
+	var absentNames []string
+	for _, firm := range next.Firms {
+		totalStake += firm.Stake
+		if validator := report.FindValidator(firm.Name); validator != nil && validator.Voting {
+			votingStake += firm.Stake
+		} else {
+			absentNames = append(absentNames, firm.Name)
+		}
+	}
+	if 3*votingStake <= 2*totalStake {
+		command.PrintErrf("warning: after this change the validators that vote now hold %d of %d stake, "+
+			"so the chain halts unless enough of these run: %s\n", votingStake, totalStake,
+			strings.Join(absentNames, ", "))
+	}
+	return nil
+}
