@@ -29,6 +29,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [batch-size](decisions/consensus/batch-size.md) | How large should a client's batch be? |
 | [separate-machines](decisions/consensus/separate-machines.md) | Where does the time go with one validator per machine? |
 | [protocol-5-on-120-machines](decisions/consensus/protocol-5-on-120-machines.md) | What limits the rate and the tail of protocol 5 on separate machines? |
+| [where-the-time-goes](decisions/consensus/where-the-time-goes.md) | In which phase do 120 machines lose time above the floor, and why are the last ones last? |
 | [scale](decisions/consensus/scale.md) | How do larger networks and unequal sites and stakes behave? |
 | [peer-transport](decisions/consensus/peer-transport.md) | Which connections and TCP settings suit long links? |
 | [silent-links](decisions/consensus/silent-links.md) | How soon does traffic flow after a link heals, and what does a process without root get? |

@@ -63,6 +63,8 @@ and write one .part file. A list holds firm names, firm indexes, sites, hosts or
 	flags.StringSliceVar(&options.Clients, "clients", nil, "the firms whose transfers this machine submits")
 	flags.Int64Var(&startUnixSeconds, "start", 0,
 		"Unix time in seconds at which the load starts, equal on all machines (required)")
+	flags.DurationVar(&options.Linger, "linger", bench.DefaultLinger,
+		"time for which validators stay up after the load, for the final reads of other machines")
 	addRunFlags(command, &options.RunOptions)
 	return commandline.RequireFlags(command, "start")
 }

@@ -21,8 +21,6 @@ const (
 	scanTimeout     = 2 * time.Minute
 	// minLevelWaitMs allows for a few polls even if the wait for receipts used up the drain timeout.
 	minLevelWaitMs = 3000
-	// lingerTime is how long validators stay up for the final reads of other machines.
-	lingerTime = 5 * time.Second
 )
 
 // waitUntilCaughtUp waits until the watched validators hold every block that a client has seen, and
@@ -121,7 +119,7 @@ func (s *session) checkEvidence(ctx context.Context, reader *client.Client) erro
 // serveOtherMachines keeps the local validators running while other machines catch up and read.
 func (s *session) serveOtherMachines(ctx context.Context, o *observer, height uint64) {
 	s.waitUntil(ctx, s.getDrainEndMs(), func() bool { return !o.hasPeerBelow(height) })
-	sleep(ctx, lingerTime)
+	sleep(ctx, s.linger)
 }
 
 func (s *session) stopValidators() {

@@ -52,7 +52,7 @@ func writeOutput(
 	}
 	r := &Report{
 		Version: reportVersion, Plan: &whole.Plan, Settings: parts[0].Settings, DurationMs: w.DurationMs,
-		Faults:   append([]workload.Fault{}, w.Faults...),
+		StartUnixMs: whole.StartUnixMs, Faults: append([]workload.Fault{}, w.Faults...),
 		Warnings: append([]string{}, whole.Warnings...), Links: whole.Links, Emulator: whole.Emulator,
 	}
 	for _, p := range parts {

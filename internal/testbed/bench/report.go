@@ -24,6 +24,7 @@ type Report struct {
 	CommittedPerSecond float64        `json:"committed_per_second"`
 	OfferedPerSecond   float64        `json:"offered_per_second"`
 	MaxCommitGapMs     int64          `json:"max_commit_gap_ms"`
+	StartUnixMs        int64          `json:"start_unix_ms"`
 	DurationMs         int64          `json:"duration_ms"`
 	RowCount           int            `json:"rows"`
 	Outcomes           map[string]int `json:"outcomes"`
@@ -122,6 +123,8 @@ type GeneratorReport struct {
 	CPUCores     float64      `json:"cpu_cores"`
 	PeakRSSBytes uint64       `json:"peak_rss_bytes"`
 	Schedulings  []Scheduling `json:"scheduling"`
+	// MachineCores covers all processes of the generator's machine during the load.
+	MachineCores MachineCores `json:"machine_cores"`
 	// MaxScheduleLagMs is the longest delay between a row's scheduled time and its submission.
 	MaxScheduleLagMs  int64 `json:"max_schedule_lag_ms"`
 	StatusQueries     int64 `json:"status_queries"`
@@ -263,6 +266,7 @@ func (r *Report) listSummaryRows() (rows []summaryRow) {
 	rows = append(rows, r.listGatewayRows()...)
 	addRow("generator", "%.2f cores, peak RSS %.0f MB, at most %d ms behind schedule",
 		busiest.CPUCores, float64(busiest.PeakRSSBytes)/1e6, busiest.MaxScheduleLagMs)
+	rows = append(rows, r.describeSteal())
 	if len(r.Recoveries) > 0 {
 		var firstVote, nextCommit, level Milliseconds
 		for _, recovery := range r.Recoveries {

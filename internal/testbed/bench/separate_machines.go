@@ -21,6 +21,8 @@ import (
 const (
 	planFileName = "plan.json"
 	planVersion  = 1
+	// DefaultLinger is the PartOptions.Linger that covers clients without a backlog.
+	DefaultLinger = 5 * time.Second
 )
 
 type planFile struct {
@@ -68,6 +70,8 @@ type PartOptions struct {
 	Directory           string
 	Validators, Clients []string
 	Start               time.Time
+	// Linger is how long validators stay up, once the chain is idle, for the final reads of other machines.
+	Linger time.Duration
 }
 
 // RunPart runs one machine's share, and returns the path of the part that it wrote.
@@ -105,7 +109,7 @@ func openSession(options PartOptions) (*session, error) {
 	if len(options.Validators)+len(options.Clients) == 0 {
 		return nil, errors.New("neither validators nor clients are selected")
 	}
-	s := &session{plan: &file.Plan, start: options.Start, progress: options.Progress}
+	s := &session{plan: &file.Plan, start: options.Start, linger: options.Linger, progress: options.Progress}
 	if s.workload, err = s.plan.loadWorkload(); err != nil {
 		return nil, err
 	}

@@ -35,13 +35,16 @@ type session struct {
 	// validatorIndexes are the validators that this session runs; clientIndexes, the firms that it submits for.
 	validatorIndexes, clientIndexes []int
 	// start is offset 0. If it is zero, the load starts as soon as the network is ready.
-	start    time.Time
+	start time.Time
+	// linger is that of PartOptions.
+	linger   time.Duration
 	progress io.Writer
 
 	localValidators   map[string]*devnet.Validator
 	findings          audit.Findings
 	chain             *audit.ChainChecker
 	usage             usageMeter
+	machine           machineMeter
 	appliedFaultCount atomic.Int64
 
 	mutex    sync.Mutex
@@ -188,6 +191,7 @@ func (s *session) reportProgress(ctx context.Context, l *load, o *observer) {
 	var previousCount int64
 	for second := int64(0); s.sleepUntil(ctx, 1000*second); second++ {
 		s.usage.addSample(os.Getpid(), s.getOffsetMs(), s.isDuringLoad(1000*second))
+		s.machine.addSample(s.getOffsetMs(), s.isDuringLoad(1000*second))
 		if count := l.receiptCount.Load(); second > 0 && second%progressSeconds == 0 {
 			fmt.Fprintf(s.progress,
 				"%4d s  height %-6d %7d receipts/s %8d outstanding  %d faults applied, %d validators behind, %d "+
@@ -228,7 +232,7 @@ func (s *session) completePart(l *load, o *observer, p *part) {
 		Name: names[0], CPUCores: s.usage.getCores(), PeakRSSBytes: s.usage.peakRSSBytes,
 		MaxScheduleLagMs: slices.Max(l.maxLagMsByShard), Schedulings: s.usage.schedulings,
 		StatusQueries: l.queryCount.Load(), UnansweredQueries: l.unansweredCount.Load(),
-		CallerRetries: l.retryCount.Load(),
+		CallerRetries: l.retryCount.Load(), MachineCores: s.machine.getCores(),
 	}
 	p.Commits, p.Claims, p.Violations, p.Warnings = o.listCommits(), s.chain.ListClaims(), s.findings.List(), s.warnings
 }

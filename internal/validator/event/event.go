@@ -113,13 +113,13 @@ type (
 		Round  int32
 		// SplitRoundCount counts the last three rounds in which both a block and nil received prevotes.
 		SplitRoundCount int
-		// FirstProposer is the proposer of round 0, and ProposerSite the site that built the block.
-		FirstProposer, ProposerSite string
-		TimeMs                      int64
-		BatchBytes                  int
+		// FirstProposer is the proposer of round 0, and Proposer the validator that built the block.
+		FirstProposer, Proposer string
+		TimeMs                  int64
+		BatchBytes              int
 		// The time from the proposal until the block passed each stage. Precommitted equals Decided if
-		// the validator did not precommit.
-		Arrived, Assembled, Executed, Precommitted, Decided time.Duration
+		// the validator did not precommit. A proposer starts its execution before Arrived, and so does the next one.
+		Arrived, Assembled, ExecutionStarted, Executed, Precommitted, Decided time.Duration
 	}
 	// BlockExecuted reports a proposed or downloaded block that is valid on its parent.
 	BlockExecuted struct {

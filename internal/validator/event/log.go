@@ -57,13 +57,16 @@ func Log(logger *slog.Logger, reported Event) {
 		logger.Info("vote sent", append(listBallotAttributes(e.Ballot), "block", e.BlockHash)...)
 
 	case HeightDecided:
-		logger.Debug("height decided", "height", e.Height, "time_ms", e.TimeMs, "proposer_site", e.ProposerSite,
+		logger.Debug("height decided", "height", e.Height, "time_ms", e.TimeMs, "proposer", e.Proposer,
 			"batch_bytes", e.BatchBytes, "arrived", toMicros(e.Arrived), "assembled", toMicros(e.Assembled),
-			"executed", toMicros(e.Executed), "precommitted", toMicros(e.Precommitted), "decided", toMicros(e.Decided))
+			"execution_started", toMicros(e.ExecutionStarted), "executed", toMicros(e.Executed),
+			"precommitted", toMicros(e.Precommitted), "decided", toMicros(e.Decided))
 		if e.Round > 0 {
 			logger.Info("height needed several rounds", "height", e.Height, "round", e.Round,
 				"first_proposer", e.FirstProposer)
 		}
+	case BlockApplied:
+		logger.Debug("block applied", "height", e.Header.Height)
 	case ProposerSkipped:
 		logger.Debug("proposer skipped", "height", e.Height, "round", e.Round, "proposer", e.Name)
 	case SlownessDeclared:

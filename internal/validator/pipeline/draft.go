@@ -101,6 +101,7 @@ func (p *proposer) finishDraft(view component.View, state *heightState, parentHa
 	header.NextEpochHash = job.Result.NextEpoch.GetHash()
 	c := p.getCandidate(view.Now, state, header.ComputeHash())
 	c.block = block
+	c.assembledAt.Set(view.Now)
 	c.job = job
 	p.setBlock(view.Now, c, block)
 	p.acceptExecution(view, c)

@@ -269,12 +269,13 @@ func (p *Pipeline) observeDecision(view component.View, state *heightState, cert
 func describeDecision(now time.Duration, state *heightState, c *candidate, decidedRound int32) event.HeightDecided {
 	decided := event.HeightDecided{
 		Height: state.height, Round: decidedRound, TimeMs: c.TimeMs, BatchBytes: c.CountBytes(),
-		ProposerSite: state.epoch.Validators[c.block.Header.Proposer].Site,
-		Arrived:      c.arrivedAt.GetOr(now) - c.ProposedAt,
-		Assembled:    c.assembledAt.GetOr(now) - c.ProposedAt,
-		Executed:     c.executedAt.GetOr(now) - c.ProposedAt,
-		Precommitted: c.precommittedAt.GetOr(now) - c.ProposedAt,
-		Decided:      now - c.ProposedAt,
+		Proposer:         state.getName(c.block.Header.Proposer),
+		Arrived:          c.arrivedAt.GetOr(now) - c.ProposedAt,
+		Assembled:        c.assembledAt.GetOr(now) - c.ProposedAt,
+		ExecutionStarted: c.job.StartedAt - c.ProposedAt,
+		Executed:         c.executedAt.GetOr(now) - c.ProposedAt,
+		Precommitted:     c.precommittedAt.GetOr(now) - c.ProposedAt,
+		Decided:          now - c.ProposedAt,
 	}
 	if decidedRound > 0 {
 		decided.FirstProposer = state.getName(state.schedule.GetProposer(0))
