@@ -31,6 +31,8 @@ const (
 	maxRequestBytes = chain.MaxBatchBytes*4/3 + 4096
 	// receiveWindowBytes is what an HTTP/2 connection buffers of the requests that no handler has read.
 	receiveWindowBytes = 1 << 20
+	// maxFrameBytes is also the buffer that each submission stream of a Go client holds.
+	maxFrameBytes = 32 << 10
 	// headerTimeout bounds a TLS handshake and the reading of request headers.
 	headerTimeout = 10 * time.Second
 	idleTimeout   = 5 * time.Minute
@@ -126,6 +128,7 @@ func NewServer(config Config, backend Backend) *Server {
 			// One stream beyond a signer's limits gets a refusal, where a lower bound would make it wait in silence.
 			MaxConcurrentStreams:          int(config.Limits.ConcurrentRequests) + int(config.Limits.Subscriptions) + 1,
 			MaxReceiveBufferPerConnection: receiveWindowBytes,
+			MaxReadFrameSize:              maxFrameBytes,
 			SendPingTimeout:               keepaliveTimeout,
 			PingTimeout:                   keepaliveTimeout,
 			WriteByteTimeout:              ioTimeout,
