@@ -11,21 +11,25 @@ import (
 const (
 	// prefaultBytesPerValidator covers a validator's peak RSS at the default rate, with its sockets and page cache.
 	prefaultBytesPerValidator = 224 << 20
-	prefaultChunkBytes        = 32 << 20
-	// Fewer validators leave enough spare CPU for their page faults.
-	minPrefaultValidators = 48
+	// prefaultBytesPerParticipant covers its client, and what its batches add to each validator.
+	prefaultBytesPerParticipant = 12 << 20
+	prefaultChunkBytes          = 32 << 20
+	// A smaller network leaves enough spare CPU for its page faults.
+	minPrefaultBytes = 48 * prefaultBytesPerValidator
 )
 
-// prefaultMemory touches the memory that validatorCount validators will use, up to half of what is free, and frees
+// prefaultMemory touches the memory that the members of plan will use, up to half of what is free, and frees
 // it again. A new virtual machine gets each page from its host at the first touch. That cost belongs to no
 // validator, and would slow only the machine's first run. journal/decisions/testing/cpu.md has the measurements.
-func prefaultMemory(validatorCount int) error {
+func prefaultMemory(plan *Plan) error {
+	neededBytes := int64(plan.ValidatorCount)*prefaultBytesPerValidator +
+		int64(plan.ParticipantCount)*prefaultBytesPerParticipant
 	var info unix.Sysinfo_t
-	if err := unix.Sysinfo(&info); err != nil || validatorCount < minPrefaultValidators {
+	if err := unix.Sysinfo(&info); err != nil || neededBytes < minPrefaultBytes {
 		return err
 	}
 	freeBytes := int64(info.Freeram) * int64(info.Unit)
-	chunkCount := min(int64(validatorCount)*prefaultBytesPerValidator, freeBytes/2) / prefaultChunkBytes
+	chunkCount := min(neededBytes, freeBytes/2) / prefaultChunkBytes
 	chunks := make([][]byte, chunkCount)
 	var workers errgroup.Group
 	workers.SetLimit(runtime.NumCPU())

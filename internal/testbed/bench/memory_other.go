@@ -2,4 +2,4 @@
 
 package bench
 
-func prefaultMemory(int) error { return nil }
+func prefaultMemory(*Plan) error { return nil }
