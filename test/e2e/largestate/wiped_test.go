@@ -1,6 +1,8 @@
 package largestate
 
 import (
+	"cmp"
+	"errors"
 	"flag"
 	"io/fs"
 	"os"
@@ -16,13 +18,17 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/node/home"
+	"github.com/wickerline/wickerline/internal/node/monitor"
 	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 
-var peerCount = flag.Int("peers", 19, "validators that serve the wiped one, which is the rest of a site of 20")
+var (
+	peerCount   = flag.Int("peers", 19, "validators that serve the wiped one, which is the rest of a site of 20")
+	networkPath = flag.String("network", "", "directory that keeps the aged network for later runs (default: temporary)")
+)
 
 // executeIDs commits blocks that consume idCount IDs in the ledger of a stopped validator, and returns the last header.
 func executeIDs(b *testing.B, validator *home.Home, idCount int) *chain.Header {
@@ -110,26 +116,43 @@ func giveAgedLedger(b *testing.B, network *devnet.Network, idCount int) {
 	}
 }
 
-// BenchmarkWipedValidator times a validator with an empty disk until it is ready, on a chain that remembers -ids IDs.
-func BenchmarkWipedValidator(b *testing.B) {
-	options := devnet.Options{ValidatorCount: *peerCount + 1}
-	for index := range 2 {
-		options.Accounts = append(options.Accounts, chain.GenesisAccount{
-			Account: getAccountName(index), Currency: "EUR", Balance: 1e12,
-		})
+// openAgedNetwork generates the network unless -network has it. That takes minutes for 100 million IDs.
+func openAgedNetwork(b *testing.B) *devnet.Network {
+	directory := cmp.Or(*networkPath, filepath.Join(b.TempDir(), "network"))
+	_, err := devnet.LoadLayout(directory)
+	isNew := errors.Is(err, devnet.ErrNoNetwork)
+	if isNew {
+		options := devnet.Options{ValidatorCount: *peerCount + 1}
+		for index := range 2 {
+			options.Accounts = append(options.Accounts, chain.GenesisAccount{
+				Account: getAccountName(index), Currency: "EUR", Balance: 1e12,
+			})
+		}
+		_, err = devnet.Generate(directory, options)
 	}
-	network := devnettest.Create(b, options)
-	giveAgedLedger(b, network, *idCount)
+	require.NoError(b, err)
+	network := devnettest.Open(b, directory, devnettest.BuildBinary(b))
+	if isNew {
+		giveAgedLedger(b, network, *idCount)
+	}
+	return network
+}
+
+// BenchmarkWipedValidator times a validator with an empty disk until it votes, on a chain that remembers -ids IDs.
+func BenchmarkWipedValidator(b *testing.B) {
+	network := openAgedNetwork(b)
+	wiped := network.Validators[len(network.Validators)-1]
 	require.NoError(b, network.StartAll(b.Context()))
-	wiped := network.Validators[*peerCount]
 	for b.Loop() {
 		b.StopTimer()
 		require.NoError(b, wiped.Kill())
 		require.NoError(b, wiped.Wipe())
 		b.StartTimer()
 		require.NoError(b, wiped.Start())
-		for wiped.CheckReady(b.Context()) != nil {
-			time.Sleep(100 * time.Millisecond)
+		for isVoting := false; !isVoting; time.Sleep(100 * time.Millisecond) {
+			require.Empty(b, network.ListCrashes())
+			report, err := monitor.FetchReport(b.Context(), wiped.AdminAddress)
+			isVoting = err == nil && report.Signing && wiped.CheckReady(b.Context()) == nil
 		}
 	}
 }
