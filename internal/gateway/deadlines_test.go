@@ -19,42 +19,48 @@ func buildInstantPacs008(acceptedAt time.Time) string {
 
 func TestInstantPaymentSettlesBeforeItsDeadlineAndItsRepeatKeepsTheResult(t *testing.T) {
 	t.Parallel()
-	network := startNetwork(t)
-	i := startInstance(t, network, 0)
-	message := buildInstantPacs008(time.Now())
-	require.Contains(t, string(i.sendMessage(message).body), "<TxSts>ACSC</TxSts>")
-	network.ClockOffsetMs.Add((2 * testInstantTimeout).Milliseconds())
-	require.Contains(t, string(startInstance(t, network, 0).sendMessage(message).body), "<TxSts>ACSC</TxSts>")
-	i.requireCredited(100)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startNetwork(t)
+		i := startInstance(t, network, 0)
+		message := buildInstantPacs008(time.Now())
+		require.Contains(t, string(i.sendMessage(message).body), "<TxSts>ACSC</TxSts>")
+		network.ClockOffsetMs.Add((2 * testInstantTimeout).Milliseconds())
+		require.Contains(t, string(startInstance(t, network, 0).sendMessage(message).body), "<TxSts>ACSC</TxSts>")
+		i.requireCredited(100)
+	})
 }
 
 func TestLatePaymentFailsFinally(t *testing.T) {
 	t.Parallel()
-	i := startInstance(t, startNetwork(t), 0)
-	message := buildInstantPacs008(time.Now().Add(-time.Hour))
-	input := buildInput("late-hold", "1")
-	input.ExpiresAt = input.CreatedAt
-	for range 2 {
-		require.Contains(t, string(i.sendMessage(message).body), "<TxSts>RJCT</TxSts><StsRsnInf><Rsn><Cd>AB03</Cd>")
-		result := decodeResponse[resultView](t, i.sendPayment(input, "hold=true"), http.StatusOK)
-		require.Equal(t, []string{statusFailed, "expired"}, []string{result.Status, result.Reason.Reason})
-		i.verifyReceipt(result.Receipt)
-	}
-	i.requireCredited(0)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		i := startInstance(t, startNetwork(t), 0)
+		message := buildInstantPacs008(time.Now().Add(-time.Hour))
+		input := buildInput("late-hold", "1")
+		input.ExpiresAt = input.CreatedAt
+		for range 2 {
+			require.Contains(t, string(i.sendMessage(message).body), "<TxSts>RJCT</TxSts><StsRsnInf><Rsn><Cd>AB03</Cd>")
+			result := decodeResponse[resultView](t, i.sendPayment(input, "hold=true"), http.StatusOK)
+			require.Equal(t, []string{statusFailed, "expired"}, []string{result.Status, result.Reason.Reason})
+			i.verifyReceipt(result.Receipt)
+		}
+		i.requireCredited(0)
+	})
 }
 
 func TestLedgerRejectsAPaymentThatIsInFlightAtItsDeadline(t *testing.T) {
 	t.Parallel()
-	network := apitest.Start(t, apitest.Options{})
-	network.CommitBlock()
-	i := startInstance(t, network, 0)
-	input := buildInput("a", "1")
-	input.ExpiresAt = time.Now().Add(5 * time.Second).Format(time.RFC3339Nano)
-	responses := make(chan response, 1)
-	go func() { responses <- i.sendPayment(input, "") }()
-	apitest.WaitUntil(t, func() bool { return network.GetPendingCount() > 0 })
-	network.ClockOffsetMs.Add((6 * time.Second).Milliseconds())
-	network.CommitContinuously(10 * time.Millisecond)
-	require.Equal(t, "expired", decodeResponse[resultView](t, <-responses, http.StatusOK).Reason.Reason)
-	i.requireCredited(0)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{})
+		network.CommitBlock()
+		i := startInstance(t, network, 0)
+		input := buildInput("a", "1")
+		input.ExpiresAt = time.Now().Add(5 * time.Second).Format(time.RFC3339Nano)
+		responses := make(chan response, 1)
+		go func() { responses <- i.sendPayment(input, "") }()
+		apitest.WaitUntil(t, func() bool { return network.GetPendingCount() > 0 })
+		network.ClockOffsetMs.Add((6 * time.Second).Milliseconds())
+		network.CommitContinuously(10 * time.Millisecond)
+		require.Equal(t, "expired", decodeResponse[resultView](t, <-responses, http.StatusOK).Reason.Reason)
+		i.requireCredited(0)
+	})
 }

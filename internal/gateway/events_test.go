@@ -73,107 +73,121 @@ func playEveryEvent(t *testing.T, network *apitest.Network, payer, payee *instan
 
 func TestFeedHasEveryEventAndResumesFromAnyCursorOnANewInstance(t *testing.T) {
 	t.Parallel()
-	network := startNetwork(t)
-	payer := startInstance(t, network, 0)
-	payee := startInstance(t, network, 1)
-	playEveryEvent(t, network, payer, payee)
-	require.Equal(t, []string{
-		"credit incoming paid 1.00 invoice",
-		"hold incoming accept 2.00 invoice", "credit incoming accept 2.00 invoice",
-		"hold incoming reject 2.00 invoice", "release incoming reject 2.00 invoice hold_released AC04",
-		"hold incoming ignore 3.00 invoice", "expiry incoming ignore 3.00 invoice hold_released AB05",
-	}, summarizeEvents(payee.waitForEvents("", 7, "")))
-	events := payer.waitForEvents("", 8, "")
-	require.Equal(t, []string{
-		"debit outgoing paid 1.00 invoice",
-		"failure outgoing unfunded " + excessiveAmount + ".00 invoice insufficient_funds AM04",
-		"hold outgoing accept 2.00 invoice", "debit outgoing accept 2.00 invoice",
-		"hold outgoing reject 2.00 invoice", "release outgoing reject 2.00 invoice hold_released AC04",
-		"hold outgoing ignore 3.00 invoice", "expiry outgoing ignore 3.00 invoice hold_released AB05",
-	}, summarizeEvents(events))
-	accounts := decodeResponse[accountPage](t, payer.sendRequest("GET", "/v1/accounts", readToken, ""), http.StatusOK)
-	require.Equal(t, accounts.Accounts[0].Balance, events[3].Balance)
-	require.Equal(t, events[2].HoldReference, events[3].HoldReference)
-	require.Equal(t, chain.KindAccept,
-		payer.verifyReceipt(payer.waitForEvents(events[2].Cursor, 1, "receipts=true")[0].Receipt).Operation.Kind)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startNetwork(t)
+		payer := startInstance(t, network, 0)
+		payee := startInstance(t, network, 1)
+		playEveryEvent(t, network, payer, payee)
+		require.Equal(t, []string{
+			"credit incoming paid 1.00 invoice",
+			"hold incoming accept 2.00 invoice", "credit incoming accept 2.00 invoice",
+			"hold incoming reject 2.00 invoice", "release incoming reject 2.00 invoice hold_released AC04",
+			"hold incoming ignore 3.00 invoice", "expiry incoming ignore 3.00 invoice hold_released AB05",
+		}, summarizeEvents(payee.waitForEvents("", 7, "")))
+		events := payer.waitForEvents("", 8, "")
+		require.Equal(t, []string{
+			"debit outgoing paid 1.00 invoice",
+			"failure outgoing unfunded " + excessiveAmount + ".00 invoice insufficient_funds AM04",
+			"hold outgoing accept 2.00 invoice", "debit outgoing accept 2.00 invoice",
+			"hold outgoing reject 2.00 invoice", "release outgoing reject 2.00 invoice hold_released AC04",
+			"hold outgoing ignore 3.00 invoice", "expiry outgoing ignore 3.00 invoice hold_released AB05",
+		}, summarizeEvents(events))
+		accounts := decodeResponse[accountPage](t, payer.sendRequest("GET", "/v1/accounts", readToken, ""),
+			http.StatusOK)
+		require.Equal(t, accounts.Accounts[0].Balance, events[3].Balance)
+		require.Equal(t, events[2].HoldReference, events[3].HoldReference)
+		require.Equal(t, chain.KindAccept,
+			payer.verifyReceipt(payer.waitForEvents(events[2].Cursor, 1, "receipts=true")[0].Receipt).Operation.Kind)
 
-	network.PruneWithHistory(payer.client.GetVerifiedHeight())
-	joined := startInstance(t, network, 0)
-	require.Equal(t, events, joined.waitForEvents("", 8, "limit=1"))
-	for index, event := range events[:len(events)-1] {
-		require.Equal(t, events[index+1:], joined.waitForEvents(event.Cursor, len(events)-index-1, ""))
-	}
-	require.Equal(t, events[4:], joined.waitForEvents(events[4].Time, 4, ""), "a time selects the events from then on")
-	require.Empty(t, decodeResponse[eventPage](t, joined.requestEvents(events[7].Cursor, "wait=0s"), http.StatusOK).Events)
+		network.PruneWithHistory(payer.client.GetVerifiedHeight())
+		joined := startInstance(t, network, 0)
+		require.Equal(t, events, joined.waitForEvents("", 8, "limit=1"))
+		for index, event := range events[:len(events)-1] {
+			require.Equal(t, events[index+1:], joined.waitForEvents(event.Cursor, len(events)-index-1, ""))
+		}
+		require.Equal(t, events[4:], joined.waitForEvents(events[4].Time, 4, ""),
+			"a time selects the events from then on")
+		require.Empty(t,
+			decodeResponse[eventPage](t, joined.requestEvents(events[7].Cursor, "wait=0s"), http.StatusOK).Events)
+	})
 }
 
 func TestFeedInISO20022HasOneMessageForEachEvent(t *testing.T) {
 	t.Parallel()
-	network := startNetwork(t)
-	instances := []*instance{startInstance(t, network, 0), startInstance(t, network, 1)}
-	playEveryEvent(t, network, instances[0], instances[1])
-	for index, expectedMessages := range [][]string{
-		{"camt.054", "RJCT", "PDNG", "camt.054", "PDNG", "RJCT", "PDNG", "RJCT"},
-		{"camt.054", "pacs.008", "camt.054", "pacs.008", "RJCT", "pacs.008", "RJCT"},
-	} {
-		events := instances[index].waitForEvents("", len(expectedMessages), "")
-		var page struct {
-			Events []struct {
-				Cursor   string `xml:"cursor,attr"`
-				Balance  string `xml:"balance,attr"`
-				Document string `xml:",innerxml"`
-			} `xml:"Event"`
-		}
-		require.NoError(t, xml.Unmarshal(instances[index].requestEvents("", "", "Accept", mediaTypeXML).body, &page))
-		require.Len(t, page.Events, len(events))
-		for offset, event := range page.Events {
-			require.Equal(t, events[offset].Cursor, event.Cursor)
-			require.Equal(t, events[offset].Balance, event.Balance)
-			require.Contains(t, event.Document, expectedMessages[offset])
-			require.Contains(t, event.Document, "TxId>"+events[offset].ID+"</")
-			if expectedMessages[offset] == "pacs.008" {
-				iso20022test.CheckSchema(t, "pacs.008.001.08", []byte(event.Document))
-			} else if expectedMessages[offset] != "camt.054" {
-				iso20022test.CheckSchema(t, "pacs.002.001.10", []byte(event.Document))
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startNetwork(t)
+		instances := []*instance{startInstance(t, network, 0), startInstance(t, network, 1)}
+		playEveryEvent(t, network, instances[0], instances[1])
+		for index, expectedMessages := range [][]string{
+			{"camt.054", "RJCT", "PDNG", "camt.054", "PDNG", "RJCT", "PDNG", "RJCT"},
+			{"camt.054", "pacs.008", "camt.054", "pacs.008", "RJCT", "pacs.008", "RJCT"},
+		} {
+			events := instances[index].waitForEvents("", len(expectedMessages), "")
+			var page struct {
+				Events []struct {
+					Cursor   string `xml:"cursor,attr"`
+					Balance  string `xml:"balance,attr"`
+					Document string `xml:",innerxml"`
+				} `xml:"Event"`
+			}
+			require.NoError(t,
+				xml.Unmarshal(instances[index].requestEvents("", "", "Accept", mediaTypeXML).body, &page))
+			require.Len(t, page.Events, len(events))
+			for offset, event := range page.Events {
+				require.Equal(t, events[offset].Cursor, event.Cursor)
+				require.Equal(t, events[offset].Balance, event.Balance)
+				require.Contains(t, event.Document, expectedMessages[offset])
+				require.Contains(t, event.Document, "TxId>"+events[offset].ID+"</")
+				if expectedMessages[offset] == "pacs.008" {
+					iso20022test.CheckSchema(t, "pacs.008.001.08", []byte(event.Document))
+				} else if expectedMessages[offset] != "camt.054" {
+					iso20022test.CheckSchema(t, "pacs.002.001.10", []byte(event.Document))
+				}
 			}
 		}
-	}
+	})
 }
 
 func TestCursorAheadOfTheIndexSkipsNothingAndRepeatsNothing(t *testing.T) {
 	t.Parallel()
-	i := startInstance(t, startNetwork(t), 0)
-	after := fmt.Sprint(time.Now().Add(time.Hour).UnixMilli(), "-999999-0-debit")
-	decodeResponse[resultView](t, i.sendPayment(buildInput("a", "1"), ""), http.StatusOK)
-	i.waitForEvents("", 1, "")
-	require.Equal(t, eventPage{Events: []report.Event{}, Next: after},
-		decodeResponse[eventPage](t, i.requestEvents(after, "wait=100ms"), http.StatusOK))
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		i := startInstance(t, startNetwork(t), 0)
+		after := fmt.Sprint(time.Now().Add(time.Hour).UnixMilli(), "-999999-0-debit")
+		decodeResponse[resultView](t, i.sendPayment(buildInput("a", "1"), ""), http.StatusOK)
+		i.waitForEvents("", 1, "")
+		require.Equal(t, eventPage{Events: []report.Event{}, Next: after},
+			decodeResponse[eventPage](t, i.requestEvents(after, "wait=100ms"), http.StatusOK))
+	})
 }
 
 func TestBadCursorOrAnswerIsRefused(t *testing.T) {
 	t.Parallel()
-	network := startNetwork(t)
-	payer := startInstance(t, network, 0)
-	payee := startInstance(t, network, 1)
-	reference, responses := sendHold(payer, payee, buildInput("a", "2"))
-	for _, test := range []struct {
-		expectedStatusCode int
-		expectedText       string
-		received           response
-	}{
-		{400, `"field":"after"`, payee.requestEvents("12-0-credit", "")},
-		{400, `"field":"limit"`, payee.requestEvents("", "limit=0")},
-		{409, "branch", payee.requestEvents("1800000000000-1-0-credit@"+chain.Hash{1}.String(), "")},
-		{422, `"field":"reference"`, payee.answerHold("a", "accept", "")},
-		{422, `"field":"reference"`, payee.answerHold("hold-1-99", "accept", "")},
-		{422, `"field":"reference"`, payer.answerHold(reference, "accept", "")},
-		{422, `"field":"reason_code"`, payee.answerHold(reference, "reject", `{"reason_code": "too long"}`)},
-	} {
-		require.Equal(t, test.expectedStatusCode, test.received.statusCode, "%s", test.received.body)
-		require.Contains(t, string(test.received.body), test.expectedText)
-	}
-	require.Equal(t, statusFailed, decodeResponse[resultView](t, payee.answerHold(reference, "reject", ""), http.StatusOK).Status)
-	require.Equal(t, statusFailed, decodeResponse[resultView](t, payee.answerHold(reference, "accept", ""), http.StatusOK).Status)
-	require.Equal(t, statusFailed, decodeResponse[resultView](t, <-responses, http.StatusOK).Status)
-	payer.requireCredited(0)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startNetwork(t)
+		payer := startInstance(t, network, 0)
+		payee := startInstance(t, network, 1)
+		reference, responses := sendHold(payer, payee, buildInput("a", "2"))
+		for _, test := range []struct {
+			expectedStatusCode int
+			expectedText       string
+			received           response
+		}{
+			{400, `"field":"after"`, payee.requestEvents("12-0-credit", "")},
+			{400, `"field":"limit"`, payee.requestEvents("", "limit=0")},
+			{409, "branch", payee.requestEvents("1800000000000-1-0-credit@"+chain.Hash{1}.String(), "")},
+			{422, `"field":"reference"`, payee.answerHold("a", "accept", "")},
+			{422, `"field":"reference"`, payee.answerHold("hold-1-99", "accept", "")},
+			{422, `"field":"reference"`, payer.answerHold(reference, "accept", "")},
+			{422, `"field":"reason_code"`, payee.answerHold(reference, "reject", `{"reason_code": "too long"}`)},
+		} {
+			require.Equal(t, test.expectedStatusCode, test.received.statusCode, "%s", test.received.body)
+			require.Contains(t, string(test.received.body), test.expectedText)
+		}
+		require.Equal(t, statusFailed,
+			decodeResponse[resultView](t, payee.answerHold(reference, "reject", ""), http.StatusOK).Status)
+		require.Equal(t, statusFailed,
+			decodeResponse[resultView](t, payee.answerHold(reference, "accept", ""), http.StatusOK).Status)
+		require.Equal(t, statusFailed, decodeResponse[resultView](t, <-responses, http.StatusOK).Status)
+		payer.requireCredited(0)
+	})
 }

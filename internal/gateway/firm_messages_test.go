@@ -11,6 +11,7 @@ import (
 
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
 )
 
 const requestToPay = `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.013.001.07">
@@ -21,40 +22,44 @@ const requestToPay = `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.013.0
 
 func TestMessageReachesTheRecipientsFeedOnce(t *testing.T) {
 	t.Parallel()
-	network := startNetwork(t)
-	sender, recipient := startInstance(t, network, 0), startInstance(t, network, 1)
-	createdAt := url.QueryEscape(time.Now().Add(-time.Second).Format(time.RFC3339))
-	sendMessage := func(id, account, token, document string) response {
-		query := "?wait=60s&from=" + debitAccount + "&to=" + account + "&created_at=" + createdAt
-		return sender.sendRequest("PUT", "/v1/messages/"+id+query, token, document)
-	}
-	for range 2 {
-		result := decodeResponse[resultView](t, sendMessage("request-1", creditAccount, payToken, requestToPay), http.StatusOK)
-		require.Equal(t, "settled", result.Status)
-		require.Equal(t, client.KindMessage, sender.verifyReceipt(result.Receipt).Operation.Kind)
-	}
-	otherRequest := strings.Replace(requestToPay, "5.00", "6.00", 1)
-	result := decodeResponse[resultView](t, sendMessage("request-1", creditAccount, payToken, otherRequest), http.StatusOK)
-	require.Equal(t, []string{"failed", "conflict"}, []string{result.Status, result.Outcome})
-	result = decodeResponse[resultView](t, sendMessage("lost", "nobody/EUR", payToken, requestToPay), http.StatusOK)
-	require.Equal(t, "unknown_credit_account", result.Reason.Reason)
-	require.Equal(t, http.StatusForbidden, sendMessage("other", creditAccount, readToken, requestToPay).statusCode)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startNetwork(t)
+		sender, recipient := startInstance(t, network, 0), startInstance(t, network, 1)
+		createdAt := url.QueryEscape(time.Now().Add(-time.Second).Format(time.RFC3339))
+		sendMessage := func(id, account, token, document string) response {
+			query := "?wait=60s&from=" + debitAccount + "&to=" + account + "&created_at=" + createdAt
+			return sender.sendRequest("PUT", "/v1/messages/"+id+query, token, document)
+		}
+		for range 2 {
+			result := decodeResponse[resultView](t, sendMessage("request-1", creditAccount, payToken, requestToPay),
+				http.StatusOK)
+			require.Equal(t, "settled", result.Status)
+			require.Equal(t, client.KindMessage, sender.verifyReceipt(result.Receipt).Operation.Kind)
+		}
+		otherRequest := strings.Replace(requestToPay, "5.00", "6.00", 1)
+		result := decodeResponse[resultView](t, sendMessage("request-1", creditAccount, payToken, otherRequest),
+			http.StatusOK)
+		require.Equal(t, []string{"failed", "conflict"}, []string{result.Status, result.Outcome})
+		result = decodeResponse[resultView](t, sendMessage("lost", "nobody/EUR", payToken, requestToPay), http.StatusOK)
+		require.Equal(t, "unknown_credit_account", result.Reason.Reason)
+		require.Equal(t, http.StatusForbidden, sendMessage("other", creditAccount, readToken, requestToPay).statusCode)
 
-	// The SDK does not check the document, so a sender can name a notification of a credit.
-	notification := strings.NewReplacer("pain.013", "camt.054", "CdtrPmtActvtnReq", "BkToCstmrDbtCdtNtfctn")
-	refusal := sendMessage("forged", creditAccount, payToken, notification.Replace(requestToPay))
-	require.Equal(t, http.StatusUnprocessableEntity, refusal.statusCode)
-	forged, err := iso20022.ReadCarriedDocument([]byte(requestToPay))
-	require.NoError(t, err)
-	forged.Elements[0].Text, forged.Elements[1].Name = "camt.054.001.08", "BkToCstmrDbtCdtNtfctn"
-	_, err = sender.client.Submit(t.Context(), client.NewMessage(debitAccount, creditAccount, forged))
-	require.NoError(t, err)
+		// The SDK does not check the document, so a sender can name a notification of a credit.
+		notification := strings.NewReplacer("pain.013", "camt.054", "CdtrPmtActvtnReq", "BkToCstmrDbtCdtNtfctn")
+		refusal := sendMessage("forged", creditAccount, payToken, notification.Replace(requestToPay))
+		require.Equal(t, http.StatusUnprocessableEntity, refusal.statusCode)
+		forged, err := iso20022.ReadCarriedDocument([]byte(requestToPay))
+		require.NoError(t, err)
+		forged.Elements[0].Text, forged.Elements[1].Name = "camt.054.001.08", "BkToCstmrDbtCdtNtfctn"
+		_, err = sender.client.Submit(t.Context(), client.NewMessage(debitAccount, creditAccount, forged))
+		require.NoError(t, err)
 
-	events := recipient.waitForEvents("", 2, "")
-	require.Len(t, events, 2)
-	require.Equal(t, "message incoming request-1", summarizeEvents(events)[0])
-	page := string(recipient.requestEvents("", "", "Accept", mediaTypeXML).body)
-	require.Contains(t, page, requestToPay)
-	require.Equal(t, 1, strings.Count(page, "<Document"))
-	recipient.requireCredited(0)
+		events := recipient.waitForEvents("", 2, "")
+		require.Len(t, events, 2)
+		require.Equal(t, "message incoming request-1", summarizeEvents(events)[0])
+		page := string(recipient.requestEvents("", "", "Accept", mediaTypeXML).body)
+		require.Contains(t, page, requestToPay)
+		require.Equal(t, 1, strings.Count(page, "<Document"))
+		recipient.requireCredited(0)
+	})
 }

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"io"
 	"log/slog"
-	"net"
 	"net/http"
 	"path/filepath"
 	"strings"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/getkin/kin-openapi/openapi3"
 	"github.com/getkin/kin-openapi/openapi3filter"
+	"github.com/getkin/kin-openapi/routers"
 	"github.com/getkin/kin-openapi/routers/legacy"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -31,11 +31,10 @@ import (
 )
 
 const (
-	debitAccount  = "firm-000/account-0"
-	creditAccount = "firm-001/account-0"
-	readToken     = "read-token-0123456789abcdef"
-	payToken      = "pay-token-0123456789abcdefg"
-	// testInstantTimeout leaves a slow machine time.
+	debitAccount       = "firm-000/account-0"
+	creditAccount      = "firm-001/account-0"
+	readToken          = "read-token-0123456789abcdef"
+	payToken           = "pay-token-0123456789abcdefg"
 	testInstantTimeout = time.Minute
 
 	statusSettled = importer.StateSettled
@@ -67,7 +66,6 @@ type instance struct {
 	*Gateway
 	t           testing.TB
 	url         string
-	description *openapi3.T
 	httpClient  *http.Client
 	stopServing func()
 }
@@ -108,11 +106,10 @@ func launchInstance(t testing.TB, network *apitest.Network, firmIndex int) *inst
 	config.Options.Agents, err = paymentfile.ReadAgentMap(strings.NewReader(
 		"agent,currency,account\nPAYRDEFF,EUR," + debitAccount + "\nPAYEFRPP,EUR," + creditAccount + "\n"))
 	require.NoError(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
+	listener := apitest.Listen(t)
 	i := &instance{
-		Gateway: New(config), t: t, url: "http://" + listener.Addr().String(), description: loadDescription(t),
-		httpClient: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}},
+		Gateway: New(config), t: t, url: "http://" + listener.Addr().String(),
+		httpClient: apitest.NewHTTPClient(t, &http.Transport{DisableKeepAlives: true}),
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var server sync.WaitGroup
@@ -125,14 +122,18 @@ func launchInstance(t testing.TB, network *apitest.Network, firmIndex int) *inst
 	return i
 }
 
-func loadDescription(t testing.TB) *openapi3.T {
-	description, err := openapi3.NewLoader().LoadFromData(openAPIDescription)
-	require.NoError(t, err)
-	return description
+func loadDescription() (*openapi3.T, error) {
+	return openapi3.NewLoader().LoadFromData(openAPIDescription)
 }
 
-// routerMutex serializes legacy.NewRouter, which validates the description in place.
-var routerMutex sync.Mutex
+// getRouter finds the operation of openapi.yaml that describes a request.
+var getRouter = sync.OnceValues(func() (routers.Router, error) {
+	description, err := loadDescription()
+	if err != nil {
+		return nil, err
+	}
+	return legacy.NewRouter(description)
+})
 
 type response struct {
 	statusCode int
@@ -157,9 +158,7 @@ func (i *instance) sendRequest(method, path, token, body string, headers ...stri
 	data, err := io.ReadAll(received.Body)
 	require.NoError(i.t, err)
 
-	routerMutex.Lock()
-	defer routerMutex.Unlock()
-	router, err := legacy.NewRouter(i.description)
+	router, err := getRouter()
 	require.NoError(i.t, err)
 	request = request.Clone(i.t.Context())
 	request.Body = io.NopCloser(strings.NewReader(body))
@@ -196,7 +195,8 @@ func formatJSON(t testing.TB, value any) string {
 
 func buildInput(id, amount string) paymentInput {
 	return paymentInput{
-		ID: id, CreatedAt: time.Now().Add(-time.Second).Format(time.RFC3339), Debit: debitAccount, Credit: creditAccount,
+		ID: id, CreatedAt: time.Now().Add(-time.Second).Format(time.RFC3339), Debit: debitAccount,
+		Credit: creditAccount,
 		Amount: amount, Currency: "EUR", Memo: "invoice",
 	}
 }

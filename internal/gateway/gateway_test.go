@@ -13,7 +13,8 @@ import (
 )
 
 func TestDescriptionHasExactlyTheRoutes(t *testing.T) {
-	description := loadDescription(t)
+	description, err := loadDescription()
+	require.NoError(t, err)
 	require.NoError(t, description.Validate(t.Context()))
 	operationCount := 0
 	for _, item := range description.Paths.Map() {
@@ -37,23 +38,25 @@ func TestDescriptionHasExactlyTheRoutes(t *testing.T) {
 
 func TestEveryOperationNeedsItsOwnRight(t *testing.T) {
 	t.Parallel()
-	i := startInstance(t, startNetwork(t), 0)
-	body := formatJSON(t, buildInput("a", "1"))
-	for _, r := range routes {
-		method, path, _ := strings.Cut(strings.NewReplacer("{id}", "a", "{reference}", "a").Replace(r.pattern), " ")
-		if !strings.HasPrefix(path, "/v1/") && path != "/metrics" {
-			require.Less(t, i.sendRequest(method, path, "", "").statusCode, http.StatusMultipleChoices)
-			continue
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		i := startInstance(t, startNetwork(t), 0)
+		body := formatJSON(t, buildInput("a", "1"))
+		for _, r := range routes {
+			method, path, _ := strings.Cut(strings.NewReplacer("{id}", "a", "{reference}", "a").Replace(r.pattern), " ")
+			if !strings.HasPrefix(path, "/v1/") && path != "/metrics" {
+				require.Less(t, i.sendRequest(method, path, "", "").statusCode, http.StatusMultipleChoices)
+				continue
+			}
+			otherToken := readToken
+			if method == http.MethodGet || path == "/v1/status-requests" {
+				otherToken = payToken
+			}
+			require.Equal(t, http.StatusUnauthorized, i.sendRequest(method, path, "", body).statusCode)
+			require.Equal(t, http.StatusUnauthorized, i.sendRequest(method, path, payToken+"x", body).statusCode)
+			require.Equal(t, http.StatusForbidden, i.sendRequest(method, path, otherToken, body).statusCode)
 		}
-		otherToken := readToken
-		if method == http.MethodGet || path == "/v1/status-requests" {
-			otherToken = payToken
-		}
-		require.Equal(t, http.StatusUnauthorized, i.sendRequest(method, path, "", body).statusCode)
-		require.Equal(t, http.StatusUnauthorized, i.sendRequest(method, path, payToken+"x", body).statusCode)
-		require.Equal(t, http.StatusForbidden, i.sendRequest(method, path, otherToken, body).statusCode)
-	}
-	i.requireCredited(0)
+		i.requireCredited(0)
+	})
 }
 
 func TestFirstLoadCreatesPrivateTokens(t *testing.T) {
@@ -77,26 +80,31 @@ func TestFirstLoadCreatesPrivateTokens(t *testing.T) {
 
 func TestGatewayWithoutAQuorumIsNotReady(t *testing.T) {
 	t.Parallel()
-	network := startNetwork(t)
-	network.HasNoQuorum.Store(true)
-	i := launchInstance(t, network, 0)
-	require.Equal(t, http.StatusOK, i.sendRequest("GET", "/healthz", "", "").statusCode)
-	require.Equal(t, http.StatusServiceUnavailable, i.sendRequest("GET", "/readyz", "", "").statusCode)
-	require.Equal(t, http.StatusServiceUnavailable, i.sendPayment(buildInput("a", "1"), "").statusCode)
-	network.HasNoQuorum.Store(false)
-	apitest.WaitUntil(t, func() bool { return i.sendRequest("GET", "/readyz", "", "").statusCode == http.StatusOK })
-	i.requireCredited(0)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startNetwork(t)
+		network.HasNoQuorum.Store(true)
+		i := launchInstance(t, network, 0)
+		require.Equal(t, http.StatusOK, i.sendRequest("GET", "/healthz", "", "").statusCode)
+		require.Equal(t, http.StatusServiceUnavailable, i.sendRequest("GET", "/readyz", "", "").statusCode)
+		require.Equal(t, http.StatusServiceUnavailable, i.sendPayment(buildInput("a", "1"), "").statusCode)
+		network.HasNoQuorum.Store(false)
+		apitest.WaitUntil(t, func() bool { return i.sendRequest("GET", "/readyz", "", "").statusCode == http.StatusOK })
+		i.requireCredited(0)
+	})
 }
 
 func TestOverloadIsRefusedBeforeTheSubmission(t *testing.T) {
 	t.Parallel()
-	i := startInstance(t, startNetwork(t), 0)
-	const reservedBytes = memoryBudgetBytes - requestCostBytes - paymentCostBytes // Leaves too little beside the body.
-	require.True(t, i.memory.TryAcquire(reservedBytes))
-	require.Equal(t, http.StatusServiceUnavailable, i.sendPayment(buildInput("a", "1"), "").statusCode)
-	i.memory.Release(reservedBytes)
-	decodeResponse[resultView](t, i.sendPayment(buildInput("a", "2"), ""), http.StatusOK)
-	i.requireCredited(200)
-	apitest.WaitUntil(t, func() bool { return i.memory.TryAcquire(memoryBudgetBytes) })
-	require.Equal(t, http.StatusOK, i.sendRequest("GET", "/readyz", "", "").statusCode)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		i := startInstance(t, startNetwork(t), 0)
+		// Leaves too little beside the body.
+		const reservedBytes = memoryBudgetBytes - requestCostBytes - paymentCostBytes
+		require.True(t, i.memory.TryAcquire(reservedBytes))
+		require.Equal(t, http.StatusServiceUnavailable, i.sendPayment(buildInput("a", "1"), "").statusCode)
+		i.memory.Release(reservedBytes)
+		decodeResponse[resultView](t, i.sendPayment(buildInput("a", "2"), ""), http.StatusOK)
+		i.requireCredited(200)
+		apitest.WaitUntil(t, func() bool { return i.memory.TryAcquire(memoryBudgetBytes) })
+		require.Equal(t, http.StatusOK, i.sendRequest("GET", "/readyz", "", "").statusCode)
+	})
 }

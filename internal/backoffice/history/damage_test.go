@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
 	"github.com/wickerline/wickerline/internal/testbed/testtier"
 )
 
@@ -52,39 +53,41 @@ func (f *fixture) runQueries(path string, period Period) (answers string, err er
 
 func TestAFlippedBitGivesAnErrorOrTheSameAnswers(t *testing.T) {
 	testtier.SkipIfQuick(t, "the test opens the index once for each of many bits")
-	f := startFixture(t)
-	f.commit(0, newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"))
-	var blockTimesMs []int64
-	for amount := int64(1); amount <= 12; amount++ {
-		payment := client.NewTransfer(mainAccount, otherAccount, amount, "EUR")
-		payment.Memo = strings.Repeat("m", 100)
-		blockTimesMs = append(blockTimesMs,
-			f.commit(0, payment, client.NewTransfer(mainAccount, extraAccount, amount, "EUR")))
-	}
-	index, period := f.openIndex(), Period{FromMs: blockTimesMs[3], ToMs: blockTimesMs[9]}
-	f.catchUp(index)
-	require.NoError(t, index.Close())
-	expected, err := f.runQueries(f.path, period)
-	require.NoError(t, err)
-	data, err := os.ReadFile(f.path)
-	require.NoError(t, err)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t)
+		f.commit(0, newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"))
+		var blockTimesMs []int64
+		for amount := int64(1); amount <= 12; amount++ {
+			payment := client.NewTransfer(mainAccount, otherAccount, amount, "EUR")
+			payment.Memo = strings.Repeat("m", 100)
+			blockTimesMs = append(blockTimesMs,
+				f.commit(0, payment, client.NewTransfer(mainAccount, extraAccount, amount, "EUR")))
+		}
+		index, period := f.openIndex(), Period{FromMs: blockTimesMs[3], ToMs: blockTimesMs[9]}
+		f.catchUp(index)
+		require.NoError(t, index.Close())
+		expected, err := f.runQueries(f.path, period)
+		require.NoError(t, err)
+		data, err := os.ReadFile(f.path)
+		require.NoError(t, err)
 
-	directory, errorCount := t.TempDir(), 0
-	for offset := 0; offset < len(data); offset++ {
-		if strings.Trim(string(data[max(offset-8, 0):min(offset+8, len(data))]), "\x00") == "" {
-			continue
+		directory, errorCount := t.TempDir(), 0
+		for offset := 0; offset < len(data); offset++ {
+			if strings.Trim(string(data[max(offset-8, 0):min(offset+8, len(data))]), "\x00") == "" {
+				continue
+			}
+			path, mask := filepath.Join(directory, fmt.Sprint(offset)), byte(1)<<(offset%7)
+			data[offset] ^= mask
+			require.NoError(t, os.WriteFile(path, data, 0o600))
+			data[offset] ^= mask
+			if actual, err := f.runQueries(path, period); err != nil {
+				require.ErrorContains(t, err, "index", "byte %d", offset)
+				errorCount++
+			} else {
+				require.Equal(t, expected, actual, "byte %d", offset)
+			}
+			require.NoError(t, os.Remove(path))
 		}
-		path, mask := filepath.Join(directory, fmt.Sprint(offset)), byte(1)<<(offset%7)
-		data[offset] ^= mask
-		require.NoError(t, os.WriteFile(path, data, 0o600))
-		data[offset] ^= mask
-		if actual, err := f.runQueries(path, period); err != nil {
-			require.ErrorContains(t, err, "index", "byte %d", offset)
-			errorCount++
-		} else {
-			require.Equal(t, expected, actual, "byte %d", offset)
-		}
-		require.NoError(t, os.Remove(path))
-	}
-	require.NotZero(t, errorCount)
+		require.NotZero(t, errorCount)
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
 )
 
 func listEventEntries(t *testing.T, index *Index, after EventCursor) (cursors []client.Cursor) {
@@ -25,36 +26,39 @@ func listEventEntries(t *testing.T, index *Index, after EventCursor) (cursors []
 }
 
 func TestFollowShowsEachBlockBesideStatementsAndStoresThemAtItsEnd(t *testing.T) {
-	const blockCount, paymentsPerBlock = 5, recordsPerLock/2 + 1
-	f := startFixture(t)
-	index := f.openIndex()
-	ctx, cancel := context.WithCancel(t.Context())
-	var follower sync.WaitGroup
-	defer follower.Wait()
-	defer cancel()
-	follower.Go(func() {
-		source := Source{Client: f.reader, Verifier: f.verifier, Genesis: f.Genesis}
-		assert.ErrorIs(t, index.Follow(ctx, source, func(*client.CommittedBlock, []client.Entry) {}), context.Canceled)
-	})
-	require.NoError(t, index.WaitForHeight(ctx, 1))
-	for blockIndex := range blockCount {
-		var payments []client.Operation
-		for offset := range paymentsPerBlock {
-			payments = append(payments, newKeyedPayment(fmt.Sprint("p-", blockIndex, "-", offset), 1))
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		const blockCount, paymentsPerBlock = 5, recordsPerLock/2 + 1
+		f := startFixture(t)
+		index := f.openIndex()
+		ctx, cancel := context.WithCancel(t.Context())
+		var follower sync.WaitGroup
+		defer follower.Wait()
+		defer cancel()
+		follower.Go(func() {
+			source := Source{Client: f.reader, Verifier: f.verifier, Genesis: f.Genesis}
+			assert.ErrorIs(t, index.Follow(ctx, source, func(*client.CommittedBlock, []client.Entry) {}),
+				context.Canceled)
+		})
+		require.NoError(t, index.WaitForHeight(ctx, 1))
+		for blockIndex := range blockCount {
+			var payments []client.Operation
+			for offset := range paymentsPerBlock {
+				payments = append(payments, newKeyedPayment(fmt.Sprint("p-", blockIndex, "-", offset), 1))
+			}
+			f.commit(0, payments...)
+			statement, err := index.BuildStatement(mainAccount, Period{})
+			require.NoError(t, err)
+			require.Zero(t, statement.Debits.Count%paymentsPerBlock, "a statement has whole blocks")
+			require.EqualValues(t, statement.Debits.Count, statement.OpeningBalance-statement.ClosingBalance)
+			require.NoError(t, index.WaitForHeight(ctx, f.CommitBlock().Header.Height))
+			require.Len(t, listEventEntries(t, index, EventCursor{}), (blockIndex+1)*paymentsPerBlock)
 		}
-		f.commit(0, payments...)
-		statement, err := index.BuildStatement(mainAccount, Period{})
-		require.NoError(t, err)
-		require.Zero(t, statement.Debits.Count%paymentsPerBlock, "a statement has whole blocks")
-		require.EqualValues(t, statement.Debits.Count, statement.OpeningBalance-statement.ClosingBalance)
-		require.NoError(t, index.WaitForHeight(ctx, f.CommitBlock().Header.Height))
-		require.Len(t, listEventEntries(t, index, EventCursor{}), (blockIndex+1)*paymentsPerBlock)
-	}
-	cancel()
-	follower.Wait()
-	expected := index.GetState()
-	require.NoError(t, index.Close())
-	index = f.openIndex()
-	require.Equal(t, expected, index.GetState())
-	require.Len(t, listEventEntries(t, index, EventCursor{}), blockCount*paymentsPerBlock)
+		cancel()
+		follower.Wait()
+		expected := index.GetState()
+		require.NoError(t, index.Close())
+		index = f.openIndex()
+		require.Equal(t, expected, index.GetState())
+		require.Len(t, listEventEntries(t, index, EventCursor{}), blockCount*paymentsPerBlock)
+	})
 }

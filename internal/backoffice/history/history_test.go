@@ -83,126 +83,138 @@ func (f *fixture) describeStatement(index *Index, account string, period Period)
 }
 
 func TestStatementsAndPositionsOfPeriods(t *testing.T) {
-	f := startFixture(t)
-	payment := client.NewTransfer(mainAccount, otherAccount, 100, "EUR")
-	firstMs := f.commit(0, payment, newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"),
-		client.NewTransfer(mainAccount, extraAccount, 5, "EUR"))
-	index := f.openIndex()
-	f.catchUp(index)
-	require.NoError(t, index.Close())
-	// A repeat and a rejection.
-	secondMs := f.commit(0, payment, client.NewTransfer(mainAccount, otherAccount, 1<<40, "EUR"))
-	thirdMs := f.commit(1, client.NewTransfer(otherAccount, mainAccount, 30, "EUR"),
-		client.NewTransfer(otherAccount, "firm-002/account-0", 7, "EUR"))
-	index = f.openIndex()
-	f.catchUp(index)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t)
+		payment := client.NewTransfer(mainAccount, otherAccount, 100, "EUR")
+		firstMs := f.commit(0, payment, newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"),
+			client.NewTransfer(mainAccount, extraAccount, 5, "EUR"))
+		index := f.openIndex()
+		f.catchUp(index)
+		require.NoError(t, index.Close())
+		// A repeat and a rejection.
+		secondMs := f.commit(0, payment, client.NewTransfer(mainAccount, otherAccount, 1<<40, "EUR"))
+		thirdMs := f.commit(1, client.NewTransfer(otherAccount, mainAccount, 30, "EUR"),
+			client.NewTransfer(otherAccount, "firm-002/account-0", 7, "EUR"))
+		index = f.openIndex()
+		f.catchUp(index)
 
-	for period, expected := range map[Period]string{
-		{}:                           "EUR 1000000 -100 -5 +30 = 999925",
-		{1, firstMs}:                 "EUR 1000000 = 1000000",
-		{firstMs, thirdMs}:           "EUR 1000000 -100 -5 = 999895",
-		{secondMs, thirdMs}:          "EUR 999895 = 999895",
-		{firstMs + 1, thirdMs + 1}:   "EUR 999895 +30 = 999925",
-		{thirdMs + 1, thirdMs + 1e6}: "EUR 999925 = 999925",
-	} {
-		require.Equal(t, expected, f.describeStatement(index, mainAccount, period), period)
-	}
-	require.Equal(t, "EUR 0 +5 = 5", f.describeStatement(index, extraAccount, Period{}))
-	account, _, err := f.reader.GetAccount(t.Context(), mainAccount)
-	require.NoError(t, err)
-	require.EqualValues(t, 999925, account.Balance)
-
-	for period, expected := range map[Period]string{{}: "-0.70", {FromMs: secondMs}: "0.30"} {
-		positions, err := index.ListPositions(period)
+		for period, expected := range map[Period]string{
+			{}:                           "EUR 1000000 -100 -5 +30 = 999925",
+			{1, firstMs}:                 "EUR 1000000 = 1000000",
+			{firstMs, thirdMs}:           "EUR 1000000 -100 -5 = 999895",
+			{secondMs, thirdMs}:          "EUR 999895 = 999895",
+			{firstMs + 1, thirdMs + 1}:   "EUR 999895 +30 = 999925",
+			{thirdMs + 1, thirdMs + 1e6}: "EUR 999925 = 999925",
+		} {
+			require.Equal(t, expected, f.describeStatement(index, mainAccount, period), period)
+		}
+		require.Equal(t, "EUR 0 +5 = 5", f.describeStatement(index, extraAccount, Period{}))
+		account, _, err := f.reader.GetAccount(t.Context(), mainAccount)
 		require.NoError(t, err)
-		require.Len(t, positions, 1)
-		require.Equal(t, []string{"firm-001", "0.30", expected},
-			[]string{positions[0].Firm, positions[0].Received.FormatSum(euro), positions[0].Net.FormatSum(euro)})
-	}
-	_, err = index.BuildStatement(otherAccount, Period{})
-	require.ErrorContains(t, err, "firm-000 has no account")
-	_, err = index.BuildStatement(mainAccount, Period{FromMs: thirdMs + 2})
-	require.ErrorContains(t, err, "after the last indexed block")
+		require.EqualValues(t, 999925, account.Balance)
+
+		for period, expected := range map[Period]string{{}: "-0.70", {FromMs: secondMs}: "0.30"} {
+			positions, err := index.ListPositions(period)
+			require.NoError(t, err)
+			require.Len(t, positions, 1)
+			require.Equal(t, []string{"firm-001", "0.30", expected},
+				[]string{positions[0].Firm, positions[0].Received.FormatSum(euro), positions[0].Net.FormatSum(euro)})
+		}
+		_, err = index.BuildStatement(otherAccount, Period{})
+		require.ErrorContains(t, err, "firm-000 has no account")
+		_, err = index.BuildStatement(mainAccount, Period{FromMs: thirdMs + 2})
+		require.ErrorContains(t, err, "after the last indexed block")
+	})
 }
 
 func TestPagesHaveNoGapOrRepeat(t *testing.T) {
-	f := startFixture(t)
-	f.commit(0, newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"))
-	for amount := int64(1); amount < 10; amount += 3 {
-		f.commit(0, client.NewTransfer(mainAccount, extraAccount, amount, "EUR"), client.NewTransfer(mainAccount,
-			extraAccount, amount+1, "EUR"), client.NewTransfer(extraAccount, mainAccount, amount+2, "EUR"))
-	}
-	index := f.openIndex()
-	f.catchUp(index)
-	for account, expected := range map[string][]int64{mainAccount: {9, -8, -7, 6, -5, -4, 3, -2, -1},
-		extraAccount: {-9, 8, 7, -6, 5, 4, -3, 2, 1, 0}} {
-		var amounts []int64
-		var before *client.Cursor
-		for hasMore := true; hasMore; {
-			var page []*Entry
-			var err error
-			page, hasMore, err = index.ListEntries(account, before, 2)
-			require.NoError(t, err)
-			for _, entry := range page {
-				amounts, before = append(amounts, entry.Amount), &entry.Cursor
-			}
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t)
+		f.commit(0, newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"))
+		for amount := int64(1); amount < 10; amount += 3 {
+			f.commit(0, client.NewTransfer(mainAccount, extraAccount, amount, "EUR"), client.NewTransfer(mainAccount,
+				extraAccount, amount+1, "EUR"), client.NewTransfer(extraAccount, mainAccount, amount+2, "EUR"))
 		}
-		require.Equal(t, expected, amounts)
-	}
+		index := f.openIndex()
+		f.catchUp(index)
+		for account, expected := range map[string][]int64{mainAccount: {9, -8, -7, 6, -5, -4, 3, -2, -1},
+			extraAccount: {-9, 8, 7, -6, 5, 4, -3, 2, 1, 0}} {
+			var amounts []int64
+			var before *client.Cursor
+			for hasMore := true; hasMore; {
+				var page []*Entry
+				var err error
+				page, hasMore, err = index.ListEntries(account, before, 2)
+				require.NoError(t, err)
+				for _, entry := range page {
+					amounts, before = append(amounts, entry.Amount), &entry.Cursor
+				}
+			}
+			require.Equal(t, expected, amounts)
+		}
+	})
 }
 
 func TestClosedAccountKeepsItsStatement(t *testing.T) {
-	f := startFixture(t)
-	f.commit(0, newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"),
-		client.NewTransfer(mainAccount, extraAccount, 5, "EUR"),
-		client.NewTransfer(extraAccount, mainAccount, 5, "EUR"),
-		newAccountOperation(client.KindCloseAccount, extraAccount, ""))
-	index := f.openIndex()
-	f.catchUp(index)
-	require.Equal(t, "EUR 0 +5 -5 = 0", f.describeStatement(index, extraAccount, Period{}))
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t)
+		f.commit(0, newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"),
+			client.NewTransfer(mainAccount, extraAccount, 5, "EUR"),
+			client.NewTransfer(extraAccount, mainAccount, 5, "EUR"),
+			newAccountOperation(client.KindCloseAccount, extraAccount, ""))
+		index := f.openIndex()
+		f.catchUp(index)
+		require.Equal(t, "EUR 0 +5 -5 = 0", f.describeStatement(index, extraAccount, Period{}))
+	})
 }
 
 func TestStartAtSnapshotTakesVerifiedOpeningBalances(t *testing.T) {
-	f, closedAccount := startFixture(t), ownFirm+"/closed"
-	openedMs := f.commit(0, newAccountOperation(client.KindOpenAccount, closedAccount, "EUR"),
-		newAccountOperation(client.KindCloseAccount, closedAccount, ""),
-		newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"),
-		client.NewTransfer(mainAccount, extraAccount, 3, "EUR"))
-	snapshot, index := f.Validators[0].ExportSnapshot(), f.openIndex()
-	altered := bytes.Clone(snapshot)
-	altered[len(altered)-1]++ // The last balance.
-	require.ErrorIs(t, index.StartAtSnapshot(bytes.NewReader(altered), f.Genesis), ledger.ErrInvalidPart)
-	require.NoError(t, index.StartAtSnapshot(bytes.NewReader(snapshot), f.Genesis))
-	require.EqualValues(t, 2, index.GetState().AccountCount)
-	f.commit(0, client.NewTransfer(mainAccount, extraAccount, 1, "EUR"))
-	f.catchUp(index)
-	require.Equal(t, "EUR 3 +1 = 4", f.describeStatement(index, extraAccount, Period{}))
-	require.Equal(t, fmt.Sprintf("EUR %d -1 = %d", ledgertest.OpeningBalance-3, ledgertest.OpeningBalance-4),
-		f.describeStatement(index, mainAccount, Period{}))
-	_, err := index.BuildStatement(mainAccount, Period{FromMs: openedMs})
-	require.ErrorContains(t, err, "and the index only at")
-	require.ErrorContains(t, index.StartAtSnapshot(bytes.NewReader(snapshot), f.Genesis), "needs a new file")
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f, closedAccount := startFixture(t), ownFirm+"/closed"
+		openedMs := f.commit(0, newAccountOperation(client.KindOpenAccount, closedAccount, "EUR"),
+			newAccountOperation(client.KindCloseAccount, closedAccount, ""),
+			newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"),
+			client.NewTransfer(mainAccount, extraAccount, 3, "EUR"))
+		snapshot, index := f.Validators[0].ExportSnapshot(), f.openIndex()
+		altered := bytes.Clone(snapshot)
+		altered[len(altered)-1]++ // The last balance.
+		require.ErrorIs(t, index.StartAtSnapshot(bytes.NewReader(altered), f.Genesis), ledger.ErrInvalidPart)
+		require.NoError(t, index.StartAtSnapshot(bytes.NewReader(snapshot), f.Genesis))
+		require.EqualValues(t, 2, index.GetState().AccountCount)
+		f.commit(0, client.NewTransfer(mainAccount, extraAccount, 1, "EUR"))
+		f.catchUp(index)
+		require.Equal(t, "EUR 3 +1 = 4", f.describeStatement(index, extraAccount, Period{}))
+		require.Equal(t, fmt.Sprintf("EUR %d -1 = %d", ledgertest.OpeningBalance-3, ledgertest.OpeningBalance-4),
+			f.describeStatement(index, mainAccount, Period{}))
+		_, err := index.BuildStatement(mainAccount, Period{FromMs: openedMs})
+		require.ErrorContains(t, err, "and the index only at")
+		require.ErrorContains(t, index.StartAtSnapshot(bytes.NewReader(snapshot), f.Genesis), "needs a new file")
+	})
 }
 
 func TestSnapshotOfAnotherHistoryOfTheSameKeysIsNotContinued(t *testing.T) {
-	f := startFixture(t)
-	forged := apitest.Start(t, apitest.Options{Genesis: f.Genesis})
-	forged.CommitBlock(forged.SignBatch(0, apitest.NewTransfer(0, 5)))
-	index := f.openIndex()
-	require.NoError(t, index.StartAtSnapshot(bytes.NewReader(forged.Validators[0].ExportSnapshot()), f.Genesis))
-	f.CommitBlock()
-	source := Source{Client: f.reader, Verifier: f.verifier, Genesis: f.Genesis}
-	require.ErrorContains(t, index.CatchUp(t.Context(), source, f.CommitBlock().Header.Height), "does not continue")
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t)
+		forged := apitest.Start(t, apitest.Options{Genesis: f.Genesis})
+		forged.CommitBlock(forged.SignBatch(0, apitest.NewTransfer(0, 5)))
+		index := f.openIndex()
+		require.NoError(t, index.StartAtSnapshot(bytes.NewReader(forged.Validators[0].ExportSnapshot()), f.Genesis))
+		f.CommitBlock()
+		source := Source{Client: f.reader, Verifier: f.verifier, Genesis: f.Genesis}
+		require.ErrorContains(t, index.CatchUp(t.Context(), source, f.CommitBlock().Header.Height), "does not continue")
+	})
 }
 
 func TestOpenWaitsForTheFileAndChecksItsOwner(t *testing.T) {
-	f := startFixture(t)
-	index := f.openIndex()
-	f.catchUp(index)
-	_, err := Open(t.Context(), f.path, f.ChainID, "firm-001", func() { require.NoError(t, index.Close()) })
-	require.ErrorContains(t, err, "belongs to firm-000")
-	_, err = Open(t.Context(), f.path, chain.Hash{1}, ownFirm, func() {})
-	require.ErrorContains(t, err, "on chain "+f.ChainID.String())
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t)
+		index := f.openIndex()
+		f.catchUp(index)
+		_, err := Open(t.Context(), f.path, f.ChainID, "firm-001", func() { require.NoError(t, index.Close()) })
+		require.ErrorContains(t, err, "belongs to firm-000")
+		_, err = Open(t.Context(), f.path, chain.Hash{1}, ownFirm, func() {})
+		require.ErrorContains(t, err, "on chain "+f.ChainID.String())
+	})
 }
 
 func TestParsePeriodIncludesTheLastDate(t *testing.T) {

@@ -138,73 +138,77 @@ func (f *fixture) restoreUses(index *Index) (readCount int) {
 }
 
 func TestCopyFollowsTheOldIndexUntilProtocol5AndThenReplacesIt(t *testing.T) {
-	f := startFixture(t)
-	for _, id := range []string{"first", "second"} {
-		f.commit(0, newKeyedPayment(id, 1))
-		f.writeIndexOfRelease020()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t)
+		for _, id := range []string{"first", "second"} {
+			f.commit(0, newKeyedPayment(id, 1))
+			f.writeIndexOfRelease020()
+			index := f.openIndex()
+			require.Len(t, describeUses(t, index, id), 1)
+			require.NoError(t, index.Close())
+		}
+		released := readBytes(t, f.path)
+		f.CommitBlock()
 		index := f.openIndex()
-		require.Len(t, describeUses(t, index, id), 1)
+		f.catchUp(index)
+		state := index.GetState()
 		require.NoError(t, index.Close())
-	}
-	released := readBytes(t, f.path)
-	f.CommitBlock()
-	index := f.openIndex()
-	f.catchUp(index)
-	state := index.GetState()
-	require.NoError(t, index.Close())
-	require.Equal(t, released, readBytes(t, f.path))
+		require.Equal(t, released, readBytes(t, f.path))
 
-	for range 2 {
-		index = f.openIndex()
-		require.Equal(t, state, index.GetState())
-		require.NoFileExists(t, f.path+CopySuffix)
-		require.NoError(t, index.Close())
-	}
+		for range 2 {
+			index = f.openIndex()
+			require.Equal(t, state, index.GetState())
+			require.NoFileExists(t, f.path+CopySuffix)
+			require.NoError(t, index.Close())
+		}
+	})
 }
 
 func TestUsesThatAnEarlierReleaseDidNotIndexAreRestoredOnceUnlessPruned(t *testing.T) {
-	options := prunableOptions
-	options.ProtocolVersion = chain.ProtocolV4
-	f := startFixtureWith(t, options)
-	f.commit(0, newKeyedPayment("pruned", 1<<40))
-	firstKeptHeight := f.commitEmptyBlocks(5)
-	cancel := client.Operation{Kind: chain.KindCancel, ID: "cancelled", CreatedAtMs: f.CommitBlock().Header.TimeMs}
-	lastMs := f.commit(0, newKeyedPayment("paid", 1), newKeyedPayment("paid", 2), cancel)
-	f.writeIndexOfRelease020()
-	for _, validator := range f.Validators {
-		require.NoError(t, validator.Store.Prune(firstKeptHeight))
-	}
-	index := f.openIndex()
-	require.NotZero(t, f.restoreUses(index))
-	require.Zero(t, f.restoreUses(index))
-	require.Equal(t, []string{"transfer paid -1 settled", "transfer paid -2 conflict"}, describeUses(t, index, "paid"))
-	require.Equal(t, []string{"cancel cancelled 0 cancelled"}, describeUses(t, index, "cancelled"))
-	require.Empty(t, describeUses(t, index, "pruned"))
-	require.NotZero(t, index.GetState().UnrestoredUntilMs)
-	require.Less(t, index.GetState().UnrestoredUntilMs, lastMs)
-	require.False(t, index.GetState().HasAllIssues())
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		options := prunableOptions
+		options.ProtocolVersion = chain.ProtocolV4
+		f := startFixtureWith(t, options)
+		f.commit(0, newKeyedPayment("pruned", 1<<40))
+		firstKeptHeight := f.commitEmptyBlocks(5)
+		cancel := client.Operation{Kind: chain.KindCancel, ID: "cancelled", CreatedAtMs: f.CommitBlock().Header.TimeMs}
+		lastMs := f.commit(0, newKeyedPayment("paid", 1), newKeyedPayment("paid", 2), cancel)
+		f.writeIndexOfRelease020()
+		for _, validator := range f.Validators {
+			require.NoError(t, validator.Store.Prune(firstKeptHeight))
+		}
+		index := f.openIndex()
+		require.NotZero(t, f.restoreUses(index))
+		require.Zero(t, f.restoreUses(index))
+		require.Equal(t, []string{"transfer paid -1 settled", "transfer paid -2 conflict"},
+			describeUses(t, index, "paid"))
+		require.Equal(t, []string{"cancel cancelled 0 cancelled"}, describeUses(t, index, "cancelled"))
+		require.Empty(t, describeUses(t, index, "pruned"))
+		require.NotZero(t, index.GetState().UnrestoredUntilMs)
+		require.Less(t, index.GetState().UnrestoredUntilMs, lastMs)
+		require.False(t, index.GetState().HasAllIssues())
+	})
 }
 
 func TestLookupsRunBesideAnUpdate(t *testing.T) {
-	f := startFixtureWith(t, apitest.Options{})
-	index := f.openIndex()
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixtureWith(t, apitest.Options{})
+		index := f.openIndex()
 		for range 20 {
 			f.commit(0, newKeyedPayment("paid", 1))
 			f.commit(1, client.NewTransfer(otherAccount, mainAccount, 1, "EUR"))
-			f.catchUp(index)
+			done := make(chan struct{}, 1)
+			go func() {
+				defer func() { done <- struct{}{} }()
+				f.catchUp(index)
+			}()
+			// The loop is bounded, since it stops the virtual clock, for which the update may wait.
+			for lookupCount := 0; len(done) == 0 && lookupCount < 100_000; lookupCount++ {
+				hasUse := index.GetState().HasBalances
+				require.Equal(t, hasUse, hasUse && len(describeUses(t, index, "paid")) > 0)
+				require.NoError(t, index.ReadOpaquePayments(0, func(*Received) {}))
+			}
+			<-done
 		}
-	}()
-	for isRunning := true; isRunning; {
-		select {
-		case <-done:
-			isRunning = false
-		default:
-		}
-		hasUse := index.GetState().HasBalances
-		require.Equal(t, hasUse, hasUse && len(describeUses(t, index, "paid")) > 0)
-		require.NoError(t, index.ReadOpaquePayments(0, func(*Received) {}))
-	}
+	})
 }

@@ -54,75 +54,84 @@ func readAllRecords(t *testing.T, index *Index) map[string]string {
 }
 
 func TestIndexFromHistorySegmentsEqualsIndexFromBlocks(t *testing.T) {
-	for _, requiresTLS := range []bool{false, true} {
-		options := prunableOptions
-		options.Config = api.Config{RequireTLS: requiresTLS}
-		f := startFixtureWith(t, options)
-		for foreignCount := range 9 {
-			incoming := []client.Operation{client.NewTransfer(otherAccount, mainAccount, 3, "EUR")}
-			for range foreignCount {
-				incoming = append(incoming, client.NewTransfer(otherAccount, "firm-002/account-0", 1, "EUR"))
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		for _, requiresTLS := range []bool{false, true} {
+			options := prunableOptions
+			options.Config = api.Config{RequireTLS: requiresTLS}
+			f := startFixtureWith(t, options)
+			for foreignCount := range 9 {
+				incoming := []client.Operation{client.NewTransfer(otherAccount, mainAccount, 3, "EUR")}
+				for range foreignCount {
+					incoming = append(incoming, client.NewTransfer(otherAccount, "firm-002/account-0", 1, "EUR"))
+				}
+				payment := client.NewTransfer(mainAccount, otherAccount, 2, "EUR")
+				rejected := client.NewTransfer(mainAccount, otherAccount, 1<<40, "EUR")
+				foreign := client.NewTransfer("firm-002/account-0", otherAccount, 1, "EUR")
+				f.CommitBlock(f.SignBatch(1, incoming...), f.SignBatch(0, payment, rejected, payment),
+					f.SignBatch(2, foreign))
+				f.commit(1, client.NewTransfer(otherAccount, mainAccount, 1, "EUR"))
+				f.commitEmptyBlocks(2)
 			}
-			payment := client.NewTransfer(mainAccount, otherAccount, 2, "EUR")
-			rejected := client.NewTransfer(mainAccount, otherAccount, 1<<40, "EUR")
-			foreign := client.NewTransfer("firm-002/account-0", otherAccount, 1, "EUR")
-			f.CommitBlock(f.SignBatch(1, incoming...), f.SignBatch(0, payment, rejected, payment), f.SignBatch(2, foreign))
-			f.commit(1, client.NewTransfer(otherAccount, mainAccount, 1, "EUR"))
-			f.commitEmptyBlocks(2)
+			f.commitKeyedDuplicate()
+			lastHeight := f.commitEmptyBlocks(10)
+			fromBlocks := f.openIndex()
+			require.NoError(t, f.catchUpTo(fromBlocks, lastHeight))
+			require.EqualValues(t, 19, fromBlocks.GetState().ActiveBlockCount)
+			f.path = filepath.Join(t.TempDir(), "resumed")
+			resumed := f.openIndex()
+			require.NoError(t, f.catchUpTo(resumed, 7))
+			f.PruneWithHistory(13)
+			f.PruneWithHistory(lastHeight - 2)
+			f.path = filepath.Join(t.TempDir(), "new")
+			for _, index := range []*Index{f.openIndex(), resumed} {
+				require.NoError(t, f.catchUpTo(index, lastHeight))
+				require.Equal(t, readAllRecords(t, fromBlocks), readAllRecords(t, index))
+			}
 		}
-		f.commitKeyedDuplicate()
-		lastHeight := f.commitEmptyBlocks(10)
-		fromBlocks := f.openIndex()
-		require.NoError(t, f.catchUpTo(fromBlocks, lastHeight))
-		require.EqualValues(t, 19, fromBlocks.GetState().ActiveBlockCount)
-		f.path = filepath.Join(t.TempDir(), "resumed")
-		resumed := f.openIndex()
-		require.NoError(t, f.catchUpTo(resumed, 7))
-		f.PruneWithHistory(13)
-		f.PruneWithHistory(lastHeight - 2)
-		f.path = filepath.Join(t.TempDir(), "new")
-		for _, index := range []*Index{f.openIndex(), resumed} {
-			require.NoError(t, f.catchUpTo(index, lastHeight))
-			require.Equal(t, readAllRecords(t, fromBlocks), readAllRecords(t, index))
-		}
-	}
+	})
 }
 
 func TestIndexStopsAtAGapInTheHistory(t *testing.T) {
-	f := startFixtureWith(t, prunableOptions)
-	lastHeight := f.commitEmptyBlocks(30)
-	f.PruneWithHistory(10)
-	require.NoError(t, f.Validators[0].Store.Prune(15))
-	f.PruneWithHistory(20)
-	index := f.openIndex()
-	require.ErrorIs(t, f.catchUpTo(index, lastHeight), client.ErrPruned)
-	require.EqualValues(t, 9, index.GetState().Height)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixtureWith(t, prunableOptions)
+		lastHeight := f.commitEmptyBlocks(30)
+		f.PruneWithHistory(10)
+		require.NoError(t, f.Validators[0].Store.Prune(15))
+		f.PruneWithHistory(20)
+		index := f.openIndex()
+		require.ErrorIs(t, f.catchUpTo(index, lastHeight), client.ErrPruned)
+		require.EqualValues(t, 9, index.GetState().Height)
+	})
 }
 
 func TestHistoryFromAnotherFirmsValidatorIsRefused(t *testing.T) {
-	options := prunableOptions
-	options.Config = api.Config{RequireTLS: true}
-	f := startFixtureWith(t, options)
-	lastHeight := f.commitEmptyBlocks(20)
-	history, err := firmhistory.Open(disk.NewMemory(), firmhistory.Options{Firm: ownFirm})
-	require.NoError(t, err)
-	f.Validators[1].Stop()
-	f.Validators[1].History = history
-	f.Validators[1].Start()
-	require.NoError(t, f.Validators[0].Store.Prune(10))
-	f.PruneWithHistory(10)
-	require.ErrorContains(t, f.catchUpTo(f.openIndex(), lastHeight), "is not the validator of "+ownFirm)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		options := prunableOptions
+		options.Config = api.Config{RequireTLS: true}
+		f := startFixtureWith(t, options)
+		lastHeight := f.commitEmptyBlocks(20)
+		history, err := firmhistory.Open(disk.NewMemory(), firmhistory.Options{Firm: ownFirm})
+		require.NoError(t, err)
+		f.Validators[1].Stop()
+		f.Validators[1].History = history
+		f.Validators[1].Start()
+		require.NoError(t, f.Validators[0].Store.Prune(10))
+		f.PruneWithHistory(10)
+		require.ErrorContains(t, f.catchUpTo(f.openIndex(), lastHeight), "is not the validator of "+ownFirm)
+	})
 }
 
 func TestIndexOfAnAbandonedBranchDoesNotContinueFromHistory(t *testing.T) {
-	abandoned := startFixture(t)
-	options := prunableOptions
-	options.Genesis = abandoned.Genesis
-	kept := startFixtureWith(t, options)
-	abandoned.commit(1, client.NewTransfer(otherAccount, mainAccount, 1, "EUR"))
-	index := abandoned.openIndex()
-	abandoned.catchUp(index)
-	lastHeight := kept.commitEmptyBlocks(20)
-	kept.PruneWithHistory(10)
-	require.ErrorIs(t, kept.catchUpTo(index, lastHeight), client.ErrOtherBranch)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		abandoned := startFixture(t)
+		options := prunableOptions
+		options.Genesis = abandoned.Genesis
+		kept := startFixtureWith(t, options)
+		abandoned.commit(1, client.NewTransfer(otherAccount, mainAccount, 1, "EUR"))
+		index := abandoned.openIndex()
+		abandoned.catchUp(index)
+		lastHeight := kept.commitEmptyBlocks(20)
+		kept.PruneWithHistory(10)
+		require.ErrorIs(t, kept.catchUpTo(index, lastHeight), client.ErrOtherBranch)
+	})
 }

@@ -67,207 +67,233 @@ func (f *fixture) importAsOtherPayer(text string) string {
 }
 
 func TestHoldOfASnapshotIsACandidateAndCanBeAnswered(t *testing.T) {
-	for identifiers, expected := range map[string]string{
-		transactionID: "fits 2 payments", transactionID + firstUETR: "a snapshot has dropped",
-	} {
-		f := startXMLFixture(t)
-		f.options.IsHeld = true
-		_, results := f.submit(t.Context(), f.validate(buildCreditTransfer(time.Now(), identifiers, "")))
-		f.sendOtherPayersRow("1", "held", f.startPayeeIndexAtSnapshot())
-		f.options.IsHeld = false
-		f.options.AcceptsIncompleteHistory = true
-		require.Contains(t, f.importText(buildAnswers(buildAnswer("1", "ACCP"))), expected)
-		f.options.AcceptsIncompleteHistory = false
-		position := results[0].Position
-		reference := history.FormatHoldReference(client.Cursor{Height: position.Height, Index: position.Index})
-		answer := buildAnswers("<OrgnlInstrId>" + reference + "</OrgnlInstrId>" + buildAnswer("1", "ACCP"))
-		require.Equal(t, "settled", f.importText(answer))
-		require.Equal(t, "settled earlier", f.importText(answer))
-		f.requireCredited(25)
-	}
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		for identifiers, expected := range map[string]string{
+			transactionID: "fits 2 payments", transactionID + firstUETR: "a snapshot has dropped",
+		} {
+			f := startXMLFixture(t)
+			f.options.IsHeld = true
+			_, results := f.submit(t.Context(), f.validate(buildCreditTransfer(time.Now(), identifiers, "")))
+			f.sendOtherPayersRow("1", "held", f.startPayeeIndexAtSnapshot())
+			f.options.IsHeld = false
+			f.options.AcceptsIncompleteHistory = true
+			require.Contains(t, f.importText(buildAnswers(buildAnswer("1", "ACCP"))), expected)
+			f.options.AcceptsIncompleteHistory = false
+			position := results[0].Position
+			reference := history.FormatHoldReference(client.Cursor{Height: position.Height, Index: position.Index})
+			answer := buildAnswers("<OrgnlInstrId>" + reference + "</OrgnlInstrId>" + buildAnswer("1", "ACCP"))
+			require.Equal(t, "settled", f.importText(answer))
+			require.Equal(t, "settled earlier", f.importText(answer))
+			f.requireCredited(25)
+		}
+	})
 }
 
 func TestReturnDoesNotSelectAmongThePaymentsAfterARecentSnapshot(t *testing.T) {
-	f := startXMLFixture(t)
-	require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), transactionID, "")))
-	const byID = "<OrgnlTxId>1</OrgnlTxId>"
-	refund := buildBareReturn(time.Now(), byID, "0.25") // AcceptedUntilMs would permit a payment before this time.
-	f.sendOtherPayersRow("1", "settled", f.startPayeeIndexAtSnapshot())
-	f.options.AcceptedUntilMs = time.Now().Add(time.Minute).UnixMilli()
-	problem := f.importText(refund)
-	require.Contains(t, problem, "may precede the index")
-	f.requireCredited(525)
-	require.Equal(t, "settled", f.importText(buildBareReturn(time.Now(), byID+extractSuggestedElement(t, problem), "5")))
-	f.requireCredited(25)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), transactionID, "")))
+		const byID = "<OrgnlTxId>1</OrgnlTxId>"
+		refund := buildBareReturn(time.Now(), byID, "0.25") // AcceptedUntilMs would permit a payment before this time.
+		f.sendOtherPayersRow("1", "settled", f.startPayeeIndexAtSnapshot())
+		f.options.AcceptedUntilMs = time.Now().Add(time.Minute).UnixMilli()
+		problem := f.importText(refund)
+		require.Contains(t, problem, "may precede the index")
+		f.requireCredited(525)
+		require.Equal(t, "settled",
+			f.importText(buildBareReturn(time.Now(), byID+extractSuggestedElement(t, problem), "5")))
+		f.requireCredited(25)
+	})
 }
 
 func TestAnswerIsRefusedIfTheIndexEndsBeforePrunedBlocks(t *testing.T) {
-	f := startXMLFixtureWith(t, apitest.Options{Store: blocklog.Options{SegmentBytes: 4096}})
-	f.options.IsHeld = true
-	require.Equal(t, "held", f.importText(buildCreditTransfer(time.Now(), transactionID+firstUETR, "")))
-	f.useClient(1, nil)
-	answer := buildAnswers(buildAnswer("1", "ACCP"))
-	require.Equal(t, "settled", f.importText(answer))
-	require.True(t, f.runIndex())
-	f.sendOtherPayersRow("1", "held", f.machine)
-	f.pruneHistory()
-	f.useClient(1, nil)
-	for _, f.options.AcceptsIncompleteHistory = range []bool{false, true} {
-		require.Contains(t, f.importText(answer), "may be in the blocks after the end of the index")
-	}
-	element := extractSuggestedElement(t, f.importText(answer))
-	require.Equal(t, "settled earlier", f.importText(buildAnswers(element+"<TxSts>ACCP</TxSts>")))
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixtureWith(t, apitest.Options{Store: blocklog.Options{SegmentBytes: 4096}})
+		f.options.IsHeld = true
+		require.Equal(t, "held", f.importText(buildCreditTransfer(time.Now(), transactionID+firstUETR, "")))
+		f.useClient(1, nil)
+		answer := buildAnswers(buildAnswer("1", "ACCP"))
+		require.Equal(t, "settled", f.importText(answer))
+		require.True(t, f.runIndex())
+		f.sendOtherPayersRow("1", "held", f.machine)
+		f.pruneHistory()
+		f.useClient(1, nil)
+		for _, f.options.AcceptsIncompleteHistory = range []bool{false, true} {
+			require.Contains(t, f.importText(answer), "may be in the blocks after the end of the index")
+		}
+		element := extractSuggestedElement(t, f.importText(answer))
+		require.Equal(t, "settled earlier", f.importText(buildAnswers(element+"<TxSts>ACCP</TxSts>")))
+	})
 }
 
 func TestPaymentWithAPublicMemoStaysACandidate(t *testing.T) {
-	for _, outcome := range []string{"settled", "held"} {
-		f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
-		f.options.IsHeld = outcome == "held"
-		payment := f.buildKeylessPayment(buildCreditTransfer(time.Now(), transactionID+firstUETR, ""), true)
-		if f.options.IsHeld {
-			payment.Kind = chain.KindHold
-			payment.ExpiresAtMs = time.Now().Add(time.Hour).UnixMilli()
-		}
-		require.True(t, f.commitOperation(0, payment).IsApplied())
-		f.activateProtocol(chain.ProtocolV5)
-		f.sendOtherPayersRow("1", outcome, t.TempDir())
-		importReferences := func(references string) string {
-			if outcome == "held" {
-				return f.importText(buildAnswers(references + "<TxSts>ACCP</TxSts>"))
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		for _, outcome := range []string{"settled", "held"} {
+			f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
+			f.options.IsHeld = outcome == "held"
+			payment := f.buildKeylessPayment(buildCreditTransfer(time.Now(), transactionID+firstUETR, ""), true)
+			if f.options.IsHeld {
+				payment.Kind = chain.KindHold
+				payment.ExpiresAtMs = time.Now().Add(time.Hour).UnixMilli()
 			}
-			return f.importText(buildBareReturn(time.Now(), references, "0.25"))
+			require.True(t, f.commitOperation(0, payment).IsApplied())
+			f.activateProtocol(chain.ProtocolV5)
+			f.sendOtherPayersRow("1", outcome, t.TempDir())
+			importReferences := func(references string) string {
+				if outcome == "held" {
+					return f.importText(buildAnswers(references + "<TxSts>ACCP</TxSts>"))
+				}
+				return f.importText(buildBareReturn(time.Now(), references, "0.25"))
+			}
+			const byID = "<OrgnlTxId>1</OrgnlTxId>"
+			problem := importReferences(byID)
+			require.Contains(t, problem, firstUETRText)
+			require.Equal(t, "settled", importReferences(byID+extractSuggestedElement(t, problem)))
+			require.NotContains(t, importReferences(byID+`<OrgnlIntrBkSttlmAmt Ccy="EUR">5</OrgnlIntrBkSttlmAmt>`),
+				firstUETRText, "the amount excludes it")
+			require.Equal(t, "settled", importReferences(byID+strings.ReplaceAll(firstUETR, "UETR", "OrgnlUETR")))
 		}
-		const byID = "<OrgnlTxId>1</OrgnlTxId>"
-		problem := importReferences(byID)
-		require.Contains(t, problem, firstUETRText)
-		require.Equal(t, "settled", importReferences(byID+extractSuggestedElement(t, problem)))
-		require.NotContains(t, importReferences(byID+`<OrgnlIntrBkSttlmAmt Ccy="EUR">5</OrgnlIntrBkSttlmAmt>`),
-			firstUETRText, "the amount excludes it")
-		require.Equal(t, "settled", importReferences(byID+strings.ReplaceAll(firstUETR, "UETR", "OrgnlUETR")))
-	}
+	})
 }
 
 func TestAnswerThatPrecedesTheIndexDoesNotAcceptALaterHold(t *testing.T) {
-	f := startXMLFixture(t)
-	answer := buildAnswersAt(time.Now().Add(-time.Minute), buildAnswer("1", "ACCP"))
-	machine := f.startPayeeIndexAtSnapshot()
-	f.advanceTime(month)
-	f.useClient(0, nil)
-	f.moveToAnotherMachine()
-	f.options.IsHeld = true
-	f.options.HoldLifetime = day
-	require.Equal(t, "held", f.importText(buildCreditTransfer(f.getTime(), transactionID, "")))
-	f.useClient(1, nil)
-	f.machine = machine
-	require.Contains(t, f.importText(answer), "may precede the index")
-	f.requireCredited(0)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		answer := buildAnswersAt(time.Now().Add(-time.Minute), buildAnswer("1", "ACCP"))
+		machine := f.startPayeeIndexAtSnapshot()
+		f.advanceTime(month)
+		f.useClient(0, nil)
+		f.moveToAnotherMachine()
+		f.options.IsHeld = true
+		f.options.HoldLifetime = day
+		require.Equal(t, "held", f.importText(buildCreditTransfer(f.GetTime(), transactionID, "")))
+		f.useClient(1, nil)
+		f.machine = machine
+		require.Contains(t, f.importText(answer), "may precede the index")
+		f.requireCredited(0)
+	})
 }
 
 func TestReturnByUETRDoesNotSelectAnotherPayerAfterASnapshot(t *testing.T) {
-	f := startXMLFixture(t)
-	require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), transactionID+firstUETR, "")))
-	// AcceptedUntilMs permits a payment that precedes the file, so the file is written before the other payer's.
-	refund := buildBareReturn(time.Now(), "<OrgnlUETR>"+firstUETRText+"</OrgnlUETR>", "0.25")
-	f.sendOtherPayersRow(firstUETRText, "settled", f.startPayeeIndexAtSnapshot())
-	f.options.AcceptedUntilMs = time.Now().Add(time.Minute).UnixMilli()
-	require.Contains(t, f.importText(refund), "may precede the index")
-	f.requireCredited(525)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), transactionID+firstUETR, "")))
+		// AcceptedUntilMs permits a payment that precedes the file, so the file is written before the other payer's.
+		refund := buildBareReturn(time.Now(), "<OrgnlUETR>"+firstUETRText+"</OrgnlUETR>", "0.25")
+		f.sendOtherPayersRow(firstUETRText, "settled", f.startPayeeIndexAtSnapshot())
+		f.options.AcceptedUntilMs = time.Now().Add(time.Minute).UnixMilli()
+		require.Contains(t, f.importText(refund), "may precede the index")
+		f.requireCredited(525)
+	})
 }
 
 func TestTransferWithAGeneratedIDDoesNotPreventAReturn(t *testing.T) {
-	f := startXMLFixture(t)
-	require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), transactionID, "")))
-	transfer := client.NewOperation(client.KindTransfer)
-	transfer.Debit, transfer.Credit = "firm-002/account-0", creditAccount
-	transfer.Currency, transfer.Amount = "EUR", 500
-	require.Equal(t, client.OutcomeSettled, f.commitOperation(2, transfer).Outcome)
-	f.useClient(1, nil)
-	f.moveToAnotherMachine()
-	require.Equal(t, "settled", f.importText(buildBareReturn(time.Now(), "<OrgnlTxId>1</OrgnlTxId>", "0.25")))
-	f.requireCredited(500)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), transactionID, "")))
+		transfer := client.NewOperation(client.KindTransfer)
+		transfer.Debit, transfer.Credit = "firm-002/account-0", creditAccount
+		transfer.Currency, transfer.Amount = "EUR", 500
+		require.Equal(t, client.OutcomeSettled, f.commitOperation(2, transfer).Outcome)
+		f.useClient(1, nil)
+		f.moveToAnotherMachine()
+		require.Equal(t, "settled", f.importText(buildBareReturn(time.Now(), "<OrgnlTxId>1</OrgnlTxId>", "0.25")))
+		f.requireCredited(500)
+	})
 }
 
 func TestLegWithAGeneratedIDDoesNotPreventAReturn(t *testing.T) {
-	f := startXMLFixture(t)
-	require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), transactionID, "")))
-	group, err := client.NewGroup(time.Hour, client.NewTransfer("firm-002/account-0", creditAccount, 500, "EUR"))
-	require.NoError(t, err)
-	client.SetCreationTime(&group, time.UnixMilli(group.CreatedAtMs+1))
-	require.Equal(t, client.OutcomeSettled, f.commitOperation(2, group).Outcome)
-	f.useClient(1, nil)
-	f.moveToAnotherMachine()
-	require.Equal(t, "settled", f.importText(buildBareReturn(time.Now(), "<OrgnlTxId>1</OrgnlTxId>", "0.25")))
-	f.requireCredited(500)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), transactionID, "")))
+		group, err := client.NewGroup(time.Hour, client.NewTransfer("firm-002/account-0", creditAccount, 500, "EUR"))
+		require.NoError(t, err)
+		client.SetCreationTime(&group, time.UnixMilli(group.CreatedAtMs+1))
+		require.Equal(t, client.OutcomeSettled, f.commitOperation(2, group).Outcome)
+		f.useClient(1, nil)
+		f.moveToAnotherMachine()
+		require.Equal(t, "settled", f.importText(buildBareReturn(time.Now(), "<OrgnlTxId>1</OrgnlTxId>", "0.25")))
+		f.requireCredited(500)
+	})
 }
 
 func TestRepeatedReturnDoesNotSelectALaterPaymentAfterASnapshot(t *testing.T) {
-	f := startXMLFixture(t)
-	require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), transactionID, "")))
-	snapshotMachine := f.startPayeeIndexAtSnapshot()
-	f.options.AcceptedUntilMs = time.Now().Add(time.Minute).UnixMilli()
-	f.advanceTime(5 * day)
-	f.useClient(1, nil)
-	f.moveToAnotherMachine()
-	refund := buildBareReturn(f.getTime(), "<OrgnlTxId>1</OrgnlTxId>", "0.25")
-	require.Equal(t, "settled", f.importText(refund))
-	f.advanceTime(4 * day)
-	require.Equal(t, "settled", f.importAsOtherPayer(f.buildPayment("b", transactionID, "7")))
-	f.machine = snapshotMachine
-	for _, f.options.AcceptsIncompleteHistory = range []bool{false, true} {
-		require.Contains(t, f.importText(refund), "may precede the index")
-	}
-	f.requireCredited(700)
-	f.options.AcceptsIncompleteHistory = false
-	require.Equal(t, "settled", f.importText(buildBareReturn(f.getTime(), "<OrgnlTxId>1</OrgnlTxId>", "7")))
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), transactionID, "")))
+		snapshotMachine := f.startPayeeIndexAtSnapshot()
+		f.options.AcceptedUntilMs = time.Now().Add(time.Minute).UnixMilli()
+		f.advanceTime(5 * day)
+		f.useClient(1, nil)
+		f.moveToAnotherMachine()
+		refund := buildBareReturn(f.GetTime(), "<OrgnlTxId>1</OrgnlTxId>", "0.25")
+		require.Equal(t, "settled", f.importText(refund))
+		f.advanceTime(4 * day)
+		require.Equal(t, "settled", f.importAsOtherPayer(f.buildPayment("b", transactionID, "7")))
+		f.machine = snapshotMachine
+		for _, f.options.AcceptsIncompleteHistory = range []bool{false, true} {
+			require.Contains(t, f.importText(refund), "may precede the index")
+		}
+		f.requireCredited(700)
+		f.options.AcceptsIncompleteHistory = false
+		require.Equal(t, "settled", f.importText(buildBareReturn(f.GetTime(), "<OrgnlTxId>1</OrgnlTxId>", "7")))
+	})
 }
 
 func TestRepeatedAnswerByUETRDoesNotAcceptALaterHold(t *testing.T) {
-	f := startXMLFixture(t)
-	f.options.IsHeld = true
-	f.options.HoldLifetime = day
-	require.Equal(t, "held", f.importText(f.buildPayment("a", transactionID+firstUETR, "1")))
-	f.useClient(1, nil)
-	content := "<OrgnlUETR>" + firstUETRText + "</OrgnlUETR><TxSts>ACCP</TxSts>"
-	answer := buildAnswersAt(f.getTime(), content)
-	require.Equal(t, "settled", f.importText(answer))
-	f.advanceTime(month)
-	f.startPayeeIndexAtSnapshot()
-	require.Equal(t, "held", f.importAsOtherPayer(f.buildPayment("b", transactionID+firstUETR, "7")))
-	for _, f.options.AcceptsIncompleteHistory = range []bool{false, true} {
-		require.Contains(t, f.importText(answer), "may precede the index")
-	}
-	f.requireCredited(100)
-	f.options.AcceptsIncompleteHistory = false
-	f.advanceTime(time.Minute)
-	f.useClient(1, nil)
-	require.Equal(t, "settled", f.importText(buildAnswersAt(f.getTime(), content)))
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		f.options.IsHeld = true
+		f.options.HoldLifetime = day
+		require.Equal(t, "held", f.importText(f.buildPayment("a", transactionID+firstUETR, "1")))
+		f.useClient(1, nil)
+		content := "<OrgnlUETR>" + firstUETRText + "</OrgnlUETR><TxSts>ACCP</TxSts>"
+		answer := buildAnswersAt(f.GetTime(), content)
+		require.Equal(t, "settled", f.importText(answer))
+		f.advanceTime(month)
+		f.startPayeeIndexAtSnapshot()
+		require.Equal(t, "held", f.importAsOtherPayer(f.buildPayment("b", transactionID+firstUETR, "7")))
+		for _, f.options.AcceptsIncompleteHistory = range []bool{false, true} {
+			require.Contains(t, f.importText(answer), "may precede the index")
+		}
+		f.requireCredited(100)
+		f.options.AcceptsIncompleteHistory = false
+		f.advanceTime(time.Minute)
+		f.useClient(1, nil)
+		require.Equal(t, "settled", f.importText(buildAnswersAt(f.GetTime(), content)))
+	})
 }
 
 func TestOpaquePaymentBeforeTheHorizonIsACandidateOfAnOlderReturn(t *testing.T) {
-	f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
-	payment := f.buildKeylessPayment(f.buildPayment("a", transactionID+firstUETR, "1"), true)
-	require.True(t, f.commitOperation(0, payment).IsApplied())
-	f.activateProtocol(chain.ProtocolV5)
-	f.advanceTime(5 * day)
-	refund := buildBareReturn(f.getTime(), "<OrgnlTxId>1</OrgnlTxId>", "1")
-	f.advanceTime(4 * day)
-	require.Equal(t, "settled", f.importAsOtherPayer(f.buildPayment("b", transactionID, "7")))
-	f.moveToAnotherMachine()
-	require.Contains(t, f.importText(refund), "may be the payment \""+firstUETRText)
-	f.requireCredited(800)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
+		payment := f.buildKeylessPayment(f.buildPayment("a", transactionID+firstUETR, "1"), true)
+		require.True(t, f.commitOperation(0, payment).IsApplied())
+		f.activateProtocol(chain.ProtocolV5)
+		f.advanceTime(5 * day)
+		refund := buildBareReturn(f.GetTime(), "<OrgnlTxId>1</OrgnlTxId>", "1")
+		f.advanceTime(4 * day)
+		require.Equal(t, "settled", f.importAsOtherPayer(f.buildPayment("b", transactionID, "7")))
+		f.moveToAnotherMachine()
+		require.Contains(t, f.importText(refund), "may be the payment \""+firstUETRText)
+		f.requireCredited(800)
+	})
 }
 
 func TestLaterPaymentWithTheStatedInstrIdDoesNotDisplaceAnEarlierOne(t *testing.T) {
-	f := startXMLFixture(t)
-	require.Equal(t, "settled", f.importText(f.buildPayment("a", "<InstrId>i1</InstrId>"+transactionID+firstUETR, "1")))
-	f.advanceTime(time.Minute)
-	f.useClient(1, nil)
-	refund := buildBareReturn(f.getTime(),
-		"<OrgnlInstrId>i2</OrgnlInstrId>"+strings.ReplaceAll(firstUETR, "UETR", "OrgnlUETR"), "1")
-	require.Equal(t, "settled", f.importText(refund))
-	f.advanceTime(time.Hour)
-	later := f.buildPayment("b", "<InstrId>i2</InstrId>"+transactionID+firstUETR, "7")
-	require.Equal(t, "settled", f.importAsOtherPayer(later))
-	require.Contains(t, f.importText(refund), "fits 2 payments")
-	f.requireCredited(700)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		require.Equal(t, "settled",
+			f.importText(f.buildPayment("a", "<InstrId>i1</InstrId>"+transactionID+firstUETR, "1")))
+		f.advanceTime(time.Minute)
+		f.useClient(1, nil)
+		refund := buildBareReturn(f.GetTime(),
+			"<OrgnlInstrId>i2</OrgnlInstrId>"+strings.ReplaceAll(firstUETR, "UETR", "OrgnlUETR"), "1")
+		require.Equal(t, "settled", f.importText(refund))
+		f.advanceTime(time.Hour)
+		later := f.buildPayment("b", "<InstrId>i2</InstrId>"+transactionID+firstUETR, "7")
+		require.Equal(t, "settled", f.importAsOtherPayer(later))
+		require.Contains(t, f.importText(refund), "fits 2 payments")
+		f.requireCredited(700)
+	})
 }

@@ -2,7 +2,6 @@ package importer
 
 import (
 	"net/http"
-	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
 	"testing"
@@ -11,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
@@ -18,7 +18,7 @@ import (
 func (f *fixture) startProxy(handleLookup http.HandlerFunc) string {
 	protocols := new(http.Protocols)
 	protocols.SetUnencryptedHTTP2(true)
-	transport := &http.Transport{Protocols: protocols}
+	transport := &http.Transport{Protocols: protocols, DialContext: apitest.DialContext}
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: f.Validators[0].GetAddress()})
 	proxy.Transport = transport
 	proxy.FlushInterval = -1
@@ -30,22 +30,21 @@ func (f *fixture) startProxy(handleLookup http.HandlerFunc) string {
 	} {
 		mux.Handle(procedure, handleLookup)
 	}
-	server := httptest.NewUnstartedServer(mux)
+	server := apitest.NewUnstartedServer(f.t, mux)
 	server.Config.Protocols = protocols
 	server.Start()
-	f.t.Cleanup(func() {
-		server.CloseClientConnections()
-		transport.CloseIdleConnections()
-		server.Close()
-	})
+	f.t.Cleanup(transport.CloseIdleConnections)
 	return server.Listener.Addr().String()
 }
 
 // The firm's only endpoint denies every ID, or fails every lookup. A payment returns without its UETR.
 func TestDeniedIdentifiersAreNotPaidAgain(t *testing.T) {
 	for faultName, handleLookup := range map[string]http.HandlerFunc{
-		"denial": func(w http.ResponseWriter, r *http.Request) { w.Header()["Content-Type"] = r.Header["Content-Type"] },
-		"reset":  func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"denial": func(w http.ResponseWriter,
+			r *http.Request) {
+			w.Header()["Content-Type"] = r.Header["Content-Type"]
+		},
+		"reset": func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
 	} {
 		for _, delay := range []time.Duration{0, month} {
 			runWithFixture(t, faultName+" after "+delay.String(), func(f *fixture) {
@@ -58,7 +57,7 @@ func TestDeniedIdentifiersAreNotPaidAgain(t *testing.T) {
 				address := f.startProxy(handleLookup)
 				f.useClient(0, func(config *client.Config) {
 					config.Endpoints = []string{address}
-					config.DialContext = nil
+					config.DialContext = apitest.DialContext
 				})
 				for range 2 {
 					require.Equal(f.t, "settled earlier", f.importText(paid))

@@ -57,13 +57,15 @@ func (f *fixture) withdrawPrepared(operations []client.Operation) error {
 }
 
 func TestSettledUETRWithAnotherAmountIsNotPaidUnderAnotherID(t *testing.T) {
-	f := startXMLFixture(t)
-	require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID, "1")))
-	require.Equal(t, "settled earlier", f.importText(f.buildPayment("a", transactionID+firstUETR, "1")))
-	f.moveToAnotherMachine()
-	require.Equal(t, "conflict possible_duplicate", f.importText(f.buildPayment("a", firstUETR, "2")))
-	require.Equal(t, chain.OutcomeSettled, f.cancelID(firstUETRText).OriginalOutcome,
-		"the ledger must not show the UETR of a paid payment as failed")
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID, "1")))
+		require.Equal(t, "settled earlier", f.importText(f.buildPayment("a", transactionID+firstUETR, "1")))
+		f.moveToAnotherMachine()
+		require.Equal(t, "conflict possible_duplicate", f.importText(f.buildPayment("a", firstUETR, "2")))
+		require.Equal(t, chain.OutcomeSettled, f.cancelID(firstUETRText).OriginalOutcome,
+			"the ledger must not show the UETR of a paid payment as failed")
+	})
 }
 
 func TestWithdrawalBindsEveryFormAndNoOtherPayment(t *testing.T) {
@@ -83,133 +85,151 @@ func TestWithdrawalBindsEveryFormAndNoOtherPayment(t *testing.T) {
 }
 
 func TestPreparedPaymentThatWasPaidWithAnotherTimeIsNoConflict(t *testing.T) {
-	f := startXMLFixture(t)
-	prepared := f.prepareText(buildCreditTransfer(time.Now().Add(-time.Hour), firstUETR, ""))
-	f.moveToAnotherMachine()
-	require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), firstUETR, "")))
-	require.ErrorContains(t, f.checkPrepared(prepared), "may be the one")
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		prepared := f.prepareText(buildCreditTransfer(time.Now().Add(-time.Hour), firstUETR, ""))
+		f.moveToAnotherMachine()
+		require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), firstUETR, "")))
+		require.ErrorContains(t, f.checkPrepared(prepared), "may be the one")
+	})
 }
 
 func TestFailedGroupStaysFailedAfterTheRetentionIsLengthened(t *testing.T) {
-	f := startXMLFixture(t)
-	buildRows := func(amount string) string {
-		now := f.getTime().Add(-time.Minute)
-		return csvHeader + buildRow("a", now, debitAccount, creditAccount, "1,EUR") +
-			buildRow("b", now, debitAccount, creditAccount, amount)
-	}
-	f.options.IsAtomic = true
-	require.Regexp(t, "^rejected", f.importText(buildRows("20000,EUR")))
-	f.passTime(10 * day)
-	f.setRetention(month)
-	f.options.IsAtomic = false
-	f.moveToAnotherMachine()
-	require.NotContains(t, f.importText(buildRows("1,EUR")), "settled,")
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		buildRows := func(amount string) string {
+			now := f.GetTime().Add(-time.Minute)
+			return csvHeader + buildRow("a", now, debitAccount, creditAccount, "1,EUR") +
+				buildRow("b", now, debitAccount, creditAccount, amount)
+		}
+		f.options.IsAtomic = true
+		require.Regexp(t, "^rejected", f.importText(buildRows("20000,EUR")))
+		f.passTime(10 * day)
+		f.setRetention(month)
+		f.options.IsAtomic = false
+		f.moveToAnotherMachine()
+		require.NotContains(t, f.importText(buildRows("1,EUR")), "settled,")
+	})
 }
 
 func TestPaidPaymentIsNotCheckedAsANewOne(t *testing.T) {
-	f := startXMLFixture(t)
-	require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID, "1")))
-	f.moveToAnotherMachine()
-	f.options.KeyRole.Limits = []chain.KeyLimit{{Currency: "EUR", ApprovalThreshold: 1, DailyAmount: 1}}
-	require.Equal(t, "settled earlier", f.importText(f.buildPayment("a", transactionID+firstUETR, "1")))
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID, "1")))
+		f.moveToAnotherMachine()
+		f.options.KeyRole.Limits = []chain.KeyLimit{{Currency: "EUR", ApprovalThreshold: 1, DailyAmount: 1}}
+		require.Equal(t, "settled earlier", f.importText(f.buildPayment("a", transactionID+firstUETR, "1")))
+	})
 }
 
 func TestOutcomesOutliveTheirBlocks(t *testing.T) {
-	f := startXMLFixtureWith(t, apitest.Options{Store: blocklog.Options{SegmentBytes: 4096}})
-	f.cancelID("1")
-	require.Equal(t, "cancelled earlier", f.importText(f.buildPayment("a", transactionID, "1")))
-	f.cancelID("2")
-	f.options.IsHeld = true
-	f.options.HoldLifetime = 20 * day
-	held := f.buildPayment("b", "<TxId>3</TxId>", "1")
-	require.Equal(t, "held", f.importText(held))
-	hold, err := f.config.Client.GetPayment(t.Context(), "firm-000", "3")
-	require.NoError(t, err)
-	f.options.IsHeld = false
-	f.passTime(10 * day)
-	for range 50 {
-		f.CommitBlock()
-	}
-	indexedHeight := f.CommitBlock().Header.Height
-	f.runIndex()
-	for _, validator := range f.Validators {
-		require.NoError(t, validator.Store.Prune(indexedHeight-10))
-	}
-	f.useClient(0, nil)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixtureWith(t, apitest.Options{Store: blocklog.Options{SegmentBytes: 4096}})
+		f.cancelID("1")
+		require.Equal(t, "cancelled earlier", f.importText(f.buildPayment("a", transactionID, "1")))
+		f.cancelID("2")
+		f.options.IsHeld = true
+		f.options.HoldLifetime = 20 * day
+		held := f.buildPayment("b", "<TxId>3</TxId>", "1")
+		require.Equal(t, "held", f.importText(held))
+		hold, err := f.config.Client.GetPayment(t.Context(), "firm-000", "3")
+		require.NoError(t, err)
+		f.options.IsHeld = false
+		f.passTime(10 * day)
+		for range 50 {
+			f.CommitBlock()
+		}
+		indexedHeight := f.CommitBlock().Header.Height
+		f.runIndex()
+		for _, validator := range f.Validators {
+			require.NoError(t, validator.Store.Prune(indexedHeight-10))
+		}
+		f.useClient(0, nil)
 
-	require.Equal(t, "cancelled earlier", f.importText(f.buildPayment("c", transactionID+firstUETR, "2")))
-	require.Equal(t, "cancelled earlier", f.importText(f.buildPayment("d", "<TxId>2</TxId>"+secondUETR, "2")))
-	require.Equal(t, "cancelled earlier", f.importText(f.buildPayment("e", transactionID, "3")))
-	require.Equal(t, "held earlier", f.importText(held))
-	accept, err := chain.BuildAccept("accept", f.getTime().UnixMilli(), hold)
-	require.NoError(t, err)
-	require.Equal(t, client.OutcomeSettled, f.commitOperation(1, accept).Outcome)
-	require.Equal(t, "settled earlier", f.importText(held))
+		require.Equal(t, "cancelled earlier", f.importText(f.buildPayment("c", transactionID+firstUETR, "2")))
+		require.Equal(t, "cancelled earlier", f.importText(f.buildPayment("d", "<TxId>2</TxId>"+secondUETR, "2")))
+		require.Equal(t, "cancelled earlier", f.importText(f.buildPayment("e", transactionID, "3")))
+		require.Equal(t, "held earlier", f.importText(held))
+		accept, err := chain.BuildAccept("accept", f.GetTime().UnixMilli(), hold)
+		require.NoError(t, err)
+		require.Equal(t, client.OutcomeSettled, f.commitOperation(1, accept).Outcome)
+		require.Equal(t, "settled earlier", f.importText(held))
+	})
 }
 
 func TestRedatedGroupSettlesAfterALegWasTooOld(t *testing.T) {
-	f := startXMLFixture(t)
-	buildRows := func(age time.Duration) string {
-		return csvHeader + buildRow("a", f.getTime().Add(-age), debitAccount, creditAccount, "1,EUR") +
-			buildRow("b", f.getTime().Add(-time.Minute), debitAccount, creditAccount, "1,EUR")
-	}
-	f.options.IsAtomic = true
-	group := f.prepareText(buildRows(6 * day))[0]
-	f.passTime(2 * day)
-	require.Equal(t, chain.ReasonLegTooOld, f.commitOperation(0, group).Reason)
-	f.moveToAnotherMachine()
-	require.Equal(t, "settled, settled", f.importText(buildRows(time.Minute)))
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		buildRows := func(age time.Duration) string {
+			return csvHeader + buildRow("a", f.GetTime().Add(-age), debitAccount, creditAccount, "1,EUR") +
+				buildRow("b", f.GetTime().Add(-time.Minute), debitAccount, creditAccount, "1,EUR")
+		}
+		f.options.IsAtomic = true
+		group := f.prepareText(buildRows(6 * day))[0]
+		f.passTime(2 * day)
+		require.Equal(t, chain.ReasonLegTooOld, f.commitOperation(0, group).Reason)
+		f.moveToAnotherMachine()
+		require.Equal(t, "settled, settled", f.importText(buildRows(time.Minute)))
+	})
 }
 
 func TestScreenedAccountGetsAHoldWithoutNetworkChecks(t *testing.T) {
-	f := startXMLFixture(t)
-	requirement := client.NewOperation(chain.KindRequireHolds)
-	requirement.Credit = creditAccount
-	f.commitOperation(1, requirement)
-	f.options.SkipsAccounts = true
-	require.Equal(t, "held", f.importText(buildFile(1)))
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		requirement := client.NewOperation(chain.KindRequireHolds)
+		requirement.Credit = creditAccount
+		f.commitOperation(1, requirement)
+		f.options.SkipsAccounts = true
+		require.Equal(t, "held", f.importText(buildFile(1)))
+	})
 }
 
 func TestPaymentIsNotSentWhileItsFundingIsUndecided(t *testing.T) {
-	const emptyAccount = "firm-000/empty"
-	f := startXMLFixture(t)
-	opening := client.NewOperation(client.KindOpenAccount)
-	opening.Credit = emptyAccount
-	opening.Currency = "EUR"
-	f.commitOperation(0, opening)
-	f.options.SkipsAccounts = true
-	buildRows := func(fundingAge time.Duration) string {
-		return csvHeader + buildRow("funding", time.Now().Add(-fundingAge), debitAccount, emptyAccount, "5,EUR") +
-			buildRow("funded", time.Now().Truncate(time.Hour), emptyAccount, creditAccount, "5,EUR")
-	}
-	require.Equal(t, "refused created_too_long_ago, not_submitted funding_pending", f.importText(buildRows(month)))
-	f.moveToAnotherMachine()
-	require.Equal(t, "settled, settled", f.importText(buildRows(0)))
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		const emptyAccount = "firm-000/empty"
+		f := startXMLFixture(t)
+		opening := client.NewOperation(client.KindOpenAccount)
+		opening.Credit = emptyAccount
+		opening.Currency = "EUR"
+		f.commitOperation(0, opening)
+		f.options.SkipsAccounts = true
+		buildRows := func(fundingAge time.Duration) string {
+			return csvHeader + buildRow("funding", time.Now().Add(-fundingAge), debitAccount, emptyAccount, "5,EUR") +
+				buildRow("funded", time.Now().Truncate(time.Hour), emptyAccount, creditAccount, "5,EUR")
+		}
+		require.Equal(t, "refused created_too_long_ago, not_submitted funding_pending", f.importText(buildRows(month)))
+		f.moveToAnotherMachine()
+		require.Equal(t, "settled, settled", f.importText(buildRows(0)))
+	})
 }
 
 func TestSettledReturnIsRepeatedAfterItsOriginalIsOld(t *testing.T) {
-	f := startXMLFixture(t)
-	require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID, "1")))
-	f.passTime(6 * day)
-	f.useClient(1, nil)
-	text := buildReturn(f.getTime().Add(-time.Minute), "<RtrId>r</RtrId><OrgnlTxId>1</OrgnlTxId>", "0.05")
-	require.Equal(t, "settled", f.importText(text))
-	for _, duration := range []time.Duration{25 * time.Hour, 3 * day} { // The ledger then forgets the original.
-		f.advanceTime(duration)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID, "1")))
+		f.passTime(6 * day)
 		f.useClient(1, nil)
-		require.Equal(t, "settled earlier", f.importText(text))
-		require.Contains(t, f.importText(strings.Replace(text, ">r<", ">s<", 1)), "is older than")
-	}
+		text := buildReturn(f.GetTime().Add(-time.Minute), "<RtrId>r</RtrId><OrgnlTxId>1</OrgnlTxId>", "0.05")
+		require.Equal(t, "settled", f.importText(text))
+		for _, duration := range []time.Duration{25 * time.Hour, 3 * day} { // The ledger then forgets the original.
+			f.advanceTime(duration)
+			f.useClient(1, nil)
+			require.Equal(t, "settled earlier", f.importText(text))
+			require.Contains(t, f.importText(strings.Replace(text, ">r<", ">s<", 1)), "is older than")
+		}
+	})
 }
 
 func TestHoldsAboveTheLimitAreFoundBeforeTheyConsumeTheirIDs(t *testing.T) {
-	f := startXMLFixture(t)
-	protocol := f.Genesis.Parameters.GetProtocol()
-	holdLimit := sort.Search(maxPayments, func(count int) bool {
-		return ledger.IsAtHoldLimit(protocol, int64(count), int64(count))
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		protocol := f.Genesis.Parameters.GetProtocol()
+		holdLimit := sort.Search(maxPayments, func(count int) bool {
+			return ledger.IsAtHoldLimit(protocol, int64(count), int64(count))
+		})
+		f.options.IsHeld = true
+		require.Equal(t, "held", f.importText(f.buildPayment("a", transactionID, "1")))
+		require.Contains(t, f.importText(buildFile(holdLimit)), fmt.Sprint("would have ", holdLimit+1, " open holds"))
+		require.Empty(t, f.validate(buildFile(holdLimit-1)).Problems)
 	})
-	f.options.IsHeld = true
-	require.Equal(t, "held", f.importText(f.buildPayment("a", transactionID, "1")))
-	require.Contains(t, f.importText(buildFile(holdLimit)), fmt.Sprint("would have ", holdLimit+1, " open holds"))
-	require.Empty(t, f.validate(buildFile(holdLimit-1)).Problems)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/encoding/codec"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 func runWithFixture(t *testing.T, name string, test func(*fixture)) {
 	t.Run(name, func(t *testing.T) {
 		t.Parallel()
-		test(startXMLFixture(t))
+		apitest.RunInVirtualTime(t, func(t *testing.T) { test(startXMLFixture(t)) })
 	})
 }
 
@@ -39,7 +40,7 @@ func buildDate(instant time.Time) string {
 }
 
 func (f *fixture) buildDatedPayment(identifiers string, age time.Duration) string {
-	return buildCreditTransfer(f.getTime().Add(-time.Minute).UTC(), identifiers, buildDate(f.getTime().Add(-age)))
+	return buildCreditTransfer(f.GetTime().Add(-time.Minute).UTC(), identifiers, buildDate(f.GetTime().Add(-age)))
 }
 
 // formPair is two files whose payments share an identifier. isEqual means that the second gets the first's result.
@@ -88,10 +89,10 @@ func listFormPairs(now time.Time) []formPair {
 	}
 }
 
-// TestSharedIdentifierIsPaidOnce submits the second file from another machine, which has validated it before or after the
-// first was paid. The ledger remembers that payment, or has forgotten it.
+// TestSharedIdentifierIsPaidOnce submits the second file from another machine, which has validated it before or after
+// the first was paid. The ledger remembers that payment, or has forgotten it.
 func TestSharedIdentifierIsPaidOnce(t *testing.T) {
-	for _, pair := range listFormPairs(time.Now().Add(-time.Minute)) {
+	for _, pair := range listFormPairs(apitest.StartTime.Add(-time.Minute)) {
 		for _, mode := range []string{"later", "forgotten", "concurrent", "concurrent hold", "concurrent group"} {
 			runWithFixture(t, pair.name+", "+mode, func(f *fixture) {
 				expected := possibleDuplicateText
@@ -147,7 +148,8 @@ func TestResultBindsEveryIdentifierOfItsFile(t *testing.T) {
 			unfundedAmount: "^(" + unfundedText + " earlier|conflict)$"} {
 			for _, delay := range []time.Duration{0, month} {
 				runWithFixture(t, fmt.Sprint(forms, amount, delay), func(f *fixture) {
-					require.Regexp(f.t, "^(settled|"+unfundedText+")$", f.importText(f.buildPayment("a", forms[0], amount)))
+					require.Regexp(f.t, "^(settled|"+unfundedText+")$",
+						f.importText(f.buildPayment("a", forms[0], amount)))
 					results := make(map[string]string)
 					for _, form := range forms[1:] {
 						f.passTime(delay)
@@ -166,33 +168,37 @@ func TestResultBindsEveryIdentifierOfItsFile(t *testing.T) {
 }
 
 func TestLaterDuplicateDoesNotChangeAFinalResult(t *testing.T) {
-	f := startXMLFixture(t)
-	rejected := f.buildPayment("a", transactionID+firstUETR, unfundedAmount)
-	conflict := f.buildPayment("b", transactionID, "1")
-	mixed := f.validate(f.buildPayment("c", transactionID+secondUETR, "1"))
-	require.Equal(t, unfundedText, f.importText(rejected))
-	require.Equal(t, "conflict", f.importText(conflict))
-	require.Equal(t, "settled", f.importText(f.buildPayment("d", secondTransactionID+secondUETR, "1")))
-	require.Equal(t, possibleDuplicateText, f.submitFile(mixed))
-	f.passTime(month)
-	f.moveToAnotherMachine()
-	require.Equal(t, unfundedText+" earlier", f.importText(rejected))
-	require.Equal(t, "conflict", f.importText(conflict))
-	f.requireCredited(100)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		rejected := f.buildPayment("a", transactionID+firstUETR, unfundedAmount)
+		conflict := f.buildPayment("b", transactionID, "1")
+		mixed := f.validate(f.buildPayment("c", transactionID+secondUETR, "1"))
+		require.Equal(t, unfundedText, f.importText(rejected))
+		require.Equal(t, "conflict", f.importText(conflict))
+		require.Equal(t, "settled", f.importText(f.buildPayment("d", secondTransactionID+secondUETR, "1")))
+		require.Equal(t, possibleDuplicateText, f.submitFile(mixed))
+		f.passTime(month)
+		f.moveToAnotherMachine()
+		require.Equal(t, unfundedText+" earlier", f.importText(rejected))
+		require.Equal(t, "conflict", f.importText(conflict))
+		f.requireCredited(100)
+	})
 }
 
 func TestDuplicateOfAHoldIsFinalOnceThatIsReleased(t *testing.T) {
-	f := startXMLFixture(t)
-	f.options.IsHeld = true
-	require.Equal(t, "held", f.importText(f.buildPayment("a", transactionID+firstUETR, "1")))
-	f.options.IsHeld = false
-	second := f.buildPayment("a", transactionID+secondUETR, "2")
-	require.Equal(t, possibleDuplicateText, f.importText(second))
-	f.passTime(2 * time.Hour)
-	require.Equal(t, "conflict", f.importText(second))
-	f.declareRules(chain.TxIDMayRepeat)
-	require.Equal(t, "conflict", f.importText(second))
-	f.requireCredited(0)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		f.options.IsHeld = true
+		require.Equal(t, "held", f.importText(f.buildPayment("a", transactionID+firstUETR, "1")))
+		f.options.IsHeld = false
+		second := f.buildPayment("a", transactionID+secondUETR, "2")
+		require.Equal(t, possibleDuplicateText, f.importText(second))
+		f.passTime(2 * time.Hour)
+		require.Equal(t, "conflict", f.importText(second))
+		f.declareRules(chain.TxIDMayRepeat)
+		require.Equal(t, "conflict", f.importText(second))
+		f.requireCredited(0)
+	})
 }
 
 func TestCancelAndAConcurrentFormExcludeEachOther(t *testing.T) {
@@ -233,33 +239,38 @@ func TestConcurrentFormsOfAReturnPayOnce(t *testing.T) {
 }
 
 func TestEqualPartialReturnsWithTheirOwnIDsAreAllPaid(t *testing.T) {
-	f := startXMLFixture(t)
-	now := time.Now()
-	require.Equal(t, "settled", f.importText(buildCreditTransfer(now, transactionID, "")))
-	f.useClient(1, nil)
-	build := func(id string) string {
-		return buildReturnTransaction("<RtrId>"+id+"</RtrId><OrgnlTxId>1</OrgnlTxId>", "0.05")
-	}
-	require.Equal(t, "settled, settled", f.importText(buildMessage("PmtRtr", now, build("a"), build("b"))))
-	require.Equal(t, "settled earlier, settled", f.importText(buildMessage("PmtRtr", now, build("b"), build("c"))))
-	f.requireCredited(10)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		now := time.Now()
+		require.Equal(t, "settled", f.importText(buildCreditTransfer(now, transactionID, "")))
+		f.useClient(1, nil)
+		build := func(id string) string {
+			return buildReturnTransaction("<RtrId>"+id+"</RtrId><OrgnlTxId>1</OrgnlTxId>", "0.05")
+		}
+		require.Equal(t, "settled, settled", f.importText(buildMessage("PmtRtr", now, build("a"), build("b"))))
+		require.Equal(t, "settled earlier, settled", f.importText(buildMessage("PmtRtr", now, build("b"), build("c"))))
+		f.requireCredited(10)
+	})
 }
 
 func TestOtherMembersCannotConfirmAGuessAtATransactionID(t *testing.T) {
-	const privateID = "private-reference"
-	f := startXMLFixture(t)
-	for _, uetr := range []string{firstUETR, secondUETR} {
-		f.importText(f.buildPayment("a", "<TxId>"+privateID+"</TxId>"+uetr, "1"))
-	}
-	_, digits, _ := strings.Cut(chain.DeriveKey("firm-000", privateID), "-")
-	operationCount := 0
-	err := f.config.Client.ReadBlocks(t.Context(), 1, f.CommitBlock().Header.Height, func(block *client.CommittedBlock) error {
-		for _, batch := range block.Batches {
-			operationCount += len(batch.Operations)
-			require.NotRegexp(t, privateID+"|"+digits, string(codec.Encode(&batch.Operations[0])))
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		const privateID = "private-reference"
+		f := startXMLFixture(t)
+		for _, uetr := range []string{firstUETR, secondUETR} {
+			f.importText(f.buildPayment("a", "<TxId>"+privateID+"</TxId>"+uetr, "1"))
 		}
-		return nil
+		_, digits, _ := strings.Cut(chain.DeriveKey("firm-000", privateID), "-")
+		operationCount := 0
+		lastHeight := f.CommitBlock().Header.Height
+		err := f.config.Client.ReadBlocks(t.Context(), 1, lastHeight, func(block *client.CommittedBlock) error {
+			for _, batch := range block.Batches {
+				operationCount += len(batch.Operations)
+				require.NotRegexp(t, privateID+"|"+digits, string(codec.Encode(&batch.Operations[0])))
+			}
+			return nil
+		})
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, operationCount, 2, "the payment and the cancel that links its second form")
 	})
-	require.NoError(t, err)
-	require.GreaterOrEqual(t, operationCount, 2, "the payment and the cancel that links its second form")
 }

@@ -106,21 +106,23 @@ func (f *fixture) useClient(firmIndex int, configure func(*client.Config)) {
 }
 
 func TestPaymentOfTheFirstReleaseIsNotPaidAgain(t *testing.T) {
-	f, writtenAt := startXMLFixture(t), time.Now().AddDate(0, 0, -3).Truncate(time.Second)
-	// Release 0.1.0 made these operations of the two transactions.
-	var operations []client.Operation
-	for _, id := range []string{"1", firstUETR[6:42]} {
-		operation := client.NewTransfer(debitAccount, creditAccount, 25, "EUR")
-		operation.ID, operation.CreatedAtMs, operation.Memo = id, writtenAt.UnixMilli(), "Fee"
-		operations = append(operations, operation)
-	}
-	f.CommitBlock(f.SignBatch(0, operations...))
-	today := "<IntrBkSttlmDt>" + time.Now().UTC().Format(time.DateOnly) + "</IntrBkSttlmDt>"
-	text := buildMessage("FIToFICstmrCdtTrf", writtenAt, buildTransaction("<TxId>1</TxId>", today),
-		buildTransaction("<TxId>2</TxId>"+firstUETR, ""))
-	require.Equal(t, "settled earlier, settled earlier", f.importText(text))
-	require.Equal(t, "settled earlier, settled earlier", f.importText(text))
-	f.requireCredited(50)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f, writtenAt := startXMLFixture(t), time.Now().AddDate(0, 0, -3).Truncate(time.Second)
+		// Release 0.1.0 made these operations of the two transactions.
+		var operations []client.Operation
+		for _, id := range []string{"1", firstUETR[6:42]} {
+			operation := client.NewTransfer(debitAccount, creditAccount, 25, "EUR")
+			operation.ID, operation.CreatedAtMs, operation.Memo = id, writtenAt.UnixMilli(), "Fee"
+			operations = append(operations, operation)
+		}
+		f.CommitBlock(f.SignBatch(0, operations...))
+		today := "<IntrBkSttlmDt>" + time.Now().UTC().Format(time.DateOnly) + "</IntrBkSttlmDt>"
+		text := buildMessage("FIToFICstmrCdtTrf", writtenAt, buildTransaction("<TxId>1</TxId>", today),
+			buildTransaction("<TxId>2</TxId>"+firstUETR, ""))
+		require.Equal(t, "settled earlier, settled earlier", f.importText(text))
+		require.Equal(t, "settled earlier, settled earlier", f.importText(text))
+		f.requireCredited(50)
+	})
 }
 
 // buildTimeLimit states instant in a zone whose date is not after the present date in UTC, at any time of day.
@@ -131,143 +133,158 @@ func buildTimeLimit(name string, instant time.Time) string {
 }
 
 func TestNothingSettlesOutsideItsTimes(t *testing.T) {
-	f, now := startXMLFixture(t), time.Now().UTC()
-	buildDate := func(instant time.Time) string {
-		return "<IntrBkSttlmDt>" + instant.Format(time.DateOnly) + "</IntrBkSttlmDt>"
-	}
-	for _, f.options.SkipsAccounts = range []bool{false, true} {
-		for extra, expected := range map[string]string{
-			buildDate(now.Add(25 * time.Hour)):                "must not settle before",
-			buildTimeLimit("FrTm", now.Add(time.Hour)):        "must not settle before",
-			buildTimeLimit("RjctTm", now.Add(-time.Second)):   "must settle before",
-			buildTimeLimit("TillTm", now.Add(30*time.Second)): "must settle before",
-		} {
-			require.Contains(t, f.importText(buildCreditTransfer(now, "<TxId>1</TxId>", extra)), expected)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f, now := startXMLFixture(t), time.Now().UTC()
+		buildDate := func(instant time.Time) string {
+			return "<IntrBkSttlmDt>" + instant.Format(time.DateOnly) + "</IntrBkSttlmDt>"
 		}
-	}
-	file := f.validate(buildCreditTransfer(now, "<TxId>1</TxId>", buildTimeLimit("RjctTm", now.Add(time.Hour))))
-	file.options.DeadlineMargin = 2 * time.Hour // As if the earlier payments of a long file had taken that time.
-	_, results := f.submit(t.Context(), file)
-	require.Equal(t, []string{OutcomeNotSubmitted, ReasonDeadline}, []string{results[0].Outcome, results[0].Reason})
-	f.requireCredited(0)
+		for _, f.options.SkipsAccounts = range []bool{false, true} {
+			for extra, expected := range map[string]string{
+				buildDate(now.Add(25 * time.Hour)):                "must not settle before",
+				buildTimeLimit("FrTm", now.Add(time.Hour)):        "must not settle before",
+				buildTimeLimit("RjctTm", now.Add(-time.Second)):   "must settle before",
+				buildTimeLimit("TillTm", now.Add(30*time.Second)): "must settle before",
+			} {
+				require.Contains(t, f.importText(buildCreditTransfer(now, "<TxId>1</TxId>", extra)), expected)
+			}
+		}
+		file := f.validate(buildCreditTransfer(now, "<TxId>1</TxId>", buildTimeLimit("RjctTm", now.Add(time.Hour))))
+		file.options.DeadlineMargin = 2 * time.Hour // As if the earlier payments of a long file had taken that time.
+		_, results := f.submit(t.Context(), file)
+		require.Equal(t, []string{OutcomeNotSubmitted, ReasonDeadline}, []string{results[0].Outcome, results[0].Reason})
+		f.requireCredited(0)
 
-	forwardDated := buildCreditTransfer(now.AddDate(0, 0, -10), "<TxId>2</TxId>", buildDate(now))
-	require.Equal(t, "settled", f.importText(forwardDated))
-	f.moveToAnotherMachine()
-	require.Equal(t, "settled earlier", f.importText(forwardDated))
-	repeatedID := buildMessage("FIToFICstmrCdtTrf", now, buildTransaction("<TxId>3</TxId>"+firstUETR, ""),
-		buildTransaction("<TxId>3</TxId>", ""))
-	require.Contains(t, f.importText(repeatedID), `id "3" is already used`)
-	f.requireCredited(25)
+		forwardDated := buildCreditTransfer(now.AddDate(0, 0, -10), "<TxId>2</TxId>", buildDate(now))
+		require.Equal(t, "settled", f.importText(forwardDated))
+		f.moveToAnotherMachine()
+		require.Equal(t, "settled earlier", f.importText(forwardDated))
+		repeatedID := buildMessage("FIToFICstmrCdtTrf", now, buildTransaction("<TxId>3</TxId>"+firstUETR, ""),
+			buildTransaction("<TxId>3</TxId>", ""))
+		require.Contains(t, f.importText(repeatedID), `id "3" is already used`)
+		f.requireCredited(25)
+	})
 }
 
 func TestReturnsFromAFileNeverExceedTheirOriginal(t *testing.T) {
-	f, now := startXMLFixture(t), time.Now()
-	require.Equal(t, "settled", f.importText(buildCreditTransfer(now, "<TxId>1</TxId>"+firstUETR, "")))
-	f.useClient(1, nil)
-	buildReturn := func(id, amount, extra string) string {
-		return buildMessage("PmtRtr", now,
-			"<TxInf><RtrId>"+id+"</RtrId>"+strings.ReplaceAll(firstUETR, "UETR", "OrgnlUETR")+extra+
-				`<RtrdIntrBkSttlmAmt Ccy="EUR">`+amount+"</RtrdIntrBkSttlmAmt><InstgAgt>"+payeeAgent+
-				"</InstgAgt><InstdAgt>"+payerAgent+"</InstdAgt>"+
-				"<RtrRsnInf><Rsn><Cd>AC04</Cd></Rsn></RtrRsnInf></TxInf>")
-	}
-	require.Contains(t, f.importText(buildReturn("r1", "0.26", "")), "has a smaller amount")
-	require.Contains(t, f.importText(buildReturn("r1", "0.20", "<OrgnlEndToEndId>other</OrgnlEndToEndId>")),
-		`has the EndToEndId "customer-a"`)
-	require.Contains(t, f.importText(strings.Replace(buildReturn("r1", "0.20", ""), "0b9f", "1b9f", 1)),
-		"which the network does not know")
-	require.Equal(t, "settled", f.importText(buildReturn("r1", "0.20", "<OrgnlTxId>1</OrgnlTxId>")))
-	require.Equal(t, "settled earlier", f.importText(buildReturn("r1", "0.20", "<OrgnlTxId>1</OrgnlTxId>")))
-	require.Equal(t, "rejected return_exceeds_original", f.importText(buildReturn("r2", "0.20", "")))
-	f.requireCredited(5)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f, now := startXMLFixture(t), time.Now()
+		require.Equal(t, "settled", f.importText(buildCreditTransfer(now, "<TxId>1</TxId>"+firstUETR, "")))
+		f.useClient(1, nil)
+		buildReturn := func(id, amount, extra string) string {
+			return buildMessage("PmtRtr", now,
+				"<TxInf><RtrId>"+id+"</RtrId>"+strings.ReplaceAll(firstUETR, "UETR", "OrgnlUETR")+extra+
+					`<RtrdIntrBkSttlmAmt Ccy="EUR">`+amount+"</RtrdIntrBkSttlmAmt><InstgAgt>"+payeeAgent+
+					"</InstgAgt><InstdAgt>"+payerAgent+"</InstdAgt>"+
+					"<RtrRsnInf><Rsn><Cd>AC04</Cd></Rsn></RtrRsnInf></TxInf>")
+		}
+		require.Contains(t, f.importText(buildReturn("r1", "0.26", "")), "has a smaller amount")
+		require.Contains(t, f.importText(buildReturn("r1", "0.20", "<OrgnlEndToEndId>other</OrgnlEndToEndId>")),
+			`has the EndToEndId "customer-a"`)
+		require.Contains(t, f.importText(strings.Replace(buildReturn("r1", "0.20", ""), "0b9f", "1b9f", 1)),
+			"which the network does not know")
+		require.Equal(t, "settled", f.importText(buildReturn("r1", "0.20", "<OrgnlTxId>1</OrgnlTxId>")))
+		require.Equal(t, "settled earlier", f.importText(buildReturn("r1", "0.20", "<OrgnlTxId>1</OrgnlTxId>")))
+		require.Equal(t, "rejected return_exceeds_original", f.importText(buildReturn("r2", "0.20", "")))
+		f.requireCredited(5)
+	})
 }
 
 // The command line generates such IDs.
 func TestPaymentWithAVersion7UUIDIsReturnedByItsTxIdInTheStatement(t *testing.T) {
-	f := startXMLFixture(t)
-	row := buildRow("018f3c9a-7b2e-7c11-8a19-5e0d7c3b2f01", time.Now(), debitAccount, creditAccount, "0.25,EUR")
-	require.Equal(t, "settled", f.importText(csvHeader+row))
-	f.useClient(1, nil)
-	require.Equal(t, "settled", f.importText(buildMessage("PmtRtr", time.Now(),
-		"<TxInf><OrgnlTxId>018f3c9a7b2e7c118a195e0d7c3b2f01</OrgnlTxId>"+
-			`<RtrdIntrBkSttlmAmt Ccy="EUR">0.20</RtrdIntrBkSttlmAmt></TxInf>`)))
-	f.requireCredited(5)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		row := buildRow("018f3c9a-7b2e-7c11-8a19-5e0d7c3b2f01", time.Now(), debitAccount, creditAccount, "0.25,EUR")
+		require.Equal(t, "settled", f.importText(csvHeader+row))
+		f.useClient(1, nil)
+		require.Equal(t, "settled", f.importText(buildMessage("PmtRtr", time.Now(),
+			"<TxInf><OrgnlTxId>018f3c9a7b2e7c118a195e0d7c3b2f01</OrgnlTxId>"+
+				`<RtrdIntrBkSttlmAmt Ccy="EUR">0.20</RtrdIntrBkSttlmAmt></TxInf>`)))
+		f.requireCredited(5)
+	})
 }
 
 func TestPaymentsToAScreenedAccountAreHeldUntilThePayeeAnswers(t *testing.T) {
-	f, requirement := startXMLFixture(t), client.NewOperation(chain.KindRequireHolds)
-	requirement.Credit = creditAccount
-	f.CommitBlock(f.SignBatch(1, requirement))
-	text := buildFile(3)
-	require.Equal(t, "held, held, held", f.importText(text))
-	f.requireCredited(0)
-	for id, buildAnswer := range map[string]func(client.Operation) (client.Operation, error){"row-0": client.NewAccept,
-		"row-1": client.NewReject} {
-		hold, err := f.config.Client.GetPayment(t.Context(), f.config.Signer, id)
-		require.NoError(t, err)
-		answer, err := buildAnswer(hold)
-		require.NoError(t, err)
-		f.commitOperation(1, answer)
-	}
-	require.Equal(t, "settled earlier, rejected hold_released earlier, held earlier", f.importText(text))
-	f.requireCredited(1)
-	f.options.IsAtomic = true
-	require.Contains(t, f.importText(text), "requires holds")
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f, requirement := startXMLFixture(t), client.NewOperation(chain.KindRequireHolds)
+		requirement.Credit = creditAccount
+		f.CommitBlock(f.SignBatch(1, requirement))
+		text := buildFile(3)
+		require.Equal(t, "held, held, held", f.importText(text))
+		f.requireCredited(0)
+		for id, buildAnswer := range map[string]func(client.Operation) (client.Operation, error){
+			"row-0": client.NewAccept, "row-1": client.NewReject,
+		} {
+			hold, err := f.config.Client.GetPayment(t.Context(), f.config.Signer, id)
+			require.NoError(t, err)
+			answer, err := buildAnswer(hold)
+			require.NoError(t, err)
+			f.commitOperation(1, answer)
+		}
+		require.Equal(t, "settled earlier, rejected hold_released earlier, held earlier", f.importText(text))
+		f.requireCredited(1)
+		f.options.IsAtomic = true
+		require.Contains(t, f.importText(text), "requires holds")
+	})
 }
 
 func TestAtomicFileSettlesWholeOrNotAtAll(t *testing.T) {
-	f, now := startXMLFixture(t), time.Now()
-	f.options.IsAtomic = true
-	text := buildFile(2)
-	tooLarge := text + buildRow("large", now, debitAccount, creditAccount, "10000,EUR")
-	require.Equal(t, strings.TrimSuffix(strings.Repeat("rejected insufficient_funds, ", 3), ", "),
-		f.importText(tooLarge))
-	require.Equal(t, "rejected insufficient_funds earlier, rejected insufficient_funds earlier", f.importText(text))
-	f.requireCredited(0)
-	text = strings.ReplaceAll(text, "row-", "second-")
-	tooLarge = text + buildRow("second-large", now, debitAccount, creditAccount, "10000,EUR")
-	require.Equal(t, "settled, settled", f.importText(text))
-	require.Equal(t, "settled earlier, settled earlier", f.importText(text))
-	require.Equal(t, "settled earlier, settled earlier, not_submitted", f.importText(tooLarge))
-	f.options.IsAtomic = false
-	f.moveToAnotherMachine()
-	require.Equal(t, "settled earlier, settled earlier", f.importText(text))
-	f.requireCredited(2)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f, now := startXMLFixture(t), time.Now()
+		f.options.IsAtomic = true
+		text := buildFile(2)
+		tooLarge := text + buildRow("large", now, debitAccount, creditAccount, "10000,EUR")
+		require.Equal(t, strings.TrimSuffix(strings.Repeat("rejected insufficient_funds, ", 3), ", "),
+			f.importText(tooLarge))
+		require.Equal(t, "rejected insufficient_funds earlier, rejected insufficient_funds earlier", f.importText(text))
+		f.requireCredited(0)
+		text = strings.ReplaceAll(text, "row-", "second-")
+		tooLarge = text + buildRow("second-large", now, debitAccount, creditAccount, "10000,EUR")
+		require.Equal(t, "settled, settled", f.importText(text))
+		require.Equal(t, "settled earlier, settled earlier", f.importText(text))
+		require.Equal(t, "settled earlier, settled earlier, not_submitted", f.importText(tooLarge))
+		f.options.IsAtomic = false
+		f.moveToAnotherMachine()
+		require.Equal(t, "settled earlier, settled earlier", f.importText(text))
+		f.requireCredited(2)
 
-	f.options.IsAtomic = true
-	require.Contains(t, f.importText(buildFile(chain.MaxGroupLegs+1)), "at most 1000 payments")
-	longMemos := strings.ReplaceAll(buildFile(500), "EUR\n", "EUR,"+strings.Repeat("m", 500)+"\n")
-	require.Contains(t, f.importText(strings.Replace(longMemos, "\n", ",memo\n", 1)), "the limit is 229376")
-	outcomes := f.importText(strings.ReplaceAll(buildFile(chain.MaxGroupLegs), "row-", "leg-"))
-	require.Equal(t, chain.MaxGroupLegs, strings.Count(outcomes+",", "settled,"))
-	f.requireCredited(2 + chain.MaxGroupLegs)
+		f.options.IsAtomic = true
+		require.Contains(t, f.importText(buildFile(chain.MaxGroupLegs+1)), "at most 1000 payments")
+		longMemos := strings.ReplaceAll(buildFile(500), "EUR\n", "EUR,"+strings.Repeat("m", 500)+"\n")
+		require.Contains(t, f.importText(strings.Replace(longMemos, "\n", ",memo\n", 1)), "the limit is 229376")
+		outcomes := f.importText(strings.ReplaceAll(buildFile(chain.MaxGroupLegs), "row-", "leg-"))
+		require.Equal(t, chain.MaxGroupLegs, strings.Count(outcomes+",", "settled,"))
+		f.requireCredited(2 + chain.MaxGroupLegs)
+	})
 }
 
 func TestNewPaymentsAboveTheDailyLimitAreFoundBeforeTheyConsumeTheirIDs(t *testing.T) {
-	f := startXMLFixture(t)
-	f.options.KeyRole.Limits = []chain.KeyLimit{{Currency: "EUR", DailyAmount: 2}}
-	text := buildFile(3)
-	require.Contains(t, f.importText(text), "the new payments in EUR up to this one exceed the daily limit")
-	require.Equal(t, "settled, settled", f.importText(strings.Join(strings.SplitAfter(text, "\n")[:3], "")))
-	require.Equal(t, "settled earlier, settled earlier, settled", f.importText(text))
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		f.options.KeyRole.Limits = []chain.KeyLimit{{Currency: "EUR", DailyAmount: 2}}
+		text := buildFile(3)
+		require.Contains(t, f.importText(text), "the new payments in EUR up to this one exceed the daily limit")
+		require.Equal(t, "settled, settled", f.importText(strings.Join(strings.SplitAfter(text, "\n")[:3], "")))
+		require.Equal(t, "settled earlier, settled earlier, settled", f.importText(text))
+	})
 }
 
 func TestPaymentsOutsideTheKeysRoleAreFoundBeforeTheyConsumeTheirIDs(t *testing.T) {
-	f, now := startXMLFixture(t), time.Now()
-	f.options.KeyRole.Limits = []chain.KeyLimit{{Currency: "EUR", MaxAmount: 100, ApprovalThreshold: 2}}
-	require.Contains(t, f.importText(csvHeader+buildRow("a", now, debitAccount, creditAccount, "1.01,EUR")),
-		"outside the limits")
-	require.Contains(t, f.importText(csvHeader+buildRow("a", now, debitAccount, creditAccount, "0.03,EUR")),
-		"a second signature")
-	f.options.IsAtomic = true
-	text := buildFile(3)
-	require.Contains(t, f.importText(text), "the total in EUR needs a second signature")
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f, now := startXMLFixture(t), time.Now()
+		f.options.KeyRole.Limits = []chain.KeyLimit{{Currency: "EUR", MaxAmount: 100, ApprovalThreshold: 2}}
+		require.Contains(t, f.importText(csvHeader+buildRow("a", now, debitAccount, creditAccount, "1.01,EUR")),
+			"outside the limits")
+		require.Contains(t, f.importText(csvHeader+buildRow("a", now, debitAccount, creditAccount, "0.03,EUR")),
+			"a second signature")
+		f.options.IsAtomic = true
+		text := buildFile(3)
+		require.Contains(t, f.importText(text), "the total in EUR needs a second signature")
 
-	f.options.IsPrepared = true
-	f.commitOperation(0, f.prepareText(text)[0])
-	f.options.IsPrepared = false
-	require.Equal(t, "settled earlier, settled earlier, settled earlier", f.importText(text))
+		f.options.IsPrepared = true
+		f.commitOperation(0, f.prepareText(text)[0])
+		f.options.IsPrepared = false
+		require.Equal(t, "settled earlier, settled earlier, settled earlier", f.importText(text))
+	})
 }
 
 func BenchmarkValidatePacs008(b *testing.B) {
@@ -293,10 +310,12 @@ func BenchmarkValidatePacs008(b *testing.B) {
 
 func TestPaymentIsNotSentIfTheBlockTimeHasPassedItsDeadline(t *testing.T) {
 	t.Parallel()
-	f, now := startXMLFixture(t), time.Now().UTC()
-	file := f.validate(buildCreditTransfer(now, "<TxId>1</TxId>", buildTimeLimit("RjctTm", now.Add(time.Hour))))
-	f.ClockOffsetMs.Store(2 * time.Hour.Milliseconds())
-	require.NoError(t, f.config.Verifier.VerifyCommit(f.CommitBlock().GetCommit()))
-	_, results := f.submit(t.Context(), file)
-	require.Equal(t, []string{OutcomeNotSubmitted, ReasonDeadline}, []string{results[0].Outcome, results[0].Reason})
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f, now := startXMLFixture(t), time.Now().UTC()
+		file := f.validate(buildCreditTransfer(now, "<TxId>1</TxId>", buildTimeLimit("RjctTm", now.Add(time.Hour))))
+		f.ClockOffsetMs.Store(2 * time.Hour.Milliseconds())
+		require.NoError(t, f.config.Verifier.VerifyCommit(f.CommitBlock().GetCommit()))
+		_, results := f.submit(t.Context(), file)
+		require.Equal(t, []string{OutcomeNotSubmitted, ReasonDeadline}, []string{results[0].Outcome, results[0].Reason})
+	})
 }

@@ -33,7 +33,7 @@ func addEncryptionKey(config *client.Config) {
 }
 
 func (f *fixture) commitChange(keys []*chain.PrivateKey, actions ...governance.Action) client.Result {
-	timeMs := f.getTime().UnixMilli()
+	timeMs := f.GetTime().UnixMilli()
 	change, err := ledgertest.BuildGovernance(f.ChainID, client.GenerateID(timeMs), timeMs, 4, keys, actions...)
 	require.NoError(f.t, err)
 	return f.commitOperation(0, change)
@@ -68,11 +68,6 @@ func (f *fixture) activateProtocol(version uint64) {
 	f.t.Fatalf("no vote has activated protocol %d", version)
 }
 
-// getTime returns the time of the chain.
-func (f *fixture) getTime() time.Time {
-	return time.Now().Add(time.Duration(f.ClockOffsetMs.Load()) * time.Millisecond)
-}
-
 func (f *fixture) advanceTime(duration time.Duration) {
 	f.ClockOffsetMs.Add(duration.Milliseconds())
 	f.CommitBlock()
@@ -91,11 +86,11 @@ func (f *fixture) commitOperation(firmIndex int, operation client.Operation) cli
 			return chain.SignBatchV2(chainID, signer, key, deadlineMs, nonce, operations)
 		}
 		if operation.CheckedThroughMs == 0 && operation.NeedsCheckedThrough(firm) {
-			operation.CheckedThroughMs = f.getTime().UnixMilli()
+			operation.CheckedThroughMs = f.GetTime().UnixMilli()
 		}
 	}
 	batch, err := signBatch(f.ChainID, firm, ledgertest.GetPaymentKey(firm),
-		f.getTime().Add(time.Minute).UnixMilli(), []client.Operation{operation})
+		f.GetTime().Add(time.Minute).UnixMilli(), []client.Operation{operation})
 	require.NoError(f.t, err)
 	return f.CommitBlock(batch).Results[0]
 }
@@ -110,7 +105,7 @@ func buildPlainCancel(id string, createdAtMs int64) client.Operation {
 }
 
 func (f *fixture) cancelID(id string) client.Result {
-	return f.commitOperation(0, buildPlainCancel(id, f.getTime().UnixMilli()))
+	return f.commitOperation(0, buildPlainCancel(id, f.GetTime().UnixMilli()))
 }
 
 // runIndex is `wickerline index` with the present client.
@@ -134,7 +129,7 @@ func (f *fixture) checkPrepared(operations []client.Operation) error {
 func (f *fixture) declareRules(rules chain.IdentifierRules) { f.declareRulesOf(0, rules) }
 
 func (f *fixture) declareRulesOf(firmIndex int, rules chain.IdentifierRules) {
-	createdAtMs := f.getTime().UnixMilli()
+	createdAtMs := f.GetTime().UnixMilli()
 	declaration, err := chain.BuildDeclaration(client.GenerateID(createdAtMs), createdAtMs, rules)
 	require.NoError(f.t, err)
 	require.Equal(f.t, client.OutcomeSettled, f.commitOperation(firmIndex, declaration).Outcome)
@@ -160,29 +155,33 @@ func buildReturnTransaction(references, amount string) string {
 }
 
 func TestCancelOfASecondIdentifierDoesNotDenyAPayment(t *testing.T) {
-	f := startXMLFixture(t)
-	now := time.Now()
-	require.Equal(t, "settled", f.importText(buildCreditTransfer(now, transactionID+firstUETR, "")))
-	require.Equal(t, client.OutcomeCancelled, f.cancelID("1").Outcome)
-	for range 2 {
-		require.Equal(t, "conflict possible_duplicate",
-			f.importText(buildCreditTransfer(now, transactionID, "<Cdtr><Nm>Grace</Nm></Cdtr>")))
-	}
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		now := time.Now()
+		require.Equal(t, "settled", f.importText(buildCreditTransfer(now, transactionID+firstUETR, "")))
+		require.Equal(t, client.OutcomeCancelled, f.cancelID("1").Outcome)
+		for range 2 {
+			require.Equal(t, "conflict possible_duplicate",
+				f.importText(buildCreditTransfer(now, transactionID, "<Cdtr><Nm>Grace</Nm></Cdtr>")))
+		}
+	})
 }
 
 func TestCancelledUETROfAnOldFileBindsItsTransactionID(t *testing.T) {
-	f := startXMLFixture(t)
-	text := buildCreditTransfer(f.getTime(), transactionID+firstUETR, "")
-	f.advanceTime(8 * 24 * time.Hour)
-	f.useClient(0, nil)
-	uetr := strings.TrimSuffix(strings.TrimPrefix(firstUETR, "<UETR>"), "</UETR>")
-	require.Equal(t, client.OutcomeCancelled, f.cancelID(uetr).Outcome)
-	require.Equal(t, "cancelled earlier", f.importText(text))
-	for _, identifiers := range []string{transactionID, transactionID + firstUETR} {
-		f.moveToAnotherMachine()
-		require.Regexp(t, "^cancelled", f.importText(buildCreditTransfer(f.getTime(), identifiers, "")))
-	}
-	f.requireCredited(0)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		text := buildCreditTransfer(f.GetTime(), transactionID+firstUETR, "")
+		f.advanceTime(8 * 24 * time.Hour)
+		f.useClient(0, nil)
+		uetr := strings.TrimSuffix(strings.TrimPrefix(firstUETR, "<UETR>"), "</UETR>")
+		require.Equal(t, client.OutcomeCancelled, f.cancelID(uetr).Outcome)
+		require.Equal(t, "cancelled earlier", f.importText(text))
+		for _, identifiers := range []string{transactionID, transactionID + firstUETR} {
+			f.moveToAnotherMachine()
+			require.Regexp(t, "^cancelled", f.importText(buildCreditTransfer(f.GetTime(), identifiers, "")))
+		}
+		f.requireCredited(0)
+	})
 }
 
 // pruneHistory makes every index that does not follow the chain miss blocks.
@@ -198,32 +197,34 @@ func (f *fixture) pruneHistory() {
 }
 
 func TestImportRefusesWhatPrunedBlocksCouldHide(t *testing.T) {
-	f := startXMLFixtureWith(t, apitest.Options{Store: blocklog.Options{SegmentBytes: 4096}})
-	createdAt := f.getTime().Add(-time.Minute) // A row is the same payment only with the same creation time.
-	importRow := func(id string) string {
-		return f.importText(csvHeader + buildRow(id, createdAt, debitAccount, creditAccount, "1,EUR"))
-	}
-	const refusal = "cannot tell whether this payment was made before"
-	require.Equal(t, "settled", importRow("rent"))
-	f.runIndex()
-	firstMachine := f.machine
-	f.moveToAnotherMachine()
-	require.Equal(t, "settled", importRow("fee"))
-	f.advanceTime(month)
-	createdAt = createdAt.Add(month)
-	f.pruneHistory()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixtureWith(t, apitest.Options{Store: blocklog.Options{SegmentBytes: 4096}})
+		createdAt := f.GetTime().Add(-time.Minute) // A row is the same payment only with the same creation time.
+		importRow := func(id string) string {
+			return f.importText(csvHeader + buildRow(id, createdAt, debitAccount, creditAccount, "1,EUR"))
+		}
+		const refusal = "cannot tell whether this payment was made before"
+		require.Equal(t, "settled", importRow("rent"))
+		f.runIndex()
+		firstMachine := f.machine
+		f.moveToAnotherMachine()
+		require.Equal(t, "settled", importRow("fee"))
+		f.advanceTime(month)
+		createdAt = createdAt.Add(month)
+		f.pruneHistory()
 
-	f.machine = firstMachine
-	require.Equal(t, possibleDuplicateText, importRow("rent"))
-	require.Contains(t, importRow("fee"), refusal, "this index ends before that payment")
-	f.moveToAnotherMachine()
-	require.Contains(t, importRow("rent"), refusal)
-	f.options.AcceptsIncompleteHistory = true
-	require.Equal(t, "settled", importRow("wages"))
-	require.Equal(t, "settled earlier", importRow("wages"))
-	f.options.AcceptsIncompleteHistory = false
-	require.Contains(t, importRow("tax"), refusal, "the index still misses every new block")
-	f.requireCredited(300)
+		f.machine = firstMachine
+		require.Equal(t, possibleDuplicateText, importRow("rent"))
+		require.Contains(t, importRow("fee"), refusal, "this index ends before that payment")
+		f.moveToAnotherMachine()
+		require.Contains(t, importRow("rent"), refusal)
+		f.options.AcceptsIncompleteHistory = true
+		require.Equal(t, "settled", importRow("wages"))
+		require.Equal(t, "settled earlier", importRow("wages"))
+		f.options.AcceptsIncompleteHistory = false
+		require.Contains(t, importRow("tax"), refusal, "the index still misses every new block")
+		f.requireCredited(300)
+	})
 }
 
 func TestAcceptedHistoryCoversOnlyTheBlocksBeforeIt(t *testing.T) {
@@ -234,27 +235,29 @@ func TestAcceptedHistoryCoversOnlyTheBlocksBeforeIt(t *testing.T) {
 }
 
 func TestPrunedBlocksHideNoOtherFormOfAPreparedPayment(t *testing.T) {
-	f := startXMLFixtureWith(t, apitest.Options{Store: blocklog.Options{SegmentBytes: 4096}})
-	now := time.Now()
-	withoutUETR := buildCreditTransfer(now, transactionID, "")
-	operations := f.prepareText(withoutUETR)
-	firstMachine := f.machine
-	f.moveToAnotherMachine()
-	require.Equal(t, "settled", f.importText(buildCreditTransfer(now, transactionID+firstUETR, "")))
-	f.pruneHistory()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixtureWith(t, apitest.Options{Store: blocklog.Options{SegmentBytes: 4096}})
+		now := time.Now()
+		withoutUETR := buildCreditTransfer(now, transactionID, "")
+		operations := f.prepareText(withoutUETR)
+		firstMachine := f.machine
+		f.moveToAnotherMachine()
+		require.Equal(t, "settled", f.importText(buildCreditTransfer(now, transactionID+firstUETR, "")))
+		f.pruneHistory()
 
-	f.machine = firstMachine
-	require.ErrorContains(t, f.checkPrepared(operations), "cannot tell whether")
-	require.Contains(t, f.importText(withoutUETR), "cannot tell whether")
-	f.options.AcceptsIncompleteHistory = true
-	require.NoError(t, f.checkPrepared(operations))
-	require.Equal(t, chain.OutcomeDuplicate, f.commitOperation(0, operations[0]).Outcome)
-	require.Equal(t, possibleDuplicateText, f.importText(withoutUETR))
-	f.requireCredited(25)
+		f.machine = firstMachine
+		require.ErrorContains(t, f.checkPrepared(operations), "cannot tell whether")
+		require.Contains(t, f.importText(withoutUETR), "cannot tell whether")
+		f.options.AcceptsIncompleteHistory = true
+		require.NoError(t, f.checkPrepared(operations))
+		require.Equal(t, chain.OutcomeDuplicate, f.commitOperation(0, operations[0]).Outcome)
+		require.Equal(t, possibleDuplicateText, f.importText(withoutUETR))
+		f.requireCredited(25)
+	})
 }
 
 func TestFailedGroupIsFinalForItsPaymentsInEveryForm(t *testing.T) {
-	now := time.Now()
+	now := apitest.StartTime
 	transactions := []string{
 		buildTransaction(transactionID+firstUETR, ""), buildTransaction("<TxId>2</TxId>"+secondUETR, ""),
 	}
@@ -312,120 +315,135 @@ func TestFailedGroupIsFinalForItsPaymentsInEveryForm(t *testing.T) {
 }
 
 func TestOnlyTheLegsWithoutFundsGetInsufficientFunds(t *testing.T) {
-	const emptyAccount = "firm-000/empty"
-	f := startXMLFixture(t)
-	opening := client.NewOperation(client.KindOpenAccount)
-	opening.Credit = emptyAccount
-	opening.Currency = "EUR"
-	f.commitOperation(0, opening)
-	f.options.IsAtomic = true
-	text := buildFile(1) + buildRow("unfunded", time.Now(), emptyAccount, creditAccount, "1,EUR")
-	require.Equal(t, "rejected group_rejected, rejected insufficient_funds", f.importText(text))
-	require.Equal(t, "rejected group_rejected earlier, rejected insufficient_funds earlier", f.importText(text))
-	transfer := client.NewTransfer(debitAccount, emptyAccount, ledgertest.OpeningBalance, "EUR")
-	require.Equal(t, client.OutcomeSettled, f.commitOperation(0, transfer).Outcome)
-	f.moveToAnotherMachine()
-	require.Equal(t, "rejected group_rejected earlier, rejected insufficient_funds earlier", f.importText(text))
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		const emptyAccount = "firm-000/empty"
+		f := startXMLFixture(t)
+		opening := client.NewOperation(client.KindOpenAccount)
+		opening.Credit = emptyAccount
+		opening.Currency = "EUR"
+		f.commitOperation(0, opening)
+		f.options.IsAtomic = true
+		text := buildFile(1) + buildRow("unfunded", time.Now(), emptyAccount, creditAccount, "1,EUR")
+		require.Equal(t, "rejected group_rejected, rejected insufficient_funds", f.importText(text))
+		require.Equal(t, "rejected group_rejected earlier, rejected insufficient_funds earlier", f.importText(text))
+		transfer := client.NewTransfer(debitAccount, emptyAccount, ledgertest.OpeningBalance, "EUR")
+		require.Equal(t, client.OutcomeSettled, f.commitOperation(0, transfer).Outcome)
+		f.moveToAnotherMachine()
+		require.Equal(t, "rejected group_rejected earlier, rejected insufficient_funds earlier", f.importText(text))
+	})
 }
 
 func TestPreparedPaymentIsRefusedOnceAnotherMachineHasPaidIt(t *testing.T) {
-	f := startXMLFixture(t)
-	now := time.Now()
-	operations := f.prepareText(buildCreditTransfer(now, transactionID+firstUETR, ""))
-	require.NoError(t, f.checkPrepared(operations))
-	f.moveToAnotherMachine()
-	require.Equal(t, "settled", f.importText(buildCreditTransfer(now, transactionID, "")))
-	require.ErrorContains(t, f.checkPrepared(operations), `may be the one that was submitted as "1"`)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		now := time.Now()
+		operations := f.prepareText(buildCreditTransfer(now, transactionID+firstUETR, ""))
+		require.NoError(t, f.checkPrepared(operations))
+		f.moveToAnotherMachine()
+		require.Equal(t, "settled", f.importText(buildCreditTransfer(now, transactionID, "")))
+		require.ErrorContains(t, f.checkPrepared(operations), `may be the one that was submitted as "1"`)
+	})
 }
 
 func TestReturnIDOfAnotherPaymentIsAConflict(t *testing.T) {
-	f := startXMLFixture(t)
-	now := time.Now()
-	require.Equal(t, "settled, settled", f.importText(buildFile(2)))
-	original, err := f.config.Client.GetPayment(t.Context(), "firm-000", "row-0")
-	require.NoError(t, err)
-	refund, err := chain.BuildReturn("r", now.UnixMilli(), original, 1)
-	require.NoError(t, err)
-	payment := client.NewTransfer(creditAccount, debitAccount, 1, "EUR")
-	payment.ID = "t"
-	f.commitOperation(1, refund)
-	f.commitOperation(1, payment)
-	f.useClient(1, nil)
-	for _, id := range []string{"r", "t"} {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		now := time.Now()
+		require.Equal(t, "settled, settled", f.importText(buildFile(2)))
+		original, err := f.config.Client.GetPayment(t.Context(), "firm-000", "row-0")
+		require.NoError(t, err)
+		refund, err := chain.BuildReturn("r", now.UnixMilli(), original, 1)
+		require.NoError(t, err)
+		payment := client.NewTransfer(creditAccount, debitAccount, 1, "EUR")
+		payment.ID = "t"
+		f.commitOperation(1, refund)
+		f.commitOperation(1, payment)
+		f.useClient(1, nil)
+		for _, id := range []string{"r", "t"} {
+			require.Equal(t, possibleDuplicateText,
+				f.importText(buildReturn(now, "<RtrId>"+id+"</RtrId><OrgnlTxId>row-1</OrgnlTxId>", "0.01")))
+		}
 		require.Equal(t, possibleDuplicateText,
-			f.importText(buildReturn(now, "<RtrId>"+id+"</RtrId><OrgnlTxId>row-1</OrgnlTxId>", "0.01")))
-	}
-	require.Equal(t, possibleDuplicateText,
-		f.importText(csvHeader+buildRow("r", now, creditAccount, debitAccount, "0.01,EUR")))
-	f.requireCredited(0)
+			f.importText(csvHeader+buildRow("r", now, creditAccount, debitAccount, "0.01,EUR")))
+		f.requireCredited(0)
+	})
 }
 
 func TestHoldIsNoPaymentUntilItIsAccepted(t *testing.T) {
-	f := startXMLFixture(t)
-	now := time.Now()
-	f.options.IsHeld = true
-	require.Equal(t, "held, held, held", f.importText(buildFile(3)))
-	require.Equal(t, "held", f.importText(buildCreditTransfer(now, transactionID+firstUETR, "")))
-	f.useClient(1, nil)
-	importReturn := func(id string) string {
-		return f.importText(buildReturn(now, "<RtrId>r</RtrId><OrgnlTxId>"+id+"</OrgnlTxId>", "0.01"))
-	}
-	require.Contains(t, importReturn("row-0"), "is an open hold")
-	f.answerHold("row-0", client.NewAccept)
-	f.answerHold("row-1", client.NewReject)
-	f.advanceTime(2 * time.Hour)
-	f.useClient(1, nil)
-	require.Contains(t, importReturn("row-1"), "has paid nothing")
-	require.Contains(t, importReturn("row-2"), "has paid nothing")
-	require.Equal(t, "settled", importReturn("row-0"))
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		now := time.Now()
+		f.options.IsHeld = true
+		require.Equal(t, "held, held, held", f.importText(buildFile(3)))
+		require.Equal(t, "held", f.importText(buildCreditTransfer(now, transactionID+firstUETR, "")))
+		f.useClient(1, nil)
+		importReturn := func(id string) string {
+			return f.importText(buildReturn(now, "<RtrId>r</RtrId><OrgnlTxId>"+id+"</OrgnlTxId>", "0.01"))
+		}
+		require.Contains(t, importReturn("row-0"), "is an open hold")
+		f.answerHold("row-0", client.NewAccept)
+		f.answerHold("row-1", client.NewReject)
+		f.advanceTime(2 * time.Hour)
+		f.useClient(1, nil)
+		require.Contains(t, importReturn("row-1"), "has paid nothing")
+		require.Contains(t, importReturn("row-2"), "has paid nothing")
+		require.Equal(t, "settled", importReturn("row-0"))
 
-	f.useClient(0, nil)
-	require.Equal(t, "conflict",
-		f.importText(buildCreditTransfer(now, transactionID+firstUETR, "<Cdtr><Nm>Grace</Nm></Cdtr>")))
-	require.Equal(t, "conflict", f.importText(buildCreditTransfer(now, transactionID+secondUETR, "")))
-	require.Equal(t, "held", f.importText(buildCreditTransfer(now, "<TxId>2</TxId>", "")))
+		f.useClient(0, nil)
+		require.Equal(t, "conflict",
+			f.importText(buildCreditTransfer(now, transactionID+firstUETR, "<Cdtr><Nm>Grace</Nm></Cdtr>")))
+		require.Equal(t, "conflict", f.importText(buildCreditTransfer(now, transactionID+secondUETR, "")))
+		require.Equal(t, "held", f.importText(buildCreditTransfer(now, "<TxId>2</TxId>", "")))
+	})
 }
 
 func TestReturnFindsItsPaymentByAnyReference(t *testing.T) {
-	f := startXMLFixture(t)
-	f.declareRules(chain.TxIDMayRepeat)
-	now := time.Now()
-	require.Equal(t, "settled",
-		f.importText(buildCreditTransfer(now, "<InstrId>i</InstrId>"+transactionID+firstUETR, "")))
-	f.useClient(1, nil)
-	const byTransactionID, byEndToEndID = "<OrgnlTxId>1</OrgnlTxId>", "<OrgnlEndToEndId>customer-a</OrgnlEndToEndId>"
-	for index, reference := range []string{byTransactionID, byEndToEndID, "<OrgnlInstrId>i</OrgnlInstrId>"} {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		f.declareRules(chain.TxIDMayRepeat)
+		now := time.Now()
 		require.Equal(t, "settled",
-			f.importText(buildReturn(now, fmt.Sprintf("<RtrId>r%d</RtrId>", index)+reference, "0.01")))
-	}
-	f.requireCredited(22)
+			f.importText(buildCreditTransfer(now, "<InstrId>i</InstrId>"+transactionID+firstUETR, "")))
+		f.useClient(1, nil)
+		const byTransactionID = "<OrgnlTxId>1</OrgnlTxId>"
+		const byEndToEndID = "<OrgnlEndToEndId>customer-a</OrgnlEndToEndId>"
+		for index, reference := range []string{byTransactionID, byEndToEndID, "<OrgnlInstrId>i</OrgnlInstrId>"} {
+			require.Equal(t, "settled",
+				f.importText(buildReturn(now, fmt.Sprintf("<RtrId>r%d</RtrId>", index)+reference, "0.01")))
+		}
+		f.requireCredited(22)
 
-	f.useClient(0, nil)
-	other := strings.Replace(buildCreditTransfer(now, transactionID+secondUETR, ""), "customer-a", "customer-b", 1)
-	require.Equal(t, "settled", f.importText(other))
-	f.useClient(1, nil)
-	require.Contains(t, f.importText(buildReturn(now, "<RtrId>s</RtrId>"+byTransactionID, "0.25")), "fits 2 payments")
-	require.Equal(t, "settled", f.importText(buildReturn(now,
-		"<RtrId>s</RtrId><OrgnlEndToEndId>customer-b</OrgnlEndToEndId>"+byTransactionID, "0.25")))
-	f.requireCredited(22)
+		f.useClient(0, nil)
+		other := strings.Replace(buildCreditTransfer(now, transactionID+secondUETR, ""), "customer-a", "customer-b", 1)
+		require.Equal(t, "settled", f.importText(other))
+		f.useClient(1, nil)
+		require.Contains(t, f.importText(buildReturn(now, "<RtrId>s</RtrId>"+byTransactionID, "0.25")),
+			"fits 2 payments")
+		require.Equal(t, "settled", f.importText(buildReturn(now,
+			"<RtrId>s</RtrId><OrgnlEndToEndId>customer-b</OrgnlEndToEndId>"+byTransactionID, "0.25")))
+		f.requireCredited(22)
+	})
 }
 
 func TestReturnWithoutItsOwnIDIsPaidOnce(t *testing.T) {
-	f := startXMLFixture(t)
-	now := time.Now()
-	require.Equal(t, "settled", f.importText(buildCreditTransfer(now, transactionID+firstUETR, "")))
-	f.useClient(1, nil)
-	const reference = "<OrgnlTxId>1</OrgnlTxId>"
-	text := buildReturn(now, reference, "0.05")
-	require.Equal(t, "settled", f.importText(text))
-	f.moveToAnotherMachine()
-	require.Equal(t, "settled earlier", f.importText(text))
-	require.Equal(t, "conflict possible_duplicate", f.importText(strings.Replace(text, ">m<", ">n<", 1)))
-	require.Equal(t, "conflict possible_duplicate",
-		f.importText(buildReturn(now, "<RtrId>a</RtrId>"+reference, "0.05")))
-	require.Equal(t, "settled", f.importText(buildReturn(now, "<RtrId>b</RtrId>"+reference, "0.06")))
-	require.Equal(t, "conflict possible_duplicate", f.importText(buildReturn(now, reference, "0.06")))
-	transaction := buildReturnTransaction(reference, "0.01")
-	require.Contains(t, f.importText(buildMessage("PmtRtr", now, transaction, transaction)), "is already used on line")
-	f.requireCredited(14)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		now := time.Now()
+		require.Equal(t, "settled", f.importText(buildCreditTransfer(now, transactionID+firstUETR, "")))
+		f.useClient(1, nil)
+		const reference = "<OrgnlTxId>1</OrgnlTxId>"
+		text := buildReturn(now, reference, "0.05")
+		require.Equal(t, "settled", f.importText(text))
+		f.moveToAnotherMachine()
+		require.Equal(t, "settled earlier", f.importText(text))
+		require.Equal(t, "conflict possible_duplicate", f.importText(strings.Replace(text, ">m<", ">n<", 1)))
+		require.Equal(t, "conflict possible_duplicate",
+			f.importText(buildReturn(now, "<RtrId>a</RtrId>"+reference, "0.05")))
+		require.Equal(t, "settled", f.importText(buildReturn(now, "<RtrId>b</RtrId>"+reference, "0.06")))
+		require.Equal(t, "conflict possible_duplicate", f.importText(buildReturn(now, reference, "0.06")))
+		transaction := buildReturnTransaction(reference, "0.01")
+		require.Contains(t, f.importText(buildMessage("PmtRtr", now, transaction, transaction)),
+			"is already used on line")
+		f.requireCredited(14)
+	})
 }

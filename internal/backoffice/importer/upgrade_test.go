@@ -56,13 +56,15 @@ func (f *fixture) copyReleasedJournal() {
 }
 
 func TestReleasedIndexesAndJournalWorkAfterTheUpgradeAndTheActivation(t *testing.T) {
-	for _, hasJournal := range []bool{true, false} {
-		f := startReleasedFixture(t)
-		if hasJournal {
-			f.copyReleasedJournal()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		for _, hasJournal := range []bool{true, false} {
+			f := startReleasedFixture(t)
+			if hasJournal {
+				f.copyReleasedJournal()
+			}
+			checkReleasedPayments(f)
 		}
-		checkReleasedPayments(f)
-	}
+	})
 }
 
 func checkReleasedPayments(f *fixture) {
@@ -81,7 +83,7 @@ func checkReleasedPayments(f *fixture) {
 	holds := readReleasedFile(t, "holds.csv")
 	require.Equal(t, "settled earlier, rejected hold_released earlier, held earlier", f.importText(holds))
 	f.answerHold("row-2", func(hold client.Operation) (client.Operation, error) {
-		return chain.BuildAccept("late", f.getTime().UnixMilli(), hold)
+		return chain.BuildAccept("late", f.GetTime().UnixMilli(), hold)
 	})
 	require.Equal(t, "settled earlier, rejected hold_released earlier, settled earlier", f.importText(holds))
 	group := readReleasedFile(t, "group.csv")
@@ -101,16 +103,18 @@ func checkReleasedPayments(f *fixture) {
 }
 
 func TestReleasedIndexLearnsTheFailedPaymentsThatItLacks(t *testing.T) {
-	f := startReleasedFixture(t)
-	f.useClient(0, func(config *client.Config) {
-		config.MaxBlockAge = math.MaxInt64
-		config.BatchLifetime = 0
-		addEncryptionKey(config)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startReleasedFixture(t)
+		f.useClient(0, func(config *client.Config) {
+			config.MaxBlockAge = math.MaxInt64
+			config.BatchLifetime = 0
+			addEncryptionKey(config)
+		})
+		rows := strings.SplitAfter(readReleasedFile(t, "group.csv"), "\n")
+		for _, row := range rows[1:3] {
+			require.Regexp(t, "^rejected (group_rejected|insufficient_funds) earlier$", f.importText(rows[0]+row))
+		}
 	})
-	rows := strings.SplitAfter(readReleasedFile(t, "group.csv"), "\n")
-	for _, row := range rows[1:3] {
-		require.Regexp(t, "^rejected (group_rejected|insufficient_funds) earlier$", f.importText(rows[0]+row))
-	}
 }
 
 // startPrunedReleasedFixture has no journal, and has pruned the blocks of the released index a minute before its last
@@ -138,31 +142,38 @@ func startPrunedReleasedFixture(t *testing.T) (f *fixture, header, row string) {
 }
 
 func TestPaymentThatAPrunedBlockOfAReleasedIndexMayHaveRejectedIsRefused(t *testing.T) {
-	f, header, row := startPrunedReleasedFixture(t)
-	for range 2 {
-		require.Contains(t, f.importText(header+row), "was rejected or cancelled before")
-	}
-	require.Equal(t, "settled", f.importText(csvHeader+buildRow("new", f.getTime(), debitAccount, creditAccount, "1,EUR")))
-	require.Equal(t, "settled earlier", f.importText(readReleasedFile(t, "payment.xml")))
-	f.options.AcceptsIncompleteHistory = true
-	require.Equal(t, "settled", f.importText(header+row))
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f, header, row := startPrunedReleasedFixture(t)
+		for range 2 {
+			require.Contains(t, f.importText(header+row), "was rejected or cancelled before")
+		}
+		require.Equal(t, "settled",
+			f.importText(csvHeader+buildRow("new", f.GetTime(), debitAccount, creditAccount, "1,EUR")))
+		require.Equal(t, "settled earlier", f.importText(readReleasedFile(t, "payment.xml")))
+		f.options.AcceptsIncompleteHistory = true
+		require.Equal(t, "settled", f.importText(header+row))
+	})
 }
 
 // redateRow returns row as a new export after the pruned blocks would have it.
 func (f *fixture) redateRow(row string) string {
 	cells := strings.Split(row, ",")
-	cells[1] = f.getTime().Format(time.RFC3339)
+	cells[1] = f.GetTime().Format(time.RFC3339)
 	return strings.Join(cells, ",")
 }
 
 func TestJournalRefusesAPrunedRejectionOfAReleasedIndexWithALaterDate(t *testing.T) {
-	f, header, row := startPrunedReleasedFixture(t)
-	f.copyReleasedJournal()
-	require.Contains(t, f.importText(header+f.redateRow(row)), IncompleteHistoryFlag)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f, header, row := startPrunedReleasedFixture(t)
+		f.copyReleasedJournal()
+		require.Contains(t, f.importText(header+f.redateRow(row)), IncompleteHistoryFlag)
+	})
 }
 
 // Without the journal, nothing has recorded the rejection. See journal/bugs/payments/pruned-rejections.md.
 func TestKnownIssuePrunedRejectionOfAReleasedIndexIsPaidWithALaterDate(t *testing.T) {
-	f, header, row := startPrunedReleasedFixture(t)
-	require.Equal(t, "settled", f.importText(header+f.redateRow(row)))
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f, header, row := startPrunedReleasedFixture(t)
+		require.Equal(t, "settled", f.importText(header+f.redateRow(row)))
+	})
 }

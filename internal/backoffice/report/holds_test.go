@@ -77,28 +77,33 @@ func TestHoldThatPacs008CannotStateIsOmittedAndBlocksNoOther(t *testing.T) {
 }
 
 func TestCamt053RefusesAnAmountWithASixthDecimal(t *testing.T) {
-	network := apitest.Start(t, apitest.Options{})
-	writeStatement := func() error {
-		format := StatementFormat{Currency: eightDecimals, Zone: time.UTC}
-		return WriteCamt053(io.Discard, readStatement(t, network), format)
-	}
-	settle(t, network, 1, client.NewTransfer(counterparty, account, 2000, "EUR"))
-	require.NoError(t, writeStatement())
-	settle(t, network, 1, client.NewTransfer(counterparty, account, 600, "EUR"))
-	require.ErrorContains(t, writeStatement(), "0.01002600 EUR, as it allows 18 digits and 5 decimal places; use CSV")
-	settle(t, network, 1, client.NewTransfer(counterparty, account, 400, "EUR"))
-	require.ErrorContains(t, writeStatement(), "0.00000600 EUR", "the balances fit, and an entry does not")
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{})
+		writeStatement := func() error {
+			format := StatementFormat{Currency: eightDecimals, Zone: time.UTC}
+			return WriteCamt053(io.Discard, readStatement(t, network), format)
+		}
+		settle(t, network, 1, client.NewTransfer(counterparty, account, 2000, "EUR"))
+		require.NoError(t, writeStatement())
+		settle(t, network, 1, client.NewTransfer(counterparty, account, 600, "EUR"))
+		require.ErrorContains(t, writeStatement(),
+			"0.01002600 EUR, as it allows 18 digits and 5 decimal places; use CSV")
+		settle(t, network, 1, client.NewTransfer(counterparty, account, 400, "EUR"))
+		require.ErrorContains(t, writeStatement(), "0.00000600 EUR", "the balances fit, and an entry does not")
+	})
 }
 
 func TestStatementSaysIfItsHoldsAreIncomplete(t *testing.T) {
-	network := apitest.Start(t, apitest.Options{})
-	settle(t, network, 0, client.NewHold(account, counterparty, 500, "EUR", time.Hour))
-	statement := readStatement(t, network)
-	statement.HasAllHolds = false
-	var output bytes.Buffer
-	require.NoError(t, WriteCSVStatement(&output, statement, euroInUTC))
-	require.Regexp(t, "\nheld,.*\navailable,.*,EUR,,,,unknown,", output.String())
-	document := writeValidCamt053(t, statement)
-	require.NotContains(t, document, "ITAV")
-	require.Contains(t, document, "Holds from before the start of the index may be open")
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{})
+		settle(t, network, 0, client.NewHold(account, counterparty, 500, "EUR", time.Hour))
+		statement := readStatement(t, network)
+		statement.HasAllHolds = false
+		var output bytes.Buffer
+		require.NoError(t, WriteCSVStatement(&output, statement, euroInUTC))
+		require.Regexp(t, "\nheld,.*\navailable,.*,EUR,,,,unknown,", output.String())
+		document := writeValidCamt053(t, statement)
+		require.NotContains(t, document, "ITAV")
+		require.Contains(t, document, "Holds from before the start of the index may be open")
+	})
 }

@@ -59,7 +59,7 @@ const expectedReferenceElements = "<InstrId>instruction-1</InstrId><EndToEndId>=
 func TestAHoldKeepsItsReferencesWhenItIsAcceptedAndReturned(t *testing.T) {
 	for payerIndex, accounts := range [][2]string{{account, counterparty}, {counterparty, account}} {
 		payer := chain.GetAccountFirm(accounts[0])
-		t.Run("from "+payer, func(t *testing.T) {
+		apitest.RunSubtest(t, "from "+payer, func(t *testing.T) {
 			network := apitest.Start(t, apitest.Options{})
 			hold, _ := settle(t, network, payerIndex,
 				addReferences(client.NewHold(accounts[0], accounts[1], 500, "EUR", time.Hour)))
@@ -95,40 +95,47 @@ func TestAHoldKeepsItsReferencesWhenItIsAcceptedAndReturned(t *testing.T) {
 }
 
 func TestALegNamesItsGroup(t *testing.T) {
-	network := apitest.Start(t, apitest.Options{})
-	leg := client.NewTransfer(counterparty, account, 10, "EUR")
-	group, err := client.NewGroup(time.Hour, client.NewTransfer(counterparty, "firm-002/account-0", 1, "EUR"), leg)
-	require.NoError(t, err)
-	settle(t, network, 1, group)
-	rows, entries := exportStatement(t, network)
-	require.Subset(t, rows[0], map[string]string{
-		"id": leg.ID, "transaction_id": leg.ID, "height": "2", "index": "0", "group_signer": "firm-001", "group_id": group.ID,
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{})
+		leg := client.NewTransfer(counterparty, account, 10, "EUR")
+		group, err := client.NewGroup(time.Hour, client.NewTransfer(counterparty, "firm-002/account-0", 1, "EUR"), leg)
+		require.NoError(t, err)
+		settle(t, network, 1, group)
+		rows, entries := exportStatement(t, network)
+		require.Subset(t, rows[0], map[string]string{
+			"id": leg.ID, "transaction_id": leg.ID, "height": "2", "index": "0", "group_signer": "firm-001",
+			"group_id": group.ID,
+		})
+		require.Regexp(t, "<TxId>"+leg.ID+"</TxId><ClrSysRef>2-0<.*group firm-001 "+group.ID, entries[0])
 	})
-	require.Regexp(t, "<TxId>"+leg.ID+"</TxId><ClrSysRef>2-0<.*group firm-001 "+group.ID, entries[0])
 }
 
 // A return or an answer finds a payment by the UETR that its payer has stated, so every export must show that one.
 func TestAStatedUETRPrecedesARandomID(t *testing.T) {
-	network := apitest.Start(t, apitest.Options{})
-	payment := client.NewTransfer(counterparty, account, 1, "EUR")
-	payment.ID = "0b7e5c1a-93d4-4f26-8a51-6c2efa84fca4"
-	payment.Details = new(chain.Details)
-	payment.Details.SetText("PmtId/UETR", statedUETR)
-	settle(t, network, 1, payment)
-	rows, entries := exportStatement(t, network)
-	require.Regexp(t, "<UETR>"+statedUETR+"</UETR><ClrSysRef>.*<AddtlTxInf>firm-001 "+payment.ID, entries[0])
-	require.Subset(t, rows[0], map[string]string{"id": payment.ID, "uetr": statedUETR})
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{})
+		payment := client.NewTransfer(counterparty, account, 1, "EUR")
+		payment.ID = "0b7e5c1a-93d4-4f26-8a51-6c2efa84fca4"
+		payment.Details = new(chain.Details)
+		payment.Details.SetText("PmtId/UETR", statedUETR)
+		settle(t, network, 1, payment)
+		rows, entries := exportStatement(t, network)
+		require.Regexp(t, "<UETR>"+statedUETR+"</UETR><ClrSysRef>.*<AddtlTxInf>firm-001 "+payment.ID, entries[0])
+		require.Subset(t, rows[0], map[string]string{"id": payment.ID, "uetr": statedUETR})
+	})
 }
 
 func TestAVersion7UUIDIsATxIdWithoutItsHyphens(t *testing.T) {
-	network := apitest.Start(t, apitest.Options{})
-	payment := client.NewTransfer(counterparty, account, 1, "EUR")
-	payment.ID = "018f3c9a-7b2e-7c11-8a19-5e0d7c3b2f01"
-	settle(t, network, 1, payment)
-	rows, entries := exportStatement(t, network)
-	require.Contains(t, entries[0], "<TxId>018f3c9a7b2e7c118a195e0d7c3b2f01</TxId>")
-	require.Subset(t, rows[0], map[string]string{
-		"id": payment.ID, "transaction_id": "018f3c9a7b2e7c118a195e0d7c3b2f01",
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{})
+		payment := client.NewTransfer(counterparty, account, 1, "EUR")
+		payment.ID = "018f3c9a-7b2e-7c11-8a19-5e0d7c3b2f01"
+		settle(t, network, 1, payment)
+		rows, entries := exportStatement(t, network)
+		require.Contains(t, entries[0], "<TxId>018f3c9a7b2e7c118a195e0d7c3b2f01</TxId>")
+		require.Subset(t, rows[0], map[string]string{
+			"id": payment.ID, "transaction_id": "018f3c9a7b2e7c118a195e0d7c3b2f01",
+		})
 	})
 }
 
@@ -139,7 +146,8 @@ func TestTheStatusOfAReturnWithoutRtrIdNamesItsOriginal(t *testing.T) {
 	refund.Operation.Details.SetText("OrgnlTxId", "payment-1")
 	var output strings.Builder
 	writer := NewPacs002Results(&output)
-	require.NoError(t, writer.WriteResult(&importer.Result{Payment: refund, Status: importer.Status{Outcome: "settled"}}))
+	require.NoError(t,
+		writer.WriteResult(&importer.Result{Payment: refund, Status: importer.Status{Outcome: "settled"}}))
 	require.NoError(t, writer.Finish())
 	require.Contains(t, output.String(), "<OrgnlInstrId>hold-2-0</OrgnlInstrId><OrgnlTxId>payment-1</OrgnlTxId>")
 }

@@ -43,26 +43,28 @@ func TestMemosStayTextInASpreadsheet(t *testing.T) {
 }
 
 func TestNamesAndIDsOfOtherFirmsStayTextInASpreadsheet(t *testing.T) {
-	network := apitest.Start(t, apitest.Options{})
-	var transfers []client.Operation
-	for _, id := range []string{"007", "12345678901234567890", "2027-01", "17", "7f3a-01"} {
-		transfer := client.NewTransfer(counterparty, account, 1, "EUR")
-		transfer.ID = id
-		transfers = append(transfers, transfer)
-	}
-	network.CommitBlock(network.SignBatch(1, transfers...))
-	var output bytes.Buffer
-	require.NoError(t, WriteCSVStatement(&output, readStatement(t, network), euroInUTC))
-	rows, err := csv.NewReader(&output).ReadAll()
-	require.NoError(t, err)
-	var ids []string
-	for _, row := range rows {
-		ids = append(ids, row[9])
-	}
-	require.Equal(t, []string{"id", "", "'007", "'12345678901234567890", "'2027-01", "17", "7f3a-01", ""}, ids)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{})
+		var transfers []client.Operation
+		for _, id := range []string{"007", "12345678901234567890", "2027-01", "17", "7f3a-01"} {
+			transfer := client.NewTransfer(counterparty, account, 1, "EUR")
+			transfer.ID = id
+			transfers = append(transfers, transfer)
+		}
+		network.CommitBlock(network.SignBatch(1, transfers...))
+		var output bytes.Buffer
+		require.NoError(t, WriteCSVStatement(&output, readStatement(t, network), euroInUTC))
+		rows, err := csv.NewReader(&output).ReadAll()
+		require.NoError(t, err)
+		var ids []string
+		for _, row := range rows {
+			ids = append(ids, row[9])
+		}
+		require.Equal(t, []string{"id", "", "'007", "'12345678901234567890", "'2027-01", "17", "7f3a-01", ""}, ids)
 
-	require.NoError(t, WriteCSVPositions(&output, []Position{{Firm: "007"}}))
-	require.Contains(t, output.String(), "\n'007,")
+		require.NoError(t, WriteCSVPositions(&output, []Position{{Firm: "007"}}))
+		require.Contains(t, output.String(), "\n'007,")
+	})
 }
 
 func writeResults(t *testing.T, writer ResultWriter) {
@@ -152,41 +154,45 @@ func readStatement(t *testing.T, network *apitest.Network) *history.Statement {
 }
 
 func TestCSVStatementAddsUp(t *testing.T) {
-	var output bytes.Buffer
-	require.NoError(t, WriteCSVStatement(&output, buildStatement(t), euroInUTC))
-	rows, err := csv.NewReader(&output).ReadAll()
-	require.NoError(t, err)
-	var summaries [][4]string
-	for _, row := range rows[1:] {
-		summaries = append(summaries, [4]string{row[0], row[4], row[5], row[11]})
-	}
-	require.Equal(t, [][4]string{
-		{"opening", "", "10000.00", ""}, {"debit", "-12.50", "9987.50", longMemo},
-		{"credit", "0.29", "9987.79", "'=1+1\x00"},
-		{"credit", "0.01", "9987.80", ""}, {"closing", "", "9987.80", ""},
-	}, summaries)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		var output bytes.Buffer
+		require.NoError(t, WriteCSVStatement(&output, buildStatement(t), euroInUTC))
+		rows, err := csv.NewReader(&output).ReadAll()
+		require.NoError(t, err)
+		var summaries [][4]string
+		for _, row := range rows[1:] {
+			summaries = append(summaries, [4]string{row[0], row[4], row[5], row[11]})
+		}
+		require.Equal(t, [][4]string{
+			{"opening", "", "10000.00", ""}, {"debit", "-12.50", "9987.50", longMemo},
+			{"credit", "0.29", "9987.79", "'=1+1\x00"},
+			{"credit", "0.01", "9987.80", ""}, {"closing", "", "9987.80", ""},
+		}, summaries)
+	})
 }
 
 func TestCamt053AddsUp(t *testing.T) {
-	var output bytes.Buffer
-	statement := buildStatement(t)
-	require.NoError(t, WriteCamt053(&output, statement, euroInUTC))
-	var document struct {
-		Balances   []string `xml:"BkToCstmrStmt>Stmt>Bal>Amt"`
-		Amounts    []string `xml:"BkToCstmrStmt>Stmt>Ntry>Amt"`
-		Indicators []string `xml:"BkToCstmrStmt>Stmt>Ntry>CdtDbtInd"`
-		Credits    string   `xml:"BkToCstmrStmt>Stmt>TxsSummry>TtlCdtNtries>Sum"`
-		Memos      []string `xml:"BkToCstmrStmt>Stmt>Ntry>NtryDtls>TxDtls>RmtInf>Ustrd"`
-	}
-	require.NoError(t, xml.Unmarshal(output.Bytes(), &document))
-	require.Equal(t, []string{"10000.00", "9987.80"}, document.Balances)
-	require.Equal(t, []string{"12.50", "0.29", "0.01"}, document.Amounts)
-	require.Equal(t, []string{"DBIT", "CRDT", "CRDT"}, document.Indicators)
-	require.Equal(t, "0.30", document.Credits)
-	require.Equal(t, longMemo+"=1+1\ufffd", strings.Join(document.Memos, ""))
-	iso20022test.CheckSchema(t, "camt.053.001.08", output.Bytes())
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		var output bytes.Buffer
+		statement := buildStatement(t)
+		require.NoError(t, WriteCamt053(&output, statement, euroInUTC))
+		var document struct {
+			Balances   []string `xml:"BkToCstmrStmt>Stmt>Bal>Amt"`
+			Amounts    []string `xml:"BkToCstmrStmt>Stmt>Ntry>Amt"`
+			Indicators []string `xml:"BkToCstmrStmt>Stmt>Ntry>CdtDbtInd"`
+			Credits    string   `xml:"BkToCstmrStmt>Stmt>TxsSummry>TtlCdtNtries>Sum"`
+			Memos      []string `xml:"BkToCstmrStmt>Stmt>Ntry>NtryDtls>TxDtls>RmtInf>Ustrd"`
+		}
+		require.NoError(t, xml.Unmarshal(output.Bytes(), &document))
+		require.Equal(t, []string{"10000.00", "9987.80"}, document.Balances)
+		require.Equal(t, []string{"12.50", "0.29", "0.01"}, document.Amounts)
+		require.Equal(t, []string{"DBIT", "CRDT", "CRDT"}, document.Indicators)
+		require.Equal(t, "0.30", document.Credits)
+		require.Equal(t, longMemo+"=1+1\ufffd", strings.Join(document.Memos, ""))
+		iso20022test.CheckSchema(t, "camt.053.001.08", output.Bytes())
 
-	statement.OpeningBalance = 1<<63 - 1
-	require.ErrorContains(t, WriteCamt053(&output, statement, euroInUTC),
-		"cannot hold the amount 92233720368547758.07 EUR")
+		statement.OpeningBalance = 1<<63 - 1
+		require.ErrorContains(t, WriteCamt053(&output, statement, euroInUTC),
+			"cannot hold the amount 92233720368547758.07 EUR")
+	})
 }

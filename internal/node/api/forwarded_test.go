@@ -15,45 +15,49 @@ import (
 
 func TestValidatorThatForwardsAnswersSubmissionsWithoutTheirBlocks(t *testing.T) {
 	t.Parallel()
-	forwarded := make(chan *chain.Batch, 16)
-	network := apitest.Start(t, apitest.Options{InterceptBatch: func(_ *apitest.Validator, batch *chain.Batch) (bool, error) {
-		forwarded <- batch
-		return true, nil
-	}})
-	validator, config := network.Validators[0], network.GetClientConfig(0)
-	config.Endpoints = config.Endpoints[:1]
-	sdk, service := apitest.NewClient(t, config), newService(t, validator, "", nil)
-	validator.IsCutOff.Store(true)
-	validator.IsNotReady.Store(true)
-	validator.Credits.Store(forwarding.Credits)
-	go func() {
-		for {
-			select {
-			case batch := <-forwarded:
-				for range 20 { // The client's min_height then exceeds the validator's height by far.
-					network.CommitBlock()
-				}
-				block := network.CommitBlock(batch)
-				result := wire.BatchResult{BatchID: batch.ID, Range: resultrange.Build(block, 0, len(batch.Operations))}
-				validator.GetForwarded().PublishResults(&wire.ForwardResults{
-					Commit: block.GetCommit(), Results: []wire.BatchResult{result},
-				})
-			case <-t.Context().Done():
-				return
-			}
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		forwarded := make(chan *chain.Batch, 16)
+		interceptBatch := func(_ *apitest.Validator, batch *chain.Batch) (bool, error) {
+			forwarded <- batch
+			return true, nil
 		}
-	}()
+		network := apitest.Start(t, apitest.Options{InterceptBatch: interceptBatch})
+		validator, config := network.Validators[0], network.GetClientConfig(0)
+		config.Endpoints = config.Endpoints[:1]
+		sdk, service := apitest.NewClient(t, config), newService(t, validator, "", nil)
+		validator.IsCutOff.Store(true)
+		validator.IsNotReady.Store(true)
+		validator.Credits.Store(forwarding.Credits)
+		go func() {
+			for {
+				select {
+				case batch := <-forwarded:
+					for range 20 { // The client's min_height then exceeds the validator's height by far.
+						network.CommitBlock()
+					}
+					block := network.CommitBlock(batch)
+					resultRange := resultrange.Build(block, 0, len(batch.Operations))
+					result := wire.BatchResult{BatchID: batch.ID, Range: resultRange}
+					validator.GetForwarded().PublishResults(&wire.ForwardResults{
+						Commit: block.GetCommit(), Results: []wire.BatchResult{result},
+					})
+				case <-t.Context().Done():
+					return
+				}
+			}
+		}()
 
-	for range 2 {
-		receipt, err := sdk.Submit(t.Context(), apitest.NewTransfer(0, 1))
+		for range 2 {
+			receipt, err := sdk.Submit(t.Context(), apitest.NewTransfer(0, 1))
+			require.NoError(t, err)
+			require.Equal(t, chain.OutcomeSettled, receipt.Result.Outcome)
+		}
+		batch := network.SignBatch(0, apitest.NewTransfer(0, 1))
+		response, err := service.Submit(t.Context(), &apiv1.SubmitRequest{Batch: batch.Encoded})
 		require.NoError(t, err)
-		require.Equal(t, chain.OutcomeSettled, receipt.Result.Outcome)
-	}
-	batch := network.SignBatch(0, apitest.NewTransfer(0, 1))
-	response, err := service.Submit(t.Context(), &apiv1.SubmitRequest{Batch: batch.Encoded})
-	require.NoError(t, err)
-	require.Equal(t, apiv1.State_STATE_COMMITTED, response.GetState())
-	require.Equal(t, "settled", response.GetOperations()[0].GetOutcome())
-	_, err = service.GetAccount(t.Context(), &apiv1.GetAccountRequest{Name: "firm-000/account-0"})
-	requireRefusal(t, err, apiv1.RefusalCode_REFUSAL_CODE_NOT_READY, true)
+		require.Equal(t, apiv1.State_STATE_COMMITTED, response.GetState())
+		require.Equal(t, "settled", response.GetOperations()[0].GetOutcome())
+		_, err = service.GetAccount(t.Context(), &apiv1.GetAccountRequest{Name: "firm-000/account-0"})
+		requireRefusal(t, err, apiv1.RefusalCode_REFUSAL_CODE_NOT_READY, true)
+	})
 }

@@ -75,14 +75,16 @@ func TestOneKeyCannotExhaustTheLimitsOfItsFirmsOtherKeys(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			network := startTLSNetwork(t, test.limits)
-			secondKey := addSecondKey(t, network)
-			var err error
-			for attemptCount := 0; err == nil && attemptCount < 100; attemptCount++ {
-				err = test.attempt(t, network, secondKey)
-			}
-			require.Error(t, err)
-			require.NoError(t, test.attempt(t, network, ledgertest.GetPaymentKey("firm-001")))
+			apitest.RunInVirtualTime(t, func(t *testing.T) {
+				network := startTLSNetwork(t, test.limits)
+				secondKey := addSecondKey(t, network)
+				var err error
+				for attemptCount := 0; err == nil && attemptCount < 100; attemptCount++ {
+					err = test.attempt(t, network, secondKey)
+				}
+				require.Error(t, err)
+				require.NoError(t, test.attempt(t, network, ledgertest.GetPaymentKey("firm-001")))
+			})
 		})
 	}
 }
@@ -90,55 +92,60 @@ func TestOneKeyCannotExhaustTheLimitsOfItsFirmsOtherKeys(t *testing.T) {
 // Expected: the firm can connect to revoke its only payment key, whatever another holder of that key does.
 func TestKnownIssueHolderOfTheOnlyPaymentKeyCanTakeEveryConnection(t *testing.T) {
 	t.Parallel()
-	const connectionLimit = 8
-	network := startTLSNetwork(t, api.Limits{Connections: connectionLimit})
-	readAs := func(firm string) error {
-		return readStatus(t, newService(t, network.Validators[0], firm, ledgertest.GetPaymentKey(firm)))
-	}
-	for range connectionLimit {
-		require.NoError(t, readAs("firm-001"))
-	}
-	require.Error(t, readAs("firm-001"))
-	require.NoError(t, readAs("firm-002"))
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		const connectionLimit = 8
+		network := startTLSNetwork(t, api.Limits{Connections: connectionLimit})
+		readAs := func(firm string) error {
+			return readStatus(t, newService(t, network.Validators[0], firm, ledgertest.GetPaymentKey(firm)))
+		}
+		for range connectionLimit {
+			require.NoError(t, readAs("firm-001"))
+		}
+		require.Error(t, readAs("firm-001"))
+		require.NoError(t, readAs("firm-002"))
+	})
 }
 
 func TestOneKeyCannotExhaustTheCallMemoryOfItsFirmsOtherKeys(t *testing.T) {
 	t.Parallel()
-	network := startTLSNetwork(t, api.Limits{})
-	certificate, err := credential.BuildCertificate("firm-001", addSecondKey(t, network))
-	require.NoError(t, err)
-	config := &tls.Config{Certificates: []tls.Certificate{certificate}, InsecureSkipVerify: true}
-	// An open reflection stream is charged about 1 MiB.
-	httpClient := &http.Client{Transport: &http.Transport{ForceAttemptHTTP2: true, TLSClientConfig: config}}
-	t.Cleanup(httpClient.CloseIdleConnections)
-	for err == nil {
-		err = openReflectionStream(t, httpClient, network.Validators[0])
-	}
-	require.ErrorContains(t, err, "bytes for calls in progress")
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startTLSNetwork(t, api.Limits{})
+		certificate, err := credential.BuildCertificate("firm-001", addSecondKey(t, network))
+		require.NoError(t, err)
+		config := &tls.Config{Certificates: []tls.Certificate{certificate}, InsecureSkipVerify: true}
+		// An open reflection stream is charged about 1 MiB.
+		httpClient := apitest.NewHTTPClient(t, &http.Transport{ForceAttemptHTTP2: true, TLSClientConfig: config})
+		for err == nil {
+			err = openReflectionStream(t, httpClient, network.Validators[0])
+		}
+		require.ErrorContains(t, err, "bytes for calls in progress")
 
-	large := apitest.NewTransfer(1, 1)
-	large.Memo = strings.Repeat("m", chain.MaxMemoBytes)
-	request := &apiv1.SubmitRequest{Batch: signRepeated(network, 1, large, 400).Encoded, NoWait: true}
-	_, err = newFirmService(t, network, 1).Submit(t.Context(), request)
-	require.NoError(t, err)
+		large := apitest.NewTransfer(1, 1)
+		large.Memo = strings.Repeat("m", chain.MaxMemoBytes)
+		request := &apiv1.SubmitRequest{Batch: signRepeated(network, 1, large, 400).Encoded, NoWait: true}
+		_, err = newFirmService(t, network, 1).Submit(t.Context(), request)
+		require.NoError(t, err)
+	})
 }
 
 func TestBatchesThatAnotherKeySendsDoNotUseTheReserveOfTheKeyThatSignedThem(t *testing.T) {
 	t.Parallel()
-	network := startTLSNetwork(t, api.Limits{WaitingBatches: 4})
-	relay := newService(t, network.Validators[0], "firm-001", addSecondKey(t, network))
-	buildRequest := func() *apiv1.SubmitRequest {
-		return &apiv1.SubmitRequest{Batch: network.SignBatch(1, apitest.NewTransfer(1, 1)).Encoded, WaitMs: 60_000}
-	}
-	for waitingCount := range 4 {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startTLSNetwork(t, api.Limits{WaitingBatches: 4})
+		relay := newService(t, network.Validators[0], "firm-001", addSecondKey(t, network))
+		buildRequest := func() *apiv1.SubmitRequest {
+			return &apiv1.SubmitRequest{Batch: network.SignBatch(1, apitest.NewTransfer(1, 1)).Encoded, WaitMs: 60_000}
+		}
+		for waitingCount := range 4 {
+			request := buildRequest()
+			go func() { _, _ = relay.Submit(t.Context(), request) }()
+			apitest.WaitUntil(t, func() bool { return network.GetPendingCount() > waitingCount })
+		}
 		request := buildRequest()
-		go func() { _, _ = relay.Submit(t.Context(), request) }()
-		apitest.WaitUntil(t, func() bool { return network.GetPendingCount() > waitingCount })
-	}
-	request := buildRequest()
-	request.NoWait = true
-	_, err := relay.Submit(t.Context(), request)
-	require.ErrorContains(t, err, "waiting batches")
-	_, err = newFirmService(t, network, 1).Submit(t.Context(), request)
-	require.NoError(t, err)
+		request.NoWait = true
+		_, err := relay.Submit(t.Context(), request)
+		require.ErrorContains(t, err, "waiting batches")
+		_, err = newFirmService(t, network, 1).Submit(t.Context(), request)
+		require.NoError(t, err)
+	})
 }

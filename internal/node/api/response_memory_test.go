@@ -14,45 +14,45 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/node/api"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
-	"github.com/wickerline/wickerline/internal/testbed/testtier"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
 // This test measures the process's heap, so it does not run in parallel.
 func TestUnreadBlocksOfManyFirmsHoldBoundedMemoryAndExcludeNobody(t *testing.T) {
-	testtier.SkipIfQuick(t, "the test waits for several seconds of timeouts")
-	const slowFirmCount, subscriptionCount, maxAddedBytes = 12, 16, 192 << 20
-	network := apitest.Start(t, apitest.Options{FirmCount: slowFirmCount + 1, Config: api.Config{RequireTLS: true}})
-	large := apitest.NewTransfer(0, 1)
-	large.Memo = strings.Repeat("m", chain.MaxMemoBytes)
-	batches := make([]*chain.Batch, 8)
-	for index := range batches {
-		large.Amount++
-		batches[index] = network.SignBatch(0, slices.Repeat([]chain.Operation{large}, 400)...)
-	}
-	height := network.CommitBlock(batches...).Header.Height
-
-	baseBytes := measureHeapBytes()
-	for firmIndex := 1; firmIndex <= slowFirmCount; firmIndex++ {
-		service := newSmallWindowService(t, network.Validators[0], ledgertest.GetFirmName(firmIndex))
-		for range subscriptionCount {
-			// The call fails if the validator closes the connection before it has sent the headers.
-			if stream, err := service.StreamBlocks(t.Context(),
-				&apiv1.StreamBlocksRequest{FromHeight: height}); err == nil {
-				stream.ResponseHeader()
-			}
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		const slowFirmCount, subscriptionCount, maxAddedBytes = 12, 16, 192 << 20
+		network := apitest.Start(t, apitest.Options{FirmCount: slowFirmCount + 1, Config: api.Config{RequireTLS: true}})
+		large := apitest.NewTransfer(0, 1)
+		large.Memo = strings.Repeat("m", chain.MaxMemoBytes)
+		batches := make([]*chain.Batch, 8)
+		for index := range batches {
+			large.Amount++
+			batches[index] = network.SignBatch(0, slices.Repeat([]chain.Operation{large}, 400)...)
 		}
-		require.Less(t, measureHeapBytes()-baseBytes, int64(maxAddedBytes))
-	}
+		height := network.CommitBlock(batches...).Header.Height
 
-	stream, err := newFirmService(
-		t,
-		network,
-		0,
-	).StreamBlocks(t.Context(), &apiv1.StreamBlocksRequest{FromHeight: height})
-	require.NoError(t, err)
-	require.True(t, stream.Receive(), stream.Err())
-	require.Equal(t, height, stream.Msg().GetBlock().GetHeight())
+		baseBytes := measureHeapBytes()
+		for firmIndex := 1; firmIndex <= slowFirmCount; firmIndex++ {
+			service := newSmallWindowService(t, network.Validators[0], ledgertest.GetFirmName(firmIndex))
+			for range subscriptionCount {
+				// The call fails if the validator closes the connection before it has sent the headers.
+				if stream, err := service.StreamBlocks(t.Context(),
+					&apiv1.StreamBlocksRequest{FromHeight: height}); err == nil {
+					stream.ResponseHeader()
+				}
+			}
+			require.Less(t, measureHeapBytes()-baseBytes, int64(maxAddedBytes))
+		}
+
+		stream, err := newFirmService(
+			t,
+			network,
+			0,
+		).StreamBlocks(t.Context(), &apiv1.StreamBlocksRequest{FromHeight: height})
+		require.NoError(t, err)
+		require.True(t, stream.Receive(), stream.Err())
+		require.Equal(t, height, stream.Msg().GetBlock().GetHeight())
+	})
 }
 
 // newSmallWindowClient returns a client whose own buffers hold little of an unread response.
@@ -61,8 +61,7 @@ func newSmallWindowClient(t *testing.T, signer string) *http.Client {
 		ForceAttemptHTTP2: true, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 16 << 10},
 		TLSClientConfig: buildClientTLSConfig(t, signer),
 	}
-	t.Cleanup(transport.CloseIdleConnections)
-	return &http.Client{Transport: transport}
+	return apitest.NewHTTPClient(t, transport)
 }
 
 func buildClientTLSConfig(t *testing.T, signer string) *tls.Config {

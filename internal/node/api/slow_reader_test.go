@@ -13,7 +13,6 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/node/api"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
-	"github.com/wickerline/wickerline/internal/testbed/testtier"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
@@ -42,26 +41,29 @@ func (b throttledBody) Read(buffer []byte) (int, error) {
 }
 
 func TestBlockOutlastsTheWriteTimeoutOnlyWhileItIsRead(t *testing.T) {
-	testtier.SkipIfQuick(t, "the test waits for the write timeout")
 	t.Parallel()
-	network := startTLSNetwork(t, api.Limits{})
-	large := apitest.NewTransfer(0, 1)
-	large.Memo = strings.Repeat("m", chain.MaxMemoBytes)
-	height := network.CommitBlock(network.SignBatch(0, slices.Repeat([]chain.Operation{large}, 400)...)).Header.Height
-	response, err := newFirmService(t, network, 0).GetBlock(t.Context(), &apiv1.GetBlockRequest{Height: height})
-	require.NoError(t, err)
-	expected := response.GetBlock().GetBlock()
-	request := &apiv1.StreamBlocksRequest{FromHeight: height}
-	stalled, err := newSmallWindowService(t, network.Validators[0], "firm-001").StreamBlocks(t.Context(), request)
-	require.NoError(t, err)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startTLSNetwork(t, api.Limits{})
+		large := apitest.NewTransfer(0, 1)
+		large.Memo = strings.Repeat("m", chain.MaxMemoBytes)
+		height := network.CommitBlock(network.SignBatch(0,
+			slices.Repeat([]chain.Operation{large}, 400)...)).Header.Height
+		response, err := newFirmService(t, network, 0).GetBlock(t.Context(), &apiv1.GetBlockRequest{Height: height})
+		require.NoError(t, err)
+		expected := response.GetBlock().GetBlock()
+		request := &apiv1.StreamBlocksRequest{FromHeight: height}
+		stalled, err := newSmallWindowService(t, network.Validators[0], "firm-001").StreamBlocks(t.Context(), request)
+		require.NoError(t, err)
 
-	const transferDuration = 45 * time.Second
-	httpClient := newSmallWindowClient(t, "firm-000")
-	httpClient.Transport = throttledTransport{httpClient.Transport, transferDuration / time.Duration(len(expected)/4096)}
-	service := apiv1.NewSettlementServiceClient(httpClient, "https://"+network.Validators[0].GetAddress())
-	slow, err := service.StreamBlocks(t.Context(), request)
-	require.NoError(t, err)
-	require.True(t, slow.Receive(), slow.Err())
-	require.Equal(t, expected, slow.Msg().GetBlock().GetBlock())
-	require.False(t, stalled.Receive())
+		const transferDuration = 45 * time.Second
+		httpClient := newSmallWindowClient(t, "firm-000")
+		readInterval := transferDuration / time.Duration(len(expected)/4096)
+		httpClient.Transport = throttledTransport{httpClient.Transport, readInterval}
+		service := apiv1.NewSettlementServiceClient(httpClient, "https://"+network.Validators[0].GetAddress())
+		slow, err := service.StreamBlocks(t.Context(), request)
+		require.NoError(t, err)
+		require.True(t, slow.Receive(), slow.Err())
+		require.Equal(t, expected, slow.Msg().GetBlock().GetBlock())
+		require.False(t, stalled.Receive())
+	})
 }

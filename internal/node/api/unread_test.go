@@ -16,7 +16,6 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/node/api"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
-	"github.com/wickerline/wickerline/internal/testbed/testtier"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
@@ -33,7 +32,7 @@ func openReflectionStream(t *testing.T, httpClient *http.Client, validator *apit
 func startUnreadCalls(t *testing.T, network *apitest.Network, count int) (bodies []io.Reader) {
 	connection, err := (&http.Transport{
 		ForceAttemptHTTP2: true, HTTP2: &http.HTTP2Config{MaxReceiveBufferPerStream: 1},
-		TLSClientConfig: buildClientTLSConfig(t, "firm-001"),
+		TLSClientConfig: buildClientTLSConfig(t, "firm-001"), DialContext: apitest.DialContext,
 	}).NewClientConn(t.Context(), "https", network.Validators[0].GetAddress())
 	require.NoError(t, err)
 	t.Cleanup(func() { connection.Close() })
@@ -52,76 +51,83 @@ func startUnreadCalls(t *testing.T, network *apitest.Network, count int) (bodies
 
 func TestUnreadSmallResponsesAndRefusalsCountTowardTheMemoryLimit(t *testing.T) {
 	t.Parallel()
-	const connectionCount, callCount, maxHeldCount = 20, 250, (128 << 20) / (32 << 10)
-	for name, limits := range map[string]api.Limits{"responses": {}, "refusals": {RequestsPerSecond: 1}} {
-		network := startTLSNetwork(t, limits)
-		var bodies []io.Reader
-		for range connectionCount {
-			bodies = append(bodies, startUnreadCalls(t, network, callCount)...)
-		}
-		require.NoError(t, readStatus(t, newFirmService(t, network, 0)), name)
-		heldCount := 0
-		for _, body := range bodies {
-			if _, err := io.ReadFull(body, make([]byte, 2)); err == nil {
-				heldCount++
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		const connectionCount, callCount, maxHeldCount = 20, 250, (128 << 20) / (32 << 10)
+		for name, limits := range map[string]api.Limits{"responses": {}, "refusals": {RequestsPerSecond: 1}} {
+			network := startTLSNetwork(t, limits)
+			var bodies []io.Reader
+			for range connectionCount {
+				bodies = append(bodies, startUnreadCalls(t, network, callCount)...)
 			}
+			require.NoError(t, readStatus(t, newFirmService(t, network, 0)), name)
+			heldCount := 0
+			for _, body := range bodies {
+				if _, err := io.ReadFull(body, make([]byte, 2)); err == nil {
+					heldCount++
+				}
+			}
+			require.Positive(t, heldCount, name)
+			require.LessOrEqual(t, heldCount, maxHeldCount, name)
 		}
-		require.Positive(t, heldCount, name)
-		require.LessOrEqual(t, heldCount, maxHeldCount, name)
-	}
+	})
 }
 
 func TestUnreadSmallResponseEndsItsConnectionAfterTheTimeout(t *testing.T) {
-	testtier.SkipIfQuick(t, "the test waits for the write timeout")
 	t.Parallel()
-	network := startTLSNetwork(t, api.Limits{Connections: 1})
-	require.Len(t, startUnreadCalls(t, network, 1), 1)
-	service := newFirmService(t, network, 1)
-	require.Eventually(t, func() bool { return readStatus(t, service) == nil }, 2*time.Minute, 500*time.Millisecond)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startTLSNetwork(t, api.Limits{Connections: 1})
+		require.Len(t, startUnreadCalls(t, network, 1), 1)
+		service := newFirmService(t, network, 1)
+		require.Eventually(t, func() bool { return readStatus(t, service) == nil }, 2*time.Minute, 500*time.Millisecond)
+	})
 }
 
 // This test measures the process's heap, so it does not run in parallel.
 func TestWaitingSubmitsOfSmallOperationsHoldBoundedMemory(t *testing.T) {
-	const firmCount, callCount, maxAddedBytes = 2, 250, 128 << 20
-	network := startTLSNetwork(t, api.Limits{OperationsPerSecond: 1 << 30})
-	cancel := chain.Operation{Kind: chain.KindCancel, ID: "x", CreatedAtMs: time.Now().UnixMilli()}
-	baseBytes := measureHeapBytes()
-	for firmIndex := range firmCount {
-		service := newFirmService(t, network, firmIndex)
-		for range callCount {
-			cancel.CreatedAtMs--
-			batch := signRepeated(network, firmIndex, cancel, chain.MaxBatchOperations)
-			request := &apiv1.SubmitRequest{Batch: slices.Clone(batch.Encoded), WaitMs: 60_000}
-			pendingCount, ended := network.GetPendingCount(), make(chan error, 1)
-			go func() {
-				_, err := service.Submit(t.Context(), request)
-				ended <- err
-			}()
-			apitest.WaitUntil(t, func() bool { return len(ended) > 0 || network.GetPendingCount() > pendingCount })
-			if len(ended) > 0 {
-				break
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		const firmCount, callCount, maxAddedBytes = 2, 250, 128 << 20
+		network := startTLSNetwork(t, api.Limits{OperationsPerSecond: 1 << 30})
+		cancel := chain.Operation{Kind: chain.KindCancel, ID: "x", CreatedAtMs: time.Now().UnixMilli()}
+		baseBytes := measureHeapBytes()
+		for firmIndex := range firmCount {
+			service := newFirmService(t, network, firmIndex)
+			for range callCount {
+				cancel.CreatedAtMs--
+				batch := signRepeated(network, firmIndex, cancel, chain.MaxBatchOperations)
+				request := &apiv1.SubmitRequest{Batch: slices.Clone(batch.Encoded), WaitMs: 60_000}
+				pendingCount, ended := network.GetPendingCount(), make(chan error, 1)
+				go func() {
+					_, err := service.Submit(t.Context(), request)
+					ended <- err
+				}()
+				apitest.WaitUntil(t, func() bool { return len(ended) > 0 || network.GetPendingCount() > pendingCount })
+				if len(ended) > 0 {
+					break
+				}
 			}
 		}
-	}
-	require.Less(t, measureHeapBytes()-baseBytes, int64(maxAddedBytes))
+		require.Less(t, measureHeapBytes()-baseBytes, int64(maxAddedBytes))
+	})
 }
 
 func TestOversizedStreamMessageIsRefusedBeforeItsEnd(t *testing.T) {
 	t.Parallel()
-	network := startTLSNetwork(t, api.Limits{})
-	const messageBytes, maxReadBytes = 1 << 30, 8 << 20
-	content := &io.LimitedReader{R: rand.Reader, N: maxReadBytes}
-	envelope := strings.NewReader(string(binary.BigEndian.AppendUint32([]byte{0}, messageBytes)))
-	url := "https://" + network.Validators[0].GetAddress() + apiv1.SettlementServiceSubmitStreamProcedure
-	// The request never ends, so only a validator that stops reading can answer.
-	endless, writer := io.Pipe()
-	defer writer.Close()
-	httpClient := newSmallWindowClient(t, "firm-001")
-	httpClient.Timeout = apitest.Timeout
-	response, err := httpClient.Post(url, "application/connect+proto", io.MultiReader(envelope, content, endless))
-	require.NoError(t, err)
-	defer response.Body.Close()
-	answer, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-	require.Contains(t, string(answer), "exceeds the limit")
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startTLSNetwork(t, api.Limits{})
+		const messageBytes, maxReadBytes = 1 << 30, 8 << 20
+		content := &io.LimitedReader{R: rand.Reader, N: maxReadBytes}
+		envelope := strings.NewReader(string(binary.BigEndian.AppendUint32([]byte{0}, messageBytes)))
+		url := "https://" + network.Validators[0].GetAddress() + apiv1.SettlementServiceSubmitStreamProcedure
+		// The request never ends, so only a validator that stops reading can answer.
+		endless, writer := io.Pipe()
+		defer writer.Close()
+		httpClient := newSmallWindowClient(t, "firm-001")
+		httpClient.Timeout = apitest.Timeout
+		response, err := httpClient.Post(url, "application/connect+proto", io.MultiReader(envelope, content, endless))
+		require.NoError(t, err)
+		defer response.Body.Close()
+		answer, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.Contains(t, string(answer), "exceeds the limit")
+	})
 }

@@ -3,6 +3,8 @@ package iso20022test
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -52,24 +54,34 @@ func FormatXML(element chain.Element) string {
 		element.Name + ">"
 }
 
+func locateSchema(messageName string) (path string, err error) {
+	path = filepath.Join(os.Getenv("WICKERLINE_ISO20022_DIRECTORY"), "xsd", messageName+".xsd")
+	if _, err := os.Stat(path); err != nil {
+		return "", fmt.Errorf("WICKERLINE_ISO20022_DIRECTORY does not name a directory with xsd/%s.xsd", messageName)
+	}
+	return path, nil
+}
+
 // FindSchema returns the path of the schema of messageName, or skips the test. The schemas are not redistributed.
 func FindSchema(t *testing.T, messageName string) string {
-	path := filepath.Join(os.Getenv("WICKERLINE_ISO20022_DIRECTORY"), "xsd", messageName+".xsd")
-	if _, err := os.Stat(path); err != nil {
-		t.Skipf("WICKERLINE_ISO20022_DIRECTORY does not name a directory with xsd/%s.xsd", messageName)
+	path, err := locateSchema(messageName)
+	if err != nil {
+		t.Skip(err)
 	}
 	return path
 }
 
-// CheckSchema validates document in a subtest, so that a missing tool or schema skips only this check.
+// CheckSchema validates document. Without xmllint or the schema it logs that, and the test continues.
 func CheckSchema(t *testing.T, messageName string, document []byte) {
-	t.Run(messageName, func(t *testing.T) {
-		if _, err := exec.LookPath("xmllint"); err != nil {
-			t.Skip(err)
-		}
-		command := exec.Command("xmllint", "--noout", "--nonet", "--schema", FindSchema(t, messageName), "-")
-		command.Stdin = bytes.NewReader(document)
-		output, err := command.CombinedOutput()
-		require.NoError(t, err, string(output))
-	})
+	t.Helper()
+	path, schemaErr := locateSchema(messageName)
+	program, programErr := exec.LookPath("xmllint")
+	if err := errors.Join(schemaErr, programErr); err != nil {
+		t.Logf("skipping the schema check of %s: %v", messageName, err)
+		return
+	}
+	command := exec.Command(program, "--noout", "--nonet", "--schema", path, "-")
+	command.Stdin = bytes.NewReader(document)
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s: %s", messageName, output)
 }

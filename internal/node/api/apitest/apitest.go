@@ -170,7 +170,9 @@ func Start(t TB, options Options) *Network {
 		}
 	}
 	for _, block := range options.Blocks {
+		n.mutex.Lock()
 		replayed := n.commitBlockAt(block.Header.TimeMs, block.Batches)
+		n.mutex.Unlock()
 		require.Equal(t, block.Header.ComputeHash(), replayed.Header.ComputeHash(), "block %d", block.Header.Height)
 	}
 	n.CommitBlock()
@@ -233,12 +235,19 @@ func (n *Network) takeBatches(height uint64, timeMs int64, extraBatches []*chain
 
 // CommitBlock commits the pending batches, after extraBatches, on every validator that is not cut off.
 func (n *Network) CommitBlock(extraBatches ...*chain.Batch) *chain.CommittedBlock {
-	return n.commitBlockAt(time.Now().UnixMilli()+n.ClockOffsetMs.Load(), extraBatches)
-}
-
-func (n *Network) commitBlockAt(timeMs int64, extraBatches []*chain.Batch) *chain.CommittedBlock {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	// Block times increase, and a commit takes no virtual time, so the chain's time would run ahead of the clock.
+	for isTimeVirtual() && n.parent != nil && n.parent.TimeMs == n.GetTime().UnixMilli() {
+		n.mutex.Unlock()
+		time.Sleep(time.Millisecond)
+		n.mutex.Lock()
+	}
+	return n.commitBlockAt(n.GetTime().UnixMilli(), extraBatches)
+}
+
+// commitBlockAt needs n.mutex.
+func (n *Network) commitBlockAt(timeMs int64, extraBatches []*chain.Batch) *chain.CommittedBlock {
 	header := &chain.Header{
 		ChainID:    n.ChainID,
 		Height:     1,
@@ -376,7 +385,8 @@ func (v *Validator) Start() {
 			height := v.ledger.GetHeight()
 			return replica.Status{
 				Name: v.Name, Ready: !v.IsNotReady.Load(), IsCutOff: v.ReportsCutOff.Load(), Height: height,
-				Epoch: v.epoch.Load(), Counters: replica.Counters{HeightsDecided: height}, IsStalled: v.ReportsStall.Load(),
+				Epoch: v.epoch.Load(), Counters: replica.Counters{HeightsDecided: height},
+				IsStalled:         v.ReportsStall.Load(),
 				Fork:              v.Fork.Load(),
 				BlockTimeMs:       v.blockTimeMs.Load(),
 				UnconfirmedHeight: v.UnconfirmedHeight.Load(),

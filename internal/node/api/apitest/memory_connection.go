@@ -83,7 +83,11 @@ func (c *memoryConnection) Read(data []byte) (int, error) {
 		return 0, io.EOF
 	}
 	s.changed.Broadcast()
-	return s.buffer.Read(data)
+	readCount, err := s.buffer.Read(data)
+	if s.buffer.Len() == 0 {
+		s.buffer = bytes.Buffer{} // Some tests measure the heap.
+	}
+	return readCount, err
 }
 
 func (c *memoryConnection) Write(data []byte) (writtenCount int, err error) {
@@ -111,7 +115,7 @@ func (c *memoryConnection) wrapError(operation string, err error) error {
 
 // Close leaves the written bytes for the peer to read.
 func (c *memoryConnection) Close() error {
-	c.incoming.applyChange(func() { c.incoming.reader.isClosed = true })
+	c.incoming.applyChange(func() { c.incoming.reader.isClosed, c.incoming.buffer = true, bytes.Buffer{} })
 	c.outgoing.applyChange(func() { c.outgoing.writer.isClosed = true })
 	return nil
 }

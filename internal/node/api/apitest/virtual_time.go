@@ -15,6 +15,9 @@ import (
 // drainDuration exceeds the timeouts of the goroutines that outlive a closed client or server.
 const drainDuration = 10 * time.Minute
 
+// StartTime is the time at which RunInVirtualTime starts a test. It is far from midnight, and after every release.
+var StartTime = time.Date(2027, time.March, 10, 12, 0, 0, 0, time.UTC)
+
 // RunInVirtualTime runs test in a bubble of testing/synctest, whose clock advances only while all its goroutines are
 // blocked. The result then does not depend on the machine's speed. test cannot call t.Run or t.Parallel, must connect
 // only by Listen and DialContext, and must end its goroutines. See journal/decisions/testing/virtual-clock.md.
@@ -22,6 +25,7 @@ func RunInVirtualTime(t *testing.T, test func(t *testing.T)) {
 	t.Helper()
 	synctest.Test(t, func(t *testing.T) {
 		t.Cleanup(func() { time.Sleep(drainDuration) }) // The clock stops after the last cleanup.
+		time.Sleep(time.Until(StartTime))
 		test(t)
 	})
 }
@@ -54,6 +58,13 @@ func DialContext(ctx context.Context, network, address string) (net.Conn, error)
 		return dialMemoryListener(ctx, address)
 	}
 	return new(net.Dialer).DialContext(ctx, network, address)
+}
+
+// NewHTTPClient returns a client that connects with DialContext. It changes transport.
+func NewHTTPClient(t TB, transport *http.Transport) *http.Client {
+	transport.DialContext = DialContext
+	t.Cleanup(transport.CloseIdleConnections)
+	return &http.Client{Transport: transport}
 }
 
 // NewUnstartedServer is httptest.NewUnstartedServer on a listener from Listen. It is closed when the test ends.
