@@ -20,7 +20,7 @@ type failoverFixture struct {
 	load              *devnettest.Load
 }
 
-// startFailoverFixture sets the standby up as docs/operators/deployment.md says: without the data directory and the
+// startFailoverFixture sets the standby up as docs/operators/remote-signer.md says: without the data directory and the
 // watermark.
 func startFailoverFixture(t *testing.T) failoverFixture {
 	network := devnettest.Start(t, devnet.Options{
