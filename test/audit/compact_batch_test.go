@@ -11,7 +11,7 @@ import (
 	"github.com/google/uuid"
 )
 
-// This file implements "Compact encoding" of docs/reference/formats.md.
+// This file implements "Batch version 2" of docs/reference/formats.md.
 
 const (
 	chainPrefixSize   = 4

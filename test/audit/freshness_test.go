@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// This file has the freshness proofs of docs/internals/read-barrier.md.
+// This file has the freshness proofs of docs/reference/formats.md.
 
 func encodeTagV5(name string) encoder { return encoder("wickerline/5/" + name + "\x00") }
 
