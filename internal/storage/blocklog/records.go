@@ -13,7 +13,14 @@ import (
 )
 
 // The record kinds. Every frame of a segment but the first holds a sequence of records: a kind, a
-// height, a block hash and a length-prefixed body.
+// height, a block hash and a length-prefixed body. The files have these layouts, with big-endian integers:
+//
+//	location     segment u64 | offset u64 | length u32 | checksum u32
+//	first frame  chain ID | is_first u8 | list of (height u64 | block hash | location)
+//	commit body  height u64 | location of the block | certificate bytes | list of results
+//	index        version u8 = 1 | one location of a commit body per height, or zeros if its frame is lost
+//	extent       version u8 = 1 | one location per height, with the height as its segment | a StoredBlock per height
+//	epoch copy   each frame is a list of epoch changes
 const (
 	recordBlock  = 1 // The body is an encoded chain.Block.
 	recordCommit = 2 // The body is a commitBody.

@@ -10,7 +10,15 @@ import (
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
-// The record kinds. A frame holds a sequence of records, each a kind followed by its value.
+// The record kinds. A frame holds a sequence of records, each a kind followed by its value:
+//
+//	1, 6  chain ID | floor u64 | fence u64 | is_lost u8 | reason bytes
+//	2     a vote or a proposal
+//	3     the prevote quorum behind a precommit
+//	4     inode u64 | birth time in ns u64 | vote count u64
+//	5     height u64 | round count i32
+//	7     the header of the block of kind 3
+//	8     applied height u64
 const (
 	recordStatus = 1
 	recordVote   = 2
