@@ -31,13 +31,15 @@ func (s *accountPageServer) ListAccounts(
 
 func TestProtocolV1AccountPageOutsideTheRequestIsRefused(t *testing.T) {
 	t.Parallel()
-	network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV1})
-	for _, names := range [][]string{{"firm-000/a"}, {"firm-001/b"}, {"firm-000/c", "firm-000/b"}} {
-		server := &accountPageServer{misreportingServer{latest: network.CommitBlock()}, names}
-		c := newClientOfFaultyValidator(t, network, server)
-		accounts, _, err := c.ListAccounts(t.Context(), "firm-000/", "firm-000/a", 0)
-		require.NoError(t, err)
-		require.Len(t, accounts, 1)
-		require.Equal(t, debitAccount, accounts[0].Name)
-	}
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV1})
+		for _, names := range [][]string{{"firm-000/a"}, {"firm-001/b"}, {"firm-000/c", "firm-000/b"}} {
+			server := &accountPageServer{misreportingServer{latest: network.CommitBlock()}, names}
+			c := newClientOfFaultyValidator(t, network, server)
+			accounts, _, err := c.ListAccounts(t.Context(), "firm-000/", "firm-000/a", 0)
+			require.NoError(t, err)
+			require.Len(t, accounts, 1)
+			require.Equal(t, debitAccount, accounts[0].Name)
+		}
+	})
 }

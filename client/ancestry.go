@@ -11,9 +11,9 @@ import (
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
-// ErrRetiredKeys means that a commit has valid signatures, but that the Verifier has seen too many of their keys retired.
-// Those may since have been disclosed, so the commit proves nothing by itself. A Client replaces such a certificate with
-// an ancestry proof; see ConfirmReceipt.
+// ErrRetiredKeys means that a commit has valid signatures, but that the Verifier has seen too many of their keys
+// retired. Those may since have been disclosed, so the commit proves nothing by itself. A Client replaces such a
+// certificate with an ancestry proof; see ConfirmReceipt.
 var ErrRetiredKeys = errors.New("too many of the keys that have certified it are retired")
 
 // RetiredKeysError is the ErrRetiredKeys of a receipt.
@@ -29,9 +29,9 @@ func (e *RetiredKeysError) Error() string {
 // Unwrap returns ErrRetiredKeys.
 func (e *RetiredKeysError) Unwrap() error { return ErrRetiredKeys }
 
-// ConfirmReceipt verifies a stored receipt against the present state of the chain, even if its block is pruned. It returns
-// the receipt with a proof that current keys have signed, which is of version 2 if its own keys are retired. A block before
-// protocol 5 has no such proof: it is compared with that of two validators, unless they have pruned it.
+// ConfirmReceipt verifies a stored receipt against the present state of the chain, even if its block is pruned. It
+// returns the receipt with a proof that current keys have signed, which is of version 2 if its own keys are retired. A
+// block before protocol 5 has no such proof: it is compared with that of two validators, unless they have pruned it.
 func ConfirmReceipt(ctx context.Context, c *Client, receipt *Receipt) (*Receipt, error) {
 	if receipt.Commit.Header == nil || receipt.Commit.Certificate == nil {
 		return nil, errors.New("receipt has no commit")

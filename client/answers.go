@@ -61,7 +61,8 @@ func (a *answerChecker) acceptCommit(ctx context.Context, e *endpoint, commit Co
 	return err
 }
 
-// verifyCommit checks the certificate, whether or not its keys are retired, and fetches its epoch from e if that is unknown.
+// verifyCommit checks the certificate, whether or not its keys are retired, and fetches its epoch from e if that is
+// unknown.
 func (a *answerChecker) verifyCommit(ctx context.Context, e *endpoint, commit Commit) error {
 	err := a.verifier.verifySignatures(commit)
 	if errors.Is(err, chain.ErrUnknownEpoch) {

@@ -9,13 +9,6 @@ import (
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
-// changeStatus is one server's answer to GetChangeStatus. It has serverKey over TLS, and serverName in plaintext.
-type changeStatus struct {
-	isApplied  bool
-	serverKey  *PublicKey
-	serverName string
-}
-
 // IsChangeApplied reports whether a validator's ledger, at or above the verified height, has the record of an applied
 // governance change with digest. The record lasts at least until the change expires. No answer has a proof: true is one
 // server's claim, and false that of validators with over a third of stake. Fewer denials give an error.
@@ -25,21 +18,27 @@ func IsChangeApplied(ctx context.Context, c *Client, digest Hash) (bool, error) 
 	if err := c.confirmHeight(ctx); err != nil {
 		return false, err
 	}
-	fetchStatus := func(ctx context.Context, e *endpoint) (changeStatus, error) {
+	fetchStatus := func(ctx context.Context, e *endpoint) (bool, error) {
 		for attemptCount := 1; ; attemptCount++ {
-			status, err := fetchChangeStatus(ctx, e, digest, c.GetVerifiedHeight())
+			isApplied, err := fetchChangeStatus(ctx, e, digest, c.GetVerifiedHeight())
 			if !isRetryable(err) || !waitForDelay(ctx, computeRetryDelay(attemptCount)) {
-				return status, err
+				return isApplied, err
 			}
 		}
 	}
-	answers := make(chan readAnswer[changeStatus])
+	answers := make(chan readAnswer[bool])
+	sendAnswer := func(e *endpoint) {
+		select {
+		case answers <- runIdentifiedAttempt(ctx, e, fetchStatus, func(isApplied bool) bool { return isApplied }):
+		case <-ctx.Done():
+		}
+	}
 	isQueried := map[string]bool{}
-	var denials []changeStatus
+	var deniers []string
 	var failures []error
 	for {
 		epoch := c.config.Verifier.GetLatestEpoch()
-		denyingStake := sumDenyingStake(epoch, denials)
+		denyingStake := sumDenyingStake(epoch, deniers)
 		if epoch.ExceedsOneThird(denyingStake) {
 			return false, nil
 		}
@@ -47,10 +46,10 @@ func IsChangeApplied(ctx context.Context, c *Client, digest Hash) (bool, error) 
 		for _, e := range c.submitter.listReadEndpoints() {
 			if !isQueried[e.url] {
 				isQueried[e.url] = true
-				go sendAnswer(ctx, answers, e, fetchStatus)
+				go sendAnswer(e)
 			}
 		}
-		if ctx.Err() != nil || directoryChange == nil && len(denials)+len(failures) == len(isQueried) {
+		if ctx.Err() != nil || directoryChange == nil && len(deniers)+len(failures) == len(isQueried) {
 			err := fmt.Errorf("stake %d of %d denies that the change has applied; more than a third is required",
 				denyingStake, epoch.GetTotalStake())
 			return false, errors.Join(err, ctx.Err(), joinFailures(failures))
@@ -60,10 +59,10 @@ func IsChangeApplied(ctx context.Context, c *Client, digest Hash) (bool, error) 
 			switch {
 			case answer.err != nil:
 				failures = append(failures, answer.err)
-			case answer.value.isApplied:
+			case answer.value:
 				return true, nil
 			default:
-				denials = append(denials, answer.value)
+				deniers = append(deniers, answer.validatorName)
 			}
 		case <-directoryChange:
 		case <-ctx.Done():
@@ -71,29 +70,19 @@ func IsChangeApplied(ctx context.Context, c *Client, digest Hash) (bool, error) 
 	}
 }
 
-func fetchChangeStatus(ctx context.Context, e *endpoint, digest Hash, minHeight uint64) (changeStatus, error) {
+func fetchChangeStatus(ctx context.Context, e *endpoint, digest Hash, minHeight uint64) (isApplied bool, err error) {
 	request := &apiv1.GetChangeStatusRequest{Digest: digest[:], MinHeight: minHeight}
 	response, err := e.getService().GetChangeStatus(ctx, request)
 	if err != nil {
-		return changeStatus{}, convertError(e.url, err)
+		return false, convertError(e.url, err)
 	}
-	status := changeStatus{isApplied: response.GetApplied(), serverKey: e.serverKey.Load()}
-	if status.serverKey == nil {
-		nodeStatus, err := e.getService().GetNodeStatus(ctx, &apiv1.GetNodeStatusRequest{})
-		if err != nil {
-			return changeStatus{}, convertError(e.url, err)
-		}
-		status.serverName = nodeStatus.GetName()
-	}
-	return status, nil
+	return response.GetApplied(), nil
 }
 
-// sumDenyingStake counts each validator of epoch once, however many of its addresses are among denials.
-func sumDenyingStake(epoch *Epoch, denials []changeStatus) (stake uint64) {
+// sumDenyingStake counts each validator of epoch once, however often deniers has its name.
+func sumDenyingStake(epoch *Epoch, deniers []string) (stake uint64) {
 	for _, validator := range epoch.Validators {
-		if slices.ContainsFunc(denials, func(denial changeStatus) bool {
-			return denial.serverName == validator.Name || denial.serverKey != nil && *denial.serverKey == validator.ConsensusKey
-		}) {
+		if slices.Contains(deniers, validator.Name) {
 			stake += validator.Stake
 		}
 	}

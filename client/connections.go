@@ -14,6 +14,8 @@ import (
 // connectionSet holds the TCP connections of one endpoint, and counts their calls and their received bytes.
 type connectionSet struct {
 	receivedBytes atomic.Int64
+	// lastIdentity is that of the connection that was identified last, or nil.
+	lastIdentity atomic.Pointer[serverIdentity]
 
 	mutex     sync.Mutex
 	open      map[*ownedConnection]struct{}
@@ -26,15 +28,22 @@ type ownedConnection struct {
 	net.Conn
 	set        *connectionSet
 	unregister func() bool
+	identity   atomic.Pointer[serverIdentity] // nil while unknown.
+}
+
+func (c *ownedConnection) setIdentity(identity *serverIdentity) {
+	c.identity.Store(identity)
+	c.set.lastIdentity.Store(identity)
 }
 
 // dial opens a connection for c.
-func (s *connectionSet) dial(ctx context.Context, c *Client, network, address string) (net.Conn, error) {
+func (s *connectionSet) dial(ctx context.Context, c *Client, network, address string) (*ownedConnection, error) {
 	connection, err := c.config.DialContext(ctx, network, address)
 	if err != nil {
 		return nil, err
 	}
-	owned := &ownedConnection{connection, s, context.AfterFunc(c.ctx, func() { connection.Close() })}
+	owned := &ownedConnection{Conn: connection, set: s}
+	owned.unregister = context.AfterFunc(c.ctx, func() { connection.Close() })
 	s.update(func() {
 		if s.open == nil {
 			s.open = map[*ownedConnection]struct{}{}
@@ -55,6 +64,12 @@ func (s *connectionSet) update(change func()) {
 	for connection := range closed {
 		connection.Close()
 	}
+}
+
+// beginCall keeps retired connections open until endCall, which may be called repeatedly.
+func (s *connectionSet) beginCall() (endCall func()) {
+	s.update(func() { s.callCount++ })
+	return sync.OnceFunc(func() { s.update(func() { s.callCount-- }) })
 }
 
 // retire closes the connections once their calls have ended.
@@ -93,9 +108,7 @@ type observedTransport struct {
 
 func (t observedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	proof.AllowAncestry(request.Header) // Connect builds a new header for each request.
-	s := t.connections
-	s.update(func() { s.callCount++ })
-	endCall := sync.OnceFunc(func() { s.update(func() { s.callCount-- }) })
+	endCall := t.connections.beginCall()
 	response, err := t.RoundTripper.RoundTrip(groupBodyReads(request))
 	if err != nil {
 		endCall()

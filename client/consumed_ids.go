@@ -61,7 +61,7 @@ type positionLookup struct {
 func (l positionLookup) findPositions(ctx context.Context) ([]Position, error) {
 	ctx, cancel := context.WithTimeout(ctx, l.client.config.Timeout)
 	defer cancel()
-	round := readRound[positionAnswer]{client: l.client, needsWitness: true}
+	round := readRound[positionAnswer]{client: l.client, needsConfirmation: true}
 	answers, err := round.repeat(ctx, func(ctx context.Context, e *endpoint) (positionAnswer, error) {
 		positions, err := l.fetchPositions(ctx, e)
 		return positionAnswer{e, positions}, err
@@ -78,8 +78,8 @@ type positionAnswer struct {
 }
 
 // mergePositions fetches the receipt of every position that another validator does not confirm. After one that
-// current validators refute, the validator's unconfirmed positions do not count. Nor does a position that the ledger may
-// have forgotten, but that is no failure: another validator can deny an old ID that a repeat has renewed.
+// current validators refute, the validator's unconfirmed positions do not count. Nor does a position that the ledger
+// may have forgotten, but that is no failure: another validator can deny an old ID that a repeat has renewed.
 func (l positionLookup) mergePositions(ctx context.Context, answers []positionAnswer) ([]Position, error) {
 	merged := make([]Position, len(l.ids))
 	for _, answer := range answers {

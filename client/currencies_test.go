@@ -50,56 +50,50 @@ func (s *misreportingServer) ListEvidence(
 	return &apiv1.ListEvidenceResponse{Records: []*apiv1.EvidenceRecord{s.evidence}}, nil
 }
 
-func newClientBehindServer(t *testing.T, network *apitest.Network, server *misreportingServer) *client.Client {
-	_, handler := apiv1.NewSettlementServiceHandler(server)
-	config := network.GetClientConfig(0)
-	config.Endpoints, config.DialContext = []string{
-		startMockServer(t, handler),
-		network.Validators[0].GetAddress(),
-	}, nil
-	return apitest.NewClient(t, config)
-}
-
 func TestDecimalsOfAnAddedCurrencyAreVerifiedFromItsFirstBlock(t *testing.T) {
 	t.Parallel()
-	network := apitest.Start(t, apitest.Options{})
-	operation, err := ledgertest.BuildGovernance(
-		network.ChainID,
-		"add",
-		time.Now().UnixMilli(),
-		4,
-		nil,
-		governance.Action{Kind: governance.AddCurrency, Name: "CHF", Value: 2},
-	)
-	require.NoError(t, err)
-	server := &misreportingServer{latest: network.CommitBlock(network.SignBatch(0, operation))}
-	currencies, err := newClientBehindServer(t, network, server).ListCurrencies(t.Context())
-	require.NoError(t, err)
-	require.Equal(
-		t,
-		[]client.Currency{{Code: "EUR", Decimals: 2}, {Code: "JPY"}, {Code: "CHF", Decimals: 2}},
-		currencies,
-	)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{})
+		operation, err := ledgertest.BuildGovernance(
+			network.ChainID,
+			"add",
+			time.Now().UnixMilli(),
+			4,
+			nil,
+			governance.Action{Kind: governance.AddCurrency, Name: "CHF", Value: 2},
+		)
+		require.NoError(t, err)
+		server := &misreportingServer{latest: network.CommitBlock(network.SignBatch(0, operation))}
+		currencies, err := newClientOfFaultyValidator(t, network, server).ListCurrencies(t.Context())
+		require.NoError(t, err)
+		require.Equal(
+			t,
+			[]client.Currency{{Code: "EUR", Decimals: 2}, {Code: "JPY"}, {Code: "CHF", Decimals: 2}},
+			currencies,
+		)
+	})
 }
 
 func TestEvidenceIsAttributedToTheOwnerOfItsKey(t *testing.T) {
 	t.Parallel()
-	network, key := apitest.Start(t, apitest.Options{}), ledgertest.GetConsensusKey("firm-001")
-	signVote := func(blockHash chain.Hash) chain.Vote {
-		ballot := chain.Ballot{Step: chain.StepPrevote, Height: 1, BlockHash: blockHash}
-		return chain.Vote{Ballot: ballot, Validator: 1, Signature: key.Sign(ballot.BuildMessage(network.ChainID))}
-	}
-	evidence := chain.Evidence{Key: key.GetPublicKey(), First: signVote(chain.Hash{1}), Second: signVote(chain.Hash{2})}
-	server := &misreportingServer{
-		latest:   network.CommitBlock(),
-		evidence: &apiv1.EvidenceRecord{Firm: "firm-002", Evidence: codec.Encode(evidence)},
-	}
-	_, handler := apiv1.NewSettlementServiceHandler(server)
-	config := network.GetClientConfig(0)
-	// A slow read would be hedged to a second endpoint, which has no evidence.
-	config.Endpoints, config.DialContext, config.DisableFallback = []string{startMockServer(t, handler)}, nil, true
-	records, err := apitest.NewClient(t, config).ListEvidence(client.WithMinHeight(t.Context(), 1))
-	require.NoError(t, err)
-	require.Len(t, records, 1)
-	require.Equal(t, "firm-001", records[0].Firm)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network, key := apitest.Start(t, apitest.Options{}), ledgertest.GetConsensusKey("firm-001")
+		signVote := func(blockHash chain.Hash) chain.Vote {
+			ballot := chain.Ballot{Step: chain.StepPrevote, Height: 1, BlockHash: blockHash}
+			return chain.Vote{Ballot: ballot, Validator: 1, Signature: key.Sign(ballot.BuildMessage(network.ChainID))}
+		}
+		evidence := chain.Evidence{Key: key.GetPublicKey(), First: signVote(chain.Hash{1}), Second: signVote(chain.Hash{2})}
+		server := &misreportingServer{
+			latest:   network.CommitBlock(),
+			evidence: &apiv1.EvidenceRecord{Firm: "firm-002", Evidence: codec.Encode(evidence)},
+		}
+		config := network.GetClientConfig(0)
+		// A slow read would be hedged to a second endpoint, which has no evidence.
+		config.Endpoints = []string{startMockService(t, server)}
+		config.DialContext = apitest.DialContext
+		records, err := apitest.NewClient(t, config).ListEvidence(client.WithMinHeight(t.Context(), 1))
+		require.NoError(t, err)
+		require.Len(t, records, 1)
+		require.Equal(t, "firm-001", records[0].Firm)
+	})
 }

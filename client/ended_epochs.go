@@ -7,8 +7,9 @@ import (
 )
 
 // confirmEndedEpoch compares a verified commit of an ended epoch before protocol 5, which has no ancestry proof, with
-// the block that two validators have at its height. The keys of that epoch may have been disclosed, and can then certify
-// any block of its time. The certificate alone decides only if no validator returns the block and one has pruned it.
+// the block that two validators have at its height. The keys of that epoch may have been disclosed, and can then
+// certify any block of its time. The certificate alone decides only if no validator returns the block and one has
+// pruned it.
 func confirmEndedEpoch(ctx context.Context, c *Client, commit Commit) error {
 	if !c.config.Verifier.isBeforeMountainRange(commit) || !c.config.Verifier.hasEpochEnded(commit.Header.Height) {
 		return nil
@@ -22,12 +23,12 @@ func compareWithValidators(ctx context.Context, c *Client, commit Commit) error 
 	height := commit.Header.Height
 	ctx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
-	round := readRound[Commit]{client: c, needsWitness: true}
-	commits, failures := round.run(ctx, func(ctx context.Context, e *endpoint) (Commit, error) {
+	round := readRound[Commit]{client: c, needsConfirmation: true}
+	commits, err := round.repeat(ctx, func(ctx context.Context, e *endpoint) (Commit, error) {
 		return fetchBlock(ctx, e, blockQuery{height: height, isHeaderOnly: true}, c.answers.acceptBlockCommit)
 	})
-	if len(commits) == 0 && (ctx.Err() != nil || !errors.Is(errors.Join(failures...), ErrPruned)) {
-		return fmt.Errorf("confirm block %d: %w", height, joinFailures(failures))
+	if err != nil && (ctx.Err() != nil || !errors.Is(err, ErrPruned)) {
+		return fmt.Errorf("confirm block %d: %w", height, err)
 	}
 	for _, other := range commits {
 		if other.Certificate.BlockHash != commit.Certificate.BlockHash {

@@ -3,9 +3,8 @@ package client_test
 import (
 	"context"
 	"errors"
-	"net/http"
 	"slices"
-	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,41 +21,28 @@ import (
 // gapServer serves commits by requested height, where 0 is the latest, and refuses every other height with refusalCode.
 type gapServer struct {
 	apiv1.UnimplementedSettlementServiceHandler
-	commits     map[uint64]chain.Commit
-	refusalCode apiv1.RefusalCode
-	mutex       sync.Mutex
-	// refusalCounts is indexed by the client's address.
-	refusalCounts map[string]int
+	commits      map[uint64]chain.Commit
+	refusalCode  apiv1.RefusalCode
+	refusalCount atomic.Int64
 }
 
-// countRefusals returns the highest count of one connection, since a slow read is repeated on the spare connection.
-func (s *gapServer) countRefusals() (maxCount int) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for _, count := range s.refusalCounts {
-		maxCount = max(maxCount, count)
-	}
-	return maxCount
-}
-
-func (s *gapServer) GetBlock(ctx context.Context, request *apiv1.GetBlockRequest) (*apiv1.GetBlockResponse, error) {
+func (s *gapServer) GetBlock(_ context.Context, request *apiv1.GetBlockRequest) (*apiv1.GetBlockResponse, error) {
 	if commit, exists := s.commits[request.GetHeight()]; exists {
 		return &apiv1.GetBlockResponse{Block: &apiv1.Block{Height: commit.Header.Height, Commit: codec.Encode(commit)}}, nil
 	}
-	call, _ := connect.CallInfoForHandlerContext(ctx)
-	s.mutex.Lock()
-	s.refusalCounts[call.Peer().Addr]++
-	s.mutex.Unlock()
-	detail, err := connect.NewErrorDetail(&apiv1.Refusal{Code: s.refusalCode})
+	s.refusalCount.Add(1)
+	return nil, buildRefusal(s.refusalCode)
+}
+
+func buildRefusal(code apiv1.RefusalCode) error {
+	isRetryable := code == apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED
+	detail, err := connect.NewErrorDetail(&apiv1.Refusal{Code: code, Retryable: isRetryable})
 	if err != nil {
-		return nil, err
+		return err
 	}
-	refusal := connect.NewError(connect.CodeOutOfRange, errors.New("pruned"))
-	if s.refusalCode == apiv1.RefusalCode_REFUSAL_CODE_INTERNAL {
-		refusal = connect.NewError(connect.CodeInternal, errors.New("damaged"))
-	}
+	refusal := connect.NewError(connect.CodeUnknown, errors.New(code.String()))
 	refusal.AddDetail(detail)
-	return nil, refusal
+	return refusal
 }
 
 func (*gapServer) ListEpochChanges(
@@ -134,35 +120,34 @@ func (g *gapChain) startServer(
 		require.NoError(t, config.Verifier.AddEpochChange(chain.EpochChange{Commit: commit, Epoch: epoch}))
 	}
 	require.NoError(t, config.Verifier.VerifyCommit(latest))
-	server := &gapServer{
-		commits: map[uint64]chain.Commit{0: latest}, refusalCode: refusalCode, refusalCounts: map[string]int{},
-	}
+	server := &gapServer{commits: map[uint64]chain.Commit{0: latest}, refusalCode: refusalCode}
 	for _, commit := range commits {
 		server.commits[commit.Header.Height] = commit
 	}
-	_, handler := apiv1.NewSettlementServiceHandler(server)
-	config.Endpoints = []string{startMockServer(t, handler)}
-	config.DialContext = nil
+	config.Endpoints = []string{startMockService(t, server)}
+	config.DialContext = apitest.DialContext
 	config.DisableFallback = true
 	return server, apitest.NewClient(t, config)
 }
 
 func TestMissingEpochStartHidesNoEarlierBlock(t *testing.T) {
 	t.Parallel()
-	g := newGapChain(t, 1)
-	// Only retired keys have signed the first commit, and the last one is later than the change.
-	commits := []chain.Commit{g.signCommit(5, 0), g.signCommit(gapChangeHeight, 0), g.signCommit(gapStartHeight-1, 0)}
-	for _, refusalCode := range []apiv1.RefusalCode{
-		apiv1.RefusalCode_REFUSAL_CODE_PRUNED, apiv1.RefusalCode_REFUSAL_CODE_INTERNAL,
-	} {
-		server, c := g.startServer(t, refusalCode, 0, commits...)
-		for _, expected := range commits {
-			commit, err := c.GetCommit(t.Context(), expected.Header.Height)
-			require.NoError(t, err, refusalCode)
-			require.Equal(t, expected.Header.ComputeHash(), commit.Header.ComputeHash())
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		g := newGapChain(t, 1)
+		// Only retired keys have signed the first commit, and the last one is later than the change.
+		commits := []chain.Commit{g.signCommit(5, 0), g.signCommit(gapChangeHeight, 0), g.signCommit(gapStartHeight-1, 0)}
+		for _, refusalCode := range []apiv1.RefusalCode{
+			apiv1.RefusalCode_REFUSAL_CODE_PRUNED, apiv1.RefusalCode_REFUSAL_CODE_INTERNAL,
+		} {
+			server, c := g.startServer(t, refusalCode, 0, commits...)
+			for _, expected := range commits {
+				commit, err := c.GetCommit(t.Context(), expected.Header.Height)
+				require.NoError(t, err, refusalCode)
+				require.Equal(t, expected.Header.ComputeHash(), commit.Header.ComputeHash())
+			}
+			require.EqualValues(t, 1, server.refusalCount.Load())
 		}
-		require.Equal(t, 1, server.countRefusals())
-	}
+	})
 }
 
 func TestMissingEpochStartAllowsNoBlockAfterTheEndOfItsEpoch(t *testing.T) {
@@ -177,8 +162,7 @@ func TestMissingEpochStartAllowsNoBlockAfterTheEndOfItsEpoch(t *testing.T) {
 		"change with a forged time":            {4, gapEpochLength + 5, 2 * time.Hour},
 		"forged with one faulty validator key": {2, gapEpochLength + 5, 2 * time.Hour},
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		apitest.RunSubtest(t, name, func(t *testing.T) {
 			g := newGapChain(t, testCase.replacedCount)
 			forged := g.signCommit(testCase.forgedHeight, time.Hour)
 			_, c := g.startServer(t, apiv1.RefusalCode_REFUSAL_CODE_PRUNED, testCase.changeOffset, forged)
@@ -187,8 +171,7 @@ func TestMissingEpochStartAllowsNoBlockAfterTheEndOfItsEpoch(t *testing.T) {
 			require.NotErrorIs(t, err, client.ErrPruned)
 		})
 	}
-	t.Run("1 ms after the change, with and without a cached refusal", func(t *testing.T) {
-		t.Parallel()
+	apitest.RunSubtest(t, "1 ms after the change, with and without a cached refusal", func(t *testing.T) {
 		g := newGapChain(t, 1)
 		// Only retired keys sign both blocks. Block 5 has the time of the change, and block 6 is 1 ms later.
 		const offset = (gapChangeHeight - 5) * time.Millisecond
@@ -199,10 +182,10 @@ func TestMissingEpochStartAllowsNoBlockAfterTheEndOfItsEpoch(t *testing.T) {
 		require.ErrorContains(t, err, "too few current keys")
 		_, err = c.GetCommit(t.Context(), 5)
 		require.NoError(t, err)
-		refusalCount := server.countRefusals()
+		refusalCount := server.refusalCount.Load()
 		_, err = c.GetCommit(t.Context(), 5)
 		require.NoError(t, err)
-		require.Equal(t, refusalCount, server.countRefusals(), "the refusal of gapStartHeight must be cached")
+		require.Equal(t, refusalCount, server.refusalCount.Load(), "the refusal of gapStartHeight must be cached")
 		_, err = c.GetCommit(t.Context(), 6)
 		require.ErrorContains(t, err, "too few current keys")
 		require.NotErrorIs(t, err, client.ErrPruned)
@@ -212,31 +195,72 @@ func TestMissingEpochStartAllowsNoBlockAfterTheEndOfItsEpoch(t *testing.T) {
 // Without an ancestry proof, a forger could give the same evidence as the archive.
 func TestBlockOfProtocol4IsRefusedIfNoCurrentKeyBoundsItsTime(t *testing.T) {
 	t.Parallel()
-	g := newGapChain(t, 2)
-	_, c := g.startServer(t, apiv1.RefusalCode_REFUSAL_CODE_PRUNED, 0, g.signCommit(5, 0))
-	_, err := c.GetCommit(t.Context(), 5)
-	require.ErrorContains(t, err, "too few current keys")
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		g := newGapChain(t, 2)
+		_, c := g.startServer(t, apiv1.RefusalCode_REFUSAL_CODE_PRUNED, 0, g.signCommit(5, 0))
+		_, err := c.GetCommit(t.Context(), 5)
+		require.ErrorContains(t, err, "too few current keys")
+	})
 }
 
 func TestFailedConfirmationAcceptsNoReceiptOfAnEndedEpochOfProtocol4(t *testing.T) {
 	t.Parallel()
-	network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
-	operation := apitest.NewTransfer(0, 1)
-	server := &blockFailingServer{
-		failingHeight: network.CommitBlock(network.SignBatch(0, operation)).Header.Height,
-		source:        apiv1.NewSettlementServiceClient(http.DefaultClient, "http://"+network.Validators[0].GetAddress()),
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
+		operation := apitest.NewTransfer(0, 1)
+		server := &blockFailingServer{
+			failingHeight: network.CommitBlock(network.SignBatch(0, operation)).Header.Height,
+			source:        newServiceClient(t, network.Validators[0].GetAddress()),
+		}
+		retireGenesisKeys(t, network)
+		config := getConfigWithEndpoints(network, startMockService(t, server))
+		c := apitest.NewClient(t, config)
+		_, err := c.GetCommit(client.WithMinHeight(t.Context(), 1), 0)
+		require.NoError(t, err)
+		_, err = c.GetOperationStatus(t.Context(), client.LookupKey{Signer: payerFirm, ID: operation.ID})
+		require.ErrorContains(t, err, "confirm block")
+	})
+}
+
+// A faulty validator can give a forged receipt, and then claim to have pruned its block.
+func TestPrunedBlockConfirmsNoReceiptWhileAnotherValidatorIsOverloaded(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
+		forged := network.CommitBlock(network.SignBatch(0, apitest.NewTransfer(0, 1))).BuildReceipt(0)
+		header := *forged.Commit.Header
+		header.TimeMs++
+		epoch := network.GetClientConfig(0).Verifier.GetLatestEpoch()
+		forged.Commit = chain.Commit{Header: &header, Certificate: network.CertifyHeader(&header, epoch)}
+		network.CommitBlock()
+		startRefuser := func(index int, code apiv1.RefusalCode, duration time.Duration) string {
+			return startMockService(t, &blockRefusingServer{
+				blockFailingServer{source: newServiceClient(t, network.Validators[index].GetAddress())},
+				header.Height, code, time.Now().Add(duration),
+			})
+		}
+		c := newClientOf(t, network, startRefuser(0, apiv1.RefusalCode_REFUSAL_CODE_PRUNED, time.Hour),
+			startRefuser(1, apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED, 5*time.Second))
+		_, err := client.ConfirmReceipt(t.Context(), c, forged)
+		require.ErrorContains(t, err, "two blocks at height 2")
+	})
+}
+
+// blockRefusingServer refuses the block at refusedHeight with refusalCode until recoversAt.
+type blockRefusingServer struct {
+	blockFailingServer
+	refusedHeight uint64
+	refusalCode   apiv1.RefusalCode
+	recoversAt    time.Time
+}
+
+func (s *blockRefusingServer) GetBlock(
+	ctx context.Context, request *apiv1.GetBlockRequest,
+) (*apiv1.GetBlockResponse, error) {
+	if request.GetHeight() == s.refusedHeight && time.Now().Before(s.recoversAt) {
+		return nil, buildRefusal(s.refusalCode)
 	}
-	retireGenesisKeys(t, network)
-	config := network.GetClientConfig(0)
-	_, handler := apiv1.NewSettlementServiceHandler(server)
-	config.Endpoints = []string{startMockServer(t, handler)}
-	config.DialContext = nil
-	config.DisableFallback = true
-	c := apitest.NewClient(t, config)
-	_, err := c.GetCommit(client.WithMinHeight(t.Context(), 1), 0)
-	require.NoError(t, err)
-	_, err = c.GetOperationStatus(t.Context(), client.LookupKey{Signer: payerFirm, ID: operation.ID})
-	require.ErrorContains(t, err, "confirm block")
+	return s.source.GetBlock(ctx, request)
 }
 
 // blockFailingServer forwards reads to source, and answers one of block failingHeight with a timeout.
@@ -246,7 +270,9 @@ type blockFailingServer struct {
 	failingHeight uint64
 }
 
-func (s *blockFailingServer) GetBlock(ctx context.Context, request *apiv1.GetBlockRequest) (*apiv1.GetBlockResponse, error) {
+func (s *blockFailingServer) GetBlock(
+	ctx context.Context, request *apiv1.GetBlockRequest,
+) (*apiv1.GetBlockResponse, error) {
 	if request.GetHeight() == s.failingHeight {
 		return nil, connect.NewError(connect.CodeDeadlineExceeded, context.DeadlineExceeded)
 	}

@@ -44,11 +44,8 @@ type endpoint struct {
 	answerCount atomic.Int64
 	// idleStream is the endpoint of an ended block stream to its URL, or nil.
 	idleStream atomic.Pointer[endpoint]
-	// unresponsiveAt is when it last left a round without its witness.
+	// unresponsiveAt is when it last left a round without its second answer.
 	unresponsiveAt atomic.Pointer[time.Time]
-	// serverKey is that of its last TLS handshake, or nil. serverName is what a plaintext server calls itself, or nil.
-	serverKey  atomic.Pointer[PublicKey]
-	serverName atomic.Pointer[string]
 	// failedStartHeight is the last StartHeight of an epoch whose block it has failed to serve, or 0.
 	failedStartHeight atomic.Uint64
 }
@@ -117,7 +114,8 @@ func (s *endpointSet) reconnect(e *endpoint) {
 	}
 }
 
-// findSpare returns an endpoint with the first configured URL that is not among asked, or nil if the pool admits no new one.
+// findSpare returns an endpoint with the first configured URL that is not among asked, or nil if the pool admits no new
+// one.
 func (s *endpointSet) findSpare(asked []*endpoint) *endpoint {
 	url := s.configuredURLs[0]
 	s.mutex.Lock()
@@ -207,8 +205,8 @@ func (s *endpointSet) parseAddress(address string) (url string, err error) {
 // newEndpoint takes a result of parseAddress. It connects at its first call.
 func (s *endpointSet) newEndpoint(url string, pingInterval time.Duration) *endpoint {
 	e := &endpoint{url: url, set: s, pingInterval: pingInterval}
-	if strings.HasPrefix(url, "http://") {
-		e.getService = s.deferService(e, nil, nil)
+	if e.isPlaintext() {
+		e.getService = s.deferService(e, nil)
 	} else {
 		e.getService = s.deferPinnedService(e)
 	}
@@ -219,18 +217,18 @@ func (s *endpointSet) newEndpoint(url string, pingInterval time.Duration) *endpo
 // has retired, it returns a new service, which has to pass a new handshake.
 func (s *endpointSet) deferPinnedService(e *endpoint) func() apiv1.SettlementServiceClient {
 	// Epoch changes prove themselves, so they can come from a server whose key is not yet trusted.
-	getUnpinned := s.deferService(e, s.tlsConfig, func(context.Context, tls.ConnectionState) error { return nil })
+	getUnpinned := s.deferService(e, s.tlsConfig)
 	var pinnedKey atomic.Pointer[PublicKey]
-	checkPeer := func(ctx context.Context, state tls.ConnectionState) error {
+	checkPeer := func(ctx context.Context, state tls.ConnectionState) (*serverIdentity, error) {
 		key, err := credential.ReadServerKey(state)
 		if err == nil {
 			err = s.checkValidatorKey(ctx, key, getUnpinned())
 		}
-		if err == nil {
-			pinnedKey.Store(&key)
-			e.serverKey.Store(&key)
+		if err != nil {
+			return nil, err
 		}
-		return err
+		pinnedKey.Store(&key)
+		return identifyKey(s.client, key), nil
 	}
 	var mutex sync.Mutex
 	var service apiv1.SettlementServiceClient
@@ -239,7 +237,6 @@ func (s *endpointSet) deferPinnedService(e *endpoint) func() apiv1.SettlementSer
 		defer mutex.Unlock()
 		if key := pinnedKey.Load(); service == nil || key != nil && !s.isTrustedKey(*key) {
 			pinnedKey.Store(nil)
-			e.serverKey.CompareAndSwap(key, nil)
 			service = s.newService(e, s.tlsConfig, checkPeer)
 		}
 		return service
@@ -251,11 +248,9 @@ func (s *endpointSet) isTrustedKey(key PublicKey) bool {
 	return slices.Contains(c.config.ObserverKeys, key) || c.config.Verifier.isValidatorKey(key, c.GetVerifiedHeight())
 }
 
-// deferService returns a function that calls newService once.
-func (s *endpointSet) deferService(
-	e *endpoint, tlsConfig *tls.Config, checkPeer func(context.Context, tls.ConnectionState) error,
-) func() apiv1.SettlementServiceClient {
-	return sync.OnceValue(func() apiv1.SettlementServiceClient { return s.newService(e, tlsConfig, checkPeer) })
+// deferService returns a function that calls newService once, for any server key.
+func (s *endpointSet) deferService(e *endpoint, tlsConfig *tls.Config) func() apiv1.SettlementServiceClient {
+	return sync.OnceValue(func() apiv1.SettlementServiceClient { return s.newService(e, tlsConfig, nil) })
 }
 
 // checkValidatorKey accepts a server that holds a consensus key or one of Config.ObserverKeys. An unknown key may
@@ -285,14 +280,18 @@ func (s *endpointSet) checkValidatorKey(
 		key, c.config.Verifier.chainID)
 }
 
-// newService returns an HTTP/2 client for e: plaintext if tlsConfig is nil.
+// newService returns an HTTP/2 client for e: plaintext if tlsConfig is nil. A nil checkPeer accepts any server key.
 func (s *endpointSet) newService(
 	e *endpoint,
 	tlsConfig *tls.Config,
-	checkPeer func(context.Context, tls.ConnectionState) error,
+	checkPeer func(context.Context, tls.ConnectionState) (*serverIdentity, error),
 ) apiv1.SettlementServiceClient {
 	dial := func(ctx context.Context, network, address string) (net.Conn, error) {
-		return e.connections.dial(ctx, s.client, network, address)
+		connection, err := e.connections.dial(ctx, s.client, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return connection, nil
 	}
 	transport := &http.Transport{
 		Protocols: new(http.Protocols), DisableCompression: true, IdleConnTimeout: time.Minute,
@@ -304,7 +303,7 @@ func (s *endpointSet) newService(
 	transport.DialTLSContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 		defer cancel()
-		connection, err := dial(ctx, network, address)
+		connection, err := e.connections.dial(ctx, s.client, network, address)
 		if err != nil {
 			return nil, err
 		}
@@ -312,8 +311,10 @@ func (s *endpointSet) newService(
 		if err = tlsConnection.HandshakeContext(ctx); err == nil &&
 			tlsConnection.ConnectionState().NegotiatedProtocol != "h2" {
 			err = errNoHTTP2
-		} else if err == nil {
-			err = checkPeer(ctx, tlsConnection.ConnectionState())
+		} else if err == nil && checkPeer != nil {
+			var identity *serverIdentity
+			identity, err = checkPeer(ctx, tlsConnection.ConnectionState())
+			connection.setIdentity(identity)
 		}
 		if err != nil {
 			connection.Close()

@@ -12,6 +12,7 @@ import (
 )
 
 func TestCursorsParseAndOrder(t *testing.T) {
+	t.Parallel()
 	var earlier []client.Cursor
 	for _, text := range []string{
 		"0", "9-0-debit", "9-0-credit", "9-2-debit", "9-3.2-credit", "9-3.10-debit", "9-10-debit", "9", "10-0-debit",
@@ -33,6 +34,7 @@ func TestCursorsParseAndOrder(t *testing.T) {
 }
 
 func TestEntriesOfPaymentOperations(t *testing.T) {
+	t.Parallel()
 	keyring, err := encryption.NewKeyring(chain.Hash{}, chain.GeneratePrivateKey())
 	require.NoError(t, err)
 	requireBuilt := func(operation chain.Operation, err error) chain.Operation {

@@ -48,31 +48,27 @@ func newClientOfFaultyValidator(
 	network *apitest.Network,
 	server apiv1.SettlementServiceHandler,
 ) *client.Client {
-	_, handler := apiv1.NewSettlementServiceHandler(server)
-	config := network.GetClientConfig(0)
-	config.Endpoints, config.DialContext = []string{
-		startMockServer(t, handler),
-		network.Validators[0].GetAddress(),
-	}, nil
-	return apitest.NewClient(t, config)
+	return newClientOf(t, network, startMockService(t, server), network.Validators[0].GetAddress())
 }
 
 func TestRepeatedRefusalsOfOneValidatorDoNotEndASubmission(t *testing.T) {
 	t.Parallel()
-	network := apitest.Start(t, apitest.Options{})
-	network.CommitContinuously(blockInterval)
-	network.Validators[0].IsNotReady.Store(true)
-	var refusalCount atomic.Int64
-	server := &scriptedServer{heightSource: network.Validators[0]}
-	server.buildResponse = func(batch *chain.Batch) *apiv1.SubmitStreamResponse {
-		if refusalCount.Add(1) == 4 {
-			network.Validators[0].IsNotReady.Store(false)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{})
+		network.CommitContinuously(blockInterval)
+		network.Validators[0].IsNotReady.Store(true)
+		var refusalCount atomic.Int64
+		server := &scriptedServer{heightSource: network.Validators[0]}
+		server.buildResponse = func(batch *chain.Batch) *apiv1.SubmitStreamResponse {
+			if refusalCount.Add(1) == 4 {
+				network.Validators[0].IsNotReady.Store(false)
+			}
+			refusal := &apiv1.Refusal{Code: apiv1.RefusalCode_REFUSAL_CODE_BAD_SIGNATURE, Message: "invalid signature"}
+			return &apiv1.SubmitStreamResponse{Refusals: []*apiv1.BatchRefusal{{BatchId: batch.ID[:], Refusal: refusal}}}
 		}
-		refusal := &apiv1.Refusal{Code: apiv1.RefusalCode_REFUSAL_CODE_BAD_SIGNATURE, Message: "invalid signature"}
-		return &apiv1.SubmitStreamResponse{Refusals: []*apiv1.BatchRefusal{{BatchId: batch.ID[:], Refusal: refusal}}}
-	}
-	c := newClientOfFaultyValidator(t, network, server)
-	requireSettled(t, startSubmission(t, c, apitest.NewTransfer(0, 1)))
+		c := newClientOfFaultyValidator(t, network, server)
+		requireSettled(t, startSubmission(t, c, apitest.NewTransfer(0, 1)))
+	})
 }
 
 func runCase(ctx context.Context, t *testing.T, c *client.Client, faulty *faultyvalidator.Case) error {
@@ -114,19 +110,20 @@ func runCase(ctx context.Context, t *testing.T, c *client.Client, faulty *faulty
 
 func TestNewClientRefusesTheAnswerOfAnEndedEpochToANewOperation(t *testing.T) {
 	t.Parallel()
-	faulty := faultyvalidator.Start(t, "ended epoch rewrites its last block with a recent time")
-	c := apitest.NewClient(t, faulty.GetClientConfig(faulty.FaultyEndpoint, faulty.HonestEndpoint))
-	// The forged time is below that of every block that this client will have verified.
-	_, err := c.GetCommit(t.Context(), 0)
-	require.NoError(t, err)
-	requireSettled(t, startSubmission(t, c, faulty.GetOperation()))
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		faulty := faultyvalidator.Start(t, "ended epoch rewrites its last block with a recent time")
+		c := apitest.NewClient(t, faulty.GetClientConfig(faulty.FaultyEndpoint, faulty.HonestEndpoint))
+		// The forged time is below that of every block that this client will have verified.
+		_, err := c.GetCommit(t.Context(), 0)
+		require.NoError(t, err)
+		requireSettled(t, startSubmission(t, c, faulty.GetOperation()))
+	})
 }
 
 func TestSharedFaultyValidatorCases(t *testing.T) {
 	t.Parallel()
 	for _, name := range faultyvalidator.ListNames() {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		apitest.RunSubtest(t, name, func(t *testing.T) {
 			faulty := faultyvalidator.Start(t, name)
 			// The deadline only ends a wait that must not succeed.
 			ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)

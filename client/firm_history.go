@@ -33,9 +33,9 @@ type BlockRange struct {
 }
 
 // ReadBlocks is Client.ReadBlocks, except that it takes pruned blocks from the history that the firm's own validator,
-// or a participant's sponsor, keeps. There it may skip blocks that do not concern the firm, and the operations and results that do not are zero
-// values. Each operation is verified, but nothing proves that none is missing, so no other server is trusted with
-// this. At a gap in that history it fails with ErrPruned.
+// or a participant's sponsor, keeps. There it may skip blocks that do not concern the firm, and the operations and
+// results that do not are zero values. Each operation is verified, but nothing proves that none is missing, so no other
+// server is trusted with this. At a gap in that history it fails with ErrPruned.
 func (r FirmReader) ReadBlocks(ctx context.Context, query BlockRange, onBlock func(*CommittedBlock) error) error {
 	query.FromHeight = max(query.FromHeight, 1)
 	var deliverErr error
@@ -69,10 +69,12 @@ func (r FirmReader) FindHistoryCommit(ctx context.Context, height uint64) (Commi
 	return segment.Excerpts[slices.IndexFunc(segment.Excerpts, isFromHeight)].Commit, nil
 }
 
-// findHistoryKeeper returns the firm whose validator keeps the history of r.Firm: the sponsor, if that is a participant.
+// findHistoryKeeper returns the firm whose validator keeps the history of r.Firm: the sponsor, if that is a
+// participant.
 func (r FirmReader) findHistoryKeeper(ctx context.Context) (string, error) {
 	verifier := r.Client.config.Verifier
-	if _, isFirm := verifier.GetLatestEpoch().FindValidator(r.Firm); isFirm || !verifier.GetActiveProtocol().HasSchemeControls {
+	_, isFirm := verifier.GetLatestEpoch().FindValidator(r.Firm)
+	if isFirm || !verifier.GetActiveProtocol().HasSchemeControls {
 		return r.Firm, nil
 	}
 	sponsor, err := SchemeReader{r.Client}.GetSponsor(WithMaxStaleness(ctx, r.Client.config.MaxBlockAge), r.Firm)

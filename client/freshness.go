@@ -21,8 +21,8 @@ const defaultMaxBlockAge = 10 * time.Second
 const (
 	// barrierHedgeDelay exceeds the time of a read barrier between continents.
 	barrierHedgeDelay = 500 * time.Millisecond
-	// epochTrustPeriod is how long after a height check one validator's freshness proof suffices. Later the verifier may
-	// lack an epoch change, and the retired keys that it trusts could sign a false proof.
+	// epochTrustPeriod is how long after a height check one validator's freshness proof suffices. Later the verifier
+	// may lack an epoch change, and the retired keys that it trusts could sign a false proof.
 	epochTrustPeriod = 10 * time.Minute
 	// A check begins once the one before has ended or has run for checkSpacing, the time between two read barriers of
 	// 120 validators.
@@ -47,7 +47,9 @@ type heightCheck struct {
 }
 
 // joinCheck returns a check that has begun after calledAt. If isOwn, the caller runs it, and then calls endCheck.
-func (f *freshnessCheck) joinCheck(ctx context.Context, calledAt time.Time) (check *heightCheck, isOwn bool, err error) {
+func (f *freshnessCheck) joinCheck(
+	ctx context.Context, calledAt time.Time,
+) (check *heightCheck, isOwn bool, err error) {
 	if err := f.turn.Acquire(ctx, 1); err != nil {
 		return nil, false, err
 	}
@@ -136,7 +138,7 @@ func checkHeight(ctx context.Context, c *Client, startedAt time.Time) error {
 		isProven bool
 	}
 	round := readRound[tip]{
-		client: c, needsWitness: !c.config.Verifier.trustsSingleProof(), firstHedgeDelay: barrierHedgeDelay,
+		client: c, needsConfirmation: !c.config.Verifier.trustsSingleProof(), firstHedgeDelay: barrierHedgeDelay,
 	}
 	tips, err := round.repeat(ctx, func(ctx context.Context, e *endpoint) (tip, error) {
 		height, isProven, err := fetchCurrentHeight(ctx, c, e)
@@ -184,7 +186,7 @@ func reachRequestedBound(ctx context.Context, c *Client) (bool, error) {
 	if isRecent && c.GetVerifiedHeight() >= minHeight {
 		return true, nil
 	}
-	round := readRound[Commit]{client: c, needsWitness: !c.config.Verifier.trustsSingleProof()}
+	round := readRound[Commit]{client: c, needsConfirmation: !c.config.Verifier.trustsSingleProof()}
 	commits, err := round.repeat(ctx, func(ctx context.Context, e *endpoint) (Commit, error) {
 		query := blockQuery{minHeight: max(minHeight, 1), isHeaderOnly: true}
 		return fetchBlock(ctx, e, query, c.answers.acceptBlockCommit)

@@ -22,7 +22,8 @@ func (c bodyCapture) Do(request *http.Request) (*http.Response, error) {
 
 func TestRequestsOfOneGroupAreReadTogether(t *testing.T) {
 	group, bodies := new(writeGroup), make(bodyCapture)
-	service := apiv1.NewSettlementServiceClient(bodies, "http://localhost", connect.WithAcceptCompression("gzip", nil, nil))
+	service := apiv1.NewSettlementServiceClient(bodies, "http://localhost",
+		connect.WithAcceptCompression("gzip", nil, nil))
 	stream, err := service.SubmitStream(withWriteGroup(t.Context(), group))
 	require.NoError(t, err)
 	body, buffer := <-bodies, make([]byte, 1000)

@@ -22,8 +22,9 @@ func newForeignGroup(t *testing.T) client.Operation {
 }
 
 func TestGroupOfAnotherFirmIsNotTheStatusOfAnOwnOperation(t *testing.T) {
+	t.Parallel()
 	for _, version := range []uint32{chain.ProtocolV3, chain.ProtocolV4, chain.ProtocolV5} {
-		t.Run(fmt.Sprint("protocol ", version), func(t *testing.T) {
+		apitest.RunSubtest(t, fmt.Sprint("protocol ", version), func(t *testing.T) {
 			p := startHoldParties(t, version)
 			group, err := p.payee.Approve(payerFirm, newForeignGroup(t))
 			require.NoError(t, err)
@@ -41,19 +42,22 @@ func TestGroupOfAnotherFirmIsNotTheStatusOfAnOwnOperation(t *testing.T) {
 }
 
 func TestCancelInConflictWithAGroupHasCancelledTheOwnID(t *testing.T) {
-	p := startHoldParties(t, chain.ProtocolV4)
-	group := newForeignGroup(t)
-	group.ID = "trade-17"
-	group, err := p.payee.Approve(payerFirm, group)
-	require.NoError(t, err)
-	p.settle(p.payer, group)
-	receipt, err := p.payee.Cancel(t.Context(), group.ID, group.CreatedAtMs-1)
-	require.NoError(t, err)
-	require.Equal(t, client.OutcomeConflict, receipt.Result.Outcome)
-	state, err := p.payee.GetPaymentState(t.Context(), client.LookupKey{Signer: payeeFirm, ID: group.ID})
-	require.NoError(t, err)
-	require.Equal(t, client.PaymentCancelled, state.Status)
-	require.Equal(t, client.Position{Height: receipt.Commit.Header.Height}, state.Receipt.GetPosition())
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		p := startHoldParties(t, chain.ProtocolV4)
+		group := newForeignGroup(t)
+		group.ID = "trade-17"
+		group, err := p.payee.Approve(payerFirm, group)
+		require.NoError(t, err)
+		p.settle(p.payer, group)
+		receipt, err := p.payee.Cancel(t.Context(), group.ID, group.CreatedAtMs-1)
+		require.NoError(t, err)
+		require.Equal(t, client.OutcomeConflict, receipt.Result.Outcome)
+		state, err := p.payee.GetPaymentState(t.Context(), client.LookupKey{Signer: payeeFirm, ID: group.ID})
+		require.NoError(t, err)
+		require.Equal(t, client.PaymentCancelled, state.Status)
+		require.Equal(t, client.Position{Height: receipt.Commit.Header.Height}, state.Receipt.GetPosition())
+	})
 }
 
 // scheduleGroup returns a group for payerFirm to submit after lead, in which payeeFirm pays or only receives.
@@ -73,8 +77,9 @@ func (p holdParties) scheduleGroup(lead time.Duration, isPayer bool) client.Oper
 }
 
 func TestWithdrawStopsAGroupThatIsDatedAhead(t *testing.T) {
+	t.Parallel()
 	for _, isPayer := range []bool{false, true} {
-		t.Run(fmt.Sprint("isPayer ", isPayer), func(t *testing.T) {
+		apitest.RunSubtest(t, fmt.Sprint("isPayer ", isPayer), func(t *testing.T) {
 			const lead = 6 * dayDuration
 			p := startHoldParties(t, chain.ProtocolV5)
 			group := p.scheduleGroup(lead, isPayer)
@@ -92,30 +97,33 @@ func TestWithdrawStopsAGroupThatIsDatedAhead(t *testing.T) {
 }
 
 func TestCancelAndWithdrawEachReportTheirOwnTarget(t *testing.T) {
-	p := startHoldParties(t, chain.ProtocolV5)
-	own := client.NewHold(payeeFirm+"/account-0", payerFirm+"/account-0", 10, "EUR", time.Hour)
-	own.ID = "trade-17"
-	p.settle(p.payee, own)
-	var groups [2]client.Operation
-	for index := range groups {
-		group := newForeignGroup(t)
-		group.ID = own.ID
-		var err error
-		groups[index], err = p.payee.Approve(payerFirm, group)
-		require.NoError(t, err)
-	}
-	p.settle(p.payer, groups[0])
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		p := startHoldParties(t, chain.ProtocolV5)
+		own := client.NewHold(payeeFirm+"/account-0", payerFirm+"/account-0", 10, "EUR", time.Hour)
+		own.ID = "trade-17"
+		p.settle(p.payee, own)
+		var groups [2]client.Operation
+		for index := range groups {
+			group := newForeignGroup(t)
+			group.ID = own.ID
+			var err error
+			groups[index], err = p.payee.Approve(payerFirm, group)
+			require.NoError(t, err)
+		}
+		p.settle(p.payer, groups[0])
 
-	cancel, err := p.payee.Cancel(t.Context(), own.ID, groups[0].CreatedAtMs)
-	require.NoError(t, err)
-	require.Equal(t, client.OutcomeHoldOpened, cancel.Result.Outcome)
-	paid, err := p.payee.Withdraw(t.Context(), payerFirm, groups[0])
-	require.NoError(t, err)
-	require.Equal(t, client.OutcomeSettled, paid.Result.Outcome)
-	original, err := p.payee.FetchOriginal(t.Context(), paid)
-	require.NoError(t, err)
-	require.Equal(t, groups[0].GetContent(), original.Operation.GetContent())
-	unpaid, err := p.payee.Withdraw(t.Context(), payerFirm, groups[1])
-	require.NoError(t, err)
-	require.Equal(t, client.OutcomeCancelled, unpaid.Result.Outcome)
+		cancel, err := p.payee.Cancel(t.Context(), own.ID, groups[0].CreatedAtMs)
+		require.NoError(t, err)
+		require.Equal(t, client.OutcomeHoldOpened, cancel.Result.Outcome)
+		paid, err := p.payee.Withdraw(t.Context(), payerFirm, groups[0])
+		require.NoError(t, err)
+		require.Equal(t, client.OutcomeSettled, paid.Result.Outcome)
+		original, err := p.payee.FetchOriginal(t.Context(), paid)
+		require.NoError(t, err)
+		require.Equal(t, groups[0].GetContent(), original.Operation.GetContent())
+		unpaid, err := p.payee.Withdraw(t.Context(), payerFirm, groups[1])
+		require.NoError(t, err)
+		require.Equal(t, client.OutcomeCancelled, unpaid.Result.Outcome)
+	})
 }

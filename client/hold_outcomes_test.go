@@ -5,7 +5,9 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -23,8 +25,9 @@ import (
 )
 
 func TestNoReceiptOfAHoldSaysSettled(t *testing.T) {
+	t.Parallel()
 	for _, version := range []uint32{chain.ProtocolV4, chain.ProtocolV5} {
-		t.Run(fmt.Sprint("protocol ", version), func(t *testing.T) {
+		apitest.RunSubtest(t, fmt.Sprint("protocol ", version), func(t *testing.T) {
 			p := startHoldParties(t, version)
 			hold := p.openHold("rejected", time.Hour)
 			p.answer(client.NewReject(hold))
@@ -52,15 +55,18 @@ func TestNoReceiptOfAHoldSaysSettled(t *testing.T) {
 }
 
 func TestHoldItsRepeatAndItsCancelNeedNoRead(t *testing.T) {
-	network := startCommittingNetwork(t, apitest.Options{})
-	c, readCount := newReadCountingClient(t, network, 0)
-	hold := client.NewHold(payerFirm+"/account-0", payeeFirm+"/account-0", 1, "EUR", time.Hour)
-	for _, operation := range []client.Operation{hold, hold, c.BuildCancel(hold)} {
-		receipt, err := c.Submit(t.Context(), operation)
-		require.NoError(t, err)
-		require.Equal(t, client.OutcomeHoldOpened, receipt.Result.Outcome)
-	}
-	require.Zero(t, readCount.Load())
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startCommittingNetwork(t, apitest.Options{})
+		c, readCount := newReadCountingClient(t, network, 0)
+		hold := client.NewHold(payerFirm+"/account-0", payeeFirm+"/account-0", 1, "EUR", time.Hour)
+		for _, operation := range []client.Operation{hold, hold, c.BuildCancel(hold)} {
+			receipt, err := c.Submit(t.Context(), operation)
+			require.NoError(t, err)
+			require.Equal(t, client.OutcomeHoldOpened, receipt.Result.Outcome)
+		}
+		require.Zero(t, readCount.Load())
+	})
 }
 
 // commitRejectedHold returns a hold that has opened and was rejected, and then keeps network committing.
@@ -74,11 +80,12 @@ func commitRejectedHold(t *testing.T, network *apitest.Network) client.Operation
 	return hold
 }
 
-// newReadCountingClient returns a client of the member at memberIndex, and its number of reads of operations and blocks.
+// newReadCountingClient returns a client of the member at memberIndex, and its number of reads of operations and
+// blocks.
 func newReadCountingClient(t *testing.T, network *apitest.Network, memberIndex int) (*client.Client, *atomic.Int32) {
 	var readCount atomic.Int32
 	config := network.GetClientConfig(memberIndex)
-	config.DialContext = nil
+	config.DialContext = apitest.DialContext
 	config.Endpoints = []string{startProxy(t, network.Validators[0], func(method string) http.Handler {
 		if method == "GetPaymentState" || method == "GetOperationStatus" || method == "GetBlock" {
 			readCount.Add(1)
@@ -92,51 +99,57 @@ func newReadCountingClient(t *testing.T, network *apitest.Network, memberIndex i
 
 func TestCancelOfAPrunedHoldHasAnUnknownOutcome(t *testing.T) {
 	t.Parallel()
-	network := apitest.Start(t, apitest.Options{
-		ProtocolVersion: chain.ProtocolV4, Store: blocklog.Options{SegmentBytes: 1},
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{
+			ProtocolVersion: chain.ProtocolV4, Store: blocklog.Options{SegmentBytes: 1},
+		})
+		hold := commitRejectedHold(t, network)
+		var height uint64
+		for range 5 { // A validator keeps its last four blocks in memory.
+			height = network.CommitBlock().Header.Height
+		}
+		for _, validator := range network.Validators {
+			require.NoError(t, validator.Store.Prune(height))
+		}
+		_, err := apitest.NewClient(t, network.GetClientConfig(0)).Cancel(t.Context(), hold.ID, hold.CreatedAtMs)
+		require.ErrorAs(t, err, new(*client.PendingError))
+		require.ErrorIs(t, err, client.ErrPruned)
 	})
-	hold := commitRejectedHold(t, network)
-	var height uint64
-	for range 5 { // A validator keeps its last four blocks in memory.
-		height = network.CommitBlock().Header.Height
-	}
-	for _, validator := range network.Validators {
-		require.NoError(t, validator.Store.Prune(height))
-	}
-	_, err := apitest.NewClient(t, network.GetClientConfig(0)).Cancel(t.Context(), hold.ID, hold.CreatedAtMs)
-	require.ErrorAs(t, err, new(*client.PendingError))
-	require.ErrorIs(t, err, client.ErrPruned)
 }
 
 func TestCancelFindsAHoldThatLookupsDeny(t *testing.T) {
 	t.Parallel()
-	network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
-	hold := commitRejectedHold(t, network)
-	denyLookups := overrideMethods(denyingServer{state: apiv1.State_STATE_PRUNED}, "GetOperationStatus")
-	c := newClientOf(t, network, startProxy(t, network.Validators[0], denyLookups))
-	receipt, err := c.Cancel(t.Context(), hold.ID, hold.CreatedAtMs)
-	require.NoError(t, err)
-	require.Equal(t, client.OutcomeHoldOpened, receipt.Result.Outcome)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
+		hold := commitRejectedHold(t, network)
+		denyLookups := overrideMethods(denyingServer{state: apiv1.State_STATE_PRUNED}, "GetOperationStatus")
+		c := newClientOf(t, network, startProxy(t, network.Validators[0], denyLookups))
+		receipt, err := c.Cancel(t.Context(), hold.ID, hold.CreatedAtMs)
+		require.NoError(t, err)
+		require.Equal(t, client.OutcomeHoldOpened, receipt.Result.Outcome)
+	})
 }
 
 func TestCancelFindsItsOriginalAfterAPrunedLookupWhileAValidatorDoesNotAnswer(t *testing.T) {
 	t.Parallel()
-	network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
-	cancels := commitTransfersAndBuildCancels(network, 1)
-	denyLookups := overrideMethods(denyingServer{state: apiv1.State_STATE_PRUNED}, "GetOperationStatus")
-	config := network.GetClientConfig(0)
-	config.DialContext = nil
-	config.DisableFallback = true
-	config.Endpoints = []string{
-		startProxy(t, network.Validators[0], denyLookups),
-		startProxy(t, network.Validators[1], func(method string) http.Handler {
-			if method != "GetOperationStatus" {
-				return nil
-			}
-			return http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
-		}),
-	}
-	requireAllSettled(t, apitest.NewClient(t, config), cancels)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
+		cancels := commitTransfersAndBuildCancels(network, 1)
+		denyLookups := overrideMethods(denyingServer{state: apiv1.State_STATE_PRUNED}, "GetOperationStatus")
+		config := network.GetClientConfig(0)
+		config.DialContext = apitest.DialContext
+		config.DisableFallback = true
+		config.Endpoints = []string{
+			startProxy(t, network.Validators[0], denyLookups),
+			startProxy(t, network.Validators[1], func(method string) http.Handler {
+				if method != "GetOperationStatus" {
+					return nil
+				}
+				return http.HandlerFunc(func(_ http.ResponseWriter, request *http.Request) { <-request.Context().Done() })
+			}),
+		}
+		requireAllSettled(t, apitest.NewClient(t, config), cancels)
+	})
 }
 
 // commitTransfersAndBuildCancels returns the cancels of count settled transfers, and then keeps network committing.
@@ -153,66 +166,82 @@ func commitTransfersAndBuildCancels(network *apitest.Network, count int) (cancel
 
 func TestCancelsLookUpTheirOriginalsInOneRoundTrip(t *testing.T) {
 	t.Parallel()
-	const cancelCount = 128
-	network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
-	cancels := commitTransfersAndBuildCancels(network, cancelCount)
-	var lookupCount atomic.Int32
-	barrier, releaseBarrier := context.WithCancel(t.Context())
-	defer releaseBarrier()
-	c := newClientOf(t, network, startProxy(t, network.Validators[0], func(method string) http.Handler {
-		if method == "GetOperationStatus" {
-			if lookupCount.Add(1) == cancelCount {
-				releaseBarrier()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		const cancelCount = 128
+		network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
+		cancels := commitTransfersAndBuildCancels(network, cancelCount)
+		var lookupCount atomic.Int32
+		barrier, releaseBarrier := context.WithCancel(t.Context())
+		defer releaseBarrier()
+		c := newClientOf(t, network, startProxy(t, network.Validators[0], func(method string) http.Handler {
+			if method == "GetOperationStatus" {
+				if lookupCount.Add(1) == cancelCount {
+					releaseBarrier()
+				}
+				<-barrier.Done()
 			}
-			<-barrier.Done()
-		}
-		return nil
-	}))
-	requireAllSettled(t, c, cancels)
+			return nil
+		}))
+		requireAllSettled(t, c, cancels)
+	})
 }
 
 func TestCancelsBoundTheirConcurrentBlockReads(t *testing.T) {
 	t.Parallel()
-	network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
-	cancels := commitTransfersAndBuildCancels(network, 64)
-	denyLookups := overrideMethods(denyingServer{state: apiv1.State_STATE_PRUNED}, "GetOperationStatus")
-	var readCount, totalReadCount atomic.Int32
-	var isLimitExceeded atomic.Bool
-	var firstReads sync.Map
-	config := network.GetClientConfig(0)
-	config.DialContext = nil
-	config.DisableFallback = true
-	proxy := newValidatorProxy(t, network.Validators[0])
-	countBlockReads := http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		var query apiv1.GetBlockRequest
-		body, err := io.ReadAll(request.Body)
-		if err != nil || !assert.NoError(t, proto.Unmarshal(body, &query)) {
-			return
-		}
-		// Height checks read headers. A read that is hedged on the spare connection shares its slot, and counts once.
-		if !query.GetHeaderOnly() {
-			firstRead, _ := firstReads.LoadOrStore(query.GetHeight(), new(sync.Once))
-			firstRead.(*sync.Once).Do(func() {
-				totalReadCount.Add(1)
-				if readCount.Add(1) > 16 {
-					isLimitExceeded.Store(true)
+	for name, limits := range map[string]struct {
+		roundTrip                            time.Duration
+		maxRunningCount, maxRequestsPerBlock int
+	}{
+		"near validator": {100 * time.Millisecond, 16, 1},
+		// A read that has received nothing for 200 ms may be repeated on the spare connection.
+		"distant validator": {300 * time.Millisecond, 32, 2},
+	} {
+		apitest.RunSubtest(t, name, func(t *testing.T) {
+			network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
+			cancels := commitTransfersAndBuildCancels(network, 64)
+			denyLookups := overrideMethods(denyingServer{state: apiv1.State_STATE_PRUNED}, "GetOperationStatus")
+			var mutex sync.Mutex
+			requestCounts := map[uint64]int{} // By height.
+			var runningCount, maxRunningCount int
+			proxy := newValidatorProxy(t, network.Validators[0])
+			countRequest := func(height uint64, runningChange int) {
+				mutex.Lock()
+				defer mutex.Unlock()
+				requestCounts[height] += max(runningChange, 0)
+				runningCount += runningChange
+				maxRunningCount = max(maxRunningCount, runningCount)
+			}
+			countBlockReads := http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+				var query apiv1.GetBlockRequest
+				body, err := io.ReadAll(request.Body)
+				if err != nil || !assert.NoError(t, proto.Unmarshal(body, &query)) {
+					return
 				}
-				time.Sleep(300 * time.Millisecond) // The round trip to a distant validator.
-				readCount.Add(-1)
+				if !query.GetHeaderOnly() { // Height checks read headers.
+					countRequest(query.GetHeight(), 1)
+					select {
+					case <-time.After(limits.roundTrip):
+					case <-request.Context().Done():
+					}
+					countRequest(query.GetHeight(), -1)
+				}
+				request.Body = io.NopCloser(bytes.NewReader(body))
+				proxy.ServeHTTP(w, request)
 			})
-		}
-		request.Body = io.NopCloser(bytes.NewReader(body))
-		proxy.ServeHTTP(w, request)
-	})
-	config.Endpoints = []string{startProxy(t, network.Validators[0], func(method string) http.Handler {
-		if method == "GetBlock" {
-			return countBlockReads
-		}
-		return denyLookups(method)
-	})}
-	requireAllSettled(t, apitest.NewClient(t, config), cancels)
-	require.False(t, isLimitExceeded.Load())
-	require.Greater(t, totalReadCount.Load(), int32(16))
+			requireAllSettled(t, newClientOf(t, network, startProxy(t, network.Validators[0], func(method string) http.Handler {
+				if method == "GetBlock" {
+					return countBlockReads
+				}
+				return denyLookups(method)
+			})), cancels)
+			mutex.Lock()
+			defer mutex.Unlock()
+			require.Len(t, requestCounts, len(cancels))
+			require.GreaterOrEqual(t, maxRunningCount, 16)
+			require.LessOrEqual(t, maxRunningCount, limits.maxRunningCount)
+			require.LessOrEqual(t, slices.Max(slices.Collect(maps.Values(requestCounts))), limits.maxRequestsPerBlock)
+		})
+	}
 }
 
 // requireAllSettled submits operations concurrently.

@@ -13,10 +13,10 @@ import (
 )
 
 // DeriveReferenceKey returns the idempotency key that "wickerline import" gives to a TxId or to a CSV id. An operation
-// that carries it in Keys never pays beside an imported payment with that reference. One whose ID is the reference needs
-// no such key, since the client adds it as the ID's alias. Only the firm can derive it, so it needs the encryption key
-// of the firm's declaration. A UETR needs no derivation: in lower case it is its own key.
-// Store the key with the operation, since a later declaration may change it.
+// that carries it in Keys never pays beside an imported payment with that reference. One whose ID is the reference
+// needs no such key, since the client adds it as the ID's alias. Only the firm can derive it, so it needs the
+// encryption key of the firm's declaration. A UETR needs no derivation: in lower case it is its own key. Store the key
+// with the operation, since a later declaration may change it.
 func (c *Client) DeriveReferenceKey(ctx context.Context, reference string) (string, error) {
 	declaration, _, err := c.GetDeclaration(ctx, c.config.Signer)
 	if err != nil {
@@ -126,8 +126,8 @@ func (d *aliasDeriver) addAlias(operation *Operation, receivedAt time.Time) (isD
 	return true
 }
 
-// resendIfStale returns the callback of an operation with a blinded alias. If the ledger refuses the alias as stale, the
-// callback submits the operation again under the present blinding key.
+// resendIfStale returns the callback of an operation with a blinded alias. If the ledger refuses the alias as stale,
+// the callback submits the operation again under the present blinding key.
 func (d *aliasDeriver) resendIfStale(operation Operation, waiter caller) resultCallback {
 	stalePrefix := operation.Alias.BlindingKeyPrefix
 	return func(receipt *Receipt, err error) {

@@ -13,7 +13,6 @@ import (
 )
 
 func startAliasNetwork(t *testing.T) (*apitest.Network, *client.Client) {
-	t.Parallel()
 	network := apitest.Start(t, apitest.Options{})
 	network.CommitContinuously(blockInterval)
 	return network, apitest.NewClient(t, network.GetClientConfig(0))
@@ -35,79 +34,94 @@ func buildImportedTransfer(t *testing.T, c *client.Client, reference string) cli
 }
 
 func TestChosenIDAndItsReferenceKeyPayOnceInEitherOrder(t *testing.T) {
-	_, c := startAliasNetwork(t)
-	const uuidSuffix = "B9F2D4E-1C3A-4E5F-8A7B-6C5D4E3F2A1B"
-	for _, suffix := range []string{"-invoice", uuidSuffix, strings.ToLower("c" + uuidSuffix[1:])} {
-		pairs := [][2]client.Operation{
-			{buildChosenTransfer("1" + suffix), buildImportedTransfer(t, c, "1"+suffix)},
-			{buildImportedTransfer(t, c, "2"+suffix), buildChosenTransfer("2" + suffix)},
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		_, c := startAliasNetwork(t)
+		const uuidSuffix = "B9F2D4E-1C3A-4E5F-8A7B-6C5D4E3F2A1B"
+		for _, suffix := range []string{"-invoice", uuidSuffix, strings.ToLower("c" + uuidSuffix[1:])} {
+			pairs := [][2]client.Operation{
+				{buildChosenTransfer("1" + suffix), buildImportedTransfer(t, c, "1"+suffix)},
+				{buildImportedTransfer(t, c, "2"+suffix), buildChosenTransfer("2" + suffix)},
+			}
+			for _, pair := range pairs {
+				require.True(t, submitForResult(t, c, pair[0]).IsApplied())
+				duplicate, err := c.Submit(t.Context(), pair[1])
+				require.NoError(t, err)
+				require.Equal(t, client.OutcomeDuplicate, duplicate.Result.Outcome, suffix)
+				original, err := c.FetchOriginal(t.Context(), duplicate)
+				require.NoError(t, err)
+				require.Equal(t, pair[0].GetContent(), original.Operation.GetContent())
+			}
 		}
-		for _, pair := range pairs {
-			require.True(t, submitForResult(t, c, pair[0]).IsApplied())
-			duplicate, err := c.Submit(t.Context(), pair[1])
-			require.NoError(t, err)
-			require.Equal(t, client.OutcomeDuplicate, duplicate.Result.Outcome, suffix)
-			original, err := c.FetchOriginal(t.Context(), duplicate)
-			require.NoError(t, err)
-			require.Equal(t, pair[0].GetContent(), original.Operation.GetContent())
-		}
-	}
+	})
 }
 
 func TestRetryWithOrWithoutTheAliasGetsTheOriginalResult(t *testing.T) {
-	network, c := startAliasNetwork(t)
-	config := network.GetClientConfig(0)
-	commitWithoutAlias := func(transfer client.Operation) client.Result {
-		batch, err := chain.SignBatch(network.ChainID, payerFirm, config.Key, time.Now().Add(time.Minute).UnixMilli(),
-			[]client.Operation{transfer})
-		require.NoError(t, err)
-		return network.CommitBlock(batch).Results[0]
-	}
-	aliased := buildChosenTransfer("aliased")
-	require.True(t, submitForResult(t, c, aliased).IsApplied())
-	repeat := commitWithoutAlias(aliased)
-	require.True(t, repeat.Outcome == client.OutcomeSettled && repeat.IsRepeat())
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network, c := startAliasNetwork(t)
+		config := network.GetClientConfig(0)
+		commitWithoutAlias := func(transfer client.Operation) client.Result {
+			batch, err := chain.SignBatch(network.ChainID, payerFirm, config.Key, time.Now().Add(time.Minute).UnixMilli(),
+				[]client.Operation{transfer})
+			require.NoError(t, err)
+			return network.CommitBlock(batch).Results[0]
+		}
+		aliased := buildChosenTransfer("aliased")
+		require.True(t, submitForResult(t, c, aliased).IsApplied())
+		repeat := commitWithoutAlias(aliased)
+		require.True(t, repeat.Outcome == client.OutcomeSettled && repeat.IsRepeat())
 
-	plain := buildChosenTransfer("plain")
-	require.True(t, commitWithoutAlias(plain).IsApplied())
-	imported := buildImportedTransfer(t, c, "plain")
-	imported.Keys[1] = "plain" // Binds the reference key to the plain transfer.
-	require.Equal(t, client.OutcomeDuplicate, submitForResult(t, c, imported).Outcome)
-	require.Equal(t, client.OutcomeSettled, submitForResult(t, c, plain).Outcome)
+		plain := buildChosenTransfer("plain")
+		require.True(t, commitWithoutAlias(plain).IsApplied())
+		imported := buildImportedTransfer(t, c, "plain")
+		imported.Keys[1] = "plain" // Binds the reference key to the plain transfer.
+		require.Equal(t, client.OutcomeDuplicate, submitForResult(t, c, imported).Outcome)
+		require.Equal(t, client.OutcomeSettled, submitForResult(t, c, plain).Outcome)
+	})
 }
 
 func TestLookupOfAnAliasReturnsItsPayment(t *testing.T) {
-	_, c := startAliasNetwork(t)
-	require.True(t, submitForResult(t, c, buildChosenTransfer("invoice")).IsApplied())
-	key := buildImportedTransfer(t, c, "invoice").Keys[0]
-	state, err := c.GetPaymentState(t.Context(), client.LookupKey{Signer: payerFirm, ID: key})
-	require.NoError(t, err)
-	require.Equal(t, chain.PaymentSettled, state.Status)
-	require.Equal(t, "invoice", state.Operation.ID)
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		_, c := startAliasNetwork(t)
+		require.True(t, submitForResult(t, c, buildChosenTransfer("invoice")).IsApplied())
+		key := buildImportedTransfer(t, c, "invoice").Keys[0]
+		state, err := c.GetPaymentState(t.Context(), client.LookupKey{Signer: payerFirm, ID: key})
+		require.NoError(t, err)
+		require.Equal(t, chain.PaymentSettled, state.Status)
+		require.Equal(t, "invoice", state.Operation.ID)
+	})
 }
 
 func TestCancelLegAndGroupConsumeTheAliasesOfTheirIDs(t *testing.T) {
-	_, c := startAliasNetwork(t)
-	nowMs := time.Now().UnixMilli()
-	_, err := c.Cancel(t.Context(), "cancelled", nowMs)
-	require.NoError(t, err)
-	leg, err := c.EncryptDetails(t.Context(), buildChosenTransfer("leg"))
-	require.NoError(t, err)
-	group, err := chain.BuildGroup("group", leg.CreatedAtMs, nowMs+60_000, []client.Operation{leg})
-	require.NoError(t, err)
-	require.True(t, submitForResult(t, c, group).IsApplied())
-	for _, id := range []string{"cancelled", "leg", "group"} {
-		require.Equal(t, client.OutcomeDuplicate, submitForResult(t, c, buildImportedTransfer(t, c, id)).Outcome, id)
-	}
-	require.Equal(t, client.OutcomeSettled, submitForResult(t, c, leg.GetContent()).Outcome)
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		_, c := startAliasNetwork(t)
+		nowMs := time.Now().UnixMilli()
+		_, err := c.Cancel(t.Context(), "cancelled", nowMs)
+		require.NoError(t, err)
+		leg, err := c.EncryptDetails(t.Context(), buildChosenTransfer("leg"))
+		require.NoError(t, err)
+		group, err := chain.BuildGroup("group", leg.CreatedAtMs, nowMs+60_000, []client.Operation{leg})
+		require.NoError(t, err)
+		require.True(t, submitForResult(t, c, group).IsApplied())
+		for _, id := range []string{"cancelled", "leg", "group"} {
+			require.Equal(t, client.OutcomeDuplicate, submitForResult(t, c, buildImportedTransfer(t, c, id)).Outcome, id)
+		}
+		require.Equal(t, client.OutcomeSettled, submitForResult(t, c, leg.GetContent()).Outcome)
+	})
 }
 
 func TestClientReplacesAStaleAlias(t *testing.T) {
-	_, c := startAliasNetwork(t)
-	transfer, err := c.EncryptDetails(t.Context(), buildChosenTransfer("invoice"))
-	require.NoError(t, err)
-	transfer.Alias.Key = chain.DeriveKey(payerFirm, "under an earlier blinding key")
-	transfer.Alias.BlindingKeyPrefix++
-	require.True(t, submitForResult(t, c, transfer).IsApplied())
-	require.Equal(t, client.OutcomeDuplicate, submitForResult(t, c, buildImportedTransfer(t, c, "invoice")).Outcome)
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		_, c := startAliasNetwork(t)
+		transfer, err := c.EncryptDetails(t.Context(), buildChosenTransfer("invoice"))
+		require.NoError(t, err)
+		transfer.Alias.Key = chain.DeriveKey(payerFirm, "under an earlier blinding key")
+		transfer.Alias.BlindingKeyPrefix++
+		require.True(t, submitForResult(t, c, transfer).IsApplied())
+		require.Equal(t, client.OutcomeDuplicate, submitForResult(t, c, buildImportedTransfer(t, c, "invoice")).Outcome)
+	})
 }

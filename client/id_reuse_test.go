@@ -56,6 +56,7 @@ func newClientWithHistory(t *testing.T, network *apitest.Network, history client
 }
 
 func TestGeneratedIDIsBoundToItsCreationTime(t *testing.T) {
+	t.Parallel()
 	countChosen := func(id string, createdAtMs int64) int {
 		operation := client.Operation{Kind: client.KindTransfer, ID: id, CreatedAtMs: createdAtMs}
 		return len(client.ListChosenIDs("firm-000", "firm-000", &operation))
@@ -71,51 +72,57 @@ func TestGeneratedIDIsBoundToItsCreationTime(t *testing.T) {
 }
 
 func TestForgottenIDIsNeitherPaidAgainNorCancelled(t *testing.T) {
-	network := apitest.Start(t, apitest.Options{Age: 9 * dayDuration})
-	original := commitPastTransfer(network, "invoice-17", 5)
-	advanceToPresent(network)
-	network.CommitContinuously(10 * time.Millisecond)
-	withoutHistory := newClientWithHistory(t, network, nil)
-	withHistory := newClientWithHistory(t, network, func(key client.LookupKey) (int64, error) {
-		return map[string]int64{original.ID: original.CreatedAtMs}[key.ID], nil
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{Age: 9 * dayDuration})
+		original := commitPastTransfer(network, "invoice-17", 5)
+		advanceToPresent(network)
+		network.CommitContinuously(10 * time.Millisecond)
+		withoutHistory := newClientWithHistory(t, network, nil)
+		withHistory := newClientWithHistory(t, network, func(key client.LookupKey) (int64, error) {
+			return map[string]int64{original.ID: original.CreatedAtMs}[key.ID], nil
+		})
+
+		repeat := original
+		repeat.CreatedAtMs = time.Now().UnixMilli()
+		group, err := client.NewGroup(time.Hour, repeat)
+		require.NoError(t, err)
+		cancel := client.Operation{Kind: client.KindCancel, ID: repeat.ID, CreatedAtMs: repeat.CreatedAtMs}
+		for _, operation := range []client.Operation{repeat, group, cancel} {
+			_, err := withHistory.Submit(t.Context(), operation)
+			require.ErrorIs(t, err, client.ErrForgottenID, operation.Kind)
+			_, err = withoutHistory.Submit(t.Context(), operation)
+			require.ErrorIs(t, err, client.ErrNoIDHistory, operation.Kind)
+		}
+		_, err = withHistory.Approve("firm-001", group)
+		require.ErrorIs(t, err, client.ErrForgottenID)
+
+		repeat.ID = "invoice-18"
+		requireSettled(t, startSubmission(t, withHistory, repeat))
+		requireSettled(t, startSubmission(t, withoutHistory, apitest.NewTransfer(0, 1)))
 	})
-
-	repeat := original
-	repeat.CreatedAtMs = time.Now().UnixMilli()
-	group, err := client.NewGroup(time.Hour, repeat)
-	require.NoError(t, err)
-	cancel := client.Operation{Kind: client.KindCancel, ID: repeat.ID, CreatedAtMs: repeat.CreatedAtMs}
-	for _, operation := range []client.Operation{repeat, group, cancel} {
-		_, err := withHistory.Submit(t.Context(), operation)
-		require.ErrorIs(t, err, client.ErrForgottenID, operation.Kind)
-		_, err = withoutHistory.Submit(t.Context(), operation)
-		require.ErrorIs(t, err, client.ErrNoIDHistory, operation.Kind)
-	}
-	_, err = withHistory.Approve("firm-001", group)
-	require.ErrorIs(t, err, client.ErrForgottenID)
-
-	repeat.ID = "invoice-18"
-	requireSettled(t, startSubmission(t, withHistory, repeat))
-	requireSettled(t, startSubmission(t, withoutHistory, apitest.NewTransfer(0, 1)))
 }
 
 func TestNewClientLearnsAShortenedRetentionBeforeItSendsAChosenID(t *testing.T) {
-	network := apitest.Start(t, apitest.Options{Age: dayDuration})
-	repeat := commitPastTransfer(network, "invoice-17", 5)
-	advanceToPresent(network)
-	network.CommitContinuously(10 * time.Millisecond)
-	repeat.CreatedAtMs = time.Now().UnixMilli()
-	receipt, err := newClientWithHistory(t, network, nil).Submit(t.Context(), repeat)
-	require.NoError(t, err)
-	require.Equal(t, client.OutcomeConflict, receipt.Result.Outcome)
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{Age: dayDuration})
+		repeat := commitPastTransfer(network, "invoice-17", 5)
+		advanceToPresent(network)
+		network.CommitContinuously(10 * time.Millisecond)
+		repeat.CreatedAtMs = time.Now().UnixMilli()
+		receipt, err := newClientWithHistory(t, network, nil).Submit(t.Context(), repeat)
+		require.NoError(t, err)
+		require.Equal(t, client.OutcomeConflict, receipt.Result.Outcome)
 
-	commitRetention(t, network, time.Hour)
-	_, err = newClientWithHistory(t, network, nil).Submit(t.Context(), repeat)
-	require.ErrorIs(t, err, client.ErrNoIDHistory)
-	group, err := client.NewGroup(time.Hour, repeat)
-	require.NoError(t, err)
-	_, err = newClientWithHistory(t, network, nil).Approve(payeeFirm, group)
-	require.ErrorIs(t, err, client.ErrNoIDHistory)
+		commitRetention(t, network, time.Hour)
+		_, err = newClientWithHistory(t, network, nil).Submit(t.Context(), repeat)
+		require.ErrorIs(t, err, client.ErrNoIDHistory)
+		group, err := client.NewGroup(time.Hour, repeat)
+		require.NoError(t, err)
+		_, err = newClientWithHistory(t, network, nil).Approve(payeeFirm, group)
+		require.ErrorIs(t, err, client.ErrNoIDHistory)
+	})
 }
 
 // repeatAfterShortening returns the result of a repeat that has passed the check of a client, which does not see a
@@ -144,26 +151,32 @@ func repeatAfterShortening(t *testing.T, version uint32, creationDelay, executio
 }
 
 func TestRetentionThatIsShortenedAfterTheClientsCheckPaysNothingAgain(t *testing.T) {
-	for _, creationDelay := range []time.Duration{0, time.Minute} {
-		for executionDelay, expected := range map[time.Duration]client.Outcome{
-			time.Minute: client.OutcomeConflict, 50 * time.Minute: client.OutcomeConflict,
-			70 * time.Minute: client.OutcomeRefused,
-		} {
-			require.Equal(t, expected, repeatAfterShortening(t, chain.ProtocolV4, creationDelay, executionDelay).Outcome)
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		for _, creationDelay := range []time.Duration{0, time.Minute} {
+			for executionDelay, expected := range map[time.Duration]client.Outcome{
+				time.Minute: client.OutcomeConflict, 50 * time.Minute: client.OutcomeConflict,
+				70 * time.Minute: client.OutcomeRefused,
+			} {
+				require.Equal(t, expected, repeatAfterShortening(t, chain.ProtocolV4, creationDelay, executionDelay).Outcome)
+			}
 		}
-	}
+	})
 }
 
 func TestHorizonStandsStillAfterTheRetentionIsLengthened(t *testing.T) {
-	network := apitest.Start(t, apitest.Options{Age: 9 * dayDuration})
-	advanceToPresent(network)
-	voteMs := commitRetention(t, network, 30*dayDuration).Header.TimeMs
-	config := network.GetClientConfig(0)
-	_, err := apitest.NewClient(t, config).FetchLatestEpoch(t.Context())
-	require.NoError(t, err)
-	dayMs := dayDuration.Milliseconds()
-	require.Equal(t, voteMs-7*dayMs, config.Verifier.ComputeIDHorizonMs(voteMs+10*dayMs))
-	require.Equal(t, voteMs-5*dayMs, config.Verifier.ComputeIDHorizonMs(voteMs+25*dayMs))
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{Age: 9 * dayDuration})
+		advanceToPresent(network)
+		voteMs := commitRetention(t, network, 30*dayDuration).Header.TimeMs
+		config := network.GetClientConfig(0)
+		_, err := apitest.NewClient(t, config).FetchLatestEpoch(t.Context())
+		require.NoError(t, err)
+		dayMs := dayDuration.Milliseconds()
+		require.Equal(t, voteMs-7*dayMs, config.Verifier.ComputeIDHorizonMs(voteMs+10*dayMs))
+		require.Equal(t, voteMs-5*dayMs, config.Verifier.ComputeIDHorizonMs(voteMs+25*dayMs))
+	})
 }
 
 // replayingServer answers every status request with one stored response.
@@ -179,49 +192,58 @@ func (s *replayingServer) GetOperationStatus(
 }
 
 func TestReceiptOfAForgottenUseDoesNotAnswerForALaterOne(t *testing.T) {
-	network := apitest.Start(t, apitest.Options{Age: 9 * dayDuration})
-	key := client.LookupKey{Signer: "firm-000", ID: "rent"}
-	key.CreatedAtMs = commitPastTransfer(network, "rent", 1<<40).CreatedAtMs
-	rejection, err := apitest.NewClient(t, network.GetClientConfig(0)).GetOperationStatus(t.Context(), key)
-	require.NoError(t, err)
-	advanceToPresent(network)
-	key.CreatedAtMs = commitPastTransfer(network, "rent", 5).CreatedAtMs
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{Age: 9 * dayDuration})
+		key := client.LookupKey{Signer: "firm-000", ID: "rent"}
+		key.CreatedAtMs = commitPastTransfer(network, "rent", 1<<40).CreatedAtMs
+		rejection, err := apitest.NewClient(t, network.GetClientConfig(0)).GetOperationStatus(t.Context(), key)
+		require.NoError(t, err)
+		advanceToPresent(network)
+		key.CreatedAtMs = commitPastTransfer(network, "rent", 5).CreatedAtMs
 
-	server := &replayingServer{status: &apiv1.GetOperationStatusResponse{
-		State: apiv1.State_STATE_COMMITTED, Receipt: codec.Encode(rejection),
-	}}
-	receipt, err := newClientOfFaultyValidator(t, network, server).GetOperationStatus(t.Context(), key)
-	require.NoError(t, err)
-	require.Equal(t, client.OutcomeSettled, receipt.Result.Outcome)
+		server := &replayingServer{status: &apiv1.GetOperationStatusResponse{
+			State: apiv1.State_STATE_COMMITTED, Receipt: codec.Encode(rejection),
+		}}
+		receipt, err := newClientOfFaultyValidator(t, network, server).GetOperationStatus(t.Context(), key)
+		require.NoError(t, err)
+		require.Equal(t, client.OutcomeSettled, receipt.Result.Outcome)
 
-	key.CreatedAtMs = 0
-	receipt, err = newClientOfFaultyValidator(t, network, server).GetOperationStatus(t.Context(), key)
-	require.NoError(t, err)
-	require.Equal(t, client.OutcomeSettled, receipt.Result.Outcome, "without a creation time")
+		key.CreatedAtMs = 0
+		receipt, err = newClientOfFaultyValidator(t, network, server).GetOperationStatus(t.Context(), key)
+		require.NoError(t, err)
+		require.Equal(t, client.OutcomeSettled, receipt.Result.Outcome, "without a creation time")
+	})
 }
 
 func TestLedgerRefusesAForgottenIDOfAClientThatHasNotSeenAShortenedRetention(t *testing.T) {
-	network := apitest.Start(t, apitest.Options{Age: dayDuration})
-	repeat := commitPastTransfer(network, "invoice-17", 5)
-	advanceToPresent(network)
-	repeat.CreatedAtMs = time.Now().UnixMilli()
-	c := newClientWithHistory(t, network, nil)
-	results := startSubmission(t, c, repeat)
-	apitest.WaitUntil(t, func() bool { return network.GetPendingCount() == 1 })
-	withheld := network.TakePendingBatches()
-	commitRetention(t, network, time.Hour)
-	network.CommitBlock(withheld...)
-	var refused *client.RefusedCopyError
-	require.ErrorAs(t, (<-results).err, &refused)
-	require.Equal(t, client.ReasonHistoryNotChecked, refused.Receipt.Result.Reason)
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{Age: dayDuration})
+		repeat := commitPastTransfer(network, "invoice-17", 5)
+		advanceToPresent(network)
+		repeat.CreatedAtMs = time.Now().UnixMilli()
+		c := newClientWithHistory(t, network, nil)
+		results := startSubmission(t, c, repeat)
+		apitest.WaitUntil(t, func() bool { return network.GetPendingCount() == 1 })
+		withheld := network.TakePendingBatches()
+		commitRetention(t, network, time.Hour)
+		network.CommitBlock(withheld...)
+		var refused *client.RefusedCopyError
+		require.ErrorAs(t, (<-results).err, &refused)
+		require.Equal(t, client.ReasonHistoryNotChecked, refused.Receipt.Result.Reason)
+	})
 }
 
 func TestGeneratedIDWithAnotherCreationTimeIsNotSent(t *testing.T) {
-	network := startCommittingNetwork(t, apitest.Options{})
-	c := apitest.NewClient(t, network.GetClientConfig(0))
-	transfer := apitest.NewTransfer(0, 1)
-	transfer.CreatedAtMs--
-	_, err := c.Submit(t.Context(), transfer)
-	require.ErrorContains(t, err, "SetCreationTime")
-	require.Zero(t, countSubmissions(network))
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startCommittingNetwork(t, apitest.Options{})
+		c := apitest.NewClient(t, network.GetClientConfig(0))
+		transfer := apitest.NewTransfer(0, 1)
+		transfer.CreatedAtMs--
+		_, err := c.Submit(t.Context(), transfer)
+		require.ErrorContains(t, err, "SetCreationTime")
+		require.Zero(t, countSubmissions(network))
+	})
 }

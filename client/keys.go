@@ -40,8 +40,8 @@ func NewKey(key ed25519.PrivateKey) (*PrivateKey, error) {
 // PKCS11Key is a key in a PKCS#11 token, for Config.KeySigner. Close it after the client.
 type PKCS11Key = pkcs11.Key
 
-// ErrPINRejected is wrapped by the error of a PKCS11Key whose PIN is wrong, locked or expired. Do not open the key again
-// before the PIN is corrected, since a token locks after a few attempts.
+// ErrPINRejected is wrapped by the error of a PKCS11Key whose PIN is wrong, locked or expired. Do not open the key
+// again before the PIN is corrected, since a token locks after a few attempts.
 var ErrPINRejected = pkcs11.ErrPINRejected
 
 // OpenPKCS11Key returns the Ed25519 key that uri names, as in

@@ -66,17 +66,15 @@ func (b *loadBalancer) forwardConnection(ctx context.Context, incoming net.Conn)
 func startBalancedClient(t *testing.T) (*loadBalancer, *client.Client) {
 	b := &loadBalancer{network: apitest.Start(t, apitest.Options{Config: api.Config{RequireTLS: true}})}
 	b.network.CommitContinuously(blockInterval)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
+	listener := apitest.Listen(t)
 	t.Cleanup(func() { listener.Close() })
 	go func() {
 		for incoming, err := listener.Accept(); err == nil; incoming, err = listener.Accept() {
 			go b.forwardConnection(t.Context(), incoming)
 		}
 	}()
-	config := b.network.GetClientConfig(0)
-	config.Endpoints, config.DialContext = []string{"https://" + listener.Addr().String()}, nil
-	config.DisableFallback, config.Timeout = true, balancedCallTimeout
+	config := getConfigWithEndpoints(b.network, "https://"+listener.Addr().String())
+	config.Timeout = balancedCallTimeout
 	return b, apitest.NewClient(t, config)
 }
 
@@ -86,8 +84,7 @@ func runBalancerFaults(t *testing.T, run func(t *testing.T, b *loadBalancer, c *
 		"frozen":    func(b *loadBalancer) *atomic.Bool { return &b.isFrozen },
 		"not ready": func(b *loadBalancer) *atomic.Bool { return &b.network.Validators[0].IsNotReady },
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+		apitest.RunSubtest(t, name, func(t *testing.T) {
 			b, c := startBalancedClient(t)
 			run(t, b, c, sync.OnceFunc(func() {
 				b.hasFailed.Store(true)

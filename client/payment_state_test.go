@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"net/http"
 	"testing"
 	"time"
 
@@ -69,93 +68,105 @@ func (p holdParties) requireStatus(expected client.PaymentStatus, id string) *cl
 }
 
 func TestPaymentStateShowsEachEndOfAHoldWithItsReasonAndReturns(t *testing.T) {
-	p := startHoldParties(t, chain.LatestProtocolVersion)
-	accepted := p.openHold("accepted", time.Hour)
-	rejected := p.openHold("rejected", time.Hour)
-	p.openHold("expired", time.Hour)
-	p.requireStatus(client.HoldOpen, "accepted")
-	p.answer(client.NewAccept(accepted))
-	p.answer(client.NewReturn(accepted, 3))
-	p.answer(client.NewReturn(accepted, 4))
-	reject, err := client.NewReject(rejected)
-	reject.Details = new(client.Details)
-	reject.Details.SetText("StsRsnInf/Rsn/Cd", "AC04")
-	p.answer(reject, err)
-	_, err = p.payer.Cancel(t.Context(), "cancelled", time.Now().UnixMilli())
-	require.NoError(t, err)
-	unfunded := apitest.NewTransfer(0, 1<<40)
-	_, err = p.payer.Submit(t.Context(), unfunded)
-	require.NoError(t, err)
-	p.passTime(time.Hour)
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		p := startHoldParties(t, chain.LatestProtocolVersion)
+		accepted := p.openHold("accepted", time.Hour)
+		rejected := p.openHold("rejected", time.Hour)
+		p.openHold("expired", time.Hour)
+		p.requireStatus(client.HoldOpen, "accepted")
+		p.answer(client.NewAccept(accepted))
+		p.answer(client.NewReturn(accepted, 3))
+		p.answer(client.NewReturn(accepted, 4))
+		reject, err := client.NewReject(rejected)
+		reject.Details = new(client.Details)
+		reject.Details.SetText("StsRsnInf/Rsn/Cd", "AC04")
+		p.answer(reject, err)
+		_, err = p.payer.Cancel(t.Context(), "cancelled", time.Now().UnixMilli())
+		require.NoError(t, err)
+		unfunded := apitest.NewTransfer(0, 1<<40)
+		_, err = p.payer.Submit(t.Context(), unfunded)
+		require.NoError(t, err)
+		p.passTime(time.Hour)
 
-	state := p.requireStatus(client.HoldAccepted, "accepted")
-	require.Equal(t, accepted, state.Operation)
-	require.Equal(t, int64(7), state.ReturnedAmount)
-	require.True(t, state.IsReturnedAmountExact)
-	require.Len(t, state.Returns, 2)
-	require.Equal(t, reject.Details, p.requireStatus(client.HoldRejected, "rejected").AnswerDetails)
-	p.requireStatus(client.HoldExpired, "expired")
-	p.requireStatus(client.PaymentCancelled, "cancelled")
-	require.Equal(t, client.ReasonInsufficientFunds, p.requireStatus(client.PaymentRejected, unfunded.ID).Reason)
-	_, err = p.payer.GetPaymentState(t.Context(), client.LookupKey{Signer: payerFirm, ID: "unknown"})
-	require.ErrorAs(t, err, new(*client.PendingError))
+		state := p.requireStatus(client.HoldAccepted, "accepted")
+		require.Equal(t, accepted, state.Operation)
+		require.Equal(t, int64(7), state.ReturnedAmount)
+		require.True(t, state.IsReturnedAmountExact)
+		require.Len(t, state.Returns, 2)
+		require.Equal(t, reject.Details, p.requireStatus(client.HoldRejected, "rejected").AnswerDetails)
+		p.requireStatus(client.HoldExpired, "expired")
+		p.requireStatus(client.PaymentCancelled, "cancelled")
+		require.Equal(t, client.ReasonInsufficientFunds, p.requireStatus(client.PaymentRejected, unfunded.ID).Reason)
+		_, err = p.payer.GetPaymentState(t.Context(), client.LookupKey{Signer: payerFirm, ID: "unknown"})
+		require.ErrorAs(t, err, new(*client.PendingError))
 
-	outsider := apitest.NewClient(t, p.network.GetClientConfig(2))
-	state, err = outsider.GetPaymentState(t.Context(), client.LookupKey{Signer: payerFirm, ID: "rejected"})
-	require.NoError(t, err)
-	require.True(t, state.HasUnreadableAnswer)
+		outsider := apitest.NewClient(t, p.network.GetClientConfig(2))
+		state, err = outsider.GetPaymentState(t.Context(), client.LookupKey{Signer: payerFirm, ID: "rejected"})
+		require.NoError(t, err)
+		require.True(t, state.HasUnreadableAnswer)
+	})
 }
 
 func TestPaymentStateUnderProtocolV2ClaimsOnlyWhatIsProven(t *testing.T) {
-	p := startHoldParties(t, chain.ProtocolV2)
-	accepted := p.openHold("accepted", time.Hour)
-	p.answer(client.NewAccept(accepted))
-	p.answer(client.NewReturn(accepted, 3))
-	p.answer(client.NewReject(p.openHold("rejected", time.Hour)))
-	p.openHold("open", time.Hour)
-	p.requireStatus(client.HoldOpen, "open")
-	p.requireStatus(client.HoldEnded, "rejected")
-	state := p.requireStatus(client.HoldAccepted, "accepted")
-	require.Equal(t, int64(3), state.ReturnedAmount)
-	require.False(t, state.IsReturnedAmountExact)
-	_, err := p.payee.ListHolds(t.Context(), client.HoldQuery{Firm: payeeFirm, IsIncoming: true})
-	require.ErrorIs(t, err, client.ErrProtocolTooOld)
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		p := startHoldParties(t, chain.ProtocolV2)
+		accepted := p.openHold("accepted", time.Hour)
+		p.answer(client.NewAccept(accepted))
+		p.answer(client.NewReturn(accepted, 3))
+		p.answer(client.NewReject(p.openHold("rejected", time.Hour)))
+		p.openHold("open", time.Hour)
+		p.requireStatus(client.HoldOpen, "open")
+		p.requireStatus(client.HoldEnded, "rejected")
+		state := p.requireStatus(client.HoldAccepted, "accepted")
+		require.Equal(t, int64(3), state.ReturnedAmount)
+		require.False(t, state.IsReturnedAmountExact)
+		_, err := p.payee.ListHolds(t.Context(), client.HoldQuery{Firm: payeeFirm, IsIncoming: true})
+		require.ErrorIs(t, err, client.ErrProtocolTooOld)
+	})
 }
 
 func TestPaymentStateUnderProtocolV1IsTheOutcome(t *testing.T) {
-	p := startHoldParties(t, chain.ProtocolV1)
-	require.True(t, p.requireStatus(client.PaymentSettled, p.settle(p.payer, apitest.NewTransfer(0, 1)).ID).
-		IsReturnedAmountExact)
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		p := startHoldParties(t, chain.ProtocolV1)
+		require.True(t, p.requireStatus(client.PaymentSettled, p.settle(p.payer, apitest.NewTransfer(0, 1)).ID).
+			IsReturnedAmountExact)
+	})
 }
 
 func TestPayeeListsAndAnswersItsHoldsAndReceivesEachExpiry(t *testing.T) {
-	p := startHoldParties(t, chain.LatestProtocolVersion)
-	expected := []client.Operation{
-		p.openHold("a", time.Hour), p.openHold("b", 3*time.Hour), p.openHold("c", 2*time.Hour),
-	}
-	query := client.HoldQuery{Firm: payeeFirm, IsIncoming: true, Limit: 2}
-	var holds []client.Hold
-	for page := (client.HoldPage{}); !page.IsLast; query.After = page.Next {
-		var err error
-		page, err = p.payee.ListHolds(t.Context(), query)
-		require.NoError(t, err)
-		holds = append(holds, page.Holds...)
-	}
-	operations, err := p.payee.FetchHoldOperations(t.Context(), holds)
-	require.NoError(t, err)
-	require.Equal(t, expected, operations)
-	p.answer(client.NewAccept(operations[0]))
-
-	query.After = ""
-	for _, expectedID := range []string{"c", "b"} {
-		p.passTime(2 * time.Hour)
-		for hold, err := range p.payee.StreamExpiredHolds(t.Context(), query) {
-			require.NoError(t, err)
-			require.Equal(t, expectedID, hold.ID)
-			query.After = hold.Cursor
-			break
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		p := startHoldParties(t, chain.LatestProtocolVersion)
+		expected := []client.Operation{
+			p.openHold("a", time.Hour), p.openHold("b", 3*time.Hour), p.openHold("c", 2*time.Hour),
 		}
-	}
+		query := client.HoldQuery{Firm: payeeFirm, IsIncoming: true, Limit: 2}
+		var holds []client.Hold
+		for page := (client.HoldPage{}); !page.IsLast; query.After = page.Next {
+			var err error
+			page, err = p.payee.ListHolds(t.Context(), query)
+			require.NoError(t, err)
+			holds = append(holds, page.Holds...)
+		}
+		operations, err := p.payee.FetchHoldOperations(t.Context(), holds)
+		require.NoError(t, err)
+		require.Equal(t, expected, operations)
+		p.answer(client.NewAccept(operations[0]))
+
+		query.After = ""
+		for _, expectedID := range []string{"c", "b"} {
+			p.passTime(2 * time.Hour)
+			for hold, err := range p.payee.StreamExpiredHolds(t.Context(), query) {
+				require.NoError(t, err)
+				require.Equal(t, expectedID, hold.ID)
+				query.After = hold.Cursor
+				break
+			}
+		}
+	})
 }
 
 // stateEditingServer passes on the reads of a payment's state, and edits the answer.
@@ -180,35 +191,38 @@ func (s stateEditingServer) GetPaymentState(
 }
 
 func TestFaultyValidatorCannotChangeAPaymentState(t *testing.T) {
-	p := startHoldParties(t, chain.LatestProtocolVersion)
-	accepted := p.openHold("accepted", time.Hour)
-	p.answer(client.NewAccept(accepted))
-	p.answer(client.NewReturn(accepted, 3))
-	p.answer(client.NewReject(p.openHold("rejected", time.Hour)))
-	p.openHold("open", time.Hour)
-	upstream := apiv1.NewSettlementServiceClient(http.DefaultClient, "http://"+p.network.Validators[0].GetAddress())
-	readResponse := func(id string) *apiv1.GetPaymentStateResponse {
-		request := &apiv1.GetPaymentStateRequest{Signer: payerFirm, Id: id, MinHeight: p.payer.GetVerifiedHeight()}
-		response, err := upstream.GetPaymentState(t.Context(), request)
-		require.NoError(t, err)
-		return response
-	}
-	rejected, open := readResponse("rejected"), readResponse("open")
-	require.Equal(t, "hold_rejected", rejected.GetStatus())
-	type response = apiv1.GetPaymentStateResponse
-	for name, edit := range map[string]func(*response){
-		"no events":           func(r *response) { r.EventReceipts = nil },
-		"no return":           func(r *response) { r.EventReceipts = r.EventReceipts[:1] },
-		"repeated return":     func(r *response) { r.EventReceipts = append(r.EventReceipts, r.EventReceipts[1]) },
-		"another answer":      func(r *response) { r.EventReceipts = rejected.GetEventReceipts() },
-		"another receipt":     func(r *response) { r.OperationStatus = open.GetOperationStatus() },
-		"another state proof": func(r *response) { r.Proof = open.GetProof() },
-		"no tip":              func(r *response) { r.Tip = nil },
-	} {
-		c := newClientOfFaultyValidator(t, p.network, stateEditingServer{upstream: upstream, edit: edit})
-		state, err := c.GetPaymentState(t.Context(), client.LookupKey{Signer: payerFirm, ID: "accepted"})
-		require.NoError(t, err, name)
-		require.Equal(t, client.HoldAccepted, state.Status, name)
-		require.Equal(t, int64(3), state.ReturnedAmount, name)
-	}
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		p := startHoldParties(t, chain.LatestProtocolVersion)
+		accepted := p.openHold("accepted", time.Hour)
+		p.answer(client.NewAccept(accepted))
+		p.answer(client.NewReturn(accepted, 3))
+		p.answer(client.NewReject(p.openHold("rejected", time.Hour)))
+		p.openHold("open", time.Hour)
+		upstream := newServiceClient(t, p.network.Validators[0].GetAddress())
+		readResponse := func(id string) *apiv1.GetPaymentStateResponse {
+			request := &apiv1.GetPaymentStateRequest{Signer: payerFirm, Id: id, MinHeight: p.payer.GetVerifiedHeight()}
+			response, err := upstream.GetPaymentState(t.Context(), request)
+			require.NoError(t, err)
+			return response
+		}
+		rejected, open := readResponse("rejected"), readResponse("open")
+		require.Equal(t, "hold_rejected", rejected.GetStatus())
+		type response = apiv1.GetPaymentStateResponse
+		for name, edit := range map[string]func(*response){
+			"no events":           func(r *response) { r.EventReceipts = nil },
+			"no return":           func(r *response) { r.EventReceipts = r.EventReceipts[:1] },
+			"repeated return":     func(r *response) { r.EventReceipts = append(r.EventReceipts, r.EventReceipts[1]) },
+			"another answer":      func(r *response) { r.EventReceipts = rejected.GetEventReceipts() },
+			"another receipt":     func(r *response) { r.OperationStatus = open.GetOperationStatus() },
+			"another state proof": func(r *response) { r.Proof = open.GetProof() },
+			"no tip":              func(r *response) { r.Tip = nil },
+		} {
+			c := newClientOfFaultyValidator(t, p.network, stateEditingServer{upstream: upstream, edit: edit})
+			state, err := c.GetPaymentState(t.Context(), client.LookupKey{Signer: payerFirm, ID: "accepted"})
+			require.NoError(t, err, name)
+			require.Equal(t, client.HoldAccepted, state.Status, name)
+			require.Equal(t, int64(3), state.ReturnedAmount, name)
+		}
+	})
 }

@@ -31,48 +31,54 @@ func activateProtocolV5(t *testing.T, network *apitest.Network) {
 }
 
 func TestClientSendsNoPaymentBeforeProtocolV4(t *testing.T) {
-	for version := uint32(chain.ProtocolV1); version < chain.ProtocolV4; version++ {
-		network := apitest.Start(t, apitest.Options{ProtocolVersion: version})
-		c := apitest.NewClient(t, network.GetClientConfig(0))
-		transfer := apitest.NewTransfer(0, 1)
-		for _, operation := range []client.Operation{transfer, c.BuildCancel(transfer)} {
-			_, err := c.Submit(t.Context(), operation)
-			require.ErrorIs(t, err, client.ErrProtocolTooOld)
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		for version := uint32(chain.ProtocolV1); version < chain.ProtocolV4; version++ {
+			network := apitest.Start(t, apitest.Options{ProtocolVersion: version})
+			c := apitest.NewClient(t, network.GetClientConfig(0))
+			transfer := apitest.NewTransfer(0, 1)
+			for _, operation := range []client.Operation{transfer, c.BuildCancel(transfer)} {
+				_, err := c.Submit(t.Context(), operation)
+				require.ErrorIs(t, err, client.ErrProtocolTooOld)
+			}
+			require.Zero(t, countSubmissions(network))
 		}
-		require.Zero(t, countSubmissions(network))
-	}
+	})
 }
 
 func TestRunningClientFollowsTheActivationOfProtocolV5(t *testing.T) {
-	network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
-	c := apitest.NewClient(t, network.GetClientConfig(0))
-	_, err := c.Withdraw(t.Context(), payerFirm, newForeignGroup(t))
-	require.ErrorIs(t, err, client.ErrProtocolTooOld)
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
+		c := apitest.NewClient(t, network.GetClientConfig(0))
+		_, err := c.Withdraw(t.Context(), payerFirm, newForeignGroup(t))
+		require.ErrorIs(t, err, client.ErrProtocolTooOld)
 
-	// Both operations are signed under protocol 4 and execute under protocol 5.
-	hold := client.NewHold(payerFirm+"/account-0", payeeFirm+"/account-0", 1, "EUR", time.Hour)
-	holdResults := startSubmission(t, c, hold)
-	apitest.WaitUntil(t, func() bool { return network.GetPendingCount() == 1 })
-	cancelResults := startSubmission(t, c, c.BuildCancel(apitest.NewTransfer(0, 1)))
-	apitest.WaitUntil(t, func() bool { return network.GetPendingCount() == 2 })
-	withheld := network.TakePendingBatches()
-	require.False(t, withheld[0].IsVersion2)
-	activateProtocolV5(t, network)
-	network.CommitBlock(withheld...)
-	network.CommitContinuously(blockInterval)
-	for results, expected := range map[<-chan submissionResult]client.Outcome{
-		holdResults: client.OutcomeHoldOpened, cancelResults: client.OutcomeCancelled,
-	} {
-		result := <-results
-		require.NoError(t, result.err)
-		require.Equal(t, expected, result.receipt.Result.Outcome)
-	}
+		// Both operations are signed under protocol 4 and execute under protocol 5.
+		hold := client.NewHold(payerFirm+"/account-0", payeeFirm+"/account-0", 1, "EUR", time.Hour)
+		holdResults := startSubmission(t, c, hold)
+		apitest.WaitUntil(t, func() bool { return network.GetPendingCount() == 1 })
+		cancelResults := startSubmission(t, c, c.BuildCancel(apitest.NewTransfer(0, 1)))
+		apitest.WaitUntil(t, func() bool { return network.GetPendingCount() == 2 })
+		withheld := network.TakePendingBatches()
+		require.False(t, withheld[0].IsVersion2)
+		activateProtocolV5(t, network)
+		network.CommitBlock(withheld...)
+		network.CommitContinuously(blockInterval)
+		for results, expected := range map[<-chan submissionResult]client.Outcome{
+			holdResults: client.OutcomeHoldOpened, cancelResults: client.OutcomeCancelled,
+		} {
+			result := <-results
+			require.NoError(t, result.err)
+			require.Equal(t, expected, result.receipt.Result.Outcome)
+		}
 
-	receipt := requireSettled(t, startSubmission(t, c, apitest.NewTransfer(0, 1)))
-	block, err := c.GetBlock(t.Context(), receipt.Commit.Header.Height)
-	require.NoError(t, err)
-	require.True(t, block.Batches[0].IsVersion2)
-	receipt, err = apitest.NewClient(t, network.GetClientConfig(0)).Withdraw(t.Context(), payerFirm, newForeignGroup(t))
-	require.NoError(t, err, "a new client knows only the genesis file")
-	require.Equal(t, client.OutcomeCancelled, receipt.Result.Outcome)
+		receipt := requireSettled(t, startSubmission(t, c, apitest.NewTransfer(0, 1)))
+		block, err := c.GetBlock(t.Context(), receipt.Commit.Header.Height)
+		require.NoError(t, err)
+		require.True(t, block.Batches[0].IsVersion2)
+		receipt, err = apitest.NewClient(t, network.GetClientConfig(0)).Withdraw(t.Context(), payerFirm, newForeignGroup(t))
+		require.NoError(t, err, "a new client knows only the genesis file")
+		require.Equal(t, client.OutcomeCancelled, receipt.Result.Outcome)
+	})
 }

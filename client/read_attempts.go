@@ -55,13 +55,21 @@ func (s *attemptSet[T]) startAttempt(ctx context.Context, e *endpoint) {
 	s.running = append(s.running, started)
 	s.hedger.RecordAttempt(started.startedAt)
 	attemptCtx = observeResponseBytes(attemptCtx, func(byteCount int) { started.byteCount.Add(int64(byteCount)) })
+	// Retiring e must not close its connection between two requests of the attempt.
+	endCall := e.connections.beginCall()
 	go func() {
-		value, err := s.attempt(attemptCtx, e)
-		if err == nil {
+		answer := readAnswer[T]{answerSource: answerSource{endpoint: e}}
+		if s.round.needsConfirmation {
+			answer = runIdentifiedAttempt(attemptCtx, e, s.attempt, s.round.isProof)
+		} else {
+			answer.value, answer.err = s.attempt(attemptCtx, e)
+		}
+		endCall()
+		if answer.err == nil {
 			e.answerCount.Add(1)
 		}
 		select {
-		case s.results <- attemptResult[T]{readAnswer[T]{e, value, err}, started.id}:
+		case s.results <- attemptResult[T]{answer, started.id}:
 		case <-ctx.Done():
 		}
 	}()
@@ -83,8 +91,10 @@ func (s *attemptSet[T]) removeAttempt(id int) *runningAttempt {
 func (s *attemptSet[T]) advance(ctx context.Context) time.Time {
 	progress := make([]submission.ReadProgress, len(s.running))
 	for index, a := range s.running {
-		progress[index] = submission.ReadProgress{ID: a.id, IsEndpointBusy: a.endpoint.answerCount.Load() > a.initialAnswerCount}
-		if !s.round.needsWitness { // Its downloads are both needed.
+		progress[index] = submission.ReadProgress{
+			ID: a.id, IsEndpointBusy: a.endpoint.answerCount.Load() > a.initialAnswerCount,
+		}
+		if !s.round.needsConfirmation { // Its downloads are both needed.
 			progress[index].ByteCount = a.byteCount.Load()
 		}
 	}

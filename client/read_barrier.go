@@ -15,8 +15,8 @@ import (
 // hasReadBarrier reports whether the highest verified block has a protocol with freshness proofs.
 func (v *Verifier) hasReadBarrier() bool { return v.getProtocol(v.getLatestHeight()).HasReadBarrier }
 
-// fetchCurrentHeight returns a verified height of e, and whether a quorum has proven that no higher block existed at the
-// call. Before protocol 5 there is no such proof, and the block's time must be recent instead.
+// fetchCurrentHeight returns a verified height of e, and whether a quorum has proven that no higher block existed at
+// the call. Before protocol 5 there is no such proof, and the block's time must be recent instead.
 func fetchCurrentHeight(ctx context.Context, c *Client, e *endpoint) (height uint64, isProven bool, err error) {
 	if verifier := c.config.Verifier; !verifier.hasReadBarrier() {
 		askedAt := time.Now()

@@ -38,44 +38,45 @@ func (s staleServer) GetBlock(ctx context.Context, request *apiv1.GetBlockReques
 
 func TestOnlyReachableValidatorCannotHideABlock(t *testing.T) {
 	t.Parallel()
-	network := apitest.Start(t, apitest.Options{})
-	cutOff := apiv1.NewSettlementServiceClient(http.DefaultClient, "http://"+network.Validators[0].GetAddress())
-	earlierProof, err := cutOff.GetFreshnessProof(t.Context(), &apiv1.GetFreshnessProofRequest{Nonce: make([]byte, 32)})
-	require.NoError(t, err)
-	network.Validators[0].IsCutOff.Store(true)
-	network.CommitBlock()
-	for expectedError, proof := range map[string]*apiv1.GetFreshnessProofResponse{
-		"answers another nonce": earlierProof, "unimplemented": nil,
-	} {
-		_, handler := apiv1.NewSettlementServiceHandler(staleServer{cutOff: cutOff, proof: proof})
-		ctx, cancel := context.WithCancel(t.Context())
-		config := network.GetClientConfig(0)
-		config.Endpoints = []string{startMockServer(t, handler)}
-		config.DialContext = nil
-		config.OnRetry = func(error) { cancel() }
-		_, err := apitest.NewClient(t, config).GetCommit(ctx, 0)
-		require.ErrorContains(t, err, expectedError)
-		cancel()
-	}
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{})
+		cutOff := newServiceClient(t, network.Validators[0].GetAddress())
+		earlierProof, err := cutOff.GetFreshnessProof(t.Context(), &apiv1.GetFreshnessProofRequest{Nonce: make([]byte, 32)})
+		require.NoError(t, err)
+		network.Validators[0].IsCutOff.Store(true)
+		network.CommitBlock()
+		for expectedError, proof := range map[string]*apiv1.GetFreshnessProofResponse{
+			"answers another nonce": earlierProof, "unimplemented": nil,
+		} {
+			ctx, cancel := context.WithCancel(t.Context())
+			config := getConfigWithEndpoints(network, startMockService(t, staleServer{cutOff: cutOff, proof: proof}))
+			config.OnRetry = func(error) { cancel() }
+			_, err := apitest.NewClient(t, config).GetCommit(ctx, 0)
+			require.ErrorContains(t, err, expectedError)
+			cancel()
+		}
+	})
 }
 
 func TestOnlyAReadWithABoundIsServedWithoutAQuorum(t *testing.T) {
 	t.Parallel()
-	network := apitest.Start(t, apitest.Options{Age: time.Minute})
-	network.HasNoQuorum.Store(true)
-	readAccount := func(ctx context.Context) error {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		config := network.GetClientConfig(0)
-		config.OnRetry = func(error) { cancel() }
-		_, _, err := apitest.NewClient(t, config).GetAccount(ctx, debitAccount)
-		return err
-	}
-	require.NoError(t, readAccount(client.WithMinHeight(t.Context(), 1)))
-	require.NoError(t, readAccount(client.WithMaxStaleness(t.Context(), time.Hour)))
-	require.Zero(t, network.BarrierCount.Load())
-	require.ErrorIs(t, readAccount(client.WithMaxStaleness(t.Context(), time.Second)), client.ErrStale)
-	require.ErrorIs(t, readAccount(t.Context()), client.ErrStale)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{Age: time.Minute})
+		network.HasNoQuorum.Store(true)
+		readAccount := func(ctx context.Context) error {
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
+			config := network.GetClientConfig(0)
+			config.OnRetry = func(error) { cancel() }
+			_, _, err := apitest.NewClient(t, config).GetAccount(ctx, debitAccount)
+			return err
+		}
+		require.NoError(t, readAccount(client.WithMinHeight(t.Context(), 1)))
+		require.NoError(t, readAccount(client.WithMaxStaleness(t.Context(), time.Hour)))
+		require.Zero(t, network.BarrierCount.Load())
+		require.ErrorIs(t, readAccount(client.WithMaxStaleness(t.Context(), time.Second)), client.ErrStale)
+		require.ErrorIs(t, readAccount(t.Context()), client.ErrStale)
+	})
 }
 
 // silentServer answers no request for a freshness proof, like a validator that waits for a quorum.
@@ -92,70 +93,77 @@ func (silentServer) GetFreshnessProof(
 
 func TestTimeoutOfAReadBarrierIsStale(t *testing.T) {
 	t.Parallel()
-	_, handler := apiv1.NewSettlementServiceHandler(silentServer{})
-	config := apitest.Start(t, apitest.Options{}).GetClientConfig(0)
-	config.Endpoints = []string{startMockServer(t, handler)}
-	config.DialContext = nil
-	config.Timeout = 100 * time.Millisecond
-	_, err := apitest.NewClient(t, config).GetCommit(t.Context(), 0)
-	require.ErrorIs(t, err, client.ErrStale)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		config := apitest.Start(t, apitest.Options{}).GetClientConfig(0)
+		config.Endpoints = []string{startMockService(t, silentServer{})}
+		config.DialContext = apitest.DialContext
+		config.Timeout = 100 * time.Millisecond
+		_, err := apitest.NewClient(t, config).GetCommit(t.Context(), 0)
+		require.ErrorIs(t, err, client.ErrStale)
+	})
 }
 
 func TestFreshnessProofDoesNotDependOnClocks(t *testing.T) {
 	t.Parallel()
-	network := apitest.Start(t, apitest.Options{Age: time.Hour, MaxBlockAge: time.Second})
-	c := apitest.NewClient(t, network.GetClientConfig(0))
-	requireDebited(t, c, 0)
-	network.ClockOffsetMs.Store(time.Hour.Milliseconds())
-	network.CommitBlock()
-	requireDebited(t, c, 0)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{Age: time.Hour, MaxBlockAge: time.Second})
+		c := apitest.NewClient(t, network.GetClientConfig(0))
+		requireDebited(t, c, 0)
+		network.ClockOffsetMs.Store(time.Hour.Milliseconds())
+		network.CommitBlock()
+		requireDebited(t, c, 0)
+	})
 }
 
 // Expected: ErrStale, as under protocol 5. A quorum may run release 0.3.0, which signs no read statement.
 func TestKnownIssueReadUnderProtocolV4OmitsARecentBlock(t *testing.T) {
 	t.Parallel()
-	network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
-	network.CommitBlock()
-	network.Validators[0].IsCutOff.Store(true)
-	confirmed := network.CommitBlock()
-	config := network.GetClientConfig(0)
-	config.Endpoints = config.Endpoints[:1]
-	latest, err := apitest.NewClient(t, config).GetCommit(t.Context(), 0)
-	require.NoError(t, err)
-	require.Less(t, latest.Header.Height, confirmed.Header.Height)
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
+		network.CommitBlock()
+		network.Validators[0].IsCutOff.Store(true)
+		confirmed := network.CommitBlock()
+		config := network.GetClientConfig(0)
+		config.Endpoints = config.Endpoints[:1]
+		latest, err := apitest.NewClient(t, config).GetCommit(t.Context(), 0)
+		require.NoError(t, err)
+		require.Less(t, latest.Header.Height, confirmed.Header.Height)
+	})
 }
 
 func TestReadDuringAHeightCheckStartsAnother(t *testing.T) {
 	t.Parallel()
-	network := apitest.Start(t, apitest.Options{})
-	var holdsNext atomic.Bool
-	isHeld := make(chan struct{})
-	// A held request keeps the connection active, so that the client does not ask on a spare one.
-	holdRequest := http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		w.Header().Set("Content-Type", "application/proto")
-		close(isHeld)
-		for request.Context().Err() == nil {
-			_, _ = w.Write([]byte{0})
-			_ = http.NewResponseController(w).Flush()
-			time.Sleep(time.Millisecond)
-		}
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{})
+		var holdsNext atomic.Bool
+		isHeld := make(chan struct{})
+		// A held request keeps the connection active, so that the client does not ask on a spare one.
+		holdRequest := http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+			w.Header().Set("Content-Type", "application/proto")
+			close(isHeld)
+			for request.Context().Err() == nil {
+				_, _ = w.Write([]byte{0})
+				_ = http.NewResponseController(w).Flush()
+				time.Sleep(time.Millisecond)
+			}
+		})
+		config := network.GetClientConfig(0)
+		config.Endpoints = []string{startProxy(t, network.Validators[0], func(method string) http.Handler {
+			if method == "GetFreshnessProof" && holdsNext.Swap(false) {
+				return holdRequest
+			}
+			return nil
+		})}
+		config.DialContext = apitest.DialContext
+		c := apitest.NewClient(t, config)
+		_, _, err := c.GetAccount(t.Context(), debitAccount)
+		require.NoError(t, err)
+		holdsNext.Store(true)
+		go func() { _, _, _ = c.GetAccount(t.Context(), debitAccount) }()
+		<-isHeld
+		barrierCount := network.BarrierCount.Load()
+		_, _, err = c.GetAccount(t.Context(), debitAccount)
+		require.NoError(t, err)
+		require.Greater(t, network.BarrierCount.Load(), barrierCount)
 	})
-	config := network.GetClientConfig(0)
-	config.Endpoints = []string{startProxy(t, network.Validators[0], func(method string) http.Handler {
-		if method == "GetFreshnessProof" && holdsNext.Swap(false) {
-			return holdRequest
-		}
-		return nil
-	})}
-	config.DialContext, config.DisableFallback = nil, true
-	c := apitest.NewClient(t, config)
-	_, _, err := c.GetAccount(t.Context(), debitAccount)
-	require.NoError(t, err)
-	holdsNext.Store(true)
-	go func() { _, _, _ = c.GetAccount(t.Context(), debitAccount) }()
-	<-isHeld
-	barrierCount := network.BarrierCount.Load()
-	_, _, err = c.GetAccount(t.Context(), debitAccount)
-	require.NoError(t, err)
-	require.Greater(t, network.BarrierCount.Load(), barrierCount)
 }

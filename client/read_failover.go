@@ -32,9 +32,9 @@ func readWithFailover[T any](ctx context.Context, c *Client, attempt readAttempt
 // readRound asks each endpoint once, unless it cancels a download.
 type readRound[T any] struct {
 	client *Client
-	// needsWitness makes the round ask two endpoints at once, and continue after its first answer; see witnessSearch.
-	needsWitness bool
-	// isProof, if not nil, selects the answers that need no witness. The others deny that a record exists.
+	// needsConfirmation makes the round ask two endpoints at once, and continue after its first answer.
+	needsConfirmation bool
+	// isProof, if not nil, selects the answers that need no confirmation. The others deny that a record exists.
 	isProof func(T) bool
 	// firstHedgeDelay, if not 0, replaces submission.MinHedgeDelay for an answer that usually takes longer.
 	firstHedgeDelay time.Duration
@@ -51,9 +51,9 @@ type readRound[T any] struct {
 }
 
 type readAnswer[T any] struct {
-	endpoint *endpoint
-	value    T
-	err      error
+	answerSource
+	value T
+	err   error
 }
 
 // repeat runs rounds, with backoff and until the timeout, while a failure says that a retry can succeed.
@@ -155,8 +155,8 @@ func (r readRound[T]) run(ctx context.Context, attempt readAttempt[T]) (values [
 	ctx, cancel := context.WithTimeout(ctx, r.client.config.Timeout)
 	defer cancel()
 	neededCount, hedgeDelay := 1, max(r.firstHedgeDelay, submission.MinHedgeDelay)
-	if r.needsWitness {
-		neededCount, attempt = 2, addIdentification(attempt)
+	if r.needsConfirmation {
+		neededCount = 2
 	}
 	deadline, _ := ctx.Deadline()
 	attempts := attemptSet[T]{
@@ -166,22 +166,23 @@ func (r readRound[T]) run(ctx context.Context, attempt readAttempt[T]) (values [
 	defer attempts.demoteSlowEndpoints(hedgeDelay)
 	hedgeTimer := time.NewTimer(hedgeDelay)
 	defer hedgeTimer.Stop()
-	witnesses := witnessSearch{client: r.client}
-	var witnessTicks <-chan time.Time
+	var confirmations confirmationTracker
+	var confirmationTicks <-chan time.Time
 	for {
 		var directoryChange <-chan struct{}
 		if !r.isDirectory && !r.isConfiguredOnly {
 			directoryChange = r.client.directory.getChangeSignal()
 		}
-		for witnesses.countValidators(witnesses.answered)+len(attempts.running) < neededCount+attempts.extraCount {
+		for confirmations.countValidators()+len(attempts.running) < neededCount+attempts.extraCount {
 			e := r.takeEndpoint()
 			if e == nil {
 				break
 			}
 			attempts.startAttempt(ctx, e)
 		}
-		if len(attempts.running) == 0 && directoryChange == nil {
-			return r.filterUnconfirmed(&witnesses, values, failures), failures
+		canCount := func(a *runningAttempt) bool { return !confirmations.hasExhaustedURL(a.endpoint.url) }
+		if !slices.ContainsFunc(attempts.running, canCount) && r.findEndpoint() == nil && directoryChange == nil {
+			return r.filterUnconfirmed(&confirmations, values, failures), failures
 		}
 		select {
 		case answer := <-attempts.results:
@@ -192,54 +193,47 @@ func (r readRound[T]) run(ctx context.Context, attempt readAttempt[T]) (values [
 				failure := convertError(answer.endpoint.url, answer.err)
 				failures = append(failures, failure)
 				answer.endpoint.recordFailure(failure)
-				witnesses.recordFailure(answer.endpoint, failure)
+				confirmations.recordFailure(answer.endpoint, failure)
 				continue
 			}
 			attempts.recordAnswer(answer.endpoint)
 			if r.isProof != nil && r.isProof(answer.value) {
-				for _, denier := range witnesses.answered {
-					denier.demote()
+				for _, denier := range confirmations.sources {
+					denier.endpoint.demote()
 				}
 				return []T{answer.value}, failures
-			} else if witnesses.recordAnswer(answer.endpoint) {
-				if values = append(values, answer.value); !r.needsWitness || witnesses.isComplete() {
-					return values, failures
-				} else if witnessTicks == nil {
-					witnessTicks = time.Tick(witnessTickInterval)
-				}
+			} else if confirmations.recordAnswer(answer.answerSource) {
+				values = append(values, answer.value)
+			}
+			if !r.needsConfirmation || confirmations.countValidators() >= neededCount {
+				return values, failures
+			} else if confirmationTicks == nil {
+				confirmationTicks = time.Tick(confirmationTickInterval)
 			}
 		case <-hedgeTimer.C:
 			hedgeTimer.Reset(time.Until(attempts.advance(ctx)))
 		case <-directoryChange:
-		case <-witnessTicks:
-			if witnesses.countTick(ctx, attempts.listEndpoints()) {
-				return r.filterUnconfirmed(&witnesses, values, failures), failures
+		case <-confirmationTicks:
+			if confirmations.countTick(ctx, attempts.listEndpoints()) {
+				return r.filterUnconfirmed(&confirmations, values, failures), failures
 			}
 		case <-ctx.Done():
 			failures = append(failures, attempts.describeUnanswered()...)
-			if witnesses.isOutnumbered(attempts.listEndpoints()) {
+			if confirmations.isOutnumbered(attempts.listEndpoints()) {
 				values = nil
 			}
-			return r.filterUnconfirmed(&witnesses, values, failures), append([]error{ctx.Err()}, failures...)
+			return r.filterUnconfirmed(&confirmations, values, failures), append([]error{ctx.Err()}, failures...)
 		}
 	}
 }
 
-// filterUnconfirmed takes answers without a witness. It returns none if other validators will answer a retry, or if
-// they deny a record that another has pruned.
-func (r readRound[T]) filterUnconfirmed(witnesses *witnessSearch, values []T, failures []error) []T {
-	if witnesses.isOutnumbered(nil) || r.isProof != nil && errors.Is(errors.Join(failures...), ErrPruned) {
+// filterUnconfirmed takes the answers of fewer than two validators. It returns none if other validators will answer a
+// retry, or if they deny a record that another has pruned.
+func (r readRound[T]) filterUnconfirmed(confirmations *confirmationTracker, values []T, failures []error) []T {
+	if confirmations.isOutnumbered(nil) || r.isProof != nil && errors.Is(errors.Join(failures...), ErrPruned) {
 		return nil
 	}
 	return values
-}
-
-func sendAnswer[T any](ctx context.Context, answers chan<- readAnswer[T], e *endpoint, attempt readAttempt[T]) {
-	value, err := attempt(ctx, e)
-	select {
-	case answers <- readAnswer[T]{e, value, err}:
-	case <-ctx.Done():
-	}
 }
 
 // waitForDelay reports whether duration passed before ctx ended.

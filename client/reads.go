@@ -12,7 +12,8 @@ import (
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
-// maxConcurrentLookups and maxResolverLookups stay below a signer's concurrent_requests, beyond which calls are refused.
+// maxConcurrentLookups and maxResolverLookups stay below a signer's concurrent_requests, beyond which calls are
+// refused.
 const maxConcurrentLookups = 112
 
 // errNoResult is the Cause of a PendingError for an ID that current validators do not know.

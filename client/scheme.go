@@ -21,7 +21,8 @@ type SchemeReader struct{ Client *Client }
 // fetchRecords returns the values of the records of kind whose names start with namePrefix, by name.
 func (r SchemeReader) fetchRecords(ctx context.Context, kind, namePrefix string) (map[string]string, error) {
 	c := r.Client
-	if err := requireProtocol(ctx, c, func(protocol chain.Protocol) bool { return protocol.HasSchemeControls }); err != nil {
+	hasSchemeControls := func(protocol chain.Protocol) bool { return protocol.HasSchemeControls }
+	if err := requireProtocol(ctx, c, hasSchemeControls); err != nil {
 		return nil, fmt.Errorf("read the records %s%s: %w", chain.SchemeRecordPrefix, kind, err)
 	}
 	return readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (map[string]string, error) {

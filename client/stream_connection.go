@@ -17,7 +17,8 @@ const (
 	silenceTickInterval = 50 * time.Millisecond
 )
 
-// takeStreamEndpoint returns an endpoint with the URL of e for one block stream, whose backlog then delays no other call.
+// takeStreamEndpoint returns an endpoint with the URL of e for one block stream, whose backlog then delays no other
+// call.
 func (e *endpoint) takeStreamEndpoint() *endpoint {
 	if idle := e.idleStream.Swap(nil); idle != nil {
 		return idle
@@ -25,8 +26,8 @@ func (e *endpoint) takeStreamEndpoint() *endpoint {
 	return e.set.newEndpoint(e.url, streamPingInterval)
 }
 
-// releaseStreamEndpoint keeps one connection for the next stream. A failed one is closed: its buffered blocks would share
-// the link with the next attempt, and a load balancer would keep it on its validator.
+// releaseStreamEndpoint keeps one connection for the next stream. A failed one is closed: its buffered blocks would
+// share the link with the next attempt, and a load balancer would keep it on its validator.
 func (e *endpoint) releaseStreamEndpoint(own *endpoint, isFailed bool) {
 	if isFailed || !e.idleStream.CompareAndSwap(nil, own) {
 		own.connections.retire()

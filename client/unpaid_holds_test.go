@@ -13,23 +13,31 @@ import (
 
 func TestAnswerToAnUnopenedHoldNeedsNoRead(t *testing.T) {
 	t.Parallel()
-	network := apitest.Start(t, apitest.Options{})
-	network.CommitContinuously(20 * time.Millisecond)
-	c, readCount := newReadCountingClient(t, network, 1)
-	accept, err := client.NewAccept(client.NewHold(payerFirm+"/account-0", payeeFirm+"/account-0", 1, "EUR", time.Hour))
-	require.NoError(t, err)
-	result := <-startSubmission(t, c, accept)
-	require.NoError(t, result.err)
-	require.Equal(t, client.ReasonHoldNotOpen, result.receipt.Result.Reason)
-	require.Zero(t, readCount.Load())
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{})
+		network.CommitContinuously(20 * time.Millisecond)
+		c, readCount := newReadCountingClient(t, network, 1)
+		accept, err := client.NewAccept(client.NewHold(payerFirm+"/account-0", payeeFirm+"/account-0", 1, "EUR", time.Hour))
+		require.NoError(t, err)
+		result := <-startSubmission(t, c, accept)
+		require.NoError(t, result.err)
+		require.Equal(t, client.ReasonHoldNotOpen, result.receipt.Result.Reason)
+		require.Zero(t, readCount.Load())
+	})
 }
 
 func TestRetryOfAnEarlyAnswerIsNotFinalOnceItsHoldHasPaid(t *testing.T) {
-	checkRetryOfEarlyAnswer(t, 0)
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		checkRetryOfEarlyAnswer(t, 0)
+	})
 }
 
 func TestRetryOfAnEarlyAnswerWithASlowClockIsNotFinalOnceItsHoldHasPaid(t *testing.T) {
-	checkRetryOfEarlyAnswer(t, 4*time.Second)
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		checkRetryOfEarlyAnswer(t, 4*time.Second)
+	})
 }
 
 func checkRetryOfEarlyAnswer(t *testing.T, clockLag time.Duration) {
@@ -53,13 +61,16 @@ func checkRetryOfEarlyAnswer(t *testing.T, clockLag time.Duration) {
 }
 
 func TestAnswerToAHoldWhoseAcceptIsForgottenIsNotFinal(t *testing.T) {
-	p := startHoldParties(t, chain.LatestProtocolVersion)
-	hold := p.openHold("accepted", time.Hour)
-	p.answer(client.NewAccept(hold))
-	p.passTime(time.Duration(chain.GetDefaultParameters().IDRetentionMs)*time.Millisecond + time.Hour)
-	accept, err := client.NewAccept(hold)
-	require.NoError(t, err)
-	client.SetCreationTime(&accept, p.network.GetTime())
-	_, err = p.payee.Submit(t.Context(), accept)
-	require.ErrorAs(t, err, new(*client.HoldEndedError))
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		p := startHoldParties(t, chain.LatestProtocolVersion)
+		hold := p.openHold("accepted", time.Hour)
+		p.answer(client.NewAccept(hold))
+		p.passTime(time.Duration(chain.GetDefaultParameters().IDRetentionMs)*time.Millisecond + time.Hour)
+		accept, err := client.NewAccept(hold)
+		require.NoError(t, err)
+		client.SetCreationTime(&accept, p.network.GetTime())
+		_, err = p.payee.Submit(t.Context(), accept)
+		require.ErrorAs(t, err, new(*client.HoldEndedError))
+	})
 }

@@ -3,9 +3,10 @@ package submission
 import "time"
 
 const (
-	// A batch of smallBatchBytes crosses between sites within one initial congestion window. A credit grows with its use,
-	// so a firm with batchesPerCredit of them keeps its connections warm. Its batches then grow up to largeBatchBytes,
-	// which saves the validators' CPU time for each batch. See journal/decisions/consensus/batch-size.md.
+	// A batch of smallBatchBytes crosses between sites within one initial congestion window. A credit grows with its
+	// use, so a firm with batchesPerCredit of them keeps its connections warm. Its batches then grow up to
+	// largeBatchBytes, which saves the validators' CPU time for each batch. See
+	// journal/decisions/consensus/batch-size.md.
 	smallBatchBytes  = 12 << 10
 	largeBatchBytes  = 48 << 10
 	batchesPerCredit = 48

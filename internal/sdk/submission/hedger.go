@@ -8,14 +8,14 @@ import (
 )
 
 const (
-	// MinHedgeDelay is the time without progress after which a read also asks the next validator. It doubles after every
-	// second hedge. It is also the interval at which a driver calls Hedger.Advance.
+	// MinHedgeDelay is the time without progress after which a read also asks the next validator. It doubles after
+	// every second hedge. It is also the interval at which a driver calls Hedger.Advance.
 	MinHedgeDelay = 200 * time.Millisecond
 	maxHedgeDelay = 2 * time.Second
 	// busyHedgeDelay applies while the validator answers the client's other reads.
 	busyHedgeDelay = time.Second
-	// A later download continues only while it is minSpeedup times as fast as the earliest. Equal ones share the client's
-	// own link.
+	// A later download continues only while it is minSpeedup times as fast as the earliest. Equal ones share the
+	// client's own link.
 	minSpeedup = 2
 )
 

@@ -219,7 +219,8 @@ func (m *Machine[Token]) sendSubmissions(now time.Time, sendAlarm *alarm) {
 // sendIsolated sends the operations of refused batches within a window of their own, so that they delay no others.
 func (m *Machine[Token]) sendIsolated(now time.Time) {
 	q := &m.queue
-	for len(q.isolated) > 0 && m.pool.current != nil && m.flow.outstandingClassBatches[classIsolated] < maxIsolatedBatches {
+	for len(q.isolated) > 0 && m.pool.current != nil &&
+		m.flow.outstandingClassBatches[classIsolated] < maxIsolatedBatches {
 		next := q.isolated[0]
 		q.isolated[0], q.isolated = nil, q.isolated[1:]
 		if next.element != nil {

@@ -281,8 +281,8 @@ func (p *pool) moveToHealthy(now time.Time, best *endpoint) {
 	}
 }
 
-// checkExpectedLatency returns the latency that the validator of open states, or the lower one that a healthy standby has
-// offered since overdueAt. A slow network so causes no failover, and a false statement delays one by a round trip.
+// checkExpectedLatency returns the latency that the validator of open states, or the lower one that a healthy standby
+// has offered since overdueAt. A slow network so causes no failover, and a false statement delays one by a round trip.
 func (p *pool) checkExpectedLatency(now time.Time, open *session, overdueAt time.Time) time.Duration {
 	latency := min(open.credit.ExpectedLatency, maxResultTimeout)
 	for _, other := range p.sessions {

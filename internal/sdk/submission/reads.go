@@ -53,8 +53,8 @@ func (m *Machine[Token]) DemoteForReads(now time.Time, address string) {
 	}
 }
 
-// AdmitReconnection reports whether reads may replace their connection to address, whose validator is unready or silent.
-// A configured address may be that of a load balancer.
+// AdmitReconnection reports whether reads may replace their connection to address, whose validator is unready or
+// silent. A configured address may be that of a load balancer.
 func (m *Machine[Token]) AdmitReconnection(now time.Time, address string) bool {
 	e := m.pool.findEndpoint(address)
 	if e == nil || !e.isConfigured || now.Before(e.reads.reconnectAt) {

@@ -35,8 +35,8 @@ type lateReceipt[Token any] struct {
 	expiresAt time.Time
 }
 
-// retryTable makes a retry cost the network nothing: it shares the batch, or takes the late receipt, of the call that it
-// repeats. See journal/decisions/clients/retry-storm.md.
+// retryTable makes a retry cost the network nothing: it shares the batch, or takes the late receipt, of the call that
+// it repeats. See journal/decisions/clients/retry-storm.md.
 type retryTable[Token any] struct {
 	byID    map[string]*original[Token]
 	waiting retryHeap[Token]

@@ -8,8 +8,8 @@ import (
 	"github.com/wickerline/wickerline/internal/backoff"
 )
 
-// SpareSuffix follows the first configured address in Environment.OpenSession, for a session that needs a new connection
-// of its own. Behind a TCP load balancer, that may reach another validator.
+// SpareSuffix follows the first configured address in Environment.OpenSession, for a session that needs a new
+// connection of its own. Behind a TCP load balancer, that may reach another validator.
 const SpareSuffix = "#spare"
 
 // maxSpareDelay limits the backoff between the spare's connections, each of which costs a handshake.
@@ -24,7 +24,8 @@ func newSpare(primary *endpoint) *endpoint {
 func (p *pool) needsSpare() bool {
 	first := p.spare.primary
 	isSilent := first.session != nil && first.session.isSuspected
-	if !isSilent && (first.failure == nil || first.failure.kind == failureUnreliable || first.failure.kind == failureSlow) {
+	hasFailed := first.failure != nil && first.failure.kind != failureUnreliable && first.failure.kind != failureSlow
+	if !isSilent && !hasFailed {
 		return false
 	}
 	return !slices.ContainsFunc(p.sessions, func(open *session) bool {
@@ -53,8 +54,8 @@ func (p *pool) maintainSpare(now time.Time, isIdle bool) {
 	}
 }
 
-// checkSpareFailure reports whether the validator behind open has failed. The time allowed for silence doubles with each
-// failure, since the link may be slow.
+// checkSpareFailure reports whether the validator behind open has failed. The time allowed for silence doubles with
+// each failure, since the link may be slow.
 func (p *pool) checkSpareFailure(now time.Time, open *session) bool {
 	e := open.endpoint
 	if !open.isSuspected {

@@ -11,7 +11,6 @@ import (
 	"encoding/json"
 	"maps"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"time"
 
@@ -102,7 +101,7 @@ func Start(t apitest.TB, name string) *Case {
 		Account: transfer.Debit, ExpectedBalance: ledgertest.OpeningBalance - 1,
 		HonestEndpoint: network.Validators[0].GetAddress(), t: t, network: network,
 	}
-	transport := &http.Transport{}
+	transport := &http.Transport{DialContext: apitest.DialContext}
 	t.Cleanup(transport.CloseIdleConnections)
 	c.honest = apiv1.NewSettlementServiceClient(&http.Client{Transport: transport}, "http://"+c.HonestEndpoint)
 	c.buildHistory()
@@ -111,15 +110,11 @@ func Start(t apitest.TB, name string) *Case {
 	network.CommitContinuously(blockInterval)
 
 	_, handler := apiv1.NewSettlementServiceHandler(faulty, api.ListHandlerOptions()...)
-	server := httptest.NewUnstartedServer(handler)
+	server := apitest.NewUnstartedServer(t, handler)
 	server.Config.Protocols = new(http.Protocols)
 	server.Config.Protocols.SetHTTP1(true)
 	server.Config.Protocols.SetUnencryptedHTTP2(true)
 	server.Start()
-	t.Cleanup(func() {
-		server.CloseClientConnections()
-		server.Close()
-	})
 	c.FaultyEndpoint = server.Listener.Addr().String()
 	return c
 }
@@ -169,6 +164,6 @@ func (c *Case) GetOperation() chain.Operation {
 // GetClientConfig returns the configuration of a Go client that knows only the genesis file and endpoints.
 func (c *Case) GetClientConfig(endpoints ...string) client.Config {
 	config := c.network.GetClientConfig(0)
-	config.Endpoints, config.DialContext, config.MaxBlockAge = endpoints, nil, 0
+	config.Endpoints, config.DialContext, config.MaxBlockAge = endpoints, apitest.DialContext, 0
 	return config
 }
