@@ -313,6 +313,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [new-holds-time-out-with-distant-endpoint](bugs/clients/new-holds-time-out-with-distant-endpoint.md) | New holds timed out if every endpoint was distant |
 | [new-holds-time-out-with-distant-witness](bugs/clients/new-holds-time-out-with-distant-witness.md) | New holds timed out if the second validator was distant |
 | [read-witnesses](bugs/clients/read-witnesses.md) | Reads that one validator decided |
+| [one-validator-counted-twice](bugs/clients/one-validator-counted-twice.md) | One validator confirmed its own denial |
 | [readiness-at-each-read](bugs/clients/readiness-at-each-read.md) | Paused and cut-off nodes stayed ready |
 | [receipt-file-overlap](bugs/clients/receipt-file-overlap.md) | Overlapping commands deleted or corrupted a receipt file |
 | [receipt-file-refuses-own-receipt](bugs/clients/receipt-file-refuses-own-receipt.md) | A repeated command refused the receipt that it had saved |

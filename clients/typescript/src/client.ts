@@ -267,7 +267,7 @@ export class Client {
       const receipt = await this.#network.fetchAnswer(deadlineMs, fetchOnce);
       if (receipt) return receipt; // A receipt does not age, so only its absence needs current validators.
       await this.#network.confirmHeight(deadlineMs);
-      return (await this.#network.collectAnswers({ deadlineMs, needsWitness: true }, fetchOnce)).find(Boolean);
+      return await this.#network.fetchAgainstDenial(deadlineMs, fetchOnce);
     } catch (error) {
       throwWithIds(error, [key.id]);
     }
@@ -295,7 +295,7 @@ export class Client {
       await this.#network.confirmHeight(deadlineMs);
       const state =
         (await this.#network.fetchAnswer(deadlineMs, fetchOnce)) ??
-        (await this.#network.collectAnswers({ deadlineMs, needsWitness: true }, fetchOnce)).find(Boolean);
+        (await this.#network.fetchAgainstDenial(deadlineMs, fetchOnce));
       if (!state) return undefined;
       const { answer } = state;
       return { ...state, answerDetails: answer && this.decryptDetails(answer.signer, answer.operation) };

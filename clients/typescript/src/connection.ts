@@ -22,6 +22,8 @@ const KEEPALIVE_INTERVAL_MS = 15_000;
 export class Connection {
   /** The TLS server's Ed25519 key, once the handshake has completed. */
   serverKey: Buffer | undefined;
+  /** What serverKey proves, or what a plaintext server claims: "" for an observer, and undefined while unknown. */
+  validatorName: string | undefined;
   /** The shortest round trip of a ping. */
   roundTripMs: number | undefined;
   readonly #session: http2.ClientHttp2Session;

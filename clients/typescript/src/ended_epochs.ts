@@ -20,7 +20,7 @@ export async function confirmEndedEpochs(
   const headers = receipts
     .filter(({ commit }) => commit.header.height < startHeight && verifier.isBeforeMountainRange(commit))
     .map(({ commit }) => commit.header);
-  const policy = { deadlineMs, needsWitness: true };
+  const policy = { deadlineMs, needsConfirmation: true };
   const heights = [...new Set(headers.map(({ height }) => height))];
   const confirmHeights = async () => {
     for (let height; (height = heights.pop()) !== undefined;) {

@@ -34,9 +34,10 @@ const ERROR_CLASSES = new Map<string, new (message: string) => Error>([
   ["resource_exhausted", OverloadError],
 ]);
 
-/** Returns the number of distinct validators among endpoints. An observer lags, so it is no witness. */
-export function countWitnesses(endpoints: Iterable<Endpoint>): number {
-  return new Set([...endpoints].filter(({ isObserver }) => !isObserver).map(({ serverId }) => serverId)).size;
+export interface CallHooks {
+  onUploaded?: (() => void) | undefined;
+  /** Receives the connection that has carried a successful response. */
+  onAnswered?: (connection: Connection) => void;
 }
 
 export function isLoopbackHost(host: string): boolean {
@@ -71,16 +72,11 @@ export class Endpoint {
   unresponsiveUntilMs = 0;
   /** When the server last refused a GetBlock call as overloaded. That call shares its limit with streams. */
   blockReadRefusedAtMs = -Infinity;
-  /** What a plaintext server calls itself, or "" if it has not said. */
-  serverName: string | undefined;
-  isObserver = false;
   /** Whether it is among the endpoints of the options, and not only published. */
   isConfigured = false;
   readonly #credential: Credential | undefined;
   #connection: Connection | undefined;
   readonly #streamConnections = new Set<Connection>();
-  /** That of the last TLS server that has answered, in hexadecimal. */
-  serverKey: string | undefined;
   #demotionCount = 0;
   #reconnectCount = 0;
   #reconnectAtMs = -Infinity;
@@ -99,7 +95,7 @@ export class Endpoint {
     body: object,
     signal: AbortSignal,
     isTrustedKey: (key: Buffer) => boolean,
-    onUploaded?: () => void,
+    { onUploaded, onAnswered }: CallHooks = {},
   ): Promise<Response> {
     signal.throwIfAborted();
     // A rotation drops no connection, and only a new handshake shows the server's new key.
@@ -112,15 +108,16 @@ export class Endpoint {
       .catch((error) => {
         throw this.#explainError(error);
       });
-    this.serverKey = connection.serverKey?.toString("hex");
     if (!text.startsWith("{")) throw new Error(`${origin} answered ${method} with HTTP status ${status} and no JSON`);
     const message = JSON.parse(text);
-    if (status === 200) return message;
+    if (status === 200) {
+      onAnswered?.(connection);
+      return message;
+    }
     const error = this.#buildStatusError(message);
     if (method === "GetBlock" && error instanceof OverloadError) this.blockReadRefusedAtMs = performance.now();
     if (error instanceof UnavailableError && this.isConfigured && connection.isUsable && this.#admitReconnection()) {
       connection.closeWhenIdle(); // A load balancer may give the next connection to a ready validator.
-      this.serverName = undefined;
     }
     throw error;
   }
@@ -141,11 +138,7 @@ export class Endpoint {
   adoptSpare(answered: Endpoint): void {
     if (answered !== this.#spare || !this.checkSilence()) return;
     this.#connection?.close();
-    [this.#connection, this.serverKey, this.serverName] = [
-      answered.#connection,
-      answered.serverKey,
-      answered.serverName,
-    ];
+    this.#connection = answered.#connection;
     this.#spare = undefined;
   }
 
@@ -200,9 +193,13 @@ export class Endpoint {
     return this.#connection?.pingDelayMs ?? 0;
   }
 
-  /** Equal for two addresses of one server. */
-  get serverId(): string {
-    return this.serverKey ?? (this.serverName || this.url.href);
+  get isPlaintext(): boolean {
+    return this.url.protocol === "http:";
+  }
+
+  /** That of the current connection. */
+  get validatorName(): string | undefined {
+    return this.#connection?.isUsable ? this.#connection.validatorName : undefined;
   }
 
   /** Whether the server has accepted a TCP connection, and has not recently left a call without its second answer. */

@@ -1,5 +1,7 @@
 import { setImmediate as waitForPendingInput } from "node:timers/promises";
-import { countWitnesses, OverloadError, UnavailableError, type Endpoint } from "./endpoint.js";
+import { ConfirmationTracker, countCandidates } from "./confirmation.js";
+import type { Connection } from "./connection.js";
+import { OverloadError, UnavailableError, type Endpoint } from "./endpoint.js";
 import { NonRetryableError, PendingError, PrunedError, RefusalError } from "./errors.js";
 
 const POLL_INTERVAL_MS = 20;
@@ -7,7 +9,7 @@ const MAX_BACKOFF_MS = 1000;
 /** How many validators must give a NonRetryableError, since one may be misconfigured or faulty. */
 const NON_RETRYABLE_LIMIT = 3;
 /** How long a call that has one answer asks further endpoints for a second, once its attempts are overdue. */
-const WITNESS_TIMEOUT_MS = 1000;
+const CONFIRMATION_TIMEOUT_MS = 1000;
 /** How long an endpoint that has not given such a second answer, or has refused a submission, is remembered. */
 const FAILURE_MEMORY_MS = 30_000;
 
@@ -20,6 +22,14 @@ export interface Attempt {
   signal: AbortSignal;
   /** The highest pingDelayMs of endpoint during the attempt. */
   maxPingDelayMs?: number;
+  /** The connections that have answered its requests. Only a call with needsConfirmation has the set. */
+  connections?: Set<Connection> | undefined;
+}
+
+/** Returns the validatorName that all connections of attempt have, or undefined. */
+export function getValidatorName({ connections = new Set() }: Attempt): string | undefined {
+  const names = new Set([...connections].map(({ validatorName }) => validatorName));
+  return names.size === 1 ? [...names][0] : undefined;
 }
 
 export interface EndpointSource {
@@ -38,7 +48,9 @@ export interface FailoverPolicy {
   /** The time without an answer after which another validator is asked too. It doubles with each such attempt. */
   hedgeDelayMs: number;
   /** Whether to return the answers of two validators, if two are reachable. */
-  needsWitness?: boolean;
+  needsConfirmation?: boolean;
+  /** Selects the answers that need no confirmation. */
+  isProof?: (answer: unknown) => boolean;
   isSubmission?: boolean;
   /** The time for the upload of a request. It precedes hedgeDelayMs, and silence during it is no failure. */
   uploadTimeoutMs?: number;
@@ -60,6 +72,8 @@ interface RunningAttempt extends Attempt {
 export class FailoverCall<T> {
   readonly #running = new Map<Endpoint, RunningAttempt>();
   readonly #answers = new Map<Endpoint, T>();
+  readonly #confirmations = new ConfirmationTracker();
+  #hasProof = false;
   readonly #triedInRound = new Set<Endpoint>();
   readonly #failed = new Set<Endpoint>();
   readonly #nonRetryable = new Map<Endpoint, NonRetryableError>();
@@ -67,7 +81,7 @@ export class FailoverCall<T> {
   #lastError: unknown = new NoAnswerError("no validator has answered in time");
   readonly #overloaded = new Set<Endpoint>();
   /** When the call first had an answer and no timely attempt for a second. */
-  #witnessSearchAtMs = Infinity;
+  #confirmationSearchAtMs = Infinity;
   #overdueCount = 0;
   /** The timeout of the next attempt. It doubles after each that expires, since the link may be slow. */
   #attemptTimeoutMs: number;
@@ -98,11 +112,11 @@ export class FailoverCall<T> {
         });
         await waitForPendingInput(); // After a pause of this process, replies are read before silence is judged.
       }
-      if (this.#lacksWitness()) for (const endpoint of this.#running.keys()) this.#recordUnresponsive(endpoint);
+      if (this.#lacksConfirmation()) for (const endpoint of this.#running.keys()) this.#recordUnresponsive(endpoint);
       const pruned = [...this.#nonRetryable.values()].find((error) => error instanceof PrunedError);
       const isAbsent = [...this.#answers.values()].every((answer) => answer === undefined);
       // One validator's word that it knows no such record does not override another's that it has pruned it.
-      if (pruned && isAbsent && this.#lacksWitness()) throw new PendingError([], pruned);
+      if (pruned && isAbsent && this.#lacksConfirmation()) throw new PendingError([], pruned);
       return [...this.#answers.values()];
     } finally {
       const abandoned = [...this.#running];
@@ -116,15 +130,14 @@ export class FailoverCall<T> {
 
   /** Starts the attempts that are due, and reports whether the call has its answers. */
   #advance(nowMs: number): boolean {
-    const answerCount = this.policy.needsWitness ? countWitnesses(this.#answers.keys()) - 1 : this.#answers.size;
-    const missingCount = 1 - answerCount;
+    const missingCount = this.#countMissingAnswers();
     if (missingCount <= 0) return true;
-    if (nowMs >= this.policy.deadlineMs) throw new PendingError([], this.#lastError);
+    if (nowMs >= this.policy.deadlineMs) throw new PendingError([], this.#explainTimeout());
     let timelyCount = this.#checkAttempts(nowMs);
     if (this.#answers.size > 0 && timelyCount < missingCount)
-      this.#witnessSearchAtMs = Math.min(this.#witnessSearchAtMs, nowMs);
-    const mayEnd = this.#answers.size > 0 && !this.#expectsWitness(nowMs);
-    if (mayEnd && nowMs > this.#witnessSearchAtMs + WITNESS_TIMEOUT_MS) return true;
+      this.#confirmationSearchAtMs = Math.min(this.#confirmationSearchAtMs, nowMs);
+    const mayEnd = this.#answers.size > 0 && !this.#expectsConfirmation(nowMs);
+    if (mayEnd && nowMs > this.#confirmationSearchAtMs + CONFIRMATION_TIMEOUT_MS) return true;
     if (timelyCount >= missingCount) return false;
     const endpoints = this.#listEndpoints(nowMs);
     const requiredCount = Math.min(NON_RETRYABLE_LIMIT, this.source.isSearching ? Infinity : endpoints.length);
@@ -153,15 +166,34 @@ export class FailoverCall<T> {
     return false;
   }
 
+  #countMissingAnswers(): number {
+    if (this.#hasProof) return 0;
+    return this.policy.needsConfirmation ? 2 - this.#confirmations.countValidators() : 1 - this.#answers.size;
+  }
+
+  /** One validator's statement that a record is pruned does not stand for those that could still have answered. */
+  #explainTimeout(): unknown {
+    const mayAnswer = this.#overloaded.size > 0 || [...this.#running.keys()].some(({ isReachable }) => isReachable);
+    if (!(mayAnswer && this.#lastError instanceof PrunedError)) return this.#lastError;
+    return new NoAnswerError(`${this.#lastError.message}; another validator has not answered in time`);
+  }
+
   /** Returns a further connection to a configured endpoint if every attempt is silent, and another has had its turn. */
   #findSpare(endpoints: readonly Endpoint[], nowMs: number): Endpoint | undefined {
     const attempts = [...this.#running.values()];
     const hasOtherTurn = this.#triedInRound.size + this.#roundCount > 1 || endpoints.length === 1;
     if (nowMs < this.#nextSpareAtMs || !hasOtherTurn || !attempts.every(({ isSilent }) => isSilent)) return undefined;
     const isUsed = (spare: Endpoint) => [this.#running, this.#answers, this.#failed].some((used) => used.has(spare));
-    const spare = attempts.find(({ endpoint }) => endpoint.isConfigured)?.endpoint.findSpare(isUsed);
+    const spare = this.#listUsefulEndpoints()
+      .find(({ isConfigured }) => isConfigured)
+      ?.findSpare(isUsed);
     if (spare) this.#nextSpareAtMs = nowMs + POLL_INTERVAL_MS * 2 ** this.#spareCount++;
     return spare;
+  }
+
+  /** Returns the endpoints of the running attempts whose answers can still count. */
+  #listUsefulEndpoints(): Endpoint[] {
+    return [...this.#running.keys()].filter((endpoint) => !this.#confirmations.hasExhaustedUrl(endpoint));
   }
 
   #listEndpoints(nowMs: number): readonly Endpoint[] {
@@ -180,8 +212,8 @@ export class FailoverCall<T> {
     );
   }
 
-  #lacksWitness(): boolean {
-    return Boolean(this.policy.needsWitness) && this.#answers.size > 0 && countWitnesses(this.#answers.keys()) < 2;
+  #lacksConfirmation(): boolean {
+    return this.#answers.size > 0 && this.#countMissingAnswers() > 0;
   }
 
   #recordUnresponsive(endpoint: Endpoint): void {
@@ -193,10 +225,10 @@ export class FailoverCall<T> {
    * Reports whether a reachable validator may still answer. A single one may be the faulty one, so it gets at most half
    * of the remaining time.
    */
-  #expectsWitness(nowMs: number): boolean {
-    const slow = [...this.#running.keys()].filter((endpoint) => endpoint.isReachable);
-    if (countWitnesses([...slow, ...this.#overloaded]) >= 2) return true;
-    return countWitnesses(slow) === 1 && !(nowMs > (this.#witnessSearchAtMs + this.policy.deadlineMs) / 2);
+  #expectsConfirmation(nowMs: number): boolean {
+    const slow = this.#listUsefulEndpoints().filter(({ isReachable }) => isReachable);
+    if (countCandidates([...slow, ...this.#overloaded]) >= 2) return true;
+    return countCandidates(slow) === 1 && !(nowMs > (this.#confirmationSearchAtMs + this.policy.deadlineMs) / 2);
   }
 
   /** Applies the timeouts, and returns the number of attempts that are not overdue. */
@@ -217,7 +249,7 @@ export class FailoverCall<T> {
       if (nowMs < attempt.startedAtMs + attempt.timeoutMs) continue;
       attempt.controller.abort(new NoAnswerError(`no answer in ${attempt.timeoutMs} ms`));
       this.#attemptTimeoutMs = Math.max(this.#attemptTimeoutMs, 2 * attempt.timeoutMs);
-      if (this.#lacksWitness()) this.#recordUnresponsive(endpoint);
+      if (this.#lacksConfirmation()) this.#recordUnresponsive(endpoint);
     }
     return timelyCount;
   }
@@ -233,23 +265,23 @@ export class FailoverCall<T> {
       hedgeAtMs,
       timeoutMs: this.#attemptTimeoutMs,
       isOverdue: false,
+      connections: this.policy.needsConfirmation ? new Set<Connection>() : undefined,
     };
     this.#running.set(endpoint, attempt);
     this.#triedInRound.add(endpoint);
     this.call(attempt)
       .then(
-        (answer) => this.#running.delete(endpoint) && this.#recordAnswer(endpoint, answer),
+        (answer) => this.#running.delete(endpoint) && this.#recordAnswer(attempt, answer),
         (error) => this.#running.delete(endpoint) && this.#recordError(endpoint, error),
       )
       .finally(() => this.#wakeLoop());
   }
 
-  #recordAnswer(endpoint: Endpoint, answer: T): void {
+  #recordAnswer(answered: Attempt, answer: T): void {
+    const { endpoint } = answered;
     for (const [other, attempt] of this.#running) if (attempt.isSilent) other.adoptSpare(endpoint);
-    if ([...this.#answers.keys()].some(({ serverId }) => serverId === endpoint.serverId)) {
-      endpoint.recordFailure(); // A validator is not its own witness.
-      if (endpoint.serverKey) return; // A plaintext answer is kept, since the first server may have claimed its name.
-    }
+    this.#hasProof ||= this.policy.isProof?.(answer) ?? false;
+    if (!this.#confirmations.recordAnswer(endpoint, getValidatorName(answered)) && !this.#hasProof) return;
     this.#answers.set(endpoint, answer);
     this.#overloaded.delete(endpoint);
     endpoint.recordSuccess();

@@ -69,7 +69,7 @@ export class FreshnessCheck {
   #askValidators<T>(deadlineMs: number, call: (attempt: Attempt) => Promise<T>): Promise<T[]> {
     const hasTrustedEpoch = performance.now() - this.network.verifier.heightConfirmedAtMs < EPOCH_TRUST_PERIOD_MS;
     return this.network.collectAnswers(
-      { deadlineMs, needsWitness: !(hasTrustedEpoch && this.#hasReadBarrier()) },
+      { deadlineMs, needsConfirmation: !(hasTrustedEpoch && this.#hasReadBarrier()) },
       call,
     );
   }

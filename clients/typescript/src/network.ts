@@ -1,6 +1,7 @@
 import { setTimeout as waitForDelay } from "node:timers/promises";
 import { decode } from "./codec.js";
 import { readCommit, replaceCertificate, type Commit, type Header } from "./commit.js";
+import type { Connection } from "./connection.js";
 import { UnknownServerError, type Endpoint } from "./endpoint.js";
 import { NonRetryableError, requireProof, UnknownEpochError } from "./errors.js";
 import { FailoverCall, type Attempt, type EndpointSource, type FailoverPolicy } from "./failover.js";
@@ -11,7 +12,7 @@ import type { Verifier } from "./verifier.js";
 
 const READ_HEDGE_DELAY_MS = 1000;
 /** How long after its answer a plaintext server may take to state its name. */
-const IDENTIFICATION_TIMEOUT_MS = 200;
+const IDENTIFICATION_TIMEOUT_MS = 1000;
 
 export interface NetworkOptions {
   verifier: Verifier;
@@ -50,22 +51,31 @@ export class Network {
     call: (attempt: Attempt) => Promise<T>,
   ): Promise<T[]> {
     const defaults = { attemptTimeoutMs: this.attemptTimeoutMs, hedgeDelayMs: READ_HEDGE_DELAY_MS };
-    const callWitness = async (attempt: Attempt) => {
-      const identification = this.#fetchServerName(attempt);
+    const callAndIdentify = async (attempt: Attempt) => {
+      const { endpoint } = attempt;
+      const isUnidentified = () => endpoint.isPlaintext && endpoint.validatorName === undefined;
+      const identification = isUnidentified() ? this.#fetchPlaintextName(attempt) : undefined;
       const answer = await call(attempt);
-      await Promise.race([identification, waitForDelay(IDENTIFICATION_TIMEOUT_MS, undefined, { ref: false })]);
-      this.#updateObserverRole(attempt.endpoint);
+      if (!policy.isProof?.(answer) && isUnidentified()) {
+        const timeout = waitForDelay(IDENTIFICATION_TIMEOUT_MS, undefined, { ref: false });
+        await Promise.race([identification ?? this.#fetchPlaintextName(attempt), timeout]);
+      }
       return answer;
     };
     return new FailoverCall(
       this.source,
       { ...defaults, ...policy },
-      policy.needsWitness ? callWitness : call,
+      policy.needsConfirmation ? callAndIdentify : call,
     ).collectAnswers();
   }
 
   async fetchAnswer<T>(deadlineMs: number, call: (attempt: Attempt) => Promise<T>): Promise<T> {
     return (await this.collectAnswers({ deadlineMs }, call))[0]!;
+  }
+
+  /** Returns the first record that a validator proves, or undefined if two know none, or the only one that answers. */
+  async fetchAgainstDenial<T>(deadlineMs: number, call: (attempt: Attempt) => Promise<T | undefined>) {
+    return (await this.collectAnswers({ deadlineMs, needsConfirmation: true, isProof: Boolean }, call)).find(Boolean);
   }
 
   /** Raises verifiedHeight to the chain's, or to bound, before a read whose answer ages. */
@@ -86,8 +96,13 @@ export class Network {
   /** Calls method with min_height set, on a server that holds a consensus key or one of observerKeys. */
   callMethod<Response>(attempt: Attempt, method: string, request: object, onUploaded?: () => void): Promise<Response> {
     const body = { min_height: String(this.verifiedHeight), ...request };
+    const onAnswered = (connection: Connection) => {
+      if (connection.serverKey) connection.validatorName ??= this.#identifyKey(connection.serverKey);
+      attempt.connections?.add(connection);
+    };
+    const hooks = { onUploaded, onAnswered };
     return this.#retryWithLaterEpochs(attempt, () =>
-      attempt.endpoint.callMethod<Response>(method, body, attempt.signal, (key) => this.#isTrustedKey(key), onUploaded),
+      attempt.endpoint.callMethod<Response>(method, body, attempt.signal, (key) => this.#isTrustedKey(key), hooks),
     );
   }
 
@@ -159,35 +174,34 @@ export class Network {
     return this.verifyCommit(attempt, block?.commit, minHeight);
   }
 
-  /** The latest epoch may not have started yet, so the one before its start is accepted too. */
   #isTrustedKey(key: Buffer): boolean {
-    if (this.#isObserverKey(key.toString("hex"))) return true;
+    return this.#identifyKey(key) !== undefined;
+  }
+
+  /**
+   * Returns the name of the validator that holds key, "" for an observer, or undefined. The latest epoch may not have
+   * started yet, so the one before its start counts too.
+   */
+  #identifyKey(key: Buffer): string | undefined {
+    if (this.options.observerKeys.some((text) => text.toLowerCase() === key.toString("hex"))) return "";
     const { verifier } = this;
     const latest = verifier.getLatestEpoch();
     const current =
       verifier.getLatestHeight() >= latest.startHeight ? latest : verifier.getEpochAt(latest.startHeight - 1n);
-    return [latest, current].some(({ validators }) => validators.some(({ consensusKey }) => consensusKey.equals(key)));
-  }
-
-  #isObserverKey(key: string): boolean {
-    return this.options.observerKeys.some((text) => text.toLowerCase() === key);
+    const hasKey = ({ consensusKey }: { consensusKey: Buffer }) => consensusKey.equals(key);
+    return (latest.validators.find(hasKey) ?? current.validators.find(hasKey))?.name;
   }
 
   /** A plaintext server shows no key, so only its name tells an observer or a second address of one validator. */
-  async #fetchServerName({ endpoint, signal }: Attempt): Promise<void> {
-    if (endpoint.url.protocol !== "http:" || endpoint.serverName !== undefined) return;
+  async #fetchPlaintextName({ endpoint, signal }: Attempt): Promise<void> {
+    let connection: Connection | undefined;
+    const onAnswered = (answered: Connection) => void (connection = answered);
     const status = await endpoint
-      .callMethod<{ name?: unknown }>("GetNodeStatus", {}, signal, () => true)
+      .callMethod<{ name?: unknown }>("GetNodeStatus", {}, signal, () => true, { onAnswered })
       .catch(() => {});
-    if (status) endpoint.serverName = typeof status.name === "string" ? status.name.slice(0, 64) : "";
-  }
-
-  #updateObserverRole(endpoint: Endpoint): void {
-    const { serverKey, serverName } = endpoint;
-    const { validators } = this.verifier.getEpochAt(this.verifiedHeight);
-    endpoint.isObserver = serverKey
-      ? this.#isObserverKey(serverKey)
-      : Boolean(serverName) && !validators.some(({ name }) => name === serverName);
+    if (!status || !connection) return;
+    connection.validatorName =
+      this.verifier.getLatestEpoch().validators.find(({ name }) => name === status.name)?.name ?? "";
   }
 
   /**

@@ -69,7 +69,7 @@ describe("proxies", { timeout: 300_000 }, () => {
   });
 
   for (const [name, rule] of Object.entries({ silent: async () => undefined, pruned: refuseAsPruned })) {
-    test(`a page whose witness is ${name} comes from whole blocks`, async (context) => {
+    test(`a page whose second validator is ${name} comes from whole blocks`, async (context) => {
       await checkCredits([
         await startProxy(context, 0, { ListEntries: omitEntries }),
         await startProxy(context, 1, { ListEntries: rule }),
@@ -183,20 +183,20 @@ describe("proxies", { timeout: 300_000 }, () => {
     await assert.rejects(submitEarly(), ({ cause }) => !(cause instanceof RefusedCopyError));
   });
 
-  for (const witness of ["slow validator", "slow validator behind an observer", "observer", "second address"]) {
-    test(`a read does not take an old height beside a ${witness}`, async (context) => {
+  for (const secondServer of ["slow validator", "slow validator behind an observer", "observer", "second address"]) {
+    test(`a read does not take an old height beside a ${secondServer}`, async (context) => {
       const answers = new Map<string, Promise<Message>>();
       const replay =
         (method: string): Rule =>
         (forward) =>
           answers.get(method) ?? answers.set(method, forward()).get(method)!;
       const rules = { GetBlock: replay("GetBlock"), GetAccount: replay("GetAccount") };
-      const firstName = witness.endsWith("behind an observer") ? "observer-1" : "firm-000";
+      const firstName = secondServer.endsWith("behind an observer") ? "observer-1" : "firm-000";
       const endpoints = [await startProxy(context, 0, { ...rules, GetNodeStatus: async () => ({ name: firstName }) })];
       await createClient(endpoints).getAccount("firm-000/EUR");
       const { commit } = await createClient(addresses).submitOperation(createTransfer(6n));
-      const name = witness === "observer" ? "observer-1" : "firm-000";
-      const delayMs = witness.startsWith("slow validator") ? 2500 : 0;
+      const name = secondServer === "observer" ? "observer-1" : "firm-000";
+      const delayMs = secondServer.startsWith("slow validator") ? 2500 : 0;
       if (!delayMs) endpoints.push(await startProxy(context, 0, { ...rules, GetNodeStatus: async () => ({ name }) }));
       const GetBlock: Rule = async (forward) => {
         await sleep(delayMs);

@@ -13,4 +13,4 @@ A bound on the record's time alone would have failed a day later, when the cache
 
 Cost: a faulty validator can list a firm's older address to a new process, until the next refresh asks another.
 
-Tests: `client/witness_test.go` and `clients/typescript/test/proxy.test.ts`.
+Tests: `client/confirmation_test.go` and `clients/typescript/test/proxy.test.ts`.

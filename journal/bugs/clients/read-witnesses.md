@@ -16,4 +16,4 @@ such an answer is kept and only not counted.
 
 Cost: if the only other endpoint is frozen, a Go read waits 5 s once a minute, and each command once. "Pending" takes one more round trip.
 
-Tests: `client/witness_test.go` and `clients/typescript/test/proxy.test.ts`.
+Tests: `client/confirmation_test.go` and `clients/typescript/test/proxy.test.ts`.
