@@ -70,6 +70,7 @@ func generateFixtures(t *testing.T) string {
 	generatePreparedTransfer(current, network, directory)
 	generateV3Operations(current, network, directory)
 	generateV4Operations(current, network, directory)
+	generateV5Operations(current, network, directory)
 	time.Sleep(time.Until(sealedAt))
 	for range fillerCount {
 		runAsFirm("transfer", "firm-000/JPY", "firm-002/JPY", "1", "JPY")
@@ -91,6 +92,7 @@ func generateFixtures(t *testing.T) string {
 	require.NoError(t, err)
 	require.NoError(t, errors.Join(waiver.WriteStallHeight(data, waivedStallHeight), data.Close()))
 	generateSetupFiles(t, directory)
+	generatePrunedChain(current, filepath.Join(directory, prunedDirectoryName))
 
 	require.NoError(t, os.CopyFS(filepath.Join(directory, dataDirectoryName),
 		os.DirFS(filepath.Join(validator.Directory, dataDirectoryName))))

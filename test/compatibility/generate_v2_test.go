@@ -60,8 +60,7 @@ func generateV2Operations(current program, network *devnet.Network, directory st
 	require.NoError(current.t, errors.Join(
 		os.WriteFile(paymentPath, fmt.Appendf(nil, paymentFormat, time.Now().Format(time.RFC3339)), 0o600),
 		os.WriteFile(agentsPath, []byte(agentsText), 0o600)))
-	current.runAs(payer, "import", paymentPath, "--agents", agentsPath,
-		"--journal", filepath.Join(directory, "firm-000.imports"))
+	current.runAs(payer, "import", paymentPath, "--agents", agentsPath)
 }
 
 // generateV2Change passes the governance actions of protocol 2, and keeps the encryption key of firm-001.
@@ -79,7 +78,7 @@ func generateV2Change(current program, network *devnet.Network, directory string
 		"set_payment_keys", "firm-002", paymentKey.String()+","+publicKeys["clerk"],
 		"set_key_role", "firm-002", publicKeys["clerk"], "EUR:max=500:approval=100",
 		"set_quota", "firm-002", "accounts", fmt.Sprint(accountQuota),
-		"declare_protocol", "firm-002", "4",
+		"declare_protocol", "firm-002", fmt.Sprint(chain.LatestProtocolVersion),
 		"admit_observer", observerName, "local", publicKeys["observer"])
 	current.run(signArguments...)
 	current.signChange(path, network.Members...)

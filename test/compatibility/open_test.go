@@ -87,15 +87,22 @@ func checkFixtures(t *testing.T, directory string) {
 	if genesis.Parameters.ProtocolVersion >= chain.ProtocolV4 {
 		t.Run("records of protocol 4", func(t *testing.T) { checkV4Records(t, directory) })
 	}
+	if genesis.Parameters.ProtocolVersion >= chain.ProtocolV5 {
+		checkV5Fixtures(t, directory)
+	}
 }
 
-// checkDataDirectory returns the warnings of opening, which recovers from an unreadable checkpoint or log.
-func checkDataDirectory(t *testing.T, genesis *chain.Genesis, dataDirectory string, receipt *client.Receipt) string {
+func requireIntactData(t *testing.T, genesis *chain.Genesis, dataDirectory string) {
 	report, err := operator.VerifyData(t.Context(),
 		&home.Home{DataDirectory: dataDirectory, Genesis: genesis, ChainID: genesis.ComputeChainID()},
 		func(uint64, uint64) {})
 	require.NoError(t, err)
 	require.Empty(t, report.Problems)
+}
+
+// checkDataDirectory returns the warnings of opening, which recovers from an unreadable checkpoint or log.
+func checkDataDirectory(t *testing.T, genesis *chain.Genesis, dataDirectory string, receipt *client.Receipt) string {
+	requireIntactData(t, genesis, dataDirectory)
 	opened, logText := openReplica(t, genesis, dataDirectory)
 	checkLedger(t, opened.GetLedger(), receipt)
 	require.NotZero(t, opened.GetLedger().GetCheckpointHeight())
@@ -244,5 +251,8 @@ func checkLedger(t *testing.T, state *ledger.Ledger, receipt *client.Receipt) {
 	}
 	if state.GetNextEpoch().Parameters.ProtocolVersion >= chain.ProtocolV4 {
 		checkV4Ledger(t, state)
+	}
+	if state.GetNextEpoch().Parameters.ProtocolVersion >= chain.ProtocolV5 {
+		checkV5Ledger(t, state)
 	}
 }

@@ -3,6 +3,7 @@ package compatibility
 import (
 	"encoding/hex"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -74,7 +75,7 @@ func checkV2Ledger(t *testing.T, state *ledger.Ledger) {
 	members, _ := state.GetGovernance()
 	require.NotNil(t, members.FindObserver(observerName))
 	require.Equal(t, []chain.QuotaSetting{{Member: "firm-002", Name: "accounts", Value: accountQuota}},
-		members.Quotas)
+		slices.DeleteFunc(slices.Clone(members.Quotas), func(s chain.QuotaSetting) bool { return s.Name == "disk_budget" }))
 	require.Len(t, members.Declarations, 1)
 	require.True(t, members.GetKeyRole("firm-002", members.FindFirm("firm-002").PaymentKeys[1]).IsRestricted())
 }

@@ -27,7 +27,8 @@ var rolesV3 = []chain.KeyRole{
 }
 
 // generateV3Operations commits the records that protocol 3 adds to those of generateV2Operations: key controls, a daily
-// total and an expired hold. It also prepares an import, which has a precondition.
+// total and an expired hold. It also prepares an import, which has idempotency keys, or before protocol 5 a
+// precondition.
 func generateV3Operations(current program, network *devnet.Network, directory string) {
 	payer := network.Members[3]
 	path := filepath.Join(directory, changeV3FileName)
@@ -53,6 +54,10 @@ func generateV3Operations(current program, network *devnet.Network, directory st
 
 func checkConditionalFile(t *testing.T, genesis *chain.Genesis, directory string) {
 	operation := importPrepared(t, genesis, readFile(t, directory, conditionalFileName)).Operation
+	if genesis.Parameters.ProtocolVersion >= chain.ProtocolV5 {
+		require.NotZero(t, operation.Keys)
+		return
+	}
 	require.Equal(t, []string{chain.ComputeIDKey(firmName, "bonus")}, operation.GetPrecondition().SecondKeys)
 }
 

@@ -46,10 +46,12 @@ func checkV4Ledger(t *testing.T, state *ledger.Ledger) {
 func checkV4Records(t *testing.T, directory string) {
 	c := continueChain(t, directory, dataDirectoryName)
 	members, _ := c.GetGovernance()
-	cancel := chain.Operation{Kind: chain.KindCancel, ID: foreignGroupID, CreatedAtMs: c.timeMs}
-	key := members.FindFirm(foreignGroupPayee).PaymentKeys[0]
-	result := c.commitBlock(ledgertest.BuildUnsignedBatch(foreignGroupPayee, key, c.timeMs+1, cancel))[0]
-	require.Equal(t, chain.OutcomeConflict, result.Outcome)
+	if members.Protocol.Version == chain.ProtocolV4 { // Later, a cancel concerns only the signer's own ID.
+		cancel := chain.Operation{Kind: chain.KindCancel, ID: foreignGroupID, CreatedAtMs: c.timeMs}
+		key := members.FindFirm(foreignGroupPayee).PaymentKeys[0]
+		result := c.commitBlock(ledgertest.BuildUnsignedBatch(foreignGroupPayee, key, c.timeMs+1, cancel))[0]
+		require.Equal(t, chain.OutcomeConflict, result.Outcome)
+	}
 
 	change, err := operator.ReadChange(filepath.Join(directory, rejectedChangeFileName))
 	require.NoError(t, err)
