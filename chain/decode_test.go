@@ -1,6 +1,9 @@
 package chain_test
 
 import (
+	"encoding/hex"
+	"encoding/json"
+	"os"
 	"slices"
 	"testing"
 
@@ -151,6 +154,19 @@ func fuzzFormat(f *testing.F, format string) {
 		f.Add(codec.Encode(sample))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) { requireCanonicalOrRefused(t, format, data) })
+}
+
+// FuzzOperationsAndResultsOfProtocolV5 starts from the forms that listSamples lacks.
+func FuzzOperationsAndResultsOfProtocolV5(f *testing.F) {
+	var file struct{ Batches []identityVector }
+	require.NoError(f, json.Unmarshal(mustGet(os.ReadFile(protocolV5Path)), &file))
+	for _, vector := range file.Batches {
+		f.Add(mustGet(hex.DecodeString(vector.Operation)), mustGet(hex.DecodeString(vector.Result)))
+	}
+	f.Fuzz(func(t *testing.T, operation, result []byte) {
+		requireCanonicalOrRefused(t, "operation", operation)
+		requireCanonicalOrRefused(t, "result", result)
+	})
 }
 
 func FuzzReadOperation(f *testing.F)   { fuzzFormat(f, "operation") }
