@@ -13,6 +13,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/crypto/credential"
 	"github.com/wickerline/wickerline/internal/node/connlimit"
+	"github.com/wickerline/wickerline/internal/node/rawsocket"
 )
 
 // revocationCheckInterval bounds the time for which a revoked key keeps a connection. Until then its
@@ -46,7 +47,7 @@ func (s *Server) newAdmittingListener(listener net.Listener) (*admittingListener
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	go l.handshakes.Serve(listener, s.config.Logger, func(tcp net.Conn) {
-		if err := l.admitConnection(&countedConnection{Conn: tcp}); err != nil {
+		if err := l.admitConnection(&countedConnection{Conn: rawsocket.Wrap(tcp)}); err != nil {
 			s.config.Logger.Debug("API refused a connection", "remote", tcp.RemoteAddr().String(), "error", err)
 		}
 	})

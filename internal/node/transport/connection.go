@@ -10,8 +10,9 @@ import (
 	"net"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
+
+	"github.com/wickerline/wickerline/internal/node/rawsocket"
 )
 
 const (
@@ -45,8 +46,7 @@ type connection struct {
 // socket is the TCP connection under TLS. After the handshake it collects the records that TLS
 // writes, so that the sender decides when to write them and TLS itself never blocks.
 type socket struct {
-	*net.TCPConn
-	raw syscall.RawConn
+	*rawsocket.Conn
 	// isEstablished is set once, before the connection is shared between goroutines.
 	isEstablished      bool
 	handshakeByteCount int
@@ -57,19 +57,19 @@ type socket struct {
 
 func (s *socket) Read(data []byte) (int, error) {
 	if s.isEstablished {
-		return s.TCPConn.Read(data)
+		return s.Conn.Read(data)
 	}
 	if s.handshakeByteCount > maxHandshakeBytes {
 		return 0, fmt.Errorf("handshake exceeds %d bytes", maxHandshakeBytes)
 	}
-	count, err := s.TCPConn.Read(data)
+	count, err := s.Conn.Read(data)
 	s.handshakeByteCount += count
 	return count, err
 }
 
 func (s *socket) Write(data []byte) (int, error) {
 	if !s.isEstablished {
-		return s.TCPConn.Write(data)
+		return s.Conn.Write(data)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -86,25 +86,15 @@ func (s *socket) setCiphertext(ciphertext *[]byte) {
 	s.mutex.Unlock()
 }
 
-// writeAvailable writes as much of data as the kernel accepts without blocking. An error counts as
-// nothing written; the blocking write that follows reports it.
-func (s *socket) writeAvailable(data []byte) (count int) {
-	_ = s.raw.Write(func(descriptor uintptr) bool {
-		count, _ = syscall.Write(int(descriptor), data)
-		return true
-	})
-	return max(count, 0)
-}
-
 // openConnection runs the TLS handshake and leaves the handshake's deadline set on tcp. It is the
 // client if expectedPeer is not nil.
 func (m *Mesh) openConnection(ctx context.Context, tcp *net.TCPConn, expectedPeer *peer) (*connection, error) {
-	raw, err := tcp.SyscallConn()
+	wrapped, err := rawsocket.New(tcp)
 	if err != nil {
 		return nil, err
 	}
 	_ = tcp.SetDeadline(time.Now().Add(handshakeTimeout))
-	c := &connection{socket: &socket{TCPConn: tcp, raw: raw}, local: m.local.Load(), isDialer: expectedPeer != nil}
+	c := &connection{socket: &socket{Conn: wrapped}, local: m.local.Load(), isDialer: expectedPeer != nil}
 	var refusal error // Of a remote end that may be able to prove a later epoch.
 	config := &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.local.certificate},

@@ -80,7 +80,7 @@ func (s *sender) writeDirectly(frame []byte) {
 		return
 	}
 	s.counters.sent.addFrame(frame)
-	if count := s.connection.socket.writeAvailable(*ciphertext); count < len(*ciphertext) {
+	if count := s.connection.socket.WriteAvailable(*ciphertext); count < len(*ciphertext) {
 		s.startWriter(append([]byte(nil), (*ciphertext)[count:]...))
 	}
 	ciphertextPool.Put(ciphertext)
@@ -161,7 +161,7 @@ func (s *sender) writeQueue(unwritten []byte) error {
 	for offset := 0; ; {
 		if len(ciphertext) > 0 {
 			s.writeStartedAt.Store(new(time.Now()))
-			if _, err := s.connection.socket.TCPConn.Write(ciphertext); err != nil {
+			if _, err := s.connection.socket.Conn.Write(ciphertext); err != nil {
 				return err
 			}
 			ciphertext = ciphertext[:0]

@@ -69,7 +69,7 @@ func tuneSocket(s *socket, lane Lane) {
 	if lane == LaneConsensus {
 		_ = s.SetKeepAliveConfig(keepAlive)
 	}
-	_ = s.raw.Control(func(descriptor uintptr) {
+	_ = s.Raw.Control(func(descriptor uintptr) {
 		setCongestionControl(descriptor, lane)
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, profile.unsentBytes)
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT,
@@ -117,6 +117,6 @@ func adaptToLoss(s *socket) (isAdapted bool) {
 	if info := readTCPInfo(s.TCPConn); info.Total_retrans == 0 || info.Min_rtt <= maxLocalRoundTripMicroseconds {
 		return false
 	}
-	_ = s.raw.Control(func(descriptor uintptr) { setCongestionControl(descriptor, LaneBulk) })
+	_ = s.Raw.Control(func(descriptor uintptr) { setCongestionControl(descriptor, LaneBulk) })
 	return true
 }

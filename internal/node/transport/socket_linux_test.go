@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/wickerline/wickerline/internal/node/rawsocket"
 	"github.com/wickerline/wickerline/internal/testbed/wan"
 )
 
@@ -37,11 +38,11 @@ func TestLongConnectionMovesToBBROnlyAfterLoss(t *testing.T) {
 	defer accepted.Close()
 	go func() { _, _ = io.Copy(io.Discard, accepted) }()
 
-	s := &socket{TCPConn: dialed.(*net.TCPConn)}
-	s.raw, err = s.SyscallConn()
+	s := new(socket)
+	s.Conn, err = rawsocket.New(dialed.(*net.TCPConn))
 	require.NoError(t, err)
 	getCongestionControl := func() (name string) {
-		require.NoError(t, s.raw.Control(func(descriptor uintptr) {
+		require.NoError(t, s.Raw.Control(func(descriptor uintptr) {
 			name, _ = unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
 		}))
 		return strings.TrimRight(name, "\x00")
@@ -54,7 +55,7 @@ func TestLongConnectionMovesToBBROnlyAfterLoss(t *testing.T) {
 	require.NotEqual(t, "bbr", getCongestionControl())
 
 	require.NoError(t, emulator.ApplyChange(wan.Change{Action: wan.ActionCut, Target: "a:b"}))
-	require.Equal(t, 4, s.writeAvailable([]byte("vote")))
+	require.Equal(t, 4, s.WriteAvailable([]byte("vote")))
 	waitUntil(t, "a retransmission is seen", func() bool { return adaptToLoss(s) })
 	require.Equal(t, "bbr", getCongestionControl())
 }

@@ -1,0 +1,29 @@
+//go:build (amd64 || arm64) && !race
+
+package rawsocket
+
+import (
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+func receiveBytes(descriptor uintptr, data []byte) (count int, err error) {
+	return transferBytes(unix.SYS_RECVFROM, descriptor, data, unix.MSG_DONTWAIT)
+}
+
+func sendBytes(descriptor uintptr, data []byte) (count int, err error) {
+	return transferBytes(unix.SYS_SENDTO, descriptor, data, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
+}
+
+func transferBytes(callNumber, descriptor uintptr, data []byte, flags uintptr) (count int, err error) {
+	for {
+		result, _, errno := unix.RawSyscall6(callNumber, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(data))),
+			uintptr(len(data)), flags, 0, 0)
+		if errno == 0 {
+			return int(result), nil
+		} else if errno != unix.EINTR {
+			return 0, errno
+		}
+	}
+}
