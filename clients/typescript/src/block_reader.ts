@@ -4,8 +4,9 @@ import type { ReceiptFilter, VerifiedBlock } from "./block.js";
 import { BlockStream, SilentStreamError, SlowStreamError, type StreamLimits } from "./block_stream.js";
 import { confirmEndedEpochs } from "./ended_epochs.js";
 import type { Endpoint } from "./endpoint.js";
-import { NonRetryableError, PendingError, PrunedError, requireProof, VerificationError } from "./errors.js";
+import { NonRetryableError, PrunedError, requireProof, VerificationError } from "./errors.js";
 import type { Network } from "./network.js";
+import { PendingError } from "./pending_error.js";
 import type { Receipt } from "./receipt.js";
 import { MAX_TIMER_MS } from "./deadlines.js";
 

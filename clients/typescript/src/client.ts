@@ -10,9 +10,7 @@ import {
   FormatError,
   KeyCannotSignError,
   NoIdHistoryError,
-  PendingError,
   PrunedError,
-  RefusedCopyError,
   UnpublishedMemoError,
   requireFormat,
   requireProof,
@@ -45,7 +43,9 @@ import {
   type Operation,
   type OperationFields,
 } from "./operation.js";
-import { fetchPaymentState, fetchReceipt, type LookupKey, type PaymentState } from "./payment_state.js";
+import { fetchPaymentState, fetchReceipt } from "./payment_lookups.js";
+import type { LookupKey, PaymentState } from "./payment_state.js";
+import { PendingError, RefusedCopyError } from "./pending_error.js";
 import { findProtocolError, IDENTITY_PROTOCOL_VERSION } from "./protocol.js";
 import type { Receipt } from "./receipt.js";
 import { ReceiptResolver } from "./resolver.js";

@@ -1,4 +1,4 @@
-import { PendingError } from "./errors.js";
+import { PendingError } from "./pending_error.js";
 
 /** setTimeout fires at once for a longer delay. */
 export const MAX_TIMER_MS = 2 ** 31 - 1;

@@ -1,7 +1,8 @@
 // The keys of an ended epoch may have been disclosed, and can then certify any block of its time. Before protocol 5 no
 // ancestry proof refutes that.
-import { PendingError, PrunedError, requireProof } from "./errors.js";
+import { PrunedError, requireProof } from "./errors.js";
 import type { Network } from "./network.js";
+import { PendingError } from "./pending_error.js";
 import type { Receipt } from "./receipt.js";
 
 const MAX_CONCURRENT_READS = 8;

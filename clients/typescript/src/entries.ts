@@ -1,10 +1,11 @@
 import { setTimeout as waitForDelay } from "node:timers/promises";
 import { BlockReader } from "./block_reader.js";
 import type { Details } from "./details.js";
-import { OtherBranchError, PendingError, PrunedError, requireFormat } from "./errors.js";
+import { OtherBranchError, PrunedError, requireFormat } from "./errors.js";
 import type { Keyring } from "./keyring.js";
 import type { Network } from "./network.js";
 import { getAccountOwner, getTerms, type Operation, type OperationFields } from "./operation.js";
+import { PendingError } from "./pending_error.js";
 import { isSuccess, type Receipt } from "./receipt.js";
 
 const SIDES = ["debit", "credit"] as const;

@@ -2,7 +2,8 @@ import { setImmediate as waitForPendingInput } from "node:timers/promises";
 import { ConfirmationTracker, countCandidates } from "./confirmation.js";
 import type { Connection } from "./connection.js";
 import { OverloadError, UnavailableError, type Endpoint } from "./endpoint.js";
-import { NonRetryableError, PendingError, PrunedError, RefusalError } from "./errors.js";
+import { NonRetryableError, PrunedError, RefusalError } from "./errors.js";
+import { PendingError } from "./pending_error.js";
 
 const POLL_INTERVAL_MS = 20;
 const MAX_BACKOFF_MS = 1000;

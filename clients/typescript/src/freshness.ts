@@ -3,11 +3,12 @@ import { HASH_BYTES } from "./codec.js";
 import type { Header } from "./commit.js";
 import { awaitSharedRead, type SharedRead } from "./deadlines.js";
 import { UnavailableError, type Endpoint } from "./endpoint.js";
-import { PendingError, requireFormat, requireProof, StaleError } from "./errors.js";
-import { NoAnswerError, type Attempt } from "./failover.js";
+import { requireFormat, requireProof, StaleError } from "./errors.js";
+import { NoAnswerError, type Attempt, type FailoverPolicy } from "./failover.js";
 import { verifyFreshnessProof } from "./freshness_proof.js";
 import { decodeBase64, type StateResponse } from "./messages.js";
-import type { Network } from "./network.js";
+import { PendingError } from "./pending_error.js";
+import type { Verifier } from "./verifier.js";
 
 const READ_BARRIER_PROTOCOL_VERSION = 5;
 /**
@@ -24,7 +25,23 @@ export interface ReadBound {
   maxStalenessMs?: number;
 }
 
-/** Raises a Network's verified height to the chain's. */
+/** What a FreshnessCheck needs of the Network that owns it. */
+export interface HeightSource {
+  readonly verifier: Verifier;
+  readonly verifiedHeight: bigint;
+  getProtocolVersion(): number;
+  checkHeight(deadlineMs: number): Promise<void>;
+  collectAnswers<T>(
+    policy: Pick<FailoverPolicy, "deadlineMs" | "needsConfirmation">,
+    call: (attempt: Attempt) => Promise<T>,
+  ): Promise<T[]>;
+  callMethod<Response>(attempt: Attempt, method: string, request: object): Promise<Response>;
+  verifyCommit(attempt: Attempt, encoded: string | undefined, minHeight: bigint): Promise<Header>;
+  fetchLatestHeader(attempt: Attempt, requiredHeight?: bigint): Promise<Header>;
+  fetchEpochChanges(attempt: Attempt): Promise<void>;
+}
+
+/** Raises a HeightSource's verified height to the chain's. */
 export class FreshnessCheck {
   /** The check that has not started yet, which concurrent reads share. */
   #nextCheck: SharedRead<void> | undefined;
@@ -34,7 +51,7 @@ export class FreshnessCheck {
   readonly #futureTips = new WeakMap<Endpoint, { height: bigint; seenAtMs: number; createdAfterMs: number }>();
 
   constructor(
-    private readonly network: Network,
+    private readonly network: HeightSource,
     private readonly maxBlockAgeMs: number,
   ) {}
 

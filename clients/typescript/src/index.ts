@@ -6,17 +6,14 @@ export type { Currency, Epoch, Validator } from "./epoch.js";
 export {
   ForgottenIdError,
   FormatError,
-  HoldEndedError,
   KeyCannotSignError,
   NoEncryptionKeyError,
   NoIdHistoryError,
   OtherBranchError,
-  PendingError,
   ProtocolTooOldError,
   PrunedError,
   QueueFullError,
   RefusalError,
-  RefusedCopyError,
   RetiredKeysError,
   StaleError,
   UnknownEpochError,
@@ -42,6 +39,7 @@ export {
   type Transfer,
 } from "./operation.js";
 export type { PaymentState, PaymentStatus } from "./payment_state.js";
+export { HoldEndedError, PendingError, RefusedCopyError } from "./pending_error.js";
 export { encodeReceipt, findOperation, type Outcome, type Reason, type Receipt, type Result } from "./receipt.js";
 export type { Account, KeyRole, Member } from "./state_reads.js";
 export { Verifier } from "./verifier.js";

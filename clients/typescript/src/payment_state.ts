@@ -1,13 +1,9 @@
 // The one state of a payment, as docs/reference/state-formats.md derives it from receipts and records.
-import { decode, encodeInt64 } from "./codec.js";
+import { encodeInt64 } from "./codec.js";
 import type { Header } from "./commit.js";
 import type { Details } from "./details.js";
-import { confirmEndedEpochs } from "./ended_epochs.js";
-import { PrunedError, requireProof } from "./errors.js";
-import type { Attempt } from "./failover.js";
+import { requireProof } from "./errors.js";
 import { MATCH_INDEX_ALIAS, needsIdAlias } from "./identity.js";
-import { decodeBase64, type GetOperationStatusResponse, type GetPaymentStateResponse } from "./messages.js";
-import type { Network } from "./network.js";
 import {
   computeOperationDigest,
   encodeContent,
@@ -17,7 +13,7 @@ import {
   type OperationFields,
   type Transfer,
 } from "./operation.js";
-import { isSuccess, findOperation, readReceipt, type Reason, type Receipt } from "./receipt.js";
+import { isSuccess, findOperation, type Reason, type Receipt } from "./receipt.js";
 import { verifyRecordProof } from "./state_proof.js";
 
 /**
@@ -150,7 +146,7 @@ export function buildInitialState(protocolVersion: number, key: LookupKey, recei
 }
 
 /** Returns the operation of state if its state can change after its receipt. */
-function findChangingPayment({ status, operation, receipt }: PaymentState): Transfer | Hold | undefined {
+export function findChangingPayment({ status, operation, receipt }: PaymentState): Transfer | Hold | undefined {
   const isPayment = operation.kind === "transfer" || operation.kind === "hold";
   return isPayment && status !== "duplicate" && isSuccess(receipt.result.outcome) ? operation : undefined;
 }
@@ -200,45 +196,4 @@ export function applyPaymentProof(initial: PaymentState, proof: PaymentProof, ge
     returnedAmount === payment.amount ||
     (!isPaid && status !== "hold_ended");
   return { ...initial, status, isPaid, answer, returns, returnedAmount, isReturnedAmountExact, height, timeMs };
-}
-
-function buildRequest({ signer, id, createdAtMs = 0n }: LookupKey) {
-  return { signer, id, created_at_ms: String(createdAtMs) };
-}
-
-async function acceptStatus(network: Network, attempt: Attempt, key: LookupKey, response: GetOperationStatusResponse) {
-  if (response.state === "STATE_PENDING") return undefined;
-  if (response.state === "STATE_PRUNED") throw new PrunedError(JSON.stringify(response.message));
-  const receipt = decode(decodeBase64(response.receipt), readReceipt);
-  await network.verifyReceipts(attempt, [receipt]);
-  await confirmEndedEpochs(network, [receipt]);
-  return buildInitialState(network.getProtocolVersion(receipt.commit.header.height), key, receipt);
-}
-
-/** Returns the receipt that consumed the ID of key, or undefined if the validator knows none. */
-export async function fetchReceipt(network: Network, attempt: Attempt, key: LookupKey): Promise<Receipt | undefined> {
-  const response = await network.callMethod<GetOperationStatusResponse>(
-    attempt,
-    "GetOperationStatus",
-    buildRequest(key),
-  );
-  return (await acceptStatus(network, attempt, key, response))?.receipt;
-}
-
-/** Returns the state of key, or undefined if the validator knows no operation with its ID. */
-export async function fetchPaymentState(
-  network: Network,
-  attempt: Attempt,
-  key: LookupKey,
-): Promise<PaymentState | undefined> {
-  const minHeight = network.verifiedHeight;
-  const response = await network.callMethod<GetPaymentStateResponse>(attempt, "GetPaymentState", buildRequest(key));
-  const initial = await acceptStatus(network, attempt, key, response.operation_status ?? {});
-  if (!initial || !findChangingPayment(initial)) return initial;
-  const header = await network.verifyCommit(attempt, response.tip?.commit, minHeight);
-  const events = (response.event_receipts ?? []).map((encoded) => decode(decodeBase64(encoded), readReceipt));
-  await network.verifyReceipts(attempt, events);
-  await confirmEndedEpochs(network, events);
-  const proof = { header, events, records: decodeBase64(response.proof) };
-  return applyPaymentProof(initial, proof, (height) => network.getProtocolVersion(height));
 }

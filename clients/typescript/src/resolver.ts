@@ -2,11 +2,13 @@
 // effect gets one.
 import { fetchReceiptAt } from "./block_reader.js";
 import type { Encryptor } from "./encryptor.js";
-import { HoldEndedError, PrunedError, UnreadableOriginalError } from "./errors.js";
+import { PrunedError, UnreadableOriginalError } from "./errors.js";
 import { isCheckedByCaller } from "./id_alias.js";
 import type { Network } from "./network.js";
 import { encodeContent, getAccountOwner, type Hold, type Operation, type OperationFields } from "./operation.js";
-import { fetchReceipt, type LookupKey, type PaymentState } from "./payment_state.js";
+import { fetchReceipt } from "./payment_lookups.js";
+import type { LookupKey, PaymentState } from "./payment_state.js";
+import { HoldEndedError } from "./pending_error.js";
 import { IDENTITY_PROTOCOL_VERSION } from "./protocol.js";
 import { findOperation, type Receipt } from "./receipt.js";
 import { Semaphore } from "./semaphore.js";

@@ -2,15 +2,7 @@ import { randomBytes } from "node:crypto";
 import { decode } from "./codec.js";
 import { setDeadlineTimer } from "./deadlines.js";
 import { confirmEndedEpochs } from "./ended_epochs.js";
-import {
-  NonRetryableError,
-  PendingError,
-  QueueFullError,
-  RefusalError,
-  RefusedCopyError,
-  requireFormat,
-  requireProof,
-} from "./errors.js";
+import { NonRetryableError, QueueFullError, RefusalError, requireFormat, requireProof } from "./errors.js";
 import { BatchExpiredError } from "./endpoint.js";
 import type { Attempt } from "./failover.js";
 import type { SigningKey } from "./keys.js";
@@ -20,6 +12,7 @@ import { AbandonedCopies, BATCH_REUSE_MS, type CopyPosition, type SignedCopy } f
 import { BATCH_NONCE_BYTES, MAX_BATCH_BYTES, MAX_BATCH_OPERATIONS, signBatch } from "./batch.js";
 import { MAX_ENTRY_EXCESS_BYTES } from "./compact_batch.js";
 import { encodeOperation, getContent, readOperation, type Operation } from "./operation.js";
+import { PendingError, RefusedCopyError } from "./pending_error.js";
 import { IDENTITY_PROTOCOL_VERSION } from "./protocol.js";
 import type { Receipt } from "./receipt.js";
 import { SendWindow, SLOW_LINK_DELAY_MS } from "./send_window.js";
