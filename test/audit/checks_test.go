@@ -36,6 +36,11 @@ var allChecks = map[string]func(*record, reporter){
 	"one form of a payment settles":              checkPaymentForms,
 	"an identifier pays at most once":            checkIdentifiers,
 	"a withdraw has its group's outcome":         checkWithdrawals,
+	"no path moves a suspended member's money":   checkSuspensions,
+	"scheme reads follow from the chain":         checkSchemeReads,
+	"feeds follow from the chain":                checkFeeds,
+	"gateway results follow from the chain":      checkGatewayResults,
+	"gateway payments end":                       checkGatewayProgress,
 	"an honest firm is included":                 checkInclusion,
 	"no validator crashes":                       checkCrashes,
 	"the record is complete":                     checkCompleteness,
@@ -128,7 +133,8 @@ func checkCrashes(r *record, report reporter) {
 // isAnsweredByOriginal reports whether the SDK has returned the receipt of an executed operation or leg. It may differ
 // from the submitted one only in that one of the two has no keys.
 func isAnsweredByOriginal(s submission) bool {
-	return s.Via == "SDK" && s.Receipt.Result.Original.Height == 0 && s.Receipt.Result.Outcome != outcomeRefused &&
+	isSDK := s.Via == "SDK" || s.Via == viaTypeScript
+	return isSDK && s.Receipt.Result.Original.Height == 0 && s.Receipt.Result.Outcome != outcomeRefused &&
 		slices.ContainsFunc(append(s.Receipt.Operation.listLegs(), s.Receipt.Operation), func(original operation) bool {
 			submitted := s.Operation.getContent()
 			if !original.hasKeys() || !submitted.hasKeys() {
@@ -138,17 +144,21 @@ func isAnsweredByOriginal(s submission) bool {
 		})
 }
 
+func isInChain(r *record, stated receipt) bool {
+	at := stated.Position
+	return at.Height <= uint64(len(r.Chain)) && at.Index < len(r.Chain[at.Height-1].Operations) &&
+		r.Chain[at.Height-1].getReceipt(at.Index) == stated
+}
+
 func checkReceipts(r *record, report reporter) {
 	for _, s := range r.Submissions {
 		if s.Receipt == nil {
 			continue
 		}
-		at := s.Receipt.Position
 		if s.Receipt.Operation != s.Operation.getContent() && !isAnsweredByOriginal(s) {
 			report("%s answered %v with a receipt for %v", s.Via, s.Operation, s.Receipt.Operation)
 		}
-		if at.Height > uint64(len(r.Chain)) || at.Index >= len(r.Chain[at.Height-1].Operations) ||
-			r.Chain[at.Height-1].getReceipt(at.Index) != *s.Receipt {
+		if !isInChain(r, *s.Receipt) {
 			report("receipt %+v from %s is not in the blocks that validators served", *s.Receipt, s.Via)
 		}
 	}
@@ -332,7 +342,7 @@ func checkOutcomes(r *record, report reporter) {
 			o := b.Operations[index]
 			o.CheckedThroughMs = 0
 			o.Alias = ""
-			if !isSubmitted[o] {
+			if !isSubmitted[o] && !isFromGateway(r, o) {
 				report("block %d holds %v, which no client submitted", b.Height, o)
 			}
 			if expected != b.Results[index] {
@@ -361,9 +371,13 @@ func (read balanceRead) getHeight() uint64 { return read.Height }
 
 func checkBalances(r *record, report reporter) {
 	replayChain(r, r.BalanceReads, balanceRead.getHeight, func(read balanceRead, model *ledgerModel) {
-		if !maps.Equal(read.Accounts, model.accounts) {
-			report("%s gave accounts %v at height %d, expected %v",
-				read.Via, read.Accounts, read.Height, model.accounts)
+		expected := model.accounts
+		if read.Owner != "" {
+			expected = maps.Clone(expected)
+			maps.DeleteFunc(expected, func(name string, _ account) bool { return getOwner(name) != read.Owner })
+		}
+		if !maps.Equal(read.Accounts, expected) {
+			report("%s gave accounts %v at height %d, expected %v", read.Via, read.Accounts, read.Height, expected)
 		}
 	})
 }
@@ -379,7 +393,7 @@ func checkConservation(r *record, report reporter) {
 			}
 		}
 		for currency, amount := range missing {
-			if amount != 0 {
+			if amount != 0 && read.Owner == "" {
 				report("%s gave %+d %s beyond the supply at height %d", read.Via, -amount, currency, read.Height)
 			}
 		}

@@ -1,8 +1,10 @@
 package audit
 
 import (
+	"cmp"
 	"maps"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -21,7 +23,18 @@ func listMissingObservations(r *record) []string {
 	if getProtocolVersion(r, uint64(len(r.Chain))) >= 5 {
 		names = append(names, "hold_opened", "duplicate", "history_not_checked", "id_time_mismatch", "withdrawn",
 			"withdraw cancelled", "withdraw settled", "batches of version 1", "barrier reads",
-			"freshness proofs", "mountain range proofs", "bytes of a receipt of version 2")
+			"freshness proofs", "mountain range proofs", "bytes of a receipt of version 2",
+			"scheme reads", "messages", "suspended transfers", "suspended holds", "suspended accepts", "suspended returns",
+			"suspended groups", "suspended issues", "suspended redemptions")
+	}
+	if r.Genesis.Parameters.ProtocolVersion >= 5 {
+		names = append(names, "account_not_permitted")
+	}
+	if *typeScriptDirectory != "" {
+		names = append(names, "receipts of the "+viaTypeScript, "balance reads of the "+viaTypeScript)
+	}
+	if len(r.GatewayPayments) > 0 {
+		names = append(names, "gateway settled", "gateway failed", "gateway searches", "feed events")
 	}
 	return slices.DeleteFunc(names, func(name string) bool { return counts[name] > 0 })
 }
@@ -61,6 +74,7 @@ func countObservations(r *record) map[string]int {
 		"state reads": len(r.StateReads), "fresh reads": len(r.FreshReads),
 		"barrier reads": len(r.BarrierReads), "freshness proofs": r.FreshnessProofCount,
 		"mountain range proofs": r.MountainRangeProofCount, "bytes of a receipt of version 2": len(r.MountainRangeReceipt),
+		"scheme reads": len(r.SchemeReads), "gateway searches": len(r.GatewaySearches),
 		"observer reads": len(r.ObserverReads), "chained precommits": countChainedPrecommits(r)}
 	for _, v := range r.Votes {
 		if v.Source == sourceDuplicateLog {
@@ -90,7 +104,16 @@ func countObservations(r *record) map[string]int {
 	for _, read := range r.EntryReads {
 		counts["entries"] += len(read.Entries)
 	}
+	for _, answer := range r.GatewayAnswers {
+		counts["gateway "+cmp.Or(answer.Status, strconv.Itoa(answer.Code))]++
+	}
+	for _, f := range r.Feeds {
+		counts["feed events"] += len(f.Events)
+	}
 	for _, read := range r.BalanceReads {
+		if read.Via == viaTypeScript {
+			counts["balance reads of the "+viaTypeScript]++
+		}
 		if slices.ContainsFunc(slices.Collect(maps.Values(read.Accounts)), func(a account) bool { return a.Held > 0 }) {
 			counts["reads with open holds"]++
 		}
@@ -110,6 +133,9 @@ func countObservations(r *record) map[string]int {
 			continue
 		}
 		counts[outcomeNames[s.Receipt.Result.Outcome]]++
+		if s.Via == viaTypeScript {
+			counts["receipts of the "+viaTypeScript]++
+		}
 		if s.Operation.Kind == kindWithdraw {
 			counts["withdraw "+outcomeNames[s.Receipt.Result.Outcome]]++
 		}
@@ -118,6 +144,9 @@ func countObservations(r *record) map[string]int {
 			continue
 		}
 		counts[reasonNames[s.Receipt.Result.Reason]]++
+		if reason := s.Receipt.Result.Reason; reason == reasonPayerSuspended || reason == reasonPayeeSuspended {
+			counts["suspended "+settledKindNames[s.Operation.Kind]]++
+		}
 		if s.Receipt.Result.isApplied() {
 			counts[settledKindNames[s.Operation.Kind]]++
 			if s.Operation.IsEncrypted {
@@ -136,7 +165,8 @@ var outcomeNames = []string{"", "settled", "rejected", "cancelled", "conflict", 
 	outcomeHoldOpened: "hold_opened", outcomeDuplicate: "duplicate"}
 
 var settledKindNames = map[uint8]string{kindIssue: "issues", kindRedeem: "redemptions", kindHold: "holds",
-	kindAccept: "accepts", kindReject: "rejects", kindReturn: "returns", kindGroup: "groups"}
+	kindAccept: "accepts", kindReject: "rejects", kindReturn: "returns", kindGroup: "groups",
+	kindTransfer: "transfers", kindMessage: "messages", kindGovern: "changes"}
 
 var reasonNames = map[uint8]string{reasonHoldRequired: "hold_required", reasonHoldNotOpen: "hold_not_open",
 	reasonExpired: "expired", reasonUnknownOriginal: "unknown_original", reasonReturnLimit: "return_limit",
@@ -145,7 +175,9 @@ var reasonNames = map[uint8]string{reasonHoldRequired: "hold_required", reasonHo
 	reasonInvalidApproval: "invalid_approval", reasonHoldAccepted: "hold_accepted", reasonHoldRejected: "hold_rejected",
 	reasonWithdrawn: "withdrawn", reasonPreconditionFailed: "precondition_failed",
 	reasonDailyLimitExceeded: "daily_limit_exceeded", reasonHistoryNotChecked: "history_not_checked",
-	reasonIDTimeMismatch: "id_time_mismatch"}
+	reasonIDTimeMismatch: "id_time_mismatch", reasonAccountNotPermitted: "account_not_permitted",
+	reasonChangeApplied: "change_applied", reasonInsufficientApproval: "insufficient_approval",
+	reasonInvalidChange: "invalid_change"}
 
 // countChainedPrecommits counts the precommits that were logged before a quorum had logged those of the height below.
 func countChainedPrecommits(r *record) (count int) {

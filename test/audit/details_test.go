@@ -53,6 +53,13 @@ func (k pairKeys) encryptPadded(associated, details []byte) []byte {
 	return slices.Concat(k.prefix, mac, padded)
 }
 
+// decryptMemo does not verify the MAC.
+func (k pairKeys) decryptMemo(encrypted []byte) string {
+	mac, padded := encrypted[len(k.prefix):][:sha256.Size], slices.Clone(encrypted[len(k.prefix)+sha256.Size:])
+	cipher.NewCTR(k.block, mac[:16]).XORKeyStream(padded, padded)
+	return (&decoder{data: padded}).readString16()
+}
+
 func (a *audit) getPairKeys(signer, other string) pairKeys {
 	if cached, found := a.cipherKeys.Load([2]string{signer, other}); found {
 		return cached.(pairKeys)

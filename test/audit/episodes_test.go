@@ -189,6 +189,10 @@ func (a *audit) restartExited() {
 	for _, crash := range a.network.TakeCrashes() {
 		message := crash.Error()
 		firstLine, _, _ := strings.Cut(message, "\n")
+		if strings.Contains(firstLine, "-"+viaGateway) { // disruptInstances starts it again.
+			addEntry(&a.recorder, &a.record.Crashes, message)
+			continue
+		}
 		index := slices.IndexFunc(a.network.Members, func(m *devnet.Member) bool {
 			return strings.Contains(firstLine, m.Name)
 		})

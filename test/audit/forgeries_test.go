@@ -209,6 +209,18 @@ var allForgeries = []forgery{
 	}},
 	{"refusal without a precondition", "one outcome per ID", refuseLastOperation(reasonPreconditionFailed)},
 	{"refusal without a daily limit", "one outcome per ID", refuseLastOperation(reasonDailyLimitExceeded)},
+	{"payment of a suspended member", "no path moves a suspended member's money", appendSuspendedIssue},
+	{"supply that no height had", "scheme reads follow from the chain", func(r *record) {
+		r.SchemeReads = []schemeRead{{Topic: "supply EUR", ToHeight: math.MaxUint64, Lines: []string{"-1"}}}
+	}},
+	{"feed that omits an event", "feeds follow from the chain", func(r *record) {
+		r.Feeds = map[string]feed{"forged": {"firm-000", []feedEvent{{Height: uint64(len(r.Chain)), Amount: 1}}}}
+	}},
+	{"settled without a payment", "gateway results follow from the chain", forgeHubPayment(0, 200, statusSettled)},
+	{"failed after a payment", "gateway results follow from the chain", forgeHubPayment(1, 200, statusFailed)},
+	{"two payments", "gateway results follow from the chain", forgeHubPayment(2, 200, statusSettled)},
+	{"payment after a 503", "gateway results follow from the chain", forgeHubPayment(1, 503, "")},
+	{"no final result", "gateway payments end", forgeHubPayment(0, 202, "unknown")},
 	{"censored transfer", "an honest firm is included", func(r *record) {
 		r.Attacks = []attack{{Waits: []time.Duration{inclusionLimit + 1}}}
 	}},
@@ -239,6 +251,26 @@ func appendPaymentsWithOneKey(r *record) {
 		appendToChain(r, o)
 		r.Chain[len(r.Chain)-1].Batches[0].IsVersion2 = true
 		r.Submissions = append(r.Submissions, submission{Operation: o})
+	}
+}
+
+func appendSuspendedIssue(r *record) {
+	suspend := action{Kind: "suspend", Name: "firm-000", Suffix: encoder{}.addString8(scopeCredits).addString8("forged")}
+	appendToChain(r, operation{Kind: kindGovern, Payload: new(audit).encodeChange(authorVote, []action{suspend}, nil)})
+	appendToChain(r, operation{Signer: devnet.IssuerName, Kind: kindIssue, Credit: "firm-000/EUR", Amount: 1})
+}
+
+// forgeHubPayment adds a payment that moves money paidCount times, and has one answer.
+func forgeHubPayment(paidCount, code int, status string) func(*record) {
+	const amount = 3 * gatewayOpeningBalance
+	return func(r *record) {
+		r.GatewayPayments = append(slices.Clone(r.GatewayPayments),
+			gatewayPayment{ID: "forged", Amount: amount, IsRepeated: true})
+		r.GatewayAnswers = append(slices.Clone(r.GatewayAnswers), gatewayAnswer{Amount: amount, Code: code, Status: status})
+		for range paidCount {
+			appendToChain(r, operation{Kind: kindTransfer, Debit: getGatewayDebitAccount(), Credit: gatewayCreditAccount,
+				Currency: gatewayCurrency, Amount: amount})
+		}
 	}
 }
 
@@ -275,6 +307,7 @@ func copyRecord(r record) *record {
 	r.HeightReads, r.BalanceReads, r.Starts = slices.Clone(r.HeightReads), slices.Clone(r.BalanceReads),
 		slices.Clone(r.Starts)
 	r.Votes, r.Recoveries = slices.Clone(r.Votes), slices.Clone(r.Recoveries)
+	r.BalanceReads = slices.DeleteFunc(r.BalanceReads, func(read balanceRead) bool { return read.Owner != "" })
 	r.BalanceReads[0].Accounts = maps.Clone(r.BalanceReads[0].Accounts)
 	return &r
 }

@@ -30,11 +30,13 @@ const (
 	kindRequireHolds   = 13
 	kindAllowTransfers = 14
 	kindWithdraw       = 15
+	kindMessage        = 17
 
 	flagEncrypted    = 0x80
 	flagApprovals    = 0x40
 	flagPrecondition = 0x20
 
+	prefixAlias          = 0x1d
 	prefixCheckedThrough = 0x1e
 	prefixKeys           = 0x1f
 
@@ -57,6 +59,8 @@ const (
 	reasonCurrencyMismatch      = 4
 	reasonNotAuthorized         = 5
 	reasonSameAccount           = 6
+	reasonInvalidChange         = 12
+	reasonInsufficientApproval  = 13
 	reasonCreatedTooLongAgo     = 16
 	reasonHoldRequired          = 32
 	reasonHoldNotOpen           = 33
@@ -77,6 +81,10 @@ const (
 	reasonHistoryNotChecked     = 49
 	reasonIDTimeMismatch        = 50
 	reasonObsoleteForm          = 51
+	reasonChangeApplied         = 52
+	reasonPayerSuspended        = 55
+	reasonPayeeSuspended        = 56
+	reasonAccountNotPermitted   = 57
 
 	stepPrecommit = 3
 )
@@ -111,6 +119,7 @@ var fieldsByKind = map[uint8][]string{
 	kindRequireHolds:   {"credit"},
 	kindAllowTransfers: {"credit"},
 	kindWithdraw:       {"payload"},
+	kindMessage:        {"debit", "credit", "memo"},
 }
 
 type operationKey struct{ Signer, ID string }
@@ -376,6 +385,11 @@ func (d *decoder) readOperation(signer string) operation {
 	kind := d.readUint8()
 	if kind == prefixCheckedThrough {
 		o.CheckedThroughMs = int64(d.readUint64())
+		kind = d.readUint8()
+	}
+	if kind == prefixAlias {
+		o.Alias = d.readString8()
+		d.readUint32() // blinding_key_prefix
 		kind = d.readUint8()
 	}
 	if kind == prefixKeys {

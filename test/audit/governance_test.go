@@ -98,6 +98,7 @@ type action struct {
 	Stake, Value, Height          int64
 	ConsensusKey                  hash
 	PaymentKeys                   []hash
+	Currencies                    []string
 	Suffix                        encoder // What protocol 2 appends for the kind.
 }
 
@@ -107,7 +108,11 @@ func (e encoder) addAction(a action) encoder {
 	for _, key := range a.PaymentKeys {
 		e = e.addBytes(key[:])
 	}
-	return e.addUint32(0).addInt64(a.Value).addInt64(a.Height).addBytes(a.Suffix)
+	e = e.addUint32(len(a.Currencies))
+	for _, code := range a.Currencies {
+		e = e.addString8(code)
+	}
+	return e.addInt64(a.Value).addInt64(a.Height).addBytes(a.Suffix)
 }
 
 func getPublicKey(key ed25519.PrivateKey) hash { return hash(key.Public().(ed25519.PublicKey)) }
@@ -118,12 +123,6 @@ func getConsensusKeyPath(v *devnet.Validator) string {
 
 // signChange returns a payload that is signed by newKeys, and by the genesis validators' current consensus keys.
 func (a *audit) signChange(actions []action, newKeys []ed25519.PrivateKey) string {
-	body := encoder{1}.addBytes(a.record.ChainID[:]).addString8("").addInt64(time.Now().Add(time.Hour).UnixMilli())
-	body = body.addUint32(len(actions))
-	for _, action := range actions {
-		body = body.addAction(action)
-	}
-	digest := computeTaggedHash("change", body)
 	keys := slices.Clone(newKeys)
 	for _, v := range a.validators {
 		key, err := readKeyFile(cmp.Or(a.rotatedKeyPaths[v.Index], getConsensusKeyPath(v)))
@@ -131,6 +130,18 @@ func (a *audit) signChange(actions []action, newKeys []ed25519.PrivateKey) strin
 			keys = append(keys, key)
 		}
 	}
+	return a.encodeChange(authorVote, actions, keys)
+}
+
+// encodeChange returns a payload that keys have signed.
+func (a *audit) encodeChange(author string, actions []action, keys []ed25519.PrivateKey) string {
+	body := encoder{1}.addBytes(a.record.ChainID[:]).addString8(author).addInt64(time.Now().Add(time.Hour).UnixMilli())
+	body = body.addUint32(len(actions))
+	for _, action := range actions {
+		body = body.addAction(action)
+	}
+	digest := computeTaggedHash("change", body)
+	keys = slices.Clone(keys)
 	slices.SortFunc(keys, func(x, y ed25519.PrivateKey) int {
 		return bytes.Compare(x[ed25519.SeedSize:], y[ed25519.SeedSize:])
 	})

@@ -142,7 +142,8 @@ func (c *httpClient) submitBatch(ctx context.Context, validator int, key ed25519
 	body := request{"batch": batch, "wait_ms": 3000}
 	if !key.Equal(c.key) || operations[0].Precondition != "" || version == 2 {
 		// A validator that does not yet know the key or the protocol must refuse it as BEHIND, and not permanently.
-		body["min_height"] = max(c.clerkKeysHeight.Load(), c.dailyLimitsHeight.Load(), c.protocolV5Height.Load())
+		body["min_height"] = max(c.clerkKeysHeight.Load(), c.dailyLimitsHeight.Load(), c.protocolV5Height.Load(),
+			c.schemeHeight.Load())
 	}
 	err := c.callMethod(ctx, validator, "Submit", body, &answer)
 	var receipts []receipt

@@ -81,7 +81,7 @@ func (s *paymentScenario) raceWithdraw() {
 	if s.random.IntN(4) == 0 {
 		<-s.submitBySDK(buildWithdraw(pickParty()))
 	}
-	done := s.submitBySDK(group)
+	done := s.submitByAnySDK(group)
 	s.submitByHTTP(s.random, buildWithdraw(s.pickFirm(s.random)))
 	<-done
 	s.submitByEither(buildWithdraw(pickParty()))

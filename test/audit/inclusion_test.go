@@ -46,12 +46,15 @@ func TestCensoringMemberKeepsNoTransferOut(t *testing.T) {
 	runAudit(t)
 }
 
-// buildCensor builds the program with testdata/censor.go, through an overlay that leaves the checkout unchanged.
-func buildCensor(t *testing.T) string {
+func findModuleRoot(t *testing.T) string {
 	output, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}").Output()
 	require.NoError(t, err)
-	root := strings.TrimSpace(string(output))
-	directory := t.TempDir()
+	return strings.TrimSpace(string(output))
+}
+
+// buildCensor builds the program with testdata/censor.go, through an overlay that leaves the checkout unchanged.
+func buildCensor(t *testing.T) string {
+	root, directory := findModuleRoot(t), t.TempDir()
 	replacements := map[string]string{"internal/node/censor.go": "test/audit/testdata/censor.go"}
 	for _, edit := range []struct{ path, original, replacement string }{
 		{"internal/node/node.go", "meshNetwork{n.mesh}", fmt.Sprintf("censor{meshNetwork{n.mesh}, %q}", victim)},
@@ -70,7 +73,7 @@ func buildCensor(t *testing.T) string {
 	overlayPath := filepath.Join(directory, "overlay.json")
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 	path := filepath.Join(directory, "censor")
-	output, err = exec.Command("go", "build", "-C", root, "-overlay", overlayPath, "-o", path, "./cmd/wickerline").
+	output, err := exec.Command("go", "build", "-C", root, "-overlay", overlayPath, "-o", path, "./cmd/wickerline").
 		CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	return path

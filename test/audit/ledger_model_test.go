@@ -15,6 +15,7 @@ const maxSkewMs = 5000
 // ledgerModel executes operations by the rules of docs/reference/ledger.md, docs/firms/payments.md and
 // docs/reference/formats.md.
 type ledgerModel struct {
+	schemeModel
 	record               *record
 	retentionMs          int64
 	timeMs               int64 // The time of the current block.
@@ -63,7 +64,8 @@ type holdEnd struct {
 
 func newLedgerModel(r *record) *ledgerModel {
 	retention, _ := time.ParseDuration(r.Genesis.Parameters.IDRetention) // The validators have accepted it.
-	m := &ledgerModel{record: r, retentionMs: retention.Milliseconds(), accounts: map[string]account{},
+	m := &ledgerModel{schemeModel: newSchemeModel(), record: r, retentionMs: retention.Milliseconds(),
+		accounts:   map[string]account{},
 		currencies: map[string]string{}, supply: map[string]int64{}, consumed: map[operationKey]receipt{},
 		openHolds: map[operation]bool{}, returnable: map[operation]*returnablePayment{},
 		holdEnds: map[operation]holdEnd{}, aliases: map[alias]aliasRecord{}, dailySums: map[dailySumKey]int64{},
@@ -151,7 +153,8 @@ func (m *ledgerModel) executeOperation(signed operation, b batch, actual receipt
 	m.recordAliases(signed, actual.Position.Height, false)
 	expected := result{Outcome: outcomeSettled}
 	keys, reason := m.listSigningKeys(signed, batchKey)
-	switch reason = cmp.Or(m.findLegIDReason(o), reason, findRoleReason(o, keys), m.findReason(o, keys)); {
+	switch reason = cmp.Or(m.findLegIDReason(o), reason, m.findKeyAccountReason(o, keys), findRoleReason(o, keys),
+		m.findReason(o, keys), m.findChangeReason(o, actual.Result.Reason)); {
 	case o.Kind == kindCancel:
 		expected.Outcome = outcomeCancelled
 	case reason != 0:
@@ -159,11 +162,14 @@ func (m *ledgerModel) executeOperation(signed operation, b batch, actual receipt
 	default:
 		m.applyOperation(o)
 		m.recordForeignGroup(o, actual.Position)
+		if getProtocolVersion(m.record, actual.Position.Height) >= 5 {
+			m.applyToScheme(o)
+		}
 		m.dailySums[m.getDailySumKey(batchKey)] += o.Amount
 	}
 	for _, consumed := range listGroupIDs(o, expected) {
 		if _, found := m.consumed[consumed.getKey()]; !found {
-			m.consumeID(receipt{consumed, expected, actual.Position, actual.BlockHash})
+			m.consumeID(receipt{consumed.getContent(), expected, actual.Position, actual.BlockHash})
 			m.bindUnusedIdentifiers(consumed, m.consumed[consumed.getKey()], false)
 		}
 	}
@@ -258,7 +264,7 @@ func (m *ledgerModel) findHoldEndReason(hold operation) uint8 {
 	return reasonHoldNotOpen
 }
 
-// findAccountReason returns the first reason from not_authorized to currency_mismatch, or 0.
+// findAccountReason returns the first reason from not_authorized to payee_suspended, or 0.
 func (m *ledgerModel) findAccountReason(o operation) uint8 {
 	hasDebit, hasCredit := o.Kind != kindIssue, o.Kind != kindRedeem
 	switch {
@@ -270,10 +276,12 @@ func (m *ledgerModel) findAccountReason(o operation) uint8 {
 		return reasonUnknownDebitAccount
 	case hasCredit && m.currencies[o.Credit] == "":
 		return reasonUnknownCreditAccount
+	case o.Kind == kindMessage:
+		return 0
 	case hasDebit && m.currencies[o.Debit] != o.Currency, hasCredit && m.currencies[o.Credit] != o.Currency:
 		return reasonCurrencyMismatch
 	}
-	return 0
+	return m.suspensions.findReason(o)
 }
 
 // selectReason returns reason if it applies, and otherwise 0.
@@ -290,13 +298,13 @@ func (m *ledgerModel) findHoldRequiredReason(transfer operation, keys signingKey
 }
 
 // findReason returns the first reason to reject o, or 0. The audit opens each account once, configures only the
-// signer's own accounts and submits only valid changes.
+// signer's own accounts, and submits only valid changes besides those of findChangeReason.
 func (m *ledgerModel) findReason(o operation, keys signingKeys) uint8 {
 	fundsReason := selectReason(m.getFunds(o.Debit) < o.Amount, reasonInsufficientFunds)
 	switch o.Kind {
 	case kindTransfer:
 		return cmp.Or(m.findAccountReason(o), m.findHoldRequiredReason(o, keys), fundsReason)
-	case kindIssue:
+	case kindIssue, kindMessage:
 		return m.findAccountReason(o)
 	case kindRedeem:
 		return cmp.Or(m.findAccountReason(o), fundsReason)
@@ -304,8 +312,11 @@ func (m *ledgerModel) findReason(o operation, keys signingKeys) uint8 {
 		return cmp.Or(m.findAccountReason(o), selectReason(o.ExpiresAtMs <= m.timeMs, reasonExpired), fundsReason)
 	case kindAccept, kindReject:
 		hold := o.listEmbedded()[0]
-		return cmp.Or(selectReason(getOwner(hold.Credit) != o.Signer, reasonNotAuthorized),
-			selectReason(!m.openHolds[hold], m.findHoldEndReason(hold)))
+		payee := getOwner(hold.Credit)
+		isRelease := o.Kind == kindReject && o.Signer == hold.Signer && m.suspensions.isSuspended(payee, scopeCredits)
+		return cmp.Or(selectReason(payee != o.Signer && !isRelease, reasonNotAuthorized),
+			selectReason(!m.openHolds[hold], m.findHoldEndReason(hold)),
+			selectReason(o.Kind == kindAccept, m.suspensions.findReason(hold)))
 	case kindReturn:
 		return m.findReturnReason(o)
 	case kindGroup:
@@ -327,7 +338,8 @@ func (m *ledgerModel) findReturnReason(o operation) uint8 {
 	case payment.returnCount == maxReturnCount:
 		return reasonReturnLimit
 	}
-	return selectReason(m.getFunds(original.Credit) < o.Amount, reasonInsufficientFunds)
+	return cmp.Or(m.suspensions.findReason(o.listPayments()[0]),
+		selectReason(m.getFunds(original.Credit) < o.Amount, reasonInsufficientFunds))
 }
 
 func (m *ledgerModel) findGroupReason(group operation, keys signingKeys) uint8 {
@@ -413,7 +425,7 @@ func (m *ledgerModel) applyOperation(o operation) {
 		m.moveMoney(o.getKey(), original.Credit, original.Debit, o.Amount, o)
 	case kindGroup:
 		for _, leg := range embedded {
-			m.applyOperation(leg)
+			m.applyOperation(leg.getContent())
 		}
 	}
 }

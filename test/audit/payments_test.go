@@ -57,10 +57,10 @@ func (s *paymentScenario) buildAnswer(kind uint8, original operation, amount int
 	return s.encryptMemo(o)
 }
 
-// submitByEither sends o through the SDK or through HTTP, and does not wait.
+// submitByEither sends o through an SDK or through HTTP, and does not wait.
 func (s *paymentScenario) submitByEither(o operation) {
 	if s.random.IntN(2) == 0 {
-		s.submitBySDK(o)
+		s.submitByAnySDK(o)
 	} else {
 		s.submitByHTTP(s.random, o)
 	}
@@ -76,7 +76,7 @@ func (s *paymentScenario) raceToEndHold() {
 		hold.ExpiresAtMs += longHoldExtension.Milliseconds()
 	}
 	hold = s.encryptMemo(hold)
-	if done := s.submitBySDK(hold); s.random.IntN(8) > 0 {
+	if done := s.submitByAnySDK(hold); s.random.IntN(8) > 0 {
 		<-done
 	}
 	if !isLong && s.random.IntN(3) == 0 {
@@ -128,7 +128,7 @@ func (s *paymentScenario) submitGroup() {
 	}
 	leg := legs[s.random.IntN(len(legs))]
 	group := s.buildGroup(legs)
-	done := s.submitBySDK(group)
+	done := s.submitByAnySDK(group)
 	switch s.random.IntN(8) {
 	case 0:
 		s.submitByHTTP(s.random, leg)
@@ -148,9 +148,13 @@ func (s *paymentScenario) submitGroup() {
 	}
 }
 
-// buildGroup has every payer approve legs, except that a few groups lack the last approval or have a wrong one.
 func (s *paymentScenario) buildGroup(legs []operation) operation {
-	group := s.buildNext(kindGroup, s.transfer.Signer)
+	return s.buildGroupOf(s.transfer.Signer, legs)
+}
+
+// buildGroupOf has every payer approve legs, except that a few groups lack the last approval or have a wrong one.
+func (s *paymentScenario) buildGroupOf(submitter string, legs []operation) operation {
+	group := s.buildNext(kindGroup, submitter)
 	group.Payload = encodeEmbedded(legs...)
 	group.ExpiresAtMs = group.CreatedAtMs + 1 + s.random.Int64N(4*maxHoldLifetime.Milliseconds())
 	var approvers []string

@@ -2,7 +2,6 @@ package audit
 
 import (
 	"context"
-	"crypto/ed25519"
 	"flag"
 	"fmt"
 	"maps"
@@ -53,11 +52,13 @@ var (
 	binaryPath         = flag.String("binary", "", "wickerline program to audit; by default it is built")
 	previousBinaryPath = flag.String("previous-binary", "",
 		"program that starts the chain with protocol 4, and that -script must upgrade")
-	hasRemoteSigners = flag.Bool("remote-signers", false, "give each validator a remote signer")
-	hasMinimalQuorum = flag.Bool("minimal-quorum", false, "run kill-minority before the random episodes")
-	observersPerSite = flag.Int("observers-per-site", 0, "number of observers in each site")
-	shouldForge      = flag.Bool("forgeries", true, "test the checks on forged records; slow for a large record")
-	outputDirectory  = flag.String("directory", "",
+	hasRemoteSigners    = flag.Bool("remote-signers", false, "give each validator a remote signer")
+	hasMinimalQuorum    = flag.Bool("minimal-quorum", false, "run kill-minority before the random episodes")
+	observersPerSite    = flag.Int("observers-per-site", 0, "number of observers in each site")
+	hasGateways         = flag.Bool("gateways", false, "run two payment hubs, whose gateways fail too; needs protocol 5")
+	typeScriptDirectory = flag.String("typescript", "", "the TypeScript client's dist directory; by default it is unused")
+	shouldForge         = flag.Bool("forgeries", true, "test the checks on forged records; slow for a large record")
+	outputDirectory     = flag.String("directory", "",
 		"new directory that keeps the validators' data and logs; by default a temporary one")
 )
 
@@ -66,6 +67,7 @@ const maxReportedViolations = 8
 // audit is one run.
 type audit struct {
 	recorder
+	schemeKeys
 	t       *testing.T
 	network *devnet.Network
 	// members and validators are those of the genesis file. The network has one candidate more.
@@ -75,7 +77,8 @@ type audit struct {
 	clients    map[string]signerClients
 	random     *rand.Rand // Used only to derive other sources.
 
-	censorPath     string // Empty unless a fault is censor.
+	typeScript     *typeScriptProcess // Nil without -typescript.
+	censorPath     string             // Empty unless a fault is censor.
 	submitters     callGroup
 	httpSlots      chan struct{}
 	idCounts       map[string]int
@@ -89,7 +92,9 @@ type audit struct {
 	savedReceipts  []*client.Receipt   // A sample, for a new verifier at the end.
 
 	attackCount          atomic.Int64
-	backlogCount         atomic.Int64  // SDK submissions without a result.
+	backlogCount         atomic.Int64 // SDK submissions without a result.
+	typeScriptCallCount  atomic.Int64
+	schemeHeight         atomic.Uint64 // The height from which the operator is appointed, or 0 before it.
 	clerkKeysHeight      atomic.Uint64 // The height from which every clerk key is registered.
 	dailyLimitsHeight    atomic.Uint64 // The height from which daily limits apply.
 	protocolV5Height     atomic.Uint64 // A height with protocol 5, or 0 before it.
@@ -136,18 +141,28 @@ func buildNetworkOptions(t *testing.T) devnet.Options {
 		idRetention.Milliseconds()
 	if *previousBinaryPath != "" {
 		options.Parameters.ProtocolVersion = 4
+	} else {
+		options.ParticipantCount = 2 // The first takes part in the workload, and the second pays by gateway.
 	}
 	for text := range strings.SplitSeq(*stakes, ",") {
 		stake, err := strconv.ParseUint(text, 10, 64)
 		require.NoError(t, err, "-stakes")
 		options.Stakes = append(options.Stakes, stake)
 	}
-	for index := range *validatorCount {
-		for _, currency := range currencies {
-			options.Accounts = append(options.Accounts, chain.GenesisAccount{
-				Account: devnet.GetFirmName(index) + "/" + currency, Currency: currency, Balance: openingBalance,
-			})
+	addAccount := func(name, currency string, balance int64) {
+		options.Accounts = append(options.Accounts, chain.GenesisAccount{Account: name, Currency: currency, Balance: balance})
+	}
+	for _, currency := range currencies {
+		for index := range *validatorCount {
+			addAccount(devnet.GetFirmName(index)+"/"+currency, currency, openingBalance)
 		}
+		if options.ParticipantCount > 0 {
+			addAccount(devnet.GetFirmName(*validatorCount+1)+"/"+currency, currency, openingBalance)
+		}
+	}
+	if *hasGateways && options.ParticipantCount > 0 {
+		addAccount(getGatewayDebitAccount(), gatewayCurrency, gatewayOpeningBalance)
+		addAccount(gatewayCreditAccount, gatewayCurrency, 0)
 	}
 	return options
 }
@@ -170,7 +185,7 @@ func newAudit(t *testing.T) *audit {
 		httpSlots: make(chan struct{}, maxHTTPSubmissions), idCounts: map[string]int{}, isDamaged: map[int]bool{},
 		mayRestart: map[int]bool{}, rotatedKeyPaths: map[int]string{}, upgradeCounts: map[int]int{}}
 	a.record = record{Genesis: genesis, ChainID: network.ChainID, Streams: map[string][]uint64{},
-		Duplicated: map[int]bool{},
+		Duplicated: map[int]bool{}, Feeds: map[string]feed{},
 		Plaintexts: map[string]string{}, PaymentKeys: map[hash]paymentKey{}}
 	if strings.Contains(*script+*faultNames, "censor") {
 		a.censorPath = buildCensor(t)
@@ -185,6 +200,9 @@ func newAudit(t *testing.T) *audit {
 	a.verifier.fetchEpochChanges = a.fetchEpochChanges
 	for index := range a.members {
 		a.addClients(network.GetClientConfig(index))
+	}
+	for _, participant := range network.Participants {
+		a.addClients(network.GetClientConfig(participant.Index))
 	}
 	issuerConfig := network.GetClientConfig(0)
 	issuerConfig.Signer, issuerConfig.Key = devnet.IssuerName, network.IssuerKey
@@ -201,10 +219,7 @@ func (a *audit) newSDK(config client.Config) *client.Client {
 }
 
 func (a *audit) addClients(config client.Config) {
-	_, clerkKey, err := ed25519.GenerateKey(nil)
-	require.NoError(a.t, err)
-	_, dailyKey, err := ed25519.GenerateKey(nil)
-	require.NoError(a.t, err)
+	clerkKey, dailyKey := generateKey(), generateKey()
 	clients := signerClients{sdk: a.newSDK(config), http: newHTTPClient(a, config), clerkKey: clerkKey, dailyKey: dailyKey}
 	a.clients[config.Signer] = clients
 	a.record.PaymentKeys[getPublicKey(clients.http.key)] = paymentKey{Member: config.Signer}
@@ -244,6 +259,14 @@ func (a *audit) recordRun() {
 	a.registerClerkKeys()
 	a.setDailyLimits()
 	a.admitObservers()
+	if a.usesProtocolV5() {
+		a.setUpScheme()
+	}
+	stopTypeScript := func() {}
+	if *typeScriptDirectory != "" {
+		stopTypeScript = a.startTypeScript()
+	}
+	defer stopTypeScript()
 	for _, v := range a.validators {
 		require.NoError(a.t, v.CreateBackup())
 	}
@@ -255,6 +278,11 @@ func (a *audit) recordRun() {
 	r.startReaders(readerContext, &readers)
 	loadRandom, faultRandom := a.newRandom(), a.newRandom()
 	load.Go(func() { a.generateLoad(loadContext, loadRandom) })
+	load.Go(func() { a.runSchemeCycles(loadContext, rand.New(rand.NewPCG(*seed, 4))) })
+	finishHubs := func() {}
+	if *hasGateways && a.getParticipant() != "" {
+		finishHubs = a.startHubs(loadContext, readerContext, &readers)
+	}
 	if *plainRate > 0 {
 		plainRandom := a.newRandom()
 		load.Go(func() { a.generatePlainLoad(loadContext, plainRandom) })
@@ -272,13 +300,21 @@ func (a *audit) recordRun() {
 		if startMinority, _ := getFault("start-minority"); len(a.downValidators) > 0 {
 			a.runEpisode(faultRandom, startMinority)
 		}
+		if a.typeScript != nil {
+			a.finishTypeScript()
+		}
 		r.readFinalState(ctx)
 		a.verifySavedReceipts()
 	}
+	finishHubs()
 	a.submitters.Wait()
 	stopReaders()
 	readers.Wait()
+	stopTypeScript()
 	r.completeChain(ctx)
+	if len(a.record.GatewayPayments) > 0 {
+		a.decryptGatewayMemos()
+	}
 	a.record.Epochs = a.verifier.listEpochs()
 	a.restartExited()
 	require.NoError(a.t, a.network.KillAll())

@@ -61,6 +61,10 @@ func (a *reader) startReaders(ctx context.Context, group *sync.WaitGroup) {
 	group.Go(func() { a.followChain(ctx, chainRandom, math.MaxUint64) })
 	group.Go(func() { a.pollAncestryProofs(ctx, rand.New(rand.NewPCG(*seed, 1))) })
 	group.Go(func() { a.pollFreshnessProofs(ctx, rand.New(rand.NewPCG(*seed, 2))) })
+	group.Go(func() { a.pollScheme(ctx, rand.New(rand.NewPCG(*seed, 3))) })
+	if a.typeScript != nil {
+		group.Go(func() { a.pollByTypeScript(ctx) })
+	}
 	for index := range a.network.Observers {
 		random := a.newRandom()
 		group.Go(func() { a.pollObserver(ctx, random, index) })
@@ -312,6 +316,12 @@ func (a *reader) completeChain(ctx context.Context) {
 	}
 	for _, read := range a.record.HoldListReads {
 		height = max(height, read.Height)
+	}
+	for _, read := range a.record.SchemeReads {
+		height = max(height, read.ToHeight)
+	}
+	for _, f := range a.record.Feeds {
+		height = max(height, f.Events[len(f.Events)-1].Height)
 	}
 	for _, l := range a.record.Lookups {
 		height = max(height, l.TipHeight)

@@ -29,6 +29,13 @@ type record struct {
 	// PaymentStateReads and HoldListReads are the SDK's proven reads of what followed a receipt.
 	PaymentStateReads []paymentStateRead
 	HoldListReads     []holdListRead
+	SchemeReads       []schemeRead
+	// Feeds holds each feed by the name of its reader. PrunedFeeds names those that ended at a pruned block.
+	Feeds           map[string]feed
+	PrunedFeeds     []string
+	GatewayPayments []gatewayPayment
+	GatewayAnswers  []gatewayAnswer
+	GatewaySearches []gatewaySearch
 	// Plaintexts maps the encrypted details that the audit computed to their memo.
 	Plaintexts map[string]string
 	// PaymentKeys holds the member of each payment key, and its role.
@@ -83,9 +90,9 @@ type lookup struct {
 	Receipt   *receipt
 }
 
-// balanceRead is a complete list of accounts.
+// balanceRead is a complete list of accounts: those of Owner, or without one all.
 type balanceRead struct {
-	Via        string
+	Via, Owner string
 	Height     uint64
 	Accounts   map[string]account
 	IsUnproven bool // The SDK has marked the accounts so.

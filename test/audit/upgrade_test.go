@@ -102,6 +102,7 @@ func (i *injection) activateProtocolV5() {
 	i.changeMutex.Unlock()
 	i.waitForHeight(height)
 	i.protocolV5Height.Store(height)
+	i.setUpScheme()
 }
 
 func (a *audit) getCandidate() *devnet.Validator { return a.network.Validators[len(a.validators)] }

@@ -250,6 +250,10 @@ func (a *audit) submitScenario(random *rand.Rand) {
 		a.startIdentityScenario(random)
 		return
 	}
+	if a.schemeHeight.Load() > 0 && random.IntN(100) < schemeScenarioPercent {
+		a.startSchemeScenario(random)
+		return
+	}
 	o := a.buildOperation(random)
 	changed := o
 	if random.IntN(2) == 0 || o.Memo == "" {
@@ -261,30 +265,30 @@ func (a *audit) submitScenario(random *rand.Rand) {
 	buildNext := func() operation { return a.encryptMemo(a.buildTransfer(random, o.Signer)) }
 	switch choice := random.IntN(100); {
 	case choice < 76:
-		a.submitBySDK(o)
+		a.submitByAnySDK(o)
 	case choice < 80: // A batch that mixes new operations with a retry and a copy.
-		a.submitBySDK(o)
+		a.submitByAnySDK(o)
 		second := buildNext()
 		a.submitByHTTP(random, buildNext(), o, second, buildNext(), second)
 	case choice < 83:
-		a.submitBySDK(o)
+		a.submitByAnySDK(o)
 		a.submitByHTTP(random, o)
 		a.submitByHTTP(random, o)
 	case choice < 86:
-		a.submitBySDK(o)
+		a.submitByAnySDK(o)
 		a.submitByHTTP(random, changed)
 	case choice < 88:
-		a.submitBySDK(o)
-		a.submitBySDK(changed)
-		a.submitBySDK(buildCancel(o))
+		a.submitByAnySDK(o)
+		a.submitByAnySDK(changed)
+		a.submitByAnySDK(buildCancel(o))
 	case choice < 91:
-		a.submitBySDK(o)
+		a.submitByAnySDK(o)
 		a.submitByHTTP(random, buildCancel(o))
 	case choice < 94:
 		a.submitByHTTP(random, o)
-		a.submitBySDK(buildCancel(o))
+		a.submitByAnySDK(buildCancel(o))
 	case choice < 97:
-		a.submitBySDK(a.pickSubmitted(random))
+		a.submitByAnySDK(a.pickSubmitted(random))
 	default:
 		a.submitByHTTP(random, a.pickSubmitted(random))
 	}

@@ -34,10 +34,10 @@ func GetFirmBIC(index int) string { return fmt.Sprintf("WICKDEFF%03d", index) }
 // GetTokensPath returns the token file of the firm's gateways.
 func (m *Member) GetTokensPath() string { return filepath.Join(m.Directory, m.Name+".tokens") }
 
-// AddGateway returns the control of a further, stopped gateway of the firm with the given index. It listens on the first
-// free port from firstPort, or on a random one for 0. Call it before any concurrent use of n.
+// AddGateway returns the control of a further, stopped gateway of the firm or participant with index. It listens on the
+// first free port from firstPort, or on a random one for 0. Call it before any concurrent use of n.
 func (n *Network) AddGateway(index, firstPort int, flags ...string) (*Gateway, error) {
-	firm := n.Members[index]
+	firm, sponsor := n.GetMember(index), n.FindSponsor(index)
 	name := firm.Name + "-gateway"
 	for number := 2; n.findGateway(name) != nil; number++ {
 		name = fmt.Sprintf("%s-gateway-%d", firm.Name, number)
@@ -60,12 +60,12 @@ func (n *Network) AddGateway(index, firstPort int, flags ...string) (*Gateway, e
 		}
 	}
 	arguments := slices.Concat([]string{
-		"gateway", "--profile", firm.GetProfilePath(), "--endpoint", strings.Join(n.ListEndpoints(index), ","),
+		"gateway", "--profile", firm.GetProfilePath(), "--endpoint", strings.Join(n.ListEndpoints(sponsor), ","),
 		"--listen", member.AdminAddress, "--index", filepath.Join(member.Directory, firm.Name+".index"),
 		"--agents", filepath.Join(n.Directory, agentsFileName),
 	}, flags)
 	gateway := &Gateway{Token: token, Validator: &Validator{
-		Member: member, network: n, binaryPath: n.Validators[index].binaryPath, arguments: arguments, isGateway: true,
+		Member: member, network: n, binaryPath: n.Validators[sponsor].binaryPath, arguments: arguments, isGateway: true,
 	}}
 	n.gateways = append(n.gateways, gateway.Validator)
 	return gateway, nil
