@@ -161,10 +161,10 @@ func (c *httpClient) readAncestryProof(ctx context.Context, validator int, h hea
 	}
 	// One hash of the window keeps the record small. checkAgreement compares it with the chain.
 	if expectedCount > 0 {
-		c.update(func(r *record) { r.MountainRangeProofCount++ })
 		index := int(binary.BigEndian.Uint16(h.Hash[:])) % expectedCount
 		// A validator states no hash that it has yet to backfill.
 		if stated := hash(answer.Window[index*sha256.Size:]); stated != (hash{}) {
+			c.update(func(r *record) { r.MountainRangeProofCount++ })
 			c.addSighting("ancestry window by "+describeRoute(validator), m.firstHeight+uint64(firstIndex+index), stated)
 		}
 	}

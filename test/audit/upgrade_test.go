@@ -154,7 +154,7 @@ func (a *audit) verifySavedReceipts() {
 		file, err := a.network.Verifier.ExportReceipt(saved)
 		require.NoError(a.t, err)
 		imported, err := verifier.ImportReceipt(file)
-		if errors.Is(err, client.ErrRetiredKeys) {
+		if errors.Is(err, client.ErrRetiredKeys) && a.hasRetiredKeys(saved) {
 			imported, err = verifier.ImportReceipt(a.exportConfirmedReceipt(saved))
 		}
 		require.NoError(a.t, err, "receipt of %s %q at height %d",
@@ -162,6 +162,26 @@ func (a *audit) verifySavedReceipts() {
 		require.Equal(a.t, convertReceipt(saved), convertReceipt(imported))
 	}
 	a.logEvent("%d saved receipts verify from the genesis file", len(a.savedReceipts))
+}
+
+// hasRetiredKeys reports whether, in some later epoch, the receipt's signers no longer exclude another block, by the
+// rule of "Ancestry proofs" in docs/reference/formats.md.
+func (a *audit) hasRetiredKeys(saved *client.Receipt) bool {
+	certificate, height := saved.Commit.Certificate, saved.Commit.Header.Height
+	if certificate.Ancestry != nil {
+		certificate, height = certificate.Ancestry.Descendant.Certificate, certificate.Ancestry.Descendant.Header.Height
+	}
+	certifying, _ := a.verifier.getEpoch(header{Height: height})
+	return slices.ContainsFunc(a.verifier.listEpochs(), func(later epoch) bool {
+		remainingStake := -int64(sumStake(later.Firms) / 3)
+		for index := range certificate.Signers.IterateIndexes() {
+			signer := certifying.Firms[index]
+			if at := slices.IndexFunc(later.Firms, func(f firm) bool { return f.ConsensusKey == signer.ConsensusKey }); at >= 0 {
+				remainingStake += int64(min(signer.Stake, later.Firms[at].Stake))
+			}
+		}
+		return later.Number > certifying.Number && 3*remainingStake < int64(sumStake(certifying.Firms))
+	})
 }
 
 // exportConfirmedReceipt returns the file that "receipt confirm" prints.
