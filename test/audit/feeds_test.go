@@ -9,9 +9,9 @@ import (
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 )
 
-// feed holds the credits and debits of one firm from genesis on, as a reader that resumes by cursor received them.
+// feed holds credits and debits from genesis on, as a statement has them or a reader that resumes by cursor got them.
 type feed struct {
-	Firm   string
+	Owner  string // A member, or one of its accounts.
 	Events []feedEvent
 }
 
@@ -22,8 +22,8 @@ type feedEvent struct {
 	Balance *int64 // The account's after the event, if the feed states it.
 }
 
-func (a *audit) addFeedEvents(name, firm string, events ...feedEvent) {
-	a.update(func(r *record) { r.Feeds[name] = feed{firm, append(r.Feeds[name].Events, events...)} })
+func (a *audit) addFeedEvents(name, owner string, events ...feedEvent) {
+	a.update(func(r *record) { r.Feeds[name] = feed{owner, append(r.Feeds[name].Events, events...)} })
 }
 
 // waitForFeed credits firm, and asserts that the feed delivers that event or a later one, unless it met a pruned block.
@@ -57,7 +57,7 @@ func checkFeeds(r *record, report reporter) {
 		for _, b := range r.Chain {
 			model.executeBlock(b)
 			for _, e := range model.entries {
-				if getOwner(e.Account) == f.Firm {
+				if e.Account == f.Owner || getOwner(e.Account) == f.Owner {
 					balances[e.Account] += e.Amount
 					expected = append(expected, feedEvent{b.Height, e.Account, e.Amount, new(balances[e.Account])})
 				}

@@ -1,8 +1,11 @@
 package audit
 
 import (
+	"bytes"
 	"context"
+	"encoding/csv"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -10,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -99,6 +103,8 @@ func (a *audit) startHubs(loadContext, readerContext context.Context, readers *s
 	return func() {
 		load.Wait()
 		a.waitForFeed(payee.getName(), payee.member)
+		payee.readStatement(payee.member + "/EUR")
+		payer.readStatement(getGatewayDebitAccount())
 	}
 }
 
@@ -332,9 +338,8 @@ func (h *hub) followFeed(ctx context.Context) {
 		}
 		for _, e := range page.Events {
 			if sign := map[string]int64{"credit": 1, "debit": -1}[e.Type]; sign != 0 {
-				height, _, _ := strings.Cut(e.Entry, "-")
-				h.addFeedEvents(h.getName(), h.member, feedEvent{requireValue(strconv.ParseUint(height, 10, 64)),
-					e.Account, sign * int64(e.Amount), new(int64(e.Balance))})
+				h.addFeedEvents(h.getName(), h.member,
+					feedEvent{parseCursorHeight(e.Entry), e.Account, sign * int64(e.Amount), new(int64(e.Balance))})
 			}
 			if e.Type != "hold" || e.Account != gatewayCreditAccount {
 				continue
@@ -350,6 +355,42 @@ func (h *hub) followFeed(ctx context.Context) {
 			}
 		}
 	}
+}
+
+// readStatement records the credits and debits of an account's interim statement as a feed.
+func (h *hub) readStatement(account string) {
+	var rows [][]string
+	assert.NoError(h.t, retryFinalRead(h.t.Context(), func() (err error) {
+		code, response := h.sendRequest(h.t.Context(), http.MethodGet, "/v1/statements?account="+account, "")
+		if code != http.StatusAccepted {
+			return &statusError{code, string(response)}
+		}
+		rows, err = csv.NewReader(bytes.NewReader(response)).ReadAll()
+		return err
+	}), "statement of %s", account)
+	var balance decimalAmount
+	for _, row := range rows {
+		getCell := func(column string) []byte { return []byte(row[slices.Index(rows[0], column)]) }
+		previousBalance := balance
+		switch string(getCell("record")) {
+		case "opening":
+			assert.NoError(h.t, balance.UnmarshalText(getCell("balance")))
+		case "credit", "debit":
+			var amount decimalAmount
+			assert.NoError(h.t, errors.Join(amount.UnmarshalText(getCell("amount")), balance.UnmarshalText(getCell("balance"))))
+			h.addFeedEvents("statement of "+account, account,
+				feedEvent{parseCursorHeight(string(getCell("cursor"))), account, int64(amount), new(int64(balance))})
+		case "closing":
+			assert.NoError(h.t, balance.UnmarshalText(getCell("balance")))
+			assert.Equal(h.t, previousBalance, balance, "closing balance of %s", account)
+		}
+	}
+	h.update(func(r *record) { assert.NotEmpty(h.t, r.Feeds["statement of "+account].Events, "entries of %s", account) })
+}
+
+func parseCursorHeight(cursor string) uint64 {
+	height, _, _ := strings.Cut(cursor, "-")
+	return requireValue(strconv.ParseUint(height, 10, 64))
 }
 
 // decryptGatewayMemos adds what the payer's gateways have encrypted to the record's plaintexts.

@@ -1,0 +1,183 @@
+# The audit of release 0.4.0
+
+**Problem.** The [promise audit](promise-audit.md) sent none of the scheme's operations, and used two of the four client
+interfaces. Its list of promises was that of release 0.3.0. A model that wrote none of the product made the list below
+from the brief and the manual, extended the audit from the manual, and read product code only afterwards, to build
+mutants and to review tests.
+
+    go test -tags e2e ./test/audit                   # with the scheme's operations; no root
+    sudo test/audit/run-matrix OUTPUT SEED SEED      # 37 profiles, also through the gateway and the TypeScript SDK
+    sudo JOBS=1 test/audit/run-matrix OUTPUT SEED SEED large large-disks large-backlog
+
+## What the audit now sends
+
+| Part | Workload | Why this form |
+|---|---|---|
+| Suspension | Throughout the faults, the operator, a vote or the member suspends a firm, a participant or the issuer. Every kind of operation then goes from and to it, beside the usual load. Authors without the right try to lift it, and the change is replayed. | Random load alone seldom has an accept or a return during a suspension. A run fails unless each of the seven kinds was stopped. |
+| Participants, messages, limited keys, the directory | A participant takes part in holds, returns and groups. Its second key moves between two accounts under load. | |
+| TypeScript SDK | It takes a third of four members' SDK submissions, so it races with the Go SDK and HTTP for the same IDs. It also reads balances and streams entries. | Its receipts go through the audit's verifier, and its encryption must equal the audit's. |
+| Gateway | A participant's hub pays a firm's hub, in JSON and pacs.008, with holds, deadlines, concurrent repeats and reused IDs. Each has two instances, which are killed, stopped and paused, and lose their index. | Each payment has its own amount, so the check needs to know nothing of the identifiers that the gateway derives. |
+
+The gateways and TypeScript run only by flag. They add five processes, which a CI machine with two cores lacks the time for.
+
+## The promises
+
+"Check" names the checks of `allChecks` by the short names in this table, or another assertion of the audit. **None** means that the audit does
+not cover the promise; the package tests, the simulator or `test/e2e` may. Unless stated, a promise assumes that at most a third of the stake is faulty.
+
+| Short name | Check | Short name | Check |
+|---|---|---|---|
+| agreement | one block per height | model | one outcome per ID |
+| proofs | proofs are valid | balances | balances follow from the chain; money is conserved; certified state follows from the chain |
+| receipts | receipts are final | invariants | payments keep their invariants |
+| heights | heights never decrease | identifiers | an identifier pays at most once; one form of a payment settles |
+| votes | no conflicting votes | states | payment states, and lists of holds, follow from the chain |
+| stale disk | no answer, and no vote, from a stale disk; no vote from a lost log | suspension | no path moves a suspended member's money |
+| barrier | reads of the present include every receipt; reads are proven and fresh | scheme reads | scheme reads follow from the chain |
+| progress | progress after healing; no validator crashes | feeds | feeds, and entries, follow from the chain |
+| epochs | epochs follow from the chain | gateway | gateway results follow from the chain; gateway payments end |
+
+### The brief
+
+| | Promise | Check |
+|---|---|---|
+| B1 | No two honest validators commit different blocks at one height, whatever the delays. | agreement |
+| B2 | A transfer counts as saved only with precommits of over two thirds of the stake. | proofs, receipts |
+| B3 | Clients see only committed heights, in increasing order. | heights |
+| B4 | No validator signs two votes for one height, round and step, even across a crash. | votes |
+| B5 | After 30 s of normal delay, blocks commit within a few rounds. | progress |
+| B6 | Until then a submission may be pending, and is never answered wrongly. | receipts, model, gateway |
+| B7 | A full block that is slower than the round's timeout causes no fork. | agreement, in `backlog-wan`, `crawl` and `high-rate-wan` |
+| B8 | Thirty restarts in a minute lose no vote or lock, and do not stall the catch-up. | votes and progress, in the `large` profiles |
+| B9 | Validators that lag do not flood the network. | None: only progress, and no count of messages |
+| B10 | 120 validators in six sites carry 4,000 transfers a second. | None: `large-disks` offers that load, and measures no latency |
+
+### Consensus and storage (guarantees, runbooks, snapshots, remote-signer, observers)
+
+| | Promise | Check |
+|---|---|---|
+| C1 | A receipt survives a power loss on all validators. | Partly: receipts after a SIGKILL of all, which keeps unsynced writes |
+| C2 | A restart never lowers a height, and a validator with an old or empty disk catches up before it answers or votes. | heights, stale disk |
+| C3 | A restored or rolled-back validator signs nothing twice, and needs no operator. | votes, progress |
+| C4 | With a third of the signing logs lost, the chain stalls and does not fork. | stale disk, for one lost log in a halt |
+| C5 | A read of the present includes every earlier receipt, or fails. | barrier, on all four interfaces |
+| C6 | After an outage of any length, commits resume and the backlog drains. | progress. None for each firm's share |
+| C7 | Faulty firms cannot keep a transfer out. | an honest firm is included |
+| C8 | A member's flood stays within its quotas, and the others get receipts. | quotas bound a member. None for their latency |
+| C9 | A validator that sees a second instance of its key stops signing. | Partly: votes of the first instance |
+| C10 | A validator whose state differs stops and names the height. | None; a mutant below showed it |
+| C11 | Damaged blocks and ledger files give no wrong data, and are repaired from peers. | proofs, progress and the final reads |
+| C12 | A snapshot is verified, and the gap behind it is filled. | balances and the final reads, in the profiles with small storage |
+| C13 | No block is pruned within the ID retention. | The final reads, in `pruning` and `quorum` |
+| C14 | With a remote signer, a validator contradicts no vote, a standby takes over, and a lost signer log heals. | votes and progress, in the `signers` profiles |
+| C15 | An observer serves only a block of at most 5 s. | barrier, in `observers` |
+| C16 | A change of validators applies `pipeline_depth` heights later everywhere, and clients follow it. | epochs |
+| C17 | Validators upgrade from 0.3.0 one by one, can go back until protocol 5, and activate it under load. | Every check, in the `upgrade` profiles |
+| C18 | A fork is detected, stops the chain, and can be resolved by the runbook. | None |
+| C19 | After a full disk or a failed sync, a validator exits and has sent nothing that depended on the write. | None |
+| C20 | `safe-to-stop`, `diagnose`, `data verify`, `accept-signing-loss` and `snapshot import` answer as described. | None |
+
+### Ledger (ledger, payments, governance)
+
+| | Promise | Check |
+|---|---|---|
+| L1 | An ID has one outcome. A retry repeats it, and other content is a conflict. | model, receipts |
+| L2 | An ID, key or alias moves money at most once, from any number of machines. | identifiers, model |
+| L3 | Money is conserved per currency, only the owner debits, and only an issuer changes the supply. | balances, model |
+| L4 | A refusal consumes no ID, and a rejection has the first listed reason. | model |
+| L5 | A cancelled ID never settles. | model |
+| L6 | An operation keeps its result until it is too old. A generated ID is valid with one time only, and an unchecked history is refused. | model, with a retention of 20 s. None for a reused ID after the retention |
+| L7 | Held money cannot be spent, and a hold ends once. | invariants, states |
+| L8 | An account that requires holds takes no plain transfer. | model |
+| L9 | Only the payee returns a payment, at most 8 times and at most its amount. | invariants, model |
+| L10 | A group settles whole or not at all, with every payer's signature. | model, balances |
+| L11 | A withdraw has its group's outcome. | a withdraw has its group's outcome |
+| L12 | A key stays within its currencies, amounts, second signature and daily limit. | model. None for read-only and screening keys |
+| L13 | Only payer and payee read details. | Partly: both SDKs' bytes equal the audit's encryption |
+| L14 | A change needs its signatures, and applies once. | model, for the operator and a participant. None for a vote's stake |
+| L15 | The limits on holds, legs and accounts; closing an account; a removed member's accounts and its administrator. | None |
+
+### Scheme (scheme, payments)
+
+| | Promise | Check |
+|---|---|---|
+| S1 | From its operation on, a suspension stops every transfer, hold, accept, return, group, issue and redemption in its scope, also across restarts. | suspension, model |
+| S2 | It stops nothing else: other members, the other direction, cancels, rejects, messages and changes. | model |
+| S3 | The payer can release a hold only while the payee's credits are suspended. | model, states |
+| S4 | Each authority lifts only its own suspension, and a vote replaces the operator's and lifts any. | model, suspension |
+| S5 | The operator needs its threshold, and can only suspend, resume and assign codes. | model, for the threshold and `set_agent_account` |
+| S6 | The operator's suspensions lapse after 72 hours. | None |
+| S7 | A participant pays like a firm, and changes its keys alone. | model, gateway |
+| S8 | A participant builds its index on any day. | feeds and gateway, with all blocks kept. None for its sponsor's history of pruned blocks |
+| S9 | Nobody claims another's code, and only the member chooses its account, among its own. | model, scheme reads. None for a payment through the directory |
+| S10 | A key that is limited to accounts signs and approves for no other. | model |
+| S11 | A message has an ID and a receipt, and moves nothing. | model, balances |
+| S12 | Suspensions, agents, supply and issuance are read with proofs, and are current. | scheme reads, in Go. None for `scheme volumes` |
+
+### API and SDKs (api, sdk, the TypeScript README)
+
+| | Promise | Check |
+|---|---|---|
+| A1 | A receipt verifies from genesis, is for the submitted operation, and never changes. | proofs and receipts, by HTTP, Go, TypeScript and gateway |
+| A2 | An unknown outcome or a refused copy is a `PendingError`, and a valid operation gets no permanent refusal. | progress, in both SDKs |
+| A3 | A consumed ID is never called pending. | receipts |
+| A4 | `min_height` is honoured, and an SDK never reads below its verified height. | heights |
+| A5 | Balances, payment states and lists of holds are proven and complete. | balances, states. TypeScript: balances only |
+| A6 | Streams have no gap or repeat, across failover. | heights, feeds |
+| A7 | Clients leave a failed endpoint. | progress. None for the time, or for a lying endpoint |
+| A8 | A saved receipt verifies offline, or after `receipt confirm` if its keys are retired. | `verifySavedReceipts` |
+| A9 | Freshness and ancestry proofs verify. | proofs |
+| A10 | Access needs a member's key, and limits apply per member. | None, beyond using mutual TLS in the profiles with a topology |
+| A11 | No input ends a process or uses unbounded memory. | None |
+
+### Gateway, files and reconciliation (gateway, payment-files, reconciliation, cli)
+
+| | Promise | Check |
+|---|---|---|
+| G1 | `settled` has moved the money once, and `failed` never does. The response is 200 only then. | gateway |
+| G2 | A request can be repeated on any instance, with a new `MsgId` and with or without its `UETR`. | gateway |
+| G3 | A used identifier with another amount pays nothing. | gateway |
+| G4 | After a 4xx or 503, the request has submitted nothing. | gateway |
+| G5 | A payment settles before its deadline, or fails. | gateway, for `expires_at` |
+| G6 | The answer to a hold returns the hold's result. | gateway |
+| G7 | The feed misses and repeats no event, on any instance, and has the right balances. | feeds, for credits and debits |
+| G8 | A search finds every payment that had a result before it. | gateway, for sent payments |
+| G9 | An instance needs no leader, survives a kill, and rebuilds a lost index. | gateway, feeds |
+| G10 | A statement has every entry, and its balances add up. | feeds, for CSV |
+| G11 | An import can be repeated on any machine, also during another. | `TestConcurrentImportsPayOnce` |
+| G12 | An invalid, ambiguous or test file submits nothing; returns and answers fit exactly one payment. | None |
+| G13 | `watch --output` writes each entry once across crashes, and a damaged index is reported. | None |
+| G14 | Exit statuses, receipt files, tokens and rights. | None |
+
+## The new checks can fail
+
+Every clean run applies forgeries to its record, 8 of them for the new checks. Besides, each of these mutants of the product ran once, for
+20 s on 4 validators with seed 1.
+
+| Mutant | Reported by |
+|---|---|
+| The short path of transfers ignores suspensions | suspension, 161 times. Validators also stopped on a differing state |
+| An issue ignores suspensions | suspension, 40 |
+| A redemption ignores suspensions | suspension, 22 |
+| Any author of `resume` lifts every suspension | suspension, 508 |
+| A limited key accepts a hold to any account | model, 6 |
+| A redemption counts as an issue in the issuer's sums | scheme reads, 9 |
+| The gateway calls an unknown result `failed` | gateway, 36 |
+| The TypeScript stream omits each hundredth block | feeds, 1 |
+
+## Review of changed tests
+
+| Change | As strict as before? |
+|---|---|
+| `1d0358c1`: a retry may get the original's receipt if only one of the two has keys | **Yes**, for what the SDK's manual promises. All other content must be equal, the receipt must be in the chain, and the model still checks each key. |
+| `7b192f7d`: a batch of cancels may pass an empty volume bucket | **Yes.** The reference has that rule. The batch still counts toward the block's operations. The bucket of cancels has no check, before or after. |
+| `445affdf`: a saved receipt may be refused for retired keys | **No**: it excused that error for any receipt. The audit now computes the reference's rule itself, and excuses only a receipt that fails it. |
+| `9fc12aff`: an ancestry window may have zeros | **No**: windows of zeros alone passed. Only a stated hash now counts toward a complete record. A zero from a validator that has the hash still passes. |
+| `39bca10e`: retries do not wait for all calls | **Yes**: the same limit, and the same requirement for every ID. |
+| `5d0d1ba0`: four `batches` tests replaced | **Three are**: bounds on decoding in the event loop, on a peer's wasted work and on its queued bytes succeed them, and the bound on forgeries is tighter. `TestRelayedBatchesAreCheckedOnlyWhileThePoolWouldTakeThem` has no successor: valid batches that the pool refuses now cost up to a quarter of a core per peer, off the event loop, and the flood test covers that budget only with expired batches. |
+| `9fd021de`: the test of a batch's least age removed | Its feature was removed with it. |
+| `13964aa7`: the commit gap with a needed crawling site, from 20 and 25 s to 25 and 30 s | **No.** The limit followed the first measurement, of 18 to 22 s. It accepts that the throttle lengthens a gap of at most 17 s. The brief promises nothing while a needed link crawls. |
+| `54af0073`: concurrent block reads are counted once per block | **Tighter** for distinct blocks (16, not 20), and **no bound** on repeated reads of one. |
+| `5c209b87`: refusals are counted per connection | **No**: a client that opened a connection for each read would pass. |
+
+## Runs
