@@ -41,10 +41,11 @@ func (p *collectionPacer) computeGCPercent(allocatedBytes, liveBytes uint64) int
 	return max(defaultGCPercent, int(100*min(p.recentBytes, maxHeadroomBytes)/max(liveBytes, heapBallastBytes)))
 }
 
-// TuneRuntime sets up the Go runtime of a process that runs one node, and paces its collector until ctx ends. It
-// leaves the collector alone if the operator has set GOGC.
+// TuneRuntime sets up the Go runtime of a process that runs one node, and adapts its collector and its thread count
+// until ctx ends. It leaves the collector alone if the operator has set GOGC. GOMAXPROCS limits the thread count.
 func TuneRuntime(ctx context.Context) {
 	runtime.MemProfileRate = heapSampleBytes
+	go scaleThreads(ctx)
 	if os.Getenv("GOGC") == "" {
 		go paceCollections(ctx)
 	}

@@ -15,8 +15,11 @@ type readScheduler struct {
 	memory *responseMemory
 }
 
+// processorCount is read at the start, since a validator lowers GOMAXPROCS while it has little work.
+var processorCount = runtime.GOMAXPROCS(0)
+
 func newReadScheduler() *readScheduler {
-	slotCount := max(runtime.GOMAXPROCS(0)/2, 1)
+	slotCount := max(processorCount/2, 1)
 	return &readScheduler{slots: semaphore.NewWeighted(int64(slotCount)), memory: newResponseMemory()}
 }
 
