@@ -10,6 +10,7 @@ require (
 require (
 	connectrpc.com/grpchealth v1.5.0
 	connectrpc.com/grpcreflect v1.3.1
+	github.com/cloudflare/circl v1.7.0
 	github.com/go-json-experiment/json v1.27.2
 	github.com/moov-io/iso4217 v0.4.0
 	golang.org/x/term v0.49.0

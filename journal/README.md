@@ -51,6 +51,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [failure-detector](decisions/consensus/failure-detector.md) | How is a silent failure found, and survived, within half a second? |
 | [slow-validators](decisions/consensus/slow-validators.md) | How does a slow machine keep voting while nothing waits for it? |
 | [fixed-costs](decisions/consensus/fixed-costs.md) | What does a validator pay per frame and per height, and what lowered it? |
+| [key-tables](decisions/consensus/key-tables.md) | How are small groups of signatures verified without doublings? |
 | [thread-wake-ups](decisions/consensus/thread-wake-ups.md) | Why did waking threads take a third of the CPU, and when does a validator run on one? |
 | [mempool-without-scans](decisions/consensus/mempool-without-scans.md) | How does the work per input stay constant as the backlog grows? |
 | [batches-off-the-event-loop](decisions/consensus/batches-off-the-event-loop.md) | Where are peers' batches decoded and verified? |

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/crypto/ed25519table"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/node/api"
@@ -40,7 +41,7 @@ const apiShutdownTimeout = time.Second
 type node struct {
 	home     *home.Home
 	log      *slog.Logger
-	verifier *chain.Ed25519Verifier
+	verifier *ed25519table.Verifier
 	loop     *loop
 	mesh     *transport.Mesh
 	api      *api.Server
@@ -67,7 +68,7 @@ func Run(ctx context.Context, validatorHome *home.Home, log *slog.Logger) error 
 func runValidator(
 	ctx context.Context, validatorHome *home.Home, log *slog.Logger, watchRecovery home.WatchRecoveryFunc,
 ) (err error) {
-	n := &node{home: validatorHome, log: log, verifier: new(chain.Ed25519Verifier), loop: newLoop()}
+	n := &node{home: validatorHome, log: log, verifier: ed25519table.New(), loop: newLoop()}
 	defer runtime.KeepAlive(make([]byte, heapBallastBytes))
 	directory, err := disk.OpenDirectory(validatorHome.DataDirectory)
 	if err != nil {
