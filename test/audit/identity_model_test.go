@@ -106,6 +106,9 @@ func (m *ledgerModel) executeVersion2(o operation, b batch, actual receipt) resu
 		}
 		expected.OriginalKind = kind
 		expected.OriginalOutcome = getLiteralOutcome(original.Result.Outcome, kind)
+		if original.Result.Outcome == outcomeConflict { // Under protocol 4, such a cancel has cancelled its own ID.
+			expected.OriginalOutcome = outcomeCancelled
+		}
 	}
 	expected.Outcome = getLiteralOutcome(expected.Outcome, kind)
 	return expected
