@@ -31,7 +31,7 @@ func requireCommandSuccess(t *testing.T, profile string, arguments ...string) {
 }
 
 func TestEveryPathRefusesAForgottenID(t *testing.T) {
-	network := startMemberPair(t, chain.LatestProtocolVersion, 8*time.Second)
+	network := startMemberPair(t, chain.LatestProtocolVersion, shortRetention)
 	payer := network.Members[0].GetProfilePath()
 	payee := network.Members[1].GetProfilePath()
 	issuer := network.GetIssuerProfilePath()

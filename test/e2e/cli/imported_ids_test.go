@@ -53,7 +53,7 @@ func TestChosenIDThatAnImportUsedAsAReferenceIsRefused(t *testing.T) {
 }
 
 func TestReferenceThatTheLedgerHasForgottenIsRefusedWithANewIndex(t *testing.T) {
-	network := startMemberPair(t, chain.LatestProtocolVersion, 8*time.Second)
+	network := startMemberPair(t, chain.LatestProtocolVersion, shortRetention)
 	profile := network.Members[0].GetProfilePath()
 	requireOutcomeCounts(t, oneSettledPayment, 0, profile, buildImportArguments(t, "a", "<TxId>T1</TxId>"+testUETR)...)
 	waitUntilForgotten(t, network, testUETRText)

@@ -62,7 +62,7 @@ func waitUntilPruned(t *testing.T, network *devnet.Network, height uint64) {
 func TestParticipantThatJoinsAPrunedChainGetsItsHistoryFromItsSponsor(t *testing.T) {
 	t.Parallel()
 	parameters := chain.GetDefaultParameters()
-	parameters.IDRetentionMs = 5000
+	parameters.IDRetentionMs = shortRetention.Milliseconds()
 	network := devnettest.Start(t, devnet.Options{
 		ValidatorCount: 2, Parameters: parameters,
 		ConfigOverrides: []string{"storage.segment_bytes = 4096", "storage.checkpoint_blocks = 20",

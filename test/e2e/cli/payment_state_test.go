@@ -57,11 +57,11 @@ func waitUntilForgotten(t *testing.T, network *devnet.Network, id string) {
 		_, err := c.Submit(t.Context(), client.NewTransfer("firm-000/JPY", "firm-001/JPY", 1, "JPY"))
 		positions, findErr := c.FindConsumedIDs(t.Context(), "firm-000", []string{id})
 		return errors.Join(err, findErr) == nil && positions[0] == client.Position{}
-	}, time.Minute, 100*time.Millisecond)
+	}, 3*time.Minute, 100*time.Millisecond)
 }
 
 func TestForgottenIDIsNeitherPaidAgainNorCancelled(t *testing.T) {
-	network := startMemberPair(t, chain.LatestProtocolVersion, 4*time.Second)
+	network := startMemberPair(t, chain.LatestProtocolVersion, shortRetention)
 	profile := network.Members[0].GetProfilePath()
 	addPresentTime := func(arguments ...string) []string {
 		return append(arguments, "--created-at", display.FormatTimeMs(time.Now().UnixMilli()))
@@ -89,7 +89,7 @@ func TestForgottenIDIsNeitherPaidAgainNorCancelled(t *testing.T) {
 func TestChosenIDIsRefusedWhereNoIndexCoversTheForgottenBlocks(t *testing.T) {
 	t.Parallel()
 	parameters := chain.GetDefaultParameters()
-	parameters.IDRetentionMs = 4000
+	parameters.IDRetentionMs = shortRetention.Milliseconds()
 	network := devnettest.Start(t, devnet.Options{
 		ValidatorCount: 2, Parameters: parameters,
 		// Without space for history segments, no source remains from which to build an index.

@@ -17,6 +17,10 @@ import (
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 
+// shortRetention is an ID retention whose end a test can wait for. An operation is refused unless it reaches a block
+// within that time of its creation, so a shorter one can fail a test on a slow machine.
+const shortRetention = 10 * time.Second
+
 // startMemberPair starts two members on protocolVersion, with the ID retention of idRetention unless that is 0.
 func startMemberPair(t *testing.T, protocolVersion uint32, idRetention time.Duration) *devnet.Network {
 	t.Parallel()
