@@ -23,6 +23,9 @@ func TestMigrationStartsAgainFromAnyPrefixOfAPartialCopy(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, paths)
 	for _, releasedPath := range paths {
+		if filepath.Base(filepath.Dir(releasedPath)) == "v5" { // It has the current format.
+			continue
+		}
 		genesis, err := client.ReadGenesis(filepath.Join(filepath.Dir(releasedPath), "genesis.json"))
 		require.NoError(t, err)
 		path, released := filepath.Join(t.TempDir(), "index"), readBytes(t, releasedPath)
@@ -75,31 +78,34 @@ func TestInterruptedCopyOfAJournalIsRepeated(t *testing.T) {
 
 func TestInterruptedRestorationOfUsesContinuesAfterItsLastCommit(t *testing.T) {
 	testtier.SkipIfQuick(t, "it indexes 10,000 blocks")
-	f := startFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
-	f.commit(0, newKeyedPayment("early", 1), newKeyedPayment("early", 2))
-	f.commitEmptyBlocks(maxBufferedBlocks)
-	f.commit(0, newKeyedPayment("uncommitted", 1<<40))
-	interruptedHeight := f.commitEmptyBlocks(1)
-	f.commit(0, newKeyedPayment("late", 1<<40))
-	f.writeIndexOfRelease020()
-	index := f.openIndex()
-	require.PanicsWithValue(t, "crash", func() {
-		_ = index.RestoreUses(t.Context(), Source{
-			Client: f.reader, Verifier: f.verifier, Genesis: f.Genesis, OnProgress: func(height, _ uint64) {
-				if height == interruptedHeight {
-					panic("crash")
-				}
-			},
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
+		f.commit(0, newKeyedPayment("early", 1), newKeyedPayment("early", 2))
+		f.commitEmptyBlocks(maxBufferedBlocks)
+		f.commit(0, newKeyedPayment("uncommitted", 1<<40))
+		interruptedHeight := f.commitEmptyBlocks(1)
+		f.commit(0, newKeyedPayment("late", 1<<40))
+		f.writeIndexOfRelease020()
+		index := f.openIndex()
+		require.PanicsWithValue(t, "crash", func() {
+			_ = index.RestoreUses(t.Context(), Source{
+				Client: f.reader, Verifier: f.verifier, Genesis: f.Genesis, OnProgress: func(height, _ uint64) {
+					if height == interruptedHeight {
+						panic("crash")
+					}
+				},
+			})
 		})
-	})
-	require.NoError(t, index.Close())
+		require.NoError(t, index.Close())
 
-	index = f.openIndex()
-	require.NotZero(t, index.GetState().RestoredHeight)
-	require.Less(t, index.GetState().RestoredHeight, interruptedHeight)
-	require.NotZero(t, f.restoreUses(index))
-	require.Equal(t, []string{"transfer early -1 settled", "transfer early -2 conflict"}, describeUses(t, index, "early"))
-	require.Len(t, describeUses(t, index, "uncommitted"), 1)
-	require.Len(t, describeUses(t, index, "late"), 1)
-	require.Zero(t, index.GetState().UnrestoredUntilMs)
+		index = f.openIndex()
+		require.NotZero(t, index.GetState().RestoredHeight)
+		require.Less(t, index.GetState().RestoredHeight, interruptedHeight)
+		require.NotZero(t, f.restoreUses(index))
+		require.Equal(t, []string{"transfer early -1 settled", "transfer early -2 conflict"},
+			describeUses(t, index, "early"))
+		require.Len(t, describeUses(t, index, "uncommitted"), 1)
+		require.Len(t, describeUses(t, index, "late"), 1)
+		require.Zero(t, index.GetState().UnrestoredUntilMs)
+	})
 }
