@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -31,21 +32,37 @@ const (
 // submission of the same ID keeps its outcome.
 var ErrNoEncryptionKey = errors.New("the client lacks the encryption key")
 
+// memberKeys is a proven list of the members.
+type memberKeys struct {
+	members map[string]Member
+	// keys holds the results of findKey, each of which costs a field inversion.
+	keys sync.Map
+}
+
+// internMembers returns the previous list if members equals it. Its converted keys so outlast a refresh, and clients
+// that share the Verifier hold one copy.
+func (v *Verifier) internMembers(members map[string]Member) *memberKeys {
+	if previous := v.memberKeys.Load(); previous != nil && reflect.DeepEqual(previous.members, members) {
+		return previous
+	}
+	current := &memberKeys{members: members}
+	v.memberKeys.Store(current)
+	return current
+}
+
 // keyDirectory is the members' proven encryption keys at one time.
 type keyDirectory struct {
 	requestedAt time.Time
 	// refreshLead, up to half of keyRefreshAge, spreads the reads of clients that have started together.
 	refreshLead time.Duration
-	members     map[string]Member
-	protocol    chain.Protocol
-	// keys holds the results of findKey, each of which costs a field inversion.
-	keys sync.Map
+	*memberKeys
+	protocol chain.Protocol
 	// ownKeyError is not nil if the keyring lacks the key of the client's firm.
 	ownKeyError error
 }
 
 // findKey returns the X25519 key of the member with name.
-func (d *keyDirectory) findKey(name string) (key encryption.PublicKey, found bool) {
+func (d *memberKeys) findKey(name string) (key encryption.PublicKey, found bool) {
 	if stored, found := d.keys.Load(name); found {
 		return stored.(encryption.PublicKey), true //nolint:forcetypeassert // Only this method stores keys.
 	}
@@ -95,7 +112,7 @@ func (e *encryptor) fetchDirectory(ctx context.Context) error {
 		if err != nil {
 			return nil, fmt.Errorf("read the members' encryption keys: %w", err)
 		}
-		directory.members = members
+		directory.memberKeys = e.client.config.Verifier.internMembers(members)
 		directory.protocol = e.client.config.Verifier.getProtocol(e.client.GetVerifiedHeight())
 		signer := e.client.config.Signer
 		if ownKey, _ := directory.findKey(signer); !slices.Contains(e.client.keyring.ListPublicKeys(), ownKey) {

@@ -24,6 +24,8 @@ type Verifier struct {
 	precommits  *signaturecache.Cache
 
 	published publishedPayments
+	// memberKeys is the last result of internMembers, or nil.
+	memberKeys atomic.Pointer[memberKeys]
 	// genesisTimeMs is 0 for a checkpoint, and firstRetentionMs is the ID retention of the trusted epoch.
 	genesisTimeMs, firstRetentionMs int64
 	// heightConfirmedAt is the start of a client's last successful confirmHeight, or nil.
