@@ -70,7 +70,7 @@ func (d *downloadRuns) extendRuns() {
 	}
 	err := target.builder.Extend(target.state.logs[idLog], func(digest chain.Hash) bool {
 		return target.parts[digest].Load()
-	})
+	}, d.options.Parallel)
 	if target.hasFailed = err != nil; target.hasFailed {
 		d.options.Logger.Warn("indexing the IDs of a snapshot failed; its installation will index them", "error", err)
 	}

@@ -32,7 +32,7 @@ const (
 type Options struct {
 	// Executor runs checkpoints and compactions. Nil runs them inside Commit, which suits offline tools.
 	Executor disk.Executor
-	// Parallel spreads the hashing of a large block over several cores. Nil uses the calling thread.
+	// Parallel spreads large blocks and the indexing of a snapshot over several cores. Nil uses the calling thread.
 	Parallel chain.ParallelRunner
 	Verifier chain.Verifier
 	Logger   *slog.Logger

@@ -1,6 +1,7 @@
 package idindex
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -38,7 +39,7 @@ func (x *Index) openRuns() error {
 		startsRun := func(first uint64) bool {
 			return slices.ContainsFunc(candidates, func(candidate [2]uint64) bool { return candidate[0] == first })
 		}
-		if err := x.appendRebuiltRun(listRebuildSegments(x.log, ordinal, startsRun)); err != nil {
+		if err := x.appendRebuiltRuns(nil, listRebuildSegments(x.log, ordinal, startsRun)); err != nil {
 			return err
 		}
 	}
@@ -98,14 +99,22 @@ func (x *Index) rebuildRun(segments []Segment) (*run, error) {
 	return x.writeRun(segments[0].First, last.Digest, format, entries)
 }
 
-// appendRebuiltRun indexes the next segments of an index that is not yet in use.
-func (x *Index) appendRebuiltRun(segments []Segment) error {
-	r, err := x.rebuildRun(segments)
-	if err != nil {
+// appendRebuiltRuns adds one run for each of groups, which hold the next segments of an index that is not yet in use.
+func (x *Index) appendRebuiltRuns(runner chain.ParallelRunner, groups ...[]Segment) error {
+	runs, errs := make([]*run, len(groups)), make([]error, len(groups))
+	runner.RunJobs(len(groups)*maxRebuildRecords, len(groups), func(index int) {
+		runs[index], errs[index] = x.rebuildRun(groups[index])
+	})
+	if err := errors.Join(errs...); err != nil {
+		for index, r := range runs {
+			if errs[index] == nil {
+				_ = r.file.Close() // The next start removes or uses the file.
+			}
+		}
 		return err
 	}
-	x.runs = append(x.runs, r)
-	if x.rebuiltCount++; x.rebuiltCount%rebuildMergeInputs != 0 {
+	x.runs = append(x.runs, runs...)
+	if x.rebuiltCount += len(runs); x.rebuiltCount%rebuildMergeInputs != 0 {
 		return nil
 	}
 	return x.Compact()

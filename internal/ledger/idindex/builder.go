@@ -31,25 +31,39 @@ func (x *Index) NewBuilder(directory string) *Builder {
 }
 
 // Extend indexes the next sealed segments of log up to the first for which isStored is false, if they fill a run. A later
-// call may pass a later log of the chain.
-func (b *Builder) Extend(log Log, isStored func(chain.Hash) bool) error {
+// call may pass a later log of the chain. Several runs are written at once on runner, so that it keeps up with a download.
+func (b *Builder) Extend(log Log, isStored func(chain.Hash) bool, runner chain.ParallelRunner) error {
 	x := b.index
 	x.log = log
 	for !x.isInterrupted.Load() {
-		ordinal := max(b.first, log.GetFirstLive())
-		if len(x.runs) > 0 {
-			ordinal = max(ordinal, x.runs[len(x.runs)-1].end)
-		}
-		segments := listRebuildSegments(log, ordinal, func(uint64) bool { return false })
-		if len(segments) == 0 || segments[len(segments)-1].getEnd()-ordinal < maxRebuildRecords ||
-			slices.ContainsFunc(segments, func(segment Segment) bool { return !isStored(segment.Digest) }) {
+		groups := b.listStoredGroups(isStored)
+		if len(groups) == 0 {
 			return nil
 		}
-		if err := x.appendRebuiltRun(segments); err != nil {
+		if err := x.appendRebuiltRuns(runner, groups...); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// listStoredGroups returns the segments of each further run that can be written before the next merge.
+func (b *Builder) listStoredGroups(isStored func(chain.Hash) bool) (groups [][]Segment) {
+	x := b.index
+	ordinal := max(b.first, x.log.GetFirstLive())
+	if len(x.runs) > 0 {
+		ordinal = max(ordinal, x.runs[len(x.runs)-1].end)
+	}
+	for len(groups) < rebuildMergeInputs-x.rebuiltCount%rebuildMergeInputs {
+		segments := listRebuildSegments(x.log, ordinal, func(uint64) bool { return false })
+		if len(segments) == 0 || segments[len(segments)-1].getEnd()-ordinal < maxRebuildRecords ||
+			slices.ContainsFunc(segments, func(segment Segment) bool { return !isStored(segment.Digest) }) {
+			break
+		}
+		groups = append(groups, segments)
+		ordinal = segments[len(segments)-1].getEnd()
+	}
+	return groups
 }
 
 // Interrupt makes a running or later Extend return early.

@@ -28,9 +28,10 @@ func TestOpenAdoptsTheRunsOfABuilderAndOfTheEarlierIndex(t *testing.T) {
 	require.NoError(t, fs.MakeDirectory("download"))
 	builder := x.NewBuilder("download")
 	missing := logs[segmentCount].Sealed[7].Digest
-	require.NoError(t, builder.Extend(logs[segmentCount-1], func(digest chain.Hash) bool { return digest != missing }))
+	isStored := func(digest chain.Hash) bool { return digest != missing }
+	require.NoError(t, builder.Extend(logs[segmentCount-1], isStored, nil))
 	require.Len(t, builder.index.runs, 1)
-	require.NoError(t, builder.Extend(logs[segmentCount], func(chain.Hash) bool { return true }))
+	require.NoError(t, builder.Extend(logs[segmentCount], func(chain.Hash) bool { return true }, nil))
 	require.NoError(t, builder.Install(x.config.RunDirectory))
 
 	x.log, fs.openCount = logs[segmentCount], 0

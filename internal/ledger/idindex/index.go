@@ -30,7 +30,7 @@ type Index struct {
 	isInterrupted atomic.Bool
 	// isBuilder means that the index serves no lookups, and so keeps no filters in memory.
 	isBuilder bool
-	// rebuiltCount counts the calls of appendRebuiltRun.
+	// rebuiltCount counts the runs of appendRebuiltRuns.
 	rebuiltCount int
 
 	mutex sync.RWMutex

@@ -141,18 +141,23 @@ func openAgedNetwork(b *testing.B) *devnet.Network {
 // BenchmarkWipedValidator times a validator with an empty disk until it votes, on a chain that remembers -ids IDs.
 func BenchmarkWipedValidator(b *testing.B) {
 	network := openAgedNetwork(b)
-	wiped := network.Validators[len(network.Validators)-1]
-	require.NoError(b, network.StartAll(b.Context()))
+	lastIndex := len(network.Validators) - 1
+	wiped, peers := network.Validators[lastIndex], network.Validators[:lastIndex]
+	for _, peer := range peers {
+		require.NoError(b, peer.Start())
+	}
+	require.NoError(b, network.WaitUntilReady(b.Context(), peers...))
+	wipeValidator := func() { require.NoError(b, errors.Join(wiped.Kill(), wiped.Wipe())) }
+	wipeValidator()
 	for b.Loop() {
-		b.StopTimer()
-		require.NoError(b, wiped.Kill())
-		require.NoError(b, wiped.Wipe())
-		b.StartTimer()
 		require.NoError(b, wiped.Start())
 		for isVoting := false; !isVoting; time.Sleep(100 * time.Millisecond) {
 			require.Empty(b, network.ListCrashes())
 			report, err := monitor.FetchReport(b.Context(), wiped.AdminAddress)
 			isVoting = err == nil && report.Signing && wiped.CheckReady(b.Context()) == nil
 		}
+		b.StopTimer()
+		wipeValidator()
+		b.StartTimer()
 	}
 }
