@@ -107,7 +107,8 @@ func (s *Server) AnswerPartRequest(view component.View, sender *peers.Peer, requ
 	// A part in memory is encoded whole for each request. A larger share of that would exhaust the budget of an honest
 	// peer, which paces its requests by their length.
 	encodedBytes := s.snapshots.CountEncodedBytes(sender.Name, request.Digest)
-	costBytes := max(int(min(request.Length, statesync.ChunkBytes)), component.BulkBytes, encodedBytes/4)
+	rateFactor := statesync.ComputeRateFactor(s.state.GetNextEpoch(), sender.Name)
+	costBytes := max(statesync.ComputeRequestCost(request, rateFactor), encodedBytes/4)
 	if s.jobCounts[sender.Name] >= maxAnswerJobs || !sender.TryServe(view.Now, costBytes) {
 		return
 	}

@@ -89,7 +89,7 @@ func NewSnapshots(env *component.Environment, table *peers.Table, config Snapsho
 	syncer, err := statesync.NewSyncer(statesync.Config{
 		Genesis: config.Genesis, ChainID: env.ChainID, StoredChanges: config.BlockLog.ListEpochChanges(0),
 		Ledger: config.Ledger, Verifier: env.Verifier, Logger: config.Logger, Send: env.SendControl,
-		Resolutions: config.Resolutions,
+		Resolutions: config.Resolutions, Name: env.Name,
 		RunAsync: func(job func() func()) {
 			env.RunAsync(func() func(component.View) {
 				completion := job()

@@ -18,6 +18,8 @@ const (
 	maxTransfers = 16
 	// peerBytesPerSecond stays below the rate at which a validator serves one peer.
 	peerBytesPerSecond = 24 << 20
+	// maxPacingCredit is how far late requests may catch up. It stays well below the burst of a server's budget.
+	maxPacingCredit = 50 * time.Millisecond
 	// A chunk is expected within minChunkTime, two round trips and its time at minBytesPerSecond. A peer times out once
 	// its answers have taken maxLag longer than that in all; with a timeout per chunk it could answer each just in time.
 	minChunkTime, maxLag = 10 * time.Millisecond, 3 * time.Second
@@ -61,9 +63,12 @@ func (d *download) isComplete() bool {
 	return d.isListed && len(d.originParts)+len(d.sharedParts)+len(d.transfers) == 0
 }
 
+// findTransfer returns the transfer that awaits chunks from peer, or nil. Its earlier parts may still be being stored.
 func (d *download) findTransfer(peer string) *transfer {
-	if index := slices.IndexFunc(d.transfers, func(t *transfer) bool { return t.source.Peer == peer }); index >= 0 {
-		return d.transfers[index]
+	for _, t := range d.transfers {
+		if t.source.Peer == peer && !t.isReceived() {
+			return t
+		}
 	}
 	return nil
 }
@@ -119,7 +124,7 @@ func (s *Syncer) advanceDownload(sources []blocksync.Source) {
 			}
 			s.failTransfer(d, t, fmt.Errorf("request for part %s timed out", t.part.Digest))
 		case !isRequested && s.now >= record.availableAt:
-			s.requestChunk(t)
+			s.requestChunk(d, t)
 		}
 	}
 	if !isConnected(sources, d.origin) && len(d.originParts)+len(d.sharedParts) > 0 {
@@ -150,19 +155,26 @@ func (s *Syncer) startTransfers(sources []blocksync.Source) {
 			queue = &d.originParts
 		}
 		// The origin is exempt from the limit, or peers that lack parts could keep it idle.
-		if len(*queue) == 0 || len(d.transfers) >= d.transferLimit && source.Peer != d.origin {
+		isExempt := source.Peer == d.origin &&
+			!slices.ContainsFunc(d.transfers, func(t *transfer) bool { return t.source.Peer == d.origin })
+		if len(*queue) == 0 || len(d.transfers) >= d.transferLimit && !isExempt {
 			return
 		}
 		t := &transfer{source: source, part: (*queue)[0]}
 		*queue, d.transfers = (*queue)[1:], append(d.transfers, t)
-		s.requestChunk(t)
+		s.requestChunk(d, t)
 	}
 }
 
-func (s *Syncer) requestChunk(t *transfer) {
+func (s *Syncer) requestChunk(d *download, t *transfer) {
 	request := t.buildRequest()
 	t.expectedAt.Set(s.now + s.estimateAnswerTime(t.source, int(request.Length)))
-	s.sendPartRequest(t.source.Peer, request)
+	rateFactor := 1
+	// A part that is not final may cost its encoding. A peer that has failed may be at another epoch.
+	if t.part.IsFinal && !s.getPeer(t.source.Peer).hasFailed {
+		rateFactor = ComputeRateFactor(d.offer.Manifest.GetNextEpoch(), s.config.Name)
+	}
+	s.sendPartRequest(t.source.Peer, request, rateFactor)
 }
 
 func (s *Syncer) estimateAnswerTime(source blocksync.Source, byteCount int) time.Duration {
@@ -180,8 +192,11 @@ func (s *Syncer) recordSlowOrigin(peer string, sources []blocksync.Source) {
 	}
 }
 
-func (s *Syncer) sendPartRequest(peer string, request wire.PartRequest) {
-	s.getPeer(peer).availableAt = s.now + time.Duration(request.Length)*time.Second/peerBytesPerSecond
+// sendPartRequest paces the next request to peer, whose budget has the result of ComputeRateFactor or more.
+func (s *Syncer) sendPartRequest(peer string, request wire.PartRequest, rateFactor int) {
+	record := s.getPeer(peer)
+	record.availableAt = max(record.availableAt, s.now-maxPacingCredit) +
+		time.Duration(ComputeRequestCost(&request, rateFactor))*time.Second/peerBytesPerSecond
 	s.config.Send(peer, &request)
 }
 

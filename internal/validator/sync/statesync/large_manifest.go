@@ -108,7 +108,7 @@ func (s *Syncer) requestManifestChunk(request *offerRequest) {
 	}
 	f.isRequested = true
 	request.deadline = min(s.now+request.timeout, f.deadline)
-	s.sendPartRequest(request.peer, f.buildRequest())
+	s.sendPartRequest(request.peer, f.buildRequest(), 1)
 }
 
 // handleManifestChunk reports whether chunk answers the request for a manifest.

@@ -19,6 +19,8 @@ import (
 type Config struct {
 	Genesis *chain.Genesis
 	ChainID chain.Hash
+	// Name is that of this validator or observer.
+	Name string
 	// StoredChanges are the epoch changes of the block log.
 	StoredChanges []chain.EpochChange
 	// Resolutions are the forks that release 0.3.0 has resolved, whose abandoned certificates still verify.
@@ -49,7 +51,8 @@ type peerRecord struct {
 	// availableAt paces requests and ends a penalty.
 	availableAt time.Duration
 	// lag is how much longer than expected its recent chunks have taken.
-	lag time.Duration
+	lag       time.Duration
+	hasFailed bool
 }
 
 // Syncer downloads a snapshot from peers. It is a state machine without a clock, goroutines or I/O
@@ -177,6 +180,7 @@ func (s *Syncer) penalizePeer(peer string, cause error) {
 	record := s.getPeer(peer)
 	record.availableAt = s.now + blocksync.RetryDelay
 	record.lag = 0
+	record.hasFailed = true
 	if s.download != nil && s.download.origin == peer {
 		s.download = nil
 	}
