@@ -14,18 +14,30 @@ import (
 	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
-var emulatedRecordCount = flag.Int("emulated-records", 20_000_000, "live records that the emulated benchmarks stand for")
+var (
+	emulatedRecordCount = flag.Int("emulated-records", 20_000_000, "live records that the emulated benchmarks stand for")
+	isEmulatedInstalled = flag.Bool("emulated-installation", false, "use the runs of a snapshot that was just installed")
+)
 
 const emulatedSegmentRecords = 1 << 16
 
-// listRunSizes applies the merge policy to the runs of recordCount records, in steps of stepCount.
-func listRunSizes(recordCount, stepCount uint64) (sizes []int) {
+// listRunSizes applies the merge policy to the runs of recordCount records, as a validator that executes every block
+// does, or one that installs a snapshot.
+func listRunSizes(recordCount uint64, isInstalled bool) (sizes []int) {
+	stepCount, mergeInterval := uint64(emulatedSegmentRecords), uint64(emulatedSegmentRecords)
+	if isInstalled {
+		stepCount, mergeInterval = maxRebuildRecords, rebuildMergeInputs*maxRebuildRecords
+	}
 	var runs []*run
 	format := newRunFormat(runVersion, testSalt)
 	for end := stepCount; end <= recordCount; end += stepCount {
 		runs = append(runs, &run{runFormat: format, first: end - stepCount, end: end})
-		for {
-			inputs := selectMerge(runs, 0, computeRunLimit(Log{Sealed: []Segment{{}}, Active: Segment{First: end}}))
+		log := Log{Sealed: []Segment{{}}, Active: Segment{First: end}}
+		if isInstalled {
+			log.Active.First = recordCount
+		}
+		for end%mergeInterval == 0 {
+			inputs := selectMerge(runs, 0, computeRunLimit(log))
 			if inputs == nil {
 				break
 			}
@@ -41,9 +53,11 @@ func listRunSizes(recordCount, stepCount uint64) (sizes []int) {
 
 func TestRunCountStaysSmallUpToAWeekAt20000PerSecond(t *testing.T) {
 	for _, recordCount := range []uint64{140e6, 2.4e9, 12.1e9} {
-		sizes := listRunSizes(recordCount, emulatedSegmentRecords)
-		require.LessOrEqual(t, len(sizes), 36, "runs for %d records: %v", recordCount, sizes)
-		require.LessOrEqual(t, sizes[0], max(minRunLimit, int(recordCount)/minFullRunCount))
+		for isInstalled, maxRunCount := range map[bool]int{false: 36, true: 36 + rebuildMergeInputs} {
+			sizes := listRunSizes(recordCount, isInstalled)
+			require.LessOrEqual(t, len(sizes), maxRunCount, "runs for %d records: %v", recordCount, sizes)
+			require.LessOrEqual(t, sizes[0], max(minRunLimit, int(recordCount)/minFullRunCount))
+		}
 	}
 }
 
@@ -70,7 +84,7 @@ func BenchmarkEmulatedIndex(b *testing.B) {
 		x := newAgedIndex(b)
 		var original *run
 		recordCount := 0
-		sizes := listRunSizes(uint64(*emulatedRecordCount), emulatedSegmentRecords)
+		sizes := listRunSizes(uint64(*emulatedRecordCount), *isEmulatedInstalled)
 		slices.Sort(sizes)
 		for index, size := range slices.Backward(sizes) {
 			if original == nil || 5*size < 4*original.getCount() {
