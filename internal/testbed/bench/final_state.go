@@ -116,12 +116,6 @@ func (s *session) checkEvidence(ctx context.Context, reader *client.Client) erro
 	return err
 }
 
-// serveOtherMachines keeps the local validators running while other machines catch up and read.
-func (s *session) serveOtherMachines(ctx context.Context, o *observer, height uint64) {
-	s.waitUntil(ctx, s.getDrainEndMs(), func() bool { return !o.hasPeerBelow(height) })
-	sleep(ctx, s.linger)
-}
-
 func (s *session) stopValidators() {
 	for _, crash := range append(s.network.ListCrashes(), s.network.StopAll()) {
 		if crash != nil {

@@ -205,21 +205,6 @@ func (o *observer) listLaggingValidators(height uint64) (names []string) {
 	return names
 }
 
-// hasPeerBelow reports whether a watched validator is connected to a peer that still needs blocks up to height.
-func (o *observer) hasPeerBelow(height uint64) bool {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	for _, validator := range o.watched {
-		for _, peer := range validator.status.GetPeers() {
-			if validator.isReachable && peer.GetName() != validator.name && peer.GetConnected() &&
-				peer.GetHeight() < height {
-				return true
-			}
-		}
-	}
-	return false
-}
-
 // findMostAdvanced returns the index of the reachable validator with the highest height.
 func (o *observer) findMostAdvanced() int {
 	o.mutex.Lock()

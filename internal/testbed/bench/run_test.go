@@ -120,7 +120,7 @@ func TestSeparateMachinesMergeIntoOneReport(t *testing.T) {
 		"a": {Validators: []string{"127.0.0.2"}, Clients: []string{"0", "firm-001"}}, "b": {Validators: []string{"2"}},
 		"c": {Clients: []string{"2", "3"}},
 	} {
-		options.Directory, options.Start, options.Linger = filepath.Join(root, machine), start, DefaultLinger
+		options.Directory, options.Start, options.Linger = filepath.Join(root, machine), start, 10*time.Second
 		options.RunOptions = RunOptions{OutputDirectory: partDirectory, BinaryPath: binaryPath, Progress: io.Discard}
 		machines.Go(func() error {
 			_, err := RunPart(ctx, options)

@@ -21,8 +21,8 @@ import (
 const (
 	planFileName = "plan.json"
 	planVersion  = 1
-	// DefaultLinger is the PartOptions.Linger that covers clients without a backlog.
-	DefaultLinger = 5 * time.Second
+	// DefaultLinger is the PartOptions.Linger that covers the other machines' wait for receipts and for catch-up.
+	DefaultLinger = drainTimeoutMs*time.Millisecond + 5*time.Second
 )
 
 type planFile struct {
@@ -70,7 +70,7 @@ type PartOptions struct {
 	Directory           string
 	Validators, Clients []string
 	Start               time.Time
-	// Linger is how long validators stay up, once the chain is idle, for the final reads of other machines.
+	// Linger is how long validators stay up, once the chain is idle, while other machines catch up and read.
 	Linger time.Duration
 }
 

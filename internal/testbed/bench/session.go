@@ -83,7 +83,7 @@ func (s *session) run(ctx context.Context) (*part, error) {
 	}
 	s.checkObserverNodes(ctx, finalHeight)
 	if s.isPartial() && len(s.localValidators) > 0 {
-		s.serveOtherMachines(ctx, o, finalHeight)
+		sleep(ctx, s.linger)
 	}
 	o.stop()
 	if err := ctx.Err(); err != nil {
