@@ -35,10 +35,15 @@ func (s *session) waitUntilCaughtUp(ctx context.Context, l *load, o *observer) u
 		height = max(height, firm.GetVerifiedHeight())
 	}
 	isLinked := func() bool { return o.getLatestCommit().Height >= height }
+	// A machine with only clients needs one validator to read from. Each other one is awaited by its own machine.
+	isLevel := func() bool {
+		laggingCount := len(o.listLaggingValidators(height))
+		return laggingCount == 0 || len(s.localValidators) == 0 && laggingCount < len(o.watched)
+	}
 	s.waitUntil(ctx, max(s.getDrainEndMs(), s.getOffsetMs()+minLevelWaitMs), func() bool {
-		return isLinked() && len(o.listLaggingValidators(height)) == 0
+		return isLinked() && isLevel()
 	})
-	if lagging := o.listLaggingValidators(height); len(lagging) > 0 {
+	if lagging := o.listLaggingValidators(height); !isLevel() {
 		s.addWarning("%d validators were not ready at height %d within %d s: %s",
 			len(lagging), height, drainTimeoutMs/1000, strings.Join(lagging, " "))
 	}
