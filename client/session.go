@@ -113,7 +113,7 @@ func (ss *session) run(ctx context.Context) error {
 func (ss *session) handleResponse(ctx context.Context, message *apiv1.SubmitStreamResponse) (err error) {
 	s := ss.submitter
 	response := submission.Response{
-		Height: message.GetHeight(), IsPingReply: message.GetIsProbeReply(),
+		Height: message.GetHeight(), IsPingReply: message.GetIsProbeReply(), IsSlow: message.GetIsSlow(),
 		IsNotReady: message.GetReadiness() == apiv1.Readiness_READINESS_NOT_READY,
 		Credit: submission.Credit{
 			ByteCount: message.GetCreditBytes(), BatchGap: time.Duration(message.GetBatchGapMs()) * time.Millisecond,

@@ -94,6 +94,7 @@ func (w *streamWriter) writeLocked(response *apiv1.SubmitStreamResponse) error {
 	if w.server.checkReadyToSubmit() != nil {
 		response.Readiness = apiv1.Readiness_READINESS_NOT_READY
 	}
+	response.IsSlow = w.server.backend.GetStatus().IsSlow
 	if getCredits := w.server.backend.GetCredits; getCredits != nil {
 		if credits := getCredits(); credits != nil {
 			response.CreditBytes = uint64(credits.GetClientCredit(*w.signer.Load()))

@@ -77,8 +77,8 @@ type session struct {
 	// needsCommit makes the next ping ask for the latest commit, whose time may explain an expired batch.
 	needsCommit bool
 
-	hasResponded, isNotReady bool
-	credit                   Credit // That of its last response.
+	hasResponded, isNotReady, isSlow bool
+	credit                           Credit // That of its last response.
 	// isVerifying means that the driver holds one of its messages, and so reads no further one.
 	isVerifying bool
 	// isConfirmed means that it has responded since another session was last suspected.

@@ -35,6 +35,7 @@ type fakeValidator struct {
 	height    uint64
 	// isCutOff stops its blocks and batches, while it claims to be ready. dropsBatches stops only the batches.
 	isStopped, isFrozen, isCutOff, isNotReady, dropsBatches bool
+	isSlow                                                  bool
 	refusal                                                 *RefusalKind
 	credit                                                  Credit
 	// affectsBatch, if set, limits refusal and dropsBatches to some batches.
@@ -269,6 +270,7 @@ func (n *fakeNetwork) writeResponse(s *fakeSession, response Response) {
 	v := s.validator
 	response.Height = v.height
 	response.IsNotReady = v.isNotReady
+	response.IsSlow = v.isSlow
 	response.Credit = v.credit
 	s.responses, s.writtenAt = append(s.responses, timed[Response]{n.now.Add(v.roundTrip / 2), response}), n.now
 }

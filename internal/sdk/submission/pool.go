@@ -54,6 +54,7 @@ type pool struct {
 	failedSessions []*session
 	lastFailure    error
 	standby        standbyState
+	detour         detourState
 }
 
 func newPool(config Config, environment Environment, backoff *Backoff, alarm *alarm) *pool {
@@ -152,6 +153,7 @@ func (p *pool) handleResponse(now time.Time, sender *session, response *Response
 	isPingReply := response.IsPingReply && sender.recordPingReply(now)
 	isFirstResponse := !sender.hasResponded
 	sender.hasResponded, sender.isConfirmed, sender.isNotReady = true, true, response.IsNotReady
+	sender.isSlow = response.IsSlow
 	if getDistance(e) != distance {
 		p.sortEndpoints()
 	}
@@ -200,7 +202,7 @@ func (p *pool) advance(now time.Time) {
 		p.checkResponseTimeout(now, p.sessions[index])
 	}
 	if best := p.findHealthy(nil); best != nil {
-		p.moveToHealthy(now, best)
+		p.moveToHealthy(now, p.avoidSlowValidator(now, best))
 	}
 	isIdle := now.Sub(p.standby.activeAt) > idleTimeout
 	p.maintainSpare(now, isIdle)
@@ -264,7 +266,8 @@ func (p *pool) checkResponseTimeout(now time.Time, open *session) {
 // moveToHealthy takes the batches from the suspected endpoints, now that best can replace them.
 func (p *pool) moveToHealthy(now time.Time, best *endpoint) {
 	previous := p.current
-	if previous == nil || best.rank < previous.rank || previous.session != nil && previous.session.isSuspected {
+	if previous == nil || best.rank < previous.rank || previous.isHealthy() ||
+		previous.session != nil && previous.session.isSuspected {
 		p.current = best
 	}
 	// A faulty fallback may have dropped the batches that it holds, so the first endpoint gets them when it returns.

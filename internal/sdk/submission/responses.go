@@ -78,6 +78,7 @@ func (m *Machine[Token]) handleReceipts(
 	// network has become slower, and the estimate must follow.
 	if sub.sendCount == 1 || len(sub.receivers) > 0 && sub.receivers[0] == sender {
 		m.latency.addSample(m.environment.GetVerifiedHeight(), now.Sub(sub.sentAt))
+		m.pool.detour.checkLatency(now, m.latency.mean)
 	}
 	if sender.endpoint.failure == nil {
 		sender.endpoint.failureCount = 0

@@ -85,9 +85,11 @@ type Response struct {
 	Height      uint64
 	IsNotReady  bool
 	IsPingReply bool
-	Credit      Credit
-	Results     []BatchResult
-	Refusals    []Refusal
+	// IsSlow means that the validator has declared that it lags its site.
+	IsSlow   bool
+	Credit   Credit
+	Results  []BatchResult
+	Refusals []Refusal
 }
 
 // Credit is the load that a validator asks a client to keep to.

@@ -155,6 +155,7 @@ func (s *apiSession) sendResponse(response submission.Response, provenHeight uin
 		return
 	}
 	response.Height, response.IsNotReady = p.getHeight(), !replica.AcceptsBatches(p.replica)
+	response.IsSlow = replica.IsSlow(p.replica)
 	if credits := p.replica.GetCredits(); credits != nil {
 		response.Credit.ByteCount = uint64(credits.GetClientCredit(s.client.run.machines[s.client.firm].name))
 		response.Credit.BatchGap = credits.BatchGap

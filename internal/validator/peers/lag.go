@@ -56,6 +56,9 @@ type LagTracker struct {
 // GetOwnLag returns this validator's lag.
 func (l *LagTracker) GetOwnLag() time.Duration { return l.own.Current }
 
+// IsSelfSlow reports whether this validator has declared itself slow.
+func (l *LagTracker) IsSelfSlow() bool { return l.own.Declared > 0 }
+
 // ListSlow returns the slow validators of the epoch after the tip, slowest first. The caller must not change the slice.
 func (l *LagTracker) ListSlow(epoch *chain.Epoch) []int {
 	if epoch != l.mesh.epoch {

@@ -43,6 +43,8 @@ type Status struct {
 	IsDiskBehind bool
 	// AcceptsBatches is true while Ready is, and also while a network that is slow as a whole makes its reads stale.
 	AcceptsBatches bool
+	// IsSlow means that the validator has declared that it lags its site.
+	IsSlow bool
 	// IsStalled means that it has reached its peers in a stall, but that the next block may have a certificate which none
 	// of them holds. Its blocks are valid, as with IsCutOff.
 	IsStalled bool
@@ -172,6 +174,9 @@ func AcceptsBatches(r *Replica) bool {
 		(!r.isDiskBehind(view, r.peers) || !r.log.IsDiskOverdue(view.Now))
 }
 
+// IsSlow returns Status.IsSlow.
+func IsSlow(r *Replica) bool { return r.peers.Lags.IsSelfSlow() }
+
 func (c *components) isCutOff(view component.View, table *peers.Table) bool {
 	return table.IsCutOff(view) || table.IsIsolated(view) && c.voter.Rejoin.HasPrecommittedBlock(view.Height+1)
 }
@@ -236,6 +241,7 @@ func (r *Replica) GetStatus() Status {
 	status.IsCutOff = !status.Ready && r.hasCaughtUp(view) && r.isCutOff(view, r.peers)
 	status.IsDiskBehind = r.isDiskBehind(view, r.peers)
 	status.AcceptsBatches = AcceptsBatches(r)
+	status.IsSlow = IsSlow(r)
 	status.IsStalled = !status.Ready && !r.config.IsObserver && !view.IsSuspended && !view.IsStopping && !r.hasFailed() &&
 		r.voter.Rejoin.IsStalledWithPeers(view, r.peers)
 	status.ExpiresAt = r.now + maxPause

@@ -830,8 +830,10 @@ type SubmitStreamResponse struct {
 	// If not 0, how long the validator expects a batch to wait for its result, because the network is slow or overloaded.
 	// A client that fails over sooner only adds load.
 	ExpectedLatencyMs uint32 `protobuf:"varint,9,opt,name=expected_latency_ms,json=expectedLatencyMs,proto3" json:"expected_latency_ms,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The validator's machine lags the others in its site. One of those that is not slow returns results sooner.
+	IsSlow        bool `protobuf:"varint,10,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitStreamResponse) Reset() {
@@ -925,6 +927,13 @@ func (x *SubmitStreamResponse) GetExpectedLatencyMs() uint32 {
 		return x.ExpectedLatencyMs
 	}
 	return 0
+}
+
+func (x *SubmitStreamResponse) GetIsSlow() bool {
+	if x != nil {
+		return x.IsSlow
+	}
+	return false
 }
 
 // Tip is the height at which a read was answered.
@@ -4665,7 +4674,7 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\x12commit_from_height\x18\x04 \x01(\x04R\x10commitFromHeight\"[\n" +
 	"\fBatchRefusal\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\fR\abatchId\x120\n" +
-	"\arefusal\x18\x02 \x01(\v2\x16.wickerline.v1.RefusalR\arefusal\"\x8a\x03\n" +
+	"\arefusal\x18\x02 \x01(\v2\x16.wickerline.v1.RefusalR\arefusal\"\xa3\x03\n" +
 	"\x14SubmitStreamResponse\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x18\n" +
 	"\acommits\x18\x02 \x03(\fR\acommits\x124\n" +
@@ -4676,7 +4685,9 @@ const file_wickerline_v1_api_proto_rawDesc = "" +
 	"\fcredit_bytes\x18\a \x01(\x04R\vcreditBytes\x12 \n" +
 	"\fbatch_gap_ms\x18\b \x01(\rR\n" +
 	"batchGapMs\x12.\n" +
-	"\x13expected_latency_ms\x18\t \x01(\rR\x11expectedLatencyMs\"5\n" +
+	"\x13expected_latency_ms\x18\t \x01(\rR\x11expectedLatencyMs\x12\x17\n" +
+	"\ais_slow\x18\n" +
+	" \x01(\bR\x06isSlow\"5\n" +
 	"\x03Tip\x12\x16\n" +
 	"\x06height\x18\x01 \x01(\x04R\x06height\x12\x16\n" +
 	"\x06commit\x18\x02 \x01(\fR\x06commit\"O\n" +

@@ -110,6 +110,7 @@ type Validator struct {
 	// SubmitCount counts the batches that the server has handed to its mempool.
 	SubmitCount atomic.Int64
 	IsNotReady  atomic.Bool
+	IsSlow      atomic.Bool
 	// ReportsCutOff and ReportsStall make a validator with IsNotReady give that as the cause.
 	ReportsCutOff atomic.Bool
 	ReportsStall  atomic.Bool
@@ -385,7 +386,8 @@ func (v *Validator) Start() {
 			height := v.ledger.GetHeight()
 			return replica.Status{
 				Name: v.Name, Ready: !v.IsNotReady.Load(), IsCutOff: v.ReportsCutOff.Load(), Height: height,
-				Epoch: v.epoch.Load(), Counters: replica.Counters{HeightsDecided: height},
+				IsSlow: v.IsSlow.Load(),
+				Epoch:  v.epoch.Load(), Counters: replica.Counters{HeightsDecided: height},
 				IsStalled:         v.ReportsStall.Load(),
 				Fork:              v.Fork.Load(),
 				BlockTimeMs:       v.blockTimeMs.Load(),
