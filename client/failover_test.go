@@ -55,6 +55,23 @@ func TestFailoverAndReturnToThePreferredValidator(t *testing.T) {
 	}
 }
 
+func TestClientSubmitsThroughANeighbourWhileItsValidatorIsSlow(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{})
+		network.CommitContinuously(blockInterval)
+		c, own := apitest.NewClient(t, network.GetClientConfig(0)), network.Validators[0]
+		for _, isSlow := range []bool{false, true, false} {
+			own.IsSlow.Store(isSlow)
+			apitest.WaitUntil(t, func() bool {
+				submitCount := own.SubmitCount.Load()
+				requireSettled(t, startSubmission(t, c, apitest.NewTransfer(0, 1)))
+				return (own.SubmitCount.Load() == submitCount) == isSlow
+			})
+		}
+	})
+}
+
 func TestABatchThatCommittedBeforeFailoverIsAnsweredWithoutANewBlock(t *testing.T) {
 	t.Parallel()
 	apitest.RunInVirtualTime(t, func(t *testing.T) {
