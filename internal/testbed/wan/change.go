@@ -18,12 +18,15 @@ const (
 	ActionJitter  Action = "jitter"  // Upper bound of a random extra delay, in milliseconds.
 	ActionLoss    Action = "loss"    // Percent.
 	ActionReorder Action = "reorder" // Percent.
+	ActionQueue   Action = "queue"   // Milliseconds that a packet may wait for the rate limit.
 	ActionCut     Action = "cut"
 	ActionHeal    Action = "heal"
 )
 
 // Actions lists every Action.
-var Actions = []Action{ActionRate, ActionDelay, ActionJitter, ActionLoss, ActionReorder, ActionCut, ActionHeal}
+var Actions = []Action{
+	ActionRate, ActionDelay, ActionJitter, ActionLoss, ActionReorder, ActionQueue, ActionCut, ActionHeal,
+}
 
 const maxDelayMs = 600_000
 
@@ -36,6 +39,7 @@ var valueRanges = map[Action]struct {
 	ActionJitter:  {0, maxDelayMs, "milliseconds"},
 	ActionLoss:    {0, 100, "percent"},
 	ActionReorder: {0, 100, "percent"},
+	ActionQueue:   {0, maxDelayMs, "milliseconds"},
 }
 
 // ParseValue parses the value of an action. The actions cut and heal ignore text.
@@ -64,8 +68,8 @@ func (a Action) validateValue(value float64) error {
 
 // Change alters both directions of the links that Target names: SITE for all of a site's links, or SITE:SITE.
 //
-// Changes accumulate until ActionHeal with the same target: the lowest rate holds, delay and jitter
-// add up, and each loss or reordering probability applies independently.
+// Changes accumulate until ActionHeal with the same target: the lowest rate and the longest queue hold,
+// delay and jitter add up, and each loss or reordering probability applies independently.
 type Change struct {
 	Action Action
 	Target string

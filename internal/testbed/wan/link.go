@@ -6,9 +6,9 @@ import (
 )
 
 const (
-	// The queue before a link's rate limit holds queueDuration of traffic, and at least minQueueBytes.
-	queueDuration = 100 * time.Millisecond
-	minQueueBytes = 64 << 10
+	// The queue before a link's rate limit holds at least minQueueDuration of traffic, and at least minQueueBytes.
+	minQueueDuration = 100 * time.Millisecond
+	minQueueBytes    = 64 << 10
 	// ReorderDelay is the extra delay of a reordered packet; later packets overtake it.
 	ReorderDelay = 10 * time.Millisecond
 )
@@ -18,6 +18,7 @@ type Conditions struct {
 	RateMbit           float64
 	Delay              time.Duration
 	Jitter             time.Duration
+	QueueDuration      time.Duration
 	LossProbability    float64
 	ReorderProbability float64
 }
@@ -34,6 +35,8 @@ func (c *Conditions) add(action Action, value float64) {
 		c.LossProbability += (1 - c.LossProbability) * value / 100
 	case ActionReorder:
 		c.ReorderProbability += (1 - c.ReorderProbability) * value / 100
+	case ActionQueue:
+		c.QueueDuration = max(c.QueueDuration, convertMilliseconds(value))
 	case ActionCut:
 		c.add(ActionLoss, 100)
 	}
@@ -41,7 +44,7 @@ func (c *Conditions) add(action Action, value float64) {
 
 // GetQueueLimit returns the longest time that a packet waits for the rate limit; a later one is dropped.
 func (c *Conditions) GetQueueLimit() time.Duration {
-	return max(queueDuration, c.GetTransmissionTime(minQueueBytes))
+	return max(c.QueueDuration, minQueueDuration, c.GetTransmissionTime(minQueueBytes))
 }
 
 // GetTransmissionTime returns the time that byteCount bytes take to pass the rate limit.

@@ -33,8 +33,12 @@ func TestJitterKeepsOrder(t *testing.T) {
 }
 
 func TestRateLimitHasBoundedQueue(t *testing.T) {
-	for rateMbit, queueDelay := range map[float64]time.Duration{1: 524 * time.Millisecond, 30: queueDuration} {
-		tested := &link{conditions: Conditions{RateMbit: rateMbit}}
+	for conditions, queueDelay := range map[Conditions]time.Duration{
+		{RateMbit: 1}:  524 * time.Millisecond,
+		{RateMbit: 30}: minQueueDuration,
+		{RateMbit: 1, QueueDuration: 30 * time.Second}: 30 * time.Second,
+	} {
+		tested, rateMbit := &link{conditions: conditions}, conditions.RateMbit
 		deliveries, delays := sendPackets(tested, 100_000, 100*time.Microsecond) // 100 Mbit/s for 10 s.
 		require.InEpsilon(t, rateMbit, float64(tested.counters.Bytes)*8/1e6/deliveries[len(deliveries)-1].Seconds(),
 			0.001)

@@ -35,7 +35,9 @@ var referenceCSV []byte
 var delimiterPattern = regexp.MustCompile(`(?m)^[^#\n]*?([,;\t])`)
 
 // settingActions maps the optional rows of a topology file to the actions with the same unit.
-var settingActions = map[string]Action{"rate_mbit": ActionRate, "jitter_ms": ActionJitter, "loss_percent": ActionLoss}
+var settingActions = map[string]Action{
+	"rate_mbit": ActionRate, "jitter_ms": ActionJitter, "loss_percent": ActionLoss, "queue_ms": ActionQueue,
+}
 
 // Topology is a set of sites and the healthy state of the links between them.
 type Topology struct {
@@ -45,7 +47,7 @@ type Topology struct {
 	// Source is the CSV from which the topology was parsed.
 	Source []byte
 
-	// settings holds the rate, jitter and loss of every link.
+	// settings holds the rate, jitter, loss and queue of every link.
 	settings map[Action]float64
 }
 
@@ -69,7 +71,7 @@ func LoadTopology(name string) (*Topology, error) {
 }
 
 // ParseTopology parses a symmetric CSV matrix of round trips in milliseconds. Rows of the form
-// rate_mbit,N or jitter_ms,N or loss_percent,N replace the defaults of 1000, 1 and 0.01.
+// rate_mbit,N or jitter_ms,N or loss_percent,N or queue_ms,N replace the defaults of 1000, 1, 0.01 and 100.
 func ParseTopology(data []byte) (*Topology, error) {
 	rows, err := readRows(data)
 	if err != nil {
