@@ -217,7 +217,8 @@ The target of start, stop, kill, pause, resume, wipe, backup, restore and slow (
 speed) is a firm, an observer, FIRM-signer or FIRM-gateway.
 
 The target of rate (Mbit/s), delay (extra one-way ms), jitter (ms), loss (percent), reorder (percent),
-cut and heal is SITE, for all its links, or SITE:SITE. Changes accumulate until heal on the same target.`,
+queue (ms), cut and heal is SITE, for all its links, or SITE:SITE. Changes accumulate until heal on the
+same target.`,
 		Example: `  wickerline devnet apply kill firm-002
   wickerline devnet apply delay asia-east 500
   wickerline devnet apply heal asia-east`,

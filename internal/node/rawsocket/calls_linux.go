@@ -12,8 +12,11 @@ func receiveBytes(descriptor uintptr, data []byte) (count int, err error) {
 	return transferBytes(unix.SYS_RECVFROM, descriptor, data, unix.MSG_DONTWAIT)
 }
 
-func sendBytes(descriptor uintptr, data []byte) (count int, err error) {
-	return transferBytes(unix.SYS_SENDTO, descriptor, data, unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
+// flagEndOfRecord keeps later data out of the last segment of a send, and out of its retransmissions.
+const flagEndOfRecord = unix.MSG_EOR
+
+func sendBytes(descriptor uintptr, data []byte, flags uintptr) (count int, err error) {
+	return transferBytes(unix.SYS_SENDTO, descriptor, data, flags|unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL)
 }
 
 func transferBytes(callNumber, descriptor uintptr, data []byte, flags uintptr) (count int, err error) {

@@ -13,7 +13,10 @@ func receiveBytes(descriptor uintptr, data []byte) (count int, err error) {
 	return callWithRetry(syscall.Read, descriptor, data)
 }
 
-func sendBytes(descriptor uintptr, data []byte) (count int, err error) {
+// flagEndOfRecord has no effect here.
+const flagEndOfRecord = 0
+
+func sendBytes(descriptor uintptr, data []byte, _ uintptr) (count int, err error) {
 	return callWithRetry(syscall.Write, descriptor, data)
 }
 

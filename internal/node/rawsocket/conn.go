@@ -71,7 +71,7 @@ func (c *Conn) Write(data []byte) (int, error) {
 	}
 	err := c.Raw.Write(func(descriptor uintptr) (isDone bool) {
 		var count int
-		count, result.err = sendUntilFull(descriptor, data[result.count:])
+		count, result.err = sendUntilFull(descriptor, data[result.count:], 0)
 		result.count += count
 		return !errors.Is(result.err, syscall.EAGAIN)
 	})
@@ -82,19 +82,20 @@ func (c *Conn) Write(data []byte) (int, error) {
 }
 
 // WriteAvailable writes as much of data as the kernel accepts without blocking. It omits errors, which a Write of
-// the remainder reports.
+// the remainder reports. On Linux data shares no segment with later writes, so a retransmission timeout repeats only
+// the oldest write and not all that are unacknowledged.
 func (c *Conn) WriteAvailable(data []byte) (count int) {
 	_ = c.Raw.Write(func(descriptor uintptr) (isDone bool) {
-		count, _ = sendUntilFull(descriptor, data)
+		count, _ = sendUntilFull(descriptor, data, flagEndOfRecord)
 		return true
 	})
 	return count
 }
 
 // sendUntilFull returns an error unless it has sent all of data.
-func sendUntilFull(descriptor uintptr, data []byte) (sentCount int, err error) {
+func sendUntilFull(descriptor uintptr, data []byte, flags uintptr) (sentCount int, err error) {
 	for sentCount < len(data) {
-		count, err := sendBytes(descriptor, data[sentCount:min(len(data), sentCount+maxCallBytes)])
+		count, err := sendBytes(descriptor, data[sentCount:min(len(data), sentCount+maxCallBytes)], flags)
 		if err != nil {
 			return sentCount, err
 		}

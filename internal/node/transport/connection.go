@@ -21,6 +21,7 @@ const (
 	maxHandshakeBytes = 16 << 10
 	frameHeaderBytes  = 4
 	tlsRecordBytes    = 16 << 10
+	edgeSegmentBytes  = 128
 	lossCheckInterval = time.Second
 	// serviceFramesProtocol is the ALPN name without which release 0.3.0 sends no service frames.
 	serviceFramesProtocol = "wickerline-services/1"
@@ -171,6 +172,17 @@ func (c *connection) encrypt(ciphertext *[]byte, frame []byte, start, end int) (
 	if err == nil && start < end {
 		_, err = c.tls.Write(frame[start:end])
 	}
+	return err
+}
+
+// writeCiphertext blocks until the kernel has all of ciphertext. An idle connection keeps the retransmission timeout of
+// the healthy link, and on a slow one sends its first segment up to four times and its last twice. So those are short.
+func (c *connection) writeCiphertext(ciphertext []byte) error {
+	if len(ciphertext) > 4*edgeSegmentBytes && c.peer.getRecord().gate.hasRecentDelay(time.Now()) {
+		ciphertext = ciphertext[c.socket.WriteAvailable(ciphertext[:edgeSegmentBytes]):]
+		ciphertext = ciphertext[c.socket.WriteAvailable(ciphertext[:len(ciphertext)-edgeSegmentBytes]):]
+	}
+	_, err := c.socket.Conn.Write(ciphertext)
 	return err
 }
 

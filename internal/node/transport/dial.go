@@ -25,6 +25,8 @@ const (
 	stableSessionAge = 5 * time.Second
 	// congestedRoundTrip exceeds the round trip of any healthy terrestrial path.
 	congestedRoundTrip = 600 * time.Millisecond
+	// recentDelayPeriod spans the times in which no connection over a slow link has unacknowledged data.
+	recentDelayPeriod = 5 * time.Second
 )
 
 var errCongested = errors.New("link to the site is congested and another handshake is in progress")
@@ -35,6 +37,8 @@ type dialGate struct {
 	mutex       sync.Mutex
 	isCongested bool
 	holder      *peer
+	// delayedAt is when monitorLinks last found a connection to the site unhealthy or backed off.
+	delayedAt time.Time
 }
 
 // tryEnter reports whether p may dial now. A positive roundTrip is a new measurement.
@@ -50,11 +54,29 @@ func (g *dialGate) tryEnter(p *peer, roundTrip time.Duration) bool {
 	return !g.isCongested || g.holder == p
 }
 
-// clearCongestion records a prompt probe. The holder can wait in TCP backoff long after the link has recovered.
-func (g *dialGate) clearCongestion() {
+// setCongested records the verdict of the probes. The holder can wait in TCP backoff long after the link has recovered,
+// and no handshake completes in a deep queue.
+func (g *dialGate) setCongested(isCongested bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.isCongested = false
+	g.isCongested = isCongested
+}
+
+func (g *dialGate) recordDelay(now time.Time) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.delayedAt = now
+}
+
+// hasRecentDelay reports whether the round trip to the site may exceed an idle connection's retransmission timeout. g is
+// nil for an observer.
+func (g *dialGate) hasRecentDelay(now time.Time) bool {
+	if g == nil {
+		return false
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return now.Sub(g.delayedAt) < recentDelayPeriod
 }
 
 func (g *dialGate) leave(p *peer) {

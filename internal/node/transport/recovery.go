@@ -2,7 +2,9 @@ package transport
 
 import (
 	"errors"
+	"maps"
 	"net"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -15,6 +17,9 @@ import (
 // Nothing is reset while the link is slow. See journal/decisions/consensus/silent-links.md.
 const (
 	linkCheckInterval = 250 * time.Millisecond
+	// A link that is slow, and not cut, is probed every slowProbeInterval. It carries each probe, the repeated answers and
+	// their resets, and those of two sites of 20 validators would take a fifth of 1 Mbit/s.
+	slowProbeInterval = 1500 * time.Millisecond
 	// A connection is stalled or lagging after minStallTime plus two round trips, which covers one retransmission.
 	minStallTime = time.Second
 	// impairedProbeCount consecutive failures mean that the link was down or slow, and not that one packet was lost.
@@ -78,9 +83,9 @@ func (t *deliveryTracker) updateHealth(state deliveryState, now time.Time) deliv
 	return deliveryHealthy
 }
 
-// checkDelivery returns the health of the session's worse lane, and whether that lane still receives data.
-// Only monitorLinks calls it.
-func (s *session) checkDelivery() (worst deliveryHealth, isReceiving bool) {
+// checkDelivery returns the health of the session's worse lane, whether that lane still receives data, and whether
+// either is backed off. Only monitorLinks calls it.
+func (s *session) checkDelivery() (worst deliveryHealth, isReceiving, isBackedOff bool) {
 	for _, laneSender := range s.senders {
 		c := laneSender.getConnection()
 		if c == nil || c.remainingChecks.Load() <= 0 {
@@ -90,11 +95,12 @@ func (s *session) checkDelivery() (worst deliveryHealth, isReceiving bool) {
 		if state.acknowledgedBytes >= state.writtenBytes {
 			c.remainingChecks.Add(-1)
 		}
+		isBackedOff = isBackedOff || state.isBackedOff
 		if health := c.delivery.updateHealth(state, time.Now()); health > worst {
 			worst, isReceiving = health, state.receiveIdle < minStallTime
 		}
 	}
-	return worst, isReceiving
+	return worst, isReceiving, isBackedOff
 }
 
 // suspect is a peer with an unhealthy session, or with none and an address that does not answer promptly.
@@ -110,15 +116,20 @@ func (m *Mesh) findSuspects(now time.Time) map[*dialGate][]suspect {
 	suspects := map[*dialGate][]suspect{}
 	for _, p := range *m.peers.Load() {
 		candidate := suspect{peer: p, session: p.session.Load()}
+		var isBackedOff bool
 		if candidate.session != nil {
-			candidate.health, candidate.isReceiving = candidate.session.checkDelivery()
+			candidate.health, candidate.isReceiving, isBackedOff = candidate.session.checkDelivery()
 		} else if since := p.unansweredSince.Load(); since != nil && now.Sub(*since) > congestedRoundTrip {
 			candidate.health = deliveryStalled
 		}
-		if candidate.health == deliveryHealthy {
+		if candidate.health == deliveryHealthy && !isBackedOff {
 			continue
 		}
-		if gate := p.getRecord().gate; gate != nil {
+		gate := p.getRecord().gate
+		if gate != nil && candidate.session != nil {
+			gate.recordDelay(now)
+		}
+		if gate != nil && candidate.health != deliveryHealthy {
 			suspects[gate] = append(suspects[gate], candidate)
 		}
 	}
@@ -151,28 +162,57 @@ type probeResult struct {
 	isPrompt bool
 }
 
+// probeSchedule is what the probes of one site have found since the last prompt one.
+type probeSchedule struct {
+	failedCount int
+	// isSlow means that the link has carried data while the probes failed.
+	isSlow   bool
+	probedAt time.Time
+}
+
+// tryProbe reports whether a probe of the site of suspects is due, and records it.
+func (p *probeSchedule) tryProbe(suspects []suspect, now time.Time) bool {
+	p.isSlow = p.isSlow || p.failedCount >= impairedProbeCount && slices.ContainsFunc(suspects, func(s suspect) bool {
+		return s.isReceiving || s.health == deliveryLagging
+	})
+	if p.isSlow && now.Sub(p.probedAt) < slowProbeInterval {
+		return false
+	}
+	p.probedAt = now
+	return true
+}
+
 // monitorLinks runs until the mesh closes.
 func (m *Mesh) monitorLinks() {
 	ticks, results := time.Tick(linkCheckInterval), make(chan probeResult)
-	failedProbeCounts, healedAt := map[*dialGate]int{}, map[*dialGate]time.Time{}
+	schedules, healedAt := map[*dialGate]probeSchedule{}, map[*dialGate]time.Time{}
 	for {
 		select {
 		case <-m.ctx.Done():
 			return
 		case <-ticks:
 			now := time.Now()
+			maps.DeleteFunc(schedules, func(_ *dialGate, s probeSchedule) bool { return now.Sub(s.probedAt) > recentDelayPeriod })
 			for gate, suspects := range m.findSuspects(now) {
-				m.startProbe(gate, chooseProbeTarget(suspects), now, results)
+				schedule := schedules[gate]
+				if schedule.tryProbe(suspects, now) {
+					m.startProbe(gate, chooseProbeTarget(suspects), now, results)
+				}
+				schedules[gate] = schedule
 			}
 		case result := <-results:
+			schedule := schedules[result.gate]
 			if !result.isPrompt {
-				failedProbeCounts[result.gate]++
+				schedule.failedCount++
+				if schedules[result.gate] = schedule; schedule.isSlow {
+					result.gate.setCongested(true)
+				}
 				continue
 			}
-			if failedProbeCounts[result.gate] >= impairedProbeCount {
+			if schedule.failedCount >= impairedProbeCount {
 				healedAt[result.gate] = time.Now()
 			}
-			delete(failedProbeCounts, result.gate)
+			delete(schedules, result.gate)
 			m.recoverSite(result.gate, time.Since(healedAt[result.gate]) < healPeriod)
 		}
 	}
@@ -196,7 +236,7 @@ func (m *Mesh) startProbe(gate *dialGate, target *peer, now time.Time, results c
 // recoverSite acts on a prompt probe. A lagging session may only lack bandwidth, which a new one would lack
 // too, so it is reset only if the link wasImpaired just before.
 func (m *Mesh) recoverSite(gate *dialGate, wasImpaired bool) {
-	gate.clearCongestion()
+	gate.setCongested(false)
 	now := time.Now()
 	for _, s := range m.findSuspects(now)[gate] {
 		if s.session != nil {

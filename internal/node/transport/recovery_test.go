@@ -32,3 +32,22 @@ func TestDeliveryHealthFollowsAcknowledgements(t *testing.T) {
 		}
 	}
 }
+
+func TestSlowLinkIsProbedLessOftenThanACutOne(t *testing.T) {
+	const duration = 30 * time.Second
+	countProbes := func(first, later suspect) (probeCount int) {
+		schedule, start := probeSchedule{failedCount: impairedProbeCount}, time.Now()
+		for elapsed, s := time.Duration(0), first; elapsed < duration; elapsed, s = elapsed+linkCheckInterval, later {
+			if schedule.tryProbe([]suspect{s}, start.Add(elapsed)) {
+				probeCount++
+			}
+		}
+		return probeCount
+	}
+	stalled := suspect{health: deliveryStalled}
+	require.EqualValues(t, duration/linkCheckInterval, countProbes(stalled, stalled))
+	// A deep queue makes every connection of a slow link stall.
+	require.EqualValues(t, duration/slowProbeInterval, countProbes(suspect{health: deliveryLagging}, stalled))
+	require.EqualValues(t, duration/slowProbeInterval,
+		countProbes(suspect{health: deliveryStalled, isReceiving: true}, stalled))
+}

@@ -161,7 +161,7 @@ func (s *sender) writeQueue(unwritten []byte) error {
 	for offset := 0; ; {
 		if len(ciphertext) > 0 {
 			s.writeStartedAt.Store(new(time.Now()))
-			if _, err := s.connection.socket.Conn.Write(ciphertext); err != nil {
+			if err := s.connection.writeCiphertext(ciphertext); err != nil {
 				return err
 			}
 			ciphertext = ciphertext[:0]
