@@ -153,10 +153,12 @@ func (n *node) openReplica(directory disk.FS, watermark disk.File, bootNonce uin
 	if n.loop.replica, err = replica.Open(config, replica.Environment{
 		Clock: n.loop.clock, Network: meshNetwork{n.mesh}, Disk: directory, Verifier: n.verifier, Logger: n.log,
 		RunAsync: n.loop.runAsync, OnCommit: n.publishCommit, OnEpochs: n.mesh.SetPeers,
-		OnForwardedResults: func(results *wire.ForwardResults) { n.api.Forwarded.PublishResults(results) },
-		OnForwardExpired:   func(batchID chain.Hash) { n.api.Forwarded.PublishExpiry(batchID) },
-		ChargePeer:         n.loop.inputs.ChargePeer,
-		GetPeerProtocol:    n.mesh.GetPeerProtocol, IsValidatorPeer: n.mesh.IsValidator,
+		OnForwardedResults: func(commit chain.Commit, results []wire.BatchResult) {
+			n.api.Forwarded.PublishResults(commit, results)
+		},
+		OnForwardExpired: func(batchID chain.Hash) { n.api.Forwarded.PublishExpiry(batchID) },
+		ChargePeer:       n.loop.inputs.ChargePeer,
+		GetPeerProtocol:  n.mesh.GetPeerProtocol, IsValidatorPeer: n.mesh.IsValidator,
 	}); err != nil {
 		return err
 	}

@@ -20,12 +20,12 @@ type forwardedResult struct {
 type ForwardedResults struct{ feed *commitFeed }
 
 // PublishResults takes results that the replica has verified.
-func (f ForwardedResults) PublishResults(message *wire.ForwardResults) {
-	commit, height := new(codec.Encode(message.Commit)), message.Commit.Header.Height
+func (f ForwardedResults) PublishResults(verified chain.Commit, results []wire.BatchResult) {
+	commit, height := new(codec.Encode(verified)), verified.Header.Height
 	f.feed.mutex.Lock()
 	defer f.feed.mutex.Unlock()
 	f.feed.forwardedHeight.Store(max(f.feed.forwardedHeight.Load(), height))
-	for _, result := range message.Results {
+	for _, result := range results {
 		f.feed.notifyWaiters(batchEvent{
 			batchID: result.BatchID, location: batchLocation{height: height}, forwarded: &forwardedResult{result.Range, commit},
 		})

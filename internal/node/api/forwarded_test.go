@@ -38,9 +38,7 @@ func TestValidatorThatForwardsAnswersSubmissionsWithoutTheirBlocks(t *testing.T)
 					block := network.CommitBlock(batch)
 					resultRange := resultrange.Build(block, 0, len(batch.Operations))
 					result := wire.BatchResult{BatchID: batch.ID, Range: resultRange}
-					validator.GetForwarded().PublishResults(&wire.ForwardResults{
-						Commit: block.GetCommit(), Results: []wire.BatchResult{result},
-					})
+					validator.GetForwarded().PublishResults(block.GetCommit(), []wire.BatchResult{result})
 				case <-t.Context().Done():
 					return
 				}

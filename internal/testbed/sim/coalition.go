@@ -22,7 +22,7 @@ type strategy struct {
 	// changeOrder sends what replaces one of the member's orders.
 	changeOrder func(c *coalition, p *process, to *machine, own *wire.Order)
 	// changeResults sends what replaces the member's answer to forwarded batches.
-	changeResults func(c *coalition, p *process, to *machine, own *wire.ForwardResults)
+	changeResults func(c *coalition, p *process, to *machine, own wire.Message)
 	// isSent filters the member's other messages.
 	isSent func(p *process, message wire.Message) bool
 	// delayMessage returns how late one of those leaves.
@@ -163,7 +163,7 @@ func (c *coalition) changeOutgoing(p *process, to *machine, data []byte) []byte 
 		switch content := getContent(message).(type) {
 		case *wire.Skip:
 			continue
-		case *wire.ForwardResults:
+		case *wire.ForwardResults, *wire.CommitResponse:
 			if s.changeResults != nil {
 				s.changeResults(c, p, to, content)
 				continue

@@ -10,22 +10,22 @@ import (
 )
 
 // handleForwardedResults checks what an honest process shows to its clients, and answers their sessions.
-func handleForwardedResults(p *process, message *wire.ForwardResults) {
-	c, height := p.cluster, message.Commit.Header.Height
-	c.coverage["forwarded results"] += len(message.Results)
+func handleForwardedResults(p *process, commit chain.Commit, results []wire.BatchResult) {
+	c, height := p.cluster, commit.Header.Height
+	c.coverage["forwarded results"] += len(results)
 	if height > c.history.getHeight() {
 		return // A faulty peer can hold a certificate before any honest validator has applied its block.
 	}
 	block := c.history.blocks[height-1]
-	for _, result := range message.Results {
-		if p.isHonest() && !isResultOfBlock(block, message.Commit, result) {
+	for _, result := range results {
+		if p.isHonest() && !isResultOfBlock(block, commit, result) {
 			c.reportViolation(promiseAgreement, "%s shows a result of batch %s that block %d lacks", p, result.BatchID, height)
 		}
 	}
 	p.forwardedHeight = max(p.forwardedHeight, height)
 	for _, s := range p.apiSessions {
 		s.answerBatches(func(batchID chain.Hash) bool {
-			return slices.ContainsFunc(message.Results, func(r wire.BatchResult) bool { return r.BatchID == batchID })
+			return slices.ContainsFunc(results, func(r wire.BatchResult) bool { return r.BatchID == batchID })
 		})
 	}
 }
@@ -42,7 +42,7 @@ func isResultOfBlock(block *chain.CommittedBlock, commit chain.Commit, result wi
 
 // buildForwardResults returns a valid answer for the first batch of block, if it has one.
 func buildForwardResults(block *chain.CommittedBlock) *wire.ForwardResults {
-	message := &wire.ForwardResults{Commit: block.GetCommit()}
+	message := &wire.ForwardResults{Height: block.Header.Height}
 	for _, batch := range block.Batches[:min(1, len(block.Batches))] {
 		message.Results = []wire.BatchResult{{BatchID: batch.ID, Range: resultrange.Build(block, 0, len(batch.Operations))}}
 	}
@@ -61,22 +61,30 @@ func reportFailedLinks(c *coalition, p *process) {
 	c.injectToHonestFirms(p, hint, new(wire.Forward))
 }
 
+// forwardKeptBatches also asks for a recent or a future commit, which a neighbor takes as a claim to have asked for it.
 func forwardKeptBatches(c *coalition, p *process) {
+	c.injectToHonestFirms(p, &wire.CommitRequest{Height: c.history.getHeight() + 2 - uint64(c.random.IntN(3))})
 	if kept, isKept := c.keptMessages[p.firm].(*wire.Batches); isKept {
 		c.injectToHonestFirms(p, &wire.Forward{Batches: wire.Batches{Encoded: kept.Encoded[:min(1, len(kept.Encoded))]}})
 	}
 }
 
-// alterForwardedResults sends nothing, other results, or the results under a header that no quorum has signed.
-func alterForwardedResults(c *coalition, p *process, to *machine, own *wire.ForwardResults) {
-	switch c.random.IntN(3) {
-	case 0:
+// alterForwardedAnswer sends nothing, other results, results for another height, or a header that no quorum has signed.
+func alterForwardedAnswer(c *coalition, p *process, to *machine, own wire.Message) {
+	choice := c.random.IntN(3)
+	if choice == 0 {
 		return
-	case 1:
-		own.Results[0].Results = c.changeOneByte(own.Results[0].Results)
-	default:
-		own.Commit.Header.StateHash[0]++
-		own.Commit.Certificate.BlockHash = own.Commit.Header.ComputeHash()
+	}
+	switch own := own.(type) {
+	case *wire.ForwardResults:
+		if choice == 1 {
+			own.Results[0].Results = c.changeOneByte(own.Results[0].Results)
+		} else {
+			own.Height += 1 << c.random.IntN(20)
+		}
+	case *wire.CommitResponse:
+		own.Header.StateHash[0]++
+		own.Certificate.BlockHash = own.Header.ComputeHash()
 	}
 	c.injectAfter(0, p, to, own)
 }

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -58,7 +59,8 @@ func TestCrawlingSiteGetsResultsAndNoBlocksUntilItsLinksRecover(t *testing.T) {
 	}
 	require.False(t, s.origin.isReady())
 	require.Subset(t, []wire.Type{
-		wire.TypeProbe, wire.TypeTip, wire.TypeStalled, wire.TypeForward, wire.TypeForwardResults,
+		wire.TypeProbe, wire.TypeTip, wire.TypeStalled, wire.TypeForward, wire.TypeForwardResults, wire.TypeCommitRequest,
+		wire.TypeCommitResponse,
 	}, crossedTypes)
 	s.heal()
 	s.waitUntil("the origin has caught up", 5*time.Second, func() bool { return s.origin.isReady() && !s.isForwarding() })
@@ -79,13 +81,11 @@ func TestAlteredForwardedResultsReachNoClient(t *testing.T) {
 	s := startCrawl(t)
 	isHonest := func(m *machine) bool { return m.firm >= 4 }
 	s.addLinkFault(linkFault{selects: crossesSlowLink, rewrite: func(from, _ *machine, message wire.Message) wire.Message {
-		if results, isResults := message.(*wire.ForwardResults); isResults && !isHonest(from) {
-			if from.site == 1 {
-				results.Results[0].Results = s.changeOneByte(results.Results[0].Results)
-			} else {
-				results.Commit.Header.StateHash[0]++
-				results.Commit.Certificate.BlockHash = results.Commit.Header.ComputeHash()
-			}
+		if results, isResults := message.(*wire.ForwardResults); isResults && !isHonest(from) && from.site == 1 {
+			results.Results[0].Results = s.changeOneByte(results.Results[0].Results)
+		} else if commit, isCommit := message.(*wire.CommitResponse); isCommit && !isHonest(from) {
+			commit.Header.StateHash[0]++
+			commit.Certificate.BlockHash = commit.Header.ComputeHash()
 		}
 		return message
 	}})
@@ -193,5 +193,39 @@ func TestSilenceOfLinksThatAreKnownToBeSlowDoesNotEndForwarding(t *testing.T) {
 	for range 12 {
 		s.runFor(500 * time.Millisecond)
 		require.True(t, s.isForwarding())
+	}
+}
+
+func TestEachCommitCrossesTheSlowLinksOnce(t *testing.T) {
+	s := startCrawl(t)
+	s.requireForwardedResult(s.clients.buildLargeBatch(0, 1), 3*time.Second)
+	countsByHeight := map[uint64]int{}
+	s.addLinkFault(linkFault{selects: crossesSlowLink, rewrite: func(_, _ *machine, message wire.Message) wire.Message {
+		if commit, isCommit := message.(*wire.CommitResponse); isCommit {
+			countsByHeight[commit.Header.Height]++
+		}
+		return message
+	}})
+	neighbor := s.machines[4]
+	require.Equal(t, s.origin.site, neighbor.site)
+	for range 10 {
+		require.NoError(t, neighbor.submit(s.clients.buildLargeBatch(4, 1)))
+		s.requireForwardedResult(s.clients.buildLargeBatch(0, 1), 1500*time.Millisecond)
+	}
+	require.NotZero(t, neighbor.process.forwardedHeight)
+	require.Equal(t, 1, slices.Max(slices.Collect(maps.Values(countsByHeight))))
+}
+
+func TestResultsArriveWhileANeighborWithholdsItsCommits(t *testing.T) {
+	s := startCrawl(t)
+	isFromNeighbor := func(from, to *machine) bool { return from.site == 0 && to == s.origin }
+	s.addLinkFault(linkFault{selects: isFromNeighbor, rewrite: func(_, _ *machine, message wire.Message) wire.Message {
+		if commit, isCommit := message.(*wire.CommitResponse); isCommit {
+			return &wire.CommitRequest{Height: commit.Header.Height}
+		}
+		return message
+	}})
+	for range 10 {
+		s.requireForwardedResult(s.clients.buildLargeBatch(0, 1), 5500*time.Millisecond)
 	}
 }

@@ -130,5 +130,6 @@ func listSyntheticMessages(c *cluster) []wire.Message {
 		&wire.Fetch{Height: height, BlockHash: block.Certificate.BlockHash, Indexes: []uint32{0}},
 		&wire.BlocksRequest{Height: height, Count: 2}, &wire.SnapshotRequest{MinHeight: 1}, &wire.PartRequest{Length: 1},
 		&wire.RejoinRequest{}, &wire.Forward{Batches: *wire.NewBatches(block.Batches)}, buildForwardResults(block),
+		&wire.CommitRequest{Height: height}, &wire.CommitResponse{Commit: block.GetCommit()},
 	}
 }

@@ -91,7 +91,7 @@ var strategies = map[string]*strategy{
 	"false-links":      {actPeriodically: reportFailedLinks, interval: 100 * time.Millisecond, isExpensive: true},
 	"false-forwards": {
 		keptType: wire.TypeBatches, actPeriodically: forwardKeptBatches, interval: 100 * time.Millisecond,
-		changeResults: alterForwardedResults, isExpensive: true,
+		changeResults: alterForwardedAnswer, isExpensive: true,
 	},
 	"hide-from-sites": {
 		actPeriodically: sendBatchesToMostSites, interval: 200 * time.Millisecond, isSent: isNoOwnVote, isExpensive: true,

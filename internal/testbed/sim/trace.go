@@ -31,9 +31,11 @@ func describeMessage(message wire.Message) string {
 		return fmt.Sprintf("%d blocks from %d", len(message.Blocks), message.Height)
 	case *wire.Forward:
 		return fmt.Sprintf("%d forwarded batches", len(message.Encoded))
-	// fmt would print the addresses in the next five, which differ between runs.
 	case *wire.ForwardResults:
-		return fmt.Sprintf("%d results of %s", len(message.Results), describeHeader(message.Commit.Header))
+		return fmt.Sprintf("%d results of height %d", len(message.Results), message.Height)
+	// fmt would print the addresses in the next five, which differ between runs.
+	case *wire.CommitResponse:
+		return "commit of " + describeHeader(message.Header)
 	case *wire.Order:
 		return "order of " + describeHeader(message.Header)
 	case *wire.Manifest:

@@ -1,10 +1,9 @@
 // Package forwarding gets receipts for the clients of a site whose links are too slow to carry every block. Forwarder
-// sends their batches to validators of other sites, and Server there returns each batch's results with the commit of
+// sends their batches to validators of other sites, and Server there returns each batch's results and the commit of
 // its block. See journal/decisions/consensus/crawling-site.md.
 package forwarding
 
 import (
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -56,7 +55,7 @@ type LocalPool interface {
 // Config connects a Forwarder to the calls that wait for its batches.
 type Config struct {
 	// OnResults gets verified results, and OnExpired a batch that will get none. Neither may block.
-	OnResults func(*wire.ForwardResults)
+	OnResults func(commit chain.Commit, results []wire.BatchResult)
 	OnExpired func(batchID chain.Hash)
 }
 
@@ -65,9 +64,10 @@ type pendingBatch struct {
 	*chain.Batch
 	// request is nil while the batch is queued.
 	request *request
-	// receivers are the peers that it has been sent to.
-	receivers []string
-	isEnded   bool
+	// receivers are the peers that it has been sent to, and that have not answered.
+	receivers    []string
+	attemptCount int
+	isEnded      bool
 }
 
 type recentBatch struct {
@@ -96,8 +96,9 @@ type Forwarder struct {
 	// waitingSince is the time of the last result, or of the batch that ended a time without pending ones.
 	waitingSince time.Duration
 	nextNotice   time.Duration
-	// certificate is that of the latest result. It follows the next notice, and shows the site that the chain commits.
-	certificate *chain.Certificate
+	commits      commitStore
+	// answers wait for their commits.
+	answers []*answer
 	// siteForwardedAt is when this validator or a neighbor last had pending batches.
 	siteForwardedAt monotonic.Optional
 }
@@ -106,7 +107,7 @@ type Forwarder struct {
 func NewForwarder(env *component.Environment, table *peers.Table, config Config, rotation int) *Forwarder {
 	return &Forwarder{
 		env: env, peers: table, config: config, pending: map[chain.Hash]*pendingBatch{}, signerBytes: map[string]int{},
-		sender: newSender(env, table, rotation),
+		sender: newSender(env, table, rotation), commits: newCommitStore(env, table),
 	}
 }
 
@@ -118,7 +119,11 @@ func (f *Forwarder) IsNeeded() bool { return f.IsActive() || f.peers.Throttle.Is
 
 // IsDownloadPaused reports whether blocks and snapshots must leave this site's slow links to its clients.
 func (f *Forwarder) IsDownloadPaused(now time.Duration) bool {
-	return f.peers.Throttle.IsThrottlingOwnSite() && now < f.siteForwardedAt.GetOr(-noticeLifetime)+noticeLifetime
+	return f.peers.Throttle.IsThrottlingOwnSite() && f.isSiteForwarding(now)
+}
+
+func (f *Forwarder) isSiteForwarding(now time.Duration) bool {
+	return now < f.siteForwardedAt.GetOr(-noticeLifetime)+noticeLifetime
 }
 
 // RecordLocalBatch takes a client's batch that has gone to the local pool.
@@ -175,7 +180,7 @@ func (f *Forwarder) Advance(view component.View, isReady bool, pool LocalPool) (
 		f.sender.resetTimeouts(view.Now)
 	} else if !f.wasIsolated && f.peers.Throttle.IsIsolated() {
 		f.isolatedAt = view.Now
-		f.sender.resetWindow(view.Epoch)
+		f.sender.resetWindow(view.Epoch, f.recentBytes)
 	}
 	f.wasIsolated = f.peers.Throttle.IsIsolated()
 	if len(f.pending) > 0 && view.Now >= f.waitingSince+resultTimeout {
@@ -186,12 +191,20 @@ func (f *Forwarder) Advance(view component.View, isReady bool, pool LocalPool) (
 		f.env.Emit(event.ForwardingChanged{IsActive: isActive})
 		f.takeRecentBatches(view, pool)
 	}
+	if f.IsActive() && len(f.pending) > 0 {
+		f.sendNotice(view)
+	}
+	if f.wasIsolated && f.isSiteForwarding(view.Now) {
+		f.commits.prefetchCommits(view, f.sender.chooseCommitSource)
+	} else if !f.IsNeeded() {
+		clear(f.commits.byHeight)
+	}
+	f.requestOverdueCommits(view)
 	if len(f.pending) == 0 {
 		return nil
 	}
 	f.sender.expireRequests(view)
 	if f.IsActive() {
-		f.sendNotice(view)
 		f.sender.sendRequests(view, f.signerBytes, f.expireBatch)
 		return nil
 	}
@@ -240,15 +253,7 @@ func (f *Forwarder) sendNotice(view component.View) {
 		return
 	}
 	f.nextNotice = view.Now + noticeInterval
-	for _, index := range view.Epoch.GetSiteMembers(f.peers.Mesh.GetSite()) {
-		if p := f.peers.Mesh.FindMember(index); p != nil && p.Protocol >= wire.ForwardPeerProtocol {
-			f.env.SendControl(p.Name, new(wire.Forward))
-		}
-	}
-	if f.certificate != nil {
-		f.peers.Mesh.SendToSite(&wire.Votes{Certificate: f.certificate})
-		f.certificate = nil
-	}
+	f.commits.sendToNeighbors(view, new(wire.Forward))
 }
 
 // ForgetPeer repeats the requests to a peer that has disconnected.
@@ -259,59 +264,6 @@ func (f *Forwarder) HandleNotice(now time.Duration, sender *peers.Peer) {
 	if !f.peers.Mesh.IsRemote(sender) {
 		f.siteForwardedAt.Set(now)
 	}
-}
-
-// HandleResults verifies the results of the pending batches that sender was given, and passes them to the clients.
-// A client would blame this validator for an invalid one.
-func (f *Forwarder) HandleResults(view component.View, sender *peers.Peer, message *wire.ForwardResults) {
-	if sender.BatchChecks.IsSpent(view.Now) {
-		return
-	}
-	verified, err := f.verifyResults(view, sender.Name, message)
-	if err != nil {
-		sender.BatchChecks.ChargeChecks(view.Now, 2*len(view.Epoch.Validators))
-		sender.RejectMessage(view.Now, fmt.Errorf("forwarded results: %w", err))
-		f.sender.failPeer(view.Now, sender.Name)
-		return
-	}
-	if len(verified.Results) == 0 {
-		return
-	}
-	f.waitingSince = view.Now
-	for _, result := range verified.Results {
-		answered := f.pending[result.BatchID]
-		f.sender.recordAnswer(view.Now, sender.Name, answered)
-		f.endBatch(answered)
-	}
-	f.config.OnResults(verified)
-	f.peers.RecordQuorum(view, sender, verified.Commit.Certificate)
-	f.certificate = verified.Commit.Certificate
-}
-
-func (f *Forwarder) verifyResults(
-	view component.View, senderName string, message *wire.ForwardResults,
-) (*wire.ForwardResults, error) {
-	verified, isListed := &wire.ForwardResults{Commit: message.Commit}, map[chain.Hash]bool{}
-	for _, result := range message.Results {
-		batch := f.pending[result.BatchID]
-		if batch == nil || isListed[batch.ID] || !slices.Contains(batch.receivers, senderName) {
-			continue
-		}
-		receipts, err := result.Verify(message.Commit, batch.Batch, 0)
-		if err != nil {
-			return nil, err
-		} else if len(receipts) != len(batch.Operations) {
-			return nil, fmt.Errorf("%d results for %d operations", len(receipts), len(batch.Operations))
-		}
-		isListed[batch.ID] = true
-		verified.Results = append(verified.Results, result)
-	}
-	// An honest peer may have entered an epoch that this validator lacks.
-	epoch := view.Epochs.GetAt(max(message.Commit.Header.Height, view.Height+1))
-	if len(verified.Results) == 0 || message.Commit.Header.EpochHash != epoch.GetHash() {
-		return new(wire.ForwardResults), nil
-	}
-	return verified, message.Commit.Verify(f.env.GetIncarnation(), epoch, f.env.Verifier)
 }
 
 // RecordBlock ends the batches of an applied block, whose results the clients get from the local block log.

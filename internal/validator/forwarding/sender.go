@@ -12,14 +12,15 @@ import (
 )
 
 const (
-	// requestBytes fits one initial congestion window, so a request takes one trip on a connection that was idle.
-	requestBytes = 12 << 10
-	// A site's requests that are not full are spaced so that their commits take commitBytesPerSecond of all its links.
-	commitBytesPerSecond = 125_000
-	// The window bounds the unanswered bytes. It starts at a member's share of siteWindowBytes, and halves after a timeout.
+	// Requests of requestBytes spread a validator's batches over all links. A link may give it only a twentieth of its rate.
+	requestBytes = 4 << 10
+	// connectionBytes fit one initial congestion window, and so take one trip on a connection that was idle.
+	connectionBytes = 12 << 10
+	// The window bounds the unanswered bytes. It starts at a member's share of siteWindowBytes or, up to a third of
+	// that, at the validator's recent bytes. It halves after a timeout.
 	// Answers within targetLatency widen a window that is in use, and later ones narrow it. A link with a deep queue
 	// drops nothing, and a connection ends once its data has waited there for 13 s.
-	minWindowBytes, maxWindowBytes = requestBytes, creditBytes
+	minWindowBytes, maxWindowBytes = connectionBytes, creditBytes
 	siteWindowBytes                = 768 << 10
 	targetLatency                  = 4 * time.Second
 	// A repeated request adds to the congestion that has usually delayed it. So on slow links a site repeats at most
@@ -66,25 +67,24 @@ type sender struct {
 	peers *peers.Table
 
 	// queue holds the batches to send, each signer's oldest first. It may hold ended ones.
-	queue       []*pendingBatch
-	queuedBytes int
-	requests    []*request
-	records     map[string]*peerRecord
+	queue    []*pendingBatch
+	requests []*request
+	records  map[string]*peerRecord
 
 	unansweredBytes, windowBytes int
 	// windowHalvedAt keeps the requests that were sent before it from halving the window again.
 	windowHalvedAt time.Duration
 	// retriedBytes are the repeated bytes that answers have not yet made up for.
-	retriedBytes  int
-	meanLatency   time.Duration
-	nextPartialAt time.Duration
-	rotation      int
+	retriedBytes int
+	meanLatency  time.Duration
+	// rotation and commitRotation select the first site to consider.
+	rotation, commitRotation int
 }
 
 func newSender(env *component.Environment, table *peers.Table, rotation int) sender {
 	return sender{
 		env: env, peers: table, records: map[string]*peerRecord{},
-		meanLatency: initialLatency, rotation: rotation,
+		meanLatency: initialLatency, rotation: rotation, commitRotation: rotation,
 	}
 }
 
@@ -99,15 +99,12 @@ func (s *sender) canServe(p *peers.Peer) bool {
 	return p != nil && p.Protocol >= wire.ForwardPeerProtocol && !p.IsStopping && s.peers.Mesh.IsRemote(p)
 }
 
-func (s *sender) queueBatch(batch *pendingBatch) {
-	s.queue = append(s.queue, batch)
-	s.queuedBytes += len(batch.Encoded)
-}
+func (s *sender) queueBatch(batch *pendingBatch) { s.queue = append(s.queue, batch) }
 
 // takeQueue empties the queue, and returns its batches that have not ended.
 func (s *sender) takeQueue() []*pendingBatch {
 	queue := slices.DeleteFunc(s.queue, func(batch *pendingBatch) bool { return batch.isEnded })
-	s.queue, s.queuedBytes = nil, 0
+	s.queue = nil
 	return queue
 }
 
@@ -146,8 +143,9 @@ func (s *sender) failPeer(now time.Duration, peer string) {
 }
 
 // resetWindow follows the failure of the links.
-func (s *sender) resetWindow(epoch *chain.Epoch) {
-	s.windowBytes = max(siteWindowBytes/len(epoch.GetSiteMembers(s.peers.Mesh.GetSite())), minWindowBytes)
+func (s *sender) resetWindow(epoch *chain.Epoch, recentBytes int) {
+	memberCount := len(epoch.GetSiteMembers(s.peers.Mesh.GetSite()))
+	s.windowBytes = max(siteWindowBytes/memberCount, min(recentBytes, siteWindowBytes/3), minWindowBytes)
 }
 
 // resetTimeouts follows the recovery of the links. The requests may wait behind those links' backlogs.
@@ -186,23 +184,19 @@ func (s *sender) expireRequests(view component.View) {
 			if batch.request == r {
 				s.releaseBatch(batch)
 				repeated = append(repeated, batch)
-				s.queuedBytes += len(batch.Encoded)
 			}
 		}
 		return true
 	})
 	if len(repeated) > 0 {
 		s.queue = append(repeated, s.queue...)
-		s.nextPartialAt = now
 	}
 }
 
 // sendRequests sends the queue as far as the window allows. It passes the batches without a further attempt to onExpired.
 // The signers with the fewest signerBytes go first, so that one beyond the links' capacity delays only itself.
 func (s *sender) sendRequests(view component.View, signerBytes map[string]int, onExpired func(*pendingBatch)) {
-	for len(s.queue) > 0 && s.unansweredBytes < s.windowBytes &&
-		(s.queuedBytes >= requestBytes || len(s.queue) >= wire.MaxForwardedBatches ||
-			s.env.HasReached(view.Now, s.nextPartialAt)) {
+	for len(s.queue) > 0 && s.unansweredBytes < s.windowBytes {
 		receiver := s.choosePeer(view)
 		if receiver == nil {
 			return
@@ -210,19 +204,8 @@ func (s *sender) sendRequests(view component.View, signerBytes map[string]int, o
 		slices.SortStableFunc(s.queue, func(a, b *pendingBatch) int { return signerBytes[a.Signer] - signerBytes[b.Signer] })
 		if batches := s.takeBatches(onExpired); len(batches) > 0 {
 			s.sendRequest(view.Now, receiver.Name, batches)
-			s.nextPartialAt = view.Now + s.computeRequestInterval(view.Epoch)
 		}
 	}
-}
-
-// computeRequestInterval returns the time between one validator's requests that are not full.
-func (s *sender) computeRequestInterval(epoch *chain.Epoch) time.Duration {
-	if !s.peers.Throttle.IsIsolated() {
-		return 0
-	}
-	site := s.peers.Mesh.GetSite()
-	commitBytes := len(epoch.Validators) * 2 / 3 * len(chain.Signature{})
-	return time.Duration(len(epoch.GetSiteMembers(site))*commitBytes) * time.Second / commitBytesPerSecond
 }
 
 // takeBatches removes the batches of one request from the queue.
@@ -230,7 +213,7 @@ func (s *sender) takeBatches(onExpired func(*pendingBatch)) (batches []*pendingB
 	for byteCount := 0; len(s.queue) > 0 && len(batches) < wire.MaxForwardedBatches; s.queue = s.queue[1:] {
 		switch batch := s.queue[0]; {
 		case batch.isEnded:
-		case len(batch.receivers) >= maxAttemptCount || batch.DeadlineMs < s.env.GetWallMs():
+		case batch.attemptCount >= maxAttemptCount || batch.DeadlineMs < s.env.GetWallMs():
 			onExpired(batch)
 		case len(batches) > 0 && byteCount+len(batch.Encoded) > requestBytes:
 			return batches
@@ -238,7 +221,6 @@ func (s *sender) takeBatches(onExpired func(*pendingBatch)) (batches []*pendingB
 			batches = append(batches, batch)
 			byteCount += len(batch.Encoded)
 		}
-		s.queuedBytes -= len(s.queue[0].Encoded)
 		s.queue[0] = nil
 	}
 	return batches
@@ -250,6 +232,7 @@ func (s *sender) sendRequest(now time.Duration, peer string, batches []*pendingB
 	message := new(wire.Forward)
 	for _, batch := range batches {
 		batch.request = r
+		batch.attemptCount++
 		batch.receivers = append(batch.receivers, peer)
 		message.Encoded = append(message.Encoded, batch.Encoded)
 	}
@@ -266,7 +249,7 @@ func (s *sender) sendRequest(now time.Duration, peer string, batches []*pendingB
 
 // estimateDelay returns the expected delay of a request to the peer of record, apart from its link's.
 func estimateDelay(now time.Duration, record *peerRecord) time.Duration {
-	delay := time.Duration(max(0, record.unansweredBytes-requestBytes/2)) * time.Second / connectionBytesPerSecond
+	delay := time.Duration(max(0, record.unansweredBytes-connectionBytes/2)) * time.Second / connectionBytesPerSecond
 	if now < record.failedUntil {
 		delay += failureDelay
 	}
@@ -276,34 +259,54 @@ func estimateDelay(now time.Duration, record *peerRecord) time.Duration {
 	return delay
 }
 
-// choosePeer returns the receiver of the next request, or nil.
-func (s *sender) choosePeer(view component.View) (best *peers.Peer) {
-	var bestDelay time.Duration
+// chooseInSite returns the best server of site, or nil, and the expected delay of a request to it.
+func (s *sender) chooseInSite(view component.View, site int) (best *peers.Peer, delay time.Duration) {
 	mesh := s.peers.Mesh
 	// Each member of this site starts with another peer, since a peer may get only a share of its link.
 	ownOffset := max(0, slices.Index(view.Epoch.GetSiteMembers(mesh.GetSite()), view.Self))
+	var peerDelay, linkDelay time.Duration
+	members := view.Epoch.GetSiteMembers(site)
+	for memberOffset := range members {
+		p := mesh.FindMember(members[(ownOffset+memberOffset)%len(members)])
+		if !s.canServe(p) {
+			continue
+		}
+		record := s.getRecord(p.Name)
+		linkDelay += time.Duration(record.unansweredBytes) * time.Second / linkBytesPerSecond
+		if delay := estimateDelay(view.Now, record); best == nil || delay < peerDelay {
+			best, peerDelay = p, delay
+		}
+	}
+	if mesh.Links.GetRoundTrip(site) >= cutRoundTrip {
+		linkDelay += maxRequestTimeout
+	}
+	if best != nil && !s.getRecord(best.Name).hasAnswered {
+		peerDelay -= untriedDelay // It would keep a validator on its first link.
+	}
+	return best, peerDelay + linkDelay
+}
+
+// choosePeer returns the receiver of the next request, or nil.
+func (s *sender) choosePeer(view component.View) *peers.Peer {
 	s.rotation++
+	return s.chooseFrom(view, s.rotation, 0)
+}
+
+// chooseCommitSource returns a server of each link in turn, unless that is much worse than another.
+func (s *sender) chooseCommitSource(view component.View) *peers.Peer {
+	if s.commitRotation++; s.commitRotation%len(view.Epoch.Sites) == s.peers.Mesh.GetSite() {
+		s.commitRotation++
+	}
+	return s.chooseFrom(view, s.commitRotation, failureDelay/2)
+}
+
+// chooseFrom visits the sites from firstSite. A later one must be faster by more than tolerance.
+func (s *sender) chooseFrom(view component.View, firstSite int, tolerance time.Duration) (best *peers.Peer) {
+	var bestDelay time.Duration
 	for offset := range view.Epoch.Sites {
-		site := (s.rotation + offset) % len(view.Epoch.Sites)
-		var siteBest *peers.Peer
-		var peerDelay, linkDelay time.Duration
-		members := view.Epoch.GetSiteMembers(site)
-		for memberOffset := range members {
-			p := mesh.FindMember(members[(ownOffset+memberOffset)%len(members)])
-			if !s.canServe(p) {
-				continue
-			}
-			record := s.getRecord(p.Name)
-			linkDelay += time.Duration(record.unansweredBytes) * time.Second / linkBytesPerSecond
-			if delay := estimateDelay(view.Now, record); siteBest == nil || delay < peerDelay {
-				siteBest, peerDelay = p, delay
-			}
-		}
-		if mesh.Links.GetRoundTrip(site) >= cutRoundTrip {
-			linkDelay += maxRequestTimeout
-		}
-		if siteBest != nil && (best == nil || peerDelay+linkDelay < bestDelay) {
-			best, bestDelay = siteBest, peerDelay+linkDelay
+		p, delay := s.chooseInSite(view, (firstSite+offset)%len(view.Epoch.Sites))
+		if p != nil && (best == nil || delay+tolerance < bestDelay) {
+			best, bestDelay = p, delay
 		}
 	}
 	return best

@@ -26,6 +26,8 @@ const (
 	blockReadCostBytes = 256 << 10
 	// waiterLifetime exceeds maxRequestTimeout. With servedBytesPerSecond it bounds the waiters of one peer.
 	waiterLifetime = 15 * time.Second
+	// A request for a commit waits only if it is at most maxAwaitedHeights above the tip.
+	maxAwaitedHeights = 2 * prefetchHeights
 )
 
 var errInvalidBatch = errors.New("a forwarded batch has an invalid signature, or belongs to another chain")
@@ -45,6 +47,8 @@ type Server struct {
 
 	budgets map[string]*component.Budget
 	waiters map[chain.Hash][]waiter
+	// commitWaiters holds the peers that have asked for each future commit.
+	commitWaiters map[uint64][]string
 	// verified holds the result of the next TakeBatches.
 	verified []*chain.Batch
 }
@@ -54,18 +58,42 @@ func NewServer(env *component.Environment, table *peers.Table, state *ledger.Led
 	return &Server{
 		env: env, peers: table, ledger: state, blockLog: blockLog,
 		budgets: map[string]*component.Budget{}, waiters: map[chain.Hash][]waiter{},
+		commitWaiters: map[uint64][]string{},
 	}
 }
 
-// HandleRequest verifies the batches of request off the validator's thread, for TakeBatches. It serves only a site
-// whose links have failed, and sends no refusal: the sender's timeout covers a faulty server anyway.
-func (s *Server) HandleRequest(view component.View, sender *peers.Peer, request *wire.Forward) {
+// admitRequest serves only a site whose links have failed. No refusal is sent: the sender's timeout covers a faulty
+// server anyway.
+func (s *Server) admitRequest(view component.View, sender *peers.Peer, costBytes int) bool {
 	if s.budgets[sender.Name] == nil {
 		s.budgets[sender.Name] = new(component.Budget)
 	}
-	costBytes := max(request.CountBytes(), len(request.Encoded)*minBatchCostBytes)
-	if !s.peers.Throttle.HasFailedWithin(view, sender, servedPeriod) || sender.BatchChecks.IsSpent(view.Now) ||
-		costBytes > chain.MaxBatchBytes || !s.budgets[sender.Name].TryCharge(view.Now, costBytes, servedBytesPerSecond) {
+	return s.peers.Throttle.HasFailedWithin(view, sender, servedPeriod) && !sender.BatchChecks.IsSpent(view.Now) &&
+		costBytes <= chain.MaxBatchBytes && s.budgets[sender.Name].TryCharge(view.Now, costBytes, servedBytesPerSecond)
+}
+
+// HandleCommitRequest sends the commit at height once its block is applied.
+func (s *Server) HandleCommitRequest(view component.View, sender *peers.Peer, height uint64) {
+	switch {
+	case !s.admitRequest(view, sender, minBatchCostBytes):
+	case height <= view.AppliedHeight:
+		s.readBlocks(view.Now, sender, []uint64{height}, func(block *chain.CommittedBlock) {
+			s.sendCommit(block, sender.Name)
+		})
+	case height <= view.AppliedHeight+maxAwaitedHeights && !slices.Contains(s.commitWaiters[height], sender.Name):
+		s.commitWaiters[height] = append(s.commitWaiters[height], sender.Name)
+	}
+}
+
+func (s *Server) sendCommit(block *chain.CommittedBlock, receivers ...string) {
+	for _, peer := range receivers {
+		s.env.Outbox.SendBulk(peer, wire.EncodeMessage(&wire.CommitResponse{Commit: block.GetCommit()}))
+	}
+}
+
+// HandleRequest verifies the batches of request off the validator's thread, for TakeBatches.
+func (s *Server) HandleRequest(view component.View, sender *peers.Peer, request *wire.Forward) {
+	if !s.admitRequest(view, sender, max(request.CountBytes(), len(request.Encoded)*minBatchCostBytes)) {
 		return
 	}
 	s.env.RunAsync(func() func(component.View) {
@@ -112,7 +140,7 @@ func (s *Server) acceptBatches(now time.Duration, sender *peers.Peer, batches []
 				heights = append(heights, height)
 			}
 		}
-		return func(view component.View) { s.answerFromEarlierBlocks(view.Now, sender, heights) }
+		return func(view component.View) { s.readBlocks(view.Now, sender, heights, s.sendResults) }
 	})
 }
 
@@ -124,9 +152,11 @@ func (s *Server) TakeBatches() []*chain.Batch {
 	return batches
 }
 
-// answerFromEarlierBlocks reads one of heights at a time, while the budget of sender lasts. The batches of a site's
-// first request have usually committed already, in many blocks.
-func (s *Server) answerFromEarlierBlocks(now time.Duration, sender *peers.Peer, heights []uint64) {
+// readBlocks passes the blocks at heights to answer one at a time, while the budget of sender lasts. The batches of a
+// site's first request have usually committed already, in many blocks.
+func (s *Server) readBlocks(
+	now time.Duration, sender *peers.Peer, heights []uint64, answer func(*chain.CommittedBlock),
+) {
 	if len(heights) == 0 || !sender.TryServe(now, blockReadCostBytes) {
 		return
 	}
@@ -141,15 +171,22 @@ func (s *Server) answerFromEarlierBlocks(now time.Duration, sender *peers.Peer, 
 				sender.ChargeServedBytes(view.Now, len(batch.Encoded))
 			}
 			if block.Certificate.Ancestry == nil {
-				s.AnswerWaiters(block)
+				answer(block)
 			}
-			s.answerFromEarlierBlocks(view.Now, sender, heights[1:])
+			s.readBlocks(view.Now, sender, heights[1:], answer)
 		}
 	})
 }
 
-// AnswerWaiters sends the results of an applied block to the peers that await them.
+// AnswerWaiters sends the results and the commit of the new tip to the peers that await them.
 func (s *Server) AnswerWaiters(block *chain.CommittedBlock) {
+	height := block.Header.Height
+	s.sendCommit(block, s.commitWaiters[height]...)
+	maps.DeleteFunc(s.commitWaiters, func(awaited uint64, _ []string) bool { return awaited <= height })
+	s.sendResults(block)
+}
+
+func (s *Server) sendResults(block *chain.CommittedBlock) {
 	if len(s.waiters) == 0 {
 		return
 	}
@@ -163,7 +200,7 @@ func (s *Server) AnswerWaiters(block *chain.CommittedBlock) {
 		firstIndex += len(batch.Operations)
 	}
 	for _, peer := range slices.Sorted(maps.Keys(resultsByPeer)) {
-		message := &wire.ForwardResults{Commit: block.GetCommit(), Results: resultsByPeer[peer]}
+		message := &wire.ForwardResults{Height: block.Header.Height, Results: resultsByPeer[peer]}
 		s.env.Outbox.SendBulk(peer, wire.EncodeMessage(message))
 	}
 }

@@ -72,7 +72,7 @@ type Environment struct {
 	// OnCommit is called for each block, in order, once it is synced and applied. It must not block.
 	OnCommit func(*chain.CommittedBlock)
 	// OnForwardedResults and OnForwardExpired end the waits for batches that a validator of another site has submitted.
-	OnForwardedResults func(*wire.ForwardResults)
+	OnForwardedResults func(commit chain.Commit, results []wire.BatchResult)
 	OnForwardExpired   func(batchID chain.Hash)
 	// OnEpochs names the current epoch, then the adjacent ones whose validators are also peers.
 	OnEpochs func(epochs ...*chain.Epoch)

@@ -213,6 +213,14 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 		}
 	case *wire.ForwardResults:
 		r.forwarder.HandleResults(view, sender, message)
+	case *wire.CommitRequest:
+		if r.peers.Mesh.IsRemote(sender) {
+			r.forwardServer.HandleCommitRequest(view, sender, message.Height)
+		} else {
+			r.forwarder.HandleNeighborRequest(message.Height)
+		}
+	case *wire.CommitResponse:
+		r.forwarder.HandleCommit(view, sender, message.Commit)
 	case *wire.Abstention:
 		r.pipeline.HandleAbstention(view, sender, message)
 	default:

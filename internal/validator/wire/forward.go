@@ -11,7 +11,10 @@ const (
 	TypeForward Type = 80
 	// TypeForwardResults answers it.
 	TypeForwardResults Type = 81
-	// ForwardPeerProtocol is the first peer protocol with both.
+	// TypeCommitRequest and TypeCommitResponse supply the commits that prove those results.
+	TypeCommitRequest  Type = 82
+	TypeCommitResponse Type = 83
+	// ForwardPeerProtocol is the first peer protocol with these four.
 	ForwardPeerProtocol = 4
 	// MaxForwardedBatches bounds the batches of a Forward.
 	MaxForwardedBatches = 64
@@ -22,6 +25,8 @@ const (
 func init() {
 	registerReader(TypeForward, readForward)
 	registerReader(TypeForwardResults, readForwardResults)
+	registerReader(TypeCommitRequest, readCommitRequest)
+	registerReader(TypeCommitResponse, readCommitResponse)
 }
 
 // Forward asks a validator of another site to submit batches, and to return their results. Without batches it tells a
@@ -60,9 +65,9 @@ func readBatchResult(r *codec.Reader) BatchResult {
 	}}
 }
 
-// ForwardResults holds the results of the forwarded batches of one block.
+// ForwardResults holds the results of the forwarded batches of the block at Height.
 type ForwardResults struct {
-	Commit  chain.Commit
+	Height  uint64
 	Results []BatchResult
 }
 
@@ -71,11 +76,32 @@ func (*ForwardResults) GetType() Type { return TypeForwardResults }
 
 // EncodeTo implements Message.
 func (m *ForwardResults) EncodeTo(w *codec.Writer) {
-	m.Commit.EncodeTo(w)
+	w.PutUint64(m.Height)
 	codec.PutList(w, m.Results)
 }
 
 func readForwardResults(r *codec.Reader) *ForwardResults {
-	commit := chain.Commit{Header: chain.ReadHeader(r), Certificate: chain.ReadCertificate(r)}
-	return &ForwardResults{commit, codec.ReadList(r, minBatchResultBytes, readBatchResult)}
+	return &ForwardResults{r.ReadUint64(), codec.ReadList(r, minBatchResultBytes, readBatchResult)}
+}
+
+// CommitRequest asks a validator of another site for the commit at Height, as soon as it has that. It tells a validator
+// of the same site that the sender has asked.
+type CommitRequest struct{ Height uint64 }
+
+// GetType implements Message.
+func (*CommitRequest) GetType() Type { return TypeCommitRequest }
+
+// EncodeTo implements Message.
+func (m *CommitRequest) EncodeTo(w *codec.Writer) { w.PutUint64(m.Height) }
+
+func readCommitRequest(r *codec.Reader) *CommitRequest { return &CommitRequest{r.ReadUint64()} }
+
+// CommitResponse answers a CommitRequest. Its receiver passes it on to its own site.
+type CommitResponse struct{ chain.Commit }
+
+// GetType implements Message.
+func (*CommitResponse) GetType() Type { return TypeCommitResponse }
+
+func readCommitResponse(r *codec.Reader) *CommitResponse {
+	return &CommitResponse{chain.Commit{Header: chain.ReadHeader(r), Certificate: chain.ReadCertificate(r)}}
 }

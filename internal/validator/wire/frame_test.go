@@ -86,7 +86,8 @@ func listSampleMessages() []Message {
 		&StopAcknowledgement{7, true, false, 2, chain.Bitmap{5}},
 		&SnapshotRequest{7, 1}, &SnapshotOffer{[][]byte{data}, data[1:], data[2:]}, &partRequest,
 		&PartChunk{partRequest, data}, &Forward{Batches{[][]byte{data}}},
-		&ForwardResults{commit, []BatchResult{{chain.Hash{1}, resultrange.Range{
+		&CommitRequest{7}, &CommitResponse{commit},
+		&ForwardResults{7, []BatchResult{{chain.Hash{1}, resultrange.Range{
 			FirstIndex: 2, Results: data, FirstPath: data[1:], LastPath: data[2:],
 		}}}},
 	}
