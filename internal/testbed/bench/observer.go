@@ -10,6 +10,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/workload"
 )
 
@@ -61,7 +62,8 @@ func startObserver(ctx context.Context, s *session, validatorIndexes []int) (*ob
 		config, site := s.network.GetClientConfig(validator.index), s.network.Members[validator.index].Site
 		if !followedSites[site] {
 			followedSites[site] = true
-			if err := o.startWorker(config, func(c *client.Client) { o.followCommits(ctx, c, site) }); err != nil {
+			follow := func(c *client.Client) { o.followCommits(ctx, c, site) }
+			if err := o.startWorker(o.buildStreamConfig(config, site), follow); err != nil {
 				return o, err
 			}
 		}
@@ -72,6 +74,23 @@ func startObserver(ctx context.Context, s *session, validatorIndexes []int) (*ob
 		}
 	}
 	return o, nil
+}
+
+// buildStreamConfig keeps the stream of headers inside site if a fault limits the rate of that site's links. The stream
+// is no part of the load, and that of one machine would take most of a link of 1 Mbit/s.
+func (o *observer) buildStreamConfig(config client.Config, site string) client.Config {
+	if !slices.ContainsFunc(o.workload.Faults, func(fault workload.Fault) bool {
+		return fault.Action == workload.ActionRate && fault.Target == site
+	}) {
+		return config
+	}
+	config.DisableFallback = true
+	config.Endpoints = slices.DeleteFunc(slices.Clone(config.Endpoints), func(address string) bool {
+		return slices.ContainsFunc(o.network.Members, func(m *devnet.Member) bool {
+			return m.APIAddress == address && m.Site != site
+		})
+	})
+	return config
 }
 
 func (o *observer) startWorker(config client.Config, work func(*client.Client)) error {
