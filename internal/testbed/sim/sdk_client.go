@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"slices"
 	"strings"
@@ -33,6 +34,8 @@ type sdkClient struct {
 	sessions       map[submission.SessionID]*apiSession
 	verifiedHeight uint64
 	wakeAt         time.Duration
+	// batchCount is the nonce of the latest batch of version 2.
+	batchCount uint64
 }
 
 // newSDKClient returns a client with the default settings, to which every validator has published its address.
@@ -64,7 +67,12 @@ func newSDKClient(run *latencyRun, firm int, endpoints []string) *sdkClient {
 func (c *sdkClient) getTime() time.Time { return startTime.Add(c.run.now) }
 
 func (c *sdkClient) submitOperation(operation chain.Operation, row int) {
-	c.run.checkSetup(c.machine.Enqueue(c.getTime(), operation, row))
+	isVersion2 := c.run.history.getNextProtocol().HasPaymentIdentity
+	if isVersion2 && operation.CheckedThroughMs == 0 && operation.NeedsCheckedThrough(getFirmName(c.firm)) {
+		operation.CheckedThroughMs = c.getTime().UnixMilli()
+	}
+	call := submission.Call[int]{Operation: operation, Token: row, IsVersion2: isVersion2, ReceivedAt: c.getTime()}
+	c.run.checkSetup(c.machine.EnqueueCall(c.getTime(), &call))
 	c.advanceMachine()
 }
 
@@ -132,9 +140,17 @@ func (c *sdkClient) CloseSession(id submission.SessionID) { delete(c.sessions, i
 
 // SignBatch implements submission.Environment.
 func (c *sdkClient) SignBatch(
-	deadlineMs int64, operations []chain.Operation, _ bool, _ time.Time,
-) (*chain.Batch, error) {
-	batch, err := chain.SignBatch(c.run.chainID, getFirmName(c.firm), getPaymentKey(c.firm), deadlineMs, operations)
+	deadlineMs int64, operations []chain.Operation, isVersion2 bool, _ time.Time,
+) (batch *chain.Batch, err error) {
+	name, key := getFirmName(c.firm), getPaymentKey(c.firm)
+	if isVersion2 {
+		c.batchCount++
+		var nonce chain.BatchNonce
+		binary.BigEndian.PutUint64(nonce[:], c.batchCount)
+		batch, err = chain.SignBatchV2(c.run.chainID, name, key, deadlineMs, nonce, operations)
+	} else {
+		batch, err = chain.SignBatch(c.run.chainID, name, key, deadlineMs, operations)
+	}
 	if err == nil {
 		c.run.recordBatch(batch)
 	}
