@@ -14,6 +14,8 @@ import (
 // connectionSet holds the TCP connections of one endpoint, and counts their calls and their received bytes.
 type connectionSet struct {
 	receivedBytes atomic.Int64
+	// lossCount counts the failed reads and writes.
+	lossCount atomic.Int64
 	// lastIdentity is that of the connection that was identified last, or nil.
 	lastIdentity atomic.Pointer[serverIdentity]
 
@@ -75,6 +77,12 @@ func (s *connectionSet) beginCall() (endCall func()) {
 // retire closes the connections once their calls have ended.
 func (s *connectionSet) retire() { s.update(func() { s.isRetired = true }) }
 
+func (s *connectionSet) hasRetired() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.isRetired
+}
+
 func (s *connectionSet) isConnected() bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -84,7 +92,19 @@ func (s *connectionSet) isConnected() bool {
 func (c *ownedConnection) Read(buffer []byte) (int, error) {
 	byteCount, err := c.Conn.Read(buffer)
 	c.set.receivedBytes.Add(int64(byteCount))
-	return byteCount, err
+	return byteCount, c.countLoss(err)
+}
+
+func (c *ownedConnection) Write(data []byte) (int, error) {
+	byteCount, err := c.Conn.Write(data)
+	return byteCount, c.countLoss(err)
+}
+
+func (c *ownedConnection) countLoss(err error) error {
+	if err != nil {
+		c.set.lossCount.Add(1)
+	}
+	return err
 }
 
 func (c *ownedConnection) Close() error {

@@ -5,20 +5,27 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/http"
+	"path"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/node/api"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
 // balancedCallTimeout is below the 30 s after which a connection's keepalive would end it.
 const balancedCallTimeout = 20 * time.Second
+
+// maxFailoverDuration bounds a call that meets a failed validator, also if its next connection reaches the same one.
+const maxFailoverDuration = time.Second
 
 // loadBalancer is a TCP proxy without health checks. It gives every connection to the first validator until that has
 // failed, and then to all in turn, starting with the first.
@@ -58,7 +65,10 @@ func (b *loadBalancer) forwardConnection(ctx context.Context, incoming net.Conn)
 		return
 	}
 	defer outgoing.Close()
-	go func() { _, _ = io.Copy(frozenWriter{incoming, isFrozen}, outgoing) }()
+	go func() {
+		defer incoming.Close()
+		_, _ = io.Copy(frozenWriter{incoming, isFrozen}, outgoing)
+	}()
 	_, _ = io.Copy(outgoing, incoming)
 }
 
@@ -80,15 +90,16 @@ func startBalancedClient(t *testing.T) (*loadBalancer, *client.Client) {
 
 func runBalancerFaults(t *testing.T, run func(t *testing.T, b *loadBalancer, c *client.Client, beginFault func())) {
 	t.Parallel()
-	for name, getFlag := range map[string]func(*loadBalancer) *atomic.Bool{
-		"frozen":    func(b *loadBalancer) *atomic.Bool { return &b.isFrozen },
-		"not ready": func(b *loadBalancer) *atomic.Bool { return &b.network.Validators[0].IsNotReady },
+	for name, applyFault := range map[string]func(*loadBalancer){
+		"frozen":    func(b *loadBalancer) { b.isFrozen.Store(true) },
+		"not ready": func(b *loadBalancer) { b.network.Validators[0].IsNotReady.Store(true) },
+		"stopped":   func(b *loadBalancer) { b.network.Validators[0].Stop() },
 	} {
 		apitest.RunSubtest(t, name, func(t *testing.T) {
 			b, c := startBalancedClient(t)
 			run(t, b, c, sync.OnceFunc(func() {
 				b.hasFailed.Store(true)
-				getFlag(b).Store(true)
+				applyFault(b)
 			}))
 			require.Greater(t, b.laterCount.Load(), int64(1))
 		})
@@ -98,7 +109,9 @@ func runBalancerFaults(t *testing.T, run func(t *testing.T, b *loadBalancer, c *
 func TestSubmissionLeavesAFailedValidatorBehindALoadBalancer(t *testing.T) {
 	runBalancerFaults(t, func(t *testing.T, _ *loadBalancer, c *client.Client, beginFault func()) {
 		for range 5 {
+			startedAt := time.Now()
 			requireSettled(t, startSubmission(t, c, apitest.NewTransfer(0, 1)))
+			require.Less(t, time.Since(startedAt), maxFailoverDuration)
 			beginFault()
 		}
 		requireDebited(t, c, 5)
@@ -108,8 +121,10 @@ func TestSubmissionLeavesAFailedValidatorBehindALoadBalancer(t *testing.T) {
 func TestReadLeavesAFailedValidatorBehindALoadBalancer(t *testing.T) {
 	runBalancerFaults(t, func(t *testing.T, b *loadBalancer, c *client.Client, beginFault func()) {
 		for range 20 {
+			startedAt := time.Now()
 			_, err := c.GetCommit(t.Context(), 0)
 			require.NoError(t, err)
+			require.LessOrEqual(t, time.Since(startedAt), maxFailoverDuration)
 			beginFault()
 		}
 		// The reads' connection and its spare may remain.
@@ -122,7 +137,10 @@ func TestStreamLeavesAFailedValidatorBehindALoadBalancer(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), balancedCallTimeout)
 		defer cancel()
 		errMoved := errors.New("a block has come from another validator")
+		deliveredAt := time.Now()
 		err := c.StreamCommits(ctx, 1, func(client.Commit) error {
+			require.Less(t, time.Since(deliveredAt), maxFailoverDuration)
+			deliveredAt = time.Now()
 			if beginFault(); b.laterCount.Load() > 1 {
 				return errMoved
 			}
@@ -130,4 +148,41 @@ func TestStreamLeavesAFailedValidatorBehindALoadBalancer(t *testing.T) {
 		})
 		require.ErrorIs(t, err, errMoved)
 	})
+}
+
+// The connection of the held read is not silent at first, since it carries the answers of other reads.
+func TestHeldReadLeavesAValidatorThatFailsLater(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"frozen", "not ready"} {
+		apitest.RunSubtest(t, fault, func(t *testing.T) {
+			const faultDelay, readInterval = 100 * time.Millisecond, 30 * time.Millisecond
+			network := apitest.Start(t, apitest.Options{})
+			proxy := newValidatorProxy(t, network.Validators[0])
+			var firstOnce sync.Once
+			var firstPeer string
+			faultAt := time.Now().Add(faultDelay)
+			c := newClientOf(t, network, startMockServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				firstOnce.Do(func() { firstPeer = r.RemoteAddr })
+				isHeld, hasFailed := path.Base(r.URL.Path) == "GetBlock", time.Now().After(faultAt)
+				switch {
+				case r.RemoteAddr != firstPeer || !isHeld && !hasFailed:
+					proxy.ServeHTTP(w, r)
+				case isHeld || fault == "frozen":
+					<-r.Context().Done()
+				default:
+					_ = connect.NewErrorWriter().Write(w, r, buildRefusal(apiv1.RefusalCode_REFUSAL_CODE_NOT_READY))
+				}
+			})))
+			_, err := c.GetNodeStatus(t.Context())
+			require.NoError(t, err)
+			go func() {
+				for ; time.Since(faultAt) < readInterval; time.Sleep(readInterval) {
+					_, _ = c.GetNodeStatus(t.Context())
+				}
+			}()
+			_, err = c.GetCommit(t.Context(), 1)
+			require.NoError(t, err)
+			require.Less(t, time.Since(faultAt), maxFailoverDuration)
+		})
+	}
 }

@@ -20,13 +20,36 @@ type runningAttempt struct {
 	cancel    context.CancelFunc
 	byteCount atomic.Int64
 	// The counters of endpoint at startedAt.
-	initialReceivedBytes, initialAnswerCount int64
+	initialAnswerCount, initialLossCount int64
+	// receivedBytes is the count of endpoint at observedAt, when the attempt first saw it, or at startedAt if that is
+	// zero.
+	receivedBytes int64
+	observedAt    time.Time
 }
 
-// isSilent reports whether the endpoint has sent nothing at all since the attempt began.
-func (a *runningAttempt) isSilent() bool {
-	return a.endpoint.connections.receivedBytes.Load() == a.initialReceivedBytes
+// checkSilence reports whether the endpoint has sent nothing at all since the attempt began, or for the time of a
+// hedge.
+func (a *runningAttempt) checkSilence() bool {
+	if byteCount := a.endpoint.connections.receivedBytes.Load(); byteCount != a.receivedBytes {
+		a.receivedBytes = byteCount
+		a.observedAt = time.Now()
+	}
+	return a.observedAt.IsZero() || time.Since(a.observedAt) >= submission.MinHedgeDelay
 }
+
+// convertFailure takes the error with which the attempt has ended.
+func (a *runningAttempt) convertFailure(err error) error {
+	failure := convertError(a.endpoint.url, err)
+	if a.endpoint.connections.lossCount.Load() > a.initialLossCount && !errors.As(failure, new(*RefusalError)) {
+		return lostConnectionError{failure}
+	}
+	return failure
+}
+
+// lostConnectionError is the failure of an attempt whose connection was opened and then lost.
+type lostConnectionError struct{ error }
+
+func (e lostConnectionError) Unwrap() error { return e.error }
 
 type attemptResult[T any] struct {
 	readAnswer[T]
@@ -50,7 +73,8 @@ func (s *attemptSet[T]) startAttempt(ctx context.Context, e *endpoint) {
 	attemptCtx, cancel := context.WithCancel(ctx)
 	started := &runningAttempt{
 		id: len(s.asked), endpoint: e, startedAt: time.Now(), cancel: cancel,
-		initialReceivedBytes: e.connections.receivedBytes.Load(), initialAnswerCount: e.answerCount.Load(),
+		initialAnswerCount: e.answerCount.Load(), initialLossCount: e.connections.lossCount.Load(),
+		receivedBytes: e.connections.receivedBytes.Load(),
 	}
 	s.running = append(s.running, started)
 	s.hedger.RecordAttempt(started.startedAt)
@@ -91,9 +115,8 @@ func (s *attemptSet[T]) removeAttempt(id int) *runningAttempt {
 func (s *attemptSet[T]) advance(ctx context.Context) time.Time {
 	progress := make([]submission.ReadProgress, len(s.running))
 	for index, a := range s.running {
-		progress[index] = submission.ReadProgress{
-			ID: a.id, IsEndpointBusy: a.endpoint.answerCount.Load() > a.initialAnswerCount,
-		}
+		isBusy := !a.checkSilence() && a.endpoint.answerCount.Load() > a.initialAnswerCount
+		progress[index] = submission.ReadProgress{ID: a.id, IsEndpointBusy: isBusy}
 		if !s.round.needsConfirmation { // Its downloads are both needed.
 			progress[index].ByteCount = a.byteCount.Load()
 		}
@@ -112,12 +135,14 @@ func (s *attemptSet[T]) advance(ctx context.Context) time.Time {
 }
 
 // trySpare asks the first configured address again on another connection, which a load balancer may give to another
-// validator. It does so if every running attempt is silent, and another endpoint has had its turn or none is left.
+// validator. It does so if every running attempt is silent or on a connection that has been replaced, and another
+// endpoint has had its turn or none is left.
 func (s *attemptSet[T]) trySpare(ctx context.Context) {
 	endpoints := s.round.client.endpoints
 	isAtFirst := func(a *runningAttempt) bool { return a.endpoint.url == endpoints.configuredURLs[0] }
+	isPromising := func(a *runningAttempt) bool { return !a.checkSilence() && !a.endpoint.connections.hasRetired() }
 	if !slices.ContainsFunc(s.running, isAtFirst) || len(s.round.tried) == 1 && s.round.findEndpoint() != nil ||
-		slices.ContainsFunc(s.running, func(a *runningAttempt) bool { return !a.isSilent() }) {
+		slices.ContainsFunc(s.running, isPromising) {
 		return
 	}
 	if spare := endpoints.findSpare(s.asked); spare != nil {
@@ -129,7 +154,7 @@ func (s *attemptSet[T]) trySpare(ctx context.Context) {
 // recordAnswer lets the spare replace a connection that it has overtaken, and that has stayed silent.
 func (s *attemptSet[T]) recordAnswer(winner *endpoint) {
 	for _, a := range s.running {
-		if a.endpoint.url == winner.url && a.isSilent() {
+		if a.endpoint.url == winner.url && a.checkSilence() {
 			s.round.client.endpoints.promoteSpare(a.endpoint, winner)
 		}
 	}

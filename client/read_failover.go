@@ -16,6 +16,9 @@ const (
 	maxReportedFailures  = 8
 	// quietRoundCount rounds take over a second, before which Config.OnRetry hears nothing of a read.
 	quietRoundCount = 5
+	// maxReconnectionRounds bounds the retries after a lost connection. A load balancer may give a new one to another
+	// validator.
+	maxReconnectionRounds = 3
 )
 
 type readAttempt[T any] func(context.Context, *endpoint) (T, error)
@@ -76,7 +79,8 @@ func (r readRound[T]) repeat(ctx context.Context, attempt readAttempt[T]) ([]T, 
 			return nil, errors.Join(ctx.Err(), joinFailures(previous))
 		}
 		c.directory.reportOutage()
-		if !isRetryUseful(failures) || !waitForDelay(ctx, computeRetryDelay(roundCount)) {
+		mayReconnect := roundCount <= maxReconnectionRounds && errors.As(errors.Join(failures...), new(lostConnectionError))
+		if !isRetryUseful(failures) && !mayReconnect || !waitForDelay(ctx, computeRetryDelay(roundCount)) {
 			return nil, joinFailures(failures)
 		}
 		if previous = failures; roundCount >= quietRoundCount && c.config.OnRetry != nil {
@@ -186,11 +190,12 @@ func (r readRound[T]) run(ctx context.Context, attempt readAttempt[T]) (values [
 		}
 		select {
 		case answer := <-attempts.results:
-			if attempts.removeAttempt(answer.id) == nil {
+			ended := attempts.removeAttempt(answer.id)
+			if ended == nil {
 				continue
 			}
 			if answer.err != nil {
-				failure := convertError(answer.endpoint.url, answer.err)
+				failure := ended.convertFailure(answer.err)
 				failures = append(failures, failure)
 				answer.endpoint.recordFailure(failure)
 				confirmations.recordFailure(answer.endpoint, failure)

@@ -1,7 +1,7 @@
 // Consecutive blocks, from one endpoint at a time, so that no two downloads share a slow link.
 import { setTimeout as waitForDelay } from "node:timers/promises";
 import type { ReceiptFilter, VerifiedBlock } from "./block.js";
-import { BlockStream, SilentStreamError, SlowStreamError, type StreamLimits } from "./block_stream.js";
+import { BlockStream, SilentStreamError, SlowStreamError } from "./block_stream.js";
 import { confirmEndedEpochs } from "./ended_epochs.js";
 import type { Endpoint } from "./endpoint.js";
 import { NonRetryableError, PrunedError, requireProof, VerificationError } from "./errors.js";
@@ -13,8 +13,6 @@ import { MAX_TIMER_MS } from "./deadlines.js";
 /** The timeout for a silent stream doubles after each round over the endpoints in which it has expired. */
 const MIN_SILENCE_TIMEOUT_MS = 800;
 const MAX_SILENCE_TIMEOUT_MS = 24_000;
-/** The TCP handshake, the TLS handshake, the request, and one to spare. */
-const OPENING_ROUND_TRIP_COUNT = 4;
 /** Each endpoint that is left as slow gives the next four times the lag, since the client's link may be the limit. */
 const MIN_LAG_LIMIT_MS = 3000;
 const MAX_LAG_LIMIT_MS = 768_000;
@@ -147,7 +145,8 @@ export class BlockReader {
       }
       const stream = (this.#stream ??= new BlockStream(network, endpoint, this.isSelected));
       try {
-        const block = await stream.readBlock(this.nextHeight, this.#getLimits(endpoint));
+        const limits = { silenceTimeoutMs: this.#silenceTimeoutMs, maxLagMs: this.#maxLagMs };
+        const block = await stream.readBlock(this.nextHeight, limits);
         this.#recordSuccess(performance.now() - request.startMs, stream.lagMs);
         return block;
       } catch (error) {
@@ -160,11 +159,6 @@ export class BlockReader {
         this.#recordFailure(endpoint, error);
       }
     }
-  }
-
-  #getLimits({ roundTripMs }: Endpoint): StreamLimits {
-    const silenceTimeoutMs = this.#silenceTimeoutMs + OPENING_ROUND_TRIP_COUNT * roundTripMs;
-    return { silenceTimeoutMs, maxLagMs: this.#maxLagMs };
   }
 
   /** A round asks every configured endpoint, any of which may be an archive, and a few published ones. */

@@ -6,7 +6,13 @@ import type { Network } from "./network.js";
 import { MAX_TIMER_MS } from "./deadlines.js";
 
 /** Silence is counted in ticks, which a paused process misses, so that its own delay is not the server's. */
-const TICK_INTERVAL_MS = 100;
+const TICK_INTERVAL_MS = 50;
+/** Divides the timeout for silence if the endpoint has left a ping unanswered since the stream's last byte. */
+const SUSPICION_DIVISOR = 4;
+/** For how long such a ping counts, also against a new stream, which a load balancer may give to the same validator. */
+const SUSPICION_MEMORY_MS = 2000;
+/** The TCP handshake, the TLS handshake, the request, and one to spare. */
+const OPENING_ROUND_TRIP_COUNT = 4;
 
 /** A stream has delivered no byte within its timeout. */
 export class SilentStreamError extends Error {}
@@ -28,6 +34,8 @@ export class BlockStream {
   readonly #controller = new AbortController();
   #messages: AsyncGenerator<GetBlockResponse> | undefined;
   #silenceMs = 0;
+  /** When bytes last ended a wait. Buffered bytes do not show that the server is alive. */
+  #receivedAtMs = -Infinity;
   /** Undefined before the first byte, so that the handshake is no lag. */
   #waitStartMs: number | undefined;
   #lastTimeMs: bigint | undefined;
@@ -86,6 +94,7 @@ export class BlockStream {
 
   #recordBytes(byteCount: number): void {
     this.byteCount += byteCount;
+    if (this.#silenceMs > 0) this.#receivedAtMs = performance.now();
     this.#silenceMs = 0;
     this.#waitStartMs ??= performance.now();
   }
@@ -95,8 +104,11 @@ export class BlockStream {
   }
 
   #checkLimits({ silenceTimeoutMs, maxLagMs }: StreamLimits): void {
-    const { origin } = this.endpoint.url;
-    if (this.#silenceMs > silenceTimeoutMs)
+    const { url, silentAtMs, roundTripMs } = this.endpoint;
+    const { origin } = url;
+    const isSuspected = silentAtMs > Math.max(this.#receivedAtMs, performance.now() - SUSPICION_MEMORY_MS);
+    const divisor = isSuspected ? SUSPICION_DIVISOR : 1;
+    if (this.#silenceMs > silenceTimeoutMs / divisor + OPENING_ROUND_TRIP_COUNT * roundTripMs)
       this.#controller.abort(new SilentStreamError(`${origin} has sent nothing for ${this.#silenceMs} ms`));
     else if (this.#measureLagMs() > maxLagMs)
       this.#controller.abort(new SlowStreamError(`${origin} has fallen behind the chain by over ${maxLagMs} ms`));

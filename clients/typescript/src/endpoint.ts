@@ -70,6 +70,8 @@ export class Endpoint {
   submissionDemotedUntilMs = 0;
   /** Until this time, a call that has one answer waits only briefly for this endpoint's. */
   unresponsiveUntilMs = 0;
+  /** When checkSilence was last true. */
+  silentAtMs = -Infinity;
   /** When the server last refused a GetBlock call as overloaded. That call shares its limit with streams. */
   blockReadRefusedAtMs = -Infinity;
   /** Whether it is among the endpoints of the options, and not only published. */
@@ -130,16 +132,19 @@ export class Endpoint {
   findSpare(isUsed: (spare: Endpoint) => boolean): Endpoint | undefined {
     if (this.#spare && !isUsed(this.#spare)) return this.#spare;
     if (!this.#admitReconnection()) return undefined;
-    if (this.#spare) this.#spare.#connection?.closeWhenIdle();
+    if (this.#spare && this.#spare.#connection !== this.#connection) this.#spare.#connection?.closeWhenIdle();
     return (this.#spare = new Endpoint(this.url, this.#credential));
   }
 
-  /** Takes over the connection of answered if that is the spare, and if the own one has stayed silent meanwhile. */
+  /**
+   * Shares the connection of answered if that is the spare. The own one has an overdue request. The spare stays, for
+   * the other calls that wait on the earlier connection.
+   */
   adoptSpare(answered: Endpoint): void {
-    if (answered !== this.#spare || !this.checkSilence()) return;
-    this.#connection?.close();
+    if (answered !== this.#spare || answered.#connection === this.#connection) return;
+    if (this.checkSilence()) this.#connection?.close();
+    else this.#connection?.closeWhenIdle();
     this.#connection = answered.#connection;
-    this.#spare = undefined;
   }
 
   #admitReconnection(): boolean {
@@ -212,7 +217,9 @@ export class Endpoint {
     const connection = this.#connection;
     if (!connection) return false;
     const minTimeoutMs = connection.roundTripMs === undefined ? MIN_HANDSHAKE_TIMEOUT_MS : MIN_RESPONSE_TIMEOUT_MS;
-    return connection.measureSilenceMs() > minTimeoutMs + 3 * this.roundTripMs;
+    const isSilent = connection.measureSilenceMs() > minTimeoutMs + 3 * this.roundTripMs;
+    if (isSilent) this.silentAtMs = performance.now();
+    return isSilent;
   }
 
   /** The failures of concurrent calls count as one. */

@@ -179,11 +179,17 @@ export class FailoverCall<T> {
     return new NoAnswerError(`${this.#lastError.message}; another validator has not answered in time`);
   }
 
-  /** Returns a further connection to a configured endpoint if every attempt is silent, and another has had its turn. */
+  /**
+   * Returns a further connection to a configured endpoint: if every attempt is silent and another endpoint has had its
+   * turn, or if the only endpoint is overdue. A validator that is cut off answers pings, and holds its requests.
+   */
   #findSpare(endpoints: readonly Endpoint[], nowMs: number): Endpoint | undefined {
     const attempts = [...this.#running.values()];
-    const hasOtherTurn = this.#triedInRound.size + this.#roundCount > 1 || endpoints.length === 1;
-    if (nowMs < this.#nextSpareAtMs || !hasOtherTurn || !attempts.every(({ isSilent }) => isSilent)) return undefined;
+    const isNeeded =
+      endpoints.length === 1
+        ? attempts.every(({ isOverdue }) => isOverdue)
+        : attempts.every(({ isSilent }) => isSilent) && this.#triedInRound.size + this.#roundCount > 1;
+    if (nowMs < this.#nextSpareAtMs || !isNeeded) return undefined;
     const isUsed = (spare: Endpoint) => [this.#running, this.#answers, this.#failed].some((used) => used.has(spare));
     const spare = this.#listUsefulEndpoints()
       .find(({ isConfigured }) => isConfigured)
@@ -280,7 +286,7 @@ export class FailoverCall<T> {
 
   #recordAnswer(answered: Attempt, answer: T): void {
     const { endpoint } = answered;
-    for (const [other, attempt] of this.#running) if (attempt.isSilent) other.adoptSpare(endpoint);
+    for (const [other, attempt] of this.#running) if (attempt.isOverdue) other.adoptSpare(endpoint);
     this.#hasProof ||= this.policy.isProof?.(answer) ?? false;
     if (!this.#confirmations.recordAnswer(endpoint, getValidatorName(answered)) && !this.#hasProof) return;
     this.#answers.set(endpoint, answer);

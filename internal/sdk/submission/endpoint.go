@@ -85,6 +85,8 @@ type session struct {
 	isConfirmed bool
 	// isSuspected means that a message is overdue.
 	isSuspected bool
+	// isResultOverdue means that only its validator's own statement of the latency explains the wait for a result.
+	isResultOverdue bool
 
 	height   uint64
 	heightAt time.Time

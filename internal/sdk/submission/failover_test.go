@@ -260,3 +260,34 @@ func TestValidatorThatIsUnreadyAfterAPauseIsLeftBehindALoadBalancer(t *testing.T
 	n.runLoad(time.Second)
 	require.Less(t, n.finishLoad(), healthyLatency+700*time.Millisecond)
 }
+
+// A validator that is cut off claims to be ready for some seconds, and states an ever longer latency.
+func TestCutOffValidatorIsLeftBehindALoadBalancer(t *testing.T) {
+	for _, statedLatencies := range [][]time.Duration{
+		{maxResultTimeout}, {maxResultTimeout, maxResultTimeout}, {0, maxResultTimeout},
+	} {
+		n := newFakeNetwork(t, 3, 1)
+		n.machine.SetPublishedEndpoints(n.now, nil)
+		n.isBalanced = true
+		n.runLoad(3 * time.Second)
+		for index, latency := range statedLatencies { // The first spare reaches the second validator.
+			n.validators[index].isCutOff = true
+			n.validators[index].credit.ExpectedLatency = latency
+		}
+		n.runLoad(3 * time.Second)
+		require.Less(t, n.finishLoad(), 3*time.Second, statedLatencies)
+	}
+}
+
+func TestStalledChainWithoutALoadBalancerGetsFewConnections(t *testing.T) {
+	n := newFakeNetwork(t, 1, 1)
+	n.runLoad(3 * time.Second)
+	n.isStalled = true
+	n.validators[0].credit.ExpectedLatency = maxResultTimeout
+	n.runLoad(40 * time.Second)
+	require.LessOrEqual(t, n.connectionCount, 20)
+	n.isStalled = false
+	n.runLoad(10 * time.Second)
+	n.finishLoad()
+	require.Len(t, n.sessions, 1)
+}

@@ -127,6 +127,7 @@ func (m *Machine[Token]) checkTimeouts(now time.Time) {
 // for half of its lifetime while they answer others.
 func (m *Machine[Token]) checkResultTimeouts(now time.Time) {
 	for _, open := range m.pool.sessions {
+		open.isResultOverdue = false
 		if open.outstandingBatches == 0 {
 			continue
 		}
@@ -135,6 +136,7 @@ func (m *Machine[Token]) checkResultTimeouts(now time.Time) {
 		if !m.checkAlarm.checkDue(now, overdueAt) {
 			continue
 		}
+		open.isResultOverdue = true
 		expectedLatency := m.pool.checkExpectedLatency(now, open, overdueAt)
 		timeout := m.latency.computeResultTimeout(expectedLatency, blockInterval, m.flow.timeoutCount)
 		if m.checkAlarm.checkDue(now, open.resultAt.Add(timeout)) {

@@ -287,6 +287,9 @@ func (p *pool) moveToHealthy(now time.Time, best *endpoint) {
 // checkExpectedLatency returns the latency that the validator of open states, or the lower one that a healthy standby
 // has offered since overdueAt. A slow network so causes no failover, and a false statement delays one by a round trip.
 func (p *pool) checkExpectedLatency(now time.Time, open *session, overdueAt time.Time) time.Duration {
+	if open.endpoint == p.spare && !open.heightAt.After(open.resultAt) {
+		return 0 // It may have reached the validator that is cut off, and no further spare can contradict it.
+	}
 	latency := min(open.credit.ExpectedLatency, maxResultTimeout)
 	for _, other := range p.sessions {
 		switch {

@@ -1,6 +1,7 @@
 package submission
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -23,13 +24,13 @@ func newSpare(primary *endpoint) *endpoint {
 // no other endpoint has responded that could replace it.
 func (p *pool) needsSpare() bool {
 	first := p.spare.primary
-	isSilent := first.session != nil && first.session.isSuspected
+	isOverdue := first.session != nil && (first.session.isSuspected || first.session.isResultOverdue)
 	hasFailed := first.failure != nil && first.failure.kind != failureUnreliable && first.failure.kind != failureSlow
-	if !isSilent && !hasFailed {
+	if !isOverdue && !hasFailed {
 		return false
 	}
 	return !slices.ContainsFunc(p.sessions, func(open *session) bool {
-		return open.endpoint != p.spare && open.endpoint.failure == nil && open.hasResponded && !open.isSuspected
+		return open.endpoint.getPrimary() != first && open.endpoint.failure == nil && open.hasResponded && !open.isSuspected
 	})
 }
 
@@ -58,6 +59,12 @@ func (p *pool) maintainSpare(now time.Time, isIdle bool) {
 // each failure, since the link may be slow.
 func (p *pool) checkSpareFailure(now time.Time, open *session) bool {
 	e := open.endpoint
+	if first := e.primary; !open.isSuspected && e != p.current && e.isHealthy() && first.failure == nil &&
+		first.session != nil && first.session.isResultOverdue &&
+		minSpeedup*open.credit.ExpectedLatency > first.session.credit.ExpectedLatency {
+		// A validator that is cut off states an ever longer latency, and the spare may have reached the same one.
+		p.failEndpoint(now, e, failureUnavailable, fmt.Errorf("%s expects no lower latency", e.address))
+	}
 	if !open.isSuspected {
 		return e.failure != nil && open.hasResponded
 	}
