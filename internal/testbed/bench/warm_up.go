@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"runtime"
 	"slices"
@@ -81,9 +82,14 @@ func (l *load) warmUp(ctx context.Context) error {
 			return ctx.Err()
 		}
 		operation := client.NewTransfer(transfer.Debit, transfer.Debit, 1, transfer.Currency)
+		submit := firm.SubmitAsync
+		if firm.gateway != nil { // It refuses one account on both sides, and leaves the check of funds to the ledger.
+			operation = client.NewTransfer(transfer.Debit, transfer.Credit, math.MaxInt64, transfer.Currency)
+			submit = firm.gateway.submitAsync
+		}
 		operation.Memo = transfer.Memo
 		outstandingCount.Add(1)
-		return firm.SubmitAsync(operation, func(*chain.Receipt, error) { outstandingCount.Add(-1) })
+		return submit(operation, func(*chain.Receipt, error) { outstandingCount.Add(-1) })
 	}
 	for ; passStartMs < durationMs; passStartMs += mirroredMs {
 		if err := l.workload.VisitTransfers(mirrorTransfer); err != nil && !errors.Is(err, errComplete) {
