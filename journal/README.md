@@ -121,6 +121,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [governance](decisions/clients/governance.md) | How is a change authorized exactly once? |
 | [operating-under-load](decisions/clients/operating-under-load.md) | What do membership changes, upgrades and monitoring cost? |
 | [protocol-activation](decisions/clients/protocol-activation.md) | How does a chain know that enough stake runs a new version? |
+| [late-returns](decisions/clients/late-returns.md) | How is a payment returned, at most once, after the ledger has forgotten it? |
 | [live-upgrade](decisions/clients/live-upgrade.md) | Do the files and clients of release 0.1.0 outlast the upgrade? |
 | [upgrade-through-releases](decisions/clients/upgrade-through-releases.md) | Do releases 0.2.0 and 0.3.0 run side by side, and does all older data open? |
 | [remote-signer](decisions/clients/remote-signer.md) | How does a key leave the validator, and how does a lock survive its restore? |
@@ -275,6 +276,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [references-must-agree](bugs/payments/references-must-agree.md) | Returns and answers reached a payment that they did not name |
 | [refused-group-fails-unrelated-transfers](bugs/payments/refused-group-fails-unrelated-transfers.md) | One unacceptable group failed the other operations of its batch |
 | [rejected-return-becomes-pending](bugs/payments/rejected-return-becomes-pending.md) | A rejected return became a possible duplicate of its retry |
+| [repeat-after-a-moved-code](bugs/payments/repeat-after-a-moved-code.md) | A repeat lost its result when the payee moved its code or closed its account |
 | [repeated-answer-accepts-later-hold](bugs/payments/repeated-answer-accepts-later-hold.md) | A repeated answer accepted a later hold |
 | [repeated-return-keeps-its-original](bugs/payments/repeated-return-keeps-its-original.md) | A later payment still displaced the original of a repeated return |
 | [repeated-return-pays-other-firm](bugs/payments/repeated-return-pays-other-firm.md) | A repeated return or answer selected another firm's later payment |

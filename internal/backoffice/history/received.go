@@ -24,17 +24,17 @@ func isReceivedPayment(entry *client.Entry) bool {
 	return entry.Cursor.Side == client.SideCredit && (entry.Kind == client.KindTransfer || entry.Kind == chain.KindHold)
 }
 
-// buildReceivedPrefix has a short hash, since the caller compares the references of what it finds.
-func buildReceivedPrefix(reference string) []byte {
+// buildReferencePrefix has a short hash, since the caller compares the references of what it finds.
+func buildReferencePrefix(prefix byte, reference string) []byte {
 	normalized, _ := identity.NormalizeIdentifier(reference)
 	digest := sha256.Sum256([]byte(normalized))
-	return append(append(make([]byte, 0, 9+cursorBytes), prefixReceived), digest[:8]...)
+	return append(append(make([]byte, 0, 9+cursorBytes), prefix), digest[:8]...)
 }
 
-// addReceived lists a received payment under its references, and as opaque if it may have had others. It ignores any
-// other entry.
+// addReceived lists a received payment under its references, and as opaque if it may have had others. It also lists
+// returns, and ignores any other entry.
 func (c *changes) addReceived(entry *client.Entry) {
-	if !isReceivedPayment(entry) {
+	if c.addReturn(entry); !isReceivedPayment(entry) {
 		return
 	}
 	references := identity.ListIdentifiers(entry.ID, entry.Details,
@@ -48,7 +48,7 @@ func (c *changes) addReceived(entry *client.Entry) {
 	}
 	account := []byte(entry.Account)
 	for _, reference := range references {
-		c.batch.PutHashed(appendCursor(buildReceivedPrefix(reference), entry.Cursor), account)
+		c.batch.PutHashed(appendCursor(buildReferencePrefix(prefixReceived, reference), entry.Cursor), account)
 	}
 	// Before protocol 5, an import could drop the details. A transaction with an EndToEndId then had a public memo.
 	mayBePublicImport := !c.state.HasProtocol5Block && entry.Details == nil && (entry.Memo != "" || uetr != "")
@@ -110,7 +110,11 @@ func (x *Lookups) FindReceived(references ...string) (payments []*Received, err 
 
 // FindLatestReceived is FindReceived for the last limit payments with reference, newest first.
 func (x *Lookups) FindLatestReceived(reference string, limit int) ([]*Received, error) {
-	return loadLatest(x, buildReceivedPrefix(reference), limit, func(key, account []byte) (*Received, error) {
+	return x.loadLatestPayments(buildReferencePrefix(prefixReceived, reference), limit)
+}
+
+func (x *Lookups) loadLatestPayments(prefix []byte, limit int) ([]*Received, error) {
+	return loadLatest(x, prefix, limit, func(key, account []byte) (*Received, error) {
 		return x.loadReceived(string(account), decodeCursor(key))
 	})
 }
@@ -122,7 +126,7 @@ func (x *Lookups) findRarestPrefix(references []string) ([]byte, error) {
 		hasMore = false
 		for _, reference := range references {
 			count := 0
-			prefix := buildReceivedPrefix(reference)
+			prefix := buildReferencePrefix(prefixReceived, reference)
 			err := x.tree.Ascend(prefix, nil, func(_, _ []byte) (bool, error) {
 				count++
 				return count < limit, nil

@@ -43,6 +43,9 @@ func (v *fileValidator) checkNewPayment(i *instruction) {
 		v.lateCount++
 	}
 	v.checkDailyLimit(i)
+	if i.sequenceKey != "" {
+		v.identifiers.checkLateReturn(i)
+	}
 }
 
 // checkDailyLimit reports the payment with which the new ones exceed the key's daily limit. The ledger would pay
@@ -65,8 +68,9 @@ func (v *fileValidator) checkDailyLimit(i *instruction) {
 func (v *fileValidator) describeNewPaymentProblem(i *instruction) (column, problem string) {
 	idTimeMs, isGenerated := chain.ParseGeneratedID(i.identifiers.ID)
 	switch createdAtMs := i.Operation.CreatedAtMs; {
-	case i.hasOldOriginal:
-		return "", fmt.Sprintf("returns the payment %q, which %s", i.Original.GetReference(), v.describeOldOriginal())
+	case i.lateReturnProblem != "":
+		return "", fmt.Sprintf("returns the payment %q, which is older than the ID retention of %v, %s",
+			i.Original.GetReference(), v.retention, i.lateReturnProblem)
 	case len(v.options.KeyRole.Accounts) > 0 && i.Operation.Debit != "" &&
 		!slices.Contains(v.options.KeyRole.Accounts, i.Operation.Debit):
 		return "", "is outside the accounts of this payment key"

@@ -62,8 +62,13 @@ func getElements(details *chain.Details) []chain.Element {
 
 // hasEqualContent compares elements only if both sides have them. A CSV row and an old public payment have none.
 func hasEqualContent(i *instruction, original *history.Use) bool {
-	if i.Operation.GetTerms() != identity.GetEntryTerms(&original.Entry) || i.Operation.Memo != original.Memo ||
-		(i.original != nil) != (original.Kind == chain.KindReturn) {
+	if i.Operation.GetTerms() != identity.GetEntryTerms(&original.Entry) || i.Operation.Memo != original.Memo {
+		return false
+	}
+	if i.original != nil && original.Kind != chain.KindReturn { // It may be a late return.
+		return areElementsEqual(addOriginalPosition(i.Operation.Details, i.originalPosition).Elements,
+			getElements(original.Details))
+	} else if i.original == nil && original.Kind == chain.KindReturn {
 		return false
 	}
 	if i.original != nil {
@@ -78,6 +83,16 @@ func hasEqualContent(i *instruction, original *history.Use) bool {
 	own := getElements(i.Operation.Details)
 	earlier := getElements(original.Details)
 	return len(own) == 0 || len(earlier) == 0 || areElementsEqual(own, earlier)
+}
+
+// hasEqualSettlingAgents reports whether both details have elements, and the same InstgAgt and InstdAgt or none. Those
+// select the accounts, and hasEqualContent compares the agents that apply without them.
+func hasEqualSettlingAgents(a, b *chain.Details) bool {
+	isEqualAgent := func(name string) bool {
+		absent := new(chain.Element)
+		return areElementsEqual(cmp.Or(a.FindElement(name), absent).Children, cmp.Or(b.FindElement(name), absent).Children)
+	}
+	return len(getElements(a)) > 0 && len(getElements(b)) > 0 && isEqualAgent("InstgAgt") && isEqualAgent("InstdAgt")
 }
 
 // isTransmissionElement reports whether element may change when a system exports or forwards a payment again.

@@ -309,7 +309,6 @@ func (v *fileValidator) checkInstruction(i *instruction, identifierErr error, in
 		return nil
 	}
 	v.firstPaymentLine = cmp.Or(v.firstPaymentLine, i.Line)
-	v.checkAccountsOfPayment(i)
 	if identifierErr != nil && v.Client != nil {
 		v.reportProblem(i.Line, "id %q %v", i.Operation.ID, identifierErr)
 		return nil
@@ -317,9 +316,15 @@ func (v *fileValidator) checkInstruction(i *instruction, identifierErr error, in
 	isFirstOfItsAmount := v.identifiers.checkPayment(i, v.scheme)
 	var found finding
 	if index != nil {
-		if found, err = (resolver{index, v.scheme}).resolvePayment(i); err != nil {
+		if found, err = (resolver{index, v.scheme}).resolveWithOriginalAccounts(i); err != nil {
 			return err
 		}
+	}
+	if i.AccountProblem != "" {
+		v.reportProblem(i.Line, "%s", i.AccountProblem)
+		return nil
+	} else if !found.isEqual { // The accounts of a repeat may have been closed since.
+		v.checkAccountsOfPayment(i)
 	}
 	i.earlier = v.coverage.limitResolution(found.resolution)
 	if found.Reason == ReasonPossibleDuplicate {

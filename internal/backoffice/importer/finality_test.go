@@ -215,7 +215,8 @@ func TestSettledReturnIsRepeatedAfterItsOriginalIsOld(t *testing.T) {
 			f.advanceTime(duration)
 			f.useClient(1, nil)
 			require.Equal(t, "settled earlier", f.importText(text))
-			require.Contains(t, f.importText(strings.Replace(text, ">r<", ">s<", 1)), "is older than")
+			require.Contains(t, f.importText(strings.NewReplacer(">r<", ">s<", "0.05", "0.96").Replace(text)),
+				"leave only 0.95 EUR")
 		}
 	})
 }

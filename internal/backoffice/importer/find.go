@@ -14,7 +14,7 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 )
 
-// maxFoundPayments bounds the sent payments of a Search, and the received ones.
+// maxFoundPayments bounds the sent payments of a Search, the received ones, and the returns.
 const maxFoundPayments = 100
 
 // The reasons of a pending result of AnswerStatusRequests.
@@ -69,8 +69,8 @@ func (m *Importer) fetchLatestHeight(ctx context.Context, v *view) (uint64, erro
 	return latest.Header.Height, nil
 }
 
-// FindPayments returns the firm's payments that have reference as their ID, UETR, TxId or EndToEndId, and those to
-// the firm.
+// FindPayments returns the firm's payments that have reference as their ID, UETR, TxId or EndToEndId, those to the
+// firm, and the returns of either.
 func (m *Importer) FindPayments(ctx context.Context, reference string) (search Search, err error) {
 	err = m.useCurrentIndex(ctx, func(v *view, r resolver) error {
 		search.State = r.index.GetState()
@@ -85,22 +85,32 @@ func (m *Importer) FindPayments(ctx context.Context, reference string) (search S
 			}
 			search.Payments = append(search.Payments, FoundPayment{&payment.use.Entry, payment.Status})
 		}
-		received, err := r.index.FindLatestReceived(reference, maxFoundPayments+1)
-		search.HasMore = hasMore || len(received) > maxFoundPayments
-		for _, payment := range received[:min(len(received), maxFoundPayments)] {
-			status := Status{Outcome: OutcomeSettled, Position: getPosition(payment.Cursor)}
-			if payment.Kind == chain.KindHold {
-				status.Outcome = OutcomeHeld
-				status.applyHoldState(original.ConvertHoldEnd(payment.End))
-			}
-			search.Payments = append(search.Payments, FoundPayment{&payment.Entry, status})
-		}
-		return err
+		received, receivedErr := r.index.FindLatestReceived(reference, maxFoundPayments+1)
+		returns, returnsErr := r.index.FindLatestReturns(reference, maxFoundPayments+1)
+		search.HasMore = hasMore
+		search.addEntries(received)
+		search.addEntries(returns)
+		return cmp.Or(receivedErr, returnsErr)
 	})
 	slices.SortFunc(search.Payments, func(a, b FoundPayment) int {
 		return history.CompareCursors(b.Entry.Cursor, a.Entry.Cursor)
 	})
 	return search, err
+}
+
+// addEntries adds the first maxFoundPayments of payments, except those that s has.
+func (s *Search) addEntries(payments []*history.Received) {
+	s.HasMore = s.HasMore || len(payments) > maxFoundPayments
+	for _, payment := range payments[:min(len(payments), maxFoundPayments)] {
+		status := Status{Outcome: OutcomeSettled, Position: getPosition(payment.Cursor)}
+		if payment.Kind == chain.KindHold {
+			status.Outcome = OutcomeHeld
+			status.applyHoldState(original.ConvertHoldEnd(payment.End))
+		}
+		if !slices.ContainsFunc(s.Payments, func(found FoundPayment) bool { return found.Entry.Cursor == payment.Cursor }) {
+			s.Payments = append(s.Payments, FoundPayment{&payment.Entry, status})
+		}
+	}
 }
 
 func getPosition(cursor client.Cursor) client.Position {

@@ -18,11 +18,13 @@ type instruction struct {
 	// earlier is what the index said at validation. For an answer it has the status of the hold.
 	earlier resolution
 	// original is the payment that a return pays back, or the hold that an accept or reject answers.
-	original *chain.Operation
+	original         *chain.Operation
+	originalPosition client.Position
 	// takesReturnKey means that a return with an RtrId also consumes the key of its form without one.
 	takesReturnKey bool
-	// hasOldOriginal means that original can no longer be returned. It is not spooled.
-	hasOldOriginal bool
+	// sequenceKey is the idempotency key of a late return, and otherwise "". lateReturnProblem, unless empty, is why a new
+	// return of an original from before the ID retention cannot be sent. It is not spooled.
+	sequenceKey, lateReturnProblem string
 }
 
 func (i *instruction) setTerms(terms chain.Terms) {
@@ -49,7 +51,7 @@ func (i *instruction) selectIdentifiers(scheme identity.Scheme) (err error) {
 }
 
 // listTextFields and listNumberFields give the fields that the spool holds, for both directions.
-func (i *instruction) listTextFields() [23]*string {
+func (i *instruction) listTextFields() [24]*string {
 	operation := &i.Operation
 	stated := &i.References
 	own := &i.references
@@ -57,7 +59,7 @@ func (i *instruction) listTextFields() [23]*string {
 		&operation.ID, &operation.Debit, &operation.Credit, &operation.Currency, &operation.Memo,
 		&stated.MessageID, &stated.MessageName, &stated.InstructionID, &stated.EndToEndID, &stated.TransactionID,
 		&stated.UETR, &own.ID, &own.UETR, &own.TransactionID, &own.EndToEndID, &own.SettlementDate,
-		&i.identifiers.ID, &i.identifiers.Keys[0], &i.identifiers.Keys[1],
+		&i.identifiers.ID, &i.identifiers.Keys[0], &i.identifiers.Keys[1], &i.sequenceKey,
 		&i.earlier.Outcome, &i.earlier.Reason, &i.earlier.ReasonCode, &i.earlier.ReasonText,
 	}
 }
@@ -84,6 +86,8 @@ func (i *instruction) encodeRecord() ([]byte, error) {
 	w.PutBool(i.original != nil)
 	if i.original != nil {
 		i.original.EncodeTo(w)
+		w.PutUint64(i.originalPosition.Height)
+		w.PutUint32(uint32(i.originalPosition.Index))
 	}
 	if i.Operation.Details == nil {
 		return w.Buffer, nil
@@ -109,6 +113,7 @@ func decodeInstruction(record []byte) (i *instruction, err error) {
 	i.takesReturnKey = r.ReadBool()
 	if r.ReadBool() {
 		i.original = new(chain.ReadOperation(r))
+		i.originalPosition = client.Position{Height: r.ReadUint64(), Index: int(r.ReadUint32())}
 	}
 	if details := r.ReadFixed(r.CountRemainingBytes()); len(details) > 0 {
 		if i.Operation.Details, err = chain.DecodeDetails(details); err != nil {

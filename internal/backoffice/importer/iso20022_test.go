@@ -223,7 +223,8 @@ func TestPaymentsToAScreenedAccountAreHeldUntilThePayeeAnswers(t *testing.T) {
 		require.Equal(t, "settled earlier, rejected hold_released earlier, held earlier", f.importText(text))
 		f.requireCredited(1)
 		f.options.IsAtomic = true
-		require.Contains(t, f.importText(text), "requires holds")
+		require.Equal(t, "settled earlier, rejected hold_released earlier, held earlier", f.importText(text))
+		require.Contains(t, f.importText(strings.Replace(buildFile(1), "row-0", "new", 1)), "requires holds")
 	})
 }
 

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"fmt"
 	"math"
 
 	"github.com/wickerline/wickerline/internal/backoffice/history"
@@ -36,8 +35,11 @@ func (v *fileValidator) findOriginals() error {
 	return v.importer.UseLookups(v.ctx, source.LatestHeight, func(index *history.Index) error {
 		source.Index = &index.Lookups
 		matches, err := source.FindOriginals(v.ctx, payments)
-		for offset := range matches {
-			v.applyMatch(instructions[offset], &matches[offset])
+		for offset := 0; offset < len(matches) && err == nil; offset++ {
+			i, match := instructions[offset], &matches[offset]
+			if v.applyMatch(i, match); match.IsTooOld {
+				err = v.planLateReturn(resolver{index, v.scheme}, i, match, &source)
+			}
 		}
 		return err
 	})
@@ -59,7 +61,7 @@ func (v *fileValidator) findSearchHeight(payments []*paymentfile.Payment) (uint6
 
 func (v *fileValidator) applyMatch(i *instruction, match *original.Match) {
 	i.original = match.Content
-	i.hasOldOriginal = match.IsTooOld
+	i.originalPosition = match.Position
 	switch {
 	case match.Problem != "":
 		v.reportProblem(i.Line, "the transaction names the payment %q, which %s", i.Original.GetReference(),
@@ -76,9 +78,4 @@ func (v *fileValidator) applyMatch(i *instruction, match *original.Match) {
 			i.Operation.ID = i.deriveReturnID()
 		}
 	}
-}
-
-func (v *fileValidator) describeOldOriginal() string {
-	return fmt.Sprintf("is older than the %v for which a payment can be returned; if it was not returned yet, pay it "+
-		"back as a new one", v.retention)
 }

@@ -186,6 +186,25 @@ func (r resolver) resolvePayment(i *instruction) (found finding, err error) {
 	return found, nil
 }
 
+// resolveWithOriginalAccounts is resolvePayment, except that it gives i the accounts of its original if the two differ
+// only by a change of the chain's directory. See journal/bugs/payments/repeat-after-a-moved-code.md.
+func (r resolver) resolveWithOriginalAccounts(i *instruction) (finding, error) {
+	found, err := r.resolvePayment(i)
+	if err != nil || !i.HasDirectoryAccounts || found.original == nil || found.isEqual ||
+		!hasEqualSettlingAgents(i.Operation.Details, found.original.Details) {
+		return found, err
+	}
+	repeat := *i
+	terms := identity.GetEntryTerms(&found.original.Entry)
+	repeat.Operation.Debit, repeat.Operation.Credit, repeat.AccountProblem = terms.Debit, terms.Credit, ""
+	foundAsRepeat, err := r.resolvePayment(&repeat)
+	if err != nil || !foundAsRepeat.isEqual {
+		return found, err
+	}
+	*i = repeat
+	return foundAsRepeat, nil
+}
+
 func computeRank(status *Status, isEqual, hasSameID bool) rank {
 	switch hasFailed := status.hasFailed(); {
 	case status.Outcome == OutcomeCancelled:

@@ -222,7 +222,11 @@ func (f *File) buildOperation(i *instruction) (operation client.Operation, err e
 		return f.buildAnswer(i)
 	}
 	operation = f.buildTransfer(i)
-	if i.original != nil {
+	if i.sequenceKey != "" {
+		operation.Keys[1] = i.sequenceKey
+		operation.Details = addOriginalPosition(i.Operation.Details, i.originalPosition)
+	}
+	if i.original != nil && i.sequenceKey == "" {
 		operation, err = chain.BuildReturn(operation.ID, operation.CreatedAtMs, *i.original, operation.Amount)
 		operation.Memo = i.Operation.Memo
 		operation.Details = i.Operation.Details
@@ -230,7 +234,7 @@ func (f *File) buildOperation(i *instruction) (operation client.Operation, err e
 		if i.takesReturnKey {
 			operation.Keys[1] = f.scheme.BlindKey(f.scheme.DeriveLookupKey(i.deriveReturnID()))
 		}
-	} else if f.options.IsHeld || f.screenedAccounts[operation.Credit] {
+	} else if f.options.IsHeld && i.original == nil || f.screenedAccounts[operation.Credit] {
 		operation.Kind = chain.KindHold
 		expiresAtMs := max(time.Now().UnixMilli(), f.blockTimeMs) + f.options.HoldLifetime.Milliseconds()
 		operation.ExpiresAtMs = limitExpiry(expiresAtMs, operation.CreatedAtMs, i.DeadlineMs)

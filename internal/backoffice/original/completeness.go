@@ -13,9 +13,14 @@ import (
 
 // A reference that can recur selects a payment only if no other candidate can be unknown, in a gap of the index or
 // behind unreadable details. A file is refused before its CreDtTm, so no import of it can have acted on a payment from
-// more than one retention period before that time.
+// more than one retention period before that time, except by a late return. That has an RtrId, and so executes once.
 
-func (s *Source) computePeriodStart(found *search) int64 { return found.WrittenAtMs - s.MaxRetentionMs }
+func (s *Source) computePeriodStart(found *search) int64 {
+	if found.IsTooOld && found.References.TransactionID != "" { // A late return may mean a payment of any age.
+		return 0
+	}
+	return found.WrittenAtMs - s.MaxRetentionMs
+}
 
 // isAccepted reports whether the operator's acceptance covers unknown payments up to timeMs. It cannot cover a selected
 // payment that may be later than the file, which an earlier import of it would not have seen.

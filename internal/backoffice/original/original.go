@@ -51,10 +51,17 @@ type Match struct {
 	Content  *chain.Operation
 	Position client.Position
 	Hold     HoldState
-	// IsTooOld means that the payment can no longer be returned. An earlier return of it may have an outcome.
+	// Entry is the payment's credit entry.
+	Entry *client.Entry
+	// IsTooOld means that the ledger may refuse an operation of the kind return for the payment.
 	IsTooOld bool
 	// Problem, unless empty, completes the sentence "it names a payment, which ...". The other fields are then zero.
 	Problem string
+}
+
+// GetReturnPeriodStartMs returns the time from which the ledger counts the period for returns of the payment.
+func (m *Match) GetReturnPeriodStartMs() int64 {
+	return cmp.Or(m.Hold.AcceptedAtMs, m.Content.CreatedAtMs)
 }
 
 // search is the state of one query.
@@ -76,6 +83,9 @@ func (s *Source) FindOriginals(ctx context.Context, payments []*paymentfile.Paym
 	if err := s.loadOperations(ctx, searches); err != nil {
 		return nil, err
 	}
+	for _, found := range searches {
+		found.IsTooOld = !found.isAnswer() && found.Content != nil && found.GetReturnPeriodStartMs() < s.HorizonMs
+	}
 	if err := s.checkCompleteness(searches); err != nil {
 		return nil, err
 	}
@@ -86,7 +96,7 @@ func (s *Source) FindOriginals(ctx context.Context, payments []*paymentfile.Paym
 			continue
 		}
 		found.Position = getPosition(found.selected.Cursor)
-		found.IsTooOld = !found.isAnswer() && cmp.Or(found.Hold.AcceptedAtMs, found.Content.CreatedAtMs) < s.HorizonMs
+		found.Entry = &found.selected.Entry
 		matches[index] = found.Match
 	}
 	return matches, nil
@@ -212,7 +222,8 @@ func (s *Source) loadFromLedger(ctx context.Context, found *search) error {
 		found.Problem = "is a hold from before the index, and no endpoint has its block; use the firm's older index or " +
 			"an archive validator as --endpoint, or pass its receipt to `wickerline accept` or `reject` with --original"
 	case cmp.Or(found.Hold.AcceptedAtMs, entry.TimeMs) < s.HorizonMs:
-		found.Problem = "is too old to be returned; if it was not returned yet, pay it back as a new one"
+		found.Problem = "is older than the ID retention, and the index has no proof of it; use the firm's complete " +
+			"index or, if it was not returned yet, pay it back as a new one"
 	default:
 		found.Problem = "is in a pruned block, and the index has no proof of it; pass an archive validator as --endpoint"
 	}

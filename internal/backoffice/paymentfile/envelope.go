@@ -39,7 +39,9 @@ type xmlReader struct {
 	input   *xmlSource
 	decoder *xml.Decoder
 	options Options
-	handler Handler
+	// hasDirectoryAgents means that options.Agents is the result of options.FindAgents.
+	hasDirectoryAgents bool
+	handler            Handler
 	// envelope holds the open elements around a message.
 	envelope []string
 	checker  envelopeChecker
@@ -249,7 +251,7 @@ func (r *xmlReader) readMessage(m *message) error {
 		if agents, err := r.options.FindAgents(); err != nil {
 			return fmt.Errorf("read the directory of agents: %w", err)
 		} else if len(agents) > 0 {
-			r.options.Agents = agents
+			r.options.Agents, r.hasDirectoryAgents = agents, true
 		}
 	}
 	if r.options.Agents == nil && m.kind == creditTransferKind {

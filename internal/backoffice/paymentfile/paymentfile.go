@@ -74,6 +74,10 @@ type Payment struct {
 	// The payment settles from NotBeforeMs on and before DeadlineMs. SettlementDayEndMs is the end of its settlement
 	// date. Each is 0 if the file does not state it.
 	NotBeforeMs, DeadlineMs, SettlementDayEndMs int64
+	// HasDirectoryAccounts means that the accounts are from Options.FindAgents, which may have had others when the payment
+	// was first sent. AccountProblem, unless empty, is why it has none now; Operation then has no accounts.
+	HasDirectoryAccounts bool
+	AccountProblem       string
 }
 
 // Amount is minor units of a currency.
@@ -219,7 +223,7 @@ func reportPayment(handler Handler, payment *Payment, fieldErrors ...error) erro
 // validateOperation returns the problem of a payment as a whole, whose fields are valid.
 func (p *Payment) validateOperation() error {
 	operation := p.Operation
-	if p.Original != nil { // The original supplies what the file lacks.
+	if p.Original != nil || p.AccountProblem != "" { // The original supplies what the file lacks.
 		operation.Kind = client.KindTransfer
 		operation.ID = cmp.Or(operation.ID, "id")
 		operation.Debit = cmp.Or(operation.Debit, "firm/debit")

@@ -32,7 +32,13 @@ func (m *message) convertTransaction(transaction *chain.Element, payment *Paymen
 	}
 	operation.Amount, operation.Currency = amount.MinorUnits, amount.Currency
 	m.totals.Add(amount.Currency, amount.MinorUnits)
-	fieldErrors = append(fieldErrors, m.findAccounts(transaction, operation))
+	payment.HasDirectoryAccounts = m.reader.hasDirectoryAgents && m.kind == creditTransferKind
+	if err := m.findAccounts(transaction, operation); err != nil && payment.HasDirectoryAccounts {
+		operation.Debit, operation.Credit = "", ""
+		payment.AccountProblem = fmt.Sprintf("transaction %d: %v", m.transactionCount, err)
+	} else {
+		fieldErrors = append(fieldErrors, err)
+	}
 	if m.kind == returnKind && operation.Credit == "" {
 		payment.Original.PayerAgent = m.readFirstAgent(transaction, "InstdAgt", m.kind.creditAgents)
 	}

@@ -30,8 +30,8 @@ func newFindCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "find REFERENCE",
 		Short: "Find the firm's sent and received payments by ID, UETR, TxId or EndToEndId, at any age",
-		Long: `Search the firm's index for the latest 100 sent and 100 received payments with a reference, and print their
-present status, newest first. A payment that is not found may still settle.
+		Long: `Search the firm's index for the latest 100 sent payments, 100 received ones and 100 returns with a reference, and
+print their present status, newest first. A payment that is not found may still settle.
 
 Exit status: 0 some payment has the reference; 3 none has; 1 the search could not run.`,
 		Example: "  wickerline find 0b9f2d4e-1c3a-4e5f-8a7b-6c5d4e3f2a1b --receipts",

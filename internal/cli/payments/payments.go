@@ -46,6 +46,8 @@ func newHoldCommand() *cobra.Command {
 		})
 }
 
+const lateReturnAdvice = `to return a payment from before the ID retention, pass a pacs.004 to "wickerline import"`
+
 // answerBuilder returns the operation that answers original, with the ID and the creation time of base.
 type answerBuilder func(
 	ctx context.Context, session *connection.Session, base, original client.Operation, arguments []string,
@@ -60,6 +62,9 @@ func newAnswerCommand(command *cobra.Command, kind client.Kind, build answerBuil
 			original, err := findPayment(ctx, session, arguments[0], arguments[1], *receiptPath)
 			if pending, isPending := errors.AsType[*client.PendingError](err); isPending {
 				err = pending.Cause // Its advice is for the payer.
+			}
+			if err != nil && kind == client.KindReturn {
+				err = fmt.Errorf("%w; %s", err, lateReturnAdvice)
 			}
 			switch {
 			case err != nil:
@@ -124,6 +129,8 @@ func newRejectCommand() *cobra.Command {
 func newReturnCommand() *cobra.Command {
 	return newAnswerCommand(&cobra.Command{
 		Use: "return PAYER PAYMENT_ID [AMOUNT]", Short: "Pay back a payment to your firm, or a part of it",
+		Long: "Pay back a payment to your firm, or a part of it. The ledger rejects that with unknown_original once it has\n" +
+			"forgotten the payment; " + lateReturnAdvice + ".",
 		Example: "  wickerline return firm-000 invoice-17 2.50 --memo overpaid", Args: cobra.RangeArgs(2, 3),
 	}, client.KindReturn, func(
 		ctx context.Context, session *connection.Session, base, original client.Operation, arguments []string,

@@ -54,4 +54,4 @@ A firm could not recall a payment or request one, since every operation with det
 
 The feed hands the sender's document to the recipient's hub, where a forged camt.054 would look like a credit. The feed therefore writes only four families, whatever the details say, and none of them books anything.
 
-Not built: a return after the ID retention that names its original. It needs no ledger rule, only the importer's check against the payee's index. Until then such a return is a new payment.
+A [return after the ID retention](../clients/late-returns.md) needs no ledger rule.

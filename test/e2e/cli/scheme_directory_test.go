@@ -7,7 +7,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 )
 
-func TestKnownIssuePaidMessageIsAPossibleDuplicateAfterItsPayeeHasMovedItsCode(t *testing.T) {
+func TestPaidMessageKeepsItsResultAfterItsPayeeHasMovedItsCode(t *testing.T) {
 	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
 	payer, payee := network.Members[0].GetProfilePath(), network.Members[1].GetProfilePath()
 	applyVote(t, network, nil,
@@ -19,6 +19,6 @@ func TestKnownIssuePaidMessageIsAPossibleDuplicateAfterItsPayeeHasMovedItsCode(t
 
 	requireOutcome(t, "settled", 0, payee, "account", "open", "firm-001/other", "EUR")
 	changeOwnKeys(t, network.Members[1], nil, "set_agent_account", "firm-001", "PAYEFRPP", "EUR", "firm-001/other")
-	requireCommandError(t, "possible_duplicate", payer, arguments...)
+	requireOutcomeCounts(t, oneSettledPayment, 0, payer, arguments...)
 	requireBalance(t, "0.00", payer, "firm-001/other")
 }

@@ -1,0 +1,49 @@
+package history
+
+import (
+	"math"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/identity"
+)
+
+// formatOriginalReference returns a text that equals no ISO 20022 reference.
+func formatOriginalReference(payer, id string) string { return payer + "\x00" + id }
+
+// addReturn lists a sent or received return under its own ID and the references of its original. A late return is a
+// transfer or a hold with an RtrId. addReturn ignores any other entry.
+func (c *changes) addReturn(entry *client.Entry) {
+	if entry.Kind != chain.KindReturn && (!isPaymentKind(entry.Kind) || entry.Details.FindElement("RtrId") == nil) {
+		return
+	}
+	references := identity.ListIdentifiers(entry.ID, entry.Details, "OrgnlUETR", "OrgnlTxId", "OrgnlEndToEndId")
+	if entry.Kind == chain.KindReturn {
+		references = append(references, formatOriginalReference(entry.OriginalSigner, entry.OriginalID))
+		references = append(references, identity.ListIdentifiers(entry.OriginalID, entry.OriginalDetails,
+			"PmtId/UETR", "PmtId/TxId", "PmtId/EndToEndId")...)
+	}
+	for _, reference := range references {
+		c.batch.PutHashed(appendCursor(buildReferencePrefix(prefixReturn, reference), entry.Cursor), []byte(entry.Account))
+	}
+}
+
+// FindLatestReturns returns the last limit sent and received returns that have reference as their ID, or as the ID,
+// UETR, TxId or EndToEndId of their original, newest first.
+func (x *Lookups) FindLatestReturns(reference string, limit int) ([]*Received, error) {
+	return x.loadLatestPayments(buildReferencePrefix(prefixReturn, reference), limit)
+}
+
+// SumReturns returns the minor units of the firm's operations of the kind return that name the ID of original, a
+// received payment, and follow it. If its payer has reused that ID, they may include returns of other payments.
+func (x *Lookups) SumReturns(original *client.Entry) (sum int64, err error) {
+	returns, err := x.FindLatestReturns(formatOriginalReference(original.Signer, original.ID), math.MaxInt)
+	for _, payment := range returns {
+		if payment.Kind == chain.KindReturn && payment.Cursor.Side == client.SideDebit &&
+			payment.OriginalSigner == original.Signer && payment.OriginalID == original.ID &&
+			payment.Cursor.IsAfter(original.Cursor) {
+			sum += min(-payment.Amount, math.MaxInt64-sum)
+		}
+	}
+	return sum, err
+}
