@@ -122,6 +122,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [operating-under-load](decisions/clients/operating-under-load.md) | What do membership changes, upgrades and monitoring cost? |
 | [protocol-activation](decisions/clients/protocol-activation.md) | How does a chain know that enough stake runs a new version? |
 | [late-returns](decisions/clients/late-returns.md) | How is a payment returned, at most once, after the ledger has forgotten it? |
+| [suspensions-in-feeds](decisions/clients/suspensions-in-feeds.md) | How do feeds show a suspension that no entry marks, and who releases its holds? |
 | [live-upgrade](decisions/clients/live-upgrade.md) | Do the files and clients of release 0.1.0 outlast the upgrade? |
 | [upgrade-through-releases](decisions/clients/upgrade-through-releases.md) | Do releases 0.2.0 and 0.3.0 run side by side, and does all older data open? |
 | [remote-signer](decisions/clients/remote-signer.md) | How does a key leave the validator, and how does a lock survive its restore? |

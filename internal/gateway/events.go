@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	jsonv2 "github.com/go-json-experiment/json"
+
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/report"
@@ -61,17 +63,19 @@ func (g *Gateway) listEvents(c *call) error {
 		if err == nil {
 			next, err = page.waitForEvents(ctx, index, next)
 		}
-		if err == nil {
-			page.writeResponse(g.formatCursor(next))
+		if err != nil {
+			return err
 		}
-		return err
+		return page.writeResponse(g.formatCursor(next))
 	})
 }
 
-// waitForEvents adds the events after next once there is one, and returns the cursor that follows them.
+// waitForEvents adds the events after next once there is one or the suspensions change, and returns the cursor that
+// follows them.
 func (p *eventPageWriter) waitForEvents(
 	ctx context.Context, index *history.Index, next history.EventCursor,
 ) (_ history.EventCursor, err error) {
+	_, suspensionSignal := p.suspensions.WatchSuspensions()
 	for {
 		_, changeSignal := index.WatchState()
 		p.deadline = time.Now().Add(receiptTimeout)
@@ -81,6 +85,8 @@ func (p *eventPageWriter) waitForEvents(
 		}
 		select {
 		case <-changeSignal:
+		case <-suspensionSignal:
+			return next, nil
 		case <-ctx.Done():
 			return next, nil
 		}
@@ -118,13 +124,23 @@ func (p *eventPageWriter) encodeEvent(event *history.Event, currency client.Curr
 }
 
 // writeResponse takes a cursor, which needs no escaping in either format.
-func (p *eventPageWriter) writeResponse(next string) {
-	mediaType, prefix, suffix := mediaTypeJSON, `{"next":"`+next+`","events":[`, "]}\n"
+func (p *eventPageWriter) writeResponse(next string) (err error) {
+	suspensions, _ := p.suspensions.WatchSuspensions()
+	views := report.FormatSuspensions(suspensions)
+	mediaType, prefix := mediaTypeJSON, `{"next":"`+next+`","events":[`
 	if p.isXML {
-		mediaType, prefix, suffix = mediaTypeXML, xml.Header+`<Events next="`+next+"\">\n", "</Events>\n"
+		mediaType, prefix = mediaTypeXML, xml.Header+`<Events next="`+next+"\">\n"
+		err = p.xmlWriter.WriteSuspensions(views)
+		p.buffer.WriteString("</Events>\n")
+	} else {
+		p.buffer.WriteString(`],"suspensions":`)
+		err = jsonv2.MarshalWrite(p.buffer, views)
+		p.buffer.WriteString("}\n")
 	}
-	p.buffer.WriteString(suffix)
-	writeBody(p.call.writer, http.StatusOK, mediaType, []byte(prefix), p.buffer.Bytes())
+	if err == nil {
+		writeBody(p.call.writer, http.StatusOK, mediaType, []byte(prefix), p.buffer.Bytes())
+	}
+	return err
 }
 
 // isOnKeptBranch reports whether a cursor of the incarnation with incarnationID means the same in the present one. Only

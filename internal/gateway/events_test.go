@@ -155,7 +155,7 @@ func TestCursorAheadOfTheIndexSkipsNothingAndRepeatsNothing(t *testing.T) {
 		after := fmt.Sprint(time.Now().Add(time.Hour).UnixMilli(), "-999999-0-debit")
 		decodeResponse[resultView](t, i.sendPayment(buildInput("a", "1"), ""), http.StatusOK)
 		i.waitForEvents("", 1, "")
-		require.Equal(t, eventPage{Events: []report.Event{}, Next: after},
+		require.Equal(t, eventPage{Events: []report.Event{}, Next: after, Suspensions: []report.Suspension{}},
 			decodeResponse[eventPage](t, i.requestEvents(after, "wait=100ms"), http.StatusOK))
 	})
 }

@@ -52,8 +52,9 @@ type resultView struct {
 type resultList struct{ Results []resultView }
 
 type eventPage struct {
-	Events []report.Event
-	Next   string
+	Events      []report.Event
+	Next        string
+	Suspensions []report.Suspension
 }
 
 func init() {

@@ -21,6 +21,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
+	"github.com/wickerline/wickerline/internal/backoffice/suspension"
 	"github.com/wickerline/wickerline/money"
 )
 
@@ -66,6 +67,8 @@ type Gateway struct {
 	config   Config
 	client   *client.Client
 	importer *importer.Importer
+	// suspensions is refreshed with settings.
+	suspensions suspension.Monitor
 	// settings is nil until the first refresh has succeeded.
 	settings atomic.Pointer[settings]
 	// memory has one unit for each byte that the requests in progress are estimated to need.
@@ -95,7 +98,7 @@ func New(config Config) *Gateway {
 	return &Gateway{
 		config: config, client: config.Importer.Client, importer: importer.New(config.Importer),
 		memory: semaphore.NewWeighted(memoryBudgetBytes), statements: semaphore.NewWeighted(maxStatements),
-		metrics: newMetrics(),
+		metrics: newMetrics(), suspensions: suspension.Monitor{Client: config.Importer.Client},
 	}
 }
 
@@ -110,6 +113,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	defer cancelWork()
 	workers.Go(func() { g.repeatTask(workCtx, "refresh", g.refreshSettings) })
 	workers.Go(func() { g.repeatTask(workCtx, "index", g.importer.FollowChain) })
+	workers.Go(func() { g.repeatTask(workCtx, "release", g.releaseHolds) })
 
 	server := &http.Server{
 		Handler: g.buildHandler(), BaseContext: func(net.Listener) context.Context { return workCtx },
@@ -163,6 +167,9 @@ func (g *Gateway) refreshSettings(ctx context.Context) (err error) {
 	refreshedAt := time.Now()
 	height := g.client.GetVerifiedHeight()
 	if err := g.importer.RefreshView(ctx); err != nil {
+		return err
+	}
+	if err := g.suspensions.Refresh(ctx); err != nil {
 		return err
 	}
 	options := g.config.Options

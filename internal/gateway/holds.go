@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"context"
 	"regexp"
 	"time"
 	"unicode/utf8"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
+	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 )
 
@@ -45,9 +47,7 @@ func (g *Gateway) rejectHold(c *call) error {
 	}
 	reject := chain.Operation{Kind: chain.KindReject, Memo: input.Text}
 	if input.Code != "" {
-		reject.Details = &chain.Details{Elements: []chain.Element{{Name: "StsRsnInf", Children: []chain.Element{
-			{Name: "Rsn", Children: []chain.Element{{Name: "Cd", Text: input.Code}}},
-		}}}}
+		reject.Details = importer.BuildRejectionDetails(input.Code)
 	}
 	return g.answerHold(c, reject)
 }
@@ -71,4 +71,24 @@ func (g *Gateway) answerHold(c *call, answer chain.Operation) error {
 		g.writeResults(c, s, false)
 	}
 	return err
+}
+
+// releaseHolds releases the firm's holds to suspended payees, and then waits for a change of the suspensions. The ledger
+// opens no such hold meanwhile.
+func (g *Gateway) releaseHolds(ctx context.Context) error {
+	for ctx.Err() == nil {
+		suspensions, changeSignal := g.suspensions.WatchSuspensions()
+		outcomeCounts, err := g.importer.ReleaseHolds(ctx, suspensions)
+		if len(outcomeCounts) > 0 {
+			g.config.Logger.Warn("sent rejects for the holds to suspended payees", "outcomes", outcomeCounts)
+		}
+		if err != nil {
+			return err
+		}
+		select {
+		case <-changeSignal:
+		case <-ctx.Done():
+		}
+	}
+	return nil
 }

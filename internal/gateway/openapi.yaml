@@ -189,7 +189,7 @@ paths:
         has the attribute next, and one Event for each event. Its attributes are cursor, type, direction, time, account,
         balance, hold_reference and details_unreadable. It holds a camt.054.001.08 for a credit or debit, a
         pacs.008.001.08 for an incoming hold, the document of a message if it has one, and otherwise a pacs.002.001.10; or nothing, if ISO 20022 cannot state the
-        amount.
+        amount. A Suspension element for each suspension follows the events, with its fields as attributes.
       parameters:
         - name: after
           in: query
@@ -213,10 +213,16 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                required: [events, next]
+                required: [events, next, suspensions]
                 properties:
                   events: {type: array, items: {$ref: "#/components/schemas/Event"}}
                   next: {type: string, description: The value of after for the next request.}
+                  suspensions:
+                    type: array
+                    description: >-
+                      Every member's suspensions as this instance last read them, whatever the cursor. It reads them
+                      every 2 s, and a change ends the wait. One that is no longer listed has ended.
+                    items: {$ref: "#/components/schemas/Suspension"}
         default: {$ref: "#/components/responses/Error"}
   /v1/statements:
     get:
@@ -434,10 +440,21 @@ components:
           type: string
           enum: [credit, debit, hold, release, expiry, failure, message]
           description: >-
-            Only a credit or a debit moves money. A hold ends with one of them, with a release (the payee's reject) or
+            Only a credit or a debit moves money. A hold ends with one of them, with a release (a reject) or
             with an expiry. A failure is the firm's own payment that the ledger has rejected. Only a message has no amount.
         entry: {type: string, description: The cursor of its entry in statements.}
         balance: {$ref: "#/components/schemas/Amount"}
+    Suspension:
+      type: object
+      additionalProperties: false
+      required: [member, scope, authority, reason, started_at]
+      properties:
+        member: {type: string}
+        scope: {type: string, enum: [debits, credits, all]}
+        authority: {type: string, enum: [member, operator, vote], description: Who has imposed it.}
+        reason: {type: string}
+        started_at: {type: string, format: date-time}
+        lapses_at: {type: string, format: date-time, description: Only the operator's suspension lapses.}
     FoundPayment:
       type: object
       additionalProperties: false

@@ -70,16 +70,10 @@ func NewEventWriter(output io.Writer) EventWriter {
 func (w EventWriter) WriteEvent(event *history.Event, cursor string, currency client.Currency) error {
 	view := FormatEvent(event, cursor, currency)
 	w.writeMarkup("<Event")
-	for _, attribute := range [...][2]string{
+	w.writeAttributes([][2]string{
 		{"cursor", cursor}, {"type", view.Type}, {"direction", view.Direction}, {"time", view.Time},
 		{"account", view.Account}, {"balance", view.Balance}, {"hold_reference", view.HoldReference},
-	} {
-		if attribute[1] != "" {
-			w.writeMarkup(" ", attribute[0], `="`)
-			w.writeText(attribute[1])
-			w.writeMarkup(`"`)
-		}
-	}
+	})
 	if view.HasUnreadableDetails {
 		w.writeMarkup(` details_unreadable="true"`)
 	}
@@ -106,6 +100,17 @@ func (w EventWriter) WriteEvent(event *history.Event, cursor string, currency cl
 	}
 	w.writeMarkup("</Event>\n")
 	return w.Flush()
+}
+
+// writeAttributes takes names and values, and omits an empty value.
+func (w EventWriter) writeAttributes(attributes [][2]string) {
+	for _, attribute := range attributes {
+		if attribute[1] != "" {
+			w.writeMarkup(" ", attribute[0], `="`)
+			w.writeText(attribute[1])
+			w.writeMarkup(`"`)
+		}
+	}
 }
 
 // writeNotification writes a camt.054.001.08, whose entry has the type of that in camt.053.001.08.

@@ -47,7 +47,7 @@ func (w *Watcher) recoverPosition(file *os.File) (*Position, error) {
 		return nil, err
 	}
 	// A failure shows as invalid JSON.
-	firstLine, readErr := bufio.NewReader(io.NewSectionReader(file, 0, size)).ReadSlice('\n')
+	firstLine, readErr := bufio.NewReaderSize(io.NewSectionReader(file, 0, size), maxBufferedBytes).ReadSlice('\n')
 	isOwnText := bytes.HasPrefix(firstLine, linePrefix) || bytes.HasPrefix(linePrefix, firstLine)
 	if errors.Is(readErr, io.EOF) && isOwnText {
 		return nil, file.Truncate(0)

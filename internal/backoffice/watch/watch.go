@@ -8,16 +8,18 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/report"
+	"github.com/wickerline/wickerline/internal/backoffice/suspension"
 	"github.com/wickerline/wickerline/internal/cli/terminal"
 	"github.com/wickerline/wickerline/money"
 )
 
-// TypeCheckpoint is the type of a line that only advances the cursor. It keeps the cursor of a firm
+// TypeCheckpoint is the type of a line that advances the cursor and lists the suspensions. It keeps the cursor of a firm
 // without entries from falling behind the blocks that validators still hold.
 const TypeCheckpoint = "checkpoint"
 
@@ -44,6 +46,8 @@ type Line struct {
 	Version int    `json:"version,omitempty"`
 	ChainID string `json:"chain_id,omitempty"`
 	Firm    string `json:"firm,omitempty"`
+	// Suspensions is in checkpoints only, unless it is unknown. It is the present list, not that at Cursor.
+	Suspensions []report.Suspension `json:"suspensions,omitzero"`
 
 	Time         string `json:"time,omitempty"`
 	Kind         string `json:"kind,omitempty"`
@@ -149,7 +153,17 @@ func (w *Watcher) Run(ctx context.Context, after Position, output io.Writer) err
 	}
 	w.Printed.addBlock(after.getHeight(), after.BlockHash)
 	output = terminal.NewWriter(output) // The file or pipe may be displayed later. Escaped JSON has the same value.
-	if err := json.NewEncoder(output).Encode(w.buildCheckpoint(after)); err != nil {
+	monitor, stopPolling := w.startPolling(ctx)
+	defer stopPolling()
+	var suspensionSignal <-chan struct{}
+	buildCheckpoint := func(position Position) Line {
+		var suspensions []client.Suspension
+		suspensions, suspensionSignal = monitor.WatchSuspensions()
+		line := w.buildCheckpoint(position)
+		line.Suspensions = report.FormatSuspensions(suspensions)
+		return line
+	}
+	if err := json.NewEncoder(output).Encode(buildCheckpoint(after)); err != nil {
 		return err
 	}
 	lines := &lineWriter{output: output, lastLineAt: time.Now()}
@@ -168,16 +182,47 @@ func (w *Watcher) Run(ctx context.Context, after Position, output io.Writer) err
 				return err
 			}
 		}
-		if time.Since(lines.lastLineAt) >= checkpointInterval {
+		isCheckpointDue := time.Since(lines.lastLineAt) >= checkpointInterval
+		select {
+		case <-suspensionSignal:
+			isCheckpointDue = true
+		default:
+		}
+		if isCheckpointDue {
 			end := Position{Cursor: client.Cursor{Height: block.Header.Height}, BlockHash: block.Certificate.BlockHash}
 			w.Printed.addBlock(block.Header.Height, end.BlockHash)
-			if err := lines.addLine(w.buildCheckpoint(end)); err != nil {
+			if err := lines.addLine(buildCheckpoint(end)); err != nil {
 				return err
 			}
 		}
 		return lines.flushLines()
 	}
 	return w.Client.StreamEntries(ctx, w.Firm, after.Cursor, writeBlock)
+}
+
+// startPolling returns after the first read of the suspensions, or after suspension.PollInterval. A read that fails
+// leaves the last list, and stops no entry.
+func (w *Watcher) startPolling(ctx context.Context) (monitor *suspension.Monitor, stopPolling func()) {
+	monitor = &suspension.Monitor{Client: w.Client}
+	firstCtx, cancelFirst := context.WithTimeout(ctx, suspension.PollInterval)
+	defer cancelFirst()
+	_ = monitor.Refresh(firstCtx)
+	ctx, cancel := context.WithCancel(ctx)
+	var poller sync.WaitGroup
+	poller.Go(func() {
+		for {
+			select {
+			case <-time.After(suspension.PollInterval):
+				_ = monitor.Refresh(ctx)
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+	return monitor, func() {
+		cancel()
+		poller.Wait()
+	}
 }
 
 func (w *Watcher) buildCheckpoint(position Position) Line {

@@ -1,0 +1,100 @@
+package importer
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
+	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
+)
+
+const (
+	maxConcurrentReleases = 256
+	// reasonCodePayeeSuspended is the ISO 20022 status reason for a suspended creditor agent.
+	reasonCodePayeeSuspended = "AG11"
+)
+
+// ReleaseHolds rejects the firm's open holds to the members whose credits suspensions stop. It counts the holds by the
+// outcome and reason of their rejects. The ledger ends a hold once, so any number of machines may call it.
+func (m *Importer) ReleaseHolds(ctx context.Context, suspensions []client.Suspension) (map[string]int, error) {
+	reasonsByPayee := make(map[string]string)
+	for _, suspension := range suspensions {
+		if suspension.Scope != chain.ScopeDebits {
+			reasonsByPayee[suspension.Member] = suspension.Reason
+		}
+	}
+	var mutex sync.Mutex
+	outcomeCounts := make(map[string]int)
+	query := client.HoldQuery{Firm: m.config.Signer}
+	for isDone := len(reasonsByPayee) == 0; !isDone; {
+		page, err := m.config.Client.ListHolds(ctx, query)
+		if err != nil {
+			return outcomeCounts, fmt.Errorf("list the open holds: %w", err)
+		}
+		var releases errgroup.Group
+		releases.SetLimit(maxConcurrentReleases)
+		for _, hold := range page.Holds {
+			if reason, isSuspended := reasonsByPayee[chain.GetAccountFirm(hold.Credit)]; isSuspended {
+				releases.Go(func() error {
+					outcome, err := m.releaseHold(ctx, &hold.Hold, reason, page.TimeMs)
+					if err != nil {
+						return fmt.Errorf("release the hold %q: %w", hold.ID, err)
+					}
+					mutex.Lock()
+					defer mutex.Unlock()
+					outcomeCounts[outcome]++
+					return nil
+				})
+			}
+		}
+		if err := releases.Wait(); err != nil {
+			return outcomeCounts, err
+		}
+		query.After, isDone = page.Next, page.IsLast
+	}
+	return outcomeCounts, nil
+}
+
+// releaseHold takes the hold's operation from the index, since validators may have pruned its block. It returns an error
+// only if another attempt may succeed.
+func (m *Importer) releaseHold(ctx context.Context, hold *chain.Hold, reason string, timeMs int64) (outcome string, err error) {
+	var opening *client.Receipt
+	err = m.UseLookups(ctx, hold.Position.Height, func(index *history.Index) (err error) {
+		opening, err = index.GetReceipt(client.Cursor{Height: hold.Position.Height, Index: hold.Position.Index})
+		return err
+	})
+	if errors.Is(err, history.ErrNoProof) {
+		return "not_in_the_index", nil
+	} else if err != nil {
+		return "", err
+	}
+	reject, err := chain.BuildReject(client.GenerateID(timeMs), timeMs, opening.Operation.GetContent())
+	if err != nil {
+		return "", err
+	}
+	reject.Memo = iso20022.TruncateMemo("the payee is suspended: " + reason)
+	reject.Details = BuildRejectionDetails(reasonCodePayeeSuspended)
+	receipt, err := m.config.Client.Submit(ctx, reject)
+	if refusal, isRefused := errors.AsType[*client.RefusedCopyError](err); isRefused {
+		receipt = refusal.Receipt
+	} else if err != nil {
+		return "", err
+	}
+	if receipt.Result.Reason != chain.ReasonNone {
+		return receipt.Result.Reason.String(), nil
+	}
+	return "released", nil
+}
+
+// BuildRejectionDetails returns the details of a reject with an ISO 20022 status reason.
+func BuildRejectionDetails(reasonCode string) *chain.Details {
+	return &chain.Details{Elements: []chain.Element{{Name: "StsRsnInf", Children: []chain.Element{
+		{Name: "Rsn", Children: []chain.Element{{Name: "Cd", Text: reasonCode}}},
+	}}}}
+}

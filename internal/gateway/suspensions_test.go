@@ -1,0 +1,79 @@
+package gateway
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
+)
+
+const suspensionReason = `Notice "17" <a>`
+
+func buildSuspension(member, scope string) governance.Action {
+	return governance.Action{Kind: governance.Suspend, Name: member, Scope: scope, Reason: suspensionReason}
+}
+
+func TestFeedShowsASuspensionAndItsEnd(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startNetwork(t)
+		i := startInstance(t, network, 0)
+		waitForChange := func(action governance.Action) eventPage {
+			network.CommitVote(t, nil, action)
+			startedAt := time.Now()
+			page := decodeResponse[eventPage](t, i.requestEvents("now", "wait=60s"), http.StatusOK)
+			require.Less(t, time.Since(startedAt), maxWait/2, "the change did not end the wait")
+			return page
+		}
+		suspensions := waitForChange(buildSuspension("firm-002", chain.ScopeDebits)).Suspensions
+		require.Len(t, suspensions, 1)
+		s := suspensions[0]
+		require.Equal(t, []string{"firm-002", "debits", "vote", suspensionReason},
+			[]string{s.Member, s.Scope, s.Authority, s.Reason})
+		page := startInstance(t, network, 1).requestEvents("", "wait=0s", "Accept", mediaTypeXML)
+		require.Contains(t, string(page.body),
+			`<Suspension member="firm-002" scope="debits" authority="vote" reason="Notice &#34;17&#34; &lt;a&gt;"`)
+		require.Empty(t, waitForChange(governance.Action{Kind: governance.Resume, Name: "firm-002"}).Suspensions)
+	})
+}
+
+func TestHoldsToASuspendedPayeeAreReleasedOnce(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startNetwork(t)
+		payer, payee := startInstance(t, network, 0), startInstance(t, network, 1)
+		startInstance(t, network, 0)
+		affected, unaffected := buildInput("affected", "1"), buildInput("unaffected", "2")
+		unaffected.Credit = "firm-002/account-0"
+		decodeResponse[resultView](t, payer.sendPayment(unaffected, "hold=true&wait=1s"), http.StatusAccepted)
+		_, responses := sendHold(payer, payee, affected)
+
+		network.CommitVote(t, nil, buildSuspension("firm-001", chain.ScopeAll), buildSuspension("firm-002", chain.ScopeDebits))
+		result := decodeResponse[resultView](t, <-responses, http.StatusOK)
+		require.Equal(t, []string{statusFailed, "AG11", "the payee is suspended: " + suspensionReason},
+			[]string{result.Status, result.ReasonCode, result.ReasonText})
+		result = decodeResponse[resultView](t, payer.sendPayment(unaffected, "hold=true&wait=10s"), http.StatusAccepted)
+		require.Equal(t, statusHeld, result.Status)
+		require.Equal(t, []string{
+			"hold incoming affected 1.00 invoice", "release incoming affected 1.00 invoice hold_released AG11",
+		}, summarizeEvents(payee.waitForEvents("", 2, "")))
+	})
+}
+
+func TestStartingInstanceReleasesTheHoldsOfAnEarlierSuspension(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startNetwork(t)
+		payer, input := startInstance(t, network, 0), buildInput("affected", "1")
+		decodeResponse[resultView](t, payer.sendPayment(input, "hold=true&wait=1s"), http.StatusAccepted)
+		payer.stopServing()
+		network.CommitVote(t, nil, buildSuspension("firm-001", chain.ScopeCredits))
+		response := startInstance(t, network, 0).sendPayment(input, "hold=true")
+		require.Equal(t, "AG11", decodeResponse[resultView](t, response, http.StatusOK).ReasonCode)
+	})
+}
