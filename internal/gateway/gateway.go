@@ -5,6 +5,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -86,6 +87,9 @@ type settings struct {
 	refreshedAt time.Time
 	// height is that of a block whose currencies options has.
 	height uint64
+	// hasHadKeys means that the client has had the firm's encryption keys. keyErr is set if the firm has replaced one since.
+	hasHadKeys bool
+	keyErr     error
 	// replaced is closed by the next refresh.
 	replaced chan struct{}
 }
@@ -185,12 +189,27 @@ func (g *Gateway) refreshSettings(ctx context.Context) (err error) {
 	for _, currency := range g.config.Importer.Verifier.GetLatestEpoch().Currencies {
 		options.Currencies[currency.Code] = currency
 	}
-	if previous := g.settings.Swap(&settings{options, refreshedAt, height, make(chan struct{})}); previous != nil {
+	latest := &settings{options: options, refreshedAt: refreshedAt, height: height, replaced: make(chan struct{})}
+	g.checkKeys(ctx, latest)
+	if previous := g.settings.Swap(latest); previous != nil {
 		close(previous.replaced)
 	} else {
 		g.config.Logger.Info("ready", "height", g.client.GetVerifiedHeight())
 	}
 	return nil
+}
+
+// checkKeys sets hasHadKeys and keyErr of latest. A gateway that starts without the keys may be meant only for reads.
+func (g *Gateway) checkKeys(ctx context.Context, latest *settings) {
+	previous := cmp.Or(g.settings.Load(), new(settings))
+	err := g.importer.CheckEncryptionKeys(ctx)
+	latest.hasHadKeys = previous.hasHadKeys || err == nil
+	if previous.hasHadKeys && errors.Is(err, client.ErrNoEncryptionKey) {
+		latest.keyErr = fmt.Errorf("the firm has replaced its encryption key, so restart the gateway with the new one: %w", err)
+		if previous.keyErr == nil {
+			g.config.Logger.Error("not ready", "error", latest.keyErr)
+		}
+	}
 }
 
 // startWait returns a context that ends after wait, with ctx, or when the stop begins.
@@ -225,5 +244,5 @@ func (g *Gateway) getOptions() (importer.Options, error) {
 		return importer.Options{}, fmt.Errorf("the gateway has not read the latest block for %v; see its log",
 			age.Round(time.Second))
 	}
-	return latest.options, nil
+	return latest.options, latest.keyErr
 }

@@ -9,6 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
 )
 
@@ -106,5 +109,21 @@ func TestOverloadIsRefusedBeforeTheSubmission(t *testing.T) {
 		i.requireCredited(200)
 		apitest.WaitUntil(t, func() bool { return i.memory.TryAcquire(memoryBudgetBytes) })
 		require.Equal(t, http.StatusOK, i.sendRequest("GET", "/readyz", "", "").statusCode)
+	})
+}
+
+func TestGatewayAsksForARestartOnceTheEncryptionKeyIsReplaced(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network, key := startNetwork(t), ledgertest.DeriveKey("encryption")
+		i := startInstance(t, network, 0)
+		network.CommitVote(t, []*chain.PrivateKey{key, ledgertest.GetPaymentKey("firm-000")},
+			governance.Action{Kind: governance.SetEncryptionKey, Name: "firm-000", Key: key.GetPublicKey()})
+		apitest.WaitUntil(t, func() bool { return i.sendRequest("GET", "/readyz", "", "").statusCode != http.StatusOK })
+		for _, received := range []response{i.sendPayment(buildInput("a", "1"), ""), i.requestEvents("", "wait=0s")} {
+			refusal := decodeResponse[requestError](t, received, http.StatusServiceUnavailable)
+			require.Contains(t, refusal.Message, "restart the gateway with the new one")
+		}
+		startInstance(t, network, 0) // One that never had the key serves reads.
 	})
 }

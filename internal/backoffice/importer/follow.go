@@ -2,6 +2,7 @@ package importer
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
@@ -29,6 +30,16 @@ func (m *Importer) RefreshView(ctx context.Context) error {
 		m.view.Store(latest)
 	}
 	return err
+}
+
+// CheckEncryptionKeys returns an error that matches client.ErrNoEncryptionKey if the client lacks the firm's encryption
+// key or its blinding key. It follows a successful RefreshView.
+func (m *Importer) CheckEncryptionKeys(ctx context.Context) error {
+	v := m.view.Load()
+	if v.blindingErr != nil {
+		return fmt.Errorf("%w: %w", client.ErrNoEncryptionKey, v.blindingErr)
+	}
+	return v.probeEncryption(ctx, m.config.Client)
 }
 
 // maxClockLead is the longest wait for the creation time of a payment from a machine whose clock is ahead.

@@ -232,6 +232,8 @@ func (p HistoryPage) writeTable(output io.Writer) error {
 		amount, memo := line.Amount+" "+line.Currency, strconv.Quote(line.Memo)
 		if line.MinorUnits == 0 && line.HeldAmount != "" {
 			amount = "(" + line.HeldAmount + " " + line.Currency + ")"
+		} else if line.Amount == "" { // A message has none.
+			amount = "-"
 		}
 		if line.HasUnreadableDetails {
 			memo = "(encrypted)"

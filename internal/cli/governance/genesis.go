@@ -72,7 +72,7 @@ func newGenesisCreateCommand() *cobra.Command {
 	flags.Uint64Var(&diskBudget, "disk-budget", operator.DefaultDiskBudget,
 		"the most `BYTES` that all members together may add within the ID retention")
 	flags.StringArrayVar(&quotas, "quota", nil, "`[MEMBER:]QUOTA=VALUE`, such as acme:volume_per_second=1000000; "+
-		"repeatable (default: the other members' volumes are equal shares of the remaining budget)")
+		"repeatable (default: the other members' volumes are equal shares, with room for a quarter more members)")
 	flags.StringVar(&outputPath, "output", home.GenesisFileName, "genesis `FILE` to create")
 	return commandline.RequireFlags(command, "name", "currency")
 }
