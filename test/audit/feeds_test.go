@@ -46,23 +46,35 @@ func (a *audit) waitForFeed(name, firm string) {
 	}, recoveryLimit, 50*time.Millisecond, "the feed of the %s has no event above height %d", name, height)
 }
 
-// checkFeeds reports the first event of each feed that is not the model's next entry.
-func checkFeeds(r *record, report reporter) {
-	for name, f := range r.Feeds {
-		var expected []feedEvent
-		model, balances := newLedgerModel(r), map[string]int64{}
-		for _, opening := range r.Genesis.Accounts {
-			balances[opening.Account] = opening.Balance
-		}
-		for _, b := range r.Chain {
-			model.executeBlock(b)
-			for _, e := range model.entries {
-				if e.Account == f.Owner || getOwner(e.Account) == f.Owner {
-					balances[e.Account] += e.Amount
-					expected = append(expected, feedEvent{b.Height, e.Account, e.Amount, new(balances[e.Account])})
+// listExpectedEvents returns the model's events for the owner of each feed.
+func listExpectedEvents(r *record) map[string][]feedEvent {
+	events := map[string][]feedEvent{}
+	for _, f := range r.Feeds {
+		events[f.Owner] = nil
+	}
+	model, balances := newLedgerModel(r), map[string]int64{}
+	for _, opening := range r.Genesis.Accounts {
+		balances[opening.Account] = opening.Balance
+	}
+	for _, b := range r.Chain {
+		model.executeBlock(b)
+		for _, e := range model.entries {
+			balances[e.Account] += e.Amount
+			for _, owner := range []string{e.Account, getOwner(e.Account)} {
+				if earlier, isRead := events[owner]; isRead {
+					events[owner] = append(earlier, feedEvent{b.Height, e.Account, e.Amount, new(balances[e.Account])})
 				}
 			}
 		}
+	}
+	return events
+}
+
+// checkFeeds reports the first event of each feed that is not the model's next entry.
+func checkFeeds(r *record, report reporter) {
+	expectedEvents := listExpectedEvents(r)
+	for name, f := range r.Feeds {
+		expected := expectedEvents[f.Owner]
 		for index, actual := range f.Events {
 			if index == len(expected) {
 				report("event %d of the %s is %+v, expected none", index, name, actual)

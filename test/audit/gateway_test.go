@@ -251,7 +251,7 @@ func (h *hub) recordResult(amount int64, code int, response []byte) gatewayAnswe
 }
 
 // sendUntilFinal repeats a request as the manual prescribes, until recoveryLimit after ctx. It sends a quarter of
-// the first requests twice at once, and asks again after the final result.
+// the first requests twice at once, and asks again after the final result and after a short retention.
 func (h *hub) sendUntilFinal(ctx context.Context, p gatewayPayment) {
 	if p.IsRepeated && rand.IntN(4) == 0 {
 		var second sync.WaitGroup
@@ -272,6 +272,14 @@ func (h *hub) sendUntilFinal(ctx context.Context, p gatewayPayment) {
 	if p.IsRepeated {
 		sleepFor(ctx, rand.N(5**faultDuration))
 		h.sendPayment(p)
+	}
+	// Only the gateways' indexes then prevent a second payment. The ledger forgets in segments, 5 s after the horizon.
+	if p.IsRepeated && *idRetention < time.Minute && rand.IntN(4) == 0 && sleepFor(ctx, *idRetention+8*time.Second) {
+		redated := p
+		redated.CreatedAt = time.Now().UTC()
+		for range 3 {
+			h.sendPayment([]gatewayPayment{p, redated}[rand.IntN(2)])
+		}
 	}
 }
 
@@ -385,7 +393,9 @@ func (h *hub) readStatement(account string) {
 			assert.Equal(h.t, previousBalance, balance, "closing balance of %s", account)
 		}
 	}
-	h.update(func(r *record) { assert.NotEmpty(h.t, r.Feeds["statement of "+account].Events, "entries of %s", account) })
+	h.update(func(r *record) {
+		assert.NotEmpty(h.t, r.Feeds["statement of "+account].Events, "entries of %s", account)
+	})
 }
 
 func parseCursorHeight(cursor string) uint64 {

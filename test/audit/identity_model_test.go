@@ -87,8 +87,24 @@ func (m *ledgerModel) bindUnusedIdentifiers(o operation, original receipt, isRep
 	}
 }
 
+// forgetIdentifiers drops those identifiers of o that the ledger may have forgotten, and that actual does not name. Only
+// a gateway sends one with a later creation time, and checkIdentifiers still requires that it does not pay.
+func (m *ledgerModel) forgetIdentifiers(o operation, actual result) {
+	for _, identifier := range o.listIdentifiers() {
+		original, isUsed := m.findOriginal(identifier)
+		if isUsed && original.Position != actual.Original && original.Result.Outcome != outcomeCancelled &&
+			m.isTooOld(original.Operation.CreatedAtMs) {
+			delete(m.consumed, identifier)
+			delete(m.bindings, identifier)
+		}
+	}
+}
+
 // executeVersion2 is executeOperation for a batch of version 2.
 func (m *ledgerModel) executeVersion2(o operation, b batch, actual receipt) result {
+	if isFromGateway(m.record, o) && actual.Result.Outcome != outcomeRefused {
+		m.forgetIdentifiers(o, actual.Result)
+	}
 	expected := m.findVersion2Result(o, b, actual)
 	if expected.Outcome == outcomeRefused {
 		expected.RefusedBatch = batchReference(b.ID[:])

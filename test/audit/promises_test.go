@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
@@ -62,7 +63,11 @@ var (
 		"new directory that keeps the validators' data and logs; by default a temporary one")
 )
 
-const maxReportedViolations = 8
+const (
+	maxReportedViolations = 8
+	// maxConcurrentChecks bounds the memory of the checks' models.
+	maxConcurrentChecks = 4
+)
 
 // audit is one run.
 type audit struct {
@@ -113,12 +118,18 @@ func runAudit(t *testing.T) {
 	a.recordRun()
 	t.Logf("observations: %v", countObservations(&a.record))
 	t.Logf("longest time between blocks, up to the last epoch change: %v", findLongestBlockGap(&a.record))
+	var checks errgroup.Group
+	checks.SetLimit(maxConcurrentChecks)
 	for _, check := range slices.Sorted(maps.Keys(allChecks)) {
-		if violations := listViolations(&a.record, check); len(violations) > 0 {
-			t.Errorf("VIOLATION of %q, %d times:\n%s", check, len(violations),
-				strings.Join(violations[:min(len(violations), maxReportedViolations)], "\n"))
-		}
+		checks.Go(func() error {
+			if violations := listViolations(&a.record, check); len(violations) > 0 {
+				t.Errorf("VIOLATION of %q, %d times:\n%s", check, len(violations),
+					strings.Join(violations[:min(len(violations), maxReportedViolations)], "\n"))
+			}
+			return nil
+		})
 	}
+	require.NoError(t, checks.Wait())
 	if !t.Failed() && *shouldForge {
 		requireForgeriesDetected(t, a.record)
 		requireChangedReceiptsRefused(t, a.verifier, a.record.SampleReceipt)

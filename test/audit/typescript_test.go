@@ -41,13 +41,13 @@ type typeScriptCall struct {
 }
 
 type typeScriptAnswer struct {
-	Number         int
-	Receipt        []byte
-	Outcome, Error string
-	IsPending      bool
-	Height         uint64
-	Accounts       map[string]account
-	Entry          *feedEvent
+	Number              int
+	Receipt             []byte
+	Outcome, Error      string
+	IsPending, IsPruned bool
+	Height              uint64
+	Accounts            map[string]account
+	Entry               *feedEvent
 }
 
 // startTypeScript starts the process in the first firm's site.
@@ -96,7 +96,7 @@ func (a *audit) readTypeScriptAnswers(output io.Reader) {
 			a.addFeedEvents(viaTypeScript, p.streamedFirm, *answer.Entry)
 		case answer.Number == 0:
 			a.logEvent("the TypeScript stream ended: %.300s", answer.Error)
-			if strings.HasPrefix(answer.Error, "PrunedError") {
+			if answer.IsPruned {
 				a.update(func(r *record) { r.PrunedFeeds = append(r.PrunedFeeds, viaTypeScript) })
 			}
 		default:

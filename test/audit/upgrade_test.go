@@ -6,12 +6,14 @@ import (
 	"encoding/hex"
 	"errors"
 	"flag"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
@@ -22,7 +24,8 @@ const (
 	// activationDelay is the number of heights from a vote to its protocol.
 	activationDelay = 200
 	// receiptSampleInterval is the share of the receipts that a new verifier checks at the end.
-	receiptSampleInterval = 50
+	receiptSampleInterval      = 50
+	maxConcurrentConfirmations = 16
 )
 
 // Without the previous release, the current program replaces it. The chain starts with protocol 4 regardless.
@@ -149,18 +152,25 @@ func (a *audit) verifySavedReceipts() {
 	require.NoError(a.t, err)
 	verifier, err := client.NewVerifier(genesis)
 	require.NoError(a.t, err)
-	for index := len(a.savedReceipts) - 1; index >= 0; index-- {
-		saved := a.savedReceipts[index]
+	var imports errgroup.Group
+	imports.SetLimit(maxConcurrentConfirmations)
+	for _, saved := range slices.Backward(a.savedReceipts) {
 		file, err := a.network.Verifier.ExportReceipt(saved)
 		require.NoError(a.t, err)
 		imported, err := verifier.ImportReceipt(file)
-		if errors.Is(err, client.ErrRetiredKeys) && a.hasRetiredKeys(saved) {
-			imported, err = verifier.ImportReceipt(a.exportConfirmedReceipt(saved))
-		}
-		require.NoError(a.t, err, "receipt of %s %q at height %d",
-			saved.Signer, saved.Operation.ID, saved.Commit.Header.Height)
-		require.Equal(a.t, convertReceipt(saved), convertReceipt(imported))
+		imports.Go(func() error {
+			if errors.Is(err, client.ErrRetiredKeys) && a.hasRetiredKeys(saved) {
+				imported, err = a.importConfirmedReceipt(verifier, saved)
+			}
+			if err != nil {
+				return fmt.Errorf("receipt of %s %q at height %d: %w",
+					saved.Signer, saved.Operation.ID, saved.Commit.Header.Height, err)
+			}
+			assert.Equal(a.t, convertReceipt(saved), convertReceipt(imported))
+			return nil
+		})
 	}
+	require.NoError(a.t, imports.Wait())
 	a.logEvent("%d saved receipts verify from the genesis file", len(a.savedReceipts))
 }
 
@@ -184,16 +194,20 @@ func (a *audit) hasRetiredKeys(saved *client.Receipt) bool {
 	})
 }
 
-// exportConfirmedReceipt returns the file that "receipt confirm" prints.
-func (a *audit) exportConfirmedReceipt(saved *client.Receipt) []byte {
+// importConfirmedReceipt imports the file that "receipt confirm" prints.
+func (a *audit) importConfirmedReceipt(verifier *client.Verifier, saved *client.Receipt) (*client.Receipt, error) {
 	var confirmed *client.Receipt
-	require.NoError(a.t, retryFinalRead(a.t.Context(), func() (err error) {
+	if err := retryFinalRead(a.t.Context(), func() (err error) {
 		confirmed, err = client.ConfirmReceipt(a.t.Context(), a.clients[a.members[0].Name].sdk, saved)
 		return err
-	}))
+	}); err != nil {
+		return nil, err
+	}
 	file, err := a.network.Verifier.ExportReceipt(confirmed)
-	require.NoError(a.t, err)
-	return file
+	if err != nil {
+		return nil, err
+	}
+	return verifier.ImportReceipt(file)
 }
 
 // findLongestBlockGap returns the longest time between two blocks, until the last epoch has filled the pipeline.

@@ -56,8 +56,9 @@ async function streamEntries(firm) {
         if (amount !== 0n) writeLine({ Entry: { Height: receipt.commit.header.height, Account: account, Amount: amount } });
       }
     } catch (error) {
-      writeLine({ Error: `${error.name}: ${error.message}` });
-      if (error instanceof sdk.PrunedError) return;
+      const isPruned = error.cause instanceof sdk.PrunedError;
+      writeLine({ Error: `${error.name}: ${error.message}`, IsPruned: isPruned });
+      if (isPruned) return;
     }
   }
 }
