@@ -53,8 +53,17 @@ func (a *audit) buildKeyLimit(currency string) action {
 		Suffix: encoder{}.addBytes(key[:]).addUint32(1).addString8(participant + "/" + currency)}
 }
 
-// setUpScheme appoints the operator, and gives the participant its limited key.
+// setUpScheme ends with a first suspension, since a run with a large backlog may complete no other.
 func (a *audit) setUpScheme() {
+	height := a.registerSchemeKeys()
+	ended, cancel := context.WithCancel(a.t.Context())
+	cancel()
+	a.newSchemeCycle(ended, rand.New(rand.NewPCG(*seed, height))).suspendMember(devnet.IssuerName, scopeAll)
+	a.schemeHeight.Store(height)
+}
+
+// registerSchemeKeys appoints the operator, gives the participant its limited key, and returns the height of that.
+func (a *audit) registerSchemeKeys() uint64 {
 	a.changeMutex.Lock()
 	defer a.changeMutex.Unlock()
 	appointment := action{Kind: "appoint_operator", Value: operatorThreshold}
@@ -71,7 +80,7 @@ func (a *audit) setUpScheme() {
 			PaymentKeys: []hash{getPublicKey(a.clients[participant].http.key), getPublicKey(a.limitedKey)}}}, a.limitedKey)
 		height = a.submitChange([]action{a.buildKeyLimit(currencies[0])})
 	}
-	a.schemeHeight.Store(height)
+	return height
 }
 
 // pickMember returns the participant as often as a busy firm.
@@ -152,15 +161,19 @@ type schemeCycle struct {
 	ctx context.Context
 }
 
+func (a *audit) newSchemeCycle(ctx context.Context, random *rand.Rand) schemeCycle {
+	transfer := a.buildTransfer(random, a.pickFirm(random))
+	return schemeCycle{&paymentScenario{audit: a, random: random, transfer: transfer}, ctx}
+}
+
 // runSchemeCycles changes the scheme's controls until ctx ends, whatever the faults.
 func (a *audit) runSchemeCycles(ctx context.Context, random *rand.Rand) {
 	for cycleCount := 0; ctx.Err() == nil; sleepFor(ctx, time.Duration(random.Int64N(int64(schemeCyclePause)))) {
 		if a.schemeHeight.Load() == 0 {
 			continue
 		}
-		c := schemeCycle{&paymentScenario{audit: a, random: random,
-			transfer: a.buildTransfer(random, a.pickFirm(random))}, ctx}
-		if cycleCount%4 == 0 { // Only the issuer can send every kind of payment.
+		c := a.newSchemeCycle(ctx, random)
+		if cycleCount%4 == 3 { // Only the issuer can send every kind of payment.
 			c.suspendMember(devnet.IssuerName, scopeAll)
 		} else {
 			c.suspendMember(c.pickSuspendedMember(), []string{scopeDebits, scopeCredits, scopeAll}[random.IntN(3)])
@@ -194,7 +207,7 @@ func (c schemeCycle) signAs(author string, a action) string {
 	return c.encodeChange(author, []action{a}, []ed25519.PrivateKey{c.clients[author].http.key})
 }
 
-// submitPayload waits for the change's receipt, until recoveryLimit after the end of the load.
+// submitPayload waits for the change's receipt, until recoveryLimit after the end of c.ctx.
 func (c schemeCycle) submitPayload(payload string) (isSettled bool) {
 	o := c.buildNext(kindGovern, c.members[1+c.random.IntN(len(c.members)-1)].Name)
 	o.Payload = payload
