@@ -52,6 +52,7 @@ import { ReceiptResolver } from "./resolver.js";
 import { getKeyRange, getPrefixRange } from "./state_proof.js";
 import { SchemeReader } from "./scheme.js";
 import { fetchAccounts, fetchBlindingKey, fetchMembers, type Account, type Member } from "./state_reads.js";
+import { Semaphore } from "./semaphore.js";
 import { BATCH_LIFETIME_MS, Submitter } from "./submitter.js";
 import { MAX_CREATION_LEAD_MS, type Verifier } from "./verifier.js";
 
@@ -96,6 +97,8 @@ const DEFAULT_OPTIONS = {
   maxBlockAgeMs: 10_000,
 };
 const ACCOUNT_PAGE_SIZE = 1000;
+/** With the reads that follow submissions, this stays below a signer's concurrent_requests. */
+const MAX_CONCURRENT_LOOKUPS = 64;
 const STREAM_WAIT_MS = 2000;
 const EXPIRY_POLL_INTERVAL_MS = 1000;
 /** The age of the latest verified block beyond which the client reads the ID retention again. */
@@ -128,6 +131,7 @@ export class Client {
   readonly #submitter: Submitter;
   readonly #encryptor: Encryptor;
   readonly #aliases: AliasDeriver;
+  readonly #lookups = new Semaphore(MAX_CONCURRENT_LOOKUPS);
   readonly #resolver: ReceiptResolver;
 
   constructor(options: ClientOptions) {
@@ -254,7 +258,9 @@ export class Client {
    * know none. That proves nothing: only the receipt of a cancel shows that an operation will never execute.
    */
   async getReceipt(id: string, signer = this.#options.signer): Promise<Receipt | undefined> {
-    return this.#findReceipt(this.#buildLookupKey(signer, id), this.#computeDeadlineMs());
+    const key = this.#buildLookupKey(signer, id);
+    const deadlineMs = this.#computeDeadlineMs();
+    return this.#lookups.runTask(() => this.#findReceipt(key, deadlineMs));
   }
 
   async #findReceipt(key: LookupKey, deadlineMs: number): Promise<Receipt | undefined> {
@@ -282,7 +288,9 @@ export class Client {
     signer = this.#options.signer,
     createdAtMs?: bigint,
   ): Promise<PaymentState | undefined> {
-    return this.#findPaymentState(this.#buildLookupKey(signer, id, createdAtMs), this.#computeDeadlineMs());
+    const key = this.#buildLookupKey(signer, id, createdAtMs);
+    const deadlineMs = this.#computeDeadlineMs();
+    return this.#lookups.runTask(() => this.#findPaymentState(key, deadlineMs));
   }
 
   async #findPaymentState(key: LookupKey, deadlineMs: number): Promise<PaymentState | undefined> {

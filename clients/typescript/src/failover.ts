@@ -79,7 +79,7 @@ export class FailoverCall<T> {
   readonly #failed = new Set<Endpoint>();
   readonly #nonRetryable = new Map<Endpoint, NonRetryableError>();
   #isEveryFailureARefusal = true;
-  #lastError: unknown = new NoAnswerError("no validator has answered in time");
+  #lastError: unknown;
   readonly #overloaded = new Set<Endpoint>();
   /** When the call first had an answer and no timely attempt for a second. */
   #confirmationSearchAtMs = Infinity;
@@ -174,6 +174,7 @@ export class FailoverCall<T> {
 
   /** One validator's statement that a record is pruned does not stand for those that could still have answered. */
   #explainTimeout(): unknown {
+    if (this.#lastError === undefined) return new NoAnswerError("no validator has answered in time");
     const mayAnswer = this.#overloaded.size > 0 || [...this.#running.keys()].some(({ isReachable }) => isReachable);
     if (!(mayAnswer && this.#lastError instanceof PrunedError)) return this.#lastError;
     return new NoAnswerError(`${this.#lastError.message}; another validator has not answered in time`);

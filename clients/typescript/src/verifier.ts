@@ -16,7 +16,7 @@ const MAX_USUAL_CLOCK_LAG_MS = 5000;
 const RECEIPT_FILE_VERSION = 1;
 /** How far the creation time of an executed operation may lie after its block's time. */
 export const MAX_CREATION_LEAD_MS = 5000n;
-const CACHED_HEADER_COUNT = 16;
+const CACHED_HEADER_COUNT = 512;
 
 /** Follows the epochs from genesis and verifies receipts, without network access. */
 export class Verifier {
@@ -28,8 +28,8 @@ export class Verifier {
   readonly #history: EpochHistory;
   /** The encoded change that proves each epoch after the first. */
   readonly #changes: Buffer[] = [];
-  /** Many receipts share a commit, whose signatures dominate the cost. Newest first. */
-  #verifiedCommits: { encoded: Buffer; epoch: Epoch }[] = [];
+  /** Many receipts share a commit, whose signatures dominate the cost. By height, the oldest entry first. */
+  readonly #verifiedCommits = new Map<bigint, { encoded: Buffer; epoch: Epoch }>();
   /** @internal */
   readonly genesisTimeMs: bigint;
   readonly #restarts: RestartRecord[];
@@ -136,10 +136,12 @@ export class Verifier {
     const { header, encoded } = commit;
     requireProof(header.chainId.equals(this.chainId), `block ${header.height} belongs to another chain`);
     const epoch = this.#history.findCertifyingEpoch(header);
-    if (!this.#verifiedCommits.some((verified) => verified.epoch === epoch && verified.encoded.equals(encoded))) {
+    const verified = this.#verifiedCommits.get(header.height);
+    if (verified?.epoch !== epoch || !verified.encoded.equals(encoded)) {
       verifyCertificate(commit, epoch, selectIncarnationId(this.#restarts, header));
-      const verified = { encoded: Buffer.from(encoded), epoch };
-      this.#verifiedCommits = [verified, ...this.#verifiedCommits.slice(0, CACHED_HEADER_COUNT - 1)];
+      this.#verifiedCommits.set(header.height, { encoded: Buffer.from(encoded), epoch });
+      const [oldestHeight] = this.#verifiedCommits.keys();
+      if (this.#verifiedCommits.size > CACHED_HEADER_COUNT) this.#verifiedCommits.delete(oldestHeight!);
     }
     this.#history.recordHeader(header);
     if (header.height > (this.#latestHeader?.height ?? 0n)) this.#latestHeader = header;
