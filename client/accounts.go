@@ -55,7 +55,7 @@ func (c *Client) GetAccount(ctx context.Context, name string) (Account, uint64, 
 			return page, err
 		}
 		page.height = response.GetTip().GetHeight()
-		header, err := c.answers.acceptProofTip(ctx, e, response.GetTip(), request.MinHeight)
+		header, err := c.responses.acceptProofTip(ctx, e, response.GetTip(), request.MinHeight)
 		if header == nil {
 			if response.GetAccount().GetName() == name {
 				page.accounts = []Account{convertUnprovenAccount(response.GetAccount())}
@@ -108,7 +108,7 @@ func (c *Client) fetchAccountPage(
 		return page, err
 	}
 	page.height = response.GetTip().GetHeight()
-	header, err := c.answers.acceptProofTip(ctx, e, response.GetTip(), request.MinHeight)
+	header, err := c.responses.acceptProofTip(ctx, e, response.GetTip(), request.MinHeight)
 	if err != nil {
 		return page, err
 	}

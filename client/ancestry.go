@@ -37,7 +37,7 @@ func ConfirmReceipt(ctx context.Context, c *Client, receipt *Receipt) (*Receipt,
 		return nil, errors.New("receipt has no commit")
 	}
 	return readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (*Receipt, error) {
-		confirmed, err := c.answers.acceptReceipt(ctx, e, codec.Encode(receipt))
+		confirmed, err := c.responses.acceptReceipt(ctx, e, codec.Encode(receipt))
 		if err == nil {
 			err = checkInChain(ctx, c, e, confirmed.Commit)
 		}
@@ -54,7 +54,7 @@ func checkInChain(ctx context.Context, c *Client, e *endpoint, commit Commit) er
 	if !c.config.Verifier.getProtocol(height).HasMountainRange {
 		return compareWithValidators(ctx, c, commit)
 	}
-	certificate, err := c.answers.fetchAncestryProof(ctx, e, height)
+	certificate, err := c.responses.fetchAncestryProof(ctx, e, height)
 	if err != nil {
 		return fmt.Errorf("prove block %d: %w", height, err)
 	}
@@ -99,18 +99,18 @@ func (v *Verifier) isBeforeMountainRange(commit Commit) bool {
 
 // verifyCurrentCommit verifies a commit that the caller has decoded from e. If its keys are retired, it replaces the
 // certificate with e's ancestry proof.
-func (a *answerChecker) verifyCurrentCommit(ctx context.Context, e *endpoint, commit Commit) error {
-	if !a.verifier.hasRetiredKeys(commit.Certificate) {
+func (r *responseChecker) verifyCurrentCommit(ctx context.Context, e *endpoint, commit Commit) error {
+	if !r.verifier.hasRetiredKeys(commit.Certificate) {
 		// Another call may see the epoch end meanwhile.
-		if err := a.verifyCommit(ctx, e, commit); err != nil || !a.verifier.hasRetiredKeys(commit.Certificate) {
+		if err := r.verifyCommit(ctx, e, commit); err != nil || !r.verifier.hasRetiredKeys(commit.Certificate) {
 			return err
 		}
 	}
 	height := commit.Header.Height
-	certificate := a.window.Load().certifyBlock(height)
-	if certificate == nil || a.verifier.hasRetiredKeys(certificate) {
+	certificate := r.window.Load().certifyBlock(height)
+	if certificate == nil || r.verifier.hasRetiredKeys(certificate) {
 		var err error
-		if certificate, err = a.fetchAncestryProof(ctx, e, height); err != nil {
+		if certificate, err = r.fetchAncestryProof(ctx, e, height); err != nil {
 			return fmt.Errorf("prove block %d of an ended epoch: %w", height, err)
 		}
 	}
@@ -122,12 +122,12 @@ func (a *answerChecker) verifyCurrentCommit(ctx context.Context, e *endpoint, co
 }
 
 // fetchAncestryProof returns the verified certificate of the block at height, by keys that were current at the call.
-func (a *answerChecker) fetchAncestryProof(
+func (r *responseChecker) fetchAncestryProof(
 	ctx context.Context, e *endpoint, height uint64,
 ) (*chain.Certificate, error) {
-	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
-	minHeight := a.verifier.getLatestHeight()
+	minHeight := r.verifier.getLatestHeight()
 	response, err := e.getService().GetAncestryProof(ctx,
 		&apiv1.GetAncestryProofRequest{Height: height, MinHeight: minHeight, WithWindow: true})
 	if err != nil {
@@ -144,11 +144,11 @@ func (a *answerChecker) fetchAncestryProof(
 	if err := certificate.VerifyAncestry(); err != nil {
 		return nil, err
 	}
-	if err := a.verifyCommit(ctx, e, proof.Descendant); err != nil {
+	if err := r.verifyCommit(ctx, e, proof.Descendant); err != nil {
 		return nil, err
 	}
 	if window := newAncestryWindow(certificate, response.GetWindow()); window != nil {
-		a.window.Store(window)
+		r.window.Store(window)
 	}
 	return certificate, nil
 }

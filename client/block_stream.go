@@ -56,7 +56,7 @@ func (c *Client) ReadBlocks(
 func (c *Client) StreamCommits(ctx context.Context, fromHeight uint64, onCommit func(Commit) error) error {
 	stream := blockStream[Commit]{
 		client: c, nextHeight: fromHeight, endHeight: noEndHeight, isHeaderOnly: true,
-		accept: c.answers.acceptBlockCommit, getCommit: func(commit Commit) Commit { return commit }, deliver: onCommit,
+		accept: c.responses.acceptBlockCommit, getCommit: func(commit Commit) Commit { return commit }, deliver: onCommit,
 	}
 	return stream.run(ctx)
 }
@@ -83,7 +83,7 @@ type blockStream[T any] struct {
 func (c *Client) newBlockStream(from, to uint64, onBlock func(*CommittedBlock) error) *blockStream[*CommittedBlock] {
 	return &blockStream[*CommittedBlock]{
 		client: c, nextHeight: from, endHeight: to,
-		accept: c.answers.acceptBlock, getCommit: (*CommittedBlock).GetCommit, deliver: onBlock,
+		accept: c.responses.acceptBlock, getCommit: (*CommittedBlock).GetCommit, deliver: onBlock,
 	}
 }
 

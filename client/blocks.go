@@ -12,13 +12,13 @@ import (
 // GetBlock returns the verified block at height, with its results. Height 0 selects the latest,
 // which must be current; see ErrStale.
 func (c *Client) GetBlock(ctx context.Context, height uint64) (*CommittedBlock, error) {
-	return readBlock(ctx, c, blockQuery{height: height}, c.answers.acceptBlock)
+	return readBlock(ctx, c, blockQuery{height: height}, c.responses.acceptBlock)
 }
 
 // GetCommit returns the verified header and certificate at height. Height 0 selects the latest,
 // which must be current; see ErrStale.
 func (c *Client) GetCommit(ctx context.Context, height uint64) (Commit, error) {
-	return readBlock(ctx, c, blockQuery{height: height, isHeaderOnly: true}, c.answers.acceptBlockCommit)
+	return readBlock(ctx, c, blockQuery{height: height, isHeaderOnly: true}, c.responses.acceptBlockCommit)
 }
 
 // blockAcceptor verifies a block message, including its Height field.

@@ -26,10 +26,10 @@ func IsChangeApplied(ctx context.Context, c *Client, digest Hash) (bool, error) 
 			}
 		}
 	}
-	answers := make(chan readAnswer[bool])
-	sendAnswer := func(e *endpoint) {
+	responses := make(chan readResponse[bool])
+	sendResponse := func(e *endpoint) {
 		select {
-		case answers <- runIdentifiedAttempt(ctx, e, fetchStatus, func(isApplied bool) bool { return isApplied }):
+		case responses <- runIdentifiedAttempt(ctx, e, fetchStatus, func(isApplied bool) bool { return isApplied }):
 		case <-ctx.Done():
 		}
 	}
@@ -46,7 +46,7 @@ func IsChangeApplied(ctx context.Context, c *Client, digest Hash) (bool, error) 
 		for _, e := range c.submitter.listReadEndpoints() {
 			if !isQueried[e.url] {
 				isQueried[e.url] = true
-				go sendAnswer(e)
+				go sendResponse(e)
 			}
 		}
 		if ctx.Err() != nil || directoryChange == nil && len(deniers)+len(failures) == len(isQueried) {
@@ -55,14 +55,14 @@ func IsChangeApplied(ctx context.Context, c *Client, digest Hash) (bool, error) 
 			return false, errors.Join(err, ctx.Err(), joinFailures(failures))
 		}
 		select {
-		case answer := <-answers:
+		case response := <-responses:
 			switch {
-			case answer.err != nil:
-				failures = append(failures, answer.err)
-			case answer.value:
+			case response.err != nil:
+				failures = append(failures, response.err)
+			case response.value:
 				return true, nil
 			default:
-				deniers = append(deniers, answer.validatorName)
+				deniers = append(deniers, response.validatorName)
 			}
 		case <-directoryChange:
 		case <-ctx.Done():

@@ -113,7 +113,7 @@ type Client struct {
 	cache     *cacheFile
 	freshness freshnessCheck
 	submitter *submitter
-	answers   answerChecker
+	responses responseChecker
 	protocol  protocolTracker
 	aliases   aliasDeriver
 
@@ -134,10 +134,10 @@ func New(config Config) (*Client, error) {
 	c.resolver = newReceiptResolver(c)
 	c.protocol.client = c
 	c.aliases.client = c
-	c.answers.aliases = &c.aliases
-	c.answers.verifier, c.answers.timeout = config.Verifier, config.Timeout
-	c.answers.hasCacheFile = config.CacheFile != ""
-	c.answers.confirmCommit = func(ctx context.Context, commit Commit) error { return confirmEndedEpoch(ctx, c, commit) }
+	c.responses.aliases = &c.aliases
+	c.responses.verifier, c.responses.timeout = config.Verifier, config.Timeout
+	c.responses.hasCacheFile = config.CacheFile != ""
+	c.responses.confirmCommit = func(ctx context.Context, commit Commit) error { return confirmEndedEpoch(ctx, c, commit) }
 	c.freshness.turn, c.freshness.slots = semaphore.NewWeighted(1), semaphore.NewWeighted(maxConcurrentChecks)
 	var err error
 	if c.key, err = newPaymentKey(config); err != nil {
@@ -167,10 +167,10 @@ func (c *Client) Close() {
 
 // GetVerifiedHeight returns the highest height whose commit the client has verified. No later read
 // is answered from a lower height.
-func (c *Client) GetVerifiedHeight() uint64 { return c.answers.height.Load() }
+func (c *Client) GetVerifiedHeight() uint64 { return c.responses.height.Load() }
 
 // AdvanceHeight raises the verified height, for example to the value saved by an earlier process.
-func (c *Client) AdvanceHeight(height uint64) { c.answers.advanceHeight(height) }
+func (c *Client) AdvanceHeight(height uint64) { c.responses.advanceHeight(height) }
 
 // SubmitAsync queues operation and returns at once. Unless it returns an error, it calls onResult
 // exactly once, with a verified receipt for exactly this operation or with an error; see the package

@@ -23,8 +23,8 @@ const (
 	unresponsiveDuration = time.Minute
 )
 
-// answerSource is the origin of one answer.
-type answerSource struct {
+// responseSource is the origin of one answer.
+type responseSource struct {
 	endpoint *endpoint
 	// validatorName is empty for an observer, which lags, and for an unidentified server. Neither confirms anything.
 	validatorName string
@@ -33,16 +33,16 @@ type answerSource struct {
 // confirmationTracker decides whether a round that needs the answers of two validators may end.
 type confirmationTracker struct {
 	// sources holds the first answer of each validator, and every answer without a validatorName.
-	sources []answerSource
+	sources []responseSource
 	// overloaded holds the endpoints that have asked for a later retry.
 	overloaded []*endpoint
 	tickCount  int
 }
 
-// recordAnswer reports false if TLS shows that the validator of source has answered before. A plaintext answer is kept,
-// since the first server may have claimed its name.
-func (t *confirmationTracker) recordAnswer(source answerSource) (isKept bool) {
-	index := slices.IndexFunc(t.sources, func(other answerSource) bool {
+// recordResponse reports false if TLS shows that the validator of source has answered before. A plaintext answer is
+// kept, since the first server may have claimed its name.
+func (t *confirmationTracker) recordResponse(source responseSource) (isKept bool) {
+	index := slices.IndexFunc(t.sources, func(other responseSource) bool {
 		return other.validatorName == source.validatorName
 	})
 	if index < 0 || source.validatorName == "" {

@@ -61,18 +61,18 @@ type positionLookup struct {
 func (l positionLookup) findPositions(ctx context.Context) ([]Position, error) {
 	ctx, cancel := context.WithTimeout(ctx, l.client.config.Timeout)
 	defer cancel()
-	round := readRound[positionAnswer]{client: l.client, needsConfirmation: true}
-	answers, err := round.repeat(ctx, func(ctx context.Context, e *endpoint) (positionAnswer, error) {
+	round := readRound[positionResponse]{client: l.client, needsConfirmation: true}
+	responses, err := round.repeat(ctx, func(ctx context.Context, e *endpoint) (positionResponse, error) {
 		positions, err := l.fetchPositions(ctx, e)
-		return positionAnswer{e, positions}, err
+		return positionResponse{e, positions}, err
 	})
 	if err != nil {
 		return nil, err
 	}
-	return l.mergePositions(ctx, answers)
+	return l.mergePositions(ctx, responses)
 }
 
-type positionAnswer struct {
+type positionResponse struct {
 	endpoint  *endpoint
 	positions []Position
 }
@@ -80,22 +80,22 @@ type positionAnswer struct {
 // mergePositions fetches the receipt of every position that another validator does not confirm. After one that
 // current validators refute, the validator's unconfirmed positions do not count. Nor does a position that the ledger
 // may have forgotten, but that is no failure: another validator can deny an old ID that a repeat has renewed.
-func (l positionLookup) mergePositions(ctx context.Context, answers []positionAnswer) ([]Position, error) {
+func (l positionLookup) mergePositions(ctx context.Context, responses []positionResponse) ([]Position, error) {
 	merged := make([]Position, len(l.ids))
-	for _, answer := range answers {
+	for _, response := range responses {
 		hasFailed := false
-		for index, position := range answer.positions {
-			if !slices.ContainsFunc(answers, func(other positionAnswer) bool { return other.positions[index] != position }) {
+		for index, position := range response.positions {
+			if !slices.ContainsFunc(responses, func(other positionResponse) bool { return other.positions[index] != position }) {
 				merged[index] = position
 			} else if position.Height != 0 && !hasFailed {
-				proven, err := l.findProvenUse(ctx, answer.endpoint, l.ids[index])
+				proven, err := l.findProvenUse(ctx, response.endpoint, l.ids[index])
 				if err != nil {
 					return nil, fmt.Errorf("verify that id %q is consumed: %w", l.ids[index], err)
 				}
 				if hasFailed = proven == nil || proven.position != position; hasFailed {
-					answer.endpoint.demote()
+					response.endpoint.demote()
 				}
-				if proven != nil && !proven.mayBeForgotten && proven.position.Height > merged[index].Height {
+				if proven != nil && !proven.mayHaveExpired && proven.position.Height > merged[index].Height {
 					merged[index] = proven.position // An ID can be used again.
 				}
 			}
@@ -120,14 +120,14 @@ func (l positionLookup) fetchPositions(ctx context.Context, e *endpoint) ([]Posi
 		}
 		positions[consumed.GetIdIndex()] = Position{Height: consumed.GetHeight(), Index: int(consumed.GetIndex())}
 	}
-	_, err = l.client.answers.acceptTip(ctx, e, response.GetTip(), request.MinHeight)
+	_, err = l.client.responses.acceptTip(ctx, e, response.GetTip(), request.MinHeight)
 	return positions, err
 }
 
 // provenUse is the position of a verified receipt that has consumed an ID.
 type provenUse struct {
 	position       Position
-	mayBeForgotten bool
+	mayHaveExpired bool
 }
 
 // findProvenUse returns the use of id that claimant or another validator proves, or nil if current validators deny it.
@@ -149,11 +149,11 @@ func (l positionLookup) fetchProvenUse(ctx context.Context, e *endpoint, id stri
 	if err != nil || receipt == nil {
 		return nil, err
 	}
-	err = checkForgottenUse(ctx, l.client, key, receipt, 0)
+	err = checkIDExpiry(ctx, l.client, key, receipt, 0)
 	if errors.Is(err, ErrPruned) && receipt.Operation.Kind == KindHold { // Its retention starts at its end.
-		state, stateErr := l.client.answers.fetchPaymentState(ctx, e, key)
+		state, stateErr := l.client.responses.fetchPaymentState(ctx, e, key)
 		if stateErr == nil && state != nil && state.Receipt.GetPosition() == receipt.GetPosition() {
-			err = checkForgottenUse(ctx, l.client, key, receipt, getHoldEndMs(state))
+			err = checkIDExpiry(ctx, l.client, key, receipt, getHoldEndMs(state))
 		}
 	}
 	if err != nil && !errors.Is(err, ErrPruned) {
@@ -161,5 +161,5 @@ func (l positionLookup) fetchProvenUse(ctx context.Context, e *endpoint, id stri
 	}
 	// A bound identifier has the position of the repeat that bound it, not that of its original.
 	position := Position{Height: receipt.Commit.Header.Height, Index: receipt.Index}
-	return &provenUse{position: position, mayBeForgotten: err != nil}, nil
+	return &provenUse{position: position, mayHaveExpired: err != nil}, nil
 }

@@ -31,7 +31,7 @@ func (c *Client) GetDeclaration(ctx context.Context, firm string) (Declaration, 
 		if err != nil {
 			return proven, err
 		}
-		header, err := c.answers.acceptCertifiedTip(ctx, e, response.GetTip(), request.MinHeight)
+		header, err := c.responses.acceptCertifiedTip(ctx, e, response.GetTip(), request.MinHeight)
 		if err != nil {
 			return proven, err
 		}

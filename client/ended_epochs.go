@@ -25,7 +25,7 @@ func compareWithValidators(ctx context.Context, c *Client, commit Commit) error 
 	defer cancel()
 	round := readRound[Commit]{client: c, needsConfirmation: true}
 	commits, err := round.repeat(ctx, func(ctx context.Context, e *endpoint) (Commit, error) {
-		return fetchBlock(ctx, e, blockQuery{height: height, isHeaderOnly: true}, c.answers.acceptBlockCommit)
+		return fetchBlock(ctx, e, blockQuery{height: height, isHeaderOnly: true}, c.responses.acceptBlockCommit)
 	})
 	if err != nil && (ctx.Err() != nil || !errors.Is(err, ErrPruned)) {
 		return fmt.Errorf("confirm block %d: %w", height, err)

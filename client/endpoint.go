@@ -40,8 +40,8 @@ type endpoint struct {
 	// pingInterval is the silence after which its connection sends an HTTP/2 ping.
 	pingInterval time.Duration
 	connections  connectionSet
-	// answerCount counts the reads that it has answered.
-	answerCount atomic.Int64
+	// responseCount counts the reads that it has answered.
+	responseCount atomic.Int64
 	// idleStream is the endpoint of an ended block stream to its URL, or nil.
 	idleStream atomic.Pointer[endpoint]
 	// unresponsiveAt is when it last left a round without its second answer.
@@ -264,7 +264,7 @@ func (s *endpointSet) checkValidatorKey(
 	if s.isTrustedKey(key) {
 		return nil
 	}
-	err := c.answers.fetchEpochChanges(ctx, unpinnedService)
+	err := c.responses.fetchEpochChanges(ctx, unpinnedService)
 	if s.isTrustedKey(key) {
 		return nil
 	}

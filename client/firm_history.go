@@ -153,7 +153,7 @@ func (r FirmReader) fetchHistorySegment(
 		return nil, fmt.Errorf("the history segment is not that of %s at height %d", r.Firm, height)
 	}
 	for _, excerpt := range segment.Excerpts {
-		if err := r.Client.answers.verifyCommit(ctx, e, excerpt.Commit); err != nil {
+		if err := r.Client.responses.verifyCommit(ctx, e, excerpt.Commit); err != nil {
 			return nil, err
 		}
 	}

@@ -189,7 +189,7 @@ func reachRequestedBound(ctx context.Context, c *Client) (bool, error) {
 	round := readRound[Commit]{client: c, needsConfirmation: !c.config.Verifier.trustsSingleProof()}
 	commits, err := round.repeat(ctx, func(ctx context.Context, e *endpoint) (Commit, error) {
 		query := blockQuery{minHeight: max(minHeight, 1), isHeaderOnly: true}
-		return fetchBlock(ctx, e, query, c.answers.acceptBlockCommit)
+		return fetchBlock(ctx, e, query, c.responses.acceptBlockCommit)
 	})
 	return slices.ContainsFunc(commits, func(commit Commit) bool {
 		age := time.Since(time.UnixMilli(commit.Header.TimeMs))
@@ -199,7 +199,7 @@ func reachRequestedBound(ctx context.Context, c *Client) (bool, error) {
 
 // fetchLocalCommit returns the latest commit that e has. Its minimum height skips the barrier.
 func fetchLocalCommit(ctx context.Context, c *Client, e *endpoint) (Commit, error) {
-	return fetchBlock(ctx, e, blockQuery{minHeight: 1, isHeaderOnly: true}, c.answers.acceptBlockCommit)
+	return fetchBlock(ctx, e, blockQuery{minHeight: 1, isHeaderOnly: true}, c.responses.acceptBlockCommit)
 }
 
 func (c *Client) checkBlockAge(height uint64, timeMs int64) error {

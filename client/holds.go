@@ -66,22 +66,22 @@ func (c *Client) ListHolds(ctx context.Context, query HoldQuery) (HoldPage, erro
 		return HoldPage{}, fmt.Errorf("list holds: %w", err)
 	}
 	return readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (HoldPage, error) {
-		return c.answers.fetchHoldPage(ctx, e, query, after)
+		return c.responses.fetchHoldPage(ctx, e, query, after)
 	})
 }
 
-func (a *answerChecker) fetchHoldPage(
+func (r *responseChecker) fetchHoldPage(
 	ctx context.Context, e *endpoint, query HoldQuery, after []byte,
 ) (HoldPage, error) {
 	request := &apiv1.ListHoldsRequest{
 		Firm: query.Firm, IsIncoming: query.IsIncoming, IsExpired: query.IsExpired, After: after,
-		Limit: uint32(min(max(query.Limit, 0), maxHoldPageSize)), MinHeight: a.height.Load(),
+		Limit: uint32(min(max(query.Limit, 0), maxHoldPageSize)), MinHeight: r.height.Load(),
 	}
 	response, err := e.getService().ListHolds(ctx, request)
 	if err != nil {
 		return HoldPage{}, err
 	}
-	header, err := a.acceptCertifiedTip(ctx, e, response.GetTip(), request.MinHeight)
+	header, err := r.acceptCertifiedTip(ctx, e, response.GetTip(), request.MinHeight)
 	if err != nil {
 		return HoldPage{}, err
 	}

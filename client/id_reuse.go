@@ -119,18 +119,18 @@ func (v *Verifier) ComputeIDHorizonMs(timeMs int64) int64 {
 		timeMs = max(timeMs, v.latest.Header.TimeMs)
 	}
 	// A retention applies from the block that announces its epoch, and the horizon never moves back.
-	var horizonMs int64
+	var cutoffMs int64
 	retentionMs := v.firstRetentionMs
 	for _, change := range v.changes {
-		horizonMs = max(horizonMs, change.Commit.Header.TimeMs-retentionMs)
+		cutoffMs = max(cutoffMs, change.Commit.Header.TimeMs-retentionMs)
 		retentionMs = change.Epoch.Parameters.IDRetentionMs
 		timeMs = max(timeMs, change.Commit.Header.TimeMs)
 	}
-	horizonMs = max(horizonMs, timeMs-retentionMs)
-	if horizonMs <= v.genesisTimeMs {
+	cutoffMs = max(cutoffMs, timeMs-retentionMs)
+	if cutoffMs <= v.genesisTimeMs {
 		return 0
 	}
-	return horizonMs
+	return cutoffMs
 }
 
 // CheckIDReuse fails if a block up to deadline could execute one of keys as a second use of its ID. The error matches
@@ -139,25 +139,25 @@ func (v *Verifier) CheckIDReuse(keys []LookupKey, deadline time.Time, history ID
 	if len(keys) == 0 {
 		return nil
 	}
-	horizonMs := v.ComputeIDHorizonMs(deadline.UnixMilli())
-	if horizonMs == 0 {
+	cutoffMs := v.ComputeIDHorizonMs(deadline.UnixMilli())
+	if cutoffMs == 0 {
 		return nil
 	}
 	if history == nil {
 		return fmt.Errorf("id %q: %w; pass a generated ID with its own creation time, or set Config.IDHistory",
 			keys[0].ID, ErrNoIDHistory)
 	}
-	return checkHistory(keys, horizonMs, history)
+	return checkHistory(keys, cutoffMs, history)
 }
 
-func checkHistory(keys []LookupKey, horizonMs int64, history IDHistory) error {
+func checkHistory(keys []LookupKey, cutoffMs int64, history IDHistory) error {
 	for _, key := range keys {
 		usedAtMs, err := history(key)
 		if err != nil {
 			return err
 		}
 		// The ledger remembers that use until the horizon passes it, and refuses key once the horizon passes key.
-		if usedAtMs != 0 && usedAtMs < min(key.CreatedAtMs, horizonMs) {
+		if usedAtMs != 0 && usedAtMs < min(key.CreatedAtMs, cutoffMs) {
 			return fmt.Errorf("id %q: %w; repeat that operation unchanged, and give another one a new ID",
 				key.ID, ErrForgottenID)
 		}
@@ -201,11 +201,11 @@ func checkEarlierUse(
 	if key.CreatedAtMs == 0 && isUnpaid {
 		key.CreatedAtMs = math.MaxInt64
 	}
-	return checkForgottenUse(ctx, c, key, receipt, holdEndMs)
+	return checkIDExpiry(ctx, c, key, receipt, holdEndMs)
 }
 
-// checkForgottenUse returns ErrPruned if the ledger may have forgotten the use of receipt, and could execute key.
-func checkForgottenUse(ctx context.Context, c *Client, key LookupKey, receipt *Receipt, holdEndMs int64) error {
+// checkIDExpiry returns ErrPruned if the ledger may have forgotten the use of receipt, and could execute key.
+func checkIDExpiry(ctx context.Context, c *Client, key LookupKey, receipt *Receipt, holdEndMs int64) error {
 	verifier := c.config.Verifier
 	header := receipt.Commit.Header
 	_, isGenerated := chain.ParseGeneratedID(key.ID)

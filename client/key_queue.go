@@ -138,7 +138,7 @@ func (q *keyQueue) tryForward(ctx context.Context, next *queuedOperation) (isDon
 	c := q.client
 	isDone, err = c.tryPrepare(&next.operation, next.receivedAt)
 	if errors.Is(err, ErrKeyCannotSign) {
-		err = excuseConsumedID(ctx, c, &next.operation, err)
+		err = exemptConsumedID(ctx, c, &next.operation, err)
 	}
 	if isDone && err == nil {
 		err = c.resolver.submitEncrypted(next.operation, next.caller)

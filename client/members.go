@@ -31,7 +31,7 @@ func (c *Client) ListMembers(ctx context.Context) (map[string]Member, error) {
 		if err != nil {
 			return nil, err
 		}
-		commit, err := c.answers.acceptEncodedCommit(ctx, e, response.GetTip().GetCommit())
+		commit, err := c.responses.acceptEncodedCommit(ctx, e, response.GetTip().GetCommit())
 		if err != nil {
 			return nil, err
 		}

@@ -56,7 +56,7 @@ func readPaymentState(
 ) (*PaymentState, error) {
 	key.fillCreationTime()
 	attempt := func(ctx context.Context, e *endpoint) (*chain.PaymentState, error) {
-		state, err := c.answers.fetchPaymentState(ctx, e, key)
+		state, err := c.responses.fetchPaymentState(ctx, e, key)
 		if err == nil && state != nil {
 			err = checkEarlierUse(ctx, c, key, state.Receipt, state)
 		}
@@ -83,31 +83,31 @@ func readPaymentState(
 }
 
 // fetchPaymentState returns nil if e knows no operation with the ID.
-func (a *answerChecker) fetchPaymentState(
+func (r *responseChecker) fetchPaymentState(
 	ctx context.Context, e *endpoint, key LookupKey,
 ) (*chain.PaymentState, error) {
 	request := &apiv1.GetPaymentStateRequest{
-		Signer: key.Signer, Id: key.ID, CreatedAtMs: key.CreatedAtMs, MinHeight: a.height.Load(),
+		Signer: key.Signer, Id: key.ID, CreatedAtMs: key.CreatedAtMs, MinHeight: r.height.Load(),
 	}
 	response, err := e.getService().GetPaymentState(ctx, request)
 	if err != nil {
 		return nil, err
 	}
-	receipt, err := a.acceptStatus(ctx, e, key, response.GetOperationStatus(), request.MinHeight)
+	receipt, err := r.acceptStatus(ctx, e, key, response.GetOperationStatus(), request.MinHeight)
 	if err != nil || receipt == nil {
 		return nil, err
 	}
-	getProtocol := a.verifier.getProtocol
+	getProtocol := r.verifier.getProtocol
 	state, err := chain.NewPaymentState(getProtocol(receipt.Commit.Header.Height), key.Signer, key.ID, receipt)
 	if err != nil || !state.HasRecords() {
 		return state, err
 	}
 	proof := chain.PaymentProof{Records: response.GetProof()}
-	if proof.Header, err = a.acceptCertifiedTip(ctx, e, response.GetTip(), request.MinHeight); err != nil {
+	if proof.Header, err = r.acceptCertifiedTip(ctx, e, response.GetTip(), request.MinHeight); err != nil {
 		return nil, err
 	}
 	for _, encoded := range response.GetEventReceipts() {
-		event, err := a.acceptReceipt(ctx, e, encoded)
+		event, err := r.acceptReceipt(ctx, e, encoded)
 		if err != nil {
 			return nil, err
 		}

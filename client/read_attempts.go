@@ -20,7 +20,7 @@ type runningAttempt struct {
 	cancel    context.CancelFunc
 	byteCount atomic.Int64
 	// The counters of endpoint at startedAt.
-	initialAnswerCount, initialLossCount int64
+	initialResponseCount, initialLossCount int64
 	// receivedBytes is the count of endpoint at observedAt, when the attempt first saw it, or at startedAt if that is
 	// zero.
 	receivedBytes int64
@@ -52,7 +52,7 @@ type lostConnectionError struct{ error }
 func (e lostConnectionError) Unwrap() error { return e.error }
 
 type attemptResult[T any] struct {
-	readAnswer[T]
+	readResponse[T]
 	id int
 }
 
@@ -73,7 +73,7 @@ func (s *attemptSet[T]) startAttempt(ctx context.Context, e *endpoint) {
 	attemptCtx, cancel := context.WithCancel(ctx)
 	started := &runningAttempt{
 		id: len(s.asked), endpoint: e, startedAt: time.Now(), cancel: cancel,
-		initialAnswerCount: e.answerCount.Load(), initialLossCount: e.connections.lossCount.Load(),
+		initialResponseCount: e.responseCount.Load(), initialLossCount: e.connections.lossCount.Load(),
 		receivedBytes: e.connections.receivedBytes.Load(),
 	}
 	s.running = append(s.running, started)
@@ -82,18 +82,18 @@ func (s *attemptSet[T]) startAttempt(ctx context.Context, e *endpoint) {
 	// Retiring e must not close its connection between two requests of the attempt.
 	endCall := e.connections.beginCall()
 	go func() {
-		answer := readAnswer[T]{answerSource: answerSource{endpoint: e}}
+		response := readResponse[T]{responseSource: responseSource{endpoint: e}}
 		if s.round.needsConfirmation {
-			answer = runIdentifiedAttempt(attemptCtx, e, s.attempt, s.round.isProof)
+			response = runIdentifiedAttempt(attemptCtx, e, s.attempt, s.round.isProof)
 		} else {
-			answer.value, answer.err = s.attempt(attemptCtx, e)
+			response.value, response.err = s.attempt(attemptCtx, e)
 		}
 		endCall()
-		if answer.err == nil {
-			e.answerCount.Add(1)
+		if response.err == nil {
+			e.responseCount.Add(1)
 		}
 		select {
-		case s.results <- attemptResult[T]{answer, started.id}:
+		case s.results <- attemptResult[T]{response, started.id}:
 		case <-ctx.Done():
 		}
 	}()
@@ -115,7 +115,7 @@ func (s *attemptSet[T]) removeAttempt(id int) *runningAttempt {
 func (s *attemptSet[T]) advance(ctx context.Context) time.Time {
 	progress := make([]submission.ReadProgress, len(s.running))
 	for index, a := range s.running {
-		isBusy := !a.checkSilence() && a.endpoint.answerCount.Load() > a.initialAnswerCount
+		isBusy := !a.checkSilence() && a.endpoint.responseCount.Load() > a.initialResponseCount
 		progress[index] = submission.ReadProgress{ID: a.id, IsEndpointBusy: isBusy}
 		if !s.round.needsConfirmation { // Its downloads are both needed.
 			progress[index].ByteCount = a.byteCount.Load()
@@ -151,8 +151,8 @@ func (s *attemptSet[T]) trySpare(ctx context.Context) {
 	}
 }
 
-// recordAnswer lets the spare replace a connection that it has overtaken, and that has stayed silent.
-func (s *attemptSet[T]) recordAnswer(winner *endpoint) {
+// recordResponse lets the spare replace a connection that it has overtaken, and that has stayed silent.
+func (s *attemptSet[T]) recordResponse(winner *endpoint) {
 	for _, a := range s.running {
 		if a.endpoint.url == winner.url && a.checkSilence() {
 			s.round.client.endpoints.promoteSpare(a.endpoint, winner)

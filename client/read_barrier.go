@@ -39,26 +39,26 @@ func fetchCurrentHeight(ctx context.Context, c *Client, e *endpoint) (height uin
 		}
 		return 0, false, err
 	}
-	err = c.answers.acceptFreshnessProof(ctx, e, request, response)
+	err = c.responses.acceptFreshnessProof(ctx, e, request, response)
 	return response.GetTip().GetHeight(), true, err
 }
 
 // acceptFreshnessProof verifies e's response to request.
-func (a *answerChecker) acceptFreshnessProof(
+func (r *responseChecker) acceptFreshnessProof(
 	ctx context.Context, e *endpoint, request *apiv1.GetFreshnessProofRequest, response *apiv1.GetFreshnessProofResponse,
 ) error {
 	proof, err := codec.Decode(response.GetProof(), chain.ReadFreshnessProof)
 	if err != nil {
 		return fmt.Errorf("decode freshness proof: %w", err)
 	}
-	header, err := a.acceptCertifiedTip(ctx, e, response.GetTip(), request.GetMinHeight())
+	header, err := r.acceptCertifiedTip(ctx, e, response.GetTip(), request.GetMinHeight())
 	if err != nil {
 		return err
 	}
-	if err := a.fetchAnnouncedEpoch(ctx, e, header); err != nil {
+	if err := r.fetchAnnouncedEpoch(ctx, e, header); err != nil {
 		return err
 	}
-	v := a.verifier
+	v := r.verifier
 	v.mutex.Lock()
 	nextEpoch := v.history.GetAt(header.Height + 1)
 	v.mutex.Unlock()

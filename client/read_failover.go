@@ -53,8 +53,8 @@ type readRound[T any] struct {
 	postponed []*endpoint
 }
 
-type readAnswer[T any] struct {
-	answerSource
+type readResponse[T any] struct {
+	responseSource
 	value T
 	err   error
 }
@@ -109,16 +109,16 @@ func joinFailures(failures []error) error {
 	if len(failures) <= maxReportedFailures {
 		return errors.Join(failures...)
 	}
-	var answers, others []error
+	var responses, others []error
 	for _, failure := range failures {
 		if errors.Is(failure, ErrPruned) || errors.Is(failure, ErrStale) || errors.As(failure, new(*RefusalError)) {
-			answers = append(answers, failure)
+			responses = append(responses, failure)
 		} else {
 			others = append(others, failure)
 		}
 	}
 	omitted := fmt.Errorf("%d further endpoints have failed", len(failures)-maxReportedFailures)
-	return errors.Join(append(append(answers, others...)[:maxReportedFailures], omitted)...)
+	return errors.Join(append(append(responses, others...)[:maxReportedFailures], omitted)...)
 }
 
 // findEndpoint returns the best endpoint that the round has not tried, or nil. The list can grow during a round.
@@ -189,26 +189,26 @@ func (r readRound[T]) run(ctx context.Context, attempt readAttempt[T]) (values [
 			return r.filterUnconfirmed(&confirmations, values, failures), failures
 		}
 		select {
-		case answer := <-attempts.results:
-			ended := attempts.removeAttempt(answer.id)
+		case response := <-attempts.results:
+			ended := attempts.removeAttempt(response.id)
 			if ended == nil {
 				continue
 			}
-			if answer.err != nil {
-				failure := ended.convertFailure(answer.err)
+			if response.err != nil {
+				failure := ended.convertFailure(response.err)
 				failures = append(failures, failure)
-				answer.endpoint.recordFailure(failure)
-				confirmations.recordFailure(answer.endpoint, failure)
+				response.endpoint.recordFailure(failure)
+				confirmations.recordFailure(response.endpoint, failure)
 				continue
 			}
-			attempts.recordAnswer(answer.endpoint)
-			if r.isProof != nil && r.isProof(answer.value) {
+			attempts.recordResponse(response.endpoint)
+			if r.isProof != nil && r.isProof(response.value) {
 				for _, denier := range confirmations.sources {
 					denier.endpoint.demote()
 				}
-				return []T{answer.value}, failures
-			} else if confirmations.recordAnswer(answer.answerSource) {
-				values = append(values, answer.value)
+				return []T{response.value}, failures
+			} else if confirmations.recordResponse(response.responseSource) {
+				values = append(values, response.value)
 			}
 			if !r.needsConfirmation || confirmations.countValidators() >= neededCount {
 				return values, failures

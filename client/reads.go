@@ -62,13 +62,13 @@ func (c *Client) fetchStatus(ctx context.Context, e *endpoint, key LookupKey) (*
 	if err != nil {
 		return nil, err
 	}
-	return c.answers.acceptStatus(ctx, e, key, response, request.MinHeight)
+	return c.responses.acceptStatus(ctx, e, key, response, request.MinHeight)
 }
 
 // FetchLatestEpoch verifies the latest commit and the epochs up to the one that it announces. It returns
 // that epoch or a later one, which may not have started yet.
 func (c *Client) FetchLatestEpoch(ctx context.Context) (*Epoch, error) {
-	return readBlock(ctx, c, blockQuery{isHeaderOnly: true}, c.answers.acceptAnnouncedEpoch)
+	return readBlock(ctx, c, blockQuery{isHeaderOnly: true}, c.responses.acceptAnnouncedEpoch)
 }
 
 // ListCurrencies returns the verified currencies, among them every one that exists at the verified height.
@@ -93,7 +93,7 @@ func (c *Client) ListEvidence(ctx context.Context) ([]EvidenceRecord, error) {
 	return readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (records []EvidenceRecord, err error) {
 		response, err := e.getService().ListEvidence(ctx, &apiv1.ListEvidenceRequest{MinHeight: c.GetVerifiedHeight()})
 		if err == nil && len(response.GetRecords()) > 0 {
-			err = c.answers.fetchEpochChanges(ctx, e.getService())
+			err = c.responses.fetchEpochChanges(ctx, e.getService())
 		}
 		if err != nil {
 			return nil, err

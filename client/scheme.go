@@ -31,7 +31,7 @@ func (r SchemeReader) fetchRecords(ctx context.Context, kind, namePrefix string)
 		if err != nil {
 			return nil, err
 		}
-		header, err := c.answers.acceptCertifiedTip(ctx, e, response.GetTip(), request.MinHeight)
+		header, err := c.responses.acceptCertifiedTip(ctx, e, response.GetTip(), request.MinHeight)
 		if err != nil {
 			return nil, err
 		}

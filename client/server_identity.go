@@ -95,7 +95,7 @@ func (e *endpoint) isPlaintext() bool { return strings.HasPrefix(e.url, "http://
 // for an observer and for an unidentified server. An answer for which isProof is true does not wait for it.
 func runIdentifiedAttempt[T any](
 	ctx context.Context, e *endpoint, attempt readAttempt[T], isProof func(T) bool,
-) readAnswer[T] {
+) readResponse[T] {
 	startIdentification := sync.OnceValue(func() <-chan struct{} {
 		done := make(chan struct{})
 		go func() {
@@ -108,10 +108,10 @@ func runIdentifiedAttempt[T any](
 		startIdentification()
 	}
 	tracedCtx, trace := traceConnections(ctx, e)
-	answer := readAnswer[T]{answerSource: answerSource{endpoint: e}}
-	answer.value, answer.err = attempt(tracedCtx, e)
-	if answer.err != nil || isProof != nil && isProof(answer.value) {
-		return answer
+	response := readResponse[T]{responseSource: responseSource{endpoint: e}}
+	response.value, response.err = attempt(tracedCtx, e)
+	if response.err != nil || isProof != nil && isProof(response.value) {
+		return response
 	}
 	if e.isPlaintext() && trace.getIdentity() == nil {
 		select {
@@ -120,7 +120,7 @@ func runIdentifiedAttempt[T any](
 		}
 	}
 	if identity := trace.getIdentity(); identity != nil {
-		answer.validatorName = identity.validatorName
+		response.validatorName = identity.validatorName
 	}
-	return answer
+	return response
 }

@@ -115,7 +115,7 @@ func (ss *session) handleResponse(ctx context.Context, message *apiv1.SubmitStre
 	response := submission.Response{
 		Height: message.GetHeight(), IsPingReply: message.GetIsProbeReply(), IsSlow: message.GetIsSlow(),
 		IsNotReady: message.GetReadiness() == apiv1.Readiness_READINESS_NOT_READY,
-		Credit: submission.Credit{
+		SendWindow: submission.SendWindow{
 			ByteCount: message.GetCreditBytes(), BatchGap: time.Duration(message.GetBatchGapMs()) * time.Millisecond,
 			ExpectedLatency: time.Duration(message.GetExpectedLatencyMs()) * time.Millisecond,
 		},
@@ -159,14 +159,14 @@ func (ss *session) verifyResults(
 	c, batches := ss.submitter.client, ss.submitter.beginVerification(ss.id, message.GetResults())
 	commits := make([]Commit, len(message.GetCommits()))
 	for index, encoded := range message.GetCommits() {
-		if commits[index], err = c.answers.acceptEncodedCommit(ctx, ss.endpoint, encoded); err != nil {
+		if commits[index], err = c.responses.acceptEncodedCommit(ctx, ss.endpoint, encoded); err != nil {
 			return nil, err
 		}
 	}
 	// A ping's reply has a commit that proves only a height.
 	if slices.ContainsFunc(batches, func(batch *Batch) bool { return batch != nil }) {
 		for _, commit := range commits {
-			if err := c.answers.confirmCommit(ctx, commit); err != nil {
+			if err := c.responses.confirmCommit(ctx, commit); err != nil {
 				return nil, err
 			}
 		}

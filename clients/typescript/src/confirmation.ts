@@ -2,7 +2,7 @@
 // several addresses and two keys, and a load balancer can give each connection to another one.
 import type { Endpoint } from "./endpoint.js";
 
-interface AnswerSource {
+interface ResponseSource {
   endpoint: Endpoint;
   validatorName: string;
 }
@@ -14,7 +14,7 @@ export function countCandidates(endpoints: readonly Endpoint[]): number {
 
 export class ConfirmationTracker {
   /** The first answer of each validator. An observer lags, so it is not listed, nor is an unidentified server. */
-  readonly #sources: AnswerSource[] = [];
+  readonly #sources: ResponseSource[] = [];
 
   /**
    * Reports false if TLS shows that validatorName has answered before. A plaintext answer is kept, since the first
@@ -30,7 +30,7 @@ export class ConfirmationTracker {
 
   /** A plaintext server can claim another name on each connection, so the answers from one plaintext URL count once. */
   countValidators(): number {
-    const getOrigin = ({ endpoint, validatorName }: AnswerSource) =>
+    const getOrigin = ({ endpoint, validatorName }: ResponseSource) =>
       endpoint.isPlaintext ? endpoint.url.href : validatorName;
     return new Set(this.#sources.map(getOrigin)).size;
   }

@@ -81,7 +81,7 @@ export function checkIdReuse(
   history: IdHistory | undefined,
 ): void {
   for (const { id, createdAtMs } of identities) {
-    if (!history && verifier.computeIdHorizonMs(deadlineMs) !== undefined) throw new NoIdHistoryError(id);
+    if (!history && verifier.computeRetentionCutoffMs(deadlineMs) !== undefined) throw new NoIdHistoryError(id);
     if ((history?.(id) ?? createdAtMs) < createdAtMs) throw new ForgottenIdError(id);
   }
 }
@@ -113,8 +113,8 @@ export function mayBeEarlierUse(verifier: Verifier, key: LookupKey, receipt: Rec
 
 /** Throws if receipt may belong to a forgotten use of the ID of key. A faulty validator can keep and replay one. */
 export function checkEarlierUse(verifier: Verifier, key: LookupKey, receipt: Receipt, state?: PaymentState): void {
-  const horizonMs = verifier.computeIdHorizonMs(BigInt(Date.now())) ?? 0n;
-  if (mayBeEarlierUse(verifier, key, receipt, state) && getUseTimeMs(receipt, state) < horizonMs) {
+  const cutoffMs = verifier.computeRetentionCutoffMs(BigInt(Date.now())) ?? 0n;
+  if (mayBeEarlierUse(verifier, key, receipt, state) && getUseTimeMs(receipt, state) < cutoffMs) {
     throw new PrunedError(
       `the receipt of block ${receipt.commit.header.height} may be that of an earlier use of the ID`,
     );

@@ -96,13 +96,13 @@ export class ReceiptResolver {
   #provesUnpaidHold({ result, commit: { header } }: Receipt, hold: Hold): boolean {
     // An epoch that is announced and not yet verified may have shortened the ID retention.
     const knowsRetention = header.nextEpochHash.equals(header.epochHash);
-    const horizonMs = this.network.verifier.computeIdHorizonMs(header.timeMs) ?? 0n;
+    const cutoffMs = this.network.verifier.computeRetentionCutoffMs(header.timeMs) ?? 0n;
     return (
       result.reason === "hold_not_open" &&
       !result.original &&
       knowsRetention &&
       this.network.getProtocolVersion(header.height) >= IDENTITY_PROTOCOL_VERSION &&
-      hold.createdAtMs - MAX_CREATION_LEAD_MS >= horizonMs
+      hold.createdAtMs - MAX_CREATION_LEAD_MS >= cutoffMs
     );
   }
 
@@ -117,8 +117,8 @@ export class ReceiptResolver {
       return late;
     }
     // The ledger still remembers every operation of that time, so this hold has never opened.
-    const horizonMs = this.network.verifier.computeIdHorizonMs(late.commit.header.timeMs) ?? 0n;
-    if (late.result.reason === "hold_not_open" && hold.createdAtMs >= horizonMs) return late;
+    const cutoffMs = this.network.verifier.computeRetentionCutoffMs(late.commit.header.timeMs) ?? 0n;
+    if (late.result.reason === "hold_not_open" && hold.createdAtMs >= cutoffMs) return late;
     throw new HoldEndedError(late, undefined);
   }
 }

@@ -33,8 +33,8 @@ export class Verifier {
   /** @internal */
   readonly genesisTimeMs: bigint;
   readonly #restarts: RestartRecord[];
-  /** The ledger's horizon at the last epoch change. */
-  #passedHorizonMs = 0n;
+  /** The ledger's retention cutoff at the last epoch change. */
+  #passedCutoffMs = 0n;
   #latestHeader: Header | undefined;
 
   constructor(genesis: Genesis) {
@@ -80,7 +80,7 @@ export class Verifier {
     this.#history.checkChange(commit.header, epoch);
     this.#verifyPrecommits(commit);
     // A retention applies from the block that announces its epoch, and the horizon never moves back.
-    this.#passedHorizonMs = this.#advanceHorizon(commit.header.timeMs);
+    this.#passedCutoffMs = this.#advanceRetentionCutoff(commit.header.timeMs);
     this.#history.appendEpoch(epoch);
     this.#changes.push(Buffer.from(encoded));
   }
@@ -148,13 +148,13 @@ export class Verifier {
   }
 
   /**
-   * @internal Returns the ledger's horizon at a block time of timeMs or at the latest verified block, whichever is
+   * @internal Returns the ledger's retention cutoff at a block time of timeMs or at the latest verified block, whichever is
    * later, or undefined while it precedes the genesis time.
    */
-  computeIdHorizonMs(timeMs: bigint): bigint | undefined {
+  computeRetentionCutoffMs(timeMs: bigint): bigint | undefined {
     const latestMs = this.#latestHeader?.timeMs ?? timeMs;
-    const horizonMs = this.#advanceHorizon(latestMs > timeMs ? latestMs : timeMs);
-    return horizonMs > this.genesisTimeMs ? horizonMs : undefined;
+    const cutoffMs = this.#advanceRetentionCutoff(latestMs > timeMs ? latestMs : timeMs);
+    return cutoffMs > this.genesisTimeMs ? cutoffMs : undefined;
   }
 
   /**
@@ -179,9 +179,9 @@ export class Verifier {
     return isRecent && header.nextEpochHash.equals(this.getLatestEpoch().hash);
   }
 
-  #advanceHorizon(timeMs: bigint): bigint {
-    const horizonMs = timeMs - BigInt(this.getLatestEpoch().parameters.idRetentionMs);
-    return horizonMs > this.#passedHorizonMs ? horizonMs : this.#passedHorizonMs;
+  #advanceRetentionCutoff(timeMs: bigint): bigint {
+    const cutoffMs = timeMs - BigInt(this.getLatestEpoch().parameters.idRetentionMs);
+    return cutoffMs > this.#passedCutoffMs ? cutoffMs : this.#passedCutoffMs;
   }
 
   /**

@@ -90,7 +90,7 @@ describe("retries", { timeout: 300_000 }, () => {
     const [client, verifier, hold] = [devnet.createClient(), devnet.createVerifier(), createHold()];
     await client.submitOperation(hold);
     const state = (await client.getPaymentState(hold.id))!;
-    verifier.computeIdHorizonMs = () => hold.expiresAtMs - 1n;
+    verifier.computeRetentionCutoffMs = () => hold.expiresAtMs - 1n;
     const key = { signer: "firm-000", id: hold.id, createdAtMs: hold.expiresAtMs * 2n };
     assert.throws(() => checkEarlierUse(verifier, key, state.receipt), PrunedError);
     assert.doesNotThrow(() => checkEarlierUse(verifier, key, state.receipt, { ...state, status: "hold_expired" }));

@@ -69,17 +69,17 @@ func (m *Machine[Token]) checkBacklog(now time.Time, sender *session) {
 }
 
 // estimateSpeedup returns by how much the slowest healthy standby would outpace current, whose results take latency, or
-// 0 without one. A session carries one credit per latency, of which the delay of its pings is the link's part. On a
-// saturated chain, or behind one shared queue, all sessions are equal.
+// 0 without one. A session carries one send window per latency, of which the delay of its pings is the link's part. On
+// a saturated chain, or behind one shared queue, all sessions are equal.
 func (p *pool) estimateSpeedup(now time.Time, current *session, latency time.Duration) (speedup float64) {
 	chainLatency := max(latency-current.getPingDelay(now), minResultTimeout)
 	for _, standby := range p.sessions {
 		if standby == current || !standby.endpoint.isHealthy() {
 			continue
 		}
-		// A plaintext session states its signer's credit only after a batch, so a lower one says nothing.
-		creditRatio := max(1, float64(standby.credit.ByteCount)/float64(max(current.credit.ByteCount, minCreditBytes)))
-		ratio := creditRatio * float64(chainLatency+current.getPingDelay(now)) /
+		// A plaintext session states its signer's send window only after a batch, so a lower one says nothing.
+		windowRatio := max(1, float64(standby.window.ByteCount)/float64(max(current.window.ByteCount, minWindowBytes)))
+		ratio := windowRatio * float64(chainLatency+current.getPingDelay(now)) /
 			float64(chainLatency+standby.getPingDelay(now))
 		if speedup == 0 || ratio < speedup {
 			speedup = ratio

@@ -16,11 +16,11 @@ func (l *fakeLink) reserveBatch(now time.Time) time.Time {
 	return l.idleAt
 }
 
-// newBacklogNetwork returns four validators with the least credit, and a client that has measured their latency.
+// newBacklogNetwork returns four validators with the least send window, and a client that has measured their latency.
 func newBacklogNetwork(t *testing.T) *fakeNetwork {
 	n := newFakeNetwork(t, 4, 4, withSingleOperationBatches)
 	for _, v := range n.validators {
-		v.credit.ByteCount = minCreditBytes
+		v.window.ByteCount = minWindowBytes
 	}
 	n.runLoad(time.Second)
 	return n
@@ -74,7 +74,7 @@ func TestBacklogThatNoEndpointDrainsSendsNoBatchTwice(t *testing.T) {
 
 func TestBacklogLeavesAnEndpointWithALowCredit(t *testing.T) {
 	n := newFakeNetwork(t, 4, 4, withSingleOperationBatches)
-	n.validators[0].credit.ByteCount = minCreditBytes
+	n.validators[0].window.ByteCount = minWindowBytes
 	n.submitOperations(25_000)
 	require.Less(t, n.finishLoad(), n.machine.config.Timeout/3)
 	require.Equal(t, n.operationCount, countBatches(n.validators...))
@@ -82,7 +82,7 @@ func TestBacklogLeavesAnEndpointWithALowCredit(t *testing.T) {
 
 func TestOneStandbyCannotAttractABacklogWithAFalseCredit(t *testing.T) {
 	n := newBacklogNetwork(t)
-	n.validators[1].credit.ByteCount = 1 << 30
+	n.validators[1].window.ByteCount = 1 << 30
 	n.submitOperations(10_000)
 	n.finishLoad()
 	require.Zero(t, countBatches(n.validators[1:]...))

@@ -21,7 +21,7 @@ func (d *detourState) suspend(now time.Time) {
 
 // checkLatency ends a detour whose mean latency exceeds what the slow validator expects.
 func (d *detourState) checkLatency(now time.Time, latency time.Duration) {
-	if d.avoided != nil && d.avoided.credit.ExpectedLatency > 0 && latency > d.avoided.credit.ExpectedLatency {
+	if d.avoided != nil && d.avoided.window.ExpectedLatency > 0 && latency > d.avoided.window.ExpectedLatency {
 		d.suspend(now)
 	}
 }

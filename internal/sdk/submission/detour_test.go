@@ -68,12 +68,12 @@ func TestDetourEndsIfItsValidatorFreezes(t *testing.T) {
 func TestDetourEndsIfItsResultsAreLaterThanTheSlowValidatorExpects(t *testing.T) {
 	n := newFakeNetwork(t, 2, 2)
 	n.validators[0].isSlow = true
-	n.validators[0].credit.ExpectedLatency = healthyLatency
+	n.validators[0].window.ExpectedLatency = healthyLatency
 	n.runLoad(2 * time.Second)
 	require.Equal(t, []int{0, 50}, n.countFurtherBatches(time.Second))
 
-	n.validators[0].credit.ExpectedLatency = commitDelay / 2
+	n.validators[0].window.ExpectedLatency = commitDelay / 2
 	n.runLoad(2 * pingInterval)
-	n.validators[0].credit.ExpectedLatency = healthyLatency
+	n.validators[0].window.ExpectedLatency = healthyLatency
 	require.Equal(t, []int{3000, 0}, n.countFurtherBatches(time.Minute))
 }

@@ -48,8 +48,8 @@ type endpoint struct {
 type failure struct {
 	kind  failureKind
 	cause error
-	// The endpoint is pinged from retryAt on, or from lastResortAt on if no other is usable.
-	retryAt, lastResortAt time.Time
+	// The endpoint is pinged from retryAt on, or from fallbackRetryAt on if no other is usable.
+	retryAt, fallbackRetryAt time.Time
 	// minHeight, if not zero, is the height that shows that the validator commits again.
 	minHeight uint64
 }
@@ -78,7 +78,7 @@ type session struct {
 	needsCommit bool
 
 	hasResponded, isNotReady, isSlow bool
-	credit                           Credit // That of its last response.
+	window                           SendWindow // That of its last response.
 	// isVerifying means that the driver holds one of its messages, and so reads no further one.
 	isVerifying bool
 	// isConfirmed means that it has responded since another session was last suspected.

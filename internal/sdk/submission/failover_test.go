@@ -272,7 +272,7 @@ func TestCutOffValidatorIsLeftBehindALoadBalancer(t *testing.T) {
 		n.runLoad(3 * time.Second)
 		for index, latency := range statedLatencies { // The first spare reaches the second validator.
 			n.validators[index].isCutOff = true
-			n.validators[index].credit.ExpectedLatency = latency
+			n.validators[index].window.ExpectedLatency = latency
 		}
 		n.runLoad(3 * time.Second)
 		require.Less(t, n.finishLoad(), 3*time.Second, statedLatencies)
@@ -283,7 +283,7 @@ func TestStalledChainWithoutALoadBalancerGetsFewConnections(t *testing.T) {
 	n := newFakeNetwork(t, 1, 1)
 	n.runLoad(3 * time.Second)
 	n.isStalled = true
-	n.validators[0].credit.ExpectedLatency = maxResultTimeout
+	n.validators[0].window.ExpectedLatency = maxResultTimeout
 	n.runLoad(40 * time.Second)
 	require.LessOrEqual(t, n.connectionCount, 20)
 	n.isStalled = false

@@ -3,15 +3,15 @@ package submission
 import "time"
 
 const (
-	// A batch of smallBatchBytes crosses between sites within one initial congestion window. A credit grows with its
-	// use, so a firm with batchesPerCredit of them keeps its connections warm. Its batches then grow up to
+	// A batch of smallBatchBytes crosses between sites within one initial congestion window. A send window grows with
+	// its use, so a firm with batchesPerWindow of them keeps its connections warm. Its batches then grow up to
 	// largeBatchBytes, which saves the validators' CPU time for each batch. See
 	// journal/decisions/consensus/batch-size.md.
 	smallBatchBytes  = 12 << 10
 	largeBatchBytes  = 48 << 10
-	batchesPerCredit = 48
-	// A validator's credit counts only within these bounds, so that a faulty one cannot stop the client.
-	minCreditBytes = 2 * smallBatchBytes
+	batchesPerWindow = 48
+	// A validator's send window counts only within these bounds, so that a faulty one cannot stop the client.
+	minWindowBytes = 2 * smallBatchBytes
 	maxBatchGap    = 500 * time.Millisecond
 	// batchOverheadBytes is about the size of a batch's header and signature.
 	batchOverheadBytes = 160
@@ -27,13 +27,13 @@ type batchLoad struct {
 	class     quotaClass
 }
 
-// flowControl limits the load that the client puts on the network to the credit that its validator advertises. A
+// flowControl limits the load that the client puts on the network to the send window that its validator advertises. A
 // backlog then waits in the client, unsigned, where it neither expires nor is repeated by a failover. A refusal causes
 // a pause.
 type flowControl struct {
 	minGap time.Duration
-	// credit is the latest of the endpoint in use, and zero before its first response.
-	credit                               Credit
+	// window is the latest of the endpoint in use, and zero before its first response.
+	window                               SendWindow
 	outstandingBytes, outstandingBatches int
 	outstandingClassBatches              [classCount]int
 	lastBatchAt                          time.Time
@@ -51,22 +51,22 @@ func (f *flowControl) getSendTime(canGrow bool) time.Time {
 	if !canGrow {
 		return f.pause.endsAt
 	}
-	return getLater(f.pause.endsAt, f.lastBatchAt.Add(max(f.minGap, min(f.credit.BatchGap, maxBatchGap))))
+	return getLater(f.pause.endsAt, f.lastBatchAt.Add(max(f.minGap, min(f.window.BatchGap, maxBatchGap))))
 }
 
 // getMaxBatchBytes returns the size of the operations at which a batch ends.
 func (f *flowControl) getMaxBatchBytes() int {
-	return int(min(max(smallBatchBytes, f.credit.ByteCount/batchesPerCredit), largeBatchBytes))
+	return int(min(max(smallBatchBytes, f.window.ByteCount/batchesPerWindow), largeBatchBytes))
 }
 
 // hasCapacity reports whether a further batch may be outstanding. A stall or a full refusal allows only one batch
 // of each class, since the ledger admits one class while another waits for its quota.
-func (f *flowControl) hasCapacity(load batchLoad, isCreditReserved bool) bool {
+func (f *flowControl) hasCapacity(load batchLoad, isWindowReserved bool) bool {
 	if f.outstandingClassBatches[load.class] == 0 {
 		return true
 	}
-	return f.timeoutCount < stallTimeoutCount && !f.isFullyRefused && !isCreditReserved &&
-		uint64(f.outstandingBytes+load.byteCount+batchOverheadBytes) <= max(f.credit.ByteCount, minCreditBytes)
+	return f.timeoutCount < stallTimeoutCount && !f.isFullyRefused && !isWindowReserved &&
+		uint64(f.outstandingBytes+load.byteCount+batchOverheadBytes) <= max(f.window.ByteCount, minWindowBytes)
 }
 
 // addOutstanding accounts for a batch that is sent (countChange 1) or released (countChange -1).

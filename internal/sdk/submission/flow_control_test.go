@@ -39,10 +39,10 @@ func TestStalledNetworkReceivesEachBatchAtMostTwice(t *testing.T) {
 	n.finishLoad()
 }
 
-func TestBacklogLeavesWithinTheCreditAfterAStall(t *testing.T) {
+func TestBacklogLeavesWithinTheWindowAfterAStall(t *testing.T) {
 	n := newFakeNetwork(t, 3, 3, withSingleOperationBatches)
 	for _, v := range n.validators {
-		v.credit.ByteCount = minCreditBytes
+		v.window.ByteCount = minWindowBytes
 	}
 	n.isStalled = true
 	n.submitOperations(1)
@@ -52,12 +52,12 @@ func TestBacklogLeavesWithinTheCreditAfterAStall(t *testing.T) {
 	n.runUntil(func() bool { return len(n.latencies) > 0 })
 	n.runFor(commitDelay / 2)
 	require.Greater(t, len(n.mempool), 1)
-	require.LessOrEqual(t, len(n.mempool), minCreditBytes/batchOverheadBytes)
+	require.LessOrEqual(t, len(n.mempool), minWindowBytes/batchOverheadBytes)
 	n.finishLoad()
 }
 
 func TestCancelLeavesAloneAndAheadOfABacklog(t *testing.T) {
-	n := newCreditedNetwork(t, Credit{ByteCount: minCreditBytes})
+	n := newWindowedNetwork(t, SendWindow{ByteCount: minWindowBytes})
 	n.isStalled = true // As at a quota, no batch commits.
 	n.submitOperations(3000)
 	n.runFor(commitDelay)
@@ -70,7 +70,7 @@ func TestCancelLeavesAloneAndAheadOfABacklog(t *testing.T) {
 }
 
 func TestChangeLeavesInABatchOfItsOwn(t *testing.T) {
-	n := newCreditedNetwork(t, Credit{ByteCount: minCreditBytes})
+	n := newWindowedNetwork(t, SendWindow{ByteCount: minWindowBytes})
 	n.isStalled = true
 	n.submitOperations(2)
 	change := chain.Operation{Kind: chain.KindGovern, ID: "change", CreatedAtMs: 1}
@@ -97,23 +97,23 @@ func TestResultsAfterTheTimeoutEndAStall(t *testing.T) {
 	require.Len(t, n.mempool, batchCount)
 }
 
-// newCreditedNetwork returns a network whose client has heard credit from its only validator.
-func newCreditedNetwork(t *testing.T, credit Credit, modify ...func(*Config)) *fakeNetwork {
+// newWindowedNetwork returns a network whose client has received window from its only validator.
+func newWindowedNetwork(t *testing.T, window SendWindow, modify ...func(*Config)) *fakeNetwork {
 	n := newFakeNetwork(t, 1, 1, modify...)
-	n.validators[0].credit = credit
+	n.validators[0].window = window
 	n.submitOperations(1)
 	n.finishLoad()
 	return n
 }
 
-func TestClientFillsTheAdvertisedCreditAndFollowsItsChanges(t *testing.T) {
-	n := newCreditedNetwork(t, Credit{ByteCount: 1}, withSingleOperationBatches)
+func TestClientFillsTheAdvertisedWindowAndFollowsItsChanges(t *testing.T) {
+	n := newWindowedNetwork(t, SendWindow{ByteCount: 1}, withSingleOperationBatches)
 	n.submitOperations(3000)
-	for _, byteCount := range []int{minCreditBytes, 100_000, 30_000} {
+	for _, byteCount := range []int{minWindowBytes, 100_000, 30_000} {
 		n.runFor(2 * commitDelay)
 		require.LessOrEqual(t, n.machine.flow.outstandingBytes, byteCount)
 		require.Greater(t, n.machine.flow.outstandingBytes, byteCount-2*batchOverheadBytes)
-		n.validators[0].credit.ByteCount = map[int]uint64{minCreditBytes: 100_000, 100_000: 30_000}[byteCount]
+		n.validators[0].window.ByteCount = map[int]uint64{minWindowBytes: 100_000, 100_000: 30_000}[byteCount]
 	}
 	n.finishLoad()
 }
@@ -122,7 +122,7 @@ func TestAdvertisedGapIsKeptUpToItsBound(t *testing.T) {
 	for advertised, expected := range map[time.Duration]time.Duration{
 		0: GetDefaultConfig().MinBatchGap, 40 * time.Millisecond: 40 * time.Millisecond, time.Hour: maxBatchGap,
 	} {
-		n := newCreditedNetwork(t, Credit{ByteCount: 1 << 20, BatchGap: advertised})
+		n := newWindowedNetwork(t, SendWindow{ByteCount: 1 << 20, BatchGap: advertised})
 		for range 1200 {
 			n.submitOperations(1)
 			n.runFor(time.Millisecond)
@@ -134,15 +134,15 @@ func TestAdvertisedGapIsKeptUpToItsBound(t *testing.T) {
 
 func TestBatchesGrowOnlyForABusyFirm(t *testing.T) {
 	for name, test := range map[string]struct {
-		credit        Credit
+		window        SendWindow
 		expectedBytes int
 	}{
-		"small firm":    {Credit{ByteCount: 256 << 10, BatchGap: 100 * time.Millisecond}, smallBatchBytes},
-		"busy firm":     {Credit{ByteCount: batchesPerCredit * 27 << 10, BatchGap: 10 * time.Millisecond}, 27 << 10},
-		"faulty credit": {Credit{ByteCount: math.MaxUint64, BatchGap: math.MaxInt64}, largeBatchBytes},
+		"small firm":    {SendWindow{ByteCount: 256 << 10, BatchGap: 100 * time.Millisecond}, smallBatchBytes},
+		"busy firm":     {SendWindow{ByteCount: batchesPerWindow * 27 << 10, BatchGap: 10 * time.Millisecond}, 27 << 10},
+		"faulty credit": {SendWindow{ByteCount: math.MaxUint64, BatchGap: math.MaxInt64}, largeBatchBytes},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := newCreditedNetwork(t, test.credit)
+			n := newWindowedNetwork(t, test.window)
 			n.isStalled = true
 			for index := range 3000 {
 				cancel := chain.Operation{Kind: chain.KindCancel, ID: fmt.Sprintf("%036d", index), CreatedAtMs: 1}

@@ -37,7 +37,7 @@ type fakeValidator struct {
 	isStopped, isFrozen, isCutOff, isNotReady, dropsBatches bool
 	isSlow                                                  bool
 	refusal                                                 *RefusalKind
-	credit                                                  Credit
+	window                                                  SendWindow
 	// affectsBatch, if set, limits refusal and dropsBatches to some batches.
 	affectsBatch func(*chain.Batch) bool
 	// link, if set, queues its requests.
@@ -101,7 +101,7 @@ func newFakeNetwork(t *testing.T, validatorCount, configuredCount int, modify ..
 	}
 	config := GetDefaultConfig()
 	for index := range validatorCount {
-		n.validators = append(n.validators, &fakeValidator{height: 1, credit: Credit{ByteCount: 1 << 20}})
+		n.validators = append(n.validators, &fakeValidator{height: 1, window: SendWindow{ByteCount: 1 << 20}})
 		if index < configuredCount {
 			config.Endpoints = append(config.Endpoints, fmt.Sprint(index))
 		}
@@ -271,7 +271,7 @@ func (n *fakeNetwork) writeResponse(s *fakeSession, response Response) {
 	response.Height = v.height
 	response.IsNotReady = v.isNotReady
 	response.IsSlow = v.isSlow
-	response.Credit = v.credit
+	response.SendWindow = v.window
 	s.responses, s.writtenAt = append(s.responses, timed[Response]{n.now.Add(v.roundTrip / 2), response}), n.now
 }
 

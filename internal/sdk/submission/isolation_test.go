@@ -132,7 +132,7 @@ func TestManyMalformedOperationsDoNotDelayValidOnes(t *testing.T) {
 	const affectedCount = 3000
 	n := newFakeNetwork(t, 4, 4)
 	for _, v := range n.validators {
-		v.credit.ByteCount = minCreditBytes
+		v.window.ByteCount = minWindowBytes
 	}
 	n.runLoad(time.Second)
 	n.finishLoad()

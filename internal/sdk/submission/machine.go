@@ -179,11 +179,11 @@ func (m *Machine[Token]) requeueFailedBatches() {
 // schedules sendAlarm if only time is missing.
 func (m *Machine[Token]) sendSubmissions(now time.Time, sendAlarm *alarm) {
 	if current := m.pool.current; current != nil && current.session != nil && current.session.hasResponded {
-		m.flow.credit = current.session.credit
+		m.flow.window = current.session.window
 	}
 	q := &m.queue
 	isDraining := m.backlog.checkDraining()
-	isCreditReserved := false // For a submission that was skipped.
+	isWindowReserved := false // For a submission that was skipped.
 	for index := 0; index < len(q.unsent); {
 		next := q.unsent[index]
 		// A new submission that would time out before its result is left to time out unsent.
@@ -197,7 +197,7 @@ func (m *Machine[Token]) sendSubmissions(now time.Time, sendAlarm *alarm) {
 			m.suspendSubmission(now, next)
 			continue
 		}
-		hasCapacity := m.flow.hasCapacity(next.batchLoad, isCreditReserved) &&
+		hasCapacity := m.flow.hasCapacity(next.batchLoad, isWindowReserved) &&
 			(next.class != classPayments || !isDraining)
 		// Only a change can pass a payment.
 		if m.pool.current == nil ||
@@ -205,7 +205,7 @@ func (m *Machine[Token]) sendSubmissions(now time.Time, sendAlarm *alarm) {
 			return
 		}
 		if isPaused := !sendAlarm.checkDue(now, m.flow.classPauses[next.class].endsAt); isPaused || !hasCapacity {
-			isCreditReserved = isCreditReserved || !isPaused
+			isWindowReserved = isWindowReserved || !isPaused
 			index = max(index+1, q.countUnsentCancels())
 			continue
 		}

@@ -97,8 +97,8 @@ func (p *pool) closeSession(closed *session) {
 // failEndpoint marks e down. A result that its session still delivers is accepted.
 func (p *pool) failEndpoint(now time.Time, e *endpoint, kind failureKind, cause error) {
 	e.failureCount++
-	lastResortAt := now.Add(p.backoff.ComputeDelay(e.failureCount, MaxRetryDelay))
-	next := &failure{kind: kind, cause: cause, retryAt: lastResortAt, lastResortAt: lastResortAt}
+	fallbackRetryAt := now.Add(p.backoff.ComputeDelay(e.failureCount, MaxRetryDelay))
+	next := &failure{kind: kind, cause: cause, retryAt: fallbackRetryAt, fallbackRetryAt: fallbackRetryAt}
 	switch {
 	case kind == failureSlow:
 		next.retryAt = now.Add(maxUnreliableDelay)
@@ -114,7 +114,7 @@ func (p *pool) failEndpoint(now time.Time, e *endpoint, kind failureKind, cause 
 		next.minHeight = max(p.environment.GetVerifiedHeight(), e.session.height) + 1
 		if first := p.ranked[0]; e != first && first.failure != nil {
 			// A fallback does no better, so the network is slow or the fallback is faulty. The next may be faulty too.
-			first.failureCount, first.failure.retryAt = 0, first.failure.lastResortAt
+			first.failureCount, first.failure.retryAt = 0, first.failure.fallbackRetryAt
 		}
 	}
 	e.failure, e.wasSlow = next, kind == failureSlow
@@ -191,7 +191,7 @@ func (p *pool) handleResponse(now time.Time, sender *session, response *Response
 func (p *pool) getRetryTime(e *endpoint) time.Time {
 	if e.rank < preferredCount &&
 		(p.current == nil || e.failure.kind <= failureLagging && getDistance(e) < getDistance(p.current)) {
-		return e.failure.lastResortAt
+		return e.failure.fallbackRetryAt
 	}
 	return e.failure.retryAt
 }
@@ -238,7 +238,7 @@ func (p *pool) computeCongestionMargin() time.Duration {
 	latency, hasStatement := maxResultTimeout, false
 	for _, open := range p.sessions {
 		if open.hasResponded && open.endpoint.failure == nil {
-			latency, hasStatement = min(latency, open.credit.ExpectedLatency), true
+			latency, hasStatement = min(latency, open.window.ExpectedLatency), true
 		}
 	}
 	if !hasStatement || latency < congestedLatency {
@@ -290,14 +290,14 @@ func (p *pool) checkExpectedLatency(now time.Time, open *session, overdueAt time
 	if open.endpoint == p.spare && !open.heightAt.After(open.resultAt) {
 		return 0 // It may have reached the validator that is cut off, and no further spare can contradict it.
 	}
-	latency := min(open.credit.ExpectedLatency, maxResultTimeout)
+	latency := min(open.window.ExpectedLatency, maxResultTimeout)
 	for _, other := range p.sessions {
 		switch {
 		case other == open || !other.endpoint.isHealthy() || other.isPingPending:
 		case other.pingedAt.Before(overdueAt):
 			p.sendPing(now, other)
 		default:
-			latency = min(latency, other.credit.ExpectedLatency+distantLatencyRoundTrips*other.pingDelay)
+			latency = min(latency, other.window.ExpectedLatency+distantLatencyRoundTrips*other.pingDelay)
 		}
 	}
 	return latency

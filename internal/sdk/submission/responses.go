@@ -39,7 +39,7 @@ func (m *Machine[Token]) HandleResponse(now time.Time, id SessionID, response Re
 	if sender == nil {
 		return
 	}
-	sender.credit = response.Credit
+	sender.window = response.SendWindow
 	if m.pool.handleResponse(now, sender, &response) {
 		m.flow.recordChainProgress()
 	}

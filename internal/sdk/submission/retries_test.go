@@ -126,7 +126,7 @@ func TestStatedLatencyPreventsAFailoverUnlessAStandbyStatesLess(t *testing.T) {
 	for statingCount, isFailoverExpected := range map[int]bool{1: true, 3: false} {
 		n := newFakeNetwork(t, 3, 3)
 		for _, v := range n.validators[:statingCount] {
-			v.credit.ExpectedLatency = 4 * time.Second
+			v.window.ExpectedLatency = 4 * time.Second
 		}
 		n.runLoad(3 * time.Second)
 		n.isStalled = true
@@ -142,7 +142,7 @@ func TestStandbysOfferFromBeforeASlowdownCausesNoFailover(t *testing.T) {
 		n.isStalled = true
 		n.runLoad(700 * time.Millisecond)
 		for _, v := range n.validators {
-			v.credit.ExpectedLatency = 4 * time.Second
+			v.window.ExpectedLatency = 4 * time.Second
 		}
 		n.runLoad(4 * time.Second)
 		require.Zero(t, countBatches(n.validators[1:]...))
@@ -152,7 +152,7 @@ func TestStandbysOfferFromBeforeASlowdownCausesNoFailover(t *testing.T) {
 func TestBriefSilenceInACongestedNetworkCausesNoFailover(t *testing.T) {
 	n := newFakeNetwork(t, 3, 3)
 	for _, v := range n.validators {
-		v.credit.ExpectedLatency = 4 * time.Second
+		v.window.ExpectedLatency = 4 * time.Second
 	}
 	n.runLoad(3 * time.Second)
 	n.validators[0].isFrozen = true

@@ -61,7 +61,7 @@ func (p *pool) checkSpareFailure(now time.Time, open *session) bool {
 	e := open.endpoint
 	if first := e.primary; !open.isSuspected && e != p.current && e.isHealthy() && first.failure == nil &&
 		first.session != nil && first.session.isResultOverdue &&
-		minSpeedup*open.credit.ExpectedLatency > first.session.credit.ExpectedLatency {
+		minSpeedup*open.window.ExpectedLatency > first.session.window.ExpectedLatency {
 		// A validator that is cut off states an ever longer latency, and the spare may have reached the same one.
 		p.failEndpoint(now, e, failureUnavailable, fmt.Errorf("%s expects no lower latency", e.address))
 	}

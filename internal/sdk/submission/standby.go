@@ -12,9 +12,9 @@ const (
 	pingInterval   = time.Second
 	// recoveryPingInterval applies while every endpoint is down.
 	recoveryPingInterval = 250 * time.Millisecond
-	// stagnationDelay is the time without a new height, on an endpoint that owes results, after which the standbys
+	// noProgressTimeout is the time without a new height, on an endpoint that owes results, after which the standbys
 	// are asked whether the chain has moved on.
-	stagnationDelay = 200 * time.Millisecond
+	noProgressTimeout = 200 * time.Millisecond
 	// refusalDrainDuration keeps a session open for further refusals, without which their batches would stay pending.
 	refusalDrainDuration = time.Second
 	// idleTimeout is the time without a submission after which the client stops its pings.
@@ -79,7 +79,7 @@ func (p *pool) maintainStandbys(now time.Time, isIdle bool) {
 // admitOpening takes a token for a session to e. Half of the bucket is reserved for endpoints that have not failed.
 func (p *pool) admitOpening(now time.Time, e *endpoint) bool {
 	if current := p.current; current != nil && current.isHealthy() && getDistance(e) > getDistance(current) &&
-		current.session.credit.ExpectedLatency > congestedLatency {
+		current.session.window.ExpectedLatency > congestedLatency {
 		return false
 	}
 	if e.rank < preferredCount {
@@ -110,7 +110,7 @@ func (p *pool) computePingTime(open *session) time.Time {
 	}
 	// The pings come at growing intervals, since a stalled chain looks the same as a cut-off validator.
 	progressAt := getLater(active.heightAt, active.resultAt).Add(p.environment.GetMinBlockInterval())
-	dueAt := getLater(progressAt.Add(stagnationDelay), open.pingedAt.Add(open.pingedAt.Sub(progressAt)/2))
+	dueAt := getLater(progressAt.Add(noProgressTimeout), open.pingedAt.Add(open.pingedAt.Sub(progressAt)/2))
 	if dueAt.Before(regularAt) {
 		return dueAt
 	}

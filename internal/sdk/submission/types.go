@@ -8,7 +8,7 @@
 //   - Machine batches operations, resends them and completes them.
 //   - retryTable gives a retry the batch or the late receipt of the call that it repeats.
 //   - pool detects failed endpoints, keeps standby sessions open, and ranks the endpoints for batches and reads.
-//   - flowControl keeps what is outstanding, and how often a batch leaves, to the validator's credit.
+//   - flowControl keeps what is outstanding, and how often a batch leaves, to the validator's send window.
 //
 // Each read has a Hedger of its own.
 package submission
@@ -86,14 +86,14 @@ type Response struct {
 	IsNotReady  bool
 	IsPingReply bool
 	// IsSlow means that the validator has declared that it lags its site.
-	IsSlow   bool
-	Credit   Credit
-	Results  []BatchResult
-	Refusals []Refusal
+	IsSlow     bool
+	SendWindow SendWindow
+	Results    []BatchResult
+	Refusals   []Refusal
 }
 
-// Credit is the load that a validator asks a client to keep to.
-type Credit struct {
+// SendWindow is the load that a validator asks a client to keep to. The API calls it a credit.
+type SendWindow struct {
 	// ByteCount bounds the batches that are sent and unanswered.
 	ByteCount uint64
 	// BatchGap is the least time between two batches, unless they are full.

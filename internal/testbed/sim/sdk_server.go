@@ -157,9 +157,9 @@ func (s *apiSession) sendResponse(response submission.Response, provenHeight uin
 	response.Height, response.IsNotReady = p.getHeight(), !replica.AcceptsBatches(p.replica)
 	response.IsSlow = replica.IsSlow(p.replica)
 	if credits := p.replica.GetCredits(); credits != nil {
-		response.Credit.ByteCount = uint64(credits.GetClientCredit(s.client.run.machines[s.client.firm].name))
-		response.Credit.BatchGap = credits.BatchGap
-		response.Credit.ExpectedLatency = credits.ExpectedLatency
+		response.SendWindow.ByteCount = uint64(credits.GetClientCredit(s.client.run.machines[s.client.firm].name))
+		response.SendWindow.BatchGap = credits.BatchGap
+		response.SendWindow.ExpectedLatency = credits.ExpectedLatency
 		if credits.IsForwarding {
 			response.Height, response.IsNotReady = max(response.Height, s.minHeight, p.forwardedHeight), false
 		}

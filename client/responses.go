@@ -16,9 +16,9 @@ import (
 // epochStartTimeout bounds fetchEpochStarts, which delays a verified answer.
 const epochStartTimeout = time.Second
 
-// answerChecker verifies the commits and blocks in validators' answers, and owns the client's verified height. It
+// responseChecker verifies the commits and blocks in validators' answers, and owns the client's verified height. It
 // asks the same validator for the epochs that the verifier lacks.
-type answerChecker struct {
+type responseChecker struct {
 	aliases  *aliasDeriver
 	verifier *Verifier
 	timeout  time.Duration // Of each such request.
@@ -33,41 +33,41 @@ type answerChecker struct {
 	window atomic.Pointer[ancestryWindow]
 }
 
-func (a *answerChecker) advanceHeight(height uint64) {
-	for current := a.height.Load(); height > current && !a.height.CompareAndSwap(current, height); {
-		current = a.height.Load()
+func (r *responseChecker) advanceHeight(height uint64) {
+	for current := r.height.Load(); height > current && !r.height.CompareAndSwap(current, height); {
+		current = r.height.Load()
 	}
 }
 
 // acceptEncodedCommit decodes a commit and applies acceptCommit.
-func (a *answerChecker) acceptEncodedCommit(ctx context.Context, e *endpoint, encoded []byte) (Commit, error) {
+func (r *responseChecker) acceptEncodedCommit(ctx context.Context, e *endpoint, encoded []byte) (Commit, error) {
 	commit, err := codec.Decode(encoded, chain.ReadCommit)
 	if err != nil {
 		return commit, fmt.Errorf("decode commit: %w", err)
 	}
-	return commit, a.acceptCommit(ctx, e, commit)
+	return commit, r.acceptCommit(ctx, e, commit)
 }
 
 // acceptCommit verifies a commit from e, with e's epoch changes if needed, and advances the height.
-func (a *answerChecker) acceptCommit(ctx context.Context, e *endpoint, commit Commit) error {
-	if err := a.fetchTimeBound(ctx, e, commit); err != nil {
+func (r *responseChecker) acceptCommit(ctx context.Context, e *endpoint, commit Commit) error {
+	if err := r.fetchTimeBound(ctx, e, commit); err != nil {
 		return err
 	}
-	err := a.verifyCurrentCommit(ctx, e, commit)
+	err := r.verifyCurrentCommit(ctx, e, commit)
 	if err == nil {
-		a.advanceHeight(commit.Header.Height)
-		a.fetchEpochStarts(ctx, e, commit.Header.Height)
+		r.advanceHeight(commit.Header.Height)
+		r.fetchEpochStarts(ctx, e, commit.Header.Height)
 	}
 	return err
 }
 
 // verifyCommit checks the certificate, whether or not its keys are retired, and fetches its epoch from e if that is
 // unknown.
-func (a *answerChecker) verifyCommit(ctx context.Context, e *endpoint, commit Commit) error {
-	err := a.verifier.verifySignatures(commit)
+func (r *responseChecker) verifyCommit(ctx context.Context, e *endpoint, commit Commit) error {
+	err := r.verifier.verifySignatures(commit)
 	if errors.Is(err, chain.ErrUnknownEpoch) {
-		if err = a.fetchEpochChanges(ctx, e.getService()); err == nil {
-			err = a.verifier.verifySignatures(commit)
+		if err = r.fetchEpochChanges(ctx, e.getService()); err == nil {
+			err = r.verifier.verifySignatures(commit)
 		}
 	}
 	return err
@@ -76,22 +76,22 @@ func (a *answerChecker) verifyCommit(ctx context.Context, e *endpoint, commit Co
 // fetchTimeBound verifies the first block of the current epoch, if commit is of an ended one before protocol 5.
 // An archive can have that block in a gap, or damaged. A faulty validator can claim the same, so current keys must
 // then bound commit's time.
-func (a *answerChecker) fetchTimeBound(ctx context.Context, e *endpoint, commit Commit) error {
-	if !a.verifier.isBeforeMountainRange(commit) {
+func (r *responseChecker) fetchTimeBound(ctx context.Context, e *endpoint, commit Commit) error {
+	if !r.verifier.isBeforeMountainRange(commit) {
 		return nil
 	}
 	height := commit.Header.Height
-	startHeight := a.verifier.findUntimedStart(height)
-	if startHeight == 0 || e.failedStartHeight.Load() == startHeight && a.verifier.hasTimeBound(commit, startHeight) {
+	startHeight := r.verifier.findUntimedStart(height)
+	if startHeight == 0 || e.failedStartHeight.Load() == startHeight && r.verifier.hasTimeBound(commit, startHeight) {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
-	_, err := fetchBlock(ctx, e, blockQuery{height: startHeight, isHeaderOnly: true}, a.acceptEpochStart)
+	_, err := fetchBlock(ctx, e, blockQuery{height: startHeight, isHeaderOnly: true}, r.acceptEpochStart)
 	if err == nil {
 		return nil
 	}
-	if a.verifier.hasTimeBound(commit, startHeight) {
+	if r.verifier.hasTimeBound(commit, startHeight) {
 		e.failedStartHeight.Store(startHeight)
 		return nil
 	}
@@ -105,20 +105,20 @@ func (a *answerChecker) fetchTimeBound(ctx context.Context, e *endpoint, commit 
 // fetchEpochStarts verifies the first block of each epoch up to height, whose time is the end of the epoch before. An
 // offline verifier cannot ask for it later. After a failure, as for a pruned block, a later block is the bound until
 // the next process tries again.
-func (a *answerChecker) fetchEpochStarts(ctx context.Context, e *endpoint, height uint64) {
-	if !a.hasCacheFile {
+func (r *responseChecker) fetchEpochStarts(ctx context.Context, e *endpoint, height uint64) {
+	if !r.hasCacheFile {
 		return
 	}
-	triedHeight := a.triedStartHeight.Load()
-	startHeights := a.verifier.listUntimedStarts(triedHeight, height)
-	if len(startHeights) == 0 || !a.triedStartHeight.CompareAndSwap(triedHeight, startHeights[0]) {
+	triedHeight := r.triedStartHeight.Load()
+	startHeights := r.verifier.listUntimedStarts(triedHeight, height)
+	if len(startHeights) == 0 || !r.triedStartHeight.CompareAndSwap(triedHeight, startHeights[0]) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, epochStartTimeout)
 	defer cancel()
 	for _, startHeight := range startHeights {
 		query := blockQuery{height: startHeight, isHeaderOnly: true}
-		if _, err := fetchBlock(ctx, e, query, a.acceptEpochStart); err != nil {
+		if _, err := fetchBlock(ctx, e, query, r.acceptEpochStart); err != nil {
 			return
 		}
 	}
@@ -126,18 +126,18 @@ func (a *answerChecker) fetchEpochStarts(ctx context.Context, e *endpoint, heigh
 
 // acceptEpochStart verifies a commit of a known epoch. Unlike acceptBlockCommit it makes no further call, which a
 // faulty validator could repeat without end.
-func (a *answerChecker) acceptEpochStart(_ context.Context, _ *endpoint, message *apiv1.Block) (Commit, error) {
+func (r *responseChecker) acceptEpochStart(_ context.Context, _ *endpoint, message *apiv1.Block) (Commit, error) {
 	commit, err := codec.Decode(message.GetCommit(), chain.ReadCommit)
 	if err != nil || commit.Header.Height != message.GetHeight() {
 		return commit, errors.Join(fmt.Errorf("block %d does not carry its commit", message.GetHeight()), err)
 	}
-	return commit, a.verifier.verifySignatures(commit)
+	return commit, r.verifier.verifySignatures(commit)
 }
 
-func (a *answerChecker) fetchEpochChanges(ctx context.Context, service apiv1.SettlementServiceClient) error {
-	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+func (r *responseChecker) fetchEpochChanges(ctx context.Context, service apiv1.SettlementServiceClient) error {
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
-	for verifier := a.verifier; ; {
+	for verifier := r.verifier; ; {
 		number := verifier.GetLatestEpoch().Number
 		response, err := service.ListEpochChanges(ctx, &apiv1.ListEpochChangesRequest{AfterNumber: number})
 		if err != nil {
@@ -152,14 +152,16 @@ func (a *answerChecker) fetchEpochChanges(ctx context.Context, service apiv1.Set
 
 // acceptTip checks that a read was answered at minHeight, or at a higher height that is committed. It returns the
 // tip's verified header, or nil if the tip is at minHeight and has no commit.
-func (a *answerChecker) acceptTip(ctx context.Context, e *endpoint, tip *apiv1.Tip, minHeight uint64) (*Header, error) {
+func (r *responseChecker) acceptTip(
+	ctx context.Context, e *endpoint, tip *apiv1.Tip, minHeight uint64,
+) (*Header, error) {
 	if tip.GetHeight() < minHeight {
 		return nil, fmt.Errorf("answer is from height %d, below the verified height %d", tip.GetHeight(), minHeight)
 	}
 	if tip.GetHeight() == minHeight && len(tip.GetCommit()) == 0 {
 		return nil, nil
 	}
-	commit, err := a.acceptEncodedCommit(ctx, e, tip.GetCommit())
+	commit, err := r.acceptEncodedCommit(ctx, e, tip.GetCommit())
 	if err != nil {
 		return nil, err
 	}
@@ -175,11 +177,11 @@ func (a *answerChecker) acceptTip(ctx context.Context, e *endpoint, tip *apiv1.T
 
 // acceptProofTip is acceptTip for a request with a proof. It returns the header against which to verify that proof,
 // or nil if the tip's height is under protocol 1.
-func (a *answerChecker) acceptProofTip(
+func (r *responseChecker) acceptProofTip(
 	ctx context.Context, e *endpoint, tip *apiv1.Tip, minHeight uint64,
 ) (*Header, error) {
-	header, err := a.acceptTip(ctx, e, tip, minHeight)
-	if err != nil || !a.verifier.getProtocol(tip.GetHeight()).HasStateProofs {
+	header, err := r.acceptTip(ctx, e, tip, minHeight)
+	if err != nil || !r.verifier.getProtocol(tip.GetHeight()).HasStateProofs {
 		return nil, err
 	}
 	if header == nil {
@@ -189,10 +191,10 @@ func (a *answerChecker) acceptProofTip(
 }
 
 // acceptCertifiedTip is acceptTip for a tip that must carry its commit.
-func (a *answerChecker) acceptCertifiedTip(
+func (r *responseChecker) acceptCertifiedTip(
 	ctx context.Context, e *endpoint, tip *apiv1.Tip, minHeight uint64,
 ) (*Header, error) {
-	header, err := a.acceptTip(ctx, e, tip, minHeight)
+	header, err := r.acceptTip(ctx, e, tip, minHeight)
 	if header == nil && err == nil {
 		err = newMissingCommitError(tip)
 	}
@@ -204,7 +206,7 @@ func newMissingCommitError(tip *apiv1.Tip) error {
 }
 
 // acceptReceipt decodes and verifies a receipt from e.
-func (a *answerChecker) acceptReceipt(ctx context.Context, e *endpoint, encoded []byte) (*Receipt, error) {
+func (r *responseChecker) acceptReceipt(ctx context.Context, e *endpoint, encoded []byte) (*Receipt, error) {
 	receipt, err := codec.Decode(encoded, chain.ReadReceipt)
 	if err != nil {
 		return nil, fmt.Errorf("decode receipt: %w", err)
@@ -212,50 +214,50 @@ func (a *answerChecker) acceptReceipt(ctx context.Context, e *endpoint, encoded 
 	if err := receipt.VerifyInclusion(); err != nil {
 		return nil, err
 	}
-	if err := a.acceptCommit(ctx, e, receipt.Commit); err != nil {
+	if err := r.acceptCommit(ctx, e, receipt.Commit); err != nil {
 		return nil, err
 	}
-	if err := a.confirmCommit(ctx, receipt.Commit); err != nil {
+	if err := r.confirmCommit(ctx, receipt.Commit); err != nil {
 		return nil, err
 	}
-	a.verifier.published.addOperation(&receipt.Operation)
+	r.verifier.published.addOperation(&receipt.Operation)
 	labelOpenedHold(receipt, receipt.Operation.Kind)
 	return receipt, nil
 }
 
 // acceptStatus verifies e's response to a request for key with minHeight. It returns nil if e knows no receipt.
-func (a *answerChecker) acceptStatus(
+func (r *responseChecker) acceptStatus(
 	ctx context.Context, e *endpoint, key LookupKey, response *apiv1.GetOperationStatusResponse, minHeight uint64,
 ) (*Receipt, error) {
 	switch {
 	case response.GetState() == apiv1.State_STATE_PRUNED:
 		return nil, fmt.Errorf("%w: %s", ErrPruned, response.GetMessage())
 	case response.GetState() != apiv1.State_STATE_COMMITTED:
-		_, err := a.acceptTip(ctx, e, response.GetTip(), minHeight)
+		_, err := r.acceptTip(ctx, e, response.GetTip(), minHeight)
 		return nil, err
 	}
-	receipt, err := a.acceptReceipt(ctx, e, response.GetReceipt())
+	receipt, err := r.acceptReceipt(ctx, e, response.GetReceipt())
 	if err != nil {
 		return nil, err
 	}
-	a.aliases.restoreAlias(receipt, key)
-	protocol := a.verifier.getProtocol(receipt.Commit.Header.Height)
+	r.aliases.restoreAlias(receipt, key)
+	protocol := r.verifier.getProtocol(receipt.Commit.Header.Height)
 	if _, err := chain.NewPaymentState(protocol, key.Signer, key.ID, receipt); err != nil {
 		return nil, err
 	}
 	return receipt, nil
 }
 
-func (a *answerChecker) acceptBlockCommit(ctx context.Context, e *endpoint, message *apiv1.Block) (Commit, error) {
-	commit, err := a.acceptEncodedCommit(ctx, e, message.GetCommit())
+func (r *responseChecker) acceptBlockCommit(ctx context.Context, e *endpoint, message *apiv1.Block) (Commit, error) {
+	commit, err := r.acceptEncodedCommit(ctx, e, message.GetCommit())
 	if err == nil && commit.Header.Height != message.GetHeight() {
 		err = fmt.Errorf("block %d carries the commit of height %d", message.GetHeight(), commit.Header.Height)
 	}
 	return commit, err
 }
 
-func (a *answerChecker) acceptBlock(ctx context.Context, e *endpoint, message *apiv1.Block) (*CommittedBlock, error) {
-	commit, err := a.acceptBlockCommit(ctx, e, message)
+func (r *responseChecker) acceptBlock(ctx context.Context, e *endpoint, message *apiv1.Block) (*CommittedBlock, error) {
+	commit, err := r.acceptBlockCommit(ctx, e, message)
 	if err != nil {
 		return nil, err
 	}
@@ -277,27 +279,27 @@ func (a *answerChecker) acceptBlock(ctx context.Context, e *endpoint, message *a
 	return block, nil
 }
 
-func (a *answerChecker) acceptAnnouncedEpoch(ctx context.Context, e *endpoint, message *apiv1.Block) (*Epoch, error) {
-	commit, err := a.acceptBlockCommit(ctx, e, message)
+func (r *responseChecker) acceptAnnouncedEpoch(ctx context.Context, e *endpoint, message *apiv1.Block) (*Epoch, error) {
+	commit, err := r.acceptBlockCommit(ctx, e, message)
 	if err != nil {
 		return nil, err
 	}
-	if err := a.fetchAnnouncedEpoch(ctx, e, commit.Header); err != nil {
+	if err := r.fetchAnnouncedEpoch(ctx, e, commit.Header); err != nil {
 		return nil, err
 	}
-	return a.verifier.GetLatestEpoch(), nil
+	return r.verifier.GetLatestEpoch(), nil
 }
 
 // fetchAnnouncedEpoch verifies the epochs up to the one that the verified header announces.
-func (a *answerChecker) fetchAnnouncedEpoch(ctx context.Context, e *endpoint, header *Header) error {
+func (r *responseChecker) fetchAnnouncedEpoch(ctx context.Context, e *endpoint, header *Header) error {
 	isAnnounced := func(epoch *Epoch) bool { return epoch.GetHash() == header.NextEpochHash }
-	if a.verifier.findLatestEpoch(isAnnounced) != nil {
+	if r.verifier.findLatestEpoch(isAnnounced) != nil {
 		return nil
 	}
-	if err := a.fetchEpochChanges(ctx, e.getService()); err != nil {
+	if err := r.fetchEpochChanges(ctx, e.getService()); err != nil {
 		return err
 	}
-	if a.verifier.findLatestEpoch(isAnnounced) == nil {
+	if r.verifier.findLatestEpoch(isAnnounced) == nil {
 		return fmt.Errorf("the validator does not supply the epoch that block %d announces", header.Height)
 	}
 	return nil
