@@ -25,6 +25,7 @@ var (
 	benchmarkBlockSize = flag.Int("block-transfers", 400, "transfers per block in BenchmarkTransfers")
 	benchmarkHolds     = flag.Int("holds", 0, "holds that stay open during BenchmarkTransfers")
 	benchmarkKeys      = flag.Int("keys", 0, "idempotency keys per transfer in BenchmarkTransfers")
+	benchmarkControls  = flag.Bool("controls", false, "suspend an issuer and limit a key of each firm in BenchmarkTransfers")
 	benchmarkUniform   = flag.Bool("uniform", false, "choose accounts uniformly, not by Zipf (s = 1.1)")
 )
 
@@ -139,6 +140,28 @@ func runPipeline(h *harness, source *transferSource, blockCount int) (durations 
 	return durations
 }
 
+// addSchemeControls adds controls that stop none of a transferSource's transfers.
+func addSchemeControls(h *harness, genesis *chain.Genesis) {
+	var voterKeys []*chain.PrivateKey
+	for _, firm := range genesis.Firms {
+		voterKeys = append(voterKeys, ledgertest.GetConsensusKey(firm.Name))
+	}
+	require.Equal(h.t, chain.ReasonNone,
+		h.submitChange("", voterKeys, buildSuspension(genesis.Issuers[0].Name, chain.ScopeAll)))
+	for index, firm := range genesis.Firms {
+		limited := ledgertest.DeriveKey(firm.Name + "/limited")
+		require.Equal(h.t, chain.ReasonNone, h.submitChange(firm.Name,
+			[]*chain.PrivateKey{ledgertest.GetPaymentKey(firm.Name), voterKeys[index], limited},
+			governance.Action{
+				Kind: governance.SetPaymentKeys, Name: firm.Name,
+				PaymentKeys: []chain.PublicKey{firm.PaymentKeys[0], limited.GetPublicKey()},
+			}, governance.Action{
+				Kind: governance.SetKeyAccounts, Name: firm.Name, Key: limited.GetPublicKey(),
+				Accounts: []string{ledgertest.GetAccountName(index, benchmarkFirmCount)},
+			}))
+	}
+}
+
 func measureLiveHeap() float64 {
 	var statistics runtime.MemStats
 	runtime.GC()
@@ -167,6 +190,9 @@ func BenchmarkTransfers(b *testing.B) {
 	h := newHarness(b, directory, genesis, Options{Executor: runJob})
 	genesisTime := time.Since(start)
 	genesis.Accounts = nil
+	if *benchmarkControls {
+		addSchemeControls(h, genesis)
+	}
 	if *benchmarkHolds > 0 {
 		h.commitInput(source.buildHolds(*benchmarkHolds))
 	}
