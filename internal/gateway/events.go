@@ -10,8 +10,6 @@ import (
 	"strings"
 	"time"
 
-	jsonv2 "github.com/go-json-experiment/json"
-
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/report"
@@ -134,7 +132,7 @@ func (p *eventPageWriter) writeResponse(next string) (err error) {
 		p.buffer.WriteString("</Events>\n")
 	} else {
 		p.buffer.WriteString(`],"suspensions":`)
-		err = jsonv2.MarshalWrite(p.buffer, views)
+		encodeJSON(p.buffer, views)
 		p.buffer.WriteString("}\n")
 	}
 	if err == nil {

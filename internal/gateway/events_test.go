@@ -138,11 +138,11 @@ func TestFeedInISO20022HasOneMessageForEachEvent(t *testing.T) {
 				require.Equal(t, events[offset].Balance, event.Balance)
 				require.Contains(t, event.Document, expectedMessages[offset])
 				require.Contains(t, event.Document, "TxId>"+events[offset].ID+"</")
-				if expectedMessages[offset] == "pacs.008" {
-					iso20022test.CheckSchema(t, "pacs.008.001.08", []byte(event.Document))
-				} else if expectedMessages[offset] != "camt.054" {
-					iso20022test.CheckSchema(t, "pacs.002.001.10", []byte(event.Document))
+				messageName := "pacs.002.001.10"
+				if strings.Contains(expectedMessages[offset], ".") {
+					messageName = expectedMessages[offset] + ".001.08"
 				}
+				iso20022test.CheckSchema(t, messageName, []byte(event.Document))
 			}
 		}
 	})

@@ -36,7 +36,7 @@ not say which leg failed, so the index records that a leg was the only one, and 
   have had different cursors. A key of time and entry orders expiries and entries alike, and makes `after=TIME` free.
 - **An expiry is written when its hold opens**, and skipped by the reader if the hold has an answer. Deleting it at the answer needs the hold's cursor, which is a read per answer on the write path.
 - **After a fork** a cursor carries its incarnation. A block hash would not do: an expiry names the block of its hold, which both branches may share.
-- **ISO 20022** is one message per event in a small envelope: camt.054 has the same entry as camt.053, so no writer is new. The camt.054 schema was not available to validate against.
+- **ISO 20022** is one message per event in a small envelope: camt.054 has the same entry as camt.053, so no writer is new. The test of the feed validates it against the published schema of camt.054.001.08.
 
 ## Lookups
 
