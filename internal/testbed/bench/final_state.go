@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sort"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
@@ -17,8 +20,10 @@ import (
 
 const (
 	accountPageSize = 10_000
-	readTimeout     = 20 * time.Second
-	scanTimeout     = 2 * time.Minute
+	// maxBalanceReaders is below a signer's limit of subscriptions.
+	maxBalanceReaders = 10
+	readTimeout       = 20 * time.Second
+	scanTimeout       = 2 * time.Minute
 	// minLevelWaitMs allows for a few polls even if the wait for receipts used up the drain timeout.
 	minLevelWaitMs = 3000
 )
@@ -80,7 +85,7 @@ func (s *session) readFinalState(ctx context.Context, l *load, o *observer, heig
 	return nil
 }
 
-func (s *session) readBalances(ctx context.Context, reader *client.Client) (balances []audit.Balance, err error) {
+func (s *session) readBalances(ctx context.Context, reader *client.Client) ([]audit.Balance, error) {
 	prefixes := []string{""}
 	if len(s.clientIndexes) < s.plan.ValidatorCount {
 		prefixes = nil
@@ -88,26 +93,39 @@ func (s *session) readBalances(ctx context.Context, reader *client.Client) (bala
 			prefixes = append(prefixes, s.network.GetMember(index).Name+"/")
 		}
 	}
-	for _, prefix := range prefixes {
-		for after := ""; ; {
-			page, height, err := reader.ListAccounts(ctx, prefix, after, accountPageSize)
-			if err != nil {
-				return balances, fmt.Errorf("list accounts: %w", err)
-			}
-			if len(page) == 0 {
-				break
-			}
-			for _, account := range page {
-				balances = append(balances, audit.Balance{
-					GenesisAccount: chain.GenesisAccount{
-						Account: account.Name, Currency: account.Currency, Balance: account.Balance,
-					}, Height: height,
-				})
-			}
-			after = page[len(page)-1].Name
-		}
+	// Each page waits for a read barrier, which concurrent reads share.
+	readers, ctx := errgroup.WithContext(ctx)
+	readers.SetLimit(maxBalanceReaders)
+	balancesByPrefix := make([][]audit.Balance, len(prefixes))
+	for index, prefix := range prefixes {
+		readers.Go(func() (err error) {
+			balancesByPrefix[index], err = listBalances(ctx, reader, prefix)
+			return err
+		})
 	}
-	return balances, nil
+	err := readers.Wait()
+	return slices.Concat(balancesByPrefix...), err
+}
+
+// listBalances returns the accounts with prefix, and after an error those that it has read.
+func listBalances(ctx context.Context, reader *client.Client, prefix string) (balances []audit.Balance, err error) {
+	for after := ""; ; {
+		page, height, err := reader.ListAccounts(ctx, prefix, after, accountPageSize)
+		if err != nil {
+			return balances, fmt.Errorf("list accounts: %w", err)
+		}
+		if len(page) == 0 {
+			return balances, nil
+		}
+		for _, account := range page {
+			balances = append(balances, audit.Balance{
+				GenesisAccount: chain.GenesisAccount{
+					Account: account.Name, Currency: account.Currency, Balance: account.Balance,
+				}, Height: height,
+			})
+		}
+		after = page[len(page)-1].Name
+	}
 }
 
 func (s *session) checkEvidence(ctx context.Context, reader *client.Client) error {
