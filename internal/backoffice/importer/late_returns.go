@@ -33,20 +33,18 @@ func addOriginalPosition(details *chain.Details, position client.Position) *chai
 
 // planLateReturn sets the sequenceKey of i, or else its lateReturnProblem. It precedes the search for the uses of i,
 // which therefore finds i if it is among the attempts counted here.
-func (v *fileValidator) planLateReturn(r resolver, i *instruction, match *original.Match, source *original.Source) error {
+func (v *fileValidator) planLateReturn(r resolver, i *instruction, match *original.Match, latestHeight uint64) error {
 	state := r.index.GetState()
-	// The ledger's cutoff is never earlier than a block's time less the longest retention.
-	periodEndMs := match.GetReturnPeriodStartMs() + source.MaxRetentionMs
 	switch {
 	case i.References.TransactionID == "":
 		i.lateReturnProblem = "and so needs an RtrId"
-	case state.Height < source.LatestHeight || !state.StartsAtGenesis && match.Entry.TimeMs < state.StartMs:
+	case state.Height < latestHeight || !state.StartsAtGenesis && match.Entry.TimeMs < state.StartMs:
 		i.lateReturnProblem = "and the index lacks blocks that may have returns of it; use the firm's complete index"
 	case i.WrittenAtMs < state.Protocol5StartMs:
 		i.lateReturnProblem = "and an earlier release may have advised to pay it back as a new payment; if that was not " +
 			"done, give the file a new CreDtTm"
-	case v.blockTimeMs <= periodEndMs:
-		i.lateReturnProblem = "and other returns of it may still execute; import the file after " + formatTime(periodEndMs)
+	case match.GetReturnPeriodStartMs() >= v.cutoffMs:
+		i.lateReturnProblem = "but was not yet in the last block that the import has read; try again shortly"
 	default:
 		return v.selectSequenceKey(r, i, match.Entry)
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
 )
 
 func (f *fixture) buildNamedReturn(returnID, amount string) string {
@@ -129,5 +130,39 @@ func TestFailedLateReturnLeavesItsAmountReturnable(t *testing.T) {
 		require.Contains(f.t, f.importText(f.buildNamedReturn("second", "1")), "leave only 0.00 EUR")
 		f.passRetention()
 		require.Equal(f.t, "held", f.importText(f.buildNamedReturn("second", "1")))
+	})
+}
+
+func TestLateReturnStartsAtTheLedgersCutoff(t *testing.T) {
+	runWithFixture(t, "shorter retention", func(f *fixture) {
+		f.receivePayment()
+		f.setRetention(day)
+		f.advanceTime(2 * day)
+		f.useClient(1, nil)
+		require.Equal(f.t, "settled", f.importText(f.buildNamedReturn("late", "1")))
+	})
+	runWithFixture(t, "longer retention", func(f *fixture) {
+		f.receivePayment()
+		f.passRetention()
+		f.setRetention(month)
+		require.Equal(f.t, "settled", f.importText(f.buildNamedReturn("late", "1")))
+	})
+	apitest.RunSubtest(t, "view from before the cutoff", func(t *testing.T) {
+		f := startXMLFixture(t)
+		f.receivePayment()
+		f.advanceTime(6 * day)
+		f.useClient(1, nil)
+		payments := f.newImporter()
+		payments.config.MaxViewAge = month
+		validateReturn := func() *File {
+			file, err := payments.Validate(t.Context(), strings.NewReader(f.buildNamedReturn("late", "1")), f.options)
+			require.NoError(t, err)
+			return file
+		}
+		require.Empty(t, validateReturn().Problems)
+		f.advanceTime(2 * day)
+		_, err := f.config.Client.GetCommit(t.Context(), 0)
+		require.NoError(t, err)
+		require.Contains(t, fmt.Sprint(validateReturn().Problems), "try again shortly")
 	})
 }

@@ -38,7 +38,7 @@ func (v *fileValidator) findOriginals() error {
 		for offset := 0; offset < len(matches) && err == nil; offset++ {
 			i, match := instructions[offset], &matches[offset]
 			if v.applyMatch(i, match); match.IsTooOld {
-				err = v.planLateReturn(resolver{index, v.scheme}, i, match, &source)
+				err = v.planLateReturn(resolver{index, v.scheme}, i, match, source.LatestHeight)
 			}
 		}
 		return err

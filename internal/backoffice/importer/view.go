@@ -31,6 +31,8 @@ type view struct {
 	// protocol has the rules of the latest block.
 	protocol  chain.Protocol
 	retention time.Duration
+	// cutoffMs is the ledger's retention cutoff in the block of blockTimeMs.
+	cutoffMs int64
 	// indexState is that of the index after its update.
 	indexState history.State
 
@@ -100,6 +102,7 @@ func (m *Importer) readView(ctx context.Context) (*view, error) {
 	}
 	v.latestHeight = latest.Header.Height
 	v.blockTimeMs = latest.Header.TimeMs
+	v.cutoffMs = m.computeCutoff(latest.Header)
 	v.retention = time.Duration(m.config.Verifier.GetLatestEpoch().Parameters.IDRetentionMs) * time.Millisecond
 	if v.protocol = m.findProtocol(v.latestHeight); !v.protocol.HasPaymentIdentity {
 		return nil, fmt.Errorf("%w, and the chain runs protocol %d; use release 0.3.0 until its members activate "+
@@ -138,6 +141,19 @@ func (m *Importer) findProtocol(height uint64) chain.Protocol {
 		}
 	}
 	return parameters.GetProtocol()
+}
+
+// computeCutoff returns the ledger's retention cutoff in the block with header. Unlike client.Verifier.ComputeIDHorizonMs,
+// it ignores later blocks, which the index may lack.
+func (m *Importer) computeCutoff(header *chain.Header) (cutoffMs int64) {
+	retentionMs := m.config.Genesis.Parameters.IDRetentionMs
+	for _, change := range m.config.Verifier.ListEpochChanges(math.MaxUint64) {
+		if announcement := change.Commit.Header; announcement.Height < header.Height {
+			cutoffMs = max(cutoffMs, announcement.TimeMs-retentionMs)
+			retentionMs = change.Epoch.Parameters.IDRetentionMs
+		}
+	}
+	return max(cutoffMs, header.TimeMs-retentionMs)
 }
 
 var errPublicMemos = errors.New("the client publishes memos, and an import sends only encrypted details")

@@ -20,8 +20,8 @@ An import takes the first sequence key of the original that its index has no use
 The ledger executes one operation for each key, and the checked-through time makes it remember every key that the index may lack. So attempt n executes only if its sender knew the
 outcomes of all earlier ones. The keys are blinded like a `TxId`, so other members cannot link the two payments.
 
-- **The two kinds of return never overlap.** A late one waits for a block whose time, less the longest retention that the chain has had, is past the original. The ledger's cutoff is at least that.
-  After a vote for a shorter retention, neither kind is therefore possible until the earlier period is over, and the refusal names the time.
+- **The two kinds of return never overlap.** A late one waits until the index has a block whose retention cutoff is past the original. The first version estimated that cutoff from the longest
+  retention that the chain had had. That was safe, but after a vote on the retention, neither kind was possible for days.
 - **An `RtrId` is required.** Without one, the ID follows from the selected original. A repeat on a machine whose index lacks that old original could select a later payment with the same `TxId`, and return that too.
 - **One for each original in a file.** With keys n and n+1 in flight, another machine could win n with a larger amount, and n+1 would still execute.
 - **The keys are read before the return's own identifiers.** In the other order, a gateway's index could gain the return in between. Its retry would then take the next key, which the ledger binds and the index does not record.
