@@ -34,7 +34,7 @@ func listMissingObservations(r *record) []string {
 		names = append(names, "receipts of the "+viaTypeScript, "balance reads of the "+viaTypeScript)
 	}
 	if len(r.GatewayPayments) > 0 {
-		names = append(names, "gateway settled", "gateway failed", "gateway searches", "feed events")
+		names = append(names, "gateway settled", "gateway failed", "gateway searches", "gateway returns", "feed events")
 	}
 	return slices.DeleteFunc(names, func(name string) bool { return counts[name] > 0 })
 }
@@ -82,6 +82,16 @@ func countObservations(r *record) map[string]int {
 		}
 	}
 	for _, b := range r.Chain {
+		for index, o := range b.Operations {
+			if !b.Results[index].isApplied() || !isFromGateway(r, o) {
+				continue
+			}
+			if o.Kind == kindTransfer && o.Amount >= minReturnAmount && o.Amount < originalAmount {
+				counts["gateway late returns"]++
+			} else if o.Kind == kindReturn {
+				counts["gateway returns"]++
+			}
+		}
 		for _, next := range b.Batches {
 			if !next.IsVersion2 && getProtocolVersion(r, b.Height) >= 5 {
 				counts["batches of version 1"]++

@@ -220,6 +220,10 @@ var allForgeries = []forgery{
 	{"failed after a payment", "gateway results follow from the chain", forgeHubPayment(1, 200, statusFailed)},
 	{"two payments", "gateway results follow from the chain", forgeHubPayment(2, 200, statusSettled)},
 	{"payment after a 503", "gateway results follow from the chain", forgeHubPayment(1, 503, "")},
+	{"returns above their original", "gateway results follow from the chain", func(r *record) {
+		forgeHubPayment(1, 200, statusSettled)(r)
+		r.GatewayPayments[len(r.GatewayPayments)-1].OriginalPosition.Height = 1
+	}},
 	{"no final result", "gateway payments end", forgeHubPayment(0, 202, "unknown")},
 	{"censored transfer", "an honest firm is included", func(r *record) {
 		r.Attacks = []attack{{Waits: []time.Duration{inclusionLimit + 1}}}

@@ -17,8 +17,11 @@ type gatewayPayment struct {
 	ID, UETR            string
 	Amount, ExpiresAtMs int64
 	CreatedAt           time.Time
-	IsMessage, IsHold   bool
-	IsRepeated          bool // Otherwise the hub sends one request, whatever its result.
+	// OriginalID and OriginalPosition name the received payment of originalAmount that a pacs.004 returns in part.
+	OriginalID        string
+	OriginalPosition  position
+	IsMessage, IsHold bool
+	IsRepeated        bool // Otherwise the hub sends one request, whatever its result.
 }
 
 // gatewayAnswer is the response to a request for the payment with Amount. Code is 0 if none arrived.
@@ -45,16 +48,24 @@ func (a gatewayAnswer) endsRetries() bool {
 	return a.isFinal() || a.IsPossibleDuplicate || a.isClientError()
 }
 
-// findGatewayPayment returns the transfer, hold or leg of the hub that o is or embeds.
+func (p gatewayPayment) isReturn() bool { return p.OriginalPosition.Height > 0 }
+
+// findGatewayPayment returns the transfer, hold, leg or return of the hub that o is or embeds.
 func findGatewayPayment(o operation) (payment operation, found bool) {
 	payment = append(o.listEmbedded(), o)[0]
-	return payment, payment.Currency == gatewayCurrency
+	if o.Kind == kindReturn {
+		o.Debit, o.Credit, o.Currency = payment.Credit, payment.Debit, payment.Currency
+		payment = o
+	}
+	return payment, payment.Currency == gatewayCurrency && payment.Signer != gatewayPayee
 }
 
-// isFromGateway reports whether a gateway has built o. checkGatewayResults covers those.
+// isFromGateway reports whether a gateway may have built o. checkGatewayResults covers its payments, and the model
+// lets a payer's reject succeed only while the payee is suspended.
 func isFromGateway(r *record, o operation) bool {
 	_, found := findGatewayPayment(o)
-	return len(r.GatewayPayments) > 0 && (found || o.Signer == getOwner(getGatewayDebitAccount()))
+	isRelease := o.Kind == kindReject && o.Signer == gatewayPayee && o.listEmbedded()[0].Signer == gatewayPayee
+	return len(r.GatewayPayments) > 0 && (found || isRelease || o.Signer == getOwner(getGatewayDebitAccount()))
 }
 
 // gatewayHistory is what the chain and the hub have of one payment.
@@ -97,11 +108,16 @@ func listGatewayHistories(r *record, report reporter) map[int64]*gatewayHistory 
 
 // checkGatewayResults compares every status with the chain's own results.
 func checkGatewayResults(r *record, report reporter) {
-	paidCounts := map[string]int{}
+	paidCounts, returnedAmounts := map[string]int{}, map[position]int64{}
 	for _, h := range listGatewayHistories(r, report) {
 		isPaid := len(h.paidTimesMs) > 0
 		if paidCounts[h.ID] += len(h.paidTimesMs); isPaid && paidCounts[h.ID] > 1 {
 			report("the hub's ID %s has paid %d times", h.ID, paidCounts[h.ID])
+		}
+		if isPaid && h.isReturn() {
+			if returnedAmounts[h.OriginalPosition] += h.Amount; returnedAmounts[h.OriginalPosition] > originalAmount {
+				report("the hub has returned %d of the payment at %v", returnedAmounts[h.OriginalPosition], h.OriginalPosition)
+			}
 		}
 		if isPaid && h.ExpiresAtMs > 0 && h.paidTimesMs[0] >= h.ExpiresAtMs {
 			report("%+v paid at %d, after its deadline", h.gatewayPayment, h.paidTimesMs[0])
@@ -130,8 +146,8 @@ func checkGatewayResults(r *record, report reporter) {
 	}
 }
 
-// checkGatewayProgress reports a repeated payment without a final result, unless another one has used its ID, or the
-// ledger no longer takes its creation time.
+// checkGatewayProgress reports a repeated payment without a final result, unless another one has used its ID, the
+// ledger no longer takes its creation time, or it is a return that the gateway has declined.
 func checkGatewayProgress(r *record, report reporter) {
 	retention, _ := time.ParseDuration(r.Genesis.Parameters.IDRetention) // The validators have accepted it.
 	paymentCounts := map[string]int{}
@@ -139,9 +155,10 @@ func checkGatewayProgress(r *record, report reporter) {
 		paymentCounts[p.ID]++
 	}
 	for _, h := range listGatewayHistories(r, func(string, ...any) {}) {
+		isUnpaidReturn := h.isReturn() && len(h.paidTimesMs) == 0
 		if !h.IsRepeated || slices.ContainsFunc(h.answers, func(a gatewayAnswer) bool {
-			return a.isFinal() || a.IsPossibleDuplicate && paymentCounts[h.ID] > 1 ||
-				a.isClientError() && len(h.paidTimesMs) == 0 && a.At.Sub(h.CreatedAt) > retention
+			return a.isFinal() || a.IsPossibleDuplicate && (paymentCounts[h.ID] > 1 || isUnpaidReturn) ||
+				a.isClientError() && len(h.paidTimesMs) == 0 && (a.At.Sub(h.CreatedAt) > retention || isUnpaidReturn)
 		}) {
 			continue
 		}

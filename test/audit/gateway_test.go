@@ -95,6 +95,10 @@ func (a *audit) startHubs(loadContext, readerContext context.Context, readers *s
 	random := deriveRandom(hubRandom)
 	load.Go(func() {
 		runOpenLoop(loadContext, gatewayPaymentRate, func(callCount int) {
+			if callCount%returnInterval == 0 {
+				returnRandom := deriveRandom(random)
+				load.Go(func() { payer.returnInParts(loadContext, returnRandom, callCount/returnInterval) })
+			}
 			for _, p := range payer.buildPayments(random, callCount) {
 				load.Go(func() { payer.sendUntilFinal(loadContext, p) })
 			}
@@ -202,6 +206,12 @@ func (h *hub) buildPayments(random *rand.Rand, number int) []gatewayPayment {
 // sendPayment sends a pacs.008 with a new MsgId, and half of the time without its UETR.
 func (h *hub) sendPayment(p gatewayPayment) gatewayAnswer {
 	amount, createdAt := fmt.Sprintf("%d.%02d", p.Amount/100, p.Amount%100), p.CreatedAt.Format(time.RFC3339Nano)
+	if p.isReturn() {
+		code, response := h.sendRequest(h.t.Context(), http.MethodPost, "/v1/messages?wait=3s", fmt.Sprintf(
+			gatewayReturnFormat, rand.Uint32(), createdAt, p.ID, p.OriginalID,
+			p.OriginalPosition.Height, p.OriginalPosition.Index, amount))
+		return h.recordResult(p.Amount, code, response)
+	}
 	if p.IsMessage {
 		element := []string{"", "<UETR>" + p.UETR + "</UETR>"}[rand.IntN(2)]
 		code, response := h.sendRequest(h.t.Context(), http.MethodPost, "/v1/messages?wait=3s",
@@ -408,10 +418,8 @@ func (a *audit) decryptGatewayMemos() {
 	keys := a.getPairKeys(getOwner(getGatewayDebitAccount()), gatewayPayee)
 	for _, b := range a.record.Chain {
 		for _, o := range b.Operations {
-			for _, payment := range append(o.listLegs(), o) {
-				if payment.Currency == gatewayCurrency && payment.IsEncrypted {
-					a.record.Plaintexts[payment.Memo] = keys.decryptMemo([]byte(payment.Memo))
-				}
+			if payment, found := findGatewayPayment(o); found && payment.IsEncrypted {
+				a.record.Plaintexts[payment.Memo] = keys.decryptMemo([]byte(payment.Memo))
 			}
 		}
 	}

@@ -173,7 +173,7 @@ func buildNetworkOptions(t *testing.T) devnet.Options {
 	}
 	if *hasGateways && options.ParticipantCount > 0 {
 		addAccount(getGatewayDebitAccount(), gatewayCurrency, gatewayOpeningBalance)
-		addAccount(gatewayCreditAccount, gatewayCurrency, 0)
+		addAccount(gatewayCreditAccount, gatewayCurrency, gatewayOpeningBalance/2)
 	}
 	return options
 }
