@@ -226,7 +226,8 @@ func (m *ledgerModel) executeWithdraw(withdraw operation, actual receipt) result
 		return result{Outcome: outcomeRefused, Reason: reasonCreatedTooLongAgo}
 	}
 	original, found := m.consumed[withdraw.getKey()]
-	if executed := m.consumed[group.getKey()]; !found && executed.Operation == group {
+	executed := m.consumed[group.getKey()]
+	if executed.Operation == group && (!found || executed.Result.Outcome == outcomeSettled) {
 		original = executed
 		found = true
 	}
