@@ -131,6 +131,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [observers](decisions/clients/observers.md) | How does a node without stake follow the chain, and know that it is current? |
 | [gateway](decisions/clients/gateway.md) | How does a hub without an SDK pay over HTTP? |
 | [endpoint-pool](decisions/clients/endpoint-pool.md) | How does a client rank its endpoints, and get past a failed one? |
+| [failover-within-a-second](decisions/clients/failover-within-a-second.md) | How soon do the SDKs leave a failed validator, also behind a load balancer? |
 | [retry-storm](decisions/clients/retry-storm.md) | How does a retry add no work? |
 | [status-lookups](decisions/clients/status-lookups.md) | What does a status lookup in an old block cost? |
 

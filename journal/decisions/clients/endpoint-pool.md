@@ -30,7 +30,7 @@ Each stream has its own connection, with an HTTP/2 ping after 200 ms of silence,
 option; pings need no change of the API, and work with validators of 0.3.0. The timeout doubles with each failed round, and is at least twice the recent longest silence.
 
 With haproxy in round-robin mode before four validators, each paused in turn for 3 s, the Go SDK's longest waits were 460 ms for a submission and 1.04 s for a barrier read (16 pauses),
-and 730 ms for a stream (8 pauses). The TypeScript SDK was tested only with the tests' proxy.
+and 730 ms for a stream (8 pauses). The TypeScript SDK was tested only with the tests' proxy. [Later runs](failover-within-a-second.md) found faults in both, and changed these timeouts.
 
 ## Hedged reads
 
