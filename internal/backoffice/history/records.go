@@ -161,6 +161,10 @@ func decodeEntry(account string, key, value []byte, needsDetails bool) (*Entry, 
 	if flags&hasGroup != 0 {
 		entry.GroupSigner, entry.GroupID = r.ReadString8(), r.ReadString8()
 	}
+	if flags&hasHold != 0 && entry.HeldAmount == 0 || flags&hasOriginal != 0 && entry.OriginalID == "" ||
+		flags&hasGroup != 0 && entry.GroupID == "" {
+		r.Fail("flags %#x announce a section that is empty", flags)
+	}
 	entry.HasUnreadableDetails = flags&hasUnreadableDetails != 0
 	readDetails := func(flag byte) (details *chain.Details) {
 		if flags&flag == 0 {
