@@ -177,8 +177,8 @@ func (a *audit) waitForRecovery(episode string) bool {
 	}
 	r.ToRejoin = time.Since(start)
 	addEntry(&a.recorder, &a.record.Recoveries, r)
-	a.logEvent("receipt after %.1f s, all signing after %.1f s, height %d",
-		r.ToReceipt.Seconds(), r.ToRejoin.Seconds(), height)
+	a.logEvent("receipt after %.1f s, all signing after %.1f s, height %d, backlog %d",
+		r.ToReceipt.Seconds(), r.ToRejoin.Seconds(), height, a.backlogCount.Load())
 	return r.ToRejoin < recoveryTimeout
 }
 
