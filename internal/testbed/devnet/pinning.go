@@ -15,10 +15,12 @@ const (
 	// minReadyCount checks in a row must succeed, since a process that has just resumed has not read its peers'
 	// heights. minNotReadyCount must fail, since an overload also makes a validator fall behind for a moment.
 	minReadyCount, minNotReadyCount = 2, 3
+	// A saturated machine has no spare time, so a validator gets the usual priority after maxSpareDuration.
+	maxSpareDuration = 10 * time.Second
 )
 
-// spareCores is the slot of a process that runs on any core, with a lower priority than the pinned processes.
-const spareCores = -1
+// The slots of a process that runs on any core: with a lower priority than the pinned processes, or with the same.
+const spareCores, allCores = -1, -2
 
 // shouldPin reports whether many validators share this machine's cores.
 func (n *Network) shouldPin() bool {
@@ -29,6 +31,22 @@ func (n *Network) shouldPin() bool {
 type placement struct {
 	hasBeenReady, isPinned    bool
 	readyCount, notReadyCount int
+	// spareDuration is the time for which the process has run unpinned since it last started, resumed or was pinned.
+	spareDuration time.Duration
+}
+
+// selectSlot returns pinnedSlot or the slot of an unpinned process. elapsed has passed since the previous call.
+func (p *placement) selectSlot(pinnedSlot int, elapsed time.Duration, isPaused bool) int {
+	if p.spareDuration += elapsed; p.isPinned || isPaused {
+		p.spareDuration = 0
+	}
+	switch {
+	case p.isPinned:
+		return pinnedSlot
+	case p.spareDuration < maxSpareDuration:
+		return spareCores
+	}
+	return allCores
 }
 
 // recordCheck takes one readiness check. isNeeded means that the ready validators are too few for a quorum: a lower
@@ -77,10 +95,9 @@ func (v *Validator) pinWhileReady(started *process) {
 	})
 	defer v.wasReady.Store(false)
 	var state placement
-	for currentSlot := len(validators); ; {
-		slot, interval := spareCores, spareInterval
-		if state.isPinned {
-			slot = slices.Index(bySite, v)
+	for currentSlot, selectedAt := len(validators), time.Now(); ; {
+		slot, interval := state.selectSlot(slices.Index(bySite, v), time.Since(selectedAt), v.IsPaused()), spareInterval
+		if selectedAt = time.Now(); state.isPinned {
 			interval = pinnedInterval
 		}
 		if slot != currentSlot && started.isRunning() && pinProcess(started.command.Process.Pid, slot) == nil {

@@ -20,7 +20,7 @@ const spareNiceness = 10
 const launcherNiceness = -10
 
 // pinProcess confines every thread of a process to one of this process's cores. slot selects the core,
-// modulo their number, or is spareCores.
+// modulo their number, or is spareCores or allCores.
 //
 // It also selects SCHED_BATCH, under which a thread that wakes does not preempt the running one. Each packet
 // would otherwise interrupt another validator's work and evict its cache. journal/decisions/testing/cpu.md has the measurements.
@@ -98,7 +98,7 @@ var getNiceness = sync.OnceValues(func() (int32, error) {
 
 func selectCores(slot int) (chosen unix.CPUSet, _ error) {
 	var allowed unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &allowed); err != nil || slot == spareCores {
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil || slot < 0 {
 		return allowed, err
 	}
 	for core, remaining := 0, slot%allowed.Count(); chosen.Count() == 0; core++ {

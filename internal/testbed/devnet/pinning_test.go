@@ -22,3 +22,15 @@ func TestValidatorLosesItsCoreOnlyWhileTheOthersFormAQuorumWithoutIt(t *testing.
 	require.False(t, recordChecks(1, true, false), "a stale answer after a pause")
 	require.True(t, recordChecks(1, false, true), "the quorum is lost again")
 }
+
+func TestValidatorThatStaysBehindGetsTheUsualPriority(t *testing.T) {
+	const pinnedSlot = 3
+	var state placement
+	require.Equal(t, spareCores, state.selectSlot(pinnedSlot, 2*maxSpareDuration, true), "a pause")
+	require.Equal(t, spareCores, state.selectSlot(pinnedSlot, maxSpareDuration/2, false))
+	require.Equal(t, allCores, state.selectSlot(pinnedSlot, maxSpareDuration/2, false))
+	state.isPinned = true
+	require.Equal(t, pinnedSlot, state.selectSlot(pinnedSlot, pinnedInterval, false))
+	state.isPinned = false
+	require.Equal(t, spareCores, state.selectSlot(pinnedSlot, pinnedInterval, false), "a new lag")
+}
