@@ -158,7 +158,7 @@ func (r *readRound[T]) takeEndpoint() *endpoint {
 func (r readRound[T]) run(ctx context.Context, attempt readAttempt[T]) (values []T, failures []error) {
 	ctx, cancel := context.WithTimeout(ctx, r.client.config.Timeout)
 	defer cancel()
-	neededCount, hedgeDelay := 1, max(r.firstHedgeDelay, submission.MinHedgeDelay)
+	neededCount, hedgeDelay := 1, max(r.firstHedgeDelay, r.client.submitter.getHedgeDelay())
 	if r.needsConfirmation {
 		neededCount = 2
 	}

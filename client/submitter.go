@@ -195,6 +195,12 @@ func (s *submitter) listReadEndpoints() []*endpoint {
 	return endpoints
 }
 
+func (s *submitter) getHedgeDelay() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.machine.GetHedgeDelay()
+}
+
 func (s *submitter) demoteForReads(url string) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -56,7 +56,7 @@ func (h *Hedger) RecordAttempt(now time.Time) { h.attemptedAt = now }
 // Advance takes the running attempts, earliest first. It returns those to cancel, whether to start a further one, and
 // when to call it again.
 func (h *Hedger) Advance(now time.Time, running []ReadProgress) (cancelledIDs []int, isHedgeDue bool, next time.Time) {
-	delay := backoff.ComputeDelay(h.firstDelay, maxHedgeDelay, h.hedgeCount/2)
+	delay := backoff.ComputeDelay(h.firstDelay, max(h.firstDelay, maxHedgeDelay), h.hedgeCount/2)
 	if now.Before(h.urgentAt) {
 		cancelledIDs = h.selectSlowDownloads(running)
 		if h.cancelCount > 0 && slices.ContainsFunc(running, ReadProgress.isDownloading) {

@@ -234,7 +234,10 @@ func newSilenceError(now time.Time, silent *session) error {
 
 // computeCongestionMargin returns the further silence that is allowed while every validator expects seconds of latency.
 // Their processors may be saturated, and a failover then costs more than it can gain.
-func (p *pool) computeCongestionMargin() time.Duration {
+func (p *pool) computeCongestionMargin() time.Duration { return p.getCongestedLatency() / 4 }
+
+// getCongestedLatency returns the lowest latency that the working sessions expect, or 0 below congestedLatency.
+func (p *pool) getCongestedLatency() time.Duration {
 	latency, hasStatement := maxResultTimeout, false
 	for _, open := range p.sessions {
 		if open.hasResponded && open.endpoint.failure == nil {
@@ -244,7 +247,7 @@ func (p *pool) computeCongestionMargin() time.Duration {
 	if !hasStatement || latency < congestedLatency {
 		return 0
 	}
-	return latency / 4
+	return latency
 }
 
 func (p *pool) checkResponseTimeout(now time.Time, open *session) {

@@ -46,6 +46,12 @@ func (m *Machine[Token]) ListReadEndpoints(now time.Time) []string {
 	return addresses
 }
 
+// GetHedgeDelay returns the least time after which a read asks a further validator. While all expect seconds of latency,
+// the links or the processors are saturated, and each hedge would add a handshake and a response to their load.
+func (m *Machine[Token]) GetHedgeDelay() time.Duration {
+	return max(MinHedgeDelay, min(m.pool.getCongestedLatency(), m.config.Timeout/2))
+}
+
 // DemoteForReads makes reads ask address last, since it has failed one or was too slow.
 func (m *Machine[Token]) DemoteForReads(now time.Time, address string) {
 	if e := m.pool.findEndpoint(address); e != nil {

@@ -161,3 +161,16 @@ func TestBriefSilenceInACongestedNetworkCausesNoFailover(t *testing.T) {
 	n.runLoad(time.Second)
 	require.Positive(t, countBatches(n.validators[1:]...))
 }
+
+func TestReadsAreHedgedLaterWhileEveryValidatorExpectsSecondsOfLatency(t *testing.T) {
+	const latency = 2500 * time.Millisecond
+	n := newFakeNetwork(t, 3, 3)
+	for _, v := range n.validators {
+		v.window.ExpectedLatency = latency
+	}
+	n.runLoad(2 * time.Second)
+	require.Equal(t, latency, n.machine.GetHedgeDelay())
+	n.validators[1].window.ExpectedLatency = time.Second
+	n.runLoad(2 * time.Second)
+	require.Equal(t, MinHedgeDelay, n.machine.GetHedgeDelay())
+}
