@@ -229,3 +229,29 @@ func TestResultsArriveWhileANeighborWithholdsItsCommits(t *testing.T) {
 		s.requireForwardedResult(s.clients.buildLargeBatch(0, 1), 5500*time.Millisecond)
 	}
 }
+
+func TestBusyValidatorSharesItsBatchesWithItsNeighbor(t *testing.T) {
+	s := startCrawl(t)
+	s.clients.stopLoad()
+	s.runFor(3 * time.Second)
+	bytesBySender := map[*machine]int{}
+	s.addLinkFault(linkFault{selects: crossesSlowLink, rewrite: func(from, _ *machine, message wire.Message) wire.Message {
+		if request, isRequest := message.(*wire.Forward); isRequest {
+			bytesBySender[from] += request.CountBytes()
+		}
+		return message
+	}})
+	const batchCount = 40
+	resultCount, submittedBytes := s.coverage["forwarded results"], 0
+	for range batchCount {
+		batch := s.clients.buildLargeBatch(0, 10)
+		submittedBytes += len(batch.Encoded)
+		require.NoError(t, s.origin.submit(batch))
+	}
+	s.runFor(2400 * time.Millisecond)
+	delegatedBytes := bytesBySender[s.machines[4]]
+	require.Greater(t, delegatedBytes, submittedBytes/5)
+	require.Equal(t, submittedBytes, bytesBySender[s.origin]+delegatedBytes)
+	// The neighbor and the origin each count a delegated batch.
+	require.InDelta(t, batchCount+batchCount*delegatedBytes/submittedBytes, s.coverage["forwarded results"]-resultCount, 1)
+}

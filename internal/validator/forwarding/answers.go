@@ -28,7 +28,7 @@ type answer struct {
 	sender  *peers.Peer
 	height  uint64
 	results []wire.BatchResult
-	// requestAt is when the sender is asked for the commit, or component.Never once it has been.
+	// requestAt is when the commit is requested, or component.Never once it has been.
 	requestAt   time.Duration
 	isPostponed bool
 }
@@ -149,6 +149,12 @@ func (f *Forwarder) requestOverdueCommits(view component.View) {
 			continue
 		}
 		a.requestAt = component.Never
-		f.commits.requestCommit(view, a.sender.Name, a.height)
+		source := a.sender
+		if !f.peers.Mesh.IsRemote(source) {
+			source = f.sender.chooseCommitSource(view)
+		}
+		if source != nil {
+			f.commits.requestCommit(view, source.Name, a.height)
+		}
 	}
 }

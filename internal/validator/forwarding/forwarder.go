@@ -23,8 +23,8 @@ var Credits = mempool.NewForwardingCredits(creditBytes, batchGap, expectedLatenc
 const (
 	// creditBytes covers the bytes that a site's slow links carry until a result returns.
 	creditBytes = 1 << 20
-	// batchGap saves the bytes of signatures and Merkle paths.
-	batchGap        = 250 * time.Millisecond
+	// batchGap saves the bytes of signatures and Merkle paths, and keeps a busy firm's batches near requestBytes.
+	batchGap        = 60 * time.Millisecond
 	expectedLatency = 5 * time.Second
 
 	maxPendingBytes = 8 * creditBytes
@@ -67,7 +67,9 @@ type pendingBatch struct {
 	// receivers are the peers that it has been sent to, and that have not answered.
 	receivers    []string
 	attemptCount int
-	isEnded      bool
+	// isDelegated means that a neighbor has passed it on. It then goes to no further neighbor.
+	isDelegated bool
+	isEnded     bool
 }
 
 type recentBatch struct {
@@ -143,6 +145,15 @@ func (f *Forwarder) trimRecent(now time.Duration) {
 
 // Submit queues a batch whose signer and signature the caller has verified. The error is one of package mempool's.
 func (f *Forwarder) Submit(view component.View, batch *chain.Batch) error {
+	return f.addBatch(view, batch, false)
+}
+
+// SubmitDelegated queues a verified batch of a neighbor. That sends it elsewhere if it gets no result.
+func (f *Forwarder) SubmitDelegated(view component.View, batch *chain.Batch) {
+	_ = f.addBatch(view, batch, true)
+}
+
+func (f *Forwarder) addBatch(view component.View, batch *chain.Batch, isDelegated bool) error {
 	byteCount := len(batch.Encoded)
 	switch {
 	case f.pending[batch.ID] != nil:
@@ -154,7 +165,7 @@ func (f *Forwarder) Submit(view component.View, batch *chain.Batch) error {
 	case len(f.pending) == 0:
 		f.waitingSince = view.Now
 	}
-	added := &pendingBatch{Batch: batch}
+	added := &pendingBatch{Batch: batch, isDelegated: isDelegated}
 	f.pending[batch.ID] = added
 	f.pendingBytes += byteCount
 	f.signerBytes[batch.Signer] += byteCount
@@ -180,7 +191,7 @@ func (f *Forwarder) Advance(view component.View, isReady bool, pool LocalPool) (
 		f.sender.resetTimeouts(view.Now)
 	} else if !f.wasIsolated && f.peers.Throttle.IsIsolated() {
 		f.isolatedAt = view.Now
-		f.sender.resetWindow(view.Epoch, f.recentBytes)
+		f.sender.resetWindow(view.Epoch)
 	}
 	f.wasIsolated = f.peers.Throttle.IsIsolated()
 	if len(f.pending) > 0 && view.Now >= f.waitingSince+resultTimeout {

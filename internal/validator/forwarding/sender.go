@@ -16,8 +16,8 @@ const (
 	requestBytes = 4 << 10
 	// connectionBytes fit one initial congestion window, and so take one trip on a connection that was idle.
 	connectionBytes = 12 << 10
-	// The window bounds the unanswered bytes. It starts at a member's share of siteWindowBytes or, up to a third of
-	// that, at the validator's recent bytes. It halves after a timeout.
+	// The window bounds the unanswered bytes on the links. It starts at a member's share of siteWindowBytes, and halves
+	// after a timeout.
 	// Answers within targetLatency widen a window that is in use, and later ones narrow it. A link with a deep queue
 	// drops nothing, and a connection ends once its data has waited there for 13 s.
 	minWindowBytes, maxWindowBytes = connectionBytes, creditBytes
@@ -33,15 +33,6 @@ const (
 	minBytesPerSecond                    = 64 << 10
 	// A batch that maxAttemptCount peers have not answered is probably refused, and goes back to its client.
 	maxAttemptCount = 4
-	// A request goes to the peer with the least expected delay. That assumes these rates of a link and of one connection.
-	linkBytesPerSecond, connectionBytesPerSecond = 125_000, 20_000
-	// A timeout or an invalid result adds failureDelay for failurePeriod. It is finite because congestion makes most peers
-	// fail, and the connections of the others cannot carry all requests.
-	failureDelay, failurePeriod = 2 * time.Second, 30 * time.Second
-	// untriedDelay prefers a peer that has answered before to one that may be faulty.
-	untriedDelay = 50 * time.Millisecond
-	// A link whose probes have gone unanswered for cutRoundTrip has a delay of maxRequestTimeout.
-	cutRoundTrip = 4 * time.Second
 )
 
 // request is a wire.Forward that has unanswered batches and has not timed out.
@@ -57,6 +48,7 @@ type request struct {
 // peerRecord is the experience with one peer.
 type peerRecord struct {
 	unansweredBytes int
+	isNeighbor      bool
 	hasAnswered     bool
 	failedUntil     time.Duration
 }
@@ -90,7 +82,8 @@ func newSender(env *component.Environment, table *peers.Table, rotation int) sen
 
 func (s *sender) getRecord(name string) *peerRecord {
 	if s.records[name] == nil {
-		s.records[name] = new(peerRecord)
+		p := s.peers.FindPeer(name)
+		s.records[name] = &peerRecord{isNeighbor: p != nil && !s.peers.Mesh.IsRemote(p)}
 	}
 	return s.records[name]
 }
@@ -114,7 +107,9 @@ func (s *sender) releaseBatch(batch *pendingBatch) {
 		batch.request = nil
 		r.unansweredBytes -= len(batch.Encoded)
 		r.peer.unansweredBytes -= len(batch.Encoded)
-		s.unansweredBytes -= len(batch.Encoded)
+		if !r.peer.isNeighbor {
+			s.unansweredBytes -= len(batch.Encoded)
+		}
 	}
 }
 
@@ -123,7 +118,7 @@ func (s *sender) recordAnswer(now time.Duration, peer string, batch *pendingBatc
 	record := s.getRecord(peer)
 	record.hasAnswered = true
 	s.retriedBytes = max(0, s.retriedBytes-len(batch.Encoded)/2)
-	if r := batch.request; r != nil && r.peer == record {
+	if r := batch.request; r != nil && r.peer == record && !record.isNeighbor {
 		s.meanLatency += (now - r.sentAt - s.meanLatency) / 8
 		if now-r.sentAt > targetLatency {
 			s.windowBytes = max(s.windowBytes-len(batch.Encoded)/2, minWindowBytes)
@@ -143,9 +138,8 @@ func (s *sender) failPeer(now time.Duration, peer string) {
 }
 
 // resetWindow follows the failure of the links.
-func (s *sender) resetWindow(epoch *chain.Epoch, recentBytes int) {
-	memberCount := len(epoch.GetSiteMembers(s.peers.Mesh.GetSite()))
-	s.windowBytes = max(siteWindowBytes/memberCount, min(recentBytes, siteWindowBytes/3), minWindowBytes)
+func (s *sender) resetWindow(epoch *chain.Epoch) {
+	s.windowBytes = max(siteWindowBytes/len(epoch.GetSiteMembers(s.peers.Mesh.GetSite())), minWindowBytes)
 }
 
 // resetTimeouts follows the recovery of the links. The requests may wait behind those links' backlogs.
@@ -176,7 +170,7 @@ func (s *sender) expireRequests(view component.View) {
 		s.retriedBytes = min(s.retriedBytes+r.unansweredBytes, siteRetryBytes)
 		s.env.Emit(event.ForwardTimedOut{})
 		r.peer.failedUntil = now + failurePeriod
-		if r.sentAt >= s.windowHalvedAt {
+		if r.sentAt >= s.windowHalvedAt && !r.peer.isNeighbor {
 			s.windowBytes, s.windowHalvedAt = max(s.windowBytes/2, minWindowBytes), now
 			s.meanLatency = min(s.meanLatency+s.meanLatency/4, maxRequestTimeout)
 		}
@@ -196,26 +190,30 @@ func (s *sender) expireRequests(view component.View) {
 // sendRequests sends the queue as far as the window allows. It passes the batches without a further attempt to onExpired.
 // The signers with the fewest signerBytes go first, so that one beyond the links' capacity delays only itself.
 func (s *sender) sendRequests(view component.View, signerBytes map[string]int, onExpired func(*pendingBatch)) {
-	for len(s.queue) > 0 && s.unansweredBytes < s.windowBytes {
-		receiver := s.choosePeer(view)
+	if len(s.queue) == 0 {
+		return
+	}
+	slices.SortStableFunc(s.queue, func(a, b *pendingBatch) int { return signerBytes[a.Signer] - signerBytes[b.Signer] })
+	for len(s.queue) > 0 {
+		receiver := s.chooseReceiver(view, !s.queue[0].isDelegated)
 		if receiver == nil {
 			return
 		}
-		slices.SortStableFunc(s.queue, func(a, b *pendingBatch) int { return signerBytes[a.Signer] - signerBytes[b.Signer] })
 		if batches := s.takeBatches(onExpired); len(batches) > 0 {
-			s.sendRequest(view.Now, receiver.Name, batches)
+			s.sendRequest(view.Now, receiver, batches)
 		}
 	}
 }
 
 // takeBatches removes the batches of one request from the queue.
 func (s *sender) takeBatches(onExpired func(*pendingBatch)) (batches []*pendingBatch) {
+	isDelegated := s.queue[0].isDelegated
 	for byteCount := 0; len(s.queue) > 0 && len(batches) < wire.MaxForwardedBatches; s.queue = s.queue[1:] {
 		switch batch := s.queue[0]; {
 		case batch.isEnded:
 		case batch.attemptCount >= maxAttemptCount || batch.DeadlineMs < s.env.GetWallMs():
 			onExpired(batch)
-		case len(batches) > 0 && byteCount+len(batch.Encoded) > requestBytes:
+		case len(batches) > 0 && byteCount+len(batch.Encoded) > requestBytes, batch.isDelegated != isDelegated:
 			return batches
 		default:
 			batches = append(batches, batch)
@@ -227,7 +225,8 @@ func (s *sender) takeBatches(onExpired func(*pendingBatch)) (batches []*pendingB
 }
 
 // sendRequest uses the bulk connection, since the other still holds what was pushed before the link was throttled.
-func (s *sender) sendRequest(now time.Duration, peer string, batches []*pendingBatch) {
+func (s *sender) sendRequest(now time.Duration, receiver *peers.Peer, batches []*pendingBatch) {
+	peer := receiver.Name
 	r := &request{peer: s.getRecord(peer), batches: batches, sentAt: now}
 	message := new(wire.Forward)
 	for _, batch := range batches {
@@ -239,75 +238,14 @@ func (s *sender) sendRequest(now time.Duration, peer string, batches []*pendingB
 	byteCount := message.CountBytes()
 	r.unansweredBytes = byteCount
 	r.peer.unansweredBytes += byteCount
-	s.unansweredBytes += byteCount
-	r.deadline = now + min(max(s.meanLatency*3/2, minRequestTimeout), maxRequestTimeout) +
-		time.Duration(byteCount)*time.Second/minBytesPerSecond
+	timeout := max(s.meanLatency*3/2, minRequestTimeout)
+	if r.peer.isNeighbor {
+		timeout *= 2 // It repeats the request itself.
+	} else {
+		s.unansweredBytes += byteCount
+	}
+	r.deadline = now + min(timeout, maxRequestTimeout) + time.Duration(byteCount)*time.Second/minBytesPerSecond
 	s.requests = append(s.requests, r)
 	s.env.WakeAt(r.deadline)
 	s.env.Outbox.SendBulk(peer, wire.EncodeMessage(message))
-}
-
-// estimateDelay returns the expected delay of a request to the peer of record, apart from its link's.
-func estimateDelay(now time.Duration, record *peerRecord) time.Duration {
-	delay := time.Duration(max(0, record.unansweredBytes-connectionBytes/2)) * time.Second / connectionBytesPerSecond
-	if now < record.failedUntil {
-		delay += failureDelay
-	}
-	if !record.hasAnswered {
-		delay += untriedDelay
-	}
-	return delay
-}
-
-// chooseInSite returns the best server of site, or nil, and the expected delay of a request to it.
-func (s *sender) chooseInSite(view component.View, site int) (best *peers.Peer, delay time.Duration) {
-	mesh := s.peers.Mesh
-	// Each member of this site starts with another peer, since a peer may get only a share of its link.
-	ownOffset := max(0, slices.Index(view.Epoch.GetSiteMembers(mesh.GetSite()), view.Self))
-	var peerDelay, linkDelay time.Duration
-	members := view.Epoch.GetSiteMembers(site)
-	for memberOffset := range members {
-		p := mesh.FindMember(members[(ownOffset+memberOffset)%len(members)])
-		if !s.canServe(p) {
-			continue
-		}
-		record := s.getRecord(p.Name)
-		linkDelay += time.Duration(record.unansweredBytes) * time.Second / linkBytesPerSecond
-		if delay := estimateDelay(view.Now, record); best == nil || delay < peerDelay {
-			best, peerDelay = p, delay
-		}
-	}
-	if mesh.Links.GetRoundTrip(site) >= cutRoundTrip {
-		linkDelay += maxRequestTimeout
-	}
-	if best != nil && !s.getRecord(best.Name).hasAnswered {
-		peerDelay -= untriedDelay // It would keep a validator on its first link.
-	}
-	return best, peerDelay + linkDelay
-}
-
-// choosePeer returns the receiver of the next request, or nil.
-func (s *sender) choosePeer(view component.View) *peers.Peer {
-	s.rotation++
-	return s.chooseFrom(view, s.rotation, 0)
-}
-
-// chooseCommitSource returns a server of each link in turn, unless that is much worse than another.
-func (s *sender) chooseCommitSource(view component.View) *peers.Peer {
-	if s.commitRotation++; s.commitRotation%len(view.Epoch.Sites) == s.peers.Mesh.GetSite() {
-		s.commitRotation++
-	}
-	return s.chooseFrom(view, s.commitRotation, failureDelay/2)
-}
-
-// chooseFrom visits the sites from firstSite. A later one must be faster by more than tolerance.
-func (s *sender) chooseFrom(view component.View, firstSite int, tolerance time.Duration) (best *peers.Peer) {
-	var bestDelay time.Duration
-	for offset := range view.Epoch.Sites {
-		p, delay := s.chooseInSite(view, (firstSite+offset)%len(view.Epoch.Sites))
-		if p != nil && (best == nil || delay+tolerance < bestDelay) {
-			best, bestDelay = p, delay
-		}
-	}
-	return best
 }

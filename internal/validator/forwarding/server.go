@@ -26,6 +26,8 @@ const (
 	blockReadCostBytes = 256 << 10
 	// waiterLifetime exceeds maxRequestTimeout. With servedBytesPerSecond it bounds the waiters of one peer.
 	waiterLifetime = 15 * time.Second
+	// A neighbor may start to forward, and to delegate, maxDelegationLead before this validator.
+	maxDelegationLead = time.Second
 	// A request for a commit waits only if it is at most maxAwaitedHeights above the tip.
 	maxAwaitedHeights = 2 * prefetchHeights
 )
@@ -51,6 +53,9 @@ type Server struct {
 	commitWaiters map[uint64][]string
 	// verified holds the result of the next TakeBatches.
 	verified []*chain.Batch
+	// delegated holds the batches of neighbors, for TakeDelegated. The first arrived at delegatedAt.
+	delegated   []*chain.Batch
+	delegatedAt time.Duration
 }
 
 // NewServer returns a server without waiters.
@@ -62,13 +67,15 @@ func NewServer(env *component.Environment, table *peers.Table, state *ledger.Led
 	}
 }
 
-// admitRequest serves only a site whose links have failed. No refusal is sent: the sender's timeout covers a faulty
-// server anyway.
+// admitRequest serves only a site whose links have failed, which may be the own. No refusal is sent: the sender's
+// timeout covers a faulty server anyway.
 func (s *Server) admitRequest(view component.View, sender *peers.Peer, costBytes int) bool {
 	if s.budgets[sender.Name] == nil {
 		s.budgets[sender.Name] = new(component.Budget)
 	}
-	return s.peers.Throttle.HasFailedWithin(view, sender, servedPeriod) && !sender.BatchChecks.IsSpent(view.Now) &&
+	hasFailed := s.peers.Throttle.HasFailedWithin(view, sender, servedPeriod) ||
+		s.peers.Throttle.IsIsolated() && !s.peers.Mesh.IsRemote(sender)
+	return hasFailed && !sender.BatchChecks.IsSpent(view.Now) &&
 		costBytes <= chain.MaxBatchBytes && s.budgets[sender.Name].TryCharge(view.Now, costBytes, servedBytesPerSecond)
 }
 
@@ -132,7 +139,14 @@ func (s *Server) acceptBatches(now time.Duration, sender *peers.Peer, batches []
 		waiters := slices.DeleteFunc(s.waiters[batch.ID], func(w waiter) bool { return w.peer == sender.Name })
 		s.waiters[batch.ID] = append(waiters, waiter{sender.Name, now + waiterLifetime})
 	}
-	s.verified = append(s.verified, batches...)
+	if s.peers.Mesh.IsRemote(sender) {
+		s.verified = append(s.verified, batches...)
+	} else {
+		if len(s.delegated) == 0 {
+			s.delegatedAt = now
+		}
+		s.delegated = append(s.delegated, batches...)
+	}
 	s.env.RunAsync(func() func(component.View) {
 		var heights []uint64
 		for _, batch := range batches {
@@ -149,6 +163,13 @@ func (s *Server) acceptBatches(now time.Duration, sender *peers.Peer, batches []
 func (s *Server) TakeBatches() []*chain.Batch {
 	batches := s.verified
 	s.verified = nil
+	return batches
+}
+
+// TakeDelegated returns the batches that neighbors have asked this validator to forward.
+func (s *Server) TakeDelegated() []*chain.Batch {
+	batches := s.delegated
+	s.delegated = nil
 	return batches
 }
 
@@ -190,23 +211,37 @@ func (s *Server) sendResults(block *chain.CommittedBlock) {
 	if len(s.waiters) == 0 {
 		return
 	}
-	resultsByPeer, firstIndex := map[string][]wire.BatchResult{}, 0
+	var results []wire.BatchResult
+	var firstIndex int
 	for _, batch := range block.Batches {
-		for _, w := range s.waiters[batch.ID] {
-			result := wire.BatchResult{BatchID: batch.ID, Range: resultrange.Build(block, firstIndex, len(batch.Operations))}
-			resultsByPeer[w.peer] = append(resultsByPeer[w.peer], result)
+		if len(s.waiters[batch.ID]) > 0 {
+			resultRange := resultrange.Build(block, firstIndex, len(batch.Operations))
+			results = append(results, wire.BatchResult{BatchID: batch.ID, Range: resultRange})
 		}
-		delete(s.waiters, batch.ID)
 		firstIndex += len(batch.Operations)
 	}
+	s.SendResults(block.Header.Height, results)
+}
+
+// SendResults sends verified results of the block at height to the peers that await them.
+func (s *Server) SendResults(height uint64, results []wire.BatchResult) {
+	resultsByPeer := map[string][]wire.BatchResult{}
+	for _, result := range results {
+		for _, w := range s.waiters[result.BatchID] {
+			resultsByPeer[w.peer] = append(resultsByPeer[w.peer], result)
+		}
+		delete(s.waiters, result.BatchID)
+	}
 	for _, peer := range slices.Sorted(maps.Keys(resultsByPeer)) {
-		message := &wire.ForwardResults{Height: block.Header.Height, Results: resultsByPeer[peer]}
-		s.env.Outbox.SendBulk(peer, wire.EncodeMessage(message))
+		s.env.Outbox.SendBulk(peer, wire.EncodeMessage(&wire.ForwardResults{Height: height, Results: resultsByPeer[peer]}))
 	}
 }
 
-// RunTick forgets the waiters that have expired.
+// RunTick forgets the waiters and the delegated batches that have expired.
 func (s *Server) RunTick(now time.Duration) {
+	if now >= s.delegatedAt+maxDelegationLead {
+		s.delegated = nil
+	}
 	maps.DeleteFunc(s.waiters, func(_ chain.Hash, waiters []waiter) bool {
 		return waiters[len(waiters)-1].expiresAt <= now
 	})

@@ -9,6 +9,11 @@ func advanceForwarding(r *Replica) {
 	for _, batch := range r.forwardServer.TakeBatches() {
 		_ = submitToPool(r, batches.PrepareBatches(r.GetLedger(), batch)[0])
 	}
+	if r.forwarder.IsActive() {
+		for _, batch := range r.forwardServer.TakeDelegated() {
+			r.forwarder.SubmitDelegated(r.getView(), batch)
+		}
+	}
 	for _, batch := range r.forwarder.Advance(r.getView(), r.forwarder.IsNeeded() && AcceptsBatches(r), r.admission) {
 		if submitToPool(r, batches.PrepareBatches(r.GetLedger(), batch)[0]) != nil {
 			r.host.OnForwardExpired(batch.ID)

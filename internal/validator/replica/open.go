@@ -22,6 +22,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/relay"
 	"github.com/wickerline/wickerline/internal/validator/sync/catchup"
 	"github.com/wickerline/wickerline/internal/validator/voter"
+	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
 // Open recovers a validator from its disk. It signs nothing and is not ready until it has rejoined.
@@ -48,7 +49,11 @@ func Open(config Config, host Environment) (*Replica, error) {
 	r.feed.HandleBarrierRequest = r.ReadBarrier.HandleRequest
 	r.forwardServer = forwarding.NewServer(r.env, r.peers, r.storage.Ledger, r.storage.Store)
 	r.forwarder = forwarding.NewForwarder(r.env, r.peers, forwarding.Config{
-		OnResults: host.OnForwardedResults, OnExpired: host.OnForwardExpired,
+		OnResults: func(commit chain.Commit, results []wire.BatchResult) {
+			host.OnForwardedResults(commit, results)
+			r.forwardServer.SendResults(commit.Header.Height, results)
+		},
+		OnExpired: host.OnForwardExpired,
 	}, int(computeNameHash(config.Name)>>16))
 	r.follower = observation.NewFollower(r.env)
 	r.voter.Rejoin.StartAttempt()

@@ -29,8 +29,8 @@ func init() {
 	registerReader(TypeCommitResponse, readCommitResponse)
 }
 
-// Forward asks a validator of another site to submit batches, and to return their results. Without batches it tells a
-// validator of the same site that the sender is forwarding.
+// Forward asks a validator of another site to submit batches, or one of the same site to forward them, and to return
+// their results. Without batches it tells a validator of the same site that the sender is forwarding.
 type Forward struct{ Batches }
 
 // GetType implements Message.
