@@ -155,12 +155,13 @@ func (a *audit) waitForRecovery(episode string) bool {
 	}
 	r.ToReceipt = time.Since(start)
 	height := a.getKnownHeight()
-	for _, v := range a.listRunningValidators() {
-		for {
-			a.restartExited()
+	// Each pass visits all that remain, since each firm's operator restarts its validator without waiting for the others.
+	for remaining := a.listRunningValidators(); len(remaining) > 0; time.Sleep(20 * time.Millisecond) {
+		a.restartExited()
+		remaining = slices.DeleteFunc(remaining, func(v *devnet.Validator) bool {
 			status, err := a.getLocalClient(v.Index).getNodeStatus(a.t.Context(), v.Index)
 			if err == nil && status.Ready && status.Signing && status.Height >= height {
-				break
+				return true
 			}
 			if a.mayRestart[v.Index] && strings.Contains(status.SigningDetail, "another process signs") {
 				// The duplicate has ended, and the message tells the operator to restart the remaining process.
@@ -168,12 +169,12 @@ func (a *audit) waitForRecovery(episode string) bool {
 				assert.NoError(a.t, v.Kill())
 				a.startValidator(v, false)
 			}
-			if time.Since(start) > recoveryTimeout {
+			isOverdue := time.Since(start) > recoveryTimeout
+			if isOverdue {
 				r.Detail += fmt.Sprintf("; %s is not signing at height %d: %+v, error %v", v.Name, height, status, err)
-				break
 			}
-			time.Sleep(20 * time.Millisecond)
-		}
+			return isOverdue
+		})
 	}
 	r.ToRejoin = time.Since(start)
 	addEntry(&a.recorder, &a.record.Recoveries, r)
