@@ -179,7 +179,7 @@ func (c *Certificate) Verify(domain VoteDomain, epoch *Epoch, verifier Verifier)
 	}
 	if !VerifyAll(verifier, checks...) {
 		return fmt.Errorf("certificate at height %d has an invalid signature; after a fork, that can also mean "+
-			"an abandoned branch, or a genesis file without the latest restart record", c.Height)
+			"an orphaned branch, or a genesis file without the latest restart record", c.Height)
 	}
 	return nil
 }

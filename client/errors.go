@@ -64,7 +64,7 @@ var refusedCopyAdvice = map[Reason]string{
 	ReasonStaleAlias: "a leg was prepared before its payer replaced its blinding key; prepare the leg again",
 	ReasonAliasRequired: "the payer imports payments, so a chosen ID needs the firm's encryption key, which hides its " +
 		"alias; add that key and submit it again, or prepare the leg again; a generated ID or a lower-case UUID needs none",
-	ReasonHistoryNotChecked: "the chain does not remember every use of its ID or keys since its checked-through time; " +
+	ReasonHistoryNotChecked: "a use of its ID or keys since its checked-through time may have expired; " +
 		"search the history up to the present, or set Config.IDHistory, and submit it again",
 	ReasonUnknownKey: "submit it again unchanged, with a current payment key",
 	ReasonDailyLimitExceeded: "its ID is not consumed; " +

@@ -29,10 +29,10 @@ const (
 var (
 	// ErrNoIDHistory means that the chain may have forgotten an earlier use of a chosen ID, and that nothing else
 	// records one. Nothing was sent.
-	ErrNoIDHistory = errors.New("the chain forgets old IDs, so this one may have been used")
+	ErrNoIDHistory = errors.New("old IDs have expired on this chain, so this one may have been used")
 	// ErrForgottenID means that an operation with an earlier creation time has used the ID, and that the ledger may
 	// have forgotten it before this one executes. Nothing was sent.
-	ErrForgottenID = errors.New("the ID has an earlier use that the chain forgets")
+	ErrForgottenID = errors.New("the ID has an earlier use that may have expired")
 )
 
 // IDHistory returns the creation time with which the signer has last used key.ID, or 0 if it never has. A program that

@@ -109,8 +109,8 @@ func ApplyRestart(
 		branchErr := fork.CheckKeptBranch(blocks, genesis, new(chain.Ed25519Verifier))
 		child, err := blocks.ReadHeader(lastKept.Height + 1)
 		if branchErr != nil && err == nil && child.ParentHash == lastKept.Hash && !orphansDescendants {
-			return fmt.Errorf("this node has committed blocks of the kept branch above the record's last height %d; "+
-				"create the record here, or pass --orphan-descendants if the chain has restarted", lastKept.Height)
+			return fmt.Errorf("this node has committed blocks of the canonical branch above the record's last height "+
+				"%d; create the record here, or pass --orphan-descendants if the chain has restarted", lastKept.Height)
 		}
 		return branchErr
 	})

@@ -202,7 +202,7 @@ func TestNetworkWhoseForkRelease030HasResolvedUpgrades(t *testing.T) {
 	require.NoError(t, os.RemoveAll(dataDirectory))
 	require.NoError(t, os.Rename(dataDirectory+".abandoned", dataDirectory))
 	_, err = devnettest.RunCommand(t, "node", "--home", holder.Directory)
-	require.ErrorContains(t, err, "not on the branch that was kept")
+	require.ErrorContains(t, err, "not on the canonical branch")
 	config, err := home.ReadConfig(holder.Directory)
 	require.NoError(t, err)
 	config.ResolvedForks = nil

@@ -60,3 +60,17 @@ func TestRepeatedSignerInitCompletesAnInterruptedMove(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, key.GetPublicKey(), moved.GetPublicKey())
 }
+
+// The runbooks generate keys/consensus.key on a machine that has no keys directory yet.
+func TestKeysGenerateCreatesAPrivateParentDirectory(t *testing.T) {
+	t.Parallel()
+	path := filepath.Join(t.TempDir(), home.ConsensusKeyPath)
+	publicKey := generateKey(t, path)
+
+	key, err := home.ReadKey(path)
+	require.NoError(t, err)
+	require.Equal(t, publicKey, key.GetPublicKey().String())
+	information, err := os.Stat(filepath.Dir(path))
+	require.NoError(t, err)
+	require.Equal(t, os.FileMode(0o700), information.Mode().Perm())
+}

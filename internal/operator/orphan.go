@@ -24,7 +24,7 @@ func orphanDirectory(path string, commonHeight uint64) (string, error) {
 		err = os.Rename(path, orphanedPath)
 	}
 	if err != nil {
-		return "", fmt.Errorf("the data directory holds an abandoned branch; move its content to another directory, "+
+		return "", fmt.Errorf("the data directory holds an orphaned branch; move its content to another directory, "+
 			"except for the segments in %s/ that end at or below height %d, and repeat the command: %w",
 			firmhistory.Directory, commonHeight, err)
 	}

@@ -126,7 +126,7 @@ export function verifyCertificate({ header, certificate }: Commit, epoch: Epoch,
     requireProof(validator, `certificate has signer ${validatorIndex}, which is outside epoch ${epoch.number}`);
     requireProof(
       verifySignature(validator.consensusKey, message, signature),
-      `certificate has an invalid signature of ${validator.name}; after a fork, that can also mean an abandoned ` +
+      `certificate has an invalid signature of ${validator.name}; after a fork, that can also mean an orphaned ` +
         "branch, or a genesis file without the latest restart record",
     );
     signedStake += validator.stake;

@@ -108,7 +108,7 @@ export class NoIdHistoryError extends Error {
 
   constructor(id: string) {
     super(
-      `the chain forgets old IDs, so ${JSON.stringify(id)} may have been used; ` +
+      `old IDs have expired on this chain, so ${JSON.stringify(id)} may have been used; ` +
         "pass an ID of generateIdentity with its own creation time, or set idHistory",
     );
   }
@@ -120,7 +120,7 @@ export class ForgottenIdError extends Error {
 
   constructor(id: string) {
     super(
-      `id ${JSON.stringify(id)} has an earlier use that the chain forgets; ` +
+      `id ${JSON.stringify(id)} has an earlier use that may have expired; ` +
         "repeat that operation unchanged, and give another one a new ID",
     );
   }

@@ -39,7 +39,7 @@ function describeNextStep(cause: unknown): string {
   if (reason === "alias_required")
     return "the payer imports payments, so a chosen ID needs the firm's encryption key; add it, or use a generated ID";
   if (reason === "history_not_checked")
-    return "the chain does not remember every use of its ID or keys; set idHistory or a later checkedThroughMs";
+    return "an earlier use of its ID or keys may have expired; set idHistory or a later checkedThroughMs";
   return reason === "created_too_long_ago"
     ? "it can never execute now, so pay with a new ID only if your records show that it never did"
     : "look it up, submit it again unchanged, or cancel it";

@@ -124,7 +124,7 @@ func (c *changes) addBlock(block *client.CommittedBlock, blockEntries []client.E
 	// client.FirmReader has checked the branch of a block that follows omitted ones.
 	isChild := header.Height == c.state.Height+1
 	if isChild && c.state.BlockHash != (client.Hash{}) && header.ParentHash != c.state.BlockHash {
-		return fmt.Errorf("block %d does not continue the indexed block %d, so the index has followed an abandoned "+
+		return fmt.Errorf("block %d does not continue the indexed block %d, so the index has followed an orphaned "+
 			"branch of a fork, or a forged block; start a new index", header.Height, c.state.Height)
 	}
 	c.state.BlockHash = block.Certificate.BlockHash

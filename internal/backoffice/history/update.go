@@ -159,7 +159,7 @@ func IsPrunedEverywhere(err error) bool {
 func (x *Index) CheckIncarnation(incarnation chain.Incarnation) error {
 	state := x.GetState()
 	if !incarnation.KeepsBlock(cmp.Or(state.IncarnationID, state.ChainID), state.Height, state.BlockHash) {
-		return fmt.Errorf("the index's last block %d is not on the branch that the genesis file keeps after a fork; if "+
+		return fmt.Errorf("the index's last block %d is not on the canonical branch that the genesis file records; if "+
 			"that file has the latest restart record, rename the index and start a new one", state.Height)
 	}
 	return nil
@@ -172,7 +172,7 @@ func (x *Index) checkBranch(ctx context.Context, source Source, height uint64) e
 	}
 	commit, err := source.Client.GetCommit(ctx, height)
 	if err == nil && commit.Certificate.BlockHash != x.state.BlockHash {
-		err = fmt.Errorf("the chain has another block %d than the index, which has followed an abandoned branch of a "+
+		err = fmt.Errorf("the chain has another block %d than the index, which has followed an orphaned branch of a "+
 			"fork, or a forged block; start a new index", height)
 	}
 	return err

@@ -81,7 +81,7 @@ func (v *fileValidator) describeNewPaymentProblem(i *instruction) (column, probl
 		return "", fmt.Sprintf("must settle before %s, which is past or less than %v away; a statement shows whether an "+
 			"earlier import paid it", formatTime(i.DeadlineMs), v.options.DeadlineMargin)
 	case createdAtMs < v.horizonMs && !v.options.SkipsAccounts:
-		return "created_at", fmt.Sprintf("is dated %s, and the network's ID retention of %v has forgotten the IDs before %s; an "+
+		return "created_at", fmt.Sprintf("is dated %s, and with the ID retention of %v, the IDs before %s have expired; an "+
 			"earlier import may have paid it, so check a statement before you give it a new date",
 			formatTime(createdAtMs), v.retention, formatTime(v.horizonMs))
 	case createdAtMs > v.nowMs:

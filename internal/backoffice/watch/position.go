@@ -97,7 +97,7 @@ func (w *Watcher) checkBranch(ctx context.Context, position Position) (client.Ha
 	if err == nil && position.BlockHash == (client.Hash{}) {
 		err = w.checkLastEntry(ctx, position)
 	} else if errors.Is(err, client.ErrOtherBranch) && expected != position.BlockHash {
-		err = fmt.Errorf("%w, which an earlier run printed; if the cursor is from the kept branch, pass %s@%s", err,
+		err = fmt.Errorf("%w, which an earlier run printed; if the cursor is from the canonical branch, pass %s@%s", err,
 			position.formatCursor(), blockHash)
 	}
 	if err != nil {

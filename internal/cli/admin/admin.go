@@ -145,7 +145,7 @@ func newAcceptSigningLossCommand() *cobra.Command {
 
 A restored or copied log counts as lost. This is only for a stall in which the validators with
 intact logs are not a quorum and no others can be started; any other loss repairs itself.
-The validator may contradict votes that it has forgotten. The members must agree on who runs this:
+The validator may contradict votes of which it has no record. The members must agree on who runs this:
 just enough stake to restore a quorum. If more than one third of stake does, the chain can fork.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			validatorHome, err := home.Load(directory)

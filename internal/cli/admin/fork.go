@@ -15,7 +15,7 @@ import (
 )
 
 func newForkCommand() *cobra.Command {
-	return commandline.NewCommandGroup("fork", "Restart a forked chain on the branch that the members keep",
+	return commandline.NewCommandGroup("fork", "Restart a forked chain on the canonical branch, which the members choose",
 		newForkKeepCommand(), newForkApplyCommand())
 }
 
@@ -25,11 +25,11 @@ func newForkKeepCommand() *cobra.Command {
 	var omitsMissingBlocks bool
 	command := &cobra.Command{
 		Use:   "keep",
-		Short: "Write a genesis file whose restart record keeps the branch of a stopped node",
+		Short: "Write a genesis file whose restart record makes a stopped node's branch canonical",
 		Args:  cobra.NoArgs,
-		Long: `Write a genesis file whose restart record keeps the branch of a stopped node.
+		Long: `Write a genesis file whose restart record makes a stopped node's branch canonical.
 
-Run it once, on the node with the most blocks of the branch that the members keep. Every node and remote
+Run it once, on the node with the most blocks of the branch that the members have chosen. Every node and remote
 signer then needs "fork apply" with the file, and every client needs it as its genesis file.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			nodeHome, err := home.Load(directory)
@@ -60,7 +60,7 @@ signer then needs "fork apply" with the file, and every client needs it as its g
 	flags.Uint64Var(&forkHeight, "fork-height", 0, "the `HEIGHT` at which the branches first differ, or a lower one")
 	flags.StringVar(&outputPath, "output", "", "the new genesis `FILE`")
 	flags.BoolVar(&omitsMissingBlocks, "omit-missing-blocks", false,
-		"write the record although it cannot list every kept block from the fork height on")
+		"write the record although it cannot list every canonical block from the fork height on")
 	return commandline.RequireFlags(command, "home", "fork-height", "output")
 }
 
@@ -74,7 +74,7 @@ func newForkApplyCommand() *cobra.Command {
 		Long: `Move a stopped node or remote signer to the incarnation of a restart record.
 
 It installs the genesis file and starts a new signing log. It renames a data directory that holds blocks
-of an abandoned branch, and deletes nothing. Repeat it after an interruption or a restore of older data.`,
+of an orphaned branch, and deletes nothing. Repeat it after an interruption or a restore of older data.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			genesis, err := home.ReadGenesis(genesisPath)
 			if err != nil {
@@ -85,7 +85,7 @@ of an abandoned branch, and deletes nothing. Repeat it after an interruption or 
 			}
 			orphanedDirectory, err := applyRestart(directory, genesis, orphansDescendants)
 			if orphanedDirectory != "" {
-				fmt.Fprintf(command.OutOrStdout(), "Moved the abandoned branch to %s.\n", orphanedDirectory)
+				fmt.Fprintf(command.OutOrStdout(), "Moved the orphaned branch to %s.\n", orphanedDirectory)
 			}
 			if err == nil {
 				fmt.Fprintf(command.OutOrStdout(), "%s is in incarnation %s and can start.\n", directory, expectedID)

@@ -5,6 +5,7 @@ import (
 	"encoding/pem"
 	"errors"
 	"fmt"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -15,14 +16,18 @@ import (
 	"github.com/wickerline/wickerline/internal/crypto/externalkey"
 	"github.com/wickerline/wickerline/internal/crypto/pkcs11"
 	"github.com/wickerline/wickerline/internal/node/home"
+	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
 func newKeysCommand() *cobra.Command {
 	generate := newKeyFileCommand("generate FILE",
-		"Create a payment or consensus key in a new file that only you can read, and print its public key",
+		"Create a payment, encryption or consensus key in a new file that only you can read, and print its public key",
 		func(path string) (crypto.Signer, error) {
 			if pkcs11.IsURI(path) {
 				return nil, errors.New("generate a PKCS#11 key with the token's own tool")
+			}
+			if err := disk.MakeDirectoryDurably(filepath.Dir(path)); err != nil {
+				return nil, err
 			}
 			key := chain.GeneratePrivateKey()
 			return credential.ConvertKey(key), home.WriteKey(path, key)

@@ -25,11 +25,11 @@ func newHoldsCommand() *cobra.Command {
 	var isOutgoing bool
 	command := &cobra.Command{
 		Use:   "holds",
-		Short: "List the open holds that wait for the firm's answer, as CSV or pacs.008",
-		Long: `List the open holds to the firm's accounts, with their details. To answer them, import a
+		Short: "List the open holds that wait for the firm's decision, as CSV or pacs.008",
+		Long: `List the open holds to the firm's accounts, with their details. To decide on them, import a
 pacs.002 file that names each hold by its reference in OrgnlInstrId, or by its UETR, TxId or EndToEndId.`,
 		Example: `  wickerline holds
-  wickerline holds --output holds.xml && wickerline import answers.xml`,
+  wickerline holds --output holds.xml && wickerline import decisions.xml`,
 		Args: commandline.RequireArguments(0),
 	}
 	command.Flags().StringVar(&outputPath, "output", "", "write to `FILE`: pacs.008 if its name ends in .xml, else CSV")

@@ -76,7 +76,7 @@ func newImportCommand() *cobra.Command {
 	o := new(importOptions)
 	command := &cobra.Command{
 		Use:   "import FILE",
-		Short: "Validate a CSV, pacs.008, pacs.004 or pacs.002 file, and settle its payments or answer its holds",
+		Short: "Validate a CSV, pacs.008, pacs.004 or pacs.002 file, and settle its payments or decide on holds",
 		Long: `Validate a whole payment file and then settle its payments. If any payment is invalid, none is submitted.
 Importing a file again never pays twice, so after a crash or a timeout run the same command again.
 

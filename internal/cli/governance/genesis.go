@@ -68,7 +68,7 @@ func newGenesisCreateCommand() *cobra.Command {
 		"size limit of a block")
 	flags.DurationVar(&minBlockInterval, "min-block-interval", 0, "least interval between blocks, up to 2s")
 	flags.DurationVar(&idRetention, "id-retention", time.Duration(genesis.Parameters.IDRetentionMs)*time.Millisecond,
-		"how long operation IDs are remembered")
+		"time after which an operation's ID expires")
 	flags.Uint64Var(&diskBudget, "disk-budget", operator.DefaultDiskBudget,
 		"the most `BYTES` that all members together may add within the ID retention")
 	flags.StringArrayVar(&quotas, "quota", nil, "`[MEMBER:]QUOTA=VALUE`, such as acme:volume_per_second=1000000; "+

@@ -20,7 +20,7 @@ import (
 
 func (o *SubmitOptions) addIncompleteHistoryFlag(command *cobra.Command) {
 	command.Flags().BoolVar(&o.acceptsIncompleteHistory, importer.IncompleteHistoryFlag, false,
-		"continue although the firm's index lacks blocks whose IDs the chain has forgotten")
+		"continue although the firm's index lacks blocks whose IDs have expired")
 }
 
 // computeDeadline returns the time after which no block executes an operation that the command sends now.
@@ -39,11 +39,11 @@ func (o *SubmitOptions) requireCreationTime(session *connection.Session, operati
 	case o.createdAt != "":
 	case session.Verifier.ComputeIDHorizonMs(o.computeDeadline(session).UnixMilli()) == 0:
 	case operation.Kind == client.KindCancel:
-		return errors.New("pass the original's --created-at: this chain has forgotten old IDs, and would report one " +
-			"that settled as cancelled")
+		return errors.New("pass the original's --created-at: old IDs have expired on this chain, so it would " +
+			"report one that settled as cancelled")
 	case o.id != "":
-		return errors.New("--id needs --created-at, the same on every attempt: this chain has forgotten old IDs, and " +
-			"would execute a late repeat again")
+		return errors.New("--id needs --created-at, the same on every attempt: old IDs have expired on this chain, " +
+			"so it would execute a late repeat again")
 	}
 	return nil
 }
@@ -133,7 +133,7 @@ func (o *SubmitOptions) searchForgottenIDs(
 		err := session.Verifier.CheckIDReuse(keys, deadline,
 			func(key client.LookupKey) (int64, error) { return search.findLastUse(key, operation.Kind) })
 		if use := search.lastUse; errors.Is(err, client.ErrForgottenID) {
-			return fmt.Errorf("id %q belongs to the %s of %s (block %d), which the chain forgets; see "+
+			return fmt.Errorf("id %q belongs to the %s of %s (block %d), whose record may have expired; see "+
 				`"wickerline history", and give another payment a new ID`,
 				search.lastID, use.Kind, display.FormatTimeMs(use.TimeMs), use.Cursor.Height)
 		} else if err != nil {
@@ -182,7 +182,7 @@ func (s *idSearch) findLastUse(key client.LookupKey, kind client.Kind) (int64, e
 		}
 	}
 	if use.TimeMs == 0 {
-		return 0, fmt.Errorf("the chain forgets old IDs, and no index covers that time, so id %q may have paid; "+
+		return 0, fmt.Errorf("old IDs have expired, and no index covers that time, so id %q may have paid; "+
 			"pass --%s if the ID is new", key.ID, importer.IncompleteHistoryFlag)
 	}
 	s.lastID = key.ID

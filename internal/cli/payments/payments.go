@@ -129,8 +129,8 @@ func newRejectCommand() *cobra.Command {
 func newReturnCommand() *cobra.Command {
 	return newAnswerCommand(&cobra.Command{
 		Use: "return PAYER PAYMENT_ID [AMOUNT]", Short: "Pay back a payment to your firm, or a part of it",
-		Long: "Pay back a payment to your firm, or a part of it. The ledger rejects that with unknown_original once it has\n" +
-			"forgotten the payment; " + lateReturnAdvice + ".",
+		Long: "Pay back a payment to your firm, or a part of it. The ledger rejects that with unknown_original once the\n" +
+			"payment's ID has expired; " + lateReturnAdvice + ".",
 		Example: "  wickerline return firm-000 invoice-17 2.50 --memo overpaid", Args: cobra.RangeArgs(2, 3),
 	}, client.KindReturn, func(
 		ctx context.Context, session *connection.Session, base, original client.Operation, arguments []string,

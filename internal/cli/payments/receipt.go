@@ -95,7 +95,7 @@ func newConfirmReceiptCommand() *cobra.Command {
 		Use:   "confirm FILE",
 		Short: "Check a saved receipt against the present chain, and print it with a proof by current keys",
 		Long: `Check a saved receipt against the present chain, even if its block is pruned, and print a receipt file whose
-proof rests on current keys. Neither retired keys nor the abandoned branch of a fork give a receipt that passes.
+proof rests on current keys. Neither retired keys nor the orphaned branch of a fork give a receipt that passes.
 That does not hold for a pruned block from before protocol 5, to whose hash no state commits.`,
 		Example: "  wickerline receipt confirm receipt.json > confirmed.json",
 		Args:    commandline.RequireArguments(1),

@@ -38,7 +38,7 @@ possible_duplicate or hold_ended; 1 any other error. Only the printed outcome sa
 	command.Flags().StringVar(&options.owner, "of", "",
 		"`NAME` of the firm or issuer that signed the operation (default: your own)")
 	command.Flags().StringVar(&options.createdAt, "created-at", "",
-		"the operation's creation `TIME`, to tell a forgotten ID from a pending one")
+		"the operation's creation `TIME`, to tell an expired ID from a pending one")
 	command.Flags().StringVar(&options.receiptPath, "receipt", "", "save the receipt to `FILE`")
 	return options.Attach(command, func(command *cobra.Command, session *connection.Session, arguments []string) error {
 		session.Deadline.StartTimer(command, options.Timeout)

@@ -33,7 +33,7 @@ const submitHelp = exitStatusHelp + `
 After an unknown outcome, run the same command with the printed --id and --created-at: it never pays twice.`
 
 const createdTooLongAgoAdvice = `%w
-The chain has forgotten the IDs created at %s: a repeat or a cancel cannot execute, or tell whether the original did.
+The IDs created at %s have expired: a repeat or a cancel cannot execute, or tell whether the original did.
 Look for the ID with "wickerline status", in "wickerline history" or in a saved receipt.
 Only if it is absent there, pay with a new ID and time`
 
@@ -473,7 +473,7 @@ func (o *SubmitOptions) reportSubmitError(command *cobra.Command, key client.Loo
 		err = fmt.Errorf("%w; check this machine's clock, and repeat the command once its creation time has passed",
 			refused)
 	case isRefusedCopy && refused.Receipt.Result.Reason == chain.ReasonHistoryNotChecked:
-		err = fmt.Errorf("%w; the chain has forgotten IDs that this run did not search for, so repeat the command",
+		err = fmt.Errorf("%w; IDs that this run did not search for have expired, so repeat the command",
 			refused)
 	case isRefusedCopy && refused.Receipt.Result.Reason == chain.ReasonAliasRequired:
 		err = fmt.Errorf("%w; the payer imports payments, so a chosen ID needs the firm's encryption key: pass "+

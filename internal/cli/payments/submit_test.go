@@ -22,7 +22,7 @@ func TestAnOldLatestBlockDoesNotHideTheChainsAge(t *testing.T) {
 	require.NoError(t, err)
 	err = (&SubmitOptions{id: "old"}).requireCreationTime(&connection.Session{Genesis: genesis, Verifier: verifier},
 		client.Operation{})
-	require.ErrorContains(t, err, "has forgotten old IDs")
+	require.ErrorContains(t, err, "old IDs have expired")
 }
 
 func TestARefusalIsNotReportedAsProofThatNothingExecuted(t *testing.T) {

@@ -41,7 +41,7 @@ func markIfOperationPruned(s *Server, err error, request *apiv1.GetOperationStat
 // describeForgottenID returns why the ledger may have forgotten an ID with createdAtMs, which may be 0, or else "".
 func (b *Backend) describeForgottenID(createdAtMs int64) string {
 	horizonMs := b.Ledger.GetIDHorizonMs()
-	forgotten := "IDs created before " + time.UnixMilli(horizonMs).UTC().Format(time.RFC3339) + " are no longer remembered"
+	forgotten := "IDs created before " + time.UnixMilli(horizonMs).UTC().Format(time.RFC3339) + " have expired"
 	switch {
 	case createdAtMs > 0 && createdAtMs < horizonMs:
 		return forgotten

@@ -138,7 +138,7 @@ func (h *History) readBlock(blockLog *blocklog.Store, height uint64) (*chain.Com
 		return nil, err
 	}
 	if h.options.IsUnconfirmed != nil && h.options.IsUnconfirmed(height) {
-		return nil, errors.New("the block may be of an abandoned branch")
+		return nil, errors.New("the block may be of an orphaned branch")
 	}
 	return stored.Decode()
 }

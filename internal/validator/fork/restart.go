@@ -11,7 +11,7 @@ import (
 )
 
 // ErrAbandonedBranch means that a block is not on the branch that the members have kept after a fork.
-var ErrAbandonedBranch = errors.New("it is not on the branch that was kept after a fork")
+var ErrAbandonedBranch = errors.New("it is not on the canonical branch of a fork")
 
 // BuildRestartRecord returns the record that ends the incarnation previousID and keeps the last block of blockLog. It
 // lists that block's stored ancestors above commonHeight, and the blocks above it that announce an epoch.

@@ -168,7 +168,7 @@ func TestChainThatHasForgottenIDsRequiresTheCreationTime(t *testing.T) {
 		append(transfer, "--id", "old"), append(transfer, "--id", "old", "--sign-only"), {"cancel", "old"},
 	} {
 		_, err := devnettest.RunCommand(t, append(arguments, "--profile", profile)...)
-		require.ErrorContains(t, err, "has forgotten old IDs")
+		require.ErrorContains(t, err, "old IDs have expired")
 	}
 	createdAt := time.Now().UTC().Format(time.RFC3339)
 	requireOutcome(t, "pruned", exit.Pending, profile, "status", "old")

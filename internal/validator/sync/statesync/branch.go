@@ -38,8 +38,8 @@ func (o *Offer) checkKeptBranch(resolution wire.Resolution, lastHeight uint64) e
 	if height < resolution.Height || height > lastHeight || o.history.GetAt(height).Parameters.GetProtocol().HasMountainRange {
 		return nil
 	}
-	return fmt.Errorf("snapshot of height %d may be of the branch that was abandoned at height %d; activate protocol 5, or "+
-		"import a kept validator's snapshot from above height %d", height, resolution.Height, resolution.ThroughHeight)
+	return fmt.Errorf("snapshot of height %d may be of the branch that was orphaned at height %d; activate protocol 5, or "+
+		"import a snapshot of the canonical branch from above height %d", height, resolution.Height, resolution.ThroughHeight)
 }
 
 // verifyKeptOffer is offerVerifier.verifyOffer for an offer that cannot be of an abandoned branch. ThroughHeight is only

@@ -49,6 +49,6 @@ func TestImportRefusesASnapshotThatMayBeOfAnAbandonedBranch(t *testing.T) {
 		require.NoError(t, err)
 		return file.ImportDirectory(t.TempDir(), wire.Resolution{Height: 2, ThroughHeight: throughHeight})
 	}
-	require.ErrorContains(t, importThrough(5), "abandoned at height 2")
+	require.ErrorContains(t, importThrough(5), "orphaned at height 2")
 	require.NoError(t, importThrough(4))
 }
