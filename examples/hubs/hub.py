@@ -5,6 +5,8 @@ Usage, with GATEWAY_URL and GATEWAY_TOKEN in the environment:
 
     hub.py send ID CREATED_AT DEBIT_ACCOUNT CREDIT_ACCOUNT AMOUNT CURRENCY MEMO
     hub.py receive CURSOR_FILE
+
+"send" sends a hold, and waits until the payee's "receive" has decided on it.
 """
 
 import http.client
