@@ -174,6 +174,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [strategy-sweep](decisions/testing/strategy-sweep.md) | Which strategies of faulty members still exceed their limits? |
 | [figures-before-0.3.0](decisions/testing/figures-before-0.3.0.md) | What do separate machines show of the new data path, an upgrade, power loss and a long run? |
 | [latency-simulator](decisions/testing/latency-simulator.md) | How well does simulated latency match real processes, and at what cost? |
+| [newcomer-0.4.0](decisions/testing/newcomer-0.4.0.md) | What stopped a reader who followed the guides literally? |
 | [virtual-clock](decisions/testing/virtual-clock.md) | Why did tests fail on a slow machine, and how are they now independent of its speed? |
 | [event-loop-timer](decisions/testing/event-loop-timer.md) | Why did a restarted quorum sleep, and how is the real event loop tested? |
 | [formal-model](decisions/testing/formal-model.md) | What can be checked exhaustively? |
