@@ -13,16 +13,18 @@ const (
 	prefaultBytesPerValidator = 224 << 20
 	// prefaultBytesPerParticipant covers its client, and what its batches add to each validator.
 	prefaultBytesPerParticipant = 12 << 20
-	prefaultChunkBytes          = 32 << 20
-	// A smaller network leaves enough spare CPU for its page faults.
+	// prefaultBytesPerRow covers what a transfer adds to one validator's heap and page cache.
+	prefaultBytesPerRow = 400
+	prefaultChunkBytes  = 32 << 20
+	// A smaller run leaves enough spare CPU for its page faults.
 	minPrefaultBytes = 48 * prefaultBytesPerValidator
 )
 
 // prefaultMemory touches the memory that the members of plan will use, up to half of what is free, and frees
 // it again. A new virtual machine gets each page from its host at the first touch. That cost belongs to no
 // validator, and would slow only the machine's first run. journal/decisions/testing/cpu.md has the measurements.
-func prefaultMemory(plan *Plan) error {
-	neededBytes := int64(plan.ValidatorCount)*prefaultBytesPerValidator +
+func prefaultMemory(plan *Plan, rowCount int) error {
+	neededBytes := int64(plan.ValidatorCount)*max(prefaultBytesPerValidator, int64(rowCount)*prefaultBytesPerRow) +
 		int64(plan.ParticipantCount)*prefaultBytesPerParticipant
 	var info unix.Sysinfo_t
 	if err := unix.Sysinfo(&info); err != nil || neededBytes < minPrefaultBytes {

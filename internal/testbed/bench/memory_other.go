@@ -2,4 +2,4 @@
 
 package bench
 
-func prefaultMemory(*Plan) error { return nil }
+func prefaultMemory(*Plan, int) error { return nil }

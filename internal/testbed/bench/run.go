@@ -59,7 +59,7 @@ func Run(ctx context.Context, plan Plan, dataDirectory string, options RunOption
 		s.validatorIndexes, s.clientIndexes = append(s.validatorIndexes, index), append(s.clientIndexes, index)
 	}
 	fmt.Fprintf(options.Progress, "starting %s\n", &plan)
-	if err := prefaultMemory(&plan); err != nil {
+	if err := prefaultMemory(&plan, w.RowCount); err != nil {
 		s.addWarning("the machine's memory was not touched before the run: %v", err)
 	}
 	p, err := s.run(ctx)
