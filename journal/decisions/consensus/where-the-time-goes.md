@@ -9,7 +9,9 @@ One machine has no spare CPU for 120 validators, and 24 validators have proved n
 | A: 120 four-core machines, 7 for clients | In which phase does a transfer lose its time above the floor, at 4,000/s and at the highest rate? Are the machines busy, late or waiting? What is the highest rate with a p99 under 2 s? Does 125,000/s hold with one dominant firm for three minutes, with a site's outage, and while a quarter of the validators restart? |
 | B: 120 two-core machines with packets of 1,500 bytes, 6 for clients | A crawling site had a p99 of 75 to 84 s with packets of 60,000 bytes, against 2.4 s on one machine. Is that the emulated link's queue, or do 20 validators send more than the links carry? |
 | C: 120 two-core machines, 6 for clients | Does a client gain by avoiding its slow validator? What does each deliberate wait cost in latency and save in CPU, at 4,000/s, at 140,000/s and with singly signed transfers? Does the second verification job help at saturation? |
-| D: as C | At saturation, half of the next proposers wait 100 to 300 ms for a batch. Does it help if they pull it from the sender of the order, if orders go two runs ahead, or if blocks take only batches that every site has? Does the crawling site keep up after its next changes? |
+| D: as C | At saturation, half of the next proposers wait 100 to 300 ms for a batch. Does it help if they pull it from the sender of the order, if orders go two runs ahead, or if blocks take only batches that every site has? |
+| E: as B | Does the crawling site keep up, now that its retransmissions, certificates and hedged reads are reduced? |
+| F: as A; G: as C | What are the figures of the release, beside release 0.3.0? |
 
 **Method.** The validators log the end of each phase of each height, and `scripts/show-stages` joins those times with each transfer's. Clocks were stepped to one machine's before
 each run; they had differed by 4 ms at the median and by 130 at most. A floor counts propagation alone: the fastest route between two sites, and 81 of 120 votes at each step.
