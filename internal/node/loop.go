@@ -9,6 +9,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/node/inbox"
+	"github.com/wickerline/wickerline/internal/node/waketimer"
 	"github.com/wickerline/wickerline/internal/validator/batches"
 	"github.com/wickerline/wickerline/internal/validator/readbarrier"
 	"github.com/wickerline/wickerline/internal/validator/replica"
@@ -53,13 +54,14 @@ func newLoop() *loop {
 func (l *loop) run(ctx context.Context) error {
 	defer l.end()
 	stopRequested := ctx.Done()
-	timer := time.NewTimer(0)
+	timer := waketimer.New(l.clock.GetMonotonic)
 	defer timer.Stop()
+	timer.SetDeadline(0)
 	for inputTime := minInputTime; ; {
 		select {
 		case <-l.inputs.GetReadySignal():
 			l.inputs.Serve(inputTime, l.handleInput)
-		case <-timer.C:
+		case <-timer.GetSignal():
 			if len(l.inputs.GetReadySignal()) > 0 {
 				<-l.inputs.GetReadySignal()
 				l.inputs.Serve(inputTime, l.handleInput)
@@ -75,7 +77,7 @@ func (l *loop) run(ctx context.Context) error {
 		}
 		now := l.clock.GetMonotonic()
 		inputTime = min(max(now-startedAt, minInputTime), maxInputTime)
-		timer.Reset(deadline - now) // Unconditional: no turn may end without a running timer.
+		timer.SetDeadline(deadline) // Unconditional: no turn may end without a running timer.
 		if l.isStatusDue(now) {
 			l.publishStatus()
 		}

@@ -30,3 +30,9 @@ func transferBytes(callNumber, descriptor uintptr, data []byte, flags uintptr) (
 		}
 	}
 }
+
+func readTCPInfo(descriptor uintptr, info *unix.TCPInfo) {
+	length := uint32(unsafe.Sizeof(*info))
+	_, _, _ = unix.RawSyscall6(unix.SYS_GETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_INFO,
+		uintptr(unsafe.Pointer(info)), uintptr(unsafe.Pointer(&length)), 0)
+}

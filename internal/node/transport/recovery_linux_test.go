@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/node/rawsocket"
 	"github.com/wickerline/wickerline/internal/testbed/testtier"
 	"github.com/wickerline/wickerline/internal/testbed/wan"
 )
@@ -128,7 +129,7 @@ func TestStalledSessionsAreReplacedAfterAHealAndNotBefore(t *testing.T) {
 	link := startEmulatedLink(t, 4, 20, 150)
 	link.changeLink(wan.ActionCut, 0)
 	waitUntil(t, "a connection has backed off to a timeout of seconds", func() bool {
-		info := readTCPInfo(link.nodes[0].findPeer(link.nodes[1].config.Name).session.Load().consensus.socket.TCPConn)
+		info := rawsocket.ReadTCPInfo(link.nodes[0].findPeer(link.nodes[1].config.Name).session.Load().consensus.socket.TCPConn)
 		return info.Backoff >= 4
 	})
 	require.Zero(t, link.countResets())

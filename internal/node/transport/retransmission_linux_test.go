@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/internal/node/rawsocket"
 	"github.com/wickerline/wickerline/internal/testbed/wan"
 )
 
@@ -20,12 +21,12 @@ func TestTimeoutsRetransmitShortSegments(t *testing.T) {
 	waitUntil(t, "the bulk lane is open", func() bool { return senders[LaneBulk].getConnection() != nil })
 	requireShortRetransmissions := func(lane Lane, frameCount, byteCount int) {
 		tcp := senders[lane].getConnection().socket.TCPConn
-		before := readTCPInfo(tcp)
+		before := rawsocket.ReadTCPInfo(tcp)
 		for range frameCount {
 			sender.Send(receiverName, lane, make([]byte, byteCount))
 		}
-		waitUntil(t, "a retransmission timer has expired", func() bool { return readTCPInfo(tcp).Backoff > 0 })
-		after := readTCPInfo(tcp)
+		waitUntil(t, "a retransmission timer has expired", func() bool { return rawsocket.ReadTCPInfo(tcp).Backoff > 0 })
+		after := rawsocket.ReadTCPInfo(tcp)
 		require.LessOrEqual(t, after.Bytes_retrans-before.Bytes_retrans,
 			uint64(after.Total_retrans-before.Total_retrans)*maxSegmentBytes)
 		waitUntil(t, "the site has a recent delay", func() bool { return receiver.getRecord().gate.hasRecentDelay(time.Now()) })

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/wickerline/wickerline/internal/node/rawsocket"
 )
 
 // socketProfile is the TCP tuning of a lane. journal/decisions/consensus/peer-transport.md has the measurements.
@@ -71,20 +73,8 @@ func tuneSocket(s *socket, lane Lane) {
 	})
 }
 
-// readTCPInfo returns zero values if the kernel does not answer.
-func readTCPInfo(tcp *net.TCPConn) (info unix.TCPInfo) {
-	if raw, err := tcp.SyscallConn(); err == nil {
-		_ = raw.Control(func(descriptor uintptr) {
-			if result, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-				info = *result
-			}
-		})
-	}
-	return info
-}
-
 func readDeliveryState(tcp *net.TCPConn) deliveryState {
-	info := readTCPInfo(tcp)
+	info := rawsocket.ReadTCPInfo(tcp)
 	isWindowOpen := info.Snd_wnd >= info.Snd_mss
 	return deliveryState{
 		writtenBytes:      info.Bytes_sent - info.Bytes_retrans + uint64(info.Notsent_bytes),
@@ -99,14 +89,15 @@ func readDeliveryState(tcp *net.TCPConn) deliveryState {
 
 // getRoundTrip returns the kernel's estimate, or 0 if it has none.
 func getRoundTrip(tcp *net.TCPConn) time.Duration {
-	return time.Duration(readTCPInfo(tcp).Rtt) * time.Microsecond
+	return time.Duration(rawsocket.ReadTCPInfo(tcp).Rtt) * time.Microsecond
 }
 
 // adaptToLoss moves a connection between sites to BBR after its first retransmission, and reports
 // whether it did. Loss-based control would shrink the window, and a sparse sender never regrows it.
 func adaptToLoss(s *socket) (isAdapted bool) {
 	const maxLocalRoundTripMicroseconds = 3000
-	if info := readTCPInfo(s.TCPConn); info.Total_retrans == 0 || info.Min_rtt <= maxLocalRoundTripMicroseconds {
+	info := rawsocket.ReadTCPInfo(s.TCPConn)
+	if info.Total_retrans == 0 || info.Min_rtt <= maxLocalRoundTripMicroseconds {
 		return false
 	}
 	_ = s.Raw.Control(func(descriptor uintptr) { setCongestionControl(descriptor, LaneBulk) })
