@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,7 +29,7 @@ type loop struct {
 	replica *replica.Replica
 	clock   systemClock
 	inputs  *inbox.Inbox
-	jobs    sync.WaitGroup
+	workers *workerPool
 	// ended is cancelled when run returns.
 	ended context.Context
 	end   context.CancelFunc
@@ -46,6 +45,7 @@ func newLoop() *loop {
 	l := &loop{clock: systemClock{time.Now()}}
 	l.inputs = inbox.New(l.clock.GetMonotonic)
 	l.ended, l.end = context.WithCancel(context.Background())
+	l.workers = newWorkerPool(l.ended.Done())
 	context.AfterFunc(l.ended, l.inputs.Close)
 	return l
 }
@@ -122,7 +122,7 @@ func (l *loop) handleInput(input inbox.Input) {
 }
 
 func (l *loop) runAsync(job func() func()) {
-	l.jobs.Go(func() {
+	l.workers.startJob(func() {
 		if completion := job(); completion != nil {
 			l.inputs.PushCompletion(completion)
 		}

@@ -113,7 +113,7 @@ func runValidator(
 		n.loop.end()
 		n.mesh.Close()
 		n.closeKeys()
-		n.loop.jobs.Wait()
+		n.loop.workers.goroutines.Wait()
 	}
 	if err := n.openReplica(directory, watermark, bootNonce); err != nil {
 		stopInputs()
@@ -247,7 +247,7 @@ func (n *node) serve(ctx context.Context) error {
 		"peer_address", n.mesh.GetAddress(), "api_address", apiListener.Addr().String(),
 		"admin_address", adminListener.Addr().String())
 	n.logHostLimits()
-	n.loop.jobs.Go(func() { n.repair.Run(n.loop.ended, n.loop.replica.GetStore()) })
+	n.loop.workers.startJob(func() { n.repair.Run(n.loop.ended, n.loop.replica.GetStore()) })
 	if err = n.loop.run(running); err == nil && len(listenerErrors) > 0 {
 		err = fmt.Errorf("listener failed: %w", <-listenerErrors)
 	}
