@@ -11,8 +11,8 @@ import (
 const (
 	// signedScalarBits covers a scalar below the group order, and the carry of its signed digits.
 	signedScalarBits = 254
-	// A key's table takes 77 KiB and 51 additions, and the base point's 384 KiB and 32.
-	keyDigitBits, baseDigitBits = 5, 8
+	// A key's table takes 129 KiB and 43 additions, and the base point's 1.2 MiB and 26.
+	keyDigitBits, baseDigitBits = 6, 10
 )
 
 // addend is an affine point that is prepared for addition. It has (y+x)/2, (y-x)/2 and dxy.
@@ -78,11 +78,11 @@ func buildTable(origin *edwards25519.Point, digitBits int) *table {
 
 // appendTerms appends the terms whose sum is factor times the table's point.
 func (t *table) appendTerms(terms []term, factor *edwards25519.Scalar) []term {
-	var encoded [34]byte
+	var encoded [36]byte
 	copy(encoded[:], factor.Bytes())
 	rowLength, carry := 1<<(t.digitBits-1), 0
 	for rowStart, bit := 0, 0; rowStart < len(t.addends); rowStart, bit = rowStart+rowLength, bit+t.digitBits {
-		digit := int(binary.LittleEndian.Uint16(encoded[bit/8:])>>(bit%8))&(2*rowLength-1) + carry
+		digit := int(binary.LittleEndian.Uint32(encoded[bit/8:])>>(bit%8))&(2*rowLength-1) + carry
 		carry = (digit + rowLength) >> t.digitBits
 		if digit -= carry << t.digitBits; digit != 0 {
 			terms = append(terms, term{&t.addends[rowStart+max(digit, -digit)-1], digit < 0})

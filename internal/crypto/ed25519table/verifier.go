@@ -2,8 +2,10 @@
 // then needs no doubling and no square root, which are most of the cost of a small batch.
 //
 // It only ever confirms a signature, if sB - hA has exactly the encoding R. That implies validity under ZIP-215. The
-// general verifier decides every other signature, so an arithmetic error costs time and changes no answer. All inputs
-// are public, and nothing here runs in constant time. journal/decisions/consensus/key-tables.md has the measurements.
+// general verifier decides every other signature. An error in the field arithmetic yields an arbitrary point, and so
+// costs only time. One in the equation, such as a dropped term, could confirm a forgery; the tests exclude that.
+// All inputs are public, and nothing here runs in constant time.
+// journal/decisions/consensus/key-tables.md has the measurements.
 package ed25519table
 
 import (
@@ -21,8 +23,8 @@ import (
 const (
 	// A key gets a table after minValidCount valid signatures, which have cost more than the table.
 	minValidCount = 64
-	// maxTableCount tables take 29 MiB. One is replaced only after maxIdleCallCount calls without its key.
-	maxTableCount, maxIdleCallCount = 384, 1 << 15
+	// maxTableCount tables take 40 MiB. One is replaced only after maxIdleCallCount calls without its key.
+	maxTableCount, maxIdleCallCount = 320, 1 << 15
 	// maxCountedKeys bounds the keys without a table whose signatures are counted.
 	maxCountedKeys = 4096
 	// Above maxChecksWithIFMA signatures in a call, the vector code of the general verifier is faster.
