@@ -59,6 +59,8 @@ type Outbox struct {
 	network Network
 	queues  map[string]*peerQueue
 	pending []*peerQueue // The nonempty queues.
+	// spareQueues are empty, and keep the arrays of their lists.
+	spareQueues []*peerQueue
 	// lastFrame and lastBulkFrame are sent again if the next peer gets the same bytes, as the peers of a relay do.
 	lastFrame, lastBulkFrame []byte
 	// IsMuted drops the messages by which this validator helps others to commit, as in a rehearsed stop.
@@ -80,7 +82,12 @@ func NewOutbox(network Network) *Outbox {
 
 // Send queues message for the next Flush. Data of BulkBytes leaves at once.
 func (o *Outbox) Send(peer string, class Class, message wire.Message) {
-	if encoded := wire.EncodeMessage(message); class == ClassData && len(encoded) >= BulkBytes {
+	o.SendEncoded(peer, class, wire.EncodeMessage(message))
+}
+
+// SendEncoded is Send for a result of wire.EncodeMessage, which other peers may get too.
+func (o *Outbox) SendEncoded(peer string, class Class, encoded []byte) {
+	if class == ClassData && len(encoded) >= BulkBytes {
 		o.SendBulk(peer, encoded)
 	} else {
 		o.Enqueue(peer, class, encoded, 0)
@@ -97,8 +104,7 @@ func (o *Outbox) Enqueue(peer string, class Class, message []byte, deadline time
 	}
 	queue := o.queues[peer]
 	if queue == nil {
-		queue = &peerQueue{peer: peer, deadline: Never}
-		o.queues[peer], o.pending = queue, append(o.pending, queue)
+		queue = o.addQueue(peer)
 	}
 	if class == ClassData {
 		queue.data = append(queue.data, message)
@@ -112,6 +118,20 @@ func (o *Outbox) Enqueue(peer string, class Class, message []byte, deadline time
 	if queue.bytes >= maxQueueBytes || len(queue.data)+len(queue.others) == wire.MaxFrameMessages {
 		o.sendQueue(queue)
 	}
+}
+
+func (o *Outbox) addQueue(peer string) (queue *peerQueue) {
+	if last := len(o.spareQueues) - 1; last >= 0 {
+		queue = o.spareQueues[last]
+		o.spareQueues = o.spareQueues[:last]
+	} else {
+		queue = new(peerQueue)
+	}
+	queue.peer = peer
+	queue.deadline = Never
+	o.queues[peer] = queue
+	o.pending = append(o.pending, queue)
+	return queue
 }
 
 // helpsToCommit is false for batches, which a muted validator sends only for its own clients.
@@ -143,7 +163,8 @@ func (o *Outbox) sendQueue(queue *peerQueue) {
 	if queue.dataBytes > maxSharedDataBytes {
 		o.sendBulkFrame(queue.peer, queue.data...)
 	} else if len(queue.data) > 0 { // A proposal follows its batches.
-		messages = append(queue.data, messages...)
+		queue.data = append(queue.data, messages...)
+		messages = queue.data
 		class = max(class, ClassData)
 	}
 	if len(messages) > 0 {
@@ -151,7 +172,9 @@ func (o *Outbox) sendQueue(queue *peerQueue) {
 		o.lastFrame = wire.ReuseOrJoinFrame(o.lastFrame, o.SenderHeight, messages...)
 		o.network.Send(queue.peer, false, o.lastFrame)
 	}
-	*queue = peerQueue{peer: queue.peer}
+	clear(queue.data)
+	clear(queue.others)
+	*queue = peerQueue{peer: queue.peer, data: queue.data[:0], others: queue.others[:0]}
 }
 
 // Expedite makes everything queued for peer leave at the next Flush.
@@ -178,6 +201,7 @@ func (o *Outbox) Flush(now time.Duration) time.Duration {
 		}
 		o.sendQueue(queue)
 		delete(o.queues, queue.peer)
+		o.spareQueues = append(o.spareQueues, queue)
 		return true
 	})
 	return next

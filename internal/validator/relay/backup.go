@@ -21,6 +21,8 @@ type backupState struct {
 	requests []heldRequest
 	// distributed holds the checksums of the batches that members of the local site have sent to this validator.
 	distributed recent.Set[uint32]
+	// isFirstChecked means that no batch of the first request is in distributed.
+	isFirstChecked bool
 }
 
 type heldRequest struct {
@@ -34,6 +36,7 @@ func (r *Router) RecordDistribution(sender *peers.Peer, message *wire.Batches) {
 	if r.mesh.IsRemote(sender) || r.collector.isHighLoad && len(r.backup.requests) == 0 { // No origin sends second copies.
 		return
 	}
+	r.backup.isFirstChecked = false
 	r.backup.distributed.Rotate(wire.MaxBlockBatches)
 	for _, encoded := range message.Encoded {
 		r.backup.distributed.Put(crc32.ChecksumIEEE(encoded), struct{}{})
@@ -60,9 +63,12 @@ func (r *Router) carryOverdueBatches(now time.Duration) {
 	}
 	for len(state.requests) > 0 {
 		held := &state.requests[0]
-		held.batches = slices.DeleteFunc(held.batches, func(batch *chain.Batch) bool {
-			return state.distributed.Has(crc32.ChecksumIEEE(batch.Encoded))
-		})
+		if !state.isFirstChecked {
+			state.isFirstChecked = true
+			held.batches = slices.DeleteFunc(held.batches, func(batch *chain.Batch) bool {
+				return state.distributed.Has(crc32.ChecksumIEEE(batch.Encoded))
+			})
+		}
 		if len(held.batches) > 0 {
 			if !r.env.HasReached(now, held.heldAt+timeout) {
 				return
@@ -71,5 +77,6 @@ func (r *Router) carryOverdueBatches(now time.Duration) {
 			r.carryBatches(held.request, held.batches)
 		}
 		state.requests = slices.Delete(state.requests, 0, 1)
+		state.isFirstChecked = false
 	}
 }

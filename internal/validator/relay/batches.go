@@ -60,6 +60,9 @@ func (r *Router) listBatchPaths() []uint8 {
 // DistributePulled sends batches that this validator has had to pull to the local site, which probably lacks them too.
 // A site thus holds what its hubs report. A carrier that has distributed them already ignores the request.
 func (r *Router) DistributePulled(batches []*chain.Batch) {
+	if len(batches) == 0 {
+		return
+	}
 	for _, path := range stripedPaths {
 		r.sendToCarriers(r.site, wire.Relayed{Hop: wire.HopDistribute, Path: path}, batches)
 	}

@@ -103,3 +103,19 @@ func TestCarrierSendsFewFramesUnderHighLoadWhateverTheSizeOfTheBatches(t *testin
 		require.Equal(t, (siteSize-1)*int(duration/messageInterval), m.countSiteCopies(0))
 	}
 }
+
+func TestEncoderReusesBytesOnlyForTheSameHeaderAndBatches(t *testing.T) {
+	m := newMesh(t)
+	first, second := m.buildBatch(0, 300), m.buildBatch(1, 300)
+	var encoder requestEncoder
+	encode := func(hop wire.Hop, batches ...*chain.Batch) []byte {
+		request := &wire.Relayed{Hop: hop, Content: wire.NewBatches(batches)}
+		encoded := encoder.encodeRequest(recentSend{request: request, batches: batches})
+		require.Equal(t, wire.EncodeMessage(request), encoded)
+		return encoded
+	}
+	require.Same(t, &encode(wire.HopCross, first)[0], &encode(wire.HopCross, first)[0])
+	encode(wire.HopCross, second)
+	encode(wire.HopCross, second, first)
+	encode(wire.HopDistribute, second, first)
+}

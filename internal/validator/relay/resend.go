@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -29,6 +30,23 @@ type recentSend struct {
 	relay      int
 }
 
+// requestEncoder encodes a request for batches once for all the sites that get it in turn.
+type requestEncoder struct {
+	request *wire.Relayed
+	batches []*chain.Batch
+	encoded []byte
+}
+
+func (e *requestEncoder) encodeRequest(sent recentSend) []byte {
+	if e.request == nil || !slices.Equal(sent.batches, e.batches) || !sent.request.HasSameHeader(e.request) ||
+		sent.request.Sequence != e.request.Sequence {
+		e.request = sent.request
+		e.batches = slices.Clone(sent.batches)
+		e.encoded = wire.EncodeMessage(sent.request)
+	}
+	return e.encoded
+}
+
 // sendToRelay sends a request to the validator that its choose returns, and again if that one soon fails.
 func (r *Router) sendToRelay(sent recentSend) {
 	sent.sentAt = r.env.Clock.GetMonotonic()
@@ -51,7 +69,7 @@ func (r *Router) deliverRequest(sent recentSend) {
 		if r.epoch.GetSiteIndex(sent.relay) != r.site {
 			r.env.Outbox.CrossSiteBatchBytes += uint64(sent.batchBytes)
 		}
-		r.env.Outbox.Send(r.getName(sent.relay), component.ClassData, sent.request)
+		r.env.Outbox.SendEncoded(r.getName(sent.relay), component.ClassData, r.encoder.encodeRequest(sent))
 	default:
 		r.env.Outbox.Send(r.getName(sent.relay), component.ClassConsensus, sent.request)
 	}

@@ -77,6 +77,7 @@ type Router struct {
 	// recentSends holds the requests of the last resendWindow, oldest first.
 	recentSends  []recentSend
 	resendBudget component.Budget
+	encoder      requestEncoder
 }
 
 // NewRouter returns a router. Call SetTip before any other method.
@@ -102,6 +103,7 @@ func (r *Router) SetTip(view component.View) {
 		// These hold indexes of the previous epoch.
 		r.recentSends = nil
 		r.backup.requests = nil
+		r.backup.isFirstChecked = false
 		r.upcomingProposers = nil
 	}
 	r.height = view.Height

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"encoding/binary"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
@@ -71,9 +72,23 @@ type Frame struct {
 
 // EncodeMessage returns the bytes that message occupies in a frame.
 func EncodeMessage(message Message) []byte {
-	w := &codec.Writer{Buffer: make([]byte, 0, 256)}
+	w := &codec.Writer{Buffer: make([]byte, 0, estimateBytes(message))}
 	putMessage(w, message)
 	return w.Buffer
+}
+
+// estimateBytes is at least the encoded size of batches and of votes, which are most messages.
+func estimateBytes(message Message) int {
+	const envelopeBytes, otherBytes = 128, 256
+	switch message := message.(type) {
+	case *Relayed:
+		return len(message.Route) + estimateBytes(message.Content)
+	case *Batches:
+		return envelopeBytes + 4*len(message.Encoded) + message.CountBytes()
+	case *Votes:
+		return envelopeBytes + len(message.Signatures)*len(chain.Signature{})
+	}
+	return otherBytes
 }
 
 func putMessage(w *codec.Writer, message Message) {
