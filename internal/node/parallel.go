@@ -1,7 +1,6 @@
 package node
 
 import (
-	"runtime"
 	"sync"
 	"sync/atomic"
 )
@@ -10,7 +9,7 @@ import (
 const maxParallelWorkers = 4
 
 // runInParallel is a chain.ParallelRunner. The caller takes jobs too, so it never waits for a worker
-// that has not been scheduled.
+// that has not been scheduled. On one thread the workers still overlap their reads of the disk.
 func runInParallel(jobCount int, job func(index int)) {
 	var startedCount atomic.Int64
 	var unfinished sync.WaitGroup
@@ -21,7 +20,7 @@ func runInParallel(jobCount int, job func(index int)) {
 			unfinished.Done()
 		}
 	}
-	for range min(jobCount, runtime.GOMAXPROCS(0), maxParallelWorkers) - 1 {
+	for range min(jobCount, processorCount, maxParallelWorkers) - 1 {
 		go takeJobs()
 	}
 	takeJobs()

@@ -26,6 +26,9 @@ const (
 	busyHoldTime, lateHoldTime = 500 * time.Millisecond, 10 * time.Second
 )
 
+// processorCount is GOMAXPROCS at the start of the process.
+var processorCount = runtime.GOMAXPROCS(0)
+
 // threadSample describes the time since the previous one.
 type threadSample struct {
 	elapsed, cpuTime time.Duration
@@ -62,9 +65,8 @@ func (s *threadScaler) addSample(sample threadSample) {
 	}
 }
 
-// scaleThreads switches GOMAXPROCS between 1 and its present value, until ctx ends.
+// scaleThreads switches GOMAXPROCS between 1 and processorCount, until ctx ends.
 func scaleThreads(ctx context.Context) {
-	processorCount := runtime.GOMAXPROCS(0)
 	if processorCount == 1 {
 		return
 	}

@@ -64,16 +64,17 @@ func TestRepeatedDelaysSelectAllThreadsAtALowCPUUse(t *testing.T) {
 
 // The bubble's clock advances without CPU time, so the process appears idle.
 func TestIdleProcessRunsOnOneThreadUntilItsContextEnds(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(processorCount))
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		go scaleThreads(ctx)
-		for runtime.GOMAXPROCS(0) != 1 {
-			time.Sleep(time.Second)
+		for sampleCount := 0; runtime.GOMAXPROCS(0) != 1; sampleCount++ {
+			require.Less(t, sampleCount, 100_000)
+			time.Sleep(threadSampleInterval)
 		}
 		cancel()
 		time.Sleep(2 * threadSampleInterval)
 		synctest.Wait()
-		require.Equal(t, 2, runtime.GOMAXPROCS(0))
+		require.Equal(t, processorCount, runtime.GOMAXPROCS(0))
 	})
 }
