@@ -83,10 +83,14 @@ test("faulty validators", { timeout: 600_000, concurrency: 4 }, async (context) 
   await context.test("an unresolved conflict keeps the other receipts of its batch", async () => {
     const pruned = cases.find(({ name }) => name === "original of a retry is said to be pruned")!;
     const retry = buildTransfer(pruned);
-    const client = createNewClient(pruned, [pruned.faulty_endpoint], 60_000);
-    const error = await client.submitBatch([retry, { ...retry, id: "other" }]).catch((cause) => cause);
-    assert.ok(error instanceof PendingError);
-    assert.deepEqual([error.ids, error.receipts.map(({ operation }) => operation.id)], [[retry.id], ["other"]]);
+    let error: PendingError | undefined;
+    // The call lasts until its timeout, which on a busy machine can pass before the batch has a result.
+    for (let timeoutMs = 2000; !error?.receipts.length && timeoutMs < 100_000; timeoutMs *= 2) {
+      const client = createNewClient(pruned, [pruned.faulty_endpoint], timeoutMs);
+      error = await client.submitBatch([retry, { ...retry, id: "other" }]).catch((cause) => cause);
+      assert.ok(error instanceof PendingError);
+    }
+    assert.deepEqual([error?.ids, error?.receipts.map(({ operation }) => operation.id)], [[retry.id], ["other"]]);
   });
   await Promise.all(cases.map((faultyCase) => context.test(faultyCase.name, () => runCase(faultyCase))));
 });

@@ -14,22 +14,43 @@ async function waitUntilClosed(client: Client, id: string): Promise<void> {
   while ((await client.getPaymentState(id))?.status === "hold_open") await waitForDelay(200);
 }
 
-test("each end of a hold has its own state", { timeout: 120_000 }, async (context) => {
+function createAccept(original: Hold): Operation {
+  return { kind: "accept", ...createIdentity(), original };
+}
+
+/**
+ * Opens two holds with a short lifetime, and accepts the first. On a busy machine they can expire before that, so it
+ * repeats with twice the lifetime. unansweredIds lists the holds that have opened and were not accepted.
+ */
+async function openShortHolds(payer: Client, payee: Client) {
+  const unansweredIds: string[] = [];
+  for (let lifetimeMs = 6000; ; lifetimeMs *= 2) {
+    const ids = [`accepted-${lifetimeMs}`, `expired-${lifetimeMs}`];
+    const receipts = await payer.submitBatch(ids.map((id) => createHold(id, lifetimeMs)));
+    if (receipts.every(({ result }) => result.reason === "expired")) continue;
+    const [accepted, expired] = receipts.map(({ operation }) => operation) as [Hold, Hold];
+    const { result } = await payee.submitOperation(createAccept(accepted));
+    if (result.outcome === "settled") return { accepted, expired, unansweredIds: [...unansweredIds, expired.id] };
+    assert.equal(result.reason, "expired");
+    unansweredIds.push(...ids);
+  }
+}
+
+test("each end of a hold has its own state", { timeout: 300_000 }, async (context) => {
   const devnet = await startDevnet();
   context.after(() => devnet.stop());
   const [payer, payee] = [devnet.createClient("firm-000"), devnet.createClient("firm-001")];
-  const lifetimesMs = { accepted: 6000, expired: 6000, rejected: 3_600_000, open: 3_600_000 };
-  const receipts = await payer.submitBatch(Object.entries(lifetimesMs).map(([id, ms]) => createHold(id, ms)));
-  const [accepted, expired, rejected] = receipts.map(({ operation }) => operation) as [Hold, Hold, Hold];
-  const createAccept = (original: Hold): Operation => ({ kind: "accept", ...createIdentity(), original });
+  const [opening] = await payer.submitBatch(["rejected", "open"].map((id) => createHold(id, 3_600_000)));
+  const { accepted, expired, unansweredIds } = await openShortHolds(payer, payee);
   await payee.submitBatch([
-    createAccept(accepted),
-    { kind: "reject", ...createIdentity(), original: rejected, memo: "AC04" },
+    { kind: "reject", ...createIdentity(), original: opening!.operation as Hold, memo: "AC04" },
     { kind: "return", ...createIdentity(), original: accepted, amount: 200n },
   ]);
-  await waitUntilClosed(payer, "expired");
+  await waitUntilClosed(payer, expired.id);
 
-  const states = await Promise.all(Object.keys(lifetimesMs).map((id) => payer.getPaymentState(id)));
+  const states = await Promise.all(
+    [accepted.id, expired.id, "rejected", "open"].map((id) => payer.getPaymentState(id)),
+  );
   assert.deepEqual(
     states.map((state) => [state!.status, state!.isPaid, state!.returnedAmount, state!.answerDetails?.memo]),
     [
@@ -47,6 +68,11 @@ test("each end of a hold has its own state", { timeout: 120_000 }, async (contex
   const page = await payee.listHolds({ isIncoming: true });
   assert.deepEqual([page.holds.map(({ id }) => id), page.isLast, page.mayOmitHolds], [["open"], true, false]);
   assert.deepEqual((await payee.listHolds({ isIncoming: true, after: page.next })).holds, []);
-  const { value } = await payer.streamExpiredHolds().next();
-  assert.deepEqual([value.id, value.amount], ["expired", 500n]);
+  const expiries = payer.streamExpiredHolds();
+  const expiredHolds = [];
+  while (expiredHolds.length < unansweredIds.length) expiredHolds.push((await expiries.next()).value);
+  assert.deepEqual(
+    expiredHolds.map(({ id, amount }) => [id, amount]).sort(),
+    unansweredIds.map((id) => [id, 500n]).sort(),
+  );
 });

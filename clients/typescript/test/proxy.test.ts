@@ -175,12 +175,10 @@ describe("proxies", { timeout: 300_000 }, () => {
     let refusal: Promise<Message> | undefined;
     const faulty = await startProxy(context, 0, { Submit: (forward) => (refusal ??= forward()) });
     const early = createTransfer(1n, { credit: "firm-002/EUR", createdAtMs: BigInt(Date.now() + 3_600_000) });
-    const submitEarly = () =>
-      devnet
-        .createClient("firm-000", { endpoints: [faulty], disableFallback: true, timeoutMs: 5000 })
-        .submitOperation(early);
-    await assert.rejects(submitEarly(), ({ cause }) => cause instanceof RefusedCopyError);
-    await assert.rejects(submitEarly(), ({ cause }) => !(cause instanceof RefusedCopyError));
+    const submitEarly = (timeoutMs: number) =>
+      devnet.createClient("firm-000", { endpoints: [faulty], disableFallback: true, timeoutMs }).submitOperation(early);
+    await assert.rejects(submitEarly(60_000), ({ cause }) => cause instanceof RefusedCopyError);
+    await assert.rejects(submitEarly(5000), ({ cause }) => !(cause instanceof RefusedCopyError));
   });
 
   for (const secondServer of ["slow validator", "slow validator behind an observer", "observer", "second address"]) {
@@ -240,7 +238,14 @@ describe("proxies", { timeout: 300_000 }, () => {
       answer.result.ranges[0]!.results = Buffer.of(1, 0, 0, 1, 0, 0, 255).toString("base64");
       return answer;
     };
-    const client = createClient([await startProxy(context, 0, { Submit })], { timeoutMs: 3000 });
-    await assert.rejects(client.submitOperation(createTransfer(6n)), /more than 1 results/);
+    const endpoints = [await startProxy(context, 0, { Submit })];
+    // On a busy machine, a short timeout can pass before the first answer.
+    for (let timeoutMs = 1000; ; timeoutMs *= 2) {
+      const error = await createClient(endpoints, { timeoutMs })
+        .submitOperation(createTransfer(6n))
+        .catch((cause) => cause);
+      assert.ok(error instanceof PendingError && timeoutMs < 60_000, String(error));
+      if (/more than 1 results/.test(error.message)) break;
+    }
   });
 });

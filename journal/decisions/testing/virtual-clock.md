@@ -61,7 +61,7 @@ tests with real processes cover both. Five of those, in `test/e2e/cli`, need an 
 retention, which is now 10 s instead of 4 to 8 s.
 
 **The Go SDK.** Its reads are hedged after 200 ms, so on a slow machine every test that counted requests or waited for a
-timeout could fail. With six copies of `client.test -test.parallel 32` on two cores, 19 tests failed. On the virtual
-clock the package needs 8 s of CPU time, and the same setup passes. Two tests count all requests again, where they had
+timeout could fail. With six to twelve copies of `client.test -test.parallel 32` on two cores, 21 tests failed. On the virtual
+clock the package needs 8 s of CPU time, and six such copies pass. Two tests count all requests again, where they had
 been loosened to count per connection or per block. One test stays on the real clock: its signer hangs under the
 submitter's mutex.
