@@ -12,16 +12,17 @@ processes in place of `sudo` and systemd. Each procedure ran once.
 | Area | Result |
 |---|---|
 | Every shell example of the firms' guides, and the API with curl | They work, apart from the rows below. |
+| Retries, imports and a late return after the ID retention | Each pays once, or is refused with its cause. |
 | The Go SDK in a new module, and the packed TypeScript client in a new project | The examples work as written. |
 | 69 variants of the CSV example and 19 of the pacs.008, as spreadsheets and people save them, with `--dry-run` | 65 give the expected result and 23 are refused. None is misread. The 18 refusals that were read name their cause. |
 | Deployment, admission, key rotations, participants, suspensions across restarts, callers without the right, an administrator, observers, snapshots | They work. |
 | A remote signer, a rotation into SoftHSM, a wrong PIN, a standby's takeover in both directions | They work. |
-| The runbooks for a restore, a lost disk and key, a move, a site outage, a restart of all, a duplicate, a stolen payment key, a compromised validator, damaged blocks, a divergence and lost signing logs | They work, apart from the rows below. The divergence was not real; only its steps ran. |
+| The runbooks for a restore, a lost disk and key, a move, a site outage, a restart of all, a duplicate, stolen keys of both kinds, a stale observer, a compromised validator, damaged blocks, a divergence and lost signing logs | They work, apart from the rows below. The divergence was not real; only its steps ran. |
 | The changelog's upgrade from a running 0.3.0, with a remote signer, a return to 0.3.0 and an old client across the activation | It works. A file, a transfer and a hold from before it each paid once. |
 | A fork with two remote signers, one on each branch | It works; see below. |
 
-Not run: the runbooks for a full disk, a stale observer and a stolen consensus key, `signer accept-loss`, a change of
-sponsor, late returns, topologies, `Hub.java`, and the units, for which `systemd-analyze verify` only misses the binary.
+Not run: the runbook for a full disk, `signer accept-loss`, a change of
+sponsor, topologies, `Hub.java`, and the units, for which `systemd-analyze verify` only misses the binary.
 
 ## What stopped or misled the reader
 
