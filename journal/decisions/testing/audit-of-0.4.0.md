@@ -16,7 +16,7 @@ mutants and to review tests.
 | Suspension | Throughout the faults, the operator, a vote or the member suspends a firm, a participant or the issuer. Every kind of operation then goes from and to it, beside the usual load. Authors without the right try to lift it, and the change is replayed. | Random load alone seldom has an accept or a return during a suspension. A run fails unless each of the seven kinds was stopped. |
 | Participants, messages, limited keys, the directory | A participant takes part in holds, returns and groups. Its second key moves between two accounts under load. | |
 | TypeScript SDK | It takes a third of four members' SDK submissions, so it races with the Go SDK and HTTP for the same IDs. It also reads balances and streams entries. | Its receipts go through the audit's verifier, and its encryption must equal the audit's. |
-| Gateway | A participant's hub pays a firm's hub, in JSON and pacs.008, with holds, deadlines, concurrent repeats and reused IDs. Each has two instances, which are killed, stopped and paused, and lose their index. | Each payment has its own amount, so the check needs to know nothing of the identifiers that the gateway derives. |
+| Gateway | A participant's hub pays a firm's hub, in JSON and pacs.008, with holds, deadlines, concurrent repeats, reused IDs and racing partial returns, also after the ID retention. Each has two instances, which are killed, stopped and paused, and lose their index. | Each payment has its own amount, so the check needs to know nothing of the identifiers that the gateway derives. |
 
 The gateways and TypeScript run only by flag. They add five processes, which a CI machine with two cores lacks the time for.
 
@@ -86,7 +86,7 @@ not cover the promise; the package tests, the simulator or `test/e2e` may. Unles
 | L3 | Money is conserved per currency, only the owner debits, and only an issuer changes the supply. | balances, model |
 | L4 | A refusal consumes no ID, and a rejection has the first listed reason. | model |
 | L5 | A cancelled ID never settles. | model |
-| L6 | An operation keeps its result until it is too old. A generated ID is valid with one time only, and an unchecked history is refused. | model, with a retention of 20 s. None for a reused ID after the retention |
+| L6 | An operation keeps its result until it is too old. A generated ID is valid with one time only, and an unchecked history is refused. | model, with a retention of 20 s. A reused ID after the retention only through the gateway |
 | L7 | Held money cannot be spent, and a hold ends once. | invariants, states |
 | L8 | An account that requires holds takes no plain transfer. | model |
 | L9 | Only the payee returns a payment, at most 8 times and at most its amount. | invariants, model |
@@ -135,7 +135,7 @@ not cover the promise; the package tests, the simulator or `test/e2e` may. Unles
 | | Promise | Check |
 |---|---|---|
 | G1 | `settled` has moved the money once, and `failed` never does. The response is 200 only then. | gateway |
-| G2 | A request can be repeated on any instance, with a new `MsgId` and with or without its `UETR`. | gateway |
+| G2 | A request can be repeated on any instance, with a new `MsgId`, with or without its `UETR`, and after the ID retention. | gateway |
 | G3 | A used identifier with another amount pays nothing. | gateway |
 | G4 | After a 4xx or 503, the request has submitted nothing. | gateway |
 | G5 | A payment settles before its deadline, or fails. | gateway, for `expires_at` |
@@ -143,16 +143,18 @@ not cover the promise; the package tests, the simulator or `test/e2e` may. Unles
 | G7 | The feed misses and repeats no event, on any instance, and has the right balances. | feeds, for credits and debits |
 | G8 | A search finds every payment that had a result before it. | gateway, for sent payments |
 | G9 | An instance needs no leader, survives a kill, and rebuilds a lost index. | gateway, feeds |
-| G10 | A statement has every entry, and its balances add up. | feeds, for CSV |
-| G11 | An import can be repeated on any machine, also during another. | `TestConcurrentImportsPayOnce` |
-| G12 | An invalid, ambiguous or test file submits nothing; returns and answers fit exactly one payment. | None |
-| G13 | `watch --output` writes each entry once across crashes, and a damaged index is reported. | None |
-| G14 | Exit statuses, receipt files, tokens and rights. | None |
+| G10 | Returns stay within their original, also on two instances and after the ID retention. | gateway |
+| G11 | The feed lists suspensions, and the gateway releases the holds to a suspended payee. | None; the model checks each release that it sends |
+| G12 | A statement has every entry, and its balances add up. | feeds, for CSV |
+| G13 | An import can be repeated on any machine, also during another. | `TestConcurrentImportsPayOnce` |
+| G14 | An invalid, ambiguous or test file submits nothing; returns and answers fit exactly one payment. | None |
+| G15 | `watch --output` writes each entry once across crashes, and a damaged index is reported. | None |
+| G16 | Exit statuses, receipt files, tokens and rights. | None |
 
 ## The new checks can fail
 
-Every clean run applies forgeries to its record, 8 of them for the new checks. Besides, each of these mutants of the product ran once, for
-20 s on 4 validators with seed 1.
+Every clean run applies forgeries to its record, 9 of them for the new checks. Besides, each of these mutants of the product ran once, for
+20 s (the late return's for 60 s) on 4 validators with seed 1.
 
 | Mutant | Reported by |
 |---|---|
@@ -163,6 +165,7 @@ Every clean run applies forgeries to its record, 8 of them for the new checks. B
 | A limited key accepts a hold to any account | model, 6 |
 | A redemption counts as an issue in the issuer's sums | scheme reads, 9 |
 | The gateway calls an unknown result `failed` | gateway, 36 |
+| A late return ignores the earlier late ones | gateway, 13 |
 | The TypeScript stream omits each hundredth block | feeds, 1 |
 
 ## Review of changed tests
@@ -177,7 +180,49 @@ Every clean run applies forgeries to its record, 8 of them for the new checks. B
 | `5d0d1ba0`: four `batches` tests replaced | **Three are**: bounds on decoding in the event loop, on a peer's wasted work and on its queued bytes succeed them, and the bound on forgeries is tighter. `TestRelayedBatchesAreCheckedOnlyWhileThePoolWouldTakeThem` has no successor: valid batches that the pool refuses now cost up to a quarter of a core per peer, off the event loop, and the flood test covers that budget only with expired batches. |
 | `9fd021de`: the test of a batch's least age removed | Its feature was removed with it. |
 | `13964aa7`: the commit gap with a needed crawling site, from 20 and 25 s to 25 and 30 s | **No.** The limit followed the first measurement, of 18 to 22 s. It accepts that the throttle lengthens a gap of at most 17 s. The brief promises nothing while a needed link crawls. |
-| `54af0073`: concurrent block reads are counted once per block | **Tighter** for distinct blocks (16, not 20), and **no bound** on repeated reads of one. |
-| `5c209b87`: refusals are counted per connection | **No**: a client that opened a connection for each read would pass. |
+| `54af0073`: concurrent block reads are counted once per block | **Tighter** for distinct blocks (16, not 20), and **no bound** on repeated reads of one. `db8fd5fc` bounds both again. |
+| `5c209b87`: refusals are counted per connection | **No**: a client that opened a connection for each read would pass. `db8fd5fc` counts the total again. |
+| `7ba1f934`, `db8fd5fc`: the tests of the clients, API and gateway on a virtual clock | **Yes.** I compared the removed assertions by script, and read the few without an equal line. One test now fails where it excused a starved machine. The sleep before a heap measurement and the bounded loop of lookups keep their assertions. `TestCallEndsWhileItsKeySignerHangs` repeats a call that never reached the signer. A missing schema is logged instead of skipped, which is less visible. |
+| `d6decc81`: an ID retention of 10 s in five tests | **Yes**: each still waits until the ID is forgotten. |
+| `a7380aa7`: the fixtures of protocol 5 | **Yes**: the earlier sets keep their checks, except that a `disk_budget` would not be noticed in them. |
+| `73151b13`: two assertions of the importer | **Yes**: they follow the new behaviour, and each still asserts a refusal. |
+| `1c28caf8`, `346b60b1`: the launcher stops starving a validator that is not ready, and the audit polls all that remain | **Yes**: the limits and the condition for each validator are the same. |
 
 ## Runs
+
+All ran on one 32-core machine, beside other work that kept its load average between 100 and 250. No run showed a fork, a changed receipt, a second
+payment, a wrong balance or a suspended member's payment.
+
+| Commit | Seed | Profiles | Passed | Failed, with the cause below |
+|---|---|---|---|---|
+| `0fcb5111` | 245840 | All 37, before the extension | 35 | `upgrade` (1), `upgrade-wan` (1) |
+| `f9e0dbb5` | 613907 | The first 26 | 24 | `backlog` (2), `backlog-wan` (2) |
+| `4ca871b2` | 771213 | 13 | 9 | `quorum` (3), `governance` (4), `membership` (5), `high-rate-wan` (5) |
+| `b2d039a7` | 771213 | `high-rate-wan` | 0 | (6) |
+| `0deb62f7` | 880431 | `large-disks` | 0 | (7) |
+| `fc7b1d2a` | 880431 | `large-disks` | 0 | (7) |
+
+1. **The model.** It expected `conflict` as the `original_outcome` of a cancel from protocol 4, which the reference does not allow.
+2. **The workload.** No hold was left to accept during the few suspensions, so the record was incomplete. One suspension now precedes the load.
+3. **The model** never forgot an identifier, and a gateway cancelled one after the retention. It may now forget those of a gateway, and the check of identifiers still does not.
+4. **The model** let the cancel of a withdraw's ID precede the group's settlement, against the reference's table.
+5. **Progress, during a run of 120 validators at a higher priority.** `membership` had a receipt after 48 s. In `high-rate-wan`, two validators rejoined after 50 and 85 s, and the
+   test then exceeded its 15 minutes before any check ended. The overlap in time is the only evidence for this cause.
+6. **Progress, not resolved.** The busiest firm reached the SDK's 200,000 pending operations, and 5,427 calls were refused. Two runs side by side, of this program and of `0fcb5111`, both had
+   backlogs of over 450,000 and receipts after more than 44 s, at a load average of 250; I ended them there. That shows no regression, and does not exclude one.
+7. **Progress, on a saturated machine.** In the first run, five restarted validators were not ready after 90 s, and one was over 20 heights behind another. In the second, a receipt took 30.9 s, and two recoveries 62 and 63 s,
+   against limits of 30 and 45 s. It then filled the disk with 45 GB, and ended before its checks. The first run's checks of safety passed. I did not run `large` or `large-backlog`.
+
+Of the 12 runs during the extension's development, 3 failed. In one, two scenarios of the new workload shared an ID. Two failed on progress during the run of cause 5, whose stalls outlasted their retention of 20 s;
+in one of them the TypeScript driver also missed that its stream's block was pruned.
+The first version of the returns passed with every one refused, so a run now needs a settled one. That refusal showed an error in the manual, which let `OrgnlClrSysRef` stand alone.
+
+### The cases of earlier bugs
+
+Of 164 reproductions of bugs in release 0.3.0, at `0fcb5111`, 138 were absent, 3 showed, and 23 failed in their set-up.
+
+| Cases | Result |
+|---|---|
+| `sixth-decimal-blocks-xml`, `pruned-cancel-blocks-file`, `group-settles-after-cancel` | They show, and expect what the design now forbids. |
+| 16 of the 23, the four of forks and `denied-ids-pay-twice` among them | Absent at `a749d49d`, once ported to the present commands, options and outcomes. Their controls did not run. `watch-receipts-memory` has 900 legs instead of 1,000, and `receipt-file-overlap` orders its commands by a delay. |
+| `long-hold-before-activation`, `rejected-hold-exits-zero-protocol-2`, `precondition-misses-open-hold`, `prepared-skips-duplicate-check`, `repeated-cancels-stall-chain`, `screening-key-blocks-revocation`, `revoked-key-unlimited` | Not ported: the product refuses a step of their set-up, or answers it otherwise. |
