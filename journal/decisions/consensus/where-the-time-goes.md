@@ -87,3 +87,70 @@ lost 24 to 60%. None had a fault. More work mattered only at saturation, where t
 | The runs of the table | | Clean at 4,000/s. At 250,000/s one site's balances, and at 400,000/s the evidence, were read too late. |
 
 Two more runs lacked one site's client, and count for nothing.
+
+## A client leaves its slow validator
+
+A slow validator delays its own clients twice: with their batches, and with their results. It knows that it is slow, so stream responses now say so.
+
+| Option | Verdict |
+|---|---|
+| The client compares the latencies of its standbys | Rejected by reasoning. A ping does not show a late commit, and sample batches through other firms' validators would cost every client that has no problem. |
+| The slow validator says that it is not ready | Rejected by reasoning. A client with one endpoint would stop, and the others would send their outstanding batches again. |
+| It states its declaration, and the client prefers a validator that is as near and not slow | Chosen (8dc2e3e5). Outstanding batches stay where they are. |
+
+The neighbour belongs to another firm, and may be faulty. So its first failure, or a mean latency above what the slow validator expects, ends all detours for five minutes.
+My first version missed a neighbour that falls silent, because the pool replaces that one before it fails it.
+
+| Measurement | Without | With |
+|---|---|---|
+| Simulated `slow-machines`, 24 validators, 25,000/s: p99 of the median and the worst of eight seeds | 515, 518 | 501, 525 |
+| Set C, 4,000/s, in the next section's turns: p99 | 564 | 588 |
+
+**The gain is not shown on real machines.** On set C the starved validators belonged to small firms, whose transfers are no 1% of all, and the difference is noise. It stays for the case of set A,
+which I could not arrange again.
+
+## Each wait by itself
+
+Runs of 25 s differ by more than any constant changes. So a trial build switched its constants every 5 s by the wall clock, on all machines at once, and each variant had every n-th turn of one run. The
+first 0.9 s and the last 0.6 s of a turn do not count. That build is not kept; each variant changed the one value that its row names.
+
+**4,000/s on set C**, whose host took 9% of the median machine's CPU; four turns each:
+
+| Variant | Mean | p99 of all turns; of each | Cores |
+|---|---|---|---|
+| Unchanged | 423 | 588; 559 to 617 | 0.367 |
+| No detours | 417 | 564; 560 to 571 | 0.376 |
+| Half of the clients' gap between batches | 412 | 549; 529 to 561 | 0.380 |
+| Carriers hold batches for 20 ms, not 150 | 414 | 568; 536 to 658 | 0.386 |
+| Vote relays wait 3 ms, not 6 | 411 | 552; 529 to 580 | 0.378 |
+| Bundles every 5 ms; every 20 ms | 418; 418 | 569; 582 | 0.385; 0.367 |
+| A block every 40 ms | 420 | 592; 562 to 615 | 0.390 |
+| A block every 64 ms | 417 | 556; 547 to 571 | 0.347 |
+
+The first two rows are the same system for nearly every transfer, so they show the noise: 6 ms of the mean, and 24 of the p99. No variant leaves it, and none was kept. I had expected more blocks to help, as they do
+by 6 ms in the model. Of the slowest 1%, 58% had missed a block that they could have reached with over 40 ms to spare, often together with all other transfers of that moment, which points to a stalled proposer.
+Without all such transfers the p99 would fall only from 569 to 546.
+
+**100,000/s on set C**, three turns each. Unchanged, the mean was 688. Deferring new batches for 10 ms instead of 40 gave 680, passing them to the next proposers after 5 ms instead of 25 gave 714, and to
+all members after 25 instead of 60 gave 670. No marks gave 697, eight times the allowance 672, and orders for two runs 682. Half of the clients' gap gave 807, at 6% more CPU. So on two cores
+the waits do pay for themselves, and I was wrong to read the 125 ms before the block as slack.
+
+**Saturation.** In half of the runs of blocks on set C, the next proposer waited 100 to 300 ms for a batch that a lagging carrier still held. Cells are committed MB/s, and in brackets that proposer's
+mean wait for batches. One MB is 5,700 transfers.
+
+| Variant | Set C, 3 turns | Set D, 4 turns | Set D, 6 turns |
+|---|---|---|---|
+| Unchanged | 24.4 | 34.0 (66) | 36.3 (52) |
+| One verification job instead of two | 27.0 | 35.0 (85) | |
+| Orders also go to the proposer after the next | 25.6 | | |
+| And that one counts as upcoming for the carriers | 24.1 | | |
+| An order's receiver pulls its missing batches from the sender after 5 ms | | 37.0 (36) | |
+| That, with orders for two runs | | 39.4 (47) | 33.8 (41) |
+| Carriers do not hold batches for the next proposers | 27.7 | 37.6 (41) | |
+| A batch is confirmed only once every site has reported it | | 38.3 (30) | |
+| Pulls, orders for two runs, and no holding | | | 34.6 (49) |
+| The same, with confirmation by every site | | | 36.3 (36) |
+
+The second run made pulls look like a gain of 16%. Its first turn, which was the unchanged one, included the start, and the third run did not repeat the gain. Each design shortens the wait that it aims at, and
+none raises the rate, so none was kept. On set C the machines had 0.45 of two cores idle, and an execution of 5.5 MB took a median of 48 ms and a mean of 70: when one wait ends, the next is for a core. The second
+verification job neither helps nor harms the rate beyond the noise, and it lowers the wait for batches in both runs, so it stays.
