@@ -3,7 +3,6 @@ package identity
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -139,12 +138,6 @@ func (s Scheme) deriveDatedKey(r References) string {
 // DeriveEndToEndKey returns the key of the EndToEndId in r, which equals that of no ID or TxId.
 func (s Scheme) DeriveEndToEndKey(r References) string {
 	return chain.DeriveKey(s.Firm, "\x00"+r.EndToEndID)
-}
-
-// DeriveSequenceKey returns the lookup key of one attempt at a late return of the payment with the credit entry at
-// cursor. It equals the key of no reference.
-func (s Scheme) DeriveSequenceKey(cursor chain.Cursor, attempt int) string {
-	return chain.DeriveKey(s.Firm, fmt.Sprintf("\x00\x00%d-%d-%d\x00%d", cursor.Height, cursor.Index, cursor.Leg, attempt))
 }
 
 func appendDistinct(keys []string, key string) []string {

@@ -21,6 +21,12 @@ const maxLateReturnAttempts = 100
 
 const originalPositionElement = "OrgnlClrSysRef"
 
+// formatSequenceKey takes the cursor of the original's credit entry. The key is not blinded, so that a machine without the
+// firm's earlier blinding keys still finds every attempt.
+func formatSequenceKey(cursor client.Cursor, attempt int) string {
+	return fmt.Sprintf("late-%d-%d-%d-%d", cursor.Height, cursor.Index, cursor.Leg, attempt)
+}
+
 // addOriginalPosition returns the details of a late return, which name the position of its original.
 func addOriginalPosition(details *chain.Details, position client.Position) *chain.Details {
 	elements := slices.DeleteFunc(slices.Clone(getElements(details)), func(element chain.Element) bool {
@@ -58,13 +64,13 @@ func (v *fileValidator) selectSequenceKey(r resolver, i *instruction, entry *cli
 	}
 	remainder := max(i.original.Amount-returnedAmount, 0)
 	for attempt := range maxLateReturnAttempts {
-		key := r.scheme.DeriveSequenceKey(entry.Cursor, attempt)
-		uses, err := r.findUses(key, endOfHistory)
+		key := formatSequenceKey(entry.Cursor, attempt)
+		uses, err := r.findUses(r.scheme.DeriveLookupKey(key), endOfHistory)
 		if err != nil {
 			return err
 		}
 		if len(uses) == 0 && i.Operation.Amount <= remainder {
-			i.sequenceKey = r.scheme.BlindKey(key)
+			i.sequenceKey = key
 			return nil
 		} else if len(uses) == 0 {
 			i.lateReturnProblem = fmt.Sprintf("and its earlier returns leave only %s %s",

@@ -71,9 +71,7 @@ func TestLateReturnsNeverExceedTheirOriginal(t *testing.T) {
 		require.Equal(f.t, []string{"credit return prompt"}, f.listFoundPayments("prompt"))
 		search, err := f.newImporter().FindPayments(f.t.Context(), "1")
 		require.NoError(f.t, err)
-		position := search.Payments[3].Position
-		require.Equal(f.t, fmt.Sprintf("%d-%d", position.Height, position.Index),
-			search.Payments[0].Entry.Details.GetText(originalPositionElement))
+		require.Equal(f.t, f.findPosition("1"), search.Payments[0].Entry.Details.GetText(originalPositionElement))
 	})
 }
 
@@ -165,4 +163,30 @@ func TestLateReturnStartsAtTheLedgersCutoff(t *testing.T) {
 		require.NoError(t, err)
 		require.Contains(t, fmt.Sprint(validateReturn().Problems), "try again shortly")
 	})
+}
+
+func TestLateReturnsAreCountedWithoutTheirBlindingKey(t *testing.T) {
+	runWithFixture(t, "replaced key", func(f *fixture) {
+		f.receivePayment()
+		position := f.findPosition("1")
+		f.passRetention()
+		importReturn := func(key *client.PrivateKey, returnID, amount string) string {
+			f.publishEncryptionKey(1, key)
+			f.useClient(1, func(config *client.Config) { config.EncryptionKeys = []*client.PrivateKey{key} })
+			f.declareRulesOf(1, 0)
+			f.moveToAnotherMachine()
+			return f.importText(strings.Replace(f.buildNamedReturn(returnID, amount), "</OrgnlTxId>",
+				"</OrgnlTxId><OrgnlClrSysRef>"+position+"</OrgnlClrSysRef>", 1))
+		}
+		require.Equal(f.t, "settled", importReturn(encryptionKey, "first", "0.6"))
+		require.Contains(f.t, importReturn(ledgertest.DeriveKey("second"), "second", "0.5"), "leave only 0.40 EUR")
+	})
+}
+
+// findPosition returns the HEIGHT-INDEX of the oldest payment with reference.
+func (f *fixture) findPosition(reference string) string {
+	search, err := f.newImporter().FindPayments(f.t.Context(), reference)
+	require.NoError(f.t, err)
+	position := search.Payments[len(search.Payments)-1].Position
+	return fmt.Sprintf("%d-%d", position.Height, position.Index)
 }

@@ -18,8 +18,10 @@ a refund for ninety. The import refused such a pacs.004 and advised a new paymen
 
 An import takes the first sequence key of the original that its index has no use of, and subtracts what the earlier keys and the ledger's own returns have paid or hold.
 The ledger executes one operation for each key, and the checked-through time makes it remember every key that the index may lack. So attempt n executes only if its sender knew the
-outcomes of all earlier ones. The keys are blinded like a `TxId`, so other members cannot link the two payments.
+outcomes of all earlier ones.
 
+- **The keys are public**, such as `late-120-5-0-0`, so every member can link the two payments, as for any return. The first version blinded them like a `TxId`. A machine that lacked the firm's
+  earlier blinding key then found no earlier attempt, and could exceed the original.
 - **The two kinds of return never overlap.** A late one waits until the index has a block whose retention cutoff is past the original. The first version estimated that cutoff from the longest
   retention that the chain had had. That was safe, but after a vote on the retention, neither kind was possible for days.
 - **An `RtrId` is required.** Without one, the ID follows from the selected original. A repeat on a machine whose index lacks that old original could select a later payment with the same `TxId`, and return that too.
