@@ -30,6 +30,7 @@ func (h *harness) submitVote(extraKeys []*chain.PrivateKey, actions ...governanc
 }
 
 func TestNoCoalitionSlowsAFirmWithinItsVolumeOrExceedsTheDiskBudget(t *testing.T) {
+	t.Parallel()
 	const budget = 3 * terabyte
 	for _, flooderCount := range []int{0, 2, 5, coalitionSize, referenceFirmCount - 1} {
 		genesis := ledgertest.NewGenesis(referenceFirmCount, 2)

@@ -78,6 +78,7 @@ func (h *harness) meterWeek(
 }
 
 func TestDesignLoadWithPrivateDetailsIsNeverThrottled(t *testing.T) {
+	t.Parallel()
 	for _, transferVolume := range []int64{importedTransferVolume, maxTransferVolume} {
 		_, refusalTimes := newReferenceHarness(t, chain.ProtocolV4).meterWeek(0, transferVolume)
 		require.Empty(t, refusalTimes, "a volume of %d per transfer", transferVolume)
@@ -87,6 +88,7 @@ func TestDesignLoadWithPrivateDetailsIsNeverThrottled(t *testing.T) {
 }
 
 func TestCoalitionWithinItsQuotasCannotFillTheDisks(t *testing.T) {
+	t.Parallel()
 	totalVolume, _ := newReferenceHarness(t, chain.ProtocolV4).meterWeek(coalitionSize, importedTransferVolume)
 	require.Less(t, totalVolume, int64(maxDiskVolume))
 	h := newReferenceHarness(t, chain.ProtocolV4)
@@ -106,6 +108,7 @@ func TestCoalitionWithinItsQuotasCannotFillTheDisks(t *testing.T) {
 }
 
 func TestFewFloodersDelayNoFirmAtTheDesignLoad(t *testing.T) {
+	t.Parallel()
 	transferVolumes := map[int]int64{1: maxTransferVolume, 4: importedTransferVolume, 20: publicTransferVolume}
 	for flooderCount, transferVolume := range transferVolumes {
 		_, refusalTimes := newReferenceHarness(t, chain.ProtocolV4).meterWeek(flooderCount, transferVolume)
@@ -114,6 +117,7 @@ func TestFewFloodersDelayNoFirmAtTheDesignLoad(t *testing.T) {
 }
 
 func TestCoalitionDelaysNoFirmOnceTheLargestHaveTheirOwnRate(t *testing.T) {
+	t.Parallel()
 	h := newReferenceHarness(t, chain.ProtocolV4)
 	var largest []string
 	for index := range 5 {
@@ -125,6 +129,7 @@ func TestCoalitionDelaysNoFirmOnceTheLargestHaveTheirOwnRate(t *testing.T) {
 }
 
 func TestVolumeIsNotSharedUnderProtocolV3OrAfterAVoteForAllMembers(t *testing.T) {
+	t.Parallel()
 	voted := newReferenceHarness(t, chain.ProtocolV4)
 	voted.voteDefaultVolumeRate("")
 	limits := quota.GetDefaults()
