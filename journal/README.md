@@ -284,7 +284,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [repeated-return-keeps-its-original](bugs/payments/repeated-return-keeps-its-original.md) | A later payment still displaced the original of a repeated return |
 | [repeated-return-pays-other-firm](bugs/payments/repeated-return-pays-other-firm.md) | A repeated return or answer selected another firm's later payment |
 | [retention-shortened-after-check](bugs/payments/retention-shortened-after-check.md) | A vote between a client's check and the execution paid an ID again |
-| [retries-after-a-stall-stay-unanswered](bugs/payments/retries-after-a-stall-stay-unanswered.md) | Retries after a long stall stay unanswered for over 45 s (open) |
+| [retries-after-a-stall-stay-unanswered](bugs/payments/retries-after-a-stall-stay-unanswered.md) | Retries after a long stall stay unanswered for over 45 s |
 | [retry-answers](bugs/payments/retry-answers.md) | Retries and late answers with a misleading result |
 | [return-file-pending-under-protocol-1](bugs/payments/return-file-pending-under-protocol-1.md) | A return file stayed pending under protocol 1 |
 | [reused-id-blocks-return](bugs/payments/reused-id-blocks-return.md) | One return prevented that of every later payment with its ID and amount |

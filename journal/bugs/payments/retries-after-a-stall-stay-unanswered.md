@@ -1,4 +1,4 @@
-# Retries after a long stall stay unanswered for over 45 s (open)
+# Retries after a long stall stay unanswered for over 45 s
 
 The audit's profiles `large` and `backlog-wan` fail "progress after healing", in runs by a model: after the last fault, some IDs have no definite answer within 45 s of retries and cancels. No other check failed.
 
@@ -33,6 +33,18 @@ The third showed only once the second was gone: the audit's first wait had no li
 | The same with the third change and default quotas | Passed |
 | `backlog-wan` itself with the raised quota, confined to six shared cores | Every ID had its answer, but the first receipt after the partition took 38.7 s, which fails |
 
-`backlog-wan` and `large` have not been run on a whole machine since.
+## On a whole machine
 
-No `TestKnownIssue` test shows it, since the runs need the whole machine and depend on its speed.
+`backlog-wan` passes with seed 5101 at 0fcb5111, at a load average of 100 on 32 cores: the first new receipt came 13.6 s after the last fault. The probe waits behind its firm's share of a backlog
+of 270,000 operations, so that time follows the processors, and six cores cannot meet 30 s. A run that had seemed to hang spent 7.5 of its 9.5 minutes in the checks and forgeries of 616,000 submissions.
+
+`large` failed with seed 510731 for two reasons, both in the test bed. Its load leaves at most one of 32 cores idle, on a quiet machine too. Its thousands of unanswered IDs are a consequence: the audit
+retries none after a failed recovery.
+
+| Run | Result | Cause | Change |
+|---|---|---|---|
+| 0542aa28 and later, a busy machine | Two validators not ready after 90 s; one logged nothing for 15 s | The launcher gave a validator that was not ready a ninth of the others' weight, without a limit. Without spare time it fell further behind | It has the usual weight after 10 s |
+| With that change, a quiet machine | A restarted validator not signing after 92 s | The audit restarted 18 duplicated validators one after another. This was the ninth, which fits 10 s for each; its log was lost | Each pass visits all remaining validators |
+| With both, a busy machine | Passed. All signed after 20.4, 20.3 and 24.4 s | | |
+
+No limit of the audit changed. That is one passing run of each profile. A wrong guess about the second failure was a validator that cannot find its fence.
