@@ -10,6 +10,9 @@ import (
 	"github.com/wickerline/wickerline/internal/node/rawsocket"
 )
 
+// tcpRTOMaxMs is TCP_RTO_MAX_MS, which Linux has since 6.15.
+const tcpRTOMaxMs = 44
+
 // socketProfile is the TCP tuning of a lane. journal/decisions/consensus/peer-transport.md has the measurements.
 type socketProfile struct {
 	// congestionControls are in order of preference. Every kernel allows reno without privileges, and BBR
@@ -31,6 +34,10 @@ var socketProfiles = [laneCount]socketProfile{
 // keepAlive sends four probes within the consensus lane's timeout. The bulk lane needs none, since it
 // ends with its session.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 6 * time.Second, Interval: 2 * time.Second, Count: 4}
+
+// maxRetransmissionTimeout bounds the silence of a connection that monitorLinks cannot probe, and the repair of a loss
+// on a slow link.
+const maxRetransmissionTimeout = 4 * time.Second
 
 // Socket options are best effort: an unsupported one costs speed, never correctness.
 func setCongestionControl(descriptor uintptr, lane Lane) (selected string) {
@@ -70,6 +77,8 @@ func tuneSocket(s *socket, lane Lane) {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, profile.unsentBytes)
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT,
 			int(profile.timeout.Milliseconds()))
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, tcpRTOMaxMs,
+			int(maxRetransmissionTimeout.Milliseconds()))
 	})
 }
 
