@@ -11,8 +11,8 @@ import (
 const (
 	// prefaultBytesPerValidator covers a validator's peak RSS at the default rate, with its sockets and page cache.
 	prefaultBytesPerValidator = 224 << 20
-	// prefaultBytesPerParticipant covers its client, and what its batches add to each validator.
-	prefaultBytesPerParticipant = 12 << 20
+	// prefaultBytesPerParticipant covers what its connections and batches add to the validators.
+	prefaultBytesPerParticipant = 8 << 20
 	// prefaultBytesPerRow covers what a transfer adds to one validator's heap and page cache.
 	prefaultBytesPerRow = 400
 	prefaultChunkBytes  = 32 << 20
@@ -20,18 +20,25 @@ const (
 	minPrefaultBytes = 48 * prefaultBytesPerValidator
 )
 
-// prefaultMemory touches the memory that the members of plan will use, up to half of what is free, and frees
-// it again. A new virtual machine gets each page from its host at the first touch. That cost belongs to no
-// validator, and would slow only the machine's first run. journal/decisions/testing/cpu.md has the measurements.
-func prefaultMemory(plan *Plan, rowCount int) error {
-	neededBytes := int64(plan.ValidatorCount)*max(prefaultBytesPerValidator, int64(rowCount)*prefaultBytesPerRow) +
-		int64(plan.ParticipantCount)*prefaultBytesPerParticipant
+// readFreeBytes returns the unused memory of the machine, or 0 if that is unknown.
+func readFreeBytes() int64 {
 	var info unix.Sysinfo_t
-	if err := unix.Sysinfo(&info); err != nil || neededBytes < minPrefaultBytes {
-		return err
+	if unix.Sysinfo(&info) != nil {
+		return 0
 	}
-	freeBytes := int64(info.Freeram) * int64(info.Unit)
-	chunkCount := min(neededBytes, freeBytes/2) / prefaultChunkBytes
+	return int64(info.Freeram) * int64(info.Unit)
+}
+
+// prefaultMemory touches heapBytes and the memory that the validators of plan will use, up to half of what is free, and
+// frees it again. A new virtual machine gets each page from its host at the first touch. That cost belongs to no
+// validator, and would slow only the machine's first run. journal/decisions/testing/cpu.md has the measurements.
+func prefaultMemory(plan *Plan, rowCount int, heapBytes int64) error {
+	neededBytes := int64(plan.ValidatorCount)*max(prefaultBytesPerValidator, int64(rowCount)*prefaultBytesPerRow) +
+		int64(plan.ParticipantCount)*prefaultBytesPerParticipant + heapBytes
+	if neededBytes < minPrefaultBytes {
+		return nil
+	}
+	chunkCount := min(neededBytes, readFreeBytes()/2) / prefaultChunkBytes
 	chunks := make([][]byte, chunkCount)
 	var workers errgroup.Group
 	workers.SetLimit(runtime.NumCPU())

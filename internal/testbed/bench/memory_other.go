@@ -2,4 +2,6 @@
 
 package bench
 
-func prefaultMemory(*Plan, int) error { return nil }
+func prefaultMemory(*Plan, int, int64) error { return nil }
+
+func readFreeBytes() int64 { return 0 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 )
@@ -59,7 +60,12 @@ func Run(ctx context.Context, plan Plan, dataDirectory string, options RunOption
 		s.validatorIndexes, s.clientIndexes = append(s.validatorIndexes, index), append(s.clientIndexes, index)
 	}
 	fmt.Fprintf(options.Progress, "starting %s\n", &plan)
-	if err := prefaultMemory(&plan, w.RowCount); err != nil {
+	heapBytes := computeHeapLimit(&plan, w, readFreeBytes())
+	if heapBytes > 0 {
+		defer debug.SetMemoryLimit(debug.SetMemoryLimit(heapBytes))
+		defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	}
+	if err := prefaultMemory(&plan, w.RowCount, heapBytes); err != nil {
 		s.addWarning("the machine's memory was not touched before the run: %v", err)
 	}
 	p, err := s.run(ctx)
