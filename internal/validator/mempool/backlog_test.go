@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -143,6 +144,18 @@ func TestOnlyLastingDelayShrinksTheTargetAndItRecovers(t *testing.T) {
 
 	origin.runHeights(t, 80, blockBytes, healthyDelay)
 	require.Greater(t, origin.pool.bytes, 10*blockBytes)
+}
+
+func TestBatchGapGrowsWithTheSignersOfALargeMembership(t *testing.T) {
+	for signerCount, expected := range map[int]time.Duration{
+		128: defaultUnitBatchGap, 512: defaultUnitBatchGap * 512 / unitGapSigners, 2048: maxSharedBatchGap,
+	} {
+		pool := New[struct{}]()
+		for index := range signerCount {
+			addBatches(pool, strconv.Itoa(index), 1, 1<<20/signerCount, largeLimits, true)
+		}
+		require.Equal(t, expected, NewBacklog(&pool.Occupancy).Controller.updateCredits(time.Second, testNetwork).BatchGap)
+	}
 }
 
 func TestBatchGapGrowsWithTheSquareRootOfThePendingBytes(t *testing.T) {

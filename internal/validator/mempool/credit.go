@@ -29,6 +29,10 @@ const (
 	batchWeightBytes = 384
 
 	defaultUnitBatchGap = 14 * time.Millisecond
+	// Each signer sends a batch per gap. Beyond unitGapSigners with pending batches, the gap therefore grows with their
+	// number, but not beyond maxSharedBatchGap. See journal/decisions/storage/participants.md.
+	unitGapSigners    = 200
+	maxSharedBatchGap = 100 * time.Millisecond
 )
 
 // Options are the configured limits of the credits. Zero selects the default.
@@ -168,10 +172,9 @@ func (c *CreditController) updateCredits(now time.Duration, network Network) *Cr
 	}
 	maxBytes := min(network.GetPoolLimits().SharedBytes, cmp.Or(network.MaxTargetBytes, math.MaxInt))
 	baseBytes := min(baseTargetBlocks*network.MaxBlockBytes, maxBytes)
-	unitBatchGap := cmp.Or(network.UnitBatchGap, defaultUnitBatchGap)
 	credits := &Credits{
 		TargetBytes:  c.congestion.limitBytes(min(baseBytes+c.committedBytes, maxBytes)),
-		BatchGap:     time.Duration(float64(unitBatchGap) * math.Sqrt(float64(c.pool.bytes)/(1<<20))),
+		BatchGap:     c.computeBatchGap(cmp.Or(network.UnitBatchGap, defaultUnitBatchGap)),
 		CommitRate:   c.committedBytes,
 		SharedRate:   c.GetSharedRate(),
 		BaseDelay:    c.congestion.baseDelay,
@@ -188,6 +191,11 @@ func (c *CreditController) updateCredits(now time.Duration, network Network) *Cr
 	maps.DeleteFunc(c.demands, func(_ string, demand int) bool { return demand == 0 })
 	c.credits.Store(credits)
 	return credits
+}
+
+func (c *CreditController) computeBatchGap(unitBatchGap time.Duration) time.Duration {
+	gap := time.Duration(float64(unitBatchGap) * math.Sqrt(float64(c.pool.bytes)/(1<<20)))
+	return max(gap, min(gap*time.Duration(len(c.pool.signers))/unitGapSigners, maxSharedBatchGap))
 }
 
 // shareTarget returns the credit of each signer that has had pending batches lately.
