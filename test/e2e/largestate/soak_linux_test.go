@@ -1,6 +1,7 @@
 package largestate
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"flag"
@@ -62,6 +63,7 @@ type soak struct {
 	// latencies holds those of the current minute, and balances the sums of the settled transfers.
 	latencies    []time.Duration
 	balances     map[string]int64
+	failure      error
 	floodedCount atomic.Int64
 }
 
@@ -144,11 +146,11 @@ func (s *soak) startFollower(memberIndex int) {
 	s.followers = append(s.followers, f)
 }
 
-// submitTransfers plays the workload in an open loop, and returns once every row has its receipt.
-func (s *soak) submitTransfers() {
+// submitTransfers plays the workload in an open loop, until every row has its receipt or one has failed.
+func (s *soak) submitTransfers() error {
 	var results sync.WaitGroup
 	start := time.Now()
-	assert.NoError(s.b, s.workload.VisitTransfers(func(transfer *workload.Transfer) error {
+	err := s.workload.VisitTransfers(func(transfer *workload.Transfer) error {
 		scheduledAt := start.Add(time.Duration(transfer.OffsetMs) * time.Millisecond)
 		time.Sleep(time.Until(scheduledAt))
 		operation, isOriginal := transfer.BuildOperation(start.UnixMilli()), transfer.OriginalRow == transfer.Row
@@ -157,10 +159,12 @@ func (s *soak) submitTransfers() {
 			defer results.Done()
 			s.mutex.Lock()
 			defer s.mutex.Unlock()
+			if err != nil {
+				s.failure = cmp.Or(s.failure, fmt.Errorf("transfer %s has no receipt: %w", operation.ID, err))
+				return
+			}
 			s.latencies = append(s.latencies, time.Since(scheduledAt))
-			if err != nil && !s.b.Failed() {
-				s.b.Errorf("transfer %s has no receipt: %v", operation.ID, err)
-			} else if err == nil && isOriginal && receipt.Result.Outcome == chain.OutcomeSettled {
+			if isOriginal && receipt.Result.Outcome == chain.OutcomeSettled {
 				s.balances[operation.Debit] -= operation.Amount
 				s.balances[operation.Credit] += operation.Amount
 			}
@@ -168,9 +172,12 @@ func (s *soak) submitTransfers() {
 		if err != nil {
 			results.Done()
 		}
-		return err
-	}))
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		return cmp.Or(err, s.failure)
+	})
 	results.Wait()
+	return cmp.Or(err, s.failure)
 }
 
 // exceedVolume offers ten times the flooder's volume until done is closed.
@@ -298,8 +305,9 @@ func BenchmarkSoak(b *testing.B) {
 			}
 		}
 	})
-	s.submitTransfers()
+	err := s.submitTransfers()
 	close(done)
 	background.Wait()
+	require.NoError(b, err)
 	s.checkBalances()
 }
