@@ -84,7 +84,7 @@ func (c branchComparison) requestCommit(height uint64, messages ...wire.Message)
 	if len(messages) > 0 {
 		frame = wire.EncodeFrame(0, messages...)
 	}
-	if err := c.writeGreeting(greeting{greetingCompare, height}); err != nil {
+	if err := c.writeHandshake(greeting{greetingCompare, height}); err != nil {
 		return nil, err
 	}
 	if err := c.writePayload(frame); err != nil || height == 0 {
@@ -154,7 +154,7 @@ func (c branchComparison) answerCommitOffers() {
 		return
 	}
 	for range 1 + comparedChangeCount {
-		if request, err := c.readGreeting(greetingCompare); err != nil || request.sessionID == 0 {
+		if request, err := c.readHandshake(greetingCompare); err != nil || request.sessionID == 0 {
 			return
 		}
 		var answer []byte
@@ -225,7 +225,7 @@ func (c branchComparison) answerComparison(request greeting, commonNumber uint64
 		if c.writePayload(answer) != nil {
 			return
 		}
-		if request, err = c.readGreeting(greetingCompare); err != nil {
+		if request, err = c.readHandshake(greetingCompare); err != nil {
 			return
 		}
 	}

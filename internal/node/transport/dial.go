@@ -192,7 +192,7 @@ func (p *peer) dialSessionAt(ctx context.Context, gate *dialGate, address string
 	// The session depends on its bulk lane, so a lost packet or a slow link gets a second attempt.
 	for bulkAttempt := 0; opened != nil && opened.ctx.Err() == nil; bulkAttempt++ {
 		err = p.dialLane(ctx, resolvedAddress, LaneBulk, gate, func(c *connection) error {
-			if err := c.writeGreeting(greeting{greetingBulk, opened.id}); err != nil {
+			if err := c.writeHandshake(greeting{greetingBulk, opened.id}); err != nil {
 				return err
 			}
 			return opened.attachBulk(c)

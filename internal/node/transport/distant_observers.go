@@ -52,7 +52,7 @@ func (m *Mesh) findDistantObserver(remote *identity, tlsKey ed25519.PublicKey) *
 
 // serveDistantObserver answers the first greeting of observer, and returns the error that ends the connection.
 func (m *Mesh) serveDistantObserver(c *connection, observer *distantObserver) error {
-	_, err := c.readGreeting()
+	_, err := c.readHandshake()
 	request, isRequest := errors.AsType[notAdmittedError](err)
 	if !isRequest { // It takes this validator for one of its site, and may know a later epoch.
 		return m.receiveEpochChanges(c)

@@ -157,7 +157,7 @@ func (m *Mesh) sendEpochChanges(c *connection, refusal notAdmittedError) error {
 		if err := c.writePayload(encoded); err != nil {
 			return err
 		}
-		request, err := c.readGreeting(expectedKinds...)
+		request, err := c.readHandshake(expectedKinds...)
 		if err == nil {
 			comparison.answerComparison(request, commonNumber)
 			break
@@ -173,7 +173,7 @@ func (m *Mesh) sendEpochChanges(c *connection, refusal notAdmittedError) error {
 
 // serveUnknownDialer answers the first greeting of remote, and returns the error that ends the connection.
 func (m *Mesh) serveUnknownDialer(c *connection, remote *identity) error {
-	first, err := c.readGreeting(greetingOpen, greetingOffer, greetingDuplicate, greetingBulk, greetingUnknown)
+	first, err := c.readHandshake(greetingOpen, greetingOffer, greetingDuplicate, greetingBulk, greetingUnknown)
 	if err != nil {
 		return err
 	} else if first.kind == greetingUnknown {
@@ -191,7 +191,7 @@ func (m *Mesh) receiveEpochChanges(c *connection) error {
 		number -= min(number, comparedChangeCount)
 	}
 	for {
-		if err := c.writeGreeting(greeting{greetingUnknown, number}); err != nil {
+		if err := c.writeHandshake(greeting{greetingUnknown, number}); err != nil {
 			return err
 		}
 		err := m.receivePayload(c, func(ctx context.Context, encoded []byte) error {

@@ -161,7 +161,7 @@ func TestMalformedEpochChangeClosesTheConnection(t *testing.T) {
 			_, err := c.greetAsDialer()
 			require.ErrorIs(t, err, notAdmittedError{0})
 			_, writeErr := c.tls.Write(data)
-			_, readErr := c.readGreeting()
+			_, readErr := c.readHandshake()
 			return errors.Join(writeErr, readErr)
 		}
 		err := outsider.findPeer("node").dialLane(t.Context(), node.GetAddress(), LaneBulk, nil, sendData)

@@ -49,15 +49,15 @@ type greeting struct {
 	sessionID uint64
 }
 
-func (c *connection) writeGreeting(g greeting) error {
+func (c *connection) writeHandshake(g greeting) error {
 	w := codec.Writer{Buffer: []byte{byte(g.kind)}}
 	w.PutUint64(g.sessionID)
 	_, err := c.tls.Write(w.Buffer)
 	return err
 }
 
-// readGreeting returns a greeting of one of expectedKinds, and turns a refusal into an error.
-func (c *connection) readGreeting(expectedKinds ...greetingKind) (greeting, error) {
+// readHandshake returns a greeting of one of expectedKinds, and turns a refusal into an error.
+func (c *connection) readHandshake(expectedKinds ...greetingKind) (greeting, error) {
 	data := make([]byte, greetingBytes)
 	if _, err := io.ReadFull(c.tls, data); err != nil {
 		return greeting{}, err
@@ -83,10 +83,10 @@ func (c *connection) greetAsDialer() (*session, error) {
 	if !c.peer.isArbiter() {
 		return c.offerSession()
 	}
-	if err := c.writeGreeting(greeting{kind: greetingOpen}); err != nil {
+	if err := c.writeHandshake(greeting{kind: greetingOpen}); err != nil {
 		return nil, err
 	}
-	offer, err := c.readGreeting(greetingOffer)
+	offer, err := c.readHandshake(greetingOffer)
 	if err != nil {
 		return nil, err
 	}
@@ -99,7 +99,7 @@ func (c *connection) greetAsListener() error {
 	if c.peer.isArbiter() {
 		expectedKind = greetingOffer
 	}
-	first, err := c.readGreeting(expectedKind, greetingBulk)
+	first, err := c.readHandshake(expectedKind, greetingBulk)
 	refusal, isDialerBehind := errors.AsType[notAdmittedError](err)
 	switch {
 	case isDialerBehind:
@@ -133,9 +133,9 @@ func (c *connection) checkProcess() error {
 // sendRefusal tells the peer about cause, if a greeting expresses it, and returns cause.
 func (c *connection) sendRefusal(cause error) error {
 	if errors.Is(cause, errRedundant) {
-		_ = c.writeGreeting(greeting{kind: greetingRedundant})
+		_ = c.writeHandshake(greeting{kind: greetingRedundant})
 	} else if errors.Is(cause, errDuplicateInstance) {
-		_ = c.writeGreeting(greeting{kind: greetingDuplicate})
+		_ = c.writeHandshake(greeting{kind: greetingDuplicate})
 	}
 	return cause
 }
@@ -154,7 +154,7 @@ func (c *connection) arbitrateSession(lostSessionID uint64) (*session, error) {
 	}
 	installed, start := p.installSession(c, p.mesh.lastSessionID.Add(1))
 	p.mutex.Unlock()
-	if err := c.writeGreeting(greeting{greetingAccept, installed.id}); err != nil {
+	if err := c.writeHandshake(greeting{greetingAccept, installed.id}); err != nil {
 		installed.cancel(err)
 	}
 	start()
@@ -172,10 +172,10 @@ func (c *connection) offerSession() (*session, error) {
 	if err != nil {
 		return nil, c.sendRefusal(err)
 	}
-	if err := c.writeGreeting(offer); err != nil {
+	if err := c.writeHandshake(offer); err != nil {
 		return nil, err
 	}
-	acceptance, err := c.readGreeting(greetingAccept)
+	acceptance, err := c.readHandshake(greetingAccept)
 	if err != nil {
 		return nil, err
 	}

@@ -51,7 +51,7 @@ func (m *Mesh) serveRetiredKey(c *connection, remote *identity, afterNumber uint
 		if err := c.writePayload(codec.Encode(change)); err != nil {
 			return err
 		}
-		request, err := c.readGreeting(greetingUnknown)
+		request, err := c.readHandshake(greetingUnknown)
 		if err != nil {
 			return err
 		}

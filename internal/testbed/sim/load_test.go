@@ -45,7 +45,7 @@ func commitFullBlockOverSlowLinks(t *testing.T, protocolVersion uint32) {
 	}
 	s := newScenario(t, config)
 	// Only the fetches of a proposal's batches remain to repair their late delivery.
-	for _, messageType := range []wire.Type{wire.TypeHoldings, wire.TypePull, wire.TypeDirectRequest, wire.TypeOrder} {
+	for _, messageType := range []wire.Type{wire.TypeInventory, wire.TypePull, wire.TypeDirectRequest, wire.TypeOrder} {
 		s.dropMessages(messageType, selectAllLinks)
 	}
 	s.startAll()
@@ -66,14 +66,14 @@ func commitFullBlockOverSlowLinks(t *testing.T, protocolVersion uint32) {
 		return from.site != to.site
 	}, bytesPerSecond: 20_000})
 	// Each site gets a block's worth of batches, which reach the others long after its proposal.
-	holdings := new(wire.Holdings)
+	inventory := new(wire.Inventory)
 	for index := range 6 * 110 {
 		batch := s.clients.buildLargeBatch(index%payerCount, 8)
 		require.NoError(t, s.machines[index%6].submit(batch))
-		holdings.ShortIDs = append(holdings.ShortIDs, batch.GetShortID())
+		inventory.ShortIDs = append(inventory.ShortIDs, batch.GetShortID())
 	}
 	// Without false reports, no block would name batches that the other sites lack.
-	frame := wire.EncodeFrame(0, holdings)
+	frame := wire.EncodeFrame(0, inventory)
 	for _, m := range s.machines {
 		m.process.deliverInput(func() {
 			for _, reporter := range s.selectMachines(func(other *machine) bool { return other.site != m.site }) {

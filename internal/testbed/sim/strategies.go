@@ -308,7 +308,7 @@ func sendBlockWithFalseReports(c *coalition, p *process) {
 	receiver, ids := c.hideBlock(p)
 	for _, m := range c.selectMachines(func(m *machine) bool { return receiver != nil && !m.isHonest() }) {
 		for index := range time.Duration(reportCount) {
-			c.injectAfter(index*reportInterval, m.process, receiver, &wire.Holdings{ShortIDs: ids})
+			c.injectAfter(index*reportInterval, m.process, receiver, &wire.Inventory{ShortIDs: ids})
 		}
 	}
 }

@@ -43,7 +43,7 @@ func getFullAllowance(view component.View) int {
 	return maxUnconfirmedBytes * int(1+2*view.Epoch.Parameters.MinBlockIntervalMs/time.Second.Milliseconds())
 }
 
-func (p *Pool) markSigner(now time.Duration, signer string) {
+func (p *Pool) penalizeSigner(now time.Duration, signer string) {
 	if mark := p.marks[signer]; now >= mark.Until {
 		mark.Start(now, firstMarkDuration, maxMarkDuration, firstMarkDuration)
 		p.marks[signer] = mark

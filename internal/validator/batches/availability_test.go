@@ -39,11 +39,11 @@ func (f *fixture) poolBatches(batches ...*chain.Batch) {
 }
 
 func (f *fixture) receiveReport(reporter int, batches ...*chain.Batch) {
-	message := new(wire.Holdings)
+	message := new(wire.Inventory)
 	for _, batch := range batches {
 		message.ShortIDs = append(message.ShortIDs, batch.GetShortID())
 	}
-	f.reporter.HandleHoldings(f.View, f.pool.peers.Mesh.FindMember(reporter), message)
+	f.reporter.HandleInventory(f.View, f.pool.peers.Mesh.FindMember(reporter), message)
 }
 
 func acceptBatch(*chain.Batch) bool { return true }
@@ -125,12 +125,12 @@ func TestBatchOmittedDuringAMarkRenewsItOnlyIfTheProposersSiteLacksTheBatch(t *t
 	} {
 		f := newFixture(t)
 		batch := f.SignBatch(2, "omitted")
-		f.pool.markSigner(f.View.Now, batch.Signer)
+		f.pool.penalizeSigner(f.View.Now, batch.Signer)
 		f.poolBatches(batch)
 		f.receiveReport(test.reporter, batch)
 		f.View.Now += firstMarkDuration
 		f.pool.RecordProposal(f.View.Now, f.View.Now, test.proposer)
-		reports, _ := componenttest.ListMessages[*wire.Holdings](f.runRound(reportInterval))
+		reports, _ := componenttest.ListMessages[*wire.Inventory](f.runRound(reportInterval))
 		require.NotEmpty(t, reports, name)
 		require.Equal(t, test.expectedMarkCount, f.pool.CountMarkedSigners(f.View.Now), name)
 	}
@@ -144,13 +144,13 @@ func TestOnlyBatchesThatNeedAConfirmationAreReportedAndEachOncePerPeer(t *testin
 
 	large := f.signLargeBatches(t, 1, 30)
 	f.poolBatches(large...)
-	reports, receivers := componenttest.ListMessages[*wire.Holdings](f.runRound(0))
+	reports, receivers := componenttest.ListMessages[*wire.Inventory](f.runRound(0))
 	require.Contains(t, receivers, ledgertest.GetFirmName(1))
 	require.Len(t, reports[0].ShortIDs, len(large))
 	require.Empty(t, f.runRound(reportInterval))
 
 	f.pool.RecordProposal(f.View.Now, f.View.Now, 1)
-	reports, _ = componenttest.ListMessages[*wire.Holdings](f.runRound(reportInterval))
+	reports, _ = componenttest.ListMessages[*wire.Inventory](f.runRound(reportInterval))
 	require.Equal(t, []chain.ShortID{small.GetShortID()}, reports[0].ShortIDs, "a proposal has passed it over")
 }
 
@@ -160,7 +160,7 @@ func TestUnderAFixedCadenceASignerIsReportedBeforeItExceedsItsAllowance(t *testi
 	large := f.signLargeBatches(t, 1, 40)
 	f.poolBatches(large...)
 	require.Less(t, f.countSelected(), len(large))
-	reports, _ := componenttest.ListMessages[*wire.Holdings](f.runRound(time.Millisecond))
+	reports, _ := componenttest.ListMessages[*wire.Inventory](f.runRound(time.Millisecond))
 	require.NotEmpty(t, reports)
 	require.Len(t, reports[0].ShortIDs, len(large))
 	require.Zero(t, f.pool.CountMarkedSigners(f.View.Now))
@@ -203,7 +203,7 @@ func TestOnlyAPulledBatchIsReturnedForTheLocalSite(t *testing.T) {
 func TestFalseReportsTakeBoundedMemoryAndExpire(t *testing.T) {
 	f := newFixture(t)
 	for id := range chain.ShortID(10 * wire.MaxListedIDs) {
-		f.reporter.HandleHoldings(f.View, f.sender, &wire.Holdings{ShortIDs: []chain.ShortID{id}})
+		f.reporter.HandleInventory(f.View, f.sender, &wire.Inventory{ShortIDs: []chain.ShortID{id}})
 	}
 	f.receiveReport(1, f.SignBatch(1, "honest"))
 	require.Len(t, f.pool.missing, maxReportedIDs+1)
@@ -237,7 +237,7 @@ func TestValidatorThatIsNoHubReportsOnlyInsideItsSite(t *testing.T) {
 		f.View.Now += pullDelay
 	}
 	f.reporter.Advance(f.View, func(component.View) []int { return []int{siteSize} })
-	_, receivers := componenttest.ListMessages[*wire.Holdings](f.TakeSent())
+	_, receivers := componenttest.ListMessages[*wire.Inventory](f.TakeSent())
 	hubs := f.pool.peers.Mesh.ListHubs(0)
 	require.ElementsMatch(t, []string{ledgertest.GetFirmName(hubs[0]), ledgertest.GetFirmName(hubs[1])}, receivers)
 }
@@ -254,7 +254,7 @@ func TestRoundOfPullsIsBoundedAndSharedAmongReporters(t *testing.T) {
 	pooled := f.signLargeBatches(t, 1, 1)[0]
 	f.poolBatches(pooled)
 	for id := range chain.ShortID(wire.MaxListedIDs) {
-		f.reporter.HandleHoldings(f.View, f.sender, &wire.Holdings{ShortIDs: []chain.ShortID{id}})
+		f.reporter.HandleInventory(f.View, f.sender, &wire.Inventory{ShortIDs: []chain.ShortID{id}})
 	}
 	f.receiveReport(1, f.SignBatch(1, "honest"))
 	pulls, sources := componenttest.ListMessages[*wire.Pull](f.runRound(pullDelay))
@@ -287,10 +287,10 @@ func TestBatchesOfALostProposalAreReported(t *testing.T) {
 	f.poolBatches(large...)
 	assembly := f.pool.OpenAssembly()
 	assembly.SetManifest(&chain.Manifest{BatchIDs: chain.ListBatchIDs(large[:10])})
-	reports, _ := componenttest.ListMessages[*wire.Holdings](f.runRound(0))
+	reports, _ := componenttest.ListMessages[*wire.Inventory](f.runRound(0))
 	require.Len(t, reports[0].ShortIDs, 20)
 	f.pool.CloseAssembly(assembly)
-	reports, _ = componenttest.ListMessages[*wire.Holdings](f.runRound(reportInterval))
+	reports, _ = componenttest.ListMessages[*wire.Inventory](f.runRound(reportInterval))
 	require.Contains(t, reports[0].ShortIDs, large[0].GetShortID())
 }
 
@@ -302,7 +302,7 @@ func TestBacklogOfOneSignerDelaysNoReportOfAnother(t *testing.T) {
 	large := f.signLargeBatches(t, 2, 30)
 	f.poolBatches(large...)
 	var reported []chain.ShortID
-	reports, receivers := componenttest.ListMessages[*wire.Holdings](f.runRound(0))
+	reports, receivers := componenttest.ListMessages[*wire.Inventory](f.runRound(0))
 	for index, report := range reports {
 		if receivers[index] == f.sender.Name {
 			reported = append(reported, report.ShortIDs...)

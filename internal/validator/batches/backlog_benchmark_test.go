@@ -67,9 +67,9 @@ func newBacklogFixture(t testing.TB, pendingCount int) *backlogFixture {
 func (f *backlogFixture) excludeTimeSince(start time.Time) { f.excludedTime += time.Since(start) }
 
 // buildMessages returns new batches, which differ only in their signatures, and the report of them.
-func (f *backlogFixture) buildMessages() (batches *wire.Batches, report *wire.Holdings) {
+func (f *backlogFixture) buildMessages() (batches *wire.Batches, report *wire.Inventory) {
 	defer f.excludeTimeSince(time.Now())
-	batches, report = new(wire.Batches), new(wire.Holdings)
+	batches, report = new(wire.Batches), new(wire.Inventory)
 	for index := range batchesPerHeight {
 		f.batchNumber++
 		encoded := slices.Clone(f.templates[index%len(f.templates)].Encoded)
@@ -90,7 +90,7 @@ func (f *backlogFixture) receiveHeightOfBatches() {
 	f.receiver.Advance(f.View)
 	f.RunJobs()
 	for _, peer := range f.pool.peers.ListPeers() {
-		f.reporter.HandleHoldings(f.View, peer, report)
+		f.reporter.HandleInventory(f.View, peer, report)
 	}
 	f.pool.RecordProposal(f.View.Now, f.View.Now, 1)
 	f.reporter.Advance(f.View, func(component.View) []int { return []int{1} })

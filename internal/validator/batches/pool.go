@@ -201,7 +201,7 @@ func (p *Pool) offerBatch(now time.Duration, batch *chain.Batch) (wasMissing boo
 	for _, assembly := range p.assemblies {
 		if assembly.addBatch(batch) {
 			if wasMissing = true; assembly.LateAt.IsReached(now) {
-				p.markSigner(now, batch.Signer)
+				p.penalizeSigner(now, batch.Signer)
 			}
 		}
 	}

@@ -58,8 +58,8 @@ func NewReporter(env *component.Environment, pool *Pool) *Reporter {
 	return &Reporter{env: env, pool: pool, puller: puller{env: env, pool: pool, byReporter: map[string]*missingQueue{}}}
 }
 
-// HandleHoldings records what sender holds.
-func (r *Reporter) HandleHoldings(view component.View, sender *peers.Peer, message *wire.Holdings) {
+// HandleInventory records what sender holds.
+func (r *Reporter) HandleInventory(view component.View, sender *peers.Peer, message *wire.Inventory) {
 	holder, isMember := view.Epoch.FindValidator(sender.Name)
 	if !isMember || r.pool.peers.IsFarBehind(view) {
 		return
@@ -155,7 +155,7 @@ func (r *Reporter) findOmissions(view component.View, signer string, cursors *re
 		}
 		if cursors.offeredThrough = e.Sequence; !e.State.isProposed() {
 			if cursors.reportableThrough = e.Sequence; !r.pool.isHeldAtProposerSite(view, e) {
-				r.pool.markSigner(view.Now, signer)
+				r.pool.penalizeSigner(view.Now, signer)
 			}
 		}
 	}
@@ -183,6 +183,6 @@ func (r *Reporter) sendReport(view component.View, receiver int, signers []repor
 		})
 	}
 	for chunk := range slices.Chunk(ids, wire.MaxListedIDs) {
-		r.env.Outbox.Send(view.Epoch.Validators[receiver].Name, component.ClassData, &wire.Holdings{ShortIDs: chunk})
+		r.env.Outbox.Send(view.Epoch.Validators[receiver].Name, component.ClassData, &wire.Inventory{ShortIDs: chunk})
 	}
 }

@@ -36,7 +36,7 @@ const (
 )
 
 // throttledTypes are the messages outside ClassConsensus that a throttled peer does not get.
-var throttledTypes = []wire.Type{wire.TypeRelayed, wire.TypeHoldings, wire.TypePull, wire.TypeFetch, wire.TypeSkip}
+var throttledTypes = []wire.Type{wire.TypeRelayed, wire.TypeInventory, wire.TypePull, wire.TypeFetch, wire.TypeSkip}
 
 // Network sends frames to peers. Send never blocks, may drop the frame, and is safe for concurrent use. It must not
 // change the frame, which other peers may get too.
@@ -136,7 +136,7 @@ func (o *Outbox) addQueue(peer string) (queue *peerQueue) {
 
 // helpsToCommit is false for batches, which a muted validator sends only for its own clients.
 func helpsToCommit(class Class, messageType wire.Type) bool {
-	return class == ClassConsensus && messageType != wire.TypeStalled || messageType == wire.TypeHoldings
+	return class == ClassConsensus && messageType != wire.TypeStalled || messageType == wire.TypeInventory
 }
 
 // isThrottled reports whether peer is throttled and message pushes, or asks for, a part of the heights in flight.

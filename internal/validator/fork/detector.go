@@ -45,8 +45,8 @@ type Detector struct {
 	refusingPeers map[string]*refusingPeer
 
 	nextBroadcast time.Duration
-	// nextGreeting and greetingCount pace RepeatGreeting, and select its peer.
-	nextGreeting  time.Duration
+	// nextTipTime and greetingCount pace RepeatTip, and select its peer.
+	nextTipTime   time.Duration
 	greetingCount int
 	gapProber     gapProber
 	// gapConfirmations determines GetUnconfirmedHeight.
@@ -163,8 +163,8 @@ func (d *Detector) startSearch(state *peerState, height uint64, isFirstDifferenc
 	}
 }
 
-// GreetPeer sends a new peer the evidence, and the applied block for comparison.
-func (d *Detector) GreetPeer(view component.View, p *peers.Peer, appliedHash chain.Hash) {
+// HandleConnect sends a new peer the evidence, and the applied block for comparison.
+func (d *Detector) HandleConnect(view component.View, p *peers.Peer, appliedHash chain.Hash) {
 	d.sendEvidence(view, p)
 	isDue := view.Epoch.Parameters.GetProtocol().HasFaultMessages || d.GetSummary() != nil
 	if isDue && view.AppliedHeight > 0 {
@@ -172,14 +172,14 @@ func (d *Detector) GreetPeer(view component.View, p *peers.Peer, appliedHash cha
 	}
 }
 
-// RepeatGreeting greets one of connected again for each broadcastInterval without a block. A peer drops a greeting that
+// RepeatTip greets one of connected again for each broadcastInterval without a block. A peer drops a greeting that
 // exceeds its budget, and on two stalled branches nothing else shows the fork.
-func (d *Detector) RepeatGreeting(view component.View, connected []*peers.Peer, appliedHash chain.Hash) {
-	if len(connected) == 0 || view.Now < max(d.nextGreeting, view.ProgressAt+broadcastInterval) {
+func (d *Detector) RepeatTip(view component.View, connected []*peers.Peer, appliedHash chain.Hash) {
+	if len(connected) == 0 || view.Now < max(d.nextTipTime, view.ProgressAt+broadcastInterval) {
 		return
 	}
-	d.GreetPeer(view, connected[d.greetingCount%len(connected)], appliedHash)
-	d.nextGreeting = view.Now + broadcastInterval
+	d.HandleConnect(view, connected[d.greetingCount%len(connected)], appliedHash)
+	d.nextTipTime = view.Now + broadcastInterval
 	d.greetingCount++
 }
 

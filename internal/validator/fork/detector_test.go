@@ -22,18 +22,18 @@ func TestStalledValidatorRepeatsItsTipToEachPeerInTurn(t *testing.T) {
 	detector := NewDetector(f.Env, log, blockLog)
 	connected := []*peers.Peer{{Name: "a"}, {Name: "b"}}
 	f.View.AppliedHeight = 5
-	listGreetedPeers := func(isProgressing bool) (names []string) {
+	listTipRecipients := func(isProgressing bool) (names []string) {
 		for range 3 * broadcastInterval / component.TickInterval {
 			f.View.Now += component.TickInterval
 			if isProgressing {
 				f.View.ProgressAt = f.View.Now
 			}
-			detector.RepeatGreeting(f.View, connected, chain.Hash{1})
+			detector.RepeatTip(f.View, connected, chain.Hash{1})
 			_, greeted := componenttest.ListMessages[*wire.Tip](f.TakeSent())
 			names = append(names, greeted...)
 		}
 		return names
 	}
-	require.Empty(t, listGreetedPeers(true))
-	require.Equal(t, []string{"a", "b", "a"}, listGreetedPeers(false))
+	require.Empty(t, listTipRecipients(true))
+	require.Equal(t, []string{"a", "b", "a"}, listTipRecipients(false))
 }

@@ -132,8 +132,8 @@ func (l *LagTracker) sendLag(now time.Duration, includesOtherSites bool, maxDela
 	}
 }
 
-// GreetPeer tells a newly connected peer of this validator's declaration.
-func (l *LagTracker) GreetPeer(p *Peer) {
+// HandleConnect tells a newly connected peer of this validator's declaration.
+func (l *LagTracker) HandleConnect(p *Peer) {
 	if l.own.Declared > 0 && p.Protocol >= wire.LagPeerProtocol {
 		l.mesh.env.SendControl(p.Name, &l.own)
 	}

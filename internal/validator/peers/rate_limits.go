@@ -80,8 +80,8 @@ func (l *RateLimits) RecordUnansweredRequest(now time.Duration) {
 // RecordAnswer takes a requested batch that the peer was the first to deliver.
 func (l *RateLimits) RecordAnswer(now time.Duration) { l.unansweredUntil = now }
 
-// IsPoorSource reports whether the peer's last request for batches has timed out lately.
-func (l *RateLimits) IsPoorSource(now time.Duration) bool { return now < l.unansweredUntil }
+// HasRecentTimeout reports whether the peer's last request for batches has timed out lately.
+func (l *RateLimits) HasRecentTimeout(now time.Duration) bool { return now < l.unansweredUntil }
 
 // RejectMessage records a malformed or invalid message.
 func (l *RateLimits) RejectMessage(now time.Duration, err error) {

@@ -304,11 +304,11 @@ func (t *Table) UpdateRelays(view component.View, excluded chain.Bitmap) {
 
 // CompareSources orders peers by how soon they should answer a request for batches.
 func (t *Table) CompareSources(view component.View, a, b *Peer) int {
-	if a.IsPoorSource(view.Now) && b.IsPoorSource(view.Now) { // They take turns, since some may be honest.
+	if a.HasRecentTimeout(view.Now) && b.HasRecentTimeout(view.Now) { // They take turns, since some may be honest.
 		return cmp.Compare(a.unansweredUntil, b.unansweredUntil)
 	}
 	estimateDelay := func(p *Peer) time.Duration {
-		if p.IsPoorSource(view.Now) || p.hasFailedProbe {
+		if p.HasRecentTimeout(view.Now) || p.hasFailedProbe {
 			return t.GetRoundTrip(view, p) + MaxRoundTrip
 		}
 		return t.GetRoundTrip(view, p) + p.lag.getDeclared(view.Now)

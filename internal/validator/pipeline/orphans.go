@@ -14,7 +14,7 @@ func (w window) updateOrphans(state *heightState, tipHash chain.Hash) {
 	state.orphans = nil
 	for _, c := range state.candidates {
 		// A proposal's header suffices. Its batches may be in the winning branch, and then never resolve.
-		if header := state.findHeader(c.Hash); header != nil && w.isParentLosing(state, header.ParentHash, tipHash) {
+		if header := state.findHeader(c.Hash); header != nil && w.isParentOrphaned(state, header.ParentHash, tipHash) {
 			state.orphans = append(state.orphans, c.Hash)
 		}
 	}
@@ -23,7 +23,7 @@ func (w window) updateOrphans(state *heightState, tipHash chain.Hash) {
 	}
 }
 
-func (w window) isParentLosing(state *heightState, parentHash, tipHash chain.Hash) bool {
+func (w window) isParentOrphaned(state *heightState, parentHash, tipHash chain.Hash) bool {
 	lower := w.findHeight(state.height - 1)
 	if lower == nil {
 		return parentHash != tipHash

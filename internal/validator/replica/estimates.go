@@ -37,7 +37,7 @@ func (c *components) getEstimates(view component.View, env *component.Environmen
 		Lag:             table.Lags.GetOwnLag(), SlowCount: len(table.Lags.ListSlow(view.Epoch)),
 	}
 	for _, p := range table.ListPeers() {
-		if p.IsPoorSource(view.Now) {
+		if p.HasRecentTimeout(view.Now) {
 			estimates.PoorSourceCount++
 		}
 	}

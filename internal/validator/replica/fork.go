@@ -22,7 +22,7 @@ func (r *Replica) advanceForked() time.Duration {
 		r.nextTick = r.now + component.TickInterval
 		r.peers.RunTick(r.getView())
 		r.forks.ProbeGaps(r.getView(), r.peers.ListPeers())
-		r.forks.RepeatGreeting(r.getView(), r.peers.ListPeers(), r.log.GetApplied().Hash)
+		r.forks.RepeatTip(r.getView(), r.peers.ListPeers(), r.log.GetApplied().Hash)
 	}
 	r.env.WakeAt(r.nextTick)
 	r.env.WakeAt(r.env.Outbox.Flush(r.now))

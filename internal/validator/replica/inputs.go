@@ -63,9 +63,9 @@ func (r *Replica) HandlePeerUp(name string) {
 	r.forks.AnnounceResolutions(name)
 	peer := r.peers.AddPeer(view, name)
 	peer.Protocol = protocol
-	r.peers.Lags.GreetPeer(peer)
+	r.peers.Lags.HandleConnect(peer)
 	r.voter.Rejoin.RequestAnswer(view, peer)
-	r.forks.GreetPeer(view, peer, r.log.GetApplied().Hash)
+	r.forks.HandleConnect(view, peer, r.log.GetApplied().Hash)
 }
 
 // HandlePeerDown records a lost connection.
@@ -173,8 +173,8 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 	case *wire.Batches:
 		r.receiver.HandleBatches(view, sender, message, nil)
 		r.router.RecordDistribution(sender, message)
-	case *wire.Holdings:
-		r.reporter.HandleHoldings(view, sender, message)
+	case *wire.Inventory:
+		r.reporter.HandleInventory(view, sender, message)
 	case *wire.Pull:
 		r.reporter.AnswerPull(r.now, sender, message)
 	case *wire.DirectRequest:

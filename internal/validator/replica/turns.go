@@ -25,7 +25,7 @@ type turnPacer struct {
 // recordMessage leaves it to Pipeline.NeedsTurn to judge votes, proposals and batches.
 func (t *turnPacer) recordMessage(message wire.Message) {
 	switch message.(type) {
-	case *wire.Relayed, *wire.Votes, *wire.Proposal, *wire.Batches, *wire.Voters, *wire.Holdings, *wire.Probe, *wire.Lag:
+	case *wire.Relayed, *wire.Votes, *wire.Proposal, *wire.Batches, *wire.Voters, *wire.Inventory, *wire.Probe, *wire.Lag:
 	default:
 		t.hasUrgentInput = true
 	}

@@ -55,7 +55,7 @@ func listSampleMessages() []Message {
 	authorized.Authorization = &Authorization{Signature: chain.Signature{3}, Skip: skip}
 	return []Message{
 		skip, authorized, new(DirectRequest),
-		&Holdings{[]chain.ShortID{1, 2}}, &Pull{[]chain.ShortID{3}}, &Order{buildProposal().CompactBlock},
+		&Inventory{[]chain.ShortID{1, 2}}, &Pull{[]chain.ShortID{3}}, &Order{buildProposal().CompactBlock},
 		buildProposal(), NewSingleVote(vote), &Batches{[][]byte{data, data}}, &Voters{7, chain.Bitmap{5}},
 		&Relayed{
 			Hop: HopCross, Path: 1, OriginSite: 2, Route: []byte{2, 0, NoSite}, Sequence: 3,

@@ -15,16 +15,16 @@ const (
 
 // The message types of peer protocol 2.
 const (
-	TypeHoldings      Type = 27
+	TypeInventory     Type = 27
 	TypePull          Type = 28
 	TypeDirectRequest Type = 29
 )
 
-// MaxListedIDs keeps a Holdings or a Pull within the initial congestion window.
+// MaxListedIDs keeps an Inventory or a Pull within the initial congestion window.
 const MaxListedIDs = 1500
 
 func init() {
-	registerReader(TypeHoldings, func(r *codec.Reader) *Holdings { return &Holdings{readShortIDs(r, MaxListedIDs)} })
+	registerReader(TypeInventory, func(r *codec.Reader) *Inventory { return &Inventory{readShortIDs(r, MaxListedIDs)} })
 	registerReader(TypePull, func(r *codec.Reader) *Pull { return &Pull{readShortIDs(r, MaxListedIDs)} })
 	registerReader(TypeDirectRequest, func(*codec.Reader) *DirectRequest { return new(DirectRequest) })
 }
@@ -42,14 +42,14 @@ func readShortIDs(r *codec.Reader, maxCount int) []chain.ShortID {
 	return ids
 }
 
-// Holdings names verified pending batches that the sender has not yet reported to the receiver.
-type Holdings struct{ ShortIDs []chain.ShortID }
+// Inventory names verified pending batches that the sender has not yet reported to the receiver.
+type Inventory struct{ ShortIDs []chain.ShortID }
 
 // GetType implements Message.
-func (*Holdings) GetType() Type { return TypeHoldings }
+func (*Inventory) GetType() Type { return TypeInventory }
 
 // EncodeTo implements Message.
-func (m *Holdings) EncodeTo(w *codec.Writer) { putShortIDs(w, m.ShortIDs) }
+func (m *Inventory) EncodeTo(w *codec.Writer) { putShortIDs(w, m.ShortIDs) }
 
 // Pull asks for batches that the receiver has reported. The answer is Batches.
 type Pull struct{ ShortIDs []chain.ShortID }
