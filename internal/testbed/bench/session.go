@@ -78,8 +78,10 @@ func (s *session) run(ctx context.Context) (*part, error) {
 		return nil, err
 	}
 	finalHeight := s.waitUntilCaughtUp(ctx, l, o)
-	if err := s.readFinalState(ctx, l, o, finalHeight, p); err != nil {
-		return nil, err
+	if len(s.clientIndexes) > 0 { // Otherwise it has no balances to read, and the clients' machines read the evidence.
+		if err := s.readFinalState(ctx, l, o, finalHeight, p); err != nil {
+			return nil, err
+		}
 	}
 	s.checkObserverNodes(ctx, finalHeight)
 	if s.isPartial() && len(s.localValidators) > 0 {
