@@ -47,8 +47,11 @@ type Throttle struct {
 	networkProgressAt time.Duration
 }
 
-// IsIsolated reports whether every route from this site has failed, and the other sites hold a quorum.
-func (t *Throttle) IsIsolated() bool { return t.isIsolated }
+// IsIsolated reports whether every route from this site has failed, and the other sites hold a quorum. It implies
+// that this validator is in the epoch, which may have changed since Advance.
+func (t *Throttle) IsIsolated() bool {
+	return t.isIsolated && t.table.Mesh.self != component.NoValidator
+}
 
 // IsThrottlingOwnSite reports whether this validator is isolated, and sends no consensus traffic to other sites.
 func (t *Throttle) IsThrottlingOwnSite() bool { return t.isIsolated && len(t.table.throttledSites) > 0 }
