@@ -190,3 +190,39 @@ func (f *fixture) findPosition(reference string) string {
 	position := search.Payments[len(search.Payments)-1].Position
 	return fmt.Sprintf("%d-%d", position.Height, position.Index)
 }
+
+func TestLateReturnOfALegOrHoldSubtractsEarlierReturns(t *testing.T) {
+	for _, kind := range []string{"leg", "hold"} {
+		runWithFixture(t, kind, func(f *fixture) {
+			options := f.options
+			f.options.IsAtomic = kind == "leg"
+			f.options.IsHeld = kind == "hold"
+			f.options.HoldLifetime = time.Hour
+			require.Contains(f.t, []string{"settled", "held"}, f.importText(f.buildPayment("a", transactionID, "1")))
+			if f.options = options; kind == "hold" {
+				f.answerHold("1", func(hold client.Operation) (client.Operation, error) {
+					timeMs := f.GetTime().UnixMilli()
+					return chain.BuildAccept(client.GenerateID(timeMs), timeMs, hold)
+				})
+			}
+			f.useClient(1, nil)
+			require.Equal(f.t, "settled", f.importText(f.buildNamedReturn("prompt", "0.2")))
+			f.passRetention()
+			require.Contains(f.t, f.importText(f.buildNamedReturn("large", "0.81")), "leave only 0.80 EUR")
+			require.Equal(f.t, "settled", f.importText(f.buildNamedReturn("rest", "0.8")))
+			f.requireCredited(0)
+		})
+	}
+}
+
+func TestReturnsOnBothSidesOfTheCutoffSettleOnce(t *testing.T) {
+	runWithFixture(t, "validated before the cutoff", func(f *fixture) {
+		f.receivePayment()
+		f.advanceTimeAsPayee(6 * day)
+		prompt := f.prepareText(f.buildNamedReturn("prompt", "1"))
+		f.advanceTimeAsPayee(2 * day)
+		require.Equal(f.t, "settled", f.importText(f.buildNamedReturn("late", "1")))
+		require.Equal(f.t, chain.ReasonUnknownOriginal, f.commitOperation(1, prompt[0]).Reason)
+		f.requireCredited(0)
+	})
+}
