@@ -63,8 +63,16 @@ Three runs each on a 32-core AMD EPYC, of 7d23d43b and 4250e178. [The guide](../
 | p99 latency of the SDK | 472, 485 and 554 ms | 552, 472 and 496 ms |
 | p99 latency through the gateway | 578, 727 and 1,021 ms | 574, 554 and 497 ms |
 
-The goal of at most 15 ms more at p99 is not shown: the SDK's own p99 varies by 80 ms between runs of 8 s. The bench's warm-up also bypasses the gateway, which refuses its transfers from an account to
-itself, so the first requests meet cold connections. Whether that explains the gap is untested.
+Those runs of 8 s could not show the goal of at most 15 ms more at p99. The first guess was the bench's warm-up, which bypassed the gateway; it now sends unfunded transfers through it.
+With that and runs of 60 s, one pair still differed by 95 ms, but the SDK's own p99 varied by more. Without the links' random loss, the variation was gone. Each pair ran at the same time, on 16 cores each:
+
+| Links | p99 of the SDK, ms | Through the gateway | p99 from a commit to its events |
+|---|---|---|---|
+| 0.01% loss, at 199a63c0 | 612, 726, 701 | 707, 724, 705 | 44, 35, 36 |
+| No loss, on main 15 minutes later | 474, 473, 472 | 478, 476, 475 | 21, 14, 11 |
+
+So the gateway adds 3 to 4 ms. The events miss their goal of 20 ms under loss. The index's commits were suspected, but both rows have those. More likely a retransmission delivers several blocks at once,
+which the index reads one after another; that is untested.
 
 The changes were measured only together. In the profiles, on a busy machine:
 
@@ -84,3 +92,9 @@ overload, 12,000 a second on a busy machine, then finished at 4,176 a second in 
 
 `test/e2e/gateways` runs two instances of the payer and two of the payee behind HAProxy. Each payment is sent twice at once, while instances are killed, paused, stopped and restarted without
 their index, and validators are killed and paused. It compares every result and both feeds with the verified blocks.
+
+`FuzzRequest` sends any path value, query and body to a running gateway, and fails on a panic, a malformed response, or a 503 that the input has caused. Ten minutes with one worker, 855,000 requests, found
+nothing. Neither did two minutes each for the cursors and the token file.
+
+A gateway whose firm had replaced its encryption key answered 422 and stayed ready, so a hub took its valid payments for invalid ones. It now answers 503, names the cause and is not ready.
+Reloading the key files was not built: the new key has a file that the running process was never given.

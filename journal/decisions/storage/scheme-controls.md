@@ -15,6 +15,15 @@ could spend its sponsor's reserve, and that an issuer could not see the supply.
 A transfer's short path resolves its accounts once per set of rules, and is off for the rest of a block that changes them. So the test for a suspension is two lookups in an empty map on arrival, and nothing in the
 serial part. A lapse must change the rules too, or the short path would never return; it happens at the start of a block.
 
+`BenchmarkTransfers` of `internal/ledger`, in ns per transfer, in alternating runs on a quiet 32-core AMD EPYC:
+
+| Comparison | Without | With |
+|---|---|---|
+| The commit that added the controls, d3a1c7fa, with none in use | 3,406, 2,984, 3,373 | 3,341, 2,956, 3,329 |
+| `-controls`: one suspension, and a limited second key for each of 120 firms | 3,136, 3,172, 3,725 | 3,334, 3,326, 3,949 |
+
+Unused controls cost nothing. Used ones cost about 0.2 µs, or 5 to 6%, with one batch for each transfer. The maps are then not empty, which is the likely cause; no profile was taken.
+
 ## The 72 hours
 
 "Lapses after 72 hours" means nothing if the operator can renew. A ban on a new suspension for some days after any end would disarm it after a false alarm. The ledger therefore sums the time for which the operator
