@@ -23,6 +23,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [late-signers](decisions/consensus/late-signers.md) | How does the backlog of a site that returns enter without delaying the others? |
 | [catch-up](decisions/consensus/catch-up.md) | How does a validator that is behind get its blocks? |
 | [crawling-site](decisions/consensus/crawling-site.md) | How do firms get receipts over links that cannot carry the blocks? |
+| [slow-link-queues](decisions/consensus/slow-link-queues.md) | Why does a slow site of 20 validators get its receipts late? |
 | [throughput](decisions/consensus/throughput.md) | What limits the transfer rate, and what raised it? |
 | [orders](decisions/consensus/orders.md) | How does a proposer stop waiting for its predecessor's execution, and what limits the rate then? |
 | [full-blocks](decisions/consensus/full-blocks.md) | Which levers raise the rate of full blocks, and where is the rest of the gap to the roofline? |

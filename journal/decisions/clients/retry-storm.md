@@ -57,3 +57,20 @@ alternating runs each. The later commit also has other work on the mempool and t
 
 Every transfer then had its receipt, after 189,000 to 514,000 retries. The target of 90% of the highest rate and 1.5 s is missed: the network carries all 210,000/s for 11 to 15 s, and then falls to about 135,000/s
 before any call has timed out. So that fall is not the retries' doing.
+
+## The fall is the shared disk
+
+The same storm for 31 s on a quiet machine, with the machine's counters sampled every 2 s. Each row is one run.
+
+| Code | Committed a second during the overload | Worst p99 within an equal share | The fall |
+|---|---|---|---|
+| Main before 0542aa28, after other runs on the machine | 189,579 | 1,902 ms | 11 s into the storm |
+| 9a08bd20 and later, the first run of a new virtual machine | 129,407 | 13,750 ms | At once. The load generator was 14 s late |
+| With the run's memory touched first; the first run | 191,531 | 1,848 ms | After 11 s |
+| The same, a later run | 197,975 | 1,697 ms | After 18 s |
+
+Twelve validators write 600 to 770 MB/s to one disk. Until the fall, 9 cores are idle, one waits for the disk, and the p99 of all firms is 0.7 to 1.0 s. Then 8 to 10 cores wait for the disk for 4 to 6 s,
+blocks fall from 13 to 4 a second, and the rate to between 113,000 and 170,000/s. The writes do not rise then, and the fall comes at no fixed number of IDs, so the first guess, a merge of the ID
+index, is unlikely. What stalls the virtual disk was not traced. A new virtual machine also takes its pages from the host at about 430 MB/s, so `bench` now touches the memory of such a run first.
+
+Over the whole storm the rate is 91 and 94% of the 210,000/s offered. It is not 90% throughout, and the limit of 1.5 s is missed in the stall's seconds.

@@ -94,3 +94,17 @@ Simulated with 36 validators, real sizes and one seed:
 | The first fetch after 10 ms, not 40 | 369 / 475 | 92 | 1,427 |
 
 A proposal already ends the carriers' wait, and a block's signatures take under a millisecond in one group. Both constants stay.
+
+## What limits singly signed transfers
+
+`bench --validators 12 --topology reference --rate 40000 --max-batch-operations 1 --duration 20s` on a quiet 32-core machine, alternately. The launcher gives each validator two threads. A guess was
+that the event loop waits for one of them.
+
+| Threads | p50 in ms | p99 in ms |
+|---|---|---|
+| 2 | 803, 766, 709 | 1,938, 1,299, 1,162 |
+| 3 | 1,043, 814, 889 | 2,229, 1,895, 1,701 |
+
+So the target of 1 s is missed, and a third thread is worse. Each validator takes 1.7 cores, or 42 µs for each transfer, and the clients take 5. That leaves 5 or 6 of 32 idle, and 8 to 13 blocks a second
+instead of 18. The profile is flat. On separate machines it has 35% in the verification jobs (signatures 19, decoding 8, preparation 7), 37% on the event loop and 9% in execution. A tenth of all
+is cache misses in the maps that each batch enters. Only less work per batch would help, and no single change there gains over a tenth.

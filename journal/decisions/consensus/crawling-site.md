@@ -30,7 +30,7 @@ A throttle keeps consensus off those links (`peers/throttle.go`), and the site's
 | | Probes, answers and forwarding only | Chosen. Requests are dropped at their sender and answers never are, so either end can lift it alone. |
 | How does the slow site know that the chain commits? | The highest claim | Rejected: one faulty peer could keep it throttled in a stall. |
 | | The height of more than a third of stake | Chosen. |
-| Commits of 5.6 KB | Shared within the site | Not built. Twenty validators that each send one request in 0.9 s draw 125 KB/s. Sharing would save about half of that, and make every receipt depend on a neighbor. |
+| Commits of 5.6 KB | Shared within the site | Rejected at first: it would save about 60 KB/s, and make every receipt depend on a neighbor. That ignored the onset and the retries, and it was [built later](slow-link-queues.md). |
 | Which connection? | That of votes | Rejected: it holds the backlog of the onset. The bulk connection is idle at moderate rates. |
 
 A server answers only a site whose links have failed within a minute, so a faulty member of a healthy site gains nothing. It sends no refusals, since the
@@ -66,9 +66,7 @@ Three planned changes were not built: a site that divides its download, executio
 
 ## Limits
 
-- **On 120 machines the target is missed.** With all changes above, a site that sent 686 transfers/s had a p50 of 33 s and a p99 of 75 s in a crawl of 60 s, against 80 s for 0.3.0. Its sessions still timed out. It was level after 18 s, and the other sites had a p99 of 675 ms. That is one run. The next should record `ss -ti`, and use an MTU of 1,500.
-- A link that gives each of 20 nodes a fixed share and a deep queue is much worse. Simulated so, with 1,200 transfers/s in the site, the first results took 4 s and the p50 of 18 s of crawl was 11.6 s.
-- With 120 simulated validators the slow site has a p50 of 2.0 s, but some transfers of the first 8 s take 5 to 10 s. Commits then fill the inbound links, behind the backlog of the onset. Sharing them within the site is the next step.
+- **On 120 machines the target is missed.** With the changes above, a site that sent 686 transfers/s had a p50 of 33 s and a p99 of 75 s in a crawl of 60 s, against 80 s for 0.3.0. [slow-link-queues.md](slow-link-queues.md) has the causes and the later changes.
 - If the chain comes to need the slow site, blocks are 10 to 22 s apart. Without the throttle they were 10 to 17 s apart.
 - Reads in the slow site are refused while it is behind, and it stays behind for as long as its firms submit. That includes a link with a long delay and ample bandwidth.
 - A validator cannot verify the commits of an epoch that began during the fault. After 20 s it stops forwarding and downloads blocks.
