@@ -96,7 +96,7 @@ func BenchmarkEmulatedIndex(b *testing.B) {
 			x.runs = append(x.runs, r)
 			recordCount += r.getCount()
 		}
-		x.log.Active.First = 1 << 40 // A matching entry then counts as expired.
+		x.Index.log.Active.First = 1 << 40 // A matching entry then counts as expired.
 		x.measureLookups(b, "new", false, generateAbsentKeys)
 		process, err := procfs.Self()
 		require.NoError(b, err)
