@@ -86,6 +86,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [block-log-writes](decisions/storage/block-log-writes.md) | What does a large block cost to store, and how long do votes and receipts wait for it? |
 | [id-index](decisions/storage/id-index.md) | How are billions of IDs remembered? |
 | [aged-id-index](decisions/storage/aged-id-index.md) | What keeps a block fast among 12 billion IDs? |
+| [soak](decisions/storage/soak.md) | Do latency, memory and disk stay flat at 20,000 transfers/s? |
 | [self-repair](decisions/storage/self-repair.md) | Where do blocks go that replace damaged ones, and how are they verified? |
 | [snapshots](decisions/storage/snapshots.md) | How does a validator get the state from untrusted peers? |
 | [snapshots-near-the-tip](decisions/storage/snapshots-near-the-tip.md) | How does a snapshot keep the blocks that a stalled chain needs? |

@@ -39,7 +39,9 @@ A batch of cancels paid no load when its signer had none, which admitted a milli
 |---|---|---|---|
 | ms, in three runs | 53, 68, 81 | 92, 108, 149 | 147, 156, 255 |
 
-The goal of 100 ms is thus missed at the default, and met at 4,096. The disk is the limit: 16 workers were no faster than 4. The default stays, since 4,096 lookups are only 1,365 imported payments a block, and one
+Four later runs on a busier machine took 108, 109, 124 and 143 ms at the default. The goal of 100 ms is thus missed there, and met at 4,096. The disk is the limit: an old ID needs one page of a run and one of a segment,
+and a C program that only prefetches and reads 16,384 random pages took 106 to 129 ms with 4 threads, and longer with 16. Saving the first read would need the runs in memory, 10 B per ID; saving the second, records sorted by key, whose every
+merge would rewrite six times the bytes. Neither was built. The default stays, since 4,096 lookups are only 1,365 imported payments a block, and one
 batch may exceed the limit in any case. A network can set it. A firm with half of 125,000 transfers a second does not need more than the default: with it, 12 validators on the reference network had a p99 of 798, 843 and 1,015 ms.
 
 ## Idle signers

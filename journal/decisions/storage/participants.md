@@ -33,7 +33,7 @@ again, so the ledger records the height of each admission, and a new index start
 
 ## 1,000 members on one machine
 
-The goal is a p99 of 750 ms for `bench --topology reference --validators 24 --participants 976 --rate 20000`. It is **not reached**. Each row has three runs of 12 s on 32 virtual cores. Every row got its receipt, and the audits found no violation.
+The goal is a p99 of 750 ms for `bench --topology reference --validators 24 --participants 976 --rate 20000`. The first attempts missed it. Each row has three runs of 12 s on 32 virtual cores. Every row got its receipt, and the audits found no violation.
 
 | Run | Committed a second | p50, ms | p99, ms | Seconds for which the cores waited for the host |
 |---|---|---|---|---|
@@ -44,4 +44,35 @@ The goal is a p99 of 750 ms for `bench --topology reference --validators 24 --pa
 The machine is saturated, so the runs show neither a gain of the warm-up nor the network's own limit. The validators took 13 to 19 cores, and the generator, with 1,000 clients and the link emulator, 5 to 7 and up to 8 GB. A small member
 signs nearly every transfer singly, so this is mostly the load of single signatures. In a profile with 250 members, no function that depends on the number of members stood out in a validator. In the generator, 9% went to key agreements with new payees.
 
-The first run ended because 1,000 simultaneous dials into the emulator's namespaces used up the process's threads; they are bounded now. Clients that start together also spread their reads of the members' keys, whose effect was not measured. The next step is a run with the clients on separate machines.
+The first run ended because 1,000 simultaneous dials into the emulator's namespaces used up the process's threads; they are bounded now. Clients that start together also spread their reads of the members' keys, whose effect was not measured.
+
+On separate machines, one run each had a p99 of 1,441 ms with 24 validators, and of 1,064 ms with 120 on a noisy set. Both precede the longer batch gap below.
+
+## Where the time went
+
+Profiles were flat: no function of a validator or of the generator had a tenth of the time, apart from system calls. The p99 of single seconds showed two causes.
+
+**The generator's collections stalled every client at once.** 1,000 clients hold 1.6 GB, and marking that took 7 to 13 s of CPU on a machine without any to spare. The generator fell up to 2 s behind, the link emulator with it, and the clients then missed their
+heartbeats, failed over and opened new connections. Real participants are separate programs, so this belongs to the harness. It now does not collect until its heap reaches a limit that covers the run.
+
+**Each signer sends a batch per gap.** The advised gap followed only the pending bytes, and was about 21 ms. By the traffic's distribution that is nearly 10,000 batches a second, each of which every validator verifies, meters and executes.
+The gap now grows with the number of signers that have pending batches, from 200 on, and for that reason up to 100 ms. The network of 120 is unchanged.
+
+Each row is one run of 15 or 18 s per figure on an otherwise idle 32-core machine, whose host took 0 to 23% of the CPU. Only large differences mean anything. "Scarce" is `bundle_interval` 20 ms and `vote_paths` 2.
+
+| Generator | `batch_gap` at 1 MiB | p50 / p99, ms | Generator behind by, ms |
+|---|---|---|---|
+| With frames of 32 KiB in place of 512, and its memory touched beforehand | 14 ms, the default | 1,969 / 4,334; 688 / 1,871 | 1,662; 831 |
+| | 40 ms | 915 / 2,698 | 1,832 |
+| | 80 ms, scarce | 552 / 1,214 | 421 |
+| And one list of members for all clients, on 10 threads | 14 ms | 8,913 / 18,759 | 1,769 |
+| | 80 ms, scarce | 1,221 / 3,734 | 1,971 |
+| The same, with `GOGC` 800 and one thread per validator | 80 ms, scarce | 673 / 3,025 | 1,962 |
+| All threads, and no collection | 14 ms | 590 / 972 | 99 |
+| | 40 ms, scarce | 518 / 798 | 45 |
+| | 80 ms, scarce | 506 / 771; 508 / 716 | 28; 34 |
+| | The same, one thread per validator | 513 / 764 | 12 |
+| | **60 ms** | 511 / 707 | 56 |
+
+Two further runs on 10 threads with one path for batches had p99 of 5.3 and 24 s, at 9 and 23% of steal. Fewer threads for the generator were a wrong guess: they only prolong a collection. The smaller frames and the shared list save about 1.7 GB
+of heap by their sizes, but showed no gain by themselves. The scarce settings added nothing to the gap.

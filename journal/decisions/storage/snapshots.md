@@ -39,6 +39,32 @@ order the ledger would be ahead of a log that lacks the epoch changes.
 That path first demanded a snapshot at or above the log's height. In a stall, the damaged validator may be the
 only one with the last block, and would wait forever. It now accepts one from which its log can be replayed.
 
+## Time until a wiped validator votes
+
+The goal is 40 s with 140 million IDs, a snapshot of 7.3 GB. Release 0.3.0 took 118 s with three peers.
+
+    go test ./test/e2e/largestate -run none -bench Wiped -benchtime 3x -timeout 1h -ids 140000000 -peers 3 -network DIR
+
+Two things were the limit. A peer served 24 MiB/s, so three need 96 s. With 19 peers on a busy machine, the installation waited 17 to 20 s
+for the one job that indexes the IDs, which has 19 s of CPU and a sync per run. The validator needs 45 s of CPU in all.
+
+| Change | Why |
+|---|---|
+| Under protocol 5, the peers of a network of up to 9 validators serve sealed parts 2 to 4 times as fast | Their total stays below that of 16 peers. A higher rate for all would let 39 faulty members read gigabytes a second |
+| A peer sends its next part while the last is synced, and a late request may catch up by 50 ms | At 96 MiB/s a part takes 35 ms, about as long as its sync |
+| Up to four runs are built at once | The merges remain serial, and take 8 of the 19 s |
+
+The ledger is real, and the chain idle. The peers are on loopback, and share one disk and its page cache. The runs alternated.
+
+| Seconds until the first vote | Before (800a5f23) | After (df75e764) | Load average of 32 cores |
+|---|---|---|---|
+| 3 peers | 113.7, 112.7, 112.3 | 27.1, 25.8, 29.7 | 148 to 221 |
+| 19 peers | 28.1, 27.3, 33.6 | 25.9, 23.2, 30.7 | 16 to 30 |
+| 19 peers, not alternating | 53, 82 | 63 | 100 to 300 |
+
+The rate factor is the gain with three peers. With 19, the goal was met before, and the other two changes together gained 2 to 4 s, which is within the spread.
+Each peer still has one request outstanding, so a validator without peers in its own site gets only 512 KiB per round trip from each.
+
 ## Mistakes
 
 - The gap was first taken from any one peer's height. That was safe, since the offer has to be certified, but
