@@ -54,6 +54,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [fixed-costs](decisions/consensus/fixed-costs.md) | What does a validator pay per frame and per height, and what lowered it? |
 | [key-tables](decisions/consensus/key-tables.md) | How are small groups of signatures verified without doublings? |
 | [thread-wake-ups](decisions/consensus/thread-wake-ups.md) | Why did waking threads take a third of the CPU, and when does a validator run on one? |
+| [half-of-the-cpu](decisions/consensus/half-of-the-cpu.md) | Where does a validator's CPU go, beside release 0.3.0 and the floor, and what keeps it above half? |
 | [mempool-without-scans](decisions/consensus/mempool-without-scans.md) | How does the work per input stay constant as the backlog grows? |
 | [batches-off-the-event-loop](decisions/consensus/batches-off-the-event-loop.md) | Where are peers' batches decoded and verified? |
 | [least-age-of-a-batch](decisions/consensus/least-age-of-a-batch.md) | Why do full blocks wait on 120 machines, and do older batches help? |

@@ -34,4 +34,4 @@ That is no gain in p99, and I took the removal for settled. But a batch at that 
 
 The signature code raises the rate of singly signed transfers by 24% in the mean, and is restored. Its two parts, the shared term per
 key and the assembly, were not timed apart here; [by themselves](../testing/cpu.md#signatures) they take a check from 22 to 18 and to 4 µs. The highest
-rate in the SDK's batches was not compared. The system calls add nothing to that rate (13,835 against 13,934), and stay removed.
+rate in the SDK's batches was not compared. The system calls add nothing to that rate (13,835 against 13,934), and stayed removed until [a quiet machine showed their gain in CPU](thread-wake-ups.md).
