@@ -33,8 +33,9 @@ Separate machines, 686 transfers/s in the slow site, a crawl of 60 s. One run ea
 | Before | 1,500 | 15 s | 65 s | 10 to 150 | 1,020 ms |
 | Transport, shared commits, observer (9a08bd20) | 60,000 | 10 s | 61 s | 275, falling to 50 | 1,116 ms |
 | Also reads and delegation (52da7b88) | 1,500 | 6.4 s | 45 s | 500 to 560, then 380 | 844 ms |
+| The release, with the cap on the retransmission timeout (83fd87b3) | 60,000 | 8.3 s | 47 s | 70 to 390 for 25 s, then 420 to 890 | 673 ms |
 
-In the last run the site was level 11 s after the heal.
+In the last two runs the site was level 11 and 16 s after the heal.
 
 Simulator, 24 validators at 3,000 transfers/s with real sizes, a crawl of 12 s. It has one shallow queue per link, and no spurious retransmissions. The slow site's p50 and p99, in seconds:
 

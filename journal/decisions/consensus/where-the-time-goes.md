@@ -83,7 +83,7 @@ lost 24 to 60%. None had a fault. More work mattered only at saturation, where t
 |---|---|---|
 | `dominant-firm`, 125,000/s, 180 s | 529 / 675; the worst firm's p99 834; 0.82 cores | Clean |
 | `restarts-together`, 125,000/s | 537 / 819; in the fault 879; the last was level after 22 s | Clean |
-| `site-outage`, 125,000/s | The other sites: 563 / 844. The cut site's backlog of 1.1 million had drained 25 s after the heal. | Clean; four starved validators missed the start |
+| `site-outage`, 125,000/s | The other sites: 563 / 844. The cut site's backlog of 1.1 million had drained 25 s after the heal. | Clean; four validators missed the start |
 | The runs of the table | | Clean at 4,000/s. At 250,000/s one site's balances, and at 400,000/s the evidence, were read too late. |
 
 Two more runs lacked one site's client, and count for nothing.
@@ -105,9 +105,10 @@ My first version missed a neighbour that falls silent, because the pool replaces
 |---|---|---|
 | Simulated `slow-machines`, 24 validators, 25,000/s: p99 of the median and the worst of eight seeds | 515, 518 | 501, 525 |
 | Set C, 4,000/s, in the next section's turns: p99 | 564 | 588 |
+| Set G, the firm whose validator lost 54% of its CPU and was 140 ms behind its site: p99 in consecutive runs | 777, with release 0.3.0 | 511 |
 
-**The gain is not shown on real machines.** On set C the starved validators belonged to small firms, whose transfers are no 1% of all, and the difference is noise. It stays for the case of set A,
-which I could not arrange again.
+**No run isolates the gain on real machines.** On set C the starved validators belonged to small firms, whose transfers are no 1% of all, and the difference is noise. The last row compares two releases, and in
+the first pair of runs on that set the firm had 500 and 492.
 
 ## Each wait by itself
 
@@ -154,3 +155,56 @@ mean wait for batches. One MB is 5,700 transfers.
 The second run made pulls look like a gain of 16%. Its first turn, which was the unchanged one, included the start, and the third run did not repeat the gain. Each design shortens the wait that it aims at, and
 none raises the rate, so none was kept. On set C the machines had 0.45 of two cores idle, and an execution of 5.5 MB took a median of 48 ms and a mean of 70: when one wait ends, the next is for a core. The second
 verification job neither helps nor harms the rate beyond the noise, and it lowers the wait for batches in both runs, so it stays.
+
+## Second table: the release
+
+Set G has two cores, and some of its processors lack AVX-512. It ran 83fd87b3, and the host took 1.3 to 3.4% of the median machine's CPU and up to 61%. Set F has four cores, ran 568dc166 at 250,000/s, and lost 8%.
+
+| | Floor | G: 4,000/s, the second of three runs | G: 140,000/s | F: 250,000/s |
+|---|---|---|---|---|
+| p50 / p99 | 342 / 449 | 404 / 531 | 1,124 / 10,522 | 658 / 4,395 |
+| The proposal has arrived at 50%, 90%, all | 53, 112, 112 | 70, 123, 179 | 148, 198, 286 | 103, 152, 274 |
+| Executed | | 82, 129, 286 | 226, 376, 1,098 | 135, 209, 723 |
+| Prevote quorum | 159, 203, 203 | 191, 227, 341 | 382, 434, 1,100 | 258, 288, 727 |
+| Committed | 253, 293, 293 | 294, 328, 446 | 522, 588, 1,236 | 372, 414, 817 |
+| Shares of the first 90%: computing, disk, waiting for batches or the parent, for the proposal and votes | | 0.4%, 2%, 2%, 95% | 8%, 5%, 9%, 78% | 6%, 4%, 4%, 86% |
+| Cores: user, kernel, stolen, idle | | 0.35, 0.34, 0.11, 1.18 | 0.76, 0.58, 0.09, 0.74 | 1.14, 0.82, 0.45, 1.55 |
+| A transfer until its block: typical; slowest 1% | 57; 90, and half an interval | 110; 210 | 563; 10,288 | 265; 4,528 |
+| From then to its receipt | 255; 285 | 294; 341 | 568; 544 | 393; 365 |
+
+At 4,000/s the last machines were again those with the most steal, 19 to 54%. They no longer make the tail: the slowest 1% are transfers on the longest paths, whose floor is 375 ms plus the wait for a block, and
+the site with the highest p99 is asia-east, as in the model.
+
+| Set | Run | Result |
+|---|---|---|
+| G | 4,000/s, three runs | 406 / 547, 404 / 531, 408 / 559; 0.37 to 0.38 cores |
+| G | Release 0.3.0, alternating with those | 414 / 553, 432 / 635, 425 / 649; 0.49 to 0.50 cores |
+| G | `partition` for 20 s | The next commit 1.1 s after the heal; normal latency for transfers from 6 s after it |
+| G | `crawl-site` | [Missed](slow-link-queues.md), as on sets B, C and E |
+| G | 30,000/s signed singly | 17,000/s commit, at 1.0 cores; p99 23 s; 11 heights took several rounds |
+| C | The same | Saturated near 25,000/s, at 1.0 cores. Two sites' clients were not collected. |
+| C | 190,000/s offered | 145,000/s commit |
+| C | 880 participants, 20,000/s, at 9282c2c2 | 634 / 1,064; 0.70 cores |
+| F, at e63b0290 | 250,000/s | 635 / 4,457. Two lagging validators' machines could not read the evidence. |
+| F | `dominant-firm`, 125,000/s, 180 s | 557 / 845; the worst firm's p99 1,010; 11% steal |
+| F | `restarts-together`, 125,000/s | 582 / 1,059 |
+| F | `site-outage`, 125,000/s | The other sites: 646 / 4,244. Until the heal no second exceeded 1,430. |
+
+The other audits of sets F and G were clean. In most runs of C, F and G after the first few, one to four validators were absent, because their previous run was still ending or my script deleted their directory. A run of e5b54d4a on
+set F, which was to separate the code from the machines, met a validator of the previous run with the same keys, and counts for nothing.
+
+**A regression at high rates is not excluded.** Every run near a set's limit after e5b54d4a ended its warm-up with a backlog, and so did set A's at 400,000/s, but not its run at 250,000/s. The next set should alternate
+the two commits at 250,000/s, with new keys for each run.
+
+## What stands in the way
+
+| Missed target | Obstacle | Measurement |
+|---|---|---|
+| A p99 of 520 ms at 4,000/s | No single wait. The result is 1.2 times the floor, and the rest is spread over ten hops within sites and stalls of the machines on them. | The slowest 1% lose 83 ms by missing a block, and 3 to 16 ms in each later phase. No constant moved the p99 beyond the noise. |
+| 0.2 cores at 4,000/s | The cost per batch, at 2,600 batches a second | A quarter fewer blocks saved 0.02 cores, and bundles of twice the size nothing |
+| 140,000/s within 2 s, on set G | The set is at its limit, about 148,000/s, so a backlog of 490,000 transfers from the warm-up does not drain. The chain of proposals runs through its slowest machines. | 6.4 blocks a second; the last machine executes 720 ms after 90% have. The second set of [an earlier build](protocol-5-on-120-machines.md) carried this rate at 925 ms, and its first did not. |
+| 30,000/s signed singly within 1 s | The same cost, 35 µs | Profiles on set C: signatures 7 µs, decoding and preparing 5, the event loop 13, execution 3 |
+| 250,000/s on a noisy set | The first 15 s of load. Until then the chain commits about 160,000/s, and the busiest firm keeps that backlog for 7 s. I suspect the page faults of growing heaps, and did not measure them. | 2 to 6 full blocks a second in the warm-up, and 8 to 15 after it. From the eighth second on, no second's p99 exceeded 1,750. |
+| A p99 of 2 s with a site's outage, on a noisy set | The returning site's backlog and its download of 30 s of blocks saturate the others | Their p99 exceeded 2 s only from 1 to 10 s after the heal. The split between backlog and download was not measured. |
+| The worst firm within 1 s at 125,000/s, on a noisy set | The longest paths, after the wait for a batch to spread | On set A the six worst firms were all in asia-east, and the slowest 1% lost 282 ms before their block |
+| The crawling site | [Packet loss at a round trip of 1.2 s](slow-link-queues.md#what-stands-in-the-way) | |
