@@ -48,7 +48,11 @@ Simulator, 24 validators at 3,000 transfers/s with real sizes, a crawl of 12 s. 
 So sharing gains nothing with commits of 1 KB. With 120 real validators and a share per validator it halved the inbound bytes, but the p99 of a crawl of 16 to 20 s stayed at 15 to 17 s.
 
 **The cost.** Real processes, 24 validators, `crawl-site` for 40 s with 402 transfers/s in the site, at fc8e87ef: p50 1.6 to 1.7 s, and p99 3,793, 3,506 and 4,173 ms. That meets the target, but is above the
-2.4 to 2.7 s of before. The slowest transfers are those of the onset. These runs shared the machine (load averages of 29, 125 and 186) and the earlier ones did not; the difference is not traced.
+2.4 to 2.7 s of before. The slowest transfers are those of the onset. These runs shared the machine (load averages of 29, 125 and 186) and the earlier ones did not; the difference is not traced. Run side by side at a load
+average near 350, the old code had 7.9 and 5.0 s, and the new 6.3 and 5.2 s. So other work on the machine can explain it, and can break the target.
+
+With 7 of 24 simulated validators following `false-forwards` in a crawl, the other sites' p99 was 2,350, 548, 2,156 and 3,798 ms in four seeds, and 2,463, 638, 2,232 and 3,810 before. `grey-failures`
+has a p99 of 547 to 663 ms in eight simulated seeds. One run of 24 real validators at a load average of 200 had 1,455 ms, where `steady` had 712 to 1,345.
 
 ## What stands in the way
 

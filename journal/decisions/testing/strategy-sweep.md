@@ -67,3 +67,10 @@ firms, and 66% with 39. But the p99 rose, so the first 6 s understate these atta
 | `hide-blocks` | 1.42 / 1.58; 4 of 11 seeds miss (105, 109, 113, 115) | 1.24 / 1.88, 6 seeds |
 
 The other strategies may also be worse over longer attacks. A run of 20 s takes up to 5 GB and 370 CPU seconds.
+
+## Two substitutes can race (open)
+
+`TestProposerThatAbstainsIsSkippedAndFailsNoRound` fails with seed 6 at fc8e87ef: 3 failed rounds, and a p99 of 701 ms. Ranks 1 and 2 of height 124 both get their skip certificates, propose 4 ms
+apart, and split the prevotes. That is one of 40 seeds, and none of 40 at 0fcb5111. The commit that changed the timing was not found, nor why rank 1 was late. The test is unchanged.
+
+    wickerline-sim latency --validators 24 --sample-rate 50 --rate 1000 --duration 5s --strategy abstain --faulty 1 --seed 6 --trace
