@@ -190,7 +190,7 @@ Every clean run applies forgeries to its record, 9 of them for the new checks. B
 
 ## Runs
 
-All ran on one 32-core machine, beside other work that kept its load average between 100 and 250. No run showed a fork, a changed receipt, a second
+All ran on one 32-core machine, beside other work that mostly kept its load average between 100 and 250. No run showed a fork, a changed receipt, a second
 payment, a wrong balance or a suspended member's payment.
 
 | Commit | Seed | Profiles | Passed | Failed, with the cause below |
@@ -201,6 +201,9 @@ payment, a wrong balance or a suspended member's payment.
 | `b2d039a7` | 771213 | `high-rate-wan` | 0 | (6) |
 | `0deb62f7` | 880431 | `large-disks` | 0 | (7) |
 | `fc7b1d2a` | 880431 | `large-disks` | 0 | (7) |
+| `75aa2733` | 352669 | 11 | 11 | |
+| `df75e764` | 771213 | `high-rate-wan` and `backlog-wan`, at a load average near 20 | 2 | |
+| `83fd87b3`, the frozen code | 254460 | All 37, six at a time | 36 | `backlog` (8) |
 
 1. **The model.** It expected `conflict` as the `original_outcome` of a cancel from protocol 4, which the reference does not allow.
 2. **The workload.** No hold was left to accept during the few suspensions, so the record was incomplete. One suspension now precedes the load.
@@ -210,8 +213,10 @@ payment, a wrong balance or a suspended member's payment.
    test then exceeded its 15 minutes before any check ended. The overlap in time is the only evidence for this cause.
 6. **Progress, not resolved.** The busiest firm reached the SDK's 200,000 pending operations, and 5,427 calls were refused. Two runs side by side, of this program and of `0fcb5111`, both had
    backlogs of over 450,000 and receipts after more than 44 s, at a load average of 250; I ended them there. That shows no regression, and does not exclude one.
+   On a quieter machine the seed passed, with a backlog of at most 149,170 after a recovery.
 7. **Progress, on a saturated machine.** In the first run, five restarted validators were not ready after 90 s, and one was over 20 heights behind another. In the second, a receipt took 30.9 s, and two recoveries 62 and 63 s,
    against limits of 30 and 45 s. It then filled the disk with 45 GB, and ended before its checks. The first run's checks of safety passed. I did not run `large` or `large-backlog`.
+8. **Progress, not resolved.** Blocks resumed at once after the stall, but a new transfer waited 32.2 s behind a backlog of 260,000, against a limit of 30 s. The load average was about 150. Every ID got its answer.
 
 Of the 12 runs during the extension's development, 3 failed. In one, two scenarios of the new workload shared an ID. Two failed on progress during the run of cause 5, whose stalls outlasted their retention of 20 s;
 in one of them the TypeScript driver also missed that its stream's block was pruned.
