@@ -5,8 +5,11 @@ RELEASED_API := proto/released-api.binpb
 # The packages that run goroutines. The replica and the simulator are single-threaded.
 CONCURRENT_PACKAGES := ./client/... ./internal/node/... ./internal/remotesigner ./internal/storage/... ./internal/ledger/... ./internal/backoffice/... \
 	./internal/gateway
+LIST_TEST_IMPORTS := go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' $(CONCURRENT_PACKAGES)
+VIRTUAL_CLOCK_IMPORTS := -e testing/synctest -e /apitest
 
-.PHONY: build test test-e2e test-latency test-race download-tools lint generate check-generated check-api check-platforms release ci
+.PHONY: build test test-e2e test-latency test-race test-race-virtual-clock test-race-real-clock \
+	download-tools lint generate check-generated check-api check-platforms release ci
 
 build:
 	go build -o bin/ ./cmd/...
@@ -21,7 +24,15 @@ test-latency:
 	go test -count=1 -timeout 60m -tags e2e ./test/simulation/latency -parallel 64 -seeds 8
 
 test-race:
-	go test -count=1 -race -timeout 60m $(CONCURRENT_PACKAGES)
+	$(MAKE) -j 2 test-race-virtual-clock test-race-real-clock
+
+# Go 1.26 runs all timers of a synctest bubble in one context of the race detector, and crashes if two threads do so
+# at once. The detector needs no second thread to find unordered accesses.
+test-race-virtual-clock:
+	go test -count=1 -race -timeout 60m -cpu 1 -parallel 1 $$($(LIST_TEST_IMPORTS) | grep $(VIRTUAL_CLOCK_IMPORTS) | cut -d ' ' -f 1)
+
+test-race-real-clock:
+	go test -count=1 -race -timeout 60m $$($(LIST_TEST_IMPORTS) | grep -v $(VIRTUAL_CLOCK_IMPORTS) | cut -d ' ' -f 1)
 	go test -count=1 -race -run Concurrent ./internal/ledger
 	go test -count=1 -race -run EveryKindOfRestart ./test/e2e/restarts
 
