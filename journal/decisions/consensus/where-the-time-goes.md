@@ -12,6 +12,7 @@ One machine has no spare CPU for 120 validators, and 24 validators have proved n
 | D: as C | At saturation, half of the next proposers wait 100 to 300 ms for a batch. Does it help if they pull it from the sender of the order, if orders go two runs ahead, or if blocks take only batches that every site has? |
 | E: as B | Does the crawling site keep up, now that its retransmissions, certificates and hedged reads are reduced? |
 | F: as A; G: as C | What are the figures of the release, beside release 0.3.0? |
+| H: as C | Did the changes since 0fcb5111 lower the highest rate on two cores, in batches or signed singly? Sets differ too much to tell, so both builds alternate on one. |
 
 **Method.** The validators log the end of each phase of each height, and `scripts/show-stages` joins those times with each transfer's. Clocks were stepped to one machine's before
 each run; they had differed by 4 ms at the median and by 130 at most. A floor counts propagation alone: the fastest route between two sites, and 81 of 120 votes at each step.
