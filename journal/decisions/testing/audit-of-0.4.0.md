@@ -204,6 +204,7 @@ payment, a wrong balance or a suspended member's payment.
 | `75aa2733` | 352669 | 11 | 11 | |
 | `df75e764` | 771213 | `high-rate-wan` and `backlog-wan`, at a load average near 20 | 2 | |
 | `83fd87b3`, the frozen code | 254460 | All 37, six at a time | 36 | `backlog` (8) |
+| `cbea5445`, after one more fix | 254460 | `backlog`, `membership`, `starved`, `four` | 4 | |
 
 1. **The model.** It expected `conflict` as the `original_outcome` of a cancel from protocol 4, which the reference does not allow.
 2. **The workload.** No hold was left to accept during the few suspensions, so the record was incomplete. One suspension now precedes the load.
@@ -217,6 +218,7 @@ payment, a wrong balance or a suspended member's payment.
 7. **Progress, on a saturated machine.** In the first run, five restarted validators were not ready after 90 s, and one was over 20 heights behind another. In the second, a receipt took 30.9 s, and two recoveries 62 and 63 s,
    against limits of 30 and 45 s. It then filled the disk with 45 GB, and ended before its checks. The first run's checks of safety passed. I did not run `large` or `large-backlog`.
 8. **Progress, not resolved.** Blocks resumed at once after the stall, but a new transfer waited 32.2 s behind a backlog of 260,000, against a limit of 30 s. The load average was about 150. Every ID got its answer.
+   At a load average near 60 the same seed waited 6.1 s, which points to the machine and does not cancel the failure.
 
 Of the 12 runs during the extension's development, 3 failed. In one, two scenarios of the new workload shared an ID. Two failed on progress during the run of cause 5, whose stalls outlasted their retention of 20 s;
 in one of them the TypeScript driver also missed that its stream's block was pruned.
