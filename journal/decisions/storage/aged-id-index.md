@@ -88,3 +88,15 @@ write segments and runs, and a fifth the probes. A wrong guess was that sorting 
 The emulation has real filters and run files of the sizes that the merges give, but no segments, and times the lookups alone. The figures of 0.3.0 are those of whole blocks, from the emulation above.
 
 A first comparison ran the old code against itself by mistake, on a host with other tenants. Its CPU per ID ranged from 661 to 1,304 ns, so only large differences mean anything here.
+
+## Just after an installation
+
+The goal is at most twice the figures of an index that has grown block by block. `-emulated-installation` gives the runs that a download leaves, and `-emulated-records 12104600000` the worst case, with 31 small ones that wait for the
+next merge. The machine and its disk were shared, with a load average of 13 to 270.
+
+| Emulated, in the order of the runs | Runs | Reads | New IDs, cold, ms | With 1 ms per read |
+|---|---|---|---|---|
+| Grown, 13.0 billion | 20 | 13 to 18 | 4.6, 3.9 | 3.3, 2.9 |
+| Installed, 12.1 billion | 52 | 36 to 39 | 39.6, 66.6, 3.5, 2.5 | 33.4, 53.9, 4.1, 5.1 |
+
+The last two runs meet the goal, and the first two miss it tenfold with the same number of reads. Other work on the disk or the cores is the likely cause, and was not traced. Merging the small runs before the installation would leave about 22, and was not built.

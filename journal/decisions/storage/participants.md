@@ -76,3 +76,10 @@ Each row is one run of 15 or 18 s per figure on an otherwise idle 32-core machin
 
 Two further runs on 10 threads with one path for batches had p99 of 5.3 and 24 s, at 9 and 23% of steal. Fewer threads for the generator were a wrong guess: they only prolong a collection. The smaller frames and the shared list save about 1.7 GB
 of heap by their sizes, but showed no gain by themselves. The scarce settings added nothing to the gap.
+
+| Default settings, three alternating runs of 12 s | p50, ms | p99, ms | Cores per validator | Steal |
+|---|---|---|---|---|
+| Without collections (2ea90a2d) | 624, 585, 586 | 1,045, 925, 924 | 0.78 to 0.81 | 1.5 to 4.7% |
+| And the gap that follows the signers (cc16a471) | 540, 564, 532 | 763, 870, 800 | 0.72 to 0.74 | 4.0 to 8.8% |
+
+**The goal of 750 ms is still missed.** Every audit was clean. The machine remains the limit: the validators and the generator keep 23 of its 32 virtual cores busy. The default run of 60 s, and the longer gap on separate machines, were not measured.
