@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/node/home"
@@ -136,7 +137,9 @@ func TestImportKeepsTheStoredBlocksAndTheirGapIsNoDamage(t *testing.T) {
 	c.waitForFiles(validator, "blocks/0*.log", 2)
 	require.NoError(t, validator.Stop())
 	stoppedHeight := c.waitForReport(donor, "running", func(*monitor.Report) bool { return true }).Height
-	c.waitForReport(donor, "ahead", func(r *monitor.Report) bool { return r.Height > stoppedHeight+10 })
+	// The donor may lag the stopped validator by the heights in flight, and its snapshot includes as many blocks.
+	gapHeight := stoppedHeight + 4*chain.DefaultPipelineDepth
+	c.waitForReport(donor, "ahead", func(r *monitor.Report) bool { return r.Height > gapHeight })
 	path := filepath.Join(t.TempDir(), "state.snapshot")
 	runCommand(t, "snapshot", "export", "--home", donor.Directory, path)
 	runCommand(t, "snapshot", "import", "--home", validator.Directory, path)
