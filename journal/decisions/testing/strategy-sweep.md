@@ -73,4 +73,7 @@ The other strategies may also be worse over longer attacks. A run of 20 s takes 
 `TestProposerThatAbstainsIsSkippedAndFailsNoRound` fails with seed 6 at fc8e87ef: 3 failed rounds, and a p99 of 701 ms. Ranks 1 and 2 of height 124 both get their skip certificates, propose 4 ms
 apart, and split the prevotes. That is one of 40 seeds, and none of 40 at 0fcb5111. The commit that changed the timing was not found, nor why rank 1 was late. The test is unchanged.
 
+The race is older than that. On the fresh seeds 41 to 190 it failed rounds in one run at 0fcb5111 (seed 171) and in two on the code of the release (47 and 102), with a p99 of at most 707 ms.
+So a change of timing has probably only moved it onto one of the eight seeds of `make test-latency`, which fails until the race is fixed.
+
     wickerline-sim latency --validators 24 --sample-rate 50 --rate 1000 --duration 5s --strategy abstain --faulty 1 --seed 6 --trace

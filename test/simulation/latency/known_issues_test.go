@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/internal/testbed/testtier"
 	"github.com/wickerline/wickerline/internal/testbed/workload"
 )
 
@@ -27,4 +28,12 @@ func TestKnownIssueLateProposalsLeaveABacklogThatOutlastsEveryStall(t *testing.T
 	const blockInterval = 2 * time.Second
 	result := runLateProposals(t)
 	require.Greater(t, result.Uncovered.Max, 3*(result.MaxCommitGap+blockInterval)/2)
+}
+
+// Expected: only one of the substitutes for a silent proposer proposes, so that no round fails.
+func TestKnownIssueTwoSubstitutesOfASilentProposerFailARound(t *testing.T) {
+	testtier.SkipIfQuick(t, "a latency run takes several seconds")
+	options := newOptions(t, workload.ScenarioSteady, 5*time.Second)
+	options.Scenario.Seed, options.Strategy, options.FaultyCount = 6, "abstain", 1
+	require.Positive(t, runOneSeed(t, options).FailedRoundCount)
 }
