@@ -2,7 +2,7 @@
 // clients. Each directory in testdata holds one version's files. A released set
 // never changes. This command writes the set of the current version, and replaces an unreleased one:
 //
-//	go test ./test/compatibility -run GenerateFixtures -generate v5
+//	go test ./test/compatibility -run GenerateFixtures -generate v6
 //
 // The upgrade tests also run the earlier releases, if $WICKERLINE_RELEASES_DIRECTORY holds their programs.
 package compatibility

@@ -27,7 +27,7 @@ import (
 var generatedName = flag.String("generate", "", "write the fixtures of this version to testdata/`NAME`")
 
 // releasedSets are the directories in testdata that a release has written.
-var releasedSets = []string{"v1", "v2", "v2-0.2.0", "v3", "v4"}
+var releasedSets = []string{"v1", "v2", "v2-0.2.0", "v3", "v4", "v5"}
 
 func TestGenerateFixtures(t *testing.T) {
 	if *generatedName == "" {
