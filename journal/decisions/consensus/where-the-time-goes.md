@@ -194,8 +194,30 @@ the site with the highest p99 is asia-east, as in the model.
 The other audits of sets F and G were clean. In most runs of C, F and G after the first few, one to four validators were absent, because their previous run was still ending or my script deleted their directory. A run of e5b54d4a on
 set F, which was to separate the code from the machines, met a validator of the previous run with the same keys, and counts for nothing.
 
-**A regression at high rates is not excluded.** Every run near a set's limit after e5b54d4a ended its warm-up with a backlog, and so did set A's at 400,000/s, but not its run at 250,000/s. The next set should alternate
-the two commits at 250,000/s, with new keys for each run.
+**These runs do not exclude a regression at high rates.** Every run near a set's limit after e5b54d4a ended its warm-up with a backlog, and so did set A's at 400,000/s, but not its run at 250,000/s. The next section tests
+that on two cores. On four cores, at 250,000/s, it remains untested.
+
+## Both builds on one set
+
+Set H has two cores, all with AVX-512 IFMA. The validators alternated between 0fcb5111 and 596d0ff0, the release, and the benchmark and its clients were always the release's. Each run lasted 20 s, had new keys, ports and
+data directories, and logged at the default level, where set G had logged at `DEBUG`. Every audit was clean, and no transfer stayed pending. Each pair ran 0fcb5111 first.
+
+| Load | Pair | 0fcb5111: committed/s | p50 / p99 | Cores; steal | Release: committed/s | p50 / p99 | Cores; steal |
+|---|---|---|---|---|---|---|---|
+| 30,000/s signed singly | 1 | 22,794 | 1,563 / 13,651 | 0.97; 5.2% | 26,974 | 1,336 / 5,886 | 0.99; 3.3% |
+| | 2 | 21,754 | 2,070 / 13,349 | 0.95; 3.5% | 23,341 | 1,557 / 15,139 | 0.97; 3.4% |
+| | 3 | 19,199 | 2,071 / 18,566 | 0.95; 5.1% | 19,357 | 1,848 / 16,848 | 0.98; 5.9% |
+| 140,000/s | 1 | 133,804 | 926 / 4,197 | 0.87; 5.6% | 133,951 | 902 / 1,682 | 0.81; 5.7% |
+| | 2 | 131,228 | 1,009 / 3,294 | 0.83; 6.4% | 133,702 | 1,068 / 2,325 | 0.83; 8.7% |
+| | 3 | 132,431 | 1,086 / 4,102 | 0.85; 6.6% | 132,275 | 1,100 / 2,760 | 0.81; 9.7% |
+
+Steal is the median machine's; the worst machine lost 47 to 67%.
+
+**The runs show no regression of the validators.** 0fcb5111 misses both targets on this set too, which points to the machines. The earlier 925 ms came from 57a0d7c8, which did not run here. I had suspected the single thread, delegated
+batches and the key tables, and so tested none of them by itself. The clients of the two commits were not compared.
+
+They do not establish a gain either. One build's singly signed rate varies more between runs than the two builds differ. The first run had at most 13 s of its 18 s of warm-up. And in three runs of 0fcb5111 one validator,
+firm-119, had not caught up 30 s after the load. It therefore started late in the release's next run, and left it: the third pair of both loads, and the second at 140,000/s. The absence of a slow machine may favour the release there.
 
 ## What stands in the way
 
