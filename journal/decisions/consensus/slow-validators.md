@@ -51,6 +51,17 @@ Real processes: 24 validators at 4,000/s on a dedicated 32-core guest, whose hos
 
 The first run of 39970b16 waited for the host four times as long as its partner. What remains in the simulator is each machine's first stall, which precedes its declaration.
 
+Release 0.4.0 (65748839), on such a guest with `--topology reference --seed 1 --validators 24`: three alternating pairs of `steady --duration 20s` and `slow-machines --fault-duration 20s --duration 30s`.
+Every audit was clean, and no transfer stayed pending. Pairs are p50 / p99 in ms.
+
+| `steady` | `slow-machines`, whole run | During the fault | Excess of the fault's p99 |
+|---|---|---|---|
+| 382 / 513 | 382 / 519 | 382 / 531, with 1.4 cores of steal | 4% |
+| 375 / 496 | 378 / 499 | 377 / 496 | 0% |
+| 377 / 509 | 378 / 496 | 378 / 496 | -3% |
+
+A comparison with 0fcb5111 gave no figures: all six runs exceeded my timeout of 130 s for both scenarios. I had omitted `--fault-duration`, and `bench` plays the default fault of 60 s to its end, whatever `--duration` is.
+
 Seven of 24 firms that claim no lag (`false-lag`), or declare slowness to changing halves of the network (`false-slowness`), made no honest validator slow at 25,000/s. They
 proposed 27 to 29% of the blocks with 29% of the stake, and p99 was 499 to 520 ms.
 Twenty earlier strategies, with seven faulty firms and three seeds each, had about the same p99 and share of blocks before and after. `race` looked worse by 10%, but ten further seeds
