@@ -8,12 +8,10 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/testbed/sim"
-	"github.com/wickerline/wickerline/internal/testbed/testtier"
 	"github.com/wickerline/wickerline/internal/testbed/workload"
 )
 
 func TestLatencyRunIsReproducible(t *testing.T) {
-	testtier.SkipIfQuick(t, "a latency run takes several seconds")
 	options := newOptions(t, workload.ScenarioSteady, 4*time.Second)
 	first, err := sim.RunLatency(options)
 	require.NoError(t, err)

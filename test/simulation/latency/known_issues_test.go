@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wickerline/wickerline/internal/testbed/testtier"
 	"github.com/wickerline/wickerline/internal/testbed/workload"
 )
 
@@ -32,7 +31,6 @@ func TestKnownIssueLateProposalsLeaveABacklogThatOutlastsEveryStall(t *testing.T
 
 // Expected: only one of the substitutes for a silent proposer proposes, so that no round fails.
 func TestKnownIssueTwoSubstitutesOfASilentProposerFailARound(t *testing.T) {
-	testtier.SkipIfQuick(t, "a latency run takes several seconds")
 	options := newOptions(t, workload.ScenarioSteady, 5*time.Second)
 	options.Scenario.Seed, options.Strategy, options.FaultyCount = 6, "abstain", 1
 	require.Positive(t, runOneSeed(t, options).FailedRoundCount)

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wickerline/wickerline/internal/testbed/sim"
+	"github.com/wickerline/wickerline/internal/testbed/testtier"
 	"github.com/wickerline/wickerline/internal/testbed/wan"
 	"github.com/wickerline/wickerline/internal/testbed/workload"
 	"github.com/wickerline/wickerline/internal/validator/event"
@@ -31,6 +32,7 @@ func TestMain(m *testing.M) {
 
 // newOptions returns a short run of 24 validators on the reference network.
 func newOptions(t *testing.T, scenarioName string, duration time.Duration) sim.LatencyOptions {
+	testtier.SkipIfQuick(t, "a latency run takes several seconds")
 	t.Parallel()
 	topology, err := wan.LoadTopology("reference")
 	require.NoError(t, err)
