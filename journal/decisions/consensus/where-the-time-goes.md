@@ -159,7 +159,7 @@ verification job neither helps nor harms the rate beyond the noise, and it lower
 
 ## Second table: the release
 
-Set G has two cores, and some of its processors lack AVX-512. It ran 83fd87b3, and the host took 1.3 to 3.4% of the median machine's CPU and up to 61%. Set F has four cores, ran 568dc166 at 250,000/s, and lost 8%.
+Set G has two cores, and some of its processors lack AVX-512. It ran 83fd87b3, and the host took 1.3 to 3.4% of the median machine's CPU and up to 61%. Set F has four cores, ran df75e764 with the patch of 83fd87b3 at 250,000/s, and lost 8%.
 
 | | Floor | G: 4,000/s, the second of three runs | G: 140,000/s | F: 250,000/s |
 |---|---|---|---|---|

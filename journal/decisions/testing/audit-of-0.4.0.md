@@ -224,6 +224,9 @@ Of the 12 runs during the extension's development, 3 failed. In one, two scenari
 in one of them the TypeScript driver also missed that its stream's block was pruned.
 The first version of the returns passed with every one refused, so a run now needs a settled one. That refusal showed an error in the manual, which let `OrgnlClrSysRef` stand alone.
 
+`large-backlog` **failed on progress** at 7258a3a2 with the seed 771001. Its 120 validators shared the machine with builds for part of the run. The stall left a backlog of 257,000 transfers, and the
+next receipt came after 120 s. The run was then stopped, because its data had nearly filled the disk, so its record was never checked. The cause is not traced.
+
 ### The cases of earlier bugs
 
 Of 164 reproductions of bugs in release 0.3.0, at `0fcb5111`, 138 were absent, 3 showed, and 23 failed in their set-up.
