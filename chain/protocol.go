@@ -10,10 +10,12 @@ const (
 	ProtocolV3 = 3
 	// ProtocolV4 is the protocol of release 0.3.0.
 	ProtocolV4 = 4
-	// ProtocolV5 is the protocol on which new chains start.
+	// ProtocolV5 is the protocol of release 0.4.0.
 	ProtocolV5 = 5
+	// ProtocolV6 changes only rules of the ledger. New chains start on it.
+	ProtocolV6 = 6
 	// LatestProtocolVersion is the highest version that this release implements.
-	LatestProtocolVersion = ProtocolV5
+	LatestProtocolVersion = ProtocolV6
 )
 
 // Protocol is the rules in which the versions differ. Code asks for a rule, never for a version number.

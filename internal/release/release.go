@@ -4,7 +4,7 @@ package release
 import "runtime/debug"
 
 // nextVersion is the release that this source leads to.
-const nextVersion = "0.4.0"
+const nextVersion = "0.5.0"
 
 // stampedVersion is set by the linker in scripts/build-release.
 var stampedVersion string

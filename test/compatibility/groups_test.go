@@ -38,7 +38,7 @@ func TestClientsAndGroupsOfProtocolV3OutlastTheUpgrade(t *testing.T) {
 		paths[id] = prepareGroup(id)
 	}
 	u.previous.runAs(party, "cancel", "withdrawn-before")
-	u.replaceBinaries(findRelease(t, latestRelease))
+	u.replaceBinaries(findRelease(t, "0.3.0"))
 	u.activateEarlierProtocol(chain.ProtocolV4)
 	u.replaceBinaries(u.current)
 	u.playDay()

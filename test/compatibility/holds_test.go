@@ -27,7 +27,7 @@ func TestHoldsAndClientsOfProtocolV2OutlastTheUpgrade(t *testing.T) {
 	}
 	u.previous.runAs(u.payee, "accept", firmName, "returned")
 	u.previous.runAs(u.payee, "return", firmName, "returned", "2")
-	u.replaceBinaries(findRelease(t, latestRelease))
+	u.replaceBinaries(findRelease(t, "0.3.0"))
 	u.replaceBinaries(u.current)
 	u.previous.runAs(u.payee, "accept", firmName, "upgraded")
 

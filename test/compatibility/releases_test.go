@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	latestRelease = "0.3.0"
+	latestRelease = "0.4.0"
 	rowsPerFile   = 200
 	// idleActivationDelay is activationDelay for a chain without payments, which commits one block in 2 s.
 	idleActivationDelay = 28
@@ -29,7 +29,7 @@ const (
 )
 
 // releases are the names in scripts/build-previous-release, oldest first.
-var releases = []string{"0.1.0", "0.2.0-dev", "0.2.0", "0.3.0-dev", latestRelease}
+var releases = []string{"0.1.0", "0.2.0-dev", "0.2.0", "0.3.0-dev", "0.3.0", latestRelease}
 
 func TestUpgradeContinuesTheDataOfEveryKilledRelease(t *testing.T) {
 	t.Parallel()

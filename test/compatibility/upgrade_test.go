@@ -50,7 +50,7 @@ func TestClientsAndFilesOfProtocolV1OutlastEveryUpgrade(t *testing.T) {
 	admissionPath := u.proposeAdmission()
 
 	u.current.run("genesis", "check", u.GetGenesisPath())
-	for _, release := range []string{"0.2.0", latestRelease} {
+	for _, release := range []string{"0.2.0", "0.3.0"} {
 		for _, validator := range u.Validators {
 			u.replaceBinary(validator, findRelease(t, release).path)
 			u.playDay()
@@ -235,7 +235,7 @@ func (u *upgrade) voteForProtocol(p program, version uint32, heightDelay uint64)
 
 // activateEarlierProtocol uses the latest release, which the validators must run.
 func (u *upgrade) activateEarlierProtocol(version uint32) {
-	height := u.voteForProtocol(findRelease(u.t, latestRelease), version, activationDelay)
+	height := u.voteForProtocol(findRelease(u.t, "0.3.0"), version, activationDelay)
 	// An idle chain commits only every 2 s.
 	for u.fetchReport().Height <= height {
 		u.previous.runAs(u.payer, "transfer", "firm-000/JPY", "firm-002/JPY", "1", "JPY")
