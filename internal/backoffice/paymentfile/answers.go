@@ -31,7 +31,7 @@ func (m *message) readAnswer(transaction *chain.Element, payment *Payment) error
 	case kind == chain.KindAccept && slices.ContainsFunc(m.listOriginalGroups(transaction), isRejectedGroup):
 		err = fmt.Errorf("TxSts is %s, and GrpSts is RJCT; if that is the status of another message, add OrgnlGrpInf",
 			status)
-	case kind == 0:
+	case kind == 0 && err == nil:
 		m.reader.addNotice("left the holds with the status %s open", status)
 		return nil
 	}
@@ -56,22 +56,6 @@ func (o *Original) buildReferences(messageID, messageName string) References {
 		MessageID: messageID, MessageName: messageName, InstructionID: o.InstructionID, EndToEndID: o.EndToEndID,
 		TransactionID: o.TransactionID, UETR: o.UETR,
 	}
-}
-
-// readStatusRequest reads a TxInf element of a pacs.028. Its answer names the payment's message, if it states that.
-func (m *message) readStatusRequest(transaction *chain.Element, payment *Payment) (err error) {
-	if payment.Original, err = m.readOriginal(transaction); err != nil {
-		return err
-	}
-	group := cmp.Or(iso20022.FindChild(transaction, "OrgnlGrpInf"), m.findOriginalGroup(transaction))
-	messageID := iso20022.GetText(group, "OrgnlMsgId")
-	messageName := iso20022.GetText(group, "OrgnlMsgNmId")
-	if messageID == "" || messageName == "" {
-		messageID = m.id
-		messageName = m.name
-	}
-	payment.References = payment.Original.buildReferences(messageID, messageName)
-	return checkReferences(messageID, messageName)
 }
 
 func isRejectedGroup(group *chain.Element) bool { return iso20022.GetText(group, "GrpSts") == "RJCT" }

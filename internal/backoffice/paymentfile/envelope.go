@@ -247,7 +247,8 @@ func (r *xmlReader) readBusinessHeader(start *xml.StartElement, line int) error 
 
 // readMessage reads up to the end of the message's root element.
 func (r *xmlReader) readMessage(m *message) error {
-	if r.options.Agents == nil && m.kind == creditTransferKind && r.options.FindAgents != nil {
+	if r.options.Agents == nil && (m.kind == creditTransferKind || m.kind == statusRequestKind) &&
+		r.options.FindAgents != nil {
 		if agents, err := r.options.FindAgents(); err != nil {
 			return fmt.Errorf("read the directory of agents: %w", err)
 		} else if len(agents) > 0 {

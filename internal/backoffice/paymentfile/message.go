@@ -31,6 +31,9 @@ type messageKind struct {
 	transactionType string
 	// originalGroup is the element about the message that this one answers, or "".
 	originalGroup string
+	// originalFamilies holds the messages to which this one can refer. A payee knows a transfer only from camt.053 or
+	// camt.054.
+	originalFamilies []string
 	// debitAgents and creditAgents are the paths of the agents that settle in place of InstgAgt and InstdAgt.
 	debitAgents, creditAgents []string
 }
@@ -44,17 +47,19 @@ var (
 	returnKind = &messageKind{
 		family: "pacs.004", defaultName: "pacs.004.001.09",
 		headerType: "ReturnGrpHdr", transaction: "TxInf", amount: "RtrdIntrBkSttlmAmt", total: "TtlRtrdIntrBkSttlmAmt",
-		originalGroup: "OrgnlGrpInf",
-		debitAgents:   []string{"RtrChain/DbtrAgt", "OrgnlTxRef/CdtrAgt"},
-		creditAgents:  []string{"RtrChain/CdtrAgt", "OrgnlTxRef/DbtrAgt"},
+		originalGroup: "OrgnlGrpInf", originalFamilies: []string{"pacs.008", "MT103", "camt.053", "camt.054"},
+		debitAgents:  []string{"RtrChain/DbtrAgt", "OrgnlTxRef/CdtrAgt"},
+		creditAgents: []string{"RtrChain/CdtrAgt", "OrgnlTxRef/DbtrAgt"},
 	}
 	statusKind = &messageKind{
 		family: "pacs.002", defaultName: "pacs.002.001.10",
 		headerType: "StatusGrpHdr", transaction: "TxInfAndSts", originalGroup: "OrgnlGrpInfAndSts",
+		originalFamilies: []string{"pacs.008", "MT103"},
 	}
 	statusRequestKind = &messageKind{
 		family: "pacs.028", defaultName: "pacs.028.001.03", headerType: "StatusGrpHdr", transaction: "TxInf",
 		transactionType: "StatusRequestTxInf", originalGroup: "OrgnlGrpInf",
+		originalFamilies: []string{"pacs.008", "MT103", "pacs.004"},
 	}
 	// messageKinds has the root element as its key.
 	messageKinds = map[string]*messageKind{
@@ -152,6 +157,11 @@ func (m *message) findOriginalGroup(transaction *chain.Element) *chain.Element {
 	return nil
 }
 
+// findInherited returns the element at path of transaction or else of the group header, or nil.
+func (m *message) findInherited(transaction *chain.Element, path string) *chain.Element {
+	return cmp.Or(iso20022.FindChild(transaction, path), iso20022.FindChild(m.header, path))
+}
+
 func (m *message) checkHeader() (err error) {
 	m.totals, m.id = make(money.Totals), iso20022.GetText(m.header, "MsgId")
 	definition, method := iso20022.GetText(m.businessHeader, "MsgDefIdr"),
@@ -172,8 +182,7 @@ func (m *message) checkHeader() (err error) {
 		m.reader.addNotice("the file names the clearing system %.40q; the import settles it on this network",
 			system.Children[0].Text)
 	}
-	parser := creationTimeParser{clockLayout: clockLayouts[0] + zoneLayouts[0]} // That of ISO 20022.
-	if m.writtenAtMs, err = parser.parse(iso20022.GetText(m.header, "CreDtTm")); err != nil {
+	if m.writtenAtMs, err = parseCreationTime(iso20022.GetText(m.header, "CreDtTm")); err != nil {
 		return fmt.Errorf("CreDtTm %w", err)
 	}
 	return nil

@@ -52,7 +52,7 @@ type Options struct {
 	// InstantTimeout, unless 0, gives a transaction with the local instrument INST a deadline: that long after its
 	// AccptncDtTm, or else after its CreDtTm.
 	InstantTimeout time.Duration
-	// IsStatusRequest accepts only pacs.028, in place of the other messages. Its payments have only an Original.
+	// IsStatusRequest accepts only pacs.028, in place of the other messages. Its payments have only Original and Query.
 	IsStatusRequest bool
 	// NowMs is the time after which a date in a CSV row is in the future. 0 means the present.
 	NowMs int64
@@ -69,6 +69,8 @@ type Payment struct {
 	References References
 	// Original is nil unless the payment is a return or an answer.
 	Original *Original
+	// Query is nil unless the payment is from a status request.
+	Query *StatusQuery
 	// WrittenAtMs is the creation time that the file states. That of Operation is later for a forward-dated payment.
 	WrittenAtMs int64
 	// The payment settles from NotBeforeMs on and before DeadlineMs. SettlementDayEndMs is the end of its settlement

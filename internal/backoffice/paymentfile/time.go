@@ -61,6 +61,12 @@ func (p *creationTimeParser) parse(text string) (int64, error) {
 	return p.lastMs, nil
 }
 
+// parseCreationTime is creationTimeParser.parse for a single text, which usually has the form of ISO 20022.
+func parseCreationTime(text string) (int64, error) {
+	parser := creationTimeParser{clockLayout: clockLayouts[0] + zoneLayouts[0]}
+	return parser.parse(text)
+}
+
 // checkLocalTime returns an error if the text that parse has read last has no zone, and is after nowMs in zone. If zone
 // is nil, that of the machine applies, and for a time of day also UTC, in which databases keep timestamps.
 func (p *creationTimeParser) checkLocalTime(zone *time.Location, nowMs int64) error {

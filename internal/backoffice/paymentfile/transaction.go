@@ -52,7 +52,7 @@ func (m *message) convertTransaction(transaction *chain.Element, payment *Paymen
 
 // readFirstAgent returns the agent with name of the transaction or the group header, or else the first of lastAgents.
 func (m *message) readFirstAgent(transaction *chain.Element, name string, lastAgents []string) Agent {
-	agent := cmp.Or(iso20022.FindChild(transaction, name), iso20022.FindChild(m.header, name))
+	agent := m.findInherited(transaction, name)
 	isSettlingAgent := agent != nil
 	for _, path := range lastAgents {
 		agent = cmp.Or(agent, iso20022.FindChild(transaction, path))
@@ -184,7 +184,7 @@ func (m *message) readOriginal(transaction *chain.Element) (*Original, error) {
 	case element != nil && err == nil:
 		original.Amount, err = m.parseAmount(element, element.Name)
 	}
-	return original, err
+	return original, cmp.Or(m.checkOriginalMessage(transaction), err)
 }
 
 // readReturnIdentifiers gives a return without RtrId a provisional ID. The final one follows from its original.
