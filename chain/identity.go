@@ -87,6 +87,13 @@ func (k Kind) allowsKeys() bool { return kindLayouts[k].amount || k == KindCance
 // not name its target, and a hold's result is "settled".
 func (k Kind) IsObsoleteInBatchVersion1() bool { return k == KindCancel || k == KindHold }
 
+// PaysWithChosenID reports whether the operation is a payment or a cancel whose ID, or that of a leg, is not generated.
+// A batch of version 1 has neither the checked-through time nor the alias that keep such an ID from paying twice.
+func (o *Operation) PaysWithChosenID() bool {
+	return o.Kind.allowsAlias() && (!isGeneratedID(o.ID) ||
+		slices.ContainsFunc(o.ListLegs(), func(leg Operation) bool { return !isGeneratedID(leg.ID) }))
+}
+
 // NeedsCheckedThrough reports whether signer's operation is refused in a batch of version 2 without CheckedThroughMs:
 // it is a payment or a cancel with a key or a chosen ID, or a group with a chosen ID or with such a leg of signer.
 func (o *Operation) NeedsCheckedThrough(signer string) bool {

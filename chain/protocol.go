@@ -118,6 +118,11 @@ type Protocol struct {
 	HasSlowValidators bool
 	// ChainsIDSegments makes the digest of the sealed ID segments a hash chain, in place of a hash of their list.
 	ChainsIDSegments bool
+
+	// The rules from protocol 6 on.
+
+	// RefusesUnprotectedIDs refuses a new payment with a chosen ID in a batch of version 1.
+	RefusesUnprotectedIDs bool
 }
 
 var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
@@ -126,6 +131,7 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 		isV3 := version >= ProtocolV3
 		isV4 := version >= ProtocolV4
 		isV5 := version >= ProtocolV5
+		isV6 := version >= ProtocolV6
 		table[version] = Protocol{
 			Version: version, IsUpgradeOnly: !isV4,
 
@@ -158,6 +164,8 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 			HasMountainRange:   isV5,
 			HasReadBarrier:     isV5,
 			HasSlowValidators:  isV5,
+
+			RefusesUnprotectedIDs: isV6,
 		}
 	}
 	return table

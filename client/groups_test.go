@@ -87,7 +87,7 @@ func TestWithdrawStopsAGroupThatIsDatedAhead(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, client.OutcomeCancelled, receipt.Result.Outcome)
 			p.passTime(lead + time.Minute)
-			batch, err := chain.SignBatch(p.network.ChainID, payerFirm, ledgertest.GetPaymentKey(payerFirm), group.ExpiresAtMs,
+			batch, err := ledgertest.SignLatestBatch(p.network.ChainID, payerFirm, ledgertest.GetPaymentKey(payerFirm), group.ExpiresAtMs,
 				[]chain.Operation{group})
 			require.NoError(t, err)
 			result := p.network.CommitBlock(batch).Results[0]

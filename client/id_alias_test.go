@@ -73,7 +73,7 @@ func TestRetryWithOrWithoutTheAliasGetsTheOriginalResult(t *testing.T) {
 		require.True(t, repeat.Outcome == client.OutcomeSettled && repeat.IsRepeat())
 
 		plain := buildChosenTransfer("plain")
-		require.True(t, commitWithoutAlias(plain).IsApplied())
+		require.True(t, network.CommitBlock(network.SignBatch(0, plain)).Results[0].IsApplied())
 		imported := buildImportedTransfer(t, c, "plain")
 		imported.Keys[1] = "plain" // Binds the reference key to the plain transfer.
 		require.Equal(t, client.OutcomeDuplicate, submitForResult(t, c, imported).Outcome)

@@ -48,6 +48,9 @@ func beginBatchReferences(r *blockRun, batch *chain.Batch, role chain.KeyRole) (
 	if !role.IsScreeningOnly {
 		recordReferenceUse(r, batch.Signer, use)
 	}
+	if r.protocol.RefusesUnprotectedIDs && prepared.HasUnprotectedID(batch) {
+		return false
+	}
 	return checkReferenceUse(r, batch.Signer, use, prepared.GetEarliestCheckedThroughMs(batch)) == chain.ReasonNone
 }
 
@@ -72,8 +75,12 @@ func checkReferenceUse(r *blockRun, firm string, use prepared.ReferenceUse, chec
 }
 
 // checkReferences applies checkReferenceUse to an operation of batch whose own identifiers are unused, and to its legs.
+// A batch of version 1 can state neither an alias nor a checked-through time.
 func checkReferences(r *blockRun, batch *chain.Batch, operation *chain.Operation) chain.Reason {
 	if !batch.IsVersion2 {
+		if r.protocol.RefusesUnprotectedIDs && operation.PaysWithChosenID() {
+			return chain.ReasonObsoleteForm
+		}
 		return chain.ReasonNone
 	}
 	if operation.Kind != chain.KindGroup {

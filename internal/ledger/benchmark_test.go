@@ -76,10 +76,9 @@ func (s *transferSource) buildInput(height uint64) Input {
 		signer := chain.GetAccountFirm(transfer.Debit)
 		for index := range *benchmarkKeys {
 			transfer.Keys[index] = fmt.Sprintf("%d-%034d", index, number)
-			transfer.CheckedThroughMs = input.TimeMs
 		}
 		batch := ledgertest.BuildUnsignedBatch(signer, s.keys[signer], input.TimeMs+30_000, transfer)
-		batch.IsVersion2 = transfer.HasKeys()
+		ledgertest.ConvertToVersion2(batch, input.TimeMs)
 		input.Batches = append(input.Batches, batch)
 	}
 	return input

@@ -39,7 +39,8 @@ func (f *coalitionFlood) buildTransferBatch(firmIndex, count int) *chain.Batch {
 	for index := range transfers {
 		transfers[index] = f.buildOwnTransfer(signer, fmt.Sprint(index), 1)
 	}
-	batch, err := chain.SignBatch(f.chainID, signer, ledgertest.GetPaymentKey(signer), f.timeMs+600_000, transfers)
+	batch, err := ledgertest.SignBatch(f.getProtocolAt(f.GetHeight()+1), f.chainID,
+		signer, ledgertest.GetPaymentKey(signer), f.timeMs+600_000, transfers)
 	require.NoError(f.t, err)
 	f.PrepareBatch(batch)
 	return batch

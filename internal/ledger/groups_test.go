@@ -167,9 +167,9 @@ func TestRejectionOfAGroupIsFinalForTheSubmittersLegs(t *testing.T) {
 	group, legA, legB := h.buildTrade("trade", 2*ledgertest.OpeningBalance)
 	h.requireReason(chain.ReasonInsufficientFunds, firmA, group)
 	original := chain.Position{Height: h.GetHeight()}
-	require.Equal(t,
-		chain.Result{Outcome: chain.OutcomeRejected, Reason: chain.ReasonInsufficientFunds, Original: original},
-		h.submit(firmA, legA))
+	expected := buildRepeat(chain.KindGroup, chain.OutcomeRejected, original)
+	expected.Reason = chain.ReasonInsufficientFunds
+	require.Equal(t, expected, h.submit(firmA, legA))
 	h.requireStatus(chain.PaymentRejected, legA.ID)
 	h.requireReason(chain.ReasonUnknownOriginal, firmC, h.buildReturn(legA, 1))
 

@@ -137,13 +137,11 @@ func (h *harness) commitInput(input Input) *Execution {
 
 // convertObsoleteBatch gives version 2 to a batch that needs it under protocol 5, as a client does.
 func convertObsoleteBatch(batch *chain.Batch, checkedThroughMs int64) {
-	isObsolete := func(operation chain.Operation) bool { return isObsoleteForm(batch, &operation) }
-	if !slices.ContainsFunc(batch.Operations, isObsolete) {
-		return
+	isObsolete := func(operation chain.Operation) bool {
+		return isObsoleteForm(batch, &operation) || !batch.IsVersion2 && operation.PaysWithChosenID()
 	}
-	batch.IsVersion2 = true
-	for index := range batch.Operations {
-		batch.Operations[index].CheckedThroughMs = checkedThroughMs
+	if slices.ContainsFunc(batch.Operations, isObsolete) {
+		ledgertest.ConvertToVersion2(batch, checkedThroughMs)
 	}
 }
 

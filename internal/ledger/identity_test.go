@@ -56,7 +56,7 @@ func TestPaymentsThatShareAnIdentifierMoveMoneyOnce(t *testing.T) {
 		require.Equal(t, expected, h.submitV2(firmA, h.buildKeyedTransfer("after "+key, key)))
 	}
 	require.Equal(t, chain.Result{Outcome: chain.OutcomeConflict, Original: expected.Original},
-		h.submit(firmA, h.buildTransfer("tx", 1)), "a batch of version 1 gets a result that its client can decode")
+		h.submitV1(firmA, h.buildTransfer("tx", 1)), "a batch of version 1 gets a result that its client can decode")
 	require.EqualValues(t, ledgertest.OpeningBalance-1, h.getBalance(accountA))
 
 	other := h.buildKeyedTransfer("uetr-1", "tx")
@@ -170,7 +170,7 @@ func TestKeysOfAHoldLastUntilTheRetentionAfterItsEnd(t *testing.T) {
 	h.advanceTime(3 * shortRetentionMs)
 	h.writeCheckpoint()
 	h.restart()
-	require.Equal(t, chain.OutcomeConflict, h.submit(firmA, h.buildTransfer("first", 1)).Outcome)
+	require.Equal(t, chain.OutcomeConflict, h.submitV1(firmA, h.buildTransfer("first", 1)).Outcome)
 	require.Equal(t, chain.OutcomeHoldOpened, h.submitV2(firmA, h.buildKeyedTransfer("a", "first")).OriginalOutcome)
 	require.True(t, h.submitV2(firmB, mustBuild(chain.BuildAccept("accept", h.timeMs, hold))).IsApplied())
 	h.advanceTime(shortRetentionMs / 2)

@@ -16,7 +16,8 @@ import (
 
 // signWithKey returns a batch of firmA under its key at keyIndex in testKeys.
 func (h *harness) signWithKey(keyIndex int, operations ...chain.Operation) *chain.Batch {
-	batch, err := chain.SignBatch(h.chainID, firmA, testKeys[firmA][keyIndex], h.timeMs+30_000, operations)
+	batch, err := ledgertest.SignBatch(h.getProtocolAt(h.GetHeight()+1), h.chainID,
+		firmA, testKeys[firmA][keyIndex], h.timeMs+30_000, operations)
 	require.NoError(h.t, err)
 	return batch
 }

@@ -122,7 +122,7 @@ func TestOffsettingLegsNeedNoLiquidityAndConsumeTheirIDs(t *testing.T) {
 	group = addApproval(h.chainID, firmA, group, firmB, 0)
 	h.requireReason(chain.ReasonNone, firmA, group)
 	position := chain.Position{Height: h.GetHeight()}
-	require.Equal(t, chain.Result{Outcome: chain.OutcomeSettled, Original: position}, h.submit(firmB, legs[3]))
+	require.Equal(t, buildRepeat(chain.KindGroup, chain.OutcomeSettled, position), h.submit(firmB, legs[3]))
 	replay, _ := buildGroup("replay")
 	replay.Approvals = group.Approvals
 	h.requireReason(chain.ReasonInvalidApproval, firmA, replay)

@@ -24,7 +24,7 @@ func misusesScreeningKey(batch *chain.Batch, rules *governance.State) bool {
 
 // checkAcceptable returns ErrUnacceptableBatch, with a step that works, or nil.
 func checkAcceptable(l *Ledger, batch *chain.Batch, rules *governance.State) error {
-	if err := checkUpgradeOnly(batch, rules); err != nil && !l.options.AdmitsEarlierPayments {
+	if err := checkEarlierPayments(batch, rules); err != nil && !l.options.AdmitsEarlierPayments {
 		return err
 	}
 	cost, _ := prepared.GetCost(batch)
@@ -37,6 +37,16 @@ func checkAcceptable(l *Ledger, batch *chain.Batch, rules *governance.State) err
 			ErrUnacceptableBatch, cost[quota.Governance], batch.Signer)
 	}
 	return nil
+}
+
+// checkEarlierPayments refuses the payments for which the protocol in force can give a wrong result.
+func checkEarlierPayments(batch *chain.Batch, rules *governance.State) error {
+	if protocol := &rules.Protocol; protocol.HasPaymentIdentity && !protocol.RefusesUnprotectedIDs &&
+		prepared.HasUnprotectedID(batch) {
+		return fmt.Errorf("%w: in a batch of version 1, a payment with a chosen ID could pay twice; repeat it with the "+
+			"same ID in a batch of version 2, which gets its outcome if it has one", ErrUnacceptableBatch)
+	}
+	return checkUpgradeOnly(batch, rules)
 }
 
 // checkUpgradeOnly admits, under protocols 1 to 3, only what leads out of them: governance, and the answers that end

@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"math"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -22,7 +23,8 @@ func (h *harness) signBatch(signer string, count int, buildOperation func(index 
 	for index := range operations {
 		operations[index] = buildOperation(index)
 	}
-	batch, err := chain.SignBatch(h.chainID, signer, ledgertest.GetPaymentKey(signer), h.timeMs+30_000, operations)
+	batch, err := ledgertest.SignBatch(h.getProtocolAt(h.GetHeight()+1), h.chainID,
+		signer, ledgertest.GetPaymentKey(signer), h.timeMs+30_000, operations)
 	require.NoError(h.t, err)
 	return batch
 }
@@ -140,13 +142,8 @@ func TestProposerPaysForReplayedBatches(t *testing.T) {
 	h.setQuota("", "replay_burst", 4*100_000)
 	h.setQuota("", "replay_per_second", 4*1000)
 	recent := h.signBatch(firmA, 100, func(index int) chain.Operation { return h.buildTransfer(fmt.Sprint(index), 1) })
-	longLived, err := chain.SignBatch(
-		h.chainID,
-		firmA,
-		ledgertest.GetPaymentKey(firmA),
-		math.MaxInt64,
-		recent.Operations,
-	)
+	longLived, err := ledgertest.SignLatestBatch(h.chainID, firmA, ledgertest.GetPaymentKey(firmA), math.MaxInt64,
+		recent.Operations)
 	require.NoError(t, err)
 	h.proposeBlock(recent, longLived)
 	for _, delayMs := range []int64{10_000, 2 * batchRetentionMs, 8 * dayMs} {
@@ -158,7 +155,8 @@ func TestProposerPaysForReplayedBatches(t *testing.T) {
 		require.Zero(t, h.getUsedFraction(firmA, quota.Volume))
 		require.Positive(t, h.getUsedFraction(firmB, quota.Replay))
 	}
-	require.ErrorContains(t, h.checkProposal(recent, recent, recent, recent), "firm-001 is at its quota replay")
+	excess := slices.Repeat([]*chain.Batch{recent}, int(100_000/computeReplayCost(recent))+1)
+	require.ErrorContains(t, h.checkProposal(excess...), "firm-001 is at its quota replay")
 }
 
 func TestOneSignersRepeatedIDsCauseFewDiskReadsPerBlock(t *testing.T) {

@@ -40,8 +40,15 @@ func (h *harness) executeRetries() error {
 	var expected []chain.Result
 	for _, block := range h.blocks {
 		input.Batches = append(input.Batches, block.input.Batches...)
+		var operations []chain.Operation
+		for _, batch := range block.input.Batches {
+			operations = append(operations, batch.Operations...)
+		}
 		for index, result := range block.results {
 			result.Original = chain.Position{Height: block.input.Height, Index: index}
+			if block.input.Batches[0].IsVersion2 {
+				result.OriginalOutcome, result.OriginalKind = result.Outcome, operations[index].Kind
+			}
 			expected = append(expected, result)
 		}
 	}
@@ -179,11 +186,11 @@ func TestRetryKeepsItsOutcomeAfterFlushAndRestart(t *testing.T) {
 	h.commitTransfers(40)
 	h.writeCheckpoint()
 	require.EqualValues(t, 41, h.restart())
-	require.Equal(t, chain.Result{Outcome: chain.OutcomeSettled, Original: chain.Position{Height: 1}},
-		h.submit(firmA, transfer))
+	expected := buildRepeat(chain.KindTransfer, chain.OutcomeSettled, chain.Position{Height: 1})
+	require.Equal(t, expected, h.submit(firmA, transfer))
 	transfer.Amount++
-	require.Equal(t, chain.Result{Outcome: chain.OutcomeConflict, Original: chain.Position{Height: 1}},
-		h.submit(firmA, transfer))
+	expected.Outcome = chain.OutcomeConflict
+	require.Equal(t, expected, h.submit(firmA, transfer))
 	require.EqualValues(t, ledgertest.OpeningBalance-700, h.getBalance(accountA))
 }
 

@@ -26,7 +26,7 @@ func TestCancelledTransferThatIsDatedAheadNeverSettles(t *testing.T) {
 	h.commitInput(Input{})
 	h.writeCheckpoint()
 	h.restart()
-	expected := chain.Result{Outcome: chain.OutcomeCancelled, Original: chain.Position{Height: 2}}
+	expected := buildRepeat(chain.KindCancel, chain.OutcomeCancelled, chain.Position{Height: 2})
 	require.Equal(t, expected, h.submit(firmA, transfer))
 	position, _, err := h.LookUpID(firmA, "payment")
 	require.NoError(t, err)

@@ -37,7 +37,7 @@ func TestCancelGivesOneFinalOutcome(t *testing.T) {
 	}, h.submit(firmA, chain.Operation{Kind: chain.KindCancel, ID: "first"}))
 	require.Equal(t, chain.Result{Outcome: chain.OutcomeCancelled},
 		h.submit(firmA, chain.Operation{Kind: chain.KindCancel, ID: "second"}))
-	require.Equal(t, chain.Result{Outcome: chain.OutcomeCancelled, Original: chain.Position{Height: 3}},
+	require.Equal(t, buildRepeat(chain.KindCancel, chain.OutcomeCancelled, chain.Position{Height: 3}),
 		h.submit(firmA, second))
 	require.Equal(t, chain.Result{Outcome: chain.OutcomeCancelled},
 		h.submit(firmB, chain.Operation{Kind: chain.KindCancel, ID: "first"}), "IDs are scoped to the signer")
@@ -91,8 +91,7 @@ func TestExpiredIDCannotPayAgainAfterRetentionGrows(t *testing.T) {
 		Kind: governance.SetParameter, Name: governance.ParameterIDRetentionMs, Value: 3_600_000,
 	}
 	require.Equal(t, settledResult, h.submit(firmB, h.buildGovernance("lengthen", nil, action)))
-	require.Equal(t, chain.Result{Outcome: chain.OutcomeRefused, Reason: chain.ReasonCreatedTooLongAgo},
-		h.submit(firmA, transfer))
+	requireRefusal(t, chain.ReasonCreatedTooLongAgo, h.submit(firmA, transfer))
 	require.Equal(t, settledResult, h.submit(firmA, h.buildTransfer(transfer.ID, 1)),
 		"a new operation may reuse a forgotten ID")
 }
@@ -109,9 +108,8 @@ func TestGovernanceStartsEpochAndReplacesKeysWithinTheBlock(t *testing.T) {
 		buildBatch(firmB, rotation), buildBatch(firmA, h.buildTransfer("payment", 1)),
 		ledgertest.BuildUnsignedBatch(firmA, newKey.GetPublicKey(), h.timeMs, h.buildTransfer("payment", 1)),
 	}})
-	require.Equal(t, []chain.Result{
-		settledResult, {Outcome: chain.OutcomeRefused, Reason: chain.ReasonUnknownKey}, settledResult,
-	}, execution.Results)
+	requireRefusal(t, chain.ReasonUnknownKey, execution.Results[1])
+	require.Equal(t, []chain.Result{settledResult, execution.Results[1], settledResult}, execution.Results)
 	require.Same(t, initial, execution.NextEpoch)
 	require.True(t, h.CheckSigner(firmA, newKey.GetPublicKey()))
 
@@ -215,12 +213,13 @@ func TestOneSignersRejectedChangesAreBoundedPerBlock(t *testing.T) {
 			h.buildGovernance(fmt.Sprint(index), nil, governance.Action{Kind: governance.RemoveFirm, Name: "nobody"}))
 	}
 	valid := h.buildGovernance("valid", nil, governance.Action{Kind: governance.SetStake, Name: firmA, Stake: 2})
-	results := h.commitInput(Input{Batches: []*chain.Batch{
-		buildBatch(firmA, append(changes, changes[0], h.buildTransfer("payment", 1))...), buildBatch(firmB, valid),
-	}}).Results
+	batch := buildBatch(firmA, append(changes, changes[0], h.buildTransfer("payment", 1))...)
+	results := h.commitInput(Input{Batches: []*chain.Batch{batch, buildBatch(firmB, valid)}}).Results
 
 	rejection := buildRejection(chain.ReasonInvalidChange)
-	refusal := chain.Result{Outcome: chain.OutcomeRefused, Reason: chain.ReasonChangeLimit}
+	refusal := chain.Result{
+		Outcome: chain.OutcomeRefused, Reason: chain.ReasonChangeLimit, RefusedBatch: batch.GetReference(),
+	}
 	examinedCount := (maxRejectedChangeBytes-1)/len(changes[0].Payload) + 1
 	require.Equal(t, slices.Concat(slices.Repeat([]chain.Result{rejection}, examinedCount),
 		slices.Repeat([]chain.Result{refusal}, 100-examinedCount)), results[:100])

@@ -44,7 +44,7 @@ func TestUpgradeOnlyProtocolTakesNoPaymentUntilTheActivation(t *testing.T) {
 			refused = append(refused, []chain.Operation{group}, []chain.Operation{h.buildHold("hold", 1, dayMs)})
 		}
 		for _, operations := range refused {
-			h.requireUnacceptable(h.prepareBatch(firmA, operations...), "activate protocol 5 first")
+			h.requireUnacceptable(h.prepareBatch(firmA, operations...), "activate protocol 6 first")
 		}
 		h.activateProtocol(chain.ProtocolV4)
 		require.Len(t, h.proposeBlock(h.prepareBatch(firmA, transfer)), 1)

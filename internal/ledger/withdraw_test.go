@@ -119,5 +119,5 @@ func TestObsoleteFormsAreRefusedAndConsumeNoID(t *testing.T) {
 	}
 	conditional.CheckedThroughMs = h.timeMs
 	requireRefusal(t, chain.ReasonObsoleteForm, h.submitV2(firmA, conditional))
-	require.Equal(t, settledResult, h.submit(firmA, h.buildTransfer("17", 1)))
+	require.Equal(t, settledResult, h.submitV2(firmA, h.buildKeyedTransfer("17")))
 }

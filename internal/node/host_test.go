@@ -21,6 +21,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/crypto/credential"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/node/monitor"
 	"github.com/wickerline/wickerline/internal/node/transport"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
@@ -194,7 +195,7 @@ func TestAWaitingSubmitIsAnsweredBeforeAGracefulStopInAStallEnds(t *testing.T) {
 	require.NoError(t, network.Validators[2].Pause())
 	require.NoError(t, network.Validators[3].Pause())
 	key := network.GetClientConfig(0).Key
-	batch, err := chain.SignBatch(network.ChainID, target.Name, key, time.Now().Add(time.Hour).UnixMilli(),
+	batch, err := ledgertest.SignLatestBatch(network.ChainID, target.Name, key, time.Now().Add(time.Hour).UnixMilli(),
 		[]chain.Operation{buildTransfer("in-a-stall")})
 	require.NoError(t, err)
 	service := apiv1.NewSettlementServiceClient(http.DefaultClient, "http://"+target.APIAddress)

@@ -28,8 +28,10 @@ func TestParallelExecutionEqualsSerialExecution(t *testing.T) {
 			}
 		}
 		signer := ledgertest.GetFirmName(firm)
-		input.Batches = append(input.Batches, ledgertest.BuildUnsignedBatch(signer,
-			ledgertest.GetPaymentKey(signer).GetPublicKey(), input.TimeMs, operations...))
+		batch := ledgertest.BuildUnsignedBatch(signer, ledgertest.GetPaymentKey(signer).GetPublicKey(), input.TimeMs,
+			operations...)
+		ledgertest.ConvertToVersion2(batch, input.TimeMs)
+		input.Batches = append(input.Batches, batch)
 	}
 	var executions []*ledger.Execution
 	for _, runner := range []chain.ParallelRunner{nil, runInParallel} {

@@ -13,6 +13,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/crypto/credential"
 	"github.com/wickerline/wickerline/internal/encoding/codec"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/node/home"
 	"github.com/wickerline/wickerline/internal/node/monitor"
 	"github.com/wickerline/wickerline/internal/node/transport"
@@ -56,7 +57,7 @@ func (f forger) signVote(chainID chain.Hash, ballot chain.Ballot, validator, key
 }
 
 func (f forger) signBatch(chainID chain.Hash, operations ...chain.Operation) []byte {
-	batch, err := chain.SignBatch(chainID, f.Members[0].Name, f.Members[0].PaymentKey,
+	batch, err := ledgertest.SignLatestBatch(chainID, f.Members[0].Name, f.Members[0].PaymentKey,
 		time.Now().Add(time.Hour).UnixMilli(), operations)
 	require.NoError(f.t, err)
 	return batch.Encoded

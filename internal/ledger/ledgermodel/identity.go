@@ -48,6 +48,13 @@ func (m *Model) findIdentityRefusal(batch *chain.Batch, o chain.Operation) chain
 	return reason
 }
 
+// hasUnprotectedID reports whether protocol 6 refuses o, whose ID is unused, for the version of its batch.
+func hasUnprotectedID(m *Model, batch *chain.Batch, o chain.Operation) bool {
+	isChosen := func(part chain.Operation) bool { return !generatedIDPattern.MatchString(part.ID) }
+	return m.ProtocolVersion >= chain.ProtocolV6 && !batch.IsVersion2 && slices.Contains(paymentAndCancelKinds, o.Kind) &&
+		slices.ContainsFunc(append([]chain.Operation{o}, o.ListLegs()...), isChosen)
+}
+
 // findOriginal returns the record of the operation whose outcome an ID or a key has.
 func (m *Model) findOriginal(id ID) (original Record, isUsed bool) {
 	if original, isUsed = m.Records[id]; !isUsed {

@@ -214,6 +214,8 @@ func (m *Model) executeOperation(
 		result, result.Original = original.Result, original.Position
 	case isConsumed:
 		result = chain.Result{Outcome: chain.OutcomeConflict, Original: original.Position}
+	case hasUnprotectedID(m, batch, approved):
+		result.Reason = chain.ReasonObsoleteForm
 	case aliasRefusal != chain.ReasonNone:
 		result.Reason = aliasRefusal
 	case isCancel:

@@ -9,7 +9,7 @@ import (
 // needsBatchVersion2 reports whether protocol refuses one of operations in a batch of version 1.
 func needsBatchVersion2(protocol chain.Protocol, operations []chain.Operation) bool {
 	return protocol.HasPaymentIdentity && slices.ContainsFunc(operations, func(operation chain.Operation) bool {
-		return operation.Kind.IsObsoleteInBatchVersion1() || operation.RequiresProtocolV5()
+		return operation.Kind.IsObsoleteInBatchVersion1() || operation.RequiresProtocolV5() || operation.PaysWithChosenID()
 	})
 }
 
@@ -29,4 +29,19 @@ func SignBatch(
 		}
 	}
 	return chain.SignBatchV2(chainID, signer, key, deadlineMs, chain.BatchNonce{}, operations)
+}
+
+// SignLatestBatch is SignBatch under the protocol of a new chain.
+func SignLatestBatch(
+	chainID chain.Hash, signer string, key chain.SigningKey, deadlineMs int64, operations []chain.Operation,
+) (*chain.Batch, error) {
+	return SignBatch(chain.GetProtocol(chain.LatestProtocolVersion), chainID, signer, key, deadlineMs, operations)
+}
+
+// ConvertToVersion2 changes the version of a batch from BuildUnsignedBatch.
+func ConvertToVersion2(batch *chain.Batch, checkedThroughMs int64) {
+	batch.IsVersion2 = true
+	for index := range batch.Operations {
+		batch.Operations[index].CheckedThroughMs = checkedThroughMs
+	}
 }

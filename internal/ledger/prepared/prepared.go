@@ -41,6 +41,7 @@ type derivedValues struct {
 	referenceUse       ReferenceUse
 	ownChange          *governance.Change
 	isOwnChangeKnown   bool
+	hasUnprotectedID   bool
 	activationChanges  []*governance.Change
 }
 
@@ -61,6 +62,7 @@ func PrepareBatch(batch *chain.Batch) {
 	values.holdCount = CountHolds(batch)
 	values.latestCreationMs = GetLatestCreationMs(batch)
 	values.referenceUse = GetReferenceUse(batch)
+	values.hasUnprotectedID = HasUnprotectedID(batch)
 	batch.Prepared = values
 }
 

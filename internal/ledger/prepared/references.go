@@ -52,3 +52,12 @@ func GetReferenceUse(batch *chain.Batch) (use ReferenceUse) {
 	}
 	return use
 }
+
+// HasUnprotectedID reports whether batch has version 1 and pays with a chosen ID.
+func HasUnprotectedID(batch *chain.Batch) bool {
+	if values, isPrepared := batch.Prepared.(*derivedValues); isPrepared {
+		return values.hasUnprotectedID
+	}
+	return !batch.IsVersion2 &&
+		slices.ContainsFunc(batch.Operations, func(operation chain.Operation) bool { return operation.PaysWithChosenID() })
+}

@@ -17,6 +17,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/crypto/credential"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
@@ -132,5 +133,5 @@ func (f *Flood) buildBatch() (*chain.Batch, error) {
 		operations = append(operations, forward, backward)
 	}
 	deadlineMs := now.Add(time.Minute).UnixMilli()
-	return chain.SignBatch(f.Network.ChainID, f.Firm.Name, f.Firm.PaymentKey, deadlineMs, operations)
+	return ledgertest.SignLatestBatch(f.Network.ChainID, f.Firm.Name, f.Firm.PaymentKey, deadlineMs, operations)
 }

@@ -27,7 +27,7 @@ func (f *fixture) signLargeBatches(t *testing.T, index, batchCount int) (batches
 			operations[offset].Memo = strings.Repeat("m", 400)
 		}
 		key := ledgertest.GetPaymentKey(template.Signer)
-		batch, err := chain.SignBatch(template.ChainID, template.Signer, key, template.DeadlineMs, operations)
+		batch, err := ledgertest.SignLatestBatch(template.ChainID, template.Signer, key, template.DeadlineMs, operations)
 		require.NoError(t, err)
 		batches = append(batches, batch)
 	}

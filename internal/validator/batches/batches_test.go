@@ -126,7 +126,7 @@ func TestAcceptedBatchIsSentAgainLaterWhileMoreThanABlockIsPending(t *testing.T)
 func TestBatchWithAnUnknownKeyOrAPastDeadlineIsRefused(t *testing.T) {
 	f := newFixture(t)
 	batch := f.SignBatch(0, "transfer")
-	unknownKey, err := chain.SignBatch(batch.ChainID, batch.Signer, ledgertest.DeriveKey("unknown"),
+	unknownKey, err := ledgertest.SignLatestBatch(batch.ChainID, batch.Signer, ledgertest.DeriveKey("unknown"),
 		batch.DeadlineMs, batch.Operations)
 	require.NoError(t, err)
 	_, err = f.submitBatch(unknownKey)

@@ -120,7 +120,7 @@ func TestQueuedBatchCountsWithItsWholeFrame(t *testing.T) {
 func TestWorkOfABatchCountsItsOperationsInEitherVersion(t *testing.T) {
 	template := newFixture(t).SignBatch(1, "transfer")
 	key := ledgertest.GetPaymentKey(template.Signer)
-	operations := slices.Repeat(template.Operations, chain.MaxBatchOperations)
+	operations := slices.Repeat([]chain.Operation{template.Operations[0].GetContent()}, chain.MaxBatchOperations)
 	plain, err := chain.SignBatch(template.ChainID, template.Signer, key, template.DeadlineMs, operations)
 	require.NoError(t, err)
 	compact, err := chain.SignBatchV2(

@@ -21,7 +21,7 @@ func (f *Fixture) SignBatch(index int, id string) *chain.Batch {
 		Credit: ledgertest.GetAccountName((index+1)%firmCount, firmCount),
 	}
 	key, deadlineMs := ledgertest.GetPaymentKey(name), f.View.TimeMs+batchLifetimeMs
-	batch, err := chain.SignBatch(f.Env.ChainID, name, key, deadlineMs, []chain.Operation{transfer})
+	batch, err := ledgertest.SignLatestBatch(f.Env.ChainID, name, key, deadlineMs, []chain.Operation{transfer})
 	require.NoError(f.t, err)
 	return batch
 }

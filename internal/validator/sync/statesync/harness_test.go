@@ -101,7 +101,7 @@ func (c *testChain) commitOperations(operations ...chain.Operation) *chain.Commi
 	signer := ledgertest.GetFirmName(0)
 	input := ledger.Input{Height: c.getHeight() + 1, TimeMs: c.timeMs}
 	for part := range slices.Chunk(operations, chain.MaxBatchOperations) {
-		batch, err := chain.SignBatch(c.chainID, signer, ledgertest.GetPaymentKey(signer), math.MaxInt64, part)
+		batch, err := ledgertest.SignLatestBatch(c.chainID, signer, ledgertest.GetPaymentKey(signer), math.MaxInt64, part)
 		require.NoError(c.t, err)
 		input.Batches = append(input.Batches, batch)
 	}
