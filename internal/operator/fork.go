@@ -118,7 +118,9 @@ func ApplyRestart(
 		orphanedDirectory, err = orphanDirectory(dataDirectory, findCommonHeight(next, len(nodeHome.Genesis.Restarts)))
 	}
 	if err == nil {
-		err = startSigningLog(nodeHome.DataDirectory, next)
+		options := buildSignerOptions(nodeHome)
+		options.IsReplica = nodeHome.Config.RemoteSigner != nil
+		err = nodeHome.StartSigningLog(next, options)
 	}
 	if err != nil || next.GetID() == nodeHome.GetIncarnationID() {
 		return orphanedDirectory, err
@@ -139,10 +141,6 @@ func findCommonHeight(next chain.Incarnation, appliedCount int) uint64 {
 	}).CommonHeight
 }
 
-func startSigningLog(dataDirectory string, next chain.Incarnation) error {
-	return useDirectory(dataDirectory, func(directory disk.FS) error { return signinglog.StartIncarnation(directory, next) })
-}
-
 // ApplySignerRestart is ApplyRestart for the home of a stopped remote signer. No validator can cause this change, since
 // it resets the protection against conflicting votes.
 func ApplySignerRestart(signerDirectory string, genesis *chain.Genesis) error {
@@ -154,7 +152,10 @@ func ApplySignerRestart(signerDirectory string, genesis *chain.Genesis) error {
 	if err != nil {
 		return err
 	}
-	if err := startSigningLog(filepath.Join(signerDirectory, remotesigner.DataDirectoryName), next); err != nil {
+	signerHome := home.Home{
+		Directory: signerDirectory, DataDirectory: filepath.Join(signerDirectory, remotesigner.DataDirectoryName),
+	}
+	if err := signerHome.StartSigningLog(next, signinglog.Options{}); err != nil {
 		return err
 	}
 	config.ChainID = next.GetID()

@@ -10,13 +10,14 @@ import (
 
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/firmhistory"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 )
 
 // successorSuffix names the directory that is about to replace an orphaned data directory.
 const successorSuffix = ".restarted"
 
 // orphanDirectory renames the data directory at path, and returns its new path. The directory that replaces it has
-// only the firm's history segments through commonHeight, which no peer can supply.
+// only what no peer can supply: the signing log, and the firm's history segments through commonHeight.
 func orphanDirectory(path string, commonHeight uint64) (string, error) {
 	orphanedPath := path + ".orphaned-" + time.Now().UTC().Format("20060102T150405Z")
 	err := linkHistory(path, path+successorSuffix, commonHeight)
@@ -25,8 +26,8 @@ func orphanDirectory(path string, commonHeight uint64) (string, error) {
 	}
 	if err != nil {
 		return "", fmt.Errorf("the data directory holds an orphaned branch; move its content to another directory, "+
-			"except for the segments in %s/ that end at or below height %d, and repeat the command: %w",
-			firmhistory.Directory, commonHeight, err)
+			"except for %s/ and the segments in %s/ that end at or below height %d, and repeat the command: %w",
+			signinglog.Directory, firmhistory.Directory, commonHeight, err)
 	}
 	return orphanedPath, completeOrphaning(path)
 }
@@ -47,7 +48,14 @@ func linkHistory(source, destination string, lastHeight uint64) error {
 	var paths []string
 	err := useDirectory(source, func(directory disk.FS) (err error) {
 		paths, err = firmhistory.ListSegmentPaths(directory, lastHeight)
-		return err
+		names, listErr := directory.ListDirectory(signinglog.Directory)
+		for _, name := range names { // A link keeps the identity by which the log differs from a copy.
+			paths = append(paths, filepath.Join(signinglog.Directory, name))
+		}
+		if errors.Is(listErr, fs.ErrNotExist) {
+			return err
+		}
+		return errors.Join(err, listErr)
 	})
 	if err = errors.Join(err, os.RemoveAll(destination), disk.MakeDirectoryDurably(destination)); err != nil {
 		return err

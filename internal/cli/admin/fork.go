@@ -73,8 +73,9 @@ func newForkApplyCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		Long: `Move a stopped node or remote signer to the incarnation of a restart record.
 
-It installs the genesis file and starts a new signing log. It renames a data directory that holds blocks
-of an orphaned branch, and deletes nothing. Repeat it after an interruption or a restore of older data.`,
+It installs the genesis file and starts a new signing log, which is lost if the old one is.
+It renames a data directory that holds blocks of an orphaned branch, and deletes nothing. Repeat it after an
+interruption or a restore of older data.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			genesis, err := home.ReadGenesis(genesisPath)
 			if err != nil {

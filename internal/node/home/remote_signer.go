@@ -38,10 +38,28 @@ func ListConsensusKeyPaths(directory string) ([]string, error) {
 
 // UseSigningLog opens the signing log with its watermark for the duration of use. It fails while the home's process
 // runs.
-func (h *Home) UseSigningLog(options signinglog.Options, use func(*signinglog.Signer) error) (err error) {
+func (h *Home) UseSigningLog(options signinglog.Options, use func(*signinglog.Signer) error) error {
+	return h.useSigningFiles(options, func(directory disk.FS, options signinglog.Options) error {
+		log, err := signinglog.Open(directory, h.GetIncarnationID(), options)
+		if err != nil {
+			return fmt.Errorf("open signing log: %w", err)
+		}
+		return errors.Join(use(log), log.Close())
+	})
+}
+
+// StartSigningLog is signinglog.StartIncarnation with the home's watermark. It fails while the home's process runs.
+func (h *Home) StartSigningLog(next chain.Incarnation, options signinglog.Options) error {
+	return h.useSigningFiles(options, func(directory disk.FS, options signinglog.Options) error {
+		return signinglog.StartIncarnation(directory, next, options)
+	})
+}
+
+// useSigningFiles locks the data directory, and adds the watermark to options, for the duration of use.
+func (h *Home) useSigningFiles(options signinglog.Options, use func(disk.FS, signinglog.Options) error) (err error) {
 	directory, err := disk.OpenDirectory(h.DataDirectory)
 	if err != nil {
-		return err
+		return fmt.Errorf("open %s, whose process must be stopped: %w", h.DataDirectory, err)
 	}
 	defer func() { err = errors.Join(err, directory.Close()) }()
 	if options.Watermark, err = h.OpenWatermark(); err != nil {
@@ -49,9 +67,5 @@ func (h *Home) UseSigningLog(options signinglog.Options, use func(*signinglog.Si
 	} else if options.Watermark != nil {
 		defer func() { err = errors.Join(err, options.Watermark.Close()) }()
 	}
-	log, err := signinglog.Open(directory, h.GetIncarnationID(), options)
-	if err != nil {
-		return fmt.Errorf("open signing log: %w", err)
-	}
-	return errors.Join(use(log), log.Close())
+	return use(directory, options)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/storage/blocklog"
+	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/signinglog"
 	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/wire"
@@ -150,11 +151,16 @@ func TestRollbackOfAFounderWithAQuorumIsReportedAsAFork(t *testing.T) {
 func (s scenario) applyRestart(m *machine, genesis *chain.Genesis) {
 	blockLog, err := blocklog.Open(m.disk.Clone(), s.chainID, blocklog.Options{})
 	require.NoError(s.t, err)
+	require.NoError(s.t, signinglog.StartIncarnation(m.disk, genesis.GetIncarnation(s.chainID), signinglog.Options{}))
 	if err := fork.CheckKeptBranch(blockLog, genesis, fakeVerifier{}); err != nil {
 		require.ErrorIs(s.t, err, fork.ErrAbandonedBranch)
+		// The new log has no vote, so its copy stands for the link that the command makes.
+		log, err := disk.ReadFile(m.disk, signinglog.LogPath)
+		require.NoError(s.t, err)
 		m.wipeDisk()
+		require.NoError(s.t, m.disk.MakeDirectory(signinglog.Directory))
+		require.NoError(s.t, disk.ReplaceFile(m.disk, signinglog.LogPath, log))
 	}
-	require.NoError(s.t, signinglog.StartIncarnation(m.disk, genesis.GetIncarnation(s.chainID)))
 	m.genesis = genesis
 }
 
