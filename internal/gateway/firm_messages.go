@@ -10,7 +10,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
-	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
+	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 	"github.com/wickerline/wickerline/internal/backoffice/report"
 )
 
@@ -24,11 +24,12 @@ func (g *Gateway) readFirmMessage(c *call) (message client.Operation, err error)
 		return message, newParameterError("created_at", "must be a time in RFC 3339")
 	}
 	message.CreatedAtMs = createdAt.UnixMilli()
-	body, err := g.readBody(c, mediaTypeXML)
+	body, charset, err := g.readXMLBody(c)
 	if err != nil {
 		return message, err
 	}
-	if message.Details, err = iso20022.ReadCarriedDocument(body); err == nil {
+	options := paymentfile.Options{Rules: g.config.Options.Rules, Charset: charset}
+	if message.Details, err = paymentfile.ReadCarriedDocument(body, options); err == nil {
 		err = cmp.Or(chain.ValidateAccount("from", message.Debit), chain.ValidateAccount("to", message.Credit),
 			message.Validate())
 	}

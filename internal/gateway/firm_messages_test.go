@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
+	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
 )
 
@@ -48,7 +48,7 @@ func TestMessageReachesTheRecipientsFeedOnce(t *testing.T) {
 		notification := strings.NewReplacer("pain.013", "camt.054", "CdtrPmtActvtnReq", "BkToCstmrDbtCdtNtfctn")
 		refusal := sendMessage("forged", creditAccount, payToken, notification.Replace(requestToPay))
 		require.Equal(t, http.StatusUnprocessableEntity, refusal.statusCode)
-		forged, err := iso20022.ReadCarriedDocument([]byte(requestToPay))
+		forged, err := paymentfile.ReadCarriedDocument([]byte(requestToPay), paymentfile.Options{})
 		require.NoError(t, err)
 		forged.Elements[0].Text, forged.Elements[1].Name = "camt.054.001.08", "BkToCstmrDbtCdtNtfctn"
 		_, err = sender.client.Submit(t.Context(), client.NewMessage(debitAccount, creditAccount, forged))

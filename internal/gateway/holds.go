@@ -21,10 +21,8 @@ var (
 )
 
 func (g *Gateway) acceptHold(c *call) error {
-	if c.request.ContentLength > 0 {
-		if err := g.decodeBody(c, new(struct{})); err != nil {
-			return err
-		}
+	if err := g.decodeOptionalBody(c, new(struct{})); err != nil {
+		return err
 	}
 	return g.answerHold(c, chain.Operation{Kind: chain.KindAccept})
 }
@@ -34,10 +32,8 @@ func (g *Gateway) rejectHold(c *call) error {
 		Code string `json:"reason_code,omitempty"`
 		Text string `json:"reason_text,omitempty"`
 	}
-	if c.request.ContentLength != 0 {
-		if err := g.decodeBody(c, &input); err != nil {
-			return err
-		}
+	if err := g.decodeOptionalBody(c, &input); err != nil {
+		return err
 	}
 	if !reasonCodePattern.MatchString(input.Code) {
 		return newFieldError("reason_code", "must be an ISO 20022 code, such as AC04")

@@ -82,7 +82,7 @@ func (r *statusRequest) HandleProblem(p paymentfile.Problem) {
 func (*statusRequest) HandleNotice(string) {}
 
 func (g *Gateway) postStatusRequest(c *call) error {
-	body, err := g.readXMLBody(c)
+	body, charset, err := g.readXMLBody(c)
 	if err != nil {
 		return err
 	}
@@ -91,6 +91,7 @@ func (g *Gateway) postStatusRequest(c *call) error {
 		return err
 	}
 	options.IsStatusRequest = true
+	options.Charset = charset
 	var request statusRequest
 	if err := paymentfile.Read(bytes.NewReader(body), options.Options, &request); err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	jsonv2 "github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -82,8 +83,25 @@ func (p *paymentInput) convertPayment(currencies money.Currencies) (payment paym
 }
 
 func (g *Gateway) decodeBody(c *call, target any) error {
-	body, err := g.readBody(c, mediaTypeJSON)
+	body, err := g.readBody(c)
 	if err != nil {
+		return err
+	}
+	return c.decodeJSON(body, target)
+}
+
+// decodeOptionalBody leaves target unchanged if the body is empty. Only reading tells that of a chunked one.
+func (g *Gateway) decodeOptionalBody(c *call, target any) error {
+	body, err := g.readBody(c)
+	if err != nil || len(body) == 0 {
+		return err
+	}
+	return c.decodeJSON(body, target)
+}
+
+// decodeJSON ignores the charset, since JSON is always UTF-8 (RFC 8259), and refuses bytes that are not.
+func (c *call) decodeJSON(body []byte, target any) error {
+	if _, err := c.parseContentType(mediaTypeJSON); err != nil {
 		return err
 	}
 	if err := jsonv2.Unmarshal(body, target, jsonv2.RejectUnknownMembers(true)); err != nil {
@@ -178,19 +196,35 @@ func (g *Gateway) settleInputs(c *call, inputs []paymentInput, formatPath pathFo
 	return s, g.settleList(c, s, payments, formatPath)
 }
 
+const byteOrderMark = "\ufeff"
+
 // isXML reports whether body is what paymentfile.Read takes for XML in UTF-8. It would read any other text as CSV.
 func isXML(body []byte) bool {
 	const maxPrefixBytes = 256
-	prefix := bytes.TrimPrefix(body[:min(len(body), maxPrefixBytes)], []byte("\ufeff"))
+	prefix := bytes.TrimPrefix(body[:min(len(body), maxPrefixBytes)], []byte(byteOrderMark))
 	return bytes.HasPrefix(bytes.TrimSpace(prefix), []byte("<"))
 }
 
-func (g *Gateway) readXMLBody(c *call) ([]byte, error) {
-	body, err := g.readBody(c, mediaTypeXML, "text/xml")
-	if err == nil && !isXML(body) {
-		err = newInputError(http.StatusBadRequest, problem{Line: 1, Message: "the body must be XML in UTF-8"})
+// readXMLBody returns the body, and the charset of its Content-Type or "".
+func (g *Gateway) readXMLBody(c *call) (body []byte, charset string, err error) {
+	if charset, err = c.parseContentType(mediaTypeXML, "text/xml"); err != nil {
+		return nil, "", err
 	}
-	return body, err
+	if body, err = g.readBody(c); err != nil {
+		return nil, "", err
+	}
+	var message string
+	switch {
+	case !isXML(body) || strings.HasPrefix(strings.ToUpper(charset), "UTF-16"):
+		message = "the body must be XML in UTF-8"
+	// Some HTTP libraries add a charset by default. Following it would garble the names.
+	case charset != "" && !paymentfile.IsUTF8Label(charset) && !bytes.HasPrefix(body, []byte(byteOrderMark)) &&
+		utf8.Valid(body) && utf8.RuneCount(body) < len(body):
+		message = fmt.Sprintf("the body is in UTF-8, and the header Content-Type has the charset %.40q", charset)
+	default:
+		return body, charset, nil
+	}
+	return nil, "", newInputError(http.StatusBadRequest, problem{Line: 1, Message: message})
 }
 
 func convertLineProblem(p paymentfile.Problem, _ string) problem {
@@ -198,7 +232,7 @@ func convertLineProblem(p paymentfile.Problem, _ string) problem {
 }
 
 func (g *Gateway) postMessage(c *call) error {
-	body, err := g.readXMLBody(c)
+	body, charset, err := g.readXMLBody(c)
 	if err != nil {
 		return err
 	}
@@ -206,6 +240,7 @@ func (g *Gateway) postMessage(c *call) error {
 	if err != nil {
 		return err
 	}
+	s.options.Charset = charset
 	validateInput := func(ctx context.Context) (*importer.File, error) {
 		return g.importer.Validate(ctx, bytes.NewReader(body), s.options)
 	}

@@ -9,9 +9,12 @@ import (
 	"mime"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 )
 
 const (
@@ -170,12 +173,20 @@ func (c *call) parseWait(minWait time.Duration) (time.Duration, error) {
 	return wait, nil
 }
 
-// readBody returns the request's body, which must have one of mediaTypes.
-func (g *Gateway) readBody(c *call, mediaTypes ...string) ([]byte, error) {
-	mediaType, _, _ := mime.ParseMediaType(c.request.Header.Get("Content-Type"))
-	if !slices.Contains(mediaTypes, mediaType) {
-		return nil, newError(http.StatusUnsupportedMediaType, "the header Content-Type must be %s", mediaTypes[0])
+// parseContentType returns the charset of the request's body, or "". The body must have one of mediaTypes.
+func (c *call) parseContentType(mediaTypes ...string) (charset string, err error) {
+	mediaType, parameters, err := mime.ParseMediaType(c.request.Header.Get("Content-Type"))
+	if err != nil || !slices.Contains(mediaTypes, mediaType) {
+		return "", newError(http.StatusUnsupportedMediaType, "the header Content-Type must be %s", mediaTypes[0])
 	}
+	if coding := c.request.Header.Get("Content-Encoding"); coding != "" && !strings.EqualFold(coding, "identity") &&
+		!paymentfile.IsUTF8Label(coding) { // Some clients name the charset there.
+		return "", newError(http.StatusUnsupportedMediaType, "the Content-Encoding %.40q is not supported", coding)
+	}
+	return parameters["charset"], nil
+}
+
+func (g *Gateway) readBody(c *call) ([]byte, error) {
 	expectedBytes := c.request.ContentLength
 	if expectedBytes < 0 || expectedBytes > maxBodyBytes {
 		expectedBytes = maxBodyBytes
@@ -189,6 +200,8 @@ func (g *Gateway) readBody(c *call, mediaTypes ...string) ([]byte, error) {
 	c.reservedBytes -= expectedBytes
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return nil, newError(http.StatusRequestEntityTooLarge, "the body has more than %d bytes", maxBodyBytes)
+	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+		return nil, fmt.Errorf("the body has not arrived within %v; send the request again", transferTimeout)
 	} else if err != nil {
 		return nil, newError(http.StatusBadRequest, "read the body: %v", err)
 	}

@@ -3,10 +3,10 @@ package iso20022
 import (
 	"bytes"
 	"encoding/xml"
-	"errors"
 	"fmt"
-	"io"
+	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/wickerline/wickerline/chain"
@@ -17,49 +17,148 @@ const (
 	NamespacePrefix = "urn:iso:std:iso:20022:tech:xsd:"
 	// messageNameElement is the element of the business application header that holds a message's name.
 	messageNameElement = "MsgDefIdr"
+	// namespaceAttribute is the first child of a carried element that has another namespace than its parent.
+	namespaceAttribute = "@xmlns"
+	// maxAttributeCount is below the limits of common XML parsers.
+	maxAttributeCount = 64
 )
 
-// carriedRoots has the root element of each family that an operation of chain.KindMessage carries. None of them
+// carriedFamilies has the family of each root element that an operation of chain.KindMessage carries. None of them
 // instructs or reports a booking, so a sender cannot put a false credit into its recipient's feed.
-var carriedRoots = map[string]string{
-	"camt.056": "FIToFIPmtCxlReq", "camt.029": "RsltnOfInvstgtn",
-	"pain.013": "CdtrPmtActvtnReq", "pain.014": "CdtrPmtActvtnReqStsRpt",
+var carriedFamilies = map[string]string{
+	"FIToFIPmtCxlReq": "camt.056", "RsltnOfInvstgtn": "camt.029",
+	"CdtrPmtActvtnReq": "pain.013", "CdtrPmtActvtnReqStsRpt": "pain.014",
 }
 
-var messageNamePattern = regexp.MustCompile(`^([a-z]{4}\.\d{3})\.001\.\d{2}$`)
+// feedElements give the feed and its bookings their structure. In a carried document, they could show a false event to
+// a reader that searches by name.
+var feedElements = strings.Fields(`Events Event Suspension Document BkToCstmrStmt BkToCstmrDbtCdtNtfctn Stmt Bal
+	TxsSummry Ntry NtryDtls TxDtls FIToFICstmrCdtTrf CdtTrfTxInf FIToFIPmtStsRpt`)
 
-// ReadCarriedDocument converts a camt.056, camt.029, pain.013 or pain.014 in UTF-8 to the details of a message.
-func ReadCarriedDocument(text []byte) (*chain.Details, error) {
-	decoder := xml.NewDecoder(bytes.NewReader(text))
-	details := new(chain.Details)
-	for {
-		token, err := decoder.Token()
-		if errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return nil, err
+var (
+	messageNamePattern = regexp.MustCompile(`^([a-z]{4}\.\d{3})\.001\.\d{2}$`)
+	// namespacePattern matches absolute URIs that every XML parser accepts as a namespace.
+	namespacePattern = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9+.-]{0,31}:[\w.~:/=,;+-]{1,255}#?$`)
+)
+
+// GetCarriedFamily returns the family, such as camt.056, of a root element that a message can carry, or "".
+func GetCarriedFamily(rootName string) string { return carriedFamilies[rootName] }
+
+// IsSchemaAttribute reports whether attribute declares a namespace or locates a schema, and so is no content.
+func IsSchemaAttribute(attribute xml.Attr) bool {
+	return attribute.Name.Space == "xmlns" ||
+		slices.Contains([]string{"xmlns", "schemaLocation", "noNamespaceSchemaLocation"}, attribute.Name.Local)
+}
+
+// ReadCarriedElement reads the element that start opens, with its namespaces, attributes and exact text. It drops
+// comments, processing instructions and white space between elements. contentErr reports what details cannot hold.
+func ReadCarriedElement(decoder *xml.Decoder, start *xml.StartElement) (root chain.Element, contentErr, err error) {
+	r := carriedReader{decoder: decoder}
+	if root, err = r.readElement(start, start.Name.Space, 1); r.contentErr == nil {
+		r.contentErr = CheckCarriedElement(&root)
+	}
+	return root, r.contentErr, err
+}
+
+type carriedReader struct {
+	decoder    *xml.Decoder
+	contentErr error
+}
+
+func (r *carriedReader) readElement(start *xml.StartElement, parentNamespace string, depth int) (chain.Element, error) {
+	element := chain.Element{Name: start.Name.Local}
+	if depth > maxDepth {
+		return element, ErrTooDeep
+	}
+	if start.Name.Space != parentNamespace {
+		element.Children = []chain.Element{{Name: namespaceAttribute, Text: start.Name.Space}}
+	}
+	for _, attribute := range slices.DeleteFunc(start.Attr, IsSchemaAttribute) {
+		if attribute.Name.Space != "" {
+			r.contentErr = fmt.Errorf("the attribute %.40s of %.40s has a namespace, which a message cannot carry",
+				attribute.Name.Local, element.Name)
 		}
-		if start, isStart := token.(xml.StartElement); isStart {
-			document, err := ReadElement(decoder, &start)
-			if err != nil {
-				return nil, err
+		element.Children = append(element.Children, chain.Element{Name: "@" + attribute.Name.Local, Text: attribute.Value})
+	}
+	attributeCount := len(element.Children)
+	for text := []byte(nil); ; {
+		token, err := r.decoder.Token()
+		switch token := token.(type) {
+		case xml.CharData:
+			text = append(text, token...)
+		case xml.StartElement:
+			var child chain.Element
+			child, err = r.readElement(&token, start.Name.Space, depth+1)
+			element.Children = append(element.Children, child)
+		case xml.EndElement:
+			if len(element.Children) == attributeCount || len(bytes.Trim(text, " \t\r\n")) > 0 {
+				element.Text = string(text)
 			}
-			name := chain.Element{Name: messageNameElement, Text: strings.TrimPrefix(start.Name.Space, NamespacePrefix)}
-			details.Elements = append(append(details.Elements, name), document.Children...)
+			return element, nil
+		}
+		if err != nil {
+			return element, err
 		}
 	}
-	if name, _ := FindCarriedDocument(details); name == "" {
-		return nil, fmt.Errorf("expected one Document of camt.056, camt.029, pain.013 or pain.014, without an envelope; "+
-			"the first element has the namespace %.80q", details.GetText(messageNameElement))
+}
+
+// SplitAttributes returns the attributes at the start of element's children, and the other children.
+func SplitAttributes(element *chain.Element) (attributes, children []chain.Element) {
+	count := 0
+	for count < len(element.Children) && strings.HasPrefix(element.Children[count].Name, "@") {
+		count++
 	}
-	return details, nil
+	return element.Children[:count], element.Children[count:]
+}
+
+// CheckCarriedElement returns nil if the recipient can write element unchanged. The sender refuses any other.
+func CheckCarriedElement(element *chain.Element) error {
+	attributes, children := SplitAttributes(element)
+	switch {
+	case slices.Contains(feedElements, element.Name) || strings.HasPrefix(element.Name, "@"):
+		return fmt.Errorf("a message cannot carry the element %.40s, which would look like a part of the recipient's "+
+			"feed; rename or remove it", element.Name)
+	case element.Text != "" && len(children) > 0:
+		return fmt.Errorf("%.40s has both text and elements, which a message cannot carry", element.Name)
+	case len(attributes) > maxAttributeCount:
+		return fmt.Errorf("%.40s has more than %d attributes", element.Name, maxAttributeCount)
+	}
+	for index, attribute := range attributes {
+		if slices.ContainsFunc(attributes[:index], func(earlier chain.Element) bool { return earlier.Name == attribute.Name }) {
+			return fmt.Errorf("%.40s has the attribute %.40s twice", element.Name, attribute.Name[1:])
+		} else if attribute.Name == namespaceAttribute && !isPortableNamespace(attribute.Text) {
+			return fmt.Errorf("%.40s has the namespace %.80q; expected an absolute URI without a query", element.Name,
+				attribute.Text)
+		}
+	}
+	for index := range children {
+		if err := CheckCarriedElement(&children[index]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func isPortableNamespace(namespace string) bool {
+	parsed, err := url.Parse(namespace)
+	isReserved := namespace == "http://www.w3.org/XML/1998/namespace" || namespace == "http://www.w3.org/2000/xmlns/"
+	return namespace == "" || err == nil && !isReserved && namespacePattern.MatchString(namespace) &&
+		!strings.Contains(parsed.Host, ":")
+}
+
+// BuildCarriedDetails returns the details of a message with a document. FindCarriedDocument is its inverse.
+func BuildCarriedDetails(messageName string, root chain.Element) *chain.Details {
+	return &chain.Details{Elements: []chain.Element{{Name: messageNameElement, Text: messageName}, root}}
 }
 
 // FindCarriedDocument returns the name and the root element of the document in details, which may be nil, or zero values.
 func FindCarriedDocument(details *chain.Details) (messageName string, root *chain.Element) {
 	match := messageNamePattern.FindStringSubmatch(details.GetText(messageNameElement))
-	if match == nil || len(details.Elements) != 2 || details.Elements[1].Name != carriedRoots[match[1]] {
+	if match == nil || len(details.Elements) != 2 || carriedFamilies[details.Elements[1].Name] != match[1] {
 		return "", nil
 	}
 	return match[0], &details.Elements[1]
 }
+
+// IsFeedElement reports whether name gives a statement or the feed its structure.
+func IsFeedElement(name string) bool { return slices.Contains(feedElements, name) }

@@ -1,7 +1,6 @@
 package paymentfile
 
 import (
-	"bufio"
 	"bytes"
 	"cmp"
 	"encoding/xml"
@@ -12,14 +11,11 @@ import (
 	"slices"
 	"strings"
 
-	"golang.org/x/text/encoding/htmlindex"
-
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
 )
 
 const (
-	namespacePrefix = "urn:iso:std:iso:20022:tech:xsd:"
 	// maxEnvelopeDepth bounds the decoder's stack in envelopes.
 	maxEnvelopeDepth = 100
 	// maxEnvelopePathBytes bounds the path of an element in an envelope.
@@ -33,7 +29,7 @@ var (
 	knownMessageName = regexp.MustCompile(`^(head\.|pacs\.00[248])`)
 )
 
-// xmlReader finds pacs.008, pacs.004 and pacs.002 messages of every version, at any depth of an envelope.
+// xmlReader finds the messages that its options accept, of every version, at any depth of an envelope.
 type xmlReader struct {
 	source  textSource
 	input   *xmlSource
@@ -55,36 +51,49 @@ type xmlReader struct {
 	clearingSystems map[string]string
 	// encodingLabel names the declared encoding from which input decodes the rest of the file, or is "".
 	encodingLabel string
+	// carried is the result of ReadCarriedDocument.
+	carried *chain.Details
 }
 
 func readXML(source textSource, options Options, handler Handler) error {
-	families, rootElements := options.describeMessageKinds()
+	return newXMLReader(source, options, handler).readFile()
+}
+
+func newXMLReader(source textSource, options Options, handler Handler) *xmlReader {
+	families, _ := options.describeMessageKinds()
 	input := &xmlSource{Reader: source.Reader}
 	r := &xmlReader{
 		source: source, input: input, decoder: xml.NewDecoder(input), options: options, handler: handler,
 		clearingSystems: make(map[string]string), checker: envelopeChecker{rules: options.Rules, families: families},
 	}
 	r.decoder.CharsetReader = func(label string, _ io.Reader) (io.Reader, error) {
-		// A byte order mark overrides the declaration, and UTF-16 without one does not get here.
-		if source.hasByteOrderMark || r.encodingLabel != "" || strings.HasPrefix(strings.ToUpper(label), "UTF-16") {
+		// UTF-16 without a byte order mark does not get here.
+		if source.hasKnownEncoding || r.encodingLabel != "" || strings.HasPrefix(strings.ToUpper(label), "UTF-16") {
 			return input, nil
 		}
-		encoding, err := htmlindex.Get(label)
-		if err != nil {
-			return nil, &Problem{1, fmt.Sprintf("the encoding %.40q is not supported; use UTF-8", label)}
+		decoded, err := decodeCharset(label, input.Reader)
+		if err == nil {
+			r.encodingLabel = label
+			input.Reader = decoded
 		}
-		r.encodingLabel = label
-		input.Reader = bufio.NewReader(encoding.NewDecoder().Reader(input.Reader))
-		return input, nil
+		return input, err
 	}
+	return r
+}
+
+func (r *xmlReader) readFile() error {
+	families, rootElements := r.options.describeMessageKinds()
 	err := r.readEnvelope()
 	line := r.getLine()
 	if syntaxError, isMalformed := errors.AsType[*xml.SyntaxError](err); isMalformed {
-		return newMalformedProblem(syntaxError.Line+input.skippedLineCount, syntaxError)
+		return newMalformedProblem(syntaxError.Line+r.input.skippedLineCount, syntaxError)
+	} else if problem, isProblem := errors.AsType[*Problem](err); isProblem {
+		return problem
 	}
 	switch {
-	case errors.Is(err, errRecordTooLong), errors.Is(err, iso20022.ErrTooDeep):
-		return &Problem{line, err.Error()}
+	// encoding/xml has no type for its other errors about the text, such as an unsupported version.
+	case errors.Is(err, errRecordTooLong), errors.Is(err, iso20022.ErrTooDeep), strings.HasPrefix(err.Error(), "xml: "):
+		return &Problem{line, fmt.Sprintf("%.200v", err)}
 	case !errors.Is(err, io.EOF):
 		return err
 	case r.messageCount == 0:
@@ -96,6 +105,9 @@ func readXML(source textSource, options Options, handler Handler) error {
 }
 
 func newMalformedProblem(line int, err *xml.SyntaxError) *Problem {
+	if strings.HasSuffix(err.Msg, fmt.Sprintf("%U", undecodableRune)) {
+		return &Problem{line, "the text has bytes that are not valid in its stated encoding; state the right one"}
+	}
 	return &Problem{line, fmt.Sprintf("malformed XML: %.200s", err.Msg)}
 }
 
@@ -156,13 +168,14 @@ func (c *envelopeChecker) newOtherMessageProblem(line int, name string) *Problem
 
 func (r *xmlReader) openElement(start *xml.StartElement, line int) error {
 	name, kind := start.Name.Local, r.options.findMessageKind(start.Name.Local)
-	messageName, isISO := strings.CutPrefix(start.Name.Space, namespacePrefix)
+	messageName, isISO := strings.CutPrefix(start.Name.Space, iso20022.NamespacePrefix)
 	hasCurrency := slices.ContainsFunc(start.Attr, func(attribute xml.Attr) bool {
 		return attribute.Name.Local == "Ccy"
 	})
 	r.isElementEmpty = false
 	parentPath := r.getEnvelopePath()
-	if kind != nil || name == "AppHdr" {
+	isCarriedRoot := r.options.isCarriedDocument && iso20022.GetCarriedFamily(name) != ""
+	if kind != nil || isCarriedRoot || name == "AppHdr" {
 		r.checker.checkContainer(parentPath, line)
 	} else if err := r.checker.openElement(parentPath+"/"+name, line); err != nil {
 		return err
@@ -179,6 +192,8 @@ func (r *xmlReader) openElement(start *xml.StartElement, line int) error {
 			messageName = kind.defaultName
 		}
 		return r.readMessage(&message{reader: r, kind: kind, name: messageName, line: line})
+	case isCarriedRoot:
+		return r.readCarriedRoot(start, line)
 	case name == "AppHdr":
 		return r.readBusinessHeader(start, line)
 	case r.getParentName() == "Document" && isISO:

@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
 )
 
 // standardContainers holds the paths at which ISO 20022 (head.002, head.003), SWIFT and RTP put a message or AppHdr.
@@ -75,12 +76,11 @@ func (c *envelopeChecker) checkContainer(parentPath string, line int) {
 
 func (c *envelopeChecker) checkAttributes(elementPath string, attributes []xml.Attr, line int) error {
 	for _, attribute := range attributes {
-		name := attribute.Name.Local
-		if attribute.Name.Space == "xmlns" ||
-			slices.Contains([]string{"xmlns", "schemaLocation", "noNamespaceSchemaLocation"}, name) {
+		if iso20022.IsSchemaAttribute(attribute) {
 			continue
 		}
-		if err := c.checkValue(elementPath+"/@"+name, strings.TrimSpace(attribute.Value), line); err != nil {
+		valuePath := elementPath + "/@" + attribute.Name.Local
+		if err := c.checkValue(valuePath, strings.TrimSpace(attribute.Value), line); err != nil {
 			return err
 		}
 	}

@@ -69,9 +69,10 @@ var (
 
 // findMessageKind returns the kind of the message with the root element name, or nil if options do not accept it.
 func (o *Options) findMessageKind(name string) *messageKind {
-	if !o.IsStatusRequest {
+	switch {
+	case !o.IsStatusRequest && !o.isCarriedDocument:
 		return messageKinds[name]
-	} else if name == "FIToFIPmtStsReq" {
+	case o.IsStatusRequest && name == "FIToFIPmtStsReq":
 		return statusRequestKind
 	}
 	return nil
@@ -81,6 +82,9 @@ func (o *Options) findMessageKind(name string) *messageKind {
 func (o *Options) describeMessageKinds() (families, rootElements string) {
 	if o.IsStatusRequest {
 		return "pacs.028", "FIToFIPmtStsReq"
+	} else if o.isCarriedDocument {
+		return "camt.056, camt.029, pain.013 or pain.014",
+			"FIToFIPmtCxlReq, RsltnOfInvstgtn, CdtrPmtActvtnReq or CdtrPmtActvtnReqStsRpt"
 	}
 	return "pacs.008, pacs.004 or pacs.002", "FIToFICstmrCdtTrf, PmtRtr or FIToFIPmtStsRpt"
 }
@@ -97,6 +101,8 @@ type message struct {
 	originalGroups []*chain.Element
 	id             string
 	writtenAtMs    int64
+	// hasCreationZone means that CreDtTm names its zone.
+	hasCreationZone bool
 
 	// batch holds the transactions that are not parsed yet, which have batchBytes of text.
 	batch      []rawTransaction
@@ -162,15 +168,23 @@ func (m *message) findInherited(transaction *chain.Element, path string) *chain.
 	return cmp.Or(iso20022.FindChild(transaction, path), iso20022.FindChild(m.header, path))
 }
 
+// checkDefinition compares the message's name in a business header, which may be "", with its family.
+func checkDefinition(definition, family string) error {
+	if definition != "" && !strings.HasPrefix(definition, family) {
+		return fmt.Errorf("AppHdr/MsgDefIdr is %.40q, and the message is a %s", definition, family)
+	}
+	return nil
+}
+
 func (m *message) checkHeader() (err error) {
 	m.totals, m.id = make(money.Totals), iso20022.GetText(m.header, "MsgId")
-	definition, method := iso20022.GetText(m.businessHeader, "MsgDefIdr"),
-		iso20022.GetText(m.header, "SttlmInf/SttlmMtd")
+	method := iso20022.GetText(m.header, "SttlmInf/SttlmMtd")
+	definitionErr := checkDefinition(iso20022.GetText(m.businessHeader, "MsgDefIdr"), m.kind.family)
 	switch {
 	case m.id == "" || utf8.RuneCountInString(m.id) > iso20022.MaxReferenceLength:
 		return fmt.Errorf("MsgId %.40q must have 1 to %d characters", m.id, iso20022.MaxReferenceLength)
-	case definition != "" && !strings.HasPrefix(definition, m.kind.family):
-		return fmt.Errorf("AppHdr/MsgDefIdr is %.40q, and the message is a %s", definition, m.kind.family)
+	case definitionErr != nil:
+		return definitionErr
 	case method == "COVE":
 		return errors.New("SttlmInf/SttlmMtd COVE is refused: " + refusalCover)
 	case !slices.Contains([]string{"", "CLRG", "INDA", "INGA"}, method):
@@ -182,7 +196,7 @@ func (m *message) checkHeader() (err error) {
 		m.reader.addNotice("the file names the clearing system %.40q; the import settles it on this network",
 			system.Children[0].Text)
 	}
-	if m.writtenAtMs, err = parseCreationTime(iso20022.GetText(m.header, "CreDtTm")); err != nil {
+	if m.writtenAtMs, m.hasCreationZone, err = parseCreationTime(iso20022.GetText(m.header, "CreDtTm")); err != nil {
 		return fmt.Errorf("CreDtTm %w", err)
 	}
 	return nil

@@ -54,6 +54,10 @@ type Options struct {
 	InstantTimeout time.Duration
 	// IsStatusRequest accepts only pacs.028, in place of the other messages. Its payments have only Original and Query.
 	IsStatusRequest bool
+	// isCarriedDocument accepts only the messages of ReadCarriedDocument.
+	isCarriedDocument bool
+	// Charset, unless empty, is the encoding that the transport names. It overrides the XML declaration.
+	Charset string
 	// NowMs is the time after which a date in a CSV row is in the future. 0 means the present.
 	NowMs int64
 }
@@ -133,7 +137,10 @@ func Read(input io.Reader, options Options, handler Handler) error {
 	if separator := options.DecimalSeparator; separator != "" && separator != "." && separator != "," {
 		return fmt.Errorf(`decimal separator %q must be "." or ","`, separator)
 	}
-	source := newTextSource(input)
+	source, err := openTextSource(input, options.Charset)
+	if err != nil {
+		return reportFileProblem(handler, err)
+	}
 	prefix, peekErr := source.Peek(prefixBytes) // A read error recurs below.
 	if errors.Is(peekErr, io.EOF) && len(bytes.TrimSpace(prefix)) == 0 {
 		handler.HandleProblem(Problem{1, "the file is empty"})
@@ -149,8 +156,12 @@ func Read(input io.Reader, options Options, handler Handler) error {
 		return nil
 	}
 	pipeline := &pipelinedHandler{target: handler}
-	err := read(source, options, pipeline)
-	err = cmp.Or(pipeline.finish(), err)
+	err = read(source, options, pipeline)
+	return reportFileProblem(handler, cmp.Or(pipeline.finish(), err))
+}
+
+// reportFileProblem passes a Problem to handler, and returns any other error.
+func reportFileProblem(handler Handler, err error) error {
 	if problem, isProblem := errors.AsType[*Problem](err); isProblem {
 		handler.HandleProblem(*problem)
 		return nil
@@ -162,8 +173,8 @@ func Read(input io.Reader, options Options, handler Handler) error {
 type textSource struct {
 	*bufio.Reader
 	limit *recordLimit
-	// hasByteOrderMark means that the mark has determined the encoding.
-	hasByteOrderMark bool
+	// hasKnownEncoding means that a byte order mark or Options.Charset has determined the encoding.
+	hasKnownEncoding bool
 }
 
 var errRecordTooLong = fmt.Errorf("the record has more than %d bytes", maxRecordBytes)

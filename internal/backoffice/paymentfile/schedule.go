@@ -17,6 +17,11 @@ const (
 
 // parseZonedTime reads text as layout with a zone or, failing that, as layout in zone, which may be nil.
 func parseZonedTime(name, layout, text string, zone *time.Location) (time.Time, error) {
+	if day, rest, isEndOfDay := strings.Cut(text, "T24:00:00"); isEndOfDay { // XML Schema allows that time.
+		if start, err := parseZonedTime(name, layout, day+"T00:00:00"+rest, zone); err == nil && start.Nanosecond() == 0 {
+			return start.AddDate(0, 0, 1), nil
+		}
+	}
 	if instant, err := time.Parse(layout+zoneLayout, text); err == nil {
 		return instant, nil
 	}
@@ -66,41 +71,61 @@ func (m *message) readSchedule(transaction *chain.Element, payment *Payment) err
 		payment.NotBeforeMs, payment.SettlementDayEndMs = start.UnixMilli(), start.AddDate(0, 0, 1).UnixMilli()
 	}
 	limits := []timeLimit{
-		{"AppHdr/BizPrcgDt", iso20022.GetText(m.businessHeader, "BizPrcgDt")},
-		{"GrpHdr/XpryDtTm", iso20022.GetText(m.header, "XpryDtTm")},
-		{"AddtlDtTm/XpryDtTm", iso20022.GetText(transaction, "AddtlDtTm/XpryDtTm")},
+		{"AppHdr/BizPrcgDt", iso20022.GetText(m.businessHeader, "BizPrcgDt"), 0},
+		{"GrpHdr/XpryDtTm", iso20022.GetText(m.header, "XpryDtTm"), 0},
+		{"AddtlDtTm/XpryDtTm", iso20022.GetText(transaction, "AddtlDtTm/XpryDtTm"), 0},
 	}
 	if request := iso20022.FindChild(transaction, "SttlmTmReq"); request != nil {
 		if day == "" {
 			return fmt.Errorf("SttlmTmReq/%s is a time of day, and needs an IntrBkSttlmDt", request.Children[0].Name)
 		}
 		for _, child := range request.Children {
-			limits = append(limits, timeLimit{"SttlmTmReq/" + child.Name, day + "T" + child.Text})
+			limits = append(limits, timeLimit{"SttlmTmReq/" + child.Name, day + "T" + child.Text, 0})
 		}
 	}
-	return cmp.Or(m.readInstantDeadline(transaction, payment), applyTimeLimits(limits, m.reader.options.TimeZone, payment))
+	return applyTimeLimits(append(limits, m.listInstantLimits(transaction)...), m.reader.options.TimeZone, payment)
 }
 
-func (m *message) readInstantDeadline(transaction *chain.Element, payment *Payment) error {
-	options := &m.reader.options
-	paymentType := cmp.Or(iso20022.FindChild(transaction, "PmtTpInf"), iso20022.FindChild(m.header, "PmtTpInf"))
-	if options.InstantTimeout == 0 || m.kind != creditTransferKind || iso20022.GetText(paymentType, "LclInstrm/Cd") != "INST" {
+// isInstant reports whether the transaction or its group header has the local instrument INST.
+func (m *message) isInstant(transaction *chain.Element) bool {
+	for _, parent := range []*chain.Element{transaction, m.header} {
+		instrument := iso20022.FindChild(parent, "PmtTpInf/LclInstrm")
+		if instrument != nil && strings.EqualFold(instrument.Children[0].Text, "INST") {
+			return true
+		}
+	}
+	return false
+}
+
+// listInstantLimits returns the deadlines that Options.InstantTimeout gives transaction.
+func (m *message) listInstantLimits(transaction *chain.Element) (limits []timeLimit) {
+	timeout := m.reader.options.InstantTimeout
+	if timeout == 0 || m.kind != creditTransferKind || !m.isInstant(transaction) {
 		return nil
 	}
-	start := time.UnixMilli(m.writtenAtMs)
-	if text := cmp.Or(iso20022.GetText(transaction, "AccptncDtTm"),
-		iso20022.GetText(transaction, "AddtlDtTm/AccptncDtTm")); text != "" {
-		var err error
-		if start, err = parseZonedTime("AccptncDtTm", dateTimeLayout, text, options.TimeZone); err != nil {
-			return err
+	for _, path := range []string{"AccptncDtTm", "AddtlDtTm/AccptncDtTm"} {
+		if text := iso20022.GetText(transaction, path); text != "" {
+			limits = append(limits, timeLimit{path, text, timeout})
 		}
 	}
-	payment.DeadlineMs = max(start.Add(options.InstantTimeout).UnixMilli(), 1)
-	return nil
+	if limits != nil {
+		return limits
+	}
+	// writtenAtMs is the earliest instant that a time without a zone can denote, which would end the payment too soon.
+	writtenAt := time.UnixMilli(m.writtenAtMs).In(earliestZone)
+	layout := dateTimeLayout + ".000"
+	if m.hasCreationZone {
+		layout += zoneLayout
+	}
+	return []timeLimit{{"CreDtTm", writtenAt.Format(layout), timeout}}
 }
 
-// timeLimit is an element that holds the earliest or the latest time of settlement. An empty text sets no limit.
-type timeLimit struct{ path, text string }
+// timeLimit is an element from which the earliest or the latest time of settlement follows, offset later. An empty text
+// sets no limit.
+type timeLimit struct {
+	path, text string
+	offset     time.Duration
+}
 
 func applyTimeLimits(limits []timeLimit, zone *time.Location, payment *Payment) error {
 	for _, limit := range limits {
@@ -111,7 +136,7 @@ func applyTimeLimits(limits []timeLimit, zone *time.Location, payment *Payment) 
 		if err != nil {
 			return err
 		}
-		timeMs := instant.UnixMilli()
+		timeMs := instant.Add(limit.offset).UnixMilli()
 		if strings.HasSuffix(limit.path, "/FrTm") || strings.HasSuffix(limit.path, "/BizPrcgDt") {
 			payment.NotBeforeMs = max(payment.NotBeforeMs, timeMs)
 		} else if payment.DeadlineMs == 0 || timeMs < payment.DeadlineMs {

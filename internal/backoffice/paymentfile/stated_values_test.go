@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
 )
 
 const shortHeader = "<GrpHdr><MsgId>m-2</MsgId><CreDtTm>2027-01-06T09:31:00Z</CreDtTm>%s</GrpHdr>"
@@ -116,4 +118,52 @@ func TestEveryValueOfAStatusRequestIsCompared(t *testing.T) {
 	sent.HasStatedUETR = true
 	require.Empty(t, findDifference(group, sent))
 	require.Equal(t, "OrgnlTxRef/CdtrAgt", findDifference(fmt.Sprintf(creditorAgent, otherMember), sent))
+}
+
+// Each place of the local instrument, with each time from which the deadline can count.
+func TestInstantPaymentHasADeadlineWhereverItIsMarked(t *testing.T) {
+	const byCode = "<PmtTpInf><LclInstrm><Cd>INST</Cd></LclInstrm></PmtTpInf>"
+	const byName = "<PmtTpInf><LclInstrm><Prtry>INST</Prtry></LclInstrm></PmtTpInf>"
+	const purpose = "<PmtTpInf><CtgyPurp><Cd>SALA</Cd></CtgyPurp></PmtTpInf>"
+	const accepted = "<AccptncDtTm>2027-01-06T09:29:00Z</AccptncDtTm>"
+	options := Options{Agents: readTestAgents(t), InstantTimeout: 10 * time.Second, TimeZone: time.FixedZone("", 3600)}
+	readPayment := func(types [2]string, createdAt, times string) *contents {
+		text := buildMessage(types[0], 1, buildTransaction("<TxId>a</TxId>", "EUR", "1", types[1]+times))
+		return readText(t, strings.Replace(text, "09:30:00Z", createdAt, 1), options)
+	}
+	for _, types := range [][2]string{
+		{byCode, ""}, {byName, ""}, {"", byCode}, {"", byName}, {byCode, purpose}, {purpose, byName},
+		{byCode, strings.Replace(byCode, "INST", "CORE", 1)}, {"", strings.Replace(byName, "INST", "inst", 1)},
+	} {
+		for _, row := range [][3]string{
+			{"09:30:00.5Z", "", "09:30:10.5"},
+			{"10:30:00", "", "09:30:10"},
+			{"11:30:00+0200", "", "09:30:10"},
+			{"09:30:00Z", accepted, "09:29:10"},
+			{"09:30:00Z", "<AccptncDtTm>2027-01-06T10:29:00</AccptncDtTm>", "09:29:10"},
+			{"09:30:00Z", strings.Replace(accepted, ":29", ":30", 1) + "<AddtlDtTm>" + accepted + "</AddtlDtTm>", "09:29:10"},
+			{"09:30:00Z", "<AddtlDtTm><XpryDtTm>2027-01-06T09:30:05Z</XpryDtTm></AddtlDtTm>", "09:30:05"},
+			{"09:30:00Z", "<AddtlDtTm><XpryDtTm>2027-01-05T24:00:00Z</XpryDtTm></AddtlDtTm>", "00:00:00"},
+		} {
+			actual := readPayment(types, row[0], row[1])
+			require.Empty(t, actual.problems)
+			require.Equal(t, "2027-01-06T"+row[2]+"Z",
+				time.UnixMilli(actual.payments[0].DeadlineMs).UTC().Format(time.RFC3339Nano), "%q %q", types, row)
+		}
+	}
+	require.Zero(t, readPayment([2]string{purpose, purpose}, "09:30:00Z", accepted).payments[0].DeadlineMs)
+	options.TimeZone = nil
+	requireProblems(t, readPayment([2]string{byCode, ""}, "09:30:00", ""), "has no zone")
+}
+
+func FuzzReadCarriedDocument(f *testing.F) {
+	f.Add([]byte(`<Envelope><AppHdr/><Document xmlns="urn:iso:std:iso:20022:tech:xsd:camt.056.001.08"><FIToFIPmtCxlReq>
+<OrgnlIntrBkSttlmAmt Ccy="EUR">1.5</OrgnlIntrBkSttlmAmt><Flag xmlns="urn:a"/></FIToFIPmtCxlReq></Document></Envelope>`))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		if details, err := ReadCarriedDocument(text, Options{}); err == nil {
+			messageName, root := iso20022.FindCarriedDocument(details)
+			require.NotEmpty(t, messageName)
+			require.NoError(t, iso20022.CheckCarriedElement(root))
+		}
+	})
 }

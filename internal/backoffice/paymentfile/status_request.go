@@ -57,7 +57,7 @@ func (m *message) readStatusRequest(transaction *chain.Element, payment *Payment
 		return fmt.Errorf("the message has %d OrgnlGrpInf; add the one of this transaction to it", len(m.originalGroups))
 	}
 	if text := iso20022.GetText(group, "OrgnlCreDtTm"); text != "" {
-		if query.writtenAtMs, err = parseCreationTime(text); err != nil {
+		if query.writtenAtMs, _, err = parseCreationTime(text); err != nil {
 			return fmt.Errorf("OrgnlCreDtTm %w", err)
 		}
 	}
@@ -216,8 +216,8 @@ func areTextsEqual(name, a, b string) bool {
 	case strings.TrimSpace(a) == strings.TrimSpace(b):
 		return true
 	case strings.HasSuffix(name, "DtTm"):
-		first, firstErr := parseCreationTime(a)
-		second, secondErr := parseCreationTime(b)
+		first, _, firstErr := parseCreationTime(a)
+		second, _, secondErr := parseCreationTime(b)
 		return firstErr == nil && secondErr == nil && first == second
 	case strings.HasSuffix(name, "Amt"):
 		first, isValid := normalizeAmount(a, ".")

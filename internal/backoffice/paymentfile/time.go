@@ -62,9 +62,10 @@ func (p *creationTimeParser) parse(text string) (int64, error) {
 }
 
 // parseCreationTime is creationTimeParser.parse for a single text, which usually has the form of ISO 20022.
-func parseCreationTime(text string) (int64, error) {
+func parseCreationTime(text string) (timeMs int64, hasZone bool, err error) {
 	parser := creationTimeParser{clockLayout: clockLayouts[0] + zoneLayouts[0]}
-	return parser.parse(text)
+	timeMs, err = parser.parse(text)
+	return timeMs, strings.Contains(parser.lastClockLayout, "Z"), err
 }
 
 // checkLocalTime returns an error if the text that parse has read last has no zone, and is after nowMs in zone. If zone

@@ -258,15 +258,12 @@ func (w xmlWriter) writeNested(element *chain.Element, path ...string) {
 	w.writeMarkup("</", path[0], ">")
 }
 
-// statementElements give a statement its structure, and occur in no payment.
-var statementElements = strings.Fields("Document BkToCstmrStmt GrpHdr Stmt Bal TxsSummry Ntry NtryDtls TxDtls")
-
 // writeChildren writes any further attribute as an element, since it could repeat a name or change the namespace. It
-// renames statementElements, with which a payer could show a false entry to a reader that ignores namespaces.
+// renames the elements with which a payer could show a false entry to a reader that ignores namespaces.
 func (w xmlWriter) writeChildren(children []chain.Element) {
 	for index := range children {
 		name := strings.TrimPrefix(children[index].Name, "@")
-		if slices.Contains(statementElements, name) {
+		if name == "GrpHdr" || iso20022.IsFeedElement(name) {
 			name = "Stated" + name
 		}
 		w.writeNested(&children[index], name)

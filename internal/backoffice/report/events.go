@@ -73,7 +73,11 @@ func (w EventWriter) WriteEvent(event *history.Event, cursor string, currency cl
 	w.writeAttributes([][2]string{
 		{"cursor", cursor}, {"type", view.Type}, {"direction", view.Direction}, {"time", view.Time},
 		{"account", view.Account}, {"balance", view.Balance}, {"hold_reference", view.HoldReference},
+		{"counterparty", view.Counterparty}, {"payer", view.Payer}, {"id", view.ID},
 	})
+	if event.Entry.Kind == chain.KindMessage { // The document of any other event has the memo.
+		w.writeAttributes([][2]string{{"memo", view.Memo}})
+	}
 	if view.HasUnreadableDetails {
 		w.writeMarkup(` details_unreadable="true"`)
 	}
@@ -132,7 +136,7 @@ func (w EventWriter) writeStatusReport(event *history.Event, messageID, createdA
 	payment := &paymentfile.Payment{Operation: client.Operation{ID: row.paymentID}}
 	if row.Kind != chain.KindReturn {
 		payment.References = readReferences(row.getCustomerPayment())
-		payment.References.MessageName = "pacs.008.001.08"
+		payment.References.MessageName = "pacs.008" // The details do not keep the version.
 	}
 	w.startDocument(pacs002Name, pacs002Root, messageID, createdAt)
 	results := pacs002Results(w)

@@ -24,12 +24,29 @@ func (w xmlWriter) writeCarriedDocument(details *chain.Details) error {
 		return nil
 	}
 	w.writeMarkup(`<Document xmlns="`, iso20022.NamespacePrefix, name, "\">\n<", root.Name, ">\n")
-	for index, child := range root.Children {
-		if child.Name == "GrpHdr" { // writeChildren would rename it.
-			w.writeNested(&child, child.Name)
-		} else {
-			w.writeChildren(root.Children[index : index+1])
-		}
+	if iso20022.CheckCarriedElement(root) == nil {
+		_, children := iso20022.SplitAttributes(root)
+		w.writeUnchanged(children)
+	} else { // A program has sent what the commands and the gateway refuse.
+		w.writeChildren(root.Children)
 	}
 	return w.finishDocument(root.Name)
+}
+
+// writeUnchanged takes elements that iso20022.CheckCarriedElement accepts.
+func (w xmlWriter) writeUnchanged(elements []chain.Element) {
+	for index := range elements {
+		element := &elements[index]
+		attributes, children := iso20022.SplitAttributes(element)
+		w.writeMarkup("<", element.Name)
+		for _, attribute := range attributes {
+			w.writeMarkup(" ", attribute.Name[1:], `="`)
+			w.writeText(attribute.Text)
+			w.writeMarkup(`"`)
+		}
+		w.writeMarkup(">")
+		w.writeText(element.Text)
+		w.writeUnchanged(children)
+		w.writeMarkup("</", element.Name, ">")
+	}
 }

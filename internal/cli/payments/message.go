@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
+	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 	"github.com/wickerline/wickerline/internal/cli/commandline"
 	"github.com/wickerline/wickerline/internal/cli/connection"
 )
@@ -23,7 +23,7 @@ func newMessageCommand() *cobra.Command {
 	}
 	documentPath := command.Flags().String("document", "", "`FILE` with a camt.056, camt.029, pain.013 or pain.014")
 	newOperationCommand(command, client.KindMessage,
-		func(_ context.Context, _ *connection.Session, message *client.Operation, arguments []string) error {
+		func(_ context.Context, session *connection.Session, message *client.Operation, arguments []string) error {
 			message.Debit, message.Credit = arguments[0], arguments[1]
 			if *documentPath == "" {
 				if !command.Flags().Changed("memo") && !command.Flags().Changed("detail") {
@@ -35,7 +35,8 @@ func newMessageCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if message.Details, err = iso20022.ReadCarriedDocument(text); err != nil {
+			options := paymentfile.Options{Rules: session.Profile.Import}
+			if message.Details, err = paymentfile.ReadCarriedDocument(text, options); err != nil {
 				return fmt.Errorf("%s: %w", *documentPath, err)
 			}
 			return nil
