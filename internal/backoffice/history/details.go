@@ -97,13 +97,14 @@ func (x *Lookups) getEntry(account string, cursor client.Cursor) (*Entry, error)
 	return x.decodeWholeEntry(account, key, value)
 }
 
-// computeKeysDigest identifies the keys of keyring, which may be nil.
+// computeKeysDigest identifies the keys of keyring, which may be nil. It differs from the digest of release 0.4.0, which
+// did not try a new key on returns.
 func computeKeysDigest(keyring *client.Keyring) uint64 {
 	var publicKeys string
 	if keyring != nil {
 		publicKeys = fmt.Sprint(keyring.ListPublicKeys())
 	}
-	return uint64(identity.HashTexts(publicKeys))
+	return uint64(identity.HashTexts(publicKeys, "returns"))
 }
 
 // markUnreadable records that the keyring of the changes has failed on a payment.
@@ -133,6 +134,9 @@ func (x *Index) PrepareLookups() error {
 	err = pending.rewriteKeys(prefixUnreadableUse, pending.retryUseDecryption)
 	if err == nil {
 		err = pending.rewriteKeys(prefixOpaque, pending.retryReceivedDecryption)
+	}
+	if err == nil {
+		err = pending.rewriteKeys(prefixReturn, pending.retryReturnDecryption)
 	}
 	if err == nil {
 		pending.state.TriedKeys = keysDigest

@@ -38,7 +38,7 @@ func (c *changes) addSecondKey(use *Use, secondKey string) {
 // setUnlinked lists use by its terms if mayLackLink, and its block does not show its TxId. Otherwise it removes what a
 // migration has listed without that block.
 func (c *changes) setUnlinked(use *Use, mayLackLink bool) {
-	if text, isCopy := strings.CutPrefix(use.Memo, transactionIDMemoPrefix); isCopy {
+	if text, isCopy := strings.CutPrefix(use.getCopyMemo(&c.state), transactionIDMemoPrefix); isCopy {
 		secondKey, _ := hex.DecodeString(text) // Any other memo has the wrong length.
 		c.addSecondKey(use, string(secondKey))
 		return
@@ -108,7 +108,10 @@ func (x *Lookups) addPublicUses(hidden *HiddenUses, references identity.Referenc
 		if err != nil {
 			return err
 		}
-		hidden.Uses = append(hidden.Uses, uses...)
+		// Release 0.4.0 has also taken second keys from memos that are no copies'.
+		hidden.Uses = append(hidden.Uses, slices.DeleteFunc(uses, func(use *Use) bool {
+			return strings.HasPrefix(use.Memo, transactionIDMemoPrefix) && use.getCopyMemo(&x.state) == ""
+		})...)
 	}
 	if !hasLocalReference {
 		return nil

@@ -26,6 +26,19 @@ func (b *blockUses) addProof(block *client.CommittedBlock) {
 	}
 }
 
+// extendProof adds the failures of block to the proof that an earlier release has stored, if any.
+func (b *blockUses) extendProof(block *client.CommittedBlock) error {
+	if len(b.failedIndexes) == 0 {
+		return nil
+	}
+	receipts, _, err := b.index.decodeProof(block.Header.Height)
+	for offset := range receipts {
+		b.failedIndexes = append(b.failedIndexes, receipts[offset].Index)
+	}
+	b.addProof(block)
+	return err
+}
+
 // decodeProof returns the receipts of the firm's operations at height, and an estimate of their size.
 func (x *Lookups) decodeProof(height uint64) (receipts []client.Receipt, byteCount int, err error) {
 	const receiptBytes = 1024 // With its Merkle path.

@@ -57,6 +57,7 @@ func (x *Index) RestoreUses(ctx context.Context, source Source) error {
 	state.MayLackIssues = state.MayLackIssues && state.HasPrunedUses
 	x.mutex.Lock()
 	defer x.mutex.Unlock()
+	x.receipts.values = nil
 	return explainDamage(pending.commit())
 }
 
@@ -69,8 +70,12 @@ func (c *changes) restoreBlock(source Source, block *client.CommittedBlock) erro
 		if err := uses.addUses(block); err != nil {
 			return err
 		}
+		if err := uses.extendProof(block); err != nil {
+			return err
+		}
 	}
 	if c.isFull() || c.state.RestoredHeight >= c.index.state.RestoredHeight+maxBufferedBlocks {
+		c.index.receipts.values = nil
 		return c.commit()
 	}
 	return nil

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"math"
 
 	"github.com/wickerline/wickerline/chain"
@@ -17,6 +18,9 @@ func (c *changes) addReturn(entry *client.Entry) {
 	if entry.Kind != chain.KindReturn && (!isPaymentKind(entry.Kind) || entry.Details.FindElement("RtrId") == nil) {
 		return
 	}
+	if entry.HasUnreadableDetails {
+		c.markUnreadable()
+	}
 	references := identity.ListIdentifiers(entry.ID, entry.Details, "OrgnlUETR", "OrgnlTxId", "OrgnlEndToEndId")
 	if entry.Kind == chain.KindReturn {
 		references = append(references, formatOriginalReference(entry.OriginalSigner, entry.OriginalID))
@@ -26,6 +30,25 @@ func (c *changes) addReturn(entry *client.Entry) {
 	for _, reference := range references {
 		c.batch.PutHashed(appendCursor(buildReferencePrefix(prefixReturn, reference), entry.Cursor), []byte(entry.Account))
 	}
+}
+
+// retryReturnDecryption takes a key of any return. Once for each return that was indexed with unreadable details, it
+// lists that under the references that the present keyring reveals.
+func (c *changes) retryReturnDecryption(key, account []byte) error {
+	cursor := decodeCursor(key)
+	entryKey := buildEntryKey(string(account), cursor)
+	value, err := c.index.tree.Get(entryKey)
+	if err != nil {
+		return err
+	}
+	entry, err := decodeEntry(string(account), entryKey, value, false)
+	if err != nil || !entry.HasUnreadableDetails || !bytes.HasPrefix(key, buildReferencePrefix(prefixReturn, entry.ID)) {
+		return err
+	}
+	if entry, err = c.index.decodeWholeEntry(string(account), entryKey, value); err == nil {
+		c.addReturn(&entry.Entry)
+	}
+	return err
 }
 
 // FindLatestReturns returns the last limit sent and received returns that have reference as their ID, or as the ID,

@@ -40,9 +40,9 @@ func buildUsePrefix(lookupKey string) []byte {
 }
 
 // listLookupKeys returns the keys under which FindUses finds the use. They depend on no declaration and no secret.
-func (u *Use) listLookupKeys(firm string) []string {
-	scheme := identity.Scheme{Firm: firm}
-	identifiers := []string{u.ID, u.Keys[0], u.Keys[1], identity.ParseCopyMemo(u.Memo)}
+func (u *Use) listLookupKeys(state *State) []string {
+	scheme := identity.Scheme{Firm: state.Firm}
+	identifiers := []string{u.ID, u.Keys[0], u.Keys[1], identity.ParseCopyMemo(u.getCopyMemo(state))}
 	if u.Kind == chain.KindReturn {
 		identifiers = append(identifiers, identity.DeriveReturnID(u.OriginalSigner, u.OriginalID, -u.Amount))
 	}
@@ -50,6 +50,30 @@ func (u *Use) listLookupKeys(firm string) []string {
 		identifiers = append(identifiers, scheme.ListPossibleKeys(identity.ReadReferences(u.ID, u.Details))...)
 	}
 	return scheme.ListLookupKeys(identifiers...)
+}
+
+// getCopyMemo returns the memo of a use that may be a copy, with which a release before protocol 5 recorded further
+// identifiers of a payment. A copy has a public memo and moves nothing. Any other memo is a customer's text.
+func (u *Use) getCopyMemo(state *State) string {
+	if u.Details != nil || u.Result.IsApplied() || state.HasProtocol5Block && u.TimeMs >= state.Protocol5StartMs {
+		return ""
+	}
+	return u.Memo
+}
+
+// isListedUnder is false for a key that release 0.4.0 has taken from a memo that is no copy's.
+func (u *Use) isListedUnder(lookupKey string, state *State) bool {
+	return identity.ParseCopyMemo(u.Memo) == "" || slices.Contains(u.listLookupKeys(state), lookupKey)
+}
+
+// IsLegOfCancelledGroup reports whether the use has the outcome cancelled, although the ledger would still pay it.
+func (u *Use) IsLegOfCancelledGroup() bool {
+	return u.GroupID != "" && u.Result.Outcome == chain.OutcomeCancelled
+}
+
+// MayBeBinding reports whether the use is a cancel or has met an earlier one, and so has moved nothing by itself.
+func (u *Use) MayBeBinding() bool {
+	return u.Result.IsRepeat() && !u.IsLegOfCancelledGroup() || u.Kind == chain.KindCancel
 }
 
 func (u *Use) hasUnreadableReferences() bool {
@@ -162,7 +186,7 @@ func (b *blockUses) addOperation(signer string, operation *client.Operation, res
 		}
 	}
 	for legIndex, leg := range legs {
-		if cursor.Leg++; leg.GetPayer() == b.state.Firm && hasOutcomeOfGroup(&leg, result) {
+		if cursor.Leg++; leg.GetPayer() == b.state.Firm && b.hasOutcomeOfGroup(&leg, result) {
 			if err := addUse(&leg, legIndex); err != nil {
 				return err
 			}
@@ -171,11 +195,11 @@ func (b *blockUses) addOperation(signer string, operation *client.Operation, res
 	return nil
 }
 
-// hasOutcomeOfGroup reports whether the result of a group is also that of its submitter's leg. Releases without
-// idempotency keys reported the legs of a cancelled group as cancelled.
-func hasOutcomeOfGroup(leg *client.Operation, result chain.Result) bool {
+// hasOutcomeOfGroup reports whether the result of a group is also that of its submitter's leg. The ledger consumes no
+// leg of a cancelled group, but releases before protocol 5 reported such legs as cancelled.
+func (b *blockUses) hasOutcomeOfGroup(leg *client.Operation, result chain.Result) bool {
 	return result.Outcome.IsSuccess() || result.Outcome == chain.OutcomeRejected && result.Reason.ConsumesLegs() ||
-		result.Outcome == chain.OutcomeCancelled && !leg.HasKeys()
+		result.Outcome == chain.OutcomeCancelled && !leg.HasKeys() && !b.protocol.HasPaymentIdentity
 }
 
 func (b *blockUses) buildUse(operation *client.Operation, cursor client.Cursor) *Use {
@@ -221,7 +245,7 @@ func (c *changes) storeUse(use *Use) error {
 		w.PutBool(use.IsOnlyLeg)
 	}
 	c.batch.Put(appendCursor([]byte{prefixUse}, use.Cursor), w.Buffer)
-	for _, lookupKey := range use.listLookupKeys(c.state.Firm) {
+	for _, lookupKey := range use.listLookupKeys(&c.state) {
 		c.batch.PutHashed(appendCursor(buildUsePrefix(lookupKey), use.Cursor), []byte{})
 	}
 	if use.isFailure() {
@@ -305,12 +329,33 @@ func (x *Lookups) loadUses(prefix []byte) (uses []*Use, err error) {
 func (x *Lookups) FindUses(lookupKey string) ([]*Use, error) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	return x.loadUses(buildUsePrefix(lookupKey))
+	uses, err := x.loadUses(buildUsePrefix(lookupKey))
+	return slices.DeleteFunc(uses, func(use *Use) bool { return !use.isListedUnder(lookupKey, &x.state) }), err
 }
 
-// FindLatestUses is FindUses for the last limit uses, newest first.
-func (x *Lookups) FindLatestUses(lookupKey string, limit int) ([]*Use, error) {
-	return loadLatest(x, buildUsePrefix(lookupKey), limit, func(key, _ []byte) (*Use, error) { return x.loadUse(key) })
+// FindLatestUses is FindUses for the last limit uses that count, newest first. It omits the repeats and cancels that
+// follow a use which has consumed the identifier.
+func (x *Lookups) FindLatestUses(lookupKey string, limit int) (uses []*Use, err error) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	prefix := buildUsePrefix(lookupKey)
+	end := appendCursor(slices.Clip(prefix), client.Cursor{Height: x.state.Height + 1})
+	err = x.tree.Descend(prefix, end, func(key, _ []byte) (bool, error) {
+		use, err := x.loadUse(key)
+		if err != nil || !use.isListedUnder(lookupKey, &x.state) {
+			return true, err
+		}
+		isConsumer := !use.IsLegOfCancelledGroup() && !chain.IsLinkKey(use.ID)
+		for isConsumer && len(uses) > 0 && uses[len(uses)-1].MayBeBinding() {
+			uses = uses[:len(uses)-1]
+		}
+		uses = append(uses, use)
+		return len(uses) < limit || use.MayBeBinding(), nil
+	})
+	if err != nil {
+		return nil, explainDamage(err)
+	}
+	return uses, nil
 }
 
 // FindUseAt returns the use of the operation at position, which the index must have.
@@ -348,5 +393,8 @@ func (c *changes) retryUseDecryption(key, _ []byte) error {
 		return err
 	}
 	c.batch.Delete(bytes.Clone(key))
+	if use.isBooked {
+		c.addReturn(&use.Entry)
+	}
 	return c.storeUse(use)
 }

@@ -65,12 +65,6 @@ type Result struct {
 	instruction *instruction
 }
 
-// IsFinal reports whether the payment has an outcome that will never change.
-func (s *Status) IsFinal() bool {
-	return s.Position.Height != 0 && s.Outcome != OutcomeHeld && s.Outcome != OutcomePending &&
-		s.Reason != ReasonPossibleDuplicate
-}
-
 // The results of Status.GetState. Only the first two are final.
 const (
 	StateSettled = "settled"
@@ -79,18 +73,23 @@ const (
 	StateUnknown = "unknown"
 )
 
-// GetState returns StateFailed only for a final outcome: a payment that one import did not execute may be paid by another.
+// GetState is the only rule of finality: exit statuses, HTTP statuses and ISO 20022 codes derive from it. Each final state
+// needs a recorded operation and a listed outcome, so any other status is StateUnknown.
 func (s *Status) GetState() string {
 	switch {
+	case s.Position.Height == 0:
 	case s.Outcome == OutcomeSettled:
 		return StateSettled
 	case s.Outcome == OutcomeHeld:
 		return StateHeld
-	case s.IsFinal():
+	case s.Outcome == OutcomeRejected, s.Outcome == OutcomeCancelled, s.Outcome == OutcomeConflict && s.Reason == "":
 		return StateFailed
 	}
 	return StateUnknown
 }
+
+// IsFinal reports whether the payment has an outcome that will never change.
+func (s *Status) IsFinal() bool { return s.GetState() == StateSettled || s.hasFailed() }
 
 // HasOwnReceipt reports whether the operation at Position proves the status. That of a conflict is another payment.
 func (s *Status) HasOwnReceipt() bool {
@@ -106,7 +105,7 @@ func (r *Result) IsAsRequested() bool {
 }
 
 // hasFailed reports whether the payment has moved no money, and never will.
-func (s *Status) hasFailed() bool { return s.IsFinal() && s.Outcome != OutcomeSettled }
+func (s *Status) hasFailed() bool { return s.GetState() == StateFailed }
 
 // applyHoldState changes a status with OutcomeHeld to what state says.
 func (s *Status) applyHoldState(state original.HoldState) {

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/money"
 )
@@ -86,22 +85,19 @@ func NewPacs002Results(output io.Writer) ResultWriter {
 	return pacs002Results{w}
 }
 
-// getTransactionStatus returns RJCT only for a final outcome: a payment that this import did not execute may
-// have been paid by an earlier one.
+// getTransactionStatus returns the ISO 20022 codes of the state of result.
 func getTransactionStatus(result *importer.Status) (status, reasonCode string) {
-	switch result.Outcome {
-	case client.OutcomeSettled.String():
+	switch state := result.GetState(); {
+	case state == importer.StateSettled:
 		return "ACSC", ""
-	case client.OutcomeRejected.String():
-		return "RJCT", cmp.Or(result.ReasonCode, rejectionCodes[result.Reason], "NARR")
-	case client.OutcomeCancelled.String():
+	case state != importer.StateFailed:
+		return "PDNG", "NARR"
+	case result.Outcome == importer.OutcomeCancelled:
 		return "RJCT", "DS02"
-	case client.OutcomeConflict.String():
-		if result.Reason != importer.ReasonPossibleDuplicate {
-			return "RJCT", "AM05"
-		}
+	case result.Outcome == importer.OutcomeConflict:
+		return "RJCT", "AM05"
 	}
-	return "PDNG", "NARR"
+	return "RJCT", cmp.Or(result.ReasonCode, rejectionCodes[result.Reason], "NARR")
 }
 
 func (w pacs002Results) WriteResult(result *importer.Result) error {

@@ -272,7 +272,7 @@ func (o *importOptions) submitFile(
 	command *cobra.Command, session *connection.Session, currencies money.Currencies, file *importer.File,
 ) (summary importer.Summary, err error) {
 	progress, resultCount, unsettledCount := display.NewProgressPrinter(command), 0, 0
-	possibleDuplicateCount := 0
+	possibleDuplicateCount, stateCounts := 0, make(map[string]int)
 	session.SignedBatches.IsEnabled.Store(true)
 	marker := repeatMarker{command: command, session: session}
 	err = display.WriteOutput(command, o.resultsPath, func(output io.Writer) (err error) {
@@ -287,7 +287,7 @@ func (o *importOptions) submitFile(
 			resultCount++
 			marker.markResult(result)
 			progress.PrintProgress("finished %d of %d payments", resultCount, file.PaymentCount)
-			if result.Reason == importer.ReasonPossibleDuplicate {
+			if stateCounts[result.GetState()]++; result.Reason == importer.ReasonPossibleDuplicate {
 				possibleDuplicateCount++
 			}
 			if !result.IsAsRequested() && (result.IsFinal() || result.Reason != "") {
@@ -300,8 +300,7 @@ func (o *importOptions) submitFile(
 		return errors.Join(err, results.Finish())
 	})
 	summary.RepeatCount += marker.settledCount
-	unknownCount := summary.Outcomes[importer.OutcomePending] + summary.Outcomes[importer.OutcomeNotSubmitted] +
-		summary.Outcomes[importer.OutcomeRefused]
+	unknownCount := stateCounts[importer.StateUnknown] - possibleDuplicateCount
 	switch {
 	case err != nil:
 		return summary, err
@@ -316,10 +315,10 @@ func (o *importOptions) submitFile(
 				`those that are other payments; if your TxIds repeat, see "wickerline identifiers declare --help"`,
 			possibleDuplicateCount), exit.Pending)
 
-	case summary.Outcomes[importer.OutcomeHeld] > 0:
+	case stateCounts[importer.StateHeld] > 0:
 		return summary, exit.WithCode(fmt.Errorf(
 			"%d payments are held until their payees accept them; import the same file again for their outcomes",
-			summary.Outcomes[importer.OutcomeHeld]), exit.Pending)
+			stateCounts[importer.StateHeld]), exit.Pending)
 
 	case unsettledCount > 0:
 		return summary, exit.WithCode(
