@@ -10,6 +10,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/chain/encryption"
+	"github.com/wickerline/wickerline/internal/sdk/reference"
 )
 
 // DeriveReferenceKey returns the idempotency key that "wickerline import" gives to a TxId or to a CSV id. An operation
@@ -17,7 +18,7 @@ import (
 // needs no such key, since the client adds it as the ID's alias. Only the firm can derive it, so it needs the
 // encryption key of the firm's declaration. A UETR needs no derivation: in lower case it is its own key. Store the key
 // with the operation, since a later declaration may change it.
-func (c *Client) DeriveReferenceKey(ctx context.Context, reference string) (string, error) {
+func (c *Client) DeriveReferenceKey(ctx context.Context, text string) (string, error) {
 	declaration, _, err := c.GetDeclaration(ctx, c.config.Signer)
 	if err != nil {
 		return "", err
@@ -26,14 +27,7 @@ func (c *Client) DeriveReferenceKey(ctx context.Context, reference string) (stri
 	if err != nil {
 		return "", err
 	}
-	return deriveAliasKey(blinder, c.config.Signer, reference), nil
-}
-
-func deriveAliasKey(blinder *encryption.Blinder, payer, id string) string {
-	if normalized, isUUID := chain.NormalizeUUID(id); isUUID {
-		return normalized
-	}
-	return blinder.BlindKey(chain.DeriveKey(payer, id))
+	return reference.DeriveKey(blinder, c.config.Signer, text), nil
 }
 
 // blindingState is the result of one read of the firm's declaration. It is immutable.
@@ -112,7 +106,7 @@ func (d *aliasDeriver) addAlias(operation *Operation, receivedAt time.Time) (isD
 	if state == nil || d.needsDeclaration(operation, receivedAt) {
 		return false
 	}
-	alias := chain.IDAlias{Key: deriveAliasKey(state.blinder, d.client.config.Signer, operation.ID)}
+	alias := chain.IDAlias{Key: reference.DeriveKey(state.blinder, d.client.config.Signer, operation.ID)}
 	if chain.IsDerivedKey(alias.Key) {
 		if state.blinder == nil {
 			return true
@@ -156,7 +150,7 @@ func (d *aliasDeriver) restoreAlias(receipt *Receipt, key LookupKey) {
 	}
 	blinders, _ := d.client.keyring.ListBlinders() // After an error the receipt is refused.
 	if slices.ContainsFunc(append(blinders, nil), func(blinder *encryption.Blinder) bool {
-		return deriveAliasKey(blinder, receipt.Signer, receipt.Operation.ID) == key.ID
+		return reference.IsKey(blinder, receipt.Signer, receipt.Operation.ID, key.ID)
 	}) {
 		receipt.RestoreAlias(key.Signer, key.ID)
 	}

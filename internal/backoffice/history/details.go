@@ -114,12 +114,13 @@ func (c *changes) markUnreadable() {
 	}
 }
 
-// PrepareLookups precedes every search for payments. It lists those that only the present keyring decrypts.
+// PrepareLookups precedes every search for payments. It lists those that only the present keyring decrypts, and the
+// folded references of those that an earlier release has indexed.
 func (x *Index) PrepareLookups() error {
 	x.mutex.RLock()
 	keysDigest := computeKeysDigest(x.keyring)
 	x.mutex.RUnlock()
-	isPrepared := func() bool { return !x.state.HasBalances || x.state.TriedKeys == keysDigest }
+	isPrepared := func() bool { return !x.state.HasBalances || x.state.TriedKeys == keysDigest && x.state.AreUsesFolded }
 	unlock, err := x.lockUpdates(isPrepared)
 	if err != nil {
 		return err
@@ -135,11 +136,15 @@ func (x *Index) PrepareLookups() error {
 	if err == nil {
 		err = pending.rewriteKeys(prefixOpaque, pending.retryReceivedDecryption)
 	}
+	if err == nil && !pending.state.AreUsesFolded {
+		err = pending.rewriteKeys(prefixUse, pending.foldStoredUse)
+	}
 	if err == nil {
 		err = pending.rewriteKeys(prefixReturn, pending.retryReturnDecryption)
 	}
 	if err == nil {
 		pending.state.TriedKeys = keysDigest
+		pending.state.AreUsesFolded = true
 		err = pending.commit()
 	}
 	return explainDamage(err)

@@ -66,6 +66,11 @@ type State struct {
 	// HasHiddenUses and HasUnreadableUses are false if FindHiddenUses need not search for those.
 	HasHiddenUses     bool `json:"has_hidden_uses,omitempty"`
 	HasUnreadableUses bool `json:"has_unreadable_uses,omitempty"`
+	// HasFoldedUses and HasLinks are false if no use is listed under a folded key, and if none is a link. Both hold only
+	// with AreUsesFolded, which an earlier release neither sets nor keeps.
+	HasFoldedUses bool `json:"has_folded_uses,omitempty"`
+	HasLinks      bool `json:"has_links,omitempty"`
+	AreUsesFolded bool `json:"are_uses_folded,omitempty"`
 	// JournalStamp identifies the last import journal that CopyJournal has copied.
 	JournalStamp string `json:"journal_stamp,omitempty"`
 	// RestoreEndHeight and RestoreEndMs are those of the last block that an earlier release has indexed. It recorded the
@@ -140,7 +145,8 @@ func Open(ctx context.Context, path string, chainID client.Hash, firm string, on
 }
 
 func newIndex(file *os.File, chainID client.Hash, firm string) *Index {
-	return &Index{file: file, Lookups: Lookups{state: State{Version: formatVersion, ChainID: chainID, Firm: firm}}}
+	state := State{Version: formatVersion, ChainID: chainID, Firm: firm, AreUsesFolded: true}
+	return &Index{file: file, Lookups: Lookups{state: state}}
 }
 
 // loadAnyVersion loads the state of x.file, unless it returns that file as one of an earlier release.

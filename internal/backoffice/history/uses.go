@@ -248,6 +248,7 @@ func (c *changes) storeUse(use *Use) error {
 	for _, lookupKey := range use.listLookupKeys(&c.state) {
 		c.batch.PutHashed(appendCursor(buildUsePrefix(lookupKey), use.Cursor), []byte{})
 	}
+	c.addFoldedKeys(use)
 	if use.isFailure() {
 		c.putEvent(EventFailure, use.TimeMs, &use.Entry)
 	}
@@ -329,6 +330,9 @@ func (x *Lookups) loadUses(prefix []byte) (uses []*Use, err error) {
 func (x *Lookups) FindUses(lookupKey string) ([]*Use, error) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
+	if identity.IsFoldedKey(lookupKey) && !x.state.HasFoldedUses {
+		return nil, nil
+	}
 	uses, err := x.loadUses(buildUsePrefix(lookupKey))
 	return slices.DeleteFunc(uses, func(use *Use) bool { return !use.isListedUnder(lookupKey, &x.state) }), err
 }

@@ -44,7 +44,7 @@ func ReadReferences(id string, details *chain.Details) References {
 	}
 	switch normalized, isUETR := NormalizeIdentifier(id); {
 	case normalized == r.UETR || id == r.TransactionID:
-	case chain.IsDerivedKey(id) && (r.TransactionID != "" || r.EndToEndID != ""):
+	case chain.IsDerivedKey(id) && (r.UETR != "" || r.TransactionID != "" || r.EndToEndID != ""):
 	default:
 		r.ID = id
 		if isUETR {
@@ -96,6 +96,9 @@ func (s Scheme) ConvertToIdempotencyKey(r References, lookupKey string) string {
 // ListIndexKeys returns lookupKey and its blinded forms. The index has no secret, and lists keys as operations have them.
 func (s Scheme) ListIndexKeys(lookupKey string) []string {
 	keys := append(make([]string, 0, 1+len(s.blinders)), lookupKey)
+	if IsFoldedKey(lookupKey) {
+		return keys
+	}
 	for _, blinder := range s.blinders {
 		keys = append(keys, blinder.BlindKey(lookupKey))
 	}

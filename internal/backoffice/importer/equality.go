@@ -26,10 +26,11 @@ func isEqualPayment(i *instruction, original *history.Use, rules chain.Identifie
 	if rules&chain.TxIDMayRepeat != 0 {
 		own.TransactionID = ""
 	}
+	_, hasGeneratedID := chain.ParseGeneratedID(original.ID)
 	switch {
 	case areDifferent(own.UETR, earlier.UETR) || areDifferent(getLocalReference(own), getLocalReference(earlier)):
 		return false
-	case own.UETR != "" && earlier.UETR != "":
+	case own.UETR != "" && earlier.UETR != "", hasGeneratedID && original.ID == own.TransactionID && original.Keys[0] != "":
 		return true
 	case areDifferent(own.SettlementDate, earlier.SettlementDate):
 		return false

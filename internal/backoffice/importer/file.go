@@ -344,5 +344,9 @@ func (v *fileValidator) checkInstruction(i *instruction, identifierErr error, in
 		v.reportProblem(i.Line, "%s", problem)
 	}
 	v.checkNewPayment(i)
-	return nil
+	if index != nil {
+		err = resolver{index, v.scheme}.replaceLinkedIdentifiers(i)
+		v.adoptGeneratedID(i)
+	}
+	return err
 }

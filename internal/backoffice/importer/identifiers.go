@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
 )
 
@@ -32,11 +33,13 @@ func (l identifierLines) addIdentifier(line int, identifier string) (earlierLine
 // checkPayment reports the identifiers of i that an earlier line has. It returns true for the file's first return with
 // an RtrId of its original and amount.
 func (l identifierLines) checkPayment(i *instruction, scheme identity.Scheme) (isFirstOfItsAmount bool) {
+	isRepeated := false
 	for index, key := range i.identifiers.LookupKeys {
 		earlierLine := l.addIdentifier(i.Line, key)
 		if earlierLine == 0 {
 			continue
 		}
+		isRepeated = true
 		name := cmp.Or(i.references.ID, i.references.UETR)
 		if index > 0 || name == "" {
 			name = i.references.TransactionID
@@ -45,6 +48,9 @@ func (l identifierLines) checkPayment(i *instruction, scheme identity.Scheme) (i
 			}
 		}
 		l.reportProblem(i.Line, "id", "id %q is already used on line %d", name, earlierLine)
+	}
+	if !isRepeated {
+		l.checkSpellings(i, scheme)
 	}
 	if i.original == nil {
 		return false
@@ -57,4 +63,24 @@ func (l identifierLines) checkPayment(i *instruction, scheme identity.Scheme) (i
 			"them has an RtrId; give each its own", earlierLine)
 	}
 	return l.addIdentifier(i.Line, fmt.Sprint(derivedID, hasReturnID)) == 0 && hasReturnID
+}
+
+// checkSpellings reports an identifier of i that an earlier line has in another spelling.
+func (l identifierLines) checkSpellings(i *instruction, scheme identity.Scheme) {
+	texts := []string{i.references.ID}
+	if scheme.Declaration.Rules&(chain.TxIDIsUniquePerDate|chain.TxIDMayRepeat) == 0 {
+		texts = append(texts, i.references.TransactionID)
+	}
+	for _, text := range texts {
+		normalized, _ := identity.NormalizeIdentifier(text)
+		for _, form := range identity.ListFoldedForms(text) {
+			if form == normalized {
+				continue
+			}
+			if earlierLine := l.addIdentifier(i.Line, scheme.DeriveLookupKey(form)); earlierLine != 0 &&
+				int(earlierLine) != i.Line {
+				l.reportProblem(i.Line, "id", "id %q is already used on line %d", text, earlierLine)
+			}
+		}
+	}
 }

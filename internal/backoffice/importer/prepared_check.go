@@ -58,7 +58,8 @@ func (m *Importer) decodePreparedPayment(v *view, payment *client.Operation) *pr
 	}
 	p.isOutdated = identifierErr != nil
 	for _, key := range declared.Keys {
-		p.isOutdated = p.isOutdated || key != "" && !payment.HasIdentifier(key)
+		p.isOutdated = p.isOutdated || key != "" && !payment.HasIdentifier(key) &&
+			!payment.HasIdentifier(v.scheme.DeriveSubstituteKey(key))
 	}
 	if p.isOutdated && identifierErr == nil {
 		p.identifiers.Keys = declared.Keys

@@ -105,26 +105,36 @@ func (r *run) bindIdentifiers(ctx context.Context, i *instruction, found resolut
 // buildBinding returns a cancel with all identifiers of i, which cannot move money. Its ID is an unbound one, so that the
 // ledger never reports an ID as cancelled that it has paid and forgotten.
 //
-// A possible duplicate has no final result, and the firm may yet declare that its TxIds repeat. Its cancel therefore has
-// link keys, which the index follows until the next declaration, and which leave the identifiers themselves unused.
+// A possible duplicate has no final result, and the firm may yet declare that its references repeat. The ID of its cancel
+// is therefore a link key, which tells the index to follow it only until then.
 func (r *run) buildBinding(i *instruction, found resolution) client.Operation {
 	cancel := client.Operation{Kind: chain.KindCancel, CreatedAtMs: r.blockTimeMs, CheckedThroughMs: r.checkedThroughMs}
 	isLinked := found.Reason == ReasonPossibleDuplicate
 	unboundIndex := bits.TrailingZeros8(found.unboundMask)
-	if !isLinked && unboundIndex == 0 {
+	if !isLinked && unboundIndex == 0 && !hasEarlierIDTime(i.identifiers.ID, cancel.CreatedAtMs) {
 		cancel.ID = i.identifiers.ID
 		cancel.Keys = i.identifiers.Keys
 		return cancel
 	}
 	keys := slices.Clone(i.identifiers.LookupKeys)
 	for index := range keys {
-		if isLinked {
-			keys[index] = r.scheme.BlindKey(identity.ConvertToLinkKey(keys[index]))
-		} else {
-			keys[index] = r.scheme.ConvertToIdempotencyKey(i.references, keys[index])
-		}
+		keys[index] = r.scheme.ConvertToIdempotencyKey(i.references, keys[index])
 	}
-	cancel.ID = keys[unboundIndex]
-	copy(cancel.Keys[:], slices.Delete(keys, unboundIndex, unboundIndex+1))
+	if isLinked {
+		if len(keys) > chain.MaxIdempotencyKeys { // The last is an EndToEndId, which no SDK can name.
+			unboundIndex = len(keys) - 1
+		}
+		cancel.ID = r.scheme.BlindKey(identity.ConvertToLinkKey(i.identifiers.LookupKeys[unboundIndex]))
+	} else {
+		cancel.ID = keys[unboundIndex]
+		keys = slices.Delete(keys, unboundIndex, unboundIndex+1)
+	}
+	copy(cancel.Keys[:], keys)
 	return cancel
+}
+
+// hasEarlierIDTime reports whether id was generated before createdAtMs, so that no cancel of that time can have it.
+func hasEarlierIDTime(id string, createdAtMs int64) bool {
+	idTimeMs, isGenerated := chain.ParseGeneratedID(id)
+	return isGenerated && idTimeMs < createdAtMs
 }

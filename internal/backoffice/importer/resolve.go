@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -55,10 +56,10 @@ type useSearch struct {
 	visited []client.Cursor
 }
 
-// isLink reports whether use is a binding of link keys.
-func isLink(use *history.Use) bool { return use.Kind == chain.KindCancel && chain.IsLinkKey(use.ID) }
+// isLink reports whether use is the binding of a possible duplicate.
+func isLink(use *history.Use) bool { return use.IsLink() }
 
-// findUses returns the uses of lookupKey that precede before. A declaration voids the links before it.
+// findUses returns the uses of lookupKey that precede before. It omits void links.
 func (r resolver) findUses(lookupKey string, before client.Cursor) ([]*history.Use, error) {
 	return r.listUses(lookupKey, before, r.index.FindUses)
 }
@@ -75,10 +76,12 @@ func (r resolver) listUses(
 		uses = append(uses, listed...)
 	}
 	uses = slices.DeleteFunc(uses, func(use *history.Use) bool {
-		return history.CompareCursors(use.Cursor, before) >= 0 || isLink(use) && use.TimeMs <= r.scheme.Declaration.TimeMs
+		isVoid, linkErr := r.index.IsVoidLink(r.scheme, use)
+		err = cmp.Or(err, linkErr)
+		return history.CompareCursors(use.Cursor, before) >= 0 || isVoid
 	})
 	slices.SortFunc(uses, func(a, b *history.Use) int { return history.CompareCursors(a.Cursor, b.Cursor) })
-	return slices.CompactFunc(uses, func(a, b *history.Use) bool { return a.Cursor == b.Cursor }), nil
+	return slices.CompactFunc(uses, func(a, b *history.Use) bool { return a.Cursor == b.Cursor }), err
 }
 
 var endOfHistory = client.Cursor{Height: math.MaxUint64}
@@ -260,16 +263,24 @@ func (s *useSearch) addUnkeyedUses(i *instruction) (hidden history.HiddenUses, e
 	references := i.references
 	declaration := s.scheme.Declaration
 	isExcluded := func(*history.Use) bool { return false }
+	spelled := []string{references.ID, references.UETR, references.TransactionID}
 	if references.TransactionID != "" && declaration.Rules&(chain.TxIDIsUniquePerDate|chain.TxIDMayRepeat) != 0 {
+		spelled = spelled[:2]
 		date, _ := time.Parse(time.DateOnly, references.SettlementDate)
 		dateStartMs := date.Add(-maxZoneOffset).UnixMilli()
+		// A payment that states no settlement date, or hides it, may have any that had started by its block.
+		isOfEarlierDate := func(use *history.Use) bool {
+			return use.Kind == chain.KindCancel && use.Keys[0] != "" || use.TimeMs < dateStartMs
+		}
+		if declaration.Rules&chain.TxIDIsUniquePerDate != 0 {
+			if err := s.addUndatedUses(references.TransactionID, isOfEarlierDate); err != nil {
+				return hidden, err
+			}
+		}
 		switch {
 		case i.WrittenAtMs <= declaration.TimeMs:
 		case declaration.Rules&chain.TxIDIsUniquePerDate != 0 && dateStartMs <= declaration.TimeMs:
-			// An earlier payment that states no settlement date, or hides it, may have any that had started by its block.
-			isExcluded = func(use *history.Use) bool {
-				return use.Kind == chain.KindCancel && use.Keys[0] != "" || use.TimeMs < dateStartMs
-			}
+			isExcluded = isOfEarlierDate
 		default:
 			references.TransactionID = ""
 		}
@@ -277,12 +288,35 @@ func (s *useSearch) addUnkeyedUses(i *instruction) (hidden history.HiddenUses, e
 			return hidden, err
 		}
 	}
+	if err := s.addKeyUses(s.scheme.ListFoldedKeys(spelled...), func(*history.Use) bool { return false }); err != nil {
+		return hidden, err
+	}
 	hidden, err = s.index.FindHiddenUses(references, &i.Operation, declaration.TimeMs)
 	hidden.Uses = slices.DeleteFunc(hidden.Uses, isExcluded)
 	for index := 0; index < len(hidden.Uses) && err == nil; index++ {
 		err = s.addUses(hidden.Uses[index : index+1])
 	}
 	return hidden, err
+}
+
+// addKeyUses adds the originals to which the uses of each of lookupKeys lead, apart from the excluded uses.
+func (s *useSearch) addKeyUses(lookupKeys []string, isExcluded func(*history.Use) bool) error {
+	for _, key := range lookupKeys {
+		uses, err := s.findUses(key, endOfHistory)
+		if err = cmp.Or(err, s.addUses(slices.DeleteFunc(uses, isExcluded))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addUndatedUses adds the uses that have a spelling of transactionID, which is unique only per date, as their chosen ID
+// and state no settlement date.
+func (s *useSearch) addUndatedUses(transactionID string, isExcluded func(*history.Use) bool) error {
+	keys := append(s.scheme.ListFoldedKeys(transactionID), s.scheme.DeriveLookupKey(transactionID))
+	return s.addKeyUses(keys, func(use *history.Use) bool {
+		return chain.IsDerivedKey(use.ID) || use.Details.GetText("IntrBkSttlmDt") != "" || isExcluded(use)
+	})
 }
 
 // maxZoneOffset is the longest time by which a date starts before it does in UTC.

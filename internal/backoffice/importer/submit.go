@@ -213,6 +213,7 @@ func (f *File) buildTransfer(i *instruction) client.Operation {
 	operation := i.Operation
 	operation.ID = i.identifiers.ID
 	operation.Keys = i.identifiers.Keys
+	f.scheme.AddSpellings(&operation)
 	return operation
 }
 

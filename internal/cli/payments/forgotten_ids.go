@@ -176,8 +176,8 @@ func (s *idSearch) findLastUse(key client.LookupKey, kind client.Kind) (int64, e
 	if isNew {
 		return 0, nil
 	}
-	if use.TimeMs+chain.MaxCreationLeadMs < key.CreatedAtMs {
-		if proven := s.fetchProvenUse(key); proven.TimeMs > use.TimeMs {
+	if use.CoveredThroughMs < key.CreatedAtMs {
+		if proven := s.fetchProvenUse(key); proven.CoveredThroughMs > use.CoveredThroughMs {
 			use = proven
 		}
 	}
@@ -187,7 +187,7 @@ func (s *idSearch) findLastUse(key client.LookupKey, kind client.Kind) (int64, e
 	}
 	s.lastID = key.ID
 	s.lastUse = use
-	return use.TimeMs + chain.MaxCreationLeadMs, nil
+	return use.CoveredThroughMs, nil
 }
 
 // searchIndex returns the last use of id that concerns an operation of kind, or the zero IDUse. Unless isComplete, the
@@ -200,7 +200,7 @@ func (s *idSearch) searchIndex(id string, kind client.Kind) (last history.IDUse,
 	isCancel := kind == client.KindCancel
 	for _, use := range uses {
 		isIrrelevant := isCancel && use.IsFailed // "Cancelled" is true of a failed payment.
-		if !isIrrelevant && use.TimeMs > last.TimeMs {
+		if !isIrrelevant && use.CoveredThroughMs > last.CoveredThroughMs {
 			last = use
 		}
 	}
@@ -224,5 +224,6 @@ func (s *idSearch) fetchProvenUse(key client.LookupKey) history.IDUse {
 	if state.Status == client.HoldOpen && s.session.Verifier.RetainsOpenHold(state.Receipt) {
 		use.TimeMs = state.TimeMs // The ledger remembers the ID from the hold's end.
 	}
+	use.CoveredThroughMs = use.TimeMs + chain.MaxCreationLeadMs
 	return use
 }

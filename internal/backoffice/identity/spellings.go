@@ -1,0 +1,123 @@
+package identity
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/sdk/reference"
+)
+
+// Systems pad IDs, change the case of a UUID and remove its hyphens, and statements show a long ID without its hyphens.
+// Each spelling keeps its own identifiers, so that a retry equals what an earlier release has sent. The index also lists
+// a use under the folded form of its references.
+// See journal/decisions/clients/spellings-of-a-reference.md.
+
+const foldedKeyPrefix = "folded "
+
+// IsFoldedKey reports whether the index lists under lookupKey only other spellings of a reference.
+func IsFoldedKey(lookupKey string) bool { return strings.HasPrefix(lookupKey, foldedKeyPrefix) }
+
+// ListFoldedForms returns the folded form of text and, if it differs, that of the TxId which stands for text.
+func ListFoldedForms(text string) []string {
+	forms := []string{reference.FoldSpelling(text)}
+	if _, isUUID := chain.NormalizeUUID(forms[0]); !isUUID && len(text) == chain.MaxIDLength {
+		if _, transactionID := DeriveReferences(text); transactionID != "" {
+			forms = appendDistinct(forms, reference.FoldSpelling(transactionID))
+		}
+	}
+	return forms
+}
+
+// ListStoredFoldedKeys returns the keys under which the index lists a use of texts, besides their lookup keys.
+func ListStoredFoldedKeys(texts ...string) (keys []string) {
+	for _, text := range texts {
+		normalized, _ := NormalizeIdentifier(text)
+		for _, form := range ListFoldedForms(text) {
+			if form != normalized {
+				keys = appendDistinct(keys, foldedKeyPrefix+form)
+			}
+		}
+	}
+	return keys
+}
+
+// ListFoldedKeys returns the lookup keys that find the other spellings of texts, any of which may be empty.
+func (s Scheme) ListFoldedKeys(texts ...string) (keys []string) {
+	for _, text := range texts {
+		if text == "" {
+			continue
+		}
+		normalized, _ := NormalizeIdentifier(text)
+		if normalized != text { // The TypeScript client of release 0.4.0 derived the key of a UETR as it was written.
+			keys = appendDistinct(keys, chain.DeriveKey(s.Firm, text))
+		}
+		for _, form := range ListFoldedForms(text) {
+			keys = appendDistinct(keys, foldedKeyPrefix+form)
+			if form != normalized {
+				keys = appendDistinct(keys, s.DeriveLookupKey(form))
+			}
+		}
+	}
+	return keys
+}
+
+// ListSpellings returns text, and those of its other spellings that systems commonly produce. Only the index finds all.
+func ListSpellings(text string) []string {
+	spellings := []string{text}
+	for _, form := range ListFoldedForms(text) {
+		spellings = appendDistinct(spellings, form)
+		if _, isUUID := chain.NormalizeUUID(form); isUUID {
+			compact := strings.ReplaceAll(form, "-", "")
+			for _, spelling := range []string{strings.ToUpper(form), compact, strings.ToUpper(compact)} {
+				spellings = appendDistinct(spellings, spelling)
+			}
+		}
+	}
+	return spellings
+}
+
+// DeriveReferenceKey returns the identifier that an SDK consumes for text.
+func (s Scheme) DeriveReferenceKey(text string) string {
+	return reference.DeriveKey(s.blinder, s.Firm, text)
+}
+
+// AddSpellings lets a payment also consume the folded form of its ID, and the TxId that stands for that ID, as far as it
+// has room for them. A program that uses an SDK searches no index, so only the ledger can stop its payment.
+func (s Scheme) AddSpellings(payment *chain.Operation) {
+	if folded := reference.FoldSpelling(payment.ID); folded != payment.ID && payment.NeedsIDAlias() {
+		if key := s.DeriveReferenceKey(folded); !payment.HasIdentifier(key) {
+			payment.Alias = chain.IDAlias{Key: key}
+			if chain.IsDerivedKey(key) {
+				payment.Alias.BlindingKeyPrefix = s.Declaration.GetBlindingKeyPrefix()
+			}
+		}
+	}
+	_, transactionID := DeriveReferences(payment.ID)
+	if transactionID == "" || transactionID == payment.ID || chain.IsDerivedKey(payment.ID) || payment.Keys[1] != "" {
+		return
+	}
+	if key := s.DeriveReferenceKey(transactionID); !payment.HasIdentifier(key) {
+		payment.Keys[1] = key
+	}
+}
+
+// DeriveSubstituteKey returns what a payment consumes in place of key, which a link has consumed before it became void.
+func (s Scheme) DeriveSubstituteKey(key string) string {
+	return s.BlindKey(chain.DeriveKey(s.Firm, "\x00\x00"+key))
+}
+
+// IsStillIdentifier reports whether the declaration still selects lookupKey, which an earlier one has selected for a
+// transaction, and under which the index lists a use with r.
+func (s Scheme) IsStillIdentifier(lookupKey string, r References) bool {
+	switch rules := s.Declaration.Rules; {
+	case slices.Contains(s.ListLookupKeys(r.UETR), lookupKey):
+		return true
+	case lookupKey == s.DeriveEndToEndKey(r):
+		return rules&chain.EndToEndIDIsUnique != 0
+	case lookupKey == s.deriveDatedKey(r):
+		return rules&chain.TxIDMayRepeat == 0
+	default:
+		return rules&(chain.TxIDIsUniquePerDate|chain.TxIDMayRepeat) == 0
+	}
+}
