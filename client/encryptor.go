@@ -269,8 +269,15 @@ func (c *Config) validateOperation(operation *Operation) error {
 		return fmt.Errorf("operation %q was approved with a plaintext memo; call EncryptDetails before Approve",
 			operation.ID)
 	}
+	// Another payer's choice of a public memo must not keep a party from stopping the group.
 	_, withdrawn := operation.GetWithdrawnGroup()
-	for _, leg := range append(operation.ListLegs(), withdrawn.ListLegs()...) {
+	for _, leg := range withdrawn.ListLegs() {
+		if leg.Memo != "" && leg.GetPayer() == c.Signer {
+			return fmt.Errorf("a withdraw would publish the plaintext memo of the firm's own leg %q; allow that with "+
+				"Config.PublicMemos", leg.ID)
+		}
+	}
+	for _, leg := range operation.ListLegs() {
 		if leg.Memo != "" {
 			return fmt.Errorf("leg %q has a plaintext memo; its payer %s must pass it to EncryptDetails", leg.ID,
 				leg.GetPayer())

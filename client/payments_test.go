@@ -233,3 +233,17 @@ func TestPlaintextIsRefusedInALegAndBeforeAnApproval(t *testing.T) {
 		require.Zero(t, network.Validators[0].SubmitCount.Load())
 	})
 }
+
+func TestAnotherPayersPublicMemoDoesNotPreventAWithdraw(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startCommittingNetwork(t, apitest.Options{})
+		group, err := client.NewGroup(time.Minute, buildTransferWithMemo("trade 17"))
+		require.NoError(t, err)
+		_, err = apitest.NewClient(t, network.GetClientConfig(0)).Withdraw(t.Context(), "firm-000", group)
+		require.ErrorContains(t, err, "PublicMemos", "the payer has not chosen to publish its memo")
+		receipt, err := apitest.NewClient(t, network.GetClientConfig(1)).Withdraw(t.Context(), "firm-000", group)
+		require.NoError(t, err)
+		require.Equal(t, client.OutcomeCancelled, receipt.Result.Outcome)
+	})
+}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/xml"
 	"fmt"
@@ -28,8 +29,10 @@ type eventPageWriter struct {
 	limit              int
 	isXML, hasReceipts bool
 	eventCount         int
-	buffer             *bytes.Buffer
-	xmlWriter          report.EventWriter
+	// unreadableHeight is that of the latest event with unreadable details, or 0.
+	unreadableHeight uint64
+	buffer           *bytes.Buffer
+	xmlWriter        report.EventWriter
 }
 
 func (g *Gateway) listEvents(c *call) error {
@@ -52,7 +55,7 @@ func (g *Gateway) listEvents(c *call) error {
 		return err
 	}
 	if page.isXML {
-		page.xmlWriter = report.NewEventWriter(page.buffer)
+		page.xmlWriter = report.NewEventWriter(page.buffer, g.getIncarnation())
 	}
 	ctx, cancel := g.startWait(c.request.Context(), wait)
 	defer cancel()
@@ -61,7 +64,7 @@ func (g *Gateway) listEvents(c *call) error {
 		if err == nil {
 			next, err = page.waitForEvents(ctx, index, next)
 		}
-		if err != nil {
+		if err = cmp.Or(err, g.keys.checkKeysAt(c, page.unreadableHeight)); err != nil {
 			return err
 		}
 		return page.writeResponse(g.formatCursor(next))
@@ -96,6 +99,9 @@ func (p *eventPageWriter) addEvent(event *history.Event) (continues bool, err er
 	if err != nil {
 		return false, err
 	}
+	if event.Entry.HasUnreadableDetails {
+		p.unreadableHeight = max(p.unreadableHeight, event.Entry.Cursor.Height)
+	}
 	oldCapacity := p.buffer.Cap()
 	if p.isXML {
 		err = p.xmlWriter.WriteEvent(event, p.formatCursor(event.Cursor), currency)
@@ -113,7 +119,7 @@ func (p *eventPageWriter) encodeEvent(event *history.Event, currency client.Curr
 	if p.eventCount > 0 {
 		p.buffer.WriteByte(',')
 	}
-	startObject(p.buffer, new(report.FormatEvent(event, p.formatCursor(event.Cursor), currency)))
+	startObject(p.buffer, new(report.FormatEvent(event, p.formatCursor(event.Cursor), currency, p.getIncarnation())))
 	if p.hasReceipts && event.Kind != history.EventExpiry {
 		err = p.writeReceiptAt(p.buffer, event.Entry.Cursor)
 	}
@@ -144,7 +150,7 @@ func (p *eventPageWriter) writeResponse(next string) (err error) {
 // isOnKeptBranch reports whether a cursor of the incarnation with incarnationID means the same in the present one. Only
 // that of an entry names a block.
 func (g *Gateway) isOnKeptBranch(cursor history.EventCursor, incarnationID client.Hash) bool {
-	incarnation := g.config.Importer.Verifier.GetIncarnation()
+	incarnation := g.getIncarnation()
 	return cursor.TimeMs == 0 || incarnationID == incarnation.GetID() ||
 		cursor.Entry.Side != 0 && !cursor.IsExpiry && incarnation.KeepsBlock(incarnationID, cursor.Entry.Height, client.Hash{})
 }

@@ -142,6 +142,9 @@ func TestFeedInISO20022HasOneMessageForEachEvent(t *testing.T) {
 				if strings.Contains(expectedMessages[offset], ".") {
 					messageName = expectedMessages[offset] + ".001.08"
 				}
+				if expectedMessages[offset] == "pacs.008" {
+					require.Contains(t, event.Document, "<IntrBkSttlmDt>"+events[offset].Time[:len(time.DateOnly)]+"<")
+				}
 				iso20022test.CheckSchema(t, messageName, []byte(event.Document))
 			}
 		}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 	"github.com/wickerline/wickerline/internal/backoffice/report"
@@ -62,7 +63,7 @@ func (g *Gateway) putFirmMessage(c *call) error {
 	}
 	result := resultFields{
 		ID: message.ID, Status: importer.StateSettled, Outcome: receipt.Result.Outcome.String(),
-		Position: report.FormatPosition(receipt.GetPosition()),
+		Position: history.FormatPosition(receipt.GetPosition(), g.getIncarnation()),
 	}
 	if receipt.Result.Outcome != client.OutcomeSettled {
 		result.Status = importer.StateFailed

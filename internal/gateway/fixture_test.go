@@ -78,13 +78,13 @@ func startNetwork(t testing.TB) *apitest.Network {
 }
 
 // startInstance returns a gateway with a new index, once it is ready.
-func startInstance(t testing.TB, network *apitest.Network, firmIndex int) *instance {
-	i := launchInstance(t, network, firmIndex)
+func startInstance(t testing.TB, network *apitest.Network, firmIndex int, changes ...func(*Config)) *instance {
+	i := launchInstance(t, network, firmIndex, changes...)
 	apitest.WaitUntil(t, func() bool { return i.sendRequest("GET", "/readyz", "", "").statusCode == http.StatusOK })
 	return i
 }
 
-func launchInstance(t testing.TB, network *apitest.Network, firmIndex int) *instance {
+func launchInstance(t testing.TB, network *apitest.Network, firmIndex int, changes ...func(*Config)) *instance {
 	clientConfig := network.GetClientConfig(firmIndex)
 	indexPath := filepath.Join(t.TempDir(), "index")
 	config := Config{
@@ -96,7 +96,7 @@ func launchInstance(t testing.TB, network *apitest.Network, firmIndex int) *inst
 			},
 		},
 		Options:     importer.Options{HoldLifetime: time.Hour},
-		FindKeyRole: func(context.Context) (chain.KeyRole, error) { return chain.KeyRole{}, nil },
+		FindKeyRole: func(context.Context, chain.Member) (chain.KeyRole, error) { return chain.KeyRole{}, nil },
 		Logger:      slog.New(slog.DiscardHandler),
 	}
 	config.Options.InstantTimeout = testInstantTimeout
@@ -107,6 +107,9 @@ func launchInstance(t testing.TB, network *apitest.Network, firmIndex int) *inst
 	config.Options.Agents, err = paymentfile.ReadAgentMap(strings.NewReader(
 		"agent,currency,account\nPAYRDEFF,EUR," + debitAccount + "\nPAYEFRPP,EUR," + creditAccount + "\n"))
 	require.NoError(t, err)
+	for _, applyChange := range changes {
+		applyChange(&config)
+	}
 	listener := apitest.Listen(t)
 	i := &instance{
 		Gateway: New(config), t: t, url: "http://" + listener.Addr().String(),

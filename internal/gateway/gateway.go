@@ -5,7 +5,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,6 +21,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
+	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 	"github.com/wickerline/wickerline/internal/backoffice/suspension"
 	"github.com/wickerline/wickerline/money"
 )
@@ -55,8 +55,10 @@ type Config struct {
 	// Options apply to every request. The gateway sets Currencies, KeyRole, IsAtomic, IsHeld and
 	// RejectsLatePayments.
 	Options importer.Options
-	// FindKeyRole returns the present role of the payment key.
-	FindKeyRole func(ctx context.Context) (chain.KeyRole, error)
+	// FindAgents, unless nil, replaces Options.FindAgents, so that a request bounds the read.
+	FindAgents func(ctx context.Context) (paymentfile.AgentMap, error)
+	// FindKeyRole returns the role of the payment key in the firm's present record.
+	FindKeyRole func(ctx context.Context, firm chain.Member) (chain.KeyRole, error)
 	Tokens      Tokens
 	// LowBalances holds, by account, the available balance below which deploy/gateway-alerts.yml alerts.
 	LowBalances map[string]float64
@@ -72,6 +74,7 @@ type Gateway struct {
 	suspensions suspension.Monitor
 	// settings is nil until the first refresh has succeeded.
 	settings atomic.Pointer[settings]
+	keys     *keyMonitor
 	// memory has one unit for each byte that the requests in progress are estimated to need.
 	memory          *semaphore.Weighted
 	statements      *semaphore.Weighted
@@ -87,9 +90,6 @@ type settings struct {
 	refreshedAt time.Time
 	// height is that of a block whose currencies options has.
 	height uint64
-	// hasHadKeys means that the client has had the firm's encryption keys. keyErr is set if the firm has replaced one since.
-	hasHadKeys bool
-	keyErr     error
 	// replaced is closed by the next refresh.
 	replaced chan struct{}
 }
@@ -99,11 +99,13 @@ func New(config Config) *Gateway {
 	config.Importer.MaxViewAge = maxViewAge
 	config.Importer.IsService = true
 	config.Options.RejectsLatePayments = true
-	return &Gateway{
+	g := &Gateway{
 		config: config, client: config.Importer.Client, importer: importer.New(config.Importer),
 		memory: semaphore.NewWeighted(memoryBudgetBytes), statements: semaphore.NewWeighted(maxStatements),
 		metrics: newMetrics(), suspensions: suspension.Monitor{Client: config.Importer.Client},
 	}
+	g.keys = newKeyMonitor(&g.config, g.importer)
+	return g
 }
 
 // Serve answers requests on listener until ctx ends, and then finishes those in progress. It may be called once.
@@ -176,10 +178,12 @@ func (g *Gateway) refreshSettings(ctx context.Context) (err error) {
 	if err := g.suspensions.Refresh(ctx); err != nil {
 		return err
 	}
-	options := g.config.Options
-	if options.KeyRole, err = g.config.FindKeyRole(client.WithMaxStaleness(ctx, maxViewAge)); err != nil {
+	keys, err := g.keys.refreshKeys(ctx, g.client.GetVerifiedHeight())
+	if err != nil {
 		return err
 	}
+	options := g.config.Options
+	options.KeyRole = keys.role
 	if g.settings.Load() == nil { // The first payment then needs no handshake and no read.
 		if err := errors.Join(g.client.WaitUntilReady(ctx), g.importer.PreloadAccounts(ctx)); err != nil {
 			return err
@@ -190,26 +194,12 @@ func (g *Gateway) refreshSettings(ctx context.Context) (err error) {
 		options.Currencies[currency.Code] = currency
 	}
 	latest := &settings{options: options, refreshedAt: refreshedAt, height: height, replaced: make(chan struct{})}
-	g.checkKeys(ctx, latest)
 	if previous := g.settings.Swap(latest); previous != nil {
 		close(previous.replaced)
-	} else {
+	} else if keys.err == nil {
 		g.config.Logger.Info("ready", "height", g.client.GetVerifiedHeight())
 	}
 	return nil
-}
-
-// checkKeys sets hasHadKeys and keyErr of latest. A gateway that starts without the keys may be meant only for reads.
-func (g *Gateway) checkKeys(ctx context.Context, latest *settings) {
-	previous := cmp.Or(g.settings.Load(), new(settings))
-	err := g.importer.CheckEncryptionKeys(ctx)
-	latest.hasHadKeys = previous.hasHadKeys || err == nil
-	if previous.hasHadKeys && errors.Is(err, client.ErrNoEncryptionKey) {
-		latest.keyErr = fmt.Errorf("the firm has replaced its encryption key, so restart the gateway with the new one: %w", err)
-		if previous.keyErr == nil {
-			g.config.Logger.Error("not ready", "error", latest.keyErr)
-		}
-	}
 }
 
 // startWait returns a context that ends after wait, with ctx, or when the stop begins.
@@ -244,5 +234,17 @@ func (g *Gateway) getOptions() (importer.Options, error) {
 		return importer.Options{}, fmt.Errorf("the gateway has not read the latest block for %v; see its log",
 			age.Round(time.Second))
 	}
-	return latest.options, latest.keyErr
+	return latest.options, g.keys.latest.Load().err
+}
+
+// prepareReading completes options for an XML body in charset, whose reading ends with ctx.
+func (g *Gateway) prepareReading(ctx context.Context, options *importer.Options, charset string) {
+	options.Charset = charset
+	if g.config.FindAgents != nil {
+		options.FindAgents = func() (paymentfile.AgentMap, error) { return g.config.FindAgents(ctx) }
+	}
+}
+
+func (g *Gateway) getIncarnation() chain.Incarnation {
+	return g.config.Importer.Verifier.GetIncarnation()
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -122,8 +123,16 @@ func TestGatewayAsksForARestartOnceTheEncryptionKeyIsReplaced(t *testing.T) {
 		apitest.WaitUntil(t, func() bool { return i.sendRequest("GET", "/readyz", "", "").statusCode != http.StatusOK })
 		for _, received := range []response{i.sendPayment(buildInput("a", "1"), ""), i.requestEvents("", "wait=0s")} {
 			refusal := decodeResponse[requestError](t, received, http.StatusServiceUnavailable)
-			require.Contains(t, refusal.Message, "restart the gateway with the new one")
+			require.Contains(t, refusal.Message, "restart the gateway with the firm's present")
 		}
-		startInstance(t, network, 0) // One that never had the key serves reads.
+		restarted := launchInstance(t, network, 0)
+		apitest.WaitUntil(t, func() bool {
+			return strings.Contains(string(restarted.sendRequest("GET", "/readyz", "", "").body), "encryption key")
+		})
+		startInstance(t, network, 0, func(config *Config) { // One with a read-only key serves reads.
+			config.FindKeyRole = func(context.Context, chain.Member) (chain.KeyRole, error) {
+				return chain.KeyRole{IsReadOnly: true}, nil
+			}
+		})
 	})
 }

@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"context"
+	"net/http"
 	"regexp"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -15,10 +17,7 @@ import (
 // maxReasonLength is that of AddtlInf.
 const maxReasonLength = 105
 
-var (
-	holdReferencePattern = regexp.MustCompile(`^` + history.HoldReferencePrefix + `\d{1,19}-\d{1,10}$`)
-	reasonCodePattern    = regexp.MustCompile(`^[A-Z0-9]{0,4}$`)
-)
+var reasonCodePattern = regexp.MustCompile(`^[A-Z0-9]{0,4}$`)
 
 func (g *Gateway) acceptHold(c *call) error {
 	if err := g.decodeOptionalBody(c, new(struct{})); err != nil {
@@ -51,8 +50,12 @@ func (g *Gateway) rejectHold(c *call) error {
 // answerHold imports what a pacs.002 with the path's reference as its OrgnlInstrId would be read as.
 func (g *Gateway) answerHold(c *call, answer chain.Operation) error {
 	reference := c.request.PathValue("reference")
-	if !holdReferencePattern.MatchString(reference) {
+	text, hasPrefix := strings.CutPrefix(reference, history.HoldReferencePrefix)
+	if position, mayBeOrphaned := history.ParsePosition(text, g.getIncarnation()); !hasPrefix || position == "" {
 		return newFieldError("reference", "must be the hold_reference of an event, such as hold-120-5")
+	} else if mayBeOrphaned {
+		return newError(http.StatusConflict, "%.64s may name a hold on another branch of a fork; screen the holds "+
+			"that the feed has now, and answer them by their references", reference)
 	}
 	s, err := g.startSettlement(c)
 	if err != nil {

@@ -40,6 +40,11 @@ func (g *Gateway) findPayments(c *call) error {
 	currencies := make(money.Currencies)
 	for _, found := range search.Payments {
 		entry := found.Entry
+		if entry.HasUnreadableDetails {
+			if err := g.keys.checkKeysAt(c, entry.Cursor.Height); err != nil {
+				return err
+			}
+		}
 		if entry.Currency == "" { // A cancel has none.
 			continue
 		}
@@ -47,7 +52,7 @@ func (g *Gateway) findPayments(c *call) error {
 			return err
 		}
 	}
-	view := report.FormatSearch(&search, currencies)
+	view := report.FormatSearch(&search, currencies, g.getIncarnation())
 	finder := g.newReceiptFinder(c)
 	for index, found := range search.Payments {
 		if hasReceipts && found.HasOwnReceipt() && finder.byteCount < maxReceiptBytes {
@@ -91,18 +96,18 @@ func (g *Gateway) postStatusRequest(c *call) error {
 		return err
 	}
 	options.IsStatusRequest = true
-	options.Charset = charset
+	ctx, cancel := context.WithTimeout(c.request.Context(), defaultWait)
+	defer cancel()
+	g.prepareReading(ctx, &options, charset)
 	var request statusRequest
 	if err := paymentfile.Read(bytes.NewReader(body), options.Options, &request); err != nil {
 		return err
 	} else if request.problems != nil {
 		return newInputError(http.StatusUnprocessableEntity, request.problems...)
 	}
-	ctx, cancel := context.WithTimeout(c.request.Context(), defaultWait)
-	defer cancel()
 	results, err := g.importer.AnswerStatusRequests(ctx, request.payments)
 	if err == nil {
-		writeStatusReport(c.writer, results)
+		g.writeStatusReport(c.writer, results)
 	}
 	return err
 }

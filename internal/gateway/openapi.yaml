@@ -187,9 +187,10 @@ paths:
       description: >-
         Every instance has the same events with the same cursors. With Accept application/xml, the root element Events
         has the attribute next, and one Event for each event. Its attributes are cursor, type, direction, time, account,
-        balance, hold_reference and details_unreadable. It holds a camt.054.001.08 for a credit or debit, a
-        pacs.008.001.08 for an incoming hold, the document of a message if it has one, and otherwise a pacs.002.001.10; or nothing, if ISO 20022 cannot state the
-        amount. A Suspension element for each suspension follows the events, with its fields as attributes.
+        balance, hold_reference, counterparty, payer, id, details_unreadable and, for a message, memo. It holds a
+        camt.054.001.08 for a credit or debit, a pacs.008.001.08 for an incoming hold, the document of a message if it
+        has one, and otherwise a pacs.002.001.10; or nothing, if ISO 20022 cannot state the amount.
+        A Suspension element for each suspension follows the events, with its fields as attributes.
       parameters:
         - name: after
           in: query
@@ -346,8 +347,9 @@ components:
     Error:
       description: >-
         This request has submitted nothing, which says nothing about an earlier one. 400 malformed, 401 no valid token,
-        403 the token lacks the right, 409 a cursor from before a fork, 410 a cursor before the start of the index, 413
-        too large, 415 wrong Content-Type, 422 invalid values, 503 not ready or overloaded.
+        403 the token lacks the right, 409 a cursor or hold reference from before a fork,
+        410 a cursor before the start of the index, 413
+        too large, 415 wrong Content-Type, 422 invalid values, 503 not ready, overloaded, or the body has arrived too slowly.
       content:
         application/json:
           schema:
@@ -401,8 +403,10 @@ components:
         reason_text: {type: string}
         position:
           type: string
-          pattern: '^\d+-\d+$'
-          description: The block height and index of the payment or, for a conflict, of the other operation.
+          pattern: '^\d+-\d+(\.[0-9a-f]{8})?$'
+          description: >-
+            The block height and index of the payment or, for a conflict, of the other operation. From the height of a
+            fork on, the chain's incarnation follows them.
         receipt: {$ref: "#/components/schemas/Receipt"}
         answer_receipt: {$ref: "#/components/schemas/Receipt"}
         receipt_error: {type: string, description: Why a receipt is missing. The status is verified nevertheless.}
@@ -421,7 +425,7 @@ components:
           currency: {type: string}
           payer: {type: string, description: The member in whose namespace id is.}
           id: {type: string, description: For the end of a hold it is that of the hold.}
-          position: {type: string, pattern: '^\d+-\d+$', description: As in the payment's Result.}
+          position: {type: string, pattern: '^\d+-\d+(\.[0-9a-f]{8})?$', description: As in the payment's Result.}
           uetr: {type: string}
           transaction_id: {type: string}
           end_to_end_id: {type: string}

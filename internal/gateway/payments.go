@@ -240,8 +240,8 @@ func (g *Gateway) postMessage(c *call) error {
 	if err != nil {
 		return err
 	}
-	s.options.Charset = charset
 	validateInput := func(ctx context.Context) (*importer.File, error) {
+		g.prepareReading(ctx, &s.options, charset)
 		return g.importer.Validate(ctx, bytes.NewReader(body), s.options)
 	}
 	if err := g.settlePayments(c, s, validateInput, convertLineProblem); err != nil {
@@ -250,15 +250,15 @@ func (g *Gateway) postMessage(c *call) error {
 	if c.accepts(mediaTypeJSON) {
 		g.writeResults(c, s, true)
 	} else {
-		writeStatusReport(c.writer, s.results)
+		g.writeStatusReport(c.writer, s.results)
 	}
 	return nil
 }
 
-func writeStatusReport(writer http.ResponseWriter, results []*importer.Result) {
+func (g *Gateway) writeStatusReport(writer http.ResponseWriter, results []*importer.Result) {
 	writer.Header().Set("Content-Type", mediaTypeXML)
 	writer.WriteHeader(getStatusCode(results))
-	output := report.NewPacs002Results(writer)
+	output := report.NewPacs002Results(writer, g.getIncarnation())
 	for _, result := range results {
 		_ = output.WriteResult(result) // These fail only if the caller has disconnected.
 	}

@@ -46,7 +46,7 @@ func (g *Gateway) writeResults(c *call, s *settlement, isList bool) {
 		}
 		startObject(body, &resultFields{
 			ID: result.Operation.ID, Status: result.GetState(), Outcome: result.Outcome,
-			Reason: report.FormatReason(&result.Status), Position: report.FormatPosition(result.Position),
+			Reason: report.FormatReason(&result.Status), Position: history.FormatPosition(result.Position, g.getIncarnation()),
 		})
 		// A failure leaves the status as it is, since the client has verified that.
 		if s.hasReceipts && result.HasOwnReceipt() {

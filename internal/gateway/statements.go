@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -49,8 +50,9 @@ func (g *Gateway) getStatement(c *call) error {
 			return err
 		}
 		currency, err := g.findCurrency(statement.Currency, index.GetState().Height)
-		if err == nil {
-			g.writeStatement(c, statement, report.StatementFormat{Currency: currency, Zone: zone})
+		if err = cmp.Or(err, g.keys.checkKeysAt(c, index.GetState().Height)); err == nil {
+			g.writeStatement(c, statement,
+				report.StatementFormat{Currency: currency, Zone: zone, Incarnation: g.getIncarnation()})
 		}
 		return err
 	})

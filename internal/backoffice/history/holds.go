@@ -173,7 +173,8 @@ func (x *Index) HasAllOpenHolds() bool { return x.state.hasAllHolds(x.state.Time
 // HoldReferencePrefix starts the text of FormatHoldReference.
 const HoldReferencePrefix = "hold-"
 
-// FormatHoldReference returns the text that names the hold of an entry, and no other.
+// FormatHoldReference returns the text by which the index finds the hold of an entry. Users get HoldReferencePrefix and
+// FormatPosition.
 func FormatHoldReference(cursor client.Cursor) string {
 	return fmt.Sprintf("%s%d-%d", HoldReferencePrefix, cursor.Height, cursor.Index)
 }

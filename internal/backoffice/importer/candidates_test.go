@@ -94,11 +94,16 @@ func TestReturnDoesNotSelectAmongThePaymentsAfterARecentSnapshot(t *testing.T) {
 		f := startXMLFixture(t)
 		require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), transactionID, "")))
 		const byID = "<OrgnlTxId>1</OrgnlTxId>"
-		refund := buildBareReturn(time.Now(), byID, "0.25") // AcceptedUntilMs would permit a payment before this time.
+		refunds := []string{buildBareReturn(time.Now(), byID, "0.25")}
 		f.sendOtherPayersRow("1", "settled", f.startPayeeIndexAtSnapshot())
+		f.advanceTime(time.Minute)
+		refunds = append(refunds, buildBareReturn(f.GetTime(), byID, "0.25"))
 		f.options.AcceptedUntilMs = time.Now().Add(time.Minute).UnixMilli()
-		problem := f.importText(refund)
-		require.Contains(t, problem, "may precede the index")
+		var problem string
+		for _, refund := range refunds { // One precedes the other payer's payment, and one follows it.
+			problem = f.importText(refund)
+			require.Contains(t, problem, "may precede the index")
+		}
 		f.requireCredited(525)
 		require.Equal(t, "settled",
 			f.importText(buildBareReturn(time.Now(), byID+extractSuggestedElement(t, problem), "5")))
@@ -178,7 +183,6 @@ func TestReturnByUETRDoesNotSelectAnotherPayerAfterASnapshot(t *testing.T) {
 	apitest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startXMLFixture(t)
 		require.Equal(t, "settled", f.importText(buildCreditTransfer(time.Now(), transactionID+firstUETR, "")))
-		// AcceptedUntilMs permits a payment that precedes the file, so the file is written before the other payer's.
 		refund := buildBareReturn(time.Now(), "<OrgnlUETR>"+firstUETRText+"</OrgnlUETR>", "0.25")
 		f.sendOtherPayersRow(firstUETRText, "settled", f.startPayeeIndexAtSnapshot())
 		f.options.AcceptedUntilMs = time.Now().Add(time.Minute).UnixMilli()

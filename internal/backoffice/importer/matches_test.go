@@ -125,8 +125,7 @@ func TestAnswerIsRefusedBeforeItsCreationTime(t *testing.T) {
 	})
 }
 
-// The operator's acceptance covers the unknown holds, and not one that may have arrived after the file was written.
-func TestAcceptedGapDoesNotLetAnAnswerSelectAHoldFromTheSecondOfItsCreationTime(t *testing.T) {
+func TestAcceptedGapDoesNotLetAnAnswerSelectAHold(t *testing.T) {
 	apitest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startXMLFixture(t)
 		machine := f.startPayeeIndexAtSnapshot()
@@ -139,7 +138,10 @@ func TestAcceptedGapDoesNotLetAnAnswerSelectAHoldFromTheSecondOfItsCreationTime(
 		f.machine = machine
 		f.options.AcceptsIncompleteHistory = true
 		require.Contains(t, f.importText(buildAnswersAt(createdAt, buildAnswer("1", "ACCP"))), "may precede the index")
-		require.Equal(t, "settled", f.importText(buildAnswersAt(f.GetTime(), buildAnswer("1", "ACCP"))))
+		problem := f.importText(buildAnswersAt(f.GetTime(), buildAnswer("1", "ACCP")))
+		require.Contains(t, problem, "may precede the index")
+		require.Equal(t, "settled",
+			f.importText(buildAnswersAt(f.GetTime(), extractSuggestedElement(t, problem)+buildAnswer("1", "ACCP"))))
 	})
 }
 
@@ -152,8 +154,10 @@ func TestUnreadablePaymentWithTheStatedTermsIsACandidate(t *testing.T) {
 		unreadable.EncryptedDetails = strings.Repeat("x", 256)
 		require.True(t, f.commitOperation(2, unreadable).IsApplied())
 		f.advanceTimeAsPayee(time.Minute)
-		require.Contains(t, f.importText(buildBareReturn(f.GetTime(), seriesReferences, "1")),
-			"no configured key decrypts")
+		for _, f.options.AcceptsIncompleteHistory = range []bool{false, true} {
+			require.Contains(t, f.importText(buildBareReturn(f.GetTime(), seriesReferences, "1")),
+				"no configured key decrypts")
+		}
 		require.Equal(t, "settled", f.importText(buildReturn(f.GetTime(), seriesReferences, "1")), "it names the payer")
 	})
 }

@@ -14,18 +14,13 @@ import (
 // A reference that can recur selects a payment only if no other candidate can be unknown, in a gap of the index or
 // behind unreadable details. A file is refused before its CreDtTm, so no import of it can have acted on a payment from
 // more than one retention period before that time, except by a late return. That has an RtrId, and so executes once.
+// No option waives this, since the result selects who is paid.
 
 func (s *Source) computePeriodStart(found *search) int64 {
 	if found.IsTooOld && found.References.TransactionID != "" { // A late return may mean a payment of any age.
 		return 0
 	}
 	return found.WrittenAtMs - s.MaxRetentionMs
-}
-
-// isAccepted reports whether the operator's acceptance covers unknown payments up to timeMs. It cannot cover a selected
-// payment that may be later than the file, which an earlier import of it would not have seen.
-func (s *Source) isAccepted(found *search, timeMs int64) bool {
-	return timeMs <= s.AcceptedUntilMs && (found.selected == nil || found.selected.TimeMs < found.WrittenAtMs)
 }
 
 // checkCompleteness sets the problem of each search that may name a payment which it has not found.
@@ -59,7 +54,7 @@ func (s *Source) describeGap(found *search) string {
 	switch {
 	case !s.isIndexCurrent():
 		return "may be in the blocks after the end of the index, which no endpoint has" + remedy
-	case !state.HasReceivedPaymentsSince(sinceMs) && !s.isAccepted(found, state.StartMs-1):
+	case !state.HasReceivedPaymentsSince(sinceMs):
 		return "may precede the index, which starts only at " + formatTime(state.StartMs) + remedy
 	}
 	return ""
@@ -140,8 +135,7 @@ func (s *Source) mayNameOpaquePayment(found *search, payment *history.Received) 
 	case found.selected != nil && found.selected.Cursor == payment.Cursor,
 		found.isAnswer() && payment.Kind != chain.KindHold,
 		!found.isAnswer() && payment.End.IsReleased(),
-		max(payment.TimeMs, payment.ExpiresAtMs) < s.computePeriodStart(found),
-		payment.HasUnreadableDetails && !payment.IsFromSnapshot && s.isAccepted(found, payment.TimeMs):
+		max(payment.TimeMs, payment.ExpiresAtMs) < s.computePeriodStart(found):
 		return false
 	}
 	// An ID that is neither a UETR nor a derived key is the payment's TxId.

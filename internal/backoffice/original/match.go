@@ -25,11 +25,8 @@ const (
 	instructionIDName = "InstrId"
 )
 
-var (
-	positionPattern = regexp.MustCompile(`^\d+-\d+$`)
-	// holdsMessageIDPattern matches the random MsgId that `wickerline holds` writes in place of the payers' own.
-	holdsMessageIDPattern = regexp.MustCompile(`^[A-Z2-7]{26}$`)
-)
+// holdsMessageIDPattern matches the random MsgId that `wickerline holds` writes in place of the payers' own.
+var holdsMessageIDPattern = regexp.MustCompile(`^[A-Z2-7]{26}$`)
 
 // reference is a text by which a return or an answer names its payment.
 type reference struct{ name, text string }
@@ -43,6 +40,9 @@ type query struct {
 	// references has the most selective first. holdReference and position, as HEIGHT-INDEX, may be empty.
 	references              []reference
 	holdReference, position string
+	// mayBeOrphaned means that one of those two may be from another branch than that of incarnation.
+	mayBeOrphaned bool
+	incarnation   chain.Incarnation
 	// elements is empty if the payment may have been forwarded, or a position names it.
 	elements []transmissionElement
 	// terms has the stated terms of the payment, and zero in the other fields.
@@ -50,12 +50,12 @@ type query struct {
 }
 
 // newQuery takes the time until which an earlier release may have imported the file.
-func newQuery(payment *paymentfile.Payment, earlierReleaseEndMs int64) *query {
+func newQuery(payment *paymentfile.Payment, earlierReleaseEndMs int64, incarnation chain.Incarnation) *query {
 	stated := payment.Original
 	// Such a release also matched a forwarded payment by its TxId and EndToEndId, which must stay a candidate.
 	mayBeForwarded := stated.UETR != "" || payment.WrittenAtMs < earlierReleaseEndMs &&
 		stated.TransactionID != "" && stated.EndToEndID != "" && stated.TransactionID != stated.EndToEndID
-	q := &query{Payment: payment, references: []reference{
+	q := &query{Payment: payment, incarnation: incarnation, references: []reference{
 		{uetrName, stated.UETR}, {transactionIDName, stated.TransactionID}, {endToEndIDName, stated.EndToEndID},
 	}}
 	q.terms = chain.Terms{
@@ -66,12 +66,12 @@ func newQuery(payment *paymentfile.Payment, earlierReleaseEndMs int64) *query {
 		q.terms.Debit = cmp.Or(q.terms.Debit, stated.PayerAgent.Name)
 	}
 	// A payer could state either text in its details, so neither is compared with those.
-	if position, found := strings.CutPrefix(stated.InstructionID, history.HoldReferencePrefix); found &&
-		positionPattern.MatchString(position) {
-		q.holdReference = stated.InstructionID
-	}
-	if positionPattern.MatchString(stated.ClearingReference) {
-		q.position = stated.ClearingReference
+	q.position, q.mayBeOrphaned = history.ParsePosition(stated.ClearingReference, incarnation)
+	if text, found := strings.CutPrefix(stated.InstructionID, history.HoldReferencePrefix); found {
+		if position, mayBeOrphaned := history.ParsePosition(text, incarnation); position != "" {
+			q.holdReference = history.HoldReferencePrefix + position
+			q.mayBeOrphaned = q.mayBeOrphaned || mayBeOrphaned
+		}
 	}
 	if q.holdReference == "" && !mayBeForwarded {
 		q.references = append(q.references, reference{instructionIDName, stated.InstructionID})
@@ -91,7 +91,7 @@ func newQuery(payment *paymentfile.Payment, earlierReleaseEndMs int64) *query {
 
 // GetAnsweredHeight returns the height of the hold that an answer names by its hold reference, or else 0.
 func GetAnsweredHeight(payment *paymentfile.Payment) (height uint64) {
-	if q := newQuery(payment, 0); q.isAnswer() {
+	if q := newQuery(payment, 0, chain.Incarnation{}); q.isAnswer() {
 		_, _ = fmt.Sscanf(q.holdReference, history.HoldReferencePrefix+"%d", &height) // A failure leaves 0.
 	}
 	return height
@@ -232,10 +232,11 @@ func (q *query) getAgentAdvice() string {
 
 // formatUniqueReference returns the element and the text that name payment and no other.
 func (q *query) formatUniqueReference(payment *history.Received) string {
+	position := history.FormatPosition(getPosition(payment.Cursor), q.incarnation)
 	if q.isAnswer() {
-		return "OrgnlInstrId " + history.FormatHoldReference(payment.Cursor)
+		return "OrgnlInstrId " + history.HoldReferencePrefix + position
 	}
-	return "OrgnlClrSysRef " + formatPosition(payment.Cursor)
+	return "OrgnlClrSysRef " + position
 }
 
 // selectPayment returns the only one of payments that q can name, or else why there is none. Both results are zero if

@@ -41,8 +41,7 @@ type Source struct {
 	// HorizonMs is the time before which a payment can no longer be returned, and MaxRetentionMs the longest ID
 	// retention that the chain has had.
 	HorizonMs, MaxRetentionMs int64
-	// AcceptedUntilMs is the time up to which the operator has accepted missing and unreadable payments.
-	AcceptedUntilMs int64
+	Incarnation               chain.Incarnation
 }
 
 // Match is the payment that a return or an answer names.
@@ -75,7 +74,7 @@ type search struct {
 func (s *Source) FindOriginals(ctx context.Context, payments []*paymentfile.Payment) ([]Match, error) {
 	searches := make([]*search, len(payments))
 	for index, payment := range payments {
-		searches[index] = &search{query: newQuery(payment, s.Index.GetState().Protocol5StartMs)}
+		searches[index] = &search{query: newQuery(payment, s.Index.GetState().Protocol5StartMs, s.Incarnation)}
 		if err := s.searchIndex(searches[index]); err != nil {
 			return nil, err
 		}
@@ -103,6 +102,11 @@ func (s *Source) FindOriginals(ctx context.Context, payments []*paymentfile.Paym
 }
 
 func (s *Source) searchIndex(found *search) (err error) {
+	if found.mayBeOrphaned && found.Original.UETR == "" {
+		found.Problem = "has a position that may be on another branch of a fork; find the payment in the present feed, " +
+			"statement or list of holds, and state the reference that it has there, or OrgnlUETR"
+		return nil
+	}
 	var payments []*history.Received
 	if cursor, parseErr := client.ParseCursor(found.position + "-credit"); parseErr == nil {
 		payments, err = s.Index.FindReceivedAt(getPosition(cursor))

@@ -32,13 +32,23 @@ const (
 		`<RtrdIntrBkSttlmAmt Ccy="EUR">1</RtrdIntrBkSttlmAmt><InstgAgt>` + betaAgent + "</InstgAgt><InstdAgt>" +
 		acmeAgent + "</InstdAgt>" +
 		"{TxInf}</TxInf></PmtRtr>"
+	statusHeader   = "<GrpHdr><MsgId>m-1</MsgId><CreDtTm>2027-01-06T09:30:00Z</CreDtTm></GrpHdr>"
+	statusTemplate = "<FIToFIPmtStsRpt>" + statusHeader +
+		"<TxInfAndSts><OrgnlTxId>a</OrgnlTxId><TxSts>ACCP</TxSts>{TxInfAndSts}</TxInfAndSts></FIToFIPmtStsRpt>"
+	statusRequestTemplate = "<FIToFIPmtStsReq>" + statusHeader +
+		"<TxInf><OrgnlTxId>a</OrgnlTxId>{StatusRequestTxInf}</TxInf></FIToFIPmtStsReq>"
 )
 
 // readTemplate reads a valid message with additions, which alternate between a type's name and its further children.
 func readTemplate(t *testing.T, options Options, additions ...string) *contents {
 	text := creditTemplate
-	if additions[0] == "ReturnGrpHdr" || additions[0] == "TxInf" {
+	switch additions[0] {
+	case "ReturnGrpHdr", "TxInf":
 		text = returnTemplate
+	case "TxInfAndSts":
+		text = statusTemplate
+	case "StatusRequestTxInf":
+		text, options.IsStatusRequest = statusRequestTemplate, true
 	}
 	for index := 0; index < len(additions); index += 2 {
 		text = strings.Replace(text, "{"+additions[index]+"}", additions[index+1], 1)
@@ -70,11 +80,12 @@ func readTreatments(t *testing.T) map[string]map[string]string {
 func TestEveryElementIsTreatedAsDocumented(t *testing.T) {
 	treatments := readTreatments(t)
 	typeNames := strings.Fields(
-		"AppHdr GrpHdr SttlmInf CdtTrfTxInf PmtId SttlmTmReq AdditionalTimes ReturnGrpHdr TxInf")
+		"AppHdr GrpHdr SttlmInf CdtTrfTxInf PmtId SttlmTmReq AdditionalTimes ReturnGrpHdr TxInf TxInfAndSts StatusRequestTxInf")
 	require.Len(t, treatments, len(typeNames))
 	describeSettlement := func(p Payment) []any {
 		return []any{
 			p.Operation.ID, p.Operation.CreatedAtMs, p.Operation.GetTerms(), p.NotBeforeMs, p.DeadlineMs, p.Original,
+			p.Operation.Kind, p.Query,
 		}
 	}
 	for _, typeName := range typeNames {

@@ -104,6 +104,9 @@ func (q *StatusQuery) FindDifference(payment *SentPayment) (elementName string) 
 	details := cmp.Or(payment.Details, new(chain.Details))
 	isReturn := payment.Kind == chain.KindReturn || details.FindElement("RtrId") != nil // A late one is a transfer.
 	position := fmt.Sprintf("%d-%d", payment.Position.Height, payment.Position.Index)
+	if strings.HasPrefix(q.clearingReference, position+".") { // An incarnation follows. The identifiers select the payment.
+		position = q.clearingReference
+	}
 	switch {
 	case q.family != "" && isReturn != (q.family == returnKind.family):
 		return "OrgnlMsgNmId"

@@ -22,10 +22,11 @@ const (
 	maxAccountIDLength = 34
 )
 
-// StatementFormat says how a statement shows its amounts and times.
+// StatementFormat says how a statement shows its amounts, times and positions.
 type StatementFormat struct {
-	Currency client.Currency
-	Zone     *time.Location
+	Currency    client.Currency
+	Zone        *time.Location
+	Incarnation chain.Incarnation
 	// IsVersion2 selects camt.053.001.02, which many accounting systems require, in place of camt.053.001.08.
 	IsVersion2 bool
 }
@@ -75,7 +76,7 @@ func WriteCamt053(output io.Writer, statement *history.Statement, format Stateme
 	w.writeTotal("TtlCdtNtries", &statement.Credits)
 	w.writeTotal("TtlDbtNtries", &statement.Debits)
 	w.writeMarkup("</TxsSummry>\n")
-	if err := readStatementRows(statement, w.writeEntry); err != nil {
+	if err := w.readStatementRows(statement, w.writeEntry); err != nil {
 		return err
 	}
 	w.writeElement("AddtlStmtInf", w.describeStatement(statement))

@@ -24,7 +24,8 @@ func writeValidCamt053(t *testing.T, statement *history.Statement) string {
 	var output bytes.Buffer
 	for _, version := range []string{"02", "08"} {
 		output.Reset()
-		require.NoError(t, WriteCamt053(&output, statement, StatementFormat{euro, time.UTC, version == "02"}))
+		require.NoError(t, WriteCamt053(&output, statement,
+			StatementFormat{Currency: euro, Zone: time.UTC, IsVersion2: version == "02"}))
 		iso20022test.CheckSchema(t, "camt.053.001."+version, output.Bytes())
 	}
 	return output.String()

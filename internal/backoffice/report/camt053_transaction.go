@@ -148,7 +148,7 @@ func (w camt053Writer) writeReferences(row *statementRow, references paymentfile
 	}
 	w.writeElement("TxId", references.TransactionID)
 	if row.position.Height != 0 {
-		w.writeElement("ClrSysRef", FormatPosition(row.position))
+		w.writeElement("ClrSysRef", row.formatPosition())
 	}
 	// Version 02 allows one proprietary reference.
 	if reference := row.formatHoldReference(); reference != "" {

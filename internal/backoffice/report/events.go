@@ -30,12 +30,12 @@ type Event struct {
 }
 
 // FormatEvent returns event without a receipt. cursor is the text of its cursor.
-func FormatEvent(event *history.Event, cursor string, currency client.Currency) Event {
+func FormatEvent(event *history.Event, cursor string, currency client.Currency, incarnation chain.Incarnation) Event {
 	entry := event.Entry
 	status := importer.GetEventStatus(event)
 	view := Event{
 		Cursor: cursor, Type: entry.Cursor.Side.String(),
-		Payment: formatPayment(newStatementRow(entry, event.Position), &status, currency),
+		Payment: formatPayment(newStatementRow(entry, event.Position, incarnation), &status, currency),
 	}
 	switch {
 	case event.Kind == history.EventFailure:
@@ -59,16 +59,19 @@ func FormatEvent(event *history.Event, cursor string, currency client.Currency) 
 }
 
 // EventWriter writes Event elements, each with the ISO 20022 message of its event.
-type EventWriter struct{ xmlWriter }
+type EventWriter struct {
+	xmlWriter
+	incarnation chain.Incarnation
+}
 
 // NewEventWriter returns a writer whose output is complete after each WriteEvent.
-func NewEventWriter(output io.Writer) EventWriter {
-	return EventWriter{newXMLWriter(output, smallBufferBytes)}
+func NewEventWriter(output io.Writer, incarnation chain.Incarnation) EventWriter {
+	return EventWriter{newXMLWriter(output, smallBufferBytes), incarnation}
 }
 
 // WriteEvent takes the arguments of FormatEvent. Every instance writes the same bytes.
 func (w EventWriter) WriteEvent(event *history.Event, cursor string, currency client.Currency) error {
-	view := FormatEvent(event, cursor, currency)
+	view := FormatEvent(event, cursor, currency, w.incarnation)
 	w.writeMarkup("<Event")
 	w.writeAttributes([][2]string{
 		{"cursor", cursor}, {"type", view.Type}, {"direction", view.Direction}, {"time", view.Time},
@@ -96,7 +99,7 @@ func (w EventWriter) WriteEvent(event *history.Event, cursor string, currency cl
 		err = w.writeNotification(event, messageID, view.Time, currency)
 	default:
 		w.startPacs008(messageID, view.Time, 1)
-		w.writeHoldTransaction(new(FormatHold(event.Entry, money.Currencies{currency.Code: currency})))
+		w.writeHoldTransaction(new(FormatHold(event.Entry, money.Currencies{currency.Code: currency}, w.incarnation)))
 		err = w.finishDocument(pacs008Root)
 	}
 	if err != nil {
@@ -124,7 +127,7 @@ func (w EventWriter) writeNotification(event *history.Event, messageID, createdA
 	w.writeMarkup("<Ntfctn><Id>", messageID, "</Id><CreDtTm>", createdAt, "</CreDtTm><Acct>")
 	entries.writeLedgerAccount(event.Entry.Account)
 	w.writeMarkup("</Acct>\n")
-	if err := entries.writeEntry(newStatementRow(event.Entry, event.Position)); err != nil {
+	if err := entries.writeEntry(newStatementRow(event.Entry, event.Position, w.incarnation)); err != nil {
 		return err
 	}
 	w.writeMarkup("</Ntfctn>\n")
@@ -132,7 +135,7 @@ func (w EventWriter) writeNotification(event *history.Event, messageID, createdA
 }
 
 func (w EventWriter) writeStatusReport(event *history.Event, messageID, createdAt string) error {
-	row := newStatementRow(event.Entry, event.Position)
+	row := newStatementRow(event.Entry, event.Position, w.incarnation)
 	payment := &paymentfile.Payment{Operation: client.Operation{ID: row.paymentID}}
 	if row.Kind != chain.KindReturn {
 		payment.References = readReferences(row.getCustomerPayment())

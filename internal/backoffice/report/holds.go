@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/csv"
 	"errors"
+	"fmt"
 	"io"
 	"strconv"
 	"strings"
@@ -34,10 +35,11 @@ type HoldRow struct {
 }
 
 // FormatHold returns the row of the entry that opened a hold.
-func FormatHold(hold *history.Entry, currencies money.Currencies) HoldRow {
+func FormatHold(hold *history.Entry, currencies money.Currencies, incarnation chain.Incarnation) HoldRow {
 	amount, currency := max(hold.HeldAmount, -hold.HeldAmount), currencies[hold.Currency]
+	position := chain.Position{Height: hold.Cursor.Height, Index: hold.Cursor.Index}
 	row := HoldRow{
-		Reference: history.FormatHoldReference(hold.Cursor), Payer: hold.Signer, ID: hold.ID,
+		Reference: history.HoldReferencePrefix + history.FormatPosition(position, incarnation), Payer: hold.Signer, ID: hold.ID,
 		Debit: hold.Counterparty, Credit: hold.Account, Currency: hold.Currency,
 		Amount:   money.FormatAmount(amount, currency),
 		OpenedAt: FormatTime(hold.TimeMs), ExpiresAt: FormatTime(hold.ExpiresAtMs),
@@ -139,11 +141,12 @@ func (w xmlWriter) writeHoldTransaction(hold *HoldRow) {
 		"InstdAgt":       nestElement(hold.Credit, "InstdAgt", "FinInstnId", "Nm"),
 	}
 	defaults := map[string]*chain.Element{
-		"ChrgBr":  {Text: "SLEV"},
-		"Dbtr":    nestElement("NOTPROVIDED", "Dbtr", "Nm"),
-		"Cdtr":    nestElement("NOTPROVIDED", "Cdtr", "Nm"),
-		"DbtrAgt": verified["InstgAgt"],
-		"CdtrAgt": verified["InstdAgt"],
+		"ChrgBr":        {Text: "SLEV"},
+		"IntrBkSttlmDt": {Text: fmt.Sprintf("%.10s", hold.OpenedAt)}, // A rule of ISO 20022 requires it.
+		"Dbtr":          nestElement("NOTPROVIDED", "Dbtr", "Nm"),
+		"Cdtr":          nestElement("NOTPROVIDED", "Cdtr", "Nm"),
+		"DbtrAgt":       verified["InstgAgt"],
+		"CdtrAgt":       verified["InstdAgt"],
 	}
 	for _, field := range iso20022.GetType("CdtTrfTxInf").Fields[1:] {
 		if field.Name == "InstrForCdtrAgt" {

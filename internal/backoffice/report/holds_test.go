@@ -28,7 +28,7 @@ func writeValidHold(t *testing.T, currency client.Currency, amount int64, detail
 	}}
 	var output bytes.Buffer
 	require.NoError(t, WritePacs008Holds(&output, func(onHold func(HoldRow) error) error {
-		return onHold(FormatHold(hold, money.Currencies{currency.Code: currency}))
+		return onHold(FormatHold(hold, money.Currencies{currency.Code: currency}, chain.Incarnation{}))
 	}, nil))
 	iso20022test.CheckSchema(t, "pacs.008.001.08", output.Bytes())
 	return output.String()
@@ -59,7 +59,7 @@ func TestHoldThatPacs008CannotStateIsOmittedAndBlocksNoOther(t *testing.T) {
 			hold := &history.Entry{Entry: client.Entry{
 				Account: account, Counterparty: counterparty, Currency: "EUR", ID: "hold-1", HeldAmount: amount,
 			}}
-			err = errors.Join(err, onHold(FormatHold(hold, money.Currencies{"EUR": eightDecimals})))
+			err = errors.Join(err, onHold(FormatHold(hold, money.Currencies{"EUR": eightDecimals}, chain.Incarnation{})))
 		}
 		return err
 	}

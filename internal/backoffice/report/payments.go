@@ -65,7 +65,7 @@ func formatPayment(row *statementRow, status *importer.Status, currency client.C
 	payment := Payment{
 		Direction: directionOutgoing, Kind: row.Kind.String(), Time: FormatTime(row.TimeMs), Account: row.Account,
 		Counterparty: row.Counterparty, Currency: row.Currency, Payer: row.payer, ID: row.paymentID,
-		Position: FormatPosition(row.position), UETR: references.UETR, TransactionID: references.TransactionID,
+		Position: row.formatPosition(), UETR: references.UETR, TransactionID: references.TransactionID,
 		EndToEndID: references.EndToEndID, Memo: row.Memo, HasUnreadableDetails: row.HasUnreadableDetails,
 		HoldReference: row.formatHoldReference(), Reason: FormatReason(status),
 	}
@@ -108,7 +108,7 @@ type Search struct {
 }
 
 // FormatSearch returns search without receipts.
-func FormatSearch(search *importer.Search, currencies money.Currencies) Search {
+func FormatSearch(search *importer.Search, currencies money.Currencies, incarnation chain.Incarnation) Search {
 	view := Search{
 		Height: search.State.Height, HasMore: search.HasMore, Payments: make([]FoundPayment, len(search.Payments)),
 	}
@@ -116,7 +116,7 @@ func FormatSearch(search *importer.Search, currencies money.Currencies) Search {
 		view.IndexStart = FormatTime(search.State.StartMs)
 	}
 	for index, found := range search.Payments {
-		row := newStatementRow(&history.Entry{Entry: *found.Entry}, found.Position)
+		row := newStatementRow(&history.Entry{Entry: *found.Entry}, found.Position, incarnation)
 		view.Payments[index] = FoundPayment{
 			found.GetState(), found.Outcome, formatPayment(row, &found.Status, currencies[found.Entry.Currency]),
 		}

@@ -48,16 +48,17 @@ type statementRow struct {
 	// has the accept's own ID in a file.
 	payer, paymentID string
 	// position is the one in the results of an import. It is zero if the index starts after the hold of an accept.
-	position client.Position
+	position    client.Position
+	incarnation chain.Incarnation
 }
 
-func buildStatementRow(statement *history.Statement, entry *history.Entry) (*statementRow, error) {
+func (f StatementFormat) buildStatementRow(statement *history.Statement, entry *history.Entry) (*statementRow, error) {
 	position, err := statement.FindPaymentPosition(entry)
-	return newStatementRow(entry, position), err
+	return newStatementRow(entry, position, f.Incarnation), err
 }
 
-func newStatementRow(entry *history.Entry, position client.Position) *statementRow {
-	row := &statementRow{Entry: entry, payer: entry.Signer, paymentID: entry.ID, position: position}
+func newStatementRow(entry *history.Entry, position client.Position, incarnation chain.Incarnation) *statementRow {
+	row := &statementRow{Entry: entry, payer: entry.Signer, paymentID: entry.ID, position: position, incarnation: incarnation}
 	if entry.Kind.IsHoldAnswer() {
 		row.payer = entry.OriginalSigner
 		row.paymentID = entry.OriginalID
@@ -66,9 +67,9 @@ func newStatementRow(entry *history.Entry, position client.Position) *statementR
 }
 
 // readStatementRows calls onRow for each credit and debit of statement, oldest first.
-func readStatementRows(statement *history.Statement, onRow func(*statementRow) error) error {
+func (f StatementFormat) readStatementRows(statement *history.Statement, onRow func(*statementRow) error) error {
 	return statement.ReadEntries(func(entry *history.Entry) error {
-		row, err := buildStatementRow(statement, entry)
+		row, err := f.buildStatementRow(statement, entry)
 		if err != nil {
 			return err
 		}
@@ -90,5 +91,9 @@ func (r *statementRow) formatHoldReference() string {
 	if r.HeldAmount == 0 || r.position.Height == 0 {
 		return ""
 	}
-	return history.FormatHoldReference(client.Cursor{Height: r.position.Height, Index: r.position.Index})
+	return history.HoldReferencePrefix + r.formatPosition()
+}
+
+func (r *statementRow) formatPosition() string {
+	return history.FormatPosition(r.position, r.incarnation)
 }

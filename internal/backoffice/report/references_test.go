@@ -145,7 +145,7 @@ func TestTheStatusOfAReturnWithoutRtrIdNamesItsOriginal(t *testing.T) {
 	refund.Operation.Details.SetText("OrgnlInstrId", "hold-2-0")
 	refund.Operation.Details.SetText("OrgnlTxId", "payment-1")
 	var output strings.Builder
-	writer := NewPacs002Results(&output)
+	writer := NewPacs002Results(&output, chain.Incarnation{})
 	require.NoError(t,
 		writer.WriteResult(&importer.Result{Payment: refund, Status: importer.Status{Outcome: "settled"}}))
 	require.NoError(t, writer.Finish())

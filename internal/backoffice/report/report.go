@@ -6,13 +6,11 @@ import (
 	"encoding/xml"
 	"io"
 	"regexp"
-	"strconv"
 	"strings"
 	"time"
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 )
@@ -56,14 +54,6 @@ const timeLayout = "2006-01-02T15:04:05.000Z07:00"
 // FormatTime returns Unix milliseconds in RFC 3339, in UTC.
 func FormatTime(timeMs int64) string {
 	return time.UnixMilli(timeMs).UTC().Format(timeLayout)
-}
-
-// FormatPosition returns HEIGHT-INDEX, as in ClrSysRef, or "" for the zero position.
-func FormatPosition(position chain.Position) string {
-	if position.Height == 0 {
-		return ""
-	}
-	return strconv.FormatUint(position.Height, 10) + "-" + strconv.Itoa(position.Index)
 }
 
 // xmlWriter writes markup directly, because encoding/xml's reflection is too slow for a large statement.

@@ -108,7 +108,7 @@ func TestCSVResults(t *testing.T) {
 
 func TestPacs002RejectsOnlyFinalOutcomes(t *testing.T) {
 	var output bytes.Buffer
-	writeResults(t, NewPacs002Results(&output))
+	writeResults(t, NewPacs002Results(&output, chain.Incarnation{}))
 	var document struct {
 		Statuses   []string `xml:"FIToFIPmtStsRpt>TxInfAndSts>TxSts"`
 		Reasons    []string `xml:"FIToFIPmtStsRpt>TxInfAndSts>StsRsnInf>Rsn>Cd"`

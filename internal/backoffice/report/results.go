@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/money"
 )
@@ -76,13 +77,16 @@ var rejectionCodes = map[string]string{
 	chain.ReasonAccountNotPermitted.String():   "AG01",
 }
 
-type pacs002Results struct{ xmlWriter }
+type pacs002Results struct {
+	xmlWriter
+	incarnation chain.Incarnation
+}
 
 // NewPacs002Results returns a writer of a pacs.002.001.10 status report.
-func NewPacs002Results(output io.Writer) ResultWriter {
+func NewPacs002Results(output io.Writer, incarnation chain.Incarnation) ResultWriter {
 	w := startFile(output, smallBufferBytes)
 	w.startDocument(pacs002Name, pacs002Root, rand.Text(), FormatTime(time.Now().UnixMilli()))
-	return pacs002Results{w}
+	return pacs002Results{w, incarnation}
 }
 
 // getTransactionStatus returns the ISO 20022 codes of the state of result.
@@ -139,7 +143,7 @@ func (w pacs002Results) WriteResult(result *importer.Result) error {
 		w.writeElement("AddtlInf", longID)
 		w.writeMarkup("</StsRsnInf>")
 	}
-	w.writeElement("ClrSysRef", FormatPosition(result.Position))
+	w.writeElement("ClrSysRef", history.FormatPosition(result.Position, w.incarnation))
 	_, err := w.WriteString("</TxInfAndSts>\n")
 	return err
 }

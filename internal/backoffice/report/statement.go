@@ -38,7 +38,7 @@ func WriteCSVStatement(output io.Writer, statement *history.Statement, format St
 		return writer.Write(appendReferenceCells(cells, row))
 	}
 	writeBalance("opening", statement.Period.FromMs, statement.OpeningBalance, "")
-	err := readStatementRows(statement, func(row *statementRow) error {
+	err := format.readStatementRows(statement, func(row *statementRow) error {
 		return writeRow(row.Cursor.Side.String(), row, money.FormatAmount(row.Amount, currency), row.Balance)
 	})
 	if err != nil {
@@ -46,7 +46,7 @@ func WriteCSVStatement(output io.Writer, statement *history.Statement, format St
 	}
 	// A hold books nothing, so it stays out of the column that adds up to the closing balance.
 	for _, hold := range statement.OpenHolds {
-		row, err := buildStatementRow(statement, hold)
+		row, err := format.buildStatementRow(statement, hold)
 		if err != nil {
 			return err
 		}

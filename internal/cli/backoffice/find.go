@@ -59,7 +59,7 @@ func (o *findOptions) runFind(command *cobra.Command, session *connection.Sessio
 	if err != nil {
 		return err
 	}
-	view := report.FormatSearch(&search, currencies)
+	view := report.FormatSearch(&search, currencies, session.Verifier.GetIncarnation())
 	if o.hasReceipts {
 		err = payments.UseLookups(ctx, 0, func(index *history.Index) error {
 			return addFoundReceipts(session, index, &search, view.Payments)

@@ -83,13 +83,18 @@ func (o *gatewayOptions) runGateway(command *cobra.Command, session *connection.
 	indexPath := cmp.Or(o.indexPath,
 		firmindex.GetFirmFilePath(&o.Options, firm, ".gateway"+firmindex.Extension))
 	config := gateway.Config{
-		Importer:    firmindex.BuildImporterConfig(command, &o.Options, session, indexPath, ""),
-		FindKeyRole: func(ctx context.Context) (chain.KeyRole, error) { return findKeyRole(ctx, session) },
-		Logger:      slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)),
+		Importer: firmindex.BuildImporterConfig(command, &o.Options, session, indexPath, ""),
+		FindKeyRole: func(ctx context.Context, member chain.Member) (chain.KeyRole, error) {
+			return findMemberKeyRole(ctx, session, member)
+		},
+		Logger: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)),
 	}
 	config.Importer.OnIndexProgress = nil
 	if config.Options, err = o.buildOptions(session, nil, ""); err != nil {
 		return err
+	}
+	if o.agentsPath == "" {
+		config.FindAgents = (&AgentDirectory{Client: session.Client}).FindAgents
 	}
 	config.Options.InstantTimeout = o.instantTimeout
 	if o.instantTimeout < 0 {

@@ -64,7 +64,7 @@ func writeHolds(session *firmindex.Session, output io.Writer, side client.Side, 
 					return err
 				}
 			}
-			return onHold(report.FormatHold(hold, currencies))
+			return onHold(report.FormatHold(hold, currencies, session.Verifier.GetIncarnation()))
 		})
 	}
 	switch {

@@ -220,7 +220,8 @@ func (o *importOptions) buildOptions(
 	}
 	if o.agentsPath == "" {
 		if !o.skipsNetworkChecks {
-			options.FindAgents = (&AgentDirectory{Client: session.Client}).FindAgents
+			directory := &AgentDirectory{Client: session.Client}
+			options.FindAgents = func() (paymentfile.AgentMap, error) { return directory.FindAgents(context.Background()) }
 		}
 		return options, nil
 	}
@@ -241,15 +242,21 @@ func findKeyRole(ctx context.Context, session *connection.Session) (chain.KeyRol
 	if err != nil && !errors.Is(err, client.ErrProtocolV1) {
 		return chain.KeyRole{}, fmt.Errorf("read the role of the key: %w", err)
 	}
-	if member := members[session.Profile.Signer]; session.Key != nil {
+	return findMemberKeyRole(ctx, session, members[session.Profile.Signer])
+}
+
+// findMemberKeyRole is findKeyRole for the record of the session's firm.
+func findMemberKeyRole(ctx context.Context, session *connection.Session, member chain.Member) (chain.KeyRole, error) {
+	if session.Key != nil {
 		if index := slices.Index(member.PaymentKeys, externalkey.GetPublicKey(session.Key)); index >= 0 {
 			reader := client.SchemeReader{Client: session.Client}
 			accounts, err := reader.ListKeyAccounts(connection.AllowRecentState(ctx), session.Profile.Signer)
 			if err != nil && !errors.Is(err, client.ErrProtocolTooOld) {
 				return chain.KeyRole{}, fmt.Errorf("read the accounts of the key: %w", err)
 			}
-			member.Roles[index].Accounts = accounts[member.PaymentKeys[index]]
-			return member.Roles[index], nil
+			role := member.Roles[index]
+			role.Accounts = accounts[member.PaymentKeys[index]]
+			return role, nil
 		}
 	}
 	return chain.KeyRole{}, nil
@@ -281,7 +288,7 @@ func (o *importOptions) submitFile(
 		}
 		results := report.NewCSVResults(output, currencies)
 		if strings.EqualFold(filepath.Ext(o.resultsPath), ".xml") {
-			results = report.NewPacs002Results(output)
+			results = report.NewPacs002Results(output, session.Verifier.GetIncarnation())
 		}
 		summary, err = file.Submit(command.Context(), func(result *importer.Result) error {
 			resultCount++

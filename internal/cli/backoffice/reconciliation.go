@@ -289,7 +289,7 @@ func newStatementCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		format := report.StatementFormat{IsVersion2: camtVersion == "02"}
+		format := report.StatementFormat{IsVersion2: camtVersion == "02", Incarnation: session.Verifier.GetIncarnation()}
 		format.Zone, _ = time.LoadLocation(periodFlags.Zone) // preparePeriod has checked it.
 		if format.Currency, err = session.FindCurrency(statement.Currency); err != nil {
 			return err

@@ -43,6 +43,8 @@ Exit status: 0 cancelled; 4 an operation or leg already had another outcome; 1 a
 3 or any other, outcome unknown.`
 	command.Flags().BoolVar(&options.acceptsIncompleteHistory, importer.IncompleteHistoryFlag, false,
 		"report success although the firm's index lacks blocks that may have paid the same payments under other IDs")
+	// A withdraw has no memo of its own, and a leg of a prepared file has a plaintext one only by its payer's choice.
+	_ = errors.Join(command.Flags().Set("public-memo", "true"), command.Flags().MarkHidden("public-memo")) // It exists.
 	return command
 }
 

@@ -48,6 +48,7 @@ firm can send one with any `UETR`. A search shows a payment that only a binding 
 
 A cache of 5 s paid a code's previous owner for that long after the change's receipt. The gateway follows only its firm's entries, and no header marks a governance operation, so it cannot
 invalidate on one. The cache now ends with every verified block, at one shared read per block. A proof of one record with the directory's version would make that read small.
+Each use now also follows a read barrier; see [the lagging instance](../../bugs/payments/lagging-instance-pays-previous-agent.md).
 
 ## Speed
 

@@ -8,20 +8,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/cli/backoffice"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 
-func TestCachedDirectoryIsNeverOlderThanTheVerifiedHeight(t *testing.T) {
+func TestCachedDirectoryHasAChangeThatItsClientHasNotSeen(t *testing.T) {
 	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
 	applyVote(t, network, nil, "assign_agent", "firm-001", "PAYEFRPP",
 		"set_agent_account", "firm-001", "PAYEFRPP", "EUR", "firm-001/EUR")
 	directory := &backoffice.AgentDirectory{Client: devnettest.NewClient(t, network, 0)}
 	requireAccount := func(expected string) {
-		_, err := client.SchemeReader{Client: directory.Client}.GetOperator(t.Context()) // It verifies the latest block.
-		require.NoError(t, err)
-		agents, err := directory.FindAgents()
+		agents, err := directory.FindAgents(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, []string{expected}, slices.Collect(maps.Values(agents)))
 	}

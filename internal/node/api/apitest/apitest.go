@@ -305,7 +305,7 @@ func (n *Network) CertifyHeader(header *chain.Header, epoch *chain.Epoch) *chain
 		certificate.Signers.Set(index)
 		certificate.Signatures = append(
 			certificate.Signatures,
-			n.keys[epoch.Validators[index].ConsensusKey].Sign(certificate.BuildMessage(n.ChainID)),
+			n.keys[epoch.Validators[index].ConsensusKey].Sign(certificate.BuildMessage(n.Genesis.GetIncarnation(n.ChainID))),
 		)
 		stake += epoch.Validators[index].Stake
 	}
