@@ -21,7 +21,7 @@ const (
 // Protocol is the rules in which the versions differ. Code asks for a rule, never for a version number.
 type Protocol struct {
 	Version uint32
-	// IsUpgradeOnly holds for protocols 1 to 3. A validator replays them and votes under them, but pools and proposes only
+	// IsUpgradeOnly holds for protocols 1 to 4. A validator replays them and votes under them, but pools and proposes only
 	// governance and answers to holds. It changes no block's validity.
 	IsUpgradeOnly bool
 
@@ -112,8 +112,6 @@ type Protocol struct {
 	HasSchemeControls bool
 	// HasMountainRange keeps the MountainRange of the earlier blocks' hashes as a record.
 	HasMountainRange bool
-	// HasReadBarrier makes a read of the present wait for the read statements of a quorum.
-	HasReadBarrier bool
 	// HasSlowValidators lets a validator declare itself slow. All must know that rule, or they would choose other relays.
 	HasSlowValidators bool
 	// ChainsIDSegments makes the digest of the sealed ID segments a hash chain, in place of a hash of their list.
@@ -133,7 +131,7 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 		isV5 := version >= ProtocolV5
 		isV6 := version >= ProtocolV6
 		table[version] = Protocol{
-			Version: version, IsUpgradeOnly: !isV4,
+			Version: version, IsUpgradeOnly: !isV5,
 
 			HasRankedProposers: isV2, AuthorizesProposals: isV2, ChainsPrecommits: isV2, HasRoundFence: isV2,
 			HasEarlyRound: isV2, HasFaultMessages: isV2,
@@ -162,7 +160,6 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 			HasSchemeControls:  isV5,
 			ChainsIDSegments:   isV5,
 			HasMountainRange:   isV5,
-			HasReadBarrier:     isV5,
 			HasSlowValidators:  isV5,
 
 			RefusesUnprotectedIDs: isV6,

@@ -279,6 +279,12 @@ func (s *blockFailingServer) GetBlock(
 	return s.source.GetBlock(ctx, request)
 }
 
+func (s *blockFailingServer) GetFreshnessProof(
+	ctx context.Context, request *apiv1.GetFreshnessProofRequest,
+) (*apiv1.GetFreshnessProofResponse, error) {
+	return s.source.GetFreshnessProof(ctx, request)
+}
+
 func (s *blockFailingServer) GetOperationStatus(
 	ctx context.Context, request *apiv1.GetOperationStatusRequest,
 ) (*apiv1.GetOperationStatusResponse, error) {

@@ -36,8 +36,7 @@ type freshnessCheck struct {
 	turn, slots *semaphore.Weighted
 	latest      *heightCheck
 	// startedAt is that of the last successful check, or nil.
-	startedAt  atomic.Pointer[time.Time]
-	futureTips futureTips
+	startedAt atomic.Pointer[time.Time]
 }
 
 // heightCheck is one check of the chain's height.
@@ -132,26 +131,13 @@ func (c *Client) confirmHeight(ctx context.Context) error {
 
 // checkHeight runs the check that has begun at startedAt.
 func checkHeight(ctx context.Context, c *Client, startedAt time.Time) error {
-	type tip struct {
-		endpoint *endpoint
-		height   uint64
-		isProven bool
-	}
-	round := readRound[tip]{
+	round := readRound[uint64]{
 		client: c, needsConfirmation: !c.config.Verifier.trustsSingleProof(), firstHedgeDelay: barrierHedgeDelay,
 	}
-	tips, err := round.repeat(ctx, func(ctx context.Context, e *endpoint) (tip, error) {
-		height, isProven, err := fetchCurrentHeight(ctx, c, e)
-		return tip{e, height, isProven}, err
-	})
-	if err != nil {
+	if _, err := round.repeat(ctx, func(ctx context.Context, e *endpoint) (uint64, error) {
+		return fetchCurrentHeight(ctx, c, e)
+	}); err != nil {
 		return explainUnprovenHeight(err)
-	}
-	for _, answer := range tips {
-		// A validator in the same site is rarely more than one height behind, and then catches up at once.
-		if !answer.isProven && answer.height+1 < c.GetVerifiedHeight() {
-			answer.endpoint.demote()
-		}
 	}
 	if !c.freshness.hasCheckAfter(startedAt) {
 		c.freshness.startedAt.Store(&startedAt)
@@ -172,7 +158,7 @@ func explainUnprovenHeight(err error) error {
 // trustsSingleProof reports whether one validator's answer can confirm the height; see epochTrustPeriod.
 func (v *Verifier) trustsSingleProof() bool {
 	confirmedAt := v.heightConfirmedAt.Load()
-	return confirmedAt != nil && time.Since(*confirmedAt) < epochTrustPeriod && v.hasReadBarrier()
+	return confirmedAt != nil && time.Since(*confirmedAt) < epochTrustPeriod
 }
 
 // reachRequestedBound reports whether ctx names a bound, and the verified height meets it without a barrier.

@@ -3,7 +3,6 @@ package client_test
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -74,31 +73,6 @@ func checkReadsInAStall(t *testing.T, protocolVersion uint32) {
 	status, err := c.GetNodeStatus(t.Context())
 	require.NoError(t, err)
 	require.False(t, status.GetReady())
-}
-
-func TestBlockDatedInTheFutureIsCurrentOnlyIfItIsSeenToArriveUnderProtocolV4(t *testing.T) {
-	t.Parallel()
-	apitest.RunInVirtualTime(t, func(t *testing.T) {
-		network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
-		network.ClockOffsetMs.Store(time.Hour.Milliseconds())
-		network.CommitBlock()
-		config := network.GetClientConfig(0)
-		ctx, cancel := context.WithCancel(t.Context())
-		var retryCount atomic.Int32
-		config.MaxBlockAge = 10 * time.Minute
-		config.OnRetry = func(error) {
-			if retryCount.Add(1) == 3 {
-				cancel()
-			}
-		}
-		c := apitest.NewClient(t, config)
-		_, _, err := c.GetAccount(ctx, debitAccount)
-		require.ErrorIs(t, err, client.ErrStale)
-
-		network.CommitBlock()
-		_, _, err = c.GetAccount(t.Context(), debitAccount)
-		require.NoError(t, err)
-	})
 }
 
 func TestTransferSettlesWhileTheBlockTimeIsAhead(t *testing.T) {

@@ -50,8 +50,8 @@ func TestCancelInConflictWithAGroupHasCancelledTheOwnID(t *testing.T) {
 		group, err := p.payee.Approve(payerFirm, group)
 		require.NoError(t, err)
 		p.settle(p.payer, group)
-		receipt, err := p.payee.Cancel(t.Context(), group.ID, group.CreatedAtMs-1)
-		require.NoError(t, err)
+		cancel := client.Operation{Kind: client.KindCancel, ID: group.ID, CreatedAtMs: group.CreatedAtMs - 1}
+		receipt := p.network.CommitBlock(p.network.SignBatch(1, cancel)).BuildReceipt(0)
 		require.Equal(t, client.OutcomeConflict, receipt.Result.Outcome)
 		state, err := p.payee.GetPaymentState(t.Context(), client.LookupKey{Signer: payeeFirm, ID: group.ID})
 		require.NoError(t, err)

@@ -31,17 +31,23 @@ func TestNoReceiptOfAHoldSaysSettled(t *testing.T) {
 			p := startHoldParties(t, version)
 			hold := p.openHold("rejected", time.Hour)
 			p.answer(client.NewReject(hold))
+			if version == chain.ProtocolV4 {
+				activateProtocolV5(t, p.network)
+			}
 			retry, err := p.payer.Submit(t.Context(), hold)
 			require.NoError(t, err)
 			lookup, err := p.payer.GetOperationStatus(t.Context(), client.LookupKey{Signer: payerFirm, ID: hold.ID})
 			require.NoError(t, err)
 			cancel, err := p.payer.Cancel(t.Context(), hold.ID, hold.CreatedAtMs)
 			require.NoError(t, err)
+			config := p.network.GetClientConfig(0)
+			_, err = apitest.NewClient(t, config).FetchLatestEpoch(t.Context())
+			require.NoError(t, err)
 			verifier, err := client.NewVerifier(p.network.Genesis)
 			require.NoError(t, err)
 			for _, receipt := range []*client.Receipt{retry, lookup, cancel} {
 				require.Equal(t, client.OutcomeHoldOpened, receipt.Result.Outcome, receipt.Operation.Kind)
-				file, err := verifier.ExportReceipt(receipt)
+				file, err := config.Verifier.ExportReceipt(receipt)
 				require.NoError(t, err)
 				imported, err := verifier.ImportReceipt(file)
 				require.NoError(t, err)
@@ -69,13 +75,15 @@ func TestHoldItsRepeatAndItsCancelNeedNoRead(t *testing.T) {
 	})
 }
 
-// commitRejectedHold returns a hold that has opened and was rejected, and then keeps network committing.
+// commitRejectedHold returns a hold that has opened and was rejected. It then activates protocol 5, and keeps
+// network committing.
 func commitRejectedHold(t *testing.T, network *apitest.Network) client.Operation {
 	hold := client.NewHold(payerFirm+"/account-0", payeeFirm+"/account-0", 10, "EUR", time.Hour)
 	reject, err := client.NewReject(hold)
 	require.NoError(t, err)
 	require.True(t, network.CommitBlock(network.SignBatch(0, hold)).Results[0].IsApplied())
 	require.True(t, network.CommitBlock(network.SignBatch(1, reject)).Results[0].IsApplied())
+	activateProtocolV5(t, network)
 	network.CommitContinuously(2 * time.Millisecond)
 	return hold
 }
@@ -95,7 +103,7 @@ func newReadCountingClient(t *testing.T, network *apitest.Network, memberIndex i
 	return apitest.NewClient(t, config), &readCount
 }
 
-// The remaining tests run under protocol 4, where the result of a cancel does not name the kind of its original.
+// The remaining tests cancel operations of protocol 4, whose kind the ledger has not recorded.
 
 func TestCancelOfAPrunedHoldHasAnUnknownOutcome(t *testing.T) {
 	t.Parallel()
@@ -134,7 +142,7 @@ func TestCancelFindsItsOriginalAfterAPrunedLookupWhileAValidatorDoesNotAnswer(t 
 	t.Parallel()
 	apitest.RunInVirtualTime(t, func(t *testing.T) {
 		network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
-		cancels := commitTransfersAndBuildCancels(network, 1)
+		cancels := commitTransfersAndBuildCancels(t, network, 1)
 		denyLookups := overrideMethods(denyingServer{state: apiv1.State_STATE_PRUNED}, "GetOperationStatus")
 		config := network.GetClientConfig(0)
 		config.DialContext = apitest.DialContext
@@ -152,14 +160,16 @@ func TestCancelFindsItsOriginalAfterAPrunedLookupWhileAValidatorDoesNotAnswer(t 
 	})
 }
 
-// commitTransfersAndBuildCancels returns the cancels of count settled transfers, and then keeps network committing.
-func commitTransfersAndBuildCancels(network *apitest.Network, count int) (cancels []client.Operation) {
+// commitTransfersAndBuildCancels returns the cancels of count settled transfers. It then activates protocol 5, and
+// keeps network committing.
+func commitTransfersAndBuildCancels(t *testing.T, network *apitest.Network, count int) (cancels []client.Operation) {
 	for range count {
 		transfer := client.NewTransfer(payerFirm+"/account-0", payeeFirm+"/account-0", 1, "EUR")
 		network.CommitBlock(network.SignBatch(0, transfer))
 		cancel := client.Operation{Kind: client.KindCancel, ID: transfer.ID, CreatedAtMs: transfer.CreatedAtMs}
 		cancels = append(cancels, cancel)
 	}
+	activateProtocolV5(t, network)
 	network.CommitContinuously(20 * time.Millisecond)
 	return cancels
 }
@@ -169,7 +179,7 @@ func TestCancelsLookUpTheirOriginalsInOneRoundTrip(t *testing.T) {
 	apitest.RunInVirtualTime(t, func(t *testing.T) {
 		const cancelCount = 128
 		network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
-		cancels := commitTransfersAndBuildCancels(network, cancelCount)
+		cancels := commitTransfersAndBuildCancels(t, network, cancelCount)
 		var lookupCount atomic.Int32
 		barrier, releaseBarrier := context.WithCancel(t.Context())
 		defer releaseBarrier()
@@ -198,7 +208,7 @@ func TestCancelsBoundTheirConcurrentBlockReads(t *testing.T) {
 	} {
 		apitest.RunSubtest(t, name, func(t *testing.T) {
 			network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
-			cancels := commitTransfersAndBuildCancels(network, 64)
+			cancels := commitTransfersAndBuildCancels(t, network, 64)
 			denyLookups := overrideMethods(denyingServer{state: apiv1.State_STATE_PRUNED}, "GetOperationStatus")
 			var mutex sync.Mutex
 			requestCounts := map[uint64]int{} // By height.

@@ -19,8 +19,8 @@ func (v *Verifier) GetActiveProtocol() chain.Protocol { return v.getProtocol(v.g
 // GetChainTime returns the local time plus GetClockLag: the creation time for an operation that is to execute now.
 func (v *Verifier) GetChainTime() time.Time { return time.Now().Add(v.GetClockLag()) }
 
-// protocolTracker decides which operations a client can send, and in which batch version. A client changes to
-// version 2 with the first commit that it verifies after the activation of protocol 5.
+// protocolTracker decides which operations a client can send, and in which batch version. Version 1 carries
+// only governance and answers to holds, until the client has verified a commit after the activation of protocol 5.
 type protocolTracker struct {
 	client *Client
 	// isVersion2 keeps the verifier's mutex off the path of each operation.
@@ -36,26 +36,22 @@ func (p *protocolTracker) usesBatchVersion2() bool {
 	return p.isVersion2.Load()
 }
 
-// checkOperation applies CheckProtocol with the latest verified epoch.
+// checkOperation applies CheckProtocol with the active protocol.
 func (p *protocolTracker) checkOperation(operation *Operation) error {
 	if p.usesBatchVersion2() {
 		return nil
 	}
-	return CheckProtocol(p.client.config.Verifier.GetLatestEpoch().Parameters.GetProtocol(), operation)
+	return CheckProtocol(p.client.config.Verifier.GetActiveProtocol(), operation)
 }
 
 // CheckProtocol returns an error that matches ErrProtocolTooOld unless a client sends operation under protocol.
 func CheckProtocol(protocol chain.Protocol, operation *Operation) error {
-	switch kind := operation.Kind; {
-	case !protocol.HasPaymentIdentity && operation.RequiresProtocolV5():
-		return fmt.Errorf("%w: %s %q needs protocol 5, and the chain runs protocol %d; until the activation, use the "+
-			"tools of release 0.3.0", ErrProtocolTooOld, kind, operation.ID, protocol.Version)
-	case !protocol.IsUpgradeOnly || kind == KindGovern || kind.IsHoldAnswer() && protocol.HasPaymentOperations:
+	isAnswer := operation.Kind.IsHoldAnswer() && protocol.HasPaymentOperations
+	if !protocol.IsUpgradeOnly || (operation.Kind == KindGovern || isAnswer) && !operation.RequiresProtocolV5() {
 		return nil
-	default:
-		return fmt.Errorf("%w: under protocol %d this release sends only governance and answers to holds, and no %s; "+
-			"activate protocol %d", ErrProtocolTooOld, protocol.Version, kind, chain.LatestProtocolVersion)
 	}
+	return fmt.Errorf("%w: under protocol %d this release sends only governance and answers to holds, and no %s; "+
+		"activate protocol %d", ErrProtocolTooOld, protocol.Version, operation.Kind, chain.ProtocolV5)
 }
 
 // needsEpoch reports whether fetchEpoch must precede the checks of an operation that was passed in at receivedAt. A
@@ -64,12 +60,7 @@ func (p *protocolTracker) needsEpoch(operation *Operation, receivedAt time.Time)
 	if fetchedAt := p.fetchedAt.Load(); fetchedAt != nil && !fetchedAt.Before(receivedAt) {
 		return false
 	}
-	if p.checkOperation(operation) != nil {
-		return true
-	}
-	needsVersion2 := operation.Kind.IsObsoleteInBatchVersion1() || p.client.aliases.lacksAlias(operation)
-	return p.lacksRetention(p.client.config.Signer, operation, receivedAt) ||
-		needsVersion2 && !p.usesBatchVersion2() && !p.hasCurrentEpochs(receivedAt)
+	return p.checkOperation(operation) != nil || p.lacksRetention(p.client.config.Signer, operation, receivedAt)
 }
 
 // lacksRetention reports whether the check of the client's IDs in submitter's operation needs fetchEpoch first.

@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -30,10 +29,10 @@ func activateProtocolV5(t *testing.T, network *apitest.Network) {
 	}
 }
 
-func TestClientSendsNoPaymentBeforeProtocolV4(t *testing.T) {
+func TestClientSendsNoPaymentBeforeProtocolV5(t *testing.T) {
 	t.Parallel()
 	apitest.RunInVirtualTime(t, func(t *testing.T) {
-		for version := uint32(chain.ProtocolV1); version < chain.ProtocolV4; version++ {
+		for version := uint32(chain.ProtocolV1); version < chain.ProtocolV5; version++ {
 			network := apitest.Start(t, apitest.Options{ProtocolVersion: version})
 			c := apitest.NewClient(t, network.GetClientConfig(0))
 			transfer := apitest.NewTransfer(0, 1)
@@ -54,25 +53,8 @@ func TestRunningClientFollowsTheActivationOfProtocolV5(t *testing.T) {
 		_, err := c.Withdraw(t.Context(), payerFirm, newForeignGroup(t))
 		require.ErrorIs(t, err, client.ErrProtocolTooOld)
 
-		// Both operations are signed under protocol 4 and execute under protocol 5.
-		hold := client.NewHold(payerFirm+"/account-0", payeeFirm+"/account-0", 1, "EUR", time.Hour)
-		holdResults := startSubmission(t, c, hold)
-		apitest.WaitUntil(t, func() bool { return network.GetPendingCount() == 1 })
-		cancelResults := startSubmission(t, c, c.BuildCancel(apitest.NewTransfer(0, 1)))
-		apitest.WaitUntil(t, func() bool { return network.GetPendingCount() == 2 })
-		withheld := network.TakePendingBatches()
-		require.False(t, withheld[0].IsVersion2)
 		activateProtocolV5(t, network)
-		network.CommitBlock(withheld...)
 		network.CommitContinuously(blockInterval)
-		for results, expected := range map[<-chan submissionResult]client.Outcome{
-			holdResults: client.OutcomeHoldOpened, cancelResults: client.OutcomeCancelled,
-		} {
-			result := <-results
-			require.NoError(t, result.err)
-			require.Equal(t, expected, result.receipt.Result.Outcome)
-		}
-
 		receipt := requireSettled(t, startSubmission(t, c, apitest.NewTransfer(0, 1)))
 		block, err := c.GetBlock(t.Context(), receipt.Commit.Header.Height)
 		require.NoError(t, err)

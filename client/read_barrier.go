@@ -5,29 +5,14 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/encoding/codec"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
-// hasReadBarrier reports whether the highest verified block has a protocol with freshness proofs.
-func (v *Verifier) hasReadBarrier() bool { return v.getProtocol(v.getLatestHeight()).HasReadBarrier }
-
-// fetchCurrentHeight returns a verified height of e, and whether a quorum has proven that no higher block existed at
-// the call. Before protocol 5 there is no such proof, and the block's time must be recent instead.
-func fetchCurrentHeight(ctx context.Context, c *Client, e *endpoint) (height uint64, isProven bool, err error) {
-	if verifier := c.config.Verifier; !verifier.hasReadBarrier() {
-		askedAt := time.Now()
-		commit, err := fetchLocalCommit(ctx, c, e)
-		if err != nil {
-			return 0, false, err
-		}
-		if !verifier.hasReadBarrier() {
-			return commit.Header.Height, false, c.freshness.futureTips.checkRecency(c, e, commit.Header, askedAt)
-		}
-	}
+// fetchCurrentHeight returns a verified height of e, above which a quorum has proven that no block existed at the call.
+func fetchCurrentHeight(ctx context.Context, c *Client, e *endpoint) (uint64, error) {
 	var nonce Hash
 	_, _ = rand.Read(nonce[:]) // crypto/rand.Read never returns an error.
 	request := &apiv1.GetFreshnessProofRequest{Nonce: nonce[:], MinHeight: c.GetVerifiedHeight()}
@@ -37,10 +22,10 @@ func fetchCurrentHeight(ctx context.Context, c *Client, e *endpoint) (height uin
 		if isRefusal && refusal.Code == apiv1.RefusalCode_REFUSAL_CODE_NOT_READY {
 			err = fmt.Errorf("%w: %w", ErrStale, refusal)
 		}
-		return 0, false, err
+		return 0, err
 	}
 	err = c.responses.acceptFreshnessProof(ctx, e, request, response)
-	return response.GetTip().GetHeight(), true, err
+	return response.GetTip().GetHeight(), err
 }
 
 // acceptFreshnessProof verifies e's response to request.

@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
 	"sync/atomic"
 	"testing"
@@ -115,20 +116,24 @@ func TestFreshnessProofDoesNotDependOnClocks(t *testing.T) {
 	})
 }
 
-// Expected: ErrStale, as under protocol 5. A quorum may run release 0.3.0, which signs no read statement.
-func TestKnownIssueReadUnderProtocolV4OmitsARecentBlock(t *testing.T) {
+func TestReadOmitsNoConfirmedBlockUnderAnyProtocol(t *testing.T) {
 	t.Parallel()
-	apitest.RunInVirtualTime(t, func(t *testing.T) {
-		network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
-		network.CommitBlock()
-		network.Validators[0].IsCutOff.Store(true)
-		confirmed := network.CommitBlock()
-		config := network.GetClientConfig(0)
-		config.Endpoints = config.Endpoints[:1]
-		latest, err := apitest.NewClient(t, config).GetCommit(t.Context(), 0)
-		require.NoError(t, err)
-		require.Less(t, latest.Header.Height, confirmed.Header.Height)
-	})
+	for version := uint32(chain.ProtocolV1); version <= chain.LatestProtocolVersion; version++ {
+		apitest.RunSubtest(t, fmt.Sprint("protocol ", version), func(t *testing.T) {
+			network := apitest.Start(t, apitest.Options{ProtocolVersion: version})
+			network.CommitBlock()
+			network.Validators[0].IsCutOff.Store(true)
+			confirmed := network.CommitBlock()
+			config := network.GetClientConfig(0)
+			latest, err := apitest.NewClient(t, config).GetCommit(t.Context(), 0)
+			require.NoError(t, err)
+			require.Equal(t, confirmed.Header.Height, latest.Header.Height)
+			config = network.GetClientConfig(0)
+			config.Endpoints, config.DisableFallback = config.Endpoints[:1], true
+			_, err = apitest.NewClient(t, config).GetCommit(t.Context(), 0)
+			require.ErrorIs(t, err, client.ErrStale)
+		})
+	}
 }
 
 func TestReadDuringAHeightCheckStartsAnother(t *testing.T) {

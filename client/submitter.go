@@ -114,11 +114,9 @@ func convertMachineError(err error) error {
 
 func (s *submitter) enqueue(operation Operation, waiter caller) (err error) {
 	s.client.directory.start()
-	isVersion2 := s.client.protocol.usesBatchVersion2() || operation.RequiresProtocolV5()
+	isVersion2 := s.client.protocol.usesBatchVersion2()
 	if isVersion2 {
 		s.client.config.setCheckedThrough(&operation, waiter.receivedAt)
-	} else if operation.Kind.IsObsoleteInBatchVersion1() {
-		waiter.onResult = s.resendAfterActivation(operation, waiter)
 	}
 	call := submission.Call[resultCallback]{
 		Operation: operation, Token: waiter.onResult, IsVersion2: isVersion2,
@@ -126,17 +124,6 @@ func (s *submitter) enqueue(operation Operation, waiter caller) (err error) {
 	}
 	s.applyInput(func(now time.Time) { err = s.machine.EnqueueCall(now, &call) })
 	return convertMachineError(err)
-}
-
-// resendAfterActivation returns the callback of an operation in a batch of version 1. If protocol 5 has started in
-// flight and refused it, the callback queues it again, for version 2.
-func (s *submitter) resendAfterActivation(operation Operation, waiter caller) resultCallback {
-	return func(receipt *Receipt, err error) {
-		_, isRefused := errors.AsType[*RefusedCopyError](err)
-		if !isRefused || !s.client.protocol.usesBatchVersion2() || s.enqueue(operation, waiter) != nil {
-			waiter.onResult(receipt, err)
-		}
-	}
 }
 
 func (s *submitter) connect() { s.applyInput(s.machine.Connect) }

@@ -83,6 +83,7 @@ func TestActivationKeepsTheQuotasUntilAVoteDeclaresTheBudget(t *testing.T) {
 	require.Equal(t, chain.ReasonInvalidChange, h.submitVote(nil, budget))
 	h.setQuota(firmA, "volume_per_second", 1024)
 	h.setQuota(firmA, "volume_burst", 100_000)
+	h.Ledger.options.AdmitsEarlierPayments = true
 	h.proposeBlock(h.signBatch(firmA, 400, func(index int) chain.Operation { return h.buildTransfer(fmt.Sprint(index), 1) }))
 	requireUse := func(sharesVolume bool) {
 		h.writeCheckpoint()

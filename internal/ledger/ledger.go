@@ -48,7 +48,7 @@ type Options struct {
 	Salt uint64
 	// ReplacesOutdatedRuns makes Open start a job that rebuilds the runs of the ID index that an earlier release wrote.
 	ReplacesOutdatedRuns bool
-	// AdmitsEarlierPayments pools and proposes payments under protocols 1 to 3, as release 0.3.0 does. Only tests set it,
+	// AdmitsEarlierPayments pools and proposes the payments that only an earlier release does. Only tests set it,
 	// to produce the blocks that a validator must vote on beside that release.
 	AdmitsEarlierPayments bool
 

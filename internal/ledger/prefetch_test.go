@@ -38,7 +38,7 @@ func TestPreconditionsReturnsAndLegsReadOldRecordsInParallel(t *testing.T) {
 	fs := &serialOpenCounter{FS: disk.NewMemory()}
 	genesis := ledgertest.NewGenesis(testFirmCount, 8)
 	genesis.Parameters.ProtocolVersion = chain.ProtocolV4 // The last with preconditions.
-	h := newHarness(t, fs, genesis, Options{Parallel: fs.runJobs, SegmentRecords: 1})
+	h := newHarness(t, fs, genesis, Options{Parallel: fs.runJobs, SegmentRecords: 1, AdmitsEarlierPayments: true})
 	old := h.signTransfers(count)
 	h.proposeBlock(old)
 	h.advanceTime(0)

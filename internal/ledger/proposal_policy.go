@@ -49,7 +49,7 @@ func checkEarlierPayments(batch *chain.Batch, rules *governance.State) error {
 	return checkUpgradeOnly(batch, rules)
 }
 
-// checkUpgradeOnly admits, under protocols 1 to 3, only what leads out of them: governance, and the answers that end
+// checkUpgradeOnly admits, under protocols 1 to 4, only what leads out of them: governance, and the answers that end
 // open holds. Their results are frozen, and wrong for some payments. See journal/decisions/protocol-5/upgrade-only-protocols.md.
 func checkUpgradeOnly(batch *chain.Batch, rules *governance.State) error {
 	if !rules.Protocol.IsUpgradeOnly {
@@ -59,7 +59,7 @@ func checkUpgradeOnly(batch *chain.Batch, rules *governance.State) error {
 		if operation := &batch.Operations[index]; operation.Kind != chain.KindGovern && !operation.Kind.IsHoldAnswer() {
 			return fmt.Errorf("%w: the chain runs protocol %d, under which this release admits only governance and "+
 				"answers to holds; activate protocol %d first", ErrUnacceptableBatch, rules.Protocol.Version,
-				chain.LatestProtocolVersion)
+				chain.ProtocolV5)
 		}
 	}
 	for _, change := range prepared.ListActivationChanges(batch) {

@@ -276,6 +276,7 @@ func TestLedgerRefusesOnlyBatchesInWhichNothingCanExecute(t *testing.T) {
 	})
 	require.ErrorIs(t, h.CheckPending(private, quota.Cost{}), ErrRequiresLaterProtocol)
 	require.ErrorIs(t, h.checkProposal(private), ErrInvalidBlock)
+	h.Ledger.options.AdmitsEarlierPayments = true
 	h.activateProtocol(chain.ProtocolV4)
 	require.NoError(t, h.CheckPending(private, quota.Cost{}))
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/quota"
 )
 
-var upgradeOnlyVersions = []uint32{chain.ProtocolV1, chain.ProtocolV2, chain.ProtocolV3}
+var upgradeOnlyVersions = []uint32{chain.ProtocolV1, chain.ProtocolV2, chain.ProtocolV3, chain.ProtocolV4}
 
 func (h *harness) prepareBatch(signer string, operations ...chain.Operation) *chain.Batch {
 	batch := h.signBatch(signer, len(operations), func(index int) chain.Operation { return operations[index] })
@@ -44,15 +44,15 @@ func TestUpgradeOnlyProtocolTakesNoPaymentUntilTheActivation(t *testing.T) {
 			refused = append(refused, []chain.Operation{group}, []chain.Operation{h.buildHold("hold", 1, dayMs)})
 		}
 		for _, operations := range refused {
-			h.requireUnacceptable(h.prepareBatch(firmA, operations...), "activate protocol 6 first")
+			h.requireUnacceptable(h.prepareBatch(firmA, operations...), "activate protocol 5 first")
 		}
-		h.activateProtocol(chain.ProtocolV4)
+		h.activateProtocol(chain.ProtocolV5)
 		require.Len(t, h.proposeBlock(h.prepareBatch(firmA, transfer)), 1)
 	}
 }
 
 func TestUpgradeOnlyProtocolTakesAnswersToHolds(t *testing.T) {
-	for _, version := range []uint32{chain.ProtocolV2, chain.ProtocolV3} {
+	for _, version := range upgradeOnlyVersions[1:] {
 		h := newSmallHarnessAt(t, version)
 		accepted, rejected := h.buildHold("accepted", 1, dayMs), h.buildHold("rejected", 1, dayMs)
 		h.requireReason(chain.ReasonNone, firmA, accepted)
@@ -67,7 +67,7 @@ func TestUpgradeOnlyProtocolTakesOnlyAVoteForASupportedProtocol(t *testing.T) {
 	for _, version := range upgradeOnlyVersions {
 		h := newSmallHarnessAt(t, version)
 		h.requireUnacceptable(h.prepareBatch(firmA, h.buildActivation(version, 1000)), "is active or about to start")
-		if version < chain.ProtocolV3 {
+		if version < chain.ProtocolV4 {
 			h.requireUnacceptable(h.prepareBatch(firmA, h.buildActivation(version+1, 1000)), "only for an upgrade")
 		}
 		batch := h.prepareBatch(firmA, h.buildActivation(chain.ProtocolV5, 1000))

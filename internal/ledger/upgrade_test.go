@@ -117,11 +117,11 @@ func TestPortOfProtocolV1SurvivesTheActivation(t *testing.T) {
 func TestChangesWaitForAnAnnouncedProtocolWhichRejectsALatePostponement(t *testing.T) {
 	const activationHeight = 20
 	h := newSmallHarnessAt(t, chain.ProtocolV3)
-	h.requireReason(chain.ReasonNone, firmA, h.buildActivation(chain.ProtocolV4, activationHeight))
+	h.requireReason(chain.ReasonNone, firmA, h.buildActivation(chain.ProtocolV5, activationHeight))
 	h.commitUntil(activationHeight - chain.DefaultPipelineDepth - 1)
 	votes := h.signWithKey(0,
 		h.buildGovernance("postpone", nil,
-			governance.Action{Kind: governance.ActivateProtocol, Value: chain.ProtocolV4, Height: 1000}),
+			governance.Action{Kind: governance.ActivateProtocol, Value: chain.ProtocolV5, Height: 1000}),
 		h.buildGovernance("stake", nil, governance.Action{Kind: governance.SetStake, Name: firmA, Stake: 3}))
 	for h.GetHeight() < activationHeight-1 {
 		require.Empty(t, h.proposeBlock(votes))

@@ -40,7 +40,6 @@ func TestClientsAndGroupsOfProtocolV3OutlastTheUpgrade(t *testing.T) {
 	u.previous.runAs(party, "cancel", "withdrawn-before")
 	u.replaceBinaries(findRelease(t, "0.3.0"))
 	u.activateEarlierProtocol(chain.ProtocolV4)
-	u.replaceBinaries(u.current)
 	u.playDay()
 	stopWatch()
 	u.previous.runAs(party, "cancel", "withdrawn-after")
@@ -48,6 +47,7 @@ func TestClientsAndGroupsOfProtocolV3OutlastTheUpgrade(t *testing.T) {
 		"cancel", "settled", "--created-at", time.Now().Format(time.RFC3339Nano), "--json")
 	u.previousDebits = u.listDebits(u.previous)
 
+	u.replaceBinaries(u.current)
 	u.activateLatestProtocol(idleActivationDelay)
 	for _, id := range []string{"withdrawn-before", "withdrawn-after"} {
 		requireFailure(u.current, "(withdrawn)", u.payer, "prepared", "submit", paths[id])

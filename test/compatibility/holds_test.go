@@ -35,7 +35,7 @@ func TestHoldsAndClientsOfProtocolV2OutlastTheUpgrade(t *testing.T) {
 	u.setDailyLimit()
 	u.previous.runAs(u.payee, "accept", firmName, "activated")
 	u.previous.runAs(u.payee, "reject", firmName, "rejected")
-	u.previous.runAs(u.payee, "return", firmName, "returned", "3")
+	u.current.runAs(u.payee, "return", firmName, "returned", "3")
 	openHold(u.current, "listed")
 	require.Contains(t, u.current.runAs(u.payer, "statement", "firm-000/USD"), "999984.00")
 

@@ -190,13 +190,24 @@ func (u *upgrade) fetchReport() *monitor.Report {
 	return u.waitForReport(u.payer.AdminAddress, func(*monitor.Report) bool { return true })
 }
 
-// activateLatestProtocol sends only governance changes, which the current release admits under every protocol.
+// activateLatestProtocol sends only governance changes, which the current release admits under every protocol. The
+// latest needs a disk budget, on which a chain can vote from protocol 5 on.
 func (u *upgrade) activateLatestProtocol(heightDelay uint64) {
-	height := u.voteForProtocol(u.current, chain.LatestProtocolVersion, heightDelay)
+	if u.fetchReport().ProtocolVersion < chain.ProtocolV5 {
+		u.activateProtocol(chain.ProtocolV5, heightDelay)
+		path := u.getPath("budget.json")
+		u.current.proposeChange(u.Network, path, "set_quota", "*", "disk_budget", fmt.Sprint(int64(4e12)))
+		u.submitChange(u.current, path, u.Members...)
+	}
+	u.activateProtocol(chain.LatestProtocolVersion, heightDelay)
+}
+
+func (u *upgrade) activateProtocol(version uint32, heightDelay uint64) {
+	height := u.voteForProtocol(u.current, version, heightDelay)
 	// A report names the protocol of the lowest undecided height, which can be several above its own.
 	for _, validator := range u.Validators {
 		u.waitForReport(validator.AdminAddress, func(r *monitor.Report) bool {
-			return r.Height >= height && r.ProtocolVersion == chain.LatestProtocolVersion
+			return r.Height >= height && r.ProtocolVersion == version
 		})
 	}
 }

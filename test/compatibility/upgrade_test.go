@@ -66,9 +66,11 @@ func TestClientsAndFilesOfProtocolV1OutlastEveryUpgrade(t *testing.T) {
 	u.admitCandidate(admissionPath)
 
 	u.checkFirmFiles()
-	// The previous release cannot decode a block with an encrypted memo, and still pays.
-	u.current.runAs(u.payee, "transfer", "firm-001/USD", "firm-002/USD", "1", "USD", "--memo", settledMemo)
-	u.payTransfer("last")
+	// The previous release signs batches of version 1, in which a chosen ID could pay twice.
+	output, err := devnettest.RunProgram(t, u.previous.path, "transfer", "firm-000/EUR", "firm-001/EUR", "1", "EUR",
+		"--id", "last", "--timeout", "10s", "--profile", u.payer.GetProfilePath())
+	require.Error(t, err, output)
+	u.waitForBalance(u.current, "account", "show", "firm-000/EUR")
 }
 
 // findRelease skips the test if the earlier releases have not been built.

@@ -2,7 +2,7 @@ import { randomBytes } from "node:crypto";
 import { HASH_BYTES } from "./codec.js";
 import type { Header } from "./commit.js";
 import { awaitSharedRead, type SharedRead } from "./deadlines.js";
-import { UnavailableError, type Endpoint } from "./endpoint.js";
+import { UnavailableError } from "./endpoint.js";
 import { requireFormat, requireProof, StaleError } from "./errors.js";
 import { NoAnswerError, type Attempt, type FailoverPolicy } from "./failover.js";
 import { verifyFreshnessProof } from "./freshness_proof.js";
@@ -10,7 +10,6 @@ import { decodeBase64, type StateResponse } from "./messages.js";
 import { PendingError } from "./pending_error.js";
 import type { Verifier } from "./verifier.js";
 
-const READ_BARRIER_PROTOCOL_VERSION = 5;
 /**
  * How long after a height check one validator's freshness proof suffices. Later the verifier may lack an epoch change,
  * and the retired keys that it trusts could sign a false proof.
@@ -29,7 +28,6 @@ export interface ReadBound {
 export interface HeightSource {
   readonly verifier: Verifier;
   readonly verifiedHeight: bigint;
-  getProtocolVersion(): number;
   checkHeight(deadlineMs: number): Promise<void>;
   collectAnswers<T>(
     policy: Pick<FailoverPolicy, "deadlineMs" | "needsConfirmation">,
@@ -47,13 +45,8 @@ export class FreshnessCheck {
   #nextCheck: SharedRead<void> | undefined;
   /** When the last successful check started, on the clock of performance.now. */
   #checkedAtMs = -Infinity;
-  /** The latest block of each endpoint that has shown one with a time in the future. Only protocols 1 to 4 need it. */
-  readonly #futureTips = new WeakMap<Endpoint, { height: bigint; seenAtMs: number; createdAfterMs: number }>();
 
-  constructor(
-    private readonly network: HeightSource,
-    private readonly maxBlockAgeMs: number,
-  ) {}
+  constructor(private readonly network: HeightSource) {}
 
   async confirmHeight(deadlineMs: number, bound?: ReadBound): Promise<void> {
     if (bound && (await this.#reachBound(deadlineMs, bound))) return;
@@ -79,16 +72,9 @@ export class FreshnessCheck {
     this.network.verifier.heightConfirmedAtMs = performance.now();
   }
 
-  #hasReadBarrier(): boolean {
-    return this.network.getProtocolVersion() >= READ_BARRIER_PROTOCOL_VERSION;
-  }
-
   #askValidators<T>(deadlineMs: number, call: (attempt: Attempt) => Promise<T>): Promise<T[]> {
     const hasTrustedEpoch = performance.now() - this.network.verifier.heightConfirmedAtMs < EPOCH_TRUST_PERIOD_MS;
-    return this.network.collectAnswers(
-      { deadlineMs, needsConfirmation: !(hasTrustedEpoch && this.#hasReadBarrier()) },
-      call,
-    );
+    return this.network.collectAnswers({ deadlineMs, needsConfirmation: !hasTrustedEpoch }, call);
   }
 
   /** Reports whether the verified height meets bound without a barrier. */
@@ -106,11 +92,6 @@ export class FreshnessCheck {
   }
 
   async #fetchCurrentHeight(attempt: Attempt): Promise<void> {
-    if (!this.#hasReadBarrier()) {
-      const askedAtMs = performance.now();
-      const header = await this.network.fetchLatestHeader(attempt);
-      if (!this.#hasReadBarrier()) return this.#checkRecency(attempt.endpoint, header, askedAtMs);
-    }
     await this.#fetchProvenHeight(attempt).catch((error: unknown) => {
       throw error instanceof UnavailableError ? new StaleError(error.message, { cause: error }) : error;
     });
@@ -138,26 +119,5 @@ export class FreshnessCheck {
       if (epoch.hash.equals(nextEpochHash)) return true;
       if (epoch.startHeight <= height) return false;
     }
-  }
-
-  /** Protocols 1 to 4 have no read barrier, so a block counts as current if it is recent. */
-  #checkRecency(endpoint: Endpoint, { height, timeMs }: Header, askedAtMs: number): void {
-    const ageMs = Date.now() - Number(timeMs);
-    if (-ageMs > this.maxBlockAgeMs / 2) this.#checkProgress(endpoint, height, askedAtMs);
-    if (ageMs <= this.maxBlockAgeMs) return;
-    const causes = "it is cut off, the chain is stalled, or this clock is ahead";
-    throw new StaleError(`the latest block of ${endpoint.url.origin}, ${height}, is ${ageMs} ms old; ${causes}`);
-  }
-
-  /** A block whose time is in the future is recent only if its endpoint has shown a lower one within the age limit. */
-  #checkProgress(endpoint: Endpoint, height: bigint, askedAtMs: number): void {
-    let tip = this.#futureTips.get(endpoint) ?? { height, seenAtMs: askedAtMs, createdAfterMs: -Infinity };
-    if (height > tip.height) tip = { ...tip, height, createdAfterMs: tip.seenAtMs };
-    if (height === tip.height) tip.seenAtMs = askedAtMs;
-    this.#futureTips.set(endpoint, tip);
-    if (height === tip.height && performance.now() - tip.createdAfterMs <= this.maxBlockAgeMs) return;
-    throw new StaleError(
-      `the latest block of ${endpoint.url.origin}, ${height}, has a time in the future, and no new block has followed`,
-    );
   }
 }

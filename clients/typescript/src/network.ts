@@ -38,7 +38,7 @@ export class Network {
   ) {
     this.verifier = options.verifier;
     this.attemptTimeoutMs = options.attemptTimeoutMs;
-    this.#freshness = new FreshnessCheck(this, options.maxBlockAgeMs);
+    this.#freshness = new FreshnessCheck(this);
   }
 
   /** Returns the protocol version of the block at height, which the client has verified. */

@@ -2,17 +2,15 @@
 import { ProtocolTooOldError } from "./errors.js";
 import { requiresBatchVersion2, type Operation } from "./operation.js";
 
-/** The first protocol with batches of version 2. */
+/** The first protocol with batches of version 2. Under an earlier one a chain only upgrades, and answers open holds. */
 export const IDENTITY_PROTOCOL_VERSION = 5;
-/** Under an earlier protocol a chain only upgrades, and answers its open holds. */
-const MIN_PAYMENT_PROTOCOL_VERSION = 4;
 const MIN_HOLD_PROTOCOL_VERSION = 2;
 
 function getRequiredProtocolVersion(operation: Operation): number {
   if (requiresBatchVersion2(operation)) return IDENTITY_PROTOCOL_VERSION;
   if (operation.kind === "govern") return 1;
   const isAnswer = operation.kind === "accept" || operation.kind === "reject";
-  return isAnswer ? MIN_HOLD_PROTOCOL_VERSION : MIN_PAYMENT_PROTOCOL_VERSION;
+  return isAnswer ? MIN_HOLD_PROTOCOL_VERSION : IDENTITY_PROTOCOL_VERSION;
 }
 
 /** Returns the error for the first of operations that a client does not send under protocolVersion. */

@@ -314,7 +314,7 @@ export class Submitter {
   }
 
   /** Completes the submissions whose receipts are all final, and throws if one is not. Another copy may execute it. */
-  #deliverReceipts({ offsets, isVersion2 }: SentCopy, receipts: Receipt[]): void {
+  #deliverReceipts({ offsets }: SentCopy, receipts: Receipt[]): void {
     for (const [submission, offset] of offsets) {
       const previous = submission.receipts;
       submission.receipts = submission.operations.map(
@@ -327,8 +327,6 @@ export class Submitter {
     const refused = [...offsets.keys()].flatMap((submission) => submission.receipts).find(isRefused);
     if (refused?.result.reason === "batch_expired")
       throw new Error("batch reached a block after its deadline; check the local clock");
-    if (refused?.result.reason === "obsolete_form" && !isVersion2)
-      throw new Error("protocol 5 has started, so the next attempt has batch version 2");
     if (refused) throw new RefusedCopyError(refused);
   }
 

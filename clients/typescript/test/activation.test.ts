@@ -18,29 +18,27 @@ test("a client sends no payment under protocol 3", { timeout: 120_000 }, async (
   assert.equal((await devnet.createClient("firm-001").submitOperation(answer)).result.reason, "hold_not_open");
 });
 
-test("a hold says hold_opened before and after the activation", { timeout: 300_000 }, async (context) => {
+test("a client pays from the activation of protocol 5 on", { timeout: 300_000 }, async (context) => {
   const devnet = await startDevnet("--protocol-version", "4");
   context.after(() => devnet.stop());
   const verifier = devnet.createVerifier();
   const client = devnet.createClient("firm-000", { verifier });
   const hold = createHold();
   const keyed = createTransfer(1n, { keys: ["order-17"] });
-  const { result, commit } = await client.submitOperation(hold);
-  assert.equal(result.outcome, "hold_opened");
-  await assert.rejects(client.submitOperation(keyed), ProtocolTooOldError);
+  for (const operation of [hold, keyed]) await assert.rejects(client.submitOperation(operation), ProtocolTooOldError);
+  const { height } = (await client.getAccount("firm-000/EUR"))!;
 
   const consensusKeys = FIRMS.map((firm) => devnet.getKeyFile(firm, "consensus"));
   const declarations = FIRMS.flatMap((firm) => ["declare_protocol", firm, "5"]);
-  await devnet.applyChange(
-    consensusKeys,
-    ...declarations,
-    "activate_protocol",
-    "5",
-    String(commit.header.height + 60n),
-  );
-  while (verifier.getActiveProtocolVersion() < 5) await client.submitOperation(createTransfer(1n, generateIdentity()));
+  await devnet.applyChange(consensusKeys, ...declarations, "activate_protocol", "5", String(height + 60n));
+  const payee = devnet.createClient("firm-001");
+  while (verifier.getActiveProtocolVersion() < 5) {
+    await payee.submitOperation({ kind: "reject", ...generateIdentity(), original: hold }); // It commits a block.
+    await client.getAccount("firm-000/EUR");
+  }
+  assert.equal((await client.submitOperation(hold)).result.outcome, "hold_opened");
 
-  // Each new client knows only the genesis file, and so starts with batch version 1.
+  // Each new client knows only the genesis file.
   const cancel = { kind: "cancel", id: hold.id, createdAtMs: hold.createdAtMs } as const;
   for (const operation of [createHold(), cancel]) {
     assert.equal((await devnet.createClient().submitOperation(operation)).result.outcome, "hold_opened");

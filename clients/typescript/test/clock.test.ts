@@ -4,39 +4,31 @@ import { test } from "node:test";
 import { PendingError, StaleError } from "../src/index.js";
 import { createTransfer, startDevnet } from "./devnet.js";
 
-for (const protocolVersion of [4, 5]) {
-  test(
-    `transfers settle and reads are current under protocol ${protocolVersion}`,
-    { timeout: 300_000 },
-    async (context) => {
-      const devnet = await startDevnet("--protocol-version", String(protocolVersion));
-      context.after(() => devnet.stop());
-      const getRealTimeMs = Date.now;
-      context.mock.method(Date, "now", () => getRealTimeMs() - 3_600_000);
+test("transfers settle and reads are current", { timeout: 300_000 }, async (context) => {
+  const devnet = await startDevnet();
+  context.after(() => devnet.stop());
+  const getRealTimeMs = Date.now;
+  context.mock.method(Date, "now", () => getRealTimeMs() - 3_600_000);
 
-      const client = devnet.createClient("firm-000", { acceptsIncompleteHistory: true });
-      const { result, commit } = await client.submitOperation(createTransfer(1n));
-      assert.equal(result.outcome, "settled");
-      // Without a read barrier, only the arrival of a new block shows that the state is current.
-      const minHeight = commit.header.height + (protocolVersion < 5 ? 1n : 0n);
-      assert.ok((await client.getAccount("firm-000/EUR"))!.height >= minHeight);
+  const client = devnet.createClient("firm-000", { acceptsIncompleteHistory: true });
+  const { result, commit } = await client.submitOperation(createTransfer(1n));
+  assert.equal(result.outcome, "settled");
+  assert.ok((await client.getAccount("firm-000/EUR"))!.height >= commit.header.height);
 
-      const checking = devnet.createClient("firm-000", { acceptsIncompleteHistory: false, timeoutMs: 30_000 });
-      const chosen = { ...createTransfer(1n), id: "invoice-1" };
-      assert.equal((await checking.submitOperation(chosen)).result.outcome, "settled");
-      assert.equal((await checking.getPaymentState(chosen.id, "firm-000", chosen.createdAtMs))?.status, "settled");
+  const checking = devnet.createClient("firm-000", { acceptsIncompleteHistory: false, timeoutMs: 30_000 });
+  const chosen = { ...createTransfer(1n), id: "invoice-1" };
+  assert.equal((await checking.submitOperation(chosen)).result.outcome, "settled");
+  assert.equal((await checking.getPaymentState(chosen.id, "firm-000", chosen.createdAtMs))?.status, "settled");
 
-      await devnet.applyAction("kill", "firm-002");
-      await devnet.applyAction("kill", "firm-003");
-      const options = { endpoints: devnet.endpoints.slice(0, 1), disableFallback: true, timeoutMs: 1000 };
-      for (;;) {
-        const reader = devnet.createClient("firm-000", options);
-        const answer = await reader.getAccount("firm-000/EUR").catch((error) => error);
-        if (answer instanceof PendingError && answer.cause instanceof StaleError) {
-          assert.match(answer.cause.message, /time in the future|no validator has proven/);
-          break;
-        }
-      }
-    },
-  );
-}
+  await devnet.applyAction("kill", "firm-002");
+  await devnet.applyAction("kill", "firm-003");
+  const options = { endpoints: devnet.endpoints.slice(0, 1), disableFallback: true, timeoutMs: 1000 };
+  for (;;) {
+    const reader = devnet.createClient("firm-000", options);
+    const answer = await reader.getAccount("firm-000/EUR").catch((error) => error);
+    if (answer instanceof PendingError && answer.cause instanceof StaleError) {
+      assert.match(answer.cause.message, /no validator has proven/);
+      break;
+    }
+  }
+});

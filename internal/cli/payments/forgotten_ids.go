@@ -71,8 +71,7 @@ func (o *SubmitOptions) checkIDsBeforeSending(
 
 // setCheckedThrough states the result of checkForgottenIDs in an operation that needs such a time and has none.
 func setCheckedThrough(session *connection.Session, operation *client.Operation, checkedThroughMs int64) {
-	if operation.CheckedThroughMs == 0 && session.Verifier.GetActiveProtocol().HasPaymentIdentity &&
-		operation.NeedsCheckedThrough(session.Profile.Signer) {
+	if operation.CheckedThroughMs == 0 && operation.NeedsCheckedThrough(session.Profile.Signer) {
 		operation.CheckedThroughMs = checkedThroughMs
 	}
 }

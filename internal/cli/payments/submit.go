@@ -196,10 +196,14 @@ func (o *SubmitOptions) writeUnsent(
 		return err
 	}
 	if (o.isSignOnly || operation.NeedsIDAlias()) && !session.Verifier.GetActiveProtocol().HasPaymentIdentity {
-		// Offline, the cached epoch decides: a transfer in a batch of version 1 is valid under both protocols.
 		ctx, cancel := context.WithTimeout(connection.AllowRecentState(command.Context()), OptionalStateTimeout)
-		_, _ = session.FetchLatestEpoch(ctx)
-		cancel()
+		defer cancel()
+		// Offline, the cached epoch may precede the activation of protocol 5, so it refuses nothing.
+		if epoch, err := session.FetchLatestEpoch(ctx); err == nil && o.isSignOnly {
+			if err := client.CheckProtocol(epoch.Parameters.GetProtocol(), &operation); err != nil {
+				return err
+			}
+		}
 	}
 	var checkedDeadline time.Time
 	checkedThroughMs, err := o.checkForgottenIDs(command, session, session.Profile.Signer, func() time.Time {
@@ -242,18 +246,16 @@ func encryptUnsent(
 	return aliased, err
 }
 
-// signBatch returns the batch for --sign-only, in the version of the active protocol.
+// signBatch returns the batch for --sign-only. It has version 1 only if the known protocol is upgrade-only and takes
+// operation.
 func signBatch(
 	session *connection.Session, operation client.Operation, deadline time.Time,
 ) (batch *client.Batch, err error) {
 	protocol := session.Verifier.GetActiveProtocol()
-	if err := client.CheckProtocol(protocol, &operation); err != nil {
-		return nil, err
-	}
 	var attempt externalkey.Attempt
 	chainID := session.Verifier.GetChainID()
 	operations := []client.Operation{operation}
-	if protocol.HasPaymentIdentity {
+	if protocol.HasPaymentIdentity || client.CheckProtocol(protocol, &operation) != nil {
 		var nonce chain.BatchNonce
 		rand.Read(nonce[:]) //nolint:errcheck // It never fails.
 		batch, err = chain.SignBatchV2(chainID, session.Profile.Signer, attempt.Wrap(session.Key), deadline.UnixMilli(),

@@ -63,9 +63,9 @@ func (s *State) CheckSchedule(a *Action) error {
 // CheckNewActivation is CheckSchedule for a vote that is not in a block yet. It also fails if a schedules a protocol that
 // is upgrade-only.
 func (s *State) CheckNewActivation(a *Action) error {
-	if a.Kind == ActivateProtocol && a.Value < chain.ProtocolV4 && a.Value != uint64(s.Parameters.ProtocolVersion) {
+	if a.Kind == ActivateProtocol && a.Value < chain.ProtocolV5 && a.Value != uint64(s.Parameters.ProtocolVersion) {
 		return fmt.Errorf("protocol %d is supported only for an upgrade; activate protocol %d directly",
-			a.Value, chain.LatestProtocolVersion)
+			a.Value, chain.ProtocolV5)
 	}
 	return s.CheckSchedule(a)
 }

@@ -6,8 +6,6 @@ import (
 	"errors"
 	"time"
 
-	"connectrpc.com/connect"
-
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/validator/readbarrier"
@@ -39,20 +37,12 @@ func (b barrierService) GetFreshnessProof(
 	if err := b.server.admitRead(ctx, max(request.GetMinHeight(), 1)); err != nil {
 		return nil, err
 	}
-	if !b.hasReadBarrier() {
-		return nil, connect.NewError(connect.CodeUnimplemented, errors.New("a freshness proof needs protocol 5"))
-	}
 	result, err := b.passBarrier(ctx, chain.Hash(nonce))
 	if err != nil {
 		return nil, err
 	}
 	tip, err := b.server.buildTip(result.Height, 0)
 	return &apiv1.GetFreshnessProofResponse{Tip: tip, Proof: codec.Encode(result.Proof)}, err
-}
-
-func (b barrierService) hasReadBarrier() bool {
-	epoch := b.server.backend.GetStatus().Epoch
-	return epoch != nil && epoch.Parameters.GetProtocol().HasReadBarrier
 }
 
 // admitStateRead returns nil once the validator is ready, and its state is as recent as request demands.
@@ -73,10 +63,10 @@ func (b barrierService) admitStateRead(ctx context.Context, request stateRequest
 func (b barrierService) needsBarrier(request stateRequest) bool {
 	maxStalenessMs := int64(request.GetMaxStalenessMs())
 	if maxStalenessMs == 0 {
-		return request.GetMinHeight() == 0 && b.hasReadBarrier()
+		return request.GetMinHeight() == 0
 	}
 	ageMs := time.Now().UnixMilli() - b.server.backend.GetStatus().BlockTimeMs
-	return (ageMs < 0 || ageMs > maxStalenessMs) && b.hasReadBarrier() // A time in the future bounds no age.
+	return ageMs < 0 || ageMs > maxStalenessMs // A time in the future bounds no age.
 }
 
 func (b barrierService) passBarrier(ctx context.Context, nonce chain.Hash) (result readbarrier.Result, err error) {
