@@ -133,7 +133,7 @@ func (a *reader) pollAncestryProofs(ctx context.Context, random *rand.Rand) {
 				h, sample = r.Chain[random.IntN(len(r.Chain))].header, r.SampleReceipt
 			}
 		})
-		if sample == nil || !a.usesProtocolV5() {
+		if sample == nil {
 			continue
 		}
 		validator := random.IntN(len(a.members))

@@ -33,7 +33,6 @@ var allChecks = map[string]func(*record, reporter){
 	"payment states follow from the chain":       checkPaymentStates,
 	"lists of holds follow from the chain":       checkHoldLists,
 	"quotas bound a member":                      checkQuotas,
-	"one form of a payment settles":              checkPaymentForms,
 	"an identifier pays at most once":            checkIdentifiers,
 	"a withdraw has its group's outcome":         checkWithdrawals,
 	"no path moves a suspended member's money":   checkSuspensions,

@@ -16,19 +16,11 @@ func listMissingObservations(r *record) []string {
 		"groups", "approved", "encrypted", "reads with open holds", "state reads", "fresh reads", "entries",
 		"hold_not_open", "expired", "return_exceeds_original", "key_limit_exceeded", "approval_required",
 		"state settled", "daily_limit_exceeded",
-	}
-	if r.Genesis.Parameters.ProtocolVersion < 5 {
-		names = append(names, "precondition_failed")
-	}
-	if getProtocolVersion(r, uint64(len(r.Chain))) >= 5 {
-		names = append(names, "hold_opened", "duplicate", "history_not_checked", "id_time_mismatch", "withdrawn",
-			"withdraw cancelled", "withdraw settled", "batches of version 1", "barrier reads",
-			"freshness proofs", "mountain range proofs", "bytes of a receipt of version 2",
-			"scheme reads", "messages", "suspended transfers", "suspended holds", "suspended accepts", "suspended returns",
-			"suspended groups", "suspended issues", "suspended redemptions")
-	}
-	if r.Genesis.Parameters.ProtocolVersion >= 5 {
-		names = append(names, "account_not_permitted")
+		"hold_opened", "duplicate", "history_not_checked", "id_time_mismatch", "withdrawn",
+		"withdraw cancelled", "withdraw settled", "batches of version 1", "barrier reads",
+		"freshness proofs", "mountain range proofs", "bytes of a receipt of version 2",
+		"scheme reads", "messages", "suspended transfers", "suspended holds", "suspended accepts", "suspended returns",
+		"suspended groups", "suspended issues", "suspended redemptions", "account_not_permitted", "obsolete_form",
 	}
 	if *typeScriptDirectory != "" {
 		names = append(names, "receipts of the "+viaTypeScript, "balance reads of the "+viaTypeScript)
@@ -93,7 +85,7 @@ func countObservations(r *record) map[string]int {
 			}
 		}
 		for _, next := range b.Batches {
-			if !next.IsVersion2 && getProtocolVersion(r, b.Height) >= 5 {
+			if !next.IsVersion2 {
 				counts["batches of version 1"]++
 			}
 		}
@@ -183,7 +175,7 @@ var reasonNames = map[uint8]string{reasonHoldRequired: "hold_required", reasonHo
 	reasonReturnExceedsOriginal: "return_exceeds_original", reasonLegIDUsed: "leg_id_used",
 	reasonKeyLimitExceeded: "key_limit_exceeded", reasonApprovalRequired: "approval_required",
 	reasonInvalidApproval: "invalid_approval", reasonHoldAccepted: "hold_accepted", reasonHoldRejected: "hold_rejected",
-	reasonWithdrawn: "withdrawn", reasonPreconditionFailed: "precondition_failed",
+	reasonWithdrawn: "withdrawn", reasonObsoleteForm: "obsolete_form",
 	reasonDailyLimitExceeded: "daily_limit_exceeded", reasonHistoryNotChecked: "history_not_checked",
 	reasonIDTimeMismatch: "id_time_mismatch", reasonAccountNotPermitted: "account_not_permitted",
 	reasonChangeApplied: "change_applied", reasonInsufficientApproval: "insufficient_approval",

@@ -88,7 +88,7 @@ var optionalFaults = []fault{
 	{"upgrade", scopeNetwork, (*injection).upgradeBinaries},
 	{"upgrade-some", scopeAny, func(i *injection) { i.replaceBinaries(i.targets, i.upgradeCount+1) }},
 	{"downgrade", scopeNetwork, (*injection).downgradeBinary},
-	{"activate", scopeClients, (*injection).activateProtocolV5},
+	{"activate", scopeClients, (*injection).activateProtocolV6},
 	{"admit", scopeClients, (*injection).admitCandidate},
 	{"remove", scopeClients, (*injection).removeCandidate},
 	{"kill-signer", scopeAny, forEachTarget((*injection).killSigner)},

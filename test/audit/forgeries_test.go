@@ -166,10 +166,6 @@ var allForgeries = []forgery{
 	{"other balance root", "certified state follows from the chain", func(r *record) {
 		r.StateReads = []stateRead{{Height: r.StateReads[0].Height}}
 	}},
-	{"stale read", "reads are proven and fresh", func(r *record) {
-		r.Genesis.Parameters.ProtocolVersion = 4
-		r.FreshReads = []freshRead{{Height: 1, SentAt: time.UnixMilli(r.Chain[0].TimeMs + 1).Add(maxBlockAge)}}
-	}},
 	{"stale read of an observer", "reads are proven and fresh", func(r *record) {
 		r.ObserverReads = []freshRead{{Height: 1, SentAt: time.UnixMilli(r.Chain[0].TimeMs + 1).Add(maxObserverBlockAge)}}
 	}},
@@ -194,11 +190,6 @@ var allForgeries = []forgery{
 			}
 		}
 	}},
-	{"second form of a payment", "one form of a payment settles", func(r *record) {
-		for _, form := range []string{"a", "b"} {
-			appendToChain(r, operation{Signer: "firm-000", ID: "forged" + formMarker + form, Kind: kindTransfer})
-		}
-	}},
 	{"second use of a key", "an identifier pays at most once", appendPaymentsWithOneKey},
 	{"second use of a key", "one outcome per ID", appendPaymentsWithOneKey},
 	{"settlement after a withdraw", "a withdraw has its group's outcome", func(r *record) {
@@ -207,7 +198,7 @@ var allForgeries = []forgery{
 		r.Chain[len(r.Chain)-1].Results[0].Outcome = outcomeCancelled
 		appendToChain(r, group)
 	}},
-	{"refusal without a precondition", "one outcome per ID", refuseLastOperation(reasonPreconditionFailed)},
+	{"refusal of a current form", "one outcome per ID", refuseLastOperation(reasonObsoleteForm)},
 	{"refusal without a daily limit", "one outcome per ID", refuseLastOperation(reasonDailyLimitExceeded)},
 	{"payment of a suspended member", "no path moves a suspended member's money", appendSuspendedIssue},
 	{"supply that no height had", "scheme reads follow from the chain", func(r *record) {

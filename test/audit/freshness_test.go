@@ -57,7 +57,7 @@ func (a *reader) pollFreshnessProofs(ctx context.Context, random *rand.Rand) {
 		}
 		recordHeight := a.beginBarrierRead("freshness proof by " + describeRoute(validator))
 		body := request{"nonce": nonce[:]}
-		if !a.usesProtocolV5() || c.callMethod(ctx, validator, "GetFreshnessProof", body, &answer) != nil {
+		if c.callMethod(ctx, validator, "GetFreshnessProof", body, &answer) != nil {
 			continue
 		}
 		if h, err := c.verifyCommit(validator, answer.Tip.Commit, answer.Tip.Height); err == nil {

@@ -16,6 +16,7 @@ import (
 	"io"
 	"math/big"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -131,19 +132,31 @@ func (c *httpClient) verifyCommit(validator int, encoded []byte, expectedHeight 
 
 // submitBatch signs operations with key, which may differ from the client's TLS credential.
 func (c *httpClient) submitBatch(ctx context.Context, validator int, key ed25519.PrivateKey, operations ...operation) {
+	if selectBatchVersion(operations) == 1 && !c.submitInVersion(ctx, validator, key, 1, operations) {
+		return
+	}
+	var completed []operation
+	for _, o := range operations {
+		completed = append(completed, addCheckedThrough(o))
+	}
+	c.submitInVersion(ctx, validator, key, 2, completed)
+}
+
+// submitInVersion reports whether the validator or the ledger has refused a chosen ID for the batch's version.
+func (c *httpClient) submitInVersion(
+	ctx context.Context, validator int, key ed25519.PrivateKey, version uint8, operations []operation,
+) (isObsolete bool) {
 	var answer struct {
 		State   string
 		Commits [][]byte
 		Result  struct{ Ranges []resultRange }
 	}
 	knownHeight := c.getKnownHeight()
-	version, operations := c.selectBatchVersion(operations)
 	batch := signBatch(version, c.record.ChainID, key, time.Now().Add(30*time.Second).UnixMilli(), operations)
 	body := request{"batch": batch, "wait_ms": 3000}
-	if !key.Equal(c.key) || operations[0].Precondition != "" || version == 2 {
+	if !key.Equal(c.key) || version == 2 {
 		// A validator that does not yet know the key or the protocol must refuse it as BEHIND, and not permanently.
-		body["min_height"] = max(c.clerkKeysHeight.Load(), c.dailyLimitsHeight.Load(), c.protocolV5Height.Load(),
-			c.schemeHeight.Load())
+		body["min_height"] = max(c.clerkKeysHeight.Load(), c.dailyLimitsHeight.Load(), c.schemeHeight.Load())
 	}
 	err := c.callMethod(ctx, validator, "Submit", body, &answer)
 	var receipts []receipt
@@ -155,12 +168,18 @@ func (c *httpClient) submitBatch(ctx context.Context, validator int, key ed25519
 		s := submission{Via: describeRoute(validator), Operation: o, KnownHeight: knownHeight}
 		if receipts != nil {
 			s.Receipt = &receipts[index]
+			isObsolete = isObsolete || s.Receipt.Result.Reason == reasonObsoleteForm
 		}
 		if refusal, ok := errors.AsType[*statusError](err); ok && refusal.Code < http.StatusTooManyRequests {
 			s.Failure = refusal.Error()
+			// Under protocol 5 a validator refuses what the ledger refuses later.
+			if version == 1 && *previousBinaryPath != "" && strings.Contains(s.Failure, "in a batch of version 1") {
+				s.Failure, isObsolete = "", true
+			}
 		}
 		c.addSubmission(s)
 	}
+	return isObsolete
 }
 
 // lookUpOperation returns the height of the answer, which is 0 for "pruned".

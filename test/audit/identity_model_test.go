@@ -114,17 +114,8 @@ func (m *ledgerModel) executeVersion2(o operation, b batch, actual receipt) resu
 	if at := expected.Original; at.Height > 0 {
 		original := m.record.Chain[at.Height-1].getReceipt(at.Index)
 		kind = original.Operation.Kind
-		// A record from before protocol 5 has no kind. The result then has 0, or for equal content the repeat's kind.
-		isEqual := m.consumed[o.getKey()].Operation == o.getContent()
-		if stated := actual.Result.OriginalKind; getProtocolVersion(m.record, at.Height) < 5 &&
-			(stated == 0 || isEqual && stated == o.Kind) {
-			kind = stated
-		}
 		expected.OriginalKind = kind
 		expected.OriginalOutcome = getLiteralOutcome(original.Result.Outcome, kind)
-		if original.Result.Outcome == outcomeConflict { // Under protocol 4, such a cancel has cancelled its own ID.
-			expected.OriginalOutcome = outcomeCancelled
-		}
 	}
 	expected.Outcome = getLiteralOutcome(expected.Outcome, kind)
 	return expected
@@ -150,9 +141,6 @@ func (m *ledgerModel) findVersion2Result(o operation, b batch, actual receipt) r
 	if _, hasExecuted := m.consumed[o.getKey()]; !hasExecuted && m.isAnyIdentifierUsed(o) {
 		return m.executeDuplicate(o)
 	}
-	if _, hasExecuted := m.consumed[o.getKey()]; !hasExecuted && m.isCheckedBeforeActivation(o) {
-		return result{Outcome: outcomeRefused, Reason: reasonHistoryNotChecked}
-	}
 	expected := m.executeOperation(o, b, actual)
 	if expected.Outcome != outcomeRefused {
 		match, _ := m.findMatch(o)
@@ -161,32 +149,15 @@ func (m *ledgerModel) findVersion2Result(o operation, b batch, actual receipt) r
 	return expected
 }
 
-// isCheckedBeforeActivation covers the IDs that need an alias, which are all chosen IDs of the workload's payments.
-func (m *ledgerModel) isCheckedBeforeActivation(o operation) bool {
-	return slices.ContainsFunc(append(o.listLegs(), o), func(part operation) bool {
-		checkedThroughMs := o.CheckedThroughMs
-		if part.Signer != o.Signer {
-			checkedThroughMs = o.CreatedAtMs
-		}
-		return slices.Contains([]uint8{kindTransfer, kindHold, kindReturn, kindCancel}, part.Kind) &&
-			!part.hasGeneratedID() && checkedThroughMs < m.identityActivationMs
-	})
-}
-
 func (m *ledgerModel) findIdentityRefusal(o operation) uint8 {
 	if m.isTooOld(o.CreatedAtMs) {
 		return reasonCreatedTooLongAgo
-	}
-	if o.Precondition != "" {
-		return reasonObsoleteForm
 	}
 	operations := append(o.listLegs(), o)
 	if slices.ContainsFunc(operations, operation.hasIDTimeMismatch) {
 		return reasonIDTimeMismatch
 	}
-	hasKeys := slices.ContainsFunc(operations, operation.hasKeys) // The workload gives keys to no other payer's leg.
-	return selectReason(o.needsCheckedThrough() && m.isTooOld(o.CheckedThroughMs) ||
-		hasKeys && o.CheckedThroughMs < m.identityActivationMs, reasonHistoryNotChecked)
+	return selectReason(o.needsCheckedThrough() && m.isTooOld(o.CheckedThroughMs), reasonHistoryNotChecked)
 }
 
 func (o operation) needsCheckedThrough() bool {

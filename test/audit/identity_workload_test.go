@@ -11,8 +11,6 @@ import (
 
 const identityScenarioPercent = 8
 
-func (a *audit) usesProtocolV5() bool { return a.protocolV5Height.Load() > 0 }
-
 func (a *audit) startIdentityScenario(random *rand.Rand) {
 	s := &paymentScenario{audit: a, random: deriveRandom(random), transfer: a.buildTransfer(random, a.pickFirm(random))}
 	s.transfer.Memo = ""
@@ -108,19 +106,16 @@ func (o operation) requiresVersion2() bool {
 		slices.ContainsFunc(o.listEmbedded(), operation.hasKeys)
 }
 
-// selectBatchVersion keeps version 1 for half of the batches of plain transfers, as a program of an earlier release
-// sends them. For version 2 it adds checked-through times.
-func (a *audit) selectBatchVersion(operations []operation) (version uint8, completed []operation) {
+// selectBatchVersion takes version 1 for half of the batches of plain transfers, as a program of an earlier release
+// sends them.
+func selectBatchVersion(operations []operation) uint8 {
 	isPlain := !slices.ContainsFunc(operations, func(o operation) bool {
 		return o.Kind != kindTransfer || o.requiresVersion2()
 	})
-	if !a.usesProtocolV5() || isPlain && rand.IntN(2) == 0 {
-		return 1, operations
+	if isPlain && rand.IntN(2) == 0 {
+		return 1
 	}
-	for _, o := range operations {
-		completed = append(completed, addCheckedThrough(o))
-	}
-	return 2, completed
+	return 2
 }
 
 // addCheckedThrough states the present time, which is true because the workload never gives an ID a later creation time.

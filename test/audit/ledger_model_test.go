@@ -4,51 +4,31 @@ import (
 	"cmp"
 	"maps"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 )
 
-const maxSkewMs = 5000
-
 // ledgerModel executes operations by the rules of docs/reference/ledger.md, docs/firms/payments.md and
 // docs/reference/formats.md.
 type ledgerModel struct {
 	schemeModel
-	record               *record
-	retentionMs          int64
-	timeMs               int64 // The time of the current block.
-	identityActivationMs int64 // The time of the first block of protocol 5, unless the chain started on it.
+	record      *record
+	retentionMs int64
+	timeMs      int64 // The time of the current block.
 
 	accounts        map[string]account
 	accountNames    []string // In order of opening.
 	currencies      map[string]string
 	supply          map[string]int64
 	consumed        map[operationKey]receipt
-	idsByKey        map[string]operationKey  // By id_key, the consumed IDs that a precondition may name.
 	bindings        map[operationKey]receipt // The original of each idempotency key and each bound ID.
 	isBoundByRepeat map[operationKey]bool
 	openHolds       map[operation]bool
 	returnable      map[operation]*returnablePayment
 	holdEnds        map[operation]holdEnd // Those that the ledger records. A hold starts with its expiry.
-	aliases         map[alias]aliasRecord
 	dailySums       map[dailySumKey]int64
-	// cancels and foreignGroups hold what protocol 4 records about the IDs of other members' groups.
-	cancels         map[operationKey]cancelTimes
-	foreignGroups   map[operationKey]foreignGroup
-	isCancelLiteral map[operationKey]bool // Whether a batch of version 2 consumed the ID, which stops no group.
-	entries         []entry               // Those of the current block that change a balance.
-}
-
-// cancelTimes holds the latest creation time and block time among the cancels of an ID.
-type cancelTimes struct{ createdAtMs, timeMs int64 }
-
-// foreignGroup is a settled group as a party other than its submitter sees it. The workload reuses no group ID.
-type foreignGroup struct {
-	isPayer     bool
-	createdAtMs int64
-	position    position
+	entries         []entry // Those of the current block that change a balance.
 }
 
 type returnablePayment struct {
@@ -68,10 +48,8 @@ func newLedgerModel(r *record) *ledgerModel {
 		accounts:   map[string]account{},
 		currencies: map[string]string{}, supply: map[string]int64{}, consumed: map[operationKey]receipt{},
 		openHolds: map[operation]bool{}, returnable: map[operation]*returnablePayment{},
-		holdEnds: map[operation]holdEnd{}, aliases: map[alias]aliasRecord{}, dailySums: map[dailySumKey]int64{},
-		idsByKey: map[string]operationKey{}, cancels: map[operationKey]cancelTimes{},
-		foreignGroups: map[operationKey]foreignGroup{}, bindings: map[operationKey]receipt{},
-		isCancelLiteral: map[operationKey]bool{}, isBoundByRepeat: map[operationKey]bool{}}
+		holdEnds: map[operation]holdEnd{}, dailySums: map[dailySumKey]int64{},
+		bindings: map[operationKey]receipt{}, isBoundByRepeat: map[operationKey]bool{}}
 	for _, opening := range r.Genesis.Accounts {
 		m.openAccount(opening.Account, opening.Currency, opening.Balance)
 	}
@@ -93,9 +71,6 @@ func (m *ledgerModel) getFunds(name string) int64 {
 // executeBlock applies b, and returns the expected result of each operation.
 func (m *ledgerModel) executeBlock(b block) (expected []result) {
 	m.timeMs, m.entries = b.TimeMs, nil
-	if b.Height > 0 && getProtocolVersion(m.record, b.Height) >= 5 && getProtocolVersion(m.record, b.Height-1) < 5 {
-		m.identityActivationMs = b.TimeMs
-	}
 	for hold := range maps.Keys(m.openHolds) {
 		if hold.ExpiresAtMs <= m.timeMs {
 			m.endHold(hold)
@@ -124,33 +99,22 @@ func (m *ledgerModel) executeOperation(signed operation, b batch, actual receipt
 	if m.isTooOld(o.CreatedAtMs) {
 		return result{Outcome: outcomeRefused, Reason: reasonCreatedTooLongAgo}
 	}
-	isObsolete := signed.Precondition != "" || !b.IsVersion2 && (o.Kind == kindCancel || o.Kind == kindHold)
-	if isObsolete && getProtocolVersion(m.record, actual.Position.Height) >= 5 {
+	if !b.IsVersion2 && (o.Kind == kindCancel || o.Kind == kindHold) {
 		return result{Outcome: outcomeRefused, Reason: reasonObsoleteForm}
 	}
 	original, isConsumed := m.findOriginal(o.getKey())
-	isCancelled := isConsumed && original.Result.Outcome == outcomeCancelled
-	if o.Kind == kindCancel && !b.IsVersion2 {
-		if expected, concernsGroup := m.applyCancelToGroups(o, actual); concernsGroup {
-			return expected
-		}
-	}
-	if (!isConsumed || isCancelled) && !m.isPreconditionMet(signed, actual.Result) {
-		return result{Outcome: outcomeRefused, Reason: reasonPreconditionFailed}
-	}
-	if isCancelled {
-		m.recordAliases(signed, actual.Position.Height, true)
-	}
 	if isConsumed {
 		if original.Operation == o || original.Operation.Kind == kindCancel || o.Kind == kindCancel {
 			return result{Outcome: original.Result.Outcome, Reason: original.Result.Reason, Original: original.Position}
 		}
 		return result{Outcome: outcomeConflict, Original: original.Position}
 	}
+	if !b.IsVersion2 && o.needsCheckedThrough() && getProtocolVersion(m.record, actual.Position.Height) >= 6 {
+		return result{Outcome: outcomeRefused, Reason: reasonObsoleteForm}
+	}
 	if m.exceedsDailyLimit(o, batchKey) {
 		return result{Outcome: outcomeRefused, Reason: reasonDailyLimitExceeded}
 	}
-	m.recordAliases(signed, actual.Position.Height, false)
 	expected := result{Outcome: outcomeSettled}
 	keys, reason := m.listSigningKeys(signed, batchKey)
 	switch reason = cmp.Or(m.findLegIDReason(o), reason, m.findKeyAccountReason(o, keys), findRoleReason(o, keys),
@@ -161,10 +125,7 @@ func (m *ledgerModel) executeOperation(signed operation, b batch, actual receipt
 		expected = result{Outcome: outcomeRejected, Reason: reason}
 	default:
 		m.applyOperation(o)
-		m.recordForeignGroup(o, actual.Position)
-		if getProtocolVersion(m.record, actual.Position.Height) >= 5 {
-			m.applyToScheme(o)
-		}
+		m.applyToScheme(o)
 		m.dailySums[m.getDailySumKey(batchKey)] += o.Amount
 	}
 	for _, consumed := range listGroupIDs(o, expected) {
@@ -173,66 +134,17 @@ func (m *ledgerModel) executeOperation(signed operation, b batch, actual receipt
 			m.bindUnusedIdentifiers(consumed, m.consumed[consumed.getKey()], false)
 		}
 	}
-	m.isCancelLiteral[o.getKey()] = b.IsVersion2
 	m.consumeID(receipt{o, expected, actual.Position, actual.BlockHash})
 	return expected
 }
 
-func (m *ledgerModel) recordForeignGroup(group operation, at position) {
-	for _, leg := range group.listLegs() {
-		for _, party := range []string{leg.Signer, getOwner(leg.Credit)} {
-			if key := (operationKey{party, group.ID}); party != group.Signer {
-				isPayer := m.foreignGroups[key].isPayer || party == leg.Signer
-				m.foreignGroups[key] = foreignGroup{isPayer, group.CreatedAtMs, at}
-			}
-		}
-	}
-}
-
-// applyCancelToGroups applies protocol 4, and returns the result of a cancel that can mean another's settled group.
-func (m *ledgerModel) applyCancelToGroups(cancel operation, actual receipt) (expected result, concernsGroup bool) {
-	key := cancel.getKey()
-	original, isConsumed := m.consumed[key]
-	if _, hasTimes := m.cancels[key]; hasTimes || original.Result.Outcome != outcomeCancelled {
-		m.cancels[key] = cancelTimes{max(m.cancels[key].createdAtMs, cancel.CreatedAtMs), m.timeMs}
-	}
-	switch group, found := m.foreignGroups[key]; {
-	case group.isPayer && group.createdAtMs == cancel.CreatedAtMs:
-		return result{Outcome: outcomeSettled, Original: group.position}, true
-	case !found || group.createdAtMs > cancel.CreatedAtMs+maxSkewMs,
-		isConsumed && original.Result.Outcome != outcomeCancelled:
-		return result{}, false
-	case !isConsumed:
-		m.consumeID(receipt{cancel, result{Outcome: outcomeCancelled}, actual.Position, actual.BlockHash})
-	}
-	return result{Outcome: outcomeConflict, Original: m.foreignGroups[key].position}, true
-}
-
-func (m *ledgerModel) isWithdrawnBy(party string, isPayer bool, group operation) bool {
-	key := operationKey{party, group.ID}
-	switch cancel, hasTimes := m.cancels[key]; {
-	case !hasTimes:
-		return m.consumed[key].Result.Outcome == outcomeCancelled && !m.isCancelLiteral[key]
-	case isPayer:
-		return group.CreatedAtMs <= cancel.timeMs+m.retentionMs+maxSkewMs
-	default:
-		return group.CreatedAtMs <= cancel.createdAtMs+maxSkewMs
-	}
-}
-
 // isModelledRefusal reports whether the workload provokes refusals with reason.
 func isModelledRefusal(reason uint8) bool {
-	return slices.Contains([]uint8{reasonCreatedTooLongAgo, reasonDailyLimitExceeded, reasonPreconditionFailed,
-		reasonHistoryNotChecked, reasonIDTimeMismatch, reasonObsoleteForm, reasonNotAuthorized}, reason)
+	return slices.Contains([]uint8{reasonCreatedTooLongAgo, reasonDailyLimitExceeded, reasonHistoryNotChecked,
+		reasonIDTimeMismatch, reasonObsoleteForm, reasonNotAuthorized}, reason)
 }
 
-func (m *ledgerModel) consumeID(r receipt) {
-	key := r.Operation.getKey()
-	m.consumed[key] = r
-	if strings.Contains(key.ID, formMarker) {
-		m.idsByKey[computeIDKey(key)] = key
-	}
-}
+func (m *ledgerModel) consumeID(r receipt) { m.consumed[r.Operation.getKey()] = r }
 
 // listGroupIDs returns an operation for each further ID that a group with r consumes, unless that ID is used already.
 func listGroupIDs(group operation, r result) (consumed []operation) {
@@ -345,13 +257,6 @@ func (m *ledgerModel) findReturnReason(o operation) uint8 {
 func (m *ledgerModel) findGroupReason(group operation, keys signingKeys) uint8 {
 	if m.hasWithdraw(group) {
 		return reasonWithdrawn
-	}
-	for _, leg := range group.listLegs() {
-		for _, party := range []string{leg.Signer, getOwner(leg.Credit)} {
-			if party != group.Signer && m.isWithdrawnBy(party, party == leg.Signer, group) {
-				return reasonWithdrawn
-			}
-		}
 	}
 	reason := selectReason(group.ExpiresAtMs <= m.timeMs, reasonExpired)
 	netChanges := map[string]int64{}

@@ -52,11 +52,11 @@ var (
 	settings           = flag.String("set", "", "semicolon-separated TOML lines for every config.toml")
 	binaryPath         = flag.String("binary", "", "wickerline program to audit; by default it is built")
 	previousBinaryPath = flag.String("previous-binary", "",
-		"program that starts the chain with protocol 4, and that -script must upgrade")
+		"program that starts the chain with protocol 5, and that -script must upgrade")
 	hasRemoteSigners    = flag.Bool("remote-signers", false, "give each validator a remote signer")
 	hasMinimalQuorum    = flag.Bool("minimal-quorum", false, "run kill-minority before the random episodes")
 	observersPerSite    = flag.Int("observers-per-site", 0, "number of observers in each site")
-	hasGateways         = flag.Bool("gateways", false, "run two payment hubs, whose gateways fail too; needs protocol 5")
+	hasGateways         = flag.Bool("gateways", false, "run two payment hubs, whose gateways fail too")
 	typeScriptDirectory = flag.String("typescript", "", "the TypeScript client's dist directory; by default it is unused")
 	shouldForge         = flag.Bool("forgeries", true, "test the checks on forged records; slow for a large record")
 	outputDirectory     = flag.String("directory", "",
@@ -96,19 +96,17 @@ type audit struct {
 	downValidators []*devnet.Validator // Killed by kill-minority or swap-minority; no recovery starts them.
 	savedReceipts  []*client.Receipt   // A sample, for a new verifier at the end.
 
-	attackCount          atomic.Int64
-	backlogCount         atomic.Int64 // SDK submissions without a result.
-	typeScriptCallCount  atomic.Int64
-	schemeHeight         atomic.Uint64 // The height from which the operator is appointed, or 0 before it.
-	clerkKeysHeight      atomic.Uint64 // The height from which every clerk key is registered.
-	dailyLimitsHeight    atomic.Uint64 // The height from which daily limits apply.
-	protocolV5Height     atomic.Uint64 // A height with protocol 5, or 0 before it.
-	sendsNoPreconditions atomic.Bool   // Set before protocol 5 starts.
-	cipherKeys           sync.Map      // The keys of each pair of members.
-	observerMutex        sync.Mutex    // Serializes the faults of observers.
-	changeMutex          sync.Mutex    // Serializes governance changes, and guards the fields below.
-	changeCount          int
-	rotatedKeyPaths      map[int]string
+	attackCount         atomic.Int64
+	backlogCount        atomic.Int64 // SDK submissions without a result.
+	typeScriptCallCount atomic.Int64
+	schemeHeight        atomic.Uint64 // The height from which the operator is appointed, or 0 before it.
+	clerkKeysHeight     atomic.Uint64 // The height from which every clerk key is registered.
+	dailyLimitsHeight   atomic.Uint64 // The height from which daily limits apply.
+	cipherKeys          sync.Map      // The keys of each pair of members.
+	observerMutex       sync.Mutex    // Serializes the faults of observers.
+	changeMutex         sync.Mutex    // Serializes governance changes, and guards the fields below.
+	changeCount         int
+	rotatedKeyPaths     map[int]string
 }
 
 func TestPromisesHoldUnderFaults(t *testing.T) { runAudit(t) }
@@ -133,9 +131,7 @@ func runAudit(t *testing.T) {
 	if !t.Failed() && *shouldForge {
 		requireForgeriesDetected(t, a.record)
 		requireChangedReceiptsRefused(t, a.verifier, a.record.SampleReceipt)
-		if a.usesProtocolV5() {
-			requireChangedReceiptsRefused(t, a.verifier, a.record.MountainRangeReceipt)
-		}
+		requireChangedReceiptsRefused(t, a.verifier, a.record.MountainRangeReceipt)
 	}
 }
 
@@ -151,10 +147,9 @@ func buildNetworkOptions(t *testing.T) devnet.Options {
 	options.Parameters.MinBlockIntervalMs, options.Parameters.IDRetentionMs = minBlockInterval.Milliseconds(),
 		idRetention.Milliseconds()
 	if *previousBinaryPath != "" {
-		options.Parameters.ProtocolVersion = 4
-	} else {
-		options.ParticipantCount = 2 // The first takes part in the workload, and the second pays by gateway.
+		options.Parameters.ProtocolVersion = 5
 	}
+	options.ParticipantCount = 2 // The first takes part in the workload, and the second pays by gateway.
 	for text := range strings.SplitSeq(*stakes, ",") {
 		stake, err := strconv.ParseUint(text, 10, 64)
 		require.NoError(t, err, "-stakes")
@@ -167,11 +162,9 @@ func buildNetworkOptions(t *testing.T) devnet.Options {
 		for index := range *validatorCount {
 			addAccount(devnet.GetFirmName(index)+"/"+currency, currency, openingBalance)
 		}
-		if options.ParticipantCount > 0 {
-			addAccount(devnet.GetFirmName(*validatorCount+1)+"/"+currency, currency, openingBalance)
-		}
+		addAccount(devnet.GetFirmName(*validatorCount+1)+"/"+currency, currency, openingBalance)
 	}
-	if *hasGateways && options.ParticipantCount > 0 {
+	if *hasGateways {
 		addAccount(getGatewayDebitAccount(), gatewayCurrency, gatewayOpeningBalance)
 		addAccount(gatewayCreditAccount, gatewayCurrency, gatewayOpeningBalance/2)
 	}
@@ -253,10 +246,6 @@ func (a *audit) logEvent(format string, arguments ...any) {
 // the final reads come from disk.
 func (a *audit) recordRun() {
 	ctx := a.t.Context()
-	if a.network.Genesis.Parameters.ProtocolVersion >= 5 {
-		a.sendsNoPreconditions.Store(true)
-		a.protocolV5Height.Store(1)
-	}
 	for _, v := range a.validators {
 		require.NoError(a.t, v.Start())
 	}
@@ -270,9 +259,7 @@ func (a *audit) recordRun() {
 	a.registerClerkKeys()
 	a.setDailyLimits()
 	a.admitObservers()
-	if a.usesProtocolV5() {
-		a.setUpScheme()
-	}
+	a.setUpScheme()
 	stopTypeScript := func() {}
 	if *typeScriptDirectory != "" {
 		stopTypeScript = a.startTypeScript()

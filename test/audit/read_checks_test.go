@@ -51,20 +51,14 @@ func checkReadsOfPresent(r *record, report reporter) {
 			report("%s gave unproven accounts at height %d", read.Via, read.Height)
 		}
 	}
-	// With a read barrier, the latest block is a right answer at any age. checkReadBarrier covers those reads.
-	checkBlockAges(r, slices.DeleteFunc(slices.Clone(r.FreshReads), func(read freshRead) bool {
-		return read.Height > 0 && getProtocolVersion(r, read.Height) >= 5
-	}), maxBlockAge, report)
 	checkBlockAges(r, r.ObserverReads, maxObserverBlockAge, report)
 }
 
 // beginBarrierRead precedes a read of the present. The returned function records the height of its answer.
 func (a *audit) beginBarrierRead(via string) (recordHeight func(uint64)) {
-	hasBarrier, knownHeight := a.usesProtocolV5(), a.getKnownHeight()
+	knownHeight := a.getKnownHeight()
 	return func(height uint64) {
-		if hasBarrier {
-			addEntry(&a.recorder, &a.record.BarrierReads, barrierRead{via, knownHeight, height})
-		}
+		addEntry(&a.recorder, &a.record.BarrierReads, barrierRead{via, knownHeight, height})
 	}
 }
 

@@ -145,9 +145,7 @@ func (a *audit) submitByAnySDK(o operation) <-chan submission {
 }
 
 func (a *audit) submitByTypeScript(o operation) submission {
-	if a.usesProtocolV5() {
-		o = addCheckedThrough(o)
-	}
+	o = addCheckedThrough(o)
 	s := submission{Via: viaTypeScript, Operation: o, KnownHeight: a.getKnownHeight()}
 	call := typeScriptCall{Signer: o.Signer, Operation: encoder{}.addOperation(o), DebtorName: debtorName}
 	if o.IsEncrypted && o.Approvals == "" {
@@ -157,9 +155,7 @@ func (a *audit) submitByTypeScript(o operation) submission {
 	if answer.Receipt != nil {
 		verified, err := a.verifier.verifyReceipt(answer.Receipt)
 		outcome := verified.Result.Outcome
-		isEarlierHold := outcome == outcomeSettled && answer.Outcome == outcomeNames[outcomeHoldOpened] &&
-			a.record.Genesis.Parameters.ProtocolVersion < 5
-		if err == nil && answer.Outcome != outcomeNames[outcome] && !isEarlierHold {
+		if err == nil && answer.Outcome != outcomeNames[outcome] {
 			err = fmt.Errorf("the outcome %s stands beside the receipt %+v", answer.Outcome, verified)
 		}
 		if err == nil {

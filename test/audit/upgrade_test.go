@@ -28,9 +28,9 @@ const (
 	maxConcurrentConfirmations = 16
 )
 
-// Without the previous release, the current program replaces it. The chain starts with protocol 4 regardless.
-func TestLiveUpgradeFromProtocolV4KeepsThePromises(t *testing.T) {
-	setFlag(t, "previous-binary", cmp.Or(devnettest.FindReleaseBinary("0.3.0"), devnettest.BuildBinary(t)))
+// Without the previous release, the current program replaces it. The chain starts with protocol 5 regardless.
+func TestLiveUpgradeFromProtocolV5KeepsThePromises(t *testing.T) {
+	setFlag(t, "previous-binary", cmp.Or(devnettest.FindReleaseBinary("0.4.0"), devnettest.BuildBinary(t)))
 	setFlag(t, "script", "upgrade-some,kill,downgrade,upgrade,admit,pause+kill,activate+pause,kill")
 	runAudit(t)
 }
@@ -90,10 +90,9 @@ func (i *injection) replaceBinaries(validators []*devnet.Validator, upgradeCount
 	}
 }
 
-// activateProtocolV5 runs while batches of version 1 are in flight.
-func (i *injection) activateProtocolV5() {
-	const version = 5
-	i.sendsNoPreconditions.Store(true)
+// activateProtocolV6 runs while batches of version 1 are in flight.
+func (i *injection) activateProtocolV6() {
+	const version = 6
 	var actions []action
 	for _, member := range i.members {
 		actions = append(actions, action{Kind: "declare_protocol", Name: member.Name, Value: version})
@@ -104,8 +103,6 @@ func (i *injection) activateProtocolV5() {
 		append(actions, action{Kind: "activate_protocol", Value: version, Height: int64(height)}))
 	i.changeMutex.Unlock()
 	i.waitForHeight(height)
-	i.protocolV5Height.Store(height)
-	i.setUpScheme()
 }
 
 func (a *audit) getCandidate() *devnet.Validator { return a.network.Validators[len(a.validators)] }

@@ -105,9 +105,7 @@ func (a *audit) hasForeignApprovalKey(o operation) bool {
 // submitBySDK returns a channel that receives the recorded submission.
 func (a *audit) submitBySDK(o operation) <-chan submission {
 	done := make(chan submission, 1)
-	if a.usesProtocolV5() {
-		o = addCheckedThrough(o)
-	}
+	o = addCheckedThrough(o)
 	s := submission{Via: "SDK", Operation: o, KnownHeight: a.getKnownHeight()}
 	if a.hasForeignApprovalKey(o) || isProvokedRefusal(o) { // The SDK may not send it, and the ledger must check too.
 		a.submitters.Go(func() {
@@ -145,8 +143,8 @@ func (a *audit) submitBySDK(o operation) <-chan submission {
 		if err != nil && (!isPending || isRefused) && (r == nil || !isModelledRefusal(uint8(r.Result.Reason))) {
 			s.Failure = err.Error()
 		}
-		if err != nil && r != nil && r.Result.Reason == reasonObsoleteForm && o.Precondition == "" {
-			s.Failure = "the SDK has not changed to version 2: " + err.Error()
+		if err != nil && r != nil && r.Result.Reason == reasonObsoleteForm {
+			s.Failure = "the SDK has signed version 1: " + err.Error()
 		}
 		if isRefused && !isPending {
 			s.Failure = "a refused copy is not a PendingError: " + err.Error()
@@ -246,7 +244,7 @@ func (a *audit) submitScenario(random *rand.Rand) {
 		a.startControlScenario(random)
 		return
 	}
-	if a.usesProtocolV5() && random.IntN(100) < identityScenarioPercent {
+	if random.IntN(100) < identityScenarioPercent {
 		a.startIdentityScenario(random)
 		return
 	}
