@@ -49,7 +49,7 @@ type Config struct {
 	// CacheFile, if not empty, keeps the verified epochs and published addresses for the next process.
 	CacheFile string
 	// MaxBlockAge is the age of a validator's latest block beyond which streams leave it, and the reads for a
-	// submission need a read barrier. Before protocol 5, a read of the present then fails with ErrStale. Default 10 s.
+	// submission need a read barrier. Default 10 s.
 	MaxBlockAge time.Duration
 	// OnRetry, if not nil, receives the causes each time that a stream or a slow read has tried its endpoints in vain.
 	OnRetry func(error)

@@ -122,7 +122,10 @@ func (f forger) buildOversizedBatch() []byte {
 	const operationCount = 512
 	operation := buildTransfer("oversized")
 	operation.Memo = strings.Repeat("m", chain.MaxMemoBytes)
-	single, encodedOperation := f.signBatch(f.ChainID, operation), codec.Encode(&operation)
+	batch, err := chain.SignBatch(f.ChainID, f.Members[0].Name, f.Members[0].PaymentKey,
+		time.Now().Add(time.Hour).UnixMilli(), []chain.Operation{operation})
+	require.NoError(f.t, err)
+	single, encodedOperation := batch.Encoded, codec.Encode(&operation)
 	signatureOffset := len(single) - len(chain.Signature{})
 	prefix := binary.BigEndian.AppendUint32(slices.Clone(single[:signatureOffset-len(encodedOperation)-4]),
 		operationCount)

@@ -183,18 +183,19 @@ func TestNetworkWhoseForkRelease030HasResolvedUpgrades(t *testing.T) {
 		c.waitUntilVoting(c.Validators...)
 	}
 	var actions []string
-	latestVersion := fmt.Sprint(chain.LatestProtocolVersion)
+	version := fmt.Sprint(chain.ProtocolV5)
 	for _, validator := range c.Validators {
-		actions = append(actions, governance.DeclareProtocol, validator.Name, latestVersion)
+		actions = append(actions, governance.DeclareProtocol, validator.Name, version)
 	}
 	isReady := func(r *monitor.Report) bool { return r.Ready }
 	activationHeight := c.waitForReport(holder, "is ready", isReady).Height + 60
-	actions = append(actions, governance.ActivateProtocol, latestVersion, fmt.Sprint(activationHeight))
+	actions = append(actions, governance.ActivateProtocol, version, fmt.Sprint(activationHeight))
 	c.applyChange(c.signByAll(c.proposeChange(actions...)))
+	payee := devnettest.NewClient(t, c.Network, 1)
 	for c.waitForReport(holder, "is ready", isReady).Height <= activationHeight {
-		c.commitTwoBlocks()
+		devnettest.CommitEmptyAnswer(t, payee, c.Validators[1].Name)
 	}
-	require.EqualValues(t, chain.LatestProtocolVersion, c.waitForReport(holder, "is ready", isReady).ProtocolVersion)
+	require.EqualValues(t, chain.ProtocolV5, c.waitForReport(holder, "is ready", isReady).ProtocolVersion)
 	runCommand(t, "transfer", "firm-000/EUR", "firm-001/EUR", "1", "EUR", "--profile", c.Validators[0].GetProfilePath())
 
 	// The abandoned branch does not start. A node without data or resolution joins.

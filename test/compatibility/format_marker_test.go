@@ -29,17 +29,17 @@ func readBlockFiles(t *testing.T, validator *devnet.Validator) map[string]string
 	return files
 }
 
-// requireEarlierReleasesRefuse asserts that no release opens or changes the block log of the stopped validator.
-func requireEarlierReleasesRefuse(t *testing.T, validator *devnet.Validator) {
+// requireEarlierReleasesRefuse asserts that none of earlier opens or changes the block log of the stopped validator.
+func requireEarlierReleasesRefuse(t *testing.T, validator *devnet.Validator, earlier []string) {
 	// Without a checkpoint, which may have a later version too, they would rebuild the ledger from the log.
 	dataDirectory, err := validator.GetDataDirectory()
 	require.NoError(t, err)
 	require.NoError(t, os.RemoveAll(filepath.Join(dataDirectory, "ledger", "checkpoint")))
 	expectedFiles := readBlockFiles(t, validator)
-	for _, release := range releases {
+	for _, release := range earlier {
 		_, err := devnettest.RunProgram(t, devnettest.FindReleaseBinary(release), "node", "--home", validator.Directory)
 		// Release 0.1.0 fails at the signing log first.
-		require.Regexp(t, `format-5-needs-a-release-after-0\.3\.0|signing record kind \d is unknown`, err, release)
+		require.Regexp(t, `format-\d-needs-a-release-after-|signing record kind \d is unknown`, err, release)
 		require.True(t, maps.Equal(expectedFiles, readBlockFiles(t, validator)), "%s has changed the log", release)
 	}
 }
@@ -55,7 +55,7 @@ func (u *upgrade) upgradeWithPause() {
 
 func TestValidatorThatItsOlderPeersRefuseCanReturnToTheirRelease(t *testing.T) {
 	t.Parallel()
-	for _, release := range releases[:len(releases)-1] {
+	for _, release := range releases[:slices.Index(releases, "0.3.0")] {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			u := startUpgrade(t, release)
@@ -84,11 +84,11 @@ func TestEarlierReleasesRefuseALogWithAGapUnderProtocolV2(t *testing.T) {
 	u.waitForReport(source.AdminAddress, func(report *monitor.Report) bool { return report.Height > height+2 })
 	u.current.run("snapshot", "export", "--home", source.Directory, u.getPath(snapshotFileName))
 	u.current.run("snapshot", "import", "--home", lagging.Directory, u.getPath(snapshotFileName))
-	requireEarlierReleasesRefuse(t, lagging)
+	requireEarlierReleasesRefuse(t, lagging, releases[:slices.Index(releases, "0.4.0")])
 	u.current.run("data", "verify", "--home", lagging.Directory)
 }
 
-func TestEarlierReleasesRefuseALogOfProtocolV5(t *testing.T) {
+func TestEarlierReleasesRefuseALogOfTheLatestProtocol(t *testing.T) {
 	t.Parallel()
 	u := startUpgrade(t, "0.1.0") // Every release reads its configuration.
 	u.payTransfer("before")
@@ -96,7 +96,7 @@ func TestEarlierReleasesRefuseALogOfProtocolV5(t *testing.T) {
 	u.activateLatestProtocol(idleActivationDelay)
 	validator := u.Validators[0]
 	require.NoError(t, validator.Stop())
-	requireEarlierReleasesRefuse(t, validator)
+	requireEarlierReleasesRefuse(t, validator, releases)
 	require.NoError(t, validator.Start())
 	u.waitUntilSigning(validator)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -66,7 +67,23 @@ func TestUpgradeContinuesTheDataOfEveryKilledRelease(t *testing.T) {
 
 func TestLatestReleaseKeepsPayingDuringALiveUpgrade(t *testing.T) {
 	t.Parallel()
-	u := startUpgrade(t, latestRelease)
+	t.Run("chain of the latest release", func(t *testing.T) {
+		t.Parallel()
+		startUpgrade(t, latestRelease).payDuringUpgrade()
+	})
+	// On such a chain, a new client of the latest release begins with batches of version 1.
+	t.Run("chain that began with protocol 4", func(t *testing.T) {
+		t.Parallel()
+		u := startUpgrade(t, "0.3.0")
+		u.previous = findRelease(t, latestRelease)
+		u.replaceBinaries(u.previous)
+		u.activateProtocolV5(u.previous, idleActivationDelay)
+		u.payDuringUpgrade()
+	})
+}
+
+func (u *upgrade) payDuringUpgrade() {
+	t := u.t
 	payAndVerify := func(ctx context.Context, name string, flags ...string) error {
 		path := u.getPath(name + ".json")
 		arguments := append([]string{"transfer", "firm-000/EUR", "firm-001/EUR", "1", "EUR", "--receipt", path}, flags...)
@@ -84,7 +101,7 @@ func TestLatestReleaseKeepsPayingDuringALiveUpgrade(t *testing.T) {
 			return payAndVerify(ctx, id, "--id", id, "--memo", settledMemo)
 		}),
 	}
-	// The current SDK changes to batches of version 2, which then share blocks with those of the previous release.
+	loops = append(loops, u.startSDKPayers(0)...)
 	load := devnettest.StartLoad(t, u.Network, 2)
 	waitForPayments := func() {
 		load.WaitForTransfers(100)
@@ -93,13 +110,14 @@ func TestLatestReleaseKeepsPayingDuringALiveUpgrade(t *testing.T) {
 		}
 	}
 	require.Contains(t, u.current.run("safe-to-stop", "--admin", u.Validators[0].AdminAddress, "--wait", "3m"),
-		"Safe to stop. This is only a prediction")
+		"Safe to stop.")
 	for _, validator := range u.Validators {
 		waitForPayments()
 		u.replaceBinary(validator, u.current.path)
 		u.waitUntilSigning(validator)
 	}
 	u.activateLatestProtocol(activationDelay)
+	loops = slices.Concat(loops, u.startSDKPayers(1), u.startSDKPayers(2))
 	waitForPayments()
 
 	paymentCount := 0
@@ -190,20 +208,24 @@ func (u *upgrade) fetchReport() *monitor.Report {
 	return u.waitForReport(u.payer.AdminAddress, func(*monitor.Report) bool { return true })
 }
 
-// activateLatestProtocol sends only governance changes, which the current release admits under every protocol. The
-// latest needs a disk budget, on which a chain can vote from protocol 5 on.
+// activateLatestProtocol sends only governance changes, which the current release admits under every protocol.
 func (u *upgrade) activateLatestProtocol(heightDelay uint64) {
 	if u.fetchReport().ProtocolVersion < chain.ProtocolV5 {
-		u.activateProtocol(chain.ProtocolV5, heightDelay)
-		path := u.getPath("budget.json")
-		u.current.proposeChange(u.Network, path, "set_quota", "*", "disk_budget", fmt.Sprint(int64(4e12)))
-		u.submitChange(u.current, path, u.Members...)
+		u.activateProtocolV5(u.current, heightDelay)
 	}
-	u.activateProtocol(chain.LatestProtocolVersion, heightDelay)
+	u.activateProtocol(u.current, chain.LatestProtocolVersion, heightDelay)
 }
 
-func (u *upgrade) activateProtocol(version uint32, heightDelay uint64) {
-	height := u.voteForProtocol(u.current, version, heightDelay)
+// activateProtocolV5 also votes on a disk budget, which the later protocols require.
+func (u *upgrade) activateProtocolV5(p program, heightDelay uint64) {
+	u.activateProtocol(p, chain.ProtocolV5, heightDelay)
+	path := u.getPath("budget.json")
+	p.proposeChange(u.Network, path, "set_quota", "*", "disk_budget", fmt.Sprint(int64(8e12)))
+	u.submitChange(p, path, u.Members...)
+}
+
+func (u *upgrade) activateProtocol(p program, version uint32, heightDelay uint64) {
+	height := u.voteForProtocol(p, version, heightDelay)
 	// A report names the protocol of the lowest undecided height, which can be several above its own.
 	for _, validator := range u.Validators {
 		u.waitForReport(validator.AdminAddress, func(r *monitor.Report) bool {

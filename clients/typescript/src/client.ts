@@ -80,8 +80,8 @@ export interface ClientOptions {
   /** The time after which a call gives up one request, and doubles it. It asks others much sooner. Default 5,000. */
   attemptTimeoutMs?: number;
   /**
-   * The age of a validator's latest block beyond which the reads for a submission need a read barrier. Before protocol
-   * 5, no read then counts as current. Default 10,000.
+   * The age of a validator's latest block beyond which the reads for a submission need a read barrier. Default
+   * 10,000.
    */
   maxBlockAgeMs?: number;
 }

@@ -13,13 +13,15 @@ import (
 
 func TestFormatVersionRisesOnlyOnceAnEarlierReleaseWouldMisreadTheLog(t *testing.T) {
 	for _, test := range []struct {
-		protocolVersion   uint32
-		addsGap, isMarked bool
+		protocolVersion uint32
+		addsGap         bool
+		markerCount     int
 	}{
-		{chain.ProtocolV3, false, false},
-		{chain.ProtocolV3, true, true},
-		{chain.ProtocolV4, true, false},
-		{chain.ProtocolV5, false, true},
+		{chain.ProtocolV3, false, 0},
+		{chain.ProtocolV3, true, 1},
+		{chain.ProtocolV4, true, 0},
+		{chain.ProtocolV5, false, 1},
+		{chain.ProtocolV6, false, 2},
 	} {
 		fs := disk.NewMemory()
 		s, err := Open(fs, chain.Hash{1}, Options{})
@@ -30,12 +32,14 @@ func TestFormatVersionRisesOnlyOnceAnEarlierReleaseWouldMisreadTheLog(t *testing
 		fs.Crash(rand.New(rand.NewPCG(1, 0)))
 		names, err := fs.ListDirectory(Directory)
 		require.NoError(t, err)
-		require.Equal(t, test.isMarked, slices.Contains(names, formatMarkerName), "%+v", test)
+		for index, name := range formatMarkerNames {
+			require.Equal(t, index < test.markerCount, slices.Contains(names, name), "%+v", test)
+		}
 
 		require.NoError(t, findMissingFiles(fs))
 		s, err = Open(fs, chain.Hash{1}, Options{})
 		require.NoError(t, err)
-		require.Equal(t, test.isMarked, s.hasFormatMarker)
+		require.Equal(t, test.markerCount, s.formatMarkerCount)
 		require.NoError(t, s.Close())
 	}
 }

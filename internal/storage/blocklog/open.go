@@ -180,7 +180,7 @@ func (s *Store) listFiles() error {
 			s.isDamageFinal = !strings.HasPrefix(string(cause), readErrorPrefix)
 		}
 	}
-	s.hasFormatMarker = slices.Contains(names, formatMarkerName)
+	s.formatMarkerCount = countFormatMarkers(names)
 	s.Epochs.isLost.Store(slices.Contains(names, path.Base(epochLossMarkerPath)))
 	return s.fs.SyncDirectory(Directory)
 }

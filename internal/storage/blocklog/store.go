@@ -79,15 +79,15 @@ type Store struct {
 
 	mutex sync.Mutex // Never held during I/O.
 	// The state of appends.
-	pending         []pendingRecord
-	sequence        Sequence
-	appendedHeight  uint64
-	appended        map[chain.Hash]appendedBlock // Blocks above appendedHeight.
-	uncommitted     []*chain.Block
-	hasFormatMarker bool // Only the goroutine that appends uses it.
-	wasDamaged      bool
-	isDamageFinal   bool // The damage is not only read errors of a segment that is retained.
-	err             error
+	pending           []pendingRecord
+	sequence          Sequence
+	appendedHeight    uint64
+	appended          map[chain.Hash]appendedBlock // Blocks above appendedHeight.
+	uncommitted       []*chain.Block
+	formatMarkerCount int // Only the goroutine that appends uses it.
+	wasDamaged        bool
+	isDamageFinal     bool // The damage is not only read errors of a segment that is retained.
+	err               error
 	// The state of reads, which publishView updates.
 	base, height  uint64
 	logBase       uint64   // The base without extents.

@@ -112,7 +112,7 @@ type SettlementServiceClient interface {
 	// Submits any number of batches; one response carries all their results in one block. Needs HTTP/2.
 	// After the client has closed its side, the stream ends once every batch is answered.
 	SubmitStream(context.Context) (*connect.BidiStreamForClientSimple[SubmitStreamRequest, SubmitStreamResponse], error)
-	// Passes a read barrier, and proves that to the caller. Before protocol 5 it fails with the code "unimplemented".
+	// Passes a read barrier, and proves that to the caller.
 	GetFreshnessProof(context.Context, *GetFreshnessProofRequest) (*GetFreshnessProofResponse, error)
 	GetOperationStatus(context.Context, *GetOperationStatusRequest) (*GetOperationStatusResponse, error)
 	// Proves what has become of a payment: its outcome, the end of its hold, and its returns.
@@ -534,7 +534,7 @@ type SettlementServiceHandler interface {
 	// Submits any number of batches; one response carries all their results in one block. Needs HTTP/2.
 	// After the client has closed its side, the stream ends once every batch is answered.
 	SubmitStream(context.Context, *connect.BidiStream[SubmitStreamRequest, SubmitStreamResponse]) error
-	// Passes a read barrier, and proves that to the caller. Before protocol 5 it fails with the code "unimplemented".
+	// Passes a read barrier, and proves that to the caller.
 	GetFreshnessProof(context.Context, *GetFreshnessProofRequest) (*GetFreshnessProofResponse, error)
 	GetOperationStatus(context.Context, *GetOperationStatusRequest) (*GetOperationStatusResponse, error)
 	// Proves what has become of a payment: its outcome, the end of its hold, and its returns.

@@ -138,7 +138,7 @@ func TestFilesOfTheFirstReleaseStillOpen(t *testing.T) {
 	genesis, err := os.ReadFile(genesisPath)
 	require.NoError(t, err)
 	editFile(t, genesisPath, regexp.MustCompile(`(?s),\s*"quotas": \[.*?\]`).FindString(string(genesis)), "")
-	editFile(t, genesisPath, `"protocol_version": 5`, `"protocol_version": 1`)
+	editFile(t, genesisPath, `"protocol_version": 6`, `"protocol_version": 1`)
 	editFile(t, genesisPath, ":7400", ":79030")
 	editFile(t, genesisPath, `"EUR"`, `"JPY"`)
 	output, err = devnettest.RunCommand(t, "genesis", "check", genesisPath)

@@ -45,7 +45,10 @@ func TestReadmittedValidatorLoadsItsNewKeyFromItsSigner(t *testing.T) {
 	removed := network.Validators[3]
 	removal := governance.Action{Kind: governance.RemoveFirm, Name: removed.Name}
 	require.NoError(t, network.ApplyVote(devnettest.NewContext(t), removal))
-	devnettest.StartLoad(t, network, 1)
+	payee := devnettest.NewClient(t, network, 1)
+	for range 50 { // An idle chain would take 100 s.
+		devnettest.CommitEmptyAnswer(t, payee, network.Validators[1].Name)
+	}
 	waitForKeyRetirement(t, network.Validators[:3])
 
 	key := generateSignerKey(t, removed)

@@ -86,3 +86,14 @@ func WaitForReport(
 	})
 	return report
 }
+
+// CommitEmptyAnswer has firmClient reject a hold that does not exist. That commits a block under an upgrade-only
+// protocol too.
+func CommitEmptyAnswer(t testing.TB, firmClient *client.Client, firm string) {
+	t.Helper()
+	reject, err := client.NewReject(client.NewHold("nobody/EUR", firm+"/EUR", 1, "EUR", time.Hour))
+	require.NoError(t, err)
+	if _, err = firmClient.Submit(NewContext(t), reject); !errors.As(err, new(*client.HoldEndedError)) {
+		require.NoError(t, err)
+	}
+}
