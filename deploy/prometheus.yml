@@ -1,4 +1,5 @@
-# For a Prometheus server or agent on the validator's machine. For one elsewhere, change admin.listen_address and the target.
+# For a Prometheus server on the validator's machine. For one elsewhere, change admin.listen_address and the target.
+# An agent evaluates no rules: remove rule_files, and load alerts.yml on the server to which it writes.
 global:
   scrape_interval: 5s
   evaluation_interval: 5s

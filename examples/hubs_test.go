@@ -17,6 +17,11 @@ import (
 )
 
 func startGateways(t *testing.T, programs ...string) []*devnet.Gateway {
+	_, gateways := startNetworkWithGateways(t, programs...)
+	return gateways
+}
+
+func startNetworkWithGateways(t *testing.T, programs ...string) (*devnet.Network, []*devnet.Gateway) {
 	for _, program := range programs {
 		if _, err := exec.LookPath(program); err != nil {
 			t.Skip(err)
@@ -25,7 +30,7 @@ func startGateways(t *testing.T, programs ...string) []*devnet.Gateway {
 	network := devnettest.Start(t, devnet.Options{ValidatorCount: 2})
 	gateways, err := network.StartGateways(devnettest.NewContext(t), []int{0, 1}, 0)
 	require.NoError(t, err)
-	return gateways
+	return network, gateways
 }
 
 func buildHubCommand(t *testing.T, gateway *devnet.Gateway, arguments ...string) *exec.Cmd {
@@ -49,14 +54,48 @@ func startReceiver(t *testing.T, gateway *devnet.Gateway, program ...string) (re
 	}
 }
 
-func TestPythonAndJavaHubsSendScreenAndReceive(t *testing.T) {
-	t.Parallel()
-	gateways := startGateways(t, "python3", "javac")
+// buildHubs returns the command lines of the two hubs.
+func buildHubs(t *testing.T) (python, java []string) {
 	classDirectory := t.TempDir()
 	output, err := exec.Command("javac", "-Xlint:all", "-Werror", "-d", classDirectory, "hubs/Hub.java").CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	python := []string{"python3", "hubs/hub.py"}
-	java := []string{"java", "-cp", classDirectory, "Hub"}
+	return []string{"python3", "hubs/hub.py"}, []string{"java", "-cp", classDirectory, "Hub"}
+}
+
+func TestHubsRejectTheHoldOfASuspendedPayer(t *testing.T) {
+	t.Parallel()
+	network, gateways := startNetworkWithGateways(t, "python3", "javac")
+	for index, member := range network.Members {
+		firm, changePath := fmt.Sprint("firm-00", index), filepath.Join(t.TempDir(), "change.json")
+		keyDirectory := filepath.Join(member.Directory, "keys")
+		for _, arguments := range [][]string{
+			{"hold", firm + "/EUR", fmt.Sprint("firm-00", 1-index, "/EUR"), "1", "EUR"},
+			{"governance", "propose", "--author", firm, "--output", changePath, "suspend", firm, "debits", "drill"},
+			{"governance", "sign", changePath, "--key", keyDirectory + "/payment.key", "--key", keyDirectory + "/consensus.key"},
+			{"governance", "submit", changePath},
+		} {
+			command := exec.Command(devnettest.BuildBinary(t), arguments...)
+			command.Env = append(os.Environ(), "WICKERLINE_PROFILE="+member.GetProfilePath())
+			output, err := command.CombinedOutput()
+			require.NoError(t, err, "%s", output)
+		}
+	}
+	python, java := buildHubs(t)
+	startReceiver(t, gateways[0], python...)
+	startReceiver(t, gateways[1], java...)
+	for index := range gateways {
+		payer := devnettest.NewClient(t, network, index)
+		devnettest.WaitUntil(t, "the hold is released", func() bool {
+			account, _, err := payer.GetAccount(t.Context(), fmt.Sprint("firm-00", index, "/EUR"))
+			return err == nil && account.Held == 0
+		})
+	}
+}
+
+func TestPythonAndJavaHubsSendScreenAndReceive(t *testing.T) {
+	t.Parallel()
+	gateways := startGateways(t, "python3", "javac")
+	python, java := buildHubs(t)
 	readPythonLine := startReceiver(t, gateways[0], python...)
 	readJavaLine := startReceiver(t, gateways[1], java...)
 	runSender := func(gateway *devnet.Gateway, program []string, arguments ...string) string {

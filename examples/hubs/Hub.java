@@ -36,7 +36,7 @@ public class Hub {
         }
     }
 
-    /** Returns the body of the first response with status 200. Every request is idempotent, so a retry is safe. */
+    /** Returns the body of the first response that needs no retry. Every request is idempotent, so a retry is safe. */
     private static Element callGateway(String method, String path, String body) throws Exception {
         HttpRequest request = HttpRequest.newBuilder(URI.create(System.getenv("GATEWAY_URL") + path))
                 .header("Authorization", "Bearer " + System.getenv("GATEWAY_TOKEN"))
@@ -49,7 +49,7 @@ public class Hub {
             try {
                 HttpResponse<String> response = HTTP_CLIENT.send(request, HttpResponse.BodyHandlers.ofString());
                 int statusCode = response.statusCode();
-                if (statusCode == 200) {
+                if (statusCode == 200 || statusCode == 202 && response.body().contains("<AddtlInf>payer_suspended<")) {
                     return DocumentBuilderFactory.newInstance().newDocumentBuilder()
                             .parse(new ByteArrayInputStream(response.body().getBytes(StandardCharsets.UTF_8)))
                             .getDocumentElement();
@@ -76,13 +76,18 @@ public class Hub {
         System.out.println(getText(report, "OrgnlTxId") + " " + getText(report, "TxSts") + " " + getText(report, "Cd"));
     }
 
-    /** Accepts the hold, unless its details are unreadable or its remittance text names a sanctioned party. */
+    /** Accepts the hold, unless its details are unreadable, it names a sanctioned party or its payer is suspended. */
     private static void screenHold(Element hold) throws Exception {
-        boolean isBlocked = hold.hasAttribute("details_unreadable") || getText(hold, "RmtInf").contains("sanctioned");
-        String status = isBlocked
-                ? "<TxSts>RJCT</TxSts><StsRsnInf><Rsn><Cd>RR04</Cd></Rsn></StsRsnInf>"
-                : "<TxSts>ACCP</TxSts>";
-        callGateway("POST", "/v1/messages", """
+        String rejection = "<TxSts>RJCT</TxSts><StsRsnInf><Rsn><Cd>%s</Cd></Rsn></StsRsnInf>";
+        if (hold.hasAttribute("details_unreadable") || getText(hold, "RmtInf").contains("sanctioned")) {
+            answerHold(hold, rejection.formatted("RR04"));
+        } else if (getText(answerHold(hold, "<TxSts>ACCP</TxSts>"), "TxSts").equals("PDNG")) {
+            answerHold(hold, rejection.formatted("AG10")); // No accept succeeds until the suspension ends.
+        }
+    }
+
+    private static Element answerHold(Element hold, String status) throws Exception {
+        return callGateway("POST", "/v1/messages", """
                 <Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.002.001.10"><FIToFIPmtStsRpt>
                 <GrpHdr><MsgId>%1$s</MsgId><CreDtTm>%2$s</CreDtTm></GrpHdr>
                 <TxInfAndSts><OrgnlInstrId>%1$s</OrgnlInstrId>%3$s</TxInfAndSts>

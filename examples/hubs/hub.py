@@ -26,8 +26,13 @@ REQUEST_TIMEOUT_SECONDS = 30
 RETRY_DELAY_SECONDS = 0.5
 
 
+def is_payer_suspended(result: JSONObject) -> bool:
+    """Report whether an accept has left its hold open, as every retry would until the suspension ends."""
+    return (result.get("status"), result.get("reason")) == ("held", "payer_suspended")
+
+
 def call_gateway(method: str, path: str, body: JSONObject | None = None) -> JSONObject:
-    """Return the body of the first response with status 200. Every request is idempotent, so a retry is safe."""
+    """Return the body of the first response that needs no retry. Every request is idempotent, so a retry is safe."""
     headers = {"Authorization": f"Bearer {os.environ['GATEWAY_TOKEN']}", "Content-Type": "application/json"}
     data = None if body is None else json.dumps(body).encode()
     request = urllib.request.Request(os.environ["GATEWAY_URL"] + path, data, headers, method=method)
@@ -35,7 +40,7 @@ def call_gateway(method: str, path: str, body: JSONObject | None = None) -> JSON
         try:
             with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_SECONDS) as response:
                 result: JSONObject = json.load(response)
-                if response.status == 200:
+                if response.status == 200 or is_payer_suspended(result):
                     return result
                 if result.get("reason") == "possible_duplicate":
                     raise RuntimeError(f"{path} has an identifier of the payment at {result['position']}")
@@ -56,12 +61,12 @@ def send_payment(payment_id: str, values: list[str]) -> None:
 
 
 def screen_hold(hold: JSONObject) -> None:
-    """Accept the hold, unless its details are unreadable or its memo names a sanctioned party."""
+    """Accept the hold, unless its details are unreadable, its memo names a sanctioned party or its payer is suspended."""
     path = f"/v1/holds/{hold['hold_reference']}"
     if hold.get("details_unreadable") or "sanctioned" in hold.get("memo", ""):
         call_gateway("POST", f"{path}/reject", {"reason_code": "RR04"})
-    else:
-        call_gateway("POST", f"{path}/accept")
+    elif is_payer_suspended(call_gateway("POST", f"{path}/accept")):
+        call_gateway("POST", f"{path}/reject", {"reason_code": "AG10"})
 
 
 def receive_events(cursor_path: Path) -> None:

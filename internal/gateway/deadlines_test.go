@@ -64,3 +64,18 @@ func TestLedgerRejectsAPaymentThatIsInFlightAtItsDeadline(t *testing.T) {
 		i.requireCredited(0)
 	})
 }
+
+func TestPaymentWhoseStartTimeFollowsTheViewWaitsForABlock(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		i := startInstance(t, startNetwork(t), 0)
+		sendFrom := func(start time.Time) response {
+			return i.sendMessage("<Envelope><AppHdr><BizPrcgDt>" + start.Format(time.RFC3339Nano) + "</BizPrcgDt></AppHdr>" +
+				buildPacs008() + "</Envelope>")
+		}
+		require.Equal(t, http.StatusUnprocessableEntity, sendFrom(time.Now().Add(time.Minute)).statusCode)
+		start := time.Now().Add(time.Second)
+		require.Contains(t, string(sendFrom(start).body), "ACSC")
+		require.GreaterOrEqual(t, i.verifyReceipt(i.findPayments("t-1")[0].Receipt).Commit.Header.TimeMs, start.UnixMilli())
+	})
+}

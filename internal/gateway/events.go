@@ -14,6 +14,7 @@ import (
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/report"
+	"github.com/wickerline/wickerline/internal/backoffice/suspension"
 )
 
 const (
@@ -62,7 +63,7 @@ func (g *Gateway) listEvents(c *call) error {
 	return g.importer.UseLookups(ctx, 0, func(index *history.Index) error {
 		next, err := g.parseAfter(c.query.Get("after"), index.GetState())
 		if err == nil {
-			next, err = page.waitForEvents(ctx, index, next)
+			next, err = page.waitForEvents(ctx, index, next, c.query.Get("after") == "now")
 		}
 		if err = cmp.Or(err, g.keys.checkKeysAt(c, page.unreadableHeight)); err != nil {
 			return err
@@ -74,9 +75,15 @@ func (g *Gateway) listEvents(c *call) error {
 // waitForEvents adds the events after next once there is one or the suspensions change, and returns the cursor that
 // follows them.
 func (p *eventPageWriter) waitForEvents(
-	ctx context.Context, index *history.Index, next history.EventCursor,
+	ctx context.Context, index *history.Index, next history.EventCursor, startsNow bool,
 ) (_ history.EventCursor, err error) {
 	_, suspensionSignal := p.suspensions.WatchSuspensions()
+	// A request does not say which list its caller has. It may lack any change that follows its cursor.
+	if !startsNow && p.suspensions.GetChangeTimeMs() > next.TimeMs {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, suspension.PollInterval)
+		defer cancel()
+	}
 	for {
 		_, changeSignal := index.WatchState()
 		p.deadline = time.Now().Add(receiptTimeout)
@@ -169,7 +176,9 @@ func (g *Gateway) parseAfter(text string, state history.State) (after history.Ev
 	if text == "now" {
 		after.TimeMs = state.TimeMs
 	} else if start, err := time.Parse(time.RFC3339, text); err == nil {
-		after.TimeMs = max(start.UnixMilli()-1, 0)
+		if start.UnixMilli() > history.MinEventTimeMs { // No cursor has an earlier time, except 0.
+			after.TimeMs = start.UnixMilli() - 1
+		}
 	} else if text != "" {
 		if after, err = g.parseCursor(text); err != nil {
 			return after, err

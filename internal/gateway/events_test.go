@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/iso20022/iso20022test"
 	"github.com/wickerline/wickerline/internal/backoffice/report"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
@@ -192,5 +193,50 @@ func TestBadCursorOrAnswerIsRefused(t *testing.T) {
 			decodeResponse[resultView](t, payee.answerHold(reference, "accept", ""), http.StatusOK).Status)
 		require.Equal(t, statusFailed, decodeResponse[resultView](t, <-responses, http.StatusOK).Status)
 		payer.requireCredited(0)
+	})
+}
+
+func TestFeedAcceptsItsOwnCursorAfterAnyStartTime(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		i := startInstance(t, startNetwork(t), 0)
+		for _, start := range []string{"1960-01-01T00:00:00Z", "2000-01-01T00:00:00Z", "2001-09-09T01:46:40Z"} {
+			next := decodeResponse[eventPage](t, i.requestEvents(start, "wait=0s"), http.StatusOK).Next
+			decodeResponse[eventPage](t, i.requestEvents(next, "wait=0s"), http.StatusOK)
+		}
+	})
+}
+
+func TestBalanceBetweenOffsettingLegsFitsTheDescription(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		i := startInstance(t, startNetwork(t), 0)
+		there, back := buildInput("there", excessiveAmount), buildInput("back", excessiveAmount)
+		there.Credit = "firm-000/second"
+		opening := client.NewOperation(client.KindOpenAccount)
+		opening.Credit, opening.Currency = there.Credit, "EUR"
+		_, err := i.client.Submit(t.Context(), opening)
+		require.NoError(t, err)
+		back.Debit, back.Credit = there.Credit, there.Debit
+		decodeResponse[resultList](t, i.sendPayments("atomic=true", there, back), http.StatusOK)
+		require.Regexp(t, "^-", i.waitForEvents("", 4, "")[0].Balance)
+	})
+}
+
+func TestInterimStatusLeavesTheHoldOpen(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startNetwork(t)
+		payer, payee := startInstance(t, network, 0), startInstance(t, network, 1)
+		reference, responses := sendHold(payer, payee, buildInput("a", "2"))
+		for _, status := range []string{"RCVD", "PDNG", "ACTC"} {
+			received := payee.sendMessage(buildPacs002("a", "<TxSts>"+status+"</TxSts>"))
+			require.Equal(t, http.StatusOK, received.statusCode, "%s", received.body)
+			require.NotContains(t, string(received.body), "TxSts")
+			iso20022test.CheckSchema(t, "pacs.002.001.10", received.body)
+		}
+		payer.requireCredited(0)
+		payee.answerHold(reference, "accept", "")
+		require.Equal(t, statusSettled, decodeResponse[resultView](t, <-responses, http.StatusOK).Status)
 	})
 }

@@ -69,6 +69,8 @@ type instance struct {
 	url         string
 	httpClient  *http.Client
 	stopServing func()
+	// expectedErr is the error with which the gateway is to end, or nil.
+	expectedErr error
 }
 
 func startNetwork(t testing.TB) *apitest.Network {
@@ -117,10 +119,11 @@ func launchInstance(t testing.TB, network *apitest.Network, firmIndex int, chang
 	}
 	ctx, cancel := context.WithCancel(context.Background())
 	var server sync.WaitGroup
-	server.Go(func() { assert.NoError(t, i.Serve(ctx, listener)) })
+	server.Go(func() { err = i.Serve(ctx, listener) })
 	i.stopServing = func() {
 		cancel()
 		server.Wait()
+		assert.ErrorIs(t, err, i.expectedErr)
 	}
 	t.Cleanup(i.stopServing)
 	return i

@@ -6,6 +6,7 @@ package gateway
 
 import (
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -20,6 +21,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 	"github.com/wickerline/wickerline/internal/backoffice/suspension"
@@ -55,6 +57,8 @@ type Config struct {
 	// Options apply to every request. The gateway sets Currencies, KeyRole, IsAtomic, IsHeld and
 	// RejectsLatePayments.
 	Options importer.Options
+	// Key, unless nil, is the payment key. The gateway is not ready while it cannot sign.
+	Key crypto.Signer
 	// FindAgents, unless nil, replaces Options.FindAgents, so that a request bounds the read.
 	FindAgents func(ctx context.Context) (paymentfile.AgentMap, error)
 	// FindKeyRole returns the role of the payment key in the firm's present record.
@@ -108,7 +112,8 @@ func New(config Config) *Gateway {
 	return g
 }
 
-// Serve answers requests on listener until ctx ends, and then finishes those in progress. It may be called once.
+// Serve answers requests on listener until ctx ends or the index cannot be written, and then finishes those in progress.
+// It may be called once.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	defer g.importer.RetainIndex()()
 	var beginStop context.CancelFunc
@@ -117,9 +122,11 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	defer workers.Wait()
 	workCtx, cancelWork := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelWork()
-	workers.Go(func() { g.repeatTask(workCtx, "refresh", g.refreshSettings) })
-	workers.Go(func() { g.repeatTask(workCtx, "index", g.importer.FollowChain) })
-	workers.Go(func() { g.repeatTask(workCtx, "release", g.releaseHolds) })
+	workers.Go(func() { _ = g.repeatTask(workCtx, "refresh", g.refreshSettings) })
+	workers.Go(func() { _ = g.repeatTask(workCtx, "sign", g.keys.probeSigning) })
+	indexErrors := make(chan error, 1)
+	workers.Go(func() { indexErrors <- g.repeatTask(workCtx, "index", g.importer.FollowChain) })
+	workers.Go(func() { _ = g.repeatTask(workCtx, "release", g.releaseHolds) })
 
 	server := &http.Server{
 		Handler: g.buildHandler(), BaseContext: func(net.Listener) context.Context { return workCtx },
@@ -132,6 +139,8 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	var serveErr error
 	select {
 	case serveErr = <-serveErrors:
+	case err := <-indexErrors:
+		serveErr = fmt.Errorf("write the index; start the gateway again once its disk works: %w", err)
 	case <-ctx.Done():
 	}
 	beginStop()
@@ -152,12 +161,15 @@ func (g *Gateway) limitConnections(connection net.Conn, state http.ConnState) {
 	}
 }
 
-// repeatTask calls runTask until ctx ends. It logs a failure at most once in failureLogInterval.
-func (g *Gateway) repeatTask(ctx context.Context, taskName string, runTask func(context.Context) error) {
+// repeatTask calls runTask until ctx ends, or returns its error if no retry can end that. It logs a failure at most once
+// in failureLogInterval.
+func (g *Gateway) repeatTask(ctx context.Context, taskName string, runTask func(context.Context) error) error {
 	failureLog := rate.Sometimes{Interval: failureLogInterval}
 	for ctx.Err() == nil {
 		interval := refreshInterval
-		if err := runTask(ctx); err != nil && ctx.Err() == nil {
+		if err := runTask(ctx); errors.Is(err, history.ErrCommitFailed) {
+			return err
+		} else if err != nil && ctx.Err() == nil {
 			failureLog.Do(func() { g.config.Logger.Warn("task failed, and is retried", "task", taskName, "error", err) })
 			interval = retryInterval
 		}
@@ -166,6 +178,7 @@ func (g *Gateway) repeatTask(ctx context.Context, taskName string, runTask func(
 		case <-ctx.Done():
 		}
 	}
+	return nil
 }
 
 // refreshSettings also renews the importer's view, so that no request waits for a read barrier.
@@ -234,7 +247,7 @@ func (g *Gateway) getOptions() (importer.Options, error) {
 		return importer.Options{}, fmt.Errorf("the gateway has not read the latest block for %v; see its log",
 			age.Round(time.Second))
 	}
-	return latest.options, g.keys.latest.Load().err
+	return latest.options, g.keys.getError()
 }
 
 // prepareReading completes options for an XML body in charset, whose reading ends with ctx.

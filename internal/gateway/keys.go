@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -31,12 +34,43 @@ type keyMonitor struct {
 	// lock serializes the reads that replace latest.
 	lock   *semaphore.Weighted
 	latest atomic.Pointer[keyState]
+	// signingErr is the result of the last probeSigning.
+	signingErr atomic.Pointer[error]
 }
 
 func newKeyMonitor(config *Config, payments *importer.Importer) *keyMonitor {
 	k := &keyMonitor{config: config, importer: payments, lock: semaphore.NewWeighted(1)}
 	k.latest.Store(new(keyState))
+	k.signingErr.Store(new(error))
 	return k
+}
+
+// getError returns why the gateway cannot decrypt or sign, or nil.
+func (k *keyMonitor) getError() error { return cmp.Or(k.latest.Load().err, *k.signingErr.Load()) }
+
+// signingProbe has a tag that no other signed message has, so its signature authorizes nothing.
+const signingProbe = "wickerline/gateway-probe\x00"
+
+// probeSigning notices a token that has failed. Open connections need no signature, so reads would not.
+func (k *keyMonitor) probeSigning(ctx context.Context) (err error) {
+	if k.config.Key == nil {
+		return nil
+	}
+	defer time.AfterFunc(maxViewAge, func() { k.signingErr.Store(new(errors.New("the payment key does not answer"))) }).Stop()
+	results := make(chan error, 1)
+	go func() {
+		_, err := k.config.Key.Sign(nil, []byte(signingProbe), crypto.Hash(0))
+		results <- err
+	}()
+	select {
+	case err = <-results:
+	case <-ctx.Done():
+	}
+	if err != nil {
+		err = fmt.Errorf("the payment key cannot sign: %w", err)
+	}
+	k.signingErr.Store(&err)
+	return err
 }
 
 // refreshKeys returns a state as of minHeight or later, which must not be above the client's verified height.

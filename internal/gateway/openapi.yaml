@@ -222,7 +222,8 @@ paths:
                     type: array
                     description: >-
                       Every member's suspensions as this instance last read them, whatever the cursor. It reads them
-                      every 2 s, and a change ends the wait. One that is no longer listed has ended.
+                      every 2 s, and a change ends the wait. After a change that follows the cursor, a wait lasts at most
+                      2 s. One that is no longer listed has ended.
                     items: {$ref: "#/components/schemas/Suspension"}
         default: {$ref: "#/components/responses/Error"}
   /v1/statements:
@@ -300,7 +301,7 @@ paths:
   /readyz:
     get:
       operationId: getReadiness
-      summary: Check that the instance has read the latest block and updated its index within the last 10 s.
+      summary: Check that the instance can sign and decrypt, and has indexed the latest block within the last 10 s.
       security: []
       responses:
         "200": {description: It is ready.}
@@ -447,7 +448,8 @@ components:
             Only a credit or a debit moves money. A hold ends with one of them, with a release (a reject) or
             with an expiry. A failure is the firm's own payment that the ledger has rejected. Only a message has no amount.
         entry: {type: string, description: The cursor of its entry in statements.}
-        balance: {$ref: "#/components/schemas/Amount"}
+        # The ledger applies the net of a group, so the sum of its first legs can be negative.
+        balance: {type: string, pattern: '^-?\d+(\.\d+)?$', description: Negative only between the legs of a group.}
     Suspension:
       type: object
       additionalProperties: false

@@ -77,3 +77,24 @@ func TestStartingInstanceReleasesTheHoldsOfAnEarlierSuspension(t *testing.T) {
 		require.Equal(t, "AG11", decodeResponse[resultView](t, response, http.StatusOK).ReasonCode)
 	})
 }
+
+func TestChangeOfSuspensionsBetweenTwoRequestsShortensTheWait(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startNetwork(t)
+		i := startInstance(t, network, 0)
+		for index, action := range []governance.Action{
+			buildSuspension("firm-002", chain.ScopeDebits), {Kind: governance.Resume, Name: "firm-002"},
+		} {
+			after := decodeResponse[eventPage](t, i.requestEvents("now", "wait=0s"), http.StatusOK).Next
+			network.CommitVote(t, nil, action)
+			apitest.WaitUntil(t, func() bool {
+				suspensions, _ := i.suspensions.WatchSuspensions()
+				return len(suspensions) == 1-index
+			})
+			startedAt := time.Now()
+			require.Len(t, decodeResponse[eventPage](t, i.requestEvents(after, "wait=60s"), http.StatusOK).Suspensions, 1-index)
+			require.Less(t, time.Since(startedAt), maxWait/2)
+		}
+	})
+}

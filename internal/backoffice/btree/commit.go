@@ -80,7 +80,7 @@ func (t *Tree) Commit(batch *Batch) error {
 		return cmp.Or(bytes.Compare(a.key, b.key), int(b.sequence-a.sequence))
 	})
 	changes = slices.CompactFunc(changes, func(a, b change) bool { return bytes.Equal(a.key, b.key) })
-	t.commitErr = t.commitChanges(changes)
+	t.commitErr = wrapCommitError(t.commitChanges(changes))
 	return t.commitErr
 }
 

@@ -28,6 +28,16 @@ const (
 // ErrDamaged means that the file does not hold what was written to it.
 var ErrDamaged = errors.New("damaged")
 
+// ErrCommitFailed is wrapped by the error of a failed commit, and of every later one until the file is opened again.
+var ErrCommitFailed = errors.New("the file takes no more changes until it is opened again")
+
+func wrapCommitError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w; %w", err, ErrCommitFailed)
+}
+
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
 // reference locates consecutive pages and verifies their content. The zero value refers to nothing.

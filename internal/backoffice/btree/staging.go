@@ -69,7 +69,7 @@ func (t *Tree) StartCommit() (write func(), finish func() error) {
 			return true
 		})
 		if len(changes) > 0 {
-			writer.commitErr = writer.commitChanges(changes)
+			writer.commitErr = wrapCommitError(writer.commitChanges(changes))
 		}
 	}
 	return write, func() error {

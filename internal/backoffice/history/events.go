@@ -54,14 +54,14 @@ func ParseEventCursor(text string) (cursor EventCursor, err error) {
 	cursor = EventCursor{TimeMs: int64(timeMs), IsExpiry: isExpiry}
 	cursor.Entry, _ = client.ParseCursor(entryText)
 	// The first comparison also catches every failed conversion above, and the second a height in place of the time.
-	if cursor.String() != text || timeMs != 0 && timeMs < minEventTimeMs {
+	if cursor.String() != text || timeMs != 0 && timeMs < MinEventTimeMs {
 		return EventCursor{}, fmt.Errorf("%.100q is not the cursor of an event", text)
 	}
 	return cursor, nil
 }
 
-// minEventTimeMs is in 2001.
-const minEventTimeMs = 1e12
+// MinEventTimeMs is in 2001. It tells the time of a cursor from a height.
+const MinEventTimeMs = 1e12
 
 func buildEventKey(timeMs int64, entry client.Cursor) []byte {
 	key := append(make([]byte, 0, 1+8+cursorBytes+1), prefixEvent)

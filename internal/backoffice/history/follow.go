@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/btree"
 )
 
 const (
@@ -18,6 +19,9 @@ const (
 	// recentBlockCount blocks keep their decoded entries, which a reader at the end of the feed needs next.
 	recentBlockCount = 16
 )
+
+// ErrCommitFailed means that no update can succeed until the index is opened again.
+var ErrCommitFailed = btree.ErrCommitFailed
 
 // Follow is CatchUp until ctx ends or a read fails. It shows each block to lookups at once, and then calls onBlock with
 // it and the firm's entries. It excludes other updates, and of the reports it allows only statements.

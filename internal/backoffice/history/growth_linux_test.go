@@ -76,7 +76,7 @@ func (g *growingIndex) buildBatch(signerIndex int, timeMs int64) *chain.Batch {
 func (g *growingIndex) buildBlock(state State, foreign *chain.Batch) *client.CommittedBlock {
 	header := &chain.Header{
 		Height: state.Height + 1, ParentHash: state.BlockHash, OperationCount: 2 * growthEntriesPerBlock,
-		TimeMs: max(state.TimeMs, minEventTimeMs) + growthBlockIntervalMs,
+		TimeMs: max(state.TimeMs, MinEventTimeMs) + growthBlockIntervalMs,
 	}
 	batches := []*chain.Batch{g.buildBatch(0, header.TimeMs), g.buildBatch(1, header.TimeMs), foreign}
 	g.sentIDs = append(g.sentIDs, batches[0].Operations[0].ID)

@@ -105,6 +105,7 @@ type fileValidator struct {
 	newAmounts map[string]uint64
 	// lateCount counts the new payments whose settlement date is over, and duplicateCount the possible duplicates.
 	lateCount, duplicateCount int
+	hasInterimStatus          bool
 	// firstPaymentLine is that of the first instruction that is no answer, firstPrivateLine that of the first with a memo
 	// or details, and firstNewLine that of the first payment whose identifiers are unused. Each may be 0.
 	firstPaymentLine, firstPrivateLine, firstNewLine int
@@ -167,7 +168,8 @@ func (m *Importer) validateSource(
 }
 
 func (v *fileValidator) summarizeFile() {
-	if v.PaymentCount == 0 && v.ProblemCount == 0 {
+	isAcknowledgement := v.hasInterimStatus && !v.options.IsAtomic && !v.options.IsPrepared
+	if v.PaymentCount == 0 && v.ProblemCount == 0 && !isAcknowledgement {
 		v.reportProblem(1, "the file holds no payments")
 	}
 	if v.lateCount > 0 {
@@ -205,6 +207,10 @@ func (v *fileValidator) reportColumnProblem(line int, column, format string, arg
 }
 
 func (v *fileValidator) HandlePayment(payment *paymentfile.Payment) error {
+	if payment.IsInterim {
+		v.hasInterimStatus = true
+		return nil
+	}
 	if v.PaymentCount == maxPayments {
 		return &paymentfile.Problem{
 			Line: payment.Line, Message: fmt.Sprintf("the file has more than %d payments; split it", maxPayments),
@@ -236,7 +242,10 @@ func (v *fileValidator) HandlePayment(payment *paymentfile.Payment) error {
 		i.Operation.CreatedAtMs = min(operation.CreatedAtMs, payment.DeadlineMs-2)
 	}
 	v.lastChunk = append(v.lastChunk, i)
-	return v.waitForCreationTime(payment.WrittenAtMs)
+	if err := v.waitForCreationTime(payment.WrittenAtMs); err != nil {
+		return err
+	}
+	return v.waitForStartTime(i)
 }
 
 // runInParallel calls visit for each index below count, on several cores if there are many.

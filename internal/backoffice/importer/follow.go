@@ -58,6 +58,24 @@ func (v *fileValidator) waitForCreationTime(writtenAtMs int64) error {
 	}
 }
 
+// waitForStartTime clears the NotBeforeMs of i once a block has that time, if the local clock has reached it or is about
+// to. The block of a service's view is up to some seconds old.
+func (v *fileValidator) waitForStartTime(i *instruction) error {
+	if !v.IsService || i.NotBeforeMs <= v.blockTimeMs || i.NotBeforeMs > v.nowMs+maxClockLead.Milliseconds() {
+		return nil
+	}
+	return v.importer.UseLookups(v.ctx, 0, func(index *history.Index) error {
+		for state := index.GetState(); state.TimeMs < i.NotBeforeMs; state = index.GetState() {
+			if err := index.WaitForHeight(v.ctx, state.Height+1); err != nil {
+				return fmt.Errorf("wait for a block from %s on: %w", formatTime(i.NotBeforeMs), err)
+			}
+		}
+		v.nowMs = max(v.nowMs, i.NotBeforeMs)
+		i.NotBeforeMs = 0
+		return nil
+	})
+}
+
 // holdWaiters holds the calls that wait for the ends of the firm's own holds, so that a block wakes only those that it
 // concerns.
 type holdWaiters struct {

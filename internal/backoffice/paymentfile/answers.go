@@ -33,7 +33,7 @@ func (m *message) readAnswer(transaction *chain.Element, payment *Payment) error
 			status)
 	case kind == 0 && err == nil:
 		m.reader.addNotice("left the holds with the status %s open", status)
-		return nil
+		return m.reader.handler.HandlePayment(&Payment{Line: payment.Line, IsInterim: true})
 	}
 	if err != nil {
 		return reportPayment(m.reader.handler, payment, fmt.Errorf("transaction %d: %w", m.transactionCount, err))

@@ -73,6 +73,8 @@ type Payment struct {
 	References References
 	// Original is nil unless the payment is a return or an answer.
 	Original *Original
+	// IsInterim marks a status that leaves its hold open. The payment then has no other field than Line.
+	IsInterim bool
 	// Query is nil unless the payment is from a status request.
 	Query *StatusQuery
 	// WrittenAtMs is the creation time that the file states. That of Operation is later for a forward-dated payment.
@@ -235,6 +237,9 @@ func reportPayment(handler Handler, payment *Payment, fieldErrors ...error) erro
 
 // validateOperation returns the problem of a payment as a whole, whose fields are valid.
 func (p *Payment) validateOperation() error {
+	if p.IsInterim {
+		return nil
+	}
 	operation := p.Operation
 	if p.Original != nil || p.AccountProblem != "" { // The original supplies what the file lacks.
 		operation.Kind = client.KindTransfer

@@ -24,8 +24,9 @@ const (
 type Monitor struct {
 	Client *client.Client
 
-	mutex       sync.Mutex
-	suspensions []client.Suspension
+	mutex        sync.Mutex
+	suspensions  []client.Suspension
+	changeTimeMs int64
 	// changeSignal is nil, or is closed at the next change of suspensions.
 	changeSignal chan struct{}
 }
@@ -42,6 +43,12 @@ func (m *Monitor) Refresh(ctx context.Context) error {
 		close(m.changeSignal)
 		m.changeSignal = nil
 	}
+	for _, suspension := range latest {
+		m.changeTimeMs = max(m.changeTimeMs, suspension.StartMs)
+	}
+	if m.suspensions != nil && !slices.Equal(latest, m.suspensions) { // No record has the time of an end.
+		m.changeTimeMs = max(m.changeTimeMs, time.Now().UnixMilli())
+	}
 	m.suspensions = append([]client.Suspension{}, latest...)
 	return nil
 }
@@ -55,4 +62,11 @@ func (m *Monitor) WatchSuspensions() ([]client.Suspension, <-chan struct{}) {
 		m.changeSignal = make(chan struct{})
 	}
 	return m.suspensions, m.changeSignal
+}
+
+// GetChangeTimeMs returns the time of the latest known change of the list, or 0.
+func (m *Monitor) GetChangeTimeMs() int64 {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.changeTimeMs
 }

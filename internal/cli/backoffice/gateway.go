@@ -87,6 +87,7 @@ func (o *gatewayOptions) runGateway(command *cobra.Command, session *connection.
 		FindKeyRole: func(ctx context.Context, member chain.Member) (chain.KeyRole, error) {
 			return findMemberKeyRole(ctx, session, member)
 		},
+		Key:    session.Key,
 		Logger: slog.New(slog.NewJSONHandler(command.ErrOrStderr(), nil)),
 	}
 	config.Importer.OnIndexProgress = nil
@@ -118,7 +119,7 @@ func (o *gatewayOptions) runGateway(command *cobra.Command, session *connection.
 	}
 	config.Logger.Info("listening", "url", scheme+"://"+listener.Addr().String(), "tokens", tokensPath, "index",
 		indexPath)
-	return gateway.New(config).Serve(command.Context(), listener)
+	return session.RunService(command, func() error { return gateway.New(config).Serve(command.Context(), listener) })
 }
 
 func parseLowBalances(texts map[string]string) (map[string]float64, error) {

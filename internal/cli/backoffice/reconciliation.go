@@ -66,7 +66,7 @@ never have to wait and no block is pruned before it is indexed.`,
 		case backupPath != "":
 			err = display.WriteBackup(backupPath, session.Path, session.Index.WriteBackup)
 		case isFollowing:
-			return followChain(session)
+			return session.RunService(session.Command, func() error { return followChain(session) })
 		default:
 			if err = session.CatchUp(0); err == nil && !options.IsOffline {
 				err = session.RestoreUses()

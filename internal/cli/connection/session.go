@@ -147,6 +147,9 @@ func (o *Options) Connect() (*Session, error) {
 	if o.Timeout <= 0 {
 		return nil, fmt.Errorf("--timeout %s must be positive", o.Timeout)
 	}
+	if config.KeySigner != nil {
+		config.KeySigner = newWatchedSigner(config.KeySigner)
+	}
 	session.Key, config.Timeout, config.OnRetry = config.KeySigner, o.Timeout, o.onRetry
 	config.AcceptsIncompleteHistory = true // Each command checks its IDs against the firm's index.
 	session.SignedBatches = new(batchLog)
