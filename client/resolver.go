@@ -230,7 +230,7 @@ const (
 )
 
 // IsSameOperation reports whether retry differs from signer's original at most in its approvals, its precondition,
-// how its memo and details are encrypted, and in that only one of them has idempotency keys. Both are in their signed
+// how its memo and details are encrypted, and in the keys and elements that an import adds. Both are in their signed
 // form. The error is ErrUnreadableOriginal if the answer depends on details that the client cannot decrypt.
 func (c *Client) IsSameOperation(signer string, original, retry Operation) (bool, error) {
 	result := compareOperations(c.keyring, signer, original, retry)
@@ -277,10 +277,11 @@ func compareDetails(keyring *Keyring, signer string, original, retry *Operation)
 		if !isEqual && original.EncryptedDetails+original.Memo != "" && retry.EncryptedDetails+retry.Memo != "" {
 			return contentUnknown
 		}
-	case originalDetails != nil && retryDetails != nil && (original.Memo != "" || retry.Memo != ""):
-		isEqual = originalDetails.Memo == retryDetails.Memo // A public memo has no elements to compare.
 	default:
-		isEqual = reflect.DeepEqual(originalDetails, retryDetails)
+		a, b := cmp.Or(originalDetails, new(Details)), cmp.Or(retryDetails, new(Details))
+		// A public memo has no elements to compare. An import adds them to a payment that a program sends without any.
+		isEqual = a.Memo == b.Memo && (original.Memo != "" || len(b.Elements) == 0 && original.HasKeys() ||
+			retry.Memo != "" || reflect.DeepEqual(a.Elements, b.Elements))
 	}
 	if isEqual {
 		return contentEqual

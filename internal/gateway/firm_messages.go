@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"time"
 
@@ -34,10 +35,34 @@ func (g *Gateway) readFirmMessage(c *call) (message client.Operation, err error)
 		err = cmp.Or(chain.ValidateAccount("from", message.Debit), chain.ValidateAccount("to", message.Credit),
 			message.Validate())
 	}
+	if idTimeMs, isGenerated := chain.ParseGeneratedID(message.ID); isGenerated && idTimeMs != message.CreatedAtMs {
+		err = fmt.Errorf("id %q has the form of an ID that was generated at another time than created_at", message.ID)
+	}
 	if err != nil {
 		return message, newError(http.StatusUnprocessableEntity, "%v", err)
 	}
 	return message, nil
+}
+
+// writeMessageConflict responds with a conflict if the ID of message identifies a payment, and the ledger would not
+// notice. A message has no alias, and the ledger forgets.
+func (g *Gateway) writeMessageConflict(
+	ctx context.Context, c *call, message *client.Operation, options importer.Options,
+) (isUsed bool, err error) {
+	found, err := g.importer.FindState(ctx, message.ID, options)
+	if err != nil || found.Entry == nil {
+		return false, err
+	}
+	key := client.LookupKey{Signer: g.config.Importer.Signer, ID: message.ID, CreatedAtMs: message.CreatedAtMs}
+	if _, err := g.client.GetOperationStatus(ctx, key); err == nil || ctx.Err() != nil {
+		return false, ctx.Err()
+	}
+	position := client.Position{Height: found.Entry.Cursor.Height, Index: found.Entry.Cursor.Index}
+	writeJSON(c.writer, http.StatusOK, &resultFields{
+		ID: message.ID, Status: importer.StateFailed, Outcome: importer.OutcomeConflict,
+		Position: history.FormatPosition(position, g.getIncarnation()),
+	})
+	return true, nil
 }
 
 func (g *Gateway) putFirmMessage(c *call) error {
@@ -51,22 +76,26 @@ func (g *Gateway) putFirmMessage(c *call) error {
 	}
 	ctx, cancel := context.WithDeadline(c.request.Context(), s.deadline)
 	defer cancel()
+	if isUsed, err := g.writeMessageConflict(ctx, c, &message, s.options); isUsed || err != nil {
+		return err
+	}
 	receipt, err := g.client.Submit(ctx, message)
-	if _, isPending := errors.AsType[*client.PendingError](err); isPending {
+	_, isPending := errors.AsType[*client.PendingError](err)
+	_, isRefusal := errors.AsType[*client.RefusalError](err) // A faulty validator can refuse a batch and still forward it.
+	switch {
+	case isPending || isRefusal:
 		writeJSON(c.writer, http.StatusAccepted, &resultFields{
 			ID: message.ID, Status: importer.StateUnknown, Outcome: importer.OutcomePending,
 			Reason: report.Reason{ReasonText: err.Error()},
 		})
 		return nil
-	} else if err != nil {
-		return newError(http.StatusUnprocessableEntity, "%v", err)
+	case err != nil: // The request is valid, so the cause is the gateway's.
+		return err
 	}
+	status := importer.Status{Outcome: receipt.Result.Outcome.String(), Position: receipt.GetPosition()}
 	result := resultFields{
-		ID: message.ID, Status: importer.StateSettled, Outcome: receipt.Result.Outcome.String(),
-		Position: history.FormatPosition(receipt.GetPosition(), g.getIncarnation()),
-	}
-	if receipt.Result.Outcome != client.OutcomeSettled {
-		result.Status = importer.StateFailed
+		ID: message.ID, Status: status.GetState(), Outcome: status.Outcome,
+		Position: history.FormatPosition(status.Position, g.getIncarnation()),
 	}
 	if receipt.Result.Reason != client.ReasonNone {
 		result.Reason.Reason = receipt.Result.Reason.String()
@@ -77,6 +106,6 @@ func (g *Gateway) putFirmMessage(c *call) error {
 		_ = g.newReceiptFinder(c).writeReceipt(body, "receipt", receipt) // Only an overload omits it.
 	}
 	body.WriteString("}\n")
-	writeBody(c.writer, http.StatusOK, mediaTypeJSON, body.Bytes())
+	writeBody(c.writer, getStatusCode([]*importer.Result{{Status: status}}), mediaTypeJSON, body.Bytes())
 	return nil
 }

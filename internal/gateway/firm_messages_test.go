@@ -9,9 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/validator/mempool"
 )
 
 const requestToPay = `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pain.013.001.07">
@@ -61,5 +63,40 @@ func TestMessageReachesTheRecipientsFeedOnce(t *testing.T) {
 		require.Contains(t, page, requestToPay)
 		require.Equal(t, 1, strings.Count(page, "<Document"))
 		recipient.requireCredited(0)
+	})
+}
+
+func (i *instance) sendRequestToPay(id string) response {
+	query := "?wait=2s&from=" + debitAccount + "&to=" + creditAccount + "&created_at=" +
+		url.QueryEscape(time.Now().Add(-time.Second).Format(time.RFC3339))
+	return i.sendRequest("PUT", "/v1/messages/"+id+query, payToken, requestToPay)
+}
+
+func TestMessageCannotTakeTheTransactionIDOfAPayment(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		i := startInstance(t, startNetwork(t), 0)
+		require.Equal(t, http.StatusOK, i.sendMessage(strings.Replace(buildPacs008(), "1.00", excessiveAmount, 1)).statusCode)
+		result := decodeResponse[resultView](t, i.sendRequestToPay("t-1"), http.StatusOK)
+		require.Equal(t, []string{statusFailed, "conflict"}, []string{result.Status, result.Outcome})
+		require.Equal(t, "settled", decodeResponse[resultView](t, i.sendRequestToPay("e-1"), http.StatusOK).Status)
+	})
+}
+
+func TestValidMessageIsNeverReportedAsInvalid(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{InterceptBatch: func(*apitest.Validator, *chain.Batch) (bool, error) {
+			return true, mempool.ErrUnknownKey
+		}})
+		network.CommitContinuously(10 * time.Millisecond)
+		i := startInstance(t, network, 0)
+		require.Equal(t, statusUnknown, decodeResponse[resultView](t, i.sendRequestToPay("refused"), http.StatusAccepted).Status)
+		i = startInstance(t, network, 0, func(config *Config) {
+			clientConfig := network.GetClientConfig(0)
+			clientConfig.PublicMemos = true // Such a client cannot send a document.
+			config.Importer.Client, config.Importer.Verifier = apitest.NewClient(t, clientConfig), clientConfig.Verifier
+		})
+		require.Equal(t, http.StatusServiceUnavailable, i.sendRequestToPay("unsent").statusCode)
 	})
 }

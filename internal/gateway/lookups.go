@@ -33,7 +33,7 @@ func (g *Gateway) findPayments(c *call) error {
 	}
 	ctx, cancel := context.WithTimeout(c.request.Context(), defaultWait)
 	defer cancel()
-	search, err := g.importer.FindPayments(ctx, reference)
+	search, err := g.importer.FindPayments(ctx, reference, g.config.Options)
 	if err != nil {
 		return err
 	}
@@ -105,7 +105,7 @@ func (g *Gateway) postStatusRequest(c *call) error {
 	} else if request.problems != nil {
 		return newInputError(http.StatusUnprocessableEntity, request.problems...)
 	}
-	results, err := g.importer.AnswerStatusRequests(ctx, request.payments)
+	results, err := g.importer.AnswerStatusRequests(ctx, request.payments, options)
 	if err == nil {
 		g.writeStatusReport(c.writer, results)
 	}

@@ -100,6 +100,53 @@ func TestStatusRequestIsDefiniteOnlyForTheIdentifiedPayment(t *testing.T) {
 	})
 }
 
+func formatOriginalGroup(messageID, messageName string) string {
+	return "<OrgnlGrpInf><OrgnlMsgId>" + messageID + "</OrgnlMsgId><OrgnlMsgNmId>" + messageName +
+		"</OrgnlMsgNmId></OrgnlGrpInf>"
+}
+
+func TestStatusRequestComparesEveryStatedValueOfAPaymentOrAReturn(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startNetwork(t)
+		payer, payee := startInstance(t, network, 0), startInstance(t, network, 1)
+		send := func(i *instance, messageID, message string) {
+			message = regexp.MustCompile(`<MsgId>[^<]*`).ReplaceAllString(message, "<MsgId>"+messageID)
+			require.Contains(t, string(i.sendMessage(message).body), "ACSC")
+		}
+		const uetr, transactionID = "<OrgnlUETR>" + testUETR + "</OrgnlUETR>", "<OrgnlTxId>t-1</OrgnlTxId>"
+		send(payer, "paid", buildPacs008())
+		send(payee, "first", buildMessage("PmtRtr", "<TxInf><RtrId>r-1</RtrId>"+uetr+
+			`<RtrdIntrBkSttlmAmt Ccy="EUR">0.40</RtrdIntrBkSttlmAmt></TxInf>`))
+		send(payee, "second", buildMessage("PmtRtr", "<TxInf>"+transactionID+
+			`<RtrdIntrBkSttlmAmt Ccy="EUR">0.10</RtrdIntrBkSttlmAmt></TxInf>`))
+		const paymentName, returnName, differs = "pacs.008.001.08", "pacs.004.001.09", "PDNG possible_duplicate"
+		const returnID = "<OrgnlTxId>r-1</OrgnlTxId>"
+		formatAgent := func(bic string) string {
+			return "<OrgnlTxRef><CdtrAgt><FinInstnId><BICFI>" + bic + "</BICFI></FinInstnId></CdtrAgt></OrgnlTxRef>"
+		}
+		for _, request := range []struct {
+			instance             *instance
+			references, expected string
+		}{
+			{payer, formatOriginalGroup("paid", paymentName) + transactionID + formatAgent("PAYEFRPP"), "ACSC"},
+			{payer, formatOriginalGroup("lost", paymentName) + transactionID, differs},
+			{payer, formatOriginalGroup("paid", returnName) + transactionID, differs},
+			{payer, transactionID + formatAgent("OTHRDEFF"), differs},
+			{payee, returnID + uetr, "ACSC"},
+			{payee, formatOriginalGroup("first", returnName) + "<OrgnlEndToEndId>e-1</OrgnlEndToEndId>" + returnID, "ACSC"},
+			{payee, formatOriginalGroup("first", returnName) + uetr, "ACSC"},
+			{payee, formatOriginalGroup("second", returnName) + transactionID, "ACSC"},
+			{payee, formatOriginalGroup("lost", returnName) + uetr, "PDNG not_found"},
+			{payee, formatOriginalGroup("lost", returnName) + returnID, differs},
+			{payee, formatOriginalGroup("first", paymentName) + returnID, differs},
+			{payee, returnID + "<OrgnlUETR>" + otherUETR + "</OrgnlUETR>", differs},
+		} {
+			require.Equal(t, request.expected, request.instance.requestStatus(request.references), request.references)
+		}
+	})
+}
+
 func TestStatementIsCSVOrCamt053(t *testing.T) {
 	t.Parallel()
 	apitest.RunInVirtualTime(t, func(t *testing.T) {

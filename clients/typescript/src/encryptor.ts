@@ -131,8 +131,10 @@ export class Encryptor {
       if (![left!, right!].every(({ memo, encryptedDetails }) => memo || encryptedDetails)) return "different";
       return isDeepStrictEqual(left!.encryptedDetails, right!.encryptedDetails) ? "equal" : "unknown";
     }
+    // A public memo has no elements to compare. An import adds them to a payment that a program sends without any.
+    const hasOnlyMemo = left!.memo || right!.memo || (original.keys && !rightDetails.elements?.length);
     const isEqual =
-      left!.memo || right!.memo ? leftDetails.memo === rightDetails.memo : isDeepStrictEqual(leftDetails, rightDetails);
+      hasOnlyMemo ? leftDetails.memo === rightDetails.memo : isDeepStrictEqual(leftDetails, rightDetails);
     return isEqual ? "equal" : "different";
   }
 

@@ -120,7 +120,10 @@ func (x *Index) PrepareLookups() error {
 	x.mutex.RLock()
 	keysDigest := computeKeysDigest(x.keyring)
 	x.mutex.RUnlock()
-	isPrepared := func() bool { return !x.state.HasBalances || x.state.TriedKeys == keysDigest && x.state.AreUsesFolded }
+	isPrepared := func() bool {
+		return !x.state.HasBalances || x.state.TriedKeys == keysDigest && x.state.AreUsesFolded &&
+			x.state.UnlinkedStamp == x.state.formatUnlinkedStamp()
+	}
 	unlock, err := x.lockUpdates(isPrepared)
 	if err != nil {
 		return err
@@ -141,6 +144,9 @@ func (x *Index) PrepareLookups() error {
 	}
 	if err == nil {
 		err = pending.rewriteKeys(prefixReturn, pending.retryReturnDecryption)
+	}
+	if err == nil {
+		err = pending.updateUnlinkedTime()
 	}
 	if err == nil {
 		pending.state.TriedKeys = keysDigest

@@ -2,6 +2,7 @@ package history
 
 import (
 	"encoding/hex"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -69,6 +70,8 @@ type HiddenUses struct {
 	// JournaledAtMs is the creation time under which an import journal has the payment, if that is not after
 	// State.UnrestoredUntilMs and no use is known, and otherwise 0. The payment may have failed then.
 	JournaledAtMs int64
+	// UnlinkedUntilMs is State.UnlinkedUntilMs if the payment has a reference that such a use may hide, and otherwise 0.
+	UnlinkedUntilMs int64
 }
 
 // FindHiddenUses returns the HiddenUses of payment, which has references. declaredAtMs is Declaration.TimeMs.
@@ -116,6 +119,7 @@ func (x *Lookups) addPublicUses(hidden *HiddenUses, references identity.Referenc
 	if !hasLocalReference {
 		return nil
 	}
+	hidden.UnlinkedUntilMs = x.state.UnlinkedUntilMs
 	unlinked, err := x.loadUses(buildTermsPrefix(prefixUnlinkedUse, payment.GetTerms()))
 	for _, use := range unlinked {
 		// Without a UETR, a transaction may also have a corrected remittance text.
@@ -131,4 +135,36 @@ func (x *Lookups) addPublicUses(hidden *HiddenUses, references identity.Referenc
 		}
 	}
 	return err
+}
+
+// formatUnlinkedStamp identifies all that UnlinkedUntilMs depends on. No block of protocol 5 changes it.
+func (s *State) formatUnlinkedStamp() string {
+	if !s.HasHiddenUses || !s.HasProtocol5Block {
+		return ""
+	}
+	return fmt.Sprint(s.RestoredHeight, " ", s.JournalStamp)
+}
+
+// updateUnlinkedTime computes State.UnlinkedUntilMs, unless it is current.
+func (c *changes) updateUnlinkedTime() error {
+	x := c.index
+	if c.state.UnlinkedStamp == c.state.formatUnlinkedStamp() {
+		return nil
+	}
+	c.state.UnlinkedUntilMs, c.state.UnlinkedStamp = 0, c.state.formatUnlinkedStamp()
+	return x.tree.Ascend([]byte{prefixUnlinkedUse}, nil, func(key, _ []byte) (bool, error) {
+		use, err := x.loadUse(key)
+		if err != nil || use.TimeMs <= c.state.UnlinkedUntilMs || client.IsGeneratedID(use.ID, use.CreatedAtMs) {
+			return true, err
+		}
+		isJournaled := false
+		err = x.tree.Ascend(buildJournalPrefix(use.ID), nil, func(_, _ []byte) (bool, error) {
+			isJournaled = true
+			return false, nil
+		})
+		if !isJournaled {
+			c.state.UnlinkedUntilMs = use.TimeMs
+		}
+		return true, err
+	})
 }

@@ -77,9 +77,17 @@ func TestJournalLinksThePublicPaymentsFromBeforePreconditions(t *testing.T) {
 	requireHiddenUses(t, index, "TX-public-rejected", 77, 0, "00000003 rejected")
 }
 
-// Nothing has recorded that TxId. See journal/decisions/protocol-5/index-of-uses.md.
-func TestKnownIssuePublicPaymentFromBeforeProtocolV3IsNotFoundByItsTransactionIDWithoutTheJournal(t *testing.T) {
-	index, _ := openReleasedIndex(t, "release-0.3.0-protocol-2")
-	requireHiddenUses(t, index, "TX-public", 100, maxReexportDelayMs)
-	requireHiddenUses(t, index, "TX-public", 77, 0)
+func TestPublicPaymentFromBeforeProtocolV3MayHideAnyTransactionIDUntilTheJournalIsCopied(t *testing.T) {
+	index, journalPath := openReleasedIndex(t, "release-0.3.0-protocol-2")
+	index.state.HasProtocol5Block, index.state.Protocol5StartMs = true, index.state.TimeMs+1
+	findUnlinkedTime := func(references identity.References) int64 {
+		require.NoError(t, index.PrepareLookups())
+		hidden, err := index.FindHiddenUses(references, new(client.NewTransfer("firm-000/EUR", "firm-002/EUR", 77, "EUR")), 0)
+		require.NoError(t, err)
+		return hidden.UnlinkedUntilMs
+	}
+	require.NotZero(t, findUnlinkedTime(identity.References{TransactionID: "TX-public"}))
+	require.Zero(t, findUnlinkedTime(identity.References{UETR: "00000009" + releasedUETRSuffix}))
+	require.NoError(t, index.CopyJournal(t.Context(), journalPath, func() {}))
+	require.Zero(t, findUnlinkedTime(identity.References{TransactionID: "TX-public"}))
 }

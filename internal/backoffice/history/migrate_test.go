@@ -184,6 +184,13 @@ func TestUsesThatAnEarlierReleaseDidNotIndexAreRestoredOnceUnlessPruned(t *testi
 			describeUses(t, index, "paid"))
 		require.Equal(t, []string{"cancel cancelled 0 cancelled"}, describeUses(t, index, "cancelled"))
 		require.Empty(t, describeUses(t, index, "pruned"))
+		for _, id := range []string{"paid", "cancelled"} {
+			uses, err := index.FindUses(ownScheme.DeriveLookupKey(id))
+			require.NoError(t, err)
+			receipt, err := index.GetReceipt(uses[0].Cursor)
+			require.NoError(t, err)
+			require.NoError(t, f.verifier.VerifyReceipt(receipt))
+		}
 		require.NotZero(t, index.GetState().UnrestoredUntilMs)
 		require.Less(t, index.GetState().UnrestoredUntilMs, lastMs)
 		require.False(t, index.GetState().HasAllIssues())

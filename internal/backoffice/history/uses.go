@@ -52,10 +52,15 @@ func (u *Use) listLookupKeys(state *State) []string {
 	return scheme.ListLookupKeys(identifiers...)
 }
 
+// PrecedesProtocol5 reports whether the indexed block of timeMs has an earlier protocol.
+func (s State) PrecedesProtocol5(timeMs int64) bool {
+	return !s.HasProtocol5Block || timeMs < s.Protocol5StartMs
+}
+
 // getCopyMemo returns the memo of a use that may be a copy, with which a release before protocol 5 recorded further
 // identifiers of a payment. A copy has a public memo and moves nothing. Any other memo is a customer's text.
 func (u *Use) getCopyMemo(state *State) string {
-	if u.Details != nil || u.Result.IsApplied() || state.HasProtocol5Block && u.TimeMs >= state.Protocol5StartMs {
+	if u.Details != nil || u.Result.IsApplied() || !state.PrecedesProtocol5(u.TimeMs) {
 		return ""
 	}
 	return u.Memo

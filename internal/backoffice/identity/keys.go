@@ -143,6 +143,14 @@ func (s Scheme) DeriveEndToEndKey(r References) string {
 	return chain.DeriveKey(s.Firm, "\x00"+r.EndToEndID)
 }
 
+// HasFormKey reports whether a declaration can replace every identifier of a payment with r.
+func (r References) HasFormKey() bool { return r.ID == "" && r.UETR == "" }
+
+// DeriveFormKey returns the key of all references of such a payment together. It equals no other key.
+func (s Scheme) DeriveFormKey(r References) string {
+	return chain.DeriveKey(s.Firm, "\x00\x00\x00"+r.TransactionID+"\x00"+r.EndToEndID+"\x00"+r.SettlementDate)
+}
+
 func appendDistinct(keys []string, key string) []string {
 	if slices.Contains(keys, key) {
 		return keys

@@ -138,6 +138,7 @@ func (v *fileValidator) checkWithNetwork() error {
 			v.reportProblem(1, "the file cannot settle as one group: %v", err)
 		}
 		v.checkGroupTotals()
+		v.checkGroupIsWhole()
 	}
 	return nil
 }

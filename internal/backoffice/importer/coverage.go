@@ -23,6 +23,8 @@ type coverage struct {
 	gap string
 	// unrestoredUntilMs is the time up to which the index may lack failed payments, or 0 if the operator accepts that.
 	unrestoredUntilMs int64
+	// hasJournal means that the index has an earlier release's import journal, which shows those payments by their IDs.
+	hasJournal bool
 }
 
 func (v *view) computeCoverage(options *Options) coverage {
@@ -32,6 +34,7 @@ func (v *view) computeCoverage(options *Options) coverage {
 	c := coverage{acceptedUntilMs: options.AcceptedUntilMs, gap: v.describeGapSince(options.AcceptedUntilMs)}
 	if v.indexState.UnrestoredUntilMs > options.AcceptedUntilMs {
 		c.unrestoredUntilMs = v.indexState.UnrestoredUntilMs
+		c.hasJournal = v.indexState.JournalStamp != ""
 	}
 	return c
 }
@@ -59,12 +62,21 @@ func (c *coverage) describeUnknownHistory(i *instruction, found *finding) string
 		return fmt.Sprintf("id %q was already imported by an earlier release, dated %s, and the index lacks its outcome; "+
 			"build a new index from an archive validator, or check a statement and pass --%s", i.Operation.ID,
 			formatTime(found.hidden.JournaledAtMs), IncompleteHistoryFlag)
-	case c.unrestoredUntilMs != 0 && i.Operation.CreatedAtMs <= c.unrestoredUntilMs+chain.MaxCreationLeadMs:
+	case found.hidden.UnlinkedUntilMs > c.acceptedUntilMs:
+		return fmt.Sprintf("cannot tell whether id %q was paid under a UETR, since an earlier release sent payments whose "+
+			"TxIds no block shows; pass its import journal as --journal, or check a statement and %s", i.Operation.ID,
+			formatConsent(found.hidden.UnlinkedUntilMs))
+	case c.unrestoredUntilMs != 0 && (!c.hasJournal || i.Operation.CreatedAtMs <= c.unrestoredUntilMs+chain.MaxCreationLeadMs):
 		return fmt.Sprintf("cannot tell whether id %q was rejected or cancelled before %s, since an earlier release did "+
 			"not index that, and those blocks are pruned; build a new index from an archive validator, or check its "+
-			"results and pass --%s", i.Operation.ID, formatTime(c.unrestoredUntilMs), IncompleteHistoryFlag)
+			"results and %s", i.Operation.ID, formatTime(c.unrestoredUntilMs), formatConsent(c.unrestoredUntilMs))
 	}
 	return ""
+}
+
+// formatConsent names the flag that accepts what the index lacks up to untilMs.
+func formatConsent(untilMs int64) string {
+	return "pass --" + AcceptedUntilFlag + " " + formatTime(untilMs+time.Second.Milliseconds())
 }
 
 // describeGap returns which blocks after sinceMs an index lacks and how to get them, or "" if it has them all.

@@ -17,7 +17,7 @@ import (
 func isEqualPayment(i *instruction, original *history.Use, rules chain.IdentifierRules) bool {
 	// Release 0.3.0 recorded identifiers by a hold that had expired, whose rejection is not the payment's.
 	isExpiredCopy := original.Kind == chain.KindHold && original.ExpiresAtMs == original.CreatedAtMs+1
-	if !isPaymentKind(original.Kind) || original.Result.IsRepeat() || isExpiredCopy ||
+	if !isPaymentKind(original.Kind) || original.Result.IsRepeat() && !isUnchangedRetry(original) || isExpiredCopy ||
 		original.HasUnreadableDetails && original.Details == nil || !hasEqualContent(i, original) {
 		return false
 	}
@@ -41,6 +41,20 @@ func isEqualPayment(i *instruction, original *history.Use, rules chain.Identifie
 	}
 	// With another creation time, it may be next month's rent under a reused ID.
 	return original.CreatedAtMs == i.Operation.CreatedAtMs || original.CreatedAtMs == i.WrittenAtMs
+}
+
+// mayBeOtherPayment reports whether the records of original, which isEqualPayment, are too few to report its success as
+// that of i.
+func (r resolver) mayBeOtherPayment(i *instruction, original *history.Use) bool {
+	if i.original != nil {
+		return false
+	} else if id := i.references.ID; id != "" {
+		return id == original.Details.GetText("PmtId/TxId") && !r.isIdentifiedBy(original, r.scheme.DeriveLookupKey(id))
+	}
+	// An earlier release could send a transaction without its details. Its block then shows nothing of the customers.
+	_, hasUETR := identity.NormalizeIdentifier(original.ID)
+	return original.Details == nil && (!hasUETR || i.references.UETR == "") &&
+		r.index.GetState().PrecedesProtocol5(original.TimeMs)
 }
 
 // areDifferent reports whether both references are stated and unequal.

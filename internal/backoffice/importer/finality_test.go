@@ -46,9 +46,9 @@ func (f *fixture) setRetention(retention time.Duration) {
 
 // withdrawPrepared is `wickerline prepared withdraw`. It fails unless every payment is cancelled.
 func (f *fixture) withdrawPrepared(operations []client.Operation) error {
-	cancels, err := f.newImporter().BuildCancels(f.t.Context(), operations)
+	withdrawal, err := f.newImporter().BuildWithdrawal(f.t.Context(), operations)
 	require.NoError(f.t, err)
-	for _, cancel := range cancels {
+	for _, cancel := range withdrawal.Cancels {
 		if outcome := f.commitOperation(0, cancel).Outcome; outcome != client.OutcomeCancelled {
 			return fmt.Errorf("the cancel of %q is a %s", cancel.ID, outcome)
 		}

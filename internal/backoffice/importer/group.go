@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math"
 	"math/big"
+	"strings"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
@@ -41,8 +42,21 @@ func (f *File) buildGroup(ctx context.Context, instructions []*instruction) (gro
 	return group, err
 }
 
+// checkGroupIsWhole reports an all-or-nothing file in which only some payments are new. No repeat could give the others an
+// outcome.
+func (v *fileValidator) checkGroupIsWhole() {
+	for _, i := range v.lastChunk {
+		if i.hasOutcome() {
+			v.reportColumnProblem(i.Line, "id", "id %q already has the outcome %s, and the payment on line %d is new, so they "+
+				"cannot settle as one group; remove one of them or, if this one has failed, give it new identifiers",
+				i.Operation.ID, strings.TrimSpace(i.earlier.Outcome+" "+i.earlier.Reason), v.firstNewLine)
+		}
+	}
+}
+
 // submitGroup settles all payments or none. If some already have an outcome, it submits nothing.
 func (r *run) submitGroup(ctx context.Context, handleResult func(*Result)) {
+	defer r.importer.RetainIndex()()
 	legs := make([]*submission, len(r.lastChunk))
 	for index, i := range r.lastChunk {
 		legs[index] = &submission{instruction: new(*i), done: make(chan struct{})}
@@ -112,7 +126,6 @@ func (r *run) executeGroup(ctx context.Context, legs []*submission) (Status, err
 		return unsent, fmt.Errorf("the group is %s with %q, which leaves its payments without an outcome", result.Outcome,
 			result.Reason)
 	}
-	defer r.importer.RetainIndex()()
 	for _, s := range legs {
 		if s.earlier, _, err = r.resolveAtHeight(ctx, s.instruction, receipt.Commit.Header.Height); err != nil {
 			return unsent, err
@@ -133,23 +146,43 @@ func convertGroupReceipt(receipt *client.Receipt, legCount int) (status Status, 
 	return convertResult(result, kind, receipt.GetPosition()), hasOutcome
 }
 
-// explainGroupRejection gives insufficient_funds to a leg of a group that was rejected for it, if its debit account
-// could not cover its net debit. A receipt names no leg, so this rests on the index's balances at the group.
+// shortAccounts caches, by the position of a group that lacked funds, the accounts that are known to have lacked them.
+type shortAccounts map[client.Position]map[string]bool
+
+func (s *Status) isUnfundedGroup() bool {
+	return s.Reason == ReasonGroupRejected && s.ReasonText == chain.ReasonInsufficientFunds.String()
+}
+
+// explainRejection gives insufficient_funds to a leg of a group that was rejected for it, if its debit account could not
+// cover its net debit. A receipt names no leg, so this rests on the index's balances at the group. receipt may be nil.
+func (c shortAccounts) explainRejection(index *history.Index, receipt *client.Receipt, status *Status, debit string) {
+	if !status.isUnfundedGroup() {
+		return
+	}
+	position := status.Position
+	if c[position] == nil {
+		if receipt == nil { // Without a proof, each leg keeps the reason of the group.
+			receipt, _ = index.GetReceipt(client.Cursor{Height: position.Height, Index: position.Index})
+		}
+		c[position] = findShortAccounts(index, receipt)
+	}
+	if c[position][debit] {
+		status.Reason, status.ReasonText = status.ReasonText, ""
+	}
+}
+
+// explainGroupRejection is explainRejection for a result of the run.
 func (r *run) explainGroupRejection(ctx context.Context, result *Result) {
-	reason := chain.ReasonInsufficientFunds.String()
-	if result.Reason != ReasonGroupRejected || result.ReasonText != reason {
+	if !result.isUnfundedGroup() {
 		return
 	}
 	if r.shortAccounts == nil {
-		r.shortAccounts = make(map[client.Position]map[string]bool)
+		r.shortAccounts = make(shortAccounts)
 	}
-	if r.shortAccounts[result.Position] == nil {
-		r.shortAccounts[result.Position] = r.findShortAccounts(ctx, result.Position)
-	}
-	if r.shortAccounts[result.Position][result.Operation.Debit] {
-		result.Reason = reason
-		result.ReasonText = ""
-	}
+	_ = r.importer.UseLookups(ctx, result.Position.Height, func(index *history.Index) error {
+		r.shortAccounts.explainRejection(index, result.Receipt, &result.Status, result.Operation.Debit)
+		return nil
+	})
 }
 
 // computeNetDebits returns the accounts from which group takes more than it pays them, with the differences.
@@ -164,27 +197,20 @@ func computeNetDebits(group *client.Operation) map[string]*big.Int {
 	return netDebits
 }
 
-// findShortAccounts returns the accounts that are known to have lacked their net debits in the group at position.
-// Without the block or the index, each leg keeps the reason of the group.
-func (r *run) findShortAccounts(ctx context.Context, position client.Position) (isShort map[string]bool) {
-	isShort = make(map[string]bool)
-	block, err := r.payer.GetBlock(ctx, position.Height)
-	if err != nil || position.Index >= len(block.Results) {
+// findShortAccounts returns the accounts that are known to have lacked their net debits in the group of receipt, which may
+// be nil.
+func findShortAccounts(index *history.Index, receipt *client.Receipt) map[string]bool {
+	isShort := make(map[string]bool)
+	if receipt == nil {
 		return isShort
 	}
-	netDebits := computeNetDebits(&block.BuildReceipt(position.Index).Operation)
-	defer r.importer.RetainIndex()()
+	position := receipt.GetPosition()
+	netDebits := computeNetDebits(&receipt.Operation)
 	for name, netDebit := range netDebits {
-		isShort[name] = len(netDebits) == 1
-		if isShort[name] {
-			break
-		}
-		_ = r.importer.UseLookups(ctx, position.Height, func(index *history.Index) error {
+		if isShort[name] = len(netDebits) == 1; !isShort[name] && index.GetState().Height >= position.Height {
 			balance, err := index.FindBalanceBefore(name, position)
-			isShort[name] = err == nil && index.GetState().Height >= position.Height &&
-				netDebit.Cmp(big.NewInt(balance)) > 0
-			return err
-		})
+			isShort[name] = err == nil && netDebit.Cmp(big.NewInt(balance)) > 0
+		}
 	}
 	return isShort
 }

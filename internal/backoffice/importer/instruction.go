@@ -64,8 +64,8 @@ func (i *instruction) listTextFields() [24]*string {
 	}
 }
 
-func (i *instruction) listNumberFields() [4]*int64 {
-	return [...]*int64{&i.Operation.CreatedAtMs, &i.Operation.Amount, &i.WrittenAtMs, &i.DeadlineMs}
+func (i *instruction) listNumberFields() [5]*int64 {
+	return [...]*int64{&i.Operation.CreatedAtMs, &i.Operation.Amount, &i.WrittenAtMs, &i.DeadlineMs, &i.earlier.paidAtMs}
 }
 
 func (i *instruction) encodeRecord() ([]byte, error) {
@@ -82,6 +82,7 @@ func (i *instruction) encodeRecord() ([]byte, error) {
 	w.PutUint64(i.earlier.Position.Height)
 	w.PutUint32(uint32(i.earlier.Position.Index))
 	w.PutUint8(i.earlier.unboundMask)
+	w.PutUint8(i.earlier.paidMask)
 	w.PutBool(i.takesReturnKey)
 	w.PutBool(i.original != nil)
 	if i.original != nil {
@@ -110,6 +111,7 @@ func decodeInstruction(record []byte) (i *instruction, err error) {
 	i.identifiers.LookupKeys = codec.ReadList(r, 1, (*codec.Reader).ReadString8)
 	i.earlier.Position = client.Position{Height: r.ReadUint64(), Index: int(r.ReadUint32())}
 	i.earlier.unboundMask = r.ReadUint8()
+	i.earlier.paidMask = r.ReadUint8()
 	i.takesReturnKey = r.ReadBool()
 	if r.ReadBool() {
 		i.original = new(chain.ReadOperation(r))

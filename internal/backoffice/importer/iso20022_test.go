@@ -242,7 +242,10 @@ func TestAtomicFileSettlesWholeOrNotAtAll(t *testing.T) {
 		tooLarge = text + buildRow("second-large", now, debitAccount, creditAccount, "10000,EUR")
 		require.Equal(t, "settled, settled", f.importText(text))
 		require.Equal(t, "settled earlier, settled earlier", f.importText(text))
-		require.Equal(t, "settled earlier, settled earlier, not_submitted", f.importText(tooLarge))
+		require.Contains(t, f.importText(tooLarge), `id "second-0" already has the outcome settled`)
+		f.cancelID("third-0")
+		require.Contains(t, f.importText(strings.ReplaceAll(text, "second-", "third-")),
+			`id "third-0" already has the outcome cancelled`)
 		f.options.IsAtomic = false
 		f.moveToAnotherMachine()
 		require.Equal(t, "settled earlier, settled earlier", f.importText(text))

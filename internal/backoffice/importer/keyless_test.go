@@ -178,27 +178,28 @@ func TestTransferAndAConcurrentImportOfItsIDAsATransactionIDPayOnce(t *testing.T
 	})
 }
 
-// Expected: the payment is not paid again. No block has its TxId, and every later payment of its amount could be it.
-func TestKnownIssuePublicPaymentOfProtocolV2IsPaidAgainAWeekLaterWithoutItsUETR(t *testing.T) {
+func TestPublicPaymentOfProtocolV2RefusesEveryNewTransactionIDUntilTheFirmConsents(t *testing.T) {
 	apitest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV2})
 		f.commitOperation(0, f.buildKeylessPayment(f.buildPayment("a", transactionID+firstUETR, "1"), true))
 		f.activateProtocol(chain.ProtocolV5)
+		activatedAtMs := f.GetTime().UnixMilli()
+		require.Contains(t, f.importText(f.buildPayment("a", transactionID, "2")), "TxIds no block shows")
 		f.passTime(7 * day)
-		require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID, "1")))
-		f.requireCredited(200)
+		require.Contains(t, f.importText(f.buildPayment("a", transactionID, "1")), "TxIds no block shows")
+		require.Equal(t, "settled", f.importText(f.buildPayment("b", secondUETR, "2")))
+		f.options.AcceptedUntilMs = activatedAtMs
+		require.Equal(t, "settled", f.importText(f.buildPayment("c", secondTransactionID, "4")))
+		f.requireCredited(700)
 	})
 }
 
-// Expected: the second customer's payment is a possible duplicate. The block has nothing that depends on the customer.
-func TestKnownIssuePublicPaymentOfAnEarlierReleaseAnswersForAnotherCustomer(t *testing.T) {
+func TestPublicPaymentOfAnEarlierReleaseAnswersForNoOtherCustomer(t *testing.T) {
 	apitest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
 		f.commitOperation(0, f.buildKeylessPayment(f.buildPayment("a", transactionID, "1"), true))
 		f.activateProtocol(chain.ProtocolV5)
-		for _, customer := range []string{"a", "b"} {
-			require.Equal(t, "settled earlier", f.importText(f.buildPayment(customer, transactionID, "1")))
-		}
+		require.Equal(t, possibleDuplicateText, f.importText(f.buildPayment("b", transactionID, "1")))
 		f.requireCredited(100)
 	})
 }

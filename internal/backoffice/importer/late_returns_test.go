@@ -34,7 +34,7 @@ func (f *fixture) commitTransfer(firmIndex int, debit, credit string, amount int
 
 // listFoundPayments returns the side, kind and ID of each result of FindPayments.
 func (f *fixture) listFoundPayments(reference string) (summaries []string) {
-	search, err := f.newImporter().FindPayments(f.t.Context(), reference)
+	search, err := f.newImporter().FindPayments(f.t.Context(), reference, f.options)
 	require.NoError(f.t, err)
 	for _, found := range search.Payments {
 		summaries = append(summaries, fmt.Sprint(found.Entry.Cursor.Side, " ", found.Entry.Kind, " ", found.Entry.ID))
@@ -69,7 +69,7 @@ func TestLateReturnsNeverExceedTheirOriginal(t *testing.T) {
 		require.Equal(f.t, []string{"credit transfer second", "credit transfer first", "credit return prompt", "debit transfer 1"},
 			f.listFoundPayments("1"))
 		require.Equal(f.t, []string{"credit return prompt"}, f.listFoundPayments("prompt"))
-		search, err := f.newImporter().FindPayments(f.t.Context(), "1")
+		search, err := f.newImporter().FindPayments(f.t.Context(), "1", f.options)
 		require.NoError(f.t, err)
 		require.Equal(f.t, f.findPosition("1"), search.Payments[0].Entry.Details.GetText(originalPositionElement))
 	})
@@ -185,7 +185,7 @@ func TestLateReturnsAreCountedWithoutTheirBlindingKey(t *testing.T) {
 
 // findPosition returns the HEIGHT-INDEX of the oldest payment with reference.
 func (f *fixture) findPosition(reference string) string {
-	search, err := f.newImporter().FindPayments(f.t.Context(), reference)
+	search, err := f.newImporter().FindPayments(f.t.Context(), reference, f.options)
 	require.NoError(f.t, err)
 	position := search.Payments[len(search.Payments)-1].Position
 	return fmt.Sprintf("%d-%d", position.Height, position.Index)

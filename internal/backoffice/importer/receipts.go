@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/bits"
 	"slices"
+	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
@@ -80,12 +81,12 @@ func (r *run) resolveAtHeight(
 // bindIdentifiers returns the status of a payment that has a use, once that status holds for each of its identifiers.
 // Otherwise {UETR} would be paid after {TxId} was paid and {UETR, TxId} was reported as settled.
 func (r *run) bindIdentifiers(ctx context.Context, i *instruction, found resolution) (Status, error) {
-	// A cancel of link keys is followed by a second one if the original has failed meanwhile.
+	// A link is followed by a second cancel if the original has failed meanwhile, and the form key may need a third.
 	for cancelCount := 0; found.unboundMask != 0; cancelCount++ {
-		if cancelCount == 2 {
+		if cancelCount == 3 {
 			return Status{Outcome: OutcomePending}, fmt.Errorf("the index lacks the cancel of id %q", i.Operation.ID)
 		}
-		receipt, err := r.payer.Submit(ctx, r.buildBinding(i, found))
+		receipt, err := r.payer.Submit(ctx, r.hidePaidIdentifiers(r.buildBinding(i, found), i, found))
 		if err != nil {
 			return Status{Outcome: OutcomePending}, fmt.Errorf("bind the identifiers on line %d: %w", i.Line, err)
 		}
@@ -117,6 +118,10 @@ func (r *run) buildBinding(i *instruction, found resolution) client.Operation {
 		return cancel
 	}
 	keys := slices.Clone(i.identifiers.LookupKeys)
+	if found.unboundMask&formKeyBit != 0 {
+		unboundIndex = min(unboundIndex, len(keys))
+		keys = append(keys, r.scheme.DeriveFormKey(i.references))
+	}
 	for index := range keys {
 		keys[index] = r.scheme.ConvertToIdempotencyKey(i.references, keys[index])
 	}
@@ -130,6 +135,39 @@ func (r *run) buildBinding(i *instruction, found resolution) client.Operation {
 		keys = slices.Delete(keys, unboundIndex, unboundIndex+1)
 	}
 	copy(cancel.Keys[:], keys)
+	return cancel
+}
+
+// MaxRetentionMargin bounds how long before the end of the ID retention a cancel treats a payment as forgotten.
+const MaxRetentionMargin = time.Hour
+
+// hidePaidIdentifiers returns cancel with link keys for the identifiers that belong to the payment found, unless that has
+// failed or the ledger still has it. Otherwise the ledger would report them as cancelled forever. The index follows a
+// link key like the identifier. The result has no ID if cancel has no other identifier.
+func (v *view) hidePaidIdentifiers(cancel client.Operation, i *instruction, found resolution) client.Operation {
+	isOpenHold := found.Outcome == OutcomeHeld || found.ReasonText == OutcomeHeld
+	margin := min(v.retention/8, MaxRetentionMargin)
+	if found.paidMask == 0 || found.paidAtMs > v.cutoffMs+margin.Milliseconds() || isOpenHold && found.paidAtMs != 0 {
+		return cancel
+	}
+	var unpaid, links []string
+	for _, identifier := range append([]string{cancel.ID}, cancel.Keys[:cancel.Keys.CountKeys()]...) {
+		candidates := v.scheme.RecoverLookupKeys(identifier, chain.IdempotencyKeys{})
+		index := slices.IndexFunc(i.identifiers.LookupKeys, func(key string) bool { return slices.Contains(candidates, key) })
+		if index < 0 || found.paidMask&(1<<index) == 0 || chain.IsLinkKey(identifier) {
+			unpaid = append(unpaid, identifier)
+			continue
+		}
+		link := v.scheme.BlindKey(identity.ConvertToLinkKey(i.identifiers.LookupKeys[index]))
+		if link != cancel.ID && !slices.Contains(links, link) {
+			links = append(links, link)
+		}
+	}
+	if len(unpaid) == 0 {
+		return client.Operation{}
+	}
+	cancel.ID, cancel.Keys = unpaid[0], chain.IdempotencyKeys{}
+	copy(cancel.Keys[:], append(unpaid[1:], links...))
 	return cancel
 }
 

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -21,7 +22,8 @@ const (
 )
 
 // ReleaseHolds rejects the firm's open holds to the members whose credits suspensions stop. It counts the holds by the
-// outcome and reason of their rejects. The ledger ends a hold once, so any number of machines may call it.
+// outcome and reason of their rejects. The ledger ends a hold once, so any number of machines may call it. After
+// an error some hold may still be open, and the caller repeats the call.
 func (m *Importer) ReleaseHolds(ctx context.Context, suspensions []client.Suspension) (map[string]int, error) {
 	reasonsByPayee := make(map[string]string)
 	for _, suspension := range suspensions {
@@ -31,6 +33,7 @@ func (m *Importer) ReleaseHolds(ctx context.Context, suspensions []client.Suspen
 	}
 	var mutex sync.Mutex
 	outcomeCounts := make(map[string]int)
+	var releaseErr error
 	query := client.HoldQuery{Firm: m.config.Signer}
 	for isDone := len(reasonsByPayee) == 0; !isDone; {
 		page, err := m.config.Client.ListHolds(ctx, query)
@@ -53,43 +56,53 @@ func (m *Importer) ReleaseHolds(ctx context.Context, suspensions []client.Suspen
 				})
 			}
 		}
-		if err := releases.Wait(); err != nil {
-			return outcomeCounts, err
-		}
+		releaseErr = cmp.Or(releaseErr, releases.Wait())
 		query.After, isDone = page.Next, page.IsLast
 	}
-	return outcomeCounts, nil
+	return outcomeCounts, releaseErr
 }
 
-// releaseHold takes the hold's operation from the index, since validators may have pruned its block. It returns an error
-// only if another attempt may succeed.
-func (m *Importer) releaseHold(ctx context.Context, hold *chain.Hold, reason string, timeMs int64) (outcome string, err error) {
+// findHoldOperation prefers the index, since validators may have pruned the block of hold.
+func (m *Importer) findHoldOperation(ctx context.Context, hold *chain.Hold) (client.Operation, error) {
 	var opening *client.Receipt
-	err = m.UseLookups(ctx, hold.Position.Height, func(index *history.Index) (err error) {
+	err := m.UseLookups(ctx, hold.Position.Height, func(index *history.Index) (err error) {
 		opening, err = index.GetReceipt(client.Cursor{Height: hold.Position.Height, Index: hold.Position.Index})
 		return err
 	})
 	if errors.Is(err, history.ErrNoProof) {
-		return "not_in_the_index", nil
+		return m.config.Client.GetPayment(ctx, m.config.Signer, hold.ID)
 	} else if err != nil {
+		return client.Operation{}, err
+	}
+	return opening.Operation.GetContent(), nil
+}
+
+// releaseHold returns an error unless the hold has ended.
+func (m *Importer) releaseHold(
+	ctx context.Context, hold *chain.Hold, reason string, timeMs int64,
+) (outcome string, err error) {
+	operation, err := m.findHoldOperation(ctx, hold)
+	if err != nil {
 		return "", err
 	}
-	reject, err := chain.BuildReject(client.GenerateID(timeMs), timeMs, opening.Operation.GetContent())
+	reject, err := chain.BuildReject(client.GenerateID(timeMs), timeMs, operation)
 	if err != nil {
 		return "", err
 	}
 	reject.Memo = iso20022.TruncateMemo("the payee is suspended: " + reason)
 	reject.Details = BuildRejectionDetails(reasonCodePayeeSuspended)
 	receipt, err := m.config.Client.Submit(ctx, reject)
-	if refusal, isRefused := errors.AsType[*client.RefusedCopyError](err); isRefused {
-		receipt = refusal.Receipt
-	} else if err != nil {
+	if err != nil {
 		return "", err
 	}
-	if receipt.Result.Reason != chain.ReasonNone {
-		return receipt.Result.Reason.String(), nil
+	switch reason := receipt.Result.Reason; reason {
+	case chain.ReasonNone:
+		return "released", nil
+	case chain.ReasonHoldNotOpen, chain.ReasonHoldAccepted, chain.ReasonExpired:
+		return reason.String(), nil
+	default:
+		return "", fmt.Errorf("the reject is %s with %s", receipt.Result.Outcome, reason)
 	}
-	return "released", nil
 }
 
 // BuildRejectionDetails returns the details of a reject with an ISO 20022 status reason.

@@ -21,9 +21,17 @@ import (
 type resolution struct {
 	// Status is zero if no identifier has a use.
 	Status
-	// unboundMask has a bit for each lookup key that a cancel must bind before Status is reported.
+	// unboundMask has a bit for each lookup key that a cancel must bind before Status is reported, and formKeyBit.
 	unboundMask uint8
+	// paidMask has a bit for each lookup key that is used already, unless the payment has failed. paidAtMs is the time of
+	// the ledger's latest record that one of them has paid, or 0.
+	paidMask uint8
+	paidAtMs int64
 }
+
+// formKeyBit stands for the payment's identity.Scheme.DeriveFormKey. That key records a failure which no operation of the
+// payment shows, so that the failure outlasts a declaration.
+const formKeyBit = 1 << 7
 
 func (r *resolution) hasUse() bool { return r.Outcome != "" }
 
@@ -89,7 +97,7 @@ var endOfHistory = client.Cursor{Height: math.MaxUint64}
 // addUses adds the originals to which uses, those of one identifier, lead.
 func (s *useSearch) addUses(uses []*history.Use) error {
 	for index, use := range uses {
-		mayBeBinding := use.Result.IsRepeat() || use.Kind == chain.KindCancel
+		mayBeBinding := use.MayBeBinding()
 		if mayBeBinding && index > 0 || slices.Contains(s.visited, use.Cursor) {
 			continue
 		}
@@ -129,10 +137,12 @@ type finding struct {
 // resolvePayment returns what the index says about the payment of i.
 func (r resolver) resolvePayment(i *instruction) (found finding, err error) {
 	search := useSearch{resolver: r}
-	var unusedMask, linkedMask uint8
+	var unusedMask, linkedMask, usedMask uint8
 	for index, key := range i.identifiers.LookupKeys {
 		uses, err := r.findUses(key, endOfHistory)
-		isBinding := func(use *history.Use) bool { return !isLink(use) }
+		isBinding := func(use *history.Use) bool {
+			return !isLink(use) && !use.IsLegOfCancelledGroup() && r.isIdentifiedBy(use, key)
+		}
 		if i.original != nil && i.identifiers.ID == i.deriveReturnID() {
 			// Every return of this amount is listed here. Those after the first use of the ID itself are its reissues.
 			isBinding = func(use *history.Use) bool { return use.ID == i.identifiers.ID }
@@ -151,9 +161,16 @@ func (r resolver) resolvePayment(i *instruction) (found finding, err error) {
 			unusedMask |= 1 << index
 		} else if !slices.ContainsFunc(uses, isBinding) {
 			linkedMask |= 1 << index
+		} else {
+			usedMask |= 1 << index
+			found.paidAtMs = max(found.paidAtMs, r.findPaidTime(key, uses))
 		}
 		found.idUses = append(found.idUses,
 			slices.DeleteFunc(uses, func(use *history.Use) bool { return use.ID != i.identifiers.ID })...)
+	}
+	lacksFormKey, err := search.addFormUses(i)
+	if err != nil {
+		return found, err
 	}
 	keyedCount := len(search.originals)
 	if found.hidden, err = search.addUnkeyedUses(i); err != nil {
@@ -167,7 +184,8 @@ func (r resolver) resolvePayment(i *instruction) (found finding, err error) {
 		}
 		// A cancel could not bind the payment to an original that none of its identifiers leads to, and would stand for a
 		// failure. So such an original is never reported as the payment.
-		isEqual := index < keyedCount && isEqualPayment(i, original, r.scheme.Declaration.Rules)
+		isEqual := index < keyedCount && isEqualPayment(i, original, r.scheme.Declaration.Rules) &&
+			(status.hasFailed() || !r.mayBeOtherPayment(i, original))
 		if current := computeRank(&status, isEqual, original.ID == i.identifiers.ID); current > bestRank {
 			bestRank = current
 			found.original = original
@@ -186,7 +204,45 @@ func (r resolver) resolvePayment(i *instruction) (found finding, err error) {
 	} else if keyedCount > 0 {
 		found.unboundMask = unusedMask
 	}
+	if !found.hasFailed() {
+		found.paidMask = usedMask
+	} else if !found.isEqual && lacksFormKey {
+		found.unboundMask |= formKeyBit
+	}
 	return found, nil
+}
+
+// isIdentifiedBy is false if the index lists use under lookupKey only for its TxId, which the firm lets repeat. The ledger
+// then has no record of that key.
+func (r resolver) isIdentifiedBy(use *history.Use, lookupKey string) bool {
+	if r.scheme.Declaration.Rules&(chain.TxIDIsUniquePerDate|chain.TxIDMayRepeat) == 0 {
+		return true
+	}
+	references := identity.ReadReferences(use.ID, use.Details)
+	return references.TransactionID == "" || r.scheme.IsStillIdentifier(lookupKey, references) ||
+		slices.Contains(r.scheme.RecoverLookupKeys(use.ID, use.Keys), lookupKey)
+}
+
+// findPaidTime returns the time of the last of uses that has made the ledger record lookupKey as paid or held, or 0.
+func (r resolver) findPaidTime(lookupKey string, uses []*history.Use) int64 {
+	for _, use := range slices.Backward(uses) {
+		if (use.Result.Outcome.IsSuccess() || use.Result.OriginalOutcome.IsSuccess()) &&
+			slices.Contains(r.scheme.RecoverLookupKeys(use.ID, use.Keys), lookupKey) {
+			return use.TimeMs
+		}
+	}
+	return 0
+}
+
+// addFormUses adds the originals to which the form key of i leads, and reports whether i has such a key that is unused.
+func (s *useSearch) addFormUses(i *instruction) (isUnused bool, err error) {
+	if !i.references.HasFormKey() {
+		return false, nil
+	} else if len(s.originals) == 0 && s.scheme.Declaration.TimeMs == 0 {
+		return true, nil // Until a declaration, that key has a use only if an identifier has one.
+	}
+	uses, err := s.findUses(s.scheme.DeriveFormKey(i.references), endOfHistory)
+	return len(uses) == 0, cmp.Or(err, s.addUses(uses))
 }
 
 // resolveWithOriginalAccounts is resolvePayment, except that it gives i the accounts of its original if the two differ
@@ -237,7 +293,8 @@ func convertUse(use *history.Use) Status {
 func (r resolver) findStatus(use *history.Use) (Status, error) {
 	status := convertUse(use)
 	switch {
-	case use.Result.IsRepeat() && !status.hasFailed():
+	case use.Result.IsRepeat() && !status.hasFailed() && !isUnchangedRetry(use),
+		use.Kind == chain.KindCancel && slices.ContainsFunc(use.Keys[:], chain.IsLinkKey): // It binds a paid payment.
 		status.Outcome = outcomeUnknown
 	case status.Outcome == OutcomeHeld:
 		state, err := original.FindHoldState(&r.index.Lookups, &use.Entry)
@@ -247,6 +304,13 @@ func (r resolver) findStatus(use *history.Use) (Status, error) {
 		status.Outcome = OutcomeConflict
 	}
 	return status, nil
+}
+
+// isUnchangedRetry reports whether use has the content of its original, and that one's final outcome. An index that lacks
+// the original cannot tell how a hold has ended.
+func isUnchangedRetry(use *history.Use) bool {
+	return use.Result.IsRepeat() && isPaymentKind(use.Kind) && (use.Result.Outcome == chain.OutcomeRejected ||
+		use.Result.Outcome == chain.OutcomeSettled && use.Kind != chain.KindHold)
 }
 
 func isPaymentKind(kind chain.Kind) bool {

@@ -40,8 +40,7 @@ type run struct {
 	submitCtx      context.Context
 	stopSubmitting context.CancelCauseFunc
 	bindings       *semaphore.Weighted
-	// shortAccounts caches the results of findShortAccounts.
-	shortAccounts map[client.Position]map[string]bool
+	shortAccounts  shortAccounts
 }
 
 // submission has its status once done is closed.

@@ -147,9 +147,10 @@ func TestPaymentThatAPrunedBlockOfAReleasedIndexMayHaveRejectedIsRefused(t *test
 		for range 2 {
 			require.Contains(t, f.importText(header+row), "was rejected or cancelled before")
 		}
+		require.Equal(t, "settled earlier", f.importText(readReleasedFile(t, "payment.xml")))
+		f.copyReleasedJournal()
 		require.Equal(t, "settled",
 			f.importText(csvHeader+buildRow("new", f.GetTime(), debitAccount, creditAccount, "1,EUR")))
-		require.Equal(t, "settled earlier", f.importText(readReleasedFile(t, "payment.xml")))
 		f.options.AcceptsIncompleteHistory = true
 		require.Equal(t, "settled", f.importText(header+row))
 	})
@@ -170,10 +171,14 @@ func TestJournalRefusesAPrunedRejectionOfAReleasedIndexWithALaterDate(t *testing
 	})
 }
 
-// Without the journal, nothing has recorded the rejection. See journal/bugs/payments/pruned-rejections.md.
-func TestKnownIssuePrunedRejectionOfAReleasedIndexIsPaidWithALaterDate(t *testing.T) {
+func TestPrunedRejectionOfAReleasedIndexIsPaidWithALaterDateOnlyByConsent(t *testing.T) {
 	apitest.RunInVirtualTime(t, func(t *testing.T) {
 		f, header, row := startPrunedReleasedFixture(t)
+		problem := f.importText(header + f.redateRow(row))
+		_, timeText, _ := strings.Cut(problem, "--"+AcceptedUntilFlag+" ")
+		acceptedUntil, err := time.Parse(time.RFC3339, timeText)
+		require.NoError(t, err, problem)
+		f.options.AcceptedUntilMs = acceptedUntil.UnixMilli()
 		require.Equal(t, "settled", f.importText(header+f.redateRow(row)))
 	})
 }

@@ -95,6 +95,9 @@ func listOriginalContent(reference *chain.Element) (content []chain.Element) {
 	return content
 }
 
+// NamesReturn reports whether the stated original message is a pacs.004. q may be nil.
+func (q *StatusQuery) NamesReturn() bool { return q != nil && q.family == returnKind.family }
+
 // FindDifference returns the name of the first stated element that payment does not have, or "". An element that cannot
 // be compared differs, unless the UETR identifies a payment that has no elements. q may be nil.
 func (q *StatusQuery) FindDifference(payment *SentPayment) (elementName string) {

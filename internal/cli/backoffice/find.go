@@ -6,6 +6,7 @@ import (
 	"io"
 	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -23,6 +24,8 @@ type findOptions struct {
 	connection.Options
 	indexPath   string
 	hasReceipts bool
+	// acceptedUntil is as for an import.
+	acceptedUntil time.Time
 }
 
 func newFindCommand() *cobra.Command {
@@ -39,6 +42,8 @@ Exit status: 0 some payment has the reference; 3 none has; 1 the search could no
 	}
 	command.Flags().StringVar(&o.indexPath, "index", "", "index `FILE` (default FIRM.index beside the profile)")
 	command.Flags().BoolVar(&o.hasReceipts, "receipts", false, "print JSON, with the receipt of each payment")
+	command.Flags().TimeVar(&o.acceptedUntil, importer.AcceptedUntilFlag, time.Time{}, []string{time.RFC3339},
+		"report failures as final although the index lacks the payments up to `TIME`, as an import does")
 	o.IsAlwaysPrivate = true
 	o.IsIndexShared = true
 	return o.Attach(command, o.runFind)
@@ -51,7 +56,8 @@ func (o *findOptions) runFind(command *cobra.Command, session *connection.Sessio
 	ctx := command.Context()
 	payments := importer.New(firmindex.BuildImporterConfig(command, &o.Options, session, o.indexPath, ""))
 	defer payments.RetainIndex()()
-	search, err := payments.FindPayments(ctx, arguments[0])
+	search, err := payments.FindPayments(ctx, arguments[0],
+		importer.Options{AcceptedUntilMs: max(o.acceptedUntil.UnixMilli(), 0)})
 	if err != nil {
 		return err
 	}

@@ -109,6 +109,12 @@ func submitOperations(
 			if result.err == nil && receipt.Result.Outcome == client.OutcomeDuplicate &&
 				receipt.Result.OriginalOutcome.IsSuccess() {
 				result.err = checkRecordedOutcome(operation.ID, client.OutcomeDuplicate)
+			} else if result.err == nil && receipt.Result.Outcome == client.OutcomeConflict &&
+				len(operation.ListPayments()) > 0 {
+				original, isEqual, err := compareOriginal(ctx, session, receipt, operation)
+				if result.err = err; err == nil {
+					result.err = checkConflictIsFinal(session, receipt, original, isEqual, operation)
+				}
 			}
 			if result.err != nil || !concernsEarlierHold(receipt, startHeight) {
 				return recordResult(terms.Credit, receipt, nil, result.err)

@@ -63,23 +63,31 @@ func (o *SubmitOptions) submitWithdrawal(
 		return submitOperations(ctx, s, cancels, client.OutcomeCancelled), nil
 	}
 	m := importer.New(firmindex.BuildImporterConfig(command, &o.Options, s, "", ""))
-	paymentCancels, err := m.BuildCancels(ctx, payments)
+	withdrawal, err := m.BuildWithdrawal(ctx, payments)
 	if err != nil {
 		return nil, err
 	}
-	isReplaced := make(map[string]bool)
-	for _, cancel := range paymentCancels {
-		isReplaced[cancel.ID] = true
+	isReplaced, isSent := make(map[string]bool), make(map[string]bool)
+	for _, payment := range payments {
+		isReplaced[payment.ID] = true
+	}
+	for _, cancel := range withdrawal.Cancels {
+		isSent[cancel.ID] = true
 	}
 	cancels = slices.DeleteFunc(cancels, func(cancel client.Operation) bool { return isReplaced[cancel.ID] })
-	tally := submitOperations(ctx, s, append(paymentCancels, cancels...), client.OutcomeCancelled)
+	tally := submitOperations(ctx, s, append(withdrawal.Cancels, cancels...), client.OutcomeCancelled)
 	payments = slices.DeleteFunc(payments, func(payment client.Operation) bool {
-		return !tally.isCancelled[payment.ID]
+		position, isSettled := withdrawal.Settled[payment.ID]
+		if isSettled {
+			tally.Outcomes[client.OutcomeSettled.String()]++
+			tally.Unexpected = append(tally.Unexpected, buildOperationView(ctx, s, s.Profile.Signer, &payment,
+				client.Result{Outcome: client.OutcomeSettled}, position))
+		}
+		return isSettled || isSent[payment.ID] && !tally.isCancelled[payment.ID]
 	})
 	if err := m.CheckWithdrawn(ctx, payments, o.acceptsIncompleteHistory); err != nil {
 		tally.pendingCause = errors.Join(tally.pendingCause,
-			fmt.Errorf("the IDs are cancelled, but a payment may have "+
-				"been made under another ID; import its file for the results: %w", err))
+			fmt.Errorf("the file is withdrawn, but a payment may have been made; import its file for the results: %w", err))
 	}
 	return tally, nil
 }

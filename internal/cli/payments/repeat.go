@@ -3,7 +3,10 @@ package payments
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
+
+	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/cli/connection"
@@ -24,33 +27,67 @@ func findRetryTimeMs(
 	return consumer.CreatedAtMs
 }
 
-// checkConflictIsFinal fails unless the original of conflict is proven to have failed, or to differ from operation in
-// more than the creation time. Overlapping runs with --id alone print different times, and the original has only one of
-// them. A final conflict would invite a new ID for a payment that has settled.
-func checkConflictIsFinal(
-	ctx context.Context, session *connection.Session, conflict *client.Receipt, operation client.Operation,
-) error {
-	original, err := findEqualOriginal(ctx, session, conflict, operation)
+// resolveConflict returns conflict if it is final, and the original's receipt if a run without --created-at has repeated
+// it. Otherwise it reports an unknown outcome.
+func (o *SubmitOptions) resolveConflict(
+	command *cobra.Command, session *connection.Session, conflict *client.Receipt, operation client.Operation,
+) (*client.Receipt, error) {
+	original, isEqual, err := compareOriginal(command.Context(), session, conflict, operation)
+	outcome := "possible_duplicate"
 	switch {
 	case err != nil:
-		return fmt.Errorf("id %q is consumed, possibly by the same operation with another creation time: %w",
-			operation.ID, err)
-	case checkRecordedOutcome(operation.ID, original.Result.Outcome) == nil:
-		return fmt.Errorf("possible duplicate: the original differs only in its creation time, and is %s; if that is "+
-			"this payment, get its receipt with %s, and otherwise use a new ID", original.Result.Outcome,
-			formatLookupFlags(operation.ID, original.Operation.CreatedAtMs))
+		err = fmt.Errorf("outcome unknown: id %q is consumed, possibly by the same operation: %w", operation.ID, err)
+		if o.createdAt == "" {
+			outcome = "pending"
+		}
+	case isEqual && o.createdAt == "":
+		return original, nil
+	default:
+		if err = checkConflictIsFinal(session, conflict, original, isEqual, operation); err == nil {
+			return conflict, nil
+		}
 	}
-	return nil
+	key := client.LookupKey{Signer: conflict.Signer, ID: operation.ID} // The original may have another creation time.
+	return nil, reportUnknownOutcome(command.OutOrStdout(), outcome, key, o.IsJSON, err)
 }
 
-// findEqualOriginal returns the original's receipt if it differs from the conflicting operation only in
-// the creation time, as it does when a command with --id runs twice.
-func findEqualOriginal(
+// checkConflictIsFinal takes the results of compareOriginal. It fails unless the original has failed, or is proven to be
+// another operation. A final conflict would invite a new ID for a payment that has settled.
+func checkConflictIsFinal(
+	session *connection.Session, conflict, original *client.Receipt, isEqual bool, operation client.Operation,
+) error {
+	consumer, _ := original.FindOperation(conflict.Signer, operation.ID)
+	difference := "differs only in its creation time"
+	switch {
+	case !original.Result.Outcome.IsSuccess() || !isEqual && !mayBeImportedForm(session, &consumer, &operation):
+		return nil
+	case !isEqual:
+		difference = "has the same accounts and amount"
+	}
+	return fmt.Errorf("possible duplicate: the original %s, and is %s; if that is this payment, get its receipt with "+
+		"%s, and otherwise use a new ID", difference, original.Result.Outcome,
+		formatLookupFlags(operation.ID, consumer.CreatedAtMs))
+}
+
+// mayBeImportedForm reports whether original and retry have payments with equal accounts and amounts, and an import may have
+// sent one of them. That derives its own memo and creation time, and may send a hold.
+func mayBeImportedForm(session *connection.Session, original, retry *client.Operation) bool {
+	originals, retries := original.ListPayments(), retry.ListPayments()
+	isImported := func(payment client.Operation) bool {
+		details, err := session.Keyring.Decrypt(payment.GetPayer(), &payment)
+		return payment.HasKeys() || err != nil || details.FindElement("PmtId") != nil
+	}
+	return slices.EqualFunc(originals, retries, func(a, b client.Operation) bool { return a.GetTerms() == b.GetTerms() }) &&
+		len(originals) > 0 && (original.Kind != retry.Kind || slices.ContainsFunc(append(originals, retries...), isImported))
+}
+
+// compareOriginal returns the original of conflict. isEqual means that it differs from operation only in the creation
+// time, as it does when a command with --id runs twice.
+func compareOriginal(
 	ctx context.Context, session *connection.Session, conflict *client.Receipt, operation client.Operation,
-) (*client.Receipt, error) {
-	original, err := session.FetchOriginal(ctx, conflict)
-	if err != nil {
-		return nil, err
+) (original *client.Receipt, isEqual bool, err error) {
+	if original, err = session.FetchOriginal(ctx, conflict); err != nil {
+		return nil, false, err
 	}
 	consumer, _ := original.FindOperation(conflict.Signer, operation.ID)
 	if operation.ExpiresAtMs != 0 {
@@ -58,10 +95,8 @@ func findEqualOriginal(
 	}
 	operation.CreatedAtMs = consumer.CreatedAtMs
 	if operation, err = session.EncryptDetails(ctx, operation); err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	if isSame, err := session.IsSameOperation(conflict.Signer, consumer, operation); !isSame {
-		return conflict, err
-	}
-	return original, nil
+	isEqual, err = session.IsSameOperation(conflict.Signer, consumer, operation)
+	return original, isEqual, err
 }

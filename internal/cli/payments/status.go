@@ -30,9 +30,8 @@ A hold has the outcome hold_open, hold_accepted, hold_rejected, hold_expired or 
 "Outcome unknown" proves nothing, because the operation may still execute; "wickerline cancel" gives a definite answer.
 Without ID, show the status of the first validator that answers.
 
-Exit status: 0 what your firm requested (settled, hold_open, hold_accepted, its own cancel), or the validator's status;
-4 rejected, cancelled by another firm, hold_rejected or hold_expired; 3 outcome unknown, pruned, duplicate,
-possible_duplicate or hold_ended; 1 any other error. Only the printed outcome says whether money has moved.`,
+Exit status: 0 settled or hold_accepted, or the validator's status; 4 rejected, cancelled, hold_rejected or hold_expired;
+3 hold_open, hold_ended, outcome unknown, pruned, duplicate or possible_duplicate; 1 any other error.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	command.Flags().StringVar(&options.owner, "of", "",
@@ -75,11 +74,17 @@ func (o *statusOptions) showOperationStatus(
 		}
 	}
 	_, isPending := errors.AsType[*client.PendingError](err)
-	if isPending || err == nil && !receipt.Result.Outcome.IsSuccess() {
+	if isPending || err == nil && !showsPayment(receipt, key) {
 		// The receipt is true of the ID itself, and is served in a stall too. So a failed search does not hide it.
 		if err, isReference := errors.AsType[*referenceError](checkStatusReference(ctx, session, key)); isReference {
 			return reportUnknownOutcome(command.OutOrStdout(), "possible_duplicate", key, o.IsJSON, err)
 		}
+	}
+	if err == nil {
+		if err := confirmLedgerAnswer(command, &o.Options, session, key, receipt, false); err != nil {
+			return err
+		}
+		ctx = command.Context()
 	}
 	switch {
 	case isPending:
@@ -113,11 +118,11 @@ func (o *statusOptions) showOperationStatus(
 		err := fmt.Errorf(`hold %q has ended, and may have paid; see "wickerline history"`, id)
 		return exit.WithCode(err, exit.Pending)
 	}
+	if state != nil && state.Status == client.HoldOpen {
+		return exit.WithCode(fmt.Errorf("hold %q is %s", id, holdStateDescriptions[view.HoldState]), exit.Pending)
+	}
 	if isReleasedHold(state) {
 		return checkRepeatedHold(id, state, nil)
-	}
-	if outcome == client.OutcomeCancelled && key.Signer == session.Profile.Signer {
-		return nil // The firm itself has requested this outcome, for which "cancel" exits with 0 too.
 	}
 	return checkRecordedOutcome(id, outcome)
 }
@@ -125,6 +130,8 @@ func (o *statusOptions) showOperationStatus(
 // checkRecordedOutcome returns the error that selects the exit code of a command that only reports the outcome of id.
 func checkRecordedOutcome(id string, outcome client.Outcome) error {
 	switch outcome {
+	case client.OutcomeSettled, client.OutcomeHoldOpened:
+		return nil
 	case client.OutcomeRejected, client.OutcomeCancelled, client.OutcomeConflict:
 		return exit.WithCode(fmt.Errorf("the outcome of operation %q is %s", id, outcome), exit.NotSettled)
 	case client.OutcomeDuplicate:
@@ -134,7 +141,7 @@ func checkRecordedOutcome(id string, outcome client.Outcome) error {
 		return exit.WithCode(fmt.Errorf("one copy of operation %q was refused, and another may execute", id),
 			exit.Pending)
 	}
-	return nil
+	return exit.WithCode(fmt.Errorf("the outcome of operation %q is %s, which is not final", id, outcome), exit.Pending)
 }
 
 func (o *statusOptions) showNodeStatus(command *cobra.Command, session *connection.Session) error {

@@ -356,18 +356,9 @@ func (o *SubmitOptions) SubmitOperation(
 		return o.reportSubmitError(command, key, err)
 	}
 	isConflict := receipt.Result.Outcome == client.OutcomeConflict
-	if isConflict && o.createdAt == "" && operation.Kind != client.KindCancel {
-		if receipt, err = findEqualOriginal(ctx, session, receipt, operation); err != nil {
-			// A conflict would invite a new ID for a payment that may have settled under this one.
-			err = fmt.Errorf("outcome unknown: id %q is consumed, possibly by the same operation: %w", key.ID, err)
-			key.CreatedAtMs = 0 // The original has another.
-			return reportUnknownOutcome(command.OutOrStdout(), "pending", key, o.IsJSON, err)
-		}
-	}
-	if isConflict && o.createdAt != "" && operation.Kind != client.KindCancel {
-		if err := checkConflictIsFinal(ctx, session, receipt, operation); err != nil {
-			key.CreatedAtMs = 0 // The original may have another.
-			return reportUnknownOutcome(command.OutOrStdout(), "possible_duplicate", key, o.IsJSON, err)
+	if isConflict && operation.Kind != client.KindCancel {
+		if receipt, err = o.resolveConflict(command, session, receipt, operation); err != nil {
+			return err
 		}
 	}
 	if receipt.Result.Outcome == client.OutcomeDuplicate && receipt.Result.OriginalOutcome.IsSuccess() {
@@ -381,6 +372,12 @@ func (o *SubmitOptions) SubmitOperation(
 	// With a generated ID or creation time, only this command's own failover can have sent an equal copy.
 	if !isRepeat && o.createdAt != "" && o.id != "" {
 		isRepeat, originErr = session.IsFromOtherProcess(ctx, receipt.GetPosition())
+	}
+	if isRepeat || receipt.Result.IsRepeat() {
+		if err := confirmLedgerAnswer(command, &o.Options, session, key, receipt, o.acceptsIncompleteHistory); err != nil {
+			return err
+		}
+		ctx = command.Context()
 	}
 	state, stateErr := findRelatedHoldState(ctx, session, receipt, isRepeat)
 	isRepeatedAnswer := state != nil && state.Answer != nil && state.Answer.Operation.Kind == operation.Kind

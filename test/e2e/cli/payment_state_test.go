@@ -37,7 +37,7 @@ func TestEveryCommandGivesAHoldsState(t *testing.T) {
 	require.Subset(t, requireOutcome(t, "settled", 0, payee, "accept", "firm-000", "accepted"),
 		map[string]any{"repeat": true, "id": accept["id"]})
 	receiptPath := filepath.Join(t.TempDir(), "hold.json")
-	requireOutcome(t, "hold_open", 0, payer, "status", "open", "--receipt", receiptPath)
+	requireOutcome(t, "hold_open", exit.Pending, payer, "status", "open", "--receipt", receiptPath)
 	requireOutcome(t, "hold_opened", 0, payer, "receipt", "verify", receiptPath)
 	require.Equal(t, "2.50", requireOutcome(t, "hold_accepted", 0, payer, "status", "accepted")["returned"])
 	require.Equal(t, "hold_accepted",

@@ -150,7 +150,7 @@ func TestStatusAndReceiptVerifyExitLikeThePayment(t *testing.T) {
 
 	cancelledPath := filepath.Join(t.TempDir(), "cancelled.json")
 	requireOutcome(t, "cancelled", 0, profile, "cancel", "unsent", "--receipt", cancelledPath)
-	requireOutcome(t, "cancelled", 0, profile, "status", "unsent")
+	requireOutcome(t, "cancelled", exit.NotSettled, profile, "status", "unsent")
 	requireOutcome(t, "cancelled", exit.NotSettled, network.Members[1].GetProfilePath(), "status", "unsent", "--of",
 		"firm-000")
 	requireOutcome(t, "cancelled", exit.NotSettled, profile, "receipt", "verify", cancelledPath)

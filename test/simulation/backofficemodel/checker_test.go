@@ -3,6 +3,7 @@ package backofficemodel
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
@@ -38,7 +39,9 @@ type checker struct {
 	executions  []*execution
 	// finalResults holds those since the last change of rules.
 	finalResults []finalResult
-	violations   []string
+	// failedForms holds the payments that were reported as failed under any rules.
+	failedForms []payment
+	violations  []string
 }
 
 func (c *checker) reportViolation(format string, arguments ...any) {
@@ -61,8 +64,22 @@ func (c *checker) checkBlock(block *chain.CommittedBlock) {
 		for _, operation := range batch.Operations {
 			if block.Results[index].IsApplied() {
 				c.applyOperation(batch.Signer, operation, client.Position{Height: block.Header.Height, Index: index})
+			} else if result := block.Results[index]; result.Outcome == chain.OutcomeCancelled && !result.IsRepeat() {
+				c.checkCancel(&operation)
 			}
 			index++
+		}
+	}
+}
+
+// checkCancel checks that a cancel which the firm has derived from its index names no identifier that has paid.
+func (c *checker) checkCancel(cancel *client.Operation) {
+	for _, e := range c.executions {
+		for _, identifier := range []string{cancel.ID, cancel.Keys[0], cancel.Keys[1]} {
+			// A payment may execute between the search of the index and the cancel, but the ledger then remembers it.
+			if cancel.HasKeys() && identifier != "" && e.hasPaid() && e.operation.HasIdentifier(identifier) {
+				c.reportViolation("the ledger has cancelled %q, with which %+v has paid", identifier, e.payment)
+			}
 		}
 	}
 }
@@ -124,6 +141,11 @@ func (c *checker) checkExecution(later *execution) {
 				result.outcome)
 		}
 	}
+	for _, form := range c.failedForms {
+		if form.memo = ""; form == later.payment && later.operation.HasKeys() {
+			c.reportViolation("%+v is paid after it was reported as failed", form)
+		}
+	}
 	c.executions = append(c.executions, later)
 }
 
@@ -142,6 +164,9 @@ func (c *checker) checkResult(p payment, result *importer.Result, hasPresentRule
 		return
 	}
 	c.finalResults = append(c.finalResults, finalResult{p, result.Outcome})
+	if !isPaid {
+		c.failedForms = append(c.failedForms, p)
+	}
 	for _, e := range c.executions {
 		// A payment keeps its own rejection if what has paid is another one, or paid under other rules.
 		isOther := e.amount != p.amount || e.uetr != p.uetr || e.rules != c.rules || !e.operation.HasKeys()
@@ -150,4 +175,53 @@ func (c *checker) checkResult(p payment, result *importer.Result, hasPresentRule
 			c.reportViolation("%+v is reported as %s, and %+v has paid with %q", p, result.Outcome, e.payment, shared)
 		}
 	}
+}
+
+// checkSearch checks the sent payments that a search for reference has found. isComplete means that the machine has
+// every block and key.
+func (c *checker) checkSearch(reference string, found []importer.FoundPayment, isComplete bool) {
+	for _, p := range found {
+		isAtPosition := func(e *execution) bool { return e.position == p.Position && e.hasPaid() }
+		switch state := p.GetState(); {
+		case p.Entry.Cursor.Side != client.SideDebit:
+		case state == importer.StateSettled && !slices.ContainsFunc(c.executions, isAtPosition):
+			c.reportViolation("%q is found as settled at %v, where nothing has paid", reference, p.Position)
+		case state == importer.StateFailed && slices.ContainsFunc(c.executions, isAtPosition):
+			c.reportViolation("%q is found as %s at %v, which has paid", reference, p.Outcome, p.Position)
+		case state == importer.StateFailed && p.Outcome == importer.OutcomeCancelled && p.Entry.ID == reference:
+			c.checkResult(payment{id: reference}, &importer.Result{Status: p.Status}, true)
+		}
+	}
+	for _, e := range c.executions {
+		isReported := func(p importer.FoundPayment) bool {
+			return p.Position == e.position && p.GetState() == importer.StateSettled
+		}
+		if isComplete && e.hasPaid() && e.operation.ID == reference && !slices.ContainsFunc(found, isReported) {
+			c.reportViolation("%+v has paid at %v, and a search for %q does not say so", e.payment, e.position, reference)
+		}
+	}
+}
+
+// checkState checks the state by which the commands confirm the ledger's answer for identifier.
+func (c *checker) checkState(identifier string, state importer.FoundPayment, isComplete bool) {
+	hasIdentifier := func(p payment) bool { return slices.Contains(p.listIdentifiers(c.rules), identifier) }
+	isPaid := slices.ContainsFunc(c.executions, func(e *execution) bool { return e.hasPaid() && hasIdentifier(e.payment) }) ||
+		slices.ContainsFunc(c.finalResults, func(result finalResult) bool {
+			return result.outcome == importer.OutcomeSettled && hasIdentifier(result.payment)
+		})
+	if isPaid && isComplete && state.GetState() == importer.StateFailed {
+		c.reportViolation("%q identifies a paid payment, and its state is %s", identifier, state.Outcome)
+	}
+	if state.Entry != nil {
+		c.checkSearch(identifier, []importer.FoundPayment{state}, false)
+	}
+}
+
+// checkStatusReport checks the answer to a pacs.028 for p. Every payment's message has the ID "m".
+func (c *checker) checkStatusReport(p payment, messageID string, result *importer.Result) {
+	if result.Outcome == importer.OutcomeSettled && messageID == "lost" && p.uetr == "" &&
+		!strings.HasSuffix(p.id, uetrSuffix) {
+		c.reportViolation("%+v of a message that was never sent is reported as settled", p)
+	}
+	c.checkResult(p, result, true)
 }

@@ -92,8 +92,9 @@ type world struct {
 	trace   []string
 
 	directory string
-	// machines holds the path of each index.
-	machines       []string
+	// machineCount counts the indexes so far.
+	machineCount   int
+	machines       []machine
 	encryptionKeys []*client.PrivateKey
 	files          []file
 	// delayedSteps holds the second halves of imports.
@@ -101,6 +102,12 @@ type world struct {
 	// declarationCount counts the declarations, and hasGap means that blocks were lost with their history.
 	declarationCount int
 	hasGap           bool
+}
+
+// machine is one of the firm's indexes. acceptedUntilMs is the start of one that lacks earlier blocks, or 0.
+type machine struct {
+	indexPath       string
+	acceptedUntilMs int64
 }
 
 func startWorld(t *testing.T, seed uint64, directory string) *world {
@@ -200,7 +207,7 @@ func (w *world) openSession(machine int, endpointIndexes ...int) session {
 		return dial(ctx, network, address)
 	}
 	s := session{client: apitest.NewClient(w.t, config)}
-	path := w.machines[machine]
+	path := w.machines[machine].indexPath
 	s.Importer = importer.New(importer.Config{
 		Signer: payerFirm, Client: s.client, Verifier: config.Verifier, Genesis: w.Genesis,
 		OpenIndex: func(ctx context.Context) (*history.Index, error) {
@@ -211,10 +218,11 @@ func (w *world) openSession(machine int, endpointIndexes ...int) session {
 }
 
 func (w *world) addMachine() {
-	w.machines = append(w.machines, filepath.Join(w.directory, fmt.Sprint(len(w.machines), ".index")))
+	w.machineCount++
+	w.machines = append(w.machines, machine{indexPath: filepath.Join(w.directory, fmt.Sprint(w.machineCount, ".index"))})
 }
 
-func (w *world) buildOptions(f file) importer.Options {
+func (w *world) buildOptions(f file, machine int) importer.Options {
 	agents, err := paymentfile.ReadAgentMap(strings.NewReader(agentsFile))
 	require.NoError(w.t, err)
 	return importer.Options{
@@ -222,6 +230,7 @@ func (w *world) buildOptions(f file) importer.Options {
 			Currencies: money.Currencies{"EUR": {Code: "EUR", Decimals: 2}}, Agents: agents, TimeZone: time.UTC,
 		},
 		IsHeld: f.isHeld, IsAtomic: f.isAtomic, HoldLifetime: holdLifetime, DeadlineMargin: time.Minute,
+		AcceptedUntilMs: w.machines[machine].acceptedUntilMs,
 	}
 }
 
@@ -282,7 +291,7 @@ func (w *world) importFile(f file, mode string) {
 	endpointIndexes := [][]int{{0}, {0}, {0}, {faultyIndex, 0}, {faultyIndex, 0}, {faultyIndex}}[w.IntN(6)]
 	w.recordStep("import %s on machine %d through %v: %+v", mode, machine, endpointIndexes, f)
 	s := w.openSession(machine, endpointIndexes...)
-	options := w.buildOptions(f)
+	options := w.buildOptions(f, machine)
 	options.IsPrepared = mode == modePrepared
 	validated := w.validateFile(s, f, options)
 	declarationCount := w.declarationCount
@@ -331,6 +340,9 @@ func (w *world) prepareFile(f file, validated *importer.File) {
 		w.recordStep("  nothing prepared")
 		return
 	}
+	if w.drawChance(30) {
+		w.delayStep(fmt.Sprintf("withdraw the prepared %+v", f.payments), func() { w.withdrawPrepared(operations) })
+	}
 	w.delayStep(fmt.Sprintf("submit the prepared %+v", f.payments), func() {
 		s := w.openSession(w.IntN(len(w.machines)), 0)
 		defer s.client.Close()
@@ -342,6 +354,17 @@ func (w *world) prepareFile(f file, validated *importer.File) {
 	})
 }
 
+// importOnMachine imports f at once through an honest validator, and returns its outcomes.
+func (w *world) importOnMachine(f file, machine int) []string {
+	w.recordStep("import on machine %d: %+v", machine, f)
+	s := w.openSession(machine, 0)
+	defer s.client.Close()
+	if validated := w.validateFile(s, f, w.buildOptions(f, machine)); validated != nil {
+		return w.submitFile(f, validated, w.declarationCount)
+	}
+	return nil
+}
+
 // importNewPayment shows that the invariants do not hold by refusing everything.
 func (w *world) importNewPayment() {
 	f := file{createdAt: time.Now(), payments: []payment{w.drawNewPayment()}}
@@ -349,14 +372,7 @@ func (w *world) importNewPayment() {
 	f.payments[0].memo = "Rent"
 	w.forms = append(w.forms, f.payments...)
 	w.files = append(w.files, f)
-	machine := w.IntN(len(w.machines))
-	w.recordStep("import a new payment on machine %d: %+v", machine, f)
-	s := w.openSession(machine, 0)
-	defer s.client.Close()
-	var outcomes []string
-	if validated := w.validateFile(s, f, w.buildOptions(f)); validated != nil {
-		outcomes = w.submitFile(f, validated, w.declarationCount)
-	}
+	outcomes := w.importOnMachine(f, w.IntN(len(w.machines)))
 	if !w.hasGap && !slices.Equal(outcomes, []string{importer.OutcomeSettled}) {
 		w.checker.reportViolation("the new payment %+v has the outcomes %v", f.payments, outcomes)
 	}
@@ -378,6 +394,8 @@ func (w *world) importFormsOfOnePayment() {
 		w.importFile(w.drawForm(whole, createdAt), mode)
 		if w.drawChance(15) {
 			w.declareRules()
+		} else if w.drawChance(15) {
+			w.passTime()
 		}
 	}
 	for isRace && len(w.delayedSteps) > 0 && w.drawChance(85) {
@@ -387,7 +405,12 @@ func (w *world) importFormsOfOnePayment() {
 
 func (w *world) playStep() {
 	time.Sleep(time.Second)
-	switch draw := w.IntN(100); {
+	if len(w.forms) > 0 && w.drawChance(40) {
+		w.queryPayment(w.drawEarlierForm(), w.IntN(len(w.machines)))
+	}
+	switch draw := w.IntN(106); {
+	case draw >= 100:
+		[]func(){w.repeatOnSnapshotIndex, w.repeatAfterDeclaration, w.sendLegOfCancelledGroup}[draw%3]()
 	case draw < 12 && len(w.delayedSteps) > 0:
 		w.playDelayedStep()
 	case draw < 22 && len(w.files) > 0:

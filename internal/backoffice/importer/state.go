@@ -1,0 +1,104 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
+)
+
+// Every interface that only reads gets the state of a reference from findSent, which follows the uses and bindings as an
+// import does. See journal/decisions/clients/state-of-a-reference.md.
+
+// markPossibleDuplicate returns the status of a payment that may or may not be the one with status. Only its own
+// import can compare the two.
+func markPossibleDuplicate(status Status) Status {
+	return Status{
+		Outcome: OutcomeConflict, Reason: ReasonPossibleDuplicate, ReasonText: status.Outcome, Position: status.Position,
+	}
+}
+
+// sentPayment is an original with its status.
+type sentPayment struct {
+	use *history.Use
+	Status
+	// ownKeys holds the searched keys that it has itself. Any other leads to it only through a binding.
+	ownKeys []string
+}
+
+func (p *sentPayment) convertToFound() FoundPayment {
+	if len(p.ownKeys) == 0 {
+		return FoundPayment{&p.use.Entry, markPossibleDuplicate(p.Status)}
+	}
+	return FoundPayment{&p.use.Entry, p.Status}
+}
+
+// findSent returns the payments and cancels to which the latest uses of lookupKeys lead.
+func (r resolver) findSent(
+	v *view, options *Options, lookupKeys []string,
+) (payments []sentPayment, hasMore bool, err error) {
+	search := useSearch{resolver: r}
+	ownKeys := make(map[client.Cursor][]string)
+	hasCancel := false
+	for _, key := range lookupKeys {
+		uses, err := r.listUses(key, endOfHistory, func(indexKey string) ([]*history.Use, error) {
+			return r.index.FindLatestUses(indexKey, maxFoundPayments+1)
+		})
+		if len(uses) > maxFoundPayments {
+			hasMore = true
+			uses = uses[len(uses)-maxFoundPayments:]
+		}
+		if err = cmp.Or(err, search.addUses(uses)); err != nil {
+			return nil, false, err
+		}
+		for _, use := range uses {
+			ownKeys[use.Cursor] = append(ownKeys[use.Cursor], key)
+			hasCancel = hasCancel || use.Kind == chain.KindCancel
+		}
+	}
+	coverage := v.computeCoverage(options)
+	groups := make(shortAccounts)
+	for _, use := range search.originals {
+		if !isPaymentKind(use.Kind) && use.Kind != chain.KindCancel || use.IsLegOfCancelledGroup() && len(search.originals) > 1 {
+			continue
+		}
+		status, err := r.findStatus(use)
+		if err != nil {
+			return nil, false, err
+		}
+		groups.explainRejection(r.index, nil, &status, use.Account)
+		switch {
+		case use.IsLegOfCancelledGroup() && !hasCancel:
+			status.Outcome = OutcomePending
+		case use.Kind == chain.KindCancel && v.blindingErr != nil && slices.ContainsFunc(use.Keys[:], chain.IsDerivedKey):
+			status = markPossibleDuplicate(status) // Only the firm's secret shows whether those keys are a paid payment's.
+		}
+		payments = append(payments, sentPayment{use, coverage.limitResolution(resolution{Status: status}).Status, ownKeys[use.Cursor]})
+	}
+	return payments, hasMore, nil
+}
+
+// FindState returns the firm's payment or cancel that decides the state of identifier: an ID, a UETR or a TxId in any
+// spelling. It is StateFailed only if every operation to which identifier leads has failed, and zero if there is none.
+// Of options it uses the accepted gaps in the history.
+func (m *Importer) FindState(ctx context.Context, identifier string, options Options) (found FoundPayment, err error) {
+	err = m.useCurrentIndex(ctx, func(v *view, r resolver) error {
+		lookupKey := r.scheme.DeriveLookupKey(identifier)
+		payments, _, err := r.findSent(v, &options, append(r.scheme.ListFoldedKeys(identifier), lookupKey))
+		for _, payment := range payments {
+			isIdentified := len(payment.ownKeys) == 0 || r.isIdentifiedBy(payment.use, lookupKey)
+			if isIdentified && (found.Entry == nil || !payment.hasFailed()) {
+				found = FoundPayment{&payment.use.Entry, payment.Status}
+				if !payment.hasFailed() && payment.Reason != ReasonIncompleteHistory {
+					found = payment.convertToFound()
+					break
+				}
+			}
+		}
+		return err
+	})
+	return found, err
+}

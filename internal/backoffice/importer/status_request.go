@@ -1,0 +1,171 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
+	"github.com/wickerline/wickerline/internal/backoffice/identity"
+	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
+)
+
+// The reasons of a pending result of AnswerStatusRequests.
+const (
+	ReasonNotFound     = "not_found"
+	ReasonNoIdentifier = "no_identifier"
+)
+
+// AnswerStatusRequests returns a result for each transaction of a pacs.028, which asks about the firm's own payments. Of
+// options it uses the accepted gaps in the history.
+func (m *Importer) AnswerStatusRequests(
+	ctx context.Context, requests []*paymentfile.Payment, options Options,
+) (results []*Result, err error) {
+	err = m.useCurrentIndex(ctx, func(v *view, r resolver) error {
+		for _, request := range requests {
+			status, err := statusRequest{r, v, &options, request}.findStatus()
+			if err = cmp.Or(err, ctx.Err()); err != nil {
+				return err
+			}
+			results = append(results, &Result{Payment: request, Status: status})
+		}
+		return nil
+	})
+	return results, err
+}
+
+// statusRequest answers one transaction of a pacs.028.
+type statusRequest struct {
+	resolver resolver
+	view     *view
+	options  *Options
+	*paymentfile.Payment
+}
+
+// findStatus is final only for the one payment that has every stated value, and every identifier which an import of those
+// values would have.
+func (q statusRequest) findStatus() (Status, error) {
+	payment, isIdentified, err := q.findReturn()
+	reason := ReasonNotFound
+	if payment == nil && err == nil {
+		payment, isIdentified, reason, err = q.findPayment()
+	}
+	switch {
+	case payment == nil || err != nil:
+		return Status{Outcome: OutcomePending, Reason: reason}, err
+	case !isIdentified || payment.use.Kind != chain.KindCancel && !q.hasStatedContent(payment):
+		return markPossibleDuplicate(payment.Status), nil
+	}
+	return payment.Status, nil
+}
+
+// findPayment returns the first operation to which the stated identifiers lead, or else the reason why there is none.
+func (q statusRequest) findPayment() (payment *sentPayment, isIdentified bool, reason string, err error) {
+	stated, scheme := q.Original, q.resolver.scheme
+	own := identity.References{
+		UETR: stated.UETR, TransactionID: stated.TransactionID, EndToEndID: stated.EndToEndID,
+		SettlementDate: identity.RemoveZone(stated.SettlementDate),
+	}
+	identifiers, identifierErr := scheme.SelectIdentifiers(own)
+	if identifierErr != nil {
+		return nil, false, ReasonNoIdentifier, nil //nolint:nilerr // The request is valid, and names no single payment.
+	}
+	spellings := scheme.ListFoldedKeys(own.UETR)
+	transactionIDKey := scheme.DeriveLookupKey(own.TransactionID)
+	if slices.Contains(identifiers.LookupKeys, transactionIDKey) {
+		spellings = scheme.ListFoldedKeys(own.UETR, own.TransactionID)
+	}
+	payments, _, err := q.resolver.findSent(q.view, q.options, slices.Concat(identifiers.LookupKeys, spellings))
+	if err != nil || len(payments) == 0 {
+		return nil, false, ReasonNotFound, err
+	}
+	payment = &payments[0]
+	earlier := identity.ReadReferences(payment.use.ID, payment.use.Details)
+	_, printedID := identity.DeriveReferences(payment.use.ID) // Reports show it for a payment without a TxId.
+	isMissing := func(key string) bool {
+		return !slices.Contains(payment.ownKeys, key) && (key != transactionIDKey || own.TransactionID != printedID)
+	}
+	isIdentified = len(payments) == 1 && !slices.ContainsFunc(identifiers.LookupKeys, isMissing) &&
+		!areDifferent(own.UETR, earlier.UETR) && !areDifferent(own.TransactionID, earlier.TransactionID) &&
+		!areDifferent(own.EndToEndID, earlier.EndToEndID) && !areDifferent(own.SettlementDate, earlier.SettlementDate)
+	return payment, isIdentified, "", nil
+}
+
+func isReturn(use *history.Use) bool {
+	return use.Kind == chain.KindReturn || use.Details.FindElement("RtrId") != nil // A late one is a transfer.
+}
+
+// findReturn returns the firm's return that the request names as its pacs.002 does, or nil. That has the RtrId, if any, as
+// OrgnlTxId, and otherwise the references of the returned payment.
+func (q statusRequest) findReturn() (payment *sentPayment, isIdentified bool, err error) {
+	stated := q.Original
+	id := stated.TransactionID
+	payments, err := q.findReturns(id)
+	if err == nil && len(payments) == 0 && q.Query.NamesReturn() && stated.MessageID != "" {
+		if id, err = q.findReturnID(); err == nil {
+			payments, err = q.findReturns(id)
+		}
+	}
+	if err != nil || len(payments) == 0 {
+		return nil, false, err
+	}
+	payment = &payments[0]
+	use := payment.use
+	hasReference := func(text, name string) bool {
+		uetr, transactionID := identity.DeriveReferences(use.OriginalID)
+		return text == "" || slices.ContainsFunc([]string{
+			use.Details.GetText("Orgnl" + name), use.OriginalDetails.GetText("PmtId/" + name),
+			map[string]string{"UETR": uetr, "TxId": transactionID}[name],
+		}, func(actual string) bool { return actual == text || name == "UETR" && strings.EqualFold(actual, text) })
+	}
+	dates := []string{use.Details.GetText("IntrBkSttlmDt"), use.Details.GetText("OrgnlTxRef/IntrBkSttlmDt")}
+	isOtherDate := func(date string) bool {
+		return identity.RemoveZone(date) != identity.RemoveZone(stated.SettlementDate)
+	}
+	isIdentified = len(payments) == 1 && len(payment.ownKeys) > 0 && hasReference(stated.UETR, "UETR") &&
+		hasReference(stated.EndToEndID, "EndToEndId") &&
+		(stated.TransactionID == id || hasReference(stated.TransactionID, "TxId")) &&
+		(stated.SettlementDate == "" || dates[0] == "" || !isOtherDate(dates[0]) || !isOtherDate(dates[1]))
+	return payment, isIdentified, nil
+}
+
+// findReturns returns all that the ID id, which may be empty, leads to, if the first is a return.
+func (q statusRequest) findReturns(id string) ([]sentPayment, error) {
+	if id == "" {
+		return nil, nil
+	}
+	payments, _, err := q.resolver.findSent(q.view, q.options, []string{q.resolver.scheme.DeriveLookupKey(id)})
+	if len(payments) == 0 || !isReturn(payments[0].use) {
+		return nil, err
+	}
+	return payments, err
+}
+
+// findReturnID returns the ID of the only return of the named payment that the stated message has settled, or "".
+func (q statusRequest) findReturnID() (id string, err error) {
+	returns, err := q.resolver.index.FindLatestReturns(q.Original.GetReference(), maxFoundPayments)
+	returns = slices.DeleteFunc(returns, func(entry *history.Received) bool {
+		return entry.Cursor.Side != client.SideDebit || entry.Details.GetText("MsgId") != q.Original.MessageID
+	})
+	if len(returns) != 1 {
+		return "", err
+	}
+	return returns[0].ID, err
+}
+
+// hasStatedContent compares the values that are no identifiers.
+func (q statusRequest) hasStatedContent(payment *sentPayment) bool {
+	use, stated := payment.use, q.Original
+	terms := identity.GetEntryTerms(&use.Entry)
+	if stated.Amount.MinorUnits != 0 && stated.Amount != (paymentfile.Amount{MinorUnits: terms.Amount, Currency: terms.Currency}) {
+		return false
+	}
+	return q.Query.FindDifference(&paymentfile.SentPayment{
+		Kind: use.Kind, Terms: terms, Details: use.Details, CreatedAtMs: use.CreatedAtMs, Position: payment.Position,
+		HasStatedUETR: stated.UETR != "" && !use.HasUnreadableDetails &&
+			stated.UETR == identity.ReadReferences(use.ID, use.Details).UETR,
+	}) == ""
+}

@@ -1,0 +1,80 @@
+package payments
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/importer"
+	"github.com/wickerline/wickerline/internal/cli/connection"
+	"github.com/wickerline/wickerline/internal/cli/firmindex"
+)
+
+// showsPayment reports whether receipt says that a payment with the ID of key has paid or reserved money.
+func showsPayment(receipt *client.Receipt, key client.LookupKey) bool {
+	operation, _ := receipt.FindOperation(key.Signer, key.ID)
+	result := receipt.Result
+	return result.OriginalOutcome.IsSuccess() ||
+		result.Outcome.IsSuccess() && (len(operation.ListPayments()) > 0 || operation.Kind == client.KindCancel)
+}
+
+// confirmLedgerAnswer reports an unknown outcome if receipt, the ledger's answer for key, shows no payment, and the
+// firm's index has one with that identifier. The ledger forgets payments, and never forgets the cancel that has bound
+// their further identifiers. The command gets a new context.
+func confirmLedgerAnswer(
+	command *cobra.Command, options *connection.Options, session *connection.Session, key client.LookupKey,
+	receipt *client.Receipt, acceptsIncompleteHistory bool,
+) error {
+	_, isGenerated := chain.ParseGeneratedID(key.ID)
+	if isGenerated && !receipt.Operation.HasKeys() || key.Signer != session.Profile.Signer ||
+		showsPayment(receipt, key) {
+		return nil
+	}
+	found, err := findIndexedState(command, options, session, key.ID, acceptsIncompleteHistory)
+	if err == nil && found.Reason == importer.ReasonIncompleteHistory {
+		err = errors.New(found.ReasonText)
+	}
+	result := receipt.Result
+	isCancelled := result.Outcome == client.OutcomeCancelled || result.OriginalOutcome == client.OutcomeCancelled
+	// The sender of a cancel without keys has searched the index itself, and any other outcome is true of the ID.
+	mayBeBinding := isCancelled && (receipt.Operation.HasKeys() || receipt.Operation.Kind != client.KindCancel)
+	isOtherOperation := result.IsApplied() && found.Entry != nil && found.Entry.Kind != client.KindCancel
+	switch {
+	case err != nil && mayBeBinding:
+		err = fmt.Errorf("id %q is cancelled, and only the firm's index shows whether it belongs to a payment that "+
+			"was made: %s", key.ID, err.Error())
+		return reportUnknownOutcome(command.OutOrStdout(), "pending", key, options.IsJSON, err)
+	case err != nil || found.Entry == nil || found.GetState() == importer.StateFailed && !isOtherOperation:
+		return nil
+	}
+	key.CreatedAtMs = 0
+	err = &referenceError{key.ID, referenceUse{operationID: found.Entry.ID, position: found.Position}}
+	return reportUnknownOutcome(command.OutOrStdout(), "possible_duplicate", key, options.IsJSON, err)
+}
+
+// findIndexedState returns the zero FoundPayment without a search while the ledger has every identifier of the firm.
+func findIndexedState(
+	command *cobra.Command, options *connection.Options, session *connection.Session, id string,
+	acceptsIncompleteHistory bool,
+) (found importer.FoundPayment, err error) {
+	ctx, cancel := context.WithTimeout(connection.AllowRecentState(command.Context()), OptionalStateTimeout)
+	defer cancel()
+	references, err := newReferenceSearch(ctx, session)
+	if err != nil {
+		return found, err
+	}
+	soonMs := session.Verifier.GetChainTime().Add(importer.MaxRetentionMargin + time.Minute).UnixMilli()
+	if !references.hasKeys || references.isLedgerComplete() && session.Verifier.ComputeIDHorizonMs(soonMs) == 0 {
+		return found, nil
+	}
+	defer session.Deadline.StopTimer(command)()
+	shared := *options
+	shared.IsIndexShared = true
+	return importer.New(firmindex.BuildImporterConfig(command, &shared, session, "", "")).
+		FindState(command.Context(), id, importer.Options{AcceptsIncompleteHistory: acceptsIncompleteHistory})
+}
