@@ -82,7 +82,10 @@ func (g *Gateway) putFirmMessage(c *call) error {
 	receipt, err := g.client.Submit(ctx, message)
 	_, isPending := errors.AsType[*client.PendingError](err)
 	_, isRefusal := errors.AsType[*client.RefusalError](err) // A faulty validator can refuse a batch and still forward it.
+	refused, isRefusedCopy := errors.AsType[*client.RefusedCopyError](err)
 	switch {
+	case isRefusedCopy && refused.Receipt.Result.Reason == client.ReasonCreatedTooLongAgo:
+		return newFieldError("created_at", "is before the ID retention period; an earlier request may have sent the message")
 	case isPending || isRefusal:
 		writeJSON(c.writer, http.StatusAccepted, &resultFields{
 			ID: message.ID, Status: importer.StateUnknown, Outcome: importer.OutcomePending,

@@ -83,6 +83,20 @@ func TestMessageCannotTakeTheTransactionIDOfAPayment(t *testing.T) {
 	})
 }
 
+func TestMessageThatCanNeverExecuteIsInvalid(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		i := startInstance(t, startNetwork(t), 0)
+		query := "?from=" + debitAccount + "&to=" + creditAccount + "&created_at=" +
+			url.QueryEscape(time.Now().AddDate(0, -1, 0).Format(time.RFC3339))
+		for _, id := range []string{"old", client.GenerateID(time.Now().UnixMilli())} {
+			received := i.sendRequest("PUT", "/v1/messages/"+id+query, payToken, requestToPay)
+			require.Equal(t, http.StatusUnprocessableEntity, received.statusCode)
+			require.Contains(t, string(received.body), "created_at")
+		}
+	})
+}
+
 func TestValidMessageIsNeverReportedAsInvalid(t *testing.T) {
 	t.Parallel()
 	apitest.RunInVirtualTime(t, func(t *testing.T) {

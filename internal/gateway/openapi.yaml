@@ -131,8 +131,9 @@ paths:
       operationId: postStatusRequest
       summary: Answer a pacs.028 about the firm's own payments with a pacs.002. Needs the right "read".
       description: >-
-        ACSC or RJCT needs a reference that identifies the payment, and no stated value that differs from it. Anything
-        else is PDNG, with not_found, no_identifier, possible_duplicate or held as AddtlInf.
+        ACSC or RJCT needs a reference that identifies the payment, and no stated value that differs from it. Name a return
+        as its pacs.002 does. Anything else is PDNG, with not_found, no_identifier, possible_duplicate or held as
+        AddtlInf.
       requestBody:
         required: true
         content:
@@ -329,7 +330,7 @@ components:
     atomic:
       name: atomic
       in: query
-      description: Settle all payments or none. It excludes hold.
+      description: Settle all payments or none. It excludes hold, and new payments beside ones that have an outcome.
       schema: {type: boolean, default: false}
     receipts:
       name: receipts

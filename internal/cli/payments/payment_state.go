@@ -7,9 +7,13 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/spf13/cobra"
+
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/original"
 	"github.com/wickerline/wickerline/internal/cli/connection"
 	"github.com/wickerline/wickerline/internal/cli/exit"
+	"github.com/wickerline/wickerline/internal/cli/firmindex"
 	"github.com/wickerline/wickerline/money"
 )
 
@@ -72,6 +76,47 @@ func readCurrentState(
 	return nil, nil
 }
 
+// findIndexedHoldState returns the state of the hold that the ledger remembers under key, from the index of its payer or
+// payee. A hold can outlive its block. The result is nil if the index cannot say. The command gets a new context.
+func findIndexedHoldState(
+	command *cobra.Command, options *connection.Options, session *connection.Session, key client.LookupKey,
+) *client.PaymentState {
+	positions, err := session.FindConsumedIDs(command.Context(), key.Signer, []string{key.ID})
+	if err != nil || positions[0].Height == 0 || session.Profile.Signer == "" {
+		return nil
+	}
+	s := &firmindex.Session{Session: session, Command: command, Options: &firmindex.Options{Options: *options}}
+	s.Options.IsIndexShared = true
+	defer s.CloseIndex()
+	if isCurrent, err := s.OpenForLookups(); err != nil || !isCurrent {
+		return nil
+	}
+	cursor := client.Cursor{Height: positions[0].Height, Index: positions[0].Index}
+	receipt, err := s.Index.GetReceipt(cursor)
+	if err != nil || receipt.Signer != key.Signer || !receipt.Result.IsApplied() {
+		return nil
+	}
+	hold := receipt.Operation
+	if hold.Kind != client.KindHold || hold.ID != key.ID || key.CreatedAtMs != 0 && key.CreatedAtMs != hold.CreatedAtMs {
+		return nil
+	}
+	entry := client.Entry{Cursor: cursor, Account: hold.Credit, ExpiresAtMs: hold.ExpiresAtMs, Signer: key.Signer, ID: key.ID}
+	if key.Signer == session.Profile.Signer {
+		entry.Account = hold.Debit
+	}
+	end, err := s.Index.FindHoldEnd(&entry)
+	state := new(client.PaymentState)
+	if err == nil && end.Answer != nil {
+		state.Answer, err = s.Index.GetReceipt(end.Answer.Cursor)
+	}
+	if err != nil {
+		return nil
+	}
+	state.Status, state.Operation, state.Receipt = original.ConvertHoldEnd(end).Status, hold, receipt
+	state.IsReturnedAmountExact = !state.Status.IsPaid()
+	return state
+}
+
 // findPaymentState is GetPaymentState within optionalStateTimeout.
 func findPaymentState(
 	ctx context.Context, session *connection.Session, key client.LookupKey,
@@ -97,11 +142,11 @@ func findRelatedHoldState(
 	case outcome != client.OutcomeHoldOpened:
 		return nil, nil
 	case operation.Kind == client.KindCancel:
-		original, err := session.FetchOriginal(ctx, receipt)
+		opening, err := session.FetchOriginal(ctx, receipt)
 		if err != nil {
 			return nil, err
 		}
-		operation, _ = original.FindOperation(key.Signer, key.ID)
+		operation, _ = opening.FindOperation(key.Signer, key.ID)
 		key.CreatedAtMs = operation.CreatedAtMs
 	case !isRepeat:
 		readState = func(ctx context.Context, key client.LookupKey) (*client.PaymentState, error) {

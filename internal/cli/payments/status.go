@@ -72,6 +72,11 @@ func (o *statusOptions) showOperationStatus(
 		if state, err = readCurrentState(ctx, session, key, receipt); err != nil {
 			err = errors.Join(err, file.saveReceipt(receipt))
 		}
+	} else if errors.Is(err, client.ErrPruned) {
+		if state = findIndexedHoldState(command, &o.Options, session, key); state != nil {
+			receipt, err = state.Receipt, nil
+		}
+		ctx = command.Context()
 	}
 	_, isPending := errors.AsType[*client.PendingError](err)
 	if isPending || err == nil && !showsPayment(receipt, key) {

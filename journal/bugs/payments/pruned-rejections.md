@@ -16,4 +16,5 @@ unless the firm has also reissued it.
 Cost: none while blocks are kept for the ID retention period, since a payment of that age is refused anyway.
 
 Tests, in `internal/backoffice/importer`: `TestPaymentThatAPrunedBlockOfAReleasedIndexMayHaveRejectedIsRefused` and
-`TestKnownIssuePrunedRejectionOfAReleasedIndexIsPaidWithALaterDate`.
+`TestKnownIssuePrunedRejectionOfAReleasedIndexIsPaidWithALaterDate`, which release 0.5.0 has
+[replaced by a refusal](old-records-cannot-decide.md).

@@ -12,6 +12,8 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/cli/display"
 	"github.com/wickerline/wickerline/internal/cli/exit"
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
+	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 
 const firstUETR, secondUETR = "0b9f2d4e-1c3a-4e5f-8a7b-6c5d4e3f2a1b", "1b9f2d4e-1c3a-4e5f-8a7b-6c5d4e3f2a1b"
@@ -79,4 +81,19 @@ func TestNoIdentifierOfAForgottenPaymentIsReportedAsCancelled(t *testing.T) {
 
 	requireOutcome(t, "cancelled", 0, profile, "cancel", "unsent", "--created-at", formatPresentTime())
 	requireOutcome(t, "cancelled", exit.NotSettled, profile, "status", "unsent")
+}
+
+func TestStatusShowsAHoldThatHasOutlivedItsBlock(t *testing.T) {
+	t.Parallel()
+	parameters := chain.GetDefaultParameters()
+	parameters.IDRetentionMs = shortRetention.Milliseconds()
+	network := devnettest.Start(t, devnet.Options{
+		ValidatorCount: 2, Parameters: parameters,
+		ConfigOverrides: []string{"storage.segment_bytes = 4096", "storage.checkpoint_blocks = 20"},
+	})
+	payer, payee := network.Members[0].GetProfilePath(), network.Members[1].GetProfilePath()
+	opened := requireOutcome(t, "hold_opened", 0, payer, buildPaymentArguments("hold", "long")...)
+	waitUntilPruned(t, network, uint64(opened["proof_height"].(float64)))
+	requireOutcome(t, "hold_open", exit.Pending, payer, "status", "long")
+	requireOutcome(t, "hold_open", exit.Pending, payee, "status", "long", "--of", "firm-000")
 }
