@@ -33,6 +33,7 @@ func payEachLine(profilePath string) error {
 		return err
 	}
 	config.Timeout = 3 * time.Minute
+	config.AcceptsIncompleteHistory = true // No ID is used twice.
 	payer, err := client.New(config)
 	if err != nil {
 		return err

@@ -8,7 +8,8 @@ const sdk = await import(pathToFileURL(`${sdkDirectory}/dist/src/index.js`));
 const createVerifier = () => new sdk.Verifier(sdk.parseGenesis(readFileSync(genesisFile, "utf8")));
 const verifier = createVerifier();
 const key = sdk.SigningKey.parsePem(readFileSync(keyFile, "utf8"));
-const client = new sdk.Client({ verifier, signer: "firm-000", key, endpoints, timeoutMs: 180_000 });
+const options = { endpoints, timeoutMs: 180_000, acceptsIncompleteHistory: true }; // No ID is used twice.
+const client = new sdk.Client({ verifier, signer: "firm-000", key, ...options });
 
 for await (const id of createInterface({ input: process.stdin })) {
   const terms = { debit: "firm-000/EUR", credit: "firm-001/EUR", currency: "EUR", amount: 100n };
