@@ -17,6 +17,9 @@ type Budget struct{ spentUntil time.Duration }
 // IsSpent reports whether the charges are more than burst ahead of now.
 func (b *Budget) IsSpent(now, burst time.Duration) bool { return b.spentUntil > now+burst }
 
+// GetHalfBurstTime returns the time from which half of the burst of TryCharge is free.
+func (b *Budget) GetHalfBurstTime() time.Duration { return b.spentUntil - budgetBurst/2 }
+
 // Charge adds cost.
 func (b *Budget) Charge(now, cost time.Duration) {
 	b.spentUntil = min(max(b.spentUntil, now)+cost, now+MaxBudgetDebt)

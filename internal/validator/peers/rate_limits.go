@@ -67,6 +67,9 @@ func (l *RateLimits) TryServe(now time.Duration, byteCount int) bool {
 	return l.served.TryCharge(now, byteCount, servedBytesPerSecond)
 }
 
+// GetNextDownloadTime returns the time from which the peer may have blocks. They leave half of its burst for TryServe.
+func (l *RateLimits) GetNextDownloadTime() time.Duration { return l.served.GetHalfBurstTime() }
+
 // ChargeServedBytes charges an answer that is already sent.
 func (l *RateLimits) ChargeServedBytes(now time.Duration, byteCount int) {
 	l.served.Charge(now, time.Duration(byteCount)*time.Second/servedBytesPerSecond)

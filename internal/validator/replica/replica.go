@@ -142,6 +142,7 @@ func (r *Replica) Advance() (time.Duration, error) {
 	r.env.WakeAt(r.nextTick)
 	r.peers.Advance(r.getView())
 	r.peers.Throttle.Advance(r.getView())
+	r.server.Advance(r.getView())
 	advanceForwarding(r)
 	if !r.forwarder.IsDownloadPaused(r.now) {
 		r.backfill.Advance(r.getView(), r.peers)

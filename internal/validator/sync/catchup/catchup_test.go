@@ -137,6 +137,39 @@ func TestServerSendsOnlyAppliedBlocksAndOnlyWithinThePeersBudget(t *testing.T) {
 	require.Empty(t, f.serveBlocks(chainHeight))
 }
 
+func TestRequestBeyondThePeersBudgetIsAnsweredOnceTheBudgetAllows(t *testing.T) {
+	f := newFixture(t)
+	f.View.AppliedHeight = chainHeight
+	peer, start := f.table.ListPeers()[0], f.View.Now
+	const requestCount = 1000
+	for range requestCount { // A downloader sends its next request when it has the last answer.
+		responses := f.serveBlocks(chainHeight)
+		if len(responses) == 0 {
+			f.View.Now = f.Env.CaptureDeadline(func() { f.server.Advance(f.View) })
+			f.server.Advance(f.View)
+			f.RunJobs()
+			responses, _ = componenttest.ListMessages[*wire.BlocksResponse](f.TakeSent())
+		}
+		require.Len(t, responses, 1)
+	}
+	const bytesPerSecond = 32 << 20
+	require.InDelta(t, float64(requestCount*peers.RequestCostBytes)/bytesPerSecond, (f.View.Now - start).Seconds(), 0.2)
+	require.True(t, peer.TryServe(f.View.Now, 1), "the download leaves room for other answers")
+}
+
+func TestPeerHasAtMostOneWaitingRequest(t *testing.T) {
+	f := newFixture(t)
+	f.table.ListPeers()[0].ChargeServedBytes(f.View.Now, 1<<30)
+	for range 3 {
+		require.Empty(t, f.serveBlocks(chainHeight))
+	}
+	f.View.Now += time.Minute
+	f.server.Advance(f.View)
+	f.RunJobs()
+	responses, _ := componenttest.ListMessages[*wire.BlocksResponse](f.TakeSent())
+	require.Len(t, responses, 1)
+}
+
 func TestBlockThatConsensusHoldsGetsTheGracePeriodAtAnyLag(t *testing.T) {
 	f := newFixture(t)
 	f.reportState(3, 1, 20)

@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -33,10 +34,17 @@ type Server struct {
 	blockLog  *blocklog.Store
 	state     *ledger.Ledger
 	snapshots *statesync.Server
+	// waiting holds the latest request for blocks of each peer whose budget is spent.
+	waiting []blockRequest
 	// jobCounts holds the number of answers about snapshots that are being built, by peer.
 	jobCounts map[string]int
 	// encodingMutex keeps the encoding of parts to one core, whatever the number of peers.
 	encodingMutex sync.Mutex
+}
+
+type blockRequest struct {
+	sender  *peers.Peer
+	message *wire.BlocksRequest
 }
 
 // NewServer returns a server of blockLog and state.
@@ -53,18 +61,35 @@ func NewServer(
 // RunTick releases the snapshots that no peer reads any more.
 func (s *Server) RunTick(now time.Duration) { s.snapshots.ExpireLeases(now) }
 
-// AnswerBlockRequest sends the applied blocks that request names.
+// AnswerBlockRequest sends the applied blocks that request names, as soon as the sender's budget allows. The delay paces
+// the sender, which would take a dropped request for a failure of this peer.
 func (s *Server) AnswerBlockRequest(view component.View, sender *peers.Peer, request *wire.BlocksRequest) {
+	s.waiting = slices.DeleteFunc(s.waiting, func(earlier blockRequest) bool { return earlier.sender.Name == sender.Name })
+	s.waiting = append(s.waiting, blockRequest{sender, request})
+	s.Advance(view)
+}
+
+// Advance answers the waiting requests for blocks that their senders' budgets allow.
+func (s *Server) Advance(view component.View) {
+	s.waiting = slices.DeleteFunc(s.waiting, func(request blockRequest) bool {
+		isDue := s.env.HasReached(view.Now, request.sender.GetNextDownloadTime())
+		if isDue {
+			s.sendBlocks(view, request.sender, request.message)
+		}
+		return isDue
+	})
+}
+
+func (s *Server) sendBlocks(view component.View, sender *peers.Peer, request *wire.BlocksRequest) {
 	// This charge bounds the reads in progress until their size is known.
-	if !sender.TryServe(view.Now, peers.RequestCostBytes) {
-		return
-	}
+	sender.ChargeServedBytes(view.Now, peers.RequestCostBytes)
+	rateFactor := statesync.ComputeRateFactor(s.state.GetNextEpoch(), sender.Name)
 	s.env.Outbox.FrameCounts[component.ClassData]++
 	s.env.RunAsync(func() func(component.View) {
 		response, byteCount, err := s.readBlocks(request, view.AppliedHeight)
 		s.network.Send(sender.Name, true, wire.EncodeFrame(view.AppliedHeight, response))
 		return func(view component.View) {
-			sender.ChargeServedBytes(view.Now, byteCount)
+			sender.ChargeServedBytes(view.Now, max(0, byteCount/rateFactor-peers.RequestCostBytes))
 			if err != nil {
 				s.env.Emit(event.BlockNotServed{
 					Peer: sender.Name, Height: request.Height + uint64(len(response.Blocks)), Err: err,
