@@ -25,8 +25,6 @@ import (
 
 const (
 	standbyPollInterval = 200 * time.Millisecond
-	// releasePeriod is how long a process leaves the session of a signer before protocolV3 free for a standby.
-	releasePeriod = reconnectPeriod + time.Second
 	// replacementTimeout exceeds the time for which the signer still counts a dead process as the session's holder: the
 	// duration of its last request, and then sessionTimeout.
 	replacementTimeout = callTimeout + sessionTimeout
@@ -36,9 +34,10 @@ const (
 )
 
 var (
-	errNoSession = errors.New("no session with the remote signer")
-	errReleased  = errors.New("this process cannot vote with its blocks or disk, so it offers the session to a standby")
-	errDiskHung  = fmt.Errorf("the disk has hung, so this process has asked for a failover: %w", component.ErrSignerInUse)
+	errNoSession      = errors.New("no session with the remote signer")
+	errOutdatedSigner = errors.New("the remote signer runs a release before 0.4.0, which signs no read statement; " +
+		"upgrade it")
+	errDiskHung = fmt.Errorf("the disk has hung, so this process has asked for a failover: %w", component.ErrSignerInUse)
 )
 
 // ClientConfig is a validator's access to its signer.
@@ -81,8 +80,6 @@ type Client struct {
 	isReplaced bool
 	// hasFailedOver means that IsDiskHung has passed the session to a standby. This process never requests it again.
 	hasFailedOver bool
-	// releasedUntil is the time before which this process requests no session.
-	releasedUntil time.Time
 }
 
 // channel is a connection with one call at a time.
@@ -163,6 +160,10 @@ func (c *Client) dialChannel(h *channel) error {
 	if err != nil {
 		return fmt.Errorf("connect to %s: %w", c.address, err)
 	}
+	if !hasProtocolV4(connection.(*tls.Conn)) {
+		_ = connection.Close()
+		return errOutdatedSigner
+	}
 	h.connection = connection.(*tls.Conn)
 	h.unregister = context.AfterFunc(c.ctx, func() { _ = connection.Close() })
 	return nil
@@ -229,9 +230,6 @@ func (c *Client) requestSession() (response sessionResponse, err error) {
 	if c.hasFailedOver {
 		return response, errDiskHung
 	}
-	if time.Now().Before(c.releasedUntil) {
-		return response, errReleased
-	}
 	defer func() {
 		c.hasSession.Store(err == nil)
 		c.isReplaced = errors.Is(err, component.ErrSignerInUse)
@@ -278,11 +276,9 @@ func (c *Client) signBallots(request *component.SigningRequest) (results []compo
 	if request.ReportsRollback {
 		return nil, c.reportRollback()
 	}
-	// A release interrupts the votes, which IsDiskHung takes for an effect of the disk. So after one that no standby
-	// has used, the validator gets time to vote and commit again.
-	isDiskHung := c.isDiskHung != nil && c.isDiskHung() && time.Since(c.releasedUntil) >= component.MaxFailoverDelay
+	isDiskHung := c.isDiskHung != nil && c.isDiskHung()
 	if isDiskHung || request.RequestsFailover {
-		if err := c.requestFailover(); err != nil {
+		if _, err := c.callSigner(&c.session, kindRequestFailover, nil); err != nil {
 			c.isReplaced = errors.Is(err, component.ErrSignerInUse)
 			c.hasSession.Store(false)
 			if c.hasFailedOver = isDiskHung && c.isReplaced; c.hasFailedOver {
@@ -292,7 +288,7 @@ func (c *Client) signBallots(request *component.SigningRequest) (results []compo
 			return nil, err
 		}
 	}
-	encoded := encodeSigningRequest(request, hasLockHeaders(c.session.connection))
+	encoded := encodeSigningRequest(request)
 	response, err := c.callSigner(&c.session, kindSignBallots, encoded)
 	if err == nil {
 		results, err = decodeResults(encoded, response)
@@ -307,23 +303,8 @@ func (c *Client) signBallots(request *component.SigningRequest) (results []compo
 	return results, err
 }
 
-// requestFailover returns nil if the session continues. It is called under the mutex of session, which has a
-// connection.
-func (c *Client) requestFailover() error {
-	if !hasProtocol(c.session.connection, protocolV3) {
-		c.session.closeConnection()
-		c.releasedUntil = time.Now().Add(releasePeriod)
-		return errReleased
-	}
-	_, err := c.callSigner(&c.session, kindRequestFailover, nil)
-	return err
-}
-
 // reportRollback is called under the mutex of session, which has a connection.
 func (c *Client) reportRollback() error {
-	if !hasProtocol(c.session.connection, protocolV3) {
-		return errors.New("upgrade the signer, or stop it, rename its data directory and start it")
-	}
 	_, err := c.callSigner(&c.session, kindReportRollback, nil)
 	c.hasSession.Store(err == nil)
 	return err

@@ -137,7 +137,7 @@ func (k *keeper) checkKeys() (failures error) {
 	return failures
 }
 
-func (k *keeper) openSession(connection io.Closer, request sessionRequest, protocol string) (sessionResponse, error) {
+func (k *keeper) openSession(connection io.Closer, request sessionRequest) (sessionResponse, error) {
 	if request.chainID != k.chainID {
 		return sessionResponse{}, fmt.Errorf("the signer belongs to chain or incarnation %s, not %s; after a fork, both "+
 			"the signer and the validator need \"wickerline fork apply\"", k.chainID, request.chainID)
@@ -165,14 +165,7 @@ func (k *keeper) openSession(connection io.Closer, request sessionRequest, proto
 	k.holder, k.token = connection, request.token
 	k.isReserved = true
 	k.lastRequestAt = time.Time{}
-	exportRecords := k.log.ExportRecordsWithoutHeaders
-	switch protocol {
-	case protocolV2:
-		exportRecords = k.log.ExportRecordsWithoutAppliedHeight
-	case protocolV3, protocolV4:
-		exportRecords = k.log.ExportRecords
-	}
-	return sessionResponse{k.publicKeys, exportRecords()}, k.syncLog()
+	return sessionResponse{k.publicKeys, k.log.ExportRecords()}, k.syncLog()
 }
 
 // admitNewProcess reports whether new processes have found the session free throughout reconnectPeriod. A gap in their

@@ -21,11 +21,8 @@ import (
 )
 
 const (
-	// TLS negotiates the protocol. Version 2 adds the locked block's header to requests and to the signer's records.
-	// In version 3 the records have an applied height, and a floor below it. It adds kindRequestFailover and
-	// kindReportRollback. Version 4 adds statusDelayed.
-	protocolV1 = "wickerline-signer/1"
-	protocolV2 = "wickerline-signer/2"
+	// TLS negotiates the protocol. Version 3 is that of release 0.3.0, whose validators a signer still serves. Version 4
+	// adds statusDelayed, and its signers sign read statements, so a validator requires it.
 	protocolV3 = "wickerline-signer/3"
 	protocolV4 = "wickerline-signer/4"
 
@@ -109,14 +106,11 @@ func readStatementRequest(r *codec.Reader) statementRequest {
 	return statementRequest{chain.ReadPublicKey(r), r.ReadBytes32()}
 }
 
-// hasProtocol reports whether both ends of connection implement protocol or a later one.
-func hasProtocol(connection *tls.Conn, protocol string) bool {
-	return connection.ConnectionState().NegotiatedProtocol >= protocol
+func hasProtocolV4(connection *tls.Conn) bool {
+	return connection.ConnectionState().NegotiatedProtocol == protocolV4
 }
 
-func hasLockHeaders(connection *tls.Conn) bool { return hasProtocol(connection, protocolV2) }
-
-func encodeSigningRequest(request *component.SigningRequest, hasHeaders bool) []byte {
+func encodeSigningRequest(request *component.SigningRequest) []byte {
 	var w codec.Writer
 	w.PutUint64(request.AppliedHeight)
 	w.PutUint64(request.Fence)
@@ -133,9 +127,6 @@ func encodeSigningRequest(request *component.SigningRequest, hasHeaders bool) []
 			ballot.Lock.EncodeTo(&w)
 		}
 		w.PutBytes32(ballot.Statement)
-		if !hasHeaders {
-			continue
-		}
 		w.PutBool(ballot.LockHeader != nil)
 		if ballot.LockHeader != nil {
 			ballot.LockHeader.EncodeTo(&w)
@@ -144,16 +135,14 @@ func encodeSigningRequest(request *component.SigningRequest, hasHeaders bool) []
 	return w.Buffer
 }
 
-func readSigningRequest(r *codec.Reader, hasHeaders bool) *component.SigningRequest {
+func readSigningRequest(r *codec.Reader) *component.SigningRequest {
 	return &component.SigningRequest{
 		AppliedHeight: r.ReadUint64(), Fence: r.ReadUint64(),
-		Ballots: codec.ReadList(r, len(chain.PublicKey{}), func(r *codec.Reader) component.BallotRequest {
-			return readBallotRequest(r, hasHeaders)
-		}),
+		Ballots: codec.ReadList(r, len(chain.PublicKey{}), readBallotRequest),
 	}
 }
 
-func readBallotRequest(r *codec.Reader, hasHeaders bool) component.BallotRequest {
+func readBallotRequest(r *codec.Reader) component.BallotRequest {
 	ballot := component.BallotRequest{Key: chain.ReadPublicKey(r), IsAbstention: r.ReadBool()}
 	if ballot.IsAbstention {
 		if ballot.Vote.Height, ballot.Vote.Round = r.ReadUint64(), r.ReadInt32(); ballot.Vote.Round < 0 ||
@@ -166,7 +155,7 @@ func readBallotRequest(r *codec.Reader, hasHeaders bool) component.BallotRequest
 		ballot.Lock = chain.ReadCertificate(r)
 	}
 	ballot.Statement = r.ReadBytes32()
-	if hasHeaders && r.ReadBool() {
+	if r.ReadBool() {
 		ballot.LockHeader = chain.ReadHeader(r)
 	}
 	return ballot
@@ -229,7 +218,7 @@ func buildTLSConfig(ownKey *chain.PrivateKey, peerKeys []chain.PublicKey) (*tls.
 	certificate, err := credential.BuildCertificate("wickerline", ownKey)
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}, SessionTicketsDisabled: true,
-		NextProtos: []string{protocolV4, protocolV3, protocolV2, protocolV1}, ClientAuth: tls.RequireAnyClientCert,
+		NextProtos: []string{protocolV4, protocolV3}, ClientAuth: tls.RequireAnyClientCert,
 		InsecureSkipVerify: true, // There is no certificate authority: VerifyConnection pins the key.
 		VerifyConnection: func(state tls.ConnectionState) error {
 			_, key, err := credential.ReadPeer(state)

@@ -1,37 +1,38 @@
 package remotesigner
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/signinglog"
 )
 
-func TestLockHeaderReachesTheStandbyOnlyIfBothSessionsUseProtocol2(t *testing.T) {
+func TestLockHeaderReachesTheStandby(t *testing.T) {
 	header := &chain.Header{Height: 5, ParentHash: chain.Hash{2}}
-	for _, protocols := range [][2]string{{protocolV2, protocolV2}, {protocolV1, protocolV2}, {protocolV2, protocolV1}} {
-		f := newFixture(t)
-		openSession := func(protocol string) (*Client, []byte) {
-			c := f.newIdleClient(f.config)
-			c.dialer.Config.NextProtos = []string{protocol}
-			return c, f.waitForSession(c)
-		}
-		request := f.buildRequest(chain.StepPrecommit, 0, header.ComputeHash())
-		request.Ballots[0].LockHeader = header
-		active, _ := openSession(protocols[0])
-		require.Empty(t, f.signBallot(active, request).Refusal)
-		f.stop()
-		f.startServer()
+	f := newFixture(t)
+	request := f.buildRequest(chain.StepPrecommit, 0, header.ComputeHash())
+	request.Ballots[0].LockHeader = header
+	active := f.newIdleClient(f.config)
+	f.waitForSession(active)
+	require.Empty(t, f.signBallot(active, request).Refusal)
+	f.stop()
+	f.startServer()
 
-		_, records := openSession(protocols[1])
-		log, err := signinglog.Open(disk.NewMemory(), testChainID, signinglog.Options{})
-		require.NoError(t, err)
-		_, err = log.ImportRecords(records)
-		require.NoError(t, err)
-		require.Equal(t, header.ComputeHash(), log.GetLock(5).BlockHash, protocols)
-		require.Equal(t, protocols == [2]string{protocolV2, protocolV2}, log.GetLockHeader(5) != nil, protocols)
-	}
+	log, _ := f.importRecords(f.waitForSession(f.newIdleClient(f.config)))
+	require.Equal(t, header.ComputeHash(), log.GetLock(5).BlockHash)
+	require.Equal(t, header, log.GetLockHeader(5))
+}
+
+func TestValidatorRefusesASignerThatSignsNoReadStatement(t *testing.T) {
+	f := newFixture(t)
+	c := f.newIdleClient(f.config)
+	c.dialer.Config.NextProtos = []string{protocolV3} // As if the signer had offered no other.
+	require.Eventually(t, func() bool {
+		_, err := c.OpenSession()
+		require.Error(t, err)
+		return errors.Is(err, errOutdatedSigner) // A handshake can time out on a busy machine.
+	}, time.Minute, 10*time.Millisecond)
 }

@@ -157,7 +157,7 @@ func (s *server) serveConnection(connection *tls.Conn) error {
 // announceDelay extends the validator's timeout by the time that a slow token takes for signatureCount signatures. A
 // failed write makes that of the response fail too.
 func (s *server) announceDelay(connection *tls.Conn, signatureCount int) {
-	if delay := time.Duration(signatureCount) * s.keeper.getTokenDelay(); delay > 0 && hasProtocol(connection, protocolV4) {
+	if delay := time.Duration(signatureCount) * s.keeper.getTokenDelay(); delay > 0 && hasProtocolV4(connection) {
 		var body codec.Writer
 		body.PutUint32(uint32(min(delay.Milliseconds(), math.MaxUint32)))
 		_ = connection.SetDeadline(time.Now().Add(callTimeout))
@@ -174,12 +174,10 @@ func (s *server) answerRequest(connection *tls.Conn, kind byte, body []byte) ([]
 			return nil, err
 		}
 		s.announceDelay(connection, len(s.keeper.publicKeys))
-		response, err := s.keeper.openSession(tcp, request, connection.ConnectionState().NegotiatedProtocol)
+		response, err := s.keeper.openSession(tcp, request)
 		return codec.Encode(response), err
 	case kindSignBallots:
-		request, err := codec.Decode(body, func(r *codec.Reader) *component.SigningRequest {
-			return readSigningRequest(r, hasLockHeaders(connection))
-		})
+		request, err := codec.Decode(body, readSigningRequest)
 		if err != nil {
 			return nil, err
 		}

@@ -293,12 +293,10 @@ func FuzzReadSigningRequest(f *testing.F) {
 	source := fixture{consensusKey: chain.GeneratePrivateKey()}
 	request := source.buildRequest(chain.StepPrecommit, 1, chain.Hash{7})
 	request.Ballots[0].LockHeader = &chain.Header{Height: 5}
-	f.Add(encodeSigningRequest(request, false), false)
-	f.Add(encodeSigningRequest(request, true), true)
-	f.Fuzz(func(t *testing.T, data []byte, hasHeaders bool) {
-		readRequest := func(r *codec.Reader) *component.SigningRequest { return readSigningRequest(r, hasHeaders) }
-		if request, err := codec.Decode(data, readRequest); err == nil {
-			require.Equal(t, data, encodeSigningRequest(request, hasHeaders))
+	f.Add(encodeSigningRequest(request))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if request, err := codec.Decode(data, readSigningRequest); err == nil {
+			require.Equal(t, data, encodeSigningRequest(request))
 		}
 	})
 }

@@ -90,7 +90,7 @@ func TestRequestOfTheHolderDuringATokenOutageRestartsTheReconnectPeriod(t *testi
 		},
 		firstRequestAt: time.Now().Add(-time.Hour), lastRequestAt: time.Now(),
 	}
-	_, err := k.openSession(nil, sessionRequest{testChainID, k.token, sessionToken{2}}, protocolV3)
+	_, err := k.openSession(nil, sessionRequest{testChainID, k.token, sessionToken{2}})
 	require.ErrorContains(t, err, "no token")
 	require.False(t, k.admitNewProcess(time.Now()))
 }
@@ -109,7 +109,7 @@ func TestRejectedPINEndsTheSignerBeforeAnotherKeyTriesIt(t *testing.T) {
 	require.Zero(t, staged.callCount.Load())
 }
 
-func TestStandbyGetsTheVotesOfTheLastAppliedHeightsOnlyWithProtocol3(t *testing.T) {
+func TestStandbyGetsTheVotesOfTheLastAppliedHeights(t *testing.T) {
 	f := newFixture(t)
 	active := f.newIdleClient(f.config)
 	f.waitForSession(active)
@@ -120,13 +120,10 @@ func TestStandbyGetsTheVotesOfTheLastAppliedHeightsOnlyWithProtocol3(t *testing.
 	f.waitForSession(active) // This syncs the log.
 	f.stop()
 	f.startServer()
-	for protocol, expectedFloor := range map[string]uint64{protocolV1: 12, protocolV2: 12, protocolV3: 4} {
-		active.session.closeConnection()
-		active.dialer.Config.NextProtos = []string{protocol}
-		log, summary := f.importRecords(f.waitForSession(active))
-		require.Equal(t, signinglog.Summary{Floor: expectedFloor, AppliedHeight: 12}, summary, protocol)
-		require.Equal(t, protocol == protocolV3, log.HasSigned(precommit.Ballots[0].Vote.Ballot), protocol)
-	}
+	active.session.closeConnection()
+	log, summary := f.importRecords(f.waitForSession(active))
+	require.Equal(t, signinglog.Summary{Floor: 4, AppliedHeight: 12}, summary)
+	require.True(t, log.HasSigned(precommit.Ballots[0].Vote.Ballot))
 }
 
 func TestAcceptedLossCanBeCorrectedUntilTheValidatorHasAppliedItsHeight(t *testing.T) {
@@ -175,42 +172,6 @@ func TestRequestForAFailoverEndsTheSessionOnlyIfAStandbyWaits(t *testing.T) {
 	require.NoError(t, err)
 }
 
-func TestRequestForAFailoverReleasesTheSessionOfAnEarlierSigner(t *testing.T) {
-	f := newFixture(t)
-	holder, standby := f.newIdleClient(f.config), f.newIdleClient(f.config)
-	holder.dialer.Config.NextProtos = []string{protocolV2}
-	for range 2 { // Without a standby, the holder gets the session back.
-		f.waitForSession(holder)
-		_, err := holder.SignBallots(&component.SigningRequest{RequestsFailover: true})
-		require.ErrorIs(t, err, errReleased)
-	}
-	require.Eventually(t, func() bool {
-		if _, err := holder.OpenSession(); err == nil {
-			_, _ = holder.SignBallots(&component.SigningRequest{RequestsFailover: true})
-		}
-		_, err := standby.OpenSession()
-		return err == nil
-	}, time.Minute, 10*time.Millisecond)
-}
-
-func TestHungDiskDoesNotReleaseAnEarlierSignerAgainBeforeTheValidatorCanVote(t *testing.T) {
-	f := newFixture(t)
-	config := f.config
-	config.IsDiskHung = func() bool { return true }
-	holder := f.newIdleClient(config)
-	holder.dialer.Config.NextProtos = []string{protocolV2}
-	f.waitForSession(holder)
-	for range 2 {
-		_, err := holder.SignBallots(new(component.SigningRequest))
-		require.ErrorIs(t, err, errReleased)
-
-		f.waitForSession(holder)
-		holder.releasedUntil = time.Now() // Excludes the duration of waitForSession.
-		require.Empty(t, f.signBallot(holder, f.buildRequest(chain.StepPrevote, 0, chain.Hash{7})).Refusal)
-		holder.releasedUntil = holder.releasedUntil.Add(-component.MaxFailoverDelay)
-	}
-}
-
 // The signer verifies no certificate, so it cannot tell a false applied height. Expected: it still signs at height 5.
 func TestKnownIssueFalseAppliedHeightRaisesTheFloor(t *testing.T) {
 	f := newFixture(t)
@@ -226,18 +187,11 @@ func TestReportedRollbackMakesOnlyAnUnusedLogLost(t *testing.T) {
 	for _, isUsed := range []bool{false, true} {
 		f := newFixture(t)
 		c := f.newIdleClient(f.config)
-		c.dialer.Config.NextProtos = []string{protocolV2}
-		f.waitForSession(c)
-		_, err := c.SignBallots(report)
-		require.ErrorContains(t, err, "rename its data directory")
-
-		c.session.closeConnection()
-		c.dialer.Config.NextProtos = []string{protocolV3}
 		f.waitForSession(c)
 		if isUsed {
 			f.signBallot(c, f.buildRequest(chain.StepPrevote, 0, chain.Hash{7}))
 		}
-		_, err = c.SignBallots(report)
+		_, err := c.SignBallots(report)
 		require.NoError(t, err)
 		f.stop()
 		f.startServer()

@@ -105,14 +105,8 @@ func (c *contents) pruneCopy() *contents {
 	return pruned
 }
 
-// ExportRecordsWithoutAppliedHeight is ExportRecords for a reader that takes the floor for the applied height.
-func (s *Signer) ExportRecordsWithoutAppliedHeight() []byte {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.contents.pruneCopy().appendAllRecords(nil)
-}
-
-// ExportRecordsWithoutHeaders is ExportRecordsWithoutAppliedHeight for a reader that does not know the headers of locks.
+// ExportRecordsWithoutHeaders is ExportRecords as a log of release 0.1.0 has it: without the headers of locks, and with
+// one height as both the floor and the applied height.
 func (s *Signer) ExportRecordsWithoutHeaders() []byte {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
