@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -8,6 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
 )
 
@@ -77,5 +82,63 @@ func TestPaymentWhoseStartTimeFollowsTheViewWaitsForABlock(t *testing.T) {
 		start := time.Now().Add(time.Second)
 		require.Contains(t, string(sendFrom(start).body), "ACSC")
 		require.GreaterOrEqual(t, i.verifyReceipt(i.findPayments("t-1")[0].Receipt).Commit.Header.TimeMs, start.UnixMilli())
+	})
+}
+
+func TestEachPaymentOfALateRequestFailsAsLate(t *testing.T) {
+	t.Parallel()
+	for _, isAboveDailyLimit := range []bool{false, true} {
+		for _, query := range []string{"", "hold=true", "atomic=true"} {
+			apitest.RunSubtest(t, fmt.Sprint(query, " above the limit ", isAboveDailyLimit), func(t *testing.T) {
+				network := startNetwork(t)
+				if isAboveDailyLimit {
+					network.CommitVote(t, nil, governance.Action{
+						Kind: governance.SetKeyRole, Name: "firm-000", Key: ledgertest.GetPaymentKey("firm-000").GetPublicKey(),
+						Role: &chain.KeyRole{Limits: []chain.KeyLimit{{Currency: "EUR", DailyAmount: 300}}},
+					})
+				}
+				i := startInstance(t, network, 0)
+				decodeResponse[resultView](t, i.sendPayment(buildInput("paid", "2.50"), ""), http.StatusOK)
+				late, other := buildInput("late", "1"), buildInput("other", "1")
+				late.CreatedAt = time.Now().Add(-time.Minute).Format(time.RFC3339)
+				late.ExpiresAt = time.Now().Add(-time.Minute / 2).Format(time.RFC3339)
+				if query != "atomic=true" {
+					other.ExpiresAt = late.ExpiresAt
+				}
+				for range 2 {
+					for _, result := range decodeResponse[resultList](t, i.sendPayments(query, late, other), http.StatusOK).Results {
+						require.Equal(t, []string{statusFailed, "AB03"}, []string{result.Status, result.ReasonCode})
+					}
+				}
+				i.requireCredited(250)
+			})
+		}
+	}
+}
+
+func TestPaymentWithADeadlineSettlesRightAfterAChangeOfTheBlindingKey(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network, key := startNetwork(t), ledgertest.DeriveKey("encryption")
+		clientConfig := network.GetClientConfig(0)
+		clientConfig.EncryptionKeys = []*chain.PrivateKey{key}
+		i := startInstance(t, network, 0, func(config *Config) {
+			config.Importer.Client, config.Importer.Verifier = apitest.NewClient(t, clientConfig), clientConfig.Verifier
+		})
+		settlePayment := func(id string) {
+			input := buildInput(id, "1")
+			input.ExpiresAt = time.Now().Add(time.Minute).Format(time.RFC3339)
+			require.Equal(t, statusSettled, decodeResponse[resultView](t, i.sendPayment(input, ""), http.StatusOK).Status)
+		}
+		settlePayment("before")
+		network.CommitVote(t, []*chain.PrivateKey{key, ledgertest.GetPaymentKey("firm-000")},
+			governance.Action{Kind: governance.SetEncryptionKey, Name: "firm-000", Key: key.GetPublicKey()})
+		nowMs := time.Now().UnixMilli()
+		declaration, err := chain.BuildDeclaration(client.GenerateID(nowMs), nowMs, 0)
+		require.NoError(t, err)
+		receipt, err := i.client.Submit(t.Context(), declaration)
+		require.NoError(t, err)
+		apitest.WaitUntil(t, func() bool { return i.settings.Load().height >= receipt.Commit.Header.Height })
+		settlePayment("after")
 	})
 }

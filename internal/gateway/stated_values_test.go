@@ -55,12 +55,13 @@ func TestBodyOfAnAnswerCountsInEachTransferEncoding(t *testing.T) {
 			{"reject", "", "", http.StatusOK, statusFailed},
 		} {
 			for offset, body := range []io.Reader{strings.NewReader(row.body), io.MultiReader(strings.NewReader(row.body))} {
-				reference, responses := sendHold(payer, payee, buildInput(fmt.Sprint("hold-", index, offset), "2"))
+				reference, responses := sendHold(payer, payee, buildInput(fmt.Sprint("hold-", 2*index+offset), "2"))
 				received := payee.sendStream("POST", "/v1/holds/"+reference+"/"+row.answer+"?wait=60s", row.contentType, body)
 				require.Equal(t, row.expectedCode, received.statusCode, "%v: %s", row, received.body)
 				require.Contains(t, string(received.body), row.expectedText)
 				payee.answerHold(reference, "reject", "")
 				<-responses
+				payee.waitForEvents("", 2*(2*index+offset+1), "") // The next hold is then the next event.
 			}
 		}
 		payer.requireCredited(4 * 200)

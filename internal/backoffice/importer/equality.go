@@ -23,6 +23,9 @@ func isEqualPayment(i *instruction, original *history.Use, rules chain.Identifie
 	}
 	own := i.references
 	earlier := identity.ReadReferences(original.ID, original.Details)
+	if isResentReturn(original) {
+		earlier = identity.ReadReferences(original.Details.GetText("RtrId"), original.Details)
+	}
 	if rules&chain.TxIDMayRepeat != 0 {
 		own.TransactionID = ""
 	}

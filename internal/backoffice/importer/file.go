@@ -155,6 +155,7 @@ func (m *Importer) validateSource(
 		v.coverage = view.computeCoverage(&options)
 	}
 	if err = readPayments(v); err == nil {
+		v.shareDeadline()
 		err = v.checkChunk()
 	}
 	if err == nil && v.Client != nil {
@@ -237,15 +238,20 @@ func (v *fileValidator) HandlePayment(payment *paymentfile.Payment) error {
 		}
 	}
 	i := &instruction{Payment: *payment}
-	if v.options.hasLedgerDeadline(payment) {
-		// An expiry must follow the creation time, and by 1 ms it marks a copy of release 0.3.0.
-		i.Operation.CreatedAtMs = min(operation.CreatedAtMs, payment.DeadlineMs-2)
-	}
+	v.dateBeforeDeadline(i)
 	v.lastChunk = append(v.lastChunk, i)
 	if err := v.waitForCreationTime(payment.WrittenAtMs); err != nil {
 		return err
 	}
 	return v.waitForStartTime(i)
+}
+
+// dateBeforeDeadline lets the ledger reject a late payment. An expiry must follow the creation time, and by 1 ms it marks
+// a copy of release 0.3.0.
+func (v *fileValidator) dateBeforeDeadline(i *instruction) {
+	if v.options.hasLedgerDeadline(&i.Payment) {
+		i.Operation.CreatedAtMs = min(i.Operation.CreatedAtMs, i.DeadlineMs-2)
+	}
 }
 
 // runInParallel calls visit for each index below count, on several cores if there are many.

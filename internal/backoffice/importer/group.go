@@ -23,15 +23,16 @@ const _ = uint(chunkSize - chain.MaxGroupLegs)
 // make it idempotent.
 func (f *File) buildGroup(ctx context.Context, instructions []*instruction) (group client.Operation, err error) {
 	legs := make([]client.Operation, len(instructions))
-	var createdAtMs, deadlineMs int64
+	var createdAtMs int64
+	deadlineMs := findEarliestDeadline(instructions)
 	for index, i := range instructions {
-		if legs[index], err = f.importer.config.Client.EncryptDetails(ctx, f.buildTransfer(i)); err != nil {
+		leg := f.buildTransfer(i)
+		leg.CheckedThroughMs = f.checkedThroughMs // Or the client adds an alias, under a blinding key that may be stale.
+		if legs[index], err = f.importer.config.Client.EncryptDetails(ctx, leg); err != nil {
 			return group, err
 		}
+		legs[index].CheckedThroughMs = 0
 		createdAtMs = max(createdAtMs, i.Operation.CreatedAtMs)
-		if i.DeadlineMs != 0 && (deadlineMs == 0 || i.DeadlineMs < deadlineMs) {
-			deadlineMs = i.DeadlineMs
-		}
 	}
 	createdAtMs = max(createdAtMs, min(f.blockTimeMs, cmp.Or(deadlineMs, math.MaxInt64)-1))
 	var entropy [10]byte
@@ -40,6 +41,26 @@ func (f *File) buildGroup(ctx context.Context, instructions []*instruction) (gro
 	group, err = chain.BuildGroup(chain.FormatGeneratedID(createdAtMs, entropy), createdAtMs, expiresAtMs, legs)
 	group.CheckedThroughMs = f.checkedThroughMs
 	return group, err
+}
+
+// findEarliestDeadline returns 0 if none of instructions has a deadline.
+func findEarliestDeadline(instructions []*instruction) (deadlineMs int64) {
+	for _, i := range instructions {
+		if i.DeadlineMs != 0 && (deadlineMs == 0 || i.DeadlineMs < deadlineMs) {
+			deadlineMs = i.DeadlineMs
+		}
+	}
+	return deadlineMs
+}
+
+// shareDeadline gives the earliest deadline of an all-or-nothing request to each of its payments.
+func (v *fileValidator) shareDeadline() {
+	if deadlineMs := findEarliestDeadline(v.lastChunk); deadlineMs != 0 && v.options.IsAtomic && v.options.RejectsLatePayments {
+		for _, i := range v.lastChunk {
+			i.DeadlineMs = deadlineMs
+			v.dateBeforeDeadline(i)
+		}
+	}
 }
 
 // checkGroupIsWhole reports an all-or-nothing file in which only some payments are new. No repeat could give the others an
@@ -114,6 +135,11 @@ func (r *run) executeGroup(ctx context.Context, legs []*submission) (Status, err
 		return unsent, err
 	}
 	receipt, err := r.payer.Submit(ctx, group)
+	if r.isLateAndRefused(legs[0].instruction, err) {
+		for _, s := range legs {
+			s.planCancel()
+		}
+	}
 	if err != nil {
 		return Status{Outcome: OutcomePending}, err
 	}

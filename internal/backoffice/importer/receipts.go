@@ -41,7 +41,11 @@ func (r *run) resolveReceipt(ctx context.Context, s *submission, receipt *client
 	if s.isAnswer() {
 		return r.resolveFailedAnswer(ctx, s, receipt)
 	}
-	found, isCurrent, err := r.resolveAtHeight(ctx, s.instruction, max(receipt.Commit.Header.Height, r.startHeight))
+	height, err := r.resendReturn(ctx, s.instruction, receipt)
+	if err != nil {
+		return Status{Outcome: OutcomePending}, err
+	}
+	found, isCurrent, err := r.resolveAtHeight(ctx, s.instruction, max(height, r.startHeight))
 	if err != nil {
 		return Status{Outcome: OutcomePending}, err
 	}

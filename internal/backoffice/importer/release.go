@@ -64,17 +64,11 @@ func (m *Importer) ReleaseHolds(ctx context.Context, suspensions []client.Suspen
 
 // findHoldOperation prefers the index, since validators may have pruned the block of hold.
 func (m *Importer) findHoldOperation(ctx context.Context, hold *chain.Hold) (client.Operation, error) {
-	var opening *client.Receipt
-	err := m.UseLookups(ctx, hold.Position.Height, func(index *history.Index) (err error) {
-		opening, err = index.GetReceipt(client.Cursor{Height: hold.Position.Height, Index: hold.Position.Index})
-		return err
-	})
+	operation, err := m.loadIndexedHold(ctx, hold.Position)
 	if errors.Is(err, history.ErrNoProof) {
 		return m.config.Client.GetPayment(ctx, m.config.Signer, hold.ID)
-	} else if err != nil {
-		return client.Operation{}, err
 	}
-	return opening.Operation.GetContent(), nil
+	return operation, err
 }
 
 // releaseHold returns an error unless the hold has ended.

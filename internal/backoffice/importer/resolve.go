@@ -186,7 +186,7 @@ func (r resolver) resolvePayment(i *instruction) (found finding, err error) {
 		// failure. So such an original is never reported as the payment.
 		isEqual := index < keyedCount && isEqualPayment(i, original, r.scheme.Declaration.Rules) &&
 			(status.hasFailed() || !r.mayBeOtherPayment(i, original))
-		if current := computeRank(&status, isEqual, original.ID == i.identifiers.ID); current > bestRank {
+		if current := computeRank(&status, isEqual, original.ID == i.identifiers.ID || isResentReturn(original)); current > bestRank {
 			bestRank = current
 			found.original = original
 			found.isEqual = isEqual

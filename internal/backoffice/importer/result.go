@@ -166,7 +166,7 @@ func convertResult(result chain.Result, kind chain.Kind, position client.Positio
 	case chain.OutcomeRejected:
 		status.Outcome = OutcomeRejected
 		status.Reason = result.Reason.String()
-		if kind == chain.KindGroup {
+		if kind == chain.KindGroup && result.Reason != chain.ReasonExpired { // The expiry is that of every leg.
 			status.ReasonText = status.Reason
 			status.Reason = ReasonGroupRejected
 		}

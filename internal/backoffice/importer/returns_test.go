@@ -8,10 +8,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 )
 
 const originalReference = "<OrgnlTxId>1</OrgnlTxId>"
@@ -126,4 +129,62 @@ func TestReturnThatIsWithdrawnAfterAFormWithAReturnIDIsAPossibleDuplicate(t *tes
 		require.NotEqual(t, client.OutcomeSettled, f.commitOperation(1, prepared).Outcome)
 		require.Equal(t, "conflict possible_duplicate", f.importText(text))
 	})
+}
+
+func TestConcurrentReturnsWithDistinctIDsSettleWithinTheOriginal(t *testing.T) {
+	runWithFixture(t, "three of 0.40", func(f *fixture) {
+		f.receivePayment()
+		var texts []string
+		var files []*File
+		for _, id := range []string{"r-1", "r-2", "r-2", "r-3"} {
+			texts = append(texts, buildReturn(f.GetTime().Truncate(time.Hour), "<RtrId>"+id+"</RtrId>"+originalReference, "0.4"))
+			files = append(files, f.validate(texts[len(texts)-1]))
+		}
+		const excessive = "rejected return_exceeds_original"
+		for index, expected := range []string{"settled", "settled", "settled earlier", excessive} {
+			require.Equal(f.t, expected, f.submitFile(files[index]), index)
+		}
+		for _, delay := range []time.Duration{0, month} {
+			f.advanceTimeAsPayee(delay)
+			f.moveToAnotherMachine()
+			for index, expected := range []string{"settled", "settled", "settled", excessive} {
+				require.Equal(f.t, expected+" earlier", f.importText(texts[index]), index)
+			}
+		}
+		f.requireCredited(20)
+	})
+}
+
+func TestHoldWithAPublicMemoIsAnsweredFromTheIndexAfterPruning(t *testing.T) {
+	for _, answer := range []string{"file", "command", "release"} {
+		apitest.RunSubtest(t, answer, func(t *testing.T) {
+			f := startXMLFixtureWith(t, apitest.Options{Store: blocklog.Options{SegmentBytes: 1}})
+			hold := client.NewHold(debitAccount, creditAccount, 7, "EUR", time.Hour)
+			hold.Memo = "public"
+			require.True(t, f.commitOperation(0, hold).IsApplied())
+			f.PruneWithHistory(f.CommitBlock().Header.Height)
+			firmIndex := map[string]int{"file": 1, "command": 1}[answer]
+			f.useClient(firmIndex, nil)
+			require.True(t, f.runIndex())
+			f.useClient(firmIndex, nil) // Its verifier has not seen the hold.
+			switch answer {
+			case "file":
+				_, transactionID := identity.DeriveReferences(hold.ID)
+				require.Equal(t, "settled", f.importText(buildAnswers(buildAnswer(transactionID, "ACCP"))))
+			case "command":
+				found, err := f.newImporter().FindHold(t.Context(), "firm-000", hold.ID)
+				require.NoError(t, err)
+				accept, err := client.NewAccept(found)
+				require.NoError(t, err)
+				receipt, err := f.config.Client.Submit(t.Context(), accept)
+				require.NoError(t, err)
+				require.True(t, receipt.Result.IsApplied())
+			default:
+				f.commitChange(nil, governance.Action{Kind: governance.Suspend, Name: "firm-001", Scope: chain.ScopeAll, Reason: "r"})
+				outcomes, err := f.newImporter().ReleaseHolds(t.Context(), []client.Suspension{{Member: "firm-001"}})
+				require.NoError(t, err)
+				require.Equal(t, map[string]int{"released": 1}, outcomes)
+			}
+		})
+	}
 }

@@ -67,6 +67,7 @@ func (f *File) Submit(ctx context.Context, onResult func(*Result) error) (Summar
 	var handlerErr error
 	handleResult := func(result *Result) {
 		r.explainGroupRejection(ctx, result)
+		r.explainLateCancel(ctx, result)
 		if summary.Outcomes[result.Outcome]++; result.IsRepeat && result.Outcome == OutcomeSettled {
 			summary.RepeatCount++
 		}
@@ -259,7 +260,10 @@ func (r *run) checkDeadline(i *instruction) error {
 func (r *run) sendOperation(ctx context.Context, s *submission) {
 	onReceipt := func(receipt *client.Receipt, err error) {
 		s.receipt = receipt
-		if err != nil {
+		if r.isLateAndRefused(s.instruction, err) {
+			s.planCancel()
+			go r.reportEarlierUse(s)
+		} else if err != nil {
 			r.finishSubmission(s, Status{Outcome: OutcomePending}, err)
 		} else if status, isComplete := r.convertReceipt(s, receipt); isComplete {
 			r.finishSubmission(s, status, nil)

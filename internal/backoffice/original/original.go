@@ -36,12 +36,13 @@ type Index interface {
 type Source struct {
 	Index  Index
 	Client *client.Client
+	// Verifier is Client's.
+	Verifier *client.Verifier
 	// LatestHeight is that of a current block. An index below it has a gap.
 	LatestHeight uint64
 	// HorizonMs is the time before which a payment can no longer be returned, and MaxRetentionMs the longest ID
 	// retention that the chain has had.
 	HorizonMs, MaxRetentionMs int64
-	Incarnation               chain.Incarnation
 }
 
 // Match is the payment that a return or an answer names.
@@ -74,7 +75,7 @@ type search struct {
 func (s *Source) FindOriginals(ctx context.Context, payments []*paymentfile.Payment) ([]Match, error) {
 	searches := make([]*search, len(payments))
 	for index, payment := range payments {
-		searches[index] = &search{query: newQuery(payment, s.Index.GetState().Protocol5StartMs, s.Incarnation)}
+		searches[index] = &search{query: newQuery(payment, s.Index.GetState().Protocol5StartMs, s.Verifier.GetIncarnation())}
 		if err := s.searchIndex(searches[index]); err != nil {
 			return nil, err
 		}
@@ -171,6 +172,9 @@ func (s *Source) loadOperations(ctx context.Context, searches []*search) error {
 		}
 		operation, _ := receipt.FindOperation(found.selected.Signer, found.selected.ID)
 		found.Content = new(operation.GetContent())
+		if err := ProvePublicMemo(ctx, s.Client, s.Verifier, receipt, found.Content); err != nil {
+			return err
+		}
 	}
 	isCurrent := s.isIndexCurrent()
 	hasGap := !isCurrent || !s.Index.GetState().StartsAtGenesis
@@ -185,6 +189,24 @@ func (s *Source) loadOperations(ctx context.Context, searches []*search) error {
 		}
 	}
 	return reads.Wait()
+}
+
+// ProvePublicMemo verifies the index's receipt of payment if that has a plaintext memo. c embeds such a payment only
+// once verifier has seen it in a block, and the validators may have pruned that.
+func ProvePublicMemo(
+	ctx context.Context, c *client.Client, verifier *client.Verifier, receipt *client.Receipt, payment *chain.Operation,
+) error {
+	if payment.Memo == "" {
+		return nil
+	}
+	err := verifier.VerifyReceipt(receipt)
+	if errors.Is(err, client.ErrRetiredKeys) {
+		_, err = client.ConfirmReceipt(ctx, c, receipt)
+	}
+	if err != nil {
+		return fmt.Errorf("verify the receipt of the payment %q: %w", payment.ID, err)
+	}
+	return nil
 }
 
 // fetchState returns nil if the ledger proves no payment of payer with id. That only ever refuses a file.

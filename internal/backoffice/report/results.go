@@ -97,7 +97,7 @@ func getTransactionStatus(result *importer.Status) (status, reasonCode string) {
 	case state != importer.StateFailed:
 		return "PDNG", "NARR"
 	case result.Outcome == importer.OutcomeCancelled:
-		return "RJCT", "DS02"
+		return "RJCT", cmp.Or(result.ReasonCode, "DS02")
 	case result.Outcome == importer.OutcomeConflict:
 		return "RJCT", "AM05"
 	}

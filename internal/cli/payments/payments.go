@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -11,8 +12,10 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/cli/commandline"
 	"github.com/wickerline/wickerline/internal/cli/connection"
+	"github.com/wickerline/wickerline/internal/cli/firmindex"
 )
 
 // addExpiryFlag returns a function that gives the expiry of an operation with the creation time createdAtMs.
@@ -56,10 +59,15 @@ type answerBuilder func(
 // newAnswerCommand completes a command whose first arguments name a payment to the session's firm.
 func newAnswerCommand(command *cobra.Command, kind client.Kind, build answerBuilder) *cobra.Command {
 	receiptPath := command.Flags().String("original", "",
-		"receipt `FILE` of the payment, if the validators have pruned it")
+		"receipt `FILE` of the payment, if the validators have pruned it and the firm's index lacks it")
 	return newOperationCommand(command, kind,
 		func(ctx context.Context, session *connection.Session, answer *client.Operation, arguments []string) error {
 			original, err := findPayment(ctx, session, arguments[0], arguments[1], *receiptPath)
+			if err != nil && *receiptPath == "" {
+				if hold, indexErr := findIndexedHold(ctx, command, session, arguments[0], arguments[1]); indexErr == nil {
+					original, err = hold, nil
+				}
+			}
 			if pending, isPending := errors.AsType[*client.PendingError](err); isPending {
 				err = pending.Cause // Its advice is for the payer.
 			}
@@ -100,6 +108,19 @@ func findPayment(
 		return payment, errors.New(receiptPath + " is the receipt of another operation")
 	}
 	return payment, nil
+}
+
+// findIndexedHold searches the firm's index, if it has one, for a hold whose block the validators have pruned.
+func findIndexedHold(
+	ctx context.Context, command *cobra.Command, session *connection.Session, payer, id string,
+) (client.Operation, error) {
+	options := new(connection.Options)
+	options.ProfilePath, _ = command.Flags().GetString("profile") // Every client command has both flags.
+	options.Timeout, _ = command.Flags().GetDuration("timeout")
+	if _, err := os.Stat(firmindex.GetFirmFilePath(options, session.Profile.Signer, firmindex.Extension)); err != nil {
+		return client.Operation{}, err
+	}
+	return importer.New(firmindex.BuildImporterConfig(command, options, session, "", "")).FindHold(ctx, payer, id)
 }
 
 func newAcceptCommand() *cobra.Command {

@@ -49,7 +49,7 @@ voids them. They do not exclude a concurrent `{new UETR}`, which could have come
 
 A return without an `RtrId` has an ID derived from its original and amount. Two returns with `RtrId`s may share both, so the derived ID cannot be a key of
 every return. The first return of an amount takes it as a second key, by the index and by the order in its file. That excludes a concurrent form
-without an `RtrId`. The price is a possible duplicate if two machines send two real returns of one payment and amount at once. Refusing every partial
+without an `RtrId`. A return that loses the key to another `RtrId` is [sent again](../../bugs/payments/concurrent-return-never-settles.md). Refusing every partial
 return without an `RtrId` was the alternative, and would have refused files that the standard allows.
 
 ### Blinded keys
