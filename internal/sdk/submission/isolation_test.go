@@ -58,6 +58,40 @@ func TestPaymentsPassCancelsAndChangesThatWaitForTheirQuota(t *testing.T) {
 	}
 }
 
+func TestCancelsPassWithdrawsThatWaitForTheirQuota(t *testing.T) {
+	for name, refusal := range map[string]*RefusalKind{"refused": new(RefusalOverloaded), "pooled": nil} {
+		t.Run(name, func(t *testing.T) {
+			const cancelCount = 3
+			n := newFakeNetwork(t, 4, 4)
+			refuseAffectedBatches(refusal, n.validators...)
+			leg := chain.Operation{
+				Kind: chain.KindTransfer, ID: "leg", CreatedAtMs: 1, Debit: "a/b", Credit: "c/d", Currency: "EUR", Amount: 1,
+			}
+			for _, v := range n.validators {
+				v.affectsBatch = func(batch *chain.Batch) bool {
+					return slices.ContainsFunc(batch.Operations,
+						func(operation chain.Operation) bool { return operation.Kind == chain.KindWithdraw })
+				}
+			}
+			for index := range cancelCount {
+				group, err := chain.BuildGroup(fmt.Sprint("group-", index), 1, 2, []chain.Operation{leg})
+				require.NoError(t, err)
+				withdraw, err := chain.BuildWithdraw(1, "a", group)
+				require.NoError(t, err)
+				cancel := chain.Operation{Kind: chain.KindCancel, ID: fmt.Sprint("leg-", index), CreatedAtMs: 1}
+				for _, operation := range []chain.Operation{withdraw, cancel} {
+					require.NoError(t, n.machine.EnqueueCall(n.now, &Call[time.Time]{
+						Operation: operation, Token: n.now, ReceivedAt: n.now, IsVersion2: true,
+					}))
+				}
+			}
+			n.advanceMachine()
+			n.runFor(5 * time.Second)
+			require.Len(t, n.latencies, cancelCount)
+		})
+	}
+}
+
 func TestCancelLeavesAValidatorThatRefusesOnlyCancels(t *testing.T) {
 	n := newFakeNetwork(t, 4, 4)
 	refuseAffectedBatches(new(RefusalOverloaded), n.validators[0])

@@ -206,7 +206,7 @@ func (m *Machine[Token]) sendSubmissions(now time.Time, sendAlarm *alarm) {
 		}
 		if isPaused := !sendAlarm.checkDue(now, m.flow.classPauses[next.class].endsAt); isPaused || !hasCapacity {
 			isWindowReserved = isWindowReserved || !isPaused
-			index = max(index+1, q.countUnsentCancels())
+			index = max(index+1, q.countUnsentThrough(min(next.class.getRank(), lastRank-1)))
 			continue
 		}
 		canGrow := index == len(q.unsent)-1 && next.sendCount == 0 && len(next.operations) < m.config.MaxBatchOperations

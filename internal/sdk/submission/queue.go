@@ -47,15 +47,9 @@ type submission[Token any] struct {
 
 func (s *submission[Token]) getBatch() *chain.Batch { return s.batches[len(s.batches)-1] }
 
-// compareKinds orders the submissions of cancels before the others.
+// compareKinds orders the submissions of cancels, and then those of withdraws, before the others.
 func compareKinds[Token any](a, b *submission[Token]) int {
-	switch {
-	case (a.class == classCancels) == (b.class == classCancels):
-		return 0
-	case a.class == classCancels:
-		return -1
-	}
-	return 1
+	return a.class.getRank() - b.class.getRank()
 }
 
 // queue owns the submissions that have no result yet.
@@ -75,8 +69,9 @@ type queue[Token any] struct {
 	lastLength int
 }
 
-// addCall appends to the last submission while that is unsigned and has space, or else to a new one. Cancels have
-// submissions of their own, ahead of the others. A change is alone in its submission, since it may replace the key.
+// addCall appends to the last submission while that is unsigned and has space, or else to a new one. Cancels and withdraws
+// have submissions of their own, ahead of the others.
+// A change is alone in its submission, since it may replace the key.
 // A batch's version selects the form of its results, so operations that need different versions share none.
 func (q *queue[Token]) addCall(config *Config, maxBatchBytes int, call *Call[Token]) *submission[Token] {
 	operation, receivedAt, isVersion2 := &call.Operation, call.ReceivedAt, call.IsVersion2
@@ -85,8 +80,8 @@ func (q *queue[Token]) addCall(config *Config, maxBatchBytes int, call *Call[Tok
 	var last *submission[Token]
 	class := getQuotaClass(operation)
 	endIndex := len(q.unsent)
-	if class == classCancels {
-		endIndex = q.countUnsentCancels()
+	if rank := class.getRank(); rank < lastRank {
+		endIndex = q.countUnsentThrough(rank)
 	}
 	if endIndex > 0 && q.unsent[endIndex-1].class == class && class != classChanges &&
 		q.unsent[endIndex-1].isVersion2 == isVersion2 {
@@ -114,9 +109,9 @@ func (q *queue[Token]) addCall(config *Config, maxBatchBytes int, call *Call[Tok
 	return last
 }
 
-// countUnsentCancels returns the number of submissions of cancels, which lead unsent.
-func (q *queue[Token]) countUnsentCancels() int {
-	return sort.Search(len(q.unsent), func(index int) bool { return q.unsent[index].class != classCancels })
+// countUnsentThrough returns the number of submissions with at most rank, which lead unsent.
+func (q *queue[Token]) countUnsentThrough(rank int) int {
+	return sort.Search(len(q.unsent), func(index int) bool { return q.unsent[index].class.getRank() > rank })
 }
 
 // removeUnsent takes time in proportion to index, which is usually 0.

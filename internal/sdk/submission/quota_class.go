@@ -12,6 +12,8 @@ type quotaClass uint8
 const (
 	classPayments quotaClass = iota
 	classCancels
+	// classWithdraws also holds cancels with approvals. At a quota they may wait while plain cancels pass.
+	classWithdraws
 	classChanges
 	// classIsolated holds the operations of a batch that was refused as malformed, each in a batch of its own.
 	classIsolated
@@ -19,13 +21,30 @@ const (
 )
 
 func getQuotaClass(operation *chain.Operation) quotaClass {
-	switch operation.Kind {
-	case chain.KindCancel, chain.KindWithdraw:
+	switch kind := operation.Kind; {
+	case kind == chain.KindCancel && operation.Approvals == "":
 		return classCancels
-	case chain.KindGovern:
+	case kind == chain.KindCancel || kind == chain.KindWithdraw:
+		return classWithdraws
+	case kind == chain.KindGovern:
 		return classChanges
 	default:
 		return classPayments
+	}
+}
+
+// lastRank is that of the classes that are sent in order of arrival.
+const lastRank = 2
+
+// getRank returns the position of the class in the sending order.
+func (c quotaClass) getRank() int {
+	switch c {
+	case classCancels:
+		return 0
+	case classWithdraws:
+		return 1
+	default:
+		return lastRank
 	}
 }
 
