@@ -104,6 +104,8 @@ type PaymentProof struct {
 	Events []*Receipt
 	// Records is the proof for VerifyPaymentRecords.
 	Records []byte
+	// HorizonMs is the ledger's retention cutoff at Header, or a later time.
+	HorizonMs int64
 }
 
 // ApplyProof advances a state from NewPaymentState that HasRecords to the block of proof. getProtocol returns the rules
@@ -130,7 +132,13 @@ func (s *PaymentState) ApplyProof(proof PaymentProof, getProtocol func(height ui
 	}
 	hasRecordedReturns := getProtocol(cmp.Or(s.Answer, s.Receipt).Commit.Header.Height).HasPaymentRecords
 	s.ReturnedAmount = max(s.ReturnedAmount, records.ReturnedAmount)
-	s.IsReturnedAmountExact = records.ReturnedAmount > 0 || hasRecordedReturns && !records.MayLackReturns ||
+	periodStartMs := s.Operation.CreatedAtMs
+	if s.Answer != nil {
+		periodStartMs = s.Answer.Commit.Header.TimeMs
+	}
+	// After the return period, a transfer that no record counts can pay the payment back.
+	hasEveryReturn := records.ReturnedAmount > 0 || hasRecordedReturns && !records.MayLackReturns
+	s.IsReturnedAmountExact = hasEveryReturn && periodStartMs >= proof.HorizonMs ||
 		s.ReturnedAmount == s.Operation.Amount || !s.Status.IsPaid() && s.Status != HoldEnded
 	return nil
 }

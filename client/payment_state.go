@@ -106,6 +106,7 @@ func (r *responseChecker) fetchPaymentState(
 	if proof.Header, err = r.acceptCertifiedTip(ctx, e, response.GetTip(), request.MinHeight); err != nil {
 		return nil, err
 	}
+	proof.HorizonMs = r.verifier.ComputeIDHorizonMs(proof.Header.TimeMs)
 	for _, encoded := range response.GetEventReceipts() {
 		event, err := r.acceptReceipt(ctx, e, encoded)
 		if err != nil {

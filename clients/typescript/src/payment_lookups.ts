@@ -51,6 +51,7 @@ export async function fetchPaymentState(
   const events = (response.event_receipts ?? []).map((encoded) => decode(decodeBase64(encoded), readReceipt));
   await network.verifyReceipts(attempt, events);
   await confirmEndedEpochs(network, events);
-  const proof = { header, events, records: decodeBase64(response.proof) };
+  const cutoffMs = network.verifier.computeRetentionCutoffMs(header.timeMs);
+  const proof = { header, events, records: decodeBase64(response.proof), cutoffMs };
   return applyPaymentProof(initial, proof, (height) => network.getProtocolVersion(height));
 }

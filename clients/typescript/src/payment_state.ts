@@ -67,6 +67,8 @@ export interface PaymentProof {
   header: Header;
   events: readonly Receipt[];
   records: Buffer;
+  /** The ledger's retention cutoff at the header, or a later time. */
+  cutoffMs?: bigint | undefined;
 }
 
 type VersionSource = (height: bigint) => number;
@@ -190,9 +192,11 @@ export function applyPaymentProof(initial: PaymentState, proof: PaymentProof, ge
   const provenSum = returns.reduce((sum, { operation }) => sum + (operation as OperationFields).amount!, 0n);
   const returnedAmount = provenSum > records.returnedAmount ? provenSum : records.returnedAmount;
   const hasRecordedReturns = getVersion((answer ?? initial.receipt).commit.header.height) >= 3;
+  const hasEveryReturn = records.returnedAmount > 0n || (hasRecordedReturns && !records.mayLackReturns);
+  // After the return period, a transfer that no record counts can pay the payment back.
+  const isInReturnPeriod = (answer?.commit.header.timeMs ?? payment.createdAtMs) >= (proof.cutoffMs ?? 0n);
   const isReturnedAmountExact =
-    records.returnedAmount > 0n ||
-    (hasRecordedReturns && !records.mayLackReturns) ||
+    (hasEveryReturn && isInReturnPeriod) ||
     returnedAmount === payment.amount ||
     (!isPaid && status !== "hold_ended");
   return { ...initial, status, isPaid, answer, returns, returnedAmount, isReturnedAmountExact, height, timeMs };

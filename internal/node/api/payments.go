@@ -89,7 +89,9 @@ func (s paymentService) attachPaymentProof(
 	if response.Proof, response.Tip, err = s.server.attachTip(records, err); err != nil {
 		return err
 	}
-	proof := chain.PaymentProof{Header: records.Header, Records: records.Encoded}
+	proof := chain.PaymentProof{
+		Header: records.Header, Records: records.Encoded, HorizonMs: s.server.backend.Ledger.GetIDHorizonMs(),
+	}
 	if proof.Events, err = s.listPaymentEvents(ctx, keys.Digest, records.Header.Height); err != nil {
 		return err
 	}
