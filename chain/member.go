@@ -30,15 +30,28 @@ const memberRolesPrefix = "member_roles/"
 // GetMemberRange returns the bounds of the keys of all members' records.
 func GetMemberRange() (start, end string) { return GetMemberRecordKey(""), memberRolesPrefix + "\xff" }
 
-// ListRecords returns the records of the member with name.
-func (m Member) ListRecords(name string) []StateEntry {
-	records := []StateEntry{{GetMemberRecordKey(name), string(codec.Encode(m))}}
-	if slices.ContainsFunc(m.Roles, KeyRole.HasKeyControls) {
-		var w codec.Writer
-		codec.PutList(&w, m.Roles)
-		records = append(records, StateEntry{memberRolesPrefix + name, string(w.Buffer)})
+// ListMemberRecordKeys returns the keys of the records that the member with name may have.
+func ListMemberRecordKeys(name string) []string {
+	return []string{GetMemberRecordKey(name), memberRolesPrefix + name}
+}
+
+// ListRecords returns the records of the member with name under protocol. From protocol 6 on, a limit is in one record
+// only: if there is a second, the first calls each key with limits read-only.
+func (m Member) ListRecords(protocol Protocol, name string) []StateEntry {
+	if !slices.ContainsFunc(m.Roles, KeyRole.HasKeyControls) {
+		return []StateEntry{{GetMemberRecordKey(name), string(codec.Encode(m))}}
 	}
-	return records
+	var w codec.Writer
+	codec.PutList(&w, m.Roles)
+	if protocol.BoundsKeyLimits {
+		m.Roles = slices.Clone(m.Roles)
+		for index, role := range m.Roles {
+			m.Roles[index] = KeyRole{IsReadOnly: role.limitsAmounts()}
+		}
+	}
+	return []StateEntry{
+		{GetMemberRecordKey(name), string(codec.Encode(m))}, {memberRolesPrefix + name, string(w.Buffer)},
+	}
 }
 
 // EncodeTo appends the first record.
@@ -65,7 +78,7 @@ func ReadMember(r *codec.Reader) Member {
 }
 
 // VerifyMember returns the record of the firm or issuer with name, in the state after header's block.
-// Its roles lack the daily limits, and a screening-only key is read-only; VerifyMembers has both.
+// If it has a daily limit or a screening-only key, only VerifyMembers returns its exact roles.
 // The caller verifies that header is certified and recent.
 func VerifyMember(header *Header, name string, proof []byte) (member Member, found bool, err error) {
 	value, found, err := VerifyRecord(header, GetMemberRecordKey(name), proof)

@@ -121,6 +121,29 @@ type Protocol struct {
 
 	// RefusesUnprotectedIDs refuses a new payment with a chosen ID in a batch of version 1.
 	RefusesUnprotectedIDs bool
+
+	// HasOneWithdrawResult denies a withdraw the second result that it may have under protocol 5.
+	HasOneWithdrawResult bool
+	// FreesExpiredHolds lets a payment spend what expired holds reserve, before a block has released them.
+	FreesExpiredHolds bool
+	// BindsOpenHolds lets no suspension by the payer itself stop an accept.
+	BindsOpenHolds bool
+	// SettlesEstateHolds lets a payee accept an administrator's hold, and the administrator release the earlier ones.
+	SettlesEstateHolds bool
+	// BoundsPayerHolds bounds the open holds of a payer for any number of payees.
+	BoundsPayerHolds bool
+	// ChargesStoredBytes makes changes cost volume, and admits a cancel or withdraw without volume by its bytes.
+	ChargesStoredBytes bool
+	// BoundsBlockChanges bounds the changes of a block by the size of the governance state.
+	BoundsBlockChanges bool
+	// BoundsKeyLimits bounds the limits in all key roles, and keeps each in one record.
+	BoundsKeyLimits bool
+	// SkipsPreconditionLookups reads no record for a precondition, whose operation is refused in any case.
+	SkipsPreconditionLookups bool
+	// GuardsMemberIDs requires a vote for an agent code whose member ID another member has, with or without a system.
+	GuardsMemberIDs bool
+	// KeepsReadmittedSettings keeps the suspensions and settings of a member that one change removes and admits again.
+	KeepsReadmittedSettings bool
 }
 
 var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
@@ -163,6 +186,10 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 			HasSlowValidators:  isV5,
 
 			RefusesUnprotectedIDs: isV6,
+
+			HasOneWithdrawResult: isV6, FreesExpiredHolds: isV6, BindsOpenHolds: isV6, SettlesEstateHolds: isV6,
+			BoundsPayerHolds: isV6, ChargesStoredBytes: isV6, BoundsBlockChanges: isV6, BoundsKeyLimits: isV6,
+			SkipsPreconditionLookups: isV6, GuardsMemberIDs: isV6, KeepsReadmittedSettings: isV6,
 		}
 	}
 	return table

@@ -50,14 +50,14 @@ func (l *Ledger) CheckPending(batch *chain.Batch, pending quota.Cost) error {
 	committed := l.getContents()
 	protocol := committed.state.getProtocol()
 	rules := committed.state.registry.governance
-	err := cmp.Or(CheckBatchProtocol(batch, *protocol), checkAcceptable(l, batch, rules))
+	err := cmp.Or(CheckBatchProtocol(batch, *protocol), checkAcceptable(l, batch, committed.state))
 	if err != nil || !protocol.HasQuotas {
 		return err
 	}
 	cost := committed.state.computeLeastCost(batch)
 	usage := committed.state.usage
-	if canPay, isReserved := canPayChanges(l, committed.state, batch, pending, usage.GetTimeMs()); !canPay {
-		return &quota.ExceededError{Member: batch.Signer, Quota: quota.Governance.String()}
+	if isReserved, err := checkChangesPayable(l, committed.state, batch, pending, usage.GetTimeMs()); err != nil {
+		return err
 	} else if isReserved {
 		pending[quota.Governance] = rules.GetQuotas(batch.Signer).ComputeLeastOwnCost(pending[quota.Governance])
 	}
@@ -91,7 +91,7 @@ func (l *Ledger) BuildQuotaTest(parent *Execution, timeMs int64) func(*chain.Bat
 	rules := base.registry.governance
 	return func(batch *chain.Batch) bool {
 		switch {
-		case checkAcceptable(l, batch, rules) != nil:
+		case checkAcceptable(l, batch, base) != nil:
 			return false
 		case !rules.Protocol.HasQuotas:
 			return true
@@ -99,17 +99,17 @@ func (l *Ledger) BuildQuotaTest(parent *Execution, timeMs int64) func(*chain.Bat
 			// A bucket that is not scarce has this much above its lower half, from which any signer can take.
 			return computeReplayCost(batch) <= quota.GetReplayBurst(rules)/4 && !base.usage.IsReplayScarce(rules)
 		}
-		canPay, _ := canPayChanges(l, base, batch, quota.Cost{}, timeMs)
-		return canPay && base.usage.CanPay(rules, batch.Signer, base.computeLeastCost(batch), timeMs)
+		_, err := checkChangesPayable(l, base, batch, quota.Cost{}, timeMs)
+		return err == nil && base.usage.CanPay(rules, batch.Signer, base.computeLeastCost(batch), timeMs)
 	}
 }
 
 // computeLeastCost returns what the signer of batch pays if its other buckets are empty.
 func (s *state) computeLeastCost(batch *chain.Batch) quota.Cost {
-	cost, operationCount := prepared.GetCost(batch)
-	if s.getProtocol().HasQuotaRelief && cost.HasOnlyCancels(operationCount) {
-		return cost.ConvertToCancels()
+	if relief, found := s.findReliefCost(batch); found && hasReliefCost(batch) {
+		return relief
 	}
+	cost, _ := prepared.GetCost(batch)
 	return cost
 }
 
@@ -119,7 +119,7 @@ func (l *Ledger) ListQuotaStatuses() []quota.Status {
 	defer l.mutex.RUnlock()
 	rules := l.state.registry.governance
 	statuses := l.state.usage.ListStatuses(rules)
-	for name := range rules.IterateMembers() {
+	for name := range rules.IterateMemberNames() {
 		if count := l.names.firmCounts[name]; count != nil && rules.Protocol.HasQuotas {
 			fraction := float64(*count) / float64(rules.GetQuotas(name)[quota.Accounts])
 			statuses = append(

@@ -62,7 +62,7 @@ func (w *workspace) loadRecords(records *recordTree) {
 // hasAvailableFunds reports whether the account with name has amount besides what its holds reserve.
 func (r *blockRun) hasAvailableFunds(name string, account accountView, amount int64) bool {
 	return account.balance-r.accounts.attributeBounds.getBound(account.slot).Held >= amount ||
-		account.balance >= amount && account.balance-r.getAttributes(name).Held >= amount
+		coversHeldAmount(r, name, account.balance-amount)
 }
 
 func (r *blockRun) requiresHolds(name string, account accountView) bool {

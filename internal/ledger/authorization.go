@@ -30,6 +30,7 @@ func (r *blockRun) verifyApprovals(batch *chain.Batch, operation *chain.Operatio
 			signers[approval.Approver] = append(signers[approval.Approver], approval.Key)
 		}
 	}
+	r.workCount += len(checks)
 	if !chain.VerifyAllInOnePass(r.ledger.options.Verifier, checks...) {
 		return nil
 	}

@@ -7,10 +7,11 @@ import (
 	"github.com/wickerline/wickerline/chain"
 )
 
-// checkSuspensions returns the reason to reject a payment from payer to the account credit, which may be empty.
-func checkSuspensions(r *blockRun, payer, credit string) chain.Reason {
+// checkSuspensions returns the reason to reject a payment of kind from payer to the account credit, which may be empty.
+func checkSuspensions(r *blockRun, payer, credit string, kind chain.Kind) chain.Reason {
+	isBinding := kind == chain.KindAccept && r.protocol.BindsOpenHolds
 	switch {
-	case r.rules.HasSuspendedDebits(payer):
+	case r.rules.HasSuspendedDebits(payer) && (!isBinding || r.rules.HasImposedDebitSuspension(payer)):
 		return chain.ReasonPayerSuspended
 	case r.rules.HasSuspendedCredits(chain.GetAccountFirm(credit)):
 		return chain.ReasonPayeeSuspended
@@ -22,7 +23,8 @@ func checkSuspensions(r *blockRun, payer, credit string) chain.Reason {
 func canReleaseOwnHold(r *blockRun, signer string, answer, hold *chain.Operation) bool {
 	payee := chain.GetAccountFirm(hold.Credit)
 	return r.protocol.HasSchemeControls && answer.Kind == chain.KindReject && hold.GetPayer() == signer &&
-		(r.rules.HasSuspendedCredits(payee) || !r.rules.ReceivesPayments(payee))
+		(r.rules.HasSuspendedCredits(payee) || !r.rules.ReceivesPayments(payee) ||
+			r.protocol.SettlesEstateHolds && isFrozenHold(r, hold))
 }
 
 // checkKeyAccounts rejects an operation that one of signers' keys may not sign, since that is limited to other accounts.

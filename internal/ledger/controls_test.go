@@ -19,13 +19,17 @@ var operatorKeys = []*chain.PrivateKey{ledgertest.DeriveKey("1"), ledgertest.Der
 // newOperatorHarness returns a chain whose operator needs two of operatorKeys.
 func newOperatorHarness(t *testing.T) *harness {
 	h := newSmallHarness(t, Options{})
+	h.appointOperator()
+	return h
+}
+
+func (h *harness) appointOperator() {
 	appointment := governance.Action{Kind: governance.AppointOperator, Value: 2}
 	for _, key := range operatorKeys {
 		appointment.PaymentKeys = append(appointment.PaymentKeys, key.GetPublicKey())
 	}
-	require.Equal(t, chain.ReasonInsufficientApproval, h.submitAsOperator(buildSuspension(firmA, chain.ScopeAll)))
-	require.Equal(t, chain.ReasonNone, h.submitVote(operatorKeys, appointment))
-	return h
+	require.Equal(h.t, chain.ReasonInsufficientApproval, h.submitAsOperator(buildSuspension(firmA, chain.ScopeAll)))
+	require.Equal(h.t, chain.ReasonNone, h.submitVote(operatorKeys, appointment))
 }
 
 func buildSuspension(member, scope string) governance.Action {

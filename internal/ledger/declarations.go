@@ -37,9 +37,9 @@ func putDeclaration(r *blockRun, member string, rules chain.IdentifierRules) {
 // has had only a payment key for that. Not every machine of a member may hold a payment key, and one may be revoked.
 // It runs before the block updates the members' records.
 func updateBlindingKeys(r *blockRun) {
-	for name, member := range r.rules.IterateMembers() {
+	for name := range r.rules.IterateMemberNames() {
 		declaration := getDeclaration(&r.records, name)
-		if declaration.BlindingKey == member.EncryptionKey {
+		if declaration.BlindingKey == r.rules.GetEncryptionKey(name) {
 			continue
 		}
 		value, wasMember := r.records.get(chain.GetMemberRecordKey(name))

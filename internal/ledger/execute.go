@@ -60,6 +60,10 @@ type Execution struct {
 	// openedHoldIDs and endedHoldIDs are those of listed holds.
 	openedHoldIDs, endedHoldIDs []holdID
 	tables                      [logCount]*idindex.Table // The records that the block adds to each log.
+	ambiguousWithdraws          []ambiguousWithdraw
+	// lookupCount counts the keys that the block has searched in the ID indexes. workCount is about the time to replay
+	// it, in transfers.
+	lookupCount, workCount int
 }
 
 // listBranch returns the uncommitted executions from the committed state up to tip.
@@ -112,6 +116,7 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 	if run.prefetched, err = prefetchRecords(run, input.Batches); err != nil {
 		return nil, fmt.Errorf("look up the related IDs of block %d: %w", input.Height, err)
 	}
+	run.lookupCount = len(l.buffers.keys) + len(run.prefetched)
 	l.workspace.switchBranch(branch)
 	l.workspace.applied = append(branch, run.Execution)
 	l.workspace.loadRecords(l.state.records)
@@ -131,6 +136,7 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 		recordIdentityActivation(run)
 		run.activatesIdentity = true
 	}
+	run.activatesRecordForm = run.protocol.BoundsKeyLimits && !base.getProtocol().BoundsKeyLimits
 	if err := extendMountainRange(run, input); err != nil {
 		return nil, err
 	}
@@ -139,7 +145,7 @@ func (l *Ledger) Execute(parent *Execution, input Input) (*Execution, error) {
 		run.lists.countUnlistedHolds()
 	}
 	run.dailyTotals = beginDailyTotals(&run.records, input.TimeMs)
-	run.releaseExpiredHolds()
+	releaseExpiredHolds(run)
 	for _, batch := range input.Batches {
 		run.executeBatch(batch)
 	}
@@ -172,12 +178,18 @@ type blockRun struct {
 	ownsSupply bool
 	// activatesIdentity means that the block is the first of protocol 5 after an earlier protocol.
 	activatesIdentity bool
+	// activatesRecordForm means that the members' records take the form of protocol 6 in this block.
+	activatesRecordForm bool
+	// changedNames holds the names in the actions that the block has applied.
+	changedNames []string
 	// rejectedChangeBytes is indexed by signer.
 	rejectedChangeBytes map[string]int
 
 	records     recordWriter
 	lists       paymentLists
 	dailyTotals dailyTotals
+	// unreleased is nil if the block has released every expired hold, and before protocol 6.
+	unreleased *unreleasedHolds
 	// oldHoldIDs holds at least the IDs of the committed open holds that idLog has forgotten.
 	oldHoldIDs map[idindex.Key]struct{}
 	// hasDroppedAncestorIDs means that idLog has forgotten records of uncommitted blocks, after a long halt.
@@ -299,6 +311,7 @@ func (r *blockRun) finishBlock(input Input) (err error) {
 	}
 	next := r.state
 	hasNewRules := r.rules != next.registry.governance
+	r.workCount += countBlockWork(r, hasNewRules)
 	if r.protocol.HasQuotas {
 		next.usage = r.selection.finishUsage(r)
 	}
@@ -311,8 +324,11 @@ func (r *blockRun) finishBlock(input Input) (err error) {
 	if r.protocol.HasSchemeControls && (r.ownsSupply || next.records == nil || r.activatesIdentity) {
 		recordSupplies(r)
 	}
-	if r.protocol.HasStateProofs && (hasNewRules || next.records == nil) {
-		r.records.putMembers(r.rules)
+	if r.protocol.HasStateProofs && (hasNewRules || next.records == nil || r.activatesRecordForm) {
+		if next.records == nil || r.activatesRecordForm {
+			r.changedNames = slices.AppendSeq(r.changedNames, r.rules.IterateMemberNames())
+		}
+		r.records.putMembers(r.rules, r.changedNames)
 	}
 	if next.registry, err = next.registry.applyBlock(input.Height, r.rules, input.Evidence); err != nil {
 		return err

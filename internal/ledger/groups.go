@@ -158,7 +158,7 @@ func (r *blockRun) computeNetPositions(legs []chain.Operation, signers signerKey
 	net := &netPositions{indexBySlot: map[int]int{}}
 	for index := range legs {
 		leg := &legs[index]
-		debit, credit, reason := r.findPaymentAccounts(leg.GetPayer(), leg.GetTerms())
+		debit, credit, reason := r.findPaymentAccounts(leg.GetPayer(), leg.GetTerms(), chain.KindGroup)
 		switch {
 		case reason != chain.ReasonNone:
 			return nil, reason
@@ -175,9 +175,10 @@ func (r *blockRun) computeNetPositions(legs []chain.Operation, signers signerKey
 
 func (r *blockRun) checkNetPositions(positions []netPosition) (reason chain.Reason) {
 	for _, position := range positions {
-		if position.newBalance.Cmp(big.NewInt(r.getAttributes(position.name).Held)) < 0 {
-			return chain.ReasonInsufficientFunds
-		} else if !position.newBalance.IsInt64() {
+		switch balance := position.newBalance; {
+		case balance.Sign() < 0 || balance.IsInt64() && !coversHeldAmount(r, position.name, balance.Int64()):
+			reason = chain.ReasonInsufficientFunds
+		case !balance.IsInt64() && reason == chain.ReasonNone:
 			reason = chain.ReasonOverflow
 		}
 	}

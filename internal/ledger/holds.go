@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/wickerline/wickerline/chain"
@@ -10,19 +11,27 @@ import (
 const (
 	// MaxPayeeHolds bounds the open holds of one payer to one payee.
 	MaxPayeeHolds = 50_000
-	// A payer with sharedHoldLimit open holds opens more only to payees to which it has fewer than reservedPayeeHolds.
-	sharedHoldLimit    = 100_000
-	reservedPayeeHolds = 1000
 	// maxOpenHoldsV2 bounds all open holds of one payer under protocol 2.
 	maxOpenHoldsV2 = 20_000
-	// maxReleasesPerBlock bounds the work of holds that expire together. The others follow in later blocks.
-	// A listed hold takes four times as long as one of protocol 2.
-	maxReleasesPerBlock   = 2048
-	maxReleasesPerBlockV2 = 8192
 
 	// holdCountPrefix starts the counts of open holds: by PAYER and, from protocol 3 on, by PAYER/PAYEE.
 	holdCountPrefix = "hold-count/"
+	// estateHoldPrefix precedes the key of each open hold that an administrator has opened.
+	estateHoldPrefix = "estate-"
 )
+
+// holdTier lets a payer with payerCount open holds open more only to payees to which it has fewer than payeeCount. So a
+// few payees that do not answer stop no hold to another.
+type holdTier struct{ payerCount, payeeCount int64 }
+
+// holdTiers apply from protocol 3 on. memoryTiers bound a payer's memory from protocol 6 on, however many payees it has,
+// and count keysPerHold keys or aliases as one more hold.
+var (
+	holdTiers   = []holdTier{{0, MaxPayeeHolds}, {100_000, 1000}}
+	memoryTiers = []holdTier{{120_000, 50}, {130_000, 4}}
+)
+
+const keysPerHold = 3
 
 // openHold is the value of a record under chain.OpenHoldPrefix.
 type openHold struct {
@@ -53,23 +62,35 @@ func (r *blockRun) addHeldAmount(hold openHold, countChange int64) {
 	r.records.addInteger(holdCountPrefix+chain.GetAccountFirm(hold.debit), countChange)
 }
 
-// IsAtHoldLimit reports whether a fixed limit rejects the next hold of a payer that has payerCount open holds, and
-// payeeCount of them to that hold's payee.
-func IsAtHoldLimit(protocol chain.Protocol, payerCount, payeeCount int64) bool {
+// IsAtHoldLimit reports whether a fixed limit rejects the next hold of a payer that has payerCount open holds with
+// keyCount keys and aliases, and payeeCount of them to that hold's payee.
+func IsAtHoldLimit(protocol chain.Protocol, payerCount, keyCount, payeeCount int64) bool {
 	if !protocol.HasPaymentRecords {
 		return payerCount >= maxOpenHoldsV2
 	}
-	return payeeCount >= MaxPayeeHolds || payerCount >= sharedHoldLimit && payeeCount >= reservedPayeeHolds
+	reachesTier := func(tiers []holdTier, payerCount int64) bool {
+		return slices.ContainsFunc(tiers, func(tier holdTier) bool {
+			return payerCount >= tier.payerCount && payeeCount >= tier.payeeCount
+		})
+	}
+	return reachesTier(holdTiers, payerCount) ||
+		protocol.BoundsPayerHolds && reachesTier(memoryTiers, payerCount+keyCount/keysPerHold)
 }
 
-func (r *blockRun) isAtHoldLimit(hold *chain.Operation) bool {
-	payerCount := r.records.getInteger(holdCountPrefix + hold.GetPayer())
-	payeeCount := r.records.getInteger(getPayeeCountKey(hold.Debit, hold.Credit))
-	return IsAtHoldLimit(*r.protocol, payerCount, payeeCount)
+// isAtHoldLimit takes the numbers of holds from w, and that of keys from the records at the start of the block.
+func (w *recordWriter) isAtHoldLimit(protocol chain.Protocol, hold *chain.Operation, start *recordTree) bool {
+	payerCount, keyCount := w.getInteger(holdCountPrefix+hold.GetPayer()), 0
+	if mayReachMemoryTier(payerCount) {
+		keyCount = countPrefixed(start, holdByKeyPrefix+hold.GetPayer()+"/")
+	}
+	return IsAtHoldLimit(protocol, payerCount, int64(keyCount), w.getInteger(getPayeeCountKey(hold.Debit, hold.Credit)))
 }
+
+// mayReachMemoryTier relies on a hold having at most keysPerHold keys and aliases.
+func mayReachMemoryTier(payerCount int64) bool { return 2*payerCount >= memoryTiers[0].payerCount }
 
 func (r *blockRun) applyHold(signer string, hold *chain.Operation) chain.Reason {
-	debit, _, reason := r.findPaymentAccounts(signer, hold.GetTerms())
+	debit, _, reason := r.findPaymentAccounts(signer, hold.GetTerms(), chain.KindHold)
 	switch {
 	case reason != chain.ReasonNone:
 		return reason
@@ -77,7 +98,7 @@ func (r *blockRun) applyHold(signer string, hold *chain.Operation) chain.Reason 
 		return chain.ReasonExpired
 	case !r.hasAvailableFunds(hold.Debit, debit, hold.Amount):
 		return chain.ReasonInsufficientFunds
-	case r.isAtHoldLimit(hold):
+	case r.records.isAtHoldLimit(*r.protocol, hold, r.state.records):
 		return chain.ReasonHoldLimit
 	}
 	keys := chain.GetPaymentKeys(hold)
@@ -94,6 +115,9 @@ func (r *blockRun) applyHold(signer string, hold *chain.Operation) chain.Reason 
 	}
 	r.records.put(keys.GetOpenKey(), open.encodeValue())
 	r.addHeldAmount(open, 1)
+	if r.protocol.SettlesEstateHolds && !r.rules.ReceivesPayments(signer) {
+		r.records.put(estateHoldPrefix+keys.GetOpenKey(), chain.EncodeRecordInteger(1))
+	}
 	return chain.ReasonNone
 }
 
@@ -143,6 +167,16 @@ func (r *blockRun) findHoldEnd(hold *chain.Operation, keys chain.PaymentKeys) ch
 	return chain.ReasonHoldRejected
 }
 
+// isFrozenHold reports whether a vote has removed the payer of an open hold, or the administrator that opened it.
+func isFrozenHold(r *blockRun, hold *chain.Operation) bool {
+	payer := hold.GetPayer()
+	if !r.protocol.FreezesHolds || r.rules.ReceivesPayments(payer) {
+		return false
+	}
+	_, isEstateHold := r.records.get(estateHoldPrefix + chain.GetPaymentKeys(hold).GetOpenKey())
+	return !isEstateHold || !r.rules.IsAdministered(payer)
+}
+
 // applyAnswer books and records the answer to an open hold.
 func (r *blockRun) applyAnswer(kind chain.Kind, hold *chain.Operation, digest chain.Hash) chain.Reason {
 	if kind == chain.KindReject {
@@ -151,7 +185,7 @@ func (r *blockRun) applyAnswer(kind chain.Kind, hold *chain.Operation, digest ch
 		}
 		return chain.ReasonNone
 	}
-	if r.protocol.FreezesHolds && !r.rules.ReceivesPayments(hold.GetPayer()) {
+	if isFrozenHold(r, hold) {
 		return chain.ReasonUnknownDebitAccount
 	}
 	reason := r.moveMoney(hold.GetPayer(), hold.GetTerms(), chain.KindAccept)
@@ -188,6 +222,9 @@ func (r *blockRun) applyUnlistedAnswer(kind chain.Kind, hold *chain.Operation, d
 func (r *blockRun) endHold(key string, open openHold) (hold chain.Hold, isListed bool) {
 	r.records.delete(key)
 	r.addHeldAmount(open, -1)
+	if !r.rules.ReceivesPayments(chain.GetAccountFirm(open.debit)) {
+		r.records.delete(estateHoldPrefix + key)
+	}
 	if open.id != "" {
 		hold = r.lists.removeOpenHold(chain.GetAccountFirm(open.debit), open.id)
 		renewal := buildHoldRenewal(hold)
@@ -201,22 +238,6 @@ func (r *blockRun) endHold(key string, open openHold) (hold chain.Hold, isListed
 		r.records.addInteger(chain.UnlistedHoldsKey, -1)
 	}
 	return chain.Hold{}, false
-}
-
-// releaseExpiredHolds runs before a block's operations.
-func (r *blockRun) releaseExpiredHolds() {
-	end := chain.OpenHoldPrefix + chain.EncodeRecordInteger(r.timeMs+1)
-	limit := maxReleasesPerBlockV2
-	if r.protocol.HasPaymentRecords {
-		limit = maxReleasesPerBlock
-	}
-	expired := r.records.list(chain.OpenHoldPrefix, end, limit+1)
-	r.HasUnreleasedHolds = len(expired) > limit
-	for _, record := range expired[:min(len(expired), limit)] {
-		if hold, isListed := r.endHold(record.Key, decodeOpenHold(record.Value)); isListed {
-			r.lists.addExpiredHold(hold)
-		}
-	}
 }
 
 // setHoldRequirement applies a require_holds or an allow_transfers.

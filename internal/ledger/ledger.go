@@ -39,7 +39,7 @@ type Options struct {
 	// ReadGenesisAccounts, if set, replaces Genesis.Accounts. Open calls it only without a checkpoint.
 	ReadGenesisAccounts func() ([]chain.GenesisAccount, error)
 
-	// A checkpoint starts after CheckpointOperations operations (more in a ledger with many accounts)
+	// A checkpoint starts after the work of CheckpointOperations transfers (more in a ledger with many accounts)
 	// or CheckpointBlocks blocks. Validators with different StaggerSeed values write at different times.
 	CheckpointOperations int
 	CheckpointBlocks     int
@@ -52,10 +52,11 @@ type Options struct {
 	// to produce the blocks that a validator must vote on beside that release.
 	AdmitsEarlierPayments bool
 
-	// SegmentRecords and SharedAccountLimit replace consensus constants, so that tests reach them.
+	// SegmentRecords, SharedAccountLimit and ReleaseLimit replace consensus constants, so that tests reach them.
 	// They must be equal on all validators.
 	SegmentRecords     int
 	SharedAccountLimit int
+	ReleaseLimit       int
 }
 
 func (o *Options) applyDefaults() {
@@ -72,6 +73,7 @@ func (o *Options) applyDefaults() {
 	o.CheckpointOperations = cmp.Or(o.CheckpointOperations, defaultCheckpointOperations)
 	o.CheckpointBlocks = cmp.Or(o.CheckpointBlocks, defaultCheckpointBlocks)
 	o.SegmentRecords = cmp.Or(o.SegmentRecords, defaultSegmentRecords)
+	o.ReleaseLimit = cmp.Or(o.ReleaseLimit, maxReleasesPerBlock)
 	o.SharedAccountLimit = cmp.Or(o.SharedAccountLimit, SharedAccountLimit)
 }
 
@@ -233,7 +235,7 @@ func (l *Ledger) Commit(execution *Execution, header *chain.Header) error {
 	l.headers = append(slices.Clone(l.headers[max(0, len(l.headers)+1-recentHeaderCount):]), header)
 	l.mutex.Unlock()
 
-	if l.schedule.recordBlock(len(execution.Results)) && !l.isCheckpointing.Load() {
+	if l.schedule.recordBlock(execution.workCount) && !l.isCheckpointing.Load() {
 		l.schedule.startInterval(l.options, l.state)
 		l.StartCheckpoint()
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/ledgermodel"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/ledger/statetree"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
@@ -39,9 +40,13 @@ type generator struct {
 	hasPreconditions bool
 	// hasIdentifiers adds keys, generated IDs and batches of version 2.
 	hasIdentifiers bool
+	// hasHoldBursts adds batches of holds that expire together and reserve most of an account.
+	hasHoldBursts bool
 	// hasWithdraws keeps groups, which withdraws then embed.
 	hasWithdraws bool
 	groups       []submittedGroup
+	// collidingWithdraws holds the withdraws whose ID a hold of their signer has.
+	collidingWithdraws []*chain.Batch
 }
 
 var modelSigners = []string{firmA, firmB, ledgertest.Issuer}
@@ -124,6 +129,9 @@ func (g *generator) buildInput(height uint64, timeMs int64) Input {
 		batch.Key[0] ^= byte(g.random.IntN(20) / 19)
 		input.Batches = append(input.Batches, batch)
 	}
+	if g.hasHoldBursts && g.hasIdentifiers && g.random.IntN(6) == 0 {
+		input.Batches = append(input.Batches, g.buildHoldBurst(timeMs))
+	}
 	return input
 }
 
@@ -178,6 +186,9 @@ func (m *modelTest) extendBranch(t *rapid.T) {
 			m.seenResults[operation.Kind.String()+" "+cmp.Or(results[0].Reason.String(), results[0].Outcome.String())]++
 			results = results[1:]
 		}
+	}
+	if statetree.Records.List(node.execution.state.records, freedAmountPrefix, freedAmountPrefix+"\xff", 1) != nil {
+		m.seenResults["hold freed"]++
 	}
 	m.pending = append(m.pending, node)
 }
@@ -253,7 +264,9 @@ func (m *modelTest) comparePaymentState(t *rapid.T, id ledgermodel.ID, record le
 	require.Equal(t, record.Operation, state.Operation)
 	require.Equal(t, status, state.Status)
 	require.Equal(t, returnedAmount, state.ReturnedAmount)
-	require.True(t, state.IsReturnedAmountExact)
+	// The payment's creation time is within the return period, and a hold may be accepted before that time.
+	isAfterPeriod := status == chain.HoldAccepted && state.Answer.Commit.Header.TimeMs < m.GetIDHorizonMs()
+	require.Equal(t, !isAfterPeriod || returnedAmount == record.Operation.Amount, state.IsReturnedAmountExact)
 }
 
 func TestLedgerMatchesModelAcrossBranchesAndCrashes(t *testing.T) {
@@ -295,17 +308,26 @@ func TestPaymentsMatchModelAcrossBranchesAndCrashes(t *testing.T) {
 			"group withdrawn", "cancel conflict", "cancel settled", "transfer precondition_failed",
 		}))
 	})
+	identityResults := slices.Concat(expectedResults, []string{
+		"hold hold_opened", "cancel hold_opened", "transfer duplicate", "hold duplicate", "cancel duplicate",
+		"group leg_id_used", "transfer history_not_checked", "group history_not_checked",
+		"transfer id_time_mismatch", "declare_identifiers settled", "hold obsolete_form", "cancel obsolete_form",
+		"withdraw cancelled", "withdraw settled", "withdraw insufficient_funds", "withdraw not_authorized",
+		"group withdrawn", "transfer stale_alias", "transfer alias_required", "group alias_required",
+		"transfer payer_suspended", "hold payee_suspended", "group payee_suspended", "transfer account_not_permitted",
+		"message settled", "message not_authorized", "message unknown_credit_account", "message account_not_permitted",
+	})
 	t.Run("protocol 5", func(t *testing.T) {
 		t.Parallel()
-		checkAgainstModel(t, chain.ProtocolV5, false, slices.Concat(expectedResults, []string{
-			"hold hold_opened", "cancel hold_opened", "transfer duplicate", "hold duplicate", "cancel duplicate",
-			"group leg_id_used", "transfer history_not_checked", "group history_not_checked",
-			"transfer id_time_mismatch", "declare_identifiers settled", "hold obsolete_form", "cancel obsolete_form",
-			"withdraw cancelled", "withdraw settled", "withdraw insufficient_funds", "withdraw not_authorized",
-			"group withdrawn", "transfer stale_alias", "transfer alias_required", "group alias_required",
-			"transfer payer_suspended", "hold payee_suspended", "group payee_suspended", "transfer account_not_permitted",
-			"message settled", "message not_authorized", "message unknown_credit_account", "message account_not_permitted",
-		}))
+		checkAgainstModel(t, chain.ProtocolV5, false, identityResults)
+	})
+	t.Run("protocol 6", func(t *testing.T) {
+		t.Parallel()
+		checkAgainstModel(t, chain.ProtocolV6, false, slices.Concat(identityResults, []string{"hold freed"}))
+	})
+	t.Run("protocol 5 and then 6", func(t *testing.T) {
+		t.Parallel()
+		checkUpgradeAgainstModel(t, chain.ProtocolV5, chain.ProtocolV6, false, []string{"hold freed"})
 	})
 	for _, version := range []uint32{chain.ProtocolV3, chain.ProtocolV4} {
 		t.Run(fmt.Sprintf("protocol %d and then 5", version), func(t *testing.T) {
@@ -333,6 +355,10 @@ func checkUpgradeAgainstModel(
 		options := Options{
 			SegmentRecords:       rapid.IntRange(1, 40).Draw(t, "segment"),
 			CheckpointOperations: rapid.IntRange(1, 60).Draw(t, "interval"),
+			ReleaseLimit:         maxReleasesPerBlock,
+		}
+		if protocolVersion >= chain.ProtocolV5 && rapid.Bool().Draw(t, "has a backlog of expired holds") {
+			options.ReleaseLimit = 1
 		}
 		m := &modelTest{
 			harness: newHarness(t, memory, genesis, options), memory: memory,
@@ -349,6 +375,8 @@ func checkUpgradeAgainstModel(
 			m.requireReason(chain.ReasonNone, firmC, m.buildActivation(activatedVersion, m.activationHeight))
 		}
 		m.committed = &branchNode{input: m.blocks[len(m.blocks)-1].input, model: ledgermodel.New(genesis, new(chain.Ed25519Verifier))}
+		m.committed.model.ReleaseLimit = options.ReleaseLimit
+		m.generator.hasHoldBursts = options.ReleaseLimit == 1 && !isPlain
 		for _, firm := range []string{firmA, firmB} {
 			for index, role := range listTestRoles(genesis.Parameters.GetProtocol()) {
 				m.committed.model.Roles[firm][testKeys[firm][index+1].GetPublicKey()] = role
@@ -365,7 +393,8 @@ func checkUpgradeAgainstModel(
 		m.compareWithModel(t)
 
 		// A ledger that never branched, flushed or restarted reaches the same hashes, which Commit checks.
-		linear := newHarness(t, disk.NewMemory(), genesis, Options{SegmentRecords: options.SegmentRecords})
+		linear := newHarness(t, disk.NewMemory(), genesis,
+			Options{SegmentRecords: options.SegmentRecords, ReleaseLimit: options.ReleaseLimit})
 		for _, block := range m.blocks {
 			require.NoError(t, linear.replayBlock(block))
 		}

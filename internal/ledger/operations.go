@@ -55,6 +55,10 @@ func (r *blockRun) applyAuthorized(signer string, operation *chain.Operation) (r
 	}
 	r.rules, reason = r.rules.Apply(r.ledger.chainID, operation.Payload, r.state.height, r.timeMs,
 		r.ledger.options.Verifier, func(name string) bool { return r.accounts.countFirmAccounts(name) > 0 })
+	if reason == chain.ReasonNone {
+		r.changedNames = append(r.changedNames, r.rules.ListChangedNames()...)
+	}
+	r.workCount += changeWorkCount
 	return reason
 }
 
@@ -85,7 +89,7 @@ func (r *blockRun) setBalance(account accountView, balance int64) {
 
 // findPaymentAccounts returns the accounts of payer's payment, or the reason why they cannot take it.
 func (r *blockRun) findPaymentAccounts(
-	payer string, terms chain.Terms,
+	payer string, terms chain.Terms, kind chain.Kind,
 ) (debit, credit accountView, reason chain.Reason) {
 	debit, hasDebit := r.findOpenAccount(terms.Debit)
 	credit, hasCredit := r.findCreditAccount(terms.Credit)
@@ -101,7 +105,7 @@ func (r *blockRun) findPaymentAccounts(
 	case string(debit.currency) != terms.Currency || string(credit.currency) != terms.Currency:
 		reason = chain.ReasonCurrencyMismatch
 	default:
-		reason = checkSuspensions(r, payer, terms.Credit)
+		reason = checkSuspensions(r, payer, terms.Credit, kind)
 	}
 	return debit, credit, reason
 }
@@ -109,7 +113,8 @@ func (r *blockRun) findPaymentAccounts(
 // checkMessage is all of a message's execution: the checks of a transfer that precede those of its currency. A suspension
 // does not stop it, since it may recall a payment.
 func checkMessage(r *blockRun, signer string, message *chain.Operation) chain.Reason {
-	if _, _, reason := r.findPaymentAccounts(signer, message.GetTerms()); reason != chain.ReasonCurrencyMismatch {
+	_, _, reason := r.findPaymentAccounts(signer, message.GetTerms(), chain.KindMessage)
+	if reason != chain.ReasonCurrencyMismatch {
 		return reason
 	}
 	return chain.ReasonNone // A message has no currency, so two existing accounts always mismatch.
@@ -117,7 +122,7 @@ func checkMessage(r *blockRun, signer string, message *chain.Operation) chain.Re
 
 // moveMoney books the terms of a transfer, an accept or a return. An accept spends what its hold reserves.
 func (r *blockRun) moveMoney(payer string, terms chain.Terms, kind chain.Kind) chain.Reason {
-	debit, credit, reason := r.findPaymentAccounts(payer, terms)
+	debit, credit, reason := r.findPaymentAccounts(payer, terms, kind)
 	switch {
 	case reason != chain.ReasonNone:
 		return reason
@@ -190,8 +195,8 @@ func (r *blockRun) issueMoney(signer string, operation *chain.Operation) chain.R
 		return chain.ReasonUnknownCreditAccount
 	case string(account.currency) != operation.Currency:
 		return chain.ReasonCurrencyMismatch
-	case checkSuspensions(r, signer, operation.Credit) != chain.ReasonNone:
-		return checkSuspensions(r, signer, operation.Credit)
+	case checkSuspensions(r, signer, operation.Credit, chain.KindIssue) != chain.ReasonNone:
+		return checkSuspensions(r, signer, operation.Credit, chain.KindIssue)
 	case operation.Amount > math.MaxInt64-account.balance:
 		return chain.ReasonOverflow
 	}

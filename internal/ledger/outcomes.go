@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"maps"
 
 	"github.com/wickerline/wickerline/chain"
@@ -133,12 +134,13 @@ func buildIDRecord(
 }
 
 // findIDs returns the records of the consumed IDs among keys, by index in keys. Those of open holds are in neither log
-// once they are older than the retention, so getID gives the signer and the ID of a key.
+// once they are older than the retention, so getID gives the signer and the ID of a key. mayBeOpenHold differs between
+// validators for a key that a log has, so such a key is never looked up there.
 func (r *blockRun) findIDs(keys []idindex.Key, getID func(index int) (signer, id string)) map[int]idindex.Record {
 	records := r.findRecords(idLog, keys)
 	maps.Copy(records, r.findRecords(cancelLog, keys))
 	for index, key := range keys {
-		if !r.mayBeOpenHold(key) {
+		if _, isLogged := records[index]; isLogged || !r.mayBeOpenHold(key) {
 			continue
 		}
 		if record, found := r.records.findOpenHoldID(getID(index)); found {
@@ -153,8 +155,9 @@ func (r *blockRun) findRecords(kind int, keys []idindex.Key) map[int]idindex.Rec
 	log, records := *r.logs[kind], map[int]idindex.Record{}
 	if earlier, isComplete := r.prefetched.selectRecords(keys); isComplete && kind == idLog {
 		log.earlier = earlier
-	} else if err := log.lookUpEarlier(r.ledger.indexes[kind], keys, r.ledger.options.Parallel); err != nil {
-		r.readError = err
+	} else {
+		r.lookupCount += len(keys)
+		r.readError = cmp.Or(r.readError, log.lookUpEarlier(r.ledger.indexes[kind], keys, r.ledger.options.Parallel))
 	}
 	for index, key := range keys {
 		if record, found := log.find(index, key); found {

@@ -37,13 +37,17 @@ func (h *harness) listSchemeRecords(prefix string) map[string]string {
 
 // submitChange commits author's change, which keys sign.
 func (h *harness) submitChange(author string, keys []*chain.PrivateKey, actions ...governance.Action) chain.Reason {
+	return h.submit(firmC, h.buildChange(author, keys, actions...)).Reason
+}
+
+func (h *harness) buildChange(author string, keys []*chain.PrivateKey, actions ...governance.Action) chain.Operation {
 	change, err := governance.NewChange(h.chainID, author, time.UnixMilli(h.timeMs).Add(time.Hour), actions...)
 	require.NoError(h.t, err)
 	for _, key := range keys {
 		change.Sign(key)
 	}
 	id := chain.FormatGeneratedID(h.timeMs, [10]byte{})
-	return h.submit(firmC, chain.Operation{Kind: chain.KindGovern, ID: id, Payload: change.EncodePayload()}).Reason
+	return chain.Operation{Kind: chain.KindGovern, ID: id, CreatedAtMs: h.timeMs, Payload: change.EncodePayload()}
 }
 
 // newParticipantHarness returns a chain on which testParticipant has joined, and holds 10 in participantAccount.

@@ -33,8 +33,8 @@ func (h *harness) advanceTime(durationMs int64) {
 // buildActivation returns the vote for version at height, with the declarations that the genesis protocol needs.
 func (h *harness) buildActivation(version uint32, height uint64) chain.Operation {
 	actions := []governance.Action{{Kind: governance.ActivateProtocol, Value: uint64(version), Height: height}}
-	if h.genesis.Parameters.GetProtocol().HasMemberSettings {
-		for _, firm := range h.genesis.Firms {
+	if h.state.getProtocol().HasMemberSettings {
+		for _, firm := range h.state.registry.governance.Firms {
 			actions = append(actions,
 				governance.Action{Kind: governance.DeclareProtocol, Name: firm.Name, Value: uint64(version)})
 		}
@@ -94,6 +94,7 @@ func (h *harness) getPaymentState(signer, id string) *chain.PaymentState {
 	for _, position := range positions {
 		proof.Events = append(proof.Events, h.buildReceipt(position))
 	}
+	proof.HorizonMs = h.GetIDHorizonMs()
 	require.NoError(h.t, state.ApplyProof(proof, h.getProtocolAt))
 	return state
 }
@@ -239,7 +240,7 @@ func TestSilentPayeeBlocksOnlyHoldsToItself(t *testing.T) {
 	require.Equal(t, MaxPayeeHolds, h.openHolds(accountB, MaxPayeeHolds+1, 10_000))
 	require.Equal(t, MaxPayeeHolds, h.openHolds(accountC, MaxPayeeHolds+1, 10_000))
 	accountD := ledgertest.GetAccountName(3, testFirmCount)
-	require.Equal(t, reservedPayeeHolds, h.openHolds(accountD, reservedPayeeHolds+1, 10_000))
+	require.Equal(t, int(holdTiers[1].payeeCount), h.openHolds(accountD, int(holdTiers[1].payeeCount)+1, 10_000))
 
 	// The expiries exceed the list, whose oldest records are then dropped for the payees too.
 	h.timeMs += 10_000

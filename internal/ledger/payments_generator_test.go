@@ -2,8 +2,10 @@ package ledger
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -159,14 +161,39 @@ func (g *generator) buildPaymentOperation(signer string, base chain.Operation) c
 	return transfer
 }
 
-// buildSuspension returns a vote that suspends a member or, more often, tries to resume one.
+// buildHoldBurst returns holds that together reserve the opening balance of one account, and expire at one time.
+func (g *generator) buildHoldBurst(timeMs int64) *chain.Batch {
+	const holdCount = 8
+	payer := pickElement(g.random, firmA, firmB)
+	hold := g.buildLikelyTransfer(payer, chain.Operation{CreatedAtMs: timeMs})
+	hold.Kind, hold.Amount, hold.ExpiresAtMs = chain.KindHold, ledgertest.OpeningBalance/holdCount, timeMs+100
+	holds := make([]chain.Operation, holdCount)
+	for index := range holds {
+		var entropy [10]byte
+		binary.BigEndian.PutUint64(entropy[:], g.random.Uint64())
+		hold.ID = chain.FormatGeneratedID(timeMs, entropy)
+		holds[index] = hold
+	}
+	return buildBatchV2(payer, holds...)
+}
+
+// buildSuspension returns a vote or a firm's own change that suspends a member or, more often, tries to resume one.
 func (g *generator) buildSuspension(timeMs int64) chain.Operation {
 	action := governance.Action{Kind: governance.Resume, Name: pickElement(g.random, modelSigners...)}
 	if g.random.IntN(5) == 0 {
 		action.Kind, action.Reason = governance.Suspend, "test"
 		action.Scope = pickElement(g.random, chain.ScopeDebits, chain.ScopeCredits, chain.ScopeAll)
 	}
-	return mustBuild(ledgertest.BuildGovernance(g.chainID, fmt.Sprint("vote-", g.random.Uint64()), timeMs, 3, nil, action))
+	operation := mustBuild(
+		ledgertest.BuildGovernance(g.chainID, fmt.Sprint("vote-", g.random.Uint64()), timeMs, 3, nil, action))
+	if action.Name != ledgertest.Issuer && g.random.IntN(2) == 0 {
+		change, err := governance.NewChange(g.chainID, action.Name, time.UnixMilli(timeMs).Add(time.Hour), action)
+		change.Sign(ledgertest.GetPaymentKey(action.Name))
+		change.Sign(ledgertest.GetConsensusKey(action.Name))
+		operation.Payload = change.EncodePayload()
+		return mustBuild(operation, err)
+	}
+	return operation
 }
 
 // buildGroup registers each new leg as sent, so that retries and cancels race with the group.

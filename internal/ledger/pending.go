@@ -17,8 +17,9 @@ func (l *Ledger) BuildPayabilityTest(periodMs int64) func(*chain.Batch) bool {
 			return true
 		}
 		pending := pendingCosts[batch.Signer]
-		canPay, _ := canPayChanges(l, committed, batch, pending, committed.usage.GetTimeMs()+periodMs)
-		if !canPay || checkAcceptable(l, batch, rules) != nil || isObsolete(batch, rules, 0, committed.horizonMs) ||
+		_, err := checkChangesPayable(l, committed, batch, pending, committed.usage.GetTimeMs()+periodMs)
+		if err != nil || checkAcceptable(l, batch, committed) != nil ||
+			isObsolete(batch, rules, 0, committed.horizonMs) ||
 			committed.usage.CheckPayable(rules, batch.Signer, committed.computeLeastCost(batch), pending, periodMs) != nil {
 			return false
 		}

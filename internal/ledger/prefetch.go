@@ -14,7 +14,10 @@ import (
 type prefetchedRecords map[idindex.Key]*idindex.Record
 
 // listRelatedKeys returns the keys in idLog that signer's operation reads for its payments.
-func listRelatedKeys(signer string, operation *chain.Operation) (keys []idindex.Key) {
+func listRelatedKeys(protocol *chain.Protocol, signer string, operation *chain.Operation) (keys []idindex.Key) {
+	if operation.Precondition != "" && protocol.SkipsPreconditionLookups {
+		return nil
+	}
 	if operation.Precondition != "" {
 		for _, alias := range listAliases(signer, operation, operation.GetPrecondition().SecondKeys) {
 			keys = append(keys, alias.recordKey)
@@ -52,7 +55,8 @@ func prefetchRecords(r *blockRun, batches []*chain.Batch) (prefetchedRecords, er
 			return // No operation has a related key.
 		}
 		for offset := range batch.Operations {
-			keysByBatch[index] = append(keysByBatch[index], listRelatedKeys(batch.Signer, &batch.Operations[offset])...)
+			related := listRelatedKeys(r.protocol, batch.Signer, &batch.Operations[offset])
+			keysByBatch[index] = append(keysByBatch[index], related...)
 		}
 	})
 	keys := slices.Concat(keysByBatch...)
@@ -104,7 +108,7 @@ func countOldRecords(r *blockRun, index int, signer string, operation *chain.Ope
 	for keyIndex, end := r.ledger.buffers.getFurtherRange(index); keyIndex < end; keyIndex++ {
 		countIdentifier(keyIndex)
 	}
-	for _, key := range listRelatedKeys(signer, operation) {
+	for _, key := range listRelatedKeys(r.protocol, signer, operation) {
 		if record := r.prefetched[key]; record != nil {
 			countPosition(record.Position)
 		}

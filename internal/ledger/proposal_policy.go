@@ -23,7 +23,8 @@ func misusesScreeningKey(batch *chain.Batch, rules *governance.State) bool {
 }
 
 // checkAcceptable returns ErrUnacceptableBatch, with a step that works, or nil.
-func checkAcceptable(l *Ledger, batch *chain.Batch, rules *governance.State) error {
+func checkAcceptable(l *Ledger, batch *chain.Batch, s *state) error {
+	rules := s.registry.governance
 	if err := checkEarlierPayments(batch, rules); err != nil && !l.options.AdmitsEarlierPayments {
 		return err
 	}
@@ -35,6 +36,9 @@ func checkAcceptable(l *Ledger, batch *chain.Batch, rules *governance.State) err
 	case cost[quota.Governance] > 0 && rules.Protocol.HasQuotas && !rules.GetQuotas(batch.Signer).CanEverPay(cost):
 		return fmt.Errorf("%w: its changes cost %d, which the quota governance of %s never allows; submit them singly",
 			ErrUnacceptableBatch, cost[quota.Governance], batch.Signer)
+	}
+	if err := checkLaterRules(s, batch); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnacceptableBatch, err)
 	}
 	return nil
 }
@@ -62,7 +66,7 @@ func checkUpgradeOnly(batch *chain.Batch, rules *governance.State) error {
 				chain.ProtocolV5)
 		}
 	}
-	for _, change := range prepared.ListActivationChanges(batch) {
+	for _, change := range prepared.ListChanges(batch) {
 		for _, action := range change.Actions {
 			if err := rules.CheckNewActivation(&action); err != nil {
 				return fmt.Errorf("%w: %w", ErrUnacceptableBatch, err)
@@ -79,15 +83,23 @@ func isOwnChange(l *Ledger, batch *chain.Batch, rules *governance.State, timeMs 
 	return change != nil && change.ChainID == l.chainID && rules.IsAuthorized(change, timeMs)
 }
 
-// canPayChanges reports whether the signer of batch can pay for its changes at timeMs, after pending batches that cost
-// pending: without the reserve of Governance, or from it.
-func canPayChanges(l *Ledger, s *state, batch *chain.Batch, pending quota.Cost, timeMs int64) (canPay, isReserved bool) {
-	rules := s.registry.governance
-	cost, _ := prepared.GetCost(batch)
-	if cost[quota.Governance] == 0 ||
-		s.usage.LeavesReserve(rules, batch.Signer, cost[quota.Governance]+pending[quota.Governance], timeMs) {
-		return true, false
+// buildChangeCharge returns the charge for the changes of batch in a block with timeMs, if they cost amount.
+func buildChangeCharge(l *Ledger, rules *governance.State, batch *chain.Batch, amount, timeMs int64) quota.ChangeCharge {
+	return quota.ChangeCharge{
+		Signer: batch.Signer, Amount: amount, CostsVolume: rules.Protocol.ChargesStoredBytes,
+		IsOwnChange: func() bool { return isOwnChange(l, batch, rules, timeMs) },
 	}
-	isReserved = isOwnChange(l, batch, rules, timeMs)
-	return isReserved, isReserved
+}
+
+// checkChangesPayable returns a *quota.ExceededError unless the signer of batch can pay for its changes at timeMs, after
+// pending batches that cost pending: without the reserves for its own changes, or from them.
+func checkChangesPayable(
+	l *Ledger, s *state, batch *chain.Batch, pending quota.Cost, timeMs int64,
+) (isReserved bool, err error) {
+	cost, _ := prepared.GetCost(batch)
+	if cost[quota.Governance] == 0 {
+		return false, nil
+	}
+	rules, amount := s.registry.governance, cost[quota.Governance]+pending[quota.Governance]
+	return s.usage.CheckChanges(rules, buildChangeCharge(l, rules, batch, amount, timeMs), timeMs)
 }

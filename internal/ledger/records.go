@@ -49,7 +49,10 @@ func (w *recordWriter) addInteger(key string, change int64) {
 
 // countRecords returns the number of records whose keys start with prefix. It costs as much as list.
 func (w *recordWriter) countRecords(prefix string) int {
-	tree := w.applyChanges()
+	return countPrefixed(w.applyChanges(), prefix)
+}
+
+func countPrefixed(tree *recordTree, prefix string) int {
 	return statetree.Records.FindIndex(tree, prefix+"\xff") - statetree.Records.FindIndex(tree, prefix)
 }
 
@@ -82,24 +85,35 @@ func (w *recordWriter) applyChanges() *recordTree {
 	return w.tree
 }
 
-// putMembers makes the records of the members and of the scheme equal to rules.
-func (w *recordWriter) putMembers(rules *governance.State) {
-	start, end := chain.GetMemberRange()
-	earlier := w.list(start, end, math.MaxInt)
+// putMembers makes the records of the scheme, and of the present or former members with names, equal to rules. It
+// writes only those that differ, since each is hashed.
+func (w *recordWriter) putMembers(rules *governance.State, names []string) {
+	outdated := map[string]string{}
 	for _, kind := range chain.ListGovernedRecordKinds() {
 		start, end := chain.GetSchemeRange(kind)
-		earlier = append(earlier, w.list(start, end, math.MaxInt)...)
-	}
-	for _, record := range earlier {
-		w.delete(record.Key)
-	}
-	for name, member := range rules.IterateMembers() {
-		for _, record := range member.ListRecords(name) {
-			w.put(record.Key, record.Value)
+		for _, record := range w.list(start, end, math.MaxInt) {
+			outdated[record.Key] = record.Value
 		}
 	}
-	for _, record := range rules.ListSchemeRecords() {
-		w.put(record.Key, record.Value)
+	records := rules.ListSchemeRecords()
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
+		for _, key := range chain.ListMemberRecordKeys(name) {
+			if value, found := w.get(key); found {
+				outdated[key] = value
+			}
+		}
+		if member, found := rules.FindMember(name); found {
+			records = append(records, member.ListRecords(rules.Protocol, name)...)
+		}
+	}
+	for _, record := range records {
+		if value, found := outdated[record.Key]; !found || value != record.Value {
+			w.put(record.Key, record.Value)
+		}
+		delete(outdated, record.Key)
+	}
+	for key := range outdated {
+		w.delete(key)
 	}
 }
 

@@ -11,7 +11,19 @@ const (
 	// The operations of a block count for less beyond largeBlockOperations, so that a high rate does not start a
 	// checkpoint every second.
 	largeBlockOperations = 1024
+	// changeWorkCount is the work of one change, in transfers.
+	changeWorkCount = 256
 )
+
+// countBlockWork returns the ID records that the block of r keeps in memory until a checkpoint, or its lookups if those
+// are more. New rules add the work of encoding them.
+func countBlockWork(r *blockRun, hasNewRules bool) int {
+	workCount := max(r.lookupCount, r.tables[idLog].GetCount()+r.tables[cancelLog].GetCount())
+	if hasNewRules {
+		workCount += r.rules.CountEntries()
+	}
+	return workCount
+}
 
 // checkpointSchedule counts down to the next checkpoint, which bounds the replay after a restart.
 type checkpointSchedule struct {

@@ -45,6 +45,7 @@ type Selection struct {
 	meter  *quota.Meter // Nil under protocol 1.
 	// signerCosts has one element per added batch; it is zero if the proposer paid.
 	signerCosts []quota.Cost
+	changes     blockChanges
 	// isActivating means that the epoch of a later protocol is announced, and has not started.
 	isActivating bool
 }
@@ -77,9 +78,16 @@ func (l *Ledger) newSelection(next *state, branch []*Execution, input Input, ope
 func (s *Selection) Add(batch *chain.Batch, isCommitted bool) error {
 	rules := s.state.registry.governance
 	charge := s.computeCharge(batch, isCommitted)
-	err := cmp.Or(s.checkCharge(batch, charge), checkAcceptable(s.ledger, batch, rules), s.checkReserve(batch, charge))
+	if rules.Protocol.HasPaymentIdentity {
+		charge.operationCount += countPreconditionLookups(&rules.Protocol, batch)
+	}
+	err := cmp.Or(s.checkCharge(batch, charge), checkAcceptable(s.ledger, batch, s.state),
+		s.checkReserve(batch, charge), s.checkBlockChanges(batch))
 	if err != nil {
 		return err
+	}
+	if charge.cost[quota.Cancels] > 0 && charge.cost[quota.Volume] == 0 && !hasReliefCost(batch) {
+		return &quota.ExceededError{Member: batch.Signer, Quota: quota.Volume.String()}
 	}
 	// A change could neither postpone the activation any more, nor have its stake counted for the declarations.
 	if s.isActivating && slices.ContainsFunc(batch.Operations, isChange) {
@@ -123,6 +131,10 @@ func (s *Selection) applyCharge(batch *chain.Batch, charge batchCharge) {
 	if s.meter == nil {
 		return
 	}
+	s.changes.addBatch(batch)
+	if charge.cost[quota.Governance] > 0 && charge.cost[quota.Volume] == 0 && s.state.getProtocol().ChargesStoredBytes {
+		charge.cost[quota.Volume] = quota.ComputeChangeVolume(batch) // checkReserve has allowed an overdraft.
+	}
 	s.meter.Charge(charge.payer, charge.cost, charge.operationCount)
 	if charge.cost[quota.Replay] > 0 {
 		charge.cost = quota.Cost{}
@@ -147,8 +159,10 @@ func (s *Selection) computeCharge(batch *chain.Batch, isCommitted bool) (charge 
 	charge.cost, charge.operationCount = prepared.GetCost(batch)
 	if isCommitted || s.isReplay(batch) {
 		charge.payer, charge.cost = s.input.Proposer, charge.cost.ConvertToReplay()
-	} else if s.state.getProtocol().HasQuotaRelief && charge.cost.HasOnlyCancels(charge.operationCount) {
-		charge.cost = s.meter.SelectCancelCost(charge.payer, charge.cost)
+	} else if relief, hasRelief := s.state.findReliefCost(batch); hasRelief {
+		if s.meter.IsWithoutCapacity(charge.payer) {
+			charge.cost = relief
+		}
 	} else if s.state.getProtocol().HasPaymentRecords {
 		charge.cost[quota.Load] += quota.ListedHoldWeight * int64(prepared.CountHolds(batch))
 	}
@@ -158,6 +172,22 @@ func (s *Selection) computeCharge(batch *chain.Batch, isCommitted bool) (charge 
 	return charge
 }
 
+// findReliefCost returns what the signer of batch pays if its Load or Volume is empty, unless it must wait.
+func (s *state) findReliefCost(batch *chain.Batch) (relief quota.Cost, found bool) {
+	cost, operationCount := prepared.GetCost(batch)
+	switch protocol := s.getProtocol(); {
+	case cost[quota.Cancels] == 0:
+		return quota.Cost{}, false
+	case protocol.ChargesStoredBytes:
+		return prepared.GetReliefCost(batch), hasReliefCost(batch)
+	default:
+		return cost.ConvertToCancels(), protocol.HasQuotaRelief && cost.HasOnlyCancels(operationCount)
+	}
+}
+
+// hasReliefCost reports whether protocol 6 lets batch pay from Cancels alone. Validators propose no other that would.
+func hasReliefCost(batch *chain.Batch) bool { return prepared.GetReliefCost(batch) != quota.Cost{} }
+
 func (s *Selection) checkCharge(batch *chain.Batch, charge batchCharge) error {
 	err := CheckBatchProtocol(batch, *s.state.getProtocol())
 	if err == nil && s.meter != nil {
@@ -166,19 +196,26 @@ func (s *Selection) checkCharge(batch *chain.Batch, charge batchCharge) error {
 	if err == nil && s.state.getProtocol().ReservesOwnChanges {
 		err = s.checkReserve(batch, charge)
 	}
+	if err == nil && s.state.getProtocol().BoundsBlockChanges {
+		err = s.checkBlockChanges(batch)
+	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidBlock, err)
 	}
 	return nil
 }
 
-// checkReserve refuses a batch that would take from the reserve for its signer's own changes.
+// checkReserve refuses a batch that would take from the reserves for its signer's own changes.
 func (s *Selection) checkReserve(batch *chain.Batch, charge batchCharge) error {
-	if amount := charge.cost[quota.Governance]; amount == 0 || s.meter.LeavesReserve(charge.payer, amount) ||
-		isOwnChange(s.ledger, batch, s.state.registry.governance, s.input.TimeMs) {
+	amount := charge.cost[quota.Governance]
+	if amount == 0 {
 		return nil
 	}
-	return &quota.ExceededError{Member: charge.payer, Quota: quota.Governance.String()}
+	return s.meter.CheckChanges(buildChangeCharge(s.ledger, s.state.registry.governance, batch, amount, s.input.TimeMs))
+}
+
+func (s *Selection) checkBlockChanges(batch *chain.Batch) error {
+	return s.changes.checkBatch(batch, quota.ComputeBlockChangeLimit(s.state.registry.governance.CountEntries()))
 }
 
 // isReplay reports whether the proposer pays for a batch that no committed block holds. A signer pays once for each batch

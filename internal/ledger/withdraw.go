@@ -32,6 +32,9 @@ func executeWithdraw(
 	case isWithdrawn:
 		return describeOriginal(own)
 	case isUsed:
+		if hold, isAmbiguous := findAmbiguousHold(r.protocol, &r.records, signer, withdraw.ID); isAmbiguous {
+			r.ambiguousWithdraws = append(r.ambiguousWithdraws, ambiguousWithdraw{len(r.Results), hold.Position.Height})
+		}
 		result := describeOriginal(own)
 		result.Outcome = chain.OutcomeConflict
 		result.Reason = chain.ReasonNone

@@ -191,7 +191,7 @@ func CheckCollisions(state *governance.State, actions []governance.Action, heigh
 	}
 	for _, action := range actions {
 		if next.ReceivesPayments(action.Name) && !state.ReceivesPayments(action.Name) {
-			for other := range next.IterateMembers() {
+			for other := range next.IterateMemberNames() {
 				if other != action.Name && strings.EqualFold(other, action.Name) {
 					return newNameCaseError(other, action.Name)
 				}

@@ -187,6 +187,9 @@ func (v *fileValidator) checkHoldCounts() error {
 			payerCount += demand.newCreditCount
 		}
 	}
+	isAtLimit := func(payeeCount int64) bool {
+		return ledger.IsAtHoldLimit(v.protocol, payerCount-1, chain.MaxIdempotencyKeys*(payerCount-1), payeeCount-1)
+	}
 	err := v.importer.UseIndex(v.ctx, 0, func(index *history.Index) error {
 		if !index.GetState().HasBalances {
 			return nil
@@ -196,7 +199,7 @@ func (v *fileValidator) checkHoldCounts() error {
 			return err
 		}
 		payerCount += int64(open.GetCount())
-		if !ledger.IsAtHoldLimit(v.protocol, payerCount-1, payerCount-1) { // Then no payee is at its limit.
+		if !isAtLimit(payerCount) { // Then no payee is at its limit.
 			return nil
 		}
 		return open.ReadEntries(func(hold *history.Entry) error {
@@ -208,7 +211,7 @@ func (v *fileValidator) checkHoldCounts() error {
 		return err
 	}
 	for payee, line := range firstLines {
-		if ledger.IsAtHoldLimit(v.protocol, payerCount-1, payeeCounts[payee]-1) {
+		if isAtLimit(payeeCounts[payee]) {
 			v.reportProblem(line, "the firm would have %d open holds to %s and %d in all, which exceeds the ledger's "+
 				"limit; split the file, and import each part once the payee has answered the last",
 				payeeCounts[payee], payee, payerCount)

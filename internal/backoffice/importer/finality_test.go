@@ -226,7 +226,7 @@ func TestHoldsAboveTheLimitAreFoundBeforeTheyConsumeTheirIDs(t *testing.T) {
 		f := startXMLFixture(t)
 		protocol := f.Genesis.Parameters.GetProtocol()
 		holdLimit := sort.Search(maxPayments, func(count int) bool {
-			return ledger.IsAtHoldLimit(protocol, int64(count), int64(count))
+			return ledger.IsAtHoldLimit(protocol, int64(count), 0, int64(count))
 		})
 		f.options.IsHeld = true
 		require.Equal(t, "held", f.importText(f.buildPayment("a", transactionID, "1")))

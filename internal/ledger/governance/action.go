@@ -2,7 +2,6 @@ package governance
 
 import (
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 
@@ -102,6 +101,8 @@ type changeContext struct {
 	height uint64
 	timeMs int64
 	author string
+	// readmittedNames holds the members that keep their settings although the change removes them.
+	readmittedNames []string
 }
 
 func (c changeContext) getAuthority() string {
@@ -315,20 +316,47 @@ func updateFirm(update func(*chain.Firm, *Action)) func(*State, *Action, changeC
 	}
 }
 
-func removeFirm(s *State, a *Action, _ changeContext) error {
+func removeFirm(s *State, a *Action, at changeContext) error {
 	if s.FindFirm(a.Name) == nil {
 		return fmt.Errorf("firm %q is not a member", a.Name)
 	}
 	s.Firms = slices.DeleteFunc(s.Firms, func(firm chain.Firm) bool { return firm.Name == a.Name })
-	s.removeMemberSettings(a.Name)
+	s.removeMemberSettings(a.Name, at)
 	return nil
 }
 
+// IsRemoval reports whether the action removes a firm, an issuer or a participant.
+func (a *Action) IsRemoval() bool {
+	return a.Kind == RemoveFirm || a.Kind == RemoveIssuer || a.Kind == RemoveParticipant
+}
+
+// ListSettings describes the suspensions, quotas and agent codes that the removal of the member with name ends.
+func ListSettings(s *State, name string) (settings []string) {
+	for _, suspension := range s.Suspensions {
+		if suspension.Member == name {
+			settings = append(settings, fmt.Sprintf("suspension by the authority %q", suspension.Authority))
+		}
+	}
+	for _, setting := range s.Quotas {
+		if setting.Member == name {
+			settings = append(settings, "quota "+setting.Name)
+		}
+	}
+	for _, agent := range s.Agents {
+		if agent.Member == name {
+			settings = append(settings, "agent code "+agent.Code)
+		}
+	}
+	return settings
+}
+
 // removeMemberSettings keeps a later member with the same name from inheriting them.
-func (s *State) removeMemberSettings(name string) {
-	s.Quotas = slices.DeleteFunc(slices.Clone(s.Quotas), func(q chain.QuotaSetting) bool { return q.Member == name })
+func (s *State) removeMemberSettings(name string, at changeContext) {
 	s.Declarations = slices.DeleteFunc(slices.Clone(s.Declarations), func(d Declaration) bool { return d.Firm == name })
-	s.keys.encryptionKeys = maps.Clone(s.keys.encryptionKeys)
+	if slices.Contains(at.readmittedNames, name) {
+		return
+	}
+	s.Quotas = slices.DeleteFunc(slices.Clone(s.Quotas), func(q chain.QuotaSetting) bool { return q.Member == name })
 	delete(s.keys.encryptionKeys, name)
 	s.removeMember(name)
 }
@@ -358,12 +386,12 @@ func setIssuer(s *State, a *Action, _ changeContext) error {
 	return nil
 }
 
-func removeIssuer(s *State, a *Action, _ changeContext) error {
+func removeIssuer(s *State, a *Action, at changeContext) error {
 	if s.FindIssuer(a.Name) == nil {
 		return fmt.Errorf("issuer %q does not exist", a.Name)
 	}
 	s.Issuers = slices.DeleteFunc(s.Issuers, func(issuer chain.Issuer) bool { return issuer.Name == a.Name })
-	s.removeMemberSettings(a.Name)
+	s.removeMemberSettings(a.Name, at)
 	return nil
 }
 

@@ -47,14 +47,43 @@ func assignAgent(s *State, a *Action, at changeContext) error {
 			return fmt.Errorf("%s may be a branch of %s; only a vote can assign it", a.Code, s.Agents[head].Member)
 		}
 	}
-	s.Agents = slices.Insert(slices.Clone(s.Agents), index, chain.Agent{Code: a.Code, Member: a.Name})
+	s.Agents = slices.Insert(s.Agents, index, chain.Agent{Code: a.Code, Member: a.Name})
 	return chain.ValidateAgentCode(a.Code)
+}
+
+// checkMemberIDs refuses the operator's assignment of SYSTEM:ID while another member has ID, and the reverse. A payment
+// that names both goes to the first of these that has an account in its currency.
+func (c *Controls) checkMemberIDs(actions []Action) error {
+	bareCodeOwners := map[string]string{}
+	for index := range actions {
+		action := &actions[index]
+		if action.Kind != AssignAgent {
+			continue
+		}
+		if _, memberID, hasSystem := strings.Cut(action.Code, ":"); !hasSystem {
+			bareCodeOwners[action.Code] = action.Name
+		} else if other, found := c.findAgent(memberID); found && c.Agents[other].Member != action.Name {
+			return newOverlapError(action.Code, c.Agents[other])
+		}
+	}
+	for index := 0; index < len(c.Agents) && len(bareCodeOwners) > 0; index++ {
+		other := &c.Agents[index]
+		_, memberID, hasSystem := strings.Cut(other.Code, ":")
+		if hasSystem && bareCodeOwners[memberID] != "" && bareCodeOwners[memberID] != other.Member {
+			return newOverlapError(memberID, *other)
+		}
+	}
+	return nil
+}
+
+func newOverlapError(code string, other chain.Agent) error {
+	return fmt.Errorf("%s may be the code %s of %s; only a vote can assign it", code, other.Code, other.Member)
 }
 
 func removeAgent(s *State, a *Action, _ changeContext) error {
 	index, err := s.findOwnAgent(a)
 	if err == nil {
-		s.Agents = slices.Delete(slices.Clone(s.Agents), index, index+1)
+		s.Agents = slices.Delete(s.Agents, index, index+1)
 	}
 	return err
 }
@@ -76,7 +105,6 @@ func setAgentAccount(s *State, a *Action, _ changeContext) error {
 	}
 	accounts = append(accounts, chosen)
 	slices.SortFunc(accounts, func(a, b chain.AgentAccount) int { return strings.Compare(a.Currency, b.Currency) })
-	s.Agents = slices.Clone(s.Agents)
 	s.Agents[index].Accounts = accounts
 	return validateOwnAccounts(a)
 }

@@ -81,7 +81,7 @@ func (s *State) ApplyChange(
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInsufficientApproval, err)
 	}
-	next, err := applyActions(s, change.Actions, changeContext{height, timeMs, change.Author})
+	next, err := applyActions(s, change.Actions, changeContext{height: height, timeMs: timeMs, author: change.Author})
 	if err = errors.Join(recordErr, err); err != nil {
 		return nil, fmt.Errorf("%w: %w", errInvalidActions, err)
 	}
@@ -107,13 +107,13 @@ func applyActions(s *State, actions []Action, at changeContext) (*State, error) 
 	if err := checkProtocol(s, actions); err != nil {
 		return nil, err
 	}
-	next := *s
-	next.Firms, next.Issuers = slices.Clone(s.Firms), slices.Clone(s.Issuers)
-	next.Currencies = slices.Clone(s.Currencies)
-	next.Participants = slices.Clone(s.Participants)
+	next := cloneForChange(s, actions)
+	if s.Protocol.KeepsReadmittedSettings {
+		at.readmittedNames = listReadmittedNames(s, actions)
+	}
 	for index := range actions {
 		action := &actions[index]
-		err := actionRules[action.Kind].apply(&next, action, at)
+		err := actionRules[action.Kind].apply(next, action, at)
 		if err == nil && action.PeerAddress != "" && s.Protocol.HasStrictValidation {
 			err = strict.ValidatePort("peer_address", action.PeerAddress)
 		}
@@ -125,13 +125,19 @@ func applyActions(s *State, actions []Action, at changeContext) (*State, error) 
 		return nil, err
 	}
 	next.indexPaymentKeys()
-	next.indexQuotas()
+	if !slices.Equal(next.Quotas, s.Quotas) {
+		next.indexQuotas()
+	}
 	next.indexSuspensions()
-	recordAdmissions(&next, s, at.height)
-	if err := errors.Join(finishKeySettings(&next), checkDiskBudget(&next)); err != nil {
+	recordAdmissions(next, s, at.height)
+	err := errors.Join(finishKeySettings(next, s), checkDiskBudget(next))
+	if err == nil && at.author == OperatorAuthor && s.Protocol.GuardsMemberIDs {
+		err = next.checkMemberIDs(actions)
+	}
+	if err != nil {
 		return nil, err
 	}
-	return &next, nil
+	return next, nil
 }
 
 func checkProtocol(s *State, actions []Action) error {

@@ -1,6 +1,7 @@
 package governance
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
@@ -8,8 +9,8 @@ import (
 	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
-// Controls is the part of a State that protocol 5 adds for the scheme. A change replaces a list or a map, and never
-// modifies it.
+// Controls is the part of a State that protocol 5 adds for the scheme. A change modifies only the lists and maps
+// that cloneForChange has copied.
 type Controls struct {
 	Operator chain.SchemeOperator
 	// Suspensions is in order of their start, and Agents in order of code.
@@ -20,7 +21,7 @@ type Controls struct {
 	admissionHeights map[string]uint64
 	operatorUses     map[string]operatorUse
 	// keyAccounts has the payment keys that are limited to accounts.
-	keyAccounts map[memberKey][]string
+	keyAccounts keyTable[[]string]
 
 	// suspendedSides and nextLapseMs are derived from Suspensions.
 	suspendedSides map[string]suspendedSides
@@ -30,7 +31,7 @@ type Controls struct {
 // removeMember keeps a later member with the same name from inheriting its controls.
 func (c *Controls) removeMember(name string) {
 	c.endByAuthority(name, changeContext{}, true)
-	c.Agents = slices.DeleteFunc(slices.Clone(c.Agents), func(agent chain.Agent) bool { return agent.Member == name })
+	c.Agents = slices.DeleteFunc(c.Agents, func(agent chain.Agent) bool { return agent.Member == name })
 }
 
 // ListSchemeRecords returns the provable records of the kinds chain.ListGovernedRecordKinds, in no order.
@@ -53,10 +54,12 @@ func (s *State) ListSchemeRecords() (records []chain.StateEntry) {
 	for _, agent := range s.Agents {
 		addRecord(chain.AgentRecords+agent.Code, string(codec.Encode(agent)))
 	}
-	for owned, accounts := range s.keyAccounts {
-		var w codec.Writer
-		putStrings(&w, accounts)
-		addRecord(chain.KeyAccountRecords+owned.member+"/"+owned.key.String(), string(w.Buffer))
+	for member, accountsByKey := range s.keyAccounts {
+		for key, accounts := range accountsByKey {
+			var w codec.Writer
+			putStrings(&w, accounts)
+			addRecord(chain.KeyAccountRecords+member+"/"+key.String(), string(w.Buffer))
+		}
 	}
 	return records
 }
@@ -74,16 +77,24 @@ func (c *Controls) encodeControls(w *codec.Writer) {
 		w.PutInt64(c.operatorUses[name].endMs)
 	})
 	codec.PutList(w, c.Agents)
-	codec.PutEach(w, slices.SortedFunc(maps.Keys(c.keyAccounts), compareMemberKeys), func(owned memberKey) {
-		w.PutString8(owned.member)
-		owned.key.EncodeTo(w)
-		putStrings(w, c.keyAccounts[owned])
-	})
+	keyCount := 0
+	for _, accountsByKey := range c.keyAccounts {
+		keyCount += len(accountsByKey)
+	}
+	w.PutUint32(uint32(keyCount))
+	compareKeys := func(a, b chain.PublicKey) int { return bytes.Compare(a[:], b[:]) }
+	for _, member := range slices.Sorted(maps.Keys(c.keyAccounts)) {
+		for _, key := range slices.SortedFunc(maps.Keys(c.keyAccounts[member]), compareKeys) {
+			w.PutString8(member)
+			key.EncodeTo(w)
+			putStrings(w, c.keyAccounts[member][key])
+		}
+	}
 }
 
 func readControls(r *codec.Reader) Controls {
 	c := Controls{
-		admissionHeights: map[string]uint64{}, operatorUses: map[string]operatorUse{}, keyAccounts: map[memberKey][]string{},
+		admissionHeights: map[string]uint64{}, operatorUses: map[string]operatorUse{}, keyAccounts: keyTable[[]string]{},
 	}
 	for range r.ReadCount(9) {
 		name := r.ReadString8()
@@ -97,8 +108,7 @@ func readControls(r *codec.Reader) Controls {
 	}
 	c.Agents = codec.ReadList(r, 6, chain.ReadAgent)
 	for range r.ReadCount(37) {
-		owned := memberKey{r.ReadString8(), chain.ReadPublicKey(r)}
-		c.keyAccounts[owned] = readStrings(r)
+		c.keyAccounts.putValue(r.ReadString8(), chain.ReadPublicKey(r), readStrings(r))
 	}
 	c.indexSuspensions()
 	return c

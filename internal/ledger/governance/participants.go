@@ -47,13 +47,33 @@ func setSponsor(s *State, a *Action, _ changeContext) error {
 	return nil
 }
 
-func removeParticipant(s *State, a *Action, _ changeContext) error {
+func removeParticipant(s *State, a *Action, at changeContext) error {
 	if s.FindParticipant(a.Name) == nil {
 		return fmt.Errorf("participant %q does not exist", a.Name)
 	}
 	s.Participants = slices.DeleteFunc(s.Participants, func(p chain.Participant) bool { return p.Name == a.Name })
-	s.removeMemberSettings(a.Name)
+	s.removeMemberSettings(a.Name, at)
 	return nil
+}
+
+// listReadmittedNames returns the firms and participants that actions remove, and leave as a firm or a participant.
+func listReadmittedNames(s *State, actions []Action) (names []string) {
+	removalCounts := map[string]int{}
+	for index := range actions {
+		switch action := &actions[index]; action.Kind {
+		case RemoveFirm, RemoveParticipant:
+			removalCounts[action.Name]++
+		case AdmitFirm, AdmitParticipant:
+			removalCounts[action.Name]--
+		}
+	}
+	for name, count := range removalCounts {
+		if count == 0 && (s.FindFirm(name) != nil || s.FindParticipant(name) != nil) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // recordAdmissions follows a change from previous at height. A new member has no earlier accounts, so its history starts
@@ -62,12 +82,12 @@ func recordAdmissions(s *State, previous *State, height uint64) {
 	if !s.Protocol.HasSchemeControls {
 		return
 	}
-	s.admissionHeights = map[string]uint64{}
-	for name := range s.paymentKeys {
-		if previous.paymentKeys[name] == nil && s.FindIssuer(name) == nil {
+	s.admissionHeights = cloneMap(s.admissionHeights)
+	for _, name := range s.changedNames {
+		if s.paymentKeys[name] == nil {
+			delete(s.admissionHeights, name)
+		} else if previous.paymentKeys[name] == nil && s.FindIssuer(name) == nil {
 			s.admissionHeights[name] = height
-		} else if earlierHeight, found := previous.admissionHeights[name]; found {
-			s.admissionHeights[name] = earlierHeight
 		}
 	}
 }

@@ -49,13 +49,19 @@ type replayRecord struct {
 
 type replayRecords []replayRecord
 
-// listUnexpired returns a copy.
+// listUnexpired returns a copy, with capacity for what one change adds.
 func (records replayRecords) listUnexpired(timeMs int64) replayRecords {
-	return slices.DeleteFunc(slices.Clone(records), func(r replayRecord) bool { return r.retainUntilMs < timeMs })
+	unexpired := append(make(replayRecords, 0, len(records)+2), records...)
+	return slices.DeleteFunc(unexpired, func(r replayRecord) bool { return r.retainUntilMs < timeMs })
 }
 
-func (records replayRecords) listByAuthor(author string) replayRecords {
-	return slices.DeleteFunc(slices.Clone(records), func(r replayRecord) bool { return r.author != author })
+func (records replayRecords) listByAuthor(author string) (own replayRecords) {
+	for index := range records {
+		if records[index].author == author {
+			own = append(own, records[index])
+		}
+	}
+	return own
 }
 
 // appendEvictable adds the record of change under prefix. Beyond maxEvictableRecords, the one that expires first

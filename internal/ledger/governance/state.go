@@ -37,7 +37,9 @@ type State struct {
 	keys        keySettings
 	paymentKeys map[string][]chain.PublicKey // Derived from the members.
 	limits      map[string]*quota.Limits     // Derived from Quotas.
-	// isAdministered is derived from Issuers.
+	// changedNames is not encoded; see ListChangedNames.
+	changedNames []string
+	// isAdministered is derived from Issuers, and has each of them.
 	isAdministered map[string]bool
 	// hasVolumeRate holds the Member of each setting of quota.VolumeRate in Quotas.
 	hasVolumeRate map[string]bool
@@ -69,25 +71,53 @@ func (s *State) StartProtocol(protocol chain.Protocol) *State {
 	return &next
 }
 
-// IterateMembers yields the name and the provable record of each firm, issuer and participant.
-func (s *State) IterateMembers() iter.Seq2[string, chain.Member] {
-	return func(yield func(string, chain.Member) bool) {
-		for _, firm := range s.Firms {
-			if !yield(firm.Name, s.buildMember(firm.Name, nil)) {
+// IterateMemberNames yields the name of each firm, issuer and participant.
+func (s *State) IterateMemberNames() iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for index := range s.Firms {
+			if !yield(s.Firms[index].Name) {
 				return
 			}
 		}
-		for _, issuer := range s.Issuers {
-			if !yield(issuer.Name, s.buildMember(issuer.Name, issuer.Currencies)) {
+		for index := range s.Issuers {
+			if !yield(s.Issuers[index].Name) {
 				return
 			}
 		}
-		for _, participant := range s.Participants {
-			if !yield(participant.Name, s.buildMember(participant.Name, nil)) {
+		for index := range s.Participants {
+			if !yield(s.Participants[index].Name) {
 				return
 			}
 		}
 	}
+}
+
+// ListChangedNames returns the distinct names in the actions of the last applied change. It has altered no other
+// member's keys or roles.
+func (s *State) ListChangedNames() []string { return s.changedNames }
+
+// CountEntries returns the size of the state, in members. A change takes time in proportion to it.
+func (s *State) CountEntries() int {
+	const recordsPerMember = 8
+	recordCount := len(s.applied) + len(s.Agents) + len(s.Suspensions) + len(s.Quotas)
+	return s.CountMembers() + recordCount/recordsPerMember
+}
+
+// cloneForChange returns a copy whose lists and maps an action may modify in place, so that each is copied once.
+func cloneForChange(s *State, actions []Action) *State {
+	next := *s
+	next.Firms, next.Issuers = slices.Clone(s.Firms), slices.Clone(s.Issuers)
+	next.Currencies, next.Participants = slices.Clone(s.Currencies), slices.Clone(s.Participants)
+	next.keys.roles, next.keys.encryptionKeys = cloneMap(s.keys.roles), cloneMap(s.keys.encryptionKeys)
+	next.keyAccounts, next.Agents = cloneMap(s.keyAccounts), slices.Clone(s.Agents)
+	next.cloneSuspensions()
+	next.changedNames = nil
+	for index := range actions {
+		next.changedNames = append(next.changedNames, actions[index].Name)
+	}
+	slices.Sort(next.changedNames)
+	next.changedNames = slices.Compact(next.changedNames)
+	return &next
 }
 
 func (s *State) indexPaymentKeys() {

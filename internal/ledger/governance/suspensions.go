@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -24,11 +23,16 @@ const (
 // operatorUse is the length of the operator's ended suspensions of one member, and the end of the last.
 type operatorUse struct{ usedMs, endMs int64 }
 
-// suspendedSides is the sum of a member's suspensions.
-type suspendedSides struct{ debits, credits bool }
+// suspendedSides is the sum of a member's suspensions. imposedDebits omits its own.
+type suspendedSides struct{ debits, credits, imposedDebits bool }
 
 // HasSuspendedDebits reports whether no money may leave the accounts of member.
 func (c *Controls) HasSuspendedDebits(member string) bool { return c.suspendedSides[member].debits }
+
+// HasImposedDebitSuspension reports whether a vote or the operator has suspended the debits of member.
+func (c *Controls) HasImposedDebitSuspension(member string) bool {
+	return c.suspendedSides[member].imposedDebits
+}
 
 // HasSuspendedCredits reports whether no money may enter the accounts of member.
 func (c *Controls) HasSuspendedCredits(member string) bool { return c.suspendedSides[member].credits }
@@ -46,8 +50,11 @@ func (c *Controls) indexSuspensions() {
 	}
 	for _, suspension := range c.Suspensions {
 		sides := c.suspendedSides[suspension.Member]
+		stopsDebits := suspension.Scope != chain.ScopeCredits
 		c.suspendedSides[suspension.Member] = suspendedSides{
-			sides.debits || suspension.Scope != chain.ScopeCredits, sides.credits || suspension.Scope != chain.ScopeDebits,
+			debits:        sides.debits || stopsDebits,
+			credits:       sides.credits || suspension.Scope != chain.ScopeDebits,
+			imposedDebits: sides.imposedDebits || stopsDebits && suspension.Authority != chain.AuthorityMember,
 		}
 		if suspension.LapsesAtMs != 0 {
 			c.nextLapseMs = min(suspension.LapsesAtMs, cmp.Or(c.nextLapseMs, suspension.LapsesAtMs))
@@ -61,43 +68,48 @@ func (s *State) EndLapsedSuspensions(timeMs int64) *State {
 		return s
 	}
 	next := *s
-	next.endSuspensions(timeMs, func(suspension chain.Suspension) bool {
+	next.cloneSuspensions()
+	next.endSuspensions(timeMs, func(suspension *chain.Suspension) bool {
 		return suspension.LapsesAtMs != 0 && suspension.LapsesAtMs <= timeMs
 	})
 	next.indexSuspensions()
 	return &next
 }
 
-// endSuspensions removes the suspensions that match at timeMs, and returns them.
-func (c *Controls) endSuspensions(timeMs int64, matches func(chain.Suspension) bool) (ended []chain.Suspension) {
-	for _, suspension := range c.Suspensions {
+func (c *Controls) cloneSuspensions() {
+	c.Suspensions, c.operatorUses = slices.Clone(c.Suspensions), cloneMap(c.operatorUses)
+}
+
+// endSuspensions removes the suspensions that match at timeMs, and counts them. It follows cloneSuspensions.
+func (c *Controls) endSuspensions(timeMs int64, matches func(*chain.Suspension) bool) (endedCount int) {
+	for index := len(c.Suspensions) - 1; index >= 0; index-- {
+		suspension := &c.Suspensions[index]
 		if !matches(suspension) {
 			continue
 		}
-		ended = append(ended, suspension)
 		if suspension.Authority == chain.AuthorityOperator {
 			endMs := min(timeMs, suspension.LapsesAtMs)
 			usedMs := MaxOperatorSuspension.Milliseconds() - (suspension.LapsesAtMs - endMs)
-			c.operatorUses = withEntry(c.operatorUses, suspension.Member, operatorUse{usedMs, endMs})
+			c.operatorUses[suspension.Member] = operatorUse{usedMs, endMs}
 		}
+		c.Suspensions = slices.Delete(c.Suspensions, index, index+1)
+		endedCount++
 	}
-	c.Suspensions = slices.DeleteFunc(slices.Clone(c.Suspensions), matches)
-	return ended
+	return endedCount
 }
 
 // endByAuthority ends the suspensions of member that the author of a change has imposed. A vote also ends the operator's
 // and, with includesMember, the member's own.
-func (c *Controls) endByAuthority(member string, at changeContext, includesMember bool) []chain.Suspension {
+func (c *Controls) endByAuthority(member string, at changeContext, includesMember bool) (endedCount int) {
 	authority := at.getAuthority()
-	ended := c.endSuspensions(at.timeMs, func(suspension chain.Suspension) bool {
+	endedCount = c.endSuspensions(at.timeMs, func(suspension *chain.Suspension) bool {
 		isOverruled := authority == chain.AuthorityVote && (includesMember || suspension.Authority != chain.AuthorityMember)
 		return suspension.Member == member && (suspension.Authority == authority || isOverruled)
 	})
 	if authority == chain.AuthorityVote {
-		c.operatorUses = maps.Clone(c.operatorUses)
 		delete(c.operatorUses, member)
 	}
-	return ended
+	return endedCount
 }
 
 // suspendMember replaces the suspension by the same authority. A vote so confirms the operator's.
@@ -126,7 +138,7 @@ func suspendMember(s *State, a *Action, at changeContext) error {
 }
 
 func resumeMember(s *State, a *Action, at changeContext) error {
-	if len(s.endByAuthority(a.Name, at, true)) == 0 {
+	if s.endByAuthority(a.Name, at, true) == 0 {
 		return fmt.Errorf("%q has no suspension that the authority %q can lift", a.Name, at.getAuthority())
 	}
 	return nil

@@ -14,14 +14,33 @@ func (m *Model) applySuspensions(o chain.Operation) {
 		return
 	}
 	for _, action := range change.Actions {
-		if action.Kind == governance.Suspend || action.Kind == governance.Resume {
+		switch {
+		case action.Kind != governance.Suspend && action.Kind != governance.Resume:
+		case change.Author == action.Name:
+			m.ownScopes[action.Name] = action.Scope
+		case action.Kind == governance.Resume:
+			delete(m.ownScopes, action.Name)
+			delete(m.suspendedScopes, action.Name)
+		default:
 			m.suspendedScopes[action.Name] = action.Scope
 		}
 	}
 }
 
 func (m *Model) isSuspended(member, scope string) bool {
-	return m.suspendedScopes[member] == scope || m.suspendedScopes[member] == chain.ScopeAll
+	return coversScope(m.suspendedScopes[member], scope) || coversScope(m.ownScopes[member], scope)
+}
+
+func coversScope(suspended, scope string) bool {
+	return suspended == scope || suspended == chain.ScopeAll
+}
+
+// isPayerSuspended reports whether a suspension of payer stops a payment. From protocol 6 on, its own stops no open hold.
+func isPayerSuspended(m *Model, payer string, isAccept bool) bool {
+	if isAccept && m.ProtocolVersion >= chain.ProtocolV6 {
+		return coversScope(m.suspendedScopes[payer], chain.ScopeDebits)
+	}
+	return m.isSuspended(payer, chain.ScopeDebits)
 }
 
 // areAccountsPermitted reports whether each of keys that is limited to accounts may sign o.

@@ -47,6 +47,8 @@ type Model struct {
 	// ProtocolVersion applies to the next block. It starts as that of the genesis file.
 	ProtocolVersion uint32
 	previousVersion uint32
+	// ReleaseLimit is the most expired holds that a block releases from protocol 3 on.
+	ReleaseLimit int
 	// activationHeight is the first height of protocol 4 if that followed protocol 3, and otherwise 0.
 	activationHeight uint64
 
@@ -58,6 +60,8 @@ type Model struct {
 	// openHolds and payments are keyed by whole operations, whose debit account names their signer.
 	openHolds map[chain.Operation]bool
 	payments  map[chain.Operation]payment
+	// freedHolds holds the expired holds that reserve nothing although no block has released them.
+	freedHolds map[chain.Operation]bool
 	// holdEnds holds the ends that the ledger records. A hold that protocol 3 opens starts with its expiry.
 	holdEnds    map[chain.Operation]holdEnd
 	dailyTotals map[dailyKey]int64
@@ -74,8 +78,8 @@ type Model struct {
 	firstKeys       map[string]chain.PublicKey
 	requiresAliases map[string]bool
 	lastOmissionsMs map[string]int64
-	// suspendedScopes holds the scope of each member's suspension by a vote.
-	suspendedScopes map[string]string
+	// suspendedScopes holds the scope of each member's suspension by a vote, and ownScopes that of its own.
+	suspendedScopes, ownScopes map[string]string
 	// identityActivationMs is the time of the first block of protocol 5, or 0 if the chain started on it.
 	identityActivationMs int64
 	// blockTimes holds the block time by height.
@@ -91,6 +95,7 @@ func New(genesis *chain.Genesis, verifier chain.Verifier) *Model {
 		genesis: genesis, chainID: genesis.ComputeChainID(), verifier: verifier, closed: map[string]string{},
 		openHolds: map[chain.Operation]bool{}, payments: map[chain.Operation]payment{},
 		holdEnds: map[chain.Operation]holdEnd{}, dailyTotals: map[dailyKey]int64{},
+		freedHolds: map[chain.Operation]bool{}, ownScopes: map[string]string{}, ReleaseLimit: 2048,
 		aliasUses: map[alias]aliasUse{}, blockTimes: map[uint64]int64{},
 		bindings: map[ID]Record{}, recordedKinds: map[chain.Position]chain.Kind{},
 		suspendedScopes: map[string]string{}, firstKeys: map[string]chain.PublicKey{}, requiresAliases: map[string]bool{}, lastOmissionsMs: map[string]int64{},
@@ -123,6 +128,7 @@ func (m *Model) Clone() *Model {
 	clone := *m
 	clone.Accounts, clone.Records, clone.closed = maps.Clone(m.Accounts), maps.Clone(m.Records), maps.Clone(m.closed)
 	clone.openHolds, clone.payments = maps.Clone(m.openHolds), maps.Clone(m.payments)
+	clone.freedHolds, clone.ownScopes = maps.Clone(m.freedHolds), maps.Clone(m.ownScopes)
 	clone.holdEnds = maps.Clone(m.holdEnds)
 	clone.dailyTotals = maps.Clone(m.dailyTotals)
 	clone.aliasUses = maps.Clone(m.aliasUses)
@@ -139,7 +145,7 @@ func (m *Model) Clone() *Model {
 }
 
 // ExecuteBlock returns the expected results of a block. Governance moves no money, and only the suspensions
-// by a vote are modelled: the reason of a change comes from actual.
+// by a vote or by the member are modelled: the reason of a change comes from actual.
 func (m *Model) ExecuteBlock(
 	height uint64, timeMs int64, batches []*chain.Batch, actual []chain.Result,
 ) []chain.Result {

@@ -28,11 +28,25 @@ type holdEnd struct {
 // SumHolds returns the amount that open holds reserve in account.
 func (m *Model) SumHolds(account string) (amount int64) {
 	for hold := range m.openHolds {
-		if hold.Debit == account {
+		if hold.Debit == account && !m.freedHolds[hold] {
 			amount += hold.Amount
 		}
 	}
 	return amount
+}
+
+// coversHolds reports whether balance covers the holds of account. From protocol 6 on, a balance that does not, and is
+// not negative, frees those that have expired.
+func coversHolds(m *Model, account string, balance *big.Int) bool {
+	isCovered := func() bool { return balance.Cmp(big.NewInt(m.SumHolds(account))) >= 0 }
+	if m.ProtocolVersion >= chain.ProtocolV6 && balance.Sign() >= 0 && !isCovered() {
+		for hold := range m.openHolds {
+			if hold.Debit == account && hold.ExpiresAtMs <= m.timeMs {
+				m.freedHolds[hold] = true
+			}
+		}
+	}
+	return isCovered()
 }
 
 // GetPaymentState returns the status and the returned amount of a settled transfer, leg or hold under protocol 3.
@@ -40,7 +54,7 @@ func (m *Model) GetPaymentState(o chain.Operation) (status chain.PaymentStatus, 
 	switch {
 	case o.Kind == chain.KindTransfer:
 		status = chain.PaymentSettled
-	case m.openHolds[o]:
+	case m.openHolds[o] && o.ExpiresAtMs > m.timeMs:
 		status = chain.HoldOpen
 	case m.holdEnds[o].reason == chain.ReasonHoldAccepted:
 		status = chain.HoldAccepted
@@ -54,6 +68,10 @@ func (m *Model) GetPaymentState(o chain.Operation) (status chain.PaymentStatus, 
 
 // checkAccounts checks the accounts that o has.
 func (m *Model) checkAccounts(payer string, o chain.Operation) chain.Reason {
+	return checkPayment(m, payer, o, false)
+}
+
+func checkPayment(m *Model, payer string, o chain.Operation, isAccept bool) chain.Reason {
 	debit, hasDebit := m.Accounts[o.Debit]
 	credit, hasCredit := m.Accounts[o.Credit]
 	switch {
@@ -67,7 +85,7 @@ func (m *Model) checkAccounts(payer string, o chain.Operation) chain.Reason {
 		return chain.ReasonUnknownCreditAccount
 	case hasDebit && debit.Currency != o.Currency, hasCredit && credit.Currency != o.Currency:
 		return chain.ReasonCurrencyMismatch
-	case m.isSuspended(payer, chain.ScopeDebits):
+	case isPayerSuspended(m, payer, isAccept):
 		return chain.ReasonPayerSuspended
 	case m.isSuspended(chain.GetAccountFirm(o.Credit), chain.ScopeCredits):
 		return chain.ReasonPayeeSuspended
@@ -88,10 +106,12 @@ func (m *Model) bookTransfers(transfers ...chain.Operation) chain.Reason {
 		}
 	}
 	delete(balances, "")
+	hasFunds := true
 	for name, balance := range balances {
-		if balance.Cmp(big.NewInt(m.SumHolds(name))) < 0 {
-			return chain.ReasonInsufficientFunds
-		}
+		hasFunds = coversHolds(m, name, balance) && hasFunds
+	}
+	if !hasFunds {
+		return chain.ReasonInsufficientFunds
 	}
 	if slices.ContainsFunc(slices.Collect(maps.Values(balances)),
 		func(balance *big.Int) bool { return !balance.IsInt64() }) {
@@ -105,8 +125,9 @@ func (m *Model) bookTransfers(transfers ...chain.Operation) chain.Reason {
 	return chain.ReasonNone
 }
 
+// checkAndBook books a return, or a hold that is accepted.
 func (m *Model) checkAndBook(o chain.Operation) chain.Reason {
-	if reason := m.checkAccounts(o.GetPayer(), o); reason != chain.ReasonNone {
+	if reason := checkPayment(m, o.GetPayer(), o, o.Kind == chain.KindHold); reason != chain.ReasonNone {
 		return reason
 	}
 	return m.bookTransfers(o)
@@ -132,7 +153,7 @@ func (m *Model) openHold(signer string, hold chain.Operation) chain.Reason {
 		return reason
 	case hold.ExpiresAtMs <= m.timeMs:
 		return chain.ReasonExpired
-	case m.Accounts[hold.Debit].Balance-m.SumHolds(hold.Debit) < hold.Amount:
+	case !coversHolds(m, hold.Debit, big.NewInt(m.Accounts[hold.Debit].Balance-hold.Amount)):
 		return chain.ReasonInsufficientFunds
 	}
 	m.openHolds[hold] = true
@@ -146,7 +167,7 @@ func (m *Model) openHold(signer string, hold chain.Operation) chain.Reason {
 func (m *Model) releaseExpiredHolds() {
 	limit := 8192
 	if m.ProtocolVersion >= chain.ProtocolV3 {
-		limit = 2048
+		limit = m.ReleaseLimit
 	}
 	expiredByKey := map[string]chain.Operation{}
 	for hold := range m.openHolds {
@@ -156,6 +177,7 @@ func (m *Model) releaseExpiredHolds() {
 	}
 	for _, key := range slices.Sorted(maps.Keys(expiredByKey))[:min(limit, len(expiredByKey))] {
 		delete(m.openHolds, expiredByKey[key])
+		delete(m.freedHolds, expiredByKey[key])
 	}
 }
 

@@ -42,7 +42,8 @@ type derivedValues struct {
 	ownChange          *governance.Change
 	isOwnChangeKnown   bool
 	hasUnprotectedID   bool
-	activationChanges  []*governance.Change
+	changes            []*governance.Change
+	reliefCancelCount  int64
 }
 
 // PrepareBatch sets batch.Prepared. No other goroutine may use that field meanwhile.
@@ -53,7 +54,8 @@ func PrepareBatch(batch *chain.Batch) {
 	values := &derivedValues{keys: make([]idindex.Key, len(batch.Operations))}
 	CopyKeys(values.keys, batch)
 	values.furtherKeys = GetFurtherKeys(batch)
-	values.activationChanges = ListActivationChanges(batch)
+	values.changes = ListChanges(batch)
+	values.reliefCancelCount = quota.ComputeReliefCost(batch)[quota.Cancels]
 	values.earliestCreationMs = GetEarliestCreationMs(batch)
 	values.earliestCheckedMs = GetEarliestCheckedThroughMs(batch)
 	values.cost, values.operationCount = GetCost(batch)

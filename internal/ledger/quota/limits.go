@@ -89,14 +89,14 @@ func (l Limit) IsPerMember() bool { return l < BlockOperations }
 
 // ParseLimit returns the limit with name.
 func ParseLimit(name string) (Limit, error) {
-	var names []string
-	for _, definition := range definitions {
-		names = append(names, definition.name)
+	var names [LimitCount]string
+	for index := range definitions {
+		names[index] = definitions[index].name
 	}
-	if index := slices.Index(names, name); index >= 0 {
+	if index := slices.Index(names[:], name); index >= 0 {
 		return Limit(index), nil
 	}
-	return 0, fmt.Errorf("quota %q is unknown; expected one of %s", name, strings.Join(names, ", "))
+	return 0, fmt.Errorf("quota %q is unknown; expected one of %s", name, strings.Join(names[:], ", "))
 }
 
 // ValidateValue checks the range of a value for the limit.

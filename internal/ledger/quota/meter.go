@@ -60,12 +60,10 @@ func (m *Meter) Check(name string, cost Cost, operationCount int) error {
 	return nil
 }
 
-// SelectCancelCost returns what the member with name pays for a batch of cancels whose usual cost is cost.
-func (m *Meter) SelectCancelCost(name string, cost Cost) Cost {
-	if p := m.getPayer(name); p.getLevel(Load) <= 0 || p.getLevel(Volume) <= 0 {
-		return cost.ConvertToCancels()
-	}
-	return cost
+// IsWithoutCapacity reports whether Load or Volume of the member with name is empty.
+func (m *Meter) IsWithoutCapacity(name string) bool {
+	p := m.getPayer(name)
+	return p.getLevel(Load) <= 0 || p.getLevel(Volume) <= 0
 }
 
 // Charge takes the cost of a batch that has passed Check.

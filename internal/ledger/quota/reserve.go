@@ -14,6 +14,12 @@ const (
 	maxChangeCost = changeWeight + chain.MaxPayloadBytes
 	// Without the reserve, a validator admits one burst of changes from its clients and one and a half from its peers.
 	maxPendingBursts = 3
+	// Changes may overdraw Volume by changeOverdraft, so that a member at its quota can submit a vote. Own changes may
+	// by ownChangeOverdraft, which no other batch reaches.
+	changeOverdraft    = 512 << 10
+	ownChangeOverdraft = 4 << 20
+	// A block's changes cost at most blockChangeEntries times changeWeight, divided by the entries of the governance state.
+	blockChangeEntries = 1 << 18
 )
 
 // CanEverPay reports whether a batch with cost, which may not use the reserve, fits a full Governance bucket.
@@ -35,15 +41,47 @@ func (b *signerBuckets) leavesReserve(amount int64) bool {
 		b.used[Governance] == 0 && amount <= maxChangeCost
 }
 
-// LeavesReserve reports whether signer can take amount from Governance at timeMs without the reserve.
-func (u Usage) LeavesReserve(rules Rules, signer string, amount, timeMs int64) bool {
-	b := u.getBuckets(rules, signer, timeMs)
-	return b.leavesReserve(amount)
+// ChangeCharge is what decides whether a signer can pay for the changes of a batch.
+type ChangeCharge struct {
+	Signer string
+	// Amount is their cost in Governance. CostsVolume holds from protocol 6 on.
+	Amount      int64
+	CostsVolume bool
+	// IsOwnChange is called only if the batch needs a reserve.
+	IsOwnChange func() bool
 }
 
-// LeavesReserve reports whether the member with name can take amount from Governance without the reserve.
-func (m *Meter) LeavesReserve(name string, amount int64) bool {
-	return m.getPayer(name).leavesReserve(amount)
+func (b *signerBuckets) checkChanges(charge ChangeCharge) (isReserved bool, err error) {
+	isOverdrawn := func(overdraft int64) bool { return charge.CostsVolume && b.getLevel(Volume) <= -overdraft*scale }
+	leavesReserve := b.leavesReserve(charge.Amount)
+	switch {
+	case leavesReserve && !isOverdrawn(changeOverdraft):
+		return false, nil
+	case !isOverdrawn(ownChangeOverdraft) && charge.IsOwnChange():
+		return true, nil
+	case leavesReserve || isOverdrawn(ownChangeOverdraft):
+		return false, &ExceededError{charge.Signer, Volume.String()}
+	}
+	return false, &ExceededError{charge.Signer, Governance.String()}
+}
+
+// CheckChanges returns an *ExceededError unless the signer can pay for charge at timeMs: without the reserves for its
+// own changes, or from them.
+func (u Usage) CheckChanges(rules Rules, charge ChangeCharge, timeMs int64) (isReserved bool, err error) {
+	b := u.getBuckets(rules, charge.Signer, timeMs)
+	return b.checkChanges(charge)
+}
+
+// CheckChanges is Usage.CheckChanges after the batches that m has charged.
+func (m *Meter) CheckChanges(charge ChangeCharge) error {
+	_, err := m.getPayer(charge.Signer).checkChanges(charge)
+	return err
+}
+
+// ComputeBlockChangeLimit returns the most that the changes of one block cost in Governance, if the governance state has
+// entryCount entries. Each change copies and validates them.
+func ComputeBlockChangeLimit(entryCount int) int64 {
+	return max(maxChangeCost, blockChangeEntries*changeWeight/int64(entryCount))
 }
 
 // GetReplayLevel returns what remains in the Replay bucket of the proposer with name, and its burst and its rate.

@@ -18,6 +18,8 @@ const (
 	// cancelBatchWeight counts toward Cancels, for a batch that pays from that bucket alone. It bounds the signature
 	// checks that a member causes beyond its other quotas.
 	cancelBatchWeight = 64
+	// withdrawBytesPerCancel is the payload for which a withdraw in such a batch pays one more, about a cancel's size.
+	withdrawBytesPerCancel = 64
 )
 
 // Cost is what a batch takes from each bucket before it executes.
@@ -34,7 +36,7 @@ func ComputeCost(batch *chain.Batch) (cost Cost, operationCount int) {
 			identifierCount := len(operation.ListIdentifiers())
 			cost[Cancels] += int64(identifierCount)
 			operationCount += identifierCount - 1
-		case chain.KindWithdraw: // Its legs keep it from being paid by Cancels alone, which counts no bytes.
+		case chain.KindWithdraw: // Its legs keep HasOnlyCancels false.
 			_, group := operation.GetWithdrawnGroup()
 			cost[Cancels]++
 			operationCount += group.CountLegs()
@@ -119,5 +121,29 @@ func (c Cost) ConvertToReplay() Cost { return Cost{Replay: c[Load] + c[Governanc
 // HasOnlyCancels reports whether c is the cost of a batch whose operationCount operations are all cancels.
 func (c Cost) HasOnlyCancels(operationCount int) bool { return c[Cancels] == int64(operationCount) }
 
-// ConvertToCancels returns the cost of the same batch of cancels to a signer without Load or Volume.
+// ConvertToCancels returns the cost of the same batch of cancels to a signer without Load or Volume, before protocol 6.
 func (c Cost) ConvertToCancels() Cost { return Cost{Cancels: c[Cancels] + cancelBatchWeight} }
+
+// ComputeReliefCost returns the cost of batch to a signer without Load or Volume, from protocol 6 on. It is zero unless
+// batch has only cancels and withdraws, without the approvals and preconditions that would only add bytes.
+func ComputeReliefCost(batch *chain.Batch) Cost {
+	cost := Cost{Cancels: cancelBatchWeight}
+	for index := range batch.Operations {
+		switch operation := &batch.Operations[index]; {
+		case operation.Approvals != "" || operation.Precondition != "":
+			return Cost{}
+		case operation.Kind == chain.KindCancel:
+			cost[Cancels] += int64(len(operation.ListIdentifiers()))
+		case operation.Kind == chain.KindWithdraw:
+			cost[Cancels] += 2 + int64(len(operation.Payload))/withdrawBytesPerCancel
+		default:
+			return Cost{}
+		}
+	}
+	return cost
+}
+
+// ComputeChangeVolume returns what a batch of changes takes from Volume, from protocol 6 on.
+func ComputeChangeVolume(batch *chain.Batch) int64 {
+	return int64(len(batch.Encoded) + operationWeight*(1+CountLookups(batch)))
+}

@@ -222,6 +222,7 @@ func (l *Log) replayBlock(height uint64) error {
 	if err != nil {
 		return err
 	}
+	execution = execution.SelectResults(block.Block)
 	if err := CheckExecution(block.Header, execution); err != nil {
 		return NewDivergenceError(height, err)
 	}

@@ -165,15 +165,16 @@ func (a assembler) checkExecution(view component.View, c *candidate) {
 	case err != nil:
 		a.env.RecordFailure(fmt.Errorf("execute block %d: %w", c.Height, err))
 	default:
-		if c.Err = commitlog.CheckExecution(c.block.Header, c.job.Result); c.Err == nil {
-			a.acceptExecution(view, c)
+		execution := c.job.Result.SelectResults(c.block)
+		if c.Err = commitlog.CheckExecution(c.block.Header, execution); c.Err == nil {
+			a.acceptExecution(view, c, execution)
 			a.saveEarly(c)
 		}
 	}
 }
 
-func (a assembler) acceptExecution(view component.View, c *candidate) {
-	c.Execution = c.job.Result
+func (a assembler) acceptExecution(view component.View, c *candidate, execution *ledger.Execution) {
+	c.Execution = execution
 	c.executedAt.Set(a.env.Clock.GetMonotonic())
 	a.env.Emit(event.BlockExecuted{Height: c.Height, Hash: c.Hash, ParentHash: c.block.Header.ParentHash})
 	c.IsFull = isFullBlock(c, view.Epoch)

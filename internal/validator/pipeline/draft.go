@@ -104,6 +104,6 @@ func (p *proposer) finishDraft(view component.View, state *heightState, parentHa
 	c.assembledAt.Set(view.Now)
 	c.job = job
 	p.setBlock(view.Now, c, block)
-	p.acceptExecution(view, c)
+	p.acceptExecution(view, c, job.Result)
 	return c
 }

@@ -35,7 +35,9 @@ func (o *Offer) executeTentativeBlocks(target *ledger.Ledger, blockLog *blocklog
 		input := ledger.NewInput(block, o.history.GetAt(height))
 		input.AncestorHash = ledger.FindAncestorHash(ancestors, height)
 		var err error
-		execution, err = target.Execute(execution, input)
+		if execution, err = target.Execute(execution, input); err == nil {
+			execution = execution.SelectResults(block)
+		}
 		if err != nil || execution.Tree.GetRoot() != block.Header.ResultsRoot {
 			break // The local state is damaged or has diverged, which must not keep the snapshot from replacing it.
 		}
