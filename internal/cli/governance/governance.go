@@ -219,6 +219,10 @@ func newGovernanceCheckCommand() *cobra.Command {
 			return exit.WithCode(fmt.Errorf("the change would be rejected: %w", err), exit.NegativeAnswer)
 		}
 		warnOfLostSponsors(command, snapshot, change)
+		warnOfDroppedSettings(command, snapshot, change)
+		if err := governance.CheckNewChange(snapshot.State, change); err != nil {
+			return exit.WithCode(fmt.Errorf("do not sign the change: %w", err), exit.NegativeAnswer)
+		}
 		if err := warnOfLostQuorum(command, address, snapshot, change); err != nil {
 			return err
 		}
@@ -263,7 +267,7 @@ func newGovernanceSubmitCommand() *cobra.Command {
 			return payments.ReportAppliedChange(command, session, options, applied)
 		}
 		readAccounts := func(member string) (monitor.FundedAccounts, error) {
-			return readFundedAccounts(command.Context(), session, member)
+			return readFundedAccounts(command, session, member)
 		}
 		if err := errors.Join(refuseUnknownProtocol(command, session, change),
 			warnOfAffectedBalances(command, change, readAccounts)); err != nil {

@@ -1,8 +1,9 @@
 package governance
 
 import (
-	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -79,12 +80,22 @@ func checkNames(state *governance.State, change *governance.Change, readAccounts
 	return err
 }
 
+// maxReadAccounts bounds readFundedAccounts, so that a member cannot delay its removal by opening accounts.
+const maxReadAccounts = 10_000
+
+var errEnoughAccounts = errors.New("maxReadAccounts is reached")
+
 // readFundedAccounts is the fundedAccountReader of a client.
 func readFundedAccounts(
-	ctx context.Context, session *connection.Session, member string,
+	command *cobra.Command, session *connection.Session, member string,
 ) (monitor.FundedAccounts, error) {
 	var funded monitor.FundedAccounts
-	err := payments.VisitAccountPages(ctx, session, member+"/", func(views []payments.AccountView) error {
+	readCount := 0
+	err := payments.VisitAccountPages(command.Context(), session, member+"/", func(views []payments.AccountView) error {
+		if readCount >= maxReadAccounts {
+			return errEnoughAccounts
+		}
+		readCount += len(views)
 		for _, view := range views {
 			if view.MinorUnits != 0 {
 				account := monitor.FundedAccount{Name: view.Account, Balance: view.Balance, Currency: view.Currency}
@@ -93,7 +104,31 @@ func readFundedAccounts(
 		}
 		return nil
 	})
+	if errors.Is(err, errEnoughAccounts) {
+		command.PrintErrf("warning: only the first %d accounts of %s were read; \"wickerline governance check --home "+
+			"DIRECTORY\" reads all\n", readCount, member)
+		return funded, nil
+	}
 	return funded, err
+}
+
+// warnOfDroppedSettings names the suspensions, quotas and agent codes that change ends by removing their member.
+func warnOfDroppedSettings(command *cobra.Command, snapshot monitor.GovernanceSnapshot, change *governance.Change) {
+	next, err := snapshot.State.PreviewActions(change.Actions, snapshot.Height+1)
+	if err != nil {
+		return // The check reports why the change would be rejected.
+	}
+	for _, action := range change.Actions {
+		if _, isMember := next.FindMember(action.Name); !isMember || !action.IsRemoval() {
+			continue
+		}
+		remaining := governance.ListSettings(next, action.Name)
+		for _, setting := range governance.ListSettings(snapshot.State, action.Name) {
+			if !slices.Contains(remaining, setting) {
+				command.PrintErrf("warning: %s stays a member, and this change ends its %s\n", action.Name, setting)
+			}
+		}
+	}
 }
 
 // warnOfLostSponsors names the participants whose sponsor change removes without giving them another.

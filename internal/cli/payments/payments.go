@@ -187,14 +187,22 @@ func newGroupCommand() *cobra.Command {
 		})
 }
 
-// isOwnHoldReleasable reports whether the signer is the payer of hold, and its payee is suspended or removed.
+// isOwnHoldReleasable reports whether the signer is the payer of hold, and its payee is suspended or removed or
+// the signer is an administrator.
 func isOwnHoldReleasable(ctx context.Context, session *connection.Session, hold client.Operation) bool {
 	payee := chain.GetAccountFirm(hold.Credit)
 	if hold.GetPayer() != session.Profile.Signer || payee == session.Profile.Signer {
 		return false
 	}
-	suspensions, err := client.SchemeReader{Client: session.Client}.ListSuspensions(ctx)
+	reader := client.SchemeReader{Client: session.Client}
+	suspensions, err := reader.ListSuspensions(ctx)
 	members, membersErr := session.ListMembers(ctx)
+	if _, isFirm := session.Verifier.GetLatestEpoch().FindValidator(hold.GetPayer()); !isFirm && membersErr == nil &&
+		len(members[hold.GetPayer()].Currencies) == 0 {
+		if sponsor, err := reader.GetSponsor(ctx, hold.GetPayer()); err == nil && sponsor == "" {
+			return true
+		}
+	}
 	_, isMember := members[payee]
 	return err == nil && membersErr == nil && (!isMember || slices.ContainsFunc(suspensions,
 		func(s client.Suspension) bool { return s.Member == payee && s.Scope != chain.ScopeDebits }))
