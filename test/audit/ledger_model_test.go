@@ -16,6 +16,8 @@ type ledgerModel struct {
 	record      *record
 	retentionMs int64
 	timeMs      int64 // The time of the current block.
+	// protocolVersion is that of the current block.
+	protocolVersion int
 
 	accounts        map[string]account
 	accountNames    []string // In order of opening.
@@ -71,6 +73,7 @@ func (m *ledgerModel) getFunds(name string) int64 {
 // executeBlock applies b, and returns the expected result of each operation.
 func (m *ledgerModel) executeBlock(b block) (expected []result) {
 	m.timeMs, m.entries = b.TimeMs, nil
+	m.protocolVersion = getProtocolVersion(m.record, b.Height)
 	for hold := range maps.Keys(m.openHolds) {
 		if hold.ExpiresAtMs <= m.timeMs {
 			m.endHold(hold)
@@ -228,7 +231,7 @@ func (m *ledgerModel) findReason(o operation, keys signingKeys) uint8 {
 		isRelease := o.Kind == kindReject && o.Signer == hold.Signer && m.suspensions.isSuspended(payee, scopeCredits)
 		return cmp.Or(selectReason(payee != o.Signer && !isRelease, reasonNotAuthorized),
 			selectReason(!m.openHolds[hold], m.findHoldEndReason(hold)),
-			selectReason(o.Kind == kindAccept, m.suspensions.findReason(hold)))
+			selectReason(o.Kind == kindAccept, m.suspensions.selectBinding(o, m.protocolVersion).findReason(hold)))
 	case kindReturn:
 		return m.findReturnReason(o)
 	case kindGroup:

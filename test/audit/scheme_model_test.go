@@ -149,6 +149,19 @@ func (t suspensionTable) findReason(payment operation) uint8 {
 		selectReason(t.isSuspended(getOwner(payment.Credit), scopeCredits), reasonPayeeSuspended))
 }
 
+// selectBinding returns the suspensions that can stop o. From protocol 6 on, a payer's own does not stop an accept.
+func (t suspensionTable) selectBinding(o operation, protocolVersion int) suspensionTable {
+	if o.Kind != kindAccept || protocolVersion < 6 {
+		return t
+	}
+	binding, hold := maps.Clone(t), o.listEmbedded()[0]
+	key := suspensionKey{hold.Signer, authorityMember}
+	if delete(binding, key); t[key] == scopeAll || t[key] == scopeCredits {
+		binding[key] = scopeCredits
+	}
+	return binding
+}
+
 // listPayments returns what o pays or reserves if it succeeds, each with its payer as the signer.
 func (o operation) listPayments() []operation {
 	switch o.Kind {
@@ -175,7 +188,7 @@ func checkSuspensions(r *record, report reporter) {
 				suspensions.applyChange(change)
 			}
 			for _, payment := range o.listPayments() {
-				if suspensions.findReason(payment) != 0 {
+				if suspensions.selectBinding(o, getProtocolVersion(r, b.Height)).findReason(payment) != 0 {
 					report("%v succeeded at index %d of block %d, under the suspensions %v", o, index, b.Height, suspensions)
 				}
 			}
