@@ -70,15 +70,14 @@ func (r FirmReader) FindHistoryCommit(ctx context.Context, height uint64) (Commi
 }
 
 // findHistoryKeeper returns the firm whose validator keeps the history of r.Firm: the sponsor, if that is a
-// participant.
+// participant. It returns "" for a member that has neither, such as a removed one.
 func (r FirmReader) findHistoryKeeper(ctx context.Context) (string, error) {
 	verifier := r.Client.config.Verifier
 	_, isFirm := verifier.GetLatestEpoch().FindValidator(r.Firm)
 	if isFirm || !verifier.GetActiveProtocol().HasSchemeControls {
 		return r.Firm, nil
 	}
-	sponsor, err := SchemeReader{r.Client}.GetSponsor(WithMaxStaleness(ctx, r.Client.config.MaxBlockAge), r.Firm)
-	return cmp.Or(sponsor, r.Firm), err
+	return SchemeReader{r.Client}.GetSponsor(WithMaxStaleness(ctx, r.Client.config.MaxBlockAge), r.Firm)
 }
 
 // readHistorySegment follows the read of a pruned block, so its failures match ErrPruned.
@@ -93,7 +92,8 @@ func (r FirmReader) readHistorySegment(ctx context.Context, height uint64) (*pro
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	} else if err != nil {
-		return nil, fmt.Errorf("%w, and the validator of %s has not supplied the history: %w", ErrPruned, keeper, err)
+		return nil, fmt.Errorf("%w, and the validator of %s has not supplied the history: %w", ErrPruned,
+			cmp.Or(keeper, r.Firm), err)
 	}
 	return segment, nil
 }
@@ -133,7 +133,10 @@ func (r FirmReader) fetchHistorySegment(
 	// The key of the endpoint's last handshake is not enough: a server can forward another connection to the firm's.
 	var isTrusted atomic.Bool
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
-		if connection, isTLS := info.Conn.(*tls.Conn); isTLS {
+		if connection, isTLS := info.Conn.(*tls.Conn); isTLS && keeper == "" {
+			// The chain no longer names the sponsor, which a profile lists first.
+			isTrusted.Store(e.url == r.Client.endpoints.configuredURLs[0])
+		} else if isTLS {
 			isTrusted.Store(r.isValidatorOf(keeper, connection.ConnectionState()))
 		} else {
 			isTrusted.Store(strings.HasPrefix(e.url, "http://") && slices.Contains(r.Client.endpoints.configuredURLs, e.url))
@@ -144,7 +147,8 @@ func (r FirmReader) fetchHistorySegment(
 	if err != nil {
 		return nil, err
 	} else if !isTrusted.Load() {
-		return nil, fmt.Errorf("the server is not the validator of %s, so its history may omit operations", keeper)
+		return nil, fmt.Errorf("the server is not the validator of %s, so its history may omit operations",
+			cmp.Or(keeper, "the first endpoint"))
 	}
 	segment, err := codec.Decode(response.GetSegment(), proof.ReadSegment)
 	if err != nil {

@@ -149,11 +149,12 @@ groups:
           summary: "Damaged blocks or files were repaired. Check the disk."
       - alert: WickerlineHistoryAtRisk
         expr: >-
-          wickerline_history_bytes > 0.8 * wickerline_history_budget_bytes or wickerline_history_failing == 1
-          or delta(wickerline_history_gaps[1d]) > 0
+          wickerline_history_bytes > 0.8 * (wickerline_history_budget_bytes > 0) or wickerline_history_failing == 1
+          or wickerline_history_gaps > 0 or wickerline_history_damaged_segments > 0
+        for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "The firm's history is near its disk budget, cannot be saved, or has a new gap."
+          summary: "A history is near its disk budget, cannot be saved, is damaged or has a gap."
       - alert: WickerlinePeerFlooding
         expr: wickerline_peer_rate_limited == 1
         for: 5m

@@ -96,6 +96,11 @@ func runValidator(
 	if err != nil {
 		return err
 	}
+	files := disk.FS(directory)
+	if n.remoteSigner != nil {
+		files, watermark = watchedFS{directory, &n.diskWatch}, n.diskWatch.wrapFile(watermark)
+	}
+	n.history = n.openHistory(files)
 	n.repair = n.newRepairService()
 	// The generator is seeded by the operating system, so the nonce differs on every start.
 	bootNonce := rand.Uint64()
@@ -115,7 +120,7 @@ func runValidator(
 		n.closeKeys()
 		n.loop.workers.goroutines.Wait()
 	}
-	if err := n.openReplica(directory, watermark, bootNonce); err != nil {
+	if err := n.openReplica(files, watermark, bootNonce); err != nil {
 		stopInputs()
 		return err
 	}
@@ -130,10 +135,6 @@ func runValidator(
 }
 
 func (n *node) openReplica(directory disk.FS, watermark disk.File, bootNonce uint64) (err error) {
-	if n.remoteSigner != nil {
-		directory = watchedFS{directory, &n.diskWatch}
-		watermark = n.diskWatch.wrapFile(watermark)
-	}
 	config := replica.Config{
 		Name: n.home.Config.Name, Genesis: n.home.Genesis, ChainID: n.home.ChainID, BootNonce: bootNonce,
 		Options: buildReplicaOptions(n.home.Config), IsObserver: n.home.Config.Observer != nil,
@@ -172,6 +173,9 @@ func (n *node) openReplica(directory disk.FS, watermark disk.File, bootNonce uin
 	}
 	n.loop.publishStatus()
 	n.admitObservers()
+	if n.history != nil {
+		n.history.UpdateMembers()
+	}
 	return nil
 }
 
@@ -248,6 +252,9 @@ func (n *node) serve(ctx context.Context) error {
 		"admin_address", adminListener.Addr().String())
 	n.logHostLimits()
 	n.loop.workers.startJob(func() { n.repair.Run(n.loop.ended, n.loop.replica.GetStore()) })
+	if n.history != nil {
+		n.loop.workers.startJob(func() { n.history.Run(n.loop.ended, n.loop.replica.GetStore()) })
+	}
 	if err = n.loop.run(running); err == nil && len(listenerErrors) > 0 {
 		err = fmt.Errorf("listener failed: %w", <-listenerErrors)
 	}

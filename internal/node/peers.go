@@ -49,6 +49,8 @@ func (n *node) newRepairService() *repair.Service {
 		},
 		GetMountainRange: func() chain.MountainRange { return n.loop.replica.GetLedger().GetMountainRange() },
 		IsAuthenticated:  func(peer string) bool { return n.mesh.IsAuthenticated(peer) },
+
+		History: n.history, RenamedDirectories: n.listRenamedDirectories(), HasDiskRoom: n.hasDiskRoom,
 	})
 }
 

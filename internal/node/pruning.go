@@ -9,28 +9,14 @@ import (
 	"github.com/wickerline/wickerline/internal/storage/ageclock"
 	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/firmhistory"
 	"github.com/wickerline/wickerline/internal/validator/commitlog"
 )
 
-// openPruneHooks opens what pruning waits for. An observer has no accounts, and therefore no history.
+// openPruneHooks opens what pruning waits for.
 func (n *node) openPruneHooks(directory disk.FS) (hooks commitlog.PruneHooks, err error) {
-	config := n.home.Config
-	if hooks.FindRetentionStart, err = n.openAgeClock(directory); err != nil || config.Observer != nil {
+	if hooks.FindRetentionStart, err = n.openAgeClock(directory); err != nil || n.history == nil {
 		return hooks, err
 	}
-	n.history, err = firmhistory.Open(directory, firmhistory.Options{
-		Firm: config.Name, BudgetBytes: config.Storage.HistoryBytes, Logger: n.log,
-		ParticipantBudgetBytes: config.Storage.ParticipantHistoryBytes,
-		ListParticipants: func() []string {
-			rules, _ := n.loop.replica.GetLedger().GetGovernance()
-			return rules.ListSponsored(config.Name)
-		},
-		IsUnconfirmed: func(height uint64) bool {
-			status := n.loop.getStatus()
-			return height <= status.UnconfirmedHeight
-		},
-	})
 	hooks.SaveBlocks = func(blockLog *blocklog.Store, belowHeight uint64) uint64 {
 		return n.history.SaveBlocks(n.loop.ended, blockLog, belowHeight)
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/node/home"
 	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
@@ -45,8 +46,11 @@ type DataReport struct {
 	Problems         []string `json:"problems"`
 	// Gaps are the heights that snapshots have skipped and backfill has not supplied. They are no damage.
 	Gaps []blocklog.Gap `json:"gaps,omitempty"`
-	// HistoryGaps are the heights below FirstHeight that no history segment covers. A new index cannot read them here.
-	HistoryGaps []blocklog.Gap `json:"history_gaps,omitempty"`
+	// HistoryGaps are the heights that neither a history segment nor a block covers. A new index cannot read them here.
+	HistoryGaps     []blocklog.Gap            `json:"history_gaps,omitempty"`
+	ParticipantGaps map[string][]blocklog.Gap `json:"participant_history_gaps,omitempty"`
+	// HashGaps are the heights whose hashes a snapshot has skipped and peers have not supplied. They are no damage.
+	HashGaps []blocklog.Gap `json:"hash_gaps,omitempty"`
 }
 
 // dataVerifier is also the slog.Handler by which the stores report the damage that they repair when they open.
@@ -57,6 +61,9 @@ type dataVerifier struct {
 	verifier chain.Verifier
 	// appliedHeight is a height that the block log has had, according to the signing log.
 	appliedHeight uint64
+	// rules and mountains are those of the ledger's checkpoint, or zero if it does not open.
+	rules     *governance.State
+	mountains chain.MountainRange
 
 	mutex  sync.Mutex
 	report DataReport
@@ -109,7 +116,6 @@ func VerifyFiles(
 	checkpoint, err := v.verifyLedger()
 	v.addProblems(err)
 	v.addProblems(v.verifyBlockLog(ctx, checkpoint, onProgress))
-	v.addProblems(v.verifyHistory(ctx))
 	if v.report.LacksSigningLog = !hasSigningDirectory; !hasSigningDirectory && !v.endsAtSnapshot(checkpoint) {
 		v.addProblems(v.verifySigningLog())
 	}
@@ -177,13 +183,30 @@ func (v *dataVerifier) verifyFileNames() (problems error) {
 	return problems
 }
 
-func (v *dataVerifier) verifyHistory(ctx context.Context) error {
-	history, err := firmhistory.Open(v.fs, firmhistory.Options{Firm: v.home.Config.Name})
-	if err != nil {
-		return err
+// checkpointRules is the firmhistory.State of a check. It has no mountain range, since a proof may write to that file.
+type checkpointRules struct{ rules *governance.State }
+
+func (c checkpointRules) GetGovernance() (*governance.State, uint64) { return c.rules, 0 }
+
+func (checkpointRules) GetMountainRange() chain.MountainRange { return chain.MountainRange{} }
+
+func (v *dataVerifier) verifyHistory(ctx context.Context, blocks *blocklog.Store) error {
+	config := v.home.Config
+	if config.Observer != nil {
+		return nil
 	}
-	v.report.HistoryGaps = history.ListGapsBelow(v.report.FirstHeight)
-	return history.CheckFiles(func() bool { return ctx.Err() != nil })
+	options := firmhistory.Options{
+		Firm: config.Name, ChainID: v.home.ChainID, FirstHeight: config.Storage.HistoryFromHeight,
+	}
+	if v.rules != nil {
+		options.GetState = func() firmhistory.State { return checkpointRules{v.rules} }
+	}
+	history := firmhistory.Open(v.fs, options)
+	history.UpdateMembers()
+	problems := history.CheckFiles(ctx, blocks, func(int64, int64) {})
+	status := history.GetStatus(blocks)
+	v.report.HistoryGaps, v.report.ParticipantGaps = status.Gaps, status.ParticipantGaps
+	return problems
 }
 
 func (v *dataVerifier) verifySigningLog() error {
@@ -215,7 +238,8 @@ func (v *dataVerifier) verifyLedger() (*chain.Header, error) {
 	if headers := state.GetRecentHeaders(); len(headers) > 0 {
 		last = headers[len(headers)-1]
 	}
-	v.report.CheckpointHeight = state.GetHeight()
+	v.rules, v.report.CheckpointHeight = state.GetGovernance()
+	v.mountains = state.GetMountainRange()
 	return last, errors.Join(state.VerifyFiles(), state.Close())
 }
 
@@ -233,6 +257,9 @@ func (v *dataVerifier) verifyBlockLog(
 	v.report.FirstHeight, v.report.LastHeight = base, last
 	v.report.Gaps = blocks.ListGaps()
 	v.addProblems(blocklog.CheckFrames(blocks, func() bool { return ctx.Err() != nil }))
+	v.addProblems(v.verifyHistory(ctx, blocks))
+	v.report.HashGaps, err = blocklog.CheckMountainRange(blocks, v.mountains, func() bool { return ctx.Err() != nil })
+	v.addProblems(err)
 	if last < v.appliedHeight {
 		v.addProblems(fmt.Errorf("blocks %d to %d are missing, which the signing log records as applied",
 			last+1, v.appliedHeight))

@@ -94,7 +94,10 @@ func checkFixtures(t *testing.T, directory string) {
 
 func requireIntactData(t *testing.T, genesis *chain.Genesis, dataDirectory string) {
 	report, err := operator.VerifyData(t.Context(),
-		&home.Home{DataDirectory: dataDirectory, Genesis: genesis, ChainID: genesis.ComputeChainID()},
+		&home.Home{
+			Config: home.Config{Name: firmName}, DataDirectory: dataDirectory, Genesis: genesis,
+			ChainID: genesis.ComputeChainID(),
+		},
 		func(uint64, uint64) {})
 	require.NoError(t, err)
 	require.Empty(t, report.Problems)

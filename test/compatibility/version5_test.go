@@ -11,7 +11,6 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
-	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/gateway"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
@@ -175,11 +174,7 @@ func readHistorySegment(t *testing.T, dataDirectory, member string, height uint6
 	data, err := disk.OpenDirectory(dataDirectory)
 	require.NoError(t, err)
 	defer data.Close()
-	history, err := firmhistory.Open(data, firmhistory.Options{Firm: firmName})
-	require.NoError(t, err)
-	encoded, err := history.ReadSegment(member, height)
-	require.NoError(t, err)
-	segment, err := codec.Decode(encoded, proof.ReadSegment)
+	segment, err := firmhistory.Open(data, firmhistory.Options{Firm: firmName}).ReadSegment(member, height)
 	require.NoError(t, err)
 	return segment
 }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,9 +10,11 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/node/api"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/sdk/proof"
 	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/firmhistory"
@@ -42,6 +45,22 @@ func (f *fixture) commitKeyedDuplicate() {
 		time.Now().Add(time.Minute).UnixMilli(), chain.BatchNonce{1}, payments)
 	require.NoError(f.t, err)
 	require.Equal(f.t, chain.OutcomeDuplicate, f.CommitBlock(batch).Results[1].Outcome)
+}
+
+// readVerifiedRecords verifies the commit of each proof, and omits its signatures: a block's own precommits and an
+// ancestry proof are equivalent.
+func (f *fixture) readVerifiedRecords(index *Index) map[string]string {
+	records := readAllRecords(f.t, index)
+	for key, value := range records {
+		if key[0] == prefixProof {
+			excerpt, err := codec.Decode([]byte(value), proof.ReadExcerpt)
+			require.NoError(f.t, err)
+			require.NoError(f.t, f.verifier.VerifyCommit(excerpt.Commit))
+			excerpt.OmitSignatures()
+			records[key] = string(codec.Encode(excerpt))
+		}
+	}
+	return records
 }
 
 func readAllRecords(t *testing.T, index *Index) map[string]string {
@@ -85,9 +104,60 @@ func TestIndexFromHistorySegmentsEqualsIndexFromBlocks(t *testing.T) {
 			f.path = filepath.Join(t.TempDir(), "new")
 			for _, index := range []*Index{f.openIndex(), resumed} {
 				require.NoError(t, f.catchUpTo(index, lastHeight))
-				require.Equal(t, readAllRecords(t, fromBlocks), readAllRecords(t, index))
+				require.Equal(t, f.readVerifiedRecords(fromBlocks), f.readVerifiedRecords(index))
 			}
 		}
+	})
+}
+
+// The blocks have the size that 4,000 transfers per second give them. Their proofs fill several responses.
+func TestBlockWithOneTransferCostsAtMost1KBOfHistoryWith120Validators(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		const blockCount, foreignCount = 160, 220
+		options := prunableOptions
+		options.FirmCount = 120
+		f := startFixtureWith(t, options)
+		for range blockCount {
+			foreign := make([]client.Operation, foreignCount)
+			for index := range foreign {
+				foreign[index] = client.NewTransfer("firm-002/account-0", otherAccount, 1, "EUR")
+			}
+			f.CommitBlock(f.SignBatch(0, client.NewTransfer(mainAccount, otherAccount, 1, "EUR")), f.SignBatch(2, foreign...))
+		}
+		lastHeight := f.commitEmptyBlocks(12)
+		f.PruneWithHistory(lastHeight - 10)
+		bytesPerBlock := f.Validators[0].History.GetStatus(f.Validators[0].Store).Bytes / blockCount
+		t.Logf("%d bytes of history per block", bytesPerBlock)
+		require.LessOrEqual(t, bytesPerBlock, int64(1000))
+		index := f.openIndex()
+		require.NoError(t, f.catchUpTo(index, lastHeight))
+		require.EqualValues(t, blockCount, index.GetState().ActiveBlockCount)
+	})
+}
+
+func TestHistoryOfProtocol5KeepsTheSignaturesThatRelease040Needs(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		options := prunableOptions
+		options.ProtocolVersion = chain.ProtocolV5
+		f := startFixtureWith(t, options)
+		f.commitEmptyBlocks(30)
+		f.PruneWithHistory(10)
+		segment, err := f.Validators[0].History.ReadSegment(ownFirm, 1)
+		require.NoError(t, err)
+		require.False(t, slices.ContainsFunc(segment.Excerpts, (*proof.Excerpt).LacksSignatures))
+	})
+}
+
+// A segment has no excerpt of a block without the firm's operations, so an index could not end at such a block.
+func TestIndexReadsStoredBlocksAlthoughTheHistoryHasThem(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixtureWith(t, prunableOptions)
+		f.commitEmptyBlocks(40)
+		f.Validators[0].History.SaveBlocks(t.Context(), f.Validators[0].Store, 30)
+		f.PruneWithHistory(10)
+		index := f.openIndex()
+		require.NoError(t, f.catchUpTo(index, 20))
+		require.EqualValues(t, 20, index.GetState().Height)
 	})
 }
 
@@ -110,14 +180,35 @@ func TestHistoryFromAnotherFirmsValidatorIsRefused(t *testing.T) {
 		options.Config = api.Config{RequireTLS: true}
 		f := startFixtureWith(t, options)
 		lastHeight := f.commitEmptyBlocks(20)
-		history, err := firmhistory.Open(disk.NewMemory(), firmhistory.Options{Firm: ownFirm})
-		require.NoError(t, err)
+		history := firmhistory.Open(disk.NewMemory(), firmhistory.Options{Firm: ownFirm})
 		f.Validators[1].Stop()
 		f.Validators[1].History = history
 		f.Validators[1].Start()
 		require.NoError(t, f.Validators[0].Store.Prune(10))
 		f.PruneWithHistory(10)
 		require.ErrorContains(t, f.catchUpTo(f.openIndex(), lastHeight), "is not the validator of "+ownFirm)
+	})
+}
+
+func TestMemberWithoutASponsorAcceptsHistoryOnlyFromItsFirstEndpoint(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		for keeperIndex := range 2 {
+			options := prunableOptions
+			options.Config = api.Config{RequireTLS: true}
+			f := startFixtureWith(t, options)
+			f.commitEmptyBlocks(20)
+			keeper := f.Validators[keeperIndex]
+			keeper.Stop()
+			keeper.History = firmhistory.Open(disk.NewMemory(), firmhistory.Options{Firm: "removed"})
+			keeper.Start()
+			f.PruneWithHistory(10)
+			_, err := client.FirmReader{Client: f.reader, Firm: "removed"}.FindHistoryCommit(t.Context(), 1)
+			if keeperIndex == 0 {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, "is not the validator of the first endpoint")
+			}
+		}
 	})
 }
 

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -70,6 +72,14 @@ func writeDataReport(w io.Writer, report operator.DataReport) {
 	}
 	for _, gap := range report.HistoryGaps {
 		fmt.Fprintf(w, "The firm's history lacks blocks %d to %d.\n", gap.First, gap.Last)
+	}
+	for _, name := range slices.Sorted(maps.Keys(report.ParticipantGaps)) {
+		for _, gap := range report.ParticipantGaps[name] {
+			fmt.Fprintf(w, "The history of participant %s lacks blocks %d to %d.\n", name, gap.First, gap.Last)
+		}
+	}
+	for _, gap := range report.HashGaps {
+		fmt.Fprintf(w, "A snapshot has skipped the hashes of blocks %d to %d.\n", gap.First, gap.Last)
 	}
 	if report.LacksSigningLog && report.ProblemCount == 0 {
 		fmt.Fprintln(w, "The directory has no signing log, as after a snapshot's import. A start treats it as lost.")

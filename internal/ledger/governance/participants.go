@@ -92,6 +92,9 @@ func recordAdmissions(s *State, previous *State, height uint64) {
 	}
 }
 
+// GetAdmissionHeight returns the height at which the member with name joined under protocol 5 or later, or else 0.
+func GetAdmissionHeight(s *State, name string) uint64 { return s.admissionHeights[name] }
+
 // validateParticipants leaves the form of their keys to the actions that set them, so that a change costs no curve
 // arithmetic per participant.
 func validateParticipants(s *State) error {

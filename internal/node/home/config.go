@@ -127,10 +127,12 @@ type StorageConfig struct {
 	Archive bool `toml:"archive,omitempty"`
 	// BlockRetention keeps blocks for this long, if that exceeds the ID retention period.
 	BlockRetention Duration `toml:"block_retention,omitempty"`
-	// HistoryBytes is the disk budget for the firm's history segments, which outlast pruning.
+	// HistoryBytes is the disk budget for the firm's history segments, which outlast pruning. 0 means the disk's room.
 	HistoryBytes int64 `toml:"history_bytes,omitempty"`
 	// ParticipantHistoryBytes is that budget for each participant that the firm sponsors.
 	ParticipantHistoryBytes int64 `toml:"participant_history_bytes,omitempty"`
+	// HistoryFromHeight is the height below which history is neither saved, fetched nor reported as a gap.
+	HistoryFromHeight uint64 `toml:"history_from_height,omitempty"`
 	// SnapshotGap is the lag, in heights, from which the validator prefers a snapshot to blocks.
 	SnapshotGap uint64 `toml:"snapshot_gap,omitempty"`
 	// SegmentBytes is the size of a block log file, the unit of pruning.

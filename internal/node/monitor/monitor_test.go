@@ -170,6 +170,12 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 			map[string]string{"blocks_damaged": "2, the first at height 7"}},
 		"damaged file": {func(f *fixture) { f.resources.Repair.DamagedFiles = 1 },
 			map[string]string{"blocks_repaired": "Damaged files"}},
+		"participant's history gap": {func(f *fixture) {
+			f.resources.History.ParticipantGaps = map[string][]blocklog.Gap{"corner": {{First: 1, Last: 9}}}
+		}, map[string]string{"history_gap": "participant corner lacks blocks 1 to 9"}},
+		"damaged history": {func(f *fixture) { f.resources.History.DamagedSegments = 2 },
+			map[string]string{"history_damaged": "damaged: 2"}},
+		"history without a budget": {func(f *fixture) { f.resources.History.Bytes = 1 << 40 }, map[string]string{}},
 		"archive gap": {func(f *fixture) { f.resources.Repair.ArchiveGaps = []blocklog.Gap{{First: 7, Last: 9}} },
 			map[string]string{"archive_gap": "blocks 7 to 9"}},
 		"flood": {

@@ -130,7 +130,7 @@ func (r *Report) checkResources(findings *findingList) {
 	}
 	if gaps := r.Repair.ArchiveGaps; len(gaps) > 0 {
 		findings.add(SeverityWarning, "archive_gap",
-			"This archive lacks blocks %d to %d, which a snapshot has skipped. It fetches them from any peer that has them.",
+			"This archive lacks blocks %d to %d. It fetches them from any peer or renamed data directory that has them.",
 			gaps[0].First, gaps[0].Last)
 	}
 	r.checkHistory(findings)

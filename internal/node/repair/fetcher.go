@@ -13,6 +13,7 @@ import (
 	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/recent"
 	"github.com/wickerline/wickerline/internal/storage/blocklog"
+	"github.com/wickerline/wickerline/internal/timer"
 )
 
 const (
@@ -42,10 +43,22 @@ type fetcher struct {
 	demotedAt map[string]time.Time
 	// failedPeers holds the peers that have not answered a query with a block, until all have failed.
 	failedPeers recent.Map[request, map[string]bool]
+	renamed     map[string]*renamedDirectory
 }
 
 func newFetcher(config Config) *fetcher {
-	return &fetcher{config: config, demotedAt: map[string]time.Time{}}
+	f := &fetcher{config: config, demotedAt: map[string]time.Time{}, renamed: map[string]*renamedDirectory{}}
+	for name, open := range config.RenamedDirectories {
+		f.renamed[name] = &renamedDirectory{name: name, config: &f.config, open: open}
+	}
+	return f
+}
+
+// closeRenamedDirectories releases their locks and files until the next request.
+func (f *fetcher) closeRenamedDirectories() {
+	for _, directory := range f.renamed {
+		directory.closeBlockLog()
+	}
 }
 
 func (f *fetcher) deliverResponse(peer string, answer response) (isExpected bool) {
@@ -101,7 +114,7 @@ func (f *fetcher) fetchAncestors(
 		if len(ancestors) == 0 || receivedAt.Sub(requestedAt) > slowResponseTime {
 			f.demotedAt[peer] = receivedAt
 		}
-		sleep(ctx, verificationIdleFactor*time.Since(receivedAt))
+		timer.Sleep(ctx, verificationIdleFactor*time.Since(receivedAt))
 		return len(ancestors) > 0
 	}
 	if source == anyPeer {
@@ -114,6 +127,11 @@ func (f *fetcher) fetchAncestors(
 
 // askPeers calls tryPeer for the sources of query, until it reports success.
 func (f *fetcher) askPeers(ctx context.Context, query request, tryPeer func(peer string) bool) {
+	for name := range f.renamed {
+		if tryPeer(name) {
+			return
+		}
+	}
 	failed, isKnown := f.failedPeers.Get(query)
 	if !isKnown {
 		failed = map[string]bool{}
@@ -129,6 +147,9 @@ func (f *fetcher) askPeers(ctx context.Context, query request, tryPeer func(peer
 
 // sendRequest returns the answer of peer, which is empty after a timeout.
 func (f *fetcher) sendRequest(ctx context.Context, peer string, q request) response {
+	if directory := f.renamed[peer]; directory != nil {
+		return directory.answerRequest(q)
+	}
 	pending := &pendingRequest{peer, q.height, make(chan response, 1)}
 	f.pending.Store(pending)
 	defer f.pending.Store(nil)

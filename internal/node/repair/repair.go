@@ -1,6 +1,6 @@
 // Package repair keeps a validator's block log complete. It reads every stored block in the background,
 // fetches from peers the ones that it cannot read, and after a snapshot fetches the skipped blocks
-// of the retention period. It also answers such requests.
+// of the retention period. It also fetches the blocks that the firm's history lacks, and answers such requests.
 //
 // It runs beside the replica, on goroutines of its own, and never uses the consensus thread. Each fetched
 // block is verified by its hash, which its child or the mountain range states, so no peer is trusted.
@@ -20,6 +20,8 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/storage/blocklog"
+	"github.com/wickerline/wickerline/internal/storage/firmhistory"
+	"github.com/wickerline/wickerline/internal/timer"
 )
 
 const (
@@ -61,6 +63,12 @@ type Config struct {
 	GetMountainRange func() chain.MountainRange
 	// IsAuthenticated reports whether the requests of peer may be answered. A stale observer admits peers with any key.
 	IsAuthenticated func(peer string) bool
+	// History optionally gets the blocks that it lacks.
+	History *firmhistory.History
+	// RenamedDirectories are the validator's earlier data directories, by a name that no peer has. An archive copies
+	// their blocks only while HasDiskRoom permits.
+	RenamedDirectories map[string]OpenDirectoryFunc
+	HasDiskRoom        func(byteCount int64) bool
 }
 
 // Status is the state of the block log, with totals since the process started.
@@ -75,7 +83,7 @@ type Status struct {
 	DamagedFiles uint64 `json:"damaged_files"`
 	// BackfillBelow is the height above the newest missing blocks of the retention period, or 0 if none is missing.
 	BackfillBelow uint64 `json:"backfill_below,omitempty"`
-	// ArchiveGaps are the heights between its stored blocks that an archive lacks.
+	// ArchiveGaps are the heights below its last block that an archive lacks.
 	ArchiveGaps []blocklog.Gap `json:"archive_gaps,omitempty"`
 }
 
@@ -93,6 +101,7 @@ type Service struct {
 	descentFailedAt map[uint64]time.Time
 	// expiredHeight is the highest that findOldestTime has found outside the retention. Only restoreUntilDone uses it.
 	expiredHeight uint64
+	history       historyFiller
 
 	mutex   sync.Mutex
 	damaged map[uint64]struct{}
@@ -116,19 +125,10 @@ func (s *Service) Run(ctx context.Context, blocks *blocklog.Store) {
 		s.server.answerUntilDone(ctx, func(q request) response { return s.buildResponse(blocks, q) })
 	})
 	goroutines.Go(func() { s.restoreUntilDone(ctx, blocks) })
-	for delay := firstScanDelay; sleep(ctx, delay); delay = scanInterval {
+	for delay := firstScanDelay; timer.Sleep(ctx, delay); delay = scanInterval {
 		s.scanBlocks(ctx, blocks)
 	}
 	goroutines.Wait()
-}
-
-// sleep reports false if ctx has ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }
 
 // ReportReadError is the store's Options.OnReadError. It does not block.
@@ -211,7 +211,7 @@ func (s *Service) scanBlocks(ctx context.Context, blocks *blocklog.Store) {
 		s.updateStatus(func(status *Status) { status.ScannedBlocks++ })
 		readTime := time.Duration(max(block.CountBytes(), minScannedBytes)) * time.Second / scanBytesPerSecond
 		if owedSleep += min(readTime, maxScanDuration/time.Duration(count)); owedSleep >= minScanSleep {
-			if !sleep(ctx, owedSleep) {
+			if !timer.Sleep(ctx, owedSleep) {
 				return
 			}
 			owedSleep = 0

@@ -18,6 +18,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/timer"
 )
 
 const (
@@ -369,7 +370,7 @@ func TestRequestsOfAllPeersShareOneByteRate(t *testing.T) {
 		defer cancel()
 		for peer, interval := range map[string]time.Duration{"faulty": time.Millisecond, "honest": time.Second} {
 			go func() {
-				for sleep(ctx, interval) {
+				for timer.Sleep(ctx, interval) {
 					s.queueRequest(peer, request{blockCount, math.MaxUint16})
 				}
 			}()

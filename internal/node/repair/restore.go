@@ -15,16 +15,22 @@ import (
 // maxExtentBytes is the amount of fetched blocks that is held in memory before it is written as one file.
 const maxExtentBytes = 16 << 20
 
-// restoreUntilDone alternates between repair and backfill. It polls for the latter, which costs one read.
+// restoreUntilDone alternates between repair, backfill and the history. It polls for work, which costs one read.
 func (s *Service) restoreUntilDone(ctx context.Context, blocks *blocklog.Store) {
+	defer s.fetcher.closeRenamedDirectories()
+	defer s.history.flushBlocks()
 	for failureCount := 0; ctx.Err() == nil; {
 		s.updateStatus(func(status *Status) { status.DamagedFiles = blocks.DamagedFiles.Load() })
 		repairedCount := s.repairDamage(ctx, blocks)
 		backfilledCount, isIncomplete := s.backfillBlocks(ctx, blocks)
-		if repairedCount+backfilledCount > 0 {
+		for _, directory := range s.fetcher.renamed {
+			directory.importSegments(ctx, blocks)
+		}
+		if s.fillHistory(ctx, blocks, backfilledCount > 0)+repairedCount+backfilledCount > 0 {
 			failureCount = 0
 			continue
 		}
+		s.fetcher.closeRenamedDirectories()
 		if !isIncomplete && len(s.listDamagedHeights()) == 0 {
 			failureCount = 0
 			clear(s.salvagedRanges)
@@ -83,11 +89,11 @@ func (s *Service) repairRange(ctx context.Context, blocks *blocklog.Store, damag
 // in a gap or below the base.
 func (s *Service) backfillBlocks(ctx context.Context, blocks *blocklog.Store) (count int, isIncomplete bool) {
 	gaps := blocks.ListGaps()
-	if s.config.IsArchive {
-		s.updateStatus(func(status *Status) { status.ArchiveGaps = slices.Clone(gaps) })
-	}
 	if base, _ := blocks.GetRange(); base > 1 {
 		gaps = slices.Insert(gaps, 0, blocklog.Gap{First: 1, Last: base - 1})
+	}
+	if s.config.IsArchive {
+		s.updateStatus(func(status *Status) { status.ArchiveGaps = slices.Clone(gaps) })
 	}
 	var backfillBelow uint64
 	publishStatus := func() { s.updateStatus(func(status *Status) { status.BackfillBelow = backfillBelow }) }
@@ -157,20 +163,9 @@ func (s *Service) restoreAncestors(
 	source string,
 ) int {
 	epochs, err := blocks.BuildEpochHistory(s.config.Genesis)
-	var fetched []blocklog.StoredBlock // Highest first.
-	for byteCount := 0; err == nil && child.Height > firstHeight && child.TimeMs >= oldestTimeMs; {
-		count := min(child.Height-firstHeight, maxResponseBlocks, uint64(blocklog.MaxRestoredBlocks-len(fetched)))
-		if count == 0 || byteCount >= maxExtentBytes {
-			break
-		}
-		ancestors, lowest := s.fetcher.fetchAncestors(ctx, child, int(count), epochs, source)
-		if len(ancestors) == 0 {
-			break
-		}
-		for _, block := range ancestors {
-			byteCount += block.CountBytes()
-		}
-		fetched, child = append(fetched, ancestors...), lowest
+	var fetched []blocklog.StoredBlock
+	if err == nil {
+		fetched, child = s.fetchExtent(ctx, child, firstHeight, oldestTimeMs, epochs, source)
 	}
 	if len(fetched) > 0 && child.Height == firstHeight {
 		// The gap must stay, so that the replica compares the block below it with its peers and reports the fork.
@@ -188,4 +183,26 @@ func (s *Service) restoreAncestors(
 		return 0
 	}
 	return len(fetched)
+}
+
+// fetchExtent returns the verified blocks of restoreAncestors, highest first, and the header of the lowest or child.
+func (s *Service) fetchExtent(
+	ctx context.Context, child *chain.Header, firstHeight uint64, oldestTimeMs int64, epochs *chain.EpochHistory,
+	source string,
+) (fetched []blocklog.StoredBlock, _ *chain.Header) {
+	for byteCount := 0; child.Height > firstHeight && child.TimeMs >= oldestTimeMs; {
+		count := min(child.Height-firstHeight, maxResponseBlocks, uint64(blocklog.MaxRestoredBlocks-len(fetched)))
+		if count == 0 || byteCount >= maxExtentBytes {
+			break
+		}
+		ancestors, lowest := s.fetcher.fetchAncestors(ctx, child, int(count), epochs, source)
+		if len(ancestors) == 0 {
+			break
+		}
+		for _, block := range ancestors {
+			byteCount += block.CountBytes()
+		}
+		fetched, child = append(fetched, ancestors...), lowest
+	}
+	return fetched, child
 }

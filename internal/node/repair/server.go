@@ -7,6 +7,7 @@ import (
 
 	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/storage/blocklog"
+	"github.com/wickerline/wickerline/internal/timer"
 )
 
 const (
@@ -56,7 +57,7 @@ func (s *server) answerUntilDone(ctx context.Context, buildResponse func(request
 			frame := codec.Encode(answer)
 			s.send(queued.peer, frame)
 			chargedBytes := max(len(frame), (len(answer.blocks)+1)*minScannedBytes)
-			sleep(ctx, time.Duration(chargedBytes)*time.Second/servedBytesPerSecond)
+			timer.Sleep(ctx, time.Duration(chargedBytes)*time.Second/servedBytesPerSecond)
 		}
 	}
 }
@@ -65,6 +66,10 @@ func (s *Service) buildResponse(blocks *blocklog.Store, q request) response {
 	if q.count == 0 {
 		return response{height: q.height, ranges: s.listIntactRanges(blocks, q.height)}
 	}
+	return readBlocks(blocks, q)
+}
+
+func readBlocks(blocks *blocklog.Store, q request) response {
 	answer := response{height: q.height}
 	for byteCount := 0; len(answer.blocks) < min(int(q.count), maxResponseBlocks); {
 		block, err := blocks.ReadStored(q.height - uint64(len(answer.blocks)))

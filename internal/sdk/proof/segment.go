@@ -11,6 +11,8 @@ const (
 	segmentVersion = 1
 	// hashPrefixBytes is how much of each block's ParentHash a segment keeps.
 	hashPrefixBytes = 8
+	// TargetSegmentBytes ends a segment, as a file and as a response.
+	TargetSegmentBytes = 1 << 20
 	// minExcerptBytes is a lower bound: the hashes of one header.
 	minExcerptBytes = 7 * len(chain.Hash{})
 )
@@ -21,23 +23,23 @@ type Segment struct {
 	FirstHeight uint64
 	// Excerpts are those of the blocks that concern Firm, of block 1, and of the last block, in order.
 	Excerpts []*Excerpt
-	// parentPrefixes has the start of each block's ParentHash.
-	parentPrefixes []uint64
+	// ParentPrefixes has the start of each block's ParentHash.
+	ParentPrefixes []uint64
 }
 
 // GetLastHeight returns the height of the last block.
-func (s *Segment) GetLastHeight() uint64 { return s.FirstHeight + uint64(len(s.parentPrefixes)) - 1 }
+func (s *Segment) GetLastHeight() uint64 { return s.FirstHeight + uint64(len(s.ParentPrefixes)) - 1 }
 
 // HasParent reports whether the block at height, which must be in the segment, is a child of parentHash.
 func (s *Segment) HasParent(height uint64, parentHash chain.Hash) bool {
-	return s.parentPrefixes[height-s.FirstHeight] == binary.BigEndian.Uint64(parentHash[:])
+	return s.ParentPrefixes[height-s.FirstHeight] == GetParentPrefix(parentHash)
 }
 
 // ReadSegment decodes a Segment.
 func ReadSegment(r *codec.Reader) *Segment {
 	r.ReadVersion("history segment", segmentVersion)
 	s := &Segment{Firm: r.ReadString8(), FirstHeight: r.ReadUint64()}
-	s.parentPrefixes = codec.ReadList(r, hashPrefixBytes, (*codec.Reader).ReadUint64)
+	s.ParentPrefixes = codec.ReadList(r, hashPrefixBytes, (*codec.Reader).ReadUint64)
 	s.Excerpts = codec.ReadList(r, minExcerptBytes, ReadExcerpt)
 	if r.GetError() != nil {
 		return s
@@ -55,54 +57,51 @@ func ReadSegment(r *codec.Reader) *Segment {
 	return s
 }
 
+// GetParentPrefix returns the element of Segment.ParentPrefixes for the child of parentHash.
+func GetParentPrefix(parentHash chain.Hash) uint64 { return binary.BigEndian.Uint64(parentHash[:]) }
+
 // SegmentBuilder encodes a Segment of Firm.
 type SegmentBuilder struct {
-	Firm string
+	Firm        string
+	FirstHeight uint64
+	// LastHeight is that of the last excerpt, or 0.
+	LastHeight uint64
 
-	parentPrefixes []byte
-	excerpts       codec.Writer
-	excerptCount   uint32
-	lastBlock      *chain.CommittedBlock
-	hasLastExcerpt bool
+	excerpts     codec.Writer
+	excerptCount uint32
 }
 
-// AddBlock adds the block that follows the last one, with the firm's result of ListMemberOperations.
-func (b *SegmentBuilder) AddBlock(block *chain.CommittedBlock, indexes []int) {
-	b.parentPrefixes = append(b.parentPrefixes, block.Header.ParentHash[:hashPrefixBytes]...)
-	b.lastBlock, b.hasLastExcerpt = block, false
-	if len(indexes) > 0 || block.Header.Height == 1 {
-		b.addExcerpt(indexes)
-	}
-}
-
-func (b *SegmentBuilder) addExcerpt(indexes []int) {
-	BuildExcerpt(b.lastBlock, indexes, false).EncodeTo(&b.excerpts)
+// AddExcerpt adds the excerpt of a block above LastHeight.
+func (b *SegmentBuilder) AddExcerpt(excerpt *Excerpt) {
+	excerpt.EncodeTo(&b.excerpts)
 	b.excerptCount++
-	b.hasLastExcerpt = true
+	b.LastHeight = excerpt.Commit.Header.Height
 }
 
-// CountBytes returns about the size of the encoding, and 0 before the first block.
-func (b *SegmentBuilder) CountBytes() int { return len(b.parentPrefixes) + len(b.excerpts.Buffer) }
-
-// GetRange returns the first height and the last header. The builder must have a block.
-func (b *SegmentBuilder) GetRange() (firstHeight uint64, last *chain.Header) {
-	last = b.lastBlock.Header
-	return last.Height + 1 - uint64(len(b.parentPrefixes)/hashPrefixBytes), last
+// CountBytes returns about the size of the encoding, if the segment ends at lastHeight.
+func (b *SegmentBuilder) CountBytes(lastHeight uint64) int {
+	return int(lastHeight+1-b.FirstHeight)*hashPrefixBytes + len(b.excerpts.Buffer)
 }
 
-// EncodeTo appends the segment. The builder must have a block.
-func (b *SegmentBuilder) EncodeTo(w *codec.Writer) {
-	if !b.hasLastExcerpt {
-		b.addExcerpt(nil)
-	}
-	firstHeight, _ := b.GetRange()
+// AppendSegment appends the segment, which ends with the last excerpt, to buffer. parentPrefixes start at FirstHeight.
+func (b *SegmentBuilder) AppendSegment(buffer []byte, parentPrefixes []uint64) []byte {
+	w := &codec.Writer{Buffer: buffer}
 	w.PutUint8(segmentVersion)
 	w.PutString8(b.Firm)
-	w.PutUint64(firstHeight)
-	w.PutUint32(uint32(len(b.parentPrefixes) / hashPrefixBytes))
-	w.Buffer = append(w.Buffer, b.parentPrefixes...)
+	w.PutUint64(b.FirstHeight)
+	codec.PutEach(w, parentPrefixes[:b.LastHeight+1-b.FirstHeight], w.PutUint64)
 	w.PutUint32(b.excerptCount)
-	w.Buffer = append(w.Buffer, b.excerpts.Buffer...)
+	return append(w.Buffer, b.excerpts.Buffer...)
+}
+
+// OmitSignatures reduces the certificate to its ballot, for storage. A server replaces that by an ancestry proof.
+func (e *Excerpt) OmitSignatures() {
+	e.Commit.Certificate = &chain.Certificate{Ballot: e.Commit.Certificate.Ballot}
+}
+
+// LacksSignatures reports whether OmitSignatures was called.
+func (e *Excerpt) LacksSignatures() bool {
+	return e.Commit.Certificate.Ancestry == nil && len(e.Commit.Certificate.Signatures) == 0
 }
 
 // ListMemberOperations returns, for each member in isListed, the sorted indexes of the operations that have an entry of

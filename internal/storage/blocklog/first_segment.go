@@ -25,9 +25,11 @@ func writeFirstSegment(fs disk.FS, segment uint64) error {
 	return nil
 }
 
-// ensureFirstSegment gives the record to a log of an earlier release.
+// ensureFirstSegment gives the record to a log of an earlier release, and replaces one that contradicts the log. The
+// validator fetches lost blocks again, or reports their gap.
 func ensureFirstSegment(fs disk.FS, segment uint64) error {
-	if _, err := disk.ReadFile(fs, firstSegmentPath); errors.Is(err, iofs.ErrNotExist) {
+	recorded, err := disk.ReadFile(fs, firstSegmentPath)
+	if err != nil || string(recorded) != getSegmentPath(segment)+"\n" {
 		return writeFirstSegment(fs, segment)
 	}
 	return nil
@@ -40,8 +42,8 @@ func checkFirstSegment(fs disk.FS, path string) error {
 	case errors.Is(err, iofs.ErrNotExist):
 		return nil
 	case err == nil && string(recorded) < path+"\n": // The heights in the paths have one width.
-		return fmt.Errorf("the segments before %s are missing, and were not pruned: the log started with %.40q", path,
-			bytes.TrimSpace(recorded))
+		return fmt.Errorf("the segments before %s are missing, and were not pruned, unless %s is damaged: the log "+
+			"started with %.40q", path, firstSegmentPath, bytes.TrimSpace(recorded))
 	}
 	return err
 }

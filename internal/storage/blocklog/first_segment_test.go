@@ -28,6 +28,17 @@ func TestMissingFirstSegmentsDifferFromPrunedOnes(t *testing.T) {
 	}
 }
 
+func TestStartReplacesADamagedRecordOfTheFirstSegment(t *testing.T) {
+	memory := disk.NewMemory()
+	s := openStore(t, memory, smallOptions)
+	commitBlocks(t, s, 10)
+	require.NoError(t, s.Close())
+	require.NoError(t, disk.ReplaceFile(memory, firstSegmentPath, make([]byte, 32)))
+	require.ErrorContains(t, findMissingFiles(memory), firstSegmentPath+" is damaged")
+	require.NoError(t, openStore(t, memory, smallOptions).Close())
+	require.NoError(t, findMissingFiles(memory))
+}
+
 func findMissingFiles(fs disk.FS) error {
 	_, err := CheckFileNames(fs)
 	return err

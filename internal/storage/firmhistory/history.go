@@ -1,292 +1,258 @@
-// Package firmhistory keeps one firm's operations and their proofs after their blocks are pruned. It writes immutable
-// segment files, in one directory per UTC day. A file's name states its heights, so a gap needs no record of its own.
+// Package firmhistory keeps the operations of one firm and of its participants, with their proofs, after their blocks
+// are pruned. It writes immutable segment files, in one directory per member and UTC day.
+//
+// A file's name states its heights, so a node knows what it lacks of each member, from that member's first block on.
+// Every lacking height is treated alike, whether it is new, was skipped or has a damaged file: it is saved from the
+// block log, a renamed data directory or a peer, and is reported as a gap while the block log does not have it.
 package firmhistory
 
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	iofs "io/fs"
 	"log/slog"
 	"maps"
 	"path"
 	"slices"
-	"sort"
 	"sync"
-	"time"
+	"sync/atomic"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/sdk/proof"
 	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
-	"github.com/wickerline/wickerline/internal/storage/recordlog"
-)
-
-const (
-	// Directory holds the history, within the data directory.
-	Directory = "history"
-	// DefaultBudgetBytes is the default of Options.BudgetBytes.
-	DefaultBudgetBytes = 64 << 30
-	// DefaultParticipantBudgetBytes is the default of Options.ParticipantBudgetBytes.
-	DefaultParticipantBudgetBytes = 16 << 30
-	// participantsDirectory has one directory like Directory for each participant.
-	participantsDirectory = Directory + "/participants"
-	// fileNameFormat has the first height, the last height and the size, so that Open needs only directory listings.
-	fileNameFormat = "%020d-%020d-%d.segment"
 )
 
 // ErrNotStored means that no segment contains a height.
 var ErrNotStored = errors.New("no history segment contains the block")
 
+// State is the committed state of the ledger.
+type State interface {
+	GetGovernance() (*governance.State, uint64)
+	GetMountainRange() chain.MountainRange
+}
+
 // Options configures a History.
 type Options struct {
-	Firm string
-	// BudgetBytes bounds the size of all segments. Beyond it, blocks are pruned without a segment.
-	BudgetBytes int64
-	// ListParticipants optionally returns the members that Firm sponsors. Each has a history with its own budget.
-	ListParticipants       func() []string
-	ParticipantBudgetBytes int64
+	Firm    string
+	ChainID chain.Hash
+	// GetState optionally returns the ledger. Open does not call it. Without it, every history starts at height 1.
+	GetState func() State
+	// FirstHeight is the height below which no history is saved or expected.
+	FirstHeight uint64
+	// BudgetBytes and ParticipantBudgetBytes bound the size of one member's segments, unless they are 0.
+	BudgetBytes, ParticipantBudgetBytes int64
+	// HasDiskRoom optionally reports whether byteCount further bytes leave the validator enough of the disk.
+	HasDiskRoom func(byteCount int64) bool
 	// IsUnconfirmed optionally reports that the stored block at height may be of an abandoned branch.
 	IsUnconfirmed func(height uint64) bool
 	Logger        *slog.Logger
 }
 
-type segmentFile struct {
-	directory, day          string
-	firstHeight, lastHeight uint64
-	byteCount               int64
-}
-
-func (f segmentFile) getPath() string {
-	return path.Join(f.directory, f.day, fmt.Sprintf(fileNameFormat, f.firstHeight, f.lastHeight, f.byteCount))
-}
-
 // Status describes a History.
 type Status struct {
-	// FirstHeight and LastHeight are 0 without a segment.
+	// FirstHeight, LastHeight and Bytes are those of the firm's own segments, and 0 without one.
 	FirstHeight uint64 `json:"first_height"`
 	LastHeight  uint64 `json:"last_height"`
 	Bytes       int64  `json:"bytes"`
-	BudgetBytes int64  `json:"budget_bytes"`
-	// Gaps are the heights above FirstHeight that were passed over without a segment.
-	Gaps []blocklog.Gap `json:"gaps,omitempty"`
-	// Failure is the error of the latest SaveBlocks, or "".
+	// BudgetBytes is 0 if only the disk bounds the history.
+	BudgetBytes int64 `json:"budget_bytes"`
+	// Gaps are the heights from the firm's first block on that neither a segment nor the block log has.
+	Gaps            []blocklog.Gap            `json:"gaps,omitempty"`
+	ParticipantGaps map[string][]blocklog.Gap `json:"participant_gaps,omitempty"`
+	// DamagedSegments counts the files that are known to be damaged now, and RepairedSegments those rebuilt since Open.
+	DamagedSegments  int    `json:"damaged_segments,omitempty"`
+	RepairedSegments uint64 `json:"repaired_segments,omitempty"`
+	// Failure is the first error that keeps a history from being listed or saved, or "".
 	Failure string `json:"failure,omitempty"`
 }
 
-// History is the segments of one firm. It is safe for concurrent use, with one SaveBlocks at a time.
+// History is the segments of a firm and of its participants. It is safe for concurrent use, with one SaveBlocks at a
+// time.
 type History struct {
-	fs        disk.FS
-	directory string
-	options   Options
-	// failureCount counts the consecutive calls of SaveBlocks that have failed.
-	failureCount int
+	fs            disk.FS
+	options       Options
+	repairedCount atomic.Uint64
 
-	mutex  sync.Mutex    // It is never held during I/O.
-	files  []segmentFile // In order of height.
-	status Status
-	// participants has the histories of present and earlier participants, by name. It is replaced, never modified.
-	participants map[string]*History
+	// updateMutex is held while members are added or updated, which needs I/O. It is taken before mutex.
+	updateMutex sync.Mutex
+	// rules is the state with which the members were last updated.
+	rules *governance.State
+
+	mutex sync.Mutex
+	// members has the firm, the participants that it has sponsored, and any other that has a directory.
+	members map[string]*member
+	listErr error
 }
 
-// Open lists the segments in fs, and changes nothing. It ignores files with other names.
-func Open(fs disk.FS, options Options) (*History, error) {
-	options.BudgetBytes = cmp.Or(options.BudgetBytes, DefaultBudgetBytes)
+// Open lists the segments in fs, and changes nothing. A directory that it cannot list becomes Status.Failure.
+func Open(fs disk.FS, options Options) *History {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	h, err := openDirectory(fs, Directory, options)
-	if err != nil {
-		return nil, err
-	}
-	names, err := fs.ListDirectory(participantsDirectory)
-	if err != nil && !errors.Is(err, iofs.ErrNotExist) {
-		return nil, fmt.Errorf("list the participants' histories: %w", err)
-	}
-	_, err = h.openParticipants(slices.DeleteFunc(names, func(name string) bool { return chain.ValidateName("", name) != nil }))
-	return h, err
+	options.FirstHeight = max(options.FirstHeight, 1)
+	h := &History{fs: fs, options: options, members: map[string]*member{}}
+	h.findMembers()
+	return h
 }
 
-// openParticipants returns the histories of the participants with names.
-func (h *History) openParticipants(names []string) (histories []*History, err error) {
-	participants := map[string]*History{}
-	maps.Copy(participants, h.getParticipants())
-	for _, name := range names {
-		if participants[name] == nil {
-			participants[name], err = openDirectory(h.fs, path.Join(participantsDirectory, name), Options{
-				Firm: name, BudgetBytes: cmp.Or(h.options.ParticipantBudgetBytes, DefaultParticipantBudgetBytes),
-				Logger: h.options.Logger,
-			})
-			if err != nil {
-				return histories, err
-			}
-		}
-		histories = append(histories, participants[name])
+// findMembers adds the members that have a directory.
+func (h *History) findMembers() {
+	directories, err := listMemberDirectories(h.fs, h.options.Firm)
+	h.mutex.Lock()
+	h.listErr = err
+	h.mutex.Unlock()
+	for name := range directories {
+		h.addMember(name)
 	}
+}
+
+func (h *History) getMember(name string) *member {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.participants = participants
-	return histories, nil
+	return h.members[name]
 }
 
-func (h *History) getParticipants() map[string]*History {
+// addMember returns the member with name, and lists its segments if it is new.
+func (h *History) addMember(name string) *member {
+	h.updateMutex.Lock()
+	defer h.updateMutex.Unlock()
+	return h.addMemberLocked(name)
+}
+
+func (h *History) addMemberLocked(name string) *member {
+	if m := h.getMember(name); m != nil {
+		return m
+	}
+	m := &member{
+		history: h, name: name, directory: path.Join(participantsDirectory, name), damaged: map[segmentFile]bool{},
+		firstHeight: h.options.FirstHeight, isRequired: h.options.GetState == nil,
+	}
+	if name == h.options.Firm {
+		m.directory = Directory
+	}
+	files, err := listSegmentFiles(h.fs, m.directory)
+	m.setFiles(files)
+	m.listErr, h.rules = err, nil
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.participants
+	h.members[name] = m
+	return m
 }
 
-func openDirectory(fs disk.FS, directory string, options Options) (*History, error) {
-	files, err := listSegmentFiles(fs, directory)
-	if err != nil {
-		return nil, fmt.Errorf("list the history segments: %w", err)
-	}
-	slices.SortFunc(files, func(a, b segmentFile) int { return cmp.Compare(a.firstHeight, b.firstHeight) })
-	h := &History{fs: fs, directory: directory, options: options, status: Status{BudgetBytes: options.BudgetBytes}}
-	for _, file := range files {
-		h.addFile(file)
-	}
-	return h, nil
-}
-
-func listSegmentFiles(fs disk.FS, directory string) (files []segmentFile, err error) {
-	days, err := fs.ListDirectory(directory)
-	if err != nil && !errors.Is(err, iofs.ErrNotExist) {
-		return nil, err
-	}
-	for _, day := range days {
-		if _, err := time.Parse(time.DateOnly, day); err != nil {
-			continue
-		}
-		names, err := fs.ListDirectory(path.Join(directory, day))
-		if err != nil {
-			return nil, err
-		}
-		for _, name := range names {
-			file := segmentFile{directory: directory, day: day}
-			_, err := fmt.Sscanf(name, fileNameFormat, &file.firstHeight, &file.lastHeight, &file.byteCount)
-			if err == nil && path.Base(file.getPath()) == name {
-				files = append(files, file)
-			}
-		}
-	}
-	return files, nil
-}
-
-// ListSegmentPaths returns the files in fs of the segments that end at or below lastHeight, grouped by day.
-func ListSegmentPaths(fs disk.FS, lastHeight uint64) (paths []string, err error) {
-	files, err := listSegmentFiles(fs, Directory)
-	names, namesErr := fs.ListDirectory(participantsDirectory)
-	if !errors.Is(namesErr, iofs.ErrNotExist) {
-		err = errors.Join(err, namesErr)
-	}
-	for _, name := range names {
-		participantFiles, listErr := listSegmentFiles(fs, path.Join(participantsDirectory, name))
-		files, err = append(files, participantFiles...), errors.Join(err, listErr)
-	}
-	for _, file := range files {
-		if file.lastHeight <= lastHeight {
-			paths = append(paths, file.getPath())
-		}
-	}
-	return paths, err
-}
-
-// addFile accepts a file that overlaps the last one, as one that was restored from a backup can.
-func (h *History) addFile(file segmentFile) {
+// listMembers returns the members in order of name.
+func (h *History) listMembers() []*member {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.status.Bytes += file.byteCount
-	switch {
-	case file.lastHeight <= h.status.LastHeight:
+	return slices.SortedFunc(maps.Values(h.members), func(a, b *member) int { return cmp.Compare(a.name, b.name) })
+}
+
+// UpdateMembers adds the participants that the firm now sponsors, and derives what each history must cover. No history
+// ends: a removed participant may get an administrator, and one of another sponsor may be about to move here.
+func (h *History) UpdateMembers() {
+	if h.options.GetState == nil {
 		return
-	case len(h.files) == 0:
-		h.status.FirstHeight = file.firstHeight
-	case file.firstHeight > h.status.LastHeight+1:
-		h.status.Gaps = append(h.status.Gaps, blocklog.Gap{First: h.status.LastHeight + 1, Last: file.firstHeight - 1})
 	}
-	h.files = append(h.files, file)
-	h.status.LastHeight = file.lastHeight
+	h.updateMutex.Lock()
+	defer h.updateMutex.Unlock()
+	rules, _ := h.options.GetState().GetGovernance()
+	if rules == h.rules {
+		return
+	}
+	firm := h.options.Firm
+	for _, name := range rules.ListSponsored(firm) {
+		h.addMemberLocked(name)
+	}
+	keepers := map[string]string{}
+	for _, participant := range rules.Participants {
+		keepers[participant.Name] = participant.Sponsor
+	}
+	for _, other := range rules.Firms {
+		keepers[other.Name] = other.Name
+	}
+	for _, m := range h.listMembers() {
+		m.mutex.Lock()
+		if keeper, isMember := keepers[m.name]; isMember {
+			m.firstHeight = max(governance.GetAdmissionHeight(rules, m.name), h.options.FirstHeight)
+			m.isRequired = keeper == firm
+		} else if m.name != firm && !m.isRequired && len(m.saved) > 0 { // The state no longer has its admission.
+			m.firstHeight, m.isRequired = max(m.saved[0].First, h.options.FirstHeight), true
+		}
+		m.mutex.Unlock()
+	}
+	h.rules = rules
 }
 
-func (h *History) copyStatus() Status {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	status := h.status
-	status.Gaps = slices.Clone(status.Gaps)
-	return status
+// logHeights describes a block log. Read it before the history, since pruning follows the write of a segment.
+type logHeights struct {
+	stored     heightSet
+	lastHeight uint64
 }
 
-// GetStatus also counts the heights between the last segment and blockLog as a gap. It accepts a nil History.
+func readLogHeights(blockLog *blocklog.Store) logHeights {
+	_, lastHeight := blockLog.GetRange()
+	return logHeights{blocklog.ListRanges(blockLog), lastHeight}
+}
+
+// GetStatus does no I/O. It accepts a nil History.
 func (h *History) GetStatus(blockLog *blocklog.Store) Status {
 	if h == nil {
 		return Status{}
 	}
-	baseHeight, _ := blockLog.GetRange() // First, since pruning follows the write of a segment.
-	status := h.copyStatus()
-	if status.LastHeight != 0 && baseHeight > status.LastHeight+1 {
-		status.Gaps = append(status.Gaps, blocklog.Gap{First: status.LastHeight + 1, Last: baseHeight - 1})
+	log := readLogHeights(blockLog)
+	status := Status{BudgetBytes: h.options.BudgetBytes, RepairedSegments: h.repairedCount.Load()}
+	h.mutex.Lock()
+	failure := h.listErr
+	h.mutex.Unlock()
+	for _, m := range h.listMembers() {
+		switch gaps := m.listGaps(log); {
+		case m.name == h.options.Firm:
+			status.Gaps = gaps
+		case len(gaps) > 0 && status.ParticipantGaps == nil:
+			status.ParticipantGaps = map[string][]blocklog.Gap{m.name: gaps}
+		case len(gaps) > 0:
+			status.ParticipantGaps[m.name] = gaps
+		}
+		m.mutex.Lock()
+		if m.name == h.options.Firm && len(m.saved) > 0 {
+			status.FirstHeight, status.LastHeight, status.Bytes = m.saved[0].First, m.saved[len(m.saved)-1].Last, m.byteCount
+		}
+		status.DamagedSegments += len(m.damaged)
+		failure = cmp.Or(failure, m.listErr, m.saveErr)
+		m.mutex.Unlock()
+	}
+	if failure != nil {
+		status.Failure = failure.Error()
 	}
 	return status
 }
 
-// ListGapsBelow returns every range of heights from 1 and below height that no segment covers.
-func (h *History) ListGapsBelow(height uint64) (gaps []blocklog.Gap) {
-	nextHeight := uint64(1)
-	for _, file := range append(slices.Clip(h.listFiles()), segmentFile{firstHeight: height}) {
-		if end := min(file.firstHeight, height); nextHeight < end {
-			gaps = append(gaps, blocklog.Gap{First: nextHeight, Last: end - 1})
-		}
-		nextHeight = file.lastHeight + 1
-	}
-	return gaps
-}
-
-func (h *History) listFiles() []segmentFile {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return h.files
-}
-
-// ReadSegment returns the encoded proof.Segment of firm that contains height. It accepts a nil History.
-func (h *History) ReadSegment(firm string, height uint64) ([]byte, error) {
-	if h != nil && firm != h.options.Firm {
-		h = h.getParticipants()[firm]
-	}
-	if h == nil {
+// ReadSegment returns an intact segment of the member with name that contains height. Its excerpts may lack their
+// signatures. It accepts a nil History.
+func (h *History) ReadSegment(name string, height uint64) (*proof.Segment, error) {
+	if h == nil || h.getMember(name) == nil {
 		return nil, ErrNotStored
 	}
-	files := h.listFiles()
-	index := sort.Search(len(files), func(index int) bool { return files[index].lastHeight >= height })
-	if index == len(files) || files[index].firstHeight > height {
-		return nil, ErrNotStored
-	}
-	segment, err := h.readFile(files[index])
-	if errors.Is(err, iofs.ErrNotExist) {
-		err = ErrNotStored // An operator has moved its day away.
-	}
-	return segment, err
-}
-
-func (h *History) readFile(file segmentFile) ([]byte, error) {
-	log, err := recordlog.Open(h.fs, file.getPath())
-	if err != nil {
-		return nil, err
-	}
-	frame, err := log.ReadFirstFrame()
-	if err = errors.Join(err, log.Close()); err != nil {
-		return nil, err
-	}
-	return frame[recordlog.FrameHeaderBytes:], nil
-}
-
-// CheckFiles reports each segment whose checksum fails, one error each.
-func (h *History) CheckFiles(isCancelled func() bool) (problems error) {
-	for _, file := range h.listFiles() {
-		if isCancelled() {
-			break
+	m, failure := h.getMember(name), ErrNotStored
+	for _, file := range slices.Backward(m.listFiles()) {
+		if height < file.firstHeight || height > file.lastHeight {
+			continue
 		}
-		_, err := h.readFile(file)
-		problems = errors.Join(problems, err)
+		segment, _, err := file.readSegment(h.fs, name)
+		if err == nil {
+			return segment, nil
+		}
+		if m.discardFile(file, err); !errors.Is(err, iofs.ErrNotExist) { // An operator may have moved its day away.
+			failure = err
+		}
 	}
-	for _, participant := range h.getParticipants() {
-		problems = errors.Join(problems, participant.CheckFiles(isCancelled))
+	return nil, failure
+}
+
+// findBlockHash returns the hash of the ledger's ancestor at height, if blockLog can prove it.
+func (h *History) findBlockHash(blockLog *blocklog.Store, height uint64) (hash chain.Hash, isKnown bool) {
+	if h.options.GetState == nil {
+		return hash, false
 	}
-	return problems
+	hash, _, err := blockLog.MountainRange.ProveBlock(h.options.GetState().GetMountainRange(), height)
+	return hash, err == nil
 }

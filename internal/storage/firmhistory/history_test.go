@@ -3,6 +3,7 @@ package firmhistory
 import (
 	"context"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -14,19 +15,26 @@ import (
 	"github.com/wickerline/wickerline/internal/sdk/proof"
 	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/recordlog"
 )
 
 const testFirm = "firm-000"
 
 // openBlockLog returns a log of 100 empty blocks, one per hour.
-func openBlockLog(t testing.TB) *blocklog.Store {
+func openBlockLog(t testing.TB) *blocklog.Store { return openForkedBlockLog(t, math.MaxUint64) }
+
+// openForkedBlockLog is openBlockLog with other blocks from forkHeight on.
+func openForkedBlockLog(t testing.TB, forkHeight uint64) *blocklog.Store {
 	blockLog, err := blocklog.Open(disk.NewMemory(), chain.Hash{1}, blocklog.Options{SegmentBytes: 1})
 	require.NoError(t, err)
 	for height := uint64(1); height <= 100; height++ {
 		header := &chain.Header{Height: height, TimeMs: int64(height) * time.Hour.Milliseconds()}
 		header.DataHash = chain.ComputeDataHash(nil, nil)
+		if height >= forkHeight {
+			header.Round = 1
+		}
 		certificate := new(chain.Certificate)
-		certificate.Step, certificate.Height = chain.StepPrecommit, height
+		certificate.Step, certificate.Height, certificate.BlockHash = chain.StepPrecommit, height, header.ComputeHash()
 		blockLog.AppendCommit(&chain.CommittedBlock{
 			Block:       &chain.Block{Manifest: &chain.Manifest{Header: header}},
 			Certificate: certificate,
@@ -37,19 +45,19 @@ func openBlockLog(t testing.TB) *blocklog.Store {
 	return blockLog
 }
 
-func openHistory(t testing.TB, fs disk.FS, options Options) *History {
+func openHistory(fs disk.FS, options Options) *History {
 	options.Firm = testFirm
-	history, err := Open(fs, options)
-	require.NoError(t, err)
-	return history
+	return Open(fs, options)
+}
+
+func checkFiles(t *testing.T, history *History, blockLog *blocklog.Store) error {
+	return history.CheckFiles(t.Context(), blockLog, func(int64, int64) {})
 }
 
 func requireStoredBelow(t *testing.T, history *History, belowHeight uint64) {
 	t.Helper()
 	for height := uint64(1); height < belowHeight; height++ {
-		encoded, err := history.ReadSegment(testFirm, height)
-		require.NoError(t, err)
-		segment, err := codec.Decode(encoded, proof.ReadSegment)
+		segment, err := history.ReadSegment(testFirm, height)
 		require.NoError(t, err)
 		require.True(t, segment.FirstHeight <= height && height <= segment.GetLastHeight())
 	}
@@ -59,12 +67,12 @@ func TestPowerLossKeepsEveryHeightThatMayBePruned(t *testing.T) {
 	blockLog := openBlockLog(t)
 	for operationCount, prunableBelow := 0, uint64(0); prunableBelow < 80; operationCount++ {
 		fs := disk.NewMemory()
-		history := openHistory(t, fs, Options{})
+		history := openHistory(fs, Options{})
 		fs.FailAfter(operationCount)
 		prunableBelow = history.SaveBlocks(t.Context(), blockLog, 80)
 		fs.Crash(rand.New(rand.NewPCG(uint64(operationCount), 0)))
-		history = openHistory(t, fs, Options{})
-		require.NoError(t, history.CheckFiles(func() bool { return false }))
+		history = openHistory(fs, Options{})
+		require.NoError(t, checkFiles(t, history, blockLog))
 		requireStoredBelow(t, history, prunableBelow)
 		require.EqualValues(t, 90, history.SaveBlocks(t.Context(), blockLog, 90))
 		requireStoredBelow(t, history, 90)
@@ -74,15 +82,15 @@ func TestPowerLossKeepsEveryHeightThatMayBePruned(t *testing.T) {
 
 func TestExhaustedBudgetLeavesAGapAndDoesNotDelayPruning(t *testing.T) {
 	blockLog, fs := openBlockLog(t), disk.NewMemory()
-	history := openHistory(t, fs, Options{})
+	history := openHistory(fs, Options{})
 	history.SaveBlocks(t.Context(), blockLog, 11)
-	history = openHistory(t, fs, Options{BudgetBytes: history.GetStatus(blockLog).Bytes})
+	history = openHistory(fs, Options{BudgetBytes: history.GetStatus(blockLog).Bytes})
 	require.NoError(t, blockLog.Prune(history.SaveBlocks(t.Context(), blockLog, 21)))
 	expectedGaps := []blocklog.Gap{{First: 11, Last: 20}}
 	require.Equal(t, expectedGaps, history.GetStatus(blockLog).Gaps)
 	require.Contains(t, history.GetStatus(blockLog).Failure, "storage.history_bytes")
 
-	history = openHistory(t, fs, Options{})
+	history = openHistory(fs, Options{})
 	history.SaveBlocks(t.Context(), blockLog, 31)
 	require.Equal(t, expectedGaps, history.GetStatus(blockLog).Gaps)
 	_, err := history.ReadSegment(testFirm, 20)
@@ -91,39 +99,50 @@ func TestExhaustedBudgetLeavesAGapAndDoesNotDelayPruning(t *testing.T) {
 
 func TestUnusableBlockDelaysPruningForABoundedTime(t *testing.T) {
 	blockLog := openBlockLog(t)
-	history := openHistory(t, disk.NewMemory(), Options{IsUnconfirmed: func(height uint64) bool { return height == 5 }})
+	history := openHistory(disk.NewMemory(), Options{IsUnconfirmed: func(height uint64) bool { return height == 5 }})
 	for range maxDelayCount {
 		require.EqualValues(t, 5, history.SaveBlocks(t.Context(), blockLog, 20))
 	}
+	require.Contains(t, history.GetStatus(blockLog).Failure, "read block 5")
 	require.EqualValues(t, 20, history.SaveBlocks(t.Context(), blockLog, 20))
+	require.NoError(t, blockLog.Prune(20))
 	require.Equal(t, []blocklog.Gap{{First: 5, Last: 5}}, history.GetStatus(blockLog).Gaps)
 }
 
 func TestShutdownPrunesNoUnsavedBlock(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.EqualValues(t, 1, openHistory(t, disk.NewMemory(), Options{}).SaveBlocks(ctx, openBlockLog(t), 20))
+	require.EqualValues(t, 1, openHistory(disk.NewMemory(), Options{}).SaveBlocks(ctx, openBlockLog(t), 20))
 }
 
 func TestDamagedSegmentIsReportedAndNotServed(t *testing.T) {
-	fs := disk.NewMemory()
-	history := openHistory(t, fs, Options{})
-	history.SaveBlocks(t.Context(), openBlockLog(t), 20)
-	isCancelled := func() bool { return false }
-	require.NoError(t, history.CheckFiles(isCancelled))
-	name := fmt.Sprintf("history/1970-01-01/"+fileNameFormat, 1, 19, history.copyStatus().Bytes)
-	require.NoError(t, fs.FlipBit(name, 800))
-	require.ErrorIs(t, history.CheckFiles(isCancelled), blocklog.ErrDamaged)
-	_, err := history.ReadSegment(testFirm, 3)
-	require.ErrorIs(t, err, blocklog.ErrDamaged)
+	for _, isFoundByRead := range []bool{false, true} {
+		blockLog, fs := openBlockLog(t), disk.NewMemory()
+		history := openHistory(fs, Options{})
+		require.NoError(t, blockLog.Prune(history.SaveBlocks(t.Context(), blockLog, 20)))
+		require.NoError(t, checkFiles(t, history, blockLog))
+		name := fmt.Sprintf("history/1970-01-01/"+fileNameFormat, 1, 19, history.GetStatus(blockLog).Bytes)
+		require.NoError(t, fs.FlipBit(name, 800))
+		if isFoundByRead {
+			_, err := history.ReadSegment(testFirm, 3)
+			require.ErrorIs(t, err, blocklog.ErrDamaged)
+		} else {
+			require.ErrorIs(t, checkFiles(t, history, blockLog), blocklog.ErrDamaged)
+		}
+		_, err := history.ReadSegment(testFirm, 3)
+		require.ErrorIs(t, err, ErrNotStored)
+		status := history.GetStatus(blockLog)
+		require.Equal(t, []blocklog.Gap{{First: 1, Last: 19}}, status.Gaps)
+		require.Equal(t, 1, status.DamagedSegments)
+	}
 }
 
 func FuzzReadSegment(f *testing.F) {
-	history := openHistory(f, disk.NewMemory(), Options{})
+	history := openHistory(disk.NewMemory(), Options{})
 	history.SaveBlocks(f.Context(), openBlockLog(f), 4)
-	seed, err := history.ReadSegment(testFirm, 1)
+	_, frame, err := history.getMember(testFirm).listFiles()[0].readSegment(history.fs, testFirm)
 	require.NoError(f, err)
-	f.Add(seed)
+	f.Add(frame[recordlog.FrameHeaderBytes:])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		segment, err := codec.Decode(data, proof.ReadSegment)
 		if err != nil {

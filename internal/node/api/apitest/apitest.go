@@ -163,8 +163,9 @@ func Start(t TB, options Options) *Network {
 			}
 			v.Store, err = blocklog.Open(fs, n.ChainID, options.Store)
 			require.NoError(t, err)
-			v.History, err = firmhistory.Open(disk.NewMemory(), firmhistory.Options{Firm: firm.Name})
-			require.NoError(t, err)
+			v.History = firmhistory.Open(disk.NewMemory(), firmhistory.Options{
+				Firm: firm.Name, ChainID: n.ChainID, GetState: func() firmhistory.State { return v.ledger },
+			})
 			v.Start()
 			t.Cleanup(v.Stop)
 			n.Validators = append(n.Validators, v)

@@ -1,0 +1,71 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/wickerline/wickerline/internal/node/repair"
+	"github.com/wickerline/wickerline/internal/storage/disk"
+	"github.com/wickerline/wickerline/internal/storage/firmhistory"
+)
+
+// The history leaves one part in diskReserveDivisor of the file system free, or maxDiskReserveBytes if that is less.
+// diagnose warns of a full disk earlier.
+const (
+	diskReserveDivisor  = 20
+	maxDiskReserveBytes = 64 << 30
+)
+
+// openHistory returns nil for an observer, which has no accounts.
+func (n *node) openHistory(directory disk.FS) *firmhistory.History {
+	config := n.home.Config
+	if config.Observer != nil {
+		return nil
+	}
+	return firmhistory.Open(directory, firmhistory.Options{
+		Firm: config.Name, ChainID: n.home.ChainID, FirstHeight: config.Storage.HistoryFromHeight, Logger: n.log,
+		BudgetBytes: config.Storage.HistoryBytes, ParticipantBudgetBytes: config.Storage.ParticipantHistoryBytes,
+		GetState:      func() firmhistory.State { return n.loop.replica.GetLedger() },
+		HasDiskRoom:   n.hasDiskRoom,
+		IsUnconfirmed: func(height uint64) bool { return height <= n.loop.getStatus().UnconfirmedHeight },
+	})
+}
+
+// hasDiskRoom reports whether a write of byteCount bytes leaves the reserve that the validator needs to keep voting.
+func (n *node) hasDiskRoom(byteCount int64) bool {
+	var space unix.Statfs_t
+	if unix.Statfs(n.home.DataDirectory, &space) != nil {
+		return true // The write reports the fault.
+	}
+	blockBytes := uint64(space.Bsize)
+	reserveBytes := min(space.Blocks*blockBytes/diskReserveDivisor, maxDiskReserveBytes)
+	return space.Bavail*blockBytes >= reserveBytes+uint64(byteCount)
+}
+
+// listRenamedDirectories returns the directories beside the data directory whose name is its name with a further
+// extension, such as data.old, by path.
+func (n *node) listRenamedDirectories() map[string]repair.OpenDirectoryFunc {
+	dataPath, err := filepath.Abs(n.home.DataDirectory)
+	if err != nil {
+		return nil
+	}
+	entries, _ := os.ReadDir(filepath.Dir(dataPath)) // The validator needs no access to that directory.
+	directories := map[string]repair.OpenDirectoryFunc{}
+	for _, entry := range entries {
+		path := filepath.Join(filepath.Dir(dataPath), entry.Name())
+		if !strings.HasPrefix(path, dataPath+".") || entry.Type().IsRegular() {
+			continue
+		}
+		directories[path] = func() (disk.FS, func() error, error) {
+			directory, err := disk.OpenDirectoryReadOnly(path)
+			if err != nil {
+				return nil, nil, err
+			}
+			return directory, directory.Close, nil
+		}
+	}
+	return directories
+}

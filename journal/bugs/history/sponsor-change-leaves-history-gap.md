@@ -1,0 +1,12 @@
+# The documented change of a sponsor left a gap in the participant's history
+
+Case: `sponsor-change-leaves-history-gap`, found by an independent test of the operator's tools, by a model.
+
+The new sponsor wrote nothing between the copy and the vote, and reported only its own firm's gaps.
+
+**Fix.** A validator continues every history that has a directory, whoever the sponsor is, and reports the gaps of those
+that it keeps ([the rule](../../decisions/storage/complete-history.md)). Reversing the manual's two steps lost, since either order now works.
+
+**Cost.** A previous sponsor keeps writing until its operator deletes the directory.
+
+**Tests.** `TestHistoryContinuesAfterARemovalAndBeforeAChangeOfSponsor`, `TestLeadingGapsOfTheFirmAndOfItsParticipantsAreReported`.
