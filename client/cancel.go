@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"github.com/wickerline/wickerline/chain"
 )
@@ -31,5 +32,33 @@ func (c *Client) Withdraw(ctx context.Context, submitter string, group Operation
 	if err != nil {
 		return nil, err
 	}
-	return c.Submit(ctx, withdraw)
+	receipt, err := c.Submit(ctx, withdraw)
+	isOwnEncrypted := func(leg Operation) bool { return leg.EncryptedDetails != "" && leg.GetPayer() == submitter }
+	if err != nil || receipt.Result.Outcome != OutcomeCancelled || submitter != c.config.Signer ||
+		group.Approvals != "" || !slices.ContainsFunc(group.ListLegs(), isOwnEncrypted) {
+		return receipt, err
+	}
+	return cancelOtherCiphertexts(ctx, c, group, receipt)
+}
+
+// cancelOtherCiphertexts returns the receipt of a copy of the signer's group that has executed under other encryption
+// keys, or else withdrawal. A withdraw names one ciphertext, so only a cancel of the group's ID stops or finds that copy.
+func cancelOtherCiphertexts(ctx context.Context, c *Client, group Operation, withdrawal *Receipt) (*Receipt, error) {
+	cancel, err := c.Submit(ctx, c.BuildCancel(group))
+	if err != nil {
+		return nil, err
+	} else if cancel.Result.Outcome == OutcomeCancelled || !cancel.Result.IsRepeat() {
+		return withdrawal, nil
+	}
+	original, err := c.FetchOriginal(ctx, cancel)
+	isSame := false
+	if err == nil {
+		isSame, err = c.IsSameOperation(c.config.Signer, original.Operation, group)
+	}
+	if err != nil {
+		return nil, c.newPendingError(&group, err)
+	} else if isSame && original.Result.Reason != ReasonWithdrawn {
+		return original, nil
+	}
+	return withdrawal, nil
 }

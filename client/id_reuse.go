@@ -22,6 +22,8 @@ const (
 	tagGeneratedID = "wickerline/generated-id\x00"
 	// generatedIDRandomBytes of a UUID that an earlier release has generated precede its checksum.
 	generatedIDRandomBytes = 12
+	// maxCreationTimeMs is the latest time in a generated ID. A present time in microseconds exceeds it.
+	maxCreationTimeMs = 1<<48 - 1
 	// maxEpochAge is the age of the latest verified block beyond which the client reads the ID retention again.
 	maxEpochAge = time.Minute
 )
@@ -155,6 +157,8 @@ func checkHistory(keys []LookupKey, cutoffMs int64, history IDHistory) error {
 		usedAtMs, err := history(key)
 		if err != nil {
 			return err
+		} else if usedAtMs < 0 || usedAtMs > maxCreationTimeMs {
+			return fmt.Errorf("IDHistory returned %d for id %q; expected 0 or a time in milliseconds", usedAtMs, key.ID)
 		}
 		// The ledger remembers that use until the horizon passes it, and refuses key once the horizon passes key.
 		if usedAtMs != 0 && usedAtMs < min(key.CreatedAtMs, cutoffMs) {
@@ -261,6 +265,20 @@ func (c *Config) checkIDReuse(submitter string, operation *Operation, deadline t
 		return checkHistory(keys, math.MaxInt64, c.IDHistory)
 	}
 	return c.Verifier.CheckIDReuse(keys, deadline, nil)
+}
+
+// checkApprovalLead fails if the ledger could forget a later use of one of the client's IDs in submitter's group before
+// that group executes. No search covers the time after an approval.
+func (c *Config) checkApprovalLead(submitter string, group *Operation) error {
+	coveredThroughMs := c.Verifier.GetChainTime().UnixMilli() + chain.MaxCreationLeadMs
+	cutoffMs := c.Verifier.ComputeIDHorizonMs(group.ExpiresAtMs)
+	for _, key := range ListChosenIDs(c.Signer, submitter, group) {
+		if coveredThroughMs < min(key.CreatedAtMs, cutoffMs) {
+			return fmt.Errorf("id %q is dated ahead, and its group can execute after the ID retention, so a payment "+
+				"with that ID in between would not stop it; give the leg a generated ID, or approve it later", key.ID)
+		}
+	}
+	return nil
 }
 
 // setCheckedThrough completes an operation that has passed checkIDReuse for a batch of version 2. A client

@@ -72,6 +72,9 @@ func (c *Client) Approve(submitter string, operation Operation) (Operation, erro
 		if err := c.config.checkIDReuse(submitter, &operation, time.UnixMilli(operation.ExpiresAtMs)); err != nil {
 			return Operation{}, err
 		}
+		if err := c.config.checkApprovalLead(submitter, &operation); err != nil {
+			return Operation{}, err
+		}
 	}
 	message := chain.BuildApprovalMessage(c.config.Verifier.GetChainID(), operation.ComputeDigest(submitter),
 		c.config.Signer)

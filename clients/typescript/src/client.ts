@@ -12,14 +12,16 @@ import {
   NoIdHistoryError,
   PrunedError,
   UnpublishedMemoError,
+  UnreadableOriginalError,
   requireFormat,
   requireProof,
 } from "./errors.js";
 import type { Attempt } from "./failover.js";
 import type { ReadBound } from "./freshness.js";
 import { fetchHolds, type HoldPage, type HoldQuery, type HoldRecord } from "./holds.js";
-import { AliasDeriver, MAX_DECLARATION_AGE_MS } from "./id_alias.js";
+import { AliasDeriver, MAX_DECLARATION_AGE_MS, removeAlias } from "./id_alias.js";
 import {
+  checkApprovalLead,
   checkEarlierUse,
   checkIdReuse,
   checkIdTimes,
@@ -30,7 +32,7 @@ import {
   type Identity,
   type IdHistory,
 } from "./id_reuse.js";
-import { mergeDetails } from "./keyring.js";
+import { mayHaveOtherCiphertext, mergeDetails } from "./keyring.js";
 import type { SigningKey } from "./keys.js";
 import { Network } from "./network.js";
 import {
@@ -38,6 +40,7 @@ import {
   buildWithdraw,
   encodeOperation,
   getAccountOwner,
+  getContent,
   validateId,
   type Group,
   type Operation,
@@ -186,7 +189,18 @@ export class Client {
    * definite outcome: cancelled, or settled or rejected if it has executed. It needs protocol 5.
    */
   async withdrawGroup(group: Group, submitter = this.#options.signer): Promise<Receipt> {
-    return this.submitOperation(buildWithdraw(submitter, group, this.#options.verifier.getChainTimeMs()));
+    const { signer, verifier } = this.#options;
+    const receipt = await this.submitOperation(buildWithdraw(submitter, group, verifier.getChainTimeMs()));
+    if (receipt.result.outcome !== "cancelled" || submitter !== signer || !mayHaveOtherCiphertext(signer, group)) {
+      return receipt;
+    }
+    // A withdraw names one ciphertext. Only a cancel of the group's ID stops, or finds, a copy under other keys.
+    const cancel = await this.submitOperation({ kind: "cancel", id: group.id, createdAtMs: group.createdAtMs });
+    if (cancel.result.outcome === "cancelled" || !cancel.result.original) return receipt;
+    const original = await this.getOriginal(cancel).catch((cause) => throwWithIds(cause, [group.id]));
+    const comparison = this.#encryptor.compareOperations(signer, original.operation, getContent(group));
+    if (comparison === "unknown") throw new PendingError([group.id], new UnreadableOriginalError());
+    return comparison === "equal" && original.result.reason !== "withdrawn" ? original : receipt;
   }
 
   /** Returns the receipt of the operation that result.original of receipt names. */
@@ -243,6 +257,7 @@ export class Client {
         throw new NoIdHistoryError(chosenIds[0].id);
       }
       checkIdReuse(verifier, chosenIds, operation.expiresAtMs, this.#options.idHistory);
+      checkApprovalLead(verifier, listChosenIds(signer, submitter, operation), operation.expiresAtMs);
       const leadMs = verifier.getLatestEpoch().parameters.idRetentionMs + Number(MAX_CREATION_LEAD_MS);
       requireFormat(
         verifier.getActiveProtocolVersion() >= IDENTITY_PROTOCOL_VERSION ||
@@ -482,15 +497,23 @@ export class Client {
   /** Prepares and submits operations. If the ledger refuses an alias as stale, it repeats that once with new ones. */
   async #sendOperations(operations: readonly Operation[], deadlineMs: number): Promise<Receipt[]> {
     const ids = operations.map(({ id }) => id);
+    const prepareInOrder = async () => {
+      const prepared = await this.#prepareOperations(operations, deadlineMs);
+      if (!(await this.#aliases.wouldLoseOrder(prepared, deadlineMs))) return prepared;
+      return this.#prepareOperations(operations.map(removeAlias), deadlineMs);
+    };
     // An earlier call with the same IDs may have been sent.
-    const ready = await this.#prepareOperations(operations, deadlineMs).catch((error) => throwWithIds(error, ids));
+    const ready = await prepareInOrder().catch((error) => throwWithIds(error, ids));
     const sentAtMs = performance.now();
     return this.#submitter.submitOperations(ready, deadlineMs).catch(async (error: unknown) => {
       if (!(error instanceof PendingError && error.cause instanceof RefusedCopyError)) throw error;
       if (error.cause.receipt.result.reason !== "stale_alias") throw error;
       this.#aliases.discardDeclaration(sentAtMs);
-      const unaliased = operations.map(({ alias: _alias, ...rest }) => rest as Operation);
-      const renewed = await this.#prepareOperations(unaliased, deadlineMs).catch(() => Promise.reject(error));
+      // A second copy must not execute after an operation that follows it.
+      if (error.receipts.some(({ operation }, index) => operation.id !== ids[index])) throw error;
+      const renewed = await this.#prepareOperations(operations.map(removeAlias), deadlineMs).catch(() =>
+        Promise.reject(error),
+      );
       return this.#submitter
         .submitOperations(renewed, deadlineMs, error.receipts)
         .catch((cause: unknown) => Promise.reject(cause instanceof PendingError ? cause : error));

@@ -1,7 +1,7 @@
 // An import consumes a reference as a blinded key. The alias makes an operation with that reference as its ID consume
 // the same key. See journal/decisions/protocol-5/chosen-ids-and-keys.md.
 import { awaitSharedRead, type SharedRead } from "./deadlines.js";
-import { DERIVED_KEY_PATTERN, isUuid, needsIdAlias } from "./identity.js";
+import { DERIVED_KEY_PATTERN, deriveReferenceKey, isUuid, needsIdAlias } from "./identity.js";
 import { mergeDetails, type Blinder, type Keyring } from "./keyring.js";
 import type { Network } from "./network.js";
 import { getAccountOwner, listIdentifiers, type Operation, type OperationFields } from "./operation.js";
@@ -23,6 +23,10 @@ interface BlindingState {
 export function isCheckedByCaller({ id, checkedThroughMs, keys = [], legs = [] }: OperationFields): boolean {
   const isReferenceKey = (key: string) => DERIVED_KEY_PATTERN.test(key) || (isUuid(id) && key === id.toLowerCase());
   return checkedThroughMs !== undefined && (keys.some(isReferenceKey) || legs.some((leg) => leg.keys));
+}
+
+export function removeAlias({ alias: _alias, ...rest }: Operation): Operation {
+  return rest as Operation;
 }
 
 /** Gives chosen IDs their alias. It keeps a declaration until the ledger refuses an alias as stale. */
@@ -54,10 +58,25 @@ export class AliasDeriver {
     if (this.#state && this.#state.requestedAtMs < timeMs) this.#state = undefined;
   }
 
+  /**
+   * Reports whether the ledger would refuse one of operations for a stale alias, and execute a later one that has none.
+   * For such a batch it reads the declaration at the latest height.
+   */
+  async wouldLoseOrder(operations: readonly OperationFields[], deadlineMs: number): Promise<boolean> {
+    const prefixes = operations.map(({ alias }) => alias?.blindingKeyPrefix ?? 0);
+    const firstIndex = prefixes.findIndex(Boolean);
+    if (firstIndex < 0 || prefixes.slice(firstIndex).every((prefix) => prefix === prefixes[firstIndex])) return false;
+    await this.network.confirmHeight(deadlineMs);
+    const { keyPrefix } = await this.#fetchState(deadlineMs);
+    return prefixes.some((prefix) => prefix !== 0 && prefix !== keyPrefix);
+  }
+
   /** Reports whether key is the alias of signer's id under one of the keyring's secrets. */
   isAliasOf(signer: string, id: string, key: string): boolean {
-    if (isUuid(id)) return id.toLowerCase() === key;
-    return key.startsWith("key-") && this.keyring.listBlinders().some((blinder) => blinder(signer, id) === key);
+    if (isUuid(key)) return id.trim().replaceAll("-", "").toLowerCase() === key.replaceAll("-", "");
+    // Release 0.4.0 kept the padding.
+    const isKey = (blinder: Blinder) => [id, id.trim()].some((text) => blinder(signer, text) === key);
+    return key.startsWith("key-") && this.keyring.listBlinders().some(isKey);
   }
 
   async #addAlias<T extends Operation>(operation: T, deadlineMs: number): Promise<T> {
@@ -67,9 +86,9 @@ export class AliasDeriver {
     if (operation.alias || !needsIdAlias(operation) || isOtherPayers) return operation;
     if (!(await this.#hasDeclarations(deadlineMs))) return operation;
     const { keyPrefix, blinder } = await this.#getState(deadlineMs);
-    const key = isUuid(id) ? id.toLowerCase() : blinder?.(signer, id);
+    const key = deriveReferenceKey(id, (text) => blinder?.(signer, text));
     if (!key || [operation, ...legs].flatMap(listIdentifiers).includes(key)) return operation;
-    return { ...operation, alias: { key, blindingKeyPrefix: isUuid(id) ? 0 : keyPrefix } };
+    return { ...operation, alias: { key, blindingKeyPrefix: isUuid(key) ? 0 : keyPrefix } };
   }
 
   async #hasDeclarations(deadlineMs: number): Promise<boolean> {

@@ -17,10 +17,12 @@ export interface Identity {
 
 /**
  * Returns the creation time with which the signer has last used an ID or a key, or undefined if it never has. A program that stores
- * each operation before it submits it returns the stored time.
+ * each operation before it submits it returns the stored time. It is synchronous: load the time before the submission.
  */
 export type IdHistory = (id: string) => bigint | undefined;
 
+/** The bound of the time in a generated ID. A present time in microseconds exceeds it. */
+const MAX_CREATION_TIME_MS = 1n << 48n;
 const GENERATED_UUID_TAG = Buffer.from("wickerline/generated-id\0");
 /** The characters of a generated UUID before the 8 hexadecimal digits of its checksum. */
 const UUID_RANDOM_LENGTH = 28;
@@ -82,7 +84,31 @@ export function checkIdReuse(
 ): void {
   for (const { id, createdAtMs } of identities) {
     if (!history && verifier.computeRetentionCutoffMs(deadlineMs) !== undefined) throw new NoIdHistoryError(id);
-    if ((history?.(id) ?? createdAtMs) < createdAtMs) throw new ForgottenIdError(id);
+    const usedAtMs: unknown = history?.(id);
+    if (usedAtMs === undefined || usedAtMs === null) continue;
+    if (usedAtMs instanceof Promise) usedAtMs.catch(() => {}); // The error below replaces its own.
+    requireFormat(
+      typeof usedAtMs === "bigint" && usedAtMs < MAX_CREATION_TIME_MS,
+      `idHistory must return undefined or a bigint in milliseconds, synchronously; for id ${JSON.stringify(id)} it ` +
+        `returned the ${typeof usedAtMs} ${String(usedAtMs)}`,
+    );
+    if (usedAtMs < createdAtMs) throw new ForgottenIdError(id);
+  }
+}
+
+/**
+ * Throws if the ledger could forget a later use of one of identities before their group expires at expiresAtMs. No search
+ * covers the time after an approval.
+ */
+export function checkApprovalLead(verifier: Verifier, identities: readonly Identity[], expiresAtMs: bigint): void {
+  const coveredThroughMs = verifier.getChainTimeMs() + MAX_CREATION_LEAD_MS;
+  const cutoffMs = verifier.computeRetentionCutoffMs(expiresAtMs) ?? 0n;
+  for (const { id, createdAtMs } of identities) {
+    requireFormat(
+      createdAtMs <= coveredThroughMs || cutoffMs <= coveredThroughMs,
+      `id ${JSON.stringify(id)} is dated ahead, and its group can execute after the ID retention, so a payment with ` +
+        "that ID in between would not stop it; give the leg a generated ID, or approve it later",
+    );
   }
 }
 

@@ -39,6 +39,15 @@ export function isUuid(text: string): boolean {
   return /^[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}$/i.test(text);
 }
 
+/**
+ * Returns the identifier that every interface consumes for the text of a reference: without its padding, a UUID in lower
+ * case, or else the result of blindText.
+ */
+export function deriveReferenceKey<T>(text: string, blindText: (text: string) => T): string | T {
+  text = text.replace(/^ +| +$/g, "") || text;
+  return isUuid(text) ? text.toLowerCase() : blindText(text);
+}
+
 export function isLowerCaseUuid(text: string): boolean {
   return isUuid(text) && text === text.toLowerCase();
 }

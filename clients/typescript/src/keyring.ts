@@ -11,8 +11,9 @@ import {
 import { computeHash, encodeString8, encodeTag } from "./codec.js";
 import { decodeDetails, encodeDetails, type Details } from "./details.js";
 import { NoEncryptionKeyError, requireFormat } from "./errors.js";
+import { deriveReferenceKey } from "./identity.js";
 import { convertPublicKey, exportPublicKey, importPublicKey, type SigningKey } from "./keys.js";
-import { encodeContent, type Operation, type OperationFields } from "./operation.js";
+import { encodeContent, getAccountOwner, type Group, type Operation, type OperationFields } from "./operation.js";
 
 const KEY_BYTES = 32;
 const REFERENCE_KEY_BYTES = 16;
@@ -112,6 +113,12 @@ export function mergeDetails({ memo, details }: OperationFields): Details | unde
 /** Returns the idempotency key of firm's reference under one secret. */
 export type Blinder = (firm: string, reference: string) => string;
 
+/** Reports whether signer, by encrypting it again, can give group another digest. An approval fixes the digest. */
+export function mayHaveOtherCiphertext(signer: string, { legs, approvals = [] }: Group): boolean {
+  const isOwnEncrypted = (leg: OperationFields) => leg.encryptedDetails && getAccountOwner(leg.debit!) === signer;
+  return approvals.length === 0 && legs.some(isOwnEncrypted);
+}
+
 function buildBlinder(chainId: Buffer, privateKey: KeyObject): Blinder {
   const scalar = Buffer.from(privateKey.export({ format: "jwk" }).d!, "base64url");
   const secret = hkdfSync("sha256", scalar, chainId, "wickerline/5/key-blinding", KEY_BYTES);
@@ -190,11 +197,11 @@ export class Keyring {
     return (this.#blinders ??= this.#privateKeys.map((privateKey) => buildBlinder(this.#chainId, privateKey)));
   }
 
-  /** Returns the idempotency key of firm's reference, blinded by the secret of the Ed25519 key blindingKey. */
+  /** Returns the idempotency key of firm's reference, which the secret of the Ed25519 key blindingKey blinds. */
   deriveReferenceKey(firm: string, reference: string, blindingKey: Buffer): string {
     const blinder = this.findBlinder(blindingKey);
     if (!blinder) throw new NoEncryptionKeyError(firm, blindingKey);
-    return blinder(firm, reference);
+    return deriveReferenceKey(reference, (text) => blinder(firm, text));
   }
 
   #getCipherKeys({ protocolVersion }: Scheme, ownIndex: number, peerKey: Buffer): CipherKeys {

@@ -1,8 +1,6 @@
 package history
 
 import (
-	"slices"
-
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
@@ -87,29 +85,32 @@ func (x *Lookups) IsVoidLink(scheme identity.Scheme, use *Use) (isVoid bool, err
 	return isVoid, nil
 }
 
-// FindUndecipherableUse returns a payment from before declaredAtMs whose references neither its details nor its keys
-// reveal to the keyring, or nil. It serves a search that knows no terms; see HiddenUses.Unreadable.
-func (x *Lookups) FindUndecipherableUse(declaredAtMs int64) (found *Use, err error) {
+// FindUndecipherableUse returns an imported payment whose TxId neither its details nor its keys reveal to the keyring,
+// or nil. That is one from before protocol 5 or declaredAtMs. Unless terms is zero, the payment must have them.
+func (x *Lookups) FindUndecipherableUse(terms chain.Terms, declaredAtMs int64) (found *Use, err error) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	if !x.state.HasUnreadableUses || declaredAtMs == 0 {
+	endMs := max(declaredAtMs, x.state.Protocol5StartMs)
+	if !x.state.HasUnreadableUses || endMs == 0 {
 		return nil, nil
 	}
-	err = x.tree.Ascend([]byte{prefixUnreadableUse}, nil, func(key, _ []byte) (bool, error) {
+	prefix := []byte{prefixUnreadableUse}
+	if terms != (chain.Terms{}) {
+		prefix = buildTermsPrefix(prefixUnreadableUse, terms)
+	}
+	err = x.tree.Ascend(prefix, nil, func(key, _ []byte) (bool, error) {
 		use, err := x.loadUse(key)
-		if err == nil && use.hasUnreadableReferences() && use.TimeMs <= declaredAtMs && use.MayHideReference() &&
-			use.Result.IsApplied() {
+		if err != nil {
+			return false, err
+		}
+		_, isUETR := identity.NormalizeIdentifier(use.ID)
+		mayHideReference := isUETR || chain.IsDerivedKey(use.ID) || use.Keys[1] != ""
+		if use.hasUnreadableReferences() && use.TimeMs <= endMs && mayHideReference {
 			found = use
 		}
-		return found == nil, err
+		return found == nil, nil
 	})
 	return found, explainDamage(err)
-}
-
-// MayHideReference reports whether an import may have sent u with a TxId that is not its ID.
-func (u *Use) MayHideReference() bool {
-	_, isUETR := identity.NormalizeIdentifier(u.ID)
-	return isUETR || slices.ContainsFunc(u.Keys[:], chain.IsDerivedKey) && (chain.IsDerivedKey(u.ID) || u.Keys[1] != "")
 }
 
 // addFoldedKeys lists use under the folded forms of its references.

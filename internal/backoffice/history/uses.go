@@ -68,7 +68,8 @@ func (u *Use) getCopyMemo(state *State) string {
 
 // isListedUnder is false for a key that release 0.4.0 has taken from a memo that is no copy's.
 func (u *Use) isListedUnder(lookupKey string, state *State) bool {
-	return identity.ParseCopyMemo(u.Memo) == "" || slices.Contains(u.listLookupKeys(state), lookupKey)
+	return identity.ParseCopyMemo(u.Memo) == "" || identity.IsFoldedKey(lookupKey) ||
+		slices.Contains(u.listLookupKeys(state), lookupKey)
 }
 
 // IsLegOfCancelledGroup reports whether the use has the outcome cancelled, although the ledger would still pay it.

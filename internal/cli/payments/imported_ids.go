@@ -9,14 +9,16 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
+	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/cli/connection"
+	"github.com/wickerline/wickerline/internal/sdk/reference"
 )
 
 // An import consumes a TxId beside a UETR only as a blinded key, and a UETR only in lower case. The ledger matches
-// those
-// against the alias of a chosen ID. The commands search for what it cannot match: link keys, and keys that it has
-// forgotten. They also name the imported payment before anything is signed. See
+// those against the alias of a chosen ID. The commands search for what it cannot match: other spellings, links, dated
+// TxIds, and keys that it has forgotten. They also name the imported payment before anything is signed. See
 // journal/decisions/protocol-5/chosen-ids-and-keys.md.
 
 // referenceUse is an operation that has a chosen ID as its own, or as a reference behind another identifier.
@@ -44,8 +46,11 @@ func (e *referenceError) Error() string {
 }
 
 // checkReferenceUses fails if the first of the uses of id, or a paid one, has id only as a reference. Any later one
-// merely binds its identifiers to the first.
+// merely binds its identifiers to the first. If id itself has paid, the ledger's answer is complete.
 func checkReferenceUses(id string, uses []referenceUse) error {
+	if slices.ContainsFunc(uses, func(use referenceUse) bool { return use.isLiteral && use.isPaid }) {
+		return nil
+	}
 	slices.SortStableFunc(uses, compareUses)
 	for index, use := range uses {
 		if !use.isLiteral && (index == 0 || use.isPaid) {
@@ -63,6 +68,8 @@ type referenceSearch struct {
 	blindingErr error
 	// hasKeys means that the ledger has idempotency keys.
 	hasKeys bool
+	// needsIndex means that the ledger alone cannot show every use.
+	needsIndex bool
 }
 
 // newReferenceSearch reads the signer's declaration, if the protocol has one.
@@ -80,6 +87,7 @@ func newReferenceSearch(ctx context.Context, session *connection.Session) (*refe
 	}
 	s.hasKeys = true
 	s.blindingErr = s.scheme.UseKeyring(session.Keyring)
+	s.needsIndex = !s.isLedgerComplete()
 	return s, nil
 }
 
@@ -88,84 +96,136 @@ func (s *referenceSearch) isLedgerComplete() bool {
 	return s.session.Genesis.Parameters.GetProtocol().HasPaymentIdentity && s.scheme.Declaration.TimeMs == 0
 }
 
-// deriveKeys returns the keys under which an import would consume or link the reference id.
-func (s *referenceSearch) deriveKeys(id string) (keys []string) {
-	if chain.IsDerivedKey(id) || chain.IsLinkKey(id) || !s.hasKeys {
-		return nil
+// listLedgerIdentifiers returns id, and the other identifiers under which the ledger may know it as a reference.
+func (s *referenceSearch) listLedgerIdentifiers(id string) []string {
+	identifiers := []string{id}
+	if chain.IsDerivedKey(id) || chain.IsLinkKey(id) {
+		return identifiers
 	}
-	lookupKey := s.scheme.DeriveLookupKey(id)
-	if uetr, isUETR := identity.NormalizeIdentifier(id); isUETR && uetr != id {
-		keys = append(keys, uetr)
-	} else if !isUETR && s.blindingErr == nil {
-		keys = append(keys, s.scheme.BlindKey(lookupKey))
+	spellings := identity.ListSpellings(id)
+	identifiers = append(identifiers, spellings...)
+	for _, spelling := range spellings {
+		lookupKey := s.scheme.DeriveLookupKey(spelling)
+		identifiers = append(identifiers, s.scheme.ListIndexKeys(lookupKey)[1:]...)
+		if s.blindingErr == nil {
+			identifiers = append(identifiers, s.scheme.BlindKey(identity.ConvertToLinkKey(lookupKey)))
+		}
 	}
-	if s.blindingErr == nil {
-		keys = append(keys, s.scheme.BlindKey(identity.ConvertToLinkKey(lookupKey)))
+	if !isGeneratedID(id) { // Release 0.4.0 gave a padded ID no key of its plain form.
+		for padded := reference.RemovePadding(id) + " "; len(padded) <= chain.MaxIDLength; padded += " " {
+			identifiers = append(identifiers, padded)
+		}
 	}
-	return keys
+	slices.Sort(identifiers)
+	return slices.Compact(identifiers)
 }
 
-// fetchUses returns the uses of id that the ledger remembers.
-func (s *referenceSearch) fetchUses(ctx context.Context, id string) (uses []referenceUse, err error) {
-	identifiers := s.deriveKeys(id)
-	if len(identifiers) == 0 {
+func isGeneratedID(id string) bool {
+	_, isGenerated := chain.ParseGeneratedID(id)
+	return isGenerated
+}
+
+// fetchUses returns, for each of ids, the uses that the ledger remembers.
+func (s *referenceSearch) fetchUses(ctx context.Context, ids ...string) (map[string][]referenceUse, error) {
+	if !s.hasKeys {
 		return nil, nil
 	}
-	identifiers = append(identifiers, id)
+	var identifiers, owners []string
+	for _, id := range ids {
+		for _, identifier := range s.listLedgerIdentifiers(id) {
+			identifiers = append(identifiers, identifier)
+			owners = append(owners, id)
+		}
+	}
 	positions, err := s.session.FindConsumedIDs(ctx, s.scheme.Firm, identifiers)
+	uses := make(map[string][]referenceUse)
 	for index, position := range positions {
-		use := referenceUse{operationID: identifiers[index], position: position, isLiteral: identifiers[index] == id}
 		if position.Height == 0 {
 			continue
 		}
-		if !use.isLiteral {
-			receipt, err := s.session.GetOperationStatus(ctx,
-				client.LookupKey{Signer: s.scheme.Firm, ID: use.operationID})
-			if errors.Is(err, client.ErrPruned) {
-				continue // The index has it.
-			} else if err != nil {
-				return nil, fmt.Errorf("read the operation that has the reference %q: %s", id, err.Error())
-			}
-			operation, _ := receipt.FindOperation(s.scheme.Firm, use.operationID)
+		id, identifier := owners[index], identifiers[index]
+		use := referenceUse{operationID: identifier, position: position, isLiteral: identifier == id}
+		receipt, err := s.session.GetOperationStatus(ctx, client.LookupKey{Signer: s.scheme.Firm, ID: identifier})
+		switch {
+		case err == nil:
+			operation, _ := receipt.FindOperation(s.scheme.Firm, identifier)
 			use.operationID = operation.ID
-			use.isLiteral = operation.HasIdentifier(id)
+			use.isLiteral = (operation.ID == id || operation.Keys.Contains(id)) && !chain.IsLinkKey(operation.ID)
 			use.isPaid = receipt.Result.Outcome.IsSuccess() && !receipt.Result.IsRepeat()
+		case use.isLiteral: // The ledger answers for id itself.
+		case errors.Is(err, client.ErrPruned):
+			s.needsIndex = true
+			continue
+		default:
+			return nil, fmt.Errorf("read the operation that has the reference %q: %s", id, err.Error())
 		}
-		uses = append(uses, use)
+		uses[id] = append(uses[id], use)
 	}
 	return uses, err
 }
 
-// findIndexedUses returns the uses of id in the firm's index.
-func (s *referenceSearch) findIndexedUses(search *idSearch, id string) (uses []referenceUse, err error) {
+// findIndexedUses returns the uses of the ID of payment in the firm's index.
+func (s *referenceSearch) findIndexedUses(search *idSearch, payment *client.Operation) (uses []referenceUse, err error) {
 	if err := search.openIndex(); err != nil {
 		return nil, err
 	}
-	declaration := s.scheme.Declaration
-	isTransactionIDUnique := declaration.Rules&(chain.TxIDIsUniquePerDate|chain.TxIDMayRepeat) == 0
-	lookupKey := s.scheme.DeriveLookupKey(id)
-	for _, key := range s.scheme.ListIndexKeys(lookupKey) {
-		indexed, err := search.session.Index.FindUses(key)
+	index, id := search.session.Index, payment.ID
+	addUse := func(use *history.Use) {
+		uses = append(uses, referenceUse{
+			operationID: use.ID, position: client.Position{Height: use.Cursor.Height, Index: use.Cursor.Index},
+			isLiteral: (use.ID == id || use.Keys.Contains(id)) && !use.IsLink(), isPaid: use.Result.IsApplied(),
+		})
+	}
+	for _, lookupKey := range append(s.scheme.ListFoldedKeys(id), s.scheme.DeriveLookupKey(id)) {
+		indexed, err := index.FindSchemeUses(s.scheme, lookupKey)
 		if err != nil {
 			return nil, err
 		}
 		for _, use := range indexed {
-			isVoid := chain.IsLinkKey(use.ID) && use.TimeMs <= declaration.TimeMs
-			isIdentifier := isTransactionIDUnique ||
-				slices.Contains(s.scheme.RecoverLookupKeys(use.ID, use.Keys), lookupKey)
-			if isIdentifier && !isVoid {
-				uses = append(uses, referenceUse{
-					operationID: use.ID, position: client.Position{Height: use.Cursor.Height, Index: use.Cursor.Index},
-					isLiteral: use.ID == id || slices.Contains(use.Keys[:], id), isPaid: use.Result.IsApplied(),
-				})
+			isIdentifier := s.scheme.Declaration.Rules&chain.TxIDMayRepeat == 0 ||
+				slices.Contains(s.scheme.RecoverLookupKeys(use.ID, use.Keys), lookupKey) ||
+				slices.Contains(identity.ListStoredFoldedKeys(use.ID), lookupKey)
+			if isVoid, err := index.IsVoidLink(s.scheme, use); err != nil {
+				return nil, err
+			} else if isIdentifier && !isVoid {
+				addUse(use)
 			}
 		}
 	}
-	return uses, nil
+	hidden, err := index.FindHiddenUses(identity.References{ID: id}, payment, s.scheme.Declaration.TimeMs)
+	for _, use := range hidden.Uses {
+		addUse(use)
+	}
+	return uses, err
 }
 
-// listKeylessIDs returns the signer's chosen IDs in submitter's operation that no importer has checked.
-func listKeylessIDs(signer, submitter string, operation *client.Operation) (ids []string) {
+// checkIndexIsComplete fails if the index may lack a use of the ID of payment, of which it shows none.
+func (s *referenceSearch) checkIndexIsComplete(search *idSearch, payment *client.Operation) error {
+	if search.acceptsIncompleteHistory {
+		return nil
+	}
+	index := search.session.Index
+	if !search.isIndexCurrent || !index.GetState().StartsAtGenesis {
+		return fmt.Errorf("the firm's index lacks blocks, so id %q may be a reference of an imported payment; pass --%s "+
+			"if the ID is new", payment.ID, importer.IncompleteHistoryFlag)
+	}
+	if _, isUUID := chain.NormalizeUUID(payment.ID); isUUID { // No import hides one.
+		return nil
+	}
+	earlier, err := index.FindUndecipherableUse(payment.GetTerms(), s.scheme.Declaration.TimeMs)
+	if earlier != nil {
+		return fmt.Errorf("cannot tell whether id %q is a reference of payment %q in block %d, which has details that no "+
+			"configured key decrypts; add the key with --encryption-key, or pass --%s if the ID is new", payment.ID,
+			earlier.ID, earlier.Cursor.Height, importer.IncompleteHistoryFlag)
+	}
+	return err
+}
+
+// listUncheckedPayments returns the signer's payments and cancels in submitter's operation that no importer has
+// checked, and whose IDs an import may have used as references. That includes a generated ID that was stored.
+func (o *SubmitOptions) listUncheckedPayments(
+	signer, submitter string, operation *client.Operation,
+) (payments []client.Operation) {
 	if operation.CheckedThroughMs != 0 {
 		return nil
 	}
@@ -176,55 +236,68 @@ func listKeylessIDs(signer, submitter string, operation *client.Operation) (ids 
 		}
 		isPayment := slices.Contains(
 			[]client.Kind{client.KindTransfer, client.KindHold, client.KindReturn, client.KindCancel}, payment.Kind)
-		if isPayment && !payment.HasKeys() && len(client.ListChosenIDs(signer, owner, &payment)) > 0 {
-			ids = append(ids, payment.ID)
+		isStored := owner == signer && isGeneratedID(payment.ID) && (o.id != "" || operation.Kind == client.KindGroup)
+		if isPayment && !payment.HasKeys() && (isStored || len(client.ListChosenIDs(signer, owner, &payment)) > 0) {
+			payments = append(payments, payment)
 		}
 	}
-	return ids
+	return payments
 }
 
-// checkReferences returns a *referenceError if an import has used one of the signer's chosen IDs in submitter's
-// operations as a reference. hasHorizon means that the ledger may have forgotten keys. If the ledger lacks earlier
-// references, it returns a block time through which no ID is used, or else 0.
+// checkReferences returns a *referenceError if an import has used one of the signer's IDs in submitter's operations as a
+// reference, and another error if the search is incomplete. hasHorizon means that the ledger may have forgotten keys.
+// If the ledger lacks earlier references, it returns a block time through which no ID is used, or else 0.
 func (o *SubmitOptions) checkReferences(
 	search *idSearch, submitter string, hasHorizon bool, operations []client.Operation,
 ) (unusedThroughMs int64, err error) {
 	session := search.session.Session
-	var ids []string
+	var payments []client.Operation
 	for index := range operations {
-		ids = append(ids, listKeylessIDs(session.Profile.Signer, submitter, &operations[index])...)
+		payments = append(payments, o.listUncheckedPayments(session.Profile.Signer, submitter, &operations[index])...)
 	}
-	if len(ids) == 0 || o.preparedPath != "" { // "prepared submit" checks.
+	if len(payments) == 0 || o.preparedPath != "" { // "prepared submit" checks.
 		return 0, nil
 	}
 	references, err := o.startReferenceSearch(search.getContext(), session)
 	if references == nil {
 		return 0, err
 	}
-	lacksReferences := references.hasKeys && !references.isLedgerComplete()
-	if lacksReferences {
+	if references.needsIndex {
 		latest, err := session.GetCommit(search.getContext(), 0)
 		if err != nil {
 			return 0, err
 		}
 		unusedThroughMs = latest.Header.TimeMs
 	}
-	isPayment := func(operation client.Operation) bool { return operation.Kind != client.KindCancel }
-	for _, id := range ids {
-		uses, err := references.fetchUses(search.getContext(), id)
-		if err == nil && (hasHorizon || lacksReferences) {
-			var indexed []referenceUse
-			indexed, err = references.findIndexedUses(search, id)
+	ids := make([]string, len(payments))
+	for index := range payments {
+		ids[index] = payments[index].ID
+	}
+	ledgerUses, err := references.fetchUses(search.getContext(), ids...)
+	if err != nil {
+		return 0, fmt.Errorf("search the ledger for earlier uses: %w", err)
+	}
+	for index, id := range ids {
+		uses := ledgerUses[id]
+		// The ledger remembers a key for as long as a generated ID from before it can execute.
+		searchesIndex := (hasHorizon || references.needsIndex) && !isGeneratedID(id)
+		if searchesIndex {
+			indexed, err := references.findIndexedUses(search, &payments[index])
+			if err != nil {
+				return 0, fmt.Errorf("search the firm's index for id %q: %w", id, err)
+			}
 			uses = append(uses, indexed...)
 		}
+		err := checkReferenceUses(id, uses)
+		if searchesIndex && len(uses) == 0 {
+			err = references.checkIndexIsComplete(search, &payments[index])
+		}
 		if err != nil {
-			return 0, fmt.Errorf("search the firm's index for id %q: %w", id, err)
-		} else if err := checkReferenceUses(id, uses); err != nil {
 			return 0, err
 		}
 		// The ledger answers a retry from its record, and a cancel of a forgotten failure is true.
 		if slices.ContainsFunc(uses, func(use referenceUse) bool { return use.isPaid }) ||
-			len(uses) > 0 && slices.ContainsFunc(operations, isPayment) {
+			len(uses) > 0 && payments[index].Kind != client.KindCancel {
 			unusedThroughMs = 0
 		}
 	}
@@ -246,7 +319,7 @@ func (o *SubmitOptions) startReferenceSearch(
 
 // checkStatusReference returns a *referenceError if the ledger remembers a use of key's ID as a reference.
 func checkStatusReference(ctx context.Context, session *connection.Session, key client.LookupKey) error {
-	if _, isGenerated := chain.ParseGeneratedID(key.ID); isGenerated || key.Signer != session.Profile.Signer {
+	if key.Signer != session.Profile.Signer {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(connection.AllowRecentState(ctx), OptionalStateTimeout)
@@ -256,5 +329,5 @@ func checkStatusReference(ctx context.Context, session *connection.Session, key 
 		return err
 	}
 	uses, err := references.fetchUses(ctx, key.ID)
-	return cmp.Or(err, checkReferenceUses(key.ID, uses))
+	return cmp.Or(err, checkReferenceUses(key.ID, uses[key.ID]))
 }
