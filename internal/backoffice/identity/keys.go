@@ -98,6 +98,8 @@ func (s Scheme) ListIndexKeys(lookupKey string) []string {
 	keys := append(make([]string, 0, 1+len(s.blinders)), lookupKey)
 	if IsFoldedKey(lookupKey) {
 		return keys
+	} else if text, isBlinded := strings.CutPrefix(lookupKey, blindedKeyPrefix); isBlinded {
+		keys, lookupKey = keys[:0], chain.DeriveKey(s.Firm, text)
 	}
 	for _, blinder := range s.blinders {
 		keys = append(keys, blinder.BlindKey(lookupKey))
@@ -135,7 +137,11 @@ func (s Scheme) DeriveLookupKey(identifier string) string {
 }
 
 func (s Scheme) deriveDatedKey(r References) string {
-	return chain.DeriveKey(s.Firm, r.TransactionID+"\x00"+r.SettlementDate)
+	return chain.DeriveKey(s.Firm, formatDatedText(r.TransactionID, r.SettlementDate))
+}
+
+func formatDatedText(transactionID, settlementDate string) string {
+	return transactionID + "\x00" + settlementDate
 }
 
 // DeriveEndToEndKey returns the key of the EndToEndId in r, which equals that of no ID or TxId.

@@ -3,8 +3,10 @@ package identity
 import (
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoffice/iso20022"
 	"github.com/wickerline/wickerline/internal/sdk/reference"
 )
 
@@ -13,7 +15,11 @@ import (
 // a use under the folded form of its references.
 // See journal/decisions/clients/spellings-of-a-reference.md.
 
-const foldedKeyPrefix = "folded "
+const (
+	foldedKeyPrefix = "folded "
+	// blindedKeyPrefix precedes a text of whose lookup key only the blinded forms are searched.
+	blindedKeyPrefix = "blinded "
+)
 
 // IsFoldedKey reports whether the index lists under lookupKey only other spellings of a reference.
 func IsFoldedKey(lookupKey string) bool { return strings.HasPrefix(lookupKey, foldedKeyPrefix) }
@@ -57,6 +63,14 @@ func (s Scheme) ListFoldedKeys(texts ...string) (keys []string) {
 			if form != normalized {
 				keys = appendDistinct(keys, s.DeriveLookupKey(form))
 			}
+			// A cancel or a program's payment has a TxId only as its blinded key, which the index cannot fold.
+			if _, isUUID := chain.NormalizeUUID(form); isUUID {
+				for _, spelling := range []string{form, reference.RemovePadding(text)} {
+					if compact := strings.ReplaceAll(spelling, "-", ""); compact != text {
+						keys = appendDistinct(keys, blindedKeyPrefix+compact)
+					}
+				}
+			}
 		}
 	}
 	return keys
@@ -77,14 +91,38 @@ func ListSpellings(text string) []string {
 	return spellings
 }
 
+// ListDatedKeys returns, if TxIds are unique per date, the lookup keys that find a cancel of a spelling of id as a TxId.
+// Without a settlementDate, they cover each date that some zone has at timeMs.
+func (s Scheme) ListDatedKeys(id, settlementDate string, timeMs int64) (keys []string) {
+	if s.Declaration.Rules&chain.TxIDIsUniquePerDate == 0 || id == "" {
+		return nil
+	}
+	dates := []string{settlementDate}
+	if settlementDate == "" {
+		dates = nil
+		for dayOffset := -1; dayOffset <= 1; dayOffset++ {
+			dates = append(dates, time.UnixMilli(timeMs).UTC().AddDate(0, 0, dayOffset).Format(time.DateOnly))
+		}
+	}
+	for _, spelling := range ListSpellings(id) {
+		for index := 0; index < len(dates) && len(spelling) <= iso20022.MaxReferenceLength; index++ {
+			keys = append(keys, blindedKeyPrefix+formatDatedText(spelling, dates[index]))
+		}
+	}
+	return keys
+}
+
 // DeriveReferenceKey returns the identifier that an SDK consumes for text.
 func (s Scheme) DeriveReferenceKey(text string) string {
 	return reference.DeriveKey(s.blinder, s.Firm, text)
 }
 
-// AddSpellings lets a payment also consume the folded form of its ID, and the TxId that stands for that ID, as far as it
+// AddSpellings lets a payment or its cancel also consume the folded form of its ID, and the TxId that stands for that ID, as far as it
 // has room for them. A program that uses an SDK searches no index, so only the ledger can stop its payment.
 func (s Scheme) AddSpellings(payment *chain.Operation) {
+	if !payment.HasReferenceKey() { // It is no import's, and its alias is that of an SDK.
+		return
+	}
 	if folded := reference.FoldSpelling(payment.ID); folded != payment.ID && payment.NeedsIDAlias() {
 		if key := s.DeriveReferenceKey(folded); !payment.HasIdentifier(key) {
 			payment.Alias = chain.IDAlias{Key: key}

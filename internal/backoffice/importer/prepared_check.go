@@ -187,6 +187,7 @@ func (m *Importer) BuildWithdrawal(ctx context.Context, operations []client.Oper
 		if createdAtMs, isGenerated := chain.ParseGeneratedID(cancel.ID); isGenerated {
 			cancel.CreatedAtMs = min(createdAtMs, v.blockTimeMs)
 		}
+		v.scheme.AddSpellings(&cancel)
 		if cancel.ID != p.Operation.ID && found.GetState() == StateSettled {
 			withdrawal.Settled[p.Operation.ID] = found.Position
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
 	"github.com/wickerline/wickerline/internal/backoffice/original"
+	"github.com/wickerline/wickerline/internal/sdk/reference"
 )
 
 // An original is an operation that has executed. A binding is a conflict, a duplicate or a cancel that has identifiers
@@ -334,7 +335,7 @@ func (s *useSearch) addUnkeyedUses(i *instruction) (hidden history.HiddenUses, e
 		dateStartMs := date.Add(-maxZoneOffset).UnixMilli()
 		// A payment that states no settlement date, or hides it, may have any that had started by its block.
 		isOfEarlierDate := func(use *history.Use) bool {
-			return use.Kind == chain.KindCancel && use.Keys[0] != "" || use.TimeMs < dateStartMs
+			return use.Kind == chain.KindCancel && use.Keys[0] != "" && use.Result.IsRepeat() || use.TimeMs < dateStartMs
 		}
 		if declaration.Rules&chain.TxIDIsUniquePerDate != 0 {
 			if err := s.addUndatedUses(references.TransactionID, isOfEarlierDate); err != nil {
@@ -352,7 +353,9 @@ func (s *useSearch) addUnkeyedUses(i *instruction) (hidden history.HiddenUses, e
 			return hidden, err
 		}
 	}
-	if err := s.addKeyUses(s.scheme.ListFoldedKeys(spelled...), func(*history.Use) bool { return false }); err != nil {
+	keys := append(s.scheme.ListFoldedKeys(spelled...),
+		s.scheme.ListDatedKeys(cmp.Or(references.ID, references.UETR), references.SettlementDate, i.WrittenAtMs)...)
+	if err := s.addKeyUses(keys, func(*history.Use) bool { return false }); err != nil {
 		return hidden, err
 	}
 	hidden, err = s.index.FindHiddenUses(references, &i.Operation, declaration.TimeMs)
@@ -374,12 +377,15 @@ func (s *useSearch) addKeyUses(lookupKeys []string, isExcluded func(*history.Use
 	return nil
 }
 
-// addUndatedUses adds the uses that have a spelling of transactionID, which is unique only per date, as their chosen ID
-// and state no settlement date.
+// addUndatedUses adds the uses that have a spelling of transactionID, which is unique only per date, as an identifier
+// without a date.
 func (s *useSearch) addUndatedUses(transactionID string, isExcluded func(*history.Use) bool) error {
 	keys := append(s.scheme.ListFoldedKeys(transactionID), s.scheme.DeriveLookupKey(transactionID))
 	return s.addKeyUses(keys, func(use *history.Use) bool {
-		return chain.IsDerivedKey(use.ID) || use.Details.GetText("IntrBkSttlmDt") != "" || isExcluded(use)
+		earlier := identity.ReadReferences(use.ID, use.Details)
+		isDated := earlier.SettlementDate != "" &&
+			reference.FoldSpelling(earlier.TransactionID) == reference.FoldSpelling(transactionID)
+		return chain.IsDerivedKey(use.ID) || isDated || isExcluded(use)
 	})
 }
 

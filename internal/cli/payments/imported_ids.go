@@ -27,7 +27,9 @@ type referenceUse struct {
 	operationID string
 	position    client.Position
 	isLiteral   bool
-	isPaid      bool
+	// isPaid means that it has taken effect, also if it is no payment.
+	isPaid bool
+	kind   client.Kind
 }
 
 func compareUses(a, b referenceUse) int {
@@ -48,7 +50,9 @@ func (e *referenceError) Error() string {
 // checkReferenceUses fails if the first of the uses of id, or a paid one, has id only as a reference. Any later one
 // merely binds its identifiers to the first. If id itself has paid, the ledger's answer is complete.
 func checkReferenceUses(id string, uses []referenceUse) error {
-	if slices.ContainsFunc(uses, func(use referenceUse) bool { return use.isLiteral && use.isPaid }) {
+	if slices.ContainsFunc(uses, func(use referenceUse) bool {
+		return use.isLiteral && use.isPaid && client.IsHarmfulToRepeat(use.kind)
+	}) {
 		return nil
 	}
 	slices.SortStableFunc(uses, compareUses)
@@ -149,7 +153,7 @@ func (s *referenceSearch) fetchUses(ctx context.Context, ids ...string) (map[str
 		switch {
 		case err == nil:
 			operation, _ := receipt.FindOperation(s.scheme.Firm, identifier)
-			use.operationID = operation.ID
+			use.operationID, use.kind = operation.ID, operation.Kind
 			use.isLiteral = (operation.ID == id || operation.Keys.Contains(id)) && !chain.IsLinkKey(operation.ID)
 			use.isPaid = receipt.Result.Outcome.IsSuccess() && !receipt.Result.IsRepeat()
 		case use.isLiteral: // The ledger answers for id itself.
@@ -174,9 +178,12 @@ func (s *referenceSearch) findIndexedUses(search *idSearch, payment *client.Oper
 		uses = append(uses, referenceUse{
 			operationID: use.ID, position: client.Position{Height: use.Cursor.Height, Index: use.Cursor.Index},
 			isLiteral: (use.ID == id || use.Keys.Contains(id)) && !use.IsLink(), isPaid: use.Result.IsApplied(),
+			kind: use.Kind,
 		})
 	}
-	for _, lookupKey := range append(s.scheme.ListFoldedKeys(id), s.scheme.DeriveLookupKey(id)) {
+	lookupKeys := slices.Concat(s.scheme.ListLookupKeys(id), s.scheme.ListFoldedKeys(id),
+		s.scheme.ListDatedKeys(id, "", payment.CreatedAtMs))
+	for _, lookupKey := range lookupKeys {
 		indexed, err := index.FindSchemeUses(s.scheme, lookupKey)
 		if err != nil {
 			return nil, err
