@@ -105,7 +105,8 @@ func TestValidMessageIsNeverReportedAsInvalid(t *testing.T) {
 		}})
 		network.CommitContinuously(10 * time.Millisecond)
 		i := startInstance(t, network, 0)
-		require.Equal(t, statusUnknown, decodeResponse[resultView](t, i.sendRequestToPay("refused"), http.StatusAccepted).Status)
+		require.Equal(t, statusUnknown,
+			decodeResponse[resultView](t, i.sendRequestToPay("refused"), http.StatusAccepted).Status)
 		i = startInstance(t, network, 0, func(config *Config) {
 			clientConfig := network.GetClientConfig(0)
 			clientConfig.PublicMemos = true // Such a client cannot send a document.

@@ -97,8 +97,8 @@ func (x *Lookups) getEntry(account string, cursor client.Cursor) (*Entry, error)
 	return x.decodeWholeEntry(account, key, value)
 }
 
-// computeKeysDigest identifies the keys of keyring, which may be nil. It differs from the digest of release 0.4.0, which
-// did not try a new key on returns.
+// computeKeysDigest identifies the keys of keyring, which may be nil. It differs from the digest of release 0.4.0,
+// which did not try a new key on returns.
 func computeKeysDigest(keyring *client.Keyring) uint64 {
 	var publicKeys string
 	if keyring != nil {

@@ -71,8 +71,8 @@ type State struct {
 	HasFoldedUses bool `json:"has_folded_uses,omitempty"`
 	HasLinks      bool `json:"has_links,omitempty"`
 	AreUsesFolded bool `json:"are_uses_folded,omitempty"`
-	// UnlinkedUntilMs is the time of the last payment whose TxId neither a block nor a journal shows, or 0. It is current if
-	// UnlinkedStamp is.
+	// UnlinkedUntilMs is the time of the last payment whose TxId neither a block nor a journal shows, or 0. It is current
+	// if UnlinkedStamp is.
 	UnlinkedUntilMs int64  `json:"unlinked_until_ms,omitempty"`
 	UnlinkedStamp   string `json:"unlinked_stamp,omitempty"`
 	// JournalStamp identifies the last import journal that CopyJournal has copied.

@@ -66,7 +66,8 @@ func (c *coverage) describeUnknownHistory(i *instruction, found *finding) string
 		return fmt.Sprintf("cannot tell whether id %q was paid under a UETR, since an earlier release sent payments whose "+
 			"TxIds no block shows; pass its import journal as --journal, or check a statement and %s", i.Operation.ID,
 			formatConsent(found.hidden.UnlinkedUntilMs))
-	case c.unrestoredUntilMs != 0 && (!c.hasJournal || i.Operation.CreatedAtMs <= c.unrestoredUntilMs+chain.MaxCreationLeadMs):
+	case c.unrestoredUntilMs != 0 &&
+		(!c.hasJournal || i.Operation.CreatedAtMs <= c.unrestoredUntilMs+chain.MaxCreationLeadMs):
 		return fmt.Sprintf("cannot tell whether id %q was rejected or cancelled before %s, since an earlier release did "+
 			"not index that, and those blocks are pruned; build a new index from an archive validator, or check its "+
 			"results and %s", i.Operation.ID, formatTime(c.unrestoredUntilMs), formatConsent(c.unrestoredUntilMs))

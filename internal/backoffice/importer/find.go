@@ -67,7 +67,7 @@ func (m *Importer) fetchLatestHeight(ctx context.Context, v *view) (uint64, erro
 func (m *Importer) FindPayments(ctx context.Context, reference string, options Options) (search Search, err error) {
 	err = m.useCurrentIndex(ctx, func(v *view, r resolver) error {
 		search.State = r.index.GetState()
-		sent, hasMore, err := r.findSent(v, &options, append(r.scheme.ListFoldedKeys(reference),
+		sent, hasMore, err := r.findSent(v, &options, reference, append(r.scheme.ListFoldedKeys(reference),
 			r.scheme.DeriveLookupKey(reference), r.scheme.DeriveEndToEndKey(identity.References{EndToEndID: reference})))
 		if err != nil {
 			return err

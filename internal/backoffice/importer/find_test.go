@@ -23,7 +23,8 @@ func (f *fixture) findText(reference string) string {
 	require.NoError(f.t, err)
 	var descriptions []string
 	for _, found := range search.Payments {
-		descriptions = append(descriptions, strings.TrimSpace(found.Entry.Kind.String()+" "+found.GetState()+" "+found.Reason))
+		descriptions = append(descriptions,
+			strings.TrimSpace(found.Entry.Kind.String()+" "+found.GetState()+" "+found.Reason))
 	}
 	return strings.Join(descriptions, ", ")
 }
@@ -45,7 +46,8 @@ func TestMemoInTheFormOfACopyBlocksNoOtherPayment(t *testing.T) {
 		f := startXMLFixture(t)
 		memo := "wickerline copy with UETR " + firstUETRText
 		require.Equal(t, "settled", f.importText(strings.Replace(f.buildPayment("a", transactionID, "1"), "Fee", memo, 1)))
-		for _, memo := range []string{memo, fmt.Sprintf("wickerline copy with TxId hash %x", chain.ComputeIDKey("firm-000", "2"))} {
+		hashMemo := fmt.Sprintf("wickerline copy with TxId hash %x", chain.ComputeIDKey("firm-000", "2"))
+		for _, memo := range []string{memo, hashMemo} {
 			public := client.NewTransfer(debitAccount, creditAccount, 1<<40, "EUR")
 			public.Memo = memo
 			require.Equal(t, client.OutcomeRejected, f.commitOperation(0, public).Outcome)
@@ -131,7 +133,9 @@ func TestIndexFromASnapshotRepeatsFinalResultsAndInventsNone(t *testing.T) {
 }
 
 func TestFinalConflictOutlastsEveryDeclaration(t *testing.T) {
-	for _, rules := range []chain.IdentifierRules{chain.TxIDIsUniquePerDate, chain.TxIDMayRepeat | chain.EndToEndIDIsUnique} {
+	for _, rules := range []chain.IdentifierRules{
+		chain.TxIDIsUniquePerDate, chain.TxIDMayRepeat | chain.EndToEndIDIsUnique,
+	} {
 		runWithFixture(t, fmt.Sprint("rules ", rules), func(f *fixture) {
 			unfunded := strings.Replace(f.buildDatedPayment(transactionID, 2*day), "0.25", unfundedAmount, 1)
 			require.Equal(f.t, unfundedText, f.importText(unfunded))
@@ -285,7 +289,8 @@ func TestReleaseOfHoldsEndsOnlyWhenTheyHave(t *testing.T) {
 		suspensions := []client.Suspension{{Member: "firm-001", Scope: chain.ScopeAll}}
 		_, err := f.newImporter().ReleaseHolds(t.Context(), suspensions)
 		require.ErrorContains(t, err, "the reject is rejected", "the payee is not suspended yet")
-		f.commitChange(nil, governance.Action{Kind: governance.Suspend, Name: "firm-001", Scope: chain.ScopeAll, Reason: "test"})
+		f.commitChange(nil,
+			governance.Action{Kind: governance.Suspend, Name: "firm-001", Scope: chain.ScopeAll, Reason: "test"})
 		outcomeCounts, err := f.newImporter().ReleaseHolds(t.Context(), suspensions)
 		require.NoError(t, err)
 		require.Equal(t, map[string]int{"released": 1}, outcomeCounts)

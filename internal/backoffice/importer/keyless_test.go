@@ -82,6 +82,9 @@ func TestPublicPaymentFromBeforeProtocolV5IsNotPaidAgain(t *testing.T) {
 			require.True(f.t, f.commitOperation(0, payment).IsApplied())
 			f.activateProtocol(chain.ProtocolV5)
 			require.Equal(f.t, possibleDuplicateText, f.importText(buildCreditTransfer(now, transactionID, "")))
+			if version == chain.ProtocolV4 {
+				require.Equal(f.t, "unknown possible_duplicate", f.describeState("1"))
+			}
 			require.Equal(f.t, "settled earlier", f.importText(both))
 			require.Equal(f.t, possibleDuplicateText, f.importText(f.buildPayment("b", transactionID, "2")))
 			f.requireCredited(25)

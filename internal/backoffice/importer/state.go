@@ -8,10 +8,11 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
+	"github.com/wickerline/wickerline/internal/backoffice/identity"
 )
 
-// Every interface that only reads gets the state of a reference from findSent, which follows the uses and bindings as an
-// import does. See journal/decisions/clients/state-of-a-reference.md.
+// Every interface that only reads gets the state of a reference from findSent, which follows the uses and bindings as
+// an import does. See journal/decisions/clients/state-of-a-reference.md.
 
 // markPossibleDuplicate returns the status of a payment that may or may not be the one with status. Only its own
 // import can compare the two.
@@ -36,9 +37,10 @@ func (p *sentPayment) convertToFound() FoundPayment {
 	return FoundPayment{&p.use.Entry, p.Status}
 }
 
-// findSent returns the payments and cancels to which the latest uses of lookupKeys lead.
+// findSent returns the payments and cancels to which the latest uses of lookupKeys lead, and those that an earlier
+// release has sent with transactionID, which may be empty, without showing it.
 func (r resolver) findSent(
-	v *view, options *Options, lookupKeys []string,
+	v *view, options *Options, transactionID string, lookupKeys []string,
 ) (payments []sentPayment, hasMore bool, err error) {
 	search := useSearch{resolver: r}
 	ownKeys := make(map[client.Cursor][]string)
@@ -59,10 +61,20 @@ func (r resolver) findSent(
 			hasCancel = hasCancel || use.Kind == chain.KindCancel
 		}
 	}
+	if r.scheme.Declaration.Rules&(chain.TxIDIsUniquePerDate|chain.TxIDMayRepeat) == 0 {
+		hidden, err := r.index.FindHiddenUses(identity.References{TransactionID: transactionID}, new(client.Operation), 0)
+		for index := 0; index < len(hidden.Uses) && err == nil; index++ {
+			err = search.addUses(hidden.Uses[index : index+1])
+		}
+		if err != nil {
+			return nil, false, err
+		}
+	}
 	coverage := v.computeCoverage(options)
 	groups := make(shortAccounts)
 	for _, use := range search.originals {
-		if !isPaymentKind(use.Kind) && use.Kind != chain.KindCancel || use.IsLegOfCancelledGroup() && len(search.originals) > 1 {
+		if !isPaymentKind(use.Kind) && use.Kind != chain.KindCancel ||
+			use.IsLegOfCancelledGroup() && len(search.originals) > 1 {
 			continue
 		}
 		status, err := r.findStatus(use)
@@ -76,7 +88,8 @@ func (r resolver) findSent(
 		case use.Kind == chain.KindCancel && v.blindingErr != nil && slices.ContainsFunc(use.Keys[:], chain.IsDerivedKey):
 			status = markPossibleDuplicate(status) // Only the firm's secret shows whether those keys are a paid payment's.
 		}
-		payments = append(payments, sentPayment{use, coverage.limitResolution(resolution{Status: status}).Status, ownKeys[use.Cursor]})
+		status = coverage.limitResolution(resolution{Status: status}).Status
+		payments = append(payments, sentPayment{use, status, ownKeys[use.Cursor]})
 	}
 	return payments, hasMore, nil
 }
@@ -87,7 +100,7 @@ func (r resolver) findSent(
 func (m *Importer) FindState(ctx context.Context, identifier string, options Options) (found FoundPayment, err error) {
 	err = m.useCurrentIndex(ctx, func(v *view, r resolver) error {
 		lookupKey := r.scheme.DeriveLookupKey(identifier)
-		payments, _, err := r.findSent(v, &options, append(r.scheme.ListFoldedKeys(identifier), lookupKey))
+		payments, _, err := r.findSent(v, &options, identifier, append(r.scheme.ListFoldedKeys(identifier), lookupKey))
 		for _, payment := range payments {
 			isIdentified := len(payment.ownKeys) == 0 || r.isIdentifiedBy(payment.use, lookupKey)
 			if isIdentified && (found.Entry == nil || !payment.hasFailed()) {

@@ -19,8 +19,8 @@ const (
 	ReasonNoIdentifier = "no_identifier"
 )
 
-// AnswerStatusRequests returns a result for each transaction of a pacs.028, which asks about the firm's own payments. Of
-// options it uses the accepted gaps in the history.
+// AnswerStatusRequests returns a result for each transaction of a pacs.028, which asks about the firm's own payments.
+// Of options it uses the accepted gaps in the history.
 func (m *Importer) AnswerStatusRequests(
 	ctx context.Context, requests []*paymentfile.Payment, options Options,
 ) (results []*Result, err error) {
@@ -45,13 +45,16 @@ type statusRequest struct {
 	*paymentfile.Payment
 }
 
-// findStatus is final only for the one payment that has every stated value, and every identifier which an import of those
-// values would have.
+// findStatus is final only for the one payment that has every stated value, and every identifier which an import of
+// those values would have.
 func (q statusRequest) findStatus() (Status, error) {
 	payment, isIdentified, err := q.findReturn()
 	reason := ReasonNotFound
-	if payment == nil && err == nil {
-		payment, isIdentified, reason, err = q.findPayment()
+	if !isIdentified && err == nil { // A TxId that may repeat can equal an RtrId.
+		var other *sentPayment
+		other, isIdentified, reason, err = q.findPayment()
+		isIdentified = isIdentified && !isReturn(other.use)
+		payment = cmp.Or(other, payment)
 	}
 	switch {
 	case payment == nil || err != nil:
@@ -78,7 +81,8 @@ func (q statusRequest) findPayment() (payment *sentPayment, isIdentified bool, r
 	if slices.Contains(identifiers.LookupKeys, transactionIDKey) {
 		spellings = scheme.ListFoldedKeys(own.UETR, own.TransactionID)
 	}
-	payments, _, err := q.resolver.findSent(q.view, q.options, slices.Concat(identifiers.LookupKeys, spellings))
+	payments, _, err := q.resolver.findSent(q.view, q.options, own.TransactionID,
+		slices.Concat(identifiers.LookupKeys, spellings))
 	if err != nil || len(payments) == 0 {
 		return nil, false, ReasonNotFound, err
 	}
@@ -98,8 +102,8 @@ func isReturn(use *history.Use) bool {
 	return use.Kind == chain.KindReturn || use.Details.FindElement("RtrId") != nil // A late one is a transfer.
 }
 
-// findReturn returns the firm's return that the request names as its pacs.002 does, or nil. That has the RtrId, if any, as
-// OrgnlTxId, and otherwise the references of the returned payment.
+// findReturn returns the firm's return that the request names as its pacs.002 does, or nil. That has the RtrId, if any,
+// as OrgnlTxId, and otherwise the references of the returned payment.
 func (q statusRequest) findReturn() (payment *sentPayment, isIdentified bool, err error) {
 	stated := q.Original
 	id := stated.TransactionID
@@ -137,7 +141,7 @@ func (q statusRequest) findReturns(id string) ([]sentPayment, error) {
 	if id == "" {
 		return nil, nil
 	}
-	payments, _, err := q.resolver.findSent(q.view, q.options, []string{q.resolver.scheme.DeriveLookupKey(id)})
+	payments, _, err := q.resolver.findSent(q.view, q.options, "", []string{q.resolver.scheme.DeriveLookupKey(id)})
 	if len(payments) == 0 || !isReturn(payments[0].use) {
 		return nil, err
 	}
@@ -160,7 +164,8 @@ func (q statusRequest) findReturnID() (id string, err error) {
 func (q statusRequest) hasStatedContent(payment *sentPayment) bool {
 	use, stated := payment.use, q.Original
 	terms := identity.GetEntryTerms(&use.Entry)
-	if stated.Amount.MinorUnits != 0 && stated.Amount != (paymentfile.Amount{MinorUnits: terms.Amount, Currency: terms.Currency}) {
+	if stated.Amount.MinorUnits != 0 &&
+		stated.Amount != (paymentfile.Amount{MinorUnits: terms.Amount, Currency: terms.Currency}) {
 		return false
 	}
 	return q.Query.FindDifference(&paymentfile.SentPayment{

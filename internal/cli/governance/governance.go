@@ -262,23 +262,39 @@ func newGovernanceSubmitCommand() *cobra.Command {
 			return err
 		}
 		session.Deadline.StartTimer(command, options.Timeout)
-		id, applied := payments.SelectChangeID(command.Context(), session, change, options.Timeout/2)
-		if applied != nil {
-			return payments.ReportAppliedChange(command, session, options, applied)
+		for attemptCount := 1; ; attemptCount++ {
+			err := submitChange(command, session, options, change)
+			if !errors.Is(err, payments.ErrChangeIDConsumed) {
+				return err
+			} else if attemptCount == maxChangeAttempts {
+				return exit.WithCode(err, exit.Pending)
+			}
 		}
-		readAccounts := func(member string) (monitor.FundedAccounts, error) {
-			return readFundedAccounts(command, session, member)
-		}
-		if err := errors.Join(refuseUnknownProtocol(command, session, change),
-			warnOfAffectedBalances(command, change, readAccounts)); err != nil {
-			return fmt.Errorf("nothing was sent: %w", err)
-		}
-		operation := client.NewOperation(client.KindGovern)
-		operation.Payload = change.EncodePayload()
-		operation.ID = id
-		operation.CreatedAtMs += computeChangeLeadMs(session.Verifier.GetLatestEpoch().Parameters.IDRetentionMs)
-		return options.SubmitOperation(command, session, operation)
 	})
+}
+
+// maxChangeAttempts bounds the IDs that one run tries while other runs take them.
+const maxChangeAttempts = 3
+
+func submitChange(
+	command *cobra.Command, session *connection.Session, options *payments.SubmitOptions, change *governance.Change,
+) error {
+	id, applied := payments.SelectChangeID(command.Context(), session, change, options.Timeout/2)
+	if applied != nil {
+		return payments.ReportAppliedChange(command, session, options, applied)
+	}
+	readAccounts := func(member string) (monitor.FundedAccounts, error) {
+		return readFundedAccounts(command, session, member)
+	}
+	if err := errors.Join(refuseUnknownProtocol(command, session, change),
+		warnOfAffectedBalances(command, change, readAccounts)); err != nil {
+		return fmt.Errorf("nothing was sent: %w", err)
+	}
+	operation := client.NewOperation(client.KindGovern)
+	operation.Payload = change.EncodePayload()
+	operation.ID = id
+	operation.CreatedAtMs += computeChangeLeadMs(session.Verifier.GetLatestEpoch().Parameters.IDRetentionMs)
+	return options.SubmitOperation(command, session, operation)
 }
 
 // computeChangeLeadMs returns how far ahead a change is dated. Under a retention that is shorter than the wait for a

@@ -25,6 +25,10 @@ const maxChangeLookups = 16
 // changeExpiryMargin covers the error of the client's estimate of the latest block's time.
 const changeExpiryMargin = time.Minute
 
+// ErrChangeIDConsumed means that an overlapping submission has taken the ID of a change, with other signatures. It may
+// have applied the change, which SelectChangeID then finds.
+var ErrChangeIDConsumed = errors.New("another submission of the change has consumed its ID; run the command again")
+
 // findChangeAttempt returns the receipt with which signer has applied change, or else the ID of signer's next attempt.
 // The IDs follow from the digest, which no further signature changes. Earlier releases derived them from the payload.
 func findChangeAttempt(

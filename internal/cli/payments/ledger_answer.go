@@ -50,7 +50,7 @@ func confirmLedgerAnswer(
 			"was made: %s", key.ID, err.Error())
 		return reportUnknownOutcome(command.OutOrStdout(), "pending", key, options.IsJSON, err)
 	case err != nil || found.Entry == nil || found.GetState() == importer.StateFailed && !isOtherOperation:
-		return nil
+		return nil //nolint:nilerr // The receipt is served in a stall too, and a failed search does not hide it.
 	}
 	key.CreatedAtMs = 0
 	err = &referenceError{key.ID, referenceUse{operationID: found.Entry.ID, position: found.Position}}
@@ -72,7 +72,10 @@ func findIndexedState(
 	if !references.hasKeys || references.isLedgerComplete() && session.Verifier.ComputeIDHorizonMs(soonMs) == 0 {
 		return found, nil
 	}
+	// The search has a timeout of its own, since another process may keep the index. The next run continues its update.
 	defer session.Deadline.StopTimer(command)()
+	session.Deadline.StartTimer(command, options.Timeout)
+	defer session.Deadline.StopTimer(command)
 	shared := *options
 	shared.IsIndexShared = true
 	return importer.New(firmindex.BuildImporterConfig(command, &shared, session, "", "")).

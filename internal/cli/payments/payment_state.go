@@ -76,8 +76,8 @@ func readCurrentState(
 	return nil, nil
 }
 
-// findIndexedHoldState returns the state of the hold that the ledger remembers under key, from the index of its payer or
-// payee. A hold can outlive its block. The result is nil if the index cannot say. The command gets a new context.
+// findIndexedHoldState returns the state of the hold that the ledger remembers under key, from the index of its payer
+// or payee. A hold can outlive its block. The result is nil if the index cannot say. The command gets a new context.
 func findIndexedHoldState(
 	command *cobra.Command, options *connection.Options, session *connection.Session, key client.LookupKey,
 ) *client.PaymentState {
@@ -100,7 +100,9 @@ func findIndexedHoldState(
 	if hold.Kind != client.KindHold || hold.ID != key.ID || key.CreatedAtMs != 0 && key.CreatedAtMs != hold.CreatedAtMs {
 		return nil
 	}
-	entry := client.Entry{Cursor: cursor, Account: hold.Credit, ExpiresAtMs: hold.ExpiresAtMs, Signer: key.Signer, ID: key.ID}
+	entry := client.Entry{
+		Cursor: cursor, Account: hold.Credit, ExpiresAtMs: hold.ExpiresAtMs, Signer: key.Signer, ID: key.ID,
+	}
 	if key.Signer == session.Profile.Signer {
 		entry.Account = hold.Debit
 	}

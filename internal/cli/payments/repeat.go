@@ -27,8 +27,8 @@ func findRetryTimeMs(
 	return consumer.CreatedAtMs
 }
 
-// resolveConflict returns conflict if it is final, and the original's receipt if a run without --created-at has repeated
-// it. Otherwise it reports an unknown outcome.
+// resolveConflict returns conflict if it is final, and the original's receipt if a run without --created-at has
+// repeated it. Otherwise it reports an unknown outcome.
 func (o *SubmitOptions) resolveConflict(
 	command *cobra.Command, session *connection.Session, conflict *client.Receipt, operation client.Operation,
 ) (*client.Receipt, error) {
@@ -42,6 +42,8 @@ func (o *SubmitOptions) resolveConflict(
 		}
 	case isEqual && o.createdAt == "":
 		return original, nil
+	case operation.Kind == client.KindGovern:
+		return nil, ErrChangeIDConsumed
 	default:
 		if err = checkConflictIsFinal(session, conflict, original, isEqual, operation); err == nil {
 			return conflict, nil
@@ -51,8 +53,8 @@ func (o *SubmitOptions) resolveConflict(
 	return nil, reportUnknownOutcome(command.OutOrStdout(), outcome, key, o.IsJSON, err)
 }
 
-// checkConflictIsFinal takes the results of compareOriginal. It fails unless the original has failed, or is proven to be
-// another operation. A final conflict would invite a new ID for a payment that has settled.
+// checkConflictIsFinal takes the results of compareOriginal. It fails unless the original has failed, or is proven to
+// be another operation. A final conflict would invite a new ID for a payment that has settled.
 func checkConflictIsFinal(
 	session *connection.Session, conflict, original *client.Receipt, isEqual bool, operation client.Operation,
 ) error {
@@ -69,16 +71,17 @@ func checkConflictIsFinal(
 		formatLookupFlags(operation.ID, consumer.CreatedAtMs))
 }
 
-// mayBeImportedForm reports whether original and retry have payments with equal accounts and amounts, and an import may have
-// sent one of them. That derives its own memo and creation time, and may send a hold.
+// mayBeImportedForm reports whether original and retry have payments with equal accounts and amounts, and an import may
+// have sent one of them. That derives its own memo and creation time, and may send a hold.
 func mayBeImportedForm(session *connection.Session, original, retry *client.Operation) bool {
 	originals, retries := original.ListPayments(), retry.ListPayments()
 	isImported := func(payment client.Operation) bool {
 		details, err := session.Keyring.Decrypt(payment.GetPayer(), &payment)
 		return payment.HasKeys() || err != nil || details.FindElement("PmtId") != nil
 	}
-	return slices.EqualFunc(originals, retries, func(a, b client.Operation) bool { return a.GetTerms() == b.GetTerms() }) &&
-		len(originals) > 0 && (original.Kind != retry.Kind || slices.ContainsFunc(append(originals, retries...), isImported))
+	haveEqualTerms := func(a, b client.Operation) bool { return a.GetTerms() == b.GetTerms() }
+	return len(originals) > 0 && slices.EqualFunc(originals, retries, haveEqualTerms) &&
+		(original.Kind != retry.Kind || slices.ContainsFunc(append(originals, retries...), isImported))
 }
 
 // compareOriginal returns the original of conflict. isEqual means that it differs from operation only in the creation

@@ -30,8 +30,8 @@ A hold has the outcome hold_open, hold_accepted, hold_rejected, hold_expired or 
 "Outcome unknown" proves nothing, because the operation may still execute; "wickerline cancel" gives a definite answer.
 Without ID, show the status of the first validator that answers.
 
-Exit status: 0 settled or hold_accepted, or the validator's status; 4 rejected, cancelled, hold_rejected or hold_expired;
-3 hold_open, hold_ended, outcome unknown, pruned, duplicate or possible_duplicate; 1 any other error.`,
+Exit status: 0 settled or hold_accepted, or the validator's status; 4 rejected, cancelled, hold_rejected or
+hold_expired; 3 hold_open, hold_ended, outcome unknown, pruned, duplicate or possible_duplicate; 1 any other error.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	command.Flags().StringVar(&options.owner, "of", "",

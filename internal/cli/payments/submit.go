@@ -373,7 +373,8 @@ func (o *SubmitOptions) SubmitOperation(
 	if !isRepeat && o.createdAt != "" && o.id != "" {
 		isRepeat, originErr = session.IsFromOtherProcess(ctx, receipt.GetPosition())
 	}
-	if isRepeat || receipt.Result.IsRepeat() {
+	if (isRepeat || receipt.Result.IsRepeat()) && client.IsHarmfulToRepeat(operation.Kind) &&
+		!receipt.Result.Outcome.IsSuccess() {
 		if err := confirmLedgerAnswer(command, &o.Options, session, key, receipt, o.acceptsIncompleteHistory); err != nil {
 			return err
 		}

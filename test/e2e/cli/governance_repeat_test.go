@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"time"
 
@@ -46,6 +48,32 @@ func TestAppliedChangeIsARepeatWithMoreSignaturesAndForAnotherMember(t *testing.
 	output := requireOutcome(t, "settled", 0, network.Members[1].GetProfilePath(), "governance", "submit", path)
 	require.NotNil(t, position)
 	require.Equal(t, position, output["position"])
+}
+
+func TestChangeThatAnOverlappingRunSubmitsWithOtherSignaturesIsNoConflict(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, devnet.Options{})
+	profile := network.Members[0].GetProfilePath()
+	for currency, signerCount := range map[string]int{"KWD": 3, "BHD": 2} { // Two signatures are too few.
+		var keyPaths []string
+		for _, member := range network.Members {
+			keyPaths = append(keyPaths, filepath.Join(member.Directory, home.ConsensusKeyPath))
+		}
+		path := writeSignedChange(t, network, keyPaths[:signerCount], "add_currency", currency, "3")
+		text, err := os.ReadFile(path)
+		require.NoError(t, err)
+		fullPath := filepath.Join(t.TempDir(), "change.json")
+		require.NoError(t, os.WriteFile(fullPath, text, 0o600))
+		for _, keyPath := range keyPaths[signerCount:] {
+			requireCommand(t, "governance", "sign", fullPath, "--key", keyPath)
+		}
+		proxy := startMethodProxy(t, network, "SubmitStream", sync.OnceValue(func() bool {
+			_, _ = devnettest.RunCommand(t, "governance", "submit", path, "--profile", profile) // It may be rejected.
+			return true
+		}))
+		output := requireOutcome(t, "settled", 0, profile, "governance", "submit", fullPath, "--endpoint", proxy)
+		require.Equal(t, signerCount == 3, output["repeat"] == true, output)
+	}
 }
 
 func startWithSignedChange(t *testing.T, options devnet.Options, action ...string) (*devnet.Network, string) {

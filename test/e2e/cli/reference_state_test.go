@@ -46,15 +46,16 @@ func TestCommandsReportNoFailureOrOtherOperationForAnImportedPayment(t *testing.
 		}, flags...)
 	}
 	require.Contains(t, importTransaction(t, profile, createdAt, "<TxId>paid</TxId>"), "settled")
-	require.Equal(t, true, requireOutcome(t, "settled", 0, profile, buildTransfer("paid", "10", "--memo", "Fee")...)["repeat"])
+	require.Equal(t, true,
+		requireOutcome(t, "settled", 0, profile, buildTransfer("paid", "10", "--memo", "Fee")...)["repeat"])
 	requireOutcome(t, "possible_duplicate", exit.Pending, profile, buildTransfer("paid", "10")...)
 	requireOutcome(t, "conflict", exit.NotSettled, profile, buildTransfer("paid", "11", "--memo", "Fee")...)
 	require.Contains(t, importTransaction(t, profile, createdAt, "<TxId>held</TxId>", "--hold"), "held")
 	requireOutcome(t, "possible_duplicate", exit.Pending, profile, buildTransfer("held", "10", "--memo", "Fee")...)
 
 	// The ledger cannot match the ID of such an operation with a blinded key.
-	require.Contains(t, importTransaction(t, profile, createdAt, "<TxId>hidden</TxId><UETR>"+firstUETR+"</UETR>", "--hold"),
-		"held")
+	require.Contains(t,
+		importTransaction(t, profile, createdAt, "<TxId>hidden</TxId><UETR>"+firstUETR+"</UETR>", "--hold"), "held")
 	requireOutcome(t, "settled", 0, profile, "account", "open", "firm-000/other", "EUR", "--id", "hidden")
 	requireOutcome(t, "possible_duplicate", exit.Pending, profile, "status", "hidden")
 }
@@ -73,9 +74,11 @@ func TestNoIdentifierOfAForgottenPaymentIsReportedAsCancelled(t *testing.T) {
 	require.Equal(t, exit.NotSettled, exitCode)
 	requireOutcome(t, "pruned", exit.Pending, profile, "status", firstUETR)
 
-	require.Contains(t, importTransaction(t, profile, createdAt, "<TxId>paid</TxId><UETR>"+secondUETR+"</UETR>"), "settled")
+	require.Contains(t,
+		importTransaction(t, profile, createdAt, "<TxId>paid</TxId><UETR>"+secondUETR+"</UETR>"), "settled")
 	requireOutcome(t, "possible_duplicate", exit.Pending, profile, "status", secondUETR)
-	requireOutcome(t, "possible_duplicate", exit.Pending, profile, "cancel", secondUETR, "--created-at", formatPresentTime())
+	requireOutcome(t, "possible_duplicate", exit.Pending, profile, "cancel", secondUETR,
+		"--created-at", formatPresentTime())
 	requireOutcome(t, "possible_duplicate", exit.Pending, profile,
 		"transfer", "firm-000/EUR", "firm-001/EUR", "10", "EUR", "--id", secondUETR, "--created-at", formatPresentTime())
 

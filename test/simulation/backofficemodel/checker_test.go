@@ -205,10 +205,11 @@ func (c *checker) checkSearch(reference string, found []importer.FoundPayment, i
 // checkState checks the state by which the commands confirm the ledger's answer for identifier.
 func (c *checker) checkState(identifier string, state importer.FoundPayment, isComplete bool) {
 	hasIdentifier := func(p payment) bool { return slices.Contains(p.listIdentifiers(c.rules), identifier) }
-	isPaid := slices.ContainsFunc(c.executions, func(e *execution) bool { return e.hasPaid() && hasIdentifier(e.payment) }) ||
-		slices.ContainsFunc(c.finalResults, func(result finalResult) bool {
-			return result.outcome == importer.OutcomeSettled && hasIdentifier(result.payment)
-		})
+	hasPaid := func(e *execution) bool { return e.hasPaid() && hasIdentifier(e.payment) }
+	// An identifier that has failed stays so, although a later form has it beside one that has paid.
+	first := slices.IndexFunc(c.finalResults, func(result finalResult) bool { return hasIdentifier(result.payment) })
+	isPaid := slices.ContainsFunc(c.executions, hasPaid) ||
+		first >= 0 && c.finalResults[first].outcome == importer.OutcomeSettled
 	if isPaid && isComplete && state.GetState() == importer.StateFailed {
 		c.reportViolation("%q identifies a paid payment, and its state is %s", identifier, state.Outcome)
 	}

@@ -46,7 +46,8 @@ func formatStatusRequest(p payment, messageID string) string {
 			formatElement("OrgnlTxRef", amount+formatElement("IntrBkSttlmDt", p.date))))
 }
 
-// queryPayment asks a machine, which may lack the retired encryption keys, about p through each interface that only reads.
+// queryPayment asks a machine, which may lack the retired encryption keys, about p through each interface that only
+// reads.
 func (w *world) queryPayment(p payment, machine int) {
 	allKeys := w.encryptionKeys
 	lacksKeys := len(allKeys) > 1 && w.drawChance(30)
@@ -80,7 +81,8 @@ func (w *world) queryPayment(p payment, machine int) {
 	messageID := []string{"", "m", "lost"}[w.IntN(3)]
 	options.IsStatusRequest = true
 	var requests statusRequests
-	require.NoError(w.t, paymentfile.Read(strings.NewReader(formatStatusRequest(p, messageID)), options.Options, &requests))
+	require.NoError(w.t,
+		paymentfile.Read(strings.NewReader(formatStatusRequest(p, messageID)), options.Options, &requests))
 	var results []*importer.Result
 	w.runCommand(func(ctx context.Context) { results, _ = s.AnswerStatusRequests(ctx, requests.payments, options) })
 	for _, result := range results {
@@ -116,7 +118,8 @@ func (w *world) repeatOnSnapshotIndex() {
 	w.queryPayment(f.payments[0], machine)
 }
 
-// repeatAfterDeclaration imports a payment whose only identifier another payment has used, before and after a declaration.
+// repeatAfterDeclaration imports a payment whose only identifier another payment has used, before and after a
+// declaration.
 func (w *world) repeatAfterDeclaration() {
 	earlier, later := w.drawNewPayment(), w.drawNewPayment()
 	earlier.date = time.Now().UTC().Add(-day).Format(time.DateOnly)
