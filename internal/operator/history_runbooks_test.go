@@ -211,10 +211,11 @@ func (c *historyCluster) startArchive() {
 	})
 }
 
-// readStatement returns the statement of the member at directory from a new index, which reads only from source.
-func (c *historyCluster) readStatement(member *devnet.Member, source *devnet.Validator) string {
+// readStatement returns the statement of member until end from a new index, whose only endpoint is source.
+func (c *historyCluster) readStatement(member *devnet.Member, source *devnet.Validator, end time.Time) string {
 	return runCommand(c.t, "statement", member.Name+"/EUR", "--profile", member.GetProfilePath(),
-		"--index", filepath.Join(c.t.TempDir(), "index"), "--endpoint", source.APIAddress)
+		"--index", filepath.Join(c.t.TempDir(), "index"), "--endpoint", source.APIAddress,
+		"--to", end.UTC().Format(time.RFC3339))
 }
 
 func TestIndexAfterEveryRunbookEqualsTheIndexOfAnArchive(t *testing.T) {
@@ -262,13 +263,13 @@ func TestIndexAfterEveryRunbookEqualsTheIndexOfAnArchive(t *testing.T) {
 
 	runCommand(t, "transfer", participant.Name+"/EUR", c.keeper.Name+"/EUR", "12345.67", "EUR",
 		"--profile", participant.GetProfilePath())
-	lastHeight := c.getHeight()
+	lastHeight, end := c.getHeight(), time.Now().Add(2*time.Second)
 	c.setPeerRetention(0)
 	c.waitUntilPruned(lastHeight, c.Validators...)
 	for _, member := range []*devnet.Member{c.keeper.Member, participant} {
-		expected := c.readStatement(member, c.archive)
+		expected := c.readStatement(member, c.archive, end)
 		require.Contains(t, expected, "12345.67")
-		require.Equal(t, expected, c.readStatement(member, c.keeper), member.Name)
+		require.Equal(t, expected, c.readStatement(member, c.keeper, end), member.Name)
 	}
 	require.NoError(t, c.keeper.Stop())
 	require.NotContains(t, runCommand(t, "data", "verify", "--home", c.keeper.Directory), "lacks")

@@ -14,7 +14,7 @@ func TestOrphaningKeepsTheHistoryThroughTheCommonHeight(t *testing.T) {
 	buildPath := func(first, last int) string {
 		return fmt.Sprintf("history/2027-01-0%d/%020d-%020d-1.segment", 1+first/10, first, last)
 	}
-	commonPaths := []string{buildPath(1, 9), buildPath(10, 12)}
+	commonPaths := []string{buildPath(1, 9), buildPath(10, 12), "signing/signing.log"}
 	otherPaths := []string{buildPath(13, 15), "blocks/1.log"}
 	for _, path := range append(otherPaths, commonPaths...) {
 		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(data, path)), 0o700))
