@@ -26,6 +26,10 @@ func (v *fileValidator) checkAnswer(i *instruction) {
 	if i.WrittenAtMs > v.nowMs { // That time bounds the holds that an import of the file can have answered.
 		v.reportProblem(i.Line, "the answer has the creation time %s, which is in the future", formatTime(i.WrittenAtMs))
 	}
+	if i.NotBeforeMs > v.blockTimeMs {
+		v.reportProblem(i.Line, "the answer must not settle before %s, and answers execute at once; import the file "+
+			"from then on", formatTime(i.NotBeforeMs))
+	}
 	if v.options.KeyRole.IsReadOnly {
 		v.reportProblem(i.Line, "a read-only key cannot answer the hold %q", i.original.ID)
 	}

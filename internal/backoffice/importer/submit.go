@@ -117,7 +117,9 @@ func (r *run) submitEach(ctx context.Context, handleResult func(*Result)) (readE
 		defer close(window)
 		readErr = r.readInstructions(func(i *instruction, byteCount int) error {
 			s := &submission{instruction: i, byteCount: int64(max(byteCount, 1)), done: make(chan struct{})}
-			isFunded := i.isAnswer() || order.AdmitPayment(i.Operation.GetTerms(), waitForEmptyWindow)
+			// The operation of an answer has its hold's accounts, and embeds no hold yet.
+			terms := chain.Terms{Debit: i.Operation.Debit, Credit: i.Operation.Credit}
+			isFunded := order.AdmitPayment(terms, waitForEmptyWindow) || i.isAnswer()
 			_ = freeBytes.Acquire(context.Background(), s.byteCount) // That context never ends.
 			switch {
 			case i.hasOutcome():

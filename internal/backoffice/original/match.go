@@ -159,8 +159,41 @@ func (q *query) describeTermsMismatch(payment *history.Received) string {
 		return "has the currency " + terms.Currency
 	case q.Original.Amount.Currency != "" && terms.Amount != q.terms.Amount:
 		return "has another amount than OrgnlIntrBkSttlmAmt"
+	case q.namesOtherSettlementAccount(terms):
+		return fmt.Sprintf("went from %s to %s, and SttlmAcct is %s", terms.Debit, terms.Credit, q.Original.SettlementAccount)
+	}
+	for _, agent := range q.Original.Correspondents {
+		if q.isOtherCorrespondent(agent, payment, terms) {
+			return fmt.Sprintf("went from %s to %s, and %s is not known to be one of its agents; correct or remove that",
+				terms.Debit, terms.Credit, agent.Element.Name)
+		}
 	}
 	return ""
+}
+
+func isPartyAccount(account string, terms chain.Terms) bool {
+	firm := chain.GetAccountFirm(account)
+	return firm == chain.GetAccountFirm(terms.Debit) || firm == chain.GetAccountFirm(terms.Credit)
+}
+
+func (q *query) namesOtherSettlementAccount(terms chain.Terms) bool {
+	stated := q.Original.SettlementAccount
+	return stated != "" && stated != terms.Debit && stated != terms.Credit &&
+		(q.Original.IsSettlementAccountKnown || isPartyAccount(stated, terms))
+}
+
+// isOtherCorrespondent takes the terms of payment. An agent without an account may be a clearing system, which only a
+// unique reference can tell from another payer.
+func (q *query) isOtherCorrespondent(agent paymentfile.Correspondent, payment *history.Received, terms chain.Terms) bool {
+	if account := agent.FindAccount(terms.Currency); account != "" && isPartyAccount(account, terms) {
+		return false
+	} else if account != "" && !q.hasPosition() {
+		return true // A payer can state any agent in its details.
+	} else if account == "" && (q.hasPosition() || q.Original.UETR != "" || agent.Element.Name == "InstgAgt") {
+		return false
+	}
+	isSame, _ := compareAgent(paymentfile.ReadAgent(agent.Element), payment, "-", "InstgAgt", "DbtrAgt", "InstdAgt", "CdtrAgt")
+	return !isSame
 }
 
 // comparison is the result of comparing a payment with the stated elements that it may lack.
@@ -248,9 +281,7 @@ func (q *query) selectPayment(payments []*history.Received) (selected *history.R
 	var named, candidates []*history.Received
 	var referenceMismatch, termsMismatch, contradiction string
 	for _, payment := range payments {
-		if q.isAnswer() && payment.Kind != chain.KindHold {
-			continue
-		} else if mismatch := q.describeReferenceMismatch(payment); mismatch != "" {
+		if mismatch := q.describeReferenceMismatch(payment); mismatch != "" {
 			referenceMismatch = cmp.Or(referenceMismatch, mismatch)
 		} else if mismatch := q.describeTermsMismatch(payment); mismatch != "" {
 			termsMismatch = cmp.Or(termsMismatch, mismatch)

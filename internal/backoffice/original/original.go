@@ -118,6 +118,8 @@ func (s *Source) searchIndex(found *search) (err error) {
 	found.selected, found.Problem = found.selectPayment(payments)
 	if found.selected != nil && found.selected.Kind == chain.KindHold {
 		found.Hold = ConvertHoldEnd(found.selected.End)
+	} else if found.selected != nil && found.isAnswer() { // A status of a transfer must not select another payer's hold.
+		found.selected, found.Problem = nil, "is not among the holds to this firm, but a transfer that has settled"
 	}
 	return err
 }

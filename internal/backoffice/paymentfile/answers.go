@@ -35,12 +35,20 @@ func (m *message) readAnswer(transaction *chain.Element, payment *Payment) error
 		m.reader.addNotice("left the holds with the status %s open", status)
 		return m.reader.handler.HandlePayment(&Payment{Line: payment.Line, IsInterim: true})
 	}
-	if err != nil {
+	if err = cmp.Or(err, applyTimeLimits([]timeLimit{m.getProcessingLimit()}, m.reader.options.TimeZone, payment)); err != nil {
 		return reportPayment(m.reader.handler, payment, fmt.Errorf("transaction %d: %w", m.transactionCount, err))
 	}
 	payment.Operation.Kind = kind
 	original.PayerAgent = ReadAgent(iso20022.FindChild(transaction, "OrgnlTxRef/DbtrAgt"))
 	original.PayeeAgent = ReadAgent(iso20022.FindChild(transaction, "OrgnlTxRef/CdtrAgt"))
+	for _, name := range []string{"InstgAgt", "InstdAgt"} {
+		if agent := m.findInherited(transaction, name); agent != nil {
+			if err := m.reader.loadDirectory(); err != nil {
+				return err
+			}
+			original.Correspondents = append(original.Correspondents, Correspondent{agent, m.reader.options.Agents})
+		}
+	}
 	payment.Original = original
 	payment.References = original.buildReferences(m.id, m.name)
 	reason := cmp.Or(iso20022.FindChild(transaction, "StsRsnInf"), iso20022.FindChild(group, "StsRsnInf"))
@@ -56,6 +64,21 @@ func (o *Original) buildReferences(messageID, messageName string) References {
 		MessageID: messageID, MessageName: messageName, InstructionID: o.InstructionID, EndToEndID: o.EndToEndID,
 		TransactionID: o.TransactionID, UETR: o.UETR,
 	}
+}
+
+// Correspondent is the InstgAgt or InstdAgt of a status report: an agent of the hold, or else a clearing system.
+type Correspondent struct {
+	Element *chain.Element
+	agents  AgentMap
+}
+
+// FindAccount returns the agent's account in currency, or "" if that is unknown.
+func (c Correspondent) FindAccount(currency string) string {
+	if name := ReadAgent(c.Element).Name; chain.ValidateAccount("agent", name) == nil { // The feed names an agent so.
+		return name
+	}
+	account, _ := c.agents.findAccount(c.Element, currency, nil)
+	return account
 }
 
 func isRejectedGroup(group *chain.Element) bool { return iso20022.GetText(group, "GrpSts") == "RJCT" }

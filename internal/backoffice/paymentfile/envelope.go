@@ -260,14 +260,26 @@ func (r *xmlReader) readBusinessHeader(start *xml.StartElement, line int) error 
 	return err
 }
 
+// loadDirectory sets options.Agents to the chain's directory, unless that is empty or the options have agents.
+func (r *xmlReader) loadDirectory() error {
+	if r.options.Agents != nil || r.options.FindAgents == nil {
+		return nil
+	}
+	agents, err := r.options.FindAgents()
+	if err != nil {
+		return fmt.Errorf("read the directory of agents: %w", err)
+	}
+	if r.options.FindAgents = nil; len(agents) > 0 {
+		r.options.Agents, r.hasDirectoryAgents = agents, true
+	}
+	return nil
+}
+
 // readMessage reads up to the end of the message's root element.
 func (r *xmlReader) readMessage(m *message) error {
-	if r.options.Agents == nil && (m.kind == creditTransferKind || m.kind == statusRequestKind) &&
-		r.options.FindAgents != nil {
-		if agents, err := r.options.FindAgents(); err != nil {
-			return fmt.Errorf("read the directory of agents: %w", err)
-		} else if len(agents) > 0 {
-			r.options.Agents, r.hasDirectoryAgents = agents, true
+	if m.kind == creditTransferKind || m.kind == statusRequestKind {
+		if err := r.loadDirectory(); err != nil {
+			return err
 		}
 	}
 	if r.options.Agents == nil && m.kind == creditTransferKind {

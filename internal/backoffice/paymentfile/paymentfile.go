@@ -103,6 +103,11 @@ type Original struct {
 	Amount                    Amount
 	// PayerAgent and PayeeAgent are the stated agents of the payment whose accounts the reader does not know.
 	PayerAgent, PayeeAgent Agent
+	Correspondents []Correspondent
+	// SettlementAccount is the SttlmAcct of a return whose accounts the reader does not know, or "". Unless
+	// IsSettlementAccountKnown, it only has the form of an account, and may be one in an agent's own books.
+	SettlementAccount        string
+	IsSettlementAccountKnown bool
 }
 
 // GetReference returns the reference that names the payment best.

@@ -71,7 +71,7 @@ func (m *message) readSchedule(transaction *chain.Element, payment *Payment) err
 		payment.NotBeforeMs, payment.SettlementDayEndMs = start.UnixMilli(), start.AddDate(0, 0, 1).UnixMilli()
 	}
 	limits := []timeLimit{
-		{"AppHdr/BizPrcgDt", iso20022.GetText(m.businessHeader, "BizPrcgDt"), 0},
+		m.getProcessingLimit(),
 		{"GrpHdr/XpryDtTm", iso20022.GetText(m.header, "XpryDtTm"), 0},
 		{"AddtlDtTm/XpryDtTm", iso20022.GetText(transaction, "AddtlDtTm/XpryDtTm"), 0},
 	}
@@ -84,6 +84,10 @@ func (m *message) readSchedule(transaction *chain.Element, payment *Payment) err
 		}
 	}
 	return applyTimeLimits(append(limits, m.listInstantLimits(transaction)...), m.reader.options.TimeZone, payment)
+}
+
+func (m *message) getProcessingLimit() timeLimit {
+	return timeLimit{path: "AppHdr/BizPrcgDt", text: iso20022.GetText(m.businessHeader, "BizPrcgDt")}
 }
 
 // isInstant reports whether the transaction or its group header has the local instrument INST.

@@ -55,7 +55,8 @@ func findTestMark(element *chain.Element, isInHeader bool) error {
 		if isMark {
 			return newTestMarkError(element.Name+"/"+child.Name, child.Text)
 		}
-		if err := findTestMark(child, isInHeader || child.Name == "ClrSys"); err != nil {
+		namesService := child.Name == "ClrSys" || child.Name == "SvcLvl" || child.Name == "LclInstrm"
+		if err := findTestMark(child, isInHeader || namesService); err != nil {
 			return err
 		}
 	}

@@ -28,6 +28,8 @@ func TestFileThatIsMarkedAsATestHasNoPayments(t *testing.T) {
 		"SttlmInf": {"<ClrSys><Prtry>RT1-TEST</Prtry></ClrSys>"},
 		"GrpHdr":   {"<PmtTpInf><LclInstrm><Prtry>TEST</Prtry></LclInstrm></PmtTpInf>"},
 		"CdtTrfTxInf": {
+			"<PmtTpInf><SvcLvl><Prtry>PILOT</Prtry></SvcLvl></PmtTpInf>",
+			"<PmtTpInf><LclInstrm><Prtry>inst-uat</Prtry></LclInstrm></PmtTpInf>",
 			"<PmtTpInf><CtgyPurp><Cd>TEST</Cd></CtgyPurp></PmtTpInf>",
 			"<InstgAgt><FinInstnId><BICFI>ACMEDEF0</BICFI></FinInstnId></InstgAgt>",
 		},

@@ -33,7 +33,7 @@ func (m *message) convertTransaction(transaction *chain.Element, payment *Paymen
 	operation.Amount, operation.Currency = amount.MinorUnits, amount.Currency
 	m.totals.Add(amount.Currency, amount.MinorUnits)
 	payment.HasDirectoryAccounts = m.reader.hasDirectoryAgents && m.kind == creditTransferKind
-	if err := m.findAccounts(transaction, operation); err != nil && payment.HasDirectoryAccounts {
+	if err := m.findAccounts(transaction, payment); err != nil && payment.HasDirectoryAccounts {
 		operation.Debit, operation.Credit = "", ""
 		payment.AccountProblem = fmt.Sprintf("transaction %d: %v", m.transactionCount, err)
 	} else {
@@ -205,7 +205,8 @@ func (m *message) readReturnIdentifiers(transaction *chain.Element, payment *Pay
 }
 
 // findAccounts sets the accounts of the two agents between which the transaction settles.
-func (m *message) findAccounts(transaction *chain.Element, operation *client.Operation) error {
+func (m *message) findAccounts(transaction *chain.Element, payment *Payment) (err error) {
+	operation := &payment.Operation
 	var debitErr, creditErr error
 	operation.Debit, debitErr = m.findAccount(transaction, operation.Currency, "InstgAgt", "PrvsInstgAgt",
 		m.kind.debitAgents)
@@ -214,9 +215,14 @@ func (m *message) findAccounts(transaction *chain.Element, operation *client.Ope
 	if err := cmp.Or(debitErr, creditErr); err != nil {
 		return err
 	}
+	settlementAccount := iso20022.FindChild(m.header, "SttlmInf/SttlmAcct")
+	if operation.Debit != "" && operation.Credit != "" {
+		err = m.checkStatedAccount(settlementAccount, operation.Currency, operation.Debit, operation.Credit)
+	} else if id, known := m.findStatedAccount(settlementAccount, operation.Currency); known != "" ||
+		chain.ValidateAccount("account", id) == nil {
+		payment.Original.SettlementAccount, payment.Original.IsSettlementAccountKnown = cmp.Or(known, id), known != ""
+	}
 	// The account of any other agent is in the books of the payer or the payee.
-	err := m.checkStatedAccount(iso20022.FindChild(m.header, "SttlmInf/SttlmAcct"), operation.Currency, operation.Debit,
-		operation.Credit)
 	for index := range transaction.Children {
 		agentName, isAccount := strings.CutSuffix(transaction.Children[index].Name, "Acct")
 		if !isAccount || !strings.Contains(agentName, "Agt") {
@@ -231,17 +237,22 @@ func (m *message) findAccounts(transaction *chain.Element, operation *client.Ope
 	return err
 }
 
-// checkStatedAccount compares an account element of the agents that settle, which may be nil, with their accounts. An
-// identifier that is neither an account of this network nor in the agent file is one in the agents' own books.
+// findStatedAccount returns the identifier in an account element, which may be nil, and its account. One that is neither
+// an account of this network nor in the agent file is in the agents' own books, and has none.
+func (m *message) findStatedAccount(element *chain.Element, currency string) (id, account string) {
+	id = cmp.Or(iso20022.GetText(element, "Id/IBAN"), iso20022.GetText(element, "Id/Othr/Id"))
+	if chain.ValidateAccount("account", id) == nil && m.reader.options.Agents.hasFirm(chain.GetAccountFirm(id)) {
+		return id, id
+	}
+	return id, m.reader.options.Agents[newAgentKey(id, currency)]
+}
+
+// checkStatedAccount compares an account element of the agents that settle, which may be nil, with their accounts.
 func (m *message) checkStatedAccount(element *chain.Element, currency string, accounts ...string) error {
 	if element == nil {
 		return nil
 	}
-	id := cmp.Or(iso20022.GetText(element, "Id/IBAN"), iso20022.GetText(element, "Id/Othr/Id"))
-	stated := m.reader.options.Agents[newAgentKey(id, currency)]
-	if chain.ValidateAccount("account", id) == nil && m.reader.options.Agents.hasFirm(chain.GetAccountFirm(id)) {
-		stated = id
-	}
+	id, stated := m.findStatedAccount(element, currency)
 	if stated == "" {
 		m.reader.addNotice("ignored %s %.40q, which the --agents file does not list", element.Name, id)
 	} else if !slices.Contains(accounts, stated) {

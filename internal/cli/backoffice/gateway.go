@@ -153,6 +153,7 @@ func (o *gatewayOptions) openListener() (listener net.Listener, scheme string, e
 	if err != nil {
 		return nil, "", fmt.Errorf("--tls-cert and --tls-key: %w", err)
 	}
+	certificate = gateway.LimitHandshakes(certificate)
 	listener, err = tls.Listen("tcp", o.listenAddress, &tls.Config{Certificates: []tls.Certificate{certificate}})
 	return listener, "https", err
 }

@@ -92,8 +92,8 @@ func submitOperations(
 		results := make(chan submissionResult, 1)
 		onResult := func(receipt *client.Receipt, err error) { results <- submissionResult{receipt, err} }
 		terms := operation.GetTerms()
-		isAdmitted := expected != client.OutcomeSettled || operation.Kind.IsHoldAnswer() ||
-			order.AdmitPayment(terms, unrecorded.Wait)
+		isAdmitted := expected != client.OutcomeSettled || order.AdmitPayment(terms, unrecorded.Wait) ||
+			operation.Kind.IsHoldAnswer()
 		unrecorded.Add(1)
 		if err := ctx.Err(); err != nil {
 			onResult(nil, err)

@@ -197,10 +197,13 @@ func isOwnHoldReleasable(ctx context.Context, session *connection.Session, hold 
 	reader := client.SchemeReader{Client: session.Client}
 	suspensions, err := reader.ListSuspensions(ctx)
 	members, membersErr := session.ListMembers(ctx)
-	if _, isFirm := session.Verifier.GetLatestEpoch().FindValidator(hold.GetPayer()); !isFirm && membersErr == nil &&
-		len(members[hold.GetPayer()].Currencies) == 0 {
-		if sponsor, err := reader.GetSponsor(ctx, hold.GetPayer()); err == nil && sponsor == "" {
-			return true
+	// An administrator is listed under the name of the removed member, and is no firm, issuer or participant.
+	for _, party := range []string{hold.GetPayer(), payee} {
+		_, isFirm := session.Verifier.GetLatestEpoch().FindValidator(party)
+		if !isFirm && membersErr == nil && len(members[party].Currencies) == 0 {
+			if sponsor, err := reader.GetSponsor(ctx, party); err == nil && sponsor == "" {
+				return true
+			}
 		}
 	}
 	_, isMember := members[payee]

@@ -35,6 +35,8 @@ func TestMemberInDefaultIsSuspendedRemovedAndPaidOut(t *testing.T) {
 	applyAsOperator := appointOperator(t, network)
 	requireOutcome(t, "hold_opened", 0, creditor, "hold", "firm-000/EUR", "firm-002/EUR", "10", "EUR", "--id",
 		"order-1")
+	requireOutcome(t, "hold_opened", 0, creditor, "hold", "firm-000/EUR", "firm-002/EUR", "10", "EUR", "--id",
+		"order-2")
 	requireCommandError(t, "only that account's owner", creditor, "reject", "firm-000", "order-1")
 
 	applyAsOperator("suspend", "firm-002", "all", "Insolvency notice 17")
@@ -52,6 +54,7 @@ func TestMemberInDefaultIsSuspendedRemovedAndPaidOut(t *testing.T) {
 	applyVote(t, network, []string{keyPath}, "remove_participant", "firm-002", "appoint_administrator", "firm-002", key)
 	requireOutcome(t, "settled", 0, defaulter, "transfer", "firm-002/EUR", "firm-000/EUR", "1000000", "EUR", "--key",
 		keyPath)
+	requireOutcome(t, "settled", 0, creditor, "reject", "firm-000", "order-2")
 	requireBalance(t, "2000000.00", creditor, "firm-000/EUR")
 }
 
