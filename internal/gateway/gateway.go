@@ -112,8 +112,8 @@ func New(config Config) *Gateway {
 	return g
 }
 
-// Serve answers requests on listener until ctx ends or the index cannot be written, and then finishes those in progress.
-// It may be called once.
+// Serve answers requests on listener until ctx ends or the index cannot be written, and then finishes those in
+// progress. It may be called once.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	defer g.importer.RetainIndex()()
 	var beginStop context.CancelFunc
@@ -161,8 +161,8 @@ func (g *Gateway) limitConnections(connection net.Conn, state http.ConnState) {
 	}
 }
 
-// repeatTask calls runTask until ctx ends, or returns its error if no retry can end that. It logs a failure at most once
-// in failureLogInterval.
+// repeatTask calls runTask until ctx ends, or returns its error if no retry can end that. It logs a failure at most
+// once in failureLogInterval.
 func (g *Gateway) repeatTask(ctx context.Context, taskName string, runTask func(context.Context) error) error {
 	failureLog := rate.Sometimes{Interval: failureLogInterval}
 	for ctx.Err() == nil {

@@ -56,7 +56,8 @@ func (k *keyMonitor) probeSigning(ctx context.Context) (err error) {
 	if k.config.Key == nil {
 		return nil
 	}
-	defer time.AfterFunc(maxViewAge, func() { k.signingErr.Store(new(errors.New("the payment key does not answer"))) }).Stop()
+	reportTimeout := func() { k.signingErr.Store(new(errors.New("the payment key does not answer"))) }
+	defer time.AfterFunc(maxViewAge, reportTimeout).Stop()
 	results := make(chan error, 1)
 	go func() {
 		_, err := k.config.Key.Sign(nil, []byte(signingProbe), crypto.Hash(0))

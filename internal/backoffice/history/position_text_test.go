@@ -15,7 +15,8 @@ func TestPositionIsAcceptedOnlyWhereItNamesTheSameBlock(t *testing.T) {
 		for index, height := range commonHeights {
 			previous := incarnations[index]
 			record := &chain.RestartRecord{Previous: previous.GetID(), CommonHeight: height}
-			incarnations = append(incarnations, chain.Incarnation{ChainID: previous.ChainID, Restarts: append(previous.Restarts, record)})
+			incarnations = append(incarnations,
+				chain.Incarnation{ChainID: previous.ChainID, Restarts: append(previous.Restarts, record)})
 		}
 		for _, height := range []uint64{10, 11, 20, 21} {
 			position := chain.Position{Height: height, Index: 3}

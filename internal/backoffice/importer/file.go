@@ -246,8 +246,8 @@ func (v *fileValidator) HandlePayment(payment *paymentfile.Payment) error {
 	return v.waitForStartTime(i)
 }
 
-// dateBeforeDeadline lets the ledger reject a late payment. An expiry must follow the creation time, and by 1 ms it marks
-// a copy of release 0.3.0.
+// dateBeforeDeadline lets the ledger reject a late payment. An expiry must follow the creation time, and by 1 ms it
+// marks a copy of release 0.3.0.
 func (v *fileValidator) dateBeforeDeadline(i *instruction) {
 	if v.options.hasLedgerDeadline(&i.Payment) {
 		i.Operation.CreatedAtMs = min(i.Operation.CreatedAtMs, i.DeadlineMs-2)

@@ -58,8 +58,8 @@ func (v *fileValidator) waitForCreationTime(writtenAtMs int64) error {
 	}
 }
 
-// waitForStartTime clears the NotBeforeMs of i once a block has that time, if the local clock has reached it or is about
-// to. The block of a service's view is up to some seconds old.
+// waitForStartTime clears the NotBeforeMs of i once a block has that time, if the local clock has reached it or is
+// about to. The block of a service's view is up to some seconds old.
 func (v *fileValidator) waitForStartTime(i *instruction) error {
 	if !v.IsService || i.NotBeforeMs <= v.blockTimeMs || i.NotBeforeMs > v.nowMs+maxClockLead.Milliseconds() {
 		return nil

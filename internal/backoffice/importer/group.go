@@ -55,7 +55,8 @@ func findEarliestDeadline(instructions []*instruction) (deadlineMs int64) {
 
 // shareDeadline gives the earliest deadline of an all-or-nothing request to each of its payments.
 func (v *fileValidator) shareDeadline() {
-	if deadlineMs := findEarliestDeadline(v.lastChunk); deadlineMs != 0 && v.options.IsAtomic && v.options.RejectsLatePayments {
+	deadlineMs := findEarliestDeadline(v.lastChunk)
+	if deadlineMs != 0 && v.options.IsAtomic && v.options.RejectsLatePayments {
 		for _, i := range v.lastChunk {
 			i.DeadlineMs = deadlineMs
 			v.dateBeforeDeadline(i)

@@ -11,8 +11,8 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/original"
 )
 
-// FindHold returns the latest hold of payer with id, from or to the firm, as an answer or a return embeds it. A hold can
-// outlast its block at the validators, and the index keeps its proof.
+// FindHold returns the latest hold of payer with id, from or to the firm, as an answer or a return embeds it. A hold
+// can outlast its block at the validators, and the index keeps its proof.
 func (m *Importer) FindHold(ctx context.Context, payer, id string) (client.Operation, error) {
 	defer m.RetainIndex()()
 	search, err := m.FindPayments(ctx, id, Options{})

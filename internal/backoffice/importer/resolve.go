@@ -187,7 +187,8 @@ func (r resolver) resolvePayment(i *instruction) (found finding, err error) {
 		// failure. So such an original is never reported as the payment.
 		isEqual := index < keyedCount && isEqualPayment(i, original, r.scheme.Declaration.Rules) &&
 			(status.hasFailed() || !r.mayBeOtherPayment(i, original))
-		if current := computeRank(&status, isEqual, original.ID == i.identifiers.ID || isResentReturn(original)); current > bestRank {
+		hasSameID := original.ID == i.identifiers.ID || isResentReturn(original)
+		if current := computeRank(&status, isEqual, hasSameID); current > bestRank {
 			bestRank = current
 			found.original = original
 			found.isEqual = isEqual

@@ -180,7 +180,8 @@ func TestHoldWithAPublicMemoIsAnsweredFromTheIndexAfterPruning(t *testing.T) {
 				require.NoError(t, err)
 				require.True(t, receipt.Result.IsApplied())
 			default:
-				f.commitChange(nil, governance.Action{Kind: governance.Suspend, Name: "firm-001", Scope: chain.ScopeAll, Reason: "r"})
+				f.commitChange(nil,
+					governance.Action{Kind: governance.Suspend, Name: "firm-001", Scope: chain.ScopeAll, Reason: "r"})
 				outcomes, err := f.newImporter().ReleaseHolds(t.Context(), []client.Suspension{{Member: "firm-001"}})
 				require.NoError(t, err)
 				require.Equal(t, map[string]int{"released": 1}, outcomes)

@@ -17,8 +17,8 @@ import (
 // reasonCodeLate is the ISO 20022 status reason for a payment that has missed its deadline.
 const reasonCodeLate = "AB03"
 
-// isLateAndRefused reports whether err is a refusal by the key's daily limit in a block at or after the deadline of i. The
-// ledger applies that limit first, and so would not reject the payment before the next UTC day.
+// isLateAndRefused reports whether err is a refusal by the key's daily limit in a block at or after the deadline of i.
+// The ledger applies that limit first, and so would not reject the payment before the next UTC day.
 func (r *run) isLateAndRefused(i *instruction, err error) bool {
 	refusal, isRefused := errors.AsType[*client.RefusedCopyError](err)
 	return isRefused && refusal.Receipt.Result.Reason == chain.ReasonDailyLimitExceeded &&
@@ -53,8 +53,8 @@ func isResentReturn(use *history.Use) bool {
 //
 // Concurrent returns of one payment and amount all take the key of its form without an RtrId. If another RtrId has won
 // that key, the ledger has consumed the ID of i without paying. Its link key is then the ID of a second attempt: the
-// index lists that under the RtrId, and the ledger executes it once. A later run never sends it, since the firm may have
-// returned the money under a new RtrId by then.
+// index lists that under the RtrId, and the ledger executes it once. A later run never sends it, since the firm may
+// have returned the money under a new RtrId by then.
 func (r *run) resendReturn(ctx context.Context, i *instruction, receipt *client.Receipt) (uint64, error) {
 	height := receipt.Commit.Header.Height
 	if !i.takesReturnKey || i.sequenceKey != "" || !receipt.Result.IsRepeat() {

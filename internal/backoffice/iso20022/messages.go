@@ -124,7 +124,8 @@ func CheckCarriedElement(element *chain.Element) error {
 		return fmt.Errorf("%.40s has more than %d attributes", element.Name, maxAttributeCount)
 	}
 	for index, attribute := range attributes {
-		if slices.ContainsFunc(attributes[:index], func(earlier chain.Element) bool { return earlier.Name == attribute.Name }) {
+		hasName := func(earlier chain.Element) bool { return earlier.Name == attribute.Name }
+		if slices.ContainsFunc(attributes[:index], hasName) {
 			return fmt.Errorf("%.40s has the attribute %.40s twice", element.Name, attribute.Name[1:])
 		} else if attribute.Name == namespaceAttribute && !isPortableNamespace(attribute.Text) {
 			return fmt.Errorf("%.40s has the namespace %.80q; expected an absolute URI without a query", element.Name,

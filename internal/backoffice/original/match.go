@@ -184,7 +184,9 @@ func (q *query) namesOtherSettlementAccount(terms chain.Terms) bool {
 
 // isOtherCorrespondent takes the terms of payment. An agent without an account may be a clearing system, which only a
 // unique reference can tell from another payer.
-func (q *query) isOtherCorrespondent(agent paymentfile.Correspondent, payment *history.Received, terms chain.Terms) bool {
+func (q *query) isOtherCorrespondent(
+	agent paymentfile.Correspondent, payment *history.Received, terms chain.Terms,
+) bool {
 	if account := agent.FindAccount(terms.Currency); account != "" && isPartyAccount(account, terms) {
 		return false
 	} else if account != "" && !q.hasPosition() {
@@ -192,7 +194,8 @@ func (q *query) isOtherCorrespondent(agent paymentfile.Correspondent, payment *h
 	} else if account == "" && (q.hasPosition() || q.Original.UETR != "" || agent.Element.Name == "InstgAgt") {
 		return false
 	}
-	isSame, _ := compareAgent(paymentfile.ReadAgent(agent.Element), payment, "-", "InstgAgt", "DbtrAgt", "InstdAgt", "CdtrAgt")
+	isSame, _ := compareAgent(paymentfile.ReadAgent(agent.Element), payment, terms.Debit,
+		"InstgAgt", "DbtrAgt", "InstdAgt", "CdtrAgt")
 	return !isSame
 }
 

@@ -35,7 +35,8 @@ func (m *message) readAnswer(transaction *chain.Element, payment *Payment) error
 		m.reader.addNotice("left the holds with the status %s open", status)
 		return m.reader.handler.HandlePayment(&Payment{Line: payment.Line, IsInterim: true})
 	}
-	if err = cmp.Or(err, applyTimeLimits([]timeLimit{m.getProcessingLimit()}, m.reader.options.TimeZone, payment)); err != nil {
+	err = cmp.Or(err, applyTimeLimits([]timeLimit{m.getProcessingLimit()}, m.reader.options.TimeZone, payment))
+	if err != nil {
 		return reportPayment(m.reader.handler, payment, fmt.Errorf("transaction %d: %w", m.transactionCount, err))
 	}
 	payment.Operation.Kind = kind

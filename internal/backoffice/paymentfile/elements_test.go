@@ -80,7 +80,8 @@ func readTreatments(t *testing.T) map[string]map[string]string {
 func TestEveryElementIsTreatedAsDocumented(t *testing.T) {
 	treatments := readTreatments(t)
 	typeNames := strings.Fields(
-		"AppHdr GrpHdr SttlmInf CdtTrfTxInf PmtId SttlmTmReq AdditionalTimes ReturnGrpHdr TxInf TxInfAndSts StatusRequestTxInf")
+		"AppHdr GrpHdr SttlmInf CdtTrfTxInf PmtId SttlmTmReq AdditionalTimes ReturnGrpHdr TxInf " +
+			"TxInfAndSts StatusRequestTxInf")
 	require.Len(t, treatments, len(typeNames))
 	describeSettlement := func(p Payment) []any {
 		return []any{

@@ -103,7 +103,7 @@ type Original struct {
 	Amount                    Amount
 	// PayerAgent and PayeeAgent are the stated agents of the payment whose accounts the reader does not know.
 	PayerAgent, PayeeAgent Agent
-	Correspondents []Correspondent
+	Correspondents         []Correspondent
 	// SettlementAccount is the SttlmAcct of a return whose accounts the reader does not know, or "". Unless
 	// IsSettlementAccountKnown, it only has the form of an account, and may be one in an agent's own books.
 	SettlementAccount        string

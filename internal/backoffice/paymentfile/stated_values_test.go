@@ -35,7 +35,8 @@ func TestOnlyAPaymentCanBeTheOriginalMessage(t *testing.T) {
 			`<RtrdIntrBkSttlmAmt Ccy="EUR">1</RtrdIntrBkSttlmAmt>`, "camt.054.001.08"},
 	} {
 		for index, name := range append(paymentNames, otherNames...) {
-			inMessage, inTransaction := formatOriginalGroup(row.group, "m-1", name), formatOriginalGroup("OrgnlGrpInf", "m-1", name)
+			inMessage := formatOriginalGroup(row.group, "m-1", name)
+			inTransaction := formatOriginalGroup("OrgnlGrpInf", "m-1", name)
 			for _, groups := range [][2]string{
 				{inMessage, ""}, {"", inTransaction}, {inMessage, formatOriginalGroup("OrgnlGrpInf", "m-1", "pacs.008")},
 			} {

@@ -107,7 +107,7 @@ func (q *StatusQuery) FindDifference(payment *SentPayment) (elementName string) 
 	details := cmp.Or(payment.Details, new(chain.Details))
 	isReturn := payment.Kind == chain.KindReturn || details.FindElement("RtrId") != nil // A late one is a transfer.
 	position := fmt.Sprintf("%d-%d", payment.Position.Height, payment.Position.Index)
-	if strings.HasPrefix(q.clearingReference, position+".") { // An incarnation follows. The identifiers select the payment.
+	if strings.HasPrefix(q.clearingReference, position+".") { // An incarnation follows.
 		position = q.clearingReference
 	}
 	switch {
@@ -170,7 +170,9 @@ func (q *StatusQuery) hasCreationTime(payment *SentPayment) bool {
 
 // namesOtherAgent reports whether agent, which may be nil, is a member other than the payment's agent with one of
 // names. An agent without an account may be this network.
-func (q *StatusQuery) namesOtherAgent(agent *chain.Element, payment *SentPayment, account string, names ...string) bool {
+func (q *StatusQuery) namesOtherAgent(
+	agent *chain.Element, payment *SentPayment, account string, names ...string,
+) bool {
 	stated := ReadAgent(agent)
 	for _, name := range names {
 		if isSame, _ := stated.CompareWith(ReadAgent(payment.Details.FindElement(name))); isSame {

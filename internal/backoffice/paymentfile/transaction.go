@@ -237,8 +237,8 @@ func (m *message) findAccounts(transaction *chain.Element, payment *Payment) (er
 	return err
 }
 
-// findStatedAccount returns the identifier in an account element, which may be nil, and its account. One that is neither
-// an account of this network nor in the agent file is in the agents' own books, and has none.
+// findStatedAccount returns the identifier in an account element, which may be nil, and its account. One that is
+// neither an account of this network nor in the agent file is in the agents' own books, and has none.
 func (m *message) findStatedAccount(element *chain.Element, currency string) (id, account string) {
 	id = cmp.Or(iso20022.GetText(element, "Id/IBAN"), iso20022.GetText(element, "Id/Othr/Id"))
 	if chain.ValidateAccount("account", id) == nil && m.reader.options.Agents.hasFirm(chain.GetAccountFirm(id)) {

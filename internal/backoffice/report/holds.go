@@ -39,7 +39,8 @@ func FormatHold(hold *history.Entry, currencies money.Currencies, incarnation ch
 	amount, currency := max(hold.HeldAmount, -hold.HeldAmount), currencies[hold.Currency]
 	position := chain.Position{Height: hold.Cursor.Height, Index: hold.Cursor.Index}
 	row := HoldRow{
-		Reference: history.HoldReferencePrefix + history.FormatPosition(position, incarnation), Payer: hold.Signer, ID: hold.ID,
+		Reference: history.HoldReferencePrefix + history.FormatPosition(position, incarnation),
+		Payer:     hold.Signer, ID: hold.ID,
 		Debit: hold.Counterparty, Credit: hold.Account, Currency: hold.Currency,
 		Amount:   money.FormatAmount(amount, currency),
 		OpenedAt: FormatTime(hold.TimeMs), ExpiresAt: FormatTime(hold.ExpiresAtMs),

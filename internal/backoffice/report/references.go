@@ -58,7 +58,9 @@ func (f StatementFormat) buildStatementRow(statement *history.Statement, entry *
 }
 
 func newStatementRow(entry *history.Entry, position client.Position, incarnation chain.Incarnation) *statementRow {
-	row := &statementRow{Entry: entry, payer: entry.Signer, paymentID: entry.ID, position: position, incarnation: incarnation}
+	row := &statementRow{
+		Entry: entry, payer: entry.Signer, paymentID: entry.ID, position: position, incarnation: incarnation,
+	}
 	if entry.Kind.IsHoldAnswer() {
 		row.payer = entry.OriginalSigner
 		row.paymentID = entry.OriginalID

@@ -20,7 +20,8 @@ func (v *Validator) startReadBarrier(_ string, nonce chain.Hash) <-chan readbarr
 	result := readbarrier.Result{Height: height}
 	for _, validator := range n.history.GetAt(height + 1).Validators {
 		statement := chain.ReadStatement{Key: validator.ConsensusKey, Height: height}
-		statement.Signature = n.keys[statement.Key].Sign(statement.BuildMessage(n.Genesis.GetIncarnation(n.ChainID).GetID(), nonce))
+		incarnationID := n.Genesis.GetIncarnation(n.ChainID).GetID()
+		statement.Signature = n.keys[statement.Key].Sign(statement.BuildMessage(incarnationID, nonce))
 		result.Proof.AddStatement(nil, statement)
 	}
 	results <- result
