@@ -33,3 +33,27 @@ test("a withdraw concerns one group, and a cancel none of another firm", { timeo
   const withPlaintext = { ...withdrawn, legs: [{ ...withdrawn.legs[0]!, memo: "private" }] };
   await assert.rejects(payer.withdrawGroup(withPlaintext, "firm-000"), /call encryptDetails first/);
 });
+
+test("a withdraw finds or stops its group under other encryption keys", { timeout: 120_000 }, async (context) => {
+  const devnet = await startDevnet();
+  context.after(() => devnet.stop());
+  const [settled, delayed] = ["trade-1", "trade-2"].map((id) => {
+    const group = createGroup(id, 1n);
+    return { ...group, legs: [{ ...group.legs[0]!, debit: "firm-000/EUR", memo: "private" }] };
+  });
+  const payer = devnet.createClient("firm-000");
+  assert.equal((await payer.submitOperation(settled!)).result.outcome, "settled");
+  const delayedCopy = await payer.encryptDetails(delayed!);
+  const { path, publicKey } = await devnet.generateKey("encryption.key");
+  const signingKeys = [devnet.getKeyFile("firm-002"), devnet.getKeyFile("firm-002", "consensus"), path];
+  await devnet.applyChange(signingKeys, "--author", "firm-002", "set_encryption_key", "firm-002", publicKey);
+
+  const restarted = devnet.createClient("firm-000");
+  await restarted.listMembers(); // Its later reads follow the change.
+  const withdraw = async (group: Group) =>
+    (await restarted.withdrawGroup(await restarted.encryptDetails(group))).result.outcome;
+  assert.notDeepEqual(await restarted.encryptDetails(delayed!), delayedCopy);
+  assert.equal(await withdraw(settled!), "settled");
+  assert.equal(await withdraw(delayed!), "cancelled");
+  assert.equal((await payer.submitOperation(delayedCopy)).result.outcome, "cancelled");
+});

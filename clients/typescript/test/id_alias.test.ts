@@ -86,6 +86,20 @@ describe("the alias of a chosen ID", { timeout: 120_000 }, () => {
     assert.equal((await payer.getReceipt(key!))?.operation.id, "inv-2");
   });
 
+  test("keeps the order of a batch after a new blinding key", async () => {
+    const { path, publicKey, key } = await devnet.generateKey("order.key");
+    const client = devnet.createClient("firm-001", { encryptionKeys: [key], idHistory: () => undefined });
+    const terms = { debit: "firm-001/EUR", credit: "firm-000/EUR" };
+    assert.equal(await submitForOutcome(createTransfer(5n, { ...terms, id: "before" }), client), "settled");
+    const signingKeys = [devnet.getKeyFile("firm-001"), devnet.getKeyFile("firm-001", "consensus"), path];
+    await devnet.applyChange(signingKeys, "--author", "firm-001", "set_encryption_key", "firm-001", publicKey);
+    const [first, second] = await client.submitBatch([
+      createTransfer(5n, { ...terms, id: "first" }),
+      createTransfer(5n, { ...terms, ...generateIdentity() }),
+    ]);
+    assert.deepEqual([second!.commit.header.height, second!.index], [first!.commit.header.height, first!.index + 1]);
+  });
+
   test("follows a new blinding key, and is omitted without its secret", async () => {
     const { path, publicKey, key } = await devnet.generateKey("encryption.key");
     const [client, keyless] = [

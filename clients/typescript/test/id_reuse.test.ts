@@ -2,15 +2,46 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as waitForDelay } from "node:timers/promises";
-import { checkEarlierUse, listChosenIds } from "../src/id_reuse.js";
+import { checkEarlierUse, checkIdReuse, listChosenIds, type IdHistory } from "../src/id_reuse.js";
 import { ForgottenIdError, generateIdentity, NoIdHistoryError, PrunedError, RefusedCopyError } from "../src/index.js";
 import { createTransfer, startDevnet } from "./devnet.js";
+import { createVerifier } from "./vectors.js";
 
 test("a UUID of release 0.3.0 is bound to its creation time", () => {
   const transfer = createTransfer(1n, { id: "0b7e5c1a-93d4-4f26-8a51-6c2efa84fca4", createdAtMs: 1_800_000_000_000n });
   assert.deepEqual(listChosenIds("firm-000", "firm-000", transfer), []);
   assert.equal(listChosenIds("firm-000", "firm-000", { ...transfer, createdAtMs: 1_800_000_000_001n }).length, 1);
 });
+
+test("an idHistory that returns no time in milliseconds stops the payment", () => {
+  const identities = [{ id: "invoice-17", createdAtMs: 1_800_000_000_000n }];
+  const checkHistory = (history: () => unknown) => checkIdReuse(createVerifier(), identities, 0n, history as IdHistory);
+  for (const value of [Promise.resolve(1n), "yesterday", NaN, new Date(), {}, false, 1_800_000_000_000_000n]) {
+    assert.throws(() => checkHistory(() => value), /idHistory must return/);
+  }
+  assert.throws(() => checkHistory(() => Promise.reject(new Error("offline"))), /idHistory must return/);
+  for (const value of [undefined, null, identities[0]!.createdAtMs]) checkHistory(() => value);
+});
+
+test(
+  "a leg with a chosen ID is not approved if a later use could expire before it",
+  { timeout: 120_000 },
+  async (context) => {
+    const devnet = await startDevnet();
+    context.after(() => devnet.stop());
+    const payer = devnet.createClient("firm-000", { idHistory: () => undefined });
+    const approveLeg = (leadDays: bigint) => {
+      const identity = generateIdentity(BigInt(Date.now()) + leadDays * 86_400_000n);
+      const legs = [createTransfer(1n, { ...identity, id: "invoice-17" })];
+      payer.approveOperation(
+        { kind: "group", ...identity, expiresAtMs: identity.createdAtMs + 1000n, legs },
+        "firm-001",
+      );
+    };
+    approveLeg(1n);
+    assert.throws(() => approveLeg(8n), /dated ahead/);
+  },
+);
 
 test("a forgotten ID is neither paid again nor cancelled", { timeout: 120_000 }, async (context) => {
   const devnet = await startDevnet();

@@ -3,18 +3,19 @@ import { test } from "node:test";
 import { generateIdentity, NoEncryptionKeyError, SigningKey } from "../src/index.js";
 import { Keyring } from "../src/keyring.js";
 import { createTransfer, startDevnet } from "./devnet.js";
+import { decodeHex, readVectors } from "./vectors.js";
 
-function buildBytes(firstByte: number): Buffer {
-  return Buffer.alloc(32).fill(firstByte, 0, 1);
-}
+const vectors = readVectors<
+  Record<"chain_id" | "seed" | "firm", string> & { references: Record<"text" | "key", string>[] }
+>("reference_keys.json");
 
-test("a reference key equals that of the Go client", () => {
-  const declaredKey = SigningKey.deriveFromSeed(buildBytes(1));
-  const otherKey = SigningKey.deriveFromSeed(buildBytes(2));
-  const deriveKey = (...keys: SigningKey[]) =>
-    new Keyring(buildBytes(3), keys).deriveReferenceKey("firm-a", "CUSTOMER-1", declaredKey.publicKey);
-  assert.equal(deriveKey(otherKey, declaredKey), "key-d281114895442414ce70a77175d687d9");
-  assert.throws(() => deriveKey(otherKey), NoEncryptionKeyError);
+test("a reference key equals that of the Go client and of an import", () => {
+  const declaredKey = SigningKey.deriveFromSeed(decodeHex(vectors.seed));
+  const otherKey = SigningKey.deriveFromSeed(Buffer.alloc(32, 2));
+  const deriveKey = (text: string, ...keys: SigningKey[]) =>
+    new Keyring(decodeHex(vectors.chain_id), keys).deriveReferenceKey(vectors.firm, text, declaredKey.publicKey);
+  for (const { text, key } of vectors.references) assert.equal(deriveKey(text, otherKey, declaredKey), key, text);
+  assert.throws(() => deriveKey("CUSTOMER-1", otherKey), NoEncryptionKeyError);
 });
 
 test("two transfers with one reference key pay once", { timeout: 120_000 }, async (context) => {

@@ -192,3 +192,44 @@ func writeProfileWithOnlyKey(t *testing.T, network *devnet.Network, keyPath stri
 		"version = 1\ngenesis_file = %q\nendpoints = [%q]\nsigner = 'firm-000'\nkey_file = %q\n",
 		network.GetGenesisPath(), network.GetClientConfig(0).Endpoints[0], keyPath))
 }
+
+func TestDatedOrGeneratedTransactionIDIsNeitherPaidAgainNorCancelled(t *testing.T) {
+	profile := startMemberPair(t, chain.LatestProtocolVersion, 0).Members[0].GetProfilePath()
+	generatedID := client.GenerateID(time.Now().UnixMilli())
+	requireOutcomeCounts(t, oneSettledPayment, 0, profile,
+		buildImportArguments(t, "a", "<TxId>"+generatedID+"</TxId>"+testUETR)...)
+	requireOutcome(t, "settled", exit.NotSettled, profile, "cancel", generatedID)
+
+	requireOutcome(t, "settled", 0, profile, "identifiers", "declare", "--txid", "unique-per-date")
+	arguments := buildImportArguments(t, "b", "<TxId>T1</TxId>")
+	text, err := os.ReadFile(arguments[1])
+	require.NoError(t, err)
+	date := "<IntrBkSttlmDt>" + time.Now().UTC().AddDate(0, 0, -1).Format(time.DateOnly) + "</IntrBkSttlmDt>"
+	arguments[1] = writeImportFile(t, strings.Replace(string(text), "</IntrBkSttlmAmt>", "</IntrBkSttlmAmt>"+date, 1))
+	requireOutcomeCounts(t, oneSettledPayment, 0, profile, arguments...)
+	requireOutcome(t, "possible_duplicate", exit.Pending, profile, buildInvoicePayment("T1")...)
+	requireOutcome(t, "possible_duplicate", exit.Pending, profile, appendPresentTime("cancel", "T1")...)
+	requireBalance(t, "999800.00", profile, "firm-000/EUR")
+}
+
+func TestCommandRefusesAnIDThatALostEncryptionKeyMayHide(t *testing.T) {
+	member := startMemberPair(t, chain.LatestProtocolVersion, 0).Members[0]
+	profile := member.GetProfilePath()
+	declareNewKey := func() (keyFlags []string) {
+		path, key := generateKeyFile(t)
+		changeOwnKeys(t, member, []string{path}, "set_encryption_key", member.Name, key)
+		requireOutcome(t, "settled", 0, profile, "identifiers", "declare")
+		return []string{"--encryption-key", path}
+	}
+	requireOutcomeCounts(t, oneSettledPayment, 0, profile,
+		buildImportArguments(t, "a", "<TxId>T1</TxId>"+testUETR, declareNewKey()...)...)
+	require.NoError(t, os.Remove(filepath.Join(filepath.Dir(profile), "firm-000"+firmindex.Extension)))
+	keyFlags := declareNewKey()
+	for _, arguments := range [][]string{
+		{"transfer", "firm-000/EUR", "firm-001/EUR", "100", "EUR", "--id", "T1"}, {"cancel", "T1"},
+	} {
+		requireCommandError(t, "no configured key decrypts", profile, appendPresentTime(append(arguments, keyFlags...)...)...)
+	}
+	requireOutcome(t, "settled", 0, profile, buildInvoicePayment("T2", keyFlags...)...)
+	requireBalance(t, "999890.00", profile, "firm-000/EUR")
+}

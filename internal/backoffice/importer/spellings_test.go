@@ -1,0 +1,136 @@
+package importer
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
+)
+
+const version7UUID = "0194f2a1-7c3e-7b5d-9a10-3f6e8d2c4b71"
+
+// importID imports a payment of one cent whose id, unlike that of a CSV row, keeps its spaces.
+func (f *fixture) importID(id string) string {
+	transfer := client.NewTransfer(debitAccount, creditAccount, 1, "EUR")
+	transfer.ID, transfer.CreatedAtMs = id, f.GetTime().UnixMilli()
+	file, err := f.newImporter().ValidatePayments(f.t.Context(),
+		[]paymentfile.Payment{{Line: 1, WrittenAtMs: transfer.CreatedAtMs, Operation: transfer}}, f.options)
+	require.NoError(f.t, err)
+	defer file.Close()
+	return f.submitFile(file)
+}
+
+// submitID returns the outcome of a program's transfer with id.
+func (f *fixture) submitID(id string, createdAtMs int64) client.Outcome {
+	transfer := client.NewTransfer(debitAccount, creditAccount, 1, "EUR")
+	transfer.ID, transfer.CreatedAtMs = id, createdAtMs
+	receipt, err := f.config.Client.Submit(f.t.Context(), transfer)
+	require.NoError(f.t, err)
+	return receipt.Result.Outcome
+}
+
+func TestAnotherSpellingOfAPaidIDIsFoundAndNotPaid(t *testing.T) {
+	compact := strings.ReplaceAll(version7UUID, "-", "")
+	const longID = "order-2027-01-10-frankfurt-000000017"
+	for _, ids := range [][2]string{
+		{"inv-1001    ", "inv-1001"}, {version7UUID, strings.ToUpper(version7UUID)}, {version7UUID, compact},
+		{strings.ToUpper(compact[:8]) + compact[8:], compact}, {longID, strings.ReplaceAll(longID, "-", "")},
+	} {
+		for _, order := range [][2]string{ids, {ids[1], ids[0]}} {
+			apitest.RunSubtest(t, order[0]+","+order[1], func(t *testing.T) {
+				f := startXMLFixture(t)
+				require.Equal(t, "settled", f.importID(order[0]))
+				require.Len(t, f.listFoundPayments(order[1]), 1)
+				require.Equal(t, possibleDuplicateText, f.importID(order[1]))
+				f.requireCredited(1)
+			})
+		}
+	}
+}
+
+func TestFileWithTwoSpellingsOfOneIDIsInvalid(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		require.Contains(t, f.importText(csvHeader+buildRow(version7UUID, time.Now(), debitAccount, creditAccount, "1,EUR")+
+			buildRow(strings.ToUpper(version7UUID), time.Now(), debitAccount, creditAccount, "1,EUR")), "already used on line 2")
+	})
+}
+
+func TestLedgerStopsAProgramThatRepeatsAnImportedIDInAnotherSpelling(t *testing.T) {
+	compact := strings.ReplaceAll(version7UUID, "-", "")
+	for imported, repeated := range map[string]string{
+		"inv-1 ": "inv-1", "inv-2": "inv-2 ", strings.ToUpper(version7UUID): version7UUID, version7UUID: compact,
+		compact: version7UUID,
+	} {
+		apitest.RunSubtest(t, imported, func(t *testing.T) {
+			f := startXMLFixture(t)
+			require.Equal(t, "settled", f.importID(imported))
+			require.Equal(t, client.OutcomeDuplicate, f.submitID(repeated, f.GetTime().UnixMilli()))
+		})
+	}
+}
+
+func TestTransactionIDInTheGeneratedFormExcludesTheOperationWithThatID(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		createdAtMs := f.GetTime().Add(-time.Hour).UnixMilli()
+		id := client.GenerateID(createdAtMs)
+		text := f.buildPayment("a", "<TxId>"+id+"</TxId>"+firstUETR, "1")
+		require.Equal(t, "settled", f.importText(text))
+		require.Equal(t, "settled earlier", f.importText(text))
+		require.Equal(t, client.OutcomeConflict, f.submitID(id, createdAtMs))
+		require.Equal(t, client.OutcomeDuplicate, f.submitID(firstUETRText, createdAtMs))
+		f.requireCredited(100)
+	})
+}
+
+func TestUETROfAPossibleDuplicateStaysUnpaidUntilItsTransactionIDMayRepeat(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID, "1")))
+		second := f.buildPayment("b", transactionID+firstUETR, "1")
+		require.Equal(t, possibleDuplicateText, f.importText(second))
+		require.Equal(t, client.OutcomeDuplicate, f.submitID(firstUETRText, f.GetTime().UnixMilli()))
+
+		f.publishEncryptionKey(0, encryptionKey)
+		f.useClient(0, addEncryptionKey)
+		f.declareRules(chain.EndToEndIDIsUnique)
+		require.Equal(t, possibleDuplicateText, f.importText(f.buildPayment("c", firstUETR, "1")))
+		f.requireCredited(100)
+	})
+}
+
+func TestPaymentWhoseUETRAVoidLinkHasConsumedIsPreparedAndPaidOnce(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		require.Equal(t, "settled", f.importText(f.buildPayment("a", transactionID, "1")))
+		require.Equal(t, possibleDuplicateText, f.importText(f.buildPayment("b", transactionID+firstUETR, "1")))
+		f.declareRules(chain.TxIDMayRepeat)
+		f.passTime(time.Hour)
+		text := f.buildPayment("b", transactionID+firstUETR, "1")
+		require.NoError(t, f.checkPrepared(f.prepareText(text)))
+		concurrent := f.validate(text)
+		require.Equal(t, "settled", f.importText(text))
+		require.Regexp(t, "^settled", f.submitFile(concurrent))
+		require.Equal(t, "settled earlier", f.importText(text))
+		f.requireCredited(200)
+	})
+}
+
+func TestChosenIDCountsAsATransactionIDOfTheDatesThatHaveBegun(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		f.declareRules(chain.TxIDIsUniquePerDate)
+		f.passTime(2 * day)
+		require.Equal(t, "settled", f.importID("1"))
+		require.Equal(t, possibleDuplicateText, f.importText(f.buildDatedPayment(transactionID, 0)))
+		f.passTime(2 * day)
+		require.Equal(t, "settled", f.importText(f.buildDatedPayment(transactionID, 0)))
+	})
+}

@@ -1,0 +1,162 @@
+package pairs
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/google/uuid"
+
+	"github.com/wickerline/wickerline/client"
+)
+
+// spelling is one way to write a reference. Those of one family name the same payment.
+type spelling struct {
+	family, name string
+	formatText   func(text string) string
+}
+
+func keepText(text string) string      { return text }
+func padText(text string) string       { return text + "   " }
+func removeHyphens(text string) string { return strings.ReplaceAll(text, "-", "") }
+
+const (
+	familyText      = "text"
+	familyUETR      = "uuid4"
+	familyUUID      = "uuid7"
+	familyGenerated = "generated"
+	nameCompact     = "compact"
+)
+
+var spellings = []spelling{
+	{familyText, "plain", keepText}, {familyText, "padded", padText}, {familyGenerated, "plain", keepText},
+	{familyUETR, "lower", keepText}, {familyUETR, "upper", strings.ToUpper}, {familyUETR, nameCompact, removeHyphens},
+	{familyUUID, "lower", keepText}, {familyUUID, "upper", strings.ToUpper}, {familyUUID, nameCompact, removeHyphens},
+}
+
+func generateReference(family string, number int, createdAtMs int64) string {
+	switch family {
+	case familyUETR:
+		return uuid.NewString()
+	case familyUUID:
+		return uuid.Must(uuid.NewV7()).String()
+	case familyGenerated:
+		return client.GenerateID(createdAtMs)
+	}
+	return fmt.Sprint("inv-", number)
+}
+
+// The outcomes of the first attempt.
+const (
+	outcomeSettled   = "settled"
+	outcomeHeld      = "held"
+	outcomeRejected  = "rejected"
+	outcomeCancelled = "cancelled"
+	outcomeWithdrawn = "withdrawn"
+	// outcomeDuplicate is that of an attempt whose other identifier has paid.
+	outcomeDuplicate = "duplicate"
+	// outcomeLost is that of an attempt that reached nobody.
+	outcomeLost = "lost"
+)
+
+// The roles that an interface gives to the reference.
+const (
+	roleID = iota
+	roleKey
+	roleTransactionID
+	roleUETR
+)
+
+// paymentInterface is one way to send a payment.
+type paymentInterface struct {
+	name string
+	role int
+	// isSDK means that it searches no index, and isImport that it sends what an import would.
+	isSDK, isImport bool
+	// outcomes has those that it can reach as the first, besides settled and rejected.
+	outcomes []string
+	send     func(*firm, *attempt) answer
+}
+
+var interfaces = []*paymentInterface{
+	{name: "csv", isImport: true, outcomes: []string{outcomeHeld, outcomeWithdrawn, outcomeLost}, send: (*firm).importCSV},
+	{name: "pacs008-txid", role: roleTransactionID, isImport: true, outcomes: []string{outcomeHeld, outcomeWithdrawn},
+		send: (*firm).importTransactionID},
+	{name: "pacs008-uetr", role: roleUETR, isImport: true, outcomes: []string{outcomeDuplicate, outcomeWithdrawn},
+		send: (*firm).importBothReferences},
+	{name: "pacs008-both", role: roleTransactionID, isImport: true, outcomes: []string{outcomeDuplicate, outcomeWithdrawn},
+		send: (*firm).importBothReferences},
+	{name: "gateway-json", isImport: true, send: (*firm).putJSON},
+	{name: "gateway-xml", role: roleTransactionID, isImport: true, outcomes: []string{outcomeDuplicate},
+		send: (*firm).postXML},
+	{name: "transfer", outcomes: []string{outcomeHeld, outcomeCancelled}, send: (*firm).runTransfer},
+	{name: "leg", send: (*firm).runGroup},
+	{name: "go-id", isSDK: true, outcomes: []string{outcomeCancelled}, send: (*firm).submitWithGo},
+	{name: "go-key", role: roleKey, isSDK: true, send: (*firm).submitWithGo},
+	{name: "typescript-id", isSDK: true, outcomes: []string{outcomeCancelled}, send: (*firm).submitWithTypeScript},
+	{name: "typescript-key", role: roleKey, isSDK: true, send: (*firm).submitWithTypeScript},
+}
+
+// acceptsSpelling reports whether the format of the interface has room for s.
+func (i *paymentInterface) acceptsSpelling(s spelling) bool {
+	switch i.role {
+	case roleUETR:
+		return s.family == familyUETR && s.name == "lower"
+	case roleTransactionID:
+		return s.family != familyUETR && s.family != familyUUID || s.name == nameCompact
+	case roleKey:
+		return s.family != familyGenerated
+	}
+	return true
+}
+
+// side is the first or the second attempt of a pair.
+type side struct {
+	*paymentInterface
+	spelling spelling
+}
+
+type pair struct {
+	first, second side
+	outcome       string
+}
+
+func (p pair) String() string {
+	return fmt.Sprintf("%s %s %s %s > %s %s", p.first.spelling.family, p.first.name, p.first.spelling.name, p.outcome,
+		p.second.name, p.second.spelling.name)
+}
+
+// listPairs returns the whole table for one scenario.
+func listPairs() (pairs []pair) {
+	var sides []side
+	for _, i := range interfaces {
+		for _, s := range spellings {
+			if i.acceptsSpelling(s) {
+				sides = append(sides, side{i, s})
+			}
+		}
+	}
+	for _, first := range sides {
+		for _, second := range sides {
+			if first.spelling.family != second.spelling.family {
+				continue
+			}
+			for _, outcome := range slices.Concat([]string{outcomeSettled, outcomeRejected}, first.outcomes) {
+				pairs = append(pairs, pair{first, second, outcome})
+			}
+		}
+	}
+	return pairs
+}
+
+// isMatchedOnlyByASearch reports whether the ledger knows the two spellings as unrelated identifiers, and the second
+// interface searches nothing else. A TestKnownIssue has such a pair.
+func (p pair) isMatchedOnlyByASearch() bool {
+	isFirstCompact, isSecondCompact := p.first.spelling.name == nameCompact, p.second.spelling.name == nameCompact
+	// An import consumes the folded form of its ID, and the TxId that a statement shows for it.
+	consumesOtherForm := p.first.isImport && (p.first.role == roleID || p.first.name == "pacs008-txid") &&
+		(isFirstCompact || p.first.spelling.family == familyUUID && p.first.spelling.name == "lower")
+	isGeneratedIDLinked := hasGeneratedID(p) && p.outcome == outcomeDuplicate // A link cannot have such a key.
+	return p.second.isSDK && p.outcome != outcomeLost &&
+		(isFirstCompact != isSecondCompact && !consumesOtherForm || isGeneratedIDLinked)
+}
