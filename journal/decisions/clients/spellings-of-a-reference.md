@@ -29,7 +29,25 @@ function from a text to a key, and the three disagreed on UUIDs.
 
 A payment with a UUID of another version than 4 has one more key, and so one more record on the ledger.
 
-## Limits
+## The table of pairs
 
-A `TxId` of 32 digits beside a `UETR` may be private, so its folded form is not published. The ledger therefore does not match a UUID without hyphens
-against one with hyphens, unless an import had it as its ID. Imports, the gateway and the commands do, by their search.
+`test/e2e/pairs` sends one payment twice. After the listed bugs were fixed, its samples found four more that paid twice or paid a withdrawn payment:
+
+- A cancel names a `TxId` only by its blinded key, which the index cannot fold. A search for a UUID now also reads the blinded key of its 32 digits.
+- The cancel of `prepared withdraw` lacked the alias of its payment.
+- Under `unique-per-date`, a withdrawn `TxId` has only a dated key. A chosen ID is now also looked up under the current dates.
+- A `TxId` that was withdrawn before that declaration was paid after it.
+
+## What stays open
+
+An SDK searches no index, so only the ledger can stop its payment, and an operation has one alias.
+
+| Pair | Tried or examined | Why not |
+|---|---|---|
+| A UUID with and without hyphens, unless an import had it as its ID | The folded UUID as the alias | That alias no longer meets the blinded `TxId` of any import |
+| | The folded UUID as a key | Keys are in the digest, so a retry across the upgrade is a `conflict` on the raw API, and a group's withdrawal ID changes. A `TxId` of 32 digits may be private |
+| A chosen ID and a dated `TxId` | The dated key of the creation date as the alias | It no longer meets a reference key or an import from before the declaration, and misses any other settlement date |
+| | An import also takes the undated key while that is free | Two dates of one `TxId` then collide if they are sent at once, and the key expires between two dates |
+| A blinded key whose secret is lost | Refuse every payment with the terms of one whose keys are opaque | No record says that a secret is missing, so it would refuse each month's rent after any declaration |
+
+A second alias would close the first two. It needs a new match index in the results, which the SDKs of 0.4.0 cannot read.

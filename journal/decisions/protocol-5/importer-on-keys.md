@@ -45,6 +45,9 @@ changed. Not binding a possible duplicate at all would let `{new UETR}` pay afte
 old inference again. So that cancel has `ref-` keys. The index lists them under the same hashes, the ledger sees unrelated IDs, and a declaration
 voids them. They do not exclude a concurrent `{new UETR}`, which could have come first anyway.
 
+Release 0.5.0 changed both: a link also [consumes the identifiers themselves](../../bugs/payments/sdk-pays-cancelled-uetr.md), and
+[ends only when its rule is relaxed](../../bugs/payments/key-rotation-revives-cancelled-uetr.md).
+
 ### Returns
 
 A return without an `RtrId` has an ID derived from its original and amount. Two returns with `RtrId`s may share both, so the derived ID cannot be a key of
