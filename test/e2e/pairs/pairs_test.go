@@ -243,7 +243,7 @@ func runPairs(t *testing.T, s scenario, pairs []pair, typeScriptModule string, r
 	f.runPhase(program, s.between, runs, func(r *pairRun) { r.sendSecond(s) })
 	for _, r := range runs {
 		if violations := r.listViolations(s); violations != nil {
-			report(fmt.Sprintf("pair %q: %s%s", r.pair.String(), strings.Join(violations, "; "), r.formatAnswers()))
+			report(fmt.Sprintf("pair %q: %s%s", r.String(), strings.Join(violations, "; "), r.formatAnswers()))
 		}
 	}
 }
