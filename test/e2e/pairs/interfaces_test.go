@@ -45,6 +45,7 @@ type attempt struct {
 	otherUETR, otherTransactionID, generatedID string
 	// hasEmptyHistory gives an SDK an ID history that knows no use.
 	hasEmptyHistory bool
+	followsHold     bool
 	// directory holds its files.
 	directory string
 }
@@ -213,16 +214,22 @@ func (f *firm) callGateway(method, path, mediaType, body string) answer {
 	return readStatuses(string(text))
 }
 
-const gatewayQuery = "?receipts=false&wait=60s"
+// formatQuery does not let the gateway wait for the end of a hold, which nobody answers.
+func (a *attempt) formatQuery() string {
+	if a.followsHold {
+		return "?receipts=false&wait=1s"
+	}
+	return "?receipts=false&wait=60s"
+}
 
 func (f *firm) putJSON(a *attempt) answer {
-	return f.callGateway(http.MethodPut, "/v1/payments/"+url.PathEscape(a.reference)+gatewayQuery, "application/json",
+	return f.callGateway(http.MethodPut, "/v1/payments/"+url.PathEscape(a.reference)+a.formatQuery(), "application/json",
 		fmt.Sprintf(`{"created_at": %q, "debit_account": %q, "credit_account": %q, "amount": %q, "currency": "EUR"}`,
 			a.formatTime(), formatDebitAccount(a.number), creditAccount, amountText))
 }
 
 func (f *firm) postXML(a *attempt) answer {
-	return f.callGateway(http.MethodPost, "/v1/messages"+gatewayQuery, "application/xml", f.formatBothReferences(a))
+	return f.callGateway(http.MethodPost, "/v1/messages"+a.formatQuery(), "application/xml", f.formatBothReferences(a))
 }
 
 // buildOperation returns the operation of an SDK, without its key.

@@ -180,6 +180,7 @@ func (r *pairRun) sendSecond(s scenario) {
 	}
 	a := r.newAttempt(r.second, createdAt)
 	a.hasEmptyHistory, r.secondAttempt = s.between == nil || r.outcome == outcomeLost, a
+	a.followsHold = r.outcome == outcomeHeld
 	r.recordAnswer("second", a.send(r.firm, a))
 	if r.outcome != outcomeLost {
 		r.firstAttempt.hasEmptyHistory = s.between == nil
