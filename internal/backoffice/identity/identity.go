@@ -41,9 +41,13 @@ func GetEntryTerms(entry *chain.Entry) chain.Terms {
 	return chain.Terms{Debit: entry.Counterparty, Credit: entry.Account, Currency: entry.Currency, Amount: amount}
 }
 
+const uuidVersionIndex = 14
+
 // NormalizeIdentifier puts a version 4 UUID in lower case. Unlike any other identifier, it is never reused.
 func NormalizeIdentifier(identifier string) (normalized string, isUETR bool) {
-	if len(identifier) == chain.MaxIDLength {
+	if iso20022.IsUETR(identifier) {
+		return identifier, true
+	} else if len(identifier) == chain.MaxIDLength && identifier[uuidVersionIndex] == '4' {
 		if lower := strings.ToLower(identifier); iso20022.IsUETR(lower) {
 			return lower, true
 		}

@@ -24,8 +24,8 @@ const (
 // IsFoldedKey reports whether the index lists under lookupKey only other spellings of a reference.
 func IsFoldedKey(lookupKey string) bool { return strings.HasPrefix(lookupKey, foldedKeyPrefix) }
 
-// ListFoldedForms returns the folded form of text and, if it differs, that of the TxId which stands for text.
-func ListFoldedForms(text string) []string {
+// listFoldedForms returns the folded form of text and, if it differs, that of the TxId which stands for text.
+func listFoldedForms(text string) []string {
 	forms := []string{reference.FoldSpelling(text)}
 	if _, isUUID := chain.NormalizeUUID(forms[0]); !isUUID && len(text) == chain.MaxIDLength {
 		if _, transactionID := DeriveReferences(text); transactionID != "" {
@@ -35,14 +35,19 @@ func ListFoldedForms(text string) []string {
 	return forms
 }
 
+// ListOtherForms returns the folded forms of text that have another lookup key than text.
+func ListOtherForms(text string) []string {
+	if _, isUETR := NormalizeIdentifier(text); isUETR || text == "" {
+		return nil
+	}
+	return slices.DeleteFunc(listFoldedForms(text), func(form string) bool { return form == text })
+}
+
 // ListStoredFoldedKeys returns the keys under which the index lists a use of texts, besides their lookup keys.
 func ListStoredFoldedKeys(texts ...string) (keys []string) {
 	for _, text := range texts {
-		normalized, _ := NormalizeIdentifier(text)
-		for _, form := range ListFoldedForms(text) {
-			if form != normalized {
-				keys = appendDistinct(keys, foldedKeyPrefix+form)
-			}
+		for _, form := range ListOtherForms(text) {
+			keys = appendDistinct(keys, foldedKeyPrefix+form)
 		}
 	}
 	return keys
@@ -50,15 +55,15 @@ func ListStoredFoldedKeys(texts ...string) (keys []string) {
 
 // ListFoldedKeys returns the lookup keys that find the other spellings of texts, any of which may be empty.
 func (s Scheme) ListFoldedKeys(texts ...string) (keys []string) {
-	for _, text := range texts {
-		if text == "" {
+	for index, text := range texts {
+		if text == "" || slices.Contains(texts[:index], text) {
 			continue
 		}
 		normalized, _ := NormalizeIdentifier(text)
 		if normalized != text { // The TypeScript client of release 0.4.0 derived the key of a UETR as it was written.
 			keys = appendDistinct(keys, chain.DeriveKey(s.Firm, text))
 		}
-		for _, form := range ListFoldedForms(text) {
+		for _, form := range listFoldedForms(text) {
 			keys = appendDistinct(keys, foldedKeyPrefix+form)
 			if form != normalized {
 				keys = appendDistinct(keys, s.DeriveLookupKey(form))
@@ -79,7 +84,7 @@ func (s Scheme) ListFoldedKeys(texts ...string) (keys []string) {
 // ListSpellings returns text, and those of its other spellings that systems commonly produce. Only the index finds all.
 func ListSpellings(text string) []string {
 	spellings := []string{text}
-	for _, form := range ListFoldedForms(text) {
+	for _, form := range listFoldedForms(text) {
 		spellings = appendDistinct(spellings, form)
 		if _, isUUID := chain.NormalizeUUID(form); isUUID {
 			compact := strings.ReplaceAll(form, "-", "")
@@ -120,7 +125,8 @@ func (s Scheme) DeriveReferenceKey(text string) string {
 // AddSpellings lets a payment or its cancel also consume the folded form of its ID, and the TxId that stands for that ID, as far as it
 // has room for them. A program that uses an SDK searches no index, so only the ledger can stop its payment.
 func (s Scheme) AddSpellings(payment *chain.Operation) {
-	if !payment.HasReferenceKey() { // It is no import's, and its alias is that of an SDK.
+	// A UETR has no other form here. An operation without a reference key is no import's, and has the alias of an SDK.
+	if _, isUETR := NormalizeIdentifier(payment.ID); isUETR || !payment.HasReferenceKey() {
 		return
 	}
 	if folded := reference.FoldSpelling(payment.ID); folded != payment.ID && payment.NeedsIDAlias() {

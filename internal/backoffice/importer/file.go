@@ -294,15 +294,11 @@ func (v *fileValidator) checkChunk() error {
 	if err := v.findOriginals(); err != nil {
 		return err
 	}
-	identifierErrors := make([]error, len(v.lastChunk))
-	runInParallel(len(v.lastChunk), func(index int) {
-		if i := v.lastChunk[index]; !i.isAnswer() {
-			identifierErrors[index] = i.selectIdentifiers(v.scheme)
-		}
-	})
 	checkInstructions := func(index *history.Index) (err error) {
-		for offset := 0; offset < len(v.lastChunk) && err == nil; offset++ {
-			err = v.checkInstruction(v.lastChunk[offset], identifierErrors[offset], index)
+		searches := make([]paymentSearch, len(v.lastChunk))
+		runInParallel(len(searches), func(offset int) { searches[offset] = v.searchPayment(v.lastChunk[offset], index) })
+		for offset := 0; offset < len(searches) && err == nil; offset++ {
+			err = v.checkInstruction(v.lastChunk[offset], &searches[offset], index)
 		}
 		return err
 	}
@@ -312,8 +308,25 @@ func (v *fileValidator) checkChunk() error {
 	return v.importer.UseLookups(v.ctx, 0, checkInstructions)
 }
 
-// checkInstruction takes the error of selectIdentifiers. index is nil without a client.
-func (v *fileValidator) checkInstruction(i *instruction, identifierErr error, index *history.Index) (err error) {
+// paymentSearch is what the index says about an instruction. identifierErr is the error of selectIdentifiers.
+type paymentSearch struct {
+	found              finding
+	identifierErr, err error
+}
+
+// searchPayment changes only i, so it runs beside those of other instructions. index is nil without a client.
+func (v *fileValidator) searchPayment(i *instruction, index *history.Index) (search paymentSearch) {
+	if i.isAnswer() {
+		return search
+	}
+	if search.identifierErr = i.selectIdentifiers(v.scheme); search.identifierErr == nil && index != nil {
+		search.found, search.err = resolver{index, v.scheme}.resolveWithOriginalAccounts(i)
+	}
+	return search
+}
+
+// checkInstruction takes the result of searchPayment. index is nil without a client.
+func (v *fileValidator) checkInstruction(i *instruction, search *paymentSearch, index *history.Index) (err error) {
 	if i.Operation.Currency != "" {
 		v.Totals.Add(i.Operation.Currency, i.Operation.Amount)
 	}
@@ -324,17 +337,14 @@ func (v *fileValidator) checkInstruction(i *instruction, identifierErr error, in
 		return nil
 	}
 	v.firstPaymentLine = cmp.Or(v.firstPaymentLine, i.Line)
-	if identifierErr != nil && v.Client != nil {
-		v.reportProblem(i.Line, "id %q %v", i.Operation.ID, identifierErr)
+	if search.identifierErr != nil && v.Client != nil {
+		v.reportProblem(i.Line, "id %q %v", i.Operation.ID, search.identifierErr)
 		return nil
+	} else if search.err != nil {
+		return search.err
 	}
 	isFirstOfItsAmount := v.identifiers.checkPayment(i, v.scheme)
-	var found finding
-	if index != nil {
-		if found, err = (resolver{index, v.scheme}).resolveWithOriginalAccounts(i); err != nil {
-			return err
-		}
-	}
+	found := &search.found
 	if i.AccountProblem != "" {
 		v.reportProblem(i.Line, "%s", i.AccountProblem)
 		return nil
@@ -355,7 +365,7 @@ func (v *fileValidator) checkInstruction(i *instruction, identifierErr error, in
 		}
 		i.takesReturnKey = len(uses) == 0
 	}
-	if problem := v.coverage.describeUnknownHistory(i, &found); problem != "" {
+	if problem := v.coverage.describeUnknownHistory(i, found); problem != "" {
 		v.reportProblem(i.Line, "%s", problem)
 	}
 	v.checkNewPayment(i)

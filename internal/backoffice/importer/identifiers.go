@@ -72,11 +72,7 @@ func (l identifierLines) checkSpellings(i *instruction, scheme identity.Scheme) 
 		texts = append(texts, i.references.TransactionID)
 	}
 	for _, text := range texts {
-		normalized, _ := identity.NormalizeIdentifier(text)
-		for _, form := range identity.ListFoldedForms(text) {
-			if form == normalized {
-				continue
-			}
+		for _, form := range identity.ListOtherForms(text) {
 			if earlierLine := l.addIdentifier(i.Line, scheme.DeriveLookupKey(form)); earlierLine != 0 &&
 				int(earlierLine) != i.Line {
 				l.reportProblem(i.Line, "id", "id %q is already used on line %d", text, earlierLine)

@@ -27,11 +27,26 @@ function from a text to a key, and the three disagreed on UUIDs.
 
 ## Costs
 
-A payment with a UUID of another version than 4 has one more key, and so one more record on the ledger.
+A search for a UUID makes one more lookup, and two more if the firm has unusual spellings. An import whose ID is a UUID of another version than 4, or
+has 32 digits, consumes one more record on the ledger; without it a program could pay the other form. At first the lookups made an import 25 to 55% slower,
+since one goroutine made them all. They now run on every core.
+
+Two validators and the command shared four cores of a busy machine. Release 0.4.0 and this one alternately imported files of 40,000 CSV rows, and each run
+also indexed the two files before it. The times are in seconds.
+
+| IDs | 0.4.0 | Now |
+|---|---|---|
+| Text | 0.94, 0.92, 1.05 | 0.90, 0.83, 1.14 |
+| UUID of version 4 | 1.21, 1.21, 1.14 | 1.38, 1.16, 1.29 |
+| UUID of version 7 | 1.24, 1.20, 1.28 | 1.35, 1.56, 1.42 |
+| 32 digits | 1.02, 1.21, 1.12 | 1.28, 1.33, 1.45 |
+
+`BenchmarkSinglePaymentRequests`, the gateway's path with text IDs, gave 19,768, 19,572 and 19,020 requests/s before, and 19,553, 19,012 and 19,208 after.
 
 ## The table of pairs
 
-`test/e2e/pairs` sends one payment twice. After the listed bugs were fixed, its samples found four more that paid twice or paid a withdrawn payment:
+`test/e2e/pairs` sends one payment twice. With the commands and the gateway of 0.4.0, 117 of 300 sampled pairs failed, and 35 of them paid twice.
+After the listed bugs were fixed, its samples found four more that paid twice or paid a withdrawn payment:
 
 - A cancel names a `TxId` only by its blinded key, which the index cannot fold. A search for a UUID now also reads the blinded key of its 32 digits.
 - The cancel of `prepared withdraw` lacked the alias of its payment.
