@@ -133,8 +133,7 @@ export class Encryptor {
     }
     // A public memo has no elements to compare. An import adds them to a payment that a program sends without any.
     const hasOnlyMemo = left!.memo || right!.memo || (original.keys && !rightDetails.elements?.length);
-    const isEqual =
-      hasOnlyMemo ? leftDetails.memo === rightDetails.memo : isDeepStrictEqual(leftDetails, rightDetails);
+    const isEqual = hasOnlyMemo ? leftDetails.memo === rightDetails.memo : isDeepStrictEqual(leftDetails, rightDetails);
     return isEqual ? "equal" : "different";
   }
 

@@ -64,8 +64,8 @@ func (v *fileValidator) shareDeadline() {
 	}
 }
 
-// checkGroupIsWhole reports an all-or-nothing file in which only some payments are new. No repeat could give the others an
-// outcome.
+// checkGroupIsWhole reports an all-or-nothing file in which only some payments are new. No repeat could give the others
+// an outcome.
 func (v *fileValidator) checkGroupIsWhole() {
 	for _, i := range v.lastChunk {
 		if i.hasOutcome() {
@@ -180,8 +180,9 @@ func (s *Status) isUnfundedGroup() bool {
 	return s.Reason == ReasonGroupRejected && s.ReasonText == chain.ReasonInsufficientFunds.String()
 }
 
-// explainRejection gives insufficient_funds to a leg of a group that was rejected for it, if its debit account could not
-// cover its net debit. A receipt names no leg, so this rests on the index's balances at the group. receipt may be nil.
+// explainRejection gives insufficient_funds to a leg of a group that was rejected for it, if its debit account could
+// not cover its net debit. A receipt names no leg, so this rests on the index's balances at the group. receipt may be
+// nil.
 func (c shortAccounts) explainRejection(index *history.Index, receipt *client.Receipt, status *Status, debit string) {
 	if !status.isUnfundedGroup() {
 		return
@@ -224,8 +225,8 @@ func computeNetDebits(group *client.Operation) map[string]*big.Int {
 	return netDebits
 }
 
-// findShortAccounts returns the accounts that are known to have lacked their net debits in the group of receipt, which may
-// be nil.
+// findShortAccounts returns the accounts that are known to have lacked their net debits in the group of receipt, which
+// may be nil.
 func findShortAccounts(index *history.Index, receipt *client.Receipt) map[string]bool {
 	isShort := make(map[string]bool)
 	if receipt == nil {

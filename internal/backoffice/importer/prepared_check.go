@@ -169,19 +169,18 @@ type Withdrawal struct {
 	Settled map[string]client.Position
 }
 
-// BuildWithdrawal returns a cancel with all identifiers of each of the signer's payments in operations, so that no form of
-// it can execute afterwards. It omits the identifiers that have paid, unless the ledger will say so.
+// BuildWithdrawal returns a cancel with all identifiers of each of the signer's payments in operations, so that no form
+// of it can execute afterwards. It omits the identifiers that have paid, unless the ledger will say so.
 func (m *Importer) BuildWithdrawal(ctx context.Context, operations []client.Operation) (Withdrawal, error) {
 	withdrawal := Withdrawal{Settled: make(map[string]client.Position)}
-	err := m.visitPreparedPayments(ctx, operations, func(v *view, _ *client.Operation, p *preparedPayment, found *finding) error {
+	addCancel := func(v *view, _ *client.Operation, p *preparedPayment, found *finding) error {
 		cancel := client.Operation{
 			Kind: chain.KindCancel, ID: p.Operation.ID, Keys: p.identifiers.Keys,
 			CreatedAtMs: v.blockTimeMs, CheckedThroughMs: v.checkedThroughMs,
 		}
-		if p.references.HasFormKey() && !found.hasUse() && v.blindingErr == nil {
-			if free := slices.IndexFunc(cancel.Keys[:], func(key string) bool { return key == "" || key == cancel.ID }); free >= 0 {
-				cancel.Keys[free] = v.scheme.BlindKey(v.scheme.DeriveFormKey(p.references))
-			}
+		freeIndex := slices.IndexFunc(cancel.Keys[:], func(key string) bool { return key == "" || key == cancel.ID })
+		if p.references.HasFormKey() && !found.hasUse() && v.blindingErr == nil && freeIndex >= 0 {
+			cancel.Keys[freeIndex] = v.scheme.BlindKey(v.scheme.DeriveFormKey(p.references))
 		}
 		cancel = v.hidePaidIdentifiers(cancel, &p.instruction, found.resolution)
 		if createdAtMs, isGenerated := chain.ParseGeneratedID(cancel.ID); isGenerated {
@@ -195,12 +194,13 @@ func (m *Importer) BuildWithdrawal(ctx context.Context, operations []client.Oper
 			withdrawal.Cancels = append(withdrawal.Cancels, cancel)
 		}
 		return nil
-	})
+	}
+	err := m.visitPreparedPayments(ctx, operations, addCancel)
 	return withdrawal, err
 }
 
-// CheckWithdrawn fails if one of payments, which the ledger has cancelled or forgotten, is paid or held in a form that the
-// ledger does not remember, or may be.
+// CheckWithdrawn fails if one of payments, which the ledger has cancelled or forgotten, is paid or held in a form that
+// the ledger does not remember, or may be.
 func (m *Importer) CheckWithdrawn(
 	ctx context.Context, payments []client.Operation, acceptsIncompleteHistory bool,
 ) error {

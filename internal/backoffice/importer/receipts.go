@@ -146,9 +146,9 @@ func (r *run) buildBinding(i *instruction, found resolution) client.Operation {
 // MaxRetentionMargin bounds how long before the end of the ID retention a cancel treats a payment as forgotten.
 const MaxRetentionMargin = time.Hour
 
-// hidePaidIdentifiers returns cancel with link keys for the identifiers that belong to the payment found, unless that has
-// failed or the ledger still has it. Otherwise the ledger would report them as cancelled forever. The index follows a
-// link key like the identifier. The result has no ID if cancel has no other identifier.
+// hidePaidIdentifiers returns cancel with link keys for the identifiers that belong to the payment found, unless that
+// has failed or the ledger still has it. Otherwise the ledger would report them as cancelled forever. The index follows
+// a link key like the identifier. The result has no ID if cancel has no other identifier.
 func (v *view) hidePaidIdentifiers(cancel client.Operation, i *instruction, found resolution) client.Operation {
 	isOpenHold := found.Outcome == OutcomeHeld || found.ReasonText == OutcomeHeld
 	margin := min(v.retention/8, MaxRetentionMargin)

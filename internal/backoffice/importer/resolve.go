@@ -30,8 +30,8 @@ type resolution struct {
 	paidAtMs int64
 }
 
-// formKeyBit stands for the payment's identity.Scheme.DeriveFormKey. That key records a failure which no operation of the
-// payment shows, so that the failure outlasts a declaration.
+// formKeyBit stands for the payment's identity.Scheme.DeriveFormKey. That key records a failure which no operation of
+// the payment shows, so that the failure outlasts a declaration.
 const formKeyBit = 1 << 7
 
 func (r *resolution) hasUse() bool { return r.Outcome != "" }
@@ -214,8 +214,8 @@ func (r resolver) resolvePayment(i *instruction) (found finding, err error) {
 	return found, nil
 }
 
-// isIdentifiedBy is false if the index lists use under lookupKey only for its TxId, which the firm lets repeat. The ledger
-// then has no record of that key.
+// isIdentifiedBy is false if the index lists use under lookupKey only for its TxId, which the firm lets repeat. The
+// ledger then has no record of that key.
 func (r resolver) isIdentifiedBy(use *history.Use, lookupKey string) bool {
 	if r.scheme.Declaration.Rules&(chain.TxIDIsUniquePerDate|chain.TxIDMayRepeat) == 0 {
 		return true
@@ -308,8 +308,8 @@ func (r resolver) findStatus(use *history.Use) (Status, error) {
 	return status, nil
 }
 
-// isUnchangedRetry reports whether use has the content of its original, and that one's final outcome. An index that lacks
-// the original cannot tell how a hold has ended.
+// isUnchangedRetry reports whether use has the content of its original, and that one's final outcome. An index that
+// lacks the original cannot tell how a hold has ended.
 func isUnchangedRetry(use *history.Use) bool {
 	return use.Result.IsRepeat() && isPaymentKind(use.Kind) && (use.Result.Outcome == chain.OutcomeRejected ||
 		use.Result.Outcome == chain.OutcomeSettled && use.Kind != chain.KindHold)

@@ -73,8 +73,8 @@ const (
 	StateUnknown = "unknown"
 )
 
-// GetState is the only rule of finality: exit statuses, HTTP statuses and ISO 20022 codes derive from it. Each final state
-// needs a recorded operation and a listed outcome, so any other status is StateUnknown.
+// GetState is the only rule of finality: exit statuses, HTTP statuses and ISO 20022 codes derive from it. Each final
+// state needs a recorded operation and a listed outcome, so any other status is StateUnknown.
 func (s *Status) GetState() string {
 	switch {
 	case s.Position.Height == 0:

@@ -75,7 +75,7 @@ func findIndexedState(
 	// The search has a timeout of its own, since another process may keep the index. The next run continues its update.
 	defer session.Deadline.StopTimer(command)()
 	session.Deadline.StartTimer(command, options.Timeout)
-	defer session.Deadline.StopTimer(command)
+	defer func() { _ = session.Deadline.StopTimer(command) }()
 	shared := *options
 	shared.IsIndexShared = true
 	return importer.New(firmindex.BuildImporterConfig(command, &shared, session, "", "")).

@@ -11,5 +11,7 @@ derives its own memo and may send a hold. `prepared submit` of several operation
 I first gave `possible_duplicate` for any paid original with equal accounts and amount. Three tests showed that the
 manual promises `conflict` for a changed memo between two transfers, where nothing is derived, so that stays.
 
+Both SDKs now pass the vectors in `chain/testdata/same_payment.json`.
+
 Cost: none on a first submission. Test: `TestCommandsReportNoFailureOrOtherOperationForAnImportedPayment` in
 `test/e2e/cli`.

@@ -208,8 +208,9 @@ func (c *checker) checkState(identifier string, state importer.FoundPayment, isC
 	hasPaid := func(e *execution) bool { return e.hasPaid() && hasIdentifier(e.payment) }
 	// An identifier that has failed stays so, although a later form has it beside one that has paid.
 	first := slices.IndexFunc(c.finalResults, func(result finalResult) bool { return hasIdentifier(result.payment) })
+	isHeld := func(e *execution) bool { return !e.hasPaid() && hasIdentifier(e.payment) } // Its hold may have ended.
 	isPaid := slices.ContainsFunc(c.executions, hasPaid) ||
-		first >= 0 && c.finalResults[first].outcome == importer.OutcomeSettled
+		first >= 0 && c.finalResults[first].outcome == importer.OutcomeSettled && !slices.ContainsFunc(c.executions, isHeld)
 	if isPaid && isComplete && state.GetState() == importer.StateFailed {
 		c.reportViolation("%q identifies a paid payment, and its state is %s", identifier, state.Outcome)
 	}
