@@ -38,6 +38,7 @@ has had a member suspended, and restarts the sum after a vote or a week.
 | **The payer may release a hold whose payee cannot receive** | Chosen. It is an ordinary `reject` in a block, so every feed has it |
 
 A payer that suspends its own debits still keeps its payees from accepting. That is needed after the theft of a key, and it is public.
+It also [let a payer revoke a hold](../../bugs/payments/payer-revokes-open-hold.md), so protocol 6 ends it.
 
 ## The directory
 

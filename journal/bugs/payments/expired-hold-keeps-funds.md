@@ -1,0 +1,24 @@
+# A hold was `hold_expired` while its amount was still reserved
+
+Case: `expired-hold-keeps-funds`, found by an independent test of the limits, by a model.
+
+**How it showed.** Another member's 100,000 holds expired just before a firm's own. The firm saw `hold_expired`, paid again, and got the
+final rejection `insufficient_funds`.
+
+**Cause.** A block releases 2,048 holds, oldest first, and the funds check counted the others.
+
+**Fix (protocol 6).** If an account's held amount stands in a payment's way, its expired holds leave that amount at once. The record
+`hold-freed/ACCOUNT` has their sum, from which their later release takes first, so it deletes itself.
+
+| Option | Verdict |
+|---|---|
+| Release the payer's holds before its check | Up to 100,000 in one block, at 25 µs each. The lists of expiries would also lose their order |
+| Subtract them only in the check | The held amount could exceed the balance, in proofs too |
+| Refuse the payment until the release | One member would still stop another's money for minutes |
+| An index of holds by account | One more record for every hold, and a migration |
+
+**Cost.** A block in which a payment lacks funds scans the unreleased holds once: 19 to 35 ms for 100,000, beside 41 to 57 ms for the
+block's releases. That grows with the backlog. Until a payment needs them or a block releases them, expired holds still show in `held`,
+and until the release they count toward `hold_limit`.
+
+**Tests.** `TestExpiredHoldReservesNothingWhileOthersAwaitTheirRelease`. The model's runs now also release one hold a block.
