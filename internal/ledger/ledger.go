@@ -7,6 +7,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	iofs "io/fs"
 	"log/slog"
 	"math"
 	"math/big"
@@ -93,6 +94,8 @@ type Ledger struct {
 	files   stateFiles
 	chainID chain.Hash
 	options Options
+	// hasUnreadCheckpoint means that Open has returned the state at genesis because of a read error.
+	hasUnreadCheckpoint bool
 
 	// mutex guards contents. The consensus thread, which writes contents, reads it without.
 	mutex sync.RWMutex
@@ -134,6 +137,8 @@ func Open(fs disk.FS, genesis *chain.Genesis, chainID chain.Hash, options Option
 	if errors.Is(err, idindex.ErrDamaged) {
 		options.Logger.Error("ledger checkpoint is damaged; the state will be rebuilt from blocks or a snapshot",
 			"error", err)
+		// A part is missing if an earlier start has failed to read it.
+		l.hasUnreadCheckpoint = disk.IsUnreadable(err) || errors.Is(err, iofs.ErrNotExist)
 		loaded, err = nil, nil
 	}
 	if loaded == nil && err == nil {

@@ -2,13 +2,28 @@ package ledger
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
-// The functions of this file precede Open.
+// IsReopenUseful reports whether Open has failed to read a checkpoint that is ahead of l, and whose files are readable
+// now. It is safe from any goroutine. The other functions of this file precede Open.
+func IsReopenUseful(l *Ledger) bool {
+	if !l.hasUnreadCheckpoint || l.GetCheckpointHeight() > 0 {
+		return false
+	}
+	manifest, _ := l.files.readManifestFile(checkpointPath) // It is nil after an error.
+	if manifest == nil || manifest.state.height <= l.GetHeight() {
+		return false
+	}
+	stored, _ := l.files.listPartFiles() // It is empty after an error.
+	return !slices.ContainsFunc(manifest.ListParts(), func(part Part) bool {
+		return !stored[part.Digest.String()] && !disk.IsRestorable(l.files.fs, getPartPath(part.Digest))
+	})
+}
 
 // ResumeInstallation completes an InstallSnapshot that a crash interrupted after its call of skipLog, and returns the
 // snapshot's height, or 0 if there was none. hasSkippedLog tells whether that call took effect for a header.

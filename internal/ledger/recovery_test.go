@@ -155,10 +155,13 @@ func TestTemporaryReadErrorCostsNoLedgerFile(t *testing.T) {
 			if h.Ledger = opened; opened.GetHeight() > 0 { // Only a lookup reads a sealed ID segment.
 				require.ErrorIs(t, h.executeRetries(), idindex.ErrDamaged)
 			}
+			require.False(t, IsReopenUseful(opened), path)
 		}
 		memory.ClearReadErrors()
 		h.fs = memory
+		require.Equal(t, h.GetHeight() == 0, IsReopenUseful(h.Ledger), path)
 		require.EqualValues(t, 11, h.restart(), path)
+		require.False(t, IsReopenUseful(h.Ledger))
 		require.NoError(t, h.executeRetries())
 	}
 }

@@ -125,6 +125,7 @@ func runValidator(
 		return err
 	}
 	watchRecovery(home.FilesReadableMessage, n.loop.replica.LossRecovery.IsRestartUseful)
+	watchRecovery(home.FilesReadableMessage, func() bool { return ledger.IsReopenUseful(n.loop.replica.GetLedger()) })
 	watchRecovery("the remote signer has a new consensus key; restarting to load it", n.needsNewSignerKey)
 	err = n.serve(ctx)
 	stopInputs()

@@ -11,7 +11,7 @@ import (
 // recoveryCheckInterval also bounds the rate of restarts while read errors come and go.
 const recoveryCheckInterval = 5 * time.Second
 
-// FilesReadableMessage is the log message of a restart that a signer.LossRecovery requests.
+// FilesReadableMessage is the log message of a restart that follows a read error.
 const FilesReadableMessage = "the files that this start failed to read are readable; restarting to recover them"
 
 var errRestartRequested = errors.New("a restart is requested")

@@ -17,6 +17,12 @@ func DiscardFile(fs FS, name string, cause error) error {
 	return fs.Remove(name)
 }
 
+// IsRestorable reports whether DiscardFile has kept a file with name, which is readable now.
+func IsRestorable(fs FS, name string) bool {
+	_, err := ReadFile(fs, name+unreadableSuffix)
+	return err == nil
+}
+
 // RestoreReadableFiles undoes DiscardFile for each file in directory that is readable again and has no replacement.
 func RestoreReadableFiles(fs FS, directory string) error {
 	names, err := fs.ListDirectory(directory)

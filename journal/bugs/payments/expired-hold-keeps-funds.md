@@ -12,7 +12,7 @@ final rejection `insufficient_funds`.
 
 | Option | Verdict |
 |---|---|
-| Release the payer's holds before its check | Up to 100,000 in one block, at 25 µs each. The lists of expiries would also lose their order |
+| Release the payer's holds before its check | Up to 100,000 in one block, at 30 µs each. The lists of expiries would also lose their order |
 | Subtract them only in the check | The held amount could exceed the balance, in proofs too |
 | Refuse the payment until the release | One member would still stop another's money for minutes |
 | An index of holds by account | One more record for every hold, and a migration |
