@@ -108,6 +108,18 @@ func TestPaymentStateShowsEachEndOfAHoldWithItsReasonAndReturns(t *testing.T) {
 	})
 }
 
+func TestReturnedAmountIsExactOnlyWithinTheReturnPeriod(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		p := startHoldParties(t, chain.LatestProtocolVersion)
+		transfer := p.settle(p.payer, apitest.NewTransfer(0, 1))
+		require.True(t, p.requireStatus(client.PaymentSettled, transfer.ID).IsReturnedAmountExact)
+		// The ledger keeps an ID for a few seconds beyond the retention.
+		p.passTime(time.Duration(p.network.Genesis.Parameters.IDRetentionMs+1) * time.Millisecond)
+		require.False(t, p.requireStatus(client.PaymentSettled, transfer.ID).IsReturnedAmountExact)
+	})
+}
+
 func TestPaymentStateUnderProtocolV2ClaimsOnlyWhatIsProven(t *testing.T) {
 	t.Parallel()
 	apitest.RunInVirtualTime(t, func(t *testing.T) {

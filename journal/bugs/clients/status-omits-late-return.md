@@ -11,4 +11,4 @@ SDKs compute the cutoff from their verified epochs. Recording late returns lost:
 
 **Cost.** None.
 
-**Test.** `TestReturnedAmountIsALowerBoundAfterTheReturnPeriod`.
+**Tests.** `TestReturnedAmountIsALowerBoundAfterTheReturnPeriod`, `TestReturnedAmountIsExactOnlyWithinTheReturnPeriod`.
