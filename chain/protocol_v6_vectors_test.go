@@ -84,7 +84,8 @@ func TestProtocolV6VectorsAreCurrent(t *testing.T) {
 	large := buildTransfer(2, 0)
 	large.EncryptedDetails = strings.Repeat("x", 3000)
 	v.addBlock("a transfer that overdraws the volume", payee, large, "settled ")
-	group := mustGet(chain.BuildGroup(fmt.Sprint(v.timeMs), v.timeMs, v.timeMs+dayMs, []chain.Operation{buildTransfer(0, 2)}))
+	legs := []chain.Operation{buildTransfer(0, 2)}
+	group := mustGet(chain.BuildGroup(fmt.Sprint(v.timeMs), v.timeMs, v.timeMs+dayMs, legs))
 	withdraw, err := chain.BuildWithdraw(v.timeMs, submitter, group)
 	require.NoError(t, err)
 	v.addBlock("a withdraw that pays from the cancels alone", payee, withdraw, "cancelled ")

@@ -27,8 +27,8 @@ func findAmbiguousHold(
 	return hold, found && hold.Position.Height < uint64(records.getInteger(chain.IdentityActivationHeightKey))
 }
 
-// SelectResults returns the execution of block that has its header's results root: e, or a copy with the other result of
-// some ambiguous withdraws. It returns e if none has that root.
+// SelectResults returns the execution of block that has its header's results root: e, or a copy with the other
+// result of some ambiguous withdraws. It returns e if none has that root.
 func (e *Execution) SelectResults(block *chain.Block) *Execution {
 	if len(e.ambiguousWithdraws) == 0 || e.Tree.GetRoot() == block.Header.ResultsRoot {
 		return e

@@ -119,7 +119,8 @@ func (b formBuilder) buildOwnActions(action governance.Action, actionCount int) 
 	action.Name = b.signer
 	*b.idCount++
 	expiresAt := time.UnixMilli(b.timeMs + hourMs + int64(*b.idCount))
-	change, err := governance.NewChange(b.chainID, b.signer, expiresAt, slices.Repeat([]governance.Action{action}, actionCount)...)
+	actions := slices.Repeat([]governance.Action{action}, actionCount)
+	change, err := governance.NewChange(b.chainID, b.signer, expiresAt, actions...)
 	require.NoError(b.t, err)
 	change.Sign(crowdKey)
 	operation := b.buildOperation(chain.KindGovern)
@@ -176,7 +177,7 @@ func listLargestForms() map[string]func(b formBuilder) chain.Operation {
 	buildChange := func(action governance.Action, actionCount int) func(formBuilder) chain.Operation {
 		return func(b formBuilder) chain.Operation { return b.buildOwnActions(action, actionCount) }
 	}
-	key := crowdKey.GetPublicKey()
+	key, role := crowdKey.GetPublicKey(), new(chain.KeyRole)
 	return map[string]func(b formBuilder) chain.Operation{
 		"transfer": func(b formBuilder) chain.Operation { return b.buildPayment(chain.KindTransfer, b.signer, payee) },
 		"hold":     func(b formBuilder) chain.Operation { return b.buildPayment(chain.KindHold, b.signer, payee) },
@@ -218,7 +219,7 @@ func listLargestForms() map[string]func(b formBuilder) chain.Operation {
 		},
 		"one action":     buildChange(governance.Action{Kind: governance.SetEncryptionKey, Key: key}, 1),
 		"encryption key": buildChange(governance.Action{Kind: governance.SetEncryptionKey, Key: key}, maxActions),
-		"key role":       buildChange(governance.Action{Kind: governance.SetKeyRole, Key: key, Role: new(chain.KeyRole)}, maxActions),
+		"key role":       buildChange(governance.Action{Kind: governance.SetKeyRole, Key: key, Role: role}, maxActions),
 		"key accounts":   buildChange(governance.Action{Kind: governance.SetKeyAccounts, Key: key}, maxActions),
 		"suspension":     buildChange(buildSuspension("", chain.ScopeCredits), maxActions),
 		"precondition": func(b formBuilder) chain.Operation {
@@ -380,7 +381,7 @@ func TestOneMembersHoldsStayWithinTheDocumentedMemory(t *testing.T) {
 				holdCount, keyCount, totalBytes = holdCount+1, keyCount+addedKeyCount, totalBytes+openBytes[addedKeyCount]
 			}
 		}
-		t.Logf("%d holds, at first of %d bytes, take %d bytes with the lists", holdCount, openBytes[firstKeyCount], totalBytes)
+		t.Logf("%d holds, at first of %d bytes, take %d bytes", holdCount, openBytes[firstKeyCount], totalBytes)
 		require.LessOrEqual(t, totalBytes, int64(maxBytes))
 	}
 }

@@ -24,8 +24,8 @@ const (
 // few payees that do not answer stop no hold to another.
 type holdTier struct{ payerCount, payeeCount int64 }
 
-// holdTiers apply from protocol 3 on. memoryTiers bound a payer's memory from protocol 6 on, however many payees it has,
-// and count keysPerHold keys or aliases as one more hold.
+// holdTiers apply from protocol 3 on. memoryTiers bound a payer's memory from protocol 6 on, however many payees it
+// has, and count keysPerHold keys or aliases as one more hold.
 var (
 	holdTiers   = []holdTier{{0, MaxPayeeHolds}, {100_000, 1000}}
 	memoryTiers = []holdTier{{120_000, 50}, {130_000, 4}}

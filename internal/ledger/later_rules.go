@@ -61,7 +61,10 @@ func checkHoldsAndWithdraws(s *state, batch *chain.Batch) error {
 // of protocol 5 counts.
 func countPreconditionLookups(protocol *chain.Protocol, batch *chain.Batch) (count int) {
 	const lookupsPerPayment = 3
-	for index := 0; batch.RequiresProtocolV3 && !protocol.SkipsPreconditionLookups && index < len(batch.Operations); index++ {
+	if !batch.RequiresProtocolV3 || protocol.SkipsPreconditionLookups {
+		return 0
+	}
+	for index := range batch.Operations {
 		if operation := &batch.Operations[index]; operation.Precondition != "" {
 			count += lookupsPerPayment * len(operation.GetPrecondition().SecondKeys)
 		}

@@ -84,15 +84,17 @@ func isOwnChange(l *Ledger, batch *chain.Batch, rules *governance.State, timeMs 
 }
 
 // buildChangeCharge returns the charge for the changes of batch in a block with timeMs, if they cost amount.
-func buildChangeCharge(l *Ledger, rules *governance.State, batch *chain.Batch, amount, timeMs int64) quota.ChangeCharge {
+func buildChangeCharge(
+	l *Ledger, rules *governance.State, batch *chain.Batch, amount, timeMs int64,
+) quota.ChangeCharge {
 	return quota.ChangeCharge{
 		Signer: batch.Signer, Amount: amount, CostsVolume: rules.Protocol.ChargesStoredBytes,
 		IsOwnChange: func() bool { return isOwnChange(l, batch, rules, timeMs) },
 	}
 }
 
-// checkChangesPayable returns a *quota.ExceededError unless the signer of batch can pay for its changes at timeMs, after
-// pending batches that cost pending: without the reserves for its own changes, or from them.
+// checkChangesPayable returns a *quota.ExceededError unless the signer of batch can pay for its changes at timeMs,
+// after pending batches that cost pending: without the reserves for its own changes, or from them.
 func checkChangesPayable(
 	l *Ledger, s *state, batch *chain.Batch, pending quota.Cost, timeMs int64,
 ) (isReserved bool, err error) {

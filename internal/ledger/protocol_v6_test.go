@@ -14,7 +14,7 @@ import (
 	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
-// runUnderProtocolsV5AndV6 runs check on a chain with a disk budget under the frozen rules, and under the corrected ones.
+// runUnderProtocolsV5AndV6 runs check on a chain with a disk budget, under the frozen and the corrected rules.
 func runUnderProtocolsV5AndV6(t *testing.T, check func(t *testing.T, h *harness, isV6 bool)) {
 	for _, version := range []uint32{chain.ProtocolV5, chain.ProtocolV6} {
 		t.Run(fmt.Sprint("protocol ", version), func(t *testing.T) {
@@ -159,7 +159,7 @@ func TestAdministratorPaysByAHoldAndReleasesTheFrozenOnes(t *testing.T) {
 	})
 }
 
-// checkRefusedChange asserts that protocol 6 rejects operation, and that under protocol 5 only a faulty firm proposes it.
+// checkRefusedChange asserts that protocol 6 rejects operation, and that protocol 5 does not pool it.
 func (h *harness) checkRefusedChange(operation chain.Operation, expectedMessage string) {
 	if h.state.getProtocol().Version == chain.ProtocolV5 {
 		h.requireUnacceptable(h.prepareBatch(firmC, operation), expectedMessage)
@@ -245,7 +245,8 @@ func TestChangesStayWithinTheVolumeAndAnOverdraftThatKeepsRoomForARevocation(t *
 		}
 	}
 	require.InDelta(t, burstBytes+overdraftBytes, storedBytes, chain.MaxPayloadBytes)
-	require.ErrorContains(t, h.CheckPending(h.signWithKey(1, h.buildInvalidChanges(1, 1)...), quota.Cost{}), "quota volume")
+	smallest := h.signWithKey(1, h.buildInvalidChanges(1, 1)...)
+	require.ErrorContains(t, h.CheckPending(smallest, quota.Cost{}), "quota volume")
 	revocation := h.signWithKey(0, h.buildOwnRevocation())
 	require.NoError(t, h.CheckPending(revocation, quota.Cost{}))
 	require.Len(t, h.proposeBlock(revocation), 1)

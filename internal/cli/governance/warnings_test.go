@@ -25,7 +25,8 @@ func newRecordingCommand(t *testing.T) (*cobra.Command, *strings.Builder) {
 
 func TestCheckNamesTheSettingsThatAReadmissionEnds(t *testing.T) {
 	for version, expected := range map[uint32]string{
-		chain.ProtocolV5: "warning: firm-000 stays a member, and this change ends its suspension by the authority \"vote\"\n" +
+		chain.ProtocolV5: "warning: firm-000 stays a member, and this change ends its suspension by the " +
+			"authority \"vote\"\n" +
 			"warning: firm-000 stays a member, and this change ends its quota accounts\n",
 		chain.ProtocolV6: "",
 	} {

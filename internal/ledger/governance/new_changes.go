@@ -45,7 +45,8 @@ func checkActivationBudget(s *State, actions []Action) error {
 	return nil
 }
 
-// checkReadmittedSuspensions refuses to lift a suspension by removing and admitting its member, unless an action names it.
+// checkReadmittedSuspensions refuses to lift a suspension by removing and admitting its member, unless an action
+// names it.
 func checkReadmittedSuspensions(s *State, actions []Action) error {
 	for _, name := range listReadmittedNames(s, actions) {
 		isResumed := slices.ContainsFunc(actions, func(a Action) bool { return a.Kind == Resume && a.Name == name })

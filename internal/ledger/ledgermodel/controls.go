@@ -35,7 +35,8 @@ func coversScope(suspended, scope string) bool {
 	return suspended == scope || suspended == chain.ScopeAll
 }
 
-// isPayerSuspended reports whether a suspension of payer stops a payment. From protocol 6 on, its own stops no open hold.
+// isPayerSuspended reports whether a suspension of payer stops a payment. From protocol 6 on, its own stops no
+// accept.
 func isPayerSuspended(m *Model, payer string, isAccept bool) bool {
 	if isAccept && m.ProtocolVersion >= chain.ProtocolV6 {
 		return coversScope(m.suspendedScopes[payer], chain.ScopeDebits)

@@ -18,7 +18,7 @@ const (
 	// by ownChangeOverdraft, which no other batch reaches.
 	changeOverdraft    = 512 << 10
 	ownChangeOverdraft = 4 << 20
-	// A block's changes cost at most blockChangeEntries times changeWeight, divided by the entries of the governance state.
+	// A block's changes cost at most blockChangeEntries times changeWeight, divided by the state's entries.
 	blockChangeEntries = 1 << 18
 )
 
@@ -78,8 +78,8 @@ func (m *Meter) CheckChanges(charge ChangeCharge) error {
 	return err
 }
 
-// ComputeBlockChangeLimit returns the most that the changes of one block cost in Governance, if the governance state has
-// entryCount entries. Each change copies and validates them.
+// ComputeBlockChangeLimit returns the most that the changes of one block cost in Governance, if the governance state
+// has entryCount entries. Each change copies and validates them.
 func ComputeBlockChangeLimit(entryCount int) int64 {
 	return max(maxChangeCost, blockChangeEntries*changeWeight/int64(entryCount))
 }

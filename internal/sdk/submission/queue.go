@@ -69,10 +69,10 @@ type queue[Token any] struct {
 	lastLength int
 }
 
-// addCall appends to the last submission while that is unsigned and has space, or else to a new one. Cancels and withdraws
-// have submissions of their own, ahead of the others.
-// A change is alone in its submission, since it may replace the key.
-// A batch's version selects the form of its results, so operations that need different versions share none.
+// addCall appends to the last submission while that is unsigned and has space, or else to a new one. Cancels and
+// withdraws have submissions of their own, ahead of the others. A change is alone in its submission, since it may
+// replace the key. A batch's version selects the form of its results, so operations that need different versions share
+// none.
 func (q *queue[Token]) addCall(config *Config, maxBatchBytes int, call *Call[Token]) *submission[Token] {
 	operation, receivedAt, isVersion2 := &call.Operation, call.ReceivedAt, call.IsVersion2
 	q.scratch.Buffer = q.scratch.Buffer[:0]
