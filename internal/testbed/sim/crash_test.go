@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"syscall"
 	"testing"
@@ -141,13 +142,22 @@ func TestRestartedValidatorSuppliesTheBlockThatItPrecommitted(t *testing.T) {
 	require.Equal(t, lock.BlockHash, s.history.hashes[lock.Height-1])
 }
 
+// damageSigningRecord flips a bit in the middle of the signing log. A random one could lie in the empty frame at its end,
+// whose damage loses no record.
+func damageSigningRecord(m *machine) {
+	m.kill()
+	data, err := disk.ReadFile(m.disk, signinglog.LogPath)
+	m.cluster.checkSetup(errors.Join(err, m.disk.FlipBit(signinglog.LogPath, 4*int64(len(data)))))
+	m.recordDataLoss(true)
+}
+
 func TestOldOrMissingSigningLogSignsNothingDuringAHalt(t *testing.T) {
 	t.Parallel()
 	for name, loseData := range map[string]func(*machine){
 		"restored backup": (*machine).restoreBackup,
 		"missing log":     (*machine).removeSigningLog,
 		"empty disk":      (*machine).wipeDisk,
-		"damaged log":     func(m *machine) { m.flipBit(signinglog.LogPath) },
+		"damaged log":     damageSigningRecord,
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := startScenario(t, newConfig(4, 4, 2))

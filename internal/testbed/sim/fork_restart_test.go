@@ -154,14 +154,18 @@ func (s scenario) applyRestart(m *machine, genesis *chain.Genesis) {
 	require.NoError(s.t, signinglog.StartIncarnation(m.disk, genesis.GetIncarnation(s.chainID), signinglog.Options{}))
 	if err := fork.CheckKeptBranch(blockLog, genesis, fakeVerifier{}); err != nil {
 		require.ErrorIs(s.t, err, fork.ErrAbandonedBranch)
-		// The new log has no vote, so its copy stands for the link that the command makes.
-		log, err := disk.ReadFile(m.disk, signinglog.LogPath)
-		require.NoError(s.t, err)
-		m.wipeDisk()
-		require.NoError(s.t, m.disk.MakeDirectory(signinglog.Directory))
-		require.NoError(s.t, disk.ReplaceFile(m.disk, signinglog.LogPath, log))
+		s.orphanData(m)
 	}
 	m.genesis = genesis
+}
+
+// orphanData leaves m only its signing log. That has no vote, so its copy stands for the link that "fork apply" makes.
+func (s scenario) orphanData(m *machine) {
+	log, err := disk.ReadFile(m.disk, signinglog.LogPath)
+	require.NoError(s.t, err)
+	m.wipeDisk()
+	require.NoError(s.t, m.disk.MakeDirectory(signinglog.Directory))
+	require.NoError(s.t, disk.ReplaceFile(m.disk, signinglog.LogPath, log))
 }
 
 // restartOnBranchOf stops all machines, and starts operated with a record that keeps the branch of kept, which runs.
@@ -218,9 +222,11 @@ func TestAbandonedBranchHasNoEffectAfterARestart(t *testing.T) {
 	commonHeight := s.findFirstDifference(holder, s.machines[0]).Height - 1
 	holder.kill()
 	operated := []*machine{s.machines[0], s.machines[1], s.machines[3]}
-	s.machines[3].wipeDisk()
+	s.machines[3].kill()
 	s.runDespiteViolations(5 * time.Second)
 	s.restartOnBranchOf(s.machines[0], commonHeight, 0, operated...)
+	s.orphanData(s.machines[3]) // It must download every block, and the quorum needs its signing log.
+	s.machines[3].start()
 	holder.start()
 	require.Greater(t, holder.getHeight(), s.machines[0].getHeight()+30)
 	for height := commonHeight + 1; height <= s.machines[0].getHeight()+20; height++ {

@@ -73,7 +73,11 @@ func (s *clients) signIdentityBatch(firm int, deadlineMs int64, operations []cha
 	hasOnlyPlainTransfers := !slices.ContainsFunc(operations, func(operation chain.Operation) bool {
 		return operation.Kind != chain.KindTransfer || operation.RequiresProtocolV5()
 	})
-	if hasOnlyPlainTransfers && c.drawChance(0.4) {
+	version1Chance := 0.4
+	if c.money.model.ProtocolVersion >= chain.ProtocolV6 {
+		version1Chance = 0.05 // Those with chosen IDs are refused, and so add no payments to the load.
+	}
+	if hasOnlyPlainTransfers && c.drawChance(version1Chance) {
 		return chain.SignBatch(c.chainID, name, getPaymentKey(firm), deadlineMs, operations)
 	}
 	operations = slices.Clone(operations)
