@@ -14,7 +14,9 @@ import (
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/btree"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/sdk/proof"
 )
 
 func readBytes(t *testing.T, path string) []byte {
@@ -172,8 +174,12 @@ func TestUsesThatAnEarlierReleaseDidNotIndexAreRestoredOnceUnlessPruned(t *testi
 		f.commit(0, newKeyedPayment("pruned", 1<<40))
 		firstKeptHeight := f.commitEmptyBlocks(5)
 		cancel := client.Operation{Kind: chain.KindCancel, ID: "cancelled", CreatedAtMs: f.CommitBlock().Header.TimeMs}
-		lastMs := f.commit(0, newKeyedPayment("paid", 1), newKeyedPayment("paid", 2), cancel)
+		last := f.CommitBlock(f.SignBatch(0, newKeyedPayment("paid", 1), newKeyedPayment("paid", 2), cancel))
+		lastMs := last.Header.TimeMs
 		f.writeIndexOfRelease020()
+		editTree(t, f.path, func(_ map[string]string, batch *btree.Batch) { // That release proved only entries.
+			batch.Put(buildNumberKey(prefixProof, last.Header.Height), codec.Encode(proof.BuildExcerpt(last, []int{0}, true)))
+		})
 		for _, validator := range f.Validators {
 			require.NoError(t, validator.Store.Prune(firstKeptHeight))
 		}
