@@ -212,6 +212,22 @@ func TestMemberWithoutASponsorAcceptsHistoryOnlyFromItsFirstEndpoint(t *testing.
 	})
 }
 
+// The ledger of a validator that is catching up can still have a key that the chain has revoked.
+func TestHistoryIsServedOnlyByAValidatorThatHasCaughtUp(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixtureWith(t, prunableOptions)
+		f.commitEmptyBlocks(20)
+		f.PruneWithHistory(10)
+		reader := client.FirmReader{Client: f.reader, Firm: ownFirm}
+		f.Validators[0].IsNotReady.Store(true)
+		_, err := reader.FindHistoryCommit(t.Context(), 1)
+		require.ErrorContains(t, err, "is not ready")
+		f.Validators[0].ReportsStall.Store(true)
+		_, err = reader.FindHistoryCommit(t.Context(), 1)
+		require.NoError(t, err)
+	})
+}
+
 func TestIndexOfAnAbandonedBranchDoesNotContinueFromHistory(t *testing.T) {
 	apitest.RunInVirtualTime(t, func(t *testing.T) {
 		abandoned := startFixture(t)

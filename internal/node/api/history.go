@@ -18,11 +18,15 @@ import (
 // historyService serves the history of the validator's own firm, and of the participants that it sponsors.
 type historyService struct{ server *Server }
 
-// GetHistorySegment implements the RPC. Pruned blocks are final, so a validator that is not ready also serves them.
+// GetHistorySegment implements the RPC. It requires a validator that has caught up, since an earlier ledger admits
+// revoked keys.
 func (h historyService) GetHistorySegment(
 	ctx context.Context, request *apiv1.GetHistorySegmentRequest,
 ) (*apiv1.GetHistorySegmentResponse, error) {
 	s := h.server
+	if err := s.admitHistoryRead(ctx, 0); err != nil {
+		return nil, err
+	}
 	endRead, err := s.reads.beginLargeRead(ctx)
 	if err != nil {
 		return nil, err

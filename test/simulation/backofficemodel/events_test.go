@@ -32,7 +32,7 @@ func (w *world) passTime() {
 		w.recordStep("prune without history")
 		w.hasGap = true
 		for _, validator := range w.Validators {
-			require.NoError(w.t, validator.Store.Prune(lastHeight+1))
+			validator.PruneBlocks(lastHeight + 1)
 		}
 	}
 }
