@@ -73,12 +73,13 @@ func TestFirstUpgradeIsCheckedAgainstTheRunningVersions(t *testing.T) {
 		return err
 	}
 	require.ErrorContains(t, checkActivation("2"), "supported only for an upgrade")
-	latestVersion := fmt.Sprint(chain.LatestProtocolVersion)
-	require.NoError(t, checkActivation(latestVersion))
+	require.ErrorContains(t, checkActivation(fmt.Sprint(chain.ProtocolV6)), "activate protocol 5 first")
+	nextVersion := fmt.Sprint(chain.ProtocolV5)
+	require.NoError(t, checkActivation(nextVersion))
 	height := c.waitForReport(c.Validators[0], "running", func(*monitor.Report) bool { return true }).Height + 40
-	c.submitUncheckedVote(governance.ActivateProtocol, latestVersion, fmt.Sprint(height))
-	c.waitForReport(c.Validators[0], "on the latest protocol", func(r *monitor.Report) bool {
-		return r.ProtocolVersion == chain.LatestProtocolVersion
+	c.submitUncheckedVote(governance.ActivateProtocol, nextVersion, fmt.Sprint(height))
+	c.waitForReport(c.Validators[0], "on protocol 5", func(r *monitor.Report) bool {
+		return r.ProtocolVersion == chain.ProtocolV5
 	})
 	c.load = startLoad(t, c.Network, 2, 100)
 	require.NoError(t, c.restartSafely(c.Validators[1], 0))
