@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
@@ -73,8 +74,11 @@ func (l identifierLines) checkSpellings(i *instruction, scheme identity.Scheme) 
 	}
 	for _, text := range texts {
 		for _, form := range identity.ListOtherForms(text) {
-			if earlierLine := l.addIdentifier(i.Line, scheme.DeriveLookupKey(form)); earlierLine != 0 &&
-				int(earlierLine) != i.Line {
+			key := scheme.DeriveLookupKey(form)
+			if slices.Contains(i.identifiers.LookupKeys, key) { // The TxId is the UETR without its hyphens.
+				continue
+			}
+			if earlierLine := l.addIdentifier(i.Line, key); earlierLine != 0 {
 				l.reportProblem(i.Line, "id", "id %q is already used on line %d", text, earlierLine)
 			}
 		}

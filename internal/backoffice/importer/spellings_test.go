@@ -59,6 +59,11 @@ func TestFileWithTwoSpellingsOfOneIDIsInvalid(t *testing.T) {
 		f := startXMLFixture(t)
 		require.Contains(t, f.importText(csvHeader+buildRow(version7UUID, time.Now(), debitAccount, creditAccount, "1,EUR")+
 			buildRow(strings.ToUpper(version7UUID), time.Now(), debitAccount, creditAccount, "1,EUR")), "already used on line 2")
+		compactUETR := "<TxId>" + strings.ReplaceAll(firstUETRText, "-", "") + "</TxId>"
+		oneLine := strings.ReplaceAll(buildMessage("FIToFICstmrCdtTrf", time.Now(), buildTransaction(firstUETR, ""),
+			buildTransaction(compactUETR, "")), "\n", "")
+		require.Contains(t, f.importText(oneLine), "already used on line 1")
+		require.Equal(t, "settled", f.importText(f.buildPayment("a", compactUETR+firstUETR, "1")))
 	})
 }
 

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/identity"
 	"github.com/wickerline/wickerline/internal/cli/exit"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
@@ -296,6 +297,29 @@ func (f *firm) submitWithTypeScript(a *attempt) answer {
 	return convertOutcome(strings.TrimSpace(output), err)
 }
 
+const pacs028Format = `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.028.001.03"><FIToFIPmtStsReq>
+<GrpHdr><MsgId>request</MsgId><CreDtTm>%s</CreDtTm></GrpHdr><TxInf><%[2]s>%[3]s</%[2]s>
+<OrgnlTxRef><IntrBkSttlmDt>%[4]s</IntrBkSttlmDt></OrgnlTxRef></TxInf></FIToFIPmtStsReq></Document>`
+
+// requestStatus sends a pacs.028 with the UETR or the TxId that a statement shows for the reference of a.
+func (f *firm) requestStatus(a *attempt) answer {
+	name, text := "OrgnlUETR", ""
+	if uetr, transactionID := identity.DeriveReferences(a.reference); uetr != "" {
+		text = uetr
+	} else {
+		name, text = "OrgnlTxId", transactionID
+	}
+	result := f.callGateway(http.MethodPost, "/v1/status-requests", "application/xml",
+		fmt.Sprintf(pacs028Format, a.formatTime(), name, text, f.settlementDate))
+	assert.Contains(f.t, result.text, "<TxSts>")
+	if strings.Contains(result.text, "<TxSts>ACSC<") {
+		result.state = stateSettled
+	} else if strings.Contains(result.text, "<TxSts>RJCT<") {
+		result.state = stateFailed
+	}
+	return result
+}
+
 // askForState records the answer of each interface that looks up the reference of a. The cancel is last.
 func (f *firm) askForState(a *attempt, recordAnswer func(name string, result answer)) {
 	recordAnswer("status", f.runOperation("status", a.reference))
@@ -303,5 +327,6 @@ func (f *firm) askForState(a *attempt, recordAnswer func(name string, result ans
 	recordAnswer("find", readStatuses(fmt.Sprint(output, err)))
 	recordAnswer("gateway search", f.callGateway(http.MethodGet,
 		"/v1/payments?receipts=false&reference="+url.QueryEscape(a.reference), "", ""))
+	recordAnswer("pacs.028", f.requestStatus(a))
 	recordAnswer("cancel", f.runOperation("cancel", a.reference, "--created-at", a.formatTime()))
 }

@@ -165,7 +165,12 @@ func (r *pairRun) sendFirst() {
 		r.recordAnswer("earlier export", a.send(r.firm, &earlier))
 	}
 	r.recordAnswer("first", a.send(r.firm, a))
-	if r.outcome == outcomeRejected {
+	switch r.outcome {
+	case outcomeReturned:
+		_, err := devnettest.RunCommand(r.t, "return", payerName, a.reference, amountText, "--profile",
+			r.network.Members[1].GetProfilePath())
+		assert.NoError(r.t, err)
+	case outcomeRejected:
 		_, err := r.payer.Submit(r.t.Context(),
 			client.NewTransfer(fundingAccount, formatDebitAccount(r.number), initialBalance, "EUR"))
 		assert.NoError(r.t, err)
@@ -194,6 +199,9 @@ func (r *pairRun) listViolations(s scenario) (violations []string) {
 	account, _, err := r.payer.GetAccount(r.t.Context(), formatDebitAccount(r.number))
 	assert.NoError(r.t, err)
 	paidCount, heldCount := (initialBalance-account.Balance)/amount, account.Held/amount
+	if r.outcome == outcomeReturned {
+		paidCount++
+	}
 	if paidCount+heldCount > 1 {
 		violations = append(violations, fmt.Sprintf("it has paid %d times and is held %d times", paidCount, heldCount))
 	}
@@ -203,7 +211,9 @@ func (r *pairRun) listViolations(s scenario) (violations []string) {
 		}
 	}
 	getState := func(name string) string { return r.answers[slices.Index(r.names, name)].state }
-	expectedStates := map[string]string{outcomeSettled: stateSettled, outcomeHeld: stateUnknown, outcomeDuplicate: stateUnknown}
+	expectedStates := map[string]string{
+		outcomeSettled: stateSettled, outcomeReturned: stateSettled, outcomeHeld: stateUnknown, outcomeDuplicate: stateUnknown,
+	}
 	switch {
 	case r.outcome == outcomeLost:
 		if getState("second") != stateSettled && !s.mayRefuse {

@@ -50,6 +50,7 @@ func generateReference(family string, number int, createdAtMs int64) string {
 const (
 	outcomeSettled   = "settled"
 	outcomeHeld      = "held"
+	outcomeReturned  = "returned"
 	outcomeRejected  = "rejected"
 	outcomeCancelled = "cancelled"
 	outcomeWithdrawn = "withdrawn"
@@ -86,10 +87,10 @@ var interfaces = []*paymentInterface{
 		send: (*firm).importBothReferences},
 	{name: "pacs008-both", role: roleTransactionID, isImport: true, outcomes: []string{outcomeDuplicate, outcomeWithdrawn},
 		send: (*firm).importBothReferences},
-	{name: "gateway-json", isImport: true, send: (*firm).putJSON},
+	{name: "gateway-json", isImport: true, outcomes: []string{outcomeReturned}, send: (*firm).putJSON},
 	{name: "gateway-xml", role: roleTransactionID, isImport: true, outcomes: []string{outcomeDuplicate},
 		send: (*firm).postXML},
-	{name: "transfer", outcomes: []string{outcomeHeld, outcomeCancelled}, send: (*firm).runTransfer},
+	{name: "transfer", outcomes: []string{outcomeHeld, outcomeCancelled, outcomeReturned}, send: (*firm).runTransfer},
 	{name: "leg", send: (*firm).runGroup},
 	{name: "go-id", isSDK: true, outcomes: []string{outcomeCancelled}, send: (*firm).submitWithGo},
 	{name: "go-key", role: roleKey, isSDK: true, send: (*firm).submitWithGo},
