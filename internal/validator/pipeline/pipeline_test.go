@@ -34,7 +34,11 @@ type fixture struct {
 func newFixture(t *testing.T) *fixture { return newFixtureWithSites(t, 1) }
 
 func newFixtureWithSites(t *testing.T, siteCount int) *fixture {
-	f := &fixture{Fixture: componenttest.New(t, siteCount, 4/siteCount), t: t}
+	return startFixture(t, componenttest.New(t, siteCount, 4/siteCount))
+}
+
+func startFixture(t *testing.T, base *componenttest.Fixture) *fixture {
+	f := &fixture{Fixture: base, t: t}
 	storage, err := commitlog.OpenStorage(f.Env, f.Disk, f.Genesis, commitlog.Options{})
 	require.NoError(t, err)
 	f.log, err = commitlog.New(storage)

@@ -24,5 +24,6 @@ seconds, and then the filter is always true.
 **Cost.** Up to ten results trees for a block that has such a withdraw and does not match.
 
 **Tests.** `TestValidityAndResultsDoNotDependOnCachesOrSnapshots` now also replays each chain with commits up to 8 blocks behind,
-and with every filter true. `TestWithdrawWithTheIDOfAnEarlierHoldHasItsCertifiedResult`. On real processes, release 0.4.0 stored
+and with every filter true. `TestWithdrawWithTheIDOfAnEarlierHoldHasItsCertifiedResult`, and
+`TestEitherCertifiedResultOfAWithdrawIsDecidedAndReplayed`. On real processes, release 0.4.0 stored
 592 of one result and 28 of the other, and this release caught up over them and replayed them.

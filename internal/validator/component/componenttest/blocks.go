@@ -34,7 +34,7 @@ func (f *Fixture) OpenLedger() *ledger.Ledger {
 }
 
 // BuildChain returns the blocks from height 1, one for each element of batches, or empty for nil. Every validator
-// but the fixture's has precommitted them.
+// but the fixture's has precommitted them. At most one epoch may be announced at a time.
 func (f *Fixture) BuildChain(batches ...*chain.Batch) (blocks []*chain.CommittedBlock) {
 	state, epoch, parentHash := f.OpenLedger(), f.View.Epoch, f.Env.ChainID
 	var signers []int
@@ -42,6 +42,9 @@ func (f *Fixture) BuildChain(batches ...*chain.Batch) (blocks []*chain.Committed
 		signers = append(signers, index)
 	}
 	for index, batch := range batches {
+		if next := state.GetNextEpoch(); next.StartHeight == uint64(index+1) && index > 0 {
+			epoch = next
+		}
 		header := &chain.Header{
 			ChainID: f.Env.ChainID, Height: uint64(index + 1), Proposer: 1, ParentHash: parentHash,
 			TimeMs: ledgertest.StartTimeMs + int64(index+1)*100, EpochHash: epoch.GetHash(),
@@ -52,6 +55,10 @@ func (f *Fixture) BuildChain(batches ...*chain.Batch) (blocks []*chain.Committed
 		}
 		execution, err := state.Execute(nil, ledger.NewInput(block, epoch))
 		require.NoError(f.t, err)
+		if f.EditResults != nil {
+			f.EditResults(header.Height, execution.Results)
+			execution.Tree = chain.BuildResultsTree(block.Batches, execution.Results)
+		}
 		header.DataHash, header.OperationCount = chain.ComputeDataHash(block.BatchIDs, nil), len(execution.Results)
 		header.ResultsRoot, header.StateHash = execution.Tree.GetRoot(), execution.StateHash
 		header.NextEpochHash = execution.NextEpoch.GetHash()

@@ -25,6 +25,9 @@ type SentMessage struct {
 
 // Fixture is the surroundings of the validator with index 0.
 type Fixture struct {
+	// EditResults, if not nil, changes the results that BuildChain certifies for a block, but not its state.
+	EditResults func(height uint64, results []chain.Result)
+
 	Genesis *chain.Genesis
 	Env     *component.Environment
 	Disk    *disk.Memory
@@ -41,7 +44,13 @@ type Fixture struct {
 // New returns a fixture with siteSize validators of equal stake in each of siteCount sites. Validator i is
 // in site i / siteSize, and has the keys and one account of package ledgertest.
 func New(t testing.TB, siteCount, siteSize int) *Fixture {
+	return NewAtProtocol(t, siteCount, siteSize, chain.LatestProtocolVersion)
+}
+
+// NewAtProtocol is New for a chain that starts on protocolVersion.
+func NewAtProtocol(t testing.TB, siteCount, siteSize int, protocolVersion uint32) *Fixture {
 	genesis := ledgertest.NewGenesis(siteCount*siteSize, siteCount*siteSize)
+	genesis.Parameters.ProtocolVersion = protocolVersion
 	genesis.Sites = nil
 	for index := range genesis.Firms {
 		genesis.Firms[index].Site = fmt.Sprint("site-", index/siteSize)
