@@ -33,10 +33,12 @@ func isEqualPayment(i *instruction, original *history.Use, rules chain.Identifie
 	switch {
 	case areDifferent(own.UETR, earlier.UETR) || areDifferent(getLocalReference(own), getLocalReference(earlier)):
 		return false
-	case own.UETR != "" && earlier.UETR != "", hasGeneratedID && original.ID == own.TransactionID && original.Keys[0] != "":
+	case own.UETR != "" && earlier.UETR != "":
 		return true
 	case areDifferent(own.SettlementDate, earlier.SettlementDate):
 		return false
+	case hasGeneratedID && original.ID == own.TransactionID && original.Keys[0] != "": // It has the time of that ID.
+		return true
 	case own.SettlementDate != "" && earlier.SettlementDate != "" && own.EndToEndID != "":
 		return true
 	case original.CreatedAtMs == 0: // Release 0.1.0 indexed only the block's time.

@@ -370,8 +370,7 @@ func (v *fileValidator) checkInstruction(i *instruction, search *paymentSearch, 
 	}
 	v.checkNewPayment(i)
 	if index != nil {
-		err = resolver{index, v.scheme}.replaceLinkedIdentifiers(i)
-		v.adoptGeneratedID(i)
+		err = cmp.Or(resolver{index, v.scheme}.replaceLinkedIdentifiers(i), v.adoptGeneratedID(i, index))
 	}
 	return err
 }

@@ -31,13 +31,16 @@ func (r resolver) replaceLinkedIdentifiers(i *instruction) error {
 
 // adoptGeneratedID makes a TxId in the form of a generated ID the ID of the new payment of i, for as long as an operation
 // with that ID can execute. Such an operation has no alias, so no key could exclude it.
-func (v *fileValidator) adoptGeneratedID(i *instruction) {
+func (v *fileValidator) adoptGeneratedID(i *instruction, index *history.Index) error {
 	id := i.references.TransactionID
 	idTimeMs, isGenerated := chain.ParseGeneratedID(id)
 	isLate := i.DeadlineMs != 0 && idTimeMs >= i.DeadlineMs-1
 	if !isGenerated || id == i.identifiers.ID || idTimeMs < v.horizonMs || isLate || i.original != nil ||
 		v.scheme.Declaration.Rules&chain.TxIDMayRepeat != 0 {
-		return
+		return nil
+	}
+	if uses, err := index.ListIDUses(id); err != nil || len(uses) > 0 { // A payment of another date has it.
+		return err
 	}
 	keys := i.identifiers.Keys[:i.identifiers.Keys.CountKeys()]
 	if !slices.Contains(keys, i.identifiers.ID) {
@@ -52,7 +55,8 @@ func (v *fileValidator) adoptGeneratedID(i *instruction) {
 	default:
 		i.identifiers.ID, i.Operation.CreatedAtMs = id, idTimeMs
 		copy(i.identifiers.Keys[:], keys)
-		return
+		return nil
 	}
 	v.reportProblem(i.Line, "id %q has the TxId %q in the form of a generated ID, %s", i.Operation.ID, id, problem)
+	return nil
 }

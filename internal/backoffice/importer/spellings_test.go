@@ -139,3 +139,18 @@ func TestChosenIDCountsAsATransactionIDOfTheDatesThatHaveBegun(t *testing.T) {
 		require.Equal(t, "settled", f.importText(f.buildDatedPayment(transactionID, 0)))
 	})
 }
+
+func TestTransactionIDInTheGeneratedFormIsPaidOnEachDate(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		f.declareRules(chain.TxIDIsUniquePerDate)
+		identifiers := "<TxId>" + client.GenerateID(f.GetTime().Add(-time.Hour).UnixMilli()) + "</TxId>"
+		concurrent := f.validate(f.buildDatedPayment(identifiers, 3*day))
+		for _, expected := range []string{"settled", "settled earlier"} {
+			require.Equal(t, expected, f.importText(f.buildDatedPayment(identifiers, 2*day)))
+			require.Equal(t, expected, f.importText(f.buildDatedPayment(identifiers, day)))
+		}
+		require.Equal(t, possibleDuplicateText, f.submitFile(concurrent))
+		f.requireCredited(50)
+	})
+}

@@ -115,7 +115,11 @@ func (s *referenceSearch) listLedgerIdentifiers(id string) []string {
 			identifiers = append(identifiers, s.scheme.BlindKey(identity.ConvertToLinkKey(lookupKey)))
 		}
 	}
-	if !isGeneratedID(id) { // Release 0.4.0 gave a padded ID no key of its plain form.
+	if idTimeMs, isGenerated := chain.ParseGeneratedID(id); isGenerated {
+		for _, lookupKey := range s.scheme.ListDatedKeys(id, "", idTimeMs) {
+			identifiers = append(identifiers, s.scheme.ListIndexKeys(lookupKey)...)
+		}
+	} else { // Release 0.4.0 gave a padded ID no key of its plain form.
 		for padded := reference.RemovePadding(id) + " "; len(padded) <= chain.MaxIDLength; padded += " " {
 			identifiers = append(identifiers, padded)
 		}
@@ -216,7 +220,8 @@ func (s *referenceSearch) checkIndexIsComplete(search *idSearch, payment *client
 		return fmt.Errorf("the firm's index lacks blocks, so id %q may be a reference of an imported payment; pass --%s "+
 			"if the ID is new", payment.ID, importer.IncompleteHistoryFlag)
 	}
-	if _, isUUID := chain.NormalizeUUID(payment.ID); isUUID { // No import hides one.
+	// A UUID needs no alias, so a machine that never holds the firm's encryption key may send one.
+	if _, isUUID := chain.NormalizeUUID(payment.ID); isUUID && s.blindingErr != nil {
 		return nil
 	}
 	earlier, err := index.FindUndecipherableUse(payment.GetTerms(), s.scheme.Declaration.TimeMs)
