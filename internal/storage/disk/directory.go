@@ -152,7 +152,12 @@ func ReplaceSystemFile(name string, data []byte, mode os.FileMode) error {
 }
 
 // StreamSystemFile is ReplaceSystemFile with the content that write produces. If write fails, name is unchanged.
+// If name is a symbolic link, it replaces the target.
 func StreamSystemFile(name string, mode os.FileMode, write func(io.Writer) error) error {
+	name, err := resolveLinks(name)
+	if err != nil {
+		return err
+	}
 	removeAbandonedFiles(name)
 	// No lock excludes other processes here, so each has a temporary name of its own.
 	temporaryName := fmt.Sprintf("%s.%d%s", name, os.Getpid(), TemporarySuffix)
@@ -161,6 +166,25 @@ func StreamSystemFile(name string, mode os.FileMode, write func(io.Writer) error
 		_ = syscall.Flock(int(file.(*systemFile).Fd()), syscall.LOCK_EX|syscall.LOCK_NB)
 		return write(io.NewOffsetWriter(file, 0))
 	})
+}
+
+// resolveLinks returns the file that open(2) would write for name, also if that does not exist yet.
+func resolveLinks(name string) (string, error) {
+	target, _ := os.Readlink(name) // The write reports any other cause than the absence of a link.
+	if target == "" {
+		return name, nil
+	}
+	if resolved, err := filepath.EvalSymlinks(name); !errors.Is(err, os.ErrNotExist) {
+		return resolved, err
+	}
+	if !filepath.IsAbs(target) {
+		directory, err := filepath.EvalSymlinks(filepath.Dir(name))
+		if err != nil {
+			return "", err
+		}
+		target = filepath.Join(directory, target)
+	}
+	return resolveLinks(target)
 }
 
 // removeAbandonedFiles removes the temporary files that killed processes have left for name. The lock protects the
