@@ -1,19 +1,20 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net/http/httptrace"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 
-	"github.com/wickerline/wickerline/chain"
+	"connectrpc.com/connect"
+
+	"github.com/wickerline/wickerline/internal/crypto/credential"
 	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/sdk/proof"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
@@ -23,6 +24,8 @@ import (
 type FirmReader struct {
 	Client *Client
 	Firm   string
+	// OnHistory, if not nil, is called before each block that comes from a history, and so may omit operations.
+	OnHistory func()
 }
 
 // BlockRange selects the blocks from FromHeight through ToHeight.
@@ -35,7 +38,8 @@ type BlockRange struct {
 // ReadBlocks is Client.ReadBlocks, except that it takes pruned blocks from the history that the firm's own validator,
 // or a participant's sponsor, keeps. There it may skip blocks that do not concern the firm, and the operations and
 // results that do not are zero values. Each operation is verified, but nothing proves that none is missing, so no other
-// server is trusted with this. At a gap in that history it fails with ErrPruned.
+// server is trusted with this. At a gap in that history it fails with ErrPruned, and also with ErrBlockTimeout if the
+// validator may still supply it.
 func (r FirmReader) ReadBlocks(ctx context.Context, query BlockRange, onBlock func(*CommittedBlock) error) error {
 	query.FromHeight = max(query.FromHeight, 1)
 	var deliverErr error
@@ -86,12 +90,22 @@ func (r FirmReader) readHistorySegment(ctx context.Context, height uint64) (*pro
 	if err != nil {
 		return nil, err
 	}
+	// Whether the last attempt at each URL has left open that the keeper has the segment.
+	var undecidedURLs sync.Map
 	segment, err := readWithFailover(ctx, r.Client, func(ctx context.Context, e *endpoint) (*proof.Segment, error) {
-		return r.fetchHistorySegment(ctx, e, keeper, height)
+		return r.fetchHistorySegment(ctx, e, keeper, height, func(isUndecided bool) {
+			undecidedURLs.Store(e.url, isUndecided)
+		})
 	})
 	if ctx.Err() != nil {
 		return nil, ctx.Err()
 	} else if err != nil {
+		for _, isUndecided := range undecidedURLs.Range {
+			if isUndecided.(bool) {
+				err = fmt.Errorf("%w %d: %w", ErrBlockTimeout, height, err)
+				break
+			}
+		}
 		return nil, fmt.Errorf("%w, and the validator of %s has not supplied the history: %w", ErrPruned,
 			cmp.Or(keeper, r.Firm), err)
 	}
@@ -117,6 +131,9 @@ func (r FirmReader) readHistory(ctx context.Context, query BlockRange, onBlock f
 			if err != nil {
 				return err
 			}
+			if r.OnHistory != nil {
+				r.OnHistory()
+			}
 			if err := onBlock(block); err != nil {
 				return err
 			}
@@ -126,12 +143,14 @@ func (r FirmReader) readHistory(ctx context.Context, query BlockRange, onBlock f
 	return nil
 }
 
-// fetchHistorySegment returns the segment that contains height, with verified commits.
+// fetchHistorySegment returns the segment that contains height, with verified commits. It reports through setUndecided
+// whether e may be the keeper's validator, and has not denied having the segment.
 func (r FirmReader) fetchHistorySegment(
-	ctx context.Context, e *endpoint, keeper string, height uint64,
+	ctx context.Context, e *endpoint, keeper string, height uint64, setUndecided func(bool),
 ) (*proof.Segment, error) {
 	// The key of the endpoint's last handshake is not enough: a server can forward another connection to the firm's.
 	var isTrusted atomic.Bool
+	setUndecided(slices.Contains(r.Client.endpoints.configuredURLs, e.url))
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
 		if connection, isTLS := info.Conn.(*tls.Conn); isTLS && keeper == "" {
 			// The chain no longer names the sponsor, which a profile lists first.
@@ -141,9 +160,13 @@ func (r FirmReader) fetchHistorySegment(
 		} else {
 			isTrusted.Store(strings.HasPrefix(e.url, "http://") && slices.Contains(r.Client.endpoints.configuredURLs, e.url))
 		}
+		setUndecided(isTrusted.Load())
 	}}
 	response, err := e.getService().GetHistorySegment(httptrace.WithClientTrace(ctx, trace),
 		&apiv1.GetHistorySegmentRequest{Firm: r.Firm, Height: height})
+	if err == nil || connect.CodeOf(err) == connect.CodeUnimplemented || errors.Is(convertError(e.url, err), ErrPruned) {
+		setUndecided(false)
+	}
 	if err != nil {
 		return nil, err
 	} else if !isTrusted.Load() {
@@ -165,11 +188,8 @@ func (r FirmReader) fetchHistorySegment(
 }
 
 func (r FirmReader) isValidatorOf(firm string, state tls.ConnectionState) bool {
-	if len(state.PeerCertificates) == 0 {
-		return false
-	}
-	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
-	return slices.ContainsFunc(r.Client.config.Verifier.GetLatestEpoch().Validators, func(validator chain.Validator) bool {
-		return validator.Name == firm && bytes.Equal(validator.ConsensusKey[:], key)
-	})
+	key, err := credential.ReadServerKey(state)
+	epoch := r.Client.config.Verifier.GetLatestEpoch()
+	index, isValidator := epoch.FindValidator(firm)
+	return err == nil && isValidator && epoch.Validators[index].ConsensusKey == key
 }

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto"
 	"errors"
 	"fmt"
 	"net"
@@ -121,6 +122,8 @@ type Validator struct {
 	IsCutOff atomic.Bool
 	// UnconfirmedHeight is that of the reported status.
 	UnconfirmedHeight atomic.Uint64
+	// IsSignerDown makes the server of the next Start present its endorsed key, as without its remote signer.
+	IsSignerDown bool
 	// Credits are those that the server advertises, if any.
 	Credits atomic.Pointer[mempool.Credits]
 
@@ -366,13 +369,22 @@ func (v *Validator) StageKey(key *chain.PrivateKey) {
 	v.keys, v.network.keys[key.GetPublicKey()] = append(v.keys, key), key
 }
 
+// unavailableKey is a credential.RemoteKey that has signed the endorsement, and takes no handshake.
+type unavailableKey struct{ crypto.Signer }
+
+func (unavailableKey) IsAvailable() bool { return false }
+
 // Start starts a new server on a free loopback port.
 func (v *Validator) Start() {
 	n := v.network
 	config := n.options.Config
 	config.Keys = nil
 	for _, key := range v.keys {
-		config.Keys = append(config.Keys, credential.ConvertKey(key))
+		var signer crypto.Signer = credential.ConvertKey(key)
+		if v.IsSignerDown {
+			signer = unavailableKey{signer}
+		}
+		config.Keys = append(config.Keys, signer)
 	}
 	server := api.NewServer(config, api.Backend{
 		ChainID: n.ChainID, Genesis: n.Genesis, Store: v.Store, Ledger: v.ledger, Verifier: new(chain.Ed25519Verifier),
