@@ -146,7 +146,8 @@ func (c *changes) addBlock(block *client.CommittedBlock, blockEntries []client.E
 		if account.Balance += entry.Amount; entry.Kind == client.KindOpenAccount || entry.Kind == chain.KindReject {
 			account.Currency = strings.Clone(entry.Currency)
 		}
-		if account.Currency == "" {
+		// No entry shows the currency of an account that is only closed after the start of a history.
+		if account.Currency == "" && (entry.Kind != chain.KindCloseAccount || c.state.StartsAtGenesis) {
 			return newDamageError("entry %s belongs to the unknown account %s", entry.Cursor, entry.Account)
 		}
 		entry.Currency = account.Currency

@@ -18,6 +18,8 @@ const (
 	followCommitInterval = 10 * time.Second
 	// recentBlockCount blocks keep their decoded entries, which a reader at the end of the feed needs next.
 	recentBlockCount = 16
+	// maxCheckLag is how many blocks Follow may be behind when it compares the balances.
+	maxCheckLag = 1000
 )
 
 // ErrCommitFailed means that no update can succeed until the index is opened again.
@@ -40,10 +42,19 @@ func (x *Index) Follow(
 	}
 	pending := x.startUpdate(source)
 	pending.isStaged = true
+	var checkHeight uint64 // The comparison reads the blocks up to the latest, so it waits until those are few.
 	err = pending.readBlocks(ctx, source, math.MaxUint64, func(block *client.CommittedBlock) error {
 		entries, err := pending.followBlock(source, block)
 		if err == nil {
 			err = pending.commitWithEpochs(source.Verifier)
+		}
+		if err == nil && pending.state.UncheckedFromMs != 0 && block.Header.Height >= checkHeight {
+			var latest client.Commit
+			if latest, err = source.Client.GetCommit(ctx, 0); err == nil {
+				if checkHeight = latest.Header.Height; checkHeight <= block.Header.Height+maxCheckLag {
+					err = pending.checkBalances(ctx, source)
+				}
+			}
 		}
 		if err != nil {
 			return err
@@ -116,8 +127,8 @@ func (x *Lookups) WatchState() (State, <-chan struct{}) {
 func (x *Lookups) WaitForHeight(ctx context.Context, height uint64) error {
 	for {
 		state, changeSignal := x.WatchState()
-		if state.Height >= height {
-			return nil
+		if err := state.CheckBalanced(); err != nil || state.HasCheckedHeight(height) {
+			return err
 		}
 		select {
 		case <-changeSignal:

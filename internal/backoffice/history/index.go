@@ -49,6 +49,10 @@ type State struct {
 	IncarnationID client.Hash `json:"incarnation_id,omitzero"`
 	// HasBalances is false until the opening balances are stored.
 	HasBalances bool `json:"has_balances"`
+	// UncheckedFromMs is 0, or the time from which entries come from a validator's history, and have not been shown to
+	// add up to the proven balances. UnbalancedAccount is "", or an account for which they do not.
+	UncheckedFromMs   int64  `json:"unchecked_from_ms,omitempty"`
+	UnbalancedAccount string `json:"unbalanced_account,omitempty"`
 	// AccountCount and ActiveBlockCount count the accounts, and the blocks with entries.
 	AccountCount     uint64 `json:"account_count"`
 	ActiveBlockCount uint64 `json:"active_block_count"`
@@ -93,6 +97,21 @@ type State struct {
 	TriedKeys uint64 `json:"tried_keys,omitempty"`
 }
 
+// coversBlocks reports whether s has every block of other, so that its file may replace that of other.
+func (s State) coversBlocks(other State) bool {
+	hasStart := s.StartsAtGenesis || !other.StartsAtGenesis && s.StartMs <= other.StartMs
+	isChecked := s.UncheckedFromMs == 0 || s.UncheckedFromMs > other.TimeMs || s.UncheckedFromMs == other.UncheckedFromMs
+	return !other.HasBalances || s.HasBalances && hasStart && s.Height >= other.Height && isChecked
+}
+
+func (s State) describeBlocks() string {
+	description := fmt.Sprintf("the blocks from %s through height %d", formatTime(s.StartMs), s.Height)
+	if s.UncheckedFromMs != 0 {
+		description += ", perhaps without some entries"
+	}
+	return description
+}
+
 // Entry is a client.Entry with the account's balance after it.
 type Entry struct {
 	client.Entry
@@ -124,6 +143,8 @@ type Index struct {
 	writeMutex sync.Mutex
 	// startLockWait is nil if the index has the lock of its file until Close.
 	startLockWait LockWait
+	// Notice is "", or tells the operator of another file that Open has kept because it has blocks that this one lacks.
+	Notice string
 }
 
 // Open opens or creates the index of firm at path, and has its lock until Close. For an index of an earlier release it
@@ -224,6 +245,45 @@ func (x *Index) WriteBackup(output io.Writer) error {
 		err = x.tree.WriteCopy(output)
 	}
 	return err
+}
+
+// CheckBackupTarget fails unless the file at path is damaged, or is an idle index whose blocks x has too.
+func (x *Index) CheckBackupTarget(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	if isLocked, err := btree.TryLock(file); err == nil && !isLocked {
+		return errors.New("another process uses it")
+	}
+	state := x.GetState()
+	target := newIndex(file, state.ChainID, state.Firm)
+	old, err := target.loadAnyVersion()
+	if old != nil {
+		target.state = old.state
+	}
+	switch {
+	case errors.Is(err, ErrDamaged):
+		return nil
+	case err != nil:
+		return err
+	case !target.state.HasBalances:
+		return errors.New("it is an import journal or an empty index")
+	case !state.coversBlocks(target.state):
+		return fmt.Errorf("it has %s, and this index has %s", target.state.describeBlocks(), state.describeBlocks())
+	}
+	return nil
+}
+
+// IsIndexFile reports whether path is an index or an import journal of any release.
+func IsIndexFile(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return isVersion1(file) || btree.IsTreeFile(path)
 }
 
 // runQuery runs query unless the index is empty.

@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -15,7 +17,8 @@ import (
 
 // Until protocol 5 starts, a firm imports with the tools of an earlier release, which need their index. So a migration
 // never changes it, and writes a copy beside it. Once the copy has a block that those tools cannot read, it takes the
-// index's name. A crash leaves the old file, and a complete copy or none. See journal/decisions/protocol-5/index-of-uses.md.
+// index's name. A crash leaves the old file, and a complete copy or none. Neither file is lost unless the other has all
+// of its blocks. See journal/decisions/protocol-5/index-of-uses.md.
 const (
 	// CopySuffix ends the name of the copy.
 	CopySuffix = ".new"
@@ -48,11 +51,16 @@ func (x *Index) openCopy(ctx context.Context, old *oldIndex, onWait func()) erro
 			return err
 		}
 		if err := x.loadState(); err != nil {
-			return fmt.Errorf("its migrated copy %s, which can be deleted: %w", copyPath, err)
+			return fmt.Errorf("its migrated copy %s, which can be moved away: %w", copyPath, err)
 		}
-		if isComplete := x.state.Height >= old.state.Height; isComplete && x.state.HasProtocol5Block {
-			return renameDurably(copyPath, path)
-		} else if isComplete {
+		switch {
+		case x.state.HasProtocol5Block:
+			return x.replaceOldFile(old, path)
+		case x.state.coversBlocks(old.state):
+			return nil
+		case !old.state.coversBlocks(x.state):
+			x.Notice = fmt.Sprintf("%s is in use, and is kept since it has blocks that %s lacks; move it away to use "+
+				"the blocks of the latter", copyPath, path)
 			return nil
 		}
 		defer x.file.Close() // The old file has blocks that may be pruned by now.
@@ -75,6 +83,23 @@ func (x *Index) openCopy(ctx context.Context, old *oldIndex, onWait func()) erro
 		return errors.Join(err, os.Remove(partial.Name()))
 	}
 	return renameDurably(partial.Name(), copyPath)
+}
+
+// replaceOldFile renames the copy x to path. The old file keeps another name unless x has all of its blocks.
+func (x *Index) replaceOldFile(old *oldIndex, path string) error {
+	if !x.state.coversBlocks(old.state) {
+		keptPath := fmt.Sprintf("%s.%d-%d", path, old.state.StartMs, old.state.Height)
+		err := disk.StreamSystemFile(keptPath, 0o600, func(output io.Writer) error {
+			_, err := io.Copy(output, io.NewSectionReader(old.file, 0, math.MaxInt64))
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		x.Notice = fmt.Sprintf("the earlier index is now %s; keep it, since it has %s, and %s has %s", keptPath,
+			old.state.describeBlocks(), path, x.state.describeBlocks())
+	}
+	return renameDurably(path+CopySuffix, path)
 }
 
 func isWriteProtected(err error) bool {

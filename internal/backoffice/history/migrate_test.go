@@ -225,3 +225,79 @@ func TestLookupsRunBesideAnUpdate(t *testing.T) {
 		}
 	})
 }
+
+// editState changes the state of the index at path.
+func editState(t *testing.T, path string, edit func(*State)) {
+	editTree(t, path, func(records map[string]string, batch *btree.Batch) {
+		var state State
+		require.NoError(t, json.Unmarshal([]byte(records[string(rune(prefixState))]), &state))
+		edit(&state)
+		encoded, err := json.Marshal(state)
+		require.NoError(t, err)
+		batch.Put([]byte{prefixState}, encoded)
+	})
+}
+
+func startAtLastBlock(state *State) { state.StartsAtGenesis, state.StartMs = false, state.TimeMs+1 }
+
+func TestMigrationKeepsACopyThatStartsBeforeTheOldIndex(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t)
+		f.commit(0, newKeyedPayment("first", 1))
+		f.writeIndexOfRelease020()
+		require.NoError(t, f.openIndex().Close())
+		f.CommitBlock()
+		f.writeIndexOfRelease020()
+		editState(t, f.path, startAtLastBlock)
+		index := f.openIndex()
+		require.True(t, index.GetState().StartsAtGenesis)
+		require.Contains(t, index.Notice, "has blocks that")
+	})
+}
+
+func TestMigrationKeepsAnOldIndexThatStartsBeforeItsCopy(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t)
+		f.commit(0, newKeyedPayment("first", 1))
+		f.writeIndexOfRelease020()
+		released := readBytes(t, f.path)
+		f.CommitBlock()
+		index := f.openIndex()
+		f.catchUp(index)
+		require.NoError(t, index.Close())
+		editState(t, f.path+CopySuffix, startAtLastBlock)
+		index = f.openIndex()
+		keptPaths, err := filepath.Glob(f.path + ".*")
+		require.NoError(t, err)
+		require.Len(t, keptPaths, 1)
+		require.Equal(t, released, readBytes(t, keptPaths[0]))
+		require.Contains(t, index.Notice, filepath.Base(keptPaths[0]))
+	})
+}
+
+func TestBackupReplacesOnlyAnIndexThatItCovers(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixture(t)
+		f.commitEmptyBlocks(3)
+		index, backupPath := f.openIndex(), f.path+".backup"
+		f.catchUp(index)
+		complete := readBytes(t, f.path)
+		require.NoError(t, index.Close())
+		editState(t, f.path, startAtLastBlock)
+		index = f.openIndex()
+		for expectedError, edit := range map[string]func(*State){
+			"":                 startAtLastBlock,
+			"from":             func(*State) {},
+			"through height 9": func(state *State) { startAtLastBlock(state); state.Height = 9 },
+			"belongs to other": func(state *State) { startAtLastBlock(state); state.Firm = "other" },
+		} {
+			require.NoError(t, os.WriteFile(backupPath, complete, 0o600))
+			editState(t, backupPath, edit)
+			if err := index.CheckBackupTarget(backupPath); expectedError == "" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, expectedError)
+			}
+		}
+	})
+}

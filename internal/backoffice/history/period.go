@@ -59,7 +59,7 @@ func findDayStart(utcMidnight time.Time, zone *time.Location) time.Time {
 
 // HoldsPeriod reports whether period has an end, and the index has reached it: no later block can be in the period.
 func (x *Index) HoldsPeriod(period Period) bool {
-	return x.state.HasBalances && period.ToMs != 0 && period.ToMs <= x.state.TimeMs+1
+	return x.state.HasBalances && period.ToMs != 0 && period.ToMs <= cmp.Or(x.state.UncheckedFromMs, x.state.TimeMs+1)
 }
 
 func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.RFC3339Nano) }
@@ -74,6 +74,8 @@ func (x *Index) LimitPeriod(period Period) (Period, error) {
 	limited := Period{ToMs: min(cmp.Or(period.ToMs, endMs), endMs)}
 	limited.FromMs = cmp.Or(period.FromMs, min(x.state.StartMs, limited.ToMs))
 	switch {
+	case x.state.UnbalancedAccount != "" && limited.ToMs > x.state.UncheckedFromMs:
+		return period, x.state.CheckBalanced()
 	case limited.FromMs < x.state.StartMs && !x.state.StartsAtGenesis:
 		return period, fmt.Errorf("%w at %s, and the index only at %s", ErrPeriodStart, formatTime(limited.FromMs),
 			formatTime(x.state.StartMs))

@@ -6,7 +6,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/node/api"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
 	"github.com/wickerline/wickerline/internal/storage/blocklog"
 )
@@ -34,5 +36,48 @@ func TestBlocksAreNotCalledPrunedWhileTheArchiveIsStopped(t *testing.T) {
 		archive.Start()
 		source.Client = f.reader
 		require.ErrorContains(t, index.CatchUp(t.Context(), source, lastHeight), "no endpoint still has")
+	})
+}
+
+func TestHistoryIsReadWhileTheRemoteSignerIsDown(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		options := prunableOptions
+		options.Config = api.Config{RequireTLS: true}
+		f := startFixtureWith(t, options)
+		lastHeight := f.commitEmptyBlocks(20)
+		f.PruneWithHistory(10)
+		f.Validators[0].Stop()
+		f.Validators[0].IsSignerDown = true
+		f.Validators[0].Start()
+		require.NoError(t, f.catchUpTo(f.openIndex(), lastHeight))
+	})
+}
+
+func TestHistoryIsNotCalledPrunedWhileItsValidatorIsStopped(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixtureWith(t, prunableOptions)
+		f.commitEmptyBlocks(20)
+		f.PruneWithHistory(10)
+		reader := client.FirmReader{Client: f.reader, Firm: ownFirm}
+		f.Validators[0].Stop()
+		_, err := reader.FindHistoryCommit(t.Context(), 1)
+		require.ErrorIs(t, err, client.ErrPruned)
+		require.False(t, IsPrunedEverywhere(err), err)
+	})
+}
+
+func TestUsesAreRestoredFromAHistoryThatStartsLate(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		options := prunableOptions
+		options.ProtocolVersion = chain.ProtocolV4
+		f := startFixtureWith(t, options)
+		f.replaceOwnHistory(f.commitEmptyBlocks(10))
+		f.commit(0, newKeyedPayment("rejected", 1<<40))
+		lastHeight := f.commitEmptyBlocks(20)
+		f.writeIndexOfRelease020()
+		f.PruneWithHistory(lastHeight - 5)
+		index := f.openIndex()
+		f.restoreUses(index)
+		require.Len(t, describeUses(t, index, "rejected"), 1)
 	})
 }

@@ -75,6 +75,9 @@ func (x *Index) ListEntries(
 func (x *Index) ListPage(
 	account string, before *client.Cursor, limit int,
 ) (entries []*Entry, next *client.Cursor, err error) {
+	if err := x.state.CheckBalanced(); err != nil {
+		return nil, nil, err
+	}
 	entries, hasMore, err := x.ListEntries(account, before, limit)
 	switch {
 	case err != nil || !hasMore && x.state.StartsAtGenesis:

@@ -43,7 +43,7 @@ func (x *Index) RestoreUses(ctx context.Context, source Source) error {
 		if err = reader.ReadBlocks(ctx, query, addBlock); err == nil {
 			state.RestoredHeight = state.RestoreEndHeight
 		} else if IsPrunedEverywhere(err) {
-			state.RestoredHeight, err = findLastPrunedHeight(ctx, source.Client, state.RestoredHeight+1, query.ToHeight)
+			state.RestoredHeight, err = findLastPrunedHeight(ctx, reader, state.RestoredHeight+1, query.ToHeight)
 			lacksFailures = state.RestoredHeight > state.RecordedFailuresHeight
 			state.HasPrunedUses = true
 		}
@@ -81,15 +81,23 @@ func (c *changes) restoreBlock(source Source, block *client.CommittedBlock) erro
 	return nil
 }
 
-// findLastPrunedHeight returns the end, up to lastHeight, of the pruned blocks that start at firstHeight.
-func findLastPrunedHeight(ctx context.Context, c *client.Client, firstHeight, lastHeight uint64) (_ uint64, err error) {
+// findLastPrunedHeight returns the end, up to lastHeight, of the blocks from firstHeight on that neither an endpoint nor
+// the firm's history has. If there are several such ranges, it may return the end of any.
+func findLastPrunedHeight(
+	ctx context.Context, reader client.FirmReader, firstHeight, lastHeight uint64,
+) (_ uint64, err error) {
 	prunedCount := sort.Search(int(lastHeight-firstHeight), func(offset int) bool {
-		_, readErr := c.GetBlock(ctx, firstHeight+1+uint64(offset))
+		height := firstHeight + 1 + uint64(offset)
+		readErr := reader.ReadBlocks(ctx, client.BlockRange{FromHeight: height, ToHeight: height},
+			func(*client.CommittedBlock) error { return nil })
 		if IsPrunedEverywhere(readErr) {
 			return false
 		}
 		err = errors.Join(err, readErr)
 		return true
 	})
-	return firstHeight + uint64(prunedCount), err
+	if err != nil {
+		return firstHeight - 1, err
+	}
+	return firstHeight + uint64(prunedCount), nil
 }

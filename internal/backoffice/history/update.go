@@ -49,9 +49,11 @@ func (s Source) findAdmissionHeight(ctx context.Context, firm string) (uint64, e
 }
 
 // CatchUp indexes every block up to lastHeight. A new index starts at genesis, or at the firm's admission. Pruned blocks
-// come from the history of the firm's own validator. If it fails, it keeps the blocks that it has read.
+// come from the history of the firm's own validator, and are then compared with the proven balances. If it fails, it
+// keeps the blocks that it has read.
 func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) error {
-	unlock, err := x.lockUpdates(func() bool { return x.state.Height >= lastHeight })
+	isDone := func() bool { return x.state.HasCheckedHeight(lastHeight) }
+	unlock, err := x.lockUpdates(isDone)
 	if err != nil {
 		return err
 	}
@@ -61,7 +63,7 @@ func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) e
 			return err
 		}
 	}
-	if x.state.Height >= lastHeight {
+	if isDone() {
 		return x.checkBranch(ctx, source, lastHeight)
 	}
 	pending := x.startUpdate(source)
@@ -77,6 +79,9 @@ func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) e
 	})
 	if writeErr == nil && pending.state.Height > x.state.Height {
 		writeErr = pending.commitWithEpochs(source.Verifier)
+	}
+	if writeErr == nil && err == nil && pending.state.UncheckedFromMs != 0 {
+		err = pending.checkBalances(ctx, source)
 	}
 	return cmp.Or(explainDamage(writeErr), err)
 }
@@ -100,6 +105,9 @@ func (x *Index) startUpdate(source Source) *changes {
 func (c *changes) readBlocks(
 	ctx context.Context, source Source, lastHeight uint64, onBlock func(*client.CommittedBlock) error,
 ) error {
+	if err := c.state.CheckBalanced(); err != nil || c.state.Height >= lastHeight {
+		return err
+	}
 	query := client.BlockRange{FromHeight: c.state.Height + 1, ToHeight: lastHeight, ParentHash: c.state.BlockHash}
 	if c.state.Height == 0 {
 		admissionHeight, err := source.findAdmissionHeight(ctx, c.state.Firm)
@@ -110,7 +118,19 @@ func (c *changes) readBlocks(
 			c.state.StartMs, c.state.StartsAtGenesis = source.Genesis.Time.UnixMilli(), true
 		}
 	}
-	err := client.FirmReader{Client: source.Client, Firm: c.state.Firm}.ReadBlocks(ctx, query, onBlock)
+	reader := client.FirmReader{Client: source.Client, Firm: c.state.Firm, OnHistory: func() {
+		c.state.UncheckedFromMs = cmp.Or(c.state.UncheckedFromMs, c.state.TimeMs+1)
+	}}
+	err := reader.ReadBlocks(ctx, query, onBlock)
+	if IsPrunedEverywhere(err) && c.state.Height == 0 && source.mayPrecedeHistory(c.state.Firm) {
+		firstHeight, startErr := c.startAtHistory(ctx, source, query)
+		if startErr != nil {
+			return startErr
+		} else if firstHeight > 0 {
+			query.FromHeight = firstHeight
+			err = reader.ReadBlocks(ctx, query, onBlock)
+		}
+	}
 	if IsPrunedEverywhere(err) {
 		return fmt.Errorf(
 			"no endpoint still has the blocks after height %d; name the firm's own validator or an archive "+

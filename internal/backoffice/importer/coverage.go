@@ -91,6 +91,9 @@ func describeGap(state history.State, isCurrent bool, sinceMs int64) string {
 			restart
 	case !isCurrent:
 		return "the firm has no index here, and no endpoint has the first blocks" + remedy + restart
+	case state.UncheckedFromMs != 0:
+		return "the index has entries from a validator's history that have not been compared with the proven balances; " +
+			"run `wickerline index`"
 	case !state.StartsAtGenesis && state.StartMs > sinceMs+1:
 		return "the index starts only at " + formatTime(state.StartMs) + remedy + ", or --" + AcceptedUntilFlag +
 			" " + formatTime(state.StartMs+time.Second.Milliseconds())

@@ -115,9 +115,9 @@ func (m *Importer) lockIndex(ctx context.Context, minHeight uint64, weight int64
 		}
 		return use(index)
 	}
-	if index := m.index.Load(); index == nil || minHeight > 0 && index.GetState().Height < minHeight {
+	if index := m.index.Load(); index == nil || minHeight > 0 && !index.GetState().HasCheckedHeight(minHeight) {
 		err := m.updateIndex(ctx, func(index *history.Index) error {
-			if index.GetState().Height >= minHeight {
+			if minHeight == 0 || index.GetState().HasCheckedHeight(minHeight) {
 				return nil
 			}
 			// Concurrent calls wait for nearby heights, so one read serves them all.

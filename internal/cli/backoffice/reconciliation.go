@@ -64,7 +64,7 @@ never have to wait and no block is pruned before it is indexed.`,
 		case isVerifying:
 			err = session.Index.Verify()
 		case backupPath != "":
-			err = display.WriteBackup(backupPath, session.Path, session.Index.WriteBackup)
+			err = display.WriteBackup(backupPath, session.Path, session.Index)
 		case isFollowing:
 			return session.RunService(session.Command, func() error { return followChain(session) })
 		default:
@@ -109,7 +109,7 @@ func followChain(session *firmindex.Session) error {
 		case errors.Is(ctx.Err(), context.Canceled):
 			return nil
 		case hasFailed && (session.Client == nil || !session.Index.GetState().HasBalances),
-			history.IsPrunedEverywhere(err), errors.Is(err, history.ErrDamaged):
+			history.IsPrunedEverywhere(err), errors.Is(err, history.ErrDamaged), errors.Is(err, history.ErrOmittedEntries):
 			return err
 		case hasFailed:
 			session.Command.PrintErrln("will retry:", display.FormatError(err))

@@ -13,9 +13,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/wickerline/wickerline/internal/backoffice/btree"
 	"github.com/wickerline/wickerline/internal/cli/terminal"
-	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
 func IsSameFile(path, otherPath string) bool {
@@ -81,37 +79,4 @@ func (p *progressPrinter) PrintProgress(format string, arguments ...any) {
 		p.lastPrint = time.Now()
 		fmt.Fprintf(p.output, format+"\n", arguments...)
 	}
-}
-
-// WriteOutput calls write with standard output or, if path is set, with a file that appears only
-// once write has succeeded. It never replaces an index or a journal.
-func WriteOutput(command *cobra.Command, path string, write func(io.Writer) error) error {
-	if path == "" {
-		return write(command.OutOrStdout())
-	}
-	if err := checkRegularOutput(path); err != nil {
-		return err
-	}
-	if btree.IsTreeFile(path) {
-		return fmt.Errorf("the output would replace the index or journal %s", path)
-	}
-	return disk.StreamSystemFile(path, 0o600, write)
-}
-
-func checkRegularOutput(path string) error {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		return fmt.Errorf("output %s exists and is not a regular file", path)
-	}
-	return nil
-}
-
-// WriteBackup may replace an earlier backup of the index at sourcePath.
-func WriteBackup(path, sourcePath string, write func(io.Writer) error) error {
-	if IsSameFile(path, sourcePath) {
-		return fmt.Errorf("--backup would replace the index %s", sourcePath)
-	}
-	if err := checkRegularOutput(path); err != nil {
-		return err
-	}
-	return disk.StreamSystemFile(path, 0o600, write)
 }

@@ -69,6 +69,8 @@ type Session struct {
 	Path    string
 	// connectErr says why Client is nil. A period that the index holds needs neither an endpoint nor a key.
 	connectErr error
+	// lastNotice keeps a command that reopens the index from repeating its notice.
+	lastNotice string
 }
 
 func (o *Options) AttachIndex(command *cobra.Command, run func(*Session, []string) error) *cobra.Command {
@@ -116,6 +118,10 @@ func (s *Session) OpenIndex() error {
 	if err != nil {
 		return err
 	}
+	if index.Notice != "" && index.Notice != s.lastNotice {
+		s.lastNotice = index.Notice
+		s.Command.PrintErrln(index.Notice)
+	}
 	if err := index.CheckIncarnation(s.Verifier.GetIncarnation()); err != nil {
 		return errors.Join(fmt.Errorf("open index %s: %w", path, err), index.Close())
 	}
@@ -154,7 +160,11 @@ func (s *Session) CatchUp(endMs int64) error {
 	} else if s.Options.IsOffline {
 		s.Command.PrintErrf("offline: the index ends at height %d, at %s\n", state.Height,
 			display.FormatTimeMs(state.TimeMs))
-		return nil
+		if state.UncheckedFromMs != 0 {
+			s.Command.PrintErrf("its entries from %s on come from a validator's history, which may omit some\n",
+				display.FormatTimeMs(state.UncheckedFromMs))
+		}
+		return state.CheckBalanced()
 	}
 	lastHeight, err := s.FindLastHeight(endMs)
 	if err != nil {
