@@ -1,0 +1,26 @@
+# A sponsor omitted a payment from a history, and the payment was made again
+
+Case: `sponsor-omits-entry-pays-twice`, found by an independent test of the scheme's promises, by a model.
+
+A participant rebuilt its index from segments without one debit. Its statement closed 100 EUR too high, and an import paid again.
+
+**Cause.** A segment proves each operation but no absence, and nothing compared the result with the state.
+
+**Fix.** The first block from a history sets `UncheckedFromMs` in the index's state, durably. Until that is cleared, the index counts
+as not current, and no later period is final. Near the latest block, the index reads the firm's proven balances, subtracts the entries between its own
+height and that of each page, and compares every account. A difference is stored, and refuses updates and later periods. Earlier periods still answer.
+
+**Options that lost.**
+
+- Catching up to each page's height: an update would pass the height that its caller asked for, and pages differ in height.
+- Refusing to open the file: a sponsor could then make years of checked entries unreadable.
+- A count or hash of each member's operations in the state. Only that closes the rest. It needs a write per member and block on the
+  execution path, a new record in snapshots and a proof in the API. It was not built, and would cover only blocks after its activation.
+
+**What remains.** Omissions that leave every balance equal: a payment with its return, a payment with a credit of equal amount, which a sponsor can send
+itself at that price, and operations that move nothing, such as cancels, rejections and holds. Their IDs can pay again. `TestKnownIssueOmittedEntriesThatCancelOutGoUnnoticed` shows it.
+Entries before a gap in the history cannot be compared: a report on them needs `--offline`, and says so.
+
+**Cost.** One read of the firm's accounts after each use of a history, with memory for all of them. Nothing for an index that follows whole blocks.
+
+**Tests.** `TestIndexRefusesAHistoryThatOmitsAnEntry`, `TestEntriesBeforeAGapInTheHistoryAreNotFinal`.
