@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -75,6 +76,7 @@ func TestIndexRefusesAHistoryThatOmitsAnEntry(t *testing.T) {
 				earlierMs := f.commit(0, newAccountOperation(client.KindOpenAccount, extraAccount, "EUR"))
 				index := f.openIndex()
 				f.catchUp(index)
+				require.NoError(t, os.WriteFile(f.path+".backup", readBytes(t, f.path), 0o600))
 				heights := []uint64{
 					f.commitTransfer(0, mainAccount, otherAccount, 100), f.commitTransfer(1, otherAccount, mainAccount, 7),
 					f.commitTransfer(0, mainAccount, extraAccount, 3),
@@ -89,6 +91,7 @@ func TestIndexRefusesAHistoryThatOmitsAnEntry(t *testing.T) {
 				}
 				require.ErrorIs(t, err, ErrOmittedEntries, name)
 				require.NotErrorIs(t, err, client.ErrPruned)
+				require.ErrorContains(t, index.CheckBackupTarget(f.path+".backup"), "proven balances")
 				require.NoError(t, index.Close())
 				index = f.openIndex()
 				require.ErrorIs(t, update(f, index, 1), ErrOmittedEntries, name)

@@ -270,6 +270,8 @@ func (x *Index) CheckBackupTarget(path string) error {
 		return err
 	case !target.state.HasBalances:
 		return errors.New("it is an import journal or an empty index")
+	case state.UncheckedFromMs != 0 && target.state.UncheckedFromMs == 0: // Only the target could be continued.
+		return errors.New("this index has entries that have not been shown to add up to the proven balances")
 	case !state.coversBlocks(target.state):
 		return fmt.Errorf("it has %s, and this index has %s", target.state.describeBlocks(), state.describeBlocks())
 	}
