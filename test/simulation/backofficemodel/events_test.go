@@ -27,9 +27,7 @@ func (w *world) passTime() {
 	case duration < 7*day || draw < 20:
 	case draw < 85:
 		w.recordStep("prune")
-		for _, validator := range w.Validators {
-			validator.PruneBlocks(validator.History.SaveBlocks(w.t.Context(), validator.Store, lastHeight+1))
-		}
+		w.PruneWithHistory(lastHeight + 1)
 	default:
 		w.recordStep("prune without history")
 		w.hasGap = true

@@ -513,6 +513,6 @@ func WaitUntil(t TB, condition func() bool) {
 // PruneWithHistory prunes every block log below belowHeight as a running validator does: after saving its history.
 func (n *Network) PruneWithHistory(belowHeight uint64) {
 	for _, v := range n.Validators {
-		require.NoError(n.t, v.Store.Prune(v.History.SaveBlocks(context.Background(), v.Store, belowHeight)))
+		v.PruneBlocks(v.History.SaveBlocks(context.Background(), v.Store, belowHeight))
 	}
 }
