@@ -81,10 +81,13 @@ func (f *firm) runOperation(arguments ...string) answer {
 	if match == nil || err != nil && getExitCode(err) != exit.NotSettled {
 		return result
 	}
+	if arguments[0] == "status" && err == nil { // A script books the payment on that exit status alone.
+		match[1] = "settled"
+	}
 	switch match[1] {
 	case "settled":
 		result.state = stateSettled
-	case "rejected", "cancelled", "conflict":
+	case "rejected", "cancelled", "conflict", "released", "hold_rejected":
 		result.state = stateFailed
 	}
 	return result

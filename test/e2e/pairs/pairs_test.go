@@ -156,6 +156,8 @@ func (r *pairRun) sendFirst() {
 	switch r.outcome {
 	case outcomeLost:
 		return
+	case outcomeAccepted, outcomeReleased:
+		a.outcome = outcomeHeld
 	case outcomeDuplicate:
 		earlier := *a
 		earlier.reference = "earlier-" + a.otherTransactionID[:20]
@@ -169,6 +171,13 @@ func (r *pairRun) sendFirst() {
 	case outcomeReturned:
 		_, err := devnettest.RunCommand(r.t, "return", payerName, a.reference, amountText, "--profile",
 			r.network.Members[1].GetProfilePath())
+		assert.NoError(r.t, err)
+	case outcomeAccepted, outcomeReleased:
+		command, id := map[string]string{outcomeAccepted: "accept", outcomeReleased: "reject"}[r.outcome], a.reference
+		if a.isImport {
+			id = strings.TrimSpace(id)
+		}
+		_, err := devnettest.RunCommand(r.t, command, payerName, id, "--profile", r.network.Members[1].GetProfilePath())
 		assert.NoError(r.t, err)
 	case outcomeRejected:
 		_, err := r.payer.Submit(r.t.Context(),
@@ -192,6 +201,8 @@ func (r *pairRun) sendSecond(s scenario) {
 		r.recordAnswer("retry", r.first.send(r.firm, r.firstAttempt))
 	}
 	r.askForState(a, r.recordAnswer)
+	// The cancel of one spelling must not change the state of the other.
+	r.recordAnswer("status of the first", r.runOperation("status", r.firstAttempt.reference))
 }
 
 // listViolations compares the answers with the balance.
@@ -212,7 +223,8 @@ func (r *pairRun) listViolations(s scenario) (violations []string) {
 	}
 	getState := func(name string) string { return r.answers[slices.Index(r.names, name)].state }
 	expectedStates := map[string]string{
-		outcomeSettled: stateSettled, outcomeReturned: stateSettled, outcomeHeld: stateUnknown, outcomeDuplicate: stateUnknown,
+		outcomeSettled: stateSettled, outcomeReturned: stateSettled, outcomeHeld: stateUnknown,
+		outcomeAccepted: stateUnknown, outcomeReleased: stateUnknown, outcomeDuplicate: stateUnknown,
 	}
 	switch {
 	case r.outcome == outcomeLost:

@@ -54,6 +54,9 @@ const (
 	outcomeRejected  = "rejected"
 	outcomeCancelled = "cancelled"
 	outcomeWithdrawn = "withdrawn"
+	// The payee accepts or rejects the hold.
+	outcomeAccepted = "accepted"
+	outcomeReleased = "released"
 	// outcomeDuplicate is that of an attempt whose other identifier has paid.
 	outcomeDuplicate = "duplicate"
 	// outcomeLost is that of an attempt that reached nobody.
@@ -80,7 +83,8 @@ type paymentInterface struct {
 }
 
 var interfaces = []*paymentInterface{
-	{name: "csv", isImport: true, outcomes: []string{outcomeHeld, outcomeWithdrawn, outcomeLost}, send: (*firm).importCSV},
+	{name: "csv", isImport: true, send: (*firm).importCSV,
+		outcomes: []string{outcomeHeld, outcomeWithdrawn, outcomeLost, outcomeAccepted, outcomeReleased}},
 	{name: "pacs008-txid", role: roleTransactionID, isImport: true, outcomes: []string{outcomeHeld, outcomeWithdrawn},
 		send: (*firm).importTransactionID},
 	{name: "pacs008-uetr", role: roleUETR, isImport: true, outcomes: []string{outcomeDuplicate, outcomeWithdrawn},
@@ -90,7 +94,8 @@ var interfaces = []*paymentInterface{
 	{name: "gateway-json", isImport: true, outcomes: []string{outcomeReturned}, send: (*firm).putJSON},
 	{name: "gateway-xml", role: roleTransactionID, isImport: true, outcomes: []string{outcomeDuplicate},
 		send: (*firm).postXML},
-	{name: "transfer", outcomes: []string{outcomeHeld, outcomeCancelled, outcomeReturned}, send: (*firm).runTransfer},
+	{name: "transfer", send: (*firm).runTransfer,
+		outcomes: []string{outcomeHeld, outcomeCancelled, outcomeReturned, outcomeAccepted, outcomeReleased}},
 	{name: "leg", send: (*firm).runGroup},
 	{name: "go-id", isSDK: true, outcomes: []string{outcomeCancelled}, send: (*firm).submitWithGo},
 	{name: "go-key", role: roleKey, isSDK: true, send: (*firm).submitWithGo},
