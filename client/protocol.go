@@ -16,6 +16,9 @@ var ErrProtocolTooOld = errors.New("the chain's protocol is too old")
 // GetActiveProtocol returns the rules of the block after the latest verified one. It uses no network.
 func (v *Verifier) GetActiveProtocol() chain.Protocol { return v.getProtocol(v.getLatestHeight() + 1) }
 
+// GetProtocolAt returns the protocol of the verified block at height.
+func (v *Verifier) GetProtocolAt(height uint64) chain.Protocol { return v.getProtocol(height) }
+
 // GetChainTime returns the local time plus GetClockLag: the creation time for an operation that is to execute now.
 func (v *Verifier) GetChainTime() time.Time { return time.Now().Add(v.GetClockLag()) }
 

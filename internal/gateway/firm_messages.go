@@ -65,6 +65,20 @@ func (g *Gateway) writeMessageConflict(
 	return true, nil
 }
 
+// submitMessage returns the receipt of the original also if release 0.4.0 has sent message.
+func submitMessage(ctx context.Context, config *importer.Config, message *client.Operation) (*client.Receipt, error) {
+	receipt, err := config.Client.Submit(ctx, *message)
+	if err != nil || receipt.Result.Outcome != client.OutcomeConflict {
+		return receipt, err
+	}
+	original, err := config.Client.FetchOriginal(ctx, receipt)
+	if err == nil && original.Operation.CreatedAtMs == message.CreatedAtMs &&
+		importer.IsEarlierFormOfMessage(config.Client.GetKeyring(), config.Verifier, original, message) {
+		return original, nil
+	}
+	return receipt, err
+}
+
 func (g *Gateway) putFirmMessage(c *call) error {
 	message, err := g.readFirmMessage(c)
 	if err != nil {
@@ -79,7 +93,7 @@ func (g *Gateway) putFirmMessage(c *call) error {
 	if isUsed, err := g.writeMessageConflict(ctx, c, &message, s.options); isUsed || err != nil {
 		return err
 	}
-	receipt, err := g.client.Submit(ctx, message)
+	receipt, err := submitMessage(ctx, &g.config.Importer, &message)
 	_, isPending := errors.AsType[*client.PendingError](err)
 	_, isRefusal := errors.AsType[*client.RefusalError](err) // A faulty validator can refuse a batch and still forward it.
 	refused, isRefusedCopy := errors.AsType[*client.RefusedCopyError](err)

@@ -115,3 +115,23 @@ func TestValidMessageIsNeverReportedAsInvalid(t *testing.T) {
 		require.Equal(t, http.StatusServiceUnavailable, i.sendRequestToPay("unsent").statusCode)
 	})
 }
+
+func TestRepeatOfAMessageOfAnEarlierReleaseGetsItsOutcome(t *testing.T) {
+	t.Parallel()
+	for version, expected := range map[uint32]string{chain.ProtocolV5: statusSettled, chain.ProtocolV6: statusFailed} {
+		apitest.RunSubtest(t, expected, func(t *testing.T) {
+			network := apitest.Start(t, apitest.Options{ProtocolVersion: version})
+			network.CommitContinuously(10 * time.Millisecond)
+			i, path := startInstance(t, network, 0), formatMessagePath("recall")
+			sendRecall := func(content string) string {
+				received := i.sendRequest("PUT", path, payToken, buildRecall(content))
+				return decodeResponse[resultView](t, received, http.StatusOK).Status
+			}
+			const exact = `<Nm>Ada </Nm><Ustrd>a </Ustrd><Envlp><Fee xmlns="urn:example:a" b="c" Ccy="EUR">1</Fee></Envlp>`
+			const simplified = `<Nm>Ada</Nm><Ustrd>a </Ustrd><Envlp><Fee Ccy="EUR">1</Fee></Envlp>`
+			require.Equal(t, statusSettled, sendRecall(simplified))
+			require.Equal(t, expected, sendRecall(exact))
+			require.Equal(t, statusFailed, sendRecall(strings.Replace(exact, "EUR", "CHF", 1)))
+		})
+	}
+}

@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"reflect"
 	"regexp"
 	"strings"
 	"time"
@@ -72,21 +74,43 @@ func (g *Gateway) answerHold(c *call, answer chain.Operation) error {
 	return err
 }
 
-// releaseHolds releases the firm's holds to suspended payees, and then waits for a change of the suspensions. The ledger
-// opens no such hold meanwhile.
+// After a block has recorded a failed release, the delay of the next attempt doubles between these bounds.
+const (
+	minReleaseDelay = 5 * time.Second
+	maxReleaseDelay = time.Hour
+)
+
+// releaseHolds releases the firm's holds to suspended payees, and then waits for a change of the suspensions or of the
+// key's role. The ledger opens no such hold meanwhile.
 func (g *Gateway) releaseHolds(ctx context.Context) error {
-	for ctx.Err() == nil {
+	var delay time.Duration
+	for g.settings.Load() != nil && ctx.Err() == nil {
+		role := g.settings.Load().options.KeyRole
 		suspensions, changeSignal := g.suspensions.WatchSuspensions()
-		outcomeCounts, err := g.importer.ReleaseHolds(ctx, suspensions)
+		outcomeCounts, err := g.importer.ReleaseHolds(ctx, suspensions, role)
 		if len(outcomeCounts) > 0 {
 			g.config.Logger.Warn("sent rejects for the holds to suspended payees", "outcomes", outcomeCounts)
 		}
-		if err != nil {
+		var retrySignal <-chan time.Time
+		switch {
+		case errors.Is(err, importer.ErrReleaseFailed):
+			delay = min(max(2*delay, minReleaseDelay), maxReleaseDelay)
+			retrySignal = time.After(delay)
+			g.config.Logger.Warn("a release failed, and is retried", "delay", delay, "error", err)
+		case err != nil:
 			return err
+		default:
+			delay = 0
 		}
-		select {
-		case <-changeSignal:
-		case <-ctx.Done():
+		for isDue := false; !isDue; {
+			isDue = true
+			select {
+			case <-g.settings.Load().replaced:
+				isDue = !reflect.DeepEqual(g.settings.Load().options.KeyRole, role)
+			case <-changeSignal:
+			case <-retrySignal:
+			case <-ctx.Done():
+			}
 		}
 	}
 	return nil

@@ -132,8 +132,8 @@ paths:
       summary: Answer a pacs.028 about the firm's own payments with a pacs.002. Needs the right "read".
       description: >-
         ACSC or RJCT needs a reference that identifies the payment, and no stated value that differs from it. Name a return
-        as its pacs.002 does. Anything else is PDNG, with not_found, no_identifier, possible_duplicate or held as
-        AddtlInf.
+        as its pacs.002 does: if the firm's TxIds can repeat, an RtrId alone names none. Anything else is PDNG, with
+        not_found, no_identifier, possible_duplicate or held as AddtlInf.
       requestBody:
         required: true
         content:

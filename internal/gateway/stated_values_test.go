@@ -180,6 +180,8 @@ func TestCarriedDocumentArrivesUnchangedOrIsRefused(t *testing.T) {
 			buildRecall(`<Envlp><Fee xmlns="urn:example:fees" currency="CHF" note="a &lt; &quot;b">2.00</Fee></Envlp>`),
 			buildRecall(`<e:Extension xmlns:e="https://example.com/a#"><e:Flag/><Id>1</Id><A xmlns=""/></e:Extension>`),
 			buildRecall("<Nm> Ada&#13;\tLovelace </Nm>\n<Blank> </Blank><IntrBk><GrpHdr><MsgId>1</MsgId></GrpHdr></IntrBk>"),
+			buildRecall(`<Envlp><Document xmlns="` + iso20022.NamespacePrefix + `supl.017.001.01"><Id>1</Id></Document></Envlp>`),
+			buildRecall(`<Envlp><Document xmlns="urn:example:case"><Id>1</Id></Document></Envlp>`),
 			"<Envelope><AppHdr><MsgDefIdr>camt.056.001.08</MsgDefIdr></AppHdr>" + plain + "</Envelope>",
 			strings.NewReplacer("</", "</p:", "<", "<p:", "xmlns=", "xmlns:p=").Replace(plain),
 		} {
@@ -192,6 +194,8 @@ func TestCarriedDocumentArrivesUnchangedOrIsRefused(t *testing.T) {
 		}
 		for _, document := range []string{
 			buildRecall("<Envlp><Document><Id>1</Id></Document></Envlp>"), buildRecall(`<Event xmlns=""/>`),
+			buildRecall(`<Envlp><Document xmlns="` + iso20022.NamespacePrefix + `camt.054.001.08"/></Envlp>`),
+			buildRecall(`<Envlp><Document xmlns="urn:example:case"><Ntry/></Document></Envlp>`),
 			buildRecall("<Note>see <Id>1</Id> too</Note>"), buildRecall(`<Note xml:lang="de">Text</Note>`),
 			buildRecall(`<Note xmlns="not a URI"/>`), buildRecall("<undeclared:Note/>"), buildRecall("<Note_1/>"),
 			strings.Replace(plain, "<FIToFIPmtCxlReq", `<FIToFIPmtCxlReq urgent="true"`, 1),

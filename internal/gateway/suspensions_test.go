@@ -1,7 +1,10 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -97,4 +100,44 @@ func TestChangeOfSuspensionsBetweenTwoRequestsShortensTheWait(t *testing.T) {
 			require.Less(t, time.Since(startedAt), maxWait/2)
 		}
 	})
+}
+
+func TestReleaseThatTheKeyCannotSignIsNotRepeatedAtOnce(t *testing.T) {
+	t.Parallel()
+	for name, knowsRole := range map[string]bool{"known role": true, "unknown role": false} {
+		apitest.RunSubtest(t, name, func(t *testing.T) {
+			var rejectCount atomic.Int64
+			var rejectIDs sync.Map
+			network := apitest.Start(t, apitest.Options{InterceptBatch: func(_ *apitest.Validator, b *chain.Batch) (bool, error) {
+				if _, isKnown := rejectIDs.LoadOrStore(b.Operations[0].ID, true); !isKnown &&
+					b.Operations[0].Kind == chain.KindReject {
+					rejectCount.Add(1)
+				}
+				return false, nil
+			}})
+			network.CommitContinuously(100 * time.Millisecond)
+			var role atomic.Pointer[chain.KeyRole]
+			role.Store(new(chain.KeyRole))
+			i := startInstance(t, network, 0, func(config *Config) {
+				config.FindKeyRole = func(context.Context, chain.Member) (chain.KeyRole, error) { return *role.Load(), nil }
+			})
+			setAccounts := func(accounts ...string) {
+				if knowsRole {
+					role.Store(&chain.KeyRole{Accounts: accounts})
+				}
+				network.CommitVote(t, nil, governance.Action{
+					Kind: governance.SetKeyAccounts, Name: "firm-000", Key: network.Genesis.Firms[0].PaymentKeys[0],
+					Accounts: accounts,
+				})
+			}
+			decodeResponse[resultView](t, i.sendPayment(buildInput("held", "1"), "hold=true&wait=1s"), http.StatusAccepted)
+			setAccounts("firm-000/other")
+			apitest.WaitUntil(t, func() bool { return !knowsRole || len(i.settings.Load().options.KeyRole.Accounts) > 0 })
+			network.CommitVote(t, nil, buildSuspension("firm-001", chain.ScopeCredits))
+			time.Sleep(5 * minReleaseDelay)
+			require.EqualValues(t, map[bool]int{true: 0, false: 3}[knowsRole], rejectCount.Load())
+			setAccounts()
+			i.waitForHeldAmount("0.00")
+		})
+	}
 }

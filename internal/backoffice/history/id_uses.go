@@ -136,6 +136,7 @@ func (c *changes) foldStoredUse(key, _ []byte) error {
 	use, err := c.index.loadUse(key)
 	if err == nil {
 		c.addFoldedKeys(use)
+		c.addRejectedReturn(use)
 	}
 	return err
 }

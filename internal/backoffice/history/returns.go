@@ -70,3 +70,28 @@ func (x *Lookups) SumReturns(original *client.Entry) (sum int64, err error) {
 	}
 	return sum, err
 }
+
+// buildRejectedReturnPrefix derives its prefix from a text that equals no lookup key.
+func buildRejectedReturnPrefix(messageID, reference string) []byte {
+	return buildUsePrefix(messageID + "\x00" + reference)
+}
+
+// addRejectedReturn lists a rejected return under its MsgId with each reference of its original. It ignores any other
+// use.
+func (c *changes) addRejectedReturn(use *Use) {
+	if use.Kind != chain.KindReturn || !use.isFailure() {
+		return
+	}
+	references := identity.ListIdentifiers(use.OriginalID, use.Details, "OrgnlUETR", "OrgnlTxId", "OrgnlEndToEndId")
+	for _, reference := range references {
+		prefix := buildRejectedReturnPrefix(use.Details.GetText("MsgId"), reference)
+		c.batch.PutHashed(appendCursor(prefix, use.Cursor), []byte{})
+	}
+}
+
+// FindRejectedReturns returns the firm's last limit rejected returns from the message with messageID whose original has
+// reference as its ID, or as a stated UETR, TxId or EndToEndId.
+func (x *Lookups) FindRejectedReturns(messageID, reference string, limit int) ([]*Use, error) {
+	return loadLatest(x, buildRejectedReturnPrefix(messageID, reference), limit,
+		func(key, _ []byte) (*Use, error) { return x.loadUse(key) })
+}

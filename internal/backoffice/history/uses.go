@@ -255,6 +255,7 @@ func (c *changes) storeUse(use *Use) error {
 		c.batch.PutHashed(appendCursor(buildUsePrefix(lookupKey), use.Cursor), []byte{})
 	}
 	c.addFoldedKeys(use)
+	c.addRejectedReturn(use)
 	if use.isFailure() {
 		c.putEvent(EventFailure, use.TimeMs, &use.Entry)
 	}

@@ -297,6 +297,9 @@ func (v *fileValidator) checkChunk() error {
 	checkInstructions := func(index *history.Index) (err error) {
 		searches := make([]paymentSearch, len(v.lastChunk))
 		runInParallel(len(searches), func(offset int) { searches[offset] = v.searchPayment(v.lastChunk[offset], index) })
+		if v.options.IsAtomic {
+			v.repeatUnusedSearches(searches, index)
+		}
 		for offset := 0; offset < len(searches) && err == nil; offset++ {
 			err = v.checkInstruction(v.lastChunk[offset], &searches[offset], index)
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/ledger"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
@@ -232,5 +233,23 @@ func TestHoldsAboveTheLimitAreFoundBeforeTheyConsumeTheirIDs(t *testing.T) {
 		require.Equal(t, "held", f.importText(f.buildPayment("a", transactionID, "1")))
 		require.Contains(t, f.importText(buildFile(holdLimit)), fmt.Sprint("would have ", holdLimit+1, " open holds"))
 		require.Empty(t, f.validate(buildFile(holdLimit-1)).Problems)
+	})
+}
+
+func TestSearchesForTheLegsOfAGroupAreRepeatedIfItsCopyIsIndexedBetweenThem(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		f.options.IsAtomic = true
+		text := buildFile(2)
+		repeat := f.validate(text)
+		require.Equal(t, "settled, settled", f.importText(text))
+		require.NoError(t, repeat.importer.UseLookups(t.Context(), f.CommitBlock().Header.Height,
+			func(index *history.Index) error {
+				v := &fileValidator{File: repeat}
+				searches := []paymentSearch{{}, v.searchPayment(repeat.lastChunk[1], index)} // The first preceded the block.
+				v.repeatUnusedSearches(searches, index)
+				require.Equal(t, OutcomeSettled, searches[0].found.Outcome)
+				return nil
+			}))
 	})
 }

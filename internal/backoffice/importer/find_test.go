@@ -287,11 +287,11 @@ func TestReleaseOfHoldsEndsOnlyWhenTheyHave(t *testing.T) {
 		require.Equal(t, "held", f.importText(buildFile(1)))
 		f.startIndexAtSnapshot()
 		suspensions := []client.Suspension{{Member: "firm-001", Scope: chain.ScopeAll}}
-		_, err := f.newImporter().ReleaseHolds(t.Context(), suspensions)
+		_, err := f.newImporter().ReleaseHolds(t.Context(), suspensions, chain.KeyRole{})
 		require.ErrorContains(t, err, "the reject is rejected", "the payee is not suspended yet")
 		f.commitChange(nil,
 			governance.Action{Kind: governance.Suspend, Name: "firm-001", Scope: chain.ScopeAll, Reason: "test"})
-		outcomeCounts, err := f.newImporter().ReleaseHolds(t.Context(), suspensions)
+		outcomeCounts, err := f.newImporter().ReleaseHolds(t.Context(), suspensions, chain.KeyRole{})
 		require.NoError(t, err)
 		require.Equal(t, map[string]int{"released": 1}, outcomeCounts)
 	})

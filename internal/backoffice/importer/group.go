@@ -9,6 +9,7 @@ import (
 	"maps"
 	"math"
 	"math/big"
+	"slices"
 	"strings"
 
 	"github.com/wickerline/wickerline/chain"
@@ -60,6 +61,19 @@ func (v *fileValidator) shareDeadline() {
 		for _, i := range v.lastChunk {
 			i.DeadlineMs = deadlineMs
 			v.dateBeforeDeadline(i)
+		}
+	}
+}
+
+// repeatUnusedSearches makes the searches for the legs of a group consistent. index may have stored a copy of the group
+// between two of them, and then has all its legs.
+func (v *fileValidator) repeatUnusedSearches(searches []paymentSearch, index *history.Index) {
+	if !slices.ContainsFunc(searches, func(search paymentSearch) bool { return search.found.hasUse() }) {
+		return
+	}
+	for offset := range searches {
+		if !searches[offset].found.hasUse() {
+			searches[offset] = v.searchPayment(v.lastChunk[offset], index)
 		}
 	}
 }

@@ -1,10 +1,10 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -21,10 +21,19 @@ const (
 	reasonCodePayeeSuspended = "AG11"
 )
 
-// ReleaseHolds rejects the firm's open holds to the members whose credits suspensions stop. It counts the holds by the
-// outcome and reason of their rejects. The ledger ends a hold once, so any number of machines may call it. After
-// an error some hold may still be open, and the caller repeats the call.
-func (m *Importer) ReleaseHolds(ctx context.Context, suspensions []client.Suspension) (map[string]int, error) {
+// ErrReleaseFailed means that a block has recorded a reject that left its hold open. Each repeat costs volume.
+var ErrReleaseFailed = errors.New("the hold stays open")
+
+// ReleaseHolds rejects the firm's open holds to the members whose credits suspensions stop, as far as the key's role
+// permits. It counts the holds by the outcome and reason of their rejects. The ledger ends a hold once, so any number
+// of machines may call it. After an error some hold may still be open, and the caller repeats the call.
+func (m *Importer) ReleaseHolds(
+	ctx context.Context, suspensions []client.Suspension, role chain.KeyRole,
+) (map[string]int, error) {
+	isPermitted := func(account string) bool {
+		return len(role.Accounts) == 0 || chain.GetAccountFirm(account) != m.config.Signer ||
+			slices.Contains(role.Accounts, account)
+	}
 	reasonsByPayee := make(map[string]string)
 	for _, suspension := range suspensions {
 		if suspension.Scope != chain.ScopeDebits {
@@ -35,28 +44,30 @@ func (m *Importer) ReleaseHolds(ctx context.Context, suspensions []client.Suspen
 	outcomeCounts := make(map[string]int)
 	var releaseErr error
 	query := client.HoldQuery{Firm: m.config.Signer}
-	for isDone := len(reasonsByPayee) == 0; !isDone; {
+	for isDone := len(reasonsByPayee) == 0 || role.IsReadOnly; !isDone; {
 		page, err := m.config.Client.ListHolds(ctx, query)
 		if err != nil {
-			return outcomeCounts, fmt.Errorf("list the open holds: %w", err)
+			return outcomeCounts, errors.Join(releaseErr, fmt.Errorf("list the open holds: %w", err))
 		}
 		var releases errgroup.Group
 		releases.SetLimit(maxConcurrentReleases)
 		for _, hold := range page.Holds {
-			if reason, isSuspended := reasonsByPayee[chain.GetAccountFirm(hold.Credit)]; isSuspended {
+			reason, isSuspended := reasonsByPayee[chain.GetAccountFirm(hold.Credit)]
+			if isSuspended && isPermitted(hold.Debit) && isPermitted(hold.Credit) {
 				releases.Go(func() error {
 					outcome, err := m.releaseHold(ctx, &hold.Hold, reason, page.TimeMs)
-					if err != nil {
-						return fmt.Errorf("release the hold %q: %w", hold.ID, err)
-					}
 					mutex.Lock()
 					defer mutex.Unlock()
-					outcomeCounts[outcome]++
+					if err == nil {
+						outcomeCounts[outcome]++
+					} else if !errors.Is(releaseErr, ErrReleaseFailed) {
+						releaseErr = fmt.Errorf("release the hold %q: %w", hold.ID, err)
+					}
 					return nil
 				})
 			}
 		}
-		releaseErr = cmp.Or(releaseErr, releases.Wait())
+		_ = releases.Wait() // releaseErr has the error.
 		query.After, isDone = page.Next, page.IsLast
 	}
 	return outcomeCounts, releaseErr
@@ -86,7 +97,9 @@ func (m *Importer) releaseHold(
 	reject.Memo = iso20022.TruncateMemo("the payee is suspended: " + reason)
 	reject.Details = BuildRejectionDetails(reasonCodePayeeSuspended)
 	receipt, err := m.config.Client.Submit(ctx, reject)
-	if err != nil {
+	if _, isRefused := errors.AsType[*client.RefusedCopyError](err); isRefused {
+		return "", fmt.Errorf("%w: %w", ErrReleaseFailed, err)
+	} else if err != nil {
 		return "", err
 	}
 	switch reason := receipt.Result.Reason; reason {
@@ -95,7 +108,7 @@ func (m *Importer) releaseHold(
 	case chain.ReasonHoldNotOpen, chain.ReasonHoldAccepted, chain.ReasonExpired:
 		return reason.String(), nil
 	default:
-		return "", fmt.Errorf("the reject is %s with %s", receipt.Result.Outcome, reason)
+		return "", fmt.Errorf("%w: the reject is %s with %s", ErrReleaseFailed, receipt.Result.Outcome, reason)
 	}
 }
 

@@ -386,7 +386,7 @@ func (s *useSearch) addUndatedUses(transactionID string, isExcluded func(*histor
 		earlier := identity.ReadReferences(use.ID, use.Details)
 		isDated := earlier.SettlementDate != "" &&
 			reference.FoldSpelling(earlier.TransactionID) == reference.FoldSpelling(transactionID)
-		return chain.IsDerivedKey(use.ID) || isDated || isExcluded(use)
+		return chain.IsDerivedKey(use.ID) || isDated || isReturn(use) || isExcluded(use)
 	})
 }
 

@@ -150,6 +150,9 @@ func TestConcurrentReturnsWithDistinctIDsSettleWithinTheOriginal(t *testing.T) {
 			for index, expected := range []string{"settled", "settled", "settled", excessive} {
 				require.Equal(f.t, expected+" earlier", f.importText(texts[index]), index)
 			}
+			require.Equal(f.t, "settled", f.describeState("r-2"))
+			require.Equal(f.t, "return settled", f.findText("r-2"))
+			require.Equal(f.t, "failed return_exceeds_original", f.describeState("r-3"))
 		}
 		f.requireCredited(20)
 	})
@@ -182,7 +185,8 @@ func TestHoldWithAPublicMemoIsAnsweredFromTheIndexAfterPruning(t *testing.T) {
 			default:
 				f.commitChange(nil,
 					governance.Action{Kind: governance.Suspend, Name: "firm-001", Scope: chain.ScopeAll, Reason: "r"})
-				outcomes, err := f.newImporter().ReleaseHolds(t.Context(), []client.Suspension{{Member: "firm-001"}})
+				outcomes, err := f.newImporter().ReleaseHolds(t.Context(), []client.Suspension{{Member: "firm-001"}},
+					chain.KeyRole{})
 				require.NoError(t, err)
 				require.Equal(t, map[string]int{"released": 1}, outcomes)
 			}

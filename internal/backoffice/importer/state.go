@@ -37,6 +37,17 @@ func (p *sentPayment) convertToFound() FoundPayment {
 	return FoundPayment{&p.use.Entry, p.Status}
 }
 
+// hasSecondAttempt reports whether use is the first attempt at a return that resendReturn has sent again. It leads to
+// another return, and only the second attempt gives the state of its RtrId.
+func (r resolver) hasSecondAttempt(use *history.Use) (bool, error) {
+	if use.Kind != chain.KindReturn || !use.Result.IsRepeat() || isResentReturn(use) ||
+		identity.IsDerivedReturnID(use.ID) {
+		return false, nil
+	}
+	uses, err := r.findUses(r.scheme.DeriveLookupKey(use.ID), endOfHistory)
+	return slices.ContainsFunc(uses, isResentReturn), err
+}
+
 // findSent returns the payments and cancels to which the latest uses of lookupKeys lead, and those that an earlier
 // release has sent with transactionID, which may be empty, without showing it.
 func (r resolver) findSent(
@@ -48,6 +59,11 @@ func (r resolver) findSent(
 	for _, key := range lookupKeys {
 		uses, err := r.listUses(key, endOfHistory, func(indexKey string) ([]*history.Use, error) {
 			return r.index.FindLatestUses(indexKey, maxFoundPayments+1)
+		})
+		uses = slices.DeleteFunc(uses, func(use *history.Use) bool {
+			isReplaced, attemptErr := r.hasSecondAttempt(use)
+			err = cmp.Or(err, attemptErr)
+			return isReplaced
 		})
 		if len(uses) > maxFoundPayments {
 			hasMore = true

@@ -49,8 +49,13 @@ type statusRequest struct {
 // those values would have.
 func (q statusRequest) findStatus() (Status, error) {
 	payment, isIdentified, err := q.findReturn()
+	namesOriginal := isIdentified && cmp.Or(q.Original.UETR, q.Original.EndToEndID) != ""
+	if q.resolver.scheme.Declaration.Rules&(chain.TxIDIsUniquePerDate|chain.TxIDMayRepeat) != 0 &&
+		!q.Query.NamesReturn() && !namesOriginal {
+		payment, isIdentified = nil, false // A TxId that may repeat can equal an RtrId.
+	}
 	reason := ReasonNotFound
-	if !isIdentified && err == nil { // A TxId that may repeat can equal an RtrId.
+	if !isIdentified && err == nil {
 		var other *sentPayment
 		other, isIdentified, reason, err = q.findPayment()
 		isIdentified = isIdentified && !isReturn(other.use)
@@ -148,16 +153,31 @@ func (q statusRequest) findReturns(id string) ([]sentPayment, error) {
 	return payments, err
 }
 
-// findReturnID returns the ID of the only return of the named payment that the stated message has settled, or "".
+// findReturnID returns the ID of the only settled or rejected return of the named payment in the stated message, or "".
 func (q statusRequest) findReturnID() (id string, err error) {
-	returns, err := q.resolver.index.FindLatestReturns(q.Original.GetReference(), maxFoundPayments)
-	returns = slices.DeleteFunc(returns, func(entry *history.Received) bool {
-		return entry.Cursor.Side != client.SideDebit || entry.Details.GetText("MsgId") != q.Original.MessageID
-	})
-	if len(returns) != 1 {
+	reference, index := q.Original.GetReference(), q.resolver.index
+	settled, err := index.FindLatestReturns(reference, maxFoundPayments)
+	if err != nil || len(settled) == maxFoundPayments {
 		return "", err
 	}
-	return returns[0].ID, err
+	var ids []string
+	rejected, err := index.FindRejectedReturns(q.Original.MessageID, reference, maxFoundPayments)
+	for _, entry := range settled {
+		if entry.Cursor.Side == client.SideDebit && entry.Details.GetText("MsgId") == q.Original.MessageID && err == nil {
+			ids = append(ids, cmp.Or(entry.Details.GetText("RtrId"), entry.ID))
+			// A rejected return has only the references that it states, and may name the payment by others.
+			var siblings []*history.Use
+			siblings, err = index.FindRejectedReturns(q.Original.MessageID, entry.OriginalID, maxFoundPayments)
+			rejected = append(rejected, siblings...)
+		}
+	}
+	for _, use := range rejected {
+		ids = append(ids, cmp.Or(use.Details.GetText("RtrId"), use.ID))
+	}
+	if ids = slices.Compact(ids); len(ids) != 1 {
+		return "", err
+	}
+	return ids[0], err
 }
 
 // hasStatedContent compares the values that are no identifiers.
@@ -168,8 +188,13 @@ func (q statusRequest) hasStatedContent(payment *sentPayment) bool {
 		stated.Amount != (paymentfile.Amount{MinorUnits: terms.Amount, Currency: terms.Currency}) {
 		return false
 	}
+	createdAtMs := use.CreatedAtMs
+	if _, isGenerated := chain.ParseGeneratedID(use.ID); isGenerated && use.ID == use.Details.GetText("PmtId/TxId") {
+		createdAtMs = 0 // adoptGeneratedID has replaced it.
+	}
 	return q.Query.FindDifference(&paymentfile.SentPayment{
-		Kind: use.Kind, Terms: terms, Details: use.Details, CreatedAtMs: use.CreatedAtMs, Position: payment.Position,
+		Kind: use.Kind, Terms: terms, Details: use.Details, CreatedAtMs: createdAtMs, Position: payment.Position,
+		IsLate: use.Result.Reason == chain.ReasonExpired,
 		HasStatedUETR: stated.UETR != "" && !use.HasUnreadableDetails &&
 			stated.UETR == identity.ReadReferences(use.ID, use.Details).UETR,
 	}) == ""

@@ -75,15 +75,20 @@ func readElement(decoder *xml.Decoder, start *xml.StartElement, depth int) (chai
 			child, err = readElement(decoder, &token, depth+1)
 			element.Children = append(element.Children, child)
 		case xml.EndElement:
-			if element.Text = strings.TrimSpace(string(text)); element.Text != "" && element.Name == "Ustrd" {
-				element.Text = string(text)
-			}
+			element.Text = trimText(element.Name, string(text))
 			return element, nil
 		}
 		if err != nil {
 			return element, err
 		}
 	}
+}
+
+func trimText(elementName, text string) string {
+	if trimmed := strings.TrimSpace(text); trimmed == "" || elementName != "Ustrd" {
+		return trimmed
+	}
+	return text
 }
 
 // FindChild returns the first element at path below parent, or nil. parent may be nil.

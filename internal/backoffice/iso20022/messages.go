@@ -115,7 +115,8 @@ func SplitAttributes(element *chain.Element) (attributes, children []chain.Eleme
 func CheckCarriedElement(element *chain.Element) error {
 	attributes, children := SplitAttributes(element)
 	switch {
-	case slices.Contains(feedElements, element.Name) || strings.HasPrefix(element.Name, "@"):
+	case slices.Contains(feedElements, element.Name) && !isExtensionDocument(element) ||
+		strings.HasPrefix(element.Name, "@"):
 		return fmt.Errorf("a message cannot carry the element %.40s, which would look like a part of the recipient's "+
 			"feed; rename or remove it", element.Name)
 	case element.Text != "" && len(children) > 0:
@@ -138,6 +139,14 @@ func CheckCarriedElement(element *chain.Element) error {
 		}
 	}
 	return nil
+}
+
+// isExtensionDocument reports whether element is the Document of supplementary data. Its own namespace tells it from
+// that of any message.
+func isExtensionDocument(element *chain.Element) bool {
+	namespace := GetText(element, namespaceAttribute)
+	name, isStandard := strings.CutPrefix(namespace, NamespacePrefix)
+	return element.Name == "Document" && namespace != "" && (!isStandard || strings.HasPrefix(name, "supl."))
 }
 
 func isPortableNamespace(namespace string) bool {
@@ -163,3 +172,14 @@ func FindCarriedDocument(details *chain.Details) (messageName string, root *chai
 
 // IsFeedElement reports whether name gives a statement or the feed its structure.
 func IsFeedElement(name string) bool { return slices.Contains(feedElements, name) }
+
+// SimplifyCarriedElement returns element as release 0.4.0 sent it, which is what ReadElement keeps.
+func SimplifyCarriedElement(element chain.Element) chain.Element {
+	simple := chain.Element{Name: element.Name, Text: trimText(element.Name, element.Text)}
+	for _, child := range element.Children {
+		if !strings.HasPrefix(child.Name, "@") || child.Name == CurrencyAttribute {
+			simple.Children = append(simple.Children, SimplifyCarriedElement(child))
+		}
+	}
+	return simple
+}

@@ -20,6 +20,8 @@ type StatusQuery struct {
 	// writtenAtMs is OrgnlCreDtTm, or 0.
 	writtenAtMs    int64
 	acceptanceTime string
+	// instructedAmount is OrgnlTxRef/Amt/InstdAmt, or zero if that is absent or no amount of this network.
+	instructedAmount Amount
 	// content has the children of OrgnlTxRef in the form of a pacs.008.
 	content                           []chain.Element
 	instructingAgent, instructedAgent *chain.Element
@@ -34,6 +36,8 @@ type SentPayment struct {
 	// CreatedAtMs is 0 if it is unknown.
 	CreatedAtMs int64
 	Position    chain.Position
+	// IsLate means that the payment has missed its deadline, so that CreatedAtMs may precede the time of its message.
+	IsLate bool
 	// HasStatedUETR means that the request states a UETR, and that it is the payment's.
 	HasStatedUETR bool
 }
@@ -53,6 +57,7 @@ func (m *message) readStatusRequest(transaction *chain.Element, payment *Payment
 		instructedAgent:   m.findInherited(transaction, "InstdAgt"),
 		agents:            m.reader.options.Agents,
 	}
+	query.instructedAmount, _ = m.parseAmount(iso20022.FindChild(transaction, "OrgnlTxRef/Amt/InstdAmt"), "InstdAmt")
 	if group == nil && len(m.originalGroups) > 1 {
 		return fmt.Errorf("the message has %d OrgnlGrpInf; add the one of this transaction to it", len(m.originalGroups))
 	}
@@ -165,7 +170,7 @@ func (q *StatusQuery) hasCreationTime(payment *SentPayment) bool {
 	if start, err := time.ParseInLocation(time.DateOnly, date, earliestZone); err == nil {
 		expectedMs = max(expectedMs, start.UnixMilli())
 	}
-	return expectedMs/1000 == payment.CreatedAtMs/1000
+	return expectedMs/1000 == payment.CreatedAtMs/1000 || payment.IsLate && expectedMs > payment.CreatedAtMs
 }
 
 // namesOtherAgent reports whether agent, which may be nil, is a member other than the payment's agent with one of
@@ -189,6 +194,15 @@ func (q *StatusQuery) hasContent(
 ) bool {
 	counterpart := iso20022.FindChild(&chain.Element{Children: actual}, stated.Name)
 	switch stated.Name {
+	case "InstdAmt":
+		if counterpart == nil && q.instructedAmount == (Amount{payment.Terms.Amount, payment.Terms.Currency}) {
+			return true
+		}
+	case "PmtTpInf": // The details have that of the transaction, without what its group header adds.
+		if counterpart != nil {
+			stated = &chain.Element{Name: stated.Name, Children: slices.DeleteFunc(slices.Clone(stated.Children),
+				func(child chain.Element) bool { return iso20022.FindChild(counterpart, child.Name) == nil })}
+		}
 	case "DbtrAgt", "CdtrAgt":
 		if isSame, isOther := ReadAgent(stated).CompareWith(ReadAgent(counterpart)); isSame || isOther {
 			return isSame

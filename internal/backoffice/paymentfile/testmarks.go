@@ -15,6 +15,8 @@ const testWords = `test(ing)?|tst|pilot|training|tng|sandbox|simulation|uat|sit|
 
 var (
 	testWord = regexp.MustCompile(`(?i)(^|[^a-z])(` + testWords + `)($|[^a-z])`)
+	// ambiguousWord matches the test words that also abbreviate others in the name of a product, as in CERT-CHQ.
+	ambiguousWord = regexp.MustCompile(`(?i)(^|[^a-z])(cert|sit|tng)([^a-z]+[a-z])`)
 	// pilotService matches the SWIFTNet names of pilot (!p, !pc, !pf, !pu) and integration (!x) services.
 	pilotService = regexp.MustCompile(`(?i)\w\.[\w.]+![px]\w{0,3}$`)
 	// bicElement matches the elements in which the envelopes of SWIFT and EBA Clearing state a BIC.
@@ -47,7 +49,11 @@ func findTestMark(element *chain.Element, isInHeader bool) error {
 			isMark = len(child.Text) >= 8 && child.Text[7] == '0' &&
 				testAddress.MatchString(strings.ToUpper(child.Text))
 		case "Cd", "Prtry", "MmbId":
-			isMark = isTestCode(child.Text) || isInHeader && testWord.MatchString(child.Text)
+			text := child.Text
+			if element.Name == "SvcLvl" || element.Name == "LclInstrm" {
+				text = ambiguousWord.ReplaceAllString(text, "$1$3")
+			}
+			isMark = isTestCode(text) || isInHeader && testWord.MatchString(text)
 		case "BizSvc", "Id", "Regy":
 			isMark = isInHeader && (testWord.MatchString(child.Text) || pilotService.MatchString(child.Text) ||
 				testAddress.MatchString(child.Text) || child.Name == "BizSvc" && child.Text == "T")

@@ -30,6 +30,8 @@ func TestFileThatIsMarkedAsATestHasNoPayments(t *testing.T) {
 		"CdtTrfTxInf": {
 			"<PmtTpInf><SvcLvl><Prtry>PILOT</Prtry></SvcLvl></PmtTpInf>",
 			"<PmtTpInf><LclInstrm><Prtry>inst-uat</Prtry></LclInstrm></PmtTpInf>",
+			"<PmtTpInf><LclInstrm><Prtry>INST-CERT</Prtry></LclInstrm></PmtTpInf>",
+			"<PmtTpInf><LclInstrm><Prtry>CERT-TEST</Prtry></LclInstrm></PmtTpInf>",
 			"<PmtTpInf><CtgyPurp><Cd>TEST</Cd></CtgyPurp></PmtTpInf>",
 			"<InstgAgt><FinInstnId><BICFI>ACMEDEF0</BICFI></FinInstnId></InstgAgt>",
 		},
@@ -56,7 +58,10 @@ func TestProductionMarksAndCustomersWordsMarkNoTest(t *testing.T) {
 			"<Service>swift.finplus</Service>", "<Environment>PRODUCTION</Environment>", "<Type>Latest</Type>",
 			"<Sender><DN>ou=xxx,o=acmedeff,o=swift</DN></Sender>", `<Header xmlns="urn:test" test="no"/>`,
 		},
-		"CdtTrfTxInf": {"<Cdtr><Nm>Test</Nm></Cdtr>", "<RmtInf><Ustrd>TEST</Ustrd></RmtInf>"},
+		"CdtTrfTxInf": {
+			"<Cdtr><Nm>Test</Nm></Cdtr>", "<RmtInf><Ustrd>TEST</Ustrd></RmtInf>",
+			"<PmtTpInf><LclInstrm><Prtry>CERT-CHQ</Prtry></LclInstrm></PmtTpInf>",
+		},
 	} {
 		for _, text := range texts {
 			var options Options

@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/cli/connection"
 )
 
@@ -33,6 +34,11 @@ func (o *SubmitOptions) resolveConflict(
 	command *cobra.Command, session *connection.Session, conflict *client.Receipt, operation client.Operation,
 ) (*client.Receipt, error) {
 	original, isEqual, err := compareOriginal(command.Context(), session, conflict, operation)
+	if err == nil && importer.IsEarlierFormOfMessage(session.GetKeyring(), session.Verifier, original, &operation) {
+		if isEqual = true; original.Operation.CreatedAtMs == operation.CreatedAtMs {
+			return original, nil
+		}
+	}
 	outcome := "possible_duplicate"
 	switch {
 	case err != nil:

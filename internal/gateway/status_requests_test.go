@@ -1,0 +1,114 @@
+package gateway
+
+import (
+	"net/http"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
+)
+
+const (
+	originalUETR  = "<OrgnlUETR>" + testUETR + "</OrgnlUETR>"
+	originalTxID  = "<OrgnlTxId>t-1</OrgnlTxId>"
+	differentText = "PDNG possible_duplicate"
+)
+
+func buildReturnTransaction(references, amount string) string {
+	return "<TxInf>" + references + `<RtrdIntrBkSttlmAmt Ccy="EUR">` + amount + "</RtrdIntrBkSttlmAmt></TxInf>"
+}
+
+func TestReturnDoesNotAnswerForATransactionIDThatMayRepeat(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startNetwork(t)
+		timeMs := network.GetTime().UnixMilli()
+		declaration, err := chain.BuildDeclaration(client.GenerateID(timeMs), timeMs, chain.TxIDIsUniquePerDate)
+		require.NoError(t, err)
+		require.True(t, network.CommitBlock(network.SignBatch(1, declaration)).Results[0].IsApplied())
+		payer, payee := startInstance(t, network, 0), startInstance(t, network, 1)
+		require.Contains(t, string(payer.sendMessage(buildPacs008()).body), "ACSC")
+		returned := buildMessage("PmtRtr", buildReturnTransaction("<RtrId>1001</RtrId>"+originalUETR, "1.00"))
+		require.Contains(t, string(payee.sendMessage(returned).body), "ACSC")
+
+		const id = "<OrgnlTxId>1001</OrgnlTxId>"
+		date := "<IntrBkSttlmDt>" + time.Now().UTC().Format(time.DateOnly) + "</IntrBkSttlmDt>"
+		datedID := id + "<OrgnlTxRef>" + date + "</OrgnlTxRef>"
+		require.Equal(t, "PDNG not_found", payee.requestStatus(datedID))
+		require.Equal(t, "ACSC", payee.requestStatus(formatOriginalGroup("m", "pacs.004.001.09")+id))
+		require.Equal(t, "ACSC", payee.requestStatus(id+originalUETR))
+
+		payment := strings.NewReplacer("t-1</TxId><UETR>"+testUETR+"</UETR>", "1001</TxId>", "e-1", "e-2", "<DbtrAgt>",
+			date+"<DbtrAgt>", "PAYRDEFF", "PAYEFRPP", "PAYEFRPP", "PAYRDEFF", "1.00", excessiveAmount).Replace(buildPacs008())
+		require.Contains(t, string(payee.sendMessage(payment).body), "AM04")
+		require.Equal(t, "RJCT insufficient_funds", payee.requestStatus(datedID))
+		require.Equal(t, "RJCT insufficient_funds", payee.requestStatus(formatOriginalGroup("m", "pacs.008.001.08")+datedID))
+	})
+}
+
+func TestStatusRequestCountsTheRejectedReturnsOfAMessage(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startNetwork(t)
+		payer, payee := startInstance(t, network, 0), startInstance(t, network, 1)
+		require.Contains(t, string(payer.sendMessage(buildPacs008()).body), "ACSC")
+		both := buildMessage("PmtRtr", buildReturnTransaction(originalTxID, "0.60")+buildReturnTransaction(originalUETR, "0.50"))
+		body := string(payee.sendMessage(strings.Replace(both, "<NbOfTxs>1", "<NbOfTxs>2", 1)).body)
+		require.Regexp(t, "(?s)ACSC.*RJCT", body)
+		alone := buildMessage("PmtRtr", buildReturnTransaction(originalTxID, "0.70"))
+		require.Contains(t, string(payee.sendMessage(strings.Replace(alone, "<MsgId>m", "<MsgId>alone", 1)).body), "RJCT")
+		for _, reference := range []string{originalTxID, originalUETR} {
+			require.Equal(t, "PDNG not_found", payee.requestStatus(formatOriginalGroup("m", "pacs.004.001.09")+reference))
+		}
+		require.Equal(t, "RJCT return_exceeds_original",
+			payee.requestStatus(formatOriginalGroup("alone", "pacs.004.001.09")+originalTxID))
+	})
+}
+
+func formatCreationTime(createdAt string) string {
+	return strings.Replace(formatOriginalGroup("m", "pacs.008.001.08"), "</OrgnlGrpInf>",
+		"<OrgnlCreDtTm>"+createdAt+"</OrgnlCreDtTm></OrgnlGrpInf>", 1)
+}
+
+func TestStatusRequestFindsAPaymentWhoseOperationHasAnotherTime(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		i := startInstance(t, startNetwork(t), 0)
+		generatedID := client.GenerateID(time.Now().Add(-time.Hour).UnixMilli())
+		for uetr, row := range map[string][2]string{
+			testUETR:  {buildInstantPacs008(time.Now().Add(-time.Hour)), "RJCT expired"},
+			otherUETR: {strings.NewReplacer("t-1", generatedID, testUETR, otherUETR).Replace(buildPacs008()), "ACSC"},
+		} {
+			require.Equal(t, http.StatusOK, i.sendMessage(row[0]).statusCode)
+			createdAt := regexp.MustCompile(`<CreDtTm>([^<]*)`).FindStringSubmatch(row[0])[1]
+			require.Equal(t, row[1], i.requestStatus(formatCreationTime(createdAt)+"<OrgnlUETR>"+uetr+"</OrgnlUETR>"))
+		}
+		earlier := formatCreationTime(time.Now().Add(-2 * time.Hour).Format(time.RFC3339))
+		require.Equal(t, differentText, i.requestStatus(earlier+originalUETR))
+	})
+}
+
+func TestStatusRequestMayCopyValuesThatTheDetailsLack(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		i := startInstance(t, startNetwork(t), 0)
+		const serviceLevel, purpose = "<SvcLvl><Cd>SEPA</Cd></SvcLvl>", "<CtgyPurp><Cd>SALA</Cd></CtgyPurp>"
+		message := strings.NewReplacer("</GrpHdr>", "<PmtTpInf>"+serviceLevel+"</PmtTpInf></GrpHdr>",
+			"</PmtId>", "</PmtId><PmtTpInf>"+purpose+"</PmtTpInf>").Replace(buildPacs008())
+		require.Contains(t, string(i.sendMessage(message).body), "ACSC")
+		for content, expected := range map[string]string{
+			`<Amt><InstdAmt Ccy="EUR">1.0</InstdAmt></Amt>`:           "ACSC",
+			`<Amt><InstdAmt Ccy="EUR">2.00</InstdAmt></Amt>`:          differentText,
+			"<PmtTpInf>" + serviceLevel + purpose + "</PmtTpInf>":     "ACSC",
+			"<PmtTpInf><CtgyPurp><Cd>PENS</Cd></CtgyPurp></PmtTpInf>": differentText,
+		} {
+			require.Equal(t, expected, i.requestStatus(originalTxID+"<OrgnlTxRef>"+content+"</OrgnlTxRef>"), content)
+		}
+	})
+}
