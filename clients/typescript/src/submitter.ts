@@ -80,6 +80,8 @@ export class Submitter {
   readonly #queue: Submission[] = [];
   /** Cancels have batches of their own, which the ledger admits when the firm's other batches wait for its quota. */
   readonly #cancelQueue: Submission[] = [];
+  /** Withdraws, and cancels with approvals, may wait for that quota too. */
+  readonly #withdrawQueue: Submission[] = [];
   readonly #changeQueue: Submission[] = [];
   /** The queue of each outstanding batch. */
   readonly #outstandingQueues: Submission[][] = [];
@@ -156,7 +158,7 @@ export class Submitter {
       // Each queue has its own quota in the ledger, and so may always have one outstanding batch.
       const outstanding = this.#outstandingQueues;
       const hasCapacity = () => outstanding.length < MAX_OUTSTANDING_BATCHES && this.#window.hasCapacity;
-      for (const queue of [this.#queue, this.#cancelQueue, this.#changeQueue]) {
+      for (const queue of [this.#queue, this.#cancelQueue, this.#withdrawQueue, this.#changeQueue]) {
         while (queue.length > 0 && (hasCapacity() || !outstanding.includes(queue))) {
           void this.#sendBatch(queue);
         }
@@ -265,7 +267,8 @@ export class Submitter {
   }
 
   #selectQueue({ operations }: Submission): Submission[] {
-    if (operations.every(({ kind }) => kind === "cancel" || kind === "withdraw")) return this.#cancelQueue;
+    if (operations.every(({ kind, approvals }) => kind === "cancel" && !approvals?.length)) return this.#cancelQueue;
+    if (operations.every(({ kind }) => kind === "cancel" || kind === "withdraw")) return this.#withdrawQueue;
     return operations.every(({ kind }) => kind === "govern") ? this.#changeQueue : this.#queue;
   }
 

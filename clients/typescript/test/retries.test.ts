@@ -6,6 +6,7 @@ import { buildCredential } from "../src/credential.js";
 import { Endpoint, parseEndpoint } from "../src/endpoint.js";
 import { checkEarlierUse } from "../src/id_reuse.js";
 import {
+  buildWithdraw,
   generateIdentity,
   HoldEndedError,
   KeyCannotSignError,
@@ -128,6 +129,20 @@ describe("retries", { timeout: 300_000 }, () => {
       (await devnet.createClient().submitOperation({ kind: "cancel", ...identity })).result.outcome,
       "cancelled",
     );
+  });
+
+  test("a cancel shares no batch with a withdraw, which may wait for the volume", async (context) => {
+    const client = devnet.createClient("firm-000", LONG_TIMEOUTS);
+    const legs = [createTransfer(1n)];
+    const group: Group = { kind: "group", ...generateIdentity(), expiresAtMs: createHold().expiresAtMs, legs };
+    const withdraw = buildWithdraw("firm-000", group);
+    await client.submitOperation(createTransfer(1n)); // It has read the chain's protocol.
+    const batches = new Set<unknown>();
+    delayCalls(context, (method, request) => method === "Submit" && batches.add((request as { batch: string }).batch));
+    const operations = [withdraw, { kind: "cancel", ...generateIdentity() } as const];
+    const receipts = await Promise.all(operations.map((operation) => client.submitOperation(operation)));
+    assert.ok(receipts.every(({ result }) => result.outcome === "cancelled"));
+    assert.ok(batches.size >= operations.length);
   });
 
   test("a slow clock does not make the retry of an early answer final", async (context) => {

@@ -6,9 +6,10 @@ Case: `withdraw-at-quota-blocks-cancels`, found by an independent test of the li
 
 **Cause.** A withdraw needed volume, and the SDK put it into one batch with the cancels.
 
-**Fix.** The Go SDK sends cancels alone, and withdraws after them. That does not help a pure payee, which has no leg to cancel, so under
-protocol 6 a withdraw also passes at the quota, for 1 of `cancels` per 64 bytes. That also serves the TypeScript client and release 0.4.0's SDKs.
+**Fix.** Both SDKs send cancels alone, and withdraws apart from them. That does not help a pure payee, which has no leg to cancel, so under
+protocol 6 a withdraw also passes at the quota, for 1 of `cancels` per 64 bytes. That also serves release 0.4.0's SDKs.
 
 **Cost.** The largest withdraw takes 3,600 of a burst of a million.
 
-**Tests.** `TestCancelsPassWithdrawsThatWaitForTheirQuota`, `TestMemberWithoutVolumeStoresOnlyPlainCancelsAndWithdraws`.
+**Tests.** `TestCancelsPassWithdrawsThatWaitForTheirQuota`, `TestMemberWithoutVolumeStoresOnlyPlainCancelsAndWithdraws`, and in
+TypeScript "a cancel shares no batch with a withdraw".

@@ -10,6 +10,6 @@ Case: `cancels-bypass-volume-quota`, found by an independent test of the limits,
 under protocol 5, and validity under 6. Charging the approvals' bytes to `cancels` lost: its burst of a million would still buy 64 MB of
 padding. Refusing such cancels outright lost, since they are valid while the signer has volume.
 
-**Cost.** A cancel with approvals waits for volume. The Go SDK keeps it apart from plain cancels.
+**Cost.** A cancel with approvals waits for volume. The SDKs keep it apart from plain cancels.
 
 **Tests.** `TestLargestFormOfEachOperationStaysWithinItsCharge`, `TestMemberWithoutVolumeStoresOnlyPlainCancelsAndWithdraws`.
