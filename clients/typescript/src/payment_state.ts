@@ -196,8 +196,6 @@ export function applyPaymentProof(initial: PaymentState, proof: PaymentProof, ge
   // After the return period, a transfer that no record counts can pay the payment back.
   const isInReturnPeriod = (answer?.commit.header.timeMs ?? payment.createdAtMs) >= (proof.cutoffMs ?? 0n);
   const isReturnedAmountExact =
-    (hasEveryReturn && isInReturnPeriod) ||
-    returnedAmount === payment.amount ||
-    (!isPaid && status !== "hold_ended");
+    (hasEveryReturn && isInReturnPeriod) || returnedAmount === payment.amount || (!isPaid && status !== "hold_ended");
   return { ...initial, status, isPaid, answer, returns, returnedAmount, isReturnedAmountExact, height, timeMs };
 }

@@ -16,6 +16,7 @@ import {
   type Group,
   type Hold,
 } from "../src/index.js";
+import { Verifier } from "../src/verifier.js";
 import { createTransfer, startDevnet, type Devnet } from "./devnet.js";
 import { startValidator } from "./mock_validator.js";
 
@@ -143,6 +144,14 @@ describe("retries", { timeout: 300_000 }, () => {
     const receipts = await Promise.all(operations.map((operation) => client.submitOperation(operation)));
     assert.ok(receipts.every(({ result }) => result.outcome === "cancelled"));
     assert.ok(batches.size >= operations.length);
+  });
+
+  test("the returned amount is only a lower bound after the return period", async (context) => {
+    const client = devnet.createClient();
+    const { id, createdAtMs } = (await client.submitOperation(createTransfer(1n))).operation;
+    assert.equal((await client.getPaymentState(id))?.isReturnedAmountExact, true);
+    context.mock.method(Verifier.prototype, "computeRetentionCutoffMs", () => createdAtMs + 1n);
+    assert.equal((await client.getPaymentState(id))?.isReturnedAmountExact, false);
   });
 
   test("a slow clock does not make the retry of an early answer final", async (context) => {
