@@ -127,7 +127,9 @@ func (s *PaymentState) ApplyProof(proof PaymentProof, getProtocol func(height ui
 	if s.Operation.Kind == KindHold {
 		s.Status = selectHoldStatus(s.Answer, records)
 	}
-	if s.Status == HoldEnded && hasRecordedEnd && !records.MayLackExpiry {
+	// A repeat renews the record of the hold's ID, and not that of its answer.
+	mayLackAnswer := s.Receipt.Commit.Header.TimeMs < proof.HorizonMs
+	if s.Status == HoldEnded && hasRecordedEnd && !records.MayLackExpiry && !mayLackAnswer {
 		return errors.New("the hold was accepted or rejected, but the receipt of that answer is missing")
 	}
 	hasRecordedReturns := getProtocol(cmp.Or(s.Answer, s.Receipt).Commit.Header.Height).HasPaymentRecords

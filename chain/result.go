@@ -241,3 +241,12 @@ func BuildResultsTreeInParallel(batches []*Batch, results []Result, runner Paral
 		}
 	})
 }
+
+// LabelOpenedHold returns r with the outcome hold_opened if it says settled of an operation of kind hold, as a batch of
+// version 1 does. Its encoding is unchanged.
+func (r Result) LabelOpenedHold(kind Kind) Result {
+	if kind == KindHold && r.Outcome == OutcomeSettled {
+		r.Outcome, r.IsRecordedAsSettled = OutcomeHoldOpened, true
+	}
+	return r
+}

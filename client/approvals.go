@@ -48,7 +48,7 @@ func exemptConsumedID(ctx context.Context, c *Client, operation *Operation, keyE
 	case err == nil:
 		return nil
 	case errors.Is(err, errNoResult):
-		return keyErr
+		return fmt.Errorf("%w; nothing was sent, but an earlier attempt may have executed, so keep its ID", keyErr)
 	}
 	return c.newPendingError(operation, fmt.Errorf("an approval has a key that cannot sign; look the ID up: %w", err))
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,23 +23,32 @@ const maxConcurrentPositionLookups = 8
 // decide where they differ. What they agree on has no proof: GetBlock or GetOperationStatus proves a position, and
 // only a cancel proves that there is none. Up to 8,000 IDs take two round trips.
 func (c *Client) FindConsumedIDs(ctx context.Context, signer string, ids []string) ([]Position, error) {
-	err := chain.ValidateName("signer", signer)
+	positions, _, err := FindConfirmedIDs(ctx, c, signer, ids)
+	return positions, err
+}
+
+// FindConfirmedIDs is Client.FindConsumedIDs. Unless isConfirmed, a zero Position may be one validator's false denial.
+func FindConfirmedIDs(
+	ctx context.Context, c *Client, signer string, ids []string,
+) (_ []Position, isConfirmed bool, err error) {
+	err = chain.ValidateName("signer", signer)
 	for _, id := range ids {
 		err = cmp.Or(err, chain.ValidateID(id))
 	}
 	if err != nil || len(ids) == 0 {
-		return nil, err
+		return nil, err == nil, err
 	}
 	confirmationCtx, cancel := context.WithTimeout(ctx, c.config.Timeout)
 	defer cancel()
 	if err := c.confirmHeight(confirmationCtx); err != nil {
-		return nil, err
+		return nil, false, err
 	}
+	var isUnconfirmed atomic.Bool
 	positions := make([]Position, len(ids))
 	lookups, ctx := errgroup.WithContext(ctx)
 	lookups.SetLimit(maxConcurrentPositionLookups)
 	for start := 0; start < len(ids); start += chain.MaxLookupIDs {
-		lookup := positionLookup{c, signer, ids[start:min(start+chain.MaxLookupIDs, len(ids))]}
+		lookup := positionLookup{c, signer, ids[start:min(start+chain.MaxLookupIDs, len(ids))], &isUnconfirmed}
 		lookups.Go(func() error {
 			found, err := lookup.findPositions(ctx)
 			copy(positions[start:], found)
@@ -46,9 +56,9 @@ func (c *Client) FindConsumedIDs(ctx context.Context, signer string, ids []strin
 		})
 	}
 	if err := lookups.Wait(); err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	return positions, nil
+	return positions, !isUnconfirmed.Load(), nil
 }
 
 // positionLookup holds the IDs of one request.
@@ -56,12 +66,15 @@ type positionLookup struct {
 	client *Client
 	signer string
 	ids    []string
+	// isUnconfirmed is set if fewer than two validators have answered.
+	isUnconfirmed *atomic.Bool
 }
 
 func (l positionLookup) findPositions(ctx context.Context) ([]Position, error) {
 	ctx, cancel := context.WithTimeout(ctx, l.client.config.Timeout)
 	defer cancel()
 	round := readRound[positionResponse]{client: l.client, needsConfirmation: true}
+	round.onUnconfirmed = func() { l.isUnconfirmed.Store(true) }
 	responses, err := round.repeat(ctx, func(ctx context.Context, e *endpoint) (positionResponse, error) {
 		positions, err := l.fetchPositions(ctx, e)
 		return positionResponse{e, positions}, err

@@ -103,7 +103,8 @@ func (r *responseChecker) fetchHoldPage(
 
 // StreamExpiredHolds yields each hold of query that expires without an answer, once and in order, within about a
 // second. Without query.After it starts at the oldest expiry that the ledger keeps. It ends with the first error, which
-// matches ErrPruned if expiries after the cursor are no longer kept. To resume, pass the last Cursor.
+// matches ErrPruned if expiries after the cursor are no longer kept. To resume, pass the last Cursor. It omits
+// the holds from before protocol 3, which HoldPage.MayOmitHolds reports while they are open.
 func (c *Client) StreamExpiredHolds(ctx context.Context, query HoldQuery) iter.Seq2[Hold, error] {
 	query.IsExpired = true
 	return func(yield func(Hold, error) bool) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
@@ -236,5 +237,29 @@ func TestFaultyValidatorCannotChangeAPaymentState(t *testing.T) {
 			require.Equal(t, client.HoldAccepted, state.Status, name)
 			require.Equal(t, int64(3), state.ReturnedAmount, name)
 		}
+	})
+}
+
+func TestHoldWhoseIDOutlivesTheRecordOfItsAnswerHasEnded(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		p := startHoldParties(t, chain.LatestProtocolVersion)
+		hold := p.openHold("renewed", time.Hour)
+		p.answer(client.NewAccept(hold))
+		retention := time.Duration(p.network.Genesis.Parameters.IDRetentionMs) * time.Millisecond
+		for range 4 {
+			p.passTime(retention / 2)
+			conflict := apitest.NewTransfer(0, 1)
+			conflict.ID, conflict.CreatedAtMs = hold.ID, p.network.GetTime().UnixMilli()
+			conflict.CheckedThroughMs = conflict.CreatedAtMs
+			batch, err := ledgertest.SignLatestBatch(p.network.ChainID, payerFirm, ledgertest.GetPaymentKey(payerFirm),
+				conflict.CreatedAtMs+time.Minute.Milliseconds(), []chain.Operation{conflict})
+			require.NoError(t, err)
+			require.Equal(t, client.OutcomeConflict, p.network.CommitBlock(batch).Results[0].Outcome)
+		}
+		state, err := p.payer.GetPaymentState(t.Context(),
+			client.LookupKey{Signer: payerFirm, ID: hold.ID, CreatedAtMs: hold.CreatedAtMs})
+		require.NoError(t, err)
+		require.Equal(t, client.HoldEnded, state.Status)
 	})
 }

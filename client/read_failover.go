@@ -39,6 +39,8 @@ type readRound[T any] struct {
 	needsConfirmation bool
 	// isProof, if not nil, selects the answers that need no confirmation. The others deny that a record exists.
 	isProof func(T) bool
+	// onUnconfirmed, if not nil, is called when a round that needs confirmation ends without it.
+	onUnconfirmed func()
 	// firstHedgeDelay, if not 0, replaces submission.MinHedgeDelay for an answer that usually takes longer.
 	firstHedgeDelay time.Duration
 	// firstIndex is the position of the endpoint to ask first.
@@ -237,6 +239,9 @@ func (r readRound[T]) run(ctx context.Context, attempt readAttempt[T]) (values [
 func (r readRound[T]) filterUnconfirmed(confirmations *confirmationTracker, values []T, failures []error) []T {
 	if confirmations.isOutnumbered(nil) || r.isProof != nil && errors.Is(errors.Join(failures...), ErrPruned) {
 		return nil
+	}
+	if r.onUnconfirmed != nil && len(values) > 0 {
+		r.onUnconfirmed()
 	}
 	return values
 }

@@ -173,13 +173,8 @@ func (r *receiptResolver) resolveCancel(ctx context.Context, cancel *Receipt) (*
 	return cancel, nil
 }
 
-// labelOpenedHold gives the outcome hold_opened to a receipt that says settled of an operation of kind hold, as a
-// batch of version 1 does.
 func labelOpenedHold(receipt *Receipt, kind Kind) {
-	if kind == KindHold && receipt.Result.Outcome == OutcomeSettled {
-		receipt.Result.Outcome = OutcomeHoldOpened
-		receipt.Result.IsRecordedAsSettled = true
-	}
+	receipt.Result = receipt.Result.LabelOpenedHold(kind)
 }
 
 // FetchOriginal returns the receipt of the operation that the repeat, conflict or duplicate in receipt names. It fails

@@ -184,8 +184,10 @@ export function applyPaymentProof(initial: PaymentState, proof: PaymentProof, ge
   else if (answer) status = answer.operation.kind === "accept" ? "hold_accepted" : "hold_rejected";
   else if (records.isOpen) status = "hold_open";
   else if (records.isExpired) status = "hold_expired";
+  // A repeat renews the record of the hold's ID, and not that of its answer.
+  const mayLackAnswer = initial.timeMs < (proof.cutoffMs ?? 0n);
   requireProof(
-    status !== "hold_ended" || getVersion(initial.height) < 3 || records.mayLackExpiry,
+    status !== "hold_ended" || getVersion(initial.height) < 3 || records.mayLackExpiry || mayLackAnswer,
     "the hold was accepted or rejected, but the receipt of that answer is missing",
   );
   const isPaid = status === "settled" || status === "hold_accepted";

@@ -83,3 +83,12 @@ test("members have the daily limits and screening roles of the vectors", () => {
     })),
   );
 });
+
+test("a hold from before the ID horizon has ended if the record of its answer has expired", () => {
+  const vector = vectors.payments.find(({ name }) => name === "answer withheld")!;
+  const initial = buildInitialState(3, vector, decodeReceipt(vector.receipt));
+  const buildState = (cutoffMs: bigint) =>
+    applyPaymentProof(initial, { header, events: [], records: decodeHex(vector.proof), cutoffMs }, () => 3);
+  assert.throws(() => buildState(initial.timeMs), /answer is missing/);
+  assert.equal(buildState(initial.timeMs + 1n).status, "hold_ended");
+});

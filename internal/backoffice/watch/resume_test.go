@@ -144,6 +144,7 @@ func TestHoldsInAGapOfTheHistoryAreReportedAsUnknown(t *testing.T) {
 		output := watchUntilCredit(t, watcher, Position{Cursor: client.Cursor{Height: cursorHeight}})
 		require.NotContains(t, output, `"type":"expiry"`)
 		require.True(t, hasWarned)
+		require.Contains(t, output, `"may_omit_expiries":true`)
 	})
 }
 

@@ -48,6 +48,8 @@ type Line struct {
 	Firm    string `json:"firm,omitempty"`
 	// Suspensions is in checkpoints only, unless it is unknown. It is the present list, not that at Cursor.
 	Suspensions []report.Suspension `json:"suspensions,omitzero"`
+	// MayOmitExpiries marks the checkpoints of a run that may print no expiry for a hold from before its start.
+	MayOmitExpiries bool `json:"may_omit_expiries,omitempty"`
 
 	Time         string `json:"time,omitempty"`
 	Kind         string `json:"kind,omitempty"`
@@ -161,6 +163,7 @@ func (w *Watcher) Run(ctx context.Context, after Position, output io.Writer) err
 		suspensions, suspensionSignal = monitor.WatchSuspensions()
 		line := w.buildCheckpoint(position)
 		line.Suspensions = report.FormatSuspensions(suspensions)
+		line.MayOmitExpiries = !isComplete
 		return line
 	}
 	if err := json.NewEncoder(output).Encode(buildCheckpoint(after)); err != nil {

@@ -53,8 +53,8 @@ func (t volumeTable) addOperation(signer string, operation *client.Operation, re
 			continue
 		}
 		payer := cmp.Or(chain.GetAccountFirm(terms.Debit), signer)
-		key := volumeKey{payer, terms.Currency, operation.Kind.String(), result.Outcome.String(),
-			result.Reason.String()}
+		key := volumeKey{payer, terms.Currency, operation.Kind.String(),
+			result.LabelOpenedHold(operation.Kind).Outcome.String(), result.Reason.String()}
 		sum := t[key]
 		if sum == nil {
 			key.payer, key.currency = strings.Clone(key.payer), strings.Clone(key.currency) // They alias the block.

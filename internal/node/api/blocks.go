@@ -155,11 +155,8 @@ func findCurrentBlockHeight(ctx context.Context, s *Server, request stateRequest
 
 // GetBlock implements the RPC.
 func (s *Server) GetBlock(ctx context.Context, request *apiv1.GetBlockRequest) (*apiv1.GetBlockResponse, error) {
-	height, admit := request.GetHeight(), s.admitHistoryRead
-	if height == 0 {
-		admit = s.admitRead
-	}
-	if err := admit(ctx, max(request.GetMinHeight(), height, 1)); err != nil {
+	height := request.GetHeight()
+	if err := s.admitHistoryRead(ctx, max(request.GetMinHeight(), height, 1)); err != nil {
 		return nil, markIfBlockPruned(s, err, height)
 	}
 	if height == 0 {

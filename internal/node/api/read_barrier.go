@@ -45,13 +45,14 @@ func (b barrierService) GetFreshnessProof(
 	return &apiv1.GetFreshnessProofResponse{Tip: tip, Proof: codec.Encode(result.Proof)}, err
 }
 
-// admitStateRead returns nil once the validator is ready, and its state is as recent as request demands.
+// admitStateRead returns nil once the state is as recent as request demands. A bound that the state meets needs no
+// quorum, so a stalled or cut-off validator serves that read.
 func (b barrierService) admitStateRead(ctx context.Context, request stateRequest) error {
-	if err := b.server.admitRead(ctx, request.GetMinHeight()); err != nil {
-		return err
-	}
 	if !b.needsBarrier(request) {
-		return nil
+		return b.server.admitHistoryRead(ctx, request.GetMinHeight())
+	}
+	if err := b.server.admitRead(ctx, request.GetMinHeight()); err != nil || !b.needsBarrier(request) {
+		return err
 	}
 	var nonce chain.Hash
 	_, _ = rand.Read(nonce[:]) // crypto/rand.Read never returns an error.

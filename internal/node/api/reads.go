@@ -120,6 +120,7 @@ func (s *Server) attachReceipt(
 	response.State, response.Receipt = apiv1.State_STATE_COMMITTED, codec.Encode(receipt)
 	response.Operation = summarizeOperation(receipt.Signer, &receipt.Operation)
 	setSummaryResult(response.Operation, receipt.Result, position)
+	labelEarlierHolds(ctx, s, []*apiv1.OperationSummary{response.Operation}, true)
 	return nil
 }
 

@@ -119,7 +119,7 @@ func TestReflectionDescribesEveryListedService(t *testing.T) {
 	})
 }
 
-func TestCutOffValidatorServesItsHistoryButNotItsState(t *testing.T) {
+func TestCutOffValidatorServesItsHistoryButNotTheCurrentState(t *testing.T) {
 	t.Parallel()
 	apitest.RunInVirtualTime(t, func(t *testing.T) {
 		network, transfer, ctx := apitest.Start(t, apitest.Options{}), apitest.NewTransfer(0, 1), t.Context()
@@ -146,6 +146,18 @@ func TestCutOffValidatorServesItsHistoryButNotItsState(t *testing.T) {
 		_, blockErr := service.GetBlock(ctx, &apiv1.GetBlockRequest{})
 		_, accountErr := service.GetAccount(ctx, &apiv1.GetAccountRequest{Name: transfer.Debit})
 		for _, err := range []error{stream.Err(), statusErr, blockErr, accountErr} {
+			require.ErrorContains(t, err, "cut off")
+		}
+
+		for _, request := range []*apiv1.GetAccountRequest{{MinHeight: height}, {MaxStalenessMs: 60_000}} {
+			request.Name = transfer.Debit
+			_, err = service.GetAccount(ctx, request)
+			require.NoError(t, err)
+			_, err = service.GetBlock(ctx,
+				&apiv1.GetBlockRequest{MinHeight: request.GetMinHeight(), MaxStalenessMs: request.GetMaxStalenessMs()})
+			require.NoError(t, err)
+			request.MinHeight = height + 1
+			_, err = service.GetAccount(ctx, request)
 			require.ErrorContains(t, err, "cut off")
 		}
 	})

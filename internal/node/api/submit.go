@@ -233,6 +233,7 @@ func (s *Server) Submit(ctx context.Context, request *apiv1.SubmitRequest) (*api
 			response.Message = refusal.GetMessage()
 		} else {
 			response.State, response.Message, response.Commits = apiv1.State_STATE_COMMITTED, "", builder.commits
+			labelSubmittedHolds(ctx, s, response.Operations)
 		}
 	}
 	response.Height = s.backend.Ledger.GetHeight()
