@@ -67,6 +67,10 @@ func checkUpgradeOnly(batch *chain.Batch, rules *governance.State) error {
 		}
 	}
 	for _, change := range prepared.ListChanges(batch) {
+		// The ledger would reject it without a record, so that it could still apply after the activation.
+		if err := governance.CheckProtocol(rules, change.Actions); err != nil {
+			return fmt.Errorf("%w: %w; submit the change after the activation", ErrUnacceptableBatch, err)
+		}
 		for _, action := range change.Actions {
 			if err := rules.CheckNewActivation(&action); err != nil {
 				return fmt.Errorf("%w: %w", ErrUnacceptableBatch, err)

@@ -142,3 +142,12 @@ func TestWithdrawFindsAGroupOfProtocolV3ThatAPayeesCancelOfProtocolV4Denies(t *t
 	h.commitUntil(height)
 	require.Equal(t, chain.OutcomeSettled, h.withdrawGroup(firmC, group).Outcome)
 }
+
+func TestChangeOfALaterProtocolWaitsForItsActivation(t *testing.T) {
+	h := newSmallHarnessAt(t, chain.ProtocolV4)
+	change := h.buildChange("", nil,
+		governance.Action{Kind: governance.Suspend, Name: firmB, Scope: chain.ScopeAll, Reason: "test"})
+	h.requireUnacceptable(h.prepareBatch(firmA, change), "requires protocol 5")
+	h.activateProtocol(chain.ProtocolV5)
+	require.Len(t, h.proposeBlock(h.prepareBatch(firmA, change)), 1)
+}

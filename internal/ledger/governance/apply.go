@@ -65,7 +65,7 @@ func (s *State) ApplyChange(
 		return nil, fmt.Errorf("change belongs to chain %s; expected %s", change.ChainID, chainID)
 	}
 	// An earlier release cannot decode an action of a later protocol, so it never gets as far as the signatures.
-	if err := checkProtocol(s, change.Actions); err != nil {
+	if err := CheckProtocol(s, change.Actions); err != nil {
 		return nil, err
 	}
 	applied, recordErr := s.recordChange(change, timeMs)
@@ -91,7 +91,7 @@ func (s *State) ApplyChange(
 
 // IsAuthorized reports whether change, whose signatures are valid, is new and has every signer that it needs at timeMs.
 func (s *State) IsAuthorized(change *Change, timeMs int64) bool {
-	if checkProtocol(s, change.Actions) != nil || s.checkSigners(change) != nil {
+	if CheckProtocol(s, change.Actions) != nil || s.checkSigners(change) != nil {
 		return false
 	}
 	_, err := s.recordChange(change, timeMs)
@@ -104,7 +104,7 @@ func (s *State) PreviewActions(actions []Action, height uint64) (*State, error) 
 }
 
 func applyActions(s *State, actions []Action, at changeContext) (*State, error) {
-	if err := checkProtocol(s, actions); err != nil {
+	if err := CheckProtocol(s, actions); err != nil {
 		return nil, err
 	}
 	next := cloneForChange(s, actions)
@@ -140,7 +140,8 @@ func applyActions(s *State, actions []Action, at changeContext) (*State, error) 
 	return next, nil
 }
 
-func checkProtocol(s *State, actions []Action) error {
+// CheckProtocol fails if one of actions needs a later protocol than that of s.
+func CheckProtocol(s *State, actions []Action) error {
 	for _, action := range actions {
 		if version := actionRules[action.Kind].firstProtocol; s.Protocol.Version < version {
 			return fmt.Errorf("action %s requires protocol %d", action.Kind, version)
