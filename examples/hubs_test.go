@@ -80,6 +80,11 @@ func TestHubsRejectTheHoldOfASuspendedPayer(t *testing.T) {
 			require.NoError(t, err, "%s", output)
 		}
 	}
+	requireHubsReleaseHolds(t, network, gateways)
+}
+
+// requireHubsReleaseHolds starts both hubs, and waits until neither firm has an outgoing hold.
+func requireHubsReleaseHolds(t *testing.T, network *devnet.Network, gateways []*devnet.Gateway) {
 	python, java := buildHubs(t)
 	startReceiver(t, gateways[0], python...)
 	startReceiver(t, gateways[1], java...)
@@ -90,6 +95,23 @@ func TestHubsRejectTheHoldOfASuspendedPayer(t *testing.T) {
 			return err == nil && account.Held == 0
 		})
 	}
+}
+
+func TestHubsRejectAHoldToAClosedAccount(t *testing.T) {
+	t.Parallel()
+	network, gateways := startNetworkWithGateways(t, "python3", "javac")
+	for index, payee := range network.Members {
+		account, payer := payee.Name+"/closed", network.Members[1-index]
+		for _, arguments := range [][]string{
+			{"account", "open", account, "EUR", "--profile", payee.GetProfilePath()},
+			{"hold", payer.Name + "/EUR", account, "1", "EUR", "--profile", payer.GetProfilePath()},
+			{"account", "close", account, "--profile", payee.GetProfilePath()},
+		} {
+			_, err := devnettest.RunCommand(t, arguments...)
+			require.NoError(t, err)
+		}
+	}
+	requireHubsReleaseHolds(t, network, gateways)
 }
 
 func TestPythonAndJavaHubsSendScreenAndReceive(t *testing.T) {

@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
+import java.util.regex.Pattern;
 import javax.xml.parsers.DocumentBuilderFactory;
 import org.w3c.dom.Element;
 import org.w3c.dom.NodeList;
@@ -25,6 +26,9 @@ import org.w3c.dom.NodeList;
  */
 public class Hub {
     private static final HttpClient HTTP_CLIENT = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+    /** The reasons for which the ledger rejects an accept, and leaves its hold open. */
+    private static final Pattern ACCEPT_REJECTION = Pattern.compile(
+            "<AddtlInf>(payer_suspended|payee_suspended|unknown_debit_account|unknown_credit_account|overflow|withdrawn)<");
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
     private static final long RETRY_DELAY_MS = 500;
 
@@ -49,7 +53,7 @@ public class Hub {
             try {
                 HttpResponse<String> response = HTTP_CLIENT.send(request, HttpResponse.BodyHandlers.ofString());
                 int statusCode = response.statusCode();
-                if (statusCode == 200 || statusCode == 202 && response.body().contains("<AddtlInf>payer_suspended<")) {
+                if (statusCode == 200 || statusCode == 202 && ACCEPT_REJECTION.matcher(response.body()).find()) {
                     return DocumentBuilderFactory.newInstance().newDocumentBuilder()
                             .parse(new ByteArrayInputStream(response.body().getBytes(StandardCharsets.UTF_8)))
                             .getDocumentElement();
@@ -76,13 +80,13 @@ public class Hub {
         System.out.println(getText(report, "OrgnlTxId") + " " + getText(report, "TxSts") + " " + getText(report, "Cd"));
     }
 
-    /** Accepts the hold, unless its details are unreadable, it names a sanctioned party or its payer is suspended. */
+    /** Accepts the hold, unless its details are unreadable, it names a sanctioned party or it cannot settle. */
     private static void screenHold(Element hold) throws Exception {
         String rejection = "<TxSts>RJCT</TxSts><StsRsnInf><Rsn><Cd>%s</Cd></Rsn></StsRsnInf>";
         if (hold.hasAttribute("details_unreadable") || getText(hold, "RmtInf").contains("sanctioned")) {
             answerHold(hold, rejection.formatted("RR04"));
         } else if (getText(answerHold(hold, "<TxSts>ACCP</TxSts>"), "TxSts").equals("PDNG")) {
-            answerHold(hold, rejection.formatted("AG10")); // No accept succeeds until the suspension ends.
+            answerHold(hold, rejection.formatted("MS03")); // A retry would stop the feed until the cause ends.
         }
     }
 

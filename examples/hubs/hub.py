@@ -26,9 +26,9 @@ REQUEST_TIMEOUT_SECONDS = 30
 RETRY_DELAY_SECONDS = 0.5
 
 
-def is_payer_suspended(result: JSONObject) -> bool:
-    """Report whether an accept has left its hold open, as every retry would until the suspension ends."""
-    return (result.get("status"), result.get("reason")) == ("held", "payer_suspended")
+def is_accept_rejected(result: JSONObject) -> bool:
+    """Report whether the ledger has left the hold open, for a reason such as a suspension or a closed account."""
+    return result.get("status") == "held" and bool(result.get("reason"))
 
 
 def call_gateway(method: str, path: str, body: JSONObject | None = None) -> JSONObject:
@@ -40,7 +40,7 @@ def call_gateway(method: str, path: str, body: JSONObject | None = None) -> JSON
         try:
             with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_SECONDS) as response:
                 result: JSONObject = json.load(response)
-                if response.status == 200 or is_payer_suspended(result):
+                if response.status == 200 or is_accept_rejected(result):
                     return result
                 if result.get("reason") == "possible_duplicate":
                     raise RuntimeError(f"{path} has an identifier of the payment at {result['position']}")
@@ -61,12 +61,12 @@ def send_payment(payment_id: str, values: list[str]) -> None:
 
 
 def screen_hold(hold: JSONObject) -> None:
-    """Accept the hold, unless its details are unreadable, its memo names a sanctioned party or its payer is suspended."""
+    """Accept the hold, unless its details are unreadable, its memo names a sanctioned party or it cannot settle."""
     path = f"/v1/holds/{hold['hold_reference']}"
     if hold.get("details_unreadable") or "sanctioned" in hold.get("memo", ""):
         call_gateway("POST", f"{path}/reject", {"reason_code": "RR04"})
-    elif is_payer_suspended(call_gateway("POST", f"{path}/accept")):
-        call_gateway("POST", f"{path}/reject", {"reason_code": "AG10"})
+    elif is_accept_rejected(call_gateway("POST", f"{path}/accept")):
+        call_gateway("POST", f"{path}/reject", {"reason_code": "MS03"})
 
 
 def receive_events(cursor_path: Path) -> None:
