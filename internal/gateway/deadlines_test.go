@@ -110,6 +110,11 @@ func TestEachPaymentOfALateRequestFailsAsLate(t *testing.T) {
 						require.Equal(t, []string{statusFailed, "AB03"}, []string{result.Status, result.ReasonCode})
 					}
 				}
+				for _, id := range []string{"late", "other"} {
+					found := startInstance(t, network, 0).findPayments(id)
+					require.Len(t, found, 1)
+					require.Equal(t, []string{statusFailed, "AB03"}, []string{found[0].Status, found[0].ReasonCode})
+				}
 				i.requireCredited(250)
 			})
 		}

@@ -230,6 +230,7 @@ paths:
   /v1/statements:
     get:
       operationId: getStatement
+      description: A camt.053 with an amount of over 18 digits or 5 decimal places gets the status 406. Use CSV then.
       summary: Get an account's statement as CSV, or as camt.053.001.08 for Accept application/xml. Needs the right "read".
       parameters:
         - {name: account, in: query, required: true, schema: {type: string}}

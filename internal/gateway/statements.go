@@ -50,18 +50,23 @@ func (g *Gateway) getStatement(c *call) error {
 			return err
 		}
 		currency, err := g.findCurrency(statement.Currency, index.GetState().Height)
-		if err = cmp.Or(err, g.keys.checkKeysAt(c, index.GetState().Height)); err == nil {
-			g.writeStatement(c, statement,
-				report.StatementFormat{Currency: currency, Zone: zone, Incarnation: g.getIncarnation()})
+		if err = cmp.Or(err, g.keys.checkKeysAt(c, index.GetState().Height)); err != nil {
+			return err
 		}
-		return err
+		return g.writeStatement(c, statement,
+			report.StatementFormat{Currency: currency, Zone: zone, Incarnation: g.getIncarnation()})
 	})
 }
 
-func (g *Gateway) writeStatement(c *call, statement *history.Statement, format report.StatementFormat) {
+func (g *Gateway) writeStatement(c *call, statement *history.Statement, format report.StatementFormat) error {
 	write := report.WriteCSVStatement
 	c.writer.Header().Set("Content-Type", "text/csv")
 	if c.accepts(mediaTypeXML) {
+		if err := report.CheckCamt053(statement, format); errors.Is(err, report.ErrCamt053Amount) {
+			return newError(http.StatusNotAcceptable, "%v", err)
+		} else if err != nil {
+			return err
+		}
 		write = report.WriteCamt053
 		c.writer.Header().Set("Content-Type", mediaTypeXML)
 	}
@@ -72,6 +77,7 @@ func (g *Gateway) writeStatement(c *call, statement *history.Statement, format r
 		g.config.Logger.Warn("a statement was not sent completely", "account", statement.Account, "error", err)
 		panic(http.ErrAbortHandler) // The caller then sees that the body is truncated.
 	}
+	return nil
 }
 
 // streamWriter gives each write its own timeout, since a statement may take longer than any other response.

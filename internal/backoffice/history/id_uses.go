@@ -22,14 +22,22 @@ type IDUse struct {
 // HasAllIssues is false if an earlier release has indexed blocks, of which it kept only the firm's entries.
 func (s State) HasAllIssues() bool { return !s.MayLackIssues }
 
+// IsExpiringCancel reports whether use has the outcome cancelled under protocol 1. The ledger forgets such a cancel
+// unless it is repeated, or protocol 4 starts within its retention.
+func (s State) IsExpiringCancel(use *Use) bool {
+	return use.Cursor.Height < s.PermanentCancelHeight && use.Result.Outcome == chain.OutcomeCancelled
+}
+
 // ListIDUses returns the firm's payments, its settled operations of every kind, and the repeats of those, that have id
 // as their ID or as an idempotency key. It omits a cancel that the ledger remembers forever.
 func (x *Lookups) ListIDUses(id string) (idUses []IDUse, err error) {
-	uses, err := x.FindUses(identity.Scheme{Firm: x.GetState().Firm}.DeriveLookupKey(id))
+	state := x.GetState()
+	uses, err := x.FindUses(identity.Scheme{Firm: state.Firm}.DeriveLookupKey(id))
 	for _, use := range uses {
 		result := use.Result
 		isCancelled := result.Outcome == chain.OutcomeCancelled || result.OriginalOutcome == chain.OutcomeCancelled
-		isConsumer := result.IsApplied() || isPaymentKind(use.Kind) || result.IsRepeat() && !isCancelled
+		isConsumer := result.IsApplied() || isPaymentKind(use.Kind) || result.IsRepeat() && !isCancelled ||
+			state.IsExpiringCancel(use)
 		if !isConsumer || use.ID != id && !use.Keys.Contains(id) {
 			continue
 		}

@@ -67,6 +67,8 @@ type State struct {
 	HasProtocol5Block bool `json:"has_protocol_5_block,omitempty"`
 	// Protocol5StartMs is the time of the first such block, unless the index starts with it.
 	Protocol5StartMs int64 `json:"protocol_5_start_ms,omitempty"`
+	// PermanentCancelHeight is the first height of protocol 2 or later if the chain has started under protocol 1, else 0.
+	PermanentCancelHeight uint64 `json:"permanent_cancel_height,omitempty"`
 	// HasHiddenUses and HasUnreadableUses are false if FindHiddenUses need not search for those.
 	HasHiddenUses     bool `json:"has_hidden_uses,omitempty"`
 	HasUnreadableUses bool `json:"has_unreadable_uses,omitempty"`

@@ -36,6 +36,19 @@ func (s Source) startUses(pending *changes, header *chain.Header) *blockUses {
 	return &blockUses{changes: pending, header: header, protocol: parameters.GetProtocol(), keyring: s.Client.GetKeyring()}
 }
 
+// findPermanentCancelHeight returns State.PermanentCancelHeight, or 0 while no verified epoch has that protocol.
+func (s Source) findPermanentCancelHeight() uint64 {
+	if s.Genesis.Parameters.GetProtocol().RenewsIDs {
+		return 0
+	}
+	for _, change := range s.Verifier.ListEpochChanges(math.MaxUint64) {
+		if change.Epoch.Parameters.GetProtocol().RenewsIDs {
+			return change.Epoch.StartHeight
+		}
+	}
+	return 0
+}
+
 // findAdmissionHeight returns the height before which firm has no history, or 0.
 func (s Source) findAdmissionHeight(ctx context.Context, firm string) (uint64, error) {
 	if s.Genesis.HasMember(firm) {
@@ -157,6 +170,9 @@ func (c *changes) followBlock(source Source, block *client.CommittedBlock) ([]cl
 	}
 	if incarnation := source.Verifier.GetIncarnation(); len(incarnation.Restarts) > 0 {
 		c.state.IncarnationID = incarnation.GetID()
+	}
+	if c.state.PermanentCancelHeight == 0 {
+		c.state.PermanentCancelHeight = source.findPermanentCancelHeight()
 	}
 	c.state.HasProtocol5Block = uses.protocol.HasPaymentIdentity
 	if err := c.addBlock(block, uses.entries); err != nil {

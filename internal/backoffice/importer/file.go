@@ -355,6 +355,9 @@ func (v *fileValidator) checkInstruction(i *instruction, search *paymentSearch, 
 		v.checkAccountsOfPayment(i)
 	}
 	i.earlier = v.coverage.limitResolution(found.resolution)
+	if isResumed, err := v.resumeReturn(i, index); isResumed || err != nil {
+		return err
+	}
 	if found.Reason == ReasonPossibleDuplicate {
 		v.duplicateCount++
 	}

@@ -90,7 +90,13 @@ func (r *run) bindIdentifiers(ctx context.Context, i *instruction, found resolut
 		if cancelCount == 3 {
 			return Status{Outcome: OutcomePending}, fmt.Errorf("the index lacks the cancel of id %q", i.Operation.ID)
 		}
-		receipt, err := r.payer.Submit(ctx, r.hidePaidIdentifiers(r.buildBinding(i, found), i, found))
+		cancel := r.hidePaidIdentifiers(r.buildBinding(i, found), i, found)
+		if found.isLate {
+			if err := r.markCancelAsLate(ctx, cancel); err != nil {
+				return Status{Outcome: OutcomePending}, fmt.Errorf("mark the payment on line %d as late: %w", i.Line, err)
+			}
+		}
+		receipt, err := r.payer.Submit(ctx, cancel)
 		if err != nil {
 			return Status{Outcome: OutcomePending}, fmt.Errorf("bind the identifiers on line %d: %w", i.Line, err)
 		}

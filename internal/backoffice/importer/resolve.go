@@ -28,6 +28,8 @@ type resolution struct {
 	// the ledger's latest record that one of them has paid, or 0.
 	paidMask uint8
 	paidAtMs int64
+	// isLate means that the cancel of the unbound keys is due to the payment's deadline.
+	isLate bool
 }
 
 // formKeyBit stands for the payment's identity.Scheme.DeriveFormKey. That key records a failure which no operation of
@@ -142,7 +144,8 @@ func (r resolver) resolvePayment(i *instruction) (found finding, err error) {
 	for index, key := range i.identifiers.LookupKeys {
 		uses, err := r.findUses(key, endOfHistory)
 		isBinding := func(use *history.Use) bool {
-			return !isLink(use) && !use.IsLegOfCancelledGroup() && r.isIdentifiedBy(use, key)
+			return !isLink(use) && !use.IsLegOfCancelledGroup() && r.isIdentifiedBy(use, key) &&
+				!r.index.GetState().IsExpiringCancel(use)
 		}
 		if i.original != nil && i.identifiers.ID == i.deriveReturnID() {
 			// Every return of this amount is listed here. Those after the first use of the ID itself are its reissues.
@@ -298,6 +301,9 @@ func (r resolver) findStatus(use *history.Use) (Status, error) {
 	case use.Result.IsRepeat() && !status.hasFailed() && !isUnchangedRetry(use),
 		use.Kind == chain.KindCancel && slices.ContainsFunc(use.Keys[:], chain.IsLinkKey): // It binds a paid payment.
 		status.Outcome = outcomeUnknown
+	case use.Kind == chain.KindCancel && status.Outcome == OutcomeCancelled:
+		err := r.explainCancel(use, &status)
+		return status, err
 	case status.Outcome == OutcomeHeld:
 		state, err := original.FindHoldState(&r.index.Lookups, &use.Entry)
 		status.applyHoldState(state)

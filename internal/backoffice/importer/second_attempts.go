@@ -11,8 +11,8 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
 )
 
-// Two results of the ledger leave a payment without the outcome that it is due, however often it is repeated. The run
-// that gets one sends a second operation.
+// Two results of the ledger leave a payment without the outcome that it is due, however often it is repeated. Each
+// needs a second operation.
 
 // reasonCodeLate is the ISO 20022 status reason for a payment that has missed its deadline.
 const reasonCodeLate = "AB03"
@@ -25,23 +25,30 @@ func (r *run) isLateAndRefused(i *instruction, err error) bool {
 		r.options.hasLedgerDeadline(&i.Payment) && refusal.Receipt.Commit.Header.TimeMs >= i.DeadlineMs
 }
 
-// planCancel makes reportEarlierUse cancel every identifier of i.
+// planCancel makes reportEarlierUse cancel every identifier of i as late.
 func (i *instruction) planCancel() {
 	i.earlier = resolution{Status: Status{Outcome: OutcomePending}, unboundMask: 1<<len(i.identifiers.LookupKeys) - 1}
+	i.earlier.isLate = true
 }
 
-// explainLateCancel gives the reason of a late payment to a result that was cancelled at or after its deadline.
-func (r *run) explainLateCancel(ctx context.Context, result *Result) {
-	if result.Outcome != OutcomeCancelled || !r.options.hasLedgerDeadline(result.Payment) {
-		return
+// deriveLateMarkerID returns the ID that is cancelled before the cancel with cancelID, if that is due to a deadline. A
+// cancel has no content that could state its reason, and no index keeps a refusal.
+func deriveLateMarkerID(cancelID string) string { return chain.DeriveKey("late payment", cancelID) }
+
+// markCancelAsLate must precede the submission of cancel.
+func (r *run) markCancelAsLate(ctx context.Context, cancel client.Operation) error {
+	cancel.ID, cancel.Keys, cancel.Alias = deriveLateMarkerID(cancel.ID), chain.IdempotencyKeys{}, chain.IDAlias{}
+	_, err := r.payer.Submit(ctx, cancel)
+	return err
+}
+
+// explainCancel adds the reason of a late payment to the status of cancel, if markCancelAsLate has preceded that.
+func (r resolver) explainCancel(cancel *history.Use, status *Status) error {
+	markers, err := r.findUses(r.scheme.DeriveLookupKey(deriveLateMarkerID(cancel.ID)), cancel.Cursor)
+	if len(markers) > 0 {
+		status.Reason, status.ReasonCode = chain.ReasonExpired.String(), reasonCodeLate
 	}
-	_ = r.importer.UseLookups(ctx, result.Position.Height, func(index *history.Index) error {
-		cancel, err := index.FindUseAt(result.Position)
-		if err == nil && cancel.TimeMs >= result.DeadlineMs {
-			result.Reason, result.ReasonCode = chain.ReasonExpired.String(), reasonCodeLate
-		}
-		return err
-	})
+	return err
 }
 
 // isResentReturn reports whether use is the second attempt of resendReturn.
@@ -49,38 +56,74 @@ func isResentReturn(use *history.Use) bool {
 	return use.Kind == chain.KindReturn && chain.IsLinkKey(use.ID)
 }
 
-// resendReturn returns the height of the last attempt at the return of i, which has receipt.
+// hasLostOnlyTheKey reports whether the return of i has had one attempt, which moved nothing, and is due a second.
 //
 // Concurrent returns of one payment and amount all take the key of its form without an RtrId. If another RtrId has won
-// that key, the ledger has consumed the ID of i without paying. Its link key is then the ID of a second attempt: the
-// index lists that under the RtrId, and the ledger executes it once. A later run never sends it, since the firm may
-// have returned the money under a new RtrId by then.
-func (r *run) resendReturn(ctx context.Context, i *instruction, receipt *client.Receipt) (uint64, error) {
-	height := receipt.Commit.Header.Height
-	if !i.takesReturnKey || i.sequenceKey != "" || !receipt.Result.IsRepeat() {
-		return height, nil
+// that key, the ledger has consumed the ID of i without paying. A later return of that amount ends the claim, since
+// the firm may have sent it in place of this one.
+func (r resolver) hasLostOnlyTheKey(i *instruction) (bool, error) {
+	if i.original == nil || i.sequenceKey != "" || i.identifiers.ID == i.deriveReturnID() {
+		return false, nil
 	}
 	ownKey := i.identifiers.LookupKeys[0]
-	var hasLostOnlyTheKey bool
-	err := r.importer.UseLookups(ctx, height, func(index *history.Index) error {
-		uses, err := resolver{index, r.scheme}.findUses(ownKey, endOfHistory)
-		if err != nil || len(uses) != 1 || uses[0].Cursor.Height != height || uses[0].Cursor.Index != receipt.Index {
-			return err
-		}
-		uses, err = resolver{index, r.scheme}.findUses(r.scheme.DeriveLookupKey(i.deriveReturnID()), endOfHistory)
-		hasLostOnlyTheKey = slices.ContainsFunc(uses, func(winner *history.Use) bool {
-			otherID := winner.Details.GetText("RtrId")
-			return getPosition(winner.Cursor) == receipt.Result.Original && winner.Result.IsApplied() && otherID != "" &&
-				!identity.IsDerivedReturnID(winner.ID) && !slices.Contains(r.scheme.ListFoldedKeys(otherID), ownKey)
-		})
+	uses, err := r.findUses(ownKey, endOfHistory)
+	if err != nil || len(uses) != 1 || !uses[0].Result.IsRepeat() || isResentReturn(uses[0]) {
+		return false, err
+	}
+	attempt, content := uses[0], *uses[0]
+	content.Result = chain.Result{} // No repeat is an equal payment.
+	if !isEqualPayment(i, &content, r.scheme.Declaration.Rules) {
+		return false, nil
+	}
+	uses, err = r.findUses(r.scheme.DeriveLookupKey(i.deriveReturnID()), endOfHistory)
+	isWinner := func(use *history.Use) bool {
+		otherID := use.Details.GetText("RtrId")
+		return getPosition(use.Cursor) == attempt.Result.Original && use.Result.IsApplied() && otherID != "" &&
+			!identity.IsDerivedReturnID(use.ID) && !slices.Contains(r.scheme.ListFoldedKeys(otherID), ownKey)
+	}
+	mayBeReplacement := func(use *history.Use) bool {
+		return use.Cursor.IsAfter(attempt.Cursor) && use.Result.IsApplied() && !isResentReturn(use)
+	}
+	// The run that has made the first attempt has reported nothing yet, so nothing replaces its return.
+	return slices.ContainsFunc(uses, isWinner) && (i.takesReturnKey || !slices.ContainsFunc(uses, mayBeReplacement)), err
+}
+
+// deriveResentID returns the ID of the second attempt at the return of i. The index lists that link key under the
+// RtrId, and the ledger executes it once.
+func deriveResentID(scheme identity.Scheme, i *instruction) string {
+	return scheme.BlindKey(identity.ConvertToLinkKey(i.identifiers.LookupKeys[0]))
+}
+
+// resumeReturn makes i the second attempt at its return, if an earlier run has ended before it sent that.
+func (v *fileValidator) resumeReturn(i *instruction, index *history.Index) (isResumed bool, err error) {
+	if i.earlier.Reason != ReasonPossibleDuplicate || i.Operation.CreatedAtMs <= v.cutoffMs {
+		return false, nil
+	}
+	if isResumed, err = (resolver{index, v.scheme}).hasLostOnlyTheKey(i); isResumed {
+		i.identifiers.ID, i.identifiers.Keys = deriveResentID(v.scheme, i), chain.IdempotencyKeys{}
+		i.earlier = resolution{}
+		v.checkNewPayment(i)
+	}
+	return isResumed, err
+}
+
+// resendReturn returns the height of the last attempt at the return of i, which has receipt.
+func (r *run) resendReturn(ctx context.Context, i *instruction, receipt *client.Receipt) (uint64, error) {
+	height := receipt.Commit.Header.Height
+	if !i.takesReturnKey || !receipt.Result.IsRepeat() {
+		return height, nil
+	}
+	var isDue bool
+	err := r.importer.UseLookups(ctx, height, func(index *history.Index) (err error) {
+		isDue, err = resolver{index, r.scheme}.hasLostOnlyTheKey(i)
 		return err
 	})
-	if err != nil || !hasLostOnlyTheKey {
+	if err != nil || !isDue {
 		return height, err
 	}
 	operation, err := r.buildOperation(i)
 	if err == nil {
-		operation.ID, operation.Keys = r.scheme.BlindKey(identity.ConvertToLinkKey(ownKey)), chain.IdempotencyKeys{}
+		operation.ID, operation.Keys = deriveResentID(r.scheme, i), chain.IdempotencyKeys{}
 		err = r.checkDeadline(i)
 	}
 	if err == nil {

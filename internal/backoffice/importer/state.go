@@ -104,10 +104,32 @@ func (r resolver) findSent(
 		case use.Kind == chain.KindCancel && v.blindingErr != nil && slices.ContainsFunc(use.Keys[:], chain.IsDerivedKey):
 			status = markPossibleDuplicate(status) // Only the firm's secret shows whether those keys are a paid payment's.
 		}
+		if status, err = r.limitExpiredCancel(use, status, v.cutoffMs); err != nil {
+			return nil, false, err
+		}
 		status = coverage.limitResolution(resolution{Status: status}).Status
 		payments = append(payments, sentPayment{use, status, ownKeys[use.Cursor]})
 	}
 	return payments, hasMore, nil
+}
+
+// limitExpiredCancel withholds the status of use if that is a cancel from before cutoffMs that the ledger may have
+// forgotten, and that no later operation has renewed.
+func (r resolver) limitExpiredCancel(use *history.Use, status Status, cutoffMs int64) (Status, error) {
+	state := r.index.GetState()
+	if !state.IsExpiringCancel(use) || use.TimeMs > cutoffMs {
+		return status, nil
+	}
+	uses, err := r.findUses(r.scheme.DeriveLookupKey(use.ID), endOfHistory)
+	if slices.ContainsFunc(uses, func(later *history.Use) bool {
+		return later.ID == use.ID && later.Result.Outcome == chain.OutcomeCancelled && !state.IsExpiringCancel(later)
+	}) {
+		return status, err
+	}
+	return Status{
+		Outcome: OutcomePending, Reason: ReasonIncompleteHistory,
+		ReasonText: "a cancel under protocol 1 may have expired; cancel the ID again, or import its payment again",
+	}, err
 }
 
 // FindState returns the firm's payment or cancel that decides the state of identifier: an ID, a UETR or a TxId in any

@@ -62,6 +62,7 @@ func TestSettlementAccountOfAReturnIsComparedWithItsOriginal(t *testing.T) {
 		}
 		for _, f.options.Agents = range []paymentfile.AgentMap{f.options.Agents, nil} {
 			require.Contains(f.t, importReturn("firm-001/savings"), "SttlmAcct is firm-001/savings")
+			require.Contains(f.t, importReturn("firm-002/account-0"), "SttlmAcct is firm-002/account-0")
 			for _, account := range []string{creditAccount, debitAccount, "nostro/17"} {
 				require.Equal(f.t, "settled", importReturn(account), account)
 			}

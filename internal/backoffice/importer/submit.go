@@ -67,7 +67,6 @@ func (f *File) Submit(ctx context.Context, onResult func(*Result) error) (Summar
 	var handlerErr error
 	handleResult := func(result *Result) {
 		r.explainGroupRejection(ctx, result)
-		r.explainLateCancel(ctx, result)
 		if summary.Outcomes[result.Outcome]++; result.IsRepeat && result.Outcome == OutcomeSettled {
 			summary.RepeatCount++
 		}

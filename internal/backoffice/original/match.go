@@ -45,6 +45,8 @@ type query struct {
 	incarnation   chain.Incarnation
 	// elements is empty if the payment may have been forwarded, or a position names it.
 	elements []transmissionElement
+	// namesMemberAccount means that the owner of the stated settlement account is a member, and so no agent's own books.
+	namesMemberAccount bool
 	// terms has the stated terms of the payment, and zero in the other fields.
 	terms chain.Terms
 }
@@ -179,7 +181,7 @@ func isPartyAccount(account string, terms chain.Terms) bool {
 func (q *query) namesOtherSettlementAccount(terms chain.Terms) bool {
 	stated := q.Original.SettlementAccount
 	return stated != "" && stated != terms.Debit && stated != terms.Credit &&
-		(q.Original.IsSettlementAccountKnown || isPartyAccount(stated, terms))
+		(q.Original.IsSettlementAccountKnown || q.namesMemberAccount || isPartyAccount(stated, terms))
 }
 
 // isOtherCorrespondent takes the terms of payment. An agent without an account may be a clearing system, which only a
@@ -212,7 +214,9 @@ func (q *query) compareElements(payment *history.Received) comparison {
 	for _, element := range q.elements {
 		actual := payment.Details.GetText(element.path)
 		if element.path == "IntrBkSttlmDt" {
-			actual = identity.RemoveZone(actual)
+			if actual = identity.RemoveZone(actual); actual == "" && !maySettleOn(payment, element.text) {
+				actual = time.UnixMilli(payment.TimeMs).UTC().Format(time.DateOnly)
+			}
 		}
 		result.isExact = result.isExact && actual == element.text
 		if actual != element.text && actual != "" && !iso20022.IsPlaceholder(actual) && result.contradiction == "" {
@@ -222,6 +226,14 @@ func (q *query) compareElements(payment *history.Received) comparison {
 		}
 	}
 	return result
+}
+
+// maySettleOn reports whether date, in any time zone, has the block of payment or a time at which it can be accepted.
+func maySettleOn(payment *history.Received, date string) bool {
+	const maxZoneOffset = 14 * time.Hour
+	start, err := time.Parse(time.DateOnly, date)
+	return err == nil && start.Add(-maxZoneOffset).UnixMilli() <= max(payment.TimeMs, payment.ExpiresAtMs) &&
+		payment.TimeMs < start.AddDate(0, 0, 1).Add(maxZoneOffset).UnixMilli()
 }
 
 // compareAgent compares stated with the elements of the details of payment that have names, and with account. For a

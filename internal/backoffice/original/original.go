@@ -115,6 +115,11 @@ func (s *Source) searchIndex(found *search) (err error) {
 	if err == nil && len(payments) == 0 {
 		payments, err = s.Index.FindReceived(found.listLookupTexts()...)
 	}
+	if owner := chain.GetAccountFirm(found.Original.SettlementAccount); owner != "" {
+		_, isFirm := s.Verifier.GetLatestEpoch().FindValidator(owner)
+		isPayer := func(payment *history.Received) bool { return chain.GetAccountFirm(payment.Counterparty) == owner }
+		found.namesMemberAccount = isFirm || slices.ContainsFunc(payments, isPayer)
+	}
 	found.selected, found.Problem = found.selectPayment(payments)
 	if found.selected != nil && found.selected.Kind == chain.KindHold {
 		found.Hold = ConvertHoldEnd(found.selected.End)

@@ -3,6 +3,7 @@ package report
 import (
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
@@ -22,6 +23,9 @@ const (
 	maxAccountIDLength = 34
 )
 
+// ErrCamt053Amount means that a statement has an amount that only CSV can show.
+var ErrCamt053Amount = errors.New("camt.053 cannot hold the amount")
+
 // StatementFormat says how a statement shows its amounts, times and positions.
 type StatementFormat struct {
 	Currency    client.Currency
@@ -38,6 +42,19 @@ func (f StatementFormat) formatTime(timeMs int64) string {
 type camt053Writer struct {
 	xmlWriter
 	StatementFormat
+}
+
+// CheckCamt053 returns the error that WriteCamt053 would have for an amount. It reads the entries only if one of them may
+// exceed the schema.
+func CheckCamt053(statement *history.Statement, format StatementFormat) error {
+	const maxDigitCount = 18
+	// No amount or balance exceeds the opening balance plus the credits.
+	digitCount := max(len(money.FormatAmount(statement.OpeningBalance, format.Currency)),
+		len(statement.Credits.FormatSum(format.Currency)))
+	if format.Currency.Decimals <= iso20022.MaxAmountDecimals && digitCount < maxDigitCount {
+		return nil
+	}
+	return WriteCamt053(io.Discard, statement, format)
 }
 
 // WriteCamt053 writes a statement as camt.053. It fails on an amount that the schema cannot hold.
@@ -105,8 +122,8 @@ func (w camt053Writer) writeAmount(magnitude int64, isDebit bool) error {
 		indicator = "DBIT"
 	}
 	if !iso20022.IsAmount(decimal) {
-		return fmt.Errorf("camt.053 cannot hold the amount %s %s, as it allows 18 digits and %d decimal places; "+
-			"use CSV", decimal, w.Currency.Code, iso20022.MaxAmountDecimals)
+		return fmt.Errorf("%w %s %s, as it allows 18 digits and %d decimal places; use CSV",
+			ErrCamt053Amount, decimal, w.Currency.Code, iso20022.MaxAmountDecimals)
 	}
 	w.writeMarkup(`<Amt Ccy="`, w.Currency.Code, `">`, decimal, "</Amt><CdtDbtInd>", indicator, "</CdtDbtInd>")
 	return nil

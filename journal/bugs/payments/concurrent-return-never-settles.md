@@ -8,9 +8,12 @@ Case `concurrent-return-never-settles`. Found by an independent test of the gate
 
 **Fix.** If the winner has another `RtrId`, the run that got the duplicate sends the return again, without keys and with the link key of its `RtrId` as its ID. The index lists it under that `RtrId`.
 
-**Options that lost.** Dropping the key lets both forms of one return pay. A lock in the gateway does not cover two instances. Resending on any later
-import would pay twice where a firm has followed the manual and used a new `RtrId`.
+**Options that lost.** Dropping the key lets both forms of one return pay. A lock in the gateway does not cover two instances. Resending on every later
+import would pay twice where a firm has used a new `RtrId`.
 
-**Cost.** One more block for the loser. If the run ends between its two attempts, the return stays a possible duplicate that has moved nothing, and needs a new `RtrId`.
+**A run that ends between the attempts.** The first fix left that return a possible duplicate. A later import of the equal return now sends the second attempt,
+unless another return of that payment and amount has settled since the first. That one may be its replacement, so the answer stays `possible_duplicate`.
 
-**Test.** `TestConcurrentReturnsWithDistinctIDsSettleWithinTheOriginal`.
+**Cost.** One more block for the loser.
+
+**Tests.** `TestConcurrentReturnsWithDistinctIDsSettleWithinTheOriginal`, `TestReturnIsResumedAfterARunThatEndedBetweenItsAttempts`.

@@ -38,6 +38,6 @@ does not show when protocol 2 started, so chains without such cancels search too
 ## What remains
 
 An operation with a forgotten ID and a new creation time is new. A cancel from protocol 1 that expires before protocol 4 starts is lost
-(`TestKnownIssueCancelOfProtocolV1ExpiresBeforeProtocolV4`). No fix exists: the results of protocols 1 to 3 are frozen, and afterwards neither the state nor, after pruning, the blocks have it.
+(`TestKnownIssueCancelOfProtocolV1ExpiresBeforeProtocolV4`). The ledger has no fix, since the results of protocols 1 to 3 are frozen. The firm's index [has one](../../bugs/payments/expired-cancel-of-protocol-1.md).
 
 `TestOperationKeepsItsFirstFinalResult` sends five operations with one ID while the retention changes.
