@@ -31,10 +31,13 @@ func ProtectTerminal(file *os.File) io.Writer {
 	return file
 }
 
-// FormatError is terminal.EscapeText for each line of err.
+// FormatError is terminal.EscapeText for each line of err, whose leading tab becomes two spaces.
 func FormatError(err error) string {
 	lines := strings.Split(err.Error(), "\n")
 	for index, line := range lines {
+		if text, isIndented := strings.CutPrefix(line, "\t"); isIndented && index > 0 {
+			line = "  " + text
+		}
 		lines[index] = terminal.EscapeText(line)
 	}
 	return strings.Join(lines, "\n")

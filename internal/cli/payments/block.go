@@ -53,8 +53,12 @@ func newBlockCommand() *cobra.Command {
 		for _, batch := range block.Batches {
 			for offset := range batch.Operations {
 				position := client.Position{Height: header.Height, Index: len(view.Operations)}
-				view.Operations = append(view.Operations, buildOperationView(command.Context(), session, batch.Signer,
-					&batch.Operations[offset], block.Results[position.Index], position))
+				operation, result := &batch.Operations[offset], block.Results[position.Index]
+				if operation.Kind == client.KindCancel && result.Outcome == client.OutcomeSettled && result.OriginalKind == 0 {
+					result.Outcome = client.OutcomeDuplicate // Its original may be a hold that never paid.
+				}
+				view.Operations = append(view.Operations,
+					buildOperationView(command.Context(), session, batch.Signer, operation, result, position))
 			}
 		}
 		if options.IsJSON {

@@ -13,6 +13,7 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/cli/connection"
+	"github.com/wickerline/wickerline/internal/cli/display"
 	"github.com/wickerline/wickerline/internal/sdk/reference"
 )
 
@@ -145,7 +146,8 @@ func (s *referenceSearch) fetchUses(ctx context.Context, ids ...string) (map[str
 			owners = append(owners, id)
 		}
 	}
-	positions, err := s.session.FindConsumedIDs(ctx, s.scheme.Firm, identifiers)
+	positions, isConfirmed, err := client.FindConfirmedIDs(ctx, s.session.Client, s.scheme.Firm, identifiers)
+	s.needsIndex = s.needsIndex || err == nil && !isConfirmed // The index has only verified blocks.
 	uses := make(map[string][]referenceUse)
 	for index, position := range positions {
 		if position.Height == 0 {
@@ -210,15 +212,28 @@ func (s *referenceSearch) findIndexedUses(search *idSearch, payment *client.Oper
 	return uses, err
 }
 
+// checkIndexHasNoGap fails if an index with state lacks blocks or results that could stop payment.
+func checkIndexHasNoGap(state history.State, isCurrent bool, payment *client.Operation) error {
+	if !isCurrent || !state.StartsAtGenesis {
+		return fmt.Errorf("the firm's index lacks blocks, so id %q may be a reference of an imported payment; pass --%s "+
+			"if the ID is new", payment.ID, importer.IncompleteHistoryFlag)
+	}
+	if untilMs := state.UnrestoredUntilMs; untilMs != 0 && payment.Kind != client.KindCancel {
+		return fmt.Errorf("cannot tell whether id %q was rejected or cancelled before %s, since an earlier release did "+
+			"not index that, and those blocks are pruned; build a new index from an archive validator, or pass --%s if "+
+			"the ID is new", payment.ID, display.FormatTimeMs(untilMs), importer.IncompleteHistoryFlag)
+	}
+	return nil
+}
+
 // checkIndexIsComplete fails if the index may lack a use of the ID of payment, of which it shows none.
 func (s *referenceSearch) checkIndexIsComplete(search *idSearch, payment *client.Operation) error {
 	if search.acceptsIncompleteHistory {
 		return nil
 	}
 	index := search.session.Index
-	if !search.isIndexCurrent || !index.GetState().StartsAtGenesis {
-		return fmt.Errorf("the firm's index lacks blocks, so id %q may be a reference of an imported payment; pass --%s "+
-			"if the ID is new", payment.ID, importer.IncompleteHistoryFlag)
+	if err := checkIndexHasNoGap(index.GetState(), search.isIndexCurrent, payment); err != nil {
+		return err
 	}
 	// A UUID needs no alias, so a machine that never holds the firm's encryption key may send one.
 	if _, isUUID := chain.NormalizeUUID(payment.ID); isUUID && s.blindingErr != nil {

@@ -69,7 +69,11 @@ func findIndexedState(
 		return found, err
 	}
 	soonMs := session.Verifier.GetChainTime().Add(importer.MaxRetentionMargin + time.Minute).UnixMilli()
-	if !references.hasKeys || references.isLedgerComplete() && session.Verifier.ComputeIDHorizonMs(soonMs) == 0 {
+	references.needsIndex = references.needsIndex || session.Verifier.ComputeIDHorizonMs(soonMs) != 0
+	if !references.needsIndex {
+		_, _ = references.fetchUses(ctx, id) // It sets needsIndex if only one validator answers.
+	}
+	if !references.hasKeys || !references.needsIndex {
 		return found, nil
 	}
 	// The search has a timeout of its own, since another process may keep the index. The next run continues its update.

@@ -118,7 +118,8 @@ func listAuthorizedOperations(
 				return nil, fmt.Errorf("operation %q: %w; it may have executed earlier: %w", operation.ID, err,
 					lookupErr)
 			} else if lookupErr != nil {
-				return nil, fmt.Errorf("operation %q: %w", operation.ID, err)
+				return nil, fmt.Errorf("operation %q: %w; if it was sent before, cancel its ID before you use another",
+					operation.ID, err)
 			}
 		}
 		operations = append(operations, operation)

@@ -477,7 +477,8 @@ func (o *SubmitOptions) reportSubmitError(command *cobra.Command, key client.Loo
 			refused)
 	case isRefusedCopy && refused.Receipt.Result.Reason == chain.ReasonAliasRequired:
 		err = fmt.Errorf("%w; the payer imports payments, so a chosen ID needs the firm's encryption key: pass "+
-			"--encryption-key, also to prepare a leg, or omit --id", refused)
+			"--encryption-key, also to prepare a leg, or omit --id; without that key, as an administrator, run "+
+			`"wickerline identifiers declare" first`, refused)
 	case isPending:
 	case isRefusal: // A faulty validator can refuse a batch and still forward it.
 		err = fmt.Errorf("%w; a refusal is not a proof, so fix its cause and repeat the command with the lookup key",

@@ -66,6 +66,7 @@ func buildOperationView(
 	if result.IsRepeat() {
 		position = result.Original
 	}
+	result = result.LabelOpenedHold(operation.Kind)
 	view := buildContentView(ctx, session, signer, operation)
 	view.Outcome, view.Reason = result.Outcome.String(), result.Reason.String()
 	view.Position = &positionView{position.Height, position.Index}
