@@ -47,7 +47,7 @@ func (f *fixture) setRetention(retention time.Duration) {
 
 // withdrawPrepared is `wickerline prepared withdraw`. It fails unless every payment is cancelled.
 func (f *fixture) withdrawPrepared(operations []client.Operation) error {
-	withdrawal, err := f.newImporter().BuildWithdrawal(f.t.Context(), operations)
+	withdrawal, err := f.newImporter().BuildWithdrawal(f.t.Context(), operations, false)
 	require.NoError(f.t, err)
 	for _, cancel := range withdrawal.Cancels {
 		if outcome := f.commitOperation(0, cancel).Outcome; outcome != client.OutcomeCancelled {

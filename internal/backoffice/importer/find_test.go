@@ -12,6 +12,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/identity"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
 	"github.com/wickerline/wickerline/internal/storage/blocklog"
@@ -208,12 +209,38 @@ func TestWithdrawalOfAForgottenPaymentSendsNoCancel(t *testing.T) {
 		prepared := f.prepareText(buildFile(2))
 		require.True(t, f.commitOperation(0, prepared[0]).IsApplied())
 		f.passTime(month)
-		withdrawal, err := f.newImporter().BuildWithdrawal(t.Context(), prepared)
+		withdrawal, err := f.newImporter().BuildWithdrawal(t.Context(), prepared, false)
 		require.NoError(t, err)
 		require.Contains(t, withdrawal.Settled, "row-0")
 		require.Len(t, withdrawal.Cancels, 1)
 		require.Equal(t, "row-1", withdrawal.Cancels[0].ID)
 	})
+}
+
+func TestWithdrawalCancelsNothingThatAMissingBlockMayHavePaid(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		prepared := f.prepareText(buildFile(1))
+		require.True(t, f.commitOperation(0, prepared[0]).IsApplied())
+		f.passTime(month)
+		f.startIndexAtSnapshot()
+		for _, isAccepted := range []bool{false, true} {
+			withdrawal, err := f.newImporter().BuildWithdrawal(t.Context(), prepared, isAccepted)
+			require.NoError(t, err)
+			result := f.commitOperation(0, withdrawal.Cancels[0])
+			require.Equal(t, !isAccepted, result.Reason == chain.ReasonHistoryNotChecked, result)
+		}
+	})
+}
+
+func TestLateBindingTreatsAPaymentAsForgotten(t *testing.T) {
+	v := &view{retention: 7 * day, cutoffMs: 1, readAt: time.Now(), scheme: identity.Scheme{Firm: "firm-000"}}
+	i := &instruction{identifiers: identity.Identifiers{LookupKeys: v.scheme.ListLookupKeys("new", firstUETRText)}}
+	cancel := client.Operation{Kind: chain.KindCancel, ID: "new", Keys: chain.IdempotencyKeys{firstUETRText}}
+	found := resolution{paidMask: 1 << 1, paidAtMs: day.Milliseconds()}
+	require.Equal(t, cancel, v.hidePaidIdentifiers(cancel, i, found))
+	v.readAt = v.readAt.Add(-day)
+	require.True(t, chain.IsLinkKey(v.hidePaidIdentifiers(cancel, i, found).Keys[0]))
 }
 
 func TestLegOfACancelledGroupIsCancelledOnlyOnceItCannotPay(t *testing.T) {

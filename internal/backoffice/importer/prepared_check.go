@@ -171,7 +171,9 @@ type Withdrawal struct {
 
 // BuildWithdrawal returns a cancel with all identifiers of each of the signer's payments in operations, so that no form
 // of it can execute afterwards. It omits the identifiers that have paid, unless the ledger will say so.
-func (m *Importer) BuildWithdrawal(ctx context.Context, operations []client.Operation) (Withdrawal, error) {
+func (m *Importer) BuildWithdrawal(
+	ctx context.Context, operations []client.Operation, acceptsIncompleteHistory bool,
+) (Withdrawal, error) {
 	withdrawal := Withdrawal{Settled: make(map[string]client.Position)}
 	addCancel := func(v *view, _ *client.Operation, p *preparedPayment, found *finding) error {
 		cancel := client.Operation{
@@ -181,6 +183,11 @@ func (m *Importer) BuildWithdrawal(ctx context.Context, operations []client.Oper
 		freeIndex := slices.IndexFunc(cancel.Keys[:], func(key string) bool { return key == "" || key == cancel.ID })
 		if p.references.HasFormKey() && !found.hasUse() && v.blindingErr == nil && freeIndex >= 0 {
 			cancel.Keys[freeIndex] = v.scheme.BlindKey(v.scheme.DeriveFormKey(p.references))
+		}
+		// The ledger then refuses the cancel if the missing blocks may have a payment that it has forgotten.
+		if v.describeGapSince(p.Operation.CreatedAtMs) != "" && p.describeUnknownHistory(v, found) != "" &&
+			!acceptsIncompleteHistory {
+			cancel.CheckedThroughMs = min(p.Operation.CreatedAtMs, v.checkedThroughMs)
 		}
 		cancel = v.hidePaidIdentifiers(cancel, &p.instruction, found.resolution)
 		if createdAtMs, isGenerated := chain.ParseGeneratedID(cancel.ID); isGenerated {

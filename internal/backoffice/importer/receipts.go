@@ -156,9 +156,10 @@ const MaxRetentionMargin = time.Hour
 // has failed or the ledger still has it. Otherwise the ledger would report them as cancelled forever. The index follows
 // a link key like the identifier. The result has no ID if cancel has no other identifier.
 func (v *view) hidePaidIdentifiers(cancel client.Operation, i *instruction, found resolution) client.Operation {
-	isOpenHold := found.Outcome == OutcomeHeld || found.ReasonText == OutcomeHeld
-	margin := min(v.retention/8, MaxRetentionMargin)
-	if found.paidMask == 0 || found.paidAtMs > v.cutoffMs+margin.Milliseconds() || isOpenHold && found.paidAtMs != 0 {
+	margin, viewAge := min(v.retention/8, MaxRetentionMargin), time.Since(v.readAt)
+	isOpenHold := (found.Outcome == OutcomeHeld || found.ReasonText == OutcomeHeld) && viewAge < v.retention-margin
+	isRemembered := found.paidAtMs > v.cutoffMs+(viewAge+margin).Milliseconds() || isOpenHold && found.paidAtMs != 0
+	if found.paidMask == 0 || isRemembered {
 		return cancel
 	}
 	var unpaid, links []string

@@ -63,7 +63,7 @@ func (o *SubmitOptions) submitWithdrawal(
 		return submitOperations(ctx, s, cancels, client.OutcomeCancelled), nil
 	}
 	m := importer.New(firmindex.BuildImporterConfig(command, &o.Options, s, "", ""))
-	withdrawal, err := m.BuildWithdrawal(ctx, payments)
+	withdrawal, err := m.BuildWithdrawal(ctx, payments, o.acceptsIncompleteHistory)
 	if err != nil {
 		return nil, err
 	}
@@ -76,6 +76,11 @@ func (o *SubmitOptions) submitWithdrawal(
 	}
 	cancels = slices.DeleteFunc(cancels, func(cancel client.Operation) bool { return isReplaced[cancel.ID] })
 	tally := submitOperations(ctx, s, append(withdrawal.Cancels, cancels...), client.OutcomeCancelled)
+	refused, isRefused := errors.AsType[*client.RefusedCopyError](tally.pendingCause)
+	if isRefused && refused.Receipt.Result.Reason == chain.ReasonHistoryNotChecked {
+		tally.pendingCause = fmt.Errorf("%w; if the firm's index lacks blocks, check a statement and pass --%s",
+			tally.pendingCause, importer.IncompleteHistoryFlag)
+	}
 	payments = slices.DeleteFunc(payments, func(payment client.Operation) bool {
 		position, isSettled := withdrawal.Settled[payment.ID]
 		if isSettled {

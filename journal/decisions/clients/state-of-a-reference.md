@@ -30,8 +30,11 @@ messages believed the ledger, which forgets payments and never forgets cancels.
 `test/simulation/backofficemodel` now also queries each reader, on machines that lack keys, starts indexes at snapshots,
 withdraws, and sends legs of cancelled groups. On the code of release 0.4.0, 89 of 150 seeds failed, in five ways: `ACSC`
 for a message that was never sent (27), a conflict for a paid payment (27), a payment after `cancelled` (25), a cancel of
-a paid identifier (8), and a payment after a final failure (2). After the fixes it found two further faults in 900 seeds:
+a paid identifier (8), and a payment after a final failure (2). After the fixes, about 3,000 seeds found four more faults: a
+binding that judged the retention by an old view, a withdrawal by an index that lacks blocks,
 a CSV `id` that equals a repeatable `TxId`, and readers that ignored the hashed `TxId` of an earlier release's public payment.
+Its first checks were too strict in one way: an ID that was cancelled stays so, although a payment later has it as a `TxId`
+that may repeat.
 
 ## Limits
 

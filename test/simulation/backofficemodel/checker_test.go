@@ -27,6 +27,8 @@ func (e *execution) hasPaid() bool { return e.operation.Kind != chain.KindHold |
 type finalResult struct {
 	payment
 	outcome string
+	// failedCount is the length of checker.failedForms before the result.
+	failedCount int
 }
 
 // checker knows only the blocks, the files and the reported results.
@@ -163,7 +165,7 @@ func (c *checker) checkResult(p payment, result *importer.Result, hasPresentRule
 	if !result.IsFinal() || !hasPresentRules {
 		return
 	}
-	c.finalResults = append(c.finalResults, finalResult{p, result.Outcome})
+	c.finalResults = append(c.finalResults, finalResult{p, result.Outcome, len(c.failedForms)})
 	if !isPaid {
 		c.failedForms = append(c.failedForms, p)
 	}
@@ -180,7 +182,11 @@ func (c *checker) checkResult(p payment, result *importer.Result, hasPresentRule
 // checkSearch checks the sent payments that a search for reference has found. isComplete means that the machine has
 // every block and key.
 func (c *checker) checkSearch(reference string, found []importer.FoundPayment, isComplete bool) {
-	for _, p := range found {
+	for index, p := range found {
+		// A payment can follow the cancel of its TxId while that is no identifier. The search then lists both.
+		isFollowed := slices.ContainsFunc(found[:index], func(later importer.FoundPayment) bool {
+			return later.GetState() == importer.StateSettled
+		})
 		isAtPosition := func(e *execution) bool { return e.position == p.Position && e.hasPaid() }
 		switch state := p.GetState(); {
 		case p.Entry.Cursor.Side != client.SideDebit:
@@ -188,7 +194,8 @@ func (c *checker) checkSearch(reference string, found []importer.FoundPayment, i
 			c.reportViolation("%q is found as settled at %v, where nothing has paid", reference, p.Position)
 		case state == importer.StateFailed && slices.ContainsFunc(c.executions, isAtPosition):
 			c.reportViolation("%q is found as %s at %v, which has paid", reference, p.Outcome, p.Position)
-		case state == importer.StateFailed && p.Outcome == importer.OutcomeCancelled && p.Entry.ID == reference:
+		case state == importer.StateFailed && p.Outcome == importer.OutcomeCancelled && p.Entry.ID == reference &&
+			!isFollowed:
 			c.checkResult(payment{id: reference}, &importer.Result{Status: p.Status}, true)
 		}
 	}
@@ -210,7 +217,9 @@ func (c *checker) checkState(identifier string, state importer.FoundPayment, isC
 	first := slices.IndexFunc(c.finalResults, func(result finalResult) bool { return hasIdentifier(result.payment) })
 	isHeld := func(e *execution) bool { return !e.hasPaid() && hasIdentifier(e.payment) } // Its hold may have ended.
 	isPaid := slices.ContainsFunc(c.executions, hasPaid) ||
-		first >= 0 && c.finalResults[first].outcome == importer.OutcomeSettled && !slices.ContainsFunc(c.executions, isHeld)
+		first >= 0 && c.finalResults[first].outcome == importer.OutcomeSettled &&
+			!slices.ContainsFunc(c.executions, isHeld) &&
+			!slices.ContainsFunc(c.failedForms[:c.finalResults[first].failedCount], hasIdentifier)
 	if isPaid && isComplete && state.GetState() == importer.StateFailed {
 		c.reportViolation("%q identifies a paid payment, and its state is %s", identifier, state.Outcome)
 	}

@@ -3,6 +3,7 @@ package backofficemodel
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/stretchr/testify/require"
@@ -26,10 +27,17 @@ func newPlainPayment(operation *client.Operation) payment {
 func (w *world) sendPlainOperation(id string) {
 	operation := client.NewTransfer(payerAccount, payeeAccount, 1+w.Int64N(3), "EUR")
 	operation.ID = id
+	// The alias of a UUID needs no secret. The ledger demands it only once the firm has used a derived key.
+	hasDerivedKey := func(e *execution) bool { return e.operation.HasDerivedKey() }
+	if uetr := newPlainPayment(&operation).id; uetr != id && !slices.ContainsFunc(w.checker.executions, hasDerivedKey) {
+		operation.Alias.Key = uetr
+	}
 	description := "transfer " + id
 	switch w.IntN(6) {
 	case 0, 1:
-		operation = client.Operation{Kind: chain.KindCancel, ID: id, CreatedAtMs: operation.CreatedAtMs}
+		operation = client.Operation{
+			Kind: chain.KindCancel, ID: id, CreatedAtMs: operation.CreatedAtMs, Alias: operation.Alias,
+		}
 		description = "cancel " + id
 	case 2:
 		var err error

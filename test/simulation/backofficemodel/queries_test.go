@@ -139,7 +139,7 @@ func (w *world) withdrawPrepared(operations []client.Operation) {
 	defer s.client.Close()
 	var withdrawal importer.Withdrawal
 	var err error
-	w.runCommand(func(ctx context.Context) { withdrawal, err = s.BuildWithdrawal(ctx, operations) })
+	w.runCommand(func(ctx context.Context) { withdrawal, err = s.BuildWithdrawal(ctx, operations, false) })
 	if w.recordCause(err); len(withdrawal.Cancels) > 0 {
 		w.commitOperations(0, withdrawal.Cancels...)
 	}
