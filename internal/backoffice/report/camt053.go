@@ -44,8 +44,8 @@ type camt053Writer struct {
 	StatementFormat
 }
 
-// CheckCamt053 returns the error that WriteCamt053 would have for an amount. It reads the entries only if one of them may
-// exceed the schema.
+// CheckCamt053 returns the error that WriteCamt053 would have for an amount. It reads the entries only if one of them
+// may exceed the schema.
 func CheckCamt053(statement *history.Statement, format StatementFormat) error {
 	const maxDigitCount = 18
 	// No amount or balance exceeds the opening balance plus the credits.

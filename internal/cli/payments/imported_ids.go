@@ -237,7 +237,7 @@ func (s *referenceSearch) checkIndexIsComplete(search *idSearch, payment *client
 	}
 	// A UUID needs no alias, so a machine that never holds the firm's encryption key may send one.
 	if _, isUUID := chain.NormalizeUUID(payment.ID); isUUID && s.blindingErr != nil {
-		return nil
+		return nil //nolint:nilerr // blindingErr only says that the key is missing.
 	}
 	earlier, err := index.FindUndecipherableUse(payment.GetTerms(), s.scheme.Declaration.TimeMs)
 	if earlier != nil {

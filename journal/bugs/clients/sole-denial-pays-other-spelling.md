@@ -18,7 +18,8 @@ Found by reading every caller of a lookup, by a model, to check that [a denial](
 
 **Options that lost.** Proofs of absence need the ID index in the state hash as a tree. Always searching the index makes every first `--id` build one.
 
-**What stays.** Two faulty validators that are asked together can still hide a spelling, in a chain's first retention period.
+**What stays.** Two faulty validators that are asked together can still hide a spelling, in a chain's first retention period
+(`TestKnownIssueDenialOfTwoValidatorsPaysAnotherSpelling`). Always searching the index would end that.
 
 **Cost.** With one reachable validator, `--id` builds the index from the first day, as it does after the retention.
 
