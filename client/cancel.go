@@ -42,7 +42,8 @@ func (c *Client) Withdraw(ctx context.Context, submitter string, group Operation
 }
 
 // cancelOtherCiphertexts returns the receipt of a copy of the signer's group that has executed under other encryption
-// keys, or else withdrawal. A withdraw names one ciphertext, so only a cancel of the group's ID stops or finds that copy.
+// keys, or else withdrawal. A withdraw names one ciphertext, so only a cancel of the group's ID stops or finds that
+// copy.
 func cancelOtherCiphertexts(ctx context.Context, c *Client, group Operation, withdrawal *Receipt) (*Receipt, error) {
 	cancel, err := c.Submit(ctx, c.BuildCancel(group))
 	if err != nil {

@@ -16,8 +16,9 @@ export interface Identity {
 }
 
 /**
- * Returns the creation time with which the signer has last used an ID or a key, or undefined if it never has. A program that stores
- * each operation before it submits it returns the stored time. It is synchronous: load the time before the submission.
+ * Returns the creation time with which the signer has last used an ID or a key, or undefined if it never has. A program
+ * that stores each operation before it submits it returns the stored time. It is synchronous: load the time before the
+ * submission.
  */
 export type IdHistory = (id: string) => bigint | undefined;
 
@@ -97,8 +98,8 @@ export function checkIdReuse(
 }
 
 /**
- * Throws if the ledger could forget a later use of one of identities before their group expires at expiresAtMs. No search
- * covers the time after an approval.
+ * Throws if the ledger could forget a later use of one of identities before their group expires at expiresAtMs. No
+ * search covers the time after an approval.
  */
 export function checkApprovalLead(verifier: Verifier, identities: readonly Identity[], expiresAtMs: bigint): void {
   const coveredThroughMs = verifier.getChainTimeMs() + MAX_CREATION_LEAD_MS;

@@ -40,8 +40,8 @@ export function isUuid(text: string): boolean {
 }
 
 /**
- * Returns the identifier that every interface consumes for the text of a reference: without its padding, a UUID in lower
- * case, or else the result of blindText.
+ * Returns the identifier that every interface consumes for the text of a reference: without its padding, a UUID in
+ * lower case, or else the result of blindText.
  */
 export function deriveReferenceKey<T>(text: string, blindText: (text: string) => T): string | T {
   text = text.replace(/^ +| +$/g, "") || text;

@@ -11,9 +11,8 @@ import (
 )
 
 // Systems pad IDs, change the case of a UUID and remove its hyphens, and statements show a long ID without its hyphens.
-// Each spelling keeps its own identifiers, so that a retry equals what an earlier release has sent. The index also lists
-// a use under the folded form of its references.
-// See journal/decisions/clients/spellings-of-a-reference.md.
+// Each spelling keeps its own identifiers, so that a retry equals what an earlier release has sent. The index also
+// lists a use under the folded form of its references. See journal/decisions/clients/spellings-of-a-reference.md.
 
 const (
 	foldedKeyPrefix = "folded "
@@ -96,8 +95,8 @@ func ListSpellings(text string) []string {
 	return spellings
 }
 
-// ListDatedKeys returns, if TxIds are unique per date, the lookup keys that find a cancel of a spelling of id as a TxId.
-// Without a settlementDate, they cover each date that some zone has at timeMs.
+// ListDatedKeys returns, if TxIds are unique per date, the lookup keys that find a cancel of a spelling of id as a
+// TxId. Without a settlementDate, they cover each date that some zone has at timeMs.
 func (s Scheme) ListDatedKeys(id, settlementDate string, timeMs int64) (keys []string) {
 	if s.Declaration.Rules&chain.TxIDIsUniquePerDate == 0 || id == "" {
 		return nil
@@ -122,8 +121,9 @@ func (s Scheme) DeriveReferenceKey(text string) string {
 	return reference.DeriveKey(s.blinder, s.Firm, text)
 }
 
-// AddSpellings lets a payment or its cancel also consume the folded form of its ID, and the TxId that stands for that ID, as far as it
-// has room for them. A program that uses an SDK searches no index, so only the ledger can stop its payment.
+// AddSpellings lets a payment or its cancel also consume the folded form of its ID, and the TxId that stands for that
+// ID, as far as it has room for them. A program that uses an SDK searches no index, so only the ledger can stop its
+// payment.
 func (s Scheme) AddSpellings(payment *chain.Operation) {
 	// A UETR has no other form here. An operation without a reference key is no import's, and has the alias of an SDK.
 	if _, isUETR := NormalizeIdentifier(payment.ID); isUETR || !payment.HasReferenceKey() {

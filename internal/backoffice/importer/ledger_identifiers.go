@@ -29,8 +29,8 @@ func (r resolver) replaceLinkedIdentifiers(i *instruction) error {
 	return nil
 }
 
-// adoptGeneratedID makes a TxId in the form of a generated ID the ID of the new payment of i, for as long as an operation
-// with that ID can execute. Such an operation has no alias, so no key could exclude it.
+// adoptGeneratedID makes a TxId in the form of a generated ID the ID of the new payment of i, for as long as an
+// operation with that ID can execute. Such an operation has no alias, so no key could exclude it.
 func (v *fileValidator) adoptGeneratedID(i *instruction, index *history.Index) error {
 	id := i.references.TransactionID
 	idTimeMs, isGenerated := chain.ParseGeneratedID(id)

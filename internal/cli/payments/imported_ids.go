@@ -175,7 +175,9 @@ func (s *referenceSearch) fetchUses(ctx context.Context, ids ...string) (map[str
 }
 
 // findIndexedUses returns the uses of the ID of payment in the firm's index.
-func (s *referenceSearch) findIndexedUses(search *idSearch, payment *client.Operation) (uses []referenceUse, err error) {
+func (s *referenceSearch) findIndexedUses(
+	search *idSearch, payment *client.Operation,
+) (uses []referenceUse, err error) {
 	if err := search.openIndex(); err != nil {
 		return nil, err
 	}
@@ -271,8 +273,8 @@ func (o *SubmitOptions) listUncheckedPayments(
 	return payments
 }
 
-// checkReferences returns a *referenceError if an import has used one of the signer's IDs in submitter's operations as a
-// reference, and another error if the search is incomplete. hasHorizon means that the ledger may have forgotten keys.
+// checkReferences returns a *referenceError if an import has used one of the signer's IDs in submitter's operations as
+// a reference, and another error if the search is incomplete. hasHorizon means that the ledger may have forgotten keys.
 // If the ledger lacks earlier references, it returns a block time through which no ID is used, or else 0.
 func (o *SubmitOptions) checkReferences(
 	search *idSearch, submitter string, hasHorizon bool, operations []client.Operation,

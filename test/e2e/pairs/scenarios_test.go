@@ -56,7 +56,8 @@ var scenarios = []scenario{
 		excludes: isOnlyABlindedKey},
 	{name: "snapshot", between: (*firm).startIndexesAtSnapshot, mayRefuse: true},
 	{name: "upgrade", firstRelease: "0.4.0", excludes: isUnmatchedAfterUpgrade},
-	{name: "activation", firstRelease: "0.4.0", between: (*firm).activateLatestProtocol, excludes: isUnmatchedAfterUpgrade},
+	{name: "activation", firstRelease: "0.4.0", between: (*firm).activateLatestProtocol,
+		excludes: isUnmatchedAfterUpgrade},
 }
 
 // isOnlyABlindedKey selects the pairs whose first attempt leaves only a blinded key of the reference. A TestKnownIssue
