@@ -157,7 +157,8 @@ const pacs008Format = `<Document xmlns="urn:iso:std:iso:20022:tech:xsd:pacs.008.
 <GrpHdr><MsgId>message</MsgId><CreDtTm>%s</CreDtTm><NbOfTxs>1</NbOfTxs><SttlmInf><SttlmMtd>CLRG</SttlmMtd></SttlmInf>
 </GrpHdr><CdtTrfTxInf><PmtId><EndToEndId>order-%d</EndToEndId>%s</PmtId><IntrBkSttlmAmt Ccy="EUR">%s</IntrBkSttlmAmt>
 <IntrBkSttlmDt>%s</IntrBkSttlmDt><ChrgBr>SLEV</ChrgBr><Dbtr><Nm>Debtor</Nm></Dbtr>
-<DbtrAgt><FinInstnId><BICFI>%s</BICFI></FinInstnId></DbtrAgt><CdtrAgt><FinInstnId><BICFI>%s</BICFI></FinInstnId></CdtrAgt>
+<DbtrAgt><FinInstnId><BICFI>%s</BICFI></FinInstnId></DbtrAgt>
+<CdtrAgt><FinInstnId><BICFI>%s</BICFI></FinInstnId></CdtrAgt>
 <Cdtr><Nm>Creditor</Nm></Cdtr></CdtTrfTxInf></FIToFICstmrCdtTrf></Document>`
 
 func (f *firm) formatMessage(a *attempt, transactionID, uetr string) string {

@@ -70,15 +70,17 @@ func buildTypeScriptClient(t *testing.T) string {
 	}
 	require.NoError(t, os.Symlink(packages, filepath.Join(directory, "node_modules")))
 	require.NoError(t, os.WriteFile(filepath.Join(directory, "package.json"), []byte(`{"type": "module"}`), 0o600))
-	output, err := devnettest.RunProgram(t, filepath.Join(packages, ".bin/tsc"), "--project", source, "--outDir", directory)
+	output, err := devnettest.RunProgram(t, filepath.Join(packages, ".bin/tsc"), "--project", source,
+		"--outDir", directory)
 	require.NoError(t, err, output)
 	return filepath.Join(directory, "src/index.js")
 }
 
 func startFirm(t *testing.T, s scenario, pairs []pair) *firm {
-	options := devnet.Options{ValidatorCount: 2, Parameters: chain.GetDefaultParameters(), Accounts: []chain.GenesisAccount{
+	options := devnet.Options{ValidatorCount: 2, Parameters: chain.GetDefaultParameters()}
+	options.Accounts = []chain.GenesisAccount{
 		{Account: fundingAccount, Currency: "EUR", Balance: 1e9}, {Account: creditAccount, Currency: "EUR"},
-	}}
+	}
 	if s.firstRelease != "" {
 		options.Parameters.ProtocolVersion = chain.ProtocolV5
 	}
@@ -102,7 +104,8 @@ func startFirm(t *testing.T, s scenario, pairs []pair) *firm {
 	return f
 }
 
-// runPhase calls prepare, if it is not nil, and then visit for each of runs, with the commands and the gateway of program.
+// runPhase calls prepare, if it is not nil, and then visit for each of runs, with the commands and the gateway of
+// program.
 func (f *firm) runPhase(program string, prepare func(*firm), runs []*pairRun, visit func(*pairRun)) {
 	f.program = program
 	if prepare != nil {
@@ -241,7 +244,8 @@ func (r *pairRun) listViolations(s scenario) (violations []string) {
 
 func (r *pairRun) formatAnswers() (text string) {
 	for index, result := range r.answers {
-		text += fmt.Sprintf("\n  %s: %s: %.400s", r.names[index], result.state, strings.Join(strings.Fields(result.text), " "))
+		text += fmt.Sprintf("\n  %s: %s: %.400s", r.names[index], result.state,
+			strings.Join(strings.Fields(result.text), " "))
 	}
 	return text
 }
