@@ -93,7 +93,7 @@ func TestFeedTakesNoConsensusMessageAndLimitsRequestsAcrossConnections(t *testin
 	require.NoError(t, err)
 	forkLog, err := fork.Open(f.Disk, chain.Incarnation{})
 	require.NoError(t, err)
-	server := catchup.NewServer(f.Env, f, blockLog, nil, slog.New(slog.DiscardHandler))
+	server := catchup.NewServer(f.Env, f, blockLog, f.OpenLedger(), slog.New(slog.DiscardHandler))
 	feed := NewFeed(f.Env, server, blockLog, fork.NewDetector(f.Env, forkLog, blockLog))
 	requests := wire.EncodeFrame(0, slices.Repeat([]wire.Message{&wire.BlocksRequest{Height: 1, Count: 1}}, 1000)...)
 	countAnswers := func() int {
@@ -103,7 +103,7 @@ func TestFeedTakesNoConsensusMessageAndLimitsRequestsAcrossConnections(t *testin
 	}
 	require.Zero(t, countAnswers(), "it is not connected")
 	feed.AddObserver("observer")
-	require.InDelta(t, 39, countAnswers(), 10)
+	require.InDelta(t, 20, countAnswers(), 5, "blocks get half of the burst")
 	feed.RemoveObserver("observer")
 	feed.AddObserver("observer")
 	require.Zero(t, countAnswers())
