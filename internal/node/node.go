@@ -228,6 +228,7 @@ func (n *node) serve(ctx context.Context) error {
 		HasAccounts: n.hasAccounts, GetPeerVersion: n.mesh.GetPeerVersion, ListQuotaStatuses: ledger.ListQuotaStatuses,
 		GetResourceState: n.getResourceState, GetBlockLogBytes: n.loop.replica.GetStore().GetSize,
 		ReserveStop:            n.loop.reserveStop,
+		ListConsensusKeys:      n.mesh.ListConsensusKeys,
 		HasOutdatedPeer:        n.mesh.HasOutdatedPeer,
 		RehearseStop:           n.loop.rehearseStop,
 		HasIncarnationMismatch: n.mesh.HasIncarnationMismatch,

@@ -150,6 +150,16 @@ func (c *cluster) applyChange(paths ...string) {
 	})
 }
 
+// giveSoleQuorum submits a stake that "governance check" refuses and the ledger accepts.
+func (c *cluster) giveSoleQuorum(name, stake string) {
+	c.t.Helper()
+	path := c.signByAll(c.proposeChange(governance.SetStake, name, stake))
+	_, err := devnettest.RunCommand(c.t, "governance", "check", "--admin", c.Members[0].AdminAddress, path)
+	require.ErrorContains(c.t, err, name+" alone has over two thirds")
+	_, err = c.submitChange(path)
+	require.NoError(c.t, err)
+}
+
 func generateKey(t testing.TB, path string) (publicKey string) {
 	return strings.TrimSpace(runCommand(t, "keys", "generate", path))
 }
@@ -178,6 +188,11 @@ func (c *cluster) rotateConsensusKey(validator *devnet.Validator) {
 	require.NoError(c.t, c.restartSafely(validator, 0))
 	epoch := c.waitForReport(validator, "voting", func(r *monitor.Report) bool { return r.Signing }).Epoch
 	path := c.proposeChange("--author", validator.Name, governance.SetConsensusKey, validator.Name, publicKey)
+	for _, node := range []*devnet.Validator{validator, c.Validators[0], c.Validators[1]} {
+		c.waitForReport(node, "knows the staged key", func(r *monitor.Report) bool {
+			return fmt.Sprint(r.FindValidator(validator.Name).StagedKeys) == "["+publicKey+"]"
+		})
+	}
 	signChange(c.t, path, getConsensusKeyPath(validator), validator.GetPaymentKeyPath(), stagedPath)
 	c.applyChange(path)
 	c.waitForReport(validator, "voting with the new key", func(r *monitor.Report) bool {

@@ -157,8 +157,10 @@ func TestInvalidChangesFailAndTheProposerCanBeRemoved(t *testing.T) {
 
 	// With most of the stake, the removed firm proposes most blocks, the first one after its removal too.
 	removed := c.Validators[4]
-	c.applyChange(c.signByAll(c.proposeChange(governance.SetStake, removed.Name, "1000")))
-	c.waitForReport(removed, "epoch 1", func(r *monitor.Report) bool { return r.Epoch == 1 })
+	c.giveSoleQuorum(removed.Name, "1000")
+	for _, validator := range []*devnet.Validator{removed, c.Validators[0]} {
+		c.waitForReport(validator, "epoch 1", func(r *monitor.Report) bool { return r.Epoch == 1 })
+	}
 	c.applyChange(c.signByAll(c.proposeChange(governance.RemoveFirm, removed.Name)))
 	require.NoError(t, c.KillAll())
 	c.applyToEach(startValidator, c.Validators...)

@@ -32,6 +32,7 @@ const (
 // stopCheck is one call of ConfirmSafeToStop.
 type stopCheck struct {
 	address      string
+	ownerID      uint64
 	marginStake  int64
 	failureCount int
 	// retryDelay is the least time from the last attempt to the next one.
@@ -49,7 +50,7 @@ type stopCheck struct {
 func ConfirmSafeToStop(
 	ctx context.Context, address string, marginStake uint64, timeout time.Duration,
 ) (monitor.StopVerdict, error) {
-	check := &stopCheck{address: address, marginStake: int64(min(marginStake, math.MaxInt64))}
+	check := &stopCheck{address: address, ownerID: rand.Uint64(), marginStake: int64(min(marginStake, math.MaxInt64))}
 	for deadline := time.Now().Add(timeout); ; {
 		verdict, err := check.runAttempt(ctx)
 		remaining := time.Until(deadline)
@@ -83,7 +84,7 @@ func (c *stopCheck) runAttempt(ctx context.Context) (monitor.StopVerdict, error)
 	}
 	if verdict, err = c.confirmStop(ctx); err != nil || !verdict.Safe {
 		verdict.Safe = false
-		err = errors.Join(err, monitor.ReserveStop(context.WithoutCancel(ctx), c.address, false))
+		err = errors.Join(err, monitor.ReserveStop(context.WithoutCancel(ctx), c.address, c.ownerID, false))
 	}
 	return verdict, err
 }
@@ -92,7 +93,7 @@ func (c *stopCheck) runAttempt(ctx context.Context) (monitor.StopVerdict, error)
 func (c *stopCheck) confirmStop(ctx context.Context) (monitor.StopVerdict, error) {
 	var firstReport *monitor.Report // The report that has started the rehearsal.
 	for startedAt := time.Now(); ; {
-		if err := monitor.ReserveStop(ctx, c.address, true); err != nil {
+		if err := monitor.ReserveStop(ctx, c.address, c.ownerID, true); err != nil {
 			return monitor.StopVerdict{}, err
 		}
 		if err := sleepFor(ctx, confirmationPollInterval); err != nil {

@@ -114,6 +114,7 @@ func checkOmittedValue(change *governance.Change, action governance.Action) erro
 // CheckGenesisValues finds the mistakes in a genesis that chain.Genesis.Validate accepts.
 func CheckGenesisValues(genesis *chain.Genesis) error {
 	problems := []error{genesis.ValidatePorts(), validateUnique("sites", genesis.Sites), checkGenesisQuotas(genesis)}
+	problems = append(problems, strict.WithPath(checkStakes(genesis.Firms, ""), "firms"))
 	if version := genesis.Parameters.ProtocolVersion; version > chain.LatestProtocolVersion {
 		err := fmt.Errorf(
 			"protocol_version is %d; this release supports up to %d",
@@ -209,4 +210,37 @@ func CheckCollisions(state *governance.State, actions []governance.Action, heigh
 		}
 	}
 	return nil
+}
+
+// CheckSoleQuorum refuses actions that would give one of several firms a quorum. A firm that has one may keep it, since
+// a founder admits firms whose validators can only start afterwards. It accepts actions that the ledger would reject.
+func CheckSoleQuorum(state *governance.State, actions []governance.Action, height uint64) error {
+	next, err := state.PreviewActions(actions, height)
+	if err != nil {
+		return nil //nolint:nilerr // The caller reports why the change would be rejected.
+	}
+	return checkStakes(next.Firms, findSoleQuorum(state.Firms))
+}
+
+// checkStakes fails if one of several firms, other than exemptName, is a quorum.
+func checkStakes(firms []chain.Firm, exemptName string) error {
+	if name := findSoleQuorum(firms); len(firms) > 1 && name != "" && name != exemptName {
+		return fmt.Errorf("firm %s alone has over two thirds of the stake, so a restore of its machine can fork the "+
+			"chain; give it less", name)
+	}
+	return nil
+}
+
+// findSoleQuorum returns the name of the firm with over two thirds of the stake, or "".
+func findSoleQuorum(firms []chain.Firm) string {
+	var totalStake uint64
+	for _, firm := range firms {
+		totalStake += firm.Stake
+	}
+	for _, firm := range firms {
+		if 3*firm.Stake > 2*totalStake {
+			return firm.Name
+		}
+	}
+	return ""
 }

@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -33,4 +34,20 @@ func TestParticipantCannotHaveAMembersNameInAnotherCase(t *testing.T) {
 	require.ErrorContains(t, err, "apart from case")
 	genesis.Participants = []chain.Participant{{Name: admit.Name, Sponsor: sponsor, PaymentKeys: keys}}
 	require.ErrorContains(t, operator.CheckGenesisValues(genesis), "apart from case")
+}
+
+func TestNoGenesisOrChangeGivesOneOfSeveralFirmsAQuorum(t *testing.T) {
+	genesis := ledgertest.NewGenesis(4, 0)
+	for stake, isRefused := range map[uint64]bool{6: false, 7: true} {
+		change := []governance.Action{{Kind: governance.SetStake, Name: "firm-001", Stake: stake}}
+		require.Equal(t, isRefused, operator.CheckSoleQuorum(governance.NewState(genesis), change, 2) != nil, stake)
+	}
+	genesis.Firms[1].Stake = 6
+	removal := []governance.Action{{Kind: governance.RemoveFirm, Name: "firm-003"}}
+	require.ErrorContains(t, operator.CheckSoleQuorum(governance.NewState(genesis), removal, 2), "firm-001 alone")
+
+	genesis.Firms[1].Stake = 7
+	require.ErrorContains(t, operator.CheckGenesisValues(genesis), "firm-001 alone")
+	require.NoError(t, operator.CheckSoleQuorum(governance.NewState(genesis), removal, 2), "it had the quorum before")
+	require.NotContains(t, fmt.Sprint(operator.CheckGenesisValues(ledgertest.NewGenesis(1, 0))), "alone")
 }

@@ -223,10 +223,15 @@ func newGovernanceCheckCommand() *cobra.Command {
 		if err := governance.CheckNewChange(snapshot.State, change); err != nil {
 			return exit.WithCode(fmt.Errorf("do not sign the change: %w", err), exit.NegativeAnswer)
 		}
-		if err := warnOfLostQuorum(command, address, snapshot, change); err != nil {
+		if err := operator.CheckSoleQuorum(snapshot.State, change.Actions, snapshot.Height+1); err != nil {
+			return exit.WithCode(fmt.Errorf("do not sign the change: %w", err), exit.NegativeAnswer)
+		}
+		report, err := monitor.FetchReport(command.Context(), address)
+		if err != nil {
 			return err
 		}
-		if err := checkUpgradeReadiness(command, address, snapshot.State, change); err != nil {
+		warnOfLostQuorum(command, report, snapshot, change)
+		if err := checkUpgradeReadiness(command, report, snapshot.State, change); err != nil {
 			return err
 		}
 		if _, err = snapshot.State.PreviewActions(change.Actions, snapshot.Height+1); err == nil {
@@ -319,12 +324,12 @@ func writeChange(w io.Writer, change *governance.Change) error {
 		"digest", change.ComputeDigest(), "chain ID", change.ChainID, "author", change.Author, "expires at",
 		display.FormatTimeMs(change.ExpiresAt.UnixMilli()),
 	}
-	for _, action := range change.Actions {
+	for index, action := range change.Actions {
 		description, err := json.Marshal(action)
 		if err != nil {
 			return err
 		}
-		fields = append(fields, "action", string(description), "warning", describeRisk(action))
+		fields = append(fields, "action", string(description), "warning", describeRisk(change.Actions, index))
 	}
 	return display.WriteFields(w, append(fields, "signatures", len(change.Signatures))...)
 }

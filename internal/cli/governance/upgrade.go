@@ -15,7 +15,7 @@ import (
 // checkUpgradeReadiness compares the protocol versions that change names with those that the validators run.
 func checkUpgradeReadiness(
 	command *cobra.Command,
-	address string,
+	report *monitor.Report,
 	state *governance.State,
 	change *governance.Change,
 ) error {
@@ -26,10 +26,6 @@ func checkUpgradeReadiness(
 		isUpgrade := action.Kind == governance.ActivateProtocol || action.Kind == governance.DeclareProtocol
 		if !isUpgrade || action.Value <= uint64(state.Parameters.ProtocolVersion) {
 			continue
-		}
-		report, err := monitor.FetchReport(command.Context(), address)
-		if err != nil {
-			return err
 		}
 		if err := checkUpgradeAction(command, report, action); err != nil {
 			return exit.WithCode(fmt.Errorf("do not sign the change: %w", err), exit.NegativeAnswer)

@@ -16,7 +16,7 @@ func TestCheckFailsForALatePostponementUnderProtocolV3(t *testing.T) {
 	change := &governance.Change{Actions: []governance.Action{
 		{Kind: governance.ActivateProtocol, Value: chain.ProtocolV3, Height: 1000},
 	}}
-	require.ErrorContains(t, checkUpgradeReadiness(nil, "", state, change), "active or about to start")
+	require.ErrorContains(t, checkUpgradeReadiness(nil, nil, state, change), "active or about to start")
 	state.PendingProtocol = governance.Activation{Version: chain.ProtocolV4, Height: 1000}
-	require.NoError(t, checkUpgradeReadiness(nil, "", state, change), "the vote cancels the schedule")
+	require.NoError(t, checkUpgradeReadiness(nil, nil, state, change), "the vote cancels the schedule")
 }

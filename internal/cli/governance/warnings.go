@@ -14,8 +14,27 @@ import (
 	"github.com/wickerline/wickerline/internal/node/monitor"
 )
 
-// describeRisk returns what a signer of action can lose by it, or "".
-func describeRisk(action governance.Action) string {
+// isFollowedByNewKeys reports whether the action at index removes a member, and a later one gives its accounts to
+// other keys, so that they are never frozen.
+func isFollowedByNewKeys(actions []governance.Action, index int) bool {
+	return actions[index].IsRemoval() && slices.ContainsFunc(actions[index+1:], func(later governance.Action) bool {
+		return later.Name == actions[index].Name && assignsAccounts(later)
+	})
+}
+
+// assignsAccounts reports whether the keys of action get any existing accounts of the name that it has.
+func assignsAccounts(action governance.Action) bool {
+	return slices.Contains([]string{
+		governance.AdmitFirm, governance.SetIssuer, governance.AppointAdministrator, governance.AdmitParticipant,
+	}, action.Kind)
+}
+
+// describeRisk returns what a signer can lose by the action at index, or "".
+func describeRisk(actions []governance.Action, index int) string {
+	if isFollowedByNewKeys(actions, index) {
+		return ""
+	}
+	action := actions[index]
 	switch action.Kind {
 	case governance.AdmitFirm, governance.SetIssuer:
 		return fmt.Sprintf("the keys named here get the accounts of a present issuer or, before protocol 5, of a "+
@@ -42,12 +61,12 @@ type fundedAccountReader func(member string) (monitor.FundedAccounts, error)
 func warnOfAffectedBalances(
 	command *cobra.Command, change *governance.Change, readAccounts fundedAccountReader,
 ) error {
-	for _, action := range change.Actions {
+	for index, action := range change.Actions {
 		var format string
-		switch action.Kind {
-		case governance.RemoveFirm, governance.RemoveIssuer, governance.RemoveParticipant:
+		switch {
+		case action.IsRemoval() && !isFollowedByNewKeys(change.Actions, index):
 			format = "warning: this change freezes the money in %d accounts of %s until a vote appoints an administrator\n"
-		case governance.AdmitFirm, governance.SetIssuer, governance.AppointAdministrator, governance.AdmitParticipant:
+		case assignsAccounts(action):
 			format = "warning: this change gives the money in %d existing accounts of %s to the keys that it names\n"
 		default:
 			continue
@@ -138,43 +157,43 @@ func warnOfLostSponsors(command *cobra.Command, snapshot monitor.GovernanceSnaps
 		return // The check reports why the change would be rejected.
 	}
 	for _, action := range change.Actions {
-		if names := next.ListSponsored(action.Name); len(names) > 0 && next.FindFirm(action.Name) == nil {
+		names := next.ListSponsored(action.Name)
+		if action.Kind == governance.RemoveFirm && len(names) > 0 && next.FindFirm(action.Name) == nil {
 			command.PrintErrf("warning: without %s no validator keeps the history of %s; add set_sponsor for each\n",
 				action.Name, strings.Join(names, ", "))
 		}
 	}
 }
 
-// warnOfLostQuorum names the validators that must start if change would leave those that vote now without a quorum.
-// No vote can undo a change that halts the chain.
+// warnOfLostQuorum names the validators that cannot vote after change, if the others are no quorum. No vote can undo a
+// change that halts the chain.
 func warnOfLostQuorum(
-	command *cobra.Command,
-	address string,
-	snapshot monitor.GovernanceSnapshot,
-	change *governance.Change,
-) error {
+	command *cobra.Command, report *monitor.Report, snapshot monitor.GovernanceSnapshot, change *governance.Change,
+) {
 	next, err := snapshot.State.PreviewActions(change.Actions, snapshot.Height+1)
 	if err != nil {
-		return nil //nolint:nilerr // The check reports why the change would be rejected.
+		return // The check reports why the change would be rejected.
 	}
-	report, err := monitor.FetchReport(command.Context(), address)
-	if err != nil {
-		return err
-	}
+	version := next.BeginBlock(next.PendingProtocol.Height).Parameters.ProtocolVersion
 	var votingStake, totalStake uint64
-	var absentNames []string
+	var absences []string
 	for _, firm := range next.Firms {
 		totalStake += firm.Stake
-		if validator := report.FindValidator(firm.Name); validator != nil && validator.Voting {
+		validator, current := report.FindValidator(firm.Name), snapshot.State.FindFirm(firm.Name)
+		switch {
+		case validator == nil || current == nil || !validator.Voting:
+			absences = append(absences, firm.Name+" does not vote now")
+		case firm.ConsensusKey != current.ConsensusKey && !slices.Contains(validator.StagedKeys, firm.ConsensusKey):
+			absences = append(absences, firm.Name+" is not known to have loaded its new key")
+		case version > report.ProtocolVersion && validator.SupportedProtocol < version:
+			absences = append(absences, fmt.Sprintf("%s is not known to run protocol version %d", firm.Name, version))
+		default:
 			votingStake += firm.Stake
-		} else {
-			absentNames = append(absentNames, firm.Name)
 		}
 	}
 	if 3*votingStake <= 2*totalStake {
-		command.PrintErrf("warning: after this change the validators that vote now hold %d of %d stake, "+
-			"so the chain halts unless enough of these run: %s\n", votingStake, totalStake,
-			strings.Join(absentNames, ", "))
+		command.PrintErrf("warning: after this change the validators that can vote hold %d of %d stake, "+
+			"so the chain halts unless enough of these are ready: %s\n", votingStake, totalStake,
+			strings.Join(absences, "; "))
 	}
-	return nil
 }

@@ -57,6 +57,8 @@ type Sources struct {
 	HasOutdatedPeer func() bool
 	// HasIncarnationMismatch, if not nil, is transport.Mesh.HasIncarnationMismatch.
 	HasIncarnationMismatch func() bool
+	// ListConsensusKeys, if not nil, is transport.Mesh.ListConsensusKeys.
+	ListConsensusKeys func(name string) []chain.PublicKey
 	// GetBlockLogBytes must not block.
 	GetBlockLogBytes func() int64
 	// GetGovernance returns the committed state and its height.
@@ -80,6 +82,7 @@ type Monitor struct {
 	histograms    blockHistograms
 	isExporting   atomic.Bool
 	remoteScrapes *rate.Limiter
+	stopOwners    stopOwners
 
 	mutex        sync.Mutex
 	recentBlocks []BlockReport // Oldest first.
@@ -94,6 +97,7 @@ type Monitor struct {
 func New(sources Sources) *Monitor {
 	m := &Monitor{sources: sources, mux: http.NewServeMux(), histograms: newBlockHistograms(), startedAt: time.Now()}
 	m.lastCommitAt = m.startedAt
+	m.stopOwners.renewedAt = map[uint64]time.Time{}
 	m.remoteScrapes = rate.NewLimiter(remoteScrapesPerSecond, remoteScrapesPerSecond)
 	page, _ := fs.Sub(pageFiles, "page")
 	m.mux.Handle("GET /", http.FileServerFS(page))

@@ -46,6 +46,8 @@ type Report struct {
 
 	Height        uint64 `json:"height"`
 	NetworkHeight uint64 `json:"network_height"`
+	// KeptHeight is the last height of the latest restart record.
+	KeptHeight uint64 `json:"kept_height,omitempty"`
 	// BlockAgeMs is the age of the block at Height by its own time.
 	BlockAgeMs int64 `json:"block_age_ms"`
 	// BlockLeadMs is how far that time is ahead of the local clock.
@@ -121,6 +123,8 @@ type ValidatorReport struct {
 	// Release and SupportedProtocol are the validator's own claims, and empty unless it is connected.
 	Release           string `json:"release,omitempty"`
 	SupportedProtocol uint32 `json:"supported_protocol,omitempty"`
+	// StagedKeys are the consensus keys that its process has loaded, other than that of the current epoch.
+	StagedKeys []chain.PublicKey `json:"staged_keys,omitempty"`
 	// IsWaiting means that it has its signing log, and cannot rejoin because too few others have theirs.
 	IsWaiting bool `json:"waiting,omitempty"`
 	// HasJustReturned means that it has connected or ended a silence in the last seconds.
@@ -170,6 +174,7 @@ func (m *Monitor) buildReport(status replica.Status) *Report {
 	r.IsDiskBehind, r.HasJustResumed = status.IsDiskBehind, status.HasJustResumed
 	r.BlockSyncDelayMs = status.BlockSyncDelay.Milliseconds()
 	r.StopRehearsal = status.StopRehearsal
+	r.KeptHeight = status.KeptHeight
 	r.HasFoundDuplicate = status.HasFoundDuplicate
 	r.addUpcomingEpochs(status.UpcomingEpochs, state.Protocol.Version)
 	if status.Height > 0 && status.BlockTimeMs > 0 {
@@ -193,6 +198,7 @@ func (m *Monitor) buildReport(status replica.Status) *Report {
 		}
 		r.addLinks(&status)
 		r.addVersions(m.sources.GetPeerVersion)
+		r.addStagedKeys(status.Epoch, m.sources.ListConsensusKeys)
 		r.addQuorum(&status)
 		r.markWaitingValidators(&status)
 	}

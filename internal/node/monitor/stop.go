@@ -4,12 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/wickerline/wickerline/internal/validator/replica"
 )
 
 const (
 	stopReservationPath = "/stop-reservation"
 	stopRehearsalPath   = "/stop-rehearsal"
+	maxStopOwners       = 64
 )
 
 // StopVerdict says whether the chain keeps its quorum if the reporting validator stops now.
@@ -177,18 +184,41 @@ func (r *Report) applyPendingProtocol(verdict *StopVerdict, self ValidatorReport
 // IsFinal reports whether the stop stays unsafe even if every other validator votes.
 func (v StopVerdict) IsFinal() bool { return v.isFinal }
 
-// serveStopReservation takes PUT and DELETE, which a page of another origin cannot send.
-func (m *Monitor) serveStopReservation(_ http.ResponseWriter, request *http.Request) {
-	m.sources.ReserveStop(request.Method == http.MethodPut)
+// stopOwners holds the time of each caller's last renewal of the validator's one reservation.
+type stopOwners struct {
+	mutex     sync.Mutex
+	renewedAt map[uint64]time.Time
 }
 
-// ReserveStop starts or renews the reservation of the validator at the admin address, or ends it. It does nothing on a
-// validator of an earlier release.
-func ReserveStop(ctx context.Context, address string, isActive bool) error {
-	if isActive {
-		return sendStopRequest(ctx, http.MethodPut, address, stopReservationPath)
+// serveStopReservation takes PUT and DELETE, which a page of another origin cannot send. Only the last owner's DELETE
+// ends the reservation, since another owner may have a safe verdict that depends on it.
+func (m *Monitor) serveStopReservation(w http.ResponseWriter, request *http.Request) {
+	owners := &m.stopOwners
+	ownerID, _ := strconv.ParseUint(request.URL.Query().Get("owner"), 10, 64) // Release 0.4.0 sends none.
+	owners.mutex.Lock()
+	defer owners.mutex.Unlock()
+	maps.DeleteFunc(owners.renewedAt, func(id uint64, renewedAt time.Time) bool {
+		return id == ownerID || time.Since(renewedAt) > replica.StopReservationDuration
+	})
+	switch isActive := request.Method == http.MethodPut; {
+	case isActive && len(owners.renewedAt) >= maxStopOwners:
+		http.Error(w, "the stop reservation has too many owners", http.StatusTooManyRequests)
+	case isActive:
+		m.sources.ReserveStop(true)
+		owners.renewedAt[ownerID] = time.Now()
+	case len(owners.renewedAt) == 0:
+		m.sources.ReserveStop(false)
 	}
-	return sendStopRequest(ctx, http.MethodDelete, address, stopReservationPath)
+}
+
+// ReserveStop starts or renews the share of ownerID in the reservation of the validator at the admin address, or ends
+// it. It does nothing on a validator of an earlier release.
+func ReserveStop(ctx context.Context, address string, ownerID uint64, isActive bool) error {
+	path := fmt.Sprintf("%s?owner=%d", stopReservationPath, ownerID)
+	if isActive {
+		return sendStopRequest(ctx, http.MethodPut, address, path)
+	}
+	return sendStopRequest(ctx, http.MethodDelete, address, path)
 }
 
 // RehearseStop starts a rehearsal on the validator at the admin address, which must have a reservation. It does nothing

@@ -2,6 +2,7 @@ package monitor
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -18,6 +19,17 @@ func (r *Report) addVersions(getPeerVersion func(name string) transport.Version)
 			version = getPeerVersion(v.Name)
 		}
 		v.Release, v.SupportedProtocol = version.Release, version.Protocol
+	}
+}
+
+func (r *Report) addStagedKeys(epoch *chain.Epoch, listKeys func(name string) []chain.PublicKey) {
+	if listKeys == nil {
+		return
+	}
+	for index, validator := range epoch.Validators {
+		r.Validators[index].StagedKeys = slices.DeleteFunc(listKeys(validator.Name), func(key chain.PublicKey) bool {
+			return key == validator.ConsensusKey
+		})
 	}
 }
 

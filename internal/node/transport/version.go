@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"crypto/ed25519"
 	"crypto/x509"
 	"crypto/x509/pkix"
 	"fmt"
@@ -84,4 +85,18 @@ func (m *Mesh) GetPeerVersion(name string) Version {
 		}
 	}
 	return Version{}
+}
+
+// ListConsensusKeys returns the keys that this process, or the connected peer with name, proves in its handshakes.
+func (m *Mesh) ListConsensusKeys(name string) (keys []chain.PublicKey) {
+	if name == m.config.Name {
+		for _, key := range m.config.Keys {
+			keys = append(keys, chain.PublicKey(key.Public().(ed25519.PublicKey)))
+		}
+	} else if p := m.findPeer(name); p != nil {
+		if current := p.session.Load(); current != nil {
+			keys = current.consensus.remote.listKeys()
+		}
+	}
+	return keys
 }

@@ -78,9 +78,9 @@ func (r *Replica) HandlePeerDown(name string) {
 		r.pipeline.ForgetPeer(p)
 		r.peers.RecordCrash(r.now, p)
 		r.peers.RemovePeer(p)
-		r.downloader.ForgetPeer(r.now, name)
 		r.forwarder.ForgetPeer(r.now, name)
 	}
+	r.downloader.ForgetPeer(r.now, name)
 }
 
 // HandleFrame processes a frame from an authenticated peer. The replica keeps data.
@@ -126,7 +126,7 @@ func (r *Replica) handleStateless(sender *peers.Peer, message wire.Message) bool
 	case *wire.StopReservation:
 		sender.StopReservedUntil = 0
 		if message.IsActive {
-			sender.StopReservedUntil = r.now + stopReservationDuration
+			sender.StopReservedUntil = r.now + StopReservationDuration
 			r.env.SendControl(sender.Name, r.buildStopAcknowledgement(r.getView(), r.peers, message.ID))
 		}
 	case *wire.StopAcknowledgement:

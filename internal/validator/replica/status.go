@@ -81,6 +81,8 @@ type Status struct {
 	BlockTimeMs int64
 	// NetworkHeight is the highest height that peers with more than one third of stake report.
 	NetworkHeight uint64
+	// KeptHeight is chain.Incarnation.GetKeptHeight.
+	KeptHeight uint64
 
 	// UpcomingEpochs are the known epochs that start above Height, in ascending order.
 	UpcomingEpochs []*chain.Epoch
@@ -234,6 +236,7 @@ func (r *Replica) GetStatus() Status {
 		status.SigningDetail = cmp.Or(r.snapshots.DescribeProgress(view), r.voter.DescribeSigning(view))
 	}
 	status.UnconfirmedHeight = r.forks.GetUnconfirmedHeight()
+	status.KeptHeight = r.env.GetIncarnation().GetKeptHeight()
 	status.HasFoundDuplicate = r.voter.Rejoin.HasFoundDuplicate()
 	status.UpcomingEpochs = listEpochsAbove(view, applied.Height)
 	status.SigningDelay = r.voter.GetSigningDelay()

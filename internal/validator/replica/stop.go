@@ -15,13 +15,13 @@ const stopTimeout = 3 * time.Second
 // maxAnnouncementDelay exceeds the time from a proposal to its prevote quorum.
 const maxAnnouncementDelay = 500 * time.Millisecond
 
-// stopReservationDuration covers the time from the last renewal of a reservation to the operator's stop.
-const stopReservationDuration = 30 * time.Second
+// StopReservationDuration covers the time from the last renewal of a reservation to the operator's stop.
+const StopReservationDuration = 30 * time.Second
 
 // SlowDelay is the Status.BlockSyncDelay or Status.SigningDelay from which no peer's stop may rely on a validator.
 const SlowDelay = time.Second
 
-// ReserveStop tells the peers that this validator may stop within stopReservationDuration, or that it will not.
+// ReserveStop tells the peers that this validator may stop within StopReservationDuration, or that it will not.
 func (r *Replica) ReserveStop(isActive bool) {
 	r.readClock()
 	if r.now >= r.peers.OwnStopReservedUntil {
@@ -29,7 +29,7 @@ func (r *Replica) ReserveStop(isActive bool) {
 	}
 	r.peers.OwnStopReservedUntil = 0
 	if isActive {
-		r.peers.OwnStopReservedUntil = r.now + stopReservationDuration
+		r.peers.OwnStopReservedUntil = r.now + StopReservationDuration
 	}
 	for _, p := range r.peers.ListPeers() {
 		r.env.SendControl(p.Name, &wire.StopReservation{IsActive: isActive, ID: r.peers.OwnStopReservationID})
