@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 
@@ -53,22 +54,23 @@ func BuildRestartGenesis(nodeHome *home.Home, forkHeight uint64) (*chain.Genesis
 			return err
 		}
 		genesis.Restarts = append(slices.Clip(genesis.Restarts), record)
-		return errors.Join(genesis.Validate(), checkEvidence(directory, nodeHome, &genesis))
+		return errors.Join(genesis.Validate(),
+			checkEvidence(directory, nodeHome.ChainID, &genesis, len(nodeHome.Genesis.Restarts)))
 	})
 	return &genesis, err
 }
 
-// checkEvidence refuses next if its new records keep both blocks of the node's evidence. Damaged evidence contradicts
-// nothing.
-func checkEvidence(directory disk.FS, nodeHome *home.Home, next *chain.Genesis) error {
-	log, err := fork.Open(directory, nodeHome.Genesis.GetIncarnation(nodeHome.ChainID))
+// checkEvidence refuses next if its records after the first appliedCount keep both blocks of the node's evidence.
+// Damaged evidence contradicts nothing.
+func checkEvidence(directory disk.FS, chainID chain.Hash, next *chain.Genesis, appliedCount int) error {
+	log, err := fork.Open(directory, chain.Incarnation{ChainID: chainID, Restarts: next.Restarts[:appliedCount]})
 	if errors.Is(err, recordlog.ErrDamaged) {
 		return nil
 	} else if err != nil {
 		return err
 	}
 	summary := log.GetSummary()
-	newRecords := next.Restarts[len(nodeHome.Genesis.Restarts):]
+	newRecords := next.Restarts[appliedCount:]
 	coversFork := func(record *chain.RestartRecord) bool { return record.CommonHeight < summary.Height }
 	if summary != nil && len(newRecords) > 0 && !slices.ContainsFunc(newRecords, coversFork) {
 		return fmt.Errorf("this node has evidence that the branches differ at height %d, below the record's fork "+
@@ -78,24 +80,56 @@ func checkEvidence(directory disk.FS, nodeHome *home.Home, next *chain.Genesis) 
 	return nil
 }
 
-// getNextIncarnation returns the incarnation of genesis, which must be currentID or follow it.
-func getNextIncarnation(genesis *chain.Genesis, currentID chain.Hash) (chain.Incarnation, error) {
-	next := genesis.GetIncarnation(genesis.ComputeChainID())
-	if len(next.Restarts) == 0 || !slices.Contains(next.ListIDs(), currentID) {
-		return next, fmt.Errorf("the genesis file has no restart record that continues incarnation %s", currentID)
+// getNextIncarnation returns the incarnation of genesis. It must be currentID or follow it, or else follow previousID,
+// which currentID follows; replacedID is then currentID. previousID may be zero.
+func getNextIncarnation(
+	genesis *chain.Genesis, currentID, previousID chain.Hash,
+) (next chain.Incarnation, replacedID chain.Hash, err error) {
+	next = genesis.GetIncarnation(genesis.ComputeChainID())
+	switch ids := next.ListIDs(); {
+	case len(next.Restarts) > 0 && slices.Contains(ids, currentID):
+		return next, chain.Hash{}, nil
+	case slices.Contains(ids[1:], previousID):
+		return next, currentID, nil
 	}
-	return next, nil
+	return next, replacedID, fmt.Errorf("the genesis file has no restart record that continues incarnation %s", currentID)
+}
+
+// checkReplacement refuses to replace the node's last restart record if the chain has continued from it. It returns
+// fork.ErrAbandonedBranch if that record may have left history segments of a branch that next orphans.
+func checkReplacement(directory disk.FS, blocks *blocklog.Store, nodeHome *home.Home, next chain.Incarnation) error {
+	restarts := nodeHome.Genesis.Restarts
+	replaced := restarts[len(restarts)-1]
+	_, tipHeight := blocks.GetRange()
+	if tipHeight > replaced.GetLastKeptBlock().Height &&
+		fork.CheckKeptBranch(blocks, nodeHome.Genesis, new(chain.Ed25519Verifier)) == nil {
+		return fmt.Errorf("the genesis file has no restart record that continues incarnation %s, which has committed "+
+			"block %d", replaced.GetID(), tipHeight)
+	}
+	err := signinglog.CheckReplaceable(directory, replaced.GetID())
+	if err == nil && tipHeight < next.GetKeptHeight() && findCommonHeight(next, len(restarts)-1) < replaced.CommonHeight {
+		return fork.ErrAbandonedBranch
+	}
+	return err
 }
 
 // ApplyRestart moves a stopped validator or observer to the incarnation of genesis. If its blocks are not all on the
 // kept branch, it renames the data directory and returns the new path. Blocks that extend the last kept block need
 // orphansDescendants, since a record from this node would keep them. A repeated call completes an interrupted one.
+// genesis may replace the node's last restart record, as long as the node has no vote or block of that incarnation.
 func ApplyRestart(
 	nodeHome *home.Home, genesis *chain.Genesis, orphansDescendants bool,
 ) (orphanedDirectory string, err error) {
-	next, err := getNextIncarnation(genesis, nodeHome.GetIncarnationID())
+	appliedCount := len(nodeHome.Genesis.Restarts)
+	var previousID chain.Hash
+	if appliedCount > 0 {
+		previousID = nodeHome.Genesis.Restarts[appliedCount-1].Previous
+	}
+	next, replacedID, err := getNextIncarnation(genesis, nodeHome.GetIncarnationID(), previousID)
 	if err != nil {
 		return "", err
+	} else if !replacedID.IsZero() {
+		appliedCount--
 	}
 	dataDirectory := filepath.Clean(nodeHome.DataDirectory)
 	if err := completeOrphaning(dataDirectory); err != nil {
@@ -103,8 +137,13 @@ func ApplyRestart(
 	}
 	lastKept := next.Restarts[len(next.Restarts)-1].GetLastKeptBlock()
 	err = useBlockLog(nodeHome, func(directory disk.FS, blocks *blocklog.Store) error {
-		if err := checkEvidence(directory, nodeHome, genesis); err != nil {
+		if err := checkEvidence(directory, nodeHome.ChainID, genesis, appliedCount); err != nil {
 			return err
+		}
+		if !replacedID.IsZero() {
+			if err := checkReplacement(directory, blocks, nodeHome, next); err != nil {
+				return err
+			}
 		}
 		branchErr := fork.CheckKeptBranch(blocks, genesis, new(chain.Ed25519Verifier))
 		child, err := blocks.ReadHeader(lastKept.Height + 1)
@@ -115,12 +154,12 @@ func ApplyRestart(
 		return branchErr
 	})
 	if errors.Is(err, fork.ErrAbandonedBranch) {
-		orphanedDirectory, err = orphanDirectory(dataDirectory, findCommonHeight(next, len(nodeHome.Genesis.Restarts)))
+		orphanedDirectory, err = orphanDirectory(dataDirectory, findCommonHeight(next, appliedCount))
 	}
 	if err == nil {
 		options := buildSignerOptions(nodeHome)
 		options.IsReplica = nodeHome.Config.RemoteSigner != nil
-		err = nodeHome.StartSigningLog(next, options)
+		err = nodeHome.StartSigningLog(next, replacedID, options)
 	}
 	if err != nil || next.GetID() == nodeHome.GetIncarnationID() {
 		return orphanedDirectory, err
@@ -148,14 +187,23 @@ func ApplySignerRestart(signerDirectory string, genesis *chain.Genesis) error {
 	if err != nil {
 		return err
 	}
-	next, err := getNextIncarnation(genesis, config.ChainID)
+	// The configuration names only the incarnation. Without this file, its record cannot be replaced.
+	buildPath := func(id chain.Hash) string { return filepath.Join(signerDirectory, "incarnation-before-"+id.String()) }
+	var previousID chain.Hash
+	if data, err := os.ReadFile(buildPath(config.ChainID)); err == nil && len(data) == len(previousID) {
+		previousID = chain.Hash(data)
+	}
+	next, replacedID, err := getNextIncarnation(genesis, config.ChainID, previousID)
 	if err != nil {
 		return err
 	}
 	signerHome := home.Home{
 		Directory: signerDirectory, DataDirectory: filepath.Join(signerDirectory, remotesigner.DataDirectoryName),
 	}
-	if err := signerHome.StartSigningLog(next, signinglog.Options{}); err != nil {
+	if err := signerHome.StartSigningLog(next, replacedID, signinglog.Options{}); err != nil {
+		return err
+	}
+	if err := disk.ReplaceSystemFile(buildPath(next.GetID()), next.ListIDs()[1][:], 0o600); err != nil {
 		return err
 	}
 	config.ChainID = next.GetID()

@@ -75,7 +75,7 @@ func newForkApplyCommand() *cobra.Command {
 
 It installs the genesis file and starts a new signing log, which is lost if the old one is.
 It renames a data directory that holds blocks of an orphaned branch, and deletes nothing. Repeat it after an
-interruption or a restore of older data.`,
+interruption or a restore of older data. A corrected record replaces one under which the node has not voted.`,
 		RunE: func(command *cobra.Command, _ []string) error {
 			genesis, err := home.ReadGenesis(genesisPath)
 			if err != nil {

@@ -49,9 +49,9 @@ func (h *Home) UseSigningLog(options signinglog.Options, use func(*signinglog.Si
 }
 
 // StartSigningLog is signinglog.StartIncarnation with the home's watermark. It fails while the home's process runs.
-func (h *Home) StartSigningLog(next chain.Incarnation, options signinglog.Options) error {
+func (h *Home) StartSigningLog(next chain.Incarnation, replacedID chain.Hash, options signinglog.Options) error {
 	return h.useSigningFiles(options, func(directory disk.FS, options signinglog.Options) error {
-		return signinglog.StartIncarnation(directory, next, options)
+		return signinglog.StartIncarnation(directory, next, replacedID, options)
 	})
 }
 

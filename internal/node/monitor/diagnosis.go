@@ -79,6 +79,13 @@ func (r *Report) isBehind() bool {
 	return r.NetworkHeight > r.Height+2*chain.MaxPipelineDepth || r.isStalled() && r.NetworkHeight > r.Height
 }
 
+// lacksKeptBlocks reports whether neither this validator nor a connected one has the restart record's last block.
+func (r *Report) lacksKeptBlocks() bool {
+	return r.Height < r.KeptHeight && !slices.ContainsFunc(r.Validators, func(v ValidatorReport) bool {
+		return v.isReachable() && v.Height >= r.KeptHeight
+	})
+}
+
 // diagnose returns the findings, critical ones first.
 func (r *Report) diagnose() []Finding {
 	findings := findingList{}
@@ -115,6 +122,11 @@ func (r *Report) diagnose() []Finding {
 		checks = []func(*findingList){r.checkProcess, r.checkResources}
 	} else if r.isStarting() { // The others would blame peers that it has not heard from yet.
 		findings.add(SeverityWarning, "starting", "This validator has just started; ask again in a few seconds.")
+		checks = []func(*findingList){r.checkProcess, r.checkResources}
+	} else if r.lacksKeptBlocks() { // The others would blame peers that wait for the same blocks.
+		findings.add(SeverityCritical, "kept_blocks_missing", "The restart record keeps the blocks through height %d, "+
+			"and no connected validator has them. Start the node on which \"wickerline fork keep\" ran. If that is an "+
+			"observer that has pruned them, import its snapshot into a validator; see the runbook for forks.", r.KeptHeight)
 		checks = []func(*findingList){r.checkProcess, r.checkResources}
 	} else if r.isResuming() {
 		findings.add(SeverityWarning, "resuming", "%s", resumingText)

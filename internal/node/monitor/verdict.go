@@ -59,6 +59,9 @@ func (r *Report) buildChainVerdict() Verdict {
 		return Verdict{State: StateDegraded, Text: "This validator is falling behind, because its disk is slow or hung."}
 	case r.isStarting():
 		return Verdict{State: StateStarting, Text: "This validator has just started and is connecting to its peers."}
+	case r.lacksKeptBlocks():
+		return Verdict{State: StateCatchingUp, Text: fmt.Sprintf(
+			"This validator is at height %d, and waits for the canonical blocks through %d.", r.Height, r.KeptHeight)}
 	case r.isResuming():
 		return Verdict{State: StateCatchingUp, Text: resumingText}
 	case r.isBehind():

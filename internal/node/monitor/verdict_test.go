@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -176,4 +177,16 @@ func TestOtherHostsGetOnlyHealthChecksAndMetrics(t *testing.T) {
 			require.Equal(t, expectedStatus, recorder.Code, host+path)
 		}
 	}
+}
+
+func TestDiagnosisNamesKeptBlocksThatNoValidatorHas(t *testing.T) {
+	f := newFixture(t)
+	f.stall()
+	f.status.KeptHeight = f.status.Height + 40
+	report := f.buildReport(f.status)
+	require.Equal(t, StateCatchingUp, report.Verdict.State)
+	require.Equal(t, "kept_blocks_missing", report.Findings[0].Code)
+	require.NotContains(t, fmt.Sprint(report.Findings), "votes_missing")
+	f.status.Peers[1].Height = f.status.KeptHeight
+	require.NotContains(t, fmt.Sprint(f.buildReport(f.status).Findings), "kept_blocks_missing")
 }

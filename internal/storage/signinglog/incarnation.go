@@ -15,15 +15,19 @@ import (
 // StartIncarnation replaces the log of an earlier incarnation by an empty one, and keeps each earlier file of Directory
 // under another name. Only an intact log shows that the key has not signed in incarnation, so the new log is lost if
 // Open with options finds the earlier one lost. A log that names no incarnation, or names this one, is left to Open.
-func StartIncarnation(fs disk.FS, incarnation chain.Incarnation, options Options) error {
-	logged := &Signer{fs: fs, options: Options{AcceptsCopy: true}}
-	logged.contents.heights = map[uint64]heightRecords{}
-	replayErr := logged.replayLog(LogPath)
-	loggedID := logged.contents.chainID
+//
+// replacedID, unless it is zero, is a further incarnation whose log may be replaced if it passes CheckReplaceable. The
+// caller must have checked that incarnation is none of its ancestors, in which the key may have signed.
+func StartIncarnation(fs disk.FS, incarnation chain.Incarnation, replacedID chain.Hash, options Options) error {
+	logged, replayErr := readContents(fs)
+	loggedID := logged.chainID
 	switch {
 	case loggedID == incarnation.GetID():
 		return nil
 	case slices.Contains(incarnation.ListIDs(), loggedID):
+	case !loggedID.IsZero() && loggedID == replacedID:
+		// An unused copy may be from before the key signed in either incarnation.
+		options.IsGenesisQuorum = options.IsGenesisQuorum || !options.IsReplica
 	case !loggedID.IsZero():
 		return fmt.Errorf("signing log belongs to %s, which does not precede incarnation %s", loggedID,
 			incarnation.GetID())
@@ -42,7 +46,10 @@ func StartIncarnation(fs disk.FS, incarnation chain.Incarnation, options Options
 	if loss.canUndoLoss() {
 		loss.lossReason += " before the fork's restart" // The retained files belong to the earlier incarnation.
 	}
-	if err := earlier.Close(); err != nil {
+	if loggedID == replacedID && loss.lossReason == unusedCopyReason {
+		loss.lossReason = copyReason
+	}
+	if err := errors.Join(earlier.Close(), earlier.contents.checkReplaceable(replacedID)); err != nil {
 		return err
 	}
 	if err := archiveFiles(fs, Directory+"-before-"+incarnation.GetID().String()); err != nil {
@@ -54,6 +61,29 @@ func StartIncarnation(fs disk.FS, incarnation chain.Incarnation, options Options
 	}
 	err = s.replaceLog(s.contents.appendAllRecords(recordlog.NewFrame(0)), 0)
 	return errors.Join(err, s.log.Close())
+}
+
+// readContents returns the records of the log up to the first error. It writes nothing.
+func readContents(fs disk.FS) (*contents, error) {
+	s := &Signer{fs: fs, options: Options{AcceptsCopy: true}}
+	s.contents.heights = map[uint64]heightRecords{}
+	return &s.contents, s.replayLog(LogPath)
+}
+
+// CheckReplaceable fails if the log shows that the key has signed in the incarnation with id. It writes nothing, and
+// leaves read errors to StartIncarnation.
+func CheckReplaceable(fs disk.FS, id chain.Hash) error {
+	logged, _ := readContents(fs)
+	return logged.checkReplaceable(id)
+}
+
+// checkReplaceable counts the fence of a loss that has ended as a vote, since a new log would not have it.
+func (c *contents) checkReplaceable(id chain.Hash) error {
+	if c.chainID == id && (c.voteCount > 0 || c.fence > 0 && !c.isLost) {
+		return fmt.Errorf("the genesis file has no restart record that continues incarnation %s, in which this key "+
+			"has signed", id)
+	}
+	return nil
 }
 
 // archiveFiles moves the files of Directory to archiveDirectory. It copies the log instead, since a crash would

@@ -26,6 +26,7 @@ const (
 	watermarkVersion = 1
 	watermarkBytes   = 1 + len(chain.Hash{}) + 8 + 4
 
+	copyReason       = LogPath + " is a copy, so it may lack later votes"
 	unusedCopyReason = LogPath + " may be a backup from before the first start; if the chain has no block yet, " +
 		`stop the validator and run "wickerline accept-signing-loss --home HOME --stall-height 0"`
 	// unusedReplicaReason is stored, and compared by resolveUnusedReplica.
@@ -59,7 +60,7 @@ func (s *Signer) detectCopy(identity disk.Identity) {
 	switch isUsed := c.isUsed(); {
 	case c.origin != nil && c.origin.Matches(identity):
 	case isUsed && c.origin != nil:
-		s.MarkRestored(LogPath + " is a copy, so it may lack later votes")
+		s.MarkRestored(copyReason)
 	case !isUsed && s.options.IsGenesisQuorum: // Create of format versions 1 to 3 wrote no origin.
 		s.MarkRestored(unusedCopyReason)
 	}

@@ -151,10 +151,16 @@ func TestRollbackOfAFounderWithAQuorumIsReportedAsAFork(t *testing.T) {
 func (s scenario) applyRestart(m *machine, genesis *chain.Genesis) {
 	blockLog, err := blocklog.Open(m.disk.Clone(), s.chainID, blocklog.Options{})
 	require.NoError(s.t, err)
-	require.NoError(s.t, signinglog.StartIncarnation(m.disk, genesis.GetIncarnation(s.chainID), signinglog.Options{}))
+	incarnation := genesis.GetIncarnation(s.chainID)
+	require.NoError(s.t, signinglog.StartIncarnation(m.disk, incarnation, chain.Hash{}, signinglog.Options{}))
 	if err := fork.CheckKeptBranch(blockLog, genesis, fakeVerifier{}); err != nil {
 		require.ErrorIs(s.t, err, fork.ErrAbandonedBranch)
 		s.orphanData(m)
+	}
+	if h := m.signerHost; h != nil && h.incarnationID != incarnation.GetID() {
+		require.NoError(s.t, signinglog.StartIncarnation(h.disk, incarnation, chain.Hash{}, signinglog.Options{}))
+		h.incarnationID = incarnation.GetID()
+		h.restart(m.name)
 	}
 	m.genesis = genesis
 }

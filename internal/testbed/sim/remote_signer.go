@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -29,6 +30,8 @@ type signerHost struct {
 	disk    *disk.Memory
 	log     *signinglog.Signer
 	rules   remotesigner.LocalSession
+	// incarnationID is zero before a restart after a fork.
+	incarnationID chain.Hash
 	// holder is the last process that has obtained the session, and isOpen whether it still has it.
 	holder     *process
 	isOpen     bool
@@ -70,8 +73,9 @@ func (m *machine) isStandingBy() bool {
 func (h *signerHost) restart(name string) {
 	c := h.cluster
 	h.disk.Crash(c.random)
+	incarnationID := cmp.Or(h.incarnationID, c.chainID)
 	var err error
-	h.log, err = signinglog.Open(h.disk, c.chainID, signinglog.Options{
+	h.log, err = signinglog.Open(h.disk, incarnationID, signinglog.Options{
 		Salt: c.random.Uint64() | 1, CompactionBytes: c.config.options.Signer.CompactionBytes,
 	})
 	c.checkSetup(err)
@@ -81,7 +85,7 @@ func (h *signerHost) restart(name string) {
 			h.holder.recordSignature(message, signature)
 		}})
 	}
-	h.rules = remotesigner.NewLocalSession(c.chainID, h.log, keys)
+	h.rules = remotesigner.NewLocalSession(incarnationID, h.log, keys)
 	h.isOpen = false
 }
 

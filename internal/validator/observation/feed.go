@@ -11,6 +11,7 @@ import (
 
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/peers"
+	"github.com/wickerline/wickerline/internal/validator/sync/blocksync"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -33,6 +34,8 @@ type Forks interface {
 type Feed struct {
 	// HandleBarrierRequest takes an observer's request for a read barrier. It must be set before the first frame.
 	HandleBarrierRequest func(view component.View, sender *peers.Peer, request *wire.BarrierRequest)
+	// HandleKeptBlocks takes an observer's answer to a request for the blocks of a restart record. It must be set too.
+	HandleKeptBlocks func(view component.View, sender *peers.Peer, response *wire.BlocksResponse)
 
 	env      *component.Environment
 	server   Server
@@ -67,6 +70,17 @@ func (f *Feed) RemoveObserver(name string) {
 // CountObservers returns the number of connected observers.
 func (f *Feed) CountObservers() int { return len(f.connected) }
 
+// ListKeptSources returns the observers that offer blocks of the restart record above the tip. After a fork, an observer
+// may have their only copy. No other block is downloaded from one.
+func (f *Feed) ListKeptSources(view component.View) (sources []blocksync.Source) {
+	for _, p := range f.connected {
+		if p.Height > view.Height {
+			sources = append(sources, blocksync.Source{Peer: p.Name, BaseHeight: p.BaseHeight, Height: p.Height})
+		}
+	}
+	return sources
+}
+
 // HandleFrame answers the requests in a frame, if name is a connected observer's.
 func (f *Feed) HandleFrame(view component.View, name string, data []byte) {
 	sender := f.known[name]
@@ -96,7 +110,14 @@ func (f *Feed) HandleFrame(view component.View, name string, data []byte) {
 			f.forks.HandleTip(view, sender, message)
 		case *wire.BlockHashRequest:
 			f.forks.HandleBlockHashRequest(view, sender, message)
-		case *wire.Probe, *wire.ConflictingCommit, *wire.Fork: // Any replica may send these.
+		case *wire.Probe:
+			sender.BaseHeight = message.BaseHeight
+			sender.Height = min(frame.SenderHeight, f.env.GetIncarnation().GetKeptHeight())
+		case *wire.BlocksResponse:
+			if !view.IsSuspended && sender.Height > view.Height {
+				f.HandleKeptBlocks(view, sender, message)
+			}
+		case *wire.ConflictingCommit, *wire.Fork: // Any replica may send these.
 		default:
 			sender.RejectMessage(view.Now, fmt.Errorf("an observer sent message type %d", message.GetType()))
 		}

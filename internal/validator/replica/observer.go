@@ -23,6 +23,7 @@ func (r *Replica) advanceObserver() time.Duration {
 	}
 	r.env.WakeAt(r.nextTick)
 	r.peers.RefreshClaims(r.getView())
+	r.server.Advance(r.getView())
 	r.backfill.Advance(r.getView(), r.peers)
 	r.snapshots.Advance(r.getView(), r.log.IsIdle() && r.voter.IsIdle())
 	if !r.snapshots.IsSuspended() {
@@ -38,11 +39,19 @@ const observerTickInterval = 100 * time.Millisecond
 
 // handleAsObserver takes a validator's message.
 func (r *Replica) handleAsObserver(sender *peers.Peer, message wire.Message) {
+	keptHeight := r.env.GetIncarnation().GetKeptHeight()
 	switch message := message.(type) {
 	case *wire.Probe:
 		sender.BaseHeight, sender.FenceHeight = message.BaseHeight, message.FenceHeight
 		sender.IsStopping = message.IsStopping
 		r.follower.RecordAnnouncement(r.getView(), sender, message.ClockMs)
+		if baseHeight, tipHeight := r.storage.Store.GetRange(); sender.Height < min(tipHeight, keptHeight) {
+			r.env.SendControl(sender.Name, &wire.Probe{BaseHeight: baseHeight}) // For Feed.ListKeptSources.
+		}
+	case *wire.BlocksRequest:
+		if message.Height <= keptHeight && !r.snapshots.IsSuspended() {
+			r.server.AnswerBlockRequest(r.getView(), sender, message)
+		}
 	case *wire.BarrierResponse:
 		r.ReadBarrier.HandleResponse(sender.Name, message)
 	case *wire.BlockHashResponse:

@@ -47,6 +47,9 @@ func Open(config Config, host Environment) (*Replica, error) {
 	r.feed = observation.NewFeed(r.env, r.server, r.storage.Store, r.forks)
 	r.ReadBarrier = readbarrier.New(r.env, r.peers, r.voter, config.IsObserver)
 	r.feed.HandleBarrierRequest = r.ReadBarrier.HandleRequest
+	r.feed.HandleKeptBlocks = func(view component.View, sender *peers.Peer, response *wire.BlocksResponse) {
+		r.downloader.HandleResponse(view, sender, response) // A snapshot replaces the downloader.
+	}
 	r.forwardServer = forwarding.NewServer(r.env, r.peers, r.storage.Ledger, r.storage.Store)
 	r.forwarder = forwarding.NewForwarder(r.env, r.peers, forwarding.Config{
 		OnResults: func(commit chain.Commit, results []wire.BatchResult) {

@@ -265,7 +265,8 @@ func (r *Replica) advanceCatchUp() {
 		}
 	}
 	if !r.snapshots.ReplacesBlocks() {
-		r.downloader.RequestBlocks(r.getView(), r.pipeline.HasLikelyWinner(), r.forwarder.IsDownloadPaused(r.now))
+		r.downloader.RequestBlocks(r.getView(), r.pipeline.HasLikelyWinner(), r.forwarder.IsDownloadPaused(r.now),
+			r.feed.ListKeptSources(r.getView())...)
 	}
 }
 

@@ -56,7 +56,9 @@ func (v *Voter) UpdateFailoverTimer(view component.View, blocks BlockAvailabilit
 		*timer = failoverTimer{startedAt: view.Now, updatedAt: view.Now, height: view.Height}
 		return
 	}
-	if blocks.NetworkHeight > max(timer.networkHeight, v.remote.appliedHeight) {
+	// A restart after a fork resets the signer's applied height, and the other machine may have the only kept blocks.
+	requiredHeight := max(v.remote.appliedHeight, v.env.GetIncarnation().GetKeptHeight())
+	if blocks.NetworkHeight > max(timer.networkHeight, requiredHeight) {
 		timer.networkHeight = blocks.NetworkHeight
 		timer.chainProgressAt = view.Now
 	}
@@ -64,12 +66,12 @@ func (v *Voter) UpdateFailoverTimer(view component.View, blocks BlockAvailabilit
 		timer.startedAt += view.Now - timer.updatedAt
 	}
 	timer.updatedAt = view.Now
-	// In each case another process with these keys had a block that this one lacks.
-	isBehind := view.Height < v.remote.appliedHeight
+	// In each case another process with these keys had, or may have, a block that this one lacks.
+	isBehind := view.Height < requiredHeight
 	lacksBlock := isBehind || blocks.LacksLockedBlock || !v.Rejoin.canReportPassedRounds(view)
 	hasProgress := view.Height != timer.height || blocks.SnapshotBytes != timer.snapshotBytes
 	// Progress needs an honest source, since a faulty peer could send a block or a part just before each timeout.
-	if !lacksBlock || hasProgress && blocks.HasHonestSource(max(view.Height, v.remote.appliedHeight)) {
+	if !lacksBlock || hasProgress && blocks.HasHonestSource(max(view.Height, requiredHeight)) {
 		timer.startedAt = max(timer.startedAt, timer.chainProgressAt)
 		timer.height = view.Height
 		timer.snapshotBytes = blocks.SnapshotBytes

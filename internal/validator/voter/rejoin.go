@@ -80,14 +80,20 @@ func (r *Rejoin) hasRejoined() bool { return r.phase >= phaseFenced }
 // CanAnswerClients reports whether the validator has established that it has caught up with its peers.
 func (r *Rejoin) CanAnswerClients(view component.View) bool {
 	return r.isChainBounded && view.AppliedHeight >= max(r.readyHeight, r.catchUpHeight) &&
-		!r.remote.mayBeAhead(view.AppliedHeight)
+		!r.lacksDecidedBlocks(view)
+}
+
+// lacksDecidedBlocks reports whether the restart record or the remote signer names a block above the applied height,
+// whatever the peers answer.
+func (r *Rejoin) lacksDecidedBlocks(view component.View) bool {
+	return view.AppliedHeight < r.env.GetIncarnation().GetKeptHeight() || r.remote.mayBeAhead(view.AppliedHeight)
 }
 
 // IsStalledWithPeers reports whether the signing log is intact, and the chain has stalled at the applied height as far
 // as more than one third of stake knows. That suffices for the answers that do not age.
 func (r *Rejoin) IsStalledWithPeers(view component.View, table *peers.Table) bool {
 	if r.signer.IsLost() || view.Self == component.NoValidator || view.Now < view.ProgressAt+logCheckStallAge ||
-		table.GetNetworkHeight() > view.AppliedHeight || r.remote.mayBeAhead(view.AppliedHeight) {
+		table.GetNetworkHeight() > view.AppliedHeight || r.lacksDecidedBlocks(view) {
 		return false
 	}
 	stake := table.SumStake(view.Epoch, func(p *peers.Peer) bool { return p.Height == view.AppliedHeight })

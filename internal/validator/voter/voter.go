@@ -367,6 +367,9 @@ func (v *Voter) DescribeSigning(view component.View) string {
 			view.Epoch.Validators[view.Self].ConsensusKey, v.describeKeyLocation())
 	case v.DescribeSignerFailure() != "":
 		return v.DescribeSignerFailure()
+	case view.Height < v.env.GetIncarnation().GetKeptHeight():
+		return fmt.Sprintf("catching up: the restart record keeps the blocks through height %d",
+			v.env.GetIncarnation().GetKeptHeight())
 	case !v.remote.coversHeight(view.Height + 1):
 		return fmt.Sprintf("catching up: the remote signer signs only above height %d", v.remote.floor)
 	case v.Rejoin.roundFenceHeight == view.Height+1 && v.signer.IsLost():

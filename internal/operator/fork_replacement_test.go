@@ -1,0 +1,71 @@
+package operator_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/node/home"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
+	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
+)
+
+// restartFixture is a stopped validator or remote signer that has voted before any restart record.
+type restartFixture struct {
+	t         *testing.T
+	directory string
+	genesis   *chain.Genesis
+}
+
+// runOnValidatorAndSigner calls test with a new fixture of each kind.
+func runOnValidatorAndSigner(t *testing.T, test func(*testing.T, restartFixture)) {
+	t.Parallel()
+	for _, path := range []string{"signer", "net/firm-001"} {
+		t.Run(filepath.Base(path), func(t *testing.T) {
+			signerDirectory, genesis := createSignerHome(t)
+			f := restartFixture{t, filepath.Join(filepath.Dir(signerDirectory), path), genesis}
+			require.NoError(t, signAtHeight(t, f.directory, 1))
+			test(t, f)
+		})
+	}
+}
+
+func (f restartFixture) applyRecord(genesis *chain.Genesis) error {
+	path := filepath.Join(f.t.TempDir(), "restarted.json")
+	require.NoError(f.t, home.WriteGenesis(path, genesis))
+	_, err := devnettest.RunCommand(f.t, "fork", "apply", "--home", f.directory, "--genesis", path,
+		"--incarnation", genesis.GetIncarnation(genesis.ComputeChainID()).GetID().String())
+	return err
+}
+
+func TestRestartRecordIsReplacedOnlyUntilTheFirstVote(t *testing.T) {
+	runOnValidatorAndSigner(t, func(t *testing.T, f restartFixture) {
+		first, second := addRestartRecord(f.genesis, chain.Hash{1}), addRestartRecord(f.genesis, chain.Hash{2})
+		for _, genesis := range []*chain.Genesis{first, second, first, second, second} {
+			require.NoError(t, f.applyRecord(genesis))
+		}
+		require.NoError(t, signAtHeight(t, f.directory, signerForkHeight+1))
+		require.ErrorContains(t, f.applyRecord(first), "in which this key has signed")
+
+		// A log without votes must not lead back to an incarnation in which the key has signed.
+		require.NoError(t, f.applyRecord(addRestartRecord(second, chain.Hash{3})))
+		for _, genesis := range []*chain.Genesis{f.genesis, first, second} {
+			require.ErrorContains(t, f.applyRecord(genesis), "no restart record")
+		}
+	})
+}
+
+func TestRestoredLogOfAReplacedRecordIsLost(t *testing.T) {
+	runOnValidatorAndSigner(t, func(t *testing.T, f restartFixture) {
+		require.NoError(t, f.applyRecord(addRestartRecord(f.genesis, chain.Hash{1})))
+		path := filepath.Join(f.directory, "data", signinglog.LogPath)
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, signingLogFaults["copied"](t, f.directory, path, content))
+		require.NoError(t, f.applyRecord(addRestartRecord(f.genesis, chain.Hash{2})))
+		require.ErrorIs(t, signAtHeight(t, f.directory, signerForkHeight+1), signinglog.ErrFenced)
+	})
+}
