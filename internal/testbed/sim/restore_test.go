@@ -9,6 +9,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/storage/signinglog"
+	"github.com/wickerline/wickerline/internal/storage/waiver"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -127,4 +128,67 @@ func TestValidatorThatKeptOnlyItsSigningLogAnswersNoRejoinRequestUntilItHasCaugh
 	s.runFor(5 * time.Second)
 	allowBlocks()
 	s.requireRecovery()
+}
+
+// buildStallWithWaiver returns a stall in which machines 0 and 1 have forgotten a block that only the stopped machine 2
+// has. Machine 0 has a waiver, and is stopped too.
+func buildStallWithWaiver(t *testing.T) (s scenario, stallHeight uint64) {
+	s = startScenario(t, newConfig(1, 4, 2))
+	s.waitUntilIdle()
+	chosen, other, witness, intact := s.machines[0], s.machines[1], s.machines[2], s.machines[3]
+	s.killAll()
+	chosen.takeBackup()
+	other.takeBackup()
+	for _, m := range s.machines[:3] {
+		m.start()
+	}
+	height := witness.getHeight()
+	s.waitUntil("a block commits", time.Minute, func() bool { return witness.getHeight() > height })
+	s.killAll()
+	chosen.restoreFiles()
+	other.restoreFiles()
+	for _, m := range []*machine{chosen, other, intact} {
+		m.start()
+	}
+	s.runFor(30 * time.Second)
+	stallHeight = intact.getHeight()
+
+	chosen.kill()
+	require.NoError(t, waiver.WriteStallHeight(chosen.disk, stallHeight))
+	log, err := signinglog.Open(chosen.disk, s.chainID, signinglog.Options{Salt: 1})
+	require.NoError(t, err)
+	log.AcceptLoss(stallHeight)
+	require.NoError(t, log.Close())
+	return s, stallHeight
+}
+
+func TestKnownIssueRestoredValidatorThatRestartsAfterAWaiverVotes(t *testing.T) {
+	t.Parallel()
+	s, stallHeight := buildStallWithWaiver(t)
+	s.machines[1].kill()
+	s.machines[0].start()
+	s.machines[1].start()
+	s.runDespiteViolations(time.Minute)
+	require.Greater(t, s.machines[3].getHeight(), stallHeight)
+	s.machines[2].start()
+	s.runDespiteViolations(10 * time.Second)
+	require.NotNil(t, s.machines[2].process.replica.GetStatus().Fork)
+}
+
+func TestWaiverOfOneRestoredValidatorLetsNoOtherVote(t *testing.T) {
+	t.Parallel()
+	s, stallHeight := buildStallWithWaiver(t)
+	chosen, other, witness, intact := s.machines[0], s.machines[1], s.machines[2], s.machines[3]
+	votes := recordVotes(other)
+	chosen.start()
+	s.runDespiteViolations(time.Minute)
+	require.Equal(t, stallHeight, intact.getHeight(), "a second branch has started")
+	require.Empty(t, *votes)
+
+	witness.start()
+	s.runDespiteViolations(time.Minute)
+	for _, m := range s.machines {
+		status := m.process.replica.GetStatus()
+		require.True(t, status.Fork == nil && status.Signing, "%s: %s", m.name, status.SigningDetail)
+	}
 }

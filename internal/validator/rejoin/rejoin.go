@@ -108,6 +108,9 @@ type Attempt struct {
 	membersEpoch *chain.Epoch
 	// isRequested holds the peers that have been asked since their recorded answer.
 	isRequested map[string]bool
+	// restoredHeights holds the height of each peer's latest answer with a restored log. waivedHeights holds that height
+	// if the log has become intact without a further block, which takes an operator's waiver.
+	restoredHeights, waivedHeights map[string]uint64
 	// quorumAt is when the responders and the validator first had a quorum.
 	quorumAt monotonic.Optional
 }
@@ -121,7 +124,10 @@ type member struct {
 
 // NewAttempt starts an attempt by the firm with name. nonce must never have been used with its key.
 func NewAttempt(name string, nonce uint64) *Attempt {
-	return &Attempt{Nonce: nonce, name: name, answers: map[string]Answer{}, isRequested: map[string]bool{}}
+	return &Attempt{
+		Nonce: nonce, name: name, answers: map[string]Answer{}, isRequested: map[string]bool{},
+		restoredHeights: map[string]uint64{}, waivedHeights: map[string]uint64{},
+	}
 }
 
 // ShouldRequest reports whether peer, whose latest frame named appliedHeight, has yet to give an answer that stands.
@@ -142,6 +148,11 @@ func (a *Attempt) RecordRequest(peer string) { a.isRequested[peer] = true }
 // requested lower one, so a peer gets few answers recorded.
 func (a *Attempt) AddAnswer(view Chain, peer string, answer Answer) bool {
 	previous, hasAnswered := a.answers[peer]
+	if answer.IsRestored {
+		a.restoredHeights[peer] = answer.Height
+	} else if previous.IsRestored && answer.Height <= a.restoredHeights[peer] {
+		a.waivedHeights[peer] = answer.Height
+	}
 	isBetter := previous.isProvisional(view) && answer.PassedRounds != nil &&
 		(previous.PassedRounds == nil || !answer.IsRestored)
 	isLower := a.isRequested[peer] && previous.Height > max(view.Height, answer.Height)
@@ -209,10 +220,19 @@ func (a *Attempt) hasQuorum(view Chain, epoch *chain.Epoch, height uint64, maxRo
 	}))
 }
 
-// exceedsFaultLimit reports whether more than one third of stake is known to be restored.
+// exceedsFaultLimit reports whether more than one third of stake is known to be restored. A waiver does not bring
+// back a forgotten lock, so a restored validator counts that stake too while the heights of the stall are undecided.
 func (a *Attempt) exceedsFaultLimit(view Chain, epoch *chain.Epoch) bool {
-	isRestored := func(answer Answer) bool { return answer.IsRestored }
-	return epoch.ExceedsOneThird(a.sumStake(epoch, view.Log == LogRestored, isRestored))
+	stake := a.sumStake(epoch, view.Log == LogRestored, func(answer Answer) bool { return answer.IsRestored })
+	if view.Log == LogRestored && len(a.waivedHeights) > 0 {
+		for _, validator := range epoch.Validators {
+			height, isWaived := a.waivedHeights[validator.Name]
+			if isWaived && !a.answers[validator.Name].IsRestored && view.Height < height+uint64(len(view.Epochs)) {
+				stake += validator.Stake
+			}
+		}
+	}
+	return epoch.ExceedsOneThird(stake)
 }
 
 // hasWaited reports whether the validator has caught up with a quorum, and with all others unless
