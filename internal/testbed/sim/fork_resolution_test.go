@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -19,6 +21,7 @@ func buildResolvedFork(t *testing.T) (s scenario, holder, victim *machine) {
 	for _, messageType := range []wire.Type{wire.TypeTip, wire.TypeFork, wire.TypeConflictingCommit} {
 		s.dropMessages(messageType, selectAllLinks)
 	}
+	s.dropMessages(wire.TypeResolutions, func(_, to *machine) bool { return to == holder })
 	holder.start()
 	resolution := s.findFirstDifference(holder, s.machines[0])
 	s.killAll()
@@ -38,7 +41,7 @@ func (s scenario) requireNoAbandonedTip(holder *machine) {
 	for _, m := range s.machines {
 		status := m.process.replica.GetStatus()
 		abandoned, err := holder.process.replica.GetStore().ReadCertificate(status.Height)
-		if m != holder && err == nil && status.Height >= m.resolutions[0].Height {
+		if m != holder && err == nil && status.Height >= s.machines[0].resolutions[0].Height {
 			require.NotEqual(s.t, abandoned.BlockHash, status.BlockHash, "%s, ready: %t", m.name, status.Ready)
 		}
 	}
@@ -98,4 +101,43 @@ func TestResolvedChainTakesSnapshotsOfProtocol5(t *testing.T) {
 	victim.start()
 	s.waitUntil("the victim is ready", time.Minute, victim.isReady)
 	require.NotZero(t, countSnapshots(victim))
+}
+
+func TestNewNodeLearnsTheResolutionFromItsPeers(t *testing.T) {
+	t.Parallel()
+	s, holder, victim := buildResolvedFork(t)
+	victim.resolutions = nil
+	s.dropMessages(wire.TypeSnapshotOffer, func(from, _ *machine) bool { return from != holder })
+	victim.start()
+	s.runDespiteViolations(30 * time.Second)
+	s.requireNoAbandonedTip(holder)
+	require.ErrorIs(t, victim.exitError, fork.ErrResolutionLearned)
+	require.Equal(t, s.machines[0].getHeight(), victim.getHeight())
+}
+
+func TestResolutionOfOnePeerIsNotLearned(t *testing.T) {
+	t.Parallel()
+	config := newConfig(1, 4, 2)
+	config.parameters.ProtocolVersion = 4
+	s := startScenario(t, config)
+	s.machines[0].kill()
+	s.machines[0].resolutions = []wire.Resolution{{Height: 1 << 20, BlockHash: chain.Hash{1}, ThroughHeight: 1 << 20}}
+	s.machines[0].start()
+	s.requireRecovery()
+}
+
+// It stops once the other peers connect.
+func TestKnownIssueNewNodeFollowsAnAbandonedBranchUntilAThirdOfTheStakeConnects(t *testing.T) {
+	t.Parallel()
+	s, _, victim := buildResolvedFork(t)
+	forkHeight := victim.resolutions[0].Height
+	victim.resolutions = nil
+	s.machines[0].kill()
+	s.machines[1].kill()
+	victim.start()
+	s.runDespiteViolations(30 * time.Second)
+	require.Greater(t, victim.getHeight(), forkHeight)
+	s.startAll()
+	s.runDespiteViolations(10 * time.Second)
+	require.ErrorContains(t, victim.exitError, "copy their resolved_forks")
 }
