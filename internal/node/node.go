@@ -228,7 +228,7 @@ func (n *node) serve(ctx context.Context) error {
 		HasAccounts: n.hasAccounts, GetPeerVersion: n.mesh.GetPeerVersion, ListQuotaStatuses: ledger.ListQuotaStatuses,
 		GetResourceState: n.getResourceState, GetBlockLogBytes: n.loop.replica.GetStore().GetSize,
 		ReserveStop:            n.loop.reserveStop,
-		ListConsensusKeys:      n.mesh.ListConsensusKeys,
+		ListConsensusKeys:      func(name string) []chain.PublicKey { return transport.ListConsensusKeys(n.mesh, name) },
 		HasOutdatedPeer:        n.mesh.HasOutdatedPeer,
 		RehearseStop:           n.loop.rehearseStop,
 		HasIncarnationMismatch: n.mesh.HasIncarnationMismatch,

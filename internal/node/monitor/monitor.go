@@ -57,7 +57,7 @@ type Sources struct {
 	HasOutdatedPeer func() bool
 	// HasIncarnationMismatch, if not nil, is transport.Mesh.HasIncarnationMismatch.
 	HasIncarnationMismatch func() bool
-	// ListConsensusKeys, if not nil, is transport.Mesh.ListConsensusKeys.
+	// ListConsensusKeys, if not nil, is transport.ListConsensusKeys.
 	ListConsensusKeys func(name string) []chain.PublicKey
 	// GetBlockLogBytes must not block.
 	GetBlockLogBytes func() int64

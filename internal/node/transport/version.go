@@ -88,7 +88,7 @@ func (m *Mesh) GetPeerVersion(name string) Version {
 }
 
 // ListConsensusKeys returns the keys that this process, or the connected peer with name, proves in its handshakes.
-func (m *Mesh) ListConsensusKeys(name string) (keys []chain.PublicKey) {
+func ListConsensusKeys(m *Mesh, name string) (keys []chain.PublicKey) {
 	if name == m.config.Name {
 		for _, key := range m.config.Keys {
 			keys = append(keys, chain.PublicKey(key.Public().(ed25519.PublicKey)))

@@ -108,10 +108,13 @@ func TestNewNodeLearnsTheResolutionFromItsPeers(t *testing.T) {
 	s, holder, victim := buildResolvedFork(t)
 	victim.resolutions = nil
 	s.dropMessages(wire.TypeSnapshotOffer, func(from, _ *machine) bool { return from != holder })
+	allowBlocks := s.dropMessages(wire.TypeBlocksResponse, selectAllLinks)
 	victim.start()
 	s.runDespiteViolations(30 * time.Second)
 	s.requireNoAbandonedTip(holder)
 	require.ErrorIs(t, victim.exitError, fork.ErrResolutionLearned)
+	allowBlocks()
+	s.runDespiteViolations(30 * time.Second)
 	require.Equal(t, s.machines[0].getHeight(), victim.getHeight())
 }
 

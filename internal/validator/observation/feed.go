@@ -11,7 +11,6 @@ import (
 
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/peers"
-	"github.com/wickerline/wickerline/internal/validator/sync/blocksync"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -72,10 +71,10 @@ func (f *Feed) CountObservers() int { return len(f.connected) }
 
 // ListKeptSources returns the observers that offer blocks of the restart record above the tip. After a fork, an observer
 // may have their only copy. No other block is downloaded from one.
-func (f *Feed) ListKeptSources(view component.View) (sources []blocksync.Source) {
+func (f *Feed) ListKeptSources(view component.View) (sources []*peers.Peer) {
 	for _, p := range f.connected {
 		if p.Height > view.Height {
-			sources = append(sources, blocksync.Source{Peer: p.Name, BaseHeight: p.BaseHeight, Height: p.Height})
+			sources = append(sources, p)
 		}
 	}
 	return sources

@@ -94,7 +94,7 @@ func (d *Downloader) RejectBlock(now time.Duration, block *CheckedBlock, cause e
 
 // RequestBlocks sends the requests that are due. isHeld means that consensus has the whole block that is likely to
 // follow the tip. isLocalOnly excludes the sources of other sites. observers are further sources above the tip.
-func (d *Downloader) RequestBlocks(view component.View, isHeld, isLocalOnly bool, observers ...blocksync.Source) {
+func (d *Downloader) RequestBlocks(view component.View, isHeld, isLocalOnly bool, observers ...*peers.Peer) {
 	if d.peers.GetClaimedHeight() <= view.Height && len(observers) == 0 {
 		return
 	}
@@ -112,7 +112,9 @@ func (d *Downloader) RequestBlocks(view component.View, isHeld, isLocalOnly bool
 	sources := slices.DeleteFunc(d.selectSources(view), func(source blocksync.Source) bool {
 		return isLocalOnly && d.peers.Mesh.IsRemote(d.peers.FindPeer(source.Peer))
 	})
-	sources = append(sources, observers...)
+	for _, p := range observers {
+		sources = append(sources, blocksync.Source{Peer: p.Name, BaseHeight: p.BaseHeight, Height: p.Height})
+	}
 	requests := d.requests.PlanRequests(view.Now, view.Height, sources)
 	if !d.peers.IsFarBehind(view) { // Otherwise throughput counts, and copies would reduce it.
 		requests = append(requests, d.requests.PlanHedge(view.Now, view.Height, sources)...)
