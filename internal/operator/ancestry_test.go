@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/node/monitor"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 )
@@ -16,7 +17,7 @@ func TestSavedReceiptIsConfirmedAfterItsSignersHaveLostTheirShare(t *testing.T) 
 	profile, directory := c.Members[0].GetProfilePath(), t.TempDir()
 	savedPath, confirmedPath := filepath.Join(directory, "saved.json"), filepath.Join(directory, "confirmed.json")
 	runCommand(t, "transfer", "firm-000/EUR", "firm-001/EUR", "1.00", "EUR", "--receipt", savedPath, "--profile", profile)
-	c.giveSoleQuorum("firm-001", "1000000")
+	c.applySoleQuorum(c.signByAll(c.proposeChange(governance.SetStake, "firm-001", "1000000")))
 	var changeHeight uint64
 	c.waitForReport(c.Validators[1], "in the next epoch", func(r *monitor.Report) bool {
 		if changeHeight == 0 {

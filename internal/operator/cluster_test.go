@@ -150,14 +150,18 @@ func (c *cluster) applyChange(paths ...string) {
 	})
 }
 
-// giveSoleQuorum submits a stake that "governance check" refuses and the ledger accepts.
-func (c *cluster) giveSoleQuorum(name, stake string) {
+// applySoleQuorum is applyChange for stakes that "governance check" refuses and the ledger accepts.
+func (c *cluster) applySoleQuorum(paths ...string) {
 	c.t.Helper()
-	path := c.signByAll(c.proposeChange(governance.SetStake, name, stake))
-	_, err := devnettest.RunCommand(c.t, "governance", "check", "--admin", c.Members[0].AdminAddress, path)
-	require.ErrorContains(c.t, err, name+" alone has over two thirds")
-	_, err = c.submitChange(path)
+	check := append([]string{"governance", "check", "--admin", c.Members[0].AdminAddress}, paths...)
+	_, err := devnettest.RunCommand(c.t, check...)
+	require.ErrorContains(c.t, err, "alone has over two thirds")
+	_, err = c.submitChange(paths...)
 	require.NoError(c.t, err)
+	waitUntil(c.t, "the change is committed", func() bool {
+		_, err := devnettest.RunCommand(c.t, check...)
+		return err != nil && !strings.Contains(err.Error(), "alone has over two thirds")
+	})
 }
 
 func generateKey(t testing.TB, path string) (publicKey string) {

@@ -55,7 +55,7 @@ func startScaledCluster(t testing.TB) *cluster {
 	return c
 }
 
-func (c *cluster) admitCandidate(candidate *devnet.Validator) {
+func (c *cluster) admitCandidate(candidate *devnet.Validator, applyChange func(paths ...string)) {
 	runCommand(c.t, "init", "firm", candidate.Name, "--home", candidate.Directory, "--site", candidate.Site,
 		"--stake", "10",
 		"--peer-address", candidate.PeerAddress, "--payment-key", candidate.GetPaymentKeyPath())
@@ -65,7 +65,7 @@ func (c *cluster) admitCandidate(candidate *devnet.Validator) {
 	candidateCopy := filepath.Join(c.t.TempDir(), "change.json")
 	require.NoError(c.t, os.WriteFile(candidateCopy, content, 0o644))
 	signChange(c.t, candidateCopy, getConsensusKeyPath(candidate), candidate.GetPaymentKeyPath())
-	c.applyChange(c.signByAll(path), candidateCopy)
+	applyChange(c.signByAll(path), candidateCopy)
 }
 
 func TestMembershipChangesAndUpgradeUnderLoad(t *testing.T) {
@@ -81,7 +81,7 @@ func TestMembershipChangesAndUpgradeUnderLoad(t *testing.T) {
 	endStep("steady load")
 
 	require.NoError(t, candidate.Start())
-	c.admitCandidate(candidate)
+	c.admitCandidate(candidate, c.applyChange)
 	c.waitUntilVoting(candidate)
 	endStep("join")
 
@@ -157,10 +157,8 @@ func TestInvalidChangesFailAndTheProposerCanBeRemoved(t *testing.T) {
 
 	// With most of the stake, the removed firm proposes most blocks, the first one after its removal too.
 	removed := c.Validators[4]
-	c.giveSoleQuorum(removed.Name, "1000")
-	for _, validator := range []*devnet.Validator{removed, c.Validators[0]} {
-		c.waitForReport(validator, "epoch 1", func(r *monitor.Report) bool { return r.Epoch == 1 })
-	}
+	c.applySoleQuorum(c.signByAll(c.proposeChange(governance.SetStake, removed.Name, "1000")))
+	c.waitForReport(removed, "epoch 1", func(r *monitor.Report) bool { return r.Epoch == 1 })
 	c.applyChange(c.signByAll(c.proposeChange(governance.RemoveFirm, removed.Name)))
 	require.NoError(t, c.KillAll())
 	c.applyToEach(startValidator, c.Validators...)
@@ -213,7 +211,7 @@ func TestUnknownKeyGetsNowhereUntilItIsAdmitted(t *testing.T) {
 	require.False(t,
 		slices.ContainsFunc(report.Validators, func(v monitor.ValidatorReport) bool { return v.Connected }))
 
-	c.admitCandidate(candidate)
+	c.admitCandidate(candidate, c.applySoleQuorum)
 	c.waitUntilVoting(candidate)
 	require.NoError(t, listAccounts(candidate.Name))
 }

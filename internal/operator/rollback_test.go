@@ -103,7 +103,7 @@ func admitAndStopFounder(t *testing.T) (c *cluster, founder, admitted *devnet.Va
 	image = readHome(t, founder)
 	c.applyToEach(startValidator, founder, admitted)
 	c.waitUntilVoting(founder)
-	c.admitCandidate(admitted)
+	c.admitCandidate(admitted, c.applySoleQuorum)
 	c.waitUntilVoting(admitted)
 	c.applyToEach(killValidator, founder, admitted)
 	return c, founder, admitted, image
@@ -178,7 +178,7 @@ func checkFounderRestoredWithUnusedSigner(t *testing.T, isReplicaUsed bool) {
 		require.NoError(t, os.Link(filepath.Join(validator.Signer.Directory, home.ConsensusKeyPath),
 			filepath.Join(validator.Directory, home.ConsensusKeyPath)))
 	}
-	c.admitCandidate(admitted)
+	c.admitCandidate(admitted, c.applySoleQuorum)
 	require.NoError(t, os.Remove(filepath.Join(admitted.Directory, home.ConsensusKeyPath)))
 	c.waitUntilVoting(admitted)
 	c.applyToEach(killValidator, founder, founder.Signer, admitted)

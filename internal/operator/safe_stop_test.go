@@ -86,7 +86,7 @@ func TestChecksRefuseAMemberThatHasNotReachedItsAdmission(t *testing.T) {
 	c.waitUntilVoting(founder)
 	currencyPath := c.signByAll(c.proposeChange(governance.AddCurrency, "GBP", "2"))
 	c.applyChange(currencyPath)
-	c.admitCandidate(admitted)
+	c.admitCandidate(admitted, c.applySoleQuorum)
 	require.NoError(t, founder.Kill())
 	require.NoError(t, admitted.Start())
 	c.waitForFinding(admitted, "not_signing")
