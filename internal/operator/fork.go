@@ -92,7 +92,8 @@ func getNextIncarnation(
 	case slices.Contains(ids[1:], previousID):
 		return next, currentID, nil
 	}
-	return next, replacedID, fmt.Errorf("the genesis file has no restart record that continues incarnation %s", currentID)
+	err = fmt.Errorf("the genesis file has no restart record that continues incarnation %s", currentID)
+	return next, chain.Hash{}, err
 }
 
 // checkReplacement refuses to replace the node's last restart record if the chain has continued from it. It returns
@@ -107,7 +108,8 @@ func checkReplacement(directory disk.FS, blocks *blocklog.Store, nodeHome *home.
 			"block %d", replaced.GetID(), tipHeight)
 	}
 	err := signinglog.CheckReplaceable(directory, replaced.GetID())
-	if err == nil && tipHeight < next.GetKeptHeight() && findCommonHeight(next, len(restarts)-1) < replaced.CommonHeight {
+	isForkLower := findCommonHeight(next, len(restarts)-1) < replaced.CommonHeight
+	if err == nil && isForkLower && tipHeight < next.GetKeptHeight() {
 		return fork.ErrAbandonedBranch
 	}
 	return err

@@ -69,8 +69,8 @@ func (f *Feed) RemoveObserver(name string) {
 // CountObservers returns the number of connected observers.
 func (f *Feed) CountObservers() int { return len(f.connected) }
 
-// ListKeptSources returns the observers that offer blocks of the restart record above the tip. After a fork, an observer
-// may have their only copy. No other block is downloaded from one.
+// ListKeptSources returns the observers that offer blocks of the restart record above the tip. After a fork, an
+// observer may have their only copy. No other block is downloaded from one.
 func (f *Feed) ListKeptSources(view component.View) (sources []*peers.Peer) {
 	for _, p := range f.connected {
 		if p.Height > view.Height {

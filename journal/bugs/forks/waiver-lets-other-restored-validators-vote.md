@@ -21,4 +21,5 @@ heights that were in flight are decided. Intact validators count as before, so t
 **What remains.** The knowledge is in memory. A restored validator that starts after the waiver cannot tell, so the
 runbook counts it as chosen.
 
-**Tests.** `TestWaiverOfOneRestoredValidatorLetsNoOtherVote`, and `TestKnownIssueRestoredValidatorThatRestartsAfterAWaiverVotes`.
+**Tests.** `TestWaiverOfOneRestoredValidatorLetsNoOtherVote`, and
+`TestKnownIssueRestoredValidatorThatRestartsAfterAWaiverVotes`.
