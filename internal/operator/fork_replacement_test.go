@@ -10,6 +10,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/node/home"
 	"github.com/wickerline/wickerline/internal/storage/signinglog"
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 
@@ -68,4 +69,39 @@ func TestRestoredLogOfAReplacedRecordIsLost(t *testing.T) {
 		require.NoError(t, f.applyRecord(addRestartRecord(f.genesis, chain.Hash{2})))
 		require.ErrorIs(t, signAtHeight(t, f.directory, signerForkHeight+1), signinglog.ErrFenced)
 	})
+}
+
+// The first record has let the node keep history segments above the second one's fork height.
+func TestReplacementWithALowerForkHeightOrphansTheData(t *testing.T) {
+	t.Parallel()
+	signerDirectory, genesis := createSignerHome(t)
+	f := restartFixture{t, filepath.Join(filepath.Dir(signerDirectory), "net/firm-001"), genesis}
+	require.NoError(t, signAtHeight(t, f.directory, 1))
+	lower := addRestartRecord(genesis, chain.Hash{3})
+	lower.Restarts[0].CommonHeight--
+	for index, next := range []*chain.Genesis{
+		addRestartRecord(genesis, chain.Hash{1}), addRestartRecord(genesis, chain.Hash{2}), lower,
+	} {
+		require.NoError(t, f.applyRecord(next))
+		orphaned, err := filepath.Glob(filepath.Join(f.directory, "data.orphaned-*"))
+		require.NoError(t, err)
+		require.Equal(t, next == lower, len(orphaned) == 1, index)
+	}
+	require.NoError(t, signAtHeight(t, f.directory, signerForkHeight+1))
+}
+
+// A node without votes, such as an observer, has only its blocks to show that the chain has continued.
+func TestRestartRecordWithCommittedBlocksIsNotReplaced(t *testing.T) {
+	t.Parallel()
+	c := &cluster{Network: devnettest.Start(t, devnet.Options{ValidatorCount: 1}), t: t}
+	validator := c.Validators[0]
+	c.waitUntilVoting(validator)
+	c.waitUntilVoting(validator)
+	require.NoError(t, validator.Stop())
+	applyFirst, applySecond := c.prepareRestart(validator, 1), c.prepareRestart(validator, 2, "--orphan-descendants")
+	require.NoError(t, applyFirst(validator))
+	require.NoError(t, validator.Start())
+	c.waitUntilVoting(validator)
+	require.NoError(t, validator.Stop())
+	require.ErrorContains(t, applySecond(validator), "which has committed block")
 }
