@@ -91,6 +91,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [self-repair](decisions/storage/self-repair.md) | Where do blocks go that replace damaged ones, and how are they verified? |
 | [snapshots](decisions/storage/snapshots.md) | How does a validator get the state from untrusted peers? |
 | [snapshots-near-the-tip](decisions/storage/snapshots-near-the-tip.md) | How does a snapshot keep the blocks that a stalled chain needs? |
+| [complete-history](decisions/storage/complete-history.md) | One rule keeps a member's history complete |
 
 ### Clients and operations
 
@@ -137,6 +138,8 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [failover-within-a-second](decisions/clients/failover-within-a-second.md) | How soon do the SDKs leave a failed validator, also behind a load balancer? |
 | [retry-storm](decisions/clients/retry-storm.md) | How does a retry add no work? |
 | [status-lookups](decisions/clients/status-lookups.md) | What does a status lookup in an old block cost? |
+| [spellings-of-a-reference](decisions/clients/spellings-of-a-reference.md) | Spellings of a reference |
+| [state-of-a-reference](decisions/clients/state-of-a-reference.md) | The state of a reference |
 
 ### Protocol 5 and its tools
 
@@ -200,6 +203,13 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [one-machine-scenarios](decisions/testing/one-machine-scenarios.md) | What did it take for every scenario to pass with 120 validators on one machine? |
 | [launcher-settings](decisions/testing/launcher-settings.md) | What does the launcher set for validators that share cores, and what does it gain? |
 
+### Protocol 6
+
+| Entry | Decision |
+|---|---|
+| [ledger-rules](decisions/protocol-6/ledger-rules.md) | What protocol 6 changes in the ledger |
+| [protocol-4-is-upgrade-only](decisions/protocol-6/protocol-4-is-upgrade-only.md) | Protocol 4 is upgrade-only, and every protocol has the read barrier |
+
 ## Bugs
 
 ### Payments and payment files
@@ -207,59 +217,109 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | Entry | Symptom |
 |---|---|
 | [abandoned-temporary-files](bugs/payments/abandoned-temporary-files.md) | Killed commands left temporary files, and a new profile was not synced |
+| [accept-settles-before-processing-date](bugs/payments/accept-settles-before-processing-date.md) | A pacs.002 settled a hold a day before its `BizPrcgDt` |
 | [accepted-long-hold-cannot-be-returned](bugs/payments/accepted-long-hold-cannot-be-returned.md) | A hold that had just been accepted could not be returned by file |
 | [action-column-is-ignored](bugs/payments/action-column-is-ignored.md) | A row with `cancel` under `action` was paid |
 | [action-column-misses-inflected-values](bugs/payments/action-column-misses-inflected-values.md) | Rows with `deleted` or `do not send` under `action` were paid |
 | [added-txid-of-public-payment-unrecorded](bugs/payments/added-txid-of-public-payment-unrecorded.md) | A TxId that was added to a public payment was paid again |
+| [administrator-hold-never-settles](bugs/payments/administrator-hold-never-settles.md) | An administrator's hold opened, and could never be accepted |
+| [answer-ignores-instructed-agent](bugs/payments/answer-ignores-instructed-agent.md) | A pacs.002 that was addressed to one bank settled another bank's hold |
 | [approval-not-given-is-paid](bugs/payments/approval-not-given-is-paid.md) | A row with `Not given` under `approval_decision` was paid |
+| [atomic-repeat-refused-while-it-settles](bugs/payments/atomic-repeat-refused-while-it-settles.md) | A repeat of an atomic request got 422 while its first copy settled |
 | [backdated-copy-binds-other-rows](bugs/payments/backdated-copy-binds-other-rows.md) | A row's conflict under protocol 1 also rejected its reissue |
 | [backlog-of-hold-answers](bugs/payments/backlog-of-hold-answers.md) | A read for each unopened hold delayed a backlog |
+| [bound-key-pays-after-retention](bugs/payments/bound-key-pays-after-retention.md) | A key that a conflict had bound paid after the ID retention |
 | [byte-order-mark-garbles-names](bugs/payments/byte-order-mark-garbles-names.md) | XML was decoded twice, and ordinary files were refused |
 | [cancel-of-released-hold-says-settled](bugs/payments/cancel-of-released-hold-says-settled.md) | A cancel of a released hold said `settled` |
 | [cancel-over-quota-blocks-transfers](bugs/payments/cancel-over-quota-blocks-transfers.md) | A cancel over its quota stopped a client's transfers |
+| [carried-document-loses-content](bugs/payments/carried-document-loses-content.md) | A recall arrived with parts of its content removed |
+| [charset-parameter-garbles-names](bugs/payments/charset-parameter-garbles-names.md) | The gateway ignored `charset`, and paid with garbled names |
+| [chunked-accept-ignores-body](bugs/payments/chunked-accept-ignores-body.md) | An accept ignored its body if that was chunked |
 | [column-exemptions-pay-deferred-rows](bugs/payments/column-exemptions-pay-deferred-rows.md) | Column exemptions paid deferred rows |
 | [concurrent-answer-imports-both-unmarked](bugs/payments/concurrent-answer-imports-both-unmarked.md) | Two imports of one pacs.002 both reported that they had ended the hold |
+| [concurrent-return-never-settles](bugs/payments/concurrent-return-never-settles.md) | Of two concurrent equal returns, one never settled |
 | [conflict-and-reissue](bugs/payments/conflict-and-reissue.md) | A conflict turned into the result of its reissue |
 | [corrected-export-hides-public-payment](bugs/payments/corrected-export-hides-public-payment.md) | A corrected export hid a public payment |
 | [corrected-public-row-cannot-be-reissued](bugs/payments/corrected-public-row-cannot-be-reissued.md) | A corrected public row kept its conflict under a new ID |
 | [csv-row-repeats-public-payment](bugs/payments/csv-row-repeats-public-payment.md) | A CSV row repeated a public payment before protocol 3 |
+| [dated-txid-pays-twice](bugs/payments/dated-txid-pays-twice.md) | After unique-per-date, a chosen ID and an imported TxId with its text both paid |
+| [delivered-message-fails-after-upgrade](bugs/payments/delivered-message-fails-after-upgrade.md) | The repeat of a delivered message failed after the upgrade |
+| [earlier-hold-shown-as-settled](bugs/payments/earlier-hold-shown-as-settled.md) | A released hold from before protocol 5 was shown as settled |
 | [earlier-public-return-answers-for-second](bugs/payments/earlier-public-return-answers-for-second.md) | An earlier release's public return answered for a second one |
 | [elapsed-time-column-invalidates-file](bugs/payments/elapsed-time-column-invalidates-file.md) | A column with a measured duration made a file invalid |
+| [expired-cancel-of-protocol-1](bugs/payments/expired-cancel-of-protocol-1.md) | An ID that was cancelled under protocol 1 paid after the upgrade |
+| [expired-hold-keeps-funds](bugs/payments/expired-hold-keeps-funds.md) | A hold was `hold_expired` while its amount was still reserved |
 | [export-dated-ahead-pays-public-twice](bugs/payments/export-dated-ahead-pays-public-twice.md) | A corrected public export with a future creation time was paid again |
+| [feed-balance-violates-schema](bugs/payments/feed-balance-violates-schema.md) | A feed event had a negative balance, which its schema forbade |
+| [feed-names-wrong-original-message](bugs/payments/feed-names-wrong-original-message.md) | The feed's pacs.002 named pacs.008.001.08 for every version |
+| [feed-refuses-its-own-cursor](bugs/payments/feed-refuses-its-own-cursor.md) | The feed refused the cursor that it had returned |
+| [feed-unreadable-after-key-change](bugs/payments/feed-unreadable-after-key-change.md) | An instance without the new encryption key served unreadable events |
 | [final-results](bugs/payments/final-results.md) | Final results of an import |
+| [find-omits-return-after-key-is-added](bugs/payments/find-omits-return-after-key-is-added.md) | `find` omits a return that was indexed before the key was added |
 | [forgotten-ids](bugs/payments/forgotten-ids.md) | Forgotten IDs paid twice |
 | [forms-before-an-activation](bugs/payments/forms-before-an-activation.md) | Two forms in flight before a protocol's activation |
 | [future-export-keeps-conflict-pending](bugs/payments/future-export-keeps-conflict-pending.md) | A conflict stays pending after an export with a future creation time |
 | [future-export-makes-settled-file-pending](bugs/payments/future-export-makes-settled-file-pending.md) | An export with a future creation time made the other exports pending |
+| [gateway-ready-without-signing-key](bugs/payments/gateway-ready-without-signing-key.md) | A gateway whose token was down stayed ready |
+| [gateway-runs-on-after-rejected-pin](bugs/payments/gateway-runs-on-after-rejected-pin.md) | Services kept running after a rejected PIN |
+| [gateway-stuck-after-write-error](bugs/payments/gateway-stuck-after-write-error.md) | After one failed write of its index, the gateway neither recovered nor exited |
 | [generated-leg-blocks-returns](bugs/payments/generated-leg-blocks-returns.md) | A third firm's leg without a memo made a return invalid |
+| [generated-txid-pays-twice](bugs/payments/generated-txid-pays-twice.md) | A generated ID and an imported TxId with its text both paid |
+| [generated-txid-settles-unpaid-date](bugs/payments/generated-txid-settles-unpaid-date.md) | A second date's payment was reported as settled if its TxId looked generated |
 | [group-identity](bugs/payments/group-identity.md) | A group's ID in the scopes of its parties |
 | [history-lost-without-index](bugs/payments/history-lost-without-index.md) | A firm without an index loses its history |
+| [hold-message-lacks-settlement-date](bugs/payments/hold-message-lacks-settlement-date.md) | The pacs.008 of a hold could lack its settlement date |
+| [hold-to-closed-account-blocks-hub](bugs/payments/hold-to-closed-account-blocks-hub.md) | A hold to a closed account stopped both example hubs |
+| [hold-to-removed-member-not-released](bugs/payments/hold-to-removed-member-not-released.md) | A payer could not release its hold to a removed member with an administrator |
 | [holds-output-replaces-index](bugs/payments/holds-output-replaces-index.md) | `holds --output` replaced the index |
 | [import-order-and-groups](bugs/payments/import-order-and-groups.md) | Order, accounts and groups in an import |
 | [importer-second-test](bugs/payments/importer-second-test.md) | A second test of the importer |
 | [incomplete-candidates](bugs/payments/incomplete-candidates.md) | A reference selected a payment among incomplete candidates |
+| [incomplete-history-return-pays-other-firm](bugs/payments/incomplete-history-return-pays-other-firm.md) | With `--accept-incomplete-history`, a return paid another payer |
 | [index-during-an-outage](bugs/payments/index-during-an-outage.md) | The index with slow, stopped or stalled validators |
 | [index-from-a-snapshot](bugs/payments/index-from-a-snapshot.md) | An index that starts at a snapshot |
 | [index-wait-pays-forgotten-id](bugs/payments/index-wait-pays-forgotten-id.md) | A wait for the index let a forgotten ID pay twice |
+| [instant-payment-without-zone-expires](bugs/payments/instant-payment-without-zone-expires.md) | A timely instant payment was rejected as 14 hours late |
+| [instant-payments-fail-after-key-rotation](bugs/payments/instant-payments-fail-after-key-rotation.md) | Instant payments failed for 30 s after a change of the blinding key |
 | [instruction-note-refused-as-action](bugs/payments/instruction-note-refused-as-action.md) | `No payment advice` under `instruction` made a file invalid |
+| [interim-status-refused-as-invalid](bugs/payments/interim-status-refused-as-invalid.md) | A pacs.002 with only an interim status was refused as invalid |
 | [journal-hides-added-txid](bugs/payments/journal-hides-added-txid.md) | The journal hid a `TxId` that another machine had added |
 | [journal-with-other-txid-pays-public-twice](bugs/payments/journal-with-other-txid-pays-public-twice.md) | A repeat with another TxId switched off the duplicate check |
 | [journaled-corrected-row-pays-twice](bugs/payments/journaled-corrected-row-pays-twice.md) | A journaled corrected row let a public payment be paid twice |
 | [journaled-repeat-hides-txid](bugs/payments/journaled-repeat-hides-txid.md) | A repeat in the journal hid the `TxId` of a public payment |
+| [key-rotation-revives-cancelled-uetr](bugs/payments/key-rotation-revives-cancelled-uetr.md) | Replacing the encryption key let a cancelled UETR pay |
+| [lagging-instance-pays-previous-agent](bugs/payments/lagging-instance-pays-previous-agent.md) | A lagging instance paid a BIC's previous owner |
 | [late-answer-repeat-accepts-other-hold](bugs/payments/late-answer-repeat-accepts-other-hold.md) | A repeated answer to an ended hold accepted another firm's hold |
+| [late-atomic-request-lacks-ab03](bugs/payments/late-atomic-request-lacks-ab03.md) | Late payments of an atomic request got `NARR` or 422, not `AB03` |
+| [late-instant-payment-settles](bugs/payments/late-instant-payment-settles.md) | An instant payment settled 50 s after its deadline |
+| [late-payment-above-daily-limit-stays-unknown](bugs/payments/late-payment-above-daily-limit-stays-unknown.md) | A late payment above the key's daily limit got no final result that day |
 | [later-export-invalidates-old-file](bugs/payments/later-export-invalidates-old-file.md) | A later export made an old file invalid |
+| [leg-reported-cancelled-then-pays](bugs/payments/leg-reported-cancelled-then-pays.md) | A leg that is reported as cancelled still pays |
+| [limited-gateway-floods-chain-with-rejects](bugs/payments/limited-gateway-floods-chain-with-rejects.md) | A gateway with a limited key flooded the chain with rejects |
 | [long-hold-before-activation](bugs/payments/long-hold-before-activation.md) | A long hold was sent just before protocol 3 |
+| [long-hold-cannot-be-answered](bugs/payments/long-hold-cannot-be-answered.md) | `accept`, `reject` and `return` failed for a hold older than 7 days |
+| [lost-encryption-key-pays-twice](bugs/payments/lost-encryption-key-pays-twice.md) | Without a retired encryption key, transfer repeated an imported TxId |
+| [memo-blocks-other-payment](bugs/payments/memo-blocks-other-payment.md) | A customer's remittance text blocks another customer's payment |
+| [message-takes-payment-reference](bugs/payments/message-takes-payment-reference.md) | `status` says `settled` for a rejected payment after a recall |
 | [misread-csv-files](bugs/payments/misread-csv-files.md) | CSV files that were paid otherwise than their author meant |
 | [neutral-action-ignores-parentheses](bugs/payments/neutral-action-ignores-parentheses.md) | A row with `No transfer fee (do not pay)` under `instruction` was paid |
 | [old-cancel-races-a-new-form](bugs/payments/old-cancel-races-a-new-form.md) | An old file said `cancelled`, and another machine paid its new form |
 | [old-conflict-with-a-hold-is-pending](bugs/payments/old-conflict-with-a-hold-is-pending.md) | An old conflict with a hold became pending |
 | [old-leg-without-an-outcome](bugs/payments/old-leg-without-an-outcome.md) | An old leg was called pruned although every block was kept |
 | [old-payments-in-imports](bugs/payments/old-payments-in-imports.md) | Old payments, old receipts and rounded amounts in imports |
+| [old-public-hold-cannot-be-answered](bugs/payments/old-public-hold-cannot-be-answered.md) | An old hold with a public memo could not be accepted, rejected or released |
+| [old-records-cannot-decide](bugs/payments/old-records-cannot-decide.md) | Incomplete records of earlier releases give a wrong result, or pay again |
 | [old-unchanged-file-loses-result](bugs/payments/old-unchanged-file-loses-result.md) | An unchanged file lost its result after the retention period |
+| [operator-redirects-member-id](bugs/payments/operator-redirects-member-id.md) | The scheme operator redirected a member's payments without a vote |
 | [other-customer-makes-public-rejection-pending](bugs/payments/other-customer-makes-public-rejection-pending.md) | Another customer's payment made a public rejection pending |
 | [others-values-in-xml](bugs/payments/others-values-in-xml.md) | Another firm's values in `holds.xml` and camt.053 |
+| [padded-id-pays-twice](bugs/payments/padded-id-pays-twice.md) | An ID with trailing spaces was paid through JSON and again through CSV |
+| [paid-uuid-reported-failed](bugs/payments/paid-uuid-reported-failed.md) | A paid payment was reported as failed under another case of its UUID |
 | [payee-cancels-group-settled-before-activation](bugs/payments/payee-cancels-group-settled-before-activation.md) | A payee's cancel denies a group that settled before protocol 4 |
+| [payer-revokes-open-hold](bugs/payments/payer-revokes-open-hold.md) | A payer took back an open hold by suspending itself |
+| [payment-overtakes-funding-accept](bugs/payments/payment-overtakes-funding-accept.md) | A payment did not wait for the accepts that funded it |
 | [payment-replaces-index](bugs/payments/payment-replaces-index.md) | One payment replaced the payee's index |
+| [pilot-service-level-pays](bugs/payments/pilot-service-level-pays.md) | A payment with the service level `PILOT` moved real money |
 | [plain-transfer-blocks-returns](bugs/payments/plain-transfer-blocks-returns.md) | A transfer without a memo made returns invalid |
 | [pooled-group-settles-after-cancel](bugs/payments/pooled-group-settles-after-cancel.md) | A group in the mempool settled after its payer's cancel |
 | [precondition-misses-open-hold](bugs/payments/precondition-misses-open-hold.md) | A precondition passed for a forgotten ID |
@@ -269,6 +329,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [pruned-generated-id-blocks-rows](bugs/payments/pruned-generated-id-blocks-rows.md) | A pruned plain transfer blocked rows with its terms |
 | [pruned-rejected-atomic-import-exits-1](bugs/payments/pruned-rejected-atomic-import-exits-1.md) | A rejected atomic file gave no results after pruning |
 | [pruned-rejections](bugs/payments/pruned-rejections.md) | Rejections in pruned blocks that an earlier release indexed |
+| [public-memo-blocks-withdraw](bugs/payments/public-memo-blocks-withdraw.md) | A party could not withdraw from a group with another payer's public memo |
 | [public-partial-return-repeat-is-duplicate](bugs/payments/public-partial-return-repeat-is-duplicate.md) | A public partial return was a possible duplicate of itself |
 | [public-payment-under-journaled-id-loses-uetr](bugs/payments/public-payment-under-journaled-id-loses-uetr.md) | A public payment was sent without its UETR |
 | [public-payment-without-memo-paid-twice](bugs/payments/public-payment-without-memo-paid-twice.md) | A public payment without a memo was paid again without its UETR |
@@ -279,27 +340,60 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [public-uetr-conflict-is-paid](bugs/payments/public-uetr-conflict-is-paid.md) | A public payment with a conflict was paid without its UETR |
 | [quick-retry-of-rejected-hold-says-settled](bugs/payments/quick-retry-of-rejected-hold-says-settled.md) | A quick retry of a rejected hold said `settled` |
 | [read-only-first-release-index](bugs/payments/read-only-first-release-index.md) | A write-protected index of release 0.1.0 did not open |
+| [recall-status-accepts-hold](bugs/payments/recall-status-accepts-hold.md) | A pacs.002 about a recall settled the recalled hold |
 | [redated-repeat-hides-public-payment](bugs/payments/redated-repeat-hides-public-payment.md) | A redated repeat hid a forgotten public payment |
 | [references-must-agree](bugs/payments/references-must-agree.md) | Returns and answers reached a payment that they did not name |
 | [refused-group-fails-unrelated-transfers](bugs/payments/refused-group-fails-unrelated-transfers.md) | One unacceptable group failed the other operations of its batch |
+| [reimport-marks-paid-uetr-cancelled](bugs/payments/reimport-marks-paid-uetr-cancelled.md) | A second export makes `status` and `cancel` call a paid payment cancelled |
+| [rejected-conflict-pays-after-declaration](bugs/payments/rejected-conflict-pays-after-declaration.md) | A pacs.008 with a final `RJCT` is paid after a declaration |
 | [rejected-return-becomes-pending](bugs/payments/rejected-return-becomes-pending.md) | A rejected return became a possible duplicate of its retry |
+| [renewed-hold-lacks-its-answer](bugs/payments/renewed-hold-lacks-its-answer.md) | The lookup of an answered hold failed with "the receipt of that answer is missing" |
 | [repeat-after-a-moved-code](bugs/payments/repeat-after-a-moved-code.md) | A repeat lost its result when the payee moved its code or closed its account |
 | [repeated-answer-accepts-later-hold](bugs/payments/repeated-answer-accepts-later-hold.md) | A repeated answer accepted a later hold |
+| [repeated-hold-found-as-possible-duplicate](bugs/payments/repeated-hold-found-as-possible-duplicate.md) | A settled hold stays `possible_duplicate` in searches |
 | [repeated-return-keeps-its-original](bugs/payments/repeated-return-keeps-its-original.md) | A later payment still displaced the original of a repeated return |
 | [repeated-return-pays-other-firm](bugs/payments/repeated-return-pays-other-firm.md) | A repeated return or answer selected another firm's later payment |
+| [reported-txid-not-found](bugs/payments/reported-txid-not-found.md) | The payer could not find a payment by the TxId that its gateway reported |
+| [resent-accept-settles-other-hold-after-fork](bugs/payments/resent-accept-settles-other-hold-after-fork.md) | After a fork, a resent accept settled another payer's hold |
+| [resent-return-stays-pending](bugs/payments/resent-return-stays-pending.md) | A return that settled by its second attempt stayed PDNG |
+| [results-that-repeats-change](bugs/payments/results-that-repeats-change.md) | Some results change with a repeat, or never end |
 | [retention-shortened-after-check](bugs/payments/retention-shortened-after-check.md) | A vote between a client's check and the execution paid an ID again |
 | [retries-after-a-stall-stay-unanswered](bugs/payments/retries-after-a-stall-stay-unanswered.md) | Retries after a long stall stay unanswered for over 45 s |
 | [retry-answers](bugs/payments/retry-answers.md) | Retries and late answers with a misleading result |
+| [retry-lets-expired-id-pay-again](bugs/payments/retry-lets-expired-id-pay-again.md) | After an unchanged retry, transfer no longer refused an expired ID |
 | [return-file-pending-under-protocol-1](bugs/payments/return-file-pending-under-protocol-1.md) | A return file stayed pending under protocol 1 |
+| [return-ignores-date-of-undated-payment](bugs/payments/return-ignores-date-of-undated-payment.md) | A return that stated a date of 2020 paid back today's payment |
+| [return-refuses-own-settlement-account](bugs/payments/return-refuses-own-settlement-account.md) | A return's `SttlmAcct` was compared with empty accounts |
 | [reused-id-blocks-return](bugs/payments/reused-id-blocks-return.md) | One return prevented that of every later payment with its ID and amount |
+| [scheduled-leg-pays-twice](bugs/payments/scheduled-leg-pays-twice.md) | A leg that was dated ahead paid its ID a second time |
+| [sdk-pays-cancelled-uetr](bugs/payments/sdk-pays-cancelled-uetr.md) | An SDK paid a UETR that the import had cancelled |
+| [settled-payment-reimported-as-failed](bugs/payments/settled-payment-reimported-as-failed.md) | A settled payment is reported as finally failed |
+| [settled-return-stays-pending](bugs/payments/settled-return-stays-pending.md) | A pacs.028 reports a settled return as a possible duplicate |
 | [slow-clock-retry-of-rejected-hold-says-settled](bugs/payments/slow-clock-retry-of-rejected-hold-says-settled.md) | With a slow clock, the retry of a rejected hold said `settled` |
 | [snapshot-return-by-uetr-pays-other-firm](bugs/payments/snapshot-return-by-uetr-pays-other-firm.md) | A return by UETR paid another firm |
+| [statement-aborts-without-error](bugs/payments/statement-aborts-without-error.md) | The gateway closed the connection for a camt.053 with six decimals |
+| [status-exits-zero-for-unpaid-id](bugs/payments/status-exits-zero-for-unpaid-id.md) | `status ID` exits with 0 for an ID that has not paid |
+| [status-request-answers-with-return](bugs/payments/status-request-answers-with-return.md) | A pacs.028 about an unsent payment got ACSC from a return |
+| [status-request-ignores-rejected-return](bugs/payments/status-request-ignores-rejected-return.md) | A pacs.028 about a rejected return got ACSC from its sibling |
+| [status-request-misses-late-instant-payment](bugs/payments/status-request-misses-late-instant-payment.md) | A correct pacs.028 about a late instant payment stayed PDNG |
+| [stricter-readers-refuse-valid-input](bugs/payments/stricter-readers-refuse-valid-input.md) | Stricter readers refused three valid inputs |
+| [suspended-payer-blocks-hub](bugs/payments/suspended-payer-blocks-hub.md) | One hold of a suspended payer stopped the example hubs |
+| [suspension-between-polls-waits](bugs/payments/suspension-between-polls-waits.md) | A suspension that began between two polls reached a hub after a whole `wait` |
 | [time-column-units-and-zones](bugs/payments/time-column-units-and-zones.md) | Rows with a later time in another unit or a named zone were paid at once |
+| [tls-failover-takes-down-both-gateways](bugs/payments/tls-failover-takes-down-both-gateways.md) | With TLS, stopping one gateway took down the other |
+| [token-outage-marks-recall-invalid](bugs/payments/token-outage-marks-recall-invalid.md) | A valid message gets 422, and one that can never execute gets 202 |
+| [transfer-conflict-hides-imported-payment](bugs/payments/transfer-conflict-hides-imported-payment.md) | `transfer` reports a final conflict for a payment that an import has paid |
+| [unpaid-payment-reported-settled](bugs/payments/unpaid-payment-reported-settled.md) | A pacs.028 reports an unpaid payment as settled |
 | [unreadable-details](bugs/payments/unreadable-details.md) | Queries that decrypt details again |
 | [upgraded-index-lacks-second-ids](bugs/payments/upgraded-index-lacks-second-ids.md) | An index of an earlier release let a public payment be paid again |
+| [uppercase-uuid-v7-pays-twice](bugs/payments/uppercase-uuid-v7-pays-twice.md) | The gateway and the Go SDK both paid an order whose ID was an upper-case UUID |
 | [uuid-taken-for-a-date](bugs/payments/uuid-taken-for-a-date.md) | A random UUID made a CSV file invalid |
+| [valid-payment-refused-after-midnight](bugs/payments/valid-payment-refused-after-midnight.md) | After midnight, valid payments got 422 for up to 2 s |
+| [version-1-batch-pays-twice](bugs/payments/version-1-batch-pays-twice.md) | A batch of version 1 paid a chosen ID twice |
 | [when-column-ignores-time-of-day](bugs/payments/when-column-ignores-time-of-day.md) | A time column ignored the time of day |
+| [withdraw-marks-paid-id-cancelled](bugs/payments/withdraw-marks-paid-id-cancelled.md) | A late `prepared withdraw` cancels a paid ID |
 | [withdraw-of-released-hold-says-settled](bugs/payments/withdraw-of-released-hold-says-settled.md) | `prepared withdraw --json` said settled for a released hold |
+| [xml-feed-omits-message-sender](bugs/payments/xml-feed-omits-message-sender.md) | The XML feed did not say who had sent a message |
 | [zoneless-late-answer-accepts-other-hold](bugs/payments/zoneless-late-answer-accepts-other-hold.md) | A repeated answer without a time zone accepted another firm's hold |
 
 ### Clients and the API
@@ -322,6 +416,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [go-errclosed-after-send](bugs/clients/go-errclosed-after-send.md) | A sent operation was reported as not sent |
 | [hedged-reads-time-out-on-slow-link](bugs/clients/hedged-reads-time-out-on-slow-link.md) | Hedged reads time out on a slow link |
 | [key-queue-settles-after-deadline](bugs/clients/key-queue-settles-after-deadline.md) | An imported payment settled after its deadline |
+| [key-roles-overflow-member-list](bugs/clients/key-roles-overflow-member-list.md) | Participants' key roles pushed the list of members past 24 MiB, and nobody could pay |
 | [new-holds-time-out-with-distant-endpoint](bugs/clients/new-holds-time-out-with-distant-endpoint.md) | New holds timed out if every endpoint was distant |
 | [new-holds-time-out-with-distant-witness](bugs/clients/new-holds-time-out-with-distant-witness.md) | New holds timed out if the second validator was distant |
 | [read-witnesses](bugs/clients/read-witnesses.md) | Reads that one validator decided |
@@ -335,8 +430,14 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [retired-keys-forge-new-receipt](bugs/clients/retired-keys-forge-new-receipt.md) | Retired keys forged a receipt for an offline verifier |
 | [sdk-pays-forgotten-id](bugs/clients/sdk-pays-forgotten-id.md) | An SDK paid a forgotten ID again |
 | [serial-lookups](bugs/clients/serial-lookups.md) | Lookups that ran in series |
+| [sole-denial-pays-other-spelling](bugs/clients/sole-denial-pays-other-spelling.md) | One validator's denial let another spelling of an ID pay |
 | [stall-with-lost-logs-refuses-receipts](bugs/clients/stall-with-lost-logs-refuses-receipts.md) | In a stall with lost signing logs no validator served a receipt |
+| [stalled-validator-refuses-bounded-read](bugs/clients/stalled-validator-refuses-bounded-read.md) | A stalled validator refused reads that named their own bound |
+| [status-omits-late-return](bugs/clients/status-omits-late-return.md) | `status` showed a fully returned transfer as not returned |
 | [stream-ignores-resend-after-snapshot](bugs/clients/stream-ignores-resend-after-snapshot.md) | A stream ignored the resend of a dropped batch |
+| [suggestion-prints-escaped-tab](bugs/clients/suggestion-prints-escaped-tab.md) | A mistyped command suggested `\ttransfer` |
+| [typescript-async-history-pays-twice](bugs/clients/typescript-async-history-pays-twice.md) | The TypeScript client paid twice if idHistory was an async function |
+| [typescript-batch-loses-order](bugs/clients/typescript-batch-loses-order.md) | submitBatch executed out of order after a change of the blinding key |
 | [typescript-block-stream](bugs/clients/typescript-block-stream.md) | The TypeScript entry stream fell behind, stopped, or missed an archive |
 | [typescript-burst-collapses-on-slow-link](bugs/clients/typescript-burst-collapses-on-slow-link.md) | A burst of TypeScript calls settled nothing on a slow link |
 | [typescript-cancels-time-out-with-distant-endpoint](bugs/clients/typescript-cancels-time-out-with-distant-endpoint.md) | TypeScript cancels timed out if every endpoint was distant |
@@ -344,13 +445,16 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [typescript-large-answer-exhausts-memory](bugs/clients/typescript-large-answer-exhausts-memory.md) | One answer exhausted the TypeScript client's memory |
 | [typescript-memo-timeout-ends-early](bugs/clients/typescript-memo-timeout-ends-early.md) | TypeScript calls with a memo ended at another call's deadline |
 | [typescript-streams-take-all-subscriptions](bugs/clients/typescript-streams-take-all-subscriptions.md) | 16 TypeScript entry streams blocked each other |
+| [typescript-uuid-reference-pays-twice](bugs/clients/typescript-uuid-reference-pays-twice.md) | TypeScript paid a UUID again that a CSV file had paid |
 | [typescript-window-collapses-on-delay-spikes](bugs/clients/typescript-window-collapses-on-delay-spikes.md) | Delay spikes on a fast link shrank the TypeScript send window to its minimum |
 | [typescript-window-ignores-slow-downlink](bugs/clients/typescript-window-ignores-slow-downlink.md) | A burst of the TypeScript client times out on a slow downlink |
+| [typescript-withdraw-misses-settled-group](bugs/clients/typescript-withdraw-misses-settled-group.md) | withdrawGroup said cancelled for a settled group after a payee had changed its key |
 | [unread-small-responses](bugs/clients/unread-small-responses.md) | Calls held memory that nobody was charged for |
 | [unready-endpoint-blocks-governance](bugs/clients/unready-endpoint-blocks-governance.md) | One unready validator blocked every `governance submit` |
 | [watch-omits-expiry](bugs/clients/watch-omits-expiry.md) | A resumed `watch` omitted an expiry |
 | [watch-receipts-memory](bugs/clients/watch-receipts-memory.md) | One block of groups ended `watch --receipts` |
 | [watch-resumes-after-hole](bugs/clients/watch-resumes-after-hole.md) | `watch --output` resumed after a hole, and not after a long line |
+| [withdraw-at-quota-blocks-cancels](bugs/clients/withdraw-at-quota-blocks-cancels.md) | At its quota a member could not withdraw, and the Go SDK then blocked its cancels too |
 | [write-deadline-cuts-large-block](bugs/clients/write-deadline-cuts-large-block.md) | A validator cut off a block that was still being read |
 
 ### Consensus and peers
@@ -363,13 +467,17 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [handshakes-from-own-address](bugs/consensus/handshakes-from-own-address.md) | A flood of handshakes from a member's own address |
 | [invalid-approvals-exceed-their-weight](bugs/consensus/invalid-approvals-exceed-their-weight.md) | Invalid approvals cost more than their weight |
 | [marks-renew-each-other](bugs/consensus/marks-renew-each-other.md) | After a flood's onset, honest signers stay marked |
+| [own-changes-stall-chain](bugs/consensus/own-changes-stall-chain.md) | One participant's own changes stopped all commits for up to a minute |
+| [preconditions-cause-uncounted-lookups](bugs/consensus/preconditions-cause-uncounted-lookups.md) | Refused preconditions caused lookups that no limit counted |
 | [relayed-batches-block-thread](bugs/consensus/relayed-batches-block-thread.md) | Work of one peer that was not charged to it |
 | [replay-buckets-emptied](bugs/consensus/replay-buckets-emptied.md) | One member emptied every proposer's replay bucket |
+| [restarted-validator-never-catches-up](bugs/consensus/restarted-validator-never-catches-up.md) | A restarted validator fell ever further behind |
 | [site-leader-throttles-catch-up](bugs/consensus/site-leader-throttles-catch-up.md) | A site's leader set the speed of its catch-up |
 | [slow-link-catch-up-wastes-bandwidth](bugs/consensus/slow-link-catch-up-wastes-bandwidth.md) | A stream on a slow link discarded most of what it downloaded |
 | [slow-processors](bugs/consensus/slow-processors.md) | Slow processors made every proposer overdue |
 | [slow-syncs-stall-chain](bugs/consensus/slow-syncs-stall-chain.md) | Slow syncs on every validator failed round after round |
 | [unpayable-batches-stay-in-pools](bugs/consensus/unpayable-batches-stay-in-pools.md) | Batches that nobody could pay for stayed in every mempool |
+| [withdraw-diverges-validators](bugs/consensus/withdraw-diverges-validators.md) | One member's withdraw made validators diverge, and the chain did not restart |
 | [wrong-parent-is-not-penalized](bugs/consensus/wrong-parent-is-not-penalized.md) | A proposal with a wrong parent is not penalized |
 
 ### Storage and snapshots
@@ -381,6 +489,8 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [archive-refetches-blocks-forever](bugs/storage/archive-refetches-blocks-forever.md) | A new archive fetched the same blocks forever, and a damaged range needed its last block |
 | [blocked-log-prevents-exit](bugs/storage/blocked-log-prevents-exit.md) | A failed validator with a blocked log never exited |
 | [btree-lost-headers](bugs/storage/btree-lost-headers.md) | An index or journal lost a commit with both headers |
+| [cancels-bypass-volume-quota](bugs/storage/cancels-bypass-volume-quota.md) | One member filled every disk beyond its quotas, with cancels |
+| [changes-bypass-disk-budget](bugs/storage/changes-bypass-disk-budget.md) | The disk budget omitted what members stored as changes |
 | [clock-jump-prunes-history](bugs/storage/clock-jump-prunes-history.md) | Five seconds of a wrong year pruned the retained blocks |
 | [crash-before-the-end-of-a-snapshot-wait](bugs/storage/crash-before-the-end-of-a-snapshot-wait.md) | A crash after a snapshot left the blocks of an unknown branch |
 | [damage-keeps-blocks](bugs/storage/damage-keeps-blocks.md) | One damaged frame deleted all later blocks, or all blocks |
@@ -394,6 +504,8 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [exports-of-damaged-parts-stop-chain](bugs/storage/exports-of-damaged-parts-stop-chain.md) | Exports that found damaged ID segments stopped the chain |
 | [flipped-bit-costs-a-frame](bugs/storage/flipped-bit-costs-a-frame.md) | One flipped bit cost every commit of its frame |
 | [gap-delays-snapshot-and-failover](bugs/storage/gap-delays-snapshot-and-failover.md) | A peer's gap delayed a snapshot, and the failover after it |
+| [groups-postpone-checkpoints](bugs/storage/groups-postpone-checkpoints.md) | After large groups a restart replayed for minutes, and memory grew |
+| [holds-exceed-memory-bound](bugs/storage/holds-exceed-memory-bound.md) | One member's holds took three times the documented memory |
 | [hung-disk](bugs/storage/hung-disk.md) | A validator with a hung disk stayed ready, and kept every block in memory |
 | [id-segment-damaged-on-every-validator](bugs/storage/id-segment-damaged-on-every-validator.md) | An ID segment that was damaged on every validator was not repaired |
 | [members-fill-disks](bugs/storage/members-fill-disks.md) | A few members could fill every disk |
@@ -413,6 +525,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [snapshots-keep-blocks](bugs/storage/snapshots-keep-blocks.md) | Snapshots deleted committed blocks |
 | [storage-recovery](bugs/storage/storage-recovery.md) | Damage that a start could not pass, or that no tool reported |
 | [temporary-read-errors](bugs/storage/temporary-read-errors.md) | A start deleted files that it had merely failed to read |
+| [unreadable-checkpoint-never-retried](bugs/storage/unreadable-checkpoint-never-retried.md) | A brief read error of the checkpoint at start stalled the chain until an operator restarted a validator |
 | [unreadable-sector-prevents-salvage](bugs/storage/unreadable-sector-prevents-salvage.md) | One unreadable sector prevented the salvage of its segment |
 | [wrong-clocks-prune-retained-blocks](bugs/storage/wrong-clocks-prune-retained-blocks.md) | Clocks that stayed wrong together pruned the retained blocks |
 
@@ -427,8 +540,10 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [archive-revives-abandoned-branch](bugs/forks/archive-revives-abandoned-branch.md) | One validator moved the network back to an abandoned branch |
 | [archive-serves-abandoned-blocks-permanently](bugs/forks/archive-serves-abandoned-blocks-permanently.md) | An archive on the kept branch permanently served abandoned blocks |
 | [archive-snapshot-before-adoption-halts-chain](bugs/forks/archive-snapshot-before-adoption-halts-chain.md) | An archive that takes a snapshot before it adopts a resolution stops every validator |
+| [corrected-restart-record-refused](bugs/forks/corrected-restart-record-refused.md) | The corrected restart record that `fork apply` advised could not be applied |
 | [earlier-release-ready-on-abandoned-branch](bugs/forks/earlier-release-ready-on-abandoned-branch.md) | A validator of an earlier release was ready on the abandoned branch |
 | [evidence-masks-unknown-branch](bugs/forks/evidence-masks-unknown-branch.md) | A validator on an unknown branch announced the resolution once it had evidence |
+| [fork-apply-hides-lost-signing-log](bugs/forks/fork-apply-hides-lost-signing-log.md) | `fork apply` made a lost signing log clean, and the chain forked again |
 | [fork-height-above-divergence](bugs/forks/fork-height-above-divergence.md) | The reported height of a fork was above its first block |
 | [fork-hidden-by-key-change](bugs/forks/fork-hidden-by-key-change.md) | A fork went unreported if one branch had new keys and the other a new epoch |
 | [forked-standby-keeps-signer-after-key-changes](bugs/forks/forked-standby-keeps-signer-after-key-changes.md) | A standby on an abandoned branch kept the signer after key changes |
@@ -437,9 +552,11 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [gap-before-an-epoch-change-or-fork](bugs/forks/gap-before-an-epoch-change-or-fork.md) | An archive fetched nothing below an epoch change or a fork in its gap |
 | [import-accepts-other-branch](bugs/forks/import-accepts-other-branch.md) | `snapshot import` accepted a snapshot of another branch |
 | [kept-archive-with-gap-never-rejoins](bugs/forks/kept-archive-with-gap-never-rejoins.md) | An archive with a gap above a resolved fork never rejoined |
+| [kept-height-ignored](bugs/forks/kept-height-ignored.md) | After a fork's restart, validators without the kept blocks were ready, or never obtained them |
 | [kept-state-above-gap-never-resumes](bugs/forks/kept-state-above-gap-never-resumes.md) | The chain did not resume if every holder of the kept state had a gap |
 | [mistyped-fork-height-stays](bugs/forks/mistyped-fork-height-stays.md) | A mistyped kept height could not be corrected |
 | [mixed-resolution-blocks-catch-up](bugs/forks/mixed-resolution-blocks-catch-up.md) | A validator distrusted all peers after a fork that was resolved during an upgrade |
+| [new-node-follows-abandoned-branch](bugs/forks/new-node-follows-abandoned-branch.md) | A new node followed a branch that release 0.3.0 had abandoned |
 | [pruned-peers-confirm-abandoned-block](bugs/forks/pruned-peers-confirm-abandoned-block.md) | Peers without a block confirmed an abandoned one (partly open) |
 | [receipt-file-after-a-fork](bugs/forks/receipt-file-after-a-fork.md) | `--receipt` kept the receipt of an abandoned branch |
 | [rejoined-archive-halts-chain](bugs/forks/rejoined-archive-halts-chain.md) | An archive that left the abandoned branch halted the chain, or hid the fork |
@@ -453,7 +570,9 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [restored-founder-with-used-replica-forks](bugs/forks/restored-founder-with-used-replica-forks.md) | A founder forked if its signer's backup was older than its own |
 | [shorter-kept-branch-stalls](bugs/forks/shorter-kept-branch-stalls.md) | The kept branch stayed stalled if it was the shorter one |
 | [snapshots-hid-forks](bugs/forks/snapshots-hid-forks.md) | A snapshot hid a fork, and the node served both branches |
+| [tools-accept-a-sole-quorum](bugs/forks/tools-accept-a-sole-quorum.md) | The tools gave one of several firms a quorum, whose restore can fork the chain |
 | [validator-with-abandoned-epoch-hides-fork](bugs/forks/validator-with-abandoned-epoch-hides-fork.md) | A validator with an abandoned epoch change neither rejoins nor reports the fork |
+| [waiver-lets-other-restored-validators-vote](bugs/forks/waiver-lets-other-restored-validators-vote.md) | `accept-signing-loss` on a quarter of the stake forked the chain |
 | [watch-height-resumes-on-other-branch](bugs/forks/watch-height-resumes-on-other-branch.md) | A checkpoint's cursor resumed on another branch |
 
 ### Remote signer and standbys
@@ -468,6 +587,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [keyless-handshakes-occupy-token](bugs/signer/keyless-handshakes-occupy-token.md) | Callers without a key occupied a validator's token |
 | [needless-takeovers](bugs/signer/needless-takeovers.md) | A standby replaced a healthy validator |
 | [old-signer-released-for-background-call](bugs/signer/old-signer-released-for-background-call.md) | A hung background call made a validator release an earlier signer without end |
+| [old-signer-stops-all-reads](bugs/signer/old-signer-stops-all-reads.md) | A remote signer of release 0.3.0 stopped every read, and no tool showed it |
 | [patch-day-skips-standby](bugs/signer/patch-day-skips-standby.md) | Patch day never restarted a standby |
 | [read-error-loses-signing-log](bugs/signer/read-error-loses-signing-log.md) | One start during temporary read errors lost an intact signing log |
 | [readmitted-validator-ignores-new-signer-key](bugs/signer/readmitted-validator-ignores-new-signer-key.md) | A readmitted validator did not load its new key from its signer |
@@ -485,13 +605,18 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | Entry | Symptom |
 |---|---|
 | [admin-host-name-refuses-commands](bugs/operations/admin-host-name-refuses-commands.md) | A host name in the admin address locked out the operator's commands |
+| [administrator-id-stays-pending](bugs/operations/administrator-id-stays-pending.md) | An administrator's payout with `--id` was refused on every repeat |
+| [applied-change-reported-as-conflict](bugs/operations/applied-change-reported-as-conflict.md) | `governance submit` reports a final failure for a change that has applied |
 | [applied-change-reported-rejected](bugs/operations/applied-change-reported-rejected.md) | An applied change was reported as rejected |
 | [change-of-previous-release-reported-rejected](bugs/operations/change-of-previous-release-reported-rejected.md) | An earlier release's applied change was reported as rejected |
 | [changes-before-an-activation](bugs/operations/changes-before-an-activation.md) | Changes in the last heights before an activation |
 | [check-denies-applied-change](bugs/operations/check-denies-applied-change.md) | `governance check` did not confirm an applied change |
+| [check-misses-stalling-change](bugs/operations/check-misses-stalling-change.md) | `governance check` did not warn of a key change or a declaration that stalled the chain |
+| [check-warns-of-frozen-estate](bugs/operations/check-warns-of-frozen-estate.md) | `governance check` called money frozen in the change that appoints its administrator |
 | [compromised-key-runbook-stalls-chain](bugs/operations/compromised-key-runbook-stalls-chain.md) | The runbook for a stolen consensus key overwrote a key that the chain still needed |
 | [crash-loop-fires-no-alert](bugs/operations/crash-loop-fires-no-alert.md) | A validator in a crash loop fired no alert |
 | [diagnose-counts-waiting-process-as-voting](bugs/operations/diagnose-counts-waiting-process-as-voting.md) | `diagnose` counted a process that waits below its signer's height as voting |
+| [early-change-applies-after-rejection](bugs/operations/early-change-applies-after-rejection.md) | A change that protocol 4 had rejected could apply under protocol 5 |
 | [governance-check-before-sign](bugs/operations/governance-check-before-sign.md) | `governance check` seemed to reject every unsigned change |
 | [governance-show-refused-on-stale-observer](bugs/operations/governance-show-refused-on-stale-observer.md) | `governance show` refused the nodes whose runbooks need it |
 | [killed-init-cannot-be-repeated](bugs/operations/killed-init-cannot-be-repeated.md) | A killed `init` could not be repeated |
@@ -499,11 +624,14 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [minimum-parameters](bugs/operations/minimum-parameters.md) | No vote could undo a retention of one second |
 | [missed-key-change-needs-restart](bugs/operations/missed-key-change-needs-restart.md) | A validator that missed the change of its own key needed a restart |
 | [old-binary-exits-too-soon](bugs/operations/old-binary-exits-too-soon.md) | An old binary exited before its peers had the last block |
+| [promotion-lifts-suspension](bugs/operations/promotion-lifts-suspension.md) | Making a participant a firm lifted its suspension |
 | [protocol-alert-resolves-early](bugs/operations/protocol-alert-resolves-early.md) | The alert for a scheduled protocol resolved just before the binary exited |
 | [read-only-key-locks-out-firm](bugs/operations/read-only-key-locks-out-firm.md) | One key took all connections of its firm |
 | [read-only-key-replays-lock-out-firm](bugs/operations/read-only-key-replays-lock-out-firm.md) | A read-only key used up the payment key's reserve |
 | [ready-before-catch-up-is-applied](bugs/operations/ready-before-catch-up-is-applied.md) | A validator was ready 28 blocks behind |
+| [removal-reads-all-accounts](bugs/operations/removal-reads-all-accounts.md) | A member could delay its own removal by opening accounts |
 | [removed-firm-blames-members](bugs/operations/removed-firm-blames-members.md) | The diagnosis of a removed firm blamed the members |
+| [repeated-safe-to-stop-cancels-reservation](bugs/operations/repeated-safe-to-stop-cancels-reservation.md) | An interrupted `safe-to-stop` ended the reservation of one that had passed |
 | [revoked-key-unlimited](bugs/operations/revoked-key-unlimited.md) | A revoked key had no limits |
 | [runbook-leaves-stolen-encryption-key](bugs/operations/runbook-leaves-stolen-encryption-key.md) | Two guides forgot the encryption key |
 | [safe-to-stop-before-readmission](bugs/operations/safe-to-stop-before-readmission.md) | `safe-to-stop` said yes for a member that had missed its readmission |
@@ -529,3 +657,26 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [simulator-storage-checks](bugs/testing/simulator-storage-checks.md) | The simulator excused the loss of blocks |
 | [test-network-read-behind-receipt](bugs/testing/test-network-read-behind-receipt.md) | The back office's model test failed once in CI |
 | [test-races-a-background-dial](bugs/testing/test-races-a-background-dial.md) | A test raced the dial of its own peer |
+
+### History and files
+
+| Entry | Symptom |
+|---|---|
+| [backup-replaces-symbolic-link](bugs/history/backup-replaces-symbolic-link.md) | A backup replaced a symbolic link, and left the real backup outdated |
+| [blocks-before-protocol-5-stay-unconfirmed](bugs/history/blocks-before-protocol-5-stay-unconfirmed.md) | A pruned block from before protocol 5 cannot be confirmed |
+| [damaged-history-goes-unnoticed](bugs/history/damaged-history-goes-unnoticed.md) | A validator with a damaged history segment said "No problem found" |
+| [fork-apply-empties-archive](bugs/history/fork-apply-empties-archive.md) | `fork apply` took an archive's common blocks out of service |
+| [fork-apply-loses-history](bugs/history/fork-apply-loses-history.md) | `fork apply` left a gap in the history from before the fork |
+| [history-refused-while-signer-is-down](bugs/history/history-refused-while-signer-is-down.md) | A firm could not read its history while its remote signer was down |
+| [migration-overwrites-complete-index](bugs/history/migration-overwrites-complete-index.md) | The migration replaced the only complete index |
+| [moved-validator-loses-history](bugs/history/moved-validator-loses-history.md) | A move with only `data/history/` left a permanent gap |
+| [output-replaces-key-file](bugs/history/output-replaces-key-file.md) | Four commands replaced a key file with their output |
+| [participant-directory-loses-sponsor-history](bugs/history/participant-directory-loses-sponsor-history.md) | One participant's unreadable directory cost the sponsor its own history |
+| [removed-participant-loses-history](bugs/history/removed-participant-loses-history.md) | A removed participant lost its last week of history |
+| [restore-drops-newer-history](bugs/history/restore-drops-newer-history.md) | A restore discarded the history since the backup |
+| [revoked-key-reads-history](bugs/history/revoked-key-reads-history.md) | A revoked key read the firm's history while its validator rebuilt the ledger |
+| [sponsor-change-leaves-history-gap](bugs/history/sponsor-change-leaves-history-gap.md) | The documented change of a sponsor left a gap in the participant's history |
+| [sponsor-omits-entry-pays-twice](bugs/history/sponsor-omits-entry-pays-twice.md) | A sponsor omitted a payment from a history, and the payment was made again |
+| [standby-takeover-loses-history](bugs/history/standby-takeover-loses-history.md) | After a standby's takeover the validator had no history, and `diagnose` found no problem |
+| [unreadable-history-prevents-start](bugs/history/unreadable-history-prevents-start.md) | One unreadable directory of old history kept a validator from starting |
+| [upgraded-chain-cannot-rebuild-index](bugs/history/upgraded-chain-cannot-rebuild-index.md) | On an upgraded chain, a lost index could not be rebuilt from the history |
