@@ -134,6 +134,10 @@ func (s *Server) serveCall(next http.Handler, w http.ResponseWriter, request *ht
 	defer slots.release()
 	request = request.WithContext(context.WithValue(request.Context(), callerContextKey{}, c))
 	c.body = c.limitBody(w, request, s.calls)
+	if request.URL.Path != apiv1.SettlementServiceSubmitStreamProcedure { // That checks the key at each message.
+		// A client can delay its body until the validator has caught up, past the revocation of its key.
+		c.body.checkCredential = func() error { return s.checkCredential(c) }
+	}
 	request.Body = c.body
 	next.ServeHTTP(writer, request)
 	return nil
@@ -218,7 +222,7 @@ func (s *Server) chargeRequest(q *quota) *apiv1.Refusal {
 	return nil
 }
 
-// checkCredential ends a stream whose key has been revoked, or whose certificate has expired, since it began.
+// checkCredential ends a call whose key has been revoked, or whose certificate has expired, since it began.
 func (s *Server) checkCredential(c *caller) error {
 	if c.tlsState == nil {
 		return nil

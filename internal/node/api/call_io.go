@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"net/http"
@@ -25,6 +26,8 @@ type meteredBody struct {
 	memory *callMemory
 	// onEnd, if not nil, runs when the body has been read to its end.
 	onEnd func()
+	// checkCredential, if not nil, runs after onEnd, and its error fails the request.
+	checkCredential func() error
 	// chargedBytes is the charge since the last takeCharge.
 	chargedBytes int
 }
@@ -42,8 +45,13 @@ func (b *meteredBody) Read(buffer []byte) (int, error) {
 	switch {
 	case errors.Is(err, os.ErrDeadlineExceeded):
 		err = newRefusalError(codeOverloaded, "request body is incomplete after %s", ioTimeout)
-	case errors.Is(err, io.EOF) && b.onEnd != nil:
-		b.onEnd()
+	case errors.Is(err, io.EOF):
+		if b.onEnd != nil {
+			b.onEnd()
+		}
+		if b.checkCredential != nil {
+			err = cmp.Or(b.checkCredential(), err)
+		}
 	}
 	return byteCount, err
 }
