@@ -142,7 +142,7 @@ func (s Source) mayPrecedeHistory(firm string) bool {
 }
 
 // startAtHistory gives a new index the opening balances of the history that follows the pruned start of query. It
-// returns the height to read next, or 0 if there is no such history.
+// returns the height to read next, or 0 if there is no such history. Unless mayPrecedeHistory, each balance must be 0.
 func (c *changes) startAtHistory(ctx context.Context, source Source, query client.BlockRange) (uint64, error) {
 	latest, err := source.Client.GetCommit(ctx, 0)
 	if err != nil {
@@ -171,6 +171,11 @@ func (c *changes) startAtHistory(ctx context.Context, source Source, query clien
 			continue // The history has a later gap.
 		} else if err != nil {
 			return 0, err
+		}
+		for _, account := range accounts {
+			if account.Balance != 0 && !source.mayPrecedeHistory(c.state.Firm) {
+				return 0, nil
+			}
 		}
 		c.replaceAccounts(accounts)
 		c.state.StartMs, c.state.StartsAtGenesis = first.Header.TimeMs, false

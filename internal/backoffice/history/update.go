@@ -135,7 +135,9 @@ func (c *changes) readBlocks(
 		c.state.UncheckedFromMs = cmp.Or(c.state.UncheckedFromMs, c.state.TimeMs+1)
 	}}
 	err := reader.ReadBlocks(ctx, query, onBlock)
-	if IsPrunedEverywhere(err) && c.state.Height == 0 && source.mayPrecedeHistory(c.state.Firm) {
+	// A removal deletes the record of the admission, and a later appointment of an administrator does not restore it.
+	lacksAdmission := query.FromHeight == 1 && !source.Genesis.HasMember(c.state.Firm)
+	if IsPrunedEverywhere(err) && c.state.Height == 0 && (lacksAdmission || source.mayPrecedeHistory(c.state.Firm)) {
 		firstHeight, startErr := c.startAtHistory(ctx, source, query)
 		if startErr != nil {
 			return startErr
