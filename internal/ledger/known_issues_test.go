@@ -7,6 +7,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 )
 
 // Expected: the transfer is cancelled, as it is if protocol 4 or 5 starts within the retention of the cancel.
@@ -27,4 +28,43 @@ func TestKnownIssueChangeRejectedForALaterProtocolAppliesAfterItsActivation(t *t
 	h.activateProtocol(chain.ProtocolV5)
 	change.ID = "second-attempt"
 	h.requireReason(chain.ReasonNone, firmA, change)
+}
+
+// Expected: the payment settles, as it does under protocol 6.
+func TestKnownIssueExpiredHoldKeepsItsFundsUnderProtocolV5(t *testing.T) {
+	h := newSmallHarnessAt(t, chain.ProtocolV5)
+	require.Equal(t, 2*maxReleasesPerBlock, h.openHolds(accountC, 2*maxReleasesPerBlock, 1000))
+	payment := h.buildOwnTransfer(firmB, "payment", ledgertest.OpeningBalance)
+	payment.Credit = accountC
+	hold := payment
+	hold.Kind, hold.ID, hold.ExpiresAtMs = chain.KindHold, "hold", h.timeMs+1000
+	h.requireReason(chain.ReasonNone, firmB, hold)
+	h.timeMs += 1000
+	h.requireReason(chain.ReasonInsufficientFunds, firmB, payment)
+}
+
+// Expected: the accept settles, as it does under protocol 6.
+func TestKnownIssuePayersOwnSuspensionStopsAnAcceptUnderProtocolV5(t *testing.T) {
+	h := newSmallHarnessAt(t, chain.ProtocolV5)
+	hold := h.buildOpenHold("hold")
+	require.Equal(t, chain.ReasonNone, h.submitAsFirm(firmA, buildSuspension(firmA, chain.ScopeAll)))
+	h.requireReason(chain.ReasonPayerSuspended, firmB, h.buildAccept(hold))
+}
+
+// The harness commits the vote without admission, as a proposer of release 0.4.0 does. Expected: it is rejected.
+func TestKnownIssueProtocolV6StartsWithoutADiskBudget(t *testing.T) {
+	h := newSmallHarnessAt(t, chain.ProtocolV5)
+	h.requireReason(chain.ReasonNone, firmA, h.buildActivation(chain.ProtocolV6, 20))
+	h.commitUntil(20)
+	require.EqualValues(t, chain.ProtocolV6, h.state.getProtocol().Version)
+	require.Zero(t, h.state.registry.governance.GetDiskBudget())
+}
+
+// Expected: the held amount omits every hold that has expired.
+func TestKnownIssueExpiredHoldsShowAsHeldUntilTheirRelease(t *testing.T) {
+	h := newSmallHarness(t, Options{})
+	require.Equal(t, 2*maxReleasesPerBlock, h.openHolds(accountC, 2*maxReleasesPerBlock, 1000))
+	h.timeMs += 1000
+	h.commitInput(Input{})
+	require.Positive(t, h.getHeldAmount(accountA))
 }

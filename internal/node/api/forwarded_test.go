@@ -2,10 +2,12 @@ package api_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
 	"github.com/wickerline/wickerline/internal/sdk/proof/resultrange"
 	"github.com/wickerline/wickerline/internal/validator/forwarding"
@@ -13,38 +15,52 @@ import (
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
+func newPrivateTransfer() chain.Operation {
+	transfer := apitest.NewTransfer(0, 1)
+	transfer.Memo = "invoice"
+	return transfer
+}
+
+// startForwardingNetwork returns a network whose first validator forwards, and a client with only that endpoint.
+func startForwardingNetwork(t *testing.T) (*apitest.Network, *client.Client) {
+	forwarded := make(chan *chain.Batch, 16)
+	interceptBatch := func(_ *apitest.Validator, batch *chain.Batch) (bool, error) {
+		forwarded <- batch
+		return true, nil
+	}
+	network := apitest.Start(t, apitest.Options{InterceptBatch: interceptBatch})
+	validator, config := network.Validators[0], network.GetClientConfig(0)
+	config.Endpoints = config.Endpoints[:1]
+	sdk := apitest.NewClient(t, config)
+	_, err := sdk.EncryptDetails(t.Context(), newPrivateTransfer()) // It reads the members' keys.
+	require.NoError(t, err)
+	validator.IsCutOff.Store(true)
+	validator.IsNotReady.Store(true)
+	validator.Credits.Store(forwarding.Credits)
+	go func() {
+		for {
+			select {
+			case batch := <-forwarded:
+				for range 20 { // The client's min_height then exceeds the validator's height by far.
+					network.CommitBlock()
+				}
+				block := network.CommitBlock(batch)
+				resultRange := resultrange.Build(block, 0, len(batch.Operations))
+				result := wire.BatchResult{BatchID: batch.ID, Range: resultRange}
+				validator.GetForwarded().PublishResults(block.GetCommit(), []wire.BatchResult{result})
+			case <-t.Context().Done():
+				return
+			}
+		}
+	}()
+	return network, sdk
+}
+
 func TestValidatorThatForwardsAnswersSubmissionsWithoutTheirBlocks(t *testing.T) {
 	t.Parallel()
 	apitest.RunInVirtualTime(t, func(t *testing.T) {
-		forwarded := make(chan *chain.Batch, 16)
-		interceptBatch := func(_ *apitest.Validator, batch *chain.Batch) (bool, error) {
-			forwarded <- batch
-			return true, nil
-		}
-		network := apitest.Start(t, apitest.Options{InterceptBatch: interceptBatch})
-		validator, config := network.Validators[0], network.GetClientConfig(0)
-		config.Endpoints = config.Endpoints[:1]
-		sdk, service := apitest.NewClient(t, config), newService(t, validator, "", nil)
-		validator.IsCutOff.Store(true)
-		validator.IsNotReady.Store(true)
-		validator.Credits.Store(forwarding.Credits)
-		go func() {
-			for {
-				select {
-				case batch := <-forwarded:
-					for range 20 { // The client's min_height then exceeds the validator's height by far.
-						network.CommitBlock()
-					}
-					block := network.CommitBlock(batch)
-					resultRange := resultrange.Build(block, 0, len(batch.Operations))
-					result := wire.BatchResult{BatchID: batch.ID, Range: resultRange}
-					validator.GetForwarded().PublishResults(block.GetCommit(), []wire.BatchResult{result})
-				case <-t.Context().Done():
-					return
-				}
-			}
-		}()
-
+		network, sdk := startForwardingNetwork(t)
+		service := newService(t, network.Validators[0], "", nil)
 		for range 2 {
 			receipt, err := sdk.Submit(t.Context(), apitest.NewTransfer(0, 1))
 			require.NoError(t, err)
@@ -57,5 +73,20 @@ func TestValidatorThatForwardsAnswersSubmissionsWithoutTheirBlocks(t *testing.T)
 		require.Equal(t, "settled", response.GetOperations()[0].GetOutcome())
 		_, err = service.GetAccount(t.Context(), &apiv1.GetAccountRequest{Name: "firm-000/account-0"})
 		requireRefusal(t, err, apiv1.RefusalCode_REFUSAL_CODE_NOT_READY, true)
+	})
+}
+
+// Expected: a validator that forwards also proves the members' keys, so the last transfer settles too.
+func TestKnownIssuePrivatePaymentsStopAtAForwardingValidator(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		_, sdk := startForwardingNetwork(t)
+		_, err := sdk.Submit(t.Context(), newPrivateTransfer())
+		require.NoError(t, err)
+		time.Sleep(3 * time.Minute)
+		_, err = sdk.Submit(t.Context(), apitest.NewTransfer(0, 1))
+		require.NoError(t, err)
+		_, err = sdk.Submit(t.Context(), newPrivateTransfer())
+		require.Error(t, err)
 	})
 }
