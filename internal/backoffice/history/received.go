@@ -91,17 +91,33 @@ func (x *Lookups) loadReceived(account string, cursor client.Cursor) (*Received,
 
 // FindReceived returns, in block order, payments that include each one with all of references as its ID, UETR, TxId,
 // EndToEndId, InstrId or FormatHoldReference. The rarest reference that any payment has determines them and the cost.
-func (x *Lookups) FindReceived(references ...string) (payments []*Received, err error) {
+func (x *Lookups) FindReceived(references ...string) ([]*Received, error) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	prefix, err := x.findRarestPrefix(references)
-	if prefix != nil {
-		err = x.tree.Ascend(prefix, nil, func(key, account []byte) (bool, error) {
-			payment, err := x.loadReceived(string(account), decodeCursor(key))
-			payments = append(payments, payment)
-			return true, err
-		})
+	if prefix == nil {
+		return nil, explainDamage(err)
 	}
+	return x.loadPayments(prefix)
+}
+
+// FindHold is FindReceived for the hold reference of position. It omits the payments at other positions, whose payers
+// can state that text too.
+func (x *Lookups) FindHold(position client.Position) ([]*Received, error) {
+	const legAndSideBytes = 2 + 1
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
+	cursor := client.Cursor{Height: position.Height, Index: position.Index}
+	key := appendCursor(buildReferencePrefix(prefixReceived, FormatHoldReference(cursor)), cursor)
+	return x.loadPayments(key[:len(key)-legAndSideBytes])
+}
+
+func (x *Lookups) loadPayments(prefix []byte) (payments []*Received, err error) {
+	err = x.tree.Ascend(prefix, nil, func(key, account []byte) (bool, error) {
+		payment, err := x.loadReceived(string(account), decodeCursor(key))
+		payments = append(payments, payment)
+		return true, err
+	})
 	if err != nil {
 		return nil, explainDamage(err)
 	}

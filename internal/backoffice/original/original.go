@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,6 +28,7 @@ const maxLedgerReads = 32
 type Index interface {
 	GetState() history.State
 	FindReceived(references ...string) ([]*history.Received, error)
+	FindHold(position client.Position) ([]*history.Received, error)
 	FindReceivedAt(position client.Position) ([]*history.Received, error)
 	ReadOpaquePayments(sinceMs int64, onPayment func(*history.Received)) error
 	GetReceipt(cursor client.Cursor) (*client.Receipt, error)
@@ -113,7 +115,7 @@ func (s *Source) searchIndex(found *search) (err error) {
 		payments, err = s.Index.FindReceivedAt(getPosition(cursor))
 	}
 	if err == nil && len(payments) == 0 {
-		payments, err = s.Index.FindReceived(found.listLookupTexts()...)
+		payments, err = s.findByReferences(found.query)
 	}
 	if owner := chain.GetAccountFirm(found.Original.SettlementAccount); owner != "" {
 		_, isFirm := s.Verifier.GetLatestEpoch().FindValidator(owner)
@@ -133,15 +135,19 @@ func getPosition(cursor client.Cursor) client.Position {
 	return client.Position{Height: cursor.Height, Index: cursor.Index}
 }
 
-// listLookupTexts returns texts of which a candidate has each.
-func (q *query) listLookupTexts() (texts []string) {
-	if unique := cmp.Or(q.holdReference, q.Original.UETR); unique != "" {
-		return []string{unique}
+// findByReferences returns payments that include each candidate of q.
+func (s *Source) findByReferences(q *query) ([]*history.Received, error) {
+	holdPosition := strings.TrimPrefix(q.holdReference, history.HoldReferencePrefix)
+	if cursor, err := client.ParseCursor(holdPosition + "-credit"); err == nil {
+		return s.Index.FindHold(getPosition(cursor))
+	} else if unique := cmp.Or(q.holdReference, q.Original.UETR); unique != "" {
+		return s.Index.FindReceived(unique)
 	}
+	var texts []string
 	for _, r := range q.references {
 		texts = append(texts, r.text)
 	}
-	return texts
+	return s.Index.FindReceived(texts...)
 }
 
 // describeUnusablePayment returns why the selected payment, or its absence, allows no return or answer, or "".
