@@ -147,3 +147,17 @@ func TestPaymentWithADeadlineSettlesRightAfterAChangeOfTheBlindingKey(t *testing
 		settlePayment("after")
 	})
 }
+
+func TestKnownIssueReturnWithANearDeadlineIsRefused(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startNetwork(t)
+		require.Contains(t, string(startInstance(t, network, 0).sendMessage(buildPacs008()).body), "ACSC")
+		payee := startInstance(t, network, 1, func(config *Config) { config.Options.DeadlineMargin = 65 * time.Second })
+		day, clock, _ := strings.Cut(time.Now().Add(time.Minute).UTC().Format(time.RFC3339), "T")
+		schedule := "<IntrBkSttlmDt>" + day + "</IntrBkSttlmDt><SttlmTmReq><RjctTm>" + clock + "</RjctTm></SttlmTmReq>"
+		received := payee.sendMessage(buildMessage("PmtRtr", buildReturnTransaction(originalUETR+schedule, "1.00")))
+		require.Equal(t, http.StatusUnprocessableEntity, received.statusCode)
+		require.Contains(t, string(received.body), "must settle before")
+	})
+}

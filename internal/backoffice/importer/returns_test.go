@@ -193,3 +193,23 @@ func TestHoldWithAPublicMemoIsAnsweredFromTheIndexAfterPruning(t *testing.T) {
 		})
 	}
 }
+
+func TestConcurrentReturnSettlesIfTwoInstancesSendItsFirstAttempt(t *testing.T) {
+	runWithFixture(t, "two copies", func(f *fixture) {
+		f.receivePayment()
+		text := buildReturn(f.GetTime().Truncate(time.Hour), "<RtrId>r-2</RtrId>"+originalReference, "0.3")
+		first, second := f.validate(text), f.validate(text)
+		require.Equal(f.t, "settled", f.importText(strings.Replace(text, "r-2", "r-1", 1)))
+		for range 2 {
+			attempt, err := first.buildOperation(first.lastChunk[0])
+			require.NoError(f.t, err)
+			receipt, err := f.config.Client.Submit(f.t.Context(), attempt)
+			require.NoError(f.t, err)
+			require.True(f.t, receipt.Result.IsRepeat())
+		}
+		require.Equal(f.t, "settled", f.submitFile(first))
+		require.Equal(f.t, "settled earlier", f.submitFile(second))
+		require.Equal(f.t, "settled", f.describeState("r-2"))
+		f.requireCredited(40)
+	})
+}

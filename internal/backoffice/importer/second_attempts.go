@@ -67,7 +67,11 @@ func (r resolver) hasLostOnlyTheKey(i *instruction) (bool, error) {
 	}
 	ownKey := i.identifiers.LookupKeys[0]
 	uses, err := r.findUses(ownKey, endOfHistory)
-	if err != nil || len(uses) != 1 || !uses[0].Result.IsRepeat() || isResentReturn(uses[0]) {
+	// Several instances may each have sent a copy of the first attempt.
+	isOtherUse := func(use *history.Use) bool {
+		return use.Kind != chain.KindReturn || !use.Result.IsRepeat() || isResentReturn(use)
+	}
+	if err != nil || len(uses) == 0 || slices.ContainsFunc(uses, isOtherUse) {
 		return false, err
 	}
 	attempt, content := uses[0], *uses[0]

@@ -20,23 +20,38 @@ func TestStatusOfAnotherPayersPaymentAnswersNoHold(t *testing.T) {
 			if !hasAgents {
 				f.options.Agents = nil
 			}
-			addressee := "<InstdAgt>" + payerAgent + "</InstdAgt>"
-			for _, status := range []string{"ACCP", "RJCT"} {
-				answer := buildAnswers(buildAnswer("1", status))
-				for _, end := range []string{"</GrpHdr>", "</TxInfAndSts>"} {
-					require.Contains(f.t, f.importText(strings.Replace(answer, end, addressee+end, 1)), "InstdAgt is not known")
+			requireRefusal := func(expected string) {
+				addressee := "<InstdAgt>" + payerAgent + "</InstdAgt>"
+				for _, status := range []string{"ACCP", "RJCT"} {
+					answer := buildAnswers(buildAnswer("1", status))
+					for _, end := range []string{"</GrpHdr>", "</TxInfAndSts>"} {
+						require.Contains(f.t, f.importText(strings.Replace(answer, end, addressee+end, 1)), expected)
+					}
 				}
+			}
+			if hasAgents {
+				requireRefusal("InstdAgt is not known")
 			}
 			transfer := client.NewTransfer(debitAccount, creditAccount, 1, "EUR")
 			transfer.ID = "1"
 			require.True(f.t, f.commitOperation(0, transfer).IsApplied())
 			require.Contains(f.t, f.importText(buildAnswers(buildAnswer("1", "ACCP"))), "fits 2 payments")
+			requireRefusal(map[bool]string{false: "fits 2 payments", true: "a transfer that has settled"}[hasAgents])
 			f.requireCredited(1)
 			const agents = "<InstgAgt>" + payeeAgent + "</InstgAgt>" +
 				"<InstdAgt><FinInstnId><Nm>firm-002/account-0</Nm></FinInstnId></InstdAgt>"
 			require.Equal(f.t, "settled", f.importText(buildAnswers(buildAnswer("1", "ACCP")+agents)))
 		})
 	}
+}
+
+func TestAnswerMayBeAddressedToAClearingSystem(t *testing.T) {
+	runWithFixture(t, "accept", func(f *fixture) {
+		f.options.IsHeld = true
+		f.sendOtherPayersRow("1", "held", t.TempDir())
+		const addressee = "<InstdAgt><FinInstnId><BICFI>CLRGDEFF</BICFI></FinInstnId></InstdAgt>"
+		require.Equal(f.t, "settled", f.importText(buildAnswers(buildAnswer("1", "ACCP")+addressee)))
+	})
 }
 
 func TestAnswerDoesNotSettleBeforeItsProcessingDate(t *testing.T) {
