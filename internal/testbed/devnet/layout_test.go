@@ -11,6 +11,8 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/node/home"
 	"github.com/wickerline/wickerline/internal/testbed/wan"
 )
@@ -124,4 +126,12 @@ func TestPortsStayReservedUntilClose(t *testing.T) {
 
 	_, err = Open(filepath.Join(first.Directory, "absent"), "unused")
 	require.ErrorIs(t, err, ErrNoNetwork)
+}
+
+func TestDefaultQuotasFitTheDiskBudgetWithTheMostParticipants(t *testing.T) {
+	options, err := Options{ValidatorCount: 4, ParticipantCount: chain.MaxParticipants}.applyDefaults()
+	require.NoError(t, err)
+	genesis := ledgertest.NewGenesis(options.ValidatorCount, 0)
+	genesis.Participants, genesis.Quotas = options.buildParticipants(), options.Quotas
+	require.NoError(t, governance.ValidateGenesis(genesis))
 }

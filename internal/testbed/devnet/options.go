@@ -118,6 +118,11 @@ func (o Options) applyDefaults() (Options, error) {
 	o.PipelineDepth = cmp.Or(o.PipelineDepth, chain.DefaultPipelineDepth)
 	if o.Quotas == nil && o.Parameters.GetProtocol().HasDiskBudget {
 		o.Quotas = []chain.QuotaSetting{{Name: quota.DiskBudget.String(), Value: quota.MaxValue}}
+		// Thousands of members exceed even that at the default volume. A fifth remains for admissions.
+		share := quota.MaxValue / 5 * 4 / int64(o.countHomes()+o.ParticipantCount+1)
+		if rate := quota.ComputeVolumeRate(share, o.Parameters.IDRetentionMs); rate < quota.GetDefaults()[quota.VolumeRate] {
+			o.Quotas = append(o.Quotas, chain.QuotaSetting{Name: quota.VolumeRate.String(), Value: uint64(rate)})
+		}
 	}
 	return o, nil
 }
