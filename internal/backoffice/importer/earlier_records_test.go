@@ -45,35 +45,42 @@ func TestImportRenewsAnExpiredCancelOfProtocolV1(t *testing.T) {
 }
 
 func TestReturnIsResumedAfterARunThatEndedBetweenItsAttempts(t *testing.T) {
-	for name, isReplaced := range map[string]bool{"repeated": false, "replaced by another RtrId": true} {
-		runWithFixture(t, name, func(f *fixture) {
-			f.receivePayment()
-			buildText := func(id string) string {
-				return buildReturn(f.GetTime().Truncate(time.Hour), "<RtrId>"+id+"</RtrId>"+originalReference, "0.3")
-			}
-			text := buildText("r-2")
-			loser := f.validate(text)
-			require.Equal(f.t, "settled", f.importText(buildText("r-1")))
-			require.NoError(f.t, loser.readInstructions(func(i *instruction, _ int) error {
-				attempt, err := loser.buildOperation(i)
-				require.NoError(f.t, err)
-				receipt, err := f.config.Client.Submit(f.t.Context(), attempt)
-				require.Equal(f.t, client.OutcomeDuplicate, receipt.Result.Outcome)
-				return err
-			}))
-			expected := []string{"settled", "settled earlier"}
-			if isReplaced {
-				require.Equal(f.t, "settled", f.importText(buildText("r-3")))
-				expected = []string{possibleDuplicateText}
-			}
-			require.Equal(f.t, possibleDuplicateText, f.importText(strings.Replace(text, ">0.3<", ">0.2<", 1)))
-			for _, result := range expected {
-				require.Equal(f.t, result, f.importText(text))
-				f.moveToAnotherMachine()
-			}
-			f.requireCredited(40)
-		})
+	runWithFixture(t, "repeated", func(f *fixture) { f.checkInterruptedReturn(false) })
+}
+
+// Expected: r-2 settles, unless r-3 is known to replace it.
+func TestKnownIssueInterruptedReturnStaysAPossibleDuplicateOfALaterOne(t *testing.T) {
+	runWithFixture(t, "replaced by another RtrId", func(f *fixture) { f.checkInterruptedReturn(true) })
+}
+
+// checkInterruptedReturn repeats a return whose first attempt has lost to a concurrent one. If isReplaced, another of
+// its amount settles first.
+func (f *fixture) checkInterruptedReturn(isReplaced bool) {
+	f.receivePayment()
+	buildText := func(id string) string {
+		return buildReturn(f.GetTime().Truncate(time.Hour), "<RtrId>"+id+"</RtrId>"+originalReference, "0.3")
 	}
+	text := buildText("r-2")
+	loser := f.validate(text)
+	require.Equal(f.t, "settled", f.importText(buildText("r-1")))
+	require.NoError(f.t, loser.readInstructions(func(i *instruction, _ int) error {
+		attempt, err := loser.buildOperation(i)
+		require.NoError(f.t, err)
+		receipt, err := f.config.Client.Submit(f.t.Context(), attempt)
+		require.Equal(f.t, client.OutcomeDuplicate, receipt.Result.Outcome)
+		return err
+	}))
+	expected := []string{"settled", "settled earlier"}
+	if isReplaced {
+		require.Equal(f.t, "settled", f.importText(buildText("r-3")))
+		expected = []string{possibleDuplicateText}
+	}
+	require.Equal(f.t, possibleDuplicateText, f.importText(strings.Replace(text, ">0.3<", ">0.2<", 1)))
+	for _, result := range expected {
+		require.Equal(f.t, result, f.importText(text))
+		f.moveToAnotherMachine()
+	}
+	f.requireCredited(40)
 }
 
 func TestStatedDateIsComparedWithTheBlockOfAnUndatedPayment(t *testing.T) {
