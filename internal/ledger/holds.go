@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
 )
 
@@ -18,6 +19,8 @@ const (
 	holdCountPrefix = "hold-count/"
 	// estateHoldPrefix precedes the key of each open hold that an administrator has opened.
 	estateHoldPrefix = "estate-"
+	// endedAdministrationsPrefix starts the number of a name's administrators that votes have removed.
+	endedAdministrationsPrefix = "ended-administrations/"
 )
 
 // holdTier lets a payer with payerCount open holds open more only to payees to which it has fewer than payeeCount. So a
@@ -116,7 +119,7 @@ func (r *blockRun) applyHold(signer string, hold *chain.Operation) chain.Reason 
 	r.records.put(keys.GetOpenKey(), open.encodeValue())
 	r.addHeldAmount(open, 1)
 	if r.protocol.SettlesEstateHolds && !r.rules.ReceivesPayments(signer) {
-		r.records.put(estateHoldPrefix+keys.GetOpenKey(), chain.EncodeRecordInteger(1))
+		r.records.put(estateHoldPrefix+keys.GetOpenKey(), chain.EncodeRecordInteger(getAdministrationNumber(r, signer)))
 	}
 	return chain.ReasonNone
 }
@@ -173,8 +176,28 @@ func isFrozenHold(r *blockRun, hold *chain.Operation) bool {
 	if !r.protocol.FreezesHolds || r.rules.ReceivesPayments(payer) {
 		return false
 	}
-	_, isEstateHold := r.records.get(estateHoldPrefix + chain.GetPaymentKeys(hold).GetOpenKey())
-	return !isEstateHold || !r.rules.IsAdministered(payer)
+	openedBy := r.records.getInteger(estateHoldPrefix + chain.GetPaymentKeys(hold).GetOpenKey())
+	return openedBy != getAdministrationNumber(r, payer) || !r.rules.IsAdministered(payer)
+}
+
+// getAdministrationNumber returns the number of the present or next administration of name, from 1.
+func getAdministrationNumber(r *blockRun, name string) int64 {
+	return 1 + r.records.getInteger(endedAdministrationsPrefix+name)
+}
+
+// countEndedAdministrations takes the payload of a change that has applied to previous.
+func countEndedAdministrations(r *blockRun, previous *governance.State, payload string) {
+	isAdministrator := func(issuer chain.Issuer) bool { return previous.IsAdministered(issuer.Name) }
+	if !r.protocol.SettlesEstateHolds || !slices.ContainsFunc(previous.Issuers, isAdministrator) {
+		return
+	}
+	change, _ := governance.DecodePayload(payload) // Apply has decoded it too.
+	for _, action := range change.Actions {
+		if action.Kind == governance.RemoveIssuer && previous.IsAdministered(action.Name) {
+			r.records.put(endedAdministrationsPrefix+action.Name,
+				chain.EncodeRecordInteger(getAdministrationNumber(r, action.Name)))
+		}
+	}
 }
 
 // applyAnswer books and records the answer to an open hold.

@@ -53,10 +53,12 @@ func (r *blockRun) applyAuthorized(signer string, operation *chain.Operation) (r
 	case chain.KindRedeem:
 		return r.redeemMoney(signer, operation)
 	}
+	previous := r.rules
 	r.rules, reason = r.rules.Apply(r.ledger.chainID, operation.Payload, r.state.height, r.timeMs,
 		r.ledger.options.Verifier, func(name string) bool { return r.accounts.countFirmAccounts(name) > 0 })
 	if reason == chain.ReasonNone {
 		r.changedNames = append(r.changedNames, r.rules.ListChangedNames()...)
+		countEndedAdministrations(r, previous, operation.Payload)
 	}
 	r.workCount += changeWorkCount
 	return reason

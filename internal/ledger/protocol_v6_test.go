@@ -159,6 +159,28 @@ func TestAdministratorPaysByAHoldAndReleasesTheFrozenOnes(t *testing.T) {
 	})
 }
 
+func TestNewAdministratorUnfreezesNoHoldOfARemovedOne(t *testing.T) {
+	for _, isOneVote := range []bool{false, true} {
+		h := newSmallHarness(t, Options{})
+		keys := []*chain.PrivateKey{ledgertest.GetPaymentKey(firmA)}
+		appointment := governance.Action{
+			Kind: governance.AppointAdministrator, Name: firmA, PaymentKeys: []chain.PublicKey{keys[0].GetPublicKey()},
+		}
+		require.Equal(t, chain.ReasonNone,
+			h.submitVote(keys, governance.Action{Kind: governance.RemoveFirm, Name: firmA}, appointment))
+		frozen := h.buildOpenHold("frozen")
+		replacement := []governance.Action{{Kind: governance.RemoveIssuer, Name: firmA}, appointment}
+		if !isOneVote {
+			require.Equal(t, chain.ReasonNone, h.submitVote(nil, replacement[0]))
+			replacement = replacement[1:]
+		}
+		require.Equal(t, chain.ReasonNone, h.submitVote(keys, replacement...))
+		h.requireReason(chain.ReasonUnknownDebitAccount, firmB, h.buildAccept(frozen))
+		h.requireReason(chain.ReasonNone, firmA, h.buildReject(frozen))
+		h.requireReason(chain.ReasonNone, firmB, h.buildAccept(h.buildOpenHold("payout")))
+	}
+}
+
 // checkRefusedChange asserts that protocol 6 rejects operation, and that protocol 5 does not pool it.
 func (h *harness) checkRefusedChange(operation chain.Operation, expectedMessage string) {
 	if h.state.getProtocol().Version == chain.ProtocolV5 {

@@ -12,6 +12,10 @@ reject the frozen holds, whose money it could not pay out for up to 30 days. Und
 Unfreezing every hold at the appointment lost: the creditors of holds from before the default would be paid first. Comparing heights lost,
 since the state has no height of an appointment.
 
+**The first fix had a bug** (`new-administrator-unfreezes-holds`, found by an independent test of protocol 6, by a model). The record did not name the
+administration, so a second administrator unfroze the holds of a removed one. It now holds the administration's number, which a removal raises. Naming the
+signing key lost: an administrator could then revoke its open holds by replacing that key.
+
 **Cost.** One record for each such hold.
 
-**Test.** `TestAdministratorPaysByAHoldAndReleasesTheFrozenOnes`.
+**Test.** `TestAdministratorPaysByAHoldAndReleasesTheFrozenOnes` and `TestNewAdministratorUnfreezesNoHoldOfARemovedOne`.
