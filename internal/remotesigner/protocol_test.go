@@ -1,6 +1,7 @@
 package remotesigner
 
 import (
+	"crypto/tls"
 	"errors"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/component"
 )
 
 func TestLockHeaderReachesTheStandby(t *testing.T) {
@@ -35,4 +37,25 @@ func TestValidatorRefusesASignerThatSignsNoReadStatement(t *testing.T) {
 		require.Error(t, err)
 		return errors.Is(err, errOutdatedSigner) // A handshake can time out on a busy machine.
 	}, time.Minute, 10*time.Millisecond)
+}
+
+func TestSignerServesAValidatorOfProtocol3(t *testing.T) {
+	f := newFixture(t)
+	c := f.newIdleClient(f.config)
+	c.dialer.Config.NextProtos = []string{protocolV3}
+	request := f.buildRequest(chain.StepPrecommit, 0, chain.Hash{7})
+	var results []component.SigningResult
+	require.Eventually(t, func() bool {
+		connection, err := c.dialer.DialContext(t.Context(), "tcp", c.address) // dialChannel would refuse it.
+		if err != nil {
+			return false
+		}
+		c.session.connection, c.session.unregister = connection.(*tls.Conn), func() bool { return true }
+		defer c.session.closeConnection()
+		if _, err = c.openSession(); err == nil {
+			results, err = c.SignBallots(request)
+		}
+		return err == nil
+	}, time.Minute, 10*time.Millisecond)
+	require.Equal(t, f.consensusKey.Sign(request.Ballots[0].Vote.BuildMessage(testChainID)), results[0].Signature)
 }

@@ -68,8 +68,8 @@ func TestClientsAndFilesOfProtocolV1OutlastEveryUpgrade(t *testing.T) {
 	u.checkFirmFiles()
 	// The previous release signs batches of version 1, in which a chosen ID could pay twice.
 	output, err := devnettest.RunProgram(t, u.previous.path, "transfer", "firm-000/EUR", "firm-001/EUR", "1", "EUR",
-		"--id", "last", "--timeout", "10s", "--profile", u.payer.GetProfilePath())
-	require.Error(t, err, output)
+		"--id", "last", "--timeout", "3m", "--profile", u.payer.GetProfilePath())
+	require.ErrorContains(t, err, "refused", output)
 	u.waitForBalance(u.current, "account", "show", "firm-000/EUR")
 }
 

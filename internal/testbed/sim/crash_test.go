@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"errors"
+	"bytes"
 	"slices"
 	"syscall"
 	"testing"
@@ -142,12 +142,15 @@ func TestRestartedValidatorSuppliesTheBlockThatItPrecommitted(t *testing.T) {
 	require.Equal(t, lock.BlockHash, s.history.hashes[lock.Height-1])
 }
 
-// damageSigningRecord flips a bit in the middle of the signing log. A random one could lie in the empty frame at its end,
+// damageSigningRecord flips a random bit of the signing log, except in the empty frame and the zeros at its end,
 // whose damage loses no record.
 func damageSigningRecord(m *machine) {
 	m.kill()
 	data, err := disk.ReadFile(m.disk, signinglog.LogPath)
-	m.cluster.checkSetup(errors.Join(err, m.disk.FlipBit(signinglog.LogPath, 4*int64(len(data)))))
+	m.cluster.checkSetup(err)
+	const maxEmptyFrameBytes = 64
+	bitIndex := m.cluster.random.Int64N(8 * int64(len(bytes.TrimRight(data, "\x00"))-maxEmptyFrameBytes))
+	m.cluster.checkSetup(m.disk.FlipBit(signinglog.LogPath, bitIndex))
 	m.recordDataLoss(true)
 }
 

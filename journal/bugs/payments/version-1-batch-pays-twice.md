@@ -35,7 +35,8 @@ Both SDKs now send version 1 only for governance and answers to holds. `--sign-o
 ## Cost
 
 Programs of releases up to 0.3.0 no longer pay, since their generated IDs are UUIDs. Until protocol 6 starts, a proposer that runs 0.4.0 or is faulty can still include such a batch.
-A batch of version 2 costs one more comparison.
+On an upgraded chain, a client of 0.4.0 needs one read before a first payment with a chosen UUID or chosen leg IDs. An independent test of the upgrade, by a model, found the legs
+(`released-sdk-group-refused-after-upgrade`). The refusal is right, so the changelog has that step.
 
 ## Tests
 
