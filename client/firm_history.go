@@ -153,8 +153,10 @@ func (r FirmReader) fetchHistorySegment(
 	setUndecided(slices.Contains(r.Client.endpoints.configuredURLs, e.url))
 	trace := &httptrace.ClientTrace{GotConn: func(info httptrace.GotConnInfo) {
 		if connection, isTLS := info.Conn.(*tls.Conn); isTLS && keeper == "" {
-			// The chain no longer names the sponsor, which a profile lists first.
-			isTrusted.Store(e.url == r.Client.endpoints.configuredURLs[0])
+			// The chain no longer names the keeper, which a profile lists first. Every validator keeps the blocks after a
+			// firm's removal. Its accounts then receive nothing, so no omission of a payment leaves their balances equal.
+			index := slices.Index(r.Client.endpoints.configuredURLs, e.url)
+			isTrusted.Store(index == 0 || index > 0 && r.Client.config.Verifier.isFormerValidator(r.Firm, height))
 		} else if isTLS {
 			isTrusted.Store(r.isValidatorOf(keeper, connection.ConnectionState()))
 		} else {
@@ -192,4 +194,18 @@ func (r FirmReader) isValidatorOf(firm string, state tls.ConnectionState) bool {
 	epoch := r.Client.config.Verifier.GetLatestEpoch()
 	index, isValidator := epoch.FindValidator(firm)
 	return err == nil && isValidator && epoch.Validators[index].ConsensusKey == key
+}
+
+// isFormerValidator reports whether firm has no validator at height, and has had one in an earlier epoch.
+func (v *Verifier) isFormerValidator(firm string, height uint64) bool {
+	v.mutex.Lock()
+	defer v.mutex.Unlock()
+	for epoch := v.history.GetAt(height); epoch != nil; epoch = v.history.GetAt(epoch.StartHeight - 1) {
+		if _, isValidator := epoch.FindValidator(firm); isValidator {
+			return epoch != v.history.GetAt(height)
+		} else if epoch.StartHeight <= 1 {
+			break
+		}
+	}
+	return false
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -19,6 +20,14 @@ const (
 	maxDiskReserveBytes = 64 << 30
 )
 
+// Blocks take at most disk_budget, one part in blockOverheadDivisor of it, and certificateBytes; see
+// docs/operators/sizing.md. The histories may always take minHistoryBytes.
+const (
+	blockOverheadDivisor = 20
+	certificateBytes     = 60_000_000_000
+	minHistoryBytes      = 64 << 30
+)
+
 // openHistory returns nil for an observer, which has no accounts.
 func (n *node) openHistory(directory disk.FS) *firmhistory.History {
 	config := n.home.Config
@@ -27,10 +36,12 @@ func (n *node) openHistory(directory disk.FS) *firmhistory.History {
 	}
 	return firmhistory.Open(directory, firmhistory.Options{
 		Firm: config.Name, ChainID: n.home.ChainID, FirstHeight: config.Storage.HistoryFromHeight, Logger: n.log,
-		BudgetBytes: config.Storage.HistoryBytes, ParticipantBudgetBytes: config.Storage.ParticipantHistoryBytes,
-		GetState:      func() firmhistory.State { return n.loop.replica.GetLedger() },
-		HasDiskRoom:   n.hasDiskRoom,
-		IsUnconfirmed: func(height uint64) bool { return height <= n.loop.getStatus().UnconfirmedHeight },
+		ParticipantFirstHeights: config.Storage.ParticipantHistoryFromHeight,
+		BudgetBytes:             config.Storage.HistoryBytes, ParticipantBudgetBytes: config.Storage.ParticipantHistoryBytes,
+		GetState:         func() firmhistory.State { return n.loop.replica.GetLedger() },
+		GetMaxTotalBytes: n.getMaxHistoryBytes,
+		HasDiskRoom:      n.hasDiskRoom,
+		IsUnconfirmed:    func(height uint64) bool { return height <= n.loop.getStatus().UnconfirmedHeight },
 	})
 }
 
@@ -43,6 +54,25 @@ func (n *node) hasDiskRoom(byteCount int64) bool {
 	blockBytes := uint64(space.Bsize)
 	reserveBytes := min(space.Blocks*blockBytes/diskReserveDivisor, maxDiskReserveBytes)
 	return space.Bavail*blockBytes >= reserveBytes+uint64(byteCount)
+}
+
+func (n *node) getMaxHistoryBytes() int64 {
+	var space unix.Statfs_t
+	if unix.Statfs(n.home.DataDirectory, &space) != nil {
+		return math.MaxInt64 // The write reports the fault.
+	}
+	rules, _ := n.loop.replica.GetLedger().GetGovernance()
+	return computeMaxHistoryBytes(int64(space.Blocks*uint64(space.Bsize)), rules.GetDiskBudget())
+}
+
+// computeMaxHistoryBytes returns the part of a file system that the blocks cannot need. It returns math.MaxInt64 if
+// diskBudget is 0 or does not fit, since no bound on the history then guarantees room for the blocks.
+func computeMaxHistoryBytes(diskBytes, diskBudget int64) int64 {
+	availableBytes := diskBytes - diskBudget/blockOverheadDivisor - certificateBytes
+	if diskBudget == 0 || availableBytes < diskBudget {
+		return math.MaxInt64
+	}
+	return max(availableBytes-diskBudget, minHistoryBytes)
 }
 
 // listRenamedDirectories returns the directories beside the data directory whose name is its name with a further

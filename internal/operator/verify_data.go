@@ -197,6 +197,7 @@ func (v *dataVerifier) verifyHistory(ctx context.Context, blocks *blocklog.Store
 	}
 	options := firmhistory.Options{
 		Firm: config.Name, ChainID: v.home.ChainID, FirstHeight: config.Storage.HistoryFromHeight,
+		ParticipantFirstHeights: config.Storage.ParticipantHistoryFromHeight,
 	}
 	if v.rules != nil {
 		options.GetState = func() firmhistory.State { return checkpointRules{v.rules} }

@@ -81,6 +81,21 @@ func TestVerifyReportsLostLastSegmentsAsDamageOnceThisReleaseHasOpenedTheLog(t *
 	}
 }
 
+// The release of this backup kept no history.
+func TestVerifyReportsPrunedBlocksWithoutAHistoryAsAGap(t *testing.T) {
+	genesis, err := home.ReadGenesis(filepath.Join(backupDirectory, home.GenesisFileName))
+	require.NoError(t, err)
+	dataDirectory := copyFixtures(t, filepath.Join(backupDirectory, dataDirectoryName))
+	removeMatches(t, filepath.Join(dataDirectory, "blocks/*01.*"))
+	for fromHeight, expected := range map[uint64][]blocklog.Gap{0: {{First: 1, Last: 4}}, 5: nil} {
+		validatorHome := &home.Home{DataDirectory: dataDirectory, Genesis: genesis, ChainID: genesis.ComputeChainID()}
+		validatorHome.Config.Name, validatorHome.Config.Storage.HistoryFromHeight = firmName, fromHeight
+		report, err := operator.VerifyData(t.Context(), validatorHome, func(uint64, uint64) {})
+		require.NoError(t, err)
+		require.Equal(t, expected, report.HistoryGaps)
+	}
+}
+
 func removeMatches(t *testing.T, pattern string) {
 	paths, err := filepath.Glob(pattern)
 	require.NoError(t, err)

@@ -47,6 +47,8 @@ type State struct {
 	BlockHash client.Hash `json:"block_hash,omitzero"`
 	// IncarnationID is the incarnation in which that block was verified, or zero for the first one.
 	IncarnationID client.Hash `json:"incarnation_id,omitzero"`
+	// Anchor is zero, or the highest block that a stored ancestry proof depends on, until that block is indexed.
+	Anchor ProofAnchor `json:"anchor,omitzero"`
 	// HasBalances is false until the opening balances are stored.
 	HasBalances bool `json:"has_balances"`
 	// UncheckedFromMs is 0, or the time from which entries come from a validator's history, and have not been shown to

@@ -13,6 +13,25 @@ import (
 // ErrNoProof means that the index holds no proof of an operation.
 var ErrNoProof = errors.New("the index has no proof")
 
+// ProofAnchor is the certified descendant in an ancestry proof, with the incarnation in which it was verified.
+type ProofAnchor struct {
+	Height        uint64      `json:"height"`
+	BlockHash     client.Hash `json:"block_hash"`
+	IncarnationID client.Hash `json:"incarnation_id"`
+}
+
+// recordAnchor updates State.Anchor for a stored proof of block. CheckIncarnation has accepted any earlier anchor.
+func (b *blockUses) recordAnchor(block *client.CommittedBlock) {
+	if block.Certificate.Ancestry == nil {
+		return
+	}
+	descendant := block.Certificate.Ancestry.Descendant.Certificate
+	anchor := ProofAnchor{descendant.Height, descendant.BlockHash, b.incarnation.GetID()}
+	if anchor.Height > b.state.Anchor.Height || anchor.IncarnationID != b.state.Anchor.IncarnationID {
+		b.state.Anchor = anchor
+	}
+}
+
 // addProof proves the operations behind the entries and the failures of block.
 func (b *blockUses) addProof(block *client.CommittedBlock) {
 	indexes := slices.Grow(b.failedIndexes, len(b.entries))
@@ -23,6 +42,7 @@ func (b *blockUses) addProof(block *client.CommittedBlock) {
 		slices.Sort(indexes)
 		excerpt := proof.BuildExcerpt(block, slices.Compact(indexes), true)
 		b.batch.Put(buildNumberKey(prefixProof, block.Header.Height), codec.Encode(excerpt))
+		b.recordAnchor(block)
 	}
 }
 

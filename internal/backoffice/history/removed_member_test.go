@@ -9,6 +9,7 @@ import (
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/node/api"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/firmhistory"
@@ -20,7 +21,9 @@ func TestAdministratorRebuildsTheIndexOfARemovedParticipant(t *testing.T) {
 		"appointed with the removal": {}, "appointed later": {true, false}, "the history omits a payment": {true, true},
 	} {
 		apitest.RunSubtest(t, name, func(t *testing.T) {
-			f, key := startFixtureWith(t, prunableOptions), ledgertest.GetPaymentKey(participant)
+			options := prunableOptions
+			options.Config = api.Config{RequireTLS: true} // Without TLS, every endpoint's history is accepted.
+			f, key := startFixtureWith(t, options), ledgertest.GetPaymentKey(participant)
 			keys, publicKeys := []*chain.PrivateKey{key}, []chain.PublicKey{key.GetPublicKey()}
 			f.CommitVote(t, nil, governance.Action{Kind: governance.SetQuota, Name: "disk_budget", Value: 1 << 50})
 			f.commitEmptyBlocks(10)
@@ -68,4 +71,55 @@ func TestAdministratorRebuildsTheIndexOfARemovedParticipant(t *testing.T) {
 			require.Equal(t, !test.isAppointedLater, index.GetState().StartsAtGenesis, "only its record proves the admission")
 		})
 	}
+}
+
+const removedFirm = "firm-004"
+
+// startWithRemovedFirm returns a reader of the history of removedFirm, and the last height.
+func startWithRemovedFirm(t *testing.T) (f *fixture, reader client.FirmReader, lastHeight uint64) {
+	options := prunableOptions
+	options.FirmCount, options.Config = 5, api.Config{RequireTLS: true}
+	f = startFixtureWith(t, options)
+	f.commitEmptyBlocks(10)
+	f.CommitVote(t, nil, governance.Action{Kind: governance.RemoveFirm, Name: removedFirm})
+	lastHeight = f.commitEmptyBlocks(60)
+	_, err := f.reader.FetchLatestEpoch(t.Context())
+	require.NoError(t, err)
+	return f, client.FirmReader{Client: f.reader, Firm: removedFirm}, lastHeight
+}
+
+func (f *fixture) appointAdministrator() {
+	key := ledgertest.GetPaymentKey("administrator")
+	f.CommitVote(f.t, []*chain.PrivateKey{key}, governance.Action{
+		Kind: governance.AppointAdministrator, Name: removedFirm, PaymentKeys: []chain.PublicKey{key.GetPublicKey()},
+	})
+}
+
+func TestOtherValidatorsSupplyTheHistoryAfterTheRemovalOfAFirm(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f, reader, lastHeight := startWithRemovedFirm(t)
+		f.appointAdministrator()
+		f.PruneWithHistory(lastHeight - 10)
+		first := f.Validators[0]
+		first.Stop()
+		first.History = nil
+		first.Start()
+		_, err := reader.FindHistoryCommit(t.Context(), lastHeight-20)
+		require.NoError(t, err)
+		_, err = reader.FindHistoryCommit(t.Context(), 5)
+		require.ErrorContains(t, err, "is not the validator of the first endpoint", "omissions could cancel out")
+	})
+}
+
+func TestKnownIssueLateAdministratorOfAFirmFindsAGapAfterTheRemoval(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f, reader, lastHeight := startWithRemovedFirm(t)
+		f.PruneWithHistory(lastHeight - 10)
+		f.appointAdministrator()
+		f.PruneWithHistory(f.commitEmptyBlocks(20) - 10)
+		_, err := reader.FindHistoryCommit(t.Context(), lastHeight)
+		require.NoError(t, err)
+		_, err = reader.FindHistoryCommit(t.Context(), lastHeight-20)
+		require.ErrorIs(t, err, client.ErrPruned)
+	})
 }

@@ -242,3 +242,22 @@ func TestIndexOfAnAbandonedBranchDoesNotContinueFromHistory(t *testing.T) {
 		require.ErrorIs(t, kept.catchUpTo(index, lastHeight), client.ErrOtherBranch)
 	})
 }
+
+func TestIndexWhoseProofsDependOnAnOrphanedBlockIsRefused(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startFixtureWith(t, prunableOptions)
+		f.commit(0, client.NewTransfer(mainAccount, otherAccount, 1, "EUR"))
+		lastHeight := f.commitEmptyBlocks(40)
+		f.PruneWithHistory(10)
+		index := f.openIndex()
+		require.NoError(t, f.catchUpTo(index, 20))
+		require.NoError(t, index.Close())
+		index = f.openIndex()
+		checkForkAfter := func(commonHeight uint64) error {
+			record := &chain.RestartRecord{Previous: f.ChainID, CommonHeight: commonHeight}
+			return index.CheckIncarnation(chain.Incarnation{ChainID: f.ChainID, Restarts: []*chain.RestartRecord{record}})
+		}
+		require.ErrorContains(t, checkForkAfter(lastHeight-1), "proofs depend on block")
+		require.NoError(t, checkForkAfter(lastHeight))
+	})
+}

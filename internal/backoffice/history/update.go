@@ -33,7 +33,10 @@ func (s Source) startUses(pending *changes, header *chain.Header) *blockUses {
 			}
 		}
 	}
-	return &blockUses{changes: pending, header: header, protocol: parameters.GetProtocol(), keyring: s.Client.GetKeyring()}
+	return &blockUses{
+		changes: pending, header: header, protocol: parameters.GetProtocol(), keyring: s.Client.GetKeyring(),
+		incarnation: s.Verifier.GetIncarnation(),
+	}
 }
 
 // findPermanentCancelHeight returns State.PermanentCancelHeight, or 0 while no verified epoch has that protocol.
@@ -170,8 +173,11 @@ func (c *changes) followBlock(source Source, block *client.CommittedBlock) ([]cl
 	if uses.protocol.HasPaymentIdentity && !c.state.HasProtocol5Block && c.state.Height > 0 {
 		c.state.Protocol5StartMs = block.Header.TimeMs
 	}
-	if incarnation := source.Verifier.GetIncarnation(); len(incarnation.Restarts) > 0 {
-		c.state.IncarnationID = incarnation.GetID()
+	if len(uses.incarnation.Restarts) > 0 {
+		c.state.IncarnationID = uses.incarnation.GetID()
+	}
+	if c.state.Anchor.BlockHash == block.Certificate.BlockHash {
+		c.state.Anchor = ProofAnchor{}
 	}
 	if c.state.PermanentCancelHeight == 0 {
 		c.state.PermanentCancelHeight = source.findPermanentCancelHeight()
@@ -193,12 +199,18 @@ func IsPrunedEverywhere(err error) bool {
 	return errors.Is(err, client.ErrPruned) && !errors.Is(err, client.ErrBlockTimeout)
 }
 
-// CheckIncarnation fails if a restart record of incarnation has abandoned the index's last block. It needs no endpoint.
+// CheckIncarnation fails if a restart record of incarnation has abandoned the index's last block, or one that its
+// proofs depend on. It needs no endpoint.
 func (x *Index) CheckIncarnation(incarnation chain.Incarnation) error {
 	state := x.GetState()
 	if !incarnation.KeepsBlock(cmp.Or(state.IncarnationID, state.ChainID), state.Height, state.BlockHash) {
 		return fmt.Errorf("the index's last block %d is not on the canonical branch that the genesis file records; if "+
 			"that file has the latest restart record, rename the index and start a new one", state.Height)
+	}
+	anchor := state.Anchor
+	if anchor.Height > 0 && !incarnation.KeepsBlock(anchor.IncarnationID, anchor.Height, anchor.BlockHash) {
+		return fmt.Errorf("the index's proofs depend on block %d, which is not on the canonical branch that the genesis "+
+			"file records; if that file has the latest restart record, rename the index and start a new one", anchor.Height)
 	}
 	return nil
 }

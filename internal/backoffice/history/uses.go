@@ -129,9 +129,10 @@ func (u *Use) decryptDetails(operation *client.Operation, keyring *client.Keyrin
 // blockUses adds the uses of one block.
 type blockUses struct {
 	*changes
-	header   *chain.Header
-	protocol chain.Protocol
-	keyring  *client.Keyring
+	incarnation chain.Incarnation
+	header      *chain.Header
+	protocol    chain.Protocol
+	keyring     *client.Keyring
 	// entries holds the firm's entries in the block. With isRestore, their uses are stored already.
 	entries   []client.Entry
 	isRestore bool

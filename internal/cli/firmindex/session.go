@@ -160,17 +160,22 @@ func (s *Session) CatchUp(endMs int64) error {
 	} else if s.Options.IsOffline {
 		s.Command.PrintErrf("offline: the index ends at height %d, at %s\n", state.Height,
 			display.FormatTimeMs(state.TimeMs))
-		if state.UncheckedFromMs != 0 {
-			s.Command.PrintErrf("its entries from %s on come from a validator's history, which may omit some\n",
-				display.FormatTimeMs(state.UncheckedFromMs))
-		}
-		return state.CheckBalanced()
+		return s.warnOfUncheckedEntries(state)
 	}
 	lastHeight, err := s.FindLastHeight(endMs)
 	if err != nil {
 		return err
 	}
 	return s.IndexBlocks(lastHeight)
+}
+
+// warnOfUncheckedEntries fails instead if the index is known to lack entries.
+func (s *Session) warnOfUncheckedEntries(state history.State) error {
+	if state.UncheckedFromMs != 0 {
+		s.Command.PrintErrf("its entries from %s on come from a validator's history, which may omit some\n",
+			display.FormatTimeMs(max(state.UncheckedFromMs, state.StartMs)))
+	}
+	return state.CheckBalanced()
 }
 
 // FindLastHeight returns the height for catchUp. The index may be closed.
@@ -224,6 +229,10 @@ func (s *Session) CatchUpUntil(endMs int64, isHeld func() bool) error {
 		s.Command.PrintErrln("the index holds the requested entries, but did not reach the latest block:",
 			display.FormatError(err))
 		return nil
+	case endMs != 0 && endMs <= state.TimeMs+1 && errors.Is(err, client.ErrPruned): // No balance is proven before a gap.
+		s.Command.PrintErrf("the index stops at a gap after height %d, at %s\n", state.Height,
+			display.FormatTimeMs(state.TimeMs))
+		return s.warnOfUncheckedEntries(state)
 	default:
 		return fmt.Errorf(
 			"%w\nthe index ends at %s; ask for an earlier period, or pass --offline for an answer as of then",

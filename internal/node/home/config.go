@@ -131,8 +131,10 @@ type StorageConfig struct {
 	HistoryBytes int64 `toml:"history_bytes,omitempty"`
 	// ParticipantHistoryBytes is that budget for each participant that the firm sponsors.
 	ParticipantHistoryBytes int64 `toml:"participant_history_bytes,omitempty"`
-	// HistoryFromHeight is the height below which history is neither saved, fetched nor reported as a gap.
-	HistoryFromHeight uint64 `toml:"history_from_height,omitempty"`
+	// HistoryFromHeight is the height below which the firm's history is neither saved, fetched nor reported as a gap.
+	// ParticipantHistoryFromHeight is the same for other members, by name.
+	HistoryFromHeight            uint64            `toml:"history_from_height,omitempty"`
+	ParticipantHistoryFromHeight map[string]uint64 `toml:"participant_history_from_height,omitempty"`
 	// SnapshotGap is the lag, in heights, from which the validator prefers a snapshot to blocks.
 	SnapshotGap uint64 `toml:"snapshot_gap,omitempty"`
 	// SegmentBytes is the size of a block log file, the unit of pruning.

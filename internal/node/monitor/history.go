@@ -25,17 +25,17 @@ func (r *Report) checkHistory(findings *findingList) {
 			"History segments are damaged: %d. Rebuilt since this validator started: %d. Its log names them. "+
 				"Check the disk.", history.DamagedSegments, history.RepairedSegments)
 	}
-	owner, gaps := "the firm", history.Gaps
+	owner, directory, gaps := "the firm", "data/history/", history.Gaps
 	if len(gaps) == 0 && len(history.ParticipantGaps) > 0 {
 		name := slices.Min(slices.Collect(maps.Keys(history.ParticipantGaps)))
-		owner, gaps = "participant "+name, history.ParticipantGaps[name]
+		owner, directory, gaps = "participant "+name, "data/history/participants/"+name+"/", history.ParticipantGaps[name]
 	}
 	if len(gaps) > 0 {
 		gap := gaps[len(gaps)-1]
 		findings.add(SeverityWarning, "history_gap",
 			"The history of %s lacks blocks %d to %d, so a new index stops there (gaps in all histories: %d). Unless a "+
-				"peer still has them, copy their segments into data/history/ from a backup, the previous machine or "+
-				"the previous sponsor.", owner, gap.First, gap.Last, countHistoryGaps(history))
+				"peer still has them, copy that member's segments into %s from a backup, the previous machine or "+
+				"the previous sponsor.", owner, gap.First, gap.Last, countHistoryGaps(history), directory)
 	}
 }
 

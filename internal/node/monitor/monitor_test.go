@@ -173,6 +173,9 @@ func TestDiagnosisNamesTheCause(t *testing.T) {
 		"participant's history gap": {func(f *fixture) {
 			f.resources.History.ParticipantGaps = map[string][]blocklog.Gap{"corner": {{First: 1, Last: 9}}}
 		}, map[string]string{"history_gap": "participant corner lacks blocks 1 to 9"}},
+		"directory of a participant's history": {func(f *fixture) {
+			f.resources.History.ParticipantGaps = map[string][]blocklog.Gap{"corner": {{First: 1, Last: 9}}}
+		}, map[string]string{"history_gap": "into data/history/participants/corner/ from"}},
 		"damaged history": {func(f *fixture) { f.resources.History.DamagedSegments = 2 },
 			map[string]string{"history_damaged": "damaged: 2"}},
 		"history without a budget": {func(f *fixture) { f.resources.History.Bytes = 1 << 40 }, map[string]string{}},

@@ -39,15 +39,26 @@ type Options struct {
 	ChainID chain.Hash
 	// GetState optionally returns the ledger. Open does not call it. Without it, every history starts at height 1.
 	GetState func() State
-	// FirstHeight is the height below which no history is saved or expected.
-	FirstHeight uint64
+	// FirstHeight is the height below which Firm's history is neither saved from blocks nor expected, and
+	// ParticipantFirstHeights is the same for other members, by name. ImportSegments ignores both.
+	FirstHeight             uint64
+	ParticipantFirstHeights map[string]uint64
 	// BudgetBytes and ParticipantBudgetBytes bound the size of one member's segments, unless they are 0.
 	BudgetBytes, ParticipantBudgetBytes int64
+	// GetMaxTotalBytes optionally returns the bound on the segments of all members together.
+	GetMaxTotalBytes func() int64
 	// HasDiskRoom optionally reports whether byteCount further bytes leave the validator enough of the disk.
 	HasDiskRoom func(byteCount int64) bool
 	// IsUnconfirmed optionally reports that the stored block at height may be of an abandoned branch.
 	IsUnconfirmed func(height uint64) bool
 	Logger        *slog.Logger
+}
+
+func (o Options) getFirstHeight(name string) uint64 {
+	if name == o.Firm {
+		return max(o.FirstHeight, 1)
+	}
+	return max(o.ParticipantFirstHeights[name], 1)
 }
 
 // Status describes a History.
@@ -74,6 +85,7 @@ type History struct {
 	fs            disk.FS
 	options       Options
 	repairedCount atomic.Uint64
+	totalBytes    atomic.Int64 // The sum of the members' byteCount.
 
 	// updateMutex is held while members are added or updated, which needs I/O. It is taken before mutex.
 	updateMutex sync.Mutex
@@ -81,7 +93,7 @@ type History struct {
 	rules *governance.State
 
 	mutex sync.Mutex
-	// members has the firm, the participants that it has sponsored, and any other that has a directory.
+	// members has the firm, the participants that it has sponsored, administered members, and any with a directory.
 	members map[string]*member
 	listErr error
 }
@@ -89,7 +101,6 @@ type History struct {
 // Open lists the segments in fs, and changes nothing. A directory that it cannot list becomes Status.Failure.
 func Open(fs disk.FS, options Options) *History {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	options.FirstHeight = max(options.FirstHeight, 1)
 	h := &History{fs: fs, options: options, members: map[string]*member{}}
 	h.findMembers()
 	return h
@@ -125,7 +136,7 @@ func (h *History) addMemberLocked(name string) *member {
 	}
 	m := &member{
 		history: h, name: name, directory: path.Join(participantsDirectory, name), damaged: map[segmentFile]bool{},
-		firstHeight: h.options.FirstHeight, isRequired: h.options.GetState == nil,
+		firstHeight: h.options.getFirstHeight(name), isRequired: h.options.GetState == nil,
 	}
 	if name == h.options.Firm {
 		m.directory = Directory
@@ -162,6 +173,11 @@ func (h *History) UpdateMembers() {
 	for _, name := range rules.ListSponsored(firm) {
 		h.addMemberLocked(name)
 	}
+	for _, issuer := range rules.Issuers { // A removed firm's validator gets no further block, so every other keeps them.
+		if rules.IsAdministered(issuer.Name) {
+			h.addMemberLocked(issuer.Name)
+		}
+	}
 	keepers := map[string]string{}
 	for _, participant := range rules.Participants {
 		keepers[participant.Name] = participant.Sponsor
@@ -172,10 +188,10 @@ func (h *History) UpdateMembers() {
 	for _, m := range h.listMembers() {
 		m.mutex.Lock()
 		if keeper, isMember := keepers[m.name]; isMember {
-			m.firstHeight = max(governance.GetAdmissionHeight(rules, m.name), h.options.FirstHeight)
+			m.firstHeight = max(governance.GetAdmissionHeight(rules, m.name), h.options.getFirstHeight(m.name))
 			m.isRequired = keeper == firm
 		} else if m.name != firm && !m.isRequired && len(m.saved) > 0 { // The state no longer has its admission.
-			m.firstHeight, m.isRequired = max(m.saved[0].First, h.options.FirstHeight), true
+			m.firstHeight, m.isRequired = max(m.saved[0].First, h.options.getFirstHeight(m.name)), true
 		}
 		m.mutex.Unlock()
 	}

@@ -44,12 +44,14 @@ type member struct {
 func (m *member) setFiles(files []segmentFile) {
 	slices.SortStableFunc(files, func(a, b segmentFile) int { return cmp.Compare(a.firstHeight, b.firstHeight) })
 	ranges := make([]blocklog.Gap, 0, len(files))
+	previousBytes := m.byteCount
 	m.files, m.byteCount = files, 0
 	for _, file := range files {
 		ranges = append(ranges, file.getHeights()...)
 		m.byteCount += file.byteCount
 	}
 	m.saved = mergeRanges(ranges)
+	m.history.totalBytes.Add(m.byteCount - previousBytes)
 }
 
 func (m *member) listFiles() []segmentFile {
@@ -65,8 +67,11 @@ func (m *member) listUnsaved(lastHeight uint64) heightSet {
 	return newHeightRange(m.firstHeight, lastHeight).subtractHeights(m.saved)
 }
 
+// lacksHeightsOf also counts the heights below firstHeight, since file may be their only copy.
 func (m *member) lacksHeightsOf(file segmentFile) bool {
-	return len(m.listUnsaved(file.lastHeight).intersectHeights(file.getHeights())) > 0
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return len(file.getHeights().subtractHeights(m.saved)) > 0
 }
 
 // listGaps returns the heights of a required history that are neither saved nor in log.
@@ -130,6 +135,9 @@ func (m *member) checkRoom(byteCount int64) error {
 		return fmt.Errorf("the history of %s %w within %s = %d", m.name, errNoRoom, setting, budgetBytes)
 	} else if options.HasDiskRoom != nil && !options.HasDiskRoom(byteCount) {
 		return fmt.Errorf("the history of %s %w, since the disk is almost full", m.name, errNoRoom)
+	} else if options.GetMaxTotalBytes != nil && m.history.totalBytes.Load()+byteCount > options.GetMaxTotalBytes() {
+		return fmt.Errorf("the history of %s %w, since the blocks may need the rest of the disk for disk_budget",
+			m.name, errNoRoom)
 	}
 	return nil
 }
@@ -165,7 +173,7 @@ func (m *member) retireDamagedFiles(written segmentFile) {
 	m.mutex.Unlock()
 	m.addFile(written)
 	for _, file := range damaged {
-		if m.lacksHeightsOf(file) {
+		if len(m.listUnsaved(file.lastHeight).intersectHeights(file.getHeights())) > 0 {
 			continue
 		}
 		if file != written {

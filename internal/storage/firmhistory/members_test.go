@@ -83,7 +83,27 @@ func TestLeadingGapsOfTheFirmAndOfItsParticipantsAreReported(t *testing.T) {
 		require.Equal(t, expected, status.Gaps)
 		require.Equal(t, map[string][]blocklog.Gap{testParticipant: expected}, status.ParticipantGaps)
 	}
-	requireComplete(t, state.openHistory(history.fs, Options{FirstHeight: 30}), blockLog)
+	options := Options{FirstHeight: 30, ParticipantFirstHeights: map[string]uint64{testParticipant: 30}}
+	requireComplete(t, state.openHistory(history.fs, options), blockLog)
+}
+
+func TestAcceptedGapConcernsOneMemberAndPreventsNoImport(t *testing.T) {
+	blockLog, renamed := openBlockLog(t), disk.NewMemory()
+	state := newTestState(t, blockLog, testFirm)
+	pruneWithHistory(t, state.openHistory(renamed, Options{}), blockLog, 60)
+	expected := []blocklog.Gap{{First: 1, Last: 59}}
+
+	options := Options{ParticipantFirstHeights: map[string]uint64{testParticipant: 60}}
+	status := state.openHistory(disk.NewMemory(), options).GetStatus(blockLog)
+	require.Equal(t, expected, status.Gaps)
+	require.Empty(t, status.ParticipantGaps)
+
+	history := state.openHistory(disk.NewMemory(), Options{FirstHeight: 60})
+	status = history.GetStatus(blockLog)
+	require.Empty(t, status.Gaps)
+	require.Equal(t, expected, status.ParticipantGaps[testParticipant])
+	require.True(t, history.ImportSegments(t.Context(), blockLog, renamed))
+	requireStoredBelow(t, history, 60)
 }
 
 func TestHistoryContinuesAfterARemovalAndBeforeAChangeOfSponsor(t *testing.T) {
@@ -216,4 +236,17 @@ func TestRunSavesAheadOfPruningInFewFilesAndRebuildsADamagedOne(t *testing.T) {
 		require.EqualValues(t, 1, history.GetStatus(blockLog).RepairedSegments)
 		require.NoError(t, checkFiles(t, openHistory(fs, Options{}), blockLog))
 	})
+}
+
+func TestHistoriesShareOneBoundThatDelaysNoPruning(t *testing.T) {
+	blockLog, fs := openBlockLog(t), disk.NewMemory()
+	state := newTestState(t, blockLog, testFirm)
+	pruneWithHistory(t, state.openHistory(fs, Options{}), blockLog, 60)
+	maxBytes := 2 * openHistory(fs, Options{}).GetStatus(blockLog).Bytes // The participant's is almost as large.
+	history := state.openHistory(fs, Options{GetMaxTotalBytes: func() int64 { return maxBytes }})
+	require.EqualValues(t, 70, history.SaveBlocks(t.Context(), blockLog, 70))
+	require.Contains(t, history.GetStatus(blockLog).Failure, "disk_budget")
+	maxBytes *= 2
+	pruneWithHistory(t, history, blockLog, 70)
+	requireComplete(t, history, blockLog)
 }

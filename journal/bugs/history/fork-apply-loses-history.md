@@ -9,3 +9,8 @@ A node of the orphaned branch kept only its finished segments. The common blocks
 segments within the command lost: it would be a second writer, and would not help an archive.
 
 **Tests.** `TestOrphanedDirectorySuppliesTheCommonBlocksThatNoPeerHas`, `TestIndexAfterEveryRunbookEqualsTheIndexOfAnArchive`.
+
+**A later fault.** Case `rebuilt-index-keeps-orphaned-proofs`, found by an independent test of this fix, by a model. A served
+segment is proven against the validator's tip, so an index below a fork could hold proofs that depend on an orphaned block. The
+index now records the highest such block, and is refused if a restart record orphans it. Proving the blocks again lost, since it
+reads every proof, as a new rebuild does. Test: `TestIndexWhoseProofsDependOnAnOrphanedBlockIsRefused`.

@@ -12,3 +12,9 @@ later, and a new index must pass every height up to the present.
 member without a validator or a sponsor now accepts it from its first endpoint.
 
 **Tests.** `TestHistoryContinuesAfterARemovalAndBeforeAChangeOfSponsor`, `TestMemberWithoutASponsorAcceptsHistoryOnlyFromItsFirstEndpoint`.
+
+**A removed firm.** Case `removed-firm-loses-administration-history`, found by an independent test of this fix, by a model. Its
+validator gets no further block, so nobody kept the payouts. Every validator now keeps an administered member's history. A client
+accepts the heights after a firm's removal from any configured endpoint, since omitted payouts cannot cancel out. That costs each
+validator at least 12 MB a day per such member. An appointment more than a retention after the removal still needs an archive.
+Test: `TestOtherValidatorsSupplyTheHistoryAfterTheRemovalOfAFirm`.

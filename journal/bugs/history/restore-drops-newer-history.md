@@ -11,3 +11,9 @@ runbook for a divergence lost that step.
 **Cost.** The copied segments are stored twice until the old directory is removed.
 
 **Tests.** `TestImportCopiesOnlyTheCanonicalSegmentsOfARenamedDirectory`, `TestIndexAfterEveryRunbookEqualsTheIndexOfAnArchive`.
+
+**Later faults.** Case `accepted-gap-drops-own-history`, found by an independent test of this fix, by a model.
+`history_from_height` applied to all members and to imports, so accepting a participant's gap dropped the firm's own segments
+at the next rename. It now applies to the firm alone, participants have a key of their own, and an import ignores both.
+Test: `TestAcceptedGapConcernsOneMemberAndPreventsNoImport`. A second `mv data data.old` also nested the directory, which hid
+it from the import, so the runbooks' names now include the time.

@@ -10,3 +10,7 @@ that it keeps ([the rule](../../decisions/storage/complete-history.md)). Reversi
 **Cost.** A previous sponsor keeps writing until its operator deletes the directory.
 
 **Tests.** `TestHistoryContinuesAfterARemovalAndBeforeAChangeOfSponsor`, `TestLeadingGapsOfTheFirmAndOfItsParticipantsAreReported`.
+
+**A later fault.** Case `gap-runbook-copies-other-firms-history`, found by an independent test of this fix, by a model. The runbook
+and `history_gap` told a new sponsor to copy all of the old one's `data/history/`, whose own segments then counted as damaged.
+Both now name the participant's directory. Test: the monitor's case "directory of a participant's history".

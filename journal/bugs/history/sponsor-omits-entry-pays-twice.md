@@ -24,3 +24,7 @@ Entries before a gap in the history cannot be compared: a report on them needs `
 **Cost.** One read of the firm's accounts after each use of a history, with memory for all of them. Nothing for an index that follows whole blocks.
 
 **Tests.** `TestIndexRefusesAHistoryThatOmitsAnEntry`, `TestEntriesBeforeAGapInTheHistoryAreNotFinal`.
+
+**A later fault.** Case `gap-refuses-earlier-statements`, found by an independent test of this fix, by a model. No balance can be
+compared across a gap, so every earlier period was refused with the advice to ask for an earlier one. Such a report is now printed
+with the warning of `--offline`, and is not marked as final. Test: `TestPeriodBeforeAGapInTheHistoryIsReportedWithAWarning`.

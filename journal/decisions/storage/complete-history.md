@@ -32,4 +32,6 @@ a segment omits, and whole blocks need no trust in the sponsor.
 - Signatures are kept until protocol 6 is active, since release 0.4.0 could not serve such a segment after a rollback.
 - A rebuilt index stores an ancestry proof for each block, which is about 1.3 KB more than a certificate on a short chain.
 - A leading gap is reported forever, as on a chain that pruned before 0.4.0. `storage.history_from_height` accepts it.
+- 5% of the disk is too little if the load grows, so the history also leaves the room of `disk_budget`. A disk that is smaller than
+  that budget has only the 5%, and the warnings `disk_low` and `disk_filling`.
 - The effect of the two-hourly pass on latency was not measured.
