@@ -209,8 +209,6 @@ func TestNetworkWhoseForkRelease030HasResolvedUpgrades(t *testing.T) {
 	config.ResolvedForks = nil
 	require.NoError(t, home.WriteConfig(holder.Directory, config))
 	require.NoError(t, holder.Wipe())
-	_, err = devnettest.RunCommand(t, "node", "--home", holder.Directory)
-	require.ErrorContains(t, err, "restarting to follow their branch")
 	require.NoError(t, holder.Start())
 	c.waitUntilVoting(c.Validators...)
 }

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/validator/fork"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
@@ -21,7 +20,6 @@ func buildResolvedFork(t *testing.T) (s scenario, holder, victim *machine) {
 	for _, messageType := range []wire.Type{wire.TypeTip, wire.TypeFork, wire.TypeConflictingCommit} {
 		s.dropMessages(messageType, selectAllLinks)
 	}
-	s.dropMessages(wire.TypeResolutions, func(_, to *machine) bool { return to == holder })
 	holder.start()
 	resolution := s.findFirstDifference(holder, s.machines[0])
 	s.killAll()
@@ -41,7 +39,7 @@ func (s scenario) requireNoAbandonedTip(holder *machine) {
 	for _, m := range s.machines {
 		status := m.process.replica.GetStatus()
 		abandoned, err := holder.process.replica.GetStore().ReadCertificate(status.Height)
-		if m != holder && err == nil && status.Height >= s.machines[0].resolutions[0].Height {
+		if m != holder && err == nil && status.Height >= m.resolutions[0].Height {
 			require.NotEqual(s.t, abandoned.BlockHash, status.BlockHash, "%s, ready: %t", m.name, status.Ready)
 		}
 	}
@@ -103,44 +101,36 @@ func TestResolvedChainTakesSnapshotsOfProtocol5(t *testing.T) {
 	require.NotZero(t, countSnapshots(victim))
 }
 
-func TestNewNodeLearnsTheResolutionFromItsPeers(t *testing.T) {
-	t.Parallel()
-	s, holder, victim := buildResolvedFork(t)
-	victim.resolutions = nil
-	s.dropMessages(wire.TypeSnapshotOffer, func(from, _ *machine) bool { return from != holder })
-	allowBlocks := s.dropMessages(wire.TypeBlocksResponse, selectAllLinks)
-	victim.start()
-	s.runDespiteViolations(30 * time.Second)
-	s.requireNoAbandonedTip(holder)
-	require.ErrorIs(t, victim.exitError, fork.ErrResolutionLearned)
-	allowBlocks()
-	s.runDespiteViolations(30 * time.Second)
-	require.Equal(t, s.machines[0].getHeight(), victim.getHeight())
-}
-
-func TestResolutionOfOnePeerIsNotLearned(t *testing.T) {
+// A new node knows only the stakes of the genesis file, whose holders may have given them up.
+func TestNewNodeIgnoresTheResolutionsOfItsPeers(t *testing.T) {
 	t.Parallel()
 	config := newConfig(1, 4, 2)
 	config.parameters.ProtocolVersion = 4
+	config.stakes[0] = 2
 	s := startScenario(t, config)
 	s.machines[0].kill()
 	s.machines[0].resolutions = []wire.Resolution{{Height: 1 << 20, BlockHash: chain.Hash{1}, ThroughHeight: 1 << 20}}
 	s.machines[0].start()
 	s.requireRecovery()
+	s.machines[3].kill()
+	s.machines[3].wipeDisk()
+	s.machines[3].start()
+	s.requireRecovery()
+	require.NoError(t, s.machines[3].exitError)
 }
 
-// It stops once the other peers connect.
-func TestKnownIssueNewNodeFollowsAnAbandonedBranchUntilAThirdOfTheStakeConnects(t *testing.T) {
+func TestKnownIssueNewNodeWithoutResolvedForksFollowsAnAbandonedBranch(t *testing.T) {
 	t.Parallel()
-	s, _, victim := buildResolvedFork(t)
+	s, holder, victim := buildResolvedFork(t)
 	forkHeight := victim.resolutions[0].Height
 	victim.resolutions = nil
 	s.machines[0].kill()
 	s.machines[1].kill()
 	victim.start()
 	s.runDespiteViolations(30 * time.Second)
-	require.Greater(t, victim.getHeight(), forkHeight)
-	s.startAll()
-	s.runDespiteViolations(10 * time.Second)
-	require.ErrorContains(t, victim.exitError, "copy their resolved_forks")
+	status := victim.process.replica.GetStatus()
+	require.Greater(t, status.Height, forkHeight)
+	abandoned, err := holder.process.replica.GetStore().ReadCertificate(status.Height)
+	require.NoError(t, err)
+	require.Equal(t, abandoned.BlockHash, status.BlockHash)
 }

@@ -27,8 +27,6 @@ type peerState struct {
 	// isWitness means that the peer has sent valid evidence that does not stop this validator alone: it rests on
 	// retired keys.
 	isWitness bool
-	// resolutions are those that it has announced.
-	resolutions []wire.Resolution
 }
 
 // Detector finds a fork in three ways: a certified block does not extend the tip; a new connection shows that a

@@ -62,8 +62,7 @@ func (r *Replica) handleForkMessage(sender *peers.Peer, message wire.Message) bo
 		r.forks.HandleConflictingCommit(r.getView(), sender, message.Commit)
 	case *wire.Fork:
 		r.forks.HandleEvidence(r.getView(), sender, message)
-	case *wire.Resolutions:
-		r.forks.HandleResolutions(r.getView(), r.peers, sender.Name, message.List)
+	case *wire.Resolutions: // Only release 0.3.0 uses them.
 	default:
 		return r.hasForked()
 	}

@@ -20,7 +20,6 @@ func (r *Replica) advanceObserver() time.Duration {
 		r.snapshots.RunTick(r.getView())
 		r.log.PruneBlocks(r.getView())
 		r.forks.ProbeGaps(r.getView(), r.peers.ListPeers())
-		r.forks.CheckAnnouncedResolutions(r.getView(), r.peers)
 	}
 	r.env.WakeAt(r.nextTick)
 	r.peers.RefreshClaims(r.getView())
@@ -57,8 +56,6 @@ func (r *Replica) handleAsObserver(sender *peers.Peer, message wire.Message) {
 		r.ReadBarrier.HandleResponse(sender.Name, message)
 	case *wire.BlockHashResponse:
 		r.forks.HandleBlockHashResponse(r.getView(), sender, message)
-	case *wire.Resolutions:
-		r.handleForkMessage(sender, message)
 	case *wire.ConflictingCommit:
 		r.forks.HandleConflictingCommit(r.getView(), sender, message.Commit)
 	case *wire.SnapshotOffer, *wire.PartChunk, *wire.TileResponse:

@@ -1,25 +1,24 @@
 # A new node followed a branch that release 0.3.0 had abandoned
 
-Found by a model's review of the known issues, and reproduced in the simulator.
+Found by a model's review of the known issues, and reproduced in the simulator. It is still open.
 
-**Cause.** That branch's certificates still verify, and only `resolved_forks` in `config.toml` excluded it. A node
-without the entry installed a faulty peer's snapshot of it.
+**Cause.** That branch's certificates still verify, and only `resolved_forks` in `config.toml` excludes it. A node
+without the entry installs a faulty peer's snapshot of it.
 
-**Fix.** Every node already announces its resolutions before its height. A node that has no block of protocol 5 now
-stores one that more than a third of the stake announces, and restarts, so that the checks of a start apply. If it has
-already passed that height without the kept block, it exits and names the remedy.
+**A fix that was reverted.** A node without a block of protocol 5 stored a resolution that more than a third of the stake
+announced. Case `faulty-peer-plants-false-resolution`, found by an independent test of that fix, by a model, showed the
+wrong guess: a new node knows only the stakes of the genesis file. A firm that once had a third, and now has a seventh,
+planted a false resolution on a chain that had never forked, and an honest validator no longer started. That is worse
+than the original fault, which needs a resolved fork and a missing entry. Nodes ignore announced resolutions again.
 
 | Option | Why it lost |
 |---|---|
+| Count the stake of the latest proven epoch | The faulty peer may connect first and withhold the later epochs. |
+| Drop a resolution that a block of protocol 5 contradicts | Until then the node rejects canonical blocks and records no fork. |
 | Put the resolution into the genesis file | A new node with the original file is as exposed as one without the entry, and released clients refuse the key. |
-| Believe any one peer | It could stop every node of a chain that never forked. |
 | Download nothing until a quorum is connected | A node could not catch up in an outage, nor an observer ever. |
 
-**Cost.** One restart of a new node on such a chain. A node that has joined one by a snapshot, without the entry, exits
-until it has the entry or protocol 5.
+**Cost.** Operators must copy the entry to each new node.
 
-**What remains.** Until a third of the stake is connected, the node can follow the abandoned branch. For an observer
-that may be always, since it connects only to its site.
-
-**Tests.** `TestNewNodeLearnsTheResolutionFromItsPeers`, `TestResolutionOfOnePeerIsNotLearned` and
-`TestKnownIssueNewNodeFollowsAnAbandonedBranchUntilAThirdOfTheStakeConnects`.
+**Tests.** `TestNewNodeIgnoresTheResolutionsOfItsPeers` and
+`TestKnownIssueNewNodeWithoutResolvedForksFollowsAnAbandonedBranch`.
