@@ -282,8 +282,7 @@ func (s *Server) admitRead(ctx context.Context, minHeight uint64) error {
 // admitHistoryRead is admitRead for an answer that does not age, which a cut-off or stalled validator gives if it
 // has height.
 func (s *Server) admitHistoryRead(ctx context.Context, height uint64) error {
-	if status := s.backend.GetStatus(); (status.IsCutOff || status.IsDiskBehind || status.IsStalled) &&
-		status.Fork == nil && s.backend.Ledger.GetHeight() >= height {
+	if status := s.backend.GetStatus(); status.CanServeBoundedReads() && s.backend.Ledger.GetHeight() >= height {
 		return nil
 	}
 	return s.admitRead(ctx, height)

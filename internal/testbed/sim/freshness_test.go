@@ -65,7 +65,9 @@ func TestValidatorWithAHungDiskIsNotReadyAndHoldsABoundedNumberOfBlocks(t *testi
 	hung.process.areJobsBlocked = true
 	s.runFor(5 * time.Second)
 	require.False(t, hung.isReady())
-	require.True(t, hung.process.replica.GetStatus().IsDiskBehind)
+	status := hung.process.replica.GetStatus()
+	require.True(t, status.IsDiskBehind)
+	require.True(t, status.CanServeBoundedReads())
 
 	s.runFor(10 * time.Second)
 	decisionCount, height := s.countEvents(event.BlockDecided{}), s.history.getHeight()
@@ -75,6 +77,24 @@ func TestValidatorWithAHungDiskIsNotReadyAndHoldsABoundedNumberOfBlocks(t *testi
 
 	hung.process.areJobsBlocked = false
 	s.waitUntil("it is ready again", recoveryTimeout, hung.isReady)
+	s.requireRecovery()
+}
+
+func TestValidatorWithASlowDiskServesNoReadDuringItsFirstCatchUp(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newConfig(2, 4, 2))
+	s.waitForBlocks(100, time.Minute)
+	slow := s.machines[3]
+	slow.kill()
+	slow.wipeDisk()
+	slow.start()
+	slow.process.extraDelay = 20 * time.Second
+	s.waitUntil("its disk is behind", 5*time.Minute, func() bool { return slow.process.replica.GetStatus().IsDiskBehind })
+	status := slow.process.replica.GetStatus()
+	require.Less(t, status.Height, uint64(100))
+	require.False(t, status.CanServeBoundedReads())
+
+	slow.process.extraDelay = 0
 	s.requireRecovery()
 }
 

@@ -41,6 +41,8 @@ type Status struct {
 	IsCutOff bool
 	// IsDiskBehind means that others have applied a block that has waited for seconds for this validator's disk.
 	IsDiskBehind bool
+	// HasCaughtUpOnce means that the validator has caught up since its start. It is false on an observer.
+	HasCaughtUpOnce bool
 	// AcceptsBatches is true while Ready is, and also while a network that is slow as a whole makes its reads stale.
 	AcceptsBatches bool
 	// IsSlow means that the validator has declared that it lags its site.
@@ -123,6 +125,12 @@ func (s *Status) ApplyExpiry(now time.Duration) {
 	} else {
 		s.IsCutOff = true
 	}
+}
+
+// CanServeBoundedReads reports whether a validator that is not ready may serve a read whose bound its state meets.
+// During its first catch-up it may not: that state can be older than one that it has served before a loss of its disk.
+func (s *Status) CanServeBoundedReads() bool {
+	return (s.IsCutOff || s.IsStalled || s.IsDiskBehind && s.HasCaughtUpOnce) && s.Fork == nil
 }
 
 // PeerStatus is what a validator knows of one peer.
@@ -243,6 +251,7 @@ func (r *Replica) GetStatus() Status {
 	status.BlockSyncDelay = r.log.GetSyncDelay()
 	status.IsCutOff = !status.Ready && r.hasCaughtUp(view) && r.isCutOff(view, r.peers)
 	status.IsDiskBehind = r.isDiskBehind(view, r.peers)
+	status.HasCaughtUpOnce = !r.config.IsObserver && r.voter.Rejoin.HasCaughtUpOnce(view) && !view.IsSuspended
 	status.AcceptsBatches = AcceptsBatches(r)
 	status.IsSlow = IsSlow(r)
 	status.IsStalled = !status.Ready && !r.config.IsObserver && !view.IsSuspended && !view.IsStopping && !r.hasFailed() &&

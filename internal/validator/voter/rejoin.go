@@ -79,8 +79,12 @@ func (r *Rejoin) hasRejoined() bool { return r.phase >= phaseFenced }
 
 // CanAnswerClients reports whether the validator has established that it has caught up with its peers.
 func (r *Rejoin) CanAnswerClients(view component.View) bool {
-	return r.isChainBounded && view.AppliedHeight >= max(r.readyHeight, r.catchUpHeight) &&
-		!r.lacksDecidedBlocks(view)
+	return r.HasCaughtUpOnce(view) && view.AppliedHeight >= r.catchUpHeight
+}
+
+// HasCaughtUpOnce reports whether the validator has applied every block that may have had a certificate at its start.
+func (r *Rejoin) HasCaughtUpOnce(view component.View) bool {
+	return r.isChainBounded && view.AppliedHeight >= r.readyHeight && !r.lacksDecidedBlocks(view)
 }
 
 // lacksDecidedBlocks reports whether the restart record or the remote signer names a block above the applied height,
