@@ -131,8 +131,8 @@ func TestValidatorThatKeptOnlyItsSigningLogAnswersNoRejoinRequestUntilItHasCaugh
 }
 
 // buildStallWithWaiver returns a stall in which machines 0 and 1 have forgotten a block that only the stopped machine 2
-// has. Machine 0 has a waiver, and is stopped too.
-func buildStallWithWaiver(t *testing.T) (s scenario, stallHeight uint64) {
+// has. Machine 0 has a waiver, and is stopped too. loseData is how it has forgotten the block.
+func buildStallWithWaiver(t *testing.T, loseData func(*machine)) (s scenario, stallHeight uint64) {
 	s = startScenario(t, newConfig(1, 4, 2))
 	s.waitUntilIdle()
 	chosen, other, witness, intact := s.machines[0], s.machines[1], s.machines[2], s.machines[3]
@@ -145,7 +145,7 @@ func buildStallWithWaiver(t *testing.T) (s scenario, stallHeight uint64) {
 	height := witness.getHeight()
 	s.waitUntil("a block commits", time.Minute, func() bool { return witness.getHeight() > height })
 	s.killAll()
-	chosen.restoreFiles()
+	loseData(chosen)
 	other.restoreFiles()
 	for _, m := range []*machine{chosen, other, intact} {
 		m.start()
@@ -164,7 +164,7 @@ func buildStallWithWaiver(t *testing.T) (s scenario, stallHeight uint64) {
 
 func TestKnownIssueRestoredValidatorThatRestartsAfterAWaiverVotes(t *testing.T) {
 	t.Parallel()
-	s, stallHeight := buildStallWithWaiver(t)
+	s, stallHeight := buildStallWithWaiver(t, (*machine).restoreFiles)
 	s.machines[1].kill()
 	s.machines[0].start()
 	s.machines[1].start()
@@ -177,7 +177,16 @@ func TestKnownIssueRestoredValidatorThatRestartsAfterAWaiverVotes(t *testing.T) 
 
 func TestWaiverOfOneRestoredValidatorLetsNoOtherVote(t *testing.T) {
 	t.Parallel()
-	s, stallHeight := buildStallWithWaiver(t)
+	requireOnlyChosenValidatorVotes(t, (*machine).restoreFiles)
+}
+
+func TestWaiverOfALostLogLetsNoRestoredValidatorVote(t *testing.T) {
+	t.Parallel()
+	requireOnlyChosenValidatorVotes(t, (*machine).wipeDisk)
+}
+
+func requireOnlyChosenValidatorVotes(t *testing.T, loseData func(*machine)) {
+	s, stallHeight := buildStallWithWaiver(t, loseData)
 	chosen, other, witness, intact := s.machines[0], s.machines[1], s.machines[2], s.machines[3]
 	votes := recordVotes(other)
 	chosen.start()

@@ -30,6 +30,8 @@ const (
 	// answerTimeout is how long a validator waits for further answers before it counts itself toward a quorum.
 	// Safety within the fault limit does not need it; a further answer may show that the limit is exceeded.
 	answerTimeout = 1500 * time.Millisecond
+	// lostLogRequestCount is the number of unanswered requests that show a lost log. The last one may be in transit.
+	lostLogRequestCount = 2
 )
 
 // IsGenesisQuorum reports whether the firm with name alone is a quorum of the first epoch. At height 0 it then gets
@@ -108,11 +110,19 @@ type Attempt struct {
 	membersEpoch *chain.Epoch
 	// isRequested holds the peers that have been asked since their recorded answer.
 	isRequested map[string]bool
-	// restoredHeights holds the height of each peer's latest answer with a restored log. waivedHeights holds that height
-	// if the log has become intact without a further block, which takes an operator's waiver.
-	restoredHeights, waivedHeights map[string]uint64
+	// lossHeights holds the latest height at which each peer had a restored or lost log. waivedHeights holds that height
+	// if the log has become intact without a further block, as after an operator's waiver.
+	lossHeights, waivedHeights map[string]uint64
+	// unanswered describes the calls of RecordRequestWithoutFence since each peer's latest answer.
+	unanswered map[string]unansweredRequests
 	// quorumAt is when the responders and the validator first had a quorum.
 	quorumAt monotonic.Optional
+}
+
+// unansweredRequests counts the requests to one peer in a stall. height is that of the latest one.
+type unansweredRequests struct {
+	count  int
+	height uint64
 }
 
 // member is a validator that has answered, or this one.
@@ -126,7 +136,7 @@ type member struct {
 func NewAttempt(name string, nonce uint64) *Attempt {
 	return &Attempt{
 		Nonce: nonce, name: name, answers: map[string]Answer{}, isRequested: map[string]bool{},
-		restoredHeights: map[string]uint64{}, waivedHeights: map[string]uint64{},
+		lossHeights: map[string]uint64{}, waivedHeights: map[string]uint64{}, unanswered: map[string]unansweredRequests{},
 	}
 }
 
@@ -143,14 +153,32 @@ func (a *Attempt) ShouldRequest(view Chain, peer string, appliedHeight uint64) b
 // RecordRequest allows peer to lower the height of its answer once.
 func (a *Attempt) RecordRequest(peer string) { a.isRequested[peer] = true }
 
+// RecordRequestWithoutFence counts a request to a responsive peer at appliedHeight that reports no fence. A peer with a
+// lost log sends no answer, so only the unanswered requests of a stall show that loss.
+func (a *Attempt) RecordRequestWithoutFence(view Chain, peer string, appliedHeight uint64) {
+	if view.Now >= view.ProgressAt+stallTimeout {
+		a.unanswered[peer] = unansweredRequests{a.unanswered[peer].count + 1, max(view.Height, appliedHeight)}
+	}
+}
+
+// RecordDisconnect takes the log of a peer that has left requests unanswered for lost. A waiver needs a restart, so a
+// peer that answers on the same connection has only waited for its remote signer or its storage.
+func (a *Attempt) RecordDisconnect(peer string) {
+	if requests := a.unanswered[peer]; requests.count >= lostLogRequestCount {
+		a.lossHeights[peer] = requests.height
+	}
+	delete(a.unanswered, peer)
+}
+
 // AddAnswer records a peer's answer and reports whether it did. The first one stands, so that the fences do not
 // follow a moving chain. A provisional one yields only to a better one, and one above the local height only to a
 // requested lower one, so a peer gets few answers recorded.
 func (a *Attempt) AddAnswer(view Chain, peer string, answer Answer) bool {
 	previous, hasAnswered := a.answers[peer]
+	delete(a.unanswered, peer)
 	if answer.IsRestored {
-		a.restoredHeights[peer] = answer.Height
-	} else if previous.IsRestored && answer.Height <= a.restoredHeights[peer] {
+		a.lossHeights[peer] = answer.Height
+	} else if lossHeight, hadLoss := a.lossHeights[peer]; hadLoss && answer.Height <= lossHeight {
 		a.waivedHeights[peer] = answer.Height
 	}
 	isBetter := previous.isProvisional(view) && answer.PassedRounds != nil &&

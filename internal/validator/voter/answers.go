@@ -55,9 +55,15 @@ func (r *Rejoin) RequestAnswer(view component.View, p *peers.Peer) {
 	isNeeded := r.isCollectingAnswers(view) || r.awaitsChainBound(view)
 	if isNeeded && r.attempt.ShouldRequest(r.buildChain(view), p.Name, p.Height) {
 		r.attempt.RecordRequest(p.Name)
+		if p.FenceHeight == component.InfiniteFence && !p.IsSilent(view) {
+			r.attempt.RecordRequestWithoutFence(r.buildChain(view), p.Name, p.Height)
+		}
 		r.env.SendControl(p.Name, &wire.RejoinRequest{Nonce: r.attempt.Nonce})
 	}
 }
+
+// HandleDisconnect records the end of the connection to the peer with name.
+func (r *Rejoin) HandleDisconnect(name string) { r.attempt.RecordDisconnect(name) }
 
 // AdmitRequest reports whether a request of sender gets an answer, and charges for it. A validator with
 // a lost log may have forgotten a higher height or round, so it does not answer. Nor does one that lacks its

@@ -18,8 +18,14 @@ heights that were in flight are decided. Intact validators count as before, so t
 | A third state in the answer | It needs a new peer protocol. It would also close the gap below. |
 | Count every peer that was ever restored | One that has rejoined normally would keep a later restored validator from voting. |
 
-**What remains.** The knowledge is in memory. A restored validator that starts after the waiver cannot tell, so the
-runbook counts it as chosen.
+**A lost log.** Case `lost-log-waiver-lets-restored-validator-vote`, found by an independent test of that fix, by a model:
+a validator with a missing log sends no answer, so its first one after the waiver looked intact. A peer now counts too if
+it reported no fence, left two requests of a stall unanswered, and answers after a reconnection. The cost is that a peer
+which restarts with its recovered log counts as well, until the restored validator restarts or the chain resumes.
 
-**Tests.** `TestWaiverOfOneRestoredValidatorLetsNoOtherVote`, and
+**What remains.** The knowledge is in memory. A restored validator that starts after the waiver, or has not seen the
+loss, cannot tell. The runbook therefore stops those that are not chosen, which needs no such knowledge.
+
+**Tests.** `TestWaiverOfOneRestoredValidatorLetsNoOtherVote`, `TestWaiverOfALostLogLetsNoRestoredValidatorVote`,
+`TestRestoredValidatorCountsAPeerThatAnswersOnlyAfterARestartInAStall` and
 `TestKnownIssueRestoredValidatorThatRestartsAfterAWaiverVotes`.
