@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -145,6 +146,42 @@ func TestRunbookForkWithSignersObserverAndClients(t *testing.T) {
 	require.Contains(t, runCommand(t, "account", "show", "firm-000/EUR", "--profile", profilePath), "999979.00")
 	require.Contains(t, runCommand(t, positions...), "-21.00")
 	require.Contains(t, runCommand(t, append(positions, "--offline")...), "-21.00")
+}
+
+func TestKnownIssueOrphanedValidatorsRefuseTheObserverWithTheKeptBlocks(t *testing.T) {
+	t.Parallel()
+	c := &cluster{Network: devnettest.Create(t, devnet.Options{ObserversPerSite: 1}), t: t}
+	nodes, observer, importer := slices.Concat(c.Validators, c.ObserverNodes), c.ObserverNodes[0], c.Validators[0]
+	for _, node := range nodes {
+		copyGenesis(t, node)
+	}
+	require.NoError(t, c.StartAll(devnettest.NewContext(t)))
+	c.waitForReport(observer, "is ready", func(r *monitor.Report) bool { return r.Ready })
+	require.NoError(t, observer.Stop())
+	c.waitUntilVoting(c.Validators...)
+	// The observer may have had a block that the validators had not yet reported.
+	height := c.waitForReport(importer, "runs", func(*monitor.Report) bool { return true }).Height + chain.MaxPipelineDepth
+	for _, validator := range c.Validators {
+		c.waitForReport(validator, "is above the observer", func(r *monitor.Report) bool { return r.Height > height })
+	}
+	c.applyToEach(stopValidator, c.Validators...)
+	c.applyToEach(c.prepareRestart(observer, 1, "--orphan-descendants"), nodes...)
+	c.applyToEach(startValidator, nodes...)
+	waitUntil(t, "a validator refuses the observer", func() bool {
+		log, err := os.ReadFile(importer.GetLogPath())
+		return err == nil && bytes.Contains(log, []byte("nor an observer of this site"))
+	})
+	report := c.waitForReport(importer, "advises the import", func(r *monitor.Report) bool {
+		return strings.Contains(fmt.Sprint(r.Findings), "import its snapshot")
+	})
+	require.Zero(t, report.Height)
+
+	require.NoError(t, importer.Stop())
+	path := filepath.Join(t.TempDir(), "snapshot")
+	runCommand(t, "snapshot", "export", "--home", observer.Directory, path)
+	runCommand(t, "snapshot", "import", "--home", importer.Directory, path)
+	require.NoError(t, importer.Start())
+	c.waitUntilVoting(c.Validators...)
 }
 
 func TestNetworkWhoseForkRelease030HasResolvedUpgrades(t *testing.T) {

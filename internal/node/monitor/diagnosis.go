@@ -126,7 +126,7 @@ func (r *Report) diagnose() []Finding {
 	} else if r.lacksKeptBlocks() { // The others would blame peers that wait for the same blocks.
 		findings.add(SeverityCritical, "kept_blocks_missing", "The restart record keeps the blocks through height %d, "+
 			"and no connected validator has them. Start the node on which \"wickerline fork keep\" ran. If that is an "+
-			"observer that has pruned them, import its snapshot into a validator; see the runbook for forks.",
+			"observer and it runs, import its snapshot into a validator; see the runbook for forks.",
 			r.KeptHeight)
 		checks = []func(*findingList){r.checkProcess, r.checkResources}
 	} else if r.isResuming() {

@@ -186,6 +186,7 @@ func TestDiagnosisNamesKeptBlocksThatNoValidatorHas(t *testing.T) {
 	report := f.buildReport(f.status)
 	require.Equal(t, StateCatchingUp, report.Verdict.State)
 	require.Equal(t, "kept_blocks_missing", report.Findings[0].Code)
+	require.Contains(t, fmt.Sprint(report.Findings[0]), "an observer and it runs, import its snapshot")
 	require.NotContains(t, fmt.Sprint(report.Findings), "votes_missing")
 	f.status.Peers[1].Height = f.status.KeptHeight
 	require.NotContains(t, fmt.Sprint(f.buildReport(f.status).Findings), "kept_blocks_missing")

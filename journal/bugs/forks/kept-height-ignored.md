@@ -21,5 +21,11 @@ certificates the usual catch-up verifies. `diagnose` reports `kept_blocks_missin
 **Cost.** While neither machine of a firm has the kept blocks, the two swap the session every 10 to 20 s. An observer
 serves no snapshot, so if it has pruned blocks that every validator lacks, the import is still needed.
 
+**What remains.** Case `orphaned-validators-refuse-kept-observer`, found by an independent test of this fix, by a model: if
+every validator was on the orphaned branch, their ledgers are empty, and lack the vote that admitted the observer. They
+refuse its connection, so the import is needed too, as the runbook and `diagnose` now say. A replay of the common blocks
+from `data.orphaned-TIME` would end that only for an observer that was admitted before the fork.
+`TestKnownIssueOrphanedValidatorsRefuseTheObserverWithTheKeptBlocks` shows the stall and the remedy.
+
 **Tests.** `TestValidatorsBelowTheKeptHeightAnswerNoClient`, `TestStandbyWithoutTheKeptBlocksPassesTheSessionOn`,
 `TestValidatorsDownloadTheKeptBlocksFromAnObserver` and `TestDiagnosisNamesKeptBlocksThatNoValidatorHas`.
