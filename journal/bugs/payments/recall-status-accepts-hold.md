@@ -1,6 +1,6 @@
 # A pacs.002 about a recall settled the recalled hold
 
-Case `recall-status-accepts-hold`. Found by an independent test of the gateway, by a model, in release 0.4.0.
+Cases `recall-status-accepts-hold` and, for a pacs.028 about a recall, `unanswered-recall-reported-settled`. Found by an independent test of the gateway, by a model, in release 0.4.0.
 
 **Symptom.** A payee's hub acknowledged a camt.056 with `ACCP` and the payment's `UETR`. The hold was accepted. `RJCT`, which
 refuses the recall, released it.
