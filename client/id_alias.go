@@ -17,7 +17,8 @@ import (
 // that carries it in Keys never pays beside an imported payment with that reference. One whose ID is the reference
 // needs no such key, since the client adds it as the ID's alias. Only the firm can derive it, so it needs the
 // encryption key of the firm's declaration. A UETR needs no derivation: in lower case it is its own key. Store the key
-// with the operation, since a later declaration may change it.
+// with the operation, since a later declaration may change it. Release 0.4.0 derived another key from a text with
+// leading or trailing spaces, and the result is that key if the ledger or Config.IDHistory has a use of it.
 func (c *Client) DeriveReferenceKey(ctx context.Context, text string) (string, error) {
 	declaration, _, err := c.GetDeclaration(ctx, c.config.Signer)
 	if err != nil {
@@ -27,7 +28,27 @@ func (c *Client) DeriveReferenceKey(ctx context.Context, text string) (string, e
 	if err != nil {
 		return "", err
 	}
+	if reference.RemovePadding(text) != text {
+		legacyKey := blinder.BlindKey(chain.DeriveKey(c.config.Signer, text))
+		if isUsed, err := isKeyUsed(ctx, c, legacyKey); err != nil {
+			return "", fmt.Errorf("search for a use of the reference %q: %w", text, err)
+		} else if isUsed {
+			return legacyKey, nil
+		}
+	}
 	return reference.DeriveKey(blinder, c.config.Signer, text), nil
+}
+
+// isKeyUsed reports whether the IDHistory of c or the ledger has a use of the signer's key.
+func isKeyUsed(ctx context.Context, c *Client, key string) (bool, error) {
+	if c.config.IDHistory != nil {
+		usedAtMs, err := c.config.IDHistory(LookupKey{Signer: c.config.Signer, ID: key})
+		if err != nil || usedAtMs != 0 {
+			return usedAtMs != 0, err
+		}
+	}
+	positions, err := c.FindConsumedIDs(ctx, c.config.Signer, []string{key})
+	return err == nil && positions[0].Height != 0, err
 }
 
 // blindingState is the result of one read of the firm's declaration. It is immutable.

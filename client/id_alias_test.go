@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/chain/encryption"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
 )
@@ -123,5 +124,29 @@ func TestClientReplacesAStaleAlias(t *testing.T) {
 		transfer.Alias.BlindingKeyPrefix++
 		require.True(t, submitForResult(t, c, transfer).IsApplied())
 		require.Equal(t, client.OutcomeDuplicate, submitForResult(t, c, buildImportedTransfer(t, c, "invoice")).Outcome)
+	})
+}
+
+func TestPaddedReferenceKeepsTheKeyOfAnEarlierReleaseOnceThatIsUsed(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network, c := startAliasNetwork(t)
+		const padded = "inv-1  "
+		config := network.GetClientConfig(0)
+		keyring, err := encryption.NewKeyring(config.Verifier.GetChainID(), config.Key)
+		require.NoError(t, err)
+		blinder, err := keyring.NewBlinder(config.Key.GetPublicKey())
+		require.NoError(t, err)
+		legacyKey := blinder.BlindKey(chain.DeriveKey(payerFirm, padded))
+		require.Equal(t, buildImportedTransfer(t, c, "inv-1").Keys, buildImportedTransfer(t, c, padded).Keys)
+
+		config.IDHistory = func(key client.LookupKey) (int64, error) { return map[string]int64{legacyKey: 1}[key.ID], nil }
+		require.Equal(t, legacyKey, buildImportedTransfer(t, apitest.NewClient(t, config), padded).Keys[0])
+
+		_, err = c.Submit(t.Context(), buildKeyedTransfer(legacyKey))
+		require.NoError(t, err)
+		receipt, err := c.Submit(t.Context(), buildImportedTransfer(t, c, padded))
+		require.NoError(t, err)
+		require.Equal(t, client.OutcomeDuplicate, receipt.Result.Outcome)
 	})
 }

@@ -25,6 +25,7 @@ import {
   checkEarlierUse,
   checkIdReuse,
   checkIdTimes,
+  isKeyUsed,
   listChosenIds,
   listReusableIds,
   mayBeEarlierUse,
@@ -227,14 +228,18 @@ export class Client {
   /**
    * Returns the idempotency key that "wickerline import" gives to a TxId or a CSV id. An operation that has it in keys
    * never pays beside an imported payment with that reference. Store it with the operation. One whose ID is the reference
-   * needs no such key, since the client adds it as the alias.
+   * needs no such key, since the client adds it as the alias. Release 0.4.0 derived another key from a UUID or a padded
+   * reference, and the result is that key if the ledger or idHistory has a use of it.
    */
   async deriveReferenceKey(reference: string): Promise<string> {
-    const { signer } = this.#options;
+    const { signer, idHistory } = this.#options;
     const deadlineMs = this.#computeDeadlineMs();
     await this.#network.confirmHeight(deadlineMs);
     const blindingKey = await fetchBlindingKey(this.#network, deadlineMs, signer);
-    return this.#encryptor.keyring.deriveReferenceKey(signer, reference, blindingKey);
+    const key = this.#encryptor.keyring.deriveReferenceKey(signer, reference, blindingKey);
+    const legacyKey = this.#encryptor.keyring.findBlinder(blindingKey)!(signer, reference);
+    const findReceipt = () => this.#findReceipt(this.#buildLookupKey(signer, legacyKey), deadlineMs);
+    return legacyKey !== key && (await isKeyUsed(legacyKey, idHistory, findReceipt)) ? legacyKey : key;
   }
 
   /** Returns the details of signer's operation, or undefined if no key of the client reads them. It uses no network. */

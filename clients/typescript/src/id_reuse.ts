@@ -6,6 +6,7 @@ import { ForgottenIdError, NoIdHistoryError, PrunedError, requireFormat } from "
 import { GENERATED_ID_PATTERN, PAYMENT_KINDS } from "./identity.js";
 import { getAccountOwner, type Operation, type OperationFields } from "./operation.js";
 import type { LookupKey, PaymentState } from "./payment_state.js";
+import { PendingError } from "./pending_error.js";
 import { IDENTITY_PROTOCOL_VERSION } from "./protocol.js";
 import { isSuccess, type Receipt } from "./receipt.js";
 import { MAX_CREATION_LEAD_MS, type Verifier } from "./verifier.js";
@@ -95,6 +96,19 @@ export function checkIdReuse(
     );
     if (usedAtMs < createdAtMs) throw new ForgottenIdError(id);
   }
+}
+
+/** Reports whether history has a use of key, or the ledger has one, whose block may be pruned. */
+export async function isKeyUsed(
+  key: string,
+  history: IdHistory | undefined,
+  findReceipt: () => Promise<unknown>,
+): Promise<boolean> {
+  if (typeof history?.(key) === "bigint") return true;
+  return findReceipt().then(Boolean, (error: unknown) => {
+    if (error instanceof PendingError && error.cause instanceof PrunedError) return true;
+    throw error;
+  });
 }
 
 /**

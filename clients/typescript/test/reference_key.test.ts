@@ -28,3 +28,24 @@ test("two transfers with one reference key pay once", { timeout: 120_000 }, asyn
     assert.equal(receipt.result.outcome, expected);
   }
 });
+
+test("a reference keeps the key of release 0.4.0 once that is used", { timeout: 120_000 }, async (context) => {
+  const devnet = await startDevnet();
+  context.after(() => devnet.stop());
+  const askedKeys: string[] = [];
+  const expiredKeys = new Set<string>();
+  const idHistory = (key: string) => (askedKeys.push(key) && expiredKeys.has(key) ? 1n : undefined);
+  const payer = devnet.createClient("firm-000", { idHistory });
+  const submitKey = async (key: string) =>
+    (await payer.submitOperation(createTransfer(5n, { ...generateIdentity(), keys: [key] }))).result.outcome;
+  for (const reference of ["0b9f2d4e-1c3a-4e5f-8a7b-6c5d4e3f2a1b", "T2  "]) {
+    const key = await payer.deriveReferenceKey(reference);
+    const legacyKey = askedKeys.at(-1)!;
+    assert.notEqual(legacyKey, key);
+    expiredKeys.add(legacyKey);
+    assert.equal(await payer.deriveReferenceKey(reference), legacyKey);
+    expiredKeys.clear();
+    assert.equal(await submitKey(legacyKey), "settled");
+    assert.equal(await submitKey(await payer.deriveReferenceKey(reference)), "duplicate");
+  }
+});
