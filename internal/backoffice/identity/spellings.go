@@ -16,6 +16,9 @@ import (
 
 const (
 	foldedKeyPrefix = "folded "
+	// shownKeyPrefix precedes the TxId that statements show for a long ID. Distinct IDs can have the same, so only a
+	// search for that TxId reads the key.
+	shownKeyPrefix = foldedKeyPrefix + "\x00"
 	// blindedKeyPrefix precedes a text of whose lookup key only the blinded forms are searched.
 	blindedKeyPrefix = "blinded "
 )
@@ -23,30 +26,47 @@ const (
 // IsFoldedKey reports whether the index lists under lookupKey only other spellings of a reference.
 func IsFoldedKey(lookupKey string) bool { return strings.HasPrefix(lookupKey, foldedKeyPrefix) }
 
+// DeriveShownForm returns the TxId, without padding, that statements show for text if that is a long ID with hyphens
+// and no UUID, and otherwise "".
+func DeriveShownForm(text string) string {
+	if len(text) != chain.MaxIDLength {
+		return ""
+	}
+	folded := reference.FoldSpelling(text)
+	_, isUUID := chain.NormalizeUUID(folded)
+	if _, transactionID := DeriveReferences(text); !isUUID && transactionID != "" {
+		return reference.RemovePadding(transactionID)
+	}
+	return ""
+}
+
 // listFoldedForms returns the folded form of text and, if it differs, that of the TxId which stands for text.
 func listFoldedForms(text string) []string {
 	forms := []string{reference.FoldSpelling(text)}
-	if _, isUUID := chain.NormalizeUUID(forms[0]); !isUUID && len(text) == chain.MaxIDLength {
-		if _, transactionID := DeriveReferences(text); transactionID != "" {
-			forms = appendDistinct(forms, reference.FoldSpelling(transactionID))
-		}
+	if shown := DeriveShownForm(text); shown != "" {
+		forms = appendDistinct(forms, reference.FoldSpelling(shown))
 	}
 	return forms
 }
 
-// ListOtherForms returns the folded forms of text that have another lookup key than text.
-func ListOtherForms(text string) []string {
-	if _, isUETR := NormalizeIdentifier(text); isUETR || text == "" {
-		return nil
+// DeriveOtherForm returns the folded form of text if that has another lookup key than text, and otherwise "".
+func DeriveOtherForm(text string) string {
+	if _, isUETR := NormalizeIdentifier(text); !isUETR {
+		if folded := reference.FoldSpelling(text); folded != text {
+			return folded
+		}
 	}
-	return slices.DeleteFunc(listFoldedForms(text), func(form string) bool { return form == text })
+	return ""
 }
 
 // ListStoredFoldedKeys returns the keys under which the index lists a use of texts, besides their lookup keys.
 func ListStoredFoldedKeys(texts ...string) (keys []string) {
 	for _, text := range texts {
-		for _, form := range ListOtherForms(text) {
+		if form := DeriveOtherForm(text); form != "" {
 			keys = appendDistinct(keys, foldedKeyPrefix+form)
+		}
+		if shown := DeriveShownForm(text); shown != "" {
+			keys = appendDistinct(keys, shownKeyPrefix+shown)
 		}
 	}
 	return keys
@@ -61,6 +81,9 @@ func (s Scheme) ListFoldedKeys(texts ...string) (keys []string) {
 		normalized, _ := NormalizeIdentifier(text)
 		if normalized != text { // The TypeScript client of release 0.4.0 derived the key of a UETR as it was written.
 			keys = appendDistinct(keys, chain.DeriveKey(s.Firm, text))
+		}
+		if !strings.Contains(text, "-") {
+			keys = appendDistinct(keys, shownKeyPrefix+reference.RemovePadding(text))
 		}
 		for _, form := range listFoldedForms(text) {
 			keys = appendDistinct(keys, foldedKeyPrefix+form)
@@ -121,9 +144,9 @@ func (s Scheme) DeriveReferenceKey(text string) string {
 	return reference.DeriveKey(s.blinder, s.Firm, text)
 }
 
-// AddSpellings lets a payment or its cancel also consume the folded form of its ID, and the TxId that stands for that
-// ID, as far as it has room for them. A program that uses an SDK searches no index, so only the ledger can stop its
-// payment.
+// AddSpellings lets a payment or its cancel also consume the folded form of its ID, and the TxId that stands for a
+// UUID, as far as it has room for them. A program that uses an SDK searches no index, so only the ledger can stop its
+// payment. The TxId of any other long ID may also be that of a distinct ID, so no payment consumes it.
 func (s Scheme) AddSpellings(payment *chain.Operation) {
 	// A UETR has no other form here. An operation without a reference key is no import's, and has the alias of an SDK.
 	if _, isUETR := NormalizeIdentifier(payment.ID); isUETR || !payment.HasReferenceKey() {
@@ -138,7 +161,7 @@ func (s Scheme) AddSpellings(payment *chain.Operation) {
 		}
 	}
 	_, transactionID := DeriveReferences(payment.ID)
-	if transactionID == "" || transactionID == payment.ID || chain.IsDerivedKey(payment.ID) || payment.Keys[1] != "" {
+	if _, isUUID := chain.NormalizeUUID(payment.ID); !isUUID || payment.Keys[1] != "" {
 		return
 	}
 	if key := s.DeriveReferenceKey(transactionID); !payment.HasIdentifier(key) {

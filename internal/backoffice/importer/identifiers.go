@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
@@ -73,14 +74,33 @@ func (l identifierLines) checkSpellings(i *instruction, scheme identity.Scheme) 
 		texts = append(texts, i.references.TransactionID)
 	}
 	for _, text := range texts {
-		for _, form := range identity.ListOtherForms(text) {
-			key := scheme.DeriveLookupKey(form)
-			if slices.Contains(i.identifiers.LookupKeys, key) { // The TxId is the UETR without its hyphens.
-				continue
-			}
-			if earlierLine := l.addIdentifier(i.Line, key); earlierLine != 0 {
-				l.reportProblem(i.Line, "id", "id %q is already used on line %d", text, earlierLine)
+		var earlierLine int32
+		// The TxId may be the UETR without its hyphens.
+		if form := identity.DeriveOtherForm(text); form != "" {
+			if key := scheme.DeriveLookupKey(form); !slices.Contains(i.identifiers.LookupKeys, key) {
+				earlierLine = l.addIdentifier(i.Line, key)
 			}
 		}
+		if earlierLine = cmp.Or(earlierLine, l.findShownForm(i, text, scheme)); earlierLine != 0 {
+			l.reportProblem(i.Line, "id", "id %q is already used on line %d", text, earlierLine)
+		}
 	}
+	if shown := identity.DeriveShownForm(i.references.ID); shown != "" {
+		l.addIdentifier(i.Line, shownFormPrefix+shown)
+	}
+}
+
+// shownFormPrefix precedes the TxId that statements show for a long ID, which distinct IDs can share.
+const shownFormPrefix = "shown "
+
+// findShownForm returns an earlier line whose long ID is shown as text, or that has the TxId shown for text, or else 0.
+func (l identifierLines) findShownForm(i *instruction, text string, scheme identity.Scheme) int32 {
+	if shown := identity.DeriveShownForm(text); shown != "" {
+		if key := scheme.DeriveLookupKey(shown); !slices.Contains(i.identifiers.LookupKeys, key) {
+			return l.lines[hashIdentifier(key)]
+		}
+	} else if text != "" && !strings.Contains(text, "-") {
+		return l.lines[hashIdentifier(shownFormPrefix+text)]
+	}
+	return 0
 }

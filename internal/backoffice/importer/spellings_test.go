@@ -154,3 +154,33 @@ func TestTransactionIDInTheGeneratedFormIsPaidOnEachDate(t *testing.T) {
 		f.requireCredited(50)
 	})
 }
+
+func TestLongIDsThatDifferOnlyInTheirHyphensAreDistinctPayments(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		require.Equal(t, "settled", f.importID("payroll-2027-01-10-acme-corp-eu-1-23"))
+		require.Equal(t, "settled", f.importID("payroll-2027-01-10-acme-corp-eu-12-3"))
+		require.Equal(t, possibleDuplicateText, f.importID("payroll20270110acmecorpeu123"))
+		importIDs := func(first, second string) string {
+			return f.importText(csvHeader + buildRow(first, time.Now(), debitAccount, creditAccount, "1,EUR") +
+				buildRow(second, time.Now(), debitAccount, creditAccount, "1,EUR"))
+		}
+		const longID, shown = "payroll-2027-01-11-acme-corp-eu-1-23", "payroll20270111acmecorpeu123"
+		require.Contains(t, importIDs(longID, shown), "already used on line 2")
+		require.Contains(t, importIDs(shown, longID), "already used on line 2")
+		importIDs(longID, "payroll-2027-01-11-acme-corp-eu-12-3")
+		f.requireCredited(202)
+	})
+}
+
+// Expected: the second payment is a possible duplicate.
+func TestKnownIssueOverlappingRequestsPayTwoSpellings(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		f := startXMLFixture(t)
+		compact := strings.ReplaceAll(version7UUID, "-", "")
+		concurrent := f.validate(f.buildPayment("a", "<TxId>"+strings.ToUpper(compact)+"</TxId>"+firstUETR, "1"))
+		require.Equal(t, "settled", f.importID(compact))
+		require.Equal(t, "settled", f.submitFile(concurrent))
+		f.requireCredited(101)
+	})
+}

@@ -21,7 +21,10 @@ function from a text to a key, and the three disagreed on UUIDs.
 - The index lists a use under a folded key only if its text is not folded already. A firm without such uses makes no further lookup. An index of
   0.4.0 gets these keys in one pass over its uses, before its first search.
 - A match by folding is never the same payment: it is a `possible_duplicate`.
-- An SDK searches no index, so an import also consumes the folded form of its ID, as the alias, and the `TxId` that is printed for it, as a second key.
+- An SDK searches no index, so an import also consumes the folded form of its ID, as the alias, and the `TxId` that is printed for a UUID, as a second key.
+- Any other long ID matches its printed `TxId` only in a search. At first it consumed that too, and an independent test, by a model, found that
+  `...-eu-1-23` then blocked `...-eu-12-3` (`distinct-long-ids-collide`). The cost is that an SDK can pay such a `TxId` again, as with 0.4.0, and one
+  more lookup for a text without hyphens if the firm has unusual spellings. Test: `TestLongIDsThatDifferOnlyInTheirHyphensAreDistinctPayments`.
 - A `TxId` in the generated form becomes the payment's ID, with its time. A generated ID has no alias, so nothing else could exclude it. Refusing such a
   `TxId` would stop every firm that forwards a received payment.
 
@@ -65,4 +68,8 @@ An SDK searches no index, so only the ledger can stop its payment, and an operat
 | | An import also takes the undated key while that is free | Two dates of one `TxId` then collide if they are sent at once, and the key expires between two dates |
 | A blinded key whose secret is lost | Refuse every payment with the terms of one whose keys are opaque | No record says that a secret is missing, so it would refuse each month's rent after any declaration |
 
-A second alias would close the first two. It needs a new match index in the results, which the SDKs of 0.4.0 cannot read.
+Two requests that overlap meet only on the ledger too, so two spellings without a common identifier both pay (`concurrent-spellings-pay-twice`,
+`TestKnownIssueOverlappingRequestsPayTwoSpellings`). A common identifier would be the blinded 32 digits. Every payment with a UUID would have to consume
+it, which needs the encryption key and a free key, and changes the digest of a retry. It was not built.
+
+A second alias would close the first two rows. It needs a new match index in the results, which the SDKs of 0.4.0 cannot read.
