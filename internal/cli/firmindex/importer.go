@@ -20,7 +20,6 @@ func BuildImporterConfig(
 	command *cobra.Command, options *connection.Options, session *connection.Session, indexPath, journalPath string,
 ) importer.Config {
 	firm := session.Profile.Signer
-	journalPath = cmp.Or(journalPath, GetFirmFilePath(options, firm, ".imports"))
 	progress := display.NewProgressPrinter(command)
 	return importer.Config{
 		Signer: firm, Client: session.Client, Verifier: session.Verifier, Genesis: session.Genesis,
@@ -32,9 +31,7 @@ func BuildImporterConfig(
 			if err := s.OpenIndex(); err != nil {
 				return nil, err
 			}
-			ctx, onWait, stop := startLockWait(command, options, journalPath)
-			defer stop()
-			if err := s.Index.CopyJournal(ctx, journalPath, onWait); err != nil {
+			if err := s.copyJournal(journalPath); err != nil {
 				return nil, errors.Join(err, s.Index.Close())
 			}
 			return s.Index, nil
@@ -44,4 +41,12 @@ func BuildImporterConfig(
 				lastHeight)
 		},
 	}
+}
+
+// copyJournal lets the open index read an earlier release's journal at path, or beside the profile if path is "".
+func (s *Session) copyJournal(path string) error {
+	path = cmp.Or(path, GetFirmFilePath(&s.Options.Options, s.Index.GetState().Firm, ".imports"))
+	ctx, onWait, stop := startLockWait(s.Command, &s.Options.Options, path)
+	defer stop()
+	return s.Index.CopyJournal(ctx, path, onWait)
 }

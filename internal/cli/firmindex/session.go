@@ -299,6 +299,9 @@ func (s *Session) OpenForLookups() (isCurrent bool, err error) {
 	if err := s.OpenIndex(); err != nil {
 		return false, err
 	}
+	if err := s.copyJournal(""); err != nil {
+		return false, err
+	}
 	catchUpErr := s.CatchUp(0)
 	if catchUpErr != nil && !errors.Is(catchUpErr, client.ErrPruned) {
 		return false, catchUpErr

@@ -164,6 +164,25 @@ func (s *idSearch) openIndex() (err error) {
 	return err
 }
 
+// tryOpenIndex is openIndex for a search that only adds rare spellings to the ledger's answer. It ends after
+// OptionalStateTimeout, and the next run continues the update. It reports whether the index is open.
+func (s *idSearch) tryOpenIndex() bool {
+	command := s.session.Command
+	defer s.session.Deadline.StopTimer(command)()
+	defer command.SetContext(command.Context())
+	ctx, cancel := context.WithTimeout(command.Context(), OptionalStateTimeout)
+	defer cancel()
+	command.SetContext(ctx)
+	err := s.openIndex()
+	if err != nil {
+		s.session.CloseIndex()
+		s.session.Index = nil
+		command.PrintErrln("only the ledger was searched for other spellings of the ID, since the firm's index is not "+
+			"ready:", display.FormatError(err))
+	}
+	return err == nil
+}
+
 // findLastUse is a client.IDHistory for an operation of kind. It returns the latest creation time that the last use can
 // have had, since the ledger remembers that use for as long.
 func (s *idSearch) findLastUse(key client.LookupKey, kind client.Kind) (int64, error) {

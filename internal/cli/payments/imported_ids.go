@@ -220,6 +220,11 @@ func checkIndexHasNoGap(state history.State, isCurrent bool, payment *client.Ope
 		return fmt.Errorf("the firm's index lacks blocks, so id %q may be a reference of an imported payment; pass --%s "+
 			"if the ID is new", payment.ID, importer.IncompleteHistoryFlag)
 	}
+	if _, isUETR := identity.NormalizeIdentifier(payment.ID); state.UnlinkedUntilMs != 0 && !isUETR {
+		return fmt.Errorf("cannot tell whether id %q was paid under a UETR, since an earlier release sent payments until %s "+
+			"whose TxIds no block shows; copy its import journal %s.imports beside the profile, or pass --%s if the ID is "+
+			"new", payment.ID, display.FormatTimeMs(state.UnlinkedUntilMs), state.Firm, importer.IncompleteHistoryFlag)
+	}
 	if untilMs := state.UnrestoredUntilMs; untilMs != 0 && payment.Kind != client.KindCancel {
 		return fmt.Errorf("cannot tell whether id %q was rejected or cancelled before %s, since an earlier release did "+
 			"not index that, and those blocks are pruned; build a new index from an archive validator, or pass --%s if "+
@@ -306,10 +311,14 @@ func (o *SubmitOptions) checkReferences(
 	if err != nil {
 		return 0, fmt.Errorf("search the ledger for earlier uses: %w", err)
 	}
+	// The ledger can be asked only for common spellings, and its denials have no proof.
+	requiresIndex := hasHorizon || references.needsIndex
+	hasChosenID := slices.ContainsFunc(ids, func(id string) bool { return !isGeneratedID(id) })
+	hasIndex := requiresIndex || references.hasKeys && hasChosenID && search.tryOpenIndex()
 	for index, id := range ids {
 		uses := ledgerUses[id]
 		// The ledger remembers a key for as long as a generated ID from before it can execute.
-		searchesIndex := (hasHorizon || references.needsIndex) && !isGeneratedID(id)
+		searchesIndex := hasIndex && !isGeneratedID(id)
 		if searchesIndex {
 			indexed, err := references.findIndexedUses(search, &payments[index])
 			if err != nil {
@@ -318,7 +327,7 @@ func (o *SubmitOptions) checkReferences(
 			uses = append(uses, indexed...)
 		}
 		err := checkReferenceUses(id, uses)
-		if searchesIndex && len(uses) == 0 {
+		if requiresIndex && searchesIndex && len(uses) == 0 {
 			err = references.checkIndexIsComplete(search, &payments[index])
 		}
 		if err != nil {

@@ -16,11 +16,26 @@ Found by reading every caller of a lookup, by a model, to check that [a denial](
 | A retry whose approval has a revoked key | An error without an outcome, which now says to keep the ID |
 | A search for an applied change | Another attempt, which the ledger answers |
 
-**Options that lost.** Proofs of absence need the ID index in the state hash as a tree. Always searching the index makes every first `--id` build one.
-
-**What stays.** Two faulty validators that are asked together can still hide a spelling, in a chain's first retention period
-(`TestKnownIssueDenialOfTwoValidatorsPaysAnotherSpelling`). Always searching the index would end that.
+**Options that lost.** Proofs of absence need the ID index in the state hash as a tree.
 
 **Cost.** With one reachable validator, `--id` builds the index from the first day, as it does after the retention.
 
 **Test.** `TestDenialOfTheOnlyReachableValidatorPaysNoOtherSpelling`.
+
+## Spellings that no lookup lists
+
+Two faulty validators could still hide a spelling. An independent test, by a model, then paid twice with no fault
+(`command-misses-spelling-on-young-chain`): no lookup can restore the hyphens of a long ID, or try every padding.
+
+**Fix.** The commands search the index for every chosen ID. While the ledger has all identifiers, a failure of that search is only a notice, and it ends
+after 3 s: a new chain must not need an index to pay. The next command continues the update.
+
+**Cost.** The first `--id` builds an index. On a busy chain each takes up to 3 s longer until that is current, and finds only the common spellings.
+
+**Tests.** `TestDenialOfTwoValidatorsPaysNoOtherSpelling`, `TestCommandOnAYoungChainSearchesTheIndexAndPaysWithoutOne`.
+
+## A `TxId` that no block shows
+
+The same tester paid a `TxId` with `transfer --id` that an import had just refused, since release 0.2.0 may have paid it under a `UETR`
+(`command-pays-unlinked-txid`). Only the importer read that state of the index. The commands now refuse too, and read the import journal beside
+the profile, which ends the doubt. Test: `TestIndexWithUnlinkedPaymentsExcludesOnlyAUETR`.

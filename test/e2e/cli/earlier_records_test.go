@@ -3,6 +3,8 @@ package cli
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -75,9 +77,24 @@ func TestDenialOfTheOnlyReachableValidatorPaysNoOtherSpelling(t *testing.T) {
 	requireDeniedPaymentOutcome(t, 1, "possible_duplicate", exit.Pending)
 }
 
-// Expected: possible_duplicate.
-func TestKnownIssueDenialOfTwoValidatorsPaysAnotherSpelling(t *testing.T) {
-	requireDeniedPaymentOutcome(t, 2, "settled", 0)
+func TestDenialOfTwoValidatorsPaysNoOtherSpelling(t *testing.T) {
+	requireDeniedPaymentOutcome(t, 2, "possible_duplicate", exit.Pending)
+}
+
+func TestCommandOnAYoungChainSearchesTheIndexAndPaysWithoutOne(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, devnet.Options{ValidatorCount: 2})
+	member := network.Members[0]
+	requireTransfer := func(id, expectedOutcome string, expectedExitCode int) {
+		requireOutcome(t, expectedOutcome, expectedExitCode, member.GetProfilePath(),
+			appendPresentTime("transfer", "firm-000/EUR", "firm-001/EUR", "10", "EUR", "--id", id)...)
+	}
+	indexPath := filepath.Join(filepath.Dir(member.GetProfilePath()), member.Name+".index")
+	require.NoError(t, os.Mkdir(indexPath, 0o700))
+	requireTransfer("invoice-2027-01-10-acme-corp-0000017", "settled", 0)
+	require.NoError(t, os.Remove(indexPath))
+	requireTransfer("invoice20270110acmecorp0000017", "possible_duplicate", exit.Pending)
+	requireTransfer("invoice-2027-01-10-acme-corp0-000017", "settled", 0)
 }
 
 func TestAdministratorPaysWithAChosenIDAfterTheAdvisedDeclaration(t *testing.T) {
