@@ -22,7 +22,8 @@ const (
 	// HoldEnded means that the hold is not open, and that nothing proves how it ended. It may have paid.
 	HoldEnded
 	// PaymentDuplicate means that the identifier came with an operation that moved nothing, and never executes anew.
-	// The result in the receipt names the earlier operation, which may have paid.
+	// The result in the receipt names the earlier operation, which may have paid. If it names none, an import has linked
+	// the identifier to a payment that has paid or can pay under another one.
 	PaymentDuplicate
 )
 
@@ -78,7 +79,7 @@ func NewPaymentState(protocol Protocol, signer, id string, receipt *Receipt) (*P
 		Receipt: receipt, IsReturnedAmountExact: true,
 		Height: receipt.Commit.Header.Height, TimeMs: receipt.Commit.Header.TimeMs,
 	}
-	if isBound {
+	if isBound || operation.IsLinkingCancel() {
 		state.Status = PaymentDuplicate
 	} else if state.Status == PaymentSettled && operation.Kind == KindHold {
 		state.Status = HoldOpen

@@ -29,6 +29,9 @@ var (
 	// in details that the client cannot decrypt. GetOperationStatus returns that operation's receipt.
 	ErrUnreadableOriginal = errors.New("the ID was consumed by an operation that is equal but for details " +
 		"that none of the client's keys decrypts")
+	// ErrLinkedIdentifier is the cause of a PendingError if an import has linked an identifier of the operation to a
+	// payment that has paid or can pay under another one. The operation moved nothing, and so does every retry.
+	ErrLinkedIdentifier = errors.New("an import has linked an identifier to a payment that may have paid")
 	// ErrAccountNotFound means that an account does not exist at the height of the answer.
 	ErrAccountNotFound = errors.New("account does not exist")
 )

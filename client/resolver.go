@@ -92,6 +92,8 @@ func (r *receiptResolver) selectResolution(receipt *Receipt) resolution {
 	switch kind := receipt.Operation.Kind; {
 	case result.Outcome == OutcomeConflict && mayHaveOtherForm(&receipt.Operation):
 		return r.resolveConflict
+	case mayRepeatLinkingCancel(receipt):
+		return r.resolveCancelledIdentifier
 	case kind == KindCancel && result.Outcome == OutcomeSettled && result.OriginalKind == 0:
 		return r.resolveCancel
 	case kind.IsHoldAnswer() && result.Outcome == OutcomeRejected &&
@@ -160,6 +162,28 @@ func (r *receiptResolver) resolveConflict(ctx context.Context, conflict *Receipt
 		return conflict, err
 	}
 	return original, nil
+}
+
+// mayRepeatLinkingCancel reports whether receipt repeats a cancel for an identifier that an import can have linked.
+func mayRepeatLinkingCancel(receipt *Receipt) bool {
+	result := receipt.Result
+	_, isGenerated := chain.ParseGeneratedID(receipt.Operation.ID)
+	return result.OriginalKind == KindCancel && result.OriginalOutcome == OutcomeCancelled &&
+		(!isGenerated || receipt.Operation.HasKeys())
+}
+
+// resolveCancelledIdentifier returns repeat unless its original is a linking cancel. If that block is pruned, it returns
+// only a repeat whose own ID is cancelled, which must stay final.
+func (r *receiptResolver) resolveCancelledIdentifier(ctx context.Context, repeat *Receipt) (*Receipt, error) {
+	original, err := r.client.FetchOriginal(ctx, repeat)
+	switch {
+	case errors.Is(err, ErrPruned) && repeat.Result.Outcome == OutcomeCancelled:
+	case err != nil:
+		return nil, err
+	case original.Operation.IsLinkingCancel():
+		return nil, ErrLinkedIdentifier
+	}
+	return repeat, nil
 }
 
 // resolveCancel takes the settled receipt of a cancel whose original precedes protocol 5, and so may be a hold.

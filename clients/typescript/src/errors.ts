@@ -78,6 +78,18 @@ export class UnreadableOriginalError extends Error {
 }
 
 /**
+ * The cause of a PendingError if an import has linked an identifier of the operation to a payment that has paid or can
+ * pay under another one. The operation moved nothing, and so does every retry.
+ */
+export class LinkedIdentifierError extends Error {
+  override name = "LinkedIdentifierError";
+
+  constructor() {
+    super("an import has linked an identifier to a payment that may have paid");
+  }
+}
+
+/**
  * The original of an accept, reject or return has a plaintext memo, and no block is known to hold that payment in this
  * form. Sending it would publish the memo, so nothing was sent.
  */

@@ -58,6 +58,14 @@ export function needsIdAlias({ kind, id }: { kind: string; id: string }): boolea
   return PAYMENT_KINDS.includes(kind) && typeof id === "string" && !isOwnKey;
 }
 
+/**
+ * Reports whether operation is a cancel with a link key as its ID or as a key. An import sends that for identifiers of a
+ * payment that has paid or can pay under another one, so its outcome cancelled proves no failure.
+ */
+export function isLinkingCancel({ kind, id, keys = [] }: IdentitySections & { kind: string; id: string }): boolean {
+  return kind === "cancel" && [id, ...keys].some((identifier) => /^ref-.{32}$/.test(identifier));
+}
+
 export function encodeAlias(operation: IdentitySections & { kind: string; id: string }): Buffer[] {
   if (!operation.alias) return [];
   const { key, blindingKeyPrefix } = operation.alias;

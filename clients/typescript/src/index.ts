@@ -7,6 +7,7 @@ export {
   ForgottenIdError,
   FormatError,
   KeyCannotSignError,
+  LinkedIdentifierError,
   NoEncryptionKeyError,
   NoIdHistoryError,
   OtherBranchError,

@@ -3,7 +3,7 @@ import { encodeInt64 } from "./codec.js";
 import type { Header } from "./commit.js";
 import type { Details } from "./details.js";
 import { requireProof } from "./errors.js";
-import { MATCH_INDEX_ALIAS, needsIdAlias } from "./identity.js";
+import { isLinkingCancel, MATCH_INDEX_ALIAS, needsIdAlias } from "./identity.js";
 import {
   computeOperationDigest,
   encodeContent,
@@ -18,7 +18,8 @@ import { verifyRecordProof } from "./state_proof.js";
 
 /**
  * Every status but hold_open is permanent. After hold_ended nothing proves how the hold ended: it may have paid. For
- * duplicate, the result in the receipt names the earlier operation, which may have paid.
+ * duplicate, the result in the receipt names the earlier operation, which may have paid. If it names none, an import
+ * has linked the identifier to a payment that has paid or can pay under another one.
  */
 export type PaymentStatus =
   | "settled"
@@ -140,7 +141,8 @@ export function buildInitialState(protocolVersion: number, key: LookupKey, recei
     operation && (isBound || !original),
     `validator sent a receipt that did not consume ${JSON.stringify(id)}`,
   );
-  const status = isBound ? "duplicate" : outcome === "hold_opened" ? "hold_open" : outcome;
+  const status =
+    isBound || isLinkingCancel(operation) ? "duplicate" : outcome === "hold_opened" ? "hold_open" : outcome;
   requireProof(status !== "refused" && status !== "conflict", `validator sent a receipt with the outcome ${status}`);
   const { height, timeMs } = receipt.commit.header;
   const returned = { returns: [], returnedAmount: 0n, isReturnedAmountExact: true };

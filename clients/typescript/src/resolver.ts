@@ -2,8 +2,9 @@
 // effect gets one.
 import { fetchReceiptAt } from "./block_reader.js";
 import type { Encryptor } from "./encryptor.js";
-import { PrunedError, UnreadableOriginalError } from "./errors.js";
+import { LinkedIdentifierError, PrunedError, UnreadableOriginalError } from "./errors.js";
 import { isCheckedByCaller } from "./id_alias.js";
+import { GENERATED_ID_PATTERN, isLinkingCancel } from "./identity.js";
 import type { Network } from "./network.js";
 import { encodeContent, getAccountOwner, type Hold, type Operation, type OperationFields } from "./operation.js";
 import { fetchReceipt } from "./payment_lookups.js";
@@ -39,6 +40,10 @@ export class ReceiptResolver {
     if (result.outcome === "conflict" && (amount || memo || encryptedDetails || legs)) {
       return this.#lookups.runTask(() => this.#resolveConflict(receipt, deadlineMs));
     }
+    const mayBeLinked = !GENERATED_ID_PATTERN.test(operation.id) || operation.keys !== undefined;
+    if (result.originalKind === "cancel" && result.originalOutcome === "cancelled" && mayBeLinked) {
+      return this.#lookups.runTask(() => this.#resolveCancelledIdentifier(receipt, deadlineMs));
+    }
     if (operation.kind === "cancel" && result.outcome === "settled" && !result.originalKind) {
       return this.#lookups.runTask(() => this.#resolveCancel(receipt, deadlineMs));
     }
@@ -53,7 +58,9 @@ export class ReceiptResolver {
   /** Returns the receipt of the operation that the repeat, conflict or duplicate in receipt names. */
   async fetchOriginal({ signer, operation, result }: Receipt, deadlineMs: number): Promise<Receipt> {
     const { height, index } = result.original!;
-    const key = { signer, id: [operation.id, ...(operation.keys ?? [])][result.matchIndex ?? 0] ?? operation.id };
+    const id = [operation.id, ...(operation.keys ?? [])][result.matchIndex ?? 0] ?? operation.id;
+    // The original may have id as its alias, which no receipt shows. Its position identifies it.
+    const key = { signer, id, isAliasOf: () => true };
     const found = await this.network
       .fetchAnswer(deadlineMs, (attempt) =>
         fetchReceipt(this.network, attempt, key).catch((error: unknown) => {
@@ -79,6 +86,19 @@ export class ReceiptResolver {
     const comparison = consumer ? this.encryptor.compareOperations(signer, consumer, operation) : "different";
     if (comparison === "unknown") throw new UnreadableOriginalError(); // Either receipt could be a wrong answer.
     return comparison === "equal" ? original : conflict;
+  }
+
+  /**
+   * Returns repeat unless its original is a linking cancel. If that block is pruned, it returns only a repeat whose own
+   * ID is cancelled, which must stay final.
+   */
+  async #resolveCancelledIdentifier(repeat: Receipt, deadlineMs: number): Promise<Receipt> {
+    const original = await this.fetchOriginal(repeat, deadlineMs).catch((error: unknown) => {
+      if (error instanceof PrunedError && repeat.result.outcome === "cancelled") return undefined;
+      throw error;
+    });
+    if (original && isLinkingCancel(original.operation)) throw new LinkedIdentifierError();
+    return repeat;
   }
 
   /** Takes the settled receipt of a cancel whose original precedes protocol 5, and so may be a hold. */

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
-import { generateIdentity, type Client, type Operation } from "../src/index.js";
+import { generateIdentity, LinkedIdentifierError, PendingError, type Client, type Operation } from "../src/index.js";
 import { createTransfer, startDevnet, type Devnet } from "./devnet.js";
 
 describe("the alias of a chosen ID", { timeout: 120_000 }, () => {
@@ -47,6 +47,22 @@ describe("the alias of a chosen ID", { timeout: 120_000 }, () => {
     const transfer = createTransfer(5n);
     assert.equal(await submitForOutcome(transfer), "settled");
     assert.equal(await submitForOutcome({ ...transfer, id: transfer.id.toUpperCase() }), "duplicate");
+  });
+
+  test("is not reported as cancelled if an import has linked it to a payment", async () => {
+    const createdAtMs = BigInt(Date.now());
+    const formatLinkKey = (digit: string) => `ref-${digit.repeat(32)}`;
+    const isLinked = (error: unknown) => error instanceof PendingError && error.cause instanceof LinkedIdentifierError;
+    const [asKey, asId] = [createTransfer(5n), createTransfer(5n)];
+    for (const [transfer, id, key] of [
+      [asKey, formatLinkKey("1"), asKey.id],
+      [asId, asId.id, formatLinkKey("2")],
+    ] as const) {
+      assert.equal(await submitForOutcome({ kind: "cancel", id, keys: [key], createdAtMs }), "cancelled");
+      assert.equal((await payer.getPaymentState(transfer.id))?.status, "duplicate");
+      await assert.rejects(payer.submitOperation(transfer), isLinked);
+      await assert.rejects(payer.submitOperation({ kind: "cancel", id: transfer.id, createdAtMs }), isLinked);
+    }
   });
 
   test("is consumed by a cancel, a group and an encrypted leg", async () => {

@@ -51,7 +51,7 @@ func (i *instruction) selectIdentifiers(scheme identity.Scheme) (err error) {
 }
 
 // listTextFields and listNumberFields give the fields that the spool holds, for both directions.
-func (i *instruction) listTextFields() [24]*string {
+func (i *instruction) listTextFields() [25]*string {
 	operation := &i.Operation
 	stated := &i.References
 	own := &i.references
@@ -60,7 +60,7 @@ func (i *instruction) listTextFields() [24]*string {
 		&stated.MessageID, &stated.MessageName, &stated.InstructionID, &stated.EndToEndID, &stated.TransactionID,
 		&stated.UETR, &own.ID, &own.UETR, &own.TransactionID, &own.EndToEndID, &own.SettlementDate,
 		&i.identifiers.ID, &i.identifiers.Keys[0], &i.identifiers.Keys[1], &i.sequenceKey,
-		&i.earlier.Outcome, &i.earlier.Reason, &i.earlier.ReasonCode, &i.earlier.ReasonText,
+		&i.earlier.Outcome, &i.earlier.Reason, &i.earlier.ReasonCode, &i.earlier.ReasonText, &i.earlier.originalKey,
 	}
 }
 
@@ -83,6 +83,7 @@ func (i *instruction) encodeRecord() ([]byte, error) {
 	w.PutUint32(uint32(i.earlier.Position.Index))
 	w.PutUint8(i.earlier.unboundMask)
 	w.PutUint8(i.earlier.paidMask)
+	w.PutUint8(uint8(i.earlier.respelledIndex))
 	w.PutBool(i.takesReturnKey)
 	w.PutBool(i.original != nil)
 	if i.original != nil {
@@ -112,6 +113,7 @@ func decodeInstruction(record []byte) (i *instruction, err error) {
 	i.earlier.Position = client.Position{Height: r.ReadUint64(), Index: int(r.ReadUint32())}
 	i.earlier.unboundMask = r.ReadUint8()
 	i.earlier.paidMask = r.ReadUint8()
+	i.earlier.respelledIndex = int(r.ReadUint8())
 	i.takesReturnKey = r.ReadBool()
 	if r.ReadBool() {
 		i.original = new(chain.ReadOperation(r))

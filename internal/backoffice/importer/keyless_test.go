@@ -202,7 +202,10 @@ func TestPublicPaymentOfAnEarlierReleaseAnswersForNoOtherCustomer(t *testing.T) 
 		f := startXMLFixtureWith(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
 		f.commitOperation(0, f.buildKeylessPayment(f.buildPayment("a", transactionID, "1"), true))
 		f.activateProtocol(chain.ProtocolV5)
-		require.Equal(t, possibleDuplicateText, f.importText(f.buildPayment("b", transactionID, "1")))
+		// The block has nothing that depends on the customer, so the original's own retry gets the same answer.
+		for _, customer := range []string{"a", "b", "a"} {
+			require.Equal(t, possibleDuplicateText, f.importText(f.buildPayment(customer, transactionID, "1")), customer)
+		}
 		f.requireCredited(100)
 	})
 }

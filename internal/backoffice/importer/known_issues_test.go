@@ -12,19 +12,34 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 )
 
-// Expected: the SDK's transfer gets no final failure, since the UETR names a payment that has settled.
-func TestKnownIssueSDKReportsANewIdentifierOfAForgottenPaymentAsCancelled(t *testing.T) {
+// Expected: the lookup shows no failure, since the UETR names a payment that has settled.
+func TestKnownIssueReceiptOfALinkedIdentifierSaysCancelled(t *testing.T) {
 	runWithFixture(t, "UETR", func(f *fixture) {
-		require.Equal(f.t, "settled", f.importText(f.buildPayment("a", transactionID, "1")))
+		createdAt := f.GetTime()
+		require.Equal(f.t, "settled", f.importText(buildCreditTransfer(createdAt, transactionID, "")))
 		f.passTime(month)
-		require.Equal(f.t, possibleDuplicateText, f.importText(f.buildPayment("a", transactionID+firstUETR, "1")))
-		transfer := client.NewTransfer(debitAccount, creditAccount, 100, "EUR")
-		transfer.ID, transfer.CreatedAtMs = firstUETRText, f.GetTime().UnixMilli()
-		receipt, err := f.config.Client.Submit(f.t.Context(), transfer)
+		require.Equal(f.t, "settled earlier", f.importText(buildCreditTransfer(createdAt, transactionID+firstUETR, "")))
+		receipt, err := f.config.Client.GetOperationStatus(f.t.Context(),
+			client.LookupKey{Signer: f.config.Signer, ID: firstUETRText})
 		require.NoError(f.t, err)
-		require.Equal(f.t, client.OutcomeCancelled, receipt.Result.OriginalOutcome)
-		f.requireCredited(100)
+		require.Equal(f.t, client.OutcomeCancelled, receipt.Result.Outcome)
 	})
+}
+
+// Expected: the ledger refuses the transfer and the cancel with alias_required, as it does after a derived key.
+func TestKnownIssueUpperCaseUUIDWithoutAnAliasMissesAnImportedUETR(t *testing.T) {
+	for _, kind := range []client.Kind{client.KindTransfer, client.KindCancel} {
+		runWithFixture(t, kind.String(), func(f *fixture) {
+			require.Equal(f.t, "settled", f.importText(f.buildPayment("a", firstUETR, "1")))
+			operation, expected := client.Operation{Kind: kind}, client.OutcomeCancelled
+			if kind == client.KindTransfer {
+				operation, expected = client.NewTransfer(debitAccount, creditAccount, 100, "EUR"), client.OutcomeSettled
+			}
+			operation.ID, operation.CreatedAtMs = strings.ToUpper(firstUETRText), f.GetTime().UnixMilli()
+			operation.CheckedThroughMs = operation.CreatedAtMs
+			require.Equal(f.t, expected, f.commitOperation(0, operation).Outcome)
+		})
+	}
 }
 
 // Expected: the return is refused, as it is if SttlmAcct is the account of a third firm.

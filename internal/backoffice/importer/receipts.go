@@ -129,6 +129,9 @@ func (r *run) buildBinding(i *instruction, found resolution) client.Operation {
 		return cancel
 	}
 	keys := slices.Clone(i.identifiers.LookupKeys)
+	if found.originalKey != "" {
+		keys[found.respelledIndex] = found.originalKey
+	}
 	if found.unboundMask&formKeyBit != 0 {
 		unboundIndex = min(unboundIndex, len(keys))
 		keys = append(keys, r.scheme.DeriveFormKey(i.references))

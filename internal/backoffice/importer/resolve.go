@@ -30,6 +30,10 @@ type resolution struct {
 	paidAtMs int64
 	// isLate means that the cancel of the unbound keys is due to the payment's deadline.
 	isLate bool
+	// originalKey, unless empty, is the lookup key of the original's spelling of the identifier with respelledIndex. No
+	// identifier leads to that original, so a link has originalKey in place of that identifier.
+	originalKey    string
+	respelledIndex int
 }
 
 // formKeyBit stands for the payment's identity.Scheme.DeriveFormKey. That key records a failure which no operation of
@@ -208,6 +212,8 @@ func (r resolver) resolvePayment(i *instruction) (found finding, err error) {
 		found.unboundMask = unusedMask | linkedMask
 	} else if keyedCount > 0 {
 		found.unboundMask = unusedMask
+	} else if found.originalKey, found.respelledIndex = r.findRespelledKey(i, found.original); found.originalKey != "" {
+		found.unboundMask = unusedMask &^ (1 << found.respelledIndex)
 	}
 	if !found.hasFailed() {
 		found.paidMask = usedMask
@@ -215,6 +221,26 @@ func (r resolver) resolvePayment(i *instruction) (found finding, err error) {
 		found.unboundMask |= formKeyBit
 	}
 	return found, nil
+}
+
+// findRespelledKey returns the lookup key of a reference of original that an identifier of i spells differently, and
+// that identifier's index. lookupKey is empty if there is none.
+func (r resolver) findRespelledKey(i *instruction, original *history.Use) (lookupKey string, index int) {
+	earlier := identity.ReadReferences(original.ID, original.Details)
+	for _, text := range []string{i.references.TransactionID, i.references.UETR, i.references.ID} {
+		index = slices.Index(i.identifiers.LookupKeys, r.scheme.DeriveLookupKey(text))
+		if text == "" || index < 0 {
+			continue
+		}
+		for _, earlierText := range []string{earlier.TransactionID, earlier.UETR, earlier.ID} {
+			key := r.scheme.DeriveLookupKey(earlierText)
+			if earlierText != "" && key != i.identifiers.LookupKeys[index] &&
+				slices.Contains(identity.ListSpellings(earlierText), reference.FoldSpelling(text)) {
+				return key, index
+			}
+		}
+	}
+	return "", 0
 }
 
 // isIdentifiedBy is false if the index lists use under lookupKey only for its TxId, which the firm lets repeat. The

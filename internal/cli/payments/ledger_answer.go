@@ -30,19 +30,22 @@ func confirmLedgerAnswer(
 	command *cobra.Command, options *connection.Options, session *connection.Session, key client.LookupKey,
 	receipt *client.Receipt, acceptsIncompleteHistory bool,
 ) error {
+	if receipt.Operation.IsLinkingCancel() && !showsPayment(receipt, key) {
+		return reportLinkedIdentifier(command, options, key)
+	}
 	_, isGenerated := chain.ParseGeneratedID(key.ID)
 	if isGenerated && !receipt.Operation.HasKeys() || key.Signer != session.Profile.Signer ||
 		showsPayment(receipt, key) {
 		return nil
 	}
-	found, err := findIndexedState(command, options, session, key.ID, acceptsIncompleteHistory)
-	if err == nil && found.Reason == importer.ReasonIncompleteHistory {
-		err = errors.New(found.ReasonText)
-	}
 	result := receipt.Result
 	isCancelled := result.Outcome == client.OutcomeCancelled || result.OriginalOutcome == client.OutcomeCancelled
 	// The sender of a cancel without keys has searched the index itself, and any other outcome is true of the ID.
 	mayBeBinding := isCancelled && (receipt.Operation.HasKeys() || receipt.Operation.Kind != client.KindCancel)
+	found, err := findIndexedState(command, options, session, key.ID, mayBeBinding, acceptsIncompleteHistory)
+	if err == nil && found.Reason == importer.ReasonIncompleteHistory {
+		err = errors.New(found.ReasonText)
+	}
 	isOtherOperation := result.IsApplied() && found.Entry != nil && found.Entry.Kind != client.KindCancel
 	switch {
 	case err != nil && mayBeBinding:
@@ -57,10 +60,40 @@ func confirmLedgerAnswer(
 	return reportUnknownOutcome(command.OutOrStdout(), "possible_duplicate", key, options.IsJSON, err)
 }
 
+// reportLinkedIdentifier reports the ID of key, which a linking cancel has consumed, as a possible duplicate.
+func reportLinkedIdentifier(command *cobra.Command, options *connection.Options, key client.LookupKey) error {
+	key.CreatedAtMs = 0
+	err := fmt.Errorf(`id %q: %w; see "wickerline find"`, key.ID, client.ErrLinkedIdentifier)
+	return reportUnknownOutcome(command.OutOrStdout(), "possible_duplicate", key, options.IsJSON, err)
+}
+
+// followSubstituteKey returns the key and the receipt of the signer's operation that has consumed a substitute for the
+// ID of key, if receipt is that of a link. Otherwise, and after a failed read, it returns its arguments.
+func followSubstituteKey(
+	ctx context.Context, session *connection.Session, key client.LookupKey, receipt *client.Receipt,
+) (client.LookupKey, *client.Receipt) {
+	if !receipt.Operation.IsLinkingCancel() || key.Signer != session.Profile.Signer {
+		return key, receipt
+	}
+	ctx, cancel := context.WithTimeout(connection.AllowRecentState(ctx), OptionalStateTimeout)
+	defer cancel()
+	references, err := newReferenceSearch(ctx, session)
+	if err != nil || references.blindingErr != nil || references.scheme.Declaration.TimeMs == 0 {
+		return key, receipt
+	}
+	substitute := key
+	substitute.ID = references.scheme.DeriveSubstituteKey(references.scheme.DeriveReferenceKey(key.ID))
+	if substituteReceipt, err := session.GetOperationStatus(ctx, substitute); err == nil {
+		return substitute, substituteReceipt
+	}
+	return key, receipt
+}
+
 // findIndexedState returns the zero FoundPayment without a search while the ledger has every identifier of the firm.
+// Unless isRequired, it fails after OptionalStateTimeout if the chain does not commit.
 func findIndexedState(
 	command *cobra.Command, options *connection.Options, session *connection.Session, id string,
-	acceptsIncompleteHistory bool,
+	isRequired, acceptsIncompleteHistory bool,
 ) (found importer.FoundPayment, err error) {
 	ctx, cancel := context.WithTimeout(connection.AllowRecentState(command.Context()), OptionalStateTimeout)
 	defer cancel()
@@ -75,6 +108,13 @@ func findIndexedState(
 	}
 	if !references.hasKeys || !references.needsIndex {
 		return found, nil
+	}
+	if !isRequired {
+		probeCtx, cancelProbe := context.WithTimeout(command.Context(), OptionalStateTimeout)
+		defer cancelProbe()
+		if _, err := session.GetCommit(probeCtx, 0); err != nil { // The search starts with the same read.
+			return found, err
+		}
 	}
 	// The search has a timeout of its own, since another process may keep the index. The next run continues its update.
 	defer session.Deadline.StopTimer(command)()

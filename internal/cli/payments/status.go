@@ -69,6 +69,7 @@ func (o *statusOptions) showOperationStatus(
 	receipt, err := session.GetOperationStatus(ctx, key)
 	var state *client.PaymentState
 	if err == nil {
+		key, receipt = followSubstituteKey(ctx, session, key, receipt)
 		if state, err = readCurrentState(ctx, session, key, receipt); err != nil {
 			err = errors.Join(err, file.saveReceipt(receipt))
 		}

@@ -352,6 +352,8 @@ func (o *SubmitOptions) SubmitOperation(
 	ended, hasEnded := errors.AsType[*client.HoldEndedError](err)
 	if hasEnded && operation.Kind == client.KindAccept && ended.State != nil && ended.State.Status.IsPaid() {
 		receipt = ended.State.Answer
+	} else if errors.Is(err, client.ErrLinkedIdentifier) {
+		return reportLinkedIdentifier(command, &o.Options, key)
 	} else if err != nil {
 		return o.reportSubmitError(command, key, err)
 	}

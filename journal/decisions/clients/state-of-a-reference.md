@@ -38,7 +38,8 @@ that may repeat.
 
 ## Limits
 
-- An SDK has no index. For an identifier that an import has bound to a forgotten payment, it gets the ledger's `cancelled`.
+- An SDK has no index. It recognizes a link key in the cancel that has bound an identifier to a forgotten payment, and says
+  `duplicate`. The receipt itself says `cancelled`.
 - A final answer can become `possible_duplicate` or `pending` on a machine that lacks blocks or keys, or after a stricter
   declaration. It never becomes another final state.
 - The SDKs and the importer still compare payments separately. The SDKs ask whether a retry is the same operation, and

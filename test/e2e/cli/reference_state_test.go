@@ -86,6 +86,35 @@ func TestNoIdentifierOfAForgottenPaymentIsReportedAsCancelled(t *testing.T) {
 	requireOutcome(t, "cancelled", exit.NotSettled, profile, "status", "unsent")
 }
 
+func TestStatusFollowsALinkedUETRToItsPayment(t *testing.T) {
+	network := startMemberPair(t, chain.LatestProtocolVersion, shortRetention)
+	profile, payee := network.Members[0].GetProfilePath(), network.Members[1].GetProfilePath()
+	require.Contains(t,
+		importTransaction(t, profile, formatPresentTime(), "<TxId>paid</TxId><UETR>"+firstUETR+"</UETR>"), "settled")
+	waitUntilForgotten(t, network, firstUETR)
+	references := "<TxId>paid</TxId><UETR>" + secondUETR + "</UETR>"
+	require.NotContains(t, importTransaction(t, profile, formatPresentTime(), references), "settled")
+	requireOutcome(t, "possible_duplicate", exit.Pending, payee, "status", secondUETR, "--of", "firm-000")
+
+	_, exitCode := runClientCommand(t, profile, "identifiers", "declare", "--txid", "may-repeat")
+	require.Zero(t, exitCode)
+	requireOutcome(t, "possible_duplicate", exit.Pending, profile, "status", secondUETR)
+	require.Contains(t, importTransaction(t, profile, formatPresentTime(), references), "settled")
+	requireOutcome(t, "settled", 0, profile, "status", secondUETR)
+}
+
+func TestStatusOfACancelledIDDoesNotWaitForItsTimeoutInAStall(t *testing.T) {
+	network := startMemberPair(t, chain.LatestProtocolVersion, time.Minute)
+	profile := network.Members[0].GetProfilePath()
+	requireOutcome(t, "cancelled", 0, profile, "cancel", "unsent", "--created-at", formatPresentTime())
+	require.NoError(t, network.Validators[1].Kill())
+	devnettest.WaitUntil(t, "the validator serves no current block", func() bool {
+		_, err := devnettest.RunCommand(t, "block", "--timeout", "1s", "--profile", profile)
+		return err != nil
+	})
+	requireOutcome(t, "cancelled", exit.NotSettled, profile, "status", "unsent", "--timeout", "24h")
+}
+
 func TestStatusShowsAHoldThatHasOutlivedItsBlock(t *testing.T) {
 	t.Parallel()
 	parameters := chain.GetDefaultParameters()

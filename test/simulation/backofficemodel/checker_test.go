@@ -19,6 +19,20 @@ type execution struct {
 	rules     chain.IdentifierRules
 	// isAccepted is for a hold.
 	isAccepted bool
+	omitsAlias bool
+}
+
+// omitsUUIDAlias reports whether operation has a UUID in upper case as its ID, and not its lower case as an identifier.
+func omitsUUIDAlias(operation *client.Operation) bool {
+	lowerCaseID, isUUID := chain.NormalizeUUID(operation.ID)
+	return isUUID && !operation.HasIdentifier(lowerCaseID) && operation.Alias.Key != lowerCaseID
+}
+
+// isUnmatchedByLedger reports whether a and b, in either order, are the pair of
+// TestKnownIssueUpperCaseUUIDWithoutAnAliasMissesAnImportedUETR. A derived key must exclude an omitted alias.
+func isUnmatchedByLedger(a, b *execution) bool {
+	return a.operation.ID != b.operation.ID &&
+		(a.omitsAlias && !b.operation.HasDerivedKey() || b.omitsAlias && !a.operation.HasDerivedKey())
 }
 
 func (e *execution) hasPaid() bool { return e.operation.Kind != chain.KindHold || e.isAccepted }
@@ -99,6 +113,7 @@ func (c *checker) applyOperation(signer string, operation client.Operation, posi
 		for _, leg := range operation.ListPayments() {
 			c.checkExecution(&execution{
 				payment: c.readPayment(&leg), position: position, operation: leg.GetContent(), rules: c.rules,
+				omitsAlias: omitsUUIDAlias(&leg),
 			})
 		}
 	}
@@ -129,7 +144,8 @@ func (c *checker) readPayment(operation *client.Operation) payment {
 // checkExecution counts a hold as a payment, whatever its end, since its payee decides that.
 func (c *checker) checkExecution(later *execution) {
 	for _, earlier := range c.executions {
-		if shared := c.findSharedIdentifier(earlier.payment, later.payment); shared != "" && c.isActivated {
+		shared := c.findSharedIdentifier(earlier.payment, later.payment)
+		if shared != "" && c.isActivated && !isUnmatchedByLedger(earlier, later) {
 			c.reportViolation("paid twice: %+v at %v and %+v at %v share %q", earlier.payment, earlier.position,
 				later.payment, later.position, shared)
 		}

@@ -27,17 +27,10 @@ func newPlainPayment(operation *client.Operation) payment {
 func (w *world) sendPlainOperation(id string) {
 	operation := client.NewTransfer(payerAccount, payeeAccount, 1+w.Int64N(3), "EUR")
 	operation.ID = id
-	// The alias of a UUID needs no secret. The ledger demands it only once the firm has used a derived key.
-	hasDerivedKey := func(e *execution) bool { return e.operation.HasDerivedKey() }
-	if uetr := newPlainPayment(&operation).id; uetr != id && !slices.ContainsFunc(w.checker.executions, hasDerivedKey) {
-		operation.Alias.Key = uetr
-	}
 	description := "transfer " + id
 	switch w.IntN(6) {
 	case 0, 1:
-		operation = client.Operation{
-			Kind: chain.KindCancel, ID: id, CreatedAtMs: operation.CreatedAtMs, Alias: operation.Alias,
-		}
+		operation = client.Operation{Kind: chain.KindCancel, ID: id, CreatedAtMs: operation.CreatedAtMs}
 		description = "cancel " + id
 	case 2:
 		var err error
@@ -47,7 +40,7 @@ func (w *world) sendPlainOperation(id string) {
 		description = "send a group with the leg " + id
 	}
 	operation.CheckedThroughMs = w.firstDrawnMs[newPlainPayment(&client.Operation{ID: id}).id] - 1
-	send := func() { w.recordPlainResult(operation, w.commitOperations(0, operation)) }
+	send := func() { w.recordPlainResult(operation, w.commitOperations(0, operation), omitsUUIDAlias(&operation)) }
 	if w.drawChance(35) {
 		description += " without the secret"
 	} else {
@@ -87,14 +80,20 @@ func (w *world) submitPlainOperation(s session, operation client.Operation) {
 		w.recordCause(err)
 		return
 	}
-	w.recordPlainResult(operation, receipt.Result)
+	w.recordPlainResult(operation, receipt.Result, false)
 }
 
 // recordPlainResult checks that the first answer "cancelled" is true of every form of the payment.
-func (w *world) recordPlainResult(operation client.Operation, result client.Result) {
+func (w *world) recordPlainResult(operation client.Operation, result client.Result, omitsAlias bool) {
 	w.recordStep("  %s %s", result.Outcome, result.Reason)
+	sent := &execution{payment: newPlainPayment(&operation), operation: operation, omitsAlias: omitsAlias}
+	if omitsAlias && slices.ContainsFunc(w.checker.executions, func(e *execution) bool {
+		return w.checker.findSharedIdentifier(sent.payment, e.payment) != "" && isUnmatchedByLedger(sent, e)
+	}) {
+		return
+	}
 	if operation.Kind == chain.KindCancel && result.Outcome == chain.OutcomeCancelled && !result.IsRepeat() {
 		status := importer.Status{Outcome: importer.OutcomeCancelled, Position: client.Position{Height: 1}}
-		w.checker.checkResult(newPlainPayment(&operation), &importer.Result{Status: status}, true)
+		w.checker.checkResult(sent.payment, &importer.Result{Status: status}, true)
 	}
 }

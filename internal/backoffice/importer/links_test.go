@@ -1,0 +1,106 @@
+package importer
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+)
+
+// requireLinked checks that the SDK reports no failure for id in a lookup or for an operation of each of kinds.
+func (f *fixture) requireLinked(id string, kinds ...client.Kind) {
+	payer := f.config.Client
+	state, err := payer.GetPaymentState(f.t.Context(), client.LookupKey{Signer: f.config.Signer, ID: id})
+	require.NoError(f.t, err)
+	require.Equal(f.t, client.PaymentDuplicate, state.Status)
+	for _, kind := range kinds {
+		operation := client.NewTransfer(debitAccount, creditAccount, 100, "EUR")
+		operation.ID, operation.CreatedAtMs = id, f.GetTime().UnixMilli()
+		if kind == client.KindCancel {
+			operation = payer.BuildCancel(operation)
+		}
+		_, err = payer.Submit(f.t.Context(), operation)
+		require.ErrorIs(f.t, err, client.ErrLinkedIdentifier, kind)
+	}
+}
+
+func TestSDKReportsNoFailureForALinkedUETRThatPaysAfterADeclaration(t *testing.T) {
+	runWithFixture(t, "UETR", func(f *fixture) {
+		require.Equal(f.t, "settled", f.importText(f.buildPayment("a", transactionID, "1")))
+		f.passTime(month)
+		require.Equal(f.t, possibleDuplicateText, f.importText(f.buildPayment("b", transactionID+firstUETR, "2")))
+		f.requireLinked(firstUETRText)
+		f.declareRules(chain.TxIDMayRepeat)
+		f.passTime(time.Hour)
+		require.Equal(f.t, "settled", f.importText(f.buildPayment("b", transactionID+firstUETR, "2")))
+		f.requireLinked(firstUETRText, client.KindTransfer, client.KindCancel)
+		f.requireCredited(300)
+	})
+}
+
+func TestSDKReportsNoFailureForANewIdentifierOfAForgottenPayment(t *testing.T) {
+	for _, expected := range []string{"settled earlier", possibleDuplicateText} {
+		runWithFixture(t, expected, func(f *fixture) {
+			createdAt := f.GetTime()
+			require.Equal(f.t, "settled", f.importText(buildCreditTransfer(createdAt, transactionID, "")))
+			f.passTime(month)
+			text := buildCreditTransfer(createdAt, transactionID+firstUETR, "")
+			if expected == possibleDuplicateText {
+				text = f.buildPayment("b", transactionID+firstUETR, "1")
+			}
+			require.Equal(f.t, expected, f.importText(text))
+			f.requireLinked(firstUETRText, client.KindTransfer, client.KindCancel)
+			f.requireCredited(25)
+		})
+	}
+}
+
+func TestKeyThatIsTheAliasOfACancelStaysADuplicateOfThatCancel(t *testing.T) {
+	runWithFixture(t, "alias", func(f *fixture) {
+		transfer := client.NewTransfer(debitAccount, creditAccount, 100, "EUR")
+		_, err := f.config.Client.Submit(f.t.Context(),
+			client.Operation{Kind: client.KindCancel, ID: "order", CreatedAtMs: transfer.CreatedAtMs})
+		require.NoError(f.t, err)
+		transfer.Keys[0], err = f.config.Client.DeriveReferenceKey(f.t.Context(), "order")
+		require.NoError(f.t, err)
+		receipt, err := f.config.Client.Submit(f.t.Context(), transfer)
+		require.NoError(f.t, err)
+		require.Equal(f.t, client.OutcomeCancelled, receipt.Result.OriginalOutcome)
+	})
+}
+
+func TestSpooledInstructionKeepsTheKeyOfItsOriginal(t *testing.T) {
+	expected := resolution{unboundMask: 1, originalKey: "key", respelledIndex: 1}
+	record, err := (&instruction{earlier: expected}).encodeRecord()
+	require.NoError(t, err)
+	decoded, err := decodeInstruction(record)
+	require.NoError(t, err)
+	require.Equal(t, expected, decoded.earlier)
+}
+
+func TestUETRBesideARespelledTransactionIDStaysUnpaidUntilThatMayRepeat(t *testing.T) {
+	compact := strings.ReplaceAll(version7UUID, "-", "")
+	upperCase := strings.ToUpper(compact)
+	for _, spellings := range [][2]string{{compact, upperCase}, {upperCase, compact}} {
+		for _, age := range []time.Duration{time.Hour, month} {
+			runWithFixture(t, spellings[0]+","+age.String(), func(f *fixture) {
+				require.Equal(f.t, "settled", f.importText(f.buildPayment("a", "<TxId>"+spellings[0]+"</TxId>"+secondUETR, "1")))
+				f.passTime(age)
+				respelled := "<TxId>" + spellings[1] + "</TxId>" + firstUETR
+				require.Equal(f.t, possibleDuplicateText, f.importText(f.buildPayment("a", respelled, "1")))
+				require.Equal(f.t, possibleDuplicateText, f.importText(f.buildPayment("a", firstUETR, "1")))
+				f.requireLinked(firstUETRText)
+				f.requireCredited(100)
+
+				f.declareRules(chain.TxIDMayRepeat)
+				f.passTime(time.Hour)
+				require.Equal(f.t, "settled", f.importText(f.buildPayment("a", respelled, "1")))
+				f.requireCredited(200)
+			})
+		}
+	}
+}
