@@ -370,11 +370,11 @@ func TestStatusPageShowsNoOldRateInAStallAndTheAgeOfStaleFigures(t *testing.T) {
 	require.Contains(t, output, `Operations per second</dt><dd class="value">0<`)
 
 	var reportCount atomic.Int64
-	output = browsertest.RenderPage(t, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+	output = browsertest.RenderPageWithText(t, http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		if request.URL.Path != reportPath || reportCount.Add(1) == 1 {
 			f.ServeHTTP(w, request)
 		}
-	}), browsertest.DesktopWidth)
+	}), browsertest.DesktopWidth, "The figures below")
 	require.Contains(t, output, "the state of the chain is unknown")
 	require.Regexp(t, `The figures below are [\d.]+ s old`, output)
 }

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -30,14 +31,16 @@ const (
 	// minContrast is level AA of WCAG 2 for small text.
 	minContrast = 4.5
 	framePath   = "/browsertest"
-	// frameFormat takes the width. Chromium's window is at least 500 px wide, so the page gets its viewport from a frame.
+	// frameFormat takes the width and the awaited text. Chromium's window is at least 500 px wide, so the page gets its
+	// viewport from a frame.
 	frameFormat = `<!doctype html><iframe src="/" style="width: %dpx; height: 900px; border: 0"></iframe><pre></pre>
 <script>
 // The times count from the frame's load. On a busy machine the browser's time advances before that.
 const runAfterLoad = (callback, delayMs) => addEventListener("load", () => setTimeout(callback, delayMs));
 runAfterLoad(() => frames[0].document.querySelector("button")?.focus(), 1200);
-runAfterLoad(() => {
+runAfterLoad(function measurePage() {
   const view = frames[0], root = view.document.documentElement;
+  if (!root.textContent.includes(%q)) return setTimeout(measurePage, 50);
   const visible = [root, ...root.querySelectorAll("body *")].filter((element) => element.getClientRects().length);
   const isClipped = (element) => element.scrollWidth > element.clientWidth + 1 && !element.hasAttribute("tabindex") &&
     (element === root || element instanceof view.HTMLElement && view.getComputedStyle(element).overflowX !== "visible");
@@ -76,10 +79,21 @@ var resultPattern = regexp.MustCompile(`(?s)<pre>(.+?)</pre>`)
 // scrolling outside a region that declares this by a tabindex. It skips the test in the quick tier or without a browser.
 func RenderPage(t testing.TB, handler http.Handler, width int) string {
 	t.Helper()
+	return RenderPageWithText(t, handler, width, "")
+}
+
+// RenderPageWithText is RenderPage that also waits until the page has text. On a busy machine, the browser's
+// time advances while a response is on its way.
+func RenderPageWithText(t testing.TB, handler http.Handler, width int, text string) string {
+	t.Helper()
+	budgetMs := 10_000
+	if text != "" {
+		budgetMs = 120_000
+	}
 	browser := FindBrowser(t)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		if request.URL.Path == framePath {
-			fmt.Fprintf(w, frameFormat, width)
+			fmt.Fprintf(w, frameFormat, width, text)
 			return
 		}
 		response := httptest.NewRecorder()
@@ -92,7 +106,8 @@ func RenderPage(t testing.TB, handler http.Handler, width int) string {
 	}))
 	defer server.Close()
 	arguments := strings.Fields("--headless --disable-gpu --no-first-run --disable-background-networking " +
-		"--disable-component-update --disable-sync --hide-scrollbars --virtual-time-budget=10000 --dump-dom")
+		"--disable-component-update --disable-sync --hide-scrollbars --dump-dom --virtual-time-budget=" +
+		strconv.Itoa(budgetMs))
 	if os.Geteuid() == 0 {
 		arguments = append(arguments, "--no-sandbox")
 	}
