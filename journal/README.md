@@ -202,6 +202,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [cpu](decisions/testing/cpu.md) | Where does a validator's CPU go at a low rate, and what keeps an overload from growing? |
 | [one-machine-scenarios](decisions/testing/one-machine-scenarios.md) | What did it take for every scenario to pass with 120 validators on one machine? |
 | [launcher-settings](decisions/testing/launcher-settings.md) | What does the launcher set for validators that share cores, and what does it gain? |
+| [finds-since-0.4.0](decisions/testing/finds-since-0.4.0.md) | What independent tests found after release 0.4.0, and which cases stay open |
 
 ### Protocol 6
 
@@ -209,6 +210,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 |---|---|
 | [ledger-rules](decisions/protocol-6/ledger-rules.md) | What protocol 6 changes in the ledger |
 | [protocol-4-is-upgrade-only](decisions/protocol-6/protocol-4-is-upgrade-only.md) | Protocol 4 is upgrade-only, and every protocol has the read barrier |
+| [costs](decisions/protocol-6/costs.md) | What the fixes since release 0.4.0 cost |
 
 ## Bugs
 
@@ -217,6 +219,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | Entry | Symptom |
 |---|---|
 | [abandoned-temporary-files](bugs/payments/abandoned-temporary-files.md) | Killed commands left temporary files, and a new profile was not synced |
+| [accept-loads-other-members-payments](bugs/payments/accept-loads-other-members-payments.md) | A third member's transfers blocked the accept of a hold |
 | [accept-settles-before-processing-date](bugs/payments/accept-settles-before-processing-date.md) | A pacs.002 settled a hold a day before its `BizPrcgDt` |
 | [accepted-long-hold-cannot-be-returned](bugs/payments/accepted-long-hold-cannot-be-returned.md) | A hold that had just been accepted could not be returned by file |
 | [action-column-is-ignored](bugs/payments/action-column-is-ignored.md) | A row with `cancel` under `action` was paid |
@@ -376,6 +379,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [status-request-answers-with-return](bugs/payments/status-request-answers-with-return.md) | A pacs.028 about an unsent payment got ACSC from a return |
 | [status-request-ignores-rejected-return](bugs/payments/status-request-ignores-rejected-return.md) | A pacs.028 about a rejected return got ACSC from its sibling |
 | [status-request-misses-late-instant-payment](bugs/payments/status-request-misses-late-instant-payment.md) | A correct pacs.028 about a late instant payment stayed PDNG |
+| [status-waits-30-seconds-in-stall](bugs/payments/status-waits-30-seconds-in-stall.md) | In a stall, `status` of a cancelled ID waited for its whole timeout |
 | [stricter-readers-refuse-valid-input](bugs/payments/stricter-readers-refuse-valid-input.md) | Stricter readers refused three valid inputs |
 | [suspended-payer-blocks-hub](bugs/payments/suspended-payer-blocks-hub.md) | One hold of a suspended payer stopped the example hubs |
 | [suspension-between-polls-waits](bugs/payments/suspension-between-polls-waits.md) | A suspension that began between two polls reached a hub after a whole `wait` |
@@ -455,6 +459,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [watch-receipts-memory](bugs/clients/watch-receipts-memory.md) | One block of groups ended `watch --receipts` |
 | [watch-resumes-after-hole](bugs/clients/watch-resumes-after-hole.md) | `watch --output` resumed after a hole, and not after a long line |
 | [withdraw-at-quota-blocks-cancels](bugs/clients/withdraw-at-quota-blocks-cancels.md) | At its quota a member could not withdraw, and the Go SDK then blocked its cancels too |
+| [withheld-body-outlasts-key-check](bugs/clients/withheld-body-outlasts-key-check.md) | A revoked key completed a read by delaying its body |
 | [write-deadline-cuts-large-block](bugs/clients/write-deadline-cuts-large-block.md) | A validator cut off a block that was still being read |
 
 ### Consensus and peers
@@ -615,6 +620,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [check-warns-of-frozen-estate](bugs/operations/check-warns-of-frozen-estate.md) | `governance check` called money frozen in the change that appoints its administrator |
 | [compromised-key-runbook-stalls-chain](bugs/operations/compromised-key-runbook-stalls-chain.md) | The runbook for a stolen consensus key overwrote a key that the chain still needed |
 | [crash-loop-fires-no-alert](bugs/operations/crash-loop-fires-no-alert.md) | A validator in a crash loop fired no alert |
+| [devnet-exceeds-its-disk-budget](bugs/operations/devnet-exceeds-its-disk-budget.md) | A devnet with 4,096 participants had an invalid genesis file |
 | [diagnose-counts-waiting-process-as-voting](bugs/operations/diagnose-counts-waiting-process-as-voting.md) | `diagnose` counted a process that waits below its signer's height as voting |
 | [early-change-applies-after-rejection](bugs/operations/early-change-applies-after-rejection.md) | A change that protocol 4 had rejected could apply under protocol 5 |
 | [governance-check-before-sign](bugs/operations/governance-check-before-sign.md) | `governance check` seemed to reject every unsigned change |
@@ -624,6 +630,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [minimum-parameters](bugs/operations/minimum-parameters.md) | No vote could undo a retention of one second |
 | [missed-key-change-needs-restart](bugs/operations/missed-key-change-needs-restart.md) | A validator that missed the change of its own key needed a restart |
 | [old-binary-exits-too-soon](bugs/operations/old-binary-exits-too-soon.md) | An old binary exited before its peers had the last block |
+| [prometheus-agent-refuses-configuration](bugs/operations/prometheus-agent-refuses-configuration.md) | A Prometheus agent refused the shipped configuration |
 | [promotion-lifts-suspension](bugs/operations/promotion-lifts-suspension.md) | Making a participant a firm lifted its suspension |
 | [protocol-alert-resolves-early](bugs/operations/protocol-alert-resolves-early.md) | The alert for a scheduled protocol resolved just before the binary exited |
 | [read-only-key-locks-out-firm](bugs/operations/read-only-key-locks-out-firm.md) | One key took all connections of its firm |
@@ -643,6 +650,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [safe-to-stop-ignores-slow-link](bugs/operations/safe-to-stop-ignores-slow-link.md) | `safe-to-stop` said yes although the remaining quorum needed a slow link |
 | [safe-to-stop-twice-on-slow-link](bugs/operations/safe-to-stop-twice-on-slow-link.md) | Two calls of `safe-to-stop` both said yes across a slow link |
 | [screening-key-blocks-revocation](bugs/operations/screening-key-blocks-revocation.md) | A payment key spent what its revocation costs |
+| [sizing-example-below-4000](bugs/operations/sizing-example-below-4000.md) | The sizing example for 4,000 transfers a second allowed about 3,500 |
 | [status-replays-earlier-use](bugs/operations/status-replays-earlier-use.md) | A replayed receipt answered for a later use of its ID |
 | [stop-reservation-lost-on-reconnect](bugs/operations/stop-reservation-lost-on-reconnect.md) | A reconnection erased a stop reservation |
 | [stopped-refusing-peer-still-counts](bugs/operations/stopped-refusing-peer-still-counts.md) | The resolution of a refusing peer counted after that peer had stopped |
@@ -655,6 +663,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [flaky-tests-under-load](bugs/testing/flaky-tests-under-load.md) | Two tests failed on a loaded machine |
 | [forged-epoch-reaches-the-next-test-client](bugs/testing/forged-epoch-reaches-the-next-test-client.md) | A test's forged epoch reached its next client |
 | [simulator-storage-checks](bugs/testing/simulator-storage-checks.md) | The simulator excused the loss of blocks |
+| [status-page-test-measured-too-early](bugs/testing/status-page-test-measured-too-early.md) | A test of the status page failed on a busy machine |
 | [test-network-read-behind-receipt](bugs/testing/test-network-read-behind-receipt.md) | The back office's model test failed once in CI |
 | [test-races-a-background-dial](bugs/testing/test-races-a-background-dial.md) | A test raced the dial of its own peer |
 
@@ -668,6 +677,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [fork-apply-empties-archive](bugs/history/fork-apply-empties-archive.md) | `fork apply` took an archive's common blocks out of service |
 | [fork-apply-loses-history](bugs/history/fork-apply-loses-history.md) | `fork apply` left a gap in the history from before the fork |
 | [history-refused-while-signer-is-down](bugs/history/history-refused-while-signer-is-down.md) | A firm could not read its history while its remote signer was down |
+| [late-administrator-cannot-rebuild-index](bugs/history/late-administrator-cannot-rebuild-index.md) | An administrator that was appointed after the removal could not rebuild an index |
 | [migration-overwrites-complete-index](bugs/history/migration-overwrites-complete-index.md) | The migration replaced the only complete index |
 | [moved-validator-loses-history](bugs/history/moved-validator-loses-history.md) | A move with only `data/history/` left a permanent gap |
 | [output-replaces-key-file](bugs/history/output-replaces-key-file.md) | Four commands replaced a key file with their output |
