@@ -238,8 +238,8 @@ export class Client {
     const blindingKey = await fetchBlindingKey(this.#network, deadlineMs, signer);
     const key = this.#encryptor.keyring.deriveReferenceKey(signer, reference, blindingKey);
     const legacyKey = this.#encryptor.keyring.findBlinder(blindingKey)!(signer, reference);
-    const findReceipt = () => this.#findReceipt(this.#buildLookupKey(signer, legacyKey), deadlineMs);
-    return legacyKey !== key && (await isKeyUsed(legacyKey, idHistory, findReceipt)) ? legacyKey : key;
+    const isLegacy = legacyKey !== key && (await isKeyUsed(this.#network, deadlineMs, signer, legacyKey, idHistory));
+    return isLegacy ? legacyKey : key;
   }
 
   /** Returns the details of signer's operation, or undefined if no key of the client reads them. It uses no network. */

@@ -4,9 +4,9 @@ import { randomBytes } from "node:crypto";
 import { computeHash, encodeInt64 } from "./codec.js";
 import { ForgottenIdError, NoIdHistoryError, PrunedError, requireFormat } from "./errors.js";
 import { GENERATED_ID_PATTERN, PAYMENT_KINDS } from "./identity.js";
+import type { Network } from "./network.js";
 import { getAccountOwner, type Operation, type OperationFields } from "./operation.js";
 import type { LookupKey, PaymentState } from "./payment_state.js";
-import { PendingError } from "./pending_error.js";
 import { IDENTITY_PROTOCOL_VERSION } from "./protocol.js";
 import { isSuccess, type Receipt } from "./receipt.js";
 import { MAX_CREATION_LEAD_MS, type Verifier } from "./verifier.js";
@@ -98,17 +98,21 @@ export function checkIdReuse(
   }
 }
 
-/** Reports whether history has a use of key, or the ledger has one, whose block may be pruned. */
+/** Reports whether history or the ledger has a use of signer's key. A lookup says "pruned" of an unused key too. */
 export async function isKeyUsed(
+  network: Network,
+  deadlineMs: number,
+  signer: string,
   key: string,
   history: IdHistory | undefined,
-  findReceipt: () => Promise<unknown>,
 ): Promise<boolean> {
   if (typeof history?.(key) === "bigint") return true;
-  return findReceipt().then(Boolean, (error: unknown) => {
-    if (error instanceof PendingError && error.cause instanceof PrunedError) return true;
-    throw error;
+  const request = { signer, ids: [key] };
+  const use = await network.fetchAgainstDenial(deadlineMs, async (attempt) => {
+    const response = await network.callMethod<{ consumed?: object[] }>(attempt, "FindConsumedIds", request);
+    return response.consumed?.[0];
   });
+  return use !== undefined;
 }
 
 /**

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { generateIdentity, NoEncryptionKeyError, SigningKey } from "../src/index.js";
+import { setTimeout } from "node:timers/promises";
+import { generateIdentity, NoEncryptionKeyError, PrunedError, SigningKey } from "../src/index.js";
 import { Keyring } from "../src/keyring.js";
 import { createTransfer, startDevnet } from "./devnet.js";
 import { decodeHex, readVectors } from "./vectors.js";
@@ -48,4 +49,24 @@ test("a reference keeps the key of release 0.4.0 once that is used", { timeout: 
     assert.equal(await submitKey(legacyKey), "settled");
     assert.equal(await submitKey(await payer.deriveReferenceKey(reference)), "duplicate");
   }
+});
+
+test("an unused UUID is its own key on a chain older than its ID retention", { timeout: 120_000 }, async (context) => {
+  const devnet = await startDevnet();
+  context.after(() => devnet.stop());
+  const consensusKeys = ["firm-000", "firm-001", "firm-002", "firm-003"].map((firm) =>
+    devnet.getKeyFile(firm, "consensus"),
+  );
+  await devnet.applyChange(consensusKeys, "set_parameter", "id_retention_ms", "5000");
+  const payer = devnet.createClient("firm-000");
+  while (
+    await payer.getReceipt("unused").then(
+      () => true,
+      (error) => !(error.cause instanceof PrunedError),
+    )
+  ) {
+    await setTimeout(200);
+  }
+  const reference = "0b9f2d4e-1c3a-4e5f-8a7b-6c5d4e3f2a1b";
+  assert.equal(await payer.deriveReferenceKey(reference), reference);
 });

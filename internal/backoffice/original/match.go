@@ -184,15 +184,17 @@ func (q *query) namesOtherSettlementAccount(terms chain.Terms) bool {
 		(q.Original.IsSettlementAccountKnown || q.namesMemberAccount || isPartyAccount(stated, terms))
 }
 
-// isOtherCorrespondent takes the terms of payment. An agent without an account may be a clearing system, and excludes no
-// payment. Those of other payers stay candidates, so it never selects one either.
+// isOtherCorrespondent takes the terms of payment. An agent without an account may be a clearing system, which only a
+// unique reference can tell from another payer.
 func (q *query) isOtherCorrespondent(
 	agent paymentfile.Correspondent, payment *history.Received, terms chain.Terms,
 ) bool {
-	if account := agent.FindAccount(terms.Currency); account == "" || isPartyAccount(account, terms) {
+	if account := agent.FindAccount(terms.Currency); account != "" && isPartyAccount(account, terms) {
 		return false
-	} else if !q.hasPosition() {
+	} else if account != "" && !q.hasPosition() {
 		return true // A payer can state any agent in its details.
+	} else if account == "" && (q.hasPosition() || q.Original.UETR != "" || agent.Element.Name == "InstgAgt") {
+		return false
 	}
 	isSame, _ := compareAgent(paymentfile.ReadAgent(agent.Element), payment, terms.Debit,
 		"InstgAgt", "DbtrAgt", "InstdAgt", "CdtrAgt")
