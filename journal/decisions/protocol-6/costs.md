@@ -13,5 +13,7 @@ Release 0.4.0 (4f48e560, protocol 5) and 7a590ecb (protocol 6) ran alternately o
 | Gateway | p50, ms | 21.7, 21.8, 22.7 | 21.3, 21.8, 21.1 |
 | | p99, ms | 67, 67, 71 | 65, 66, 63 |
 
-No difference exceeds the range of 0.4.0's own runs. These runs are too short to include a pass of the history, which comes every two hours.
+The same with `--validators 120 --duration 15s` and 9785fc61 gave a p99 of 661, 677 and 646 ms, against 742, 711 and 643 for 0.4.0. All 60,037 rows had a verified receipt in each run.
+
+The medians of the 24 validators' p99 and CPU lie within the range of 0.4.0's own runs. These runs are too short to include a pass of the history, which comes every two hours.
 The [costs of imports](../clients/spellings-of-a-reference.md) were measured on a busy machine only.

@@ -1,0 +1,51 @@
+package client_test
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
+)
+
+// Expected: cancelled. Only the form of the ID makes the cancel look like an import's link.
+func TestKnownIssueCancelledIDInTheFormOfALinkKeyIsNeverFinal(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		c := apitest.NewClient(t, startCommittingNetwork(t, apitest.Options{}).GetClientConfig(0))
+		id := chain.LinkKeyPrefix + strings.Repeat("a", 32)
+		_, err := c.Cancel(t.Context(), id, time.Now().UnixMilli())
+		require.NoError(t, err)
+		state, err := c.GetPaymentState(t.Context(), client.LookupKey{Signer: payerFirm, ID: id})
+		require.NoError(t, err)
+		require.Equal(t, chain.PaymentDuplicate, state.Status)
+	})
+}
+
+// Expected: the receipt duplicate. Without the cancel's block, the client cannot tell it from an import's link.
+func TestKnownIssuePaymentWithTheKeyOfAPrunedCancelStaysPending(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{Store: blocklog.Options{SegmentBytes: 1}})
+		cancel := client.Operation{Kind: client.KindCancel, ID: "order-17", CreatedAtMs: time.Now().UnixMilli()}
+		network.CommitBlock(network.SignBatch(0, cancel))
+		var height uint64
+		for range 5 { // A validator keeps its last four blocks in memory.
+			height = network.CommitBlock().Header.Height
+		}
+		for _, validator := range network.Validators {
+			require.NoError(t, validator.Store.Prune(height))
+		}
+		network.CommitContinuously(20 * time.Millisecond)
+		transfer := apitest.NewTransfer(0, 1)
+		transfer.Keys[0] = cancel.ID
+		_, err := apitest.NewClient(t, network.GetClientConfig(0)).Submit(t.Context(), transfer)
+		require.ErrorAs(t, err, new(*client.PendingError))
+		require.ErrorIs(t, err, client.ErrPruned)
+	})
+}
