@@ -108,10 +108,9 @@ func (c *commitStore) sendToNeighbors(view component.View, message wire.Message)
 // commit below the retained heights counts only if it isAwaited.
 func (c *commitStore) addCommit(view component.View, sender *peers.Peer, commit chain.Commit, isAwaited bool) bool {
 	height := commit.Header.Height
-	// An honest peer may have entered an epoch that this validator lacks.
-	epoch := view.Epochs.GetAt(max(height, view.Height+1))
+	epoch := c.findEpoch(view, sender, commit.Header)
 	if _, isStored := c.byHeight[height]; isStored || !isAwaited && !c.isRetained(height) ||
-		commit.Header.EpochHash != epoch.GetHash() || sender.BatchChecks.IsSpent(view.Now) {
+		epoch == nil || sender.BatchChecks.IsSpent(view.Now) {
 		return false
 	}
 	if err := commit.Verify(c.env.GetIncarnation(), epoch, c.env.Verifier); err != nil {

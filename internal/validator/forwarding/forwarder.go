@@ -4,13 +4,10 @@
 package forwarding
 
 import (
-	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/validator/component"
-	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/mempool"
 	"github.com/wickerline/wickerline/internal/validator/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/peers"
@@ -29,17 +26,6 @@ const (
 
 	maxPendingBytes = 8 * creditBytes
 	maxSignerBytes  = 2 * creditBytes
-	// Once the links work again, clients with more than maxHealedBytes pending are faster through another site's API.
-	maxHealedBytes = creditBytes / 2
-	// minTipAge tells a slow site from a validator whose neighbors have working links, and so deliver every block.
-	minTipAge = 900 * time.Millisecond
-	// silenceTimeout without a frame from another site means that the links are cut. Once a frame has arrived that long
-	// after their failure, they are known to be slow, and slowSilenceTimeout applies.
-	silenceTimeout, slowSilenceTimeout = 1500 * time.Millisecond, 10 * time.Second
-	// After resultTimeout without any result the validator refuses submissions for retryDelay, as if it could not
-	// forward. That happens when the epoch has changed, since it cannot verify the new one's commits.
-	resultTimeout = 20 * time.Second
-	retryDelay    = 15 * time.Second
 	// The validator tells its site every noticeInterval that it has pending batches. A notice counts for noticeLifetime.
 	noticeInterval = time.Second
 	noticeLifetime = 3 * time.Second
@@ -83,10 +69,7 @@ type Forwarder struct {
 	peers  *peers.Table
 	config Config
 
-	isActive      atomic.Bool
-	wasIsolated   bool
-	isolatedAt    time.Duration
-	inactiveUntil time.Duration
+	activation activation
 	// recent holds the batches of the last onsetPeriod that went to the local pool.
 	recent      []recentBatch
 	recentBytes int
@@ -112,12 +95,6 @@ func NewForwarder(env *component.Environment, table *peers.Table, config Config,
 		sender: newSender(env, table, rotation), commits: newCommitStore(env, table),
 	}
 }
-
-// IsActive reports whether Submit takes the clients' batches. It is safe from any goroutine.
-func (f *Forwarder) IsActive() bool { return f.isActive.Load() }
-
-// IsNeeded reports whether the forwarder is active, or may become so.
-func (f *Forwarder) IsNeeded() bool { return f.IsActive() || f.peers.Throttle.IsIsolated() }
 
 // IsDownloadPaused reports whether blocks and snapshots must leave this site's slow links to its clients.
 func (f *Forwarder) IsDownloadPaused(now time.Duration) bool {
@@ -187,25 +164,11 @@ func (f *Forwarder) endBatch(ended *pendingBatch) {
 // accepts batches, and matters only if IsNeeded. The result is the batches that the local pool must take over.
 func (f *Forwarder) Advance(view component.View, isReady bool, pool LocalPool) (returned []*chain.Batch) {
 	f.trimRecent(view.Now)
-	if f.wasIsolated && !f.peers.Throttle.IsIsolated() {
-		f.sender.resetTimeouts(view.Now)
-	} else if !f.wasIsolated && f.peers.Throttle.IsIsolated() {
-		f.isolatedAt = view.Now
-		f.sender.resetWindow(view.Epoch)
-	}
-	f.wasIsolated = f.peers.Throttle.IsIsolated()
-	if len(f.pending) > 0 && view.Now >= f.waitingSince+resultTimeout {
-		f.inactiveUntil = view.Now + retryDelay
-		f.waitingSince = view.Now
-	}
-	if isActive := f.shouldForward(view, isReady); isActive != f.isActive.Swap(isActive) {
-		f.env.Emit(event.ForwardingChanged{IsActive: isActive})
-		f.takeRecentBatches(view, pool)
-	}
+	f.updateActivation(view, isReady, pool)
 	if f.IsActive() && len(f.pending) > 0 {
 		f.sendNotice(view)
 	}
-	if f.wasIsolated && f.isSiteForwarding(view.Now) {
+	if f.activation.wasIsolated && f.isSiteForwarding(view.Now) {
 		f.commits.prefetchCommits(view, f.sender.chooseCommitSource)
 	} else if !f.IsNeeded() {
 		clear(f.commits.byHeight)
@@ -238,24 +201,6 @@ func (f *Forwarder) takeRecentBatches(view component.View, pool LocalPool) {
 		}
 	}
 	f.recent, f.recentBytes = nil, 0
-}
-
-func (f *Forwarder) shouldForward(view component.View, isReady bool) bool {
-	switch isIsolated := f.peers.Throttle.IsIsolated(); {
-	case !isIsolated && (!f.IsActive() || isReady || f.pendingBytes > maxHealedBytes),
-		view.IsStopping, view.IsSuspended, view.Now < f.inactiveUntil:
-		return false
-	case !f.IsActive() && isReady && f.env.GetWallMs() < view.TimeMs+minTipAge.Milliseconds():
-		f.env.WakeAt(view.Now + time.Duration(view.TimeMs-f.env.GetWallMs())*time.Millisecond + minTipAge)
-		return false
-	}
-	return slices.ContainsFunc(f.peers.ListPeers(), func(p *peers.Peer) bool {
-		timeout := silenceTimeout
-		if f.wasIsolated && p.GetHeardAt() >= f.isolatedAt+silenceTimeout {
-			timeout = slowSilenceTimeout
-		}
-		return f.sender.canServe(p) && view.Now < p.GetHeardAt()+timeout
-	})
 }
 
 func (f *Forwarder) sendNotice(view component.View) {

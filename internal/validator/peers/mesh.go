@@ -27,6 +27,7 @@ type Mesh struct {
 	avoided, slow chain.Bitmap
 	// throttledSites are those that Throttle has selected.
 	throttledSites chain.Bitmap
+	siteStates     []SiteState
 	revision       uint64
 }
 

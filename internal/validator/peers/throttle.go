@@ -90,6 +90,29 @@ func (t *Throttle) Advance(view component.View) {
 	} else {
 		t.setThrottledSites(nil)
 	}
+	t.updateSiteStates()
+}
+
+func (t *Throttle) updateSiteStates() {
+	mesh := t.table.Mesh
+	if mesh.siteStates = nil; len(t.failedSites) == 0 {
+		return
+	}
+	slowSites := t.failedSites
+	if t.failedSites.CountIndexes() == len(mesh.epoch.Sites)-1 {
+		slowSites = nil
+		slowSites.Set(mesh.site)
+	}
+	state := SiteNeeded
+	if t.hasQuorum(func(index int) bool {
+		return (index == mesh.self || mesh.members[index] != nil) && !slowSites.Has(mesh.epoch.GetSiteIndex(index))
+	}) {
+		state = SiteBypassed
+	}
+	mesh.siteStates = make([]SiteState, len(mesh.epoch.Sites))
+	for site := range slowSites.IterateIndexes() {
+		mesh.siteStates[site] = state
+	}
 }
 
 // isChainIndependent reports whether the chain commits without the failed links. An isolated validator takes that from
