@@ -216,7 +216,9 @@ func (f frameCorrupter) corruptAnswer(message wire.Message) wire.Message {
 		c.falsifyRejoinAnswer(f.to, message)
 	case *wire.RoundAnswer:
 		c.falsifyRejoinAnswer(f.to, &message.RejoinAnswer)
-		message.IsRestored = c.drawChance(0.3)
+		if message.IsRestored = c.drawChance(0.3); message.IsRestored && message.Height%2 == 1 {
+			message.IsRestored, message.WaivedHeight = false, math.MaxUint64
+		}
 		for index, roundCount := range message.PassedRounds {
 			message.PassedRounds[index] = drawElement(c.random, 0, roundCount, chain.MaxRound)
 		}

@@ -162,32 +162,21 @@ func buildStallWithWaiver(t *testing.T, loseData func(*machine)) (s scenario, st
 	return s, stallHeight
 }
 
-func TestKnownIssueRestoredValidatorThatRestartsAfterAWaiverVotes(t *testing.T) {
+func TestWaiverLetsNoOtherRestoredValidatorVote(t *testing.T) {
 	t.Parallel()
-	s, stallHeight := buildStallWithWaiver(t, (*machine).restoreFiles)
-	s.machines[1].kill()
-	s.machines[0].start()
-	s.machines[1].start()
-	s.runDespiteViolations(time.Minute)
-	require.Greater(t, s.machines[3].getHeight(), stallHeight)
-	s.machines[2].start()
-	s.runDespiteViolations(10 * time.Second)
-	require.NotNil(t, s.machines[2].process.replica.GetStatus().Fork)
+	for name, loseData := range map[string]func(*machine){"restored": (*machine).restoreFiles, "lost": (*machine).wipeDisk} {
+		t.Run(name+", running", func(t *testing.T) { requireOnlyChosenValidatorVotes(t, loseData, false) })
+		t.Run(name+", started later", func(t *testing.T) { requireOnlyChosenValidatorVotes(t, loseData, true) })
+	}
 }
 
-func TestWaiverOfOneRestoredValidatorLetsNoOtherVote(t *testing.T) {
-	t.Parallel()
-	requireOnlyChosenValidatorVotes(t, (*machine).restoreFiles)
-}
-
-func TestWaiverOfALostLogLetsNoRestoredValidatorVote(t *testing.T) {
-	t.Parallel()
-	requireOnlyChosenValidatorVotes(t, (*machine).wipeDisk)
-}
-
-func requireOnlyChosenValidatorVotes(t *testing.T, loseData func(*machine)) {
+func requireOnlyChosenValidatorVotes(t *testing.T, loseData func(*machine), restartsOther bool) {
 	s, stallHeight := buildStallWithWaiver(t, loseData)
 	chosen, other, witness, intact := s.machines[0], s.machines[1], s.machines[2], s.machines[3]
+	if restartsOther {
+		other.kill()
+		other.start()
+	}
 	votes := recordVotes(other)
 	chosen.start()
 	s.runDespiteViolations(time.Minute)

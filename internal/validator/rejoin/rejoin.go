@@ -30,8 +30,6 @@ const (
 	// answerTimeout is how long a validator waits for further answers before it counts itself toward a quorum.
 	// Safety within the fault limit does not need it; a further answer may show that the limit is exceeded.
 	answerTimeout = 1500 * time.Millisecond
-	// lostLogRequestCount is the number of unanswered requests that show a lost log. The last one may be in transit.
-	lostLogRequestCount = 2
 )
 
 // IsGenesisQuorum reports whether the firm with name alone is a quorum of the first epoch. At height 0 it then gets
@@ -79,6 +77,8 @@ type Answer struct {
 	// an answer of protocol 1.
 	PassedRounds []int32
 	IsRestored   bool
+	// WaivedHeight is the height through which the peer votes on an operator's waiver, although it has forgotten votes.
+	WaivedHeight uint64
 }
 
 // countPassedRounds returns the rounds that the peer has passed at a height in flight. isKnown is false if the
@@ -110,19 +110,8 @@ type Attempt struct {
 	membersEpoch *chain.Epoch
 	// isRequested holds the peers that have been asked since their recorded answer.
 	isRequested map[string]bool
-	// lossHeights holds the latest height at which each peer had a restored or lost log. waivedHeights holds that height
-	// if the log has become intact without a further block, as after an operator's waiver.
-	lossHeights, waivedHeights map[string]uint64
-	// unanswered describes the calls of RecordRequestWithoutFence since each peer's latest answer.
-	unanswered map[string]unansweredRequests
 	// quorumAt is when the responders and the validator first had a quorum.
 	quorumAt monotonic.Optional
-}
-
-// unansweredRequests counts the requests to one peer in a stall. height is that of the latest one.
-type unansweredRequests struct {
-	count  int
-	height uint64
 }
 
 // member is a validator that has answered, or this one.
@@ -134,10 +123,7 @@ type member struct {
 
 // NewAttempt starts an attempt by the firm with name. nonce must never have been used with its key.
 func NewAttempt(name string, nonce uint64) *Attempt {
-	return &Attempt{
-		Nonce: nonce, name: name, answers: map[string]Answer{}, isRequested: map[string]bool{},
-		lossHeights: map[string]uint64{}, waivedHeights: map[string]uint64{}, unanswered: map[string]unansweredRequests{},
-	}
+	return &Attempt{Nonce: nonce, name: name, answers: map[string]Answer{}, isRequested: map[string]bool{}}
 }
 
 // ShouldRequest reports whether peer, whose latest frame named appliedHeight, has yet to give an answer that stands.
@@ -153,34 +139,11 @@ func (a *Attempt) ShouldRequest(view Chain, peer string, appliedHeight uint64) b
 // RecordRequest allows peer to lower the height of its answer once.
 func (a *Attempt) RecordRequest(peer string) { a.isRequested[peer] = true }
 
-// RecordRequestWithoutFence counts a request to a responsive peer at appliedHeight that reports no fence. A peer with a
-// lost log sends no answer, so only the unanswered requests of a stall show that loss.
-func (a *Attempt) RecordRequestWithoutFence(view Chain, peer string, appliedHeight uint64) {
-	if view.Now >= view.ProgressAt+stallTimeout {
-		a.unanswered[peer] = unansweredRequests{a.unanswered[peer].count + 1, max(view.Height, appliedHeight)}
-	}
-}
-
-// RecordDisconnect takes the log of a peer that has left requests unanswered for lost. A waiver needs a restart, so a
-// peer that answers on the same connection has only waited for its remote signer or its storage.
-func (a *Attempt) RecordDisconnect(peer string) {
-	if requests := a.unanswered[peer]; requests.count >= lostLogRequestCount {
-		a.lossHeights[peer] = requests.height
-	}
-	delete(a.unanswered, peer)
-}
-
 // AddAnswer records a peer's answer and reports whether it did. The first one stands, so that the fences do not
 // follow a moving chain. A provisional one yields only to a better one, and one above the local height only to a
 // requested lower one, so a peer gets few answers recorded.
 func (a *Attempt) AddAnswer(view Chain, peer string, answer Answer) bool {
 	previous, hasAnswered := a.answers[peer]
-	delete(a.unanswered, peer)
-	if answer.IsRestored {
-		a.lossHeights[peer] = answer.Height
-	} else if lossHeight, hadLoss := a.lossHeights[peer]; hadLoss && answer.Height <= lossHeight {
-		a.waivedHeights[peer] = answer.Height
-	}
 	isBetter := previous.isProvisional(view) && answer.PassedRounds != nil &&
 		(previous.PassedRounds == nil || !answer.IsRestored)
 	isLower := a.isRequested[peer] && previous.Height > max(view.Height, answer.Height)
@@ -251,16 +214,10 @@ func (a *Attempt) hasQuorum(view Chain, epoch *chain.Epoch, height uint64, maxRo
 // exceedsFaultLimit reports whether more than one third of stake is known to be restored. A waiver does not bring
 // back a forgotten lock, so a restored validator counts that stake too while the heights of the stall are undecided.
 func (a *Attempt) exceedsFaultLimit(view Chain, epoch *chain.Epoch) bool {
-	stake := a.sumStake(epoch, view.Log == LogRestored, func(answer Answer) bool { return answer.IsRestored })
-	if view.Log == LogRestored && len(a.waivedHeights) > 0 {
-		for _, validator := range epoch.Validators {
-			height, isWaived := a.waivedHeights[validator.Name]
-			if isWaived && !a.answers[validator.Name].IsRestored && view.Height < height+uint64(len(view.Epochs)) {
-				stake += validator.Stake
-			}
-		}
-	}
-	return epoch.ExceedsOneThird(stake)
+	isRestored := view.Log == LogRestored
+	return epoch.ExceedsOneThird(a.sumStake(epoch, isRestored, func(answer Answer) bool {
+		return answer.IsRestored || isRestored && view.Height < answer.WaivedHeight
+	}))
 }
 
 // hasWaited reports whether the validator has caught up with a quorum, and with all others unless

@@ -268,28 +268,20 @@ func TestHeightAboveTheOwnPassedOnesNeedsAQuorumOfItsOwnEpoch(t *testing.T) {
 	require.False(t, found, "the firm with most of the next epoch's stake has not answered")
 }
 
-func TestRestoredValidatorCountsAPeerThatAnswersOnlyAfterARestartInAStall(t *testing.T) {
+func TestOnlyARestoredValidatorCountsAWaiverOfAnUndecidedHeight(t *testing.T) {
 	for name, test := range map[string]struct {
-		requestCount      int
-		stallAge          time.Duration
-		restarts, mayVote bool
+		log          LogState
+		waivedHeight uint64
+		mayVote      bool
 	}{
-		"waiver":               {lostLogRequestCount, stallTimeout, true, false},
-		"late remote signer":   {lostLogRequestCount, stallTimeout, false, true},
-		"request in transit":   {1, stallTimeout, true, true},
-		"requests of no stall": {lostLogRequestCount, 0, true, true},
+		"undecided height": {LogRestored, localHeight + 1, false},
+		"decided height":   {LogRestored, localHeight, true},
+		"intact log":       {LogIntact, localHeight + 1, true},
 	} {
-		view := buildView(buildEpoch(t, 5, 1, 1, 1, 1), LogRestored)
-		view.Now += test.stallAge
-		attempt, peer := buildAttempt(view, buildAnswer()), ledgertest.GetFirmName(2)
-		for range test.requestCount {
-			attempt.RecordRequestWithoutFence(view, peer, localHeight)
-		}
-		if test.restarts {
-			attempt.RecordDisconnect(peer)
-		}
-		attempt.AddAnswer(view, peer, buildAnswer())
-		_, firstRound := findFences(attempt, view)
+		view := buildView(buildEpoch(t, 5, 1, 1, 1, 1), test.log)
+		waived := buildAnswer()
+		waived.WaivedHeight = test.waivedHeight
+		_, firstRound := findFences(buildAttempt(view, buildAnswer(), waived), view)
 		require.Equal(t, test.mayVote, firstRound != 0, name)
 	}
 }

@@ -76,7 +76,6 @@ func (r *Replica) HandlePeerDown(name string) {
 	r.forks.ForgetPeer(name)
 	if p := r.peers.FindPeer(name); p != nil {
 		r.pipeline.ForgetPeer(p)
-		r.voter.Rejoin.HandleDisconnect(name)
 		r.peers.RecordCrash(r.now, p)
 		r.peers.RemovePeer(p)
 		r.forwarder.ForgetPeer(r.now, name)

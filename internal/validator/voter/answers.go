@@ -55,15 +55,9 @@ func (r *Rejoin) RequestAnswer(view component.View, p *peers.Peer) {
 	isNeeded := r.isCollectingAnswers(view) || r.awaitsChainBound(view)
 	if isNeeded && r.attempt.ShouldRequest(r.buildChain(view), p.Name, p.Height) {
 		r.attempt.RecordRequest(p.Name)
-		if p.FenceHeight == component.InfiniteFence && !p.IsSilent(view) {
-			r.attempt.RecordRequestWithoutFence(r.buildChain(view), p.Name, p.Height)
-		}
 		r.env.SendControl(p.Name, &wire.RejoinRequest{Nonce: r.attempt.Nonce})
 	}
 }
-
-// HandleDisconnect records the end of the connection to the peer with name.
-func (r *Rejoin) HandleDisconnect(name string) { r.attempt.RecordDisconnect(name) }
 
 // AdmitRequest reports whether a request of sender gets an answer, and charges for it. A validator with
 // a lost log may have forgotten a higher height or round, so it does not answer. Nor does one that lacks its
@@ -121,7 +115,18 @@ func (r *Rejoin) AnswerRequest(
 	for offset := range heightCount {
 		answer.PassedRounds = append(answer.PassedRounds, r.signer.CountPassedRounds(view.Height+1+offset))
 	}
+	if sender.Protocol >= wire.WaiverPeerProtocol {
+		answer.WaivedHeight = r.getWaivedHeight(view)
+	}
 	r.env.SendControl(sender.Name, answer)
+}
+
+// getWaivedHeight returns the height through which the key signs on a waiver, or 0 if that height is decided.
+func (r *Rejoin) getWaivedHeight(view component.View) uint64 {
+	if height := max(r.waivedHeight, r.signerWaivedHeight); height > view.Height {
+		return height
+	}
+	return 0
 }
 
 // HandleAnswer records a peer's answer to the current attempt. One of protocol 1 has no PassedRounds.
@@ -132,7 +137,10 @@ func (r *Rejoin) HandleAnswer(view component.View, sender *peers.Peer, answer *w
 	if answer.Nonce != r.attempt.Nonce || len(answer.Votes) > maxAnswerVotes {
 		return
 	}
-	reported := rejoin.Answer{Height: answer.Height, PassedRounds: answer.PassedRounds, IsRestored: answer.IsRestored}
+	reported := rejoin.Answer{
+		Height: answer.Height, PassedRounds: answer.PassedRounds,
+		IsRestored: answer.IsRestored, WaivedHeight: answer.WaivedHeight,
+	}
 	if r.attempt.AddAnswer(r.buildChain(view), sender.Name, reported) {
 		for _, vote := range answer.Votes {
 			r.CheckOwnVote(view, vote)

@@ -34,6 +34,8 @@ type Rejoin struct {
 	sync   *component.LogSync[signinglog.Sequence]
 	// waivedHeight is the height through which the operator has accepted forgotten votes.
 	waivedHeight uint64
+	// signerWaivedHeight is the same for the remote signer's log, whose loss may have ended by a waiver.
+	signerWaivedHeight uint64
 
 	attempt     *rejoin.Attempt
 	nextNonce   uint64

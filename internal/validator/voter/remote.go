@@ -179,6 +179,7 @@ func (v *Voter) followSignerLoss(summary signinglog.Summary) {
 		v.Rejoin.StartAttempt()
 	case strings.HasPrefix(v.signer.GetLossReason(), signerLossPrefix) && summary.AppliedHeight >= v.signer.GetFloor():
 		v.signer.AcceptLoss(0) // Nothing is signed through remote.floor. Until a sync, each session repeats this.
+		v.Rejoin.signerWaivedHeight = summary.Floor + v.env.PipelineDepth
 		v.env.Emit(event.SigningLogClean{Fence: summary.Floor})
 	}
 }

@@ -8,7 +8,7 @@ import (
 const (
 	// PeerProtocol is the version of the set of messages. It is independent of the chain's protocol version. A peer drops
 	// a whole frame that holds a message of a version above its own.
-	PeerProtocol = 4
+	PeerProtocol = 5
 	// MinPeerProtocol is that of release 0.3.0. The handshake refuses lower ones.
 	MinPeerProtocol = 3
 )

@@ -9,8 +9,16 @@ import (
 
 // A validator sends the messages of this file only while its lowest undecided height uses protocol 2.
 
+const (
+	// TypeWaivedAnswer is a RoundAnswer with a WaivedHeight. It goes only to peers with at least WaiverPeerProtocol.
+	TypeWaivedAnswer Type = 84
+	// WaiverPeerProtocol is the first peer protocol with TypeWaivedAnswer.
+	WaiverPeerProtocol = 5
+)
+
 func init() {
 	registerReader(TypeRoundAnswer, readRoundAnswer)
+	registerReader(TypeWaivedAnswer, readWaivedAnswer)
 	registerReader(TypeAbstention, readAbstention)
 	registerReader(TypeTip, func(r *codec.Reader) *Tip { return &Tip{r.ReadUint64(), chain.ReadHash(r)} })
 	registerReader(TypeConflictingCommit, func(r *codec.Reader) *ConflictingCommit {
@@ -30,10 +38,17 @@ type RoundAnswer struct {
 	PassedRounds []int32
 	// IsRestored means that the sender's signing log is known to be a copy or an earlier state.
 	IsRestored bool
+	// WaivedHeight, unless 0, is the height through which the sender votes on an operator's waiver of a lost log.
+	WaivedHeight uint64
 }
 
 // GetType implements Message.
-func (*RoundAnswer) GetType() Type { return TypeRoundAnswer }
+func (m *RoundAnswer) GetType() Type {
+	if m.WaivedHeight != 0 {
+		return TypeWaivedAnswer
+	}
+	return TypeRoundAnswer
+}
 
 // EncodeTo implements Message.
 func (m *RoundAnswer) EncodeTo(w *codec.Writer) {
@@ -43,6 +58,17 @@ func (m *RoundAnswer) EncodeTo(w *codec.Writer) {
 	for _, roundCount := range m.PassedRounds {
 		w.PutInt32(roundCount)
 	}
+	if m.WaivedHeight != 0 {
+		w.PutUint64(m.WaivedHeight)
+	}
+}
+
+func readWaivedAnswer(r *codec.Reader) *RoundAnswer {
+	m := readRoundAnswer(r)
+	if m.WaivedHeight = r.ReadUint64(); m.WaivedHeight == 0 {
+		r.Fail("waived rejoin answer has the waived height 0")
+	}
+	return m
 }
 
 func readRoundAnswer(r *codec.Reader) *RoundAnswer {

@@ -9,23 +9,17 @@ third of the stake to be chosen.
 **Cause.** Restored validators vote while the stake that is known to be restored is at most a third. The waiver made the
 chosen log intact, so the other validator no longer counted it.
 
-**Fix.** A restored validator keeps counting a peer whose log has become intact without a further block, until the
-heights that were in flight are decided. Intact validators count as before, so the chosen stake still ends the stall.
+**Fix.** The chosen validator states in its rejoin answers the height through which its waiver applies (peer protocol 5). A restored
+validator counts that stake as restored until that height is decided. Intact validators count as before, so the chosen stake still
+ends the stall. A faulty peer gains nothing: it could already claim to be restored.
 
 | Option | Why it lost |
 |---|---|
 | The chosen validator keeps answering that it is restored | Intact validators would not count its answer, and could not rejoin. |
-| A third state in the answer | It needs a new peer protocol. It would also close the gap below. |
 | Count every peer that was ever restored | One that has rejoined normally would keep a later restored validator from voting. |
+| Infer the waiver: a peer's log becomes intact without a further block | Built first, to avoid a new peer protocol. An independent test of it, by a model, found that a validator with a missing log sends no answer (case `lost-log-waiver-lets-restored-validator-vote`), so a second rule counted unanswered requests. Both kept their knowledge in memory, and a restored validator that started after the waiver still forked the chain. Both are deleted. |
 
-**A lost log.** Case `lost-log-waiver-lets-restored-validator-vote`, found by an independent test of that fix, by a model:
-a validator with a missing log sends no answer, so its first one after the waiver looked intact. A peer now counts too if
-it reported no fence, left two requests of a stall unanswered, and answers after a reconnection. The cost is that a peer
-which restarts with its recovered log counts as well, until the restored validator restarts or the chain resumes.
+**What remains.** Release 0.4.0 neither states nor counts a waiver, and a standby does not have its validator's. The runbook stops those processes.
 
-**What remains.** The knowledge is in memory. A restored validator that starts after the waiver, or has not seen the
-loss, cannot tell. The runbook therefore stops those that are not chosen, which needs no such knowledge.
-
-**Tests.** `TestWaiverOfOneRestoredValidatorLetsNoOtherVote`, `TestWaiverOfALostLogLetsNoRestoredValidatorVote`,
-`TestRestoredValidatorCountsAPeerThatAnswersOnlyAfterARestartInAStall` and
-`TestKnownIssueRestoredValidatorThatRestartsAfterAWaiverVotes`.
+**Tests.** `TestWaiverLetsNoOtherRestoredValidatorVote`, whose cases "started later" fail with the inference, and
+`TestOnlyARestoredValidatorCountsAWaiverOfAnUndecidedHeight`.
