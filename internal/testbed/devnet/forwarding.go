@@ -11,8 +11,11 @@ import (
 // loopback address, under the same port numbers, without a route or device in the host's namespace.
 func (n *Network) startForwarders() error {
 	for _, member := range slices.Concat(n.Members, n.Observers) {
+		if err := n.emulator.AddMachine(member.Site, member.Machine); err != nil {
+			return err
+		}
 		for _, address := range []string{member.APIAddress, member.AdminAddress} {
-			if err := n.startForwarder(member.Site, address); err != nil {
+			if err := n.startForwarder(member, address); err != nil {
 				return err
 			}
 		}
@@ -20,11 +23,11 @@ func (n *Network) startForwarders() error {
 	return nil
 }
 
-func (n *Network) startForwarder(site, address string) error {
+func (n *Network) startForwarder(member *Member, address string) error {
 	listener, err := net.Listen("tcp", getForwardedAddress(address))
 	if err == nil {
 		n.forwarders = append(n.forwarders, listener)
-		go acceptAndForward(listener, n.GetDialer(site), address)
+		go acceptAndForward(listener, n.getMachineDialer(member.Site, member.Machine), address)
 	}
 	return err
 }

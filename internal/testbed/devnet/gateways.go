@@ -55,7 +55,7 @@ func (n *Network) AddGateway(index, firstPort int, flags ...string) (*Gateway, e
 		return nil, err
 	}
 	if n.IsEmulated {
-		if err := n.startForwarder(member.Site, member.AdminAddress); err != nil {
+		if err := n.startForwarder(member, member.AdminAddress); err != nil {
 			return nil, err
 		}
 	}

@@ -30,6 +30,8 @@ type Member struct {
 	Name        string `json:"name"`
 	Site        string `json:"site"`
 	PeerAddress string `json:"peer_address"`
+	// Machine is the number of the emulated machine in Site. It is 0 unless the topology has a queue for each machine.
+	Machine int `json:"machine,omitempty"`
 	// APIAddress takes plain HTTP if it is a loopback address, and mutual TLS otherwise. With emulated
 	// links, reach it through Network.GetDialer.
 	APIAddress string `json:"api_address"`

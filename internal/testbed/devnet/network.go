@@ -166,19 +166,25 @@ func (n *Network) Close() error {
 // RunInSite calls action on a thread inside site; see wan.Emulator.RunInSite. Without emulated links
 // it only calls action.
 func (n *Network) RunInSite(site string, action func() error) error {
+	return n.runOnMachine(site, 0, action)
+}
+
+func (n *Network) runOnMachine(site string, machine int, action func() error) error {
 	if n.emulator == nil {
 		return action()
 	}
-	return n.emulator.RunInSite(site, action)
+	return n.emulator.RunOnMachine(site, machine, action)
 }
 
 // GetDialer returns the dialer of a client in site. Its traffic to other sites crosses the emulated links.
-func (n *Network) GetDialer(site string) DialFunc {
+func (n *Network) GetDialer(site string) DialFunc { return n.getMachineDialer(site, 0) }
+
+func (n *Network) getMachineDialer(site string, machine int) DialFunc {
 	if n.emulator == nil {
 		return new(net.Dialer).DialContext
 	}
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		return n.emulator.Dial(ctx, site, network, address)
+		return n.emulator.DialFromMachine(ctx, site, machine, network, address)
 	}
 }
 

@@ -177,6 +177,16 @@ func (o Options) listHostPorts() (ports []int) {
 	return ports
 }
 
+// countSiteMembers counts the first firmCount firms that are in site.
+func (o Options) countSiteMembers(site string, firmCount int) (count int) {
+	for index := range firmCount {
+		if o.Sites[index%len(o.Sites)] == site {
+			count++
+		}
+	}
+	return count
+}
+
 // buildMember returns the addresses and the configuration of the firm with the given index.
 func (o Options) buildMember(index int, ports []int) (*Member, home.Config, error) {
 	member := &Member{Name: GetFirmName(index), Site: o.Sites[index%len(o.Sites)]}
@@ -190,7 +200,11 @@ func (o Options) buildMember(index int, ports []int) (*Member, home.Config, erro
 		if err != nil {
 			return nil, config, err
 		}
-		host, listenHost = wan.GetSiteAddress(site).String(), wan.GetSiteAddress(site).String()
+		if o.isEmulated() && o.Topology.MachineQueuePackets > 0 {
+			member.Machine = o.countSiteMembers(member.Site, index+1)
+		}
+		host = wan.GetMachineAddress(site, member.Machine).String()
+		listenHost = host
 	}
 	if len(o.Hosts) > 0 {
 		if host, listenHost = o.Hosts[index%len(o.Hosts)], ""; net.ParseIP(host).IsLoopback() {

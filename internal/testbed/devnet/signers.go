@@ -22,7 +22,7 @@ func (n *Network) newNode(member *Member, binaryPath string) *Validator {
 	if member.SignerAddress != "" {
 		directory := member.GetSignerDirectory()
 		v.Signer = &Validator{
-			Member:  &Member{Name: filepath.Base(directory), Site: member.Site, Directory: directory},
+			Member:  &Member{Name: filepath.Base(directory), Site: member.Site, Machine: member.Machine, Directory: directory},
 			network: n, binaryPath: binaryPath, arguments: []string{"signer", "run"},
 		}
 	}

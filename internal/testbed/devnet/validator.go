@@ -128,7 +128,7 @@ func (v *Validator) Start() error {
 		command := v.buildCommand()
 		command.Stdout, command.Stderr = logFile, logFile
 		started, err := startProcess(command, v.network.selectTimerSlack(),
-			func(action func() error) error { return v.network.RunInSite(v.Site, action) }, v.recordExit)
+			func(action func() error) error { return v.network.runOnMachine(v.Site, v.Machine, action) }, v.recordExit)
 		if err == nil {
 			v.process, v.isPaused = started, false
 			go v.pinWhileReady(started)

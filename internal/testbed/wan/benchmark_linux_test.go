@@ -45,7 +45,8 @@ func receiveDatagrams(socket *net.UDPConn, roundTrips []time.Duration) (extraDel
 		stamp := control[unix.CmsgLen(0):]
 		receivedNs := binary.NativeEndian.Uint64(stamp)*1e9 + binary.NativeEndian.Uint64(stamp[8:])
 		delay := time.Duration(receivedNs - binary.NativeEndian.Uint64(payload))
-		extraDelays = append(extraDelays, delay-roundTrips[getSiteIndex(source.Addr().AsSlice())]/2)
+		site, _ := parseMachineAddress(source.Addr().AsSlice())
+		extraDelays = append(extraDelays, delay-roundTrips[site]/2)
 	}
 }
 

@@ -4,9 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"net/netip"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -17,7 +19,8 @@ import (
 // Emulator is a running topology. Its methods are safe for concurrent use.
 //
 // Each site's namespace has one veth device, whose other end is in a hub namespace without addresses.
-// One forwarder per site captures that site's packets in the hub, delays them and injects them.
+// One forwarder per site captures that site's packets in the hub, delays them and injects them. A site's further
+// machines are namespaces too, for which that of the site routes.
 type Emulator struct {
 	topology *Topology
 	isClosed atomic.Bool
@@ -25,14 +28,14 @@ type Emulator struct {
 
 	mutex      sync.Mutex
 	hub        netns.NsHandle
-	namespaces []netns.NsHandle
+	namespaces map[netip.Addr]netns.NsHandle
 	forwarders []*forwarder
 	state      *LinkState
 }
 
 // Start creates the sites of topology. It changes nothing in the caller's network namespace.
 func Start(topology *Topology) (*Emulator, error) {
-	e := &Emulator{topology: topology, state: NewLinkState(topology)}
+	e := &Emulator{topology: topology, state: NewLinkState(topology), namespaces: map[netip.Addr]netns.NsHandle{}}
 	var err error
 	e.hub, err = createNamespace()
 	for site := 0; site < len(topology.Sites) && err == nil; site++ {
@@ -52,7 +55,7 @@ func (e *Emulator) addSite(site int) error {
 	if err != nil {
 		return err
 	}
-	e.namespaces = append(e.namespaces, namespace)
+	e.namespaces[GetSiteAddress(site)] = namespace
 	deviceIndex, err := connectSite(e.hub, namespace, site)
 	if err != nil {
 		return err
@@ -69,9 +72,37 @@ func (e *Emulator) addSite(site int) error {
 	})
 }
 
-// RunInSite calls action on a thread that is inside site for the whole call. Sockets and processes
-// that action creates belong to the site; those of goroutines that it starts do not.
+// AddMachine creates the machine of site with the given number, unless it exists.
+func (e *Emulator) AddMachine(site string, machine int) error {
+	index, err := e.topology.FindSite(site)
+	if err != nil {
+		return err
+	}
+	if machine < 0 || machine > MaxMachine {
+		return fmt.Errorf("machine number %d in site %s must be from 0 to %d", machine, site, MaxMachine)
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	address := GetMachineAddress(index, machine)
+	if _, exists := e.namespaces[address]; exists {
+		return nil
+	}
+	namespace, err := createNamespace()
+	if err != nil {
+		return err
+	}
+	e.namespaces[address] = namespace
+	return connectMachine(e.namespaces[GetSiteAddress(index)], namespace, index, machine)
+}
+
+// RunInSite is RunOnMachine for machine 0.
 func (e *Emulator) RunInSite(site string, action func() error) error {
+	return e.RunOnMachine(site, 0, action)
+}
+
+// RunOnMachine calls action on a thread that is inside a machine of site for the whole call. Sockets and processes
+// that action creates belong to that machine; those of goroutines that it starts do not.
+func (e *Emulator) RunOnMachine(site string, machine int, action func() error) error {
 	index, err := e.topology.FindSite(site)
 	if err != nil {
 		return err
@@ -82,15 +113,26 @@ func (e *Emulator) RunInSite(site string, action func() error) error {
 		if e.isClosed.Load() {
 			return net.ErrClosed
 		}
-		return netns.Set(e.namespaces[index])
+		namespace, exists := e.namespaces[GetMachineAddress(index, machine)]
+		if !exists {
+			return fmt.Errorf("site %s has no machine %d", site, machine)
+		}
+		return netns.Set(namespace)
 	}, action)
 }
 
 // dialThreads bounds the dials in progress. Each locks a thread, and the runtime ends a process with 10,000.
 var dialThreads = semaphore.NewWeighted(4096)
 
-// Dial connects from inside site to address, which must be IP:PORT.
-func (e *Emulator) Dial(ctx context.Context, site, network, address string) (connection net.Conn, err error) {
+// Dial is DialFromMachine for machine 0.
+func (e *Emulator) Dial(ctx context.Context, site, network, address string) (net.Conn, error) {
+	return e.DialFromMachine(ctx, site, 0, network, address)
+}
+
+// DialFromMachine connects from a machine of site to address, which must be IP:PORT.
+func (e *Emulator) DialFromMachine(
+	ctx context.Context, site string, machine int, network, address string,
+) (connection net.Conn, err error) {
 	// A host name would be resolved and dialed by other goroutines, outside the site.
 	if _, err := netip.ParseAddrPort(address); err != nil {
 		return nil, fmt.Errorf("dial %q from site %s: %w", address, site, err)
@@ -99,7 +141,7 @@ func (e *Emulator) Dial(ctx context.Context, site, network, address string) (con
 		return nil, err
 	}
 	defer dialThreads.Release(1)
-	err = e.RunInSite(site, func() error {
+	err = e.RunOnMachine(site, machine, func() error {
 		connection, err = new(net.Dialer).DialContext(ctx, network, address)
 		return err
 	})
@@ -153,7 +195,7 @@ func (e *Emulator) Close() (err error) {
 		err = errors.Join(err, forwarder.socket.close())
 	}
 	e.forwarders = nil
-	for _, namespace := range append(e.namespaces, e.hub) {
+	for _, namespace := range append(slices.Collect(maps.Values(e.namespaces)), e.hub) {
 		if namespace.IsOpen() {
 			err = errors.Join(err, namespace.Close())
 		}

@@ -74,6 +74,29 @@ func TestTCPCrossesLossyLinkInPacketsOfOneMTU(t *testing.T) {
 	}
 }
 
+func TestMachinesHaveOwnAddressesInsideAndBetweenSites(t *testing.T) {
+	emulator := startEmulator(t, threeSites+"machine_queue_packets,4\n")
+	require.NoError(t, errors.Join(emulator.AddMachine("a", 1), emulator.AddMachine("a", 2), emulator.AddMachine("b", 1)))
+	var listener net.Listener
+	require.NoError(t, emulator.RunOnMachine("a", 1, func() (err error) {
+		listener, err = net.Listen("tcp", netip.AddrPortFrom(GetMachineAddress(0, 1), 0).String())
+		return err
+	}))
+	defer listener.Close()
+	for _, source := range [][2]int{{0, 0}, {0, 2}, {1, 0}, {1, 1}} {
+		site, machine := source[0], source[1]
+		sender, err := emulator.DialFromMachine(t.Context(), emulator.topology.Sites[site], machine, "tcp",
+			listener.Addr().String())
+		require.NoError(t, err)
+		receiver, err := listener.Accept()
+		require.NoError(t, err)
+		require.Equal(t, GetMachineAddress(site, machine), netip.MustParseAddrPort(receiver.RemoteAddr().String()).Addr())
+		go func() { _, _ = sender.Write(make([]byte, 100<<10)) }()
+		_, err = io.ReadFull(receiver, make([]byte, 100<<10))
+		require.NoError(t, errors.Join(err, sender.Close(), receiver.Close()))
+	}
+}
+
 func TestCutBlocksOneLinkUntilHealed(t *testing.T) {
 	emulator := startEmulator(t, threeSites)
 	address := listenInSite(t, emulator, 1).Addr().String()

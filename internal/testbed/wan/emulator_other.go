@@ -13,6 +13,9 @@ type Emulator struct{ emulatorMethods }
 type emulatorMethods interface {
 	RunInSite(site string, action func() error) error
 	Dial(ctx context.Context, site, network, address string) (net.Conn, error)
+	AddMachine(site string, machine int) error
+	RunOnMachine(site string, machine int, action func() error) error
+	DialFromMachine(ctx context.Context, site string, machine int, network, address string) (net.Conn, error)
 	ApplyChange(change Change) error
 	GetCounters() ([]LinkCounters, Accuracy)
 	Close() error

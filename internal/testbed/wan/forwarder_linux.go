@@ -27,11 +27,6 @@ const (
 	threadNiceness = -15
 )
 
-type packet struct {
-	frame    []byte
-	delivery time.Duration
-}
-
 // packetHeap orders packets by delivery time.
 type packetHeap []*packet
 
@@ -50,7 +45,6 @@ func (h *packetHeap) Pop() any {
 type forwarder struct {
 	socket      *packetSocket
 	start       time.Time
-	random      *rand.Rand
 	inFlight    packetHeap
 	freePackets []*packet
 	// minDelay is the lowest healthy one-way delay into the site; changes only ever add delay.
@@ -63,10 +57,10 @@ type forwarder struct {
 
 func newForwarder(socket *packetSocket, topology *Topology, destination int) *forwarder {
 	f := &forwarder{
-		socket: socket, start: time.Now(), random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		links: make([]link, len(topology.Sites)), minDelay: maxWakeInterval,
+		socket: socket, start: time.Now(), links: make([]link, len(topology.Sites)), minDelay: maxWakeInterval,
 	}
 	for source, name := range topology.Sites {
+		f.links[source].random = rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
 		f.links[source].counters = LinkCounters{Source: name, Destination: topology.Sites[destination]}
 		f.links[source].setConditions(NewLinkState(topology).ComputeConditions(source, destination))
 		if source != destination {
@@ -101,8 +95,9 @@ func (f *forwarder) scheduleCapturedPackets() {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	now := time.Now()
+	onSent := func(sent *packet) { heap.Push(&f.inFlight, sent) }
 	for frame, capturedAt := range f.socket.readFrames() {
-		source := getSiteIndex(frame[ipOffset+ipSourceOffset:])
+		source, machine := parseMachineAddress(frame[ipOffset+ipSourceOffset:])
 		if source < 0 || source >= len(f.links) {
 			continue
 		}
@@ -112,12 +107,16 @@ func (f *forwarder) scheduleCapturedPackets() {
 		}
 		// capturedAt is on the wall clock; only its distance from now is used.
 		arrival := now.Sub(f.start) + capturedAt.Sub(now)
-		if delivery, isDelivered := f.links[source].schedulePacket(arrival, len(frame)-ipOffset,
-			f.random); isDelivered {
-			scheduled := f.allocatePacket()
-			scheduled.frame, scheduled.delivery = append(scheduled.frame[:0], frame...), delivery
-			heap.Push(&f.inFlight, scheduled)
+		offered := f.allocatePacket()
+		offered.frame = append(offered.frame[:0], frame...)
+		offered.byteCount = len(frame) - ipOffset
+		if !f.links[source].offerPacket(arrival, machine, offered, onSent) {
+			f.freePackets = append(f.freePackets, offered)
 		}
+	}
+	// A link with waiting packets has one in flight, so run calls this again before the next is due.
+	for source := range f.links {
+		f.links[source].releasePackets(now.Sub(f.start), onSent)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 )
 
 const (
+	linkMTU = 1500
 	// The queue before a link's rate limit holds at least minQueueDuration of traffic, and at least minQueueBytes.
 	minQueueDuration = 100 * time.Millisecond
 	minQueueBytes    = 64 << 10
@@ -21,6 +22,8 @@ type Conditions struct {
 	QueueDuration      time.Duration
 	LossProbability    float64
 	ReorderProbability float64
+	// MachineQueuePackets, if not 0, gives each sending machine its own queue of at least that many full packets.
+	MachineQueuePackets int
 }
 
 func (c *Conditions) add(action Action, value float64) {
@@ -52,44 +55,63 @@ func (c *Conditions) GetTransmissionTime(byteCount int) time.Duration {
 	return time.Duration(float64(byteCount) * 8000 / c.RateMbit)
 }
 
+// packet is an IP packet of byteCount bytes on its way over a link.
+type packet struct {
+	frame     []byte
+	byteCount int
+	delivery  time.Duration
+}
+
 // link models one direction between two sites. Times are offsets from any fixed instant.
 type link struct {
 	conditions Conditions
 	counters   LinkCounters
-	// busyUntil is the time at which the queued packets have passed the rate limit.
+	random     *rand.Rand
+	// queues is used only with MachineQueuePackets. The one queue of other links is the time until busyUntil.
+	queues machineQueues
+	// busyUntil is the time at which the packets that have a delivery time have passed the rate limit.
 	busyUntil time.Duration
 	// lastDelivery is the delivery time of the latest packet that was not reordered.
 	lastDelivery time.Duration
 }
 
 func (l *link) setConditions(updated Conditions) {
-	if updated.RateMbit != l.conditions.RateMbit {
+	if updated.RateMbit != l.conditions.RateMbit && updated.MachineQueuePackets == 0 {
 		l.busyUntil = 0 // A backlog timed at the previous rate would look like an overflow at a higher one.
 	}
 	l.conditions = updated
 }
 
-// schedulePacket returns the delivery time of a packet of byteCount bytes that enters the link at arrival.
-func (l *link) schedulePacket(
-	arrival time.Duration, byteCount int, random *rand.Rand,
-) (delivery time.Duration, isDelivered bool) {
+// offerPacket takes a packet that machine sends at arrival, and reports false if it is dropped. Otherwise this call or a
+// later one, or releasePackets, passes it to onSent.
+func (l *link) offerPacket(arrival time.Duration, machine int, offered *packet, onSent func(*packet)) bool {
 	c := &l.conditions
-	if random.Float64() < c.LossProbability {
+	l.releasePackets(arrival, onSent)
+	switch hasMachineQueues := c.MachineQueuePackets > 0; {
+	case l.random.Float64() < c.LossProbability:
 		l.counters.LostPackets++
-		return 0, false
-	}
-	if l.busyUntil-arrival > c.GetQueueLimit() {
+		return false
+	case l.busyUntil <= arrival, !hasMachineQueues && l.busyUntil-arrival <= c.GetQueueLimit():
+		l.transmitPacket(max(l.busyUntil, arrival), offered)
+		onSent(offered)
+	case !hasMachineQueues || !l.queues.addPacket(machine, offered, c):
 		l.counters.QueueDrops++
-		return 0, false
+		return false
 	}
+	return true
+}
+
+// transmitPacket sets the delivery time of a packet that begins to pass the rate limit at start.
+func (l *link) transmitPacket(start time.Duration, sent *packet) {
+	c := &l.conditions
 	l.counters.Packets++
-	l.counters.Bytes += uint64(byteCount)
-	l.busyUntil = max(l.busyUntil, arrival) + c.GetTransmissionTime(byteCount)
+	l.counters.Bytes += uint64(sent.byteCount)
+	l.busyUntil = start + c.GetTransmissionTime(sent.byteCount)
 	// The added nanosecond keeps delivery times distinct, so that they alone define the order.
-	delivery = max(l.busyUntil+c.Delay+time.Duration(random.Int64N(int64(c.Jitter)+1)), l.lastDelivery+1)
-	if random.Float64() < c.ReorderProbability {
-		return delivery + ReorderDelay, true
+	sent.delivery = max(l.busyUntil+c.Delay+time.Duration(l.random.Int64N(int64(c.Jitter)+1)), l.lastDelivery+1)
+	if l.random.Float64() < c.ReorderProbability {
+		sent.delivery += ReorderDelay
+	} else {
+		l.lastDelivery = sent.delivery
 	}
-	l.lastDelivery = delivery
-	return delivery, true
 }

@@ -39,7 +39,10 @@ func (s *LinkState) ApplyChange(change Change) error {
 
 // ComputeConditions combines the topology's link between two sites with the changes in force.
 func (s *LinkState) ComputeConditions(source, destination int) Conditions {
-	result := Conditions{RateMbit: math.Inf(1), Delay: s.topology.RoundTrips[source][destination] / 2}
+	result := Conditions{
+		RateMbit: math.Inf(1), Delay: s.topology.RoundTrips[source][destination] / 2,
+		MachineQueuePackets: s.topology.MachineQueuePackets,
+	}
 	for action, value := range s.topology.settings {
 		result.add(action, value)
 	}

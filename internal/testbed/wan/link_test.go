@@ -12,12 +12,12 @@ import (
 // sendPackets offers count packets of 1250 bytes at the given interval, and returns the delivery
 // times and delays of those that arrive, in sending order.
 func sendPackets(tested *link, count int, interval time.Duration) (deliveries, delays []time.Duration) {
-	random := rand.New(rand.NewPCG(1, 2))
+	tested.random = rand.New(rand.NewPCG(1, 2))
 	for index := range count {
 		arrival := time.Duration(index) * interval
-		if delivery, isDelivered := tested.schedulePacket(arrival, 1250, random); isDelivered {
-			deliveries, delays = append(deliveries, delivery), append(delays, delivery-arrival)
-		}
+		tested.offerPacket(arrival, 0, &packet{byteCount: 1250}, func(sent *packet) {
+			deliveries, delays = append(deliveries, sent.delivery), append(delays, sent.delivery-arrival)
+		})
 	}
 	return deliveries, delays
 }
@@ -67,4 +67,22 @@ func TestLossAndReorderingMatchTheirProbabilities(t *testing.T) {
 	}
 	require.InEpsilon(t, 2000, tested.counters.LostPackets, 0.1)
 	require.InEpsilon(t, 4000, overtakenCount, 0.1)
+}
+
+func TestBusyMachinesGetEqualSharesOfLink(t *testing.T) {
+	tested := &link{conditions: Conditions{RateMbit: 1, MachineQueuePackets: 4}, random: rand.New(rand.NewPCG(1, 2))}
+	// Machines 0 and 1 offer 10 and 1 Mbit/s for 10 s, and machine 2 offers 0.1.
+	intervalsMs, sentCounts := []int{1, 10, 100}, make([]int, 3)
+	for nowMs := range 10_000 {
+		for machine, intervalMs := range intervalsMs {
+			if nowMs%intervalMs == 0 {
+				offered := &packet{frame: []byte{byte(machine)}, byteCount: 1250}
+				tested.offerPacket(time.Duration(nowMs)*time.Millisecond, machine, offered,
+					func(sent *packet) { sentCounts[sent.frame[0]]++ })
+			}
+		}
+	}
+	require.InDeltaSlice(t, []int{450, 450, 100}, sentCounts, 2)
+	require.Equal(t, 4*linkMTU, tested.conditions.GetMachineQueueBytes(20))
+	require.Equal(t, 12_500, tested.conditions.GetMachineQueueBytes(1))
 }

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
+	"os"
 	"runtime"
 	"unsafe"
 
@@ -12,17 +14,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-const (
-	linkMTU        = 1500
-	siteDeviceName = "wan0"
-)
+const siteDeviceName = "wan0"
 
 // siteHardwareAddress is shared by all sites. A device without ARP addresses its frames to itself,
 // so a frame that leaves one site is valid at any other without being rewritten.
 var siteHardwareAddress = net.HardwareAddr{0x02, 0x77, 0x6c, 0, 0, 1}
 
-// getSiteIndex is the inverse of GetSiteAddress.
-func getSiteIndex(address []byte) int { return int(address[3]) - 1 }
+// parseMachineAddress is the inverse of GetMachineAddress.
+func parseMachineAddress(address []byte) (site, machine int) {
+	return int(address[3]) - 1, int(address[2])
+}
 
 // runAfterSwitch calls switchNamespace and then action on one thread, and returns that thread to
 // its namespace. If the return fails, the thread ends with its goroutine.
@@ -64,34 +65,61 @@ func createNamespace() (netns.NsHandle, error) {
 	return namespace, err
 }
 
-// connectSite joins a site's namespace to hub with a veth pair and returns the index of the hub's device.
-func connectSite(hub, namespace netns.NsHandle, site int) (deviceIndex int, err error) {
-	hubDevice := &netlink.Veth{
-		LinkAttrs: netlink.LinkAttrs{Name: fmt.Sprintf("site%d", site), MTU: linkMTU, TxQLen: -1},
-		PeerName:  siteDeviceName, PeerHardwareAddr: siteHardwareAddress, PeerNamespace: netlink.NsFd(namespace),
+// connectNamespace joins child, which gets address, to parent with a veth pair, and returns the parent's device.
+func connectNamespace(parent, child netns.NsHandle, deviceName string, address netip.Addr) (netlink.Link, error) {
+	parentDevice := &netlink.Veth{
+		LinkAttrs: netlink.LinkAttrs{Name: deviceName, MTU: linkMTU, TxQLen: -1},
+		PeerName:  siteDeviceName, PeerHardwareAddr: siteHardwareAddress, PeerNamespace: netlink.NsFd(child),
 		PeerTxQLen: -1,
 	}
-	err = runInNamespace(hub, func() error {
-		if err := netlink.LinkAdd(hubDevice); err != nil {
+	err := runInNamespace(parent, func() error {
+		if err := netlink.LinkAdd(parentDevice); err != nil {
 			return fmt.Errorf("create veth pair: %w", err)
 		}
-		return netlink.LinkSetUp(hubDevice)
+		return netlink.LinkSetUp(parentDevice)
 	})
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
-	return hubDevice.Index, runInNamespace(namespace, func() error {
+	return parentDevice, runInNamespace(child, func() error {
 		device, err := netlink.LinkByName(siteDeviceName)
 		if err != nil {
 			return err
 		}
-		address := &netlink.Addr{IPNet: &net.IPNet{IP: GetSiteAddress(site).AsSlice(), Mask: net.CIDRMask(24, 32)}}
 		return errors.Join(
 			netlink.LinkSetARPOff(device),
-			disableSegmentationOffload(siteDeviceName),
-			netlink.AddrAdd(device, address),
+			netlink.AddrAdd(device, &netlink.Addr{IPNet: &net.IPNet{IP: address.AsSlice(), Mask: net.CIDRMask(16, 32)}}),
 			netlink.LinkSetUp(device),
 			netlink.LinkSetUp(&netlink.Device{LinkAttrs: netlink.LinkAttrs{Name: "lo"}}),
+		)
+	})
+}
+
+// connectSite joins a site's namespace to hub and returns the index of the hub's device.
+func connectSite(hub, namespace netns.NsHandle, site int) (deviceIndex int, err error) {
+	device, err := connectNamespace(hub, namespace, fmt.Sprintf("site%d", site), GetSiteAddress(site))
+	if err != nil {
+		return 0, err
+	}
+	return device.Attrs().Index, runInNamespace(namespace, func() error { return disableSegmentationOffload(siteDeviceName) })
+}
+
+// connectMachine makes the namespace of a site the router of a machine's namespace.
+func connectMachine(router, namespace netns.NsHandle, site, machine int) error {
+	address := GetMachineAddress(site, machine)
+	device, err := connectNamespace(router, namespace, fmt.Sprintf("machine%d", machine), address)
+	if err != nil {
+		return err
+	}
+	return runInNamespace(router, func() error {
+		return errors.Join(
+			netlink.LinkSetHardwareAddr(device, siteHardwareAddress),
+			netlink.LinkSetARPOff(device),
+			netlink.RouteAdd(&netlink.Route{
+				LinkIndex: device.Attrs().Index, Scope: netlink.SCOPE_LINK, Src: GetSiteAddress(site).AsSlice(),
+				Dst: &net.IPNet{IP: address.AsSlice(), Mask: net.CIDRMask(32, 32)},
+			}),
+			os.WriteFile("/proc/sys/net/ipv4/ip_forward", []byte("1"), 0), // The setting of this thread's namespace.
 		)
 	})
 }

@@ -49,8 +49,9 @@ func openPacketSocket(destination netip.Addr, deviceIndex int) (*packetSocket, e
 	s := &packetSocket{
 		descriptor: descriptor, siteDevice: unix.SockaddrLinklayer{Protocol: protocol, Ifindex: deviceIndex},
 	}
-	filter := []unix.SockFilter{ // Accept a packet if its IP destination equals destination.
+	filter := []unix.SockFilter{ // Accept a packet if its IP destination is a machine of the site at destination.
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_ABS, K: ethernetHeaderBytes + ipDestinationOffset},
+		{Code: unix.BPF_ALU | unix.BPF_AND | unix.BPF_K, K: 0xffff00ff},
 		{Code: unix.BPF_JMP | unix.BPF_JEQ | unix.BPF_K, K: binary.BigEndian.Uint32(destination.AsSlice()), Jf: 1},
 		{Code: unix.BPF_RET | unix.BPF_K, K: ethernetHeaderBytes + linkMTU},
 		{Code: unix.BPF_RET | unix.BPF_K, K: 0},

@@ -28,6 +28,14 @@ import (
 var ErrNoPrivileges = errors.New("emulating a topology needs Linux and root (CAP_SYS_ADMIN, CAP_NET_ADMIN and " +
 	"CAP_NET_RAW); run as root, or use --topology none")
 
+const (
+	// MaxMachine is the highest number of a machine in a site.
+	MaxMachine = 255
+
+	machineQueueSetting    = "machine_queue_packets"
+	maxMachineQueuePackets = 1000
+)
+
 //go:embed reference.csv
 var referenceCSV []byte
 
@@ -46,6 +54,8 @@ type Topology struct {
 	RoundTrips [][]time.Duration
 	// Source is the CSV from which the topology was parsed.
 	Source []byte
+	// MachineQueuePackets is that of Conditions, for every link.
+	MachineQueuePackets int
 
 	// settings holds the rate, jitter, loss and queue of every link.
 	settings map[Action]float64
@@ -72,6 +82,7 @@ func LoadTopology(name string) (*Topology, error) {
 
 // ParseTopology parses a symmetric CSV matrix of round trips in milliseconds. Rows of the form
 // rate_mbit,N or jitter_ms,N or loss_percent,N or queue_ms,N replace the defaults of 1000, 1, 0.01 and 100.
+// A row machine_queue_packets,N sets MachineQueuePackets.
 func ParseTopology(data []byte) (*Topology, error) {
 	rows, err := readRows(data)
 	if err != nil {
@@ -136,6 +147,14 @@ func (t *Topology) parseRow(name string, cells []string) (err error) {
 		t.settings[action], err = action.ParseValue(cells[0])
 		return err
 	}
+	if name == machineQueueSetting {
+		count, err := strconv.Atoi(strings.Join(cells, ","))
+		if err != nil || count < 1 || count > maxMachineQueuePackets || t.MachineQueuePackets != 0 {
+			return fmt.Errorf("%s must have one row with one value from 1 to %d", name, maxMachineQueuePackets)
+		}
+		t.MachineQueuePackets = count
+		return nil
+	}
 	site, err := t.FindSite(name)
 	if err != nil {
 		return err
@@ -181,7 +200,13 @@ func (t *Topology) FindSite(name string) (int, error) {
 
 // GetSiteAddress returns the IP address of the site with the given index in Topology.Sites. The
 // prefix is reserved for benchmarks (RFC 2544) and exists only inside the emulator's namespaces.
-func GetSiteAddress(site int) netip.Addr { return netip.AddrFrom4([4]byte{198, 18, 0, byte(site + 1)}) }
+func GetSiteAddress(site int) netip.Addr { return GetMachineAddress(site, 0) }
+
+// GetMachineAddress returns the IP address of a machine of site, from 0 to MaxMachine. Machine 0 is the site's own
+// namespace.
+func GetMachineAddress(site, machine int) netip.Addr {
+	return netip.AddrFrom4([4]byte{198, 18, byte(machine), byte(site + 1)})
+}
 
 // FindShortestTour returns the sites in the order of the shortest cycle through all of them. The
 // search tries near sites first and has a step limit, within which it is exact for up to 10 sites.
