@@ -20,14 +20,12 @@ import (
 // inspectedBytes is how much of a file's start shows its kind.
 const inspectedBytes = 64 << 10
 
-var (
-	privateKeyPattern = regexp.MustCompile(`(?m)^-----BEGIN [A-Z0-9 ]*PRIVATE KEY-----`)
-	// settingsPattern matches a TOML key, a TOML table or a gateway's token, after any comments. No output starts so.
-	settingsPattern = regexp.MustCompile(`\A(\s*#.*\n)*\s*([\w."-]+\s*=|\[+[\w.-]+\]|(read|pay|read,pay)[ \t]+\S+\s*(\n|\z))`)
-)
+// outputPattern matches an empty file, and the start of XML, of a JSON object, or of a CSV header with at least four
+// columns, also as a spreadsheet saves it.
+var outputPattern = regexp.MustCompile(`\A(sep=.)?\s*(\z|<\?xml\s|<[\w:]+\s+xmlns|\{\s*"|("?[a-z_]+"?[,;\t]){3})`)
 
 // WriteOutput calls write with standard output or, if path is set, with a file that appears only once write has
-// succeeded. It never replaces a key, settings, a genesis file, an index or other binary data.
+// succeeded. It replaces only a file that starts like an output, and no genesis file.
 func WriteOutput(command *cobra.Command, path string, write func(io.Writer) error) error {
 	if path == "" {
 		return write(command.OutOrStdout())
@@ -65,24 +63,17 @@ func checkReplaceable(path string) error {
 		return fmt.Errorf("output %s exists and is not a regular file", path)
 	}
 	text, err := readFileStart(path)
-	var kind string
 	switch {
 	case err != nil:
 		return fmt.Errorf("the output would replace a file that cannot be read: %w", err)
 	case history.IsIndexFile(path):
 		return fmt.Errorf("%w %s", errIndexOutput, path)
-	case bytes.IndexByte(text, 0) >= 0:
-		kind = "binary file"
-	case privateKeyPattern.Match(text):
-		kind = "key file"
-	case settingsPattern.Match(text):
-		kind = "profile or settings file"
+	case !outputPattern.Match(text):
+		return fmt.Errorf("the output would replace %s, which is no earlier output; choose another file, or delete it", path)
 	case bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) && isGenesisFile(path):
-		kind = "genesis file"
-	default:
-		return nil
+		return fmt.Errorf("the output would replace the genesis file %s; choose another file", path)
 	}
-	return fmt.Errorf("the output would replace the %s %s; choose another file", kind, path)
+	return nil
 }
 
 func readFileStart(path string) ([]byte, error) {
