@@ -77,6 +77,12 @@ func FetchReport(ctx context.Context, address string) (*Report, error) {
 	return report, nil
 }
 
+// FetchMetrics reads the Prometheus metrics from the admin listener at address.
+func FetchMetrics(ctx context.Context, address string) (string, error) {
+	body, err := fetchPath(ctx, address, metricsPath, nil)
+	return string(body), err
+}
+
 func fetchPath(ctx context.Context, address, path string, header http.Header) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()

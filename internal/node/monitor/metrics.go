@@ -60,6 +60,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sink.addVersions(report)
 	sink.addQuotas(report)
 	sink.addReplicaCounters(status.Counters)
+	sink.addTraffic(status)
 	sink.addTransportCounters(c.monitor.sources.GetTransportCounters())
 }
 
@@ -145,6 +146,24 @@ func (s metricSink) addReplicaCounters(c replica.Counters) {
 	s.addCounter("retransmissions", c.Retransmissions, "Retransmissions of consensus messages.")
 	s.addCounter("rejected_frames", c.RejectedFrames, "Malformed or invalid frames from peers.")
 	s.addCounter("cross_site_batch_bytes", c.CrossSiteBatchBytes, "Batch data sent to other sites.")
+}
+
+var trafficMetric = describeMetric("peer_message_bytes_total",
+	"Size of the messages exchanged with the peers of a site. A relayed message counts as its content.",
+	"direction", "kind", "site")
+
+func (s metricSink) addTraffic(status replica.Status) {
+	if status.Traffic == nil {
+		return
+	}
+	for key, byteCount := range status.Traffic.SumBySite(status.Epoch) {
+		direction := "received"
+		if key.IsSent {
+			direction = "sent"
+		}
+		s <- prometheus.MustNewConstMetric(trafficMetric, prometheus.CounterValue, float64(byteCount), direction, key.Kind,
+			key.Site)
+	}
 }
 
 func (s metricSink) addTransportCounters(c transport.Counters) {

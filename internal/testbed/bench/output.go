@@ -54,6 +54,7 @@ func writeOutput(
 		Version: reportVersion, Plan: &whole.Plan, Settings: parts[0].Settings, DurationMs: w.DurationMs,
 		StartUnixMs: whole.StartUnixMs, Faults: append([]workload.Fault{}, w.Faults...),
 		Warnings: append([]string{}, whole.Warnings...), Links: whole.Links, Emulator: whole.Emulator,
+		PeerTraffic: sumPeerTraffic(w, parts),
 	}
 	for _, p := range parts {
 		r.Generators = append(r.Generators, p.Generator)

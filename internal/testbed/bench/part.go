@@ -42,6 +42,7 @@ type part struct {
 	Generator   GeneratorReport
 	Gateways    []GatewayReport
 	Links       []wan.LinkCounters
+	Flows       []MessageFlow
 	Emulator    *wan.Accuracy
 	Violations  []audit.Violation
 	Warnings    []string

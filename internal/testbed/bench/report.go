@@ -57,6 +57,7 @@ type Report struct {
 	CrossSiteBytes        uint64             `json:"cross_site_bytes"`
 	Links                 []wan.LinkCounters `json:"links,omitempty"`
 	Emulator              *wan.Accuracy      `json:"emulator,omitempty"`
+	PeerTraffic           *PeerTrafficReport `json:"peer_traffic"`
 
 	CPUCores           Spread `json:"validator_cpu_cores"`
 	PeakRSSBytes       Spread `json:"validator_peak_rss_bytes"`
@@ -253,6 +254,7 @@ func (r *Report) listSummaryRows() (rows []summaryRow) {
 	addRow("traffic",
 		"%.2f MB/s per validator (max %.2f); %.1f MB across site links; %.2f copies of transfers per site",
 		r.SentBytesPerSecond.Mean/1e6, r.SentBytesPerSecond.Max/1e6, float64(r.CrossSiteBytes)/1e6, r.CopiesPerSite)
+	rows = append(rows, r.listPeerTrafficRows()...)
 	if r.PeakRSSBytes.Max > 0 {
 		addRow("validators", "%.2f cores each (max %.2f); peak RSS %.0f MB (max %.0f)",
 			r.CPUCores.Mean, r.CPUCores.Max, r.PeakRSSBytes.Mean/1e6, r.PeakRSSBytes.Max/1e6)

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -54,6 +55,9 @@ func TestRunPlaysAWorkloadWithEveryValidatorFault(t *testing.T) {
 	require.Positive(t, report.VoteMessagesPerHeight)
 	require.Positive(t, report.SentBytesPerSecond.Mean)
 	require.Positive(t, report.BatchBytesPerHeight)
+	require.True(t, slices.ContainsFunc(report.PeerTraffic.Flows, func(flow MessageFlow) bool {
+		return flow.Kind == "votes" && flow.SentBytes > 0 && flow.ReceivedBytes > 0
+	}), "flows: %v", report.PeerTraffic.Flows)
 	require.Subset(t, report.Settings, map[string]string{
 		"consensus.bundle_interval": "15ms", "log.votes": "true", "client.min_batch_gap": "5ms",
 		"genesis.max_block_bytes": "2097152",

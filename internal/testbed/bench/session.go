@@ -161,6 +161,7 @@ func (s *session) playWorkload(ctx context.Context, l *load, o *observer, p *par
 	}
 	faults.Go(func() { s.playFaults(ctx) })
 	faults.Go(func() { s.measureLinks(ctx, p) })
+	faults.Go(func() { s.measurePeerTraffic(ctx, p) })
 	err := l.submitAll(ctx)
 	if err != nil {
 		cancel()

@@ -73,6 +73,7 @@ type Outbox struct {
 	FrameCounts [ClassConsensus + 1]uint64
 	// CrossSiteBatchBytes counts the batch bytes that their senders say go to other sites.
 	CrossSiteBatchBytes uint64
+	Traffic             Traffic
 }
 
 // NewOutbox returns an empty outbox.
@@ -154,6 +155,7 @@ func (o *Outbox) SendBulk(peer string, message []byte) {
 
 func (o *Outbox) sendBulkFrame(peer string, messages ...[]byte) {
 	o.FrameCounts[ClassData]++
+	o.Traffic.AddSentFrame(peer, messages...)
 	o.lastBulkFrame = wire.ReuseOrJoinFrame(o.lastBulkFrame, o.SenderHeight, messages...)
 	o.network.Send(peer, true, o.lastBulkFrame)
 }
@@ -169,6 +171,7 @@ func (o *Outbox) sendQueue(queue *peerQueue) {
 	}
 	if len(messages) > 0 {
 		o.FrameCounts[class]++
+		o.Traffic.AddSentFrame(queue.peer, messages...)
 		o.lastFrame = wire.ReuseOrJoinFrame(o.lastFrame, o.SenderHeight, messages...)
 		o.network.Send(queue.peer, false, o.lastFrame)
 	}

@@ -93,7 +93,7 @@ func (r *Replica) HandleFrame(peerName string, data []byte) {
 		r.feed.HandleFrame(r.getView(), peerName, data)
 		return
 	}
-	frame, err := wire.DecodeFrame(data)
+	frame, err := r.env.Outbox.Traffic.DecodeReceivedFrame(peerName, data)
 	if err != nil {
 		sender.RejectMessage(r.now, err)
 		return

@@ -111,6 +111,8 @@ type Status struct {
 	MempoolBytes   int
 	Counters       Counters
 	Estimates      Estimates
+	// Traffic is no snapshot: it keeps counting, and is safe from any goroutine.
+	Traffic *component.Traffic
 }
 
 // ApplyExpiry withdraws the readiness if it has expired at now, as in a process that was paused or is overloaded.
@@ -222,7 +224,7 @@ func listEpochsAbove(view component.View, height uint64) (epochs []*chain.Epoch)
 	return epochs
 }
 
-// GetStatus returns a snapshot that shares no mutable state with the replica.
+// GetStatus returns a snapshot that shares no mutable state with the replica, except for Traffic.
 func (r *Replica) GetStatus() Status {
 	view, applied, progress := r.getView(), r.log.GetApplied(), r.pipeline.GetProgress()
 	status := Status{
@@ -276,6 +278,7 @@ func (r *Replica) GetStatus() Status {
 	pooledCount, pooledBytes := r.pool.GetSize()
 	waitingCount, waitingBytes := r.admission.GetSize()
 	status.MempoolBatches, status.MempoolBytes = pooledCount+waitingCount, pooledBytes+waitingBytes
+	status.Traffic = &r.env.Outbox.Traffic
 	frameCounts := r.env.Outbox.FrameCounts
 	status.Counters.ConsensusFrames = frameCounts[component.ClassConsensus]
 	status.Counters.DataFrames = frameCounts[component.ClassData]

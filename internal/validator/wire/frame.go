@@ -62,6 +62,7 @@ var readers = map[Type]func(*codec.Reader) Message{}
 
 func registerReader[M Message](messageType Type, read func(*codec.Reader) M) {
 	readers[messageType] = func(r *codec.Reader) Message { return read(r) }
+	registerTypeName[M](messageType)
 }
 
 // Frame is a decoded frame. Its messages alias the frame's bytes.
@@ -136,7 +137,10 @@ func EncodeFrame(senderHeight uint64, messages ...Message) []byte {
 }
 
 // DecodeFrame decodes a frame and checks the form of its messages, but no signature.
-func DecodeFrame(data []byte) (Frame, error) {
+func DecodeFrame(data []byte) (Frame, error) { return InspectFrame(data, func([]byte) {}) }
+
+// InspectFrame is DecodeFrame, and passes the bytes of each valid message to inspect.
+func InspectFrame(data []byte, inspect func(encoded []byte)) (Frame, error) {
 	return codec.Decode(data, func(r *codec.Reader) Frame {
 		r.ReadVersion("frame", Version)
 		frame := Frame{SenderHeight: r.ReadUint64()}
@@ -144,7 +148,11 @@ func DecodeFrame(data []byte) (Frame, error) {
 			if len(frame.Messages) == MaxFrameMessages {
 				r.Fail("frame has more than %d messages", MaxFrameMessages)
 			}
+			start := len(data) - r.CountRemainingBytes()
 			frame.Messages = append(frame.Messages, readMessage(r, Type(r.ReadUint8())))
+			if r.GetError() == nil {
+				inspect(data[start : len(data)-r.CountRemainingBytes()])
+			}
 		}
 		return frame
 	})

@@ -87,7 +87,7 @@ func (s *Server) sendBlocks(view component.View, sender *peers.Peer, request *wi
 	s.env.Outbox.FrameCounts[component.ClassData]++
 	s.env.RunAsync(func() func(component.View) {
 		response, byteCount, err := s.readBlocks(request, view.AppliedHeight)
-		s.network.Send(sender.Name, true, wire.EncodeFrame(view.AppliedHeight, response))
+		s.sendFrame(view, sender.Name, response)
 		return func(view component.View) {
 			sender.ChargeServedBytes(view.Now, max(0, byteCount/rateFactor-peers.RequestCostBytes))
 			if err != nil {
@@ -162,7 +162,14 @@ func (s *Server) sendAnswer(view component.View, receiver *peers.Peer, buildMess
 	s.env.Outbox.FrameCounts[component.ClassData]++
 	s.jobCounts[receiver.Name]++
 	s.env.RunAsync(func() func(component.View) {
-		s.network.Send(receiver.Name, true, wire.EncodeFrame(view.AppliedHeight, buildMessage()))
+		s.sendFrame(view, receiver.Name, buildMessage())
 		return func(component.View) { s.jobCounts[receiver.Name]-- }
 	})
+}
+
+// sendFrame is safe off the validator's thread.
+func (s *Server) sendFrame(view component.View, peer string, message wire.Message) {
+	frame := wire.EncodeFrame(view.AppliedHeight, message)
+	s.env.Outbox.Traffic.AddSentFrame(peer, frame[wire.HeaderBytes:])
+	s.network.Send(peer, true, frame)
 }
