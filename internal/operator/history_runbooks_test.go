@@ -156,9 +156,12 @@ func (c *historyCluster) followDataRunbooks(staleHistory string, staleHeight uin
 	})
 	c.waitForCompleteHistory("a move, or a lost disk")
 
+	// A start checks the newest segment first. A running check would end later the longer this test has run.
+	require.NoError(t, c.keeper.Stop())
 	paths, err := filepath.Glob(filepath.Join(c.dataDirectory, firmhistory.Directory, "*", "*.segment"))
 	require.NoError(t, err)
 	require.NoError(t, os.Truncate(paths[len(paths)-1], 100))
+	require.NoError(t, c.keeper.Start())
 	c.waitForReport(c.keeper, "has rebuilt a segment", func(r *monitor.Report) bool {
 		return r.History.RepairedSegments > 0
 	})
