@@ -84,5 +84,5 @@ func TestBusyMachinesGetEqualSharesOfLink(t *testing.T) {
 	}
 	require.InDeltaSlice(t, []int{450, 450, 100}, sentCounts, 2)
 	require.Equal(t, 4*linkMTU, tested.conditions.GetMachineQueueBytes(20))
-	require.Equal(t, 12_500, tested.conditions.GetMachineQueueBytes(1))
+	require.Equal(t, 6250, tested.conditions.GetMachineQueueBytes(1))
 }

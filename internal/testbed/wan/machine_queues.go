@@ -5,6 +5,9 @@ import (
 	"time"
 )
 
+// A machine's queue holds at least minMachineQueueDuration of its share.
+const minMachineQueueDuration = 50 * time.Millisecond
+
 // machineQueue holds the packets of one sending machine that wait for a link's rate limit.
 type machineQueue struct {
 	machine   int
@@ -64,7 +67,7 @@ func (m *machineQueues) takePacket() *packet {
 
 // GetMachineQueueBytes returns the size of one machine's queue while busyCount machines share the link.
 func (c *Conditions) GetMachineQueueBytes(busyCount int) int {
-	shareBytes := c.RateMbit * 125_000 * max(c.QueueDuration, minQueueDuration).Seconds() / float64(busyCount)
+	shareBytes := c.RateMbit * 125_000 * max(c.QueueDuration, minMachineQueueDuration).Seconds() / float64(busyCount)
 	return max(c.MachineQueuePackets*linkMTU, int(shareBytes))
 }
 
