@@ -23,14 +23,6 @@ type host struct {
 	sendingUntil, receivingUntil time.Duration
 }
 
-// siteLink is one direction between two sites, which all their connections share.
-type siteLink struct {
-	wan.Conditions
-	busyUntil time.Duration
-	// cutSince is 0 unless the link loses every packet.
-	cutSince, changedAt time.Duration
-}
-
 // wideArea is the network of a latency run. It has the links of package wan, and works in bursts of packets.
 type wideArea struct {
 	*scheduler
@@ -81,7 +73,7 @@ func (w *wideArea) getRoundTrip(from, to *host) time.Duration {
 		return 2 * localDelay
 	}
 	forward, backward := &w.links[from.site][to.site], &w.links[to.site][from.site]
-	return forward.Delay + backward.Delay + max(forward.busyUntil-w.now, 0) + max(backward.busyUntil-w.now, 0)
+	return forward.Delay + backward.Delay + forward.getQueueDelay(w.now, from) + backward.getQueueDelay(w.now, to)
 }
 
 func countPackets(byteCount int) int {
@@ -116,12 +108,9 @@ func (w *wideArea) transmitBurst(from, to *host, byteCount int) (arrivedBytes in
 
 func (w *wideArea) crossLink(from, to *host, byteCount int) (arrivedBytes int, delay time.Duration) {
 	link, reverse := &w.links[from.site][to.site], &w.links[to.site][from.site]
-	freeTime := link.GetQueueLimit() - max(link.busyUntil-w.now, 0)
-	if freeTime < 0 || link.cutSince != 0 {
+	if byteCount = min(byteCount, link.getFreeBytes(w.now, from)); byteCount == 0 || link.cutSince != 0 {
 		return 0, 0
 	}
-	packetTime := max(link.GetTransmissionTime(packetPayloadBytes), 1)
-	byteCount = min(byteCount, int(1+freeTime/packetTime)*packetPayloadBytes)
 	packetCount := countPackets(byteCount)
 	lostCount := w.drawLostPackets(packetCount, link.LossProbability)
 	if lostCount > 0 && packetCount < fastRecoveryPackets || lostCount == packetCount {
@@ -129,12 +118,11 @@ func (w *wideArea) crossLink(from, to *host, byteCount int) (arrivedBytes int, d
 	}
 	wireBytes := byteCount + packetCount*packetOverheadBytes
 	w.crossSiteBytes += int64(wireBytes)
-	link.busyUntil = max(link.busyUntil, w.now) + link.GetTransmissionTime(wireBytes)
-	if reverse.busyUntil-w.now < reverse.GetQueueLimit() {
-		transmissionTime := reverse.GetTransmissionTime((packetCount + 1) / 2 * acknowledgmentBytes)
-		reverse.busyUntil = max(reverse.busyUntil, w.now) + transmissionTime
+	link.addBytes(w.now, from, wireBytes)
+	if reverse.getFreeBytes(w.now, to) > 0 {
+		reverse.addBytes(w.now, to, (packetCount+1)/2*acknowledgmentBytes)
 	}
-	delay = link.busyUntil - w.now + link.Delay + w.drawDuration(0, link.Jitter)
+	delay = link.getQueueDelay(w.now, from) + link.Delay + w.drawDuration(0, link.Jitter)
 	if w.drawLostPackets(packetCount, link.ReorderProbability) > 0 {
 		delay += wan.ReorderDelay
 	}
