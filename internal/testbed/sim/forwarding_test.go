@@ -23,6 +23,19 @@ type crawlScenario struct {
 
 func crossesSlowLink(from, to *machine) bool { return (from.site == 0) != (to.site == 0) }
 
+// countForwardedBytes returns the bytes of the batches in a message from the slow site, or in all of its fragments.
+func countForwardedBytes(message wire.Message) int {
+	switch message := message.(type) {
+	case *wire.Forward:
+		return message.CountBytes()
+	case *wire.Fragment:
+		if message.Offset == 0 { // A request of several packets holds one batch.
+			return int(message.TotalBytes) - len(wire.EncodeMessage(&wire.Forward{Batches: wire.Batches{Encoded: [][]byte{nil}}}))
+		}
+	}
+	return 0
+}
+
 func startCrawl(t *testing.T) crawlScenario {
 	t.Parallel()
 	s := crawlScenario{scenario: startScenario(t, newConfig(1, 8, 4))}
@@ -60,7 +73,7 @@ func TestCrawlingSiteGetsResultsAndNoBlocksUntilItsLinksRecover(t *testing.T) {
 	require.False(t, s.origin.isReady())
 	require.Subset(t, []wire.Type{
 		wire.TypeProbe, wire.TypeTip, wire.TypeStalled, wire.TypeForward, wire.TypeForwardResults, wire.TypeCommitRequest,
-		wire.TypeCommitResponse,
+		wire.TypeCommitResponse, wire.TypeTiming, wire.TypeFragment,
 	}, crossedTypes)
 	s.heal()
 	s.waitUntil("the origin has caught up", 5*time.Second, func() bool { return s.origin.isReady() && !s.isForwarding() })
@@ -140,8 +153,8 @@ func TestFewRequestsAreRepeatedWhileNoneIsAnswered(t *testing.T) {
 	s := startCrawl(t)
 	var forwardedBytes, submittedBytes int
 	s.addLinkFault(linkFault{selects: crossesSlowLink, rewrite: func(from, _ *machine, message wire.Message) wire.Message {
-		if request, isRequest := message.(*wire.Forward); isRequest && from == s.origin {
-			forwardedBytes += request.CountBytes()
+		if byteCount := countForwardedBytes(message); byteCount > 0 && from == s.origin {
+			forwardedBytes += byteCount
 			return new(wire.Forward)
 		}
 		return message
@@ -236,9 +249,7 @@ func TestBusyValidatorSharesItsBatchesWithItsNeighbor(t *testing.T) {
 	s.runFor(3 * time.Second)
 	bytesBySender := map[*machine]int{}
 	s.addLinkFault(linkFault{selects: crossesSlowLink, rewrite: func(from, _ *machine, message wire.Message) wire.Message {
-		if request, isRequest := message.(*wire.Forward); isRequest {
-			bytesBySender[from] += request.CountBytes()
-		}
+		bytesBySender[from] += countForwardedBytes(message)
 		return message
 	}})
 	const batchCount = 40

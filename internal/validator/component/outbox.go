@@ -150,10 +150,11 @@ func (o *Outbox) SendBulk(peer string, message []byte) {
 	if o.isThrottled(peer, ClassData, message) {
 		return
 	}
-	o.sendBulkFrame(peer, message)
+	o.SendBulkFrame(peer, message)
 }
 
-func (o *Outbox) sendBulkFrame(peer string, messages ...[]byte) {
+// SendBulkFrame sends encoded messages at once, in one frame on the bulk connection, even to a throttled peer.
+func (o *Outbox) SendBulkFrame(peer string, messages ...[]byte) {
 	o.FrameCounts[ClassData]++
 	o.Traffic.AddSentFrame(peer, messages...)
 	o.lastBulkFrame = wire.ReuseOrJoinFrame(o.lastBulkFrame, o.SenderHeight, messages...)
@@ -163,7 +164,7 @@ func (o *Outbox) sendBulkFrame(peer string, messages ...[]byte) {
 func (o *Outbox) sendQueue(queue *peerQueue) {
 	messages, class := queue.others, queue.class
 	if queue.dataBytes > maxSharedDataBytes {
-		o.sendBulkFrame(queue.peer, queue.data...)
+		o.SendBulkFrame(queue.peer, queue.data...)
 	} else if len(queue.data) > 0 { // A proposal follows its batches.
 		queue.data = append(queue.data, messages...)
 		messages = queue.data

@@ -44,7 +44,6 @@ func (f *Forwarder) updateActivation(view component.View, isReady bool, pool Loc
 		f.sender.resetTimeouts(view.Now)
 	} else if !f.activation.wasIsolated && f.peers.Throttle.IsIsolated() {
 		f.activation.isolatedAt = view.Now
-		f.sender.resetWindow(view.Epoch)
 	}
 	f.activation.wasIsolated = f.peers.Throttle.IsIsolated()
 	if len(f.pending) > 0 && view.Now >= f.waitingSince+resultTimeout {

@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// On slow links a commit may follow its results by commitTimeout. The members that lack it then ask in turn, over
-	// commitRequestSpread, and one request postpones the others by neighborRequestTimeout.
+	// On slow links a commit may follow its results by commitTimeout, and twice the time to send it. The members that lack
+	// it then ask in turn, over commitRequestSpread, and one request postpones the others by neighborRequestTimeout.
 	commitTimeout          = 800 * time.Millisecond
 	commitRequestSpread    = 400 * time.Millisecond
 	neighborRequestTimeout = 2 * time.Second
@@ -57,9 +57,14 @@ func (f *Forwarder) HandleResults(view component.View, sender *peers.Peer, messa
 		if f.peers.Throttle.IsIsolated() {
 			members, ownIndex := f.commits.listSharers(view)
 			received.requestAt += commitTimeout + commitRequestSpread*time.Duration(ownIndex)/time.Duration(len(members))
+			received.requestAt += 2 * f.sender.pacer.estimateTransferTime(view, sender, estimateCommitBytes(view.Epoch))
 		}
 		f.answers = append(f.answers, received)
 	}
+}
+
+func estimateCommitBytes(epoch *chain.Epoch) int {
+	return len(epoch.Validators) * len(chain.Signature{}) * 3 / 4
 }
 
 // admitAnswer reports whether a request to peer has had no answer for the batch yet, and records one.
@@ -88,8 +93,7 @@ func copyResult(batch *pendingBatch, result wire.BatchResult) (wire.BatchResult,
 }
 
 func (f *Forwarder) rejectResults(view component.View, sender *peers.Peer, err error) {
-	rejectAnswer(view, sender, fmt.Errorf("forwarded results: %w", err))
-	f.sender.failPeer(view.Now, sender.Name)
+	f.sender.rejectAnswer(view, sender, fmt.Errorf("forwarded results: %w", err))
 }
 
 // HandleCommit takes a commit from a server or a neighbor, and publishes the answers that have waited for it.
@@ -99,7 +103,6 @@ func (f *Forwarder) HandleCommit(view component.View, sender *peers.Peer, commit
 		!f.commits.addCommit(view, sender, commit, slices.ContainsFunc(f.answers, isAtHeight)) {
 		return
 	}
-	f.sender.getRecord(sender.Name).hasAnswered = true
 	for _, a := range f.answers {
 		if isAtHeight(a) {
 			f.publishAnswer(view, a, commit)
@@ -150,11 +153,11 @@ func (f *Forwarder) requestOverdueCommits(view component.View) {
 		}
 		a.requestAt = component.Never
 		source := a.sender
-		if !f.peers.Mesh.IsRemote(source) {
+		if !f.peers.Mesh.IsRemote(source) || f.sender.getRecord(source.Name).hasFailed(view.Now) {
 			source = f.sender.chooseCommitSource(view)
 		}
 		if source != nil {
-			f.commits.requestCommit(view, source.Name, a.height)
+			f.commits.requestCommit(view, source, a.height)
 		}
 	}
 }

@@ -32,7 +32,7 @@ func TestResultsRightAfterTheRemovalOfAnIsolatedValidatorRequestTheirCommit(t *t
 	table.Throttle.Advance(f.View)
 	require.True(t, table.Throttle.IsIsolated())
 
-	forwarder := NewForwarder(f.Env, table, Config{}, 0)
+	forwarder := NewForwarder(NewPacer(f.Env, table), Config{}, 0)
 	batch := &chain.Batch{ID: chain.Hash{1}, DeadlineMs: f.View.TimeMs, Operations: make([]chain.Operation, 1)}
 	require.NoError(t, forwarder.Submit(f.View, batch))
 	server := table.FindPeer(ledgertest.GetFirmName(2))

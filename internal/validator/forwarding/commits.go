@@ -3,9 +3,13 @@ package forwarding
 import (
 	"fmt"
 	"maps"
+	"slices"
+	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/recent"
 	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
@@ -24,8 +28,9 @@ const (
 // commitStore brings each commit into the site once, whatever the number of members with results in its block. A
 // commit of 120 validators is ten times as large as the results of a batch.
 type commitStore struct {
-	env   *component.Environment
-	peers *peers.Table
+	env    *component.Environment
+	peers  *peers.Table
+	sender *sender
 
 	// byHeight holds the verified commits within retainedHeights of highestHeight.
 	byHeight      map[uint64]chain.Commit
@@ -34,11 +39,20 @@ type commitStore struct {
 	prefetchedHeight uint64
 	// isRequested holds the heights for which a member of the site has asked outside its share.
 	isRequested map[uint64]bool
+	// prefetches are this validator's unanswered requests for its share.
+	prefetches []prefetch
 }
 
-func newCommitStore(env *component.Environment, table *peers.Table) commitStore {
+// prefetch is a request for a future commit. Its timeout runs from dueAt, when the site has a later commit.
+type prefetch struct {
+	height uint64
+	source *peers.Peer
+	dueAt  monotonic.Optional
+}
+
+func newCommitStore(s *sender) commitStore {
 	return commitStore{
-		env: env, peers: table, byHeight: map[uint64]chain.Commit{}, isRequested: map[uint64]bool{},
+		env: s.env, peers: s.peers, sender: s, byHeight: map[uint64]chain.Commit{}, isRequested: map[uint64]bool{},
 	}
 }
 
@@ -60,7 +74,8 @@ func (c *commitStore) listSharers(view component.View) (members []int, ownIndex 
 }
 
 // prefetchCommits asks for this validator's share of the heights that the site has not asked for.
-func (c *commitStore) prefetchCommits(view component.View, chooseSource func(component.View) *peers.Peer) {
+func (c *commitStore) prefetchCommits(view component.View) {
+	c.expirePrefetches(view.Now)
 	networkHeight := max(c.peers.GetNetworkHeight(), c.highestHeight, view.Height)
 	if c.prefetchedHeight = max(c.prefetchedHeight, view.Height); c.prefetchedHeight+maxOnsetHeights < networkHeight {
 		c.prefetchedHeight = networkHeight
@@ -74,16 +89,33 @@ func (c *commitStore) prefetchCommits(view component.View, chooseSource func(com
 		if _, isStored := c.byHeight[height]; isStored || int(height%uint64(len(members))) != ownIndex {
 			continue
 		}
-		if source := chooseSource(view); source != nil {
-			c.env.Outbox.SendBulk(source.Name, wire.EncodeMessage(&wire.CommitRequest{Height: height}))
+		if source := c.sender.chooseCommitSource(view); source != nil {
+			c.prefetches = recent.Append(c.prefetches, prefetch{height: height, source: source}, retainedHeights)
+			c.sender.pacer.sendMessage(view, source, &wire.CommitRequest{Height: height})
 		}
 	}
 }
 
+// expirePrefetches counts a timeout for each server that has withheld a commit.
+func (c *commitStore) expirePrefetches(now time.Duration) {
+	for index := range c.prefetches {
+		if p := &c.prefetches[index]; !p.dueAt.IsSet() && p.height <= c.highestHeight {
+			p.dueAt.Set(now)
+		}
+	}
+	c.prefetches = slices.DeleteFunc(c.prefetches, func(p prefetch) bool {
+		dueAt, isDue := p.dueAt.Get()
+		if isDue = isDue && now >= dueAt+c.sender.getTimeout(); isDue {
+			c.sender.getRecord(p.source.Name).recordTimeout(now, dueAt)
+		}
+		return isDue
+	})
+}
+
 // requestCommit asks source for a commit that the site's prefetch has not supplied.
-func (c *commitStore) requestCommit(view component.View, source string, height uint64) {
+func (c *commitStore) requestCommit(view component.View, source *peers.Peer, height uint64) {
 	request := &wire.CommitRequest{Height: height}
-	c.env.Outbox.SendBulk(source, wire.EncodeMessage(request))
+	c.sender.pacer.sendMessage(view, source, request)
 	c.sendToNeighbors(view, request)
 	c.recordRequest(height)
 }
@@ -108,16 +140,18 @@ func (c *commitStore) sendToNeighbors(view component.View, message wire.Message)
 // commit below the retained heights counts only if it isAwaited.
 func (c *commitStore) addCommit(view component.View, sender *peers.Peer, commit chain.Commit, isAwaited bool) bool {
 	height := commit.Header.Height
+	c.prefetches = slices.DeleteFunc(c.prefetches, func(p prefetch) bool { return p.height == height && p.source == sender })
 	epoch := c.findEpoch(view, sender, commit.Header)
 	if _, isStored := c.byHeight[height]; isStored || !isAwaited && !c.isRetained(height) ||
 		epoch == nil || sender.BatchChecks.IsSpent(view.Now) {
 		return false
 	}
 	if err := commit.Verify(c.env.GetIncarnation(), epoch, c.env.Verifier); err != nil {
-		rejectAnswer(view, sender, fmt.Errorf("forwarded commit: %w", err))
+		c.sender.rejectAnswer(view, sender, fmt.Errorf("forwarded commit: %w", err))
 		return false
 	}
 	if c.peers.Mesh.IsRemote(sender) {
+		c.sender.getRecord(sender.Name).answeredAt = view.Now
 		c.sendToNeighbors(view, &wire.CommitResponse{Commit: commit})
 	}
 	c.peers.RecordQuorum(view, sender, commit.Certificate)
@@ -125,10 +159,4 @@ func (c *commitStore) addCommit(view component.View, sender *peers.Peer, commit 
 	maps.DeleteFunc(c.byHeight, func(height uint64, _ chain.Commit) bool { return !c.isRetained(height) })
 	maps.DeleteFunc(c.isRequested, func(height uint64, _ bool) bool { return !c.isRetained(height) })
 	return true
-}
-
-// rejectAnswer charges sender for an invalid result or commit.
-func rejectAnswer(view component.View, sender *peers.Peer, err error) {
-	sender.BatchChecks.ChargeChecks(view.Now, 2*len(view.Epoch.Validators))
-	sender.RejectMessage(view.Now, err)
 }

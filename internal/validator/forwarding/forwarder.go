@@ -20,7 +20,7 @@ var Credits = mempool.NewForwardingCredits(creditBytes, batchGap, expectedLatenc
 const (
 	// creditBytes covers the bytes that a site's slow links carry until a result returns.
 	creditBytes = 1 << 20
-	// batchGap saves the bytes of signatures and Merkle paths, and keeps a busy firm's batches near requestBytes.
+	// batchGap saves the bytes of signatures and Merkle paths, and keeps a busy firm's batches at a few packets.
 	batchGap        = 60 * time.Millisecond
 	expectedLatency = 5 * time.Second
 
@@ -53,9 +53,9 @@ type pendingBatch struct {
 	// receivers are the peers that it has been sent to, and that have not answered.
 	receivers    []string
 	attemptCount int
-	// isDelegated means that a neighbor has passed it on. It then goes to no further neighbor.
-	isDelegated bool
-	isEnded     bool
+	// origin is the neighbor that has delegated it, or "". It then goes to no further neighbor.
+	origin  string
+	isEnded bool
 }
 
 type recentBatch struct {
@@ -77,7 +77,7 @@ type Forwarder struct {
 	pending      map[chain.Hash]*pendingBatch
 	pendingBytes int
 	signerBytes  map[string]int
-	sender       sender
+	sender       *sender
 	// waitingSince is the time of the last result, or of the batch that ended a time without pending ones.
 	waitingSince time.Duration
 	nextNotice   time.Duration
@@ -89,10 +89,12 @@ type Forwarder struct {
 }
 
 // NewForwarder returns an inactive forwarder. rotation makes validators start with different peers.
-func NewForwarder(env *component.Environment, table *peers.Table, config Config, rotation int) *Forwarder {
+func NewForwarder(pacer *Pacer, config Config, rotation int) *Forwarder {
+	s := newSender(pacer, rotation)
 	return &Forwarder{
-		env: env, peers: table, config: config, pending: map[chain.Hash]*pendingBatch{}, signerBytes: map[string]int{},
-		sender: newSender(env, table, rotation), commits: newCommitStore(env, table),
+		env: pacer.env, peers: pacer.peers, config: config,
+		pending: map[chain.Hash]*pendingBatch{}, signerBytes: map[string]int{},
+		sender: s, commits: newCommitStore(s),
 	}
 }
 
@@ -122,15 +124,10 @@ func (f *Forwarder) trimRecent(now time.Duration) {
 
 // Submit queues a batch whose signer and signature the caller has verified. The error is one of package mempool's.
 func (f *Forwarder) Submit(view component.View, batch *chain.Batch) error {
-	return f.addBatch(view, batch, false)
+	return f.addBatch(view, batch, "")
 }
 
-// SubmitDelegated queues a verified batch of a neighbor. That sends it elsewhere if it gets no result.
-func (f *Forwarder) SubmitDelegated(view component.View, batch *chain.Batch) {
-	_ = f.addBatch(view, batch, true)
-}
-
-func (f *Forwarder) addBatch(view component.View, batch *chain.Batch, isDelegated bool) error {
+func (f *Forwarder) addBatch(view component.View, batch *chain.Batch, origin string) error {
 	byteCount := len(batch.Encoded)
 	switch {
 	case f.pending[batch.ID] != nil:
@@ -142,7 +139,7 @@ func (f *Forwarder) addBatch(view component.View, batch *chain.Batch, isDelegate
 	case len(f.pending) == 0:
 		f.waitingSince = view.Now
 	}
-	added := &pendingBatch{Batch: batch, isDelegated: isDelegated}
+	added := &pendingBatch{Batch: batch, origin: origin}
 	f.pending[batch.ID] = added
 	f.pendingBytes += byteCount
 	f.signerBytes[batch.Signer] += byteCount
@@ -169,9 +166,10 @@ func (f *Forwarder) Advance(view component.View, isReady bool, pool LocalPool) (
 		f.sendNotice(view)
 	}
 	if f.activation.wasIsolated && f.isSiteForwarding(view.Now) {
-		f.commits.prefetchCommits(view, f.sender.chooseCommitSource)
+		f.commits.prefetchCommits(view)
 	} else if !f.IsNeeded() {
 		clear(f.commits.byHeight)
+		f.commits.prefetches = nil
 	}
 	f.requestOverdueCommits(view)
 	if len(f.pending) == 0 {

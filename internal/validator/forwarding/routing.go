@@ -1,6 +1,7 @@
 package forwarding
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,122 +11,123 @@ import (
 )
 
 const (
-	// A request goes to the peer with the least expected delay. That assumes these rates of one connection and of a
-	// link, which the members of the site share equally.
-	linkBytesPerSecond, connectionBytesPerSecond = 125_000, 20_000
-	// A busy validator so delegates requests to its neighbors, once its own links seem delegationDelay slower. A
-	// neighbor gets at most a member's share of siteWindowBytes, and no more than the burst that it serves.
-	delegationDelay   = 500 * time.Millisecond
-	maxDelegatedBytes = 64 << 10
-	// A timeout or an invalid result adds failureDelay for failurePeriod. It is finite because congestion makes most peers
-	// fail, and the connections of the others cannot carry all requests.
-	failureDelay, failurePeriod = 2 * time.Second, 30 * time.Second
-	// untriedDelay prefers a peer that has answered before to one that may be faulty.
-	untriedDelay = 50 * time.Millisecond
-	// A link whose probes have gone unanswered for cutRoundTrip has a delay of maxRequestTimeout.
+	// A link whose probes have gone unanswered for cutRoundTrip is used only if all are.
 	cutRoundTrip = 4 * time.Second
+	// A server's window holds what its flow sends in the link's round trip and windowMargin. A link with a deep queue drops
+	// nothing, and a connection ends once its data has waited there for 13 s.
+	windowMargin = 3 * time.Second
 )
 
-// estimateDelay returns the expected delay of a request to the peer of record, apart from its link's.
-func estimateDelay(now time.Duration, record *peerRecord) time.Duration {
-	delay := time.Duration(max(0, record.unansweredBytes-connectionBytes/2)) * time.Second / connectionBytesPerSecond
-	if now < record.failedUntil {
-		delay += failureDelay
-	}
-	if !record.hasAnswered {
-		delay += untriedDelay
-	}
-	return delay
+// route is the server of one link.
+type route struct {
+	server *peers.Peer
+	// backlog is the time until the pacer could send to it.
+	backlog time.Duration
+	// load is the part of its window that is in use.
+	load float64
 }
 
-// estimateLinkTime returns the time of byteCount bytes at one member's share of a link.
-func (s *sender) estimateLinkTime(view component.View, byteCount int) time.Duration {
-	memberCount := len(view.Epoch.GetSiteMembers(s.peers.Mesh.GetSite()))
-	return time.Duration(byteCount*memberCount) * time.Second / linkBytesPerSecond
-}
+func (r route) isFree(maxLoad float64) bool { return r.backlog == 0 && r.load < maxLoad }
 
-// chooseInSite returns the best server of site, or nil, and the expected delay of a request to it.
-func (s *sender) chooseInSite(view component.View, site int) (best *peers.Peer, delay time.Duration) {
+// chooseServer returns this validator's server in site, or nil. Each member of this site starts with another, since a
+// machine may get only a share of its link. It keeps that one, whose connection has adapted to the link, until it fails.
+func (s *sender) chooseServer(view component.View, site int) (best *peers.Peer) {
 	mesh := s.peers.Mesh
-	// Each member of this site starts with another peer, since a peer may get only a share of its link.
 	ownOffset := max(0, slices.Index(view.Epoch.GetSiteMembers(mesh.GetSite()), view.Self))
-	var peerDelay, linkDelay time.Duration
 	members := view.Epoch.GetSiteMembers(site)
 	for memberOffset := range members {
-		p := mesh.FindMember(members[(ownOffset+memberOffset)%len(members)])
-		if !s.canServe(p) {
-			continue
-		}
-		record := s.getRecord(p.Name)
-		linkDelay += s.estimateLinkTime(view, record.unansweredBytes)
-		if delay := estimateDelay(view.Now, record); best == nil || delay < peerDelay {
-			best, peerDelay = p, delay
-		}
-	}
-	if mesh.Links.GetRoundTrip(site) >= cutRoundTrip {
-		linkDelay += maxRequestTimeout
-	}
-	if best != nil && !s.getRecord(best.Name).hasAnswered {
-		peerDelay -= untriedDelay // It would keep a validator on its first link.
-	}
-	return best, peerDelay + linkDelay
-}
-
-// chooseNeighbor returns the best neighbor that may get a further request, or nil, and the expected delay.
-func (s *sender) chooseNeighbor(view component.View) (best *peers.Peer, bestDelay time.Duration) {
-	mesh := s.peers.Mesh
-	members := view.Epoch.GetSiteMembers(mesh.GetSite())
-	maxBytes := min(siteWindowBytes/len(members), maxDelegatedBytes)
-	for offset := range members {
-		index := members[(s.rotation+offset)%len(members)]
-		p := mesh.FindMember(index)
-		if p == nil || p.Protocol < wire.ForwardPeerProtocol || p.IsStopping || !mesh.IsAlive(index) {
-			continue
-		}
-		record := s.getRecord(p.Name)
-		delay := delegationDelay + s.estimateLinkTime(view, record.unansweredBytes/(len(view.Epoch.Sites)-1))
-		if view.Now < record.failedUntil {
-			delay += failureDelay
-		}
-		if record.unansweredBytes < maxBytes && (best == nil || delay < bestDelay) {
-			best, bestDelay = p, delay
-		}
-	}
-	return best, bestDelay
-}
-
-// chooseReceiver returns the receiver of the next request, or nil.
-func (s *sender) chooseReceiver(view component.View, canDelegate bool) (best *peers.Peer) {
-	var bestDelay time.Duration
-	if s.rotation++; s.unansweredBytes < s.windowBytes {
-		best, bestDelay = s.chooseFrom(view, s.rotation, 0)
-	}
-	if canDelegate && s.peers.Throttle.IsIsolated() && (best == nil || bestDelay > delegationDelay) {
-		if neighbor, delay := s.chooseNeighbor(view); neighbor != nil && (best == nil || delay < bestDelay) {
-			return neighbor
+		switch p := mesh.FindMember(members[(ownOffset+memberOffset)%len(members)]); {
+		case !s.canServe(p):
+		case !s.getRecord(p.Name).hasFailed(view.Now):
+			return p
+		case best == nil || s.getRecord(p.Name).failure.Until < s.getRecord(best.Name).failure.Until:
+			best = p
 		}
 	}
 	return best
 }
 
-// chooseCommitSource returns a server of each link in turn, unless that is much worse than another.
-func (s *sender) chooseCommitSource(view component.View) *peers.Peer {
-	if s.commitRotation++; s.commitRotation%len(view.Epoch.Sites) == s.peers.Mesh.GetSite() {
-		s.commitRotation++
-	}
-	source, _ := s.chooseFrom(view, s.commitRotation, failureDelay/2)
-	return source
-}
-
-// chooseFrom visits the sites from firstSite. A later one must be faster by more than tolerance.
-func (s *sender) chooseFrom(
-	view component.View, firstSite int, tolerance time.Duration,
-) (best *peers.Peer, bestDelay time.Duration) {
-	for offset := range view.Epoch.Sites {
-		p, delay := s.chooseInSite(view, (firstSite+offset)%len(view.Epoch.Sites))
-		if p != nil && (best == nil || delay+tolerance < bestDelay) {
-			best, bestDelay = p, delay
+// listRoutes returns the routes over the links that work, or else over all.
+func (s *sender) listRoutes(view component.View) []route {
+	var working, failed []route
+	for site := range view.Epoch.Sites {
+		server := s.chooseServer(view, site)
+		if server == nil {
+			continue
+		}
+		record, roundTrip := s.getRecord(server.Name), s.peers.Mesh.Links.GetRoundTrip(site)
+		added := route{server: server, backlog: s.pacer.getBacklog(view, server)}
+		unansweredTime := s.pacer.estimateTransferTime(view, server, record.unansweredBytes)
+		added.load = float64(unansweredTime) / float64(min(roundTrip, cutRoundTrip)+windowMargin)
+		if record.isAwaitingTrial() {
+			added.load = max(added.load, 1)
+		}
+		if roundTrip >= cutRoundTrip || record.hasFailed(view.Now) {
+			failed = append(failed, added)
+		} else {
+			working = append(working, added)
 		}
 	}
-	return best, bestDelay
+	if len(working) == 0 {
+		return failed
+	}
+	return working
+}
+
+// chooseNeighbor returns the neighbor with the fewest unanswered bytes that can take a request, or nil.
+func (s *sender) chooseNeighbor(view component.View, batch *pendingBatch) (best *peers.Peer) {
+	mesh := s.peers.Mesh
+	members := view.Epoch.GetSiteMembers(mesh.GetSite())
+	for offset := range members {
+		index := members[(s.rotation+offset)%len(members)]
+		p := mesh.FindMember(index)
+		if p == nil || p.Protocol < wire.ForwardPeerProtocol || p.IsStopping || !mesh.IsAlive(index) ||
+			slices.Contains(batch.receivers, p.Name) {
+			continue
+		}
+		record := s.getRecord(p.Name)
+		isBusy := record.unacknowledged != nil && record.unacknowledged.unansweredBytes > 0 ||
+			view.Now < record.refusedUntil
+		if !isBusy && !record.hasFailed(view.Now) && !record.isAwaitingTrial() &&
+			(best == nil || record.unansweredBytes < s.getRecord(best.Name).unansweredBytes) {
+			best = p
+		}
+	}
+	return best
+}
+
+// chooseReceiver returns the receiver of the request that starts with batch, or nil if that must wait. A validator
+// delegates once half of its routes are busy, so that a large firm's batches use the shares of all machines.
+func (s *sender) chooseReceiver(view component.View, batch *pendingBatch) *peers.Peer {
+	s.rotation++
+	routes := s.listRoutes(view)
+	var idleCount int
+	var best route
+	for offset := range routes {
+		r := routes[(s.rotation+offset)%len(routes)]
+		if r.isFree(0.5) {
+			idleCount++
+		}
+		if r.backlog > 0 {
+			s.env.WakeAt(view.Now + r.backlog)
+		}
+		isRepeated := slices.Contains(batch.receivers, r.server.Name) && batch.attemptCount < len(routes)
+		if r.isFree(1) && !isRepeated && (best.server == nil || r.load < best.load) {
+			best = r
+		}
+	}
+	if batch.origin == "" && s.peers.Throttle.IsIsolated() && (best.server == nil || 2*idleCount <= len(routes)) {
+		return cmp.Or(s.chooseNeighbor(view, batch), best.server)
+	}
+	return best.server
+}
+
+// chooseCommitSource returns the server of each route in turn, or nil.
+func (s *sender) chooseCommitSource(view component.View) *peers.Peer {
+	routes := s.listRoutes(view)
+	if len(routes) == 0 {
+		return nil
+	}
+	s.commitRotation++
+	return routes[s.commitRotation%len(routes)].server
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoff"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/peers"
@@ -12,25 +12,19 @@ import (
 )
 
 const (
-	// Requests of requestBytes spread a validator's batches over all links. A link may give it only a twentieth of its rate.
-	requestBytes = 4 << 10
-	// connectionBytes fit one initial congestion window, and so take one trip on a connection that was idle.
-	connectionBytes = 12 << 10
-	// The window bounds the unanswered bytes on the links. It starts at a member's share of siteWindowBytes, and halves
-	// after a timeout.
-	// Answers within targetLatency widen a window that is in use, and later ones narrow it. A link with a deep queue
-	// drops nothing, and a connection ends once its data has waited there for 13 s.
-	minWindowBytes, maxWindowBytes = connectionBytes, creditBytes
-	siteWindowBytes                = 768 << 10
-	targetLatency                  = 4 * time.Second
+	// Requests of requestBytes spread a validator's batches over all links and machines.
+	requestBytes = payloadBytes - 64
 	// A repeated request adds to the congestion that has usually delayed it. So on slow links a site repeats at most
 	// siteRetryBytes plus half of the answered bytes before maxRequestTimeout.
 	siteRetryBytes = 128 << 10
-	// A request times out after one and a half times the mean latency within these bounds, plus its size at minBytesPerSecond.
+	// A request times out after one and a half times the mean latency within these bounds, plus the time to send it.
 	minRequestTimeout, maxRequestTimeout = 2500 * time.Millisecond, 10 * time.Second
 	recoveredTimeout                     = time.Second
-	initialLatency                       = 2 * time.Second
-	minBytesPerSecond                    = 64 << 10
+	initialLatency                       = 3 * time.Second
+	// A neighbor gets neighborDelay more, so that it usually repeats a request before its origin does.
+	neighborDelay = time.Second
+	// A peer that fails is avoided for firstFailurePeriod, and four times as long after each further failure.
+	firstFailurePeriod, maxFailurePeriod = 15 * time.Second, 4 * time.Minute
 	// A batch that maxAttemptCount peers have not answered is probably refused, and goes back to its client.
 	maxAttemptCount = 4
 )
@@ -49,33 +43,60 @@ type request struct {
 type peerRecord struct {
 	unansweredBytes int
 	isNeighbor      bool
-	hasAnswered     bool
-	failedUntil     time.Duration
+	// unacknowledged is the request that may still wait in a neighbor's queue. It gets no further one meanwhile.
+	unacknowledged *request
+	refusedUntil   time.Duration
+	// answeredAt and timedOutAt are the times of its last verified result and its last timeout.
+	answeredAt, timedOutAt time.Duration
+	failure                backoff.Period
 }
 
-// sender spreads the pending batches over all links, and over as few connections of each as their windows allow.
+func (r *peerRecord) hasFailed(now time.Duration) bool { return now < r.failure.Until }
+
+// isAwaitingTrial reports whether the peer has a request, and has answered none since it failed.
+func (r *peerRecord) isAwaitingTrial() bool {
+	return r.unansweredBytes > 0 && r.failure.Until > 0 && r.answeredAt < r.timedOutAt
+}
+
+// recordTimeout takes a request of sentAt. It tolerates one timeout of a peer that answers, since a lost packet causes
+// that too.
+func (r *peerRecord) recordTimeout(now, sentAt time.Duration) {
+	if r.answeredAt < sentAt || r.timedOutAt > 0 && sentAt > r.timedOutAt && now < r.timedOutAt+firstFailurePeriod {
+		r.recordFailure(now)
+	}
+	r.timedOutAt = now
+}
+
+func (r *peerRecord) recordFailure(now time.Duration) {
+	if !r.hasFailed(now) {
+		r.failure.Start(now, firstFailurePeriod, maxFailurePeriod, maxFailurePeriod)
+	}
+	r.timedOutAt = now
+}
+
+// sender spreads the pending batches over all links, and over the site's machines.
 type sender struct {
 	env   *component.Environment
 	peers *peers.Table
+	pacer *Pacer
 
 	// queue holds the batches to send, each signer's oldest first. It may hold ended ones.
 	queue    []*pendingBatch
 	requests []*request
 	records  map[string]*peerRecord
 
-	unansweredBytes, windowBytes int
-	// windowHalvedAt keeps the requests that were sent before it from halving the window again.
-	windowHalvedAt time.Duration
+	// timedOutAt keeps the requests that were sent before it from raising meanLatency again.
+	timedOutAt time.Duration
 	// retriedBytes are the repeated bytes that answers have not yet made up for.
 	retriedBytes int
 	meanLatency  time.Duration
-	// rotation and commitRotation select the first site to consider.
+	// rotation and commitRotation select the first route to consider.
 	rotation, commitRotation int
 }
 
-func newSender(env *component.Environment, table *peers.Table, rotation int) sender {
-	return sender{
-		env: env, peers: table, records: map[string]*peerRecord{},
+func newSender(pacer *Pacer, rotation int) *sender {
+	return &sender{
+		env: pacer.env, peers: pacer.peers, pacer: pacer, records: map[string]*peerRecord{},
 		meanLatency: initialLatency, rotation: rotation, commitRotation: rotation,
 	}
 }
@@ -107,25 +128,40 @@ func (s *sender) releaseBatch(batch *pendingBatch) {
 		batch.request = nil
 		r.unansweredBytes -= len(batch.Encoded)
 		r.peer.unansweredBytes -= len(batch.Encoded)
-		if !r.peer.isNeighbor {
-			s.unansweredBytes -= len(batch.Encoded)
+	}
+}
+
+// releaseRequest takes the unanswered batches from r, and returns them.
+func (s *sender) releaseRequest(r *request) (released []*pendingBatch) {
+	for _, batch := range r.batches {
+		if batch.request == r {
+			s.releaseBatch(batch)
+			released = append(released, batch)
 		}
 	}
+	return released
 }
 
 // recordAnswer precedes releaseBatch. A late answer to an earlier request gives no sample of the latency.
 func (s *sender) recordAnswer(now time.Duration, peer string, batch *pendingBatch) {
 	record := s.getRecord(peer)
-	record.hasAnswered = true
+	record.answeredAt = now
 	s.retriedBytes = max(0, s.retriedBytes-len(batch.Encoded)/2)
-	if r := batch.request; r != nil && r.peer == record && !record.isNeighbor {
+	if r := batch.request; r != nil && r.peer == record {
 		s.meanLatency += (now - r.sentAt - s.meanLatency) / 8
-		if now-r.sentAt > targetLatency {
-			s.windowBytes = max(s.windowBytes-len(batch.Encoded)/2, minWindowBytes)
-		} else if s.unansweredBytes >= s.windowBytes/2 {
-			s.windowBytes = min(s.windowBytes+len(batch.Encoded), maxWindowBytes)
-		}
 	}
+}
+
+// rejectAnswer charges peer for an invalid result or commit, and avoids it.
+func (s *sender) rejectAnswer(view component.View, peer *peers.Peer, err error) {
+	peer.BatchChecks.ChargeChecks(view.Now, 2*len(view.Epoch.Validators))
+	peer.RejectMessage(view.Now, err)
+	s.getRecord(peer.Name).recordFailure(view.Now)
+	s.failPeer(view.Now, peer.Name)
+}
+
+func (s *sender) getTimeout() time.Duration {
+	return min(max(s.meanLatency*3/2, minRequestTimeout), maxRequestTimeout)
 }
 
 // failPeer makes the requests to peer time out.
@@ -137,14 +173,10 @@ func (s *sender) failPeer(now time.Duration, peer string) {
 	}
 }
 
-// resetWindow follows the failure of the links.
-func (s *sender) resetWindow(epoch *chain.Epoch) {
-	s.windowBytes = max(siteWindowBytes/len(epoch.GetSiteMembers(s.peers.Mesh.GetSite())), minWindowBytes)
-}
-
 // resetTimeouts follows the recovery of the links. The requests may wait behind those links' backlogs.
 func (s *sender) resetTimeouts(now time.Duration) {
-	s.meanLatency, s.windowBytes, s.retriedBytes = initialLatency, maxWindowBytes, 0
+	s.meanLatency = initialLatency
+	s.retriedBytes = 0
 	for _, r := range s.requests {
 		r.deadline = min(r.deadline, now+recoveredTimeout)
 	}
@@ -169,17 +201,12 @@ func (s *sender) expireRequests(view component.View) {
 		}
 		s.retriedBytes = min(s.retriedBytes+r.unansweredBytes, siteRetryBytes)
 		s.env.Emit(event.ForwardTimedOut{})
-		r.peer.failedUntil = now + failurePeriod
-		if r.sentAt >= s.windowHalvedAt && !r.peer.isNeighbor {
-			s.windowBytes, s.windowHalvedAt = max(s.windowBytes/2, minWindowBytes), now
+		r.peer.recordTimeout(now, r.sentAt)
+		if r.sentAt >= s.timedOutAt && !r.peer.isNeighbor {
+			s.timedOutAt = now
 			s.meanLatency = min(s.meanLatency+s.meanLatency/4, maxRequestTimeout)
 		}
-		for _, batch := range r.batches {
-			if batch.request == r {
-				s.releaseBatch(batch)
-				repeated = append(repeated, batch)
-			}
-		}
+		repeated = append(repeated, s.releaseRequest(r)...)
 		return true
 	})
 	if len(repeated) > 0 {
@@ -187,7 +214,7 @@ func (s *sender) expireRequests(view component.View) {
 	}
 }
 
-// sendRequests sends the queue as far as the window allows. It passes the batches without a further attempt to onExpired.
+// sendRequests sends the queue as far as the routes allow. It passes the batches without a further attempt to onExpired.
 // The signers with the fewest signerBytes go first, so that one beyond the links' capacity delays only itself.
 func (s *sender) sendRequests(view component.View, signerBytes map[string]int, onExpired func(*pendingBatch)) {
 	if len(s.queue) == 0 {
@@ -195,25 +222,25 @@ func (s *sender) sendRequests(view component.View, signerBytes map[string]int, o
 	}
 	slices.SortStableFunc(s.queue, func(a, b *pendingBatch) int { return signerBytes[a.Signer] - signerBytes[b.Signer] })
 	for len(s.queue) > 0 {
-		receiver := s.chooseReceiver(view, !s.queue[0].isDelegated)
+		receiver := s.chooseReceiver(view, s.queue[0])
 		if receiver == nil {
 			return
 		}
 		if batches := s.takeBatches(onExpired); len(batches) > 0 {
-			s.sendRequest(view.Now, receiver, batches)
+			s.sendRequest(view, receiver, batches)
 		}
 	}
 }
 
 // takeBatches removes the batches of one request from the queue.
 func (s *sender) takeBatches(onExpired func(*pendingBatch)) (batches []*pendingBatch) {
-	isDelegated := s.queue[0].isDelegated
+	origin := s.queue[0].origin
 	for byteCount := 0; len(s.queue) > 0 && len(batches) < wire.MaxForwardedBatches; s.queue = s.queue[1:] {
 		switch batch := s.queue[0]; {
 		case batch.isEnded:
 		case batch.attemptCount >= maxAttemptCount || batch.DeadlineMs < s.env.GetWallMs():
 			onExpired(batch)
-		case len(batches) > 0 && byteCount+len(batch.Encoded) > requestBytes, batch.isDelegated != isDelegated:
+		case len(batches) > 0 && byteCount+len(batch.Encoded) > requestBytes, batch.origin != origin:
 			return batches
 		default:
 			batches = append(batches, batch)
@@ -224,28 +251,24 @@ func (s *sender) takeBatches(onExpired func(*pendingBatch)) (batches []*pendingB
 	return batches
 }
 
-// sendRequest uses the bulk connection, since the other still holds what was pushed before the link was throttled.
-func (s *sender) sendRequest(now time.Duration, receiver *peers.Peer, batches []*pendingBatch) {
-	peer := receiver.Name
-	r := &request{peer: s.getRecord(peer), batches: batches, sentAt: now}
+func (s *sender) sendRequest(view component.View, receiver *peers.Peer, batches []*pendingBatch) {
+	r := &request{peer: s.getRecord(receiver.Name), batches: batches, sentAt: view.Now}
+	s.pacer.acknowledgeRequest(s.peers.FindPeer(batches[0].origin), false)
 	message := new(wire.Forward)
 	for _, batch := range batches {
 		batch.request = r
 		batch.attemptCount++
-		batch.receivers = append(batch.receivers, peer)
+		batch.receivers = append(batch.receivers, receiver.Name)
 		message.Encoded = append(message.Encoded, batch.Encoded)
 	}
-	byteCount := message.CountBytes()
-	r.unansweredBytes = byteCount
-	r.peer.unansweredBytes += byteCount
-	timeout := max(s.meanLatency*3/2, minRequestTimeout)
+	r.unansweredBytes = message.CountBytes()
+	r.peer.unansweredBytes += r.unansweredBytes
+	r.deadline = view.Now + s.getTimeout() + s.pacer.estimateTransferTime(view, receiver, r.unansweredBytes)
 	if r.peer.isNeighbor {
-		timeout *= 2 // It repeats the request itself.
-	} else {
-		s.unansweredBytes += byteCount
+		r.deadline += neighborDelay
+		r.peer.unacknowledged = r
 	}
-	r.deadline = now + min(timeout, maxRequestTimeout) + time.Duration(byteCount)*time.Second/minBytesPerSecond
 	s.requests = append(s.requests, r)
 	s.env.WakeAt(r.deadline)
-	s.env.Outbox.SendBulk(peer, wire.EncodeMessage(message))
+	s.pacer.sendMessage(view, receiver, message)
 }

@@ -26,8 +26,6 @@ const (
 	blockReadCostBytes = 256 << 10
 	// waiterLifetime exceeds maxRequestTimeout. With servedBytesPerSecond it bounds the waiters of one peer.
 	waiterLifetime = 15 * time.Second
-	// A neighbor may start to forward, and to delegate, maxDelegationLead before this validator.
-	maxDelegationLead = time.Second
 	// A request for a commit waits only if it is at most maxAwaitedHeights above the tip.
 	maxAwaitedHeights = 2 * prefetchHeights
 )
@@ -44,6 +42,7 @@ type waiter struct {
 type Server struct {
 	env      *component.Environment
 	peers    *peers.Table
+	pacer    *Pacer
 	ledger   *ledger.Ledger
 	blockLog *blocklog.Store
 
@@ -53,22 +52,21 @@ type Server struct {
 	commitWaiters map[uint64][]string
 	// verified holds the result of the next TakeBatches.
 	verified []*chain.Batch
-	// delegated holds the batches of neighbors, for TakeDelegated. The first arrived at delegatedAt.
-	delegated   []*chain.Batch
-	delegatedAt time.Duration
+	// delegated holds the batches of neighbors, for TakeDelegated.
+	delegated []DelegatedBatch
 }
 
 // NewServer returns a server without waiters.
-func NewServer(env *component.Environment, table *peers.Table, state *ledger.Ledger, blockLog *blocklog.Store) *Server {
+func NewServer(pacer *Pacer, state *ledger.Ledger, blockLog *blocklog.Store) *Server {
 	return &Server{
-		env: env, peers: table, ledger: state, blockLog: blockLog,
+		env: pacer.env, peers: pacer.peers, pacer: pacer, ledger: state, blockLog: blockLog,
 		budgets: map[string]*component.Budget{}, waiters: map[chain.Hash][]waiter{},
 		commitWaiters: map[uint64][]string{},
 	}
 }
 
-// admitRequest serves only a site whose links have failed, which may be the own. No refusal is sent: the sender's
-// timeout covers a faulty server anyway.
+// admitRequest serves only a site whose links have failed, which may be the own. No refusal crosses a link: the
+// sender's timeout covers a faulty server anyway.
 func (s *Server) admitRequest(view component.View, sender *peers.Peer, costBytes int) bool {
 	if s.budgets[sender.Name] == nil {
 		s.budgets[sender.Name] = new(component.Budget)
@@ -84,23 +82,30 @@ func (s *Server) HandleCommitRequest(view component.View, sender *peers.Peer, he
 	switch {
 	case !s.admitRequest(view, sender, minBatchCostBytes):
 	case height <= view.AppliedHeight:
-		s.readBlocks(view.Now, sender, []uint64{height}, func(block *chain.CommittedBlock) {
-			s.sendCommit(block, sender.Name)
+		s.readBlocks(view.Now, sender, []uint64{height}, func(view component.View, block *chain.CommittedBlock) {
+			s.sendCommit(view, block, sender.Name)
 		})
 	case height <= view.AppliedHeight+maxAwaitedHeights && !slices.Contains(s.commitWaiters[height], sender.Name):
 		s.commitWaiters[height] = append(s.commitWaiters[height], sender.Name)
 	}
 }
 
-func (s *Server) sendCommit(block *chain.CommittedBlock, receivers ...string) {
-	for _, peer := range receivers {
-		s.env.Outbox.SendBulk(peer, wire.EncodeMessage(&wire.CommitResponse{Commit: block.GetCommit()}))
+func (s *Server) sendCommit(view component.View, block *chain.CommittedBlock, receivers ...string) {
+	for _, name := range receivers {
+		s.sendAnswer(view, name, &wire.CommitResponse{Commit: block.GetCommit()})
+	}
+}
+
+func (s *Server) sendAnswer(view component.View, name string, answer wire.Message) {
+	if receiver := s.peers.FindPeer(name); receiver != nil {
+		s.pacer.sendMessage(view, receiver, answer)
 	}
 }
 
 // HandleRequest verifies the batches of request off the validator's thread, for TakeBatches.
 func (s *Server) HandleRequest(view component.View, sender *peers.Peer, request *wire.Forward) {
 	if !s.admitRequest(view, sender, max(request.CountBytes(), len(request.Encoded)*minBatchCostBytes)) {
+		s.pacer.acknowledgeRequest(sender, true)
 		return
 	}
 	s.env.RunAsync(func() func(component.View) {
@@ -142,10 +147,9 @@ func (s *Server) acceptBatches(now time.Duration, sender *peers.Peer, batches []
 	if s.peers.Mesh.IsRemote(sender) {
 		s.verified = append(s.verified, batches...)
 	} else {
-		if len(s.delegated) == 0 {
-			s.delegatedAt = now
+		for _, batch := range batches {
+			s.delegated = append(s.delegated, DelegatedBatch{batch, sender.Name})
 		}
-		s.delegated = append(s.delegated, batches...)
 	}
 	s.env.RunAsync(func() func(component.View) {
 		var heights []uint64
@@ -167,7 +171,7 @@ func (s *Server) TakeBatches() []*chain.Batch {
 }
 
 // TakeDelegated returns the batches that neighbors have asked this validator to forward.
-func (s *Server) TakeDelegated() []*chain.Batch {
+func (s *Server) TakeDelegated() []DelegatedBatch {
 	batches := s.delegated
 	s.delegated = nil
 	return batches
@@ -176,7 +180,7 @@ func (s *Server) TakeDelegated() []*chain.Batch {
 // readBlocks passes the blocks at heights to answer one at a time, while the budget of sender lasts. The batches of a
 // site's first request have usually committed already, in many blocks.
 func (s *Server) readBlocks(
-	now time.Duration, sender *peers.Peer, heights []uint64, answer func(*chain.CommittedBlock),
+	now time.Duration, sender *peers.Peer, heights []uint64, answer func(component.View, *chain.CommittedBlock),
 ) {
 	if len(heights) == 0 || !sender.TryServe(now, blockReadCostBytes) {
 		return
@@ -192,7 +196,7 @@ func (s *Server) readBlocks(
 				sender.ChargeServedBytes(view.Now, len(batch.Encoded))
 			}
 			if block.Certificate.Ancestry == nil {
-				answer(block)
+				answer(view, block)
 			}
 			s.readBlocks(view.Now, sender, heights[1:], answer)
 		}
@@ -200,14 +204,14 @@ func (s *Server) readBlocks(
 }
 
 // AnswerWaiters sends the results and the commit of the new tip to the peers that await them.
-func (s *Server) AnswerWaiters(block *chain.CommittedBlock) {
+func (s *Server) AnswerWaiters(view component.View, block *chain.CommittedBlock) {
 	height := block.Header.Height
-	s.sendCommit(block, s.commitWaiters[height]...)
+	s.sendResults(view, block)
+	s.sendCommit(view, block, s.commitWaiters[height]...)
 	maps.DeleteFunc(s.commitWaiters, func(awaited uint64, _ []string) bool { return awaited <= height })
-	s.sendResults(block)
 }
 
-func (s *Server) sendResults(block *chain.CommittedBlock) {
+func (s *Server) sendResults(view component.View, block *chain.CommittedBlock) {
 	if len(s.waiters) == 0 {
 		return
 	}
@@ -220,11 +224,11 @@ func (s *Server) sendResults(block *chain.CommittedBlock) {
 		}
 		firstIndex += len(batch.Operations)
 	}
-	s.SendResults(block.Header.Height, results)
+	s.SendResults(view, block.Header.Height, results)
 }
 
 // SendResults sends verified results of the block at height to the peers that await them.
-func (s *Server) SendResults(height uint64, results []wire.BatchResult) {
+func (s *Server) SendResults(view component.View, height uint64, results []wire.BatchResult) {
 	resultsByPeer := map[string][]wire.BatchResult{}
 	for _, result := range results {
 		for _, w := range s.waiters[result.BatchID] {
@@ -233,15 +237,12 @@ func (s *Server) SendResults(height uint64, results []wire.BatchResult) {
 		delete(s.waiters, result.BatchID)
 	}
 	for _, peer := range slices.Sorted(maps.Keys(resultsByPeer)) {
-		s.env.Outbox.SendBulk(peer, wire.EncodeMessage(&wire.ForwardResults{Height: height, Results: resultsByPeer[peer]}))
+		s.sendAnswer(view, peer, &wire.ForwardResults{Height: height, Results: resultsByPeer[peer]})
 	}
 }
 
-// RunTick forgets the waiters and the delegated batches that have expired.
+// RunTick forgets the waiters that have expired.
 func (s *Server) RunTick(now time.Duration) {
-	if now >= s.delegatedAt+maxDelegationLead {
-		s.delegated = nil
-	}
 	maps.DeleteFunc(s.waiters, func(_ chain.Hash, waiters []waiter) bool {
 		return waiters[len(waiters)-1].expiresAt <= now
 	})

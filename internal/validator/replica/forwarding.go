@@ -6,13 +6,12 @@ import (
 
 // advanceForwarding gives both ends of forwarding a turn, and carries their batches to the pool.
 func advanceForwarding(r *Replica) {
+	r.pacer.Advance(r.getView())
 	for _, batch := range r.forwardServer.TakeBatches() {
 		_ = submitToPool(r, batches.PrepareBatches(r.GetLedger(), batch)[0])
 	}
-	if r.forwarder.IsActive() {
-		for _, batch := range r.forwardServer.TakeDelegated() {
-			r.forwarder.SubmitDelegated(r.getView(), batch)
-		}
+	for _, batch := range r.forwardServer.TakeDelegated() {
+		r.forwarder.SubmitDelegated(r.getView(), batch)
 	}
 	for _, batch := range r.forwarder.Advance(r.getView(), r.forwarder.IsNeeded() && AcceptsBatches(r), r.admission) {
 		if submitToPool(r, batches.PrepareBatches(r.GetLedger(), batch)[0]) != nil {

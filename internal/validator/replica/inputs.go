@@ -211,6 +211,16 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 		} else {
 			r.forwardServer.HandleRequest(view, sender, message)
 		}
+	case *wire.ForwardAcknowledgement:
+		r.forwarder.HandleAcknowledgement(r.now, sender, message)
+	case *wire.Timing:
+		r.pacer.HandleTiming(view, sender, message)
+	case *wire.Fragment:
+		joined, err := r.pacer.HandleFragment(view, sender, message)
+		if joined == nil || err != nil {
+			return err
+		}
+		return r.handleMessage(sender, joined, arrivalMs)
 	case *wire.ForwardResults:
 		r.forwarder.HandleResults(view, sender, message)
 	case *wire.CommitRequest:

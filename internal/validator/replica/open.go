@@ -50,11 +50,12 @@ func Open(config Config, host Environment) (*Replica, error) {
 	r.feed.HandleKeptBlocks = func(view component.View, sender *peers.Peer, response *wire.BlocksResponse) {
 		r.downloader.HandleResponse(view, sender, response) // A snapshot replaces the downloader.
 	}
-	r.forwardServer = forwarding.NewServer(r.env, r.peers, r.storage.Ledger, r.storage.Store)
-	r.forwarder = forwarding.NewForwarder(r.env, r.peers, forwarding.Config{
+	r.pacer = forwarding.NewPacer(r.env, r.peers)
+	r.forwardServer = forwarding.NewServer(r.pacer, r.storage.Ledger, r.storage.Store)
+	r.forwarder = forwarding.NewForwarder(r.pacer, forwarding.Config{
 		OnResults: func(commit chain.Commit, results []wire.BatchResult) {
 			host.OnForwardedResults(commit, results)
-			r.forwardServer.SendResults(commit.Header.Height, results)
+			r.forwardServer.SendResults(r.getView(), commit.Header.Height, results)
 		},
 		OnExpired: host.OnForwardExpired,
 	}, int(computeNameHash(config.Name)>>16))

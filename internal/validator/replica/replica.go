@@ -74,6 +74,7 @@ type Replica struct {
 	repair        *catchup.PartRepair
 	forwarder     *forwarding.Forwarder
 	forwardServer *forwarding.Server
+	pacer         *forwarding.Pacer
 	forks         *fork.Detector
 	feed          *observation.Feed
 	follower      *observation.Follower // Used only by an observer.
@@ -386,7 +387,7 @@ func (r *Replica) handleJobResults() {
 		r.voter.Rejoin.PruneLog(block.Header.Height)
 		r.host.OnCommit(block)
 		r.forwarder.RecordBlock(block)
-		r.forwardServer.AnswerWaiters(block)
+		r.forwardServer.AnswerWaiters(r.getView(), block)
 	}
 	if r.config.RemoteSigner != nil {
 		r.updateSigning() // A new session may have brought locks, which the next vote must respect.

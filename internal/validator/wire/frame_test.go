@@ -87,6 +87,7 @@ func listSampleMessages() []Message {
 		&StopAcknowledgement{7, true, false, 2, chain.Bitmap{5}},
 		&SnapshotRequest{7, 1}, &SnapshotOffer{[][]byte{data}, data[1:], data[2:]}, &partRequest,
 		&PartChunk{partRequest, data}, &Forward{Batches{[][]byte{data}}},
+		&Timing{1, 2, 3}, &Fragment{1, 1000, data}, new(ForwardAcknowledgement),
 		&CommitRequest{7}, &CommitResponse{commit},
 		&ForwardResults{7, []BatchResult{{chain.Hash{1}, resultrange.Range{
 			FirstIndex: 2, Results: data, FirstPath: data[1:], LastPath: data[2:],
