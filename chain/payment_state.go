@@ -92,6 +92,9 @@ func bindsIdentifier(receipt *Receipt, signer, id string) bool {
 	if receipt.Signer != signer || !receipt.Result.IsRepeat() {
 		return false
 	}
+	if receipt.Operation.hasFoldedID(id) { // It has no match index of its own.
+		return true
+	}
 	identifiers := receipt.Operation.IndexIdentifiers()
 	index := slices.Index(identifiers[:], id)
 	return index == 0 && receipt.Result.Outcome == OutcomeDuplicate || index > 0 && index != int(receipt.Result.MatchIndex)

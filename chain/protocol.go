@@ -121,6 +121,8 @@ type Protocol struct {
 
 	// RefusesUnprotectedIDs refuses a new payment with a chosen ID in a batch of version 1.
 	RefusesUnprotectedIDs bool
+	// FoldsIDs gives a payment or a cancel its FoldedID as a further identifier.
+	FoldsIDs bool
 
 	// HasOneWithdrawResult denies a withdraw the second result that it may have under protocol 5.
 	HasOneWithdrawResult bool
@@ -186,6 +188,7 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 			HasSlowValidators:  isV5,
 
 			RefusesUnprotectedIDs: isV6,
+			FoldsIDs:              isV6,
 
 			HasOneWithdrawResult: isV6, FreesExpiredHolds: isV6, BindsOpenHolds: isV6, SettlesEstateHolds: isV6,
 			BoundsPayerHolds: isV6, ChargesStoredBytes: isV6, BoundsBlockChanges: isV6, BoundsKeyLimits: isV6,

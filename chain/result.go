@@ -106,7 +106,8 @@ type Result struct {
 	// rejected or cancelled. OriginalKind is KindGroup for a leg, and may be 0 for an original from before protocol 5.
 	OriginalOutcome Outcome
 	OriginalKind    Kind
-	// MatchIndex says which identifier led to the original: 0 for the ID, 1 or 2 for a key, or MatchIndexAlias.
+	// MatchIndex says which identifier led to the original: 0 for the ID or its FoldedID, 1 or 2 for a key, or
+	// MatchIndexAlias.
 	MatchIndex uint8
 	// IsRecordedAsSettled is set by a client that has replaced OutcomeSettled with OutcomeHoldOpened, where the block's
 	// result does not tell a hold from a payment. The encoding is that of the block.

@@ -28,7 +28,7 @@ func (c *Client) DeriveReferenceKey(ctx context.Context, text string) (string, e
 	if err != nil {
 		return "", err
 	}
-	if reference.RemovePadding(text) != text {
+	if chain.RemovePadding(text) != text {
 		legacyKey := blinder.BlindKey(chain.DeriveKey(c.config.Signer, text))
 		if isUsed, err := isKeyUsed(ctx, c, legacyKey); err != nil {
 			return "", fmt.Errorf("search for a use of the reference %q: %w", text, err)

@@ -33,7 +33,7 @@ func TestFirstImportEndsPaymentsWithoutAnAlias(t *testing.T) {
 	group.CheckedThroughMs = h.timeMs
 	for _, operation := range []chain.Operation{
 		h.buildKeyedTransfer("T1"), h.buildKeyedTransfer("T1", "other"), h.buildKeyedCancel("T1"), group,
-		h.buildKeyedTransfer(strings.ToUpper(testUUID)),
+		h.buildKeyedTransfer(strings.ToUpper(strings.Replace(testUUID, "0b", "2b", 1))),
 	} {
 		requireRefusal(t, chain.ReasonAliasRequired, h.submitV2(firmA, operation))
 	}

@@ -66,7 +66,7 @@ type formBuilder struct {
 
 func (b formBuilder) buildID() string {
 	*b.idCount++
-	return fmt.Sprintf("%0*d", chain.MaxIDLength, *b.idCount)
+	return fmt.Sprintf(" %0*d", chain.MaxIDLength-1, *b.idCount) // The ledger also consumes it without its padding.
 }
 
 func (b formBuilder) buildOperation(kind chain.Kind) chain.Operation {
@@ -295,7 +295,7 @@ func (b formBuilder) checkCharge(t *testing.T, batch *chain.Batch, isWithoutVolu
 	require.LessOrEqual(t, recordCount, execution.workCount, "records until a checkpoint")
 	require.LessOrEqual(t, execution.lookupCount, lookupsPerCountedLookup*prepared.CountLookups(batch), "lookups")
 	if batch.Operations[0].Precondition != "" {
-		require.Equal(t, len(batch.Operations), execution.lookupCount, "lookups of a refused operation")
+		require.Equal(t, 2*len(batch.Operations), execution.lookupCount, "lookups of a refused ID and its folded form")
 	}
 	maxBytes := allocatedBlockBytes + allocatedBytesPerLoad*(charge[quota.Load]+charge[quota.Cancels]*storedBytesPerCancel)
 	if changeCount := int64(len(batch.Operations)); charge[quota.Governance] > 0 {
@@ -341,15 +341,19 @@ func TestLargestFormOfEachOperationStaysWithinItsCharge(t *testing.T) {
 func TestOneMembersHoldsStayWithinTheDocumentedMemory(t *testing.T) {
 	const sampleCount, maxBytes = 2000, 300_000_000
 	const filterBytesPerIdentifier, returnedAmountBytes = 32, 200
+	const maxKeyCount = chain.MaxIdempotencyKeys + 2 // With the alias and the folded ID.
 	h := newCrowdedHarness(t, chain.LatestProtocolVersion, 1)
 	b := formBuilder{h, getParticipantName(0), new(int)}
-	// measureHoldBytes returns the memory of an open and of an expired hold with keyCount keys and aliases.
+	// measureHoldBytes returns the memory of an open and of an expired hold with keyCount further keys.
 	measureHoldBytes := func(keyCount int64) (openBytes, expiredBytes int64) {
 		holds := make([]chain.Operation, sampleCount)
 		for index := range holds {
 			holds[index] = b.buildPayment(chain.KindHold, b.signer, getParticipantName(1+index%100))
-			if clear(holds[index].Keys[max(0, keyCount-1):]); keyCount == 0 {
+			if clear(holds[index].Keys[min(max(0, keyCount-1), chain.MaxIdempotencyKeys):]); keyCount == 0 {
 				holds[index].Alias = chain.IDAlias{}
+			}
+			if keyCount < maxKeyCount { // This ID has no folded form.
+				holds[index].ID = strings.ReplaceAll(holds[index].ID, " ", "0")
 			}
 		}
 		initialBytes := measureTreeBytes(h.state.records)
@@ -360,7 +364,7 @@ func TestOneMembersHoldsStayWithinTheDocumentedMemory(t *testing.T) {
 		h.advanceTime(dayMs)
 		return openBytes, (measureTreeBytes(h.state.records) - initialBytes) / sampleCount
 	}
-	var openBytes [keysPerHold + 1]int64
+	var openBytes [maxKeyCount + 1]int64
 	var expiredBytes int64
 	for keyCount := range openBytes {
 		openBytes[keyCount], expiredBytes = measureHoldBytes(int64(keyCount))
@@ -376,7 +380,7 @@ func TestOneMembersHoldsStayWithinTheDocumentedMemory(t *testing.T) {
 			for payeeCount := int64(0); !isAtLimit(payeeCount); payeeCount++ {
 				addedKeyCount := firstKeyCount
 				if isAtLimit(memoryTiers[len(memoryTiers)-1].payeeCount) {
-					addedKeyCount = keysPerHold
+					addedKeyCount = maxKeyCount
 				}
 				holdCount, keyCount, totalBytes = holdCount+1, keyCount+addedKeyCount, totalBytes+openBytes[addedKeyCount]
 			}

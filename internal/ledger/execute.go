@@ -225,7 +225,7 @@ func (l *Ledger) beginState(base *state, input Input) (*state, *governance.State
 
 func (l *Ledger) beginBlock(base *state, branch []*Execution, input Input) *blockRun {
 	next, rules := l.beginState(base, input)
-	count := l.buffers.resizeForBatches(input.Batches)
+	count := l.buffers.resizeForBatches(input.Batches, next.getProtocol())
 	run := &blockRun{
 		Execution: &Execution{
 			Results: make([]chain.Result, 0, count), parentHash: base.hash, state: next,

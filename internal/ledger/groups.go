@@ -68,20 +68,41 @@ func (r *blockRun) applyGroup(batch *chain.Batch, group *chain.Operation) (reaso
 	return reason
 }
 
-// hasUsedLegID reports whether an ID or an idempotency key of legs is used. keys holds the index keys of the IDs.
+// hasUsedLegID reports whether an identifier of legs is used, or is also another leg's. keys holds the index keys of the
+// IDs.
 func (r *blockRun) hasUsedLegID(legs []chain.Operation, keys []idindex.Key) bool {
-	ids := make([]scopedID, len(legs))
+	payers := make([]string, len(legs))
+	identifiers := make([]prepared.FurtherKey, len(legs))
 	keys = slices.Clip(keys)
 	for index := range legs {
-		payer := legs[index].GetPayer()
-		ids[index] = scopedID{payer, legs[index].ID}
-		for _, key := range listDistinctKeys(&legs[index]) {
-			ids = append(ids, scopedID{payer, key})
-			keys = append(keys, idindex.ComputeKey(payer, key))
+		payers[index] = legs[index].GetPayer()
+		identifiers[index].Text = legs[index].ID
+		for key := range prepared.IterateFurtherKeys(&legs[index], r.protocol.FoldsIDs) {
+			payers = append(payers, payers[index])
+			identifiers = append(identifiers, key)
+			keys = append(keys, idindex.ComputeKey(payers[index], key.Text))
 		}
 	}
-	getID := func(index int) (signer, id string) { return ids[index].signer, ids[index].id }
-	return len(r.findIDs(keys, getID)) > 0
+	getID := func(index int) (signer, id string) { return payers[index], identifiers[index].Text }
+	for index, record := range r.findIDs(keys, getID) {
+		if isExcludedBy(identifiers[index], &record) {
+			return true
+		}
+	}
+	return len(keys) > len(legs) && hasRepeatedKey(keys, identifiers)
+}
+
+// hasRepeatedKey reports whether two of identifiers, which have keys, exclude each other. In a valid group, only a
+// folded ID can equal another identifier.
+func hasRepeatedKey(keys []idindex.Key, identifiers []prepared.FurtherKey) bool {
+	isSharedByKey := make(map[idindex.Key]bool, len(keys))
+	for index, key := range keys {
+		if isShared, isSeen := isSharedByKey[key]; isSeen && (!isShared || !identifiers[index].IsShared) {
+			return true
+		}
+		isSharedByKey[key] = identifiers[index].IsShared
+	}
+	return false
 }
 
 // settleGroup changes nothing until every check has passed.
@@ -184,6 +205,3 @@ func (r *blockRun) checkNetPositions(positions []netPosition) (reason chain.Reas
 	}
 	return reason
 }
-
-// scopedID is an ID in the scope of signer.
-type scopedID struct{ signer, id string }

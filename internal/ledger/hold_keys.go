@@ -5,6 +5,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
+	"github.com/wickerline/wickerline/internal/ledger/prepared"
 )
 
 // A hold may stay open for longer than the retention period, so its keys are also in the records, like its ID.
@@ -18,7 +19,12 @@ const (
 
 // addHoldKeys records the keys of a hold that opens.
 func addHoldKeys(r *blockRun, hold *chain.Operation) {
-	keys := listDistinctKeys(hold)
+	var keys []string
+	for key := range prepared.IterateFurtherKeys(hold, r.protocol.FoldsIDs) {
+		if !key.IsShared { // Other open holds may have it too.
+			keys = append(keys, key.Text)
+		}
+	}
 	if len(keys) == 0 {
 		return
 	}

@@ -89,8 +89,8 @@ func (w *recordWriter) isAtHoldLimit(protocol chain.Protocol, hold *chain.Operat
 	return IsAtHoldLimit(protocol, payerCount, int64(keyCount), w.getInteger(getPayeeCountKey(hold.Debit, hold.Credit)))
 }
 
-// mayReachMemoryTier relies on a hold having at most keysPerHold keys and aliases.
-func mayReachMemoryTier(payerCount int64) bool { return 2*payerCount >= memoryTiers[0].payerCount }
+// mayReachMemoryTier relies on a hold having at most twice keysPerHold further keys.
+func mayReachMemoryTier(payerCount int64) bool { return 3*payerCount >= memoryTiers[0].payerCount }
 
 func (r *blockRun) applyHold(signer string, hold *chain.Operation) chain.Reason {
 	debit, _, reason := r.findPaymentAccounts(signer, hold.GetTerms(), chain.KindHold)

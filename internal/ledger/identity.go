@@ -8,9 +8,9 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/prepared"
 )
 
-// An operation's identifiers are its ID, its keys and its alias. The record of an ID that has executed holds that
-// operation's outcome. Every other used identifier has a binding: a record that repeats the outcome of its original.
-// See journal/decisions/protocol-5/idempotency-keys.md.
+// An operation's identifiers are its ID, its keys, its alias and its chain.FoldedID. The record of an ID that has
+// executed holds that operation's outcome. Every other used identifier has a binding: a record that repeats the outcome
+// of its original. See journal/decisions/protocol-5/idempotency-keys.md and protocol-6/folded-ids.md.
 
 func recordIdentityActivation(r *blockRun) {
 	r.records.put(chain.IdentityActivationHeightKey, chain.EncodeRecordInteger(int64(r.state.height)))
@@ -67,11 +67,14 @@ func checkIdentity(r *blockRun, batch *chain.Batch, operation *chain.Operation) 
 	return chain.ReasonNone
 }
 
-// hasCurrentIdentifiers reports whether no transfer of batch is refused for its checked-through time or a stale alias.
+// hasCurrentIdentifiers reports whether no transfer of batch is refused for its checked-through time or a stale alias,
+// and none has a shared key.
 func hasCurrentIdentifiers(r *blockRun, batch *chain.Batch) bool {
-	checkedThroughMs, further := prepared.GetEarliestCheckedThroughMs(batch), prepared.GetFurtherKeys(batch)
+	checkedThroughMs, further := prepared.GetEarliestCheckedThroughMs(batch), prepared.GetFurtherKeys(batch, r.protocol)
 	if further == nil {
 		return checkedThroughMs >= r.state.horizonMs
+	} else if further.HasSharedKey {
+		return false
 	}
 	memoryStartMs := r.state.horizonMs
 	if further.HasIdempotencyKey {
@@ -100,27 +103,23 @@ func isStalePrefix(r *blockRun, payer string, blindingKeyPrefix uint32) bool {
 	return blindingKeyPrefix != 0 && blindingKeyPrefix != getDeclaration(&r.records, payer).GetBlindingKeyPrefix()
 }
 
-// listDistinctKeys returns the idempotency keys and the alias of operation that differ from its ID.
-func listDistinctKeys(operation *chain.Operation) (keys []string) {
-	for _, key := range operation.IterateDistinctKeys() {
-		keys = append(keys, key)
-	}
-	return keys
-}
-
-func computeIndexKeys(payer string, identifiers []string) []idindex.Key {
-	keys := make([]idindex.Key, len(identifiers))
-	for index, identifier := range identifiers {
-		keys[index] = idindex.ComputeKey(payer, identifier)
-	}
-	return keys
-}
-
-// consumeKeys binds the keys of payer's operation or leg to the record of its ID, in that record's log.
+// consumeKeys binds the further keys of payer's operation or leg to the record of its ID, in that record's log. A shared
+// key is bound only to a success, so that the failure of one long ID is never the state of another.
 func consumeKeys(r *blockRun, log int, payer string, operation *chain.Operation, record *idindex.Record) {
-	for _, key := range listDistinctKeys(operation) {
-		r.tables[log].Add(record.BuildBinding(idindex.ComputeKey(payer, key), record.Position))
+	for key := range prepared.IterateFurtherKeys(operation, r.protocol.FoldsIDs) {
+		binding := record.BuildBinding(idindex.ComputeKey(payer, key.Text), record.Position)
+		if key.IsShared {
+			binding.MarkAsShared()
+		}
+		if !key.IsShared || record.Outcome == chain.OutcomeSettled {
+			r.tables[log].Add(binding)
+		}
 	}
+}
+
+// isExcludedBy reports whether record, which has the index key of key, keeps the operation with key from executing.
+func isExcludedBy(key prepared.FurtherKey, record *idindex.Record) bool {
+	return !key.IsShared || !record.IsShared()
 }
 
 // identifierUse is what the ledger remembers of one identifier. record is zero if it is unused.
@@ -141,22 +140,28 @@ func (u identifierUse) hasOwnOutcome() bool {
 	return u.matchIndex == 0 && u.isUsed() && !u.record.IsBinding
 }
 
-// findKeyUses looks up the keys of the executing operation. With mustRenew, it keeps them while that can execute.
+// findKeyUses looks up the further keys of the executing operation. With mustRenew, it keeps them while that can
+// execute. It omits a shared key unless that excludes the operation.
 func findKeyUses(r *blockRun, signer string, operation *chain.Operation, mustRenew bool) (uses []identifierUse) {
 	buffers := &r.ledger.buffers
-	start, _ := buffers.getFurtherRange(len(r.Results))
-	for matchIndex, identifier := range operation.IterateDistinctKeys() {
-		index := start + len(uses)
-		use := identifierUse{key: buffers.keys[index], matchIndex: matchIndex}
+	start, end := buffers.getFurtherRange(len(r.Results))
+	if start == end {
+		return nil
+	}
+	for key := range prepared.IterateFurtherKeys(operation, r.protocol.FoldsIDs) {
+		index := start + len(uses) // Only the last key can be omitted.
+		use := identifierUse{key: buffers.keys[index], matchIndex: key.MatchIndex}
 		if use.record, use.isPermanent = r.logs[cancelLog].find(index, use.key); !use.isPermanent {
 			use.record, _ = r.logs[idLog].find(index, use.key)
 		}
 		if !use.isUsed() && r.mayBeOpenHold(use.key) {
-			use.record, _ = r.records.findOpenHoldID(signer, identifier)
+			use.record, _ = r.records.findOpenHoldID(signer, key.Text)
 		} else if use.isUsed() && !use.isPermanent && mustRenew {
 			r.renewRecord(use.record, idindex.ContentDigest{})
 		}
-		uses = append(uses, use)
+		if !key.IsShared || use.isUsed() && isExcludedBy(key, &use.record) {
+			uses = append(uses, use)
+		}
 	}
 	return uses
 }

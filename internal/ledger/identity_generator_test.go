@@ -19,6 +19,9 @@ func (g *generator) addRandomIdentifiers(signer string, operation chain.Operatio
 		binary.BigEndian.PutUint64(entropy[:], g.random.Uint64())
 		operation.ID = chain.FormatGeneratedID(operation.CreatedAtMs+int64(g.random.IntN(8)/7), entropy)
 	}
+	if g.random.IntN(5) == 0 {
+		operation.ID = g.pickSpelledID(operation.CreatedAtMs)
+	}
 	keyed := operation
 	for index := range g.random.IntN(1 + chain.MaxIdempotencyKeys) {
 		keyed.Keys[index] = fmt.Sprint("key-", operation.CreatedAtMs, "-", g.random.IntN(6))
@@ -35,6 +38,14 @@ func (g *generator) addRandomIdentifiers(signer string, operation chain.Operatio
 		return operation
 	}
 	return keyed
+}
+
+// pickSpelledID returns a spelling of one of a few IDs. Two of them are distinct long IDs with one shown form.
+func (g *generator) pickSpelledID(createdAtMs int64) string {
+	digits := fmt.Sprintf("%016x%015xa", createdAtMs, g.random.IntN(2))
+	uuid, shown := chain.FoldSpelling(digits), "long"+digits[1:]
+	return pickElement(g.random, digits, strings.ToUpper(digits), uuid, strings.ToUpper(uuid), digits+" ",
+		shown, shown+" ", "-"+shown, shown+"-")
 }
 
 func (g *generator) pickDerivedKey(operation chain.Operation) string {

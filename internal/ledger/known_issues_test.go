@@ -68,3 +68,15 @@ func TestKnownIssueExpiredHoldsShowAsHeldUntilTheirRelease(t *testing.T) {
 	h.commitInput(Input{})
 	require.Positive(t, h.getHeldAmount(accountA))
 }
+
+// Expected: the second spelling is a duplicate, as under protocol 6.
+func TestKnownIssueTwoSpellingsOfAnIDPayUnderProtocolV5(t *testing.T) {
+	for _, ids := range listSpellingPairs() {
+		h := newShortRetentionHarness(t, chain.ProtocolV5)
+		for _, id := range ids {
+			batch := buildBatchV2(firmA, h.buildKeyedTransfer(id))
+			h.PrepareBatch(batch)
+			require.True(t, h.commitInput(Input{Batches: []*chain.Batch{batch}}).Results[0].IsApplied(), ids)
+		}
+	}
+}

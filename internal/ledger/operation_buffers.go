@@ -21,7 +21,7 @@ type operationBuffers struct {
 	furtherStarts []int32
 }
 
-func (b *operationBuffers) resizeForBatches(batches []*chain.Batch) (operationCount int) {
+func (b *operationBuffers) resizeForBatches(batches []*chain.Batch, protocol *chain.Protocol) (operationCount int) {
 	b.batchStarts = append(b.batchStarts[:0], 0)
 	for _, batch := range batches {
 		operationCount += len(batch.Operations)
@@ -30,11 +30,11 @@ func (b *operationBuffers) resizeForBatches(batches []*chain.Batch) (operationCo
 	b.keys = slices.Grow(b.keys[:0], operationCount)[:operationCount]
 	b.contents = slices.Grow(b.contents[:0], operationCount)[:operationCount]
 	b.transfers = slices.Grow(b.transfers[:0], operationCount)[:operationCount]
-	b.appendFurtherKeys(batches)
+	b.appendFurtherKeys(batches, protocol)
 	return operationCount
 }
 
-func (b *operationBuffers) appendFurtherKeys(batches []*chain.Batch) {
+func (b *operationBuffers) appendFurtherKeys(batches []*chain.Batch, protocol *chain.Protocol) {
 	b.furtherStarts = b.furtherStarts[:0]
 	fillStarts := func(count int) {
 		for len(b.furtherStarts) < count {
@@ -42,7 +42,7 @@ func (b *operationBuffers) appendFurtherKeys(batches []*chain.Batch) {
 		}
 	}
 	for index, batch := range batches {
-		further := prepared.GetFurtherKeys(batch)
+		further := prepared.GetFurtherKeys(batch, protocol)
 		if further == nil {
 			continue
 		}

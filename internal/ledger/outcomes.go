@@ -37,7 +37,7 @@ func (r *blockRun) executeOnce(
 			return chain.Result{Outcome: chain.OutcomeRefused, Reason: chain.ReasonPreconditionFailed}
 		}
 	}
-	if batch.IsVersion2 && (isConsumed || operation.HasKeysOrAlias()) {
+	if start, end := r.ledger.buffers.getFurtherRange(index); batch.IsVersion2 && (isConsumed || start < end) {
 		idUse := identifierUse{key: r.keys[index], record: record, isPermanent: isPermanent}
 		if result, isHit := answerFromEarlierUse(r, signer, operation, content, idUse); isHit {
 			aliases.addRecords(r.tables[idLog], r.getPosition(), record.Outcome)

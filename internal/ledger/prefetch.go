@@ -27,7 +27,9 @@ func listRelatedKeys(protocol *chain.Protocol, signer string, operation *chain.O
 		}
 	}
 	for _, leg := range operation.ListLegs() {
-		keys = append(keys, computeIndexKeys(leg.GetPayer(), listDistinctKeys(&leg))...)
+		for key := range prepared.IterateFurtherKeys(&leg, protocol.FoldsIDs) {
+			keys = append(keys, idindex.ComputeKey(leg.GetPayer(), key.Text))
+		}
 		keys = append(keys, idindex.ComputeKey(leg.GetPayer(), leg.ID))
 	}
 	if operation.Kind.HasOriginal() {
@@ -47,11 +49,14 @@ func prefetchRecords(r *blockRun, batches []*chain.Batch) (prefetchedRecords, er
 	keysByBatch := make([][]idindex.Key, len(batches))
 	runner.RunJobs(len(r.keys), len(batches), func(index int) {
 		batch := batches[index]
-		identifierCount := len(batch.Operations)
-		if further := prepared.GetFurtherKeys(batch); further != nil {
+		identifierCount, recordCount := len(batch.Operations), prepared.CountRecords(batch)
+		if further := prepared.GetFurtherKeys(batch, r.protocol); further != nil {
 			identifierCount += len(further.Keys)
 		}
-		if !batch.RequiresProtocolV3 && prepared.CountRecords(batch) == identifierCount {
+		if r.protocol.FoldsIDs {
+			recordCount += prepared.GetFoldedIDCounts(batch).All
+		}
+		if !batch.RequiresProtocolV3 && recordCount == identifierCount {
 			return // No operation has a related key.
 		}
 		for offset := range batch.Operations {

@@ -82,7 +82,7 @@ func (l *Ledger) ListEvidence() []EvidenceRecord {
 }
 
 // LookUpID returns the position of the operation that consumed a signer's ID or key, while it is remembered. That
-// operation's result may name an earlier one as its original.
+// operation's result may name an earlier one as its original. A shared chain.FoldedID selects no operation.
 func (l *Ledger) LookUpID(signer, id string) (position chain.Position, found bool, err error) {
 	// A hold that ends meanwhile moves from the records to idLog, so the records are read first.
 	records := recordWriter{tree: l.getContents().state.records}
@@ -91,7 +91,7 @@ func (l *Ledger) LookUpID(signer, id string) (position chain.Position, found boo
 	}
 	for _, kind := range []int{idLog, cancelLog} {
 		records, err := l.findCommitted(kind, []idindex.Key{idindex.ComputeKey(signer, id)})
-		if record, found := records[0]; found || err != nil {
+		if record, found := records[0]; found && !record.IsShared() || err != nil {
 			return record.GetConsumer(), found, err
 		}
 	}

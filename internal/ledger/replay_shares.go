@@ -11,7 +11,7 @@ import (
 const maxOverdraftCost = 1 << 20
 
 func computeReplayCost(batch *chain.Batch) int64 {
-	cost, _ := prepared.GetCost(batch)
+	cost := prepared.GetMaxCost(batch)
 	return cost.ConvertToReplay()[quota.Replay]
 }
 

@@ -157,6 +157,11 @@ func (s *Selection) computeCharge(batch *chain.Batch, isCommitted bool) (charge 
 	}
 	charge.payer = batch.Signer
 	charge.cost, charge.operationCount = prepared.GetCost(batch)
+	var foldedIDs quota.FoldedIDCounts
+	if s.state.getProtocol().FoldsIDs {
+		foldedIDs = prepared.GetFoldedIDCounts(batch)
+		charge.cost.Add(foldedIDs.ComputeCost(), 1)
+	}
 	if isCommitted || s.isReplay(batch) {
 		charge.payer, charge.cost = s.input.Proposer, charge.cost.ConvertToReplay()
 	} else if relief, hasRelief := s.state.findReliefCost(batch); hasRelief {
@@ -167,7 +172,7 @@ func (s *Selection) computeCharge(batch *chain.Batch, isCommitted bool) (charge 
 		charge.cost[quota.Load] += quota.ListedHoldWeight * int64(prepared.CountHolds(batch))
 	}
 	if s.state.getProtocol().HasDiskBudget {
-		charge.operationCount = prepared.CountLookups(batch)
+		charge.operationCount = prepared.CountLookups(batch) + foldedIDs.All
 	}
 	return charge
 }

@@ -71,9 +71,8 @@ export class AliasDeriver {
     return prefixes.some((prefix) => prefix !== 0 && prefix !== keyPrefix);
   }
 
-  /** Reports whether key is the alias of signer's id under one of the keyring's secrets. */
+  /** Reports whether key is the blinded alias of signer's id under one of the keyring's secrets. */
   isAliasOf(signer: string, id: string, key: string): boolean {
-    if (isUuid(key)) return id.trim().replaceAll("-", "").toLowerCase() === key.replaceAll("-", "");
     // Release 0.4.0 kept the padding.
     const isKey = (blinder: Blinder) => [id, id.trim()].some((text) => blinder(signer, text) === key);
     return key.startsWith("key-") && this.keyring.listBlinders().some(isKey);

@@ -44,8 +44,23 @@ export function isUuid(text: string): boolean {
  * lower case, or else the result of blindText.
  */
 export function deriveReferenceKey<T>(text: string, blindText: (text: string) => T): string | T {
-  text = text.replace(/^ +| +$/g, "") || text;
+  text = removePadding(text);
   return isUuid(text) ? text.toLowerCase() : blindText(text);
+}
+
+function removePadding(text: string): string {
+  return text.replace(/^ +| +$/g, "") || text;
+}
+
+/**
+ * Reports whether the ledger derives identifier from the ID of operation, from protocol 6 on: it is that ID without its
+ * padding or, if that spells a UUID, the UUID with hyphens in lower case.
+ */
+export function hasFoldedId(operation: { kind: string; id: string }, identifier: string): boolean {
+  if (identifier === operation.id || !needsIdAlias(operation) || GENERATED_ID_PATTERN.test(identifier)) return false;
+  const text = removePadding(operation.id);
+  const hyphenated = text.replace(/^(.{8})(.{4})(.{4})(.{4})(.{12})$/, "$1-$2-$3-$4-$5");
+  return identifier === (isUuid(hyphenated) ? hyphenated.toLowerCase() : text);
 }
 
 export function isLowerCaseUuid(text: string): boolean {

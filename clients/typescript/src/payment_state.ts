@@ -3,7 +3,7 @@ import { encodeInt64 } from "./codec.js";
 import type { Header } from "./commit.js";
 import type { Details } from "./details.js";
 import { requireProof } from "./errors.js";
-import { isLinkingCancel, MATCH_INDEX_ALIAS, needsIdAlias } from "./identity.js";
+import { hasFoldedId, isLinkingCancel, MATCH_INDEX_ALIAS, needsIdAlias } from "./identity.js";
 import {
   computeOperationDigest,
   encodeContent,
@@ -119,6 +119,7 @@ function bindsIdentifier(receipt: Receipt, key: LookupKey): boolean {
   if (operation.id === key.id) return result.outcome === "duplicate";
   const keyIndex = operation.keys?.indexOf(key.id) ?? -1;
   if (keyIndex >= 0) return keyIndex + 1 !== result.matchIndex;
+  if (hasFoldedId(operation, key.id)) return true; // It has no match index of its own.
   return hasAlias(receipt, key) && result.matchIndex !== MATCH_INDEX_ALIAS;
 }
 

@@ -9,6 +9,7 @@ import {
 } from "./codec.js";
 import { readCommit, type Commit } from "./commit.js";
 import { requireFormat } from "./errors.js";
+import { hasFoldedId } from "./identity.js";
 import {
   computeOperationDigest,
   encodeContent,
@@ -180,7 +181,7 @@ export function findOperation(
   protocolVersion = 3,
 ): Operation | undefined {
   const { operation, result } = receipt;
-  const hasIdentifier = (candidate: Operation) => listIdentifiers(candidate).includes(id);
+  const hasIdentifier = (candidate: Operation) => listIdentifiers(candidate).includes(id) || hasFoldedId(candidate, id);
   if (receipt.signer === signer && hasIdentifier(operation)) return operation;
   const isSettled = result.outcome === "settled";
   if (operation.kind === "accept" && isSettled && protocolVersion >= 3) {

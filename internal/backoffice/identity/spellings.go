@@ -32,19 +32,19 @@ func DeriveShownForm(text string) string {
 	if len(text) != chain.MaxIDLength {
 		return ""
 	}
-	folded := reference.FoldSpelling(text)
+	folded := chain.FoldSpelling(text)
 	_, isUUID := chain.NormalizeUUID(folded)
 	if _, transactionID := DeriveReferences(text); !isUUID && transactionID != "" {
-		return reference.RemovePadding(transactionID)
+		return chain.RemovePadding(transactionID)
 	}
 	return ""
 }
 
 // listFoldedForms returns the folded form of text and, if it differs, that of the TxId which stands for text.
 func listFoldedForms(text string) []string {
-	forms := []string{reference.FoldSpelling(text)}
+	forms := []string{chain.FoldSpelling(text)}
 	if shown := DeriveShownForm(text); shown != "" {
-		forms = appendDistinct(forms, reference.FoldSpelling(shown))
+		forms = appendDistinct(forms, chain.FoldSpelling(shown))
 	}
 	return forms
 }
@@ -52,7 +52,7 @@ func listFoldedForms(text string) []string {
 // DeriveOtherForm returns the folded form of text if that has another lookup key than text, and otherwise "".
 func DeriveOtherForm(text string) string {
 	if _, isUETR := NormalizeIdentifier(text); !isUETR {
-		if folded := reference.FoldSpelling(text); folded != text {
+		if folded := chain.FoldSpelling(text); folded != text {
 			return folded
 		}
 	}
@@ -83,7 +83,7 @@ func (s Scheme) ListFoldedKeys(texts ...string) (keys []string) {
 			keys = appendDistinct(keys, chain.DeriveKey(s.Firm, text))
 		}
 		if !strings.Contains(text, "-") {
-			keys = appendDistinct(keys, shownKeyPrefix+reference.RemovePadding(text))
+			keys = appendDistinct(keys, shownKeyPrefix+chain.RemovePadding(text))
 		}
 		for _, form := range listFoldedForms(text) {
 			keys = appendDistinct(keys, foldedKeyPrefix+form)
@@ -92,7 +92,7 @@ func (s Scheme) ListFoldedKeys(texts ...string) (keys []string) {
 			}
 			// A cancel or a program's payment has a TxId only as its blinded key, which the index cannot fold.
 			if _, isUUID := chain.NormalizeUUID(form); isUUID {
-				for _, spelling := range []string{form, reference.RemovePadding(text)} {
+				for _, spelling := range []string{form, chain.RemovePadding(text)} {
 					if compact := strings.ReplaceAll(spelling, "-", ""); compact != text {
 						keys = appendDistinct(keys, blindedKeyPrefix+compact)
 					}
@@ -144,15 +144,13 @@ func (s Scheme) DeriveReferenceKey(text string) string {
 	return reference.DeriveKey(s.blinder, s.Firm, text)
 }
 
-// AddSpellings lets a payment or its cancel also consume the folded form of its ID, and the TxId that stands for a
-// UUID, as far as it has room for them. A program that uses an SDK searches no index, so only the ledger can stop its
-// payment. The TxId of any other long ID may also be that of a distinct ID, so no payment consumes it.
-func (s Scheme) AddSpellings(payment *chain.Operation) {
-	// A UETR has no other form here. An operation without a reference key is no import's, and has the alias of an SDK.
-	if _, isUETR := NormalizeIdentifier(payment.ID); isUETR || !payment.HasReferenceKey() {
+// AddSpellings lets a payment with r, or its cancel, also consume what other spellings of its references consume, as far
+// as it has room. The ledger folds only an ID, and only from protocol 6 on. It cannot fold a blinded key.
+func (s Scheme) AddSpellings(payment *chain.Operation, r References) {
+	if !payment.HasReferenceKey() { // It is no import's, and has the alias of an SDK.
 		return
 	}
-	if folded := reference.FoldSpelling(payment.ID); folded != payment.ID && payment.NeedsIDAlias() {
+	if folded := DeriveOtherForm(payment.ID); folded != "" && payment.NeedsIDAlias() {
 		if key := s.DeriveReferenceKey(folded); !payment.HasIdentifier(key) {
 			payment.Alias = chain.IDAlias{Key: key}
 			if chain.IsDerivedKey(key) {
@@ -160,13 +158,36 @@ func (s Scheme) AddSpellings(payment *chain.Operation) {
 			}
 		}
 	}
-	_, transactionID := DeriveReferences(payment.ID)
-	if _, isUUID := chain.NormalizeUUID(payment.ID); !isUUID || payment.Keys[1] != "" {
-		return
+	for _, lookupKey := range s.listCompactKeys(r) {
+		if key := s.BlindKey(lookupKey); payment.Keys[1] == "" && !payment.HasIdentifier(key) {
+			payment.Keys[min(payment.Keys.CountKeys(), 1)] = key
+		}
 	}
-	if key := s.DeriveReferenceKey(transactionID); !payment.HasIdentifier(key) {
-		payment.Keys[1] = key
+}
+
+// listCompactKeys returns, for the TxId and the ID in r that spell a UUID, the lookup key of its 32 digits in lower case
+// as a TxId. A UETR has none, since statements show it as it is. Nor has any other long ID, since its TxId may also be
+// that of a distinct ID.
+func (s Scheme) listCompactKeys(r References) (lookupKeys []string) {
+	compactUUID := func(text string) string {
+		if uuid, isUUID := chain.NormalizeUUID(chain.FoldSpelling(text)); isUUID {
+			return strings.ReplaceAll(uuid, "-", "")
+		}
+		return ""
 	}
+	switch rules, digits := s.Declaration.Rules, compactUUID(r.TransactionID); {
+	case digits == "" || digits == r.TransactionID || rules&chain.TxIDMayRepeat != 0:
+	case rules&chain.TxIDIsUniquePerDate != 0:
+		lookupKeys = append(lookupKeys, s.deriveDatedKey(References{TransactionID: digits, SettlementDate: r.SettlementDate}))
+	default:
+		lookupKeys = append(lookupKeys, s.DeriveLookupKey(digits))
+	}
+	if _, isUETR := NormalizeIdentifier(r.ID); !isUETR {
+		if digits := compactUUID(r.ID); digits != "" && digits != r.ID {
+			lookupKeys = append(lookupKeys, s.DeriveLookupKey(digits))
+		}
+	}
+	return lookupKeys
 }
 
 // DeriveSubstituteKey returns what a payment consumes in place of key, which a link has consumed before it became void.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/chain/encryption"
-	"github.com/wickerline/wickerline/internal/sdk/reference"
 )
 
 // The TypeScript client passes the same vectors.
@@ -32,7 +31,7 @@ func TestSDKAndImportConsumeTheKeyOfEachVector(t *testing.T) {
 	require.NotEmpty(t, vectors.References)
 	for _, vector := range vectors.References {
 		require.Equal(t, vector.Key, scheme.DeriveReferenceKey(vector.Text), "%q", vector.Text)
-		require.Equal(t, vector.Folded, reference.FoldSpelling(vector.Text), "%q", vector.Text)
+		require.Equal(t, vector.Folded, chain.FoldSpelling(vector.Text), "%q", vector.Text)
 
 		identifiers, err := scheme.SelectIdentifiers(References{ID: vector.Text})
 		require.NoError(t, err)
@@ -40,7 +39,7 @@ func TestSDKAndImportConsumeTheKeyOfEachVector(t *testing.T) {
 			Kind: chain.KindTransfer, ID: identifiers.ID, Keys: identifiers.Keys, CreatedAtMs: 1, Debit: "firm-a/a",
 			Credit: "firm-b/b", Currency: "EUR", Amount: 1,
 		}
-		scheme.AddSpellings(&payment)
+		scheme.AddSpellings(&payment, References{ID: vector.Text})
 		require.NoError(t, payment.Validate(), "%q", vector.Text)
 		require.True(t, payment.HasIdentifier(vector.Key), "%q", vector.Text)
 

@@ -26,22 +26,6 @@ func TestKnownIssueReceiptOfALinkedIdentifierSaysCancelled(t *testing.T) {
 	})
 }
 
-// Expected: the ledger refuses the transfer and the cancel with alias_required, as it does after a derived key.
-func TestKnownIssueUpperCaseUUIDWithoutAnAliasMissesAnImportedUETR(t *testing.T) {
-	for _, kind := range []client.Kind{client.KindTransfer, client.KindCancel} {
-		runWithFixture(t, kind.String(), func(f *fixture) {
-			require.Equal(f.t, "settled", f.importText(f.buildPayment("a", firstUETR, "1")))
-			operation, expected := client.Operation{Kind: kind}, client.OutcomeCancelled
-			if kind == client.KindTransfer {
-				operation, expected = client.NewTransfer(debitAccount, creditAccount, 100, "EUR"), client.OutcomeSettled
-			}
-			operation.ID, operation.CreatedAtMs = strings.ToUpper(firstUETRText), f.GetTime().UnixMilli()
-			operation.CheckedThroughMs = operation.CreatedAtMs
-			require.Equal(f.t, expected, f.commitOperation(0, operation).Outcome)
-		})
-	}
-}
-
 // Expected: the return is refused, as it is if SttlmAcct is the account of a third firm.
 func TestKnownIssueReturnIgnoresAParticipantsSettlementAccount(t *testing.T) {
 	runWithFixture(t, "without agents", func(f *fixture) {

@@ -193,7 +193,9 @@ func (m *Importer) BuildWithdrawal(
 		if createdAtMs, isGenerated := chain.ParseGeneratedID(cancel.ID); isGenerated {
 			cancel.CreatedAtMs = min(createdAtMs, v.blockTimeMs)
 		}
-		v.scheme.AddSpellings(&cancel)
+		if found.paidMask == 0 { // The ledger may have forgotten that another spelling belongs to a paid payment.
+			v.scheme.AddSpellings(&cancel, p.references)
+		}
 		if cancel.ID != p.Operation.ID && found.GetState() == StateSettled {
 			withdrawal.Settled[p.Operation.ID] = found.Position
 		}

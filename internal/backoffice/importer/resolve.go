@@ -11,7 +11,6 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
 	"github.com/wickerline/wickerline/internal/backoffice/original"
-	"github.com/wickerline/wickerline/internal/sdk/reference"
 )
 
 // An original is an operation that has executed. A binding is a conflict, a duplicate or a cancel that has identifiers
@@ -235,7 +234,7 @@ func (r resolver) findRespelledKey(i *instruction, original *history.Use) (looku
 		for _, earlierText := range []string{earlier.TransactionID, earlier.UETR, earlier.ID} {
 			key := r.scheme.DeriveLookupKey(earlierText)
 			if earlierText != "" && key != i.identifiers.LookupKeys[index] &&
-				slices.Contains(identity.ListSpellings(earlierText), reference.FoldSpelling(text)) {
+				slices.Contains(identity.ListSpellings(earlierText), chain.FoldSpelling(text)) {
 				return key, index
 			}
 		}
@@ -417,7 +416,7 @@ func (s *useSearch) addUndatedUses(transactionID string, isExcluded func(*histor
 	return s.addKeyUses(keys, func(use *history.Use) bool {
 		earlier := identity.ReadReferences(use.ID, use.Details)
 		isDated := earlier.SettlementDate != "" &&
-			reference.FoldSpelling(earlier.TransactionID) == reference.FoldSpelling(transactionID)
+			chain.FoldSpelling(earlier.TransactionID) == chain.FoldSpelling(transactionID)
 		return chain.IsDerivedKey(use.ID) || isDated || isReturn(use) || isExcluded(use)
 	})
 }

@@ -65,8 +65,7 @@ func (r resolver) hasLostOnlyTheKey(i *instruction) (bool, error) {
 	if i.original == nil || i.sequenceKey != "" || i.identifiers.ID == i.deriveReturnID() {
 		return false, nil
 	}
-	ownKey := i.identifiers.LookupKeys[0]
-	uses, err := r.findUses(ownKey, endOfHistory)
+	uses, err := r.findUses(i.identifiers.LookupKeys[0], endOfHistory)
 	// Several instances may each have sent a copy of the first attempt.
 	isOtherUse := func(use *history.Use) bool {
 		return use.Kind != chain.KindReturn || !use.Result.IsRepeat() || isResentReturn(use)
@@ -79,11 +78,17 @@ func (r resolver) hasLostOnlyTheKey(i *instruction) (bool, error) {
 	if !isEqualPayment(i, &content, r.scheme.Declaration.Rules) {
 		return false, nil
 	}
+	// The ID of a second attempt has no folded form, so the ledger would not compare it with another spelling.
+	for _, key := range r.scheme.ListFoldedKeys(i.references.ID) {
+		spelled, err := r.findUses(key, endOfHistory)
+		if err != nil || slices.ContainsFunc(spelled, func(use *history.Use) bool { return use.ID != attempt.ID }) {
+			return false, err
+		}
+	}
 	uses, err = r.findUses(r.scheme.DeriveLookupKey(i.deriveReturnID()), endOfHistory)
 	isWinner := func(use *history.Use) bool {
-		otherID := use.Details.GetText("RtrId")
-		return getPosition(use.Cursor) == attempt.Result.Original && use.Result.IsApplied() && otherID != "" &&
-			!identity.IsDerivedReturnID(use.ID) && !slices.Contains(r.scheme.ListFoldedKeys(otherID), ownKey)
+		return getPosition(use.Cursor) == attempt.Result.Original && use.Result.IsApplied() &&
+			use.Details.GetText("RtrId") != "" && !identity.IsDerivedReturnID(use.ID)
 	}
 	mayBeReplacement := func(use *history.Use) bool {
 		return use.Cursor.IsAfter(attempt.Cursor) && use.Result.IsApplied() && !isResentReturn(use)

@@ -1,6 +1,8 @@
 package importer
 
 import (
+	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -173,14 +175,66 @@ func TestLongIDsThatDifferOnlyInTheirHyphensAreDistinctPayments(t *testing.T) {
 	})
 }
 
-// Expected: the second payment is a possible duplicate.
-func TestKnownIssueOverlappingRequestsPayTwoSpellings(t *testing.T) {
+// Each request is validated before the other is in a block.
+func TestOverlappingRequestsPayOneOfTwoSpellings(t *testing.T) {
+	compact := strings.ReplaceAll(version7UUID, "-", "")
+	const longID = "order-2027-01-10-frankfurt-000000017"
+	type request struct{ id, transactionID, uetr string }
+	for _, requests := range [][]request{
+		{
+			{id: version7UUID}, {id: strings.ToUpper(version7UUID)}, {id: compact}, {id: strings.ToUpper(compact)},
+			{transactionID: strings.ToUpper(compact)}, {transactionID: compact, uetr: firstUETR},
+			{transactionID: strings.ToUpper(compact), uetr: secondUETR},
+		},
+		{{id: longID}, {id: strings.ReplaceAll(longID, "-", "")}},
+		{{id: longID}, {transactionID: strings.ReplaceAll(longID, "-", "")}},
+	} {
+		for _, first := range requests {
+			for _, second := range slices.DeleteFunc(slices.Clone(requests), func(r request) bool { return r == first }) {
+				apitest.RunSubtest(t, fmt.Sprint(first, second), func(t *testing.T) {
+					f := startXMLFixture(t)
+					formatFile := func(r request, amount string) string {
+						if r.id != "" {
+							return csvHeader + buildRow(r.id, time.Now(), debitAccount, creditAccount, amount+",EUR")
+						}
+						return f.buildPayment("a", "<TxId>"+r.transactionID+"</TxId>"+r.uetr, amount)
+					}
+					firstText := formatFile(first, "1")
+					concurrent := f.validate(formatFile(second, "2"))
+					require.Equal(t, "settled", f.importText(firstText))
+					require.Equal(t, possibleDuplicateText, f.submitFile(concurrent))
+					require.Equal(t, "settled earlier", f.importText(firstText))
+					f.requireCredited(100)
+				})
+			}
+		}
+	}
+}
+
+func TestOverlappingRequestsPayOneOfTwoSpellingsOfADatedTransactionID(t *testing.T) {
 	apitest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startXMLFixture(t)
+		f.declareRules(chain.TxIDIsUniquePerDate)
 		compact := strings.ReplaceAll(version7UUID, "-", "")
-		concurrent := f.validate(f.buildPayment("a", "<TxId>"+strings.ToUpper(compact)+"</TxId>"+firstUETR, "1"))
-		require.Equal(t, "settled", f.importID(compact))
-		require.Equal(t, "settled", f.submitFile(concurrent))
-		f.requireCredited(101)
+		upperCase := "<TxId>" + strings.ToUpper(compact) + "</TxId>"
+		concurrent := f.validate(f.buildDatedPayment(upperCase, 0))
+		require.Equal(t, "settled", f.importText(f.buildDatedPayment("<TxId>"+compact+"</TxId>", 0)))
+		require.Equal(t, possibleDuplicateText, f.submitFile(concurrent))
+		require.Equal(t, "settled", f.importText(f.buildDatedPayment(upperCase, day)))
 	})
+}
+
+func TestLedgerFoldsAnUpperCaseUUIDWithoutAnAlias(t *testing.T) {
+	for _, kind := range []client.Kind{client.KindTransfer, client.KindCancel} {
+		runWithFixture(t, kind.String(), func(f *fixture) {
+			require.Equal(f.t, "settled", f.importText(f.buildPayment("a", firstUETR, "1")))
+			operation := client.Operation{Kind: kind}
+			if kind == client.KindTransfer {
+				operation = client.NewTransfer(debitAccount, creditAccount, 100, "EUR")
+			}
+			operation.ID, operation.CreatedAtMs = strings.ToUpper(firstUETRText), f.GetTime().UnixMilli()
+			operation.CheckedThroughMs = operation.CreatedAtMs
+			require.Equal(f.t, client.OutcomeDuplicate, f.commitOperation(0, operation).Outcome)
+		})
+	}
 }

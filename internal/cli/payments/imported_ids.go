@@ -14,7 +14,6 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/cli/connection"
 	"github.com/wickerline/wickerline/internal/cli/display"
-	"github.com/wickerline/wickerline/internal/sdk/reference"
 )
 
 // An import consumes a TxId beside a UETR only as a blinded key, and a UETR only in lower case. The ledger matches
@@ -121,7 +120,7 @@ func (s *referenceSearch) listLedgerIdentifiers(id string) []string {
 			identifiers = append(identifiers, s.scheme.ListIndexKeys(lookupKey)...)
 		}
 	} else { // Release 0.4.0 gave a padded ID no key of its plain form.
-		for padded := reference.RemovePadding(id) + " "; len(padded) <= chain.MaxIDLength; padded += " " {
+		for padded := chain.RemovePadding(id) + " "; len(padded) <= chain.MaxIDLength; padded += " " {
 			identifiers = append(identifiers, padded)
 		}
 	}

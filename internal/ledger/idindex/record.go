@@ -105,6 +105,15 @@ func (r *Record) BuildBinding(key Key, consumer chain.Position) *Record {
 	return binding
 }
 
+// sharedFlagOffset follows the consumer in the Content of a binding.
+const sharedFlagOffset = 12
+
+// MarkAsShared marks a binding whose key is that of a shared chain.FoldedID.
+func (r *Record) MarkAsShared() { r.Content[sharedFlagOffset] = 1 }
+
+// IsShared reports whether the record's key may stand for several distinct operations.
+func (r *Record) IsShared() bool { return r.IsBinding && r.Content[sharedFlagOffset] != 0 }
+
 // GetConsumer returns the position of the operation whose receipt shows that the record's identifier is used.
 func (r *Record) GetConsumer() chain.Position {
 	if !r.IsBinding {

@@ -63,9 +63,38 @@ func (m *Model) findOriginal(id ID) (original Record, isUsed bool) {
 	return original, isUsed
 }
 
+// foldID returns the identifier that protocol 6 derives from the ID of o, or "".
+func (m *Model) foldID(o chain.Operation) (folded string, isShared bool) {
+	if !m.foldsIDs {
+		return "", false
+	}
+	derived := o.DeriveFoldedID()
+	return derived.Text, derived.IsShared
+}
+
+// hasExclusiveLegs reports whether the folded ID of one of legs excludes another.
+func (m *Model) hasExclusiveLegs(legs []chain.Operation) bool {
+	for index, leg := range legs {
+		folded, isShared := m.foldID(leg)
+		for otherIndex, other := range legs {
+			otherFolded, isOtherShared := m.foldID(other)
+			if folded != "" && otherIndex != index && other.GetPayer() == leg.GetPayer() &&
+				(other.HasIdentifier(folded) || otherFolded == folded && (!isShared || !isOtherShared)) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // findEarlierUse returns the first original of the identifiers of payer's o that has paid or is held, or else the first.
 func (m *Model) findEarlierUse(payer string, o chain.Operation) (earlier Record, matchIndex int, isUsed bool) {
-	for index, identifier := range []string{o.ID, o.Keys[0], o.Keys[1], o.Alias.Key} {
+	folded, isShared := m.foldID(o)
+	if isShared && m.sharedIDs[ID{payer, folded}] {
+		folded = ""
+	}
+	for index, identifier := range []string{o.ID, o.Keys[0], o.Keys[1], o.Alias.Key, folded} {
+		index %= 1 + chain.MatchIndexAlias
 		original, found := m.findOriginal(ID{payer, identifier})
 		if original.Result.Outcome == chain.OutcomeSettled {
 			return original, index, true
@@ -78,9 +107,18 @@ func (m *Model) findEarlierUse(payer string, o chain.Operation) (earlier Record,
 }
 
 // bindUnusedIdentifiers gives each unused identifier of payer's o the outcome of its earlier use, which may be o itself.
-func (m *Model) bindUnusedIdentifiers(payer string, o chain.Operation) {
+func (m *Model) bindUnusedIdentifiers(payer string, o chain.Operation, position chain.Position) {
 	original, _, hasOriginal := m.findEarlierUse(payer, o)
-	for _, identifier := range o.ListIdentifiers() {
+	identifiers := o.ListIdentifiers()
+	switch folded, isShared := m.foldID(o); {
+	case folded == "":
+	case !isShared:
+		identifiers = append(identifiers, folded)
+	case original.Position == position && original.Result.Outcome == chain.OutcomeSettled:
+		m.bindings[ID{payer, folded}] = original
+		m.sharedIDs[ID{payer, folded}] = true
+	}
+	for _, identifier := range identifiers {
 		if _, isUsed := m.findOriginal(ID{payer, identifier}); hasOriginal && !isUsed {
 			m.bindings[ID{payer, identifier}] = original
 		}
@@ -90,10 +128,10 @@ func (m *Model) bindUnusedIdentifiers(payer string, o chain.Operation) {
 // recordIdentifiers binds the identifiers of an operation that was not refused, and of the legs that it has consumed.
 func (m *Model) recordIdentifiers(batch *chain.Batch, o chain.Operation, position chain.Position) {
 	m.recordedKinds[position] = o.Kind
-	m.bindUnusedIdentifiers(batch.Signer, o)
+	m.bindUnusedIdentifiers(batch.Signer, o, position)
 	for _, leg := range o.ListLegs() {
 		if m.Records[ID{leg.GetPayer(), leg.ID}].Position == position {
-			m.bindUnusedIdentifiers(leg.GetPayer(), leg)
+			m.bindUnusedIdentifiers(leg.GetPayer(), leg, position)
 			m.recordReferences(batch, leg.GetPayer(), leg)
 		}
 	}

@@ -71,6 +71,10 @@ type Model struct {
 	foreignGroups []foreignGroup
 	// bindings holds the original of each used identifier that is not the ID of an operation in Records.
 	bindings map[ID]Record
+	// sharedIDs holds the keys of bindings that are long IDs without their hyphens.
+	sharedIDs map[ID]bool
+	// foldsIDs is set while a batch of version 2 executes under protocol 6.
+	foldsIDs bool
 	// recordedKinds holds the kinds of the operations under protocol 5.
 	recordedKinds map[chain.Position]chain.Kind
 	declarations  map[string]chain.Declaration
@@ -97,7 +101,7 @@ func New(genesis *chain.Genesis, verifier chain.Verifier) *Model {
 		holdEnds: map[chain.Operation]holdEnd{}, dailyTotals: map[dailyKey]int64{},
 		freedHolds: map[chain.Operation]bool{}, ownScopes: map[string]string{}, ReleaseLimit: 2048,
 		aliasUses: map[alias]aliasUse{}, blockTimes: map[uint64]int64{},
-		bindings: map[ID]Record{}, recordedKinds: map[chain.Position]chain.Kind{},
+		bindings: map[ID]Record{}, sharedIDs: map[ID]bool{}, recordedKinds: map[chain.Position]chain.Kind{},
 		suspendedScopes: map[string]string{}, firstKeys: map[string]chain.PublicKey{}, requiresAliases: map[string]bool{}, lastOmissionsMs: map[string]int64{},
 		declarations: map[string]chain.Declaration{}, ProtocolVersion: genesis.Parameters.ProtocolVersion,
 	}
@@ -136,6 +140,7 @@ func (m *Model) Clone() *Model {
 	clone.foreignGroups = slices.Clip(m.foreignGroups)
 	clone.blockTimes = maps.Clone(m.blockTimes)
 	clone.bindings = maps.Clone(m.bindings)
+	clone.sharedIDs = maps.Clone(m.sharedIDs)
 	clone.recordedKinds = maps.Clone(m.recordedKinds)
 	clone.declarations = maps.Clone(m.declarations)
 	clone.suspendedScopes = maps.Clone(m.suspendedScopes)
@@ -162,6 +167,7 @@ func (m *Model) ExecuteBlock(
 	m.releaseExpiredHolds()
 	results := []chain.Result{}
 	for _, batch := range batches {
+		m.foldsIDs = m.ProtocolVersion >= chain.ProtocolV6 && batch.IsVersion2
 		m.recordBatchReferences(batch)
 		for _, operation := range batch.Operations {
 			position := chain.Position{Height: height, Index: len(results)}

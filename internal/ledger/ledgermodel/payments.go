@@ -252,6 +252,9 @@ func (m *Model) applyFinalGroup(batch *chain.Batch, group chain.Operation, posit
 			return chain.ReasonLegIDUsed
 		}
 	}
+	if m.hasExclusiveLegs(legs) {
+		return chain.ReasonLegIDUsed
+	}
 	reason := m.authorizeAndApply(batch, group, position)
 	group = group.GetContent()
 	for _, leg := range legs {

@@ -1,52 +1,94 @@
 package prepared
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/crypto/shorthash"
 	"github.com/wickerline/wickerline/internal/ledger/idindex"
+	"github.com/wickerline/wickerline/internal/ledger/quota"
 )
 
-// FurtherKeys describes the idempotency keys and aliases of a batch's operations, without those of legs.
+// FurtherKey is an identifier of an operation besides its ID.
+type FurtherKey struct {
+	Text       string
+	MatchIndex uint8
+	// IsShared is that of a chain.FoldedID.
+	IsShared bool
+}
+
+// IterateFurtherKeys yields the keys and the alias of operation that differ from its ID, and then, with foldsIDs, its
+// chain.FoldedID.
+func IterateFurtherKeys(operation *chain.Operation, foldsIDs bool) iter.Seq[FurtherKey] {
+	return func(yield func(FurtherKey) bool) {
+		for matchIndex, key := range operation.IterateDistinctKeys() {
+			if !yield(FurtherKey{Text: key, MatchIndex: matchIndex}) {
+				return
+			}
+		}
+		if !foldsIDs {
+			return
+		}
+		if folded := operation.DeriveFoldedID(); folded.Text != "" {
+			yield(FurtherKey{Text: folded.Text, IsShared: folded.IsShared})
+		}
+	}
+}
+
+// FurtherKeys describes each FurtherKey of a batch's operations, without those of legs.
 type FurtherKeys struct {
-	// Keys holds the index key of each one that differs from its operation's ID, in the order of the match indexes.
+	// Keys holds their index keys, in the order of IterateFurtherKeys.
 	Keys []idindex.Key
 	// Counts says how many of Keys each operation has.
 	Counts []uint8
-	// HasIdempotencyKey is false if the operations have only aliases.
+	// HasIdempotencyKey is false if the operations have only aliases and folded IDs.
 	HasIdempotencyKey bool
+	HasSharedKey      bool
 	// BlindingKeyPrefixes holds the first two distinct ones among the blinded aliases. A second is always stale.
 	BlindingKeyPrefixes []uint32
 }
 
-// GetFurtherKeys returns nil if no operation of batch has an idempotency key or an alias.
-func GetFurtherKeys(batch *chain.Batch) *FurtherKeys {
-	if values, isPrepared := batch.Prepared.(*derivedValues); isPrepared {
+// GetFurtherKeys returns nil if no operation of batch has a FurtherKey under protocol.
+func GetFurtherKeys(batch *chain.Batch, protocol *chain.Protocol) *FurtherKeys {
+	// A batch is prepared for the latest protocol.
+	if values, isPrepared := batch.Prepared.(*derivedValues); isPrepared &&
+		(protocol.FoldsIDs || values.foldedIDs.All == 0) {
 		return values.furtherKeys
 	}
-	var further *FurtherKeys
-	var keyCount int
+	return computeFurtherKeys(batch, protocol.FoldsIDs && GetFoldedIDCounts(batch).All > 0)
+}
+
+func computeFurtherKeys(batch *chain.Batch, foldsIDs bool) (further *FurtherKeys) {
+	var texts []string
 	for index := range batch.Operations {
-		if operation := &batch.Operations[index]; operation.HasKeysOrAlias() {
-			if further == nil {
-				further = &FurtherKeys{Counts: make([]uint8, len(batch.Operations))}
-			}
-			further.addOperation(index, operation)
-			keyCount += int(further.Counts[index])
+		operation := &batch.Operations[index]
+		if !foldsIDs && !operation.HasKeysOrAlias() {
+			continue
+		}
+		if further == nil {
+			further = &FurtherKeys{Counts: make([]uint8, len(batch.Operations))}
+			texts = make([]string, 0, len(batch.Operations)-index)
+		}
+		further.addOperation(operation)
+		for key := range IterateFurtherKeys(operation, foldsIDs) {
+			texts = append(texts, key.Text)
+			further.Counts[index]++
+			further.HasSharedKey = further.HasSharedKey || key.IsShared
 		}
 	}
-	if keyCount > 0 {
-		further.Keys = make([]idindex.Key, keyCount)
-		computeFurtherKeys(further.Keys, batch)
+	if len(texts) > 0 {
+		further.Keys = make([]idindex.Key, len(texts))
+		queue := shorthash.AcquireQueue()
+		defer queue.Finish()
+		for index, text := range texts {
+			idindex.AddKey(queue, &further.Keys[index], batch.Signer, text)
+		}
 	}
 	return further
 }
 
-func (f *FurtherKeys) addOperation(index int, operation *chain.Operation) {
-	for range operation.IterateDistinctKeys() {
-		f.Counts[index]++
-	}
+func (f *FurtherKeys) addOperation(operation *chain.Operation) {
 	f.HasIdempotencyKey = f.HasIdempotencyKey || operation.HasKeys()
 	prefix := operation.Alias.BlindingKeyPrefix
 	if prefix != 0 && len(f.BlindingKeyPrefixes) < 2 && !slices.Contains(f.BlindingKeyPrefixes, prefix) {
@@ -54,13 +96,10 @@ func (f *FurtherKeys) addOperation(index int, operation *chain.Operation) {
 	}
 }
 
-func computeFurtherKeys(keys []idindex.Key, batch *chain.Batch) {
-	queue := shorthash.AcquireQueue()
-	defer queue.Finish()
-	for index := range batch.Operations {
-		for _, identifier := range batch.Operations[index].IterateDistinctKeys() {
-			idindex.AddKey(queue, &keys[0], batch.Signer, identifier)
-			keys = keys[1:]
-		}
+// GetFoldedIDCounts returns the result of quota.CountFoldedIDs.
+func GetFoldedIDCounts(batch *chain.Batch) quota.FoldedIDCounts {
+	if values, isPrepared := batch.Prepared.(*derivedValues); isPrepared {
+		return values.foldedIDs
 	}
+	return quota.CountFoldedIDs(batch)
 }

@@ -16,6 +16,7 @@ func GetReliefCost(batch *chain.Batch) quota.Cost {
 // GetMaxCost is GetCost for a pending batch, of which it is not known yet whether it pays from Cancels alone.
 func GetMaxCost(batch *chain.Batch) quota.Cost {
 	cost, _ := GetCost(batch)
+	cost.Add(GetFoldedIDCounts(batch).ComputeCost(), 1)
 	if cost[quota.Cancels] > 0 {
 		cost[quota.Cancels] = max(cost[quota.Cancels], GetReliefCost(batch)[quota.Cancels])
 	}

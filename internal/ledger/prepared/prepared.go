@@ -32,6 +32,7 @@ type derivedValues struct {
 	earliestCheckedMs  int64
 	keys               []idindex.Key
 	furtherKeys        *FurtherKeys
+	foldedIDs          quota.FoldedIDCounts
 	cost               quota.Cost
 	operationCount     int
 	holdCount          int
@@ -53,7 +54,8 @@ func PrepareBatch(batch *chain.Batch) {
 	}
 	values := &derivedValues{keys: make([]idindex.Key, len(batch.Operations))}
 	CopyKeys(values.keys, batch)
-	values.furtherKeys = GetFurtherKeys(batch)
+	values.foldedIDs = GetFoldedIDCounts(batch)
+	values.furtherKeys = computeFurtherKeys(batch, values.foldedIDs.All > 0)
 	values.changes = ListChanges(batch)
 	values.reliefCancelCount = quota.ComputeReliefCost(batch)[quota.Cancels]
 	values.earliestCreationMs = GetEarliestCreationMs(batch)

@@ -78,6 +78,39 @@ func countIdempotencyKeys(operation *chain.Operation) (count int) {
 	return count
 }
 
+// FoldedIDCounts counts the operations and legs of a batch that have a chain.FoldedID.
+type FoldedIDCounts struct {
+	All int
+	// Cancelled counts the cancels among them.
+	Cancelled int
+}
+
+// CountFoldedIDs returns the identifiers that protocol 6 adds to those of batch.
+func CountFoldedIDs(batch *chain.Batch) (counts FoldedIDCounts) {
+	for index := range batch.Operations {
+		counts.addOperation(&batch.Operations[index])
+	}
+	return counts
+}
+
+func (c *FoldedIDCounts) addOperation(operation *chain.Operation) {
+	if operation.DeriveFoldedID().Text != "" {
+		c.All++
+		if operation.Kind == chain.KindCancel {
+			c.Cancelled++
+		}
+	}
+	for _, leg := range operation.ListLegs() {
+		c.addOperation(&leg)
+	}
+}
+
+// ComputeCost returns what the identifiers add to the result of ComputeCost. Each costs as much as a key.
+func (c FoldedIDCounts) ComputeCost() Cost {
+	weight := int64(operationWeight * (c.All + c.Cancelled))
+	return Cost{Volume: weight, Load: weight, Cancels: int64(c.Cancelled)}
+}
+
 // countSecondKeys counts the keys of operation's precondition.
 func countSecondKeys(operation *chain.Operation) (count int) {
 	if operation.Precondition == "" {
@@ -140,6 +173,7 @@ func ComputeReliefCost(batch *chain.Batch) Cost {
 			return Cost{}
 		}
 	}
+	cost[Cancels] += int64(CountFoldedIDs(batch).Cancelled)
 	return cost
 }
 

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -208,6 +209,26 @@ func (r *pairRun) sendSecond(s scenario) {
 	r.recordAnswer("status of the first", r.runOperation("status", r.firstAttempt.reference))
 }
 
+// sendConcurrently starts both attempts at once, and then repeats them.
+func (r *pairRun) sendConcurrently() {
+	createdAt := time.Now().Truncate(time.Millisecond)
+	attempts := []*attempt{r.newAttempt(r.first, createdAt), r.newAttempt(r.second, createdAt)}
+	answers := make([]answer, len(attempts))
+	var sends sync.WaitGroup
+	for index, a := range attempts {
+		a.hasEmptyHistory = true
+		sends.Go(func() { answers[index] = a.send(r.firm, a) })
+	}
+	sends.Wait()
+	for index, name := range []string{"first", "second"} {
+		r.recordAnswer(name, answers[index])
+		r.recordAnswer("retry of the "+name, attempts[index].send(r.firm, attempts[index]))
+	}
+	for _, a := range attempts {
+		r.askForState(a, r.recordAnswer)
+	}
+}
+
 // listViolations compares the answers with the balance.
 func (r *pairRun) listViolations(s scenario) (violations []string) {
 	account, _, err := r.payer.GetAccount(r.t.Context(), formatDebitAccount(r.number))
@@ -230,6 +251,15 @@ func (r *pairRun) listViolations(s scenario) (violations []string) {
 		outcomeAccepted: stateUnknown, outcomeReleased: stateUnknown, outcomeDuplicate: stateUnknown,
 	}
 	switch {
+	case s.isConcurrent:
+		if getState("first") != stateSettled && getState("second") != stateSettled {
+			violations = append(violations, "neither attempt has settled")
+		}
+		for _, name := range []string{"first", "second"} {
+			if getState(name) == stateSettled && getState("retry of the "+name) != stateSettled {
+				violations = append(violations, "an unchanged retry does not get the result of the "+name)
+			}
+		}
 	case r.outcome == outcomeLost:
 		if getState("second") != stateSettled && !s.mayRefuse {
 			violations = append(violations, "a new payment has not settled")
@@ -266,8 +296,12 @@ func runPairs(t *testing.T, s scenario, pairs []pair, typeScriptModule string, r
 	for number, p := range pairs {
 		runs[number] = &pairRun{pair: p, firm: f, payer: payer, number: number}
 	}
-	f.runPhase(firstProgram, s.before, runs, (*pairRun).sendFirst)
-	f.runPhase(program, s.between, runs, func(r *pairRun) { r.sendSecond(s) })
+	if s.isConcurrent {
+		f.runPhase(program, s.before, runs, (*pairRun).sendConcurrently)
+	} else {
+		f.runPhase(firstProgram, s.before, runs, (*pairRun).sendFirst)
+		f.runPhase(program, s.between, runs, func(r *pairRun) { r.sendSecond(s) })
+	}
 	for _, r := range runs {
 		if violations := r.listViolations(s); violations != nil {
 			report(fmt.Sprintf("pair %q: %s%s", r.String(), strings.Join(violations, "; "), r.formatAnswers()))
@@ -307,8 +341,8 @@ func requirePaidTwice(t *testing.T, scenarioName, name string) {
 	require.Contains(t, reported, "it has paid 2 times")
 }
 
-func TestKnownIssueSDKPaysAUUIDAgainWithoutItsHyphens(t *testing.T) {
-	requirePaidTwice(t, "nothing", "uuid7 transfer lower settled > go-id compact")
+func TestKnownIssueBlindedDigitsMissTheirUUID(t *testing.T) {
+	requirePaidTwice(t, "nothing", "uuid4 pacs008-both compact settled > go-id lower")
 }
 
 func TestKnownIssueSDKPaysADatedTransactionIDAgain(t *testing.T) {

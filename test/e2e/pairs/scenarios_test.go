@@ -23,6 +23,8 @@ type scenario struct {
 	firstRelease string
 	// keepsTime gives the second attempt the creation time of the first.
 	keepsTime bool
+	// isConcurrent starts both attempts at once, so that only the ledger can relate them.
+	isConcurrent bool
 	// mayRefuse means that the firm's history is incomplete, so that a new payment need not settle.
 	mayRefuse bool
 	// excludes, unless nil, selects the pairs of which nothing is promised.
@@ -38,6 +40,9 @@ func hasGeneratedID(p pair) bool { return p.first.spelling.family == familyGener
 var scenarios = []scenario{
 	{name: "nothing"},
 	{name: "same-time", keepsTime: true},
+	{name: "concurrent", isConcurrent: true, excludes: func(p pair) bool {
+		return p.outcome != outcomeSettled || p.first.spelling.name == p.second.spelling.name || p.hasNoCommonIdentifier()
+	}},
 	{name: "retention", between: (*firm).expireIDs, excludes: func(p pair) bool {
 		return hasGeneratedID(p) && p.outcome == outcomeLost // The ID expires with its creation time.
 	}},

@@ -24,6 +24,7 @@ const (
 	familyText      = "text"
 	familyUETR      = "uuid4"
 	familyUUID      = "uuid7"
+	familyLong      = "long"
 	familyGenerated = "generated"
 	nameCompact     = "compact"
 )
@@ -32,6 +33,7 @@ var spellings = []spelling{
 	{familyText, "plain", keepText}, {familyText, "padded", padText}, {familyGenerated, "plain", keepText},
 	{familyUETR, "lower", keepText}, {familyUETR, "upper", strings.ToUpper}, {familyUETR, nameCompact, removeHyphens},
 	{familyUUID, "lower", keepText}, {familyUUID, "upper", strings.ToUpper}, {familyUUID, nameCompact, removeHyphens},
+	{familyLong, "plain", keepText}, {familyLong, nameCompact, removeHyphens},
 }
 
 func generateReference(family string, number int, createdAtMs int64) string {
@@ -40,6 +42,8 @@ func generateReference(family string, number int, createdAtMs int64) string {
 		return uuid.NewString()
 	case familyUUID:
 		return uuid.Must(uuid.NewV7()).String()
+	case familyLong:
+		return fmt.Sprintf("order-2027-01-10-frankfurt-%09d", number)
 	case familyGenerated:
 		return client.GenerateID(createdAtMs)
 	}
@@ -109,9 +113,9 @@ func (i *paymentInterface) acceptsSpelling(s spelling) bool {
 	case roleUETR:
 		return s.family == familyUETR && s.name == "lower"
 	case roleTransactionID:
-		return s.family != familyUETR && s.family != familyUUID || s.name == nameCompact
+		return s.family == familyText || s.family == familyGenerated || s.name == nameCompact
 	case roleKey:
-		return s.family != familyGenerated
+		return s.family != familyGenerated && s.family != familyLong // The key of a long ID meets no other spelling.
 	}
 	return true
 }
@@ -155,14 +159,26 @@ func listPairs() (pairs []pair) {
 	return pairs
 }
 
-// isMatchedOnlyByASearch reports whether the ledger knows the two spellings as unrelated identifiers, and the second
-// interface searches nothing else. A TestKnownIssue has such a pair.
+// hidesDigits reports whether the ledger sees the 32 digits of a UUID only as a blinded key.
+func (s side) hidesDigits() bool {
+	isOwnID := s.role == roleID || s.name == "pacs008-txid"
+	return s.spelling.name == nameCompact && !isOwnID
+}
+
+// consumesDigits reports whether the attempt consumes that key.
+func (s side) consumesDigits() bool {
+	return s.spelling.name == nameCompact || s.isImport && s.spelling.family == familyUUID
+}
+
+// hasNoCommonIdentifier reports whether the ledger knows the two spellings as unrelated identifiers. A TestKnownIssue
+// has such a pair.
+func (p pair) hasNoCommonIdentifier() bool {
+	return p.first.hidesDigits() && !p.second.consumesDigits() || p.second.hidesDigits() && !p.first.consumesDigits()
+}
+
+// isMatchedOnlyByASearch reports whether the ledger cannot relate the attempts, and the second interface searches
+// nothing else.
 func (p pair) isMatchedOnlyByASearch() bool {
-	isFirstCompact, isSecondCompact := p.first.spelling.name == nameCompact, p.second.spelling.name == nameCompact
-	// An import consumes the folded form of its ID, and the TxId that a statement shows for it.
-	consumesOtherForm := p.first.isImport && (p.first.role == roleID || p.first.name == "pacs008-txid") &&
-		(isFirstCompact || p.first.spelling.family == familyUUID && p.first.spelling.name == "lower")
 	isGeneratedIDLinked := hasGeneratedID(p) && p.outcome == outcomeDuplicate // A link cannot have such a key.
-	return p.second.isSDK && p.outcome != outcomeLost &&
-		(isFirstCompact != isSecondCompact && !consumesOtherForm || isGeneratedIDLinked)
+	return p.second.isSDK && p.outcome != outcomeLost && (p.hasNoCommonIdentifier() || isGeneratedIDLinked)
 }

@@ -23,13 +23,13 @@ type execution struct {
 }
 
 // omitsUUIDAlias reports whether operation has a UUID in upper case as its ID, and not its lower case as an identifier.
-func omitsUUIDAlias(operation *client.Operation) bool {
+func (c *checker) omitsUUIDAlias(operation *client.Operation) bool {
 	lowerCaseID, isUUID := chain.NormalizeUUID(operation.ID)
-	return isUUID && !operation.HasIdentifier(lowerCaseID) && operation.Alias.Key != lowerCaseID
+	return isUUID && !c.foldsIDs && !operation.HasIdentifier(lowerCaseID)
 }
 
-// isUnmatchedByLedger reports whether a and b, in either order, are the pair of
-// TestKnownIssueUpperCaseUUIDWithoutAnAliasMissesAnImportedUETR. A derived key must exclude an omitted alias.
+// isUnmatchedByLedger reports whether a and b, in either order, are a pair of
+// TestKnownIssueTwoSpellingsOfAnIDPayUnderProtocolV5. A derived key must exclude an omitted alias.
 func isUnmatchedByLedger(a, b *execution) bool {
 	return a.operation.ID != b.operation.ID &&
 		(a.omitsAlias && !b.operation.HasDerivedKey() || b.omitsAlias && !a.operation.HasDerivedKey())
@@ -47,7 +47,9 @@ type finalResult struct {
 
 // checker knows only the blocks, the files and the reported results.
 type checker struct {
-	keyring *client.Keyring
+	// foldsIDs means that the chain has protocol 6.
+	foldsIDs bool
+	keyring  *client.Keyring
 	// publicForms has, by ID, what a payment from before protocol 5 has hidden and yet recorded.
 	publicForms map[string]payment
 	isActivated bool
@@ -113,7 +115,7 @@ func (c *checker) applyOperation(signer string, operation client.Operation, posi
 		for _, leg := range operation.ListPayments() {
 			c.checkExecution(&execution{
 				payment: c.readPayment(&leg), position: position, operation: leg.GetContent(), rules: c.rules,
-				omitsAlias: omitsUUIDAlias(&leg),
+				omitsAlias: c.omitsUUIDAlias(&leg),
 			})
 		}
 	}

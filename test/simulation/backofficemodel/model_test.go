@@ -118,6 +118,7 @@ func startWorld(t *testing.T, seed uint64, directory string) *world {
 	if w.checker.isActivated = w.drawChance(60); !w.checker.isActivated {
 		options.ProtocolVersion = chain.ProtocolV4
 	}
+	w.checker.foldsIDs = w.checker.isActivated
 	w.Network = apitest.Start(t, options)
 	t.Cleanup(w.faulty.startProxy(t, w.Validators[faultyIndex]))
 	w.checker.keyring = apitest.NewClient(t, w.GetClientConfig(1)).GetKeyring()

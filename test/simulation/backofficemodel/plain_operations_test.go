@@ -40,7 +40,9 @@ func (w *world) sendPlainOperation(id string) {
 		description = "send a group with the leg " + id
 	}
 	operation.CheckedThroughMs = w.firstDrawnMs[newPlainPayment(&client.Operation{ID: id}).id] - 1
-	send := func() { w.recordPlainResult(operation, w.commitOperations(0, operation), omitsUUIDAlias(&operation)) }
+	send := func() {
+		w.recordPlainResult(operation, w.commitOperations(0, operation), w.checker.omitsUUIDAlias(&operation))
+	}
 	if w.drawChance(35) {
 		description += " without the secret"
 	} else {

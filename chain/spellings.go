@@ -1,0 +1,63 @@
+package chain
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+)
+
+const compactUUIDLength = 32
+
+// RemovePadding returns text without leading and trailing spaces, as a payment file has it, unless it has only spaces.
+func RemovePadding(text string) string { return cmp.Or(strings.Trim(text, " "), text) }
+
+// FoldSpelling returns the form that all spellings of text share: it has no padding, and 32 hexadecimal digits become a
+// UUID with hyphens, in lower case.
+func FoldSpelling(text string) string {
+	text = RemovePadding(text)
+	candidate := text
+	if len(text) == compactUUIDLength {
+		candidate = text[:8] + "-" + text[8:12] + "-" + text[12:16] + "-" + text[16:20] + "-" + text[20:]
+	}
+	if uuid, isUUID := NormalizeUUID(candidate); isUUID {
+		return uuid
+	}
+	return text
+}
+
+// FoldedID is the identifier that the ledger derives from the ID of a payment or a cancel, from protocol 6 on. No
+// encoding has it, so it changes neither a digest nor what an earlier client can decode.
+type FoldedID struct {
+	// Text is empty if the operation has no such identifier, or states it itself.
+	Text string
+	// IsShared means that Text is a long ID without its hyphens, as statements show it. Distinct IDs can have the same.
+	IsShared bool
+}
+
+// DeriveFoldedID returns the FoldSpelling of the operation's ID if that differs from the ID, and otherwise the TxId that
+// stands for an ID of MaxIDLength characters.
+func (o *Operation) DeriveFoldedID() FoldedID {
+	if !o.NeedsIDAlias() {
+		return FoldedID{}
+	}
+	folded := FoldedID{Text: FoldSpelling(o.ID)}
+	if folded.Text == o.ID && len(o.ID) == MaxIDLength {
+		folded = FoldedID{Text: RemovePadding(strings.ReplaceAll(o.ID, "-", "")), IsShared: true}
+	}
+	isStated := func(payment Operation) bool { return payment.HasIdentifier(folded.Text) }
+	if folded.Text == "" || o.HasIdentifier(folded.Text) || isGeneratedID(folded.Text) ||
+		slices.ContainsFunc(o.ListLegs(), isStated) {
+		return FoldedID{}
+	}
+	return folded
+}
+
+// hasFoldedID reports whether id is the operation's FoldedID, and stands for no other ID.
+func (o *Operation) hasFoldedID(id string) bool {
+	return id != "" && o.DeriveFoldedID() == FoldedID{Text: id}
+}
+
+// consumesIdentifier reports whether a lookup of id can lead to the operation.
+func (o *Operation) consumesIdentifier(id string) bool {
+	return o.HasIdentifier(id) || o.hasFoldedID(id)
+}
