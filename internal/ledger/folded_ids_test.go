@@ -105,8 +105,10 @@ func TestLongIDsWithOneShownFormAreDistinct(t *testing.T) {
 	unfunded := h.buildKeyedTransfer("payroll-2027-01-10-acme-corp-e-u-123")
 	unfunded.Amount = 2 * ledgertest.OpeningBalance
 	require.Equal(t, chain.OutcomeRejected, h.submitV2(firmA, unfunded).Outcome)
-	require.Equal(t, chain.OutcomeCancelled, h.submitV2(firmA, h.buildKeyedCancel("payroll-2027-01-10-acme-corp--eu-123")).Outcome)
+	require.Equal(t, chain.OutcomeRejected, h.submitV2(firmA, h.buildKeyedTransfer(shownLongID)).OriginalOutcome)
 	require.True(t, h.submitV2(firmA, h.buildKeyedHold(firstLongID)).IsApplied())
+	cancel := h.buildKeyedCancel("payroll-2027-01-10-acme-corp--eu-123")
+	require.Equal(t, chain.OutcomeCancelled, h.submitV2(firmA, cancel).Outcome)
 	require.Equal(t, chain.OutcomeHoldOpened, h.submitV2(firmA, h.buildKeyedTransfer(shownLongID)).OriginalOutcome)
 	h.advanceTime(shortRetentionMs * 3 / 4)
 	require.True(t, h.submitV2(firmA, h.buildKeyedTransfer(secondLongID)).IsApplied())

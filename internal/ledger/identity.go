@@ -103,17 +103,24 @@ func isStalePrefix(r *blockRun, payer string, blindingKeyPrefix uint32) bool {
 	return blindingKeyPrefix != 0 && blindingKeyPrefix != getDeclaration(&r.records, payer).GetBlindingKeyPrefix()
 }
 
-// consumeKeys binds the further keys of payer's operation or leg to the record of its ID, in that record's log. A shared
-// key is bound only to a success, so that the failure of one long ID is never the state of another.
+// consumeKeys binds the further keys of payer's operation or leg to the record of its ID, in that record's log.
 func consumeKeys(r *blockRun, log int, payer string, operation *chain.Operation, record *idindex.Record) {
 	for key := range prepared.IterateFurtherKeys(operation, r.protocol.FoldsIDs) {
-		binding := record.BuildBinding(idindex.ComputeKey(payer, key.Text), record.Position)
-		if key.IsShared {
-			binding.MarkAsShared()
-		}
-		if !key.IsShared || record.Outcome == chain.OutcomeSettled {
+		if binding := record.BuildBinding(idindex.ComputeKey(payer, key.Text), record.Position); key.IsShared {
+			addSharedBinding(r, binding)
+		} else {
 			r.tables[log].Add(binding)
 		}
+	}
+}
+
+// addSharedBinding replaces the binding of another long ID, unless only that has paid. It is never permanent, since a
+// further long ID can pay after a cancel.
+func addSharedBinding(r *blockRun, binding *idindex.Record) {
+	if binding.Outcome == chain.OutcomeSettled ||
+		r.findRecords(idLog, []idindex.Key{binding.Key})[0].Outcome != chain.OutcomeSettled {
+		binding.MarkAsShared()
+		r.tables[idLog].Add(binding)
 	}
 }
 

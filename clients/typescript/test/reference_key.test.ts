@@ -1,13 +1,14 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
+import { hasFoldedId } from "../src/identity.js";
 import { generateIdentity, NoEncryptionKeyError, PrunedError, SigningKey } from "../src/index.js";
 import { Keyring } from "../src/keyring.js";
 import { createTransfer, startDevnet } from "./devnet.js";
 import { decodeHex, readVectors } from "./vectors.js";
 
 const vectors = readVectors<
-  Record<"chain_id" | "seed" | "firm", string> & { references: Record<"text" | "key", string>[] }
+  Record<"chain_id" | "seed" | "firm", string> & { references: Record<"text" | "key" | "folded", string>[] }
 >("reference_keys.json");
 
 test("a reference key equals that of the Go client and of an import", () => {
@@ -18,6 +19,30 @@ test("a reference key equals that of the Go client and of an import", () => {
   for (const { text, key } of vectors.references) assert.equal(deriveKey(text, otherKey, declaredKey), key, text);
   assert.throws(() => deriveKey("CUSTOMER-1", otherKey), NoEncryptionKeyError);
 });
+
+test("the folded form of an ID equals the ledger's", () => {
+  for (const { text, folded } of vectors.references) {
+    assert.equal(hasFoldedId({ kind: "transfer", id: text }, folded), folded !== text, text);
+  }
+});
+
+test(
+  "two spellings of a UUID pay once, and its folded form finds the payment",
+  { timeout: 120_000 },
+  async (context) => {
+    const devnet = await startDevnet();
+    context.after(() => devnet.stop());
+    const payer = devnet.createClient("firm-000");
+    const uuid = "0194f2a1-7c3e-7b5d-9a10-3f6e8d2c4b71";
+    const digits = uuid.replaceAll("-", "");
+    const submitId = async (id: string) =>
+      (await payer.submitOperation(createTransfer(5n, { ...generateIdentity(), id }))).result.outcome;
+    assert.equal(await submitId(digits), "settled");
+    assert.equal(await submitId(uuid), "duplicate");
+    assert.equal(await submitId(digits.toUpperCase()), "duplicate");
+    assert.equal((await payer.getPaymentState(uuid))?.operation.id, digits);
+  },
+);
 
 test("two transfers with one reference key pay once", { timeout: 120_000 }, async (context) => {
   const devnet = await startDevnet();

@@ -114,7 +114,8 @@ func (m *Model) bindUnusedIdentifiers(payer string, o chain.Operation, position 
 	case folded == "":
 	case !isShared:
 		identifiers = append(identifiers, folded)
-	case original.Position == position && original.Result.Outcome == chain.OutcomeSettled:
+	case original.Position == position && (original.Result.Outcome == chain.OutcomeSettled ||
+		m.bindings[ID{payer, folded}].Result.Outcome != chain.OutcomeSettled):
 		m.bindings[ID{payer, folded}] = original
 		m.sharedIDs[ID{payer, folded}] = true
 	}
