@@ -79,6 +79,8 @@ type State struct {
 	HasFoldedUses bool `json:"has_folded_uses,omitempty"`
 	HasLinks      bool `json:"has_links,omitempty"`
 	AreUsesFolded bool `json:"are_uses_folded,omitempty"`
+	// HasBlindedDigits means that a use has had a TxId of 32 hexadecimal digits only as a blinded key.
+	HasBlindedDigits bool `json:"has_blinded_digits,omitempty"`
 	// UnlinkedUntilMs is the time of the last payment whose TxId neither a block nor a journal shows, or 0. It is current
 	// if UnlinkedStamp is.
 	UnlinkedUntilMs int64  `json:"unlinked_until_ms,omitempty"`

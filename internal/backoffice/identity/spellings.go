@@ -1,6 +1,7 @@
 package identity
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -146,7 +147,10 @@ func (s Scheme) DeriveReferenceKey(text string) string {
 
 // AddSpellings lets a payment with r, or its cancel, also consume what other spellings of its references consume, as far
 // as it has room. The ledger folds only an ID, and only from protocol 6 on. It cannot fold a blinded key.
-func (s Scheme) AddSpellings(payment *chain.Operation, r References) {
+//
+// No statement shows a UETR without its hyphens, so that takes a further record only with hasBlindedDigits, which is
+// that of the firm's index.
+func (s Scheme) AddSpellings(payment *chain.Operation, r References, hasBlindedDigits bool) {
 	if !payment.HasReferenceKey() { // It is no import's, and has the alias of an SDK.
 		return
 	}
@@ -158,32 +162,36 @@ func (s Scheme) AddSpellings(payment *chain.Operation, r References) {
 			}
 		}
 	}
-	for _, lookupKey := range s.listCompactKeys(r) {
+	for _, lookupKey := range s.listDigitKeys(r, hasBlindedDigits) {
 		if key := s.BlindKey(lookupKey); payment.Keys[1] == "" && !payment.HasIdentifier(key) {
 			payment.Keys[min(payment.Keys.CountKeys(), 1)] = key
 		}
 	}
 }
 
-// listCompactKeys returns, for the TxId and the ID in r that spell a UUID, the lookup key of its 32 digits in lower case
-// as a TxId. A UETR has none, since statements show it as it is. Nor has any other long ID, since its TxId may also be
-// that of a distinct ID.
-func (s Scheme) listCompactKeys(r References) (lookupKeys []string) {
-	compactUUID := func(text string) string {
-		if uuid, isUUID := chain.NormalizeUUID(chain.FoldSpelling(text)); isUUID {
-			return strings.ReplaceAll(uuid, "-", "")
-		}
-		return ""
+// FormatUUIDDigits returns the 32 digits, in lower case, of the UUID that text spells, or else "".
+func FormatUUIDDigits(text string) string {
+	if uuid, isUUID := chain.NormalizeUUID(chain.FoldSpelling(text)); isUUID {
+		return strings.ReplaceAll(uuid, "-", "")
 	}
-	switch rules, digits := s.Declaration.Rules, compactUUID(r.TransactionID); {
+	return ""
+}
+
+// listDigitKeys returns, for each reference in r that spells a UUID otherwise, the lookup key of its FormatUUIDDigits as
+// a TxId. Any other long ID has none, since its TxId may also be that of a distinct ID.
+func (s Scheme) listDigitKeys(r References, includesUETR bool) (lookupKeys []string) {
+	rules := s.Declaration.Rules
+	switch digits := FormatUUIDDigits(r.TransactionID); {
 	case digits == "" || digits == r.TransactionID || rules&chain.TxIDMayRepeat != 0:
 	case rules&chain.TxIDIsUniquePerDate != 0:
 		lookupKeys = append(lookupKeys, s.deriveDatedKey(References{TransactionID: digits, SettlementDate: r.SettlementDate}))
 	default:
 		lookupKeys = append(lookupKeys, s.DeriveLookupKey(digits))
 	}
-	if _, isUETR := NormalizeIdentifier(r.ID); !isUETR {
-		if digits := compactUUID(r.ID); digits != "" && digits != r.ID {
+	text := cmp.Or(r.ID, r.UETR)
+	includesUETR = includesUETR && rules&(chain.TxIDIsUniquePerDate|chain.TxIDMayRepeat) == 0
+	if _, isUETR := NormalizeIdentifier(text); includesUETR || !isUETR {
+		if digits := FormatUUIDDigits(text); digits != "" && digits != text {
 			lookupKeys = append(lookupKeys, s.DeriveLookupKey(digits))
 		}
 	}

@@ -39,7 +39,7 @@ func TestSDKAndImportConsumeTheKeyOfEachVector(t *testing.T) {
 			Kind: chain.KindTransfer, ID: identifiers.ID, Keys: identifiers.Keys, CreatedAtMs: 1, Debit: "firm-a/a",
 			Credit: "firm-b/b", Currency: "EUR", Amount: 1,
 		}
-		scheme.AddSpellings(&payment, References{ID: vector.Text})
+		scheme.AddSpellings(&payment, References{ID: vector.Text}, true)
 		require.NoError(t, payment.Validate(), "%q", vector.Text)
 		require.True(t, payment.HasIdentifier(vector.Key), "%q", vector.Text)
 

@@ -85,6 +85,8 @@ type File struct {
 	screenedAccounts map[string]bool
 	// fundedAccounts holds the debit accounts whose available balance covers all their payments.
 	fundedAccounts map[string]bool
+	// hasBlindedDigits is that of the index at the validation.
+	hasBlindedDigits bool
 }
 
 // Close removes the temporary file.
@@ -297,6 +299,7 @@ func (v *fileValidator) checkChunk() error {
 	checkInstructions := func(index *history.Index) (err error) {
 		searches := make([]paymentSearch, len(v.lastChunk))
 		runInParallel(len(searches), func(offset int) { searches[offset] = v.searchPayment(v.lastChunk[offset], index) })
+		v.hasBlindedDigits = index != nil && index.GetState().HasBlindedDigits
 		if v.options.IsAtomic {
 			v.repeatUnusedSearches(searches, index)
 		}

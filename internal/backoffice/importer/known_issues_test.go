@@ -44,3 +44,13 @@ func TestKnownIssueReturnIgnoresAParticipantsSettlementAccount(t *testing.T) {
 			"<SttlmInf><SttlmAcct><Id><Othr><Id>corner/main</Id></Othr></Id></SttlmAcct></SttlmInf></GrpHdr>", 1)))
 	})
 }
+
+// Expected: the second payment is a possible duplicate, as it is once the index has any such TxId.
+func TestKnownIssueFirstBlindedDigitsMissAnOverlappingUETR(t *testing.T) {
+	runWithFixture(t, "first TxId", func(f *fixture) {
+		digits := "<TxId>" + strings.ReplaceAll(firstUETRText, "-", "") + "</TxId>"
+		concurrent := f.validate(f.buildPayment("a", digits+secondUETR, "1"))
+		require.Equal(f.t, "settled", f.importID(firstUETRText))
+		require.Equal(f.t, "settled", f.submitFile(concurrent))
+	})
+}

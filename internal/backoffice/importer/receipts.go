@@ -125,7 +125,7 @@ func (r *run) buildBinding(i *instruction, found resolution) client.Operation {
 	if !isLinked && unboundIndex == 0 && !hasEarlierIDTime(i.identifiers.ID, cancel.CreatedAtMs) {
 		cancel.ID = i.identifiers.ID
 		cancel.Keys = i.identifiers.Keys
-		r.scheme.AddSpellings(&cancel, i.references)
+		r.scheme.AddSpellings(&cancel, i.references, r.hasBlindedDigits)
 		return cancel
 	}
 	keys := slices.Clone(i.identifiers.LookupKeys)

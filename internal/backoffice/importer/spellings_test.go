@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
@@ -179,6 +180,7 @@ func TestLongIDsThatDifferOnlyInTheirHyphensAreDistinctPayments(t *testing.T) {
 func TestOverlappingRequestsPayOneOfTwoSpellings(t *testing.T) {
 	compact := strings.ReplaceAll(version7UUID, "-", "")
 	const longID = "order-2027-01-10-frankfurt-000000017"
+	uetrDigits := strings.ReplaceAll(firstUETRText, "-", "")
 	type request struct{ id, transactionID, uetr string }
 	for _, requests := range [][]request{
 		{
@@ -186,6 +188,11 @@ func TestOverlappingRequestsPayOneOfTwoSpellings(t *testing.T) {
 			{transactionID: strings.ToUpper(compact)}, {transactionID: compact, uetr: firstUETR},
 			{transactionID: strings.ToUpper(compact), uetr: secondUETR},
 		},
+		{
+			{id: firstUETRText}, {id: strings.ToUpper(firstUETRText)}, {transactionID: uetrDigits, uetr: secondUETR},
+			{transactionID: strings.ToUpper(uetrDigits), uetr: "<UETR>" + uuid.NewString() + "</UETR>"},
+		},
+		{{transactionID: "other", uetr: firstUETR}, {transactionID: uetrDigits, uetr: secondUETR}},
 		{{id: longID}, {id: strings.ReplaceAll(longID, "-", "")}},
 		{{id: longID}, {transactionID: strings.ReplaceAll(longID, "-", "")}},
 	} {
@@ -193,18 +200,20 @@ func TestOverlappingRequestsPayOneOfTwoSpellings(t *testing.T) {
 			for _, second := range slices.DeleteFunc(slices.Clone(requests), func(r request) bool { return r == first }) {
 				apitest.RunSubtest(t, fmt.Sprint(first, second), func(t *testing.T) {
 					f := startXMLFixture(t)
+					earlier := request{transactionID: strings.Repeat("a", 32), uetr: "<UETR>" + uuid.NewString() + "</UETR>"}
 					formatFile := func(r request, amount string) string {
 						if r.id != "" {
 							return csvHeader + buildRow(r.id, time.Now(), debitAccount, creditAccount, amount+",EUR")
 						}
 						return f.buildPayment("a", "<TxId>"+r.transactionID+"</TxId>"+r.uetr, amount)
 					}
+					require.Equal(t, "settled", f.importText(formatFile(earlier, "4")))
 					firstText := formatFile(first, "1")
 					concurrent := f.validate(formatFile(second, "2"))
 					require.Equal(t, "settled", f.importText(firstText))
 					require.Equal(t, possibleDuplicateText, f.submitFile(concurrent))
 					require.Equal(t, "settled earlier", f.importText(firstText))
-					f.requireCredited(100)
+					f.requireCredited(500)
 				})
 			}
 		}

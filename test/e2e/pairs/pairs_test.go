@@ -44,6 +44,8 @@ const (
 	initialBalance     = 10 * amount
 	maxPairsPerNetwork = 500
 	maxConcurrentPairs = 8
+	// fundingNumber is in the BIC of fundingAccount, and is that of no pair.
+	fundingNumber = maxPairsPerNetwork
 )
 
 func formatDebitAccount(number int) string { return fmt.Sprintf("%s/pair-%d", payerName, number) }
@@ -85,7 +87,8 @@ func startFirm(t *testing.T, s scenario, pairs []pair) *firm {
 	if s.firstRelease != "" {
 		options.Parameters.ProtocolVersion = chain.ProtocolV5
 	}
-	agents := fmt.Sprintf("agent,currency,account\n%s,EUR,%s\n", creditorBIC, creditAccount)
+	agents := fmt.Sprintf("agent,currency,account\n%s,EUR,%s\n%s,EUR,%s\n", creditorBIC, creditAccount,
+		formatDebtorBIC(fundingNumber), fundingAccount)
 	for number, p := range pairs {
 		account := chain.GenesisAccount{Account: formatDebitAccount(number), Currency: "EUR"}
 		if p.outcome != outcomeRejected {

@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
@@ -40,8 +41,9 @@ func hasGeneratedID(p pair) bool { return p.first.spelling.family == familyGener
 var scenarios = []scenario{
 	{name: "nothing"},
 	{name: "same-time", keepsTime: true},
-	{name: "concurrent", isConcurrent: true, excludes: func(p pair) bool {
-		return p.outcome != outcomeSettled || p.first.spelling.name == p.second.spelling.name || p.hasNoCommonIdentifier()
+	{name: "concurrent", isConcurrent: true, before: (*firm).importBlindedDigits, excludes: func(p pair) bool {
+		return p.outcome != outcomeSettled || p.first.spelling.name == p.second.spelling.name ||
+			p.hasNoCommonIdentifier(true)
 	}},
 	{name: "retention", between: (*firm).expireIDs, excludes: func(p pair) bool {
 		return hasGeneratedID(p) && p.outcome == outcomeLost // The ID expires with its creation time.
@@ -82,6 +84,13 @@ func isUnmatchedAfterUpgrade(p pair) bool {
 
 func declareRules(flags ...string) func(*firm) {
 	return func(f *firm) { f.requireCommand(append([]string{"identifiers", "declare"}, flags...)...) }
+}
+
+// importBlindedDigits imports a TxId of 32 digits beside a UETR from the funding account.
+func (f *firm) importBlindedDigits() {
+	a := &attempt{number: fundingNumber, createdAt: time.Now(), directory: f.t.TempDir()}
+	result := f.importFile(a, f.formatMessage(a, strings.Repeat("a", 32), uuid.NewString()))
+	require.Equal(f.t, stateSettled, result.state, result.text)
 }
 
 // expireIDs shortens the ID retention until the ledger has forgotten every ID so far, and then restores it.

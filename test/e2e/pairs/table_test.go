@@ -165,20 +165,19 @@ func (s side) hidesDigits() bool {
 	return s.spelling.name == nameCompact && !isOwnID
 }
 
-// consumesDigits reports whether the attempt consumes that key.
-func (s side) consumesDigits() bool {
-	return s.spelling.name == nameCompact || s.isImport && s.spelling.family == familyUUID
-}
-
 // hasNoCommonIdentifier reports whether the ledger knows the two spellings as unrelated identifiers. A TestKnownIssue
-// has such a pair.
-func (p pair) hasNoCommonIdentifier() bool {
-	return p.first.hidesDigits() && !p.second.consumesDigits() || p.second.hidesDigits() && !p.first.consumesDigits()
+// has such a pair. hasBlindedDigits is that of the firm's indexes.
+func (p pair) hasNoCommonIdentifier(hasBlindedDigits bool) bool {
+	consumesDigits := func(s side) bool {
+		return s.spelling.name == nameCompact ||
+			s.isImport && (s.spelling.family == familyUUID || s.spelling.family == familyUETR && hasBlindedDigits)
+	}
+	return p.first.hidesDigits() && !consumesDigits(p.second) || p.second.hidesDigits() && !consumesDigits(p.first)
 }
 
 // isMatchedOnlyByASearch reports whether the ledger cannot relate the attempts, and the second interface searches
 // nothing else.
 func (p pair) isMatchedOnlyByASearch() bool {
 	isGeneratedIDLinked := hasGeneratedID(p) && p.outcome == outcomeDuplicate // A link cannot have such a key.
-	return p.second.isSDK && p.outcome != outcomeLost && (p.hasNoCommonIdentifier() || isGeneratedIDLinked)
+	return p.second.isSDK && p.outcome != outcomeLost && (p.hasNoCommonIdentifier(false) || isGeneratedIDLinked)
 }
