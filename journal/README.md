@@ -210,6 +210,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 |---|---|
 | [ledger-rules](decisions/protocol-6/ledger-rules.md) | What protocol 6 changes in the ledger |
 | [protocol-4-is-upgrade-only](decisions/protocol-6/protocol-4-is-upgrade-only.md) | Protocol 4 is upgrade-only, and every protocol has the read barrier |
+| [folded-ids](decisions/protocol-6/folded-ids.md) | How does the ledger see one identifier for all spellings of an ID? |
 | [costs](decisions/protocol-6/costs.md) | What the fixes since release 0.4.0 cost |
 
 ## Bugs
@@ -241,6 +242,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [column-exemptions-pay-deferred-rows](bugs/payments/column-exemptions-pay-deferred-rows.md) | Column exemptions paid deferred rows |
 | [concurrent-answer-imports-both-unmarked](bugs/payments/concurrent-answer-imports-both-unmarked.md) | Two imports of one pacs.002 both reported that they had ended the hold |
 | [concurrent-return-never-settles](bugs/payments/concurrent-return-never-settles.md) | Of two concurrent equal returns, one never settled |
+| [concurrent-spellings-pay-twice](bugs/payments/concurrent-spellings-pay-twice.md) | Two spellings of one ID both paid |
 | [conflict-and-reissue](bugs/payments/conflict-and-reissue.md) | A conflict turned into the result of its reissue |
 | [corrected-export-hides-public-payment](bugs/payments/corrected-export-hides-public-payment.md) | A corrected export hid a public payment |
 | [corrected-public-row-cannot-be-reissued](bugs/payments/corrected-public-row-cannot-be-reissued.md) | A corrected public row kept its conflict under a new ID |

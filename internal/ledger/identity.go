@@ -10,7 +10,8 @@ import (
 
 // An operation's identifiers are its ID, its keys, its alias and its chain.FoldedID. The record of an ID that has
 // executed holds that operation's outcome. Every other used identifier has a binding: a record that repeats the outcome
-// of its original. See journal/decisions/protocol-5/idempotency-keys.md and protocol-6/folded-ids.md.
+// of its original. See journal/decisions/protocol-5/idempotency-keys.md and
+// journal/decisions/protocol-6/folded-ids.md.
 
 func recordIdentityActivation(r *blockRun) {
 	r.records.put(chain.IdentityActivationHeightKey, chain.EncodeRecordInteger(int64(r.state.height)))

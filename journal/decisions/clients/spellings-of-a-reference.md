@@ -68,8 +68,7 @@ An SDK searches no index, so only the ledger can stop its payment, and an operat
 | | An import also takes the undated key while that is free | Two dates of one `TxId` then collide if they are sent at once, and the key expires between two dates |
 | A blinded key whose secret is lost | Refuse every payment with the terms of one whose keys are opaque | No record says that a secret is missing, so it would refuse each month's rent after any declaration |
 
-Two requests that overlap meet only on the ledger too, so two spellings without a common identifier both pay (`concurrent-spellings-pay-twice`,
-`TestKnownIssueOverlappingRequestsPayTwoSpellings`). A common identifier would be the blinded 32 digits. Every payment with a UUID would have to consume
-it, which needs the encryption key and a free key, and changes the digest of a retry. It was not built.
+Two requests that overlap meet only on the ledger too. Protocol 6 closes most of the first row, and those races, by
+[folding each ID](../protocol-6/folded-ids.md).
 
 A second alias would close the first two rows. It needs a new match index in the results, which the SDKs of 0.4.0 cannot read.

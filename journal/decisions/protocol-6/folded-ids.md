@@ -1,0 +1,47 @@
+# Folded IDs
+
+## Problem
+
+The firm's index [relates the spellings of a reference](../clients/spellings-of-a-reference.md). A search cannot decide a race, a gateway's index can lag, and
+a program has no index, so [two spellings paid twice](../../bugs/payments/concurrent-spellings-pay-twice.md). The ledger must see one identifier. But a
+digest must not change, and the SDKs of 0.4.0 must decode every block: there is no room for a second alias or a fifth match index.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A read barrier before each search | It ends only the lag, and adds a round trip to a quorum |
+| The folded ID as the alias, or as a key | The alias is taken by the blinded ID. A key changes the digest of a retry. Neither helps 0.4.0's SDKs or the raw API |
+| Store each record under its folded ID | Records of protocol 5 need a second lookup, cancels forever, and two spellings that 0.4.0 has both paid would share a record |
+| **The ledger derives the folded ID, and consumes it like a key** | Chosen. No encoding changes, and a UUID in lower case or a generated ID has no further record |
+
+A match has index 0, that of the ID. An ID that has executed answers first, so a retry keeps its result even if protocol 5 has paid both spellings.
+
+## Long IDs
+
+Statements show a long ID without its hyphens. That relation is not transitive: `...-eu-1-23` and `...-eu-12-3` are distinct payments, and each excludes
+`...eu123`. So this binding is **shared**: it excludes every identifier except the shown form of another long ID.
+
+| First guess | What was wrong |
+|---|---|
+| A lookup finds a shared binding | The commands' search would refuse the second long ID, and `return` would select either payment. Lookups ignore it |
+| Only a success is bound | The table of pairs found a rejected ID that an SDK then paid without hyphens. A failure is bound too, unless that would replace a success |
+
+A shared binding lasts for the ID retention, also for a cancel or a long hold. A batch with one takes the ledger's general path.
+
+## Blinded references
+
+A `TxId` beside a `UETR`, and a program's reference key, reach the ledger only as a blinded key. If the ledger could compare that with a plain ID, every member
+could [confirm a guess](../../bugs/payments/private-txid.md). So the other payment has to carry the blinded key too.
+
+| Payment | It also consumes the blinded digits in lower case |
+|---|---|
+| An import with such a `TxId` in another case, or with any other UUID than a `UETR` as its ID | If a key is free |
+| An import with a `UETR` | The same, once the firm's index has a blinded `TxId` of 32 digits |
+| A command's or a program's UUID with hyphens | Never. It may have no alias, a key would change its digest, and it needs no secret |
+
+Giving every `UETR` that key was examined and not built. It doubles the records of the most common import, and its derived key would make the ledger
+refuse a program without the secret, which pays today. The price is that the firm's first such `TxId` can lose a race
+(`TestKnownIssueFirstBlindedDigitsMissAnOverlappingUETR`). `TestKnownIssueBlindedDigitsMissTheirUUID` has the last row.
+
+The alias of an import's folded ID stays. The ledger counts it once, and it protects a chain that still runs protocol 5.
