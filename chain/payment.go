@@ -230,7 +230,7 @@ func (r *Receipt) FindOperation(signer, id string) (operation Operation, found b
 // FindConsumer returns the operation for which the receipt's operation consumes signer's ID or key under protocol:
 // itself, a leg of its group, the hold that it accepts, or under protocol 3 its settled group for another payer.
 func (r *Receipt) FindConsumer(protocol Protocol, signer, id string) (operation Operation, found bool) {
-	if r.Signer == signer && r.Operation.consumesIdentifier(id) {
+	if r.Signer == signer && consumesIdentifier(&r.Operation, id) {
 		return r.Operation.GetContent(), true
 	}
 	isSettled := r.Result.Outcome == OutcomeSettled
@@ -244,7 +244,7 @@ func (r *Receipt) FindConsumer(protocol Protocol, signer, id string) (operation 
 	for _, leg := range r.Operation.ListLegs() {
 		switch {
 		case leg.GetPayer() != signer:
-		case leg.consumesIdentifier(id) && (isSettled || rejectsLegs):
+		case consumesIdentifier(&leg, id) && (isSettled || rejectsLegs):
 			return leg.GetContent(), true
 		case r.Operation.ID == id && isSettled && protocol.HasFinalGroups && !protocol.SeparatesGroupIDs:
 			return r.Operation, true

@@ -92,7 +92,7 @@ func bindsIdentifier(receipt *Receipt, signer, id string) bool {
 	if receipt.Signer != signer || !receipt.Result.IsRepeat() {
 		return false
 	}
-	if receipt.Operation.hasFoldedID(id) { // It has no match index of its own.
+	if hasFoldedID(&receipt.Operation, id) { // It has no match index of its own.
 		return true
 	}
 	identifiers := receipt.Operation.IndexIdentifiers()

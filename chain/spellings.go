@@ -36,7 +36,7 @@ type FoldedID struct {
 
 // DeriveFoldedID returns the FoldSpelling of the operation's ID if that differs from the ID, and otherwise the TxId that
 // stands for an ID of MaxIDLength characters.
-func (o *Operation) DeriveFoldedID() FoldedID {
+func DeriveFoldedID(o *Operation) FoldedID {
 	if !o.NeedsIDAlias() {
 		return FoldedID{}
 	}
@@ -53,11 +53,11 @@ func (o *Operation) DeriveFoldedID() FoldedID {
 }
 
 // hasFoldedID reports whether id is the operation's FoldedID, and stands for no other ID.
-func (o *Operation) hasFoldedID(id string) bool {
-	return id != "" && o.DeriveFoldedID() == FoldedID{Text: id}
+func hasFoldedID(o *Operation, id string) bool {
+	return id != "" && DeriveFoldedID(o) == FoldedID{Text: id}
 }
 
 // consumesIdentifier reports whether a lookup of id can lead to the operation.
-func (o *Operation) consumesIdentifier(id string) bool {
-	return o.HasIdentifier(id) || o.hasFoldedID(id)
+func consumesIdentifier(o *Operation, id string) bool {
+	return o.HasIdentifier(id) || hasFoldedID(o, id)
 }

@@ -64,20 +64,20 @@ func (m *Model) findOriginal(id ID) (original Record, isUsed bool) {
 }
 
 // foldID returns the identifier that protocol 6 derives from the ID of o, or "".
-func (m *Model) foldID(o chain.Operation) (folded string, isShared bool) {
+func foldID(m *Model, o chain.Operation) (folded string, isShared bool) {
 	if !m.foldsIDs {
 		return "", false
 	}
-	derived := o.DeriveFoldedID()
+	derived := chain.DeriveFoldedID(&o)
 	return derived.Text, derived.IsShared
 }
 
 // hasExclusiveLegs reports whether the folded ID of one of legs excludes another.
-func (m *Model) hasExclusiveLegs(legs []chain.Operation) bool {
+func hasExclusiveLegs(m *Model, legs []chain.Operation) bool {
 	for index, leg := range legs {
-		folded, isShared := m.foldID(leg)
+		folded, isShared := foldID(m, leg)
 		for otherIndex, other := range legs {
-			otherFolded, isOtherShared := m.foldID(other)
+			otherFolded, isOtherShared := foldID(m, other)
 			if folded != "" && otherIndex != index && other.GetPayer() == leg.GetPayer() &&
 				(other.HasIdentifier(folded) || otherFolded == folded && (!isShared || !isOtherShared)) {
 				return true
@@ -89,7 +89,7 @@ func (m *Model) hasExclusiveLegs(legs []chain.Operation) bool {
 
 // findEarlierUse returns the first original of the identifiers of payer's o that has paid or is held, or else the first.
 func (m *Model) findEarlierUse(payer string, o chain.Operation) (earlier Record, matchIndex int, isUsed bool) {
-	folded, isShared := m.foldID(o)
+	folded, isShared := foldID(m, o)
 	if isShared && m.sharedIDs[ID{payer, folded}] {
 		folded = ""
 	}
@@ -110,7 +110,7 @@ func (m *Model) findEarlierUse(payer string, o chain.Operation) (earlier Record,
 func (m *Model) bindUnusedIdentifiers(payer string, o chain.Operation, position chain.Position) {
 	original, _, hasOriginal := m.findEarlierUse(payer, o)
 	identifiers := o.ListIdentifiers()
-	switch folded, isShared := m.foldID(o); {
+	switch folded, isShared := foldID(m, o); {
 	case folded == "":
 	case !isShared:
 		identifiers = append(identifiers, folded)

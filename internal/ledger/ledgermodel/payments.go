@@ -252,7 +252,7 @@ func (m *Model) applyFinalGroup(batch *chain.Batch, group chain.Operation, posit
 			return chain.ReasonLegIDUsed
 		}
 	}
-	if m.hasExclusiveLegs(legs) {
+	if hasExclusiveLegs(m, legs) {
 		return chain.ReasonLegIDUsed
 	}
 	reason := m.authorizeAndApply(batch, group, position)

@@ -30,7 +30,7 @@ func IterateFurtherKeys(operation *chain.Operation, foldsIDs bool) iter.Seq[Furt
 		if !foldsIDs {
 			return
 		}
-		if folded := operation.DeriveFoldedID(); folded.Text != "" {
+		if folded := chain.DeriveFoldedID(operation); folded.Text != "" {
 			yield(FurtherKey{Text: folded.Text, IsShared: folded.IsShared})
 		}
 	}

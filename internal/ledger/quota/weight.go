@@ -94,7 +94,7 @@ func CountFoldedIDs(batch *chain.Batch) (counts FoldedIDCounts) {
 }
 
 func (c *FoldedIDCounts) addOperation(operation *chain.Operation) {
-	if operation.DeriveFoldedID().Text != "" {
+	if chain.DeriveFoldedID(operation).Text != "" {
 		c.All++
 		if operation.Kind == chain.KindCancel {
 			c.Cancelled++
