@@ -34,6 +34,8 @@ func (p *process) handleEvent(reported event.Event) {
 		}
 	case event.Equivocation:
 		p.checkEvidence(reported.Evidence)
+	case event.SlowLinksDeclared, event.SiteStateChanged, event.ForwardingChanged:
+		p.cluster.writeTrace("%s: %T%+[2]v", p, reported)
 	case event.Resumed:
 		p.recordResume()
 	case event.BlockExecuted:

@@ -35,6 +35,11 @@ func (c *coalition) buildFalseHint() *wire.Suspicion {
 	return hint
 }
 
+// declareSlowLinks tries to have the member's site bypassed. The hint would excuse its honest members from declaring.
+func declareSlowLinks(c *coalition, p *process) {
+	c.injectToHonestFirms(p, &wire.SlowLinks{IsDeclared: true}, c.buildFalseHint(), new(wire.BandwidthRequest))
+}
+
 func isNoOwnVote(p *process, message wire.Message) bool {
 	votes, isVotes := getContent(message).(*wire.Votes)
 	return !isVotes || len(votes.Signatures) > 1 || !votes.Signers.Has(p.firm)

@@ -43,6 +43,7 @@ import (
 //   - false-lag: claims that it never lags.
 //   - false-slowness: as false-lag, and declares itself slow to changing halves of the validators.
 //   - false-links: reports that every link to one site has failed, so that its traffic is throttled.
+//   - false-slow-links: declares its links slow, reports honest firms silent, and asks for padding.
 //   - false-forwards: alters or drops the results of forwarded batches, and forwards a batch that it has seen to everyone.
 //   - mixed: uses several of these.
 var strategies = map[string]*strategy{
@@ -89,6 +90,7 @@ var strategies = map[string]*strategy{
 	"false-lag":        {actPeriodically: claimNoLag, interval: time.Second, isSent: isNoLag},
 	"false-slowness":   {actPeriodically: declareSlownessToHalf, interval: 300 * time.Millisecond, isSent: isNoLag},
 	"false-links":      {actPeriodically: reportFailedLinks, interval: 100 * time.Millisecond, isExpensive: true},
+	"false-slow-links": {actPeriodically: declareSlowLinks, interval: 100 * time.Millisecond, isExpensive: true},
 	"false-forwards": {
 		keptType: wire.TypeBatches, actPeriodically: forwardKeptBatches, interval: 100 * time.Millisecond,
 		changeResults: alterForwardedAnswer, isExpensive: true,

@@ -27,6 +27,10 @@ type (
 		Site   string
 		IsSlow bool
 	}
+	// SlowLinksDeclared reports that this validator has found that its links do not carry the chain, or do so again.
+	SlowLinksDeclared struct{ IsDeclared bool }
+	// SiteStateChanged reports that Site is now "normal", or slow and either "bypassed" or "needed" by the quorum.
+	SiteStateChanged struct{ Site, State string }
 	// ForwardingChanged reports that the clients' batches now go to validators of other sites, or no longer do.
 	ForwardingChanged struct{ IsActive bool }
 	// ForwardTimedOut reports forwarded batches that are sent again, to another validator.

@@ -23,6 +23,10 @@ func Log(logger *slog.Logger, reported Event) {
 		logger.Info("peer does not answer", "peer", e.Peer)
 	case LinkChanged:
 		logger.Info("link changed", "site", e.Site, "is_slow", e.IsSlow)
+	case SlowLinksDeclared:
+		logger.Info("declaration of slow links changed", "is_declared", e.IsDeclared)
+	case SiteStateChanged:
+		logger.Info("state of a site changed", "site", e.Site, "state", e.State)
 	case ForwardingChanged:
 		logger.Info("forwarding of submissions to other sites changed", "is_active", e.IsActive)
 	case EpochScheduled:

@@ -30,7 +30,7 @@ const (
 	noticeInterval = time.Second
 	noticeLifetime = 3 * time.Second
 	// Batches that were submitted within onsetPeriod before forwarding starts are forwarded too, up to creditBytes.
-	onsetPeriod = 3 * time.Second
+	onsetPeriod = 10 * time.Second
 )
 
 // LocalPool holds the batches that the validator has admitted itself.
@@ -100,7 +100,7 @@ func NewForwarder(pacer *Pacer, config Config, rotation int) *Forwarder {
 
 // IsDownloadPaused reports whether blocks and snapshots must leave this site's slow links to its clients.
 func (f *Forwarder) IsDownloadPaused(now time.Duration) bool {
-	return f.peers.Throttle.IsThrottlingOwnSite() && f.isSiteForwarding(now)
+	return f.peers.Throttle.IsIsolated() && f.isSiteForwarding(now)
 }
 
 func (f *Forwarder) isSiteForwarding(now time.Duration) bool {

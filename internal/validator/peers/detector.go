@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/monotonic"
@@ -54,9 +55,13 @@ type detector struct {
 	Mesh
 	blockLog BlockLog
 
-	links   []link // By site. The own site's gives only its round trip.
-	pending []*probe
-	lastID  uint32
+	links []link // By site. The own site's gives only its round trip.
+	// declaredLinks holds the sites whose links are slow by SlowLinks.
+	declaredLinks chain.Bitmap
+	// isLagging means that this validator falls behind, so SlowLinks needs current samples.
+	isLagging bool
+	pending   []*probe
+	lastID    uint32
 	// peakDelay is the decaying peak of the delays inside the site, which follows the load of the machines.
 	peakDelay time.Duration
 
@@ -81,6 +86,9 @@ func (d *detector) setEpoch(view component.View, byName map[string]*Peer) {
 	if previous == nil || !slices.Equal(previous.Sites, d.epoch.Sites) || previousSite != d.site {
 		d.links, d.pending = make([]link, len(d.epoch.Sites)), nil
 		d.Links = newLinks(d.site, len(d.epoch.Sites))
+		d.declaredLinks = nil
+		d.slowSites = nil
+		d.slowLinks = nil
 		for _, p := range byName {
 			p.reportedRoundTrips = nil
 		}
@@ -225,7 +233,7 @@ func (d *detector) handleAnswer(view component.View, p *Peer, id uint32) time.Du
 	}
 	if sampleIndex >= 0 {
 		l.answeredAt = view.Now
-		l.measureRoundTrip()
+		l.measureRoundTrip(view.Now)
 		if l.reporter != nil && sent.sentAt >= l.reportedAt && !sent.isOverdue {
 			l.reporter.chargeWrongHint(view.Now, l.reportedAt)
 			l.reporter = nil
@@ -255,7 +263,11 @@ func (d *detector) updateLink(view component.View, site int) {
 	if site != d.site {
 		l.updateState(view.Now)
 	}
-	d.Links.roundTrips[d.site][site] = l.getRoundTrip(view.Now)
+	roundTrip := l.getRoundTrip(view.Now)
+	if d.declaredLinks.Has(site) {
+		roundTrip = max(roundTrip, SlowRoundTrip)
+	}
+	d.Links.roundTrips[d.site][site] = roundTrip
 	if l.state == previous {
 		return
 	}

@@ -49,7 +49,7 @@ func (d *detector) sendHint() {
 	}
 	hint.EpochNumber = d.epoch.Number
 	for index, p := range d.members {
-		if p != nil && !p.hasFailedProbe && !hint.Sites.Has(d.epoch.GetSiteIndex(index)) {
+		if p != nil && !p.hasFailedProbe && !d.isThrottled(p) && !hint.Sites.Has(d.epoch.GetSiteIndex(index)) {
 			d.env.SendControl(p.Name, &hint)
 		}
 	}

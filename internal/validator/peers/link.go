@@ -16,6 +16,8 @@ const (
 	sampleCount = 4
 	// maxSamples bounds the probes remembered per site.
 	maxSamples = 64
+	// The round trip without a queue is the minimum of the last one to two basePeriod.
+	basePeriod = time.Minute
 )
 
 // probe is a request whose answer shows that a peer is alive, and measures the round trip to its site.
@@ -47,6 +49,9 @@ type link struct {
 	samples []*probe // Oldest first.
 	// measured is the round trip by the latest answers, or 0.
 	measured time.Duration
+	// minima holds the shortest round trip of the basePeriod that ends at minimumUntil, and of the one before; 0 if none.
+	minima       [2]time.Duration
+	minimumUntil time.Duration
 	// reporter is the neighbor whose hint makes the link count as failed, until samples since reportedAt decide.
 	reporter   *Peer
 	reportedAt time.Duration
@@ -63,7 +68,7 @@ type link struct {
 func (l *link) addSample(sent *probe) { l.samples = recent.Append(l.samples, sent, maxSamples) }
 
 // measureRoundTrip follows the answer to a sample.
-func (l *link) measureRoundTrip() {
+func (l *link) measureRoundTrip(now time.Duration) {
 	l.measured = component.Never
 	var answerCount int
 	for _, sent := range slices.Backward(l.samples) {
@@ -72,6 +77,31 @@ func (l *link) measureRoundTrip() {
 			answerCount++
 		}
 	}
+	if now >= l.minimumUntil {
+		l.minima = [2]time.Duration{l.measured, l.minima[0]}
+		l.minimumUntil = now + basePeriod
+	}
+	l.minima[0] = min(l.minima[0], l.measured)
+}
+
+// getBaseRoundTrip returns the round trip without a queue, or 0 if it is unknown.
+func (l *link) getBaseRoundTrip() time.Duration {
+	return min(l.minima[0], cmp.Or(l.minima[1], l.minima[0]))
+}
+
+// isCongested reports whether the link delivers, and its last two answers have exceeded the base round trip by margin.
+func (l *link) isCongested(now, margin time.Duration) bool {
+	const answerCount = 2
+	var lateCount int
+	for _, sent := range slices.Backward(l.samples) {
+		if sent.isAnswered && sent.roundTrip <= l.getBaseRoundTrip()+margin || lateCount == answerCount {
+			break
+		}
+		if sent.isAnswered {
+			lateCount++
+		}
+	}
+	return lateCount == answerCount && now < l.answeredAt+2*backgroundInterval
 }
 
 // countFailures returns how many probes have been overdue since the last that was not, and how many have

@@ -25,10 +25,10 @@ type Mesh struct {
 	members    []*Peer // By index in epoch; nil unless connected.
 	// An avoided validator may be alive, but is stopping, not voting, catching up or slow.
 	avoided, slow chain.Bitmap
-	// throttledSites are those that Throttle has selected.
-	throttledSites chain.Bitmap
-	siteStates     []SiteState
-	revision       uint64
+	// These are the verdict of Throttle. slowLinks holds the other sites that are slow, or all if the own one is.
+	slowSites, slowLinks chain.Bitmap
+	areSlowSitesNeeded   bool
+	revision             uint64
 }
 
 // GetRevision returns a number that changes whenever a choice of a member may.

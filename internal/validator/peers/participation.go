@@ -80,6 +80,10 @@ func (p *Participation) HasStoppedVoting(view component.View, index int) bool {
 	return p.records[index].lastVoteHeight+absentAfterHeights <= view.Height
 }
 
+func (p *Participation) hasVotedAtTip(view component.View, index int) bool {
+	return p.records[index].lastVoteHeight >= view.Height
+}
+
 // IsProposerDown reports, under protocol 1, whether waiting for the proposal at height of the validator with index
 // in epoch is pointless. isDue means that height follows the tip and that its block is due.
 func (p *Participation) IsProposerDown(

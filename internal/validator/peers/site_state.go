@@ -13,10 +13,15 @@ const (
 	SiteNeeded
 )
 
+func (s SiteState) String() string { return [...]string{"normal", "bypassed", "needed"}[s] }
+
 // GetSiteState returns the state of the site with that index in the epoch after the tip. It may be the local site.
 func (m *Mesh) GetSiteState(site int) SiteState {
-	if site >= len(m.siteStates) {
+	switch {
+	case !m.slowSites.Has(site):
 		return SiteNormal
+	case m.areSlowSitesNeeded:
+		return SiteNeeded
 	}
-	return m.siteStates[site]
+	return SiteBypassed
 }

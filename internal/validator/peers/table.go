@@ -41,8 +41,10 @@ type Peer struct {
 
 	*RateLimits
 	liveness
-	lag   lagReport
-	index int // In the epoch after the tip, or component.NoValidator.
+	lag                     lagReport
+	declaration             declaration
+	nextBandwidthResponseAt time.Duration
+	index                   int // In the epoch after the tip, or component.NoValidator.
 }
 
 // GetHeardAt returns when the last frame of p arrived.
@@ -72,6 +74,8 @@ type Table struct {
 	Participation *Participation
 	// Lags tracks who is slow.
 	Lags *LagTracker
+	// SlowLinks tracks whose links do not carry the chain.
+	SlowLinks *SlowLinks
 	// Throttle keeps consensus off slow links.
 	Throttle *Throttle
 	// HasOnlyLocalPeers is set on an observer, which measures no round trips.
@@ -96,6 +100,7 @@ func NewTable(env *component.Environment, blockLog BlockLog) *Table {
 	t.detector = detector{Mesh: Mesh{env: env}, blockLog: blockLog}
 	t.Participation = &Participation{table: t}
 	t.Throttle = &Throttle{table: t, failedAt: map[string]time.Duration{}}
+	t.SlowLinks = &SlowLinks{table: t, declaredAt: map[string]time.Duration{}}
 	t.Mesh = &t.detector.Mesh
 	t.Lags = &LagTracker{mesh: t.Mesh}
 	return t
@@ -143,6 +148,7 @@ func (t *Table) RunTick(view component.View) {
 	t.runTick(view)
 	t.probeFutureMembers(view)
 	t.RefreshClaims(view)
+	t.SlowLinks.RunTick(view)
 	t.networkRoundTrip = min(t.Links.computeDiameter(), MaxRoundTrip)
 }
 
@@ -180,6 +186,7 @@ func (t *Table) HandleProbe(view component.View, sender *Peer, probe *wire.Probe
 		reply := t.buildProbe(view)
 		reply.ReplyID = probe.RequestID
 		t.env.SendControl(sender.Name, &reply)
+		t.SlowLinks.sendDeclaration(sender)
 	}
 	if hasChanged = t.isWaiting(view, sender.IsStopping, sender.FenceHeight) != wasWaiting; hasChanged {
 		t.RefreshClaims(view)

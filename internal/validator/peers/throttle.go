@@ -5,56 +5,49 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/backoff"
 	"github.com/wickerline/wickerline/internal/validator/component"
-	"github.com/wickerline/wickerline/internal/validator/monotonic"
+	"github.com/wickerline/wickerline/internal/validator/event"
 )
 
 const (
-	// maxCommitGap without a decision lifts the throttle of a connected validator. A second gap within repeatedGapPeriod
-	// keeps it lifted for liftDuration, since the chain may need the slow site for each block.
-	maxCommitGap      = 1500 * time.Millisecond
-	repeatedGapPeriod = 10 * time.Second
-	liftDuration      = 20 * time.Second
-	// isolatedProgressTimeout is the time in which an isolated validator learns over its slow links that the chain has
-	// advanced without it.
-	isolatedProgressTimeout = 5 * time.Second
-	// onsetDuration replaces that at first, while the links still hold what was sent before the throttle.
-	onsetDuration = 10 * time.Second
+	// The chain has stopped once a block is stallTimeout later than an empty one would be. A slow site learns of each
+	// block over its links, within newsTimeout, or onsetTimeout while they still hold what was sent before the throttle.
+	stallTimeout              = chain.IdleBlockIntervalMs*time.Millisecond + time.Second
+	newsTimeout, onsetTimeout = 6 * time.Second, 10 * time.Second
+	// After a stop the slow sites stay needed for firstNeededPeriod, and four times as long if it repeats.
+	firstNeededPeriod, maxNeededPeriod = 5 * time.Second, 2 * time.Minute
 	// From a margin of maxOnsetMargin the machines are too busy for late probes to show a failed link.
 	maxOnsetMargin = 400 * time.Millisecond
 )
 
-// Throttle keeps consensus traffic off the links of a site that has only slow ones, for as long as the chain commits
-// without that site. Those links cannot carry every block, but they can carry the site's own batches and receipts.
-// See journal/decisions/consensus/crawling-site.md.
+// Throttle gives each site its SiteState, and keeps consensus traffic off the links of a bypassed one. Those links
+// cannot carry every block, but they can carry the site's own batches and receipts.
+//
+// A site is slow if it has declared so by SlowLinks, or, seconds sooner, if every route to it has failed. It is bypassed
+// for as long as the chain commits without it. See journal/decisions/consensus/slow-site-rule.md.
 type Throttle struct {
 	table *Table
-	// epoch is the one whose sites Mesh.throttledSites names.
+	// epoch is the one whose sites Mesh.slowSites names.
 	epoch *chain.Epoch
-	// failedSites are those to which every route is late or slow.
-	failedSites chain.Bitmap
-	isIsolated  bool
-	// failedAt holds when each site was last among failedSites.
+	// failedAt holds when every route to each site has last been late or slow.
 	failedAt map[string]time.Duration
 
-	// lastGapStart is the decision after which the last commit gap began.
-	lastGapStart monotonic.Optional
-	liftedUntil  time.Duration
-	// onsetAt is when this site last became isolated, but not within liftDuration of the previous time.
-	onsetAt monotonic.Optional
-	// networkProgressAt is when the network's height rose to networkHeight.
-	networkHeight     uint64
-	networkProgressAt time.Duration
+	// slowSince is when the first of the slow sites became slow.
+	slowSince    time.Duration
+	neededPeriod backoff.Period
+	// networkProgressAt is when the network's height rose to networkHeight. neededHeight is that height at the time
+	// when the own site became needed.
+	networkHeight, neededHeight uint64
+	networkProgressAt           time.Duration
 }
 
-// IsIsolated reports whether every route from this site has failed, and the other sites hold a quorum. It implies
-// that this validator is in the epoch, which may have changed since Advance.
+// IsIsolated reports whether the own site is bypassed. It implies that this validator is in the epoch, which may have
+// changed since Advance.
 func (t *Throttle) IsIsolated() bool {
-	return t.isIsolated && t.table.Mesh.self != component.NoValidator
+	mesh := t.table.Mesh
+	return mesh.self != component.NoValidator && mesh.GetSiteState(mesh.site) == SiteBypassed
 }
-
-// IsThrottlingOwnSite reports whether this validator is isolated, and sends no consensus traffic to other sites.
-func (t *Throttle) IsThrottlingOwnSite() bool { return t.isIsolated && len(t.table.throttledSites) > 0 }
 
 // HasFailedWithin reports whether every route to the site of p has failed at some time in the last period.
 func (t *Throttle) HasFailedWithin(view component.View, p *Peer, period time.Duration) bool {
@@ -70,93 +63,142 @@ func (t *Throttle) HasFailedWithin(view component.View, p *Peer, period time.Dur
 func (t *Throttle) Advance(view component.View) {
 	mesh := t.table.Mesh
 	if t.table.networkHeight > t.networkHeight {
-		t.networkHeight, t.networkProgressAt = t.table.networkHeight, view.Now
+		t.networkHeight = t.table.networkHeight
+		t.networkProgressAt = view.Now
 	}
-	t.failedSites = mesh.Links.listFailedSites()
-	for site := range t.failedSites.IterateIndexes() {
+	failedSites := mesh.Links.listFailedSites()
+	for site := range t.table.declaredLinks.IterateIndexes() {
+		failedSites.Set(site)
+	}
+	for site := range failedSites.IterateIndexes() {
 		t.failedAt[mesh.epoch.Sites[site]] = view.Now
 	}
-	wasIsolated := t.isIsolated
-	t.isIsolated = len(t.failedSites) > 0 && t.failedSites.CountIndexes() == len(mesh.epoch.Sites)-1 &&
-		mesh.self != component.NoValidator && t.hasQuorum(func(index int) bool {
-		// Sessions time out in a deep queue, and few open again while the links are slow.
-		return (wasIsolated || mesh.members[index] != nil) && mesh.epoch.GetSiteIndex(index) != mesh.site
-	})
-	if t.isIsolated && !wasIsolated && view.Now >= t.onsetAt.GetOr(-liftDuration)+liftDuration {
-		t.onsetAt.Set(view.Now)
+	for site := range mesh.slowLinks.IterateIndexes() { // The reports of a third site may offer a route for a moment.
+		if view.Now < t.failedAt[mesh.epoch.Sites[site]]+component.TickInterval {
+			failedSites.Set(site)
+		}
 	}
-	if len(t.failedSites) > 0 && t.isChainIndependent(view) {
-		t.setThrottledSites(t.failedSites)
-	} else {
-		t.setThrottledSites(nil)
-	}
-	t.updateSiteStates()
-}
-
-func (t *Throttle) updateSiteStates() {
-	mesh := t.table.Mesh
-	if mesh.siteStates = nil; len(t.failedSites) == 0 {
+	slowSites := t.listSlowSites(view, failedSites)
+	if len(slowSites) == 0 {
+		t.publishVerdict(nil, nil, false)
 		return
 	}
-	slowSites := t.failedSites
-	if t.failedSites.CountIndexes() == len(mesh.epoch.Sites)-1 {
-		slowSites = nil
-		slowSites.Set(mesh.site)
+	isNeeded := mesh.areSlowSitesNeeded
+	if len(mesh.slowSites) == 0 {
+		t.slowSince = view.Now
+		isNeeded = !t.hasQuorumWithout(slowSites, t.isConnected)
+		t.neededHeight = max(view.Height, t.networkHeight)
 	}
-	state := SiteNeeded
-	if t.hasQuorum(func(index int) bool {
-		return (index == mesh.self || mesh.members[index] != nil) && !slowSites.Has(mesh.epoch.GetSiteIndex(index))
-	}) {
-		state = SiteBypassed
+	if slowSites.Has(mesh.site) {
+		isNeeded = t.isOwnSiteNeeded(view, slowSites, isNeeded)
+	} else {
+		isNeeded = t.areOtherSitesNeeded(view, slowSites, isNeeded)
 	}
-	mesh.siteStates = make([]SiteState, len(mesh.epoch.Sites))
-	for site := range slowSites.IterateIndexes() {
-		mesh.siteStates[site] = state
-	}
+	t.publishVerdict(slowSites, failedSites, isNeeded)
 }
 
-// isChainIndependent reports whether the chain commits without the failed links. An isolated validator takes that from
-// the heights of more than a third of stake, so faulty members cannot keep it throttled in a stall.
-func (t *Throttle) isChainIndependent(view component.View) bool {
-	if t.isIsolated {
-		// In an overload every site finds all its links late, and the chain needs them all.
-		isAtOnset := view.Now < t.onsetAt.GetOr(0)+onsetDuration && t.table.GetMargin() < maxOnsetMargin &&
-			t.table.Links.areOtherSitesConnected()
-		return isAtOnset || t.table.IsFarBehind(view) && view.Now < t.networkProgressAt+isolatedProgressTimeout
-	}
-	isInGap := view.Now >= view.ProgressAt+maxCommitGap
-	if lastStart, hasGap := t.lastGapStart.Get(); isInGap && (!hasGap || lastStart != view.ProgressAt) {
-		if hasGap && view.ProgressAt < lastStart+repeatedGapPeriod {
-			t.liftedUntil = view.Now + liftDuration
-		}
-		t.lastGapStart.Set(view.ProgressAt)
-	}
+// listSlowSites returns failedSites, or the own site if that is all others. They must hold under half of the stake, which
+// excludes a partition into halves. In an overload every site finds its links late, and none becomes slow.
+func (t *Throttle) listSlowSites(view component.View, failedSites chain.Bitmap) chain.Bitmap {
 	mesh := t.table.Mesh
-	return !isInGap && view.Now >= t.liftedUntil && t.hasQuorum(func(index int) bool {
-		return mesh.IsAlive(index) && !t.failedSites.Has(mesh.epoch.GetSiteIndex(index))
+	if len(failedSites) == 0 || mesh.self == component.NoValidator {
+		return nil
+	}
+	slowSites := failedSites
+	isPlausible := t.table.GetMargin() < maxOnsetMargin
+	if failedSites.CountIndexes() == len(mesh.epoch.Sites)-1 && !t.isMinority(failedSites) {
+		slowSites = nil
+		slowSites.Set(mesh.site)
+		isPlausible = isPlausible && mesh.Links.areOtherSitesConnected() || t.table.IsFarBehind(view)
+	}
+	if !t.isMinority(slowSites) || !isPlausible && !slices.Equal(slowSites, mesh.slowSites) {
+		return nil
+	}
+	return slowSites
+}
+
+func (t *Throttle) isMinority(sites chain.Bitmap) bool {
+	return 2*t.sumStakeWithout(sites, func(int) bool { return true }) > t.table.epoch.GetTotalStake()
+}
+
+// isOwnSiteNeeded takes the chain's progress from the heights of more than a third of stake, so faulty members cannot
+// keep the site throttled in a stall.
+func (t *Throttle) isOwnSiteNeeded(view component.View, ownSite chain.Bitmap, wasNeeded bool) bool {
+	if wasNeeded {
+		// The claims of a stopped chain still rise by the heights in flight, and a needed site lags by as many.
+		slack := 2 * t.table.env.PipelineDepth
+		return t.networkHeight <= max(t.neededHeight, view.Height)+slack
+	}
+	t.neededHeight = max(view.Height, t.networkHeight)
+	progressAt := max(t.networkProgressAt, view.ProgressAt)
+	if t.networkHeight > view.Height { // The own tip then rises by the download, in a stall too.
+		progressAt = t.networkProgressAt
+	}
+	deadline := max(progressAt+newsTimeout, t.slowSince+onsetTimeout)
+	if !t.hasQuorumWithout(ownSite, t.isConnected) { // That alone proves nothing: sessions time out in a deep queue.
+		deadline = progressAt + stallTimeout
+	}
+	return view.Now >= deadline
+}
+
+// areOtherSitesNeeded keeps slowSites needed until the others are a quorum of the votes for the tip.
+func (t *Throttle) areOtherSitesNeeded(view component.View, slowSites chain.Bitmap, wasNeeded bool) bool {
+	if wasNeeded {
+		return view.Now < t.neededPeriod.Until || view.Now >= view.ProgressAt+stallTimeout ||
+			!t.hasQuorumWithout(slowSites, func(index int) bool {
+				return t.table.IsAlive(index) && t.table.Participation.hasVotedAtTip(view, index)
+			})
+	}
+	if view.Now >= view.ProgressAt+stallTimeout {
+		t.neededPeriod.Start(view.Now, firstNeededPeriod, maxNeededPeriod, maxNeededPeriod)
+		return true
+	}
+	// A hint alone does not count, or a false one would lift the throttle.
+	return !t.hasQuorumWithout(slowSites, func(index int) bool {
+		return t.isConnected(index) && (index == t.table.self || !t.table.members[index].IsSilent(view))
 	})
 }
 
-func (t *Throttle) hasQuorum(isCounted func(index int) bool) bool {
-	var stake uint64
-	for index, validator := range t.table.epoch.Validators {
-		if isCounted(index) {
+func (t *Throttle) isConnected(index int) bool {
+	return index == t.table.self || t.table.members[index] != nil
+}
+
+// hasQuorumWithout reports whether the validators outside sites for which isCounted is true form a quorum.
+func (t *Throttle) hasQuorumWithout(sites chain.Bitmap, isCounted func(index int) bool) bool {
+	return t.table.epoch.IsQuorum(t.sumStakeWithout(sites, isCounted))
+}
+
+func (t *Throttle) sumStakeWithout(sites chain.Bitmap, isCounted func(index int) bool) (stake uint64) {
+	epoch := t.table.epoch
+	for index, validator := range epoch.Validators {
+		if !sites.Has(epoch.GetSiteIndex(index)) && isCounted(index) {
 			stake += validator.Stake
 		}
 	}
-	return t.table.epoch.IsQuorum(stake)
+	return stake
 }
 
-func (t *Throttle) setThrottledSites(sites chain.Bitmap) {
+// publishVerdict gives the mesh slowSites, and slowLinks, which are the sites that this one reaches over their links.
+func (t *Throttle) publishVerdict(slowSites, slowLinks chain.Bitmap, isNeeded bool) {
 	mesh := t.table.Mesh
-	if slices.Equal(mesh.throttledSites, sites) && t.epoch == mesh.epoch {
+	if t.epoch == mesh.epoch && mesh.areSlowSitesNeeded == isNeeded && slices.Equal(mesh.slowSites, slowSites) &&
+		slices.Equal(mesh.slowLinks, slowLinks) {
 		return
 	}
-	mesh.throttledSites, t.epoch = sites, mesh.epoch
+	previous := *mesh
+	t.epoch = mesh.epoch
+	mesh.slowSites = slowSites
+	mesh.slowLinks = slowLinks
+	mesh.areSlowSitesNeeded = isNeeded
 	mesh.env.Outbox.ThrottledPeers = map[string]bool{}
-	for site := range sites.IterateIndexes() {
-		for _, index := range mesh.epoch.GetSiteMembers(site) {
-			mesh.env.Outbox.ThrottledPeers[mesh.epoch.Validators[index].Name] = true
+	for index, validator := range mesh.epoch.Validators {
+		if !isNeeded && slowLinks.Has(mesh.epoch.GetSiteIndex(index)) {
+			mesh.env.Outbox.ThrottledPeers[validator.Name] = true
+		}
+	}
+	for site, name := range mesh.epoch.Sites {
+		if state := mesh.GetSiteState(site); state != previous.GetSiteState(site) {
+			mesh.env.Emit(event.SiteStateChanged{Site: name, State: state.String()})
 		}
 	}
 }
@@ -191,14 +233,16 @@ func (l *Links) areOtherSitesConnected() bool {
 	return 2*failedCount <= linkCount
 }
 
-// isThrottled reports whether p is behind a throttled link.
-func (m *Mesh) isThrottled(p *Peer) bool { return m.env.Outbox.ThrottledPeers[p.Name] }
+// isThrottled reports whether p is behind a link of a slow site, which carries no probe that is only for p.
+func (m *Mesh) isThrottled(p *Peer) bool {
+	return p.index != component.NoValidator && m.slowLinks.Has(m.epoch.GetSiteIndex(p.index))
+}
 
 // getFailedProbeInterval returns the time between this validator's probes of the failed link to site. The probes of a
 // large site would take a fifth of a throttled link.
 func (m *Mesh) getFailedProbeInterval(site int) time.Duration {
 	const membersPerTick = 5
-	if !m.throttledSites.Has(site) || m.Links.GetRoundTrip(site) < SlowRoundTrip {
+	if !m.slowLinks.Has(site) || m.Links.GetRoundTrip(site) < SlowRoundTrip {
 		return component.TickInterval
 	}
 	tickCount := max(1, len(m.epoch.GetSiteMembers(m.site))/membersPerTick)

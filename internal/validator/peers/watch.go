@@ -31,8 +31,11 @@ func (d *detector) advanceLinks(view component.View) {
 		switch {
 		case l.measured == 0 || l.state != linkHealthy || l.hasOverdue && !d.isMonitor(view, site):
 			interval = d.getFailedProbeInterval(site)
+		case d.declaredLinks.Has(site):
 		case d.isMonitor(view, site):
 			interval = watchInterval
+		case d.isLagging:
+			interval = component.TickInterval
 		}
 		l.nextProbe = min(l.nextProbe, view.Now+interval)
 		if view.Now >= l.nextProbe {

@@ -16,6 +16,8 @@ func advanceForwarding(r *Replica) {
 	for _, batch := range r.forwarder.Advance(r.getView(), r.forwarder.IsNeeded() && AcceptsBatches(r), r.admission) {
 		if submitToPool(r, batches.PrepareBatches(r.GetLedger(), batch)[0]) != nil {
 			r.host.OnForwardExpired(batch.ID)
+		} else {
+			r.forwarder.RecordLocalBatch(r.now, batch)
 		}
 	}
 }

@@ -133,6 +133,12 @@ func (r *Replica) handleStateless(sender *peers.Peer, message wire.Message) bool
 		sender.StopAcknowledgement = *message
 	case *wire.Lag:
 		r.peers.Lags.HandleLag(r.now, sender, message)
+	case *wire.SlowLinks:
+		r.peers.SlowLinks.HandleDeclaration(r.getView(), sender, message)
+	case *wire.BandwidthRequest:
+		r.peers.SlowLinks.HandleBandwidthRequest(r.now, sender, message)
+	case *wire.BandwidthResponse:
+		r.peers.SlowLinks.HandleBandwidthResponse(r.getView(), sender, message)
 	case *wire.Suspicion:
 		r.peers.HandleSuspicion(r.getView(), sender, message)
 	case *wire.SnapshotRequest:

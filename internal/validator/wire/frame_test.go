@@ -88,6 +88,7 @@ func listSampleMessages() []Message {
 		&SnapshotRequest{7, 1}, &SnapshotOffer{[][]byte{data}, data[1:], data[2:]}, &partRequest,
 		&PartChunk{partRequest, data}, &Forward{Batches{[][]byte{data}}},
 		&Timing{1, 2, 3}, &Fragment{1, 1000, data}, new(ForwardAcknowledgement),
+		&SlowLinks{true}, &BandwidthRequest{7}, &BandwidthResponse{7},
 		&CommitRequest{7}, &CommitResponse{commit},
 		&ForwardResults{7, []BatchResult{{chain.Hash{1}, resultrange.Range{
 			FirstIndex: 2, Results: data, FirstPath: data[1:], LastPath: data[2:],

@@ -1,8 +1,6 @@
 package latency
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 	"time"
 
@@ -36,21 +34,4 @@ func TestKnownIssueTwoSubstitutesOfASilentProposerFailARound(t *testing.T) {
 	options := newOptions(t, workload.ScenarioSteady, 5*time.Second)
 	options.Scenario.Seed, options.Strategy, options.FaultyCount = 6, "abstain", 1
 	require.Positive(t, runOneSeed(t, options).FailedRoundCount)
-}
-
-// Expected: the median receipt of the site takes under 3 s, as it does with an interval of 1 s.
-func TestKnownIssueCrawlingSiteStarvesAtABlockIntervalOfTwoSeconds(t *testing.T) {
-	options := newCrawlOptions(t, 60*time.Second, "")
-	options.ValidatorCount, options.Scenario.Rate, options.MinBlockInterval = 12, 2000, 2*time.Second
-	require.Greater(t, runOneSeed(t, options).Uncovered.P50, 10*time.Second)
-}
-
-// Expected: the site's validators forward, and its median receipt takes under 3 s, as with 500 ms more delay.
-func TestKnownIssueSiteThatLosesOnlyBandwidthGetsLateReceipts(t *testing.T) {
-	options := newOptions(t, workload.ScenarioSteady, 34*time.Second)
-	options.ValidatorCount, options.Scenario.Rate = 6, designRate
-	options.FaultsPath = filepath.Join(t.TempDir(), "faults.csv")
-	faults := "offset_ms,action,target,value\n1000,rate,na-east,0.5\n1000,rate,na-east:na-west,4\n31000,heal,na-east,\n"
-	require.NoError(t, os.WriteFile(options.FaultsPath, []byte(faults), 0o600))
-	require.Greater(t, runOneSeed(t, options).Uncovered.P50, 5*time.Second)
 }

@@ -1,0 +1,249 @@
+package peers
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/event"
+	"github.com/wickerline/wickerline/internal/validator/monotonic"
+	"github.com/wickerline/wickerline/internal/validator/wire"
+)
+
+const (
+	// progressWindow is the period over which a validator compares its progress with the network's.
+	progressWindow = time.Second
+	// A frame may be dropped, so the next answers to a peer's probes repeat a change of the declaration.
+	declarationRepeatCount = 8
+)
+
+// declaration is the state of wire.SlowLinks on one connection.
+type declaration struct {
+	isReceived, isSent bool
+	// repeatCount is the number of further messages that state isSent.
+	repeatCount int
+}
+
+// progressSample holds the own height and the network's at one time.
+type progressSample struct {
+	takenAt               time.Duration
+	height, networkHeight uint64
+}
+
+func (s progressSample) getLag() uint64 { return max(s.networkHeight, s.height) - s.height }
+
+// SlowLinks finds the sites whose links do not carry the chain, whatever their round trips.
+//
+// A validator declares its links slow if it falls behind, or the chain stops, while most of them are congested. One that
+// catches up gains on the chain, an overloaded one has a margin above its links' delays, and a cut link has no queue. A
+// site is slow while all its members declare that, so a false declaration has no effect on an honest validator.
+type SlowLinks struct {
+	table                   *Table
+	isDeclared, isPublished bool
+	// slowAt is the last tick at which the own site was slow, which a throttle hides within a second.
+	slowAt monotonic.Optional
+	// samples cover the last progressWindow, oldest first.
+	samples []progressSample
+	// declaredAt holds, by the names of the slow sites, when all their members have last been found to declare.
+	declaredAt map[string]time.Duration
+	bandwidth  bandwidthProbe
+}
+
+// RunTick makes or withdraws this validator's declaration.
+func (s *SlowLinks) RunTick(view component.View) {
+	t := s.table
+	if t.self == component.NoValidator {
+		s.isDeclared = false
+		s.publishDeclaration(view)
+		return
+	}
+	current := progressSample{view.Now, view.Height, t.networkHeight}
+	s.samples = append(s.samples, current)
+	for len(s.samples) > 1 && s.samples[1].takenAt <= view.Now-progressWindow {
+		s.samples = s.samples[1:]
+	}
+	earlier := s.samples[0]
+	isBehind := view.Height < earlier.networkHeight
+	isOverdue := view.Now >= view.ProgressAt+getMinBlockInterval(view)+progressWindow
+	t.isLagging = isBehind && current.getLag() >= earlier.getLag() || isOverdue && t.claimedHeight > view.Height
+	state := t.GetSiteState(t.site)
+	if state != SiteNormal {
+		s.slowAt.Set(view.Now)
+	}
+	wasSlow := s.slowAt.IsSet() && !s.slowAt.IsReached(view.Now-progressWindow)
+	switch {
+	case view.Fence > view.Height || view.IsSuspended:
+		s.isDeclared = false
+	case t.areMostLinksCongested(view.Now):
+		s.isDeclared = s.isDeclared || t.isLagging || isOverdue || wasSlow
+	case t.isLagging || view.Height == earlier.height:
+	case state == SiteNormal:
+		s.isDeclared = false
+	case state == SiteBypassed && !isBehind && s.bandwidth.isTrialAllowed(view.Now):
+		s.isDeclared = false // The load has fallen so far that the download keeps up.
+	}
+	s.publishDeclaration(view)
+	for site := range t.links {
+		if site == t.site && s.isSiteDeclared(site) {
+			s.bandwidth.sendRequest(view, t)
+		} else if site != t.site && !s.isSiteDeclared(site) {
+			s.probeUndeclaredMembers(view, site)
+		}
+	}
+}
+
+func getMinBlockInterval(view component.View) time.Duration {
+	return time.Duration(view.Epoch.Parameters.MinBlockIntervalMs) * time.Millisecond
+}
+
+// publishDeclaration skips a peer behind a link whose round trip shows it to be slow. That one learns by its probes.
+func (s *SlowLinks) publishDeclaration(view component.View) {
+	t := s.table
+	if s.isDeclared != s.isPublished {
+		s.isPublished = s.isDeclared
+		if !s.isDeclared {
+			delete(s.declaredAt, t.epoch.Sites[t.site])
+		}
+		t.env.Emit(event.SlowLinksDeclared{IsDeclared: s.isDeclared})
+	}
+	for index, p := range t.members {
+		if p != nil && p.declaration.isSent != s.isDeclared &&
+			(!s.isDeclared || t.links[t.epoch.GetSiteIndex(index)].measured < SlowRoundTrip) {
+			s.sendDeclaration(p)
+		}
+	}
+	s.updateDeclaredSites(view)
+}
+
+// sendDeclaration tells p of a change, up to declarationRepeatCount times.
+func (s *SlowLinks) sendDeclaration(p *Peer) {
+	if p.declaration.isSent != s.isDeclared {
+		p.declaration.isSent = s.isDeclared
+		p.declaration.repeatCount = declarationRepeatCount
+	}
+	if p.declaration.repeatCount > 0 && p.Protocol >= wire.SlowLinksPeerProtocol {
+		p.declaration.repeatCount--
+		s.table.env.SendControl(p.Name, &wire.SlowLinks{IsDeclared: s.isDeclared})
+	}
+}
+
+// probeUndeclaredMembers probes the rest of a site of which most members have declared. A declaration may wait for
+// seconds in a connection that has lost packets, and the probe then shows that member to be silent.
+func (s *SlowLinks) probeUndeclaredMembers(view component.View, site int) {
+	t := s.table
+	members := t.epoch.GetSiteMembers(site)
+	var undeclared []*Peer
+	var declaredCount int
+	for _, index := range members {
+		if p := t.members[index]; p != nil && p.declaration.isReceived {
+			declaredCount++
+		} else if p != nil && !p.hasFailedProbe && (p.check == nil || view.Now >= p.check.sentAt+backgroundInterval) {
+			undeclared = append(undeclared, p)
+		}
+	}
+	if 2*declaredCount > len(members) && t.links[site].measured < SlowRoundTrip {
+		for _, p := range undeclared {
+			t.checkPeer(view, p)
+		}
+	}
+}
+
+// HandleDeclaration records the declaration of sender, or its withdrawal.
+func (s *SlowLinks) HandleDeclaration(view component.View, sender *Peer, message *wire.SlowLinks) {
+	if sender.index == component.NoValidator || sender.declaration.isReceived == message.IsDeclared {
+		return
+	}
+	sender.declaration.isReceived = message.IsDeclared
+	if !message.IsDeclared {
+		delete(s.declaredAt, s.table.epoch.Sites[s.table.epoch.GetSiteIndex(sender.index)])
+	}
+	s.updateDeclaredSites(view)
+}
+
+func (s *SlowLinks) isSiteDeclared(site int) bool {
+	_, isDeclared := s.declaredAt[s.table.epoch.Sites[site]]
+	return isDeclared
+}
+
+// updateDeclaredSites gives a silent member that is heard again backgroundInterval to declare. A withdrawal acts at once.
+func (s *SlowLinks) updateDeclaredSites(view component.View) {
+	t := s.table
+	maps.DeleteFunc(s.declaredAt, func(_ string, declaredAt time.Duration) bool {
+		return view.Now >= declaredAt+backgroundInterval
+	})
+	for site, name := range t.epoch.Sites {
+		if !s.haveAllMembersDeclared(view, site) {
+			continue
+		}
+		if site == t.site && !s.isSiteDeclared(site) {
+			s.bandwidth.delayTrial(view.Now)
+		}
+		s.declaredAt[name] = view.Now
+	}
+	var declaredLinks chain.Bitmap
+	for site := range t.epoch.Sites {
+		if site != t.site && (s.isSiteDeclared(site) || s.isSiteDeclared(t.site)) {
+			declaredLinks.Set(site)
+		}
+	}
+	t.setDeclaredLinks(view, declaredLinks)
+}
+
+// haveAllMembersDeclared ignores the members that cannot declare, since they are down or do not yet sign.
+func (s *SlowLinks) haveAllMembersDeclared(view component.View, site int) (hasDeclaration bool) {
+	for _, index := range s.table.epoch.GetSiteMembers(site) {
+		isDeclared, canDeclare := s.isDeclared, view.Fence <= view.Height
+		if p := s.table.members[index]; index != s.table.self {
+			canDeclare = p != nil && p.FenceHeight <= p.Height && (!p.IsSilent(view) || p.reporter != nil)
+			isDeclared = p != nil && p.declaration.isReceived
+		}
+		if canDeclare && !isDeclared {
+			return false
+		}
+		hasDeclaration = hasDeclaration || isDeclared
+	}
+	return hasDeclaration
+}
+
+// HandleBandwidthRequest answers a member of a slow site.
+func (s *SlowLinks) HandleBandwidthRequest(now time.Duration, sender *Peer, request *wire.BandwidthRequest) {
+	if s.table.IsRemote(sender) && s.isSiteDeclared(s.table.epoch.GetSiteIndex(sender.index)) &&
+		now >= sender.nextBandwidthResponseAt {
+		sender.nextBandwidthResponseAt = now + component.TickInterval/2
+		s.table.env.SendControl(sender.Name, &wire.BandwidthResponse{ID: request.ID})
+	}
+}
+
+// HandleBandwidthResponse withdraws the declaration if the link has recovered. That ends the slowness of the whole site.
+func (s *SlowLinks) HandleBandwidthResponse(view component.View, sender *Peer, response *wire.BandwidthResponse) {
+	if s.bandwidth.hasRecovered(view.Now, s.table, sender, response.ID) {
+		s.isDeclared = false
+		s.samples = nil
+		s.publishDeclaration(view)
+	}
+}
+
+// areMostLinksCongested reports whether the probes of over half of the links wait in a queue.
+func (d *detector) areMostLinksCongested(now time.Duration) bool {
+	var congestedCount int
+	for site := range d.links {
+		if site != d.site && d.links[site].isCongested(now, d.GetMargin()) {
+			congestedCount++
+		}
+	}
+	return 2*congestedCount > len(d.links)-1
+}
+
+// setDeclaredLinks makes the links to sites count as slow in all routes, and in this validator's reports.
+func (d *detector) setDeclaredLinks(view component.View, sites chain.Bitmap) {
+	if slices.Equal(d.declaredLinks, sites) {
+		return
+	}
+	d.declaredLinks = sites
+	for site := range d.links {
+		d.updateLink(view, site)
+	}
+	d.recordChange()
+}
