@@ -5,6 +5,9 @@
  * signed everything and answers that it has passed no round. Each BUG_ macro enables a known bug, and
  * each LIMIT_ macro a case outside the guarantee; both must give a counterexample.
  *
+ * No rule asks whether the previous height is decided, so the model covers every height in flight. Before that
+ * decision the code enables fewer rules: those of round 0, and the proposal and prevote of round 1.
+ *
  * Properties:
  *   signs_once    no validator signs twice at one round and step
  *   can_progress  if the faulty validator falls silent, or with ROLLBACKS any other one stops, some rule

@@ -66,6 +66,8 @@ func newLatencyCommand() *cobra.Command {
 	flags.Float64Var(&c.CostFactor, "cpu-factor", 1, "multiplies all CPU time; 1 is a two-core machine")
 	flags.BoolVar(&c.MeasuresCPU, "measure-cpu", false,
 		"also charge the CPU time that the event loop's work really takes; a seed then does not reproduce a run")
+	flags.DurationVar(&c.CallerTimeout, "caller-timeout", 0,
+		"time after which a call ends and its row is submitted again (default: 5s in retry-storm, else never)")
 	flags.IntVar(&c.MaxBatchOperations, "max-batch-operations", 0,
 		"most transfers under one signature; 1 signs each singly (default: the SDK's)")
 	flags.IntVar(&c.ProtocolVersion, "protocol", 0, "protocol version (default: the latest)")

@@ -30,8 +30,12 @@ func TestDownloadedRangeCrossesAnEpochChange(t *testing.T) {
 	t.Parallel()
 	for _, pipelineDepth := range []int{1, chain.DefaultPipelineDepth} {
 		// The epoch may start just where a range does, but not at two consecutive heights.
-		isFirstCrossed, isSecondCrossed := downloadAcrossEpochs(t, pipelineDepth, 40), downloadAcrossEpochs(t, pipelineDepth, 41)
-		require.True(t, isFirstCrossed || isSecondCrossed, "no range holds blocks of both epochs")
+		// Consecutive block counts may give one start height, since the change waits for its block.
+		hasCrossed := false
+		for blockCount := uint64(40); blockCount < 42 || blockCount < 48 && !hasCrossed; blockCount++ {
+			hasCrossed = downloadAcrossEpochs(t, pipelineDepth, blockCount) || hasCrossed
+		}
+		require.True(t, hasCrossed, "no range holds blocks of both epochs")
 	}
 }
 

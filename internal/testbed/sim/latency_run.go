@@ -51,6 +51,8 @@ type LatencyOptions struct {
 	// MeasuresCPU adds the processor time that each step of a replica's thread really takes on this machine. That shows
 	// work that grows with a backlog, but a seed then does not reproduce the run. See journal/decisions/protocol-5/stress-tools.md.
 	MeasuresCPU bool
+	// CallerTimeout is the time after which a call ends and its row is submitted again, or 0 for the scenario's.
+	CallerTimeout time.Duration
 	// MaxBatchOperations is that of the clients, or 0 for the SDK's default.
 	MaxBatchOperations int
 	// A zero ProtocolVersion or PipelineDepth selects that of a new chain.
@@ -109,6 +111,10 @@ func newLatencyRun(options LatencyOptions) (*latencyRun, error) {
 		return nil, fmt.Errorf("a latency run requires a topology and 1 to %d validators", chain.MaxValidators)
 	}
 	options.SampleRate = cmp.Or(options.SampleRate, options.Scenario.Rate)
+	options.CallerTimeout = cmp.Or(options.CallerTimeout, options.Scenario.GetCallerTimeout())
+	if options.CallerTimeout < 0 {
+		return nil, fmt.Errorf("caller timeout %s must not be negative", options.CallerTimeout)
+	}
 	if !(options.SampleRate > 0 && options.SampleRate <= options.Scenario.Rate && options.CostFactor > 0) {
 		return nil, errors.New("the sample rate must be above 0 and at most the rate, and the CPU factor above 0")
 	}

@@ -50,7 +50,7 @@ func newSDKClient(run *latencyRun, firm int, endpoints []string) *sdkClient {
 	config := submission.GetDefaultConfig()
 	config.Endpoints = endpoints
 	config.Seed = run.random.Uint64()
-	config.Timeout = cmp.Or(run.options.Scenario.GetCallerTimeout(), time.Hour)
+	config.Timeout = cmp.Or(run.options.CallerTimeout, time.Hour)
 	config.MaxBatchOperations = cmp.Or(run.options.MaxBatchOperations, config.MaxBatchOperations)
 	client.machine = submission.New[int](config, client)
 	var published []submission.PublishedEndpoint
@@ -92,7 +92,7 @@ func (c *sdkClient) advanceMachine() {
 		for index := range completion.Receipts {
 			c.run.recordReceipt(completion.Tokens[index], &completion.Receipts[index])
 		}
-		if completion.IsPending && c.run.options.Scenario.GetCallerTimeout() > 0 {
+		if completion.IsPending && c.run.options.CallerTimeout > 0 {
 			c.resubmitOperations(slices.Clone(completion.Operations), slices.Clone(completion.Tokens))
 		}
 	}

@@ -17,8 +17,11 @@ func (m *Machine) SetRoundFence(firstRound, abstainedRounds int32) {
 
 // CanAbstain reports whether the current round is below the round fence, and has no abstention yet.
 func (m *Machine) CanAbstain() bool {
-	return m.isActive && m.isSigning && !m.isDecided && m.round < m.firstRound && !m.hasAbstained
+	return m.canPassRound() && m.isSigning && !m.isDecided && m.round < m.firstRound && !m.hasAbstained
 }
+
+// canPassRound reports whether the height is active, or in a round that an inactive height may leave.
+func (m *Machine) canPassRound() bool { return m.isActive || m.round < m.getLastEarlyRound() }
 
 // ClaimAbstention is called when CanAbstain is true. The caller makes the abstention of the current round
 // durable, sends it, and passes it to AddAbstention like any other.
@@ -28,7 +31,7 @@ func (m *Machine) ClaimAbstention() { m.hasAbstained = true }
 // validators that isAvailable selects, so that it ends without any timeout. Late rounds always run, so a wrong view
 // of who is available costs a bounded number of rounds.
 func (m *Machine) AbandonIfBlocked(isAvailable func(validator int) bool) {
-	if m.abstainedRounds <= m.round || m.round >= FilteredRoundCount || !m.isActive || !m.canVote() ||
+	if m.abstainedRounds <= m.round || m.round >= FilteredRoundCount || !m.canPassRound() || !m.canVote() ||
 		m.getRound(m.round).prevotes.quorum != nil {
 		return
 	}
@@ -54,6 +57,11 @@ func (m *Machine) AddAbstention(validator int, round int32) {
 // HasAbstained reports whether validator signs nothing more in round.
 func (m *Machine) HasAbstained(validator int, round int32) bool {
 	return m.voters[validator].abstainedRounds > round
+}
+
+// HasLeftFirstRound reports whether validator has abstained, or has voted in a round above 0.
+func (m *Machine) HasLeftFirstRound(validator int) bool {
+	return m.voters[validator].abstainedRounds > 0 || m.voters[validator].highestRound > 0
 }
 
 // IsBlockedByAbstentions reports whether so much stake abstains in round that the others have no quorum.

@@ -1,9 +1,9 @@
 package consensus
 
 // When a block loses, round 0 fails at every height that extends it. If each of those heights waited for its parent's
-// decision, they would fail in series, at four message delays each. So an inactive height may precommit nil in round 0,
-// and propose and prevote in round 1. Only its precommit of round 1 waits for the parent's decision. The locking rule
-// applies as in any round, and a lock stays until ReleaseLock. spec/chained.pml checks this.
+// decision, they would fail in series, at four message delays each. So an inactive height may precommit nil or abstain
+// in round 0, and propose and prevote in round 1. Only its precommit of round 1 waits for the parent's decision. The
+// locking rule applies as in any round, and a lock stays until ReleaseLock. spec/chained.pml checks this.
 
 // earlyRound is the highest round that an inactive height enters. Round 2 is the last in which a proposer can be
 // skipped, and is kept for a parent that is decided.
@@ -18,7 +18,8 @@ func (m *Machine) getLastEarlyRound() int32 {
 }
 
 func (m *Machine) applyEarlyRoundChange(current *roundState) bool {
-	if m.round >= m.getLastEarlyRound() || !current.precommits.hasNilQuorum() && m.findSkipRound() == m.round {
+	if m.round >= m.getLastEarlyRound() ||
+		!current.precommits.hasNilQuorum() && !m.isEndedByAbstentions(current) && m.findSkipRound() == m.round {
 		return false
 	}
 	m.startRound(m.round + 1)

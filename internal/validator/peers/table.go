@@ -247,8 +247,12 @@ func (t *Table) IsFarBehind(view component.View) bool {
 
 // CanPeersCommit reports whether the peers that sign at the height after the tip form a quorum.
 func (t *Table) CanPeersCommit(view component.View) bool {
-	isSigning := func(p *Peer) bool { return p.FenceHeight <= max(view.Height, p.Height) }
-	return view.Epoch.IsQuorum(t.SumStake(view.Epoch, isSigning))
+	return t.CanPeersCommitAt(view.Epoch, view.Height+1)
+}
+
+// CanPeersCommitAt reports whether the peers that sign in round 0 of height form a quorum of epoch.
+func (t *Table) CanPeersCommitAt(epoch *chain.Epoch, height uint64) bool {
+	return epoch.IsQuorum(t.SumStake(epoch, func(p *Peer) bool { return p.FenceHeight <= max(height-1, p.Height) }))
 }
 
 // SumStake returns the stake in epoch of the connected peers that match.

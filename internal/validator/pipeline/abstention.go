@@ -10,10 +10,19 @@ import (
 // claimAbstention returns this validator's abstention from a round below its round fence, if the height needs it, or
 // from a round that others' abstentions block. An abstention starts the others' timeouts sooner, so round 0 gets none
 // while they can decide without one.
-func claimAbstention(view component.View, table *peers.Table, state *heightState) []component.OwnMessage {
+//
+// A higher height follows once the active one has left round 0. A quorum then has its round fences, which abstentions
+// would otherwise raise, and all heights below the fence run their round 1 together.
+func claimAbstention(
+	view component.View, table *peers.Table, heights window, state *heightState,
+) []component.OwnMessage {
+	if !state.isActive(view) && heights.getActive().machine.GetRound() == 0 {
+		return nil
+	}
 	// If a faulty third abstains, one lost probe would block every early round, so it counts only in a stall.
 	state.machine.AbandonIfBlocked(func(validator int) bool {
 		return validator == state.self || table.FindPeer(state.getName(validator)) != nil &&
+			!state.isFenced(table, validator) &&
 			(state.stall.count == 0 || state.epoch != view.Epoch || table.GetVerdict(view, validator) != peers.VerdictFailed)
 	})
 	round := state.machine.GetRound()
@@ -22,12 +31,19 @@ func claimAbstention(view component.View, table *peers.Table, state *heightState
 	isStalled := state.stall.count > 0 && table.GetNetworkHeight() < state.height &&
 		state.dueAt.IsReached(view.Now-3*peers.MaxRoundTrip/2)
 	isOptional := round == 0 && state.height <= view.Fence && !isStalled
-	if !state.machine.CanAbstain() || isOptional && table.CanPeersCommit(view) {
+	if !state.machine.CanAbstain() || isOptional && table.CanPeersCommitAt(state.epoch, state.height) {
 		return nil
 	}
 	state.machine.ClaimAbstention()
 	ballot := chain.Ballot{Height: state.height, Round: round}
 	return []component.OwnMessage{{Vote: chain.Vote{Ballot: ballot}, IsAbstention: true}}
+}
+
+// isFenced reports whether a peer's height fence keeps it from signing in the current round. A peer that has a round
+// fence shows it by leaving round 0. One with a lost signing log has none, and sends nothing.
+func (s *heightState) isFenced(table *peers.Table, validator int) bool {
+	peer := table.FindPeer(s.getName(validator))
+	return peer != nil && peer.FenceHeight >= s.height && !s.machine.HasLeftFirstRound(validator)
 }
 
 // sendAbstention sends an abstention that the voter has released. The lock precedes it, so that after a restart of
@@ -43,16 +59,18 @@ func (p *Pipeline) sendAbstention(ballot chain.Ballot) {
 	state.machine.AddAbstention(state.self, ballot.Round)
 }
 
-// RepeatAbstention sends the latest abstention at the active height to a peer that may have missed it.
-func (p *Pipeline) RepeatAbstention(peer *peers.Peer) {
-	if abstention := p.heights.getActive().sentAbstention; abstention != nil {
-		p.env.SendControl(peer.Name, abstention)
+// RepeatAbstentions sends the latest abstention of each height to a peer that may have missed it.
+func (p *Pipeline) RepeatAbstentions(peer *peers.Peer) {
+	for _, state := range p.heights {
+		if state.sentAbstention != nil {
+			p.env.SendControl(peer.Name, state.sentAbstention)
+		}
 	}
 }
 
 // HandleAbstention counts the abstention of sender.
-func (p *Pipeline) HandleAbstention(view component.View, sender *peers.Peer, abstention *wire.Abstention) {
-	state := p.heights.findHeight(abstention.Height)
+func (p *Pipeline) HandleAbstention(view component.View, sender peers.Source, abstention *wire.Abstention) {
+	state := p.findOrQueue(sender, abstention, abstention.Height, nil, 0)
 	if state == nil || !state.epoch.Parameters.GetProtocol().HasRoundFence {
 		return
 	}

@@ -8,16 +8,20 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
-// maxFutureBytes bounds the future messages of each peer.
-const maxFutureBytes = 1 << 20
+const (
+	// maxFutureBytes bounds the future messages of each peer.
+	maxFutureBytes = 1 << 20
+	// A message counts as at least minMessageBytes, which its entry in the queue takes.
+	minMessageBytes = 96
+)
 
-// FutureMessage is a proposal or votes for a height whose epoch and schedule were not known on arrival.
+// FutureMessage is a proposal, votes or an abstention for a height whose epoch and schedule were not known on arrival.
 type FutureMessage struct {
 	Sender    peers.Source
 	ArrivalMs int64
 
 	height  uint64
-	voters  chain.Bitmap // Empty for a proposal.
+	voters  chain.Bitmap // Empty unless the message holds votes.
 	encoded []byte       // A frame of its own, so that it retains no other message.
 }
 
@@ -40,8 +44,8 @@ func (q *futureQueue) addMessage(
 	sender peers.Source, message wire.Message, height uint64, voters chain.Bitmap, arrivalMs int64,
 ) {
 	encoded, queuedBytes := wire.EncodeFrame(0, message), q.bytesByPeer[sender.Peer]
-	if queuedBytes == 0 || queuedBytes+len(encoded) <= maxFutureBytes {
-		q.bytesByPeer[sender.Peer] += len(encoded)
+	if byteCount := max(len(encoded), minMessageBytes); queuedBytes == 0 || queuedBytes+byteCount <= maxFutureBytes {
+		q.bytesByPeer[sender.Peer] += byteCount
 		q.messages = append(q.messages, FutureMessage{sender, arrivalMs, height, slices.Clone(voters), encoded})
 	}
 }
@@ -51,7 +55,7 @@ func (q *futureQueue) takeMessages(maxHeight uint64) (ready []FutureMessage) {
 	q.messages = slices.DeleteFunc(q.messages, func(message FutureMessage) bool {
 		if message.height <= maxHeight {
 			ready = append(ready, message)
-			q.bytesByPeer[message.Sender.Peer] -= len(message.encoded)
+			q.bytesByPeer[message.Sender.Peer] -= max(len(message.encoded), minMessageBytes)
 		}
 		return message.height <= maxHeight
 	})

@@ -136,7 +136,7 @@ func (p *Pipeline) AdvanceHeight(view component.View, height uint64) (step Step)
 			p.selector.Penalties.RecordOutcome(view, state.getName(evidence.First.Validator), proposers.OutcomeFaulty)
 		}
 	}
-	step.Unsigned = append(step.Unsigned, claimAbstention(view, p.peers, state)...)
+	step.Unsigned = append(step.Unsigned, claimAbstention(view, p.peers, p.heights, state)...)
 	if certificate != nil {
 		step.Decision = p.decideHeight(view, state, certificate)
 	} else if proposal := p.proposer.proposeIfDue(view, p.heights, state); proposal != nil {

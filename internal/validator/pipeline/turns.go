@@ -84,8 +84,8 @@ func (w *turnWatcher) watchTurn(view component.View, heights window, state *heig
 	} else if t.dueAt.IsSet() || t.round > 0 {
 		w.selector.RequestSkips(view, t.selection)
 	}
-	if expected := t.selection.GetExpected(); proposal == nil && state.machine.HasAbstained(expected, t.round) {
-		w.selector.SkipAbstainer(view, t.selection, expected)
+	if proposal == nil {
+		w.skipAbstainers(view, state)
 	}
 	isDue := w.updateDueTime(view, heights, state)
 	isOrphan := c != nil && slices.Contains(state.orphans, c.Hash)
@@ -123,6 +123,18 @@ func (w *turnWatcher) watchTurn(view component.View, heights window, state *heig
 			state.machine.HandleTimeout(t.round, chain.StepPropose) // No substitute will propose.
 		default:
 			w.skipExpected(view, state)
+		}
+	}
+}
+
+// skipAbstainers skips the candidates that sign nothing in the current round. The selector knows those of round 0 that
+// are fenced.
+func (w *turnWatcher) skipAbstainers(view component.View, state *heightState) {
+	t := &state.turn
+	for previous := component.NoValidator; t.selection.GetExpected() != previous; {
+		previous = t.selection.GetExpected()
+		if state.machine.HasAbstained(previous, t.round) || t.round > 0 && state.isFenced(w.peers, previous) {
+			w.selector.SkipAbstainer(view, t.selection, previous)
 		}
 	}
 }

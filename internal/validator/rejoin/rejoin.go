@@ -9,7 +9,9 @@
 //
 // The round fence. At a height up to the fence, if a quorum has passed at most P rounds, then nobody had entered
 // round P+1, because entering a round takes a quorum that has durably passed the previous one. The validator
-// abstains through round P and votes from round P+1.
+// abstains through round P and votes from round P+1. This holds for every height in flight: its epoch follows from a
+// decided block, and it leaves round 0 before its parent is decided only behind such a quorum too. An abstention
+// there, like a precommit for nil, can only raise the fences of validators that ask later.
 //
 // Both quorums may include the validator itself: either its log is complete and prevents a conflict, or it
 // counts toward the faulty third, and the two quorums share another validator that does not.
@@ -178,10 +180,21 @@ func (a *Attempt) FindUnpassedHeight(view Chain, passedHeight uint64) (height ui
 	return 0, false
 }
 
-// FindFirstRound returns the round fence of height view.Height+1: the lowest round in which the key cannot have
-// signed. Further answers may lower it, so a false claim delays the validator only until the honest ones arrive.
-func (a *Attempt) FindFirstRound(view Chain) (round int32, found bool) {
-	epoch, height := view.Epochs[0], view.Height+1
+// ListFirstRounds returns the round fences of the heights in flight, from view.Height+1 up to the first height that has
+// none. Each is the lowest round in which the key cannot have signed. Further answers may lower it, so a false claim
+// delays the validator only until the honest ones arrive.
+func (a *Attempt) ListFirstRounds(view Chain) (rounds []int32) {
+	for offset, epoch := range view.Epochs {
+		round, found := a.findFirstRound(view, epoch, view.Height+1+uint64(offset))
+		if !found {
+			break
+		}
+		rounds = append(rounds, round)
+	}
+	return rounds
+}
+
+func (a *Attempt) findFirstRound(view Chain, epoch *chain.Epoch, height uint64) (round int32, found bool) {
 	if view.Log == LogLost || view.Log == LogRestored && a.exceedsFaultLimit(view, epoch) {
 		return 0, false
 	}

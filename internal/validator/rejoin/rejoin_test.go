@@ -57,7 +57,7 @@ func findFences(attempt *Attempt, view Chain) (fence uint64, firstRound int32) {
 	attempt.FindFence(view)
 	view.Now += answerTimeout
 	fence, _ = attempt.FindFence(view)
-	firstRound, _ = attempt.FindFirstRound(view)
+	firstRound, _ = attempt.findFirstRound(view, view.Epochs[0], view.Height+1)
 	return fence, firstRound
 }
 
@@ -116,10 +116,10 @@ func TestQuorumIsMoreThanTwoThirdsOfTheStakeOfTheHeightWithoutPrecommits(t *test
 func TestValidatorCountsItselfOnlyAfterAllAnswersOrATimeout(t *testing.T) {
 	view := buildView(buildEpoch(t, 2, 1, 1, 1, 1), LogIntact)
 	attempt := buildAttempt(view, buildAnswer(), buildAnswer())
-	_, found := attempt.FindFirstRound(view)
+	_, found := attempt.findFirstRound(view, view.Epochs[0], view.Height+1)
 	require.False(t, found)
 	attempt.AddAnswer(view, ledgertest.GetFirmName(3), buildAnswer(4))
-	firstRound, _ := attempt.FindFirstRound(view)
+	firstRound, _ := attempt.findFirstRound(view, view.Epochs[0], view.Height+1)
 	require.EqualValues(t, 1, firstRound)
 }
 

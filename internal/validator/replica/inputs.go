@@ -172,7 +172,7 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 	case *wire.Proposal:
 		source := peers.Source{Peer: sender, IsFirstHand: getProposerName(view, message) == sender.Name}
 		return r.handleConsensusMessage(source, message, arrivalMs)
-	case *wire.Votes, *wire.Evidence, *wire.Skip:
+	case *wire.Votes, *wire.Evidence, *wire.Skip, *wire.Abstention:
 		return r.handleConsensusMessage(peers.Source{Peer: sender, IsFirstHand: true}, message, arrivalMs)
 	case *wire.Voters:
 		r.peers.Participation.RecordVoters(view, message.Height, message.Validators)
@@ -200,7 +200,7 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 	case *wire.RejoinRequest:
 		if r.voter.Rejoin.AdmitRequest(view, sender) {
 			r.voter.Rejoin.AnswerRequest(view, sender, message, r.pipeline.ListVotesOf(sender.Name))
-			r.pipeline.RepeatAbstention(sender)
+			r.pipeline.RepeatAbstentions(sender)
 		}
 	case *wire.RejoinAnswer:
 		return r.handleMessage(sender, &wire.RoundAnswer{RejoinAnswer: *message}, arrivalMs)
@@ -237,8 +237,6 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 		}
 	case *wire.CommitResponse:
 		r.forwarder.HandleCommit(view, sender, message.Commit)
-	case *wire.Abstention:
-		r.pipeline.HandleAbstention(view, sender, message)
 	default:
 		return errors.New("message type is not expected")
 	}
@@ -308,6 +306,8 @@ func (r *Replica) handleConsensusMessage(sender peers.Source, message wire.Messa
 		err = r.pipeline.HandleVotes(r.getView(), sender, message, arrivalMs)
 	case *wire.Skip:
 		err = r.selector.HandleSkip(r.getView(), sender, message)
+	case *wire.Abstention:
+		r.pipeline.HandleAbstention(r.getView(), sender, message)
 	case *wire.Evidence:
 		ownVotes, err = r.pipeline.HandleEvidence(r.getView(), sender, message.Evidence)
 	}

@@ -47,9 +47,9 @@ type Rejoin struct {
 	fence uint64 // The height fence; 0 until enough peers have answered.
 	// foundFence is the height fence for the whole pipeline depth, from which fence follows as epochs become known.
 	foundFence uint64
-	// firstRound is the round fence of roundFenceHeight, which is the active height or 0.
+	// firstRounds holds the round fences of consecutive heights in flight, from roundFenceHeight.
 	roundFenceHeight uint64
-	firstRound       int32
+	firstRounds      []int32
 	// readyHeight is the highest block that may have had a certificate at the start. Clients get answers once it is
 	// applied.
 	readyHeight uint64
@@ -70,7 +70,8 @@ func (r *Rejoin) StartAttempt() {
 	r.attempt = rejoin.NewAttempt(r.env.Name, r.nextNonce)
 	r.nextNonce++
 	r.answeredAt = map[string]time.Duration{}
-	r.phase, r.fence, r.roundFenceHeight, r.nextRequest = phaseAsking, 0, 0, 0
+	r.phase, r.fence, r.nextRequest = phaseAsking, 0, 0
+	r.firstRounds = nil
 	r.isChainBounded = false
 	if r.signer.IsLost() {
 		r.env.Emit(event.SigningLogLost{Reason: r.signer.GetLossReason()})
@@ -131,15 +132,21 @@ func (r *Rejoin) findFirstRound(view component.View, height uint64) (round int32
 		return 0, false
 	case r.isAboveFences(height, 0) || r.hasResumedV1(view.Epochs.GetAt(height)):
 		return 0, true
-	case height == r.roundFenceHeight:
-		return r.firstRound, true
 	}
-	return 0, false
+	return r.findRoundFence(height)
+}
+
+func (r *Rejoin) findRoundFence(height uint64) (firstRound int32, found bool) {
+	if height < r.roundFenceHeight || height-r.roundFenceHeight >= uint64(len(r.firstRounds)) {
+		return 0, false
+	}
+	return r.firstRounds[height-r.roundFenceHeight], true
 }
 
 // isAboveFences reports whether the key cannot have signed at height and round before this start.
 func (r *Rejoin) isAboveFences(height uint64, round int32) bool {
-	return r.fence != 0 && height > r.fence || height == r.roundFenceHeight && round >= r.firstRound
+	firstRound, hasRoundFence := r.findRoundFence(height)
+	return r.fence != 0 && height > r.fence || hasRoundFence && round >= firstRound
 }
 
 func (r *Rejoin) isCollectingAnswers(view component.View) bool {
@@ -253,15 +260,15 @@ func (r *Rejoin) HasPrecommittedBlock(height uint64) bool {
 }
 
 func (r *Rejoin) updateRoundFence(view component.View, chainView rejoin.Chain) {
-	round, found := r.attempt.FindFirstRound(chainView)
-	switch {
-	case !found && r.roundFenceHeight != 0:
-		r.roundFenceHeight = 0
-	case found && (r.roundFenceHeight != view.Height+1 || r.firstRound != round):
-		r.roundFenceHeight, r.firstRound = view.Height+1, round
+	firstRounds := r.attempt.ListFirstRounds(chainView)
+	if len(firstRounds) > 0 {
 		r.enterPhase(view, phaseFenced)
-		r.env.Emit(event.RoundFenceSet{Height: r.roundFenceHeight, FirstRound: round})
+		if previous, found := r.findRoundFence(view.Height + 1); !found || previous != firstRounds[0] {
+			r.env.Emit(event.RoundFenceSet{Height: view.Height + 1, FirstRound: firstRounds[0]})
+		}
 	}
+	r.roundFenceHeight = view.Height + 1
+	r.firstRounds = firstRounds
 }
 
 func (r *Rejoin) setFence(fence uint64) {

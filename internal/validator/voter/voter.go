@@ -310,6 +310,9 @@ func (v *Voter) queueForSync(message queuedMessage) {
 // isDurable reports whether everything that must precede message is synced.
 func (v *Voter) isDurable(view component.View, message queuedMessage) bool {
 	state, vote := message.state, message.Vote
+	if message.IsAbstention {
+		vote.Step = chain.StepPrecommit // It passes its round likewise.
+	}
 	if message.signingSequence > v.sync.Synced || state.openSequence > view.SyncedSequence {
 		return false
 	}
@@ -317,8 +320,7 @@ func (v *Voter) isDurable(view component.View, message queuedMessage) bool {
 	if view.Epochs.GetAt(state.height).Parameters.GetProtocol().ChainsPrecommits {
 		isEarlyStep = vote.Round == 0 || vote.Round == 1 && vote.Step != chain.StepPrecommit
 	}
-	return isEarlyStep && !message.IsAbstention ||
-		state.height <= view.Height+1 && state.activeSequence <= view.SyncedSequence
+	return isEarlyStep || state.height <= view.Height+1 && state.activeSequence <= view.SyncedSequence
 }
 
 // CheckOwnSignature passes this validator's vote in group, at a height in flight, to Rejoin.CheckOwnVote.
@@ -351,6 +353,7 @@ func (v *Voter) IsLogLost() bool { return !v.Rejoin.isLogClean() }
 
 // DescribeSigning returns why IsSigningDurably is false and what to do, or "".
 func (v *Voter) DescribeSigning(view component.View) string {
+	firstRound, hasRoundFence := v.Rejoin.findRoundFence(view.Height + 1)
 	switch {
 	case v.IsSigningDurably():
 		return ""
@@ -372,20 +375,20 @@ func (v *Voter) DescribeSigning(view component.View) string {
 			v.env.GetIncarnation().GetKeptHeight())
 	case !v.remote.coversHeight(view.Height + 1):
 		return fmt.Sprintf("catching up: the remote signer signs only above height %d", v.remote.floor)
-	case v.Rejoin.roundFenceHeight == view.Height+1 && v.signer.IsLost():
+	case hasRoundFence && v.signer.IsLost():
 		return fmt.Sprintf(
 			"the signing log is lost (%s): for a few blocks this validator votes only in rounds that it "+
 				"cannot have signed, which at height %d start with round %d",
 			v.signer.GetLossReason(),
 			view.Height+1,
-			v.Rejoin.firstRound,
+			firstRound,
 		)
-	case v.Rejoin.roundFenceHeight == view.Height+1:
+	case hasRoundFence:
 		return fmt.Sprintf(
 			"rejoining: for a few blocks this validator votes only in rounds that it cannot have signed, "+
 				"which at height %d start with round %d",
 			view.Height+1,
-			v.Rejoin.firstRound,
+			firstRound,
 		)
 	case v.signer.IsLost():
 		return fmt.Sprintf(

@@ -71,9 +71,13 @@ func TestMessageLeavesOnlyAfterWhatMustBeDurableBeforeIt(t *testing.T) {
 	buildMessage := func(step chain.Step, height uint64, round int32) component.OwnMessage {
 		return component.OwnMessage{Vote: chain.Vote{Ballot: chain.Ballot{Step: step, Height: height, Round: round}}}
 	}
-	locking, abstention := buildMessage(chain.StepPrecommit, tip+1, 0), buildMessage(0, tip+1, 0)
+	buildAbstention := func(height uint64, round int32) component.OwnMessage {
+		message := buildMessage(0, height, round)
+		message.IsAbstention = true
+		return message
+	}
+	locking := buildMessage(chain.StepPrecommit, tip+1, 0)
 	locking.Lock, locking.DataSequence = &chain.Certificate{Ballot: chain.Ballot{Height: tip + 1}}, blockSequence
-	abstention.IsAbstention = true
 	for name, test := range map[string]struct {
 		protocolVersion  uint32
 		message          component.OwnMessage
@@ -87,7 +91,8 @@ func TestMessageLeavesOnlyAfterWhatMustBeDurableBeforeIt(t *testing.T) {
 		"the same of protocol 1":  {1, buildMessage(chain.StepPrevote, tip+1, 1), tip},
 		"precommit of round 1":    {2, buildMessage(chain.StepPrecommit, tip+1, 1), tip},
 		"vote of a later round":   {2, buildMessage(chain.StepPrevote, tip+1, 2), tip},
-		"abstention":              {2, abstention, tip},
+		"abstention of round 0":   {2, buildAbstention(tip+2, 0), tip + 2 - depth},
+		"abstention of round 1":   {2, buildAbstention(tip+1, 1), tip},
 		"precommit for a block":   {2, locking, blockSequence},
 	} {
 		for _, isBlockLogLast := range []bool{false, true} {
@@ -113,10 +118,14 @@ func TestMessageLeavesOnlyAfterWhatMustBeDurableBeforeIt(t *testing.T) {
 	}
 }
 
-func TestBelowTheHeightFenceOnlyTheActiveHeightSignsAndOnlyFromItsRoundFence(t *testing.T) {
+func TestBelowTheHeightFenceEachHeightSignsOnlyFromItsRoundFence(t *testing.T) {
 	f := newFixture(t, 2)
 	require.Empty(t, f.voter.UpdateSigning(f.View))
-	require.Equal(t, []component.SigningChange{{Height: 1, IsSigning: true, FirstRound: 4}}, f.answerRejoin(3, 0))
+	expectedChanges := []component.SigningChange{{Height: 1, IsSigning: true, FirstRound: 4}}
+	for height := uint64(2); height <= f.Env.PipelineDepth; height++ {
+		expectedChanges = append(expectedChanges, component.SigningChange{Height: height, IsSigning: true, FirstRound: 1})
+	}
+	require.Equal(t, expectedChanges, f.answerRejoin(3, 0))
 	require.Equal(t, 1+f.Env.PipelineDepth, f.voter.Rejoin.GetFence(f.View))
 	for _, ballot := range []chain.Ballot{{Height: 1, Round: 3}, {Height: 2}, {Height: 1, Round: 4}} {
 		ballot.Step = chain.StepPrevote
