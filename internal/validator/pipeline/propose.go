@@ -44,7 +44,8 @@ func (p *proposer) proposeIfDue(view component.View, heights window, state *heig
 		}
 		entitled, skip = selection.GetEntitled(), selection.GetCertificate()
 	}
-	if entitled != state.self {
+	if entitled != state.self ||
+		state.turn.selection != nil && p.selector.IsAwaitingCertificate(view, state.turn.selection) {
 		return nil
 	}
 	quorum, c := state.machine.GetValidQuorum(), heights.findExtendedBlockV1(state)

@@ -33,6 +33,8 @@ type Selector struct {
 	checkedHeight    uint64
 	nextLookaheadAt  time.Duration
 	expectationCount uint64
+	// rejoinedAt is when this validator got its height fence, and told its peers.
+	rejoinedAt monotonic.Optional
 }
 
 type roundID struct {
@@ -130,6 +132,7 @@ func (s *Selector) CountExpectations() uint64 { return s.expectationCount }
 
 // Advance sends the requests for round 0 of the coming heights.
 func (s *Selector) Advance(view component.View) {
+	s.recordFence(view)
 	if view.Height != s.checkedHeight {
 		maps.DeleteFunc(s.rounds, func(id roundID, _ *Round) bool { return id.height <= view.Height })
 		s.Penalties.updatePenalized(view)
@@ -143,6 +146,22 @@ func (s *Selector) Advance(view component.View) {
 			s.notifySkipped(view, r)
 		}
 	}
+}
+
+func (s *Selector) recordFence(view component.View) {
+	if view.Fence >= component.StandbyFence {
+		s.rejoinedAt.Clear()
+	} else {
+		s.rejoinedAt.SetIfAbsent(view.Now)
+	}
+}
+
+// IsAwaitingCertificate reports whether this validator has rejoined so recently that the certificate which skips it in r
+// may be on its way. A substitute sends that only once it knows the fence, and two proposals would split the prevotes.
+func (s *Selector) IsAwaitingCertificate(view component.View, r *Round) bool {
+	s.recordFence(view)
+	deadline := s.rejoinedAt.GetOr(view.Now) + s.peers.GetNetworkRoundTrip() + lookaheadInterval
+	return r.round == 0 && r.certificate == nil && !s.env.HasReached(view.Now, deadline)
 }
 
 // SkipOverdue stops waiting for the expected proposer of r, also at the later heights of its run.
