@@ -110,9 +110,10 @@ func TestProposalThatIsSkippedDuringItsSyncRarelyFailsARound(t *testing.T) {
 		s.runFor(500 * time.Millisecond)
 	}
 	require.Positive(t, s.coverage[getCoverageName(event.ProposerSkipped{})])
-	var failedRoundCount int
-	for _, block := range s.history.blocks[first:] {
-		failedRoundCount += int(block.Certificate.Round)
+	// A failed round also fails that round of the heights in flight above it, which counts as one failure.
+	var failureCount int32
+	for index := first; index < len(s.history.blocks); index++ {
+		failureCount += max(0, s.history.blocks[index].Certificate.Round-s.history.blocks[index-1].Certificate.Round)
 	}
-	require.LessOrEqual(t, failedRoundCount, 2, "without Pipeline.WithdrawProposal about 9 rounds fail")
+	require.LessOrEqual(t, failureCount, int32(1), "without Pipeline.WithdrawProposal there are several")
 }
