@@ -159,8 +159,9 @@ func (n *node) openReplica(directory disk.FS, watermark disk.File, bootNonce uin
 			n.api.Forwarded.PublishResults(commit, results)
 		},
 		OnForwardExpired: func(batchID chain.Hash) { n.api.Forwarded.PublishExpiry(batchID) },
-		ChargePeer:       n.loop.inputs.ChargePeer,
-		GetPeerProtocol:  n.mesh.GetPeerProtocol, IsValidatorPeer: n.mesh.IsValidator,
+		SetThrottled:     n.mesh.SetThrottled, ResetSession: n.mesh.ResetSession,
+		ChargePeer:      n.loop.inputs.ChargePeer,
+		GetPeerProtocol: n.mesh.GetPeerProtocol, IsValidatorPeer: n.mesh.IsValidator,
 	}); err != nil {
 		return err
 	}

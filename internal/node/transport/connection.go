@@ -35,6 +35,8 @@ type connection struct {
 	local    *localIdentity
 	remote   *identity
 	isDialer bool
+	// stopClosing detaches the connection from the end of its session.
+	stopClosing func() bool
 	// Only the goroutine that is writing frames uses these.
 	isAdaptedToLoss bool
 	lastLossCheck   time.Time

@@ -191,12 +191,7 @@ func (p *peer) dialSessionAt(ctx context.Context, gate *dialGate, address string
 	}
 	// The session depends on its bulk lane, so a lost packet or a slow link gets a second attempt.
 	for bulkAttempt := 0; opened != nil && opened.ctx.Err() == nil; bulkAttempt++ {
-		err = p.dialLane(ctx, resolvedAddress, LaneBulk, gate, func(c *connection) error {
-			if err := c.writeHandshake(greeting{greetingBulk, opened.id}); err != nil {
-				return err
-			}
-			return opened.attachBulk(c)
-		})
+		err = opened.dialFurtherLane(ctx, LaneBulk)
 		if err == nil {
 			break
 		} else if bulkAttempt > 0 {
@@ -207,7 +202,19 @@ func (p *peer) dialSessionAt(ctx context.Context, gate *dialGate, address string
 	return err
 }
 
-// dialLane connects to address, which it resolves anew, and passes the connection to greet.
+// dialFurtherLane connects lane to the address that has opened the session.
+func (s *session) dialFurtherLane(ctx context.Context, lane Lane) error {
+	kind := [laneCount]greetingKind{LaneConsensus: greetingConsensus, LaneBulk: greetingBulk}[lane]
+	return s.peer.dialLane(ctx, s.consensus.socket.RemoteAddr().String(), lane, nil, func(c *connection) error {
+		if err := c.writeHandshake(greeting{kind, s.id}); err != nil {
+			return err
+		}
+		return s.attachLane(lane, c)
+	})
+}
+
+// dialLane connects to address, which it resolves anew, and passes the connection to greet. gate is nil for a further
+// lane of a session.
 func (p *peer) dialLane(
 	ctx context.Context, address string, lane Lane, gate *dialGate, greet func(*connection) error,
 ) (err error) {
@@ -227,7 +234,7 @@ func (p *peer) dialLane(
 			_ = tcp.Close()
 		}
 	}()
-	if lane == LaneConsensus {
+	if lane == LaneConsensus && gate != nil {
 		if !gate.tryEnter(p, getRoundTrip(tcp)) {
 			return errCongested
 		} else if p.session.Load() != nil {

@@ -32,8 +32,9 @@ const (
 	greetingRedundant
 	greetingDuplicate
 	greetingBulk
-	greetingUnknown // Its sessionID is an epoch number; see epoch_exchange.go.
-	greetingCompare // Its sessionID is a height; see branch_comparison.go.
+	greetingUnknown   // Its sessionID is an epoch number; see epoch_exchange.go.
+	greetingCompare   // Its sessionID is a height; see branch_comparison.go.
+	greetingConsensus // As greetingBulk, for a consensus lane that an end has closed; see lanes.go.
 )
 
 const greetingBytes = 9
@@ -93,20 +94,22 @@ func (c *connection) greetAsDialer() (*session, error) {
 	return c.arbitrateSession(offer.sessionID)
 }
 
-// greetAsListener starts a session on an inbound connection, or adds it to one as the bulk lane.
+// greetAsListener starts a session on an inbound connection, or adds it to one as a lane.
 func (c *connection) greetAsListener() error {
 	expectedKind := greetingOpen
 	if c.peer.isArbiter() {
 		expectedKind = greetingOffer
 	}
-	first, err := c.readHandshake(expectedKind, greetingBulk)
+	first, err := c.readHandshake(expectedKind, greetingBulk, greetingConsensus)
 	refusal, isDialerBehind := errors.AsType[notAdmittedError](err)
 	switch {
 	case isDialerBehind:
 		err = c.peer.mesh.sendEpochChanges(c, refusal)
 	case err != nil:
 	case first.kind == greetingBulk:
-		err = c.joinSession(first.sessionID)
+		err = c.joinSession(first.sessionID, LaneBulk)
+	case first.kind == greetingConsensus:
+		err = c.joinSession(first.sessionID, LaneConsensus)
 	case first.kind == greetingOffer:
 		_, err = c.arbitrateSession(first.sessionID)
 	default:
@@ -192,18 +195,18 @@ func (c *connection) offerSession() (*session, error) {
 	return installed, nil
 }
 
-// joinSession makes c the bulk lane of the session with id, whose acceptance may still be in flight.
+// joinSession makes c a lane of the session with id, whose acceptance may still be in flight.
 // A restarted arbiter numbers its sessions from 1 again, so the session of its previous process may have that id.
-func (c *connection) joinSession(id uint64) error {
+func (c *connection) joinSession(id uint64, lane Lane) error {
 	for timeout := time.After(handshakeTimeout); ; {
 		current, changed := c.peer.watchSession()
 		if current != nil && current.id == id && current.consensus.remote.bootNonce == c.remote.bootNonce {
-			return current.attachBulk(c)
+			return current.attachLane(lane, c)
 		}
 		select {
 		case <-changed:
 		case <-timeout:
-			return fmt.Errorf("bulk connection names session %d, which is not open", id)
+			return fmt.Errorf("connection names session %d, which is not open", id)
 		case <-c.peer.ctx.Done():
 			return c.peer.ctx.Err()
 		}

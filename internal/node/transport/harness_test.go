@@ -47,6 +47,7 @@ func startNode(t testing.TB, name string, keys ...*chain.PrivateKey) *testNode {
 func startConfiguredNode(t testing.TB, config Config) *testNode {
 	node := &testNode{t: t, isUp: map[string]bool{}}
 	config.Handler, config.BootNonce = node, rand.Uint64()
+	config.laneRedialDelay = 10 * time.Millisecond
 	var err error
 	node.Mesh, err = Listen(config)
 	require.NoError(t, err)

@@ -59,7 +59,7 @@ func (m *Mesh) requestLocationsPeriodically() {
 		if isPeerMissing && len(sources) > 0 {
 			source := sources[rand.IntN(len(sources))]
 			source.locationRequestCount.Add(1)
-			source.senders[LaneConsensus].send([]byte(tagLocationRequest))
+			source.getSender(LaneConsensus).send([]byte(tagLocationRequest))
 		}
 	}
 }
@@ -74,7 +74,7 @@ func (s *session) handleLocationFrame(frame []byte) bool {
 		}
 		w := codec.Writer{Buffer: []byte(tagLocations)}
 		codec.PutList(&w, m.listLocations())
-		s.senders[LaneConsensus].send(w.Buffer)
+		s.getSender(LaneConsensus).send(w.Buffer)
 		return true
 	}
 	body, isAnswer := bytes.CutPrefix(frame, []byte(tagLocations))

@@ -2,11 +2,13 @@
 // connections and carries opaque frames between them.
 //
 // Two validators share at most one session, which is a pair of TCP connections, one per Lane. Within
-// a session the frames of a lane arrive in order, and are lost only when a send queue drops them. The
-// failure of either connection ends the session, and both sides then dial until there is a new one.
+// a session the frames of a lane arrive in order, and are lost only when a send queue drops them, or with the
+// backlog of a throttled link (lanes.go). Any other failure of a connection ends the session, and both sides then dial
+// until there is a new one.
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"fmt"
@@ -30,6 +32,8 @@ const (
 	LaneBulk
 	laneCount
 )
+
+func (l Lane) getOther() Lane { return LaneConsensus + LaneBulk - l }
 
 // MaxFrameBytes is the size limit of a frame.
 const MaxFrameBytes = 10 << 20
@@ -70,6 +74,8 @@ type Config struct {
 	OnRejectedChange func(chain.Commit)
 	// OnRefusalFrame, if not nil, takes a frame from an authenticated validator that does not know the local keys.
 	OnRefusalFrame func(peer string, frame []byte)
+	// laneRedialDelay, if not 0, replaces defaultLaneRedialDelay.
+	laneRedialDelay time.Duration
 	// dialInNamespace, if set, replaces dialer.DialContext, so that one process can hold meshes in several sites.
 	dialInNamespace func(ctx context.Context, dialer *net.Dialer, address string) (net.Conn, error)
 }
@@ -147,6 +153,7 @@ func Listen(config Config) (*Mesh, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
+	config.laneRedialDelay = cmp.Or(config.laneRedialDelay, defaultLaneRedialDelay)
 	if len(config.Keys) == 0 || len(config.Keys) > MaxIdentityKeys {
 		return nil, fmt.Errorf("validator has %d consensus keys; expected 1 to %d", len(config.Keys), MaxIdentityKeys)
 	}
@@ -259,7 +266,7 @@ func (m *Mesh) findPeer(name string) *peer { return (*m.peers.Load())[name] }
 func (m *Mesh) Send(peer string, lane Lane, frame []byte) {
 	if p := m.findPeer(peer); p != nil && len(frame) <= MaxFrameBytes {
 		if current := p.session.Load(); current != nil {
-			current.senders[lane].send(frame)
+			current.getSender(lane).send(frame)
 			return
 		}
 	}
@@ -300,7 +307,7 @@ func (m *Mesh) Close() {
 	peers := *m.peers.Load()
 	for _, p := range peers {
 		if current := p.session.Load(); current != nil {
-			current.senders[LaneConsensus].finish()
+			current.getSender(LaneConsensus).finish()
 		}
 	}
 	done := make(chan struct{})

@@ -86,9 +86,8 @@ func (t *deliveryTracker) updateHealth(state deliveryState, now time.Time) deliv
 // checkDelivery returns the health of the session's worse lane, whether that lane still receives data, and whether
 // either is backed off. Only monitorLinks calls it.
 func (s *session) checkDelivery() (worst deliveryHealth, isReceiving, isBackedOff bool) {
-	for _, laneSender := range s.senders {
-		c := laneSender.getConnection()
-		if c == nil || c.remainingChecks.Load() <= 0 {
+	for _, c := range s.listConnections() {
+		if c.remainingChecks.Load() <= 0 {
 			continue
 		}
 		state := readDeliveryState(c.socket.TCPConn)

@@ -17,10 +17,10 @@ func TestTimeoutsRetransmitShortSegments(t *testing.T) {
 	link := startEmulatedLink(t, 1, 20, frameBytes)
 	sender, receiverName := link.nodes[0], link.nodes[1].config.Name
 	receiver := sender.findPeer(receiverName)
-	senders := receiver.session.Load().senders
-	waitUntil(t, "the bulk lane is open", func() bool { return senders[LaneBulk].getConnection() != nil })
+	current := receiver.session.Load()
+	waitUntil(t, "the bulk lane is open", func() bool { return current.getSender(LaneBulk).getConnection() != nil })
 	requireShortRetransmissions := func(lane Lane, frameCount, byteCount int) {
-		tcp := senders[lane].getConnection().socket.TCPConn
+		tcp := current.getSender(lane).getConnection().socket.TCPConn
 		before := rawsocket.ReadTCPInfo(tcp)
 		for range frameCount {
 			sender.Send(receiverName, lane, make([]byte, byteCount))

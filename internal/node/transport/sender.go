@@ -114,7 +114,11 @@ func (s *sender) attach(c *connection) {
 	}
 }
 
+// getConnection returns nil before attach, and for a nil sender.
 func (s *sender) getConnection() *connection {
+	if s == nil {
+		return nil
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.connection

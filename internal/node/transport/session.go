@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,11 +16,14 @@ const drainTimeout = 500 * time.Millisecond
 
 // session is the pair of connections to one process of a peer.
 type session struct {
-	peer      *peer
-	id        uint64
-	openedAt  time.Time
-	consensus *connection
-	senders   [laneCount]*sender
+	peer     *peer
+	id       uint64
+	openedAt time.Time
+	// consensus is the connection that has opened the session, and firstSender its sender.
+	consensus   *connection
+	firstSender *sender
+	// senders holds nil for a lane that is closed; see lanes.go.
+	senders   [laneCount]atomic.Pointer[sender]
 	ctx       context.Context // Its cancellation closes the connections.
 	cancel    context.CancelCauseFunc
 	drainOnce sync.Once
@@ -28,9 +32,8 @@ type session struct {
 	// locationRequestCount counts the location requests that have no answer yet.
 	locationRequestCount atomic.Int64
 
-	mutex      sync.Mutex
-	hasBulk    bool
-	bulkReader sync.WaitGroup
+	mutex   sync.Mutex
+	readers sync.WaitGroup
 }
 
 func newSession(c *connection, id uint64) *session {
@@ -38,10 +41,43 @@ func newSession(c *connection, id uint64) *session {
 	s.announced, s.done = make(chan struct{}), make(chan struct{})
 	s.ctx, s.cancel = context.WithCancelCause(context.Background())
 	for lane := range laneCount {
-		s.senders[lane] = &sender{limit: queueLimits[lane], counters: &c.peer.mesh.counters, onError: s.startDraining}
+		s.senders[lane].Store(s.newSender(lane))
 	}
-	context.AfterFunc(s.ctx, func() { _ = c.socket.Close() })
+	s.firstSender = s.senders[LaneConsensus].Load()
+	c.stopClosing = context.AfterFunc(s.ctx, func() { _ = c.socket.Close() })
 	return s
+}
+
+func (s *session) newSender(lane Lane) *sender {
+	added := &sender{limit: queueLimits[lane], counters: &s.peer.mesh.counters}
+	added.onError = func(err error) {
+		time.AfterFunc(drainTimeout, func() {
+			if s.senders[lane].Load() == added { // Its reader has not closed the lane.
+				s.cancel(err)
+			}
+		})
+	}
+	return added
+}
+
+// getSender returns the sender of lane, or that of the other lane while it is closed.
+func (s *session) getSender(lane Lane) *sender {
+	for ; ; lane = lane.getOther() { // At most one is closed.
+		if open := s.senders[lane].Load(); open != nil {
+			return open
+		}
+	}
+}
+
+// listConnections returns the connections of the open lanes.
+func (s *session) listConnections() iter.Seq2[Lane, *connection] {
+	return func(yield func(Lane, *connection) bool) {
+		for lane := range laneCount {
+			if c := s.senders[lane].Load().getConnection(); c != nil && !yield(lane, c) {
+				return
+			}
+		}
+	}
 }
 
 func (s *session) startDraining(cause error) {
@@ -50,10 +86,8 @@ func (s *session) startDraining(cause error) {
 
 // reset ends the session and discards what the kernel has not sent, which would otherwise still use the link.
 func (s *session) reset(cause error) {
-	for _, laneSender := range s.senders {
-		if c := laneSender.getConnection(); c != nil {
-			_ = c.socket.SetLinger(0)
-		}
+	for _, c := range s.listConnections() {
+		_ = c.socket.SetLinger(0)
 	}
 	s.cancel(cause)
 }
@@ -63,7 +97,7 @@ func (s *session) run(previousDone <-chan struct{}) {
 	defer close(s.done)
 	mesh, name := s.peer.mesh, s.peer.name
 	s.consensus.finishHandshake(LaneConsensus)
-	s.senders[LaneConsensus].attach(s.consensus)
+	s.firstSender.attach(s.consensus)
 	<-previousDone
 	mesh.counters.sessionsOpened.Add(1)
 	mesh.config.Logger.Debug("peer connected", "peer", name)
@@ -72,15 +106,15 @@ func (s *session) run(previousDone <-chan struct{}) {
 	}
 	close(s.announced)
 
-	err := readFrames(s.consensus.tls, s.deliverFrame)
-	s.mutex.Lock()
-	s.cancel(err)
+	s.readLane(LaneConsensus, s.firstSender)
+	<-s.ctx.Done()
+	s.mutex.Lock() // No reader starts after this.
+	for lane := range laneCount {
+		s.getSender(lane).discard()
+	}
 	s.mutex.Unlock()
 	s.peer.detachSession(s)
-	for _, laneSender := range s.senders {
-		laneSender.discard()
-	}
-	s.bulkReader.Wait()
+	s.readers.Wait()
 	if mesh.ctx.Err() == nil {
 		mesh.config.Logger.Info("peer disconnected", "peer", name, "cause", context.Cause(s.ctx).Error())
 		mesh.config.Handler.HandlePeerDown(name)
@@ -96,20 +130,36 @@ func (s *session) deliverFrame(frame []byte) {
 	}
 }
 
-// attachBulk makes c the session's bulk lane.
-func (s *session) attachBulk(c *connection) error {
+// readLane delivers the frames of the connection of laneSender until that ends.
+func (s *session) readLane(lane Lane, laneSender *sender) {
+	switch err := readFrames(laneSender.getConnection().tls, s.deliverFrame); {
+	case s.survivesError(lane, laneSender, err):
+	case s.getSender(LaneConsensus) == laneSender:
+		s.cancel(err)
+	default:
+		s.startDraining(fmt.Errorf("bulk lane: %w", err))
+	}
+}
+
+// attachLane makes c the connection of lane: its first, or the successor of one that an end has closed.
+func (s *session) attachLane(lane Lane, c *connection) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.hasBulk || s.ctx.Err() != nil {
-		return errors.New("bulk connection belongs to no open session")
+	laneSender := s.senders[lane].Load()
+	isFirst := laneSender != nil && laneSender != s.firstSender && laneSender.getConnection() == nil
+	if s.ctx.Err() != nil || !isFirst && (!s.canCloseLanes() || laneSender != nil && !s.closeLane(lane)) {
+		return errors.New("connection belongs to no open session")
 	}
-	s.hasBulk = true
-	c.finishHandshake(LaneBulk)
-	context.AfterFunc(s.ctx, func() { _ = c.socket.Close() })
-	s.senders[LaneBulk].attach(c)
-	s.bulkReader.Go(func() {
+	if !isFirst {
+		laneSender = s.newSender(lane)
+	}
+	c.finishHandshake(lane)
+	c.stopClosing = context.AfterFunc(s.ctx, func() { _ = c.socket.Close() })
+	laneSender.attach(c)
+	s.senders[lane].Store(laneSender)
+	s.readers.Go(func() {
 		<-s.announced
-		s.startDraining(fmt.Errorf("bulk lane: %w", readFrames(c.tls, s.deliverFrame)))
+		s.readLane(lane, laneSender)
 	})
 	return nil
 }

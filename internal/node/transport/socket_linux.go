@@ -67,10 +67,12 @@ func buildSocketControl(lane Lane) func(string, string, syscall.RawConn) error {
 	}
 }
 
+func enableKeepAlive(s *socket) { _ = s.SetKeepAliveConfig(keepAlive) }
+
 func tuneSocket(s *socket, lane Lane) {
 	profile := socketProfiles[lane]
 	if lane == LaneConsensus {
-		_ = s.SetKeepAliveConfig(keepAlive)
+		enableKeepAlive(s)
 	}
 	_ = s.Raw.Control(func(descriptor uintptr) {
 		setCongestionControl(descriptor, lane)

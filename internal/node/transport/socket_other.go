@@ -12,7 +12,9 @@ import (
 
 func buildSocketControl(Lane) func(string, string, syscall.RawConn) error { return nil }
 
-func tuneSocket(s *socket, _ Lane) { _ = s.SetKeepAlive(true) }
+func enableKeepAlive(s *socket) { _ = s.SetKeepAlive(true) }
+
+func tuneSocket(s *socket, _ Lane) { enableKeepAlive(s) }
 
 func getRoundTrip(*net.TCPConn) time.Duration { return 0 }
 

@@ -81,10 +81,14 @@ func (m *Mesh) GetPeerProtocol(name string) uint32 { return m.GetPeerVersion(nam
 func (m *Mesh) GetPeerVersion(name string) Version {
 	if p := m.findPeer(name); p != nil {
 		if current := p.session.Load(); current != nil {
-			return parseSubject(current.consensus.tls.ConnectionState().PeerCertificates[0].Subject)
+			return current.consensus.getPeerVersion()
 		}
 	}
 	return Version{}
+}
+
+func (c *connection) getPeerVersion() Version {
+	return parseSubject(c.tls.ConnectionState().PeerCertificates[0].Subject)
 }
 
 // ListConsensusKeys returns the keys that this process, or the connected peer with name, proves in its handshakes.

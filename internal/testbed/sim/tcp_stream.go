@@ -140,6 +140,16 @@ func (s *tcpStream) sendQueue() {
 	}
 }
 
+// discardQueue drops the frames that have not left. s may be nil.
+func (s *tcpStream) discardQueue() {
+	if s != nil {
+		s.queue = nil
+		s.queuedBytes = 0
+		s.reservedBytes = 0
+		s.failureCount = 0
+	}
+}
+
 func (s *tcpStream) isDropped(frame *queuedFrame) bool {
 	maxDelay := s.limits.maxQueueDelay
 	if s.network.now-s.sentAt > blockedWriteTimeout {

@@ -13,8 +13,8 @@ const (
 	// The messages of one frame fill a packet of packetBytes with payloadBytes. The rest is IP, TCP, TLS, the frame's
 	// header, a wire.Timing and the header of a wire.Fragment.
 	packetBytes, payloadBytes = 1500, 1380
-	// A packet may leave burstBytes, or at a high rate burstTime, ahead of the rate.
-	burstBytes, burstTime = 3 * packetBytes / 2, 10 * time.Millisecond
+	// A flow may be burstBytes, or at a high rate burstTime, ahead of its rate.
+	burstBytes, burstTime = 3 * packetBytes, 10 * time.Millisecond
 	// A flow without a frame for flowLifetime is forgotten, with its rate.
 	flowLifetime = time.Minute
 )
@@ -120,9 +120,10 @@ func (p *Pacer) Advance(view component.View) {
 
 func (p *Pacer) sendDuePackets(view component.View, f *flow) {
 	for len(f.queue) > 0 {
+		lead := max(f.rate.getDuration(burstBytes-packetBytes+max(payloadBytes-f.queuedBytes, 0)), burstTime)
 		if !p.isPaced(view, f.peer) {
 			f.nextSendAt = view.Now
-		} else if !p.env.HasReached(view.Now, f.nextSendAt-max(f.rate.getDuration(burstBytes), burstTime)) {
+		} else if !p.env.HasReached(view.Now, f.nextSendAt-lead) {
 			return
 		}
 		f.rate.isLimited = f.rate.isLimited || view.Now >= f.queue[0].queuedAt+minLimitedDelay

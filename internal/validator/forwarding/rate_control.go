@@ -9,7 +9,7 @@ import (
 
 const (
 	// A flow starts at its share of initialLinkBytesPerSecond, which leaves room for probes on a link of 1 Mbit/s.
-	initialLinkBytesPerSecond            = 105_000
+	initialLinkBytesPerSecond            = 115_000
 	minBytesPerSecond, maxBytesPerSecond = 1000, 4 << 20
 	// The rate rises only while messages wait minLimitedDelay for it, so it stays near one that has been tested.
 	minLimitedDelay = 100 * time.Millisecond
@@ -43,7 +43,7 @@ func (c *rateController) handleReport(now time.Duration, report *wire.Timing) {
 	}
 	delay := time.Duration(report.QueueDelayMs) * time.Millisecond
 	switch packetTime := c.getDuration(packetBytes); {
-	case delay > highQueueDelay+packetTime+c.getDuration(burstBytes):
+	case delay > highQueueDelay+c.getDuration(burstBytes):
 		c.bytesPerSecond = max(c.bytesPerSecond*3/4, minBytesPerSecond)
 	case delay < lowQueueDelay+packetTime*3/4 && c.isLimited:
 		c.bytesPerSecond = min(c.bytesPerSecond*4/3, maxBytesPerSecond)

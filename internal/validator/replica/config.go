@@ -74,6 +74,10 @@ type Environment struct {
 	// OnForwardedResults and OnForwardExpired end the waits for batches that a validator of another site has submitted.
 	OnForwardedResults func(commit chain.Commit, results []wire.BatchResult)
 	OnForwardExpired   func(batchID chain.Hash)
+	// SetThrottled says whether the link to a peer is throttled. The start of that may discard the frames for the peer.
+	SetThrottled func(peer string, isThrottled bool)
+	// ResetSession disconnects a peer, which discards the frames from it too. It connects again.
+	ResetSession func(peer string)
 	// OnEpochs names the current epoch, then the adjacent ones whose validators are also peers.
 	OnEpochs func(epochs ...*chain.Epoch)
 	// GetPeerProtocol, if not nil, returns the peer protocol of a connected peer. The default is wire.PeerProtocol.

@@ -1,11 +1,14 @@
 package replica
 
 import (
+	"maps"
+
 	"github.com/wickerline/wickerline/internal/validator/batches"
 )
 
 // advanceForwarding gives both ends of forwarding a turn, and carries their batches to the pool.
 func advanceForwarding(r *Replica) {
+	discardBacklogs(r)
 	r.pacer.Advance(r.getView())
 	for _, batch := range r.forwardServer.TakeBatches() {
 		_ = submitToPool(r, batches.PrepareBatches(r.GetLedger(), batch)[0])
@@ -18,6 +21,23 @@ func advanceForwarding(r *Replica) {
 			r.host.OnForwardExpired(batch.ID)
 		} else {
 			r.forwarder.RecordLocalBatch(r.now, batch)
+		}
+	}
+}
+
+// discardBacklogs clears a slow link of what was sent or requested before its throttle. That would take it a minute.
+func discardBacklogs(r *Replica) {
+	if throttled := r.env.Outbox.ThrottledPeers; !maps.Equal(throttled, r.throttledPeers) {
+		for _, validator := range r.getView().Epoch.Validators {
+			if name := validator.Name; throttled[name] != r.throttledPeers[name] {
+				r.host.SetThrottled(name, throttled[name])
+			}
+		}
+		r.throttledPeers = maps.Clone(throttled)
+	}
+	if r.forwarder.IsDownloadPaused(r.now) {
+		for _, name := range r.downloader.TakeRemoteSources() {
+			r.host.ResetSession(name)
 		}
 	}
 }

@@ -74,10 +74,12 @@ type Replica struct {
 	repair        *catchup.PartRepair
 	forwarder     *forwarding.Forwarder
 	forwardServer *forwarding.Server
-	pacer         *forwarding.Pacer
-	forks         *fork.Detector
-	feed          *observation.Feed
-	follower      *observation.Follower // Used only by an observer.
+	// throttledPeers are those of the last calls of Environment.SetThrottled.
+	throttledPeers map[string]bool
+	pacer          *forwarding.Pacer
+	forks          *fork.Detector
+	feed           *observation.Feed
+	follower       *observation.Follower // Used only by an observer.
 
 	now          time.Duration // When the current input arrived.
 	nextTick     time.Duration

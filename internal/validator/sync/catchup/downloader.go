@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/internal/ledger"
+	"github.com/wickerline/wickerline/internal/recent"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/monotonic"
@@ -22,7 +23,8 @@ const (
 	// planInterval repeats the search for overdue requests and new sources.
 	planInterval = 100 * time.Millisecond
 	// BlocksPerTurn is how many downloaded blocks the driver decides before it takes other inputs.
-	BlocksPerTurn = 4
+	BlocksPerTurn    = 4
+	maxRemoteSources = 64
 )
 
 // Downloader requests the blocks above the tip, and checks them.
@@ -37,6 +39,8 @@ type Downloader struct {
 	nextPlan    time.Duration
 	// lastHeight is the last block that came from a peer. The next one needs no grace period.
 	lastHeight uint64
+	// remoteSources holds a peer of another site for each request that it has not answered, in time or late.
+	remoteSources []string
 }
 
 // NewDownloader returns an idle downloader. rotation makes validators start with different sources.
@@ -48,9 +52,19 @@ func NewDownloader(env *component.Environment, table *peers.Table, state *ledger
 // ForgetPeer drops the request to a peer that has disconnected.
 func (d *Downloader) ForgetPeer(now time.Duration, name string) { d.requests.ForgetPeer(now, name) }
 
+// TakeRemoteSources returns the peers of other sites whose blocks may still be on their way, and forgets them.
+func (d *Downloader) TakeRemoteSources() []string {
+	sources := d.remoteSources
+	d.remoteSources = nil
+	return sources
+}
+
 // HandleResponse buffers the requested blocks of response.
 func (d *Downloader) HandleResponse(view component.View, sender *peers.Peer, response *wire.BlocksResponse) {
 	d.env.Emit(event.BlocksReceived{Peer: sender.Name, Height: response.Height, Count: len(response.Blocks)})
+	if index := slices.Index(d.remoteSources, sender.Name); index >= 0 {
+		d.remoteSources = slices.Delete(d.remoteSources, index, index+1)
+	}
 	d.requests.HandleResponse(view.Now, view.Height, sender.Name, response)
 	if response.Height == view.Height+1 && len(response.Blocks) == 0 {
 		sender.RefusedHeight = response.Height
@@ -125,6 +139,9 @@ func (d *Downloader) RequestBlocks(view component.View, isHeld, isLocalOnly bool
 			Tip: view.Height, NetworkHeight: networkHeight,
 		})
 		d.env.SendControl(request.Peer, &request.Message)
+		if p := d.peers.FindPeer(request.Peer); p != nil && d.peers.Mesh.IsRemote(p) {
+			d.remoteSources = recent.Append(d.remoteSources, p.Name, maxRemoteSources)
+		}
 	}
 }
 

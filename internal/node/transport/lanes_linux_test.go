@@ -1,0 +1,59 @@
+package transport
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/testbed/wan"
+)
+
+func getSession(local, remote *testNode) *session {
+	return local.findPeer(remote.config.Name).session.Load()
+}
+
+func TestSessionContinuesOnOneConnectionUntilItsThrottleEnds(t *testing.T) {
+	for closed := range laneCount {
+		first, second := startNode(t, "firm-a"), startNode(t, "firm-b")
+		connectNodes(t, first, second)
+		first.SetThrottled("firm-b", true)
+		second.SetThrottled("firm-a", true)
+		var backlogBytes [laneCount]uint64
+		backlogBytes[closed] = 1 << 20
+		local, remote := getSession(first, second), getSession(second, first)
+		local.discardBacklog(backlogBytes)
+		waitUntil(t, "the other end has closed the lane", func() bool { return remote.senders[closed].Load() == nil })
+		requireSession(t, first, second)
+		require.Nil(t, local.senders[closed].Load())
+
+		first.SetThrottled("firm-b", false)
+		second.SetThrottled("firm-a", false)
+		waitUntil(t, "both ends have the lane again", func() bool {
+			return local.senders[closed].Load() != nil && remote.senders[closed].Load() != nil
+		})
+		requireSession(t, first, second)
+		require.Zero(t, first.getDownCount()+second.getDownCount())
+	}
+}
+
+func TestSessionOnOneConnectionEndsWithItsPeer(t *testing.T) {
+	first, second := startNode(t, "firm-a"), startNode(t, "firm-b")
+	connectNodes(t, first, second)
+	first.SetThrottled("firm-b", true)
+	second.SetThrottled("firm-a", true)
+	getSession(first, second).discardBacklog([laneCount]uint64{LaneConsensus: 1 << 20})
+	second.Close()
+	first.waitForPeer("firm-b", false)
+}
+
+func TestThrottleDiscardsWhatTheLinkHasNotAcknowledged(t *testing.T) {
+	link := startEmulatedLink(t, 1, 20, 1000)
+	first, second := link.nodes[0], link.nodes[1]
+	current := getSession(first, second)
+	waitUntil(t, "the bulk lane is open", func() bool { return current.getSender(LaneBulk).getConnection() != nil })
+	link.changeLink(wan.ActionCut, 0)
+	first.Send(second.config.Name, LaneConsensus, make([]byte, 1000))
+	first.SetThrottled(second.config.Name, true)
+	waitUntil(t, "the consensus lane is closed", func() bool { return current.senders[LaneConsensus].Load() == nil })
+	require.Same(t, current, getSession(first, second))
+}
