@@ -45,10 +45,10 @@ func (o *Operation) HasDerivedKey() bool {
 	return isDerived(o.ID) || isDerived(o.Keys[0]) || isDerived(o.Keys[1])
 }
 
-// IsLinkingCancel reports whether the operation is a cancel with a link key as its ID or as a key. An import sends that
-// for identifiers of a payment that has paid or can pay under another one, so its outcome cancelled proves no failure.
+// IsLinkingCancel reports whether the operation is a cancel of several identifiers, one of which is a link key. An import
+// sends that for a payment that has paid or can pay under another one, so its outcome cancelled proves no failure.
 func (o *Operation) IsLinkingCancel() bool {
-	return o.Kind == KindCancel && (IsLinkKey(o.ID) || IsLinkKey(o.Keys[0]) || IsLinkKey(o.Keys[1]))
+	return o.Kind == KindCancel && o.HasKeys() && (IsLinkKey(o.ID) || IsLinkKey(o.Keys[0]) || IsLinkKey(o.Keys[1]))
 }
 
 // HasReferenceKey reports whether the operation has a key as an import derives it, which replaces an alias.

@@ -150,3 +150,16 @@ func TestPaddedReferenceKeepsTheKeyOfAnEarlierReleaseOnceThatIsUsed(t *testing.T
 		require.Equal(t, client.OutcomeDuplicate, receipt.Result.Outcome)
 	})
 }
+
+func TestCancelledIDInTheFormOfALinkKeyIsFinal(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		c := apitest.NewClient(t, startCommittingNetwork(t, apitest.Options{}).GetClientConfig(0))
+		id := chain.LinkKeyPrefix + strings.Repeat("a", 32)
+		_, err := c.Cancel(t.Context(), id, time.Now().UnixMilli())
+		require.NoError(t, err)
+		state, err := c.GetPaymentState(t.Context(), client.LookupKey{Signer: payerFirm, ID: id})
+		require.NoError(t, err)
+		require.Equal(t, chain.PaymentCancelled, state.Status)
+	})
+}

@@ -1,31 +1,15 @@
 package client_test
 
 import (
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
 	"github.com/wickerline/wickerline/internal/storage/blocklog"
 )
-
-// Expected: cancelled. Only the form of the ID makes the cancel look like an import's link.
-func TestKnownIssueCancelledIDInTheFormOfALinkKeyIsNeverFinal(t *testing.T) {
-	t.Parallel()
-	apitest.RunInVirtualTime(t, func(t *testing.T) {
-		c := apitest.NewClient(t, startCommittingNetwork(t, apitest.Options{}).GetClientConfig(0))
-		id := chain.LinkKeyPrefix + strings.Repeat("a", 32)
-		_, err := c.Cancel(t.Context(), id, time.Now().UnixMilli())
-		require.NoError(t, err)
-		state, err := c.GetPaymentState(t.Context(), client.LookupKey{Signer: payerFirm, ID: id})
-		require.NoError(t, err)
-		require.Equal(t, chain.PaymentDuplicate, state.Status)
-	})
-}
 
 // Expected: the receipt duplicate. Without the cancel's block, the client cannot tell it from an import's link.
 func TestKnownIssuePaymentWithTheKeyOfAPrunedCancelStaysPending(t *testing.T) {

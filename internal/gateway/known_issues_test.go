@@ -78,30 +78,6 @@ func TestKnownIssueRequestOfEmptyElementsExceedsItsMemoryReservation(t *testing.
 	})
 }
 
-// Expected: PDNG, since the message's second return is in no block.
-func TestKnownIssueStatusOfAnUnsentReturnIsThatOfItsSibling(t *testing.T) {
-	t.Parallel()
-	apitest.RunInVirtualTime(t, func(t *testing.T) {
-		batches := make(chan *chain.Batch, 1)
-		network := apitest.Start(t, apitest.Options{
-			InterceptBatch: func(_ *apitest.Validator, batch *chain.Batch) (bool, error) {
-				if batch.Signer == "firm-001" && len(batches) == 0 {
-					batches <- batch
-				}
-				return batch.Signer == "firm-001", nil
-			},
-		})
-		network.CommitContinuously(100 * time.Millisecond)
-		payer, payee := startInstance(t, network, 0), startInstance(t, network, 1)
-		require.Contains(t, string(payer.sendMessage(buildPacs008()).body), "ACSC")
-		both := buildMessage("PmtRtr", buildReturnTransaction(originalTxID, "0.60")+buildReturnTransaction(originalUETR, "0.30"))
-		require.Equal(t, http.StatusAccepted, payee.sendMessage(strings.Replace(both, "<NbOfTxs>1", "<NbOfTxs>2", 1)).statusCode)
-		network.CommitBlock(network.SignBatch(1, (<-batches).Operations[0]))
-		payer.requireCredited(40)
-		require.Equal(t, "ACSC", payee.requestStatus(formatOriginalGroup("m", "pacs.004.001.09")+originalUETR))
-	})
-}
-
 // Expected: the cursor of an expiry is valid after a fork that keeps its block, as that of an entry is.
 func TestKnownIssueCursorOfAnExpiryIsRefusedAfterAFork(t *testing.T) {
 	t.Parallel()

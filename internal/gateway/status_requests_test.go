@@ -71,6 +71,38 @@ func TestStatusRequestCountsTheRejectedReturnsOfAMessage(t *testing.T) {
 	})
 }
 
+func TestStatusRequestAboutAnUnsentReturnIsNotAnsweredFromItsSibling(t *testing.T) {
+	t.Parallel()
+	for name, returnID := range map[string]string{"without an RtrId": "", "with an RtrId": "<RtrId>r-1</RtrId>"} {
+		apitest.RunSubtest(t, name, func(t *testing.T) {
+			batches := make(chan *chain.Batch, 1)
+			network := apitest.Start(t, apitest.Options{
+				InterceptBatch: func(_ *apitest.Validator, batch *chain.Batch) (bool, error) {
+					isReturn := batch.Operations[0].Kind == chain.KindReturn
+					if isReturn && len(batches) == 0 {
+						batches <- batch
+					}
+					return isReturn, nil
+				},
+			})
+			network.CommitContinuously(100 * time.Millisecond)
+			payer, payee := startInstance(t, network, 0), startInstance(t, network, 1)
+			require.Contains(t, string(payer.sendMessage(buildPacs008()).body), "ACSC")
+			both := buildMessage("PmtRtr",
+				buildReturnTransaction(returnID+originalTxID, "0.60")+buildReturnTransaction(originalUETR, "0.30"))
+			response := payee.sendMessage(strings.Replace(both, "<NbOfTxs>1", "<NbOfTxs>2", 1))
+			require.Equal(t, http.StatusAccepted, response.statusCode)
+			network.CommitBlock(network.SignBatch(1, (<-batches).Operations[0]))
+			payer.requireCredited(40)
+			message := formatOriginalGroup("m", "pacs.004.001.09")
+			require.Equal(t, "PDNG not_found", payee.requestStatus(message+originalUETR))
+			if returnID != "" {
+				require.Equal(t, "ACSC", payee.requestStatus(message+"<OrgnlTxId>r-1</OrgnlTxId>"))
+			}
+		})
+	}
+}
+
 func formatCreationTime(createdAt string) string {
 	return strings.Replace(formatOriginalGroup("m", "pacs.008.001.08"), "</OrgnlGrpInf>",
 		"<OrgnlCreDtTm>"+createdAt+"</OrgnlCreDtTm></OrgnlGrpInf>", 1)

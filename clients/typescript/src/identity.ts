@@ -74,11 +74,11 @@ export function needsIdAlias({ kind, id }: { kind: string; id: string }): boolea
 }
 
 /**
- * Reports whether operation is a cancel with a link key as its ID or as a key. An import sends that for identifiers of a
+ * Reports whether operation is a cancel of several identifiers, one of which is a link key. An import sends that for a
  * payment that has paid or can pay under another one, so its outcome cancelled proves no failure.
  */
 export function isLinkingCancel({ kind, id, keys = [] }: IdentitySections & { kind: string; id: string }): boolean {
-  return kind === "cancel" && [id, ...keys].some((identifier) => /^ref-.{32}$/.test(identifier));
+  return kind === "cancel" && keys.length > 0 && [id, ...keys].some((identifier) => /^ref-.{32}$/.test(identifier));
 }
 
 export function encodeAlias(operation: IdentitySections & { kind: string; id: string }): Buffer[] {

@@ -56,7 +56,9 @@ func (x *Lookups) ListIDUses(id string) (idUses []IDUse, err error) {
 }
 
 // IsLink reports whether u ties the identifiers of a possible duplicate to the payment that it may repeat.
-func (u *Use) IsLink() bool { return u.Kind == chain.KindCancel && chain.IsLinkKey(u.ID) }
+func (u *Use) IsLink() bool {
+	return u.Kind == chain.KindCancel && chain.IsLinkKey(u.ID) && u.Keys[0] != ""
+}
 
 // FindSchemeUses is FindUses for lookupKey and its blinded forms, in no order.
 func (x *Lookups) FindSchemeUses(scheme identity.Scheme, lookupKey string) (uses []*Use, err error) {

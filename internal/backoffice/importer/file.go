@@ -87,6 +87,8 @@ type File struct {
 	fundedAccounts map[string]bool
 	// hasBlindedDigits is that of the index at the validation.
 	hasBlindedDigits bool
+	// siblingMarkers holds the results of deriveSiblingMarker that are to be cancelled.
+	siblingMarkers []string
 }
 
 // Close removes the temporary file.
@@ -350,6 +352,9 @@ func (v *fileValidator) checkInstruction(i *instruction, search *paymentSearch, 
 		return search.err
 	}
 	isFirstOfItsAmount := v.identifiers.checkPayment(i, v.scheme)
+	if err := v.planSiblingMarker(i, index); err != nil {
+		return err
+	}
 	found := &search.found
 	if i.AccountProblem != "" {
 		v.reportProblem(i.Line, "%s", i.AccountProblem)

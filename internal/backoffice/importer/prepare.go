@@ -18,7 +18,9 @@ func (f *File) Prepare(ctx context.Context, onOperation func(client.Operation) e
 		return 0, err
 	}
 	defer r.stopSubmitting(nil)
-	if f.options.IsAtomic {
+	if err := context.Cause(r.submitCtx); err != nil {
+		return 0, err
+	} else if f.options.IsAtomic {
 		return 0, r.prepareGroup(ctx, onOperation)
 	}
 	var bindings errgroup.Group

@@ -213,3 +213,40 @@ func TestConcurrentReturnSettlesIfTwoInstancesSendItsFirstAttempt(t *testing.T) 
 		f.requireCredited(40)
 	})
 }
+
+func TestReturnWithAParticipantsSettlementAccountIsRefused(t *testing.T) {
+	runWithFixture(t, "without agents", func(f *fixture) {
+		key := ledgertest.GetPaymentKey("corner")
+		admission := f.commitChange([]*chain.PrivateKey{key},
+			governance.Action{Kind: governance.SetQuota, Name: "disk_budget", Value: 1 << 50},
+			governance.Action{
+				Kind: governance.AdmitParticipant, Name: "corner", Member: "firm-002",
+				PaymentKeys: []chain.PublicKey{key.GetPublicKey()},
+			})
+		require.Equal(f.t, client.OutcomeSettled, admission.Outcome)
+		f.receivePayment()
+		f.options.Agents = nil
+		text := buildBareReturn(f.GetTime(), "<RtrId>r-1</RtrId>"+originalReference, "0.01")
+		importWithAccount := func(account string) string {
+			return f.importText(strings.Replace(text, "</GrpHdr>",
+				"<SttlmInf><SttlmAcct><Id><Othr><Id>"+account+"</Id></Othr></Id></SttlmAcct></SttlmInf></GrpHdr>", 1))
+		}
+		require.Contains(f.t, importWithAccount("corner/main"), "SttlmAcct is corner/main")
+		require.Equal(f.t, "settled", importWithAccount("nostro/main"))
+	})
+}
+
+func TestConcurrentReturnsWithSpellingsOfOneIDPayOnce(t *testing.T) {
+	compact := strings.ReplaceAll(version7UUID, "-", "")
+	runWithFixture(t, "both lose the key", func(f *fixture) {
+		f.receivePayment()
+		formatReturn := func(id string) string {
+			return buildReturn(f.GetTime().Truncate(time.Hour), "<RtrId>"+id+"</RtrId>"+originalReference, "0.2")
+		}
+		first, second := f.validate(formatReturn(compact)), f.validate(formatReturn(strings.ToUpper(compact)))
+		require.Equal(f.t, "settled", f.importText(formatReturn("r-1")))
+		require.Equal(f.t, "settled", f.submitFile(first))
+		require.Equal(f.t, possibleDuplicateText, f.submitFile(second))
+		f.requireCredited(60)
+	})
+}

@@ -114,9 +114,7 @@ func (q statusRequest) findReturn() (payment *sentPayment, isIdentified bool, er
 	id := stated.TransactionID
 	payments, err := q.findReturns(id)
 	if err == nil && len(payments) == 0 && q.Query.NamesReturn() && stated.MessageID != "" {
-		if id, err = q.findReturnID(); err == nil {
-			payments, err = q.findReturns(id)
-		}
+		id, payments, err = q.findOnlyReturn()
 	}
 	if err != nil || len(payments) == 0 {
 		return nil, false, err
@@ -151,6 +149,23 @@ func (q statusRequest) findReturns(id string) ([]sentPayment, error) {
 		return nil, err
 	}
 	return payments, err
+}
+
+// findOnlyReturn is findReturns for the result of findReturnID, unless that return may have a sibling in no block.
+func (q statusRequest) findOnlyReturn() (id string, payments []sentPayment, err error) {
+	if id, err = q.findReturnID(); err == nil {
+		payments, err = q.findReturns(id)
+	}
+	if err != nil || len(payments) == 0 {
+		return "", nil, err
+	}
+	use := payments[0].use
+	markers, err := q.resolver.findUses(deriveSiblingMarker(q.Original.MessageID, use.OriginalSigner, use.OriginalID),
+		endOfHistory)
+	if err != nil || len(markers) > 0 {
+		return "", nil, err
+	}
+	return id, payments, nil
 }
 
 // findReturnID returns the ID of the only settled or rejected return of the named payment in the stated message, or "".

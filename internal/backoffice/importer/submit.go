@@ -101,6 +101,9 @@ func (f *File) startRun(ctx context.Context) (*run, error) {
 	}
 	r.startHeight = r.payer.GetVerifiedHeight()
 	r.submitCtx, r.stopSubmitting = context.WithCancelCause(ctx)
+	if err := f.cancelSiblingMarkers(ctx); err != nil {
+		r.stopSubmitting(err)
+	}
 	return r, nil
 }
 

@@ -181,7 +181,7 @@ func isPartyAccount(account string, terms chain.Terms) bool {
 func (q *query) namesOtherSettlementAccount(terms chain.Terms) bool {
 	stated := q.Original.SettlementAccount
 	return stated != "" && stated != terms.Debit && stated != terms.Credit &&
-		(q.Original.IsSettlementAccountKnown || q.namesMemberAccount || isPartyAccount(stated, terms))
+		(q.Original.IsSettlementAccountKnown || q.namesMemberAccount)
 }
 
 // isOtherCorrespondent takes the terms of payment. An agent without an account may be a clearing system, which only a

@@ -76,8 +76,13 @@ type search struct {
 // FindOriginals returns a Match for each of payments, which are returns and answers.
 func (s *Source) FindOriginals(ctx context.Context, payments []*paymentfile.Payment) ([]Match, error) {
 	searches := make([]*search, len(payments))
+	isMemberByName, err := s.findMembers(ctx, payments)
+	if err != nil {
+		return nil, err
+	}
 	for index, payment := range payments {
 		searches[index] = &search{query: newQuery(payment, s.Index.GetState().Protocol5StartMs, s.Verifier.GetIncarnation())}
+		searches[index].namesMemberAccount = isMemberByName[chain.GetAccountFirm(payment.Original.SettlementAccount)]
 		if err := s.searchIndex(searches[index]); err != nil {
 			return nil, err
 		}
@@ -104,6 +109,27 @@ func (s *Source) FindOriginals(ctx context.Context, payments []*paymentfile.Paym
 	return matches, nil
 }
 
+// findMembers reports, for the owner of each stated settlement account that may be in an agent's own books, whether it is
+// or was a member. Each such member has a declaration.
+func (s *Source) findMembers(ctx context.Context, payments []*paymentfile.Payment) (map[string]bool, error) {
+	isMemberByName := make(map[string]bool)
+	for _, payment := range payments {
+		owner := chain.GetAccountFirm(payment.Original.SettlementAccount)
+		if _, isRead := isMemberByName[owner]; isRead || owner == "" || payment.Original.IsSettlementAccountKnown {
+			continue
+		}
+		if _, isMemberByName[owner] = s.Verifier.GetLatestEpoch().FindValidator(owner); isMemberByName[owner] {
+			continue
+		}
+		declaration, _, err := s.Client.GetDeclaration(ctx, owner)
+		if err != nil {
+			return nil, fmt.Errorf("find out whether %s, the owner of SttlmAcct, is a member: %w", owner, err)
+		}
+		isMemberByName[owner] = declaration != client.Declaration{}
+	}
+	return isMemberByName, nil
+}
+
 func (s *Source) searchIndex(found *search) (err error) {
 	if found.mayBeOrphaned && found.Original.UETR == "" {
 		found.Problem = "has a position that may be on another branch of a fork; find the payment in the present feed, " +
@@ -116,11 +142,6 @@ func (s *Source) searchIndex(found *search) (err error) {
 	}
 	if err == nil && len(payments) == 0 {
 		payments, err = s.findByReferences(found.query)
-	}
-	if owner := chain.GetAccountFirm(found.Original.SettlementAccount); owner != "" {
-		_, isFirm := s.Verifier.GetLatestEpoch().FindValidator(owner)
-		isPayer := func(payment *history.Received) bool { return chain.GetAccountFirm(payment.Counterparty) == owner }
-		found.namesMemberAccount = isFirm || slices.ContainsFunc(payments, isPayer)
 	}
 	found.selected, found.Problem = found.selectPayment(payments)
 	if found.selected != nil && found.selected.Kind == chain.KindHold {

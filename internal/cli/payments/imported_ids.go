@@ -159,7 +159,8 @@ func (s *referenceSearch) fetchUses(ctx context.Context, ids ...string) (map[str
 		case err == nil:
 			operation, _ := receipt.FindOperation(s.scheme.Firm, identifier)
 			use.operationID, use.kind = operation.ID, operation.Kind
-			use.isLiteral = (operation.ID == id || operation.Keys.Contains(id)) && !chain.IsLinkKey(operation.ID)
+			isLink := chain.IsLinkKey(operation.ID) && operation.IsLinkingCancel()
+			use.isLiteral = (operation.ID == id || operation.Keys.Contains(id)) && !isLink
 			use.isPaid = receipt.Result.Outcome.IsSuccess() && !receipt.Result.IsRepeat()
 		case use.isLiteral: // The ledger answers for id itself.
 		case errors.Is(err, client.ErrPruned):
