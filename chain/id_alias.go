@@ -51,6 +51,19 @@ func (o *Operation) IsLinkingCancel() bool {
 	return o.Kind == KindCancel && o.HasKeys() && (IsLinkKey(o.ID) || IsLinkKey(o.Keys[0]) || IsLinkKey(o.Keys[1]))
 }
 
+// IsLinkedIdentifier reports whether the receipt, which answers a lookup of id, says cancelled only since an import has
+// linked id to a payment. The outcome is true of a link key itself.
+func (r *Receipt) IsLinkedIdentifier(id string) bool {
+	return r.Operation.IsLinkingCancel() && !IsLinkKey(id) &&
+		(r.Result.Outcome == OutcomeCancelled || r.Result.OriginalOutcome == OutcomeCancelled)
+}
+
+// CanRepeatLink reports whether protocol 6 answers operation from a linking cancel. That holds for an import's cancel,
+// which must be able to bind further identifiers.
+func CanRepeatLink(operation *Operation) bool {
+	return operation.Kind == KindCancel && operation.HasReferenceKey()
+}
+
 // HasReferenceKey reports whether the operation has a key as an import derives it, which replaces an alias.
 func (o *Operation) HasReferenceKey() bool {
 	lowerCaseID, isUUID := NormalizeUUID(o.ID)

@@ -123,6 +123,8 @@ type Protocol struct {
 	RefusesUnprotectedIDs bool
 	// FoldsIDs gives a payment or a cancel its FoldedID as a further identifier.
 	FoldsIDs bool
+	// RefusesLinkedIdentifiers refuses an operation that would repeat the outcome of a linking cancel.
+	RefusesLinkedIdentifiers bool
 
 	// HasOneWithdrawResult denies a withdraw the second result that it may have under protocol 5.
 	HasOneWithdrawResult bool
@@ -187,8 +189,9 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 			HasMountainRange:   isV5,
 			HasSlowValidators:  isV5,
 
-			RefusesUnprotectedIDs: isV6,
-			FoldsIDs:              isV6,
+			RefusesUnprotectedIDs:    isV6,
+			FoldsIDs:                 isV6,
+			RefusesLinkedIdentifiers: isV6,
 
 			HasOneWithdrawResult: isV6, FreesExpiredHolds: isV6, BindsOpenHolds: isV6, SettlesEstateHolds: isV6,
 			BoundsPayerHolds: isV6, ChargesStoredBytes: isV6, BoundsBlockChanges: isV6, BoundsKeyLimits: isV6,

@@ -43,7 +43,7 @@ func checkApprovalKeys(members map[string]Member, operation *Operation) error {
 // exemptConsumedID returns keyErr, a failure of checkApprovalKeys, unless a receipt proves that the operation's ID is
 // consumed. The ledger answers a repeat without a check of its approvals, whose keys may have changed since.
 func exemptConsumedID(ctx context.Context, c *Client, operation *Operation, keyErr error) error {
-	_, err := c.GetOperationStatus(ctx, LookupKey{c.config.Signer, operation.ID, operation.CreatedAtMs})
+	_, err := FetchConsumerReceipt(ctx, c, LookupKey{c.config.Signer, operation.ID, operation.CreatedAtMs})
 	switch {
 	case err == nil:
 		return nil

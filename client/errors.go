@@ -69,7 +69,8 @@ var refusedCopyAdvice = map[Reason]string{
 		"alias; add that key and submit it again, or prepare the leg again; a generated ID or a lower-case UUID needs none",
 	ReasonHistoryNotChecked: "a use of its ID or keys since its checked-through time may have expired; " +
 		"search the history up to the present, or set Config.IDHistory, and submit it again",
-	ReasonUnknownKey: "submit it again unchanged, with a current payment key",
+	ReasonPreconditionFailed: "an identifier may belong to a payment that has paid; look at it with \"wickerline find\"",
+	ReasonUnknownKey:         "submit it again unchanged, with a current payment key",
 	ReasonDailyLimitExceeded: "its ID is not consumed; " +
 		"submit it again unchanged on a later UTC day or with another key, or cancel it",
 }

@@ -6,16 +6,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
 	"github.com/wickerline/wickerline/internal/storage/blocklog"
 )
 
-// Expected: the receipt duplicate. Without the cancel's block, the client cannot tell it from an import's link.
-func TestKnownIssuePaymentWithTheKeyOfAPrunedCancelStaysPending(t *testing.T) {
-	t.Parallel()
+// submitKeyOfPrunedCancel returns the result of a payment whose key was cancelled in a block that is pruned.
+func submitKeyOfPrunedCancel(t *testing.T, protocolVersion uint32) (receipt *client.Receipt, err error) {
 	apitest.RunInVirtualTime(t, func(t *testing.T) {
-		network := apitest.Start(t, apitest.Options{Store: blocklog.Options{SegmentBytes: 1}})
+		network := apitest.Start(t, apitest.Options{ProtocolVersion: protocolVersion, Store: blocklog.Options{SegmentBytes: 1}})
 		cancel := client.Operation{Kind: client.KindCancel, ID: "order-17", CreatedAtMs: time.Now().UnixMilli()}
 		network.CommitBlock(network.SignBatch(0, cancel))
 		var height uint64
@@ -28,8 +28,22 @@ func TestKnownIssuePaymentWithTheKeyOfAPrunedCancelStaysPending(t *testing.T) {
 		network.CommitContinuously(20 * time.Millisecond)
 		transfer := apitest.NewTransfer(0, 1)
 		transfer.Keys[0] = cancel.ID
-		_, err := apitest.NewClient(t, network.GetClientConfig(0)).Submit(t.Context(), transfer)
-		require.ErrorAs(t, err, new(*client.PendingError))
-		require.ErrorIs(t, err, client.ErrPruned)
+		receipt, err = apitest.NewClient(t, network.GetClientConfig(0)).Submit(t.Context(), transfer)
 	})
+	return receipt, err
+}
+
+func TestPaymentWithTheKeyOfAPrunedCancelIsADuplicate(t *testing.T) {
+	t.Parallel()
+	receipt, err := submitKeyOfPrunedCancel(t, chain.ProtocolV6)
+	require.NoError(t, err)
+	require.Equal(t, client.OutcomeCancelled, receipt.Result.OriginalOutcome)
+}
+
+// Expected: the receipt duplicate. Without the cancel's block, the client cannot tell it from an import's link.
+func TestKnownIssueKeyOfAPrunedCancelStaysPendingUnderProtocolV5(t *testing.T) {
+	t.Parallel()
+	_, err := submitKeyOfPrunedCancel(t, chain.ProtocolV5)
+	require.ErrorAs(t, err, new(*client.PendingError))
+	require.ErrorIs(t, err, client.ErrPruned)
 }

@@ -21,8 +21,18 @@ var errNoResult = errors.New("the validator has no result for it")
 
 // GetOperationStatus returns the verified receipt of the operation that consumed key's ID. Otherwise
 // it returns a *PendingError, which proves nothing, or an error that matches ErrPruned. A hold's receipt says
-// OutcomeHoldOpened whatever has become of it; see GetPaymentState.
+// OutcomeHoldOpened whatever has become of it; see GetPaymentState. The Cause is ErrLinkedIdentifier if the receipt
+// would say cancelled for an identifier of a payment that may have paid.
 func (c *Client) GetOperationStatus(ctx context.Context, key LookupKey) (*Receipt, error) {
+	receipt, err := FetchConsumerReceipt(ctx, c, key)
+	if err == nil && receipt.IsLinkedIdentifier(key.ID) {
+		return nil, &PendingError{Key: key, Cause: ErrLinkedIdentifier}
+	}
+	return receipt, err
+}
+
+// FetchConsumerReceipt is Client.GetOperationStatus, except that it also returns the receipt of a link.
+func FetchConsumerReceipt(ctx context.Context, c *Client, key LookupKey) (*Receipt, error) {
 	if err := errors.Join(chain.ValidateName("signer", key.Signer), chain.ValidateID(key.ID)); err != nil {
 		return nil, err
 	}

@@ -58,7 +58,9 @@ func (r *receiptResolver) submitEncrypted(operation Operation, waiter caller) er
 	if mayNeedResolution(&operation) {
 		onResult, receivedAt := waiter.onResult, waiter.receivedAt
 		waiter.onResult = func(receipt *Receipt, err error) {
-			if err != nil {
+			if refusal, isRefused := errors.AsType[*RefusedCopyError](err); isRefused && isRefusedAsLinked(refusal.Receipt) {
+				onResult(nil, c.newPendingError(&refusal.Receipt.Operation, ErrLinkedIdentifier))
+			} else if err != nil {
 				onResult(nil, err)
 			} else if resolve := r.selectResolution(receipt); resolve == nil {
 				onResult(receipt, nil)
@@ -92,7 +94,7 @@ func (r *receiptResolver) selectResolution(receipt *Receipt) resolution {
 	switch kind := receipt.Operation.Kind; {
 	case result.Outcome == OutcomeConflict && mayHaveOtherForm(&receipt.Operation):
 		return r.resolveConflict
-	case mayRepeatLinkingCancel(receipt):
+	case mayRepeatLinkingCancel(r.client.config.Verifier, receipt):
 		return r.resolveCancelledIdentifier
 	case kind == KindCancel && result.Outcome == OutcomeSettled && result.OriginalKind == 0:
 		return r.resolveCancel
@@ -164,12 +166,18 @@ func (r *receiptResolver) resolveConflict(ctx context.Context, conflict *Receipt
 	return original, nil
 }
 
+// isRefusedAsLinked reports whether protocol 6 has refused the operation of receipt for a linked identifier.
+func isRefusedAsLinked(receipt *Receipt) bool {
+	return receipt.Result.Reason == chain.ReasonPreconditionFailed && receipt.Result.RefusedBatch != chain.BatchReference{}
+}
+
 // mayRepeatLinkingCancel reports whether receipt repeats a cancel for an identifier that an import can have linked.
-func mayRepeatLinkingCancel(receipt *Receipt) bool {
+func mayRepeatLinkingCancel(v *Verifier, receipt *Receipt) bool {
 	result := receipt.Result
 	_, isGenerated := chain.ParseGeneratedID(receipt.Operation.ID)
 	return result.OriginalKind == KindCancel && result.OriginalOutcome == OutcomeCancelled &&
-		(!isGenerated || receipt.Operation.HasKeys())
+		(!isGenerated || receipt.Operation.HasKeys()) &&
+		(!v.getProtocol(result.Original.Height).RefusesLinkedIdentifiers || chain.CanRepeatLink(&receipt.Operation))
 }
 
 // resolveCancelledIdentifier returns repeat unless its original is a linking cancel. If that block is pruned, it returns

@@ -230,6 +230,7 @@ func (r *responseChecker) acceptStatus(
 	ctx context.Context, e *endpoint, key LookupKey, response *apiv1.GetOperationStatusResponse, minHeight uint64,
 ) (*Receipt, error) {
 	switch {
+	case len(response.GetReceipt()) > 0: // That of a linked identifier comes with STATE_PRUNED.
 	case response.GetState() == apiv1.State_STATE_PRUNED:
 		return nil, fmt.Errorf("%w: %s", ErrPruned, response.GetMessage())
 	case response.GetState() != apiv1.State_STATE_COMMITTED:

@@ -347,6 +347,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [read-only-first-release-index](bugs/payments/read-only-first-release-index.md) | A write-protected index of release 0.1.0 did not open |
 | [recall-status-accepts-hold](bugs/payments/recall-status-accepts-hold.md) | A pacs.002 about a recall settled the recalled hold |
 | [redated-repeat-hides-public-payment](bugs/payments/redated-repeat-hides-public-payment.md) | A redated repeat hid a forgotten public payment |
+| [receipt-of-a-linked-identifier](bugs/payments/receipt-of-a-linked-identifier.md) | A receipt said `cancelled` for an identifier of a paid payment |
 | [references-must-agree](bugs/payments/references-must-agree.md) | Returns and answers reached a payment that they did not name |
 | [refused-group-fails-unrelated-transfers](bugs/payments/refused-group-fails-unrelated-transfers.md) | One unacceptable group failed the other operations of its batch |
 | [reimport-marks-paid-uetr-cancelled](bugs/payments/reimport-marks-paid-uetr-cancelled.md) | A second export makes `status` and `cancel` call a paid payment cancelled |

@@ -191,6 +191,9 @@ func answerFromEarlierUse(
 	if originalIndex < 0 {
 		return chain.Result{}, false
 	}
+	if isAnsweredByLink(uses) && !chain.CanRepeatLink(operation) {
+		return chain.Result{Outcome: chain.OutcomeRefused, Reason: linkReason}, true
+	}
 	isCancel := operation.Kind == chain.KindCancel
 	bindIdentifiers(r, uses, &uses[originalIndex].record, isCancel)
 	if !idUse.hasOwnOutcome() {
@@ -227,7 +230,7 @@ func bindIdentifiers(r *blockRun, uses []identifierUse, original *idindex.Record
 func describeOriginal(record idindex.Record) chain.Result {
 	outcome := getLiteralOutcome(record.Kind, record.Outcome)
 	return chain.Result{
-		Outcome: outcome, Reason: record.Reason, Original: record.Position, OriginalOutcome: outcome,
+		Outcome: outcome, Reason: getRecordedReason(&record), Original: record.Position, OriginalOutcome: outcome,
 		OriginalKind: record.Kind,
 	}
 }

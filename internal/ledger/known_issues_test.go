@@ -80,3 +80,19 @@ func TestKnownIssueTwoSpellingsOfAnIDPayUnderProtocolV5(t *testing.T) {
 		}
 	}
 }
+
+// Expected: a refusal, as under protocol 6.
+func TestKnownIssueLinkedIdentifierIsCancelledUnderProtocolV5(t *testing.T) {
+	h := newSmallHarnessAt(t, chain.ProtocolV5)
+	h.submitV2(firmA, h.buildKeyedCancel(testUUID, testLinkKey))
+	require.Equal(t, chain.OutcomeCancelled, h.submitV2(firmA, h.buildKeyedTransfer(testUUID)).Outcome)
+}
+
+// Expected: a refusal. The ledger cannot tell a program's cancel with a reference key from an import's.
+func TestKnownIssueCancelWithAReferenceKeyRepeatsALink(t *testing.T) {
+	h := newSmallHarness(t, Options{})
+	key := chain.DeriveKey(firmA, "TxId")
+	h.submitV2(firmA, h.buildKeyedCancel(testLinkKey, key))
+	cancel := h.buildKeyedCancel(chain.FormatGeneratedID(h.timeMs, [10]byte{}), key)
+	require.Equal(t, chain.OutcomeCancelled, h.submitV2(firmA, cancel).OriginalOutcome)
+}

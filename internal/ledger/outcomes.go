@@ -45,6 +45,8 @@ func (r *blockRun) executeOnce(
 		}
 	}
 	switch {
+	case isConsumed && isLinkRecord(&record): // The batch has version 1.
+		return chain.Result{Outcome: chain.OutcomeRefused, Reason: linkReason}
 	case isConsumed && (isCancel || record.Outcome == chain.OutcomeCancelled || record.Content == content):
 		aliases.addRecords(r.tables[idLog], r.getPosition(), record.Outcome)
 		return chain.Result{Outcome: record.Outcome, Reason: record.Reason, Original: record.Position}
@@ -69,6 +71,9 @@ func (r *blockRun) executeOnce(
 		if r.protocol.RenewsIDs {
 			log = cancelLog
 		}
+		if r.protocol.RefusesLinkedIdentifiers && operation.IsLinkingCancel() {
+			record.Reason = linkReason
+		}
 	} else if record.Reason = r.applyOperation(batch, operation); record.Reason == chain.ReasonNone {
 		record.Outcome = chain.OutcomeSettled
 	} else if record.Reason == chain.ReasonDailyLimitExceeded || record.Reason == chain.ReasonCreatedInFuture {
@@ -86,7 +91,7 @@ func (r *blockRun) executeOnce(
 	if batch.IsVersion2 {
 		record.Outcome = getLiteralOutcome(operation.Kind, record.Outcome)
 	}
-	return chain.Result{Outcome: record.Outcome, Reason: record.Reason}
+	return chain.Result{Outcome: record.Outcome, Reason: getRecordedReason(&record)}
 }
 
 // renewRecord keeps a record of idLog for as long as the operation with content, which it answers, can

@@ -52,7 +52,7 @@ import type { LookupKey, PaymentState } from "./payment_state.js";
 import { PendingError, RefusedCopyError } from "./pending_error.js";
 import { findProtocolError, IDENTITY_PROTOCOL_VERSION } from "./protocol.js";
 import type { Receipt } from "./receipt.js";
-import { ReceiptResolver } from "./resolver.js";
+import { explainRefusal, ReceiptResolver, requireUnlinked } from "./resolver.js";
 import { getKeyRange, getPrefixRange } from "./state_proof.js";
 import { SchemeReader } from "./scheme.js";
 import { fetchAccounts, fetchBlindingKey, fetchMembers, type Account, type Member } from "./state_reads.js";
@@ -163,7 +163,7 @@ export class Client {
     const receipts = await this.#sendOperations(operations, deadlineMs).catch((error: unknown) => {
       if (!(error instanceof PendingError)) throw error;
       unresolvedIds.push(...error.ids);
-      cause = error.cause;
+      cause = explainRefusal(error.cause);
       return error.receipts;
     });
     const recordFailure = ({ operation }: Receipt, error: unknown) => {
@@ -275,12 +275,15 @@ export class Client {
 
   /**
    * Returns the receipt that consumed id, which for a leg is that of its group, or undefined if two current validators
-   * know none. That proves nothing: only the receipt of a cancel shows that an operation will never execute.
+   * know none. That proves nothing: only the receipt of a cancel shows that an operation will never execute. For an
+   * identifier that an import has linked to a forgotten payment, it throws a PendingError with a LinkedIdentifierError.
    */
   async getReceipt(id: string, signer = this.#options.signer): Promise<Receipt | undefined> {
     const key = this.#buildLookupKey(signer, id);
     const deadlineMs = this.#computeDeadlineMs();
-    return this.#lookups.runTask(() => this.#findReceipt(key, deadlineMs));
+    const receipt = await this.#lookups.runTask(() => this.#findReceipt(key, deadlineMs));
+    if (receipt) requireUnlinked(receipt, id);
+    return receipt;
   }
 
   async #findReceipt(key: LookupKey, deadlineMs: number): Promise<Receipt | undefined> {

@@ -10,6 +10,7 @@ const MAX_IDEMPOTENCY_KEYS = 2;
 export const MATCH_INDEX_ALIAS = MAX_IDEMPOTENCY_KEYS + 1;
 export const GENERATED_ID_PATTERN = /^wl\.([0-9a-f]{12})\.[0-9a-f]{19}$/;
 export const DERIVED_KEY_PATTERN = /^(key|ref)-.{32}$/;
+export const LINK_KEY_PATTERN = /^ref-.{32}$/;
 /** The kinds that pay, or cancel a payment. A hold is answered at most once, and the other kinds set a state. */
 export const PAYMENT_KINDS = ["transfer", "hold", "return", "group", "issue", "redeem", "cancel"];
 
@@ -78,7 +79,13 @@ export function needsIdAlias({ kind, id }: { kind: string; id: string }): boolea
  * payment that has paid or can pay under another one, so its outcome cancelled proves no failure.
  */
 export function isLinkingCancel({ kind, id, keys = [] }: IdentitySections & { kind: string; id: string }): boolean {
-  return kind === "cancel" && keys.length > 0 && [id, ...keys].some((identifier) => /^ref-.{32}$/.test(identifier));
+  return kind === "cancel" && keys.length > 0 && [id, ...keys].some((identifier) => LINK_KEY_PATTERN.test(identifier));
+}
+
+/** Reports whether protocol 6 can answer operation from a linking cancel. That holds for a cancel like an import's. */
+export function canRepeatLink({ kind, id, keys = [] }: IdentitySections & { kind: string; id: string }): boolean {
+  const hasDerivedKey = [id, ...keys].some((identifier) => DERIVED_KEY_PATTERN.test(identifier));
+  return kind === "cancel" && (hasDerivedKey || (isUuid(id) && keys.includes(id.toLowerCase())));
 }
 
 export function encodeAlias(operation: IdentitySections & { kind: string; id: string }): Buffer[] {

@@ -20,7 +20,8 @@ function buildRequest({ signer, id, createdAtMs = 0n }: LookupKey) {
 
 async function acceptStatus(network: Network, attempt: Attempt, key: LookupKey, response: GetOperationStatusResponse) {
   if (response.state === "STATE_PENDING") return undefined;
-  if (response.state === "STATE_PRUNED") throw new PrunedError(JSON.stringify(response.message));
+  // The receipt of a linked identifier comes with STATE_PRUNED.
+  if (response.state === "STATE_PRUNED" && !response.receipt) throw new PrunedError(JSON.stringify(response.message));
   const receipt = decode(decodeBase64(response.receipt), readReceipt);
   await network.verifyReceipts(attempt, [receipt]);
   await confirmEndedEpochs(network, [receipt]);

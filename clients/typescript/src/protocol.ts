@@ -4,6 +4,8 @@ import { requiresBatchVersion2, type Operation } from "./operation.js";
 
 /** The first protocol with batches of version 2. Under an earlier one a chain only upgrades, and answers open holds. */
 export const IDENTITY_PROTOCOL_VERSION = 5;
+/** The first protocol that refuses an operation with a linked identifier. */
+export const LINK_REFUSAL_PROTOCOL_VERSION = 6;
 const MIN_HOLD_PROTOCOL_VERSION = 2;
 
 function getRequiredProtocolVersion(operation: Operation): number {

@@ -4,13 +4,13 @@ import { fetchReceiptAt } from "./block_reader.js";
 import type { Encryptor } from "./encryptor.js";
 import { LinkedIdentifierError, PrunedError, UnreadableOriginalError } from "./errors.js";
 import { isCheckedByCaller } from "./id_alias.js";
-import { GENERATED_ID_PATTERN, isLinkingCancel } from "./identity.js";
+import { canRepeatLink, GENERATED_ID_PATTERN, isLinkingCancel, LINK_KEY_PATTERN } from "./identity.js";
 import type { Network } from "./network.js";
 import { encodeContent, getAccountOwner, type Hold, type Operation, type OperationFields } from "./operation.js";
 import { fetchReceipt } from "./payment_lookups.js";
 import type { LookupKey, PaymentState } from "./payment_state.js";
-import { HoldEndedError } from "./pending_error.js";
-import { IDENTITY_PROTOCOL_VERSION } from "./protocol.js";
+import { HoldEndedError, PendingError, RefusedCopyError } from "./pending_error.js";
+import { IDENTITY_PROTOCOL_VERSION, LINK_REFUSAL_PROTOCOL_VERSION } from "./protocol.js";
 import { findOperation, type Receipt } from "./receipt.js";
 import { Semaphore } from "./semaphore.js";
 import { MAX_CREATION_LEAD_MS } from "./verifier.js";
@@ -21,6 +21,19 @@ const MAX_CONCURRENT_LOOKUPS = 128;
 const MAX_CONCURRENT_BLOCK_READS = 16;
 
 type StateReader = (key: LookupKey, deadlineMs: number) => Promise<PaymentState | undefined>;
+
+/** Returns the cause of a submission's PendingError, or a LinkedIdentifierError if protocol 6 has refused it for that. */
+export function explainRefusal(cause: unknown): unknown {
+  const result = cause instanceof RefusedCopyError ? cause.receipt.result : undefined;
+  return result?.reason === "precondition_failed" && result.refusedBatch ? new LinkedIdentifierError() : cause;
+}
+
+/** Throws if receipt, which answers a lookup of id, says cancelled only since an import has linked id to a payment. */
+export function requireUnlinked({ operation, result }: Receipt, id: string): void {
+  const isCancelled = result.outcome === "cancelled" || result.originalOutcome === "cancelled";
+  if (isCancelled && isLinkingCancel(operation) && !LINK_KEY_PATTERN.test(id))
+    throw new PendingError([id], new LinkedIdentifierError());
+}
 
 export class ReceiptResolver {
   readonly #lookups = new Semaphore(MAX_CONCURRENT_LOOKUPS);
@@ -40,8 +53,7 @@ export class ReceiptResolver {
     if (result.outcome === "conflict" && (amount || memo || encryptedDetails || legs)) {
       return this.#lookups.runTask(() => this.#resolveConflict(receipt, deadlineMs));
     }
-    const mayBeLinked = !GENERATED_ID_PATTERN.test(operation.id) || operation.keys !== undefined;
-    if (result.originalKind === "cancel" && result.originalOutcome === "cancelled" && mayBeLinked) {
+    if (this.#mayRepeatLinkingCancel(receipt)) {
       return this.#lookups.runTask(() => this.#resolveCancelledIdentifier(receipt, deadlineMs));
     }
     if (operation.kind === "cancel" && result.outcome === "settled" && !result.originalKind) {
@@ -53,6 +65,16 @@ export class ReceiptResolver {
       return this.#lookups.runTask(() => this.#resolveLateAnswer(receipt, operation.original, deadlineMs));
     }
     return receipt;
+  }
+
+  #mayRepeatLinkingCancel({ operation, result }: Receipt): boolean {
+    return (
+      result.originalKind === "cancel" &&
+      result.originalOutcome === "cancelled" &&
+      (!GENERATED_ID_PATTERN.test(operation.id) || operation.keys !== undefined) &&
+      (this.network.getProtocolVersion(result.original!.height) < LINK_REFUSAL_PROTOCOL_VERSION ||
+        canRepeatLink(operation))
+    );
   }
 
   /** Returns the receipt of the operation that the repeat, conflict or duplicate in receipt names. */

@@ -60,9 +60,12 @@ describe("the alias of a chosen ID", { timeout: 120_000 }, () => {
     ] as const) {
       assert.equal(await submitForOutcome({ kind: "cancel", id, keys: [key], createdAtMs }), "cancelled");
       assert.equal((await payer.getPaymentState(transfer.id))?.status, "duplicate");
+      await assert.rejects(payer.getReceipt(transfer.id), isLinked);
       await assert.rejects(payer.submitOperation(transfer), isLinked);
       await assert.rejects(payer.submitOperation({ kind: "cancel", id: transfer.id, createdAtMs }), isLinked);
     }
+    assert.equal(await submitForOutcome({ kind: "cancel", id: formatLinkKey("3"), createdAtMs }), "cancelled");
+    assert.equal((await payer.getPaymentState(formatLinkKey("3")))?.status, "cancelled");
   });
 
   test("is consumed by a cancel, a group and an encrypted leg", async () => {

@@ -17,6 +17,12 @@ func (f *fixture) requireLinked(id string, kinds ...client.Kind) {
 	state, err := payer.GetPaymentState(f.t.Context(), client.LookupKey{Signer: f.config.Signer, ID: id})
 	require.NoError(f.t, err)
 	require.Equal(f.t, client.PaymentDuplicate, state.Status)
+	_, err = payer.GetOperationStatus(f.t.Context(), client.LookupKey{Signer: f.config.Signer, ID: id})
+	if state.Receipt.Result.OriginalOutcome.IsSuccess() {
+		require.NoError(f.t, err)
+	} else {
+		require.ErrorIs(f.t, err, client.ErrLinkedIdentifier)
+	}
 	for _, kind := range kinds {
 		operation := client.NewTransfer(debitAccount, creditAccount, 100, "EUR")
 		operation.ID, operation.CreatedAtMs = id, f.GetTime().UnixMilli()
@@ -25,6 +31,8 @@ func (f *fixture) requireLinked(id string, kinds ...client.Kind) {
 		}
 		_, err = payer.Submit(f.t.Context(), operation)
 		require.ErrorIs(f.t, err, client.ErrLinkedIdentifier, kind)
+		operation.CheckedThroughMs = operation.CreatedAtMs
+		require.Equal(f.t, client.OutcomeRefused, f.commitOperation(0, operation).Outcome, "for a program without an SDK")
 	}
 }
 

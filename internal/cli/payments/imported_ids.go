@@ -154,7 +154,8 @@ func (s *referenceSearch) fetchUses(ctx context.Context, ids ...string) (map[str
 		}
 		id, identifier := owners[index], identifiers[index]
 		use := referenceUse{operationID: identifier, position: position, isLiteral: identifier == id}
-		receipt, err := s.session.GetOperationStatus(ctx, client.LookupKey{Signer: s.scheme.Firm, ID: identifier})
+		receipt, err := client.FetchConsumerReceipt(ctx, s.session.Client,
+			client.LookupKey{Signer: s.scheme.Firm, ID: identifier})
 		switch {
 		case err == nil:
 			operation, _ := receipt.FindOperation(s.scheme.Firm, identifier)

@@ -66,7 +66,7 @@ func (o *statusOptions) showOperationStatus(
 	}
 	defer file.close()
 	ctx := command.Context()
-	receipt, err := session.GetOperationStatus(ctx, key)
+	receipt, err := client.FetchConsumerReceipt(ctx, session.Client, key)
 	var state *client.PaymentState
 	if err == nil {
 		key, receipt = followSubstituteKey(ctx, session, key, receipt)

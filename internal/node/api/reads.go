@@ -42,7 +42,7 @@ func (s *Server) GetOperationStatus(
 	}
 	// A receipt does not age, so only its absence needs a barrier.
 	response, err := lookUpOperation(ctx, s, request)
-	if err != nil || response.GetState() == apiv1.State_STATE_COMMITTED || !s.needsBarrier(request) {
+	if err != nil || len(response.GetReceipt()) > 0 || !s.needsBarrier(request) {
 		return response, err
 	}
 	if err := s.admitStateRead(ctx, request); err != nil {
@@ -117,7 +117,13 @@ func (s *Server) attachReceipt(
 	if refusal != nil {
 		return convertRefusal(refusal)
 	}
-	response.State, response.Receipt = apiv1.State_STATE_COMMITTED, codec.Encode(receipt)
+	response.Receipt = codec.Encode(receipt)
+	if receipt.IsLinkedIdentifier(response.GetOperation().GetId()) { // Only a client that knows links reads its receipt.
+		response.State = apiv1.State_STATE_PRUNED
+		response.Message = "an import has linked the ID to a payment that may have paid, and whose own ID has expired"
+		return nil
+	}
+	response.State = apiv1.State_STATE_COMMITTED
 	response.Operation = summarizeOperation(receipt.Signer, &receipt.Operation)
 	setSummaryResult(response.Operation, receipt.Result, position)
 	labelEarlierHolds(ctx, s, []*apiv1.OperationSummary{response.Operation}, true)

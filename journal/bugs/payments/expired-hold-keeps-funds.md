@@ -21,4 +21,7 @@ final rejection `insufficient_funds`.
 block's releases. That grows with the backlog. Until a payment needs them or a block releases them, expired holds still show in `held`,
 and until the release they count toward `hold_limit`.
 
+Two ways to correct `held` were examined later, and not built. Freeing every expired hold at once writes two records for each account, without a bound
+for a block. A client that subtracts them needs the list of open holds and `hold-freed/` at the height of each balance, and 0.4.0's would not.
+
 **Tests.** `TestExpiredHoldReservesNothingWhileOthersAwaitTheirRelease`. The model's runs now also release one hold a block.

@@ -7,6 +7,6 @@ Case `return-refuses-own-settlement-account`. Found by an independent test of th
 **Cause.** The reader compared it before the original had supplied the accounts.
 
 **Fix.** The search for the original compares it. A later test, by a model, found that a third firm's account still passed without `--agents`, as one in an
-agent's own books. An account of any firm, or of a candidate's payer, now counts as one on the ledger. That of another participant is still ignored.
+agent's own books. An account of any member now counts as one on the ledger. Unless its owner is a validator, that takes one read of its declaration.
 
-**Test.** `TestSettlementAccountOfAReturnIsComparedWithItsOriginal`.
+**Tests.** `TestSettlementAccountOfAReturnIsComparedWithItsOriginal`, `TestReturnWithAParticipantsSettlementAccountIsRefused`.

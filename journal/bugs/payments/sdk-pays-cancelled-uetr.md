@@ -22,7 +22,7 @@ executes as a cancel. The SDKs reported that, also after the payment had settled
 operations would serve old SDKs too, but a crash between them leaves a link without its original.
 
 **Cost.** A submission that meets a cancel reads that cancel, unless it has only a generated ID. If that block is pruned, a `duplicate` of it is
-pending. The SDKs of release 0.4.0, and the receipt itself, still say `cancelled`.
+pending. The SDKs of release 0.4.0 still said `cancelled`, until [protocol 6 refused such a submission](receipt-of-a-linked-identifier.md).
 
 **Test.** `TestSDKReportsNoFailureForALinkedUETRThatPaysAfterADeclaration`, `TestStatusFollowsALinkedUETRToItsPayment`, `id_alias.test.ts`.
 

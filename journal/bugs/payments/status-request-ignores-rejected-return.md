@@ -9,6 +9,8 @@ One pacs.004 had two returns of one payment without `RtrId`, and the ledger reje
 **Fix.** It lists a rejected return under its `MsgId` and its original's references, also for the blocks of release 0.4.0. Two candidates give
 `PDNG`, and a rejected one alone gives `RJCT`. A scan of the failure events would have no bound.
 
-**Limit.** A sibling that never reached a block is unknown to the index. An `RtrId` avoids that.
+**A sibling in no block** was still unknown to the index. An import now cancels a blinded marker of the `MsgId` and the original before it sends such a
+message, and a request without an `RtrId` then stays `PDNG`. That costs the message one more block. Refusing every partial return an answer would have
+failed the usual single return, and a key has no room beside an `RtrId`. A message that release 0.4.0 has sent has no marker until it is imported again.
 
-**Test.** `TestStatusRequestCountsTheRejectedReturnsOfAMessage`.
+**Tests.** `TestStatusRequestCountsTheRejectedReturnsOfAMessage`, `TestStatusRequestAboutAnUnsentReturnIsNotAnsweredFromItsSibling`.

@@ -39,7 +39,7 @@ that may repeat.
 ## Limits
 
 - An SDK has no index. It recognizes a link key in the cancel that has bound an identifier to a forgotten payment, and says
-  `duplicate`. The receipt itself says `cancelled`.
+  `duplicate`. Other clients [get a refusal](../../bugs/payments/receipt-of-a-linked-identifier.md).
 - A final answer can become `possible_duplicate` or `pending` on a machine that lacks blocks or keys, or after a stricter
   declaration. It never becomes another final state.
 - The SDKs and the importer still compare payments separately. The SDKs ask whether a retry is the same operation, and

@@ -26,8 +26,8 @@ One fix was undone: a new node no longer learns a fork's resolution from its pee
 | `typescript-legacy-key-on-old-chain-pays-twice` | `deriveReferenceKey` took a lookup's "pruned" for a use of the key of 0.4.0. On a chain older than its ID retention, every unused key gets that answer, so a UUID paid twice again. | Fixed: it asks `FindConsumedIds`, as Go does. `reference_key.test.ts` has such a chain. |
 | `answer-to-unlisted-agent-settles-other-hold` | To accept a clearing system as `InstdAgt`, an agent without an account had come to exclude no hold. | Undone, since a wrong accept is worse than a refusal that has a remedy. `TestStatusOfAnotherPayersPaymentAnswersNoHold` has its refusal back. |
 | `lagging-gateway-pays-settled-spelling` | Only the index relates two spellings, and the gateway searches it without a read barrier. Release 0.4.0 has it too. | Fixed by [folded IDs](../protocol-6/folded-ids.md). |
-| `cancelled-ref-id-is-never-final` | A link is recognized by the form of its ID alone. | Open |
-| `key-of-pruned-cancel-stays-pending` | Without its block, a cancel may be a link. | Open |
+| `cancelled-ref-id-is-never-final` | A link is recognized by the form of its ID alone. | [Fixed](../../bugs/payments/receipt-of-a-linked-identifier.md) |
+| `key-of-pruned-cancel-stays-pending` | Without its block, a cancel may be a link. | Fixed with it, under protocol 6 |
 
 The earlier case `receipt-file-overlap` also showed that `transfer --id` no longer sends its batch in a stall, which 0.4.0 did. That is open, and has no test.
 

@@ -1179,7 +1179,7 @@ type GetOperationStatusResponse struct {
 	State     State                  `protobuf:"varint,1,opt,name=state,proto3,enum=wickerline.v1.State" json:"state,omitempty"`
 	Message   string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	Operation *OperationSummary      `protobuf:"bytes,3,opt,name=operation,proto3" json:"operation,omitempty"`
-	// Set with STATE_COMMITTED.
+	// Set with STATE_COMMITTED. With STATE_PRUNED it is that of an import's link, which proves no failure.
 	Receipt []byte `protobuf:"bytes,4,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// Carries no commit with STATE_COMMITTED.
 	Tip           *Tip `protobuf:"bytes,5,opt,name=tip,proto3" json:"tip,omitempty"`
