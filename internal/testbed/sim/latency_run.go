@@ -63,6 +63,8 @@ type LatencyOptions struct {
 	// VotePathCount is consensus.vote_paths of every validator, or 0 for the default.
 	VotePathCount int
 	Trace         io.Writer
+	// ObserveFrame, if set, gets each frame that a validator sends to another site during the workload.
+	ObserveFrame func(offset time.Duration, fromSite, toSite int, frame []byte)
 }
 
 // latencyRun is a cluster on a wide-area network, with one SDK client for each firm.
@@ -247,6 +249,11 @@ func (r *latencyRun) submitTransfer(operation chain.Operation, row int) {
 
 func (r *latencyRun) playWorkload() {
 	clear(r.cluster.coverage)
+	if r.options.ObserveFrame != nil {
+		r.mesh.observeFrame = func(fromSite, toSite int, frame []byte) {
+			r.options.ObserveFrame(r.now-r.startedAt, fromSite, toSite, frame)
+		}
+	}
 	if r.coalition != nil {
 		r.coalition.startAttack()
 	}

@@ -21,7 +21,9 @@ type tcpMesh struct {
 	cluster *cluster
 	// countBytes returns the size that a frame has at the full rate of transfers.
 	countBytes func(frame []byte) int
-	isDialing  map[[2]*process]bool
+	// observeFrame is nil, or gets the frames between sites.
+	observeFrame func(fromSite, toSite int, frame []byte)
+	isDialing    map[[2]*process]bool
 	// dialingUntil is the end of the last handshake of a process with a congested site.
 	dialingUntil map[dialGateKey]time.Duration
 }
@@ -167,6 +169,9 @@ func (t *tcpMesh) transmitFrame(p *process, local *connection, lane int, frame [
 	}
 	p.chargeTime(frameSendCost + time.Duration(byteCount)*byteCost)
 	t.cluster.frameCount++
+	if t.observeFrame != nil && p.site != receiver.site {
+		t.observeFrame(p.site, receiver.site, frame)
+	}
 	local.streams[lane].sendFrame(byteCount, p.processor.busyUntil, func() {
 		if receiver.connections[p.firm] == local.reverse {
 			receiver.deliverInput(func() {
