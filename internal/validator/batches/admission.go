@@ -14,6 +14,8 @@ const (
 	resendBytesPerSecond = 256 << 10
 	// The delay of a resend reaches confirmationTimeout at the last level.
 	resendLevelCount = 6
+	// While blocks are limited, the batches of a signer with over queuedSignerBytes wait for their turn, and skip a resend.
+	queuedSignerBytes = 24 << 10
 )
 
 // Admission takes batches from this validator's clients, and broadcasts each until a block holds it.
@@ -113,14 +115,18 @@ func (a *Admission) trackResubmission(view component.View, batch *chain.Batch) (
 		return nil
 	}
 	a.trackEntry(view.Now, e, 0) // A proposed batch is tracked too, since its proposal may lose.
-	if !view.IsFull && !e.State.isProposed() && a.tryChargeResend(view.Now, batch) {
+	if !view.IsFull && !e.State.isProposed() && a.tryChargeResend(view, batch) {
 		return []*chain.Batch{batch}
 	}
 	return nil
 }
 
-func (a *Admission) tryChargeResend(now time.Duration, batch *chain.Batch) bool {
-	return a.resends.TryCharge(now, len(batch.Encoded), resendBytesPerSecond)
+func (a *Admission) tryChargeResend(view component.View, batch *chain.Batch) bool {
+	bytesPerSecond := resendBytesPerSecond
+	if mesh := a.pool.peers.Mesh; mesh.IsOwnSiteNeeded() { // The members share a quarter of one validator's budget.
+		bytesPerSecond /= 4 * len(view.Epoch.GetSiteMembers(mesh.GetSite()))
+	}
+	return a.resends.TryCharge(view.Now, len(batch.Encoded), bytesPerSecond)
 }
 
 // ResendBatches returns the accepted batches that blocks have passed over. The delay grows
@@ -136,13 +142,17 @@ func (a *Admission) ResendBatches(view component.View) (broadcast component.Broa
 		if pendingBytes > view.Epoch.Parameters.MaxBlockBytes {
 			delay = confirmationTimeout
 		}
-		broadcast.Repeated = append(broadcast.Repeated, a.resendLevel(view.Now, level, delay+a.env.GetLateness())...)
+		if a.pool.Limit.MaxBytes > 0 { // Blocks pass over batches for lack of space, and return after a round trip.
+			delay = a.pool.Limit.Delay << min(level, 1)
+		}
+		broadcast.Repeated = append(broadcast.Repeated, a.resendLevel(view, level, delay+a.env.GetLateness())...)
 	}
 	return broadcast
 }
 
 // resendLevel returns the batches of a level that were sent at least delay ago, as far as the budget allows.
-func (a *Admission) resendLevel(now time.Duration, level int, delay time.Duration) (repeated []*chain.Batch) {
+func (a *Admission) resendLevel(view component.View, level int, delay time.Duration) (repeated []*chain.Batch) {
+	now := view.Now
 	for ; len(a.local[level]) > 0; a.local[level] = a.local[level][1:] {
 		local := a.local[level][0]
 		switch e := a.pool.mempool.FindEntry(local.id); {
@@ -151,7 +161,9 @@ func (a *Admission) resendLevel(now time.Duration, level int, delay time.Duratio
 			return repeated
 		case e.State.isProposed():
 			a.trackEntry(now, e, level)
-		case a.tryChargeResend(now, e.Batch):
+		case level == 0 && a.pool.Limit.MaxBytes > 0 && a.pool.mempool.GetSignerBytes(e.Batch.Signer) > queuedSignerBytes:
+			a.trackEntry(now, e, level+1)
+		case a.tryChargeResend(view, e.Batch):
 			a.trackEntry(now, e, min(level+1, resendLevelCount-1))
 			repeated = append(repeated, e.Batch)
 		default:

@@ -228,6 +228,26 @@ func (a *Assembly) ListArrivals(cursor int) (indexes []uint32, nextCursor int) {
 // CountBytes returns the size of the batches that have arrived.
 func (a *Assembly) CountBytes() int { return a.byteCount }
 
+// HasList reports whether the assembly knows which batches it lacks.
+func (a *Assembly) HasList() bool { return a.missingCount > 0 }
+
+// EstimateMissingBytes returns the size of the missing batches by the header's count of operations, if each takes
+// operationBytes.
+func (a *Assembly) EstimateMissingBytes(operationBytes int) int {
+	var operationCount int
+	if a.compact != nil {
+		operationCount = a.compact.Header.OperationCount
+	} else if a.Manifest != nil {
+		operationCount = a.Manifest.Header.OperationCount
+	}
+	for _, index := range a.arrivals {
+		operationCount -= len(a.batches[index].Operations)
+	}
+	operationCount = min(max(operationCount, a.missingCount), chain.MaxBlockBytesLimit)
+	// A batch's header and signature take about the least size of a batch.
+	return min(operationCount*operationBytes+a.missingCount*chain.MinBatchBytes, chain.MaxBlockBytesLimit)
+}
+
 // BuildBlock returns the block, or nil while Manifest or a batch is missing.
 func (a *Assembly) BuildBlock() *chain.Block {
 	if a.Manifest == nil || a.Err != nil || a.missingCount > 0 {

@@ -6,6 +6,8 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/mempool"
+	"github.com/wickerline/wickerline/internal/validator/peers"
 )
 
 // A block that names a batch which the others lack waits for its fetch, and so does every other firm's transfer. So a
@@ -140,7 +142,19 @@ func (p *Pool) SelectBatches(
 ) []*chain.Batch {
 	isConfirmed := p.buildConfirmationTest(view)
 	unconfirmedBytes := map[string]int{}
-	return p.mempool.Select(maxBytes, height, block.admitsEntry, func(e *entry) bool {
+	shares := mempool.Shares{MaxBytes: maxBytes, Rotation: height}
+	if p.Limit.MaxBytes > 0 {
+		// Such a block is too small for a batch of each signer, so they share it together with its ancestors.
+		shares.TargetBytes = p.Limit.MaxBytes
+		shares.Rotation = peers.DrawSeed(height, 0)
+		shares.UsedBytes = map[string]int{}
+		for _, ancestor := range block.Ancestors {
+			for _, index := range ancestor.arrivals {
+				shares.UsedBytes[ancestor.batches[index].Signer] += len(ancestor.batches[index].Encoded)
+			}
+		}
+	}
+	return p.mempool.Select(shares, block.admitsEntry, func(e *entry) bool {
 		batch := e.Batch
 		if isConfirmed(e) {
 			return tryAdd(batch)

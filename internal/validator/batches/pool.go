@@ -48,6 +48,15 @@ type entry = mempool.Entry[entryState]
 
 func (s *entryState) isProposed() bool { return s.assembly != nil && !s.assembly.isClosed }
 
+// BlockLimit describes the blocks while the quorum needs a slow link, and is zero otherwise.
+type BlockLimit struct {
+	// A block takes no further batch once it has MaxBytes.
+	MaxBytes int
+	// The heights in flight hold WindowBytes, and each takes Delay.
+	WindowBytes int
+	Delay       time.Duration
+}
+
 // Pool holds the verified batches, and gives each to the proposed blocks that name it.
 type Pool struct {
 	peers     *peers.Table
@@ -72,6 +81,8 @@ type Pool struct {
 	CreditOptions  mempool.Options
 	// IsProposerSoon means that this validator builds one of the next blocks. The pipeline sets it.
 	IsProposerSoon bool
+	// Limit is set by the pipeline too.
+	Limit BlockLimit
 	// LocalAnswerAt is when a member of the local site last delivered a batch that a proposed block lacked.
 	LocalAnswerAt time.Duration
 }
@@ -230,5 +241,6 @@ func (p *Pool) describeNetwork(view component.View) mempool.Network {
 		MinBlockInterval: time.Duration(view.Epoch.Parameters.MinBlockIntervalMs) * time.Millisecond,
 		FeedbackDelay:    p.peers.GetNetworkRoundTrip()/2 + arrivalMargin,
 		Options:          p.CreditOptions,
+		LinkWindowBytes:  p.Limit.WindowBytes, LinkDelay: p.Limit.Delay,
 	}
 }

@@ -171,7 +171,8 @@ func (p *puller) chooseHolder(
 	table := p.pool.peers
 	for index := range e.holders.IterateIndexes() {
 		holder := table.Mesh.FindMember(index)
-		if holder == nil || e.asked.Has(index) || len(requests[holder.Name]) >= wire.MaxListedIDs {
+		if holder == nil || table.Mesh.IsAcrossNeededLink(holder) || e.asked.Has(index) ||
+			len(requests[holder.Name]) >= wire.MaxListedIDs {
 			continue
 		}
 		if nearest == nil || cmp.Or(table.CompareSources(view, holder, nearest),

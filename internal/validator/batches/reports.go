@@ -115,7 +115,7 @@ func (r *Reporter) listReceivers(view component.View, listProposers func(compone
 	}
 	return slices.DeleteFunc(receivers, func(index int) bool {
 		receiver := mesh.FindMember(index)
-		return receiver == nil || mesh.IsBehindSlowLink(index)
+		return receiver == nil || mesh.IsBehindSlowLink(index) || mesh.IsAcrossNeededLink(receiver)
 	})
 }
 
@@ -154,7 +154,8 @@ func (r *Reporter) findOmissions(view component.View, signer string, cursors *re
 			return
 		}
 		if cursors.offeredThrough = e.Sequence; !e.State.isProposed() {
-			if cursors.reportableThrough = e.Sequence; !r.pool.isHeldAtProposerSite(view, e) {
+			if cursors.reportableThrough = e.Sequence; r.pool.Limit.MaxBytes == 0 &&
+				!r.pool.isHeldAtProposerSite(view, e) {
 				r.pool.penalizeSigner(view.Now, signer)
 			}
 		}

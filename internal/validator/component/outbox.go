@@ -67,6 +67,8 @@ type Outbox struct {
 	IsMuted bool
 	// ThrottledPeers get only control messages and answers.
 	ThrottledPeers map[string]bool
+	// TakePaced, if not nil, gets each message first, and reports whether it sends that itself.
+	TakePaced func(peer string, class Class, message []byte) bool
 	// SenderHeight goes into each frame's header.
 	SenderHeight uint64
 	// FrameCounts counts the sent frames by Class.
@@ -100,7 +102,7 @@ func (o *Outbox) SendHeartbeat(peer string) { o.Enqueue(peer, ClassControl, nil,
 
 // Enqueue queues an encoded message for the first Flush at or after deadline.
 func (o *Outbox) Enqueue(peer string, class Class, message []byte, deadline time.Duration) {
-	if len(message) > 0 && (o.IsMuted && helpsToCommit(class, wire.Type(message[0])) || o.isThrottled(peer, class, message)) {
+	if len(message) > 0 && o.isWithheld(peer, class, message) {
 		return
 	}
 	queue := o.queues[peer]
@@ -147,10 +149,23 @@ func (o *Outbox) isThrottled(peer string, class Class, message []byte) bool {
 
 // SendBulk sends an encoded message of ClassData at once, on the bulk connection.
 func (o *Outbox) SendBulk(peer string, message []byte) {
-	if o.isThrottled(peer, ClassData, message) {
+	if o.isWithheld(peer, ClassData, message) {
 		return
 	}
 	o.SendBulkFrame(peer, message)
+}
+
+// SendSeparately sends a message of ClassConsensus at once, on the bulk connection.
+func (o *Outbox) SendSeparately(peer string, message wire.Message) {
+	if encoded := wire.EncodeMessage(message); !o.isWithheld(peer, ClassConsensus, encoded) {
+		o.SendBulkFrame(peer, encoded)
+	}
+}
+
+// isWithheld reports whether message is dropped, or TakePaced has taken it.
+func (o *Outbox) isWithheld(peer string, class Class, message []byte) bool {
+	return o.IsMuted && helpsToCommit(class, wire.Type(message[0])) || o.isThrottled(peer, class, message) ||
+		o.TakePaced != nil && o.TakePaced(peer, class, message)
 }
 
 // SendBulkFrame sends encoded messages at once, in one frame on the bulk connection, even to a throttled peer.

@@ -23,6 +23,11 @@ func (m *Machine) GetProposal(round int32) *Proposal {
 // GetCommitCertificate returns the precommit quorum for a block, or nil.
 func (m *Machine) GetCommitCertificate() *chain.Certificate { return m.commitCertificate }
 
+// HasBlockQuorum reports whether the block with blockHash has a prevote quorum in some round.
+func (m *Machine) HasBlockQuorum(blockHash chain.Hash) bool {
+	return slices.ContainsFunc(m.blockQuorums, func(quorum *chain.Certificate) bool { return quorum.BlockHash == blockHash })
+}
+
 // GetQuorum returns the quorum for one value at round and step, or nil.
 func (k *voteKeeper) GetQuorum(round int32, step chain.Step) *chain.Certificate {
 	return k.findTally(round, step).quorum

@@ -22,6 +22,8 @@ const (
 type queuedMessage struct {
 	encoded  []byte
 	queuedAt time.Duration
+	// maxSendTime, if not 0, raises the rate so that the message leaves within that time of its first packet.
+	maxSendTime time.Duration
 }
 
 // flow is the state of both directions between this validator and one of another site.
@@ -100,10 +102,16 @@ func (p *Pacer) sendMessage(view component.View, peer *peers.Peer, message wire.
 	encoded := wire.EncodeMessage(message)
 	if !p.isPaced(view, peer) {
 		p.env.Outbox.SendBulk(peer.Name, encoded)
-	} else if p.getBacklog(view, peer) < maxRequestTimeout {
+	} else {
+		p.queueMessage(view, peer, queuedMessage{encoded: encoded, queuedAt: view.Now})
+	}
+}
+
+func (p *Pacer) queueMessage(view component.View, peer *peers.Peer, message queuedMessage) {
+	if p.getBacklog(view, peer) < maxRequestTimeout {
 		f := p.getFlow(view, peer)
-		f.queue = append(f.queue, queuedMessage{encoded, view.Now})
-		f.queuedBytes += len(encoded)
+		f.queue = append(f.queue, message)
+		f.queuedBytes += len(message.encoded)
 		p.sendDuePackets(view, f)
 	}
 }
@@ -127,12 +135,17 @@ func (p *Pacer) sendDuePackets(view component.View, f *flow) {
 			return
 		}
 		f.rate.isLimited = f.rate.isLimited || view.Now >= f.queue[0].queuedAt+minLimitedDelay
+		first := f.queue[0]
 		messages, byteCount := f.takePacket()
+		duration := f.rate.getDuration(byteCount + packetBytes - payloadBytes)
+		if first.maxSendTime > 0 {
+			duration = min(duration, first.maxSendTime*time.Duration(byteCount)/time.Duration(len(first.encoded)))
+		}
 		if f.peer.Protocol >= wire.PacingPeerProtocol {
 			messages = append(messages, wire.EncodeMessage(f.meter.takeTiming(view.Now)))
 		}
 		p.env.Outbox.SendBulkFrame(f.peer.Name, messages...)
-		f.nextSendAt = max(f.nextSendAt, view.Now) + f.rate.getDuration(byteCount+packetBytes-payloadBytes)
+		f.nextSendAt = max(f.nextSendAt, view.Now) + duration
 		f.usedAt = view.Now
 	}
 }

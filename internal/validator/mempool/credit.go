@@ -33,6 +33,9 @@ const (
 	// number, but not beyond maxSharedBatchGap. See journal/decisions/storage/participants.md.
 	unitGapSigners    = 200
 	maxSharedBatchGap = 100 * time.Millisecond
+	// linkBatchGap applies while the quorum needs a slow link. A signature and a header would take a third of that link
+	// if each transfer had its own.
+	linkBatchGap = 500 * time.Millisecond
 )
 
 // Options are the configured limits of the credits. Zero selects the default.
@@ -51,6 +54,10 @@ type Network struct {
 	MinBlockInterval time.Duration
 	// FeedbackDelay is the time in which a broadcast batch reaches every pool. It must be positive.
 	FeedbackDelay time.Duration
+	// While the quorum needs a slow link, the heights in flight hold LinkWindowBytes, and each takes LinkDelay. Both are
+	// 0 otherwise.
+	LinkWindowBytes int
+	LinkDelay       time.Duration
 	Options
 }
 
@@ -109,6 +116,8 @@ type CreditController struct {
 	intervalStart, intervalEnd time.Duration
 	// demands holds the decaying peak of each signer's pending bytes.
 	demands map[string]int
+	// linkBytes holds what each signer has committed, with time constant Network.LinkDelay. It is nil if that is 0.
+	linkBytes map[string]int
 	// committedBytes and sharedBytes decay with time constant targetHorizon.
 	committedBytes, sharedBytes int
 	// progressAt is the time of the last commit, or the last time at which nothing was pending.
@@ -134,6 +143,9 @@ func (c *CreditController) RecordCommit(
 	var totalBytes, largestBytes int
 	for _, batch := range batches {
 		c.committedBytes += len(batch.Encoded)
+		if c.linkBytes != nil {
+			c.linkBytes[batch.Signer] += len(batch.Encoded)
+		}
 		totalBytes += len(batch.Encoded) + batchWeightBytes
 		bytesBySigner[batch.Signer] += len(batch.Encoded) + batchWeightBytes
 		largestBytes = max(largestBytes, bytesBySigner[batch.Signer])
@@ -142,7 +154,7 @@ func (c *CreditController) RecordCommit(
 		c.sharedBytes -= largestBytes
 	}
 	c.progressAt = now
-	if delay > 0 {
+	if delay > 0 && network.LinkWindowBytes == 0 {
 		c.congestion.recordDelay(now, delay, c.pool.bytes, network)
 	}
 }
@@ -171,6 +183,9 @@ func (c *CreditController) updateCredits(now time.Duration, network Network) *Cr
 		c.progressAt = now
 	}
 	maxBytes := min(network.GetPoolLimits().SharedBytes, cmp.Or(network.MaxTargetBytes, math.MaxInt))
+	if network.LinkWindowBytes > 0 {
+		maxBytes = min(maxBytes, 2*network.LinkWindowBytes)
+	}
 	baseBytes := min(baseTargetBlocks*network.MaxBlockBytes, maxBytes)
 	credits := &Credits{
 		TargetBytes:  c.congestion.limitBytes(min(baseBytes+c.committedBytes, maxBytes)),
@@ -182,15 +197,38 @@ func (c *CreditController) updateCredits(now time.Duration, network Network) *Cr
 	}
 	// A batch waits for the heights in flight, and then for its own.
 	credits.ExpectedLatency = 2 * slices.Max(append([]time.Duration{now - c.progressAt}, c.congestion.samples...))
-	credits.isStalled = now >= c.progressAt+stallTimeout+2*network.MinBlockInterval
+	credits.isStalled = now >= c.progressAt+stallTimeout+2*network.MinBlockInterval+network.LinkDelay
 	credits.bySigner = c.shareTarget(credits)
-	decay := math.Exp2(-elapsed.Seconds() / targetHorizon.Seconds())
-	for signer := range c.demands {
-		c.demands[signer] = int(float64(c.demands[signer]) * decay)
-	}
-	maps.DeleteFunc(c.demands, func(_ string, demand int) bool { return demand == 0 })
+	c.adaptToLink(credits, elapsed, network)
+	decayBytes(c.demands, math.Exp2(-elapsed.Seconds()/targetHorizon.Seconds()))
 	c.credits.Store(credits)
 	return credits
+}
+
+func decayBytes(bySigner map[string]int, remainingShare float64) {
+	for signer, byteCount := range bySigner {
+		bySigner[signer] = int(float64(byteCount) * remainingShare)
+	}
+	maps.DeleteFunc(bySigner, func(_ string, byteCount int) bool { return byteCount == 0 })
+}
+
+// adaptToLink limits each credit, while the quorum needs a slow link, by what the blocks take from its signer. The rest
+// of the load waits in the clients, where it does not expire. The slow site's pool lacks the others' backlog, so a
+// share of the target would let its largest firm fill the links.
+func (c *CreditController) adaptToLink(credits *Credits, elapsed time.Duration, network Network) {
+	if network.LinkWindowBytes == 0 {
+		c.linkBytes = nil
+		return
+	}
+	if c.linkBytes == nil {
+		c.linkBytes = map[string]int{}
+	}
+	credits.ExpectedLatency = max(credits.ExpectedLatency, 2*network.LinkDelay)
+	credits.BatchGap = linkBatchGap
+	for signer, byteCount := range credits.bySigner {
+		credits.bySigner[signer] = min(byteCount, credits.initialBytes+2*c.linkBytes[signer])
+	}
+	decayBytes(c.linkBytes, math.Exp(-elapsed.Seconds()/network.LinkDelay.Seconds()))
 }
 
 func (c *CreditController) computeBatchGap(unitBatchGap time.Duration) time.Duration {

@@ -43,7 +43,7 @@ func isAlwaysEligible(*chain.Batch) bool { return true }
 
 func selectBatches(pool *testPool, maxBytes int, rotation uint64, isEligible func(*chain.Batch) bool) []*chain.Batch {
 	isEntryEligible := func(e *testEntry) bool { return isEligible(e.Batch) }
-	return pool.Select(maxBytes, rotation, isEntryEligible, isEntryEligible)
+	return pool.Select(Shares{MaxBytes: maxBytes, Rotation: rotation}, isEntryEligible, isEntryEligible)
 }
 
 func sumBytes(batches []*chain.Batch) (byteCount int) {
@@ -206,7 +206,7 @@ func TestRefusedBacklogCostsBoundedWorkAndHidesNeitherACancelNorANewBatch(t *tes
 		testCount++
 		return e.Batch == cancel || e.Batch == newest
 	}
-	require.Equal(t, []*chain.Batch{cancel, newest}, pool.Select(1<<20, 0, func(*testEntry) bool { return true }, canPay))
+	require.Equal(t, []*chain.Batch{cancel, newest}, pool.Select(Shares{MaxBytes: 1 << 20, Rotation: 0}, func(*testEntry) bool { return true }, canPay))
 	require.Equal(t, 2*maxRefusalCount+1, testCount)
 
 	require.True(t, pool.HasEligible(canPay))

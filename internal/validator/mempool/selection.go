@@ -49,16 +49,27 @@ func (c *selectionCursor[S]) recordRefusal() {
 	c.remaining = slices.Concat(paid[:len(paid)-len(c.queue.separatelyPaid.listFrom(newest[0].sequence))], newest)
 }
 
-// Select returns batches of at most maxBytes in all, each signer's in arrival order. It shares the bytes by deficit
-// round robin; rotation chooses the signer that is served first. It calls tryAdd once for each entry that isEligible and
-// whose turn has come, in block order, and skips the batch if that fails.
-func (p *Pool[S]) Select(
-	maxBytes int, rotation uint64, isEligible, tryAdd func(*Entry[S]) bool,
-) (selected []*chain.Batch) {
+// Shares says how a selection divides a block.
+type Shares struct {
+	// MaxBytes bounds the selection. If TargetBytes is not 0, the batch that reaches it is the last.
+	MaxBytes, TargetBytes int
+	// Rotation chooses the signer that is served first.
+	Rotation uint64
+	// UsedBytes holds what each signer has had in earlier blocks. The others catch up first.
+	UsedBytes map[string]int
+}
+
+// Select returns batches within shares, each signer's in arrival order. It divides the bytes by deficit round robin. It
+// calls tryAdd once for each entry that isEligible and whose turn has come, in block order, and skips the batch if that
+// fails.
+func (p *Pool[S]) Select(shares Shares, isEligible, tryAdd func(*Entry[S]) bool) (selected []*chain.Batch) {
+	maxBytes := shares.MaxBytes
 	cursors := make([]selectionCursor[S], len(p.signers))
 	for index := range cursors {
 		c := &cursors[index]
-		c.queue = p.queues[p.signers[(int(rotation%uint64(len(cursors)))+index)%len(cursors)]]
+		signer := p.signers[(int(shares.Rotation%uint64(len(cursors)))+index)%len(cursors)]
+		c.queue = p.queues[signer]
+		c.creditBytes = -shares.UsedBytes[signer]
 		c.remaining = c.queue.all.slots
 		_, c.prepaidShare = math.Modf(float64(index) * math.Phi)
 	}
@@ -77,7 +88,7 @@ func (p *Pool[S]) Select(
 					break
 				}
 				// The first signer may always start, so small batches cannot starve a large one.
-				if int(c.prepaidShare*float64(byteCount)) > c.creditBytes && len(selected) > 0 {
+				if int(c.prepaidShare*float64(byteCount)) > c.creditBytes && (len(selected) > 0 || c.creditBytes < 0) {
 					break
 				}
 				if c.remaining = c.remaining[1:]; !tryAdd(e) {
@@ -87,6 +98,9 @@ func (p *Pool[S]) Select(
 				selected = append(selected, e.Batch)
 				c.creditBytes -= byteCount
 				maxBytes -= byteCount
+				if shares.TargetBytes > 0 && shares.MaxBytes-maxBytes >= shares.TargetBytes {
+					return selected
+				}
 			}
 		}
 		cursors = slices.DeleteFunc(cursors, func(c selectionCursor[S]) bool { return len(c.remaining) == 0 })

@@ -103,7 +103,8 @@ func (t *Table) listKnownEpochs(view component.View) []*chain.Epoch {
 // isHeard takes the name of a validator of any known epoch. The detector has no verdict on one of a later epoch.
 func (t *Table) isHeard(view component.View, name string) bool {
 	if index, isMember := view.Epoch.FindValidator(name); isMember {
-		return t.GetVerdict(view, index) == VerdictHealthy
+		return t.GetVerdict(view, index) == VerdictHealthy ||
+			t.IsAcrossNeededLink(t.byName[name]) && t.GetNeededRoundTrip() < maxNeededRoundTrip
 	}
 	p := t.byName[name]
 	return p != nil && view.Now < p.heardAt+backgroundInterval

@@ -32,6 +32,8 @@ type candidate struct {
 	*batches.Assembly
 	block *chain.Block // Set once no batch is missing.
 	fetch fetchState
+	// isIncomplete means that the machine waits for the block, which lacks batches.
+	isIncomplete bool
 
 	// The monotonic times at which the block passed each stage.
 	arrivedAt, assembledAt, executedAt, precommittedAt monotonic.Optional

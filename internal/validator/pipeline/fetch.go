@@ -33,6 +33,10 @@ type fetchState struct {
 	attemptCount int
 	// sources are the peers of the last attempt.
 	sources []*peers.Peer
+	// In a needed site, failureCount counts the takeovers and the false stripes. progressAt is when the block, as the
+	// lowest incomplete one, last gained a batch, and cursor is that of Assembly.ListArrivals then.
+	failureCount, cursor int
+	progressAt           time.Duration
 	// waiters are the requests, one per peer across its connections, for data that the candidate does not hold yet.
 	waiters []*fetchWaiter
 }
@@ -74,6 +78,9 @@ func (f *fetcher) fetchCandidate(view component.View, state *heightState, c *can
 		roundTrip = min(roundTrip, f.peers.GetRoundTrip(view, holders[0]))
 	}
 	c.fetch.sources = f.chooseSources(view, state, c.fetch.attemptCount, holders, len(request.Indexes))
+	if len(holders) > 0 && !f.peers.Mesh.IsAcrossNeededLink(holders[0]) && c.fetch.attemptCount < 2*maxCompactFetches {
+		c.fetch.sources = slices.DeleteFunc(c.fetch.sources, f.peers.Mesh.IsAcrossNeededLink)
+	}
 	f.env.Emit(event.BatchesFetched{Count: len(request.Indexes)})
 	sendRequest(f.env, request, c.fetch.sources)
 	if c.fetch.attemptCount == 0 && len(holders) > 0 && len(request.Indexes) > 1 {
@@ -202,17 +209,38 @@ func (f *fetcher) listHolders(view component.View, state *heightState, c *candid
 	return holders
 }
 
-func (f *fetcher) answerFetch(now time.Duration, heights window, sender *peers.Peer, request *wire.Fetch) {
-	candidates := f.decided
-	if state := heights.findHeight(request.Height); state != nil {
-		candidates = state.candidates
+// findCandidate returns the block with hash at a height that is in flight or lately decided, or nil.
+func (f *fetcher) findCandidate(heights window, height uint64, hash chain.Hash) *candidate {
+	if state := heights.findHeight(height); state != nil {
+		return state.findCandidate(hash)
 	}
-	index := slices.IndexFunc(candidates, func(c *candidate) bool { return c.Hash == request.BlockHash })
-	if index < 0 || len(request.Indexes) > wire.MaxBlockBatches {
+	if index := slices.IndexFunc(f.decided, func(c *candidate) bool { return c.Hash == hash }); index >= 0 {
+		return f.decided[index]
+	}
+	return nil
+}
+
+// answerStripeRequest charges sender for the search through the block too.
+func (f *fetcher) answerStripeRequest(now time.Duration, heights window, sender *peers.Peer, request *wire.StripeRequest) {
+	const batchCostBytes = 16
+	c := f.findCandidate(heights, request.Height, request.BlockHash)
+	if c == nil || c.block == nil || !sender.TryServe(now, len(c.block.Batches)*batchCostBytes+len(request.Batches)) {
+		return
+	}
+	if answer := buildStripe(c.block, request); answer != nil {
+		answer.SentMs = uint32(now.Milliseconds())
+		sender.ChargeServedBytes(now, len(answer.Data))
+		f.env.Outbox.CrossSiteBatchBytes += uint64(len(answer.Data))
+		f.env.Outbox.SendBulk(sender.Name, wire.EncodeMessage(answer))
+	}
+}
+
+func (f *fetcher) answerFetch(now time.Duration, heights window, sender *peers.Peer, request *wire.Fetch) {
+	c := f.findCandidate(heights, request.Height, request.BlockHash)
+	if c == nil || len(request.Indexes) > wire.MaxBlockBatches {
 		return
 	}
 	// The manifest of a block whose parent lost releases a lock that was logged without its header.
-	c := candidates[index]
 	if c.Err != nil && (!errors.Is(c.Err, errParentLost) || len(request.Indexes) > 0) {
 		return
 	}

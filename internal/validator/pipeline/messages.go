@@ -29,6 +29,9 @@ func (p *Pipeline) HandleVotes(view component.View, sender peers.Source, message
 		sender.ChargeFailedChecks(view.Now, len(message.Signatures))
 	} else if isAggregate && isRemote && !hadQuorum && state.machine.GetQuorum(message.Round, message.Step) != nil {
 		p.retransmitter.recordRemoteQuorum(view, p.heights, state)
+		if state.stall.hasRequestedFar && sender.IsFirstHand {
+			p.peers.Mesh.SendToSite(&wire.Votes{Certificate: state.machine.GetQuorum(message.Round, message.Step)})
+		}
 	}
 	return err
 }
@@ -129,7 +132,7 @@ func (p *Pipeline) HandleProposal(
 		sender.ChargeUselessChecks(view.Now, checkCount)
 		return ownVotes, nil
 	}
-	if state.stall.hasRequestedGap && p.peers.Mesh.IsRemote(sender.Peer) {
+	if (state.stall.hasRequestedGap || state.stall.hasRequestedFar) && p.peers.Mesh.IsRemote(sender.Peer) {
 		p.peers.Mesh.SendToSite(message) // Only the site's relays see the prevotes that reveal a missing proposal.
 	}
 	c := p.assembler.getCandidate(view.Now, state, vote.BlockHash)
@@ -173,8 +176,12 @@ func (p *Pipeline) isTimely(view component.View, state *heightState, message *wi
 	elapsed := view.Now - p.assembler.log.GetTip().ProposedAt + peers.MaxRoundTrip
 	intervalsMs := int64(state.height-view.Height) * state.epoch.Parameters.MinBlockIntervalMs
 	forcedStepMs := min(intervalsMs, elapsed.Milliseconds())
-	if header.TimeMs < arrivalMs { // The proposal has waited for its proposer's disk.
-		arrivalMs = max(arrivalMs-p.env.GetSyncDelay(view.Now, vote.Round).Milliseconds(), header.TimeMs)
+	if header.TimeMs < arrivalMs { // The proposal has waited for its proposer's disk, or for a needed link.
+		delay := p.env.GetSyncDelay(view.Now, vote.Round)
+		if proposer := p.peers.FindPeer(state.getName(vote.Validator)); p.peers.Mesh.IsAcrossNeededLink(proposer) {
+			delay += p.timekeeper.getLinkDelay()
+		}
+		arrivalMs = max(arrivalMs-delay.Milliseconds(), header.TimeMs)
 	}
 	return isTimely(header.TimeMs, arrivalMs, view.TimeMs+int64(p.env.PipelineDepth)+forcedStepMs, vote.Round)
 }
@@ -199,6 +206,16 @@ func (p *Pipeline) AnswerFetch(now time.Duration, sender *peers.Peer, request *w
 		p.assembler.getCandidate(now, state, request.BlockHash) // Nothing may have named it since the start.
 	}
 	p.fetcher.answerFetch(now, p.heights, sender, request)
+}
+
+// AnswerStripeRequest sends sender the part of a block that it asks for, if this validator holds that block.
+func (p *Pipeline) AnswerStripeRequest(now time.Duration, sender *peers.Peer, request *wire.StripeRequest) {
+	p.fetcher.answerStripeRequest(now, p.heights, sender, request)
+}
+
+// HandleStripe returns the unverified batches that stripe completes, or nil. They are the work of many peers.
+func (p *Pipeline) HandleStripe(now time.Duration, sender *peers.Peer, stripe *wire.Stripe) *wire.Batches {
+	return p.siteFetcher.handleStripe(now, sender, stripe)
 }
 
 // AnswerStalled sends sender the votes and the proposal that it lacks.
@@ -229,7 +246,10 @@ func (p *Pipeline) SendOwnMessage(now time.Duration, message component.OwnMessag
 		p.peers.Mesh.SendToAll(wire.NewSingleVote(vote))
 		if message.Lock != nil {
 			// The next proposer must learn of this lock within the round.
-			p.peers.Mesh.SendToAll(&wire.Votes{Certificate: message.Lock})
+			p.peers.Mesh.SendToNear(&wire.Votes{Certificate: message.Lock})
+			if p.peers.Mesh.GetNeededRoundTrip() > 0 {
+				p.retransmitter.sendLock(state)
+			}
 		}
 	}
 	if state != nil {

@@ -20,7 +20,7 @@ import (
 // whole run, or its ledger would fall behind by the first.
 func (p *proposer) sendOrder(view component.View, heights window, state *heightState) {
 	for _, next := range p.predictProposers(view, heights, state.height+1, consensus.RunLength) {
-		if receiver := p.peers.Mesh.FindMember(next); receiver != nil {
+		if receiver := p.peers.Mesh.FindMember(next); receiver != nil && !p.peers.Mesh.IsAcrossNeededLink(receiver) {
 			order := &wire.Order{CompactBlock: wire.NewCompactBlock(state.draft.block.Manifest)}
 			p.env.Outbox.Send(receiver.Name, component.ClassConsensus, order)
 		}

@@ -27,6 +27,7 @@ type Pipeline struct {
 	assembler     assembler
 	proposer      proposer
 	fetcher       fetcher
+	siteFetcher   siteFetcher
 	retransmitter retransmitter
 	timekeeper    *timekeeper
 	evidence      *evidencePool
@@ -59,8 +60,9 @@ func New(
 		env: env, peers: table, selector: selector, future: futureQueue{bytesByPeer: map[*peers.Peer]int{}},
 		assembler: assembler{env, log, pool}, fetcher: fetcher{env: env, peers: table, pool: pool},
 		retransmitter: retransmitter{env: env, peers: table, selector: selector}, authenticator: newAuthenticator(env),
-		timekeeper: &timekeeper{env, table, timingPolicy{options: options}},
-		evidence:   &evidencePool{env: env, mesh: table.Mesh, ledger: log.Ledger},
+		timekeeper:  &timekeeper{env: env, peers: table, policy: timingPolicy{options: options}},
+		siteFetcher: siteFetcher{env: env, peers: table, operationBytes: initialOperationBytes},
+		evidence:    &evidencePool{env: env, mesh: table.Mesh, ledger: log.Ledger},
 	}
 	p.proposer = proposer{
 		assembler: p.assembler, peers: table, timekeeper: p.timekeeper, evidence: p.evidence, selector: selector,
@@ -111,6 +113,10 @@ func (p *Pipeline) ApplySigningChange(change component.SigningChange) (repeated 
 // AdvanceHeight gives one turn to a height in flight.
 func (p *Pipeline) AdvanceHeight(view component.View, height uint64) (step Step) {
 	state := p.heights.findHeight(height)
+	if state.isActive(view) {
+		p.timekeeper.limiter.updateLink(view.Now, p.peers.Mesh.GetNeededRoundTrip())
+		p.assembler.pool.Limit = p.timekeeper.getBlockLimit()
+	}
 	step.Conflict = p.updateCandidates(view, state)
 	p.heights.updateOrphans(state, p.assembler.log.GetTip().Hash)
 	p.heights.applyChainingRules(state, p.assembler.log.GetTip().Hash)
@@ -157,10 +163,31 @@ func (p *Pipeline) FinishTurn(view component.View) component.Turn {
 	for _, state := range p.heights {
 		p.assembler.advanceOrder(p.heights, state)
 	}
+	p.advanceSiteFetcher(view)
 	p.needsTurn = slices.ContainsFunc(p.heights, (*heightState).isWaitingForBatches)
 	turn := p.retransmitter.retransmitIfStalled(view, p.heights)
 	turn.UpcomingProposers = p.proposer.updateUpcomingProposers(view, p.heights)
 	return turn
+}
+
+// advanceSiteFetcher fetches the blocks of all heights in a slow site that the quorum needs.
+func (p *Pipeline) advanceSiteFetcher(view component.View) {
+	if !p.peers.Mesh.IsOwnSiteNeeded() || view.Self == component.NoValidator {
+		p.siteFetcher.siteFetchState = siteFetchState{}
+		return
+	}
+	var incomplete []*candidate
+	for _, state := range p.heights {
+		for _, c := range state.candidates {
+			if c.isIncomplete && !state.isAbandoned(c) {
+				incomplete = append(incomplete, c)
+			}
+		}
+	}
+	limit := p.timekeeper.getBlockLimit()
+	for _, c := range p.siteFetcher.fetchCandidates(view, incomplete, int(float64(limit.WindowBytes)/limit.Delay.Seconds())) {
+		p.fetcher.fetchCandidate(view, p.heights.findHeight(c.Height), c)
+	}
 }
 
 // updateCandidates keeps the candidates that the machine may need, and completes and validates them.
@@ -181,7 +208,8 @@ func (p *Pipeline) updateCandidates(view component.View, state *heightState) (co
 		}
 		p.fetcher.serveWaiters(view.Now, c)
 		c.validity = p.assembler.validateCandidate(view, p.heights, c, p.assembler.log.StartExecution)
-		if c.validity == consensus.Unknown && c.block == nil && slices.Contains(hashes, c.Hash) {
+		c.isIncomplete = c.validity == consensus.Unknown && c.block == nil && slices.Contains(hashes, c.Hash)
+		if c.isIncomplete && !p.peers.Mesh.IsOwnSiteNeeded() {
 			p.fetcher.fetchCandidate(view, state, c)
 		}
 	}
@@ -247,6 +275,7 @@ func (p *Pipeline) observeDecision(view component.View, state *heightState, cert
 	c := state.findCandidate(certificate.BlockHash)
 	p.env.Emit(describeDecision(view.Now, state, c, certificate.Round))
 	p.timekeeper.observeDecision(view.Now, state, c, certificate.Round)
+	p.siteFetcher.recordDecision(c.block, c.CountBytes())
 	if state.epoch.Parameters.GetProtocol().HasRankedProposers {
 		p.watcher.recordOutcomes(view, state, c, certificate.Round)
 		return

@@ -39,7 +39,7 @@ func (p *proposer) proposeIfDue(view component.View, heights window, state *heig
 	if state.turn.round != state.machine.GetRound() {
 		return nil // The round has just begun, and gets another turn.
 	} else if selection := state.turn.selection; selection != nil {
-		if view.IsStopping {
+		if view.IsStopping || p.peers.Mesh.IsOwnSiteNeeded() {
 			return nil // The others skip it, and its substitute's proposal may be on its way.
 		}
 		entitled, skip = selection.GetEntitled(), selection.GetCertificate()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/consensus"
 	"github.com/wickerline/wickerline/internal/validator/event"
 	"github.com/wickerline/wickerline/internal/validator/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/peers"
@@ -34,6 +35,8 @@ type stallState struct {
 	// gapAt is when another validator was first known to hold the missing proposal.
 	gapAt           monotonic.Optional
 	hasRequestedGap bool
+	// hasRequestedFar means that this validator has asked across a needed link, for its whole site.
+	hasRequestedFar bool
 }
 
 // retransmitter supplies the reliable gossip that the paper assumes.
@@ -59,7 +62,7 @@ func (r *retransmitter) recordSiteDelivery(now time.Duration) {
 func (r *retransmitter) recordRemoteQuorum(view component.View, heights window, state *heightState) {
 	hasRequested := state.stall.count > 0 || state.stall.hasRequestedCertificate
 	hasNeighbors := len(view.Epoch.GetSiteMembers(r.peers.Mesh.GetSite())) > 1
-	if r.isSiteSilent || !hasRequested || !hasNeighbors || r.siteDeliveredAt >= state.dueAt.GetOr(0) {
+	if r.isSiteSilent || r.peers.Mesh.GetNeededRoundTrip() > 0 || !hasRequested || !hasNeighbors || r.siteDeliveredAt >= state.dueAt.GetOr(0) {
 		return
 	}
 	r.isSiteSilent = true
@@ -74,7 +77,11 @@ func (r *retransmitter) sendCertificates(now time.Duration, peer *peers.Peer, he
 	if index < 0 || !peer.TryServe(now, peers.RequestCostBytes) {
 		return
 	}
-	for _, certificate := range r.certificates[index:min(index+int(r.env.PipelineDepth), len(r.certificates))] {
+	count := int(r.env.PipelineDepth)
+	if r.peers.Mesh.IsAcrossNeededLink(peer) {
+		count = 1 // Its site asks for each height.
+	}
+	for _, certificate := range r.certificates[index:min(index+count, len(r.certificates))] {
 		r.env.Outbox.Send(peer.Name, component.ClassConsensus, &wire.Votes{Certificate: certificate})
 	}
 }
@@ -83,7 +90,7 @@ func (r *retransmitter) sendCertificates(now time.Duration, peer *peers.Peer, he
 // lacks, and repeats its own latest votes: first straight to every site's relays, which spares the collectors
 // and transit validators that may have lost them, and then directly to everyone.
 func (r *retransmitter) retransmitIfStalled(view component.View, heights window) (turn component.Turn) {
-	r.requestSkippedProposals(view.Now, heights)
+	r.requestSkippedProposals(view, heights)
 	turn.AreVotesLost = r.isSiteSilent
 	state := heights.getActive()
 	if !state.dueAt.IsSet() {
@@ -105,7 +112,8 @@ func (r *retransmitter) retransmitIfStalled(view component.View, heights window)
 		return turn
 	}
 	// Copies for everyone are costly, and gain nothing while the answers to a vote are on their way over slow links.
-	roundTrip := min(max(r.peers.GetNetworkRoundTrip(), 3*r.peers.Mesh.GetQuorumRoundTrip()/2), 3*retransmitInterval)
+	slowRoundTrip := max(r.peers.Mesh.GetQuorumRoundTrip(), r.peers.Mesh.GetNeededRoundTrip())
+	roundTrip := min(max(r.peers.GetNetworkRoundTrip(), 3*slowRoundTrip/2), 3*retransmitInterval)
 	if state.stall.count > 0 && !r.env.HasReached(view.Now, state.stall.votedAt+roundTrip+r.getMargin()) {
 		return turn
 	}
@@ -123,6 +131,7 @@ func (r *retransmitter) retransmitIfStalled(view component.View, heights window)
 	}
 	r.env.Emit(event.Retransmitted{Height: state.height})
 	r.requestMessages(state)
+	r.requestAcrossNeededLinks(view, heights)
 	switch {
 	case isDecided && (hasCertificate(state) || state.stall.count == 1):
 		return turn // The others need no vote, unless nearly all who claim that are faulty.
@@ -154,12 +163,12 @@ func (r *retransmitter) areVotesLost(view component.View, state *heightState) bo
 	c, step := state.findLikelyWinner(), state.machine.GetStep()
 	return state.machine.GetRound() == 0 && step != chain.StepPropose && !state.machine.HasAnyQuorum(0, step) &&
 		c != nil && view.Now > c.executedAt.GetOr(view.Now)+2*r.peers.GetNetworkRoundTrip() && !view.IsFull &&
-		r.peers.HasResponsiveQuorum(view)
+		r.peers.HasResponsiveQuorum(view) && r.peers.Mesh.GetNeededRoundTrip() == 0
 }
 
 // requestSkippedProposals asks, once, for a proposal that its child or its prevotes have overtaken by more than routes
 // differ. Their signers have it.
-func (r *retransmitter) requestSkippedProposals(now time.Duration, heights window) {
+func (r *retransmitter) requestSkippedProposals(view component.View, heights window) {
 	for _, state := range heights {
 		r.requestOverdueProposal(state)
 		if state.stall.hasRequestedGap || state.getProposal() != nil {
@@ -169,12 +178,17 @@ func (r *retransmitter) requestSkippedProposals(now time.Duration, heights windo
 		if len(holders) == 0 {
 			continue
 		}
-		gapAt := state.stall.gapAt.SetIfAbsent(now)
-		state.stall.hasRequestedGap = r.env.HasReached(now, gapAt+r.peers.GetMargin())
+		gapAt := state.stall.gapAt.SetIfAbsent(view.Now)
+		margin := r.peers.GetMargin() + r.peers.Mesh.GetNeededRoundTrip()/2
+		state.stall.hasRequestedGap = r.env.HasReached(view.Now, gapAt+margin)
 		if state.stall.hasRequestedGap {
 			request := &wire.Stalled{Height: state.height, Round: state.machine.GetRound()}
 			holders = append(holders, state.drawPeers(r.peers, 0)...)
-			sendRequest(r.env, request, append(holders, r.chooseNeighbor(state.height)))
+			holders = append(holders, r.chooseNeighbor(state.height))
+			r.sendNearRequest(request, holders)
+			if r.isRequester(view, state, 0) {
+				r.sendFarRequest(state, request, 0)
+			}
 		}
 	}
 }
@@ -191,7 +205,7 @@ func (r *retransmitter) requestOverdueProposal(state *heightState) {
 		if t.skipCount > 1 { // No substitute has proposed either, so perhaps only this site lacks the proposal.
 			holders = append(holders, state.drawPeers(r.peers, t.skipCount)...)
 		}
-		sendRequest(r.env, &wire.Stalled{Height: state.height, Round: t.round}, holders)
+		r.sendNearRequest(&wire.Stalled{Height: state.height, Round: t.round}, holders)
 	}
 }
 
@@ -227,7 +241,8 @@ func (r *retransmitter) computeFirstDeadline(view component.View, state *heightS
 	if c := state.findLikelyWinner(); c != nil {
 		startAt = c.executedAt.GetOr(startAt)
 	}
-	return max(startAt+3*roundTrip/2, view.ProgressAt+roundTrip/2) + r.getMargin()
+	progressDelay := max(roundTrip/2, min(r.peers.Mesh.GetNeededRoundTrip(), retransmitInterval*3/2))
+	return max(startAt+3*roundTrip/2, view.ProgressAt+progressDelay) + r.getMargin()
 }
 
 func repeatVotes(heights window, send func(chain.Vote)) {
@@ -241,30 +256,36 @@ func repeatVotes(heights window, send func(chain.Vote)) {
 }
 
 func (r *retransmitter) sendToAll(vote chain.Vote) {
-	r.peers.Mesh.SendToAll(wire.NewSingleVote(vote))
+	r.peers.Mesh.SendToNear(wire.NewSingleVote(vote))
 }
 
 // sendLock sends the lock to the proposers of the current and the next round.
 func (r *retransmitter) sendLock(state *heightState) {
 	if lock := state.machine.GetLock(); lock != nil && state.isSigning {
 		for _, proposer := range []int{state.getProposer(), state.schedule.GetProposer(state.machine.GetRound() + 1)} {
-			if name := state.getName(proposer); r.peers.FindPeer(name) != nil {
-				r.env.Outbox.Send(name, component.ClassConsensus, &wire.Votes{Certificate: lock})
+			p := r.peers.FindPeer(state.getName(proposer))
+			if p != nil && (state.machine.GetRound() >= consensus.FilteredRoundCount || !r.peers.Mesh.IsAcrossNeededLink(p)) {
+				r.env.Outbox.Send(p.Name, component.ClassConsensus, &wire.Votes{Certificate: lock})
 			}
 		}
 	}
 }
 
 func (r *retransmitter) requestMessages(state *heightState) {
-	request := &wire.Stalled{
-		Height: state.height, Round: state.machine.GetRound(), HasProposal: state.getProposal() != nil,
-	}
+	request := state.buildStalledRequest()
 	neighbor := r.chooseNeighbor(state.drawPeerSeed(uint64(state.stall.count)))
 	targets := append(state.drawPeers(r.peers, state.stall.count), neighbor)
 	if !request.HasProposal {
 		targets = append(targets, r.peers.FindPeer(state.getName(state.getProposer())))
 	}
-	sendRequest(r.env, request, targets)
+	if r.peers.Mesh.GetNeededRoundTrip() > 0 { // That member has asked across the link.
+		targets = append(targets, r.chooseNeighbor(getRequesterSeed(state, state.stall.count-2)))
+	}
+	r.sendNearRequest(request, targets)
+}
+
+func (s *heightState) buildStalledRequest() *wire.Stalled {
+	return &wire.Stalled{Height: s.height, Round: s.machine.GetRound(), HasProposal: s.getProposal() != nil}
 }
 
 func (r *retransmitter) answerStalled(view component.View, heights window, sender *peers.Peer, request *wire.Stalled) {

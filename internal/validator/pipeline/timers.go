@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/validator/batches"
 	"github.com/wickerline/wickerline/internal/validator/commitlog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/consensus"
@@ -24,9 +25,47 @@ type stepTimer struct {
 
 // timekeeper applies the timing policy to the heights in flight.
 type timekeeper struct {
-	env    *component.Environment
-	peers  *peers.Table
-	policy timingPolicy
+	env     *component.Environment
+	peers   *peers.Table
+	policy  timingPolicy
+	limiter blockLimiter
+}
+
+// getBlockLimit returns the zero value unless the quorum needs a slow link.
+func (t *timekeeper) getBlockLimit() batches.BlockLimit {
+	maxBytes := t.limiter.getMaxBytes()
+	if maxBytes == 0 {
+		return batches.BlockLimit{}
+	}
+	return batches.BlockLimit{
+		MaxBytes: maxBytes, WindowBytes: maxBytes * int(t.env.PipelineDepth), Delay: t.limiter.getTargetDelay(),
+	}
+}
+
+// getBlockInterval returns the least interval between a proposal and its parent's.
+func (t *timekeeper) getBlockInterval(epoch *chain.Epoch, isParentFull bool) time.Duration {
+	depth := t.env.PipelineDepth
+	return max(t.policy.getBlockInterval(epoch, depth, isParentFull), t.limiter.getInterval(depth))
+}
+
+// getLinkDelay returns what a needed link adds to each timeout. A timeout that is running gets it too.
+func (t *timekeeper) getLinkDelay() time.Duration { return 2 * t.peers.Mesh.GetNeededRoundTrip() }
+
+// getFetchDeadline returns until when a needed site waits for the batches of the current proposal of state, or 0. One
+// vote for nil can fail the round, and the next block would have to cross the same links.
+func (t *timekeeper) getFetchDeadline(now time.Duration, state *heightState) time.Duration {
+	proposal := state.getProposal()
+	if proposal == nil || !t.peers.Mesh.IsOwnSiteNeeded() {
+		return 0
+	}
+	c := state.findCandidate(proposal.BlockHash)
+	if c == nil || !c.isIncomplete {
+		return 0
+	}
+	dueAt := max(state.turn.dueAt.GetOr(state.dueAt.GetOr(now)), c.arrivedAt.GetOr(0))
+	// Each limit leaves time for one takeover.
+	roundTrip := t.peers.Mesh.GetNeededRoundTrip()
+	return min(max(dueAt, c.fetch.progressAt)+(silentRoundTrips+3)*roundTrip, dueAt+2*lateRoundTrips*roundTrip)
 }
 
 // isBlockDue reports whether a child of parent is due: after the block interval if there is work, and
@@ -42,7 +81,7 @@ func (t *timekeeper) isBlockDue(
 	if state.machine.GetRound() > 0 {
 		return t.env.HasReached(now, parent.ProposedAt+getMinBlockInterval(state.epoch.Parameters))
 	}
-	interval := t.policy.getBlockInterval(state.epoch, t.env.PipelineDepth, parent.IsFull)
+	interval := t.getBlockInterval(state.epoch, parent.IsFull)
 	return t.env.HasReached(now, parent.ProposedAt+interval) &&
 		(hasWork() || t.env.HasReached(now, parent.ProposedAt+chain.IdleBlockIntervalMs*time.Millisecond))
 }
@@ -58,7 +97,8 @@ func (t *timekeeper) expireTimers(view component.View, state *heightState) {
 		hasQuorum := timer.isSet && timer.round == machine.GetRound()
 		isExpected := func(validator int) bool {
 			return !hasQuorum || state.epoch != view.Epoch ||
-				t.peers.GetVerdict(view, validator) == peers.VerdictHealthy
+				t.peers.GetVerdict(view, validator) == peers.VerdictHealthy ||
+				t.peers.Mesh.IsAcrossNeededLink(t.peers.Mesh.FindMember(validator))
 		}
 		if (hasQuorum || step == chain.StepPrevote) && machine.IsQuorumImpossible(step, isExpected) {
 			machine.HandleTimeout(machine.GetRound(), step)
@@ -80,7 +120,11 @@ func (t *timekeeper) expireTimers(view component.View, state *heightState) {
 			timer.proposal = proposal
 		}
 		timer.deadline.Set(deadline)
-		if t.env.HasReached(view.Now, deadline+t.env.GetSyncDelay(view.Now, timer.round)) {
+		deadline += t.env.GetSyncDelay(view.Now, timer.round) + t.getLinkDelay()
+		if step == chain.StepPropose {
+			deadline = max(deadline, t.getFetchDeadline(view.Now, state))
+		}
+		if t.env.HasReached(view.Now, deadline) {
 			timer.isSet = false
 			machine.HandleTimeout(timer.round, step)
 		}
@@ -106,6 +150,10 @@ func (t *timekeeper) isProposerDown(view component.View, state *heightState) boo
 
 // observeDecision adapts the policy to a height that decided c in round.
 func (t *timekeeper) observeDecision(now time.Duration, state *heightState, c *candidate, round int32) {
+	if roundTrip := t.peers.Mesh.GetNeededRoundTrip(); roundTrip > 0 {
+		t.limiter.recordDecision(now, c.arrivedAt.GetOr(now), roundTrip, c.CountBytes())
+		return // The other estimates are for the time after the link has recovered.
+	}
 	if round == 0 && c.precommittedAt.IsSet() {
 		t.policy.observeDecisionTime(now - c.ProposedAt)
 	}

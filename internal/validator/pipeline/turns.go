@@ -277,6 +277,7 @@ func (w *turnWatcher) computeDeadline(view component.View, state *heightState, c
 	if c == nil {
 		return deadline
 	}
+	deadline = max(deadline, w.timekeeper.getFetchDeadline(view.Now, state))
 	dueAt := state.turn.dueAt.GetOr(view.Now)
 	arrivedAt, roundTrip := max(dueAt, c.arrivedAt.GetOr(dueAt)), w.getRoundTripToExpected(view, state)
 	if state.getProposal().Validator == state.turn.expected {
@@ -299,6 +300,9 @@ func (w *turnWatcher) skipExpected(view component.View, state *heightState) {
 
 // recordLateness adapts the estimate, so that a slow machine or large blocks make no proposer overdue.
 func (w *turnWatcher) recordLateness(view component.View, state *heightState) {
+	if w.peers.Mesh.GetNeededRoundTrip() > 0 {
+		return
+	}
 	var lateness time.Duration
 	if t := &state.turn; t.dueAt.IsSet() {
 		lateness = max(0, view.Now-w.computeExpectedArrival(view, state))
@@ -307,7 +311,8 @@ func (w *turnWatcher) recordLateness(view component.View, state *heightState) {
 }
 
 func (w *turnWatcher) getSlack(state *heightState) time.Duration {
-	return overdueMargin + w.env.GetLateness() + w.env.GetSyncDelay(w.env.Clock.GetMonotonic(), state.turn.round)
+	return overdueMargin + w.env.GetLateness() + w.env.GetSyncDelay(w.env.Clock.GetMonotonic(), state.turn.round) +
+		w.timekeeper.getLinkDelay()
 }
 
 // recordOutcomes reports the turns of a height that has decided the block c in decidedRound.

@@ -141,6 +141,18 @@ func (s *heightState) isWaitingForBatches() bool {
 		slices.ContainsFunc(s.candidates, func(c *candidate) bool { return c.block == nil })
 }
 
+// isAbandoned reports whether c is an orphan, or the block of an earlier round that no quorum has voted for.
+func (s *heightState) isAbandoned(c *candidate) bool {
+	if s.machine.GetCommitCertificate() != nil {
+		return false
+	}
+	isCurrent := func(proposal *wire.Proposal) bool {
+		return proposal.Vote.BlockHash == c.Hash && proposal.Vote.Round >= s.machine.GetRound()
+	}
+	return slices.Contains(s.orphans, c.Hash) ||
+		!slices.ContainsFunc(s.proposals, isCurrent) && !s.machine.HasBlockQuorum(c.Hash)
+}
+
 // isGatheringVotes reports whether the votes on ballot are for the current proposal, unopposed and still too few.
 func (s *heightState) isGatheringVotes(ballot chain.Ballot) bool {
 	proposal := s.getProposal()

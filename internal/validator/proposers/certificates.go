@@ -80,7 +80,7 @@ func (s *Selector) notifySkipped(view component.View, r *Round) {
 	}
 	for _, validator := range r.candidates[:r.certificate.Rank] {
 		peer := s.peers.FindPeer(r.epoch.Validators[validator].Name)
-		if peer == nil || slices.Contains(r.notified, peer) {
+		if peer == nil || slices.Contains(r.notified, peer) || s.isInNeededSite(view, r, validator) {
 			continue
 		}
 		isNear := peer.Height+s.env.PipelineDepth+component.FutureHeightRange >= r.height

@@ -227,12 +227,19 @@ func (s *Selector) RepeatRequests(view component.View, r *Round) {
 
 func (s *Selector) shouldSkip(view component.View, r *Round, validator int) bool {
 	switch {
-	case r.overdue.Has(validator) || r.slow.Has(validator):
+	case r.overdue.Has(validator) || r.slow.Has(validator) || s.isInNeededSite(view, r, validator):
 		return true
 	case validator == r.self:
 		return view.IsStopping || r.isFenced(view.Fence)
 	}
 	return s.cannotPropose(view, r, validator) || s.Penalties.isPenalized(r.epoch, validator)
+}
+
+// isInNeededSite reports whether a candidate of r is in a slow site that the quorum needs. Its block would wait for its
+// parent to cross the link, and the next block for it to cross back.
+func (s *Selector) isInNeededSite(view component.View, r *Round, validator int) bool {
+	site := slices.Index(view.Epoch.Sites, r.epoch.Validators[validator].Site)
+	return site >= 0 && s.peers.Mesh.GetSiteState(site) == peers.SiteNeeded
 }
 
 // cannotPropose reports whether another validator seems unable to propose in r.
@@ -242,11 +249,21 @@ func (s *Selector) cannotPropose(view component.View, r *Round, validator int) b
 	if r.epoch != view.Epoch {
 		index = component.FindIndex(view.Epoch, name)
 	}
-	return peer == nil || peer.IsStopping || r.isFenced(peer.FenceHeight) ||
-		index != component.NoValidator && s.peers.GetVerdict(view, index) != peers.VerdictHealthy
+	switch {
+	case peer == nil || peer.IsStopping || r.isFenced(peer.FenceHeight):
+		return true
+	case index == component.NoValidator:
+		return false
+	case s.peers.Mesh.IsAcrossNeededLink(peer): // Every verdict across that link is a suspicion.
+		return s.peers.Participation.HasStoppedVoting(view, index)
+	}
+	return s.peers.GetVerdict(view, index) != peers.VerdictHealthy
 }
 
 func (s *Selector) sendRequest(view component.View, r *Round, rank int) {
+	if s.isInNeededSite(view, r, r.GetCandidate(rank)) {
+		return // It is skipped itself.
+	}
 	request := &wire.Skip{EpochNumber: r.epoch.Number, Height: r.height, Round: r.round, Rank: rank}
 	if s.env.RemoteSigner != nil {
 		s.signRequestRemotely(r, request)

@@ -171,10 +171,16 @@ func (r *Router) broadcastOnPath(path uint8, batches []*chain.Batch) {
 	if len(batches) == 0 {
 		return
 	}
-	if site := r.mesh.Links.FindHandoverSite(); site >= 0 && !isSecondPath(path) {
-		// One copy leaves the slow site. It then reaches all other sites at about the same time, so no
-		// proposer names a batch that the others cannot have.
-		r.sendToCarriers(site, wire.Relayed{Hop: wire.HopHandover, Path: path}, batches)
+	// One copy leaves a slow site. It then reaches all other sites at about the same time, so no proposer names a batch
+	// that the others cannot have.
+	switch site, handover := r.mesh.Links.FindHandoverSite(), (wire.Relayed{Hop: wire.HopHandover, Path: path}); {
+	case isSecondPath(path):
+	case r.mesh.IsOwnSiteNeeded():
+		for single := range slices.Chunk(batches, 1) { // The pacer joins small messages, and hurries only large ones.
+			r.sendGrouped(handover, single, r.chooseHandoverReceiver)
+		}
+	case site >= 0:
+		r.sendToCarriers(site, handover, batches)
 	}
 	r.sendToOtherSites(wire.Relayed{Path: path}, batches)
 	r.sendToCarriers(r.site, wire.Relayed{Hop: wire.HopDistribute, Path: path, OriginSite: uint8(r.site)}, batches)
@@ -186,7 +192,7 @@ func (r *Router) sendToOtherSites(request wire.Relayed, batches []*chain.Batch) 
 	request.OriginSite = uint8(r.site)
 	// If the site of a handover finds all its links slow too, the machines are overloaded or there is no better way.
 	includeSlow := request.IsHandedOver && r.mesh.Links.FindHandoverSite() >= 0
-	request.Route = r.mesh.Links.BuildRoute(request.Path == pathFastest, includeSlow)
+	request.Route = r.adaptRoute(r.mesh.Links.BuildRoute(request.Path == pathFastest, includeSlow), false)
 	for site, parent := range request.Route {
 		if int(parent) == r.site {
 			r.sendToCarriers(site, request, batches)

@@ -177,7 +177,7 @@ func (r *Router) carryBatches(request wire.Relayed, batches []*chain.Batch) {
 // forwardBatches sends batches to the sites that follow the local one in the route of request.
 func (r *Router) forwardBatches(request wire.Relayed, batches []*chain.Batch) {
 	for site, parent := range request.Route {
-		if int(parent) == r.site {
+		if int(parent) == r.site && !r.mesh.IsLinkNeeded(site) {
 			r.sendToCarriers(site, request, r.claimTask(taskForward+task(site), batches, 1))
 		}
 	}

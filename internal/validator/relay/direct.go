@@ -44,6 +44,7 @@ func (r *Router) sendDirectCopies(message wire.Message) {
 	}
 	r.mesh.SendToMatching(message, func(index, byteCount int) bool {
 		return now < max(endTimes[r.env.Name], endTimes[r.getName(index)]) && !r.mesh.IsBehindSlowLink(index) &&
+			!r.mesh.IsLinkNeeded(r.epoch.GetSiteIndex(index)) &&
 			r.direct.budget.TryCharge(now, byteCount, consensusBytesPerSecond)
 	})
 }

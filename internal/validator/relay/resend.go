@@ -70,8 +70,21 @@ func (r *Router) deliverRequest(sent recentSend) {
 			r.env.Outbox.CrossSiteBatchBytes += uint64(sent.batchBytes)
 		}
 		r.env.Outbox.SendEncoded(r.getName(sent.relay), component.ClassData, r.encoder.encodeRequest(sent))
+	case sent.request.Path == pathDirect && r.mesh.IsAcrossNeededLink(r.mesh.FindMember(sent.relay)):
+		// The other connection may still hold the batches that were pushed before the link became slow.
+		r.env.Outbox.SendSeparately(r.getName(sent.relay), sent.request)
 	default:
 		r.env.Outbox.Send(r.getName(sent.relay), component.ClassConsensus, sent.request)
+	}
+}
+
+// resendAcrossNeededLinks follows when links have become needed. It repeats the second copies of the votes and proposals
+// that have just left, since those wait behind batches.
+func (r *Router) resendAcrossNeededLinks() {
+	for _, sent := range r.recentSends {
+		if sent.batches == nil && sent.request.Path == pathDirect && r.mesh.IsAcrossNeededLink(r.mesh.FindMember(sent.relay)) {
+			r.deliverRequest(sent)
+		}
 	}
 }
 
@@ -97,6 +110,9 @@ func (r *Router) takeResendBudget(sent recentSend) bool {
 // shouldReconsider reports whether sent goes again if the choice of its relay has changed. Any relay that
 // is alive passes on a proposal or a bundle, but a site's votes must all meet at the same one.
 func (r *Router) shouldReconsider(sent recentSend) bool {
+	if r.mesh.IsAcrossNeededLink(r.mesh.FindMember(sent.relay)) {
+		return false // Every validator across that link is suspected.
+	}
 	if votes, isVotes := sent.request.Content.(*wire.Votes); isVotes {
 		if votes.Height <= r.height {
 			return false

@@ -60,8 +60,9 @@ type Router struct {
 	batchPathCount int
 	bundleInterval time.Duration
 
-	// revision is that of mesh at the last Advance.
-	revision uint64
+	// revision and hasNeededLinks are those of mesh at the last Advance.
+	revision       uint64
+	hasNeededLinks bool
 	// upcomingProposers get batches without delay.
 	upcomingProposers []int
 
@@ -128,6 +129,10 @@ func (r *Router) Advance(now time.Duration) {
 		r.revision = r.mesh.GetRevision()
 		r.resendToNewRelays()
 	}
+	if hasNeededLinks := r.mesh.HasNeededLinks(); hasNeededLinks != r.hasNeededLinks {
+		r.hasNeededLinks = hasNeededLinks
+		r.resendAcrossNeededLinks()
+	}
 	r.flushVotes(now)
 	r.carryOverdueBatches(now)
 	r.flushBundles(now)
@@ -185,19 +190,25 @@ func (r *Router) sendProposal(proposal *wire.Proposal) {
 	r.env.Outbox.ExpediteAll()
 	// The next block cannot be built before this one is executed, so its proposer gets a direct copy.
 	r.mesh.SendToMatching(proposal, func(index, _ int) bool {
-		return r.epoch.GetSiteIndex(index) == r.site || slices.Contains(r.upcomingProposers, index)
+		site := r.epoch.GetSiteIndex(index)
+		return site == r.site || slices.Contains(r.upcomingProposers, index) && !r.mesh.IsLinkNeeded(site)
 	})
 	for _, path := range r.paths {
-		r.sendOnPath(proposal, path)
+		r.sendOnPath(proposal, path, true)
 	}
 	r.sendDirectCopies(proposal)
 }
 
-// sendOnPath sends votes or a proposal to the other sites.
-func (r *Router) sendOnPath(content wire.Message, path uint8) {
+// sendOnPath sends votes or a proposal to the other sites. With isFirstCopy, two of the paths cross needed links: a
+// lost packet there would hold up all heights for seconds.
+func (r *Router) sendOnPath(content wire.Message, path uint8, isFirstCopy bool) {
+	route := r.adaptRoute(r.mesh.Links.BuildRoute(path == pathFastest, path == pathFastest), isFirstCopy && path <= pathDirect)
+	if _, isProposal := content.(*wire.Proposal); isProposal && path == pathDirect {
+		r.divertNeededLinks(route)
+	}
 	r.forwardRequest(&wire.Relayed{
 		Hop: wire.HopCross, Path: path, OriginSite: uint8(r.site), Content: content,
-		Route: r.mesh.Links.BuildRoute(path == pathFastest, path == pathFastest),
+		Route: route,
 	})
 }
 

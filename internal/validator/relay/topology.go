@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"slices"
+
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/peers"
@@ -24,6 +26,53 @@ type topology struct {
 }
 
 func (t *topology) getName(index int) string { return t.epoch.Validators[index].Name }
+
+// adaptRoute changes route so that it has no transit across a needed link. It reaches the sites across such links
+// directly if crossesNeededLinks is set, and otherwise not at all.
+func (t *topology) adaptRoute(route []byte, crossesNeededLinks bool) []byte {
+	for site, parent := range route {
+		switch isNeeded := t.mesh.IsLinkNeeded(site); {
+		case isNeeded && !crossesNeededLinks:
+			route[site] = wire.NoSite
+		case isNeeded || parent != wire.NoSite && t.mesh.IsLinkNeeded(int(parent)):
+			route[site] = byte(t.site)
+		}
+	}
+	return route
+}
+
+// divertNeededLinks makes route cross the needed links from the nearest other site. Both copies of a proposal would
+// otherwise share one machine's queue on one link.
+func (t *topology) divertNeededLinks(route []byte) {
+	nearest := t.site
+	for site, parent := range route {
+		if int(parent) == t.site && !t.mesh.IsLinkNeeded(site) &&
+			(nearest == t.site || t.mesh.Links.GetRoundTrip(site) < t.mesh.Links.GetRoundTrip(nearest)) {
+			nearest = site
+		}
+	}
+	for site := range route {
+		if t.mesh.IsLinkNeeded(site) {
+			route[site] = byte(nearest)
+		}
+	}
+}
+
+// chooseHandoverReceiver returns the validator that broadcasts batch for a site that the quorum needs. The batches are
+// spread over all links. On each, a member has one receiver, so the rate of that connection bounds what it sends.
+func (t *topology) chooseHandoverReceiver(batch *chain.Batch) int {
+	sites := t.mesh.ListNeededLinks()
+	if len(sites) == 0 {
+		return component.NoValidator
+	}
+	site := sites[peers.DrawSeed(uint64(batch.GetShortID())+t.height, 0)%uint64(len(sites))]
+	members := t.epoch.GetSiteMembers(site)
+	connected := slices.DeleteFunc(slices.Clone(members), t.mesh.IsAvoided)
+	if len(connected) == 0 {
+		connected = members
+	}
+	return connected[max(slices.Index(t.epoch.GetSiteMembers(t.site), t.self), 0)%len(connected)]
+}
 
 // chooseRelay returns the relay of path in site. The relays of one seed are spread evenly around the site.
 //

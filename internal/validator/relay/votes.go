@@ -53,12 +53,12 @@ func (r *Router) sendVote(vote chain.Vote) {
 // repeatVote sends this validator's vote to the relays of every site, without a collector.
 func (r *Router) repeatVote(vote chain.Vote) {
 	for _, path := range r.paths {
-		r.sendToRelays(wire.NewSingleVote(vote), path)
+		r.sendToRelays(wire.NewSingleVote(vote), path, false)
 	}
 }
 
-func (r *Router) sendToRelays(votes *wire.Votes, path uint8) {
-	r.sendOnPath(votes, path)
+func (r *Router) sendToRelays(votes *wire.Votes, path uint8, isFirstCopy bool) {
+	r.sendOnPath(votes, path, isFirstCopy)
 	r.sendToLocalRelay(wire.HopDistribute, path, votes)
 }
 
@@ -142,7 +142,7 @@ func (r *Router) flushVotes(now time.Duration) {
 			continue
 		}
 		for _, group := range groupVotes(a.unsent) {
-			r.sendToRelays(&wire.Votes{Certificate: group}, a.path)
+			r.sendToRelays(&wire.Votes{Certificate: group}, a.path, true)
 		}
 		a.unsent = nil
 	}

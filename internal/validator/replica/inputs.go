@@ -13,6 +13,9 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
+// stripeSourcesName stands for the peers whose stripes were joined. No firm can have that name.
+const stripeSourcesName = "(sources of stripes)"
+
 // Submit accepts a client's batch, whose chain ID and signature the caller has verified, and broadcasts
 // it as soon as its signer has credit. The error is ErrObserver, ErrNotReady or one of the mempool's.
 func (r *Replica) Submit(batch batches.PreparedBatch) error {
@@ -189,6 +192,12 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 		r.pipeline.AnswerStalled(view, sender, message)
 	case *wire.Fetch:
 		r.pipeline.AnswerFetch(r.now, sender, message)
+	case *wire.StripeRequest:
+		r.pipeline.AnswerStripeRequest(r.now, sender, message)
+	case *wire.Stripe:
+		if joined := r.pipeline.HandleStripe(r.now, sender, message); joined != nil {
+			r.receiver.HandleBatches(view, peers.NewDetachedPeer(r.env, stripeSourcesName), joined, nil)
+		}
 	case *wire.Order:
 		r.pipeline.HandleOrder(view, sender, message)
 	case *wire.Manifest:
@@ -245,7 +254,8 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 
 func isRequestForData(message wire.Message) bool {
 	messageType := message.GetType()
-	return messageType == wire.TypePull || messageType == wire.TypeFetch || messageType == wire.TypeBlocksRequest
+	return messageType == wire.TypePull || messageType == wire.TypeFetch || messageType == wire.TypeBlocksRequest ||
+		messageType == wire.TypeStripeRequest
 }
 
 // handleRelayed takes the content, and passes on only what it has verified.

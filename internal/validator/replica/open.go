@@ -51,6 +51,9 @@ func Open(config Config, host Environment) (*Replica, error) {
 		r.downloader.HandleResponse(view, sender, response) // A snapshot replaces the downloader.
 	}
 	r.pacer = forwarding.NewPacer(r.env, r.peers)
+	r.env.Outbox.TakePaced = func(peer string, class component.Class, message []byte) bool {
+		return r.peers.Mesh.HasNeededLinks() && r.pacer.TakeMessage(r.getView(), peer, class, message)
+	}
 	r.forwardServer = forwarding.NewServer(r.pacer, r.storage.Ledger, r.storage.Store)
 	r.forwarder = forwarding.NewForwarder(r.pacer, forwarding.Config{
 		OnResults: func(commit chain.Commit, results []wire.BatchResult) {

@@ -268,7 +268,8 @@ func (r *Replica) advanceCatchUp() {
 		}
 	}
 	if !r.snapshots.ReplacesBlocks() {
-		r.downloader.RequestBlocks(r.getView(), r.pipeline.HasLikelyWinner(), r.forwarder.IsDownloadPaused(r.now),
+		isLocalOnly := r.forwarder.IsDownloadPaused(r.now) || r.pipeline.AvoidsRemoteDownloads(r.getView())
+		r.downloader.RequestBlocks(r.getView(), r.pipeline.HasLikelyWinner(), isLocalOnly,
 			r.feed.ListKeptSources(r.getView())...)
 	}
 }

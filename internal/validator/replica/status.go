@@ -182,7 +182,8 @@ func (r *Replica) IsReady() bool {
 // send its batches again to validators that are as slow.
 func AcceptsBatches(r *Replica) bool {
 	view := r.getView()
-	return !r.config.IsObserver && r.hasCaughtUp(view) && !r.isCutOff(view, r.peers) &&
+	return !r.config.IsObserver && r.hasCaughtUp(view) &&
+		(r.peers.Mesh.IsOwnSiteNeeded() || !r.isCutOff(view, r.peers)) &&
 		(!r.isDiskBehind(view, r.peers) || !r.log.IsDiskOverdue(view.Now))
 }
 

@@ -54,6 +54,7 @@ func listSampleMessages() []Message {
 	authorized := buildProposal()
 	authorized.Authorization = &Authorization{Signature: chain.Signature{3}, Skip: skip}
 	return []Message{
+		&StripeRequest{1, 2, 3, 7, chain.Hash{1}, chain.Bitmap{5}}, &Stripe{1, 2, 3, data},
 		skip, authorized, new(DirectRequest),
 		&Inventory{[]chain.ShortID{1, 2}}, &Pull{[]chain.ShortID{3}}, &Order{buildProposal().CompactBlock},
 		buildProposal(), NewSingleVote(vote), &Batches{[][]byte{data, data}}, &Voters{7, chain.Bitmap{5}},

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"slices"
+
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
@@ -72,11 +74,15 @@ func readFragment(r *codec.Reader) *Fragment {
 	return m
 }
 
+var fragmentedTypes = []Type{
+	TypeForward, TypeForwardResults, TypeCommitResponse, TypeRelayed, TypeProposal, TypeProposalV2, TypeVotes, TypeSkip,
+}
+
 // DecodeFragmented decodes the joined Data of a message's fragments.
 func DecodeFragmented(data []byte) (Message, error) {
 	return codec.Decode(data, func(r *codec.Reader) Message {
 		messageType := Type(r.ReadUint8())
-		if messageType != TypeForward && messageType != TypeForwardResults && messageType != TypeCommitResponse {
+		if !slices.Contains(fragmentedTypes, messageType) {
 			r.Fail("message type %d is not sent in fragments", messageType)
 			return nil
 		}
