@@ -23,6 +23,8 @@ type strategy struct {
 	changeOrder func(c *coalition, p *process, to *machine, own *wire.Order)
 	// changeResults sends what replaces the member's answer to forwarded batches.
 	changeResults func(c *coalition, p *process, to *machine, own wire.Message)
+	// changeStripe sends what replaces one of the member's stripes.
+	changeStripe func(c *coalition, p *process, to *machine, own *wire.Stripe)
 	// isSent filters the member's other messages.
 	isSent func(p *process, message wire.Message) bool
 	// delayMessage returns how late one of those leaves.
@@ -166,6 +168,11 @@ func (c *coalition) changeOutgoing(p *process, to *machine, data []byte) []byte 
 		case *wire.ForwardResults, *wire.CommitResponse:
 			if s.changeResults != nil {
 				s.changeResults(c, p, to, content)
+				continue
+			}
+		case *wire.Stripe:
+			if s.changeStripe != nil && len(content.Data) > 0 {
+				s.changeStripe(c, p, to, content)
 				continue
 			}
 		case *wire.Order:

@@ -45,6 +45,8 @@ import (
 //   - false-links: reports that every link to one site has failed, so that its traffic is throttled.
 //   - false-slow-links: declares its links slow, reports honest firms silent, and asks for padding.
 //   - false-forwards: alters or drops the results of forwarded batches, and forwards a batch that it has seen to everyone.
+//   - false-stripes: alters or delays its stripes, and delivers nothing as the fetcher of a needed slow site.
+//   - small-blocks: proposes empty blocks late, so that the others' blocks may shrink while a slow site is needed.
 //   - mixed: uses several of these.
 var strategies = map[string]*strategy{
 	"steer": {
@@ -94,6 +96,10 @@ var strategies = map[string]*strategy{
 	"false-forwards": {
 		keptType: wire.TypeBatches, actPeriodically: forwardKeptBatches, interval: 100 * time.Millisecond,
 		changeResults: alterForwardedAnswer, isExpensive: true,
+	},
+	"false-stripes": {changeStripe: alterStripe, isSent: isNoFetcherMessage, isExpensive: true},
+	"small-blocks": {
+		changeProposal: delayProposal, isCensored: func(*coalition, *chain.Batch) bool { return true }, isExpensive: true,
 	},
 	"hide-from-sites": {
 		actPeriodically: sendBatchesToMostSites, interval: 200 * time.Millisecond, isSent: isNoOwnVote, isExpensive: true,
