@@ -221,8 +221,9 @@ func (n *node) serve(ctx context.Context) error {
 		ChainID: n.home.ChainID, Genesis: n.home.Genesis, Store: n.loop.replica.GetStore(), Ledger: ledger,
 		Verifier: n.verifier, GetCredits: n.loop.replica.GetCredits, Submit: n.loop.submit, GetStatus: n.loop.getStatus,
 		GetTransportCounters: func() any { return n.mesh.GetCounters() }, ListAPIAddresses: n.mesh.ListAPIAddresses,
-		Running: ctx, History: n.history, StartReadBarrier: n.loop.startReadBarrier,
+		Running: ctx, History: n.history, StartReadBarrier: n.loop.startReadBarrier, Peers: peerReads{n.loop},
 	})
+	n.loop.replica.ForwardedReads.Handler = n.api.ForwardedReads
 	n.monitor = monitor.New(monitor.Sources{
 		ChainID: n.home.ChainID, DataDirectory: n.home.DataDirectory, GetStatus: n.loop.waitForStatus,
 		GetTransportCounters: n.mesh.GetCounters, GetGovernance: ledger.GetGovernance, ListAccounts: ledger.ListAccounts,

@@ -26,13 +26,18 @@ func (s paymentService) GetDeclaration(
 	if err != nil {
 		return nil, newRefusalError(codeNotReady, "%v", err)
 	}
-	declaration, err := chain.VerifyDeclaration(proof.Header, request.GetFirm(), proof.Encoded)
+	response, err := buildDeclarationResponse(request, proof.Header, proof.Encoded)
 	if err != nil {
 		return nil, convertRefusal(s.server.reportInternalError("read the declaration", err))
 	}
-	response := &apiv1.GetDeclarationResponse{Rules: uint32(declaration.Rules), TimeMs: declaration.TimeMs}
-	if response.Proof, response.Tip, err = s.server.attachTip(proof, nil); err != nil {
-		return nil, err
-	}
-	return response, nil
+	response.Tip, err = s.server.buildTip(proof.Header.Height, 0)
+	return response, err
+}
+
+// buildDeclarationResponse verifies proof, and returns its response without a tip.
+func buildDeclarationResponse(
+	request *apiv1.GetDeclarationRequest, header *chain.Header, proof []byte,
+) (*apiv1.GetDeclarationResponse, error) {
+	declaration, err := chain.VerifyDeclaration(header, request.GetFirm(), proof)
+	return &apiv1.GetDeclarationResponse{Rules: uint32(declaration.Rules), TimeMs: declaration.TimeMs, Proof: proof}, err
 }

@@ -17,11 +17,15 @@ type forwardedResult struct {
 }
 
 // ForwardedResults passes the answers to forwarded batches to the calls that wait for them. Its methods do no I/O.
-type ForwardedResults struct{ feed *commitFeed }
+type ForwardedResults struct {
+	feed  *commitFeed
+	reads *ReadForwarder
+}
 
 // PublishResults takes results that the replica has verified.
 func (f ForwardedResults) PublishResults(verified chain.Commit, results []wire.BatchResult) {
 	commit, height := new(codec.Encode(verified)), verified.Header.Height
+	f.reads.recordCommit(verified.Header, *commit)
 	f.feed.mutex.Lock()
 	defer f.feed.mutex.Unlock()
 	f.feed.forwardedHeight.Store(max(f.feed.forwardedHeight.Load(), height))
@@ -46,6 +50,20 @@ func (b *Backend) isForwarding() bool {
 	}
 	credits := b.GetCredits()
 	return credits != nil && credits.IsForwarding && b.GetStatus().Fork == nil
+}
+
+// listEpochChanges returns the stored changes after the epoch with afterNumber, and then those that were forwarded.
+func (b *Backend) listEpochChanges(afterNumber uint64) []chain.EpochChange {
+	changes := b.Store.ListEpochChanges(afterNumber)
+	if b.Peers == nil {
+		return changes
+	}
+	for _, change := range b.Peers.ListEpochChanges() {
+		if change.Epoch.Number == afterNumber+uint64(len(changes))+1 {
+			changes = append(changes, change)
+		}
+	}
+	return changes
 }
 
 // buildForwardedResult is buildBatchResult for an event with a forwardedResult.

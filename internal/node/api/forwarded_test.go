@@ -2,7 +2,6 @@ package api_test
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,6 +30,7 @@ func startForwardingNetwork(t *testing.T) (*apitest.Network, *client.Client) {
 	network := apitest.Start(t, apitest.Options{InterceptBatch: interceptBatch})
 	validator, config := network.Validators[0], network.GetClientConfig(0)
 	config.Endpoints = config.Endpoints[:1]
+	config.DisableFallback = true
 	sdk := apitest.NewClient(t, config)
 	_, err := sdk.EncryptDetails(t.Context(), newPrivateTransfer()) // It reads the members' keys.
 	require.NoError(t, err)
@@ -73,20 +73,5 @@ func TestValidatorThatForwardsAnswersSubmissionsWithoutTheirBlocks(t *testing.T)
 		require.Equal(t, "settled", response.GetOperations()[0].GetOutcome())
 		_, err = service.GetAccount(t.Context(), &apiv1.GetAccountRequest{Name: "firm-000/account-0"})
 		requireRefusal(t, err, apiv1.RefusalCode_REFUSAL_CODE_NOT_READY, true)
-	})
-}
-
-// Expected: a validator that forwards also proves the members' keys, so the last transfer settles too.
-func TestKnownIssuePrivatePaymentsStopAtAForwardingValidator(t *testing.T) {
-	t.Parallel()
-	apitest.RunInVirtualTime(t, func(t *testing.T) {
-		_, sdk := startForwardingNetwork(t)
-		_, err := sdk.Submit(t.Context(), newPrivateTransfer())
-		require.NoError(t, err)
-		time.Sleep(3 * time.Minute)
-		_, err = sdk.Submit(t.Context(), apitest.NewTransfer(0, 1))
-		require.NoError(t, err)
-		_, err = sdk.Submit(t.Context(), newPrivateTransfer())
-		require.Error(t, err)
 	})
 }

@@ -59,6 +59,8 @@ type signerQuota struct {
 	readSlot     *semaphore.Weighted
 	// searchSlots bounds the searches of searchEarlierBlocks.
 	searchSlots *semaphore.Weighted
+	// forwardSlots bounds the reads that go to other sites, and servedSlots those that a validator has sent here.
+	forwardSlots, servedSlots *semaphore.Weighted
 	// searchMutex lets one of them run, so that any other read waits for one at most.
 	searchMutex sync.Mutex
 	// The counts are the sums over all keys.
@@ -109,6 +111,8 @@ func newSignerQuota(name string, limits Limits) *signerQuota {
 		refusedBytes:     rate.NewLimiter(refusedBytesPerSecond, chain.MaxBatchBytes),
 		readTime:         newTimeBudget(readTimePerSecond, readTimeBurst),
 		readSlot:         semaphore.NewWeighted(1),
+		forwardSlots:     semaphore.NewWeighted(maxSignerForwardedReads),
+		servedSlots:      semaphore.NewWeighted(maxForwardedReads),
 		searchSlots:      semaphore.NewWeighted(maxSearchCount),
 		keys:             map[chain.PublicKey]*quota{},
 	}

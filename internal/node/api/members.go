@@ -25,16 +25,22 @@ func (s *Server) ListMembers(
 	if err != nil {
 		return nil, newRefusalError(codeNotReady, "%v", err)
 	}
-	members, err := chain.VerifyMembers(proof.Header, proof.Encoded)
+	response, err := buildMembersResponse(proof.Header, proof.Encoded)
 	if err != nil {
 		return nil, convertRefusal(s.reportInternalError("read the members", err))
 	}
-	response := &apiv1.ListMembersResponse{Proof: proof.Encoded}
+	response.Tip, err = s.buildTip(proof.Header.Height, 0)
+	return response, err
+}
+
+// buildMembersResponse verifies proof, and returns its response without a tip.
+func buildMembersResponse(header *chain.Header, proof []byte) (*apiv1.ListMembersResponse, error) {
+	members, err := chain.VerifyMembers(header, proof)
+	response := &apiv1.ListMembersResponse{Proof: proof}
 	for _, name := range slices.Sorted(maps.Keys(members)) {
 		response.Members = append(response.Members,
 			&apiv1.Member{Name: name, EncryptionKey: members[name].EncryptionKey.String()})
 	}
-	response.Tip, err = s.buildTip(proof.Header.Height, 0)
 	return response, err
 }
 

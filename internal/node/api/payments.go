@@ -40,9 +40,7 @@ func (s paymentService) GetPaymentState(
 	if err != nil {
 		return nil, convertRefusal(s.server.reportInternalError("read the payment's receipt", err))
 	}
-	receipt.RestoreAlias(request.GetSigner(), request.GetId())
-	protocol := s.getProtocol(receipt.Commit.Header.Height)
-	state, err := chain.NewPaymentState(protocol, request.GetSigner(), request.GetId(), receipt)
+	state, err := s.buildPaymentState(request, receipt)
 	if err != nil {
 		return nil, convertRefusal(s.server.reportInternalError("read the payment's state", err))
 	}
@@ -51,10 +49,26 @@ func (s paymentService) GetPaymentState(
 			return nil, err
 		}
 	}
+	setPaymentStatus(response, state)
+	return response, nil
+}
+
+// operationRequest names an operation.
+type operationRequest interface {
+	GetSigner() string
+	GetId() string
+}
+
+// buildPaymentState returns the state at receipt, or an error unless that has consumed the ID of request.
+func (s paymentService) buildPaymentState(request operationRequest, receipt *chain.Receipt) (*chain.PaymentState, error) {
+	receipt.RestoreAlias(request.GetSigner(), request.GetId())
+	return chain.NewPaymentState(s.getProtocol(receipt.Commit.Header.Height), request.GetSigner(), request.GetId(), receipt)
+}
+
+func setPaymentStatus(response *apiv1.GetPaymentStateResponse, state *chain.PaymentState) {
 	response.Status = state.Status.String()
 	response.ReturnedAmount = state.ReturnedAmount
 	response.IsReturnedAmountExact = state.IsReturnedAmountExact
-	return response, nil
 }
 
 // getProtocol returns the rules of a committed height.
@@ -140,20 +154,31 @@ func (s paymentService) ListHolds(
 		return nil, err
 	}
 	defer endRead()
-	list := chain.HoldList{
-		Firm: request.GetFirm(), IsIncoming: request.GetIsIncoming(), IsExpired: request.GetIsExpired(),
-	}
-	after := string(request.GetAfter())
 	limit := min(cmp.Or(request.GetLimit(), maxHoldPageSize), maxHoldPageSize)
-	proof, err := s.server.backend.Ledger.ProveHolds(list, after, int(limit))
+	proof, err := s.server.backend.Ledger.ProveHolds(getHoldList(request), string(request.GetAfter()), int(limit))
 	if err != nil {
 		return nil, newRefusalError(codeNotReady, "%v", err)
 	}
-	page, err := chain.VerifyHoldPage(proof.Header, list, after, proof.Encoded)
+	response, err := buildHoldsResponse(request, proof.Header, proof.Encoded)
 	if err != nil {
 		return nil, convertRefusal(s.server.reportInternalError("read the holds", err))
 	}
-	response := &apiv1.ListHoldsResponse{IsLast: page.IsLast, MayOmitHolds: page.MayOmitHolds, Proof: proof.Encoded}
+	response.Tip, err = s.server.buildTip(proof.Header.Height, 0)
+	s.server.reads.memory.recordResponse(getCaller(ctx), response)
+	return response, err
+}
+
+func getHoldList(request *apiv1.ListHoldsRequest) chain.HoldList {
+	return chain.HoldList{Firm: request.GetFirm(), IsIncoming: request.GetIsIncoming(), IsExpired: request.GetIsExpired()}
+}
+
+// buildHoldsResponse verifies proof, and returns its response without a tip.
+func buildHoldsResponse(
+	request *apiv1.ListHoldsRequest, header *chain.Header, proof []byte,
+) (*apiv1.ListHoldsResponse, error) {
+	list := getHoldList(request)
+	page, err := chain.VerifyHoldPage(header, list, string(request.GetAfter()), proof)
+	response := &apiv1.ListHoldsResponse{IsLast: page.IsLast, MayOmitHolds: page.MayOmitHolds, Proof: proof}
 	for _, hold := range page.Holds {
 		response.Holds = append(response.Holds, &apiv1.Hold{
 			Cursor: []byte(list.GetSuffix(hold)), Id: hold.ID, CreatedAtMs: hold.CreatedAtMs,
@@ -161,7 +186,5 @@ func (s paymentService) ListHolds(
 			Amount: hold.Amount, Height: hold.Position.Height, Index: uint32(hold.Position.Index),
 		})
 	}
-	response.Tip, err = s.server.buildTip(proof.Header.Height, 0)
-	s.server.reads.memory.recordResponse(getCaller(ctx), response)
 	return response, err
 }

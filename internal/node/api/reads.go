@@ -117,17 +117,24 @@ func (s *Server) attachReceipt(
 	if refusal != nil {
 		return convertRefusal(refusal)
 	}
+	setReceipt(response, receipt, position)
+	if response.GetState() == apiv1.State_STATE_COMMITTED {
+		labelEarlierHolds(ctx, s, []*apiv1.OperationSummary{response.Operation}, true)
+	}
+	return nil
+}
+
+// setReceipt completes a response whose Operation names the requested ID.
+func setReceipt(response *apiv1.GetOperationStatusResponse, receipt *chain.Receipt, position chain.Position) {
 	response.Receipt = codec.Encode(receipt)
 	if receipt.IsLinkedIdentifier(response.GetOperation().GetId()) { // Only a client that knows links reads its receipt.
 		response.State = apiv1.State_STATE_PRUNED
 		response.Message = "an import has linked the ID to a payment that may have paid, and whose own ID has expired"
-		return nil
+		return
 	}
 	response.State = apiv1.State_STATE_COMMITTED
 	response.Operation = summarizeOperation(receipt.Signer, &receipt.Operation)
 	setSummaryResult(response.Operation, receipt.Result, position)
-	labelEarlierHolds(ctx, s, []*apiv1.OperationSummary{response.Operation}, true)
-	return nil
 }
 
 // GetAccount implements the RPC.
@@ -241,7 +248,7 @@ func (s *Server) ListEpochChanges(
 	request *apiv1.ListEpochChangesRequest,
 ) (*apiv1.ListEpochChangesResponse, error) {
 	response := new(apiv1.ListEpochChangesResponse)
-	changes := s.backend.Store.ListEpochChanges(request.GetAfterNumber())
+	changes := s.backend.listEpochChanges(request.GetAfterNumber())
 	// A client that keeps up asks for one change before it accepts a receipt, and must not wait for that.
 	if len(changes) > 1 {
 		endRead, err := s.reads.beginLargeRead(ctx)

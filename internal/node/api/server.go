@@ -71,6 +71,8 @@ type Backend struct {
 	Running context.Context
 	// GetCredits optionally returns the credits to advertise, or nil.
 	GetCredits func() *mempool.Credits
+	// Peers optionally carries the reads of a validator that forwards.
+	Peers PeerReads
 	// GetTransportCounters optionally returns a struct of uint64 totals to add to the node status.
 	GetTransportCounters func() any
 	// ListAPIAddresses optionally returns the unverified records that a firm has published, one for each of its keys.
@@ -84,6 +86,8 @@ type Server struct {
 	barrierService
 	// Forwarded takes the answers to the batches that the replica has forwarded.
 	Forwarded ForwardedResults
+	// ForwardedReads takes the reads of other validators, and the answers to this one's.
+	ForwardedReads *ReadForwarder
 
 	config      Config
 	backend     Backend
@@ -115,7 +119,8 @@ func NewServer(config Config, backend Backend) *Server {
 	}
 	running, beginStop := context.WithCancel(cmp.Or(backend.Running, context.Background()))
 	s.stopping = running.Done()
-	s.Forwarded = ForwardedResults{s.feed}
+	s.ForwardedReads = newReadForwarder(running, s)
+	s.Forwarded = ForwardedResults{s.feed, s.ForwardedReads}
 	s.beginStop = beginStop
 	s.paymentService = paymentService{s}
 	s.historyService = historyService{s}

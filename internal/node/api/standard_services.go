@@ -16,7 +16,8 @@ import (
 func (s *Server) buildHandler() http.Handler {
 	options, mux := ListHandlerOptions(), http.NewServeMux()
 	reflector := grpcreflect.NewStaticReflector(apiv1.SettlementServiceName, grpchealth.HealthV1ServiceName)
-	mux.Handle(apiv1.NewSettlementServiceHandler(s, options...))
+	mux.Handle(apiv1.NewSettlementServiceHandler(s, connect.WithHandlerOptions(options...),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(s.ForwardedReads.interceptCall))))
 	mux.Handle(grpchealth.NewHandler(healthChecker{s}, options...))
 	mux.Handle(grpcreflect.NewHandlerV1(reflector, options...))
 	mux.Handle(grpcreflect.NewHandlerV1Alpha(reflector, options...))

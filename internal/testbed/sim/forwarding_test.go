@@ -117,8 +117,59 @@ func TestThrottleIsLiftedOnceTheChainNeedsTheCrawlingSite(t *testing.T) {
 	s.waitForBlocks(3, time.Minute)
 }
 
-func TestValidatorThatCannotVerifyTheNextEpochStopsForwardingAndCatchesUp(t *testing.T) {
+func TestCrawlingSiteGetsResultsAcrossEpochChanges(t *testing.T) {
 	s := startCrawl(t)
+	s.requireForwardedResult(s.clients.buildLargeBatch(0, 1), 3*time.Second)
+	for stake := uint64(2); stake <= 3; stake++ {
+		change := s.commitChange(governance.Action{Kind: governance.SetStake, Name: getFirmName(1), Stake: stake})
+		require.Equal(t, chain.OutcomeSettled, change.outcome)
+		for range 3 {
+			s.requireForwardedResult(s.clients.buildLargeBatch(0, 1), 5*time.Second)
+		}
+	}
+	require.Len(t, s.origin.process.replica.ForwardedReads.ListEpochChanges(), 2)
+	s.heal()
+	s.requireRecovery()
+}
+
+// startCrawlWithoutEpochs returns a crawl in which the site forwards, and so downloads no blocks, and in which no server
+// answers a request for an epoch.
+func startCrawlWithoutEpochs(t *testing.T) crawlScenario {
+	s := startCrawl(t)
+	s.addLinkFault(linkFault{selects: crossesSlowLink, rewrite: func(_, _ *machine, message wire.Message) wire.Message {
+		if request, isRequest := message.(*wire.EpochRequest); isRequest {
+			request.AfterNumber++
+		}
+		return message
+	}})
+	s.requireForwardedResult(s.clients.buildLargeBatch(0, 1), 3*time.Second)
+	return s
+}
+
+func TestCrawlingSiteAcceptsOnlyTheEpochThatAQuorumHasAnnounced(t *testing.T) {
+	s := startCrawlWithoutEpochs(t)
+	s.commitChange(governance.Action{Kind: governance.SetStake, Name: getFirmName(1), Stake: 2})
+	server, reads := s.machines[1].process, s.origin.process.replica.ForwardedReads
+	s.waitUntil("the server has the change", time.Second, func() bool {
+		return len(server.replica.GetStore().ListEpochChanges(0)) > 0
+	})
+	change := server.replica.GetStore().ListEpochChanges(0)[0]
+	forgedEpoch, forgedHeader := *change.Epoch, *change.Commit.Header
+	forgedEpoch.StartHeight++
+	forgedHeader.StateHash[0]++
+	server.injectMessages(s.origin.firm,
+		&wire.EpochResponse{EpochChange: chain.EpochChange{Commit: change.Commit, Epoch: &forgedEpoch}},
+		&wire.EpochResponse{EpochChange: chain.EpochChange{
+			Commit: chain.Commit{Header: &forgedHeader, Certificate: change.Commit.Certificate}, Epoch: change.Epoch,
+		}})
+	s.runFor(time.Second)
+	require.Empty(t, reads.ListEpochChanges())
+	s.machines[2].process.injectMessages(s.origin.firm, &wire.EpochResponse{EpochChange: change})
+	s.waitUntil("the origin has the epoch", time.Second, func() bool { return len(reads.ListEpochChanges()) == 1 })
+}
+
+func TestValidatorThatGetsNoNextEpochStopsForwardingAndCatchesUp(t *testing.T) {
+	s := startCrawlWithoutEpochs(t)
 	change := s.commitChange(governance.Action{Kind: governance.SetStake, Name: getFirmName(1), Stake: 2})
 	require.Equal(t, chain.OutcomeSettled, change.outcome)
 	s.waitUntil("the origin has a result of the next epoch", 2*time.Minute, func() bool {

@@ -19,7 +19,7 @@ const (
 	// after their failure, they are known to be slow, and slowSilenceTimeout applies.
 	silenceTimeout, slowSilenceTimeout = 1500 * time.Millisecond, 10 * time.Second
 	// After resultTimeout without any result the validator refuses submissions for retryDelay, as if it could not
-	// forward. That happens when the epoch has changed, since it cannot verify the new one's commits.
+	// forward. Servers of release 0.4.0 supply no new epoch, and do not serve a site that only declares slow links.
 	resultTimeout = 20 * time.Second
 	retryDelay    = 15 * time.Second
 )

@@ -31,6 +31,7 @@ type commitStore struct {
 	env    *component.Environment
 	peers  *peers.Table
 	sender *sender
+	epochs *epochTracker
 
 	// byHeight holds the verified commits within retainedHeights of highestHeight.
 	byHeight      map[uint64]chain.Commit
@@ -52,7 +53,8 @@ type prefetch struct {
 
 func newCommitStore(s *sender) commitStore {
 	return commitStore{
-		env: s.env, peers: s.peers, sender: s, byHeight: map[uint64]chain.Commit{}, isRequested: map[uint64]bool{},
+		epochs: &epochTracker{sender: s},
+		env:    s.env, peers: s.peers, sender: s, byHeight: map[uint64]chain.Commit{}, isRequested: map[uint64]bool{},
 	}
 }
 
@@ -141,7 +143,10 @@ func (c *commitStore) sendToNeighbors(view component.View, message wire.Message)
 func (c *commitStore) addCommit(view component.View, sender *peers.Peer, commit chain.Commit, isAwaited bool) bool {
 	height := commit.Header.Height
 	c.prefetches = slices.DeleteFunc(c.prefetches, func(p prefetch) bool { return p.height == height && p.source == sender })
-	epoch := c.findEpoch(view, sender, commit.Header)
+	epoch := c.epochs.findEpoch(view, commit.Header)
+	if epoch == nil {
+		c.epochs.holdCommit(sender, commit)
+	}
 	if _, isStored := c.byHeight[height]; isStored || !isAwaited && !c.isRetained(height) ||
 		epoch == nil || sender.BatchChecks.IsSpent(view.Now) {
 		return false

@@ -244,6 +244,14 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 		} else {
 			r.forwarder.HandleNeighborRequest(message.Height)
 		}
+	case *wire.EpochRequest:
+		r.forwardServer.HandleEpochRequest(view, sender, message.AfterNumber)
+	case *wire.EpochResponse:
+		r.forwarder.HandleEpoch(view, sender, message)
+	case *wire.ReadRequest:
+		r.ForwardedReads.HandleRequest(view, sender, message.ReadCall)
+	case *wire.ReadResponse:
+		r.ForwardedReads.HandleResponse(sender, message.ReadCall)
 	case *wire.CommitResponse:
 		r.forwarder.HandleCommit(view, sender, message.Commit)
 	default:

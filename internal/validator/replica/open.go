@@ -62,6 +62,10 @@ func Open(config Config, host Environment) (*Replica, error) {
 		},
 		OnExpired: host.OnForwardExpired,
 	}, int(computeNameHash(config.Name)>>16))
+	r.ForwardedReads = forwarding.NewReads(r.forwarder, r.forwardServer, func() component.View {
+		r.readClock()
+		return r.getView()
+	})
 	r.follower = observation.NewFollower(r.env)
 	r.voter.Rejoin.StartAttempt()
 	if err := r.startComponents(); err != nil {

@@ -57,6 +57,8 @@ type Replica struct {
 	LossRecovery *signinglog.LossRecovery
 	// ReadBarrier takes the reads of the present. Each request is an input, so Advance must follow it.
 	ReadBarrier *readbarrier.Barrier
+	// ForwardedReads carries the reads of a slow site. Each call is an input too.
+	ForwardedReads *forwarding.Reads
 	// StopRehearsal lasts at most as long as the reservation of ReserveStop.
 	StopRehearsal *rehearsal.Rehearsal
 

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/sdk/proof/resultrange"
 )
 
@@ -42,6 +43,11 @@ func buildProposal() *Proposal {
 	}
 	proposal.Vote.ValidRound = 1
 	return proposal
+}
+
+func buildEpoch() *chain.Epoch {
+	epoch, _ := ledgertest.NewGenesis(4, 4).BuildEpoch() // The encoding of nil would fail the test.
+	return epoch
 }
 
 // listSampleMessages returns a message of every type.
@@ -90,6 +96,8 @@ func listSampleMessages() []Message {
 		&PartChunk{partRequest, data}, &Forward{Batches{[][]byte{data}}},
 		&Timing{1, 2, 3}, &Fragment{1, 1000, data}, new(ForwardAcknowledgement),
 		&SlowLinks{true}, &BandwidthRequest{7}, &BandwidthResponse{7},
+		&ReadRequest{ReadCall{7, data}}, &ReadResponse{ReadCall{7, data}}, &EpochRequest{7},
+		&EpochResponse{chain.EpochChange{Commit: commit, Epoch: buildEpoch()}},
 		&CommitRequest{7}, &CommitResponse{commit},
 		&ForwardResults{7, []BatchResult{{chain.Hash{1}, resultrange.Range{
 			FirstIndex: 2, Results: data, FirstPath: data[1:], LastPath: data[2:],

@@ -76,6 +76,7 @@ func readFragment(r *codec.Reader) *Fragment {
 
 var fragmentedTypes = []Type{
 	TypeForward, TypeForwardResults, TypeCommitResponse, TypeRelayed, TypeProposal, TypeProposalV2, TypeVotes, TypeSkip,
+	TypeReadRequest, TypeReadResponse, TypeEpochResponse,
 }
 
 // DecodeFragmented decodes the joined Data of a message's fragments.

@@ -124,6 +124,8 @@ type Validator struct {
 	UnconfirmedHeight atomic.Uint64
 	// IsSignerDown makes the server of the next Start present its endorsed key, as without its remote signer.
 	IsSignerDown bool
+	// ChangeReadResponse, if set, replaces the body of each answer to a forwarded read.
+	ChangeReadResponse atomic.Pointer[func(body []byte) []byte]
 	// Credits are those that the server advertises, if any.
 	Credits atomic.Pointer[mempool.Credits]
 
@@ -392,6 +394,7 @@ func (v *Validator) Start() {
 		GetCredits:       v.Credits.Load,
 		ListAPIAddresses: n.listAPIAddresses,
 		History:          v.History,
+		Peers:            peerReads{v},
 		StartReadBarrier: v.startReadBarrier,
 		GetStatus: func() replica.Status {
 			n.applyMutex.RLock()
