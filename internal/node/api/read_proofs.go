@@ -175,7 +175,7 @@ func (f *ReadForwarder) verifyOperation(
 	position := chain.Position{Height: receipt.Commit.Header.Height, Index: receipt.Index}
 	verified := &apiv1.GetOperationStatusResponse{
 		Operation: &apiv1.OperationSummary{Signer: request.GetSigner(), Id: request.GetId()},
-		Tip: &apiv1.Tip{Height: position.Height},
+		Tip:       &apiv1.Tip{Height: position.Height},
 	}
 	setReceipt(verified, receipt, position)
 	state, err := f.server.buildPaymentState(request, receipt)

@@ -9,31 +9,68 @@ import (
 )
 
 const (
-	// A link has recovered if the padding of a wire.BandwidthResponse takes at most maxPaddingTime, which is 16 Mbit/s.
-	// Load and queues only add to that time, so one such response suffices.
-	maxPaddingTime = 6 * time.Millisecond
-	// One member probes one peer for bandwidthTerm, in which their connection's window regains the size of the padding.
-	bandwidthTerm = 4 * time.Second
-	// A site that is slow again within maxTrialDelay of a trial waits four times as long for the next one.
-	firstTrialDelay, maxTrialDelay = time.Second, time.Minute
+	// A link may have recovered if the padding of a wire.BandwidthResponse takes at most maxPaddingTime, which is
+	// 3 Mbit/s. Load and queues only add to that time, so one such response suffices. Each failed trial divides the limit
+	// by paddingTimeDivisor, down to minPaddingTime.
+	minPaddingTime, maxPaddingTime = 5 * time.Millisecond, 32 * time.Millisecond
+	paddingTimeDivisor             = 3
+	// One member probes one link for bandwidthTerm. It asks each peer requestsPerPeer times, since a connection may still
+	// have the window or the pace of the slow link.
+	bandwidthTerm   = 4 * time.Second
+	requestsPerPeer = 3
+	// A site that is slow again within trialMemory waits four times as long for the next trial, up to maxTrialDelay.
+	firstTrialDelay, maxTrialDelay, trialMemory = time.Second, 16 * time.Second, 2 * time.Minute
+	// Round trips that stay slow for minDelayDuration are not those of the onset's queues.
+	minDelayDuration = 5 * time.Second
 )
 
-// bandwidthProbe tells when a slow site should try to carry the chain again. The round trips cannot: those of a
-// throttled link that has lost only bandwidth are normal.
+// bandwidthProbe tells when a slow site should try to carry the chain again. The round trips show only the end of a
+// delay: those of a throttled link that has lost only bandwidth are normal.
 type bandwidthProbe struct {
-	trialDelay backoff.Period
-	// peer has the unanswered request, whose ID is sentAt. It is nil without one.
-	peer   *Peer
-	sentAt time.Duration
-	term   uint64
+	trialDelay       backoff.Period
+	failedTrialCount int
+	// delayedSince is the start of the current slow round trips, or the last tick without them.
+	delayedSince time.Duration
+	hasLongDelay bool
+
+	// peer has the unanswered request of term, whose ID is sentAt. It is nil without one.
+	peer               *Peer
+	sentAt             time.Duration
+	term, requestCount uint64
 }
 
 // delayTrial follows the start of the own site's slowness.
 func (b *bandwidthProbe) delayTrial(now time.Duration) {
-	b.trialDelay.Start(now, firstTrialDelay, maxTrialDelay, maxTrialDelay)
+	if b.trialDelay.Until > 0 {
+		b.failedTrialCount++
+	}
+	b.forgetTrials(now)
+	b.trialDelay.Start(now, firstTrialDelay, maxTrialDelay, trialMemory)
+}
+
+func (b *bandwidthProbe) forgetTrials(now time.Duration) {
+	if now > b.trialDelay.Until+trialMemory {
+		b.failedTrialCount = 0
+	}
 }
 
 func (b *bandwidthProbe) isTrialAllowed(now time.Duration) bool { return now >= b.trialDelay.Until }
+
+// hasDelayEnded reports whether the round trips of most links have returned from a long delay. After a failed trial
+// that may be the draining of a deep queue.
+func (b *bandwidthProbe) hasDelayEnded(now time.Duration, d *detector) bool {
+	if d.matchesMostLinks(func(l *link) bool { return l.measured >= SlowRoundTrip }) {
+		b.hasLongDelay = now >= b.delayedSince+minDelayDuration || b.hasLongDelay
+		return false
+	}
+	b.delayedSince = now
+	if !b.hasLongDelay || !d.matchesMostLinks(func(l *link) bool { return l.measured < MaxRoundTrip }) {
+		return false
+	}
+	b.hasLongDelay = false
+	b.forgetTrials(now)
+	return b.failedTrialCount == 0
+}
 
 // sendRequest has an effect on one member of the site, and only while the link's round trip is normal.
 func (b *bandwidthProbe) sendRequest(view component.View, t *Table) {
@@ -44,13 +81,14 @@ func (b *bandwidthProbe) sendRequest(view component.View, t *Table) {
 	}
 	site := (t.site + 1 + int(term%uint64(len(t.links)-1))) % len(t.links)
 	canAnswer := func(index int) bool { return t.members[index].Protocol >= wire.SlowLinksPeerProtocol }
-	index := t.ChooseMember(site, DrawSeed(term, site), component.NoValidator, canAnswer)
+	index := t.ChooseMember(site, DrawSeed(term, site)+b.requestCount/requestsPerPeer, component.NoValidator, canAnswer)
 	if index == component.NoValidator || !canAnswer(index) || t.links[site].measured >= SlowRoundTrip {
 		return
 	}
 	b.peer = t.members[index]
 	b.sentAt = view.Now
 	b.term = term
+	b.requestCount++
 	t.env.SendControl(b.peer.Name, &wire.BandwidthRequest{ID: uint64(b.sentAt)})
 }
 
@@ -60,7 +98,12 @@ func (b *bandwidthProbe) hasRecovered(now time.Duration, t *Table, sender *Peer,
 		return false
 	}
 	b.peer = nil
+	b.forgetTrials(now)
+	limit := maxPaddingTime
+	for range b.failedTrialCount {
+		limit = max(limit/paddingTimeDivisor, minPaddingTime)
+	}
 	// The round trip inside the site is what the load of the machines adds to any answer.
 	paddingTime := now - b.sentAt - t.links[t.epoch.GetSiteIndex(sender.index)].getBaseRoundTrip()
-	return paddingTime <= maxPaddingTime+t.links[t.site].measured
+	return paddingTime <= limit+t.links[t.site].measured
 }

@@ -58,10 +58,10 @@ type detector struct {
 	links []link // By site. The own site's gives only its round trip.
 	// declaredLinks holds the sites whose links are slow by SlowLinks.
 	declaredLinks chain.Bitmap
-	// isLagging means that this validator falls behind, so SlowLinks needs current samples.
-	isLagging bool
-	pending   []*probe
-	lastID    uint32
+	// needsSamples means that SlowLinks may declare, and so needs current round trips.
+	needsSamples bool
+	pending      []*probe
+	lastID       uint32
 	// peakDelay is the decaying peak of the delays inside the site, which follows the load of the machines.
 	peakDelay time.Duration
 

@@ -15,6 +15,8 @@ import (
 const (
 	// progressWindow is the period over which a validator compares its progress with the network's.
 	progressWindow = time.Second
+	// After a withdrawal the site has trialDuration to empty its links' queues and to gain on the chain.
+	trialDuration = 2 * progressWindow
 	// A frame may be dropped, so the next answers to a peer's probes repeat a change of the declaration.
 	declarationRepeatCount = 8
 )
@@ -43,7 +45,8 @@ type SlowLinks struct {
 	table                   *Table
 	isDeclared, isPublished bool
 	// slowAt is the last tick at which the own site was slow, which a throttle hides within a second.
-	slowAt monotonic.Optional
+	slowAt     monotonic.Optional
+	trialUntil time.Duration
 	// samples cover the last progressWindow, oldest first.
 	samples []progressSample
 	// declaredAt holds, by the names of the slow sites, when all their members have last been found to declare.
@@ -54,36 +57,7 @@ type SlowLinks struct {
 // RunTick makes or withdraws this validator's declaration.
 func (s *SlowLinks) RunTick(view component.View) {
 	t := s.table
-	if t.self == component.NoValidator {
-		s.isDeclared = false
-		s.publishDeclaration(view)
-		return
-	}
-	current := progressSample{view.Now, view.Height, t.networkHeight}
-	s.samples = append(s.samples, current)
-	for len(s.samples) > 1 && s.samples[1].takenAt <= view.Now-progressWindow {
-		s.samples = s.samples[1:]
-	}
-	earlier := s.samples[0]
-	isBehind := view.Height < earlier.networkHeight
-	isOverdue := view.Now >= view.ProgressAt+getMinBlockInterval(view)+progressWindow
-	t.isLagging = isBehind && current.getLag() >= earlier.getLag() || isOverdue && t.claimedHeight > view.Height
-	state := t.GetSiteState(t.site)
-	if state != SiteNormal {
-		s.slowAt.Set(view.Now)
-	}
-	wasSlow := s.slowAt.IsSet() && !s.slowAt.IsReached(view.Now-progressWindow)
-	switch {
-	case view.Fence > view.Height || view.IsSuspended:
-		s.isDeclared = false
-	case t.areMostLinksCongested(view.Now):
-		s.isDeclared = s.isDeclared || t.isLagging || isOverdue || wasSlow
-	case t.isLagging || view.Height == earlier.height:
-	case state == SiteNormal:
-		s.isDeclared = false
-	case state == SiteBypassed && !isBehind && s.bandwidth.isTrialAllowed(view.Now):
-		s.isDeclared = false // The load has fallen so far that the download keeps up.
-	}
+	s.updateDeclaration(view)
 	s.publishDeclaration(view)
 	for site := range t.links {
 		if site == t.site && s.isSiteDeclared(site) {
@@ -92,6 +66,44 @@ func (s *SlowLinks) RunTick(view component.View) {
 			s.probeUndeclaredMembers(view, site)
 		}
 	}
+}
+
+// recordProgress returns the samples of now and of progressWindow ago.
+func (s *SlowLinks) recordProgress(view component.View) (current, earlier progressSample) {
+	current = progressSample{view.Now, view.Height, s.table.networkHeight}
+	s.samples = append(s.samples, current)
+	for len(s.samples) > 1 && s.samples[1].takenAt <= view.Now-progressWindow {
+		s.samples = s.samples[1:]
+	}
+	return current, s.samples[0]
+}
+
+func (s *SlowLinks) updateDeclaration(view component.View) {
+	t := s.table
+	current, earlier := s.recordProgress(view)
+	state, maxGap := t.GetSiteState(t.site), getMinBlockInterval(view)+progressWindow
+	if state != SiteNormal {
+		s.slowAt.Set(view.Now)
+	}
+	isBehind := view.Height < earlier.networkHeight
+	isOverdue := view.Now >= view.ProgressAt+maxGap
+	isLagging := isBehind && current.getLag() >= earlier.getLag() || isOverdue && t.claimedHeight > view.Height
+	wasSlow := s.slowAt.IsSet() && !s.slowAt.IsReached(view.Now-progressWindow)
+	isTipRecent := t.env.GetWallMs() < view.TimeMs+maxGap.Milliseconds()
+	switch {
+	case s.bandwidth.hasDelayEnded(view.Now, &t.detector) && s.isDeclared:
+		s.startTrial(view.Now)
+	case t.self == component.NoValidator || view.Fence > view.Height || view.IsSuspended || view.Now < s.trialUntil:
+		s.isDeclared = false
+	case t.matchesMostLinks(func(l *link) bool { return l.isCongested(view.Now, t.GetMargin()) }):
+		s.isDeclared = s.isDeclared || isLagging || isOverdue || wasSlow
+	case !s.isDeclared || isLagging || view.Height == earlier.height:
+	case !wasSlow:
+		s.isDeclared = false
+	case state == SiteBypassed && s.isSiteDeclared(t.site) && isTipRecent && s.bandwidth.isTrialAllowed(view.Now):
+		s.startTrial(view.Now) // The load has fallen so far that the download keeps up.
+	}
+	t.needsSamples = isLagging || wasSlow
 }
 
 func getMinBlockInterval(view component.View) time.Duration {
@@ -219,21 +231,25 @@ func (s *SlowLinks) HandleBandwidthRequest(now time.Duration, sender *Peer, requ
 // HandleBandwidthResponse withdraws the declaration if the link has recovered. That ends the slowness of the whole site.
 func (s *SlowLinks) HandleBandwidthResponse(view component.View, sender *Peer, response *wire.BandwidthResponse) {
 	if s.bandwidth.hasRecovered(view.Now, s.table, sender, response.ID) {
-		s.isDeclared = false
-		s.samples = nil
+		s.startTrial(view.Now)
 		s.publishDeclaration(view)
 	}
 }
 
-// areMostLinksCongested reports whether the probes of over half of the links wait in a queue.
-func (d *detector) areMostLinksCongested(now time.Duration) bool {
-	var congestedCount int
+func (s *SlowLinks) startTrial(now time.Duration) {
+	s.isDeclared = false
+	s.trialUntil = now + trialDuration
+}
+
+// matchesMostLinks reports whether over half of the links to other sites match.
+func (d *detector) matchesMostLinks(matches func(*link) bool) bool {
+	var matchCount int
 	for site := range d.links {
-		if site != d.site && d.links[site].isCongested(now, d.GetMargin()) {
-			congestedCount++
+		if site != d.site && matches(&d.links[site]) {
+			matchCount++
 		}
 	}
-	return 2*congestedCount > len(d.links)-1
+	return 2*matchCount > len(d.links)-1
 }
 
 // setDeclaredLinks makes the links to sites count as slow in all routes, and in this validator's reports.

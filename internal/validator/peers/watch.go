@@ -34,7 +34,7 @@ func (d *detector) advanceLinks(view component.View) {
 		case d.declaredLinks.Has(site):
 		case d.isMonitor(view, site):
 			interval = watchInterval
-		case d.isLagging:
+		case d.needsSamples:
 			interval = component.TickInterval
 		}
 		l.nextProbe = min(l.nextProbe, view.Now+interval)

@@ -40,13 +40,25 @@ func TestSiteWithUnequalLinksThatLoseOnlyBandwidthGetsItsReceipts(t *testing.T) 
 }
 
 func TestSiteThatLosesOnlyBandwidthIsBypassedOnceAndUntilTheHeal(t *testing.T) {
-	for _, rateMbit := range []float64{0.5, 2, 5} {
+	for _, rateMbit := range []float64{0.5, 1, 2} {
 		t.Run(fmt.Sprint(rateMbit, " Mbit"), func(t *testing.T) {
 			const memberCount = 2
 			faults := fmt.Sprintf("1000,rate,eu-west,%v\n16000,heal,eu-west,\n", rateMbit)
 			result := runOneSeed(t, newFaultOptions(t, 20*time.Second, faults))
 			require.Equal(t, 2*memberCount, result.CountEvents(event.SlowLinksDeclared{}))
 			require.Less(t, result.MaxRecovery, 5*time.Second)
+		})
+	}
+}
+
+// Such links pass the first bandwidth probe, and may carry the chain by download.
+func TestSiteWithNearlyEnoughBandwidthGetsItsReceiptsBetweenTrials(t *testing.T) {
+	for _, rateMbit := range []int{5, 10} {
+		t.Run(fmt.Sprint(rateMbit, " Mbit"), func(t *testing.T) {
+			faults := fmt.Sprintf("1000,rate,eu-west,%v\n26000,heal,eu-west,\n", rateMbit)
+			result := runOneSeed(t, newFaultOptions(t, 30*time.Second, faults))
+			require.Less(t, result.Uncovered.P99, 5*time.Second)
+			require.Less(t, result.MaxRecovery, 10*time.Second)
 		})
 	}
 }
