@@ -149,12 +149,12 @@ func (c *latencyCommand) printResult(output io.Writer, seed uint64, result *sim.
 		printCounts(output, result.EventCounts)
 	}
 	if c.printTimeline {
-		fmt.Fprintf(output, "%6s %7s %7s %13s %7s %7s  %s\n",
-			"second", "p50", "max", "uncovered max", "heights", "rounds+", "faults")
+		fmt.Fprintf(output, "%6s %7s %7s %13s %7s %7s %10s  %s\n",
+			"second", "p50", "max", "uncovered max", "heights", "rounds+", "operations", "faults")
 		for offset, second := range result.Timeline {
-			fmt.Fprintf(output, "%6d %7s %7s %13s %7d %7d  %s\n", offset, sim.FormatLatency(second.Latency.P50),
+			fmt.Fprintf(output, "%6d %7s %7s %13s %7d %7d %10d  %s\n", offset, sim.FormatLatency(second.Latency.P50),
 				sim.FormatLatency(second.Latency.Max), sim.FormatLatency(second.Uncovered.Max),
-				second.HeightCount, second.FailedRoundCount, second.Faults)
+				second.HeightCount, second.FailedRoundCount, second.OperationCount, second.Faults)
 		}
 	}
 	fmt.Fprintf(output, "seed %d: %v; gap %d ms at %.1f s; %d heights, %.0f%% honest, %d failed rounds\n",
