@@ -23,3 +23,11 @@ func TestBlockSizeIsLimitedOnlyWhileEveryRecentBlockIsSlow(t *testing.T) {
 	times.recordExecution(block, time.Millisecond)
 	require.Equal(t, maxBytes, times.LimitBytes(maxBytes, time.Second))
 }
+
+// A sudden load finds only the small blocks of its first moments executed.
+func TestFirstSlowBlockLimitsTheNext(t *testing.T) {
+	const blockBytes, maxBytes = 20 << 10, 2 << 20
+	var times ExecutionTimes
+	times.recordExecution([]*chain.Batch{{Encoded: make([]byte, blockBytes)}}, time.Second/32)
+	require.Equal(t, 32*blockBytes, times.LimitBytes(maxBytes, time.Second))
+}

@@ -14,7 +14,7 @@ const (
 	// The limit follows the fastest of limitSampleCount blocks, so that a faulty proposer's run of costly ones sets none.
 	limitSampleCount = 6
 	// Below minSampleBytes the fixed costs of a block dominate its time.
-	minSampleBytes       = 64 << 10
+	minSampleBytes       = 16 << 10
 	maxExecutionEstimate = 2 * time.Second
 )
 
@@ -47,7 +47,7 @@ func (e *ExecutionTimes) EstimateDuration(byteCount int) time.Duration {
 
 // LimitBytes lowers maxBytes to the size of a block that executes within duration, but keeps space for any one batch.
 func (e *ExecutionTimes) LimitBytes(maxBytes int, duration time.Duration) int {
-	if len(e.secondsPerByte) < executionSampleCount {
+	if len(e.secondsPerByte) == 0 {
 		return maxBytes
 	}
 	if fastest := slices.Min(e.secondsPerByte); fastest*float64(maxBytes) > duration.Seconds() {

@@ -9,8 +9,8 @@ import (
 	"github.com/wickerline/wickerline/internal/testbed/workload"
 )
 
-// The transfers are sampled, so no limit in bytes bounds a block. Expected: with a third less processor time, the chain
-// keeps at least a quarter of its heights, and no gap between blocks exceeds 5 s.
+// The transfers are sampled, so the limits in bytes hardly bound a block. Expected: with a third less processor time, the
+// chain keeps at least a quarter of its heights.
 func TestKnownIssueChainCollapsesWhenProcessorTimeIsShort(t *testing.T) {
 	options := newOptions(t, workload.ScenarioSteady, 15*time.Second)
 	options.CostFactor = 20
@@ -18,7 +18,6 @@ func TestKnownIssueChainCollapsesWhenProcessorTimeIsShort(t *testing.T) {
 	options.CostFactor = 30
 	overloaded := runAtDesignRate(t, options)
 	require.Less(t, 4*overloaded.HeightCount, saturated.HeightCount)
-	require.Greater(t, overloaded.MaxCommitGap, 5*time.Second)
 }
 
 // Expected: the blocks after a failed round drain the backlog, so no transfer waits much longer than the longest gap
