@@ -76,4 +76,4 @@ apart, and split the prevotes. That is one of 40 seeds, and none of 40 at 0fcb51
 The race is older than that. On the fresh seeds 41 to 190 it failed rounds in one run at 0fcb5111 (seed 171) and in two on the code of the release (47 and 102), with a p99 of at most 707 ms.
 So a change of timing has probably only moved it onto one of the eight seeds of `make test-latency`, which fails until the race is fixed.
 
-    wickerline-sim latency --validators 24 --sample-rate 50 --rate 1000 --duration 5s --strategy abstain --faulty 1 --seed 6 --trace
+    wickerline-sim latency --validators 24 --sample-rate 50 --rate 1000 --duration 5s --strategy abstain --faulty 1 --seed 123 --trace

@@ -31,6 +31,6 @@ func TestKnownIssueLateProposalsLeaveABacklogThatOutlastsEveryStall(t *testing.T
 // Expected: only one of the substitutes for a silent proposer proposes, so that no round fails.
 func TestKnownIssueTwoSubstitutesOfASilentProposerFailARound(t *testing.T) {
 	options := newOptions(t, workload.ScenarioSteady, 5*time.Second)
-	options.Scenario.Seed, options.Strategy, options.FaultyCount = 6, "abstain", 1
+	options.Scenario.Seed, options.Strategy, options.FaultyCount = 123, "abstain", 1
 	require.Positive(t, runOneSeed(t, options).FailedRoundCount)
 }
