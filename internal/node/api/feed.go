@@ -47,10 +47,12 @@ type inbox struct {
 	// slots holds the counter to release for each batch that is waited for or has an event.
 	slots    map[chain.Hash]*slotCounter
 	isClosed bool
+	// acceptsAncestry is that of the caller.
+	acceptsAncestry bool
 }
 
-func newInbox() *inbox {
-	return &inbox{signal: make(chan struct{}, 1), slots: map[chain.Hash]*slotCounter{}}
+func newInbox(acceptsAncestry bool) *inbox {
+	return &inbox{acceptsAncestry: acceptsAncestry, signal: make(chan struct{}, 1), slots: map[chain.Hash]*slotCounter{}}
 }
 
 func (b *inbox) addEvent(event batchEvent) {
@@ -136,11 +138,21 @@ func (f *commitFeed) publishBlock(block *chain.CommittedBlock) {
 }
 
 func (f *commitFeed) notifyWaiters(event batchEvent) {
-	if waiters, found := f.waiters[event.batchID]; found {
-		for _, b := range waiters.inboxes {
+	waiters, found := f.waiters[event.batchID]
+	if !found {
+		return
+	}
+	waiters.inboxes = slices.DeleteFunc(waiters.inboxes, func(b *inbox) bool {
+		isAccepted := b.acceptsAncestry || event.forwarded == nil || !event.forwarded.hasAncestry
+		if isAccepted {
 			b.addEvent(event)
 		}
+		return isAccepted
+	})
+	if len(waiters.inboxes) == 0 {
 		delete(f.waiters, event.batchID)
+	} else {
+		f.waiters[event.batchID] = waiters
 	}
 }
 

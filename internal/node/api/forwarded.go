@@ -14,6 +14,8 @@ type forwardedResult struct {
 	resultrange.Range
 	// commit is shared by the results that arrived together.
 	commit *[]byte
+	// hasAncestry means that a descendant proves the block. The result follows again with the block's own commit.
+	hasAncestry bool
 }
 
 // ForwardedResults passes the answers to forwarded batches to the calls that wait for them. Its methods do no I/O.
@@ -31,7 +33,8 @@ func (f ForwardedResults) PublishResults(verified chain.Commit, results []wire.B
 	f.feed.forwardedHeight.Store(max(f.feed.forwardedHeight.Load(), height))
 	for _, result := range results {
 		f.feed.notifyWaiters(batchEvent{
-			batchID: result.BatchID, location: batchLocation{height: height}, forwarded: &forwardedResult{result.Range, commit},
+			batchID: result.BatchID, location: batchLocation{height: height},
+			forwarded: &forwardedResult{result.Range, commit, verified.Certificate.Ancestry != nil},
 		})
 	}
 }

@@ -197,7 +197,8 @@ func (s *Server) convertSubmitError(batch *chain.Batch, err error) *apiv1.Refusa
 
 // Submit implements the RPC.
 func (s *Server) Submit(ctx context.Context, request *apiv1.SubmitRequest) (*apiv1.SubmitResponse, error) {
-	c, b := getCaller(ctx), newInbox()
+	c := getCaller(ctx)
+	b := newInbox(c.acceptsAncestry)
 	timeout := min(cmp.Or(time.Duration(request.GetWaitMs())*time.Millisecond, defaultWait), maxWait)
 	if request.GetNoWait() {
 		timeout = 0

@@ -54,7 +54,7 @@ func (s *Server) SubmitStream(
 	stream *connect.BidiStream[apiv1.SubmitStreamRequest, apiv1.SubmitStreamResponse],
 ) error {
 	ss := &submitStream{
-		server: s, caller: getCaller(ctx), stream: stream, inbox: newInbox(),
+		server: s, caller: getCaller(ctx), stream: stream, inbox: newInbox(getCaller(ctx).acceptsAncestry),
 		submissions: make(chan *submission, maxGroupBatches), queuedBytes: semaphore.NewWeighted(maxQueuedBytes),
 		refusals: make(chan *apiv1.BatchRefusal, maxQueuedRefusals), probes: make(chan *apiv1.SubmitStreamRequest, 1),
 		inputEnded: make(chan struct{}),

@@ -31,6 +31,19 @@ var (
 	errCancelled = errors.New("its link is throttled, and its answers are no longer needed")
 )
 
+type throttleChange struct {
+	isThrottled bool
+	changedAt   time.Time
+}
+
+// getThrottledTime returns for how long the link to the peer has been throttled, or 0.
+func (p *peer) getThrottledTime(now time.Time) time.Duration {
+	if change := p.throttle.Load(); change != nil && change.isThrottled {
+		return max(now.Sub(change.changedAt), 1)
+	}
+	return 0
+}
+
 // SetThrottled says whether the link to peer is too slow for consensus. The start of a throttle discards the backlog
 // that the kernel's acknowledgements show, so a wrong verdict discards nothing.
 func (m *Mesh) SetThrottled(name string, isThrottled bool) {
@@ -38,12 +51,8 @@ func (m *Mesh) SetThrottled(name string, isThrottled bool) {
 	if p == nil {
 		return
 	}
-	if !isThrottled {
-		p.throttledUntil.Store(new(time.Now()))
-		return
-	}
-	p.throttledUntil.Store(new(time.Now().AddDate(1, 0, 0)))
-	if current := p.session.Load(); current != nil {
+	p.throttle.Store(&throttleChange{isThrottled, time.Now()})
+	if current := p.session.Load(); current != nil && isThrottled {
 		current.markBacklog()
 	}
 }
@@ -132,14 +141,16 @@ func (s *session) survivesError(lane Lane, laneSender *sender, err error) bool {
 
 // redialLane returns once lane has a connection, or the session has ended.
 func (s *session) redialLane(lane Lane) {
+	delay := s.peer.mesh.config.laneRedialDelay
 	for s.senders[lane].Load() == nil {
 		select {
 		case <-s.ctx.Done():
 			return
-		case <-time.After(s.peer.mesh.config.laneRedialDelay + rand.N(s.peer.mesh.config.laneRedialDelay)):
+		case <-time.After(delay + rand.N(delay)):
 		}
-		until, gate := s.peer.throttledUntil.Load(), s.peer.getRecord().gate
-		if (until == nil || time.Since(*until) >= s.peer.mesh.config.laneRedialDelay) && gate != nil && gate.tryEnter(s.peer, 0) {
+		change, gate := s.peer.throttle.Load(), s.peer.getRecord().gate
+		isDue := change == nil || !change.isThrottled && time.Since(change.changedAt) >= delay
+		if isDue && gate != nil && gate.tryEnter(s.peer, 0) {
 			_ = s.dialFurtherLane(s.ctx, lane) // The next period repeats it.
 			gate.leave(s.peer)
 		}

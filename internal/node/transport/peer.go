@@ -45,8 +45,8 @@ type peer struct {
 	unansweredSince atomic.Pointer[time.Time]
 	// duplicateRefusedAt is when a second process of the peer was last refused, or nil.
 	duplicateRefusedAt atomic.Pointer[time.Time]
-	// throttledUntil is the end of the last period of SetThrottled, which is far in the future during one, or nil.
-	throttledUntil atomic.Pointer[time.Time]
+	// throttle is the last call of Mesh.SetThrottled, or nil.
+	throttle atomic.Pointer[throttleChange]
 	// redial ends the dialer's backoff.
 	redial chan struct{}
 	// Only monitorLinks uses these.

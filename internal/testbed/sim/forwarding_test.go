@@ -73,7 +73,7 @@ func TestCrawlingSiteGetsResultsAndNoBlocksUntilItsLinksRecover(t *testing.T) {
 	require.False(t, s.origin.isReady())
 	require.Subset(t, []wire.Type{
 		wire.TypeProbe, wire.TypeTip, wire.TypeStalled, wire.TypeForward, wire.TypeForwardResults, wire.TypeCommitRequest,
-		wire.TypeCommitResponse, wire.TypeTiming, wire.TypeFragment, wire.TypeSlowLinks,
+		wire.TypeCommitResponse, wire.TypeTiming, wire.TypeFragment, wire.TypeAncestors, wire.TypeSlowLinks,
 	}, crossedTypes)
 	s.heal()
 	s.waitUntil("the origin has caught up", 5*time.Second, func() bool { return s.origin.isReady() && !s.isForwarding() })

@@ -35,8 +35,11 @@ const (
 	ClassConsensus
 )
 
-// throttledTypes are the messages outside ClassConsensus that a throttled peer does not get.
-var throttledTypes = []wire.Type{wire.TypeRelayed, wire.TypeInventory, wire.TypePull, wire.TypeFetch, wire.TypeSkip}
+// throttledTypes are the messages outside ClassConsensus that a throttled peer does not get. The answers to
+// requests from before the throttle would fill its links for seconds.
+var throttledTypes = []wire.Type{
+	wire.TypeRelayed, wire.TypeInventory, wire.TypePull, wire.TypeFetch, wire.TypeSkip, wire.TypeBatches, wire.TypeManifest,
+}
 
 // Network sends frames to peers. Send never blocks, may drop the frame, and is safe for concurrent use. It must not
 // change the frame, which other peers may get too.
@@ -65,7 +68,7 @@ type Outbox struct {
 	lastFrame, lastBulkFrame []byte
 	// IsMuted drops the messages by which this validator helps others to commit, as in a rehearsed stop.
 	IsMuted bool
-	// ThrottledPeers get only control messages and answers.
+	// ThrottledPeers get only control messages, blocks and the messages of forwarding.
 	ThrottledPeers map[string]bool
 	// TakePaced, if not nil, gets each message first, and reports whether it sends that itself.
 	TakePaced func(peer string, class Class, message []byte) bool

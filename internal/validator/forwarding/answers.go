@@ -9,6 +9,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/sdk/proof/resultrange"
 	"github.com/wickerline/wickerline/internal/validator/component"
+	"github.com/wickerline/wickerline/internal/validator/monotonic"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
@@ -31,6 +32,8 @@ type answer struct {
 	// requestAt is when the commit is requested, or component.Never once it has been.
 	requestAt   time.Duration
 	isPostponed bool
+	// provenAt is when a descendant's commit has proved results. They still wait for their own, which older clients need.
+	provenAt monotonic.Optional
 }
 
 // HandleResults takes the results of the pending batches that sender was given.
@@ -117,6 +120,10 @@ func (f *Forwarder) HandleNeighborRequest(height uint64) { f.commits.recordReque
 // publishAnswer verifies a against commit, and passes it to the clients. A client would blame this validator for an
 // invalid result.
 func (f *Forwarder) publishAnswer(view component.View, a *answer, commit chain.Commit) {
+	if a.provenAt.IsSet() {
+		f.config.OnResults(commit, a.results)
+		return
+	}
 	var verified []wire.BatchResult
 	for _, result := range a.results {
 		batch := f.pending[result.BatchID]
@@ -131,18 +138,28 @@ func (f *Forwarder) publishAnswer(view component.View, a *answer, commit chain.C
 		f.sender.recordAnswer(view.Now, a.sender.Name, batch)
 		f.endBatch(batch)
 	}
-	if len(verified) > 0 {
+	if a.results = verified; len(verified) > 0 {
 		f.waitingSince = view.Now
 		f.config.OnResults(commit, verified)
+		a.provenAt.Set(view.Now)
 	}
 }
 
 // requestOverdueCommits drops the answers whose batches have ended, and asks for the commits that the others lack.
 func (f *Forwarder) requestOverdueCommits(view component.View) {
 	f.answers = slices.DeleteFunc(f.answers, func(a *answer) bool {
+		if provenAt, isProven := a.provenAt.Get(); isProven {
+			return view.Now >= provenAt+maxRequestTimeout
+		}
 		return !slices.ContainsFunc(a.results, func(r wire.BatchResult) bool { return f.pending[r.BatchID] != nil })
 	})
 	for _, a := range f.answers {
+		if commit, isFound := f.commits.findCommit(view.Now, a.height); isFound && !a.provenAt.IsSet() {
+			f.publishAnswer(view, a, commit)
+			if a.requestAt != component.Never {
+				a.requestAt += f.sender.getTimeout() // The commit has probably only lost a packet.
+			}
+		}
 		if a.requestAt == component.Never || !f.env.HasReached(view.Now, a.requestAt) {
 			continue
 		}

@@ -36,6 +36,8 @@ type commitStore struct {
 	// byHeight holds the verified commits within retainedHeights of highestHeight.
 	byHeight      map[uint64]chain.Commit
 	highestHeight uint64
+	// indirect holds the proofs of the heights whose commits were missing when a later one arrived.
+	indirect map[uint64]indirectCommit
 	// prefetchedHeight is the last height that was divided among the site's members.
 	prefetchedHeight uint64
 	// isRequested holds the heights for which a member of the site has asked outside its share.
@@ -53,8 +55,8 @@ type prefetch struct {
 
 func newCommitStore(s *sender) commitStore {
 	return commitStore{
-		epochs: &epochTracker{sender: s},
-		env:    s.env, peers: s.peers, sender: s, byHeight: map[uint64]chain.Commit{}, isRequested: map[uint64]bool{},
+		env: s.env, peers: s.peers, sender: s, epochs: &epochTracker{sender: s},
+		byHeight: map[uint64]chain.Commit{}, indirect: map[uint64]indirectCommit{}, isRequested: map[uint64]bool{},
 	}
 }
 
@@ -118,7 +120,7 @@ func (c *commitStore) expirePrefetches(now time.Duration) {
 func (c *commitStore) requestCommit(view component.View, source *peers.Peer, height uint64) {
 	request := &wire.CommitRequest{Height: height}
 	c.sender.pacer.sendMessage(view, source, request)
-	c.sendToNeighbors(view, request)
+	c.sendToNeighbors(view, request, wire.ForwardPeerProtocol)
 	c.recordRequest(height)
 }
 
@@ -129,10 +131,10 @@ func (c *commitStore) recordRequest(height uint64) {
 	}
 }
 
-func (c *commitStore) sendToNeighbors(view component.View, message wire.Message) {
+func (c *commitStore) sendToNeighbors(view component.View, message wire.Message, minProtocol uint32) {
 	encoded := wire.EncodeMessage(message)
 	for _, index := range view.Epoch.GetSiteMembers(c.peers.Mesh.GetSite()) {
-		if p := c.peers.Mesh.FindMember(index); p != nil && p.Protocol >= wire.ForwardPeerProtocol {
+		if p := c.peers.Mesh.FindMember(index); p != nil && p.Protocol >= minProtocol {
 			c.env.Outbox.Enqueue(p.Name, component.ClassControl, encoded, 0)
 		}
 	}
@@ -157,11 +159,12 @@ func (c *commitStore) addCommit(view component.View, sender *peers.Peer, commit 
 	}
 	if c.peers.Mesh.IsRemote(sender) {
 		c.sender.getRecord(sender.Name).answeredAt = view.Now
-		c.sendToNeighbors(view, &wire.CommitResponse{Commit: commit})
+		c.sendToNeighbors(view, &wire.CommitResponse{Commit: commit}, wire.ForwardPeerProtocol)
 	}
 	c.peers.RecordQuorum(view, sender, commit.Certificate)
 	c.byHeight[height], c.highestHeight = commit, max(c.highestHeight, height)
 	maps.DeleteFunc(c.byHeight, func(height uint64, _ chain.Commit) bool { return !c.isRetained(height) })
+	maps.DeleteFunc(c.indirect, func(height uint64, _ indirectCommit) bool { return !c.isRetained(height) })
 	maps.DeleteFunc(c.isRequested, func(height uint64, _ bool) bool { return !c.isRetained(height) })
 	return true
 }

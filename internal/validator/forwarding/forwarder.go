@@ -169,6 +169,7 @@ func (f *Forwarder) Advance(view component.View, isReady bool, pool LocalPool) (
 		f.commits.prefetchCommits(view)
 	} else if !f.IsNeeded() {
 		clear(f.commits.byHeight)
+		clear(f.commits.indirect)
 		f.commits.prefetches = nil
 	}
 	f.requestOverdueCommits(view)
@@ -207,7 +208,7 @@ func (f *Forwarder) sendNotice(view component.View) {
 		return
 	}
 	f.nextNotice = view.Now + noticeInterval
-	f.commits.sendToNeighbors(view, new(wire.Forward))
+	f.commits.sendToNeighbors(view, new(wire.Forward), wire.ForwardPeerProtocol)
 }
 
 // ForgetPeer repeats the requests to a peer that has disconnected.

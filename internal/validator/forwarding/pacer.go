@@ -15,6 +15,8 @@ const (
 	packetBytes, payloadBytes = 1500, 1380
 	// A flow may be burstBytes, or at a high rate burstTime, ahead of its rate.
 	burstBytes, burstTime = 3 * packetBytes, 10 * time.Millisecond
+	// For onsetDrainTime a new flow's queue may hold earlier packets. So it has no burst, and its delays set no rate.
+	onsetDrainTime = 2500 * time.Millisecond
 	// A flow without a frame for flowLifetime is forgotten, with its rate.
 	flowLifetime = time.Minute
 )
@@ -28,8 +30,9 @@ type queuedMessage struct {
 
 // flow is the state of both directions between this validator and one of another site.
 type flow struct {
-	peer   *peers.Peer
-	usedAt time.Duration
+	peer              *peers.Peer
+	site              string
+	createdAt, usedAt time.Duration
 
 	rate rateController
 	// queue holds queuedBytes that have not left. sentBytes of its first message have.
@@ -69,10 +72,12 @@ func (p *Pacer) getFlow(view component.View, peer *peers.Peer) *flow {
 		return p.flows[index]
 	}
 	machineCount := len(view.Epoch.GetSiteMembers(p.peers.Mesh.GetSite()))
+	added := &flow{peer: peer, createdAt: view.Now, usedAt: view.Now}
 	if index, isMember := view.Epoch.FindValidator(peer.Name); isMember {
+		added.site = view.Epoch.Validators[index].Site
 		machineCount = max(machineCount, len(view.Epoch.GetSiteMembers(view.Epoch.GetSiteIndex(index))))
 	}
-	added := &flow{peer: peer, usedAt: view.Now}
+	added.rate.changedAt = view.Now + onsetDrainTime
 	added.rate.bytesPerSecond = max(initialLinkBytesPerSecond/machineCount, minBytesPerSecond)
 	p.flows = append(p.flows, added)
 	return added
@@ -126,12 +131,25 @@ func (p *Pacer) Advance(view component.View) {
 	}
 }
 
+// getLead returns how long before nextSendAt the next packet of f may leave. The flows to one site share a queue.
+func (p *Pacer) getLead(now time.Duration, f *flow) time.Duration {
+	if now < f.createdAt+onsetDrainTime {
+		return burstTime
+	}
+	freeBytes := burstBytes - packetBytes + max(payloadBytes-f.queuedBytes, 0)
+	for _, other := range p.flows {
+		if other != f && other.site == f.site && other.nextSendAt > now {
+			freeBytes -= int((other.nextSendAt - now).Seconds() * float64(other.rate.bytesPerSecond))
+		}
+	}
+	return max(f.rate.getDuration(freeBytes), burstTime)
+}
+
 func (p *Pacer) sendDuePackets(view component.View, f *flow) {
 	for len(f.queue) > 0 {
-		lead := max(f.rate.getDuration(burstBytes-packetBytes+max(payloadBytes-f.queuedBytes, 0)), burstTime)
 		if !p.isPaced(view, f.peer) {
 			f.nextSendAt = view.Now
-		} else if !p.env.HasReached(view.Now, f.nextSendAt-lead) {
+		} else if !p.env.HasReached(view.Now, f.nextSendAt-p.getLead(view.Now, f)) {
 			return
 		}
 		f.rate.isLimited = f.rate.isLimited || view.Now >= f.queue[0].queuedAt+minLimitedDelay

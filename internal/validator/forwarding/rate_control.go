@@ -46,7 +46,7 @@ func (c *rateController) handleReport(now time.Duration, report *wire.Timing) {
 	case delay > highQueueDelay+c.getDuration(burstBytes):
 		c.bytesPerSecond = max(c.bytesPerSecond*3/4, minBytesPerSecond)
 	case delay < lowQueueDelay+packetTime*3/4 && c.isLimited:
-		c.bytesPerSecond = min(c.bytesPerSecond*4/3, maxBytesPerSecond)
+		c.bytesPerSecond = min(c.bytesPerSecond*3/2, maxBytesPerSecond)
 	default:
 		return
 	}

@@ -50,6 +50,8 @@ type Server struct {
 	waiters map[chain.Hash][]waiter
 	// commitWaiters holds the peers that have asked for each future commit.
 	commitWaiters map[uint64][]string
+	// headers are those of the latest applied blocks, oldest first.
+	headers []*chain.Header
 	// verified holds the result of the next TakeBatches.
 	verified []*chain.Batch
 	// delegated holds the batches of neighbors, for TakeDelegated.
@@ -92,13 +94,10 @@ func (s *Server) HandleCommitRequest(view component.View, sender *peers.Peer, he
 
 func (s *Server) sendCommit(view component.View, block *chain.CommittedBlock, receivers ...string) {
 	for _, name := range receivers {
-		s.sendAnswer(view, name, &wire.CommitResponse{Commit: block.GetCommit()})
-	}
-}
-
-func (s *Server) sendAnswer(view component.View, name string, answer wire.Message) {
-	if receiver := s.peers.FindPeer(name); receiver != nil {
-		s.pacer.sendMessage(view, receiver, answer)
+		if receiver := s.peers.FindPeer(name); receiver != nil {
+			s.pacer.sendMessage(view, receiver, &wire.CommitResponse{Commit: block.GetCommit()})
+			s.sendAncestors(view, receiver, block.Header.Height)
+		}
 	}
 }
 
@@ -206,6 +205,7 @@ func (s *Server) readBlocks(
 // AnswerWaiters sends the results and the commit of the new tip to the peers that await them.
 func (s *Server) AnswerWaiters(view component.View, block *chain.CommittedBlock) {
 	height := block.Header.Height
+	s.recordHeader(block.Header)
 	s.sendResults(view, block)
 	s.sendCommit(view, block, s.commitWaiters[height]...)
 	maps.DeleteFunc(s.commitWaiters, func(awaited uint64, _ []string) bool { return awaited <= height })
@@ -237,7 +237,9 @@ func (s *Server) SendResults(view component.View, height uint64, results []wire.
 		delete(s.waiters, result.BatchID)
 	}
 	for _, peer := range slices.Sorted(maps.Keys(resultsByPeer)) {
-		s.sendAnswer(view, peer, &wire.ForwardResults{Height: height, Results: resultsByPeer[peer]})
+		if receiver := s.peers.FindPeer(peer); receiver != nil {
+			s.pacer.sendMessage(view, receiver, &wire.ForwardResults{Height: height, Results: resultsByPeer[peer]})
+		}
 	}
 }
 

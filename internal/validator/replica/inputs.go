@@ -228,6 +228,8 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 		}
 	case *wire.ForwardAcknowledgement:
 		r.forwarder.HandleAcknowledgement(r.now, sender, message)
+	case *wire.Ancestors:
+		r.forwarder.HandleAncestors(view, sender, message)
 	case *wire.Timing:
 		r.pacer.HandleTiming(view, sender, message)
 	case *wire.Fragment:

@@ -95,6 +95,7 @@ func listSampleMessages() []Message {
 		&SnapshotRequest{7, 1}, &SnapshotOffer{[][]byte{data}, data[1:], data[2:]}, &partRequest,
 		&PartChunk{partRequest, data}, &Forward{Batches{[][]byte{data}}},
 		&Timing{1, 2, 3}, &Fragment{1, 1000, data}, new(ForwardAcknowledgement),
+		&Ancestors{[]*chain.Header{commit.Header}},
 		&SlowLinks{true}, &BandwidthRequest{7}, &BandwidthResponse{7},
 		&ReadRequest{ReadCall{7, data}}, &ReadResponse{ReadCall{7, data}}, &EpochRequest{7},
 		&EpochResponse{chain.EpochChange{Commit: commit, Epoch: buildEpoch()}},

@@ -13,14 +13,19 @@ const (
 	TypeFragment Type = 101
 	// TypeForwardAcknowledgement answers a Forward inside a site.
 	TypeForwardAcknowledgement Type = 102
-	// PacingPeerProtocol is the first peer protocol with these three.
+	// TypeAncestors follows a CommitResponse.
+	TypeAncestors Type = 103
+	// PacingPeerProtocol is the first peer protocol with these four.
 	PacingPeerProtocol = 5
+	// MaxAncestors bounds the headers of an Ancestors. They fit into the last packet of a commit of 120 validators.
+	MaxAncestors = 4
 	// MaxFragmentedBytes bounds a message that is sent in fragments. It fits a Forward of the largest batch.
 	MaxFragmentedBytes = chain.MaxBatchBytes + 1<<10
 )
 
 func init() {
 	registerReader(TypeTiming, readTiming)
+	registerReader(TypeAncestors, readAncestors)
 	registerReader(TypeFragment, readFragment)
 	registerReader(TypeForwardAcknowledgement, readForwardAcknowledgement)
 }
@@ -103,4 +108,21 @@ func (m *ForwardAcknowledgement) EncodeTo(w *codec.Writer) { w.PutBool(m.IsRefus
 
 func readForwardAcknowledgement(r *codec.Reader) *ForwardAcknowledgement {
 	return &ForwardAcknowledgement{r.ReadBool()}
+}
+
+// Ancestors holds the headers before that of a commit, latest first. That commit then proves them too.
+type Ancestors struct{ Headers []*chain.Header }
+
+// GetType implements Message.
+func (*Ancestors) GetType() Type { return TypeAncestors }
+
+// EncodeTo implements Message.
+func (m *Ancestors) EncodeTo(w *codec.Writer) { codec.PutList(w, m.Headers) }
+
+func readAncestors(r *codec.Reader) *Ancestors {
+	m := &Ancestors{codec.ReadList(r, len(chain.Hash{}), chain.ReadHeader)}
+	if len(m.Headers) > MaxAncestors {
+		r.Fail("message has %d ancestors; the limit is %d", len(m.Headers), MaxAncestors)
+	}
+	return m
 }
