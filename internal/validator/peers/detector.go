@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -94,8 +95,8 @@ func (d *detector) setEpoch(view component.View, byName map[string]*Peer) {
 		}
 	}
 	d.members, d.hint = make([]*Peer, len(d.epoch.Validators)), wire.Suspicion{}
-	for _, p := range byName {
-		d.addPeer(p)
+	for _, name := range slices.Sorted(maps.Keys(byName)) { // The order decides which peer is probed first.
+		d.addPeer(byName[name])
 	}
 }
 

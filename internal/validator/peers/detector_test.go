@@ -254,3 +254,21 @@ func TestSuspicionOfTheOnlyValidatorOfAMonitoredSiteEnds(t *testing.T) {
 	s.runFor(time.Second)
 	require.NotContains(t, s.listSuspected(), remoteValidator)
 }
+
+// A simulator seed reproduces a run only if no choice follows the order of a map.
+func TestNewEpochAlwaysProbesTheSamePeerOfACutSite(t *testing.T) {
+	s := newDetectorFixture(t)
+	peersByName := map[string]*Peer{}
+	for _, p := range s.table.ListPeers() {
+		peersByName[p.Name] = p
+	}
+	l := &s.table.detector.links[remoteSite]
+	l.state = linkSlow
+	chosen := map[*Peer]bool{}
+	for range 100 {
+		s.table.detector.setEpoch(s.View, peersByName)
+		require.NotNil(t, l.newPeer)
+		chosen[l.newPeer] = true
+	}
+	require.Len(t, chosen, 1)
+}
