@@ -16,14 +16,15 @@ import (
 func claimAbstention(
 	view component.View, table *peers.Table, heights window, state *heightState,
 ) []component.OwnMessage {
-	if !state.isActive(view) && heights.getActive().machine.GetRound() == 0 {
+	active := heights.getActive()
+	if state != active && active.machine.GetRound() == 0 {
 		return nil
 	}
 	// If a faulty third abstains, one lost probe would block every early round, so it counts only in a stall.
 	state.machine.AbandonIfBlocked(func(validator int) bool {
 		return validator == state.self || table.FindPeer(state.getName(validator)) != nil &&
 			!state.isFenced(table, validator) &&
-			(state.stall.count == 0 || state.epoch != view.Epoch || table.GetVerdict(view, validator) != peers.VerdictFailed)
+			(active.stall.count == 0 || state.epoch != view.Epoch || table.GetVerdict(view, validator) != peers.VerdictFailed)
 	})
 	round := state.machine.GetRound()
 	// A validator that has just started stalls at a height whose certificate has preceded its connections. It also
