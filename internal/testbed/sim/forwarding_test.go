@@ -80,6 +80,18 @@ func TestCrawlingSiteGetsResultsAndNoBlocksUntilItsLinksRecover(t *testing.T) {
 	s.requireRecovery()
 }
 
+// Each validator of the site would start to download the whole state at the heal, beside the blocks.
+func TestPausedDownloadIsNoReasonForASnapshot(t *testing.T) {
+	s := startCrawl(t)
+	for range 12 {
+		s.requireForwardedResult(s.clients.buildLargeBatch(0, 1), 5*time.Second)
+	}
+	require.Greater(t, s.now, 12*time.Second)
+	s.heal()
+	s.requireRecovery()
+	require.Zero(t, s.countEvents(event.SnapshotNeeded{}))
+}
+
 func TestForwardedBatchThatHasCommittedGetsItsResultAgain(t *testing.T) {
 	s := startCrawl(t)
 	batch := s.clients.buildLargeBatch(0, 2)

@@ -149,7 +149,9 @@ func (r *Replica) Advance() (time.Duration, error) {
 	r.peers.Throttle.Advance(r.getView())
 	r.server.Advance(r.getView())
 	advanceForwarding(r)
-	if !r.forwarder.IsDownloadPaused(r.now) {
+	if r.forwarder.IsDownloadPaused(r.now) {
+		r.snapshots.RecordPause()
+	} else {
 		r.backfill.Advance(r.getView(), r.peers)
 		r.snapshots.Advance(r.getView(), r.log.IsIdle() && r.voter.IsIdle())
 	}

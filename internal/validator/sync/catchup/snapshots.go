@@ -108,6 +108,9 @@ func (s *Snapshots) IsSuspended() bool {
 // RequireSnapshot suspends the validator until a snapshot has replaced its state.
 func (s *Snapshots) RequireSnapshot() { s.isRequired = true }
 
+// RecordPause notes that blocks are not being requested from other sites, so that their absence shows no stall.
+func (s *Snapshots) RecordPause() { s.behindSince.Clear() }
+
 // RunTick decides whether a snapshot is needed.
 func (s *Snapshots) RunTick(view component.View) {
 	if s.isInstalling {
