@@ -373,7 +373,10 @@ func (o *SubmitOptions) SubmitOperation(
 	var originErr error
 	// With a generated ID or creation time, only this command's own failover can have sent an equal copy.
 	if !isRepeat && o.createdAt != "" && o.id != "" {
-		isRepeat, originErr = session.IsFromOtherProcess(ctx, receipt.GetPosition())
+		// It reads the whole block, which a forwarding validator lacks.
+		originCtx, cancel := context.WithTimeout(ctx, o.Timeout/4)
+		defer cancel()
+		isRepeat, originErr = session.IsFromOtherProcess(originCtx, receipt.GetPosition())
 	}
 	if (isRepeat || receipt.Result.IsRepeat()) && client.IsHarmfulToRepeat(operation.Kind) &&
 		!receipt.Result.Outcome.IsSuccess() {
