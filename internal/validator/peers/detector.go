@@ -140,6 +140,9 @@ func (d *detector) recordFrame(view component.View, p *Peer) {
 		p.returnedAt.Set(view.Now)
 	}
 	p.heardAt = view.Now
+	if p.index != component.NoValidator {
+		d.links[d.epoch.GetSiteIndex(p.index)].recordFrame(view.Now)
+	}
 	if p.hasFailedProbe && p.index != component.NoValidator && view.Now >= p.check.deadline+d.GetMargin() &&
 		!d.isThrottled(p) {
 		d.checkPeer(view, p)

@@ -18,6 +18,8 @@ const (
 	maxSamples = 64
 	// The round trip without a queue is the minimum of the last one to two basePeriod.
 	basePeriod = time.Minute
+	// A failed link without a frame for cutSilence was cut, and its connections repeat their packets for cutRecoveryDuration.
+	cutSilence, cutRecoveryDuration = 2 * backgroundInterval, 5 * time.Second
 )
 
 // probe is a request whose answer shows that a peer is alive, and measures the round trip to its site.
@@ -61,6 +63,8 @@ type link struct {
 	heldUntil             time.Duration
 	answeredAt, nextProbe time.Duration
 	probeCount            int
+	// heardAt is when the last frame arrived from the site.
+	heardAt, cutRecoveryUntil time.Duration
 	// newPeer has connected over a link that was cut, and gets the next probe at once.
 	newPeer *Peer
 }
@@ -89,19 +93,36 @@ func (l *link) getBaseRoundTrip() time.Duration {
 	return min(l.minima[0], cmp.Or(l.minima[1], l.minima[0]))
 }
 
-// isCongested reports whether the link delivers, and its last two answers have exceeded the base round trip by margin.
-func (l *link) isCongested(now, margin time.Duration) bool {
-	const answerCount = 2
-	var lateCount int
+// findLateSample returns the earlier of the last two decided probes if both were overdue, or exceeded the base round trip
+// by margin. A deep queue delays probes, and a shallow one drops them.
+func (l *link) findLateSample(margin time.Duration) *probe {
+	var hasLateSample bool
 	for _, sent := range slices.Backward(l.samples) {
-		if sent.isAnswered && sent.roundTrip <= l.getBaseRoundTrip()+margin || lateCount == answerCount {
-			break
-		}
-		if sent.isAnswered {
-			lateCount++
+		switch {
+		case !sent.isAnswered && !sent.isOverdue:
+		case sent.isAnswered && sent.roundTrip <= l.getBaseRoundTrip()+margin:
+			return nil
+		case hasLateSample:
+			return sent
+		default:
+			hasLateSample = true
 		}
 	}
-	return lateCount == answerCount && now < l.answeredAt+2*backgroundInterval
+	return nil
+}
+
+// isCongested reports whether frames arrive while the probes are late. After a cut that is so until TCP has recovered.
+func (l *link) isCongested(now, margin time.Duration) bool {
+	late := l.findLateSample(margin)
+	return late != nil && now >= l.cutRecoveryUntil && (late.isAnswered || l.heardAt > late.deadline) &&
+		now < l.heardAt+cutSilence
+}
+
+func (l *link) recordFrame(now time.Duration) {
+	if now >= l.heardAt+cutSilence && l.state != linkHealthy {
+		l.cutRecoveryUntil = now + cutRecoveryDuration
+	}
+	l.heardAt = now
 }
 
 // countFailures returns how many probes have been overdue since the last that was not, and how many have

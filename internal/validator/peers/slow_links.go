@@ -15,6 +15,8 @@ import (
 const (
 	// progressWindow is the period over which a validator compares its progress with the network's.
 	progressWindow = time.Second
+	// Within onsetDuration all members of a slow site have declared, and the other sites know that.
+	onsetDuration = 5 * time.Second
 	// After a withdrawal the site has trialDuration to empty its links' queues and to gain on the chain.
 	trialDuration = 2 * progressWindow
 	// A frame may be dropped, so the next answers to a peer's probes repeat a change of the declaration.
@@ -45,8 +47,8 @@ type SlowLinks struct {
 	table                   *Table
 	isDeclared, isPublished bool
 	// slowAt is the last tick at which the own site was slow, which a throttle hides within a second.
-	slowAt     monotonic.Optional
-	trialUntil time.Duration
+	slowAt                 monotonic.Optional
+	onsetUntil, trialUntil time.Duration
 	// samples cover the last progressWindow, oldest first.
 	samples []progressSample
 	// declaredAt holds, by the names of the slow sites, when all their members have last been found to declare.
@@ -82,6 +84,9 @@ func (s *SlowLinks) updateDeclaration(view component.View) {
 	t := s.table
 	current, earlier := s.recordProgress(view)
 	state, maxGap := t.GetSiteState(t.site), getMinBlockInterval(view)+progressWindow
+	if state == SiteNormal && !s.isDeclared {
+		s.onsetUntil = view.Now + component.TickInterval + onsetDuration
+	}
 	if state != SiteNormal {
 		s.slowAt.Set(view.Now)
 	}
@@ -95,7 +100,7 @@ func (s *SlowLinks) updateDeclaration(view component.View) {
 		s.startTrial(view.Now)
 	case t.self == component.NoValidator || view.Fence > view.Height || view.IsSuspended || view.Now < s.trialUntil:
 		s.isDeclared = false
-	case t.matchesMostLinks(func(l *link) bool { return l.isCongested(view.Now, t.GetMargin()) }):
+	case s.areLinksCongested(view.Now):
 		s.isDeclared = s.isDeclared || isLagging || isOverdue || wasSlow
 	case !s.isDeclared || isLagging || view.Height == earlier.height:
 	case !wasSlow:
@@ -104,6 +109,26 @@ func (s *SlowLinks) updateDeclaration(view component.View) {
 		s.startTrial(view.Now) // The load has fallen so far that the download keeps up.
 	}
 	t.needsSamples = isLagging || wasSlow
+}
+
+// areLinksCongested takes a neighbor's word that the links are not cut, since lost packets can block all connections of
+// one validator for seconds.
+func (s *SlowLinks) areLinksCongested(now time.Duration) bool {
+	t := s.table
+	margin := t.GetMargin()
+	hasNeighborDeclared := slices.ContainsFunc(t.epoch.GetSiteMembers(t.site), func(index int) bool {
+		return t.members[index] != nil && t.members[index].declaration.isReceived
+	})
+	return t.matchesMostLinks(func(l *link) bool {
+		return l.isCongested(now, margin) || hasNeighborDeclared && l.findLateSample(margin) != nil
+	})
+}
+
+// IsAtOnset reports whether the own site has just become slow, or may be about to, and is not needed. The answers to a
+// request for blocks would then fill its links for a long time.
+func (s *SlowLinks) IsAtOnset(now time.Duration) bool {
+	state := s.table.GetSiteState(s.table.site)
+	return now < s.onsetUntil && (state == SiteBypassed || state == SiteNormal && s.isDeclared)
 }
 
 func getMinBlockInterval(view component.View) time.Duration {
@@ -194,11 +219,17 @@ func (s *SlowLinks) updateDeclaredSites(view component.View) {
 		}
 		s.declaredAt[name] = view.Now
 	}
-	var declaredLinks chain.Bitmap
+	var declaredSites, declaredLinks chain.Bitmap
 	for site := range t.epoch.Sites {
+		if s.isSiteDeclared(site) {
+			declaredSites.Set(site)
+		}
 		if site != t.site && (s.isSiteDeclared(site) || s.isSiteDeclared(t.site)) {
 			declaredLinks.Set(site)
 		}
+	}
+	if len(declaredSites) > 0 && !t.Throttle.isMinority(declaredSites) { // The whole network is overloaded.
+		declaredLinks = nil
 	}
 	t.setDeclaredLinks(view, declaredLinks)
 }

@@ -272,7 +272,8 @@ func (r *Replica) advanceCatchUp() {
 		}
 	}
 	if !r.snapshots.ReplacesBlocks() {
-		isLocalOnly := r.forwarder.IsDownloadPaused(r.now) || r.pipeline.AvoidsRemoteDownloads(r.getView())
+		isLocalOnly := r.forwarder.IsDownloadPaused(r.now) || r.peers.SlowLinks.IsAtOnset(r.now) ||
+			r.pipeline.AvoidsRemoteDownloads(r.getView())
 		r.downloader.RequestBlocks(r.getView(), r.pipeline.HasLikelyWinner(), isLocalOnly,
 			r.feed.ListKeptSources(r.getView())...)
 	}
