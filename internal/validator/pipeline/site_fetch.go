@@ -256,8 +256,9 @@ func (f *siteFetcher) handleStripe(now time.Duration, sender *peers.Peer, messag
 // recordDecision takes a decided block of byteCount bytes.
 func (f *siteFetcher) recordDecision(block *chain.Block, byteCount int) {
 	if block.Header.OperationCount > 0 {
-		const gainDivisor = 4
-		sample := (byteCount - len(block.Batches)*chain.MinBatchBytes) / block.Header.OperationCount
+		// After smaller operations the stripes of large ones would exceed wire.MaxStripeBytes, and get no answer.
+		const gainDivisor, minOperationBytes = 4, 128
+		sample := max((byteCount-len(block.Batches)*chain.MinBatchBytes)/block.Header.OperationCount, minOperationBytes)
 		f.operationBytes += (sample - f.operationBytes) / gainDivisor
 	}
 }
