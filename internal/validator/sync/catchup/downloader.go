@@ -123,9 +123,7 @@ func (d *Downloader) RequestBlocks(view component.View, isHeld, isLocalOnly bool
 	}
 	d.nextPlan = view.Now + planInterval
 	d.env.WakeAt(d.nextPlan)
-	sources := slices.DeleteFunc(d.selectSources(view), func(source blocksync.Source) bool {
-		return isLocalOnly && d.peers.Mesh.IsRemote(d.peers.FindPeer(source.Peer))
-	})
+	sources := d.selectSources(view, isLocalOnly)
 	for _, p := range observers {
 		sources = append(sources, blocksync.Source{Peer: p.Name, BaseHeight: p.BaseHeight, Height: p.Height})
 	}
@@ -145,14 +143,20 @@ func (d *Downloader) RequestBlocks(view component.View, isHeld, isLocalOnly bool
 	}
 }
 
-func (d *Downloader) selectSources(view component.View) []blocksync.Source {
+func (d *Downloader) selectSources(view component.View, isLocalOnly bool) []blocksync.Source {
 	sources := listSources(view, d.peers)
 	if networkHeight := d.peers.GetNetworkHeight(); networkHeight > view.Height && !d.peers.IsFarBehind(view) {
 		for index := range sources { // Otherwise those that claim the most would all be asked first.
 			sources[index].Height = min(sources[index].Height, networkHeight)
 		}
 	}
-	return d.sharing.preferOwnSite(view, d.peers, sources)
+	if !isLocalOnly {
+		return d.sharing.preferOwnSite(view, d.peers, sources)
+	}
+	d.sharing = siteSharing{} // The leader gets no blocks either, and its followers would all leave it.
+	return slices.DeleteFunc(sources, func(source blocksync.Source) bool {
+		return d.peers.Mesh.IsRemote(d.peers.FindPeer(source.Peer))
+	})
 }
 
 func listSources(view component.View, table *peers.Table) (sources []blocksync.Source) {

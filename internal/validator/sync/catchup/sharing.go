@@ -34,7 +34,9 @@ type siteSharing struct {
 	usesAllPeers bool
 	windowCount  int
 	// otherProgress is the heights gained in the last window before usesAllPeers changed.
-	otherProgress    uint64
+	otherProgress uint64
+	// hasMeasuredSite means that a window with the own site has ended.
+	hasMeasuredSite  bool
 	nextHeightReport time.Duration
 }
 
@@ -53,7 +55,12 @@ func (s *siteSharing) endWindow(height, lag uint64, isSiteAhead bool) {
 		s.usesAllPeers = !s.usesAllPeers
 		s.windowCount = 0
 		s.otherProgress = progress
+		// When links have just healed, the leader may get no block in the first window. That says nothing of its rate.
+		if !s.hasMeasuredSite && !isSiteAhead {
+			s.otherProgress = math.MaxUint64
+		}
 	}
+	s.hasMeasuredSite = true
 }
 
 // preferOwnSite returns only the local sources while another local validator leads the download.

@@ -85,3 +85,16 @@ func TestFollowerAsksOnlyItsPredecessorsIfMuchOfItsSiteIsBehind(t *testing.T) {
 	}
 	require.ElementsMatch(t, []int{0, 1, siteSize - 1}, listSourceIndexes())
 }
+
+func TestFollowerReturnsToALeaderThatStartedLate(t *testing.T) {
+	const lag, progress = 10_000, 300
+	var sharing siteSharing
+	sharing.endWindow(0, lag, false)
+	require.True(t, sharing.usesAllPeers)
+	sharing.endWindow(progress, lag, true)
+	require.False(t, sharing.usesAllPeers)
+
+	sharing.endWindow(0, lag, false)
+	sharing.endWindow(progress, lag, true)
+	require.True(t, sharing.usesAllPeers, "a leader that has nothing a second time is measured")
+}
