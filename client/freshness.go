@@ -24,6 +24,8 @@ const (
 	// epochTrustPeriod is how long after a height check one validator's freshness proof suffices. Later the verifier
 	// may lack an epoch change, and the retired keys that it trusts could sign a false proof.
 	epochTrustPeriod = 10 * time.Minute
+	// boundTrustPeriod is the same for any verified block, after a check of the latest block's age.
+	boundTrustPeriod = time.Minute
 	// A check begins once the one before has ended or has run for checkSpacing, the time between two read barriers of
 	// 120 validators.
 	checkSpacing        = 50 * time.Millisecond
@@ -37,6 +39,8 @@ type freshnessCheck struct {
 	latest      *heightCheck
 	// startedAt is that of the last successful check, or nil.
 	startedAt atomic.Pointer[time.Time]
+	// boundMetAt is when the validators' latest block has last met a requested staleness, or nil.
+	boundMetAt atomic.Pointer[time.Time]
 }
 
 // heightCheck is one check of the chain's height.
@@ -90,7 +94,7 @@ func WithMinHeight(ctx context.Context, height uint64) context.Context {
 }
 
 // WithMaxStaleness returns a context whose reads of the present may omit the blocks of the last maxStaleness. They skip
-// the read barrier if the client's last one, or a validator's latest block, is at most that old.
+// the read barrier if the client's last one, or the latest block, is at most that old.
 func WithMaxStaleness(ctx context.Context, maxStaleness time.Duration) context.Context {
 	return context.WithValue(ctx, maxStalenessKey{}, maxStaleness)
 }
@@ -169,7 +173,7 @@ func reachRequestedBound(ctx context.Context, c *Client) (bool, error) {
 		return false, nil
 	}
 	isRecent := maxStaleness <= 0 || c.freshness.hasCheckAfter(time.Now().Add(-maxStaleness))
-	if isRecent && c.GetVerifiedHeight() >= minHeight {
+	if (isRecent || hasRecentBlock(c, maxStaleness)) && c.GetVerifiedHeight() >= minHeight {
 		return true, nil
 	}
 	round := readRound[Commit]{client: c, needsConfirmation: !c.config.Verifier.trustsSingleProof()}
@@ -177,10 +181,25 @@ func reachRequestedBound(ctx context.Context, c *Client) (bool, error) {
 		query := blockQuery{minHeight: max(minHeight, 1), isHeaderOnly: true}
 		return fetchBlock(ctx, e, query, c.responses.acceptBlockCommit)
 	})
-	return slices.ContainsFunc(commits, func(commit Commit) bool {
-		age := time.Since(time.UnixMilli(commit.Header.TimeMs))
-		return isRecent || age >= 0 && age <= maxStaleness // A time in the future bounds no age.
-	}), err
+	if slices.ContainsFunc(commits, func(commit Commit) bool { return hasMaxAge(commit.Header, maxStaleness) }) {
+		c.freshness.boundMetAt.Store(new(time.Now()))
+		return true, err
+	}
+	return isRecent && len(commits) > 0, err
+}
+
+func hasMaxAge(header *Header, maxAge time.Duration) bool {
+	age := time.Since(time.UnixMilli(header.TimeMs))
+	return age >= 0 && age <= maxAge // A time in the future bounds no age.
+}
+
+// hasRecentBlock reports whether the latest verified block has maxAge, which saves a round trip for each read of a
+// sequence. The validators must have shown a recent block within boundTrustPeriod, since retired keys could sign one
+// for a verifier that lacks an epoch change.
+func hasRecentBlock(c *Client, maxAge time.Duration) bool {
+	header, metAt := c.config.Verifier.getLatestCommit().Header, c.freshness.boundMetAt.Load()
+	return header != nil && metAt != nil && time.Since(*metAt) <= boundTrustPeriod &&
+		header.Height <= c.GetVerifiedHeight() && hasMaxAge(header, maxAge)
 }
 
 // fetchLocalCommit returns the latest commit that e has. Its minimum height skips the barrier.

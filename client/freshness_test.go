@@ -192,3 +192,24 @@ func TestStreamWithoutAnyValidatorReportsTheCause(t *testing.T) {
 		require.ErrorContains(t, context.Cause(ctx), "connection refused")
 	})
 }
+
+func TestSequenceOfBoundedReadsChecksTheLatestBlockOnlyWhenItsOwnIsTooOld(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		const maxStaleness = 10 * time.Second
+		network := apitest.Start(t, apitest.Options{})
+		network.CommitContinuously(100 * time.Millisecond)
+		c, blockReadCount := newReadCountingClient(t, network, 0)
+		ctx := client.WithMaxStaleness(t.Context(), maxStaleness)
+		readState := func() int32 {
+			before := blockReadCount.Load()
+			_, err := c.ListMembers(ctx)
+			require.NoError(t, err)
+			return blockReadCount.Load() - before
+		}
+		require.Positive(t, readState())
+		require.Zero(t, readState())
+		time.Sleep(maxStaleness + time.Second)
+		require.Positive(t, readState())
+	})
+}

@@ -156,3 +156,11 @@ func TestMalformedForwardedReadIsRefused(t *testing.T) {
 		}
 	})
 }
+
+// Expected: the firm's entries of that block, with which its index and its gateway stay current.
+func TestKnownIssueForwardingValidatorSuppliesNoBlocksForAnIndex(t *testing.T) {
+	runForwardingTest(t, func(t *testing.T, _ *apitest.Network, sdk *client.Client, receipt *client.Receipt) {
+		_, err := sdk.GetBlock(t.Context(), receipt.Commit.Header.Height)
+		require.ErrorContains(t, err, "not ready")
+	})
+}
