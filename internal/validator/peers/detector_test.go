@@ -262,11 +262,11 @@ func TestNewEpochAlwaysProbesTheSamePeerOfACutSite(t *testing.T) {
 	for _, p := range s.table.ListPeers() {
 		peersByName[p.Name] = p
 	}
-	l := &s.table.detector.links[remoteSite]
+	l := &s.table.links[remoteSite]
 	l.state = linkSlow
 	chosen := map[*Peer]bool{}
 	for range 100 {
-		s.table.detector.setEpoch(s.View, peersByName)
+		s.table.setEpoch(s.View, peersByName)
 		require.NotNil(t, l.newPeer)
 		chosen[l.newPeer] = true
 	}
