@@ -25,6 +25,8 @@ type strategy struct {
 	changeResults func(c *coalition, p *process, to *machine, own wire.Message)
 	// changeStripe sends what replaces one of the member's stripes.
 	changeStripe func(c *coalition, p *process, to *machine, own *wire.Stripe)
+	// changePaced returns what replaces one of the member's messages of forwarding, or nil.
+	changePaced func(c *coalition, own wire.Message) wire.Message
 	// isSent filters the member's other messages.
 	isSent func(p *process, message wire.Message) bool
 	// delayMessage returns how late one of those leaves.
@@ -162,6 +164,12 @@ func (c *coalition) changeOutgoing(p *process, to *machine, data []byte) []byte 
 	s := c.strategiesByFirm[p.firm]
 	var kept []wire.Message
 	for _, message := range frame.Messages {
+		if s.changePaced != nil && slices.Contains(pacedTypes, message.GetType()) {
+			if changed := s.changePaced(c, message); changed != nil {
+				c.injectAfter(0, p, to, changed)
+			}
+			continue
+		}
 		switch content := getContent(message).(type) {
 		case *wire.Skip:
 			continue

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
@@ -17,6 +18,9 @@ func handleForwardedResults(p *process, commit chain.Commit, results []wire.Batc
 		return // A faulty peer can hold a certificate before any honest validator has applied its block.
 	}
 	block := c.history.blocks[height-1]
+	if _, err := commit.ResolveAncestry(); err != nil && p.isHonest() {
+		c.reportViolation(promiseAgreement, "%s shows an invalid commit: %v", p, err)
+	}
 	for _, result := range results {
 		if p.isHonest() && !isResultOfBlock(block, commit, result) {
 			c.reportViolation(promiseAgreement, "%s shows a result of batch %s that block %d lacks", p, result.BatchID, height)
@@ -87,4 +91,39 @@ func alterForwardedAnswer(c *coalition, p *process, to *machine, own wire.Messag
 		own.Certificate.BlockHash = own.Header.ComputeHash()
 	}
 	c.injectAfter(0, p, to, own)
+}
+
+// pacedTypes are the messages that strategy.changePaced replaces.
+var pacedTypes = []wire.Type{
+	wire.TypeForward, wire.TypeCommitResponse, wire.TypeTiming, wire.TypeFragment, wire.TypeAncestors,
+}
+
+// alterPacedMessage drops requests and commits, claims extreme delays, and changes fragments and ancestors.
+func alterPacedMessage(c *coalition, own wire.Message) wire.Message {
+	switch own := own.(type) {
+	case *wire.Timing:
+		own.SentMs = c.random.Uint32()
+		own.QueueDelayMs = drawElement[uint16](c.random, 0, math.MaxUint16)
+		return own
+	case *wire.Fragment:
+		own.Data = c.changeOneByte(own.Data)
+		return own
+	case *wire.Ancestors:
+		drawElement(c.random, own.Headers...).ResultsRoot[0]++
+		return own
+	}
+	return nil
+}
+
+// sendFalsePacing asks its neighbors for more batches, starts a message of the largest size, and forges the latest parent.
+func sendFalsePacing(c *coalition, p *process) {
+	messages := []wire.Message{
+		new(wire.ForwardAcknowledgement), &wire.Fragment{TotalBytes: wire.MaxFragmentedBytes, Data: []byte{1}},
+	}
+	if height := c.history.getHeight(); height > 1 {
+		forged := *c.history.blocks[height-2].Header
+		forged.ResultsRoot[0]++
+		messages = append(messages, &wire.Ancestors{Headers: []*chain.Header{&forged}})
+	}
+	c.injectToHonestFirms(p, messages...)
 }

@@ -131,5 +131,7 @@ func listSyntheticMessages(c *cluster) []wire.Message {
 		&wire.BlocksRequest{Height: height, Count: 2}, &wire.SnapshotRequest{MinHeight: 1}, &wire.PartRequest{Length: 1},
 		&wire.RejoinRequest{}, &wire.Forward{Batches: *wire.NewBatches(block.Batches)}, buildForwardResults(block),
 		&wire.CommitRequest{Height: height}, &wire.CommitResponse{Commit: block.GetCommit()},
+		&wire.Ancestors{Headers: []*chain.Header{block.Header}}, &wire.Timing{SentMs: 1, EchoMs: 1},
+		&wire.Fragment{TotalBytes: 2, Data: []byte{byte(wire.TypeForward), 0}}, &wire.ForwardAcknowledgement{IsRefused: true},
 	}
 }

@@ -47,6 +47,7 @@ import (
 //   - false-forwards: alters or drops the results of forwarded batches, and forwards a batch that it has seen to everyone.
 //   - false-stripes: alters or delays its stripes, and delivers nothing as the fetcher of a needed slow site.
 //   - small-blocks: proposes empty blocks late, so that the others' blocks may shrink while a slow site is needed.
+//   - false-pacing: takes its neighbors' batches and drops them, withholds commits, and forges delays and ancestors.
 //   - mixed: uses several of these.
 var strategies = map[string]*strategy{
 	"steer": {
@@ -100,6 +101,9 @@ var strategies = map[string]*strategy{
 	"false-stripes": {changeStripe: alterStripe, isSent: isNoFetcherMessage, isExpensive: true},
 	"small-blocks": {
 		changeProposal: delayProposal, isCensored: func(*coalition, *chain.Batch) bool { return true }, isExpensive: true,
+	},
+	"false-pacing": {
+		actPeriodically: sendFalsePacing, interval: 100 * time.Millisecond, changePaced: alterPacedMessage, isExpensive: true,
 	},
 	"hide-from-sites": {
 		actPeriodically: sendBatchesToMostSites, interval: 200 * time.Millisecond, isSent: isNoOwnVote, isExpensive: true,

@@ -9,8 +9,13 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/wire"
 )
 
-// A neighbor that has refused a request gets none for refusalPeriod. It has usually not yet begun to forward.
-const refusalPeriod = 500 * time.Millisecond
+const (
+	// A neighbor that has refused a request gets none for refusalPeriod. It is saturated, or does not yet forward.
+	refusalPeriod = 500 * time.Millisecond
+	// A validator takes a neighbor's batch of up to maxDelegatedBytes, which exceeds an SDK's under Credits. It refuses
+	// while over maxQueuedBytes wait for a route, so its own clients keep their share of the links.
+	maxDelegatedBytes, maxQueuedBytes = 24 << 10, 2 * requestBytes
+)
 
 // DelegatedBatch is a verified batch that the neighbor origin has asked this validator to forward.
 type DelegatedBatch struct {
@@ -25,11 +30,22 @@ func (p *Pacer) acknowledgeRequest(origin *peers.Peer, isRefused bool) {
 	}
 }
 
+func (s *sender) isSaturated() bool {
+	var byteCount int
+	for _, batch := range s.queue {
+		if byteCount += len(batch.Encoded); byteCount > maxQueuedBytes {
+			return true
+		}
+	}
+	return false
+}
+
 // SubmitDelegated queues or refuses the batch of a neighbor. That sends it elsewhere if it gets no result.
 func (f *Forwarder) SubmitDelegated(view component.View, batch DelegatedBatch) {
 	origin := f.peers.FindPeer(batch.origin)
 	switch known := f.pending[batch.ID]; {
-	case !f.IsActive() || f.addBatch(view, batch.Batch, batch.origin) != nil:
+	case !f.IsActive() || f.sender.isSaturated() || len(batch.Encoded) > maxDelegatedBytes,
+		f.addBatch(view, batch.Batch, batch.origin) != nil:
 		f.sender.pacer.acknowledgeRequest(origin, true)
 	case known == nil:
 	case known.request == nil:
@@ -55,7 +71,8 @@ func (f *Forwarder) HandleAcknowledgement(now time.Duration, sender *peers.Peer,
 	record.refusedUntil = now + refusalPeriod
 	refused := f.sender.releaseRequest(answered)
 	for _, batch := range refused {
-		batch.attemptCount-- // The neighbor stays among its receivers, and so does not get it again.
+		batch.attemptCount--
+		batch.admitAnswer(sender.Name)
 	}
 	f.sender.queue = append(refused, f.sender.queue...)
 }

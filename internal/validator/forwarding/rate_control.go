@@ -16,6 +16,8 @@ const (
 	// A lone packet seems to queue for its own transmission time. So the rate rises below lowQueueDelay plus three
 	// quarters of that time, and falls above highQueueDelay plus the time of a burst.
 	lowQueueDelay, highQueueDelay = 50 * time.Millisecond, 150 * time.Millisecond
+	// For congestionMemory after a decrease, the rate rises slowly near the one that was too high.
+	congestionMemory = 20 * time.Second
 	// The least delay of one to two periods of baseDelayPeriod counts as that of an empty queue.
 	baseDelayPeriod = 15 * time.Second
 )
@@ -30,23 +32,46 @@ type rateController struct {
 	// changedAt keeps the reports on earlier frames from changing the rate again.
 	changedAt time.Duration
 	isLimited bool
+	// congestedRate is the rate before the last decrease, at congestedAt.
+	congestedRate int
+	congestedAt   time.Duration
 }
 
 func (c *rateController) getDuration(byteCount int) time.Duration {
 	return time.Duration(byteCount) * time.Second / time.Duration(c.bytesPerSecond)
 }
 
+func getHighDelay(bytesPerSecond int) time.Duration {
+	return highQueueDelay + burstBytes*time.Second/time.Duration(bytesPerSecond)
+}
+
+// computeReducedRate returns a half to three quarters of a rate that has caused delay.
+func computeReducedRate(bytesPerSecond int, delay time.Duration) int {
+	factor := min(max(float64(getHighDelay(bytesPerSecond))/float64(delay), 0.5), 0.75)
+	return max(int(float64(bytesPerSecond)*factor), minBytesPerSecond)
+}
+
 func (c *rateController) handleReport(now time.Duration, report *wire.Timing) {
 	age := time.Duration(getTimestamp(now)-report.EchoMs) * time.Millisecond
-	if report.EchoMs == 0 || now-age <= c.changedAt {
-		return
-	}
 	delay := time.Duration(report.QueueDelayMs) * time.Millisecond
-	switch packetTime := c.getDuration(packetBytes); {
-	case delay > highQueueDelay+c.getDuration(burstBytes):
-		c.bytesPerSecond = max(c.bytesPerSecond*3/4, minBytesPerSecond)
-	case delay < lowQueueDelay+packetTime*3/4 && c.isLimited:
-		c.bytesPerSecond = min(c.bytesPerSecond*3/2, maxBytesPerSecond)
+	switch isCurrent := now-age > c.changedAt; {
+	case report.EchoMs == 0:
+		return
+	case !isCurrent:
+		if c.congestedAt == c.changedAt && c.congestedRate > 0 { // The same congestion may prove worse.
+			c.bytesPerSecond = min(c.bytesPerSecond, computeReducedRate(c.congestedRate, delay))
+		}
+		return
+	case delay > getHighDelay(c.bytesPerSecond):
+		c.congestedRate = c.bytesPerSecond
+		c.congestedAt = now
+		c.bytesPerSecond = computeReducedRate(c.congestedRate, delay)
+	case delay < lowQueueDelay+c.getDuration(packetBytes)*3/4 && c.isLimited:
+		raised := c.bytesPerSecond * 3 / 2
+		if c.congestedRate > 0 && now < c.congestedAt+congestionMemory {
+			raised = max(min(raised, c.congestedRate*3/4), c.bytesPerSecond*17/16)
+		}
+		c.bytesPerSecond = min(raised, maxBytesPerSecond)
 	default:
 		return
 	}

@@ -116,7 +116,8 @@ func (s *sender) chooseReceiver(view component.View, batch *pendingBatch) *peers
 			best = r
 		}
 	}
-	if batch.origin == "" && s.peers.Throttle.IsIsolated() && (best.server == nil || 2*idleCount <= len(routes)) {
+	canDelegate := batch.origin == "" && len(batch.Encoded) <= maxDelegatedBytes && s.peers.Throttle.IsIsolated()
+	if canDelegate && (best.server == nil || 2*idleCount <= len(routes)) {
 		return cmp.Or(s.chooseNeighbor(view, batch), best.server)
 	}
 	return best.server
