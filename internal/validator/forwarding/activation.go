@@ -70,6 +70,6 @@ func (f *Forwarder) shouldForward(view component.View, isReady bool) bool {
 		if f.activation.wasIsolated && p.GetHeardAt() >= f.activation.isolatedAt+silenceTimeout {
 			timeout = slowSilenceTimeout
 		}
-		return f.sender.canServe(p) && view.Now < p.GetHeardAt()+timeout
+		return f.sender.canServe(p) && view.Now < max(p.GetHeardAt(), f.activation.isolatedAt)+timeout
 	})
 }

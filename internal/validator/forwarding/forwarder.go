@@ -53,6 +53,7 @@ type pendingBatch struct {
 	// receivers are the peers that it has been sent to, and that have not answered.
 	receivers    []string
 	attemptCount int
+	queuedAt     time.Duration
 	// origin is the neighbor that has delegated it, or "". It then goes to no further neighbor.
 	origin  string
 	isEnded bool
@@ -139,7 +140,7 @@ func (f *Forwarder) addBatch(view component.View, batch *chain.Batch, origin str
 	case len(f.pending) == 0:
 		f.waitingSince = view.Now
 	}
-	added := &pendingBatch{Batch: batch, origin: origin}
+	added := &pendingBatch{Batch: batch, origin: origin, queuedAt: view.Now}
 	f.pending[batch.ID] = added
 	f.pendingBytes += byteCount
 	f.signerBytes[batch.Signer] += byteCount

@@ -16,7 +16,8 @@ const (
 	// A flow may be burstBytes, or at a high rate burstTime, ahead of its rate.
 	burstBytes, burstTime = 3 * packetBytes, 10 * time.Millisecond
 	// For onsetDrainTime a new flow's queue may hold earlier packets. So it has no burst, and its delays set no rate.
-	onsetDrainTime = 2500 * time.Millisecond
+	onsetDrainTime        = 2500 * time.Millisecond
+	queueDelayFadeDivisor = 10
 	// A flow without a frame for flowLifetime is forgotten, with its rate.
 	flowLifetime = time.Minute
 )
@@ -41,8 +42,15 @@ type flow struct {
 	nextSendAt             time.Duration
 
 	meter delayMeter
+	// queueDelay is the moving average of the longer of the two directions, at measuredAt.
+	queueDelay, measuredAt time.Duration
 	// received holds the fragments of the peer's current message.
 	received []byte
+}
+
+// getQueueDelay fades without samples, so that a route that is avoided gets tried again.
+func (f *flow) getQueueDelay(now time.Duration) time.Duration {
+	return max(f.queueDelay-(now-f.measuredAt)/queueDelayFadeDivisor, 0)
 }
 
 // Pacer sends the messages of forwarding over slow links, one packet at a time and at a measured rate. Such a link may
@@ -204,6 +212,9 @@ func (p *Pacer) HandleTiming(view component.View, sender *peers.Peer, timing *wi
 		f.usedAt = view.Now
 		f.meter.recordFrame(view.Now, timing.SentMs)
 		f.rate.handleReport(view.Now, timing)
+		sample := time.Duration(max(timing.QueueDelayMs, f.meter.report.QueueDelayMs)) * time.Millisecond
+		f.queueDelay = (3*f.getQueueDelay(view.Now) + sample) / 4
+		f.measuredAt = view.Now
 	}
 }
 

@@ -16,10 +16,9 @@ const (
 	// A lone packet seems to queue for its own transmission time. So the rate rises below lowQueueDelay plus three
 	// quarters of that time, and falls above highQueueDelay plus the time of a burst.
 	lowQueueDelay, highQueueDelay = 50 * time.Millisecond, 150 * time.Millisecond
-	// For congestionMemory after a decrease, the rate rises slowly near the one that was too high.
-	congestionMemory = 20 * time.Second
-	// The least delay of one to two periods of baseDelayPeriod counts as that of an empty queue.
-	baseDelayPeriod = 15 * time.Second
+	// The least delay counts as that of an empty queue. It rises with the link's, once the least delays of two consecutive
+	// periods of baseDelayPeriod differ by under maxBaseDrift. Those of a queue that fills or drains do not.
+	baseDelayPeriod, maxBaseDrift = 5 * time.Second, 50 * time.Millisecond
 )
 
 // getTimestamp returns now as a wire.Timing holds it. It is never 0.
@@ -66,9 +65,10 @@ func (c *rateController) handleReport(now time.Duration, report *wire.Timing) {
 		c.congestedRate = c.bytesPerSecond
 		c.congestedAt = now
 		c.bytesPerSecond = computeReducedRate(c.congestedRate, delay)
-	case delay < lowQueueDelay+c.getDuration(packetBytes)*3/4 && c.isLimited:
+	case delay < lowQueueDelay+c.getDuration(packetBytes)*3/4 && c.isLimited &&
+		now-age > c.changedAt+c.getDuration(burstBytes): // The first packets at a rate show no queue.
 		raised := c.bytesPerSecond * 3 / 2
-		if c.congestedRate > 0 && now < c.congestedAt+congestionMemory {
+		if c.bytesPerSecond < c.congestedRate*5/4 { // It rises slowly near a rate that was too high.
 			raised = max(min(raised, c.congestedRate*3/4), c.bytesPerSecond*17/16)
 		}
 		c.bytesPerSecond = min(raised, maxBytesPerSecond)
@@ -79,30 +79,34 @@ func (c *rateController) handleReport(now time.Duration, report *wire.Timing) {
 	c.isLimited = false
 }
 
-// delayMeter measures the queue delay of one peer's frames. A delay includes the offset between the two clocks, so
-// delays compare modulo 2^32.
+// delayMeter measures the queue delay of one peer's frames.
 type delayMeter struct {
-	// leastDelays are those of the current period, which ends at periodEnd, and of the one before.
-	leastDelays [2]uint32
-	periodEnd   time.Duration
-	report      wire.Timing
+	// offset is the first frame's delay, modulo 2^32. It includes that between the two clocks, and the other delays are
+	// relative to it.
+	offset uint32
+	// periodDelay and previousDelay are the least of the period that ends at periodEnd, and of the one before.
+	baseDelay, periodDelay, previousDelay time.Duration
+	periodEnd                             time.Duration
+	report                                wire.Timing
 }
 
 func (m *delayMeter) recordFrame(now time.Duration, sentMs uint32) {
-	delay := getTimestamp(now) - sentMs
-	if m.periodEnd == 0 || now >= m.periodEnd+baseDelayPeriod {
-		m.leastDelays[0] = delay
+	if m.periodEnd == 0 {
+		m.offset = getTimestamp(now) - sentMs
 	}
+	delay := time.Duration(int32(getTimestamp(now)-sentMs-m.offset)) * time.Millisecond
 	if now >= m.periodEnd {
-		m.leastDelays = [2]uint32{delay, m.leastDelays[0]}
+		if (m.periodDelay - m.previousDelay).Abs() < maxBaseDrift {
+			m.baseDelay = min(m.periodDelay, m.previousDelay)
+		}
+		m.previousDelay = m.periodDelay
+		m.periodDelay = delay
 		m.periodEnd = now + baseDelayPeriod
 	}
-	if int32(delay-m.leastDelays[0]) < 0 {
-		m.leastDelays[0] = delay
-	}
-	excess := max(int32(delay-m.leastDelays[0]), int32(delay-m.leastDelays[1]))
+	m.periodDelay = min(m.periodDelay, delay)
+	m.baseDelay = min(m.baseDelay, delay)
 	m.report.EchoMs = sentMs
-	m.report.QueueDelayMs = max(m.report.QueueDelayMs, uint16(min(excess, math.MaxUint16)))
+	m.report.QueueDelayMs = max(m.report.QueueDelayMs, uint16(min((delay-m.baseDelay).Milliseconds(), math.MaxUint16)))
 }
 
 // takeTiming returns the wire.Timing of a frame that leaves now.

@@ -11,6 +11,8 @@ import (
 )
 
 const (
+	// A route is a fallback if its delay exceeds the least by fallbackDelay.
+	fallbackDelay = 700 * time.Millisecond
 	// A link whose probes have gone unanswered for cutRoundTrip is used only if all are.
 	cutRoundTrip = 4 * time.Second
 	// A server's window holds what its flow sends in the link's round trip and windowMargin. A link with a deep queue drops
@@ -25,6 +27,9 @@ type route struct {
 	backlog time.Duration
 	// load is the part of its window that is in use.
 	load float64
+	// delay is its link's round trip, its queues and the time of one packet.
+	delay      time.Duration
+	isFallback bool
 }
 
 func (r route) isFree(maxLoad float64) bool { return r.backlog == 0 && r.load < maxLoad }
@@ -59,6 +64,8 @@ func (s *sender) listRoutes(view component.View) []route {
 		added := route{server: server, backlog: s.pacer.getBacklog(view, server)}
 		unansweredTime := s.pacer.estimateTransferTime(view, server, record.unansweredBytes)
 		added.load = float64(unansweredTime) / float64(min(roundTrip, cutRoundTrip)+windowMargin)
+		added.delay = roundTrip + s.pacer.getFlow(view, server).getQueueDelay(view.Now) +
+			s.pacer.estimateTransferTime(view, server, packetBytes)
 		if record.isAwaitingTrial() {
 			added.load = max(added.load, 1)
 		}
@@ -70,6 +77,10 @@ func (s *sender) listRoutes(view component.View) []route {
 	}
 	if len(working) == 0 {
 		return failed
+	}
+	best := slices.MinFunc(working, func(a, b route) int { return cmp.Compare(a.delay, b.delay) })
+	for index := range working {
+		working[index].isFallback = working[index].delay > best.delay+fallbackDelay
 	}
 	return working
 }
@@ -97,35 +108,41 @@ func (s *sender) chooseNeighbor(view component.View, batch *pendingBatch) (best 
 }
 
 // chooseReceiver returns the receiver of the request that starts with batch, or nil if that must wait. A validator
-// delegates once half of its routes are busy, so that a large firm's batches use the shares of all machines.
+// delegates once half of its routes are busy, so that a large firm's batches use the shares of all machines. A
+// batch takes a fallback only after it has waited as long for another route.
 func (s *sender) chooseReceiver(view component.View, batch *pendingBatch) *peers.Peer {
 	s.rotation++
 	routes := s.listRoutes(view)
-	var idleCount int
+	var preferredCount, idleCount int
 	var best route
 	for offset := range routes {
 		r := routes[(s.rotation+offset)%len(routes)]
-		if r.isFree(0.5) {
-			idleCount++
+		if !r.isFallback {
+			preferredCount++
+			if r.isFree(0.5) {
+				idleCount++
+			}
 		}
 		if r.backlog > 0 {
 			s.env.WakeAt(view.Now + r.backlog)
 		}
 		isRepeated := slices.Contains(batch.receivers, r.server.Name) && batch.attemptCount < len(routes)
-		if r.isFree(1) && !isRepeated && (best.server == nil || r.load < best.load) {
+		isBetter := best.server == nil || best.isFallback && !r.isFallback || best.isFallback == r.isFallback && r.load < best.load
+		if r.isFree(1) && !isRepeated && isBetter && (!r.isFallback || view.Now >= batch.queuedAt+fallbackDelay) {
 			best = r
 		}
 	}
+	s.env.HasReached(view.Now, batch.queuedAt+fallbackDelay)
 	canDelegate := batch.origin == "" && len(batch.Encoded) <= maxDelegatedBytes && s.peers.Throttle.IsIsolated()
-	if canDelegate && (best.server == nil || 2*idleCount <= len(routes)) {
+	if canDelegate && (best.server == nil || 2*idleCount <= preferredCount) {
 		return cmp.Or(s.chooseNeighbor(view, batch), best.server)
 	}
 	return best.server
 }
 
-// chooseCommitSource returns the server of each route in turn, or nil.
+// chooseCommitSource returns the server of each route but the fallbacks in turn, or nil.
 func (s *sender) chooseCommitSource(view component.View) *peers.Peer {
-	routes := s.listRoutes(view)
+	routes := slices.DeleteFunc(s.listRoutes(view), func(r route) bool { return r.isFallback })
 	if len(routes) == 0 {
 		return nil
 	}
