@@ -112,6 +112,7 @@ func (s *session) canCloseLanes() bool {
 }
 
 // closeLane resets the connection of lane and reports true, unless the other lane has none. The caller holds the mutex.
+// A bulk connection gets no keepalive for that: after a long idle time, one lost probe would end it.
 func (s *session) closeLane(lane Lane) bool {
 	closed := s.senders[lane].Load()
 	c, other := closed.getConnection(), s.senders[lane.getOther()].Load().getConnection()
@@ -123,7 +124,6 @@ func (s *session) closeLane(lane Lane) bool {
 	c.stopClosing()
 	_ = c.socket.SetLinger(0)
 	_ = c.socket.Close()
-	enableKeepAlive(other.socket)
 	if s.consensus.isDialer {
 		go s.redialLane(lane)
 	}

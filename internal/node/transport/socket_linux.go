@@ -67,12 +67,10 @@ func buildSocketControl(lane Lane) func(string, string, syscall.RawConn) error {
 	}
 }
 
-func enableKeepAlive(s *socket) { _ = s.SetKeepAliveConfig(keepAlive) }
-
 func tuneSocket(s *socket, lane Lane) {
 	profile := socketProfiles[lane]
 	if lane == LaneConsensus {
-		enableKeepAlive(s)
+		_ = s.SetKeepAliveConfig(keepAlive)
 	}
 	_ = s.Raw.Control(func(descriptor uintptr) {
 		setCongestionControl(descriptor, lane)

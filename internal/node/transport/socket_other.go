@@ -12,9 +12,7 @@ import (
 
 func buildSocketControl(Lane) func(string, string, syscall.RawConn) error { return nil }
 
-func enableKeepAlive(s *socket) { _ = s.SetKeepAlive(true) }
-
-func tuneSocket(s *socket, _ Lane) { enableKeepAlive(s) }
+func tuneSocket(s *socket, _ Lane) { _ = s.SetKeepAlive(true) }
 
 func getRoundTrip(*net.TCPConn) time.Duration { return 0 }
 
