@@ -45,3 +45,23 @@ refuse a program without the secret, which pays today. The price is that the fir
 (`TestKnownIssueFirstBlindedDigitsMissAnOverlappingUETR`). `TestKnownIssueBlindedDigitsMissTheirUUID` has the last row.
 
 The alias of an import's folded ID stays. The ledger counts it once, and it protects a chain that still runs protocol 5.
+
+## Costs
+
+Commits 157b681e and 0e00db9c ran alternately on an otherwise idle 32-core machine. Each import had 200,000 CSV rows and a new devnet of four validators
+with the default quotas. The load quota bounds such an import, so its time follows the charge for the further record. Times are in seconds.
+
+| IDs | Before | After | Further record |
+|---|---|---|---|
+| Text | 5.05, 4.70, 4.78 | 4.83, 4.66, 4.81 | None |
+| `UETR`s | 3.91, 3.39, 3.54 | 4.11, 3.47, 3.80 | None |
+| 32 digits | 8.47, 8.58 | 8.79, 8.23 | None, since the alias had it |
+| 36 characters with a hyphen | 6.47, 5.52, 5.49 | 7.84, 7.54, 7.80 | The shared binding |
+| `UETR`s, after a blinded `TxId` of 32 digits | 4.56, 3.39, 3.55 | 6.01, 5.81, 6.05 | The blinded digits |
+
+On each commit, one file of random 32 digits had a row that the import refused, so that run has no time. A program's ID of 32 digits also has a further record,
+which was not measured.
+
+`BenchmarkSinglePaymentRequests` gave 16,869, 17,975 and 18,111 requests/s before, and 17,848, 18,312 and 17,654 after. `BenchmarkFullBlocks`, whose IDs
+are UUIDs in lower case, took a median of 2,454 ns for each transfer before (2,132 to 2,711 in eight runs) and 2,589 after (2,280 to 3,288). In the slow runs
+the stages that did not change were slow too.
