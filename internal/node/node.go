@@ -159,7 +159,7 @@ func (n *node) openReplica(directory disk.FS, watermark disk.File, bootNonce uin
 			n.api.Forwarded.PublishResults(commit, results)
 		},
 		OnForwardExpired: func(batchID chain.Hash) { n.api.Forwarded.PublishExpiry(batchID) },
-		SetThrottled:     n.mesh.SetThrottled, ResetSession: n.mesh.ResetSession,
+		SetThrottled:     n.mesh.SetThrottled, SetSelfPaced: n.mesh.SetSelfPaced, ResetSession: n.mesh.ResetSession,
 		ChargePeer:      n.loop.inputs.ChargePeer,
 		GetPeerProtocol: n.mesh.GetPeerProtocol, IsValidatorPeer: n.mesh.IsValidator,
 	}); err != nil {

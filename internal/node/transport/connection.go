@@ -38,8 +38,8 @@ type connection struct {
 	// stopClosing detaches the connection from the end of its session.
 	stopClosing func() bool
 	// Only the goroutine that is writing frames uses these.
-	isAdaptedToLoss bool
-	lastLossCheck   time.Time
+	isAdaptedToLoss, isSelfPaced bool
+	lastLossCheck                time.Time
 	// remainingChecks is how often monitorLinks must still find all data acknowledged before it stops
 	// asking the kernel. Only that goroutine uses delivery.
 	remainingChecks atomic.Int32
@@ -158,7 +158,12 @@ var recordPool = sync.Pool{New: func() any { return new([tlsRecordBytes]byte) }}
 
 // encrypt appends the records for frame[start:end] to ciphertext, with the frame's header if start is 0.
 func (c *connection) encrypt(ciphertext *[]byte, frame []byte, start, end int) (err error) {
-	if !c.isAdaptedToLoss && time.Since(c.lastLossCheck) > lossCheckInterval {
+	if isSelfPaced := c.peer.isSelfPaced.Load(); isSelfPaced != c.isSelfPaced {
+		if c.isSelfPaced = isSelfPaced; c.isAdaptedToLoss {
+			switchCongestionControl(c.socket, isSelfPaced)
+		}
+	}
+	if !c.isAdaptedToLoss && !c.isSelfPaced && time.Since(c.lastLossCheck) > lossCheckInterval {
 		c.isAdaptedToLoss, c.lastLossCheck = adaptToLoss(c.socket), time.Now()
 	}
 	c.remainingChecks.Store(2) // The first check may precede the write.

@@ -57,6 +57,15 @@ func (m *Mesh) SetThrottled(name string, isThrottled bool) {
 	}
 }
 
+// SetSelfPaced says whether the caller paces its frames to peer and controls congestion itself. The connections then
+// use reno. BBR would hold a frame for a round trip every 10 s, and pace the others at the rate that it has last seen.
+// See journal/decisions/consensus/needed-slow-site.md.
+func (m *Mesh) SetSelfPaced(name string, isSelfPaced bool) {
+	if p := m.findPeer(name); p != nil {
+		p.isSelfPaced.Store(isSelfPaced)
+	}
+}
+
 // ResetSession ends the session with peer, and with it what the peer has queued for this validator.
 func (m *Mesh) ResetSession(name string) {
 	if p := m.findPeer(name); p != nil {

@@ -47,6 +47,8 @@ type peer struct {
 	duplicateRefusedAt atomic.Pointer[time.Time]
 	// throttle is the last call of Mesh.SetThrottled, or nil.
 	throttle atomic.Pointer[throttleChange]
+	// isSelfPaced is the last value of Mesh.SetSelfPaced.
+	isSelfPaced atomic.Bool
 	// redial ends the dialer's backoff.
 	redial chan struct{}
 	// Only monitorLinks uses these.

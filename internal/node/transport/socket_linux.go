@@ -109,6 +109,15 @@ func adaptToLoss(s *socket) (isAdapted bool) {
 	if info.Total_retrans == 0 || info.Min_rtt <= maxLocalRoundTripMicroseconds {
 		return false
 	}
-	_ = s.Raw.Control(func(descriptor uintptr) { setCongestionControl(descriptor, LaneBulk) })
+	switchCongestionControl(s, false)
 	return true
+}
+
+// switchCongestionControl selects reno if isSelfPaced, and otherwise the algorithm of the bulk lane.
+func switchCongestionControl(s *socket, isSelfPaced bool) {
+	lane := LaneBulk
+	if isSelfPaced {
+		lane = LaneConsensus
+	}
+	_ = s.Raw.Control(func(descriptor uintptr) { setCongestionControl(descriptor, lane) })
 }

@@ -18,6 +18,8 @@ func getRoundTrip(*net.TCPConn) time.Duration { return 0 }
 
 func adaptToLoss(*socket) (isAdapted bool) { return true }
 
+func switchCongestionControl(*socket, bool) {}
+
 func probeCongestionControl(Lane) string { return "" }
 
 func readDeliveryState(*net.TCPConn) deliveryState { return deliveryState{} }

@@ -14,7 +14,7 @@ const (
 	resendBytesPerSecond = 256 << 10
 	// The delay of a resend reaches confirmationTimeout at the last level.
 	resendLevelCount = 6
-	// While blocks are limited, the batches of a signer with over queuedSignerBytes wait for their turn, and skip a resend.
+	// While blocks are limited, the batches of a signer with over queuedSignerBytes wait for their turn, and skip two resends.
 	queuedSignerBytes = 24 << 10
 )
 
@@ -123,8 +123,8 @@ func (a *Admission) trackResubmission(view component.View, batch *chain.Batch) (
 
 func (a *Admission) tryChargeResend(view component.View, batch *chain.Batch) bool {
 	bytesPerSecond := resendBytesPerSecond
-	if mesh := a.pool.peers.Mesh; mesh.IsOwnSiteNeeded() { // The members share a quarter of one validator's budget.
-		bytesPerSecond /= 4 * len(view.Epoch.GetSiteMembers(mesh.GetSite()))
+	if mesh := a.pool.peers.Mesh; mesh.IsOwnSiteNeeded() { // The members share an eighth of one validator's budget.
+		bytesPerSecond /= 8 * len(view.Epoch.GetSiteMembers(mesh.GetSite()))
 	}
 	return a.resends.TryCharge(view.Now, len(batch.Encoded), bytesPerSecond)
 }
@@ -161,7 +161,7 @@ func (a *Admission) resendLevel(view component.View, level int, delay time.Durat
 			return repeated
 		case e.State.isProposed():
 			a.trackEntry(now, e, level)
-		case level == 0 && a.pool.Limit.MaxBytes > 0 && a.pool.mempool.GetSignerBytes(e.Batch.Signer) > queuedSignerBytes:
+		case level < 2 && a.pool.Limit.MaxBytes > 0 && a.pool.mempool.GetSignerBytes(e.Batch.Signer) > queuedSignerBytes:
 			a.trackEntry(now, e, level+1)
 		case a.tryChargeResend(view, e.Batch):
 			a.trackEntry(now, e, min(level+1, resendLevelCount-1))

@@ -17,7 +17,8 @@ const (
 )
 
 // TakeMessage reports whether it has queued an encoded message that would be a burst on a slow link that the quorum
-// needs: a site's own batches on their way out, or a certificate.
+// needs: a site's own batches on their way out, or a certificate. A firm with a backlog has large batches, and those
+// leave last.
 func (p *Pacer) TakeMessage(view component.View, name string, class component.Class, encoded []byte) bool {
 	sendTime := consensusSendTime
 	switch {
@@ -30,6 +31,9 @@ func (p *Pacer) TakeMessage(view component.View, name string, class component.Cl
 	if !p.peers.Mesh.IsAcrossNeededLink(peer) {
 		return false
 	}
-	p.queueMessage(view, peer, queuedMessage{encoded: encoded, queuedAt: view.Now, maxSendTime: sendTime})
+	p.queueMessage(view, peer, queuedMessage{
+		encoded: encoded, queuedAt: view.Now, maxSendTime: sendTime,
+		isDeferrable: class == component.ClassData && len(encoded) > component.StripedBytes/2,
+	})
 	return true
 }

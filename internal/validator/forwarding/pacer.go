@@ -27,6 +27,8 @@ type queuedMessage struct {
 	queuedAt time.Duration
 	// maxSendTime, if not 0, raises the rate so that the message leaves within that time of its first packet.
 	maxSendTime time.Duration
+	// isDeferrable lets later messages that are not deferrable leave first.
+	isDeferrable bool
 }
 
 // flow is the state of both directions between this validator and one of another site.
@@ -123,7 +125,11 @@ func (p *Pacer) sendMessage(view component.View, peer *peers.Peer, message wire.
 func (p *Pacer) queueMessage(view component.View, peer *peers.Peer, message queuedMessage) {
 	if p.getBacklog(view, peer) < maxRequestTimeout {
 		f := p.getFlow(view, peer)
-		f.queue = append(f.queue, message)
+		index := len(f.queue)
+		for !message.isDeferrable && index > min(f.sentBytes, 1) && f.queue[index-1].isDeferrable {
+			index--
+		}
+		f.queue = slices.Insert(f.queue, index, message)
 		f.queuedBytes += len(message.encoded)
 		p.sendDuePackets(view, f)
 	}

@@ -33,6 +33,7 @@ type Throttle struct {
 	// failedAt holds when every route to each site has last been late or slow.
 	failedAt map[string]time.Duration
 
+	slowPeers map[string]bool
 	// slowSince is when the first of the slow sites became slow.
 	slowSince    time.Duration
 	neededPeriod backoff.Period
@@ -48,6 +49,9 @@ func (t *Throttle) IsIsolated() bool {
 	mesh := t.table.Mesh
 	return mesh.self != component.NoValidator && mesh.GetSiteState(mesh.site) == SiteBypassed
 }
+
+// GetSlowPeers returns the names of the validators across the links of a slow site. The caller must not change it.
+func (t *Throttle) GetSlowPeers() map[string]bool { return t.slowPeers }
 
 // HasFailedWithin reports whether every route to the site of p has failed at some time in the last period.
 func (t *Throttle) HasFailedWithin(view component.View, p *Peer, period time.Duration) bool {
@@ -190,11 +194,14 @@ func (t *Throttle) publishVerdict(slowSites, slowLinks chain.Bitmap, isNeeded bo
 	mesh.slowSites = slowSites
 	mesh.slowLinks = slowLinks
 	mesh.areSlowSitesNeeded = isNeeded
-	mesh.env.Outbox.ThrottledPeers = map[string]bool{}
+	t.slowPeers = map[string]bool{}
 	for index, validator := range mesh.epoch.Validators {
-		if !isNeeded && slowLinks.Has(mesh.epoch.GetSiteIndex(index)) {
-			mesh.env.Outbox.ThrottledPeers[validator.Name] = true
+		if slowLinks.Has(mesh.epoch.GetSiteIndex(index)) {
+			t.slowPeers[validator.Name] = true
 		}
+	}
+	if mesh.env.Outbox.ThrottledPeers = nil; !isNeeded {
+		mesh.env.Outbox.ThrottledPeers = t.slowPeers
 	}
 	for site, name := range mesh.epoch.Sites {
 		if state := mesh.GetSiteState(site); state != previous.GetSiteState(site) {

@@ -9,14 +9,16 @@ import (
 )
 
 const (
-	// The limit of a block starts at initialBlockLimit, and stays above minBlockLimit.
-	initialBlockLimit, minBlockLimit = 256 << 10, 16 << 10
+	// The limit of a block starts at initialBytesPerLink for each other site, and stays above minBlockLimit.
+	initialBytesPerLink, minBlockLimit = 48 << 10, 16 << 10
 	// The limit is the highest of limitSampleCount estimates, so neither a lost packet nor the blocks of a faulty
 	// proposer's run lower it.
 	limitSampleCount = 8
 	// Over a needed link a height takes two round trips: the proposal, the fetch, its answer and the votes. The target
 	// adds one for a repeated fetch, and targetQueueDelay for the block's own bytes.
-	targetRoundTrips, targetQueueDelay = 3, 1200 * time.Millisecond
+	targetRoundTrips, targetQueueDelay = 3, 1500 * time.Millisecond
+	// One delay may have another cause than the size, so an estimate differs from its block by a bounded factor.
+	minGain, maxGain = 0.6, 1.5
 )
 
 // blockLimiter sizes and spaces the blocks while the quorum needs a slow link. The heights in flight act as a
@@ -25,22 +27,26 @@ const (
 // See journal/decisions/consensus/needed-slow-site.md.
 type blockLimiter struct {
 	// startedAt is set while a link is needed.
-	startedAt monotonic.Optional
+	startedAt    monotonic.Optional
+	initialBytes int
 	// estimates holds the block sizes that would have met the target, and roundTrips the link's, at the last decisions.
 	estimates  []int
 	roundTrips []time.Duration
+	// blockSizes holds the bytes of the last decided blocks that arrived after startedAt.
+	blockSizes []int
 	// latestDelay is the time from the arrival of the last decided block to its decision, or 0.
 	latestDelay time.Duration
 }
 
 // updateLink takes the round trip of the needed links, which is 0 if there are none.
-func (l *blockLimiter) updateLink(now, roundTrip time.Duration) {
+func (l *blockLimiter) updateLink(now, roundTrip time.Duration, linkCount int) {
 	switch {
 	case roundTrip == 0:
 		*l = blockLimiter{}
 	case !l.startedAt.IsSet():
 		l.startedAt.Set(now)
-		l.estimates = []int{initialBlockLimit}
+		l.initialBytes = max(linkCount, 1) * initialBytesPerLink
+		l.estimates = []int{l.initialBytes}
 	}
 }
 
@@ -54,11 +60,12 @@ func (l *blockLimiter) recordDecision(now, arrivedAt, roundTrip time.Duration, b
 		return // It has waited for the backlog of the onset.
 	}
 	l.latestDelay = max(now-arrivedAt, time.Millisecond)
+	l.blockSizes = recent.Append(l.blockSizes, byteCount, limitSampleCount)
 	limit, target := l.getMaxBytes(), l.getTargetDelay()
 	if 2*byteCount < limit && l.latestDelay < target {
 		return // A small block in good time says nothing about larger ones.
 	}
-	gain := min(float64(target)/float64(l.latestDelay), 2)
+	gain := min(max(float64(target)/float64(l.latestDelay), minGain), maxGain)
 	estimate := max(int(gain*float64(min(byteCount, limit))), minBlockLimit)
 	l.estimates = recent.Append(l.estimates, estimate, limitSampleCount)
 }
@@ -69,6 +76,15 @@ func (l *blockLimiter) getMaxBytes() int {
 		return 0
 	}
 	return slices.Max(l.estimates)
+}
+
+// estimateRate returns the bytes per second of the recent blocks, or at the start those of the first limit.
+func (l *blockLimiter) estimateRate(pipelineDepth uint64) int {
+	blockBytes := l.initialBytes
+	if len(l.blockSizes) == limitSampleCount {
+		blockBytes = slices.Sorted(slices.Values(l.blockSizes))[limitSampleCount/2]
+	}
+	return int(float64(blockBytes) * float64(pipelineDepth) / max(l.latestDelay, l.getTargetDelay()).Seconds())
 }
 
 // getTargetDelay returns the time that a height should take.

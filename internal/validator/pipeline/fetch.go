@@ -37,6 +37,8 @@ type fetchState struct {
 	// lowest incomplete one, last gained a batch, and cursor is that of Assembly.ListArrivals then.
 	failureCount, cursor int
 	progressAt           time.Duration
+	// minPlannedBytes is the least size of the missing batches, if stripes were too large to be sent.
+	minPlannedBytes int
 	// waiters are the requests, one per peer across its connections, for data that the candidate does not hold yet.
 	waiters []*fetchWaiter
 }

@@ -14,11 +14,12 @@ import (
 )
 
 const (
-	minWindowStripes = 4
+	// A window starts with at least initialWindowStripes, which a link of 0.5 Mbit/s carries in a round trip of 1 s.
+	initialWindowStripes, minWindowStripes = 24, 4
 	// A window grows only while limitingShare of it is in use.
 	limitingShare = 0.85
-	// A window keeps a queue of about one stripe per source on its link, within these bounds. Votes wait in it.
-	minQueueDelay, maxQueueDelay = 100 * time.Millisecond, 250 * time.Millisecond
+	// A window keeps a queue of linkQueueDelay on its link. With a longer one, the sources' queues lose proposals.
+	linkQueueDelay = 100 * time.Millisecond
 	// A link's delays are the medians of delaySampleCount answers, which come from different sources. One that answers
 	// late or with a false time therefore changes no window.
 	delaySampleCount = 5
@@ -83,9 +84,9 @@ type linkWindow struct {
 	// limitedAt is when the window last limited the rate, and nextRequestAt when the next may be requested.
 	limitedAt, nextRequestAt time.Duration
 
-	// The members of site take turns from nextOffset. sourceCount of them were usable at the last request.
-	nextOffset, sourceCount int
-	sources                 map[string]*stripeSource
+	// The members of site take turns from nextOffset.
+	nextOffset int
+	sources    map[string]*stripeSource
 }
 
 // expireRequests marks the requests that are overtaken, or have waited for timeout.
@@ -145,8 +146,11 @@ func (w *linkWindow) handleAnswer(now time.Duration, sender *peers.Peer, answer 
 			earlier.overtakenAt.SetIfAbsent(now)
 		}
 	}
-	queueDelay := min(max(time.Duration(w.sourceCount)*w.getSpacing(w.baseDelay), minQueueDelay), maxQueueDelay)
-	gain := float64(w.baseDelay+queueDelay)/float64(w.baseDelay+getMedian(w.queueDelays)) - 1
+	queueDelay := getMedian(w.queueDelays)
+	gain := float64(w.baseDelay+linkQueueDelay)/float64(w.baseDelay+queueDelay) - 1
+	if queueDelay < linkQueueDelay/8 {
+		gain *= 2 // The link is far from full.
+	}
 	if gain < 0 || w.limitedAt >= request.sentAt {
 		w.maxStripes = max(w.maxStripes+min(gain, 1), minWindowStripes)
 	}
@@ -200,9 +204,8 @@ func canServeStripes(view component.View, p *peers.Peer) bool {
 }
 
 // chooseSource returns the next member that may get a request, or nil.
-func (w *linkWindow) chooseSource(view component.View, mesh *peers.Mesh) (chosen *stripeSource) {
+func (w *linkWindow) chooseSource(view component.View, mesh *peers.Mesh) *stripeSource {
 	members, first := view.Epoch.GetSiteMembers(w.site), w.nextOffset
-	w.sourceCount = 0
 	for offset := first; offset < first+len(members); offset++ {
 		p := mesh.FindMember(members[offset%len(members)])
 		if !canServeStripes(view, p) {
@@ -216,10 +219,10 @@ func (w *linkWindow) chooseSource(view component.View, mesh *peers.Mesh) (chosen
 		if source.peer = p; view.Now < source.exclusion.Until {
 			continue
 		}
-		if w.sourceCount++; chosen == nil && source.owedCount < source.maxOwed {
-			chosen = source
+		if source.owedCount < source.maxOwed {
 			w.nextOffset = (offset + 1) % len(members)
+			return source
 		}
 	}
-	return chosen
+	return nil
 }

@@ -114,7 +114,7 @@ func (p *Pipeline) ApplySigningChange(change component.SigningChange) (repeated 
 func (p *Pipeline) AdvanceHeight(view component.View, height uint64) (step Step) {
 	state := p.heights.findHeight(height)
 	if state.isActive(view) {
-		p.timekeeper.limiter.updateLink(view.Now, p.peers.Mesh.GetNeededRoundTrip())
+		p.timekeeper.limiter.updateLink(view.Now, p.peers.Mesh.GetNeededRoundTrip(), len(view.Epoch.Sites)-1)
 		p.assembler.pool.Limit = p.timekeeper.getBlockLimit()
 	}
 	step.Conflict = p.updateCandidates(view, state)
@@ -184,8 +184,8 @@ func (p *Pipeline) advanceSiteFetcher(view component.View) {
 			}
 		}
 	}
-	limit := p.timekeeper.getBlockLimit()
-	for _, c := range p.siteFetcher.fetchCandidates(view, incomplete, int(float64(limit.WindowBytes)/limit.Delay.Seconds())) {
+	rate := p.timekeeper.limiter.estimateRate(p.env.PipelineDepth)
+	for _, c := range p.siteFetcher.fetchCandidates(view, incomplete, rate) {
 		p.fetcher.fetchCandidate(view, p.heights.findHeight(c.Height), c)
 	}
 }

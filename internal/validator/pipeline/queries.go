@@ -38,20 +38,6 @@ func (p *Pipeline) HasLikelyWinner() bool {
 	return c != nil && c.block != nil
 }
 
-// AvoidsRemoteDownloads reports whether a block from another site would only repeat bytes on a needed link. The tip
-// of such a site always trails the others' claims, and its fetcher obtains the blocks that consensus has named.
-func (p *Pipeline) AvoidsRemoteDownloads(view component.View) bool {
-	mesh := p.peers.Mesh
-	if !mesh.IsOwnSiteNeeded() || p.peers.IsFarBehind(view) {
-		return false
-	}
-	turn := uint64((view.Now - view.ProgressAt) / (lateRoundTrips * mesh.GetNeededRoundTrip()))
-	if turn == 0 && p.peers.GetNetworkHeight() < view.Height+decidedCandidateCount {
-		return true
-	}
-	return mesh.ChoosePreferred(mesh.GetSite(), turn) != view.Self
-}
-
 // GetBlockInterval returns the least interval between proposals whose parent is not full.
 func (p *Pipeline) GetBlockInterval() time.Duration {
 	return p.timekeeper.getBlockInterval(p.heights.getActive().epoch, false)

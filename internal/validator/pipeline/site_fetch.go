@@ -17,7 +17,7 @@ import (
 
 const (
 	// fetcherTermMs of block time have the same fetcher, which bounds the harm of one that delivers slowly.
-	fetcherTermMs = 30_000
+	fetcherTermMs = 60_000
 	// The next member takes over if the lowest incomplete block gains no batch for silentRoundTrips, or is still
 	// incomplete after lateRoundTrips.
 	silentRoundTrips, lateRoundTrips = 4, 8
@@ -57,7 +57,7 @@ type siteFetchState struct {
 }
 
 // fetchCandidates asks for what the incomplete candidates lack. They are in order of height. bytesPerSecond is the
-// rate for which the blocks are sized. It returns those that this validator must fetch for its site without stripes.
+// expected rate of the links. It returns those that this validator must fetch for its site without stripes.
 func (f *siteFetcher) fetchCandidates(
 	view component.View, incomplete []*candidate, bytesPerSecond int,
 ) (unstriped []*candidate) {
@@ -104,6 +104,10 @@ func (f *siteFetcher) hasFailed(view component.View, fetch *stripedFetch) bool {
 		return false
 	}
 	fetch.candidate.fetch.failureCount++
+	if fetch.isUnderestimated() {
+		fetch.candidate.fetch.minPlannedBytes = len(fetch.stripes) * wire.MaxStripeBytes
+		return true
+	}
 	for _, suspect := range fetch.listSuspects() {
 		for _, w := range f.windows {
 			w.excludeSuspect(view.Now, suspect)
@@ -181,7 +185,7 @@ func (f *siteFetcher) listWindows(initialBytes float64) (windows []*linkWindow) 
 		index := slices.IndexFunc(f.windows, func(w *linkWindow) bool { return w.site == site })
 		if index < 0 {
 			index = len(f.windows)
-			maxStripes := max(initialBytes/stripeBytes/float64(len(f.sites)-1), minWindowStripes)
+			maxStripes := max(initialBytes/stripeBytes/float64(len(f.sites)-1), initialWindowStripes)
 			f.windows = append(f.windows, &linkWindow{
 				site: site, maxStripes: maxStripes, sources: map[string]*stripeSource{},
 			})
@@ -231,7 +235,8 @@ func (f *siteFetcher) getFetch(c *candidate) *stripedFetch {
 	f.lastID++
 	missing := c.ListMissingIndexes()
 	f.env.Emit(event.BatchesFetched{Count: len(missing)})
-	f.fetches = append(f.fetches, newStripedFetch(c, f.lastID, missing, c.EstimateMissingBytes(f.operationBytes)))
+	byteCount := max(c.EstimateMissingBytes(f.operationBytes), c.fetch.minPlannedBytes)
+	f.fetches = append(f.fetches, newStripedFetch(c, f.lastID, missing, byteCount))
 	return f.fetches[len(f.fetches)-1]
 }
 

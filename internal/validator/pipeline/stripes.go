@@ -89,6 +89,17 @@ func (f *stripedFetch) joinStripes(now time.Duration) (message *wire.Batches) {
 	return &wire.Batches{Encoded: encoded}
 }
 
+// isUnderestimated reports whether most of the joined stripes were too large to be sent.
+func (f *stripedFetch) isUnderestimated() bool {
+	var emptyCount int
+	for _, s := range f.stripes {
+		if len(s.data) == 0 {
+			emptyCount++
+		}
+	}
+	return 2*emptyCount > len(f.stripes)
+}
+
 // listSuspects returns the sources of the first batch that the joined stripes have not supplied. One of them has sent
 // false data.
 func (f *stripedFetch) listSuspects() (suspects []*peers.Peer) {
@@ -117,7 +128,8 @@ func (f *stripedFetch) listSuspects() (suspects []*peers.Peer) {
 // maxSuspects stripes hold a batch of the usual size.
 const maxSuspects = 6
 
-// buildStripe returns the answer to request from block, or nil if request does not fit it.
+// buildStripe returns the answer to request from block, or nil if request does not fit it. A stripe that would be too
+// large has no data.
 func buildStripe(block *chain.Block, request *wire.StripeRequest) *wire.Stripe {
 	var totalBytes int
 	for index := range request.Batches.IterateIndexes() {
@@ -128,10 +140,11 @@ func buildStripe(block *chain.Block, request *wire.StripeRequest) *wire.Stripe {
 	}
 	start := totalBytes * int(request.Index) / int(request.Count)
 	end := totalBytes * (int(request.Index) + 1) / int(request.Count)
+	answer := &wire.Stripe{ID: request.ID, Index: request.Index}
 	if end-start > wire.MaxStripeBytes {
-		return nil
+		return answer
 	}
-	answer := &wire.Stripe{ID: request.ID, Index: request.Index, Data: make([]byte, 0, end-start)}
+	answer.Data = make([]byte, 0, end-start)
 	var offset int
 	appendPart := func(part []byte) {
 		answer.Data = append(answer.Data, part[min(max(start-offset, 0), len(part)):min(max(end-offset, 0), len(part))]...)

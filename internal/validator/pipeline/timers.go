@@ -151,7 +151,9 @@ func (t *timekeeper) isProposerDown(view component.View, state *heightState) boo
 // observeDecision adapts the policy to a height that decided c in round.
 func (t *timekeeper) observeDecision(now time.Duration, state *heightState, c *candidate, round int32) {
 	if roundTrip := t.peers.Mesh.GetNeededRoundTrip(); roundTrip > 0 {
-		t.limiter.recordDecision(now, c.arrivedAt.GetOr(now), roundTrip, c.CountBytes())
+		if round == 0 { // The site may have fetched the batches for an earlier round.
+			t.limiter.recordDecision(now, c.arrivedAt.GetOr(now), roundTrip, c.CountBytes())
+		}
 		return // The other estimates are for the time after the link has recovered.
 	}
 	if round == 0 && c.precommittedAt.IsSet() {

@@ -174,16 +174,25 @@ func (r *Router) broadcastOnPath(path uint8, batches []*chain.Batch) {
 	// One copy leaves a slow site. It then reaches all other sites at about the same time, so no proposer names a batch
 	// that the others cannot have.
 	switch site, handover := r.mesh.Links.FindHandoverSite(), (wire.Relayed{Hop: wire.HopHandover, Path: path}); {
-	case isSecondPath(path):
 	case r.mesh.IsOwnSiteNeeded():
-		for single := range slices.Chunk(batches, 1) { // The pacer joins small messages, and hurries only large ones.
-			r.sendGrouped(handover, single, r.chooseHandoverReceiver)
-		}
-	case site >= 0:
+		handOverSingly(r, handover, batches)
+	case site >= 0 && !isSecondPath(path):
 		r.sendToCarriers(site, handover, batches)
 	}
 	r.sendToOtherSites(wire.Relayed{Path: path}, batches)
 	r.sendToCarriers(r.site, wire.Relayed{Hop: wire.HopDistribute, Path: path, OriginSite: uint8(r.site)}, batches)
+}
+
+// handOverSingly sends batches out of a site that the quorum needs. The pacer joins small messages, and hurries only
+// large ones. A small batch gets a second copy on another link, since a loss would delay it by seconds.
+func handOverSingly(r *Router, request wire.Relayed, batches []*chain.Batch) {
+	for _, batch := range batches {
+		if !isSecondPath(request.Path) || len(batch.Encoded) <= component.StripedBytes/2 {
+			r.sendBatchRequest(request, []*chain.Batch{batch}, func() int {
+				return r.chooseHandoverReceiver(batch, request.Path)
+			})
+		}
+	}
 }
 
 // sendToOtherSites sends batches from the local site along the route of the path of request.

@@ -60,12 +60,16 @@ func (t *topology) divertNeededLinks(route []byte) {
 
 // chooseHandoverReceiver returns the validator that broadcasts batch for a site that the quorum needs. The batches are
 // spread over all links. On each, a member has one receiver, so the rate of that connection bounds what it sends.
-func (t *topology) chooseHandoverReceiver(batch *chain.Batch) int {
+func (t *topology) chooseHandoverReceiver(batch *chain.Batch, path uint8) int {
 	sites := t.mesh.ListNeededLinks()
 	if len(sites) == 0 {
 		return component.NoValidator
 	}
-	site := sites[peers.DrawSeed(uint64(batch.GetShortID())+t.height, 0)%uint64(len(sites))]
+	seed := peers.DrawSeed(uint64(batch.GetShortID())+t.height, 0)
+	if isSecondPath(path) {
+		seed++
+	}
+	site := sites[seed%uint64(len(sites))]
 	members := t.epoch.GetSiteMembers(site)
 	connected := slices.DeleteFunc(slices.Clone(members), t.mesh.IsAvoided)
 	if len(connected) == 0 {

@@ -76,6 +76,8 @@ type Environment struct {
 	OnForwardExpired   func(batchID chain.Hash)
 	// SetThrottled says whether the link to a peer is throttled. The start of that may discard the frames for the peer.
 	SetThrottled func(peer string, isThrottled bool)
+	// SetSelfPaced says whether the link to a peer is a needed one, on which the validator controls congestion itself.
+	SetSelfPaced func(peer string, isSelfPaced bool)
 	// ResetSession disconnects a peer, which discards the frames from it too. It connects again.
 	ResetSession func(peer string)
 	// OnEpochs names the current epoch, then the adjacent ones whose validators are also peers.

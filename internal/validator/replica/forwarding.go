@@ -27,8 +27,11 @@ func advanceForwarding(r *Replica) {
 
 // discardBacklogs clears a slow link of what was sent or requested before its throttle. That would take it a minute.
 func discardBacklogs(r *Replica) {
-	if throttled := r.env.Outbox.ThrottledPeers; !maps.Equal(throttled, r.throttledPeers) {
+	throttled, isNeeded := r.peers.Throttle.GetSlowPeers(), r.peers.Mesh.HasNeededLinks()
+	if !maps.Equal(throttled, r.throttledPeers) || isNeeded != r.hadNeededLinks {
+		r.hadNeededLinks = isNeeded
 		for _, validator := range r.getView().Epoch.Validators {
+			r.host.SetSelfPaced(validator.Name, isNeeded && throttled[validator.Name])
 			if name := validator.Name; throttled[name] != r.throttledPeers[name] {
 				r.host.SetThrottled(name, throttled[name])
 			}

@@ -78,6 +78,7 @@ type Replica struct {
 	forwardServer *forwarding.Server
 	// throttledPeers are those of the last calls of Environment.SetThrottled.
 	throttledPeers map[string]bool
+	hadNeededLinks bool // At that time.
 	pacer          *forwarding.Pacer
 	forks          *fork.Detector
 	feed           *observation.Feed
@@ -272,8 +273,7 @@ func (r *Replica) advanceCatchUp() {
 		}
 	}
 	if !r.snapshots.ReplacesBlocks() {
-		isLocalOnly := r.forwarder.IsDownloadPaused(r.now) || r.peers.SlowLinks.IsAtOnset(r.now) ||
-			r.pipeline.AvoidsRemoteDownloads(r.getView())
+		isLocalOnly := r.forwarder.IsDownloadPaused(r.now) || r.peers.SlowLinks.IsAtOnset(r.now)
 		r.downloader.RequestBlocks(r.getView(), r.pipeline.HasLikelyWinner(), isLocalOnly,
 			r.feed.ListKeptSources(r.getView())...)
 	}

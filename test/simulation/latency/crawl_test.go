@@ -40,9 +40,9 @@ func TestCrawlingSiteGetsItsReceiptsWithinFiveSeconds(t *testing.T) {
 	recovery.assertAtMost(s, 5*time.Second, 10*time.Second)
 }
 
-// The cut of a second site makes every quorum need the slow one. Without the throttle, gaps reach 17 s there.
+// The cut of a second site makes every quorum need the slow one.
 func TestChainContinuesIfItComesToNeedTheCrawlingSite(t *testing.T) {
 	options := newCrawlOptions(t, 40*time.Second, "4000,cut,asia-east,\n41000,heal,asia-east,\n")
 	options.Scenario.Rate = 100
-	commitGap.assertAtMost(runSweep(t, options), 25*time.Second, 30*time.Second)
+	commitGap.assertAtMost(runSweep(t, options), 20*time.Second, 25*time.Second)
 }

@@ -15,6 +15,9 @@ const (
 	// ResponseBytes is the size after which a server adds no further block to a response.
 	ResponseBytes = 1 << 20
 
+	// linkResponseBytes replace ResponseBytes on slow links, where those would take longer than their timeout.
+	linkResponseBytes = 192 << 10
+
 	// RetryDelay is the time for which a peer gets no request after it has failed.
 	RetryDelay = 2 * time.Second
 
@@ -87,6 +90,9 @@ type Syncer struct {
 	rotation         int
 	// TipBytes is the size of the latest block, and the estimate for the next.
 	TipBytes int
+	// LinkRequestCount, if not 0, replaces requestLimit, for sources that are spread over slow links. A request takes
+	// seconds there, so a limit that grows with each response would leave most links idle.
+	LinkRequestCount int
 }
 
 // New returns an idle Syncer. rotation makes validators start with different sources.
@@ -104,8 +110,9 @@ func (s *Syncer) PlanRequests(now time.Duration, height uint64, sources []Source
 	sources = slices.DeleteFunc(slices.Clone(sources), func(source Source) bool {
 		return !s.isAvailable(now, source.Peer)
 	})
-	limit := height + uint64(2*s.requestLimit*s.blocksPerRequest)
-	for first := height + 1; first <= limit && activeCount < s.requestLimit; first++ {
+	requestLimit := cmp.Or(s.LinkRequestCount, s.requestLimit)
+	limit := height + uint64(2*(requestLimit+s.LinkRequestCount)*s.blocksPerRequest)
+	for first := height + 1; first <= limit && activeCount < requestLimit; first++ {
 		if !s.isNeeded(first) {
 			continue
 		}
@@ -273,8 +280,12 @@ func (s *Syncer) HandleResponse(now time.Duration, height uint64, peer string, r
 	} else if !request.isOverdue {
 		delete(s.failedAt, peer)
 		s.requestLimit = min(s.requestLimit+1, maxRequests)
+		targetBytes := ResponseBytes
+		if s.LinkRequestCount > 0 {
+			targetBytes = linkResponseBytes
+		}
 		s.blocksPerRequest = max(1,
-			min(2*s.blocksPerRequest, maxRequestBlocks, ResponseBytes*len(response.Blocks)/max(responseBytes, 1)))
+			min(2*s.blocksPerRequest, maxRequestBlocks, targetBytes*len(response.Blocks)/max(responseBytes, 1)))
 	}
 }
 

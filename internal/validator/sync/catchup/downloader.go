@@ -123,12 +123,12 @@ func (d *Downloader) RequestBlocks(view component.View, isHeld, isLocalOnly bool
 	}
 	d.nextPlan = view.Now + planInterval
 	d.env.WakeAt(d.nextPlan)
-	sources := d.selectSources(view, isLocalOnly)
+	sources := d.selectSources(view, isHeld, isLocalOnly)
 	for _, p := range observers {
 		sources = append(sources, blocksync.Source{Peer: p.Name, BaseHeight: p.BaseHeight, Height: p.Height})
 	}
 	requests := d.requests.PlanRequests(view.Now, view.Height, sources)
-	if !d.peers.IsFarBehind(view) { // Otherwise throughput counts, and copies would reduce it.
+	if !d.peers.IsFarBehind(view) && !d.peers.Mesh.IsOwnSiteNeeded() { // Otherwise copies would reduce the throughput.
 		requests = append(requests, d.requests.PlanHedge(view.Now, view.Height, sources)...)
 	}
 	for _, request := range requests {
@@ -143,20 +143,26 @@ func (d *Downloader) RequestBlocks(view component.View, isHeld, isLocalOnly bool
 	}
 }
 
-func (d *Downloader) selectSources(view component.View, isLocalOnly bool) []blocksync.Source {
+func (d *Downloader) selectSources(view component.View, isHeld, isLocalOnly bool) []blocksync.Source {
 	sources := listSources(view, d.peers)
 	if networkHeight := d.peers.GetNetworkHeight(); networkHeight > view.Height && !d.peers.IsFarBehind(view) {
 		for index := range sources { // Otherwise those that claim the most would all be asked first.
 			sources[index].Height = min(sources[index].Height, networkHeight)
 		}
 	}
-	if !isLocalOnly {
-		return d.sharing.preferOwnSite(view, d.peers, sources)
+	d.requests.LinkRequestCount = 0
+	switch {
+	case isLocalOnly:
+		d.sharing = siteSharing{} // The leader gets no blocks either, and its followers would all leave it.
+		return slices.DeleteFunc(sources, func(source blocksync.Source) bool {
+			return d.peers.Mesh.IsRemote(d.peers.FindPeer(source.Peer))
+		})
+	case d.peers.Mesh.IsOwnSiteNeeded() && view.Self != component.NoValidator:
+		d.requests.LinkRequestCount = sourcesPerLink * (len(view.Epoch.Sites) - 1)
+		d.sharing.preferOwnSite(view, d.peers, nil) // It tells the neighbors of each new height.
+		return selectInNeededSite(d.env, view, d.peers, sources, isHeld)
 	}
-	d.sharing = siteSharing{} // The leader gets no blocks either, and its followers would all leave it.
-	return slices.DeleteFunc(sources, func(source blocksync.Source) bool {
-		return d.peers.Mesh.IsRemote(d.peers.FindPeer(source.Peer))
-	})
+	return d.sharing.preferOwnSite(view, d.peers, sources)
 }
 
 func listSources(view component.View, table *peers.Table) (sources []blocksync.Source) {
