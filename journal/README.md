@@ -23,6 +23,8 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [late-signers](decisions/consensus/late-signers.md) | How does the backlog of a site that returns enter without delaying the others? |
 | [catch-up](decisions/consensus/catch-up.md) | How does a validator that is behind get its blocks? |
 | [crawling-site](decisions/consensus/crawling-site.md) | How do firms get receipts over links that cannot carry the blocks? |
+| [slow-site-rule](decisions/consensus/slow-site-rule.md) | When is a site slow, and when does the quorum need it? |
+| [forwarded-reads](decisions/consensus/forwarded-reads.md) | How does a slow site answer the reads that payments need? |
 | [slow-link-queues](decisions/consensus/slow-link-queues.md) | Why does a slow site of 20 validators get its receipts late? |
 | [throughput](decisions/consensus/throughput.md) | What limits the transfer rate, and what raised it? |
 | [orders](decisions/consensus/orders.md) | How does a proposer stop waiting for its predecessor's execution, and what limits the rate then? |
@@ -426,6 +428,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [key-roles-overflow-member-list](bugs/clients/key-roles-overflow-member-list.md) | Participants' key roles pushed the list of members past 24 MiB, and nobody could pay |
 | [new-holds-time-out-with-distant-endpoint](bugs/clients/new-holds-time-out-with-distant-endpoint.md) | New holds timed out if every endpoint was distant |
 | [new-holds-time-out-with-distant-witness](bugs/clients/new-holds-time-out-with-distant-witness.md) | New holds timed out if the second validator was distant |
+| [private-payments-stop-in-crawling-site](bugs/clients/private-payments-stop-in-crawling-site.md) | Payments with a memo stopped after two minutes in a slow site |
 | [read-witnesses](bugs/clients/read-witnesses.md) | Reads that one validator decided |
 | [one-validator-counted-twice](bugs/clients/one-validator-counted-twice.md) | One validator confirmed its own denial |
 | [readiness-at-each-read](bugs/clients/readiness-at-each-read.md) | Paused and cut-off nodes stayed ready |
@@ -433,6 +436,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [receipt-file-refuses-own-receipt](bugs/clients/receipt-file-refuses-own-receipt.md) | A repeated command refused the receipt that it had saved |
 | [refused-operations-stall-go-client](bugs/clients/refused-operations-stall-go-client.md) | Many refused operations delay a Go client's valid ones |
 | [released-hold-receipt-says-settled](bugs/clients/released-hold-receipt-says-settled.md) | The receipt of a released hold says `settled` |
+| [repeated-hold-exceeds-timeout](bugs/clients/repeated-hold-exceeds-timeout.md) | A hold's repeat exceeded its timeout at a round trip of 1.6 s |
 | [restart-serves-older-balance](bugs/clients/restart-serves-older-balance.md) | A restarted validator served a height below a receipt's |
 | [retired-keys-forge-new-receipt](bugs/clients/retired-keys-forge-new-receipt.md) | Retired keys forged a receipt for an offline verifier |
 | [sdk-pays-forgotten-id](bugs/clients/sdk-pays-forgotten-id.md) | An SDK paid a forgotten ID again |
@@ -443,6 +447,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [status-omits-late-return](bugs/clients/status-omits-late-return.md) | `status` showed a fully returned transfer as not returned |
 | [stream-ignores-resend-after-snapshot](bugs/clients/stream-ignores-resend-after-snapshot.md) | A stream ignored the resend of a dropped batch |
 | [suggestion-prints-escaped-tab](bugs/clients/suggestion-prints-escaped-tab.md) | A mistyped command suggested `\ttransfer` |
+| [transfer-command-fails-in-crawling-site](bugs/clients/transfer-command-fails-in-crawling-site.md) | `transfer` sent nothing through a slow site's validators |
 | [typescript-async-history-pays-twice](bugs/clients/typescript-async-history-pays-twice.md) | The TypeScript client paid twice if idHistory was an async function |
 | [typescript-batch-loses-order](bugs/clients/typescript-batch-loses-order.md) | submitBatch executed out of order after a change of the blinding key |
 | [typescript-block-stream](bugs/clients/typescript-block-stream.md) | The TypeScript entry stream fell behind, stopped, or missed an archive |
@@ -470,13 +475,16 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | Entry | Symptom |
 |---|---|
 | [block-time-ahead](bugs/consensus/block-time-ahead.md) | A block time in the future stopped payments and passed for fresh |
+| [crawling-site-starves-at-two-second-blocks](bugs/consensus/crawling-site-starves-at-two-second-blocks.md) | With blocks 2 s apart, a slow site's receipts starved |
 | [duplicate-self-not-reported](bugs/consensus/duplicate-self-not-reported.md) | A validator that had seen a duplicate's vote did not report `duplicate_self` |
+| [epoch-change-stops-slow-site](bugs/consensus/epoch-change-stops-slow-site.md) | After an epoch change, a slow site got no receipts |
 | [future-queue-replays](bugs/consensus/future-queue-replays.md) | Replays from the future queue were charged to no peer's share |
 | [handshakes-from-own-address](bugs/consensus/handshakes-from-own-address.md) | A flood of handshakes from a member's own address |
 | [invalid-approvals-exceed-their-weight](bugs/consensus/invalid-approvals-exceed-their-weight.md) | Invalid approvals cost more than their weight |
 | [marks-renew-each-other](bugs/consensus/marks-renew-each-other.md) | After a flood's onset, honest signers stay marked |
 | [own-changes-stall-chain](bugs/consensus/own-changes-stall-chain.md) | One participant's own changes stopped all commits for up to a minute |
 | [preconditions-cause-uncounted-lookups](bugs/consensus/preconditions-cause-uncounted-lookups.md) | Refused preconditions caused lookups that no limit counted |
+| [rate-limited-site-gets-no-receipts](bugs/consensus/rate-limited-site-gets-no-receipts.md) | A site whose links lost only bandwidth got no receipts |
 | [relayed-batches-block-thread](bugs/consensus/relayed-batches-block-thread.md) | Work of one peer that was not charged to it |
 | [replay-buckets-emptied](bugs/consensus/replay-buckets-emptied.md) | One member emptied every proposer's replay bucket |
 | [restarted-validator-never-catches-up](bugs/consensus/restarted-validator-never-catches-up.md) | A restarted validator fell ever further behind |

@@ -272,6 +272,33 @@ func TestSilenceOfLinksThatAreKnownToBeSlowDoesNotEndForwarding(t *testing.T) {
 	}
 }
 
+func TestSessionsThatEndAtTheOnsetDoNotEndForwarding(t *testing.T) {
+	s := startCrawl(t)
+	s.addLinkFault(linkFault{selects: crossesSlowLink, delay: 2 * time.Second})
+	s.addLinkFault(linkFault{isCut: true, selects: func(from, to *machine) bool {
+		return crossesSlowLink(from, to) && from.site != 1 && to.site != 1
+	}})
+	eventCount := 0
+	s.origin.process.onEvent = func(reported event.Event) {
+		if changed, isChange := reported.(event.SiteStateChanged); isChange && changed.State == "needed" {
+			eventCount++
+		}
+	}
+	s.runFor(8 * time.Second)
+	require.Zero(t, eventCount)
+}
+
+func TestSiteThatIsDownIsNotNeededInAStall(t *testing.T) {
+	t.Parallel()
+	s := startScenario(t, newConfig(1, 8, 4))
+	s.addLinkFault(linkFault{selects: crossesSlowLink, isCut: true})
+	s.runFor(10 * time.Second)
+	s.dropVotes(func(_ *machine, vote chain.Vote) bool { return vote.Validator == 1 })
+	changeCount := s.countEvents(event.SiteStateChanged{})
+	s.runFor(10 * time.Second)
+	require.Equal(t, changeCount, s.countEvents(event.SiteStateChanged{}))
+}
+
 func TestEachCommitCrossesTheSlowLinksOnce(t *testing.T) {
 	s := startCrawl(t)
 	s.requireForwardedResult(s.clients.buildLargeBatch(0, 1), 3*time.Second)

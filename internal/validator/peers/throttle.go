@@ -93,9 +93,12 @@ func (t *Throttle) Advance(view component.View) {
 		isNeeded = !t.hasQuorumWithout(slowSites, t.isConnected)
 		t.neededHeight = max(view.Height, t.networkHeight)
 	}
-	if slowSites.Has(mesh.site) {
+	switch {
+	case t.areLinksCut(view.Now, failedSites): // To wait for such a site would only prolong a stall.
+		isNeeded = false
+	case slowSites.Has(mesh.site):
 		isNeeded = t.isOwnSiteNeeded(view, slowSites, isNeeded)
-	} else {
+	default:
 		isNeeded = t.areOtherSitesNeeded(view, slowSites, isNeeded)
 	}
 	t.publishVerdict(slowSites, failedSites, isNeeded)
@@ -121,6 +124,16 @@ func (t *Throttle) listSlowSites(view component.View, failedSites chain.Bitmap) 
 	return slowSites
 }
 
+// areLinksCut reports whether no frame has come from any of sites for newsTimeout.
+func (t *Throttle) areLinksCut(now time.Duration, sites chain.Bitmap) bool {
+	for site := range sites.IterateIndexes() {
+		if now < t.table.links[site].heardAt+newsTimeout {
+			return false
+		}
+	}
+	return true
+}
+
 func (t *Throttle) isMinority(sites chain.Bitmap) bool {
 	return 2*t.sumStakeWithout(sites, func(int) bool { return true }) > t.table.epoch.GetTotalStake()
 }
@@ -138,11 +151,11 @@ func (t *Throttle) isOwnSiteNeeded(view component.View, ownSite chain.Bitmap, wa
 	if t.networkHeight > view.Height { // The own tip then rises by the download, in a stall too.
 		progressAt = t.networkProgressAt
 	}
-	deadline := max(progressAt+newsTimeout, t.slowSince+onsetTimeout)
-	if !t.hasQuorumWithout(ownSite, t.isConnected) { // That alone proves nothing: sessions time out in a deep queue.
-		deadline = progressAt + stallTimeout
+	timeout := newsTimeout
+	if !t.hasQuorumWithout(ownSite, t.isConnected) { // That alone proves nothing: sessions time out on slow links.
+		timeout = stallTimeout
 	}
-	return view.Now >= deadline
+	return view.Now >= max(progressAt+timeout, t.slowSince+onsetTimeout)
 }
 
 // areOtherSitesNeeded keeps slowSites needed until the others are a quorum of the votes for the tip.

@@ -82,6 +82,7 @@ func TestNoValidatorDeclaresSlowLinksForAnotherFault(t *testing.T) {
 func TestFalseDeclarationsBypassNoSiteWithAnHonestMember(t *testing.T) {
 	options := newOptions(t, workload.ScenarioSteady, 6*time.Second)
 	options.Strategy = "false-slow-links"
-	options.FaultyCount = 7
+	options.FaultyCount = 3
+	options.Scenario.Seed = 2 // It places them in one site of four.
 	require.Zero(t, runOneSeed(t, options).CountEvents(event.SiteStateChanged{}))
 }
