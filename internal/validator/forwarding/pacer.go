@@ -16,7 +16,9 @@ const (
 	// A flow may be burstBytes, or at a high rate burstTime, ahead of its rate.
 	burstBytes, burstTime = 3 * packetBytes, 10 * time.Millisecond
 	// For onsetDrainTime a new flow's queue may hold earlier packets. So it has no burst, and its delays set no rate.
-	onsetDrainTime        = 2500 * time.Millisecond
+	onsetDrainTime = 2500 * time.Millisecond
+	maxReadDelay   = 3 * time.Second
+	// A flow's queue delay fades by the time without samples over queueDelayFadeDivisor.
 	queueDelayFadeDivisor = 10
 	// A flow without a frame for flowLifetime is forgotten, with its rate.
 	flowLifetime = time.Minute
@@ -159,11 +161,26 @@ func (p *Pacer) getLead(now time.Duration, f *flow) time.Duration {
 	return max(f.rate.getDuration(freeBytes), burstTime)
 }
 
+// getSendTime returns when the next packet of f may leave. The answer to a read lets the other flows to its site go
+// first, for up to maxReadDelay.
+func (p *Pacer) getSendTime(now time.Duration, f *flow) time.Duration {
+	sendAt := f.nextSendAt - p.getLead(now, f)
+	if slices.ContainsFunc(f.queue, func(m queuedMessage) bool { return wire.Type(m.encoded[0]) != wire.TypeReadResponse }) {
+		return sendAt
+	}
+	for _, other := range p.flows {
+		if other != f && other.site == f.site {
+			sendAt = max(sendAt, min(other.nextSendAt, f.queue[0].queuedAt+maxReadDelay))
+		}
+	}
+	return sendAt
+}
+
 func (p *Pacer) sendDuePackets(view component.View, f *flow) {
 	for len(f.queue) > 0 {
 		if !p.isPaced(view, f.peer) {
 			f.nextSendAt = view.Now
-		} else if !p.env.HasReached(view.Now, f.nextSendAt-p.getLead(view.Now, f)) {
+		} else if !p.env.HasReached(view.Now, p.getSendTime(view.Now, f)) {
 			return
 		}
 		f.rate.isLimited = f.rate.isLimited || view.Now >= f.queue[0].queuedAt+minLimitedDelay
