@@ -80,7 +80,9 @@ func (b *bandwidthProbe) sendRequest(view component.View, t *Table) {
 		return
 	}
 	site := (t.site + 1 + int(term%uint64(len(t.links)-1))) % len(t.links)
-	canAnswer := func(index int) bool { return t.members[index].Protocol >= wire.SlowLinksPeerProtocol }
+	canAnswer := func(index int) bool {
+		return t.members[index] != nil && t.members[index].Protocol >= wire.SlowLinksPeerProtocol
+	}
 	index := t.ChooseMember(site, DrawSeed(term, site)+b.requestCount/requestsPerPeer, component.NoValidator, canAnswer)
 	if index == component.NoValidator || !canAnswer(index) || t.links[site].measured >= SlowRoundTrip {
 		return
