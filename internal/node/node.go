@@ -152,6 +152,7 @@ func (n *node) openReplica(directory disk.FS, watermark disk.File, bootNonce uin
 	if n.remoteSigner != nil {
 		config.RemoteSigner = n.remoteSigner
 	}
+	slowLinks := transport.SlowLinks{Mesh: n.mesh}
 	if n.loop.replica, err = replica.Open(config, replica.Environment{
 		Clock: n.loop.clock, Network: meshNetwork{n.mesh}, Disk: directory, Verifier: n.verifier, Logger: n.log,
 		RunAsync: n.loop.runAsync, OnCommit: n.publishCommit, OnEpochs: n.mesh.SetPeers,
@@ -159,7 +160,7 @@ func (n *node) openReplica(directory disk.FS, watermark disk.File, bootNonce uin
 			n.api.Forwarded.PublishResults(commit, results)
 		},
 		OnForwardExpired: func(batchID chain.Hash) { n.api.Forwarded.PublishExpiry(batchID) },
-		SetThrottled:     n.mesh.SetThrottled, SetSelfPaced: n.mesh.SetSelfPaced, ResetSession: n.mesh.ResetSession,
+		SetThrottled:     slowLinks.SetThrottled, SetSelfPaced: slowLinks.SetSelfPaced, ResetSession: slowLinks.ResetSession,
 		ChargePeer:      n.loop.inputs.ChargePeer,
 		GetPeerProtocol: n.mesh.GetPeerProtocol, IsValidatorPeer: n.mesh.IsValidator,
 	}); err != nil {

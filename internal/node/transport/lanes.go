@@ -31,6 +31,9 @@ var (
 	errCancelled = errors.New("its link is throttled, and its answers are no longer needed")
 )
 
+// SlowLinks takes the replica's verdicts on the links of a Mesh.
+type SlowLinks struct{ Mesh *Mesh }
+
 type throttleChange struct {
 	isThrottled bool
 	changedAt   time.Time
@@ -46,8 +49,8 @@ func (p *peer) getThrottledTime(now time.Time) time.Duration {
 
 // SetThrottled says whether the link to peer is too slow for consensus. The start of a throttle discards the backlog
 // that the kernel's acknowledgements show, so a wrong verdict discards nothing.
-func (m *Mesh) SetThrottled(name string, isThrottled bool) {
-	p := m.findPeer(name)
+func (l SlowLinks) SetThrottled(name string, isThrottled bool) {
+	p := l.Mesh.findPeer(name)
 	if p == nil {
 		return
 	}
@@ -60,15 +63,15 @@ func (m *Mesh) SetThrottled(name string, isThrottled bool) {
 // SetSelfPaced says whether the caller paces its frames to peer and controls congestion itself. The connections then
 // use reno. BBR would hold a frame for a round trip every 10 s, and pace the others at the rate that it has last seen.
 // See journal/decisions/consensus/needed-slow-site.md.
-func (m *Mesh) SetSelfPaced(name string, isSelfPaced bool) {
-	if p := m.findPeer(name); p != nil {
+func (l SlowLinks) SetSelfPaced(name string, isSelfPaced bool) {
+	if p := l.Mesh.findPeer(name); p != nil {
 		p.isSelfPaced.Store(isSelfPaced)
 	}
 }
 
 // ResetSession ends the session with peer, and with it what the peer has queued for this validator.
-func (m *Mesh) ResetSession(name string) {
-	if p := m.findPeer(name); p != nil {
+func (l SlowLinks) ResetSession(name string) {
+	if p := l.Mesh.findPeer(name); p != nil {
 		if current := p.session.Load(); current != nil {
 			current.reset(errCancelled)
 		}

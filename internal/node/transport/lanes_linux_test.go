@@ -16,8 +16,8 @@ func TestSessionContinuesOnOneConnectionUntilItsThrottleEnds(t *testing.T) {
 	for closed := range laneCount {
 		first, second := startNode(t, "firm-a"), startNode(t, "firm-b")
 		connectNodes(t, first, second)
-		first.SetThrottled("firm-b", true)
-		second.SetThrottled("firm-a", true)
+		SlowLinks{first.Mesh}.SetThrottled("firm-b", true)
+		SlowLinks{second.Mesh}.SetThrottled("firm-a", true)
 		var backlogBytes [laneCount]uint64
 		backlogBytes[closed] = 1 << 20
 		local, remote := getSession(first, second), getSession(second, first)
@@ -26,8 +26,8 @@ func TestSessionContinuesOnOneConnectionUntilItsThrottleEnds(t *testing.T) {
 		requireSession(t, first, second)
 		require.Nil(t, local.senders[closed].Load())
 
-		first.SetThrottled("firm-b", false)
-		second.SetThrottled("firm-a", false)
+		SlowLinks{first.Mesh}.SetThrottled("firm-b", false)
+		SlowLinks{second.Mesh}.SetThrottled("firm-a", false)
 		waitUntil(t, "both ends have the lane again", func() bool {
 			return local.senders[closed].Load() != nil && remote.senders[closed].Load() != nil
 		})
@@ -39,8 +39,8 @@ func TestSessionContinuesOnOneConnectionUntilItsThrottleEnds(t *testing.T) {
 func TestSessionOnOneConnectionEndsWithItsPeer(t *testing.T) {
 	first, second := startNode(t, "firm-a"), startNode(t, "firm-b")
 	connectNodes(t, first, second)
-	first.SetThrottled("firm-b", true)
-	second.SetThrottled("firm-a", true)
+	SlowLinks{first.Mesh}.SetThrottled("firm-b", true)
+	SlowLinks{second.Mesh}.SetThrottled("firm-a", true)
 	getSession(first, second).discardBacklog([laneCount]uint64{LaneConsensus: 1 << 20})
 	second.Close()
 	first.waitForPeer("firm-b", false)
@@ -53,7 +53,7 @@ func TestThrottleDiscardsWhatTheLinkHasNotAcknowledged(t *testing.T) {
 	waitUntil(t, "the bulk lane is open", func() bool { return current.getSender(LaneBulk).getConnection() != nil })
 	link.changeLink(wan.ActionCut, 0)
 	first.Send(second.config.Name, LaneConsensus, make([]byte, 1000))
-	first.SetThrottled(second.config.Name, true)
+	SlowLinks{first.Mesh}.SetThrottled(second.config.Name, true)
 	waitUntil(t, "the consensus lane is closed", func() bool { return current.senders[LaneConsensus].Load() == nil })
 	require.Same(t, current, getSession(first, second))
 }

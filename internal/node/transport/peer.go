@@ -20,7 +20,7 @@ type peerRecord struct {
 	addresses  []string
 	gate       *dialGate
 	isObserver bool
-	// admitsAnyKey is set by Mesh.SetStale.
+	// admitsAnyKey is set by SlowLinks.SetStale.
 	admitsAnyKey bool
 }
 
@@ -45,9 +45,9 @@ type peer struct {
 	unansweredSince atomic.Pointer[time.Time]
 	// duplicateRefusedAt is when a second process of the peer was last refused, or nil.
 	duplicateRefusedAt atomic.Pointer[time.Time]
-	// throttle is the last call of Mesh.SetThrottled, or nil.
+	// throttle is the last call of SlowLinks.SetThrottled, or nil.
 	throttle atomic.Pointer[throttleChange]
-	// isSelfPaced is the last value of Mesh.SetSelfPaced.
+	// isSelfPaced is the last value of SlowLinks.SetSelfPaced.
 	isSelfPaced atomic.Bool
 	// redial ends the dialer's backoff.
 	redial chan struct{}

@@ -35,7 +35,6 @@ type transport interface {
 	updateConnections(m *machine)
 	closeConnections(p *process, detectionDelay time.Duration)
 	transmitFrame(p *process, local *connection, lane int, frame []byte)
-	resetConnection(p *process, local *connection)
 }
 
 // network has the contract of package transport: one connection per pair of firms, with two lanes
@@ -178,32 +177,6 @@ func (c *cluster) closeConnections(p *process, detectionDelay time.Duration) {
 					local.remote.setConnection(p.firm, nil)
 				}
 			})
-		}
-	}
-}
-
-func (c *cluster) resetConnection(p *process, local *connection) {
-	p.setConnection(local.remote.firm, nil)
-	if local.remote.connections[p.firm] == local.reverse {
-		local.remote.setConnection(p.firm, nil)
-	}
-	c.updateConnections(p.machine)
-}
-
-func (p *process) resetSession(peer string) {
-	local := p.connections[p.cluster.firmsByName[peer]]
-	p.cluster.scheduleAfter(0, func() {
-		if local != nil && p.isAlive() && p.connections[local.remote.firm] == local {
-			p.cluster.transport.resetConnection(p, local)
-		}
-	})
-}
-
-// setThrottled discards the frames that wait for the link, as transport.Mesh.SetThrottled does. Both lanes stay.
-func (p *process) setThrottled(peer string, isThrottled bool) {
-	if local := p.connections[p.cluster.firmsByName[peer]]; local != nil && isThrottled {
-		for _, stream := range local.streams {
-			stream.discardQueue()
 		}
 	}
 }

@@ -65,10 +65,6 @@ func (t *tcpMesh) resetRemoteEnd(p *process, local *connection) {
 	t.sendReset(&p.host, &local.remote.host, func() { peerSession{t, local.remote, local.reverse}.closeLocalEnd() })
 }
 
-func (t *tcpMesh) resetConnection(p *process, local *connection) {
-	peerSession{t, p, local}.handleTimeout()
-}
-
 func (t *tcpMesh) closeConnections(p *process, _ time.Duration) {
 	for _, local := range p.connections {
 		if local != nil {
