@@ -18,7 +18,7 @@ const reachabilityInterval = 2 * time.Second
 const unreachableRoundTrip = time.Second
 
 // probeTimer measures the round trip to one peer, one probe at a time. The detector cannot: it replaces an overdue
-// probe, and then ignores the answer. Only operators' reports use it.
+// probe, and then ignores the answer.
 type probeTimer struct {
 	pendingProbe  *probe
 	lastRoundTrip time.Duration
@@ -44,6 +44,11 @@ func (t *probeTimer) getRoundTrip(now time.Duration) time.Duration {
 		return t.lastRoundTrip
 	}
 	return max(t.lastRoundTrip, now-t.pendingProbe.sentAt)
+}
+
+// isOverdue reports whether a probe has had no answer for backgroundInterval.
+func (t *probeTimer) isOverdue(now time.Duration) bool {
+	return t.pendingProbe != nil && now >= t.pendingProbe.sentAt+backgroundInterval
 }
 
 // hasSlowRoundTrip reports whether the round trip to p or to its site is at least unreachableRoundTrip. Only a

@@ -239,7 +239,7 @@ func (s *SlowLinks) haveAllMembersDeclared(view component.View, site int) (hasDe
 	for _, index := range s.table.epoch.GetSiteMembers(site) {
 		isDeclared, canDeclare := s.isDeclared, view.Fence <= view.Height
 		if p := s.table.members[index]; index != s.table.self {
-			canDeclare = p != nil && p.FenceHeight <= p.Height && (!p.IsSilent(view) || p.reporter != nil)
+			canDeclare = p != nil && p.FenceHeight <= p.Height && (!p.IsSilent(view) || !p.probeTimer.isOverdue(view.Now))
 			isDeclared = p != nil && p.declaration.isReceived
 		}
 		if canDeclare && !isDeclared {

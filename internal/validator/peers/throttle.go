@@ -78,7 +78,8 @@ func (t *Throttle) Advance(view component.View) {
 		t.failedAt[mesh.epoch.Sites[site]] = view.Now
 	}
 	for site := range mesh.slowLinks.IterateIndexes() { // The reports of a third site may offer a route for a moment.
-		if view.Now < t.failedAt[mesh.epoch.Sites[site]]+component.TickInterval {
+		l := &t.table.links[site]
+		if l.state != linkHealthy && l.reporter == nil && view.Now < t.failedAt[mesh.epoch.Sites[site]]+component.TickInterval {
 			failedSites.Set(site)
 		}
 	}
