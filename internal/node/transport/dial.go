@@ -39,13 +39,15 @@ type dialGate struct {
 	holder      *peer
 	// delayedAt is when monitorLinks last found a connection to the site unhealthy or backed off.
 	delayedAt time.Time
+	// frameAt is when the site's link was throttled, or has last carried a frame since then.
+	frameAt time.Time
 }
 
 // tryEnter reports whether p may dial now. A positive roundTrip is a new measurement.
 func (g *dialGate) tryEnter(p *peer, roundTrip time.Duration) bool {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if roundTrip > 0 {
+	if roundTrip > 0 && time.Since(g.frameAt) >= throttledSilence {
 		g.isCongested = roundTrip > congestedRoundTrip
 	}
 	if g.isCongested && g.holder == nil {
@@ -66,6 +68,21 @@ func (g *dialGate) recordDelay(now time.Time) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.delayedAt = now
+}
+
+// recordFrame has no effect on the nil gate of an observer.
+func (g *dialGate) recordFrame(now time.Time) {
+	if g != nil {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.frameAt = now
+	}
+}
+
+func (g *dialGate) hasRecentFrame(now time.Time) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return now.Sub(g.frameAt) < throttledSilence
 }
 
 // hasRecentDelay reports whether the round trip to the site may exceed an idle connection's retransmission timeout. g is

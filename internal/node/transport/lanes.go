@@ -39,12 +39,9 @@ type throttleChange struct {
 	changedAt   time.Time
 }
 
-// getThrottledTime returns for how long the link to the peer has been throttled, or 0.
-func (p *peer) getThrottledTime(now time.Time) time.Duration {
-	if change := p.throttle.Load(); change != nil && change.isThrottled {
-		return max(now.Sub(change.changedAt), 1)
-	}
-	return 0
+func (p *peer) isThrottled() bool {
+	change := p.throttle.Load()
+	return change != nil && change.isThrottled
 }
 
 // SetThrottled says whether the link to peer is too slow for consensus. The start of a throttle discards the backlog
@@ -55,7 +52,11 @@ func (l SlowLinks) SetThrottled(name string, isThrottled bool) {
 		return
 	}
 	p.throttle.Store(&throttleChange{isThrottled, time.Now()})
-	if current := p.session.Load(); current != nil && isThrottled {
+	if !isThrottled {
+		return
+	}
+	p.getRecord().gate.recordFrame(time.Now())
+	if current := p.session.Load(); current != nil {
 		current.markBacklog()
 	}
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/testbed/wan"
 )
 
@@ -56,4 +57,26 @@ func TestThrottleDiscardsWhatTheLinkHasNotAcknowledged(t *testing.T) {
 	SlowLinks{first.Mesh}.SetThrottled(second.config.Name, true)
 	waitUntil(t, "the consensus lane is closed", func() bool { return current.senders[LaneConsensus].Load() == nil })
 	require.Same(t, current, getSession(first, second))
+}
+
+func TestThrottledLinkThatCarriesFramesAllowsOneDialAtATime(t *testing.T) {
+	link := startEmulatedLink(t, 1, 20, 100)
+	local, remote := link.nodes[0], link.nodes[1]
+	SlowLinks{local.Mesh}.SetThrottled(remote.config.Name, true)
+	// A second validator of that site has no session, and its dials get no answer.
+	absent := chain.Validator{
+		Name: "firm-99", Site: "b", Stake: 1, ConsensusKey: chain.GeneratePrivateKey().GetPublicKey(),
+		PeerAddress: wan.GetMachineAddress(1, 1).String() + ":7400",
+	}
+	validators := []chain.Validator{local.describe(), remote.describe(), absent}
+	validators[0].Site, validators[1].Site = "a", "b"
+	local.SetPeers(buildEpoch(t, validators...))
+	SlowLinks{local.Mesh}.SetThrottled(absent.Name, true)
+	gate := local.findPeer(absent.Name).getRecord().gate
+	waitUntil(t, "the gate is congested", func() bool {
+		gate.mutex.Lock()
+		defer gate.mutex.Unlock()
+		return gate.isCongested
+	})
+	require.Zero(t, link.countResets())
 }

@@ -20,8 +20,9 @@ const (
 	// A link that is slow, and not cut, is probed every slowProbeInterval. It carries each probe, the repeated answers and
 	// their resets, and those of two sites of 20 validators would take a fifth of 1 Mbit/s.
 	slowProbeInterval = 1500 * time.Millisecond
-	// A throttled link gets no probe for onsetProbeDelay, when it is fullest. Data that arrives after that shows it slow.
-	onsetProbeDelay = 2 * time.Second
+	// A throttled link gets no probe, and so no reset, until it has carried no frame for throttledSilence. One that has
+	// lost only bandwidth answers probes promptly, and the handshakes would fill it.
+	throttledSilence = 3 * time.Second
 	// A connection is stalled or lagging after minStallTime plus two round trips, which covers one retransmission.
 	minStallTime = time.Second
 	// impairedProbeCount consecutive failures mean that the link was down or slow, and not that one packet was lost.
@@ -107,17 +108,16 @@ func (s *session) checkDelivery() (worst deliveryHealth, isReceiving, isBackedOf
 // suspect is a peer with an unhealthy session, or with none and an address that does not answer promptly.
 type suspect struct {
 	*peer
-	session       *session
-	health        deliveryHealth
-	isReceiving   bool
-	throttledTime time.Duration
+	session     *session
+	health      deliveryHealth
+	isReceiving bool
 }
 
 // findSuspects returns the suspects by the gate of their site.
 func (m *Mesh) findSuspects(now time.Time) map[*dialGate][]suspect {
 	suspects := map[*dialGate][]suspect{}
 	for _, p := range *m.peers.Load() {
-		candidate := suspect{peer: p, session: p.session.Load(), throttledTime: p.getThrottledTime(now)}
+		candidate := suspect{peer: p, session: p.session.Load()}
 		var isBackedOff bool
 		if candidate.session != nil {
 			candidate.health, candidate.isReceiving, isBackedOff = candidate.session.checkDelivery()
@@ -174,11 +174,6 @@ type probeSchedule struct {
 
 // tryProbe reports whether a probe of the site of suspects is due, and records it.
 func (p *probeSchedule) tryProbe(suspects []suspect, now time.Time) bool {
-	throttledTime := suspects[0].throttledTime
-	if throttledTime > 0 && throttledTime < onsetProbeDelay {
-		return false
-	}
-	p.isSlow = p.isSlow || throttledTime > 0 && slices.ContainsFunc(suspects, func(s suspect) bool { return s.isReceiving })
 	p.isSlow = p.isSlow || p.failedCount >= impairedProbeCount && slices.ContainsFunc(suspects, func(s suspect) bool {
 		return s.isReceiving || s.health == deliveryLagging
 	})
@@ -202,7 +197,10 @@ func (m *Mesh) monitorLinks() {
 			maps.DeleteFunc(schedules, func(_ *dialGate, s probeSchedule) bool { return now.Sub(s.probedAt) > recentDelayPeriod })
 			for gate, suspects := range m.findSuspects(now) {
 				schedule := schedules[gate]
-				if schedule.tryProbe(suspects, now) {
+				if suspects[0].isThrottled() && gate.hasRecentFrame(now) && now.Sub(healedAt[gate]) >= healPeriod {
+					schedule = probeSchedule{failedCount: impairedProbeCount, probedAt: now}
+					gate.setCongested(true)
+				} else if schedule.tryProbe(suspects, now) {
 					m.startProbe(gate, chooseProbeTarget(suspects), now, results)
 				}
 				schedules[gate] = schedule

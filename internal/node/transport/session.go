@@ -124,6 +124,9 @@ func (s *session) run(previousDone <-chan struct{}) {
 func (s *session) deliverFrame(frame []byte) {
 	if mesh := s.peer.mesh; mesh.ctx.Err() == nil && s.ctx.Err() == nil {
 		mesh.counters.received.addFrame(frame)
+		if s.peer.isThrottled() {
+			s.peer.getRecord().gate.recordFrame(time.Now())
+		}
 		if !s.handleLocationFrame(frame) {
 			mesh.config.Handler.HandleFrame(s.peer.name, frame)
 		}
