@@ -239,7 +239,7 @@ func (s *SlowLinks) haveAllMembersDeclared(view component.View, site int) (hasDe
 	for _, index := range s.table.epoch.GetSiteMembers(site) {
 		isDeclared, canDeclare := s.isDeclared, view.Fence <= view.Height
 		if p := s.table.members[index]; index != s.table.self {
-			canDeclare = p != nil && p.FenceHeight <= p.Height && (!p.IsSilent(view) || !p.probeTimer.isOverdue(view.Now))
+			canDeclare = p != nil && p.canDeclare(view)
 			isDeclared = p != nil && p.declaration.isReceived
 		}
 		if canDeclare && !isDeclared {
@@ -248,6 +248,14 @@ func (s *SlowLinks) haveAllMembersDeclared(view component.View, site int) (hasDe
 		hasDeclaration = hasDeclaration || isDeclared
 	}
 	return hasDeclaration
+}
+
+// canDeclare is false only on current evidence: a fence that was claimed lately, or a probe that stays unanswered.
+func (p *Peer) canDeclare(view component.View) bool {
+	if view.Now < p.heardAt+backgroundInterval {
+		return p.FenceHeight <= p.Height
+	}
+	return !p.hasFailedProbe || !p.probeTimer.isOverdue(view.Now)
 }
 
 // HandleBandwidthRequest answers a member of a slow site.
