@@ -130,12 +130,16 @@ func (w *linkWindow) handleAnswer(now time.Duration, sender *peers.Peer, answer 
 	if !request.isOverdue && 2*source.owedCount >= source.maxOwed {
 		source.maxOwed++
 	}
-	if source.owedCount--; request.isOverdue {
-		w.maxStripes = max(w.maxStripes-0.25, minWindowStripes)
+	source.owedCount--
+	ownQueueDelay := source.measureQueueDelay(now, answer.SentMs)
+	if request.isOverdue {
+		if ownQueueDelay > reorderDelay { // Otherwise the request was late, and this direction has lost nothing.
+			w.maxStripes = max(w.maxStripes-0.25, minWindowStripes)
+		}
 		return
 	}
 	w.delays = recent.Append(w.delays, max(now-request.sentAt, time.Millisecond), delaySampleCount)
-	w.queueDelays = recent.Append(w.queueDelays, source.measureQueueDelay(now, answer.SentMs), delaySampleCount)
+	w.queueDelays = recent.Append(w.queueDelays, ownQueueDelay, delaySampleCount)
 	if len(w.delays) < delaySampleCount {
 		return
 	}

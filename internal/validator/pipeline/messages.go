@@ -179,7 +179,7 @@ func (p *Pipeline) isTimely(view component.View, state *heightState, message *wi
 	if header.TimeMs < arrivalMs { // The proposal has waited for its proposer's disk, or for a needed link.
 		delay := p.env.GetSyncDelay(view.Now, vote.Round)
 		if proposer := p.peers.FindPeer(state.getName(vote.Validator)); p.peers.Mesh.IsAcrossNeededLink(proposer) {
-			delay += p.timekeeper.getLinkDelay()
+			delay += maxLinkWait // The validators on the proposer's side of the link apply the usual tolerance.
 		}
 		arrivalMs = max(arrivalMs-delay.Milliseconds(), header.TimeMs)
 	}

@@ -50,6 +50,9 @@ type retransmitter struct {
 	siteDeliveredAt time.Duration
 	// isSiteSilent lasts from recordRemoteQuorum until the next such delivery, and so does the direct exchange.
 	isSiteSilent bool
+	// neededSince is set while a link is needed. onsetRepairCount of onsetRepairDelays have passed since.
+	neededSince      monotonic.Optional
+	onsetRepairCount int
 }
 
 func (r *retransmitter) recordSiteDelivery(now time.Duration) {
@@ -91,6 +94,7 @@ func (r *retransmitter) sendCertificates(now time.Duration, peer *peers.Peer, he
 // and transit validators that may have lost them, and then directly to everyone.
 func (r *retransmitter) retransmitIfStalled(view component.View, heights window) (turn component.Turn) {
 	r.requestSkippedProposals(view, heights)
+	r.repairOnset(view, heights)
 	turn.AreVotesLost = r.isSiteSilent
 	state := heights.getActive()
 	if !state.dueAt.IsSet() {

@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/validator/component"
@@ -12,6 +13,32 @@ import (
 // A needed link cannot carry a repeat from each validator to each other. In a stall, one member of each site asks
 // across it for a height, and the others ask that member. The first attempt is by the height's vote relay, which holds
 // the site's votes and delivers the quorum. Further attempts rotate over the members at both ends.
+
+// When a link becomes needed, each end discards its backlog, and with it the votes and proposals in flight. The far end
+// may do so later, so all heights are requested twice.
+var onsetRepairDelays = [...]time.Duration{500 * time.Millisecond, 2500 * time.Millisecond}
+
+// repairOnset asks for the heights in flight that may have lost messages at the onset.
+func (r *retransmitter) repairOnset(view component.View, heights window) {
+	if !r.peers.Mesh.HasNeededLinks() {
+		r.neededSince.Clear()
+		r.onsetRepairCount = 0
+		return
+	}
+	since, attempt := r.neededSince.SetIfAbsent(view.Now), r.onsetRepairCount
+	if attempt == len(onsetRepairDelays) || !r.env.HasReached(view.Now, since+onsetRepairDelays[attempt]) {
+		return
+	}
+	r.onsetRepairCount++
+	for _, state := range heights {
+		hasVoted := state.sentVotes[chain.StepPrevote] != nil
+		isAffected := hasVoted && state.stall.votedAt <= since+onsetRepairDelays[0] ||
+			r.peers.Mesh.IsOwnSiteNeeded() && state.getProposal() == nil
+		if isAffected && state.machine.GetCommitCertificate() == nil && r.isRequester(view, state, 0) {
+			r.sendFarRequest(state, state.buildStalledRequest(), attempt)
+		}
+	}
+}
 
 // getRequesterSeed returns the seed of the member that asks for state in attempt, which counts from 0.
 func getRequesterSeed(state *heightState, attempt int) uint64 {
@@ -27,7 +54,7 @@ func (r *retransmitter) isRequester(view component.View, state *heightState, att
 
 // requestAcrossNeededLinks asks for each height in flight whose votes are overdue, if it is this validator's turn.
 func (r *retransmitter) requestAcrossNeededLinks(view component.View, heights window) {
-	roundTrip, attempt := r.peers.Mesh.GetNeededRoundTrip(), heights.getActive().stall.count-1
+	roundTrip, attempt := min(r.peers.Mesh.GetNeededRoundTrip(), 2*retransmitInterval), heights.getActive().stall.count-1
 	if roundTrip == 0 {
 		return
 	}
@@ -38,12 +65,17 @@ func (r *retransmitter) requestAcrossNeededLinks(view component.View, heights wi
 			dueAt += 2 * roundTrip
 		}
 		hasVoted := state.sentVotes[chain.StepPrevote] != nil
-		isOverdue := hasVoted && view.Now >= dueAt || state.getProposal() == nil && state.isActive(view) ||
-			attempt > 1 && state.isActive(view)
+		lacksProposal := state.getProposal() == nil && (state.isActive(view) || hasProposedChild(heights, state))
+		isOverdue := hasVoted && view.Now >= dueAt || lacksProposal || attempt > 1 && state.isActive(view)
 		if isOverdue && state.machine.GetCommitCertificate() == nil && r.isRequester(view, state, attempt) {
 			r.sendFarRequest(state, state.buildStalledRequest(), attempt)
 		}
 	}
+}
+
+func hasProposedChild(heights window, state *heightState) bool {
+	child := heights.findHeight(state.height + 1)
+	return child != nil && child.getProposal() != nil
 }
 
 // sendFarRequest sends request to one validator across a needed link, if there is such a link.

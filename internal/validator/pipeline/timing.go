@@ -21,6 +21,8 @@ const (
 	// It doubles with each round, up to maxToleranceDoublings times.
 	clockTolerance        = 2 * time.Second
 	maxToleranceDoublings = 5
+	// A proposal may be older by maxLinkWait if it has crossed a needed link, which loses the first ones.
+	maxLinkWait = 12 * time.Second
 
 	// The block interval is a part of the time from a proposal to its decision, so that pacedHeights heights are in
 	// flight. A deeper pipeline is left for full blocks. Under protocol 1 one step of three, the precommit, is serial.

@@ -71,20 +71,10 @@ func (r *Router) deliverRequest(sent recentSend) {
 		}
 		r.env.Outbox.SendEncoded(r.getName(sent.relay), component.ClassData, r.encoder.encodeRequest(sent))
 	case sent.request.Path == pathDirect && r.mesh.IsAcrossNeededLink(r.mesh.FindMember(sent.relay)):
-		// The other connection may still hold the batches that were pushed before the link became slow.
+		// A lost packet then delays only one of the two copies, also if they have the same ends.
 		r.env.Outbox.SendSeparately(r.getName(sent.relay), sent.request)
 	default:
 		r.env.Outbox.Send(r.getName(sent.relay), component.ClassConsensus, sent.request)
-	}
-}
-
-// resendAcrossNeededLinks follows when links have become needed. It repeats the second copies of the votes and proposals
-// that have just left, since those wait behind batches.
-func (r *Router) resendAcrossNeededLinks() {
-	for _, sent := range r.recentSends {
-		if sent.batches == nil && sent.request.Path == pathDirect && r.mesh.IsAcrossNeededLink(r.mesh.FindMember(sent.relay)) {
-			r.deliverRequest(sent)
-		}
 	}
 }
 

@@ -60,9 +60,8 @@ type Router struct {
 	batchPathCount int
 	bundleInterval time.Duration
 
-	// revision and hasNeededLinks are those of mesh at the last Advance.
-	revision       uint64
-	hasNeededLinks bool
+	// revision is that of mesh at the last Advance.
+	revision uint64
 	// upcomingProposers get batches without delay.
 	upcomingProposers []int
 
@@ -128,10 +127,6 @@ func (r *Router) Advance(now time.Duration) {
 	if r.revision != r.mesh.GetRevision() {
 		r.revision = r.mesh.GetRevision()
 		r.resendToNewRelays()
-	}
-	if hasNeededLinks := r.mesh.HasNeededLinks(); hasNeededLinks != r.hasNeededLinks {
-		r.hasNeededLinks = hasNeededLinks
-		r.resendAcrossNeededLinks()
 	}
 	r.flushVotes(now)
 	r.carryOverdueBatches(now)

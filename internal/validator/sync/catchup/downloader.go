@@ -161,6 +161,11 @@ func (d *Downloader) selectSources(view component.View, isHeld, isLocalOnly bool
 		d.requests.LinkRequestCount = sourcesPerLink * (len(view.Epoch.Sites) - 1)
 		d.sharing.preferOwnSite(view, d.peers, nil) // It tells the neighbors of each new height.
 		return selectInNeededSite(d.env, view, d.peers, sources, isHeld)
+	case view.Now < view.ProgressAt+leaderRoundTrips*d.peers.Mesh.GetNeededRoundTrip():
+		// A needed site is ahead only by the votes that it has had first, and a block from it would delay them.
+		sources = slices.DeleteFunc(sources, func(source blocksync.Source) bool {
+			return d.peers.Mesh.IsAcrossNeededLink(d.peers.FindPeer(source.Peer))
+		})
 	}
 	return d.sharing.preferOwnSite(view, d.peers, sources)
 }
