@@ -146,3 +146,14 @@ func TestChainLeavesASlowSiteBehindOnceAStoppedValidatorReturns(t *testing.T) {
 	})
 	s.waitForBlocks(20, 5*time.Second)
 }
+
+// The other sites hold a quorum, so the slow one counts as needed only because the chain has stopped.
+func TestSlowSiteThatNoQuorumNeedsLimitsNoBlockInAStall(t *testing.T) {
+	s := startCrawl(t)
+	s.runFor(3 * time.Second)
+	undo := s.dropStep(chain.StepPrecommit)
+	s.runFor(4 * time.Second)
+	require.Less(t, s.machines[1].process.replica.GetStatus().Estimates.BlockInterval, 200*time.Millisecond)
+	undo()
+	s.waitForBlocks(20, 5*time.Second)
+}

@@ -28,7 +28,9 @@ type Mesh struct {
 	// These are the verdict of Throttle. slowLinks holds the other sites that are slow, or all if the own one is.
 	slowSites, slowLinks chain.Bitmap
 	areSlowSitesNeeded   bool
-	revision             uint64
+	// hasNearQuorum means that the sites count as needed for a stall, although the others seem able to commit.
+	hasNearQuorum bool
+	revision      uint64
 }
 
 // GetRevision returns a number that changes whenever a choice of a member may.

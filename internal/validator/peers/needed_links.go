@@ -41,6 +41,15 @@ func (m *Mesh) GetNeededRoundTrip() time.Duration {
 	return min(longest, maxNeededRoundTrip)
 }
 
+// GetAwaitedRoundTrip is GetNeededRoundTrip for timeouts and the size of blocks. It is 0 while the validators on this
+// side of the links form a quorum, so a faulty site that simulates slow links prolongs no stall and shrinks no block.
+func (m *Mesh) GetAwaitedRoundTrip() time.Duration {
+	if m.hasNearQuorum {
+		return 0
+	}
+	return m.GetNeededRoundTrip()
+}
+
 // ListNeededLinks returns the sites across needed links, without those whose round trip exceeds both
 // maxNeededRoundTrip and twice the shortest. Those links are cut, or still hold a backlog.
 func (m *Mesh) ListNeededLinks() (sites []int) {

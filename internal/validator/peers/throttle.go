@@ -103,6 +103,7 @@ func (t *Throttle) Advance(view component.View) {
 		isNeeded = t.areOtherSitesNeeded(view, slowSites, isNeeded)
 	}
 	t.publishVerdict(slowSites, failedSites, isNeeded)
+	mesh.hasNearQuorum = isNeeded && !slowSites.Has(mesh.site) && t.hasVotingQuorumWithout(view, slowSites)
 }
 
 // listSlowSites returns failedSites, or the own site if that is all others. They must hold under half of the stake, which
@@ -163,9 +164,7 @@ func (t *Throttle) isOwnSiteNeeded(view component.View, ownSite chain.Bitmap, wa
 func (t *Throttle) areOtherSitesNeeded(view component.View, slowSites chain.Bitmap, wasNeeded bool) bool {
 	if wasNeeded {
 		return view.Now < t.neededPeriod.Until || view.Now >= view.ProgressAt+stallTimeout ||
-			!t.hasQuorumWithout(slowSites, func(index int) bool {
-				return t.table.IsAlive(index) && t.table.Participation.hasVotedAtTip(view, index)
-			})
+			!t.hasVotingQuorumWithout(view, slowSites)
 	}
 	if view.Now >= view.ProgressAt+stallTimeout {
 		t.neededPeriod.Start(view.Now, firstNeededPeriod, maxNeededPeriod, maxNeededPeriod)
@@ -174,6 +173,14 @@ func (t *Throttle) areOtherSitesNeeded(view component.View, slowSites chain.Bitm
 	// A hint alone does not count, or a false one would lift the throttle.
 	return !t.hasQuorumWithout(slowSites, func(index int) bool {
 		return t.isConnected(index) && (index == t.table.self || !t.table.members[index].IsSilent(view))
+	})
+}
+
+// hasVotingQuorumWithout reports whether the validators outside sites that are alive and have voted for the tip form a
+// quorum.
+func (t *Throttle) hasVotingQuorumWithout(view component.View, sites chain.Bitmap) bool {
+	return t.hasQuorumWithout(sites, func(index int) bool {
+		return t.table.IsAlive(index) && t.table.Participation.hasVotedAtTip(view, index)
 	})
 }
 

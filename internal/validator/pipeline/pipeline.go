@@ -114,7 +114,7 @@ func (p *Pipeline) ApplySigningChange(change component.SigningChange) (repeated 
 func (p *Pipeline) AdvanceHeight(view component.View, height uint64) (step Step) {
 	state := p.heights.findHeight(height)
 	if state.isActive(view) {
-		p.timekeeper.limiter.updateLink(view.Now, p.peers.Mesh.GetNeededRoundTrip(), len(view.Epoch.Sites)-1)
+		p.timekeeper.limiter.updateLink(view.Now, p.peers.Mesh.GetAwaitedRoundTrip(), len(view.Epoch.Sites)-1)
 		p.assembler.pool.Limit = p.timekeeper.getBlockLimit()
 	}
 	step.Conflict = p.updateCandidates(view, state)

@@ -49,7 +49,7 @@ func (t *timekeeper) getBlockInterval(epoch *chain.Epoch, isParentFull bool) tim
 }
 
 // getLinkDelay returns what a needed link adds to each timeout. A timeout that is running gets it too.
-func (t *timekeeper) getLinkDelay() time.Duration { return 2 * t.peers.Mesh.GetNeededRoundTrip() }
+func (t *timekeeper) getLinkDelay() time.Duration { return 2 * t.peers.Mesh.GetAwaitedRoundTrip() }
 
 // getFetchDeadline returns until when a needed site waits for the batches of the current proposal of state, or 0. One
 // vote for nil can fail the round, and the next block would have to cross the same links.
@@ -150,7 +150,7 @@ func (t *timekeeper) isProposerDown(view component.View, state *heightState) boo
 
 // observeDecision adapts the policy to a height that decided c in round.
 func (t *timekeeper) observeDecision(now time.Duration, state *heightState, c *candidate, round int32) {
-	if roundTrip := t.peers.Mesh.GetNeededRoundTrip(); roundTrip > 0 {
+	if roundTrip := t.peers.Mesh.GetAwaitedRoundTrip(); roundTrip > 0 {
 		if round == 0 { // The site may have fetched the batches for an earlier round.
 			t.limiter.recordDecision(now, c.arrivedAt.GetOr(now), roundTrip, c.CountBytes())
 		}
