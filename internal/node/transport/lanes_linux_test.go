@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/testbed/wan"
@@ -79,4 +80,29 @@ func TestThrottledLinkThatCarriesFramesAllowsOneDialAtATime(t *testing.T) {
 		return gate.isCongested
 	})
 	require.Zero(t, link.countResets())
+}
+
+func TestSelfPacedConnectionUsesRenoUntilItsLinkRecovers(t *testing.T) {
+	first, second := startNode(t, "firm-a"), startNode(t, "firm-b")
+	connectNodes(t, first, second)
+	var bulk *sender
+	waitUntil(t, "the bulk lane is open", func() bool {
+		bulk = getSession(first, second).senders[LaneBulk].Load()
+		return bulk.getConnection() != nil
+	})
+	for _, isSelfPaced := range []bool{true, false} {
+		expected := GetCongestionControl().Bulk
+		if isSelfPaced {
+			expected = "reno"
+		}
+		SlowLinks{first.Mesh}.SetSelfPaced("firm-b", isSelfPaced)
+		first.Send("firm-b", LaneBulk, make([]byte, 100))
+		waitUntil(t, "the connection uses "+expected, func() bool {
+			var name string
+			_ = bulk.getConnection().socket.Raw.Control(func(descriptor uintptr) {
+				name, _ = unix.GetsockoptString(int(descriptor), unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+			})
+			return name == expected
+		})
+	}
 }

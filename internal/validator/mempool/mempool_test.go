@@ -225,3 +225,20 @@ func TestCommitPurgesTheBacklogOfTheOrigin(t *testing.T) {
 	require.Same(t, waiting, backlog.Release(0, testNetwork))
 	require.Nil(t, backlog.Release(0, testNetwork))
 }
+
+func TestSmallBlockServesTheSignersThatItsAncestorsHaveNot(t *testing.T) {
+	pool, limits := New[struct{}](), Limits{SharedBytes: 1 << 20}
+	for _, signer := range []string{"first", "second", "third"} {
+		addBatches(pool, signer, 10, 12_000, limits, false)
+	}
+	isEligible := func(*testEntry) bool { return true }
+	for rotation := range uint64(3) {
+		// The target is below the size of any batch.
+		selected := pool.Select(Shares{
+			MaxBytes: 1 << 20, TargetBytes: 5000, Rotation: rotation,
+			UsedBytes: map[string]int{"first": 24_000, "third": 24_000},
+		}, isEligible, isEligible)
+		require.Len(t, selected, 1)
+		require.Equal(t, "second", selected[0].Signer)
+	}
+}
