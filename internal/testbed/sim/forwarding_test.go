@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"testing"
@@ -286,6 +287,27 @@ func TestSessionsThatEndAtTheOnsetDoNotEndForwarding(t *testing.T) {
 	}
 	s.runFor(8 * time.Second)
 	require.Zero(t, eventCount)
+}
+
+func TestNewConnectionOfASlowSiteDeclaresInItsFirstFrame(t *testing.T) {
+	s := startCrawl(t)
+	s.runFor(4 * time.Second)
+	server := s.machines[1]
+	reconnect := s.addLinkFault(linkFault{isCut: true, selects: func(from, to *machine) bool {
+		return from == s.origin && to == server || from == server && to == s.origin
+	}})
+	s.runFor(2 * time.Second)
+	firstSentAt := map[wire.Type]time.Duration{}
+	s.addLinkFault(linkFault{
+		selects: func(from, to *machine) bool { return from == s.origin && to == server },
+		rewrite: func(_, _ *machine, message wire.Message) wire.Message {
+			firstSentAt[message.GetType()] = cmp.Or(firstSentAt[message.GetType()], s.now)
+			return message
+		},
+	})
+	reconnect()
+	s.waitUntil("the origin has sent a probe", 10*time.Second, func() bool { return firstSentAt[wire.TypeProbe] > 0 })
+	require.Equal(t, firstSentAt[wire.TypeProbe], firstSentAt[wire.TypeSlowLinks])
 }
 
 func TestSiteThatIsDownIsNotNeededInAStall(t *testing.T) {

@@ -56,11 +56,11 @@ func (b *bandwidthProbe) forgetTrials(now time.Duration) {
 
 func (b *bandwidthProbe) isTrialAllowed(now time.Duration) bool { return now >= b.trialDelay.Until }
 
-// hasDelayEnded reports whether the round trips of most links have returned from a long delay. After a failed trial
-// that may be the draining of a deep queue.
-func (b *bandwidthProbe) hasDelayEnded(now time.Duration, d *detector) bool {
+// hasDelayEnded reports whether the round trips of most links have returned from a long delay that began before
+// onsetUntil. A later one, or one after a failed trial, may be a queue that drains.
+func (b *bandwidthProbe) hasDelayEnded(now, onsetUntil time.Duration, d *detector) bool {
 	if d.matchesMostLinks(func(l *link) bool { return l.measured >= SlowRoundTrip }) {
-		b.hasLongDelay = now >= b.delayedSince+minDelayDuration || b.hasLongDelay
+		b.hasLongDelay = b.delayedSince < onsetUntil && now >= b.delayedSince+minDelayDuration || b.hasLongDelay
 		return false
 	}
 	b.delayedSince = now

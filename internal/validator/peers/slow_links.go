@@ -96,7 +96,7 @@ func (s *SlowLinks) updateDeclaration(view component.View) {
 	wasSlow := s.slowAt.IsSet() && !s.slowAt.IsReached(view.Now-progressWindow)
 	isTipRecent := t.env.GetWallMs() < view.TimeMs+maxGap.Milliseconds()
 	switch {
-	case s.bandwidth.hasDelayEnded(view.Now, &t.detector) && s.isDeclared:
+	case s.bandwidth.hasDelayEnded(view.Now, s.onsetUntil, &t.detector) && s.isDeclared:
 		s.startTrial(view.Now)
 	case t.self == component.NoValidator || view.Fence > view.Height || view.IsSuspended || view.Now < s.trialUntil:
 		s.isDeclared = false
@@ -153,6 +153,10 @@ func (s *SlowLinks) publishDeclaration(view component.View) {
 	}
 	s.updateDeclaredSites(view)
 }
+
+// HandleConnect declares in the first frame to p, which would otherwise take this validator for a member without slow
+// links.
+func (s *SlowLinks) HandleConnect(p *Peer) { s.sendDeclaration(p) }
 
 // sendDeclaration tells p of a change, up to declarationRepeatCount times.
 func (s *SlowLinks) sendDeclaration(p *Peer) {
@@ -234,12 +238,13 @@ func (s *SlowLinks) updateDeclaredSites(view component.View) {
 	t.setDeclaredLinks(view, declaredLinks)
 }
 
-// haveAllMembersDeclared ignores the members that cannot declare, since they are down or do not yet sign.
+// haveAllMembersDeclared ignores the members that cannot declare, since they are down or do not yet sign. A new
+// connection ends no slowness before its first frame.
 func (s *SlowLinks) haveAllMembersDeclared(view component.View, site int) (hasDeclaration bool) {
 	for _, index := range s.table.epoch.GetSiteMembers(site) {
 		isDeclared, canDeclare := s.isDeclared, view.Fence <= view.Height
 		if p := s.table.members[index]; index != s.table.self {
-			canDeclare = p != nil && p.canDeclare(view)
+			canDeclare = p != nil && p.canDeclare(view) && (p.returnedAt.IsSet() || !s.isSiteDeclared(site))
 			isDeclared = p != nil && p.declaration.isReceived
 		}
 		if canDeclare && !isDeclared {

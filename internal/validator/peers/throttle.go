@@ -91,14 +91,15 @@ func (t *Throttle) Advance(view component.View) {
 	isNeeded := mesh.areSlowSitesNeeded
 	if len(mesh.slowSites) == 0 {
 		t.slowSince = view.Now
-		isNeeded = !t.hasQuorumWithout(slowSites, t.isConnected)
+		isBypassProven := t.table.IsFarBehind(view) && view.Now < t.networkProgressAt+newsTimeout
+		isNeeded = !isBypassProven && !t.hasQuorumWithout(slowSites, t.isConnected)
 		t.neededHeight = max(view.Height, t.networkHeight)
 	}
 	switch {
 	case t.areLinksCut(view.Now, failedSites): // To wait for such a site would only prolong a stall.
 		isNeeded = false
 	case slowSites.Has(mesh.site):
-		isNeeded = t.isOwnSiteNeeded(view, slowSites, isNeeded)
+		isNeeded = t.isOwnSiteNeeded(view, isNeeded)
 	default:
 		isNeeded = t.areOtherSitesNeeded(view, slowSites, isNeeded)
 	}
@@ -141,8 +142,8 @@ func (t *Throttle) isMinority(sites chain.Bitmap) bool {
 }
 
 // isOwnSiteNeeded takes the chain's progress from the heights of more than a third of stake, so faulty members cannot
-// keep the site throttled in a stall.
-func (t *Throttle) isOwnSiteNeeded(view component.View, ownSite chain.Bitmap, wasNeeded bool) bool {
+// keep the site throttled in a stall. Its lost connections show nothing, since sessions end on slow links.
+func (t *Throttle) isOwnSiteNeeded(view component.View, wasNeeded bool) bool {
 	if wasNeeded {
 		// The claims of a stopped chain still rise by the heights in flight, and a needed site lags by as many.
 		slack := 2 * t.table.env.PipelineDepth
@@ -153,11 +154,7 @@ func (t *Throttle) isOwnSiteNeeded(view component.View, ownSite chain.Bitmap, wa
 	if t.networkHeight > view.Height { // The own tip then rises by the download, in a stall too.
 		progressAt = t.networkProgressAt
 	}
-	timeout := newsTimeout
-	if !t.hasQuorumWithout(ownSite, t.isConnected) { // That alone proves nothing: sessions time out on slow links.
-		timeout = stallTimeout
-	}
-	return view.Now >= max(progressAt+timeout, t.slowSince+onsetTimeout)
+	return view.Now >= max(progressAt+newsTimeout, t.slowSince+onsetTimeout)
 }
 
 // areOtherSitesNeeded keeps slowSites needed until the others are a quorum of the votes for the tip.

@@ -67,6 +67,7 @@ func (r *Replica) HandlePeerUp(name string) {
 	peer := r.peers.AddPeer(view, name)
 	peer.Protocol = protocol
 	r.peers.Lags.HandleConnect(peer)
+	r.peers.SlowLinks.HandleConnect(peer)
 	r.voter.Rejoin.RequestAnswer(view, peer)
 	r.forks.HandleConnect(view, peer, r.log.GetApplied().Hash)
 }

@@ -57,8 +57,9 @@ Real processes with pacing, one run on four cores: 20 validators in the site and
 | A healed site of busy machines kept forwarding until its load ended | The probe's limit was 6 ms, below those machines' noise, and BBR keeps the pace of the slow link | The end of a delay starts the trial without a probe. The limit starts at 32 ms, and falls to a third after each failed trial |
 | A member withdrew a second after the onset | The network's height is known late, so it seemed to keep up | Its tip must also be recent by the clock |
 | With 120 validators, some outside lifted the throttle for a moment, until 15 s after the onset | One of 2,000 declarations waits in a connection that has lost packets | They probe the members that have not declared, and ignore the silent ones. A few such moments remain for about 13 s |
-| On 120 machines, 9 members took their site for needed at the onset | Lost sessions made the other sites seem to lack a quorum | That shortens the timeout only after the first 10 s |
+| On 120 machines, 9 members took their site for needed at the onset | Lost sessions made the other sites seem to lack a quorum | Inside the site only the missing progress counts |
 | A random seed stalled for 30 s | A site that was down became needed in a stall, and the rounds waited for it | A site without a frame for 6 s is never needed |
+| On 120 machines, with 1 Mbit/s and no delay for 60 s, the site's p99 was 49 s. Validators outside changed their verdict 225 times, and the site once | Forwarding congested the links, and sessions were reset. A new connection had no declaration, and the congestion passed for a delay that ended | The first frame declares, and only a delay from the onset counts. That run was not repeated |
 
 ## Costs and limits
 
