@@ -80,7 +80,7 @@ func (d *Downloader) RecordDecision(height uint64, byteCount int) {
 }
 
 // CheckBlocks starts to decode and verify the next downloaded blocks.
-func (d *Downloader) CheckBlocks(view component.View) { d.checker.startJob(view, d.requests) }
+func (d *Downloader) CheckBlocks(view component.View) { d.checker.startJobs(view, d.requests) }
 
 // TakeBlock returns the block after the tip with its verified certificate, or nil.
 func (d *Downloader) TakeBlock(view component.View) *CheckedBlock {
