@@ -19,6 +19,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [dissemination](decisions/consensus/dissemination.md) | How do batches reach every validator? |
 | [block-routing](decisions/consensus/block-routing.md) | Batches ahead of the proposal, or erasure-coded blocks? |
 | [partition-backlog](decisions/consensus/partition-backlog.md) | How does the backlog of a long stall drain without flooding the network? |
+| [recovery-after-an-outage](decisions/consensus/recovery-after-an-outage.md) | What does the chain wait for after an outage with lost disks, and a site after a crawl? |
 | [credit](decisions/consensus/credit.md) | How do clients and validators share the capacity of the chain? |
 | [late-signers](decisions/consensus/late-signers.md) | How does the backlog of a site that returns enter without delaying the others? |
 | [catch-up](decisions/consensus/catch-up.md) | How does a validator that is behind get its blocks? |

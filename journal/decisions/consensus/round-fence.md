@@ -45,7 +45,7 @@ lagging one would fork before they had heard of the fourth, which 0.1.0 did not.
 
 ## Cost
 
-After a start of all validators, about W heights decide in round 1 or 2, one after another. That includes genesis, since an unused
+After a start of all validators, about W heights decide in round 1 or 2, one after another ([later together](recovery-after-an-outage.md)). That includes genesis, since an unused
 log can be a backup too. In the simulator, with 120 validators on the reference network at 4,000 transfers/s, all killed for 1 s:
 
 | Started again | First commit after the start | Full block rate after |
