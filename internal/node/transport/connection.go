@@ -185,10 +185,11 @@ func (c *connection) encrypt(ciphertext *[]byte, frame []byte, start, end int) (
 // writeCiphertext blocks until the kernel has all of ciphertext. An idle connection keeps the retransmission timeout of
 // the healthy link, and on a slow one sends its first segment up to four times and its last twice. So those are short.
 func (c *connection) writeCiphertext(ciphertext []byte) error {
-	if len(ciphertext) > 4*edgeSegmentBytes && c.peer.getRecord().gate.hasRecentDelay(time.Now()) &&
-		getRoundTrip(c.socket.TCPConn) < congestedRoundTrip {
-		ciphertext = ciphertext[c.socket.WriteAvailable(ciphertext[:edgeSegmentBytes]):]
-		ciphertext = ciphertext[c.socket.WriteAvailable(ciphertext[:len(ciphertext)-edgeSegmentBytes]):]
+	if len(ciphertext) > 4*edgeSegmentBytes && c.peer.getRecord().gate.hasRecentDelay(time.Now()) {
+		if state := readDeliveryState(c.socket.TCPConn); state.smoothedRoundTrip < congestedRoundTrip && !state.isWaitingForLink {
+			ciphertext = ciphertext[c.socket.WriteAvailable(ciphertext[:edgeSegmentBytes]):]
+			ciphertext = ciphertext[c.socket.WriteAvailable(ciphertext[:len(ciphertext)-edgeSegmentBytes]):]
+		}
 	}
 	_, err := c.socket.Conn.Write(ciphertext)
 	return err

@@ -15,7 +15,7 @@ import (
 // throttled. See journal/decisions/consensus/slow-link-queues.md.
 const (
 	// The backlog of a lane is what it was given before the throttle, and has not had acknowledged within one and a
-	// quarter of its least round trip and backlogMargin. Less than maxBacklogBytes is cheaper to send.
+	// quarter of its least round trip and backlogMargin. Even one small frame is retransmitted several times.
 	backlogMargin = 50 * time.Millisecond
 	// A session ends if that alone removes maxSessionBacklogBytes, which are more than its handshakes.
 	maxSessionBacklogBytes = 16 << 10
@@ -23,8 +23,8 @@ const (
 	defaultLaneRedialDelay = 5 * time.Second
 )
 
-// The bulk lane is closed less readily, so that the two ends rarely close different lanes.
-var maxBacklogBytes = [laneCount]uint64{LaneConsensus: 400, LaneBulk: 8 << 10}
+// A lane is closed above maxBacklogBytes. The bulk lane is closed less readily, so that the two ends rarely close different lanes.
+var maxBacklogBytes = [laneCount]uint64{LaneConsensus: 0, LaneBulk: 8 << 10}
 
 var (
 	errBacklog   = errors.New("its link is throttled, and its backlog is obsolete")

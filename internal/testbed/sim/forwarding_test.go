@@ -73,7 +73,7 @@ func TestCrawlingSiteGetsResultsAndNoBlocksUntilItsLinksRecover(t *testing.T) {
 	}
 	require.False(t, s.origin.isReady())
 	require.Subset(t, []wire.Type{
-		wire.TypeProbe, wire.TypeTip, wire.TypeStalled, wire.TypeForward, wire.TypeForwardResults, wire.TypeCommitRequest,
+		wire.TypeProbe, wire.TypeTip, wire.TypeForward, wire.TypeForwardResults, wire.TypeCommitRequest,
 		wire.TypeCommitResponse, wire.TypeTiming, wire.TypeFragment, wire.TypeAncestors, wire.TypeSlowLinks,
 	}, crossedTypes)
 	s.heal()

@@ -39,6 +39,7 @@ const (
 // requests from before the throttle would fill its links for seconds.
 var throttledTypes = []wire.Type{
 	wire.TypeRelayed, wire.TypeInventory, wire.TypePull, wire.TypeFetch, wire.TypeSkip, wire.TypeBatches, wire.TypeManifest,
+	wire.TypeStalled,
 }
 
 // Network sends frames to peers. Send never blocks, may drop the frame, and is safe for concurrent use. It must not

@@ -15,6 +15,9 @@ const (
 	packetBytes, payloadBytes = 1500, 1380
 	// A flow may be burstBytes, or at a high rate burstTime, ahead of its rate.
 	burstBytes, burstTime = 3 * packetBytes, 10 * time.Millisecond
+	// No flow starts within onsetPause of a throttle, while the queues are full. A lost first packet would stall its
+	// connection for longer.
+	onsetPause = time.Second
 	// For onsetDrainTime a new flow's queue may hold earlier packets. So it has no burst, and its delays set no rate.
 	onsetDrainTime = 2500 * time.Millisecond
 	maxReadDelay   = 3 * time.Second
@@ -64,6 +67,9 @@ type Pacer struct {
 	env   *component.Environment
 	peers *peers.Table
 	flows []*flow
+	// throttledAt is when the current or last throttle began.
+	throttledAt  time.Duration
+	wasThrottled bool
 }
 
 // NewPacer returns a pacer without flows.
@@ -89,6 +95,7 @@ func (p *Pacer) getFlow(view component.View, peer *peers.Peer) *flow {
 		added.site = view.Epoch.Validators[index].Site
 		machineCount = max(machineCount, len(view.Epoch.GetSiteMembers(view.Epoch.GetSiteIndex(index))))
 	}
+	added.nextSendAt = p.throttledAt + onsetPause
 	added.rate.changedAt = view.Now + onsetDrainTime
 	added.rate.bytesPerSecond = max(initialLinkBytesPerSecond/machineCount, minBytesPerSecond)
 	p.flows = append(p.flows, added)
@@ -139,6 +146,11 @@ func (p *Pacer) queueMessage(view component.View, peer *peers.Peer, message queu
 
 // Advance sends the packets that are due.
 func (p *Pacer) Advance(view component.View) {
+	isThrottled := len(p.env.Outbox.ThrottledPeers) > 0
+	if isThrottled && !p.wasThrottled {
+		p.throttledAt = view.Now
+	}
+	p.wasThrottled = isThrottled
 	p.flows = slices.DeleteFunc(p.flows, func(f *flow) bool {
 		return p.peers.FindPeer(f.peer.Name) != f.peer || len(f.queue) == 0 && view.Now > f.usedAt+flowLifetime
 	})

@@ -160,6 +160,11 @@ func (l *link) hasSlowAnswer() bool {
 	return false
 }
 
+// hasShortRoundTrip is false from the onset of a delay, before measured shows that.
+func (l *link) hasShortRoundTrip(now time.Duration) bool {
+	return !l.hasSlowAnswer() && (!l.hasOverdue || now < l.answeredAt+2*component.TickInterval)
+}
+
 func (l *link) updateState(now time.Duration) {
 	overdueCount, slowCount := l.countFailures(now)
 	l.hasOverdue = overdueCount > 0

@@ -61,6 +61,16 @@ func (d *detector) hasSlowRoundTrip(now time.Duration, p *Peer) bool {
 		p.hasFailedProbe && p.probeTimer.getRoundTrip(now) >= unreachableRoundTrip
 }
 
+// isBehindFailingLink reports whether the link to p has failed, and has not answered since. Its connections then send
+// each frame several times.
+func (d *detector) isBehindFailingLink(p *Peer) bool {
+	if p.index == component.NoValidator {
+		return false
+	}
+	l := &d.links[d.epoch.GetSiteIndex(p.index)]
+	return l.state != linkHealthy && !l.hasSlowAnswer()
+}
+
 // reachability is the latest sample of the validators that this one does not reach. Only operators' reports use it.
 type reachability struct {
 	epochNumber        uint64
@@ -100,7 +110,8 @@ func (t *Table) AnnounceUnreachablePeers(view component.View) {
 	}
 	message := &wire.StopAcknowledgement{EpochNumber: view.Epoch.Number, UnreachablePeers: t.SampleUnreachablePeers(view)}
 	for _, p := range t.ListPeers() {
-		if p.announcedVersion != t.reachability.version && view.Now >= p.StopReservedUntil && !t.isThrottled(p) {
+		if p.announcedVersion != t.reachability.version && view.Now >= p.StopReservedUntil && !t.isThrottled(p) &&
+			!t.isBehindFailingLink(p) {
 			p.announcedVersion = t.reachability.version
 			t.env.SendControl(p.Name, message)
 		}

@@ -135,7 +135,7 @@ func getMinBlockInterval(view component.View) time.Duration {
 	return time.Duration(view.Epoch.Parameters.MinBlockIntervalMs) * time.Millisecond
 }
 
-// publishDeclaration skips a peer behind a link whose round trip shows it to be slow. That one learns by its probes.
+// publishDeclaration skips a peer behind a link whose round trip may show it to be slow. That one learns by its probes.
 func (s *SlowLinks) publishDeclaration(view component.View) {
 	t := s.table
 	if s.isDeclared != s.isPublished {
@@ -147,7 +147,7 @@ func (s *SlowLinks) publishDeclaration(view component.View) {
 	}
 	for index, p := range t.members {
 		if p != nil && p.declaration.isSent != s.isDeclared &&
-			(!s.isDeclared || t.links[t.epoch.GetSiteIndex(index)].measured < SlowRoundTrip) {
+			(!s.isDeclared || t.links[t.epoch.GetSiteIndex(index)].hasShortRoundTrip(view.Now)) {
 			s.sendDeclaration(p)
 		}
 	}
