@@ -47,7 +47,10 @@ Simulated, one seed each, 24 validators, a fault of 20 s, sampled transfers. "Af
 One slow pair of sites starts nothing, and the p99 of all firms is 494 ms with the delay and 514 ms without it, before and after.
 
 Real processes with pacing, one run on four cores: 20 validators in the site and 5 outside, queues of four packets, 1 Mbit/s without delay for 25 s, 500 of 3,000 transfers/s in the site. All members declared within
-0.7 s of the first verdict. The site's p50 was 0.8 s and its p99 4.8 s.
+0.7 s of the first verdict. The site's p50 was 0.8 s and its p99 4.8 s. A later run on twelve cores had 15 validators outside, 680 transfers/s in the site and a fault of 35 s: p50 0.8 s, p99 4.2 s, level 7.3 s after the heal.
+
+Simulated, 7 of 24 validators faulty, p99 by seed. `false-links` has 460 to 481 ms in eight seeds, and had 458 to 486 in six. `false-slow-links` has 460 to 580 ms, and 1.1 s in the two seeds in which a whole site is faulty;
+in one of them, `drop` already had 1.4 s. `slow-probes` has a mean of 1.3 s in twelve seeds, and had 1.2 s. Other changes of the same release are part of those figures.
 
 ## What failed first
 
@@ -58,14 +61,16 @@ Real processes with pacing, one run on four cores: 20 validators in the site and
 | A member withdrew a second after the onset | The network's height is known late, so it seemed to keep up | Its tip must also be recent by the clock |
 | With 120 validators, some outside lifted the throttle for a moment, until 15 s after the onset | One of 2,000 declarations waits in a connection that has lost packets | They probe the members that have not declared, and ignore the silent ones. A few such moments remain for about 13 s |
 | On 120 machines, 9 members took their site for needed at the onset | Lost sessions made the other sites seem to lack a quorum | Inside the site only the missing progress counts |
+| `false-links` raised the p99 from 0.5 to 1.3 s | A verdict was held for one tick, also after a hint that the probes had refuted | It is held only for a link that the own probes find late |
 | A random seed stalled for 30 s | A site that was down became needed in a stall, and the rounds waited for it | A site without a frame for 6 s is never needed |
 | On 120 machines, with 1 Mbit/s and no delay for 60 s, the site's p99 was 49 s. Validators outside changed their verdict 225 times, and the site once | Forwarding congested the links, and sessions were reset. A new connection had no declaration, and the congestion passed for a delay that ended | The first frame declares, and only a delay from the onset counts. That run was not repeated |
 
 ## Costs and limits
 
-- A site that has lost only bandwidth flaps in the first 3 s, until all declarations have arrived.
+- The verdict on a site that has lost only bandwidth flaps in the first 3 to 6 s, until all declarations have arrived.
+- False hints can still start a throttle for one round trip, about once in 20 s for each sender. To confirm a hint first would delay every onset by as much.
 - Links from 3 Mbit/s pass the first probe. Such a site has up to two failed trials of about 2 s, and again every two minutes.
-- In the real run the probe passed only 8 s after the heal. The likely cause, not confirmed, is BBR's pace on connections that had carried the forwarding.
+- In the first real run the probe passed only 8 s after the heal. The likely cause, not confirmed, is BBR's pace on connections that had carried the forwarding.
 - The probe takes up to 40 KB/s of one link at a time.
 - A site of only faulty validators can be slow on purpose. A stall then makes it needed, and its rounds longer.
 - A member of release 0.4.0 never declares, so its site is slow only by its round trips.
