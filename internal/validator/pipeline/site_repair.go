@@ -32,8 +32,8 @@ func (r *retransmitter) repairOnset(view component.View, heights window) {
 	r.onsetRepairCount++
 	for _, state := range heights {
 		hasVoted := state.sentVotes[chain.StepPrevote] != nil
-		isAffected := hasVoted && state.stall.votedAt <= since+onsetRepairDelays[0] ||
-			r.peers.Mesh.IsOwnSiteNeeded() && state.getProposal() == nil
+		// The slow site may lack the others' prevotes for a block that it is still fetching.
+		isAffected := r.peers.Mesh.IsOwnSiteNeeded() || hasVoted && state.stall.votedAt <= since+onsetRepairDelays[0]
 		if isAffected && state.machine.GetCommitCertificate() == nil && r.isRequester(view, state, 0) {
 			r.sendFarRequest(state, state.buildStalledRequest(), attempt)
 		}
