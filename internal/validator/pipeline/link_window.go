@@ -19,7 +19,7 @@ const (
 	// A window grows only while limitingShare of it is in use.
 	limitingShare = 0.85
 	// A window keeps a queue of linkQueueDelay on its link. With a longer one, the sources' queues lose proposals.
-	linkQueueDelay = 100 * time.Millisecond
+	linkQueueDelay = 170 * time.Millisecond
 	// A link's delays are the medians of delaySampleCount answers, which come from different sources. One that answers
 	// late or with a false time therefore changes no window.
 	delaySampleCount = 5
@@ -74,7 +74,8 @@ type linkRequest struct {
 // TCP Vegas does, so the backlog waits at the requester and not in the link's queue.
 type linkWindow struct {
 	site int
-	// maxStripes may be awaited, and are spread over baseDelay. awaited also holds the overdue requests, for up to repairTimeout.
+	// maxStripes may be awaited, and are spread over baseDelay. awaited also holds the overdue requests, for up to
+	// repairTimeout.
 	maxStripes float64
 	awaited    []*linkRequest
 	// baseDelay is the time in which a request is answered if the link has no queue, or 0. delays holds the latest times,
