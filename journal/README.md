@@ -25,6 +25,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [catch-up](decisions/consensus/catch-up.md) | How does a validator that is behind get its blocks? |
 | [crawling-site](decisions/consensus/crawling-site.md) | How do firms get receipts over links that cannot carry the blocks? |
 | [slow-site-rule](decisions/consensus/slow-site-rule.md) | When is a site slow, and when does the quorum need it? |
+| [needed-slow-site](decisions/consensus/needed-slow-site.md) | How does the chain commit while its quorum needs a site with slow links? |
 | [forwarded-reads](decisions/consensus/forwarded-reads.md) | How does a slow site answer the reads that payments need? |
 | [slow-link-queues](decisions/consensus/slow-link-queues.md) | Why does a slow site of 20 validators get its receipts late? |
 | [throughput](decisions/consensus/throughput.md) | What limits the transfer rate, and what raised it? |

@@ -14,7 +14,8 @@ const (
 	resendBytesPerSecond = 256 << 10
 	// The delay of a resend reaches confirmationTimeout at the last level.
 	resendLevelCount = 6
-	// While blocks are limited, the batches of a signer with over queuedSignerBytes wait for their turn, and skip two resends.
+	// While blocks are limited, the batches of a signer with over queuedSignerBytes wait for their turn, and skip two
+	// resends.
 	queuedSignerBytes = 24 << 10
 )
 

@@ -206,7 +206,8 @@ func TestRefusedBacklogCostsBoundedWorkAndHidesNeitherACancelNorANewBatch(t *tes
 		testCount++
 		return e.Batch == cancel || e.Batch == newest
 	}
-	require.Equal(t, []*chain.Batch{cancel, newest}, pool.Select(Shares{MaxBytes: 1 << 20, Rotation: 0}, func(*testEntry) bool { return true }, canPay))
+	selected := pool.Select(Shares{MaxBytes: 1 << 20}, func(*testEntry) bool { return true }, canPay)
+	require.Equal(t, []*chain.Batch{cancel, newest}, selected)
 	require.Equal(t, 2*maxRefusalCount+1, testCount)
 
 	require.True(t, pool.HasEligible(canPay))

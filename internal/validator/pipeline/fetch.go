@@ -223,7 +223,9 @@ func (f *fetcher) findCandidate(heights window, height uint64, hash chain.Hash) 
 }
 
 // answerStripeRequest charges sender for the search through the block too.
-func (f *fetcher) answerStripeRequest(now time.Duration, heights window, sender *peers.Peer, request *wire.StripeRequest) {
+func (f *fetcher) answerStripeRequest(
+	now time.Duration, heights window, sender *peers.Peer, request *wire.StripeRequest,
+) {
 	const batchCostBytes = 16
 	c := f.findCandidate(heights, request.Height, request.BlockHash)
 	if c == nil || c.block == nil || !sender.TryServe(now, len(c.block.Batches)*batchCostBytes+len(request.Batches)) {

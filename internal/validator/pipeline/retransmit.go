@@ -65,7 +65,8 @@ func (r *retransmitter) recordSiteDelivery(now time.Duration) {
 func (r *retransmitter) recordRemoteQuorum(view component.View, heights window, state *heightState) {
 	hasRequested := state.stall.count > 0 || state.stall.hasRequestedCertificate
 	hasNeighbors := len(view.Epoch.GetSiteMembers(r.peers.Mesh.GetSite())) > 1
-	if r.isSiteSilent || r.peers.Mesh.GetNeededRoundTrip() > 0 || !hasRequested || !hasNeighbors || r.siteDeliveredAt >= state.dueAt.GetOr(0) {
+	if r.isSiteSilent || r.peers.Mesh.GetNeededRoundTrip() > 0 || !hasRequested || !hasNeighbors ||
+		r.siteDeliveredAt >= state.dueAt.GetOr(0) {
 		return
 	}
 	r.isSiteSilent = true

@@ -197,7 +197,8 @@ func (r *Router) sendProposal(proposal *wire.Proposal) {
 // sendOnPath sends votes or a proposal to the other sites. With isFirstCopy, two of the paths cross needed links: a
 // lost packet there would hold up all heights for seconds.
 func (r *Router) sendOnPath(content wire.Message, path uint8, isFirstCopy bool) {
-	route := r.adaptRoute(r.mesh.Links.BuildRoute(path == pathFastest, path == pathFastest), isFirstCopy && path <= pathDirect)
+	route := r.adaptRoute(
+		r.mesh.Links.BuildRoute(path == pathFastest, path == pathFastest), isFirstCopy && path <= pathDirect)
 	if _, isProposal := content.(*wire.Proposal); isProposal && path == pathDirect {
 		r.divertNeededLinks(route)
 	}

@@ -232,7 +232,8 @@ func (n *Network) takeBatches(height uint64, timeMs int64, extraBatches []*chain
 	n.poolMutex.Lock()
 	defer n.poolMutex.Unlock()
 	isLive := func(e *mempool.Entry[struct{}]) bool { return e.Batch.DeadlineMs >= timeMs }
-	batches := slices.Concat(extraBatches, n.pool.Select(mempool.Shares{MaxBytes: n.Genesis.Parameters.MaxBlockBytes, Rotation: height}, isLive, isLive))
+	shares := mempool.Shares{MaxBytes: n.Genesis.Parameters.MaxBlockBytes, Rotation: height}
+	batches := slices.Concat(extraBatches, n.pool.Select(shares, isLive, isLive))
 	n.pool.Update(chain.ListBatchIDs(batches), timeMs)
 	for _, batch := range batches {
 		n.selectedIDs[batch.ID] = true
