@@ -58,6 +58,8 @@ Real processes on one machine with 32 cores, 24 validators, an outage of 60 s; t
 
 ## Costs and limits
 
+- Other backlogs are unchanged. With 12 validators on 16 cores, 157b681e and 3b39aa94 alternately, the backlog of a `partition` of 25 s at 12,000/s ended 7, 4 and 6 s after the heal before, and 6, 7 and 5 s after.
+  `retry-storm` at 60,000/s had a p99 of 770, 809 and 807 ms before, and 769, 778 and 839 after. No call timed out at that rate.
 - A validator that asks after the abstentions gets a fence up to W heights higher. The chain does not need it, since a quorum already signs.
 - Faulty validators that answer probes, report no fence and do not vote still cause the old timeouts, if they make the others seem a quorum.
 - A chain now passes its first fence sooner, which moved every simulated seed to another path, and showed two older faults. A validator that had just rejoined proposed before its substitute's
@@ -75,5 +77,5 @@ A site of 20 that had crawled for 90 s was level 23 s after the heal, on 120 mac
 | One job at a time decoded and verified blocks, and the validator's thread waited for it half of the time | Two jobs | Four validators on four cores, one wiped after 26 s at 8,000/s, two alternating runs: level after 0.74 and 0.71 s instead of 0.95 and 0.90 |
 
 With the first two changes, a crawl of 60 s on 120 machines was level after 9.1 s, at 200 to 300 heights a second. Those links have no cap, and all 20 still downloaded for themselves: 1.6 GB for 65 MB of blocks.
-The window that follows the first always tries all peers, and the download ended soon after it. The time grows with the crawl, by one second for about 15, so one of 180 s needs about 17 s by arithmetic.
+Far behind, a follower always tries all peers for a window and keeps the faster, and the download ended soon after it. The time grows with the crawl, by one second for about 15, so one of 180 s needs about 17 s by arithmetic.
 Each height costs about 3 ms of CPU time there, half of it to decode the block and verify its certificate.
