@@ -28,6 +28,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [needed-slow-site](decisions/consensus/needed-slow-site.md) | How does the chain commit while its quorum needs a site with slow links? |
 | [forwarded-reads](decisions/consensus/forwarded-reads.md) | How does a slow site answer the reads that payments need? |
 | [slow-link-queues](decisions/consensus/slow-link-queues.md) | Why does a slow site of 20 validators get its receipts late? |
+| [paced-forwarding](decisions/consensus/paced-forwarding.md) | How does that site get its receipts through queues of four packets? |
 | [throughput](decisions/consensus/throughput.md) | What limits the transfer rate, and what raised it? |
 | [orders](decisions/consensus/orders.md) | How does a proposer stop waiting for its predecessor's execution, and what limits the rate then? |
 | [full-blocks](decisions/consensus/full-blocks.md) | Which levers raise the rate of full blocks, and where is the rest of the gap to the roofline? |

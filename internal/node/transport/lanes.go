@@ -12,7 +12,7 @@ import (
 // When a link becomes slow, the kernels hold megabytes of frames for it, which are obsolete before they arrive. Only a
 // reset removes them, and a new session would cost the link two handshakes. So SetThrottled resets one connection of
 // the session, and the other carries both lanes. The session's dialer connects the lane again once the link is no longer
-// throttled. See journal/decisions/consensus/slow-link-queues.md.
+// throttled. See journal/decisions/consensus/paced-forwarding.md.
 const (
 	// The backlog of a lane is what it was given before the throttle, and has not had acknowledged within one and a
 	// quarter of its least round trip and backlogMargin. Even one small frame is retransmitted several times.

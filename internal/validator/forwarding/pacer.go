@@ -62,7 +62,7 @@ func (f *flow) getQueueDelay(now time.Duration) time.Duration {
 
 // Pacer sends the messages of forwarding over slow links, one packet at a time and at a measured rate. Such a link may
 // give each machine an equal share and a queue of a few packets. TCP would overflow that with one commit, and repair
-// the loss seconds later. See journal/decisions/consensus/slow-link-queues.md.
+// the loss seconds later. See journal/decisions/consensus/paced-forwarding.md.
 type Pacer struct {
 	env   *component.Environment
 	peers *peers.Table

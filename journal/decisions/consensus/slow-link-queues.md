@@ -67,5 +67,5 @@ to arrive, so even the fastest tenth of the small firms' transfers took 3.2 to 6
 | A cap of 2.5 s | 13.3 s | 51 to 64 | Not taken: it was not measured in a deep queue |
 | Also bulk connections paced at 6 KB/s | 10.2 s | 11 to 34 | The next step. The rate was fixed by hand and outlasted the heal, so the site was level after 20 s instead of 7 |
 
-Not built: a pacing rate that follows the link, forward error correction over UDP, and a download that the site divides. A firm's own block stream still fails over across the slow links, and the
+A pacing rate that follows the link was [built later](paced-forwarding.md). Not built: forward error correction over UDP, and a download that the site divides. A firm's own block stream still fails over across the slow links, and the
 TypeScript client's reads are hedged as before.
