@@ -68,8 +68,8 @@ type Pacer struct {
 	peers *peers.Table
 	flows []*flow
 	// throttledAt is when the current or last throttle began.
-	throttledAt               time.Duration
-	wasThrottled, isWarmUpDue bool
+	throttledAt  time.Duration
+	wasThrottled bool
 }
 
 // NewPacer returns a pacer without flows.
@@ -149,11 +149,6 @@ func (p *Pacer) Advance(view component.View) {
 	isThrottled := len(p.env.Outbox.ThrottledPeers) > 0
 	if isThrottled && !p.wasThrottled {
 		p.throttledAt = view.Now
-		p.isWarmUpDue = !p.peers.Throttle.IsIsolated()
-	}
-	if p.isWarmUpDue && isThrottled && p.env.HasReached(view.Now, p.throttledAt+onsetPause*2/3) {
-		p.isWarmUpDue = false
-		p.warmUpConnections(view)
 	}
 	p.wasThrottled = isThrottled
 	p.flows = slices.DeleteFunc(p.flows, func(f *flow) bool {
@@ -161,23 +156,6 @@ func (p *Pacer) Advance(view component.View) {
 	})
 	for _, f := range p.flows {
 		p.sendDuePackets(view, f)
-	}
-}
-
-// warmUpConnections sends an empty frame to the members of a throttled site whose first server this validator is.
-// TCP sends nothing else from its first timeout on a slow link until it has measured the round trip.
-func (p *Pacer) warmUpConnections(view component.View) {
-	mesh := p.peers.Mesh
-	ownMembers := view.Epoch.GetSiteMembers(mesh.GetSite())
-	ownOffset := slices.Index(ownMembers, view.Self)
-	for site := range view.Epoch.Sites {
-		members := view.Epoch.GetSiteMembers(site)
-		for offset, index := range members {
-			peer := mesh.FindMember(index)
-			if peer != nil && p.env.Outbox.ThrottledPeers[peer.Name] && ownOffset == offset%len(ownMembers) {
-				p.env.Outbox.SendBulkFrame(peer.Name)
-			}
-		}
 	}
 }
 
