@@ -98,6 +98,7 @@ func (p *Pacer) getFlow(view component.View, peer *peers.Peer) *flow {
 	added.nextSendAt = p.throttledAt + onsetPause
 	added.rate.changedAt = view.Now + onsetDrainTime
 	added.rate.bytesPerSecond = max(initialLinkBytesPerSecond/machineCount, minBytesPerSecond)
+	added.rate.initialRate = added.rate.bytesPerSecond
 	p.flows = append(p.flows, added)
 	return added
 }

@@ -47,7 +47,7 @@ func TestRateFollowsTheShareOfALink(t *testing.T) {
 		timing  *wire.Timing
 	}
 	for _, shareBytesPerSecond := range []int{3000, 6000, 60_000} {
-		controller := rateController{bytesPerSecond: 5750, changedAt: time.Second + onsetDrainTime}
+		controller := rateController{bytesPerSecond: 5750, initialRate: 5750, changedAt: time.Second + onsetDrainTime}
 		share := rateController{bytesPerSecond: shareBytesPerSecond}
 		var meter delayMeter
 		var reports []report
@@ -71,4 +71,19 @@ func TestRateFollowsTheShareOfALink(t *testing.T) {
 		}
 		require.Greater(t, lateBytes/40, shareBytesPerSecond*3/5)
 	}
+}
+
+func TestLoneLongDelaysKeepTheInitialRate(t *testing.T) {
+	const rate, roundTrip = 50_000, 1200 * time.Millisecond
+	controller := rateController{bytesPerSecond: rate, initialRate: rate}
+	for now := 5 * time.Second; now < time.Minute; now += 100 * time.Millisecond {
+		var delay time.Duration
+		if now%(10*time.Second) < 300*time.Millisecond {
+			delay = roundTrip
+		}
+		controller.handleReport(now, &wire.Timing{
+			EchoMs: getTimestamp(now - roundTrip - delay), QueueDelayMs: uint16(delay.Milliseconds()),
+		})
+	}
+	require.Equal(t, rate, controller.bytesPerSecond)
 }

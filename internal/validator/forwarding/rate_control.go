@@ -16,6 +16,8 @@ const (
 	// A lone packet seems to queue for its own transmission time. So the rate rises below lowQueueDelay plus three
 	// quarters of that time, and falls above highQueueDelay plus the time of a burst.
 	lowQueueDelay, highQueueDelay = 50 * time.Millisecond, 150 * time.Millisecond
+	// A high delay must repeat within confirmationRounds times the age of its report.
+	confirmationRounds = 2
 	// The least delay counts as that of an empty queue. It rises with the link's, once the least delays of two consecutive
 	// periods of baseDelayPeriod differ by under maxBaseDrift. Those of a queue that fills or drains do not.
 	baseDelayPeriod, maxBaseDrift = 5 * time.Second, 50 * time.Millisecond
@@ -27,13 +29,16 @@ func getTimestamp(now time.Duration) uint32 { return max(uint32(now.Milliseconds
 // rateController sets the rate to one peer by the queue delay that the peer reports. A retransmission looks like a long
 // delay. The peer's reports affect only what is sent to it.
 type rateController struct {
-	bytesPerSecond int
+	// Only a confirmed delay takes bytesPerSecond below initialRate.
+	bytesPerSecond, initialRate int
 	// changedAt keeps the reports on earlier frames from changing the rate again.
 	changedAt time.Duration
 	isLimited bool
 	// congestedRate is the rate before the last decrease, at congestedAt.
 	congestedRate int
 	congestedAt   time.Duration
+	// Another high delay before suspectedUntil confirms suspectedDelay.
+	suspectedUntil, suspectedDelay time.Duration
 }
 
 func (c *rateController) getDuration(byteCount int) time.Duration {
@@ -53,7 +58,9 @@ func computeReducedRate(bytesPerSecond int, delay time.Duration) int {
 func (c *rateController) handleReport(now time.Duration, report *wire.Timing) {
 	age := time.Duration(getTimestamp(now)-report.EchoMs) * time.Millisecond
 	delay := time.Duration(report.QueueDelayMs) * time.Millisecond
-	switch isCurrent := now-age > c.changedAt; {
+	// The delays of a stalled connection fall from the first frame on, and those of a growing queue rise.
+	isRising := c.suspectedDelay > 0 && delay > c.suspectedDelay*5/4
+	switch isCurrent := now-age > c.changedAt || isRising && now < c.suspectedUntil; {
 	case report.EchoMs == 0:
 		return
 	case !isCurrent:
@@ -61,11 +68,20 @@ func (c *rateController) handleReport(now time.Duration, report *wire.Timing) {
 			c.bytesPerSecond = min(c.bytesPerSecond, computeReducedRate(c.congestedRate, delay))
 		}
 		return
+	case delay > getHighDelay(c.bytesPerSecond) && now >= c.suspectedUntil:
+		// One lost packet, or BBR's probe of the round trip, delays the frames of one round too.
+		c.bytesPerSecond = max(c.bytesPerSecond*3/4, min(c.bytesPerSecond, c.initialRate))
+		c.suspectedUntil = now + confirmationRounds*age
+		c.suspectedDelay = delay
+		c.changedAt = now
+		return
 	case delay > getHighDelay(c.bytesPerSecond):
+		c.suspectedUntil = now + confirmationRounds*age
+		c.suspectedDelay = 0
 		c.congestedRate = c.bytesPerSecond
 		c.congestedAt = now
 		c.bytesPerSecond = computeReducedRate(c.congestedRate, delay)
-	case delay < lowQueueDelay+c.getDuration(packetBytes)*3/4 && c.isLimited &&
+	case delay < lowQueueDelay+c.getDuration(packetBytes)*3/4 && c.isLimited && now >= c.suspectedUntil &&
 		now-age > c.changedAt+c.getDuration(burstBytes): // The first packets at a rate show no queue.
 		raised := c.bytesPerSecond * 3 / 2
 		if c.bytesPerSecond < c.congestedRate*5/4 { // It rises slowly near a rate that was too high.
