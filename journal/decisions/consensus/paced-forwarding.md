@@ -55,6 +55,10 @@ One run each, so small differences mean nothing. "Late" counts the site's transf
 | Before (f22610b3) | 90 s | 21 s | 77 s | 865 ms |
 | Pacing, discarded backlog, ancestors (4cb741ec) | 90 s | 2.1 s | 12.4 s | 753 ms |
 | Without the keepalive bug below, routes by delay (d1b7ac31) | 60 s | 2.1 s | 7.8 s; 3,577 late | 785 ms |
+| No announcements or flows at the onset (e6f278f4) | 40 s | 2.0 s | 6.3 s; 3.1 s from 20 s on, and at most 7.8 s | 781 ms |
+
+All of the tail is now the transfers of about three seconds at the onset, so the p99 falls as a crawl gets longer. They wait 1 to 2 s for the verdict, 1 s for the queues, and
+0.8 s for TCP's first spurious timeout in each direction. The other sites' p99 is 700 to 750 ms in the crawl, when a quorum needs all five of them, and about 1 s around the onset and the heal.
 
 One machine, with commits padded to the size of 120 validators. The site has 20 validators and 650 to 680 transfers/s.
 
@@ -111,6 +115,8 @@ The slow site's p99 in seconds, 24 simulated validators of which 7 are faulty, f
 | The queue counts packets, so short segments overflow it | It counts bytes |
 | The onset's losses come from the backlog | Most came from 800 announcements of 30 bytes, each sent four times with its acknowledgements |
 | A prompt probe means that a link has healed | One that has lost only bandwidth answers promptly. The monitor reset 15 to 45 sessions a second, and the site collapsed: p99 49 s |
+| A long delay means congestion | A retransmission or a stall of BBR gives one too. A small site's rates sank from 57 to 5 KB/s on links that were 10% used. A delay must now repeat or rise. At four times the capacity that costs: 1,229 receipts/s, and drops of up to 190 KB/s |
+| An empty frame before the first data teaches TCP the round trip | From both ends it was lost in the full queues: 58 and 85 late. From the server alone: 11 and 66, against 35 to 88. Built in "forwarding: warm up a server's connections", and removed |
 | A batch is pending at one validator | A client can send it to two, which then delegated it to each other |
 
 The simulator took over four minutes for 120 validators with real sizes, and has no spurious retransmissions. Three sites of 20 real validators, with two fifths of the load, give each link
