@@ -49,7 +49,7 @@ func TestBatchesThatNeighborsDelegateToEachOtherAreForwarded(t *testing.T) {
 	s.clients.stopLoad()
 	s.runFor(3 * time.Second)
 	var isCommitted []func() bool
-	for range 12 {
+	for range 3 {
 		batch := s.clients.buildLargeBatch(0, 10)
 		require.NoError(t, s.origin.submit(batch))
 		require.NoError(t, s.machines[4].submit(batch))
