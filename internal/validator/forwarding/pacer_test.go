@@ -87,3 +87,12 @@ func TestLoneLongDelaysKeepTheInitialRate(t *testing.T) {
 	}
 	require.Equal(t, rate, controller.bytesPerSecond)
 }
+
+func TestRepeatedLongDelaysLeaveHalfOfTheInitialRate(t *testing.T) {
+	const rate = 50_000
+	controller := rateController{bytesPerSecond: rate, initialRate: rate}
+	for now := 5 * time.Second; now < time.Minute; now += time.Second {
+		controller.handleReport(now, &wire.Timing{EchoMs: getTimestamp(now - 3*time.Second), QueueDelayMs: 1800})
+	}
+	require.Equal(t, rate/2, controller.bytesPerSecond)
+}

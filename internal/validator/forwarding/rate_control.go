@@ -49,10 +49,11 @@ func getHighDelay(bytesPerSecond int) time.Duration {
 	return highQueueDelay + burstBytes*time.Second/time.Duration(bytesPerSecond)
 }
 
-// computeReducedRate returns a half to three quarters of a rate that has caused delay.
-func computeReducedRate(bytesPerSecond int, delay time.Duration) int {
-	factor := min(max(float64(getHighDelay(bytesPerSecond))/float64(delay), 0.5), 0.75)
-	return max(int(float64(bytesPerSecond)*factor), minBytesPerSecond)
+// computeReducedRate returns a half to three quarters of congestedRate, and at least half of initialRate. BBR learns a
+// lowered rate and then delays frames itself, so the two would follow each other down on an idle link.
+func (c *rateController) computeReducedRate(delay time.Duration) int {
+	factor := min(max(float64(getHighDelay(c.congestedRate))/float64(delay), 0.5), 0.75)
+	return max(int(float64(c.congestedRate)*factor), c.initialRate/2, minBytesPerSecond)
 }
 
 func (c *rateController) handleReport(now time.Duration, report *wire.Timing) {
@@ -65,7 +66,7 @@ func (c *rateController) handleReport(now time.Duration, report *wire.Timing) {
 		return
 	case !isCurrent:
 		if c.congestedAt == c.changedAt && c.congestedRate > 0 { // The same congestion may prove worse.
-			c.bytesPerSecond = min(c.bytesPerSecond, computeReducedRate(c.congestedRate, delay))
+			c.bytesPerSecond = min(c.bytesPerSecond, c.computeReducedRate(delay))
 		}
 		return
 	case delay > getHighDelay(c.bytesPerSecond) && now >= c.suspectedUntil:
@@ -80,7 +81,7 @@ func (c *rateController) handleReport(now time.Duration, report *wire.Timing) {
 		c.suspectedDelay = 0
 		c.congestedRate = c.bytesPerSecond
 		c.congestedAt = now
-		c.bytesPerSecond = computeReducedRate(c.congestedRate, delay)
+		c.bytesPerSecond = c.computeReducedRate(delay)
 	case delay < lowQueueDelay+c.getDuration(packetBytes)*3/4 && c.isLimited && now >= c.suspectedUntil &&
 		now-age > c.changedAt+c.getDuration(burstBytes): // The first packets at a rate show no queue.
 		raised := c.bytesPerSecond * 3 / 2
