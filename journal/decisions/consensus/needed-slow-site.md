@@ -88,6 +88,14 @@ The rate of the run with requests at the onset includes 3 s in which some links 
 
 The simulator prefers 100 ms (1,893 against 1,719), but the machines reached that delay with their links two thirds full, so 170 ms stays.
 The last run's gap came from blocks of 550 and 620 KB at the onset. The site had the first after 6 s, and asked for its prevotes only then. It now asks for every height at the onset.
+With that, and eu-west as the slow site: 1,168 transfers/s, a gap of 5.3 s, a p99 of 14 s, and normal after 18 s, since the site stayed needed for 15 s after the heal.
+
+24 real validators on one quiet machine, a fault of 30 s, median and range of three alternating runs. The second build includes the other changes of its time.
+
+| Build | Transfers/s | Longest gap | p99 within an equal share | Normal after | p50 and p99 without a fault |
+|---|---|---|---|---|---|
+| `157b681e` | 41 (34 to 48) | 26.0 s (24.3 to 26.5) | 34.7 s (34.3 to 35.2) | 6 s | 377 and 496 ms |
+| `c4ed980b` | 1,520 (1,140 to 1,619) | 4.3 s (3.2 to 4.8) | 10.8 s (9.5 to 13.2) | 3 s | 376 and 494 ms |
 
 ## Rejected
 
@@ -108,8 +116,9 @@ The last run's gap came from blocks of 550 and 620 KB at the onset. The site had
 
 ## Limits
 
+- **The target is not met in every run.** Over 60 s on 120 machines the rate is 1,170 to 1,410. The links are two thirds full, and less while heights are decided in bursts.
 - **The onset decides a short fault.** Blocks that were proposed before the verdict have their full size, and must cross the links.
-- **A site that was bypassed first must download what it has missed.** Simulated: 8 s at 4,000 transfers/s cost a gap of 39 s. At 100 transfers/s the gap is 17 to 19 s, of which
-  7 s pass before the site learns that it is needed.
+- **A site that was bypassed first must download what it has missed.** Simulated: 8 s at 4,000 transfers/s cost a gap of 39 s. At 100 transfers/s the gap is 13 to 15 s, of which
+  about half passes before the site learns that it is needed.
 - **Few machines cannot fill a link** if each has its own short queue. Simulated: 530 transfers/s with 24 validators, and 1,146 with 60.
 - Read barriers, and dials to stopped validators, still cross the links.
