@@ -79,7 +79,7 @@ Other links, 25 validators, before the last four rows of that table. The p50 aft
 
 | Links | Slowest transfer of the onset |
 |---|---|
-| 0.5 Mbit/s, with 350 transfers/s | 12.2 s |
+| 0.5 Mbit/s, with 350 transfers/s | 12.2 s, and 8.5 s with all changes |
 | 10 Mbit/s | 3.9 s |
 | Queues of 30 s for each machine | 4.5 s |
 | One queue for each link, of 64 KB or of 30 s | 4.1 and 4.3 s |
@@ -87,10 +87,11 @@ Other links, 25 validators, before the last four rows of that table. The p50 aft
 ## Costs
 
 - A large message takes longer while the links are idle. The p50 is 2.3 s for the first 15 s, until the rates have risen, against 1.8 s without pacing and loss.
-- Forwarding starts a second later.
+- Forwarding starts a second later. With 24 validators and one queue for each link, a crawl of 40 s has a p99 of 3.3 s, against 3.0 s in an earlier run of release 0.4.0.
+- Below 0.5 Mbit/s the rates no longer follow the link. Only the routes' windows and TCP then bound its queues.
 - Some receipts have an ancestry proof, of up to four more headers.
 - A session on one connection has no keepalive, and its votes share that connection with blocks for 5 to 15 s after the heal.
-- A peer of release 0.4.0 gets whole messages at the initial rate. A large backlog for it ends its session.
+- A peer of release 0.4.0 gets whole messages at the initial rate. A large backlog for it ends its session. No crawl was run with both releases.
 
 ## Faulty members
 
@@ -102,8 +103,8 @@ The slow site's p99 in seconds, 24 simulated validators of which 7 are faulty, f
 
 | Strategy | Before | After |
 |---|---|---|
-| `false-forwards` | 9.4, 11.9, 10.8, 10.2 | 7.2, 11.0, 7.0, 5.3 |
-| `false-pacing`: takes batches and drops them, withholds commits, forges delays, fragments and ancestors | | 5.3, 5.5, 5.4, 5.3 |
+| `false-forwards` | 9.4, 11.9, 10.8, 10.2 | 8.5, 8.3, 6.8, 6.3 |
+| `false-pacing`: takes batches and drops them, withholds commits, forges delays, fragments and ancestors | | 5.3, 6.0, 8.1, 8.4 |
 
 ## Wrong guesses and failures
 
@@ -115,7 +116,7 @@ The slow site's p99 in seconds, 24 simulated validators of which 7 are faulty, f
 | The queue counts packets, so short segments overflow it | It counts bytes |
 | The onset's losses come from the backlog | Most came from 800 announcements of 30 bytes, each sent four times with its acknowledgements |
 | A prompt probe means that a link has healed | One that has lost only bandwidth answers promptly. The monitor reset 15 to 45 sessions a second, and the site collapsed: p99 49 s |
-| A long delay means congestion | A retransmission or a stall of BBR gives one too. A small site's rates sank from 57 to 5 KB/s on links that were 10% used. A delay must now repeat or rise. At four times the capacity that costs: 1,229 receipts/s, and drops of up to 190 KB/s |
+| A long delay means congestion | A retransmission or a stall of BBR gives one too. A small site's rates sank from 57 to 5 KB/s on links that were 10% used. A delay must now repeat or rise. At four times the capacity that costs: 1,229 receipts/s, and drops of up to 190 KB/s. BBR still learned each lowered rate, and the two sank together for three minutes. So a rate stays at half of the initial one or more |
 | An empty frame before the first data teaches TCP the round trip | From both ends it was lost in the full queues: 58 and 85 late. From the server alone: 11 and 66, against 35 to 88. Built in "forwarding: warm up a server's connections", and removed |
 | A batch is pending at one validator | A client can send it to two, which then delegated it to each other |
 
