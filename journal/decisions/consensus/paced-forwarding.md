@@ -56,6 +56,10 @@ One run each, so small differences mean nothing. "Late" counts the site's transf
 | Pacing, discarded backlog, ancestors (4cb741ec) | 90 s | 2.1 s | 12.4 s | 753 ms |
 | Without the keepalive bug below, routes by delay (d1b7ac31) | 60 s | 2.1 s | 7.8 s; 3,577 late | 785 ms |
 | No announcements or flows at the onset (e6f278f4) | 40 s | 2.0 s | 6.3 s; 3.1 s from 20 s on, and at most 7.8 s | 781 ms |
+| A long delay must repeat (d82138ec) | 180 s | 1.9 s | **4.9 s**; 3.1 s from 20 s on, and at most 9.9 s | 808 ms |
+
+The last run meets the site's target narrowly, and misses two others. The site was level 25 s after the heal, not 10: it executes 2,700 heights at 220 a second. The other sites' p99 is 740 ms in the crawl,
+and about 1 s during that catch-up.
 
 All of the tail is now the transfers of about three seconds at the onset, so the p99 falls as a crawl gets longer. They wait 1 to 2 s for the verdict, 1 s for the queues, and
 0.8 s for TCP's first spurious timeout in each direction. The other sites' p99 is 700 to 750 ms in the crawl, when a quorum needs all five of them, and about 1 s around the onset and the heal.
