@@ -96,3 +96,11 @@ func TestKnownIssueCancelWithAReferenceKeyRepeatsALink(t *testing.T) {
 	cancel := h.buildKeyedCancel(chain.FormatGeneratedID(h.timeMs, [10]byte{}), key)
 	require.Equal(t, chain.OutcomeCancelled, h.submitV2(firmA, cancel).OriginalOutcome)
 }
+
+// Expected: cancelled. Release 0.4.0 withdraws an imported payment by one cancel with its ID and its key.
+func TestKnownIssueWithdrawalOfRelease040IsALink(t *testing.T) {
+	h := newSmallHarness(t, Options{})
+	key := chain.DeriveKey(firmA, "withdrawn")
+	h.submitV2(firmA, h.buildKeyedCancel(testLinkKey, key))
+	requireRefusal(t, linkReason, h.submitV2(firmA, h.buildKeyedTransfer(testLinkKey, key)))
+}

@@ -112,3 +112,17 @@ func TestUETRBesideARespelledTransactionIDStaysUnpaidUntilThatMayRepeat(t *testi
 		}
 	}
 }
+
+func TestWithdrawnIDInTheFormOfALinkKeyIsCancelled(t *testing.T) {
+	runWithFixture(t, "withdrawal", func(f *fixture) {
+		id := chain.LinkKeyPrefix + strings.Repeat("a", 32)
+		text := csvHeader + buildRow(id, f.GetTime(), debitAccount, creditAccount, "1,EUR")
+		prepared := f.prepareText(text)
+		for range 2 {
+			require.NoError(f.t, f.withdrawPrepared(prepared))
+			require.Regexp(f.t, "^cancelled", f.importText(text))
+			require.Equal(f.t, "failed", f.describeState(id))
+			require.Equal(f.t, client.OutcomeCancelled, f.commitOperation(0, prepared[0]).Outcome)
+		}
+	})
+}

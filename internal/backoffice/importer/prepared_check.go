@@ -189,6 +189,10 @@ func (m *Importer) BuildWithdrawal(
 			!acceptsIncompleteHistory {
 			cancel.CheckedThroughMs = min(p.Operation.CreatedAtMs, v.checkedThroughMs)
 		}
+		mayHavePaid := found.hasUse() && !found.hasFailed()
+		if mayHavePaid && found.paidMask == 0 {
+			found.markSpellingsAsPaid(&p.Operation)
+		}
 		cancel = v.hidePaidIdentifiers(cancel, &p.instruction, found.resolution)
 		if createdAtMs, isGenerated := chain.ParseGeneratedID(cancel.ID); isGenerated {
 			cancel.CreatedAtMs = min(createdAtMs, v.blockTimeMs)
@@ -199,13 +203,36 @@ func (m *Importer) BuildWithdrawal(
 		if cancel.ID != p.Operation.ID && found.GetState() == StateSettled {
 			withdrawal.Settled[p.Operation.ID] = found.Position
 		}
-		if cancel.ID != "" {
+		if !mayHavePaid && cancel.IsLinkingCancel() { // The payment's own ID has the form of a link key.
+			withdrawal.Cancels = append(withdrawal.Cancels, splitCancel(cancel)...)
+		} else if cancel.ID != "" {
 			withdrawal.Cancels = append(withdrawal.Cancels, cancel)
 		}
 		return nil
 	}
 	err := m.visitPreparedPayments(ctx, operations, addCancel)
 	return withdrawal, err
+}
+
+// markSpellingsAsPaid adds to paidMask the identifiers of payment that the ledger can relate to the original, which has
+// them only in another spelling. Their cancel would otherwise answer for the original once that is forgotten.
+func (f *finding) markSpellingsAsPaid(payment *client.Operation) {
+	if f.originalKey != "" {
+		f.paidMask |= 1 << f.respelledIndex
+	}
+	if identity.DeriveOtherForm(payment.ID) != "" {
+		f.paidMask |= 1
+	}
+	f.paidAtMs = f.original.TimeMs
+}
+
+// splitCancel returns a cancel of the keys of cancel, and one of its ID.
+func splitCancel(cancel client.Operation) []client.Operation {
+	keyCancel := cancel
+	keyCancel.ID = cancel.Keys[0]
+	keyCancel.Keys = chain.IdempotencyKeys{cancel.Keys[cancel.Keys.CountKeys()-1]}
+	cancel.Keys = chain.IdempotencyKeys{}
+	return []client.Operation{keyCancel, cancel}
 }
 
 // CheckWithdrawn fails if one of payments, which the ledger has cancelled or forgotten, is paid or held in a form that

@@ -122,7 +122,9 @@ func (r *run) buildBinding(i *instruction, found resolution) client.Operation {
 	cancel := client.Operation{Kind: chain.KindCancel, CreatedAtMs: r.blockTimeMs, CheckedThroughMs: r.checkedThroughMs}
 	isLinked := found.Reason == ReasonPossibleDuplicate
 	unboundIndex := bits.TrailingZeros8(found.unboundMask)
-	if !isLinked && unboundIndex == 0 && !hasEarlierIDTime(i.identifiers.ID, cancel.CreatedAtMs) {
+	// A cancel with keys whose ID has the form of a link key would be a link.
+	canHaveID := !hasEarlierIDTime(i.identifiers.ID, cancel.CreatedAtMs) && !chain.IsLinkKey(i.identifiers.ID)
+	if !isLinked && unboundIndex == 0 && canHaveID {
 		cancel.ID = i.identifiers.ID
 		cancel.Keys = i.identifiers.Keys
 		r.scheme.AddSpellings(&cancel, i.references, r.hasBlindedDigits)

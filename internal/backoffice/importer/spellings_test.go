@@ -247,3 +247,22 @@ func TestLedgerFoldsAnUpperCaseUUIDWithoutAnAlias(t *testing.T) {
 		})
 	}
 }
+
+func TestWithdrawalCancelsNoOtherSpellingOfAPaidID(t *testing.T) {
+	digits := strings.ReplaceAll(firstUETRText, "-", "")
+	for _, ids := range [][2]string{{digits, firstUETRText}, {firstUETRText, digits}, {digits, strings.ToUpper(digits)}} {
+		for _, age := range []time.Duration{time.Hour, month} {
+			runWithFixture(t, fmt.Sprint(ids, age), func(f *fixture) {
+				prepared := f.prepareText(csvHeader + buildRow(ids[0], f.GetTime(), debitAccount, creditAccount, "1,EUR"))
+				require.Equal(f.t, "settled", f.importID(ids[1]))
+				f.passTime(age)
+				require.Error(f.t, f.withdrawPrepared(prepared))
+				for _, id := range []string{firstUETRText, ids[1]} {
+					state, err := f.config.Client.GetPaymentState(f.t.Context(), client.LookupKey{Signer: f.config.Signer, ID: id})
+					require.True(f.t, err != nil || state.Status == client.PaymentSettled, id)
+				}
+				require.False(f.t, f.commitOperation(0, prepared[0]).IsApplied())
+			})
+		}
+	}
+}
