@@ -221,16 +221,18 @@ func (r *Receipt) GetOwnResult() Result {
 	return Result{Outcome: OutcomeRejected, Reason: r.Result.Reason, Original: r.Result.Original}
 }
 
-// FindOperation is FindConsumer under protocol 3, which consumes the most IDs. It suits a receipt that is known to have
-// consumed the ID.
+// FindOperation is FindConsumer under the rules that consume the most IDs: those of protocol 3, with folded IDs. It suits
+// a receipt that is known to have consumed the ID.
 func (r *Receipt) FindOperation(signer, id string) (operation Operation, found bool) {
-	return r.FindConsumer(GetProtocol(ProtocolV3), signer, id)
+	protocol := GetProtocol(ProtocolV3)
+	protocol.FoldsIDs = true
+	return r.FindConsumer(protocol, signer, id)
 }
 
 // FindConsumer returns the operation for which the receipt's operation consumes signer's ID or key under protocol:
 // itself, a leg of its group, the hold that it accepts, or under protocol 3 its settled group for another payer.
 func (r *Receipt) FindConsumer(protocol Protocol, signer, id string) (operation Operation, found bool) {
-	if r.Signer == signer && consumesIdentifier(&r.Operation, id) {
+	if r.Signer == signer && consumesIdentifier(protocol, &r.Operation, id) {
 		return r.Operation.GetContent(), true
 	}
 	isSettled := r.Result.Outcome == OutcomeSettled
@@ -244,7 +246,7 @@ func (r *Receipt) FindConsumer(protocol Protocol, signer, id string) (operation 
 	for _, leg := range r.Operation.ListLegs() {
 		switch {
 		case leg.GetPayer() != signer:
-		case consumesIdentifier(&leg, id) && (isSettled || rejectsLegs):
+		case consumesIdentifier(protocol, &leg, id) && (isSettled || rejectsLegs):
 			return leg.GetContent(), true
 		case r.Operation.ID == id && isSettled && protocol.HasFinalGroups && !protocol.SeparatesGroupIDs:
 			return r.Operation, true

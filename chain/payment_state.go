@@ -65,6 +65,15 @@ func (s *PaymentState) HasRecords() bool {
 // NewPaymentState returns the state of signer's id directly after receipt, which the caller has verified and whose
 // block follows protocol.
 func NewPaymentState(protocol Protocol, signer, id string, receipt *Receipt) (*PaymentState, error) {
+	if isUnprovenSpelling(protocol, signer, id, receipt) {
+		return nil, fmt.Errorf("id %q of signer %s: %w", id, signer, ErrUnprovenSpelling)
+	}
+	return NewTrustedPaymentState(protocol, signer, id, receipt)
+}
+
+// NewTrustedPaymentState is NewPaymentState for a receipt whose source the caller trusts to have looked up id.
+func NewTrustedPaymentState(protocol Protocol, signer, id string, receipt *Receipt) (*PaymentState, error) {
+	protocol.FoldsIDs = true // Under an earlier protocol, the folded ID was the operation's alias.
 	operation, found := receipt.FindConsumer(protocol, signer, id)
 	result := receipt.GetOwnResult()
 	if result.Outcome == OutcomeHoldOpened {

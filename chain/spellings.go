@@ -2,6 +2,7 @@ package chain
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"strings"
 )
@@ -57,7 +58,23 @@ func hasFoldedID(o *Operation, id string) bool {
 	return id != "" && DeriveFoldedID(o) == FoldedID{Text: id}
 }
 
-// consumesIdentifier reports whether a lookup of id can lead to the operation.
-func consumesIdentifier(o *Operation, id string) bool {
-	return o.HasIdentifier(id) || hasFoldedID(o, id)
+// consumesIdentifier reports whether a lookup of id can lead to the operation under protocol.
+func consumesIdentifier(protocol Protocol, o *Operation, id string) bool {
+	return o.HasIdentifier(id) || protocol.FoldsIDs && hasFoldedID(o, id)
+}
+
+// ErrUnprovenSpelling means that a receipt is that of another spelling of the requested ID, and does not prove that its
+// operation has consumed that ID. A correct validator can send it, since no receipt shows an alias or a binding.
+var ErrUnprovenSpelling = errors.New("the receipt is that of another spelling of the ID, which may have its own outcome")
+
+// isUnprovenSpelling reports whether receipt has signer's id only as a FoldedID that another operation may have
+// consumed: protocol folds no IDs, or the receipt is a repeat whose match index can be that of id.
+func isUnprovenSpelling(protocol Protocol, signer, id string, receipt *Receipt) bool {
+	operation, found := receipt.FindOperation(signer, id)
+	if !found || !hasFoldedID(&operation, id) || receipt.Operation.HasIdentifier(id) {
+		return false
+	}
+	result := receipt.Result
+	mayHaveMatched := result.MatchIndex == 0 || result.MatchIndex == MatchIndexAlias && isLowerCaseUUID(id)
+	return !protocol.FoldsIDs || result.IsRepeat() && mayHaveMatched
 }

@@ -165,14 +165,15 @@ func (d *aliasDeriver) resendIfStale(operation Operation, waiter caller) resultC
 }
 
 // restoreAlias adds key's ID to receipt, which cannot show an alias, if the client derives it from the receipt's ID.
-func (d *aliasDeriver) restoreAlias(receipt *Receipt, key LookupKey) {
-	if !receipt.Operation.NeedsIDAlias() || receipt.Operation.HasIdentifier(key.ID) {
+func (d *aliasDeriver) restoreAlias(protocol chain.Protocol, receipt *Receipt, key LookupKey) {
+	_, isShown := receipt.FindConsumer(protocol, key.Signer, key.ID)
+	if isShown || receipt.Signer != key.Signer || !receipt.Operation.NeedsIDAlias() {
 		return
 	}
 	blinders, _ := d.client.keyring.ListBlinders() // After an error the receipt is refused.
 	if slices.ContainsFunc(append(blinders, nil), func(blinder *encryption.Blinder) bool {
 		return reference.IsKey(blinder, receipt.Signer, receipt.Operation.ID, key.ID)
 	}) {
-		receipt.RestoreAlias(key.Signer, key.ID)
+		receipt.Operation.Alias.Key = key.ID
 	}
 }

@@ -163,3 +163,22 @@ func TestCancelledIDInTheFormOfALinkKeyIsFinal(t *testing.T) {
 		require.Equal(t, chain.PaymentCancelled, state.Status)
 	})
 }
+
+func TestLookupOfAUUIDUnderProtocolV5AcceptsOnlyAnAliasThatEverySDKSets(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startCommittingNetwork(t, apitest.Options{ProtocolVersion: chain.ProtocolV5})
+		c := apitest.NewClient(t, network.GetClientConfig(0))
+		lookUpAlias := func(id, alias string) error {
+			transfer := buildKeyedTransfer(chain.DeriveKey(payerFirm, id))
+			transfer.ID, transfer.Alias.Key = id, alias
+			_, err := c.Submit(t.Context(), transfer)
+			require.NoError(t, err)
+			_, err = c.GetPaymentState(t.Context(), client.LookupKey{Signer: payerFirm, ID: alias})
+			return err
+		}
+		const firstUUID, secondUUID = "abcdef00-0000-7000-8000-000000000001", "abcdef00-0000-7000-8000-000000000002"
+		require.NoError(t, lookUpAlias(strings.ToUpper(firstUUID), firstUUID))
+		require.ErrorIs(t, lookUpAlias(strings.ReplaceAll(secondUUID, "-", ""), secondUUID), client.ErrPruned)
+	})
+}

@@ -241,9 +241,11 @@ func (r *responseChecker) acceptStatus(
 	if err != nil {
 		return nil, err
 	}
-	r.aliases.restoreAlias(receipt, key)
 	protocol := r.verifier.getProtocol(receipt.Commit.Header.Height)
-	if _, err := chain.NewPaymentState(protocol, key.Signer, key.ID, receipt); err != nil {
+	r.aliases.restoreAlias(protocol, receipt, key)
+	if _, err := chain.NewPaymentState(protocol, key.Signer, key.ID, receipt); errors.Is(err, chain.ErrUnprovenSpelling) {
+		return nil, fmt.Errorf("%w: %w", ErrPruned, err) // The state is unknown, unless another validator proves it.
+	} else if err != nil {
 		return nil, err
 	}
 	return receipt, nil

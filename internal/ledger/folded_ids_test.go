@@ -139,3 +139,25 @@ func TestLookupOfAFoldedIDReturnsItsOperation(t *testing.T) {
 	require.Equal(t, "leg ", h.getPaymentState(firmA, "leg").Operation.ID)
 	require.Equal(t, chain.PaymentDuplicate, h.getPaymentState(firmA, "bound").Status)
 }
+
+func TestReceiptOfAnotherSpellingProvesNothingOfAnIDWithItsOwnOutcome(t *testing.T) {
+	digits := strings.ReplaceAll(testUUID, "-", "")
+	for _, version := range []uint32{chain.ProtocolV5, chain.ProtocolV6} {
+		for _, form := range []string{"cancel", "transfer", "transfer with an alias"} {
+			h := newShortRetentionHarness(t, version)
+			require.True(t, h.submitV2(firmA, h.buildKeyedTransfer(testUUID)).IsApplied())
+			operation := h.buildKeyedTransfer(digits)
+			switch form {
+			case "cancel":
+				operation = h.buildKeyedCancel(digits)
+			case "transfer with an alias":
+				operation.Alias.Key = testUUID
+			}
+			h.submitV2(firmA, operation)
+			receipt := h.buildReceipt(chain.Position{Height: h.GetHeight()})
+			receipt.Operation.Alias = chain.IDAlias{} // No encoded receipt has it.
+			_, err := chain.NewPaymentState(chain.GetProtocol(version), firmA, testUUID, receipt)
+			require.ErrorIs(t, err, chain.ErrUnprovenSpelling, "protocol %d, %s", version, form)
+		}
+	}
+}

@@ -71,8 +71,9 @@ export class AliasDeriver {
     return prefixes.some((prefix) => prefix !== 0 && prefix !== keyPrefix);
   }
 
-  /** Reports whether key is the blinded alias of signer's id under one of the keyring's secrets. */
+  /** Reports whether key is the alias of signer's id: a UUID in lower case, or blinded by a secret of the keyring. */
   isAliasOf(signer: string, id: string, key: string): boolean {
+    if (isUuid(id) && key === id.toLowerCase()) return true;
     // Release 0.4.0 kept the padding.
     const isKey = (blinder: Blinder) => [id, id.trim()].some((text) => blinder(signer, text) === key);
     return key.startsWith("key-") && this.keyring.listBlinders().some(isKey);

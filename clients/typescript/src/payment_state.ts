@@ -2,8 +2,8 @@
 import { encodeInt64 } from "./codec.js";
 import type { Header } from "./commit.js";
 import type { Details } from "./details.js";
-import { requireProof } from "./errors.js";
-import { hasFoldedId, isLinkingCancel, MATCH_INDEX_ALIAS, needsIdAlias } from "./identity.js";
+import { PrunedError, requireProof } from "./errors.js";
+import { hasFoldedId, isLinkingCancel, isLowerCaseUuid, MATCH_INDEX_ALIAS, needsIdAlias } from "./identity.js";
 import {
   computeOperationDigest,
   encodeContent,
@@ -13,6 +13,7 @@ import {
   type OperationFields,
   type Transfer,
 } from "./operation.js";
+import { FOLDED_ID_PROTOCOL_VERSION } from "./protocol.js";
 import { isSuccess, findOperation, type Reason, type Receipt } from "./receipt.js";
 import { verifyRecordProof } from "./state_proof.js";
 
@@ -119,13 +120,29 @@ function bindsIdentifier(receipt: Receipt, key: LookupKey): boolean {
   if (operation.id === key.id) return result.outcome === "duplicate";
   const keyIndex = operation.keys?.indexOf(key.id) ?? -1;
   if (keyIndex >= 0) return keyIndex + 1 !== result.matchIndex;
-  if (hasFoldedId(operation, key.id)) return true; // It has no match index of its own.
-  return hasAlias(receipt, key) && result.matchIndex !== MATCH_INDEX_ALIAS;
+  return hasAlias(receipt, key) ? result.matchIndex !== MATCH_INDEX_ALIAS : hasFoldedId(operation, key.id);
+}
+
+/**
+ * Reports whether receipt has the ID of key only as a folded ID that another operation may have consumed: the protocol
+ * folds no IDs, or the receipt is a repeat whose match index can be that of the ID. A correct validator can send it.
+ */
+function isUnprovenSpelling(protocolVersion: number, key: LookupKey, receipt: Receipt): boolean {
+  const { signer, id } = key;
+  const operation = findOperation(receipt, signer, id);
+  if (!operation || !hasFoldedId(operation, id) || operation.keys?.includes(id)) return false;
+  if (protocolVersion < FOLDED_ID_PROTOCOL_VERSION) return !hasAlias(receipt, key);
+  const { original, matchIndex } = receipt.result;
+  const mayHaveMatched = !matchIndex || (matchIndex === MATCH_INDEX_ALIAS && isLowerCaseUuid(id));
+  return original !== undefined && mayHaveMatched;
 }
 
 /** Returns the state of key directly after a verified receipt, whose block follows protocolVersion. */
 export function buildInitialState(protocolVersion: number, key: LookupKey, receipt: Receipt): PaymentState {
   const { signer, id, createdAtMs } = key;
+  if (isUnprovenSpelling(protocolVersion, key, receipt)) {
+    throw new PrunedError(`the receipt is that of another spelling of ${JSON.stringify(id)}, which proves nothing`);
+  }
   const operation = hasAlias(receipt, key) ? receipt.operation : findOperation(receipt, signer, id, protocolVersion);
   // The conflict of a cancel is with another member's group, and its own ID is cancelled unless it has a reason.
   const isCancelled = operation?.kind === "cancel" && receipt.result.outcome === "conflict" && !receipt.result.reason;

@@ -6,6 +6,8 @@ import { requiresBatchVersion2, type Operation } from "./operation.js";
 export const IDENTITY_PROTOCOL_VERSION = 5;
 /** The first protocol that refuses an operation with a linked identifier. */
 export const LINK_REFUSAL_PROTOCOL_VERSION = 6;
+/** The first protocol whose ledger consumes the folded form of an ID. */
+export const FOLDED_ID_PROTOCOL_VERSION = 6;
 const MIN_HOLD_PROTOCOL_VERSION = 2;
 
 function getRequiredProtocolVersion(operation: Operation): number {

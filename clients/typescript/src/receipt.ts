@@ -20,6 +20,7 @@ import {
   readOperation,
   type Operation,
 } from "./operation.js";
+import { FOLDED_ID_PROTOCOL_VERSION } from "./protocol.js";
 
 const OUTCOMES = [
   "settled",
@@ -171,17 +172,20 @@ export function encodeReceipt({ signer, operation, result, index, path, commit }
 
 /**
  * Returns the operation for which that of receipt consumes signer's id: itself or a leg of its group, and from
- * protocol 3 on the hold that it accepts, and only under protocol 3 its settled group for another payer. The default
- * version suits a receipt that is known to have consumed the ID.
+ * protocol 3 on the hold that it accepts, and only under protocol 3 its settled group for another payer. From protocol 6
+ * on, id can be a folded ID. Omitting the version suits a receipt that is known to have consumed the ID.
  */
 export function findOperation(
   receipt: Receipt,
   signer: string,
   id: string,
-  protocolVersion = 3,
+  blockProtocolVersion?: number,
 ): Operation | undefined {
   const { operation, result } = receipt;
-  const hasIdentifier = (candidate: Operation) => listIdentifiers(candidate).includes(id) || hasFoldedId(candidate, id);
+  const protocolVersion = blockProtocolVersion ?? 3;
+  const foldsIds = (blockProtocolVersion ?? Infinity) >= FOLDED_ID_PROTOCOL_VERSION;
+  const hasIdentifier = (candidate: Operation) =>
+    listIdentifiers(candidate).includes(id) || (foldsIds && hasFoldedId(candidate, id));
   if (receipt.signer === signer && hasIdentifier(operation)) return operation;
   const isSettled = result.outcome === "settled";
   if (operation.kind === "accept" && isSettled && protocolVersion >= 3) {

@@ -29,6 +29,24 @@ const stateHash = decodeHex(vectors.state_hash);
 const header = { stateHash, height: BigInt(vectors.height), timeMs: BigInt(vectors.time_ms) } as Header;
 const decodeReceipt = (encoded: string) => decode(decodeHex(encoded), readReceipt);
 
+test("the receipt of another spelling answers only for a folded ID that it has consumed", () => {
+  const uuid = "0194f2a1-7c3e-7b5d-9a10-3f6e8d2c4b71";
+  const receipt = decodeReceipt(vectors.payments.find(({ status }) => status === "settled")!.receipt);
+  receipt.operation.id = uuid.replaceAll("-", "");
+  const getStatus = (protocolVersion: number) =>
+    buildInitialState(protocolVersion, { signer: receipt.signer, id: uuid }, receipt).status;
+  assert.throws(() => getStatus(5), /PrunedError/);
+  assert.equal(getStatus(6), "settled");
+  const buildDuplicate = (matchIndex: number) =>
+    ({ ...receipt.result, outcome: "duplicate", original: { height: 1n, index: 0 }, matchIndex }) as const;
+  for (const matchIndex of [0, 3]) {
+    receipt.result = buildDuplicate(matchIndex);
+    assert.throws(() => getStatus(6), /PrunedError/);
+  }
+  receipt.result = buildDuplicate(1);
+  assert.equal(getStatus(6), "duplicate");
+});
+
 test("payments have the states of the vectors, and invalid evidence is refused", () => {
   for (const vector of vectors.payments) {
     const buildState = () => {

@@ -62,7 +62,8 @@ type operationRequest interface {
 // buildPaymentState returns the state at receipt, or an error unless that has consumed the ID of request.
 func (s paymentService) buildPaymentState(request operationRequest, receipt *chain.Receipt) (*chain.PaymentState, error) {
 	receipt.RestoreAlias(request.GetSigner(), request.GetId())
-	return chain.NewPaymentState(s.getProtocol(receipt.Commit.Header.Height), request.GetSigner(), request.GetId(), receipt)
+	protocol := s.getProtocol(receipt.Commit.Header.Height)
+	return chain.NewTrustedPaymentState(protocol, request.GetSigner(), request.GetId(), receipt)
 }
 
 func setPaymentStatus(response *apiv1.GetPaymentStateResponse, state *chain.PaymentState) {
