@@ -29,9 +29,10 @@ const (
 type bandwidthProbe struct {
 	trialDelay       backoff.Period
 	failedTrialCount int
-	// delayedSince is the start of the current slow round trips, or the last tick without them.
-	delayedSince time.Duration
-	hasLongDelay bool
+	// slowSince is the last tick at which most links were not slow, and delayedSince the last at which their measured
+	// round trips were not. Those follow seconds later if the onset has lost probes.
+	slowSince, delayedSince time.Duration
+	hasLongDelay            bool
 
 	// peer has the unanswered request of term, whose ID is sentAt. It is nil without one.
 	peer               *Peer
@@ -59,8 +60,11 @@ func (b *bandwidthProbe) isTrialAllowed(now time.Duration) bool { return now >= 
 // hasDelayEnded reports whether the round trips of most links have returned from a long delay that began before
 // onsetUntil. A later one, or one after a failed trial, may be a queue that drains.
 func (b *bandwidthProbe) hasDelayEnded(now, onsetUntil time.Duration, d *detector) bool {
+	if !d.matchesMostLinks(func(l *link) bool { return l.state == linkSlow }) {
+		b.slowSince = now
+	}
 	if d.matchesMostLinks(func(l *link) bool { return l.measured >= SlowRoundTrip }) {
-		b.hasLongDelay = b.delayedSince < onsetUntil && now >= b.delayedSince+minDelayDuration || b.hasLongDelay
+		b.hasLongDelay = b.slowSince < onsetUntil && now >= b.delayedSince+minDelayDuration || b.hasLongDelay
 		return false
 	}
 	b.delayedSince = now
