@@ -152,14 +152,18 @@ func buildStallWithWaiver(t *testing.T, loseData func(*machine)) (s scenario, st
 	}
 	s.runFor(30 * time.Second)
 	stallHeight = intact.getHeight()
-
-	chosen.kill()
-	require.NoError(t, waiver.WriteStallHeight(chosen.disk, stallHeight))
-	log, err := signinglog.Open(chosen.disk, s.chainID, signinglog.Options{Salt: 1})
-	require.NoError(t, err)
-	log.AcceptLoss(stallHeight)
-	require.NoError(t, log.Close())
+	s.acceptSigningLoss(chosen, stallHeight)
 	return s, stallHeight
+}
+
+// acceptSigningLoss stops m, and gives it a waiver.
+func (s scenario) acceptSigningLoss(m *machine, stallHeight uint64) {
+	m.kill()
+	require.NoError(s.t, waiver.WriteStallHeight(m.disk, stallHeight))
+	log, err := signinglog.Open(m.disk, s.chainID, signinglog.Options{Salt: 1})
+	require.NoError(s.t, err)
+	log.AcceptLoss(stallHeight)
+	require.NoError(s.t, log.Close())
 }
 
 func TestWaiverLetsNoOtherRestoredValidatorVote(t *testing.T) {
@@ -189,4 +193,44 @@ func requireOnlyChosenValidatorVotes(t *testing.T, loseData func(*machine), rest
 		status := m.process.replica.GetStatus()
 		require.True(t, status.Fork == nil && status.Signing, "%s: %s", m.name, status.SigningDetail)
 	}
+}
+
+// A waiver covers the heights in flight at the stall, but the restored validators have forgotten later votes too.
+func TestKnownIssueWaiverEndsWhenALateValidatorSuppliesBlocks(t *testing.T) {
+	t.Parallel()
+	config := newConfig(1, 5, 2)
+	config.stakes = []uint64{10, 10, 10, 10, 1}
+	config.parameters.MinBlockIntervalMs = 400
+	s := startScenario(t, config)
+	s.waitUntilIdle()
+	chosen, other, witness, intact, late := s.machines[0], s.machines[1], s.machines[2], s.machines[3], s.machines[4]
+	stallHeight := intact.getHeight()
+	s.killAll()
+	chosen.takeBackup()
+	other.takeBackup()
+	waivedHeight := stallHeight + uint64(config.pipelineDepth) + 1
+	for _, m := range []*machine{chosen, other, witness, late} {
+		m.start()
+	}
+	s.waitUntil("the waived height commits", time.Minute, func() bool { return late.getHeight() >= waivedHeight })
+	require.Equal(t, waivedHeight, late.getHeight())
+	late.kill()
+	s.waitUntil("a later block commits", time.Minute, func() bool { return witness.getHeight() > waivedHeight })
+	s.killAll()
+	chosen.restoreFiles()
+	other.restoreFiles()
+	for _, m := range []*machine{chosen, other, intact} {
+		m.start()
+	}
+	s.runFor(30 * time.Second)
+	require.Equal(t, stallHeight, intact.getHeight())
+	s.acceptSigningLoss(chosen, stallHeight)
+	chosen.start()
+	s.runDespiteViolations(10 * time.Second)
+
+	late.start()
+	s.runDespiteViolations(30 * time.Second)
+	witness.start()
+	s.runDespiteViolations(30 * time.Second)
+	require.NotNil(t, witness.process.replica.GetStatus().Fork)
 }

@@ -21,5 +21,10 @@ ends the stall. A faulty peer gains nothing: it could already claim to be restor
 
 **What remains.** Release 0.4.0 neither states nor counts a waiver, and a standby does not have its validator's. The runbook stops those processes.
 
+An independent test of recovery, by a model, found a further case (`waiver-expires-during-catch-up`). A waiver ends at the stall height plus the pipeline depth plus 1. If a validator that was
+down supplies blocks through exactly that height, the other restored validator no longer counts the waiver, and votes at heights whose votes both have forgotten. With more blocks the chosen one
+finds its own forgotten vote, and reports a second process. To keep counting a waiver once heard would not cover a validator that starts later. A fix must end the waiver only with a block that was
+decided after it, which its file cannot show. The runbook stops the restored validators that are not chosen, and `TestKnownIssueWaiverEndsWhenALateValidatorSuppliesBlocks` asserts the fork.
+
 **Tests.** `TestWaiverLetsNoOtherRestoredValidatorVote`, whose cases "started later" fail with the inference, and
 `TestOnlyARestoredValidatorCountsAWaiverOfAnUndecidedHeight`.
