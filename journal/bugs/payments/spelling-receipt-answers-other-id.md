@@ -8,10 +8,10 @@ cancelled 32 digits and paid their UUID. One faulty validator answered a lookup 
 its folded ID, although that can be the identifier which it has matched. So a paid UUID could read `duplicate`.
 
 **Fix.** A receipt proves its folded ID only from protocol 6 on, and a repeat only if another identifier has matched. A correct validator can send
-such a receipt too, since none shows an alias. So the SDKs treat it as a pruned answer: they ask the next validator, and the commands use the index.
+such a receipt too, since none shows an alias. So the SDKs treat it as a pruned answer: they ask the next validator, and the search before a command's payment uses the index.
 A plain verification error was rejected, because the commands' search of an ID's spellings would fail on it.
 
-**Cost.** If an import has paid the digits under protocol 5, an SDK's lookup of the UUID gives `ErrPruned`, and no longer that payment. An SDK still
+**Cost.** If an import has paid the digits under protocol 5, an SDK's lookup of the UUID gives `ErrPruned`, and no longer that payment, so `status` exits with 3. An SDK still
 accepts an alias that it derives itself, as in release 0.4.0: the lower case of a UUID, or the blinded ID.
 
 **Tests.** `TestReceiptOfAnotherSpellingProvesNothingOfAnIDWithItsOwnOutcome`, `TestLookupOfAUUIDUnderProtocolV5AcceptsOnlyAnAliasThatEverySDKSets`
