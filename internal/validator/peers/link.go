@@ -65,8 +65,6 @@ type link struct {
 	probeCount            int
 	// heardAt is when the last frame arrived from the site.
 	heardAt, cutRecoveryUntil time.Duration
-	// slowAt is when the probes have last shown linkSlow.
-	slowAt time.Duration
 	// newPeer has connected over a link that was cut, and gets the next probe at once.
 	newPeer *Peer
 }
@@ -173,7 +171,6 @@ func (l *link) updateState(now time.Duration) {
 	switch {
 	case slowCount >= sampleCount || l.measured >= SlowRoundTrip:
 		l.state = linkSlow
-		l.slowAt = now
 		l.reporter = nil
 		if l.hasSlowAnswer() { // It may be slow only under load. One that was cut is healthy with its first answer.
 			l.heldUntil = now + SlowRoundTrip

@@ -28,7 +28,6 @@ type declaration struct {
 	isReceived, isSent bool
 	// repeatCount is the number of further messages that state isSent.
 	repeatCount int
-	withdrawnAt time.Duration
 }
 
 // progressSample holds the own height and the network's at one time.
@@ -199,7 +198,6 @@ func (s *SlowLinks) HandleDeclaration(view component.View, sender *Peer, message
 	}
 	sender.declaration.isReceived = message.IsDeclared
 	if !message.IsDeclared {
-		sender.declaration.withdrawnAt = view.Now
 		delete(s.declaredAt, s.table.epoch.Sites[s.table.epoch.GetSiteIndex(sender.index)])
 	}
 	s.updateDeclaredSites(view)
@@ -217,7 +215,7 @@ func (s *SlowLinks) updateDeclaredSites(view component.View) {
 		return view.Now >= declaredAt+backgroundInterval
 	})
 	for site, name := range t.epoch.Sites {
-		if !s.haveAllMembersDeclared(view, site) && !s.areDeclarationsInTransit(view.Now, site) {
+		if !s.haveAllMembersDeclared(view, site) {
 			continue
 		}
 		if site == t.site && !s.isSiteDeclared(site) {
@@ -255,29 +253,6 @@ func (s *SlowLinks) haveAllMembersDeclared(view component.View, site int) (hasDe
 		hasDeclaration = hasDeclaration || isDeclared
 	}
 	return hasDeclaration
-}
-
-// areDeclarationsInTransit reports whether most members of a remote site that has just become slow have declared, and
-// the others have answered no probe since the link was slow. Their connections may still retransmit. Such a majority
-// only prolongs a verdict that the own probes have confirmed, until an honest member answers.
-func (s *SlowLinks) areDeclarationsInTransit(now time.Duration, site int) bool {
-	t := s.table
-	slowSince, slowAt := t.Throttle.slowSince, t.links[site].slowAt
-	if site == t.site || !t.slowSites.Has(site) || slowAt < slowSince || now >= slowSince+onsetTimeout {
-		return false
-	}
-	members := t.epoch.GetSiteMembers(site)
-	var declaredCount int
-	for _, index := range members {
-		switch p := t.members[index]; {
-		case p == nil:
-		case p.declaration.isReceived:
-			declaredCount++
-		case p.answeredProbeAt > slowAt || p.declaration.withdrawnAt >= slowSince:
-			return false
-		}
-	}
-	return 2*declaredCount > len(members)
 }
 
 // canDeclare is false only on current evidence: a fence that was claimed lately, or a probe that stays unanswered.
