@@ -116,6 +116,23 @@ func TestAnotherMemberReplacesAFetcherThatDeliversNothing(t *testing.T) {
 	require.Zero(t, s.countFailedRounds(height))
 }
 
+func TestFetcherKeepsItsRoleWhenItDeclaresALag(t *testing.T) {
+	s := startNeededSite(t, newNeededSiteConfig())
+	var fetchers []*machine
+	s.addLinkFault(linkFault{selects: selectAllLinks, rewrite: func(from, _ *machine, message wire.Message) wire.Message {
+		if message.GetType() == wire.TypeStripeRequest && !slices.Contains(fetchers, from) {
+			fetchers = append(fetchers, from)
+		}
+		if message.GetType() == wire.TypeLag && slices.Contains(fetchers, from) {
+			return &wire.Lag{Current: 25 * time.Millisecond, Declared: 25 * time.Millisecond}
+		}
+		return message
+	}})
+	s.runFor(5 * time.Second)
+	s.commitLargeBatch(1, 12*time.Second)
+	require.Len(t, fetchers, 1)
+}
+
 func TestNeededSiteFetchesWholeBatchesFromPeersThatKnowNoStripes(t *testing.T) {
 	config := newNeededSiteConfig()
 	config.peerProtocol = wire.StripePeerProtocol - 1

@@ -25,6 +25,8 @@ type Mesh struct {
 	members    []*Peer // By index in epoch; nil unless connected.
 	// An avoided validator may be alive, but is stopping, not voting, catching up or slow.
 	avoided, slow chain.Bitmap
+	// unavailable holds the validators that are avoided for another reason than being slow.
+	unavailable chain.Bitmap
 	// These are the verdict of Throttle. slowLinks holds the other sites that are slow, or all if the own one is.
 	slowSites, slowLinks chain.Bitmap
 	areSlowSitesNeeded   bool
@@ -80,6 +82,9 @@ func (m *Mesh) IsAlive(index int) bool {
 
 // IsPreferred reports whether the validator with index is alive and not avoided.
 func (m *Mesh) IsPreferred(index int) bool { return m.IsAlive(index) && !m.avoided.Has(index) }
+
+// IsAvailable is IsPreferred for a role in which the lag of a slow validator costs less than a change.
+func (m *Mesh) IsAvailable(index int) bool { return m.IsAlive(index) && !m.unavailable.Has(index) }
 
 // ChooseMember returns the first member of site from the offset seed, other than skipped, that isSuitable. Failing that
 // it returns one that is alive, one that is connected, or component.NoValidator.

@@ -289,7 +289,7 @@ func (t *Table) GetNetworkRoundTrip() time.Duration { return t.networkRoundTrip 
 
 // UpdateRelays keeps relay work away from the validators that are excluded, stopping, not voting, rate-limited or slow.
 func (t *Table) UpdateRelays(view component.View, excluded chain.Bitmap) {
-	avoided := slices.Clone(excluded)
+	unavailable := slices.Clone(excluded)
 	if t.epoch != view.Epoch {
 		t.setEpoch(view, t.byName)
 	}
@@ -302,9 +302,14 @@ func (t *Table) UpdateRelays(view component.View, excluded chain.Bitmap) {
 			isPoorRelay = view.IsStopping || view.Fence > view.Height ||
 				t.networkHeight > view.Height+t.env.PipelineDepth
 		}
-		if isPoorRelay || slow.Has(index) {
-			avoided.Set(index)
+		if isPoorRelay {
+			unavailable.Set(index)
 		}
+	}
+	t.unavailable = unavailable
+	avoided := slices.Clone(unavailable)
+	for index := range slow.IterateIndexes() {
+		avoided.Set(index)
 	}
 	if !slices.Equal(t.avoided, avoided) || !slices.Equal(t.slow, slow) {
 		t.avoided = avoided

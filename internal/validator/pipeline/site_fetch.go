@@ -151,11 +151,13 @@ func getFetcherTerm(view component.View, c *candidate) int64 {
 	return view.TimeMs / fetcherTermMs
 }
 
-// chooseFetcher returns the member that requests c across the links.
+// chooseFetcher returns the member that requests c across the links. It may be a slow validator, since a successor
+// starts with small windows and loses the stripes in flight.
 func (f *siteFetcher) chooseFetcher(view component.View, c *candidate) int {
 	mesh, term := f.peers.Mesh, getFetcherTerm(view, c)
 	members := view.Epoch.GetSiteMembers(mesh.GetSite())
-	fetcher := mesh.ChoosePreferred(mesh.GetSite(), peers.DrawSeed(uint64(term), mesh.GetSite()))
+	seed := peers.DrawSeed(uint64(term), mesh.GetSite())
+	fetcher := mesh.ChooseMember(mesh.GetSite(), seed, component.NoValidator, mesh.IsAvailable)
 	for count := 0; term == f.term && count < f.takeoverCount%len(members); count++ {
 		fetcher = mesh.ChooseMember(
 			mesh.GetSite(), uint64(slices.Index(members, fetcher)+1), component.NoValidator, mesh.IsAlive)
