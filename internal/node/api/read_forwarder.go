@@ -133,7 +133,7 @@ func (f *ReadForwarder) forwardRead(
 func (f *ReadForwarder) fetchProven(
 	ctx context.Context, procedure *readProcedure, request proto.Message,
 ) (proto.Message, error) {
-	call, servers, _ := f.startCall(procedure.encodeRequest(request, false))
+	call, servers, _ := f.startCall(procedure.encodeRequest(getCaller(ctx), request, false))
 	defer f.endCall(call)
 	for range maxServerCount {
 		for len(servers) > 0 && !f.sendRequest(call, servers[0].Name) {
@@ -164,7 +164,7 @@ func (f *ReadForwarder) fetchProven(
 func (f *ReadForwarder) fetchConfirmed(
 	ctx context.Context, procedure *readProcedure, request proto.Message,
 ) (proto.Message, error) {
-	call, servers, epoch := f.startCall(procedure.encodeRequest(request, true))
+	call, servers, epoch := f.startCall(procedure.encodeRequest(getCaller(ctx), request, true))
 	defer f.endCall(call)
 	stakesByBody := map[string]uint64{}
 	var awaitedStake, leadingStake uint64

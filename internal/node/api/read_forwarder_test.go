@@ -11,7 +11,9 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/node/api"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/validator/forwarding"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
@@ -138,6 +140,31 @@ func TestReplayedFreshnessProofReachesNoClient(t *testing.T) {
 	})
 }
 
+func TestForwardedReadFailsWithAKeyThatOnlyOtherSitesKnowToBeRevoked(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startTLSNetwork(t, api.Limits{})
+		validator := network.Validators[0]
+		validator.IsCutOff.Store(true)
+		validator.IsNotReady.Store(true)
+		validator.Credits.Store(forwarding.Credits)
+		validService, revokedService := newFirmService(t, network, 2), newFirmService(t, network, 1)
+		replacePaymentKey(t, network, "firm-001")
+
+		provenRequest := &apiv1.ListMembersRequest{MinHeight: network.CommitBlock().Header.Height}
+		_, err := validService.ListMembers(t.Context(), provenRequest)
+		require.NoError(t, err)
+		_, err = revokedService.ListMembers(t.Context(), provenRequest)
+		requireRefusal(t, err, apiv1.RefusalCode_REFUSAL_CODE_NOT_READY, true)
+
+		confirmedRequest := &apiv1.FindConsumedIdsRequest{Signer: "firm-001", Ids: []string{"unused"}}
+		_, err = validService.FindConsumedIds(t.Context(), confirmedRequest)
+		require.NoError(t, err)
+		_, err = revokedService.FindConsumedIds(t.Context(), confirmedRequest)
+		requireRefusal(t, err, apiv1.RefusalCode_REFUSAL_CODE_NOT_READY, true)
+	})
+}
+
 func TestMalformedForwardedReadIsRefused(t *testing.T) {
 	runForwardingTest(t, func(t *testing.T, network *apitest.Network, _ *client.Client, _ *client.Receipt) {
 		server, responses := network.Validators[1], make(chan []byte)
@@ -148,7 +175,8 @@ func TestMalformedForwardedReadIsRefused(t *testing.T) {
 		const emptyStream = "\x03\x00" // Of DEFLATE.
 		bodies := [][]byte{nil, {3}, {0, 0}, {3, 0}, bytes.Repeat([]byte{3}, 100)}
 		for code := range byte(12) {
-			bodies = append(bodies, append([]byte{code, 0}, emptyStream...))
+			header := slices.Concat([]byte{code, 0, 0}, make([]byte, len(chain.PublicKey{})))
+			bodies = append(bodies, append([]byte{code, 0}, emptyStream...), append(header, emptyStream...))
 		}
 		for _, body := range bodies {
 			server.GetForwardedReads().HandleReadRequest(forwardingFirm, wire.ReadCall{Body: body})

@@ -12,14 +12,15 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/validator/wire"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
 // readProcedure is an RPC that a validator forwards.
 //
-// The body of its request is its code, 1 if the answer is to have no proof and else 0, and the deflated message. That of
-// a response is 1 and the message, or empty for a refusal.
+// The body of its request is its code, a readHeader and the deflated message. That of a response is 1 and the message,
+// or empty for a refusal.
 type readProcedure struct {
 	// code is part of the peer protocol.
 	code uint8
@@ -30,6 +31,15 @@ type readProcedure struct {
 	serveRequest            func(context.Context, *Server, proto.Message) (proto.Message, error)
 	// verifyResponse returns a response that holds only what the given one proves. It is nil if none has a proof.
 	verifyResponse func(f *ReadForwarder, request, response proto.Message) (proto.Message, error)
+}
+
+// readHeader holds the options of a forwarded read.
+type readHeader struct {
+	omitsProof bool
+	// signer and key are the client's. The forwarder's ledger may lack the key's revocation, so the server checks them.
+	// signer is empty for a client on plaintext loopback.
+	signer string
+	key    chain.PublicKey
 }
 
 var readProcedures = []*readProcedure{
@@ -100,11 +110,12 @@ func canForward(message proto.Message) bool {
 	return isStateRequest && request.GetMinHeight() > 0 && request.GetMaxStalenessMs() == 0
 }
 
-func (p *readProcedure) encodeRequest(request proto.Message, omitsProof bool) []byte {
-	body := bytes.NewBuffer([]byte{p.code, 0})
-	if omitsProof {
-		body.Bytes()[1] = 1
-	}
+func (p *readProcedure) encodeRequest(client *caller, request proto.Message, omitsProof bool) []byte {
+	w := codec.Writer{Buffer: []byte{p.code}}
+	w.PutBool(omitsProof)
+	w.PutString8(client.signer)
+	w.PutFixed(client.key[:])
+	body := bytes.NewBuffer(w.Buffer)
 	// The spellings of an ID differ only in their padding. No step fails for a decoded message and a buffer.
 	encoded, _ := proto.Marshal(request)
 	writer, _ := flate.NewWriter(body, flate.BestSpeed)
@@ -113,18 +124,23 @@ func (p *readProcedure) encodeRequest(request proto.Message, omitsProof bool) []
 	return body.Bytes()
 }
 
-func decodeReadRequest(body []byte) (procedure *readProcedure, request proto.Message, omitsProof bool, err error) {
-	index := slices.IndexFunc(readProcedures, func(p *readProcedure) bool { return len(body) >= 2 && p.code == body[0] })
-	if index < 0 {
-		return nil, nil, false, errors.New("body names no procedure")
+func decodeReadRequest(body []byte) (procedure *readProcedure, request proto.Message, header readHeader, err error) {
+	r := codec.NewReader(body)
+	code := r.ReadUint8()
+	header = readHeader{omitsProof: r.ReadBool(), signer: r.ReadString8()}
+	r.ReadInto(header.key[:])
+	index := slices.IndexFunc(readProcedures, func(p *readProcedure) bool { return p.code == code })
+	if index < 0 || r.GetError() != nil {
+		return nil, nil, header, errors.New("body has no known procedure code or no valid header")
 	}
 	procedure = readProcedures[index]
-	encoded, err := io.ReadAll(io.LimitReader(flate.NewReader(bytes.NewReader(body[2:])), wire.MaxReadBodyBytes))
+	deflated := bytes.NewReader(body[r.GetOffset():])
+	encoded, err := io.ReadAll(io.LimitReader(flate.NewReader(deflated), wire.MaxReadBodyBytes))
 	if err == nil && len(encoded) == wire.MaxReadBodyBytes {
 		err = errors.New("request is too large")
 	}
 	request = procedure.newRequest()
-	return procedure, request, body[1] == 1, errors.Join(err, proto.Unmarshal(encoded, request))
+	return procedure, request, header, errors.Join(err, proto.Unmarshal(encoded, request))
 }
 
 func (p *readProcedure) decodeResponse(body []byte) (proto.Message, error) {
@@ -153,12 +169,16 @@ func (f *ReadForwarder) HandleReadRequest(peer string, call wire.ReadCall) {
 }
 
 func serveForwardedRead(ctx context.Context, s *Server, requestBody []byte) (responseBody []byte) {
-	procedure, request, omitsProof, err := decodeReadRequest(requestBody)
+	procedure, request, header, err := decodeReadRequest(requestBody)
 	if err != nil || !canForward(request) {
 		return nil
 	}
 	response, err := procedure.serveRequest(ctx, s, request)
-	if err != nil || !reduceResponse(request, response, omitsProof) {
+	if err != nil || !reduceResponse(request, response, header.omitsProof) {
+		return nil
+	}
+	// This follows the read, so the key is valid in a state that is at least as recent as the answer's.
+	if header.signer != "" && !s.backend.Ledger.CheckReader(header.signer, header.key) {
 		return nil
 	}
 	responseBody, err = proto.MarshalOptions{Deterministic: true}.MarshalAppend([]byte{1}, response)

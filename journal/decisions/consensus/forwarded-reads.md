@@ -14,6 +14,8 @@ If the local state cannot answer a read, the validator passes the request to the
 | Freshness proof, header, members, declaration, scheme records, account, holds, receipt, payment state | One server. The validator verifies the commit, the minimum height and the proof, and rebuilds every other field from the proof |
 | "No operation has this ID", and the positions of consumed IDs | No proof exists. More than a third of stake must give the same bytes, so one honest validator has |
 
+The request names the client's key, and the server refuses [one that is revoked](../../bugs/consensus/revoked-key-reads-in-slow-site.md).
+
 A proof does not show that its height is the latest. So a read of a state is forwarded only with `min_height`, which the SDKs take from a freshness proof for their own nonce.
 
 | Option | Result |
