@@ -111,6 +111,7 @@ With that, and eu-west as the slow site: 1,168 transfers/s, a gap of 5.3 s, a p9
 ## Costs
 
 - A proposal's time may lag by up to 12 s more across a needed link. Otherwise the site prevotes nil for blocks that have waited in its queue.
+- A fetcher that declares a lag keeps its role. On 120 machines each such declaration in the site had chosen another fetcher, which cost about 30 s of a fault of 120 s.
 - Connections that hold a backlog are reset at the onset.
 - A height takes 5 to 7 s.
 

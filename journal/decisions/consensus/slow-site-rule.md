@@ -64,10 +64,13 @@ in one of them, `drop` already had 1.4 s. `slow-probes` has a mean of 1.3 s in t
 | `false-links` raised the p99 from 0.5 to 1.3 s | A verdict was held for one tick, also after a hint that the probes had refuted | It is held only for a link that the own probes find late |
 | A random seed stalled for 30 s | A site that was down became needed in a stall, and the rounds waited for it | A site without a frame for 6 s is never needed |
 | On 120 machines, with 1 Mbit/s and no delay for 60 s, the site's p99 was 49 s. Validators outside changed their verdict 225 times, and the site once | Forwarding congested the links, and sessions were reset. A new connection had no declaration, and the congestion passed for a delay that ended | The first frame declares, and only a delay from the onset counts. That run was not repeated |
+| On 120 machines a healed site stayed needed for 15 s | Inferred, not logged: the onset lost probes, so the delay was measured over 5 s later and passed for a later congestion | A delay dates from the first slow probes |
 
 ## Costs and limits
 
-- The verdict on a site that has lost only bandwidth flaps in the first 3 to 6 s, until all declarations have arrived.
+- The verdict on a site that has lost only bandwidth flaps in the first 3 to 6 s, until all declarations have arrived. Commit `60e621fd` held it while most members had declared and the others answered no
+  probe, and is removed. With 60 simulated validators and two seeds, the changes of the verdict fell only from 212 and 232 to 194 and 222, of which 120 are right, and the site's p99 went from 2.9 and 6.0 s
+  to 5.4 and 6.0 s. There the changes come in the first 2 s, many before most declarations have arrived. On 120 machines they come later, and the hold was not tried there.
 - False hints can still start a throttle for one round trip, about once in 20 s for each sender. To confirm a hint first would delay every onset by as much.
 - Links from 3 Mbit/s pass the first probe. Such a site has up to two failed trials of about 2 s, and again every two minutes.
 - In the first real run the probe passed only 8 s after the heal. The likely cause, not confirmed, is BBR's pace on connections that had carried the forwarding.
