@@ -153,6 +153,15 @@ func TestKnownIssueLockWithoutItsBlockStallsTheChainIfEveryPrevoterIsLost(t *tes
 	require.Equal(t, height, s.history.getHeight())
 }
 
+func TestRoundsInWhichAllPrevoteNilSlowDown(t *testing.T) {
+	t.Parallel()
+	s := startMissingLockedBlockScenario(t, 0, (*machine).restoreBackup, 1, 2, 3)
+	votes := recordVotes(s.machines[0])
+	s.runFor(20 * time.Second)
+	require.NotEmpty(t, *votes)
+	require.Less(t, (*votes)[len(*votes)-1].Round, int32(300))
+}
+
 // startMissingLockedBlockScenario applies fault to both prevoters before the standby starts. signerFirms have remote
 // signers too.
 func startMissingLockedBlockScenario(t *testing.T, lockRound int32, fault func(*machine), signerFirms ...int) scenario {

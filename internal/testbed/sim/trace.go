@@ -33,7 +33,11 @@ func describeMessage(message wire.Message) string {
 		return fmt.Sprintf("%d forwarded batches", len(message.Encoded))
 	case *wire.ForwardResults:
 		return fmt.Sprintf("%d results of height %d", len(message.Results), message.Height)
-	// fmt would print the addresses in the next five, which differ between runs.
+	// fmt would print the addresses in the remaining ones, which differ between runs.
+	case *wire.EpochResponse:
+		return "epoch change"
+	case *wire.Ancestors:
+		return fmt.Sprintf("%d ancestors", len(message.Headers))
 	case *wire.CommitResponse:
 		return "commit of " + describeHeader(message.Header)
 	case *wire.Order:

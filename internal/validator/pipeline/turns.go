@@ -139,11 +139,15 @@ func (w *turnWatcher) skipAbstainers(view component.View, state *heightState) {
 	}
 }
 
+// From maxShortenedRound on, every absent proposer costs its timeout. A height in which all prevote nil would otherwise
+// pass rounds at the speed of the network, and each of them adds to the signing log.
+const maxShortenedRound = 256
+
 // endUnconnectedTurn ends the wait for a late round's proposer to which there is no connection. Those rounds have no
 // substitutes, and timeouts of seconds. With normal delays such a proposer is faulty, and could end the wait itself.
 func (w *turnWatcher) endUnconnectedTurn(state *heightState) {
 	round := state.machine.GetRound()
-	if round < consensus.FilteredRoundCount || state.getProposal() != nil {
+	if round < consensus.FilteredRoundCount || round >= maxShortenedRound || state.getProposal() != nil {
 		return
 	}
 	if proposer := state.getProposer(); proposer != state.self && w.peers.FindPeer(state.getName(proposer)) == nil {
