@@ -66,8 +66,8 @@ Three planned changes were not built: a site that divides its download, executio
 
 ## Limits
 
-- **On 120 machines the target is missed.** With the changes above, a site that sent 686 transfers/s had a p50 of 33 s and a p99 of 75 s in a crawl of 60 s, against 80 s for 0.3.0. [slow-link-queues.md](slow-link-queues.md) has the causes and the later changes.
-- If the chain comes to need the slow site, blocks are 10 to 22 s apart. Without the throttle they were 10 to 17 s apart.
+- **On 120 machines the target is missed.** With the changes above, a site that sent 686 transfers/s had a p50 of 33 s and a p99 of 75 s in a crawl of 60 s, against 80 s for 0.3.0. [slow-link-queues.md](slow-link-queues.md) has the causes, and [paced-forwarding.md](paced-forwarding.md) the design that meets it.
+- If the chain comes to need the slow site, blocks are 10 to 22 s apart. Without the throttle they were 10 to 17 s apart. [Later work](needed-slow-site.md) shortened that.
 - The site stays behind for as long as its firms submit. That includes a link with a long delay and ample bandwidth.
 - Later work replaced the [rule for the throttle](slow-site-rule.md), and added [reads](forwarded-reads.md) and [epoch changes](../../bugs/consensus/epoch-change-stops-slow-site.md).
 - A batch that the servers refuse, such as one beyond its quota, ends with an unknown outcome after four attempts, not with `OVERLOADED`.

@@ -22,7 +22,7 @@ A block committed 5 s after the restart, but latency was normal only after 26 to
 | Latency is normal: a second's transfers have a p99 of at most 1 s | 42 | 10 | The busiest firm's own backlog |
 | Share of the validators' CPU in use, below the fence and while blocks are full | 0.1 to 0.6, 0.5 to 0.7 | About 0.5 in both | The disks wait for 1% of the time |
 
-Before, nine heights took 2 to 5 s each, one after another, while the machines waited for timeouts. The typical waiting transfer had its receipt after about 38 s, and now after about 8 s.
+Before, nine heights took 2 to 5 s each, one after another, while the machines waited for timeouts. The typical waiting transfer had its receipt after about 38 s, and now after about 8 s. A run of 91a60443 was normal after 9 s.
 The slowest are those of the busiest firm, since blocks share their bytes equally among the signers that have a backlog.
 
 The limit is the first block plus 400,000 transfers in full blocks, about 1.2 + 5 s. What remains is the 4 s below the fence. Those blocks are nearly empty: they are proposed within
@@ -77,5 +77,5 @@ A site of 20 that had crawled for 90 s was level 23 s after the heal, on 120 mac
 | One job at a time decoded and verified blocks, and the validator's thread waited for it half of the time | Two jobs | Four validators on four cores, one wiped after 26 s at 8,000/s, two alternating runs: level after 0.74 and 0.71 s instead of 0.95 and 0.90 |
 
 With the first two changes, a crawl of 60 s on 120 machines was level after 9.1 s, at 200 to 300 heights a second. Those links have no cap, and all 20 still downloaded for themselves: 1.6 GB for 65 MB of blocks.
-Far behind, a follower always tries all peers for a window and keeps the faster, and the download ended soon after it. The time grows with the crawl, by one second for about 15, so one of 180 s needs about 17 s by arithmetic.
+Far behind, a follower always tries all peers for a window and keeps the faster, and the download ended soon after it. The time grows with the crawl, by one second for about 15, so one of 180 s needs about 17 s by arithmetic. A [later run](paced-forwarding.md#what-each-change-gains) took 25 s.
 Each height costs about 3 ms of CPU time there, half of it to decode the block and verify its certificate.

@@ -5,10 +5,10 @@
 With [forwarding](crawling-site.md), a crawling site of 4 validators on one machine had a p99 of 2,627, 2,434 and 2,676 ms. A site of 20 on separate machines had 75 to 84 s. The target is 5 s.
 
 Those machines' link differs from the emulator's, which is one queue of 64 KiB. Each sending machine has its own queue, and busy machines get equal shares: 6 KB/s of each link. At MTU 1,500 that queue
-holds about 1 s and drops bursts. At MTU 60,000 it holds tens of seconds. A queue of four packets would explain both, but that was not measured.
+holds about 1 s and drops bursts. At MTU 60,000 it holds tens of seconds. A queue of four packets would explain both, and a [later measurement](slow-links-on-120-machines.md#the-capped-link) found it.
 
 The emulator now has a `queue` action. A patch that was not kept added a queue per validator, large packets, and counts of the bytes by TCP segment and by message. It marked each validator's
-packets by their TTL, which a production socket should not do.
+packets by their TTL, which a production socket should not do. The emulator [later got such queues](paced-forwarding.md) without it.
 
 ## Causes
 
