@@ -69,8 +69,14 @@ func (g *growthMeter) getBytesPerSecond() float64 {
 func (r *Report) addDiskSpace(directory string) {
 	var disk syscall.Statfs_t
 	if syscall.Statfs(directory, &disk) == nil {
-		r.DiskFreeBytes, r.DiskTotalBytes = disk.Bavail*uint64(disk.Bsize), disk.Blocks*uint64(disk.Bsize)
+		r.setDiskSpace(&disk)
 	}
+}
+
+// setDiskSpace excludes the file system's reserved blocks from DiskTotalBytes, as df does for its percentage.
+func (r *Report) setDiskSpace(disk *syscall.Statfs_t) {
+	r.DiskFreeBytes = disk.Bavail * uint64(disk.Bsize)
+	r.DiskTotalBytes = r.DiskFreeBytes + (disk.Blocks-disk.Bfree)*uint64(disk.Bsize)
 }
 
 // addMemory leaves the fields zero on a system without /proc.
@@ -161,7 +167,7 @@ var (
 func (s metricSink) addResources(r *Report) {
 	s.addHistory(r.History)
 	s.addGauge("disk_free_bytes", float64(r.DiskFreeBytes), "Free space of the data directory's file system.")
-	s.addGauge("disk_size_bytes", float64(r.DiskTotalBytes), "Size of the data directory's file system.")
+	s.addGauge("disk_size_bytes", float64(r.DiskTotalBytes), "Size of the data directory's file system, less its reserve.")
 	s.addGauge("memory_available_bytes", float64(r.MemoryAvailableBytes), "Memory that the machine can still allocate.")
 	s.addGauge("memory_size_bytes", float64(r.MemoryTotalBytes), "Memory of the machine.")
 	s.addGauge(
