@@ -62,10 +62,15 @@ type formBuilder struct {
 	*harness
 	signer  string
 	idCount *int
+	// hasUnfoldedIDs selects identifiers that have no folded form.
+	hasUnfoldedIDs bool
 }
 
 func (b formBuilder) buildID() string {
 	*b.idCount++
+	if b.hasUnfoldedIDs {
+		return fmt.Sprintf("%0*d", chain.MaxIDLength, *b.idCount)
+	}
 	return fmt.Sprintf(" %0*d", chain.MaxIDLength-1, *b.idCount) // The ledger also consumes it without its padding.
 }
 
@@ -295,7 +300,11 @@ func (b formBuilder) checkCharge(t *testing.T, batch *chain.Batch, isWithoutVolu
 	require.LessOrEqual(t, recordCount, execution.workCount, "records until a checkpoint")
 	require.LessOrEqual(t, execution.lookupCount, lookupsPerCountedLookup*prepared.CountLookups(batch), "lookups")
 	if batch.Operations[0].Precondition != "" {
-		require.Equal(t, 2*len(batch.Operations), execution.lookupCount, "lookups of a refused ID and its folded form")
+		spellingCount := 2 // The ID and its folded form.
+		if b.hasUnfoldedIDs {
+			spellingCount = 1
+		}
+		require.Equal(t, spellingCount*len(batch.Operations), execution.lookupCount, "lookups of a refused operation")
 	}
 	maxBytes := allocatedBlockBytes + allocatedBytesPerLoad*(charge[quota.Load]+charge[quota.Cancels]*storedBytesPerCancel)
 	if changeCount := int64(len(batch.Operations)); charge[quota.Governance] > 0 {
@@ -308,6 +317,11 @@ func (b formBuilder) checkCharge(t *testing.T, batch *chain.Batch, isWithoutVolu
 }
 
 func TestLargestFormOfEachOperationStaysWithinItsCharge(t *testing.T) {
+	t.Run("folded IDs", func(t *testing.T) { checkLargestForms(t, false) })
+	t.Run("unfolded IDs", func(t *testing.T) { checkLargestForms(t, true) })
+}
+
+func checkLargestForms(t *testing.T, hasUnfoldedIDs bool) {
 	const operationsPerBatch = 8
 	h, forms := newCrowdedHarness(t, chain.LatestProtocolVersion, 1), listLargestForms()
 	for kind := chain.Kind(1); kind.String() != "unknown"; kind++ {
@@ -319,7 +333,7 @@ func TestLargestFormOfEachOperationStaysWithinItsCharge(t *testing.T) {
 			t.Run(name+" "+variant, func(t *testing.T) {
 				h.t = t
 				signerCount++
-				b := formBuilder{h, getParticipantName(signerCount), &idCount}
+				b := formBuilder{h, getParticipantName(signerCount), &idCount, hasUnfoldedIDs}
 				var operations []chain.Operation
 				for byteCount := 0; len(operations) < operationsPerBatch && byteCount < chain.MaxBatchBytes/3; {
 					operation := forms[name](b)
@@ -343,7 +357,7 @@ func TestOneMembersHoldsStayWithinTheDocumentedMemory(t *testing.T) {
 	const filterBytesPerIdentifier, returnedAmountBytes = 32, 200
 	const maxKeyCount = chain.MaxIdempotencyKeys + 2 // With the alias and the folded ID.
 	h := newCrowdedHarness(t, chain.LatestProtocolVersion, 1)
-	b := formBuilder{h, getParticipantName(0), new(int)}
+	b := formBuilder{harness: h, signer: getParticipantName(0), idCount: new(int)}
 	// measureHoldBytes returns the memory of an open and of an expired hold with keyCount further keys.
 	measureHoldBytes := func(keyCount int64) (openBytes, expiredBytes int64) {
 		holds := make([]chain.Operation, sampleCount)
@@ -478,7 +492,7 @@ func TestBlockHoldsFewChangesOfALargeState(t *testing.T) {
 	for _, version := range []uint32{chain.ProtocolV5, chain.ProtocolV6} {
 		h, idCount := newCrowdedHarness(t, version, 1), 0
 		signChanges := func(signerIndex, changeCount int) *chain.Batch {
-			b := formBuilder{h, getParticipantName(signerIndex), &idCount}
+			b := formBuilder{harness: h, signer: getParticipantName(signerIndex), idCount: &idCount}
 			changes := make([]chain.Operation, changeCount)
 			for index := range changes {
 				changes[index] = b.buildOwnActions(action, 1)

@@ -136,6 +136,44 @@ func TestBelowTheHeightFenceEachHeightSignsOnlyFromItsRoundFence(t *testing.T) {
 	require.Equal(t, []event.VoteSigned{expected}, componenttest.ListEvents[event.VoteSigned](f.Fixture))
 }
 
+func TestRoundPassedAtTheSecondHeightInFlightRaisesOnlyItsRoundFence(t *testing.T) {
+	f := newFixture(t, 2)
+	require.Equal(t, f.buildChangesWithSecondFence(2), f.answerRejoin(0, 1))
+	for _, round := range []int32{1, 2} {
+		ballot := chain.Ballot{Step: chain.StepPrevote, Height: 2, Round: round}
+		f.voter.QueueMessages([]component.OwnMessage{{Vote: chain.Vote{Ballot: ballot}}})
+	}
+	f.decideThrough(1)
+	f.View.SyncedSequence = f.View.TipSequence
+	f.voter.ReleaseMessages(f.View)
+	expected := event.VoteSigned{Ballot: chain.Ballot{Step: chain.StepPrevote, Height: 2, Round: 2}}
+	require.Equal(t, []event.VoteSigned{expected}, componenttest.ListEvents[event.VoteSigned](f.Fixture))
+}
+
+// Only validator 3 has passed rounds at height 2. With twice the stake from that height, every quorum includes it.
+func TestRoundFenceOfAHeightInFlightCountsTheStakeOfItsOwnEpoch(t *testing.T) {
+	for stakeFactor, expectedRound := range map[uint64]int32{1: 1, 2: 3} {
+		f := newFixture(t, 2)
+		validators := slices.Clone(f.View.Epoch.Validators)
+		validators[3].Stake *= stakeFactor
+		next, err := chain.NewEpoch(1, 2, f.View.Epoch.Parameters, f.View.Epoch.Sites, validators)
+		require.NoError(t, err)
+		f.View.Epochs.(*chain.EpochHistory).AppendTrusted(next)
+		answer := &wire.RoundAnswer{PassedRounds: []int32{0, 2}}
+		f.voter.Rejoin.HandleAnswer(f.View, &peers.Peer{Name: validators[3].Name}, answer)
+		require.Equal(t, f.buildChangesWithSecondFence(expectedRound), f.answerRejoin(0), "stake factor %d", stakeFactor)
+	}
+}
+
+// buildChangesWithSecondFence returns the changes that start height 2 at firstRound and each other height at round 1.
+func (f *fixture) buildChangesWithSecondFence(firstRound int32) (changes []component.SigningChange) {
+	for height := uint64(1); height <= f.Env.PipelineDepth; height++ {
+		changes = append(changes, component.SigningChange{Height: height, IsSigning: true, FirstRound: 1})
+	}
+	changes[1].FirstRound = firstRound
+	return changes
+}
+
 func TestUnloggedOwnVoteMeansARestoreBelowTheFencesAndASecondInstanceAbove(t *testing.T) {
 	for name, test := range map[string]struct {
 		height      uint64
