@@ -54,6 +54,13 @@ func TestBatchChecksDelayNoVotesUnderAHeavyOverload(t *testing.T) {
 	require.Less(t, result.MaxCommitGap, 4*time.Second)
 }
 
+// The transfers are sampled, so the limits in bytes hardly bound a block.
+func TestOversizedBlocksCauseNoStallWhenProcessorTimeIsShort(t *testing.T) {
+	options := newOptions(t, workload.ScenarioSteady, 15*time.Second)
+	options.CostFactor = 30
+	require.Less(t, runAtDesignRate(t, options).MaxCommitGap, 5*time.Second)
+}
+
 // runLateProposals has a block interval of 2 s, which limits the chain to about the offered load.
 func runLateProposals(t *testing.T) *sim.LatencyResult {
 	options := newOptions(t, workload.ScenarioLateProposal, 45*time.Second)

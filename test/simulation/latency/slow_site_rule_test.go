@@ -57,6 +57,8 @@ func TestSiteWithNearlyEnoughBandwidthGetsItsReceiptsBetweenTrials(t *testing.T)
 		t.Run(fmt.Sprint(rateMbit, " Mbit"), func(t *testing.T) {
 			faults := fmt.Sprintf("1000,rate,eu-west,%v\n26000,heal,eu-west,\n", rateMbit)
 			result := runOneSeed(t, newFaultOptions(t, 30*time.Second, faults))
+			const maxDeclarationCount = 8 // Each of two members declares and withdraws twice.
+			require.LessOrEqual(t, result.CountEvents(event.SlowLinksDeclared{}), maxDeclarationCount)
 			require.Less(t, result.Uncovered.P99, 5*time.Second)
 			require.Less(t, result.MaxRecovery, 10*time.Second)
 		})
@@ -80,9 +82,14 @@ func TestNoValidatorDeclaresSlowLinksForAnotherFault(t *testing.T) {
 }
 
 func TestFalseDeclarationsBypassNoSiteWithAnHonestMember(t *testing.T) {
-	options := newOptions(t, workload.ScenarioSteady, 6*time.Second)
-	options.Strategy = "false-slow-links"
-	options.FaultyCount = 3
-	options.Scenario.Seed = 2 // It places them in one site of four.
-	require.Zero(t, runOneSeed(t, options).CountEvents(event.SiteStateChanged{}))
+	// Seed 2 places the three faulty validators in one site of four.
+	for faultyCount, seed := range map[int]uint64{3: 2, 7: 1} {
+		t.Run(fmt.Sprint(faultyCount, " faulty"), func(t *testing.T) {
+			options := newOptions(t, workload.ScenarioSteady, 6*time.Second)
+			options.Strategy = "false-slow-links"
+			options.FaultyCount = faultyCount
+			options.Scenario.Seed = seed
+			require.Zero(t, runOneSeed(t, options).CountEvents(event.SiteStateChanged{}))
+		})
+	}
 }
