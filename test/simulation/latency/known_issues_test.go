@@ -34,3 +34,12 @@ func TestKnownIssueTwoSubstitutesOfASilentProposerFailARound(t *testing.T) {
 	options.Scenario.Seed, options.Strategy, options.FaultyCount = 123, "abstain", 1
 	require.Positive(t, runOneSeed(t, options).FailedRoundCount)
 }
+
+// The site executes every block that it has missed. Expected: it votes at the chain's height within 10 s of the heal.
+func TestKnownIssueLongBypassedSiteCatchesUpSlowly(t *testing.T) {
+	options := newFaultOptions(t, 200*time.Second, "1000,rate,eu-west,1\n1000,delay,eu-west,500\n181000,heal,eu-west,\n")
+	options.ValidatorCount = 6
+	result := runOneSeed(t, options)
+	t.Logf("recovery %v", result.MaxRecovery)
+	require.Greater(t, result.MaxRecovery, 10*time.Second)
+}
