@@ -192,3 +192,24 @@ func TestKnownIssueForwardingValidatorSuppliesNoBlocksForAnIndex(t *testing.T) {
 		require.ErrorContains(t, err, "not ready")
 	})
 }
+
+func TestReceiptOfAnotherIDAnswersNoForwardedLookup(t *testing.T) {
+	runForwardingTest(t, func(t *testing.T, network *apitest.Network, _ *client.Client, _ *client.Receipt) {
+		transfer := client.NewTransfer(forwardingAccount, "firm-001/account-0", 5, "EUR")
+		transfer.ID = "invoice-paid"
+		transfer.CreatedAtMs = time.Now().UnixMilli()
+		network.CommitBlock(network.SignBatch(0, transfer))
+		service := newService(t, network.Validators[0], "", nil)
+		paid, err := service.GetOperationStatus(t.Context(),
+			&apiv1.GetOperationStatusRequest{Signer: forwardingFirm, Id: transfer.ID})
+		require.NoError(t, err)
+		require.Equal(t, apiv1.State_STATE_COMMITTED, paid.GetState())
+
+		for _, server := range network.Validators[1:] {
+			setReadResponse(t, server, paid)
+		}
+		_, err = service.GetOperationStatus(t.Context(),
+			&apiv1.GetOperationStatusRequest{Signer: forwardingFirm, Id: "invoice-unpaid"})
+		requireRefusal(t, err, apiv1.RefusalCode_REFUSAL_CODE_NOT_READY, true)
+	})
+}

@@ -178,7 +178,8 @@ func (f *ReadForwarder) verifyOperation(
 		Tip:       &apiv1.Tip{Height: position.Height},
 	}
 	setReceipt(verified, receipt, position)
-	state, err := f.server.buildPaymentState(request, receipt)
+	// No receipt shows an alias, so a server could pass off any chosen ID's receipt as that of one.
+	state, err := chain.NewPaymentState(f.server.getProtocol(position.Height), request.GetSigner(), request.GetId(), receipt)
 	return verified, state, err
 }
 
