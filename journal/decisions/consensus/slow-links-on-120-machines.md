@@ -87,7 +87,7 @@ From 34 s on, the backlog drains in 8 s.
 
 ## After
 
-These runs used a second set of machines. The host took a median of 3 to 6% of a machine's CPU, and up to 57%, and the clocks drifted apart by about 100 ms. Every audit is clean, and no row stayed pending.
+These runs used a second set of machines. The host took a median of 3 to 6% of a machine's CPU, and up to 67%, and the clocks drifted apart by about 100 ms. Every audit is clean, and no row stayed pending.
 Each row is one run, so a figure close to its target decides nothing. Bold figures miss their target. Latency is normal from the first of five consecutive seconds whose rows have a p99 of at most 1 s.
 In the runs with slow links at f22610b3 and 4cb741ec, the heal came 2 to 4 s late, which the times after it include.
 
@@ -177,8 +177,11 @@ Runs of 25 s, alternately of release 0.4.0 and of the new code, with p50 / p99 i
 | The release first | 91a60443 | 407 / 550 | 416 / 599 |
 | | | 406 / 546 | 407 / 557 |
 | | | 419 / 643 | 433 / 704 |
+| The new code first | 39058126 | 414 / 627 | 422 / 573 |
+| | | 406 / 550 | 404 / 552 |
+| Mean | | 410 / 583 | 416 / 597 |
 
-One machine was slow in the third pair.
+One machine was slow in the third pair. The p99 of a pair differs by -54 to +62 ms, so these runs show no change of it. The p50 is higher in four pairs of five, by 6 ms on average, which they neither establish nor exclude.
 
 ### Not measured
 
