@@ -106,8 +106,13 @@ In the runs with slow links at f22610b3 and 4cb741ec, the heal came 2 to 4 s lat
 | c4ed980b, eu-west at 528/s | 60 s | **1,168** | 5.3 s | **15.7 s** | **18 s** | The site counted as slow for 15 s after the heal |
 | 91a60443 | 120 s | **1,229** | 5.3 s | **22.7 s** | 10 s | A declaration of lag changed the validator that fetches the stripes, which lost about 30 s |
 | 39058126 | 120 s | 1,555 | 3.6 s | 14.8 s | 10 s | Single seconds exceed 1 s until 18 s after the heal |
+| 39058126, eu-west at 528/s | 60 s | **689** | **10.5 s** | **30.5 s** | 9 s | See below. The heal came 1 to 3 s late |
 
-At 39058126 a block of 332 KB is decided every 5.4 s. The table gives ms from the block time.
+The target holds for any site, so **it is not met**: both runs with eu-west miss it, and the later one is worse. One run each cannot tell a regression from the luck of the onset.
+In the later one, round 0 of the eight heights in flight failed at the onset. The first proposal of round 1 came 8 s into the crawl, and its block 10.5 s into it. From 20 to 27 s the links into the site were nearly idle,
+and only two blocks were proposed between 15 and 26 s; the cause of that pause was not found. Stripes arrived at 110 to 170 KB/s until 40 s, and at 330 KB/s only in the last 20 s.
+
+With asia-south at 39058126, a block of 332 KB is decided every 5.4 s. The table gives ms from the block time.
 
 | Phase | 50% / 90% / last | What it waits for |
 |---|---|---|
