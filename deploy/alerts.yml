@@ -2,7 +2,8 @@ groups:
   - name: wickerline
     rules:
       - alert: WickerlineDown
-        expr: up{job="wickerline"} == 0
+        # A waiting standby opens no port, so it suffices that one process of a standby_group answers.
+        expr: up{job="wickerline"} == 0 unless on (standby_group) up{job="wickerline", standby_group!=""} == 1
         for: 1m
         labels: {severity: critical}
         annotations:

@@ -9,3 +9,5 @@ scrape_configs:
   - job_name: wickerline
     static_configs:
       - targets: ["127.0.0.1:7402"]
+        # With a standby, list both machines as targets, and add:
+        # labels: {standby_group: acme}

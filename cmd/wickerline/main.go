@@ -3,6 +3,7 @@ package main
 
 import (
 	"os"
+	_ "time/tzdata" // A minimal container has no zone database.
 
 	"github.com/wickerline/wickerline/internal/cli"
 )

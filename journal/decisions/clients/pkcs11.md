@@ -39,5 +39,5 @@ login codes. The banner broke the helper's JSON. Extra descriptors from the pare
 installed programs, so the helper moves its own pipes aside before it loads the library. That needs `dup2`, so it builds only on Unix.
 
 Only `CKR_PIN_INCORRECT` ended the logins, and a locked PIN was tried ten times in 4 s. Every code that needs an operator now does. Vendors'
-own codes are still retried, since they also mean network failures. `model` and `manufacturer` were parsed and ignored, which could select
+own codes were retried at first, since they also mean network failures; [now they end the logins too](../../bugs/operations/assumptions-about-the-environment.md). `model` and `manufacturer` were parsed and ignored, which could select
 another token than the URI names; now every attribute must match.

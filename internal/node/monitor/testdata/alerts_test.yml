@@ -15,6 +15,20 @@ tests:
       - {series: 'wickerline_heights_decided_total{instance="v"}', values: 0+100x60}
     promql_expr_test:
       - {expr: ALERTS, eval_time: 10m, exp_samples: []}
+  - name: a waiting standby is not down while its validator answers
+    interval: 10s
+    input_series:
+      - {series: 'up{job="wickerline", instance="active", standby_group="a"}', values: 1x12}
+      - {series: 'up{job="wickerline", instance="waiting", standby_group="a"}', values: 0x12}
+      - {series: 'up{job="wickerline", instance="failed", standby_group="b"}', values: 0x12}
+      - {series: 'up{job="wickerline", instance="running"}', values: 1x12}
+      - {series: 'up{job="wickerline", instance="stopped"}', values: 0x12}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertstate="firing"})
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{instance="failed"}', value: 1}
+          - {labels: '{instance="stopped"}', value: 1}
   - name: the loss of a site that the quorum needs
     interval: 10s
     input_series:
