@@ -230,6 +230,7 @@ func (n *node) serve(ctx context.Context) error {
 		GetTransportCounters: n.mesh.GetCounters, GetGovernance: ledger.GetGovernance, ListAccounts: ledger.ListAccounts,
 		HasAccounts: n.hasAccounts, GetPeerVersion: n.mesh.GetPeerVersion, ListQuotaStatuses: ledger.ListQuotaStatuses,
 		GetResourceState: n.getResourceState, GetBlockLogBytes: n.loop.replica.GetStore().GetSize,
+		GetTime:                time.Now,
 		ReserveStop:            n.loop.reserveStop,
 		ListConsensusKeys:      func(name string) []chain.PublicKey { return transport.ListConsensusKeys(n.mesh, name) },
 		HasOutdatedPeer:        n.mesh.HasOutdatedPeer,
@@ -300,7 +301,7 @@ func (n *node) publishCommit(block *chain.CommittedBlock) {
 	n.loop.publishStatus()
 	n.committedAt.Store(int64(n.loop.clock.GetMonotonic()))
 	n.api.PublishCommit(block)
-	n.monitor.ObserveCommit(block)
+	n.monitor.ObserveCommit(block, n.loop.status.Load())
 	n.admitObservers()
 }
 

@@ -48,6 +48,19 @@ func (m *Monitor) ServeHTTP(w http.ResponseWriter, request *http.Request) {
 	m.mux.ServeHTTP(w, request)
 }
 
+// requireTrustedCaller guards a handler that changes the validator's behaviour, or uses its processors for long.
+func requireTrustedCaller(next http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, request *http.Request) {
+		caller, _ := netip.ParseAddrPort(request.RemoteAddr)
+		server, isTCP := request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+		if !isTCP || !isTrustedCaller(net.TCPAddrFromAddrPort(caller), server) {
+			http.Error(w, "only root and the validator's user may request this path; use sudo", http.StatusForbidden)
+			return
+		}
+		next(w, request)
+	}
+}
+
 // isFromThisMachine reports whether the caller's address is loopback, or the one that it connected to.
 func isFromThisMachine(request *http.Request) bool {
 	remote, _ := netip.ParseAddrPort(request.RemoteAddr)

@@ -116,9 +116,12 @@ func openPath(ctx context.Context, address, path string, header http.Header) (io
 	}
 	if response.StatusCode != http.StatusOK {
 		defer response.Body.Close()
-		detail, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
-		return nil, fmt.Errorf("the admin address %s answers %s for %s: %s",
-			address, response.Status, path, bytes.TrimSpace(detail))
+		return nil, readRefusal(response, address, path)
 	}
 	return response.Body, nil
+}
+
+func readRefusal(response *http.Response, address, path string) error {
+	detail, _ := io.ReadAll(io.LimitReader(response.Body, maxErrorBytes))
+	return fmt.Errorf("the admin address %s answers %s for %s: %s", address, response.Status, path, bytes.TrimSpace(detail))
 }

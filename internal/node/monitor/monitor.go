@@ -48,6 +48,7 @@ var pageFiles embed.FS
 type Sources struct {
 	ChainID              chain.Hash
 	DataDirectory        string
+	GetTime              func() time.Time
 	GetStatus            func() replica.Status
 	GetTransportCounters func() transport.Counters
 	GetPeerVersion       func(name string) transport.Version
@@ -95,7 +96,8 @@ type Monitor struct {
 
 // New returns a Monitor of sources.
 func New(sources Sources) *Monitor {
-	m := &Monitor{sources: sources, mux: http.NewServeMux(), histograms: newBlockHistograms(), startedAt: time.Now()}
+	m := &Monitor{sources: sources, mux: http.NewServeMux(), histograms: newBlockHistograms()}
+	m.startedAt = sources.GetTime()
 	m.lastCommitAt = m.startedAt
 	m.stopOwners.renewedAt = map[uint64]time.Time{}
 	m.remoteScrapes = rate.NewLimiter(remoteScrapesPerSecond, remoteScrapesPerSecond)
@@ -107,9 +109,10 @@ func New(sources Sources) *Monitor {
 	m.mux.HandleFunc("GET "+reportPath, m.serveReport)
 	m.mux.HandleFunc("GET "+governancePath, m.requireReadiness(m.serveGovernance))
 	m.mux.HandleFunc("GET "+storedGovernancePath, m.serveGovernance)
-	m.mux.HandleFunc("PUT "+stopReservationPath, m.serveStopReservation)
-	m.mux.HandleFunc("DELETE "+stopReservationPath, m.serveStopReservation)
-	m.mux.HandleFunc("PUT "+stopRehearsalPath, func(http.ResponseWriter, *http.Request) { sources.RehearseStop() })
+	m.mux.HandleFunc("PUT "+stopReservationPath, requireTrustedCaller(m.serveStopReservation))
+	m.mux.HandleFunc("DELETE "+stopReservationPath, requireTrustedCaller(m.serveStopReservation))
+	m.mux.HandleFunc("PUT "+stopRehearsalPath,
+		requireTrustedCaller(func(http.ResponseWriter, *http.Request) { m.sources.RehearseStop() }))
 	if sources.ExportSnapshot != nil {
 		token := writeExportToken(sources.DataDirectory)
 		m.mux.Handle("GET "+snapshotPath, token.guardHandler(m.serveSnapshot))
@@ -117,17 +120,21 @@ func New(sources Sources) *Monitor {
 	}
 	m.mux.Handle("GET "+metricsPath,
 		promhttp.HandlerFor(m.newRegistry(), promhttp.HandlerOpts{DisableCompression: true, MaxRequestsInFlight: 4}))
-	m.mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	m.mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	m.mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	m.mux.HandleFunc("GET /debug/pprof/", requireTrustedCaller(pprof.Index))
+	m.mux.HandleFunc("GET /debug/pprof/profile", requireTrustedCaller(pprof.Profile))
+	m.mux.HandleFunc("GET /debug/pprof/trace", requireTrustedCaller(pprof.Trace))
 	return m
 }
 
-// ObserveCommit records a committed block. It does not block.
-func (m *Monitor) ObserveCommit(block *chain.CommittedBlock) {
-	now := time.Now()
-	latency := now.Sub(time.UnixMilli(block.Header.TimeMs))
-	m.histograms.latency.Observe(latency.Seconds())
+// ObserveCommit records a committed block, and the status after it. It does not block.
+func (m *Monitor) ObserveCommit(block *chain.CommittedBlock, status *replica.Status) {
+	now := m.sources.GetTime()
+	var latency time.Duration
+	// The age of a block that the validator has missed is its own downtime.
+	if status.Ready && !status.HasJustResumed && block.Header.TimeMs >= m.startedAt.UnixMilli() {
+		latency = now.Sub(time.UnixMilli(block.Header.TimeMs))
+		m.histograms.latency.Observe(latency.Seconds())
+	}
 	m.histograms.operations.Observe(float64(block.Header.OperationCount))
 	m.mutex.Lock()
 	defer m.mutex.Unlock()

@@ -61,6 +61,7 @@ func newSizedFixture(t testing.TB, validatorCount int) *fixture {
 		{0, roundTrip, roundTrip}, {roundTrip, 0, roundTrip}, {roundTrip, roundTrip, 0},
 	}
 	f.Monitor = New(Sources{
+		GetTime:              time.Now,
 		GetStatus:            func() replica.Status { return f.status },
 		GetResourceState:     func() ResourceState { return f.resources },
 		GetBlockLogBytes:     func() int64 { return 0 },
@@ -71,7 +72,7 @@ func newSizedFixture(t testing.TB, validatorCount int) *fixture {
 		},
 		GetGovernance: func() (*governance.State, uint64) { return governance.NewState(genesis), 100 },
 	})
-	f.hasCommitted = true
+	f.hasCommitted, f.startedAt = true, f.startedAt.Add(-time.Second)
 	f.lastCommitAt = time.Now().Add(time.Hour) // A slow test run must not look like a stall.
 	return f
 }
@@ -93,7 +94,7 @@ func (f *fixture) commitBlockAt(height uint64, round int32, timeMs int64) {
 	f.ObserveCommit(&chain.CommittedBlock{
 		Block:       &chain.Block{Manifest: &chain.Manifest{Header: header}},
 		Certificate: &chain.Certificate{Ballot: chain.Ballot{Round: round}},
-	})
+	}, &f.status)
 }
 
 func (f *fixture) serveRequest(url string) *httptest.ResponseRecorder {
@@ -269,7 +270,7 @@ func TestForkPrecedesTheWarningOfAnotherIncarnation(t *testing.T) {
 func TestHealthEndpointsAndHostCheck(t *testing.T) {
 	f := newFixture(t)
 	for _, url := range []string{
-		"http://127.0.0.1:7402/readyz", "http://localhost/healthz", "http://[::1]:7402/debug/pprof/heap",
+		"http://127.0.0.1:7402/readyz", "http://localhost/healthz", "http://[::1]:7402/status.json",
 	} {
 		require.Equal(t, http.StatusOK, f.serveRequest(url).Code, url)
 	}
@@ -279,6 +280,19 @@ func TestHealthEndpointsAndHostCheck(t *testing.T) {
 	for _, path := range []string{"healthz", "metrics", "status.json"} {
 		require.Equal(t, http.StatusOK, f.serveRequest("http://localhost/"+path).Code, path)
 	}
+}
+
+func TestMissedBlocksHaveNoLatency(t *testing.T) {
+	f := newFixture(t)
+	f.commitBlockAt(101, 0, f.startedAt.Add(-time.Hour).UnixMilli())
+	f.status.Ready = false
+	f.commitBlock(102, 0)
+	f.status.Ready = true
+	f.commitBlock(103, 0)
+	require.Zero(t, f.recentBlocks[0].LatencyMs)
+	require.Zero(t, f.recentBlocks[1].LatencyMs)
+	require.Positive(t, f.recentBlocks[2].LatencyMs)
+	require.Contains(t, f.serveRequest("http://localhost/metrics").Body.String(), "latency_seconds_count 1\n")
 }
 
 func TestFetchReturnsTheReportAndTheGovernanceState(t *testing.T) {
@@ -339,6 +353,7 @@ func TestStatusPageRendersInABrowser(t *testing.T) {
 		"<title>firm-0 · Wickerline</title>", ">118 of 120<", `title="firm-4: disconnected`, `<td class="slow">1,234</td>`,
 		`<rect class="later-round"`, "does not vote: &lt;b&gt;markup&lt;/b&gt;",
 		`class="critical"><strong>This validator does not vote.`, `data-name="firm-0" data-focused="true"`,
+		`data-selection="firm-0"`,
 	} {
 		require.Contains(t, output, expected)
 	}

@@ -2,7 +2,6 @@ package monitor
 
 import (
 	"slices"
-	"time"
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
@@ -135,7 +134,8 @@ func (v ValidatorReport) isReachable() bool { return v.Connected && !v.Silent }
 
 func (v ValidatorReport) isRejoining() bool { return v.isReachable() && v.HasJustReturned && !v.Voting }
 
-// BlockReport is a committed block. LatencyMs runs from its proposal to the local commit.
+// BlockReport is a committed block. LatencyMs runs from its proposal to the local commit, and is 0 for a block with
+// which the validator has caught up.
 type BlockReport struct {
 	Height         uint64 `json:"height"`
 	Round          int32  `json:"round"`
@@ -154,6 +154,7 @@ type Quorum struct {
 }
 
 func (m *Monitor) buildReport(status replica.Status) *Report {
+	now := m.sources.GetTime()
 	state, _ := m.sources.GetGovernance()
 	counters := m.sources.GetTransportCounters()
 	r := &Report{
@@ -178,13 +179,13 @@ func (m *Monitor) buildReport(status replica.Status) *Report {
 	r.HasFoundDuplicate = status.HasFoundDuplicate
 	r.addUpcomingEpochs(status.UpcomingEpochs, state.Protocol.Version)
 	if status.Height > 0 && status.BlockTimeMs > 0 {
-		r.BlockAgeMs = max(time.Now().UnixMilli()-status.BlockTimeMs, 0)
-		r.BlockLeadMs = max(status.BlockTimeMs-time.Now().UnixMilli(), 0)
+		r.BlockAgeMs = max(now.UnixMilli()-status.BlockTimeMs, 0)
+		r.BlockLeadMs = max(status.BlockTimeMs-now.UnixMilli(), 0)
 	}
 	m.mutex.Lock()
-	r.RecentBlocks, r.CommitAgeMs = slices.Clone(m.recentBlocks), time.Since(m.lastCommitAt).Milliseconds()
+	r.RecentBlocks, r.CommitAgeMs = slices.Clone(m.recentBlocks), now.Sub(m.lastCommitAt).Milliseconds()
 	if !m.hasCommitted {
-		r.StartingForMs = new(time.Since(m.startedAt).Milliseconds())
+		r.StartingForMs = new(now.Sub(m.startedAt).Milliseconds())
 	}
 	r.DiskGrowthBytesPerSecond = m.growth.getBytesPerSecond()
 	m.mutex.Unlock()
@@ -226,7 +227,9 @@ func (r *Report) addValidators(status *replica.Status) {
 			v.IsStopUnacknowledged = peer.IsStopUnacknowledged
 			v.LacksUptime = peer.LacksUptime
 			v.IsSlow = peer.IsSlow
-			v.UnreachablePeers = peer.UnreachablePeers
+			if !status.HasJustResumed { // The claim may be as old as the pause.
+				v.UnreachablePeers = peer.UnreachablePeers
+			}
 			v.Voting = !v.Silent && peer.Signing && !status.Absent.Has(index)
 		}
 		if index == status.Proposer {

@@ -126,14 +126,15 @@ func (r *Report) applyAcknowledgements(verdict *StopVerdict, marginStake int64) 
 }
 
 // findDisconnectedValidators returns the names of validators without which all that match isCounted reach each other.
-// The minimal such set is a vertex cover. This greedy approximation can only be larger, which refuses a stop.
+// The minimal such set is a vertex cover. This greedy approximation can only be larger, which refuses a stop. It omits
+// the links of a validator that has just returned, since the last claims about them predate its return.
 func (r *Report) findDisconnectedValidators(isCounted func(ValidatorReport) bool) map[string]bool {
 	unreachableIndexes := make([][]int, len(r.Validators))
 	unreachableStakes := make([]uint64, len(r.Validators))
 	for index, v := range r.Validators {
 		for peerIndex, peer := range r.Validators {
 			isLinkDown := v.UnreachablePeers.Has(peerIndex) || peer.UnreachablePeers.Has(index)
-			if isLinkDown && isCounted(v) && isCounted(peer) {
+			if isLinkDown && !v.HasJustReturned && !peer.HasJustReturned && isCounted(v) && isCounted(peer) {
 				unreachableIndexes[index] = append(unreachableIndexes[index], peerIndex)
 				unreachableStakes[index] += peer.Stake
 			}
@@ -235,7 +236,7 @@ func sendStopRequest(ctx context.Context, method, address, path string) error {
 		return err
 	}
 	if response.StatusCode != http.StatusOK && response.StatusCode != http.StatusMethodNotAllowed {
-		err = fmt.Errorf("the admin address %s answers %s for %s", address, response.Status, path)
+		err = readRefusal(response, address, path)
 	}
 	return errors.Join(err, response.Body.Close())
 }

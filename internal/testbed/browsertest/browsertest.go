@@ -38,6 +38,11 @@ const (
 // The times count from the frame's load. On a busy machine the browser's time advances before that.
 const runAfterLoad = (callback, delayMs) => addEventListener("load", () => setTimeout(callback, delayMs));
 runAfterLoad(() => frames[0].document.querySelector("button")?.focus(), 1200);
+runAfterLoad(function selectText() {
+  const text = frames[0].document.querySelector("h1 span")?.firstChild;
+  if (text) frames[0].getSelection().setBaseAndExtent(text, 0, text, text.length);
+  else setTimeout(selectText, 50);
+}, 1250);
 runAfterLoad(function measurePage() {
   const view = frames[0], root = view.document.documentElement;
   if (!root.textContent.includes(%q)) return setTimeout(measurePage, 50);
@@ -61,6 +66,7 @@ runAfterLoad(function measurePage() {
     return Math.max(...luminances) / Math.min(...luminances);
   };
   view.document.activeElement.dataset.focused = "true";
+  root.dataset.selection = view.getSelection();
   document.querySelector("pre").textContent = JSON.stringify({
     html: root.outerHTML,
     clippedElements: visible.filter(isClipped).map((element) => element.outerHTML.slice(0, 120)),
@@ -75,7 +81,8 @@ var resultPattern = regexp.MustCompile(`(?s)<pre>(.+?)</pre>`)
 
 // RenderPage returns the document that handler serves at "/", after 2.5 s of the browser's time in a viewport of
 // width. The first button gets the keyboard focus after 1.2 s, and the element that has it at the end is marked with
-// data-focused. It fails the test if any text is below minFontSize or minContrast, or if any content needs horizontal
+// data-focused. The text of the heading's span is selected then, and data-selection has the selection at the end.
+// It fails the test if any text is below minFontSize or minContrast, or if any content needs horizontal
 // scrolling outside a region that declares this by a tabindex. It skips the test in the quick tier or without a browser.
 func RenderPage(t testing.TB, handler http.Handler, width int) string {
 	t.Helper()

@@ -7,27 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wickerline/wickerline/internal/ledger/quota"
 	"github.com/wickerline/wickerline/internal/node/monitor"
-	peertransport "github.com/wickerline/wickerline/internal/node/transport"
 	"github.com/wickerline/wickerline/internal/validator/peers"
 	"github.com/wickerline/wickerline/internal/validator/rehearsal"
-	"github.com/wickerline/wickerline/internal/validator/replica"
 )
 
 // evaluateStop returns the verdict on the stake that remains without the validator with index.
 func (s scenario) evaluateStop(index int) monitor.StopVerdict {
-	validator := s.machines[index].process.replica
-	status := validator.GetStatus()
-	status.BlockTimeMs = 0 // The monitor would compare the simulated time with the system clock.
-	server := httptest.NewServer(monitor.New(monitor.Sources{
-		GetStatus:            func() replica.Status { return status },
-		GetGovernance:        validator.GetLedger().GetGovernance,
-		GetTransportCounters: func() peertransport.Counters { return peertransport.Counters{} },
-		GetPeerVersion:       func(string) peertransport.Version { return peertransport.Version{} },
-		ListQuotaStatuses:    func() []quota.Status { return nil },
-		GetResourceState:     func() monitor.ResourceState { return monitor.ResourceState{} },
-	}))
+	server := httptest.NewServer(newMonitor(s.machines[index].process))
 	defer server.Close()
 	report, err := monitor.FetchReport(s.t.Context(), server.Listener.Addr().String())
 	require.NoError(s.t, err)

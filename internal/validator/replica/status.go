@@ -118,6 +118,7 @@ type Status struct {
 // ApplyExpiry withdraws the readiness if it has expired at now, as in a process that was paused or is overloaded.
 func (s *Status) ApplyExpiry(now time.Duration) {
 	s.AcceptsBatches = s.AcceptsBatches && now <= s.ExpiresAt
+	s.HasJustResumed = s.HasJustResumed || !s.IsObserver && now > s.ExpiresAt
 	if !s.Ready || now <= s.ExpiresAt {
 		return
 	}

@@ -19,7 +19,18 @@ let receivedAtMs = 0;
 let selectedName = null;
 
 const formatNumber = (value) => Math.round(value).toLocaleString("en-US");
-const setChildren = (id, ...children) => document.getElementById(id).replaceChildren(...children);
+const setChildren = (id, ...children) => updateChildren(document.getElementById(id), children);
+
+// Keeps each node that has not changed, and so the reader's selection in it.
+function updateChildren(parent, children) {
+  children.forEach((child, index) => {
+    const [current, next] = [parent.childNodes[index], child instanceof Node ? child : new Text(child)];
+    if (!current) parent.append(next);
+    else if (current.cloneNode().isEqualNode(next.cloneNode())) updateChildren(current, [...next.childNodes]);
+    else current.replaceWith(next);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
 
 function formatAge(milliseconds) {
   const seconds = Math.max(milliseconds, 0) / 1000;
@@ -55,7 +66,7 @@ function selectRecentBlocks(report, blocks) {
 
 function renderFigures(report, blocks, validators) {
   const { recent, seconds } = selectRecentBlocks(report, blocks);
-  const latencies = recent.map((block) => block.latency_ms).sort((a, b) => a - b);
+  const latencies = recent.map((block) => block.latency_ms).filter(Boolean).sort((a, b) => a - b);
   const operationCount = recent.reduce((sum, block) => sum + block.operation_count, 0);
   const laterRoundCount = blocks.filter((block) => block.round > 0).length;
   const votingCount = validators.filter((validator) => validator.voting).length;
@@ -70,8 +81,8 @@ function renderFigures(report, blocks, validators) {
       `quorum ${formatNumber(quorum.required_stake)} of ${formatNumber(quorum.total_stake)}`],
     ["Operations per second", formatNumber(operationCount / seconds),
       `${(recent.length / seconds).toFixed(1)} blocks per second`],
-    ["Commit latency, p50", recent.length ? `${formatNumber(latencies[latencies.length >> 1])} ms` : "–",
-      recent.length ? `maximum ${formatNumber(latencies.at(-1))} ms` : "no recent block"],
+    ["Commit latency, p50", latencies.length ? `${formatNumber(latencies[latencies.length >> 1])} ms` : "–",
+      latencies.length ? `maximum ${formatNumber(latencies.at(-1))} ms` : "no recent block"],
     ["Round", String(report.round), `${laterRoundCount} of last ${blocks.length} above 0`],
   ].filter(([label]) => !(report.observer && VOTE_FIGURES.includes(label)));
   setChildren("figures", ...figures.map(([label, value, detail]) => createElement("div", {},
