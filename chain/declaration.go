@@ -1,6 +1,9 @@
 package chain
 
-import "fmt"
+import (
+	"fmt"
+	"slices"
+)
 
 // The records under these keys hold the height and the time of the first block of protocol 5, for DecodeRecordInteger.
 // A chain that started on protocol 5 has neither.
@@ -83,4 +86,46 @@ func DecodeDeclaration(value string) Declaration {
 func VerifyDeclaration(header *Header, firm string, proof []byte) (Declaration, error) {
 	value, _, err := VerifyRecord(header, GetDeclarationKey(firm), proof)
 	return DecodeDeclaration(value), err
+}
+
+// MaxFormerBlindingKeys bounds a member's list of FormerBlindingKey.
+const MaxFormerBlindingKeys = 128
+
+// FormerBlindingKey is a Declaration.BlindingKey that a block of protocol 6 has replaced. A search without its secret
+// cannot recognize the keys that it has blinded.
+type FormerBlindingKey struct {
+	// EndMs is the time of that block.
+	EndMs int64
+	// Key is zero in the first element of a list that has dropped keys.
+	Key PublicKey
+}
+
+// GetFormerBlindingKeysKey returns the key of the record of member's list of FormerBlindingKey.
+func GetFormerBlindingKeysKey(member string) string {
+	return SchemeRecordPrefix + FormerBlindingKeyRecords + member + "/"
+}
+
+// DecodeFormerBlindingKeys decodes the value of a record of a ledger or of a verified proof. The oldest key is first.
+func DecodeFormerBlindingKeys(value string) (keys []FormerBlindingKey) {
+	const timeBytes = 8
+	const elementBytes = timeBytes + len(PublicKey{})
+	for ; len(value) >= elementBytes; value = value[elementBytes:] {
+		keys = append(keys, FormerBlindingKey{DecodeRecordInteger(value), PublicKey([]byte(value[timeBytes:elementBytes]))})
+	}
+	return keys
+}
+
+// AppendFormerBlindingKey returns the value of a record that has value, after latest is added to its list.
+func AppendFormerBlindingKey(value string, latest FormerBlindingKey) string {
+	isRepeated := func(former FormerBlindingKey) bool { return former.Key == latest.Key }
+	keys := append(slices.DeleteFunc(DecodeFormerBlindingKeys(value), isRepeated), latest)
+	if len(keys) > MaxFormerBlindingKeys {
+		keys = keys[1:]
+		keys[0].Key = PublicKey{}
+	}
+	var encoded []byte
+	for _, former := range keys {
+		encoded = append(append(encoded, EncodeRecordInteger(former.EndMs)...), former.Key[:]...)
+	}
+	return string(encoded)
 }

@@ -125,6 +125,10 @@ type Protocol struct {
 	FoldsIDs bool
 	// RefusesLinkedIdentifiers refuses an operation that would repeat the outcome of a linking cancel.
 	RefusesLinkedIdentifiers bool
+	// CountsMemberOperations keeps the OperationCount of each member as a record.
+	CountsMemberOperations bool
+	// RecordsFormerBlindingKeys keeps each member's list of FormerBlindingKey as a record.
+	RecordsFormerBlindingKeys bool
 
 	// HasOneWithdrawResult denies a withdraw the second result that it may have under protocol 5.
 	HasOneWithdrawResult bool
@@ -192,6 +196,9 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 			RefusesUnprotectedIDs:    isV6,
 			FoldsIDs:                 isV6,
 			RefusesLinkedIdentifiers: isV6,
+
+			CountsMemberOperations:    isV6,
+			RecordsFormerBlindingKeys: isV6,
 
 			HasOneWithdrawResult: isV6, FreesExpiredHolds: isV6, BindsOpenHolds: isV6, SettlesEstateHolds: isV6,
 			BoundsPayerHolds: isV6, ChargesStoredBytes: isV6, BoundsBlockChanges: isV6, BoundsKeyLimits: isV6,

@@ -23,6 +23,10 @@ const (
 	SupplyRecords = "supply/"
 	// IssuanceRecords are followed by CURRENCY/ISSUER, and hold the sums issued and redeemed under protocol 5.
 	IssuanceRecords = "issuance/"
+	// OperationCountRecords are followed by MEMBER/, and hold its OperationCount.
+	OperationCountRecords = "operation-count/"
+	// FormerBlindingKeyRecords are followed by MEMBER/, and hold its list of FormerBlindingKey.
+	FormerBlindingKeyRecords = "former-blinding-keys/"
 )
 
 // ListGovernedRecordKinds returns the prefixes of the records that only governance changes.

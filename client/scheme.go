@@ -20,27 +20,38 @@ type SchemeReader struct{ Client *Client }
 
 // fetchRecords returns the values of the records of kind whose names start with namePrefix, by name.
 func (r SchemeReader) fetchRecords(ctx context.Context, kind, namePrefix string) (map[string]string, error) {
+	proven, err := r.fetchProvenRecords(ctx, kind, namePrefix)
+	return proven.values, err
+}
+
+// provenRecords is the result of fetchRecords, and the height of the commit that proves it.
+type provenRecords struct {
+	values map[string]string
+	height uint64
+}
+
+func (r SchemeReader) fetchProvenRecords(ctx context.Context, kind, namePrefix string) (provenRecords, error) {
 	c := r.Client
 	hasSchemeControls := func(protocol chain.Protocol) bool { return protocol.HasSchemeControls }
 	if err := requireProtocol(ctx, c, hasSchemeControls); err != nil {
-		return nil, fmt.Errorf("read the records %s%s: %w", chain.SchemeRecordPrefix, kind, err)
+		return provenRecords{}, fmt.Errorf("read the records %s%s: %w", chain.SchemeRecordPrefix, kind, err)
 	}
-	return readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (map[string]string, error) {
+	return readCurrent(ctx, c, func(ctx context.Context, e *endpoint) (provenRecords, error) {
 		request := &apiv1.ListSchemeRecordsRequest{Prefix: kind + namePrefix, MinHeight: c.GetVerifiedHeight()}
 		response, err := e.getService().ListSchemeRecords(ctx, request)
 		if err != nil {
-			return nil, err
+			return provenRecords{}, err
 		}
 		header, err := c.responses.acceptCertifiedTip(ctx, e, response.GetTip(), request.MinHeight)
 		if err != nil {
-			return nil, err
+			return provenRecords{}, err
 		}
 		records, err := chain.VerifySchemeRecords(header, request.Prefix, response.GetProof())
 		values := make(map[string]string, len(records))
 		for _, record := range records {
 			values[strings.TrimPrefix(record.Key, kind)] = record.Value
 		}
-		return values, err
+		return provenRecords{values, header.Height}, err
 	})
 }
 
@@ -59,6 +70,18 @@ func (r SchemeReader) GetSponsor(ctx context.Context, member string) (string, er
 func (r SchemeReader) GetAdmissionHeight(ctx context.Context, member string) (uint64, error) {
 	values, err := r.fetchRecords(ctx, chain.AdmissionRecords, member)
 	return uint64(chain.DecodeRecordInteger(values[member])), err
+}
+
+// GetOperationCount returns the number of member's operations under protocol 6, and the height through which it counts.
+func (r SchemeReader) GetOperationCount(ctx context.Context, member string) (chain.OperationCount, uint64, error) {
+	proven, err := r.fetchProvenRecords(ctx, chain.OperationCountRecords, member+"/")
+	return chain.DecodeOperationCount(proven.values[member+"/"]), proven.height, err
+}
+
+// ListFormerBlindingKeys returns the blinding keys of member that were replaced under protocol 6, the oldest first.
+func (r SchemeReader) ListFormerBlindingKeys(ctx context.Context, member string) ([]chain.FormerBlindingKey, error) {
+	values, err := r.fetchRecords(ctx, chain.FormerBlindingKeyRecords, member+"/")
+	return chain.DecodeFormerBlindingKeys(values[member+"/"]), err
 }
 
 // The scheme's records.

@@ -31,6 +31,13 @@ func putDeclaration(r *blockRun, member string, rules chain.IdentifierRules) {
 		next.TimeMs = 0
 	}
 	r.records.put(chain.GetDeclarationKey(member), next.EncodeValue())
+	if r.protocol.RecordsFormerBlindingKeys && previous != (chain.Declaration{}) &&
+		previous.BlindingKey != next.BlindingKey {
+		key := chain.GetFormerBlindingKeysKey(member)
+		value, _ := r.records.get(key)
+		r.records.put(key,
+			chain.AppendFormerBlindingKey(value, chain.FormerBlindingKey{EndMs: r.timeMs, Key: previous.BlindingKey}))
+	}
 }
 
 // updateBlindingKeys gives its encryption key as the blinding key to each member that is new, has no declaration, or

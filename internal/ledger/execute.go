@@ -340,7 +340,7 @@ func (r *blockRun) finishBlock(input Input) (err error) {
 				next.logs[kind] = next.logs[kind].Append(input.TimeMs, table)
 			}
 		},
-		r.updateTrees,
+		func() { r.updateTrees(input.Batches) },
 		func() { next.setBalanceRoots(&r.accounts.balances, runner) },
 		func() { r.Tree = chain.BuildResultsTreeInParallel(input.Batches, r.Results, runner) },
 	}
@@ -351,7 +351,7 @@ func (r *blockRun) finishBlock(input Input) (err error) {
 }
 
 // updateTrees adds the block's accounts to the name index, and its changes to the records.
-func (r *blockRun) updateTrees() {
+func (r *blockRun) updateTrees(batches []*chain.Batch) {
 	next, openedCount := r.state, len(r.openedRecords)
 	if openedCount > 0 {
 		schema := newNameSchema(r.accounts.getRecord)
@@ -359,6 +359,9 @@ func (r *blockRun) updateTrees() {
 	}
 	if r.protocol.HasStateProofs && (openedCount > 0 || next.roots.Names.IsZero()) {
 		next.roots.Names = next.nameIndex().GetHash()
+	}
+	if r.protocol.CountsMemberOperations {
+		addOperationCounts(r, batches)
 	}
 	r.lists.trimLists(next.horizonMs)
 	next.setRecords(r.records.applyChanges())

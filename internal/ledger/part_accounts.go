@@ -14,6 +14,7 @@ type AccountCollector struct {
 	OutgoingHolds, IncomingHolds []chain.Hold
 	// UnlistedExpiryMs is the latest expiry of such a hold of any payer, or 0.
 	UnlistedExpiryMs int64
+	OperationCount   chain.OperationCount
 
 	// pending holds the accounts whose names have been read and whose balances have not, by slot.
 	pending                 []slotAccount
@@ -50,17 +51,20 @@ func (c *AccountCollector) AddPart(part Part, data []byte) error {
 			}
 		}
 	case partRecords:
-		return c.addHolds(data)
+		return c.addRecords(data)
 	}
 	return nil
 }
 
-func (c *AccountCollector) addHolds(data []byte) error {
+func (c *AccountCollector) addRecords(data []byte) error {
 	records, err := chain.AppendStateEntries(nil, data)
 	outgoingPrefix := chain.HoldList{Firm: c.Firm}.GetPrefix()
 	incomingPrefix := chain.HoldList{Firm: c.Firm, IsIncoming: true}.GetPrefix()
+	countKey := chain.GetOperationCountKey(c.Firm)
 	for _, record := range records {
 		switch suffix, isOpenHold := strings.CutPrefix(record.Key, chain.OpenHoldPrefix); {
+		case record.Key == countKey:
+			c.OperationCount = chain.DecodeOperationCount(record.Value)
 		case strings.HasPrefix(record.Key, outgoingPrefix):
 			c.OutgoingHolds = append(c.OutgoingHolds, chain.DecodeHold(strings.Clone(record.Value)))
 		case strings.HasPrefix(record.Key, incomingPrefix):

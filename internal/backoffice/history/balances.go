@@ -12,8 +12,9 @@ import (
 	"github.com/wickerline/wickerline/client"
 )
 
-// A validator's history proves each operation, but not that it omits none. The state proves the balances, so entries
-// from a history count only once they add up to those. See journal/bugs/history/sponsor-omits-entry-pays-twice.md.
+// A validator's history proves each operation, but not that it omits none. The state proves the balances and, from
+// protocol 6 on, the number of the firm's operations. Entries from a history count only once they add up to those. See
+// journal/bugs/history/sponsor-omits-entry-pays-twice.md.
 
 // ErrOmittedEntries means that an index has read a history that lacks some of the firm's entries.
 var ErrOmittedEntries = errors.New("the history of the firm's validator or sponsor has omitted entries")
@@ -22,12 +23,14 @@ const balancePageSize = 10_000
 
 // CheckBalanced returns an error that matches ErrOmittedEntries if the index is known to lack entries.
 func (s State) CheckBalanced() error {
-	if s.UnbalancedAccount == "" {
+	difference := "the firm's operations in the index do not add up to their proven number"
+	if s.UnbalancedAccount != "" {
+		difference = "those of " + s.UnbalancedAccount + " in the index do not add up to its proven balance"
+	} else if !s.HasCountMismatch {
 		return nil
 	}
-	return fmt.Errorf("%w: those of %s in the index do not add up to its proven balance; move the index away, and "+
-		"restore a backup or build a new one with an archive validator as --endpoint", ErrOmittedEntries,
-		s.UnbalancedAccount)
+	return fmt.Errorf("%w: %s; move the index away, and restore a backup or build a new one with an archive validator "+
+		"as --endpoint", ErrOmittedEntries, difference)
 }
 
 // HasCheckedHeight reports whether the index has reached height, and has no entries left to compare.
@@ -99,10 +102,41 @@ func deriveAccounts(
 	return proven.accounts, err
 }
 
-// checkBalances compares the committed changes with the proven balances, and commits the result.
+// deriveTotals returns the proven accounts and the proven count of firm before the block at firstHeight.
+func deriveTotals(
+	ctx context.Context, source Source, firm string, firstHeight uint64,
+) (map[string]client.Account, chain.OperationCount, error) {
+	var count chain.OperationCount
+	var countHeight uint64
+	if source.findProtocol(firstHeight - 1).CountsMemberOperations {
+		var err error
+		count, countHeight, err = client.SchemeReader{Client: source.Client}.GetOperationCount(
+			client.WithMinHeight(ctx, firstHeight-1), firm)
+		if err != nil {
+			return nil, count, fmt.Errorf("read the proven number of the operations of %s: %w", firm, err)
+		}
+	}
+	reader := client.FirmReader{Client: source.Client, Firm: firm}
+	accounts, err := deriveAccounts(ctx, reader, firstHeight, func(block *client.CommittedBlock) {
+		if block.Header.Height <= countHeight {
+			count.Count -= chain.CountMemberOperations(block, firm)
+		}
+	})
+	return accounts, count, err
+}
+
+// compareCount adopts proven, which is the count at the height of s, if s has not counted all of its blocks.
+func (s *State) compareCount(proven chain.OperationCount) {
+	if proven.FirstHeight != 0 && proven.FirstHeight < s.CountedFromHeight {
+		s.OperationCount = proven.Count
+		s.CountedFromHeight = proven.FirstHeight
+	}
+	s.HasCountMismatch = s.OperationCount != proven.Count
+}
+
+// checkBalances compares the committed changes with the proven balances and count, and commits the result.
 func (c *changes) checkBalances(ctx context.Context, source Source) error {
-	reader := client.FirmReader{Client: source.Client, Firm: c.state.Firm}
-	expected, err := deriveAccounts(ctx, reader, c.state.Height+1, func(*client.CommittedBlock) {})
+	expected, count, err := deriveTotals(ctx, source, c.state.Firm, c.state.Height+1)
 	if errors.Is(err, client.ErrPruned) { // Callers would take that for the end of the blocks, and use those before it.
 		err = errors.New(err.Error())
 	}
@@ -128,7 +162,9 @@ func (c *changes) checkBalances(ctx context.Context, source Source) error {
 			unbalanced = cmp.Or(unbalanced, name)
 		}
 	}
-	if c.state.UnbalancedAccount = unbalanced; unbalanced == "" {
+	c.state.UnbalancedAccount = unbalanced
+	c.state.compareCount(count)
+	if c.state.CheckBalanced() == nil {
 		c.state.UncheckedFromMs = 0
 	}
 	return cmp.Or(explainDamage(c.commit()), c.state.CheckBalanced())

@@ -117,15 +117,73 @@ func TestEntriesBeforeAGapInTheHistoryAreNotFinal(t *testing.T) {
 	})
 }
 
-func TestKnownIssueOmittedEntriesThatCancelOutGoUnnoticed(t *testing.T) {
+func TestIndexRefusesAHistoryWhoseOmissionsLeaveEachBalanceEqual(t *testing.T) {
+	commitOperation := func(firmIndex int, operation client.Operation) func(*fixture) []uint64 {
+		return func(f *fixture) []uint64 {
+			return []uint64{f.CommitBlock(f.SignBatch(firmIndex, operation)).Header.Height}
+		}
+	}
+	for _, name := range []string{"payment and credit", "cancel", "rejection", "received hold"} {
+		for _, isOmitted := range []bool{false, true} {
+			apitest.RunInVirtualTime(t, func(t *testing.T) {
+				f := startFixtureWith(t, prunableOptions)
+				f.CommitBlock()
+				hold := client.NewTransfer(otherAccount, mainAccount, 1, "EUR")
+				hold.Kind = client.KindHold
+				hold.ExpiresAtMs = hold.CreatedAtMs + 60_000
+				heights := map[string]func(*fixture) []uint64{
+					"payment and credit": func(f *fixture) []uint64 {
+						return []uint64{
+							f.commitTransfer(0, mainAccount, otherAccount, 100), f.commitTransfer(1, otherAccount, mainAccount, 100),
+						}
+					},
+					"cancel":        commitOperation(0, client.Operation{Kind: client.KindCancel, ID: hold.ID, CreatedAtMs: hold.CreatedAtMs}),
+					"rejection":     commitOperation(0, client.NewTransfer(mainAccount, otherAccount, 1<<60, "EUR")),
+					"received hold": commitOperation(1, hold),
+				}[name](f)
+				if !isOmitted {
+					heights = nil
+				}
+				lastHeight := f.pruneWithOmissions(heights...)
+				f.commitTransfer(1, otherAccount, mainAccount, 1) // The proven count is ahead of the index.
+				index := f.openIndex()
+				if err := f.catchUpTo(index, lastHeight); !isOmitted {
+					require.NoError(t, err, name)
+					require.Positive(t, index.GetState().OperationCount, name)
+				} else {
+					require.ErrorIs(t, err, ErrOmittedEntries, name)
+					require.False(t, index.HoldsPeriod(Period{ToMs: f.GetTime().UnixMilli()}), name)
+				}
+			})
+		}
+	}
+}
+
+// Release 0.4.0 follows protocol 6 without counting, and drops the fields that it does not know.
+func TestIndexAdoptsTheProvenCountOfBlocksThatItHasNotCounted(t *testing.T) {
 	apitest.RunInVirtualTime(t, func(t *testing.T) {
 		f := startFixtureWith(t, prunableOptions)
+		f.commitTransfer(0, mainAccount, otherAccount, 1)
+		index := f.openIndex()
+		f.catchUp(index)
+		index.state.OperationCount = 0
+		index.state.CountedFromHeight = 0
+		f.commitTransfer(0, mainAccount, otherAccount, 1)
+		require.NoError(t, f.catchUpTo(index, f.pruneWithOmissions()))
+		require.EqualValues(t, 2, index.GetState().OperationCount)
+	})
+}
+
+// Expected: ErrOmittedEntries, as under protocol 6.
+func TestKnownIssueOmittedEntriesThatCancelOutGoUnnoticedUnderProtocolV5(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		options := prunableOptions
+		options.ProtocolVersion = chain.ProtocolV5
+		f := startFixtureWith(t, options)
 		f.CommitBlock()
 		lastHeight := f.pruneWithOmissions(f.commitTransfer(0, mainAccount, otherAccount, 100),
 			f.commitTransfer(1, otherAccount, mainAccount, 100))
-		index := f.openIndex()
-		require.NoError(t, f.catchUpTo(index, lastHeight))
-		require.Equal(t, "EUR 1000000 = 1000000", f.describeStatement(index, mainAccount, Period{}))
+		require.NoError(t, f.catchUpTo(f.openIndex(), lastHeight))
 	})
 }
 

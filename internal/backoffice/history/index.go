@@ -55,6 +55,11 @@ type State struct {
 	// add up to the proven balances. UnbalancedAccount is "", or an account for which they do not.
 	UncheckedFromMs   int64  `json:"unchecked_from_ms,omitempty"`
 	UnbalancedAccount string `json:"unbalanced_account,omitempty"`
+	// OperationCount is the firm's chain.OperationCount, as far as it is due to the indexed blocks from CountedFromHeight
+	// on. An earlier release neither sets nor keeps these. HasCountMismatch means that the proven count differs.
+	OperationCount    uint64 `json:"operation_count,omitempty"`
+	CountedFromHeight uint64 `json:"counted_from_height,omitempty"`
+	HasCountMismatch  bool   `json:"has_count_mismatch,omitempty"`
 	// AccountCount and ActiveBlockCount count the accounts, and the blocks with entries.
 	AccountCount     uint64 `json:"account_count"`
 	ActiveBlockCount uint64 `json:"active_block_count"`

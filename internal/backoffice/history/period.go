@@ -74,7 +74,7 @@ func (x *Index) LimitPeriod(period Period) (Period, error) {
 	limited := Period{ToMs: min(cmp.Or(period.ToMs, endMs), endMs)}
 	limited.FromMs = cmp.Or(period.FromMs, min(x.state.StartMs, limited.ToMs))
 	switch {
-	case x.state.UnbalancedAccount != "" && limited.ToMs > x.state.UncheckedFromMs:
+	case x.state.CheckBalanced() != nil && limited.ToMs > x.state.UncheckedFromMs:
 		return period, x.state.CheckBalanced()
 	case limited.FromMs < x.state.StartMs && !x.state.StartsAtGenesis:
 		return period, fmt.Errorf("%w at %s, and the index only at %s", ErrPeriodStart, formatTime(limited.FromMs),

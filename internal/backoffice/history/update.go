@@ -24,17 +24,30 @@ type Source struct {
 	OnProgress func(height, lastHeight uint64)
 }
 
-func (s Source) startUses(pending *changes, header *chain.Header) *blockUses {
+// findProtocol returns the rules of the verified block at height.
+func (s Source) findProtocol(height uint64) chain.Protocol {
 	parameters := s.Genesis.Parameters
-	if !parameters.GetProtocol().HasPaymentIdentity {
+	if parameters.ProtocolVersion < chain.LatestProtocolVersion {
 		for _, change := range s.Verifier.ListEpochChanges(math.MaxUint64) {
-			if change.Epoch.StartHeight <= header.Height {
+			if change.Epoch.StartHeight <= height {
 				parameters = change.Epoch.Parameters
 			}
 		}
 	}
+	return parameters.GetProtocol()
+}
+
+// countOperations returns what block adds to the chain.OperationCount of firm.
+func (s Source) countOperations(block *client.CommittedBlock, firm string) uint64 {
+	if !s.findProtocol(block.Header.Height).CountsMemberOperations {
+		return 0
+	}
+	return chain.CountMemberOperations(block, firm)
+}
+
+func (s Source) startUses(pending *changes, header *chain.Header) *blockUses {
 	return &blockUses{
-		changes: pending, header: header, protocol: parameters.GetProtocol(), keyring: s.Client.GetKeyring(),
+		changes: pending, header: header, protocol: s.findProtocol(header.Height), keyring: s.Client.GetKeyring(),
 		incarnation: s.Verifier.GetIncarnation(),
 	}
 }
@@ -131,6 +144,7 @@ func (c *changes) readBlocks(
 			return err
 		} else if admissionHeight > 0 && admissionHeight <= lastHeight {
 			query.FromHeight = admissionHeight
+			c.state.CountedFromHeight = admissionHeight
 			c.state.StartMs, c.state.StartsAtGenesis = source.Genesis.Time.UnixMilli(), true
 		}
 	}
@@ -146,6 +160,7 @@ func (c *changes) readBlocks(
 			return startErr
 		} else if firstHeight > 0 {
 			query.FromHeight = firstHeight
+			c.state.CountedFromHeight = firstHeight
 			err = reader.ReadBlocks(ctx, query, onBlock)
 		}
 	}
@@ -183,6 +198,8 @@ func (c *changes) followBlock(source Source, block *client.CommittedBlock) ([]cl
 		c.state.PermanentCancelHeight = source.findPermanentCancelHeight()
 	}
 	c.state.HasProtocol5Block = uses.protocol.HasPaymentIdentity
+	c.state.CountedFromHeight = cmp.Or(c.state.CountedFromHeight, c.state.Height+1)
+	c.state.OperationCount += source.countOperations(block, c.state.Firm)
 	if err := c.addBlock(block, uses.entries); err != nil {
 		return nil, err
 	}
@@ -275,6 +292,8 @@ func (x *Index) StartAtSnapshot(input io.Reader, genesis *client.Genesis) error 
 	}
 	pending.state.Height, pending.state.TimeMs, pending.state.StartMs = header.Height, header.TimeMs, header.TimeMs+1
 	pending.state.BlockHash = header.ComputeHash()
+	pending.state.OperationCount = contents.OperationCount.Count
+	pending.state.CountedFromHeight = 1
 	pending.state.AllHoldsFromMs = max(contents.UnlistedExpiryMs, header.TimeMs)
 	err = errors.Join(pending.addSnapshotHolds(contents.OutgoingHolds, client.SideDebit),
 		pending.addSnapshotHolds(contents.IncomingHolds, client.SideCredit))

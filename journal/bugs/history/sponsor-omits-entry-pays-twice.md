@@ -14,16 +14,16 @@ height and that of each page, and compares every account. A difference is stored
 
 - Catching up to each page's height: an update would pass the height that its caller asked for, and pages differ in height.
 - Refusing to open the file: a sponsor could then make years of checked entries unreadable.
-- A count or hash of each member's operations in the state. Only that closes the rest. It needs a write per member and block on the
-  execution path, a new record in snapshots and a proof in the API. It was not built, and would cover only blocks after its activation.
 
-**What remains.** Omissions that leave every balance equal: a payment with its return, a payment with a credit of equal amount, which a sponsor can send
-itself at that price, and operations that move nothing, such as cancels, rejections and holds. Their IDs can pay again. `TestKnownIssueOmittedEntriesThatCancelOutGoUnnoticed` shows it.
+**The rest.** Balances cannot show a payment with its return, or an operation that moves nothing, such as a cancel. Protocol 6
+[counts each member's operations](../../decisions/protocol-6/operation-counts.md), and the same comparison checks that count. Earlier blocks have none
+(`TestKnownIssueOmittedEntriesThatCancelOutGoUnnoticedUnderProtocolV5`).
 Entries before a gap in the history cannot be compared: a report on them needs `--offline`, and says so.
 
 **Cost.** One read of the firm's accounts after each use of a history, with memory for all of them. Nothing for an index that follows whole blocks.
 
-**Tests.** `TestIndexRefusesAHistoryThatOmitsAnEntry`, `TestEntriesBeforeAGapInTheHistoryAreNotFinal`.
+**Tests.** `TestIndexRefusesAHistoryThatOmitsAnEntry`, `TestIndexRefusesAHistoryWhoseOmissionsLeaveEachBalanceEqual`,
+`TestEntriesBeforeAGapInTheHistoryAreNotFinal`.
 
 **A later fault.** Case `gap-refuses-earlier-statements`, found by an independent test of this fix, by a model. No balance can be
 compared across a gap, so every earlier period was refused with the advice to ask for an earlier one. Such a report is now printed
