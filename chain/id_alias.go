@@ -58,12 +58,6 @@ func (r *Receipt) IsLinkedIdentifier(id string) bool {
 		(r.Result.Outcome == OutcomeCancelled || r.Result.OriginalOutcome == OutcomeCancelled)
 }
 
-// CanRepeatLink reports whether protocol 6 answers operation from a linking cancel. That holds for an import's cancel,
-// which must be able to bind further identifiers.
-func CanRepeatLink(operation *Operation) bool {
-	return operation.Kind == KindCancel && operation.HasReferenceKey()
-}
-
 // HasReferenceKey reports whether the operation has a key as an import derives it, which replaces an alias.
 func (o *Operation) HasReferenceKey() bool {
 	lowerCaseID, isUUID := NormalizeUUID(o.ID)

@@ -121,9 +121,10 @@ type Protocol struct {
 
 	// RefusesUnprotectedIDs refuses a new payment with a chosen ID in a batch of version 1.
 	RefusesUnprotectedIDs bool
-	// FoldsIDs gives a payment or a cancel its FoldedID as a further identifier.
+	// FoldsIDs gives a payment or a cancel its FoldedID as a further identifier, and refuses an import's payment whose ID
+	// is another spelling of a paid one.
 	FoldsIDs bool
-	// RefusesLinkedIdentifiers refuses an operation that would repeat the outcome of a linking cancel.
+	// RefusesLinkedIdentifiers lets only a linking cancel repeat the outcome of one.
 	RefusesLinkedIdentifiers bool
 	// CountsMemberOperations keeps the OperationCount of each member as a record.
 	CountsMemberOperations bool

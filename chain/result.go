@@ -102,8 +102,9 @@ const MinResultBytes = 3
 type Result struct {
 	Outcome Outcome
 	Reason  Reason
-	// The next three fields are set for a repeat in a batch of version 2. OriginalOutcome is settled, hold_opened,
-	// rejected or cancelled. OriginalKind is KindGroup for a leg, and may be 0 for an original from before protocol 5.
+	// The next three fields are set for a repeat in a batch of version 2, unless IsLinkRepeat. OriginalOutcome is settled,
+	// hold_opened, rejected or cancelled.
+	// OriginalKind is KindGroup for a leg, and may be 0 for an original from before protocol 5.
 	OriginalOutcome Outcome
 	OriginalKind    Kind
 	// MatchIndex says which identifier led to the original: 0 for the ID or its FoldedID, 1 or 2 for a key, or
@@ -138,6 +139,9 @@ const (
 
 // IsRepeat reports whether an earlier operation had consumed the ID.
 func (r Result) IsRepeat() bool { return r.Original.Height != 0 }
+
+// IsLinkRepeat reports whether protocol 6 has bound the identifiers of a cancel to a link, which has no true outcome.
+func (r Result) IsLinkRepeat() bool { return r.Outcome == OutcomeDuplicate && r.OriginalOutcome == 0 }
 
 // IsApplied reports whether this operation itself changed balances or other ledger state.
 func (r Result) IsApplied() bool { return r.Outcome.IsSuccess() && !r.IsRepeat() }

@@ -30,8 +30,9 @@ var (
 	ErrUnreadableOriginal = errors.New("the ID was consumed by an operation that is equal but for details " +
 		"that none of the client's keys decrypts")
 	// ErrLinkedIdentifier is the cause of a PendingError if an import has linked an identifier of the operation to a
-	// payment that has paid or can pay under another one. The operation moved nothing, and so does every retry.
-	ErrLinkedIdentifier = errors.New("an import has linked an identifier to a payment that may have paid")
+	// payment that has paid or can pay under another one, or if such a payment has consumed the ID of an operation with
+	// a reference key. The operation moved nothing, and so does every retry.
+	ErrLinkedIdentifier = errors.New("an identifier is linked to a payment that may have paid")
 	// ErrAccountNotFound means that an account does not exist at the height of the answer.
 	ErrAccountNotFound = errors.New("account does not exist")
 )

@@ -94,6 +94,8 @@ func (r *receiptResolver) selectResolution(receipt *Receipt) resolution {
 	switch kind := receipt.Operation.Kind; {
 	case result.Outcome == OutcomeConflict && mayHaveOtherForm(&receipt.Operation):
 		return r.resolveConflict
+	case result.IsLinkRepeat():
+		return func(context.Context, *Receipt) (*Receipt, error) { return nil, ErrLinkedIdentifier }
 	case mayRepeatLinkingCancel(r.client.config.Verifier, receipt):
 		return r.resolveCancelledIdentifier
 	case kind == KindCancel && result.Outcome == OutcomeSettled && result.OriginalKind == 0:
@@ -177,7 +179,7 @@ func mayRepeatLinkingCancel(v *Verifier, receipt *Receipt) bool {
 	_, isGenerated := chain.ParseGeneratedID(receipt.Operation.ID)
 	return result.OriginalKind == KindCancel && result.OriginalOutcome == OutcomeCancelled &&
 		(!isGenerated || receipt.Operation.HasKeys()) &&
-		(!v.getProtocol(result.Original.Height).RefusesLinkedIdentifiers || chain.CanRepeatLink(&receipt.Operation))
+		(!v.getProtocol(result.Original.Height).RefusesLinkedIdentifiers || receipt.Operation.IsLinkingCancel())
 }
 
 // resolveCancelledIdentifier returns repeat unless its original is a linking cancel. If that block is pruned, it returns

@@ -191,11 +191,16 @@ func answerFromEarlierUse(
 	if originalIndex < 0 {
 		return chain.Result{}, false
 	}
-	if isAnsweredByLink(uses) && !chain.CanRepeatLink(operation) {
+	isCancel := operation.Kind == chain.KindCancel
+	isLinked := isAnsweredByLink(uses) && !operation.IsLinkingCancel()
+	// An import's cancel must be able to bind further identifiers to a link.
+	if isLinked && (!isCancel || !operation.HasReferenceKey()) || r.protocol.FoldsIDs && isRespelledImport(operation, uses) {
 		return chain.Result{Outcome: chain.OutcomeRefused, Reason: linkReason}, true
 	}
-	isCancel := operation.Kind == chain.KindCancel
 	bindIdentifiers(r, uses, &uses[originalIndex].record, isCancel)
+	if isLinked {
+		return chain.Result{Outcome: chain.OutcomeDuplicate, Original: uses[originalIndex].record.Position}, true
+	}
 	if !idUse.hasOwnOutcome() {
 		result = describeOriginal(uses[originalIndex].record)
 		result.Outcome = chain.OutcomeDuplicate
@@ -208,6 +213,15 @@ func answerFromEarlierUse(
 		result.Reason = chain.ReasonNone
 	}
 	return result, true
+}
+
+// isRespelledImport reports whether operation has the form of an import's payment, and a paid one with another ID has
+// itself consumed its ID or folded ID. Release 0.4.0 cannot relate the two, and would report a duplicate as a failure.
+func isRespelledImport(operation *chain.Operation, uses []identifierUse) bool {
+	return operation.Kind != chain.KindCancel && operation.Alias.Key == "" && operation.HasReferenceKey() &&
+		!uses[0].hasOwnOutcome() && slices.ContainsFunc(uses, func(use identifierUse) bool {
+		return use.matchIndex == 0 && use.isPaidOrHeld() && use.record.GetConsumer() == use.record.Position
+	})
 }
 
 // bindIdentifiers binds the unused ones of uses to original. Only a cancel, which pays for it, adds permanent records.

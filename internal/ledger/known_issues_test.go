@@ -88,15 +88,6 @@ func TestKnownIssueLinkedIdentifierIsCancelledUnderProtocolV5(t *testing.T) {
 	require.Equal(t, chain.OutcomeCancelled, h.submitV2(firmA, h.buildKeyedTransfer(testUUID)).Outcome)
 }
 
-// Expected: a refusal. The ledger cannot tell a program's cancel with a reference key from an import's.
-func TestKnownIssueCancelWithAReferenceKeyRepeatsALink(t *testing.T) {
-	h := newSmallHarness(t, Options{})
-	key := chain.DeriveKey(firmA, "TxId")
-	h.submitV2(firmA, h.buildKeyedCancel(testLinkKey, key))
-	cancel := h.buildKeyedCancel(chain.FormatGeneratedID(h.timeMs, [10]byte{}), key)
-	require.Equal(t, chain.OutcomeCancelled, h.submitV2(firmA, cancel).OriginalOutcome)
-}
-
 // Expected: cancelled. Release 0.4.0 withdraws an imported payment by one cancel with its ID and its key.
 func TestKnownIssueWithdrawalOfRelease040IsALink(t *testing.T) {
 	h := newSmallHarness(t, Options{})

@@ -85,7 +85,7 @@ export class LinkedIdentifierError extends Error {
   override name = "LinkedIdentifierError";
 
   constructor() {
-    super("an import has linked an identifier to a payment that may have paid");
+    super("an identifier is linked to a payment that may have paid");
   }
 }
 

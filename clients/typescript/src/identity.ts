@@ -82,12 +82,6 @@ export function isLinkingCancel({ kind, id, keys = [] }: IdentitySections & { ki
   return kind === "cancel" && keys.length > 0 && [id, ...keys].some((identifier) => LINK_KEY_PATTERN.test(identifier));
 }
 
-/** Reports whether protocol 6 can answer operation from a linking cancel. That holds for a cancel like an import's. */
-export function canRepeatLink({ kind, id, keys = [] }: IdentitySections & { kind: string; id: string }): boolean {
-  const hasDerivedKey = [id, ...keys].some((identifier) => DERIVED_KEY_PATTERN.test(identifier));
-  return kind === "cancel" && (hasDerivedKey || (isUuid(id) && keys.includes(id.toLowerCase())));
-}
-
 export function encodeAlias(operation: IdentitySections & { kind: string; id: string }): Buffer[] {
   if (!operation.alias) return [];
   const { key, blindingKeyPrefix } = operation.alias;

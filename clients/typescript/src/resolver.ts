@@ -4,7 +4,7 @@ import { fetchReceiptAt } from "./block_reader.js";
 import type { Encryptor } from "./encryptor.js";
 import { LinkedIdentifierError, PrunedError, UnreadableOriginalError } from "./errors.js";
 import { isCheckedByCaller } from "./id_alias.js";
-import { canRepeatLink, GENERATED_ID_PATTERN, isLinkingCancel, LINK_KEY_PATTERN } from "./identity.js";
+import { GENERATED_ID_PATTERN, isLinkingCancel, LINK_KEY_PATTERN } from "./identity.js";
 import type { Network } from "./network.js";
 import { encodeContent, getAccountOwner, type Hold, type Operation, type OperationFields } from "./operation.js";
 import { fetchReceipt } from "./payment_lookups.js";
@@ -53,6 +53,8 @@ export class ReceiptResolver {
     if (result.outcome === "conflict" && (amount || memo || encryptedDetails || legs)) {
       return this.#lookups.runTask(() => this.#resolveConflict(receipt, deadlineMs));
     }
+    // Protocol 6 names no outcome for a link to which it has bound a cancel.
+    if (result.outcome === "duplicate" && !result.originalOutcome) throw new LinkedIdentifierError();
     if (this.#mayRepeatLinkingCancel(receipt)) {
       return this.#lookups.runTask(() => this.#resolveCancelledIdentifier(receipt, deadlineMs));
     }
@@ -73,7 +75,7 @@ export class ReceiptResolver {
       result.originalOutcome === "cancelled" &&
       (!GENERATED_ID_PATTERN.test(operation.id) || operation.keys !== undefined) &&
       (this.network.getProtocolVersion(result.original!.height) < LINK_REFUSAL_PROTOCOL_VERSION ||
-        canRepeatLink(operation))
+        isLinkingCancel(operation))
     );
   }
 

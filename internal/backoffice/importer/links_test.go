@@ -127,16 +127,15 @@ func TestWithdrawnIDInTheFormOfALinkKeyIsCancelled(t *testing.T) {
 	})
 }
 
-// Expected: the ID of a paid payment never reads cancelled.
-func TestKnownIssueWithdrawalCancelsAPaidIDInTheFormOfALinkKey(t *testing.T) {
+func TestLateWithdrawalCancelsNoPaidIDInTheFormOfALinkKey(t *testing.T) {
 	runWithFixture(t, "withdrawal", func(f *fixture) {
 		id := chain.LinkKeyPrefix + strings.Repeat("a", 32)
 		prepared := f.prepareText(csvHeader + buildRow(id, f.GetTime(), debitAccount, creditAccount, "1,EUR"))
 		require.True(f.t, f.commitOperation(0, prepared[0]).IsApplied())
 		f.passTime(month)
 		require.Error(f.t, f.withdrawPrepared(prepared))
-		receipt, err := f.config.Client.GetOperationStatus(f.t.Context(), client.LookupKey{Signer: f.config.Signer, ID: id})
-		require.NoError(f.t, err)
-		require.Equal(f.t, client.OutcomeCancelled, receipt.Result.Outcome)
+		_, err := f.config.Client.GetOperationStatus(f.t.Context(), client.LookupKey{Signer: f.config.Signer, ID: id})
+		require.ErrorIs(f.t, err, client.ErrPruned)
+		require.Equal(f.t, "settled", f.describeState(id))
 	})
 }

@@ -59,6 +59,19 @@ func (r *run) resolveReceipt(ctx context.Context, s *submission, receipt *client
 	return r.bindIdentifiers(ctx, s.instruction, found)
 }
 
+// resolveRefusal finishes a submission that the ledger has refused for a link or another spelling, which the index must
+// explain.
+func (r *run) resolveRefusal(ctx context.Context, s *submission, refusal *client.RefusedCopyError) {
+	status := Status{Outcome: OutcomePending}
+	found, isCurrent, err := r.resolveAtHeight(ctx, s.instruction, refusal.Receipt.Commit.Header.Height)
+	if err == nil && isCurrent && found.hasUse() {
+		status, err = r.bindIdentifiers(ctx, s.instruction, found)
+	} else if err == nil {
+		err = refusal
+	}
+	r.finishSubmission(s, status, err)
+}
+
 // fetchHoldStatus returns the present status of the signer's hold that had status at its opening.
 func (r *run) fetchHoldStatus(ctx context.Context, id string, createdAtMs int64, status Status) (Status, error) {
 	state, err := r.payer.GetPaymentState(ctx, client.LookupKey{Signer: r.scheme.Firm, ID: id, CreatedAtMs: createdAtMs})
@@ -171,7 +184,8 @@ func (v *view) hidePaidIdentifiers(cancel client.Operation, i *instruction, foun
 	for _, identifier := range append([]string{cancel.ID}, cancel.Keys[:cancel.Keys.CountKeys()]...) {
 		candidates := v.scheme.RecoverLookupKeys(identifier, chain.IdempotencyKeys{})
 		index := slices.IndexFunc(i.identifiers.LookupKeys, func(key string) bool { return slices.Contains(candidates, key) })
-		if index < 0 || found.paidMask&(1<<index) == 0 || chain.IsLinkKey(identifier) {
+		// A link key shares the lookup key of a paid identifier. It has paid only as the original's own ID.
+		if index < 0 || found.paidMask&(1<<index) == 0 || chain.IsLinkKey(identifier) && identifier != found.paidID {
 			unpaid = append(unpaid, identifier)
 			continue
 		}

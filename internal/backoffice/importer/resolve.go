@@ -27,6 +27,8 @@ type resolution struct {
 	// the ledger's latest record that one of them has paid, or 0.
 	paidMask uint8
 	paidAtMs int64
+	// paidID is the ID of the original, unless the payment has failed. Only a withdrawal needs it, so no spool keeps it.
+	paidID string
 	// isLate means that the cancel of the unbound keys is due to the payment's deadline.
 	isLate bool
 	// originalKey, unless empty, is the lookup key of the original's spelling of the identifier with respelledIndex. No
@@ -216,6 +218,7 @@ func (r resolver) resolvePayment(i *instruction) (found finding, err error) {
 	}
 	if !found.hasFailed() {
 		found.paidMask = usedMask
+		found.paidID = found.original.ID
 	} else if !found.isEqual && lacksFormKey {
 		found.unboundMask |= formKeyBit
 	}

@@ -264,7 +264,10 @@ func (r *run) checkDeadline(i *instruction) error {
 func (r *run) sendOperation(ctx context.Context, s *submission) {
 	onReceipt := func(receipt *client.Receipt, err error) {
 		s.receipt = receipt
-		if r.isLateAndRefused(s.instruction, err) {
+		refusal, isRefused := errors.AsType[*client.RefusedCopyError](err)
+		if isRefused && refusal.Receipt.Result.Reason == chain.ReasonPreconditionFailed {
+			go r.resolveRefusal(ctx, s, refusal)
+		} else if r.isLateAndRefused(s.instruction, err) {
 			s.planCancel()
 			go r.reportEarlierUse(s)
 		} else if err != nil {

@@ -106,6 +106,23 @@ func (m *Model) findEarlierUse(payer string, o chain.Operation) (earlier Record,
 	return earlier, matchIndex, isUsed
 }
 
+// isRespelledImport reports whether protocol 6 refuses payer's o, since a paid operation with another ID has itself
+// consumed the ID or the folded ID of o.
+func isRespelledImport(m *Model, payer string, o chain.Operation) bool {
+	_, hasOwnOutcome := m.Records[ID{payer, o.ID}]
+	if !m.foldsIDs || hasOwnOutcome || o.Kind == chain.KindCancel || o.Alias.Key != "" || !o.HasReferenceKey() {
+		return false
+	}
+	folded, isShared := foldID(m, o)
+	if isShared && m.sharedIDs[ID{payer, folded}] {
+		folded = ""
+	}
+	return slices.ContainsFunc([]string{o.ID, folded}, func(identifier string) bool {
+		original, _ := m.findOriginal(ID{payer, identifier})
+		return original.Result.Outcome == chain.OutcomeSettled && !original.isBoundByRepeat
+	})
+}
+
 // bindUnusedIdentifiers gives each unused identifier of payer's o the outcome of its earlier use, which may be o itself.
 func (m *Model) bindUnusedIdentifiers(payer string, o chain.Operation, position chain.Position) {
 	original, _, hasOriginal := m.findEarlierUse(payer, o)
@@ -121,6 +138,7 @@ func (m *Model) bindUnusedIdentifiers(payer string, o chain.Operation, position 
 	}
 	for _, identifier := range identifiers {
 		if _, isUsed := m.findOriginal(ID{payer, identifier}); hasOriginal && !isUsed {
+			original.isBoundByRepeat = original.Position != position
 			m.bindings[ID{payer, identifier}] = original
 		}
 	}

@@ -28,6 +28,9 @@ type ID struct{ Signer, ID string }
 
 // Record is the operation, without approvals, or the leg that consumed an ID.
 type Record struct {
+	// isBoundByRepeat marks a binding that a later operation than its original has added.
+	isBoundByRepeat bool
+
 	Operation chain.Operation
 	Result    chain.Result
 	Position  chain.Position
@@ -220,6 +223,8 @@ func (m *Model) executeOperation(
 		return m.executeWithdraw(batch, operation, position)
 	case hasNoExecution && m.violatesPrecondition(batch.Signer, approved),
 		hasNoExecution && actual.Reason == chain.ReasonPreconditionFailed && m.mayBeUndecidable(approved):
+		result.Reason = chain.ReasonPreconditionFailed
+	case isRespelledImport(m, batch.Signer, aliased):
 		result.Reason = chain.ReasonPreconditionFailed
 	case isConsumed && (operation == original.Operation && !original.IsForeignGroup || isCancel ||
 		original.Result.Outcome == chain.OutcomeCancelled):

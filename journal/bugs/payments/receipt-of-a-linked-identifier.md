@@ -19,8 +19,9 @@ by the form of its ID alone.
 | Link only the link keys, as 0.4.0 did | A program could pay the identifier |
 | Record the paid identifier again by a harmless operation | Every kind that settles has an effect |
 
-**What stays.** An import's cancel must still bind identifiers to a link, and a program's cancel with a reference key looks the same. Its result is
-`duplicate` of a cancel, which only the new SDKs resolve (`TestKnownIssueCancelWithAReferenceKeyRepeatsALink`).
+**A cancel with a reference key.** An import's cancel must bind identifiers to a link, and a program's cancel with a reference key looks the same. At first both
+got `duplicate` of a cancel, which only the new SDKs resolved. The two need not be told apart: an import reads its index, and not that result. So the result is now
+a `duplicate` without the original's outcome, in the form of batch version 1, which every released client decodes.
 
-**Tests.** `TestOperationWithALinkedIdentifierIsRefusedPermanently`, `TestLookupOfALinkedIdentifierHasNoOutcome`, `requireLinked` in the importer's tests,
+**Tests.** `TestCancelWithAReferenceKeyGetsNoOutcomeFromALink`, `TestOperationWithALinkedIdentifierIsRefusedPermanently`, `TestLookupOfALinkedIdentifierHasNoOutcome`, `requireLinked` in the importer's tests,
 `TestCancelledIDInTheFormOfALinkKeyIsFinal`, `TestPaymentWithTheKeyOfAPrunedCancelIsADuplicate` and `id_alias.test.ts`.

@@ -3,7 +3,6 @@ package compatibility
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 	"time"
 
@@ -13,8 +12,7 @@ import (
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
 
-// Expected: exit status 3 and possible_duplicate, as from the current release.
-func TestKnownIssueImportOfRelease040FailsAnotherSpellingOfAPaidID(t *testing.T) {
+func TestImportOfRelease040GivesNoFinalResultForAnotherSpellingOfAPaidID(t *testing.T) {
 	t.Parallel()
 	previous := findRelease(t, "0.4.0")
 	payer := devnettest.Start(t, devnet.Options{}).Members[0]
@@ -25,7 +23,14 @@ func TestKnownIssueImportOfRelease040FailsAnotherSpellingOfAPaidID(t *testing.T)
 		_, err := devnettest.RunProgram(t, previous.path, "import", path, "--profile", payer.GetProfilePath())
 		return err
 	}
-	const uuid = "0194f2a1-7c3e-7b5d-9a10-3f6e8d2c4b71"
-	require.NoError(t, importID(strings.ReplaceAll(uuid, "-", "")))
-	require.ErrorContains(t, importID(uuid), "exit status 4")
+	for _, ids := range [][2]string{
+		{"0194f2a17c3e7b5d9a103f6e8d2c4b71", "0194f2a1-7c3e-7b5d-9a10-3f6e8d2c4b71"},
+		{"0194f2a1-7c3e-4b5d-9a10-3f6e8d2c4b72", "0194f2a17c3e4b5d9a103f6e8d2c4b72"},
+		{"order-2027-01-10-frankfurt-000000001", "order20270110frankfurt000000001"},
+	} {
+		require.NoError(t, importID(ids[0]))
+		for range 2 {
+			require.ErrorContains(t, importID(ids[1]), "exit status 3", ids)
+		}
+	}
 }
