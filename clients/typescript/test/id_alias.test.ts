@@ -63,7 +63,7 @@ describe("the alias of a chosen ID", { timeout: 120_000 }, () => {
       await assert.rejects(payer.getReceipt(transfer.id), isLinked);
       await assert.rejects(payer.submitOperation(transfer), isLinked);
       await assert.rejects(payer.submitOperation({ kind: "cancel", id: transfer.id, createdAtMs }), isLinked);
-      const keys = [await payer.deriveReferenceKey(key), transfer.id];
+      const keys = [await payer.deriveReferenceKey(`beside ${id}`), transfer.id];
       await assert.rejects(payer.submitOperation({ kind: "cancel", ...generateIdentity(), keys }), isLinked);
     }
     assert.equal(await submitForOutcome({ kind: "cancel", id: formatLinkKey("3"), createdAtMs }), "cancelled");
