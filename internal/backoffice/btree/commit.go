@@ -104,6 +104,9 @@ func (t *Tree) commitChanges(changes []change) error {
 		tree: t, next: header{commitCount: t.header.commitCount + 1, pageCount: t.header.pageCount}, runs: t.runs,
 	}
 	err := x.loadFreeList()
+	if err == nil && !t.isHeaderDurable { // The header on the disk may still reach the free pages.
+		err = t.storage.Sync()
+	}
 	if err == nil && t.hasOutdatedCopy {
 		err = t.writeSecondCopy()
 	}

@@ -2,6 +2,7 @@ package btree
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -86,4 +87,42 @@ func TestAKilledProcessLeavesEveryFinishedCommitAndNoPartOfAnother(t *testing.T)
 		requireEveryPageIsUsedOnce(t, tree)
 		require.NoError(t, file.Close())
 	}
+}
+
+// cachedStorage loses, at a power loss, the unsynced writes of the headers and keeps all others.
+type cachedStorage struct {
+	memoryStorage
+	syncedHeaders []byte
+	// failsSync, unless nil, decides whether the process ends before a sync.
+	failsSync func() bool
+}
+
+func (s *cachedStorage) Sync() error {
+	if s.failsSync != nil && s.failsSync() {
+		return errPowerLoss
+	}
+	s.syncedHeaders = bytes.Clone(s.data[:min(len(s.data), headerCopyCount*pageBytes)])
+	return nil
+}
+
+func TestPowerLossAfterAKilledWriterLeavesAWholeCommit(t *testing.T) {
+	storage := new(cachedStorage)
+	commitNumber := func(number int) error {
+		tree, err := Open(storage)
+		require.NoError(t, err)
+		return tree.Commit(buildNumberedBatch(number, map[string]string{}))
+	}
+	for number := 1; number <= 3; number++ {
+		require.NoError(t, commitNumber(number))
+	}
+	require.NoError(t, storage.Sync())
+	storage.failsSync = func() bool { return !bytes.HasPrefix(storage.data, storage.syncedHeaders) }
+	require.ErrorIs(t, commitNumber(4), errPowerLoss) // The writer is killed between its header and the sync.
+	cached := bytes.Clone(storage.data)
+	storage.failsSync = func() bool { return !bytes.Equal(storage.data, cached) }
+	require.ErrorIs(t, commitNumber(5), errPowerLoss)
+	copy(storage.data, storage.syncedHeaders)
+	tree, err := Open(storage)
+	require.NoError(t, err)
+	require.NoError(t, tree.Verify())
 }

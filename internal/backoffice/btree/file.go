@@ -98,6 +98,8 @@ type fileState struct {
 	mirror mirrorPointer
 	// hasOutdatedCopy means that a crash or damage has left the second copy of the header different.
 	hasOutdatedCopy bool
+	// isHeaderDurable is false until the first sync, since a killed writer may have left header only in the page cache.
+	isHeaderDurable bool
 }
 
 // IsTreeFile reports whether either header page of the file at path starts like that of a Tree.
@@ -164,6 +166,7 @@ func (t *Tree) writeHeader(next header, runs runList) error {
 		return err
 	}
 	t.header = next
+	t.isHeaderDurable = true
 	t.runs = runs
 	if err := t.writeSecondCopy(); err != nil {
 		return err
