@@ -20,8 +20,9 @@ import (
 const (
 	defaultEventLimit = 1000
 	maxEventLimit     = 10_000
-	// maxPageBytes ends a page of events early.
+	// maxPageBytes and maxPageTime end a page of events early.
 	maxPageBytes = 4 << 20
+	maxPageTime  = time.Second
 )
 
 // eventPageWriter collects one response of the feed.
@@ -88,7 +89,10 @@ func (p *eventPageWriter) waitForEvents(
 		_, changeSignal := index.WatchState()
 		p.deadline = time.Now().Add(receiptTimeout)
 		var isAtEnd bool
-		if next, isAtEnd, err = index.ReadEvents(next, p.addEvent); err != nil || p.eventCount > 0 || !isAtEnd {
+		pageCtx, cancelPage := context.WithTimeout(p.call.request.Context(), maxPageTime)
+		next, isAtEnd, err = index.ReadEvents(pageCtx, next, p.addEvent)
+		cancelPage()
+		if err != nil || p.eventCount > 0 || !isAtEnd {
 			return next, err
 		}
 		select {

@@ -17,7 +17,7 @@ import (
 )
 
 // readFirmMessage returns the operation that carries the request's document to another firm.
-func (g *Gateway) readFirmMessage(c *call) (message client.Operation, err error) {
+func readFirmMessage(c *call, body []byte, options paymentfile.Options) (message client.Operation, err error) {
 	message = client.Operation{
 		Kind: client.KindMessage, ID: c.request.PathValue("id"), Debit: c.query.Get("from"), Credit: c.query.Get("to"),
 	}
@@ -26,12 +26,10 @@ func (g *Gateway) readFirmMessage(c *call) (message client.Operation, err error)
 		return message, newParameterError("created_at", "must be a time in RFC 3339")
 	}
 	message.CreatedAtMs = createdAt.UnixMilli()
-	body, charset, err := g.readXMLBody(c)
-	if err != nil {
+	message.Details, err = paymentfile.ReadCarriedDocument(body, options)
+	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
 		return message, err
-	}
-	options := paymentfile.Options{Rules: g.config.Options.Rules, Charset: charset}
-	if message.Details, err = paymentfile.ReadCarriedDocument(body, options); err == nil {
+	} else if err == nil {
 		err = cmp.Or(chain.ValidateAccount("from", message.Debit), chain.ValidateAccount("to", message.Credit),
 			message.Validate())
 	}
@@ -80,7 +78,7 @@ func submitMessage(ctx context.Context, config *importer.Config, message *client
 }
 
 func (g *Gateway) putFirmMessage(c *call) error {
-	message, err := g.readFirmMessage(c)
+	body, charset, err := g.readXMLBody(c)
 	if err != nil {
 		return err
 	}
@@ -90,6 +88,11 @@ func (g *Gateway) putFirmMessage(c *call) error {
 	}
 	ctx, cancel := context.WithDeadline(c.request.Context(), s.deadline)
 	defer cancel()
+	g.prepareReading(ctx, &s.options, charset)
+	message, err := readFirmMessage(c, body, s.options.Options)
+	if err != nil {
+		return err
+	}
 	if isUsed, err := g.writeMessageConflict(ctx, c, &message, s.options); isUsed || err != nil {
 		return err
 	}
@@ -117,12 +120,12 @@ func (g *Gateway) putFirmMessage(c *call) error {
 	if receipt.Result.Reason != client.ReasonNone {
 		result.Reason.Reason = receipt.Result.Reason.String()
 	}
-	body := c.getBuffer()
-	startObject(body, &result)
+	output := c.getBuffer()
+	startObject(output, &result)
 	if s.hasReceipts {
-		_ = g.newReceiptFinder(c).writeReceipt(body, "receipt", receipt) // Only an overload omits it.
+		_ = g.newReceiptFinder(c).writeReceipt(output, "receipt", receipt) // Only an overload omits it.
 	}
-	body.WriteString("}\n")
-	writeBody(c.writer, getStatusCode([]*importer.Result{{Status: status}}), mediaTypeJSON, body.Bytes())
+	output.WriteString("}\n")
+	writeBody(c.writer, getStatusCode([]*importer.Result{{Status: status}}), mediaTypeJSON, output.Bytes())
 	return nil
 }

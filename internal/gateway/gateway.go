@@ -5,6 +5,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto"
 	"errors"
@@ -82,6 +83,7 @@ type Gateway struct {
 	// memory has one unit for each byte that the requests in progress are estimated to need.
 	memory          *semaphore.Weighted
 	statements      *semaphore.Weighted
+	scrapes         *semaphore.Weighted
 	connectionCount atomic.Int64
 	metrics         metrics
 	// servingCtx is that of Serve. It ends when the stop begins.
@@ -106,7 +108,7 @@ func New(config Config) *Gateway {
 	g := &Gateway{
 		config: config, client: config.Importer.Client, importer: importer.New(config.Importer),
 		memory: semaphore.NewWeighted(memoryBudgetBytes), statements: semaphore.NewWeighted(maxStatements),
-		metrics: newMetrics(), suspensions: suspension.Monitor{Client: config.Importer.Client},
+		scrapes: semaphore.NewWeighted(maxScrapes), metrics: newMetrics(), suspensions: suspension.Monitor{Client: config.Importer.Client},
 	}
 	g.keys = newKeyMonitor(&g.config, g.importer)
 	return g
@@ -250,9 +252,15 @@ func (g *Gateway) getOptions() (importer.Options, error) {
 	return latest.options, g.keys.getError()
 }
 
-// prepareReading completes options for an XML body in charset, whose reading ends with ctx.
+// prepareReading completes options for an XML body in charset, whose reading ends with ctx or at a limit.
 func (g *Gateway) prepareReading(ctx context.Context, options *importer.Options, charset string) {
 	options.Charset = charset
+	options.CheckProgress = func(progress paymentfile.Progress) error {
+		if progress.ProblemCount > maxReportedProblems {
+			return &paymentfile.Problem{Line: progress.Line, Message: "the reading ends after too many problems"}
+		}
+		return cmp.Or(checkPaymentCount(progress.PaymentCount), ctx.Err())
+	}
 	if g.config.FindAgents != nil {
 		options.FindAgents = func() (paymentfile.AgentMap, error) { return g.config.FindAgents(ctx) }
 	}

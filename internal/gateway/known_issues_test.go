@@ -3,9 +3,7 @@ package gateway
 import (
 	"fmt"
 	"net/http"
-	"runtime"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -60,21 +58,6 @@ func TestKnownIssuePayeeSpendsItsVolumeOnTheAcceptOfAnExpiredHold(t *testing.T) 
 		}
 		require.Len(t, results, 1)
 		require.Equal(t, chain.ReasonExpired, results[0].Reason)
-	})
-}
-
-// It counts the allocations of the process, so it does not run in parallel. Expected: decoding ends at the first
-// payment beyond maxPayments, within the reservation of bodyCostFactor times the body.
-func TestKnownIssueRequestOfEmptyElementsExceedsItsMemoryReservation(t *testing.T) {
-	apitest.RunInVirtualTime(t, func(t *testing.T) {
-		i := startInstance(t, startNetwork(t), 0)
-		body := `{"payments":[` + strings.Repeat("{},", 200_000) + "{}]}"
-		var before, after runtime.MemStats
-		runtime.ReadMemStats(&before)
-		received := i.sendStream("POST", "/v1/payments", mediaTypeJSON, strings.NewReader(body))
-		runtime.ReadMemStats(&after)
-		require.Equal(t, http.StatusRequestEntityTooLarge, received.statusCode)
-		require.Greater(t, after.TotalAlloc-before.TotalAlloc, uint64(5*bodyCostFactor*len(body)))
 	})
 }
 

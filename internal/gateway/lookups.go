@@ -15,7 +15,7 @@ import (
 
 const (
 	maxReferenceLength = 140
-	// searchCostBytes is reserved for the payments of a search.
+	// searchCostBytes is reserved for the payments of a search, besides their details.
 	searchCostBytes = 2 << 20
 )
 
@@ -33,7 +33,9 @@ func (g *Gateway) findPayments(c *call) error {
 	}
 	ctx, cancel := context.WithTimeout(c.request.Context(), defaultWait)
 	defer cancel()
-	search, err := g.importer.FindPayments(ctx, reference, g.config.Options)
+	options := g.config.Options
+	g.chargeSearches(c, &options)
+	search, err := g.importer.FindPayments(ctx, reference, options)
 	if err != nil {
 		return err
 	}
@@ -65,7 +67,13 @@ func (g *Gateway) findPayments(c *call) error {
 			}
 		}
 	}
-	writeJSON(c.writer, http.StatusOK, view)
+	body := c.getBuffer()
+	encodeJSON(body, view)
+	body.WriteByte('\n')
+	if err := g.reserveMemory(c, int64(body.Cap())); err != nil { // A slow caller keeps it.
+		return err
+	}
+	writeBody(c.writer, http.StatusOK, mediaTypeJSON, body.Bytes())
 	return nil
 }
 
@@ -77,7 +85,7 @@ type statusRequest struct {
 
 func (r *statusRequest) HandlePayment(payment *paymentfile.Payment) error {
 	r.payments = append(r.payments, payment)
-	return checkPaymentCount(len(r.payments))
+	return nil
 }
 
 func (r *statusRequest) HandleProblem(p paymentfile.Problem) {
@@ -104,6 +112,9 @@ func (g *Gateway) postStatusRequest(c *call) error {
 		return err
 	} else if request.problems != nil {
 		return newInputError(http.StatusUnprocessableEntity, request.problems...)
+	}
+	if err := g.reserveMemory(c, int64(len(request.payments))*paymentCostBytes); err != nil {
+		return err
 	}
 	results, err := g.importer.AnswerStatusRequests(ctx, request.payments, options)
 	if err == nil {

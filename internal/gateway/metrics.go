@@ -20,6 +20,8 @@ const (
 	metricPrefix = "wickerline_gateway_"
 	// maxMeteredAccounts bounds the accounts with a balance metric, besides those of Config.LowBalances.
 	maxMeteredAccounts = 100
+	// maxScrapes bounds the scrapes in progress, which reserve no memory.
+	maxScrapes = 16
 	// balanceTimeout is below the default timeout of a scrape.
 	balanceTimeout = 3 * time.Second
 )
@@ -59,6 +61,10 @@ func (m *metrics) recordResponse(operation string, statusCode int, duration time
 func (g *Gateway) getMetrics(c *call) error {
 	ctx, cancel := context.WithTimeout(c.request.Context(), balanceTimeout)
 	defer cancel()
+	if err := g.scrapes.Acquire(ctx, 1); err != nil {
+		return errors.New("the gateway has too many scrapes in progress")
+	}
+	defer g.scrapes.Release(1)
 	gauges := prometheus.NewRegistry()
 	addGauge := func(name, help string, labelNames ...string) *prometheus.GaugeVec {
 		return promauto.With(gauges).NewGaugeVec(prometheus.GaugeOpts{Name: metricPrefix + name, Help: help}, labelNames)

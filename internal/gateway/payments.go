@@ -104,7 +104,10 @@ func (c *call) decodeJSON(body []byte, target any) error {
 	if _, err := c.parseContentType(mediaTypeJSON); err != nil {
 		return err
 	}
-	if err := jsonv2.Unmarshal(body, target, jsonv2.RejectUnknownMembers(true)); err != nil {
+	err := jsonv2.Unmarshal(body, target, jsonv2.RejectUnknownMembers(true))
+	if refusal, isRefusal := errors.AsType[*requestError](err); isRefusal {
+		return refusal
+	} else if err != nil {
 		return newInputError(http.StatusBadRequest, convertJSONError(err))
 	}
 	return nil
@@ -127,8 +130,8 @@ func convertJSONError(err error) problem {
 	} else {
 		message = "is empty or truncated"
 	}
-	field := strings.ReplaceAll(strings.TrimPrefix(indexPattern.ReplaceAllString(string(pointer), "[$1]"), "/"), "/", ".")
-	field = fmt.Sprintf("%.200s", field)
+	field := indexPattern.ReplaceAllString(fmt.Sprintf("%.200s", pointer), "[$1]")
+	field = strings.ReplaceAll(strings.TrimPrefix(field, "/"), "/", ".")
 	return problem{Field: field, Message: cmp.Or(field, "the body") + " " + message}
 }
 
@@ -151,9 +154,29 @@ func (g *Gateway) putPayment(c *call) error {
 	return err
 }
 
+// paymentList ends its decoding at the first payment beyond maxPayments.
+type paymentList []paymentInput
+
+func (l *paymentList) UnmarshalJSONFrom(decoder *jsontext.Decoder) error {
+	if decoder.PeekKind() != '[' {
+		return jsonv2.UnmarshalDecode(decoder, (*[]paymentInput)(l))
+	}
+	_, err := decoder.ReadToken()
+	for err == nil && decoder.PeekKind() != ']' {
+		*l = append(*l, paymentInput{})
+		if err = jsonv2.UnmarshalDecode(decoder, &(*l)[len(*l)-1]); err == nil {
+			err = checkPaymentCount(len(*l))
+		}
+	}
+	if err == nil {
+		_, err = decoder.ReadToken()
+	}
+	return err
+}
+
 func (g *Gateway) postPayments(c *call) error {
 	var input struct {
-		Payments []paymentInput `json:"payments"`
+		Payments paymentList `json:"payments"`
 	}
 	if err := g.decodeBody(c, &input); err != nil {
 		return err
@@ -176,15 +199,12 @@ func (g *Gateway) settleInputs(c *call, inputs []paymentInput, formatPath pathFo
 	if err != nil {
 		return nil, err
 	}
-	if err := checkPaymentCount(len(inputs)); err != nil {
-		return nil, err
-	}
-	payments := make([]paymentfile.Payment, len(inputs))
+	var payments []paymentfile.Payment
 	var problems []problem
-	for index := range inputs {
-		var fieldProblems []problem
-		payments[index], fieldProblems = inputs[index].convertPayment(s.options.Currencies)
-		payments[index].Line = index + 1
+	for index := 0; index < len(inputs) && len(problems) < maxReportedProblems; index++ {
+		payment, fieldProblems := inputs[index].convertPayment(s.options.Currencies)
+		payment.Line = index + 1
+		payments = append(payments, payment)
 		for _, p := range fieldProblems {
 			p.Field = formatPath(index, p.Field)
 			problems = append(problems, p)

@@ -255,7 +255,7 @@ func TestBadInputNamesItsFieldAndMovesNothing(t *testing.T) {
 			{422, "differs", putBody(strings.Replace(body, "valid", "other", 1))},
 			{415, "Content-Type", putBody(body, "Content-Type", "text/plain")},
 			{413, "bytes", putBody(strings.Repeat(" ", maxBodyBytes+1))},
-			{413, "1001 payments", i.sendPayments("", slices.Repeat([]paymentInput{valid}, maxPayments+1)...)},
+			{413, "more than 1000 payments", i.sendPayments("", slices.Repeat([]paymentInput{valid}, maxPayments+1)...)},
 			{422, "empty", i.sendPayments("")},
 			{400, `"field":"wait"`, i.sendPayment(valid, "wait=61s")},
 			{400, `"field":"hold"`, i.sendPayment(valid, "hold=1")},

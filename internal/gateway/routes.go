@@ -14,12 +14,15 @@ import (
 	"strings"
 	"time"
 
+	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 )
 
 const (
 	mediaTypeJSON = "application/json"
 	mediaTypeXML  = "application/xml"
+
+	metricsPattern = "GET /metrics"
 
 	maxBodyBytes = 4 << 20
 	maxPayments  = 1000
@@ -31,12 +34,14 @@ const (
 	// refusalDelay is the shortest time to a 503, so that callers who retry at once cannot use up the CPU.
 	refusalDelay = 500 * time.Millisecond
 
-	// A request reserves requestCostBytes, bodyCostFactor times its body, paymentCostBytes for each payment, and
+	// A request reserves requestCostBytes, bodyCostFactor times its body or, if that is more, elementCostBytes for each
+	// XML element and attribute, paymentCostBytes for each payment, the earlier payments that it loads, and
 	// receiptCostFactor times its receipts.
 	memoryBudgetBytes = 512 << 20
 	requestCostBytes  = 32 << 10
 	paymentCostBytes  = 8 << 10
 	bodyCostFactor    = 8
+	elementCostBytes  = 160
 	receiptCostFactor = 3
 )
 
@@ -62,7 +67,7 @@ var routes = []route{
 	{"GET /v1/payments", rightRead, []string{"reference", "receipts"}, (*Gateway).findPayments},
 	{"POST /v1/status-requests", rightRead, nil, (*Gateway).postStatusRequest},
 	{"GET /v1/statements", rightRead, []string{"account", "from", "to", "time_zone"}, (*Gateway).getStatement},
-	{"GET /metrics", rightRead, nil, (*Gateway).getMetrics},
+	{metricsPattern, rightRead, nil, (*Gateway).getMetrics},
 	{"GET /v1/accounts", rightRead, []string{"after"}, (*Gateway).listAccounts},
 	{"GET /openapi.yaml", 0, nil, (*Gateway).getDescription},
 	{"GET /healthz", 0, nil, (*Gateway).getLiveness},
@@ -126,7 +131,7 @@ func (g *Gateway) admitCall(c *call, r route) (err error) {
 			return newParameterError(name, "is repeated, or is not one of %q", r.parameters)
 		}
 	}
-	if r.rights == 0 { // Health checks succeed under overload.
+	if r.rights == 0 || r.pattern == metricsPattern { // Health checks and scrapes succeed under overload.
 		return nil
 	}
 	return g.reserveMemory(c, requestCostBytes)
@@ -138,6 +143,11 @@ func (g *Gateway) reserveMemory(c *call, byteCount int64) error {
 	}
 	c.reservedBytes += byteCount
 	return nil
+}
+
+// chargeSearches makes the searches of the index under options reserve memory for c.
+func (g *Gateway) chargeSearches(c *call, options *importer.Options) {
+	options.ReserveMemory = func(byteCount int) error { return g.reserveMemory(c, int64(byteCount)) }
 }
 
 func newParameterError(name, format string, arguments ...any) error {
@@ -205,7 +215,16 @@ func (g *Gateway) readBody(c *call) ([]byte, error) {
 	} else if err != nil {
 		return nil, newError(http.StatusBadRequest, "read the body: %v", err)
 	}
-	return body, g.reserveMemory(c, bodyCostFactor*int64(len(body)))
+	return body, g.reserveMemory(c, estimateBodyCost(body))
+}
+
+// estimateBodyCost returns the memory that the decoded form of body can take.
+func estimateBodyCost(body []byte) int64 {
+	elementCount := 0
+	if isXML(body) {
+		elementCount = bytes.Count(body, []byte("<")) - bytes.Count(body, []byte("</")) + bytes.Count(body, []byte("="))
+	}
+	return int64(max(bodyCostFactor*len(body), elementCostBytes*min(elementCount, len(body)/len("<a/>"))))
 }
 
 func (g *Gateway) getDescription(c *call) error {

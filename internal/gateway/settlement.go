@@ -37,13 +37,13 @@ func (g *Gateway) startSettlement(c *call) (*settlement, error) {
 	options, err := g.getOptions()
 	options.IsHeld = isHeld
 	options.IsAtomic = isAtomic
+	g.chargeSearches(c, &options)
 	return &settlement{options: options, deadline: deadline, hasReceipts: hasReceipts}, err
 }
 
 func checkPaymentCount(paymentCount int) error {
 	if paymentCount > maxPayments {
-		return newError(http.StatusRequestEntityTooLarge, "the request has %d payments, and the limit is %d",
-			paymentCount, maxPayments)
+		return newError(http.StatusRequestEntityTooLarge, "the request has more than %d payments", maxPayments)
 	}
 	return nil
 }
@@ -74,9 +74,6 @@ func (g *Gateway) settlePayments(
 		return err
 	}
 	defer file.Close()
-	if err := checkPaymentCount(file.PaymentCount); err != nil {
-		return err
-	}
 	if file.ProblemCount > 0 {
 		problems := make([]problem, len(file.Problems))
 		for index, p := range file.Problems {

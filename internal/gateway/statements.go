@@ -40,7 +40,7 @@ func (g *Gateway) getStatement(c *call) error {
 		return err
 	}
 	return g.importer.UseLookups(ctx, latest.Header.Height, func(index *history.Index) error {
-		statement, err := index.BuildStatement(c.query.Get("account"), period)
+		statement, err := index.BuildStatement(c.request.Context(), c.query.Get("account"), period)
 		switch {
 		case errors.Is(err, history.ErrNoAccount):
 			return newParameterError("account", "is not valid: %v", err)
@@ -70,22 +70,33 @@ func (g *Gateway) writeStatement(c *call, statement *history.Statement, format r
 		write = report.WriteCamt053
 		c.writer.Header().Set("Content-Type", mediaTypeXML)
 	}
-	if !statement.IsFinal {
-		c.writer.WriteHeader(http.StatusAccepted)
+	output := &streamWriter{writer: c.writer, statusCode: http.StatusAccepted}
+	if statement.IsFinal {
+		output.statusCode = http.StatusOK
 	}
-	if err := write(streamWriter{c.writer}, statement, format); err != nil {
+	err := write(output, statement, format)
+	if err != nil && output.hasStarted {
 		g.config.Logger.Warn("a statement was not sent completely", "account", statement.Account, "error", err)
 		panic(http.ErrAbortHandler) // The caller then sees that the body is truncated.
 	}
-	return nil
+	return err
 }
 
-// streamWriter gives each write its own timeout, since a statement may take longer than any other response.
-type streamWriter struct{ writer http.ResponseWriter }
+// streamWriter sends its status code with the first bytes, so that an earlier failure can have its own. It gives each
+// write a timeout, since a statement may take longer than any other response.
+type streamWriter struct {
+	writer     http.ResponseWriter
+	statusCode int
+	hasStarted bool
+}
 
-func (w streamWriter) Write(data []byte) (int, error) {
+func (w *streamWriter) Write(data []byte) (int, error) {
 	if err := http.NewResponseController(w.writer).SetWriteDeadline(time.Now().Add(transferTimeout)); err != nil {
 		return 0, err
+	}
+	if !w.hasStarted {
+		w.hasStarted = true
+		w.writer.WriteHeader(w.statusCode)
 	}
 	return w.writer.Write(data)
 }

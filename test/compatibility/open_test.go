@@ -168,7 +168,7 @@ func checkIndex(t *testing.T, genesis *chain.Genesis, directory string) {
 		func() {})
 	require.NoError(t, err)
 	defer index.Close()
-	statement, err := index.BuildStatement("firm-000/savings", history.Period{})
+	statement, err := index.BuildStatement(t.Context(), "firm-000/savings", history.Period{})
 	require.NoError(t, err)
 	require.EqualValues(t, 48_750, statement.ClosingBalance)
 	require.Equal(t, []int{1, 1}, []int{statement.Credits.Count, statement.Debits.Count})

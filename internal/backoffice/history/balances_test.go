@@ -95,7 +95,7 @@ func TestIndexRefusesAHistoryThatOmitsAnEntry(t *testing.T) {
 				require.NoError(t, index.Close())
 				index = f.openIndex()
 				require.ErrorIs(t, update(f, index, 1), ErrOmittedEntries, name)
-				_, err = index.BuildStatement(mainAccount, Period{})
+				_, err = index.BuildStatement(t.Context(), mainAccount, Period{})
 				require.ErrorIs(t, err, ErrOmittedEntries)
 				require.Equal(t, "EUR 1000000 = 1000000", f.describeStatement(index, mainAccount, Period{ToMs: earlierMs + 1}))
 			})

@@ -76,7 +76,7 @@ func (c *changes) commit() error {
 	c.batch.Put([]byte{prefixState}, encoded)
 	if c.isStaged {
 		c.index.tree.Stage(&c.batch)
-		c.index.recentEntries[c.state.Height%recentBlockCount] = c.lastEntries
+		c.updateRecentEntries()
 	} else if err := c.index.tree.Commit(&c.batch); err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ func (f *fixture) runQueries(path string, period Period) (answers string, err er
 	defer func() { err = errors.Join(err, index.Close()) }()
 	values := []any{index.GetState()}
 	for _, account := range []string{mainAccount, extraAccount} {
-		statement, err := index.BuildStatement(account, period)
+		statement, err := index.BuildStatement(f.t.Context(), account, period)
 		if err != nil {
 			return "", err
 		}

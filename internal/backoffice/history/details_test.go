@@ -58,15 +58,15 @@ func TestUnreadableHoldsCostOneProofPerBlockInAnyOrder(t *testing.T) {
 			index.tree, err = btree.Open(storage)
 			require.NoError(t, err)
 			index.UseKeyring(keyring)
-			statement, err := index.BuildStatement(mainAccount, Period{})
+			statement, err := index.BuildStatement(t.Context(), mainAccount, Period{})
 			require.NoError(t, err)
-			require.Len(t, statement.OpenHolds, blockCount*holdsPerBlock)
-			for _, hold := range statement.OpenHolds {
+			require.Equal(t, blockCount*holdsPerBlock, statement.IncomingHolds.Count)
+			require.NoError(t, statement.ReadOpenHolds(func(hold *Entry) (err error) {
 				if keyring != nil {
-					_, err := index.GetReceipt(hold.Cursor) // An import of answers does this.
-					require.NoError(t, err)
+					_, err = index.GetReceipt(hold.Cursor) // An import of answers does this.
 				}
-			}
+				return err
+			}))
 			return storage.byteCount
 		}
 		info, err := index.file.Stat()

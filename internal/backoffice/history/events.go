@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"encoding/binary"
 	"fmt"
 	"strconv"
@@ -109,58 +110,42 @@ type Event struct {
 	Use *Use
 }
 
-const (
-	// recordsPerLock bounds the time for which a long read delays lookups and updates.
-	recordsPerLock = 64
-	// maxEventRecords bounds the work of ReadEvents among answered holds.
-	maxEventRecords = 50_000
-)
+// maxEventRecords bounds the work of ReadEvents among answered holds.
+const maxEventRecords = 50_000
 
 // ReadEvents calls onEvent with the events that follow after, up to the index's last block, until that returns false or
-// an error. It may stop earlier, unless isAtEnd. next is the cursor from which a further call continues.
+// an error. It may stop earlier, unless isAtEnd, and does so once ctx has ended. next is the cursor from which a further
+// call continues.
 func (x *Lookups) ReadEvents(
-	after EventCursor, onEvent func(*Event) (continues bool, err error),
+	ctx context.Context, after EventCursor, onEvent func(*Event) (continues bool, err error),
 ) (next EventCursor, isAtEnd bool, err error) {
-	next = after
-	for recordCount := 0; recordCount < maxEventRecords && !isAtEnd; recordCount += recordsPerLock {
-		var events []*Event
-		if events, err = x.listEventRecords(next); err != nil {
-			return next, false, explainDamage(err)
-		}
-		isAtEnd = len(events) < recordsPerLock
-		for _, event := range events {
-			next = event.Cursor
-			if event.Entry == nil {
-				continue
-			}
-			if continues, err := onEvent(event); err != nil || !continues {
-				return next, false, err
-			}
-		}
-	}
-	return next, isAtEnd, nil
-}
-
-// listEventRecords returns up to recordsPerLock events. One without an entry has not happened.
-func (x *Lookups) listEventRecords(after EventCursor) (events []*Event, err error) {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	err = x.tree.Ascend([]byte{prefixEvent}, after.buildNextKey(), func(key, value []byte) (bool, error) {
+	next, isAtEnd = after, true
+	lastTimeMs, recordCount := x.GetState().TimeMs, 0
+	err = x.scanAscending([]byte{prefixEvent}, after.buildNextKey(), func(key, value []byte) (continues bool, err error) {
 		if len(key) != 1+8+cursorBytes || len(value) == 0 {
 			return false, newDamageError("key %.64q is not that of an event", key)
 		}
 		event := &Event{Kind: EventKind(value[0])}
 		event.Cursor = EventCursor{int64(binary.BigEndian.Uint64(key[1:])), decodeCursor(key), event.Kind == EventExpiry}
-		if event.Cursor.TimeMs > x.state.TimeMs {
+		if event.Cursor.TimeMs > lastTimeMs {
 			return false, nil
+		} else if err := x.loadEvent(event, key, string(value[1:])); err != nil {
+			return false, err
 		}
-		events = append(events, event)
-		return len(events) < recordsPerLock, x.loadEvent(event, key, string(value[1:]))
+		next, continues = event.Cursor, true
+		if recordCount++; event.Entry != nil {
+			continues, err = onEvent(event)
+		}
+		isAtEnd = continues && recordCount < maxEventRecords && ctx.Err() == nil
+		return isAtEnd, err
 	})
-	return events, err
+	return next, isAtEnd && err == nil, err
 }
 
+// loadEvent leaves event without an entry if it has not happened.
 func (x *Lookups) loadEvent(event *Event, key []byte, account string) (err error) {
+	x.mutex.RLock()
+	defer x.mutex.RUnlock()
 	var entry *Entry
 	switch event.Kind {
 	case EventFailure:
@@ -169,10 +154,13 @@ func (x *Lookups) loadEvent(event *Event, key []byte, account string) (err error
 		}
 		entry = &Entry{Entry: event.Use.Entry}
 	case EventExpiry:
-		if entry, _, err = x.loadOpeningEntry(account, event.Cursor.Entry); err != nil {
+		if entry, err = x.loadBareEntry(account, event.Cursor.Entry); err != nil {
 			return err
 		}
-		if end, err := x.findHoldEnd(&entry.Entry); err != nil || !end.IsExpired {
+		if answer, err := findAnswerCursor(x.tree, &entry.Entry); err != nil || answer.Side != 0 {
+			return err
+		}
+		if entry, _, err = x.loadOpeningEntry(account, event.Cursor.Entry); err != nil {
 			return err
 		}
 	default:

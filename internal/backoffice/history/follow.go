@@ -18,6 +18,8 @@ const (
 	followCommitInterval = 10 * time.Second
 	// recentBlockCount blocks keep their decoded entries, which a reader at the end of the feed needs next.
 	recentBlockCount = 16
+	// maxRecentBlockBytes bounds the details of each of them.
+	maxRecentBlockBytes = 4 << 20
 	// maxCheckLag is how many blocks Follow may be behind when it compares the balances.
 	maxCheckLag = 1000
 )
@@ -39,6 +41,9 @@ func (x *Index) Follow(
 	// After a failed commit, every later one fails too, and further blocks would only fill the memory.
 	if err := cmp.Or(committer.startCommit(), committer.waitForCommit()); err != nil {
 		return explainDamage(err)
+	}
+	if err := x.addScanKeys(); err != nil {
+		return err
 	}
 	pending := x.startUpdate(source)
 	pending.isStaged = true
@@ -63,6 +68,18 @@ func (x *Index) Follow(
 		return committer.commitIfDue()
 	})
 	return explainDamage(errors.Join(err, committer.startCommit(), committer.waitForCommit()))
+}
+
+// updateRecentEntries keeps the entries of the last added block, unless they are large.
+func (c *changes) updateRecentEntries() {
+	entries, byteCount := c.lastEntries, 0
+	for index := range entries {
+		byteCount += EstimateMemory(&entries[index].Entry)
+	}
+	if byteCount > maxRecentBlockBytes {
+		entries = nil
+	}
+	c.index.recentEntries[c.state.Height%recentBlockCount] = entries
 }
 
 // stagedCommitter makes the staged changes of an index durable, one commit at a time.

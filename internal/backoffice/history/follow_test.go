@@ -14,7 +14,7 @@ import (
 )
 
 func listEventEntries(t *testing.T, index *Index, after EventCursor) (cursors []client.Cursor) {
-	_, isAtEnd, err := index.ReadEvents(after, func(event *Event) (bool, error) {
+	_, isAtEnd, err := index.ReadEvents(t.Context(), after, func(event *Event) (bool, error) {
 		parsed, err := ParseEventCursor(event.Cursor.String())
 		require.Equal(t, event.Cursor, parsed)
 		cursors = append(cursors, event.Entry.Cursor)
@@ -46,7 +46,7 @@ func TestFollowShowsEachBlockBesideStatementsAndStoresThemAtItsEnd(t *testing.T)
 				payments = append(payments, newKeyedPayment(fmt.Sprint("p-", blockIndex, "-", offset), 1))
 			}
 			f.commit(0, payments...)
-			statement, err := index.BuildStatement(mainAccount, Period{})
+			statement, err := index.BuildStatement(t.Context(), mainAccount, Period{})
 			require.NoError(t, err)
 			require.Zero(t, statement.Debits.Count%paymentsPerBlock, "a statement has whole blocks")
 			require.EqualValues(t, statement.Debits.Count, statement.OpeningBalance-statement.ClosingBalance)

@@ -171,8 +171,8 @@ func (g *growingIndex) measureSearches(prepare func() *Index) string {
 		startedAt := time.Now()
 		uses, err := index.FindLatestUses(ownScheme.DeriveLookupKey(id), 100)
 		require.NoError(g.b, err)
-		payments, err := index.FindLatestReceived(id, 100)
-		require.NoError(g.b, err)
+		var payments paymentCollector
+		require.NoError(g.b, index.ReadReceived(g.b.Context(), []string{id}, &payments))
 		durations[number] = time.Since(startedAt).Round(10 * time.Microsecond)
 		require.Equal(g.b, 1, len(uses)+len(payments))
 	}

@@ -72,7 +72,7 @@ func newAccountOperation(kind client.Kind, account, currency string) client.Oper
 }
 
 func (f *fixture) describeStatement(index *Index, account string, period Period) string {
-	statement, err := index.BuildStatement(account, period)
+	statement, err := index.BuildStatement(f.t.Context(), account, period)
 	require.NoError(f.t, err)
 	description := fmt.Sprint(statement.Currency, " ", statement.OpeningBalance)
 	require.NoError(f.t, statement.ReadEntries(func(entry *Entry) error {
@@ -120,9 +120,9 @@ func TestStatementsAndPositionsOfPeriods(t *testing.T) {
 			require.Equal(t, []string{"firm-001", "0.30", expected},
 				[]string{positions[0].Firm, positions[0].Received.FormatSum(euro), positions[0].Net.FormatSum(euro)})
 		}
-		_, err = index.BuildStatement(otherAccount, Period{})
+		_, err = index.BuildStatement(t.Context(), otherAccount, Period{})
 		require.ErrorContains(t, err, "firm-000 has no account")
-		_, err = index.BuildStatement(mainAccount, Period{FromMs: thirdMs + 2})
+		_, err = index.BuildStatement(t.Context(), mainAccount, Period{FromMs: thirdMs + 2})
 		require.ErrorContains(t, err, "after the last indexed block")
 	})
 }
@@ -186,7 +186,7 @@ func TestStartAtSnapshotTakesVerifiedOpeningBalances(t *testing.T) {
 		require.Equal(t, "EUR 3 +1 = 4", f.describeStatement(index, extraAccount, Period{}))
 		require.Equal(t, fmt.Sprintf("EUR %d -1 = %d", ledgertest.OpeningBalance-3, ledgertest.OpeningBalance-4),
 			f.describeStatement(index, mainAccount, Period{}))
-		_, err := index.BuildStatement(mainAccount, Period{FromMs: openedMs})
+		_, err := index.BuildStatement(t.Context(), mainAccount, Period{FromMs: openedMs})
 		require.ErrorContains(t, err, "and the index only at")
 		require.ErrorContains(t, index.StartAtSnapshot(bytes.NewReader(snapshot), f.Genesis), "needs a new file")
 	})

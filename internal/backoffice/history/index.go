@@ -84,6 +84,9 @@ type State struct {
 	HasFoldedUses bool `json:"has_folded_uses,omitempty"`
 	HasLinks      bool `json:"has_links,omitempty"`
 	AreUsesFolded bool `json:"are_uses_folded,omitempty"`
+	// HasScanKeys means that the keys of prefixLongHold and prefixOpaqueOfPayer are complete. An earlier release neither
+	// sets nor keeps it. Scans are correct without them, but read more.
+	HasScanKeys bool `json:"has_scan_keys,omitempty"`
 	// HasBlindedDigits means that a use has had a TxId of 32 hexadecimal digits only as a blinded key.
 	HasBlindedDigits bool `json:"has_blinded_digits,omitempty"`
 	// UnlinkedUntilMs is the time of the last payment whose TxId neither a block nor a journal shows, or 0. It is current
@@ -181,7 +184,7 @@ func Open(ctx context.Context, path string, chainID client.Hash, firm string, on
 }
 
 func newIndex(file *os.File, chainID client.Hash, firm string) *Index {
-	state := State{Version: formatVersion, ChainID: chainID, Firm: firm, AreUsesFolded: true}
+	state := State{Version: formatVersion, ChainID: chainID, Firm: firm, AreUsesFolded: true, HasScanKeys: true}
 	return &Index{file: file, Lookups: Lookups{state: state}}
 }
 

@@ -219,7 +219,7 @@ func TestLookupsRunBesideAnUpdate(t *testing.T) {
 			for lookupCount := 0; len(done) == 0 && lookupCount < 100_000; lookupCount++ {
 				hasUse := index.GetState().HasBalances
 				require.Equal(t, hasUse, hasUse && len(describeUses(t, index, "paid")) > 0)
-				require.NoError(t, index.ReadOpaquePayments(0, func(*Received) {}))
+				require.NoError(t, index.ReadOpaquePayments(t.Context(), "", 0, new(paymentCollector)))
 			}
 			<-done
 		}

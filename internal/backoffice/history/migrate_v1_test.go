@@ -43,7 +43,7 @@ func describeIndex(t *testing.T, path string, chainID chain.Hash) (description s
 		description += fmt.Sprintln(p.Firm, p.Currency, p.Received.Count, p.Paid.Count, p.Net.FormatSum(euro))
 	}
 	for _, name := range []string{"EUR", "JPY", "USD", "savings"} {
-		statement, err := index.BuildStatement(ownFirm+"/"+name, Period{})
+		statement, err := index.BuildStatement(t.Context(), ownFirm+"/"+name, Period{})
 		require.NoError(t, err)
 		description += fmt.Sprintln(name, statement.OpeningBalance, statement.Debits.Count, statement.ClosingBalance)
 		require.NoError(t, statement.ReadEntries(func(e *Entry) error {

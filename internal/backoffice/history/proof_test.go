@@ -107,7 +107,7 @@ func TestQueriesDoNotReadEveryAccount(t *testing.T) {
 		positions, err := index.ListPositions(Period{})
 		require.NoError(t, err)
 		require.Empty(t, positions)
-		_, err = index.BuildStatement(ownFirm+"/unknown", Period{})
+		_, err = index.BuildStatement(t.Context(), ownFirm+"/unknown", Period{})
 		require.ErrorContains(t, err, "has no account")
 		require.Less(t, storage.readCount, 12)
 	})

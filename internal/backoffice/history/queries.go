@@ -2,6 +2,7 @@ package history
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -101,19 +102,25 @@ type Statement struct {
 	IsFinal                        bool
 	OpeningBalance, ClosingBalance int64
 	Credits, Debits                money.Total // Both sums are positive.
-	// OpenHolds holds the outgoing and incoming holds that are open at the period's end, and HeldAmount the sum of the
-	// outgoing ones. Unless HasAllHolds, further holds from before the start of the index may be open.
-	OpenHolds   []*Entry
-	HeldAmount  int64
-	HasAllHolds bool
+	// OutgoingHolds and IncomingHolds add up the holds that are open at the period's end, and HeldAmount is the sum of the
+	// former. Unless HasAllHolds, further holds from before the start of the index may be open.
+	OutgoingHolds, IncomingHolds money.Total
+	HeldAmount                   int64
+	HasAllHolds                  bool
 
+	// ctx is that of BuildStatement.
+	ctx     context.Context
 	index   *Index
 	heights heightRange
 }
 
-// BuildStatement returns the balances and totals of account over LimitPeriod(requested).
-func (x *Index) BuildStatement(account string, requested Period) (*Statement, error) {
-	s, err := x.startStatement(account, requested)
+// BuildStatement returns the balances and totals of account over LimitPeriod(requested). The end of ctx also ends the
+// statement's later reads.
+func (x *Index) BuildStatement(ctx context.Context, account string, requested Period) (*Statement, error) {
+	s, err := x.startStatement(ctx, account, requested)
+	if err == nil {
+		err = s.sumOpenHolds()
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -132,7 +139,7 @@ func (x *Index) BuildStatement(account string, requested Period) (*Statement, er
 }
 
 // startStatement returns the statement as it is if the account has no entry from the start of the period on.
-func (x *Index) startStatement(account string, requested Period) (*Statement, error) {
+func (x *Index) startStatement(ctx context.Context, account string, requested Period) (*Statement, error) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
 	period, err := x.LimitPeriod(requested)
@@ -140,41 +147,27 @@ func (x *Index) startStatement(account string, requested Period) (*Statement, er
 		return nil, err
 	}
 	s := &Statement{
-		ChainID: x.state.ChainID, Account: account, Period: period, IsFinal: x.HoldsPeriod(requested), index: x,
+		ChainID: x.state.ChainID, Account: account, Period: period, IsFinal: x.HoldsPeriod(requested),
+		HasAllHolds: x.state.hasAllHolds(period.ToMs), ctx: ctx, index: x,
 	}
 	return s, x.runQuery(func() error {
 		latest, err := x.findAccount(account)
 		if err != nil {
 			return err
 		}
-		if s.heights, err = x.findHeights(period); err != nil {
-			return err
-		}
 		s.Currency, s.OpeningBalance, s.ClosingBalance = latest.Currency, latest.Balance, latest.Balance
-		return s.addOpenHolds()
+		s.heights, err = x.findHeights(period)
+		return err
 	})
 }
 
-// scanEntries visits the account's entries from the start of the period on. It does not hold the mutex during visit.
+// scanEntries visits the account's entries from the start of the period on.
 func (s *Statement) scanEntries(visit btree.Visitor) error {
-	x := s.index
-	records := make([][2][]byte, 0, recordsPerLock)
-	for first := buildHeightKey(s.Account, s.heights.first); ; records = records[:0] {
-		x.mutex.RLock()
-		err := x.tree.Ascend(buildAccountPrefix(prefixEntry, s.Account), first, func(key, value []byte) (bool, error) {
-			records = append(records, [2][]byte{key, value})
-			return len(records) < recordsPerLock, nil
-		})
-		x.mutex.RUnlock()
-		continues := true
-		for index := 0; index < len(records) && continues && err == nil; index++ {
-			continues, err = visit(records[index][0], records[index][1])
-		}
-		if err != nil || !continues || len(records) < recordsPerLock {
-			return explainDamage(err)
-		}
-		first = append(slices.Clip(records[len(records)-1][0]), 0)
-	}
+	first := buildHeightKey(s.Account, s.heights.first)
+	return s.index.scanAscending(buildAccountPrefix(prefixEntry, s.Account), first, func(key, value []byte) (bool, error) {
+		continues, err := visit(key, value)
+		return continues, cmp.Or(err, s.ctx.Err())
+	})
 }
 
 func (s *Statement) addEntry(entry *Entry) error {
@@ -194,11 +187,13 @@ func (s *Statement) ReadEntries(onEntry func(*Entry) error) error {
 	return s.scanEntries(func(key, value []byte) (bool, error) {
 		if decodeCursor(key).Height >= s.heights.end {
 			return false, nil
+		} else if hasZeroAmount(value) {
+			return true, nil
 		}
 		s.index.mutex.RLock()
 		entry, err := s.index.decodeWholeEntry(s.Account, key, value)
 		s.index.mutex.RUnlock()
-		if err == nil && entry.Amount != 0 {
+		if err == nil {
 			err = onEntry(entry)
 		}
 		return true, err

@@ -1,9 +1,11 @@
 package history
 
 import (
-	"bytes"
+	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
@@ -53,15 +55,22 @@ func (c *changes) addReceived(entry *client.Entry) {
 	// Before protocol 5, an import could drop the details. A transaction with an EndToEndId then had a public memo.
 	mayBePublicImport := !c.state.HasProtocol5Block && entry.Details == nil && (entry.Memo != "" || uetr != "")
 	if entry.HasUnreadableDetails {
-		c.batch.Put(buildOpaqueKey(entry), append([]byte{1}, account...))
+		c.putOpaqueKeys(entry, append([]byte{1}, account...))
 		c.markUnreadable()
 	} else if mayBePublicImport {
-		c.batch.Put(buildOpaqueKey(entry), append([]byte{0}, account...))
+		c.putOpaqueKeys(entry, append([]byte{0}, account...))
 	}
 }
 
-func buildOpaqueKey(entry *client.Entry) []byte {
-	return appendCursor(buildNumberKey(prefixOpaque, max(entry.TimeMs, entry.ExpiresAtMs)), entry.Cursor)
+// putOpaqueKeys deletes the keys if value is nil.
+func (c *changes) putOpaqueKeys(entry *client.Entry, value []byte) {
+	key := appendCursor(buildNumberKey(prefixOpaque, max(entry.TimeMs, entry.ExpiresAtMs)), entry.Cursor)
+	c.batch.Put(key, value)
+	c.batch.Put(buildOpaqueKeyOfPayer(entry.Counterparty, key), value)
+}
+
+func buildOpaqueKeyOfPayer(payerAccount string, opaqueKey []byte) []byte {
+	return append(buildAccountPrefix(prefixOpaqueOfPayer, payerAccount), opaqueKey[1:]...)
 }
 
 // retryReceivedDecryption lists an opaque payment under the references that only the present keyring reveals.
@@ -71,7 +80,7 @@ func (c *changes) retryReceivedDecryption(key, value []byte) error {
 	}
 	payment, err := c.index.loadReceived(string(value[1:]), decodeCursor(key))
 	if err == nil && !payment.HasUnreadableDetails {
-		c.batch.Delete(bytes.Clone(key))
+		c.putOpaqueKeys(&payment.Entry, nil)
 		c.addReceived(&payment.Entry)
 	}
 	return err
@@ -89,73 +98,123 @@ func (x *Lookups) loadReceived(account string, cursor client.Cursor) (*Received,
 	return payment, err
 }
 
-// FindReceived returns, in block order, payments that include each one with all of references as its ID, UETR, TxId,
-// EndToEndId, InstrId or FormatHoldReference. The rarest reference that any payment has determines them and the cost.
-func (x *Lookups) FindReceived(references ...string) ([]*Received, error) {
+// loadPayment is loadReceived for a caller without the mutex.
+func (x *Lookups) loadPayment(key, account []byte) (*Received, error) {
 	x.mutex.RLock()
 	defer x.mutex.RUnlock()
-	prefix, err := x.findRarestPrefix(references)
-	if prefix == nil {
-		return nil, explainDamage(err)
+	return x.loadReceived(string(account), decodeCursor(key))
+}
+
+// ReceivedVisitor receives the payments of a scan.
+type ReceivedVisitor interface {
+	// NeedsPayment takes a payment without its details. Only if it returns true does VisitPayment follow.
+	NeedsPayment(entry *client.Entry) bool
+	VisitPayment(payment *Received) (continues bool)
+}
+
+// paymentScan passes the payments of one scan to its visitor.
+type paymentScan struct {
+	index   *Lookups
+	ctx     context.Context
+	visitor ReceivedVisitor
+	// isOpaqueOnly omits the payments whose references are known.
+	isOpaqueOnly bool
+}
+
+// visitPayment takes a key that ends with the payment's cursor.
+func (s paymentScan) visitPayment(key, account []byte) (continues bool, err error) {
+	entry, err := s.index.loadTerms(string(account), decodeCursor(key))
+	if err = cmp.Or(err, s.ctx.Err()); err != nil || !s.visitor.NeedsPayment(&entry.Entry) {
+		return true, err
 	}
-	return x.loadPayments(prefix)
+	payment, err := s.index.loadPayment(key, account)
+	isVisited := err == nil
+	if isVisited && s.isOpaqueOnly {
+		isVisited, err = s.isOpaque(payment)
+	}
+	return !isVisited || s.visitor.VisitPayment(payment), err
 }
 
-// FindHold is FindReceived for the hold reference of position. It omits the payments at other positions, whose payers
-// can state that text too.
-func (x *Lookups) FindHold(position client.Position) ([]*Received, error) {
+// maxSampleCount payments suffice to explain why none matches.
+const maxSampleCount = 8
+
+// ReadReceived visits, newest first, payments that include each one with all of references as its ID, UETR, TxId,
+// EndToEndId, InstrId or FormatHoldReference. They are those with the rarest reference or, if no payment has one of
+// references, only a few with another.
+func (x *Lookups) ReadReceived(ctx context.Context, references []string, visitor ReceivedVisitor) error {
+	scan := paymentScan{index: x, ctx: ctx, visitor: visitor}
+	prefix, limit, err := scan.findRarestPrefix(references)
+	if prefix == nil {
+		return err
+	}
+	return x.scanLatest(prefix, func(key, account []byte) (bool, error) {
+		continues, err := scan.visitPayment(key, account)
+		limit--
+		return continues && limit > 0, err
+	})
+}
+
+// findRarestPrefix returns nil if no payment has any of references. limit is the number of its payments to visit.
+func (s paymentScan) findRarestPrefix(references []string) (_ []byte, limit int, _ error) {
+	if len(references) == 1 {
+		return buildReferencePrefix(prefixReceived, references[0]), math.MaxInt, nil
+	}
+	for maxCount := maxSampleCount; ; maxCount *= maxSampleCount {
+		var commonPrefix []byte
+		hasUnknownReference := false
+		for _, reference := range references {
+			count, prefix := 0, buildReferencePrefix(prefixReceived, reference)
+			err := s.index.scanAscending(prefix, nil, func(_, _ []byte) (bool, error) {
+				count++
+				return count < maxCount, s.ctx.Err()
+			})
+			switch {
+			case err != nil:
+				return nil, 0, err
+			case count == 0:
+				hasUnknownReference = true
+			case count < maxCount:
+				return prefix, math.MaxInt, nil
+			default:
+				commonPrefix = prefix
+			}
+		}
+		if commonPrefix == nil || hasUnknownReference {
+			return commonPrefix, maxSampleCount, nil
+		}
+	}
+}
+
+// FindReceivedWith returns the payments at position that have reference, and needs no proof. Payers can state any text,
+// a hold reference included, but not a position.
+func (x *Lookups) FindReceivedWith(reference string, position client.Position) (payments []*Received, err error) {
 	const legAndSideBytes = 2 + 1
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
 	cursor := client.Cursor{Height: position.Height, Index: position.Index}
-	key := appendCursor(buildReferencePrefix(prefixReceived, FormatHoldReference(cursor)), cursor)
-	return x.loadPayments(key[:len(key)-legAndSideBytes])
-}
-
-func (x *Lookups) loadPayments(prefix []byte) (payments []*Received, err error) {
-	err = x.tree.Ascend(prefix, nil, func(key, account []byte) (bool, error) {
-		payment, err := x.loadReceived(string(account), decodeCursor(key))
+	first := appendCursor(buildReferencePrefix(prefixReceived, reference), cursor)
+	err = x.scanAscending(first[:len(first)-legAndSideBytes], nil, func(key, account []byte) (bool, error) {
+		payment, err := x.loadPayment(key, account)
 		payments = append(payments, payment)
 		return true, err
 	})
 	if err != nil {
-		return nil, explainDamage(err)
+		return nil, err
 	}
 	return payments, nil
 }
 
-// FindLatestReceived is FindReceived for the last limit payments with reference, newest first.
-func (x *Lookups) FindLatestReceived(reference string, limit int) ([]*Received, error) {
-	return x.loadLatestPayments(buildReferencePrefix(prefixReceived, reference), limit)
+// ReadLatestReceived calls onPayment with the payments that have reference, newest first, until it returns false.
+func (x *Lookups) ReadLatestReceived(reference string, onPayment func(*Received) (bool, error)) error {
+	return x.readLatestPayments(buildReferencePrefix(prefixReceived, reference), onPayment)
 }
 
-func (x *Lookups) loadLatestPayments(prefix []byte, limit int) ([]*Received, error) {
-	return loadLatest(x, prefix, limit, func(key, account []byte) (*Received, error) {
-		return x.loadReceived(string(account), decodeCursor(key))
-	})
-}
-
-// findRarestPrefix returns nil if no payment has any of references.
-func (x *Lookups) findRarestPrefix(references []string) ([]byte, error) {
-	const limitFactor = 8
-	for limit, hasMore := limitFactor, true; hasMore; limit *= limitFactor {
-		hasMore = false
-		for _, reference := range references {
-			count := 0
-			prefix := buildReferencePrefix(prefixReceived, reference)
-			err := x.tree.Ascend(prefix, nil, func(_, _ []byte) (bool, error) {
-				count++
-				return count < limit, nil
-			})
-			if err != nil {
-				return nil, err
-			} else if count > 0 && count < limit {
-				return prefix, nil
-			}
-			hasMore = hasMore || count == limit
+func (x *Lookups) readLatestPayments(prefix []byte, onPayment func(*Received) (bool, error)) error {
+	return x.scanLatest(prefix, func(key, account []byte) (bool, error) {
+		payment, err := x.loadPayment(key, account)
+		if err != nil {
+			return false, err
 		}
-	}
-	return nil, nil
+		return onPayment(payment)
+	})
 }
 
 // FindReceivedAt returns the payments of the operation at position, if the index has its proof.
@@ -179,26 +238,28 @@ func (x *Lookups) FindReceivedAt(position client.Position) (payments []*Received
 	return payments, nil
 }
 
-// ReadOpaquePayments calls onPayment, which must not use x, for each payment that may have had other references than
-// the index shows, and that arrived or expires at sinceMs or later.
-func (x *Lookups) ReadOpaquePayments(sinceMs int64, onPayment func(*Received)) error {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	first := binary.BigEndian.AppendUint64([]byte{prefixOpaque}, uint64(max(sinceMs, 0)))
-	return explainDamage(x.tree.Ascend(slices.Clip(first[:1]), first, func(key, value []byte) (bool, error) {
-		payment, err := x.loadReceived(string(value[1:]), decodeCursor(key))
-		if err != nil || payment.Details != nil {
-			return true, err
-		}
-		if !payment.HasUnreadableDetails && payment.Memo == "" { // A generated UUID is no UETR.
-			createdAtMs, err := x.findCreationTime(&payment.Entry)
-			if err != nil || client.IsGeneratedID(payment.ID, createdAtMs) {
-				return true, err
-			}
-		}
-		onPayment(payment)
-		return true, nil
-	}))
+// ReadOpaquePayments visits each payment that may have had other references than the index shows, and that arrived or
+// expires at sinceMs or later. It may omit those that are not from payerAccount, unless that is "".
+func (x *Lookups) ReadOpaquePayments(
+	ctx context.Context, payerAccount string, sinceMs int64, visitor ReceivedVisitor,
+) error {
+	prefix := []byte{prefixOpaque}
+	if payerAccount != "" && x.GetState().HasScanKeys {
+		prefix = buildAccountPrefix(prefixOpaqueOfPayer, payerAccount)
+	}
+	first := binary.BigEndian.AppendUint64(slices.Clip(prefix), uint64(max(sinceMs, 0)))
+	scan := paymentScan{index: x, ctx: ctx, visitor: visitor, isOpaqueOnly: true}
+	return x.scanAscending(prefix, first, func(key, value []byte) (bool, error) { return scan.visitPayment(key, value[1:]) })
+}
+
+func (s paymentScan) isOpaque(payment *Received) (bool, error) {
+	if payment.Details != nil || payment.HasUnreadableDetails || payment.Memo != "" {
+		return payment.Details == nil, nil
+	}
+	s.index.mutex.RLock()
+	defer s.index.mutex.RUnlock()
+	createdAtMs, err := s.index.findCreationTime(&payment.Entry)
+	return err == nil && !client.IsGeneratedID(payment.ID, createdAtMs), err // A generated UUID is no UETR.
 }
 
 // HasReceivedPaymentsSince reports whether the index starts early enough to have each transfer that the firm has

@@ -18,6 +18,7 @@ const (
 	prefixBlockTime     = 't' // Block time: the height, for blocks with entries.
 	prefixFlows         = 'f' // Block time, account name: the flows of that block, from that account on.
 	prefixHold          = 'h' // Account name, 0, expiry, signer, 0, ID, 0, cursor: the time and kind of a hold's event.
+	prefixLongHold      = 'H' // Account name, 0, level, and the rest of a key of prefixHold: its value.
 	prefixOpening       = 'b' // Cursor: the Entry of a hold that was open at the snapshot at which the index starts.
 	prefixUse           = 'w' // Cursor: the Use.
 	prefixUseKey        = 'v' // Hash of a lookup key, cursor of a Use: nothing.
@@ -27,6 +28,7 @@ const (
 	prefixReceived      = 'i' // Hash of a reference, cursor: the account of a Received.
 	prefixReturn        = 'R' // Hash of a reference, cursor: the account of a sent or received return.
 	prefixOpaque        = 'u' // Block time or expiry, cursor of a Received: 1 if it is unreadable, else 0, and the account.
+	prefixOpaqueOfPayer = 'U' // Payer's account name, 0, and the rest of a key of prefixOpaque: its value.
 	prefixEvent         = 'd' // Block time or expiry, cursor: the EventKind and the account.
 	prefixJournal       = 'q' // The key of a record of an import journal: its value.
 	prefixProof         = 'p' // Height: the proof.Excerpt.
@@ -146,6 +148,12 @@ func readEntryFields(r *codec.Reader, account string, cursor client.Cursor) *Ent
 		r.Fail("side %d is unknown", cursor.Side)
 	}
 	return entry
+}
+
+// hasZeroAmount reports whether an encoded entry books nothing, as a hold or a message.
+func hasZeroAmount(value []byte) bool {
+	const amountOffset = 8 + 1
+	return len(value) >= amountOffset+8 && binary.BigEndian.Uint64(value[amountOffset:]) == 0
 }
 
 // decodeEntry skips the details, which take most of its time, unless needsDetails is set.

@@ -51,23 +51,39 @@ func (c *changes) retryReturnDecryption(key, account []byte) error {
 	return err
 }
 
-// FindLatestReturns returns the last limit sent and received returns that have reference as their ID, or as the ID,
-// UETR, TxId or EndToEndId of their original, newest first.
-func (x *Lookups) FindLatestReturns(reference string, limit int) ([]*Received, error) {
-	return x.loadLatestPayments(buildReferencePrefix(prefixReturn, reference), limit)
+// ReadLatestReturns is ReadLatestReceived for the sent and received returns that have reference as their ID, or as the
+// ID, UETR, TxId or EndToEndId of their original.
+func (x *Lookups) ReadLatestReturns(reference string, onReturn func(*Received) (bool, error)) error {
+	return x.readLatestPayments(buildReferencePrefix(prefixReturn, reference), onReturn)
+}
+
+// ReadSentReturns calls onReturn with the firm's own among the last limit returns of ReadLatestReturns. isComplete means
+// that there are fewer than limit.
+func (x *Lookups) ReadSentReturns(reference string, limit int, onReturn func(*Received) error) (isComplete bool, _ error) {
+	err := x.scanLatest(buildReferencePrefix(prefixReturn, reference), func(key, account []byte) (bool, error) {
+		if limit--; limit == 0 || decodeCursor(key).Side != client.SideDebit {
+			return limit > 0, nil
+		}
+		payment, err := x.loadPayment(key, account)
+		if err != nil {
+			return false, err
+		}
+		return true, onReturn(payment)
+	})
+	return limit > 0, err
 }
 
 // SumReturns returns the minor units of the firm's operations of the kind return that name the ID of original, a
 // received payment, and follow it. If its payer has reused that ID, they may include returns of other payments.
 func (x *Lookups) SumReturns(original *client.Entry) (sum int64, err error) {
-	returns, err := x.FindLatestReturns(formatOriginalReference(original.Signer, original.ID), math.MaxInt)
-	for _, payment := range returns {
-		if payment.Kind == chain.KindReturn && payment.Cursor.Side == client.SideDebit &&
-			payment.OriginalSigner == original.Signer && payment.OriginalID == original.ID &&
-			payment.Cursor.IsAfter(original.Cursor) {
+	reference := formatOriginalReference(original.Signer, original.ID)
+	_, err = x.ReadSentReturns(reference, math.MaxInt, func(payment *Received) error {
+		if payment.Kind == chain.KindReturn && payment.OriginalSigner == original.Signer &&
+			payment.OriginalID == original.ID && payment.Cursor.IsAfter(original.Cursor) {
 			sum += min(-payment.Amount, math.MaxInt64-sum)
 		}
-	}
+		return nil
+	})
 	return sum, err
 }
 
@@ -91,7 +107,16 @@ func (c *changes) addRejectedReturn(use *Use) {
 
 // FindRejectedReturns returns the firm's last limit rejected returns from the message with messageID whose original has
 // reference as its ID, or as a stated UETR, TxId or EndToEndId.
-func (x *Lookups) FindRejectedReturns(messageID, reference string, limit int) ([]*Use, error) {
-	return loadLatest(x, buildRejectedReturnPrefix(messageID, reference), limit,
-		func(key, _ []byte) (*Use, error) { return x.loadUse(key) })
+func (x *Lookups) FindRejectedReturns(messageID, reference string, limit int) (uses []*Use, err error) {
+	err = x.scanLatest(buildRejectedReturnPrefix(messageID, reference), func(key, _ []byte) (bool, error) {
+		x.mutex.RLock()
+		defer x.mutex.RUnlock()
+		use, err := x.loadUse(key)
+		uses = append(uses, use)
+		return len(uses) < limit, err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return uses, nil
 }

@@ -56,11 +56,12 @@ func TestPagesEndInARefusalAtTheSnapshot(t *testing.T) {
 }
 
 func listHeldAmounts(t *testing.T, index *Index) (amounts []int64, hasAllHolds bool) {
-	statement, err := index.BuildStatement(mainAccount, Period{})
+	statement, err := index.BuildStatement(t.Context(), mainAccount, Period{})
 	require.NoError(t, err)
-	for _, hold := range statement.OpenHolds {
+	require.NoError(t, statement.ReadOpenHolds(func(hold *Entry) error {
 		amounts = append(amounts, hold.HeldAmount)
-	}
+		return nil
+	}))
 	return amounts, statement.HasAllHolds
 }
 

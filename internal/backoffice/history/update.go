@@ -94,6 +94,8 @@ func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) e
 	}
 	if isDone() {
 		return x.checkBranch(ctx, source, lastHeight)
+	} else if err := x.addScanKeys(); err != nil {
+		return err
 	}
 	pending := x.startUpdate(source)
 	var writeErr error

@@ -377,22 +377,6 @@ func (x *Lookups) FindUseAt(position client.Position) (*Use, error) {
 	return x.loadUse(appendCursor(nil, client.Cursor{Height: position.Height, Index: position.Index, Side: client.SideDebit}))
 }
 
-// loadLatest calls load for the last limit keys that are prefix and a cursor, newest first.
-func loadLatest[T any](x *Lookups, prefix []byte, limit int, load func(key, value []byte) (T, error)) (values []T, err error) {
-	x.mutex.RLock()
-	defer x.mutex.RUnlock()
-	end := appendCursor(slices.Clip(prefix), client.Cursor{Height: x.state.Height + 1})
-	err = x.tree.Descend(prefix, end, func(key, value []byte) (bool, error) {
-		loaded, err := load(key, value)
-		values = append(values, loaded)
-		return len(values) < limit, err
-	})
-	if err != nil {
-		return nil, explainDamage(err)
-	}
-	return values, nil
-}
-
 func buildTermsPrefix(prefix byte, terms chain.Terms) []byte {
 	digest := sha256.Sum256([]byte(terms.Debit + "\x00" + terms.Credit + "\x00" + terms.Currency))
 	return binary.BigEndian.AppendUint64(append([]byte{prefix}, digest[:chain.IDKeyBytes]...), uint64(terms.Amount))

@@ -194,7 +194,7 @@ func (v *fileValidator) checkHoldCounts() error {
 		if !index.GetState().HasBalances {
 			return nil
 		}
-		open, err := index.ListOpenHolds(client.SideDebit)
+		open, err := index.ListOpenHolds(v.ctx, client.SideDebit)
 		if err != nil {
 			return err
 		}

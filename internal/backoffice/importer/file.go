@@ -48,6 +48,8 @@ type Options struct {
 	// RejectsLatePayments gives the ledger the deadline of each transfer, so that a late one has a final result. It is off
 	// for files, whose late payments are better corrected and sent again under their IDs. See journal/decisions/clients/gateway.md.
 	RejectsLatePayments bool
+	// ReserveMemory, if not nil, receives the size of each earlier payment that a search keeps. An error ends the search.
+	ReserveMemory func(byteCount int) error
 	// OnProgress, if not nil, receives the number of payments read so far.
 	OnProgress func(paymentCount int)
 }

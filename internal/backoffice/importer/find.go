@@ -63,7 +63,7 @@ func (m *Importer) fetchLatestHeight(ctx context.Context, v *view) (uint64, erro
 }
 
 // FindPayments returns the firm's payments that have reference as their ID, UETR, TxId or EndToEndId, those to the
-// firm, and the returns of either. Of options it uses the accepted gaps in the history.
+// firm, and the returns of either. Of options it uses ReserveMemory and the accepted gaps in the history.
 func (m *Importer) FindPayments(ctx context.Context, reference string, options Options) (search Search, err error) {
 	err = m.useCurrentIndex(ctx, func(v *view, r resolver) error {
 		search.State = r.index.GetState()
@@ -72,15 +72,18 @@ func (m *Importer) FindPayments(ctx context.Context, reference string, options O
 		if err != nil {
 			return err
 		}
+		search.HasMore = hasMore
 		for _, payment := range sent {
 			search.Payments = append(search.Payments, payment.convertToFound())
+			err = cmp.Or(err, options.reserveEntry(&payment.use.Entry))
 		}
-		received, receivedErr := r.index.FindLatestReceived(reference, maxFoundPayments+1)
-		returns, returnsErr := r.index.FindLatestReturns(reference, maxFoundPayments+1)
-		search.HasMore = hasMore
-		search.addEntries(received)
-		search.addEntries(returns)
-		return cmp.Or(receivedErr, returnsErr)
+		if err == nil {
+			err = r.index.ReadLatestReceived(reference, search.startList(ctx, &options))
+		}
+		if err == nil {
+			err = r.index.ReadLatestReturns(reference, search.startList(ctx, &options))
+		}
+		return err
 	})
 	slices.SortFunc(search.Payments, func(a, b FoundPayment) int {
 		return history.CompareCursors(b.Entry.Cursor, a.Entry.Cursor)
@@ -88,18 +91,30 @@ func (m *Importer) FindPayments(ctx context.Context, reference string, options O
 	return search, err
 }
 
-// addEntries adds the first maxFoundPayments of payments, except those that s has.
-func (s *Search) addEntries(payments []*history.Received) {
-	s.HasMore = s.HasMore || len(payments) > maxFoundPayments
-	for _, payment := range payments[:min(len(payments), maxFoundPayments)] {
+func (o *Options) reserveEntry(entry *client.Entry) error {
+	if o.ReserveMemory == nil {
+		return nil
+	}
+	return o.ReserveMemory(history.EstimateMemory(entry))
+}
+
+// startList returns a function that adds the first maxFoundPayments of its payments, except those that s has.
+func (s *Search) startList(ctx context.Context, options *Options) func(*history.Received) (continues bool, err error) {
+	count := 0
+	return func(payment *history.Received) (bool, error) {
+		if count++; count > maxFoundPayments {
+			s.HasMore = true
+			return false, nil
+		}
 		status := Status{Outcome: OutcomeSettled, Position: getPosition(payment.Cursor)}
 		if payment.Kind == chain.KindHold {
 			status.Outcome = OutcomeHeld
 			status.applyHoldState(original.ConvertHoldEnd(payment.End))
 		}
 		if !slices.ContainsFunc(s.Payments, func(found FoundPayment) bool { return found.Entry.Cursor == payment.Cursor }) {
-			s.Payments = append(s.Payments, FoundPayment{&payment.Entry, status})
+			s.Payments = append(s.Payments, FoundPayment{new(payment.Entry), status}) // The copy omits the hold's answer.
 		}
+		return true, cmp.Or(options.reserveEntry(&payment.Entry), ctx.Err())
 	}
 }
 

@@ -27,7 +27,7 @@ func (v *fileValidator) findOriginals() error {
 	}
 	source := original.Source{
 		Client: v.Client, LatestHeight: height, HorizonMs: v.horizonMs,
-		MaxRetentionMs: v.Genesis.Parameters.IDRetentionMs, Verifier: v.Verifier,
+		MaxRetentionMs: v.Genesis.Parameters.IDRetentionMs, Verifier: v.Verifier, ReserveMemory: v.options.ReserveMemory,
 	}
 	for _, change := range v.Verifier.ListEpochChanges(math.MaxUint64) {
 		source.MaxRetentionMs = max(source.MaxRetentionMs, change.Epoch.Parameters.IDRetentionMs)

@@ -177,24 +177,3 @@ func TestInstructedAgentOfAReturnIsNotTheDebtorAgentOfAForwardedPayment(t *testi
 		require.Equal(t, "settled", importReturn(payerAgent))
 	})
 }
-
-func TestSearchLoadsOnlyThePaymentsWithTheRarestReference(t *testing.T) {
-	apitest.RunInVirtualTime(t, func(t *testing.T) {
-		f := startXMLFixture(t)
-		var transactions []string
-		for _, letter := range "abcdefghijklmnopqrst" {
-			transactions = append(transactions, buildTransaction("<TxId>TX-"+string(letter)+"</TxId>", ""))
-		}
-		f.importText(buildMessage("FIToFICstmrCdtTrf", time.Now(), transactions...))
-		f.useClient(1, nil)
-		require.Equal(t, "settled", f.importText(buildBareReturn(time.Now(),
-			"<OrgnlEndToEndId>customer-a</OrgnlEndToEndId><OrgnlTxId>TX-c</OrgnlTxId>", "0.25")))
-		index := f.openIndex()
-		defer index.Close()
-		for reference, expectedCount := range map[string]int{"TX-c": 1, "unknown": len(transactions)} {
-			payments, err := index.FindReceived("customer-a", reference)
-			require.NoError(t, err)
-			require.Len(t, payments, expectedCount)
-		}
-	})
-}

@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
@@ -171,28 +170,31 @@ func (q statusRequest) findOnlyReturn() (id string, payments []sentPayment, err 
 // findReturnID returns the ID of the only settled or rejected return of the named payment in the stated message, or "".
 func (q statusRequest) findReturnID() (id string, err error) {
 	reference, index := q.Original.GetReference(), q.resolver.index
-	settled, err := index.FindLatestReturns(reference, maxFoundPayments)
-	if err != nil || len(settled) == maxFoundPayments {
-		return "", err
-	}
 	var ids []string
 	rejected, err := index.FindRejectedReturns(q.Original.MessageID, reference, maxFoundPayments)
-	for _, entry := range settled {
-		if entry.Cursor.Side == client.SideDebit && entry.Details.GetText("MsgId") == q.Original.MessageID && err == nil {
-			ids = append(ids, cmp.Or(entry.Details.GetText("RtrId"), entry.ID))
-			// A rejected return has only the references that it states, and may name the payment by others.
-			var siblings []*history.Use
-			siblings, err = index.FindRejectedReturns(q.Original.MessageID, entry.OriginalID, maxFoundPayments)
-			rejected = append(rejected, siblings...)
+	if err != nil {
+		return "", err
+	}
+	isComplete, err := index.ReadSentReturns(reference, maxFoundPayments, func(entry *history.Received) error {
+		if entry.Details.GetText("MsgId") != q.Original.MessageID {
+			return nil
 		}
+		ids = append(ids, cmp.Or(entry.Details.GetText("RtrId"), entry.ID))
+		// A rejected return has only the references that it states, and may name the payment by others.
+		siblings, err := index.FindRejectedReturns(q.Original.MessageID, entry.OriginalID, maxFoundPayments)
+		rejected = append(rejected, siblings...)
+		return err
+	})
+	if err != nil || !isComplete {
+		return "", err
 	}
 	for _, use := range rejected {
 		ids = append(ids, cmp.Or(use.Details.GetText("RtrId"), use.ID))
 	}
 	if ids = slices.Compact(ids); len(ids) != 1 {
-		return "", err
+		return "", nil
 	}
-	return ids[0], err
+	return ids[0], nil
 }
 
 // hasStatedContent compares the values that are no identifiers.

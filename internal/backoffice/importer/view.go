@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wickerline/wickerline/chain"
@@ -37,10 +37,8 @@ type view struct {
 	indexState history.State
 
 	accounts accountCache
-	// encryptionErr is the result of the first probeEncryption, if hasProbedEncryption.
-	encryptionMutex     sync.Mutex
-	encryptionErr       error
-	hasProbedEncryption bool
+	// encryptionErr points to the result of a completed probeEncryption, or is nil.
+	encryptionErr atomic.Pointer[error]
 }
 
 // loadView returns a view that was read at most Config.MaxViewAge before the call. The caller retains the index.
@@ -160,17 +158,17 @@ var errPublicMemos = errors.New("the client publishes memos, and an import sends
 
 // probeEncryption returns why payer cannot send private details, or nil.
 func (v *view) probeEncryption(ctx context.Context, payer *client.Client) error {
-	v.encryptionMutex.Lock()
-	defer v.encryptionMutex.Unlock()
-	if v.hasProbedEncryption {
-		return v.encryptionErr
+	if cached := v.encryptionErr.Load(); cached != nil { // A lock would make a call wait beyond its context.
+		return *cached
 	}
 	probe := client.NewTransfer(v.scheme.Firm+"/a", v.scheme.Firm+"/b", 1, "EUR")
 	probe.Memo = "probe"
-	probe, v.encryptionErr = payer.EncryptDetails(ctx, probe)
-	if v.encryptionErr == nil && probe.Memo != "" {
-		v.encryptionErr = errPublicMemos
+	probe, err := payer.EncryptDetails(ctx, probe)
+	if err == nil && probe.Memo != "" {
+		err = errPublicMemos
 	}
-	v.hasProbedEncryption = ctx.Err() == nil
-	return v.encryptionErr
+	if ctx.Err() == nil {
+		v.encryptionErr.Store(&err)
+	}
+	return err
 }

@@ -21,7 +21,13 @@ const (
 	namespaceAttribute = "@xmlns"
 	// maxAttributeCount is below the limits of common XML parsers.
 	maxAttributeCount = 64
+	// maxCarriedElements is the most that details can hold, at five bytes for each.
+	maxCarriedElements = chain.MaxDetailsBytes / 5
 )
+
+// ErrTooWide means that a document cannot fit into the details of a message.
+var ErrTooWide = fmt.Errorf("the document has more than %d elements and attributes; details have at most %d bytes",
+	maxCarriedElements, chain.MaxDetailsBytes)
 
 // carriedFamilies has the family of each root element that an operation of chain.KindMessage carries. None of them
 // instructs or reports a booking, so a sender cannot put a false credit into its recipient's feed.
@@ -61,19 +67,23 @@ func ReadCarriedElement(decoder *xml.Decoder, start *xml.StartElement) (root cha
 }
 
 type carriedReader struct {
-	decoder    *xml.Decoder
-	contentErr error
+	decoder      *xml.Decoder
+	contentErr   error
+	elementCount int
 }
 
 func (r *carriedReader) readElement(start *xml.StartElement, parentNamespace string, depth int) (chain.Element, error) {
 	element := chain.Element{Name: start.Name.Local}
-	if depth > maxDepth {
+	attributes := slices.DeleteFunc(start.Attr, IsSchemaAttribute)
+	if r.elementCount += 1 + len(attributes); r.elementCount > maxCarriedElements {
+		return element, ErrTooWide
+	} else if depth > maxDepth {
 		return element, ErrTooDeep
 	}
 	if start.Name.Space != parentNamespace {
 		element.Children = []chain.Element{{Name: namespaceAttribute, Text: start.Name.Space}}
 	}
-	for _, attribute := range slices.DeleteFunc(start.Attr, IsSchemaAttribute) {
+	for _, attribute := range attributes {
 		if attribute.Name.Space != "" {
 			r.contentErr = fmt.Errorf("the attribute %.40s of %.40s has a namespace, which a message cannot carry",
 				attribute.Name.Local, element.Name)

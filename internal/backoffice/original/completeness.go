@@ -2,11 +2,15 @@ package original
 
 import (
 	"cmp"
+	"context"
 	"fmt"
+	"iter"
+	"maps"
 	"math"
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
 )
@@ -24,7 +28,7 @@ func (s *Source) computePeriodStart(found *search) int64 {
 }
 
 // checkCompleteness sets the problem of each search that may name a payment which it has not found.
-func (s *Source) checkCompleteness(searches []*search) error {
+func (s *Source) checkCompleteness(ctx context.Context, searches []*search) error {
 	// A UETR is unique for one payer.
 	searches = slices.DeleteFunc(slices.Clone(searches), func(found *search) bool {
 		return found.Problem != "" || found.hasPosition() ||
@@ -32,7 +36,7 @@ func (s *Source) checkCompleteness(searches []*search) error {
 	})
 	// An imported payment has its UETR as its ID, which is public.
 	hasUETR := func(found *search) bool { return found.Original.UETR != "" }
-	if err := s.checkOpaquePayments(slices.DeleteFunc(slices.Clone(searches), hasUETR)); err != nil {
+	if err := s.checkOpaquePayments(ctx, slices.DeleteFunc(slices.Clone(searches), hasUETR)); err != nil {
 		return err
 	}
 	for _, found := range searches {
@@ -91,41 +95,79 @@ func (m termsMask) selectFields(terms chain.Terms) (selected chain.Terms) {
 	return selected
 }
 
-// checkOpaquePayments reads the payments with unknown references once, and compares each with the searches that state
-// its terms.
-func (s *Source) checkOpaquePayments(searches []*search) error {
-	if len(searches) == 0 {
-		return nil
-	}
+// opaqueCheck compares each payment with unknown references with the searches that state its terms.
+type opaqueCheck struct {
+	source *Source
+	masks  []termsMask
 	// Each list is in ascending order of the returned amount, so that the scan of a small payment ends early.
+	searchesByTerms map[chain.Terms][]*search
+}
+
+// checkOpaquePayments reads the payments with unknown references once. If every search states its payer, it reads only
+// those of these payers.
+func (s *Source) checkOpaquePayments(ctx context.Context, searches []*search) error {
 	slices.SortStableFunc(searches, func(a, b *search) int {
 		return cmp.Compare(a.Operation.Amount, b.Operation.Amount)
 	})
-	var masks []termsMask
-	searchesByTerms := make(map[chain.Terms][]*search)
+	check := &opaqueCheck{source: s, searchesByTerms: make(map[chain.Terms][]*search)}
+	payerAccounts := make(map[string]bool)
 	sinceMs := int64(math.MaxInt64)
 	for _, found := range searches {
 		terms := found.terms
 		mask := termsMask{terms.Debit != "", terms.Credit != "", terms.Currency != "", terms.Amount != 0}
-		if !slices.Contains(masks, mask) {
-			masks = append(masks, mask)
+		if !slices.Contains(check.masks, mask) {
+			check.masks = append(check.masks, mask)
 		}
-		searchesByTerms[terms] = append(searchesByTerms[terms], found)
+		check.searchesByTerms[terms] = append(check.searchesByTerms[terms], found)
+		payerAccounts[terms.Debit] = true
 		sinceMs = min(sinceMs, s.computePeriodStart(found))
 	}
-	return s.Index.ReadOpaquePayments(sinceMs, func(payment *history.Received) {
-		terms := identity.GetEntryTerms(&payment.Entry)
-		for _, mask := range masks {
-			for _, found := range searchesByTerms[mask.selectFields(terms)] {
+	if payerAccounts[""] || len(payerAccounts) > 1 && !s.Index.GetState().HasScanKeys {
+		payerAccounts = map[string]bool{"": true}
+	}
+	for _, account := range slices.Sorted(maps.Keys(payerAccounts)) {
+		if err := s.Index.ReadOpaquePayments(ctx, account, sinceMs, check); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// listSearches returns the searches without a problem whose terms and amount fit entry.
+func (c *opaqueCheck) listSearches(entry *client.Entry) iter.Seq[*search] {
+	return func(yield func(*search) bool) {
+		terms := identity.GetEntryTerms(entry)
+		for _, mask := range c.masks {
+			for _, found := range c.searchesByTerms[mask.selectFields(terms)] {
 				if found.Operation.Amount > terms.Amount {
 					break
 				}
-				if found.Problem == "" && s.mayNameOpaquePayment(found, payment) {
-					found.setIncompleteProblem(describeOpaquePayment(payment))
+				if found.Problem == "" && !yield(found) {
+					return
 				}
 			}
 		}
-	})
+	}
+}
+
+// NeedsPayment assumes that a hold is not released.
+func (c *opaqueCheck) NeedsPayment(entry *client.Entry) bool {
+	payment := &history.Received{Entry: *entry}
+	for found := range c.listSearches(entry) {
+		if c.source.mayNameOpaquePayment(found, payment) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *opaqueCheck) VisitPayment(payment *history.Received) bool {
+	for found := range c.listSearches(&payment.Entry) {
+		if c.source.mayNameOpaquePayment(found, payment) {
+			found.setIncompleteProblem(describeOpaquePayment(payment))
+		}
+	}
+	return true
 }
 
 // mayNameOpaquePayment takes a payment that has the stated terms.

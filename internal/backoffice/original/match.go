@@ -154,6 +154,20 @@ func (q *query) describeReferenceMismatch(payment *history.Received) string {
 // describeTermsMismatch returns how the accounts or the amount of payment differ from the stated ones, or "".
 func (q *query) describeTermsMismatch(payment *history.Received) string {
 	terms := identity.GetEntryTerms(&payment.Entry)
+	if mismatch := q.describeOtherTerms(terms); mismatch != "" {
+		return mismatch
+	}
+	for _, agent := range q.Original.Correspondents {
+		if q.isOtherCorrespondent(agent, payment, terms) {
+			return fmt.Sprintf("went from %s to %s, and %s is not known to be one of its agents; correct or remove that",
+				terms.Debit, terms.Credit, agent.Element.Name)
+		}
+	}
+	return ""
+}
+
+// describeOtherTerms is the part of describeTermsMismatch that needs no details.
+func (q *query) describeOtherTerms(terms chain.Terms) string {
 	switch {
 	case terms.Debit != cmp.Or(q.terms.Debit, terms.Debit) || terms.Credit != cmp.Or(q.terms.Credit, terms.Credit):
 		return fmt.Sprintf("went from %s to %s", terms.Debit, terms.Credit)
@@ -163,12 +177,6 @@ func (q *query) describeTermsMismatch(payment *history.Received) string {
 		return "has another amount than OrgnlIntrBkSttlmAmt"
 	case q.namesOtherSettlementAccount(terms):
 		return fmt.Sprintf("went from %s to %s, and SttlmAcct is %s", terms.Debit, terms.Credit, q.Original.SettlementAccount)
-	}
-	for _, agent := range q.Original.Correspondents {
-		if q.isOtherCorrespondent(agent, payment, terms) {
-			return fmt.Sprintf("went from %s to %s, and %s is not known to be one of its agents; correct or remove that",
-				terms.Debit, terms.Credit, agent.Element.Name)
-		}
 	}
 	return ""
 }
@@ -285,62 +293,6 @@ func (q *query) formatUniqueReference(payment *history.Received) string {
 		return "OrgnlInstrId " + history.HoldReferencePrefix + position
 	}
 	return "OrgnlClrSysRef " + position
-}
-
-// selectPayment returns the only one of payments that q can name, or else why there is none. Both results are zero if
-// no payment has any stated reference.
-//
-// A candidate has the stated references and terms, and contradicts no stated element. No candidate is preferred to
-// another, and a paid one never stops being one, so a repeated file selects the same payment or none.
-func (q *query) selectPayment(payments []*history.Received) (selected *history.Received, problem string) {
-	var named, candidates []*history.Received
-	var referenceMismatch, termsMismatch, contradiction string
-	for _, payment := range payments {
-		if mismatch := q.describeReferenceMismatch(payment); mismatch != "" {
-			referenceMismatch = cmp.Or(referenceMismatch, mismatch)
-		} else if mismatch := q.describeTermsMismatch(payment); mismatch != "" {
-			termsMismatch = cmp.Or(termsMismatch, mismatch)
-		} else {
-			named = append(named, payment)
-		}
-	}
-	// A released hold has paid nothing, and never will.
-	isUnreturnable := func(payment *history.Received) bool { return !q.isAnswer() && payment.End.IsReleased() }
-	if slices.ContainsFunc(named, func(payment *history.Received) bool { return !isUnreturnable(payment) }) {
-		named = slices.DeleteFunc(named, isUnreturnable)
-	}
-	var compared comparison
-	for _, payment := range named {
-		if result := q.compareElements(payment); result.contradiction != "" {
-			contradiction = cmp.Or(contradiction, result.contradiction)
-		} else {
-			candidates = append(candidates, payment)
-			compared = result
-		}
-	}
-	switch {
-	case len(candidates) == 0:
-		return nil, cmp.Or(contradiction, termsMismatch, referenceMismatch)
-	case len(candidates) > 1:
-		return nil, q.describeAmbiguity(candidates)
-	case len(named) > 1 && !compared.isExact: // An element that contradicts one payment does not select another.
-		return nil, q.describeAmbiguity(named)
-	case !compared.hasPayerAgent && !q.hasPosition() && q.Original.UETR == "":
-		return nil, fmt.Sprintf("came from %s, and does not say whether that is the agent %.40q; %s",
-			candidates[0].Counterparty, q.Original.PayerAgent.GetIdentifier(), q.getAgentAdvice())
-	}
-	return candidates[0], ""
-}
-
-// describeAmbiguity names the two latest of payments, which are in block order.
-func (q *query) describeAmbiguity(payments []*history.Received) string {
-	describe := func(payment *history.Received) string {
-		return fmt.Sprintf("%q from %s of %s (%s)", payment.ID, payment.Counterparty, formatTime(payment.TimeMs),
-			q.formatUniqueReference(payment))
-	}
-	return fmt.Sprintf("fits %d payments, such as %s and %s; state that reference, OrgnlUETR, or the payment's "+
-		"settlement date or OrgnlMsgId", len(payments), describe(payments[len(payments)-2]),
-		describe(payments[len(payments)-1]))
 }
 
 func formatTime(timeMs int64) string { return time.UnixMilli(timeMs).UTC().Format(time.RFC3339) }

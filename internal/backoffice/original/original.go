@@ -19,6 +19,7 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 )
 
 // maxLedgerReads bounds the concurrent reads of payments that the index lacks.
@@ -27,10 +28,10 @@ const maxLedgerReads = 32
 // Index is the part of a firm's index that a search reads. *history.Lookups implements it.
 type Index interface {
 	GetState() history.State
-	FindReceived(references ...string) ([]*history.Received, error)
-	FindHold(position client.Position) ([]*history.Received, error)
+	ReadReceived(ctx context.Context, references []string, visitor history.ReceivedVisitor) error
+	FindReceivedWith(reference string, position client.Position) ([]*history.Received, error)
 	FindReceivedAt(position client.Position) ([]*history.Received, error)
-	ReadOpaquePayments(sinceMs int64, onPayment func(*history.Received)) error
+	ReadOpaquePayments(ctx context.Context, payerAccount string, sinceMs int64, visitor history.ReceivedVisitor) error
 	GetReceipt(cursor client.Cursor) (*client.Receipt, error)
 }
 
@@ -45,6 +46,8 @@ type Source struct {
 	// HorizonMs is the time before which a payment can no longer be returned, and MaxRetentionMs the longest ID
 	// retention that the chain has had.
 	HorizonMs, MaxRetentionMs int64
+	// ReserveMemory, if not nil, receives the size of each Match.Content with the copies that a submission makes.
+	ReserveMemory func(byteCount int) error
 }
 
 // Match is the payment that a return or an answer names.
@@ -53,7 +56,7 @@ type Match struct {
 	Content  *chain.Operation
 	Position client.Position
 	Hold     HoldState
-	// Entry is the payment's credit entry.
+	// Entry is the payment's credit entry, without its details.
 	Entry *client.Entry
 	// IsTooOld means that the ledger may refuse an operation of the kind return for the payment.
 	IsTooOld bool
@@ -83,7 +86,7 @@ func (s *Source) FindOriginals(ctx context.Context, payments []*paymentfile.Paym
 	for index, payment := range payments {
 		searches[index] = &search{query: newQuery(payment, s.Index.GetState().Protocol5StartMs, s.Verifier.GetIncarnation())}
 		searches[index].namesMemberAccount = isMemberByName[chain.GetAccountFirm(payment.Original.SettlementAccount)]
-		if err := s.searchIndex(searches[index]); err != nil {
+		if err := cmp.Or(ctx.Err(), s.searchIndex(ctx, searches[index])); err != nil {
 			return nil, err
 		}
 	}
@@ -93,7 +96,7 @@ func (s *Source) FindOriginals(ctx context.Context, payments []*paymentfile.Paym
 	for _, found := range searches {
 		found.IsTooOld = !found.isAnswer() && found.Content != nil && found.GetReturnPeriodStartMs() < s.HorizonMs
 	}
-	if err := s.checkCompleteness(searches); err != nil {
+	if err := s.checkCompleteness(ctx, searches); err != nil {
 		return nil, err
 	}
 	matches := make([]Match, len(searches))
@@ -130,45 +133,72 @@ func (s *Source) findMembers(ctx context.Context, payments []*paymentfile.Paymen
 	return isMemberByName, nil
 }
 
-func (s *Source) searchIndex(found *search) (err error) {
+func (s *Source) searchIndex(ctx context.Context, found *search) error {
 	if found.mayBeOrphaned && found.Original.UETR == "" {
 		found.Problem = "has a position that may be on another branch of a fork; find the payment in the present feed, " +
 			"statement or list of holds, and state the reference that it has there, or OrgnlUETR"
 		return nil
 	}
-	var payments []*history.Received
-	if cursor, parseErr := client.ParseCursor(found.position + "-credit"); parseErr == nil {
-		payments, err = s.Index.FindReceivedAt(getPosition(cursor))
+	selection := &selection{query: found.query}
+	if err := s.visitCandidates(ctx, selection); err != nil {
+		return err
 	}
-	if err == nil && len(payments) == 0 {
-		payments, err = s.findByReferences(found.query)
-	}
-	found.selected, found.Problem = found.selectPayment(payments)
+	found.selected, found.Problem = selection.getResult()
 	if found.selected != nil && found.selected.Kind == chain.KindHold {
 		found.Hold = ConvertHoldEnd(found.selected.End)
 	} else if found.selected != nil && found.isAnswer() { // A status of a transfer must not select another payer's hold.
 		found.selected, found.Problem = nil, "is not among the holds to this firm, but a transfer that has settled"
 	}
-	return err
+	if found.selected != nil {
+		found.selected = removeDetails(found.selected)
+	}
+	return nil
+}
+
+// removeDetails returns a copy of payment without the details, which may have hundreds of kilobytes.
+func removeDetails(payment *history.Received) *history.Received {
+	bare := *payment
+	bare.Details = nil
+	if answer := bare.End.Answer; answer != nil {
+		bare.End.Answer = &history.Entry{Entry: client.Entry{Kind: answer.Kind}}
+	}
+	return &bare
 }
 
 func getPosition(cursor client.Cursor) client.Position {
 	return client.Position{Height: cursor.Height, Index: cursor.Index}
 }
 
-// findByReferences returns payments that include each candidate of q.
-func (s *Source) findByReferences(q *query) ([]*history.Received, error) {
-	holdPosition := strings.TrimPrefix(q.holdReference, history.HoldReferencePrefix)
-	if cursor, err := client.ParseCursor(holdPosition + "-credit"); err == nil {
-		return s.Index.FindHold(getPosition(cursor))
-	} else if unique := cmp.Or(q.holdReference, q.Original.UETR); unique != "" {
-		return s.Index.FindReceived(unique)
-	}
+// visitCandidates passes payments that include each candidate to selection.
+func (s *Source) visitCandidates(ctx context.Context, selection *selection) error {
 	var texts []string
-	for _, r := range q.references {
-		texts = append(texts, r.text)
+	if unique := cmp.Or(selection.holdReference, selection.Original.UETR); unique != "" {
+		texts = []string{unique}
+	} else {
+		for _, r := range selection.references {
+			texts = append(texts, r.text)
+		}
 	}
-	return s.Index.FindReceived(texts...)
+	payments, err := s.findAtPosition(selection.query, texts)
+	if err != nil || len(payments) > 0 || selection.holdReference != "" {
+		selection.visitPayments(payments)
+		return err
+	}
+	return s.Index.ReadReceived(ctx, texts, selection)
+}
+
+// findAtPosition returns the payments at the position or the hold reference that q states. Without a proof of that
+// operation, it finds them by one of references.
+func (s *Source) findAtPosition(q *query, references []string) (payments []*history.Received, err error) {
+	if cursor, parseErr := client.ParseCursor(q.position + "-credit"); parseErr == nil {
+		payments, err = s.Index.FindReceivedAt(getPosition(cursor))
+	}
+	position := cmp.Or(strings.TrimPrefix(q.holdReference, history.HoldReferencePrefix), q.position)
+	cursor, parseErr := client.ParseCursor(position + "-credit")
+	for index := 0; index < len(references) && len(payments) == 0 && cmp.Or(err, parseErr) == nil; index++ {
+		payments, err = s.Index.FindReceivedWith(references[index], getPosition(cursor))
+	}
+	return payments, err
 }
 
 // describeUnusablePayment returns why the selected payment, or its absence, allows no return or answer, or "".
@@ -205,8 +235,10 @@ func (s *Source) loadOperations(ctx context.Context, searches []*search) error {
 			return err
 		}
 		operation, _ := receipt.FindOperation(found.selected.Signer, found.selected.ID)
-		found.Content = new(operation.GetContent())
-		if err := ProvePublicMemo(ctx, s.Client, s.Verifier, receipt, found.Content); err != nil {
+		if found.Content, err = s.copyContent(&operation); err != nil {
+			return err
+		}
+		if err := cmp.Or(ctx.Err(), ProvePublicMemo(ctx, s.Client, s.Verifier, receipt, found.Content)); err != nil {
 			return err
 		}
 	}
@@ -223,6 +255,17 @@ func (s *Source) loadOperations(ctx context.Context, searches []*search) error {
 		}
 	}
 	return reads.Wait()
+}
+
+// copyContent returns the content of operation, whose texts share the memory of its whole block.
+func (s *Source) copyContent(operation *chain.Operation) (*chain.Operation, error) {
+	const copyCount = 6 // The content, the operation that embeds it, its batch, its request and its receipt, with slack.
+	encoded := codec.Encode(new(operation.GetContent()))
+	content, err := codec.Decode(encoded, chain.ReadOperation)
+	if err == nil && s.ReserveMemory != nil {
+		err = s.ReserveMemory(copyCount * len(encoded))
+	}
+	return &content, err
 }
 
 // ProvePublicMemo verifies the index's receipt of payment if that has a plaintext memo. c embeds such a payment only
@@ -303,7 +346,9 @@ func (s *Source) searchLedger(ctx context.Context, found *search) error {
 			payments = append(payments, &history.Received{Entry: entry})
 		}
 	}
-	if found.selected, found.Problem = found.selectPayment(payments); found.selected == nil {
+	selection := &selection{query: found.query}
+	selection.visitPayments(payments)
+	if found.selected, found.Problem = selection.getResult(); found.selected == nil {
 		return nil
 	}
 	found.Content = new(state.Operation.GetContent())

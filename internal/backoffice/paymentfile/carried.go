@@ -12,7 +12,8 @@ import (
 )
 
 // ReadCarriedDocument converts one camt.056, camt.029, pain.013 or pain.014 to the details of a message. It takes the
-// envelopes and encodings that Read takes, and of options the Rules and the Charset. Every error is one of text.
+// envelopes and encodings that Read takes, and of options the Rules, the Charset and CheckProgress. Every other error
+// than that of CheckProgress is one of text.
 func ReadCarriedDocument(text []byte, options Options) (*chain.Details, error) {
 	options.isCarriedDocument = true
 	source, err := openTextSource(bytes.NewReader(text), options.Charset)

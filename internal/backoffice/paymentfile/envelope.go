@@ -37,7 +37,7 @@ type xmlReader struct {
 	options Options
 	// hasDirectoryAgents means that options.Agents is the result of options.FindAgents.
 	hasDirectoryAgents bool
-	handler            Handler
+	handler            *countingHandler
 	// envelope holds the open elements around a message.
 	envelope []string
 	checker  envelopeChecker
@@ -63,7 +63,8 @@ func newXMLReader(source textSource, options Options, handler Handler) *xmlReade
 	families, _ := options.describeMessageKinds()
 	input := &xmlSource{Reader: source.Reader}
 	r := &xmlReader{
-		source: source, input: input, decoder: xml.NewDecoder(input), options: options, handler: handler,
+		source: source, input: input, decoder: xml.NewDecoder(input), options: options,
+		handler:         &countingHandler{Handler: handler},
 		clearingSystems: make(map[string]string), checker: envelopeChecker{rules: options.Rules, families: families},
 	}
 	r.decoder.CharsetReader = func(label string, _ io.Reader) (io.Reader, error) {
@@ -92,7 +93,8 @@ func (r *xmlReader) readFile() error {
 	}
 	switch {
 	// encoding/xml has no type for its other errors about the text, such as an unsupported version.
-	case errors.Is(err, errRecordTooLong), errors.Is(err, iso20022.ErrTooDeep), strings.HasPrefix(err.Error(), "xml: "):
+	case errors.Is(err, errRecordTooLong), errors.Is(err, iso20022.ErrTooDeep), errors.Is(err, iso20022.ErrTooWide),
+		strings.HasPrefix(err.Error(), "xml: "):
 		return &Problem{line, fmt.Sprintf("%.200v", err)}
 	case !errors.Is(err, io.EOF):
 		return err
@@ -119,8 +121,17 @@ func (r *xmlReader) getLine() int {
 func (r *xmlReader) readToken() (token xml.Token, line int, err error) {
 	r.source.startRecord()
 	line = r.getLine()
-	token, err = r.decoder.Token()
+	if err = r.checkProgress(line); err == nil {
+		token, err = r.decoder.Token()
+	}
 	return token, line, err
+}
+
+func (r *xmlReader) checkProgress(line int) error {
+	if r.options.CheckProgress == nil {
+		return nil
+	}
+	return r.options.CheckProgress(Progress{line, r.handler.paymentCount, r.handler.problemCount})
 }
 
 func (r *xmlReader) addNotice(format string, arguments ...any) {

@@ -230,8 +230,8 @@ func (m *message) flushTransactions() error {
 	m.batchBytes = 0
 	parseTransactions(batch, cmp.Or(m.kind.transactionType, m.kind.transaction))
 	for _, parsed := range batch {
-		if parsed.err != nil {
-			return parsed.err
+		if err := cmp.Or(m.reader.checkProgress(parsed.line), parsed.err); err != nil {
+			return err
 		}
 		if err := m.handleTransaction(parsed.element, parsed.contentErr, parsed.line); err != nil {
 			return err

@@ -58,9 +58,14 @@ type Options struct {
 	isCarriedDocument bool
 	// Charset, unless empty, is the encoding that the transport names. It overrides the XML declaration.
 	Charset string
+	// CheckProgress, unless nil, precedes each transaction and each token around them in XML. An error ends the reading.
+	CheckProgress func(Progress) error
 	// NowMs is the time after which a date in a CSV row is in the future. 0 means the present.
 	NowMs int64
 }
+
+// Progress is what a reader has passed to its Handler before Line. PaymentCount omits interim statuses.
+type Progress struct{ Line, PaymentCount, ProblemCount int }
 
 // Payment is one CSV row or ISO 20022 transaction.
 type Payment struct {

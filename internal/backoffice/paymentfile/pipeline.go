@@ -89,3 +89,21 @@ func (p *pipelinedHandler) HandleNotice(notice string) {
 		return nil
 	})
 }
+
+// countingHandler counts the calls that it passes on, for Progress.
+type countingHandler struct {
+	Handler
+	paymentCount, problemCount int
+}
+
+func (h *countingHandler) HandlePayment(payment *Payment) error {
+	if !payment.IsInterim {
+		h.paymentCount++
+	}
+	return h.Handler.HandlePayment(payment)
+}
+
+func (h *countingHandler) HandleProblem(problem Problem) {
+	h.problemCount++
+	h.Handler.HandleProblem(problem)
+}

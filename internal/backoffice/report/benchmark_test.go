@@ -23,7 +23,7 @@ func BenchmarkWriteStatement(b *testing.B) {
 		}
 		network.CommitBlock(network.SignBatch(1, payments...))
 	}
-	statement, err := readIndexAs(b, network, 0).BuildStatement(account, history.Period{})
+	statement, err := readIndexAs(b, network, 0).BuildStatement(b.Context(), account, history.Period{})
 	require.NoError(b, err)
 	for name, write := range map[string]func(io.Writer, *history.Statement, StatementFormat) error{
 		"CSV": WriteCSVStatement, "camt.053": WriteCamt053,

@@ -148,15 +148,7 @@ func (w camt053Writer) writeTotal(element string, total *money.Total) {
 // ones only, and readers that ignore the status would book these.
 func (f StatementFormat) describeStatement(statement *history.Statement) string {
 	var facts []string
-	var outgoing, incoming money.Total
-	for _, hold := range statement.OpenHolds {
-		if hold.HeldAmount < 0 {
-			outgoing.Add(-hold.HeldAmount)
-		} else {
-			incoming.Add(hold.HeldAmount)
-		}
-	}
-	if len(statement.OpenHolds) > 0 {
+	if outgoing, incoming := &statement.OutgoingHolds, &statement.IncomingHolds; outgoing.Count+incoming.Count > 0 {
 		facts = append(facts, fmt.Sprintf("Open holds: %d outgoing of %s, %d incoming of %s",
 			outgoing.Count, outgoing.FormatSum(f.Currency), incoming.Count, incoming.FormatSum(f.Currency)))
 	}

@@ -151,7 +151,7 @@ func TestHoldsReturnsAndGroupsInStatementsAndPositions(t *testing.T) {
 		index := readIndex(t, network)
 
 		describeRows := func(toMs int64) (description []string, statement *history.Statement) {
-			statement, err := index.BuildStatement(account, history.Period{ToMs: toMs})
+			statement, err := index.BuildStatement(t.Context(), account, history.Period{ToMs: toMs})
 			require.NoError(t, err)
 			var output bytes.Buffer
 			require.NoError(t, WriteCSVStatement(&output, statement, euroInUTC))
@@ -200,7 +200,7 @@ func TestExportsOfAPeriodAreStableAndSayWhetherItIsOver(t *testing.T) {
 		berlin, err := time.LoadLocation("Europe/Berlin")
 		require.NoError(t, err)
 		export := func(period history.Period) string {
-			statement, err := index.BuildStatement(account, period)
+			statement, err := index.BuildStatement(t.Context(), account, period)
 			require.NoError(t, err)
 			var output bytes.Buffer
 			require.NoError(t, WriteCamt053(&output, statement, StatementFormat{Currency: euro, Zone: berlin}))

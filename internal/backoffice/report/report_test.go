@@ -148,7 +148,7 @@ func readIndexAs(t testing.TB, network *apitest.Network, firmIndex int) *history
 }
 
 func readStatement(t *testing.T, network *apitest.Network) *history.Statement {
-	statement, err := readIndex(t, network).BuildStatement(account, history.Period{})
+	statement, err := readIndex(t, network).BuildStatement(t.Context(), account, history.Period{})
 	require.NoError(t, err)
 	return statement
 }

@@ -45,12 +45,15 @@ func WriteCSVStatement(output io.Writer, statement *history.Statement, format St
 		return err
 	}
 	// A hold books nothing, so it stays out of the column that adds up to the closing balance.
-	for _, hold := range statement.OpenHolds {
+	err = statement.ReadOpenHolds(func(hold *history.Entry) error {
 		row, err := format.buildStatementRow(statement, hold)
 		if err != nil {
 			return err
 		}
-		_ = writeRow("held", row, "", hold.HeldAmount)
+		return writeRow("held", row, "", hold.HeldAmount)
+	})
+	if err != nil {
+		return err
 	}
 	if !statement.HasAllHolds {
 		writeSummary("available", statement.Period.ToMs, "", "unknown")

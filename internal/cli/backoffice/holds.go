@@ -52,7 +52,7 @@ pacs.002 file that names each hold by its reference in OrgnlInstrId, or by its U
 }
 
 func writeHolds(session *firmindex.Session, output io.Writer, side client.Side, isXML bool) error {
-	holds, err := session.Index.ListOpenHolds(side)
+	holds, err := session.Index.ListOpenHolds(session.Command.Context(), side)
 	if err != nil {
 		return err
 	}
@@ -76,15 +76,11 @@ func writeHolds(session *firmindex.Session, output io.Writer, side client.Side, 
 				hold.Reference, hold.Amount, hold.Currency)
 		})
 	case session.Options.IsJSON:
-		rows := []report.HoldRow{}
-		err := readHolds(func(row report.HoldRow) error {
-			rows = append(rows, row)
-			return nil
-		})
-		if err != nil {
+		list := display.JSONList{Output: output}
+		if err := readHolds(func(row report.HoldRow) error { return list.WriteElement(row) }); err != nil {
 			return err
 		}
-		return display.WriteJSON(output, rows)
+		return list.Finish()
 	}
 	return report.WriteCSVHolds(output, readHolds)
 }

@@ -285,7 +285,7 @@ func newStatementCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		statement, err := session.Index.BuildStatement(arguments[0], period)
+		statement, err := session.Index.BuildStatement(command.Context(), arguments[0], period)
 		if err != nil {
 			return err
 		}

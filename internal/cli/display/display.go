@@ -49,6 +49,37 @@ func WriteJSON(w io.Writer, value any) error {
 	return encoder.Encode(value)
 }
 
+// JSONList writes what WriteJSON writes for a slice, without keeping its elements.
+type JSONList struct {
+	Output     io.Writer
+	hasElement bool
+}
+
+// WriteElement appends value to the list.
+func (l *JSONList) WriteElement(value any) error {
+	encoded, err := json.MarshalIndent(value, "  ", "  ")
+	if err != nil {
+		return err
+	}
+	separator := "[\n  "
+	if l.hasElement {
+		separator = ",\n  "
+	}
+	l.hasElement = true
+	_, err = terminal.NewWriter(l.Output).Write(append([]byte(separator), encoded...))
+	return err
+}
+
+// Finish ends the list.
+func (l *JSONList) Finish() error {
+	end := "[]\n"
+	if l.hasElement {
+		end = "\n]\n"
+	}
+	_, err := io.WriteString(l.Output, end)
+	return err
+}
+
 // WriteFields prints alternating labels and values as aligned lines, and omits empty values.
 func WriteFields(w io.Writer, labelsAndValues ...any) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
