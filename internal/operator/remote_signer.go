@@ -148,6 +148,8 @@ func (m *keyMove) createSignerHome(source *signinglog.Signer) error {
 		summary, err := log.ImportRecords(source.ExportRecords())
 		if log.Prune(summary.Floor); summary.IsLost {
 			log.MarkLost(summary.LossReason)
+		} else if summary.IsWaived {
+			log.AcceptLoss(0)
 		}
 		return err
 	})

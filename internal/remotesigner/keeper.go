@@ -233,6 +233,7 @@ func (k *keeper) signBallots(
 		k.log.SetFence(request.Fence)
 	}
 	k.log.RecordAppliedHeight(request.AppliedHeight)
+	k.log.EndWaiver(request.Fence, request.AppliedHeight)
 	results = make([]component.SigningResult, len(request.Ballots))
 	for index, ballot := range request.Ballots {
 		if results[index], err = k.signBallot(ballot); err != nil {

@@ -200,12 +200,11 @@ func (s *Signer) raiseFloor(height uint64) Sequence {
 	return s.sequence
 }
 
-// AcceptLoss makes a lost log clean above height without a fence, on an operator's decision. The key
-// may then contradict the ballots that the log lacks, but not those that it holds.
-func (s *Signer) AcceptLoss(height uint64) {
+// clearLoss makes a log clean that has turned out to be complete.
+func (s *Signer) clearLoss() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.updateStatus(status{chainID: s.contents.chainID, floor: max(s.contents.floor, height)})
+	s.updateStatus(status{chainID: s.contents.chainID, floor: s.contents.floor})
 }
 
 // MarkLost records that the key may have signed ballots that the log lacks. Sign then fails until

@@ -18,6 +18,7 @@ type Summary struct {
 	AppliedHeight uint64
 	IsLost        bool
 	LossReason    string
+	IsWaived      bool
 }
 
 func (c *contents) buildSummary() Summary {
@@ -25,7 +26,7 @@ func (c *contents) buildSummary() Summary {
 	if !c.isLost {
 		floor = max(floor, c.fence) // See AcceptLossAbove.
 	}
-	return Summary{floor, max(floor, uint64(c.appliedHeight)), c.isLost, c.lossReason}
+	return Summary{floor, max(floor, uint64(c.appliedHeight)), c.isLost, c.lossReason, c.isWaived()}
 }
 
 // RecordAppliedHeight is Prune for a remote signer, whose validator may be replaced by one without its blocks. That
@@ -40,20 +41,6 @@ func (s *Signer) RecordAppliedHeight(height uint64) {
 	}
 	s.raiseFloor(max(height-min(height, chain.MaxPipelineDepth), min(height, c.fence)))
 	c.appliedHeight = max(c.appliedHeight, appliedHeight(height))
-}
-
-// AcceptLossAbove is AcceptLoss for a remote signer, which has no blocks to check height against. It stores height as
-// the fence and drops no record, so a further call can correct it until the validator has applied it. It reports
-// whether the log was lost or had such a fence.
-func (s *Signer) AcceptLossAbove(height uint64) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	c := &s.contents
-	if !c.isLost && c.fence <= c.floor {
-		return false
-	}
-	s.updateStatus(status{chainID: c.chainID, floor: c.floor, fence: height})
-	return true
 }
 
 // CheckBallot is the first half of Sign, for a key whose signing can block or fail. It returns the logged vote for

@@ -47,7 +47,7 @@ func (r *LossRecovery) MarkBlocksUnreadable(reason string) {
 	switch current := r.signer.getStatus(); {
 	case current.awaitsRetainedLog():
 		reason = unreadableBothReason
-	case current.awaitsRetainedBlocks() || !current.isLost && current.fence <= current.floor:
+	case current.awaitsRetainedBlocks() || !current.isLost && !current.isWaived() && current.fence <= current.floor:
 		reason = unreadableBlocksReason
 	}
 	r.signer.MarkLost(reason)
@@ -61,7 +61,7 @@ func (r *LossRecovery) MarkBlocksRecovered() {
 		s.MarkLost(unreadableLogReason)
 	default:
 		s.options.Logger.Info("the block log is readable again, so the signing log is no longer lost")
-		s.AcceptLoss(0)
+		s.clearLoss()
 	}
 }
 

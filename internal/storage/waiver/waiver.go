@@ -1,7 +1,7 @@
 // Package waiver stores an operator's decision that ends a stall in which no rejoin fence can be found,
 // because a third of stake has lost its signing logs. The operator accepts that the key's votes at the
-// heights in flight are forgotten, so peers that show such votes no longer mark the new log lost. A
-// waiver has no effect at later heights.
+// heights in flight are forgotten, so peers that show such votes no longer mark the new log lost, even
+// if the fences are too low. The signing log itself marks how long the waiver lasts.
 package waiver
 
 import (

@@ -217,7 +217,8 @@ func (f frameCorrupter) corruptAnswer(message wire.Message) wire.Message {
 	case *wire.RoundAnswer:
 		c.falsifyRejoinAnswer(f.to, &message.RejoinAnswer)
 		if message.IsRestored = c.drawChance(0.3); message.IsRestored && message.Height%2 == 1 {
-			message.IsRestored, message.WaivedHeight = false, math.MaxUint64
+			message.IsRestored = false
+			message.IsWaived = true
 		}
 		for index, roundCount := range message.PassedRounds {
 			message.PassedRounds[index] = drawElement(c.random, 0, roundCount, chain.MaxRound)

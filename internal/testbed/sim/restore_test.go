@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/signinglog"
 	"github.com/wickerline/wickerline/internal/storage/waiver"
 	"github.com/wickerline/wickerline/internal/validator/wire"
@@ -195,42 +197,78 @@ func requireOnlyChosenValidatorVotes(t *testing.T, loseData func(*machine), rest
 	}
 }
 
-// A waiver covers the heights in flight at the stall, but the restored validators have forgotten later votes too.
-func TestKnownIssueWaiverEndsWhenALateValidatorSuppliesBlocks(t *testing.T) {
+// The restored validators have also forgotten votes above the heights that were in flight at the stall. A validator
+// that was down supplies lateBlockCount such blocks.
+func TestWaiverOutlastsTheBlocksThatALateValidatorSupplies(t *testing.T) {
 	t.Parallel()
+	for lateBlockCount := range uint64(9) {
+		for _, hasSigner := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%d blocks, remote signer %t", lateBlockCount, hasSigner), func(t *testing.T) {
+				requireNoForkAfterLateBlocks(t, lateBlockCount, hasSigner)
+			})
+		}
+	}
+}
+
+func requireNoForkAfterLateBlocks(t *testing.T, lateBlockCount uint64, hasSigner bool) {
 	config := newConfig(1, 5, 2)
+	config.pipelineDepth = 4
 	config.stakes = []uint64{10, 10, 10, 10, 1}
 	config.parameters.MinBlockIntervalMs = 400
-	s := startScenario(t, config)
-	s.waitUntilIdle()
+	s := newScenario(t, config)
 	chosen, other, witness, intact, late := s.machines[0], s.machines[1], s.machines[2], s.machines[3], s.machines[4]
+	if hasSigner {
+		attachRemoteSigner(chosen)
+	}
+	s.startAll()
+	s.waitForBlocks(10, recoveryTimeout)
+	s.waitUntilIdle()
 	stallHeight := intact.getHeight()
 	s.killAll()
 	chosen.takeBackup()
 	other.takeBackup()
-	waivedHeight := stallHeight + uint64(config.pipelineDepth) + 1
 	for _, m := range []*machine{chosen, other, witness, late} {
 		m.start()
 	}
-	s.waitUntil("the waived height commits", time.Minute, func() bool { return late.getHeight() >= waivedHeight })
-	require.Equal(t, waivedHeight, late.getHeight())
+	lateHeight := stallHeight + lateBlockCount
+	s.waitUntil("the late validator has its blocks", time.Minute, func() bool { return late.getHeight() >= lateHeight })
 	late.kill()
-	s.waitUntil("a later block commits", time.Minute, func() bool { return witness.getHeight() > waivedHeight })
+	s.waitUntil("later blocks commit", time.Minute, func() bool { return witness.getHeight() > lateHeight+2 })
 	s.killAll()
 	chosen.restoreFiles()
+	other.restoreFiles()
+	if host := chosen.signerHost; hasSigner {
+		host.disk = disk.NewMemory()
+		host.restart(chosen.name)
+		require.True(t, host.log.AcceptLossAbove(stallHeight))
+	} else {
+		s.acceptSigningLoss(chosen, stallHeight)
+	}
+	votes := recordVotes(other)
+	for _, m := range []*machine{other, intact, chosen, late} {
+		m.start()
+		s.runDespiteViolations(10 * time.Second)
+	}
+	chosen.restart()
+	other.restart()
+	s.runDespiteViolations(10 * time.Second)
+	require.Empty(t, *votes)
+
+	witness.start()
+	s.runDespiteViolations(time.Minute)
+	for _, m := range s.machines {
+		status := m.process.replica.GetStatus()
+		require.True(t, status.Fork == nil && status.Signing, "%s: %s", m.name, status.SigningDetail)
+	}
+
+	// The waiver has ended, so a restored validator that the chain needs votes again.
+	other.takeBackup()
+	s.killAll()
 	other.restoreFiles()
 	for _, m := range []*machine{chosen, other, intact} {
 		m.start()
 	}
-	s.runFor(30 * time.Second)
-	require.Equal(t, stallHeight, intact.getHeight())
-	s.acceptSigningLoss(chosen, stallHeight)
-	chosen.start()
-	s.runDespiteViolations(10 * time.Second)
-
-	late.start()
+	height := intact.getHeight()
 	s.runDespiteViolations(30 * time.Second)
-	witness.start()
-	s.runDespiteViolations(30 * time.Second)
-	require.NotNil(t, witness.process.replica.GetStatus().Fork)
+	require.Greater(t, intact.getHeight(), height+2)
 }

@@ -32,7 +32,7 @@ type RemoteSigner interface {
 type SigningRequest struct {
 	// AppliedHeight is durably committed, so the signer may drop its records and sign nothing through it.
 	AppliedHeight uint64
-	// Fence, if not 0, is a height fence that was found after the session opened. A lost log needs one.
+	// Fence, if not 0, is a height fence that was found after the session opened. A lost or waived log needs one.
 	Fence   uint64
 	Ballots []BallotRequest
 	// RequestsFailover means that the validator lacks a block that only another process with these keys may have, or

@@ -14,7 +14,8 @@
 // there, like a precommit for nil, can only raise the fences of validators that ask later.
 //
 // Both quorums may include the validator itself: either its log is complete and prevents a conflict, or it
-// counts toward the faulty third, and the two quorums share another validator that does not.
+// counts toward the faulty third, and the two quorums share another validator that does not. A validator that votes on
+// an operator's waiver has the first claim to that third, and restored validators count only if they fit beside it.
 // spec/rejoin.pml and spec/round_fence.pml check these rules.
 package rejoin
 
@@ -52,7 +53,7 @@ const (
 	// LogIntact means that nothing shows a loss. The log may still have been rolled back.
 	LogIntact LogState = iota
 	// LogRestored means that the log is, or may be, an earlier state of itself. Its stake counts toward a
-	// quorum only while all stake that is known to be restored is at most one third.
+	// quorum only while all stake that is known to be restored or waived is at most one third.
 	LogRestored
 	// LogLost means that the log is missing or damaged. The validator does not answer, does not count itself and
 	// gets no round fence, so it uses none of the fault limit.
@@ -70,6 +71,8 @@ type Chain struct {
 	// ProgressAt is when Height last changed, or when the validator started.
 	ProgressAt time.Duration
 	Log        LogState
+	// IsWaived means that the validator votes on an operator's waiver, although it may have forgotten votes.
+	IsWaived bool
 }
 
 // Answer is a peer's state at some time after the start.
@@ -79,8 +82,8 @@ type Answer struct {
 	// an answer of protocol 1.
 	PassedRounds []int32
 	IsRestored   bool
-	// WaivedHeight is the height through which the peer votes on an operator's waiver, although it has forgotten votes.
-	WaivedHeight uint64
+	// IsWaived is the peer's Chain.IsWaived.
+	IsWaived bool
 }
 
 // countPassedRounds returns the rounds that the peer has passed at a height in flight. isKnown is false if the
@@ -99,7 +102,7 @@ func (a Answer) countPassedRounds(view Chain, height uint64) (roundCount int32, 
 
 // isProvisional reports whether a later answer of the same peer may count where this one does not.
 func (a Answer) isProvisional(view Chain) bool {
-	return a.IsRestored || a.PassedRounds == nil && view.Epochs[0].Parameters.GetProtocol().HasRoundFence
+	return a.IsRestored || a.IsWaived || a.PassedRounds == nil && view.Epochs[0].Parameters.GetProtocol().HasRoundFence
 }
 
 // Attempt collects the answers to one nonce.
@@ -147,7 +150,7 @@ func (a *Attempt) RecordRequest(peer string) { a.isRequested[peer] = true }
 func (a *Attempt) AddAnswer(view Chain, peer string, answer Answer) bool {
 	previous, hasAnswered := a.answers[peer]
 	isBetter := previous.isProvisional(view) && answer.PassedRounds != nil &&
-		(previous.PassedRounds == nil || !answer.IsRestored)
+		(previous.PassedRounds == nil || !answer.IsRestored && (previous.IsRestored || !answer.IsWaived))
 	isLower := a.isRequested[peer] && previous.Height > max(view.Height, answer.Height)
 	if peer == a.name || hasAnswered && !isBetter && !isLower {
 		return false
@@ -224,12 +227,10 @@ func (a *Attempt) hasQuorum(view Chain, epoch *chain.Epoch, height uint64, maxRo
 	}))
 }
 
-// exceedsFaultLimit reports whether more than one third of stake is known to be restored. A waiver does not bring
-// back a forgotten lock, so a restored validator counts that stake too while the heights of the stall are undecided.
+// exceedsFaultLimit reports whether more than one third of stake is known to be restored or to vote on a waiver.
 func (a *Attempt) exceedsFaultLimit(view Chain, epoch *chain.Epoch) bool {
-	isRestored := view.Log == LogRestored
-	return epoch.ExceedsOneThird(a.sumStake(epoch, isRestored, func(answer Answer) bool {
-		return answer.IsRestored || isRestored && view.Height < answer.WaivedHeight
+	return epoch.ExceedsOneThird(a.sumStake(epoch, view.Log == LogRestored || view.IsWaived, func(answer Answer) bool {
+		return answer.IsRestored || answer.IsWaived
 	}))
 }
 

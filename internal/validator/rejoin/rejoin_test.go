@@ -268,20 +268,37 @@ func TestHeightAboveTheOwnPassedOnesNeedsAQuorumOfItsOwnEpoch(t *testing.T) {
 	require.False(t, found, "the firm with most of the next epoch's stake has not answered")
 }
 
-func TestOnlyARestoredValidatorCountsAWaiverOfAnUndecidedHeight(t *testing.T) {
+func TestRestoredStakeCountsOnlyIfItFitsBesideWaivedStake(t *testing.T) {
+	intact, waived, restored := buildAnswer(), buildAnswer(), buildAnswer()
+	waived.IsWaived = true
+	restored.IsRestored = true
 	for name, test := range map[string]struct {
-		log          LogState
-		waivedHeight uint64
-		mayVote      bool
+		log               LogState
+		isWaived, mayVote bool
+		answers           []Answer
 	}{
-		"undecided height": {LogRestored, localHeight + 1, false},
-		"decided height":   {LogRestored, localHeight, true},
-		"intact log":       {LogIntact, localHeight + 1, true},
+		"restored, with a waived peer":            {LogRestored, false, false, []Answer{intact, waived}},
+		"waived, with a restored peer":            {LogIntact, true, false, []Answer{intact, restored}},
+		"intact, with a waived and restored peer": {LogIntact, false, false, []Answer{waived, restored}},
+		"restored, with intact peers":             {LogRestored, false, true, []Answer{intact, intact}},
+		"waived, with a waived peer":              {LogIntact, true, true, []Answer{intact, waived}},
+		"intact, with waived peers":               {LogIntact, false, true, []Answer{waived, waived}},
 	} {
 		view := buildView(buildEpoch(t, 5, 1, 1, 1, 1), test.log)
-		waived := buildAnswer()
-		waived.WaivedHeight = test.waivedHeight
-		_, firstRound := findFences(buildAttempt(view, buildAnswer(), waived), view)
+		view.IsWaived = test.isWaived
+		_, firstRound := findFences(buildAttempt(view, test.answers...), view)
 		require.Equal(t, test.mayVote, firstRound != 0, name)
 	}
+}
+
+func TestWaivedAnswerYieldsOnlyToAnIntactOne(t *testing.T) {
+	view := buildView(buildEpoch(t, 5, 1, 1, 1, 1), LogRestored)
+	intact, waived, restored := buildAnswer(), buildAnswer(), buildAnswer()
+	waived.IsWaived = true
+	restored.IsRestored = true
+	attempt, peer := buildAttempt(view, restored), ledgertest.GetFirmName(1)
+	require.True(t, attempt.AddAnswer(view, peer, waived))
+	require.True(t, attempt.ShouldRequest(view, peer, localHeight))
+	require.False(t, attempt.AddAnswer(view, peer, waived) || attempt.AddAnswer(view, peer, restored))
+	require.True(t, attempt.AddAnswer(view, peer, intact))
 }

@@ -115,18 +115,8 @@ func (r *Rejoin) AnswerRequest(
 	for offset := range heightCount {
 		answer.PassedRounds = append(answer.PassedRounds, r.signer.CountPassedRounds(view.Height+1+offset))
 	}
-	if sender.Protocol >= wire.WaiverPeerProtocol {
-		answer.WaivedHeight = r.getWaivedHeight(view)
-	}
+	answer.IsWaived = sender.Protocol >= wire.WaiverPeerProtocol && r.isWaived(view)
 	r.env.SendControl(sender.Name, answer)
-}
-
-// getWaivedHeight returns the height through which the key signs on a waiver, or 0 if that height is decided.
-func (r *Rejoin) getWaivedHeight(view component.View) uint64 {
-	if height := max(r.waivedHeight, r.signerWaivedHeight); height > view.Height {
-		return height
-	}
-	return 0
 }
 
 // HandleAnswer records a peer's answer to the current attempt. One of protocol 1 has no PassedRounds.
@@ -139,7 +129,7 @@ func (r *Rejoin) HandleAnswer(view component.View, sender *peers.Peer, answer *w
 	}
 	reported := rejoin.Answer{
 		Height: answer.Height, PassedRounds: answer.PassedRounds,
-		IsRestored: answer.IsRestored, WaivedHeight: answer.WaivedHeight,
+		IsRestored: answer.IsRestored, IsWaived: answer.IsWaived,
 	}
 	if r.attempt.AddAnswer(r.buildChain(view), sender.Name, reported) {
 		for _, vote := range answer.Votes {

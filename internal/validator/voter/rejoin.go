@@ -34,8 +34,6 @@ type Rejoin struct {
 	sync   *component.LogSync[signinglog.Sequence]
 	// waivedHeight is the height through which the operator has accepted forgotten votes.
 	waivedHeight uint64
-	// signerWaivedHeight is the same for the remote signer's log, whose loss may have ended by a waiver.
-	signerWaivedHeight uint64
 
 	attempt     *rejoin.Attempt
 	nextNonce   uint64
@@ -164,8 +162,15 @@ func (r *Rejoin) getLogState(view component.View) rejoin.LogState {
 	return rejoin.LogIntact
 }
 
+// isWaived reports whether the key signs although it may have forgotten votes at undecided heights. A waiver by release
+// 0.4.0 has only waivedHeight.
+func (r *Rejoin) isWaived(view component.View) bool {
+	return r.signer.IsWaived() || view.Height < r.waivedHeight
+}
+
 func (r *Rejoin) buildChain(view component.View) rejoin.Chain {
 	chainView := rejoin.Chain{Now: view.Now, Height: view.Height, ProgressAt: view.ProgressAt, Log: r.getLogState(view)}
+	chainView.IsWaived = r.isWaived(view)
 	for offset := range r.env.PipelineDepth {
 		chainView.Epochs = append(chainView.Epochs, view.Epochs.GetAt(view.Height+1+offset))
 	}
@@ -285,6 +290,7 @@ func (r *Rejoin) PruneLog(appliedHeight uint64) {
 	if !r.hasRejoined() {
 		return
 	}
+	r.signer.EndWaiver(r.fence, appliedHeight)
 	wasLost := r.signer.IsLost()
 	if sequence := r.signer.Prune(appliedHeight); wasLost && !r.signer.IsLost() {
 		// The next vote may be far off, and until a sync a restart would find the log lost again.

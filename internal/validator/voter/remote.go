@@ -178,9 +178,12 @@ func (v *Voter) followSignerLoss(summary signinglog.Summary) {
 		v.remote.ballotFailure = nil // No ballot could clear it before the fence, which the peers need to know.
 		v.Rejoin.StartAttempt()
 	case strings.HasPrefix(v.signer.GetLossReason(), signerLossPrefix) && summary.AppliedHeight >= v.signer.GetFloor():
-		v.signer.AcceptLoss(0) // Nothing is signed through remote.floor. Until a sync, each session repeats this.
-		v.Rejoin.signerWaivedHeight = summary.Floor + v.env.PipelineDepth
+		// A signer of release 0.4.0 does not say whether a waiver has ended its loss. Nothing is signed through
+		// remote.floor. Until a sync, each session repeats this.
+		v.signer.AcceptLoss(0)
 		v.env.Emit(event.SigningLogClean{Fence: summary.Floor})
+	case summary.IsWaived && !v.signer.IsLost():
+		v.signer.AcceptLoss(0)
 	}
 }
 

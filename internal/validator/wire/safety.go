@@ -10,7 +10,7 @@ import (
 // A validator sends the messages of this file only while its lowest undecided height uses protocol 2.
 
 const (
-	// TypeWaivedAnswer is a RoundAnswer with a WaivedHeight. It goes only to peers with at least WaiverPeerProtocol.
+	// TypeWaivedAnswer is a RoundAnswer with IsWaived. It goes only to peers with at least WaiverPeerProtocol.
 	TypeWaivedAnswer Type = 84
 	// WaiverPeerProtocol is the first peer protocol with TypeWaivedAnswer.
 	WaiverPeerProtocol = 5
@@ -38,13 +38,13 @@ type RoundAnswer struct {
 	PassedRounds []int32
 	// IsRestored means that the sender's signing log is known to be a copy or an earlier state.
 	IsRestored bool
-	// WaivedHeight, unless 0, is the height through which the sender votes on an operator's waiver of a lost log.
-	WaivedHeight uint64
+	// IsWaived means that the sender votes on an operator's waiver of a lost log, so it may have passed further rounds.
+	IsWaived bool
 }
 
 // GetType implements Message.
 func (m *RoundAnswer) GetType() Type {
-	if m.WaivedHeight != 0 {
+	if m.IsWaived {
 		return TypeWaivedAnswer
 	}
 	return TypeRoundAnswer
@@ -58,16 +58,11 @@ func (m *RoundAnswer) EncodeTo(w *codec.Writer) {
 	for _, roundCount := range m.PassedRounds {
 		w.PutInt32(roundCount)
 	}
-	if m.WaivedHeight != 0 {
-		w.PutUint64(m.WaivedHeight)
-	}
 }
 
 func readWaivedAnswer(r *codec.Reader) *RoundAnswer {
 	m := readRoundAnswer(r)
-	if m.WaivedHeight = r.ReadUint64(); m.WaivedHeight == 0 {
-		r.Fail("waived rejoin answer has the waived height 0")
-	}
+	m.IsWaived = true
 	return m
 }
 
