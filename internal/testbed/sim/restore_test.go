@@ -104,6 +104,38 @@ func checkReadsInStallWithLostLogs(t *testing.T, endLoad func(scenario), servesR
 	require.False(t, servesReceipts(s.machines[2]))
 }
 
+// Only the stopped witness has decided the last block. One of the other two signers denies its precommit.
+func TestLateAnswerDoesNotConfirmTheHeightOfAStalledChain(t *testing.T) {
+	t.Parallel()
+	for _, isRestarted := range []bool{false, true} {
+		s := startScenario(t, newConfig(5, 4, 2))
+		s.waitUntilIdle()
+		restarted, faulty, delayed, witness := s.machines[0], s.machines[1], s.machines[2], s.machines[3]
+		restarted.kill()
+		height := s.history.getHeight()
+		s.dropVotes(func(to *machine, vote chain.Vote) bool {
+			return vote.Height > height && vote.Step == chain.StepPrecommit && to != witness
+		})
+		s.dropMessages(wire.TypeBlocksResponse, selectAllLinks)
+		s.waitUntil("the witness decides a block", time.Minute, func() bool { return witness.getHeight() > height })
+		witness.kill()
+		s.rewriteTo(restarted, func(from *machine, message wire.Message) wire.Message {
+			if answer, isAnswer := message.(*wire.RoundAnswer); isAnswer && from == faulty {
+				clear(answer.PassedRounds)
+			}
+			return message
+		})
+		s.dropMessages(wire.TypeRoundAnswer, func(from, _ *machine) bool { return from == delayed })
+		if isRestarted {
+			delayed.restart()
+		}
+		restarted.start()
+		s.runFor(30 * time.Second)
+		require.Equal(t, height, restarted.getHeight())
+		require.False(t, restarted.isReady())
+	}
+}
+
 // An answer with too low a height would give a rejoining peer too low a fence.
 func TestValidatorThatKeptOnlyItsSigningLogAnswersNoRejoinRequestUntilItHasCaughtUp(t *testing.T) {
 	t.Parallel()

@@ -55,7 +55,7 @@ const (
 	// LogRestored means that the log is, or may be, an earlier state of itself. Its stake counts toward a
 	// quorum only while all stake that is known to be restored or waived is at most one third.
 	LogRestored
-	// LogLost means that the log is missing or damaged. The validator does not answer, does not count itself and
+	// LogLost means that the log is missing or damaged. The validator only reports that, does not count itself and
 	// gets no round fence, so it uses none of the fault limit.
 	LogLost
 )
@@ -115,6 +115,8 @@ type Attempt struct {
 	membersEpoch *chain.Epoch
 	// isRequested holds the peers that have been asked since their recorded answer.
 	isRequested map[string]bool
+	// hasLostLog holds the peers that have reported a lost log instead of an answer.
+	hasLostLog map[string]bool
 	// quorumAt is when the responders and the validator first had a quorum.
 	quorumAt monotonic.Optional
 }
@@ -128,7 +130,9 @@ type member struct {
 
 // NewAttempt starts an attempt by the firm with name. nonce must never have been used with its key.
 func NewAttempt(name string, nonce uint64) *Attempt {
-	return &Attempt{Nonce: nonce, name: name, answers: map[string]Answer{}, isRequested: map[string]bool{}}
+	return &Attempt{
+		Nonce: nonce, name: name, answers: map[string]Answer{}, isRequested: map[string]bool{}, hasLostLog: map[string]bool{},
+	}
 }
 
 // ShouldRequest reports whether peer, whose latest frame named appliedHeight, has yet to give an answer that stands.
@@ -143,6 +147,9 @@ func (a *Attempt) ShouldRequest(view Chain, peer string, appliedHeight uint64) b
 
 // RecordRequest allows peer to lower the height of its answer once.
 func (a *Attempt) RecordRequest(peer string) { a.isRequested[peer] = true }
+
+// RecordLostLog records that peer cannot answer. It counts only for CanServeReads, and only until peer answers.
+func (a *Attempt) RecordLostLog(peer string) { a.hasLostLog[peer] = true }
 
 // AddAnswer records a peer's answer and reports whether it did. The first one stands, so that the fences do not
 // follow a moving chain. A provisional one yields only to a better one, and one above the local height only to a
@@ -247,8 +254,9 @@ func (a *Attempt) hasWaited(view Chain) bool {
 }
 
 // CanServeReads reports whether a validator with an intact log has caught up with a stalled chain, although too
-// few peers answer for a fence. Peers with lost logs do not answer; isCaughtUpWith reports whether one has
-// claimed, since this start, a height of at most view.Height.
+// few peers answer for a fence. A peer that has reported a lost or restored log completes the quorum if isCaughtUpWith
+// reports that it has claimed, since this start, a height of at most view.Height. A silent peer does not, since its
+// answer may only be late.
 //
 // The caller has checked that its key has precommitted no block at view.Height+1, and a responder counts only if it has
 // passed no round there. The signers of a certificate at that height would share a validator with the quorum that is
@@ -275,7 +283,7 @@ func (a *Attempt) isHeightConfirmed(view Chain, epoch *chain.Epoch, isCaughtUpWi
 	}
 	for _, validator := range epoch.Validators {
 		answer, hasAnswered := a.answers[validator.Name]
-		if (!hasAnswered || answer.IsRestored) && isCaughtUpWith(validator.Name) {
+		if (!hasAnswered && a.hasLostLog[validator.Name] || answer.IsRestored) && isCaughtUpWith(validator.Name) {
 			stake += validator.Stake
 		}
 	}

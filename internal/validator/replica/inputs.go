@@ -211,7 +211,11 @@ func (r *Replica) handleMessage(sender *peers.Peer, message wire.Message, arriva
 		if r.voter.Rejoin.AdmitRequest(view, sender) {
 			r.voter.Rejoin.AnswerRequest(view, sender, message, r.pipeline.ListVotesOf(sender.Name))
 			r.pipeline.RepeatAbstentions(sender)
+		} else {
+			r.voter.Rejoin.ReportLostLog(view, sender, message)
 		}
+	case *wire.LostLogAnswer:
+		r.voter.Rejoin.HandleLostLogAnswer(sender, message)
 	case *wire.RejoinAnswer:
 		return r.handleMessage(sender, &wire.RoundAnswer{RejoinAnswer: *message}, arrivalMs)
 	case *wire.RoundAnswer:

@@ -67,6 +67,21 @@ func (r *Rejoin) AdmitRequest(view component.View, sender *peers.Peer) bool {
 		r.canReportPassedRounds(view) && sender.TryServe(view.Now, rejoinAnswerCostBytes)
 }
 
+// ReportLostLog answers a request that AdmitRequest has refused, if a lost log is the reason.
+func (r *Rejoin) ReportLostLog(view component.View, sender *peers.Peer, request *wire.RejoinRequest) {
+	if r.getLogState(view) == rejoin.LogLost && sender.Protocol >= wire.WaiverPeerProtocol &&
+		sender.TryServe(view.Now, rejoinAnswerCostBytes) {
+		r.env.SendControl(sender.Name, &wire.LostLogAnswer{Nonce: request.Nonce})
+	}
+}
+
+// HandleLostLogAnswer records a peer's report to the current attempt.
+func (r *Rejoin) HandleLostLogAnswer(sender *peers.Peer, answer *wire.LostLogAnswer) {
+	if answer.Nonce == r.attempt.Nonce {
+		r.attempt.RecordLostLog(sender.Name)
+	}
+}
+
 // findHighestPassedHeight returns the highest height at which the key has passed a round, or the tip if that is
 // higher. It can be above the heights in flight if a process with a higher tip had the remote signer before.
 func (r *Rejoin) findHighestPassedHeight(view component.View) uint64 {

@@ -187,12 +187,13 @@ func TestStandbyGivesNoAnswerThatCannotHoldItsPassedRounds(t *testing.T) {
 // One peer answers, and may be faulty. The other does not answer, and its frames name the local height.
 func TestInAStallAPeerWithALostLogConfirmsTheHeightButAStandbyDoesNot(t *testing.T) {
 	for name, test := range map[string]struct {
-		probe       *wire.Probe
-		servesReads bool
+		probe                    *wire.Probe
+		reportsLoss, servesReads bool
 	}{
-		"lost log":     {&wire.Probe{BaseHeight: 1, FenceHeight: component.InfiniteFence}, true},
-		"standby":      {&wire.Probe{BaseHeight: 1, FenceHeight: component.StandbyFence}, false},
-		"no probe yet": {nil, false},
+		"lost log":     {&wire.Probe{BaseHeight: 1, FenceHeight: component.InfiniteFence}, true, true},
+		"late answer":  {&wire.Probe{BaseHeight: 1, FenceHeight: component.InfiniteFence}, false, false},
+		"standby":      {&wire.Probe{BaseHeight: 1, FenceHeight: component.StandbyFence}, true, false},
+		"no probe yet": {nil, true, false},
 	} {
 		f := newFixture(t, chain.ProtocolV2)
 		answer := &wire.RoundAnswer{PassedRounds: []int32{0}}
@@ -201,6 +202,9 @@ func TestInAStallAPeerWithALostLogConfirmsTheHeightButAStandbyDoesNot(t *testing
 		f.table.UpdateRelays(f.View, nil)
 		peer := f.table.AddPeer(f.View, ledgertest.GetFirmName(2))
 		f.table.RecordFrame(f.View, peer, f.View.Height)
+		if test.reportsLoss {
+			f.voter.Rejoin.HandleLostLogAnswer(peer, new(wire.LostLogAnswer))
+		}
 		if test.probe != nil {
 			f.table.HandleProbe(f.View, peer, test.probe)
 		}

@@ -252,6 +252,7 @@ func TestInAStallNoClientGetsAnAnswerBelowAHeightThatMayHaveACertificate(t *test
 		f.table.UpdateRelays(f.View, nil)
 		lost := f.table.AddPeer(f.View, ledgertest.GetFirmName(2))
 		f.table.HandleProbe(f.View, lost, &wire.Probe{BaseHeight: 1, FenceHeight: component.InfiniteFence})
+		f.voter.Rejoin.HandleLostLogAnswer(lost, new(wire.LostLogAnswer))
 		f.View.Now += time.Minute
 		f.voter.Rejoin.Advance(f.View, f.table)
 		require.Equal(t, test.isAnswerAllowed, f.voter.Rejoin.CanAnswerClients(f.View), name)

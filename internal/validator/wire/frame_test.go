@@ -79,7 +79,7 @@ func listSampleMessages() []Message {
 		&BlocksRequest{7, 64}, &BlocksResponse{7, []EncodedBlock{{data, data[1:]}}}, &RejoinRequest{1},
 		&RejoinAnswer{1, 7, []chain.Vote{vote}},
 		&RoundAnswer{RejoinAnswer{1, 7, []chain.Vote{vote}}, []int32{2, 0}, true, false},
-		&RoundAnswer{RejoinAnswer{1, 7, []chain.Vote{vote}}, []int32{2, 0}, false, true}, &Abstention{7, 2},
+		&RoundAnswer{RejoinAnswer{1, 7, []chain.Vote{vote}}, []int32{2, 0}, false, true}, &Abstention{7, 2}, &LostLogAnswer{1},
 		&Tip{7, chain.Hash{1}}, &ConflictingCommit{commit}, &Fork{First: commit, Second: commit},
 		&Fork{commit, commit, chain.NewAncestryCertificate(3, chain.Hash{1}, &chain.AncestryProof{
 			Descendant: commit, Headers: []*chain.Header{commit.Header}, StateProof: data, Path: []chain.Hash{{2}},

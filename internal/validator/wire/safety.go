@@ -12,13 +12,16 @@ import (
 const (
 	// TypeWaivedAnswer is a RoundAnswer with IsWaived. It goes only to peers with at least WaiverPeerProtocol.
 	TypeWaivedAnswer Type = 84
-	// WaiverPeerProtocol is the first peer protocol with TypeWaivedAnswer.
+	// TypeLostLogAnswer does too, under every protocol of the chain.
+	TypeLostLogAnswer Type = 130
+	// WaiverPeerProtocol is the first peer protocol with these two.
 	WaiverPeerProtocol = 5
 )
 
 func init() {
 	registerReader(TypeRoundAnswer, readRoundAnswer)
 	registerReader(TypeWaivedAnswer, readWaivedAnswer)
+	registerReader(TypeLostLogAnswer, func(r *codec.Reader) *LostLogAnswer { return &LostLogAnswer{r.ReadUint64()} })
 	registerReader(TypeAbstention, readAbstention)
 	registerReader(TypeTip, func(r *codec.Reader) *Tip { return &Tip{r.ReadUint64(), chain.ReadHash(r)} })
 	registerReader(TypeConflictingCommit, func(r *codec.Reader) *ConflictingCommit {
@@ -85,6 +88,15 @@ func readRound(r *codec.Reader) int32 {
 	}
 	return round
 }
+
+// LostLogAnswer answers a RejoinRequest if the sender has lost its signing log, and so cannot state its rounds.
+type LostLogAnswer struct{ Nonce uint64 }
+
+// GetType implements Message.
+func (*LostLogAnswer) GetType() Type { return TypeLostLogAnswer }
+
+// EncodeTo implements Message.
+func (m *LostLogAnswer) EncodeTo(w *codec.Writer) { w.PutUint64(m.Nonce) }
 
 // Abstention says that its sender signs nothing more at Height through Round. It is never relayed and needs no
 // signature, since the connection identifies the sender.
