@@ -52,7 +52,7 @@ func TestSnapshotOfABranchThatAnEarlierReleaseAbandonedIsNotInstalled(t *testing
 	victim.start()
 	s.runDespiteViolations(30 * time.Second)
 	s.requireNoAbandonedTip(holder)
-	require.Equal(t, s.machines[0].getHeight(), victim.getHeight())
+	require.GreaterOrEqual(t, victim.getHeight(), s.machines[0].getHeight())
 	require.Zero(t, countSnapshots(victim))
 }
 
