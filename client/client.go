@@ -178,7 +178,13 @@ func (c *Client) AdvanceHeight(height uint64) { c.responses.advanceHeight(height
 //
 // Memo and Details are encrypted for the two parties, and the receipt has them in that form; see GetKeyring.
 func (c *Client) SubmitAsync(operation Operation, onResult func(*Receipt, error)) error {
-	return c.encryptAndEnqueue(operation, caller{receivedAt: time.Now(), onResult: onResult})
+	return c.SubmitAsyncWithDeadline(time.Time{}, operation, onResult)
+}
+
+// SubmitAsyncWithDeadline is SubmitAsync for a caller that waits only until deadline, unless that is zero. It has the
+// effect of the deadline of Submit's context, but onResult may come later.
+func (c *Client) SubmitAsyncWithDeadline(deadline time.Time, operation Operation, onResult func(*Receipt, error)) error {
+	return c.encryptAndEnqueue(operation, caller{receivedAt: time.Now(), deadline: deadline, onResult: onResult})
 }
 
 // WaitForCapacity blocks while SubmitAsync would return ErrQueueFull.
@@ -198,7 +204,8 @@ func (c *Client) WaitForCapacity(ctx context.Context) error {
 
 // Submit is the blocking form of SubmitAsync. If ctx ends first, it returns a *PendingError, and the
 // submission continues until Config.Timeout; or ErrQueueFull, if the operation was not yet queued. A retry after
-// ctx's deadline or Config.Timeout shares the batch of the earlier call, and may get its receipt.
+// ctx's deadline or Config.Timeout shares the batch of the earlier call, and may get its receipt. A member at its
+// volume sends only what can get a receipt before both; see VolumeError.
 func (c *Client) Submit(ctx context.Context, operation Operation) (*Receipt, error) {
 	var receipt *Receipt
 	done := make(chan error, 1)

@@ -11,6 +11,7 @@ import (
 
 	"connectrpc.com/connect"
 
+	"github.com/wickerline/wickerline/internal/sdk/submission"
 	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
@@ -57,6 +58,11 @@ func (e *PendingError) Error() string {
 	}
 	return fmt.Sprintf("outcome unknown for signer %s, id %q (%v); %s", e.Key.Signer, e.Key.ID, e.Cause, advice)
 }
+
+// VolumeError means that the member is at its quota volume, whose refill cannot pay for an operation in time. As the
+// Cause of a PendingError it has ended a queued operation. By itself it means that the call has sent nothing; an earlier
+// submission of the same ID keeps its outcome.
+type VolumeError = submission.VolumeError
 
 // refusedCopyAdvice replaces the usual advice where an immediate repeat of the operation would be refused too.
 var refusedCopyAdvice = map[Reason]string{

@@ -69,7 +69,8 @@ func (c *Client) tryPrepare(operation *Operation, receivedAt time.Time) (isDone 
 	return c.encryptor.tryPrepare(operation, receivedAt)
 }
 
-func (c *Client) fetchPrerequisites(ctx context.Context, operation *Operation, receivedAt time.Time) error {
+func (q *keyQueue) fetchPrerequisites(ctx context.Context, operation *Operation, receivedAt time.Time) error {
+	c := q.client
 	if c.protocol.needsEpoch(operation, receivedAt) {
 		return c.protocol.fetchEpoch(ctx)
 	}
@@ -143,7 +144,7 @@ func (q *keyQueue) tryForward(ctx context.Context, next *queuedOperation) (isDon
 	if isDone && err == nil {
 		err = c.resolver.submitEncrypted(next.operation, next.caller)
 	} else if !isDone {
-		err = c.fetchPrerequisites(ctx, &next.operation, next.receivedAt)
+		err = q.fetchPrerequisites(ctx, &next.operation, next.receivedAt)
 	}
 	return isDone, err
 }

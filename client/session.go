@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,6 +22,9 @@ const maxSessionQueue = 1 << 16
 
 // writeGatherDelay follows a write during which a further request was queued, so that a busy session fills its packets.
 const writeGatherDelay = time.Millisecond
+
+// volumeRefusalText is in the message with which validators of every release refuse a member without volume.
+const volumeRefusalText = " is at its quota volume"
 
 // session is one SubmitStream call, with a goroutine for each direction.
 type session struct {
@@ -143,6 +147,9 @@ func classifyRefusal(refusal *RefusalError) submission.RefusalKind {
 		apiv1.RefusalCode_REFUSAL_CODE_INTERNAL:
 		return submission.RefusalExpired
 	case apiv1.RefusalCode_REFUSAL_CODE_OVERLOADED:
+		if strings.Contains(refusal.Message, volumeRefusalText) {
+			return submission.RefusalAtVolume
+		}
 		return submission.RefusalOverloaded
 	case apiv1.RefusalCode_REFUSAL_CODE_MALFORMED:
 		return submission.RefusalMalformed

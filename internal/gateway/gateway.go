@@ -86,6 +86,7 @@ type Gateway struct {
 	scrapes         *semaphore.Weighted
 	connectionCount atomic.Int64
 	metrics         metrics
+	volumeLogLimit  rate.Sometimes
 	// servingCtx is that of Serve. It ends when the stop begins.
 	servingCtx context.Context
 }
@@ -109,6 +110,7 @@ func New(config Config) *Gateway {
 		config: config, client: config.Importer.Client, importer: importer.New(config.Importer),
 		memory: semaphore.NewWeighted(memoryBudgetBytes), statements: semaphore.NewWeighted(maxStatements),
 		scrapes: semaphore.NewWeighted(maxScrapes), metrics: newMetrics(), suspensions: suspension.Monitor{Client: config.Importer.Client},
+		volumeLogLimit: rate.Sometimes{Interval: failureLogInterval},
 	}
 	g.keys = newKeyMonitor(&g.config, g.importer)
 	return g

@@ -3,11 +3,13 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
 	"time"
 
+	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 )
@@ -91,6 +93,9 @@ func (g *Gateway) settlePayments(
 	})
 	if err != nil {
 		return err
+	}
+	if refused, isAtVolume := errors.AsType[*client.VolumeError](summary.StopCause); isAtVolume {
+		g.volumeLogLimit.Do(func() { g.config.Logger.Warn("payments exceed the firm's volume", "error", refused.Refusal) })
 	}
 	if summary.Outcomes[importer.OutcomeHeld] > 0 {
 		holdCtx, cancelHolds := g.startWait(ctx, time.Until(s.deadline))

@@ -51,6 +51,18 @@ export class QueueFullError extends Error {
 }
 
 /**
+ * The firm is at its quota volume, whose refill cannot pay for a call in time. As the cause of a PendingError it has
+ * ended a queued call. By itself it means that the call has sent nothing; an earlier submission keeps its outcome.
+ */
+export class VolumeError extends Error {
+  override name = "VolumeError";
+
+  constructor(refusal: Error | undefined) {
+    super(`the firm's quota volume cannot pay for the operations in time: ${refusal?.message}`, { cause: refusal });
+  }
+}
+
+/**
  * An operation has a memo or details, and the client lacks its firm's encryption key. Under any other key the firm's
  * other systems could not read them. Nothing was sent, and an earlier submission of the same ID keeps its outcome.
  */

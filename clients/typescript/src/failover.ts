@@ -8,7 +8,7 @@ import { PendingError } from "./pending_error.js";
 const POLL_INTERVAL_MS = 20;
 const MAX_BACKOFF_MS = 1000;
 /** How many validators must give a NonRetryableError, since one may be misconfigured or faulty. */
-const NON_RETRYABLE_LIMIT = 3;
+export const NON_RETRYABLE_LIMIT = 3;
 /** How long a call that has one answer asks further endpoints for a second, once its attempts are overdue. */
 const CONFIRMATION_TIMEOUT_MS = 1000;
 /** How long an endpoint that has not given such a second answer, or has refused a submission, is remembered. */

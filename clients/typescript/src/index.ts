@@ -21,6 +21,7 @@ export {
   UnpublishedMemoError,
   UnreadableOriginalError,
   VerificationError,
+  VolumeError,
 } from "./errors.js";
 export type { ReadBound } from "./freshness.js";
 export { parseGenesis, type Genesis } from "./genesis.js";

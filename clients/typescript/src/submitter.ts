@@ -3,8 +3,8 @@ import { decode } from "./codec.js";
 import { setDeadlineTimer } from "./deadlines.js";
 import { confirmEndedEpochs } from "./ended_epochs.js";
 import { NonRetryableError, QueueFullError, RefusalError, requireFormat, requireProof } from "./errors.js";
-import { BatchExpiredError } from "./endpoint.js";
-import type { Attempt } from "./failover.js";
+import { BatchExpiredError, type Endpoint } from "./endpoint.js";
+import { NON_RETRYABLE_LIMIT, type Attempt } from "./failover.js";
 import type { SigningKey } from "./keys.js";
 import { expandReceipts, type SubmitResponse } from "./messages.js";
 import type { Network } from "./network.js";
@@ -16,12 +16,23 @@ import { PendingError, RefusedCopyError } from "./pending_error.js";
 import { IDENTITY_PROTOCOL_VERSION } from "./protocol.js";
 import type { Receipt } from "./receipt.js";
 import { SendWindow, SLOW_LINK_DELAY_MS } from "./send_window.js";
+import {
+  computeMaxWaitMs,
+  isVolumeRefusal,
+  OPERATION_WEIGHT_BYTES,
+  VOLUME_PAUSE_MS,
+  VolumeLimit,
+  type VolumeDemand,
+} from "./volume_limit.js";
 
 export const BATCH_LIFETIME_MS = 60_000;
 /** The bytes of a batch without its operations and the name of its signer. */
 const BATCH_OVERHEAD_BYTES = 142 + BATCH_NONCE_BYTES;
 /** An eighth of a firm's default limit of concurrent requests, which its other clients share. */
 const MAX_OUTSTANDING_BATCHES = 32;
+/** It replaces MAX_OUTSTANDING_BATCHES for batches that wait for the volume, of which few are admitted at a time. */
+const MAX_BATCHES_AT_VOLUME = 8;
+const LATE_CALL_CHECK_INTERVAL_MS = 100;
 const MAX_PENDING_OPERATIONS = 65_536;
 /** Further refusals of one batch come from the same endpoints, since too few others answer. */
 const MAX_SHARED_REFUSALS = 3;
@@ -29,19 +40,20 @@ const MIN_HEDGE_DELAY_MS = 300;
 const INITIAL_LATENCY_MS = 1000;
 
 /** The operations of one call, which stay together in one batch. */
-interface Submission {
+interface Submission extends VolumeDemand {
+  receivedAtMs: number;
   operations: readonly Operation[];
   byteCount: number;
   deadlineMs: number;
   /** The best receipt so far of each operation: a final one, or else that of a refused copy. */
   receipts: (Receipt | undefined)[];
   /** Its latest batch. Before it is sent, that is the batch of the call that it repeats. */
-  position?: CopyPosition;
+  position: CopyPosition | undefined;
   /** Whether its caller has had an answer. */
   isFinished: boolean;
   /** Whether it needs a batch of its own, since validators have refused one that it shared. */
   isIsolated?: boolean;
-  /** Whether a copy of that shared batch was not refused. */
+  /** Whether a copy of an earlier batch may execute. */
   mayHaveExecuted?: boolean;
   /** The failure of its latest attempt. */
   lastError: unknown;
@@ -78,6 +90,8 @@ function needsOwnBatch({ operations, isIsolated = false }: Submission): boolean 
 /** Signs the operations that are waiting as one batch, with a bounded number of batches outstanding. */
 export class Submitter {
   readonly #queue: Submission[] = [];
+  /** Accepts and rejects pass the payments that wait for the volume, whose deadlines are later. */
+  readonly #answerQueue: Submission[] = [];
   /** Cancels have batches of their own, which the ledger admits when the firm's other batches wait for its quota. */
   readonly #cancelQueue: Submission[] = [];
   /** Withdraws, and cancels with approvals, may wait for that quota too. */
@@ -87,7 +101,15 @@ export class Submitter {
   readonly #outstandingQueues: Submission[][] = [];
   readonly #abandoned = new AbandonedCopies();
   readonly #window = new SendWindow();
+  readonly #volume = new VolumeLimit();
+  /** The weight of the calls without a result, for each queue that waits for the volume, in sending order. */
+  readonly #pendingWeights = new Map([
+    [this.#answerQueue, 0],
+    [this.#queue, 0],
+  ]);
   readonly #maxOperationBytes: number;
+  #volumePauseEndMs = 0;
+  #volumeTimer: NodeJS.Timeout | undefined;
   #pendingOperationCount = 0;
   #isFlushScheduled = false;
   #meanLatencyMs: number | undefined;
@@ -125,29 +147,57 @@ export class Submitter {
         `the limit of ${MAX_PENDING_OPERATIONS} operations without a result is reached; retry later`,
       );
     }
-    this.#pendingOperationCount += count;
+    const canonical = encodings.map((encoded) => decode(encoded, readOperation));
+    const position = this.#abandoned.takePosition(canonical);
+    const receivedAtMs = performance.now();
+    const chainTimeMs = this.network.verifier.getChainTimeMs();
+    const demand = {
+      weight: byteCount + count * OPERATION_WEIGHT_BYTES,
+      latestSendAtMs:
+        receivedAtMs + computeMaxWaitMs(canonical, deadlineMs - receivedAtMs, chainTimeMs, this.#latencyMs),
+    };
+    const queue = this.#selectQueue(canonical);
+    const needsVolume = !position && this.#pendingWeights.has(queue);
+    if (needsVolume && !this.#volume.admitCall(receivedAtMs, this.#sumWeightThrough(queue), demand))
+      throw this.#volume.error;
+    this.#addPending(queue, count, demand.weight);
     let timer: NodeJS.Timeout | undefined;
     try {
       return await new Promise<Receipt[]>((resolve, reject) => {
-        const canonical = encodings.map((encoded) => decode(encoded, readOperation));
         const remaining = [...finalReceipts];
         const receipts = operations.map(({ id }) =>
           remaining[0]?.operation.id === id ? remaining.shift() : undefined,
         );
         const state = { receipts, isFinished: false, lastError: new Error("no validator has answered in time") };
-        const submission: Submission = { ...state, operations: canonical, byteCount, deadlineMs, resolve, reject };
-        submission.position = this.#abandoned.takePosition(canonical);
+        const call = { operations: canonical, byteCount, receivedAtMs, deadlineMs, resolve, reject };
+        const submission: Submission = { ...state, ...call, ...demand, position };
         // The calls that share a batch have different deadlines.
         timer = setDeadlineTimer(deadlineMs, () =>
           this.#rejectSubmission(submission, new PendingError([], submission.lastError)),
         );
-        this.#selectQueue(submission).push(submission);
+        queue.push(submission);
         this.#scheduleFlush();
       });
     } finally {
       clearTimeout(timer);
-      this.#pendingOperationCount -= count;
+      this.#addPending(queue, -count, -demand.weight);
     }
+  }
+
+  get #latencyMs(): number {
+    return this.#meanLatencyMs ?? INITIAL_LATENCY_MS;
+  }
+
+  #addPending(queue: Submission[], operationCount: number, weight: number): void {
+    this.#pendingOperationCount += operationCount;
+    const pendingWeight = this.#pendingWeights.get(queue);
+    if (pendingWeight !== undefined) this.#pendingWeights.set(queue, pendingWeight + weight);
+  }
+
+  /** Returns the pending weight of a queue that waits for the volume, with that of the calls that pass it. */
+  #sumWeightThrough(queue: Submission[]): number {
+    const answerWeight = this.#pendingWeights.get(this.#answerQueue)!;
+    return queue === this.#answerQueue ? answerWeight : answerWeight + this.#pendingWeights.get(queue)!;
   }
 
   #scheduleFlush(): void {
@@ -155,15 +205,59 @@ export class Submitter {
     this.#isFlushScheduled = true;
     setImmediate(() => {
       this.#isFlushScheduled = false;
+      const nowMs = performance.now();
       // Each queue has its own quota in the ledger, and so may always have one outstanding batch.
       const outstanding = this.#outstandingQueues;
-      const hasCapacity = () => outstanding.length < MAX_OUTSTANDING_BATCHES && this.#window.hasCapacity;
-      for (const queue of [this.#queue, this.#cancelQueue, this.#withdrawQueue, this.#changeQueue]) {
+      for (const queue of [...this.#pendingWeights.keys(), this.#cancelQueue, this.#withdrawQueue, this.#changeQueue]) {
+        const isAtVolume = this.#pendingWeights.has(queue) && this.#volume.isActive(nowMs);
+        if (isAtVolume && nowMs < this.#volumePauseEndMs) continue;
+        const maxBatchCount = isAtVolume ? MAX_BATCHES_AT_VOLUME : MAX_OUTSTANDING_BATCHES;
+        const hasCapacity = () => outstanding.length < maxBatchCount && this.#window.hasCapacity;
         while (queue.length > 0 && (hasCapacity() || !outstanding.includes(queue))) {
           void this.#sendBatch(queue);
         }
       }
     });
+  }
+
+  /** Queues the calls of a batch that validators have refused for the volume again, for new batches. */
+  #waitForVolume(queue: Submission[], submissions: readonly Submission[]): void {
+    for (const submission of submissions) {
+      Object.assign(submission, { position: undefined, mayHaveExecuted: true });
+      queue.push(submission);
+    }
+    queue.sort((left, right) => left.receivedAtMs - right.receivedAtMs);
+    this.#volumePauseEndMs = performance.now() + VOLUME_PAUSE_MS;
+    if (!this.#volumeTimer) this.#dropLateCalls();
+  }
+
+  /** Ends the queued calls that the volume cannot serve in time, and repeats that for as long as it is the limit. */
+  #dropLateCalls(): void {
+    const queues = [...this.#pendingWeights.keys()];
+    const queued = queues.flat().filter(({ isFinished }) => !isFinished);
+    for (const late of this.#volume.selectLateCalls(performance.now(), queued)) {
+      this.#rejectSubmission(late, new PendingError([], this.#volume.error));
+    }
+    for (const queue of queues) {
+      for (const submission of queue.splice(0)) if (!submission.isFinished) queue.push(submission);
+    }
+    this.#scheduleFlush();
+    // The deadline timers of the calls keep the process alive.
+    this.#volumeTimer = this.#volume.isActive(performance.now())
+      ? setTimeout(() => this.#dropLateCalls(), LATE_CALL_CHECK_INTERVAL_MS).unref()
+      : undefined;
+  }
+
+  /**
+   * Takes a refusal for the volume, and reports whether the limit applies. One validator may be faulty, so that needs
+   * the refusals of several, or a second one of the same. witnesses holds the earlier ones of the same batch.
+   */
+  async #confirmVolumeLimit(attempt: Attempt, refusal: Error, witnesses: Set<Endpoint>): Promise<boolean> {
+    const isRepeated = witnesses.has(attempt.endpoint);
+    if (witnesses.add(attempt.endpoint).size < NON_RETRYABLE_LIMIT && !isRepeated) return false;
+    const header = await this.network.fetchLatestHeader(attempt).catch(() => undefined);
+    if (header) this.#volume.recordRefusal(performance.now(), header.height, this.#latencyMs, refusal);
+    return this.#volume.isActive(performance.now());
   }
 
   #takeSubmissions(queue: Submission[]): Submission[] {
@@ -175,7 +269,11 @@ export class Submitter {
       return retries;
     }
     let [operationCount, byteCount] = [0, 0];
-    const maxBytes = Math.min(this.#maxOperationBytes, this.#window.maxBatchBytes);
+    const maxBytes = Math.min(
+      this.#maxOperationBytes,
+      this.#window.maxBatchBytes,
+      this.#volume.getMaxBatchBytes(performance.now()),
+    );
     const excessIndex = queue.findIndex((next, index) => {
       if (index > 0 && (next.position || needsOwnBatch(next) || needsOwnBatch(queue[0]!))) return true;
       operationCount += next.operations.length;
@@ -189,8 +287,7 @@ export class Submitter {
     const submissions = this.#takeSubmissions(queue);
     const { verifier } = this.network;
     const { minBlockIntervalMs } = verifier.getLatestEpoch().parameters;
-    const hedgeDelayMs =
-      Math.max(2 * (this.#meanLatencyMs ?? INITIAL_LATENCY_MS), MIN_HEDGE_DELAY_MS) + minBlockIntervalMs;
+    const hedgeDelayMs = Math.max(2 * this.#latencyMs, MIN_HEDGE_DELAY_MS) + minBlockIntervalMs;
     const deadlineMs = Math.max(...submissions.map((submission) => submission.deadlineMs));
     const earlierCopy = submissions[0]!.position?.copy;
     const reused = earlierCopy && {
@@ -199,6 +296,8 @@ export class Submitter {
     };
     let signed: SentCopy | undefined = reused;
     let refusalCount = 0;
+    const volumeWitnesses = new Set<Endpoint>();
+    let isAtVolume = false;
     this.#outstandingQueues.push(queue);
     const byteCount = submissions.reduce((sum, submission) => sum + submission.byteCount, 0);
     this.#window.outstandingBytes += byteCount;
@@ -227,9 +326,17 @@ export class Submitter {
           );
           // The link to the next endpoint may be faster.
           if (maxPingDelayMs > SLOW_LINK_DELAY_MS) endpoint.recordFailure();
+          if (this.#pendingWeights.has(queue)) {
+            const weight = submissions.reduce((sum, submission) => sum + submission.weight, 0);
+            this.#volume.recordResult(startedAtMs, weight, this.#sumWeightThrough(this.#queue));
+          }
           this.#deliverReceipts(sent, receipts);
         } catch (error) {
           for (const submission of sent.offsets.keys()) submission.lastError = error;
+          if (isVolumeRefusal(error) && this.#pendingWeights.has(queue)) {
+            isAtVolume ||= await this.#confirmVolumeLimit(attempt, error, volumeWitnesses);
+            if (isAtVolume) return;
+          }
           // A retry may have what the earlier call lacked, and the refusal may concern another call of that batch.
           if (sent === reused && (error instanceof NonRetryableError || error instanceof BatchExpiredError)) {
             if (signed === reused) signed = undefined;
@@ -244,7 +351,8 @@ export class Submitter {
         }
       });
       const unfinished = submissions.filter(({ isFinished }) => !isFinished);
-      this.#isolateSubmissions(unfinished, true);
+      if (isAtVolume) this.#waitForVolume(queue, unfinished);
+      else this.#isolateSubmissions(unfinished, true);
     } catch (error) {
       if (submissions.length > 1 && isMalformed(error instanceof PendingError ? error.cause : error)) {
         this.#isolateSubmissions(submissions, error instanceof PendingError);
@@ -261,14 +369,17 @@ export class Submitter {
   /** Queues each call of a refused batch for a batch of its own, since the cause may lie in one of them. */
   #isolateSubmissions(submissions: readonly Submission[], mayHaveExecuted: boolean): void {
     for (const submission of submissions.toReversed()) {
-      Object.assign(submission, { isIsolated: true, mayHaveExecuted, position: undefined });
-      this.#selectQueue(submission).unshift(submission);
+      Object.assign(submission, { isIsolated: true, position: undefined });
+      submission.mayHaveExecuted ||= mayHaveExecuted;
+      this.#selectQueue(submission.operations).unshift(submission);
     }
   }
 
-  #selectQueue({ operations }: Submission): Submission[] {
+  #selectQueue(operations: readonly Operation[]): Submission[] {
     if (operations.every(({ kind, approvals }) => kind === "cancel" && !approvals?.length)) return this.#cancelQueue;
     if (operations.every(({ kind }) => kind === "cancel" || kind === "withdraw")) return this.#withdrawQueue;
+    const hasOnlyAnswers = operations.every(({ kind }) => kind === "accept" || kind === "reject");
+    if (hasOnlyAnswers && this.#volume.isActive(performance.now())) return this.#answerQueue;
     return operations.every(({ kind }) => kind === "govern") ? this.#changeQueue : this.#queue;
   }
 

@@ -52,6 +52,8 @@ type Options struct {
 	ReserveMemory func(byteCount int) error
 	// OnProgress, if not nil, receives the number of payments read so far.
 	OnProgress func(paymentCount int)
+	// OnVolumeWait, if not nil, receives the cause when payments first wait for the firm's volume beyond a timeout.
+	OnVolumeWait func(error)
 }
 
 // hasLedgerDeadline reports whether the ledger enforces a deadline of payment. It cannot for a return.

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -130,14 +131,12 @@ func (r *run) resendReturn(ctx context.Context, i *instruction, receipt *client.
 	if err != nil || !isDue {
 		return height, err
 	}
-	operation, err := r.buildOperation(i)
-	if err == nil {
-		operation.ID, operation.Keys = deriveResentID(r.scheme, i), chain.IdempotencyKeys{}
-		err = r.checkDeadline(i)
-	}
-	if err == nil {
-		receipt, err = r.payer.Submit(ctx, operation)
-	}
+	receipt, err = r.queue.submitAndWait(ctx, func() (client.Operation, error) {
+		operation, err := r.buildOperation(i)
+		operation.ID = deriveResentID(r.scheme, i)
+		operation.Keys = chain.IdempotencyKeys{}
+		return operation, cmp.Or(err, r.checkDeadline(i))
+	})
 	if err != nil {
 		return height, err
 	}

@@ -39,6 +39,7 @@ type run struct {
 	// submitCtx ends when nothing further is to be submitted.
 	submitCtx      context.Context
 	stopSubmitting context.CancelCauseFunc
+	queue          *VolumeQueue
 	bindings       *semaphore.Weighted
 	shortAccounts  shortAccounts
 }
@@ -56,7 +57,8 @@ type submission struct {
 }
 
 // Submit settles the payments of a file without problems, and calls onResult for each, in the file's order. When ctx
-// ends or a payment times out, the remaining payments are reported as not submitted.
+// ends or a payment times out, the remaining payments are reported as not submitted. Without a deadline in
+// ctx, payments wait for the firm's volume as long as necessary.
 func (f *File) Submit(ctx context.Context, onResult func(*Result) error) (Summary, error) {
 	summary := Summary{Outcomes: make(map[string]int)}
 	r, err := f.startRun(ctx)
@@ -101,6 +103,7 @@ func (f *File) startRun(ctx context.Context) (*run, error) {
 	}
 	r.startHeight = r.payer.GetVerifiedHeight()
 	r.submitCtx, r.stopSubmitting = context.WithCancelCause(ctx)
+	r.queue = NewVolumeQueue(r.submitCtx, r.payer, f.options.OnVolumeWait)
 	if err := f.cancelSiblingMarkers(ctx); err != nil {
 		r.stopSubmitting(err)
 	}
@@ -281,20 +284,15 @@ func (r *run) sendOperation(ctx context.Context, s *submission) {
 			}()
 		}
 	}
-	operation, err := r.buildOperation(s.instruction)
-	if err == nil && operation.Kind == chain.KindTransfer && r.options.hasLedgerDeadline(&s.Payment) {
-		operation, err = r.buildGroup(ctx, []*instruction{s.instruction}) // Unlike a transfer, it has an expiry.
-	}
-	for err == nil {
-		if err = cmp.Or(r.submitCtx.Err(), r.checkDeadline(s.instruction)); err == nil {
-			err = r.payer.SubmitAsync(operation, onReceipt)
+	buildAttempt := func() (client.Operation, error) {
+		operation, err := r.buildOperation(s.instruction)
+		if err == nil && operation.Kind == chain.KindTransfer && r.options.hasLedgerDeadline(&s.Payment) {
+			operation, err = r.buildGroup(ctx, []*instruction{s.instruction}) // Unlike a transfer, it has an expiry.
 		}
-		if !errors.Is(err, client.ErrQueueFull) {
-			break
-		}
-		err = r.payer.WaitForCapacity(r.submitCtx)
+		return operation, cmp.Or(err, r.checkDeadline(s.instruction))
 	}
-	if err != nil {
-		r.finishSubmission(s, Status{Outcome: OutcomeNotSubmitted}, err)
-	}
+	r.queue.SubmitOperation(&QueuedOperation{
+		Build: buildAttempt, OnResult: onReceipt,
+		OnUnsent: func(err error) { r.finishSubmission(s, Status{Outcome: OutcomeNotSubmitted}, err) },
+	})
 }

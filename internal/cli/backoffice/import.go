@@ -272,6 +272,7 @@ func validateFile(
 	defer input.Close()
 	progress := display.NewProgressPrinter(command)
 	options.OnProgress = func(paymentCount int) { progress.PrintProgress("validated %d payments", paymentCount) }
+	options.OnVolumeWait = func(cause error) { display.PrintVolumeWait(command, cause) }
 	return m.Validate(command.Context(), input, options)
 }
 

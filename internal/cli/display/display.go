@@ -114,3 +114,8 @@ func (p *progressPrinter) PrintProgress(format string, arguments ...any) {
 		fmt.Fprintf(p.output, format+"\n", arguments...)
 	}
 }
+
+// PrintVolumeWait explains why a command that sends a file has become slow.
+func PrintVolumeWait(command *cobra.Command, cause error) {
+	command.PrintErrln("the remaining operations wait for the firm's volume:", FormatError(cause))
+}

@@ -46,6 +46,7 @@ type submissionResult struct {
 
 func submitOperations(
 	ctx context.Context, session *connection.Session, operations []client.Operation, expected client.Outcome,
+	onVolumeWait func(error),
 ) *outcomeTally {
 	tally := &outcomeTally{Outcomes: map[string]int{}, expected: expected, isCancelled: map[string]bool{}}
 	startHeight := session.GetVerifiedHeight()
@@ -85,24 +86,27 @@ func submitOperations(
 		}
 		return nil
 	}
+	queue := importer.NewVolumeQueue(ctx, session.Client, onVolumeWait)
 	stateReads.SetLimit(maxConcurrentStateReads)
 	submissions.SetLimit(maxPendingPreparedOperations)
 	for _, operation := range operations {
-		// SubmitAsync keeps the order of the file, which a goroutine that submits would not.
+		// The queue keeps the order of the file, which a goroutine that submits would not.
 		results := make(chan submissionResult, 1)
 		onResult := func(receipt *client.Receipt, err error) { results <- submissionResult{receipt, err} }
 		terms := operation.GetTerms()
 		isAdmitted := expected != client.OutcomeSettled || order.AdmitPayment(terms, unrecorded.Wait) ||
 			operation.Kind.IsHoldAnswer()
 		unrecorded.Add(1)
-		if err := ctx.Err(); err != nil {
-			onResult(nil, err)
-		} else if !isAdmitted {
-			onResult(nil, fmt.Errorf("%s %q was not sent: an earlier payment to %s has no final outcome",
-				operation.Kind, operation.ID, terms.Debit))
-		} else if err := session.SubmitAsync(operation, onResult); err != nil {
-			onResult(nil, err)
+		buildAttempt := func() (client.Operation, error) {
+			if !isAdmitted {
+				return operation, fmt.Errorf("%s %q was not sent: an earlier payment to %s has no final outcome",
+					operation.Kind, operation.ID, terms.Debit)
+			}
+			return operation, nil
 		}
+		queue.SubmitOperation(&importer.QueuedOperation{
+			Build: buildAttempt, OnResult: onResult, OnUnsent: func(err error) { onResult(nil, err) },
+		})
 		submissions.Go(func() error {
 			result := <-results
 			receipt := result.receipt

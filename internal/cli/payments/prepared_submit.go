@@ -39,7 +39,8 @@ func newPreparedSubmitCommand() *cobra.Command {
 			if err := options.checkIDsBeforeSending(command, session, operations...); err != nil {
 				return fmt.Errorf("nothing was sent: %w", err)
 			}
-			return submitOperations(command.Context(), session, operations, client.OutcomeSettled).
+			onVolumeWait := func(cause error) { display.PrintVolumeWait(command, cause) }
+			return submitOperations(command.Context(), session, operations, client.OutcomeSettled, onVolumeWait).
 				writeSummary(command, options.IsJSON)
 		})
 	command.Long = command.Short + ". To retry, submit the same file: it never pays twice.\n" +

@@ -60,7 +60,7 @@ func (o *SubmitOptions) submitWithdrawal(
 		payments = append(payments, importer.ListOwnPayments(s.Profile.Signer, &prepared.Operation)...)
 	}
 	if !needsImporter(s, operations) {
-		return submitOperations(ctx, s, cancels, client.OutcomeCancelled), nil
+		return submitOperations(ctx, s, cancels, client.OutcomeCancelled, nil), nil
 	}
 	m := importer.New(firmindex.BuildImporterConfig(command, &o.Options, s, "", ""))
 	withdrawal, err := m.BuildWithdrawal(ctx, payments, o.acceptsIncompleteHistory)
@@ -75,7 +75,7 @@ func (o *SubmitOptions) submitWithdrawal(
 		isSent[cancel.ID] = true
 	}
 	cancels = slices.DeleteFunc(cancels, func(cancel client.Operation) bool { return isReplaced[cancel.ID] })
-	tally := submitOperations(ctx, s, append(withdrawal.Cancels, cancels...), client.OutcomeCancelled)
+	tally := submitOperations(ctx, s, append(withdrawal.Cancels, cancels...), client.OutcomeCancelled, nil)
 	refused, isRefused := errors.AsType[*client.RefusedCopyError](tally.pendingCause)
 	if isRefused && refused.Receipt.Result.Reason == chain.ReasonHistoryNotChecked {
 		tally.pendingCause = fmt.Errorf("%w; if the firm's index lacks blocks, check a statement and pass --%s",

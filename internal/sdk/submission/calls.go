@@ -16,7 +16,8 @@ type Call[Token any] struct {
 	IsVersion2 bool
 	// ReceivedAt is the start of Config.Timeout. It is not in the future.
 	ReceivedAt time.Time
-	// Deadline, if not zero, is when the caller stops waiting. The submission continues until Config.Timeout.
+	// Deadline, if not zero, is when the caller stops waiting. The submission continues until Config.Timeout, unless
+	// it waits for the member's volume.
 	Deadline time.Time
 }
 
@@ -34,7 +35,8 @@ func (m *Machine[Token]) Enqueue(now time.Time, operation chain.Operation, token
 	})
 }
 
-// EnqueueCall accepts call, for which exactly one Completion follows, or returns ErrQueueFull or ErrClosed.
+// EnqueueCall accepts call, for which exactly one Completion follows, or returns ErrQueueFull, ErrClosed or a
+// *VolumeError.
 func (m *Machine[Token]) EnqueueCall(now time.Time, call *Call[Token]) error {
 	switch {
 	case m.isClosed:
@@ -43,6 +45,9 @@ func (m *Machine[Token]) EnqueueCall(now time.Time, call *Call[Token]) error {
 		return ErrQueueFull
 	case m.countPending() == 0:
 		m.Connect(now)
+	}
+	if err := m.checkVolume(now, call); err != nil {
+		return err
 	}
 	m.addCall(now, call)
 	return nil
@@ -58,7 +63,8 @@ func (m *Machine[Token]) addCall(now time.Time, call *Call[Token]) {
 	m.checkAlarm.schedule(call.ReceivedAt.Add(timeout))
 	switch target := m.retries.findOriginal(now, call); {
 	case target == nil:
-		sub := m.queue.addCall(&m.config, m.flow.getMaxBatchBytes(), call)
+		sub := m.queue.addCall(&m.config, m.volume.limitBatchBytes(now, m.flow.getMaxBatchBytes()), call,
+			m.volume.selectClass(now, &call.Operation), m.computeLatestSendTime(call))
 		if deadline := call.getDeadline(timeout); deadline.Equal(call.Deadline) {
 			m.retries.addOriginal(sub, len(sub.operations)-1, deadline)
 		}

@@ -47,11 +47,16 @@ type flowControl struct {
 }
 
 // getSendTime returns the earliest time for the next batch. canGrow means that more operations may still join it.
-func (f *flowControl) getSendTime(canGrow bool) time.Time {
+// A member at its volume gathers them longest, since each batch costs as much as another operation.
+func (f *flowControl) getSendTime(canGrow, isAtVolume bool) time.Time {
 	if !canGrow {
 		return f.pause.endsAt
 	}
-	return getLater(f.pause.endsAt, f.lastBatchAt.Add(max(f.minGap, min(f.window.BatchGap, maxBatchGap))))
+	gap := min(f.window.BatchGap, maxBatchGap)
+	if isAtVolume {
+		gap = maxBatchGap
+	}
+	return getLater(f.pause.endsAt, f.lastBatchAt.Add(max(f.minGap, gap)))
 }
 
 // getMaxBatchBytes returns the size of the operations at which a batch ends.

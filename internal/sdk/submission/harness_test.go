@@ -82,6 +82,8 @@ type fakeNetwork struct {
 	connectionCount int
 	// contextTimeout, if not 0, gives each call a deadline.
 	contextTimeout time.Duration
+	// volume, if set, limits the batches that validators admit.
+	volume *fakeVolume
 
 	isStalled, isClientPaused bool
 	height, verifiedHeight    uint64
@@ -242,6 +244,9 @@ func (n *fakeNetwork) runFor(duration time.Duration) {
 
 func (n *fakeNetwork) commitBlock() {
 	n.height++
+	if n.volume != nil {
+		n.volume.level += n.volume.bytesPerSecond / int64(time.Second/blockInterval)
+	}
 	for id, arrivedAt := range n.mempool {
 		if n.now.Sub(arrivedAt) >= commitDelay {
 			n.committedAt[id] = n.height
@@ -319,14 +324,18 @@ func (n *fakeNetwork) serveRequest(s *fakeSession, request Request) {
 		n.writeResponse(s, Response{Refusals: []Refusal{{id, *v.refusal, errors.New("refused")}}})
 		return
 	}
+	_, isCommitted := n.committedAt[id]
+	if _, isPending := n.mempool[id]; !isPending && !isCommitted && !v.isCutOff && !v.isDropped(request.Batch) {
+		if n.volume != nil && !n.volume.tryCharge(request.Batch) {
+			n.writeResponse(s, Response{Refusals: []Refusal{{id, RefusalAtVolume, errAtVolume}}})
+			return
+		}
+		n.mempool[id] = n.now
+	}
 	if len(s.waiting) == 0 {
 		s.writtenAt = n.now
 	}
 	s.waiting = append(s.waiting, request.Batch)
-	_, isCommitted := n.committedAt[id]
-	if _, isPending := n.mempool[id]; !isPending && !isCommitted && !v.isCutOff && !v.isDropped(request.Batch) {
-		n.mempool[id] = n.now
-	}
 }
 
 func countBatches(validators ...*fakeValidator) (count int) {

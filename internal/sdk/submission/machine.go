@@ -22,6 +22,7 @@ type Machine[Token any] struct {
 	flow        flowControl
 	latency     latencyEstimator
 	backlog     backlogState
+	volume      volumeLimit
 
 	// checkAlarm covers all timeouts. An input that can change one schedules it for the present.
 	checkAlarm alarm
@@ -115,6 +116,7 @@ func (m *Machine[Token]) checkTimeouts(now time.Time) {
 	if m.countPending() > 0 {
 		m.pool.standby.activeAt = now
 	}
+	m.dropLateCalls(now)
 	m.expireCalls(now)
 	m.requeueFailedBatches()
 	m.checkResultTimeouts(now)
@@ -210,7 +212,7 @@ func (m *Machine[Token]) sendSubmissions(now time.Time, sendAlarm *alarm) {
 			continue
 		}
 		canGrow := index == len(q.unsent)-1 && next.sendCount == 0 && len(next.operations) < m.config.MaxBatchOperations
-		if !sendAlarm.checkDue(now, m.flow.getSendTime(canGrow)) {
+		if !sendAlarm.checkDue(now, m.flow.getSendTime(canGrow, next.class.usesVolume() && m.volume.isActive(now))) {
 			return
 		}
 		q.removeUnsent(index)

@@ -18,6 +18,9 @@ const maxOpenDuration = 4 * time.Second
 type submission[Token any] struct {
 	operations []chain.Operation
 	tokens     []Token // Nil once the callers are answered.
+	// demands has an element for each operation, and weight is their sum. Both are empty in classIsolated.
+	demands []callDemand
+	weight  int
 	// originals holds those of operations to which a retry can attach.
 	originals []*original[Token]
 	batchLoad
@@ -43,11 +46,21 @@ type submission[Token any] struct {
 	sendCount, refusalCount int
 	// refusingEndpoints holds the distinct endpoints that have refused it permanently.
 	refusingEndpoints []*endpoint
+	// volumeWitnesses holds those that have just refused it for the member's volume.
+	volumeWitnesses []*endpoint
 }
 
 func (s *submission[Token]) getBatch() *chain.Batch { return s.batches[len(s.batches)-1] }
 
-// compareKinds orders the submissions of cancels, and then those of withdraws, before the others.
+func (s *submission[Token]) appendCall(operation *chain.Operation, token Token, demand callDemand) {
+	s.operations = append(s.operations, *operation)
+	s.tokens = append(s.tokens, token)
+	s.demands = append(s.demands, demand)
+	s.weight += demand.weight
+	s.byteCount += demand.weight - operationWeightBytes
+}
+
+// compareKinds orders submissions by the rank of their class.
 func compareKinds[Token any](a, b *submission[Token]) int {
 	return a.class.getRank() - b.class.getRank()
 }
@@ -63,6 +76,7 @@ type queue[Token any] struct {
 	// pendingCount counts the operations whose callers wait.
 	pendingCount       int
 	pendingClassCounts [classCount]int
+	pendingWeights     [classCount]int
 	completions        []Completion[Token]
 	scratch            codec.Writer
 	// lastLength is the number of operations in the latest submission, and so the likely one of the next.
@@ -73,12 +87,13 @@ type queue[Token any] struct {
 // withdraws have submissions of their own, ahead of the others. A change is alone in its submission, since it may
 // replace the key. A batch's version selects the form of its results, so operations that need different versions share
 // none.
-func (q *queue[Token]) addCall(config *Config, maxBatchBytes int, call *Call[Token]) *submission[Token] {
+func (q *queue[Token]) addCall(
+	config *Config, maxBatchBytes int, call *Call[Token], class quotaClass, latestSendAt time.Time,
+) *submission[Token] {
 	operation, receivedAt, isVersion2 := &call.Operation, call.ReceivedAt, call.IsVersion2
 	q.scratch.Buffer = q.scratch.Buffer[:0]
 	operation.EncodeTo(&q.scratch)
 	var last *submission[Token]
-	class := getQuotaClass(operation)
 	endIndex := len(q.unsent)
 	if rank := class.getRank(); rank < lastRank {
 		endIndex = q.countUnsentThrough(rank)
@@ -95,18 +110,25 @@ func (q *queue[Token]) addCall(config *Config, maxBatchBytes int, call *Call[Tok
 			batchLoad: batchLoad{class: class}, isVersion2: isVersion2,
 		}
 		last.operations, last.tokens = make([]chain.Operation, 0, q.lastLength+1), make([]Token, 0, q.lastLength+1)
+		last.demands = make([]callDemand, 0, q.lastLength+1)
 		q.insertWaiting(last)
 		q.unsent = slices.Insert(q.unsent, endIndex, last)
 	}
-	last.operations, last.tokens = append(last.operations, *operation), append(last.tokens, call.Token)
+	demand := callDemand{weight: len(q.scratch.Buffer) + operationWeightBytes, latestSendAt: latestSendAt}
+	last.appendCall(operation, call.Token, demand)
 	q.lastLength = len(last.operations)
-	last.byteCount += len(q.scratch.Buffer)
 	if expiresAt := receivedAt.Add(config.Timeout); expiresAt.After(last.expiresAt) {
 		last.expiresAt = expiresAt
 	}
-	q.pendingCount++
-	q.pendingClassCounts[class]++
+	q.addPending(class, 1, demand.weight)
 	return last
+}
+
+// addPending accounts for calls that begin to wait or, with negative values, end.
+func (q *queue[Token]) addPending(class quotaClass, callCount, weight int) {
+	q.pendingCount += callCount
+	q.pendingClassCounts[class] += callCount
+	q.pendingWeights[class] += weight
 }
 
 // countUnsentThrough returns the number of submissions with at most rank, which lead unsent.
@@ -124,8 +146,8 @@ func (q *queue[Token]) removeUnsent(index int) {
 // splitSubmission replaces sub, whose callers wait and which is not outstanding, by one submission per operation.
 func (q *queue[Token]) splitSubmission(sub *submission[Token]) {
 	q.removeSubmission(sub)
-	q.pendingClassCounts[sub.class] -= len(sub.operations)
-	q.pendingClassCounts[classIsolated] += len(sub.operations)
+	q.addPending(sub.class, -len(sub.operations), -sub.weight)
+	q.addPending(classIsolated, len(sub.operations), 0)
 	for index, operation := range sub.operations {
 		q.scratch.Buffer = q.scratch.Buffer[:0]
 		operation.EncodeTo(&q.scratch)
@@ -187,8 +209,7 @@ func (q *queue[Token]) insertUnsent(sub *submission[Token]) {
 func (q *queue[Token]) answerCallers(sub *submission[Token], completion Completion[Token]) {
 	if sub.tokens != nil {
 		completion.Tokens, completion.Operations, sub.tokens = sub.tokens, sub.operations, nil
-		q.pendingCount -= len(completion.Tokens)
-		q.pendingClassCounts[sub.class] -= len(completion.Tokens)
+		q.addPending(sub.class, -len(completion.Tokens), -sub.weight)
 		q.completions = append(q.completions, completion)
 	}
 }
@@ -213,6 +234,11 @@ func (q *queue[Token]) removeSubmission(sub *submission[Token]) {
 	q.abandoned.Remove(sub.element)
 	q.suspended.Remove(sub.element)
 	sub.element = nil
+	q.forgetBatches(sub)
+}
+
+// forgetBatches makes the queue ignore the answers to the batches of sub.
+func (q *queue[Token]) forgetBatches(sub *submission[Token]) {
 	for _, batch := range sub.batches {
 		delete(q.byBatchID, batch.ID)
 	}

@@ -15,7 +15,7 @@ func TestOperationsOfDifferentBatchVersionsShareNoSubmission(t *testing.T) {
 	for index, isVersion2 := range []bool{false, false, true, true, false} {
 		operation := chain.Operation{Kind: chain.KindTransfer}
 		call := Call[int]{Operation: operation, Token: index, IsVersion2: isVersion2, ReceivedAt: time.Unix(1, 0)}
-		q.addCall(&config, chain.MaxBatchBytes, &call)
+		q.addCall(&config, chain.MaxBatchBytes, &call, classPayments, time.Time{})
 	}
 	var tokens [][]int
 	for _, sub := range q.unsent {

@@ -14,6 +14,8 @@ const (
 	classCancels
 	// classWithdraws also holds cancels with approvals. At a quota they may wait while plain cancels pass.
 	classWithdraws
+	// classAnswers holds the accepts and rejects that arrive while payments wait for the volume.
+	classAnswers
 	classChanges
 	// classIsolated holds the operations of a batch that was refused as malformed, each in a batch of its own.
 	classIsolated
@@ -33,8 +35,11 @@ func getQuotaClass(operation *chain.Operation) quotaClass {
 	}
 }
 
+// usesVolume reports whether the class always waits for the member's volume.
+func (c quotaClass) usesVolume() bool { return c == classPayments || c == classAnswers }
+
 // lastRank is that of the classes that are sent in order of arrival.
-const lastRank = 2
+const lastRank = 3
 
 // getRank returns the position of the class in the sending order.
 func (c quotaClass) getRank() int {
@@ -43,6 +48,8 @@ func (c quotaClass) getRank() int {
 		return 0
 	case classWithdraws:
 		return 1
+	case classAnswers:
+		return 2
 	default:
 		return lastRank
 	}

@@ -52,7 +52,7 @@ func (m *Machine[Token]) HandleResponse(now time.Time, id SessionID, response Re
 		m.requeueFailedBatches()
 		sub := m.queue.byBatchID[refusal.BatchID]
 		if sub != nil && sub.getBatch().ID == refusal.BatchID && slices.Contains(sub.receivers, sender) {
-			m.handleRefusal(now, sender, sub, refusal)
+			m.handleRefusal(now, sender, sub, refusal, response.Height)
 		}
 	}
 	if len(response.Results) > 0 {
@@ -92,9 +92,15 @@ func (m *Machine[Token]) handleReceipts(
 	sender.resultAt, m.pool.lastFailure = now, nil
 	m.flow.recordResult(sub.class)
 	m.finishSubmission(now, sub, Completion[Token]{Receipts: receipts})
+	m.volume.height = min(m.volume.height, m.environment.GetVerifiedHeight()) // A faulty validator may have claimed any.
+	if sub.class.usesVolume() && m.volume.isActive(now) {
+		m.volume.recordResult(now, sub.sentAt, sub.weight, m.queue.hasBacklog())
+	}
 }
 
-func (m *Machine[Token]) handleRefusal(now time.Time, sender *session, sub *submission[Token], refusal Refusal) {
+func (m *Machine[Token]) handleRefusal(
+	now time.Time, sender *session, sub *submission[Token], refusal Refusal, height uint64,
+) {
 	sub.receivers = slices.DeleteFunc(sub.receivers, func(receiver *session) bool { return receiver == sender })
 	if refusal.Kind == RefusalExpired {
 		sub.isExpired = true
@@ -104,6 +110,7 @@ func (m *Machine[Token]) handleRefusal(now time.Time, sender *session, sub *subm
 		sub.refusalCount++
 	}
 	isPermanent := refusal.Kind == RefusalPermanent || refusal.Kind == RefusalMalformed
+	isOverloaded := refusal.Kind == RefusalOverloaded || refusal.Kind == RefusalAtVolume
 	isRepeated := slices.Contains(sub.refusingEndpoints, sender.endpoint.getPrimary())
 	if isPermanent && !isRepeated {
 		sender.refusedAt = now
@@ -113,11 +120,12 @@ func (m *Machine[Token]) handleRefusal(now time.Time, sender *session, sub *subm
 	case sub.session != sender: // The submission is queued, or outstanding elsewhere.
 	case sub.isExpired:
 		m.delaySubmission(now, sub, refusal.Cause)
-	case refusal.Kind == RefusalOverloaded && sub.class != classPayments:
+	case isOverloaded && !sub.class.usesVolume():
 		m.delayClass(now, sub, refusal.Cause)
-	case refusal.Kind == RefusalOverloaded:
-		m.delaySubmission(now, sub, refusal.Cause)
-		m.flow.isFullyRefused = m.flow.isFullyRefused || m.flow.outstandingBatches == 0
+	case refusal.Kind == RefusalAtVolume:
+		m.handleVolumeRefusal(now, sub, height, refusal.Cause)
+	case isOverloaded:
+		m.delayOverloaded(now, sub, refusal.Cause)
 	case refusal.Kind == RefusalRetryable:
 		m.pool.failEndpoint(now, sender.endpoint, failureUnreliable, refusal.Cause)
 	default:
@@ -162,6 +170,12 @@ func (m *Machine[Token]) delaySubmission(now time.Time, sub *submission[Token], 
 		}
 	}
 	m.flow.pause.startNext(now, m.backoff)
+}
+
+// delayOverloaded is delaySubmission for a batch that a validator has refused as overloaded.
+func (m *Machine[Token]) delayOverloaded(now time.Time, sub *submission[Token], cause error) {
+	m.delaySubmission(now, sub, cause)
+	m.flow.isFullyRefused = m.flow.isFullyRefused || m.flow.outstandingBatches == 0
 }
 
 // delayClass queues the outstanding sub to be sent again after a pause of its class alone. The refusals may be false,

@@ -3,12 +3,13 @@
 //
 // The driver passes each input with the current time, then calls Machine.Advance, answers the callers of
 // Machine.TakeCompletions, and calls Advance again at the deadline that it returned. It also verifies every
-// receipt before the machine sees it. The machine has four parts:
+// receipt before the machine sees it. The machine has five parts:
 //
 //   - Machine batches operations, resends them and completes them.
 //   - retryTable gives a retry the batch or the late receipt of the call that it repeats.
 //   - pool detects failed endpoints, keeps standby sessions open, and ranks the endpoints for batches and reads.
 //   - flowControl keeps what is outstanding, and how often a batch leaves, to the validator's send window.
+//   - volumeLimit measures the rate of a member at its volume, so that Machine can refuse what would be too late.
 //
 // Each read has a Hedger of its own.
 package submission
@@ -117,6 +118,8 @@ const (
 	RefusalRetryable RefusalKind = iota
 	// RefusalOverloaded means that the same validator may accept it later.
 	RefusalOverloaded
+	// RefusalAtVolume is RefusalOverloaded because the member's volume is exhausted.
+	RefusalAtVolume
 	// RefusalExpired means that the batch may have executed, and that only a newly signed one can get a result.
 	RefusalExpired
 	// RefusalPermanent means that no honest validator accepts it.
