@@ -97,6 +97,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [snapshots](decisions/storage/snapshots.md) | How does a validator get the state from untrusted peers? |
 | [snapshots-near-the-tip](decisions/storage/snapshots-near-the-tip.md) | How does a snapshot keep the blocks that a stalled chain needs? |
 | [complete-history](decisions/storage/complete-history.md) | One rule keeps a member's history complete |
+| [history-of-a-standby](decisions/storage/history-of-a-standby.md) | How does a standby get the history that its peers have pruned? |
 
 ### Clients and operations
 
@@ -488,6 +489,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [own-changes-stall-chain](bugs/consensus/own-changes-stall-chain.md) | One participant's own changes stopped all commits for up to a minute |
 | [preconditions-cause-uncounted-lookups](bugs/consensus/preconditions-cause-uncounted-lookups.md) | Refused preconditions caused lookups that no limit counted |
 | [rate-limited-site-gets-no-receipts](bugs/consensus/rate-limited-site-gets-no-receipts.md) | A site whose links lost only bandwidth got no receipts |
+| [ready-behind-a-stalled-chain](bugs/consensus/ready-behind-a-stalled-chain.md) | A restarted validator became ready one block behind a stalled chain |
 | [relayed-batches-block-thread](bugs/consensus/relayed-batches-block-thread.md) | Work of one peer that was not charged to it |
 | [replay-buckets-emptied](bugs/consensus/replay-buckets-emptied.md) | One member emptied every proposer's replay bucket |
 | [restarted-validator-never-catches-up](bugs/consensus/restarted-validator-never-catches-up.md) | A restarted validator fell ever further behind |
@@ -591,6 +593,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [snapshots-hid-forks](bugs/forks/snapshots-hid-forks.md) | A snapshot hid a fork, and the node served both branches |
 | [tools-accept-a-sole-quorum](bugs/forks/tools-accept-a-sole-quorum.md) | The tools gave one of several firms a quorum, whose restore can fork the chain |
 | [validator-with-abandoned-epoch-hides-fork](bugs/forks/validator-with-abandoned-epoch-hides-fork.md) | A validator with an abandoned epoch change neither rejoins nor reports the fork |
+| [waiver-expires-during-catch-up](bugs/forks/waiver-expires-during-catch-up.md) | A waiver ended during a catch-up, and the chain forked |
 | [waiver-lets-other-restored-validators-vote](bugs/forks/waiver-lets-other-restored-validators-vote.md) | `accept-signing-loss` on a quarter of the stake forked the chain |
 | [watch-height-resumes-on-other-branch](bugs/forks/watch-height-resumes-on-other-branch.md) | A checkpoint's cursor resumed on another branch |
 

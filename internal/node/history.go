@@ -30,19 +30,25 @@ const (
 
 // openHistory returns nil for an observer, which has no accounts.
 func (n *node) openHistory(directory disk.FS) *firmhistory.History {
-	config := n.home.Config
-	if config.Observer != nil {
+	if n.home.Config.Observer != nil {
 		return nil
 	}
-	return firmhistory.Open(directory, firmhistory.Options{
+	options := n.buildHistoryOptions()
+	options.GetState = func() firmhistory.State { return n.loop.replica.GetLedger() }
+	options.GetMaxTotalBytes = n.getMaxHistoryBytes
+	options.IsUnconfirmed = func(height uint64) bool { return height <= n.loop.getStatus().UnconfirmedHeight }
+	return firmhistory.Open(directory, options)
+}
+
+// buildHistoryOptions returns the options that need no ledger.
+func (n *node) buildHistoryOptions() firmhistory.Options {
+	config := n.home.Config
+	return firmhistory.Options{
 		Firm: config.Name, ChainID: n.home.ChainID, FirstHeight: config.Storage.HistoryFromHeight, Logger: n.log,
 		ParticipantFirstHeights: config.Storage.ParticipantHistoryFromHeight,
 		BudgetBytes:             config.Storage.HistoryBytes, ParticipantBudgetBytes: config.Storage.ParticipantHistoryBytes,
-		GetState:         func() firmhistory.State { return n.loop.replica.GetLedger() },
-		GetMaxTotalBytes: n.getMaxHistoryBytes,
-		HasDiskRoom:      n.hasDiskRoom,
-		IsUnconfirmed:    func(height uint64) bool { return height <= n.loop.getStatus().UnconfirmedHeight },
-	})
+		HasDiskRoom: n.hasDiskRoom,
+	}
 }
 
 // hasDiskRoom reports whether a write of byteCount bytes leaves the reserve that the validator needs to keep voting.

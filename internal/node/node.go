@@ -51,8 +51,10 @@ type node struct {
 	// credentialKeys are the consensus keys, for everything but the replica.
 	credentialKeys []crypto.Signer
 	remoteSigner   *remotesigner.Client // nil with local keys.
-	diskWatch      diskWatch            // Used only with remoteSigner.
-	committedAt    atomic.Int64         // The time of the last commit, as a time.Duration of the loop's clock.
+	diskWatch      diskWatch            // Used only with remoteSigner, as are the next two.
+	signerConfig   remotesigner.ClientConfig
+	standby        standbyJobs
+	committedAt    atomic.Int64 // The time of the last commit, as a time.Duration of the loop's clock.
 	// observerKeys are the observers of this site and distantObserverKeys the others, as of observerSource.
 	observerKeys, distantObserverKeys map[string]chain.PublicKey
 	observerSource                    *governance.State
@@ -86,7 +88,8 @@ func runValidator(
 		defer func() { err = errors.Join(err, watermark.Close()) }()
 	}
 
-	if err := n.openKeys(ctx); errors.Is(err, context.Canceled) {
+	defer n.standby.goroutines.Wait()
+	if err := n.openKeys(ctx, directory); errors.Is(err, context.Canceled) {
 		return nil // A standby was stopped.
 	} else if err != nil {
 		return err
@@ -260,6 +263,9 @@ func (n *node) serve(ctx context.Context) error {
 	n.loop.workers.startJob(func() { n.repair.Run(n.loop.ended, n.loop.replica.GetStore()) })
 	if n.history != nil {
 		n.loop.workers.startJob(func() { n.history.Run(n.loop.ended, n.loop.replica.GetStore()) })
+	}
+	if n.history != nil && n.remoteSigner != nil {
+		n.loop.workers.startJob(func() { n.serveStandbys(n.loop.ended) })
 	}
 	if err = n.loop.run(running); err == nil && len(listenerErrors) > 0 {
 		err = fmt.Errorf("listener failed: %w", <-listenerErrors)

@@ -138,7 +138,9 @@ func ApplyRestart(
 		return "", err
 	}
 	lastKept := next.Restarts[len(next.Restarts)-1].GetLastKeptBlock()
+	var tipHeight uint64
 	err = useBlockLog(nodeHome, func(directory disk.FS, blocks *blocklog.Store) error {
+		_, tipHeight = blocks.GetRange()
 		if err := checkEvidence(directory, nodeHome.ChainID, genesis, appliedCount); err != nil {
 			return err
 		}
@@ -157,6 +159,8 @@ func ApplyRestart(
 	})
 	if errors.Is(err, fork.ErrAbandonedBranch) {
 		orphanedDirectory, err = orphanDirectory(dataDirectory, findCommonHeight(next, appliedCount))
+	} else if err == nil && nodeHome.Config.RemoteSigner != nil && next.GetID() != nodeHome.GetIncarnationID() {
+		err = orphanSegments(dataDirectory, max(findCommonHeight(next, appliedCount), tipHeight))
 	}
 	if err == nil {
 		options := buildSignerOptions(nodeHome)

@@ -1,6 +1,7 @@
 package operator_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -88,6 +89,31 @@ func TestReplacementWithALowerForkHeightOrphansTheData(t *testing.T) {
 		require.Equal(t, next == lower, len(orphaned) == 1, index)
 	}
 	require.NoError(t, signAtHeight(t, f.directory, signerForkHeight+1))
+}
+
+// A standby has copied segments of either branch from its validator, and has no blocks that show which.
+func TestRestartMovesTheCopiedSegmentsAboveTheCommonHeightOnce(t *testing.T) {
+	t.Parallel()
+	signerDirectory, genesis := createSignerHome(t)
+	f := restartFixture{t, filepath.Join(filepath.Dir(signerDirectory), "net/firm-000"), genesis}
+	writeSegment := func(firstHeight, lastHeight int) string {
+		path := filepath.Join(f.directory, fmt.Sprintf("data/history/2027-01-01/%020d-%020d-1.segment", firstHeight, lastHeight))
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		require.NoError(t, os.WriteFile(path, []byte{1}, 0o600))
+		return path
+	}
+	commonPath, laterPath := writeSegment(1, signerForkHeight-1), writeSegment(signerForkHeight, 20)
+	next := addRestartRecord(genesis, chain.Hash{1})
+	require.NoError(t, f.applyRecord(next))
+	require.FileExists(t, commonPath)
+	require.NoFileExists(t, laterPath)
+	moved, err := filepath.Glob(filepath.Join(f.directory, "data.orphaned-*/history/*", filepath.Base(laterPath)))
+	require.NoError(t, err)
+	require.Len(t, moved, 1)
+
+	keptPath := writeSegment(signerForkHeight, 30)
+	require.NoError(t, f.applyRecord(next))
+	require.FileExists(t, keptPath)
 }
 
 // A node without votes, such as an observer, has only its blocks to show that the chain has continued.

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/internal/storage/disk"
@@ -16,10 +18,44 @@ import (
 // successorSuffix names the directory that is about to replace an orphaned data directory.
 const successorSuffix = ".restarted"
 
+func buildOrphanedPath(path string) string {
+	return path + ".orphaned-" + time.Now().UTC().Format("20060102T150405Z")
+}
+
+// orphanSegments moves the history segments that end above lastHeight out of the data directory at path. A standby has
+// copied them from its validator, and has no blocks to show their branch. It would not copy their heights again. A
+// validator imports those of the kept branch from the renamed directory.
+func orphanSegments(path string, lastHeight uint64) error {
+	return useDirectory(path, func(directory disk.FS) error {
+		allPaths, allErr := firmhistory.ListSegmentPaths(directory, math.MaxUint64)
+		keptPaths, keptErr := firmhistory.ListSegmentPaths(directory, lastHeight)
+		if err := errors.Join(allErr, keptErr); err != nil {
+			return err
+		}
+		slices.Sort(keptPaths)
+		orphanedPath := buildOrphanedPath(path)
+		for _, name := range allPaths {
+			if _, isKept := slices.BinarySearch(keptPaths, name); isKept {
+				continue
+			}
+			source, destination := filepath.Join(path, name), filepath.Join(orphanedPath, name)
+			err := disk.MakeDirectoryDurably(filepath.Dir(destination))
+			if err == nil {
+				err = os.Rename(source, destination)
+			}
+			if err = errors.Join(err, disk.SyncParentDirectory(destination), disk.SyncParentDirectory(source)); err != nil {
+				return fmt.Errorf("move the segments in %s/ that end above height %d to another directory, and repeat the "+
+					"command: %w", firmhistory.Directory, lastHeight, err)
+			}
+		}
+		return nil
+	})
+}
+
 // orphanDirectory renames the data directory at path, and returns its new path. The directory that replaces it has
 // only what no peer can supply: the signing log, and the firm's history segments through commonHeight.
 func orphanDirectory(path string, commonHeight uint64) (string, error) {
-	orphanedPath := path + ".orphaned-" + time.Now().UTC().Format("20060102T150405Z")
+	orphanedPath := buildOrphanedPath(path)
 	err := linkHistory(path, path+successorSuffix, commonHeight)
 	if err == nil {
 		err = os.Rename(path, orphanedPath)

@@ -53,18 +53,21 @@ type ClientConfig struct {
 	// OnAttempt, if not nil, is called after each attempt of Connect. isStandby means that the signer has refused it in
 	// favour of another process.
 	OnAttempt func(isStandby bool)
+	// GetStoredHeight, if not nil, returns the last block on a standby's disk once that is known. It must not block.
+	GetStoredHeight func() (height uint64, isKnown bool)
 }
 
 // Client implements component.RemoteSigner. It is safe for concurrent use.
 type Client struct {
-	chainID    chain.Hash
-	dialer     tls.Dialer
-	address    string
-	keys       []chain.PublicKey
-	ctx        context.Context // Ends with Close.
-	cancel     context.CancelFunc
-	logger     *slog.Logger
-	isDiskHung func() bool
+	chainID         chain.Hash
+	dialer          tls.Dialer
+	address         string
+	keys            []chain.PublicKey
+	ctx             context.Context // Ends with Close.
+	cancel          context.CancelFunc
+	logger          *slog.Logger
+	isDiskHung      func() bool
+	getStoredHeight func() (uint64, bool)
 
 	// Each has its own connection, so that no handshake of the API delays a vote or a skip request.
 	session, skips, credentials channel
@@ -95,6 +98,7 @@ func newClient(ctx context.Context, config ClientConfig) (*Client, error) {
 		return nil, err
 	}
 	c := &Client{chainID: config.ChainID, address: config.Address, logger: config.Logger, isDiskHung: config.IsDiskHung}
+	c.getStoredHeight = config.GetStoredHeight
 	c.dialer = tls.Dialer{NetDialer: &net.Dialer{Timeout: callTimeout}, Config: tlsConfig}
 	c.ctx, c.cancel = context.WithCancel(context.WithoutCancel(ctx))
 	return c, nil
@@ -170,8 +174,14 @@ func (c *Client) dialChannel(h *channel) error {
 }
 
 // callSigner closes the connection after any failure. The caller holds the mutex of h.
-func (c *Client) callSigner(h *channel, kind byte, request []byte) (response []byte, err error) {
-	_ = h.connection.SetDeadline(time.Now().Add(callTimeout))
+func (c *Client) callSigner(h *channel, kind byte, request []byte) ([]byte, error) {
+	return c.callWithTimeout(h, kind, request, callTimeout)
+}
+
+func (c *Client) callWithTimeout(
+	h *channel, kind byte, request []byte, timeout time.Duration,
+) (response []byte, err error) {
+	_ = h.connection.SetDeadline(time.Now().Add(timeout))
 	var status byte
 	if err = writeFrame(h.connection, kind, request); err == nil {
 		status, response, err = readFrame(h.connection, maxResponseBytes)
@@ -244,11 +254,13 @@ func (c *Client) requestSession() (response sessionResponse, err error) {
 			return response, err
 		}
 	}
-	body, err := c.callSigner(
-		&c.session,
-		kindOpenSession,
-		codec.Encode(sessionRequest{c.chainID, c.token, c.nextToken}),
-	)
+	request := sessionRequest{c.chainID, c.token, c.nextToken, unknownHeight}
+	if c.getStoredHeight != nil && hasProtocolV5(c.session.connection) {
+		if height, isKnown := c.getStoredHeight(); isKnown {
+			request.storedHeight = height
+		}
+	}
+	body, err := c.callSigner(&c.session, kindOpenSession, codec.Encode(request))
 	if err != nil {
 		return response, err
 	}
@@ -278,7 +290,11 @@ func (c *Client) signBallots(request *component.SigningRequest) (results []compo
 	}
 	isDiskHung := c.isDiskHung != nil && c.isDiskHung()
 	if isDiskHung || request.RequestsFailover {
-		if _, err := c.callSigner(&c.session, kindRequestFailover, nil); err != nil {
+		var body codec.Writer
+		if !isDiskHung && hasProtocolV5(c.session.connection) {
+			body.PutUint64(request.MinStandbyHeight)
+		}
+		if _, err := c.callSigner(&c.session, kindRequestFailover, body.Buffer); err != nil {
 			c.isReplaced = errors.Is(err, component.ErrSignerInUse)
 			c.hasSession.Store(false)
 			if c.hasFailedOver = isDiskHung && c.isReplaced; c.hasFailedOver {

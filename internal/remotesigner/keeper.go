@@ -74,8 +74,9 @@ type keeper struct {
 	// by new processes that have found the session free since.
 	isReserved                    bool
 	firstRequestAt, lastRequestAt time.Time
-	// standbyRefusedAt is when a new process last found the session in use.
+	// standbyRefusedAt is when a new process last found the session in use, and standbyHeight its last block.
 	standbyRefusedAt time.Time
+	standbyHeight    uint64
 	// unsyncedRequestCount counts the requests since the last sync. They can only have raised the floor.
 	unsyncedRequestCount int
 }
@@ -149,6 +150,7 @@ func (k *keeper) openSession(connection io.Closer, request sessionRequest) (sess
 		k.holder != nil && k.token != request.previous && k.token != request.token {
 		if isNewProcess && k.holder != nil {
 			k.standbyRefusedAt = time.Now()
+			k.standbyHeight = request.storedHeight
 		}
 		return sessionResponse{}, component.ErrSignerInUse
 	}
@@ -178,12 +180,12 @@ func (k *keeper) admitNewProcess(now time.Time) bool {
 	return !k.isReserved || now.Sub(k.firstRequestAt) >= reconnectPeriod
 }
 
-// releaseToStandby ends the session of connection with component.ErrSignerInUse if a standby waits. It does not reserve
-// the session, so the standby gets it before the released process has restarted.
-func (k *keeper) releaseToStandby(connection io.Closer) error {
+// releaseToStandby ends the session of connection with component.ErrSignerInUse if a standby with the block at
+// minHeight waits. It does not reserve the session, so the standby gets it before the released process has restarted.
+func (k *keeper) releaseToStandby(connection io.Closer, minHeight uint64) error {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if k.holder != connection || time.Since(k.standbyRefusedAt) > reconnectPeriod {
+	if k.holder != connection || time.Since(k.standbyRefusedAt) > reconnectPeriod || k.standbyHeight < minHeight {
 		return nil
 	}
 	k.logger.Warn("the validator lacks a block that no peer supplies, has stopped for a resolved fork, or its disk " +

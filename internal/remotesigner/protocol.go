@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -22,9 +23,11 @@ import (
 
 const (
 	// TLS negotiates the protocol. Version 3 is that of release 0.3.0, whose validators a signer still serves. Version 4
-	// adds statusDelayed, and its signers sign read statements, so a validator requires it.
+	// adds statusDelayed, and its signers sign read statements, so a validator requires it. Version 5 adds kindOpenRelay,
+	// and the heights in sessionRequest and kindRequestFailover.
 	protocolV3 = "wickerline-signer/3"
 	protocolV4 = "wickerline-signer/4"
+	protocolV5 = "wickerline-signer/5"
 
 	maxRequestBytes  = 4 << 20
 	maxResponseBytes = 64 << 20
@@ -41,10 +44,13 @@ const (
 	kindOpenSession byte = iota + 1
 	kindSignBallots
 	kindSignStatement
-	// kindRequestFailover has no body. If a standby waits, the answer is statusInUse, and the session is that standby's.
+	// kindRequestFailover has a minimum height. If a standby with that height waits, the answer is statusInUse, and the
+	// session is that standby's.
 	kindRequestFailover
 	// kindReportRollback has no body. It is a component.SigningRequest with ReportsRollback.
 	kindReportRollback
+	// kindOpenRelay has a relayRequest. After statusOK the connection carries the bytes of the other process.
+	kindOpenRelay
 )
 
 // The first byte of a response. statusFailed and statusInUse precede a text, and the server then closes the connection.
@@ -63,18 +69,35 @@ type sessionToken [16]byte
 type sessionRequest struct {
 	chainID         chain.Hash
 	previous, token sessionToken
+	// storedHeight is the last block of a standby, or unknownHeight, which is not encoded.
+	storedHeight uint64
+}
+
+// unknownHeight satisfies every request for a failover.
+const unknownHeight = math.MaxUint64
+
+// readOptionalHeight reads a last field that only protocol 5 has.
+func readOptionalHeight(r *codec.Reader, defaultHeight uint64) uint64 {
+	if r.CountRemainingBytes() == 0 {
+		return defaultHeight
+	}
+	return r.ReadUint64()
 }
 
 func (s sessionRequest) EncodeTo(w *codec.Writer) {
 	s.chainID.EncodeTo(w)
 	w.PutFixed(s.previous[:])
 	w.PutFixed(s.token[:])
+	if s.storedHeight != unknownHeight {
+		w.PutUint64(s.storedHeight)
+	}
 }
 
 func readSessionRequest(r *codec.Reader) (s sessionRequest) {
 	s.chainID = chain.ReadHash(r)
 	r.ReadInto(s.previous[:])
 	r.ReadInto(s.token[:])
+	s.storedHeight = readOptionalHeight(r, unknownHeight)
 	return s
 }
 
@@ -107,7 +130,11 @@ func readStatementRequest(r *codec.Reader) statementRequest {
 }
 
 func hasProtocolV4(connection *tls.Conn) bool {
-	return connection.ConnectionState().NegotiatedProtocol == protocolV4
+	return connection.ConnectionState().NegotiatedProtocol == protocolV4 || hasProtocolV5(connection)
+}
+
+func hasProtocolV5(connection *tls.Conn) bool {
+	return connection.ConnectionState().NegotiatedProtocol == protocolV5
 }
 
 func encodeSigningRequest(request *component.SigningRequest) []byte {
@@ -218,7 +245,7 @@ func buildTLSConfig(ownKey *chain.PrivateKey, peerKeys []chain.PublicKey) (*tls.
 	certificate, err := credential.BuildCertificate("wickerline", ownKey)
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{certificate}, SessionTicketsDisabled: true,
-		NextProtos: []string{protocolV4, protocolV3}, ClientAuth: tls.RequireAnyClientCert,
+		NextProtos: []string{protocolV5, protocolV4, protocolV3}, ClientAuth: tls.RequireAnyClientCert,
 		InsecureSkipVerify: true, // There is no certificate authority: VerifyConnection pins the key.
 		VerifyConnection: func(state tls.ConnectionState) error {
 			_, key, err := credential.ReadPeer(state)

@@ -25,7 +25,7 @@ import (
 
 const (
 	maxHandshakes = 64
-	// maxConnections admits several validator processes, each of which has three.
+	// maxConnections admits several validator processes, each of which has four.
 	maxConnections = 64
 	// idleTimeout ends a connection that is not the session.
 	idleTimeout = time.Minute
@@ -49,6 +49,7 @@ type server struct {
 	logSampler  *rate.Sometimes
 	handshakes  *connlimit.Gate
 	connections *semaphore.Weighted
+	relay       *relay
 }
 
 // Serve answers the validator on a TCP listener until ctx ends, the log fails or a PIN is rejected.
@@ -72,6 +73,7 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 	s := &server{
 		keeper: k, tlsConfig: tlsConfig, logger: config.Logger, logSampler: newLogSampler(),
 		handshakes: connlimit.NewGate(maxHandshakes), connections: semaphore.NewWeighted(maxConnections),
+		relay: newRelay(config.ChainID),
 	}
 	config.Logger.Info("signer started", "address", listener.Addr().String(), "chain_id", config.ChainID,
 		"consensus_keys", k.publicKeys, "floor", config.Log.GetFloor())
@@ -115,7 +117,7 @@ func (s *server) admitConnection(ctx context.Context, stop context.CancelCauseFu
 		defer s.connections.Release(1)
 		defer tcp.Close()
 		defer context.AfterFunc(ctx, func() { _ = tcp.Close() })()
-		err := s.serveConnection(connection)
+		err := s.serveConnection(ctx, connection)
 		if isFatal(err) {
 			stop(err)
 		}
@@ -126,12 +128,15 @@ func (s *server) admitConnection(ctx context.Context, stop context.CancelCauseFu
 }
 
 // serveConnection answers requests until one fails.
-func (s *server) serveConnection(connection *tls.Conn) error {
+func (s *server) serveConnection(ctx context.Context, connection *tls.Conn) error {
 	for timeout := idleTimeout; ; {
 		_ = connection.SetDeadline(time.Now().Add(timeout))
 		kind, request, err := readFrame(connection, maxRequestBytes)
 		if err != nil {
 			return err
+		}
+		if kind == kindOpenRelay && timeout == idleTimeout { // The session's connection must keep its timeout.
+			return s.relay.serveRequest(ctx, connection, request)
 		}
 		response, err := s.answerRequest(connection, kind, request)
 		_ = connection.SetDeadline(time.Now().Add(callTimeout))
@@ -185,7 +190,11 @@ func (s *server) answerRequest(connection *tls.Conn, kind byte, body []byte) ([]
 		results, err := s.keeper.signBallots(tcp, request)
 		return encodeResults(body, results), err
 	case kindRequestFailover:
-		return nil, s.keeper.releaseToStandby(tcp)
+		minHeight, err := codec.Decode(body, func(r *codec.Reader) uint64 { return readOptionalHeight(r, 0) })
+		if err != nil {
+			return nil, err
+		}
+		return nil, s.keeper.releaseToStandby(tcp, minHeight)
 	case kindReportRollback:
 		_, err := s.keeper.signBallots(tcp, &component.SigningRequest{ReportsRollback: true})
 		return nil, err

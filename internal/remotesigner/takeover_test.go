@@ -13,6 +13,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/crypto/credential"
 	"github.com/wickerline/wickerline/internal/crypto/pkcs11"
+	"github.com/wickerline/wickerline/internal/encoding/codec"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/signinglog"
 	"github.com/wickerline/wickerline/internal/validator/component"
@@ -90,7 +91,7 @@ func TestRequestOfTheHolderDuringATokenOutageRestartsTheReconnectPeriod(t *testi
 		},
 		firstRequestAt: time.Now().Add(-time.Hour), lastRequestAt: time.Now(),
 	}
-	_, err := k.openSession(nil, sessionRequest{testChainID, k.token, sessionToken{2}})
+	_, err := k.openSession(nil, sessionRequest{testChainID, k.token, sessionToken{2}, unknownHeight})
 	require.ErrorContains(t, err, "no token")
 	require.False(t, k.admitNewProcess(time.Now()))
 }
@@ -170,6 +171,22 @@ func TestRequestForAFailoverEndsTheSessionOnlyIfAStandbyWaits(t *testing.T) {
 	}, time.Minute, 10*time.Millisecond)
 	_, err = standby.OpenSession()
 	require.NoError(t, err)
+}
+
+func TestRequestForAFailoverIgnoresAStandbyBelowItsMinimumHeight(t *testing.T) {
+	log, err := signinglog.Open(disk.NewMemory(), testChainID, signinglog.Options{})
+	require.NoError(t, err)
+	for storedHeight, isReleased := range map[uint64]bool{7: false, 8: true, unknownHeight: true} {
+		k := NewLocalSession(testChainID, log, nil).keeper
+		k.token = sessionToken{1}
+		encoded := codec.Encode(sessionRequest{chainID: testChainID, token: sessionToken{2}, storedHeight: storedHeight})
+		request, err := codec.Decode(encoded, readSessionRequest)
+		require.NoError(t, err)
+		_, err = k.openSession(nil, request)
+		require.ErrorIs(t, err, component.ErrSignerInUse)
+		k.standbyRefusedAt = time.Now().Add(time.Hour)
+		require.Equal(t, isReleased, k.releaseToStandby(k.holder, 8) != nil, storedHeight)
+	}
 }
 
 // The signer verifies no certificate, so it cannot tell a false applied height. Expected: it still signs at height 5.

@@ -59,9 +59,7 @@ func corruptIdentityProof(t *testing.T, node *testNode) {
 	node.local.Store(&local)
 }
 
-// Expected: the validator learns the epoch of its current key. It loads a key from its remote signer only if one of
-// ListProvenEpochs names it, so it needs a restart if the signer lacks the intermediate key.
-func TestKnownIssueValidatorThatMissedTwoChangesOfItsKeyLearnsOnlyTheFirst(t *testing.T) {
+func TestValidatorThatMissedTwoChangesOfItsKeyLearnsTheSecondOnlyWithItsCurrentKey(t *testing.T) {
 	absent := startNode(t, "absent")
 	restarted := startNode(t, "absent")
 	intermediate := describeStoppedFirm("absent")

@@ -326,3 +326,13 @@ func (s *Store) ClearDamage() error {
 	}
 	return s.fs.SyncDirectory(Directory)
 }
+
+// ReadLastHeight returns the height of the last committed block in fs. It writes nothing.
+func ReadLastHeight(fs disk.FS, chainID chain.Hash) (uint64, error) {
+	store, err := Open(disk.NewOverlay(fs), chainID, Options{})
+	if err != nil {
+		return 0, err
+	}
+	_, lastHeight := store.GetRange()
+	return lastHeight, store.Close()
+}

@@ -38,6 +38,10 @@ func (f segmentFile) getPath() string {
 
 func (f segmentFile) getHeights() heightSet { return newHeightRange(f.firstHeight, f.lastHeight) }
 
+func isValidRange(firstHeight, lastHeight uint64) bool {
+	return 0 < firstHeight && firstHeight <= lastHeight && lastHeight < 1<<63
+}
+
 func formatDay(header *chain.Header) string {
 	return time.UnixMilli(header.TimeMs).UTC().Format(time.DateOnly)
 }
@@ -83,8 +87,7 @@ func listSegmentFiles(fs disk.FS, directory string) (files []segmentFile, err er
 		for _, name := range names {
 			file := segmentFile{directory: directory, day: day}
 			_, scanErr := fmt.Sscanf(name, fileNameFormat, &file.firstHeight, &file.lastHeight, &file.byteCount)
-			isValid := 0 < file.firstHeight && file.firstHeight <= file.lastHeight && file.lastHeight < 1<<63
-			if scanErr == nil && isValid && path.Base(file.getPath()) == name {
+			if scanErr == nil && isValidRange(file.firstHeight, file.lastHeight) && path.Base(file.getPath()) == name {
 				files = append(files, file)
 			}
 		}

@@ -43,27 +43,34 @@ func (h *History) Run(ctx context.Context, blockLog *blocklog.Store) {
 			}
 		}
 	})
-	goroutines.Go(func() {
-		for delay := firstCheckDelay; timer.Sleep(ctx, delay); delay = max(firstCheckDelay, h.getPollInterval()) {
-			_ = h.CheckFiles(ctx, blockLog, func(byteCount, totalBytes int64) { // The status has each problem.
-				bytesPerSecond := max(checkBytesPerSecond, float64(totalBytes)/maxCheckDuration.Seconds())
-				timer.Sleep(ctx, time.Duration(float64(byteCount)/bytesPerSecond*float64(time.Second)))
-			})
-		}
-	})
-	for timer.Sleep(ctx, h.getPollInterval()) {
+	goroutines.Go(func() { h.RepeatChecks(ctx, blockLog) })
+	for timer.Sleep(ctx, h.GetPollInterval()) {
 		h.findFiles(ctx, blockLog)
 		h.saveDueBlocks(ctx, blockLog)
 	}
 	goroutines.Wait()
 }
 
+// RepeatChecks calls CheckFiles at a low rate until ctx ends. blockLog may be nil without Options.GetState.
+func (h *History) RepeatChecks(ctx context.Context, blockLog *blocklog.Store) {
+	for delay := firstCheckDelay; timer.Sleep(ctx, delay); delay = max(firstCheckDelay, h.GetPollInterval()) {
+		_ = h.CheckFiles(ctx, blockLog, func(byteCount, totalBytes int64) { // The status has each problem.
+			bytesPerSecond := max(checkBytesPerSecond, float64(totalBytes)/maxCheckDuration.Seconds())
+			timer.Sleep(ctx, time.Duration(float64(byteCount)/bytesPerSecond*float64(time.Second)))
+		})
+	}
+}
+
 func (h *History) getSaveDelay() time.Duration {
+	if h.options.GetState == nil {
+		return maxSaveDelay
+	}
 	rules, _ := h.options.GetState().GetGovernance()
 	return min(time.Duration(rules.Parameters.IDRetentionMs)*time.Millisecond/savesPerRetention, maxSaveDelay)
 }
 
-func (h *History) getPollInterval() time.Duration { return h.getSaveDelay() / pollsPerSaveDelay }
+// GetPollInterval returns the interval at which to look for new segments.
+func (h *History) GetPollInterval() time.Duration { return h.getSaveDelay() / pollsPerSaveDelay }
 
 // saveDueBlocks saves all but the last blocks, if the oldest unsaved one has waited for getSaveDelay.
 func (h *History) saveDueBlocks(ctx context.Context, blockLog *blocklog.Store) {

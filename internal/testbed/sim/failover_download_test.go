@@ -44,12 +44,25 @@ func TestEmptyStandbyReturnsTheSignerDuringAnHonestDownloadIfTheChainStalls(t *t
 	require.Positive(t, s.coverage["requested failovers"])
 }
 
-// Expected: no failover, since the waiting machine has fewer blocks than the one that downloads.
-func TestKnownIssueEmptyStandbyInterruptsAnHonestDownloadWhileTheChainStalls(t *testing.T) {
+func TestEmptyStandbyDoesNotInterruptAnHonestDownloadWhileTheChainStalls(t *testing.T) {
 	t.Parallel()
 	s, validator := startSlowDownloadScenario(t)
 	validator.wipeDisk()
 	validator.restart()
 	s.waitForBlocks(2, 10*time.Minute)
-	require.Positive(t, s.coverage["requested failovers"])
+	require.Zero(t, s.coverage["requested failovers"])
+}
+
+// The standby may have better links.
+func TestEmptyStandbyReplacesAValidatorWhoseDownloadHasStopped(t *testing.T) {
+	t.Parallel()
+	s, validator := startSlowDownloadScenario(t)
+	validator.wipeDisk()
+	validator.restart()
+	s.runFor(10 * time.Second)
+	holder := validator.signerHost.holder.machine
+	require.Positive(t, holder.getHeight())
+	s.dropMessages(wire.TypeBlocksResponse, func(_, to *machine) bool { return to == holder })
+	s.waitForBlocks(2, 10*time.Minute)
+	require.Equal(t, 1, s.coverage["requested failovers"])
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/remotesigner"
+	"github.com/wickerline/wickerline/internal/storage/blocklog"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/signinglog"
 	"github.com/wickerline/wickerline/internal/validator/component"
@@ -186,7 +187,7 @@ func (s signerClient) SignBallots(request *component.SigningRequest) ([]componen
 		return nil, errNoSession
 	}
 	if standby := s.process.partner; request.RequestsFailover && standby != nil &&
-		standby.isPollingSigner && !standby.isKeptDown {
+		standby.isPollingSigner && !standby.isKeptDown && standby.hasStoredBlock(request.MinStandbyHeight) {
 		s.host.cluster.coverage["requested failovers"]++
 		checkFailoverIsNeeded(s.process)
 		s.host.isOpen = false
@@ -198,6 +199,15 @@ func (s signerClient) SignBallots(request *component.SigningRequest) ([]componen
 		return nil, err
 	}
 	return results, s.host.finishCall()
+}
+
+// hasStoredBlock reports whether the block log of the stopped m reaches height. An unreadable one may.
+func (m *machine) hasStoredBlock(height uint64) bool {
+	if height == 0 {
+		return true
+	}
+	storedHeight, err := blocklog.ReadLastHeight(m.disk.Clone(), m.cluster.chainID)
+	return err != nil || storedHeight >= height
 }
 
 // checkFailoverIsNeeded checks that p does not ask for the block of a void lock, which the lock's header releases. The

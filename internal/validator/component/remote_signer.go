@@ -38,6 +38,8 @@ type SigningRequest struct {
 	// RequestsFailover means that the validator lacks a block that only another process with these keys may have, or
 	// may be on an abandoned branch. If one stands by, the signer signs nothing and fails with ErrSignerInUse.
 	RequestsFailover bool
+	// MinStandbyHeight restricts that request to a standby that has the block at this height, or has not said.
+	MinStandbyHeight uint64
 	// ReportsRollback means that the session's records have caused signer.ErrRolledBack. The signer marks its log lost,
 	// and ignores the other fields.
 	ReportsRollback bool

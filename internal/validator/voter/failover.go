@@ -47,6 +47,10 @@ type failoverTimer struct {
 	height          uint64
 	snapshotBytes   int64
 	isExpired       bool
+	// downloadedAt is when a download with an honest source last made progress.
+	downloadedAt monotonic.Optional
+	// minStandbyHeight keeps such a download from a standby that would have more to download. It is 0 without one.
+	minStandbyHeight uint64
 }
 
 // UpdateFailoverTimer decides whether the next request to the remote signer asks for a failover.
@@ -71,7 +75,15 @@ func (v *Voter) UpdateFailoverTimer(view component.View, blocks BlockAvailabilit
 	lacksBlock := isBehind || blocks.LacksLockedBlock || !v.Rejoin.canReportPassedRounds(view)
 	hasProgress := view.Height != timer.height || blocks.SnapshotBytes != timer.snapshotBytes
 	// Progress needs an honest source, since a faulty peer could send a block or a part just before each timeout.
-	if !lacksBlock || hasProgress && blocks.HasHonestSource(max(view.Height, requiredHeight)) {
+	hasProgress = hasProgress && blocks.HasHonestSource(max(view.Height, requiredHeight))
+	if hasProgress || blocks.IsListingParts {
+		timer.downloadedAt.Set(view.Now)
+	}
+	timer.minStandbyHeight = 0
+	if downloadedAt, isSet := timer.downloadedAt.Get(); isBehind && isSet && view.Now < downloadedAt+failoverTimeout {
+		timer.minStandbyHeight = view.Height + 1
+	}
+	if !lacksBlock || hasProgress {
 		timer.startedAt = max(timer.startedAt, timer.chainProgressAt)
 		timer.height = view.Height
 		timer.snapshotBytes = blocks.SnapshotBytes

@@ -256,6 +256,7 @@ func (v *Voter) callRemoteSigner(view component.View, messages []queuedMessage) 
 		request.AppliedHeight = view.AppliedHeight
 	}
 	request.RequestsFailover = v.remote.failoverTimer.isExpired
+	request.MinStandbyHeight = v.remote.failoverTimer.minStandbyHeight
 	if v.Rejoin.phase == phaseDuplicate {
 		request.Fence = 0 // It bounds nothing while another process signs.
 	}

@@ -5,10 +5,10 @@ Case: `standby-takeover-loses-history`, found by an independent test of the oper
 The history stayed on the replaced machine, which opens no port. The status listed only gaps above the first segment.
 
 **Fix.** A history is expected from its member's admission, so the leading gap is reported. The new validator fetches what
-its peers still have, and finds copied segments without a restart ([the rule](../../decisions/storage/complete-history.md)). The manual says to copy the files daily.
+its peers still have, and finds copied segments without a restart ([the rule](../../decisions/storage/complete-history.md)).
 
-**Not fixed in the program.** Nothing moves older segments between the two machines. A waiting standby has no key with which to
-reach a peer or the API. Relaying files through the remote signer would add storage and a bulk protocol to the process that
-guards the key.
+That left the segments from before the peers' retention to a daily `rsync` in the manual. Now the two machines
+[exchange them through the remote signer](../../decisions/storage/history-of-a-standby.md).
 
-**Tests.** `TestLeadingGapsOfTheFirmAndOfItsParticipantsAreReported`, `TestIndexAfterEveryRunbookEqualsTheIndexOfAnArchive`.
+**Tests.** `TestValidatorAndStandbyCompleteEachOthersHistory`, `TestLeadingGapsOfTheFirmAndOfItsParticipantsAreReported`,
+`TestIndexAfterEveryRunbookEqualsTheIndexOfAnArchive`.

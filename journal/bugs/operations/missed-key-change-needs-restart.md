@@ -15,8 +15,10 @@ retired it. The validator verifies them, and restarts for the key that they name
 | Send every change to a retired key | A stolen key could follow the membership permanently. |
 
 **Cost.** One more handshake for each such refusal. A retired key reads one epoch that it was not part of, and its thief can use up that firm's requests.
-A validator that has missed two changes of its key learns only the first, and needs a restart if its signer lacks that key.
-`TestKnownIssueValidatorThatMissedTwoChangesOfItsKeyLearnsOnlyTheFirst` shows the cause. On real processes, such a validator did not sign 30 s after it resumed, and did after a restart.
+
+**Two missed changes.** Such a validator learns only the first, and needed a restart if its signer never had that key. The exception for a removed firm is now the rule: a validator
+without peers loads any new key of its signer if the latest known epoch names none of its loaded keys. It has no accepted identity that the restart could lose, and a retired key reads no more than before.
+`TestValidatorThatMissedTwoChangesOfItsKeyLoadsTheLastOneFromItsSigner` shows it on real processes.
 
 **Tests.** `TestValidatorThatMissedTheChangeOfItsKeyLoadsTheNextOneFromItsSigner` on real processes, and `TestOnlyARetiredKeyReadsEpochChangesAndNoneAfterItsRetirement`.
 

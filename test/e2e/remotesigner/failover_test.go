@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/node/home"
 	"github.com/wickerline/wickerline/internal/node/monitor"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
@@ -68,4 +69,32 @@ func TestStandbyWithoutDataEndsAStall(t *testing.T) {
 	waitUntilSigning(t, f.original)
 	f.load.WaitForTransfers(100)
 	requireConsistentVotes(t, f.network, f.original, f.standby)
+}
+
+func TestValidatorAndSignerWorkWithRelease040(t *testing.T) {
+	t.Parallel()
+	released := devnettest.FindReleaseBinary("0.4.0")
+	if released == "" {
+		t.Skip("$WICKERLINE_RELEASES_DIRECTORY is not set")
+	}
+	parameters := chain.GetDefaultParameters()
+	parameters.ProtocolVersion = chain.ProtocolV5
+	network := devnettest.Create(t, devnet.Options{HasRemoteSigners: true, CandidateCount: 1, Parameters: parameters})
+	original := network.Validators[0]
+	original.Signer.SetBinary(released)
+	network.Validators[1].SetBinary(released)
+	require.NoError(t, network.StartAll(devnettest.NewContext(t)))
+	waitUntilSigning(t, network.Validators[:4]...)
+	standby := copyToStandby(t, network, original, network.Validators[4])
+	require.NoError(t, standby.Start())
+	waitForLogLine(t, standby, "has no relay")
+	require.NoError(t, original.Kill())
+	waitUntilSigning(t, standby)
+
+	// The signer's upgrade keeps its log, so the chain resumes although it needs every running firm.
+	require.NoError(t, network.Validators[3].Kill())
+	require.NoError(t, original.Signer.Stop())
+	original.Signer.SetBinary(devnettest.BuildBinary(t))
+	require.NoError(t, original.Signer.Start())
+	devnettest.StartLoad(t, network, 2).WaitForTransfers(20)
 }

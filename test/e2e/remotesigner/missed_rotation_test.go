@@ -29,12 +29,29 @@ func TestValidatorThatMissedTheChangeOfItsKeyLoadsTheNextOneFromItsSigner(t *tes
 	require.NoError(t, network.ApplyVote(devnettest.NewContext(t), rotation, key))
 
 	devnettest.StartLoad(t, network, 1)
-	waitForKeyRetirement(t, network.Validators[:3])
+	waitForKeyRetirement(t, network.Validators[:3], 1)
 	require.NoError(t, absent.Resume())
 	devnettest.WaitForReport(t, absent, "it signs in epoch 1", func(r *monitor.Report) bool {
 		return r.Epoch == 1 && r.Signing
 	})
 	require.Equal(t, processID, absent.GetPID())
+}
+
+func TestValidatorThatMissedTwoChangesOfItsKeyLoadsTheLastOneFromItsSigner(t *testing.T) {
+	t.Parallel()
+	network := devnettest.Start(t, devnet.Options{HasRemoteSigners: true})
+	absent := network.Validators[3]
+	require.NoError(t, absent.Pause())
+	devnettest.StartLoad(t, network, 1)
+	for index, key := range []*chain.PrivateKey{chain.GeneratePrivateKey(), generateSignerKey(t, absent)} {
+		rotation := governance.Action{Kind: governance.SetConsensusKey, Name: absent.Name, ConsensusKey: key.GetPublicKey()}
+		require.NoError(t, network.ApplyVote(devnettest.NewContext(t), rotation, key))
+		waitForKeyRetirement(t, network.Validators[:3], uint64(index+1))
+	}
+	require.NoError(t, absent.Resume())
+	devnettest.WaitForReport(t, absent, "it signs in epoch 2", func(r *monitor.Report) bool {
+		return r.Epoch == 2 && r.Signing
+	})
 }
 
 func TestReadmittedValidatorLoadsItsNewKeyFromItsSigner(t *testing.T) {
@@ -49,7 +66,7 @@ func TestReadmittedValidatorLoadsItsNewKeyFromItsSigner(t *testing.T) {
 	for range 50 { // An idle chain would take 100 s.
 		devnettest.CommitEmptyAnswer(t, payee, network.Validators[1].Name)
 	}
-	waitForKeyRetirement(t, network.Validators[:3])
+	waitForKeyRetirement(t, network.Validators[:3], 1)
 
 	key := generateSignerKey(t, removed)
 	require.NoError(t, network.ApplyVote(devnettest.NewContext(t), governance.Action{
@@ -61,11 +78,13 @@ func TestReadmittedValidatorLoadsItsNewKeyFromItsSigner(t *testing.T) {
 	})
 }
 
-// waitForKeyRetirement returns once peers refuse the keys that only epoch 0 names.
-func waitForKeyRetirement(t *testing.T, peers []*devnet.Validator) {
-	rotated := devnettest.WaitForReport(t, peers[0], "epoch 1 starts", func(r *monitor.Report) bool { return r.Epoch == 1 })
+// waitForKeyRetirement returns once peers refuse the keys that only the epochs before epochNumber name.
+func waitForKeyRetirement(t *testing.T, peers []*devnet.Validator, epochNumber uint64) {
+	rotated := devnettest.WaitForReport(t, peers[0], "the epoch starts", func(r *monitor.Report) bool {
+		return r.Epoch == epochNumber
+	})
 	for _, peer := range peers {
-		devnettest.WaitForReport(t, peer, "it admits no key of epoch 0", func(r *monitor.Report) bool {
+		devnettest.WaitForReport(t, peer, "it admits no key of an earlier epoch", func(r *monitor.Report) bool {
 			return r.Height > rotated.Height+30
 		})
 	}
