@@ -18,6 +18,7 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/encoding/codec"
+	"github.com/wickerline/wickerline/internal/node/connlimit"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/money"
 )
@@ -69,14 +70,19 @@ func (l *load) startGateways(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	rowCount := 0
+	for _, index := range l.clientIndexes {
+		rowCount += len(l.firms[l.network.Members[index].Name].rows)
+	}
 	for order, index := range l.clientIndexes {
 		member := l.network.Members[index]
+		requestLimit := computeRequestLimit(connlimit.GetBudget().DescriptorLimit, len(l.firms[member.Name].rows), rowCount)
 		g := &gatewayClient{
 			Gateway: gateways[order], session: l.session, firm: l.firms[member.Name], currencies: make(money.Currencies),
-			requests: make(chan struct{}, maxGatewayRequests), commitTimes: make(map[uint64]time.Time),
+			requests: make(chan struct{}, requestLimit), commitTimes: make(map[uint64]time.Time),
 			httpClient: &http.Client{Transport: &http.Transport{
-				DialContext: l.network.GetDialer(member.Site), MaxIdleConnsPerHost: maxGatewayRequests,
-				DisableCompression: true,
+				DialContext: l.network.GetDialer(member.Site), DisableCompression: true,
+				MaxConnsPerHost: requestLimit + 1, MaxIdleConnsPerHost: requestLimit + 1, // The feed has one.
 			}},
 		}
 		for _, currency := range l.network.Genesis.Currencies {
@@ -86,6 +92,13 @@ func (l *load) startGateways(ctx context.Context) error {
 		g.firm.gateway = g
 	}
 	return nil
+}
+
+// computeRequestLimit returns the concurrent requests of a firm with firmRowCount of the process's rowCount rows. Each
+// has a connection. The firms share half of descriptorLimit, so that the observer and the SDK clients can still connect.
+func computeRequestLimit(descriptorLimit, firmRowCount, rowCount int) int {
+	const minRequests = 8
+	return min(max(descriptorLimit/2*firmRowCount/max(rowCount, 1), minRequests), maxGatewayRequests)
 }
 
 func (g *gatewayClient) closeConnections() {

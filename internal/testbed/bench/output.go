@@ -80,8 +80,9 @@ func writeOutput(
 	if err != nil {
 		return nil, err
 	}
-	r.Violations = append(findings.List(), whole.Violations...)
 	r.addRows(rows)
+	r.checkObservations(whole, findings)
+	r.Violations = append(findings.List(), whole.Violations...)
 	commits := newCommitLog(whole.Commits)
 	r.addCommits(commits)
 	r.addMeasurements(whole.Validators)
@@ -95,6 +96,17 @@ func writeOutput(
 		os.WriteFile(filepath.Join(directory, reportFileName), append(encoded, '\n'), 0o644),
 		os.WriteFile(filepath.Join(directory, pageFileName), page.Bytes(), 0o644),
 	)
+}
+
+// checkObservations fails a run whose audit had no headers to compare, or whose feeds were never read.
+func (r *Report) checkObservations(whole *part, findings *audit.Findings) {
+	if len(whole.Commits) == 0 {
+		findings.Add(audit.KindIncomplete, "the run observed no height")
+	}
+	hasEvents := slices.ContainsFunc(r.Gateways, func(gateway GatewayReport) bool { return gateway.EventCount > 0 })
+	if len(r.Gateways) > 0 && !hasEvents && r.Outcomes[chain.OutcomeSettled.String()] > 0 {
+		findings.Add(audit.KindIncomplete, "payments have settled, and the run observed no event of any gateway")
+	}
 }
 
 // combineParts returns the union of parts, and compares their block hashes.

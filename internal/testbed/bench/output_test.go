@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -125,6 +126,33 @@ func TestMergeReportsViolationsAcrossParts(t *testing.T) {
 		require.NotEmpty(t, report.Violations)
 		require.Equal(t, expected, report.Violations[0].Kind)
 	}
+}
+
+func TestRunWithoutObservationsIsIncomplete(t *testing.T) {
+	for expectedText, corrupt := range map[string]func(*part){
+		"no height": func(p *part) { p.Commits = nil },
+		"no event":  func(p *part) { p.Gateways = []GatewayReport{{Firm: p.Generator.Name}} },
+	} {
+		parts := buildParts(t)
+		for _, p := range parts {
+			corrupt(p)
+		}
+		report, _, err := mergeParts(t, parts)
+		require.NoError(t, err)
+		require.Len(t, report.Violations, 1)
+		require.Contains(t, fmt.Sprint(report.Violations[0]), expectedText)
+	}
+}
+
+func TestRequestsToGatewaysLeaveDescriptorsForTheObserver(t *testing.T) {
+	const descriptorLimit, rowCount = 20_000, 1_200_000
+	requestCount := computeRequestLimit(descriptorLimit, rowCount/2, rowCount)
+	require.Equal(t, descriptorLimit/4, requestCount)
+	for range 119 {
+		requestCount += computeRequestLimit(descriptorLimit, rowCount/2/119, rowCount)
+	}
+	require.LessOrEqual(t, requestCount, descriptorLimit/2)
+	require.Positive(t, computeRequestLimit(descriptorLimit, 0, 0))
 }
 
 func TestMergeReportsUnreadBlocksAndNoWrongBalance(t *testing.T) {
