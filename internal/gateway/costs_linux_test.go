@@ -31,12 +31,6 @@ const (
 	slackBytes = 1 << 20
 )
 
-type measuredRequest struct {
-	// line is the method and the path.
-	line, body, accept string
-	expectedStatusCode int
-}
-
 type requestCost struct{ allocatedBytes, readBytes, reservedBytes int64 }
 
 // truncatingRecorder keeps only the start of a response.
@@ -59,12 +53,14 @@ func readProcessCounters(t testing.TB) (counters requestCost) {
 }
 
 // measureRequest adds the pattern of the request's route to patterns.
-func (i *instance) measureRequest(name string, measured measuredRequest, patterns map[string]bool) requestCost {
+func (i *instance) measureRequest(name string, measured testRequest, patterns map[string]bool) requestCost {
 	method, path, _ := strings.Cut(measured.line, " ")
 	request := httptest.NewRequestWithContext(i.t.Context(), method, path, strings.NewReader(measured.body))
-	request.Header.Set("Authorization", "Bearer "+map[bool]string{true: readToken, false: payToken}[method == "GET" ||
-		path == "/v1/status-requests"])
-	request.Header.Set("Content-Type", map[bool]string{true: mediaTypeXML, false: mediaTypeJSON}[isXML([]byte(measured.body))])
+	request.Header.Set("Authorization", "Bearer "+selectToken(method, path))
+	request.Header.Set("Content-Type", mediaTypeJSON)
+	if isXML([]byte(measured.body)) {
+		request.Header.Set("Content-Type", mediaTypeXML)
+	}
 	request.Header.Set("Accept", measured.accept)
 	recorder := truncatingRecorder{streamRecorder{httptest.NewRecorder()}}
 	c, mux := &call{writer: recorder}, http.NewServeMux()
@@ -90,7 +86,7 @@ func fillBody(prefix, part, suffix string, byteCount int) string {
 	return prefix + strings.Repeat(part, (byteCount-len(prefix)-len(suffix))/len(part)) + suffix
 }
 
-func listRequestsAtTheLimits(t *testing.T) map[string]measuredRequest {
+func listRequestsAtTheLimits(t *testing.T) map[string]testRequest {
 	const recordBytes = 1<<20 - 8192
 	buildPayments := func(count int) string {
 		inputs := make([]paymentInput, count)
@@ -103,7 +99,7 @@ func listRequestsAtTheLimits(t *testing.T) map[string]measuredRequest {
 	for index := 0; names.Len() < maxBodyBytes-100; index++ {
 		fmt.Fprintf(&names, `"%x":0,`, index)
 	}
-	requests := map[string]measuredRequest{
+	requests := map[string]testRequest{
 		"most payments":     {"POST /v1/payments?receipts=false", buildPayments(maxPayments), "", http.StatusOK},
 		"too many payments": {"POST /v1/payments", buildPayments(maxPayments + 1), "", http.StatusRequestEntityTooLarge},
 		"empty payments": {
@@ -122,9 +118,9 @@ func listRequestsAtTheLimits(t *testing.T) map[string]measuredRequest {
 			"many names":    `{"` + field + `":{` + names.String() + `"":0}}`,
 			"long name":     fillBody(`{"`, "/1", `":0}`, maxBodyBytes),
 		} {
-			requests[line+", "+shape] = measuredRequest{line, body, "", http.StatusBadRequest}
+			requests[line+", "+shape] = testRequest{line, body, "", http.StatusBadRequest}
 		}
-		requests[line+", too long"] = measuredRequest{line, strings.Repeat(" ", maxBodyBytes+1), "", http.StatusRequestEntityTooLarge}
+		requests[line+", too long"] = testRequest{line, strings.Repeat(" ", maxBodyBytes+1), "", http.StatusRequestEntityTooLarge}
 	}
 	for _, kind := range [][3]string{
 		{"POST /v1/messages", "FIToFICstmrCdtTrf", "CdtTrfTxInf"}, {"POST /v1/messages", "PmtRtr", "TxInf"},
@@ -148,14 +144,14 @@ func listRequestsAtTheLimits(t *testing.T) map[string]measuredRequest {
 			"namespaces":         strings.Repeat(fillBody("<a", ` xmlns=""`, ">", recordBytes), 4),
 			"envelope elements":  fillBody("<Envelope>", "<a/>", "</Envelope>", maxBodyBytes),
 		} {
-			requests[root+", "+shape] = measuredRequest{line, body, "", http.StatusUnprocessableEntity}
+			requests[root+", "+shape] = testRequest{line, body, "", http.StatusUnprocessableEntity}
 		}
 		if transaction := map[string]string{
 			"PmtRtr":          buildReturnTransaction(originalTxID, "1.00"),
 			"FIToFIPmtStsRpt": start + originalTxID + "<TxSts>ACCP</TxSts>" + end,
 			"FIToFIPmtStsReq": start + originalTxID + end,
 		}[root]; transaction != "" {
-			requests[root+", too many"] = measuredRequest{line, buildBody(transaction), "", http.StatusRequestEntityTooLarge}
+			requests[root+", too many"] = testRequest{line, buildBody(transaction), "", http.StatusRequestEntityTooLarge}
 		}
 	}
 	return requests
@@ -239,12 +235,12 @@ func measureRequestsAfterTraffic(t *testing.T, trafficCount int) map[string]requ
 		"<InstdAgt><FinInstnId><BICFI>PAYEFRPP</BICFI></FinInstnId></InstdAgt>"
 	const payerAgent = "<OrgnlTxRef><DbtrAgt><FinInstnId><Nm>" + creditAccount + "</Nm></FinInstnId></DbtrAgt></OrgnlTxRef>"
 	const salary = "<OrgnlEndToEndId>salary</OrgnlEndToEndId>"
-	buildReturn := func(elements string, expectedStatusCode int) measuredRequest {
-		return measuredRequest{"POST /v1/messages", buildMessage("PmtRtr", buildReturnTransaction(elements, "0.01")), "", expectedStatusCode}
+	buildReturn := func(elements string, expectedStatusCode int) testRequest {
+		return testRequest{"POST /v1/messages", buildMessage("PmtRtr", buildReturnTransaction(elements, "0.01")), "", expectedStatusCode}
 	}
 	statusRequest := strings.Replace(buildMessage("FIToFIPmtStsReq", "<TxInf>"+formatOriginalGroup("m", "pacs.004.001.09")+
 		salary+"</TxInf>"), "<NbOfTxs>1</NbOfTxs>", "", 1)
-	requests := map[string]measuredRequest{
+	requests := map[string]testRequest{
 		"payment":  {"PUT /v1/payments/a", formatJSON(t, buildInput("a", "1")), "", http.StatusOK},
 		"payments": {"POST /v1/payments", `{"payments":[` + formatJSON(t, buildInput("b", "1")) + "]}", "", http.StatusOK},
 		"pacs.008": {"POST /v1/messages", buildPacs008(), "", http.StatusOK},

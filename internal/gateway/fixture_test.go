@@ -142,6 +142,19 @@ var getRouter = sync.OnceValues(func() (routers.Router, error) {
 	return legacy.NewRouter(description)
 })
 
+type testRequest struct {
+	// line is the method and the path.
+	line, body, accept string
+	expectedStatusCode int
+}
+
+func selectToken(method, path string) string {
+	if method == "GET" || path == "/v1/status-requests" {
+		return readToken
+	}
+	return payToken
+}
+
 type response struct {
 	statusCode int
 	body       []byte

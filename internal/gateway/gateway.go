@@ -26,6 +26,7 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 	"github.com/wickerline/wickerline/internal/backoffice/suspension"
+	"github.com/wickerline/wickerline/internal/node/connlimit"
 	"github.com/wickerline/wickerline/money"
 )
 
@@ -78,13 +79,15 @@ type Gateway struct {
 	// suspensions is refreshed with settings.
 	suspensions suspension.Monitor
 	// settings is nil until the first refresh has succeeded.
-	settings atomic.Pointer[settings]
-	keys     *keyMonitor
+	settings  atomic.Pointer[settings]
+	keys      *keyMonitor
+	readiness *readinessMonitor
 	// memory has one unit for each byte that the requests in progress are estimated to need.
 	memory          *semaphore.Weighted
 	statements      *semaphore.Weighted
 	scrapes         *semaphore.Weighted
 	connectionCount atomic.Int64
+	connectionLimit int64
 	metrics         metrics
 	volumeLogLimit  rate.Sometimes
 	// servingCtx is that of Serve. It ends when the stop begins.
@@ -112,6 +115,10 @@ func New(config Config) *Gateway {
 		scrapes: semaphore.NewWeighted(maxScrapes), metrics: newMetrics(), suspensions: suspension.Monitor{Client: config.Importer.Client},
 		volumeLogLimit: rate.Sometimes{Interval: failureLogInterval},
 	}
+	// The rest of the descriptors are for the index, the validators and the token.
+	descriptorLimit := connlimit.GetBudget().DescriptorLimit
+	g.connectionLimit = int64(min(maxConnections, descriptorLimit-min(descriptorLimit/4, 1024)))
+	g.readiness = &readinessMonitor{config: &g.config, importer: g.importer, loggedAt: time.Now()}
 	g.keys = newKeyMonitor(&g.config, g.importer)
 	return g
 }
@@ -126,10 +133,19 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	defer workers.Wait()
 	workCtx, cancelWork := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelWork()
-	workers.Go(func() { _ = g.repeatTask(workCtx, "refresh", g.refreshSettings) })
+	refreshSettings := recordFailures(&g.readiness.refreshFailure, g.refreshSettings)
+	workers.Go(func() { _ = g.repeatTask(workCtx, "refresh", refreshSettings) })
+	workers.Go(func() {
+		_ = g.repeatTask(workCtx, "readiness", func(context.Context) error {
+			_, err := g.getOptions()
+			g.readiness.logState(err)
+			return nil
+		})
+	})
 	workers.Go(func() { _ = g.repeatTask(workCtx, "sign", g.keys.probeSigning) })
 	indexErrors := make(chan error, 1)
-	workers.Go(func() { indexErrors <- g.repeatTask(workCtx, "index", g.importer.FollowChain) })
+	followChain := recordFailures(&g.readiness.indexFailure, g.importer.FollowChain)
+	workers.Go(func() { indexErrors <- g.repeatTask(workCtx, "index", followChain) })
 	workers.Go(func() { _ = g.repeatTask(workCtx, "release", g.releaseHolds) })
 
 	server := &http.Server{
@@ -160,7 +176,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 func (g *Gateway) limitConnections(connection net.Conn, state http.ConnState) {
 	if state == http.StateClosed {
 		g.connectionCount.Add(-1)
-	} else if state == http.StateNew && g.connectionCount.Add(1) > maxConnections {
+	} else if state == http.StateNew && g.connectionCount.Add(1) > g.connectionLimit {
 		_ = connection.Close()
 	}
 }
@@ -213,8 +229,8 @@ func (g *Gateway) refreshSettings(ctx context.Context) (err error) {
 	latest := &settings{options: options, refreshedAt: refreshedAt, height: height, replaced: make(chan struct{})}
 	if previous := g.settings.Swap(latest); previous != nil {
 		close(previous.replaced)
-	} else if keys.err == nil {
-		g.config.Logger.Info("ready", "height", g.client.GetVerifiedHeight())
+	} else {
+		g.readiness.logState(g.keys.getError())
 	}
 	return nil
 }
@@ -245,11 +261,12 @@ func (g *Gateway) waitForRefresh(ctx context.Context, wait time.Duration) {
 func (g *Gateway) getOptions() (importer.Options, error) {
 	latest := g.settings.Load()
 	if latest == nil {
-		return importer.Options{}, errors.New("the gateway's index has not reached the latest block yet; see its log")
+		return importer.Options{}, fmt.Errorf("the gateway's index has not reached the latest block yet: %s",
+			g.readiness.describeDelay())
 	}
 	if age := time.Since(latest.refreshedAt); age > maxViewAge {
-		return importer.Options{}, fmt.Errorf("the gateway has not read the latest block for %v; see its log",
-			age.Round(time.Second))
+		return importer.Options{}, fmt.Errorf("the gateway has not read the latest block for %v: %s",
+			age.Round(time.Second), g.readiness.describeDelay())
 	}
 	return latest.options, g.keys.getError()
 }

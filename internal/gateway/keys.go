@@ -16,6 +16,7 @@ import (
 	"github.com/wickerline/wickerline/chain/encryption"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
+	"github.com/wickerline/wickerline/internal/crypto/externalkey"
 )
 
 // keyState is the result of comparing the gateway's keys with the firm's, as of the block at height or a later one.
@@ -102,9 +103,10 @@ func (k *keyMonitor) refreshKeys(ctx context.Context, minHeight uint64) (*keySta
 	// A read-only key without the firm's encryption key is meant to see no details.
 	if keyErr != nil && (latest.hasHadKeys || !latest.role.IsReadOnly) {
 		latest.err = fmt.Errorf("restart the gateway with the firm's present and earlier encryption keys: %w", keyErr)
-		if previous.err == nil {
-			k.config.Logger.Error("not ready", "error", latest.err)
-		}
+	}
+	if key := k.config.Key; key != nil && len(member.PaymentKeys) > 0 &&
+		!slices.Contains(member.PaymentKeys, externalkey.GetPublicKey(key)) {
+		latest.err = fmt.Errorf("%s is not a payment key of the firm; restart the gateway with one", externalkey.GetPublicKey(key))
 	}
 	k.latest.Store(latest)
 	return latest, nil

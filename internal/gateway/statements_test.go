@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
+	"net/http/httptest"
 	"testing"
 	"time"
 
@@ -9,6 +11,8 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
+	"github.com/wickerline/wickerline/internal/backoffice/report"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
@@ -46,5 +50,26 @@ func TestAmountThatCamt053CannotHoldGetsAnErrorResponse(t *testing.T) {
 		require.Equal(t, http.StatusNotAcceptable, refusal.statusCode)
 		require.Contains(t, string(refusal.body), "use CSV")
 		require.Contains(t, string(i.sendRequest("GET", path, readToken, "").body), "0.000011")
+	})
+}
+
+func TestStatementThatFailsBeforeItsFirstBytesGetsAStatusCode(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		d := startWithDependencies(t)
+		require.Equal(t, http.StatusOK, d.sendPayment(buildInput("a", "1"), "").statusCode)
+		require.NoError(t, d.index.WaitForHeight(t.Context(), d.client.GetVerifiedHeight()))
+		ctx, cancel := context.WithCancel(t.Context())
+		statement, err := d.index.BuildStatement(ctx, debitAccount, history.Period{})
+		require.NoError(t, err)
+		cancel() // The reading of its entries now fails.
+		for _, mediaType := range []string{"text/csv", mediaTypeXML} {
+			recorder, request := streamRecorder{httptest.NewRecorder()}, httptest.NewRequestWithContext(ctx, "GET", "/", nil)
+			request.Header.Set("Accept", mediaType)
+			err := d.writeStatement(&call{writer: recorder, request: request}, statement, report.StatementFormat{Zone: time.UTC})
+			require.ErrorIs(t, err, context.Canceled)
+			writeError(recorder, convertError(err))
+			require.Equal(t, http.StatusServiceUnavailable, recorder.Code)
+		}
 	})
 }

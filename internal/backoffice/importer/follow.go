@@ -13,13 +13,18 @@ import (
 // FollowChain indexes each block as it arrives, until ctx ends or a read fails. It needs Config.IsService.
 func (m *Importer) FollowChain(ctx context.Context) error {
 	return m.UseLookups(ctx, 0, func(index *history.Index) error {
+		m.followedHeight.Store(index.GetState().Height)
 		return index.Follow(ctx, m.getSource(), func(block *client.CommittedBlock, entries []client.Entry) {
+			m.followedHeight.Store(block.Header.Height)
 			m.config.Client.AdvanceHeight(block.Header.Height)
 			m.accounts.removeChangedAccounts(block)
 			m.holdWaiters.signalEndedHolds(block.Header.TimeMs, entries)
 		})
 	})
 }
+
+// GetFollowedHeight returns the height that FollowChain has reached. It waits for no lock, and so for no disk.
+func (m *Importer) GetFollowedHeight() uint64 { return m.followedHeight.Load() }
 
 // RefreshView reads the state against which the next files are validated, once the index has reached it. It needs
 // Config.IsService.

@@ -55,8 +55,9 @@ type Importer struct {
 	// indexLock is held while index is in use: with a weight of 1 for lookups and updates, or with exclusiveWeight.
 	indexLock *semaphore.Weighted
 	// updateLock serializes the opening and the updates of index.
-	updateLock *semaphore.Weighted
-	index      atomic.Pointer[history.Index]
+	updateLock     *semaphore.Weighted
+	index          atomic.Pointer[history.Index]
+	followedHeight atomic.Uint64
 	// mutex guards retainCount, and the closing of index.
 	mutex       sync.Mutex
 	retainCount int
