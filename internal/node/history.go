@@ -5,9 +5,9 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 
-	"golang.org/x/sys/unix"
-
+	"github.com/wickerline/wickerline/internal/node/monitor"
 	"github.com/wickerline/wickerline/internal/node/repair"
 	"github.com/wickerline/wickerline/internal/storage/disk"
 	"github.com/wickerline/wickerline/internal/storage/firmhistory"
@@ -53,28 +53,32 @@ func (n *node) buildHistoryOptions() firmhistory.Options {
 
 // hasDiskRoom reports whether a write of byteCount bytes leaves the reserve that the validator needs to keep voting.
 func (n *node) hasDiskRoom(byteCount int64) bool {
-	var space unix.Statfs_t
-	if unix.Statfs(n.home.DataDirectory, &space) != nil {
+	var space syscall.Statfs_t
+	if syscall.Statfs(n.home.DataDirectory, &space) != nil {
 		return true // The write reports the fault.
 	}
-	blockBytes := uint64(space.Bsize)
-	reserveBytes := min(space.Blocks*blockBytes/diskReserveDivisor, maxDiskReserveBytes)
-	return space.Bavail*blockBytes >= reserveBytes+uint64(byteCount)
+	return leavesDiskReserve(&space, byteCount)
+}
+
+func leavesDiskReserve(space *syscall.Statfs_t, byteCount int64) bool {
+	freeBytes, totalBytes := monitor.ComputeDiskSpace(space)
+	return freeBytes >= min(totalBytes/diskReserveDivisor, maxDiskReserveBytes)+uint64(byteCount)
 }
 
 func (n *node) getMaxHistoryBytes() int64 {
-	var space unix.Statfs_t
-	if unix.Statfs(n.home.DataDirectory, &space) != nil {
+	var space syscall.Statfs_t
+	if syscall.Statfs(n.home.DataDirectory, &space) != nil {
 		return math.MaxInt64 // The write reports the fault.
 	}
 	rules, _ := n.loop.replica.GetLedger().GetGovernance()
-	return computeMaxHistoryBytes(int64(space.Blocks*uint64(space.Bsize)), rules.GetDiskBudget())
+	return computeMaxHistoryBytes(&space, rules.GetDiskBudget())
 }
 
 // computeMaxHistoryBytes returns the part of a file system that the blocks cannot need. It returns math.MaxInt64 if
 // diskBudget is 0 or does not fit, since no bound on the history then guarantees room for the blocks.
-func computeMaxHistoryBytes(diskBytes, diskBudget int64) int64 {
-	availableBytes := diskBytes - diskBudget/blockOverheadDivisor - certificateBytes
+func computeMaxHistoryBytes(space *syscall.Statfs_t, diskBudget int64) int64 {
+	_, totalBytes := monitor.ComputeDiskSpace(space)
+	availableBytes := int64(totalBytes) - diskBudget/blockOverheadDivisor - certificateBytes
 	if diskBudget == 0 || availableBytes < diskBudget {
 		return math.MaxInt64
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"math"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,6 +17,21 @@ func TestHistoryLeavesTheBlocksTheirDiskBudget(t *testing.T) {
 		{1000 * gigabyte, math.MaxInt64, math.MaxInt64},
 		{1000 * gigabyte, 0, math.MaxInt64},
 	} {
-		require.Equal(t, test.expected, computeMaxHistoryBytes(test.diskBytes, test.diskBudget), test)
+		for _, reservedBytes := range []uint64{0, 400 * gigabyte} {
+			space := buildDiskSpace(uint64(test.diskBytes), 0, reservedBytes)
+			require.Equal(t, test.expected, computeMaxHistoryBytes(space, test.diskBudget), test)
+		}
 	}
+}
+
+// buildDiskSpace returns a file system that has reservedBytes besides the usableBytes, of which freeBytes are free.
+func buildDiskSpace(usableBytes, freeBytes, reservedBytes uint64) *syscall.Statfs_t {
+	return &syscall.Statfs_t{
+		Bsize: 1, Blocks: usableBytes + reservedBytes, Bfree: freeBytes + reservedBytes, Bavail: freeBytes,
+	}
+}
+
+func TestReservedBlocksDoNotRaiseTheReserveOfTheHistory(t *testing.T) {
+	require.True(t, leavesDiskReserve(buildDiskSpace(4000, 210, 6000), 10))
+	require.False(t, leavesDiskReserve(buildDiskSpace(4000, 210, 6000), 11))
 }

@@ -73,10 +73,14 @@ func (r *Report) addDiskSpace(directory string) {
 	}
 }
 
-// setDiskSpace excludes the file system's reserved blocks from DiskTotalBytes, as df does for its percentage.
 func (r *Report) setDiskSpace(disk *syscall.Statfs_t) {
-	r.DiskFreeBytes = disk.Bavail * uint64(disk.Bsize)
-	r.DiskTotalBytes = r.DiskFreeBytes + (disk.Blocks-disk.Bfree)*uint64(disk.Bsize)
+	r.DiskFreeBytes, r.DiskTotalBytes = ComputeDiskSpace(disk)
+}
+
+// ComputeDiskSpace excludes the file system's reserved blocks from totalBytes, as df does for its percentage.
+func ComputeDiskSpace(disk *syscall.Statfs_t) (freeBytes, totalBytes uint64) {
+	freeBytes = disk.Bavail * uint64(disk.Bsize)
+	return freeBytes, freeBytes + (disk.Blocks-disk.Bfree)*uint64(disk.Bsize)
 }
 
 // addMemory leaves the fields zero on a system without /proc.
