@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// DefaultDiskBudget is in bytes. It holds a week of 4,000 transfers a second with the details of pacs.008, twice.
-	DefaultDiskBudget = 5_000_000_000_000
+	// DefaultDiskBudget is in bytes. Its equal shares give 120 firms 4,000 payments a second of the most costly kind.
+	DefaultDiskBudget = 11_000_000_000_000
 	// The default volumes leave room for a quarter more members, and for at least minSpareMembers.
 	minSpareMembers = 4
 )

@@ -1,10 +1,12 @@
 package governance
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"text/tabwriter"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,6 +16,7 @@ import (
 	"github.com/wickerline/wickerline/internal/cli/display"
 	"github.com/wickerline/wickerline/internal/encoding/strict"
 	"github.com/wickerline/wickerline/internal/ledger/governance"
+	"github.com/wickerline/wickerline/internal/ledger/quota"
 	"github.com/wickerline/wickerline/internal/node/home"
 	"github.com/wickerline/wickerline/internal/operator"
 )
@@ -53,7 +56,7 @@ func newGenesisCreateCommand() *cobra.Command {
 			if err := home.WriteGenesis(outputPath, genesis); err != nil {
 				return err
 			}
-			return writeGovernance(command.OutOrStdout(), genesis.ComputeChainID(), governance.NewState(genesis))
+			return writeGenesis(command.OutOrStdout(), genesis)
 		},
 	}
 	flags := command.Flags()
@@ -113,8 +116,33 @@ func checkGenesisValues(command *cobra.Command, genesis *chain.Genesis, path str
 	return nil
 }
 
+// writeGenesis prints the members and settings of genesis, and the rates that its volumes allow.
+func writeGenesis(w io.Writer, genesis *chain.Genesis) error {
+	state := governance.NewState(genesis)
+	if err := writeGovernance(w, genesis.ComputeChainID(), state); err != nil || state.GetDiskBudget() == 0 {
+		return err
+	}
+	members := []string{""}
+	for _, setting := range state.ListQuotas() {
+		if setting.Name == quota.VolumeRate.String() && setting.Member != "" {
+			members = append(members, setting.Member)
+		}
+	}
+	fmt.Fprintln(w, "\nMean payments a second that a member's volume allows, in batches and signed singly:")
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "MEMBER\tKIND\tBATCHED\tSINGLY")
+	for _, member := range members {
+		volume := float64(state.GetQuotas(member)[quota.VolumeRate])
+		for _, cost := range operator.ListPaymentCosts() {
+			fmt.Fprintf(table, "%s\t%s\t%.1f\t%.1f\n", cmp.Or(member, "*"), cost.Kind,
+				volume/float64(cost.BatchedVolume), volume/float64(cost.SingleVolume))
+		}
+	}
+	return table.Flush()
+}
+
 func checkGenesis(w io.Writer, genesis *chain.Genesis, descriptorPaths []string) error {
-	if err := writeGovernance(w, genesis.ComputeChainID(), governance.NewState(genesis)); err != nil {
+	if err := writeGenesis(w, genesis); err != nil {
 		return err
 	}
 	fmt.Fprintf(w, "\n%d accounts have an opening balance\n", len(genesis.Accounts))

@@ -26,3 +26,6 @@ func LimitVolume(member string, bytesPerSecond, debtBytes int64) func(*Validator
 		return false, nil
 	}
 }
+
+// CountIDRecords returns the number of IDs that the validator remembers.
+func (v *Validator) CountIDRecords() int64 { return int64(v.ledger.GetStatistics().IDs.RecordCount) }
