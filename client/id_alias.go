@@ -18,7 +18,8 @@ import (
 // needs no such key, since the client adds it as the ID's alias. Only the firm can derive it, so it needs the
 // encryption key of the firm's declaration. A UETR needs no derivation: in lower case it is its own key. Store the key
 // with the operation, since a later declaration may change it. Release 0.4.0 derived another key from a text with
-// leading or trailing spaces, and the result is that key if the ledger or Config.IDHistory has a use of it.
+// leading or trailing spaces, and the result is that key if the ledger or Config.IDHistory has a use of it. For the
+// 32 digits of a random UUID it is that UUID if the ledger has a use only of the UUID.
 func (c *Client) DeriveReferenceKey(ctx context.Context, text string) (string, error) {
 	declaration, _, err := c.GetDeclaration(ctx, c.config.Signer)
 	if err != nil {
@@ -36,7 +37,18 @@ func (c *Client) DeriveReferenceKey(ctx context.Context, text string) (string, e
 			return legacyKey, nil
 		}
 	}
-	return reference.DeriveKey(blinder, c.config.Signer, text), nil
+	key := reference.DeriveKey(blinder, c.config.Signer, text)
+	uuid := reference.ParseRandomUUID(text)
+	if uuid == "" || uuid == key {
+		return key, nil
+	}
+	positions, err := c.FindConsumedIDs(ctx, c.config.Signer, []string{uuid, key})
+	if err != nil {
+		return "", fmt.Errorf("search for a use of the reference %q: %w", text, err)
+	} else if positions[0].Height != 0 && positions[1].Height == 0 {
+		return uuid, nil
+	}
+	return key, nil
 }
 
 // isKeyUsed reports whether the IDHistory of c or the ledger has a use of the signer's key.

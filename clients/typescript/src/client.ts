@@ -33,6 +33,7 @@ import {
   type Identity,
   type IdHistory,
 } from "./id_reuse.js";
+import { parseRandomUuid } from "./identity.js";
 import { mayHaveOtherCiphertext, mergeDetails } from "./keyring.js";
 import type { SigningKey } from "./keys.js";
 import { Network } from "./network.js";
@@ -229,7 +230,8 @@ export class Client {
    * Returns the idempotency key that "wickerline import" gives to a TxId or a CSV id. An operation that has it in keys
    * never pays beside an imported payment with that reference. Store it with the operation. One whose ID is the reference
    * needs no such key, since the client adds it as the alias. Release 0.4.0 derived another key from a UUID or a padded
-   * reference, and the result is that key if the ledger or idHistory has a use of it.
+   * reference, and the result is that key if the ledger or idHistory has a use of it. For the 32 digits of a random UUID
+   * it is that UUID if the ledger has a use only of the UUID.
    */
   async deriveReferenceKey(reference: string): Promise<string> {
     const { signer, idHistory } = this.#options;
@@ -239,7 +241,10 @@ export class Client {
     const key = this.#encryptor.keyring.deriveReferenceKey(signer, reference, blindingKey);
     const legacyKey = this.#encryptor.keyring.findBlinder(blindingKey)!(signer, reference);
     const isLegacy = legacyKey !== key && (await isKeyUsed(this.#network, deadlineMs, signer, legacyKey, idHistory));
-    return isLegacy ? legacyKey : key;
+    const uuid = parseRandomUuid(reference);
+    if (isLegacy || !uuid || uuid === key) return isLegacy ? legacyKey : key;
+    const isConsumed = (identifier: string) => isKeyUsed(this.#network, deadlineMs, signer, identifier, undefined);
+    return (await isConsumed(uuid)) && !(await isConsumed(key)) ? uuid : key;
   }
 
   /** Returns the details of signer's operation, or undefined if no key of the client reads them. It uses no network. */

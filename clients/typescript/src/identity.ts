@@ -59,9 +59,19 @@ function removePadding(text: string): string {
  */
 export function hasFoldedId(operation: { kind: string; id: string }, identifier: string): boolean {
   if (identifier === operation.id || !needsIdAlias(operation) || GENERATED_ID_PATTERN.test(identifier)) return false;
-  const text = removePadding(operation.id);
+  return identifier === foldSpelling(operation.id);
+}
+
+function foldSpelling(text: string): string {
+  text = removePadding(text);
   const hyphenated = text.replace(/^(.{8})(.{4})(.{4})(.{4})(.{12})$/, "$1-$2-$3-$4-$5");
-  return identifier === (isUuid(hyphenated) ? hyphenated.toLowerCase() : text);
+  return isUuid(hyphenated) ? hyphenated.toLowerCase() : text;
+}
+
+/** Returns, in lower case and with hyphens, the UUID of version 4 or 7 that text spells. 32 decimal digits are none. */
+export function parseRandomUuid(text: string): string | undefined {
+  const uuid = foldSpelling(text);
+  return isUuid(uuid) && /^.{14}[47].{4}[89ab]/.test(uuid) && /[a-f]/.test(uuid) ? uuid : undefined;
 }
 
 export function isLowerCaseUuid(text: string): boolean {

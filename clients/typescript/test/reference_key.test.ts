@@ -1,14 +1,17 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { hasFoldedId } from "../src/identity.js";
+import { hasFoldedId, parseRandomUuid } from "../src/identity.js";
 import { generateIdentity, NoEncryptionKeyError, PrunedError, SigningKey } from "../src/index.js";
 import { Keyring } from "../src/keyring.js";
 import { createTransfer, startDevnet } from "./devnet.js";
 import { decodeHex, readVectors } from "./vectors.js";
 
 const vectors = readVectors<
-  Record<"chain_id" | "seed" | "firm", string> & { references: Record<"text" | "key" | "folded", string>[] }
+  Record<"chain_id" | "seed" | "firm", string> & {
+    references: Record<"text" | "key" | "folded", string>[];
+    random_uuids: Record<"text" | "uuid", string>[];
+  }
 >("reference_keys.json");
 
 test("a reference key equals that of the Go client and of an import", () => {
@@ -18,6 +21,10 @@ test("a reference key equals that of the Go client and of an import", () => {
     new Keyring(decodeHex(vectors.chain_id), keys).deriveReferenceKey(vectors.firm, text, declaredKey.publicKey);
   for (const { text, key } of vectors.references) assert.equal(deriveKey(text, otherKey, declaredKey), key, text);
   assert.throws(() => deriveKey("CUSTOMER-1", otherKey), NoEncryptionKeyError);
+});
+
+test("a random UUID is recognized as in the Go client", () => {
+  for (const { text, uuid } of vectors.random_uuids) assert.equal(parseRandomUuid(text) ?? "", uuid, text);
 });
 
 test("the folded form of an ID equals the ledger's", () => {

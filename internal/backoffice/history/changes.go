@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/chain/encryption"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/btree"
 	"github.com/wickerline/wickerline/internal/encoding/codec"
@@ -33,6 +34,8 @@ type changes struct {
 	lastEntries []Entry
 	// keysDigest is the computeKeysDigest of the keyring that decrypts the added payments, or 0.
 	keysDigest uint64
+	// blinders is nil, or those of the keyring that decrypts the added payments.
+	blinders []*encryption.Blinder
 	// isStaged means that commit only shows the changes, and leaves their durability to the caller.
 	isStaged bool
 }

@@ -135,6 +135,7 @@ func (x *Index) PrepareLookups() error {
 		return nil
 	}
 	pending := x.startChanges()
+	pending.useBlinders(x.keyring)
 	err = pending.rewriteKeys(prefixUnreadableUse, pending.retryUseDecryption)
 	if err == nil {
 		err = pending.rewriteKeys(prefixOpaque, pending.retryReceivedDecryption)

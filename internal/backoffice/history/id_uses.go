@@ -4,7 +4,6 @@ import (
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
-	"slices"
 )
 
 // IDUse is an operation that has consumed or bound one of the firm's IDs.
@@ -140,10 +139,6 @@ func (c *changes) addFoldedKeys(use *Use) {
 		c.state.HasFoldedUses = true
 	}
 	c.state.HasLinks = c.state.HasLinks || use.IsLink()
-	if !c.state.HasBlindedDigits && slices.ContainsFunc(use.Keys[:], chain.IsDerivedKey) {
-		digits := identity.FormatUUIDDigits(references.TransactionID)
-		c.state.HasBlindedDigits = digits != "" && digits != identity.FormatUUIDDigits(use.ID)
-	}
 }
 
 // foldStoredUse completes a use that an earlier release has indexed.
@@ -151,6 +146,7 @@ func (c *changes) foldStoredUse(key, _ []byte) error {
 	use, err := c.index.loadUse(key)
 	if err == nil {
 		c.addFoldedKeys(use)
+		c.addBlindedUse(use, use.listLookupKeys(&c.state))
 		c.addRejectedReturn(use)
 	}
 	return err

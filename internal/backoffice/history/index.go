@@ -87,8 +87,6 @@ type State struct {
 	// HasScanKeys means that the keys of prefixLongHold and prefixOpaqueOfPayer are complete. An earlier release neither
 	// sets nor keeps it. Scans are correct without them, but read more.
 	HasScanKeys bool `json:"has_scan_keys,omitempty"`
-	// HasBlindedDigits means that a use has had a TxId of 32 hexadecimal digits only as a blinded key.
-	HasBlindedDigits bool `json:"has_blinded_digits,omitempty"`
 	// UnlinkedUntilMs is the time of the last payment whose TxId neither a block nor a journal shows, or 0. It is current
 	// if UnlinkedStamp is.
 	UnlinkedUntilMs int64  `json:"unlinked_until_ms,omitempty"`

@@ -25,6 +25,7 @@ const (
 	prefixLinkedUse     = 'x' // Second key of a precondition, cursor of a Use: nothing.
 	prefixUnlinkedUse   = 'y' // Hash of the accounts, amount, cursor of a Use whose TxId is unknown: nothing.
 	prefixUnreadableUse = 'z' // Hash of the accounts, amount, cursor of a Use with unreadable details: nothing.
+	prefixBlindedUse    = 'k' // Hash of the accounts, amount, block time, cursor of a Use with an unknown key: nothing.
 	prefixReceived      = 'i' // Hash of a reference, cursor: the account of a Received.
 	prefixReturn        = 'R' // Hash of a reference, cursor: the account of a sent or received return.
 	prefixOpaque        = 'u' // Block time or expiry, cursor of a Received: 1 if it is unreadable, else 0, and the account.

@@ -121,6 +121,7 @@ func (x *Index) CatchUp(ctx context.Context, source Source, lastHeight uint64) e
 func (x *Index) startUpdate(source Source) *changes {
 	pending := x.startChanges()
 	pending.keysDigest = computeKeysDigest(source.Client.GetKeyring())
+	pending.useBlinders(source.Client.GetKeyring())
 	if !x.state.HasBalances {
 		for _, account := range source.Genesis.Accounts {
 			if chain.GetAccountFirm(account.Account) == x.state.Firm {

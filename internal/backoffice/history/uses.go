@@ -252,9 +252,11 @@ func (c *changes) storeUse(use *Use) error {
 		w.PutBool(use.IsOnlyLeg)
 	}
 	c.batch.Put(appendCursor([]byte{prefixUse}, use.Cursor), w.Buffer)
-	for _, lookupKey := range use.listLookupKeys(&c.state) {
+	lookupKeys := use.listLookupKeys(&c.state)
+	for _, lookupKey := range lookupKeys {
 		c.batch.PutHashed(appendCursor(buildUsePrefix(lookupKey), use.Cursor), []byte{})
 	}
+	c.addBlindedUse(use, lookupKeys)
 	c.addFoldedKeys(use)
 	c.addRejectedReturn(use)
 	if use.isFailure() {

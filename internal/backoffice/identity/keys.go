@@ -63,6 +63,8 @@ func ConvertToLinkKey(lookupKey string) string {
 type Scheme struct {
 	Firm        string
 	Declaration chain.Declaration
+	// MissingSecretUntilMs is 0, or the time until which keys were blinded by a secret that the keyring lacks.
+	MissingSecretUntilMs int64
 	// blinder is that of Declaration, and blinders has it and those of earlier declarations. Both may be nil.
 	blinder  *encryption.Blinder
 	blinders []*encryption.Blinder

@@ -1,7 +1,6 @@
 package identity
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -147,10 +146,7 @@ func (s Scheme) DeriveReferenceKey(text string) string {
 
 // AddSpellings lets a payment with r, or its cancel, also consume what other spellings of its references consume, as far
 // as it has room. The ledger folds only an ID, and only from protocol 6 on. It cannot fold a blinded key.
-//
-// No statement shows a UETR without its hyphens, so that takes a further record only with hasBlindedDigits, which is
-// that of the firm's index.
-func (s Scheme) AddSpellings(payment *chain.Operation, r References, hasBlindedDigits bool) {
+func (s Scheme) AddSpellings(payment *chain.Operation, r References) {
 	if !payment.HasReferenceKey() { // It is no import's, and has the alias of an SDK.
 		return
 	}
@@ -162,8 +158,8 @@ func (s Scheme) AddSpellings(payment *chain.Operation, r References, hasBlindedD
 			}
 		}
 	}
-	for _, lookupKey := range s.listDigitKeys(r, hasBlindedDigits) {
-		if key := s.BlindKey(lookupKey); payment.Keys[1] == "" && !payment.HasIdentifier(key) {
+	for _, key := range s.listUUIDKeys(r) {
+		if payment.Keys[1] == "" && !payment.HasIdentifier(key) {
 			payment.Keys[min(payment.Keys.CountKeys(), 1)] = key
 		}
 	}
@@ -177,25 +173,27 @@ func FormatUUIDDigits(text string) string {
 	return ""
 }
 
-// listDigitKeys returns, for each reference in r that spells a UUID otherwise, the lookup key of its FormatUUIDDigits as
-// a TxId. Any other long ID has none, since its TxId may also be that of a distinct ID.
-func (s Scheme) listDigitKeys(r References, includesUETR bool) (lookupKeys []string) {
+// listUUIDKeys returns further keys for the references in r that spell a UUID. A TxId meets every spelling of a random
+// UUID under that UUID itself. Otherwise they meet under the blinded key of their FormatUUIDDigits as a TxId. Any other
+// long ID has no such key, since its TxId may also be that of a distinct ID.
+func (s Scheme) listUUIDKeys(r References) (keys []string) {
 	rules := s.Declaration.Rules
+	if uuid := reference.ParseRandomUUID(r.TransactionID); uuid != "" &&
+		rules&(chain.TxIDIsUniquePerDate|chain.TxIDMayRepeat) == 0 {
+		keys = append(keys, uuid)
+	}
 	switch digits := FormatUUIDDigits(r.TransactionID); {
 	case digits == "" || digits == r.TransactionID || rules&chain.TxIDMayRepeat != 0:
 	case rules&chain.TxIDIsUniquePerDate != 0:
-		lookupKeys = append(lookupKeys, s.deriveDatedKey(References{TransactionID: digits, SettlementDate: r.SettlementDate}))
+		keys = append(keys, s.BlindKey(s.deriveDatedKey(References{TransactionID: digits, SettlementDate: r.SettlementDate})))
 	default:
-		lookupKeys = append(lookupKeys, s.DeriveLookupKey(digits))
+		keys = append(keys, s.BlindKey(s.DeriveLookupKey(digits)))
 	}
-	text := cmp.Or(r.ID, r.UETR)
-	includesUETR = includesUETR && rules&(chain.TxIDIsUniquePerDate|chain.TxIDMayRepeat) == 0
-	if _, isUETR := NormalizeIdentifier(text); includesUETR || !isUETR {
-		if digits := FormatUUIDDigits(text); digits != "" && digits != text {
-			lookupKeys = append(lookupKeys, s.DeriveLookupKey(digits))
-		}
+	_, isUETR := NormalizeIdentifier(r.ID)
+	if digits := FormatUUIDDigits(r.ID); !isUETR && digits != "" && digits != r.ID {
+		keys = append(keys, s.BlindKey(s.DeriveLookupKey(digits)))
 	}
-	return lookupKeys
+	return keys
 }
 
 // DeriveSubstituteKey returns what a payment consumes in place of key, which a link has consumed before it became void.

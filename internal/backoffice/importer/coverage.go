@@ -58,6 +58,8 @@ func (c *coverage) describeUnknownHistory(i *instruction, found *finding) string
 		return fmt.Sprintf("cannot tell whether id %q was paid as %q in block %d, which has its accounts and amount, "+
 			"and details that no configured key decrypts; add the key with --encryption-key or, if this is another "+
 			"payment, pass --%s", i.Operation.ID, earlier.ID, earlier.Cursor.Height, IncompleteHistoryFlag)
+	case found.blinded != nil && found.blinded.TimeMs > c.acceptedUntilMs:
+		return DescribeBlindedUse(i.Operation.ID, found.blinded) + formatConsent(found.blinded.TimeMs)
 	case found.hidden.JournaledAtMs > c.acceptedUntilMs:
 		return fmt.Sprintf("id %q was already imported by an earlier release, dated %s, and the index lacks its outcome; "+
 			"build a new index from an archive validator, or check a statement and pass --%s", i.Operation.ID,
@@ -73,6 +75,13 @@ func (c *coverage) describeUnknownHistory(i *instruction, found *finding) string
 			"results and %s", i.Operation.ID, formatTime(c.unrestoredUntilMs), formatConsent(c.unrestoredUntilMs))
 	}
 	return ""
+}
+
+// DescribeBlindedUse returns the refusal of id for a result of history.Lookups.FindBlindedUse, up to the flag of consent.
+func DescribeBlindedUse(id string, use *history.Use) string {
+	return fmt.Sprintf("cannot tell whether id %q is a reference of the %s %q in block %d, since a former blinding key "+
+		"of the firm is missing; add the key with --encryption-key, or check a statement and ", id, use.Kind, use.ID,
+		use.Cursor.Height)
 }
 
 // formatConsent names the flag that accepts what the index lacks up to untilMs.

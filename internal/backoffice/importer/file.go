@@ -89,8 +89,6 @@ type File struct {
 	screenedAccounts map[string]bool
 	// fundedAccounts holds the debit accounts whose available balance covers all their payments.
 	fundedAccounts map[string]bool
-	// hasBlindedDigits is that of the index at the validation.
-	hasBlindedDigits bool
 	// siblingMarkers holds the results of deriveSiblingMarker that are to be cancelled.
 	siblingMarkers []string
 }
@@ -305,7 +303,6 @@ func (v *fileValidator) checkChunk() error {
 	checkInstructions := func(index *history.Index) (err error) {
 		searches := make([]paymentSearch, len(v.lastChunk))
 		runInParallel(len(searches), func(offset int) { searches[offset] = v.searchPayment(v.lastChunk[offset], index) })
-		v.hasBlindedDigits = index != nil && index.GetState().HasBlindedDigits
 		if v.options.IsAtomic {
 			v.repeatUnusedSearches(searches, index)
 		}

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -138,4 +139,48 @@ func TestLateWithdrawalCancelsNoPaidIDInTheFormOfALinkKey(t *testing.T) {
 		require.ErrorIs(f.t, err, client.ErrPruned)
 		require.Equal(f.t, "settled", f.describeState(id))
 	})
+}
+
+func TestOverlappingImportsMeetUnderTheRandomUUIDOfATransactionID(t *testing.T) {
+	digits := strings.ReplaceAll(firstUETRText, "-", "")
+	for _, spelling := range []string{digits, strings.ToUpper(digits)} {
+		for _, isUETRFirst := range []bool{false, true} {
+			runWithFixture(t, spelling, func(f *fixture) {
+				texts := []string{f.buildPayment("a", "<TxId>"+spelling+"</TxId>"+secondUETR, "1"), f.buildPayment("a", firstUETR, "1")}
+				if isUETRFirst {
+					slices.Reverse(texts)
+				}
+				overlapping := f.validate(texts[1])
+				require.Equal(f.t, "settled", f.importText(texts[0]))
+				require.Equal(f.t, possibleDuplicateText, f.submitFile(overlapping))
+				require.Equal(f.t, "settled earlier", f.importText(texts[0]))
+				f.requireCredited(100)
+			})
+		}
+	}
+}
+
+func TestProgramCannotPayTheUUIDOfATransactionIDThatAnImportHasBound(t *testing.T) {
+	digits := "<TxId>" + strings.ReplaceAll(version7UUID, "-", "") + "</TxId>"
+	for earlier, expected := range map[string]string{"": "settled earlier", transactionID: possibleDuplicateText} {
+		for _, age := range []time.Duration{time.Hour, month} {
+			runWithFixture(t, expected+","+age.String(), func(f *fixture) {
+				require.Equal(f.t, "settled", f.importText(f.buildPayment("a", earlier+firstUETR, "1")))
+				repeat := f.buildPayment("a", digits+firstUETR, "1")
+				f.passTime(age)
+				for range 2 {
+					require.Equal(f.t, expected, f.importText(repeat))
+				}
+				transfer := client.NewTransfer(debitAccount, creditAccount, 100, "EUR")
+				transfer.ID = version7UUID
+				transfer.CreatedAtMs = f.GetTime().UnixMilli()
+				transfer.CheckedThroughMs = transfer.CreatedAtMs
+				result := f.commitOperation(0, transfer)
+				require.True(f.t, result.OriginalOutcome == client.OutcomeSettled ||
+					result.Reason == chain.ReasonPreconditionFailed, result)
+				require.Equal(f.t, "settled", f.describeState(firstUETRText))
+				f.requireCredited(100)
+			})
+		}
+	}
 }

@@ -198,7 +198,7 @@ func (m *Importer) BuildWithdrawal(
 			cancel.CreatedAtMs = min(createdAtMs, v.blockTimeMs)
 		}
 		if found.paidMask == 0 { // The ledger may have forgotten that another spelling belongs to a paid payment.
-			v.scheme.AddSpellings(&cancel, p.references, false)
+			v.scheme.AddSpellings(&cancel, p.references)
 		}
 		if cancel.ID != p.Operation.ID && found.GetState() == StateSettled {
 			withdrawal.Settled[p.Operation.ID] = found.Position

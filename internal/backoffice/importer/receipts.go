@@ -12,6 +12,7 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
 	"github.com/wickerline/wickerline/internal/backoffice/original"
+	"github.com/wickerline/wickerline/internal/sdk/reference"
 )
 
 // convertReceipt returns the status of a submission as far as its receipt shows it. Unless isComplete, the operation has
@@ -140,7 +141,7 @@ func (r *run) buildBinding(i *instruction, found resolution) client.Operation {
 	if !isLinked && unboundIndex == 0 && canHaveID {
 		cancel.ID = i.identifiers.ID
 		cancel.Keys = i.identifiers.Keys
-		r.scheme.AddSpellings(&cancel, i.references, r.hasBlindedDigits)
+		r.scheme.AddSpellings(&cancel, i.references)
 		return cancel
 	}
 	keys := slices.Clone(i.identifiers.LookupKeys)
@@ -154,15 +155,24 @@ func (r *run) buildBinding(i *instruction, found resolution) client.Operation {
 	for index := range keys {
 		keys[index] = r.scheme.ConvertToIdempotencyKey(i.references, keys[index])
 	}
-	if isLinked {
-		if len(keys) > chain.MaxIdempotencyKeys { // The last is an EndToEndId, which no SDK can name.
-			unboundIndex = len(keys) - 1
-		}
-		cancel.ID = r.scheme.BlindKey(identity.ConvertToLinkKey(i.identifiers.LookupKeys[unboundIndex]))
-	} else {
+	// An unbound TxId may need the room of the used UETR for its own UUID. The ID then names that UETR, so the ledger
+	// records a link, which protocol 5 would report as cancelled.
+	uuid := reference.ParseRandomUUID(i.references.TransactionID)
+	needsRoom := uuid != "" && found.unboundMask == 1<<1 && len(keys) == chain.MaxIdempotencyKeys && uuid != keys[0] &&
+		found.originalKey == "" && i.identifiers.LookupKeys[1] == r.scheme.DeriveLookupKey(i.references.TransactionID)
+	switch {
+	case !isLinked:
 		cancel.ID = keys[unboundIndex]
-		keys = slices.Delete(keys, unboundIndex, unboundIndex+1)
+		copy(cancel.Keys[:], slices.Delete(keys, unboundIndex, unboundIndex+1))
+		r.scheme.AddSpellings(&cancel, i.references)
+		return cancel
+	case needsRoom && r.protocol.RefusesLinkedIdentifiers:
+		unboundIndex = 0
+		keys = []string{keys[1], uuid}
+	case len(keys) > chain.MaxIdempotencyKeys: // The last is an EndToEndId, which no SDK can name.
+		unboundIndex = len(keys) - 1
 	}
+	cancel.ID = r.scheme.BlindKey(identity.ConvertToLinkKey(i.identifiers.LookupKeys[unboundIndex]))
 	copy(cancel.Keys[:], keys)
 	return cancel
 }

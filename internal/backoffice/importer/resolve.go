@@ -140,6 +140,8 @@ type finding struct {
 	// idUses holds the uses that have the payment's ID as theirs.
 	idUses []*history.Use
 	hidden history.HiddenUses
+	// blinded is nil, or the result of history.Lookups.FindBlindedUse for a payment that has no use.
+	blinded *history.Use
 }
 
 // resolvePayment returns what the index says about the payment of i.
@@ -204,7 +206,10 @@ func (r resolver) resolvePayment(i *instruction) (found finding, err error) {
 		}
 	}
 	if found.original == nil {
-		return found, nil
+		if i.original == nil {
+			found.blinded, err = r.index.FindBlindedUse(i.Operation.GetTerms(), r.scheme.MissingSecretUntilMs)
+		}
+		return found, err
 	}
 	if !found.isEqual {
 		found.Status = buildConflict(found.Status)

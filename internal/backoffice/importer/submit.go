@@ -220,7 +220,7 @@ func (f *File) buildTransfer(i *instruction) client.Operation {
 	operation := i.Operation
 	operation.ID = i.identifiers.ID
 	operation.Keys = i.identifiers.Keys
-	f.scheme.AddSpellings(&operation, i.references, f.hasBlindedDigits)
+	f.scheme.AddSpellings(&operation, i.references)
 	return operation
 }
 

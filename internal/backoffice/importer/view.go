@@ -112,6 +112,11 @@ func (m *Importer) readView(ctx context.Context) (*view, error) {
 	}
 	v.scheme.Declaration = declaration
 	v.blindingErr = v.scheme.UseKeyring(payer.GetKeyring())
+	if previous := m.view.Load(); previous != nil && previous.scheme.Declaration == declaration {
+		v.scheme.MissingSecretUntilMs = previous.scheme.MissingSecretUntilMs
+	} else if err := FindMissingSecret(ctx, payer, &v.scheme); err != nil {
+		return nil, err
+	}
 	// The index's own time may follow a later declaration, which the ledger must be able to notice.
 	v.checkedThroughMs = max(v.blockTimeMs, declaration.TimeMs)
 	if declaration.TimeMs > v.blockTimeMs {
@@ -128,6 +133,23 @@ func (m *Importer) readView(ctx context.Context) (*view, error) {
 		v.indexState = index.GetState()
 		return err
 	})
+}
+
+// FindMissingSecret sets the MissingSecretUntilMs of scheme, which has its declaration, for the keyring of payer.
+func FindMissingSecret(ctx context.Context, payer *client.Client, scheme *identity.Scheme) error {
+	if scheme.Declaration.TimeMs == 0 {
+		return nil
+	}
+	formerKeys, err := client.SchemeReader{Client: payer}.ListFormerBlindingKeys(ctx, scheme.Firm)
+	if err != nil {
+		return fmt.Errorf("read the firm's former blinding keys: %w", err)
+	}
+	for _, former := range formerKeys {
+		if _, err := payer.GetKeyring().NewBlinder(former.Key); err != nil {
+			scheme.MissingSecretUntilMs = former.EndMs
+		}
+	}
+	return nil
 }
 
 // findProtocol returns the rules of the block at height. An epoch that is only announced does not apply yet.

@@ -252,6 +252,12 @@ func (s *referenceSearch) checkIndexIsComplete(search *idSearch, payment *client
 		return fmt.Errorf("cannot tell whether id %q is a reference of payment %q in block %d, which has details that no "+
 			"configured key decrypts; add the key with --encryption-key, or pass --%s if the ID is new", payment.ID,
 			earlier.ID, earlier.Cursor.Height, importer.IncompleteHistoryFlag)
+	} else if err != nil {
+		return err
+	}
+	blinded, err := index.FindBlindedUse(payment.GetTerms(), s.scheme.MissingSecretUntilMs)
+	if blinded != nil {
+		return errors.New(importer.DescribeBlindedUse(payment.ID, blinded) + "pass --" + importer.IncompleteHistoryFlag)
 	}
 	return err
 }
@@ -295,6 +301,9 @@ func (o *SubmitOptions) checkReferences(
 	}
 	references, err := o.startReferenceSearch(search.getContext(), session)
 	if references == nil {
+		return 0, err
+	}
+	if err := importer.FindMissingSecret(search.getContext(), session.Client, &references.scheme); err != nil {
 		return 0, err
 	}
 	if references.needsIndex {

@@ -3,6 +3,8 @@
 package reference
 
 import (
+	"strings"
+
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/chain/encryption"
 )
@@ -21,4 +23,16 @@ func DeriveKey(blinder *encryption.Blinder, payer, text string) string {
 // It omits the chain.FoldedID, which a receipt shows.
 func IsKey(blinder *encryption.Blinder, payer, text, key string) bool {
 	return key == DeriveKey(blinder, payer, text) || key == blinder.BlindKey(chain.DeriveKey(payer, text))
+}
+
+// ParseRandomUUID returns, in lower case and with hyphens, the UUID of version 4 or 7 that text spells, or else "". It
+// states nothing about a customer, so it needs no blinding. 32 decimal digits are more likely a number, and are none.
+func ParseRandomUUID(text string) string {
+	const versionIndex, variantIndex = 14, 19
+	uuid, isUUID := chain.NormalizeUUID(chain.FoldSpelling(text))
+	if isUUID && strings.IndexByte("47", uuid[versionIndex]) >= 0 && strings.IndexByte("89ab", uuid[variantIndex]) >= 0 &&
+		strings.ContainsAny(uuid, "abcdef") {
+		return uuid
+	}
+	return ""
 }

@@ -67,7 +67,7 @@ An SDK searches no index, so only the ledger can stop its payment, and an operat
 | A chosen ID and a dated `TxId` | The dated key of the creation date as the alias | It no longer meets a reference key or an import from before the declaration, and misses any other settlement date |
 | | An import also takes the undated key while that is free | Two dates of one `TxId` then collide if they are sent at once, and the key expires between two dates |
 | | An import also writes a [shared binding](../protocol-6/folded-ids.md#long-ids) of the undated key | It needs a new form of key, which shows other members that two dates have one `TxId`. A firm declares that its `TxId`s repeat because they are counters, and its programs' equal counters, which pay today, would stop |
-| A blinded key whose secret is lost | Refuse every payment with the terms of one whose keys are opaque | No record says that a secret is missing, so it would refuse each month's rent after any declaration |
+| A blinded key whose secret is lost | Refuse every payment with the terms of one whose keys are opaque | No record says that a secret is missing, so it would refuse each month's rent after any declaration. Protocol 6 [has that record](../../bugs/payments/reference-key-lost-with-its-secret.md) |
 
 Two requests that overlap meet only on the ledger too. Protocol 6 closes most of the first row, and those races, by
 [folding each ID](../protocol-6/folded-ids.md).

@@ -34,15 +34,26 @@ A shared binding lasts for the ID retention, also for a cancel or a long hold. A
 A `TxId` beside a `UETR`, and a program's reference key, reach the ledger only as a blinded key. If the ledger could compare that with a plain ID, every member
 could [confirm a guess](../../bugs/payments/private-txid.md). So the other payment has to carry the blinded key too.
 
-| Payment | It also consumes the blinded digits in lower case |
+| Payment | It also consumes, if a key is free |
 |---|---|
-| An import with such a `TxId` in another case, or with any other UUID than a `UETR` as its ID | If a key is free |
-| An import with a `UETR` | The same, once the firm's index has a blinded `TxId` of 32 digits |
-| A command's or a program's UUID with hyphens | Never. It may have no alias, a key would change its digest, and it needs no secret |
+| An import whose `TxId` has the digits of a UUID of version 4 or 7 | That UUID, in public |
+| An import with a `TxId` of 32 digits in another case, or with any other UUID than a `UETR` as its ID | The blinded digits in lower case |
+| A command's or a program's UUID with hyphens | Nothing. It may have no alias, a key would change its digest, and it needs no secret |
 
-Giving every `UETR` that key was examined and not built. It doubles the records of the most common import, and its derived key would make the ledger
-refuse a program without the secret, which pays today. The price is that the firm's first such `TxId` can lose a race
-(`TestKnownIssueFirstBlindedDigitsMissAnOverlappingUETR`). `TestKnownIssueBlindedDigitsMissTheirUUID` has the last row.
+The last row is the main job, so only the side with the digits can move, and it cannot stay secret. A random UUID says nothing about a customer, and is public as a
+`UETR` or an ID anyway. A double payment is the greater harm.
+
+| Option | Verdict |
+|---|---|
+| Every `UETR` also takes its blinded digits | It doubles the records of the most common import, and does nothing for programs |
+| The same, once the index has such a `TxId` | Built in 0e00db9c, and removed. The firm's first such `TxId` lost a race, programs paid again, and those imports took 65% longer |
+| Publish any 32 digits | They can be an account number or a hash of one |
+| A key that states the UUID's index key, which hides the text | A member could consume another's IDs |
+| **Publish only a UUID of version 4 or 7, with its variant and a letter** | Chosen. No decimal number and no encoded text qualifies. One in 32 hashes of 128 bits does, and a guess at its input can then be confirmed |
+| `DeriveReferenceKey` returns the UUID too | It returns one key. A program on 0.4.0 derives the blinded digits, so the same spelling would pay twice during an upgrade. It returns the UUID only if that is used and the digits are not |
+
+So a program's key from the digits still misses a later UUID (`TestKnownIssueReferenceKeyOfDigitsMissesALaterUUID`). The table of pairs found one more order: the cancel that
+binds a new `TxId` to a used `UETR` had no room for the UUID. A link now names that `UETR` by its ID.
 
 The alias of an import's folded ID stays. The ledger counts it once, and it protects a chain that still runs protocol 5.
 
@@ -57,7 +68,7 @@ with the default quotas. The load quota bounds such an import, so its time follo
 | `UETR`s | 3.91, 3.39, 3.54 | 4.11, 3.47, 3.80 | None |
 | 32 digits | 8.47, 8.58 | 8.79, 8.23 | None, since the alias had it |
 | 36 characters with a hyphen | 6.47, 5.52, 5.49 | 7.84, 7.54, 7.80 | The shared binding |
-| `UETR`s, after a blinded `TxId` of 32 digits | 4.56, 3.39, 3.55 | 6.01, 5.81, 6.05 | The blinded digits |
+| `UETR`s, after a blinded `TxId` of 32 digits | 4.56, 3.39, 3.55 | 6.01, 5.81, 6.05 | The blinded digits, since removed |
 
 On each commit, one file of random 32 digits had a row that the import refused, so that run has no time. A program's ID of 32 digits also has a further record,
 which was not measured.

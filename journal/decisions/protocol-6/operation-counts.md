@@ -24,3 +24,18 @@ rejection, a hold, and a payment with an equal credit. A rebuilt index then lack
   That concerns an index that 0.4.0 has continued under protocol 6, and the first index of a name that was removed and admitted again. One that starts at a snapshot
   takes the count from it.
 - The ledger counts in the job that updates the record tree, beside the balance tree and the results tree.
+
+## Cost
+
+Commits 57c7aa45 and c96d9ffd ran alternately on an otherwise idle 32-core machine. `BenchmarkTransfers` has 120 firms and one batch for each transfer, and runs
+a block's jobs in series, which a validator does not do for large blocks.
+
+| Run | Before | After |
+|---|---|---|
+| Blocks of 40, ns for each transfer | 8,904, 8,114, 7,863 | 10,594, 10,175, 9,297 |
+| Blocks of 400 | 4,297, 4,437, 4,303 | 5,533, 4,887, 5,160 |
+| Blocks of 16,000 | 3,467, 3,391, 3,162 | 3,924, 3,640, 3,651 |
+| `bench --validators 24 --topology reference --scenario steady --rate 4000 --duration 15s`, p99 in ms | 511, 507, 535 | 540, 530, 497 |
+| The same, cores for each validator | 0.33, 0.29, 0.30 | 0.31, 0.31, 0.29 |
+
+The medians differ by 0.08 ms for a block of 40 and 0.34 ms for one of 400, which is 25% and 20% of the ledger's own time. The network's figures do not show it.

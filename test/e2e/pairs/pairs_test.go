@@ -344,14 +344,10 @@ func requirePaidTwice(t *testing.T, scenarioName, name string) {
 	require.Contains(t, reported, "it has paid 2 times")
 }
 
-func TestKnownIssueBlindedDigitsMissTheirUUID(t *testing.T) {
-	requirePaidTwice(t, "nothing", "uuid4 pacs008-both compact settled > go-id lower")
+func TestKnownIssueReferenceKeyOfDigitsMissesALaterUUID(t *testing.T) {
+	requirePaidTwice(t, "nothing", "uuid4 go-key compact settled > go-id lower")
 }
 
 func TestKnownIssueSDKPaysADatedTransactionIDAgain(t *testing.T) {
 	requirePaidTwice(t, "dated-from-the-start", "text pacs008-txid plain settled > go-id plain")
-}
-
-func TestKnownIssueReferenceKeyIsLostWithItsEncryptionKey(t *testing.T) {
-	requirePaidTwice(t, "lost-key", "text go-key plain settled > csv plain")
 }

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/chain"
@@ -41,9 +40,9 @@ func hasGeneratedID(p pair) bool { return p.first.spelling.family == familyGener
 var scenarios = []scenario{
 	{name: "nothing"},
 	{name: "same-time", keepsTime: true},
-	{name: "concurrent", isConcurrent: true, before: (*firm).importBlindedDigits, excludes: func(p pair) bool {
+	{name: "concurrent", isConcurrent: true, excludes: func(p pair) bool {
 		return p.outcome != outcomeSettled || p.first.spelling.name == p.second.spelling.name ||
-			p.hasNoCommonIdentifier(true)
+			p.hasNoCommonIdentifier()
 	}},
 	{name: "retention", between: (*firm).expireIDs, excludes: func(p pair) bool {
 		return hasGeneratedID(p) && p.outcome == outcomeLost // The ID expires with its creation time.
@@ -59,20 +58,11 @@ var scenarios = []scenario{
 		return hasGeneratedID(p) && p.outcome == outcomeLost // Beside a UETR such a TxId is refused.
 	}},
 	{name: "replaced-key", between: (*firm).replaceEncryptionKey},
-	{name: "lost-key", before: (*firm).replaceEncryptionKey, between: (*firm).loseEncryptionKey, mayRefuse: true,
-		excludes: isOnlyABlindedKey},
+	{name: "lost-key", before: (*firm).replaceEncryptionKey, between: (*firm).loseEncryptionKey, mayRefuse: true},
 	{name: "snapshot", between: (*firm).startIndexesAtSnapshot, mayRefuse: true},
 	{name: "upgrade", firstRelease: "0.4.0", excludes: isUnmatchedAfterUpgrade},
 	{name: "activation", firstRelease: "0.4.0", between: (*firm).activateLatestProtocol,
 		excludes: isUnmatchedAfterUpgrade},
-}
-
-// isOnlyABlindedKey selects the pairs whose first attempt leaves only a blinded key of the reference. A TestKnownIssue
-// has such a pair.
-func isOnlyABlindedKey(p pair) bool {
-	isBlinded := p.first.spelling.family == familyText || p.first.spelling.name == nameCompact || hasGeneratedID(p)
-	return isBlinded && (p.first.role == roleKey ||
-		p.first.role == roleTransactionID && (p.outcome == outcomeDuplicate || p.outcome == outcomeWithdrawn))
 }
 
 // isUnmatchedAfterUpgrade selects the pairs in which only a search finds what release 0.4.0 has sent.
@@ -84,13 +74,6 @@ func isUnmatchedAfterUpgrade(p pair) bool {
 
 func declareRules(flags ...string) func(*firm) {
 	return func(f *firm) { f.requireCommand(append([]string{"identifiers", "declare"}, flags...)...) }
-}
-
-// importBlindedDigits imports a TxId of 32 digits beside a UETR from the funding account.
-func (f *firm) importBlindedDigits() {
-	a := &attempt{number: fundingNumber, createdAt: time.Now(), directory: f.t.TempDir()}
-	result := f.importFile(a, f.formatMessage(a, strings.Repeat("a", 32), uuid.NewString()))
-	require.Equal(f.t, stateSettled, result.state, result.text)
 }
 
 // expireIDs shortens the ID retention until the ledger has forgotten every ID so far, and then restores it.

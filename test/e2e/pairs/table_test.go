@@ -160,17 +160,13 @@ func listPairs() (pairs []pair) {
 }
 
 // hidesDigits reports whether the ledger sees the 32 digits of a UUID only as a blinded key.
-func (s side) hidesDigits() bool {
-	isOwnID := s.role == roleID || s.name == "pacs008-txid"
-	return s.spelling.name == nameCompact && !isOwnID
-}
+func (s side) hidesDigits() bool { return s.spelling.name == nameCompact && s.role == roleKey }
 
 // hasNoCommonIdentifier reports whether the ledger knows the two spellings as unrelated identifiers. A TestKnownIssue
-// has such a pair. hasBlindedDigits is that of the firm's indexes.
-func (p pair) hasNoCommonIdentifier(hasBlindedDigits bool) bool {
+// has such a pair.
+func (p pair) hasNoCommonIdentifier() bool {
 	consumesDigits := func(s side) bool {
-		return s.spelling.name == nameCompact ||
-			s.isImport && (s.spelling.family == familyUUID || s.spelling.family == familyUETR && hasBlindedDigits)
+		return s.spelling.name == nameCompact || s.isImport && s.spelling.family == familyUUID
 	}
 	return p.first.hidesDigits() && !consumesDigits(p.second) || p.second.hidesDigits() && !consumesDigits(p.first)
 }
@@ -179,5 +175,6 @@ func (p pair) hasNoCommonIdentifier(hasBlindedDigits bool) bool {
 // nothing else.
 func (p pair) isMatchedOnlyByASearch() bool {
 	isGeneratedIDLinked := hasGeneratedID(p) && p.outcome == outcomeDuplicate // A link cannot have such a key.
-	return p.second.isSDK && p.outcome != outcomeLost && (p.hasNoCommonIdentifier(false) || isGeneratedIDLinked)
+	return p.second.isSDK && p.outcome != outcomeLost &&
+		(p.first.hidesDigits() && p.hasNoCommonIdentifier() || isGeneratedIDLinked)
 }
