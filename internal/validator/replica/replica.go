@@ -430,4 +430,5 @@ func (r *Replica) advanceRemoteSigner() {
 		},
 	})
 	r.voter.AdvanceRemoteSigner(view)
+	r.voter.CopyUndecidedBlocks(view, r.pipeline)
 }
