@@ -375,31 +375,6 @@ func (c *Client) signStatement(h *channel, request statementRequest) (chain.Sign
 	}
 }
 
-// StoreBlock implements component.RemoteSigner.
-func (c *Client) StoreBlock(height uint64, hash chain.Hash, encoded []byte) error {
-	_, err := c.callWithBlock(kindStoreBlock, blockRequest{height, hash, encoded})
-	return err
-}
-
-// LoadBlock implements component.RemoteSigner.
-func (c *Client) LoadBlock(height uint64, hash chain.Hash) ([]byte, error) {
-	return c.callWithBlock(kindLoadBlock, blockRequest{height: height, hash: hash})
-}
-
-// callWithBlock uses a connection of its own, since such calls are rare and long. A signer before protocol 5 stores
-// nothing.
-func (c *Client) callWithBlock(kind byte, request blockRequest) ([]byte, error) {
-	var h channel
-	if err := c.dialChannel(&h); err != nil {
-		return nil, err
-	}
-	defer h.closeConnection()
-	if !hasProtocolV5(h.connection) {
-		return nil, nil
-	}
-	return c.callWithTimeout(&h, kind, codec.Encode(request), blockCallTimeout)
-}
-
 // ListCredentialKeys returns the consensus keys for the peer identity, the API address and the API's certificates.
 func (c *Client) ListCredentialKeys() (keys []crypto.Signer) {
 	for _, key := range c.keys {

@@ -11,10 +11,7 @@ import (
 
 // LocalSession applies the signer's rules for ballots without a connection or a clock, so that the simulator runs
 // them. Its caller decides which process holds the session.
-type LocalSession struct {
-	keeper *keeper
-	blocks *blockStore
-}
+type LocalSession struct{ keeper *keeper }
 
 // NewLocalSession returns an open session that signs with keys and records in log.
 func NewLocalSession(chainID chain.Hash, log *signinglog.Signer, keys []chain.SigningKey) LocalSession {
@@ -25,20 +22,10 @@ func NewLocalSession(chainID chain.Hash, log *signinglog.Signer, keys []chain.Si
 	for _, key := range keys {
 		k.keys[key.GetPublicKey()] = func(message []byte) (chain.Signature, error) { return key.Sign(message), nil }
 	}
-	return LocalSession{k, &blockStore{fs: log.GetFS(), log: log}}
+	return LocalSession{k}
 }
 
 // SignBallots is component.RemoteSigner.SignBallots.
 func (s LocalSession) SignBallots(request *component.SigningRequest) ([]component.SigningResult, error) {
 	return s.keeper.signBallots(s.keeper.holder, request)
-}
-
-// StoreBlock is component.RemoteSigner.StoreBlock.
-func (s LocalSession) StoreBlock(height uint64, hash chain.Hash, encoded []byte) error {
-	return s.blocks.storeBlock(blockRequest{height, hash, encoded})
-}
-
-// LoadBlock is component.RemoteSigner.LoadBlock.
-func (s LocalSession) LoadBlock(height uint64, hash chain.Hash) ([]byte, error) {
-	return s.blocks.loadBlock(blockRequest{height: height, hash: hash})
 }

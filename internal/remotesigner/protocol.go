@@ -23,18 +23,16 @@ import (
 
 const (
 	// TLS negotiates the protocol. Version 3 is that of release 0.3.0, whose validators a signer still serves. Version 4
-	// adds statusDelayed, and its signers sign read statements, so a validator requires it. Version 5 adds the last three
-	// kinds, and the heights in sessionRequest and kindRequestFailover.
+	// adds statusDelayed, and its signers sign read statements, so a validator requires it. Version 5 adds kindOpenRelay,
+	// and the heights in sessionRequest and kindRequestFailover.
 	protocolV3 = "wickerline-signer/3"
 	protocolV4 = "wickerline-signer/4"
 	protocolV5 = "wickerline-signer/5"
 
-	maxRequestBytes  = chain.MaxBlockBytesLimit + 1<<10
+	maxRequestBytes  = 4 << 20
 	maxResponseBytes = 64 << 20
 	// callTimeout bounds a connection attempt or a round trip, apart from the time that a slow token is known to take.
 	callTimeout = 2 * time.Second
-	// blockCallTimeout replaces it for a request that carries a block.
-	blockCallTimeout = 5 * callTimeout
 	// A session ends after sessionTimeout without a request, so that a standby can replace a frozen validator.
 	sessionTimeout    = 3 * time.Second
 	heartbeatInterval = sessionTimeout / 6
@@ -53,9 +51,6 @@ const (
 	kindReportRollback
 	// kindOpenRelay has a relayRequest. After statusOK the connection carries the bytes of the other process.
 	kindOpenRelay
-	// kindStoreBlock and kindLoadBlock have a blockRequest. The latter's response is the block, or empty.
-	kindStoreBlock
-	kindLoadBlock
 )
 
 // The first byte of a response. statusFailed and statusInUse precede a text, and the server then closes the connection.

@@ -25,7 +25,7 @@ import (
 
 const (
 	maxHandshakes = 64
-	// maxConnections admits several validator processes, each of which has up to five.
+	// maxConnections admits several validator processes, each of which has four.
 	maxConnections = 64
 	// idleTimeout ends a connection that is not the session.
 	idleTimeout = time.Minute
@@ -50,7 +50,6 @@ type server struct {
 	handshakes  *connlimit.Gate
 	connections *semaphore.Weighted
 	relay       *relay
-	blocks      *blockStore
 }
 
 // Serve answers the validator on a TCP listener until ctx ends, the log fails or a PIN is rejected.
@@ -74,7 +73,7 @@ func Serve(ctx context.Context, listener net.Listener, config ServerConfig) erro
 	s := &server{
 		keeper: k, tlsConfig: tlsConfig, logger: config.Logger, logSampler: newLogSampler(),
 		handshakes: connlimit.NewGate(maxHandshakes), connections: semaphore.NewWeighted(maxConnections),
-		relay: newRelay(config.ChainID), blocks: &blockStore{fs: config.Log.GetFS(), log: config.Log},
+		relay: newRelay(config.ChainID),
 	}
 	config.Logger.Info("signer started", "address", listener.Addr().String(), "chain_id", config.ChainID,
 		"consensus_keys", k.publicKeys, "floor", config.Log.GetFloor())
@@ -199,14 +198,6 @@ func (s *server) answerRequest(connection *tls.Conn, kind byte, body []byte) ([]
 	case kindReportRollback:
 		_, err := s.keeper.signBallots(tcp, &component.SigningRequest{ReportsRollback: true})
 		return nil, err
-	case kindStoreBlock, kindLoadBlock:
-		request, err := codec.Decode(body, readBlockRequest)
-		if err != nil {
-			return nil, err
-		} else if kind == kindLoadBlock {
-			return s.blocks.loadBlock(request)
-		}
-		return nil, s.blocks.storeBlock(request)
 	case kindSignStatement:
 		request, err := codec.Decode(body, readStatementRequest)
 		if err != nil {

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
-	"github.com/wickerline/wickerline/internal/storage/disk"
 )
 
 // With a remote signer there are two logs. The signer's is the durable one, and the validator's follows it.
@@ -62,9 +61,6 @@ func (s *Signer) RecordVote(vote chain.Vote) Sequence {
 	}
 	return s.sequence
 }
-
-// GetFS returns the data directory that holds the log.
-func (s *Signer) GetFS() disk.FS { return s.fs }
 
 // CountHeldVotes returns the number of votes and proposals above the floor.
 func (s *Signer) CountHeldVotes() (voteCount int) {

@@ -95,7 +95,6 @@ func startFailoverIntoAGap(t *testing.T, seed uint64) scenario {
 	s.waitForBlocks(5, recoveryTimeout)
 	for _, m := range replaced {
 		m.partner.disk = m.disk.Clone()
-		m.signerHost.dropsBlocks = true
 	}
 	s.waitForBlocks(30, time.Minute)
 	allowBlocks := s.dropMessages(wire.TypeBlocksResponse, selectAllLinks)

@@ -45,8 +45,6 @@ type signerHost struct {
 	lossRate float64
 	// dropsLockHeaders makes it a signer of the first protocol, whose locks have no headers.
 	dropsLockHeaders bool
-	// dropsBlocks makes it a signer of release 0.4.0, which stores no blocks.
-	dropsBlocks bool
 }
 
 // attachRemoteSigner moves the keys of m to a remote signer.
@@ -228,31 +226,6 @@ func (s signerClient) SignStatement(key chain.PublicKey, message []byte) (chain.
 		return chain.Signature{}, errNoSession
 	}
 	return fakeKey(key).Sign(message), nil
-}
-
-// StoreBlock implements component.RemoteSigner.
-func (s signerClient) StoreBlock(height uint64, hash chain.Hash, encoded []byte) error {
-	if s.host.outageCount > 0 {
-		return errNoSession
-	} else if s.host.dropsBlocks || s.host.dropsLockHeaders {
-		return nil
-	}
-	s.host.cluster.coverage["blocks stored in a signer"]++
-	return s.host.rules.StoreBlock(height, hash, encoded)
-}
-
-// LoadBlock implements component.RemoteSigner.
-func (s signerClient) LoadBlock(height uint64, hash chain.Hash) ([]byte, error) {
-	if s.host.outageCount > 0 {
-		return nil, errNoSession
-	} else if s.host.dropsBlocks {
-		return nil, nil
-	}
-	encoded, err := s.host.rules.LoadBlock(height, hash)
-	if len(encoded) > 0 {
-		s.host.cluster.coverage["blocks loaded from a signer"]++
-	}
-	return encoded, err
 }
 
 // failoverFaults begins with those that every run with a remote signer has.

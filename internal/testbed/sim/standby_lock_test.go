@@ -143,18 +143,7 @@ func TestStandbyObtainsItsLockedBlockFromTheValidatorsThatPrevotedIt(t *testing.
 	}
 }
 
-func TestHealthyChainStoresNoBlockInASigner(t *testing.T) {
-	t.Parallel()
-	config := newConfig(2, 4, 2)
-	config.remoteSignerFirms = []int{0}
-	s := startScenario(t, config)
-	s.waitForBlocks(100, recoveryTimeout)
-	s.waitUntilIdle()
-	s.runFor(10 * time.Second)
-	require.Zero(t, s.coverage["blocks stored in a signer"])
-}
-
-// The prevoters are replaced within a second of their votes, so no signer has a copy of the block.
+// The prevoters are replaced too, and no replaced machine returns. Only those have the locked block; signers keep none.
 // Expected: blocks commit, since three of four firms run.
 func TestKnownIssueLockWithoutItsBlockStallsTheChainIfEveryPrevoterIsLost(t *testing.T) {
 	t.Parallel()
@@ -374,7 +363,6 @@ func TestStandbyWithoutItsLockedBlockReturnsTheSigner(t *testing.T) {
 	s.waitUntilIdle()
 	for _, m := range s.machines[:4] {
 		m.partner.disk = m.disk.Clone()
-		m.signerHost.dropsBlocks = true
 	}
 	undo := s.dropStep(chain.StepPrecommit)
 	s.clients.startLoad(100 * time.Millisecond)

@@ -119,7 +119,7 @@ func (l *Log) GetApplied() BlockReference { return l.applied }
 // ListRecentHeaders returns the headers that end at the tip. The caller must not change the slice.
 func (l *Log) ListRecentHeaders() []*chain.Header { return l.headers }
 
-// FindStoredBlock returns an undecided block that the block log held at New or got from AddStoredBlock, or nil.
+// FindStoredBlock returns an undecided block that the block log held at New, or nil.
 func (l *Log) FindStoredBlock(height uint64, hash chain.Hash) *chain.Block {
 	for _, block := range l.storedBlocks {
 		if block.Header.Height == height && block.Header.ComputeHash() == hash {
@@ -127,12 +127,6 @@ func (l *Log) FindStoredBlock(height uint64, hash chain.Hash) *chain.Block {
 		}
 	}
 	return nil
-}
-
-// AddStoredBlock saves an undecided block, and keeps it for FindStoredBlock.
-func (l *Log) AddStoredBlock(block *chain.Block) {
-	l.SaveBlock(block)
-	l.storedBlocks = append(l.storedBlocks, block)
 }
 
 // SaveBlock starts to make an undecided block durable, and returns the sequence number that covers it.

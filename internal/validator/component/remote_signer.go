@@ -26,10 +26,6 @@ type RemoteSigner interface {
 	SignBallots(request *SigningRequest) ([]SigningResult, error)
 	// SignStatement signs a message that needs no log, such as a skip request.
 	SignStatement(key chain.PublicKey, message []byte) (chain.Signature, error)
-	// StoreBlock gives the signer a durable copy of an undecided block for which it has signed. The signer may drop it.
-	StoreBlock(height uint64, hash chain.Hash, encoded []byte) error
-	// LoadBlock returns such a copy, unverified, or nothing.
-	LoadBlock(height uint64, hash chain.Hash) (encoded []byte, err error)
 }
 
 // SigningRequest is one round trip to a RemoteSigner.

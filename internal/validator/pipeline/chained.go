@@ -1,8 +1,6 @@
 package pipeline
 
 import (
-	"time"
-
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/internal/validator/consensus"
 )
@@ -56,20 +54,4 @@ func (p *Pipeline) LacksLockedBlock() bool {
 	}
 	c := state.findCandidate(lock.BlockHash)
 	return c == nil || c.block == nil
-}
-
-// FindBlock returns a complete block of a height in flight, or nil.
-func (p *Pipeline) FindBlock(height uint64, hash chain.Hash) *chain.Block {
-	if c := p.fetcher.findCandidate(p.heights, height, hash); c != nil && c.block != nil {
-		return c.block
-	}
-	return p.assembler.log.FindStoredBlock(height, hash)
-}
-
-// AddBlock takes a block of a height in flight for which this validator's key has voted in another process.
-func (p *Pipeline) AddBlock(now time.Duration, block *chain.Block) {
-	p.assembler.log.AddStoredBlock(block)
-	if c := p.fetcher.findCandidate(p.heights, block.Header.Height, block.Header.ComputeHash()); c != nil {
-		p.assembler.setBlock(now, c, block)
-	}
 }

@@ -430,5 +430,4 @@ func (r *Replica) advanceRemoteSigner() {
 		},
 	})
 	r.voter.AdvanceRemoteSigner(view)
-	r.voter.CopyUndecidedBlocks(view, r.pipeline)
 }

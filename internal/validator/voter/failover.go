@@ -7,7 +7,7 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/monotonic"
 )
 
-// A remote signer keeps few blocks, so a failover can leave the only reachable copy of one on the replaced machine. A
+// A remote signer keeps no blocks, so a failover can leave the only reachable copy of one on the replaced machine. A
 // process that gets no further without such a block asks the signer to pass the session on, and exits if it does.
 const (
 	failoverTimeout = 10 * time.Second

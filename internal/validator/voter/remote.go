@@ -50,9 +50,6 @@ type remoteSession struct {
 	// appliedHeight is the highest height that a process with these keys had reported as applied by then.
 	appliedHeight uint64
 	failoverTimer failoverTimer
-	// isCopying means that a call of CopyUndecidedBlocks runs, beside any other.
-	isCopying  bool
-	nextCopyAt time.Duration
 	// unknownVote is a vote of these keys that the local log lacked, to check again with the signer's records.
 	unknownVote *chain.Vote
 	// statementRequest, if not nil, waits for the next call.

@@ -42,10 +42,6 @@ func (s *fakeSigner) SignBallots(request *component.SigningRequest) (results []c
 	return results, s.err
 }
 
-func (*fakeSigner) StoreBlock(uint64, chain.Hash, []byte) error { return nil }
-
-func (*fakeSigner) LoadBlock(uint64, chain.Hash) ([]byte, error) { return nil, nil }
-
 func (s *fakeSigner) SignStatement(_ chain.PublicKey, message []byte) (chain.Signature, error) {
 	return ledgertest.GetConsensusKey(s.fixture.Env.Name).Sign(message), nil
 }

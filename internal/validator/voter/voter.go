@@ -65,7 +65,6 @@ type heightState struct {
 	// openSequence covers the certificate that let this height start, and activeSequence its parent's.
 	// Messages wait for them, which is what bounds the rejoin fence.
 	openSequence, activeSequence blocklog.Sequence
-	blockCopies                  []*blockCopy // Only with a remote signer.
 }
 
 type queuedMessage struct {
