@@ -12,8 +12,8 @@ import (
 
 // buildResolvedFork returns a network of protocol 4 in which release 0.3.0 has kept the shorter branch. The holder of
 // the longer one is a faulty peer that compares no blocks. The victim is stopped, and its disk is empty.
-func buildResolvedFork(t *testing.T) (s scenario, holder, victim *machine) {
-	config := newConfig(1, 4, 2)
+func buildResolvedFork(t *testing.T, seed uint64) (s scenario, holder, victim *machine) {
+	config := newConfig(seed, 4, 2)
 	config.parameters.ProtocolVersion = 4
 	config.options.SnapshotGap = 8
 	s, holder = buildFork(t, config, 30*time.Second, 10*time.Second)
@@ -47,7 +47,7 @@ func (s scenario) requireNoAbandonedTip(holder *machine) {
 
 func TestSnapshotOfABranchThatAnEarlierReleaseAbandonedIsNotInstalled(t *testing.T) {
 	t.Parallel()
-	s, holder, victim := buildResolvedFork(t)
+	s, holder, victim := buildResolvedFork(t, 1)
 	s.dropMessages(wire.TypeSnapshotOffer, func(from, _ *machine) bool { return from != holder })
 	victim.start()
 	s.runDespiteViolations(30 * time.Second)
@@ -58,7 +58,7 @@ func TestSnapshotOfABranchThatAnEarlierReleaseAbandonedIsNotInstalled(t *testing
 
 func TestVotesOfABranchThatAnEarlierReleaseAbandonedDecideNothing(t *testing.T) {
 	t.Parallel()
-	s, holder, victim := buildResolvedFork(t)
+	s, holder, victim := buildResolvedFork(t, 1)
 	forkHeight := victim.resolutions[0].Height
 	abandoned, err := holder.process.replica.GetStore().ReadBlock(forkHeight)
 	require.NoError(t, err)
@@ -119,9 +119,54 @@ func TestNewNodeIgnoresTheResolutionsOfItsPeers(t *testing.T) {
 	require.NoError(t, s.machines[3].exitError)
 }
 
+func TestNewNodeWithoutResolvedForksAnswersNoClientOnAnAbandonedBranch(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		requireNoAnswerOnAbandonedSnapshot(t, seed)
+	}
+}
+
+func requireNoAnswerOnAbandonedSnapshot(t *testing.T, seed uint64) {
+	s, holder, victim := buildResolvedFork(t, seed)
+	victim.resolutions = nil
+	s.dropMessages(wire.TypeBlocksResponse, selectAllLinks)
+	s.dropMessages(wire.TypeSnapshotOffer, func(from, _ *machine) bool { return from != holder })
+	victim.start()
+	for step := range 4000 {
+		if step == 3000 {
+			s.machines[0].kill()
+			s.machines[1].kill()
+		}
+		s.runDespiteViolations(10 * time.Millisecond)
+		status := victim.process.replica.GetStatus()
+		require.False(t, status.Ready || status.CanServeBoundedReads(), "at %s", s.now)
+	}
+	require.Equal(t, holder.getHeight(), victim.getHeight())
+}
+
+func TestNewNodeWithoutResolvedForksAnswersClientsOnTheKeptBranch(t *testing.T) {
+	t.Parallel()
+	for _, snapshotGap := range []uint64{8, 10_000} {
+		config := newConfig(1, 4, 2)
+		config.parameters.ProtocolVersion = 4
+		config.options.SnapshotGap = snapshotGap
+		s := startScenario(t, config)
+		s.waitForBlocks(30, time.Minute)
+		kept, err := s.machines[0].process.replica.GetStore().ReadCertificate(5)
+		require.NoError(t, err)
+		s.killAll()
+		for _, m := range s.machines[:3] {
+			m.resolutions = []wire.Resolution{{Height: 5, BlockHash: kept.BlockHash, ThroughHeight: 10}}
+		}
+		s.machines[3].wipeDisk()
+		s.startAll()
+		s.waitUntil("the new node is ready", time.Minute, s.machines[3].isReady)
+	}
+}
+
 func TestKnownIssueNewNodeWithoutResolvedForksFollowsAnAbandonedBranch(t *testing.T) {
 	t.Parallel()
-	s, holder, victim := buildResolvedFork(t)
+	s, holder, victim := buildResolvedFork(t, 1)
 	forkHeight := victim.resolutions[0].Height
 	victim.resolutions = nil
 	s.machines[0].kill()

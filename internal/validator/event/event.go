@@ -58,6 +58,8 @@ type (
 	}
 	// BlockApplied reports a block that clients may now see.
 	BlockApplied struct{ *chain.CommittedBlock }
+	// BranchDisputed reports that the validator answers no client, since its peers name a kept block that it lacks.
+	BranchDisputed struct{}
 	// ForkDetected reports, and again for each lower height, that both blocks are certified at Height.
 	ForkDetected struct {
 		Height      uint64

@@ -15,6 +15,9 @@ func Log(logger *slog.Logger, reported Event) {
 		}
 	case PeerFaulty:
 		logger.Warn("faulty peer: it vouched for an invalid signature, and is rate-limited", "peer", e.Peer)
+	case BranchDisputed:
+		logger.Warn("peers follow a fork's resolution that this validator cannot confirm, so it answers no client; if " +
+			"that outlasts its catch-up, copy resolved_forks from another firm, and rename the data directory")
 	case ForkDetected:
 		logger.Error("the chain has forked; this validator signs and answers nothing; "+
 			"keep its data and follow the runbook for forks",

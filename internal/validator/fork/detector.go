@@ -57,6 +57,7 @@ type Detector struct {
 	missingProofCount int
 	// isSearching is set once a peer has claimed another block.
 	isSearching bool
+	announced   announcedResolutions
 	// anonymous holds the budgets of all senders that are not peers.
 	anonymous *peers.Peer
 }

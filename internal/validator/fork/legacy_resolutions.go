@@ -85,7 +85,7 @@ func (l *legacyResolutions) IsAbandonedBallot(ballot chain.Ballot) bool {
 // ListResolutions returns the resolutions that no restart record covers. The caller must not change them.
 func (l *legacyResolutions) ListResolutions() []wire.Resolution { return l.resolutions }
 
-// AnnounceResolutions sends the stored resolutions to a new peer, since release 0.3.0 ignores a peer that lacks them.
+// AnnounceResolutions sends the stored resolutions to a new peer, which release 0.3.0 and IsBranchDisputed need.
 func (d *Detector) AnnounceResolutions(name string) {
 	if count := len(d.resolutions); count > 0 {
 		d.env.SendControl(name, &wire.Resolutions{List: d.resolutions[max(0, count-wire.MaxResolutions):]})

@@ -62,7 +62,8 @@ func (r *Replica) handleForkMessage(sender *peers.Peer, message wire.Message) bo
 		r.forks.HandleConflictingCommit(r.getView(), sender, message.Commit)
 	case *wire.Fork:
 		r.forks.HandleEvidence(r.getView(), sender, message)
-	case *wire.Resolutions: // Only release 0.3.0 uses them.
+	case *wire.Resolutions:
+		r.forks.HandleResolutions(sender, message)
 	default:
 		return r.hasForked()
 	}

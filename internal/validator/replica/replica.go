@@ -202,6 +202,7 @@ func (r *Replica) runTick() {
 	r.pool.RunTick(r.now)
 	r.voter.Rejoin.RepeatRequests(view, r.peers)
 	r.forks.ProbeGaps(view, r.peers.ListPeers())
+	r.forks.CheckAnnouncedResolutions(view, r.peers)
 	r.forks.RepeatTip(view, r.peers.ListPeers(), r.log.GetApplied().Hash)
 	r.server.RunTick(r.now)
 	r.forwardServer.RunTick(r.now)

@@ -202,7 +202,7 @@ func (c *components) isDiskBehind(view component.View, table *peers.Table) bool 
 
 func (r *Replica) hasCaughtUp(view component.View) bool {
 	return r.voter.Rejoin.CanAnswerClients(view) && !r.peers.IsFarBehind(view) && !view.IsSuspended &&
-		!r.stopDeadline.IsSet() && !r.hasFailed()
+		!r.stopDeadline.IsSet() && !r.hasFailed() && !r.forks.IsBranchDisputed(view, r.peers)
 }
 
 func isRemoved(view component.View, name string) bool {
@@ -259,7 +259,7 @@ func (r *Replica) GetStatus() Status {
 	status.AcceptsBatches = AcceptsBatches(r)
 	status.IsSlow = IsSlow(r)
 	status.IsStalled = !status.Ready && !r.config.IsObserver && !view.IsSuspended && !view.IsStopping && !r.hasFailed() &&
-		r.voter.Rejoin.IsStalledWithPeers(view, r.peers)
+		r.voter.Rejoin.IsStalledWithPeers(view, r.peers) && !r.forks.IsBranchDisputed(view, r.peers)
 	status.ExpiresAt = r.now + maxPause
 	status.HasJustResumed = r.resumedAt.IsSet() && !r.resumedAt.IsReached(r.now-rejoinPeriod)
 	for index, validator := range view.Epoch.Validators {
