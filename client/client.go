@@ -184,7 +184,16 @@ func (c *Client) SubmitAsync(operation Operation, onResult func(*Receipt, error)
 // SubmitAsyncWithDeadline is SubmitAsync for a caller that waits only until deadline, unless that is zero. It has the
 // effect of the deadline of Submit's context, but onResult may come later.
 func (c *Client) SubmitAsyncWithDeadline(deadline time.Time, operation Operation, onResult func(*Receipt, error)) error {
-	return c.encryptAndEnqueue(operation, caller{receivedAt: time.Now(), deadline: deadline, onResult: onResult})
+	return SubmitAsyncUntil(c, 0, deadline, operation, onResult)
+}
+
+// SubmitAsyncUntil is Client.SubmitAsyncWithDeadline in batches that no block after lastBlockTimeMs executes, unless
+// that is 0. It binds no other submission of the operation.
+func SubmitAsyncUntil(
+	c *Client, lastBlockTimeMs int64, deadline time.Time, operation Operation, onResult func(*Receipt, error),
+) error {
+	return c.encryptAndEnqueue(operation,
+		caller{receivedAt: time.Now(), deadline: deadline, onResult: onResult, lastBlockTimeMs: lastBlockTimeMs})
 }
 
 // WaitForCapacity blocks while SubmitAsync would return ErrQueueFull.

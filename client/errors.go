@@ -19,6 +19,9 @@ import (
 var (
 	// ErrQueueFull means that Config.MaxPending operations have no result yet. Nothing was sent.
 	ErrQueueFull = errors.New("the client has MaxPending operations without a result; retry later")
+	// ErrLastBlockTime ends a call of SubmitAsyncUntil without a receipt. It is the cause of a PendingError if a batch
+	// was sent.
+	ErrLastBlockTime = submission.ErrLastBlockTime
 	// ErrClosed means that Close was called before the call. Nothing was sent.
 	ErrClosed = errors.New("the client is closed")
 	// ErrStale means that no validator has proven its height to be the chain's, so that the present

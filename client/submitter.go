@@ -18,6 +18,8 @@ type caller struct {
 	// Config.Timeout starts at receivedAt. deadline is that of the call's context, or zero.
 	receivedAt, deadline time.Time
 	onResult             resultCallback
+	// lastBlockTimeMs is that of SubmitAsyncUntil, or 0.
+	lastBlockTimeMs int64
 }
 
 // submitter runs a submission.Machine on the real clock and on sessions. It decides nothing itself.
@@ -120,7 +122,7 @@ func (s *submitter) enqueue(operation Operation, waiter caller) (err error) {
 	}
 	call := submission.Call[resultCallback]{
 		Operation: operation, Token: waiter.onResult, IsVersion2: isVersion2,
-		ReceivedAt: waiter.receivedAt, Deadline: waiter.deadline,
+		ReceivedAt: waiter.receivedAt, Deadline: waiter.deadline, LastBlockTimeMs: waiter.lastBlockTimeMs,
 	}
 	s.applyInput(func(now time.Time) { err = s.machine.EnqueueCall(now, &call) })
 	return convertMachineError(err)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/wickerline/wickerline/internal/ledger/governance"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	"github.com/wickerline/wickerline/internal/validator/mempool"
 )
 
 func buildInstantPacs008(acceptedAt time.Time) string {
@@ -148,16 +150,40 @@ func TestPaymentWithADeadlineSettlesRightAfterAChangeOfTheBlindingKey(t *testing
 	})
 }
 
-func TestKnownIssueReturnWithANearDeadlineIsRefused(t *testing.T) {
+func TestReturnSettlesUntilItsDeadlineAndNeverAfterIt(t *testing.T) {
 	t.Parallel()
-	apitest.RunInVirtualTime(t, func(t *testing.T) {
-		network := startNetwork(t)
-		require.Contains(t, string(startInstance(t, network, 0).sendMessage(buildPacs008()).body), "ACSC")
-		payee := startInstance(t, network, 1, func(config *Config) { config.Options.DeadlineMargin = 65 * time.Second })
-		day, clock, _ := strings.Cut(time.Now().Add(time.Minute).UTC().Format(time.RFC3339), "T")
-		schedule := "<IntrBkSttlmDt>" + day + "</IntrBkSttlmDt><SttlmTmReq><RjctTm>" + clock + "</RjctTm></SttlmTmReq>"
-		received := payee.sendMessage(buildMessage("PmtRtr", buildReturnTransaction(originalUETR+schedule, "1.00")))
-		require.Equal(t, http.StatusUnprocessableEntity, received.statusCode)
-		require.Contains(t, string(received.body), "must settle before")
-	})
+	for _, stall := range []time.Duration{0, 8 * time.Second} {
+		apitest.RunInVirtualTime(t, func(t *testing.T) {
+			var stallsUntilMs atomic.Int64
+			var refused atomic.Pointer[chain.Batch]
+			refuseDuringStall := func(_ *apitest.Validator, batch *chain.Batch) (isTaken bool, err error) {
+				if isTaken = time.Now().UnixMilli() < stallsUntilMs.Load(); isTaken {
+					refused.Store(batch)
+				}
+				return isTaken, mempool.ErrFull
+			}
+			network := apitest.Start(t, apitest.Options{InterceptBatch: refuseDuringStall})
+			network.CommitContinuously(100 * time.Millisecond)
+			require.Contains(t, string(startInstance(t, network, 0).sendMessage(buildPacs008()).body), "ACSC")
+			payee := startInstance(t, network, 1, func(config *Config) { config.Options.DeadlineMargin = 65 * time.Second })
+			day, clock, _ := strings.Cut(time.Now().Add(5*time.Second).UTC().Format(time.RFC3339), "T")
+			schedule := "<IntrBkSttlmDt>" + day + "</IntrBkSttlmDt><SttlmTmReq><RjctTm>" + clock + "</RjctTm></SttlmTmReq>"
+			message := buildMessage("PmtRtr", buildReturnTransaction(originalUETR+schedule, "1.00"))
+			stallsUntilMs.Store(time.Now().Add(stall).UnixMilli())
+			received := payee.sendMessage(message)
+			require.Equal(t, stall == 0, strings.Contains(string(received.body), "ACSC"), string(received.body))
+			require.NotContains(t, string(received.body), "RJCT")
+			if stall > 0 { // A faulty validator can refuse a batch and still propose it.
+				require.Equal(t, chain.ReasonBatchExpired, network.CommitBlock(refused.Load()).Results[0].Reason)
+			}
+
+			time.Sleep(time.Minute)
+			if received = payee.sendMessage(message); stall == 0 {
+				require.Contains(t, string(received.body), "ACSC")
+			} else {
+				require.Equal(t, http.StatusUnprocessableEntity, received.statusCode)
+				require.Contains(t, string(received.body), "must settle before")
+			}
+		})
+	}
 }

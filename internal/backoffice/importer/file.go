@@ -56,14 +56,25 @@ type Options struct {
 	OnVolumeWait func(error)
 }
 
-// hasLedgerDeadline reports whether the ledger enforces a deadline of payment. It cannot for a return.
+// hasLedgerDeadline reports whether the ledger rejects payment after its deadline. A return has no expiry.
 func (o *Options) hasLedgerDeadline(payment *paymentfile.Payment) bool {
 	return o.RejectsLatePayments && payment.DeadlineMs != 0 && payment.Original == nil
 }
 
+// getLastBlockTimeMs returns the deadline of the batches that carry payment, if only that can enforce its own, or else 0.
+func (o *Options) getLastBlockTimeMs(payment *paymentfile.Payment) int64 {
+	if !o.RejectsLatePayments || o.IsAtomic || payment.DeadlineMs == 0 || o.hasLedgerDeadline(payment) {
+		return 0
+	}
+	return payment.DeadlineMs - 1
+}
+
 // isTooLate reports whether the payment of i, if it is submitted at nowMs, could execute at or after its deadline.
 func (o *Options) isTooLate(i *instruction, nowMs int64) bool {
-	return i.DeadlineMs != 0 && !o.hasLedgerDeadline(&i.Payment) && nowMs+o.DeadlineMargin.Milliseconds() >= i.DeadlineMs
+	if o.getLastBlockTimeMs(&i.Payment) == 0 {
+		nowMs += o.DeadlineMargin.Milliseconds()
+	}
+	return i.DeadlineMs != 0 && !o.hasLedgerDeadline(&i.Payment) && nowMs >= i.DeadlineMs
 }
 
 // File is a payment file that has been read to its end. It keeps its valid payments, so that exactly what was validated

@@ -131,7 +131,7 @@ func (r *run) resendReturn(ctx context.Context, i *instruction, receipt *client.
 	if err != nil || !isDue {
 		return height, err
 	}
-	receipt, err = r.queue.submitAndWait(ctx, func() (client.Operation, error) {
+	receipt, err = r.queue.submitAndWait(ctx, r.options.getLastBlockTimeMs(&i.Payment), func() (client.Operation, error) {
 		operation, err := r.buildOperation(i)
 		operation.ID = deriveResentID(r.scheme, i)
 		operation.Keys = chain.IdempotencyKeys{}

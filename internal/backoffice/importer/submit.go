@@ -168,7 +168,7 @@ var errDeadline = errors.New("too close to its deadline")
 func (r *run) finishSubmission(s *submission, status Status, err error) {
 	if refusal, isRefused := errors.AsType[*client.RefusedCopyError](err); isRefused {
 		status = Status{Outcome: OutcomeRefused, Reason: refusal.Receipt.Result.Reason.String()}
-	} else if errors.Is(err, errDeadline) {
+	} else if errors.Is(err, errDeadline) || errors.Is(err, client.ErrLastBlockTime) {
 		status.Reason = ReasonDeadline
 	} else if err != nil {
 		r.stopSubmitting(err)
@@ -292,7 +292,7 @@ func (r *run) sendOperation(ctx context.Context, s *submission) {
 		return operation, cmp.Or(err, r.checkDeadline(s.instruction))
 	}
 	r.queue.SubmitOperation(&QueuedOperation{
-		Build: buildAttempt, OnResult: onReceipt,
+		Build: buildAttempt, LastBlockTimeMs: r.options.getLastBlockTimeMs(&s.Payment), OnResult: onReceipt,
 		OnUnsent: func(err error) { r.finishSubmission(s, Status{Outcome: OutcomeNotSubmitted}, err) },
 	})
 }

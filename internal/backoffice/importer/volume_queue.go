@@ -32,6 +32,8 @@ type VolumeQueue struct {
 type QueuedOperation struct {
 	// Build is called for each attempt, since the checks and the expiry of an operation age while it waits.
 	Build func() (client.Operation, error)
+	// LastBlockTimeMs is that of client.SubmitAsyncUntil.
+	LastBlockTimeMs int64
 	// OnResult is the callback of client.SubmitAsync. OnUnsent takes an error if the client has queued no attempt.
 	OnResult func(*client.Receipt, error)
 	OnUnsent func(error)
@@ -63,12 +65,12 @@ func (q *VolumeQueue) SubmitOperation(next *QueuedOperation) {
 
 // submitAndWait is client.Submit through the queue.
 func (q *VolumeQueue) submitAndWait(
-	ctx context.Context, build func() (client.Operation, error),
+	ctx context.Context, lastBlockTimeMs int64, build func() (client.Operation, error),
 ) (*client.Receipt, error) {
 	var receipt *client.Receipt
 	done := make(chan error, 1)
 	q.SubmitOperation(&QueuedOperation{
-		Build: build, OnUnsent: func(err error) { done <- err },
+		Build: build, LastBlockTimeMs: lastBlockTimeMs, OnUnsent: func(err error) { done <- err },
 		OnResult: func(result *client.Receipt, err error) {
 			receipt = result
 			done <- err
@@ -110,7 +112,7 @@ func (q *VolumeQueue) submitAttempt(next *QueuedOperation, onResult func(*client
 	for q.ctx.Err() == nil {
 		operation, err := next.Build()
 		if err == nil {
-			err = q.payer.SubmitAsyncWithDeadline(deadline, operation, onResult)
+			err = client.SubmitAsyncUntil(q.payer, next.LastBlockTimeMs, deadline, operation, onResult)
 		}
 		if !errors.Is(err, client.ErrQueueFull) {
 			return err

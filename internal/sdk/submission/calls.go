@@ -19,6 +19,8 @@ type Call[Token any] struct {
 	// Deadline, if not zero, is when the caller stops waiting. The submission continues until Config.Timeout, unless
 	// it waits for the member's volume.
 	Deadline time.Time
+	// LastBlockTimeMs, if not 0, bounds the deadline of every batch that carries Operation.
+	LastBlockTimeMs int64
 }
 
 func (c *Call[Token]) getDeadline(timeout time.Duration) time.Time {

@@ -242,10 +242,10 @@ func (m *Machine[Token]) signAndSend(now time.Time, sub *submission[Token]) {
 	}
 }
 
-// hasUsableBatch reports whether sub has a batch whose deadline is far.
+// hasUsableBatch reports whether sub has a batch whose deadline is far, or the latest that it may have.
 func (m *Machine[Token]) hasUsableBatch(now time.Time, sub *submission[Token]) bool {
-	return sub.batches != nil && !sub.isExpired &&
-		sub.getBatch().DeadlineMs >= now.Add(m.environment.GetClockLag()+m.config.BatchLifetime/3).UnixMilli()
+	farMs := now.Add(m.environment.GetClockLag() + m.config.BatchLifetime/3).UnixMilli()
+	return sub.batches != nil && !sub.isExpired && sub.getBatch().DeadlineMs >= sub.limitDeadline(farMs)
 }
 
 // signIfNeeded keeps the bytes of a usable batch, so that validators drop a resent duplicate.
@@ -254,8 +254,15 @@ func (m *Machine[Token]) signIfNeeded(now time.Time, sub *submission[Token]) err
 		return nil
 	}
 	chainTime := now.Add(m.environment.GetClockLag())
+	if sub.limitDeadline(chainTime.UnixMilli()) < chainTime.UnixMilli() {
+		return ErrLastBlockTime
+	}
 	// The deadline moves until the ID is unused: version 1 has no nonce, and two submissions may be equal.
-	for deadlineMs := chainTime.Add(m.config.BatchLifetime).UnixMilli(); ; deadlineMs++ {
+	step := int64(1)
+	if sub.lastBlockTimeMs != 0 {
+		step = -1
+	}
+	for deadlineMs := sub.limitDeadline(chainTime.Add(m.config.BatchLifetime).UnixMilli()); ; deadlineMs += step {
 		batch, err := m.environment.SignBatch(deadlineMs, sub.operations, sub.isVersion2, sub.expiresAt)
 		if err != nil {
 			return err

@@ -26,6 +26,8 @@ type submission[Token any] struct {
 	batchLoad
 	// isVersion2 is the version of each of its batches.
 	isVersion2 bool
+	// lastBlockTimeMs is that of each of its calls.
+	lastBlockTimeMs int64
 	// The timeout runs from the last operation, and a submission stays open for a bounded time, so
 	// that no operation times out early and none much too late.
 	openedAt, expiresAt time.Time
@@ -51,6 +53,10 @@ type submission[Token any] struct {
 }
 
 func (s *submission[Token]) getBatch() *chain.Batch { return s.batches[len(s.batches)-1] }
+
+func (s *submission[Token]) limitDeadline(deadlineMs int64) int64 {
+	return min(deadlineMs, cmp.Or(s.lastBlockTimeMs, deadlineMs))
+}
 
 func (s *submission[Token]) appendCall(operation *chain.Operation, token Token, demand callDemand) {
 	s.operations = append(s.operations, *operation)
@@ -99,7 +105,7 @@ func (q *queue[Token]) addCall(
 		endIndex = q.countUnsentThrough(rank)
 	}
 	if endIndex > 0 && q.unsent[endIndex-1].class == class && class != classChanges &&
-		q.unsent[endIndex-1].isVersion2 == isVersion2 {
+		q.unsent[endIndex-1].isVersion2 == isVersion2 && q.unsent[endIndex-1].lastBlockTimeMs == call.LastBlockTimeMs {
 		last = q.unsent[endIndex-1]
 	}
 	if last == nil || last.element == nil || last.sendCount > 0 || len(last.operations) >= config.MaxBatchOperations ||
@@ -107,7 +113,7 @@ func (q *queue[Token]) addCall(
 		receivedAt.Sub(last.openedAt) > min(config.Timeout/16, maxOpenDuration) {
 		last = &submission[Token]{
 			openedAt: receivedAt, callerDeadline: call.getDeadline(config.Timeout),
-			batchLoad: batchLoad{class: class}, isVersion2: isVersion2,
+			batchLoad: batchLoad{class: class}, isVersion2: isVersion2, lastBlockTimeMs: call.LastBlockTimeMs,
 		}
 		last.operations, last.tokens = make([]chain.Operation, 0, q.lastLength+1), make([]Token, 0, q.lastLength+1)
 		last.demands = make([]callDemand, 0, q.lastLength+1)
@@ -152,15 +158,16 @@ func (q *queue[Token]) splitSubmission(sub *submission[Token]) {
 		q.scratch.Buffer = q.scratch.Buffer[:0]
 		operation.EncodeTo(&q.scratch)
 		single := &submission[Token]{
-			operations:     []chain.Operation{operation},
-			tokens:         []Token{sub.tokens[index]},
-			batchLoad:      batchLoad{byteCount: len(q.scratch.Buffer), class: classIsolated},
-			isVersion2:     sub.isVersion2,
-			openedAt:       sub.openedAt,
-			expiresAt:      sub.expiresAt,
-			callerDeadline: sub.callerDeadline,
-			sendCount:      sub.sendCount,
-			refusalCount:   sub.refusalCount,
+			operations:      []chain.Operation{operation},
+			tokens:          []Token{sub.tokens[index]},
+			batchLoad:       batchLoad{byteCount: len(q.scratch.Buffer), class: classIsolated},
+			isVersion2:      sub.isVersion2,
+			lastBlockTimeMs: sub.lastBlockTimeMs,
+			openedAt:        sub.openedAt,
+			expiresAt:       sub.expiresAt,
+			callerDeadline:  sub.callerDeadline,
+			sendCount:       sub.sendCount,
+			refusalCount:    sub.refusalCount,
 		}
 		q.insertWaiting(single)
 		q.isolated = append(q.isolated, single)

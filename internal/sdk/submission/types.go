@@ -30,6 +30,9 @@ var (
 	ErrClosed    = errors.New("the client is closed")
 )
 
+// ErrLastBlockTime ends a call whose Call.LastBlockTimeMs has passed.
+var ErrLastBlockTime = errors.New("the last block time at which the operation may execute has passed")
+
 // Config configures a Machine. The fields are those of client.Config, and GetDefaultConfig has their defaults.
 type Config struct {
 	// Endpoints lists addresses in order of preference. The machine treats an address as an opaque name.
