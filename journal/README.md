@@ -691,6 +691,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [backup-replaces-symbolic-link](bugs/history/backup-replaces-symbolic-link.md) | A backup replaced a symbolic link, and left the real backup outdated |
 | [blocks-before-protocol-5-stay-unconfirmed](bugs/history/blocks-before-protocol-5-stay-unconfirmed.md) | A pruned block from before protocol 5 cannot be confirmed |
 | [damaged-history-goes-unnoticed](bugs/history/damaged-history-goes-unnoticed.md) | A validator with a damaged history segment said "No problem found" |
+| [damaged-segment-not-taken-from-old-data](bugs/history/damaged-segment-not-taken-from-old-data.md) | A damaged segment was never replaced from `data.old-TIME` |
 | [fork-apply-empties-archive](bugs/history/fork-apply-empties-archive.md) | `fork apply` took an archive's common blocks out of service |
 | [fork-apply-loses-history](bugs/history/fork-apply-loses-history.md) | `fork apply` left a gap in the history from before the fork |
 | [history-refused-while-signer-is-down](bugs/history/history-refused-while-signer-is-down.md) | A firm could not read its history while its remote signer was down |

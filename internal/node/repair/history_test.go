@@ -109,6 +109,29 @@ func TestOrphanedDirectorySuppliesTheCommonBlocksThatNoPeerHas(t *testing.T) {
 	}
 }
 
+func TestRenamedDirectoryReplacesASegmentThatIsFoundDamagedLater(t *testing.T) {
+	runWithFixture(t, 250, 251, func(f *fixture) {
+		renamedFS, options := disk.NewMemory(), firmhistory.Options{Firm: ledgertest.GetFirmName(0)}
+		firmhistory.Open(renamedFS, options).SaveBlocks(t.Context(), f.source, 250)
+		restoredFS := renamedFS.Clone()
+		paths, err := firmhistory.ListSegmentPaths(restoredFS, 250)
+		require.NoError(t, err)
+		require.NoError(t, disk.ReplaceFile(restoredFS, paths[0], nil))
+		history := firmhistory.Open(restoredFS, options)
+		f.service.config.History = history
+		f.service.fetcher.renamed = map[string]*renamedDirectory{"data.old": {
+			name: "data.old", config: &f.service.config,
+			open: func() (disk.FS, func() error, error) { return renamedFS, func() error { return nil }, nil },
+		}}
+		f.peers = nil
+		f.runFor(time.Minute)
+		require.Error(t, history.CheckFiles(t.Context(), f.blocks, func(int64, int64) {}))
+		require.NotEmpty(t, history.GetStatus(f.blocks).Gaps)
+		f.runFor(10 * time.Minute)
+		require.Empty(t, history.GetStatus(f.blocks).Gaps)
+	})
+}
+
 func TestArchiveReportsThatItLacksTheFirstBlocks(t *testing.T) {
 	runWithFixture(t, 250, 251, func(f *fixture) {
 		f.service.config.IsArchive = true

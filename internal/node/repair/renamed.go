@@ -32,6 +32,8 @@ type renamedDirectory struct {
 	isImported  bool
 	importCount int
 	importAt    time.Time
+	// discardedCount is the history's when the last import started.
+	discardedCount uint64
 }
 
 // openBlockLog reports whether blocks is open. A directory without a usable block log gets no ranges.
@@ -112,11 +114,17 @@ func (d *renamedDirectory) answerRequest(q request) response {
 	return readBlocks(d.blocks, q)
 }
 
-// importSegments copies the history segments that the validator lacks, until none is left.
+// importSegments copies the history segments that the validator lacks, until none is left, and again after the history
+// has discarded one.
 func (d *renamedDirectory) importSegments(ctx context.Context, blocks *blocklog.Store) {
-	if d.isImported || d.config.History == nil || time.Now().Before(d.importAt) {
+	if d.config.History == nil || time.Now().Before(d.importAt) {
 		return
 	}
+	discardedCount := d.config.History.CountDiscardedFiles()
+	if d.isImported && d.discardedCount == discardedCount {
+		return
+	}
+	d.discardedCount = discardedCount
 	d.importAt = time.Now().Add(backoff.ComputeDelay(minRetryDelay, maxRetryDelay, d.importCount))
 	d.importCount++
 	fs, closeDirectory, err := d.open()

@@ -105,6 +105,10 @@ func (h *History) findFiles(ctx context.Context, blockLog *blocklog.Store) {
 	}
 }
 
+// CountDiscardedFiles returns the number of segments that have turned out to be unusable since Open. After each, even a
+// complete ImportSegments may copy more.
+func (h *History) CountDiscardedFiles() uint64 { return h.discardedCount.Load() }
+
 // ImportSegments copies the intact segments with unsaved heights from source, which is an earlier data directory of
 // this validator. isComplete is false if a later call may copy more, as when the ledger has not reached a segment.
 func (h *History) ImportSegments(ctx context.Context, blockLog *blocklog.Store, source disk.FS) (isComplete bool) {

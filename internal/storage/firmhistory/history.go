@@ -82,10 +82,11 @@ type Status struct {
 // History is the segments of a firm and of its participants. It is safe for concurrent use, with one SaveBlocks at a
 // time.
 type History struct {
-	fs            disk.FS
-	options       Options
-	repairedCount atomic.Uint64
-	totalBytes    atomic.Int64 // The sum of the members' byteCount.
+	fs             disk.FS
+	options        Options
+	repairedCount  atomic.Uint64
+	discardedCount atomic.Uint64
+	totalBytes     atomic.Int64 // The sum of the members' byteCount.
 
 	// updateMutex is held while members are added or updated, which needs I/O. It is taken before mutex.
 	updateMutex sync.Mutex

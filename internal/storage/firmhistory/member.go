@@ -109,7 +109,10 @@ func (m *member) discardFile(file segmentFile, cause error) {
 	if !errors.Is(cause, iofs.ErrNotExist) {
 		m.damaged[file] = true
 	}
-	m.setFiles(slices.DeleteFunc(slices.Clone(m.files), func(other segmentFile) bool { return other == file }))
+	if index := slices.Index(m.files, file); index >= 0 {
+		m.setFiles(slices.Delete(slices.Clone(m.files), index, index+1))
+		m.history.discardedCount.Add(1)
+	}
 }
 
 func (m *member) recordSaveError(err error) {

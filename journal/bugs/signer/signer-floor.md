@@ -40,7 +40,7 @@ progress and without such a block it asks the signer for a failover, and exits i
 - **A locked block whose every copy is lost** with the replaced machines: no rule of consensus can fix it. Of four firms one is down, one is locked, and two
   have precommitted nil. They see the same if one of those two is dishonest, and has sent a precommit for the block to the fourth firm, which added its own,
   decided and answered a client. That run is within the fault limit, and any other block would fork it. Only a copy of the block helps. The commit "remotesigner: keep a copy of each voted
-  block that stays undecided" (HASH) stored such a block in the signer after a second, off the path of the votes, and a standby loaded it. That cut one simulated failover from 10.4 to 1.3 s, but
+  block that stays undecided" (86e3c136) stored such a block in the signer after a second, off the path of the votes, and a standby loaded it. That cut one simulated failover from 10.4 to 1.3 s, but
   did not end this stall. The wrong guess was that only the locked block is lost. The same machines had the only running copies of the last decided blocks, and the standbys stalled on the lock of the
   first of those, 7 heights lower. An empty standby lacks the whole chain. So the signer would need a second block log, and the next commit removes the attempt. `TestKnownIssueLockWithoutItsBlockStallsTheChainIfEveryPrevoterIsLost` shows it.
 - **A false applied height** from a compromised validator. A limit on each step only slows the intruder. So does dropping only the heights at which the signer
