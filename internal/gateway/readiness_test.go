@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -239,6 +240,20 @@ func TestHealthChecksAndScrapesSucceedUnderOverload(t *testing.T) {
 		for _, path := range []string{"/healthz", "/readyz", "/metrics"} {
 			require.Equal(t, http.StatusOK, i.sendRequest("GET", path, readToken, "").statusCode, path)
 		}
+	})
+}
+
+func TestLargeRequestUnderOverloadGetsItsResponseAfterTheUpload(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		i := startInstance(t, startNetwork(t), 0)
+		require.NoError(t, i.memory.Acquire(t.Context(), memoryBudgetBytes))
+		body, recorder := strings.NewReader(strings.Repeat(" ", maxBodyBytes)), httptest.NewRecorder()
+		request := httptest.NewRequestWithContext(t.Context(), "POST", "/v1/payments", body)
+		request.Header.Set("Authorization", "Bearer "+payToken)
+		i.buildHandler().ServeHTTP(recorder, request)
+		require.Equal(t, http.StatusServiceUnavailable, recorder.Code)
+		require.Zero(t, body.Len())
 	})
 }
 

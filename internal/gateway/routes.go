@@ -96,6 +96,7 @@ func (g *Gateway) buildHandler() http.Handler {
 				refusal := convertError(err)
 				statusCode = refusal.statusCode
 				if statusCode == http.StatusServiceUnavailable && r.rights != 0 {
+					discardBody(request)
 					ctx, cancel := g.startWait(request.Context(), refusalDelay-time.Since(startedAt))
 					<-ctx.Done()
 					cancel()
@@ -106,6 +107,13 @@ func (g *Gateway) buildHandler() http.Handler {
 		})
 	}
 	return mux
+}
+
+// discardBody precedes a 503. Many clients would otherwise see only that the connection is reset during their upload.
+func discardBody(request *http.Request) {
+	if request.Header.Get("Expect") == "" {
+		_, _ = io.CopyN(io.Discard, request.Body, maxBodyBytes) // The server closes a connection with a rest.
+	}
 }
 
 func (g *Gateway) runCall(c *call, r route) error {
