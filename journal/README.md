@@ -82,6 +82,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [state-proofs](decisions/storage/state-proofs.md) | How is a balance proven without slowing execution? |
 | [quotas](decisions/storage/quotas.md) | How is a flood bounded when it looks like a payroll? |
 | [disk-budget](decisions/storage/disk-budget.md) | How does each member get a volume that nobody can take, and what does an old ID cost? |
+| [default-volumes](decisions/storage/default-volumes.md) | What does each kind of payment cost, and what do the default volumes allow? |
 | [participants](decisions/storage/participants.md) | How does a member pay, and keep its history, without a validator? |
 | [scheme-controls](decisions/storage/scheme-controls.md) | How are a suspension, a directory and a key's accounts bounded, and kept from older clients? |
 | [permanent-cancels](decisions/storage/permanent-cancels.md) | How does an ID keep one outcome although IDs are forgotten? |
@@ -143,6 +144,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [endpoint-pool](decisions/clients/endpoint-pool.md) | How does a client rank its endpoints, and get past a failed one? |
 | [failover-within-a-second](decisions/clients/failover-within-a-second.md) | How soon do the SDKs leave a failed validator, also behind a load balancer? |
 | [retry-storm](decisions/clients/retry-storm.md) | How does a retry add no work? |
+| [volume-admission](decisions/clients/volume-admission.md) | What is a member above its volume told, and when? |
 | [status-lookups](decisions/clients/status-lookups.md) | What does a status lookup in an old block cost? |
 | [spellings-of-a-reference](decisions/clients/spellings-of-a-reference.md) | Spellings of a reference |
 | [state-of-a-reference](decisions/clients/state-of-a-reference.md) | The state of a reference |
@@ -327,6 +329,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [padded-id-pays-twice](bugs/payments/padded-id-pays-twice.md) | An ID with trailing spaces was paid through JSON and again through CSV |
 | [paid-uuid-reported-failed](bugs/payments/paid-uuid-reported-failed.md) | A paid payment was reported as failed under another case of its UUID |
 | [payee-cancels-group-settled-before-activation](bugs/payments/payee-cancels-group-settled-before-activation.md) | A payee's cancel denies a group that settled before protocol 4 |
+| [payee-over-volume-loses-every-hold](bugs/payments/payee-over-volume-loses-every-hold.md) | A payee above its volume lost every instant payment |
 | [payer-revokes-open-hold](bugs/payments/payer-revokes-open-hold.md) | A payer took back an open hold by suspending itself |
 | [payment-overtakes-funding-accept](bugs/payments/payment-overtakes-funding-accept.md) | A payment did not wait for the accepts that funded it |
 | [payment-replaces-index](bugs/payments/payment-replaces-index.md) | One payment replaced the payee's index |
@@ -422,6 +425,8 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [command-outcomes](bugs/clients/command-outcomes.md) | Commands that took an unknown state for a known one |
 | [ended-epoch-misstates-older-operation](bugs/clients/ended-epoch-misstates-older-operation.md) | Keys of an ended epoch misstated an older operation |
 | [expired-certificate-keeps-stream](bugs/clients/expired-certificate-keeps-stream.md) | A stream outlived its client certificate |
+| [few-receipts-above-the-volume](bugs/clients/few-receipts-above-the-volume.md) | Few executed transfers of a member above its volume got a receipt |
+| [gateway-hides-exhausted-volume](bugs/clients/gateway-hides-exhausted-volume.md) | Above its volume, a gateway said only "context deadline exceeded" |
 | [go-cancels-time-out-with-distant-endpoint](bugs/clients/go-cancels-time-out-with-distant-endpoint.md) | Go cancels timed out if every endpoint was distant |
 | [go-client-stays-on-slow-endpoint](bugs/clients/go-client-stays-on-slow-endpoint.md) | The Go client kept submitting over one slow link |
 | [go-context-deadline-keeps-slow-endpoint](bugs/clients/go-context-deadline-keeps-slow-endpoint.md) | Go calls with a short context deadline time out on one slow endpoint |
@@ -637,6 +642,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [check-warns-of-frozen-estate](bugs/operations/check-warns-of-frozen-estate.md) | `governance check` called money frozen in the change that appoints its administrator |
 | [compromised-key-runbook-stalls-chain](bugs/operations/compromised-key-runbook-stalls-chain.md) | The runbook for a stolen consensus key overwrote a key that the chain still needed |
 | [crash-loop-fires-no-alert](bugs/operations/crash-loop-fires-no-alert.md) | A validator in a crash loop fired no alert |
+| [default-volume-below-stated-rate](bugs/operations/default-volume-below-stated-rate.md) | The default volume allowed 29 instant payments a second |
 | [devnet-exceeds-its-disk-budget](bugs/operations/devnet-exceeds-its-disk-budget.md) | A devnet with 4,096 participants had an invalid genesis file |
 | [diagnose-counts-waiting-process-as-voting](bugs/operations/diagnose-counts-waiting-process-as-voting.md) | `diagnose` counted a process that waits below its signer's height as voting |
 | [early-change-applies-after-rejection](bugs/operations/early-change-applies-after-rejection.md) | A change that protocol 4 had rejected could apply under protocol 5 |
@@ -694,6 +700,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [damaged-segment-not-taken-from-old-data](bugs/history/damaged-segment-not-taken-from-old-data.md) | A damaged segment was never replaced from `data.old-TIME` |
 | [fork-apply-empties-archive](bugs/history/fork-apply-empties-archive.md) | `fork apply` took an archive's common blocks out of service |
 | [fork-apply-loses-history](bugs/history/fork-apply-loses-history.md) | `fork apply` left a gap in the history from before the fork |
+| [history-counts-reserved-blocks](bugs/history/history-counts-reserved-blocks.md) | The limits of the history counted a file system's reserved blocks |
 | [history-refused-while-signer-is-down](bugs/history/history-refused-while-signer-is-down.md) | A firm could not read its history while its remote signer was down |
 | [late-administrator-cannot-rebuild-index](bugs/history/late-administrator-cannot-rebuild-index.md) | An administrator that was appointed after the removal could not rebuild an index |
 | [migration-overwrites-complete-index](bugs/history/migration-overwrites-complete-index.md) | The migration replaced the only complete index |

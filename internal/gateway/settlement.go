@@ -96,6 +96,7 @@ func (g *Gateway) settlePayments(
 	}
 	if refused, isAtVolume := errors.AsType[*client.VolumeError](summary.StopCause); isAtVolume {
 		g.volumeLogLimit.Do(func() { g.config.Logger.Warn("payments exceed the firm's volume", "error", refused.Refusal) })
+		summary.StopCause = refused // A PendingError around it names only one of the payments.
 	}
 	if summary.Outcomes[importer.OutcomeHeld] > 0 {
 		holdCtx, cancelHolds := g.startWait(ctx, time.Until(s.deadline))
