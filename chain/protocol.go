@@ -133,6 +133,8 @@ type Protocol struct {
 
 	// HasOneWithdrawResult denies a withdraw the second result that it may have under protocol 5.
 	HasOneWithdrawResult bool
+	// RepeatsOldWithdraws repeats the result of a withdraw whose group is older than the ID retention.
+	RepeatsOldWithdraws bool
 	// FreesExpiredHolds lets a payment spend what expired holds reserve, before a block has released them.
 	FreesExpiredHolds bool
 	// BindsOpenHolds lets no suspension by the payer itself stop an accept.
@@ -200,6 +202,7 @@ var protocols = func() (table [LatestProtocolVersion + 1]Protocol) {
 
 			CountsMemberOperations:    isV6,
 			RecordsFormerBlindingKeys: isV6,
+			RepeatsOldWithdraws:       isV6,
 
 			HasOneWithdrawResult: isV6, FreesExpiredHolds: isV6, BindsOpenHolds: isV6, SettlesEstateHolds: isV6,
 			BoundsPayerHolds: isV6, ChargesStoredBytes: isV6, BoundsBlockChanges: isV6, BoundsKeyLimits: isV6,

@@ -181,3 +181,36 @@ func TestOneValidatorCannotReviveAForgottenIDOrHideAnOldHold(t *testing.T) {
 		require.Equal(t, []client.Position{{}, {Height: height, Index: 1}}, positions)
 	})
 }
+
+func TestOldReceiptOfAReusedIDAnswersOnlyForItsOwnUse(t *testing.T) {
+	t.Parallel()
+	for _, amount := range []int64{1, 1 << 60} {
+		apitest.RunInVirtualTime(t, func(t *testing.T) {
+			const age = 10 * 24 * time.Hour
+			network, old := apitest.Start(t, apitest.Options{Age: age}), buildChosenTransfer("invoice")
+			old.Amount = amount
+			old.CreatedAtMs -= age.Milliseconds()
+			batch, err := ledgertest.SignBatch(chain.GetProtocol(chain.ProtocolV6), network.ChainID, payerFirm,
+				network.GetClientConfig(0).Key, old.CreatedAtMs+time.Minute.Milliseconds(), []client.Operation{old})
+			require.NoError(t, err)
+			isPaid := network.CommitBlock(batch).Results[0].IsApplied()
+			honest := newServiceClient(t, network.Validators[0].GetAddress())
+			status, err := honest.GetOperationStatus(t.Context(), &apiv1.GetOperationStatusRequest{Signer: payerFirm, Id: old.ID})
+			require.NoError(t, err)
+			network.ClockOffsetMs.Store(0)
+			network.CommitBlock()
+			network.CommitBlock()
+			reused := buildChosenTransfer(old.ID)
+			require.True(t, network.CommitBlock(network.SignBatch(0, reused)).Results[0].IsApplied())
+
+			for _, createdAtMs := range []int64{0, reused.CreatedAtMs} {
+				reader := newClientOfFaultyValidator(t, network, &replayedLookupServer{falseLookupServer{honest: honest}, nil, status})
+				receipt, err := reader.GetOperationStatus(t.Context(),
+					client.LookupKey{Signer: payerFirm, ID: old.ID, CreatedAtMs: createdAtMs})
+				require.NoError(t, err)
+				require.Equal(t, client.OutcomeSettled, receipt.Result.Outcome)
+				require.Equal(t, isPaid && createdAtMs == 0, receipt.Operation.CreatedAtMs == old.CreatedAtMs)
+			}
+		})
+	}
+}

@@ -176,6 +176,17 @@ func (d *aliasDeriver) resendIfStale(operation Operation, waiter caller) resultC
 	}
 }
 
+// checkDerivedAlias returns ErrPruned if receipt reports a failure for key's ID only as the blinded alias of its own.
+// No receipt proves that its sender has set that alias, so another payment may have consumed the key.
+func checkDerivedAlias(key LookupKey, receipt *Receipt, state *chain.PaymentState) error {
+	if receipt.Operation.Alias.Key != key.ID || !chain.IsDerivedKey(key.ID) ||
+		receipt.Result.Outcome == OutcomeDuplicate || !isUnpaid(receipt, state) {
+		return nil
+	}
+	return fmt.Errorf("%w: id %q has not paid, but its receipt does not prove that it has consumed the key %s", ErrPruned,
+		receipt.Operation.ID, key.ID)
+}
+
 // restoreAlias adds key's ID to receipt, which cannot show an alias, if the client derives it from the receipt's ID.
 func (d *aliasDeriver) restoreAlias(protocol chain.Protocol, receipt *Receipt, key LookupKey) {
 	_, isShown := receipt.FindConsumer(protocol, key.Signer, key.ID)

@@ -11,6 +11,7 @@ import (
 	"github.com/wickerline/wickerline/chain/encryption"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
+	apiv1 "github.com/wickerline/wickerline/proto/wickerline/v1"
 )
 
 func startAliasNetwork(t *testing.T) (*apitest.Network, *client.Client) {
@@ -92,6 +93,32 @@ func TestLookupOfAnAliasReturnsItsPayment(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, chain.PaymentSettled, state.Status)
 		require.Equal(t, "invoice", state.Operation.ID)
+	})
+}
+
+func TestReceiptOfAFailedIDProvesNothingOfItsReferenceKey(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network, c := startAliasNetwork(t)
+		unfunded := buildChosenTransfer("invoice") // A machine without the firm's secret sends it without an alias.
+		unfunded.Amount = 1 << 60
+		require.Equal(t, client.OutcomeRejected, network.CommitBlock(network.SignBatch(0, unfunded)).Results[0].Outcome)
+		honest := newServiceClient(t, network.Validators[0].GetAddress())
+		status, err := honest.GetOperationStatus(t.Context(),
+			&apiv1.GetOperationStatusRequest{Signer: payerFirm, Id: unfunded.ID})
+		require.NoError(t, err)
+		paid := buildImportedTransfer(t, c, unfunded.ID)
+		require.True(t, submitForResult(t, c, paid).IsApplied())
+
+		reader := newClientOfFaultyValidator(t, network, &replayedLookupServer{falseLookupServer{honest: honest}, nil, status})
+		_, err = reader.GetOperationStatus(t.Context(), client.LookupKey{Signer: payerFirm, ID: paid.Keys[0]})
+		require.ErrorIs(t, err, client.ErrPruned)
+
+		_, err = c.Cancel(t.Context(), "cancelled", time.Now().UnixMilli())
+		require.NoError(t, err)
+		key := buildImportedTransfer(t, c, "cancelled").Keys[0]
+		_, err = c.GetPaymentState(t.Context(), client.LookupKey{Signer: payerFirm, ID: key})
+		require.ErrorIs(t, err, client.ErrPruned)
 	})
 }
 

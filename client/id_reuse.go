@@ -196,16 +196,20 @@ func checkEarlierUse(
 			receipt.Signer)
 	}
 	var holdEndMs int64
-	isUnpaid := !receipt.Result.Outcome.IsSuccess()
 	if state != nil {
 		holdEndMs = getHoldEndMs(state)
-		isUnpaid = isUnpaid || state.Status == HoldRejected || state.Status == HoldExpired
 	}
 	// Without a creation time the lookup concerns every use so far, and a later one may have paid.
-	if key.CreatedAtMs == 0 && isUnpaid {
+	if key.CreatedAtMs == 0 && isUnpaid(receipt, state) {
 		key.CreatedAtMs = math.MaxInt64
 	}
 	return checkIDExpiry(ctx, c, key, receipt, holdEndMs)
+}
+
+// isUnpaid takes the state that receipt starts, or nil.
+func isUnpaid(receipt *Receipt, state *chain.PaymentState) bool {
+	return !receipt.Result.Outcome.IsSuccess() ||
+		state != nil && (state.Status == HoldRejected || state.Status == HoldExpired)
 }
 
 // checkIDExpiry returns ErrPruned if the ledger may have forgotten the use of receipt, and could execute key.

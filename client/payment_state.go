@@ -74,6 +74,9 @@ func readPaymentState(
 	case proven == nil:
 		return nil, &PendingError{Key: key, Cause: errNoResult}
 	}
+	if err := checkDerivedAlias(key, proven.Receipt, proven); err != nil {
+		return nil, err
+	}
 	state := &PaymentState{PaymentState: *proven}
 	if answer := state.Answer; answer != nil {
 		state.AnswerDetails, err = c.keyring.Decrypt(answer.Signer, &answer.Operation)

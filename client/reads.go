@@ -25,10 +25,14 @@ var errNoResult = errors.New("the validator has no result for it")
 // would say cancelled for an identifier of a payment that may have paid.
 func (c *Client) GetOperationStatus(ctx context.Context, key LookupKey) (*Receipt, error) {
 	receipt, err := FetchConsumerReceipt(ctx, c, key)
-	if err == nil && receipt.IsLinkedIdentifier(key.ID) {
+	if err != nil {
+		return receipt, err
+	} else if receipt.IsLinkedIdentifier(key.ID) {
 		return nil, &PendingError{Key: key, Cause: ErrLinkedIdentifier}
+	} else if err := checkDerivedAlias(key, receipt, nil); err != nil {
+		return nil, err
 	}
-	return receipt, err
+	return receipt, nil
 }
 
 // FetchConsumerReceipt is Client.GetOperationStatus, except that it also returns the receipt of a link.

@@ -105,7 +105,6 @@ func TestLongIDsWithOneShownFormAreDistinct(t *testing.T) {
 	unfunded := h.buildKeyedTransfer("payroll-2027-01-10-acme-corp-e-u-123")
 	unfunded.Amount = 2 * ledgertest.OpeningBalance
 	require.Equal(t, chain.OutcomeRejected, h.submitV2(firmA, unfunded).Outcome)
-	require.Equal(t, chain.OutcomeRejected, h.submitV2(firmA, h.buildKeyedTransfer(shownLongID)).OriginalOutcome)
 	require.True(t, h.submitV2(firmA, h.buildKeyedHold(firstLongID)).IsApplied())
 	cancel := h.buildKeyedCancel("payroll-2027-01-10-acme-corp--eu-123")
 	require.Equal(t, chain.OutcomeCancelled, h.submitV2(firmA, cancel).Outcome)
@@ -158,6 +157,32 @@ func TestReceiptOfAnotherSpellingProvesNothingOfAnIDWithItsOwnOutcome(t *testing
 			receipt.Operation.Alias = chain.IDAlias{} // No encoded receipt has it.
 			_, err := chain.NewPaymentState(chain.GetProtocol(version), firmA, testUUID, receipt)
 			require.ErrorIs(t, err, chain.ErrUnprovenSpelling, "protocol %d, %s", version, form)
+		}
+	}
+}
+
+func TestShownFormKeepsAFailureThatItHasBeenGiven(t *testing.T) {
+	for _, isCancel := range []bool{false, true} {
+		for _, isFirstCancelled := range []bool{false, true} {
+			h := newShortRetentionHarness(t, chain.ProtocolV6)
+			first, shown := h.buildKeyedTransfer(firstLongID), h.buildKeyedTransfer(shownLongID)
+			first.Amount = 2 * ledgertest.OpeningBalance
+			if isFirstCancelled {
+				first = h.buildKeyedCancel(firstLongID)
+			}
+			if isCancel {
+				shown = h.buildKeyedCancel(shownLongID)
+			}
+			failure := h.submitV2(firmA, first).Outcome
+			answer := h.submitV2(firmA, shown)
+			require.Equal(t, failure, answer.OriginalOutcome)
+			require.Equal(t, answer, h.submitV2(firmA, h.buildKeyedTransfer(secondLongID)))
+			require.Equal(t, answer, h.submitV2(firmA, shown))
+			require.Equal(t, failure, h.submitV2(firmA, first).Outcome)
+			if isCancel && isFirstCancelled {
+				h.advanceTime(3 * shortRetentionMs)
+				require.Equal(t, answer, h.submitV2(firmA, h.buildKeyedTransfer("payroll-2027-01-10-acme-corp-e-u-123")))
+			}
 		}
 	}
 }

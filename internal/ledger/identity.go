@@ -231,10 +231,15 @@ func bindIdentifiers(r *blockRun, uses []identifierUse, original *idindex.Record
 		if !use.isUsed() {
 			binding = original.BuildBinding(use.key, r.getPosition())
 		}
+		// The operation is given this failure, so no further long ID may pay in its place.
+		endsSharing := use.record.IsShared() && !use.isPaidOrHeld()
+		if endsSharing {
+			binding = use.record.BuildBinding(use.key, r.getPosition())
+		}
 		binding.IsRenewal = true
 		if isCancel && binding.IsBinding && binding.Outcome == chain.OutcomeCancelled && !use.isPermanent {
 			r.tables[cancelLog].Add(binding)
-		} else if !use.isUsed() {
+		} else if !use.isUsed() || endsSharing {
 			r.tables[idLog].Add(binding)
 		}
 	}

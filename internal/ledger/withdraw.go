@@ -18,6 +18,12 @@ func executeWithdraw(
 	case signer != submitter && !slices.ContainsFunc(listGroupParties(submitter, group.ListLegs()), isSigner):
 		return chain.Result{Outcome: chain.OutcomeRefused, Reason: chain.ReasonNotAuthorized}
 	case group.CreatedAtMs < r.state.horizonMs: // Its record may have expired.
+		if r.protocol.RepeatsOldWithdraws { // Unlike a cancel, a withdraw is recorded only if its group has not executed.
+			own := findPartyIDs(r, []groupParty{{name: signer}}, withdraw.ID)[0]
+			if own.Kind == chain.KindWithdraw && !own.IsBinding {
+				return describeOriginal(own)
+			}
+		}
 		return chain.Result{Outcome: chain.OutcomeRefused, Reason: chain.ReasonCreatedTooLongAgo}
 	}
 	digest := group.ComputeDigest(submitter)

@@ -69,6 +69,19 @@ func TestWithdrawIsRefusedForAnOutsiderAndForAGroupOlderThanTheHorizon(t *testin
 	require.Equal(t, chain.ReasonCreatedTooLongAgo, h.withdrawGroup(firmB, group).Reason)
 }
 
+func TestRepeatedWithdrawIsCancelledAlsoAfterTheRetention(t *testing.T) {
+	h := newSmallHarness(t, Options{})
+	withdrawn, _, _ := h.buildTrade("17", 2)
+	settled, _, _ := h.buildTrade("18", 2)
+	require.Equal(t, chain.OutcomeCancelled, h.withdrawGroup(firmB, withdrawn).Outcome)
+	h.requireReason(chain.ReasonNone, firmA, settled)
+	require.Equal(t, chain.OutcomeCancelled, h.cancelID(firmB, settled.ComputeWithdrawalID(firmA)))
+	h.advanceTime(8 * dayMs)
+	require.Equal(t, chain.OutcomeCancelled, h.withdrawGroup(firmB, withdrawn).Outcome)
+	require.Equal(t, chain.ReasonCreatedTooLongAgo, h.withdrawGroup(firmA, withdrawn).Reason)
+	require.Equal(t, chain.ReasonCreatedTooLongAgo, h.withdrawGroup(firmB, settled).Reason, "a cancel proves nothing")
+}
+
 func TestCancelConcernsNoGroupOfAnotherFirm(t *testing.T) {
 	for _, version := range []uint32{chain.ProtocolV4, chain.ProtocolV5} {
 		h := newSmallHarnessAt(t, version)

@@ -22,6 +22,7 @@ import { fetchHolds, type HoldPage, type HoldQuery, type HoldRecord } from "./ho
 import { AliasDeriver, MAX_DECLARATION_AGE_MS, removeAlias } from "./id_alias.js";
 import {
   checkApprovalLead,
+  checkDerivedAlias,
   checkEarlierUse,
   checkIdReuse,
   checkIdTimes,
@@ -287,7 +288,9 @@ export class Client {
     const key = this.#buildLookupKey(signer, id);
     const deadlineMs = this.#computeDeadlineMs();
     const receipt = await this.#lookups.runTask(() => this.#findReceipt(key, deadlineMs));
-    if (receipt) requireUnlinked(receipt, id);
+    if (!receipt) return undefined;
+    requireUnlinked(receipt, id);
+    checkDerivedAlias(key, receipt);
     return receipt;
   }
 
@@ -333,6 +336,7 @@ export class Client {
         (await this.#network.fetchAnswer(deadlineMs, fetchOnce)) ??
         (await this.#network.fetchAgainstDenial(deadlineMs, fetchOnce));
       if (!state) return undefined;
+      checkDerivedAlias(key, state.receipt, state);
       const { answer } = state;
       return { ...state, answerDetails: answer && this.decryptDetails(answer.signer, answer.operation) };
     } catch (error) {

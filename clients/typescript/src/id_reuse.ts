@@ -8,7 +8,7 @@ import type { Network } from "./network.js";
 import { getAccountOwner, type Operation, type OperationFields } from "./operation.js";
 import type { LookupKey, PaymentState } from "./payment_state.js";
 import { IDENTITY_PROTOCOL_VERSION } from "./protocol.js";
-import { isSuccess, type Receipt } from "./receipt.js";
+import { findOperation, isSuccess, type Receipt } from "./receipt.js";
 import { MAX_CREATION_LEAD_MS, type Verifier } from "./verifier.js";
 
 export interface Identity {
@@ -153,7 +153,22 @@ export function mayBeEarlierUse(verifier: Verifier, key: LookupKey, receipt: Rec
   if (hasOneUse || (receipt.result.outcome === "cancelled" && protocolVersion >= 2)) return false;
   if (key.createdAtMs !== undefined) return getUseTimeMs(receipt, state) < key.createdAtMs;
   // Without a creation time the lookup concerns every use so far, and a later one may have paid.
+  return isUnpaid(receipt, state);
+}
+
+function isUnpaid(receipt: Receipt, state: PaymentState | undefined): boolean {
   return !isSuccess(receipt.result.outcome) || state?.status === "hold_rejected" || state?.status === "hold_expired";
+}
+
+/**
+ * Throws if receipt reports a failure for the ID of key only as the blinded alias of its own. No receipt proves that its
+ * sender has set that alias, so another payment may have consumed the key.
+ */
+export function checkDerivedAlias({ signer, id }: LookupKey, receipt: Receipt, state?: PaymentState): void {
+  const isAlias = id.startsWith("key-") && !findOperation(receipt, signer, id);
+  if (isAlias && receipt.result.outcome !== "duplicate" && isUnpaid(receipt, state)) {
+    throw new PrunedError(`the receipt of an unpaid ID does not prove that it has consumed the key ${id}`);
+  }
 }
 
 /** Throws if receipt may belong to a forgotten use of the ID of key. A faulty validator can keep and replay one. */

@@ -43,6 +43,14 @@ describe("the alias of a chosen ID", { timeout: 120_000 }, () => {
     assert.equal(await submitForOutcome(later), "duplicate");
   });
 
+  test("is not reported as failed, since no receipt proves it", async () => {
+    assert.equal(await submitForOutcome(createTransfer(1n << 60n, { id: "unfunded" })), "rejected");
+    const key = await payer.deriveReferenceKey("unfunded");
+    await assert.rejects(payer.getReceipt(key), /does not prove/);
+    await assert.rejects(payer.getPaymentState(key), /does not prove/);
+    assert.equal((await payer.getPaymentState("unfunded"))?.status, "rejected");
+  });
+
   test("is the lower case of a UUID", async () => {
     const transfer = createTransfer(5n);
     assert.equal(await submitForOutcome(transfer), "settled");

@@ -137,6 +137,9 @@ func (m *Model) bindUnusedIdentifiers(payer string, o chain.Operation, position 
 		m.sharedIDs[ID{payer, folded}] = true
 	}
 	for _, identifier := range identifiers {
+		if m.bindings[ID{payer, identifier}].Result.Outcome != chain.OutcomeSettled {
+			delete(m.sharedIDs, ID{payer, identifier})
+		}
 		if _, isUsed := m.findOriginal(ID{payer, identifier}); hasOriginal && !isUsed {
 			original.isBoundByRepeat = original.Position != position
 			m.bindings[ID{payer, identifier}] = original

@@ -17,7 +17,8 @@ func (m *Model) executeWithdraw(batch *chain.Batch, withdraw chain.Operation, po
 		refusal.Reason = chain.ReasonNotAuthorized
 		return refusal
 	}
-	if group.CreatedAtMs < m.getHorizonMs() {
+	hasSentWithdraw := m.Records[ID{batch.Signer, withdraw.ID}].Operation.Kind == chain.KindWithdraw
+	if group.CreatedAtMs < m.getHorizonMs() && (m.ProtocolVersion < chain.ProtocolV6 || !hasSentWithdraw) {
 		refusal.Reason = chain.ReasonCreatedTooLongAgo
 		return refusal
 	}

@@ -12,7 +12,7 @@ such a receipt too, since none shows an alias. So the SDKs treat it as a pruned 
 A plain verification error was rejected, because the commands' search of an ID's spellings would fail on it.
 
 **Cost.** If an import has paid the digits under protocol 5, an SDK's lookup of the UUID gives `ErrPruned`, and no longer that payment, so `status` exits with 3. An SDK still
-accepts an alias that it derives itself, as in release 0.4.0: the lower case of a UUID, or the blinded ID.
+accepts an alias that it derives itself, as in release 0.4.0: the lower case of a UUID, or the blinded ID [unless it has failed](derived-alias-reports-a-failure.md).
 
 **Tests.** `TestReceiptOfAnotherSpellingProvesNothingOfAnIDWithItsOwnOutcome`, `TestLookupOfAUUIDUnderProtocolV5AcceptsOnlyAnAliasThatEverySDKSets`
 and `payment_state_vectors.test.ts`.
