@@ -35,12 +35,6 @@ func releaseExpiredHolds(r *blockRun) {
 			r.lists.addExpiredHold(hold)
 		}
 	}
-	if r.unreleased != nil {
-		r.unreleased.sumAmounts("", r.timeMs)
-		for account := range r.unreleased.amounts {
-			coversHeldAmount(r, account, 0)
-		}
-	}
 }
 
 func getExpiredHoldsEnd(timeMs int64) string {
