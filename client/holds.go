@@ -1,8 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"iter"
 	"strings"
@@ -132,19 +134,25 @@ func (c *Client) StreamExpiredHolds(ctx context.Context, query HoldQuery) iter.S
 }
 
 // FetchHoldOperations returns the operation of each of holds, with its details, as NewAccept and NewReject embed it.
-// It reads each of their blocks once.
+// It reads each of their blocks once. Only the validator of a party keeps a hold whose block is pruned. After an error
+// the result still has each operation that was read, and zero values for the others.
 func (c *Client) FetchHoldOperations(ctx context.Context, holds []Hold) ([]Operation, error) {
 	indexesByHeight := map[uint64][]int{}
 	for index, hold := range holds {
 		indexesByHeight[hold.Position.Height] = append(indexesByHeight[hold.Position.Height], index)
 	}
-	operations := make([]Operation, len(holds))
+	operations, failures := make([]Operation, len(holds)), make([]error, len(holds))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxConcurrentHoldBlocks)
 	for height, indexes := range indexesByHeight {
 		reads.Go(func() error {
 			block, err := c.GetBlock(ctx, height)
-			if err != nil {
+			if errors.Is(err, ErrPruned) {
+				for _, index := range indexes {
+					operations[index], failures[index] = fetchPrunedHold(ctx, c, &holds[index].Hold)
+				}
+				return nil
+			} else if err != nil {
 				return fmt.Errorf("read block %d, which has hold %q: %w", height, holds[indexes[0]].ID, err)
 			}
 			byDigest := indexHolds(block)
@@ -159,10 +167,20 @@ func (c *Client) FetchHoldOperations(ctx context.Context, holds []Hold) ([]Opera
 			return nil
 		})
 	}
-	if err := reads.Wait(); err != nil {
-		return nil, err
+	err := reads.Wait()
+	return operations, cmp.Or(err, cmp.Or(failures...))
+}
+
+func fetchPrunedHold(ctx context.Context, c *Client, hold *chain.Hold) (Operation, error) {
+	payer := chain.GetAccountFirm(hold.Debit)
+	operation, err := c.GetPayment(ctx, payer, hold.ID)
+	if err == nil && operation.ComputeDigest(payer) != hold.Digest {
+		err = fmt.Errorf("%w: the receipt is that of another use of the ID", ErrPruned)
 	}
-	return operations, nil
+	if err != nil {
+		return Operation{}, fmt.Errorf("read hold %q of %s, whose block is pruned: %w", hold.ID, payer, err)
+	}
+	return operation, nil
 }
 
 func indexHolds(block *CommittedBlock) map[Hash]*Operation {

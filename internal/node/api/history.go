@@ -19,13 +19,15 @@ import (
 type historyService struct{ server *Server }
 
 // GetHistorySegment implements the RPC. It requires a validator that has caught up, since an earlier ledger admits
-// revoked keys.
+// revoked keys. A removed one has no peers with which to catch up, and has the only copy of its firm's history.
 func (h historyService) GetHistorySegment(
 	ctx context.Context, request *apiv1.GetHistorySegmentRequest,
 ) (*apiv1.GetHistorySegmentResponse, error) {
 	s := h.server
-	if err := s.admitHistoryRead(ctx, 0); err != nil {
-		return nil, err
+	if status := s.backend.GetStatus(); !status.IsRemoved || status.Fork != nil {
+		if err := s.admitHistoryRead(ctx, 0); err != nil {
+			return nil, err
+		}
 	}
 	endRead, err := s.reads.beginLargeRead(ctx)
 	if err != nil {
@@ -66,24 +68,32 @@ func (h historyService) buildSegment(member string, height uint64) ([]byte, erro
 		return nil, firmhistory.ErrNotStored
 	}
 	builder := proof.SegmentBuilder{Firm: member, FirstHeight: height}
-	certifier := ancestry.Certifier{State: backend.Ledger.GetAncestry(), BlockLog: backend.Store}
 	for _, excerpt := range excerpts {
 		header := excerpt.Commit.Header
 		if header.Height < height {
 			continue
 		}
-		if excerpt.LacksSignatures() {
-			if excerpt.Commit.Certificate, err = certifier.CertifyBlock(header.Height); err != nil {
-				return nil, err
-			} else if excerpt.Commit.Certificate.BlockHash != header.ComputeHash() {
-				return nil, fmt.Errorf("the history of %s has block %d of another branch", member, header.Height)
-			}
+		if err := backend.certifyExcerpt(excerpt); err != nil {
+			return nil, fmt.Errorf("the history of %s: %w", member, err)
 		}
 		if builder.AddExcerpt(excerpt); builder.CountBytes(header.Height) >= proof.TargetSegmentBytes {
 			break
 		}
 	}
 	return builder.AppendSegment(nil, stored.ParentPrefixes[height-stored.FirstHeight:]), nil
+}
+
+// certifyExcerpt gives an ancestry proof to an excerpt that was stored without its signatures.
+func (b *Backend) certifyExcerpt(excerpt *proof.Excerpt) (err error) {
+	if !excerpt.LacksSignatures() {
+		return nil
+	}
+	commit, certifier := &excerpt.Commit, ancestry.Certifier{State: b.Ledger.GetAncestry(), BlockLog: b.Store}
+	commit.Certificate, err = certifier.CertifyBlock(commit.Header.Height)
+	if err == nil && commit.Certificate.BlockHash != commit.Header.ComputeHash() {
+		err = fmt.Errorf("block %d is of another branch", commit.Header.Height)
+	}
+	return err
 }
 
 // findServedBlock returns the block at which the block log continues from firstHeight, unless that is unreadable,

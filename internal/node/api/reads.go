@@ -105,6 +105,9 @@ func (s *Server) attachReceipt(
 ) error {
 	receipt, refusal := readReceipt(ctx, s, position)
 	if refusal.GetCode() == codePruned {
+		receipt, refusal = findPrunedHold(ctx, s, response.GetOperation().GetSigner(), position), nil
+	}
+	if receipt == nil && refusal == nil {
 		response.State = apiv1.State_STATE_PRUNED
 		response.Operation.Height, response.Operation.Index = position.Height, uint32(position.Index)
 		response.Message = fmt.Sprintf(

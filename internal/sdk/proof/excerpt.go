@@ -145,7 +145,20 @@ func (e *Excerpt) BuildReceipts() []chain.Receipt {
 	if len(e.receipts) == 0 {
 		return nil
 	}
-	receipts := slices.Clone(e.receipts)
+	return e.completeReceipts(slices.Clone(e.receipts))
+}
+
+// FindReceipt returns the unverified receipt of the operation with index in the block, or nil.
+func (e *Excerpt) FindReceipt(index int) *chain.Receipt {
+	offset := slices.IndexFunc(e.receipts, func(receipt chain.Receipt) bool { return receipt.Index == index })
+	if offset < 0 {
+		return nil
+	}
+	return &e.completeReceipts([]chain.Receipt{e.receipts[offset]})[0]
+}
+
+// completeReceipts sets the Commit and the Path of copies of the excerpt's receipts.
+func (e *Excerpt) completeReceipts(receipts []chain.Receipt) []chain.Receipt {
 	for index := range receipts {
 		receipts[index].Commit = e.Commit
 	}

@@ -112,9 +112,10 @@ type Validator struct {
 	SubmitCount atomic.Int64
 	IsNotReady  atomic.Bool
 	IsSlow      atomic.Bool
-	// ReportsCutOff and ReportsStall make a validator with IsNotReady give that as the cause.
-	ReportsCutOff atomic.Bool
-	ReportsStall  atomic.Bool
+	// ReportsCutOff, ReportsStall and ReportsRemoval make a validator with IsNotReady give that as the cause.
+	ReportsCutOff  atomic.Bool
+	ReportsStall   atomic.Bool
+	ReportsRemoval atomic.Bool
 	// Fork is that of the reported status.
 	Fork   atomic.Pointer[fork.Summary]
 	IsFull atomic.Bool
@@ -406,6 +407,7 @@ func (v *Validator) Start() {
 				IsSlow: v.IsSlow.Load(),
 				Epoch:  v.epoch.Load(), Counters: replica.Counters{HeightsDecided: height},
 				IsStalled:         v.ReportsStall.Load(),
+				IsRemoved:         v.ReportsRemoval.Load(),
 				Fork:              v.Fork.Load(),
 				BlockTimeMs:       v.blockTimeMs.Load(),
 				UnconfirmedHeight: v.UnconfirmedHeight.Load(),
