@@ -245,7 +245,24 @@ func (s *endpointSet) deferPinnedService(e *endpoint) func() apiv1.SettlementSer
 
 func (s *endpointSet) isTrustedKey(key PublicKey) bool {
 	c := s.client
-	return slices.Contains(c.config.ObserverKeys, key) || c.config.Verifier.isValidatorKey(key, c.GetVerifiedHeight())
+	return c.config.isObserverKey(key) || c.config.Verifier.isValidatorKey(key, c.GetVerifiedHeight())
+}
+
+// isObserverKey also accepts the last consensus key of the signer, if that firm is removed. Only its validator has the
+// history from before the removal, and it confirms no other server's answer.
+func (c *Config) isObserverKey(key PublicKey) bool {
+	if slices.Contains(c.ObserverKeys, key) {
+		return true
+	}
+	var lastKey PublicKey
+	lastEpoch := c.Verifier.findLatestEpoch(func(epoch *Epoch) bool {
+		index, isValidator := epoch.FindValidator(c.Signer)
+		if isValidator {
+			lastKey = epoch.Validators[index].ConsensusKey
+		}
+		return isValidator
+	})
+	return lastEpoch != nil && lastKey == key && lastEpoch != c.Verifier.GetLatestEpoch()
 }
 
 // deferService returns a function that calls newService once, for any server key.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"net/http/httptrace"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -26,7 +25,7 @@ type serverIdentity struct {
 
 // identifyKey takes a key that checkValidatorKey has accepted.
 func identifyKey(c *Client, key PublicKey) *serverIdentity {
-	if slices.Contains(c.config.ObserverKeys, key) {
+	if c.config.isObserverKey(key) {
 		return &serverIdentity{}
 	}
 	return &serverIdentity{validatorName: c.config.Verifier.findKeyOwner(key)}

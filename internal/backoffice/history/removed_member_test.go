@@ -81,6 +81,9 @@ func startWithRemovedFirm(t *testing.T) (f *fixture, reader client.FirmReader, l
 	options.FirmCount, options.Config = 5, api.Config{RequireTLS: true}
 	f = startFixtureWith(t, options)
 	f.commitEmptyBlocks(10)
+	for _, validator := range f.Validators {
+		validator.History.UpdateMembers() // As a running node does.
+	}
 	f.CommitVote(t, nil, governance.Action{Kind: governance.RemoveFirm, Name: removedFirm})
 	lastHeight = f.commitEmptyBlocks(60)
 	_, err := f.reader.FetchLatestEpoch(t.Context())
@@ -111,7 +114,7 @@ func TestOtherValidatorsSupplyTheHistoryAfterTheRemovalOfAFirm(t *testing.T) {
 	})
 }
 
-func TestKnownIssueLateAdministratorOfAFirmFindsAGapAfterTheRemoval(t *testing.T) {
+func TestLateAdministratorOfAFirmFindsNoGapAfterTheRemoval(t *testing.T) {
 	apitest.RunInVirtualTime(t, func(t *testing.T) {
 		f, reader, lastHeight := startWithRemovedFirm(t)
 		f.PruneWithHistory(lastHeight - 10)
@@ -120,6 +123,30 @@ func TestKnownIssueLateAdministratorOfAFirmFindsAGapAfterTheRemoval(t *testing.T
 		_, err := reader.FindHistoryCommit(t.Context(), lastHeight)
 		require.NoError(t, err)
 		_, err = reader.FindHistoryCommit(t.Context(), lastHeight-20)
-		require.ErrorIs(t, err, client.ErrPruned)
+		require.NoError(t, err)
+	})
+}
+
+func TestAdministratorReadsTheHistoryFromTheRemovedValidator(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		options := prunableOptions
+		options.FirmCount, options.Config = 5, api.Config{RequireTLS: true}
+		f := startFixtureWith(t, options)
+		f.commitEmptyBlocks(10)
+		removed, key := f.Validators[0], ledgertest.GetPaymentKey("administrator")
+		f.CommitVote(t, []*chain.PrivateKey{key}, governance.Action{Kind: governance.RemoveFirm, Name: removed.Name},
+			governance.Action{
+				Kind: governance.AppointAdministrator, Name: removed.Name, PaymentKeys: []chain.PublicKey{key.GetPublicKey()},
+			})
+		f.PruneWithHistory(f.commitEmptyBlocks(60) - 10)
+		removed.IsNotReady.Store(true) // As after a restart.
+		removed.ReportsRemoval.Store(true)
+		config := f.GetClientConfig(0)
+		config.Key = key
+		administrator := apitest.NewClient(t, config)
+		_, err := administrator.FetchLatestEpoch(t.Context())
+		require.NoError(t, err)
+		_, err = client.FirmReader{Client: administrator, Firm: removed.Name}.FindHistoryCommit(t.Context(), 5)
+		require.NoError(t, err)
 	})
 }

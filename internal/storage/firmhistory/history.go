@@ -92,9 +92,12 @@ type History struct {
 	updateMutex sync.Mutex
 	// rules is the state with which the members were last updated.
 	rules *governance.State
+	// firmNames are the firms of the last update. Unlike rules, a new member does not reset them.
+	firmNames []string
 
 	mutex sync.Mutex
-	// members has the firm, the participants that it has sponsored, administered members, and any with a directory.
+	// members has the firm, the participants that it has sponsored, removed firms, administered members, and any with a
+	// directory.
 	members map[string]*member
 	listErr error
 }
@@ -174,7 +177,7 @@ func (h *History) UpdateMembers() {
 	for _, name := range rules.ListSponsored(firm) {
 		h.addMemberLocked(name)
 	}
-	for _, issuer := range rules.Issuers { // A removed firm's validator gets no further block, so every other keeps them.
+	for _, issuer := range rules.Issuers {
 		if rules.IsAdministered(issuer.Name) {
 			h.addMemberLocked(issuer.Name)
 		}
@@ -183,8 +186,16 @@ func (h *History) UpdateMembers() {
 	for _, participant := range rules.Participants {
 		keepers[participant.Name] = participant.Sponsor
 	}
+	previousNames := h.firmNames
+	h.firmNames = nil
 	for _, other := range rules.Firms {
 		keepers[other.Name] = other.Name
+		h.firmNames = append(h.firmNames, other.Name)
+	}
+	for _, name := range previousNames {
+		if keepers[name] == "" { // A removed firm's validator gets no further block, so every other keeps them.
+			h.addMemberLocked(name)
+		}
 	}
 	for _, m := range h.listMembers() {
 		m.mutex.Lock()
