@@ -56,6 +56,8 @@ func (e *PendingError) Error() string {
 		advice = "this answer moved nothing; look the hold up by its state or in a statement"
 	} else if errors.Is(e.Cause, ErrUnreadableOriginal) {
 		advice = "add the earlier encryption key and submit it again, or look up that operation's outcome"
+	} else if errors.Is(e.Cause, ErrLinkedIdentifier) {
+		advice = "no repeat changes that; look the payment up by its reference in the firm's index or in a statement"
 	} else if errors.Is(e.Cause, ErrPruned) {
 		advice = "look the ID up in a statement, or at a validator that keeps older blocks"
 	}

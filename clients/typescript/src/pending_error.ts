@@ -1,5 +1,5 @@
 // The error of an unknown outcome, and those of its causes that carry a receipt.
-import { NonRetryableError, PrunedError, UnreadableOriginalError } from "./errors.js";
+import { LinkedIdentifierError, NonRetryableError, PrunedError, UnreadableOriginalError } from "./errors.js";
 import type { PaymentState } from "./payment_state.js";
 import type { Receipt } from "./receipt.js";
 
@@ -34,6 +34,8 @@ function describeNextStep(cause: unknown): string {
     return "this answer moved nothing; look the hold up by its state or in a statement";
   if (cause instanceof UnreadableOriginalError)
     return "add the earlier encryption key and submit it again, or look up that operation's outcome";
+  if (cause instanceof LinkedIdentifierError)
+    return "no repeat changes that; look the payment up by its reference in the firm's index or in a statement";
   if (cause instanceof PrunedError) return "look the ID up in a statement, or at a validator that keeps older blocks";
   const reason = cause instanceof RefusedCopyError && cause.receipt.result.reason;
   if (reason === "alias_required")

@@ -18,6 +18,9 @@ import (
 	"github.com/wickerline/wickerline/internal/sdk/submission"
 )
 
+// stallProbeTimeout covers a read barrier between continents, and a second one at another validator.
+const stallProbeTimeout = 1500 * time.Millisecond
+
 func (o *SubmitOptions) addIncompleteHistoryFlag(command *cobra.Command) {
 	command.Flags().BoolVar(&o.acceptsIncompleteHistory, importer.IncompleteHistoryFlag, false,
 		"continue although the firm's index lacks blocks whose IDs have expired")
@@ -109,6 +112,7 @@ func (o *SubmitOptions) checkForgottenIDs(
 		return 0, err
 	}
 	hasHorizon := checkedThroughMs > session.Genesis.Time.UnixMilli()
+	search.toleratesStall = !hasHorizon
 	unusedThroughMs, err := o.checkReferences(search, submitter, hasHorizon, operations)
 	if err == nil && search.session.Index != nil {
 		// Waiting for the index and catching it up take an unbounded time, in which the horizon moves.
@@ -147,6 +151,9 @@ type idSearch struct {
 	session                  *firmindex.Session
 	acceptsIncompleteHistory bool
 	isIndexCurrent           bool
+	// toleratesStall means that the ledger still has every ID. The index then needs only a recent block if no read
+	// barrier ends, as the search of the ledger does.
+	toleratesStall bool
 	// lastID and lastUse are the argument and the result of the latest findLastUse.
 	lastID  string
 	lastUse history.IDUse
@@ -158,10 +165,24 @@ func (s *idSearch) getContext() context.Context {
 }
 
 func (s *idSearch) openIndex() (err error) {
-	if s.session.Index == nil {
-		s.isIndexCurrent, err = s.session.OpenForLookups()
+	if s.session.Index != nil {
+		return nil
 	}
+	if command := s.session.Command; s.toleratesStall && !s.canConfirmHeight() {
+		defer s.session.Deadline.StopTimer(command)()
+		defer command.SetContext(command.Context())
+		command.SetContext(s.getContext())
+	}
+	s.isIndexCurrent, err = s.session.OpenForLookups()
 	return err
+}
+
+// canConfirmHeight reports whether a read barrier ends within stallProbeTimeout.
+func (s *idSearch) canConfirmHeight() bool {
+	ctx, cancel := context.WithTimeout(s.session.Command.Context(), stallProbeTimeout)
+	defer cancel()
+	_, err := s.session.GetCommit(ctx, 0)
+	return err == nil
 }
 
 // tryOpenIndex is openIndex for a search that only adds rare spellings to the ledger's answer. It ends after

@@ -35,6 +35,8 @@ type outcomeTally struct {
 	Unexpected   []OperationView `json:"unexpected,omitempty"`
 	expected     client.Outcome
 	pendingCause error
+	// isRepeatUseful means that a repeat can give an outcome to some pending operation.
+	isRepeatUseful bool
 	// isCancelled has the IDs whose outcome is cancelled.
 	isCancelled map[string]bool
 }
@@ -64,6 +66,7 @@ func submitOperations(
 		}
 		if err != nil {
 			tally.Outcomes["pending"]++
+			tally.isRepeatUseful = tally.isRepeatUseful || canRepeatResolve(receipt, err)
 			return err
 		}
 		tally.Outcomes[getTallyKey(receipt, state)]++
@@ -119,6 +122,8 @@ func submitOperations(
 				if result.err = err; err == nil {
 					result.err = checkConflictIsFinal(session, receipt, original, isEqual, operation)
 				}
+			} else if result.err == nil {
+				result.err = checkGroupRejectionIsFinal(ctx, session, receipt)
 			}
 			if result.err != nil || !concernsEarlierHold(receipt, startHeight) {
 				return recordResult(terms.Credit, receipt, nil, result.err)
@@ -137,6 +142,20 @@ func submitOperations(
 	}
 	tally.pendingCause = errors.Join(submissions.Wait(), stateReads.Wait())
 	return tally
+}
+
+// canRepeatResolve reports whether a repeat can end the failure err of an operation. receipt may be nil.
+func canRepeatResolve(receipt *client.Receipt, err error) bool {
+	refusal, isRefused := errors.AsType[*client.RefusedCopyError](err)
+	_, hasEnded := errors.AsType[*client.HoldEndedError](err)
+	switch {
+	case hasEnded || errors.Is(err, client.ErrLinkedIdentifier) || errors.Is(err, client.ErrPruned):
+		return false
+	case isRefused:
+		return refusal.Receipt.Result.Reason != chain.ReasonCreatedTooLongAgo
+	}
+	// With a receipt, only a failed read differs from a possible duplicate.
+	return receipt == nil || errors.As(err, new(*client.PendingError)) || errors.Is(err, context.DeadlineExceeded)
 }
 
 // findFundedAccounts returns, of the accounts that operations both credit and debit, those whose available balance is
@@ -203,7 +222,11 @@ func (t *outcomeTally) writeSummary(command *cobra.Command, isJSON bool) (err er
 		err = display.WriteFields(command.OutOrStdout(), fields...)
 	}
 	if err := errors.Join(t.pendingCause, err); err != nil {
-		return exit.WithCode(fmt.Errorf("the result is incomplete; repeat the command: %w", err), exit.Pending)
+		advice := ""
+		if t.isRepeatUseful || t.pendingCause == nil {
+			advice = "; repeat the command"
+		}
+		return exit.WithCode(fmt.Errorf("the result is incomplete%s: %w", advice, err), exit.Pending)
 	}
 	if len(t.Unexpected) > 0 {
 		return exit.WithCode(fmt.Errorf("%d operations are not %s", len(t.Unexpected), t.expected), exit.NotSettled)

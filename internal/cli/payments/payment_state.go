@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/original"
 	"github.com/wickerline/wickerline/internal/cli/connection"
@@ -117,6 +118,45 @@ func findIndexedHoldState(
 	state.Status, state.Operation, state.Receipt = original.ConvertHoldEnd(end).Status, hold, receipt
 	state.IsReturnedAmountExact = !state.Status.IsPaid()
 	return state
+}
+
+// resolveHoldAnswer takes the result of a submission. For a rejected accept or reject it also returns the state of the
+// hold, or nil, and replaces the receipt by that of an earlier answer of the same kind. It returns a PendingError if
+// such an answer may exist. The command may get a new context.
+func (o *SubmitOptions) resolveHoldAnswer(
+	command *cobra.Command, session *connection.Session, receipt *client.Receipt, submitErr error,
+) (state *client.PaymentState, _ *client.Receipt, _ error) {
+	readErr := submitErr
+	if ended, hasEnded := errors.AsType[*client.HoldEndedError](submitErr); hasEnded {
+		receipt, state = ended.Receipt, ended.State
+	} else if submitErr != nil || !receipt.Operation.Kind.IsHoldAnswer() ||
+		receipt.Result.Outcome != client.OutcomeRejected {
+		return nil, receipt, submitErr
+	} else {
+		state, readErr = findRelatedHoldState(command.Context(), session, receipt, true)
+	}
+	answer, reason := &receipt.Operation, receipt.Result.Reason
+	mayBeRepeat := answer.Kind == client.KindAccept && reason == chain.ReasonHoldAccepted ||
+		answer.Kind == client.KindReject && (reason == chain.ReasonHoldRejected || reason == chain.ReasonHoldNotOpen)
+	if (state == nil || state.Status == client.HoldEnded) && (mayBeRepeat || submitErr != nil) {
+		hold := answer.GetOriginal()
+		key := client.LookupKey{Signer: hold.GetPayer(), ID: hold.ID, CreatedAtMs: hold.CreatedAtMs}
+		if indexed := findIndexedHoldState(command, &o.Options, session, key); indexed != nil && indexed.Operation == hold {
+			state = indexed
+		}
+	}
+	switch {
+	case state != nil && state.Answer != nil && state.Answer.Operation.Kind == answer.Kind:
+		return state, state.Answer, nil
+	case isReleasedHold(state):
+		return state, receipt, nil
+	case state == nil && mayBeRepeat && submitErr == nil:
+		return nil, nil, &client.PendingError{
+			Key:   client.LookupKey{Signer: receipt.Signer, ID: answer.ID, CreatedAtMs: answer.CreatedAtMs},
+			Cause: fmt.Errorf("%w (%s): %w", &client.HoldEndedError{Receipt: receipt}, reason, readErr),
+		}
+	}
+	return state, receipt, submitErr
 }
 
 // findPaymentState is GetPaymentState within optionalStateTimeout.

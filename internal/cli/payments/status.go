@@ -91,6 +91,9 @@ func (o *statusOptions) showOperationStatus(
 			return err
 		}
 		ctx = command.Context()
+		if err := checkGroupRejectionIsFinal(ctx, session, receipt); err != nil {
+			return reportUnknownOutcome(command.OutOrStdout(), "possible_duplicate", key, o.IsJSON, err)
+		}
 	}
 	switch {
 	case isPending:

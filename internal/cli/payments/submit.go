@@ -349,10 +349,9 @@ func (o *SubmitOptions) SubmitOperation(
 		encrypted.CreatedAtMs = session.BuildCancel(operation).CreatedAtMs
 	}
 	receipt, err := session.Submit(ctx, encrypted)
-	ended, hasEnded := errors.AsType[*client.HoldEndedError](err)
-	if hasEnded && operation.Kind == client.KindAccept && ended.State != nil && ended.State.Status.IsPaid() {
-		receipt = ended.State.Answer
-	} else if errors.Is(err, client.ErrLinkedIdentifier) {
+	state, receipt, err := o.resolveHoldAnswer(command, session, receipt, err)
+	ctx = command.Context()
+	if errors.Is(err, client.ErrLinkedIdentifier) {
 		return reportLinkedIdentifier(command, &o.Options, key)
 	} else if err != nil {
 		return o.reportSubmitError(command, key, err)
@@ -369,7 +368,11 @@ func (o *SubmitOptions) SubmitOperation(
 			receipt.Result.OriginalOutcome)
 		return reportUnknownOutcome(command.OutOrStdout(), "possible_duplicate", key, o.IsJSON, err)
 	}
-	isRepeat := isConflict || hasEnded || receipt.GetPosition().Height <= latest.Header.Height
+	if err := checkGroupRejectionIsFinal(ctx, session, receipt); err != nil {
+		return reportUnknownOutcome(command.OutOrStdout(), "possible_duplicate", key, o.IsJSON, err)
+	}
+	isRepeatedAnswer := state != nil && receipt == state.Answer
+	isRepeat := isConflict || isRepeatedAnswer || receipt.GetPosition().Height <= latest.Header.Height
 	var originErr error
 	// With a generated ID or creation time, only this command's own failover can have sent an equal copy.
 	if !isRepeat && o.createdAt != "" && o.id != "" {
@@ -385,10 +388,9 @@ func (o *SubmitOptions) SubmitOperation(
 		}
 		ctx = command.Context()
 	}
-	state, stateErr := findRelatedHoldState(ctx, session, receipt, isRepeat)
-	isRepeatedAnswer := state != nil && state.Answer != nil && state.Answer.Operation.Kind == operation.Kind
-	if isRepeatedAnswer {
-		receipt = state.Answer
+	var stateErr error
+	if !operation.Kind.IsHoldAnswer() {
+		state, stateErr = findRelatedHoldState(ctx, session, receipt, isRepeat)
 	}
 	savedReceipt := receipt
 	if operation.Kind == client.KindCancel && state != nil { // The cancel's receipt does not show that it met a hold.
@@ -408,7 +410,7 @@ func (o *SubmitOptions) SubmitOperation(
 	view := buildReceiptView(ctx, session, receipt)
 	addPaymentState(ctx, session, &view, state)
 	if canRepeat(receipt.Result.Outcome) && !view.isLateCancel() {
-		view.IsRepeat = isRepeat || isRepeatedAnswer || originErr != nil && view.IsRepeat
+		view.IsRepeat = isRepeat || originErr != nil && view.IsRepeat
 		view.IsRepeatUnknown = originErr != nil && !view.IsRepeat
 	}
 	// A cancel with another creation time may mean another operation, of which the hold's end says nothing.

@@ -88,6 +88,25 @@ func TestLegFileNeverSettlesOutsideItsGroup(t *testing.T) {
 	requireOutcome(t, "settled", 0, seller, "prepared", "submit", path)
 }
 
+func TestGroupOfSettledLegsIsNoFailure(t *testing.T) {
+	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
+	profile, directory := network.Members[0].GetProfilePath(), t.TempDir()
+	prepareLeg := func(id string) string {
+		path := filepath.Join(directory, id)
+		requireCommand(t, "transfer", "firm-000/EUR", "firm-001/EUR", "1", "EUR", "--id", id, "--prepare", path,
+			"--profile", profile)
+		return path
+	}
+	first, second, cancelled, unused := prepareLeg("first"), prepareLeg("second"), prepareLeg("cancelled"), prepareLeg("unused")
+	requireOutcome(t, "settled", 0, profile, "group", first, second)
+	repeat := requireOutcome(t, "possible_duplicate", exit.Pending, profile, "group", first, second)
+	requireOutcome(t, "possible_duplicate", exit.Pending, profile, "status", repeat["id"].(string))
+	requireOutcome(t, "cancelled", 0, profile, "cancel", "cancelled")
+	requireOutcome(t, "possible_duplicate", exit.Pending, profile, "group", cancelled, second)
+	requireRejection(t, "leg_id_used", profile, "group", cancelled, unused)
+	requireBalance(t, "999998.00", profile, "firm-000/EUR")
+}
+
 func TestEitherFirmWithdrawsFromAGroup(t *testing.T) {
 	network := startMemberPair(t, chain.LatestProtocolVersion, 0)
 	seller, buyer := network.Members[0].GetProfilePath(), network.Members[1].GetProfilePath()

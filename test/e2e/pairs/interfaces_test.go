@@ -117,11 +117,7 @@ func (f *firm) runGroup(a *attempt) answer {
 			return answer{stateUnknown, err.Error()}
 		}
 	}
-	result := f.runOperation("group", legPath, "--id", a.generatedID)
-	if strings.Contains(result.text, "leg_id_used") { // That is the outcome of the group, and none of its leg.
-		result.state = stateUnknown
-	}
-	return result
+	return f.runOperation("group", legPath, "--id", a.generatedID)
 }
 
 func (f *firm) importFile(a *attempt, text string) answer {

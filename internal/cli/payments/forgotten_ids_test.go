@@ -1,0 +1,39 @@
+package payments
+
+import (
+	"io"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/cli/connection"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
+)
+
+func TestSearchForAChosenIDEndsInAStall(t *testing.T) {
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{})
+		network.CommitBlock()
+		network.HasNoQuorum.Store(true)
+		config := network.GetClientConfig(0)
+		config.Endpoints, config.DisableFallback = config.Endpoints[:1], true // One validator's denial needs the index.
+		sdk := apitest.NewClient(t, config)
+		session := &connection.Session{
+			Client: sdk, Verifier: config.Verifier, Genesis: network.Genesis, Keyring: sdk.GetKeyring(),
+			Profile: client.Profile{Signer: config.Signer},
+		}
+		command := new(cobra.Command)
+		command.SetContext(t.Context())
+		command.SetErr(io.Discard)
+		options := SubmitOptions{id: "invoice-17", Options: connection.Options{
+			ProfilePath: filepath.Join(t.TempDir(), "client.toml"), Timeout: 30 * time.Second,
+		}}
+		transfer := apitest.NewTransfer(0, 1)
+		transfer.ID = options.id
+		require.NoError(t, options.checkIDsBeforeSending(command, session, transfer))
+	})
+}
