@@ -79,7 +79,11 @@ func (p *protocolTracker) hasCurrentEpochs(now time.Time) bool {
 
 func (p *protocolTracker) fetchEpoch(ctx context.Context) error {
 	startedAt := time.Now()
-	_, err := p.client.FetchLatestEpoch(WithMaxStaleness(ctx, p.client.config.MaxBlockAge))
+	epoch, err := p.client.FetchLatestEpoch(WithMaxStaleness(ctx, p.client.config.MaxBlockAge))
+	if err == nil && !p.usesBatchVersion2() && epoch.Parameters.GetProtocol().HasPaymentIdentity {
+		// Governance already shows the protocol, which starts within a few blocks.
+		_, err = p.client.GetCommit(WithMinHeight(ctx, epoch.StartHeight-1), 0)
+	}
 	if err == nil {
 		p.fetchedAt.Store(&startedAt)
 	}

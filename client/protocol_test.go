@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -13,20 +14,39 @@ import (
 )
 
 // activateProtocolV5 returns after the first block of protocol 5.
-func activateProtocolV5(t *testing.T, network *apitest.Network) {
-	height := network.CommitBlock().Header.Height + 20
+// scheduleProtocolV5 returns the height of the activation, and the hash of the present epoch.
+func scheduleProtocolV5(t *testing.T, network *apitest.Network) (height uint64, epochHash chain.Hash) {
+	height = network.CommitBlock().Header.Height + 20
 	actions := []governance.Action{{Kind: governance.ActivateProtocol, Value: chain.ProtocolV5, Height: height}}
 	for index := range 4 {
 		actions = append(actions, governance.Action{
 			Kind: governance.DeclareProtocol, Name: ledgertest.GetFirmName(index), Value: chain.ProtocolV5,
 		})
 	}
-	for firstEpochHash := commitActions(t, network, actions...).Header.EpochHash; ; {
+	return height, commitActions(t, network, actions...).Header.EpochHash
+}
+
+func activateProtocolV5(t *testing.T, network *apitest.Network) {
+	for height, firstEpochHash := scheduleProtocolV5(t, network); ; {
 		if header := network.CommitBlock().Header; header.Height > height && header.EpochHash != firstEpochHash &&
 			header.EpochHash == header.NextEpochHash {
 			return
 		}
 	}
+}
+
+func TestPaymentWaitsForAProtocolThatGovernanceAlreadyShows(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV4})
+		_, epochHash := scheduleProtocolV5(t, network)
+		for network.CommitBlock().Header.NextEpochHash == epochHash {
+			continue
+		}
+		submission := startSubmission(t, apitest.NewClient(t, network.GetClientConfig(0)), apitest.NewTransfer(0, 1))
+		network.CommitContinuously(2 * time.Second)
+		requireSettled(t, submission)
+	})
 }
 
 func TestClientSendsNoPaymentBeforeProtocolV5(t *testing.T) {

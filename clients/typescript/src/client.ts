@@ -507,6 +507,11 @@ export class Client {
   async #checkProtocol(operations: readonly Operation[], deadlineMs: number): Promise<void> {
     const findError = () => findProtocolError(operations, this.#options.verifier.getActiveProtocolVersion());
     if (findError()) await this.#network.confirmHeight(deadlineMs);
+    const { parameters, startHeight } = this.#options.verifier.getLatestEpoch();
+    if (findError() && !findProtocolError(operations, parameters.protocolVersion)) {
+      // Governance already shows the protocol, which starts within a few blocks.
+      await this.#network.confirmHeight(deadlineMs, { minHeight: startHeight - 1n });
+    }
     const error = findError();
     if (error) throw error;
   }

@@ -32,7 +32,7 @@ test("a client pays from the activation of protocol 5 on", { timeout: 300_000 },
   const declarations = FIRMS.flatMap((firm) => ["declare_protocol", firm, "5"]);
   await devnet.applyChange(consensusKeys, ...declarations, "activate_protocol", "5", String(height + 60n));
   const payee = devnet.createClient("firm-001");
-  while (verifier.getActiveProtocolVersion() < 5) {
+  while (verifier.getLatestEpoch().parameters.protocolVersion < 5) {
     await payee.submitOperation({ kind: "reject", ...generateIdentity(), original: hold }); // It commits a block.
     await client.getAccount("firm-000/EUR");
   }
