@@ -2,16 +2,26 @@ package examples
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
 )
@@ -112,6 +122,61 @@ func TestHubsRejectAHoldToAClosedAccount(t *testing.T) {
 		}
 	}
 	requireHubsReleaseHolds(t, network, gateways)
+}
+
+// startFaultyProxy forwards requests to gateway. It answers each decision on the hold with a reference in statusCodes
+// itself, for as long as that entry exists.
+func startFaultyProxy(t *testing.T, gateway *devnet.Gateway, statusCodes *sync.Map) *devnet.Gateway {
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: gateway.AdminAddress})
+	proxy.ErrorLog = log.New(t.Output(), "", 0)
+	referencePattern := regexp.MustCompile(`hold-\d+-\d+`)
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		body, _ := io.ReadAll(request.Body)
+		request.Body = io.NopCloser(bytes.NewReader(body))
+		if statusCode, isFaulty := statusCodes.Load(referencePattern.FindString(request.URL.Path + string(body))); isFaulty {
+			writer.WriteHeader(statusCode.(int))
+			_, _ = io.WriteString(writer, `{"status":"pending"}`)
+			return
+		}
+		proxy.ServeHTTP(writer, request)
+	}))
+	t.Cleanup(server.Close)
+	proxied := &devnet.Gateway{Validator: &devnet.Validator{Member: new(devnet.Member)}, Token: gateway.Token}
+	proxied.AdminAddress = server.Listener.Addr().String()
+	return proxied
+}
+
+func TestHubsKeepReceivingWhileDecisionsFail(t *testing.T) {
+	t.Parallel()
+	network, gateways := startNetworkWithGateways(t, "python3", "javac")
+	python, java := buildHubs(t)
+	for index, program := range [][]string{python, java} {
+		payer := devnettest.NewClient(t, network, 1-index)
+		debit, credit := fmt.Sprint("firm-00", 1-index, "/EUR"), fmt.Sprint("firm-00", index, "/EUR")
+		var statusCodes sync.Map
+		openHold := func(statusCode int, amount int64) {
+			receipt, err := payer.Submit(t.Context(), client.NewHold(debit, credit, amount, "EUR", time.Hour))
+			require.NoError(t, err)
+			statusCodes.Store(fmt.Sprint("hold-", receipt.GetPosition().Height, "-", receipt.Index), statusCode)
+		}
+		openHold(http.StatusUnprocessableEntity, 1)
+		openHold(http.StatusServiceUnavailable, 2)
+		openHold(http.StatusAccepted, 2)
+		readLine := startReceiver(t, startFaultyProxy(t, gateways[index], &statusCodes), program...)
+		for range 2 { // The second one follows the page with the holds.
+			_, err := payer.Submit(t.Context(), client.NewTransfer(debit, credit, 3, "EUR"))
+			require.NoError(t, err)
+			require.Contains(t, readLine(), " 0.03 EUR")
+		}
+		statusCodes.Range(func(reference, _ any) bool {
+			statusCodes.CompareAndDelete(reference, http.StatusServiceUnavailable)
+			statusCodes.CompareAndDelete(reference, http.StatusAccepted)
+			return true
+		})
+		for range 2 {
+			require.Contains(t, readLine(), " 0.02 EUR")
+		}
+	}
 }
 
 func TestPythonAndJavaHubsSendScreenAndReceive(t *testing.T) {

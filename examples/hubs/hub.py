@@ -24,6 +24,7 @@ JSONObject = dict[str, Any]
 
 REQUEST_TIMEOUT_SECONDS = 30
 RETRY_DELAY_SECONDS = 0.5
+DECISION_WAIT = "2s"
 
 
 def is_accept_rejected(result: JSONObject) -> bool:
@@ -31,25 +32,35 @@ def is_accept_rejected(result: JSONObject) -> bool:
     return result.get("status") == "held" and bool(result.get("reason"))
 
 
-def call_gateway(method: str, path: str, body: JSONObject | None = None) -> JSONObject:
-    """Return the body of the first response that needs no retry. Every request is idempotent, so a retry is safe."""
+class RefusalError(RuntimeError):
+    """No retry can change the gateway's response."""
+
+
+def send_request(method: str, path: str, body: JSONObject | None = None) -> JSONObject | None:
+    """Return the body of the response, or None if the request needs a retry."""
     headers = {"Authorization": f"Bearer {os.environ['GATEWAY_TOKEN']}", "Content-Type": "application/json"}
     data = None if body is None else json.dumps(body).encode()
     request = urllib.request.Request(os.environ["GATEWAY_URL"] + path, data, headers, method=method)
-    while True:
-        try:
-            with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_SECONDS) as response:
-                result: JSONObject = json.load(response)
-                if response.status == 200 or is_accept_rejected(result):
-                    return result
-                if result.get("reason") == "possible_duplicate":
-                    raise RuntimeError(f"{path} has an identifier of the payment at {result['position']}")
-        except urllib.error.HTTPError as error:
-            if error.code < 500:
-                raise RuntimeError(f"{method} {path}: status {error.code}: {error.read().decode()}") from error
-        except (OSError, http.client.HTTPException) as error:
-            print(f"{method} {path} is retried: {error}", file=sys.stderr)
+    try:
+        with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_SECONDS) as response:
+            result: JSONObject = json.load(response)
+            if response.status == 200 or is_accept_rejected(result):
+                return result
+            if result.get("reason") == "possible_duplicate":
+                raise RefusalError(f"{path} has an identifier of the payment at {result['position']}")
+    except urllib.error.HTTPError as error:
+        if error.code < 500:
+            raise RefusalError(f"{method} {path}: status {error.code}: {error.read().decode()}") from error
+    except (OSError, http.client.HTTPException) as error:
+        print(f"{method} {path} is retried: {error}", file=sys.stderr)
+    return None
+
+
+def call_gateway(method: str, path: str, body: JSONObject | None = None) -> JSONObject:
+    """Return the body of the first response that needs no retry. Every request is idempotent, so a retry is safe."""
+    while (result := send_request(method, path, body)) is None:
         time.sleep(RETRY_DELAY_SECONDS)
+    return result
 
 
 def send_payment(payment_id: str, values: list[str]) -> None:
@@ -60,28 +71,45 @@ def send_payment(payment_id: str, values: list[str]) -> None:
     print(payment_id, result["status"], result.get("reason_code", ""))
 
 
-def screen_hold(hold: JSONObject) -> None:
-    """Accept the hold, unless its details are unreadable, its memo names a sanctioned party or it cannot settle."""
-    path = f"/v1/holds/{hold['hold_reference']}"
-    if hold.get("details_unreadable") or "sanctioned" in hold.get("memo", ""):
-        call_gateway("POST", f"{path}/reject", {"reason_code": "RR04"})
-    elif is_accept_rejected(call_gateway("POST", f"{path}/accept")):
-        call_gateway("POST", f"{path}/reject", {"reason_code": "MS03"})
+def screen_hold(hold: JSONObject) -> str:
+    """Return the hold's reference and decision: a rejection if its details are unreadable or name a sanctioned party."""
+    is_refused = hold.get("details_unreadable") or "sanctioned" in hold.get("memo", "")
+    return f"{hold['hold_reference']} {'RJCT' if is_refused else 'ACCP'}"
+
+
+def send_decision(decision: str) -> bool:
+    """Send a result of screen_hold once, and report whether it needs no retry. A hold that cannot settle is rejected."""
+    reference, status = decision.split()
+    path = f"/v1/holds/{reference}"
+    try:
+        result = send_request("POST", f"{path}/accept?wait={DECISION_WAIT}") if status == "ACCP" else None
+        if status == "RJCT" or result and is_accept_rejected(result):
+            reason = {"reason_code": "RR04" if status == "RJCT" else "MS03"}
+            result = send_request("POST", f"{path}/reject?wait={DECISION_WAIT}", reason)
+    except RefusalError as error:
+        print(f"{reference} stays open for an operator: {error}", file=sys.stderr)
+        return True
+    return result is not None and result["status"] != "held"
 
 
 def receive_events(cursor_path: Path) -> None:
-    """Screen incoming holds and print credits. A real hub stores the cursor in the transaction that books the event."""
-    cursor = cursor_path.read_text() if cursor_path.exists() else ""
+    """Screen incoming holds and print credits. A real hub stores the cursor in the transaction that books the event.
+
+    The file has the cursor, and then the decisions that need a retry. One is retried per page, so none stops the feed.
+    """
+    cursor, *unsent = cursor_path.read_text().split("\n") if cursor_path.exists() else [""]
     while True:
-        page = call_gateway("GET", f"/v1/events?after={urllib.parse.quote(cursor)}")
+        page = call_gateway("GET", f"/v1/events?after={urllib.parse.quote(cursor)}" + ("&wait=1s" if unsent else ""))
+        decisions, unsent = unsent[:1], unsent[1:]
         for event in page["events"]:
             if event["type"] == "hold" and event["direction"] == "incoming":
-                screen_hold(event)
+                decisions.append(screen_hold(event))
             elif event["type"] == "credit":
                 print("credit", event["id"], event["amount"], event["currency"], event["balance"], flush=True)
+        unsent += [decision for decision in decisions if not send_decision(decision)]
         cursor = page["next"]
         temporary_path = cursor_path.with_suffix(".tmp")
-        temporary_path.write_text(cursor)
+        temporary_path.write_text("\n".join([cursor, *unsent]))
         temporary_path.replace(cursor_path)
 
 
