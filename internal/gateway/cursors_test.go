@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/ledger/ledgertest"
+	"github.com/wickerline/wickerline/internal/node/api/apitest"
 )
 
 func TestCursorIsRefusedIfEventsAfterItMayBeMissing(t *testing.T) {
@@ -46,4 +48,29 @@ func TestCursorIsRefusedIfEventsAfterItMayBeMissing(t *testing.T) {
 	} {
 		require.Equal(t, expected, parseStatusCode(text, history.State{StartMs: startMs, TimeMs: startMs}), text)
 	}
+}
+
+func TestCursorOfAnExpiryBeforeAForkStaysValid(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		earlier := apitest.Start(t, apitest.Options{})
+		earlier.CommitBlock()
+		secondHash, genesis := earlier.CommitBlock().Header.ParentHash, *earlier.Genesis
+		genesis.Restarts = []*chain.RestartRecord{{
+			Previous: earlier.ChainID, CommonHeight: 1, KeptBlocks: []chain.KeptBlock{{Height: 2, Hash: secondHash}},
+		}}
+		network := apitest.Start(t, apitest.Options{Genesis: &genesis})
+		network.CommitBlock()
+		first, err := network.Validators[0].Store.ReadBlock(1)
+		require.NoError(t, err)
+		network.CommitContinuously(10 * time.Millisecond)
+		i, cursor := startInstance(t, network, 0), fmt.Sprint(first.Header.TimeMs, "-1-0-debit")
+		decodeResponse[eventPage](t, i.requestEvents(cursor, "wait=0s"), http.StatusOK)
+		for text, expected := range map[string]int{
+			cursor + "-expiry": http.StatusOK, fmt.Sprint(first.Header.TimeMs+1, "-1-0-debit-expiry"): http.StatusConflict,
+			fmt.Sprint(first.Header.TimeMs - 1): http.StatusOK, fmt.Sprint(first.Header.TimeMs): http.StatusConflict,
+		} {
+			require.Equal(t, expected, i.requestEvents(text, "wait=0s").statusCode, text)
+		}
+	})
 }

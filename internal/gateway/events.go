@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/xml"
+	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
@@ -59,10 +60,14 @@ func (g *Gateway) listEvents(c *call) error {
 	if page.isXML {
 		page.xmlWriter = report.NewEventWriter(page.buffer, g.getIncarnation())
 	}
+	after, err := adoptKeptCursor(c.request.Context(), g, c.query.Get("after"))
+	if err != nil {
+		return err
+	}
 	ctx, cancel := g.startWait(c.request.Context(), wait)
 	defer cancel()
 	return g.importer.UseLookups(ctx, 0, func(index *history.Index) error {
-		next, err := g.parseAfter(c.query.Get("after"), index.GetState())
+		next, err := g.parseAfter(after, index.GetState())
 		if err == nil {
 			next, err = page.waitForEvents(ctx, index, next, c.query.Get("after") == "now")
 		}
@@ -195,11 +200,49 @@ func (g *Gateway) parseAfter(text string, state history.State) (after history.Ev
 	return after, nil
 }
 
-func (g *Gateway) parseCursor(text string) (history.EventCursor, error) {
+// splitCursor is the inverse of formatCursor.
+func splitCursor(text string, chainID client.Hash) (cursor history.EventCursor, incarnationID client.Hash, err error) {
 	cursorText, incarnationText, hasIncarnation := strings.Cut(text, "@")
-	cursor, err := history.ParseEventCursor(cursorText)
-	incarnationID := g.config.Importer.Verifier.GetChainID()
-	if err != nil || hasIncarnation && incarnationID.UnmarshalText([]byte(incarnationText)) != nil {
+	incarnationID = chainID
+	if cursor, err = history.ParseEventCursor(cursorText); err == nil && hasIncarnation {
+		err = incarnationID.UnmarshalText([]byte(incarnationText))
+	}
+	return cursor, incarnationID, err
+}
+
+// adoptKeptCursor returns text for the present incarnation if it is a cursor that names no block, and whose time
+// precedes the last block that the branches share. Otherwise it returns text.
+func adoptKeptCursor(ctx context.Context, g *Gateway, text string) (string, error) {
+	incarnation := g.getIncarnation()
+	cursor, incarnationID, err := splitCursor(text, incarnation.ChainID)
+	if err != nil || cursor.Entry.Side != 0 && !cursor.IsExpiry || g.isOnKeptBranch(cursor, incarnationID) {
+		return text, nil //nolint:nilerr // parseAfter reports it.
+	}
+	var commonHeight uint64
+	for _, record := range incarnation.Restarts {
+		if incarnation.KeepsBlock(incarnationID, record.CommonHeight, client.Hash{}) {
+			commonHeight = max(commonHeight, record.CommonHeight)
+		}
+	}
+	if commonHeight == 0 {
+		return text, nil
+	}
+	common, err := g.config.Importer.Client.GetCommit(ctx, commonHeight)
+	if errors.Is(err, client.ErrPruned) {
+		return text, nil
+	} else if err != nil {
+		return "", fmt.Errorf("read block %d, the last one before the fork: %w", commonHeight, err)
+	}
+	// An expiry precedes the entries of its time, and a cursor without an entry follows them.
+	if cursor.TimeMs < common.Header.TimeMs || cursor.TimeMs == common.Header.TimeMs && cursor.IsExpiry {
+		return g.formatCursor(cursor), nil
+	}
+	return text, nil
+}
+
+func (g *Gateway) parseCursor(text string) (history.EventCursor, error) {
+	cursor, incarnationID, err := splitCursor(text, g.config.Importer.Verifier.GetChainID())
+	if err != nil {
 		return cursor, newParameterError("after", `must be the cursor of an event or a page, "now", or a time in RFC 3339`)
 	}
 	if !g.isOnKeptBranch(cursor, incarnationID) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"fmt"
 	"net/http"
 	"regexp"
 	"strings"
@@ -99,6 +100,29 @@ func TestStatusRequestAboutAnUnsentReturnIsNotAnsweredFromItsSibling(t *testing.
 			if returnID != "" {
 				require.Equal(t, "ACSC", payee.requestStatus(message+"<OrgnlTxId>r-1</OrgnlTxId>"))
 			}
+		})
+	}
+}
+
+// A return that is alone in its block stands for one that release 0.4.0 has sent without its sibling, or a marker.
+func TestPartialReturnOfProtocolV5IsNamedOnlyByItsAmountOrRtrID(t *testing.T) {
+	t.Parallel()
+	const amountFormat = `<OrgnlTxRef><IntrBkSttlmAmt Ccy="EUR">%s</IntrBkSttlmAmt></OrgnlTxRef>`
+	for name, row := range map[string]struct{ returnID, amount, withoutAmount, withAmount string }{
+		"partial":               {"", "0.60", "PDNG not_found", "ACSC"},
+		"partial with an RtrId": {"<RtrId>r-1</RtrId>", "0.60", "PDNG not_found", "PDNG not_found"},
+		"whole":                 {"", "1.00", "ACSC", "ACSC"},
+	} {
+		apitest.RunSubtest(t, name, func(t *testing.T) {
+			network := apitest.Start(t, apitest.Options{ProtocolVersion: chain.ProtocolV5})
+			network.CommitContinuously(100 * time.Millisecond)
+			payer, payee := startInstance(t, network, 0), startInstance(t, network, 1)
+			require.Contains(t, string(payer.sendMessage(buildPacs008()).body), "ACSC")
+			sent := buildMessage("PmtRtr", buildReturnTransaction(row.returnID+originalUETR, row.amount))
+			require.Contains(t, string(payee.sendMessage(sent).body), "ACSC")
+			request := formatOriginalGroup("m", "pacs.004.001.09") + originalUETR
+			require.Equal(t, row.withoutAmount, payee.requestStatus(request))
+			require.Equal(t, row.withAmount, payee.requestStatus(request+fmt.Sprintf(amountFormat, row.amount)))
 		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/backoffice/history"
 	"github.com/wickerline/wickerline/internal/backoffice/identity"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
@@ -25,7 +26,7 @@ func (m *Importer) AnswerStatusRequests(
 ) (results []*Result, err error) {
 	err = m.useCurrentIndex(ctx, func(v *view, r resolver) error {
 		for _, request := range requests {
-			status, err := statusRequest{r, v, &options, request}.findStatus()
+			status, err := statusRequest{r, v, m.config.Verifier, &options, request}.findStatus()
 			if err = cmp.Or(err, ctx.Err()); err != nil {
 				return err
 			}
@@ -40,6 +41,7 @@ func (m *Importer) AnswerStatusRequests(
 type statusRequest struct {
 	resolver resolver
 	view     *view
+	verifier *client.Verifier
 	options  *Options
 	*paymentfile.Payment
 }
@@ -161,10 +163,23 @@ func (q statusRequest) findOnlyReturn() (id string, payments []sentPayment, err 
 	use := payments[0].use
 	markers, err := q.resolver.findUses(deriveSiblingMarker(q.Original.MessageID, use.OriginalSigner, use.OriginalID),
 		endOfHistory)
-	if err != nil || len(markers) > 0 {
+	if err != nil || len(markers) > 0 || q.mayMeanUnmarkedSibling(use) {
 		return "", nil, err
 	}
 	return id, payments, nil
+}
+
+// mayMeanUnmarkedSibling reports whether the request may concern another return than use, in a message of release 0.4.0,
+// which has no marker. Two returns of one payment without an RtrId differ in their amounts, and none can settle beside
+// one of the whole amount.
+func (q statusRequest) mayMeanUnmarkedSibling(use *history.Use) bool {
+	if q.verifier.GetProtocolAt(use.Cursor.Height).Version >= chain.ProtocolV6 ||
+		q.Original.Amount.MinorUnits != 0 && use.Details.GetText("RtrId") == "" {
+		return false
+	}
+	receipt, err := q.resolver.index.GetReceipt(use.Cursor)
+	return err != nil || use.Kind != chain.KindReturn || !use.Result.IsApplied() ||
+		receipt.Operation.Amount != receipt.Operation.GetOriginal().Amount
 }
 
 // findReturnID returns the ID of the only settled or rejected return of the named payment in the stated message, or "".

@@ -153,9 +153,9 @@ func (w camt053Writer) writeReferences(row *statementRow, references paymentfile
 	// Version 02 allows one proprietary reference.
 	if reference := row.formatHoldReference(); reference != "" {
 		w.writeMarkup("<Prtry><Tp>Hold</Tp><Ref>", reference, "</Ref></Prtry>")
-	} else if row.Kind == chain.KindReturn && len(row.ID) <= iso20022.MaxReferenceLength {
+	} else if row.Kind == chain.KindReturn && len(row.paymentID) <= iso20022.MaxReferenceLength {
 		w.writeMarkup("<Prtry><Tp>RtrId</Tp>")
-		w.writeElement("Ref", row.ID)
+		w.writeElement("Ref", row.paymentID)
 		w.writeMarkup("</Prtry>")
 	}
 	w.writeMarkup("</Refs>")

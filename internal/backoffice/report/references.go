@@ -64,6 +64,11 @@ func newStatementRow(entry *history.Entry, position client.Position, incarnation
 	if entry.Kind.IsHoldAnswer() {
 		row.payer = entry.OriginalSigner
 		row.paymentID = entry.OriginalID
+	} else if entry.Kind == chain.KindReturn && chain.IsLinkKey(entry.ID) {
+		// Its first attempt has consumed the RtrId, and has lost to a concurrent return.
+		if id := entry.Details.GetText("RtrId"); chain.ValidateID(id) == nil {
+			row.paymentID = id
+		}
 	}
 	return row
 }

@@ -12,6 +12,8 @@ import (
 
 	"github.com/wickerline/wickerline/chain"
 	"github.com/wickerline/wickerline/client"
+	"github.com/wickerline/wickerline/internal/backoffice/history"
+	"github.com/wickerline/wickerline/internal/backoffice/identity"
 	"github.com/wickerline/wickerline/internal/backoffice/importer"
 	"github.com/wickerline/wickerline/internal/backoffice/paymentfile"
 	"github.com/wickerline/wickerline/internal/node/api/apitest"
@@ -92,6 +94,13 @@ func TestAHoldKeepsItsReferencesWhenItIsAcceptedAndReturned(t *testing.T) {
 				expectedReferenceElements, rows[1]["height"], "return&amp;1"))
 		})
 	}
+}
+
+func TestTheSecondAttemptAtAReturnShowsItsRtrId(t *testing.T) {
+	entry := new(history.Entry)
+	entry.Kind, entry.ID = chain.KindReturn, identity.ConvertToLinkKey(chain.DeriveKey("firm-001", "r-2"))
+	entry.Details = &chain.Details{Elements: []chain.Element{{Name: "RtrId", Text: "r-2"}}}
+	require.Equal(t, "r-2", FormatEvent(&history.Event{Entry: entry}, "", client.Currency{}, chain.Incarnation{}).ID)
 }
 
 func TestALegNamesItsGroup(t *testing.T) {
