@@ -1,6 +1,8 @@
 package client_test
 
 import (
+	"context"
+	"errors"
 	"testing"
 	"time"
 
@@ -46,4 +48,23 @@ func TestKnownIssueKeyOfAPrunedCancelStaysPendingUnderProtocolV5(t *testing.T) {
 	_, err := submitKeyOfPrunedCancel(t, chain.ProtocolV5)
 	require.ErrorAs(t, err, new(*client.PendingError))
 	require.ErrorIs(t, err, client.ErrPruned)
+}
+
+// Expected: the stream leaves within a second. Until an idle chain's next block is due, nothing tells the two apart.
+func TestKnownIssueStreamWaitsForACutOffValidatorThatClaimsToBeReady(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		network := startCommittingNetwork(t, apitest.Options{})
+		errLate, deliveredAt := errors.New("a block is late"), time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), apitest.Timeout)
+		defer cancel()
+		err := apitest.NewClient(t, network.GetClientConfig(0)).StreamCommits(ctx, 0, func(client.Commit) error {
+			if network.Validators[0].IsCutOff.Swap(true) && time.Since(deliveredAt) > chain.IdleBlockIntervalMs*time.Millisecond {
+				return errLate
+			}
+			deliveredAt = time.Now()
+			return nil
+		})
+		require.ErrorIs(t, err, errLate)
+	})
 }

@@ -148,6 +148,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [status-lookups](decisions/clients/status-lookups.md) | What does a status lookup in an old block cost? |
 | [spellings-of-a-reference](decisions/clients/spellings-of-a-reference.md) | Spellings of a reference |
 | [state-of-a-reference](decisions/clients/state-of-a-reference.md) | The state of a reference |
+| [refusals-that-stay](decisions/clients/refusals-that-stay.md) | Four delays and refusals in clients that stay |
 
 ### Protocol 5 and its tools
 
@@ -337,6 +338,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [plain-transfer-blocks-returns](bugs/payments/plain-transfer-blocks-returns.md) | A transfer without a memo made returns invalid |
 | [pooled-group-settles-after-cancel](bugs/payments/pooled-group-settles-after-cancel.md) | A group in the mempool settled after its payer's cancel |
 | [precondition-misses-open-hold](bugs/payments/precondition-misses-open-hold.md) | A precondition passed for a forgotten ID |
+| [prepared-group-fails-paid-payments](bugs/payments/prepared-group-fails-paid-payments.md) | A group of settled payments was reported as finally failed |
 | [printed-flags-report-conflict](bugs/payments/printed-flags-report-conflict.md) | The flags that a repeated `--id` printed gave `conflict` for a settled payment |
 | [private-txid](bugs/payments/private-txid.md) | A private TxId can be guessed |
 | [prompt-answer-refused-after-txid-restart](bugs/payments/prompt-answer-refused-after-txid-restart.md) | The first answer to a hold is refused if an ended hold had its references |
@@ -370,6 +372,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [repeated-return-pays-other-firm](bugs/payments/repeated-return-pays-other-firm.md) | A repeated return or answer selected another firm's later payment |
 | [reported-txid-not-found](bugs/payments/reported-txid-not-found.md) | The payer could not find a payment by the TxId that its gateway reported |
 | [resent-accept-settles-other-hold-after-fork](bugs/payments/resent-accept-settles-other-hold-after-fork.md) | After a fork, a resent accept settled another payer's hold |
+| [resent-return-shows-derived-id](bugs/payments/resent-return-shows-derived-id.md) | The feed, `find` and statements showed a derived ID for a return |
 | [resent-return-stays-pending](bugs/payments/resent-return-stays-pending.md) | A return that settled by its second attempt stayed PDNG |
 | [results-that-repeats-change](bugs/payments/results-that-repeats-change.md) | Some results change with a repeat, or never end |
 | [retention-shortened-after-check](bugs/payments/retention-shortened-after-check.md) | A vote between a client's check and the execution paid an ID again |
@@ -420,9 +423,11 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [account-list-misstates-height](bugs/clients/account-list-misstates-height.md) | A page of accounts had several heights |
 | [api-waits](bugs/clients/api-waits.md) | Submissions that waited too long |
 | [cancel-waits-for-every-endpoint](bugs/clients/cancel-waits-for-every-endpoint.md) | A cancel waited for every endpoint |
+| [chosen-id-sends-nothing-in-a-stall](bugs/clients/chosen-id-sends-nothing-in-a-stall.md) | A command with `--id` sent nothing in a short stall |
 | [client-deadlines](bugs/clients/client-deadlines.md) | Calls that ended after or before their timeout |
 | [client-endpoints](bugs/clients/client-endpoints.md) | Endpoints that a client kept, or lost, for too long |
 | [command-outcomes](bugs/clients/command-outcomes.md) | Commands that took an unknown state for a known one |
+| [cursor-of-expiry-refused-after-fork](bugs/clients/cursor-of-expiry-refused-after-fork.md) | The feed refused the cursor of an expiry from before a fork |
 | [ended-epoch-misstates-older-operation](bugs/clients/ended-epoch-misstates-older-operation.md) | Keys of an ended epoch misstated an older operation |
 | [expired-certificate-keeps-stream](bugs/clients/expired-certificate-keeps-stream.md) | A stream outlived its client certificate |
 | [few-receipts-above-the-volume](bugs/clients/few-receipts-above-the-volume.md) | Few executed transfers of a member above its volume got a receipt |
@@ -433,10 +438,12 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [go-details-read-after-return](bugs/clients/go-details-read-after-return.md) | `SubmitAsync` sent one payee another's details |
 | [go-errclosed-after-send](bugs/clients/go-errclosed-after-send.md) | A sent operation was reported as not sent |
 | [hedged-reads-time-out-on-slow-link](bugs/clients/hedged-reads-time-out-on-slow-link.md) | Hedged reads time out on a slow link |
+| [hub-stops-at-a-failed-decision](bugs/clients/hub-stops-at-a-failed-decision.md) | One failed decision stopped an example hub |
 | [key-queue-settles-after-deadline](bugs/clients/key-queue-settles-after-deadline.md) | An imported payment settled after its deadline |
 | [key-roles-overflow-member-list](bugs/clients/key-roles-overflow-member-list.md) | Participants' key roles pushed the list of members past 24 MiB, and nobody could pay |
 | [new-holds-time-out-with-distant-endpoint](bugs/clients/new-holds-time-out-with-distant-endpoint.md) | New holds timed out if every endpoint was distant |
 | [new-holds-time-out-with-distant-witness](bugs/clients/new-holds-time-out-with-distant-witness.md) | New holds timed out if the second validator was distant |
+| [payment-refused-before-announced-protocol](bugs/clients/payment-refused-before-announced-protocol.md) | A payment was refused although `governance show` printed the new protocol |
 | [private-payments-stop-in-crawling-site](bugs/clients/private-payments-stop-in-crawling-site.md) | Payments with a memo stopped after two minutes in a slow site |
 | [read-witnesses](bugs/clients/read-witnesses.md) | Reads that one validator decided |
 | [one-validator-counted-twice](bugs/clients/one-validator-counted-twice.md) | One validator confirmed its own denial |
@@ -448,6 +455,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [repeated-hold-exceeds-timeout](bugs/clients/repeated-hold-exceeds-timeout.md) | A hold's repeat exceeded its timeout at a round trip of 1.6 s |
 | [restart-serves-older-balance](bugs/clients/restart-serves-older-balance.md) | A restarted validator served a height below a receipt's |
 | [retired-keys-forge-new-receipt](bugs/clients/retired-keys-forge-new-receipt.md) | Retired keys forged a receipt for an offline verifier |
+| [sdk-cannot-fetch-old-hold](bugs/clients/sdk-cannot-fetch-old-hold.md) | The SDKs could not answer a hold from its eighth day, and a repeated `accept` failed |
 | [sdk-pays-forgotten-id](bugs/clients/sdk-pays-forgotten-id.md) | An SDK paid a forgotten ID again |
 | [serial-lookups](bugs/clients/serial-lookups.md) | Lookups that ran in series |
 | [sole-denial-pays-other-spelling](bugs/clients/sole-denial-pays-other-spelling.md) | One validator's denial let another spelling of an ID pay |
@@ -707,6 +715,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [moved-validator-loses-history](bugs/history/moved-validator-loses-history.md) | A move with only `data/history/` left a permanent gap |
 | [output-replaces-key-file](bugs/history/output-replaces-key-file.md) | Four commands replaced a key file with their output |
 | [participant-directory-loses-sponsor-history](bugs/history/participant-directory-loses-sponsor-history.md) | One participant's unreadable directory cost the sponsor its own history |
+| [removed-firm-history-unreadable](bugs/history/removed-firm-history-unreadable.md) | An administrator could not read a removed firm's history |
 | [removed-participant-loses-history](bugs/history/removed-participant-loses-history.md) | A removed participant lost its last week of history |
 | [restore-drops-newer-history](bugs/history/restore-drops-newer-history.md) | A restore discarded the history since the backup |
 | [revoked-key-reads-history](bugs/history/revoked-key-reads-history.md) | A revoked key read the firm's history while its validator rebuilt the ledger |

@@ -11,6 +11,11 @@ One pacs.004 had two returns of one payment without `RtrId`, and the ledger reje
 
 **A sibling in no block** was still unknown to the index. An import now cancels a blinded marker of the `MsgId` and the original before it sends such a
 message, and a request without an `RtrId` then stays `PDNG`. That costs the message one more block. Refusing every partial return an answer would have
-failed the usual single return, and a key has no room beside an `RtrId`. A message that release 0.4.0 has sent has no marker until it is imported again.
+failed the usual single return, and a key has no room beside an `RtrId`.
 
-**Tests.** `TestStatusRequestCountsTheRejectedReturnsOfAMessage`, `TestStatusRequestAboutAnUnsentReturnIsNotAnsweredFromItsSibling`.
+**A message of release 0.4.0** has no marker, and no block shows which release has sent it. So a partial return from before protocol 6 answers only a request
+that states its `RtrId`, or if it has none, its amount. Release 0.4.0 answered no such request. An importer of 0.4.0 that still runs under protocol 6 is not covered;
+a marker for every single return would cover it, for a further block and a permanent record each.
+
+**Tests.** `TestStatusRequestCountsTheRejectedReturnsOfAMessage`, `TestStatusRequestAboutAnUnsentReturnIsNotAnsweredFromItsSibling`,
+`TestPartialReturnOfProtocolV5IsNamedOnlyByItsAmountOrRtrID`.

@@ -29,7 +29,7 @@ One fix was undone: a new node no longer learns a fork's resolution from its pee
 | `cancelled-ref-id-is-never-final` | A link is recognized by the form of its ID alone. | [Fixed](../../bugs/payments/receipt-of-a-linked-identifier.md) |
 | `key-of-pruned-cancel-stays-pending` | Without its block, a cancel may be a link. | Fixed with it, under protocol 6 |
 
-The earlier case `receipt-file-overlap` also showed that `transfer --id` no longer sends its batch in a stall, which 0.4.0 did. That is open, and has no test.
+The earlier case `receipt-file-overlap` also showed that `transfer --id` no longer sends its batch in a stall, which 0.4.0 did. That is [fixed](../../bugs/clients/chosen-id-sends-nothing-in-a-stall.md).
 
 ## Open cases, and their tests
 
