@@ -24,7 +24,8 @@ serves no snapshot, so if it has pruned blocks that every validator lacks, the i
 **What remains.** Case `orphaned-validators-refuse-kept-observer`, found by an independent test of this fix, by a model: if
 every validator was on the orphaned branch, their ledgers are empty, and lack the vote that admitted the observer. They
 refuse its connection, so the import is needed too, as the runbook and `diagnose` now say. A replay of the common blocks
-from `data.orphaned-TIME` would end that only for an observer that was admitted before the fork.
+from `data.orphaned-TIME` would end that only for an observer that was admitted before the fork. So would keeping the orphaned ledger's
+list of observers. Neither was built: once the chain is older than the retention, an empty validator needs a snapshot anyway.
 `TestKnownIssueOrphanedValidatorsRefuseTheObserverWithTheKeptBlocks` shows the stall and the remedy.
 
 **Tests.** `TestValidatorsBelowTheKeptHeightAnswerNoClient`, `TestStandbyWithoutTheKeptBlocksPassesTheSessionOn`,
