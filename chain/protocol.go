@@ -122,7 +122,7 @@ type Protocol struct {
 	// RefusesUnprotectedIDs refuses a new payment with a chosen ID in a batch of version 1.
 	RefusesUnprotectedIDs bool
 	// FoldsIDs gives a payment or a cancel its FoldedID as a further identifier, and refuses an import's payment whose ID
-	// is another spelling of a paid one.
+	// is another spelling of a paid one. It also enables the keys of FormatSharedKey.
 	FoldsIDs bool
 	// RefusesLinkedIdentifiers lets only a linking cancel repeat the outcome of one.
 	RefusesLinkedIdentifiers bool

@@ -53,6 +53,23 @@ func DeriveFoldedID(o *Operation) FoldedID {
 	return folded
 }
 
+// sharedKeyPrefix replaces DerivedKeyPrefix in the shared form of a derived key. From protocol 6 on, the ledger takes that
+// form for the derived key itself, and shares it like the FoldedID of a long ID.
+const sharedKeyPrefix = "wl~-"
+
+// FormatSharedKey returns the shared form of derivedKey.
+func FormatSharedKey(derivedKey string) string {
+	return sharedKeyPrefix + derivedKey[len(DerivedKeyPrefix):]
+}
+
+// IsSharedKey reports whether key has the form of a result of FormatSharedKey.
+func IsSharedKey(key string) bool { return hasKeyForm(key, sharedKeyPrefix) }
+
+// ParseSharedKey is the inverse of FormatSharedKey.
+func ParseSharedKey(sharedKey string) string {
+	return DerivedKeyPrefix + sharedKey[len(sharedKeyPrefix):]
+}
+
 // hasFoldedID reports whether id is the operation's FoldedID, and stands for no other ID.
 func hasFoldedID(o *Operation, id string) bool {
 	return id != "" && DeriveFoldedID(o) == FoldedID{Text: id}

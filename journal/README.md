@@ -220,6 +220,8 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [ledger-rules](decisions/protocol-6/ledger-rules.md) | What protocol 6 changes in the ledger |
 | [protocol-4-is-upgrade-only](decisions/protocol-6/protocol-4-is-upgrade-only.md) | Protocol 4 is upgrade-only, and every protocol has the read barrier |
 | [folded-ids](decisions/protocol-6/folded-ids.md) | How does the ledger see one identifier for all spellings of an ID? |
+| [shared-keys](decisions/protocol-6/shared-keys.md) | How does the ledger compare an ID with a `TxId` that other dates share? |
+| [operation-counts](decisions/protocol-6/operation-counts.md) | How does an index know that a history omits nothing? |
 | [costs](decisions/protocol-6/costs.md) | What the fixes since release 0.4.0 cost |
 
 ## Bugs
@@ -241,6 +243,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [atomic-repeat-refused-while-it-settles](bugs/payments/atomic-repeat-refused-while-it-settles.md) | A repeat of an atomic request got 422 while its first copy settled |
 | [backdated-copy-binds-other-rows](bugs/payments/backdated-copy-binds-other-rows.md) | A row's conflict under protocol 1 also rejected its reissue |
 | [backlog-of-hold-answers](bugs/payments/backlog-of-hold-answers.md) | A read for each unopened hold delayed a backlog |
+| [blinded-digits-miss-their-uuid](bugs/payments/blinded-digits-miss-their-uuid.md) | A TxId of 32 digits did not stop its UUID |
 | [bound-key-pays-after-retention](bugs/payments/bound-key-pays-after-retention.md) | A key that a conflict had bound paid after the ID retention |
 | [byte-order-mark-garbles-names](bugs/payments/byte-order-mark-garbles-names.md) | XML was decoded twice, and ordinary files were refused |
 | [cancel-of-released-hold-says-settled](bugs/payments/cancel-of-released-hold-says-settled.md) | A cancel of a released hold said `settled` |
@@ -258,6 +261,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [csv-row-repeats-public-payment](bugs/payments/csv-row-repeats-public-payment.md) | A CSV row repeated a public payment before protocol 3 |
 | [dated-txid-pays-twice](bugs/payments/dated-txid-pays-twice.md) | After unique-per-date, a chosen ID and an imported TxId with its text both paid |
 | [delivered-message-fails-after-upgrade](bugs/payments/delivered-message-fails-after-upgrade.md) | The repeat of a delivered message failed after the upgrade |
+| [derived-alias-reports-a-failure](bugs/payments/derived-alias-reports-a-failure.md) | The receipt of a failed ID answered a lookup of its paid reference key |
 | [earlier-hold-shown-as-settled](bugs/payments/earlier-hold-shown-as-settled.md) | A released hold from before protocol 5 was shown as settled |
 | [earlier-public-return-answers-for-second](bugs/payments/earlier-public-return-answers-for-second.md) | An earlier release's public return answered for a second one |
 | [elapsed-time-column-invalidates-file](bugs/payments/elapsed-time-column-invalidates-file.md) | A column with a measured duration made a file invalid |
@@ -281,6 +285,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [generated-txid-pays-twice](bugs/payments/generated-txid-pays-twice.md) | A generated ID and an imported TxId with its text both paid |
 | [generated-txid-settles-unpaid-date](bugs/payments/generated-txid-settles-unpaid-date.md) | A second date's payment was reported as settled if its TxId looked generated |
 | [group-identity](bugs/payments/group-identity.md) | A group's ID in the scopes of its parties |
+| [group-outlasts-the-id-retention](bugs/payments/group-outlasts-the-id-retention.md) | A group's lifetime could exceed the ID retention |
 | [history-lost-without-index](bugs/payments/history-lost-without-index.md) | A firm without an index loses its history |
 | [hold-message-lacks-settlement-date](bugs/payments/hold-message-lacks-settlement-date.md) | The pacs.008 of a hold could lack its settlement date |
 | [hold-to-closed-account-blocks-hub](bugs/payments/hold-to-closed-account-blocks-hub.md) | A hold to a closed account stopped both example hubs |
@@ -307,6 +312,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [late-atomic-request-lacks-ab03](bugs/payments/late-atomic-request-lacks-ab03.md) | Late payments of an atomic request got `NARR` or 422, not `AB03` |
 | [late-instant-payment-settles](bugs/payments/late-instant-payment-settles.md) | An instant payment settled 50 s after its deadline |
 | [late-payment-above-daily-limit-stays-unknown](bugs/payments/late-payment-above-daily-limit-stays-unknown.md) | A late payment above the key's daily limit got no final result that day |
+| [late-repeat-of-a-withdraw-is-refused](bugs/payments/late-repeat-of-a-withdraw-is-refused.md) | A repeated withdrawal of an atomic file was never final after the retention |
 | [later-export-invalidates-old-file](bugs/payments/later-export-invalidates-old-file.md) | A later export made an old file invalid |
 | [leg-reported-cancelled-then-pays](bugs/payments/leg-reported-cancelled-then-pays.md) | A leg that is reported as cancelled still pays |
 | [limited-gateway-floods-chain-with-rejects](bugs/payments/limited-gateway-floods-chain-with-rejects.md) | A gateway with a limited key flooded the chain with rejects |
@@ -316,8 +322,10 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [memo-blocks-other-payment](bugs/payments/memo-blocks-other-payment.md) | A customer's remittance text blocks another customer's payment |
 | [message-takes-payment-reference](bugs/payments/message-takes-payment-reference.md) | `status` says `settled` for a rejected payment after a recall |
 | [misread-csv-files](bugs/payments/misread-csv-files.md) | CSV files that were paid otherwise than their author meant |
+| [naming-reference-pays-as-an-id](bugs/payments/naming-reference-pays-as-an-id.md) | The text that names a payment could be cancelled, or paid again as an ID |
 | [neutral-action-ignores-parentheses](bugs/payments/neutral-action-ignores-parentheses.md) | A row with `No transfer fee (do not pay)` under `instruction` was paid |
 | [old-cancel-races-a-new-form](bugs/payments/old-cancel-races-a-new-form.md) | An old file said `cancelled`, and another machine paid its new form |
+| [old-client-fails-paid-spelling](bugs/payments/old-client-fails-paid-spelling.md) | Release 0.4.0 reported another spelling of a paid ID as failed |
 | [old-conflict-with-a-hold-is-pending](bugs/payments/old-conflict-with-a-hold-is-pending.md) | An old conflict with a hold became pending |
 | [old-leg-without-an-outcome](bugs/payments/old-leg-without-an-outcome.md) | An old leg was called pruned although every block was kept |
 | [old-payments-in-imports](bugs/payments/old-payments-in-imports.md) | Old payments, old receipts and rounded amounts in imports |
@@ -359,6 +367,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [recall-status-accepts-hold](bugs/payments/recall-status-accepts-hold.md) | A pacs.002 about a recall settled the recalled hold |
 | [redated-repeat-hides-public-payment](bugs/payments/redated-repeat-hides-public-payment.md) | A redated repeat hid a forgotten public payment |
 | [receipt-of-a-linked-identifier](bugs/payments/receipt-of-a-linked-identifier.md) | A receipt said `cancelled` for an identifier of a paid payment |
+| [reference-key-lost-with-its-secret](bugs/payments/reference-key-lost-with-its-secret.md) | A reference was paid again after its blinding key was lost |
 | [references-must-agree](bugs/payments/references-must-agree.md) | Returns and answers reached a payment that they did not name |
 | [refused-group-fails-unrelated-transfers](bugs/payments/refused-group-fails-unrelated-transfers.md) | One unacceptable group failed the other operations of its batch |
 | [reimport-marks-paid-uetr-cancelled](bugs/payments/reimport-marks-paid-uetr-cancelled.md) | A second export makes `status` and `cancel` call a paid payment cancelled |
@@ -382,11 +391,13 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [return-file-pending-under-protocol-1](bugs/payments/return-file-pending-under-protocol-1.md) | A return file stayed pending under protocol 1 |
 | [return-ignores-date-of-undated-payment](bugs/payments/return-ignores-date-of-undated-payment.md) | A return that stated a date of 2020 paid back today's payment |
 | [return-refuses-own-settlement-account](bugs/payments/return-refuses-own-settlement-account.md) | A return's `SttlmAcct` was compared with empty accounts |
+| [return-with-near-deadline-refused](bugs/payments/return-with-near-deadline-refused.md) | The gateway refused a return whose deadline was near |
 | [reused-id-blocks-return](bugs/payments/reused-id-blocks-return.md) | One return prevented that of every later payment with its ID and amount |
 | [scheduled-leg-pays-twice](bugs/payments/scheduled-leg-pays-twice.md) | A leg that was dated ahead paid its ID a second time |
 | [sdk-pays-cancelled-uetr](bugs/payments/sdk-pays-cancelled-uetr.md) | An SDK paid a UETR that the import had cancelled |
 | [settled-payment-reimported-as-failed](bugs/payments/settled-payment-reimported-as-failed.md) | A settled payment is reported as finally failed |
 | [settled-return-stays-pending](bugs/payments/settled-return-stays-pending.md) | A pacs.028 reports a settled return as a possible duplicate |
+| [shown-form-changes-its-failure](bugs/payments/shown-form-changes-its-failure.md) | The shown form of a long ID was given a failure, and then paid |
 | [slow-clock-retry-of-rejected-hold-says-settled](bugs/payments/slow-clock-retry-of-rejected-hold-says-settled.md) | With a slow clock, the retry of a rejected hold said `settled` |
 | [snapshot-return-by-uetr-pays-other-firm](bugs/payments/snapshot-return-by-uetr-pays-other-firm.md) | A return by UETR paid another firm |
 | [statement-aborts-without-error](bugs/payments/statement-aborts-without-error.md) | The gateway closed the connection for a camt.053 with six decimals |
@@ -410,6 +421,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [valid-payment-refused-after-midnight](bugs/payments/valid-payment-refused-after-midnight.md) | After midnight, valid payments got 422 for up to 2 s |
 | [version-1-batch-pays-twice](bugs/payments/version-1-batch-pays-twice.md) | A batch of version 1 paid a chosen ID twice |
 | [when-column-ignores-time-of-day](bugs/payments/when-column-ignores-time-of-day.md) | A time column ignored the time of day |
+| [withdraw-cancels-paid-ref-id](bugs/payments/withdraw-cancels-paid-ref-id.md) | A late withdrawal made a paid ID in the form of a link key read `cancelled` |
 | [withdraw-marks-paid-id-cancelled](bugs/payments/withdraw-marks-paid-id-cancelled.md) | A late `prepared withdraw` cancels a paid ID |
 | [withdraw-of-released-hold-says-settled](bugs/payments/withdraw-of-released-hold-says-settled.md) | `prepared withdraw --json` said settled for a released hold |
 | [xml-feed-omits-message-sender](bugs/payments/xml-feed-omits-message-sender.md) | The XML feed did not say who had sent a message |

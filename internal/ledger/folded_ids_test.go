@@ -186,3 +186,30 @@ func TestShownFormKeepsAFailureThatItHasBeenGiven(t *testing.T) {
 		}
 	}
 }
+
+func TestSharedKeyExcludesOnlyItsDerivedKey(t *testing.T) {
+	key, otherKey := chain.DeriveKey(firmA, "1"), chain.DeriveKey(firmA, "2")
+	shared := chain.FormatSharedKey(key)
+	for _, isPrepared := range []bool{false, true} {
+		for _, version := range []uint32{chain.ProtocolV5, chain.ProtocolV6} {
+			h := newShortRetentionHarness(t, version)
+			submitKeys := func(id string, keys ...string) chain.Result {
+				batch := buildBatchV2(firmA, h.buildKeyedTransfer(chain.DeriveKey(firmA, id), keys...))
+				if isPrepared {
+					h.PrepareBatch(batch)
+				}
+				return h.commitInput(Input{Batches: []*chain.Batch{batch}}).Results[0]
+			}
+			isShared := version == chain.ProtocolV6
+			require.True(t, submitKeys("monday", shared, otherKey).IsApplied())
+			require.Equal(t, isShared, submitKeys("tuesday", shared).IsApplied())
+			require.Equal(t, isShared, submitKeys("repeat", shared, otherKey).MatchIndex == 2)
+			require.Equal(t, isShared, submitKeys("program", key).OriginalOutcome == chain.OutcomeSettled)
+
+			cancelledKey := chain.DeriveKey(firmA, "3")
+			require.Equal(t, chain.OutcomeCancelled, h.submitV2(firmA, h.buildKeyedCancel(cancelledKey)).Outcome)
+			require.Equal(t, isShared,
+				submitKeys("late", chain.FormatSharedKey(cancelledKey)).OriginalOutcome == chain.OutcomeCancelled)
+		}
+	}
+}

@@ -93,7 +93,7 @@ func (r *blockRun) hasUsedLegID(legs []chain.Operation, keys []idindex.Key) bool
 }
 
 // hasRepeatedKey reports whether two of identifiers, which have keys, exclude each other. In a valid group, only a
-// folded ID can equal another identifier.
+// folded ID or a shared key can equal another identifier.
 func hasRepeatedKey(keys []idindex.Key, identifiers []prepared.FurtherKey) bool {
 	isSharedByKey := make(map[idindex.Key]bool, len(keys))
 	for index, key := range keys {

@@ -115,8 +115,8 @@ func consumeKeys(r *blockRun, log int, payer string, operation *chain.Operation,
 	}
 }
 
-// addSharedBinding replaces the binding of another long ID, unless only that has paid. It is never permanent, since a
-// further long ID can pay after a cancel.
+// addSharedBinding replaces the binding of another operation that shares the key, unless only that has paid. It is never
+// permanent, since a further one can pay after a cancel.
 func addSharedBinding(r *blockRun, binding *idindex.Record) {
 	if binding.Outcome == chain.OutcomeSettled ||
 		r.findRecords(idLog, []idindex.Key{binding.Key})[0].Outcome != chain.OutcomeSettled {
@@ -156,8 +156,9 @@ func findKeyUses(r *blockRun, signer string, operation *chain.Operation, mustRen
 	if start == end {
 		return nil
 	}
+	index := start - 1
 	for key := range prepared.IterateFurtherKeys(operation, r.protocol.FoldsIDs) {
-		index := start + len(uses) // Only the last key can be omitted.
+		index++
 		use := identifierUse{key: buffers.keys[index], matchIndex: key.MatchIndex}
 		if use.record, use.isPermanent = r.logs[cancelLog].find(index, use.key); !use.isPermanent {
 			use.record, _ = r.logs[idLog].find(index, use.key)
@@ -231,7 +232,7 @@ func bindIdentifiers(r *blockRun, uses []identifierUse, original *idindex.Record
 		if !use.isUsed() {
 			binding = original.BuildBinding(use.key, r.getPosition())
 		}
-		// The operation is given this failure, so no further long ID may pay in its place.
+		// The operation is given this failure, so no further one that shares the key may pay in its place.
 		endsSharing := use.record.IsShared() && !use.isPaidOrHeld()
 		if endsSharing {
 			binding = use.record.BuildBinding(use.key, r.getPosition())

@@ -130,7 +130,7 @@ func (c *changes) addFoldedKeys(use *Use) {
 	for _, identifier := range []string{use.ID, use.Keys[0], use.Keys[1]} {
 		// A statement shows a derived ID as the TxId of a payment that has none.
 		isShown := identifier == use.ID && isPaymentKind(use.Kind) && references.TransactionID == ""
-		if isShown || !chain.IsDerivedKey(identifier) && !chain.IsLinkKey(identifier) {
+		if isShown || !chain.IsDerivedKey(identifier) && !chain.IsLinkKey(identifier) && !chain.IsSharedKey(identifier) {
 			texts = append(texts, identifier)
 		}
 	}

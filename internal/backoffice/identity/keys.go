@@ -112,7 +112,7 @@ func (s Scheme) ListIndexKeys(lookupKey string) []string {
 // RecoverLookupKeys returns every lookup key for which the ID and the keys of an operation may stand.
 func (s Scheme) RecoverLookupKeys(id string, keys chain.IdempotencyKeys) (lookupKeys []string) {
 	for _, identifier := range []string{id, keys[0], keys[1]} {
-		if identifier == "" {
+		if identifier == "" || chain.IsSharedKey(identifier) { // Distinct payments have one shared key.
 			continue
 		}
 		lookupKey := s.DeriveLookupKey(identifier)
@@ -169,7 +169,7 @@ func appendDistinct(keys []string, key string) []string {
 // ListLookupKeys returns the lookup keys of identifiers, without repeats.
 func (s Scheme) ListLookupKeys(identifiers ...string) (keys []string) {
 	for _, identifier := range identifiers {
-		if identifier != "" {
+		if identifier != "" && !chain.IsSharedKey(identifier) {
 			keys = appendDistinct(keys, s.DeriveLookupKey(identifier))
 		}
 	}

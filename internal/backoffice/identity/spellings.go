@@ -196,6 +196,27 @@ func (s Scheme) listUUIDKeys(r References) (keys []string) {
 	return keys
 }
 
+// FindNamingReference returns the reference of r that a user may also send as an ID, although no identifier has its text:
+// a TxId that isShared with other dates or, without a UETR, with any payment; or an EndToEndId that stands alone.
+func (s Scheme) FindNamingReference(r References) (text string, isShared bool) {
+	switch rules := s.Declaration.Rules; {
+	case r.TransactionID != "" && (rules&chain.TxIDIsUniquePerDate != 0 || rules&chain.TxIDMayRepeat != 0 && r.HasFormKey()):
+		return r.TransactionID, true
+	case r.HasFormKey() && r.TransactionID == "" && rules&chain.EndToEndIDIsUnique != 0:
+		return r.EndToEndID, false
+	}
+	return "", false
+}
+
+// DeriveEndToEndKeyOfID returns, if an EndToEndId is an identifier, the lookup key of one with the text id, or else "".
+// Only a use with a derived ID has had no other identifier.
+func (s Scheme) DeriveEndToEndKeyOfID(id string) string {
+	if id == "" || s.Declaration.Rules&chain.EndToEndIDIsUnique == 0 {
+		return ""
+	}
+	return s.DeriveEndToEndKey(References{EndToEndID: chain.RemovePadding(id)})
+}
+
 // DeriveSubstituteKey returns what a payment consumes in place of key, which a link has consumed before it became void.
 func (s Scheme) DeriveSubstituteKey(key string) string {
 	return s.BlindKey(chain.DeriveKey(s.Firm, "\x00\x00"+key))

@@ -56,7 +56,9 @@ func TestDeclaredEndToEndIDIdentifiesAPayment(t *testing.T) {
 		require.Equal(t, "settled earlier", f.importText(onlyEndToEndID))
 		require.Equal(t, possibleDuplicateText, f.submitFile(concurrent))
 		require.Equal(t, possibleDuplicateText, f.importText(f.buildPayment("earlier", secondUETR, "2")))
-		require.Equal(t, "settled", f.importText(f.buildPayment("other", "<TxId>E123</TxId>", "1")))
+		// Results name the first of those payments by its EndToEndId, and the second by its TxId.
+		require.Equal(t, possibleDuplicateText, f.importText(f.buildPayment("another", "<TxId>E123</TxId>", "1")))
+		require.Equal(t, "settled", f.importText(f.buildPayment("other", "<TxId>earlier</TxId>", "1")))
 		twice := buildMessage("FIToFICstmrCdtTrf", time.Now(), buildTransaction("<TxId>3</TxId>", ""),
 			buildTransaction("<TxId>4</TxId>", ""))
 		require.Contains(t, f.importText(twice), `id "customer-a" is already used`)

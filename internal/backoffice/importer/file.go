@@ -341,6 +341,9 @@ func (v *fileValidator) searchPayment(i *instruction, index *history.Index) (sea
 	}
 	if search.identifierErr = i.selectIdentifiers(v.scheme); search.identifierErr == nil && index != nil {
 		search.found, search.err = resolver{index, v.scheme}.resolveWithOriginalAccounts(i)
+		if search.err == nil && !search.found.hasUse() {
+			search.err = v.addNamingKey(i, index)
+		}
 	}
 	return search
 }

@@ -23,6 +23,7 @@ const _ = uint(chunkSize - chain.MaxGroupLegs)
 // buildGroup returns instructions as one operation. Its ID is new each time, since the identifiers of its legs
 // make it idempotent.
 func (f *File) buildGroup(ctx context.Context, instructions []*instruction) (group client.Operation, err error) {
+	removeRepeatedSharedKeys(instructions)
 	legs := make([]client.Operation, len(instructions))
 	var createdAtMs int64
 	deadlineMs := findEarliestDeadline(instructions)

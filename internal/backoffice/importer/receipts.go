@@ -192,6 +192,9 @@ func (v *view) hidePaidIdentifiers(cancel client.Operation, i *instruction, foun
 	}
 	var unpaid, links []string
 	for _, identifier := range append([]string{cancel.ID}, cancel.Keys[:cancel.Keys.CountKeys()]...) {
+		if chain.IsSharedKey(identifier) {
+			continue
+		}
 		candidates := v.scheme.RecoverLookupKeys(identifier, chain.IdempotencyKeys{})
 		index := slices.IndexFunc(i.identifiers.LookupKeys, func(key string) bool { return slices.Contains(candidates, key) })
 		// A link key shares the lookup key of a paid identifier. It has paid only as the original's own ID.

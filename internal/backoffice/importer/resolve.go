@@ -365,6 +365,11 @@ func (s *useSearch) addUnkeyedUses(i *instruction) (hidden history.HiddenUses, e
 			return hidden, err
 		}
 	}
+	if i.original == nil {
+		if err := s.addNamingUses(i.references); err != nil {
+			return hidden, err
+		}
+	}
 	references := i.references
 	declaration := s.scheme.Declaration
 	isExcluded := func(*history.Use) bool { return false }

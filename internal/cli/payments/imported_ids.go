@@ -192,6 +192,10 @@ func (s *referenceSearch) findIndexedUses(
 	}
 	lookupKeys := slices.Concat(s.scheme.ListLookupKeys(id), s.scheme.ListFoldedKeys(id),
 		s.scheme.ListDatedKeys(id, "", payment.CreatedAtMs))
+	endToEndKey := s.scheme.DeriveEndToEndKeyOfID(id)
+	if endToEndKey != "" {
+		lookupKeys = append(lookupKeys, endToEndKey)
+	}
 	for _, lookupKey := range lookupKeys {
 		indexed, err := index.FindSchemeUses(s.scheme, lookupKey)
 		if err != nil {
@@ -203,7 +207,7 @@ func (s *referenceSearch) findIndexedUses(
 				slices.Contains(identity.ListStoredFoldedKeys(use.ID), lookupKey)
 			if isVoid, err := index.IsVoidLink(s.scheme, use); err != nil {
 				return nil, err
-			} else if isIdentifier && !isVoid {
+			} else if isIdentifier && !isVoid && (lookupKey != endToEndKey || chain.IsDerivedKey(use.ID)) {
 				addUse(use)
 			}
 		}

@@ -180,6 +180,11 @@ func newGroupCommand() *cobra.Command {
 				return err
 			}
 			expiresAtMs, err := getExpiry(group.CreatedAtMs)
+			retentionMs := session.Verifier.GetLatestEpoch().Parameters.IDRetentionMs
+			if err == nil && command.Flags().Changed("expires-in") && expiresAtMs-group.CreatedAtMs > retentionMs {
+				err = fmt.Errorf("--expires-in exceeds the ID retention of %s, after which the ledger refuses the group",
+					time.Duration(retentionMs)*time.Millisecond)
+			}
 			if err == nil {
 				*group, err = chain.BuildGroup(group.ID, group.CreatedAtMs, expiresAtMs, legs)
 			}

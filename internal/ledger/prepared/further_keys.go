@@ -14,7 +14,7 @@ import (
 type FurtherKey struct {
 	Text       string
 	MatchIndex uint8
-	// IsShared is that of a chain.FoldedID.
+	// IsShared is that of a chain.FoldedID, or marks the result of chain.ParseSharedKey.
 	IsShared bool
 }
 
@@ -23,7 +23,11 @@ type FurtherKey struct {
 func IterateFurtherKeys(operation *chain.Operation, foldsIDs bool) iter.Seq[FurtherKey] {
 	return func(yield func(FurtherKey) bool) {
 		for matchIndex, key := range operation.IterateDistinctKeys() {
-			if !yield(FurtherKey{Text: key, MatchIndex: matchIndex}) {
+			further := FurtherKey{Text: key, MatchIndex: matchIndex, IsShared: foldsIDs && chain.IsSharedKey(key)}
+			if further.IsShared {
+				further.Text = chain.ParseSharedKey(key)
+			}
+			if !yield(further) {
 				return
 			}
 		}
@@ -53,17 +57,17 @@ type FurtherKeys struct {
 func GetFurtherKeys(batch *chain.Batch, protocol *chain.Protocol) *FurtherKeys {
 	// A batch is prepared for the latest protocol.
 	if values, isPrepared := batch.Prepared.(*derivedValues); isPrepared &&
-		(protocol.FoldsIDs || values.foldedIDs.All == 0) {
+		(protocol.FoldsIDs || values.foldedIDs.All == 0 && (values.furtherKeys == nil || !values.furtherKeys.HasSharedKey)) {
 		return values.furtherKeys
 	}
-	return computeFurtherKeys(batch, protocol.FoldsIDs && GetFoldedIDCounts(batch).All > 0)
+	return computeFurtherKeys(batch, protocol.FoldsIDs, protocol.FoldsIDs && GetFoldedIDCounts(batch).All > 0)
 }
 
-func computeFurtherKeys(batch *chain.Batch, foldsIDs bool) (further *FurtherKeys) {
+func computeFurtherKeys(batch *chain.Batch, foldsIDs, hasFoldedID bool) (further *FurtherKeys) {
 	var texts []string
 	for index := range batch.Operations {
 		operation := &batch.Operations[index]
-		if !foldsIDs && !operation.HasKeysOrAlias() {
+		if !hasFoldedID && !operation.HasKeysOrAlias() {
 			continue
 		}
 		if further == nil {

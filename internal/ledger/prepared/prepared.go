@@ -55,7 +55,7 @@ func PrepareBatch(batch *chain.Batch) {
 	values := &derivedValues{keys: make([]idindex.Key, len(batch.Operations))}
 	CopyKeys(values.keys, batch)
 	values.foldedIDs = GetFoldedIDCounts(batch)
-	values.furtherKeys = computeFurtherKeys(batch, values.foldedIDs.All > 0)
+	values.furtherKeys = computeFurtherKeys(batch, true, values.foldedIDs.All > 0)
 	values.changes = ListChanges(batch)
 	values.reliefCancelCount = quota.ComputeReliefCost(batch)[quota.Cancels]
 	values.earliestCreationMs = GetEarliestCreationMs(batch)

@@ -7,6 +7,6 @@ said `cancelled` for a paid `TxId`, and a cancelled one paid.
 
 **Fix.** The commands refuse an ID that any import has had as a `TxId`; a limit to current dates would let a later `cancel` deny the
 payment. For an import, a use without a date counts for every date that had begun in some zone by its block. So a chosen ID can make the
-next day's equal `TxId` a `possible_duplicate`. An SDK still needs its own history for this, which is a known issue.
+next day's equal `TxId` a `possible_duplicate`. Protocol 6 [also stops an SDK](naming-reference-pays-as-an-id.md).
 
 **Test.** `TestChosenIDCountsAsATransactionIDOfTheDatesThatHaveBegun`, `TestDatedOrGeneratedTransactionIDIsNeitherPaidAgainNorCancelled`.

@@ -21,7 +21,9 @@ final rejection `insufficient_funds`.
 block's releases. That grows with the backlog. Until a payment needs them or a block releases them, expired holds still show in `held`,
 and until the release they count toward `hold_limit`.
 
-Two ways to correct `held` were examined later, and not built. Freeing every expired hold at once writes two records for each account, without a bound
-for a block. A client that subtracts them needs the list of open holds and `hold-freed/` at the height of each balance, and 0.4.0's would not.
+Commit be3ef4be freed every expired hold in its first block, and 3d7ed99d removed that. With 130,000 holds on distinct accounts, which one payer may have, that block took
+1,201 to 1,409 ms in place of 112 to 142 (three runs each, on a busy machine). A cursor would halve its two records for each account, but each further payer adds as much.
+A bound on the accounts leaves the fault for large firms. So `held` can exceed the reserved amount for some blocks, and no payment depends on it.
+A client that subtracts them needs the list of open holds and `hold-freed/` at the height of each balance, and 0.4.0's would not.
 
 **Tests.** `TestExpiredHoldReservesNothingWhileOthersAwaitTheirRelease`. The model's runs now also release one hold a block.

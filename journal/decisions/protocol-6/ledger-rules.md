@@ -25,6 +25,23 @@ A fix is in the implementation if that is complete. A rule that only refuses als
 | [An administrator's hold](../../bugs/payments/administrator-hold-never-settles.md) | `SettlesEstateHolds` | Policy |
 | [The operator redirects payments](../../bugs/payments/operator-redirects-member-id.md) | `GuardsMemberIDs` | Policy |
 | [A promotion lifts a suspension](../../bugs/operations/promotion-lifts-suspension.md) | `KeepsReadmittedSettings` | Policy; `governance check` |
+| [A batch of version 1 pays twice](../../bugs/payments/version-1-batch-pays-twice.md) | `RefusesUnprotectedIDs` | Policy |
+| [Two spellings pay](folded-ids.md), also [after a failure](../../bugs/payments/shown-form-changes-its-failure.md) | `FoldsIDs` | The index only |
+| [Release 0.4.0 fails a paid spelling](../../bugs/payments/old-client-fails-paid-spelling.md) | `FoldsIDs` | Both spellings pay |
+| [An ID and a dated `TxId` pay](shared-keys.md) | `FoldsIDs` | The index only |
+| [A linked identifier reads `cancelled`](../../bugs/payments/receipt-of-a-linked-identifier.md) | `RefusesLinkedIdentifiers` | The current SDKs only |
+| [A history omits operations](operation-counts.md) | `CountsMemberOperations` | The balances only |
+| [A lost blinding key](../../bugs/payments/reference-key-lost-with-its-secret.md) | `RecordsFormerBlindingKeys` | Remains |
+| [A late repeat of a withdraw](../../bugs/payments/late-repeat-of-a-withdraw-is-refused.md) | `RepeatsOldWithdraws` | Remains |
+
+## What protocol 6 does not change
+
+| Proposal | Why not |
+|---|---|
+| A checked-through time in each approval | An approval and a leg have fixed fields, and 0.4.0's SDKs refuse a block with any other. The approver signs the group's creation time, which the ledger takes for that time. A further time would be as unproven, and would help only a leg that is dated ahead, if a vote then shortens the retention |
+| [A vote on an archive's hashes](../../bugs/history/blocks-before-protocol-5-stay-unconfirmed.md) | It concerns no new chain. Each voter needs an archive, and with one `receipt confirm` already works |
+| An expiry for returns | [The batch's deadline](../../bugs/payments/return-with-near-deadline-refused.md) enforces it under every protocol |
+| `held` without any expired hold | [Built and measured](../../bugs/payments/expired-hold-keeps-funds.md): one payer could make a block take over a second |
 
 ## The activation requires a disk budget
 

@@ -99,3 +99,12 @@ func TestPayeesWithdrawalReportsExactlyItsGroup(t *testing.T) {
 		require.Equal(t, settled.ID, shown["id"])
 	})
 }
+
+func TestGroupRefusesALifetimeBeyondTheIDRetention(t *testing.T) {
+	profile := startMemberPair(t, chain.LatestProtocolVersion, 0).Members[0].GetProfilePath()
+	leg := filepath.Join(t.TempDir(), "leg.json")
+	_, err := devnettest.RunCommand(t, "transfer", "firm-000/EUR", "firm-001/EUR", "1", "EUR", "--prepare", leg, "--profile", profile)
+	require.NoError(t, err)
+	requireCommandError(t, "exceeds the ID retention", profile, "group", leg, "--expires-in", "169h")
+	requireOutcome(t, "settled", 0, profile, "group", leg, "--expires-in", "168h")
+}

@@ -348,6 +348,6 @@ func TestKnownIssueReferenceKeyOfDigitsMissesALaterUUID(t *testing.T) {
 	requirePaidTwice(t, "nothing", "uuid4 go-key compact settled > go-id lower")
 }
 
-func TestKnownIssueSDKPaysADatedTransactionIDAgain(t *testing.T) {
-	requirePaidTwice(t, "dated-from-the-start", "text pacs008-txid plain settled > go-id plain")
+func TestKnownIssueSDKPaysAnotherSpellingOfADatedTransactionID(t *testing.T) {
+	requirePaidTwice(t, "dated-from-the-start", "uuid4 pacs008-txid compact settled > go-id lower")
 }

@@ -51,8 +51,14 @@ var scenarios = []scenario{
 		return p.outcome == outcomeDuplicate // The declaration ends its link.
 	}},
 	{name: "dated-from-the-start", before: declareRules("--txid", "unique-per-date"), excludes: func(p pair) bool {
-		return p.first.role == roleTransactionID && p.second.isSDK // A TestKnownIssue has such a pair.
+		// A TestKnownIssue has such a pair.
+		return p.first.role == roleTransactionID && p.second.isSDK &&
+			(p.first.spelling.name == nameCompact && p.second.spelling.name != nameCompact || p.outcome == outcomeDuplicate)
 	}},
+	{name: "dated-concurrent", isConcurrent: true, before: declareRules("--txid", "unique-per-date"),
+		excludes: func(p pair) bool {
+			return p.outcome != outcomeSettled || p.first.spelling.family != familyText || !hasTransactionID(p)
+		}},
 	{name: "may-repeat", between: declareRules("--txid", "may-repeat"), excludes: hasTransactionID},
 	{name: "unique-end-to-end-id", between: declareRules("--end-to-end-id", "unique"), excludes: func(p pair) bool {
 		return hasGeneratedID(p) && p.outcome == outcomeLost // Beside a UETR such a TxId is refused.
