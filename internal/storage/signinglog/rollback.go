@@ -119,7 +119,7 @@ func (s *Signer) resolveUnusedReplica(remote *contents) error {
 	if s.getStatus().lossReason != unusedReplicaReason {
 		return nil
 	} else if remote.isUsed() {
-		s.clearLoss()
+		s.Recovery.clearLoss()
 		return nil
 	}
 	s.mutex.Lock()

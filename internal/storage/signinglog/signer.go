@@ -200,13 +200,6 @@ func (s *Signer) raiseFloor(height uint64) Sequence {
 	return s.sequence
 }
 
-// clearLoss makes a log clean that has turned out to be complete.
-func (s *Signer) clearLoss() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.updateStatus(status{chainID: s.contents.chainID, floor: s.contents.floor})
-}
-
 // MarkLost records that the key may have signed ballots that the log lacks. Sign then fails until
 // SetFence.
 func (s *Signer) MarkLost(reason string) Sequence {

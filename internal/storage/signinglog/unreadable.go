@@ -61,8 +61,16 @@ func (r *LossRecovery) MarkBlocksRecovered() {
 		s.MarkLost(unreadableLogReason)
 	default:
 		s.options.Logger.Info("the block log is readable again, so the signing log is no longer lost")
-		s.clearLoss()
+		r.clearLoss()
 	}
+}
+
+// clearLoss makes a log clean that has turned out to be complete.
+func (r *LossRecovery) clearLoss() {
+	s := r.signer
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.updateStatus(status{chainID: s.contents.chainID, floor: s.contents.floor})
 }
 
 // AddUnreadableFiles adds the block log's files to those that IsRestartUseful reads. It must precede that call.

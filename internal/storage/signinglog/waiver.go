@@ -10,7 +10,7 @@ const waiverReason = "an operator has accepted the loss"
 func (s status) isWaived() bool { return !s.isLost && s.lossReason == waiverReason }
 
 // IsWaived reports whether the key signs although the log may lack ballots above its floor.
-func (s *Signer) IsWaived() bool { return s.getStatus().isWaived() }
+func IsWaived(s *Signer) bool { return s.getStatus().isWaived() }
 
 // AcceptLoss applies a waiver above height.
 func (s *Signer) AcceptLoss(height uint64) {

@@ -21,9 +21,9 @@ func TestWaiverLastsUntilALaterFenceIsApplied(t *testing.T) {
 
 	s, err = Open(fs, chain.Hash{1}, Options{})
 	require.NoError(t, err)
-	require.True(t, s.IsWaived() && !s.IsLost())
+	require.True(t, IsWaived(s) && !s.IsLost())
 	s.EndWaiver(101, 101)
-	require.False(t, s.IsWaived())
+	require.False(t, IsWaived(s))
 
 	s.AcceptLoss(101)
 	s.Recovery.MarkBlocksUnreadable("read error")

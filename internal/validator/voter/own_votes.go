@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/wickerline/wickerline/chain"
+	"github.com/wickerline/wickerline/internal/storage/signinglog"
 	"github.com/wickerline/wickerline/internal/validator/component"
 	"github.com/wickerline/wickerline/internal/validator/event"
 )
@@ -63,7 +64,7 @@ func (r *Rejoin) HasFoundDuplicate() bool { return r.phase == phaseDuplicate }
 // log's floor prove nothing, since any peer can replay them. isForged means that a check failed.
 func (r *Rejoin) CheckOwnVote(view component.View, vote chain.Vote) (isForged bool) {
 	isAboveFences := r.isAboveFences(vote.Height, vote.Round)
-	isExpected := (r.signer.IsLost() || r.signer.IsWaived()) && !isAboveFences
+	isExpected := (r.signer.IsLost() || signinglog.IsWaived(r.signer)) && !isAboveFences
 	if r.phase == phaseDuplicate || isExpected || vote.Height <= max(r.signer.GetFloor(), r.waivedHeight) ||
 		r.signer.HasSigned(vote.Ballot) || !r.remote.coversHeight(vote.Height) {
 		return false

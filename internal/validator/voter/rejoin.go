@@ -165,7 +165,7 @@ func (r *Rejoin) getLogState(view component.View) rejoin.LogState {
 // isWaived reports whether the key signs although it may have forgotten votes at undecided heights. A waiver by release
 // 0.4.0 has only waivedHeight.
 func (r *Rejoin) isWaived(view component.View) bool {
-	return r.signer.IsWaived() || view.Height < r.waivedHeight
+	return signinglog.IsWaived(r.signer) || view.Height < r.waivedHeight
 }
 
 func (r *Rejoin) buildChain(view component.View) rejoin.Chain {
