@@ -41,7 +41,7 @@ func (c *changes) addBlindedUse(use *Use, lookupKeys []string) {
 
 // FindBlindedUse returns the last use through untilMs whose blinded key may stand for any reference, or nil. That is a
 // cancel, or a payment with terms. For zero terms, it returns any such cancel or payment.
-func (x *Lookups) FindBlindedUse(terms chain.Terms, untilMs int64) (found *Use, err error) {
+func FindBlindedUse(x *Lookups, terms chain.Terms, untilMs int64) (found *Use, err error) {
 	if untilMs == 0 {
 		return nil, nil
 	}

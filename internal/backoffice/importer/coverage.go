@@ -77,7 +77,7 @@ func (c *coverage) describeUnknownHistory(i *instruction, found *finding) string
 	return ""
 }
 
-// DescribeBlindedUse returns the refusal of id for a result of history.Lookups.FindBlindedUse, up to the flag of consent.
+// DescribeBlindedUse returns the refusal of id for a result of history.FindBlindedUse, up to the flag of consent.
 func DescribeBlindedUse(id string, use *history.Use) string {
 	return fmt.Sprintf("cannot tell whether id %q is a reference of the %s %q in block %d, since a former blinding key "+
 		"of the firm is missing; add the key with --encryption-key, or check a statement and ", id, use.Kind, use.ID,

@@ -140,7 +140,7 @@ type finding struct {
 	// idUses holds the uses that have the payment's ID as theirs.
 	idUses []*history.Use
 	hidden history.HiddenUses
-	// blinded is nil, or the result of history.Lookups.FindBlindedUse for a payment that has no use.
+	// blinded is nil, or the result of history.FindBlindedUse for a payment that has no use.
 	blinded *history.Use
 }
 
@@ -207,7 +207,7 @@ func (r resolver) resolvePayment(i *instruction) (found finding, err error) {
 	}
 	if found.original == nil {
 		if i.original == nil {
-			found.blinded, err = r.index.FindBlindedUse(i.Operation.GetTerms(), r.scheme.MissingSecretUntilMs)
+			found.blinded, err = history.FindBlindedUse(&r.index.Lookups, i.Operation.GetTerms(), r.scheme.MissingSecretUntilMs)
 		}
 		return found, err
 	}

@@ -259,7 +259,7 @@ func (s *referenceSearch) checkIndexIsComplete(search *idSearch, payment *client
 	} else if err != nil {
 		return err
 	}
-	blinded, err := index.FindBlindedUse(payment.GetTerms(), s.scheme.MissingSecretUntilMs)
+	blinded, err := history.FindBlindedUse(&index.Lookups, payment.GetTerms(), s.scheme.MissingSecretUntilMs)
 	if blinded != nil {
 		return errors.New(importer.DescribeBlindedUse(payment.ID, blinded) + "pass --" + importer.IncompleteHistoryFlag)
 	}
