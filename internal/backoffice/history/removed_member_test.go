@@ -148,5 +148,10 @@ func TestAdministratorReadsTheHistoryFromTheRemovedValidator(t *testing.T) {
 		require.NoError(t, err)
 		_, err = client.FirmReader{Client: administrator, Firm: removed.Name}.FindHistoryCommit(t.Context(), 5)
 		require.NoError(t, err)
+		f.Validators[1].Stop()
+		f.Validators[2].Stop()
+		_, lastHeight := removed.Store.GetRange()
+		_, err = administrator.GetBlock(t.Context(), lastHeight) // Its history lacks the blocks that it still has.
+		require.NoError(t, err)
 	})
 }

@@ -279,8 +279,8 @@ func (s *Server) admitRead(ctx context.Context, minHeight uint64) error {
 	return s.waitForHeight(ctx, minHeight, time.After(heightWaitTimeout))
 }
 
-// admitHistoryRead is admitRead for an answer that does not age, which a cut-off or stalled validator gives if it
-// has height.
+// admitHistoryRead is admitRead for an answer that does not age, which a cut-off, removed or stalled validator gives
+// if it has height.
 func (s *Server) admitHistoryRead(ctx context.Context, height uint64) error {
 	if status := s.backend.GetStatus(); status.CanServeBoundedReads() && s.backend.Ledger.GetHeight() >= height {
 		return nil

@@ -24,10 +24,8 @@ func (h historyService) GetHistorySegment(
 	ctx context.Context, request *apiv1.GetHistorySegmentRequest,
 ) (*apiv1.GetHistorySegmentResponse, error) {
 	s := h.server
-	if status := s.backend.GetStatus(); !status.IsRemoved || status.Fork != nil {
-		if err := s.admitHistoryRead(ctx, 0); err != nil {
-			return nil, err
-		}
+	if err := s.admitHistoryRead(ctx, 0); err != nil {
+		return nil, err
 	}
 	endRead, err := s.reads.beginLargeRead(ctx)
 	if err != nil {

@@ -133,7 +133,7 @@ func (s *Status) ApplyExpiry(now time.Duration) {
 // CanServeBoundedReads reports whether a validator that is not ready may serve a read whose bound its state meets.
 // During its first catch-up it may not: that state can be older than one that it has served before a loss of its disk.
 func (s *Status) CanServeBoundedReads() bool {
-	return (s.IsCutOff || s.IsStalled || s.IsDiskBehind && s.HasCaughtUpOnce) && s.Fork == nil
+	return (s.IsCutOff || s.IsRemoved || s.IsStalled || s.IsDiskBehind && s.HasCaughtUpOnce) && s.Fork == nil
 }
 
 // PeerStatus is what a validator knows of one peer.
