@@ -141,6 +141,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [diagnosis-attribution](decisions/clients/diagnosis-attribution.md) | Which firm may a diagnosis name, and how does a stale observer find its validators? |
 | [observers](decisions/clients/observers.md) | How does a node without stake follow the chain, and know that it is current? |
 | [gateway](decisions/clients/gateway.md) | How does a hub without an SDK pay over HTTP? |
+| [cost-of-a-request](decisions/clients/cost-of-a-request.md) | How do a request's time and memory stay independent of what other members have sent? |
 | [endpoint-pool](decisions/clients/endpoint-pool.md) | How does a client rank its endpoints, and get past a failed one? |
 | [failover-within-a-second](decisions/clients/failover-within-a-second.md) | How soon do the SDKs leave a failed validator, also behind a load balancer? |
 | [retry-storm](decisions/clients/retry-storm.md) | How does a retry add no work? |
@@ -306,6 +307,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [journal-with-other-txid-pays-public-twice](bugs/payments/journal-with-other-txid-pays-public-twice.md) | A repeat with another TxId switched off the duplicate check |
 | [journaled-corrected-row-pays-twice](bugs/payments/journaled-corrected-row-pays-twice.md) | A journaled corrected row let a public payment be paid twice |
 | [journaled-repeat-hides-txid](bugs/payments/journaled-repeat-hides-txid.md) | A repeat in the journal hid the `TxId` of a public payment |
+| [json-request-exceeds-memory-budget](bugs/payments/json-request-exceeds-memory-budget.md) | Fourteen requests of 4 MiB took 3 GiB |
 | [key-rotation-revives-cancelled-uetr](bugs/payments/key-rotation-revives-cancelled-uetr.md) | Replacing the encryption key let a cancelled UETR pay |
 | [lagging-instance-pays-previous-agent](bugs/payments/lagging-instance-pays-previous-agent.md) | A lagging instance paid a BIC's previous owner |
 | [late-answer-repeat-accepts-other-hold](bugs/payments/late-answer-repeat-accepts-other-hold.md) | A repeated answer to an ended hold accepted another firm's hold |
@@ -332,6 +334,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [old-public-hold-cannot-be-answered](bugs/payments/old-public-hold-cannot-be-answered.md) | An old hold with a public memo could not be accepted, rejected or released |
 | [old-records-cannot-decide](bugs/payments/old-records-cannot-decide.md) | Incomplete records of earlier releases give a wrong result, or pay again |
 | [old-unchanged-file-loses-result](bugs/payments/old-unchanged-file-loses-result.md) | An unchanged file lost its result after the retention period |
+| [open-holds-exhaust-statement-memory](bugs/payments/open-holds-exhaust-statement-memory.md) | Another member's open holds made a statement take 6.6 GB |
 | [operator-redirects-member-id](bugs/payments/operator-redirects-member-id.md) | The scheme operator redirected a member's payments without a vote |
 | [other-customer-makes-public-rejection-pending](bugs/payments/other-customer-makes-public-rejection-pending.md) | Another customer's payment made a public rejection pending |
 | [others-values-in-xml](bugs/payments/others-values-in-xml.md) | Another firm's values in `holds.xml` and camt.053 |
@@ -413,6 +416,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [tls-failover-takes-down-both-gateways](bugs/payments/tls-failover-takes-down-both-gateways.md) | With TLS, stopping one gateway took down the other |
 | [token-outage-marks-recall-invalid](bugs/payments/token-outage-marks-recall-invalid.md) | A valid message gets 422, and one that can never execute gets 202 |
 | [transfer-conflict-hides-imported-payment](bugs/payments/transfer-conflict-hides-imported-payment.md) | `transfer` reports a final conflict for a payment that an import has paid |
+| [unknown-return-blocks-instance](bugs/payments/unknown-return-blocks-instance.md) | One return of an unknown payment took 730 MiB, and blocked the gateway |
 | [unpaid-payment-reported-settled](bugs/payments/unpaid-payment-reported-settled.md) | A pacs.028 reports an unpaid payment as settled |
 | [unreadable-details](bugs/payments/unreadable-details.md) | Queries that decrypt details again |
 | [upgraded-index-lacks-second-ids](bugs/payments/upgraded-index-lacks-second-ids.md) | An index of an earlier release let a public payment be paid again |
@@ -666,6 +670,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 | [devnet-exceeds-its-disk-budget](bugs/operations/devnet-exceeds-its-disk-budget.md) | A devnet with 4,096 participants had an invalid genesis file |
 | [diagnose-counts-waiting-process-as-voting](bugs/operations/diagnose-counts-waiting-process-as-voting.md) | `diagnose` counted a process that waits below its signer's height as voting |
 | [early-change-applies-after-rejection](bugs/operations/early-change-applies-after-rejection.md) | A change that protocol 4 had rejected could apply under protocol 5 |
+| [gateway-under-failures](bugs/operations/gateway-under-failures.md) | The gateway and its index under failures and overload |
 | [governance-check-before-sign](bugs/operations/governance-check-before-sign.md) | `governance check` seemed to reject every unsigned change |
 | [governance-show-refused-on-stale-observer](bugs/operations/governance-show-refused-on-stale-observer.md) | `governance show` refused the nodes whose runbooks need it |
 | [killed-init-cannot-be-repeated](bugs/operations/killed-init-cannot-be-repeated.md) | A killed `init` could not be repeated |
@@ -702,6 +707,7 @@ Each table below lists one directory. Decisions are in reading order, and bugs i
 
 | Entry | Symptom |
 |---|---|
+| [bench-exhausts-descriptors](bugs/testing/bench-exhausts-descriptors.md) | A benchmark through gateways observed nothing, and reported no violation |
 | [excused-faults](bugs/testing/excused-faults.md) | Checks that excused a fault |
 | [flaky-tests-under-load](bugs/testing/flaky-tests-under-load.md) | Two tests failed on a loaded machine |
 | [forged-epoch-reaches-the-next-test-client](bugs/testing/forged-epoch-reaches-the-next-test-client.md) | A test's forged epoch reached its next client |

@@ -10,6 +10,6 @@ took 30 s and 3 GB, under the index's lock, and was not sent.
 **Fix.** That list's keys end with the position, which the reference states, so `FindHold` reads only those keys.
 `FindReceivedAt` lost: it decodes the proofs of a whole block, and a hold from a snapshot has none.
 
-**Still open.** A search by a payer's own references decodes every match (`TestKnownIssueSearchDecodesEveryPaymentWithACommonReference`).
+A search by a payer's own references had [the same fault](unknown-return-blocks-instance.md).
 
 **Test.** `TestHoldReferenceDecodesNoOtherPaymentWithItsText`.
