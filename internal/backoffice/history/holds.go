@@ -48,17 +48,17 @@ func (c *changes) addSnapshotHolds(holds []chain.Hold, side client.Side) error {
 }
 
 // findSnapshotHold returns a nil value unless the entry at cursor is a hold from the snapshot.
-func (x *Lookups) findSnapshotHold(cursor client.Cursor) (key, value []byte, err error) {
+func findSnapshotHold(tree *btree.Tree, state *State, cursor client.Cursor) (key, value []byte, err error) {
 	key = appendCursor([]byte{prefixOpening}, cursor)
-	if !x.state.StartsAtGenesis {
-		value, err = x.tree.Get(key)
+	if !state.StartsAtGenesis {
+		value, err = tree.Get(key)
 	}
 	return key, value, err
 }
 
 // loadOpeningEntry returns the entry at cursor, which may be that of a hold from the snapshot.
 func (x *Lookups) loadOpeningEntry(account string, cursor client.Cursor) (_ *Entry, isFromSnapshot bool, err error) {
-	key, value, err := x.findSnapshotHold(cursor)
+	key, value, err := findSnapshotHold(x.tree, &x.state, cursor)
 	if err != nil {
 		return nil, false, err
 	}

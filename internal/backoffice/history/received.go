@@ -204,10 +204,10 @@ func (x *Lookups) FindReceivedWith(reference string, position client.Position) (
 
 // ReadLatestReceived calls onPayment with the payments that have reference, newest first, until it returns false.
 func (x *Lookups) ReadLatestReceived(reference string, onPayment func(*Received) (bool, error)) error {
-	return x.readLatestPayments(buildReferencePrefix(prefixReceived, reference), onPayment)
+	return readLatestPayments(x, buildReferencePrefix(prefixReceived, reference), onPayment)
 }
 
-func (x *Lookups) readLatestPayments(prefix []byte, onPayment func(*Received) (bool, error)) error {
+func readLatestPayments(x *Lookups, prefix []byte, onPayment func(*Received) (bool, error)) error {
 	return x.scanLatest(prefix, func(key, account []byte) (bool, error) {
 		payment, err := x.loadPayment(key, account)
 		if err != nil {

@@ -54,7 +54,7 @@ func (c *changes) retryReturnDecryption(key, account []byte) error {
 // ReadLatestReturns is ReadLatestReceived for the sent and received returns that have reference as their ID, or as the
 // ID, UETR, TxId or EndToEndId of their original.
 func (x *Lookups) ReadLatestReturns(reference string, onReturn func(*Received) (bool, error)) error {
-	return x.readLatestPayments(buildReferencePrefix(prefixReturn, reference), onReturn)
+	return readLatestPayments(x, buildReferencePrefix(prefixReturn, reference), onReturn)
 }
 
 // ReadSentReturns calls onReturn with the firm's own among the last limit returns of ReadLatestReturns. isComplete means

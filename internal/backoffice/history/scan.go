@@ -71,7 +71,7 @@ func (x *Lookups) loadTerms(account string, cursor client.Cursor) (*Entry, error
 
 // loadBareEntry is loadOpeningEntry without the details.
 func (x *Lookups) loadBareEntry(account string, cursor client.Cursor) (*Entry, error) {
-	key, value, err := x.findSnapshotHold(cursor)
+	key, value, err := findSnapshotHold(x.tree, &x.state, cursor)
 	if value == nil && err == nil {
 		value, err = x.tree.Get(buildEntryKey(account, cursor))
 	}
