@@ -49,6 +49,8 @@ const (
 	// burstSeconds of each member's volume are all that is left of its burst, which is otherwise a day's.
 	burstSeconds = 3
 	historyBytes = 128 << 20
+	// rejoinTimeout bounds the time from a wipe until the validator signs again.
+	rejoinTimeout = 5 * time.Minute
 )
 
 // soak is a network under a load that outlasts its retention.
@@ -205,6 +207,20 @@ func (s *soak) exceedVolume(done <-chan struct{}) {
 	}
 }
 
+// wipeValidator restarts the validator that serves the first follower with an empty disk, and waits until it signs.
+func (s *soak) wipeValidator() {
+	validator := s.network.Validators[s.network.FindSponsor(s.followers[0].member.Index)]
+	if !assert.NoError(s.b, errors.Join(validator.Kill(), validator.Wipe(), validator.Start())) {
+		return
+	}
+	start := time.Now()
+	assert.Eventually(s.b, func() bool {
+		report, err := monitor.FetchReport(s.b.Context(), validator.AdminAddress)
+		return err == nil && report.Ready && report.Signing
+	}, rejoinTimeout, 100*time.Millisecond, "%s signs after its wipe", validator.Name)
+	fmt.Printf("wiped=%s rejoin_s=%.1f\n", validator.Name, time.Since(start).Seconds())
+}
+
 // sumFileMegabytes ignores the files that disappear during the walk.
 func sumFileMegabytes(path string) (megabytes int64) {
 	var byteCount int64
@@ -288,7 +304,8 @@ func (s *soak) checkBalances() {
 }
 
 // BenchmarkSoak holds a load while IDs expire, blocks are pruned and indexes follow. Every member's burst is nearly
-// spent, and one member exceeds its volume. It prints latency, memory and disk for each minute.
+// spent, one member exceeds its volume, and one validator loses its disk in the middle of the run. It prints latency,
+// memory and disk for each minute.
 func BenchmarkSoak(b *testing.B) {
 	s, done := startSoak(b), make(chan struct{})
 	var background sync.WaitGroup
@@ -302,6 +319,9 @@ func BenchmarkSoak(b *testing.B) {
 				return
 			case <-ticker.C:
 				s.printMinute(minute)
+			}
+			if minute == max(int(soakDuration.Minutes())/2, 1) {
+				s.wipeValidator()
 			}
 		}
 	})
