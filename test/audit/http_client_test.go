@@ -24,7 +24,11 @@ import (
 	"github.com/wickerline/wickerline/client"
 )
 
-const httpTimeout = 6 * time.Second
+const (
+	httpTimeout = 6 * time.Second
+	// httpIdleTimeout bounds the open files. Each signer would otherwise keep connections to every validator.
+	httpIdleTimeout = 20 * time.Second
+)
 
 // httpClient is one signer's client of the HTTP/JSON API, as docs/reference/api.md describes it. It verifies and
 // records every answer.
@@ -75,6 +79,7 @@ func newHTTPClient(a *audit, config client.Config) *httpClient {
 			return errors.New("server certificate holds no consensus key")
 		},
 	}}
+	transport.IdleConnTimeout = httpIdleTimeout
 	a.t.Cleanup(transport.CloseIdleConnections)
 	return &httpClient{a, key, &http.Client{Transport: transport, Timeout: httpTimeout}}
 }

@@ -67,6 +67,7 @@ const (
 	maxReportedViolations = 8
 	// maxConcurrentChecks bounds the memory of the checks' models.
 	maxConcurrentChecks = 4
+	progressInterval    = 5 * time.Second
 )
 
 // audit is one run.
@@ -242,6 +243,13 @@ func (a *audit) logEvent(format string, arguments ...any) {
 	a.t.Logf("%s %s", formatTime(time.Now()), fmt.Sprintf(format, arguments...))
 }
 
+// logProgress shows how a backlog drains, which the events at the end of an episode do not.
+func (a *audit) logProgress(ctx context.Context) {
+	for sleepFor(ctx, progressInterval) {
+		a.logEvent("height %d, backlog %d", a.getKnownHeight(), a.backlogCount.Load())
+	}
+}
+
 // recordRun plays the load and the faults. It ends with a crash of all validators under load, so that
 // the final reads come from disk.
 func (a *audit) recordRun() {
@@ -274,6 +282,7 @@ func (a *audit) recordRun() {
 	defer func() { stopLoad(); stopReaders(); load.Wait(); readers.Wait(); a.submitters.Wait() }()
 	r := &reader{a}
 	r.startReaders(readerContext, &readers)
+	readers.Go(func() { a.logProgress(readerContext) })
 	loadRandom, faultRandom := a.newRandom(), a.newRandom()
 	load.Go(func() { a.generateLoad(loadContext, loadRandom) })
 	load.Go(func() { a.runSchemeCycles(loadContext, rand.New(rand.NewPCG(*seed, 4))) })
