@@ -20,7 +20,7 @@ type Backlog struct {
 
 // NewBacklog returns a backlog whose caller adds each released batch to pool.
 func NewBacklog(pool *Occupancy) *Backlog {
-	controller := &CreditController{pool: pool, demands: map[string]int{}}
+	controller := &CreditController{pool: pool, demands: map[string]int{}, signerBytes: map[string]int{}}
 	return &Backlog{pool: pool, waiting: New[struct{}](), Controller: controller}
 }
 

@@ -30,8 +30,11 @@ type backloggedOrigin struct {
 	acceptedCount, releasedCount int
 }
 
+// newBackloggedOrigin returns an origin that has seen a height decided, and so has left slow start.
 func newBackloggedOrigin(pool *testPool, signer string) *backloggedOrigin {
-	return &backloggedOrigin{Backlog: NewBacklog(&pool.Occupancy), pool: pool, signer: signer, now: time.Second}
+	origin := &backloggedOrigin{Backlog: NewBacklog(&pool.Occupancy), pool: pool, signer: signer, now: time.Second}
+	origin.Controller.RecordCommit(origin.now, nil, healthyDelay, testNetwork)
+	return origin
 }
 
 // runInterval adds to the pool what the backlog releases in one interval, and returns its bytes.
@@ -84,6 +87,29 @@ func TestOriginsThatCannotSeeEachOtherYetBroadcastOnlyTheTargetTogether(t *testi
 		broadcastBytes += newBackloggedOrigin(New[struct{}](), fmt.Sprint("firm", index)).runInterval(t)
 	}
 	require.Equal(t, baseTargetBlocks*testNetwork.MaxBlockBytes, broadcastBytes)
+}
+
+// Its pool may lack the backlogs that all other origins are broadcasting at the same time.
+func TestCreditGrowsOnlyWithCommitsAfterAStartAStallOrASlowHeight(t *testing.T) {
+	for name, disrupt := range map[string]func(*backloggedOrigin){
+		"start": func(o *backloggedOrigin) { o.Backlog = NewBacklog(&o.pool.Occupancy) },
+		"stall": func(o *backloggedOrigin) {
+			o.runInterval(t)
+			o.now += stallTimeout + chain.IdleBlockIntervalMs*time.Millisecond
+			o.runInterval(t)
+			o.Controller.RecordCommit(o.now, nil, 0, testNetwork)
+		},
+		"slow height": func(o *backloggedOrigin) { o.Controller.RecordCommit(o.now, nil, stallTimeout, testNetwork) },
+	} {
+		origin := newBackloggedOrigin(New[struct{}](), "busy")
+		disrupt(origin)
+		for range 5 {
+			origin.runInterval(t)
+		}
+		require.Equal(t, 40_000, origin.pool.bytes, name)
+		origin.runHeights(t, 1, 40_000, healthyDelay)
+		require.GreaterOrEqual(t, origin.pool.bytes, 120_000, name)
+	}
 }
 
 func TestSignerWithinItsCreditOvertakesABacklogAtTheSameOrigin(t *testing.T) {

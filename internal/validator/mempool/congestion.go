@@ -42,12 +42,27 @@ func (d *congestionDetector) recordDelay(now, delay time.Duration, pendingBytes 
 	}
 	d.baseDelay = min(meanDelay, d.baseDelay+(now-d.sampledAt)/baseDriftDivisor)
 	d.sampledAt = now
-	if d.isCongested = slices.Min(d.samples) > d.baseDelay+maxQueueingDelay; d.isCongested {
+	if d.isCongested = d.getShortestDelay() > d.baseDelay+maxQueueingDelay; d.isCongested {
 		limit := d.limitBytes(pendingBytes)
 		d.maxBytes = max(limit-limit/decreaseDivisor, network.MaxBlockBytes)
 	} else if d.maxBytes += d.maxBytes / (2 * decreaseDivisor); d.maxBytes >= network.GetPoolLimits().SharedBytes {
 		d.maxBytes = 0
 	}
+}
+
+// getShortestDelay returns the least of the recent delays, or 0 without a sample.
+func (d *congestionDetector) getShortestDelay() time.Duration {
+	if len(d.samples) == 0 {
+		return 0
+	}
+	return slices.Min(d.samples)
+}
+
+func (d *congestionDetector) getLongestDelay() time.Duration {
+	if len(d.samples) == 0 {
+		return 0
+	}
+	return slices.Max(d.samples)
 }
 
 func (d *congestionDetector) limitBytes(byteCount int) int {

@@ -24,6 +24,8 @@ const (
 	maxGrowthBytes = 768 << 10
 	// After stallTimeout without a commit of pending batches, every credit is the initial one.
 	stallTimeout = time.Second
+	// For slowStartDuration after a long stall, or a decision that has taken stallTimeout, credits grow only with commits.
+	slowStartDuration = 5 * time.Second
 	// batchWeightBytes stands for the work per batch in the shared rate, so that 9,000 singly signed transfers a second
 	// count as high load. A network that is too busy for more would otherwise never shed its second copies.
 	batchWeightBytes = 384
@@ -60,6 +62,8 @@ type Network struct {
 	LinkDelay       time.Duration
 	Options
 }
+
+func (n Network) getStallTimeout() time.Duration { return stallTimeout + 2*n.MinBlockInterval }
 
 // Credits says how much each signer may have pending during one interval. It is immutable.
 type Credits struct {
@@ -107,7 +111,9 @@ func (c *Credits) GetClientCredit(signer string) int {
 //
 // The target for all pending bytes follows the rate of commits, and shrinks while consensus is congested. Signers share
 // it max-min fairly: the busiest gets all that the others leave. A credit grows only step by step with its use, once
-// per FeedbackDelay, since the pool shows the other origins' batches that much later.
+// per FeedbackDelay, since the pool shows the other origins' batches that much later. Where it may show them later still,
+// the credits are in slow start: each is limited by what the blocks take from its signer, whatever the pool shows.
+// See journal/decisions/consensus/overload.md.
 type CreditController struct {
 	pool       *Occupancy
 	congestion congestionDetector
@@ -116,8 +122,10 @@ type CreditController struct {
 	intervalStart, intervalEnd time.Duration
 	// demands holds the decaying peak of each signer's pending bytes.
 	demands map[string]int
-	// linkBytes holds what each signer has committed, with time constant Network.LinkDelay. It is nil if that is 0.
-	linkBytes map[string]int
+	// signerBytes holds what each signer has committed, and decays with the time that a height takes.
+	signerBytes    map[string]int
+	slowStartUntil time.Duration
+	wasLinkNeeded  bool
 	// committedBytes and sharedBytes decay with time constant targetHorizon.
 	committedBytes, sharedBytes int
 	// progressAt is the time of the last commit, or the last time at which nothing was pending.
@@ -143,9 +151,7 @@ func (c *CreditController) RecordCommit(
 	var totalBytes, largestBytes int
 	for _, batch := range batches {
 		c.committedBytes += len(batch.Encoded)
-		if c.linkBytes != nil {
-			c.linkBytes[batch.Signer] += len(batch.Encoded)
-		}
+		c.signerBytes[batch.Signer] += len(batch.Encoded)
 		totalBytes += len(batch.Encoded) + batchWeightBytes
 		bytesBySigner[batch.Signer] += len(batch.Encoded) + batchWeightBytes
 		largestBytes = max(largestBytes, bytesBySigner[batch.Signer])
@@ -196,10 +202,13 @@ func (c *CreditController) updateCredits(now time.Duration, network Network) *Cr
 		initialBytes: min(baseBytes/network.ValidatorCount, maxInitialBytes),
 	}
 	// A batch waits for the heights in flight, and then for its own.
-	credits.ExpectedLatency = 2 * slices.Max(append([]time.Duration{now - c.progressAt}, c.congestion.samples...))
-	credits.isStalled = now >= c.progressAt+stallTimeout+2*network.MinBlockInterval+network.LinkDelay
+	credits.ExpectedLatency = 2 * max(now-c.progressAt, c.congestion.getLongestDelay(), network.LinkDelay)
+	credits.isStalled = now >= c.progressAt+network.getStallTimeout()+network.LinkDelay
 	credits.bySigner = c.shareTarget(credits)
-	c.adaptToLink(credits, elapsed, network)
+	if network.LinkWindowBytes > 0 {
+		credits.BatchGap = linkBatchGap
+	}
+	c.applySlowStart(now, elapsed, credits, network)
 	decayBytes(c.demands, math.Exp2(-elapsed.Seconds()/targetHorizon.Seconds()))
 	c.credits.Store(credits)
 	return credits
@@ -212,23 +221,26 @@ func decayBytes(bySigner map[string]int, remainingShare float64) {
 	maps.DeleteFunc(bySigner, func(_ string, byteCount int) bool { return byteCount == 0 })
 }
 
-// adaptToLink limits each credit, while the quorum needs a slow link, by what the blocks take from its signer. The rest
-// of the load waits in the clients, where it does not expire. The slow site's pool lacks the others' backlog, so a
-// share of the target would let its largest firm fill the links.
-func (c *CreditController) adaptToLink(credits *Credits, elapsed time.Duration, network Network) {
-	if network.LinkWindowBytes == 0 {
-		c.linkBytes = nil
-		return
+// applySlowStart limits each credit by what the blocks take from its signer, while the pool may lack the other origins'
+// batches. The rest of the load waits in the clients, where it does not expire.
+func (c *CreditController) applySlowStart(now, elapsed time.Duration, credits *Credits, network Network) {
+	timeout, isLinkNeeded := network.getStallTimeout(), network.LinkWindowBytes > 0
+	// While the pending batches wait for their quotas, only idle blocks commit.
+	hasStopped := now >= c.progressAt+timeout+chain.IdleBlockIntervalMs*time.Millisecond
+	if hasStopped || c.congestion.getLongestDelay() >= timeout {
+		c.slowStartUntil = now + slowStartDuration
 	}
-	if c.linkBytes == nil {
-		c.linkBytes = map[string]int{}
+	if isLinkNeeded && !c.wasLinkNeeded {
+		clear(c.signerBytes) // They were committed over fast links.
 	}
-	credits.ExpectedLatency = max(credits.ExpectedLatency, 2*network.LinkDelay)
-	credits.BatchGap = linkBatchGap
-	for signer, byteCount := range credits.bySigner {
-		credits.bySigner[signer] = min(byteCount, credits.initialBytes+2*c.linkBytes[signer])
+	c.wasLinkNeeded = isLinkNeeded
+	if hasJustStarted := len(c.congestion.samples) == 0; hasJustStarted || isLinkNeeded || now < c.slowStartUntil {
+		for signer, byteCount := range credits.bySigner {
+			credits.bySigner[signer] = min(byteCount, credits.initialBytes+2*c.signerBytes[signer])
+		}
 	}
-	decayBytes(c.linkBytes, math.Exp(-elapsed.Seconds()/network.LinkDelay.Seconds()))
+	heightTime := cmp.Or(network.LinkDelay, max(timeout, c.congestion.getShortestDelay()))
+	decayBytes(c.signerBytes, math.Exp(-elapsed.Seconds()/heightTime.Seconds()))
 }
 
 func (c *CreditController) computeBatchGap(unitBatchGap time.Duration) time.Duration {
