@@ -70,13 +70,16 @@ func (t *Table) IsCutOff(view component.View) bool {
 		return false
 	}
 	return slices.ContainsFunc(t.listKnownEpochs(view), func(epoch *chain.Epoch) bool {
-		var stake uint64
+		unheardStake := epoch.GetTotalStake()
 		for _, validator := range epoch.Validators {
-			if !t.isHeard(view, validator.Name) {
-				stake += validator.Stake
+			if t.isHeard(view, validator.Name) {
+				unheardStake -= validator.Stake
+			}
+			if !epoch.IsQuorum(unheardStake) {
+				return false
 			}
 		}
-		return epoch.IsQuorum(stake)
+		return true
 	})
 }
 
