@@ -32,7 +32,9 @@ func (l *Log) StartExecution(parent *ledger.Execution, input ledger.Input) *Exec
 		result, err := l.Ledger.Execute(parent, input)
 		return func(view component.View) {
 			l.isExecuting = false
-			l.ExecutionTimes.recordExecution(input.Batches, view.Now-job.StartedAt)
+			if isSlow := l.ExecutionTimes.recordExecution(input.Batches, view.Now-job.StartedAt); isSlow {
+				l.env.RecordSlowExecution(view.Now)
+			}
 			job.IsDone, job.Result, job.Err = true, result, err
 		}
 	})

@@ -16,6 +16,8 @@ const (
 	// Below minSampleBytes the fixed costs of a block dominate its time.
 	minSampleBytes       = 16 << 10
 	maxExecutionEstimate = 2 * time.Second
+	// slowSecondsPerByte is about 15 times the usual cost. It also sets the limit before the first sample.
+	slowSecondsPerByte = 150e-9
 )
 
 // ExecutionTimes estimates how long this validator takes to execute a block, with the wait for a processor.
@@ -24,15 +26,18 @@ type ExecutionTimes struct {
 	latestDuration time.Duration
 }
 
-func (e *ExecutionTimes) recordExecution(batches []*chain.Batch, duration time.Duration) {
+// recordExecution reports whether batches are a sample, and every recent sample exceeds slowSecondsPerByte.
+func (e *ExecutionTimes) recordExecution(batches []*chain.Batch, duration time.Duration) (isSlow bool) {
 	e.latestDuration = duration
 	byteCount := 0
 	for _, batch := range batches {
 		byteCount += len(batch.Encoded)
 	}
-	if byteCount >= minSampleBytes {
-		e.secondsPerByte = recent.Append(e.secondsPerByte, duration.Seconds()/float64(byteCount), limitSampleCount)
+	if byteCount < minSampleBytes {
+		return false
 	}
+	e.secondsPerByte = recent.Append(e.secondsPerByte, duration.Seconds()/float64(byteCount), limitSampleCount)
+	return slices.Min(e.secondsPerByte) > slowSecondsPerByte
 }
 
 // EstimateDuration returns the time for a block with byteCount bytes of batches, or 0 without a sample.
@@ -47,10 +52,11 @@ func (e *ExecutionTimes) EstimateDuration(byteCount int) time.Duration {
 
 // LimitBytes lowers maxBytes to the size of a block that executes within duration, but keeps space for any one batch.
 func (e *ExecutionTimes) LimitBytes(maxBytes int, duration time.Duration) int {
-	if len(e.secondsPerByte) == 0 {
-		return maxBytes
+	fastest := slowSecondsPerByte
+	if len(e.secondsPerByte) > 0 {
+		fastest = slices.Min(e.secondsPerByte)
 	}
-	if fastest := slices.Min(e.secondsPerByte); fastest*float64(maxBytes) > duration.Seconds() {
+	if fastest*float64(maxBytes) > duration.Seconds() {
 		return min(maxBytes, max(chain.MaxBatchBytes, int(duration.Seconds()/fastest)))
 	}
 	return maxBytes

@@ -16,6 +16,10 @@ const (
 	// to a third in about schedulingDecayTime.
 	maxSchedulingDelay  = 200 * time.Millisecond
 	schedulingDecayTime = 3 * time.Second
+	// Delays up to minOverloadDelay are no sign of an overload.
+	minOverloadDelay = 20 * time.Millisecond
+	// overloadDuration exceeds the time between two executions in an overload.
+	overloadDuration = 8 * time.Second
 )
 
 // latenessEstimate is the one estimate of how much longer than propagation the network's work takes. Each timer that
@@ -26,7 +30,19 @@ type latenessEstimate struct {
 	// schedulingDelay is the decaying peak of how late this validator has met its own deadlines.
 	schedulingDelay time.Duration
 	sampledAt       time.Duration
+	overloadedUntil time.Duration
 }
+
+// RecordSlowExecution starts or prolongs an overload if this validator's timers are late too. Any member can make blocks
+// costly, and any pause makes a timer late.
+func (e *latenessEstimate) RecordSlowExecution(now time.Duration) {
+	if e.schedulingDelay > minOverloadDelay {
+		e.overloadedUntil = now + overloadDuration
+	}
+}
+
+// IsOverloaded reports whether this validator lacks processor time. A late probe then says nothing about a link.
+func (e *latenessEstimate) IsOverloaded(now time.Duration) bool { return now < e.overloadedUntil }
 
 // RecordProposalLateness takes the time by which a valid proposal has followed its expected arrival.
 func (e *latenessEstimate) RecordProposalLateness(lateness time.Duration) {

@@ -41,7 +41,7 @@ func (s progressSample) getLag() uint64 { return max(s.networkHeight, s.height) 
 // SlowLinks finds the sites whose links do not carry the chain, whatever their round trips.
 //
 // A validator declares its links slow if it falls behind, or the chain stops, while most of them are congested. One that
-// catches up gains on the chain, an overloaded one has a margin above its links' delays, and a cut link has no queue. A
+// catches up gains on the chain, an overloaded one knows that from its executions, and a cut link has no queue. A
 // site is slow while all its members declare that, so a false declaration has no effect on an honest validator.
 type SlowLinks struct {
 	table                   *Table
@@ -101,7 +101,9 @@ func (s *SlowLinks) updateDeclaration(view component.View) {
 	case t.self == component.NoValidator || view.Fence > view.Height || view.IsSuspended || view.Now < s.trialUntil:
 		s.isDeclared = false
 	case s.areLinksCongested(view.Now):
-		s.isDeclared = s.isDeclared || isLagging || isOverdue || wasSlow
+		// One overloaded member must not keep its site from being slow.
+		isPlausible := !t.env.IsOverloaded(view.Now) || s.hasNeighborDeclared()
+		s.isDeclared = s.isDeclared || isPlausible && (isLagging || isOverdue || wasSlow)
 	case !s.isDeclared || isLagging || view.Height == earlier.height:
 	case !wasSlow:
 		s.isDeclared = false
@@ -114,13 +116,17 @@ func (s *SlowLinks) updateDeclaration(view component.View) {
 // areLinksCongested takes a neighbor's word that the links are not cut, since lost packets can block all connections of
 // one validator for seconds.
 func (s *SlowLinks) areLinksCongested(now time.Duration) bool {
-	t := s.table
-	margin := t.GetMargin()
-	hasNeighborDeclared := slices.ContainsFunc(t.epoch.GetSiteMembers(t.site), func(index int) bool {
-		return t.members[index] != nil && t.members[index].declaration.isReceived
-	})
-	return t.matchesMostLinks(func(l *link) bool {
+	margin := s.table.GetMargin()
+	hasNeighborDeclared := s.hasNeighborDeclared()
+	return s.table.matchesMostLinks(func(l *link) bool {
 		return l.isCongested(now, margin) || hasNeighborDeclared && l.findLateSample(margin) != nil
+	})
+}
+
+func (s *SlowLinks) hasNeighborDeclared() bool {
+	t := s.table
+	return slices.ContainsFunc(t.epoch.GetSiteMembers(t.site), func(index int) bool {
+		return t.members[index] != nil && t.members[index].declaration.isReceived
 	})
 }
 

@@ -121,6 +121,9 @@ func (t *Throttle) listSlowSites(view component.View, failedSites chain.Bitmap) 
 		slowSites.Set(mesh.site)
 		isPlausible = isPlausible && mesh.Links.areOtherSitesConnected() || t.table.IsFarBehind(view)
 	}
+	if t.table.env.IsOverloaded(view.Now) && !slices.Equal(failedSites, t.table.declaredLinks) {
+		isPlausible = false
+	}
 	if !t.isMinority(slowSites) || !isPlausible && !slices.Equal(slowSites, mesh.slowSites) {
 		return nil
 	}

@@ -11,8 +11,9 @@ import (
 	"github.com/wickerline/wickerline/internal/validator/monotonic"
 )
 
-// maxExecutionTime limits a block where processors are overloaded. A full block usually takes a twentieth of that.
-const maxExecutionTime = 400 * time.Millisecond
+// maxExecutionTime limits a block where processors are overloaded. A full block usually takes a twentieth of that. After
+// round 0 the limit is maxRetryExecutionTime: such heights overlap little, and each failed round wastes an execution.
+const maxExecutionTime, maxRetryExecutionTime = 400 * time.Millisecond, 100 * time.Millisecond
 
 // draft is a block that this validator has selected, and is executing. Its header lacks the parent and the results.
 type draft struct {
@@ -68,8 +69,12 @@ func (p *proposer) startDraftIfDue(
 		p.env.RecordFailure(fmt.Errorf("select the batches of block %d: %w", state.height, err))
 		return nil
 	}
+	executionTime := maxExecutionTime
+	if state.machine.GetRound() > 0 {
+		executionTime = maxRetryExecutionTime
+	}
 	maxBytes := p.log.ExecutionTimes.LimitBytes(state.epoch.Parameters.MaxBlockBytes-blockOverheadBytes,
-		max(maxExecutionTime, getMinBlockInterval(state.epoch.Parameters)))
+		max(executionTime, getMinBlockInterval(state.epoch.Parameters)))
 	input.Batches = p.pool.SelectBatches(view, state.height, maxBytes, eligibility, func(batch *chain.Batch) bool {
 		return selection.Add(batch, false) == nil
 	})

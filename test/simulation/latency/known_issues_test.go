@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wickerline/wickerline/internal/testbed/workload"
+	"github.com/wickerline/wickerline/internal/validator/event"
 )
 
 // The transfers are sampled, so the limits in bytes hardly bound a block. Expected: with a third less processor time, the
@@ -18,6 +19,12 @@ func TestKnownIssueChainCollapsesWhenProcessorTimeIsShort(t *testing.T) {
 	options.CostFactor = 30
 	overloaded := runAtDesignRate(t, options)
 	require.Less(t, 4*overloaded.HeightCount, saturated.HeightCount)
+}
+
+// The site's validators answer probes late. Expected: no site counts as slow, since no link is.
+func TestKnownIssueSiteOfOverloadedValidatorsIsTakenForSlow(t *testing.T) {
+	options := newFaultOptions(t, 8*time.Second, "1000,slow,firm-000,1\n1000,slow,firm-006,1\n")
+	require.Positive(t, runOneSeed(t, options).CountEvents(event.SiteStateChanged{}))
 }
 
 // Expected: the blocks after a failed round drain the backlog, so no transfer waits much longer than the longest gap

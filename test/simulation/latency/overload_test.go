@@ -9,6 +9,7 @@ import (
 
 	"github.com/wickerline/wickerline/internal/testbed/sim"
 	"github.com/wickerline/wickerline/internal/testbed/workload"
+	"github.com/wickerline/wickerline/internal/validator/event"
 )
 
 const designRate = 4000
@@ -52,6 +53,55 @@ func TestBatchChecksDelayNoVotesUnderAHeavyOverload(t *testing.T) {
 	result := runUnsampled(t, newSlowProcessorOptions(t, 45))
 	require.Zero(t, result.Covered.PendingCount)
 	require.Less(t, result.MaxCommitGap, 4*time.Second)
+}
+
+// The processors execute about 3,100 of the 4,000 transfers a second, and then half as many.
+func TestThroughputFollowsTheProcessorTimeInAnOverload(t *testing.T) {
+	const onsetSeconds = 12
+	options := newSlowProcessorOptions(t, 0)
+	options.Scenario.Duration = 30 * time.Second
+	countOperations := func(costFactor float64) (operationCount int) {
+		options.CostFactor = costFactor
+		result := runUnsampled(t, options)
+		require.Zero(t, result.CountEvents(event.SlowLinksDeclared{})+result.CountEvents(event.SiteStateChanged{}))
+		for _, second := range result.Timeline[onsetSeconds:] {
+			operationCount += second.OperationCount
+		}
+		t.Logf("cost factor %v: %d operations", costFactor, operationCount)
+		return operationCount
+	}
+	require.Greater(t, countOperations(90), countOperations(45)/2*3/4)
+}
+
+// The heights below the fence overlap little. A third of the validators return, and two are killed again three times.
+func TestOverloadedValidatorsPassTheirFenceInSmallBlocks(t *testing.T) {
+	options := newFaultOptions(t, 30*time.Second, `1000,kill,firm-000,
+1000,kill,firm-007,
+1000,pause,firm-008,
+1000,pause,firm-011,
+13000,resume,firm-008,
+13000,resume,firm-011,
+13000,start,firm-000,
+13000,start,firm-007,
+14000,kill,firm-007,
+14000,kill,firm-010,
+15800,start,firm-007,
+15900,start,firm-010,
+18300,kill,firm-002,
+18300,kill,firm-003,
+19600,start,firm-003,
+19900,start,firm-002,
+22600,kill,firm-007,
+22600,kill,firm-010,
+23200,start,firm-007,
+24100,start,firm-010,
+`)
+	options.CostFactor = 36
+	options.SampleRate = 0
+	options.Scenario.Rate = 3000
+	result := runOneSeed(t, options)
+	t.Logf("recovery %v", result.MaxRecovery)
+	require.Less(t, result.MaxRecovery, 12*time.Second)
 }
 
 // The transfers are sampled, so the limits in bytes hardly bound a block.
