@@ -154,7 +154,7 @@ func (r *Receiver) HandleBatches(
 }
 
 func (r *Receiver) scheduleMessage(now time.Duration, message *queuedMessage) {
-	dueAt, isHighLoad := now+r.env.GetCoalescingDelay(), r.pool.IsHighLoad()
+	dueAt, isHighLoad := now, r.pool.IsHighLoad()
 	if isHighLoad {
 		dueAt += gatherDelay
 	} else if message.request == nil && !message.isDeferred && r.queuedCount < verifyBatchCount {

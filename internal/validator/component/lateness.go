@@ -60,12 +60,6 @@ func (e *latenessEstimate) recordSchedulingDelay(now, delay time.Duration) {
 // GetPeakSchedulingDelay returns the part of the lateness that no peer can influence.
 func (e *latenessEstimate) GetPeakSchedulingDelay() time.Duration { return e.schedulingDelay }
 
-// GetCoalescingDelay returns how much longer routine inputs should wait, so that they share their fixed costs. It is
-// negligible unless both this validator and the network are late, as when processors are overloaded.
-func (e *latenessEstimate) GetCoalescingDelay() time.Duration {
-	return max(min(e.schedulingDelay, e.usualLateness)-minOverloadDelay, 0) / 2
-}
-
 // GetLateness returns the time to add to a timeout. It is twice the measured one, to cover the slower messages too.
 func (e *latenessEstimate) GetLateness() time.Duration {
 	return min(2*(e.usualLateness+e.schedulingDelay), maxLateness)

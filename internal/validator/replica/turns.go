@@ -34,7 +34,7 @@ func (t *turnPacer) recordMessage(message wire.Message) {
 // runIfDue calls turn now, or asks for an Advance at which it will.
 func (t *turnPacer) runIfDue(env *component.Environment, now time.Duration, meshRevision uint64, turn func()) {
 	if t.hasUrgentInput || meshRevision != t.meshRevision ||
-		env.HasReached(now, min(t.deadline, t.lastTurnAt+maxTurnDelay+env.GetCoalescingDelay())) {
+		env.HasReached(now, min(t.deadline, t.lastTurnAt+maxTurnDelay)) {
 		*t = turnPacer{lastTurnAt: now, meshRevision: meshRevision}
 		t.deadline = env.CaptureDeadline(turn)
 	}
