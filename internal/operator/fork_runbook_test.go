@@ -186,10 +186,7 @@ func TestKnownIssueOrphanedValidatorsRefuseTheObserverWithTheKeptBlocks(t *testi
 
 func TestNetworkWhoseForkRelease030HasResolvedUpgrades(t *testing.T) {
 	t.Parallel()
-	current, released := devnettest.BuildBinary(t), devnettest.FindReleaseBinary("0.3.0")
-	if released == "" {
-		t.Skip("$WICKERLINE_RELEASES_DIRECTORY is not set")
-	}
+	current, released := devnettest.BuildBinary(t), devnettest.FindReleaseBinary(t, "0.3.0")
 	directory := filepath.Join(t.TempDir(), "network")
 	_, err := devnettest.RunProgram(t, released, "devnet", "generate", "--directory", directory, "--first-port", "0")
 	require.NoError(t, err)

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"encoding/hex"
 	"errors"
@@ -28,9 +27,8 @@ const (
 	maxConcurrentConfirmations = 16
 )
 
-// Without the previous release, the current program replaces it. The chain starts with protocol 5 regardless.
 func TestLiveUpgradeFromProtocolV5KeepsThePromises(t *testing.T) {
-	setFlag(t, "previous-binary", cmp.Or(devnettest.FindReleaseBinary("0.4.0"), devnettest.BuildBinary(t)))
+	setFlag(t, "previous-binary", devnettest.FindReleaseBinary(t, "0.4.0"))
 	setFlag(t, "script", "upgrade-some,kill,downgrade,upgrade,admit,pause+kill,activate+pause,kill")
 	runAudit(t)
 }

@@ -4,5 +4,5 @@
 //
 //	go test ./test/compatibility -run GenerateFixtures -generate v6
 //
-// The upgrade tests also run the earlier releases, if $WICKERLINE_RELEASES_DIRECTORY holds their programs.
+// The upgrade tests also run the earlier releases, whose programs $WICKERLINE_RELEASES_DIRECTORY must hold.
 package compatibility

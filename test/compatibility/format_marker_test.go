@@ -37,7 +37,7 @@ func requireEarlierReleasesRefuse(t *testing.T, validator *devnet.Validator, ear
 	require.NoError(t, os.RemoveAll(filepath.Join(dataDirectory, "ledger", "checkpoint")))
 	expectedFiles := readBlockFiles(t, validator)
 	for _, release := range earlier {
-		_, err := devnettest.RunProgram(t, devnettest.FindReleaseBinary(release), "node", "--home", validator.Directory)
+		_, err := devnettest.RunProgram(t, devnettest.FindReleaseBinary(t, release), "node", "--home", validator.Directory)
 		// Release 0.1.0 fails at the signing log first.
 		require.Regexp(t, `format-\d-needs-a-release-after-|signing record kind \d is unknown`, err, release)
 		require.True(t, maps.Equal(expectedFiles, readBlockFiles(t, validator)), "%s has changed the log", release)

@@ -73,13 +73,8 @@ func TestClientsAndFilesOfProtocolV1OutlastEveryUpgrade(t *testing.T) {
 	u.waitForBalance(u.current, "account", "show", "firm-000/EUR")
 }
 
-// findRelease skips the test if the earlier releases have not been built.
 func findRelease(t *testing.T, release string) program {
-	path := devnettest.FindReleaseBinary(release)
-	if path == "" {
-		t.Skipf("no program of release %s; see scripts/build-previous-release", release)
-	}
-	return program{t, path}
+	return program{t, devnettest.FindReleaseBinary(t, release)}
 }
 
 // startUpgrade starts a network that release has generated.

@@ -35,6 +35,34 @@ func TestRelayedForgeriesAreCheckedOnlyWithinTheSendersBudget(t *testing.T) {
 	require.Equal(t, verifyGroupSize, verifier.checkCount)
 }
 
+// The signature is checked before the quota, so only the sender's budget of wasted work bounds these checks.
+func TestRelayedBatchesBeyondTheirQuotaAreCheckedOnlyWithinTheSendersBudget(t *testing.T) {
+	const duration, step = 4 * time.Second, 100 * time.Millisecond
+	f := newFixture(t)
+	for _, batch := range f.buildCancelBatches(t, 2*countPayableCancels()) {
+		if f.pool.isWithinQuota(batch) {
+			require.NotNil(t, f.pool.addBatch(f.View, batch, true, false))
+		}
+	}
+	pooledCount := f.countPooled()
+	batches := make([]*chain.Batch, 2*maxPeerWork/batchWork)
+	for index := range batches {
+		batches[index] = f.signCancel(t, fmt.Sprint(index))
+	}
+	verifier := &countingVerifier{Verifier: acceptingVerifier{}}
+	f.Env.Verifier = verifier
+	for range duration / step {
+		f.View.Now += step
+		for range 10 {
+			require.Empty(t, f.relayBatches(wire.NewBatches(batches)))
+		}
+	}
+	require.Equal(t, pooledCount, f.countPooled())
+	checkTime := time.Duration(verifier.checkCount) * estimateWork(batches[0].Encoded)
+	require.Greater(t, checkTime, duration/8)
+	require.Less(t, checkTime, (duration+wasteBurst+step)/4)
+}
+
 func TestForgerCannotHideAnotherPeersCopyOfABatch(t *testing.T) {
 	f := newFixture(t)
 	valid := f.SignBatch(1, "valid")

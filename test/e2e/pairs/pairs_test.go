@@ -288,9 +288,7 @@ func runPairs(t *testing.T, s scenario, pairs []pair, typeScriptModule string, r
 	program := cmp.Or(*programFlag, devnettest.BuildBinary(t))
 	firstProgram := program
 	if s.firstRelease != "" {
-		if firstProgram = devnettest.FindReleaseBinary(s.firstRelease); firstProgram == "" {
-			t.Skip("WICKERLINE_RELEASES_DIRECTORY is not set")
-		}
+		firstProgram = devnettest.FindReleaseBinary(t, s.firstRelease)
 	}
 	f := startFirm(t, s, pairs)
 	f.typeScriptModule = typeScriptModule

@@ -73,10 +73,7 @@ func TestStandbyWithoutDataEndsAStall(t *testing.T) {
 
 func TestValidatorAndSignerWorkWithRelease040(t *testing.T) {
 	t.Parallel()
-	released := devnettest.FindReleaseBinary("0.4.0")
-	if released == "" {
-		t.Skip("$WICKERLINE_RELEASES_DIRECTORY is not set")
-	}
+	released := devnettest.FindReleaseBinary(t, "0.4.0")
 	parameters := chain.GetDefaultParameters()
 	parameters.ProtocolVersion = chain.ProtocolV5
 	network := devnettest.Create(t, devnet.Options{HasRemoteSigners: true, CandidateCount: 1, Parameters: parameters})

@@ -4,10 +4,10 @@ package iso20022test
 import (
 	"bytes"
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -54,33 +54,43 @@ func FormatXML(element chain.Element) string {
 		element.Name + ">"
 }
 
-func locateSchema(messageName string) (path string, err error) {
-	path = filepath.Join(os.Getenv("WICKERLINE_ISO20022_DIRECTORY"), "xsd", messageName+".xsd")
-	if _, err := os.Stat(path); err != nil {
-		return "", fmt.Errorf("WICKERLINE_ISO20022_DIRECTORY does not name a directory with xsd/%s.xsd", messageName)
+// optionalSchemas names the messages whose schema may be missing from $WICKERLINE_ISO20022_DIRECTORY, since CI has none.
+var optionalSchemas = []string{"camt.053.001.02", "camt.054.001.08", "pacs.004.001.09"}
+
+// locateSchema returns an error if $WICKERLINE_ISO20022_DIRECTORY is not set or lacks an optional schema. If it lacks
+// another one, the test fails.
+func locateSchema(t *testing.T, messageName string) (path string, err error) {
+	t.Helper()
+	directory := os.Getenv("WICKERLINE_ISO20022_DIRECTORY")
+	if directory == "" {
+		return "", errors.New("WICKERLINE_ISO20022_DIRECTORY is not set")
 	}
-	return path, nil
+	path = filepath.Join(directory, "xsd", messageName+".xsd")
+	if _, err = os.Stat(path); !slices.Contains(optionalSchemas, messageName) {
+		require.NoError(t, err, "WICKERLINE_ISO20022_DIRECTORY lacks the schema of %s", messageName)
+	}
+	return path, err
 }
 
 // FindSchema returns the path of the schema of messageName, or skips the test. The schemas are not redistributed.
 func FindSchema(t *testing.T, messageName string) string {
-	path, err := locateSchema(messageName)
+	t.Helper()
+	path, err := locateSchema(t, messageName)
 	if err != nil {
 		t.Skip(err)
 	}
 	return path
 }
 
-// CheckSchema validates document. Without xmllint or the schema it logs that, and the test continues.
+// CheckSchema validates document with xmllint. If locateSchema returns an error, it logs that and the test continues.
 func CheckSchema(t *testing.T, messageName string, document []byte) {
 	t.Helper()
-	path, schemaErr := locateSchema(messageName)
-	program, programErr := exec.LookPath("xmllint")
-	if err := errors.Join(schemaErr, programErr); err != nil {
+	path, err := locateSchema(t, messageName)
+	if err != nil {
 		t.Logf("skipping the schema check of %s: %v", messageName, err)
 		return
 	}
-	command := exec.Command(program, "--noout", "--nonet", "--schema", path, "-")
+	command := exec.Command("xmllint", "--noout", "--nonet", "--schema", path, "-")
 	command.Stdin = bytes.NewReader(document)
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s: %s", messageName, output)

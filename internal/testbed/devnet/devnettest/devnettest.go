@@ -54,13 +54,19 @@ func BuildBinary(t testing.TB) string {
 }
 
 // FindReleaseBinary returns the path of the program that "scripts/build-previous-release --all" builds for release,
-// such as "0.3.0". It returns "" if $WICKERLINE_RELEASES_DIRECTORY is not set.
-func FindReleaseBinary(release string) string {
+// such as "0.3.0". Without it the test fails, unless $WICKERLINE_RELEASES_DIRECTORY is "none", which skips the test.
+func FindReleaseBinary(t testing.TB, release string) string {
+	t.Helper()
+	testtier.SkipIfQuick(t, "the test runs an earlier release")
 	directory := os.Getenv("WICKERLINE_RELEASES_DIRECTORY")
-	if directory == "" {
-		return ""
+	if directory == "none" {
+		t.Skipf("the test runs release %s, and $WICKERLINE_RELEASES_DIRECTORY is none", release)
 	}
-	return filepath.Join(directory, "wickerline-"+release)
+	require.NotEmpty(t, directory, `the test runs release %s: set $WICKERLINE_RELEASES_DIRECTORY to the output of `+
+		`"scripts/build-previous-release --all", or to "none" to skip it`, release)
+	path := filepath.Join(directory, "wickerline-"+release)
+	require.FileExists(t, path)
+	return path
 }
 
 // Create generates a network, by default of four validators, without starting it. It skips the test if
