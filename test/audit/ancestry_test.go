@@ -9,6 +9,10 @@ import (
 	"math/rand/v2"
 	"slices"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wickerline/wickerline/internal/testbed/devnet"
 )
 
 // This file has the ancestry proofs of docs/reference/formats.md, and the record proofs of state-formats.md that they
@@ -159,16 +163,41 @@ func (c *httpClient) readAncestryProof(ctx context.Context, validator int, h hea
 		_ = c.recordInvalid(validator, fmt.Errorf("ancestry proof of block %d: %w", h.Height, err))
 		return nil, mountainRange{}
 	}
+	for index := range expectedCount {
+		if hash(answer.Window[index*sha256.Size:]) == (hash{}) {
+			c.update(func(r *record) {
+				r.WindowGaps[validator] = max(r.WindowGaps[validator], m.firstHeight+uint64(firstIndex+index))
+			})
+		}
+	}
 	// One hash of the window keeps the record small. checkAgreement compares it with the chain.
 	if expectedCount > 0 {
 		index := int(binary.BigEndian.Uint16(h.Hash[:])) % expectedCount
-		// A validator states no hash that it has yet to backfill.
 		if stated := hash(answer.Window[index*sha256.Size:]); stated != (hash{}) {
 			c.update(func(r *record) { r.MountainRangeProofCount++ })
 			c.addSighting("ancestry window by "+describeRoute(validator), m.firstHeight+uint64(firstIndex+index), stated)
 		}
 	}
 	return answer.Certificate, m
+}
+
+// recordSnapshots reads the heights of the snapshots that v has begun to install from its log.
+func (a *audit) recordSnapshots(v *devnet.Validator) {
+	installations, err := readLogLines(v.GetLogPath(), "snapshot installation started", v.Index, sourceLog)
+	require.NoError(a.t, err)
+	for _, installation := range installations {
+		a.record.SkippedHeights[v.Index] = max(a.record.SkippedHeights[v.Index], installation.Height)
+	}
+}
+
+// checkAncestryWindows admits a zero hash only for a block that its validator may have yet to backfill.
+func checkAncestryWindows(r *record, report reporter) {
+	for validator, height := range r.WindowGaps {
+		if height > r.SkippedHeights[validator] {
+			report("validator %d stated no hash of block %d, and has skipped no block above %d",
+				validator, height, r.SkippedHeights[validator])
+		}
+	}
 }
 
 // convertToVersion2 replaces the certificate of a verified receipt by the validator's ancestry proof.

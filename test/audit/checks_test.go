@@ -41,6 +41,7 @@ var allChecks = map[string]func(*record, reporter){
 	"gateway results follow from the chain":      checkGatewayResults,
 	"gateway payments end":                       checkGatewayProgress,
 	"an honest firm is included":                 checkInclusion,
+	"ancestry windows are complete":              checkAncestryWindows,
 	"no validator crashes":                       checkCrashes,
 	"the record is complete":                     checkCompleteness,
 }
@@ -313,8 +314,11 @@ func checkProgress(r *record, report reporter) {
 				recovery.Episode, recovery.ToReceipt, recovery.ToRejoin, recovery.Detail)
 		}
 	}
+	hasFlooded := map[string]bool{}
 	for _, s := range r.Submissions {
-		if s.Failure != "" {
+		hasFlooded[s.Operation.Signer] = hasFlooded[s.Operation.Signer] || s.IsFlood
+		// Only a flood uses up a volume. The refused ID still needs a definite answer.
+		if isTemporary := s.IsAtVolume && hasFlooded[s.Operation.Signer]; s.Failure != "" && !isTemporary {
 			report("%s refused %v permanently: %s", s.Via, s.Operation.getKey(), s.Failure)
 		}
 	}
@@ -335,13 +339,13 @@ func checkOutcomes(r *record, report reporter) {
 		s.Operation.CheckedThroughMs = 0 // The SDK may set it.
 		isSubmitted[s.Operation] = true
 	}
-	model := newLedgerModel(r)
+	model, requests := newLedgerModel(r), indexHubRequests(r)
 	for _, b := range r.Chain {
 		for index, expected := range model.executeBlock(b) {
 			o := b.Operations[index]
 			o.CheckedThroughMs = 0
 			o.Alias = ""
-			if !isSubmitted[o] && !isFromGateway(r, o) {
+			if !isSubmitted[o] && (!isFromGateway(r, o) || !requests.isRequested(o)) {
 				report("block %d holds %v, which no client submitted", b.Height, o)
 			}
 			if expected != b.Results[index] {

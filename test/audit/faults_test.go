@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"math/rand/v2"
 	"net"
 	"os"
@@ -292,7 +293,10 @@ func (i *injection) damageValidator(v *devnet.Validator) {
 	parent := parents[i.random.IntN(len(parents))]
 	paths = slices.DeleteFunc(paths, func(path string) bool { return filepath.Dir(path) != parent })
 	assert.NoError(i.t, i.damageFile(paths[i.random.IntN(len(paths))]))
-	i.update(func(*record) { i.isDamaged[v.Index] = true })
+	i.update(func(r *record) {
+		i.isDamaged[v.Index] = true
+		r.SkippedHeights[v.Index] = math.MaxUint64
+	})
 	i.startValidator(v, false)
 }
 

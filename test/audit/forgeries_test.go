@@ -3,6 +3,7 @@ package audit
 import (
 	"maps"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -127,6 +128,10 @@ var allForgeries = []forgery{
 	{"late receipt", "progress after healing", func(r *record) { r.Recoveries[0].ToReceipt = receiptLimit + 1 }},
 	{"late rejoin", "progress after healing", func(r *record) { r.Recoveries[0].ToRejoin = recoveryLimit + 1 }},
 	{"permanent refusal", "progress after healing", func(r *record) { r.Submissions[0].Failure = "refused" }},
+	{"refusal within the volume", "progress after healing", func(r *record) {
+		r.Submissions[0].Failure = "refused"
+		r.Submissions[0].IsAtVolume = true
+	}},
 	{"stranded transfer", "progress after healing", func(r *record) {
 		r.Submissions = append(r.Submissions, submission{})
 	}},
@@ -214,6 +219,16 @@ var allForgeries = []forgery{
 	{"returns above their original", "gateway results follow from the chain", func(r *record) {
 		forgeHubPayment(1, 200, statusSettled)(r)
 		r.GatewayPayments[len(r.GatewayPayments)-1].OriginalPosition.Height = 1
+	}},
+	{"cancel that no hub requested", "one outcome per ID", func(r *record) {
+		forgeHubPayment(0, 202, "unknown")(r)
+		appendToChain(r, operation{Signer: getOwner(getGatewayDebitAccount()), ID: "forged", Kind: kindCancel,
+			CreatedAtMs: time.Now().UnixMilli()})
+		r.Chain[len(r.Chain)-1].Results[0] = result{Outcome: outcomeCancelled}
+	}},
+	{"zero in an ancestry window", "ancestry windows are complete", func(r *record) {
+		r.WindowGaps = map[int]uint64{0: 2}
+		r.SkippedHeights = map[int]uint64{0: 1, 1: 2}
 	}},
 	{"no final result", "gateway payments end", forgeHubPayment(0, 202, "unknown")},
 	{"censored transfer", "an honest firm is included", func(r *record) {
@@ -307,16 +322,26 @@ func copyRecord(r record) *record {
 	return &r
 }
 
-// requireForgeriesDetected shows that every check can fail.
+// sampledForgeryCount bounds the time for a large record, which each forgery copies and replays.
+const sampledForgeryCount = 6
+
+// requireForgeriesDetected shows that every check can fail. Without -forgeries, the seed selects a sample.
 func requireForgeriesDetected(t *testing.T, clean record) {
 	untested := maps.Clone(allChecks)
 	for _, f := range allForgeries {
-		tampered := copyRecord(clean)
-		f.apply(tampered)
-		require.NotEmpty(t, listViolations(tampered, f.check), "check %q missed the forgery %q", f.check, f.name)
 		delete(untested, f.check)
 	}
 	require.Empty(t, untested, "checks without a forgery")
+	indexes := rand.New(rand.NewPCG(*seed, 6)).Perm(len(allForgeries))
+	if !*shouldForge {
+		indexes = indexes[:sampledForgeryCount]
+	}
+	for _, index := range indexes {
+		f := allForgeries[index]
+		tampered := copyRecord(clean)
+		f.apply(tampered)
+		require.NotEmpty(t, listViolations(tampered, f.check), "check %q missed the forgery %q", f.check, f.name)
+	}
 }
 
 // requireChangedReceiptsRefused shows that the proof verifier covers every byte of a receipt.

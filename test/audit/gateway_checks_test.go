@@ -3,6 +3,7 @@ package audit
 import (
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -60,12 +61,62 @@ func findGatewayPayment(o operation) (payment operation, found bool) {
 	return payment, payment.Currency == gatewayCurrency && payment.Signer != gatewayPayee
 }
 
-// isFromGateway reports whether a gateway may have built o. checkGatewayResults covers its payments, and the model
-// lets a payer's reject succeed only while the payee is suspended.
+// isFromGateway reports whether a gateway may have built o. hubRequests.isRequested decides whether it had a reason.
 func isFromGateway(r *record, o operation) bool {
 	_, found := findGatewayPayment(o)
 	isRelease := o.Kind == kindReject && o.Signer == gatewayPayee && o.listEmbedded()[0].Signer == gatewayPayee
 	return len(r.GatewayPayments) > 0 && (found || isRelease || o.Signer == getOwner(getGatewayDebitAccount()))
+}
+
+// holdDecision is a hub's request to accept or reject the hold with Amount. Kind is the kind of that operation.
+type holdDecision struct {
+	Amount int64
+	Kind   uint8
+}
+
+// hubRequests holds everything that the hubs have asked of their gateways.
+type hubRequests struct {
+	paymentsByAmount map[int64]gatewayPayment
+	isUETR           map[string]bool
+	isDecided        map[holdDecision]bool
+}
+
+func indexHubRequests(r *record) hubRequests {
+	requests := hubRequests{map[int64]gatewayPayment{}, map[string]bool{}, map[holdDecision]bool{}}
+	for _, p := range r.GatewayPayments {
+		requests.paymentsByAmount[p.Amount] = p
+		requests.isUETR[p.UETR] = true
+	}
+	for _, decision := range r.HoldDecisions {
+		requests.isDecided[decision] = true
+	}
+	return requests
+}
+
+// isRequested reports whether the manual lets a gateway build o for one of the requests.
+func (h hubRequests) isRequested(o operation) bool {
+	payment, found := findGatewayPayment(o)
+	p, isSent := h.paymentsByAmount[payment.Amount]
+	isPayment := found && isSent && o.Signer == getOwner(getGatewayDebitAccount())
+	switch o.Kind {
+	case kindTransfer: // A return becomes a transfer once the ledger has forgotten its original.
+		return isPayment && !p.IsHold && p.ExpiresAtMs == 0
+	case kindHold:
+		return isPayment && p.IsHold
+	case kindGroup:
+		return isPayment && !p.IsHold && p.ExpiresAtMs > 0 && len(o.listLegs()) == 1
+	case kindReturn:
+		return isPayment && p.isReturn()
+	case kindAccept, kindReject:
+		// A gateway releases its own holds unasked. The model lets that succeed only while the payee is suspended.
+		isRelease := o.Kind == kindReject && o.Signer == o.listEmbedded()[0].Signer
+		return isRelease || found && o.Signer == gatewayPayee && h.isDecided[holdDecision{payment.Amount, o.Kind}]
+	case kindCancel: // It binds a further identifier of a message, and is never under an ID that the hub has chosen.
+		return h.isUETR[o.ID] || slices.ContainsFunc([]string{"key-", "ref-"}, func(prefix string) bool {
+			return strings.HasPrefix(o.ID, prefix)
+		})
+	}
+	return false
 }
 
 // gatewayHistory is what the chain and the hub have of one payment.

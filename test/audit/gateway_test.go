@@ -363,7 +363,10 @@ func (h *hub) followFeed(ctx context.Context) {
 				continue
 			}
 			for range rand.IntN(3) {
-				path := "/v1/holds/" + e.HoldReference + []string{"/accept", "/accept", "/reject"}[rand.IntN(3)] + "?wait=3s"
+				kind := []uint8{kindAccept, kindAccept, kindReject}[rand.IntN(3)]
+				addEntry(&h.recorder, &h.record.HoldDecisions, holdDecision{int64(e.Amount), kind})
+				path := "/v1/holds/" + e.HoldReference + map[uint8]string{kindAccept: "/accept", kindReject: "/reject"}[kind] +
+					"?wait=3s"
 				answers.Go(func() {
 					code, response := h.sendRequest(ctx, http.MethodPost, path, "")
 					if code == http.StatusOK || code == http.StatusAccepted {

@@ -22,6 +22,7 @@ import (
 	"github.com/wickerline/wickerline/client"
 	"github.com/wickerline/wickerline/internal/testbed/devnet"
 	"github.com/wickerline/wickerline/internal/testbed/devnet/devnettest"
+	"github.com/wickerline/wickerline/internal/testbed/testtier"
 	"github.com/wickerline/wickerline/internal/testbed/wan"
 )
 
@@ -58,7 +59,7 @@ var (
 	observersPerSite    = flag.Int("observers-per-site", 0, "number of observers in each site")
 	hasGateways         = flag.Bool("gateways", false, "run two payment hubs, whose gateways fail too")
 	typeScriptDirectory = flag.String("typescript", "", "the TypeScript client's dist directory; by default it is unused")
-	shouldForge         = flag.Bool("forgeries", true, "test the checks on forged records; slow for a large record")
+	shouldForge         = flag.Bool("forgeries", true, "test the checks on every forgery, not only on a sample")
 	outputDirectory     = flag.String("directory", "",
 		"new directory that keeps the validators' data and logs; by default a temporary one")
 )
@@ -112,6 +113,18 @@ type audit struct {
 
 func TestPromisesHoldUnderFaults(t *testing.T) { runAudit(t) }
 
+func TestGatewaysAndTypeScriptKeepThePromises(t *testing.T) {
+	enableAllClients(t)
+	runAudit(t)
+}
+
+// enableAllClients adds the gateways and, if its packages are installed, the TypeScript client to the run.
+func enableAllClients(t *testing.T) {
+	testtier.SkipIfQuick(t, "the test runs real processes")
+	setFlag(t, "gateways", "true")
+	setFlag(t, "typescript", devnettest.BuildTypeScriptClient(t))
+}
+
 func runAudit(t *testing.T) {
 	a := newAudit(t)
 	a.recordRun()
@@ -129,7 +142,7 @@ func runAudit(t *testing.T) {
 		})
 	}
 	require.NoError(t, checks.Wait())
-	if !t.Failed() && *shouldForge {
+	if !t.Failed() {
 		requireForgeriesDetected(t, a.record)
 		requireChangedReceiptsRefused(t, a.verifier, a.record.SampleReceipt)
 		requireChangedReceiptsRefused(t, a.verifier, a.record.MountainRangeReceipt)
@@ -190,8 +203,9 @@ func newAudit(t *testing.T) *audit {
 		httpSlots: make(chan struct{}, maxHTTPSubmissions), idCounts: map[string]int{}, isDamaged: map[int]bool{},
 		mayRestart: map[int]bool{}, rotatedKeyPaths: map[int]string{}, upgradeCounts: map[int]int{}}
 	a.record = record{Genesis: genesis, ChainID: network.ChainID, Streams: map[string][]uint64{},
-		Duplicated: map[int]bool{}, Feeds: map[string]feed{},
-		Plaintexts: map[string]string{}, PaymentKeys: map[hash]paymentKey{}}
+		Duplicated: map[int]bool{}, Feeds: map[string]feed{}, WindowGaps: map[int]uint64{},
+		SkippedHeights: map[int]uint64{},
+		Plaintexts:     map[string]string{}, PaymentKeys: map[hash]paymentKey{}}
 	if strings.Contains(*script+*faultNames, "censor") {
 		a.censorPath = buildCensor(t)
 	}
@@ -329,6 +343,7 @@ func (a *audit) recordRun() {
 		votes, err := readVotes(v.GetLogPath(), v.Index, sourceLog)
 		if v.Index < len(a.validators) { // The candidate has a log only if it was admitted.
 			require.NoError(a.t, err)
+			a.recordSnapshots(v)
 		}
 		a.record.Votes = append(a.record.Votes, votes...)
 	}

@@ -36,6 +36,7 @@ type record struct {
 	GatewayPayments []gatewayPayment
 	GatewayAnswers  []gatewayAnswer
 	GatewaySearches []gatewaySearch
+	HoldDecisions   []holdDecision
 	// Plaintexts maps the encrypted details that the audit computed to their memo.
 	Plaintexts map[string]string
 	// PaymentKeys holds the member of each payment key, and its role.
@@ -53,6 +54,10 @@ type record struct {
 	Recoveries    []recovery
 	InvalidProofs []string
 	Crashes       []string
+	// WindowGaps holds the highest height for which a validator's ancestry window had a zero hash.
+	WindowGaps map[int]uint64
+	// SkippedHeights holds the height through which a snapshot or damage may have left a validator without hashes.
+	SkippedHeights map[int]uint64
 	// FreshnessProofCount and MountainRangeProofCount count the proofs that the audit's verifier has checked.
 	FreshnessProofCount, MountainRangeProofCount int
 	// SampleReceipt is one encoded receipt, for the test of the proof verifier.
@@ -79,6 +84,7 @@ type submission struct {
 	Receipt     *receipt
 	IsFlood     bool   // It is beyond its signer's quota, and is never retried.
 	IsTooOld    bool   // A block refused it with created_too_long_ago.
+	IsAtVolume  bool   // Failure is a VolumeError, after which the SDK's manual prescribes a retry.
 	Failure     string // A permanent refusal; the workload sends nothing that deserves one.
 }
 
@@ -215,7 +221,12 @@ func (r *recorder) getKnownHeight() (height uint64) {
 }
 
 // readVotes returns the "vote sent" lines of a validator's log.
-func readVotes(path string, validator int, source string) (votes []vote, err error) {
+func readVotes(path string, validator int, source string) ([]vote, error) {
+	return readLogLines(path, "vote sent", validator, source)
+}
+
+// readLogLines returns the lines of a validator's log that have message. A line without a vote sets only some fields.
+func readLogLines(path, message string, validator int, source string) (votes []vote, err error) {
 	file, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -229,7 +240,7 @@ func readVotes(path string, validator int, source string) (votes []vote, err err
 			vote
 		}
 		// A fatal error is logged as plain text, and SIGKILL can cut a line.
-		if json.Unmarshal(scanner.Bytes(), &line) == nil && line.Msg == "vote sent" {
+		if json.Unmarshal(scanner.Bytes(), &line) == nil && line.Msg == message {
 			line.Validator, line.Source = validator, source
 			votes = append(votes, line.vote)
 		}

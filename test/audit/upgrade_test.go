@@ -30,6 +30,7 @@ const (
 func TestLiveUpgradeFromProtocolV5KeepsThePromises(t *testing.T) {
 	setFlag(t, "previous-binary", devnettest.FindReleaseBinary(t, "0.4.0"))
 	setFlag(t, "script", "upgrade-some,kill,downgrade,upgrade,admit,pause+kill,activate+pause,kill")
+	enableAllClients(t)
 	runAudit(t)
 }
 

@@ -140,6 +140,9 @@ func (a *audit) submitBySDK(o operation) <-chan submission {
 		if isPending {
 			s.PendingCause = fmt.Sprintf("kind %d, ended at %s: %v", o.Kind, formatTime(time.Now()), err)
 		}
+		if _, isAtVolume := errors.AsType[*client.VolumeError](err); isAtVolume && !isPending {
+			s.IsAtVolume = true
+		}
 		if err != nil && (!isPending || isRefused) && (r == nil || !isModelledRefusal(uint8(r.Result.Reason))) {
 			s.Failure = err.Error()
 		}

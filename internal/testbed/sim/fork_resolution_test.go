@@ -52,7 +52,13 @@ func TestSnapshotOfABranchThatAnEarlierReleaseAbandonedIsNotInstalled(t *testing
 	victim.start()
 	s.runDespiteViolations(30 * time.Second)
 	s.requireNoAbandonedTip(holder)
-	require.GreaterOrEqual(t, victim.getHeight(), s.machines[0].getHeight())
+	// Either may apply a block first.
+	kept := s.machines[0].process.replica.GetStatus()
+	require.InDelta(t, kept.Height, victim.getHeight(), 1)
+	s.runDespiteViolations(time.Second)
+	certificate, err := victim.process.replica.GetStore().ReadCertificate(kept.Height)
+	require.NoError(t, err)
+	require.Equal(t, kept.BlockHash, certificate.BlockHash)
 	require.Zero(t, countSnapshots(victim))
 }
 

@@ -65,7 +65,11 @@ func TestCrawlingSiteGetsResultsAndNoBlocksUntilItsLinksRecover(t *testing.T) {
 	s.runFor(3 * time.Second)
 	var crossedTypes []wire.Type
 	s.addLinkFault(linkFault{selects: crossesSlowLink, rewrite: func(_, _ *machine, message wire.Message) wire.Message {
-		crossedTypes = append(crossedTypes, message.GetType())
+		if fragment, isFragment := message.(*wire.Fragment); !isFragment {
+			crossedTypes = append(crossedTypes, message.GetType())
+		} else if fragment.Offset == 0 { // An encoded message starts with its type.
+			crossedTypes = append(crossedTypes, wire.Type(fragment.Data[0]))
+		}
 		return message
 	}})
 	for range 5 {
@@ -74,7 +78,7 @@ func TestCrawlingSiteGetsResultsAndNoBlocksUntilItsLinksRecover(t *testing.T) {
 	require.False(t, s.origin.isReady())
 	require.Subset(t, []wire.Type{
 		wire.TypeProbe, wire.TypeTip, wire.TypeForward, wire.TypeForwardResults, wire.TypeCommitRequest,
-		wire.TypeCommitResponse, wire.TypeTiming, wire.TypeFragment, wire.TypeAncestors, wire.TypeSlowLinks,
+		wire.TypeCommitResponse, wire.TypeTiming, wire.TypeAncestors, wire.TypeSlowLinks,
 	}, crossedTypes)
 	s.heal()
 	s.waitUntil("the origin has caught up", 5*time.Second, func() bool { return s.origin.isReady() && !s.isForwarding() })

@@ -64,19 +64,10 @@ type firm struct {
 
 // buildTypeScriptClient returns the compiled module, or "" if the client's packages are not installed.
 func buildTypeScriptClient(t *testing.T) string {
-	source, err := filepath.Abs("../../../clients/typescript")
-	require.NoError(t, err)
-	packages, directory := filepath.Join(source, "node_modules"), t.TempDir()
-	if _, err := os.Stat(packages); err != nil {
-		t.Log("omitting the TypeScript client, which needs npm ci:", err)
-		return ""
+	if directory := devnettest.BuildTypeScriptClient(t); directory != "" {
+		return filepath.Join(directory, "src/index.js")
 	}
-	require.NoError(t, os.Symlink(packages, filepath.Join(directory, "node_modules")))
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "package.json"), []byte(`{"type": "module"}`), 0o600))
-	output, err := devnettest.RunProgram(t, filepath.Join(packages, ".bin/tsc"), "--project", source,
-		"--outDir", directory)
-	require.NoError(t, err, output)
-	return filepath.Join(directory, "src/index.js")
+	return ""
 }
 
 func startFirm(t *testing.T, s scenario, pairs []pair) *firm {

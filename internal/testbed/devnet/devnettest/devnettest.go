@@ -69,6 +69,25 @@ func FindReleaseBinary(t testing.TB, release string) string {
 	return path
 }
 
+// BuildTypeScriptClient returns the directory of the compiled client, or "" if its packages are not installed.
+func BuildTypeScriptClient(t testing.TB) string {
+	t.Helper()
+	root, err := RunProgram(t, "go", "list", "-m", "-f", "{{.Dir}}")
+	require.NoError(t, err)
+	source := filepath.Join(strings.TrimSpace(root), "clients/typescript")
+	packages := filepath.Join(source, "node_modules")
+	if _, err := os.Stat(packages); err != nil {
+		t.Log("omitting the TypeScript client, which needs npm ci:", err)
+		return ""
+	}
+	directory := t.TempDir()
+	require.NoError(t, os.Symlink(packages, filepath.Join(directory, "node_modules")))
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "package.json"), []byte(`{"type": "module"}`), 0o600))
+	output, err := RunProgram(t, filepath.Join(packages, ".bin/tsc"), "--project", source, "--outDir", directory)
+	require.NoError(t, err, output)
+	return directory
+}
+
 // Create generates a network, by default of four validators, without starting it. It skips the test if
 // a topology needs privileges that the process lacks. When the test ends, the network is closed, and
 // any validator that exited by itself fails the test; see devnet.Network.TakeCrashes.
