@@ -21,15 +21,15 @@ func countBatchIDs(t *testing.T, config Config) int {
 	batchIDs := map[Hash]bool{}
 	config.Signer = "firm-000"
 	config.Endpoints = []string{"localhost:1"}
-	config.OnBatchSigned = func(batchID Hash) { batchIDs[batchID] = true }
 	c, err := New(config)
 	require.NoError(t, err)
 	defer c.Close()
 	operations := []Operation{NewTransfer("firm-000/EUR", "firm-001/EUR", 1, "EUR")}
 	deadline := time.Now().Add(time.Hour)
 	for range signingCount {
-		_, err := c.submitter.SignBatch(deadline.UnixMilli(), operations, true, deadline)
+		batch, err := c.key.signBatch(&c.config, deadline.UnixMilli(), operations, true, deadline)
 		require.NoError(t, err)
+		batchIDs[batch.ID] = true
 	}
 	return len(batchIDs)
 }

@@ -232,12 +232,22 @@ func (s *submitter) CloseSession(id submission.SessionID) {
 func (s *submitter) SignBatch(
 	deadlineMs int64, operations []Operation, isVersion2 bool, expiresAt time.Time,
 ) (*Batch, error) {
-	config := &s.client.config
-	batch, err := s.client.key.signBatch(config, deadlineMs, operations, isVersion2, expiresAt)
-	if err == nil && config.OnBatchSigned != nil {
-		config.OnBatchSigned(batch.ID)
+	signBatch := func() (*Batch, error) {
+		config := &s.client.config
+		batch, err := s.client.key.signBatch(config, deadlineMs, operations, isVersion2, expiresAt)
+		if err == nil && config.OnBatchSigned != nil {
+			config.OnBatchSigned(batch.ID)
+		}
+		return batch, err
 	}
-	return batch, err
+	if s.client.key.local != nil {
+		return signBatch()
+	}
+	go func() { // Config.KeySigner can hang, so it must not hold the mutex.
+		batch, err := signBatch()
+		s.applyInput(func(now time.Time) { s.machine.HandleSignature(now, batch, err) })
+	}()
+	return nil, submission.ErrSignaturePending
 }
 
 func (s *submitter) GetVerifiedHeight() uint64 { return s.client.GetVerifiedHeight() }

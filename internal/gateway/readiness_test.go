@@ -68,9 +68,12 @@ type dependencies struct {
 	token   *switchedSigner
 	index   *history.Index
 	log     logBuffer
+	// isTimeReal disables the checks of durations.
+	isTimeReal bool
 }
 
-func startWithDependencies(t *testing.T) *dependencies {
+// startWithDependencies passes the index to each of prepareIndex before the gateway uses it.
+func startWithDependencies(t *testing.T, prepareIndex ...func(*history.Index)) *dependencies {
 	d := &dependencies{network: apitest.Start(t, apitest.Options{})}
 	d.network.CommitContinuously(200 * time.Millisecond)
 	clientConfig := d.network.GetClientConfig(0)
@@ -87,17 +90,25 @@ func startWithDependencies(t *testing.T) *dependencies {
 		openIndex := config.Importer.OpenIndex
 		config.Importer.OpenIndex = func(ctx context.Context) (_ *history.Index, err error) {
 			d.index, err = openIndex(ctx)
+			for _, prepare := range prepareIndex {
+				prepare(d.index)
+			}
 			return d.index, err
 		}
 	})
 	return d
 }
 
-// checkValidRequests sends a valid request of each kind, with the same IDs in each call. None may get a 4xx.
+// checkValidRequests sends a valid request of each kind, with the same IDs in each call. None may get a 4xx, or
+// exceed its wait in virtual time.
 func (d *dependencies) checkValidRequests(requests []testRequest) {
 	for _, request := range requests {
 		method, path, _ := strings.Cut(request.line, " ")
+		startedAt := time.Now()
 		received := d.sendRequest(method, path, selectToken(method, path), request.body)
+		if strings.Contains(path, "wait=") && !d.isTimeReal {
+			require.Less(d.t, time.Since(startedAt), 2*time.Second, request.line)
+		}
 		require.Contains(d.t, []int{http.StatusOK, http.StatusAccepted, http.StatusServiceUnavailable}, received.statusCode,
 			"%s: %s", request.line, received.body)
 	}
@@ -144,10 +155,7 @@ func TestFailedDependencyIsNamedAndRefusesNoValidRequest(t *testing.T) {
 		apitest.RunSubtest(t, name, func(t *testing.T) {
 			d, requests := startWithDependencies(t), listValidRequests(t)
 			row.setFailure(d, true)
-			// The gateway may not have noticed yet. For a hung token, see TestKnownIssuePaymentOutlastsItsWaitWhileTheTokenHangs.
-			if !d.token.isHung.Load() {
-				d.checkValidRequests(requests)
-			}
+			d.checkValidRequests(requests) // The gateway may not have noticed yet.
 			d.waitForCause(row.expectedCause)
 			d.checkValidRequests(requests)
 			row.setFailure(d, false)
@@ -160,6 +168,25 @@ func TestFailedDependencyIsNamedAndRefusesNoValidRequest(t *testing.T) {
 			d.requireCredited(200)
 		})
 	}
+}
+
+func TestPaymentEndsWithItsWaitWhileTheTokenHangs(t *testing.T) {
+	t.Parallel()
+	apitest.RunInVirtualTime(t, func(t *testing.T) {
+		d := startWithDependencies(t)
+		require.Equal(t, http.StatusOK, d.sendPayment(buildInput("a", "1"), "").statusCode)
+		d.token.isHung.Store(true)
+		inputs := []paymentInput{buildInput("b", "1"), buildInput("c", "1")}
+		for _, input := range inputs {
+			startedAt := time.Now()
+			require.Equal(t, http.StatusAccepted, d.sendPayment(input, "wait=500ms").statusCode)
+			require.Less(t, time.Since(startedAt), time.Second)
+			require.True(t, d.token.hasHungBatch.Load())
+		}
+		d.token.isHung.Store(false)
+		require.Equal(t, http.StatusOK, d.sendPayment(inputs[1], "").statusCode)
+		d.requireCredited(300)
+	})
 }
 
 // waitForCause returns once /readyz and the log have cause.

@@ -94,7 +94,10 @@ func (m *Machine[Token]) expireCalls(now time.Time) {
 	q := &m.queue
 	for q.waiting.Len() > 0 && m.checkAlarm.checkDue(now, q.getFirst(&q.waiting).expiresAt) {
 		sub := q.getFirst(&q.waiting)
-		if sub.batches == nil {
+		if sub == m.signer.current { // HandleSignature is due, and names the cause.
+			break
+		}
+		if sub.batches == nil || sub.sentAt.IsZero() {
 			m.finishPending(now, sub, m.newTimeoutError())
 			continue
 		}
@@ -118,7 +121,7 @@ func (m *Machine[Token]) expireCalls(now time.Time) {
 // suspendSubmission takes an abandoned submission that is neither outstanding nor queued. It remains for a retry or a
 // late result while its batch can be sent again.
 func (m *Machine[Token]) suspendSubmission(now time.Time, sub *submission[Token]) {
-	if !m.hasUsableBatch(now, sub) {
+	if !m.signer.hasUsableBatch(now, sub) {
 		m.finishPending(now, sub, nil)
 		return
 	}

@@ -84,6 +84,11 @@ type fakeNetwork struct {
 	contextTimeout time.Duration
 	// volume, if set, limits the batches that validators admit.
 	volume *fakeVolume
+	// isKeyExternal leaves each batch in pendingBatch, until the test passes it to the machine.
+	isKeyExternal bool
+	pendingBatch  *chain.Batch
+	// sentIDs has the ID of each operation of each sent batch.
+	sentIDs []string
 
 	isStalled, isClientPaused bool
 	height, verifiedHeight    uint64
@@ -137,6 +142,9 @@ func (n *fakeNetwork) OpenSession(id SessionID, address string) {
 
 func (n *fakeNetwork) Send(id SessionID, request Request) {
 	s := n.sessions[slices.IndexFunc(n.sessions, func(s *fakeSession) bool { return s.id == id })]
+	for index := 0; n.isKeyExternal && request.Batch != nil && index < len(request.Batch.Operations); index++ {
+		n.sentIDs = append(n.sentIDs, request.Batch.Operations[index].ID)
+	}
 	sentAt := n.now
 	if link := s.validator.link; link != nil && request.Batch != nil {
 		sentAt = link.reserveBatch(n.now)
@@ -153,7 +161,13 @@ func (n *fakeNetwork) CloseSession(id SessionID) {
 func (n *fakeNetwork) SignBatch(
 	deadlineMs int64, operations []chain.Operation, _ bool, _ time.Time,
 ) (*chain.Batch, error) {
-	return chain.SignBatch(chain.Hash{}, "firm", unsignedKey{}, deadlineMs, operations)
+	batch, err := chain.SignBatch(chain.Hash{}, "firm", unsignedKey{}, deadlineMs, operations)
+	if n.isKeyExternal {
+		require.Nil(n.t, n.pendingBatch)
+		n.pendingBatch = batch
+		return nil, ErrSignaturePending
+	}
+	return batch, err
 }
 
 func (n *fakeNetwork) GetVerifiedHeight() uint64  { return n.verifiedHeight }

@@ -3,6 +3,7 @@ package submission
 import (
 	"cmp"
 	"container/list"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -17,6 +18,7 @@ type Machine[Token any] struct {
 	environment Environment
 	backoff     *Backoff
 	queue       queue[Token]
+	signer      batchSigner[Token]
 	retries     retryTable[Token]
 	pool        *pool
 	flow        flowControl
@@ -39,6 +41,7 @@ func New[Token any](config Config, environment Environment) *Machine[Token] {
 		flow: flowControl{minGap: config.MinBatchGap},
 	}
 	m.queue.byBatchID = map[chain.Hash]*submission[Token]{}
+	m.signer = batchSigner[Token]{environment: environment, lifetime: config.BatchLifetime, byBatchID: m.queue.byBatchID}
 	m.pool = newPool(config, environment, m.backoff, &m.checkAlarm)
 	return m
 }
@@ -189,12 +192,13 @@ func (m *Machine[Token]) sendSubmissions(now time.Time, sendAlarm *alarm) {
 	for index := 0; index < len(q.unsent); {
 		next := q.unsent[index]
 		// A new submission that would time out before its result is left to time out unsent.
-		if next.element == nil || next.batches == nil && next.expiresAt.Sub(now) < min(m.latency.mean, m.config.Timeout/2) {
+		if next.element == nil || next.batches == nil && next != m.signer.current &&
+			next.expiresAt.Sub(now) < min(m.latency.mean, m.config.Timeout/2) {
 			q.removeUnsent(index)
 			continue
 		}
 		// An abandoned batch is sent again only for retries, and never signed again.
-		if next.tokens == nil && (!next.hasRetries() || !m.hasUsableBatch(now, next)) {
+		if next.tokens == nil && (!next.hasRetries() || !m.signer.hasUsableBatch(now, next)) {
 			q.removeUnsent(index)
 			m.suspendSubmission(now, next)
 			continue
@@ -211,12 +215,16 @@ func (m *Machine[Token]) sendSubmissions(now time.Time, sendAlarm *alarm) {
 			index = max(index+1, q.countUnsentThrough(min(next.class.getRank(), lastRank-1)))
 			continue
 		}
-		canGrow := index == len(q.unsent)-1 && next.sendCount == 0 && len(next.operations) < m.config.MaxBatchOperations
+		canGrow := index == len(q.unsent)-1 && next.signedAt.IsZero() && len(next.operations) < m.config.MaxBatchOperations
 		if !sendAlarm.checkDue(now, m.flow.getSendTime(canGrow, next.class.usesVolume() && m.volume.isActive(now))) {
 			return
 		}
+		err := m.signer.signIfNeeded(now, next)
+		if errors.Is(err, ErrSignaturePending) {
+			return
+		}
 		q.removeUnsent(index)
-		m.signAndSend(now, next)
+		m.sendOrFail(now, next, err)
 	}
 }
 
@@ -225,56 +233,34 @@ func (m *Machine[Token]) sendIsolated(now time.Time) {
 	q := &m.queue
 	for len(q.isolated) > 0 && m.pool.current != nil &&
 		m.flow.outstandingClassBatches[classIsolated] < maxIsolatedBatches {
-		next := q.isolated[0]
-		q.isolated[0], q.isolated = nil, q.isolated[1:]
-		if next.element != nil {
-			m.signAndSend(now, next)
+		if next := q.isolated[0]; next.element != nil {
+			err := m.signer.signIfNeeded(now, next)
+			if errors.Is(err, ErrSignaturePending) {
+				return
+			}
+			m.sendOrFail(now, next, err)
 		}
+		q.isolated[0], q.isolated = nil, q.isolated[1:]
 	}
 }
 
-func (m *Machine[Token]) signAndSend(now time.Time, sub *submission[Token]) {
-	if err := m.signIfNeeded(now, sub); err != nil {
+// sendOrFail takes the result of batchSigner.signIfNeeded.
+func (m *Machine[Token]) sendOrFail(now time.Time, sub *submission[Token], err error) {
+	if err != nil {
 		// A refusal is no proof: a faulty validator can refuse a batch and still forward it.
 		m.finishSubmission(now, sub, Completion[Token]{Cause: err, IsPending: sub.sendCount > 0})
-	} else {
-		m.sendSubmission(now, sub, m.pool.getSession(now, m.pool.current))
+		return
 	}
+	m.flow.lastBatchAt = getLater(m.flow.lastBatchAt, sub.signedAt)
+	m.sendSubmission(now, sub, m.pool.getSession(now, m.pool.current))
 }
 
-// hasUsableBatch reports whether sub has a batch whose deadline is far, or the latest that it may have.
-func (m *Machine[Token]) hasUsableBatch(now time.Time, sub *submission[Token]) bool {
-	farMs := now.Add(m.environment.GetClockLag() + m.config.BatchLifetime/3).UnixMilli()
-	return sub.batches != nil && !sub.isExpired && sub.getBatch().DeadlineMs >= sub.limitDeadline(farMs)
-}
-
-// signIfNeeded keeps the bytes of a usable batch, so that validators drop a resent duplicate.
-func (m *Machine[Token]) signIfNeeded(now time.Time, sub *submission[Token]) error {
-	if m.hasUsableBatch(now, sub) {
-		return nil
+// HandleSignature takes the result of the Environment.SignBatch that has returned ErrSignaturePending.
+func (m *Machine[Token]) HandleSignature(now time.Time, batch *chain.Batch, err error) {
+	if sub, err := m.signer.completeSignature(batch, err); err != nil {
+		m.sendOrFail(now, sub, err)
 	}
-	chainTime := now.Add(m.environment.GetClockLag())
-	if sub.limitDeadline(chainTime.UnixMilli()) < chainTime.UnixMilli() {
-		return ErrLastBlockTime
-	}
-	// The deadline moves until the ID is unused: version 1 has no nonce, and two submissions may be equal.
-	step := int64(1)
-	if sub.lastBlockTimeMs != 0 {
-		step = -1
-	}
-	for deadlineMs := sub.limitDeadline(chainTime.Add(m.config.BatchLifetime).UnixMilli()); ; deadlineMs += step {
-		batch, err := m.environment.SignBatch(deadlineMs, sub.operations, sub.isVersion2, sub.expiresAt)
-		if err != nil {
-			return err
-		}
-		if m.queue.byBatchID[batch.ID] == nil {
-			sub.operations, sub.batches = batch.Operations, append(sub.batches, batch)
-			sub.receivers, sub.isExpired = nil, false
-			sub.byteCount = min(sub.byteCount, len(batch.Encoded)) // Version 2 is more compact than its operations.
-			m.queue.byBatchID[batch.ID], m.flow.lastBatchAt = sub, now
-			return nil
-		}
-	}
+	m.checkAlarm.schedule(now)
 }
 
 func (m *Machine[Token]) sendSubmission(now time.Time, sub *submission[Token], receiver *session) {

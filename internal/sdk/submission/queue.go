@@ -38,6 +38,8 @@ type submission[Token any] struct {
 
 	// batches holds every signed form, the current one last. A result for any of them finishes it.
 	batches []*chain.Batch
+	// signedAt is when the latest signature was requested, or zero while calls can be added.
+	signedAt time.Time
 	// receivers holds the sessions that have received the current batch and not refused it.
 	receivers []*session
 	// session is where the submission is outstanding; nil while it waits to be sent.
@@ -108,9 +110,9 @@ func (q *queue[Token]) addCall(
 		q.unsent[endIndex-1].isVersion2 == isVersion2 && q.unsent[endIndex-1].lastBlockTimeMs == call.LastBlockTimeMs {
 		last = q.unsent[endIndex-1]
 	}
-	if last == nil || last.element == nil || last.sendCount > 0 || len(last.operations) >= config.MaxBatchOperations ||
-		last.byteCount+len(q.scratch.Buffer) > maxBatchBytes || receivedAt.Before(last.openedAt) ||
-		receivedAt.Sub(last.openedAt) > min(config.Timeout/16, maxOpenDuration) {
+	if last == nil || last.element == nil || !last.signedAt.IsZero() ||
+		len(last.operations) >= config.MaxBatchOperations || last.byteCount+len(q.scratch.Buffer) > maxBatchBytes ||
+		receivedAt.Before(last.openedAt) || receivedAt.Sub(last.openedAt) > min(config.Timeout/16, maxOpenDuration) {
 		last = &submission[Token]{
 			openedAt: receivedAt, callerDeadline: call.getDeadline(config.Timeout),
 			batchLoad: batchLoad{class: class}, isVersion2: isVersion2, lastBlockTimeMs: call.LastBlockTimeMs,

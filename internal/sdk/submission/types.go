@@ -3,9 +3,10 @@
 //
 // The driver passes each input with the current time, then calls Machine.Advance, answers the callers of
 // Machine.TakeCompletions, and calls Advance again at the deadline that it returned. It also verifies every
-// receipt before the machine sees it. The machine has five parts:
+// receipt before the machine sees it. The machine has six parts:
 //
 //   - Machine batches operations, resends them and completes them.
+//   - batchSigner signs one batch at a time, and lets a key that is held elsewhere answer later.
 //   - retryTable gives a retry the batch or the late receipt of the call that it repeats.
 //   - pool detects failed endpoints, keeps standby sessions open, and ranks the endpoints for batches and reads.
 //   - flowControl keeps what is outstanding, and how often a batch leaves, to the validator's send window.
@@ -65,7 +66,7 @@ type Environment interface {
 	// Send queues request, also while the session connects. Requests arrive in order.
 	Send(session SessionID, request Request)
 	CloseSession(session SessionID)
-	// SignBatch returns by expiresAt, when the operations time out.
+	// SignBatch does not block. After ErrSignaturePending the result is due by expiresAt, when the operations time out.
 	SignBatch(deadlineMs int64, operations []chain.Operation, isVersion2 bool, expiresAt time.Time) (*chain.Batch, error)
 	// GetVerifiedHeight returns the highest height whose commit the driver has verified.
 	GetVerifiedHeight() uint64

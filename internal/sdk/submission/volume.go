@@ -223,8 +223,9 @@ func (m *Machine[Token]) dropLateCalls(now time.Time) {
 		isLate := func(demand callDemand) bool {
 			return demand.latestSendAt.Before(sendAt) && demand.latestSendAt.After(v.startedAt)
 		}
-		// A batch that a validator holds, or that a retry shares, must keep its operations.
-		if sub.tokens != nil && len(sub.receivers) == 0 && slices.ContainsFunc(sub.demands, isLate) && !sub.hasRetries() {
+		// A batch that the signer or a validator holds, or that a retry shares, must keep its operations.
+		if sub.tokens != nil && sub != m.signer.current && len(sub.receivers) == 0 &&
+			slices.ContainsFunc(sub.demands, isLate) && !sub.hasRetries() {
 			m.dropCalls(now, sub, isLate)
 			v.isOverloaded = true
 		}

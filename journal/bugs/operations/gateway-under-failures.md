@@ -10,7 +10,8 @@ gateway's dependencies in turn found the next three.
 | A power loss after a killed writer damaged the index | The next commit reused pages that the last synced header still reached | The first commit syncs before it writes | `TestPowerLossAfterAKilledWriterLeavesAWholeCommit` |
 | `/readyz` said only "see its log" | The tasks' errors were not kept, and a task that waits logs nothing | Both name the cause, and the log has each change | `TestFailedDependencyIsNamedAndRefusesNoValidRequest`, `TestIndexThatDoesNotFollowIsNamed` |
 | An instance whose payment key was removed stayed ready | Validators without TLS do not refuse its reads | It compares its key with the firm's | `TestReplacedKeyIsNamedAndRefusesNoValidRequest` |
-| A hung token delays payments beyond their `wait` | The SDK signs under its lock | **Open** | `TestKnownIssuePaymentOutlastsItsWaitWhileTheTokenHangs` |
+| A hung token delays payments beyond their `wait` | The SDK signed under its lock | A `KeySigner` signs one batch at a time outside it. The batch keeps its position in the queue | `TestPaymentEndsWithItsWaitWhileTheTokenHangs`, `TestBatchesKeepTheirOrderWhileASignatureIsPending` |
+| A hung read of the index delays requests beyond their `wait`, until the instance is not ready | The read holds the index's lock, and no context interrupts it | **Open.** A hung commit delays nothing until 48 MiB are staged | `hung_disk_test.go` |
 
 An instance without a replaced key neither recovers nor exits. Only the operator has the new file, and the manual promises 503 with the remedy.
 
