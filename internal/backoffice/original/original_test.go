@@ -117,6 +117,10 @@ func TestSearchWithACommonReferenceDecodesFewPayments(t *testing.T) {
 			require.Contains(t, match.Problem, row.expectedProblem)
 			require.Equal(t, row.expectedProblem == "", match.Problem == "", match.Problem)
 			require.LessOrEqual(t, counter.paymentCount, row.maxPaymentCount)
+			if row.expectedProblem == "" {
+				require.Equal(t, 1, counter.readCount)
+				require.EqualValues(t, 3, match.Position.Index)
+			}
 		})
 	}
 }
