@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wickerline/wickerline/internal/backoff"
@@ -18,6 +19,9 @@ const (
 	// have the window or the pace of the slow link.
 	bandwidthTerm   = 4 * time.Second
 	requestsPerPeer = 3
+	// The padding's time is counted from the least round trip of the last routeWindow, since a link may return on a
+	// longer route.
+	routeWindow = 10 * time.Second
 	// A site that is slow again within trialMemory waits four times as long for the next trial, up to maxTrialDelay.
 	firstTrialDelay, maxTrialDelay, trialMemory = time.Second, 16 * time.Second, 2 * time.Minute
 	// Round trips that stay slow for minDelayDuration are not those of the onset's queues.
@@ -79,18 +83,27 @@ func (b *bandwidthProbe) hasDelayEnded(now, onsetUntil time.Duration, d *detecto
 // sendRequest has an effect on one member of the site, and only while the link's round trip is normal.
 func (b *bandwidthProbe) sendRequest(view component.View, t *Table) {
 	term := uint64(t.env.Clock.GetWallTime().UnixNano() / int64(bandwidthTerm))
-	if len(t.links) < 2 || !b.isTrialAllowed(view.Now) || b.peer != nil && term == b.term ||
+	if !b.isTrialAllowed(view.Now) || b.peer != nil && term == b.term ||
 		t.ChooseMember(t.site, term, component.NoValidator, t.IsAlive) != t.self {
 		return
 	}
-	site := (t.site + 1 + int(term%uint64(len(t.links)-1))) % len(t.links)
 	canAnswer := func(index int) bool {
 		return t.members[index] != nil && t.members[index].Protocol >= wire.SlowLinksPeerProtocol
 	}
-	index := t.ChooseMember(site, DrawSeed(term, site)+b.requestCount/requestsPerPeer, component.NoValidator, canAnswer)
-	if index == component.NoValidator || !canAnswer(index) || t.links[site].measured >= SlowRoundTrip {
+	var sites []int
+	for offset := 1; offset < len(t.links); offset++ {
+		if site := (t.site + offset) % len(t.links); slices.ContainsFunc(t.epoch.GetSiteMembers(site), canAnswer) {
+			sites = append(sites, site)
+		}
+	}
+	if len(sites) == 0 {
 		return
 	}
+	site := sites[term%uint64(len(sites))]
+	if t.links[site].measured >= SlowRoundTrip {
+		return
+	}
+	index := t.ChooseMember(site, DrawSeed(term, site)+b.requestCount/requestsPerPeer, component.NoValidator, canAnswer)
 	b.peer = t.members[index]
 	b.sentAt = view.Now
 	b.term = term
@@ -110,6 +123,6 @@ func (b *bandwidthProbe) hasRecovered(now time.Duration, t *Table, sender *Peer,
 		limit = max(limit/paddingTimeDivisor, minPaddingTime)
 	}
 	// The round trip inside the site is what the load of the machines adds to any answer.
-	paddingTime := now - b.sentAt - t.links[t.epoch.GetSiteIndex(sender.index)].getBaseRoundTrip()
+	paddingTime := now - b.sentAt - t.links[t.epoch.GetSiteIndex(sender.index)].getLeastRoundTrip(now-routeWindow)
 	return paddingTime <= limit+t.links[t.site].measured
 }

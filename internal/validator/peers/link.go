@@ -93,6 +93,17 @@ func (l *link) getBaseRoundTrip() time.Duration {
 	return min(l.minima[0], cmp.Or(l.minima[1], l.minima[0]))
 }
 
+// getLeastRoundTrip returns the minimum of measured and of the samples that were sent from since.
+func (l *link) getLeastRoundTrip(since time.Duration) time.Duration {
+	least := l.measured
+	for _, sent := range l.samples {
+		if sent.isAnswered && sent.sentAt >= since {
+			least = min(least, sent.roundTrip)
+		}
+	}
+	return least
+}
+
 // findLateSample returns the earlier of the last two decided probes if both were overdue, or exceeded the base round trip
 // by margin. A deep queue delays probes, and a shallow one drops them.
 func (l *link) findLateSample(margin time.Duration) *probe {

@@ -98,7 +98,8 @@ func (s *SlowLinks) updateDeclaration(view component.View) {
 	switch {
 	case s.bandwidth.hasDelayEnded(view.Now, s.onsetUntil, &t.detector) && s.isDeclared:
 		s.startTrial(view.Now)
-	case t.self == component.NoValidator || view.Fence > view.Height || view.IsSuspended || view.Now < s.trialUntil:
+	case t.self == component.NoValidator || view.Fence > view.Height || view.IsSuspended || view.Now < s.trialUntil ||
+		s.areDeclarationsUnsupported():
 		s.isDeclared = false
 	case s.areLinksCongested(view.Now):
 		// One overloaded member must not keep its site from being slow.
@@ -111,6 +112,23 @@ func (s *SlowLinks) updateDeclaration(view component.View) {
 		s.startTrial(view.Now) // The load has fallen so far that the download keeps up.
 	}
 	t.needsSamples = isLagging || wasSlow
+}
+
+// areDeclarationsUnsupported reports whether the other sites run a release without wire.SlowLinks. It answers no
+// bandwidth probe, so nothing would end a declaration. Faulty members cannot simulate that with under a third of stake.
+func (s *SlowLinks) areDeclarationsUnsupported() bool {
+	t := s.table
+	var supportingStake, otherStake uint64
+	for index, p := range t.members {
+		switch {
+		case p == nil || !t.IsRemote(p):
+		case p.Protocol >= wire.SlowLinksPeerProtocol:
+			supportingStake += t.epoch.Validators[index].Stake
+		default:
+			otherStake += t.epoch.Validators[index].Stake
+		}
+	}
+	return t.epoch.ExceedsOneThird(otherStake) && !t.epoch.ExceedsOneThird(supportingStake)
 }
 
 // areLinksCongested takes a neighbor's word that the links are not cut, since lost packets can block all connections of
@@ -269,10 +287,11 @@ func (p *Peer) canDeclare(view component.View) bool {
 	return !p.hasFailedProbe || !p.probeTimer.isOverdue(view.Now)
 }
 
-// HandleBandwidthRequest answers a member of a slow site.
+// HandleBandwidthRequest answers whether or not this validator finds the site of sender slow. That site may have an
+// earlier epoch, with other members, and learns of the present one only after an answer.
 func (s *SlowLinks) HandleBandwidthRequest(now time.Duration, sender *Peer, request *wire.BandwidthRequest) {
-	if s.table.IsRemote(sender) && s.isSiteDeclared(s.table.epoch.GetSiteIndex(sender.index)) &&
-		now >= sender.nextBandwidthResponseAt {
+	if sender.index != component.NoValidator && now >= sender.nextBandwidthResponseAt &&
+		sender.TryServe(now, wire.BandwidthPaddingBytes) {
 		sender.nextBandwidthResponseAt = now + component.TickInterval/2
 		s.table.env.SendControl(sender.Name, &wire.BandwidthResponse{ID: request.ID})
 	}
